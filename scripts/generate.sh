@@ -1,0 +1,9 @@
+#!/usr/bin/env bash
+# Regenerates the Go code of the given .proto files, or of all of them. Requires protoc.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+plugin=$(go tool -n protoc-gen-go-lite)
+for schema in ${@:-$(find internal -name '*.proto')}; do
+  protoc --plugin=protoc-gen-go-lite="$plugin" --go-lite_out=. \
+    --go-lite_opt=paths=source_relative,features=marshal+unmarshal+size+clone+equal "$schema"
+done
