@@ -1,0 +1,212 @@
+package scenario
+
+import (
+	"slices"
+	"strings"
+	"time"
+)
+
+// Kind is the kind of an event.
+type Kind string
+
+// The event kinds.
+const (
+	LinkDown      Kind = "link_down"
+	LinkSet       Kind = "link_set"
+	LinkReaddress Kind = "link_readdress"
+	PeerCrash     Kind = "peer_crash"
+	PeerPause     Kind = "peer_pause"
+	PeerSet       Kind = "peer_set"
+	PeerFileEdit  Kind = "peer_file_edit"
+	PeerAction    Kind = "peer_action"
+	NodeCrash     Kind = "node_crash"
+	NodePause     Kind = "node_pause"
+	NodeLoss      Kind = "node_loss"
+)
+
+// IsLinkEvent reports whether the kind acts on link instances.
+func (k Kind) IsLinkEvent() bool { return strings.HasPrefix(string(k), "link_") }
+
+// IsPeerEvent reports whether the kind acts on peers.
+func (k Kind) IsPeerEvent() bool { return strings.HasPrefix(string(k), "peer_") }
+
+// IsNodeEvent reports whether the kind acts on nodes.
+func (k Kind) IsNodeEvent() bool { return strings.HasPrefix(string(k), "node_") }
+
+// IsInstant reports whether the kind has no duration.
+func (k Kind) IsInstant() bool { return k == LinkReaddress || k == PeerFileEdit || k == PeerAction }
+
+// Side is one of the two peers of a session.
+type Side string
+
+// The sides of a session.
+const (
+	Field  Side = "field"
+	Expert Side = "expert"
+)
+
+// Action is the user action of a [PeerAction] event.
+type Action string
+
+// The user actions.
+const (
+	PauseVideo     Action = "pause_video"
+	ResumeVideo    Action = "resume_video"
+	Mute           Action = "mute"
+	Unmute         Action = "unmute"
+	SendFile       Action = "send_file"
+	PauseTransfer  Action = "pause_transfer"
+	ResumeTransfer Action = "resume_transfer"
+	CancelTransfer Action = "cancel_transfer"
+	Leave          Action = "leave"
+	Open           Action = "open"
+)
+
+// Role is the role of the nodes that a node event acts on.
+type Role string
+
+// The node roles.
+const (
+	RoleSignaling Role = "signaling"
+	RoleRelay     Role = "relay"
+	RoleRegistry  Role = "registry"
+)
+
+// Event is one entry of the events list. Only the fields of its Kind are set.
+type Event struct {
+	// Index is the position in the events list.
+	Index       int
+	Kind        Kind
+	At          time.Duration
+	Spread      time.Duration
+	RepeatCount int
+	Period      time.Duration
+	// ForSeconds is nil if the event is instant or lasts until the end.
+	ForSeconds Distribution
+
+	// Target and Side select the sites and peers of a link or peer event.
+	Target string
+	Side   Side
+	// LinkName is empty if a link event acts on all links of the side.
+	LinkName string
+	// Blocked holds, per [Direction], the paths that a [LinkDown] event drops.
+	Blocked [2]Path
+
+	Action    Action
+	SizeBytes Distribution
+
+	// Role, Share and PickBusiest select the nodes of a node event; see [Plan.PickNodes].
+	Role        Role
+	Share       float64
+	PickBusiest bool
+	// TowardPeers is false if a [NodeLoss] event acts toward the other nodes.
+	TowardPeers bool
+	Loss        float64
+
+	linkValues override[Link]
+	peerValues override[PeerState]
+}
+
+const (
+	maxRepeatCount = 100_000
+	// maxClockOffsetSeconds is about 100 years.
+	maxClockOffsetSeconds = 3.2e9
+)
+
+func (p *parser) readEvent(v value) Event {
+	o := v.readObject()
+	defer o.checkKeys()
+	event := Event{Kind: readEnum(o.getRequired("kind"), LinkDown, LinkSet, LinkReaddress,
+		PeerCrash, PeerPause, PeerSet, PeerFileEdit, PeerAction, NodeCrash, NodePause, NodeLoss)}
+	// Which other keys are known depends on the kind.
+	o.checkMissingKeys()
+	p.readTiming(o, &event)
+	if event.Kind.IsNodeEvent() {
+		readNodeKeys(o, &event)
+		return event
+	}
+	event.Target = p.readSetName(o.getRequired("target"))
+	event.Side = readEnum(o.getOrDefault("side", string(Field)), Field, Expert)
+	if event.Kind.IsLinkEvent() {
+		event.LinkName = p.readEventLink(o.getOptional("link"), event.Side)
+	}
+	switch event.Kind {
+	case LinkDown:
+		event.Blocked = readBlockedPaths(o)
+	case LinkSet:
+		event.linkValues = readLinkValues(o.getRequired("values").readObject())
+	case PeerSet:
+		event.peerValues = readPeerValues(o.getRequired("values").readObject())
+	case PeerAction:
+		event.Action = readEnum(o.getRequired("action"), PauseVideo, ResumeVideo, Mute, Unmute,
+			SendFile, PauseTransfer, ResumeTransfer, CancelTransfer, Leave, Open)
+		if event.Action == SendFile {
+			event.SizeBytes = o.getRequired("size_bytes").readDistribution(0, maxSizeBytes)
+		}
+	}
+	return event
+}
+
+func (p *parser) readTiming(o *object, event *Event) {
+	event.At = convertSeconds(o.getRequired("at_s").readNumber(0, p.scenario.Duration.Seconds()))
+	event.Spread = o.getOptional("spread_s").readSeconds()
+	event.RepeatCount = o.getOrDefault("repeat", "1").readInteger(1, maxRepeatCount)
+	getPeriod := o.getOptional
+	if event.RepeatCount > 1 {
+		getPeriod = o.getRequired
+	}
+	event.Period = getPeriod("every_s").readSeconds()
+	if !event.Kind.IsInstant() {
+		event.ForSeconds = o.getOptional("for_s").readDistribution(0, maxSeconds)
+	}
+}
+
+// readEventLink rejects a link that no group has on side: the event would do nothing.
+func (p *parser) readEventLink(v value, side Side) string {
+	name := p.readLinkName(v)
+	hasLink := func(group Group) bool {
+		if side == Expert {
+			return group.ExpertLink == name
+		}
+		return slices.Contains(group.FieldLinks, name)
+	}
+	if v.isPresent() && !slices.ContainsFunc(p.scenario.Groups, hasLink) {
+		v.failf("no group has the link %q on the %s side", name, side)
+	}
+	return name
+}
+
+func readBlockedPaths(o *object) (blocked [2]Path) {
+	paths := map[string]Path{"all": PathAll, "direct": PathDirect, "relay": PathRelay, "control": PathControl}
+	path := paths[readEnum(o.getOrDefault("path", "all"), "all", "direct", "relay", "control")]
+	selected := readEnum(o.getOrDefault("dir", "both"), "both", "up", "down")
+	for direction, name := range directionNames {
+		if selected == name || selected == "both" {
+			blocked[direction] = path
+		}
+	}
+	return blocked
+}
+
+func readPeerValues(o *object) override[PeerState] {
+	defer o.checkKeys()
+	readOffset := func(v value) time.Duration {
+		return convertSeconds(v.readNumber(-maxClockOffsetSeconds, maxClockOffsetSeconds))
+	}
+	return slices.Concat(
+		readProperty(o.getOptional("media"), value.readBool, func(s *PeerState, x bool) { s.Media = x }),
+		readProperty(o.getOptional("clock_offset_s"), readOffset, func(s *PeerState, x time.Duration) { s.ClockOffset = x }),
+		readProperty(o.getOptional("sync_ms"), value.readMilliseconds, func(s *PeerState, x time.Duration) { s.SyncDelay = x }),
+		readProperty(o.getOptional("writable"), value.readBool, func(s *PeerState, x bool) { s.Writable = x }),
+	)
+}
+
+func readNodeKeys(o *object, event *Event) {
+	event.Role = readEnum(o.getRequired("role"), RoleSignaling, RoleRelay, RoleRegistry)
+	event.Share = o.getRequired("share").readShare()
+	event.PickBusiest = readEnum(o.getOrDefault("pick", "random"), "random", "busiest") == "busiest"
+	if event.Kind == NodeLoss {
+		event.TowardPeers = readEnum(o.getRequired("toward"), "peers", "nodes") == "peers"
+		event.Loss = o.getRequired("loss").readShare()
+	}
+}

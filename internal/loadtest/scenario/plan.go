@@ -1,0 +1,193 @@
+package scenario
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+// The range of the scale factor.
+const (
+	MinScale = 0.01
+	MaxScale = 10.0
+)
+
+// minNodeCount is the smallest scaled node count of a role.
+const minNodeCount = 3
+
+// Plan is a scenario expanded at one scale factor. It is a pure function of the
+// scenario and the factor, so each process of a run computes its own. It is
+// read-only and safe for concurrent use.
+type Plan struct {
+	Scenario *Scenario
+	Scale    float64
+	// Cluster is the scaled cluster.
+	Cluster Cluster
+	// Sites, Sessions and Links refer to each other by index.
+	Sites    []Site
+	Sessions []Session
+	Links    []LinkInstance
+	// Occurrences is ordered by start, then by position in the file.
+	Occurrences []*Occurrence
+
+	sitesBySet      map[string][]int
+	linkOccurrences map[int][]*Occurrence
+	peerOccurrences map[peerKey][]*Occurrence
+}
+
+// Site is a group of sessions whose field peers share their links.
+type Site struct {
+	Index     int
+	Group     *Group
+	Region    int
+	RelayOnly bool
+	Sessions  []int
+	// FieldLinks is in order of preference.
+	FieldLinks []int
+	// TraceOffset is the position in each trace at time 0, as a share of its length.
+	TraceOffset float64
+}
+
+// Session is one field peer and one expert peer.
+type Session struct {
+	Index      int
+	Site       int
+	ExpertLink int
+	// Initial sessions join before time 0, the others at JoinAt.
+	Initial bool
+	JoinAt  time.Duration
+	// SendsFiles is true if the field peer sends files one after another; see [Plan.DrawFileSize].
+	SendsFiles bool
+}
+
+// LinkInstance is one field link of a site, or the expert link of a session.
+type LinkInstance struct {
+	// Name is a key of [Scenario.Links].
+	Name string
+	Site int
+}
+
+// Expand draws the population and the event occurrences at a scale factor.
+func (s *Scenario) Expand(scale float64) (*Plan, error) {
+	if math.IsNaN(scale) || scale < MinScale || scale > MaxScale {
+		return nil, fmt.Errorf("scale factor %v is outside the range %v to %v", scale, MinScale, MaxScale)
+	}
+	plan := &Plan{Scenario: s, Scale: scale, Cluster: s.Cluster.applyScale(scale)}
+	sessionCount := 0
+	for _, group := range s.Groups {
+		sessionCount += plan.countSessions(&group)
+	}
+	if sessionCount > maxSessionCount {
+		return nil, fmt.Errorf("%d sessions at scale factor %v exceed the limit of %d", sessionCount, scale, maxSessionCount)
+	}
+	for index := range s.Groups {
+		plan.addGroup(&s.Groups[index])
+	}
+	plan.resolveSets()
+	if err := plan.expandEvents(); err != nil {
+		return nil, err
+	}
+	return plan, nil
+}
+
+func (c Cluster) applyScale(scale float64) Cluster {
+	scaleCount := func(count int) int {
+		// The tolerance keeps 100 x 0.07 = 7.000000000000001 from rounding up to 8.
+		return max(minNodeCount, int(math.Ceil(float64(count)*scale-1e-9)))
+	}
+	relayCount := scaleCount(c.RelayCount)
+	return Cluster{
+		SignalingCount:     scaleCount(c.SignalingCount),
+		RelayCount:         relayCount,
+		AdmissionPerSecond: c.AdmissionPerSecond * scale,
+		RelayMbps:          c.RelayMbps * float64(c.RelayCount) * scale / float64(relayCount),
+	}
+}
+
+// NewRandom returns a random stream that depends only on the seed and on labels,
+// which are strings and integers. With one stream per purpose, an edit to one
+// part of a scenario does not change the draws of another.
+func (p *Plan) NewRandom(labels ...any) *rand.Rand {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%d %#v", p.Scenario.Seed, labels))
+	return rand.New(rand.NewPCG(binary.BigEndian.Uint64(digest[:]), binary.BigEndian.Uint64(digest[8:])))
+}
+
+func roundShare(share float64, count int) int { return int(math.Round(share * float64(count))) }
+
+// pickShare returns round(share x count) distinct random indexes below count.
+func pickShare(random *rand.Rand, share float64, count int) []int {
+	return random.Perm(count)[:roundShare(share, count)]
+}
+
+func (p *Plan) countSessions(group *Group) int {
+	return max(1, roundShare(p.Scale, group.SessionCount))
+}
+
+func (p *Plan) addGroup(group *Group) {
+	firstSite, firstSession := len(p.Sites), len(p.Sessions)
+	sizes := p.NewRandom("site_size", group.Name)
+	for remaining := p.countSessions(group); remaining > 0; {
+		size := min(remaining, int(group.SiteSize.Draw(sizes)))
+		p.addSite(group, size)
+		remaining -= size
+	}
+	sites, sessions := p.Sites[firstSite:], p.Sessions[firstSession:]
+
+	regions, offsets := p.NewRandom("region", group.Name), p.NewRandom("trace_offset", group.Name)
+	for index := range sites {
+		sites[index].Region = int(p.Scenario.Region.Draw(regions))
+		sites[index].TraceOffset = offsets.Float64()
+	}
+	for _, index := range pickShare(p.NewRandom("relay_only", group.Name), group.RelayOnlyShare, len(sites)) {
+		sites[index].RelayOnly = true
+	}
+	for _, index := range pickShare(p.NewRandom("files", group.Name), group.FileShare, len(sessions)) {
+		sessions[index].SendsFiles = true
+	}
+	if group.JoinAtSeconds != nil {
+		joins := p.NewRandom("join_at_s", group.Name)
+		for index := range sessions {
+			sessions[index].JoinAt = convertSeconds(group.JoinAtSeconds.Draw(joins))
+		}
+	}
+}
+
+func (p *Plan) addSite(group *Group, sessionCount int) {
+	site := Site{Index: len(p.Sites), Group: group}
+	addLink := func(name string) int {
+		p.Links = append(p.Links, LinkInstance{Name: name, Site: site.Index})
+		return len(p.Links) - 1
+	}
+	for _, name := range group.FieldLinks {
+		site.FieldLinks = append(site.FieldLinks, addLink(name))
+	}
+	for range sessionCount {
+		site.Sessions = append(site.Sessions, len(p.Sessions))
+		p.Sessions = append(p.Sessions, Session{
+			Index:      len(p.Sessions),
+			Site:       site.Index,
+			ExpertLink: addLink(group.ExpertLink),
+			Initial:    group.JoinAtSeconds == nil,
+		})
+	}
+	p.Sites = append(p.Sites, site)
+}
+
+// GetSite returns the site of a session.
+func (p *Plan) GetSite(session int) *Site { return &p.Sites[p.Sessions[session].Site] }
+
+// ListLinks returns the indexes of a peer's link instances, in order of preference.
+func (p *Plan) ListLinks(session int, side Side) []int {
+	if side == Expert {
+		return []int{p.Sessions[session].ExpertLink}
+	}
+	return p.GetSite(session).FieldLinks
+}
+
+// DrawFileSize returns the size of file number fileIndex of a session with SendsFiles.
+func (p *Plan) DrawFileSize(session, fileIndex int) int64 {
+	return int64(p.GetSite(session).Group.FileSizeBytes.Draw(p.NewRandom("size_bytes", session, fileIndex)))
+}

@@ -1,0 +1,243 @@
+package scenario
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// value is one YAML node with its key path. Readers record the first error of the
+// document in *err and return a zero value, so callers check once, at the end.
+// Reading an absent value, whose node is nil, returns a zero value without error.
+type value struct {
+	node *yaml.Node
+	line int
+	path string
+	err  *error
+}
+
+func (v value) isPresent() bool { return v.node != nil }
+
+func (v value) failf(format string, arguments ...any) {
+	if *v.err != nil || !v.isPresent() {
+		return
+	}
+	location := fmt.Sprintf("line %d", v.line)
+	if v.path != "" {
+		location += ": " + strings.TrimPrefix(v.path, ".")
+	}
+	*v.err = fmt.Errorf("%s: %s", location, fmt.Sprintf(format, arguments...))
+}
+
+// failExpecting records that the value is not what the format requires.
+func (v value) failExpecting(expected string) {
+	switch {
+	case !v.isPresent():
+	case v.node.Kind == yaml.MappingNode:
+		v.failf("expected %s, found a map", expected)
+	case v.node.Kind == yaml.SequenceNode:
+		v.failf("expected %s, found a list of length %d", expected, len(v.node.Content))
+	case v.node.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) != 0:
+		v.failf("expected %s, found the quoted string %.80q", expected, v.node.Value)
+	default:
+		v.failf("expected %s, found %.80q", expected, v.node.Value)
+	}
+}
+
+func (v value) newChild(node *yaml.Node, line int, pathSuffix string) value {
+	if node.Kind == yaml.AliasNode {
+		node = node.Alias
+	}
+	return value{node: node, line: line, path: v.path + pathSuffix, err: v.err}
+}
+
+func (v value) hasKind(kind yaml.Kind) bool { return v.isPresent() && v.node.Kind == kind }
+
+func (v value) decodeScalar(target any) bool {
+	return v.hasKind(yaml.ScalarNode) && v.node.ShortTag() != "!!null" && v.node.Decode(target) == nil
+}
+
+func formatNumber(number float64) string { return strconv.FormatFloat(number, 'f', -1, 64) }
+
+func (v value) readNumber(minimum, maximum float64) float64 {
+	var number float64
+	if !v.decodeScalar(&number) || math.IsNaN(number) || number < minimum || number > maximum {
+		v.failExpecting("a number from " + formatNumber(minimum) + " to " + formatNumber(maximum))
+		return 0
+	}
+	return number
+}
+
+func (v value) readInteger(minimum, maximum float64) int {
+	number := v.readNumber(minimum, maximum)
+	if number != math.Trunc(number) {
+		v.failExpecting("an integer")
+	}
+	return int(number)
+}
+
+func (v value) readShare() float64 { return v.readNumber(0, 1) }
+
+func (v value) readSeconds() time.Duration { return convertSeconds(v.readNumber(0, maxSeconds)) }
+
+func (v value) readMilliseconds() time.Duration {
+	return convertSeconds(v.readNumber(0, maxSeconds*1000) / 1000)
+}
+
+func convertSeconds(seconds float64) time.Duration {
+	return time.Duration(math.Round(seconds * float64(time.Second)))
+}
+
+func (v value) readBool() bool {
+	var result bool
+	if !v.decodeScalar(&result) {
+		v.failExpecting("true or false")
+	}
+	return result
+}
+
+func (v value) readString() string {
+	var text string
+	if !v.decodeScalar(&text) || text == "" {
+		v.failExpecting("a name")
+	}
+	return text
+}
+
+func readEnum[T ~string](v value, allowed ...T) T {
+	name := T(v.readString())
+	if !slices.Contains(allowed, name) {
+		v.failExpecting(fmt.Sprintf("one of %v", allowed))
+	}
+	return name
+}
+
+// readList returns nil only if v is absent or not a list.
+func readList[T any](v value, readElement func(value) T) []T {
+	if !v.hasKind(yaml.SequenceNode) || len(v.node.Content) > maxEntryCount {
+		v.failExpecting(fmt.Sprintf("a list of at most %d entries", maxEntryCount))
+		return nil
+	}
+	elements := make([]T, len(v.node.Content))
+	for index, node := range v.node.Content {
+		elements[index] = readElement(v.newChild(node, node.Line, fmt.Sprintf("[%d]", index)))
+	}
+	return elements
+}
+
+// readTuple returns exactly length values, which are absent after an error.
+func (v value) readTuple(length int) []value {
+	if !v.hasKind(yaml.SequenceNode) || len(v.node.Content) != length {
+		v.failExpecting(fmt.Sprintf("a list of length %d", length))
+		return make([]value, length)
+	}
+	return readList(v, func(element value) value { return element })
+}
+
+// readBounds reads the first two elements of a tuple as a lower and an upper bound.
+func readBounds(tuple []value, minimum, maximum float64) (lower, upper float64) {
+	lower = tuple[0].readNumber(minimum, maximum)
+	return lower, tuple[1].readNumber(lower, maximum)
+}
+
+// object is a YAML map that records which keys its reader knows.
+type object struct {
+	value
+	keys        []string // in file order
+	values      map[string]value
+	knownKeys   []string
+	missingKeys []string
+}
+
+func (v value) readObject() *object {
+	o := &object{value: v, values: map[string]value{}}
+	o.addEntries(v)
+	return o
+}
+
+// addEntries adds the keys of source that o lacks, then those of its merge key.
+func (o *object) addEntries(source value) {
+	if !source.hasKind(yaml.MappingNode) || len(source.node.Content) > 2*maxEntryCount {
+		source.failExpecting(fmt.Sprintf("a map of at most %d keys", maxEntryCount))
+		return
+	}
+	var merged []value
+	for pair := range slices.Chunk(source.node.Content, 2) {
+		key := pair[0].Value
+		entry := o.newChild(pair[1], pair[0].Line, "."+key)
+		switch isMerge := pair[0].ShortTag() == "!!merge"; {
+		case isMerge && entry.hasKind(yaml.SequenceNode):
+			merged = entry.readTuple(len(entry.node.Content))
+		case isMerge:
+			merged = []value{entry}
+		case !o.values[key].isPresent():
+			o.keys = append(o.keys, key)
+			o.values[key] = entry
+		}
+	}
+	for _, entry := range merged {
+		o.addEntries(entry)
+	}
+}
+
+func (o *object) getOptional(key string) value {
+	o.knownKeys = append(o.knownKeys, key)
+	entry := o.values[key]
+	entry.err = o.err
+	return entry
+}
+
+func (o *object) getRequired(key string) value {
+	entry := o.getOptional(key)
+	if !entry.isPresent() {
+		o.missingKeys = append(o.missingKeys, key)
+	}
+	return entry
+}
+
+// getOrDefault returns the value of key, or the YAML scalar defaultValue.
+func (o *object) getOrDefault(key, defaultValue string) value {
+	if entry := o.getOptional(key); entry.isPresent() {
+		return entry
+	}
+	return o.newChild(&yaml.Node{Kind: yaml.ScalarNode, Value: defaultValue}, o.line, "."+key)
+}
+
+// checkKeys reports unknown keys before missing ones, since a misspelled key is both.
+func (o *object) checkKeys() {
+	for _, key := range o.keys {
+		if !slices.Contains(o.knownKeys, key) {
+			o.values[key].failf("unknown key; expected one of %v", o.knownKeys)
+		}
+	}
+	o.checkMissingKeys()
+}
+
+func (o *object) checkMissingKeys() {
+	if len(o.missingKeys) > 0 {
+		o.failf("missing key %q", o.missingKeys[0])
+	}
+}
+
+// override assigns the properties that one YAML map names and keeps the others.
+type override[T any] []func(*T)
+
+func (o override[T]) apply(target *T) {
+	for _, assign := range o {
+		assign(target)
+	}
+}
+
+// readProperty returns an override that assigns the value v, if v is present.
+func readProperty[T, P any](v value, read func(value) P, assign func(*T, P)) override[T] {
+	if !v.isPresent() {
+		return nil
+	}
+	property := read(v)
+	return override[T]{func(target *T) { assign(target, property) }}
+}
