@@ -1,0 +1,229 @@
+// Package admission holds the cluster-wide budget for joins, rejoins and relay
+// allocations, and the queue of sessions that wait for it.
+//
+// It has no I/O, goroutines or clock. The admission leader creates a Queue when it
+// is elected, calls Submit and Cancel as requests arrive, and calls Admit after
+// each Submit and at NextAdmitTime.
+package admission
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// DefaultRatePerSecond is what 12 signaling and 30 relay nodes are sized for.
+	DefaultRatePerSecond = 400
+	// MinRatePerSecond and MaxRatePerSecond limit Config.RatePerSecond.
+	MinRatePerSecond, MaxRatePerSecond = 0.01, 1_000_000
+	// DefaultCapacity holds every session of a 40,000-session cluster, with slack.
+	DefaultCapacity = 100_000
+
+	// recoveriesPerJoin gives joins a tenth of the budget while both classes wait.
+	recoveriesPerJoin = 9
+	// minRetryAfter and maxRetryAfter govern when a refused request returns: not so
+	// soon that retries become the load, and soon enough to find freed capacity.
+	minRetryAfter, maxRetryAfter = time.Second, 30 * time.Second
+)
+
+// ErrConfig reports a Config value outside its limits.
+var ErrConfig = errors.New("admission: invalid configuration")
+
+// Class is the priority of a request; a greater value is more urgent.
+type Class int
+
+// The request classes.
+const (
+	// ClassStandby allocates a standby relay path, only from otherwise unused budget.
+	ClassStandby Class = iota
+	// ClassJoin starts a new session.
+	ClassJoin
+	// ClassRecovery is a rejoin or a relay allocation for a stalled session.
+	ClassRecovery
+	classCount
+)
+
+// String returns the class name used in logs and metrics.
+func (c Class) String() string {
+	return [classCount]string{"standby", "join", "recovery"}[c]
+}
+
+// Config holds the limits of a Queue. A zero field selects its default.
+type Config struct {
+	// RatePerSecond is the most grants in any one-second window. A fractional
+	// rate above 1 is therefore rounded down.
+	RatePerSecond float64
+	// Capacity is the most entries of each class, so no class displaces another.
+	Capacity int
+}
+
+// Request asks for one admission.
+type Request struct {
+	SessionID string
+	Class     Class
+	// Age is how long the request has already waited, for example under a previous
+	// leader. It orders the entry as if it had been submitted that much earlier.
+	Age time.Duration
+}
+
+// Result is the answer to Submit: queued, or refused with RetryAfter.
+type Result struct {
+	Queued bool
+	// Position counts the current entries that will be granted earlier.
+	Position int
+	// Estimate is the time until the grant if no more urgent request arrives.
+	Estimate time.Duration
+	// RetryAfter is positive exactly when Queued is false.
+	RetryAfter time.Duration
+}
+
+// Grant is one spent admission.
+type Grant struct {
+	SessionID string
+	Class     Class
+	Waited    time.Duration
+}
+
+type entry struct {
+	sessionID string
+	class     Class
+	since     time.Time
+	sequence  uint64 // orders entries with equal since
+}
+
+func compareEntries(a, b *entry) int {
+	return cmp.Or(a.since.Compare(b.since), cmp.Compare(a.sequence, b.sequence))
+}
+
+// Queue is the budget and its waiting sessions. It is not safe for concurrent use.
+type Queue struct {
+	capacity int
+	bucket   bucket
+	// Every entry is in entries and in the list of its class, sorted by compareEntries.
+	entries             map[string]*entry
+	lists               [classCount][]*entry
+	sequence            uint64
+	recoveriesSinceJoin int // at most recoveriesPerJoin
+}
+
+// NewQueue returns a queue whose budget is empty at now, so the rate also holds
+// across a change of leader.
+func NewQueue(config Config, now time.Time) (*Queue, error) {
+	rate := cmp.Or(config.RatePerSecond, DefaultRatePerSecond)
+	if inRange := rate >= MinRatePerSecond && rate <= MaxRatePerSecond; !inRange {
+		return nil, fmt.Errorf("%w: rate %v/s is outside [%v, %v]", ErrConfig, rate, MinRatePerSecond, MaxRatePerSecond)
+	}
+	if config.Capacity < 0 {
+		return nil, fmt.Errorf("%w: capacity %d is negative", ErrConfig, config.Capacity)
+	}
+	return &Queue{
+		capacity: cmp.Or(config.Capacity, DefaultCapacity),
+		bucket:   newBucket(rate, now),
+		entries:  make(map[string]*entry),
+	}, nil
+}
+
+// Submit queues a request; only Admit grants. A session has one entry: a repeated
+// request never moves it back, and a request of a higher class replaces it.
+func (q *Queue) Submit(request Request, now time.Time) Result {
+	since := now.Add(-max(0, request.Age))
+	current := q.entries[request.SessionID]
+	switch {
+	case current == nil || request.Class > current.class:
+		if length := q.Len(request.Class); length >= q.capacity {
+			halfDrained := q.estimateWait(q.countAhead(request.Class, length/2), now)
+			return Result{RetryAfter: min(max(halfDrained, minRetryAfter), maxRetryAfter)}
+		}
+		current = q.replaceEntry(request, since)
+	case request.Class == current.class && since.Before(current.since):
+		current = q.replaceEntry(request, since)
+	}
+	position := q.countAhead(current.class, q.findIndex(current))
+	return Result{Queued: true, Position: position, Estimate: q.estimateWait(position, now)}
+}
+
+// Cancel removes the session's entry and reports whether it had one.
+func (q *Queue) Cancel(sessionID string) bool {
+	current, found := q.entries[sessionID]
+	if found {
+		index := q.findIndex(current)
+		q.lists[current.class] = slices.Delete(q.lists[current.class], index, index+1)
+		delete(q.entries, sessionID)
+	}
+	return found
+}
+
+// Admit removes and returns every entry that the budget permits at now.
+func (q *Queue) Admit(now time.Time) []Grant {
+	var grants []Grant
+	for len(q.entries) > 0 && q.bucket.takeToken(now) {
+		class := q.advanceClass()
+		first := q.lists[class][0]
+		q.lists[class][0] = nil
+		q.lists[class] = q.lists[class][1:]
+		delete(q.entries, first.sessionID)
+		grants = append(grants, Grant{SessionID: first.sessionID, Class: class, Waited: now.Sub(first.since)})
+	}
+	return grants
+}
+
+// NextAdmitTime returns the earliest time at which Admit grants, which may have
+// passed, or false if the queue is empty.
+func (q *Queue) NextAdmitTime() (time.Time, bool) {
+	return q.bucket.getReadyTime(), len(q.entries) > 0
+}
+
+// Len returns the number of waiting entries of a class.
+func (q *Queue) Len(class Class) int {
+	return len(q.lists[class])
+}
+
+func (q *Queue) replaceEntry(request Request, since time.Time) *entry {
+	q.Cancel(request.SessionID)
+	q.sequence++
+	added := &entry{sessionID: request.SessionID, class: request.Class, since: since, sequence: q.sequence}
+	q.entries[added.sessionID] = added
+	q.lists[added.class] = slices.Insert(q.lists[added.class], q.findIndex(added), added)
+	return added
+}
+
+func (q *Queue) findIndex(target *entry) int {
+	index, _ := slices.BinarySearchFunc(q.lists[target.class], target, compareEntries)
+	return index
+}
+
+// advanceClass selects the class of the next grant. The queue must not be empty.
+func (q *Queue) advanceClass() Class {
+	joinWaits := q.Len(ClassJoin) > 0
+	switch {
+	case q.Len(ClassRecovery) > 0 && (!joinWaits || q.recoveriesSinceJoin < recoveriesPerJoin):
+		if joinWaits {
+			q.recoveriesSinceJoin++
+		}
+		return ClassRecovery
+	case joinWaits:
+		q.recoveriesSinceJoin = 0
+		return ClassJoin
+	default:
+		return ClassStandby
+	}
+}
+
+// countAhead returns how many entries advanceClass serves before the one at index in class.
+func (q *Queue) countAhead(class Class, index int) int {
+	switch class {
+	case ClassRecovery:
+		return index + min(q.Len(ClassJoin), (index+q.recoveriesSinceJoin)/recoveriesPerJoin)
+	case ClassJoin:
+		return index + min(q.Len(ClassRecovery), (index+1)*recoveriesPerJoin-q.recoveriesSinceJoin)
+	default:
+		return index + q.Len(ClassRecovery) + q.Len(ClassJoin)
+	}
+}
+
+func (q *Queue) estimateWait(position int, now time.Time) time.Duration {
+	return max(0, q.bucket.getReadyTime().Sub(now)) + time.Duration(position)*q.bucket.interval
+}
