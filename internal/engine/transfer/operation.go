@@ -1,0 +1,65 @@
+package transfer
+
+import (
+	"crypto/sha256"
+	"errors"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// Operation errors that fail a transfer at once, as store.ErrDigestMismatch
+// does. An operation with any other error is repeated until DiskTimeout.
+var (
+	ErrSourceMissing = errors.New("transfer: the source is missing")
+	ErrSourceChanged = errors.New("transfer: the source changed during the transfer")
+	ErrChunkCorrupt  = errors.New("transfer: a received chunk does not match its digest")
+)
+
+// OperationKind selects what an Operation does.
+type OperationKind uint8
+
+// Operation kinds.
+const (
+	// ReadSource reads and hashes the source chunks that Chunks names by index.
+	ReadSource OperationKind = 1 + iota
+	// CloseSource releases the source. A later ReadSource opens it again.
+	CloseSource
+	// OpenFile opens an incoming file and returns its durable chunks.
+	OpenFile
+	// StoreChunks checks the digests of Chunks, writes them, syncs the file and
+	// returns its durable chunks.
+	StoreChunks
+	// VerifyFile compares the stored file with its digest.
+	VerifyFile
+	// PublishFile gives the file its final name, closes it and returns its location.
+	PublishFile
+	// RemoveFile closes the file and deletes what is stored, except a published file.
+	RemoveFile
+)
+
+// Chunk is one unit of hashing and saving.
+type Chunk struct {
+	Index  uint32
+	Data   []byte
+	Digest [sha256.Size]byte
+}
+
+// Operation is blocking disk work. A transfer has at most one outstanding, so
+// operations may run in any order or concurrently. Each needs one Result.
+type Operation struct {
+	Kind     OperationKind
+	Transfer wire.TransferID
+	Epoch    wire.Epoch
+	File     *wire.FileInfo
+	Chunks   []Chunk
+}
+
+// Result is the outcome of an Operation. It states facts about the disk, so it
+// stays valid after the epoch has changed.
+type Result struct {
+	// Operation is the completed operation. After ReadSource, its Chunks hold data.
+	Operation
+	Durable  wire.Ranges
+	Location string
+	Err      error
+}
