@@ -670,6 +670,8 @@ type Intent struct {
 	Left               bool     `protobuf:"varint,5,opt,name=left,proto3" json:"left,omitempty"`
 	PausedTransfers    []uint64 `protobuf:"fixed64,6,rep,packed,name=paused_transfers,json=pausedTransfers,proto3" json:"pausedTransfers,omitempty"`
 	CancelledTransfers []uint64 `protobuf:"fixed64,7,rep,packed,name=cancelled_transfers,json=cancelledTransfers,proto3" json:"cancelledTransfers,omitempty"`
+	// The instance has no camera or display.
+	VideoDisabled bool `protobuf:"varint,8,opt,name=video_disabled,json=videoDisabled,proto3" json:"videoDisabled,omitempty"`
 }
 
 func (x *Intent) Reset() {
@@ -725,6 +727,13 @@ func (x *Intent) GetCancelledTransfers() []uint64 {
 		return x.CancelledTransfers
 	}
 	return nil
+}
+
+func (x *Intent) GetVideoDisabled() bool {
+	if x != nil {
+		return x.VideoDisabled
+	}
+	return false
 }
 
 // One run of a peer's program.
@@ -1103,6 +1112,7 @@ func (m *Intent) CloneVT() *Intent {
 	r.VideoPaused = m.VideoPaused
 	r.Muted = m.Muted
 	r.Left = m.Left
+	r.VideoDisabled = m.VideoDisabled
 	r.PausedTransfers = protobuf_go_lite.CloneSlice(m.PausedTransfers)
 	r.CancelledTransfers = protobuf_go_lite.CloneSlice(m.CancelledTransfers)
 	if len(m.unknownFields) > 0 {
@@ -1378,6 +1388,9 @@ func (this *Intent) EqualVT(that *Intent) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualSlice(this.CancelledTransfers, that.CancelledTransfers) {
+		return false
+	}
+	if this.VideoDisabled != that.VideoDisabled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1823,6 +1836,11 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.VideoDisabled {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.VideoDisabled)
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.CancelledTransfers) > 0 {
 		for iNdEx := len(m.CancelledTransfers) - 1; iNdEx >= 0; iNdEx-- {
@@ -2318,6 +2336,7 @@ func (m *Intent) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Left)
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.PausedTransfers)
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.CancelledTransfers)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.VideoDisabled)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2934,6 +2953,16 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CancelledTransfers", wireType)
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VideoDisabled", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.VideoDisabled = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -81,8 +81,11 @@ const (
 	Result_INVALID Result = 3
 	// Waiting for admission; delay_ms is the estimate. Repeated every QueuedReplyInterval.
 	Result_QUEUED Result = 4
-	// Refused for overload, or the registry did not answer in time; resend after delay_ms.
+	// Refused for overload; resend after delay_ms.
 	Result_RETRY_LATER Result = 5
+	// The registry did not answer this node in time, and may still apply the request.
+	// Resend after delay_ms, preferably through another node.
+	Result_UNAVAILABLE Result = 6
 )
 
 // Enum value maps for Result.
@@ -94,6 +97,7 @@ var (
 		3: "INVALID",
 		4: "QUEUED",
 		5: "RETRY_LATER",
+		6: "UNAVAILABLE",
 	}
 	Result_value = map[string]int32{
 		"NO_RESULT":   0,
@@ -102,6 +106,7 @@ var (
 		"INVALID":     3,
 		"QUEUED":      4,
 		"RETRY_LATER": 5,
+		"UNAVAILABLE": 6,
 	}
 )
 
