@@ -1,0 +1,27 @@
+package subprocess
+
+import (
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// Usage is the resource consumption of one process.
+type Usage struct {
+	// CPUTime is user plus system time since the start.
+	CPUTime       time.Duration
+	ResidentBytes int64
+}
+
+// GetUsage returns the usage of the calling process, or zero on a system without /proc.
+func GetUsage() Usage {
+	process, err := procfs.Self()
+	if err != nil {
+		return Usage{}
+	}
+	stat, err := process.Stat()
+	if err != nil {
+		return Usage{}
+	}
+	return Usage{CPUTime: time.Duration(stat.CPUTime() * float64(time.Second)), ResidentBytes: int64(stat.ResidentMemory())}
+}
