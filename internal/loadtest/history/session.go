@@ -1,0 +1,302 @@
+package history
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/loadtest/oracle"
+	"github.com/galewright/galewright/internal/loadtest/scenario"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// Session is everything observed of one session. Each list is ordered by time.
+// Records may precede time 0 and follow the end of the run.
+type Session struct {
+	Description
+	// Roles has the role of each instance (one run of a peer's program), in start order.
+	Roles []wire.Role `json:"roles"`
+
+	Events   []Event         `json:"events,omitempty"`
+	Actions  []Action        `json:"actions,omitempty"`
+	Statuses []StatusReport  `json:"statuses,omitempty"`
+	Settings []SettingReport `json:"settings,omitempty"`
+	Messages []Message       `json:"messages,omitempty"`
+	Traffic  []Traffic       `json:"traffic,omitempty"`
+
+	Offers          []Offer          `json:"offers,omitempty"`
+	Transfers       []TransferReport `json:"transfers,omitempty"`
+	StoreOperations []StoreOperation `json:"store_operations,omitempty"`
+	Digests         []Digest         `json:"digests,omitempty"`
+
+	Counters []CounterSample `json:"counters,omitempty"`
+	// CapturesMs has the time of each captured frame, in milliseconds.
+	CapturesMs []int32        `json:"captures_ms,omitempty"`
+	Decodes    []DecodedFrame `json:"decodes,omitempty"`
+}
+
+// Description is what the generator adds to a session's records after the run.
+type Description struct {
+	ID string `json:"id"`
+	Labels
+	// Connections is when the network alone connects the peers.
+	Connections []oracle.Connection `json:"connections"`
+	// Registry is read after the end of the run. It is nil if the registry was
+	// unavailable or does not know the session.
+	Registry *RegistryState `json:"registry,omitempty"`
+}
+
+// RegistryState is the result of a linearizable read that starts after the run's duration.
+type RegistryState struct {
+	// State is the whole session, as an update from version 0.
+	State *wire.Update `json:"state"`
+	// Attempts has the newest attempts, in epoch order.
+	Attempts []Attempt `json:"attempts,omitempty"`
+}
+
+// Attempt is one entry of the registry's attempt history.
+type Attempt struct {
+	Epoch   wire.Epoch   `json:"epoch"`
+	Step    wire.Step    `json:"step"`
+	Outcome wire.Outcome `json:"outcome"`
+}
+
+// Stamp says when a record was taken and, as an index into Session.Roles, at which instance.
+type Stamp struct {
+	At       time.Duration `json:"at"`
+	Instance int           `json:"instance"`
+}
+
+// EventKind is the kind of an Event.
+type EventKind string
+
+// The event kinds.
+const (
+	Started EventKind = "started"
+	// Stopped is a crash or any other end of the instance.
+	Stopped   EventKind = "stopped"
+	Suspended EventKind = "suspended"
+	Resumed   EventKind = "resumed"
+	// MediaFailed and MediaRestored apply to the role, including its later instances.
+	MediaFailed   EventKind = "media_failed"
+	MediaRestored EventKind = "media_restored"
+	// FilesEdited is a peer_file_edit event, recorded before the edit.
+	FilesEdited EventKind = "files_edited"
+
+	PathOpened    EventKind = "path_opened"
+	PathConnected EventKind = "path_connected"
+	PathFailed    EventKind = "path_failed"
+	PathClosed    EventKind = "path_closed"
+)
+
+// Event is a change of an instance's run state or of one of its paths.
+type Event struct {
+	Stamp
+	Kind   EventKind   `json:"kind"`
+	Path   wire.PathID `json:"path,omitempty"`
+	Detail string      `json:"detail,omitempty"`
+}
+
+// Action is a user action that the product accepted. The call returned at At.
+type Action struct {
+	Stamp
+	Elapsed time.Duration   `json:"elapsed"`
+	Kind    scenario.Action `json:"kind"`
+	// Transfer is the target of a transfer action.
+	Transfer wire.TransferID `json:"transfer,omitempty"`
+}
+
+// Status is what the product shows to a user.
+type Status struct {
+	Status wire.Status `json:"status"`
+	Reason wire.Reason `json:"reason"`
+	Epoch  wire.Epoch  `json:"epoch"`
+}
+
+// StatusReport is a change of an instance's Status, which starts as connecting.
+type StatusReport struct {
+	Stamp
+	Value Status `json:"value"`
+}
+
+// Settings is what an instance reports as its own user's and the other user's choices.
+type Settings struct {
+	LocalVideoPaused  bool `json:"local_video_paused,omitempty"`
+	LocalMuted        bool `json:"local_muted,omitempty"`
+	RemoteVideoPaused bool `json:"remote_video_paused,omitempty"`
+	RemoteMuted       bool `json:"remote_muted,omitempty"`
+}
+
+// SettingReport is an instance's first Settings, or a change of them.
+type SettingReport struct {
+	Stamp
+	Settings
+}
+
+// Message is one signaling message as the peer sent or received it, without
+// credentials, signals and reports.
+type Message struct {
+	Stamp
+	// Socket numbers the sockets of the session.
+	Socket int `json:"socket"`
+	// Encoded is a wire.ClientMessage if Sent, and otherwise a wire.ServerMessage.
+	Sent    bool   `json:"sent,omitempty"`
+	Encoded []byte `json:"encoded"`
+}
+
+// TrafficKind is the kind of the packets in a Traffic record.
+type TrafficKind string
+
+// The traffic kinds. Probes have no authority and are not recorded.
+const (
+	Frames     TrafficKind = "frames"
+	Segments   TrafficKind = "segments"
+	Feedback   TrafficKind = "feedback"
+	Heartbeats TrafficKind = "heartbeats"
+)
+
+// Flow identifies like packets in one direction at the transport interface.
+type Flow struct {
+	Sent  bool        `json:"sent,omitempty"`
+	Path  wire.PathID `json:"path"`
+	Epoch wire.Epoch  `json:"epoch"`
+	Kind  TrafficKind `json:"kind"`
+}
+
+// Traffic is a sequence of a flow's packets, the first at At and the last Length
+// later. It spans no user action and no gap longer than MaxTrafficGap.
+type Traffic struct {
+	Stamp
+	Flow
+	Length time.Duration `json:"length"`
+	Count  int           `json:"count"`
+}
+
+// MaxTrafficGap governs when a flow starts a new Traffic record. It exceeds the
+// heartbeat period, so a steady session has one record a flow.
+const MaxTrafficGap = 1500 * time.Millisecond
+
+// Offer is a file that the product accepted for sending.
+type Offer struct {
+	Stamp
+	Transfer wire.TransferID `json:"transfer"`
+	// Size is the real size. NominalSize is the size before byte scaling.
+	Size        int64 `json:"size"`
+	NominalSize int64 `json:"nominal_size"`
+}
+
+// Progress is what the product reports of one transfer.
+type Progress struct {
+	Transfer wire.TransferID    `json:"transfer"`
+	State    wire.TransferState `json:"state"`
+	// Paused is true if either user has paused the transfer.
+	Paused bool `json:"paused,omitempty"`
+	// SavedBytes counts bytes of the real file.
+	SavedBytes int64 `json:"saved_bytes"`
+	// Goodput is nominal.
+	Goodput wire.Bitrate `json:"goodput,omitempty"`
+	Failure string       `json:"failure,omitempty"`
+}
+
+// TransferReport is a change of a transfer's Progress at one instance.
+type TransferReport struct {
+	Stamp
+	Progress
+}
+
+// StoreOperationKind is the kind of a StoreOperation.
+type StoreOperationKind string
+
+// The store operations.
+const (
+	FileOpened    StoreOperationKind = "open"
+	ChunkWritten  StoreOperationKind = "write"
+	FileSynced    StoreOperationKind = "sync"
+	FilePublished StoreOperationKind = "publish"
+	FileRemoved   StoreOperationKind = "remove"
+)
+
+// StoreOperation is a successful call of a receiver's store that returned at At.
+type StoreOperation struct {
+	Stamp
+	Elapsed  time.Duration      `json:"elapsed"`
+	Kind     StoreOperationKind `json:"kind"`
+	Transfer wire.TransferID    `json:"transfer"`
+	Epoch    wire.Epoch         `json:"epoch,omitempty"`
+	// Chunk and NominalBytes are the index and the length of a written chunk.
+	Chunk        uint32 `json:"chunk,omitempty"`
+	NominalBytes uint32 `json:"nominal_bytes,omitempty"`
+	// Durable has the [start, end) chunk ranges that an open or a sync found on disk.
+	Durable [][2]uint32 `json:"durable,omitempty"`
+}
+
+// Digest is the generator's own hash of one version of a source file or, if
+// Received, of the completed file as read from the receiver's disk.
+type Digest struct {
+	Transfer wire.TransferID `json:"transfer"`
+	Received bool            `json:"received,omitempty"`
+	Hex      string          `json:"hex"`
+}
+
+// Counters are the link shaper's nominal byte counts since the session started.
+type Counters struct {
+	FieldSent      int64 `json:"field_sent"`
+	ExpertReceived int64 `json:"expert_received"`
+	// ExpertRelayed is the part of ExpertReceived that came from a relay.
+	ExpertRelayed int64 `json:"expert_relayed"`
+}
+
+// CounterSample is the value of the Counters at one instant.
+type CounterSample struct {
+	At time.Duration `json:"at"`
+	Counters
+}
+
+// DecodedFrame is capture time (ms), decode time (ms), nominal bytes and epoch.
+// As an array it takes 16 bytes in memory and about 20 in JSON.
+type DecodedFrame [4]int32
+
+// NewDecodedFrame rounds both instants down to milliseconds.
+func NewDecodedFrame(capturedAt, decodedAt time.Duration, nominalBytes int, epoch wire.Epoch) DecodedFrame {
+	return DecodedFrame{floorMilliseconds(capturedAt), floorMilliseconds(decodedAt), int32(nominalBytes), int32(epoch)}
+}
+
+// GetCaptureTime returns when the field peer captured the frame.
+func (f DecodedFrame) GetCaptureTime() time.Duration { return time.Duration(f[0]) * time.Millisecond }
+
+// GetDecodeTime returns when the expert decoded the frame, up to 2 ms early.
+func (f DecodedFrame) GetDecodeTime() time.Duration { return time.Duration(f[1]) * time.Millisecond }
+
+// GetSize returns the nominal size in bytes.
+func (f DecodedFrame) GetSize() int { return int(f[2]) }
+
+// GetEpoch returns the epoch in the frame's header.
+func (f DecodedFrame) GetEpoch() wire.Epoch { return wire.Epoch(f[3]) }
+
+func floorMilliseconds(instant time.Duration) int32 {
+	if instant < 0 {
+		instant -= time.Millisecond - 1
+	}
+	return int32(instant / time.Millisecond)
+}
+
+func (s *Stamp) getStamp() *Stamp { return s }
+
+// visitStamps calls visit with the stamps of each list of stamped records.
+func (s *Session) visitStamps(visit func(stamps []*Stamp)) {
+	for _, stamps := range [][]*Stamp{
+		listStamps(s.Events), listStamps(s.Actions), listStamps(s.Statuses), listStamps(s.Settings), listStamps(s.Messages),
+		listStamps(s.Traffic), listStamps(s.Offers), listStamps(s.Transfers), listStamps(s.StoreOperations),
+	} {
+		visit(stamps)
+	}
+}
+
+func listStamps[Record any, Pointer interface {
+	*Record
+	getStamp() *Stamp
+}](records []Record) []*Stamp {
+	stamps := make([]*Stamp, len(records))
+	for index := range records {
+		stamps[index] = Pointer(&records[index]).getStamp()
+	}
+	return stamps
+}

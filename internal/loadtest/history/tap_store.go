@@ -1,0 +1,97 @@
+package history
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"github.com/galewright/galewright/internal/store"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// TapStore returns a store that records the successful file operations of inner.
+func (i *Instance) TapStore(inner store.Store) store.Store {
+	return storeTap{inner, i}
+}
+
+type storeTap struct {
+	inner    store.Store
+	instance *Instance
+}
+
+func (s storeTap) OpenSession(sessionID string, role wire.Role) (store.Session, error) {
+	session, err := s.inner.OpenSession(sessionID, role)
+	if err != nil {
+		return nil, err
+	}
+	return sessionTap{session, s.instance}, nil
+}
+
+type sessionTap struct {
+	store.Session
+	instance *Instance
+}
+
+func (s sessionTap) OpenFile(epoch wire.Epoch, id wire.TransferID, info *wire.FileInfo) (store.File, wire.Ranges, error) {
+	start := s.instance.recorder.now()
+	file, durable, err := s.Session.OpenFile(epoch, id, info)
+	if err != nil {
+		return nil, nil, err
+	}
+	s.instance.recordStoreOperation(start, nil, StoreOperation{Kind: FileOpened, Transfer: id, Epoch: epoch, Durable: copyRanges(durable)})
+	return &fileTap{file, s.instance, id, uint64(info.GetChunkSize())}, durable, nil
+}
+
+func (s sessionTap) RemoveFile(id wire.TransferID) error {
+	start := s.instance.recorder.now()
+	err := s.Session.RemoveFile(id)
+	s.instance.recordStoreOperation(start, err, StoreOperation{Kind: FileRemoved, Transfer: id})
+	return err
+}
+
+type fileTap struct {
+	store.File
+	instance  *Instance
+	id        wire.TransferID
+	chunkSize uint64
+}
+
+func (f *fileTap) WriteChunk(epoch wire.Epoch, index uint32, data []byte, digest [sha256.Size]byte) error {
+	start := f.instance.recorder.now()
+	err := f.File.WriteChunk(epoch, index, data, digest)
+	nominalBytes := uint32(uint64(len(data)) * wire.ChunkSize / f.chunkSize)
+	f.instance.recordStoreOperation(start, err, StoreOperation{Kind: ChunkWritten, Transfer: f.id, Epoch: epoch, Chunk: index, NominalBytes: nominalBytes})
+	return err
+}
+
+func (f *fileTap) Sync() (wire.Ranges, error) {
+	start := f.instance.recorder.now()
+	durable, err := f.File.Sync()
+	f.instance.recordStoreOperation(start, err, StoreOperation{Kind: FileSynced, Transfer: f.id, Durable: copyRanges(durable)})
+	return durable, err
+}
+
+func (f *fileTap) Publish(epoch wire.Epoch) (string, error) {
+	start := f.instance.recorder.now()
+	location, err := f.File.Publish(epoch)
+	f.instance.recordStoreOperation(start, err, StoreOperation{Kind: FilePublished, Transfer: f.id, Epoch: epoch})
+	return location, err
+}
+
+// recordStoreOperation records a call that began at start, unless it failed with err.
+func (i *Instance) recordStoreOperation(start time.Duration, err error, operation StoreOperation) {
+	if err != nil {
+		return
+	}
+	i.updateSession(func(s *Session, stamp Stamp) {
+		operation.Stamp, operation.Elapsed = stamp, stamp.At-start
+		s.StoreOperations = append(s.StoreOperations, operation)
+	})
+}
+
+func copyRanges(ranges wire.Ranges) [][2]uint32 {
+	pairs := make([][2]uint32, len(ranges))
+	for index, chunks := range ranges {
+		pairs[index] = [2]uint32{chunks.Start, chunks.End}
+	}
+	return pairs
+}
