@@ -1,0 +1,110 @@
+package netem
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/pion/stun/v4"
+
+	"github.com/galewright/galewright/internal/network/bundle"
+)
+
+const (
+	// udpHeaderSize is the size of the IPv4 and UDP headers.
+	udpHeaderSize         = 28
+	channelDataHeaderSize = 4
+)
+
+// sendDatagram passes a UDP datagram through the pipe and returns its nominal size.
+// Each record of a bundle is admitted as a packet of its own; those that arrive in
+// order travel as one datagram. The pipe owns sent.data afterwards.
+func (p *pipe) sendDatagram(now time.Duration, sent packet) (nominalSize int) {
+	wrapper, payload := unwrapDatagram(sent.data)
+	if !bundle.IsValid(payload) {
+		sent.size = udpHeaderSize + len(sent.data)
+		p.sendPacket(now, sent)
+		return sent.size
+	}
+	headerSize := udpHeaderSize + len(sent.data) - len(payload)
+	survivors := bundle.Filter(payload, func(record bundle.Record) bool {
+		single := sent
+		single.size = headerSize + record.NominalSize
+		nominalSize += single.size
+		result := p.admitPacket(now, &single)
+		if result.delayedCount > 0 {
+			single.data = wrapper.wrapPayload(bundle.Append(nil, record.NominalSize, record.Payload))
+			p.enqueueDelayed(now, single, result.delayedCount)
+		}
+		if result.inOrder {
+			sent.size += single.size
+		}
+		return result.inOrder
+	})
+	if len(survivors) == 0 {
+		return nominalSize
+	}
+	if len(survivors) < len(payload) {
+		sent.data = wrapper.wrapPayload(survivors)
+	}
+	p.enqueue(now, sent, 0)
+	return nominalSize
+}
+
+// turnWrapper is the TURN framing of a datagram: ChannelData, a Send or Data
+// indication or, if it is the zero value, none.
+type turnWrapper struct {
+	channelNumber uint16
+	indication    *stun.Message
+}
+
+var (
+	sendIndication = stun.NewType(stun.MethodSend, stun.ClassIndication).Value()
+	dataIndication = stun.NewType(stun.MethodData, stun.ClassIndication).Value()
+)
+
+// unwrapDatagram returns the framing of datagram and the part of it that is payload.
+func unwrapDatagram(datagram []byte) (turnWrapper, []byte) {
+	if len(datagram) < channelDataHeaderSize {
+		return turnWrapper{}, datagram
+	}
+	switch prefix := binary.BigEndian.Uint16(datagram); {
+	case prefix>>14 == 0b01:
+		if end := channelDataHeaderSize + int(binary.BigEndian.Uint16(datagram[2:])); end <= len(datagram) {
+			return turnWrapper{channelNumber: prefix}, datagram[channelDataHeaderSize:end]
+		}
+	case prefix == sendIndication || prefix == dataIndication:
+		if message := (&stun.Message{Raw: datagram}); message.Decode() == nil {
+			if payload, err := message.Get(stun.AttrData); err == nil {
+				return turnWrapper{indication: message}, payload
+			}
+		}
+	}
+	return turnWrapper{}, datagram
+}
+
+// wrapPayload returns a datagram with the same framing around another payload.
+func (w turnWrapper) wrapPayload(payload []byte) []byte {
+	switch {
+	case w.channelNumber != 0:
+		datagram := make([]byte, 0, channelDataHeaderSize+len(payload))
+		datagram = binary.BigEndian.AppendUint16(datagram, w.channelNumber)
+		datagram = binary.BigEndian.AppendUint16(datagram, uint16(len(payload)))
+		return append(datagram, payload...)
+	case w.indication != nil:
+		message := &stun.Message{Type: w.indication.Type, TransactionID: w.indication.TransactionID}
+		message.WriteHeader()
+		for _, attribute := range w.indication.Attributes {
+			switch attribute.Type {
+			case stun.AttrData:
+				message.Add(stun.AttrData, payload)
+			case stun.AttrFingerprint:
+				_ = stun.Fingerprint.AddTo(message) // never fails
+			default:
+				message.Add(attribute.Type, attribute.Value)
+			}
+		}
+		return message.Raw
+	default:
+		return payload
+	}
+}

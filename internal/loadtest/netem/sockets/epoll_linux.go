@@ -1,0 +1,185 @@
+package sockets
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"net/netip"
+	"os"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/galewright/galewright/internal/network"
+)
+
+const (
+	// receiveBufferSize is requested so that the kernel drops nothing while the
+	// reading goroutine is descheduled. It is a limit, not an allocation.
+	receiveBufferSize = 4 << 20
+	// eventBatchSize is the number of ready sockets that one epoll_wait returns.
+	eventBatchSize = 256
+)
+
+// Factory opens sockets.
+type Factory struct {
+	// epoll is itself registered with the runtime's poller, so waiting for it
+	// parks a goroutine instead of blocking a thread.
+	epoll      *os.File
+	epollConn  syscall.RawConn
+	readerDone chan struct{}
+
+	mutex   sync.Mutex // protects sockets
+	sockets map[int]*udpSocket
+}
+
+// NewFactory returns a factory, which the caller closes after its sockets.
+func NewFactory() (*Factory, error) {
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("epoll_create1", err)
+	}
+	if err := unix.SetNonblock(descriptor, true); err != nil {
+		return nil, errors.Join(os.NewSyscallError("fcntl", err), unix.Close(descriptor))
+	}
+	f := &Factory{
+		epoll:      os.NewFile(uintptr(descriptor), "epoll"),
+		readerDone: make(chan struct{}),
+		sockets:    map[int]*udpSocket{},
+	}
+	if f.epollConn, err = f.epoll.SyscallConn(); err != nil {
+		return nil, errors.Join(err, f.epoll.Close())
+	}
+	go f.readSockets()
+	return f, nil
+}
+
+// Close stops the reading goroutine.
+func (f *Factory) Close() error {
+	err := f.epoll.Close()
+	<-f.readerDone
+	return err
+}
+
+// readSockets reads one datagram per ready socket and round. epoll is level
+// triggered, so no read is spent on finding a socket empty.
+func (f *Factory) readSockets() {
+	defer close(f.readerDone)
+	events := make([]unix.EpollEvent, eventBatchSize)
+	buffer := make([]byte, math.MaxUint16)
+	var readyCount int
+	pollEvents := func(descriptor uintptr) bool {
+		// With a timeout of 0 and valid arguments, epoll_wait cannot fail.
+		readyCount, _ = unix.EpollWait(int(descriptor), events, 0)
+		return readyCount > 0
+	}
+	for f.epollConn.Read(pollEvents) == nil {
+		for _, event := range events[:readyCount] {
+			f.mutex.Lock()
+			socket := f.sockets[int(event.Fd)]
+			f.mutex.Unlock()
+			if socket != nil {
+				socket.readDatagram(buffer)
+			}
+		}
+	}
+}
+
+// DialTCP connects to address from the IP local.
+func (*Factory) DialTCP(ctx context.Context, local netip.Addr, address string) (net.Conn, error) {
+	dialer := net.Dialer{
+		LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(local, 0)),
+		KeepAlive: -1,
+		// A port that bind picks is unavailable to every connect on the machine,
+		// whatever its IP: 28,000 of them would exhaust the ephemeral range.
+		Control: func(_, _ string, conn syscall.RawConn) error {
+			return conn.Control(func(descriptor uintptr) {
+				_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
+			})
+		},
+	}
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+// ListenUDP binds an ephemeral port on the IPv4 address local.
+func (f *Factory) ListenUDP(local netip.Addr, receive network.Receiver) (network.Socket, error) {
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("socket", err)
+	}
+	socket := &udpSocket{factory: f, descriptor: descriptor, receive: receive}
+	f.mutex.Lock()
+	f.sockets[descriptor] = socket
+	f.mutex.Unlock()
+	if err := socket.bindAndRegister(local); err != nil {
+		return nil, errors.Join(fmt.Errorf("listen on %s: %w", local, err), socket.Close())
+	}
+	return socket, nil
+}
+
+type udpSocket struct {
+	factory *Factory
+	address netip.AddrPort
+	receive network.Receiver
+
+	// mutex keeps descriptor from being closed and reused during a system call.
+	mutex      sync.RWMutex
+	descriptor int // -1 after Close, which makes system calls fail
+}
+
+func (s *udpSocket) bindAndRegister(local netip.Addr) error {
+	if err := unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, receiveBufferSize); err != nil {
+		return err
+	}
+	if err := unix.Bind(s.descriptor, &unix.SockaddrInet4{Addr: local.As4()}); err != nil {
+		return err
+	}
+	bound, err := unix.Getsockname(s.descriptor)
+	if err != nil {
+		return err
+	}
+	s.address = convertAddress(bound)
+	controlErr := s.factory.epollConn.Control(func(epoll uintptr) {
+		event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(s.descriptor)}
+		err = unix.EpollCtl(int(epoll), unix.EPOLL_CTL_ADD, s.descriptor, &event)
+	})
+	return errors.Join(controlErr, err)
+}
+
+func convertAddress(address unix.Sockaddr) netip.AddrPort {
+	inet := address.(*unix.SockaddrInet4)
+	return netip.AddrPortFrom(netip.AddrFrom4(inet.Addr), uint16(inet.Port))
+}
+
+func (s *udpSocket) readDatagram(buffer []byte) {
+	s.mutex.RLock()
+	length, source, err := unix.Recvfrom(s.descriptor, buffer, 0)
+	s.mutex.RUnlock()
+	if err == nil {
+		s.receive(bytes.Clone(buffer[:length]), convertAddress(source))
+	}
+}
+
+func (s *udpSocket) WriteTo(packet []byte, destination netip.AddrPort) error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	address := unix.SockaddrInet4{Addr: destination.Addr().As4(), Port: int(destination.Port())}
+	return os.NewSyscallError("sendto", unix.Sendto(s.descriptor, packet, 0, &address))
+}
+
+func (s *udpSocket) LocalAddr() netip.AddrPort { return s.address }
+
+func (s *udpSocket) Close() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.factory.mutex.Lock()
+	delete(s.factory.sockets, s.descriptor)
+	s.factory.mutex.Unlock()
+	err := unix.Close(s.descriptor)
+	s.descriptor = -1
+	return os.NewSyscallError("close", err)
+}
