@@ -1,0 +1,77 @@
+package registry
+
+import (
+	"slices"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+func (m *mutation) beginAttempt(begin *wire.BeginAttempt, command *PeerRequest) {
+	admitsInstance := begin.Step == wire.Step_REJOIN && !m.session.areBothAdmitted()
+	if admitsInstance {
+		m.endOpenAttempt(wire.Outcome_SUPERSEDED)
+	} else {
+		m.endOpenAttempt(wire.Outcome_FAILED)
+	}
+	grant := m.grant
+	grant.Epoch++
+	grant.Step, grant.Outcome, grant.TimeoutMs = begin.Step, wire.Outcome_OPEN, begin.TimeoutMs
+	grant.Reason, grant.Evidence = begin.Reason, begin.Evidence
+	m.markChanged(&grant.Version)
+
+	lastOldPathID := m.session.LastPathId
+	if begin.Step != wire.Step_WAIT {
+		m.session.EscalatedEpoch = grant.Epoch
+		if begin.Step == wire.Step_REJOIN {
+			m.rebuildPaths(command, admitsInstance)
+		} else {
+			grant.PreferredPath = m.putPathInUse(getPathKind(begin.Step), begin.UsePath, command)
+		}
+	}
+	m.recordAttempt(command, lastOldPathID)
+}
+
+// recordAttempt appends the grant's attempt, which created the paths after lastOldPathID.
+func (m *mutation) recordAttempt(command *PeerRequest, lastOldPathID uint32) {
+	grant := m.grant
+	attempt := &Attempt{
+		Epoch: grant.Epoch, Step: grant.Step, Outcome: grant.Outcome, Reason: grant.Reason, Evidence: grant.Evidence,
+		Requester: command.Role, StartedAtMs: m.timeMs, UsedPath: command.Request.GetBeginAttempt().UsePath,
+	}
+	for _, placement := range m.session.Placements {
+		if config := placement.Config; config.Id > lastOldPathID {
+			attempt.CreatedPaths = append(attempt.CreatedPaths, &CreatedPath{Id: config.Id, Kind: config.Kind, RelayId: config.RelayId})
+		}
+	}
+	if len(m.session.Attempts) == MaxAttemptHistory {
+		m.session.Attempts = slices.Delete(m.session.Attempts, 0, 1)
+	}
+	m.session.Attempts = append(m.session.Attempts, attempt)
+}
+
+func (m *mutation) completeAttempt(pathID uint32) {
+	m.endOpenAttempt(wire.Outcome_RECOVERED)
+	m.getNewestAttempt().RecoveredPath = pathID
+	m.session.RecoveredEpoch = m.grant.Epoch
+	m.activatePath(pathID)
+}
+
+func (m *mutation) timeOutAttempt(epoch uint64) Result {
+	if m.grant.Epoch != epoch || m.grant.Outcome != wire.Outcome_OPEN {
+		return rejectAsStale("the attempt has ended")
+	}
+	m.endOpenAttempt(wire.Outcome_TIMED_OUT)
+	return applied
+}
+
+// endOpenAttempt is the only transition to a terminal state. Without an open attempt it does nothing.
+func (m *mutation) endOpenAttempt(outcome wire.Outcome) {
+	if m.grant.Outcome != wire.Outcome_OPEN {
+		return
+	}
+	attempt := m.getNewestAttempt()
+	m.grant.Outcome, attempt.Outcome, attempt.EndedAtMs = outcome, outcome, m.timeMs
+	m.markChanged(&m.grant.Version)
+}
+
+func (m *mutation) getNewestAttempt() *Attempt { return m.session.Attempts[len(m.session.Attempts)-1] }

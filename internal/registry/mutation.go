@@ -1,0 +1,96 @@
+package registry
+
+import (
+	"errors"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// mutation is the execution of one command on one session. All its visible
+// changes share one new session version.
+type mutation struct {
+	session *Session
+	grant   *wire.Grant
+	version uint64
+	timeMs  int64
+	clockMs uint64
+}
+
+func (r *Registry) beginMutation(session *Session, timeMs int64) *mutation {
+	return &mutation{session: session, grant: session.Grant, version: session.Version + 1, timeMs: timeMs, clockMs: r.clockMs}
+}
+
+// markChanged raises the session's version and sets partVersion to it.
+func (m *mutation) markChanged(partVersion *uint64) {
+	m.session.Version, *partVersion = m.version, m.version
+}
+
+func (m *mutation) execute(command *Command) Result {
+	switch {
+	case command.Create:
+		return applied
+	case command.Register != nil:
+		return m.registerInstance(command.Register)
+	case command.Request != nil:
+		return m.executeRequest(command.Request)
+	case m.session.HasEnded():
+		return sessionEnded
+	case command.TimeOutEpoch != 0:
+		return m.timeOutAttempt(command.TimeOutEpoch)
+	case command.RetirePath != 0:
+		return m.retirePath(command.RetirePath)
+	case command.SetCredentials != nil:
+		return m.setCredentials(command.SetCredentials)
+	case command.SetDegraded != nil:
+		m.session.Degraded = *command.SetDegraded
+		return applied
+	case command.End != wire.Reason_NO_REASON:
+		m.endSession(command.End)
+		return applied
+	}
+	return rejectAsInvalid(errors.New("the command has no operation"))
+}
+
+func (m *mutation) executeRequest(command *PeerRequest) Result {
+	if result := m.session.CheckRequest(command); result.Code != wire.Result_APPLIED {
+		return result
+	}
+	m.session.ActiveClockMs = m.clockMs
+	switch operation := command.Request.Operation.(type) {
+	case *wire.Request_BeginAttempt:
+		m.beginAttempt(operation.BeginAttempt, command)
+	case *wire.Request_CompleteAttempt:
+		m.completeAttempt(operation.CompleteAttempt.Path)
+	case *wire.Request_AddPath:
+		m.createPath(operation.AddPath.Kind, command)
+	case *wire.Request_DropPath:
+		m.dropPaths(func(path *wire.Path) bool { return path.Id == operation.DropPath.Path })
+	case *wire.Request_SetIntent:
+		m.setIntent(command.Role, operation.SetIntent)
+	case *wire.Request_ChangeTransfers:
+		return m.changeTransfers(command.Role, operation.ChangeTransfers.GetChanges())
+	}
+	return applied
+}
+
+func (m *mutation) setIntent(role wire.Role, intent *wire.Intent) {
+	participant := m.session.getParticipant(role)
+	participant.Peer.Intent = intent
+	m.markChanged(&participant.Version)
+	m.cancelListedTransfers()
+	m.pruneTransfers()
+	if intent.Left {
+		m.endSession(wire.Reason_USER_LEFT)
+	}
+}
+
+func (m *mutation) endSession(reason wire.Reason) {
+	m.session.EndReason, m.session.EndedAtMs, m.session.ActiveClockMs = reason, m.timeMs, m.clockMs
+	m.session.Degraded = false
+	m.endOpenAttempt(wire.Outcome_CANCELLED)
+	m.dropPaths(func(*wire.Path) bool { return true })
+	for _, transfer := range m.session.Transfers {
+		m.abandonTransfer(transfer, "the session ended")
+	}
+	m.pruneTransfers()
+}

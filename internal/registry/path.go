@@ -1,0 +1,121 @@
+package registry
+
+import (
+	"slices"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// getPathKind returns the kind of the single path that step puts in use, if there is one.
+func getPathKind(step wire.Step) wire.PathKind {
+	switch step {
+	case wire.Step_PATH_RESTART:
+		return wire.PathKind_DIRECT
+	case wire.Step_RELAY_FALLBACK:
+		return wire.PathKind_RELAY
+	}
+	return wire.PathKind_NO_PATH_KIND
+}
+
+// createPath adds a spare path with the servers that command carries for kind.
+func (m *mutation) createPath(kind wire.PathKind, command *PeerRequest) *wire.Path {
+	placement := command.Relay
+	if kind == wire.PathKind_DIRECT {
+		placement = &Placement{Config: &wire.PathConfig{ServerUrls: command.StunUrls}}
+	}
+	m.session.LastPathId++
+	path := &wire.Path{Id: m.session.LastPathId, Kind: kind}
+	placement.Config.Id, placement.Config.Kind = path.Id, kind
+	m.grant.Paths = append(m.grant.Paths, path)
+	m.session.Placements = append(m.session.Placements, placement)
+	m.markChanged(&placement.Version)
+	m.markChanged(&m.grant.Version)
+	return path
+}
+
+// putPathInUse puts the path pathID in use, or a new one if pathID is 0, and
+// returns its ID. It drops the other paths of kind, except the active one.
+func (m *mutation) putPathInUse(kind wire.PathKind, pathID uint32, command *PeerRequest) uint32 {
+	used := m.grant.FindPath(wire.PathID(pathID))
+	if used == nil {
+		used = m.createPath(kind, command)
+	} else if rates := command.Relay.GetConfig(); rates != nil {
+		placement := m.session.FindPlacement(pathID)
+		placement.Config.StartRate, placement.Config.MaxRate = rates.StartRate, rates.MaxRate
+		m.markChanged(&placement.Version)
+	}
+	used.InUse = true
+	m.dropPaths(func(path *wire.Path) bool { return path.Kind == kind && path != used && path.Id != m.grant.ActivePath })
+	return used.Id
+}
+
+// rebuildPaths is the side effect of a rejoin. Without a relay, it creates the direct path only.
+func (m *mutation) rebuildPaths(command *PeerRequest, admitsInstance bool) {
+	wasRelayed := m.grant.FindPath(wire.PathID(m.grant.ActivePath)).GetKind() == wire.PathKind_RELAY
+	if admitsInstance {
+		m.grant.FieldGeneration = m.session.GetPeer(wire.Role_FIELD).GetGeneration()
+		m.grant.ExpertGeneration = m.session.GetPeer(wire.Role_EXPERT).GetGeneration()
+		m.dropPaths(func(*wire.Path) bool { return true })
+	}
+	m.grant.PreferredPath = m.putPathInUse(wire.PathKind_DIRECT, 0, command)
+	if command.Relay != nil {
+		if relayPathID := m.putPathInUse(wire.PathKind_RELAY, 0, command); wasRelayed {
+			m.grant.PreferredPath = relayPathID
+		}
+	}
+}
+
+// activatePath keeps the path pathID, and the newest path of the other kind as a spare.
+func (m *mutation) activatePath(pathID uint32) {
+	active := m.grant.FindPath(wire.PathID(pathID))
+	m.grant.ActivePath, m.grant.PreferredPath = pathID, pathID
+	var spare *wire.Path
+	for _, path := range m.grant.Paths {
+		if path.Kind != active.Kind {
+			spare, path.InUse = path, false
+		}
+	}
+	m.dropPaths(func(path *wire.Path) bool { return path != active && path != spare })
+}
+
+// dropPaths closes the matching paths. If the preferred path is among them, the
+// active path becomes preferred, or else the newest path in use.
+func (m *mutation) dropPaths(matches func(*wire.Path) bool) {
+	grant := m.grant
+	isDropped := func(id uint32) bool { return grant.FindPath(wire.PathID(id)) == nil }
+	grant.Paths = slices.DeleteFunc(grant.Paths, matches)
+	m.session.Placements = slices.DeleteFunc(m.session.Placements, func(p *Placement) bool { return isDropped(p.Config.Id) })
+	if isDropped(grant.ActivePath) {
+		grant.ActivePath = 0
+	}
+	if isDropped(grant.PreferredPath) {
+		grant.PreferredPath = grant.ActivePath
+		for _, path := range grant.Paths {
+			if path.InUse && grant.ActivePath == 0 {
+				grant.PreferredPath = path.Id
+			}
+		}
+	}
+	m.markChanged(&grant.Version)
+}
+
+func (m *mutation) retirePath(pathID uint32) Result {
+	path := m.grant.FindPath(wire.PathID(pathID))
+	if path == nil {
+		return pathNotFound
+	}
+	if !path.Retired {
+		path.Retired = true
+		m.markChanged(&m.grant.Version)
+	}
+	return applied
+}
+
+func (m *mutation) setCredentials(description *wire.Description) Result {
+	placement := m.session.FindPlacement(description.Path)
+	if placement == nil {
+		return pathNotFound
+	}
+	placement.IceUfrag, placement.IcePassword = description.IceUfrag, description.IcePassword
+	return applied
+}

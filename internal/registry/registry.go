@@ -1,0 +1,178 @@
+// Package registry is the replicated state machine of one shard: sessions, peer
+// instances, attempts, paths, intents and transfers.
+//
+// It is deterministic: times and random values arrive in commands. Every command
+// except a sweep is idempotent, so a proposer may repeat one whose outcome it
+// does not know.
+package registry
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// FormatVersion is the version of encoded commands and snapshots.
+const FormatVersion = 1
+
+// Limits per session.
+const (
+	// MaxAttemptHistory is the number of attempts kept for inspection.
+	MaxAttemptHistory = 32
+	// MaxFinishedTransferCount is the number of finished transfers kept. It covers
+	// all unfinished transfers of both senders ending at once.
+	MaxFinishedTransferCount = 2 * wire.MaxUnfinishedTransferCount
+	// MaxSavedRangeCount keeps a full update below wire.MaxServerMessageSize.
+	MaxSavedRangeCount = 1 << 16
+	// maxReplacedCount is the number of replaced instances remembered per role.
+	maxReplacedCount = 32
+)
+
+// ErrUnsupportedFormat reports data written by a version with another format.
+var ErrUnsupportedFormat = errors.New("registry: unsupported format version")
+
+// Result is the outcome of a command.
+type Result struct {
+	// Code is APPLIED, STALE or INVALID. For a peer's request that would apply, it
+	// is QUEUED if admission is missing, and RETRY_LATER if a relay is missing.
+	Code    wire.Result
+	Message string
+	// Error is set if the command's session or instance is not current.
+	Error wire.ErrorCode
+	// SweptSessionIDs lists, sorted, the sessions that a sweep ended or deleted.
+	SweptSessionIDs []string
+}
+
+var (
+	applied         = Result{Code: wire.Result_APPLIED}
+	sessionEnded    = rejectAsStale("the session has ended")
+	sessionNotFound = Result{
+		Code: wire.Result_INVALID, Error: wire.ErrorCode_SESSION_NOT_FOUND, Message: "the session does not exist",
+	}
+	instanceReplaced = Result{
+		Code: wire.Result_INVALID, Error: wire.ErrorCode_INSTANCE_REPLACED, Message: "a newer instance has taken over",
+	}
+)
+
+func rejectAsStale(message string) Result { return Result{Code: wire.Result_STALE, Message: message} }
+
+func rejectAsInvalid(err error) Result {
+	return Result{Code: wire.Result_INVALID, Message: err.Error()}
+}
+
+// Registry is one replica of one shard. It is not safe for concurrent use.
+type Registry struct {
+	// clockMs is the shard clock: the sum of the sweeps' elapsed times.
+	clockMs  uint64
+	sessions map[string]*Session
+}
+
+// New returns an empty registry.
+func New() *Registry { return &Registry{sessions: map[string]*Session{}} }
+
+// GetSession returns the session with the given ID, or nil. The caller must not
+// modify it, and later commands do.
+func (r *Registry) GetSession(id string) *Session { return r.sessions[id] }
+
+// ListSessionIDs returns the IDs of all sessions, sorted.
+func (r *Registry) ListSessionIDs() []string { return slices.Sorted(maps.Keys(r.sessions)) }
+
+// GetClockMs returns the shard clock.
+func (r *Registry) GetClockMs() uint64 { return r.clockMs }
+
+// Encode sets the command's format version and returns its log entry.
+func (c *Command) Encode() []byte {
+	c.FormatVersion = FormatVersion
+	encoded, _ := c.MarshalVT() // Generated encoders have no failure case.
+	return encoded
+}
+
+// Apply executes an encoded command and returns its [Result]. It panics on an
+// entry that it cannot read, because a replica that skipped one would diverge.
+func (r *Registry) Apply(encoded []byte) any {
+	command := new(Command)
+	err := command.UnmarshalVT(encoded)
+	if err = errors.Join(err, checkFormat(command.FormatVersion)); err != nil {
+		panic(fmt.Errorf("registry: decode committed command: %w", err))
+	}
+	if command.Sweep != nil {
+		return r.sweep(command.Sweep, command.TimeMs)
+	}
+	session := r.sessions[command.SessionId]
+	if session == nil {
+		mayCreate := command.Create || command.Register.GetTokenRecent() && !command.Register.GetSessionKnown()
+		if !mayCreate {
+			return sessionNotFound
+		}
+		session = &Session{
+			Id: command.SessionId, Version: 1, Grant: &wire.Grant{Version: 1},
+			CreatedAtMs: command.TimeMs, ActiveClockMs: r.clockMs,
+		}
+		r.sessions[session.Id] = session
+	} else if command.Create {
+		return rejectAsStale("the session exists")
+	}
+	return r.beginMutation(session, command.TimeMs).execute(command)
+}
+
+func (r *Registry) sweep(sweep *Sweep, timeMs int64) Result {
+	// A change between two sweeps carries the earlier one's clock reading. Measuring
+	// ages before advancing the clock keeps them from exceeding the real age.
+	previousClockMs := r.clockMs
+	r.clockMs += sweep.ElapsedMs
+	for _, id := range sweep.ActiveSessionIds {
+		if session := r.sessions[id]; session != nil && !session.HasEnded() {
+			session.ActiveClockMs = r.clockMs
+		}
+	}
+	result := applied
+	for id, session := range r.sessions {
+		switch {
+		case session.HasEnded() && session.ActiveClockMs+sweep.RetentionMs <= previousClockMs:
+			delete(r.sessions, id)
+		case !session.HasEnded() && session.ActiveClockMs+sweep.IdleTimeoutMs <= previousClockMs:
+			r.beginMutation(session, timeMs).endSession(wire.Reason_EXPIRED)
+		default:
+			continue
+		}
+		result.SweptSessionIDs = append(result.SweptSessionIDs, id)
+	}
+	slices.Sort(result.SweptSessionIDs)
+	return result
+}
+
+// Snapshot serializes the whole state. Equal states give equal bytes.
+func (r *Registry) Snapshot() ([]byte, error) {
+	snapshot := &Snapshot{FormatVersion: FormatVersion, ClockMs: r.clockMs}
+	for _, id := range r.ListSessionIDs() {
+		snapshot.Sessions = append(snapshot.Sessions, r.sessions[id])
+	}
+	return snapshot.MarshalVT()
+}
+
+// Restore replaces the whole state with a snapshot.
+func (r *Registry) Restore(encoded []byte) error {
+	snapshot := new(Snapshot)
+	if err := snapshot.UnmarshalVT(encoded); err != nil {
+		return fmt.Errorf("registry: decode snapshot: %w", err)
+	}
+	if err := checkFormat(snapshot.FormatVersion); err != nil {
+		return err
+	}
+	r.clockMs = snapshot.ClockMs
+	r.sessions = make(map[string]*Session, len(snapshot.Sessions))
+	for _, session := range snapshot.Sessions {
+		r.sessions[session.Id] = session
+	}
+	return nil
+}
+
+func checkFormat(version uint32) error {
+	if version != FormatVersion {
+		return fmt.Errorf("%w: %d, expected %d", ErrUnsupportedFormat, version, FormatVersion)
+	}
+	return nil
+}

@@ -1,0 +1,178 @@
+package registry
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// maxFailureSize is the length in bytes to which a peer's failure message is truncated.
+const maxFailureSize = 256
+
+func (m *mutation) changeTransfers(role wire.Role, changes []*wire.TransferChange) Result {
+	transfers := m.session.indexTransfers()
+	if err := checkSavedRanges(transfers, changes); err != nil {
+		return rejectAsInvalid(err)
+	}
+	unfinishedCount := m.session.countUnfinishedTransfers(role)
+	hasOffer := false
+	for _, change := range changes {
+		transfer := transfers[change.Id]
+		if transfer == nil && change.Offer != nil {
+			transfer = m.createTransfer(role, change)
+			transfers[change.Id], hasOffer = transfer, true
+			if unfinishedCount++; unfinishedCount > wire.MaxUnfinishedTransferCount {
+				m.failTransfer(transfer, fmt.Sprintf("the sender is at the limit of %d unfinished transfers", wire.MaxUnfinishedTransferCount))
+			}
+		}
+		switch {
+		case transfer == nil || transfer.State.IsTerminal():
+		case change.State == wire.TransferState_TRANSFER_FAILED:
+			// Once the digest is verified, only the receiver knows whether the file was published.
+			if role != transfer.Sender || transfer.State == wire.TransferState_TRANSFER_ACTIVE {
+				m.failTransfer(transfer, cmp.Or(change.Failure, "the peer gave no reason"))
+			}
+		case role != transfer.Sender:
+			m.recordProgress(transfer, change)
+		}
+	}
+	if hasOffer {
+		m.cancelListedTransfers()
+	}
+	m.pruneTransfers()
+	return applied
+}
+
+func checkSavedRanges(transfers map[uint64]*wire.Transfer, changes []*wire.TransferChange) error {
+	rangeCount := 0
+	for _, transfer := range transfers {
+		rangeCount += len(transfer.Saved)
+	}
+	for _, change := range changes {
+		transfer := transfers[change.Id]
+		if transfer == nil {
+			continue
+		}
+		for _, saved := range change.Saved {
+			if chunkCount := transfer.File.GetChunkCount(); saved.Start >= saved.End || saved.End > chunkCount {
+				return fmt.Errorf("transfer %d: range [%d, %d) is empty or exceeds the chunk count %d", change.Id, saved.Start, saved.End, chunkCount)
+			}
+			if rangeCount++; rangeCount > MaxSavedRangeCount {
+				return fmt.Errorf("the session is at the limit of %d saved ranges", MaxSavedRangeCount)
+			}
+		}
+	}
+	return nil
+}
+
+func (m *mutation) createTransfer(sender wire.Role, change *wire.TransferChange) *wire.Transfer {
+	transfer := &wire.Transfer{Id: change.Id, Sender: sender, File: change.Offer}
+	m.session.Transfers = append(m.session.Transfers, transfer)
+	m.setTransferState(transfer, wire.TransferState_TRANSFER_ACTIVE)
+	return transfer
+}
+
+// recordProgress applies a change from the receiver. The transfer is unbound or
+// bound to the receiver's store, because a change of store fails bound transfers.
+func (m *mutation) recordProgress(transfer *wire.Transfer, change *wire.TransferChange) {
+	previous := wire.Ranges(transfer.Saved)
+	saved := previous.Union(change.Saved)
+	if transfer.StoreId == "" || saved.CountChunks() > previous.CountChunks() {
+		transfer.StoreId, transfer.Saved = m.session.GetPeer(transfer.Sender.Other()).Instance.StoreId, saved
+		m.markChanged(&transfer.Version)
+	}
+	switch change.State {
+	case wire.TransferState_TRANSFER_FINALIZING:
+		if transfer.State == wire.TransferState_TRANSFER_ACTIVE && saved.CountChunks() == transfer.File.GetChunkCount() {
+			m.setTransferState(transfer, change.State)
+		}
+	case wire.TransferState_TRANSFER_COMPLETED:
+		if transfer.State == wire.TransferState_TRANSFER_FINALIZING {
+			m.setTransferState(transfer, change.State)
+		}
+	}
+}
+
+// cancelListedTransfers cancels the active transfers that either peer's intent lists.
+func (m *mutation) cancelListedTransfers() {
+	transfers := m.session.indexTransfers()
+	for _, role := range []wire.Role{wire.Role_FIELD, wire.Role_EXPERT} {
+		for _, id := range m.session.GetPeer(role).GetIntent().GetCancelledTransfers() {
+			if transfer := transfers[id]; transfer.GetState() == wire.TransferState_TRANSFER_ACTIVE {
+				m.setTransferState(transfer, wire.TransferState_TRANSFER_CANCELLED)
+			}
+		}
+	}
+}
+
+// abandonTransfersOfStore fails the transfers that need the previous store of
+// role. A finalizing transfer no longer needs its sender.
+func (m *mutation) abandonTransfersOfStore(role wire.Role) {
+	for _, transfer := range m.session.Transfers {
+		if transfer.Sender == role && transfer.State == wire.TransferState_TRANSFER_ACTIVE {
+			m.abandonTransfer(transfer, "the sender moved to another store")
+		} else if transfer.Sender != role && transfer.StoreId != "" {
+			m.abandonTransfer(transfer, "the receiver moved to another store")
+		}
+	}
+	m.pruneTransfers()
+}
+
+// abandonTransfer fails a transfer, unless it is finished, without word from its receiver.
+func (m *mutation) abandonTransfer(transfer *wire.Transfer, cause string) {
+	switch transfer.State {
+	case wire.TransferState_TRANSFER_ACTIVE:
+		m.failTransfer(transfer, cause)
+	case wire.TransferState_TRANSFER_FINALIZING:
+		m.failTransfer(transfer, cause+" after the digest was verified; the file is either complete or absent")
+	}
+}
+
+func (m *mutation) failTransfer(transfer *wire.Transfer, failure string) {
+	transfer.Failure = strings.Clone(strings.ToValidUTF8(failure[:min(len(failure), maxFailureSize)], ""))
+	m.setTransferState(transfer, wire.TransferState_TRANSFER_FAILED)
+}
+
+func (m *mutation) setTransferState(transfer *wire.Transfer, state wire.TransferState) {
+	transfer.State = state
+	m.markChanged(&transfer.Version)
+}
+
+// pruneTransfers deletes the transfers that finished first, down to MaxFinishedTransferCount.
+func (m *mutation) pruneTransfers() {
+	if len(m.session.Transfers) <= MaxFinishedTransferCount {
+		return
+	}
+	finished := slices.DeleteFunc(slices.Clone(m.session.Transfers), func(t *wire.Transfer) bool { return !t.State.IsTerminal() })
+	excessCount := len(finished) - MaxFinishedTransferCount
+	if excessCount <= 0 {
+		return
+	}
+	slices.SortStableFunc(finished, func(a, b *wire.Transfer) int { return cmp.Compare(a.Version, b.Version) })
+	isPruned := make(map[uint64]bool, excessCount)
+	for _, transfer := range finished[:excessCount] {
+		isPruned[transfer.Id] = true
+	}
+	m.session.Transfers = slices.DeleteFunc(m.session.Transfers, func(t *wire.Transfer) bool { return isPruned[t.Id] })
+}
+
+func (s *Session) indexTransfers() map[uint64]*wire.Transfer {
+	transfers := make(map[uint64]*wire.Transfer, len(s.Transfers))
+	for _, transfer := range s.Transfers {
+		transfers[transfer.Id] = transfer
+	}
+	return transfers
+}
+
+func (s *Session) countUnfinishedTransfers(sender wire.Role) int {
+	count := 0
+	for _, transfer := range s.Transfers {
+		if transfer.Sender == sender && !transfer.State.IsTerminal() {
+			count++
+		}
+	}
+	return count
+}

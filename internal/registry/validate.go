@@ -1,0 +1,60 @@
+package registry
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// MaxRequestRangeCount is the number of saved ranges that one request may add.
+const MaxRequestRangeCount = 4096
+
+// ValidateRequest returns an error if request cannot apply to any session.
+func ValidateRequest(request *wire.Request) error {
+	switch operation := request.GetOperation().(type) {
+	case nil:
+		return errors.New("the request has no known operation")
+	case *wire.Request_BeginAttempt:
+		return validateBeginAttempt(operation.BeginAttempt)
+	case *wire.Request_AddPath:
+		if kind := operation.AddPath.GetKind(); kind != wire.PathKind_DIRECT && kind != wire.PathKind_RELAY {
+			return fmt.Errorf("kind %d is not a path kind", kind)
+		}
+	case *wire.Request_ChangeTransfers:
+		return validateTransferChanges(operation.ChangeTransfers.GetChanges())
+	}
+	return nil
+}
+
+func validateBeginAttempt(begin *wire.BeginAttempt) error {
+	step, maxTimeoutMs := begin.GetStep(), wire.MaxAttemptTimeout.Milliseconds()
+	switch {
+	case step < wire.Step_WAIT || step > wire.Step_REJOIN:
+		return fmt.Errorf("step %d is not a recovery step", step)
+	case begin.TimeoutMs == 0 || int64(begin.TimeoutMs) > maxTimeoutMs:
+		return fmt.Errorf("timeout_ms is %d, expected 1 to %d", begin.TimeoutMs, maxTimeoutMs)
+	case begin.UsePath != 0 && getPathKind(step) == wire.PathKind_NO_PATH_KIND:
+		return fmt.Errorf("use_path must be 0 for step %v", step)
+	}
+	return nil
+}
+
+func validateTransferChanges(changes []*wire.TransferChange) error {
+	rangeCount := 0
+	for _, change := range changes {
+		if change.GetId() == 0 {
+			return errors.New("a transfer ID is 0")
+		}
+		if change.Offer != nil {
+			if err := change.Offer.Validate(); err != nil {
+				return fmt.Errorf("transfer %d: %w", change.Id, err)
+			}
+		}
+		rangeCount += len(change.Saved)
+	}
+	if rangeCount > MaxRequestRangeCount {
+		return fmt.Errorf("the request has %d saved ranges, limit %d", rangeCount, MaxRequestRangeCount)
+	}
+	return nil
+}
