@@ -118,6 +118,9 @@ func New(config Config) (*Mesh, error) {
 // ID returns the local node's ID.
 func (m *Mesh) ID() NodeID { return m.config.ID }
 
+// ClusterID returns the ID of the cluster.
+func (m *Mesh) ClusterID() string { return m.config.ClusterID }
+
 // Handle sets the handler of channel. Messages without a handler are dropped.
 func (m *Mesh) Handle(channel Channel, handler Handler) { m.handlers[channel].Store(&handler) }
 

@@ -15,10 +15,11 @@ type ShardID uint32
 
 // Limits on configuration and requests.
 const (
-	MaxCommandBytes  = 1 << 20
-	MaxShardCount    = 1024
-	MaxMemberCount   = 256
-	MaxMetadataBytes = 4 << 10
+	MaxCommandBytes         = 1 << 20
+	MaxShardCount           = 1024
+	MaxMemberCount          = 256
+	MaxNodeID        NodeID = 1<<63 - 1
+	MaxMetadataBytes        = 1 << 10
 )
 
 // After ErrLeadershipLost and ErrClosed a proposal may still commit. After the

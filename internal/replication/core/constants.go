@@ -1,0 +1,82 @@
+package core
+
+import "time"
+
+// TickInterval is the period at which the driver calls [Core.Tick].
+const TickInterval = 10 * time.Millisecond
+
+// Timeouts are measured on the node's running time, which advances by one
+// TickInterval per tick. A pause of the process therefore expires nothing.
+const (
+	// heartbeatInterval separates Raft heartbeats and announcements. All groups
+	// share one phase, so each peer receives one envelope per interval.
+	heartbeatInterval = 50 * time.Millisecond
+	// leaderLease is how long a follower refuses votes after hearing its leader.
+	// It ends before any other follower's election timeout, even across sites.
+	leaderLease = 120 * time.Millisecond
+	// electionTimeout starts the first campaign, after three missed heartbeats.
+	electionTimeout = 180 * time.Millisecond
+	// electionStagger separates the campaigns of successive voters. It exceeds the
+	// one-way delay between sites, which avoids split votes.
+	electionStagger = 40 * time.Millisecond
+	// electionJitter is the largest random addition to an election timeout.
+	electionJitter = 20 * time.Millisecond
+	// campaignGrace is how long a voter waits for the candidate it granted a pre-vote.
+	campaignGrace = 100 * time.Millisecond
+	// maxElectionBackoff caps the extension after votes that did not arrive in time.
+	maxElectionBackoff = 5 * time.Second
+	// maxSchedulingLag caps the measured tick delay that extends election timeouts.
+	maxSchedulingLag = 500 * time.Millisecond
+	// schedulingLagDecay is subtracted from that delay every tick: 20 ms a second.
+	schedulingLagDecay = 200 * time.Microsecond
+	// quorumTimeout makes a leader without a majority step down, and aborts a
+	// leadership transfer.
+	quorumTimeout = 400 * time.Millisecond
+	// peerTimeout makes a silent node unreachable and voids its leadership claims.
+	peerTimeout = 500 * time.Millisecond
+	// retryInterval separates repetitions of fences and topology messages.
+	retryInterval = 100 * time.Millisecond
+	// minBulkTimeout and maxBulkTimeout bound the doubling wait for a log copy or a
+	// snapshot. The maximum carries the largest mesh message at 130 Mbit/s.
+	minBulkTimeout = 500 * time.Millisecond
+	maxBulkTimeout = 16 * time.Second
+	// balanceDelay is how long a preferred leader must be healthy before it gets
+	// its groups back, so that a crash-looping node gets none.
+	balanceDelay = time.Second
+	// balanceRetryInterval separates transfers for balance, since a failed one stops writes.
+	balanceRetryInterval = 5 * time.Second
+	// slowSyncThreshold is the duration beyond which a sync counts as stalled. A
+	// healthy sync takes a few milliseconds.
+	slowSyncThreshold = 50 * time.Millisecond
+	// Accumulated stall time makes a node decline leadership, then hand it over.
+	// The gap keeps leaders in place when all disks stall together.
+	stallDeclineThreshold  = 250 * time.Millisecond
+	stallHandoverThreshold = time.Second
+	maxStallTime           = 2 * time.Second
+)
+
+const (
+	formatVersion = 1
+	// genesisIndex is the index and term of the empty snapshot that starts a group.
+	genesisIndex = 1
+	// minResizableMemberCount is the smallest cluster that permits membership
+	// changes. A smaller one cannot recover a lost disk from its other nodes.
+	minResizableMemberCount = 3
+
+	defaultSnapshotBytes = 1 << 20
+	// maxBatchBytes is the size at which an entry takes no further commands.
+	maxBatchBytes = 256 << 10
+	// maxUncommittedBatches makes commands accumulate into larger batches under load.
+	maxUncommittedBatches = 2
+	// maxQueuedBytes bounds the commands waiting for a batch, per shard.
+	maxQueuedBytes = 8 << 20
+	// maxQueuedReads bounds the reads waiting for a ReadIndex round, per shard.
+	maxQueuedReads = 1 << 16
+	// maxInflightMessages and maxInflightBytes bound unacknowledged appends per follower.
+	maxInflightMessages = 256
+	maxInflightBytes    = 2 << 20
+	// maxUnsyncedBytes bounds the memory that a stalled disk can hold.
+	maxUnsyncedBytes = 64 << 20
+	// overheadBytes approximates the memory of a command, entry or response beyond its payload.
+	overheadBytes = 128
+)

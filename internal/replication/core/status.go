@@ -1,0 +1,81 @@
+package core
+
+import "slices"
+
+// Leader returns the node that is believed to lead shard, or zero.
+func (c *Core) Leader(shard ShardID) NodeID {
+	if int(shard) >= c.config.ShardCount {
+		return 0
+	}
+	return NodeID(c.groups[shard].leader)
+}
+
+// Ready returns [Status.Ready].
+func (c *Core) Ready() bool {
+	return c.topology.Version > 0 && c.topology.FindMember(c.id) != nil &&
+		!slices.ContainsFunc(c.groups, func(g *group) bool {
+			isStarted := g.replica != nil && g.replica.startOffset <= c.writer.syncedOffset
+			return g.leader == 0 || !isStarted && slices.Contains(g.committedReplicas.GetVoters(), c.id)
+		})
+}
+
+// Status returns the node's current view of the cluster.
+func (c *Core) Status() Status {
+	status := Status{
+		Ready:       c.Ready(),
+		Balanced:    !slices.ContainsFunc(c.groups, func(g *group) bool { return !g.isBalanced() }),
+		DiskSlow:    c.writer.isSlow(),
+		Members:     c.Members(),
+		Unreachable: c.listUnreachable(),
+		Counters:    c.counters,
+	}
+	status.WrittenBytes = c.writer.syncedOffset
+	for _, g := range c.groups[:c.config.ShardCount] {
+		status.Shards = append(status.Shards, g.getStatus())
+	}
+	return status
+}
+
+func (g *group) isBalanced() bool {
+	placement, replicas := g.getPlacement(), g.committedReplicas
+	return g.leader == placement[0] && len(replicas.GetLearners())+len(replicas.GetPreviousVoters()) == 0 &&
+		slices.Equal(slices.Sorted(slices.Values(placement)), slices.Sorted(slices.Values(replicas.GetVoters())))
+}
+
+func (g *group) getStatus() ShardStatus {
+	status := ShardStatus{
+		Shard:         ShardID(g.index),
+		Role:          g.getRole(),
+		Leader:        NodeID(g.leader),
+		Term:          max(g.leaderTerm, g.log.CurrentTerm()),
+		Voters:        convertIDs(g.committedReplicas.GetVoters()),
+		Learners:      convertIDs(g.committedReplicas.GetLearners()),
+		LogEntryCount: uint64(g.log.EntryCount()),
+		SnapshotBytes: len(g.log.EncodedSnapshot()),
+	}
+	if g.replica != nil {
+		status.AppliedIndex = g.replica.appliedIndex
+	}
+	return status
+}
+
+func (g *group) getRole() Role {
+	switch {
+	case g.leadership != nil:
+		return RoleLeader
+	case g.replica != nil:
+		return RoleFollower
+	case g.needsReplica():
+		return RoleRestarting
+	default:
+		return RoleNone
+	}
+}
+
+func convertIDs(ids []uint64) []NodeID {
+	var converted []NodeID
+	for _, id := range ids {
+		converted = append(converted, NodeID(id))
+	}
+	return converted
+}

@@ -1,0 +1,41 @@
+// Package schema defines the wire and disk formats of the replication layer.
+package schema
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Compare orders positions by term, then index. A nil position is the lowest.
+func (p *Position) Compare(other *Position) int {
+	return cmp.Or(cmp.Compare(p.GetTerm(), other.GetTerm()), cmp.Compare(p.GetIndex(), other.GetIndex()))
+}
+
+// Includes reports whether node must keep a replica under this configuration.
+func (r *ReplicaSet) Includes(node uint64) bool {
+	return slices.Contains(r.GetVoters(), node) || slices.Contains(r.GetLearners(), node) ||
+		slices.Contains(r.GetPreviousVoters(), node)
+}
+
+// Precedes reports whether r is older than other. A nil configuration is the oldest.
+func (r *ReplicaSet) Precedes(other *ReplicaSet) bool {
+	return r.GetPosition().Compare(other.GetPosition()) < 0
+}
+
+// FindMember returns the member with the given ID, or nil.
+func (t *Topology) FindMember(id uint64) *Member {
+	index := slices.IndexFunc(t.Members, func(member *Member) bool { return member.Id == id })
+	if index < 0 {
+		return nil
+	}
+	return t.Members[index]
+}
+
+// Encode serializes a message of this package, which cannot fail.
+func Encode(message interface{ MarshalVT() ([]byte, error) }) []byte {
+	data, err := message.MarshalVT()
+	if err != nil {
+		panic(err)
+	}
+	return data
+}
