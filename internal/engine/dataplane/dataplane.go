@@ -6,6 +6,8 @@ package dataplane
 import (
 	"time"
 
+	"github.com/galewright/galewright/internal/clock"
+	"github.com/galewright/galewright/internal/engine/bandwidth"
 	"github.com/galewright/galewright/internal/engine/transfer"
 	"github.com/galewright/galewright/internal/transport"
 	"github.com/galewright/galewright/internal/wire"
@@ -56,67 +58,142 @@ type Statistics struct {
 
 // Plane is the data plane of one peer. After any sequence of events, and at
 // the deadline, the caller calls Poll, then TakeChanges, then GetDeadline.
-type Plane struct{}
+type Plane struct {
+	config    Config
+	transfers *transfer.Manager
+
+	// SetEpoch resets these fields.
+	epoch        wire.Epoch
+	ledger       ledger
+	acknowledger acknowledger
+
+	// SetPath resets these fields.
+	path      wire.PathID
+	allocator *bandwidth.Allocator
+	// inventoryPath is the sending path, until a segment or a ping arrives on another.
+	inventoryPath wire.PathID
+
+	segmentSentAt, nextPingAt   time.Duration
+	sendGoodput, receiveGoodput goodputMeter
+
+	// These fields keep their memory between calls.
+	received      Acknowledgement
+	transmissions []Transmission
+	datagrams     []wire.Datagram
+}
 
 // New returns a Plane without an epoch or a path.
-func New(config Config) *Plane { return &Plane{} }
+func New(config Config) *Plane {
+	transfers := transfer.NewManager(config.Role, config.StoreID)
+	plane := &Plane{config: config, transfers: transfers, ledger: newLedger(&transfers.Sender), acknowledger: newAcknowledger()}
+	plane.SetPath(0, Path{})
+	return plane
+}
 
-// SetEpoch adopts an epoch under which this instance is admitted. Until the
-// first call, nothing is sent, written or proposed.
-func (p *Plane) SetEpoch(now time.Duration, epoch wire.Epoch) {}
+// SetEpoch adopts an epoch under which this instance is admitted, if it is
+// newer. Until the first call, nothing is sent, written or proposed.
+func (p *Plane) SetEpoch(now time.Duration, epoch wire.Epoch) {
+	if epoch <= p.epoch {
+		return
+	}
+	p.epoch, p.ledger, p.acknowledger, p.nextPingAt = epoch, newLedger(&p.transfers.Sender), newAcknowledger(), now
+	p.transfers.SetEpoch(epoch)
+	p.allocator.EpochChanged()
+}
 
 // SetPath selects the sending path. Every call starts a new estimator, so call
 // it only when the path or its route has changed.
-func (p *Plane) SetPath(now time.Duration, path Path) {}
-
-// DatagramReceived handles the body of a KindSegment or KindFeedback datagram
-// of the current epoch. An error wraps wire.ErrMalformed.
-func (p *Plane) DatagramReceived(now time.Duration, path wire.PathID, kind wire.DatagramKind, body []byte) error {
-	return nil
+func (p *Plane) SetPath(now time.Duration, path Path) {
+	estimator := bandwidth.NewEstimator(path.StartRate, path.MaxRate, path.RoundTrip)
+	p.allocator = bandwidth.NewAllocator(estimator, p.config.MinVideoBitrate, p.config.MaxVideoBitrate)
+	p.path, p.inventoryPath, p.nextPingAt = path.ID, path.ID, now
+	p.ledger.routeChanged()
 }
-
-// PlanFrame returns the bitrate at which to encode a captured frame, or 0 to skip it.
-func (p *Plane) PlanFrame(now time.Duration, keyframe bool) wire.Bitrate { return 0 }
-
-// FrameSent records a frame of size bytes, elided ones included, on the sending path.
-func (p *Plane) FrameSent(now time.Duration, header wire.FrameHeader, size int) {}
-
-// VideoArrived records an arrival of the current epoch for the next feedback.
-func (p *Plane) VideoArrived(now time.Duration, path wire.PathID, arrival transport.VideoArrival) {}
 
 // SendFile starts or resumes an outgoing transfer. A known id is ignored. A
 // file.ChunkSize below wire.ChunkSize selects the byte scale of a load test.
-func (p *Plane) SendFile(now time.Duration, id wire.TransferID, file *wire.FileInfo) error { return nil }
+func (p *Plane) SendFile(_ time.Duration, id wire.TransferID, file *wire.FileInfo) error {
+	return p.transfers.SendFile(id, file)
+}
 
 // TransferChanged passes a registry record, which must not be modified afterwards.
-func (p *Plane) TransferChanged(now time.Duration, record *wire.Transfer) {}
+func (p *Plane) TransferChanged(_ time.Duration, record *wire.Transfer) {
+	p.transfers.RecordChanged(record)
+}
 
 // SetIntent replaces the IDs of the transfers that either user has paused or cancelled.
-func (p *Plane) SetIntent(now time.Duration, paused, cancelled []uint64) {}
+func (p *Plane) SetIntent(_ time.Duration, paused, cancelled []uint64) {
+	p.transfers.SetIntent(paused, cancelled)
+}
 
 // OperationCompleted passes the result of every operation, whatever its epoch.
 // It returns store.ErrReplaced if the store has a newer instance, and otherwise nil.
-func (p *Plane) OperationCompleted(now time.Duration, result transfer.Result) error { return nil }
+func (p *Plane) OperationCompleted(now time.Duration, result transfer.Result) error {
+	return p.transfers.OperationCompleted(now, result)
+}
 
 // TakeChanges returns the next batch for the registry. It returns nil if none
 // is due or the previous batch is unanswered.
-func (p *Plane) TakeChanges(now time.Duration) []*wire.TransferChange { return nil }
+func (p *Plane) TakeChanges(now time.Duration) []*wire.TransferChange {
+	return p.transfers.TakeChanges(now)
+}
 
 // ChangesAnswered ends the batch in flight. Call it after TransferChanged for
 // the reply's update. For an abandoned batch, pass wire.Result_STALE.
-func (p *Plane) ChangesAnswered(now time.Duration, result wire.Result, message string) {}
+func (p *Plane) ChangesAnswered(now time.Duration, result wire.Result, message string) {
+	p.transfers.ChangesAnswered(now, result, message)
+}
 
 // Poll returns the work that is due.
-func (p *Plane) Poll(now time.Duration) Output { return Output{} }
+func (p *Plane) Poll(now time.Duration) Output {
+	clear(p.datagrams)
+	p.transmissions, p.datagrams = p.transmissions[:0], p.datagrams[:0]
+	for now >= p.getBurstDeadline() {
+		p.sendBurst(now)
+	}
+	operations, progress := p.transfers.Poll(now, p.allocator.GetFileRate(now))
+	p.allocator.SetFilesWaiting(p.transfers.Sender.GetHealth().Expected)
+	if now >= p.getPingDeadline() {
+		p.sendPing(now)
+	}
+	if p.inventoryPath != 0 {
+		p.sendInventories()
+	}
+	window := p.transfers.Receiver.GetWindow()
+	p.acknowledger.windowChanged(now, window)
+	if now >= p.acknowledger.deadline {
+		p.sendFeedback(p.acknowledger.path, &Feedback{Acknowledgement: p.acknowledger.buildAcknowledgement(now, window)})
+	}
+	return Output{Transmissions: p.transmissions, Operations: operations, Progress: progress}
+}
 
 // GetDeadline returns when Poll is next needed; false if only an event can create work.
-func (p *Plane) GetDeadline() (time.Duration, bool) { return 0, false }
+func (p *Plane) GetDeadline() (time.Duration, bool) {
+	deadline := min(p.transfers.GetDeadline(), p.getBurstDeadline(), p.getPingDeadline(), p.acknowledger.deadline)
+	return deadline, deadline != clock.Never
+}
 
 // GetConditions returns the transport's inputs for the sending path.
-func (p *Plane) GetConditions() transport.Conditions { return transport.Conditions{} }
+func (p *Plane) GetConditions() transport.Conditions {
+	return transport.Conditions{
+		PacingRate: p.allocator.GetPacingRate(),
+		RoundTrip:  p.allocator.GetRoundTrip(),
+		LossRatio:  p.allocator.GetLossRatio(),
+	}
+}
 
 // GetStatistics returns the current rates and totals.
-func (p *Plane) GetStatistics(now time.Duration) Statistics { return Statistics{} }
+func (p *Plane) GetStatistics(now time.Duration) Statistics {
+	return Statistics{
+		Estimate:          p.allocator.GetRate(),
+		SendGoodput:       p.sendGoodput.getRate(now),
+		ReceiveGoodput:    p.receiveGoodput.getRate(now),
+		AcknowledgedBytes: p.sendGoodput.total,
+		ReceivedBytes:     p.receiveGoodput.total,
+	}
+}
 
 // GetFileHealth returns the health of each direction as of the last Poll.
-func (p *Plane) GetFileHealth() (sending, receiving transfer.Health) { return }
+func (p *Plane) GetFileHealth() (sending, receiving transfer.Health) {
+	return p.transfers.Sender.GetHealth(), p.transfers.Receiver.GetHealth()
+}

@@ -37,3 +37,43 @@ type Health struct {
 	// or the registry holds up transfers at either peer, and otherwise NO_REASON.
 	Backpressure wire.Reason
 }
+
+// healthTracker maintains the Health and the byte count of one direction.
+type healthTracker struct {
+	Health
+	uniqueBytes uint64
+	// waitReason is the present backpressure, which began at waitingSince.
+	// Health shows it after backpressureDelay.
+	waitReason   wire.Reason
+	waitingSince time.Duration
+}
+
+func (h *healthTracker) recordProgress(now time.Duration, path wire.PathID, size int) {
+	h.ProgressAt, h.ProgressPath = now, path
+	h.uniqueBytes += uint64(size)
+}
+
+// setDemand takes whether any transfer waits for the network, and what else a transfer waits for.
+func (h *healthTracker) setDemand(schedule *schedule, expected bool, waitReason wire.Reason) {
+	if expected {
+		waitReason = wire.Reason_NO_REASON
+		if !h.Expected {
+			h.ExpectedSince = schedule.now
+		}
+	}
+	if h.waitReason == wire.Reason_NO_REASON {
+		h.waitingSince = schedule.now
+	}
+	h.Expected, h.waitReason, h.Backpressure = expected, waitReason, wire.Reason_NO_REASON
+	if waitReason != wire.Reason_NO_REASON && schedule.isDue(h.waitingSince+backpressureDelay) {
+		h.Backpressure = waitReason
+	}
+}
+
+// filterBackpressure returns a reason from the other peer if it is a kind of backpressure.
+func filterBackpressure(reason wire.Reason) wire.Reason {
+	if reason == wire.Reason_STORAGE_BACKPRESSURE || reason == wire.Reason_REGISTRY_UNAVAILABLE {
+		return reason
+	}
+	return wire.Reason_NO_REASON
+}

@@ -1,8 +1,61 @@
-// Package transfer moves files between two peers as unreliable datagrams.
+// Package transfer holds the state of a peer's file transfers: which segments
+// to send, what to write to disk and what to commit to the registry. It has no
+// I/O, goroutines or clock. Its caller numbers, paces and acknowledges segments.
+//
+// Sizes are nominal unless a comment says otherwise: in a byte-scaled load test
+// they include the elided bytes.
 package transfer
 
-import "time"
+import (
+	"errors"
+	"time"
+)
 
-// DiskTimeout is how long a transfer's disk operations may keep failing before
-// the transfer fails. It leaves a user time to free space or reattach a drive.
-const DiskTimeout = 10 * time.Minute
+// Timing.
+const (
+	// DiskTimeout is how long a transfer's disk operations may keep failing before
+	// the transfer fails. It leaves a user time to free space or reattach a drive.
+	DiskTimeout = 10 * time.Minute
+	// diskRetryInterval separates the repetitions of a failed operation.
+	diskRetryInterval = time.Second
+	// storeInterval is how long complete chunks collect for one fsync and one
+	// registry write. It is also the step in which a user sees progress.
+	storeInterval = time.Second
+	// changeInterval is the least time between two registry batches. It bounds
+	// the write rate of a session that sends many small files.
+	changeInterval = 50 * time.Millisecond
+	// changeRetryInterval follows a batch that changed nothing, so that a
+	// disagreement with the registry cannot become a busy loop.
+	changeRetryInterval = 500 * time.Millisecond
+	// backpressureDelay hides the ordinary waits for a disk or a commit, which
+	// take up to three round trips of a satellite link.
+	backpressureDelay = 2 * time.Second
+	// readAheadDuration is how much sending time the chunks read in advance cover.
+	readAheadDuration = 500 * time.Millisecond
+)
+
+// Limits, in bytes unless the name says otherwise.
+const (
+	// maxActiveCount is the number of files in the pipeline at once. It fills
+	// 20 Mbit/s at a round trip of 600 ms with files of 50 kB.
+	maxActiveCount = 64
+	// maxBatchChangeCount keeps a batch of the longest offers or failures within
+	// wire.MaxClientMessageSize.
+	maxBatchChangeCount = 256
+	maxFailureSize      = 200
+
+	minReadAheadSize = 128 << 10
+	maxReadAheadSize = 4 << 20
+	// sendBufferSize bounds the chunks that are read and not fully acknowledged.
+	sendBufferSize = 12 << 20
+
+	// storeBatchSize starts a write before storeInterval has passed.
+	storeBatchSize = 4 << 20
+	// MaxWindowSize bounds the complete chunks that wait for the receiver's disk.
+	MaxWindowSize = 16 << 20
+	// maxPartialSize bounds the receiver's incomplete chunks. A sender's buffer fits in it.
+	maxPartialSize = 16 << 20
+)
+
+// ErrTooManyTransfers refuses a file beyond wire.MaxUnfinishedTransferCount.
+var ErrTooManyTransfers = errors.New("transfer: too many unfinished transfers")

@@ -1,0 +1,168 @@
+package bandwidth
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// Sizes, in bytes.
+const (
+	// packetOverhead approximates the IP, UDP and transport headers of one packet.
+	packetOverhead = 60
+	// maxBurstSize fits a default socket buffer and one segmentation offload call.
+	maxBurstSize = 56 << 10
+)
+
+// Shares of a rate.
+const (
+	// videoPayloadShare is the part of the video's rate that the encoder gets.
+	videoPayloadShare = float64(wire.MaxDatagramSize) / (wire.MaxDatagramSize + packetOverhead)
+	// minFileShare is the part of the estimate that video leaves to waiting files.
+	minFileShare = 0.3
+	// priorityVideoShare is the part of its maximum bitrate up to which video has
+	// priority. Above it, video takes no more than files do.
+	priorityVideoShare = 0.7
+	// keyframeShare bounds a keyframe's bitrate, because it is several times as large as other frames.
+	keyframeShare = 0.4
+	// pacingGain lets the transport send a frame in less than a frame interval.
+	pacingGain = 2.5
+)
+
+// Timing.
+const (
+	// burstInterval separates bursts of segments, which saves timers and system calls.
+	burstInterval = 40 * time.Millisecond
+	// timerSlack is how late a burst may be without a loss of rate.
+	timerSlack = 10 * time.Millisecond
+	// maxFileHold bounds how long files wait for the keyframe of a recovery.
+	maxFileHold = 200 * time.Millisecond
+	// videoIdleTimeout is the time without a captured frame after which files get the whole rate.
+	videoIdleTimeout = 1200 * time.Millisecond
+	// fullQueueDelay is the queueing delay above which frames that exceed the
+	// estimate are skipped. A frame is still fresh after twice this delay.
+	fullQueueDelay = 400 * time.Millisecond
+	// deadSilence is the silence after which only occasional frames test the path.
+	// A shorter outage is no stall, so video continues through it.
+	deadSilence = time.Second
+	// maxTestFrameInterval bounds the time between those frames, and
+	// testKeyframeInterval applies instead while a keyframe is requested.
+	maxTestFrameInterval = 2 * time.Second
+	testKeyframeInterval = time.Second
+)
+
+// Allocator divides the rate of one route's Estimator between video and files.
+type Allocator struct {
+	*Estimator
+	// minVideoRate and maxVideoRate include packet headers.
+	minVideoRate, maxVideoRate float64
+	// recovering is true from the start of the route or of an epoch until a keyframe is sent.
+	recovering   bool
+	filesWaiting bool
+	// videoIdleAt is when video stops counting as active.
+	videoIdleAt time.Duration
+	frameSentAt time.Duration
+	// probedUntil is the time until which an answered probe shows that the path is not dead.
+	probedUntil time.Duration
+	// segmentsEndAt is when the segments sent so far would have left at the file rate.
+	segmentsEndAt time.Duration
+}
+
+// NewAllocator returns an Allocator for an encoder with the given limits.
+func NewAllocator(estimator *Estimator, minVideoBitrate, maxVideoBitrate wire.Bitrate) *Allocator {
+	return &Allocator{
+		Estimator:    estimator,
+		minVideoRate: float64(minVideoBitrate) / videoPayloadShare,
+		maxVideoRate: float64(maxVideoBitrate) / videoPayloadShare,
+		recovering:   true,
+	}
+}
+
+// EpochChanged resumes sending at once: nothing sent before will be reported.
+func (a *Allocator) EpochChanged() {
+	a.forgetInFlight()
+	a.recovering = true
+}
+
+// ProbeAnswered records that the path carries small packets in both directions.
+func (a *Allocator) ProbeAnswered(now time.Duration) { a.probedUntil = now + deadSilence }
+
+// SetFilesWaiting states whether files have data to send.
+func (a *Allocator) SetFilesWaiting(waiting bool) { a.filesWaiting = waiting }
+
+// PlanFrame returns the bitrate at which to encode a captured frame, or 0 to skip it.
+func (a *Allocator) PlanFrame(now time.Duration, keyframe bool) wire.Bitrate {
+	a.videoIdleAt = now + videoIdleTimeout
+	rate := a.getVideoRate()
+	switch {
+	case keyframe && a.recovering:
+		rate = a.minVideoRate
+	case a.shouldSkipFrame(now, keyframe):
+		return 0
+	case a.getSilence(now) > outageSilence:
+		rate = a.minVideoRate
+	case keyframe:
+		rate = max(min(rate, a.rate*keyframeShare), a.minVideoRate)
+	}
+	return wire.Bitrate(rate*videoPayloadShare + 0.5)
+}
+
+// FrameSent records a frame of size payload bytes.
+func (a *Allocator) FrameSent(now time.Duration, size int, keyframe bool) Departure {
+	departure := a.recordFrame(now, int(float64(size)/videoPayloadShare)+1)
+	a.frameSentAt = now
+	if keyframe {
+		a.recovering = false
+		a.segmentsEndAt = max(a.segmentsEndAt, now+min(departure.serialization, maxFileHold))
+	}
+	return departure
+}
+
+// GetPacingRate returns the rate at which the transport may send the packets of a frame.
+func (a *Allocator) GetPacingRate() wire.Bitrate {
+	return wire.Bitrate(max(a.rate, a.minVideoRate) * (1 + (pacingGain-1)*a.depthScale))
+}
+
+// GetFileRate returns the part of the estimate that video leaves.
+func (a *Allocator) GetFileRate(now time.Duration) wire.Bitrate {
+	if now >= a.videoIdleAt {
+		return a.GetRate()
+	}
+	return wire.Bitrate(max(a.rate-a.getVideoRate(), a.rate*minFileShare, minRate/2))
+}
+
+// GetBurstTime returns when the next burst of segments may start, and false
+// while that needs a report.
+func (a *Allocator) GetBurstTime() (time.Duration, bool) { return a.segmentsEndAt, !a.isWindowFull() }
+
+// GetBurstSize returns how many bytes of segments one burst holds.
+func (a *Allocator) GetBurstSize(now time.Duration) int {
+	return min(int(float64(a.GetFileRate(now))/8*burstInterval.Seconds()*a.depthScale), maxBurstSize)
+}
+
+// DatagramSent charges a datagram of size bytes to the file rate.
+func (a *Allocator) DatagramSent(now time.Duration, size int) Departure {
+	size += packetOverhead
+	a.segmentsEndAt = max(a.segmentsEndAt, now-timerSlack) + getSendDuration(size, float64(a.GetFileRate(now)))
+	return a.recordDatagram(now, size)
+}
+
+func (a *Allocator) getVideoRate() float64 {
+	rate := a.rate
+	if a.filesWaiting {
+		rate = max(min(rate*(1-minFileShare), a.maxVideoRate*priorityVideoShare), rate/2)
+	}
+	return min(max(rate, a.minVideoRate), a.maxVideoRate)
+}
+
+// shouldSkipFrame reports whether the path is dead, or too slow for the minimum bitrate.
+func (a *Allocator) shouldSkipFrame(now time.Duration, keyframe bool) bool {
+	if silence := a.getSilence(now); silence > deadSilence && now >= a.probedUntil {
+		interval := min(silence/4, maxTestFrameInterval)
+		if keyframe {
+			interval = max(interval, testKeyframeInterval)
+		}
+		return now-a.frameSentAt < interval
+	}
+	return now < a.framesEndAt && (a.delay.rawQueueDelay > fullQueueDelay || a.maxRate < a.minVideoRate)
+}

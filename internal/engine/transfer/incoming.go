@@ -1,0 +1,173 @@
+package transfer
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// fileStage is how far this instance has taken an incoming file.
+type fileStage uint8
+
+const (
+	stageClosed fileStage = iota
+	stageOpen
+	stageVerified
+	stagePublished
+	stageRemoved
+)
+
+// incoming is a transfer at its receiver.
+type incoming struct {
+	state
+	stage fileStage
+	// requested is true once the sender has asked for the transfer, which opens it beyond maxActiveCount.
+	requested bool
+	// inventoryDue is true if the sender needs an inventory once the file is open.
+	inventoryDue bool
+	partials     map[uint32]*partialChunk
+	// complete holds the chunks that are durable, being stored or in unstored.
+	complete, durable wire.Ranges
+	// unstored chunks stay in memory until they are durable, because they have been acknowledged.
+	unstored []Chunk
+	// storeAt is the earliest time of the next write of less than storeBatchSize.
+	storeAt  time.Duration
+	location string
+}
+
+// partialChunk is a chunk of which some segments have arrived.
+type partialChunk struct {
+	Chunk
+	layout   chunkLayout
+	received segmentMask
+}
+
+// addSegment copies a valid segment into the chunk and returns its size, or 0 for a duplicate.
+func (c *partialChunk) addSegment(segment parsedSegment) int {
+	if c.received&(1<<segment.index) != 0 {
+		return 0
+	}
+	c.received |= 1 << segment.index
+	payload := segment.payload
+	if segment.index == 0 {
+		payload = payload[copy(c.Digest[:], payload):]
+	}
+	start, _, size := c.layout.locateSegment(segment.index)
+	copy(c.Data[start:], payload)
+	return size
+}
+
+func (in *incoming) coversFile(chunks wire.Ranges) bool {
+	return chunks.CountChunks() == in.file.GetChunkCount()
+}
+
+func (in *incoming) isFinalizing() bool {
+	return in.record.State == wire.TransferState_TRANSFER_FINALIZING
+}
+
+// getRefusal returns why the transfer accepts no segments, or NO_REASON.
+func (in *incoming) getRefusal() wire.Reason {
+	switch {
+	case in.paused || in.cancelled:
+		return wire.Reason_USER_PAUSED
+	case !in.isRunning():
+		return wire.Reason_REGISTRY_UNAVAILABLE
+	case in.stage == stageClosed:
+		return wire.Reason_STORAGE_BACKPRESSURE
+	}
+	return wire.Reason_NO_REASON
+}
+
+// needsSegments reports whether the transfer accepts segments and lacks some.
+func (in *incoming) needsSegments() bool {
+	return in.getRefusal() == wire.Reason_NO_REASON && !in.coversFile(in.complete)
+}
+
+// getWaitReason returns what the transfer waits for, apart from segments and users.
+func (in *incoming) getWaitReason() wire.Reason {
+	switch {
+	case in.isTerminal() || in.paused:
+		return wire.Reason_NO_REASON
+	case in.failure == "" && (in.operationPending || in.diskFailing):
+		return wire.Reason_STORAGE_BACKPRESSURE
+	case in.failure != "" || in.stage >= stageVerified:
+		return wire.Reason_REGISTRY_UNAVAILABLE
+	}
+	return wire.Reason_NO_REASON
+}
+
+// planOperation starts the transfer's next disk operation, if one is due.
+func (in *incoming) planOperation(schedule *schedule, mayOpen bool) {
+	if !schedule.canStartOperation(&in.state) {
+		return
+	}
+	switch {
+	case in.isTerminal():
+		if in.stage != stageRemoved {
+			schedule.startOperation(&in.state, RemoveFile, nil)
+		}
+	case in.failure != "":
+	case in.stage == stageClosed:
+		if in.isFinalizing() || in.isRunning() && (mayOpen || in.requested) {
+			schedule.startOperation(&in.state, OpenFile, nil)
+		}
+	case len(in.unstored) > 0:
+		if len(in.unstored) >= storeBatchSize/wire.ChunkSize || in.coversFile(in.complete) || schedule.isDue(in.storeAt) {
+			schedule.startOperation(&in.state, StoreChunks, in.unstored)
+			in.unstored, in.storeAt = nil, schedule.now+storeInterval
+		}
+	case in.isFinalizing():
+		if in.stage != stagePublished {
+			schedule.startOperation(&in.state, PublishFile, nil)
+		}
+	case in.stage == stageOpen && in.coversFile(in.durable):
+		schedule.startOperation(&in.state, VerifyFile, nil)
+	}
+}
+
+func (in *incoming) operationSucceeded(result Result) {
+	switch result.Kind {
+	case OpenFile:
+		in.stage, in.complete, in.durable, in.inventoryDue = stageOpen, result.Durable, result.Durable, true
+		if in.isFinalizing() && !in.coversFile(in.durable) {
+			in.setFailure("stored chunks were damaged after the file was verified")
+		}
+	case StoreChunks:
+		in.durable = result.Durable
+	case VerifyFile:
+		in.stage = stageVerified
+	case PublishFile:
+		in.stage, in.location = stagePublished, result.Location
+	case RemoveFile:
+		in.stage = stageRemoved
+	}
+}
+
+// buildChange returns what the registry lacks, or nil.
+func (in *incoming) buildChange() *wire.TransferChange {
+	var next wire.TransferState
+	switch {
+	case in.isTerminal():
+		return nil
+	case in.failure != "":
+		return in.buildFailureChange()
+	case in.stage == stagePublished:
+		next = wire.TransferState_TRANSFER_COMPLETED
+	case in.stage == stageVerified && in.isRunning():
+		next = wire.TransferState_TRANSFER_FINALIZING
+	case in.stage == stageOpen && in.coversFile(in.durable) && !in.diskFailing:
+		// The last ranges wait for the verification, which saves a write and a round trip.
+		return nil
+	}
+	unsaved := in.durable.Subtract(in.record.Saved)
+	if len(unsaved) == 0 && next == wire.TransferState_NO_TRANSFER_STATE {
+		return nil
+	}
+	return &wire.TransferChange{Id: uint64(in.id), Saved: unsaved, State: next}
+}
+
+func (in *incoming) buildProgress() Progress {
+	progress := in.state.buildProgress()
+	progress.Location = in.location
+	return progress
+}

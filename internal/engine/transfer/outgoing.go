@@ -1,0 +1,115 @@
+package transfer
+
+import "github.com/galewright/galewright/internal/wire"
+
+// inventoryStatus says how well a sender knows what the receiver holds.
+type inventoryStatus uint8
+
+const (
+	// inventoryUnknown permits no sending.
+	inventoryUnknown inventoryStatus = iota
+	// inventoryOutdated follows an epoch change. Only chunks that were never sent
+	// may leave, so that the flow continues and nothing durable is sent again.
+	inventoryOutdated
+	inventoryCurrent
+)
+
+// outgoing is a transfer at its sender.
+type outgoing struct {
+	state
+	inventoryStatus inventoryStatus
+	// refusal is the receiver's answer while it accepts no segments.
+	refusal wire.Reason
+	// unread holds the chunks that still have to be read and sent.
+	unread wire.Ranges
+	// claimed holds the chunks read since the last rewind: each is in the send
+	// buffer or was acknowledged under this epoch.
+	claimed wire.Ranges
+	// partialMasks holds the segments that the receiver has of unread chunks.
+	partialMasks map[uint32]segmentMask
+	sourceOpen   bool
+}
+
+// outgoingChunk is a chunk in the send buffer. A segment in neither mask is in flight.
+type outgoingChunk struct {
+	Chunk
+	transfer             *outgoing
+	layout               chunkLayout
+	unsent, acknowledged segmentMask
+}
+
+// applyInventory derives the chunks to send from what the receiver holds. The
+// registry's saved ranges play no part, so a damaged chunk is sent again.
+func (o *outgoing) applyInventory(inventory *Inventory) error {
+	complete, partialMasks, err := parseInventory(inventory, o.file)
+	if err != nil {
+		return err
+	}
+	o.inventoryStatus, o.refusal, o.partialMasks = inventoryCurrent, wire.Reason_NO_REASON, partialMasks
+	o.unread = wire.Ranges{}.Add(0, o.file.GetChunkCount()).Subtract(complete).Subtract(o.claimed)
+	return nil
+}
+
+// expireInventory forgets what a restarted receiver may have lost.
+func (o *outgoing) expireInventory() {
+	var partial wire.Ranges
+	for index := range o.partialMasks {
+		partial = partial.Add(index, index+1)
+	}
+	o.inventoryStatus = min(o.inventoryStatus, inventoryOutdated)
+	o.unread, o.claimed, o.partialMasks = o.unread.Subtract(partial), nil, nil
+}
+
+// selectUnread returns the first unread chunks, until their size reaches budget.
+func (o *outgoing) selectUnread(budget int) []Chunk {
+	var chunks []Chunk
+	for _, span := range o.unread {
+		for index := span.Start; index < span.End && budget > 0; index++ {
+			chunks = append(chunks, Chunk{Index: index})
+			budget -= getChunkLayout(o.file, index).nominalSize
+		}
+	}
+	return chunks
+}
+
+// claimChunks appends to buffer those of chunks that are still needed.
+func (o *outgoing) claimChunks(buffer []*outgoingChunk, chunks []Chunk) []*outgoingChunk {
+	for _, chunk := range chunks {
+		if !o.unread.Contains(chunk.Index) {
+			continue
+		}
+		layout, received := getChunkLayout(o.file, chunk.Index), o.partialMasks[chunk.Index]
+		buffer = append(buffer, &outgoingChunk{
+			Chunk: chunk, transfer: o, layout: layout, unsent: layout.getFullMask() &^ received, acknowledged: received,
+		})
+		o.claimed = o.claimed.Add(chunk.Index, chunk.Index+1)
+	}
+	o.unread = o.unread.Subtract(o.claimed)
+	return buffer
+}
+
+// buildChange returns what the registry lacks, or nil. A transfer that is
+// cancelled before its offer is still offered, so that the registry ends it.
+func (o *outgoing) buildChange() *wire.TransferChange {
+	switch {
+	case o.record == nil:
+		return &wire.TransferChange{Id: uint64(o.id), Offer: o.file}
+	case o.failure != "" && o.record.State == wire.TransferState_TRANSFER_ACTIVE:
+		return o.buildFailureChange()
+	}
+	return nil
+}
+
+func (o *outgoing) buildProgress() Progress {
+	progress := o.state.buildProgress()
+	progress.Outgoing = true
+	return progress
+}
+
+func sumChunkSizes(file *wire.FileInfo, chunks []Chunk) int {
+	size := 0
+	for i := range chunks {
+		size += getChunkLayout(file, chunks[i].Index).nominalSize
+	}
+	return size
+}

@@ -1,0 +1,209 @@
+package transfer
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// Sender chooses the segments of the outgoing transfers.
+type Sender struct {
+	byID map[wire.TransferID]*outgoing
+	// transfers is in sending order: smallest file first, so that a photo does
+	// not wait hours behind a recording.
+	transfers []*outgoing
+	// buffer holds chunks in the order read, which puts retransmissions first.
+	// No chunk before nextPosition has an unsent segment.
+	buffer       []*outgoingChunk
+	nextPosition int
+	// readingSize is the size of the chunks in outstanding reads.
+	readingSize int
+	// windowSize is the receiver's newest limit on the bytes in flight.
+	windowSize int
+	queries    []uint64
+	health     healthTracker
+	// changed is true if an event since the last pass may have created work.
+	changed bool
+}
+
+// HasSegment reports whether TakeSegment may be called while inFlightCount segments are in flight.
+func (s *Sender) HasSegment(inFlightCount int) bool {
+	for s.nextPosition < len(s.buffer) && s.buffer[s.nextPosition].unsent == 0 {
+		s.nextPosition++
+	}
+	return s.nextPosition < len(s.buffer) && inFlightCount*segmentPayloadSize < s.windowSize
+}
+
+// TakeSegment returns the next segment to send. Within the epoch, the caller
+// passes it to SegmentAcknowledged or SegmentLost once.
+func (s *Sender) TakeSegment() Segment {
+	chunk := s.buffer[s.nextPosition]
+	index := uint8(bits.TrailingZeros64(uint64(chunk.unsent)))
+	chunk.unsent &^= 1 << index
+	s.changed = s.changed || chunk.unsent == 0
+	return Segment{chunk, index}
+}
+
+// SegmentAcknowledged records that the receiver holds segment.
+func (s *Sender) SegmentAcknowledged(now time.Duration, path wire.PathID, segment Segment) {
+	chunk := segment.chunk
+	_, _, size := chunk.layout.locateSegment(segment.index)
+	s.health.recordProgress(now, path, size)
+	chunk.acknowledged |= 1 << segment.index
+	if chunk.acknowledged == chunk.layout.getFullMask() {
+		s.removeChunks(func(other *outgoingChunk) bool { return other == chunk })
+	}
+}
+
+// SegmentLost queues segment for retransmission.
+func (s *Sender) SegmentLost(segment Segment) {
+	segment.chunk.unsent |= 1 << segment.index
+	s.nextPosition = 0
+}
+
+// SetWindow takes the result of the other peer's Receiver.GetWindow.
+func (s *Sender) SetWindow(size int) {
+	s.changed = s.changed || (size == 0) != (s.windowSize == 0)
+	s.windowSize = size
+}
+
+// GetQueries returns the IDs of the transfers that need an inventory, as of the last poll.
+func (s *Sender) GetQueries() []uint64 { return s.queries }
+
+// InventoryReceived handles an inventory of the current epoch.
+func (s *Sender) InventoryReceived(inventory *Inventory) error {
+	transfer := s.byID[wire.TransferID(inventory.GetTransfer())]
+	if transfer == nil || !transfer.isRunning() {
+		return nil
+	}
+	s.changed = true
+	if inventory.Refusal == 0 {
+		return transfer.applyInventory(inventory)
+	}
+	s.rewindTransfer(transfer)
+	transfer.refusal = wire.Reason(inventory.Refusal)
+	return nil
+}
+
+// GetWaitReason returns the backpressure that stops all sending now, if any, and when it began.
+func (s *Sender) GetWaitReason() (reason wire.Reason, since time.Duration) {
+	return s.health.waitReason, s.health.waitingSince
+}
+
+// GetHealth returns the health of the outgoing transfers as of the last poll.
+func (s *Sender) GetHealth() Health { return s.health.Health }
+
+// GetUniqueBytes returns the number of file bytes acknowledged.
+func (s *Sender) GetUniqueBytes() uint64 { return s.health.uniqueBytes }
+
+func (s *Sender) addTransfer(common state) *outgoing {
+	transfer := &outgoing{state: common}
+	position := sort.Search(len(s.transfers), func(i int) bool { return s.transfers[i].file.Size > common.file.Size })
+	s.transfers = slices.Insert(s.transfers, position, transfer)
+	s.byID[transfer.id] = transfer
+	return transfer
+}
+
+func (s *Sender) removeChunks(shouldRemove func(*outgoingChunk) bool) {
+	s.buffer, s.nextPosition, s.changed = slices.DeleteFunc(s.buffer, shouldRemove), 0, true
+}
+
+// rewindTransfer frees the transfer's chunks. It continues from its next inventory.
+func (s *Sender) rewindTransfer(transfer *outgoing) {
+	if transfer.inventoryStatus != inventoryUnknown {
+		transfer.inventoryStatus, transfer.unread, transfer.claimed = inventoryUnknown, nil, nil
+		s.removeChunks(func(chunk *outgoingChunk) bool { return chunk.transfer == transfer })
+	}
+}
+
+// rewindStopped makes a pause, a cancellation or a failure bind before the next segment.
+func (s *Sender) rewindStopped() {
+	for _, transfer := range s.transfers {
+		if !transfer.isRunning() {
+			s.rewindTransfer(transfer)
+		}
+	}
+}
+
+func (s *Sender) epochChanged() {
+	s.buffer, s.nextPosition, s.windowSize, s.health.ProgressPath = nil, 0, MaxWindowSize, 0
+	for _, transfer := range s.transfers {
+		transfer.expireInventory()
+	}
+}
+
+func (s *Sender) operationCompleted(transfer *outgoing, result Result) {
+	s.readingSize -= sumChunkSizes(transfer.file, result.Chunks)
+	if result.Err == nil {
+		s.buffer = transfer.claimChunks(s.buffer, result.Chunks)
+	}
+}
+
+// planWork starts reads, lists the queries and updates the health.
+func (s *Sender) planWork(schedule *schedule, rate wire.Bitrate) {
+	s.queries = s.queries[:0]
+	budget := s.getReadBudget(rate)
+	var waitReason wire.Reason
+	var awaitsInventory bool
+	activeCount := 0
+	for _, transfer := range s.transfers {
+		if len(transfer.unread) == 0 && transfer.sourceOpen && !transfer.operationPending {
+			transfer.sourceOpen = false
+			schedule.startOperation(&transfer.state, CloseSource, nil)
+		}
+		if transfer.record == nil || transfer.failure != "" && !transfer.isTerminal() {
+			waitReason = wire.Reason_REGISTRY_UNAVAILABLE
+		}
+		needsInventory := transfer.isRunning() && transfer.record != nil && transfer.inventoryStatus != inventoryCurrent
+		if activeCount == maxActiveCount || !needsInventory && len(transfer.unread) == 0 {
+			continue
+		}
+		activeCount++
+		if needsInventory {
+			s.queries = append(s.queries, uint64(transfer.id))
+			awaitsInventory = awaitsInventory || transfer.refusal == wire.Reason_NO_REASON
+			waitReason = cmp.Or(waitReason, filterBackpressure(transfer.refusal))
+		}
+		if len(transfer.unread) > 0 {
+			waitReason = cmp.Or(waitReason, wire.Reason_STORAGE_BACKPRESSURE)
+			budget = s.planRead(schedule, transfer, budget)
+		}
+	}
+	if len(s.buffer) > 0 {
+		waitReason = wire.Reason_STORAGE_BACKPRESSURE
+	}
+	s.health.setDemand(schedule, awaitsInventory || len(s.buffer) > 0 && s.windowSize > 0, waitReason)
+	s.changed = false
+}
+
+// getReadBudget returns how many bytes to read now. It is 0 until half of the
+// read-ahead is used, so that one operation reads several chunks.
+func (s *Sender) getReadBudget(rate wire.Bitrate) int {
+	unsentSize, bufferedSize := s.readingSize, s.readingSize
+	for _, chunk := range s.buffer {
+		unsentSize += bits.OnesCount64(uint64(chunk.unsent)) * segmentPayloadSize
+		bufferedSize += chunk.layout.nominalSize
+	}
+	readAheadSize := int(min(max(float64(rate)/8*readAheadDuration.Seconds(), minReadAheadSize), maxReadAheadSize))
+	if unsentSize > readAheadSize/2+segmentPayloadSize {
+		return 0
+	}
+	return min(readAheadSize-unsentSize, sendBufferSize-bufferedSize)
+}
+
+// planRead returns the part of budget that is left for later transfers.
+func (s *Sender) planRead(schedule *schedule, transfer *outgoing, budget int) int {
+	if budget <= 0 || !schedule.canStartOperation(&transfer.state) {
+		return budget
+	}
+	chunks := transfer.selectUnread(budget)
+	size := sumChunkSizes(transfer.file, chunks)
+	s.readingSize += size
+	transfer.sourceOpen = true
+	schedule.startOperation(&transfer.state, ReadSource, chunks)
+	return budget - size
+}
