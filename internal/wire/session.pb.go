@@ -221,6 +221,8 @@ const (
 	Reason_LEASE_EXPIRED Reason = 18
 	// Fresh frames or acknowledgements arrive.
 	Reason_FRESH_EVIDENCE Reason = 19
+	// The application stopped this instance. The session continues.
+	Reason_CLOSED Reason = 20
 )
 
 // Enum value maps for Reason.
@@ -246,6 +248,7 @@ var (
 		17: "UNAUTHORIZED",
 		18: "LEASE_EXPIRED",
 		19: "FRESH_EVIDENCE",
+		20: "CLOSED",
 	}
 	Reason_value = map[string]int32{
 		"NO_REASON":            0,
@@ -268,6 +271,7 @@ var (
 		"UNAUTHORIZED":         17,
 		"LEASE_EXPIRED":        18,
 		"FRESH_EVIDENCE":       19,
+		"CLOSED":               20,
 	}
 )
 

@@ -780,6 +780,8 @@ type Signal struct {
 	Descriptions  []*Description `protobuf:"bytes,1,rep,name=descriptions,proto3" json:"descriptions,omitempty"`
 	// Descriptions received, without payloads.
 	Acknowledgements []*Description `protobuf:"bytes,2,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
+	// Asks the other peer to send a signal soon.
+	ReplyRequested bool `protobuf:"varint,3,opt,name=reply_requested,json=replyRequested,proto3" json:"replyRequested,omitempty"`
 }
 
 func (x *Signal) Reset() {
@@ -800,6 +802,13 @@ func (x *Signal) GetAcknowledgements() []*Description {
 		return x.Acknowledgements
 	}
 	return nil
+}
+
+func (x *Signal) GetReplyRequested() bool {
+	if x != nil {
+		return x.ReplyRequested
+	}
+	return false
 }
 
 // One end of a path: an SDP or its equivalent, with all candidates so far.
@@ -1197,6 +1206,7 @@ func (m *Signal) CloneVT() *Signal {
 		return (*Signal)(nil)
 	}
 	r := new(Signal)
+	r.ReplyRequested = m.ReplyRequested
 	r.Descriptions = protobuf_go_lite.CloneVTSlice(m.Descriptions)
 	r.Acknowledgements = protobuf_go_lite.CloneVTSlice(m.Acknowledgements)
 	if len(m.unknownFields) > 0 {
@@ -1715,6 +1725,9 @@ func (this *Signal) EqualVT(that *Signal) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualVTSliceImplicit(this.Acknowledgements, that.Acknowledgements, func() *Description { return &Description{} }) {
+		return false
+	}
+	if this.ReplyRequested != that.ReplyRequested {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2685,6 +2698,11 @@ func (m *Signal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.ReplyRequested {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ReplyRequested)
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Acknowledgements) > 0 {
 		for iNdEx := len(m.Acknowledgements) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Acknowledgements[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3095,6 +3113,7 @@ func (m *Signal) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.ReplyRequested)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4382,6 +4401,16 @@ func (m *Signal) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplyRequested", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ReplyRequested = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -1,0 +1,100 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"slices"
+
+	"github.com/galewright/galewright/internal/chunkstore"
+	"github.com/galewright/galewright/internal/clock"
+	"github.com/galewright/galewright/internal/network"
+)
+
+// Config configures a Session. URLs, Token and Store are required.
+type Config struct {
+	// URLs are signaling nodes, such as "wss://signaling-1.example.com". One is
+	// enough; the session learns the others.
+	URLs []string
+	// Token returns a token for this peer. It is called again when the token has expired.
+	Token func(ctx context.Context) (string, error)
+	// Store keeps user choices and transfers across restarts. See NewDirectoryStore.
+	Store Store
+
+	Video VideoConfig
+	// Decoder is required at an expert with video.
+	Decoder Decoder
+	Events  Events
+	// OpenSource opens the Locator of a Source, also after a restart. A result
+	// that is an io.Closer is closed. The default is os.Open.
+	OpenSource func(locator string) (io.ReaderAt, error)
+
+	// Transport defaults to WebRTC, which encrypts end to end.
+	Transport Transport
+	// Dialer defaults to NewWebSocketDialer(Network, nil).
+	Dialer Dialer
+	// Network and Clock default to the host's.
+	Network Network
+	Clock   Clock
+	Tuning  Tuning
+}
+
+// Decoder decodes the video of an expert. Calls do not overlap. A decoder that
+// fails or blocks stalls the session, because only decoded frames count as health.
+type Decoder interface {
+	// Decode returns nil once it has produced the frame's picture.
+	Decode(frame Frame) error
+	// Reset discards all state. The next frame is a keyframe.
+	Reset()
+}
+
+// Events are optional callbacks. They are called in order, one at a time, may
+// call any Session method except Close, and must not modify their arguments.
+type Events struct {
+	StatusChanged      func(Status)
+	SettingsChanged    func(Settings)
+	TransferProgressed func(Progress)
+	// GrantAdopted reports each new epoch, attempt outcome and set of paths.
+	GrantAdopted func(*Grant)
+	// AudioReceived delivers one Opus packet.
+	AudioReceived func(packet []byte)
+}
+
+// StaticToken returns a Config.Token function that always returns token.
+func StaticToken(token string) func(context.Context) (string, error) {
+	return func(context.Context) (string, error) { return token, nil }
+}
+
+// NewDirectoryStore returns a Store that publishes received files in directory
+// and keeps its own data in the subdirectory .galewright.
+func NewDirectoryStore(directory string) Store { return chunkstore.New(directory) }
+
+func (c *Config) applyDefaults() error {
+	if c.Token == nil || c.Store == nil {
+		return fmt.Errorf("%w: Token and Store are required", ErrInvalidConfig)
+	}
+	for _, nodeURL := range c.URLs {
+		parsed, err := url.Parse(nodeURL)
+		if err != nil || parsed.Host == "" || !slices.Contains([]string{"ws", "wss", "http", "https"}, parsed.Scheme) {
+			return fmt.Errorf("%w: signaling URL %q, expected wss://host:port", ErrInvalidConfig, nodeURL)
+		}
+	}
+	if c.Network == nil {
+		c.Network = &network.Host{}
+	}
+	if c.Clock == nil {
+		c.Clock = clock.NewSystem()
+	}
+	if c.Dialer == nil {
+		c.Dialer = NewWebSocketDialer(c.Network, nil)
+	}
+	if c.Transport == nil {
+		return fmt.Errorf("%w: Transport is required", ErrInvalidConfig)
+	}
+	if c.OpenSource == nil {
+		c.OpenSource = func(locator string) (io.ReaderAt, error) { return os.Open(locator) }
+	}
+	return nil
+}

@@ -1,0 +1,73 @@
+package client
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// maxQueuedMedia bounds the frames or audio packets that wait for a slow application.
+const maxQueuedMedia = 64
+
+// applicationOutput calls the application. The decoder has its own queue, so a
+// blocked decoder cannot hold back the status that reports it.
+type applicationOutput struct {
+	session         *Session
+	events, decoder taskQueue
+	status          Status
+}
+
+func postEvent[T any](a *applicationOutput, callback func(T), value T) {
+	if callback != nil {
+		a.events.post(func() { callback(value) })
+	}
+}
+
+func (a *applicationOutput) StatusChanged(status Status) {
+	a.status = status
+	postEvent(a, a.session.config.Events.StatusChanged, status)
+}
+
+func (a *applicationOutput) SettingsChanged(settings Settings) {
+	postEvent(a, a.session.config.Events.SettingsChanged, settings)
+}
+
+func (a *applicationOutput) GrantAdopted(grant *Grant) {
+	postEvent(a, a.session.config.Events.GrantAdopted, grant)
+}
+
+func (a *applicationOutput) TransferProgressed(progress Progress) {
+	postEvent(a, a.session.config.Events.TransferProgressed, progress)
+}
+
+func (a *applicationOutput) ResetDecoder() {
+	if decoder := a.session.config.Decoder; decoder != nil {
+		a.decoder.post(decoder.Reset)
+	}
+}
+
+func (a *applicationOutput) EngineStopped() { go a.session.releaseResources() }
+
+func (a *applicationOutput) playAudioLocked(packet []byte) {
+	if a.events.countTasks() < maxQueuedMedia {
+		postEvent(a, a.session.config.Events.AudioReceived, packet)
+	}
+}
+
+func (a *applicationOutput) decodeFrameLocked(now time.Duration, path wire.PathID, frame Frame) {
+	s := a.session
+	if a.decoder.countTasks() >= maxQueuedMedia {
+		s.engine.KeyframeNeeded(now, path)
+		return
+	}
+	a.decoder.post(func() {
+		err := s.config.Decoder.Decode(frame)
+		s.handleEvent(func(now time.Duration) {
+			if err != nil {
+				s.engine.KeyframeNeeded(now, path)
+			} else {
+				s.engine.FrameDecoded(now, path, frame.FrameHeader)
+			}
+		})
+	})
+}

@@ -1,0 +1,110 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/galewright/galewright/internal/engine/transfer"
+	"github.com/galewright/galewright/internal/transferio"
+)
+
+const (
+	// maxConcurrentOperations lets the fsyncs of small files overlap.
+	maxConcurrentOperations = 8
+	// stateRetryInterval is the pause before a failed write of the state is repeated.
+	stateRetryInterval = time.Second
+)
+
+// storageOutput performs the engine's disk work on other goroutines.
+type storageOutput struct {
+	session    *Session
+	stored     StoreSession
+	executor   *transferio.Executor
+	semaphore  chan struct{}
+	operations sync.WaitGroup
+
+	// unwritten is the newest state until it is stored.
+	unwritten atomic.Pointer[[]byte]
+	// writeMutex orders writes of the state and protects the fields below.
+	writeMutex sync.Mutex
+	retryTimer Timer
+	closed     bool
+	closeErr   error
+}
+
+func (o *storageOutput) initialize(session *Session, stored StoreSession) {
+	o.session, o.stored = session, stored
+	o.executor = transferio.NewExecutor(stored, o.openSource)
+	o.semaphore = make(chan struct{}, maxConcurrentOperations)
+}
+
+func (o *storageOutput) openSource(id TransferID) (io.ReaderAt, error) {
+	s := o.session
+	s.mutex.Lock()
+	locator, found := s.engine.FindSource(id)
+	s.mutex.Unlock()
+	if !found {
+		return nil, fmt.Errorf("client: source of transfer %d: %w", id, fs.ErrNotExist)
+	}
+	return s.config.OpenSource(locator)
+}
+
+func (o *storageOutput) StartOperation(operation transfer.Operation) {
+	o.operations.Go(func() {
+		o.semaphore <- struct{}{}
+		result := o.executor.Execute(operation)
+		<-o.semaphore
+		o.session.handleEvent(func(now time.Duration) { o.session.engine.OperationCompleted(now, result) })
+	})
+}
+
+func (o *storageOutput) SaveState(state []byte) {
+	o.unwritten.Store(&state)
+	o.operations.Go(o.writeStateInBackground)
+}
+
+func (o *storageOutput) writeStateInBackground() {
+	if errors.Is(o.writeState(), ErrReplaced) {
+		o.session.handleEvent(o.session.engine.StoreReplaced)
+	}
+}
+
+// writeState returns nil once the newest state is stored.
+func (o *storageOutput) writeState() error {
+	o.writeMutex.Lock()
+	defer o.writeMutex.Unlock()
+	state := o.unwritten.Load()
+	if state == nil {
+		return nil
+	}
+	if o.closed {
+		return ErrEnded
+	}
+	o.stopRetryLocked()
+	if err := o.stored.SaveState(*state); err != nil {
+		o.retryTimer = o.session.config.Clock.AfterFunc(stateRetryInterval, o.writeStateInBackground)
+		return fmt.Errorf("client: save state: %w", err)
+	}
+	o.unwritten.CompareAndSwap(state, nil)
+	return nil
+}
+
+func (o *storageOutput) stopRetryLocked() {
+	if o.retryTimer != nil {
+		o.retryTimer.Stop()
+	}
+}
+
+func (o *storageOutput) close() {
+	o.operations.Wait()
+	o.executor.Close()
+	o.writeMutex.Lock()
+	defer o.writeMutex.Unlock()
+	o.stopRetryLocked()
+	o.closed, o.closeErr = true, o.stored.Close()
+}

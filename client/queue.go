@@ -1,0 +1,36 @@
+package client
+
+import "sync"
+
+// taskQueue runs tasks in order on a goroutine that exists only while there is work.
+type taskQueue struct {
+	mutex sync.Mutex
+	// tasks starts with the running task.
+	tasks []func()
+}
+
+func (q *taskQueue) post(task func()) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.tasks = append(q.tasks, task); len(q.tasks) == 1 {
+		go q.runTasks(task)
+	}
+}
+
+func (q *taskQueue) countTasks() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.tasks)
+}
+
+func (q *taskQueue) runTasks(task func()) {
+	for task != nil {
+		task()
+		q.mutex.Lock()
+		q.tasks[0], task = nil, nil
+		if q.tasks = q.tasks[1:]; len(q.tasks) > 0 {
+			task = q.tasks[0]
+		}
+		q.mutex.Unlock()
+	}
+}

@@ -1,0 +1,144 @@
+// Package intent keeps the users' explicit choices. Only Apply changes the local
+// user's choices, so recovery can read them but never override them.
+package intent
+
+import (
+	"slices"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// Tracker merges the registry's intent with local actions that are not yet
+// committed. Keeping actions instead of a whole intent means that a new
+// instance's mute cannot undo a pause chosen on another machine.
+type Tracker struct {
+	committed *wire.Intent
+	pending   []*wire.Action
+	// generation is 0 until the registry's record of this instance has been merged.
+	generation, sequence uint64
+	videoDisabled        bool
+	// ended lists finished transfers to leave out of the next intent.
+	ended []uint64
+
+	local, remote    *wire.Intent
+	remoteGeneration uint64
+}
+
+// NewTracker restores a tracker from a persisted state.
+func NewTracker(state *wire.PeerState, videoDisabled bool) *Tracker {
+	tracker := &Tracker{committed: state.CommittedIntent, pending: state.PendingActions, videoDisabled: videoDisabled}
+	tracker.rebuild()
+	return tracker
+}
+
+// CopyTo puts what must be persisted into state.
+func (t *Tracker) CopyTo(state *wire.PeerState) {
+	state.CommittedIntent, state.PendingActions = t.committed, t.pending
+}
+
+// GetLocal returns the local user's choices. Each change yields a new pointer.
+func (t *Tracker) GetLocal() *wire.Intent { return t.local }
+
+// GetRemote returns the other user's newest known choices, or nil.
+func (t *Tracker) GetRemote() *wire.Intent { return t.remote }
+
+// GetUncommitted returns the local intent if the registry still lacks it, or nil.
+func (t *Tracker) GetUncommitted() *wire.Intent {
+	if t.generation == 0 || len(t.pending) == 0 && t.committed.GetVideoDisabled() == t.videoDisabled {
+		return nil
+	}
+	return t.local
+}
+
+// IsVideoPaused reports whether either user has paused video.
+func (t *Tracker) IsVideoPaused() bool { return t.local.VideoPaused || t.remote.GetVideoPaused() }
+
+// IsVideoEnabled reports whether frames should flow.
+func (t *Tracker) IsVideoEnabled() bool {
+	return !t.IsVideoPaused() && !t.videoDisabled && !t.remote.GetVideoDisabled()
+}
+
+// Apply records a user action. Leaving and cancelling cannot be reversed.
+func (t *Tracker) Apply(action *wire.Action) {
+	if !action.Value && (action.Setting == wire.Setting_LEAVE || action.Setting == wire.Setting_CANCEL_TRANSFER) {
+		return
+	}
+	t.pending = append(slices.DeleteFunc(t.pending, func(earlier *wire.Action) bool {
+		return earlier.Setting == action.Setting && earlier.Transfer == action.Transfer
+	}), action)
+	t.rebuild()
+}
+
+// LocalPeerUpdated merges the registry's record of this instance.
+func (t *Tracker) LocalPeerUpdated(peer *wire.Peer) {
+	if t.generation == 0 {
+		t.generation, t.committed = peer.Generation, peer.Intent
+		t.rebuild()
+	} else if !t.local.IsNewerThan(peer.Intent) {
+		t.committed, t.pending = peer.Intent, nil
+		t.ended = slices.DeleteFunc(t.ended, func(id uint64) bool { return !t.mentionsTransfer(id) })
+	}
+}
+
+// RemotePeerUpdated merges the registry's record of the other peer. A new
+// instance voids whatever its predecessor announced but did not commit.
+func (t *Tracker) RemotePeerUpdated(peer *wire.Peer) {
+	if peer.Generation > t.remoteGeneration {
+		t.remoteGeneration, t.remote = peer.Generation, nil
+	}
+	t.RemoteIntentReceived(peer.Intent)
+}
+
+// RemoteIntentReceived merges an intent that the other peer announced.
+func (t *Tracker) RemoteIntentReceived(announced *wire.Intent) {
+	if announced.IsNewerThan(t.remote) {
+		t.remote = announced
+	}
+}
+
+// TransferEnded lets later intents omit a transfer that can no longer change.
+func (t *Tracker) TransferEnded(id wire.TransferID) {
+	if t.mentionsTransfer(uint64(id)) {
+		t.ended = setMembership(t.ended, uint64(id), true)
+	}
+}
+
+func (t *Tracker) mentionsTransfer(id uint64) bool {
+	return slices.Contains(t.local.PausedTransfers, id) || slices.Contains(t.local.CancelledTransfers, id)
+}
+
+func (t *Tracker) rebuild() {
+	local := &wire.Intent{}
+	if t.committed != nil {
+		local = t.committed.CloneVT()
+	}
+	t.sequence++
+	local.Generation, local.Sequence, local.VideoDisabled = t.generation, t.sequence, t.videoDisabled
+	for _, action := range t.pending {
+		switch action.Setting {
+		case wire.Setting_PAUSE_VIDEO:
+			local.VideoPaused = action.Value
+		case wire.Setting_MUTE:
+			local.Muted = action.Value
+		case wire.Setting_LEAVE:
+			local.Left = true
+		case wire.Setting_PAUSE_TRANSFER:
+			local.PausedTransfers = setMembership(local.PausedTransfers, action.Transfer, action.Value)
+		case wire.Setting_CANCEL_TRANSFER:
+			local.CancelledTransfers = setMembership(local.CancelledTransfers, action.Transfer, true)
+		}
+	}
+	for _, id := range t.ended {
+		local.PausedTransfers = setMembership(local.PausedTransfers, id, false)
+		local.CancelledTransfers = setMembership(local.CancelledTransfers, id, false)
+	}
+	t.local = local
+}
+
+func setMembership(ids []uint64, id uint64, member bool) []uint64 {
+	ids = slices.DeleteFunc(ids, func(other uint64) bool { return other == id })
+	if member {
+		return append(ids, id)
+	}
+	return ids
+}
