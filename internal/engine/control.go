@@ -54,6 +54,7 @@ func (e *Engine) controlReceived(p *path, epoch wire.Epoch, control *wire.Contro
 	p.Record(e.now)
 	if sample.Answer && p == e.paths.sending {
 		e.video.delay.RoundTripMeasured(e.now, sample.SentAt, p.RoundTrip, p.MinRoundTrip)
+		e.plane.ProbeAnswered(e.now, p.getID())
 	}
 	if control.Probe.ReplyRequested {
 		p.replyDue, p.fullSizeDue = true, p.fullSizeDue || fullSize

@@ -90,7 +90,7 @@ func (l *Ladder) trackPosition(s *Situation) {
 		l.stalledAt = s.Now
 	}
 	if !s.Recovering || s.Now-l.reachableAt > unreachableTimeout {
-		l.position, l.backoff, l.rejoinCount = wire.Step_WAIT, 0, 0
+		l.position, l.timedSince, l.backoff, l.rejoinCount = wire.Step_WAIT, s.Now, 0, 0
 	}
 	if s.Signaling.IsRecent(s.Now) || s.FindPath(func(path *Path) bool { return path.IsRecent(s.Now) }) != nil {
 		l.reachableAt = s.Now

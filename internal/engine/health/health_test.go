@@ -1,0 +1,85 @@
+package health_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/engine/health"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	start = time.Hour
+	ms    = time.Millisecond
+)
+
+func TestAcknowledgementsDoNotClearVideoStall(t *testing.T) {
+	var monitor health.Monitor
+	monitor.SetExpected(start, true, true)
+	monitor.FreshFrameDecoded(start+time.Second, true, 0)
+	require.True(t, monitor.GetVerdict(start+1500*ms).Sustained)
+
+	now := start + 2*time.Second
+	monitor.FileProgressed(now)
+	monitor.HeartbeatAcknowledged(now)
+	verdict := monitor.GetVerdict(now)
+	require.Equal(t, wire.Reason_VIDEO_STALLED, verdict.Stall)
+	require.Equal(t, start+time.Second, verdict.EvidenceAt)
+	require.False(t, verdict.Sustained)
+}
+
+func TestFramesDoNotClearFileStall(t *testing.T) {
+	var monitor health.Monitor
+	monitor.SetExpected(start, true, true)
+	now := start + 2*time.Second
+	monitor.FreshFrameDecoded(now, true, 0)
+	require.Equal(t, wire.Reason_FILE_STALLED, monitor.GetVerdict(now).Stall)
+}
+
+func TestPausingVideoOfflineKeepsSessionStalled(t *testing.T) {
+	var monitor health.Monitor
+	monitor.SetExpected(start, true, false)
+	monitor.HeartbeatAcknowledged(start)
+	now := start + 5*time.Second
+	monitor.SetExpected(now, false, false)
+	require.Equal(t, wire.Reason_HEARTBEAT_STALLED, monitor.GetVerdict(now).Stall)
+	monitor.HeartbeatAcknowledged(now)
+	require.True(t, monitor.GetVerdict(now).Sustained)
+}
+
+func TestSlideshowIsNotSustained(t *testing.T) {
+	cadence, now := health.NewCadence(15), start
+	decodeFrames := func(count int, gap time.Duration) bool {
+		for range count {
+			now += gap
+			cadence.FreshFrameDecoded(now)
+		}
+		return cadence.IsSustained()
+	}
+	require.False(t, decodeFrames(30, 300*ms))
+	require.True(t, decodeFrames(9, 66*ms))
+	require.True(t, decodeFrames(1, 900*ms), "one repaired loss is not a slideshow")
+	require.False(t, decodeFrames(5, 900*ms))
+	require.True(t, decodeFrames(9, 66*ms))
+	require.False(t, decodeFrames(1, time.Second), "one frame after a stall")
+}
+
+func TestBaselineDoesNotAbsorbStandingQueue(t *testing.T) {
+	var meter health.DelayMeter
+	meter.RoundTripMeasured(start+30*ms, 0, 60*ms, 60*ms)
+	const queue = 2 * time.Second
+	for remote := time.Second; remote < time.Hour; remote += time.Second {
+		meter.RoundTripMeasured(start+remote+30*ms+queue, remote, 60*ms+queue, 60*ms)
+	}
+	require.Equal(t, queue, meter.MeasureDelay(start+time.Hour+30*ms+queue, time.Hour))
+}
+
+func TestBaselineFollowsSuspendedRemoteClock(t *testing.T) {
+	var meter health.DelayMeter
+	meter.RoundTripMeasured(start, 0, 60*ms, 60*ms)
+	now := start + 10*time.Minute
+	meter.RoundTripMeasured(now, time.Second, 70*ms, 60*ms)
+	require.Equal(t, 10*ms, meter.MeasureDelay(now, time.Second))
+}
