@@ -1,0 +1,79 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/galewright/galewright/internal/loadtest/analysis"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// epochUse is an action of a component under an epoch, at some instant from earliest to latest.
+type epochUse struct {
+	earliest, latest time.Duration
+	epoch            wire.Epoch
+	action           string
+}
+
+// checkFencing requires that no peer and no stored file uses an epoch after a newer one.
+func (c *checker) checkFencing() {
+	for instance := range c.Instances {
+		if older, newer, found := findEpochRegression(c.listPeerUses(instance)); found {
+			c.reportf(older.earliest, "%s %s under epoch %d after it %s under epoch %d at %s",
+				c.FormatInstance(instance), older.action, older.epoch, newer.action, newer.epoch, formatInstant(newer.latest))
+		}
+	}
+	for _, file := range c.Files {
+		if older, newer, found := findEpochRegression(listStoreUses(file)); found {
+			c.reportf(older.latest, "transfer %x: the store accepted %q under epoch %d after %q under epoch %d at %s",
+				file.Transfer, older.action, older.epoch, newer.action, newer.epoch, formatInstant(newer.latest))
+		}
+	}
+}
+
+func (c *checker) listPeerUses(index int) []epochUse {
+	var uses []epochUse
+	for _, traffic := range c.Traffic {
+		if traffic.Instance == index && traffic.Sent {
+			for _, instant := range []time.Duration{traffic.At, traffic.At + traffic.Length} {
+				uses = append(uses, epochUse{instant, instant, traffic.Epoch, "sent " + string(traffic.Kind)})
+			}
+		}
+	}
+	if instance := c.Instances[index]; instance.Role == wire.Role_EXPERT {
+		for _, frame := range c.Decodes {
+			if instant := frame.GetDecodeTime(); instance.Measured.Start <= instant && instant < instance.Measured.End {
+				uses = append(uses, epochUse{instant, instant + frameTimeError, frame.GetEpoch(), "decoded a frame"})
+			}
+		}
+	}
+	return uses
+}
+
+func listStoreUses(file *analysis.File) []epochUse {
+	var uses []epochUse
+	for _, operation := range file.Operations {
+		if operation.Epoch != 0 {
+			uses = append(uses, epochUse{operation.At - operation.Elapsed, operation.At, operation.Epoch, string(operation.Kind)})
+		}
+	}
+	return uses
+}
+
+// findEpochRegression returns the first use that certainly follows a use of a newer epoch.
+func findEpochRegression(uses []epochUse) (older, newer epochUse, found bool) {
+	byLatest := slices.SortedStableFunc(slices.Values(uses), func(a, b epochUse) int { return cmp.Compare(a.latest, b.latest) })
+	slices.SortStableFunc(uses, func(a, b epochUse) int { return cmp.Compare(a.earliest, b.earliest) })
+	for _, use := range uses {
+		for ; len(byLatest) > 0 && byLatest[0].latest < use.earliest; byLatest = byLatest[1:] {
+			if byLatest[0].epoch > newer.epoch {
+				newer = byLatest[0]
+			}
+		}
+		if use.epoch < newer.epoch {
+			return use, newer, true
+		}
+	}
+	return epochUse{}, epochUse{}, false
+}

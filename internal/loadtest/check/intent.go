@@ -1,0 +1,175 @@
+package check
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/clock"
+	"github.com/galewright/galewright/internal/loadtest/analysis"
+	"github.com/galewright/galewright/internal/loadtest/history"
+	"github.com/galewright/galewright/internal/loadtest/interval"
+	"github.com/galewright/galewright/internal/loadtest/scenario"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// remoteBindingDeadline is the promised connected time until an action binds the other peer.
+	remoteBindingDeadline = 30 * time.Second
+	// observationDelay governs "at once": a report or packet that the product issued
+	// before an action returned may reach the recorder this much later, on another goroutine.
+	observationDelay = 100 * time.Millisecond
+)
+
+// choice is one user's setting, which the action set turns on and unset turns off.
+type choice struct {
+	user       wire.Role
+	set, unset scenario.Action
+	transfer   wire.TransferID
+}
+
+var allTimes = interval.New(-clock.Never, clock.Never)
+
+// findBindingTimes returns when the peer of a role must treat a choice as on, and as off.
+func (c *checker) findBindingTimes(chosen choice, role wire.Role) (on, off analysis.Times) {
+	on = c.FindChoiceTimes(chosen.user, chosen.set, chosen.unset, chosen.transfer)
+	var transitions []analysis.Period
+	for _, action := range c.Actions {
+		if c.Roles[action.Instance] != chosen.user || action.Transfer != chosen.transfer || action.Kind != chosen.set && action.Kind != chosen.unset {
+			continue
+		}
+		bound := c.Instances[action.Instance].Running.Union(interval.New(c.Instances[action.Instance].Measured.End, clock.Never)).
+			Clip(action.At, clock.Never).DropFirst(observationDelay)
+		if role != chosen.user {
+			bound = c.Connected.Clip(action.At, clock.Never).DropFirst(remoteBindingDeadline)
+		}
+		transition := analysis.Period{Start: action.At - action.Elapsed, End: clock.Never}
+		if len(bound) > 0 {
+			transition.End = bound[0].Start
+		}
+		// Repeating the current choice changes nothing, so it suspends nothing.
+		if on.Contains(transition.Start-1) != (action.Kind == chosen.set) {
+			transitions = append(transitions, transition)
+		}
+	}
+	undecided := interval.Merge(transitions)
+	return on.Subtract(undecided), allTimes.Subtract(on).Subtract(undecided)
+}
+
+// findSettingTimes returns when a running instance reports settings that match.
+func (c *checker) findSettingTimes(instance int, matches func(history.Settings) bool) analysis.Times {
+	var flag analysis.Flag
+	for _, report := range c.Settings {
+		if report.Instance == instance {
+			flag.Set(report.At, matches(report.Settings))
+		}
+	}
+	return flag.GetTimes().Intersect(c.Instances[instance].Running)
+}
+
+func (c *checker) checkSettings() {
+	for instance, role := range c.Roles {
+		for chosen, isOn := range map[choice]func(history.Settings) bool{
+			{role, scenario.PauseVideo, scenario.ResumeVideo, 0}:         func(s history.Settings) bool { return s.LocalVideoPaused },
+			{role, scenario.Mute, scenario.Unmute, 0}:                    func(s history.Settings) bool { return s.LocalMuted },
+			{role.Other(), scenario.PauseVideo, scenario.ResumeVideo, 0}: func(s history.Settings) bool { return s.RemoteVideoPaused },
+			{role.Other(), scenario.Mute, scenario.Unmute, 0}:            func(s history.Settings) bool { return s.RemoteMuted },
+		} {
+			on, off := c.findBindingTimes(chosen, role)
+			isOff := func(settings history.Settings) bool { return !isOn(settings) }
+			c.reportTimesf(instance, c.findSettingTimes(instance, isOff).Intersect(on), "does not show the %s of the %v user", chosen.set, chosen.user)
+			c.reportTimesf(instance, c.findSettingTimes(instance, isOn).Intersect(off), "shows a %s that the %v user has not chosen", chosen.set, chosen.user)
+		}
+	}
+}
+
+func (c *checker) checkPausedVideo() {
+	for _, user := range analysis.Roles {
+		paused, _ := c.findBindingTimes(choice{user, scenario.PauseVideo, scenario.ResumeVideo, 0}, wire.Role_FIELD)
+		c.checkNothingSent(wire.Role_FIELD, history.Frames, paused, "the "+user.String()+" user has paused video")
+	}
+}
+
+func (c *checker) checkLeave() {
+	for _, user := range analysis.Roles {
+		for instance, role := range c.Roles {
+			left, _ := c.findBindingTimes(choice{user: user, set: scenario.Leave}, role)
+			if left = left.Intersect(c.Instances[instance].Running); len(left) == 0 {
+				continue
+			}
+			cause := "the " + user.String() + " user has left"
+			c.checkNothingSent(role, history.Frames, left, cause)
+			c.checkNothingSent(role, history.Segments, left, cause)
+			for _, status := range []wire.Status{wire.Status_HEALTHY, wire.Status_RECOVERING, wire.Status_DEGRADED, wire.Status_PAUSED} {
+				c.reportTimesf(instance, c.FindStatusTimes(instance, status).Intersect(left), "is %v although %s", status, cause)
+			}
+		}
+	}
+}
+
+// checkTransferChoices forbids file data while a user has stopped every unfinished
+// transfer of a sender; a Traffic record does not name its transfer.
+func (c *checker) checkTransferChoices() {
+	stopped, permitted := map[wire.Role][]analysis.Period{}, map[wire.Role][]analysis.Period{}
+	for _, file := range c.Files {
+		paused, _, cancelled := c.findTransferBindings(file, file.Sender)
+		unfinished := interval.New(file.At-observationDelay, file.FinishedAt+observationDelay)
+		stopped[file.Sender] = append(stopped[file.Sender], paused.Union(cancelled)...)
+		permitted[file.Sender] = append(permitted[file.Sender], unfinished.Subtract(paused).Subtract(cancelled)...)
+		for instance := range c.Instances {
+			c.checkTransferReports(file, instance)
+		}
+	}
+	for _, sender := range analysis.Roles {
+		forbidden := interval.Merge(stopped[sender]).Subtract(interval.Merge(permitted[sender]))
+		c.checkNothingSent(sender, history.Segments, forbidden, "a user has paused or cancelled each of its transfers")
+	}
+}
+
+// findTransferBindings combines both users' choices, as they bind the peer of a role.
+func (c *checker) findTransferBindings(file *analysis.File, role wire.Role) (paused, unpaused, cancelled analysis.Times) {
+	unpaused = allTimes
+	for _, user := range analysis.Roles {
+		on, off := c.findBindingTimes(choice{user, scenario.PauseTransfer, scenario.ResumeTransfer, file.Transfer}, role)
+		paused, unpaused = paused.Union(on), unpaused.Intersect(off)
+		on, off = c.findBindingTimes(choice{user, scenario.CancelTransfer, "", file.Transfer}, role)
+		cancelled, unpaused = cancelled.Union(on), unpaused.Intersect(off)
+	}
+	return paused, unpaused, cancelled
+}
+
+func (c *checker) checkTransferReports(file *analysis.File, index int) {
+	var showsPaused, showsRunning analysis.Flag
+	for _, report := range file.Reports {
+		if isActive := report.State == wire.TransferState_TRANSFER_ACTIVE; report.Instance == index {
+			showsPaused.Set(report.At, isActive && report.Paused)
+			showsRunning.Set(report.At, isActive && !report.Paused)
+		}
+	}
+	instance := c.Instances[index]
+	pausedTimes, runningTimes := showsPaused.GetTimes().Intersect(instance.Running), showsRunning.GetTimes().Intersect(instance.Running)
+	paused, unpaused, _ := c.findTransferBindings(file, instance.Role)
+	for _, user := range analysis.Roles {
+		// The registry orders a cancellation against completion, so even the acting
+		// peer can show the final state only after the longer deadline.
+		cancelled, notCancelled := c.findBindingTimes(choice{user, scenario.CancelTransfer, "", file.Transfer}, user.Other())
+		paused = paused.Intersect(notCancelled)
+		c.reportTimesf(index, runningTimes.Intersect(cancelled), "shows transfer %x running although the %v user has cancelled it", file.Transfer, user)
+	}
+	c.reportTimesf(index, runningTimes.Intersect(paused), "shows transfer %x running although a user has paused it", file.Transfer)
+	c.reportTimesf(index, pausedTimes.Intersect(unpaused), "shows transfer %x paused although no user has paused it", file.Transfer)
+}
+
+// checkNothingSent reports the first packet of a kind that a role's measured instance sent at a forbidden time.
+func (c *checker) checkNothingSent(role wire.Role, kind history.TrafficKind, forbidden analysis.Times, cause string) {
+	for _, traffic := range c.Traffic {
+		if !traffic.Sent || traffic.Kind != kind || c.Roles[traffic.Instance] != role {
+			continue
+		}
+		end := traffic.At + traffic.Length + 1
+		for _, overlap := range forbidden.Clip(traffic.At, min(end, c.Instances[traffic.Instance].Measured.End)) {
+			if overlap.Start == traffic.At || overlap.End == end || overlap.End-overlap.Start > history.MaxTrafficGap {
+				c.reportTimesf(traffic.Instance, analysis.Times{overlap}, "sends %s on path %d under epoch %d although %s", kind, traffic.Path, traffic.Epoch, cause)
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,146 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewright/galewright/internal/clock"
+	"github.com/galewright/galewright/internal/loadtest/analysis"
+	"github.com/galewright/galewright/internal/loadtest/history"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// transferReportTimeout governs how long a running instance may take to report a
+// transfer after it has the session's state, or to fail one after the session has
+// ended. Both are local work; the value leaves room for a slow disk.
+const transferReportTimeout = 10 * time.Second
+
+func (c *checker) checkTransfers() {
+	digests := map[wire.TransferID][]history.Digest{}
+	for _, digest := range c.Digests {
+		digests[digest.Transfer] = append(digests[digest.Transfer], digest)
+	}
+	for _, file := range c.Files {
+		c.checkContent(file, digests[file.Transfer])
+		c.checkSingleEnd(file)
+		c.checkSingleWriter(file)
+		c.checkEndsWithSession(file)
+		if !hasTerminalState(file) {
+			c.checkRegistryKeepsTransfer(file)
+			c.checkSenderKeepsTransfer(file)
+		}
+	}
+}
+
+func hasTerminalState(file *analysis.File) bool {
+	return slices.ContainsFunc(file.Reports, func(report history.TransferReport) bool { return report.State.IsTerminal() }) ||
+		slices.ContainsFunc(file.Records, func(record analysis.TransferRecord) bool { return record.State.IsTerminal() })
+}
+
+func (c *checker) checkContent(file *analysis.File, digests []history.Digest) {
+	publishedAt := clock.Never
+	for _, operation := range file.Operations {
+		if operation.Kind == history.FilePublished {
+			publishedAt = min(publishedAt, operation.At)
+		}
+	}
+	received := slices.IndexFunc(digests, func(digest history.Digest) bool { return digest.Received })
+	for _, report := range file.Reports {
+		var problem string
+		switch {
+		case report.State != wire.TransferState_TRANSFER_COMPLETED:
+			continue
+		case report.At < publishedAt:
+			problem = "the receiver has not published the file"
+		case received >= 0 && !slices.Contains(digests, history.Digest{Transfer: file.Transfer, Hex: digests[received].Hex}):
+			problem = "no version of the source has the received file's digest " + digests[received].Hex
+		case received < 0 && c.Roles[report.Instance] != file.Sender && report.At <= c.Run.Duration:
+			problem = "the history has no digest of the received file"
+		default:
+			continue
+		}
+		c.reportf(report.At, "transfer %x: %s reports it completed, but %s", file.Transfer, c.FormatInstance(report.Instance), problem)
+		return
+	}
+}
+
+func (c *checker) checkSingleEnd(file *analysis.File) {
+	// firstSeen has the first instant of a completion (false) and of a failure (true).
+	firstSeen := map[bool]time.Duration{}
+	observeState := func(instant time.Duration, state wire.TransferState) {
+		if previous, found := firstSeen[isFailure(state)]; state.IsTerminal() && (!found || instant < previous) {
+			firstSeen[isFailure(state)] = instant
+		}
+	}
+	states := make([]wire.TransferState, len(c.Instances))
+	for _, report := range file.Reports {
+		if previous := states[report.Instance]; previous.IsTerminal() && !report.State.IsTerminal() {
+			c.reportf(report.At, "transfer %x: %s reports %v after %v", file.Transfer, c.FormatInstance(report.Instance), report.State, previous)
+		}
+		states[report.Instance] = report.State
+		observeState(report.At, report.State)
+	}
+	for _, record := range file.Records {
+		observeState(record.At, record.State)
+	}
+	if len(firstSeen) > 1 {
+		c.reportf(max(firstSeen[false], firstSeen[true]), "transfer %x is completed at %s and failed or cancelled at %s",
+			file.Transfer, formatInstant(firstSeen[false]), formatInstant(firstSeen[true]))
+	}
+}
+
+func (c *checker) checkSingleWriter(file *analysis.File) {
+	openedAt := slices.Repeat([]time.Duration{clock.Never}, len(c.Instances))
+	for _, operation := range file.Operations {
+		openedAt[operation.Instance] = min(openedAt[operation.Instance], operation.At)
+		if operation.Kind == history.FileOpened || operation.Kind == history.FileSynced {
+			continue
+		}
+		for newer := operation.Instance + 1; newer < len(openedAt); newer++ {
+			if openedAt[newer] < operation.At-operation.Elapsed {
+				c.reportf(operation.At, "transfer %x has two writers: a %s by %s succeeded after %s opened the file at %s",
+					file.Transfer, operation.Kind, c.FormatInstance(operation.Instance), c.FormatInstance(newer), formatInstant(openedAt[newer]))
+				return
+			}
+		}
+	}
+}
+
+// checkEndsWithSession rejects a transfer that an instance leaves unfinished when its session ends.
+func (c *checker) checkEndsWithSession(file *analysis.File) {
+	states := map[int]wire.TransferState{}
+	for _, report := range file.Reports {
+		states[report.Instance] = report.State
+	}
+	for instance, state := range states {
+		if !state.IsTerminal() {
+			ended := c.FindStatusTimes(instance, wire.Status_ENDED).Intersect(c.Instances[instance].Running)
+			c.reportTimesf(instance, ended.DropFirst(transferReportTimeout), "reports transfer %x as %v in an ended session", file.Transfer, state)
+		}
+	}
+}
+
+func (c *checker) checkRegistryKeepsTransfer(file *analysis.File) {
+	if count := len(file.Records); count > 0 && c.Registry != nil && file.Records[count-1].At != clock.Never {
+		c.reportf(clock.Never, "transfer %x disappeared: it was unfinished in the registry at %s and is not in the final state",
+			file.Transfer, formatInstant(file.Records[count-1].At))
+	}
+}
+
+// checkSenderKeepsTransfer requires each later instance of the sender to report the transfer.
+func (c *checker) checkSenderKeepsTransfer(file *analysis.File) {
+	for index, instance := range c.Instances {
+		if index < file.Instance || instance.Role != file.Sender ||
+			slices.ContainsFunc(file.Reports, func(report history.TransferReport) bool { return report.Instance == index }) {
+			continue
+		}
+		firstUpdate := slices.IndexFunc(c.Signaling, func(message analysis.Message) bool {
+			return message.Instance == index && message.Received.GetUpdate() != nil
+		})
+		if firstUpdate >= 0 {
+			informed := instance.Running.Clip(max(file.At, c.Signaling[firstUpdate].At), clock.Never)
+			c.reportTimesf(index, informed.DropFirst(transferReportTimeout),
+				"does not report transfer %x, which was accepted at %s and disappeared without a terminal state", file.Transfer, formatInstant(file.At))
+		}
+	}
+}
