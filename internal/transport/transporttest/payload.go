@@ -1,0 +1,103 @@
+package transporttest
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/transport"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+func newSegments(count int, fill byte) []wire.Datagram {
+	segments := make([]wire.Datagram, count)
+	for index := range segments {
+		segments[index].Bytes = bytes.Repeat([]byte{fill}, wire.MaxDatagramSize-index)
+		segments[index].Bytes[0] = byte(wire.KindSegment)
+	}
+	return segments
+}
+
+func testCarriesEveryPayload(t *testing.T, factory Factory, kind wire.PathKind) {
+	c := startCall(t, factory, callOptions{kind: kind, link: cleanLink + ", mtu_bytes: 1280"})
+	c.waitForProbes()
+	for _, sender := range []*peer{c.field, c.expert} {
+		sender.sendDatagrams(newSegments(20, byte(sender.role)))
+		sender.actions <- func(path transport.Path) { path.SendAudio([]byte{0xfc, byte(sender.role)}, 20*time.Millisecond) }
+	}
+	const frameSize = 200_000
+	c.transferKeyframe(1, frameSize)
+	c.waitUntil("datagrams and audio arrive", func(field, expert observations) bool {
+		return len(field.datagrams) == 20 && len(expert.datagrams) == 20 && len(field.audio) == 1 && len(expert.audio) == 1
+	})
+	for _, receiver := range []*peer{c.field, c.expert} {
+		observed := receiver.getObservations()
+		require.ElementsMatch(t, newSegments(20, byte(receiver.remote.role)), observed.datagrams)
+		require.Equal(t, []byte{0xfc, byte(receiver.remote.role)}, observed.audio[0])
+		require.Zero(t, observed.routeChangeCount)
+	}
+	arrivals := c.expert.getObservations().arrivals
+	require.Len(t, arrivals, 1)
+	require.Equal(t, frameSize, arrivals[0].Size)
+	require.Zero(t, arrivals[0].LostPacketCount)
+}
+
+func testRepairsVideoOnLossyLink(t *testing.T, factory Factory, kind wire.PathKind) {
+	c := startCall(t, factory, callOptions{kind: kind, link: lossyLink})
+	// The frames after checkedCount reveal the loss of the last checked one.
+	const checkedCount, sentCount = 100, 110
+	var expected []wire.Frame
+	for number := range uint32(sentCount) {
+		expected = append(expected, newFrame(number, 6000, number == 0))
+		c.field.sendFrame(newFrame(number, 6000, number == 0))
+		time.Sleep(20 * time.Millisecond)
+	}
+	c.waitUntil("the last checked frame arrives", func(_, expert observations) bool { return expert.hasFrame(checkedCount - 1) })
+	require.Equal(t, expected[:checkedCount], c.expert.getObservations().frames[:checkedCount])
+}
+
+func testRequestsKeyframeAtBothPeers(t *testing.T, factory Factory) {
+	c := startCall(t, factory, callOptions{kind: wire.PathKind_DIRECT})
+	c.field.sendFrame(newFrame(1, 3000, false))
+	c.waitUntil("both peers report that a keyframe is needed", func(field, expert observations) bool {
+		return field.keyframeRequestCount > 0 && expert.keyframeRequestCount > 0
+	})
+	c.transferKeyframe(2, 3000)
+	require.False(t, c.expert.getObservations().hasFrame(1))
+}
+
+// Datagrams that are sent into a blackout must be lost, not queued and delivered late.
+func testResumesAfterBlackout(t *testing.T, factory Factory, kind wire.PathKind) {
+	const blackout, lostFill, freshFill = 8 * time.Second, 1, 2
+	c := startCall(t, factory, callOptions{kind: kind, phases: [][]string{{"kind: link_down"}}})
+	c.transferKeyframe(1, 12_000)
+	c.enterPhase(1)
+	for range 100 {
+		c.field.sendDatagrams(newSegments(20, lostFill))
+		time.Sleep(blackout / 200)
+	}
+	time.Sleep(blackout / 2)
+	c.enterPhase(2)
+	c.waitForProbes()
+	c.field.sendDatagrams(newSegments(100, freshFill))
+	c.waitUntil("the new segments arrive", func(_, expert observations) bool { return len(expert.datagrams) >= 100 })
+	c.transferKeyframe(2, 12_000)
+
+	observed := c.expert.getObservations()
+	require.ElementsMatch(t, newSegments(100, freshFill), observed.datagrams)
+	require.Less(t, observed.maxProbeDelay, blackout/2)
+}
+
+func testRejectsInvalidInput(t *testing.T, factory Factory) {
+	c := newCall(t, callOptions{kind: wire.PathKind_DIRECT})
+	tested := factory(c.field.host, nil)
+	_, err := tested.OpenPath(wire.Role_FIELD, &wire.PathConfig{Kind: wire.PathKind_DIRECT, ServerUrls: []string{"ftp:127.0.0.1"}}, c.field)
+	require.ErrorContains(t, err, "ftp:127.0.0.1")
+
+	c.field.openPath(t, tested, c.config)
+	c.field.actions <- func(path transport.Path) { path.SetRemoteDescription([]byte("not a description")) }
+	c.waitUntil("the path fails", func(field, _ observations) bool { return len(field.failures) == 1 })
+	require.ErrorContains(t, c.field.getObservations().failures[0], "description")
+}

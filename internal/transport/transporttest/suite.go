@@ -1,0 +1,39 @@
+package transporttest
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// RunSuite runs every conformance test on the transport that factory returns.
+// The tests mostly wait for the network, so all of them run at once.
+func RunSuite(t *testing.T, factory Factory) {
+	var running sync.WaitGroup
+	for name, test := range map[string]func(*testing.T, Factory, wire.PathKind){
+		"CarriesEveryPayload":          testCarriesEveryPayload,
+		"RepairsVideoOnLossyLink":      testRepairsVideoOnLossyLink,
+		"ResumesAfterBlackout":         testResumesAfterBlackout,
+		"FailsOverAndBack":             testFailsOverAndBack,
+		"FailsOverWhenOnlyUplinkIsCut": testFailsOverWhenOnlyUplinkIsCut,
+		"ExpiresAfterSilence":          testExpiresAfterSilence,
+		"SurvivesIdleTime":             testSurvivesIdleTime,
+	} {
+		for _, kind := range []wire.PathKind{wire.PathKind_DIRECT, wire.PathKind_RELAY} {
+			running.Go(func() { t.Run(name+"_"+kind.String(), func(t *testing.T) { test(t, factory, kind) }) })
+		}
+	}
+	for name, test := range map[string]func(*testing.T, Factory){
+		"RequestsKeyframeAtBothPeers": testRequestsKeyframeAtBothPeers,
+		"RejectsInvalidInput":         testRejectsInvalidInput,
+		"RelayPathUsesOnlyTheRelay":   testRelayPathUsesOnlyTheRelay,
+		"MigratesThroughRelay":        testMigratesThroughRelay,
+		"CloseDeletesAllocation":      testCloseDeletesAllocation,
+		"ConnectsWithUDPBlocked":      testConnectsWithUDPBlocked,
+		"SurvivesUDPBlockedMidCall":   testSurvivesUDPBlockedMidCall,
+	} {
+		running.Go(func() { t.Run(name, func(t *testing.T) { test(t, factory) }) })
+	}
+	running.Wait()
+}
