@@ -126,7 +126,7 @@ func (e *Engine) RouteChanged(now time.Duration, id wire.PathID) {
 	if p == nil {
 		return
 	}
-	p.Tracker.RouteChanged()
+	p.RouteChanged()
 	p.controlDue = true
 	if e.paths.sending == p {
 		e.setSendingPath(p)
