@@ -1,0 +1,58 @@
+package signaling
+
+import (
+	"context"
+	"crypto/tls"
+	"time"
+
+	"github.com/galewright/galewright/internal/relay/pool"
+	"github.com/galewright/galewright/internal/replication"
+	"github.com/galewright/galewright/internal/signaling/leader"
+)
+
+type systemClock struct{}
+
+func (systemClock) Now() time.Time         { return time.Now() }
+func (systemClock) GetWallTime() time.Time { return time.Now() }
+
+// leaderDependencies implements [leader.Log] and [leader.Relays].
+type leaderDependencies struct {
+	leader.Log
+	*pool.Pool
+	confirmTerm func(ctx context.Context, shard replication.ShardID, term uint64) error
+}
+
+func (d *leaderDependencies) AcquireShard(shard replication.ShardID, term uint64, reservations []pool.Reservation) leader.Reservations {
+	confirm := func(ctx context.Context) error { return d.confirmTerm(ctx, shard, term) }
+	return d.Pool.AcquireShard(pool.Leadership{Shard: uint32(shard), Term: term, Confirm: confirm}, reservations)
+}
+
+// confirmTerm returns nil if this node led shard in term at some time during the call.
+func (n *Node) confirmTerm(ctx context.Context, shard replication.ShardID, term uint64) error {
+	outcome := make(chan error, 1)
+	err := n.replication.ReadIndex(shard, func(err error) {
+		if err == nil && !n.leader.IsLeading(shard, term) {
+			err = replication.ErrLeadershipLost
+		}
+		outcome <- err
+	})
+	if err != nil {
+		return err
+	}
+	select {
+	case err := <-outcome:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// buildRelayTLS returns the server side of mutual TLS, or nil if nodeTLS is nil.
+func buildRelayTLS(nodeTLS *tls.Config) *tls.Config {
+	if nodeTLS == nil {
+		return nil
+	}
+	server := nodeTLS.Clone()
+	server.ClientAuth, server.ClientCAs = tls.RequireAndVerifyClientCert, nodeTLS.RootCAs
+	return server
+}

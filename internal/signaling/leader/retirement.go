@@ -1,0 +1,121 @@
+package leader
+
+import (
+	"maps"
+	"time"
+
+	"github.com/galewright/galewright/internal/registry"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// relayPollInterval is the period at which the relays' states are compared with
+	// the paths on them. It is below the relays' report interval.
+	relayPollInterval = 100 * time.Millisecond
+	// relayLossTimeout is how long a relay must be out of contact before its paths
+	// are retired. A control connection that merely broke is back by then.
+	relayLossTimeout = time.Second
+	// relayConnectTimeout is the same for a relay that has not connected since this
+	// node started. It covers the relays' redial backoff.
+	relayConnectTimeout = 10 * time.Second
+)
+
+// relayKey identifies one run of a relay.
+type relayKey struct {
+	id          string
+	incarnation uint64
+}
+
+// relayMonitor decides which relays' paths need a replacement.
+type relayMonitor struct {
+	startedAt, polledAt time.Time
+	relays              map[string]monitoredRelay
+	// hasAlternative is true if some relay can take paths.
+	hasAlternative bool
+}
+
+type monitoredRelay struct {
+	incarnation uint64
+	isDraining  bool
+	// lostAt is the first poll that found the relay out of contact; zero while it is alive.
+	lostAt time.Time
+}
+
+func (m *relayMonitor) pollIfDue(relays Relays, now time.Time) bool {
+	if now.Sub(m.polledAt) < relayPollInterval {
+		return false
+	}
+	previous := m.relays
+	m.polledAt, m.hasAlternative, m.relays = now, false, make(map[string]monitoredRelay, len(previous))
+	for _, status := range relays.ListRelays() {
+		relay := monitoredRelay{incarnation: status.Incarnation, isDraining: status.Draining}
+		if status.Alive {
+			m.hasAlternative = m.hasAlternative || !status.Draining
+		} else if relay.lostAt = previous[status.RelayID].lostAt; relay.lostAt.IsZero() {
+			relay.lostAt = now
+		}
+		m.relays[status.RelayID] = relay
+	}
+	return true
+}
+
+// isLost reports whether a relay has restarted, is draining or is dead. A node that
+// sees no usable relay is probably cut off itself, and declares none dead.
+func (m *relayMonitor) isLost(key relayKey, now time.Time) bool {
+	relay, isKnown := m.relays[key.id]
+	switch {
+	case !isKnown:
+		return m.hasAlternative && now.Sub(m.startedAt) >= relayConnectTimeout
+	case !relay.lostAt.IsZero():
+		return m.hasAlternative && now.Sub(relay.lostAt) >= relayLossTimeout
+	}
+	return relay.isDraining || relay.incarnation != key.incarnation
+}
+
+// retireLostPaths proposes the retirement of one path of each session that has one on a lost relay.
+func (s *shard) retireLostPaths(now time.Time) {
+	affected := map[string]*session{}
+	for key, users := range s.relayUsers {
+		if s.leader.relays.isLost(key, now) {
+			maps.Copy(affected, users)
+		}
+	}
+	for _, session := range sortSessions(affected) {
+		for pathID, key := range session.iterateRelayPaths {
+			if s.leader.relays.isLost(key, now) {
+				session.proposeMaintenance(&registry.Command{RetirePath: pathID}, now)
+			}
+		}
+	}
+}
+
+// iterateRelayPaths yields the ID and the relay of each relay path that is not retired.
+func (s *session) iterateRelayPaths(yield func(uint32, relayKey) bool) {
+	for _, path := range s.state.Grant.Paths {
+		if path.Kind != wire.PathKind_RELAY || path.Retired {
+			continue
+		}
+		placement := s.state.FindPlacement(path.Id)
+		if !yield(path.Id, relayKey{placement.Config.RelayId, placement.RelayIncarnation}) {
+			return
+		}
+	}
+}
+
+// indexRelays updates the session's entries in the shard's relayUsers.
+func (s *session) indexRelays() {
+	users := s.shard.relayUsers
+	for _, key := range s.relayKeys {
+		if delete(users[key], s.state.Id); len(users[key]) == 0 {
+			delete(users, key)
+		}
+	}
+	s.relayKeys = s.relayKeys[:0]
+	for _, key := range s.iterateRelayPaths {
+		if users[key] == nil {
+			users[key] = map[string]*session{}
+		}
+		users[key][s.state.Id] = s
+		s.relayKeys = append(s.relayKeys, key)
+	}
+}

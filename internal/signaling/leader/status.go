@@ -1,0 +1,122 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// getReport returns the report of role while its lease lasts, or nil.
+func (s *session) getReport(role wire.Role, now time.Time) *wire.Report {
+	peer := s.getPeer(role)
+	if peer.report == nil || s.hasPassed(peer.reportedAt.Add(wire.HealthLease), now) {
+		return nil
+	}
+	return peer.report
+}
+
+func isWorking(status wire.Status) bool {
+	return status == wire.Status_HEALTHY || status == wire.Status_PAUSED
+}
+
+// isStalled reports whether a recovery attempt is open or a peer reports a stall.
+func (s *session) isStalled(now time.Time) bool {
+	for _, role := range roles {
+		if status := s.getReport(role, now).GetStatus(); status == wire.Status_RECOVERING || status == wire.Status_DEGRADED {
+			return true
+		}
+	}
+	return s.hasOpenRecovery()
+}
+
+func (s *session) hasOpenRecovery() bool {
+	return s.state.Grant.Outcome == wire.Outcome_OPEN && s.state.Grant.Reason != wire.Reason_PATH_SWITCH
+}
+
+// judgeReports returns the worst of the peers' views. HEALTHY and PAUSED need an
+// unexpired report under the current epoch from both admitted instances.
+func (s *session) judgeReports(now time.Time) (wire.Status, wire.Reason) {
+	grant := s.state.Grant
+	status, reason := wire.Status_HEALTHY, wire.Reason_FRESH_EVIDENCE
+	var stalled *wire.Report
+	for _, role := range roles {
+		switch report := s.getReport(role, now); {
+		case report == nil:
+			status, reason = wire.Status_RECOVERING, wire.Reason_LEASE_EXPIRED
+		case report.Status == wire.Status_DEGRADED:
+			return report.Status, report.Reason
+		case !isWorking(report.Status):
+			stalled = report
+		case status == wire.Status_RECOVERING:
+		case report.Epoch != grant.Epoch || !s.state.IsAdmitted(role):
+			status, reason = wire.Status_RECOVERING, grant.Reason
+		case report.Status == wire.Status_PAUSED:
+			status, reason = report.Status, report.Reason
+		}
+	}
+	if stalled != nil {
+		return wire.Status_RECOVERING, stalled.Reason
+	}
+	if status == wire.Status_HEALTHY && s.hasOpenRecovery() {
+		return wire.Status_RECOVERING, grant.Reason
+	}
+	return status, reason
+}
+
+func (s *session) judgeStatus(now time.Time) (wire.Status, wire.Reason) {
+	if s.state.HasEnded() {
+		return wire.Status_ENDED, s.state.EndReason
+	}
+	status, reason := s.judgeReports(now)
+	if isWorking(status) {
+		s.healthyAt = selectEarlier(s.peers[0].reportedAt, s.peers[1].reportedAt)
+		return status, reason
+	}
+	if s.ticket != nil && s.ticket.request.isAttempt() {
+		reason = wire.Reason_ADMISSION_QUEUED
+	} else if s.state.Grant.Epoch == 0 && reason == wire.Reason_LEASE_EXPIRED {
+		reason = wire.Reason_PEER_ABSENT
+	}
+	switch {
+	case status == wire.Status_DEGRADED || s.status == wire.Status_DEGRADED:
+		return wire.Status_DEGRADED, reason
+	case s.status == wire.Status_CONNECTING && s.state.RecoveredEpoch == 0:
+		s.healthyAt = now
+		return wire.Status_CONNECTING, reason
+	case s.hasPassed(s.healthyAt.Add(degradedTimeout), now):
+		return wire.Status_DEGRADED, reason
+	case s.status == wire.Status_CONNECTING:
+		return wire.Status_CONNECTING, reason
+	}
+	return status, reason
+}
+
+// initializeStatus sets the status that the registry alone implies. A session that
+// has worked and is not degraded is presumed to have been announced as healthy.
+func (s *session) initializeStatus(now time.Time) {
+	if s.state.Degraded {
+		s.status = wire.Status_DEGRADED
+	} else if s.state.RecoveredEpoch != 0 {
+		s.status = wire.Status_RECOVERING
+	}
+	s.status, s.reason = s.judgeStatus(now)
+	s.shard.statusCounts[s.status]++
+	if s.announcedStatus = s.status; s.status == wire.Status_RECOVERING {
+		s.announcedStatus = wire.Status_HEALTHY
+	}
+}
+
+func (s *session) updateStatus(now time.Time) {
+	s.shard.statusCounts[s.status]--
+	s.status, s.reason = s.judgeStatus(now)
+	s.shard.statusCounts[s.status]++
+	previous := s.announcedStatus
+	// A new leader lacks reports until the gateways resend them, which is no event of the session.
+	if s.status == previous || s.reason == wire.Reason_LEASE_EXPIRED && !s.hasPassed(s.loadedAt.Add(wire.HealthLease), now) {
+		return
+	}
+	s.announcedStatus = s.status
+	s.shard.config.Logger.Debug("session status changed",
+		"session", s.state.Id, "epoch", s.state.Grant.Epoch, "status", s.status, "reason", s.reason)
+	s.emitEvent(previous, nil)
+}

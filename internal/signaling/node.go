@@ -1,0 +1,219 @@
+// Package signaling runs one signaling node. It connects the I/O-free packages
+// gateway and leader to sockets, the replicated log and the relay pool, and offers
+// the operator's API on sessions.
+package signaling
+
+import (
+	"cmp"
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/galewright/galewright/internal/mesh"
+	"github.com/galewright/galewright/internal/relay/pool"
+	"github.com/galewright/galewright/internal/replication"
+	"github.com/galewright/galewright/internal/signaling/gateway"
+	"github.com/galewright/galewright/internal/signaling/leader"
+	"github.com/galewright/galewright/internal/signaling/nodewire"
+)
+
+// Node is one running signaling node. Its methods are safe for concurrent use.
+type Node struct {
+	config      Config
+	mesh        *mesh.Mesh
+	replication *replication.Node
+	relays      *pool.Pool
+	server      *http.Server
+	calls       callTable
+
+	// leader belongs to the replication node's goroutine.
+	leader      *leader.Leader
+	leaderStats atomic.Pointer[nodewire.LeaderStats]
+
+	// gatewayMutex protects gateway and its sockets.
+	gatewayMutex sync.Mutex
+	gateway      *gateway.Gateway
+
+	// ctx ends when the node closes, which aborts every socket.
+	ctx       context.Context
+	cancel    context.CancelFunc
+	workers   sync.WaitGroup
+	sockets   socketGroup
+	closeOnce func() error
+}
+
+// Start starts a node and returns without waiting for the cluster; see [Node.IsReady].
+func Start(config Config) (*Node, error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	n := &Node{config: config}
+	if err := n.openComponents(); err != nil {
+		for _, listener := range config.listListeners() {
+			if listener != nil {
+				listener.Close()
+			}
+		}
+		return nil, err
+	}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.closeOnce = sync.OnceValue(n.closeComponents)
+	n.mesh.Handle(nodewire.LeaderChannel, n.handleLeaderMessage)
+	n.mesh.Handle(nodewire.GatewayChannel, n.handleGatewayMessage)
+	n.replication.Start()
+	n.startServer()
+	n.workers.Go(n.runTickers)
+	return n, nil
+}
+
+func (n *Node) openComponents() (err error) {
+	config := &n.config
+	if err := config.validate(); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+	}
+	n.mesh, err = mesh.New(mesh.Config{
+		ID: config.ID, ClusterID: config.ClusterID, Listener: config.MeshListener, Dial: config.Dial, TLS: config.NodeTLS, Logger: config.Logger,
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+	}
+	// The leader and the log refer to each other; neither calls the other before Start.
+	dependencies := new(leaderDependencies)
+	n.leader, err = leader.New(leader.Config{
+		Policy: config.Policy, ShardCount: config.ShardCount, Log: dependencies, Relays: dependencies,
+		Network: n.mesh, Clock: systemClock{}, Random: cryptorand.Reader, OnEvent: config.OnEvent, Logger: config.Logger,
+	})
+	if err != nil {
+		return errors.Join(fmt.Errorf("%w: %w", ErrInvalidConfig, err), n.mesh.Close())
+	}
+	n.replication, err = replication.Open(replication.Config{
+		Mesh: n.mesh, Directory: config.Directory, FS: config.FS,
+		Options: replication.Options{
+			Members: config.buildMembers(), Bootstrap: config.Bootstrap, ShardCount: config.ShardCount,
+			AssumeDiskIntact: config.AssumeDiskIntact, Logger: config.Logger,
+			NewStateMachine: n.leader.NewStateMachine, OnLeadership: n.leader.HandleLeadership, OnLeaderChange: n.handleLeaderChange,
+		},
+	})
+	if err != nil {
+		return errors.Join(err, n.mesh.Close())
+	}
+	n.relays = pool.New(pool.Config{Listener: config.RelayListener, TLS: buildRelayTLS(config.NodeTLS), Logger: config.Logger})
+	dependencies.Log, dependencies.Pool, dependencies.confirmTerm = n.replication, n.relays, n.confirmTerm
+	n.leaderStats.Store(n.leader.GetStats())
+	n.gateway = gateway.New(gateway.Config{
+		ShardCount: config.ShardCount, Keys: config.Keys, Network: n.mesh, Clock: systemClock{},
+		FirstSocketID: rand.Uint64(), MaxSocketCount: config.MaxSocketCount, ResumeRate: config.ResumeRate,
+	})
+	return nil
+}
+
+func (n *Node) callGateway(call func()) {
+	n.gatewayMutex.Lock()
+	defer n.gatewayMutex.Unlock()
+	call()
+}
+
+func (n *Node) handleLeaderChange(shard replication.ShardID, leaderID mesh.NodeID) {
+	n.leader.HandleLeaderChange(shard, leaderID)
+	n.callGateway(func() { n.gateway.HandleLeaderChange(shard, leaderID) })
+}
+
+func (n *Node) handleLeaderMessage(from mesh.NodeID, payload []byte) {
+	message := new(nodewire.LeaderMessage)
+	if err := message.UnmarshalVT(payload); err != nil {
+		n.config.Logger.Warn("malformed leader message", "from", from, "error", err)
+		return
+	}
+	// A refused message is a lost message, which its sender repeats.
+	_ = n.replication.Execute(func() { n.leader.HandleMessage(from, message) })
+}
+
+func (n *Node) handleGatewayMessage(from mesh.NodeID, payload []byte) {
+	message := new(nodewire.GatewayMessage)
+	switch err := message.UnmarshalVT(payload); {
+	case err != nil:
+		n.config.Logger.Warn("malformed gateway message", "from", from, "error", err)
+	case message.Delivery != nil:
+		n.callGateway(func() { n.gateway.HandleDelivery(from, message.Delivery) })
+	case message.CallResult != nil:
+		n.calls.deliverResult(message.CallResult)
+	case message.StatsCallId != 0:
+		(&nodewire.GatewayMessage{CallResult: &nodewire.CallResult{Id: message.StatsCallId, Stats: n.GetStats()}}).Send(n.mesh, from)
+	}
+}
+
+func (n *Node) runTickers() {
+	leaderTicks, gatewayTicks := time.Tick(leader.TickInterval), time.Tick(gateway.TickInterval)
+	for {
+		// The next tick makes up for one that Execute refuses.
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-leaderTicks:
+			_ = n.replication.Execute(n.leader.Tick)
+		case <-gatewayTicks:
+			_ = n.replication.Execute(func() { n.leaderStats.Store(n.leader.GetStats()) })
+			urls := n.listOtherClientURLs()
+			n.callGateway(func() {
+				n.gateway.SetNodeURLs(urls)
+				n.gateway.Tick()
+			})
+		}
+	}
+}
+
+func (n *Node) listOtherClientURLs() []string {
+	var urls []string
+	for _, member := range n.replication.Members() {
+		var metadata nodewire.NodeMetadata
+		if member.ID != n.config.ID && !member.Leaving && metadata.UnmarshalVT(member.Metadata) == nil && metadata.ClientUrl != "" {
+			urls = append(urls, metadata.ClientUrl)
+		}
+	}
+	return urls
+}
+
+// IsReady reports whether the node has caught up and knows a leader for every shard.
+func (n *Node) IsReady() bool { return n.replication.Ready() }
+
+// GetReplication returns the node's replication layer, for cluster status and membership changes.
+func (n *Node) GetReplication() *replication.Node { return n.replication }
+
+// GetRelayPool returns the node's view of the relays, for their status and draining.
+func (n *Node) GetRelayPool() *pool.Pool { return n.relays }
+
+// Done returns a channel that closes when the node is closed or its log has failed.
+func (n *Node) Done() <-chan struct{} { return n.replication.Done() }
+
+// Err returns nil until Done closes, and then the cause.
+func (n *Node) Err() error { return n.replication.Err() }
+
+// Shutdown hands the node's shards and sockets to other nodes, for as long as ctx
+// lasts, and then closes it.
+func (n *Node) Shutdown(ctx context.Context) error {
+	err := n.replication.Drain(ctx)
+	n.server.Close()
+	n.callGateway(n.gateway.Shutdown)
+	stop := context.AfterFunc(ctx, n.cancel)
+	defer stop()
+	n.sockets.closeAndWait()
+	return errors.Join(err, n.Close())
+}
+
+// Close stops the node at once and waits for its goroutines.
+func (n *Node) Close() error { return n.closeOnce() }
+
+func (n *Node) closeComponents() error {
+	n.cancel()
+	n.server.Close()
+	err := errors.Join(n.replication.Close(), n.mesh.Close())
+	n.relays.Close()
+	n.sockets.closeAndWait()
+	n.workers.Wait()
+	return err
+}
