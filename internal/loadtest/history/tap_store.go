@@ -8,14 +8,22 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
+// Disk is the generator's own view of the disk under a store.
+type Disk interface {
+	// ListDurableChunks returns the chunks of a transfer that would survive a crash now.
+	ListDurableChunks(id wire.TransferID) wire.Ranges
+}
+
 // TapStore returns a store that records the successful file operations of inner.
-func (i *Instance) TapStore(inner store.Store) store.Store {
-	return storeTap{inner, i}
+// After a sync it records what disk holds, not what inner claims.
+func (i *Instance) TapStore(inner store.Store, disk Disk) store.Store {
+	return storeTap{inner, i, disk}
 }
 
 type storeTap struct {
 	inner    store.Store
 	instance *Instance
+	disk     Disk
 }
 
 func (s storeTap) OpenSession(sessionID string, role wire.Role) (store.Session, error) {
@@ -23,12 +31,13 @@ func (s storeTap) OpenSession(sessionID string, role wire.Role) (store.Session, 
 	if err != nil {
 		return nil, err
 	}
-	return sessionTap{session, s.instance}, nil
+	return sessionTap{session, s.instance, s.disk}, nil
 }
 
 type sessionTap struct {
 	store.Session
 	instance *Instance
+	disk     Disk
 }
 
 func (s sessionTap) OpenFile(epoch wire.Epoch, id wire.TransferID, info *wire.FileInfo) (store.File, wire.Ranges, error) {
@@ -38,7 +47,7 @@ func (s sessionTap) OpenFile(epoch wire.Epoch, id wire.TransferID, info *wire.Fi
 		return nil, nil, err
 	}
 	s.instance.recordStoreOperation(start, nil, StoreOperation{Kind: FileOpened, Transfer: id, Epoch: epoch, Durable: copyRanges(durable)})
-	return &fileTap{file, s.instance, id, uint64(info.GetChunkSize())}, durable, nil
+	return &fileTap{file, s.instance, s.disk, id, uint64(info.GetChunkSize())}, durable, nil
 }
 
 func (s sessionTap) RemoveFile(id wire.TransferID) error {
@@ -51,6 +60,7 @@ func (s sessionTap) RemoveFile(id wire.TransferID) error {
 type fileTap struct {
 	store.File
 	instance  *Instance
+	disk      Disk
 	id        wire.TransferID
 	chunkSize uint64
 }
@@ -66,7 +76,7 @@ func (f *fileTap) WriteChunk(epoch wire.Epoch, index uint32, data []byte, digest
 func (f *fileTap) Sync() (wire.Ranges, error) {
 	start := f.instance.recorder.now()
 	durable, err := f.File.Sync()
-	f.instance.recordStoreOperation(start, err, StoreOperation{Kind: FileSynced, Transfer: f.id, Durable: copyRanges(durable)})
+	f.instance.recordStoreOperation(start, err, StoreOperation{Kind: FileSynced, Transfer: f.id, Durable: copyRanges(f.disk.ListDurableChunks(f.id))})
 	return durable, err
 }
 
