@@ -17,29 +17,11 @@ import (
 	"github.com/pion/turn/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"go.uber.org/goleak"
 
 	"github.com/galewright/galewright/internal/relay"
 	"github.com/galewright/galewright/internal/relay/pool"
 	"github.com/galewright/galewright/internal/relay/relaytest"
 )
-
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
-
-func listenUDP(t *testing.T, host string) *net.UDPConn {
-	t.Helper()
-	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.ParseIP(host)})
-	if err != nil && host != "127.0.0.1" {
-		t.Skipf("this host lacks the loopback address %s: %v", host, err)
-	}
-	require.NoError(t, err)
-	t.Cleanup(func() { conn.Close() })
-	return conn
-}
-
-func getAddress(conn net.Conn) netip.AddrPort {
-	return netip.MustParseAddrPort(conn.LocalAddr().String())
-}
 
 // startEchoPeer starts a peer that returns every datagram to its source.
 func startEchoPeer(t *testing.T, host string) *net.UDPConn {

@@ -64,7 +64,7 @@ func (t *Table) Apply(now time.Duration, update *control.ShardUpdate) bool {
 	current := t.shards[update.Shard]
 	switch {
 	case !update.Snapshot:
-		if current == nil || current.term != update.Term {
+		if current == nil || current.term != update.Term || now >= current.expiresAt {
 			return false
 		}
 	case current == nil:
