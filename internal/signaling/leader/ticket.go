@@ -57,12 +57,17 @@ func (s *session) listWaitingRequests() []*request {
 // session's queue entry match the most urgent of the rest.
 func (s *session) reconcileAdmission(now time.Time) {
 	for _, r := range s.listWaitingRequests() {
+		s.rebindSparePath(r.command.Request)
 		// A precondition that held and then failed never holds again, so this needs no log entry.
 		if result := s.state.CheckRequest(r.command); result.Code != wire.Result_QUEUED {
 			s.finishRequest(r, result.Code, 0, result.Message)
 		} else if s.hasHealedSince(r, now) {
 			s.finishRequest(r, wire.Result_STALE, 0, "the session has healed")
 		}
+	}
+	// The commit of an admitted request usually makes the other ones obsolete.
+	if slices.ContainsFunc(s.requests, func(r *request) bool { return r.command.Admitted }) {
+		return
 	}
 	previous, current := s.ticket, s.selectTicket(now)
 	if previous != nil && (current == nil || current.class < previous.class) {
@@ -76,6 +81,14 @@ func (s *session) reconcileAdmission(now time.Time) {
 		current.isSent = true
 	default:
 		s.sendTicket(now)
+	}
+}
+
+// rebindSparePath keeps a waiting AddPath valid while the session lacks a usable
+// relay path, so that other changes of the grant do not cost it its position.
+func (s *session) rebindSparePath(request *wire.Request) {
+	if add := request.GetAddPath(); add != nil && len(s.relayKeys) == 0 {
+		request.Epoch, add.GrantVersion = s.state.Grant.Epoch, s.state.Grant.Version
 	}
 }
 
@@ -96,13 +109,7 @@ func (s *session) hasHealedSince(r *request, now time.Time) bool {
 // would be well spent now, or nil.
 func (s *session) selectTicket(now time.Time) *ticket {
 	var best *ticket
-	for _, r := range s.requests {
-		if r.command.Admitted {
-			return nil // Its commit will make the other requests obsolete.
-		}
-		if r.isProposed || !s.isReachable(wire.Role_EXPERT, now) {
-			continue
-		}
+	for _, r := range s.listWaitingRequests() {
 		candidate := s.buildTicket(r, now)
 		if candidate != nil && (best == nil || r.isAttempt() && !best.request.isAttempt()) {
 			best = candidate
@@ -111,14 +118,13 @@ func (s *session) selectTicket(now time.Time) *ticket {
 	return best
 }
 
-// buildTicket classifies r, given that the expert is reachable. It returns nil if
-// r must wait for the field peer.
+// buildTicket classifies r. It returns nil if r must wait for an absent peer.
 func (s *session) buildTicket(r *request, now time.Time) *ticket {
 	isFieldReachable := s.isReachable(wire.Role_FIELD, now)
 	grant := s.state.Grant
 	built := &ticket{request: r, class: admission.ClassRecovery, since: r.since}
 	switch {
-	case r.isAttempt() && !isFieldReachable:
+	case !s.isReachable(wire.Role_EXPERT, now) || r.isAttempt() && !isFieldReachable:
 		return nil
 	case r.isAttempt() && grant.Epoch == 0:
 		built.class = admission.ClassJoin
