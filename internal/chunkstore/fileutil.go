@@ -55,6 +55,10 @@ const temporarySuffix = ".tmp"
 // Calls for one path must not overlap.
 func replaceFile(files filesystem.FileSystem, path string, content io.Reader) error {
 	temporary := path + temporarySuffix
+	// A replaced instance may still be writing to a temporary file that exists.
+	if err := files.RemoveAll(temporary); err != nil {
+		return err
+	}
 	if err := writeAndSync(files, temporary, content); err != nil {
 		_ = files.RemoveAll(temporary)
 		return err
@@ -71,11 +75,7 @@ func writeAndSync(files filesystem.FileSystem, path string, content io.Reader) e
 		return err
 	}
 	defer file.Close()
-	size, err := io.Copy(io.NewOffsetWriter(file, 0), content)
-	if err != nil {
-		return err
-	}
-	if err := file.Truncate(size); err != nil {
+	if _, err := io.Copy(io.NewOffsetWriter(file, 0), content); err != nil {
 		return err
 	}
 	return file.Sync()
