@@ -50,7 +50,7 @@ func (h *Host) DialTCP(ctx context.Context, local netip.Addr, address string) (n
 	defer h.shaper.mutex.Unlock()
 	if err := flow.performHandshake(ctx, local); err != nil {
 		flow.client.abort(err)
-		// A server never sees a connection whose handshake is incomplete.
+		// The real connection exists from the first SYN on and must not outlive the dial.
 		flow.core.abort(err)
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Addr: resolved, Err: err}
 	}

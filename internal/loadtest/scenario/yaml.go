@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -64,7 +65,12 @@ func (v value) decodeScalar(target any) bool {
 
 func formatNumber(number float64) string { return strconv.FormatFloat(number, 'f', -1, 64) }
 
+var octalPattern = regexp.MustCompile(`^[-+]?0\d+$`)
+
 func (v value) readNumber(minimum, maximum float64) float64 {
+	if v.isPresent() && octalPattern.MatchString(v.node.Value) {
+		v.failf("%s has a leading zero, which YAML may read as octal", v.node.Value)
+	}
 	var number float64
 	if !v.decodeScalar(&number) || math.IsNaN(number) || number < minimum || number > maximum {
 		v.failExpecting("a number from " + formatNumber(minimum) + " to " + formatNumber(maximum))
