@@ -14,21 +14,14 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-const (
-	// gatherDelay is how long a description waits for outstanding candidates. It
-	// saves a signaling message on all but satellite links.
-	gatherDelay = 120 * time.Millisecond
-	// handshakeMargin is added to the round trip before a handshake flight is repeated.
-	handshakeMargin = 100 * time.Millisecond
-	// maxEarlyPacketCount bounds the handshake packets that overtake the remote description.
-	maxEarlyPacketCount = 4
-)
+// gatherDelay is how long a description waits for outstanding candidates. It
+// saves a signaling message on all but satellite links.
+const gatherDelay = 120 * time.Millisecond
 
 type state uint8
 
 const (
-	stateChecking state = iota
-	stateHandshaking
+	stateConnecting state = iota
 	stateConnected
 	// stateClosing lasts from Close or a failure until the lock is released.
 	stateClosing
@@ -53,8 +46,7 @@ type Core struct {
 	receiver *media.Receiver
 	packets  []media.Packet
 
-	hasRemoteDescription, hasRoute bool
-	earlyPackets                   [][]byte
+	hasRemoteDescription bool
 	// describeAt is when the local description is due, or clock.Never.
 	describeAt      time.Duration
 	lastDescription string
@@ -204,35 +196,16 @@ func (c *Core) publishDescription() {
 }
 
 // RouteSelected implements [ice.Owner].
-func (c *Core) RouteSelected(time.Duration) {
-	c.hasRoute = true
-	c.startHandshakeIfReady()
+func (c *Core) RouteSelected(now time.Duration) {
 	if c.state == stateConnected {
 		c.sender.RouteChanged()
 		c.events.add(event{kind: eventRouteChanged})
+	} else {
+		c.protocol.RouteSelected(now)
 	}
-}
-
-func (c *Core) startHandshakeIfReady() {
-	if c.state != stateChecking || !c.hasRoute || !c.hasRemoteDescription {
-		return
-	}
-	c.state = stateHandshaking
-	c.sender.SetRoundTrip(c.agent.RoundTrip())
-	c.receiver.SetRoundTrip(c.agent.RoundTrip())
-	c.protocol.StartHandshake(c.now, c.agent.RoundTrip()+handshakeMargin)
-	for _, packet := range c.earlyPackets {
-		c.protocol.PacketReceived(c.now, packet)
-	}
-	c.earlyPackets = nil
 }
 
 // PacketReceived implements [ice.Owner].
 func (c *Core) PacketReceived(now time.Duration, packet []byte) {
-	switch {
-	case c.state == stateHandshaking || c.state == stateConnected:
-		c.protocol.PacketReceived(now, packet)
-	case len(c.earlyPackets) < maxEarlyPacketCount:
-		c.earlyPackets = append(c.earlyPackets, packet)
-	}
+	c.protocol.PacketReceived(now, packet)
 }

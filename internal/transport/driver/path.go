@@ -1,11 +1,13 @@
 package driver
 
 import (
+	"crypto/tls"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/clock"
+	"github.com/galewright/galewright/internal/network"
 	"github.com/galewright/galewright/internal/transport"
 	"github.com/galewright/galewright/internal/transport/ice"
 	"github.com/galewright/galewright/internal/transport/media"
@@ -15,22 +17,39 @@ import (
 // maxAudioPacketSize is the largest Opus frame (RFC 6716 section 3.2.1) with its TOC byte.
 const maxAudioPacketSize = 1276
 
-// OpenPath starts a path whose packets are encoded by the result of newProtocol.
-func OpenPath(config ice.Config, timeSource clock.Clock, handler transport.Handler, newProtocol func(*Core) Protocol) (transport.Path, error) {
+// Transport implements [transport.Transport].
+type Transport struct {
+	// RelayTLS verifies turns: servers. Nil selects the system's roots.
+	RelayTLS *tls.Config
+
+	network     network.Network
+	clock       clock.Clock
+	newProtocol func(*Core, wire.Role) Protocol
+}
+
+// NewTransport returns a transport whose packets are encoded by the results of newProtocol.
+func NewTransport(sockets network.Network, timeSource clock.Clock, newProtocol func(*Core, wire.Role) Protocol) *Transport {
+	return &Transport{network: sockets, clock: timeSource, newProtocol: newProtocol}
+}
+
+// OpenPath implements [transport.Transport].
+func (t *Transport) OpenPath(role wire.Role, config *wire.PathConfig, handler transport.Handler) (transport.Path, error) {
 	core := &Core{
-		clock: timeSource, role: config.Role, handler: handler, sender: media.NewSender(),
+		clock: t.clock, role: role, handler: handler, sender: media.NewSender(),
 		describeAt: clock.Never, timerAt: clock.Never,
 	}
 	core.receiver = media.NewReceiver(&core.events)
-	core.protocol = newProtocol(core)
+	core.protocol = t.newProtocol(core, role)
 
 	now, _ := core.Enter()
 	defer core.mutex.Unlock()
 	var err error
-	if core.agent, err = ice.NewAgent(now, config, core); err != nil {
+	if core.agent, err = ice.NewAgent(now, ice.Config{Network: t.network, TLS: t.RelayTLS, Role: role, Path: config}, core); err != nil {
 		core.state = stateClosed
 		return nil, err
 	}
+	local, _ := core.agent.DescribeLocal()
+	core.protocol.Start(local)
 	// The timer does the first work, so that no event is delivered from inside OpenPath.
 	core.CandidatesChanged(now)
 	core.armTimer()
@@ -69,17 +88,11 @@ func (c *Core) setRemoteDescription(now time.Duration, payload []byte) error {
 		return err
 	}
 	if !c.hasRemoteDescription {
-		if err := c.protocol.SetRemoteDescription(text); err != nil {
-			return err
-		}
+		c.protocol.SetRemoteDescription(now, text)
 		c.hasRemoteDescription = true
 		c.CandidatesChanged(now)
 	}
-	if err := c.agent.SetRemoteDescription(now, remote); err != nil {
-		return err
-	}
-	c.startHandshakeIfReady()
-	return nil
+	return c.agent.SetRemoteDescription(now, remote)
 }
 
 func isOutOfRange(datagram wire.Datagram) bool {

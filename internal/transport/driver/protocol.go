@@ -8,16 +8,23 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
+// HandshakeRetryInterval is the first wait before a handshake flight is repeated;
+// it then doubles. On a long path the early copies hide a loss at little cost.
+const HandshakeRetryInterval = 200 * time.Millisecond
+
 // Protocol is what differs between transports: the description, the handshake
 // and the encoding of packets. Its methods are called with the [Core] locked.
 type Protocol interface {
-	// FormatDescription returns the local description, which includes local.
+	// Start is called first. local holds the ICE credentials.
+	Start(local ice.Description)
+	// FormatDescription returns the local description, which includes local. If it
+	// returns "", the protocol calls Core.CandidatesChanged when it is ready.
 	FormatDescription(local ice.Description) string
-	// SetRemoteDescription reads the attributes other than those of ICE. It is called once.
-	SetRemoteDescription(text string) error
-	// StartHandshake is called once, when a route and the remote description exist.
-	StartHandshake(now, retransmitInterval time.Duration)
-	// PacketReceived is called after StartHandshake only, and owns packet.
+	// SetRemoteDescription passes the first remote description.
+	SetRemoteDescription(now time.Duration, text string)
+	// RouteSelected reports, before the handshake has completed, that packets can be sent.
+	RouteSelected(now time.Duration)
+	// PacketReceived owns packet. See [ice.Owner] for what it includes.
 	PacketReceived(now time.Duration, packet []byte)
 
 	// The Send methods are called after Core.HandshakeCompleted only.
@@ -38,8 +45,10 @@ func (c *Core) WritePacket(packet []byte) { c.agent.Send(c.now, packet) }
 
 // HandshakeCompleted reports that the protocol can send.
 func (c *Core) HandshakeCompleted() {
-	if c.state == stateHandshaking {
+	if c.state == stateConnecting {
 		c.state = stateConnected
+		c.sender.SetRoundTrip(c.agent.RoundTrip())
+		c.receiver.SetRoundTrip(c.agent.RoundTrip())
 		c.events.add(event{kind: eventConnected})
 	}
 }

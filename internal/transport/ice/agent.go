@@ -53,7 +53,9 @@ type Owner interface {
 	CandidatesChanged(now time.Duration)
 	// RouteSelected reports the first pair, and each later change of its addresses.
 	RouteSelected(now time.Duration)
-	// PacketReceived passes a packet, other than STUN, from an authenticated address.
+	// PacketReceived passes data from an authenticated address. For a stack that
+	// runs its own checks above the agent, it also passes each valid check, which
+	// the agent has already answered, and each response that is not the agent's.
 	PacketReceived(now time.Duration, packet []byte)
 	// Fail reports a final error. The owner must call Close later.
 	Fail(err error)
@@ -173,8 +175,14 @@ func (a *Agent) RoundTrip() time.Duration {
 
 // Send writes packet on the selected pair. While that pair is silent, a round of
 // checks precedes the packet, so that checks follow the sender's own probing rate.
+// Until a pair is selected, a check goes to every pair and data to every authenticated one.
 func (a *Agent) Send(now time.Duration, packet []byte) {
 	if a.selected == nil {
+		for _, route := range a.pairs {
+			if route.authenticated || stun.IsMessage(packet) {
+				a.writePacket(now, route, packet)
+			}
+		}
 		return
 	}
 	if a.isSilent(now) && now-a.lastRoundAt >= minRoundInterval {

@@ -136,12 +136,16 @@ func (a *Agent) handleCheck(now time.Duration, local *endpoint, source netip.Add
 	}
 	route.authenticated = true
 	a.checkReceived(now, route, newAddress)
+	a.owner.PacketReceived(now, check.Raw)
 }
 
 func (a *Agent) handleCheckResponse(now time.Duration, local *endpoint, source netip.AddrPort, response *stun.Message) {
 	route := a.findPair(local, source)
-	if route == nil || !route.checked || [8]byte(response.TransactionID[:8]) != route.transactionPrefix ||
-		stun.NewShortTermIntegrity(a.remote.Password).Check(response) != nil {
+	if route == nil || !route.checked || stun.NewShortTermIntegrity(a.remote.Password).Check(response) != nil {
+		return
+	}
+	if [8]byte(response.TransactionID[:8]) != route.transactionPrefix {
+		a.owner.PacketReceived(now, response.Raw)
 		return
 	}
 	roundTrip := time.Duration(uint32(now/checkTimeUnit)-binary.BigEndian.Uint32(response.TransactionID[8:]))*checkTimeUnit + checkTimeUnit

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/clock"
+	"github.com/galewright/galewright/internal/transport/driver"
 )
 
 // The handshake imitates the four flights of DTLS 1.2 without a cookie exchange.
@@ -18,15 +19,25 @@ const (
 // flightSizes holds the size of each flight with ECDSA P-256 certificates.
 var flightSizes = [...]int{flightClientHello: 160, flightServerHello: 650, flightClientFinished: 560, flightServerFinished: 75}
 
-func (p *protocol) StartHandshake(now, retransmitInterval time.Duration) {
-	p.retransmitInterval = retransmitInterval
-	if p.isClient {
+// SetRemoteDescription lets the server answer, as DTLS needs the client's fingerprint.
+func (p *protocol) SetRemoteDescription(now time.Duration, _ string) {
+	p.hasRemoteDescription = true
+	if p.hasEarlyHello {
+		p.flightReceived(now, flightClientHello)
+	}
+}
+
+func (p *protocol) RouteSelected(now time.Duration) {
+	if p.isClient && p.sentFlight == 0 {
 		p.sendFlight(now, flightClientHello)
 	}
 }
 
 func (p *protocol) sendFlight(now time.Duration, flight byte) {
-	p.sentFlight = flight
+	p.retransmitInterval *= 2
+	if flight != p.sentFlight {
+		p.sentFlight, p.retransmitInterval = flight, driver.HandshakeRetryInterval
+	}
 	p.addRecord(flightSizes[flight], []byte{kindHandshake | flight}, nil)
 	p.flushBundle()
 	if p.isClient {
@@ -37,6 +48,10 @@ func (p *protocol) sendFlight(now time.Duration, flight byte) {
 func (p *protocol) flightReceived(now time.Duration, flight byte) {
 	fromClient := flight%2 == 1
 	if flight > flightServerFinished || fromClient == p.isClient {
+		return
+	}
+	if !p.hasRemoteDescription {
+		p.hasEarlyHello = true
 		return
 	}
 	if repeated := fromClient && flight+1 == p.sentFlight; flight != p.sentFlight+1 && !repeated {

@@ -3,6 +3,7 @@ package udp
 import (
 	"time"
 
+	"github.com/galewright/galewright/internal/clock"
 	"github.com/galewright/galewright/internal/network/bundle"
 	"github.com/galewright/galewright/internal/transport/driver"
 	"github.com/galewright/galewright/internal/transport/ice"
@@ -19,18 +20,24 @@ type protocol struct {
 	// pending is the bundle being filled. It is empty between calls.
 	pending []byte
 
-	isClient bool
+	isClient, hasRemoteDescription bool
+	// hasEarlyHello is set if flightClientHello overtook the remote description.
+	hasEarlyHello bool
 	// sentFlight is the number of the newest handshake flight sent.
 	sentFlight                       byte
 	connected                        bool
 	retransmitAt, retransmitInterval time.Duration
 }
 
+func newProtocol(core *driver.Core, role wire.Role) driver.Protocol {
+	return &protocol{core: core, isClient: role == wire.Role_FIELD, retransmitAt: clock.Never}
+}
+
 func (*protocol) FormatDescription(local ice.Description) string {
 	return local.FormatCredentials() + local.FormatCandidates()
 }
 
-func (*protocol) SetRemoteDescription(string) error { return nil }
+func (*protocol) Start(ice.Description) {}
 
 func (*protocol) Close() {}
 

@@ -1,0 +1,26 @@
+// Package webrtc is the production transport: one pion PeerConnection per path,
+// encrypted end to end. The other peer may be a browser.
+//
+// A description is complete SDP text. The expert offers VP8 video (receive only),
+// Opus audio, and one negotiated data channel with id 0 that is unordered and
+// never retransmits. Each frame's payload is followed by its [wire.FrameHeader].
+//
+// pion runs on one virtual socket with one remote address. Below it, package ice
+// chooses the real addresses, so migration and TURN over TLS need no ICE restart.
+package webrtc
+
+import (
+	"errors"
+
+	"github.com/galewright/galewright/internal/clock"
+	"github.com/galewright/galewright/internal/network"
+	"github.com/galewright/galewright/internal/transport/driver"
+)
+
+// ErrConnectionFailed reports a failed DTLS handshake, or that the other peer closed the connection.
+var ErrConnectionFailed = errors.New("webrtc: the peer connection failed or was closed")
+
+// New returns a transport that opens its sockets on sockets and its timers on timeSource.
+func New(sockets network.Network, timeSource clock.Clock) *driver.Transport {
+	return driver.NewTransport(sockets, timeSource, newProtocol)
+}
