@@ -17,8 +17,9 @@ import (
 const (
 	// DefaultRatePerSecond is what 12 signaling and 30 relay nodes are sized for.
 	DefaultRatePerSecond = 400
-	// MinRatePerSecond and MaxRatePerSecond limit Config.RatePerSecond.
-	MinRatePerSecond, MaxRatePerSecond = 0.01, 1_000_000
+	// minRatePerSecond and maxRatePerSecond limit Config.RatePerSecond.
+	minRatePerSecond = 0.01
+	maxRatePerSecond = 1_000_000
 	// DefaultCapacity holds every session of a 40,000-session cluster, with slack.
 	DefaultCapacity = 100_000
 
@@ -113,8 +114,8 @@ type Queue struct {
 // across a change of leader.
 func NewQueue(config Config, now time.Time) (*Queue, error) {
 	rate := cmp.Or(config.RatePerSecond, DefaultRatePerSecond)
-	if inRange := rate >= MinRatePerSecond && rate <= MaxRatePerSecond; !inRange {
-		return nil, fmt.Errorf("%w: rate %v/s is outside [%v, %v]", ErrConfig, rate, MinRatePerSecond, MaxRatePerSecond)
+	if inRange := rate >= minRatePerSecond && rate <= maxRatePerSecond; !inRange {
+		return nil, fmt.Errorf("%w: rate %v/s is outside [%v, %v]", ErrConfig, rate, minRatePerSecond, maxRatePerSecond)
 	}
 	if config.Capacity < 0 {
 		return nil, fmt.Errorf("%w: capacity %d is negative", ErrConfig, config.Capacity)

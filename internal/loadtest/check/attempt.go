@@ -97,7 +97,7 @@ func (c *checker) checkOutcomes() {
 			c.reportf(clock.Never, "two attempts are active: that of epoch %d is still open at epoch %d", final.Epoch, newest.Epoch)
 		}
 		// A peer may have seen the end of the newest attempt after the final read.
-		seen, _ := c.findAttempt(final.Epoch)
+		seen := c.findAttempt(final.Epoch)
 		if seen.Step != final.Step || seen.Outcome != final.Outcome && final.Outcome != wire.Outcome_OPEN {
 			c.reportf(clock.Never, "epoch %d was %v %v at %s and is %v %v in the registry's history",
 				final.Epoch, seen.Step, seen.Outcome, formatInstant(seen.EndSeenAt), final.Step, final.Outcome)
@@ -105,14 +105,15 @@ func (c *checker) checkOutcomes() {
 	}
 }
 
-func (c *checker) findAttempt(epoch wire.Epoch) (analysis.Attempt, bool) {
+// findAttempt returns the zero value if the epoch was never observed.
+func (c *checker) findAttempt(epoch wire.Epoch) analysis.Attempt {
 	index, found := slices.BinarySearchFunc(c.Attempts, epoch, func(attempt analysis.Attempt, target wire.Epoch) int {
 		return cmp.Compare(attempt.Epoch, target)
 	})
 	if !found {
-		return analysis.Attempt{}, false
+		return analysis.Attempt{}
 	}
-	return c.Attempts[index], true
+	return c.Attempts[index]
 }
 
 // checkPathOpens requires each path that a peer opens to be granted, and opened once.

@@ -117,7 +117,7 @@ func (c *checker) listRequestOperations() []porcupine.Operation {
 func (c *checker) findLatestEffect(request *wire.Request) time.Duration {
 	epoch, begin := wire.Epoch(request.Epoch), request.GetBeginAttempt()
 	latest := -clock.Never
-	if attempt, _ := c.findAttempt(epoch); request.GetCompleteAttempt() != nil && attempt.Outcome == wire.Outcome_RECOVERED {
+	if attempt := c.findAttempt(epoch); request.GetCompleteAttempt() != nil && attempt.Outcome == wire.Outcome_RECOVERED {
 		return attempt.EndSeenAt
 	}
 	if begin == nil {

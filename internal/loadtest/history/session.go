@@ -65,6 +65,9 @@ type Stamp struct {
 	Instance int           `json:"instance"`
 }
 
+// GetTime returns At, for code that is generic over records.
+func (s Stamp) GetTime() time.Duration { return s.At }
+
 // EventKind is the kind of an Event.
 type EventKind string
 
