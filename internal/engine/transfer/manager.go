@@ -82,6 +82,9 @@ func (m *Manager) RecordChanged(record *wire.Transfer) {
 	case transfer.record != nil && record.Version <= transfer.record.Version:
 		return
 	}
+	if record.Sender == m.role {
+		m.Sender.removeSaved(id, wire.Ranges(record.Saved).Subtract(transfer.record.GetSaved()))
+	}
 	transfer.record, m.batcher.recordChanged = record, true
 	if record.Sender != m.role && record.StoreId != "" && record.StoreId != m.storeID {
 		transfer.setFailure("the receiver restarted with another store, which lacks the saved chunks")

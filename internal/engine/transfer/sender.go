@@ -112,6 +112,11 @@ func (s *Sender) removeChunks(shouldRemove func(*outgoingChunk) bool) {
 	s.buffer, s.nextPosition, s.changed = slices.DeleteFunc(s.buffer, shouldRemove), 0, true
 }
 
+// removeSaved frees chunks that have just become saved although their acknowledgements are late.
+func (s *Sender) removeSaved(id wire.TransferID, saved wire.Ranges) {
+	s.removeChunks(func(chunk *outgoingChunk) bool { return chunk.transfer.id == id && saved.Contains(chunk.Index) })
+}
+
 // rewindTransfer frees the transfer's chunks. It continues from its next inventory.
 func (s *Sender) rewindTransfer(transfer *outgoing) {
 	if transfer.inventoryStatus != inventoryUnknown {
