@@ -32,26 +32,34 @@ var allTimes = interval.New(-clock.Never, clock.Never)
 func (c *checker) findBindingTimes(chosen choice, role wire.Role) (on, off analysis.Times) {
 	on = c.FindChoiceTimes(chosen.user, chosen.set, chosen.unset, chosen.transfer)
 	var transitions []analysis.Period
+	var mayBeLost analysis.Times
 	for _, action := range c.Actions {
 		if c.Roles[action.Instance] != chosen.user || action.Transfer != chosen.transfer || action.Kind != chosen.set && action.Kind != chosen.unset {
 			continue
 		}
-		bound := c.Instances[action.Instance].Running.Union(interval.New(c.Instances[action.Instance].Measured.End, clock.Never)).
-			Clip(action.At, clock.Never).DropFirst(observationDelay)
-		if role != chosen.user {
-			bound = c.Connected.Clip(action.At, clock.Never).DropFirst(remoteBindingDeadline)
+		// Repeating the current choice changes nothing, so it starts no new deadline.
+		start := action.At - action.Elapsed
+		if on.Contains(start-1) != (action.Kind == chosen.set) || mayBeLost.Contains(start) {
+			transitions = append(transitions, analysis.Period{Start: start, End: c.findBindingDeadline(action, role)})
 		}
-		transition := analysis.Period{Start: action.At - action.Elapsed, End: clock.Never}
-		if len(bound) > 0 {
-			transition.End = bound[0].Start
-		}
-		// Repeating the current choice changes nothing, so it suspends nothing.
-		if on.Contains(transition.Start-1) != (action.Kind == chosen.set) {
-			transitions = append(transitions, transition)
+		mayBeLost = mayBeLost.Clip(-clock.Never, start)
+		if action.Unstored {
+			mayBeLost = mayBeLost.Union(interval.New(c.Instances[action.Instance].Measured.End, clock.Never))
 		}
 	}
-	undecided := interval.Merge(transitions)
+	undecided := interval.Merge(transitions).Union(mayBeLost)
 	return on.Subtract(undecided), allTimes.Subtract(on).Subtract(undecided)
+}
+
+func (c *checker) findBindingDeadline(action history.Action, role wire.Role) time.Duration {
+	counted, delay := c.Connected, remoteBindingDeadline
+	if acting := c.Instances[action.Instance]; acting.Role == role {
+		counted, delay = acting.Running.Union(interval.New(acting.Measured.End, clock.Never)), observationDelay
+	}
+	if bound := counted.Clip(action.At, clock.Never).DropFirst(delay); len(bound) > 0 {
+		return bound[0].Start
+	}
+	return clock.Never
 }
 
 // findSettingTimes returns when a running instance reports settings that match.

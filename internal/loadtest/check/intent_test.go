@@ -31,6 +31,11 @@ func TestSettings(t *testing.T) {
 			muteField(b, 11)
 			b.AddSettings(20, b.StartInstance(20, wire.Role_FIELD), history.Settings{})
 		}},
+		{"lost in a restart after a storage error", "", func(b *builder) {
+			muteField(b, 11)
+			b.Actions[0].Unstored = true
+			b.AddSettings(20, b.StartInstance(20, wire.Role_FIELD), history.Settings{})
+		}},
 		{"old choice restored", "has not chosen", func(b *builder) {
 			pauseVideo(b, 10, 10.1)
 			b.AddSettings(20, field, history.Settings{LocalVideoPaused: true})

@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/hex"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,6 +10,9 @@ import (
 	"github.com/galewright/galewright/internal/loadtest/scenario"
 	"github.com/galewright/galewright/internal/wire"
 )
+
+// ErrNotStored marks a user action that the product applied but failed to persist.
+var ErrNotStored = errors.New("history: the action was applied but not stored")
 
 // Recorder collects the records of one session. It and its instances, taps and
 // sockets are safe for concurrent use.
@@ -138,18 +142,20 @@ func (i *Instance) RecordDecode(capturedAt time.Duration, nominalBytes int, epoc
 }
 
 // RecordAction calls perform, which passes a user action to the product, and
-// records the action unless perform fails. id is 0 except for transfer actions.
+// records the action unless perform fails with another error than ErrNotStored.
+// id is 0 except for transfer actions.
 func (i *Instance) RecordAction(kind scenario.Action, id wire.TransferID, perform func() error) error {
 	var start time.Duration
 	i.updateSession(func(_ *Session, stamp Stamp) { start, i.recorder.openTraffic = stamp.At, nil })
-	if err := perform(); err != nil {
+	err := perform()
+	if err != nil && !errors.Is(err, ErrNotStored) {
 		return err
 	}
 	i.updateSession(func(s *Session, stamp Stamp) {
-		s.Actions = append(s.Actions, Action{stamp, stamp.At - start, kind, id})
+		s.Actions = append(s.Actions, Action{stamp, stamp.At - start, kind, id, err != nil})
 		i.recorder.openTraffic = nil
 	})
-	return nil
+	return err
 }
 
 // RecordStatus records the reported status if it has changed.

@@ -105,6 +105,9 @@ type Action struct {
 	Kind    scenario.Action `json:"kind"`
 	// Transfer is the target of a transfer action.
 	Transfer wire.TransferID `json:"transfer,omitempty"`
+	// Unstored is true if the product told the user that it could not persist the
+	// action, which may therefore end with its instance.
+	Unstored bool `json:"unstored,omitempty"`
 }
 
 // Status is what the product shows to a user.
@@ -193,10 +196,8 @@ type Progress struct {
 	// Paused is true if either user has paused the transfer.
 	Paused bool `json:"paused,omitempty"`
 	// SavedBytes counts bytes of the real file.
-	SavedBytes int64 `json:"saved_bytes"`
-	// Goodput is nominal.
-	Goodput wire.Bitrate `json:"goodput,omitempty"`
-	Failure string       `json:"failure,omitempty"`
+	SavedBytes int64  `json:"saved_bytes"`
+	Failure    string `json:"failure,omitempty"`
 }
 
 // TransferReport is a change of a transfer's Progress at one instance.
@@ -239,12 +240,14 @@ type Digest struct {
 	Hex      string          `json:"hex"`
 }
 
-// Counters are the link shaper's nominal byte counts since the session started.
+// Counters are nominal byte counts since the session started. The first three are the link shaper's.
 type Counters struct {
 	FieldSent      int64 `json:"field_sent"`
 	ExpertReceived int64 `json:"expert_received"`
 	// ExpertRelayed is the part of ExpertReceived that came from a relay.
 	ExpertRelayed int64 `json:"expert_relayed"`
+	// GoodputBytes is the file goodput that the senders reported, integrated over time.
+	GoodputBytes int64 `json:"goodput_bytes,omitempty"`
 }
 
 // CounterSample is the value of the Counters at one instant.

@@ -8,22 +8,20 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// Disk is the generator's own view of the disk under a store.
-type Disk interface {
-	// ListDurableChunks returns the chunks of a transfer that would survive a crash now.
-	ListDurableChunks(id wire.TransferID) wire.Ranges
-}
+// DurableChunkLister returns the chunks of a transfer that would survive a crash
+// now, from the generator's own view of the disk under a store.
+type DurableChunkLister func(id wire.TransferID) wire.Ranges
 
 // TapStore returns a store that records the successful file operations of inner.
-// After a sync it records what disk holds, not what inner claims.
-func (i *Instance) TapStore(inner store.Store, disk Disk) store.Store {
-	return storeTap{inner, i, disk}
+// After a sync it records what listDurable returns, not what inner claims.
+func (i *Instance) TapStore(inner store.Store, listDurable DurableChunkLister) store.Store {
+	return storeTap{inner, i, listDurable}
 }
 
 type storeTap struct {
-	inner    store.Store
-	instance *Instance
-	disk     Disk
+	inner       store.Store
+	instance    *Instance
+	listDurable DurableChunkLister
 }
 
 func (s storeTap) OpenSession(sessionID string, role wire.Role) (store.Session, error) {
@@ -31,13 +29,13 @@ func (s storeTap) OpenSession(sessionID string, role wire.Role) (store.Session, 
 	if err != nil {
 		return nil, err
 	}
-	return sessionTap{session, s.instance, s.disk}, nil
+	return sessionTap{session, s.instance, s.listDurable}, nil
 }
 
 type sessionTap struct {
 	store.Session
-	instance *Instance
-	disk     Disk
+	instance    *Instance
+	listDurable DurableChunkLister
 }
 
 func (s sessionTap) OpenFile(epoch wire.Epoch, id wire.TransferID, info *wire.FileInfo) (store.File, wire.Ranges, error) {
@@ -47,7 +45,7 @@ func (s sessionTap) OpenFile(epoch wire.Epoch, id wire.TransferID, info *wire.Fi
 		return nil, nil, err
 	}
 	s.instance.recordStoreOperation(start, nil, StoreOperation{Kind: FileOpened, Transfer: id, Epoch: epoch, Durable: copyRanges(durable)})
-	return &fileTap{file, s.instance, s.disk, id, uint64(info.GetChunkSize())}, durable, nil
+	return &fileTap{file, s.instance, s.listDurable, id, uint64(info.GetChunkSize())}, durable, nil
 }
 
 func (s sessionTap) RemoveFile(id wire.TransferID) error {
@@ -59,10 +57,10 @@ func (s sessionTap) RemoveFile(id wire.TransferID) error {
 
 type fileTap struct {
 	store.File
-	instance  *Instance
-	disk      Disk
-	id        wire.TransferID
-	chunkSize uint64
+	instance    *Instance
+	listDurable DurableChunkLister
+	id          wire.TransferID
+	chunkSize   uint64
 }
 
 func (f *fileTap) WriteChunk(epoch wire.Epoch, index uint32, data []byte, digest [sha256.Size]byte) error {
@@ -76,7 +74,7 @@ func (f *fileTap) WriteChunk(epoch wire.Epoch, index uint32, data []byte, digest
 func (f *fileTap) Sync() (wire.Ranges, error) {
 	start := f.instance.recorder.now()
 	durable, err := f.File.Sync()
-	f.instance.recordStoreOperation(start, err, StoreOperation{Kind: FileSynced, Transfer: f.id, Durable: copyRanges(f.disk.ListDurableChunks(f.id))})
+	f.instance.recordStoreOperation(start, err, StoreOperation{Kind: FileSynced, Transfer: f.id, Durable: copyRanges(f.listDurable(f.id))})
 	return durable, err
 }
 

@@ -150,13 +150,14 @@ func TestTransferAndByteMetrics(t *testing.T) {
 	b := historytest.NewBuilder()
 	b.SetConnections([2]float64{0, 14}, [2]float64{17, 100})
 	b.AddOffer(10, 2)
-	b.AddProgress(10, field, history.Progress{Goodput: 8 * wire.ChunkSize})
 	for at, chunk := range map[float64]uint32{11: 0, 18: 0, 19: 1} {
 		b.AddStoreOperation(at, expert, history.StoreOperation{Kind: history.ChunkWritten, Chunk: chunk, NominalBytes: wire.ChunkSize})
 	}
 	b.AddProgress(13, field, history.Progress{SavedBytes: wire.ChunkSize})
 	b.AddProgress(20, field, history.Progress{SavedBytes: 2 * wire.ChunkSize, State: wire.TransferState_TRANSFER_COMPLETED})
-	b.Counters = []history.CounterSample{{}, {At: 100 * time.Second, Counters: history.Counters{FieldSent: 20e6, ExpertReceived: 16e6, ExpertRelayed: 4e6}}}
+	b.Counters = []history.CounterSample{{}, {At: 100 * time.Second, Counters: history.Counters{
+		FieldSent: 20e6, ExpertReceived: 16e6, ExpertRelayed: 4e6, GoodputBytes: 3 * wire.ChunkSize,
+	}}}
 
 	requireSamples(t, b, scenario.SavedKbps, 0, 100, 2*wire.ChunkSize*8/1000.0/10)
 	requireSamples(t, b, scenario.SaveGap, 0, 100, 4)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/loadtest/analysis"
+	"github.com/galewright/galewright/internal/loadtest/history"
 	"github.com/galewright/galewright/internal/loadtest/interval"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -54,26 +55,11 @@ func (w window) sampleSaveGap() []Value {
 }
 
 func (w window) sampleGoodputRatio() []Value {
-	var reportedBytes, receivedBytes float64
+	var receivedBytes float64
 	for _, file := range w.Files {
-		reportedBytes += w.integrateGoodput(file)
 		receivedBytes += w.sumIncrements(file.Receipts)
 	}
-	return sampleRatio(reportedBytes, receivedBytes)
-}
-
-// integrateGoodput returns bytes. Each of the sender's reports holds until its
-// instance reports again or stops running.
-func (w window) integrateGoodput(file *analysis.File) float64 {
-	var bits float64
-	nextReportAt := slices.Repeat([]time.Duration{file.FinishedAt}, len(w.Instances))
-	for _, report := range slices.Backward(file.Reports) {
-		if instance := w.Instances[report.Instance]; instance.Role == file.Sender {
-			bits += float64(report.Goodput) * w.countSeconds(instance.Running.Clip(report.At, nextReportAt[report.Instance]))
-			nextReportAt[report.Instance] = min(report.At, file.FinishedAt)
-		}
-	}
-	return bits / 8
+	return sampleRatio(w.measureCounter(func(c history.Counters) int64 { return c.GoodputBytes }), receivedBytes)
 }
 
 func (w window) sampleEndStates(states ...wire.TransferState) []Value {
