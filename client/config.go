@@ -11,6 +11,7 @@ import (
 	"github.com/galewright/galewright/internal/chunkstore"
 	"github.com/galewright/galewright/internal/clock"
 	"github.com/galewright/galewright/internal/network"
+	"github.com/galewright/galewright/internal/transport/webrtc"
 )
 
 // Config configures a Session. URLs, Token and Store are required.
@@ -91,7 +92,7 @@ func (c *Config) applyDefaults() error {
 		c.Dialer = NewWebSocketDialer(c.Network, nil)
 	}
 	if c.Transport == nil {
-		return fmt.Errorf("%w: Transport is required", ErrInvalidConfig)
+		c.Transport = webrtc.New(c.Network, c.Clock)
 	}
 	if c.OpenSource == nil {
 		c.OpenSource = func(locator string) (io.ReaderAt, error) { return os.Open(locator) }
