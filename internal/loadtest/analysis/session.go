@@ -5,6 +5,7 @@ package analysis
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 	"strings"
 	"time"
@@ -58,6 +59,8 @@ type Instance struct {
 	Measured Period
 	// Running is the part of Measured in which the instance is not suspended.
 	Running Times
+	// FirstUpdateAt is when the instance first received registry state, or clock.Never.
+	FirstUpdateAt time.Duration
 }
 
 // Analyze fails only if a recorded signaling message does not decode.
@@ -166,8 +169,13 @@ func (s *Session) deriveInstances() {
 	}
 	for index := range s.Instances {
 		instance := &s.Instances[index]
-		instance.Role = s.Roles[index]
+		instance.Role, instance.FirstUpdateAt = s.Roles[index], clock.Never
 		instance.Running = interval.New(instance.Measured.Start, instance.Measured.End).Subtract(suspended[index].GetTimes())
+	}
+	for _, message := range slices.Backward(s.Signaling) {
+		if message.Received.GetUpdate() != nil {
+			s.Instances[message.Instance].FirstUpdateAt = message.At
+		}
 	}
 }
 

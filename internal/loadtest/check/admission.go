@@ -14,7 +14,7 @@ const (
 	joinReplyTimeout = 2 * wire.QueuedReplyInterval
 	// maxRunningTimePerPing limits the running time that one answered ping proves:
 	// the node may have been paused for the rest of the time since the previous one.
-	maxRunningTimePerPing = time.Second
+	maxRunningTimePerPing = joinReplyTimeout / 2
 )
 
 // pendingJoin is an unanswered join or rejoin on one socket. A peer cannot see
@@ -77,7 +77,8 @@ func (j *pendingJoin) observeMessage(message analysis.Message) {
 }
 
 func (c *checker) checkRetryAfter(message analysis.Message) {
-	if reply := message.Received.GetReply(); reply.GetResult() == wire.Result_RETRY_LATER && reply.DelayMs == 0 {
+	reply := message.Received.GetReply()
+	if result := reply.GetResult(); (result == wire.Result_RETRY_LATER || result == wire.Result_UNAVAILABLE) && reply.DelayMs == 0 {
 		c.reportf(message.At, "request %d of %s was refused without a retry-after", reply.RequestId, c.FormatInstance(message.Instance))
 	}
 	if failure := message.Received.GetError(); failure.GetCode() == wire.ErrorCode_NODE_OVERLOADED && failure.RetryAfterMs == 0 {

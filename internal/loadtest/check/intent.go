@@ -47,6 +47,12 @@ func (c *checker) findBindingTimes(chosen choice, role wire.Role) (on, off analy
 			mayBeLost = mayBeLost.Union(interval.New(c.Instances[action.Instance].Measured.End, clock.Never))
 		}
 	}
+	for _, instance := range c.Instances {
+		// A new instance learns the other user's choices from the registry.
+		if instance.Role == role && role != chosen.user {
+			transitions = append(transitions, analysis.Period{Start: instance.Measured.Start, End: min(instance.FirstUpdateAt+observationDelay, instance.Measured.End)})
+		}
+	}
 	undecided := interval.Merge(transitions).Union(mayBeLost)
 	return on.Subtract(undecided), allTimes.Subtract(on).Subtract(undecided)
 }

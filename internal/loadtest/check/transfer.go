@@ -134,13 +134,8 @@ func (c *checker) checkSenderKeepsTransfer(file *analysis.File) {
 			slices.ContainsFunc(file.Reports, func(report history.TransferReport) bool { return report.Instance == index }) {
 			continue
 		}
-		firstUpdate := slices.IndexFunc(c.Signaling, func(message analysis.Message) bool {
-			return message.Instance == index && message.Received.GetUpdate() != nil
-		})
-		if firstUpdate >= 0 {
-			informed := instance.Running.Clip(max(file.At, c.Signaling[firstUpdate].At), clock.Never)
-			c.reportTimesf(index, informed.DropFirst(transferReportTimeout),
-				"does not report transfer %x, which was accepted at %s and disappeared without a terminal state", file.Transfer, formatInstant(file.At))
-		}
+		informed := instance.Running.Clip(max(file.At, instance.FirstUpdateAt), clock.Never)
+		c.reportTimesf(index, informed.DropFirst(transferReportTimeout),
+			"does not report transfer %x, which was accepted at %s and disappeared without a terminal state", file.Transfer, formatInstant(file.At))
 	}
 }
