@@ -21,3 +21,5 @@ func newTransport(sockets network.Network, relayTLS *tls.Config) transport.Trans
 }
 
 func TestConformance(t *testing.T) { transporttest.RunSuite(t, newTransport) }
+
+func TestMeasurements(t *testing.T) { transporttest.RunMeasurements(t, newTransport) }

@@ -40,6 +40,7 @@ type protocol struct {
 	localDescription          string
 	connected, remoteIsNative bool
 	formats                   formats
+	limiter                   controlLimiter
 	reception                 reception
 }
 
@@ -89,8 +90,10 @@ func (p *protocol) writePacket(packet []byte) {
 		return
 	}
 	p.channel.packetWritten(packet)
-	if _, open := p.core.Enter(); open {
-		p.core.WritePacket(packet)
+	if now, open := p.core.Enter(); open {
+		if p.limiter.allowsPacket(now, packet, p.remoteIsNative) {
+			p.core.WritePacket(packet)
+		}
 		p.core.Leave()
 	}
 }

@@ -93,6 +93,8 @@ func configureEncryption(settings *pion.SettingEngine) {
 	// ICE has already verified the client's address, which is all that the cookie exchange does.
 	settings.SetDTLSInsecureSkipHelloVerify(true)
 	settings.SetDTLSRetransmissionInterval(driver.HandshakeRetryInterval)
+	// controlLimiter depends on the record overhead of these suites.
+	settings.SetDTLSCipherSuites(dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, dtls.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256)
 	settings.SetSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM, dtls.SRTP_AES128_CM_HMAC_SHA1_80)
 	settings.SetDTLSReplayProtectionWindow(replayWindow)
 	settings.SetSRTPReplayProtectionWindow(replayWindow)
