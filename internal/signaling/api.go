@@ -12,8 +12,11 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// DefaultPageSize and MaxPageSize govern [ListOptions.Limit].
-const DefaultPageSize, MaxPageSize = 100, 1000
+// The default and the maximum of [ListOptions.Limit].
+const (
+	DefaultPageSize = 100
+	MaxPageSize     = 1000
+)
 
 type (
 	// SessionSummary is a session's status and newest attempt.

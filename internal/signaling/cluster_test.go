@@ -21,9 +21,9 @@ import (
 // A busy machine causes elections at any time, after which an applied request is
 // answered STALE. So these tests check the state, not which final result arrived.
 
-func inspectSession(t *testing.T, node *signaling.Node, id string) *signaling.SessionDetail {
+func inspectSession(t *testing.T, node *signaling.Node) *signaling.SessionDetail {
 	t.Helper()
-	detail, err := node.InspectSession(t.Context(), id)
+	detail, err := node.InspectSession(t.Context(), "session")
 	require.NoError(t, err)
 	return detail
 }
@@ -44,7 +44,7 @@ func TestRaceThroughDifferentNodesOpensOneAttempt(t *testing.T) {
 		require.EqualValues(t, round+2, field.Grant.Epoch)
 		require.Equal(t, field.Grant, expert.Grant)
 	}
-	state := inspectSession(t, cluster.GetNode(3), "session").State
+	state := inspectSession(t, cluster.GetNode(3)).State
 	require.Len(t, state.Attempts, roundCount+1)
 	require.EqualValues(t, roundCount+1, state.LastPathId, "each attempt creates one path")
 }
@@ -57,11 +57,11 @@ func TestResumeAtAnotherNodeChangesNothingAndMovesSignals(t *testing.T) {
 	cluster.Connect(1, hello).WaitForGrant(isKnown)
 	expert := cluster.Connect(2, cluster.NewHello("session", token.RoleExpert))
 	expert.WaitForGrant(isKnown)
-	before := inspectSession(t, cluster.GetNode(1), "session").State
+	before := inspectSession(t, cluster.GetNode(1)).State
 
 	resumed := cluster.Connect(3, hello)
 	resumed.WaitForGrant(isKnown)
-	require.Equal(t, before, inspectSession(t, cluster.GetNode(1), "session").State)
+	require.Equal(t, before, inspectSession(t, cluster.GetNode(1)).State)
 	expert.Send(&wire.ClientMessage{Signal: &wire.Signal{}})
 	resumed.Receive(func(message *wire.ServerMessage) bool { return message.Signal != nil })
 }
@@ -95,7 +95,7 @@ func TestSavedChunksAndSocketsSurviveLeaderCrash(t *testing.T) {
 	})
 
 	cluster.RestartNode(crashed)
-	saved := inspectSession(t, cluster.GetNode(crashed), "session").State.Transfers[0].Saved
+	saved := inspectSession(t, cluster.GetNode(crashed)).State.Transfers[0].Saved
 	require.Equal(t, []*wire.ChunkRange{{Start: 0, End: 5}}, saved)
 }
 
@@ -158,7 +158,7 @@ func TestReservationFollowsSessionAcrossRelays(t *testing.T) {
 	expert.Call(registrytest.NewSparePath(wire.PathKind_RELAY, expert.Grant.Version))
 	require.Equal(t, "second", expert.PathConfigs[3].GetRelayId())
 	require.NotEmpty(t, expert.PathConfigs[3].Password)
-	require.Empty(t, inspectSession(t, cluster.GetNode(1), "session").State.FindPlacement(3).Config.Password)
+	require.Empty(t, inspectSession(t, cluster.GetNode(1)).State.FindPlacement(3).Config.Password)
 	waitForPathCount(second, 1)
 
 	_, err := cluster.GetNode(1).EndSession(t.Context(), "session")

@@ -69,7 +69,7 @@ func New(config Config) (*Leader, error) {
 	if _, err := admission.NewQueue(config.Admission, now); err != nil {
 		return nil, err
 	}
-	return &Leader{config: config, replicas: make([]replica, config.ShardCount), relays: relayMonitor{startedAt: now}}, nil
+	return &Leader{config: config, replicas: make([]replica, config.ShardCount), relays: relayMonitor{isolatedAt: now}}, nil
 }
 
 // NewStateMachine is the value for [core.Options.NewStateMachine].

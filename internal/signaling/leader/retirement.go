@@ -15,9 +15,9 @@ const (
 	// relayLossTimeout is how long a relay must be out of contact before its paths
 	// are retired. A control connection that merely broke is back by then.
 	relayLossTimeout = time.Second
-	// relayConnectTimeout is the same for a relay that has not connected since this
-	// node started. It covers the relays' redial backoff.
-	relayConnectTimeout = 10 * time.Second
+	// relayConnectTimeout is how long the other relays get to connect after the first
+	// one has, when this node starts or was cut off. It covers their redial backoff.
+	relayConnectTimeout = 5 * time.Second
 )
 
 // relayKey identifies one run of a relay.
@@ -28,10 +28,10 @@ type relayKey struct {
 
 // relayMonitor decides which relays' paths need a replacement.
 type relayMonitor struct {
-	startedAt, polledAt time.Time
-	relays              map[string]monitoredRelay
-	// hasAlternative is true if some relay can take paths.
-	hasAlternative bool
+	polledAt time.Time
+	relays   map[string]monitoredRelay
+	// isolatedAt is the node's start, or the last poll that found no live relay.
+	isolatedAt time.Time
 }
 
 type monitoredRelay struct {
@@ -46,30 +46,31 @@ func (m *relayMonitor) pollIfDue(relays Relays, now time.Time) bool {
 		return false
 	}
 	previous := m.relays
-	m.polledAt, m.hasAlternative, m.relays = now, false, make(map[string]monitoredRelay, len(previous))
+	m.polledAt, m.relays = now, make(map[string]monitoredRelay, len(previous))
+	isIsolated := true
 	for _, status := range relays.ListRelays() {
 		relay := monitoredRelay{incarnation: status.Incarnation, isDraining: status.Draining}
 		if status.Alive {
-			m.hasAlternative = m.hasAlternative || !status.Draining
+			isIsolated = false
 		} else if relay.lostAt = previous[status.RelayID].lostAt; relay.lostAt.IsZero() {
 			relay.lostAt = now
 		}
 		m.relays[status.RelayID] = relay
 	}
+	if isIsolated {
+		m.isolatedAt = now
+	}
 	return true
 }
 
 // isLost reports whether a relay has restarted, is draining or is dead. A node that
-// sees no usable relay is probably cut off itself, and declares none dead.
+// sees no live relay is probably cut off itself, and declares none dead.
 func (m *relayMonitor) isLost(key relayKey, now time.Time) bool {
 	relay, isKnown := m.relays[key.id]
-	switch {
-	case !isKnown:
-		return m.hasAlternative && now.Sub(m.startedAt) >= relayConnectTimeout
-	case !relay.lostAt.IsZero():
-		return m.hasAlternative && now.Sub(relay.lostAt) >= relayLossTimeout
+	if isKnown && relay.lostAt.IsZero() {
+		return relay.isDraining || relay.incarnation != key.incarnation
 	}
-	return relay.isDraining || relay.incarnation != key.incarnation
+	return now.Sub(m.isolatedAt) >= relayConnectTimeout && (!isKnown || now.Sub(relay.lostAt) >= relayLossTimeout)
 }
 
 // retireLostPaths proposes the retirement of one path of each session that has one on a lost relay.

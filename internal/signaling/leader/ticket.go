@@ -166,6 +166,8 @@ func (s *session) handleDecision(decision *nodewire.AdmissionDecision) {
 	}
 	decided := s.ticket.request
 	s.setTicket(nil)
+	// A repetition of the ticket that crossed this decision has made a second entry.
+	s.sendAdmissionRequest(&nodewire.AdmissionRequest{Cancel: true})
 	if decision.Result == wire.Result_APPLIED {
 		decided.command.Admitted = true
 		s.proposeRequest(decided)
