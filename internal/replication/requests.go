@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/galewright/galewright/internal/replication/core"
@@ -62,13 +63,18 @@ func (n *Node) Members() []Member { return n.status.Load().Members }
 // AddMember adds member, or updates the one with its ID, and waits for the commit.
 // Replicas then move in the background until [core.Status.Balanced]. Any node may call it.
 func (n *Node) AddMember(ctx context.Context, member Member) error {
-	return n.pollUntilDone(ctx, func() (bool, error) { return n.core.AddMember(member) })
+	return n.changeMembership(ctx, func() *core.MembershipChange { return n.core.AddMember(member) })
 }
 
 // RemoveMember moves all replicas off node id, which may be down, and waits until
 // it is no longer a member. A removal that has begun continues after ctx ends.
 func (n *Node) RemoveMember(ctx context.Context, id NodeID) error {
-	return n.pollUntilDone(ctx, func() (bool, error) { return n.core.RemoveMember(id) })
+	return n.changeMembership(ctx, func() *core.MembershipChange { return n.core.RemoveMember(id) })
+}
+
+func (n *Node) changeMembership(ctx context.Context, newChange func() *core.MembershipChange) error {
+	getChange := sync.OnceValue(newChange)
+	return n.pollUntilDone(ctx, func() (bool, error) { return getChange().Advance() })
 }
 
 // Drain hands over every leadership that another node can take. The node declines

@@ -12,7 +12,6 @@ type peer struct {
 	expiry            time.Duration
 	address           string
 	metadata          []byte
-	topologyVersion   uint64
 	hearsLocalNode    bool
 	acceptsLeadership bool
 	acceptingSince    time.Duration
@@ -96,7 +95,7 @@ func (c *Core) announcementReceived(from uint64, announcement *schema.Announceme
 		p.acceptingSince = c.now
 	}
 	p.expiry = c.now + peerTimeout
-	p.address, p.metadata, p.topologyVersion = announcement.Address, announcement.Metadata, announcement.TopologyVersion
+	p.address, p.metadata = announcement.Address, announcement.Metadata
 	p.hearsLocalNode, p.acceptsLeadership = announcement.HearsRecipient, announcement.AcceptsLeadership
 	c.publishAddress(from, announcement.Address)
 	if announcement.TopologyVersion < c.topology.Version && c.now >= p.nextTopologyPush {

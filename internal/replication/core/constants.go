@@ -15,12 +15,12 @@ const (
 	// It ends before any other follower's election timeout, even across sites.
 	leaderLease = 120 * time.Millisecond
 	// electionTimeout starts the first campaign, after three missed heartbeats.
-	electionTimeout = 180 * time.Millisecond
+	electionTimeout = 170 * time.Millisecond
 	// electionStagger separates the campaigns of successive voters. It exceeds the
-	// one-way delay between sites, which avoids split votes.
-	electionStagger = 40 * time.Millisecond
+	// round trip between sites plus jitter and one tick, which avoids split votes.
+	electionStagger = 70 * time.Millisecond
 	// electionJitter is the largest random addition to an election timeout.
-	electionJitter = 20 * time.Millisecond
+	electionJitter = 15 * time.Millisecond
 	// campaignGrace is how long a voter waits for the candidate it granted a pre-vote.
 	campaignGrace = 100 * time.Millisecond
 	// maxElectionBackoff caps the extension after votes that did not arrive in time.

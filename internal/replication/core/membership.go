@@ -18,55 +18,82 @@ func (c *Core) Members() []Member {
 	return c.members
 }
 
-// AddMember requests that member join the cluster or, if its ID exists, take the
-// given zone and stop leaving. The request is best effort: repeat it until it
-// reports that the change is committed. Replicas move afterwards.
-func (c *Core) AddMember(member Member) (isCommitted bool, err error) {
-	existing := c.topology.FindMember(uint64(member.ID))
-	if existing == nil && c.countActiveMembers() < minResizableMemberCount && c.topology.Version > 0 {
-		return false, fmt.Errorf("%w: a cluster of fewer than %d nodes cannot grow", ErrInvalidMembership, minResizableMemberCount)
+// changeHistoryLength is the number of change IDs that a topology keeps. A change
+// whose ID was dropped before its node saw it is submitted again.
+const changeHistoryLength = 32
+
+// MembershipChange is a request to add or remove one member. It belongs to one [Core].
+type MembershipChange struct {
+	core *Core
+	// id appears in the topology once the change is committed. The member list
+	// alone proves nothing, because the local copy may be stale.
+	id          uint64
+	edit        func(*schema.Topology) error
+	isCommitted bool
+	// leaving is the member being removed, or zero.
+	leaving uint64
+}
+
+// AddMember returns a change that adds member or, if its ID exists, replaces its
+// entry and cancels its removal. Replicas move after the change completes.
+func (c *Core) AddMember(member Member) *MembershipChange {
+	edit := func(topology *schema.Topology) error {
+		existing := topology.FindMember(uint64(member.ID))
+		if existing == nil && countActiveMembers(topology) < minResizableMemberCount {
+			return fmt.Errorf("%w: a cluster of fewer than %d nodes cannot grow", ErrInvalidMembership, minResizableMemberCount)
+		}
+		if existing != nil && existing.Address != member.Address && c.isReachable(existing.Id) {
+			return fmt.Errorf("%w: node ID %d is in use at %s", ErrInvalidMembership, member.ID, existing.Address)
+		}
+		return putMember(topology, member)
 	}
-	if existing != nil && existing.Address != member.Address && c.isReachable(existing.Id) {
-		return false, fmt.Errorf("%w: node ID %d is in use at %s", ErrInvalidMembership, member.ID, existing.Address)
+	return &MembershipChange{core: c, id: c.random.Uint64(), edit: edit}
+}
+
+// RemoveMember returns a change that moves all replicas off node id, which may be
+// down. It completes when id holds no replica and is no longer a member.
+func (c *Core) RemoveMember(id NodeID) *MembershipChange {
+	edit := func(topology *schema.Topology) error {
+		member := topology.FindMember(uint64(id))
+		if member == nil {
+			return nil
+		}
+		member.Leaving = true
+		if countActiveMembers(topology) < minResizableMemberCount {
+			return fmt.Errorf("%w: at least %d nodes must remain; add the replacement first", ErrInvalidMembership, minResizableMemberCount)
+		}
+		return nil
 	}
-	edited := c.topology.CloneVT()
-	if err := putMember(edited, member); err != nil || !c.hasTopologyLeader() {
+	return &MembershipChange{core: c, id: c.random.Uint64(), edit: edit, leaving: uint64(id)}
+}
+
+// Advance submits the change unless it is committed. Call it periodically until
+// it reports completion or an error.
+func (m *MembershipChange) Advance() (isComplete bool, err error) {
+	current := m.core.topology
+	m.isCommitted = m.isCommitted || slices.Contains(current.ChangeIds, m.id)
+	if m.isCommitted {
+		member := current.FindMember(m.leaving)
+		if member != nil && !member.Leaving {
+			return false, fmt.Errorf("%w: node %d was added again during its removal", ErrInvalidMembership, m.leaving)
+		}
+		return member == nil, nil
+	}
+	if current.Version == 0 || m.core.getTopologyGroup().leader == 0 {
+		return false, nil
+	}
+	edited := current.CloneVT()
+	if err := m.edit(edited); err != nil {
 		return false, err
 	}
-	if existing != nil && !existing.Leaving && existing.Address == member.Address && existing.Zone == member.Zone {
-		return true, nil
-	}
-	c.submitTopology(edited)
+	edited.ChangeIds = append(edited.ChangeIds[max(0, len(edited.ChangeIds)+1-changeHistoryLength):], m.id)
+	m.core.submitTopology(edited)
 	return false, nil
 }
 
-// RemoveMember requests that the replicas of node id, which may be down, move to
-// other nodes. The request is best effort: repeat it until it reports that id
-// holds no replica and is no longer a member.
-func (c *Core) RemoveMember(id NodeID) (isRemoved bool, err error) {
-	edited := c.topology.CloneVT()
-	switch member := edited.FindMember(uint64(id)); {
-	case !c.hasTopologyLeader() || member.GetLeaving():
-	case member == nil:
-		return true, nil
-	case c.countActiveMembers() <= minResizableMemberCount:
-		return false, fmt.Errorf("%w: at least %d nodes must remain; add the replacement first", ErrInvalidMembership, minResizableMemberCount)
-	default:
-		member.Leaving = true
-		c.submitTopology(edited)
-	}
-	return false, nil
-}
-
-// hasTopologyLeader reports that the local topology is committed and as new as the leader's.
-func (c *Core) hasTopologyLeader() bool {
-	leader := c.getTopologyGroup().leader
-	return leader != 0 && c.topology.Version >= max(1, c.getPeer(leader).topologyVersion)
-}
-
-func (c *Core) countActiveMembers() int {
+func countActiveMembers(topology *schema.Topology) int {
 	count := 0
-	for _, member := range c.topology.Members {
+	for _, member := range topology.Members {
 		if !member.Leaving {
 			count++
 		}

@@ -62,9 +62,14 @@ func (r *restart) sendFences() {
 	g, c := r.group, r.group.core
 	terms := [...]uint64{phasePoll: 0, phaseAlign: r.maxTerm, phaseFence: r.maxTerm + 1}
 	fence := &schema.Fence{Round: r.round, Term: terms[r.phase], CommittedReplicas: g.committedReplicas}
+	recipients := slices.Concat(g.committedReplicas.GetVoters(), g.committedReplicas.GetPreviousVoters())
 	for _, member := range c.topology.Members {
-		if member.Id != c.id {
-			c.outbox.addMessage(member.Id, &schema.GroupMessage{Group: g.index, Fence: fence})
+		recipients = append(recipients, member.Id)
+	}
+	slices.Sort(recipients)
+	for _, id := range slices.Compact(recipients) {
+		if id != c.id {
+			c.outbox.addMessage(id, &schema.GroupMessage{Group: g.index, Fence: fence})
 		}
 	}
 	r.retryTime = c.now + retryInterval

@@ -5,7 +5,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,6 +22,8 @@ const (
 	memTableBytes = 16 << 20
 )
 
+var errLocked = errors.New("replication: cannot lock the data directory; another node may be using it")
+
 // Store is an open database.
 type Store struct {
 	database *pebble.DB
@@ -29,7 +33,7 @@ type Store struct {
 // database is corrupt and hasPeers is set, Open renames it to "log.corrupt",
 // replacing an earlier one, and continues with an empty database.
 func Open(fs vfs.FS, directory string, hasPeers bool, logger *slog.Logger) (*Store, *raftlog.Disk, error) {
-	fs = retryingFS{fs, logger}
+	fs = retryingFS{lockReportingFS{fs}, logger}
 	path := fs.PathJoin(directory, databaseName)
 	store, disk, err := load(fs, path, logger)
 	if !hasPeers || !errors.Is(err, raftlog.ErrCorrupt) {
@@ -68,11 +72,25 @@ func load(fs vfs.FS, path string, logger *slog.Logger) (*Store, *raftlog.Disk, e
 	return store, disk, nil
 }
 
+// classifyError marks err as corruption unless the operating system or the lock
+// caused it. Pebble's own marker omits missing and truncated files.
 func classifyError(path string, err error) error {
-	if pebble.IsCorruptionError(err) {
+	errno, isSystemError := errors.AsType[syscall.Errno](err)
+	if !errors.Is(err, errLocked) && !errors.Is(err, raftlog.ErrCorrupt) && (!isSystemError || errno == syscall.ENOENT) {
 		err = fmt.Errorf("%w: %w", raftlog.ErrCorrupt, err)
 	}
 	return fmt.Errorf("open %s: %w", path, err)
+}
+
+// lockReportingFS makes a failure to lock the database recognizable.
+type lockReportingFS struct{ vfs.FS }
+
+func (fs lockReportingFS) Lock(name string) (io.Closer, error) {
+	lock, err := fs.FS.Lock(name)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errLocked, err)
+	}
+	return lock, nil
 }
 
 func (s *Store) readDisk() (*raftlog.Disk, error) {

@@ -709,6 +709,8 @@ type Topology struct {
 	Members []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// Indexed by group.
 	Placements []*Placement `protobuf:"bytes,3,rep,name=placements,proto3" json:"placements,omitempty"`
+	// The IDs of the latest membership changes, oldest first.
+	ChangeIds []uint64 `protobuf:"fixed64,4,rep,packed,name=change_ids,json=changeIds,proto3" json:"changeIds,omitempty"`
 }
 
 func (x *Topology) Reset() {
@@ -734,6 +736,13 @@ func (x *Topology) GetMembers() []*Member {
 func (x *Topology) GetPlacements() []*Placement {
 	if x != nil {
 		return x.Placements
+	}
+	return nil
+}
+
+func (x *Topology) GetChangeIds() []uint64 {
+	if x != nil {
+		return x.ChangeIds
 	}
 	return nil
 }
@@ -1133,6 +1142,7 @@ func (m *Topology) CloneVT() *Topology {
 	r.Version = m.Version
 	r.Members = protobuf_go_lite.CloneVTSlice(m.Members)
 	r.Placements = protobuf_go_lite.CloneVTSlice(m.Placements)
+	r.ChangeIds = protobuf_go_lite.CloneSlice(m.ChangeIds)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1650,6 +1660,9 @@ func (this *Topology) EqualVT(that *Topology) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualVTSliceImplicit(this.Placements, that.Placements, func() *Placement { return &Placement{} }) {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.ChangeIds, that.ChangeIds) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2728,6 +2741,14 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.ChangeIds) > 0 {
+		for iNdEx := len(m.ChangeIds) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.ChangeIds[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.ChangeIds)*8))
+		i--
+		dAtA[i] = 0x22
+	}
 	if len(m.Placements) > 0 {
 		for iNdEx := len(m.Placements) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Placements[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3176,6 +3197,7 @@ func (m *Topology) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeFixed64Packed(1, m.ChangeIds)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4744,6 +4766,40 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.ChangeIds = append(m.ChangeIds, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.ChangeIds) == 0 {
+					m.ChangeIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.ChangeIds = append(m.ChangeIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -1,0 +1,155 @@
+package core_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/replication/core"
+	"github.com/galewright/galewright/internal/replication/raftlog"
+	"github.com/galewright/galewright/internal/replication/simulation"
+)
+
+// blockedTime is how long a test watches a cluster that must make no progress.
+const blockedTime = 5 * time.Second
+
+func crashNodes(nodes []*simulation.Node) {
+	for _, node := range nodes {
+		node.Crash()
+	}
+}
+
+func wipeNodes(nodes []*simulation.Node) {
+	for _, node := range nodes {
+		node.Crash()
+		node.Records = nil
+	}
+}
+
+func startNodes(nodes []*simulation.Node) {
+	for _, node := range nodes {
+		node.Start()
+	}
+}
+
+func TestBootstrapSpreadsLeadersAndEveryNodeKnowsThem(t *testing.T) {
+	for _, nodeCount := range []int{1, 2, 3, 5, 12, 24} {
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
+			f := newLoadedFixture(t, 1, nodeCount, 2*nodeCount)
+			leaderships := map[core.NodeID]int{}
+			for shard := range core.ShardID(2 * nodeCount) {
+				leader := f.FindLeader(shard).ID
+				leaderships[leader]++
+				require.LessOrEqual(t, leaderships[leader], 3)
+				for _, node := range f.Nodes {
+					require.Equal(t, leader, node.Core.Leader(shard))
+				}
+			}
+			require.Len(t, leaderships, nodeCount)
+		})
+	}
+}
+
+func TestEmptyDisksBootstrapOnlyWithPermissionAndAllMembers(t *testing.T) {
+	f := newFixture(t, 1, 5, 2)
+	f.adjustOptions = func(options *core.Options) { options.Bootstrap = false }
+	wipeNodes(f.Nodes)
+	startNodes(f.Nodes)
+	require.False(t, f.commitWithin(0, blockedTime))
+
+	f.adjustOptions = nil
+	crashNodes(f.Nodes[:2])
+	f.Node(1).Start()
+	require.False(t, f.commitWithin(0, blockedTime))
+
+	f.Node(2).Start()
+	f.commitToAllShards()
+}
+
+func TestWipedMajorityWithBootstrapSetCreatesNoSecondCluster(t *testing.T) {
+	for wipedCount := 3; wipedCount <= 4; wipedCount++ {
+		f := newLoadedFixture(t, 1, 5, 2)
+		crashNodes(f.Nodes)
+		wipeNodes(f.Nodes[:wipedCount])
+		startNodes(f.Nodes[:wipedCount])
+		require.False(t, f.commitWithin(0, blockedTime))
+		startNodes(f.Nodes)
+		require.False(t, f.commitWithin(0, blockedTime))
+	}
+}
+
+func TestTwoOfFiveDisksWipedAtOnceRecover(t *testing.T) {
+	f := newLoadedFixture(t, 1, 5, 2)
+	wipeNodes(f.Nodes[:2])
+	startNodes(f.Nodes)
+	f.waitUntil("readiness", f.IsReady)
+	f.commitToAllShards()
+}
+
+// Only nodes 1 and 2 hold a commit. Node 2 forgets it, and must not form a majority with node 3.
+func TestRolledBackReplicaWaitsForTheOnlyOtherCopy(t *testing.T) {
+	f := newLoadedFixture(t, 1, 3, 1)
+	backup := slices.Clone(f.Node(2).Records)
+	f.blockLinks(func(from, to core.NodeID) bool { return from == 3 || to == 3 })
+	f.RunFor(time.Second)
+	f.commitToAllShards()
+	crashNodes(f.Nodes[:2])
+	f.Node(2).Records, f.GetLink = backup, nil
+	f.Node(2).Start()
+	require.False(t, f.commitWithin(0, blockedTime))
+	require.Equal(t, core.RoleRestarting, f.Node(2).Core.Status().Shards[0].Role)
+	f.Node(1).Start()
+	f.commitToAllShards()
+}
+
+func TestPowerLossUnderLoadRecoversWithFourOfFiveNodes(t *testing.T) {
+	f := newLoadedFixture(t, 1, 5, 4)
+	f.startWorkload(time.Millisecond)
+	f.RunFor(time.Second)
+	crashNodes(f.Nodes)
+	startNodes(f.Nodes[1:])
+	f.commitToAllShards()
+}
+
+func TestBareMajorityStartsOnlyWithTheOverride(t *testing.T) {
+	f := newLoadedFixture(t, 1, 5, 2)
+	crashNodes(f.Nodes)
+	startNodes(f.Nodes[2:])
+	require.False(t, f.commitWithin(0, blockedTime))
+	crashNodes(f.Nodes)
+	f.adjustOptions = func(options *core.Options) { options.AssumeDiskIntact = true }
+	startNodes(f.Nodes[2:])
+	f.commitToAllShards()
+}
+
+func TestLaggingFollowerGetsSnapshotAndLogsStayBounded(t *testing.T) {
+	f := newLoadedFixture(t, 1, 3, 1)
+	f.startWorkload(2 * time.Millisecond)
+	f.blockLinks(func(_, to core.NodeID) bool { return to == 3 })
+	f.RunFor(10 * time.Second)
+	f.GetLink = nil
+	commitIndex := f.shards[0].commitIndex
+	require.Greater(t, commitIndex, uint64(2000))
+	f.waitUntil("catch-up", func() bool { return f.Node(3).Core.Status().Shards[0].AppliedIndex > commitIndex })
+	for _, node := range f.Nodes {
+		require.Less(t, len(node.Records), 50)
+		require.Less(t, node.Core.Status().Shards[0].LogEntryCount, uint64(50))
+	}
+}
+
+func TestDiskOfAnotherConfigurationIsRefused(t *testing.T) {
+	disk, err := raftlog.Load(newLoadedFixture(t, 1, 1, 2).Node(1).Records)
+	require.NoError(t, err)
+	for _, config := range []core.Config{
+		{ID: 2, Options: core.Options{ShardCount: 2}},
+		{ID: 1, Options: core.Options{ShardCount: 3}},
+		{ID: 1, Options: core.Options{ShardCount: 2}, ClusterID: "other"},
+	} {
+		config.Disk = disk
+		_, err := core.New(config)
+		require.ErrorContains(t, err, "the data directory belongs to node 1")
+	}
+}
