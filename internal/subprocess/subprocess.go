@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/rpc"
+	"net/rpc/jsonrpc"
 	"os"
 	"os/exec"
 	"runtime"
@@ -76,7 +77,7 @@ func (p *Program) Start(label, logPath string, environment ...string) (*Process,
 	if err := <-started; err != nil {
 		return nil, fmt.Errorf("subprocess: start %s: %w", label, err)
 	}
-	process.Client = rpc.NewClient(pipeConn{output, input})
+	process.Client = NewClient(pipeConn{output, input})
 	return process, nil
 }
 
@@ -116,8 +117,12 @@ func Serve(conn io.ReadWriteCloser, service any) {
 	if err := server.RegisterName(serviceName, service); err != nil {
 		panic(err)
 	}
-	server.ServeConn(conn)
+	server.ServeCodec(jsonrpc.NewServerCodec(conn))
 }
+
+// NewClient returns the other end of [Serve]. The encoding is JSON, because gob
+// does not distinguish a nil pointer from a pointer to a zero value.
+func NewClient(conn io.ReadWriteCloser) *rpc.Client { return jsonrpc.NewClient(conn) }
 
 // Empty is the argument or reply of a method that needs none.
 type Empty = struct{}
