@@ -1,0 +1,75 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/galewright/galewright/internal/localcluster"
+	"github.com/galewright/galewright/internal/token"
+)
+
+// devTokenLifetime outlasts a working day.
+const devTokenLifetime = 24 * time.Hour
+
+func init() { registerCommand(newDevCommand) }
+
+func newDevCommand() *cobra.Command {
+	var config localcluster.Config
+	command := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a local cluster, one process a node, until interrupted",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return runDevCluster(command, config) },
+	}
+	command.Flags().IntVar(&config.SignalingCount, "signaling", 5, "`count` of signaling nodes")
+	command.Flags().IntVar(&config.RelayCount, "relays", 3, "`count` of relays")
+	command.Flags().StringVar(&config.DataDirectory, "data-dir", "", "keep sessions, secrets, addresses and logs in `DIR` (default: a temporary directory)")
+	return command
+}
+
+func runDevCluster(command *cobra.Command, config localcluster.Config) (err error) {
+	if config.DataDirectory == "" {
+		if config.DataDirectory, err = os.MkdirTemp("", "galewright-dev-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(config.DataDirectory)
+	}
+	cluster, err := localcluster.Start(command.Context(), config)
+	if errors.Is(err, localcluster.ErrInvalidConfig) {
+		return withExitCode(exitBadInput, err)
+	} else if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	if err := printDevCluster(command.OutOrStdout(), cluster, config.DataDirectory); err != nil {
+		return err
+	}
+	return cluster.Wait(command.Context())
+}
+
+func printDevCluster(output io.Writer, cluster *localcluster.Cluster, directory string) error {
+	keys, err := token.NewKeySet(cluster.GetTokenKey())
+	if err != nil {
+		return err
+	}
+	for _, node := range cluster.ListNodes() {
+		fmt.Fprintf(output, "%-14s %s\n", node.Name, node.GetURL())
+	}
+	fmt.Fprintf(output, "%-14s %s\n%-14s %s\n", "data and logs", directory, "token key", cluster.GetTokenKeyFlag())
+	sessionID := "dev-" + time.Now().Format("20060102-150405")
+	fmt.Fprintf(output, "\nTokens for the session %s:\n", sessionID)
+	for _, role := range []token.Role{token.RoleField, token.RoleExpert} {
+		issued, err := keys.Issue(sessionID, role, time.Now(), devTokenLifetime)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(output, "%-7s %s\n", role, issued)
+	}
+	_, err = fmt.Fprintln(output, "\nThe cluster is ready. Press Ctrl-C to stop it.")
+	return err
+}
