@@ -14,6 +14,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/galewright/galewright/internal/loadtest"
 )
 
 // Exit codes other than 0.
@@ -90,6 +92,7 @@ func getExitCode(err error) int {
 }
 
 func main() {
+	loadtest.RunChildIfSelected()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal terminates the process at once.
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
