@@ -78,7 +78,8 @@ func runShaper(t *testing.T, linkKeys, events string, test func(f *fixture)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{T: t, core: &memoryCore{accepted: make(chan net.Conn, 10)}, start: time.Now()}
-		f.shaper = newShaper(newConfig(t, linkKeys, events), f.core)
+		f.shaper = newShaper(newConfig(t, linkKeys, events))
+		f.shaper.startScheduler(f.core)
 		defer func() { require.NoError(t, f.shaper.Close()) }()
 		f.host = f.shaper.NewHost(0, scenario.Field)
 		f.shaper.Start(f.start)

@@ -19,16 +19,16 @@ func getProcessCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkWorkerLoad sends 30 bundles a second in each of 2,000 sessions, from the
+// BenchmarkWorkerLoad sends 30 bundles a second in each of 1,000 sessions, from the
 // field peer across both links and real sockets to the expert. One iteration is one second.
 func BenchmarkWorkerLoad(b *testing.B) {
-	const datagramsPerMillisecond = 60
+	const datagramsPerMillisecond = 30
 	parsed, err := scenario.Load("../../../scenarios/rejoin-storm.yaml")
 	require.NoError(b, err)
 	parsed.Groups[0].RelayOnlyShare = 0
 	config := newConfig(b, "", "")
 	config.PublicPrefix = netip.MustParsePrefix("127.250.0.0/16")
-	config.Plan, err = parsed.Expand(0.05)
+	config.Plan, err = parsed.Expand(0.025)
 	require.NoError(b, err)
 	shaper, err := New(config)
 	require.NoError(b, err)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/nettest"
 
@@ -58,7 +59,7 @@ func TestLossyDialerConnectionsImplementNetConn(t *testing.T) {
 		if client, err = dialer.DialContext(t.Context(), "tcp", listener.Addr().String()); err != nil {
 			return nil, nil, nil, err
 		}
-		require.GreaterOrEqual(t, time.Since(start), time.Second)
+		assert.GreaterOrEqual(t, time.Since(start), time.Second)
 		server, err = listener.Accept()
 		return client, server, func() { _, _ = client.Close(), server.Close() }, err
 	})

@@ -65,6 +65,7 @@ type Shaper struct {
 
 	mutex     sync.Mutex
 	scheduler scheduler
+	readLag   lagHistogram
 	// timeZero is time 0 of the plan on the scheduler's clock, or clock.Never before Start.
 	timeZero           time.Duration
 	links              map[int]*link
@@ -94,25 +95,34 @@ func New(config Config) (*Shaper, error) {
 			return nil, fmt.Errorf("netem: Traces lacks %q", name)
 		}
 	}
-	factory, err := sockets.NewFactory()
+	s := newShaper(config)
+	factory, err := sockets.NewFactory(func(lag time.Duration) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.readLag.recordSample(lag)
+	})
 	if err != nil {
 		return nil, fmt.Errorf("netem: %w", err)
 	}
-	return newShaper(config, factory), nil
+	s.startScheduler(factory)
+	return s, nil
 }
 
-func newShaper(config Config, factory socketFactory) *Shaper {
+func newShaper(config Config) *Shaper {
 	s := &Shaper{
 		config:            config,
-		factory:           factory,
 		scheduler:         newScheduler(),
 		timeZero:          clock.Never,
 		links:             map[int]*link{},
 		lastPublicAddress: config.PublicPrefix.Masked().Addr(),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.goroutines.Go(s.runTimers)
 	return s
+}
+
+func (s *Shaper) startScheduler(factory socketFactory) {
+	s.factory = factory
+	s.goroutines.Go(s.runTimers)
 }
 
 // Start sets time 0 of the run, which may be in the future. From then on the shaper
@@ -121,7 +131,7 @@ func (s *Shaper) Start(timeZero time.Time) {
 	now := s.lock()
 	defer s.mutex.Unlock()
 	s.timeZero = timeZero.Sub(s.scheduler.origin)
-	s.scheduler.lag = lagHistogram{}
+	s.scheduler.lag, s.readLag = lagHistogram{}, lagHistogram{}
 	for _, link := range s.links {
 		link.applyPlan(now)
 	}
@@ -136,11 +146,13 @@ func (s *Shaper) SetRemoteLoss(getLoss func(remote netip.AddrPort) float64) {
 	s.getRemoteLoss = getLoss
 }
 
-// GetLag returns how late the shaper has run its timers since Start.
+// GetLag returns how late, since Start, the shaper has run its timers or read its
+// sockets, whichever is worse.
 func (s *Shaper) GetLag() Lag {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.scheduler.lag.summarize()
+	timers, reads := s.scheduler.lag.summarize(), s.readLag.summarize()
+	return Lag{P50: max(timers.P50, reads.P50), P99: max(timers.P99, reads.P99), Max: max(timers.Max, reads.Max)}
 }
 
 // Close crashes all hosts and closes all sockets. It returns the first failure of

@@ -160,7 +160,8 @@ func TestFirewallAndRemoteLossDropPacketsUntilRemoved(t *testing.T) {
 func TestExhaustedPublicPrefixInvalidatesTheRun(t *testing.T) {
 	config := newConfig(t, "", "")
 	config.PublicPrefix = netip.MustParsePrefix("127.9.0.0/31")
-	shaper := newShaper(config, &memoryCore{})
+	shaper := newShaper(config)
+	shaper.startScheduler(&memoryCore{})
 	shaper.NewHost(0, scenario.Field)
 	require.ErrorContains(t, shaper.Close(), "127.9.0.0/31 has no unused address")
 }

@@ -63,6 +63,8 @@ func decodeDocument(text []byte) (*yaml.Node, error) {
 	var document yaml.Node
 	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
 		return nil, errors.New("scenario is empty")
+	} else if err != nil && bytes.Contains(text, []byte("\n\t")) {
+		return nil, fmt.Errorf("%w (YAML does not allow indentation with tabs)", err)
 	} else if err != nil {
 		return nil, err
 	}

@@ -102,6 +102,7 @@ func TestErrorsNameLineAndKey(t *testing.T) {
 		{"[25, 60]", "[90, 99]", "line 24: expect[0].window_s: [90, 99] includes no time"},
 		{"max: 5, ", "", `line 24: expect[0]: missing key "min" or "max"`},
 		{"expect:", "---\nexpect:", "content after its first YAML document"},
+		{"  some:", "\tsome:", "indentation with tabs"},
 		{example, "", "scenario is empty"},
 		{example, strings.Repeat("#", maxFileBytes+1), "exceeds the limit of 262144 bytes"},
 	} {

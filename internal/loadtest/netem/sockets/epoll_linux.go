@@ -3,6 +3,7 @@ package sockets
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -23,6 +25,8 @@ const (
 	receiveBufferSize = 4 << 20
 	// eventBatchSize is the number of ready sockets that one epoll_wait returns.
 	eventBatchSize = 256
+	// lagSamplePeriod is the number of datagrams per sample of the time spent in the kernel's buffer.
+	lagSamplePeriod = 16
 )
 
 // Factory opens sockets.
@@ -32,13 +36,15 @@ type Factory struct {
 	epoll      *os.File
 	epollConn  syscall.RawConn
 	readerDone chan struct{}
+	recordLag  func(time.Duration)
 
 	mutex   sync.Mutex // protects sockets
 	sockets map[int]*udpSocket
 }
 
-// NewFactory returns a factory, which the caller closes after its sockets.
-func NewFactory() (*Factory, error) {
+// NewFactory returns a factory, which the caller closes after its sockets. It
+// calls recordLag with samples of how long datagrams waited to be read.
+func NewFactory(recordLag func(time.Duration)) (*Factory, error) {
 	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
@@ -49,6 +55,7 @@ func NewFactory() (*Factory, error) {
 	f := &Factory{
 		epoll:      os.NewFile(uintptr(descriptor), "epoll"),
 		readerDone: make(chan struct{}),
+		recordLag:  recordLag,
 		sockets:    map[int]*udpSocket{},
 	}
 	if f.epollConn, err = f.epoll.SyscallConn(); err != nil {
@@ -71,7 +78,7 @@ func (f *Factory) readSockets() {
 	defer close(f.readerDone)
 	events := make([]unix.EpollEvent, eventBatchSize)
 	buffer := make([]byte, math.MaxUint16)
-	var readyCount int
+	var readyCount, readCount int
 	pollEvents := func(descriptor uintptr) bool {
 		// With a timeout of 0 and valid arguments, epoll_wait cannot fail.
 		readyCount, _ = unix.EpollWait(int(descriptor), events, 0)
@@ -83,7 +90,8 @@ func (f *Factory) readSockets() {
 			socket := f.sockets[int(event.Fd)]
 			f.mutex.Unlock()
 			if socket != nil {
-				socket.readDatagram(buffer)
+				socket.readDatagram(buffer, readCount%lagSamplePeriod == 0)
+				readCount++
 			}
 		}
 	}
@@ -135,10 +143,13 @@ func (s *udpSocket) bindAndRegister(local netip.Addr) error {
 	if err := unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, receiveBufferSize); err != nil {
 		return err
 	}
+	if err := unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1); err != nil {
+		return err
+	}
 	if err := unix.Bind(s.descriptor, &unix.SockaddrInet4{Addr: local.As4()}); err != nil {
 		return err
 	}
-	bound, err := unix.Getsockname(s.descriptor)
+	bound, err := syscall.Getsockname(s.descriptor)
 	if err != nil {
 		return err
 	}
@@ -150,18 +161,34 @@ func (s *udpSocket) bindAndRegister(local netip.Addr) error {
 	return errors.Join(controlErr, err)
 }
 
-func convertAddress(address unix.Sockaddr) netip.AddrPort {
-	inet := address.(*unix.SockaddrInet4)
+func convertAddress(address syscall.Sockaddr) netip.AddrPort {
+	inet := address.(*syscall.SockaddrInet4)
 	return netip.AddrPortFrom(netip.AddrFrom4(inet.Addr), uint16(inet.Port))
 }
 
-func (s *udpSocket) readDatagram(buffer []byte) {
-	s.mutex.RLock()
-	length, source, err := unix.Recvfrom(s.descriptor, buffer, 0)
-	s.mutex.RUnlock()
-	if err == nil {
-		s.receive(bytes.Clone(buffer[:length]), convertAddress(source))
+func (s *udpSocket) readDatagram(buffer []byte, isLagSample bool) {
+	var control []byte
+	if isLagSample {
+		control = make([]byte, unix.CmsgSpace(binary.Size(unix.Timeval{})))
 	}
+	s.mutex.RLock()
+	// The function in package unix makes a second system call to convert the address.
+	length, controlLength, _, source, err := syscall.Recvmsg(s.descriptor, buffer, control, 0)
+	s.mutex.RUnlock()
+	if err != nil {
+		return
+	}
+	if controlLength > 0 {
+		s.factory.recordLag(computeAge(control))
+	}
+	s.receive(bytes.Clone(buffer[:length]), convertAddress(source))
+}
+
+// computeAge returns the time since the instant in an SCM_TIMESTAMP control message.
+func computeAge(control []byte) time.Duration {
+	var arrival unix.Timeval
+	_, _ = binary.Decode(control[unix.CmsgLen(0):], binary.NativeEndian, &arrival) // control is sized for it
+	return max(0, time.Since(time.Unix(arrival.Unix())))
 }
 
 func (s *udpSocket) WriteTo(packet []byte, destination netip.AddrPort) error {

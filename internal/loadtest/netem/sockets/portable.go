@@ -2,13 +2,18 @@
 
 package sockets
 
-import "github.com/galewright/galewright/internal/network"
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/network"
+)
 
 // Factory opens sockets.
 type Factory struct{ network.Host }
 
-// NewFactory returns a factory, which the caller closes after its sockets.
-func NewFactory() (*Factory, error) { return &Factory{}, nil }
+// NewFactory returns a factory, which the caller closes after its sockets. Only
+// on Linux does it report how long datagrams waited to be read.
+func NewFactory(func(time.Duration)) (*Factory, error) { return &Factory{}, nil }
 
 // Close releases the factory.
 func (*Factory) Close() error { return nil }
