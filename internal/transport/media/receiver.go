@@ -87,19 +87,22 @@ func (r *Receiver) PacketReceived(now time.Duration, packet Packet) {
 		return
 	}
 	sequence := UnwrapSequence(packet.Sequence, r.getEnd())
-	if len(r.slots) == 0 || sequence-r.getEnd() > MaxRequestCount || len(r.slots) >= maxWindowSize {
+	// No sender keeps a packet for maxWindowSize others, so one that seems that old follows a wrapped gap.
+	outOfRange := sequence > r.getEnd()+MaxRequestCount || sequence < r.base-maxWindowSize
+	if len(r.slots) == 0 || outOfRange || len(r.slots) >= maxWindowSize {
 		r.restartWindow(now, sequence, packet.First)
 	}
 	if sequence < r.base+int64(r.head) {
 		return
 	}
 	firstTransmission := sequence >= r.getEnd()
-	if firstTransmission {
+	switch {
+	case firstTransmission:
 		r.markMissingUntil(now, sequence)
 		r.slots = append(r.slots, slot{})
-	} else if r.getSlot(sequence).present {
+	case r.getSlot(sequence).present:
 		return
-	} else {
+	default:
 		firstTransmission = r.latePacketReceived(now, r.getSlot(sequence))
 	}
 	r.storePacket(sequence, packet)

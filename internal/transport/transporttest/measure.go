@@ -3,12 +3,16 @@ package transporttest
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/transport"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -29,6 +33,7 @@ func RunMeasurements(t *testing.T, factory Factory) {
 	if os.Getenv(measureVariable) == "" {
 		t.Skip(measureVariable + " is not set")
 	}
+	t.Run("idle_path_pair", func(t *testing.T) { printIdleCost(t, factory) })
 	for _, row := range []struct {
 		name    string
 		kind    wire.PathKind
@@ -132,4 +137,40 @@ func measureSegmentOverhead(t *testing.T, factory Factory, options callOptions) 
 		time.Sleep(20 * time.Millisecond)
 	}
 	return float64(c.field.host.GetCounters().SentBytes-sentBefore)*100/(burstCount*burstSize*wire.MaxDatagramSize) - 100
+}
+
+// pairedHandler passes descriptions straight to the other end's path.
+type pairedHandler struct {
+	transport.Handler
+	getRemote func() transport.Path
+}
+
+func (h pairedHandler) DescriptionChanged(description transport.LocalDescription) {
+	h.getRemote().SetRemoteDescription(description.Payload)
+}
+
+func getLiveBytes() uint64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return statistics.HeapAlloc + statistics.StackInuse
+}
+
+// printIdleCost prints the live memory and the goroutines of both ends of a connected path.
+func printIdleCost(t *testing.T, factory Factory) {
+	const pathCount = 300
+	c := newCall(t, callOptions{kind: wire.PathKind_DIRECT})
+	bytesBefore, goroutinesBefore := getLiveBytes(), runtime.NumGoroutine()
+	for range pathCount {
+		opened := [2]chan transport.Path{make(chan transport.Path, 1), make(chan transport.Path, 1)}
+		for index, end := range []*peer{c.field, c.expert} {
+			getRemote := sync.OnceValue(func() transport.Path { return <-opened[1-index] })
+			path, err := factory(end.host, nil).OpenPath(end.role, c.config, pairedHandler{end, getRemote})
+			require.NoError(t, err)
+			t.Cleanup(path.Close)
+			opened[index] <- path
+		}
+	}
+	c.waitUntil("all paths are connected", func(field, _ observations) bool { return field.connectedCount == pathCount })
+	fmt.Printf("%s: %d KiB, %d goroutines\n", t.Name(), (getLiveBytes()-bytesBefore)/pathCount>>10, (runtime.NumGoroutine()-goroutinesBefore)/pathCount)
 }

@@ -101,3 +101,30 @@ func testRejectsInvalidInput(t *testing.T, factory Factory) {
 	c.waitUntil("the path fails", func(field, _ observations) bool { return len(field.failures) == 1 })
 	require.ErrorContains(t, c.field.getObservations().failures[0], "description")
 }
+
+// On a long path, acknowledgements of datagrams must not trigger each other without end.
+func testBoundsControlTraffic(t *testing.T, factory Factory) {
+	const maxBytesPerProbe = 200
+	c := startCall(t, factory, callOptions{kind: wire.PathKind_DIRECT, link: "up_kbps: 2000, down_kbps: 2000, rtt_ms: 400"})
+	time.Sleep(5 * time.Second)
+	startedAt, sentBefore := time.Now(), c.field.host.GetCounters().SentBytes
+	time.Sleep(5 * time.Second)
+	sentSize := c.field.host.GetCounters().SentBytes - sentBefore
+	require.Less(t, sentSize, maxBytesPerProbe*int64(time.Since(startedAt)/probeInterval))
+}
+
+// CheckElidedBytes tests a transport that supports byte-scaled payloads: their
+// sizes must arrive unchanged, and the link must be charged for all of them.
+func CheckElidedBytes(t *testing.T, factory Factory) {
+	const elidedFrameSize, elidedSegmentSize = 100_000, 1000
+	c := startCall(t, factory, callOptions{kind: wire.PathKind_RELAY})
+	frame := newFrame(1, 100, true)
+	frame.ElidedSize = elidedFrameSize
+	segments := []wire.Datagram{{Bytes: []byte{byte(wire.KindSegment), 1}, ElidedSize: elidedSegmentSize}}
+	c.field.sendDatagrams(segments)
+	c.field.sendFrame(frame)
+	c.waitUntil("the frame arrives", func(_, expert observations) bool { return expert.hasFrame(1) })
+	require.Equal(t, []wire.Frame{frame}, c.expert.getObservations().frames)
+	require.Equal(t, segments, c.expert.getObservations().datagrams)
+	require.Greater(t, c.expert.host.GetCounters().ReceivedRelayBytes, int64(elidedFrameSize+elidedSegmentSize))
+}

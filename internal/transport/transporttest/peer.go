@@ -18,6 +18,9 @@ import (
 // probeInterval is the engine's probe interval in a stall.
 const probeInterval = 100 * time.Millisecond
 
+// probeSize is the datagram kind and the send time.
+const probeSize = 1 + 8
+
 // observations is what a peer's handler has received. Its slices only grow.
 type observations struct {
 	connectedCount, routeChangeCount, keyframeRequestCount int
@@ -137,7 +140,7 @@ func (p *peer) AudioReceived(packet []byte) {
 func (p *peer) DatagramsReceived(datagrams []wire.Datagram) {
 	p.recordEvent(func(o *observations) {
 		for _, datagram := range datagrams {
-			if wire.DatagramKind(datagram.Bytes[0]) != wire.KindControl {
+			if len(datagram.Bytes) != probeSize || wire.DatagramKind(datagram.Bytes[0]) != wire.KindControl {
 				o.datagrams = append(o.datagrams, datagram)
 				continue
 			}

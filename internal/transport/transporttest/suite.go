@@ -26,6 +26,7 @@ func RunSuite(t *testing.T, factory Factory) {
 	}
 	for name, test := range map[string]func(*testing.T, Factory){
 		"RequestsKeyframeAtBothPeers": testRequestsKeyframeAtBothPeers,
+		"BoundsControlTraffic":        testBoundsControlTraffic,
 		"RejectsInvalidInput":         testRejectsInvalidInput,
 		"RelayPathUsesOnlyTheRelay":   testRelayPathUsesOnlyTheRelay,
 		"MigratesThroughRelay":        testMigratesThroughRelay,

@@ -8,7 +8,9 @@ import (
 
 	"github.com/galewright/galewright/internal/clock"
 	"github.com/galewright/galewright/internal/network"
+	"github.com/galewright/galewright/internal/network/bundle"
 	"github.com/galewright/galewright/internal/transport"
+	"github.com/galewright/galewright/internal/transport/driver"
 	"github.com/galewright/galewright/internal/transport/transporttest"
 )
 
@@ -23,3 +25,19 @@ func newTransport(sockets network.Network, relayTLS *tls.Config) transport.Trans
 func TestConformance(t *testing.T) { transporttest.RunSuite(t, newTransport) }
 
 func TestMeasurements(t *testing.T) { transporttest.RunMeasurements(t, newTransport) }
+
+func TestElidedBytes(t *testing.T) { transporttest.CheckElidedBytes(t, newTransport) }
+
+func FuzzPacketsFromThePeer(f *testing.F) {
+	handshake := bundle.Append(bundle.Append(nil, 0, []byte{flightClientHello}), 0, []byte{flightClientFinished})
+	for _, record := range [][]byte{{kindDatagram, 1}, {kindVideo | flagFirst, 0, 1, 2}, {kindFeedback, 0, 1}, {kindAudio}} {
+		f.Add(bundle.Append(nil, 1200, record))
+	}
+	f.Fuzz(func(t *testing.T, packet []byte) {
+		transporttest.CheckInputIsHarmless(t, newProtocol, func(tested driver.Protocol) {
+			tested.SetRemoteDescription(0, "")
+			tested.PacketReceived(0, handshake)
+			tested.PacketReceived(0, packet)
+		})
+	})
+}

@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"net/netip"
 	"os"
 	"os/exec"
 	"testing"
@@ -14,8 +13,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/network"
 	"github.com/galewright/galewright/internal/transport"
+	"github.com/galewright/galewright/internal/transport/transporttest"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -24,6 +23,7 @@ type echoPeer struct {
 	path         transport.Path
 	other        *echoPeer
 	descriptions chan []byte
+	failures     chan error
 }
 
 func (p *echoPeer) DescriptionChanged(description transport.LocalDescription) {
@@ -32,33 +32,34 @@ func (p *echoPeer) DescriptionChanged(description transport.LocalDescription) {
 func (p *echoPeer) DatagramsReceived(datagrams []wire.Datagram) {
 	p.other.path.SendDatagrams(datagrams)
 }
+func (p *echoPeer) PathFailed(err error)           { p.failures <- err }
 func (p *echoPeer) FrameReceived(frame wire.Frame) { p.other.path.SendFrame(frame) }
 func (p *echoPeer) AudioReceived(packet []byte)    { p.other.path.SendAudio(packet, 20*time.Millisecond) }
 
 func (*echoPeer) PathConnected()                              {}
 func (*echoPeer) RouteChanged()                               {}
-func (*echoPeer) PathFailed(error)                            {}
 func (*echoPeer) KeyframeNeeded()                             {}
 func (*echoPeer) VideoPacketsReceived(transport.VideoArrival) {}
 
-// openEchoPeer opens a path on loopback and serves its descriptions under prefix.
-func openEchoPeer(t *testing.T, role wire.Role, routes *http.ServeMux, prefix string) *echoPeer {
-	peer := &echoPeer{descriptions: make(chan []byte, 1)}
-	loopback := network.Host{Interfaces: []netip.Addr{netip.MustParseAddr("127.0.0.1")}}
+func openEchoPeer(t *testing.T, role wire.Role) *echoPeer {
+	peer := &echoPeer{descriptions: make(chan []byte, 1), failures: make(chan error, 1)}
 	var err error
-	peer.path, err = newTransport(loopback, nil).OpenPath(role, &wire.PathConfig{Kind: wire.PathKind_DIRECT}, peer)
+	peer.path, err = newTransport(transporttest.Loopback, nil).OpenPath(role, &wire.PathConfig{Kind: wire.PathKind_DIRECT}, peer)
 	require.NoError(t, err)
 	t.Cleanup(peer.path.Close)
+	return peer
+}
+
+func (p *echoPeer) serveDescriptions(t *testing.T, routes *http.ServeMux, prefix string) {
 	routes.HandleFunc(prefix+"/local", func(response http.ResponseWriter, _ *http.Request) {
-		_, err := response.Write(<-peer.descriptions)
+		_, err := response.Write(<-p.descriptions)
 		assert.NoError(t, err)
 	})
 	routes.HandleFunc(prefix+"/remote", func(_ http.ResponseWriter, request *http.Request) {
 		description, err := io.ReadAll(request.Body)
 		assert.NoError(t, err)
-		peer.path.SetRemoteDescription(description)
+		p.path.SetRemoteDescription(description)
 	})
-	return peer
 }
 
 type browserReport struct {
@@ -86,7 +87,9 @@ func TestChromiumDecodesItsEchoAndRaisesItsBitrate(t *testing.T) {
 	}
 	routes := http.NewServeMux()
 	routes.Handle("/", http.FileServer(http.Dir("testdata")))
-	expert, field := openEchoPeer(t, wire.Role_EXPERT, routes, "/expert"), openEchoPeer(t, wire.Role_FIELD, routes, "/field")
+	expert, field := openEchoPeer(t, wire.Role_EXPERT), openEchoPeer(t, wire.Role_FIELD)
+	expert.serveDescriptions(t, routes, "/expert")
+	field.serveDescriptions(t, routes, "/field")
 	expert.other, field.other = field, expert
 	reports := make(chan browserReport, 1000)
 	routes.HandleFunc("/report", func(_ http.ResponseWriter, request *http.Request) {

@@ -92,6 +92,10 @@ func (p *protocol) readDatagrams() error {
 
 func (p *protocol) SendDatagrams(_ time.Duration, datagrams []wire.Datagram) {
 	for _, datagram := range datagrams {
+		if datagram.ElidedSize > 0 {
+			p.core.Fail(ErrElidedBytes)
+			return
+		}
 		p.writes.push(func() { p.channel.writeDatagram(datagram.Bytes) })
 	}
 }

@@ -78,6 +78,10 @@ func (p *protocol) writeDueSenderReport(now time.Duration, reported *track, time
 }
 
 func (p *protocol) SendVideo(now time.Duration, packets []media.Packet) {
+	if packets[0].ElidedSize > 0 {
+		p.core.Fail(ErrElidedBytes)
+		return
+	}
 	packets = slices.Clone(packets)
 	p.writes.push(func() { p.writeVideo(now, packets) })
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/galewright/galewright/internal/transport/driver"
 	"github.com/galewright/galewright/internal/transport/ice"
+	"github.com/galewright/galewright/internal/transport/media"
 )
 
 const (
@@ -38,7 +39,7 @@ const (
 )
 
 var (
-	videoCodec = pion.RTPCodecCapability{MimeType: pion.MimeTypeVP8, ClockRate: 90_000, RTCPFeedback: []pion.RTCPFeedback{
+	videoCodec = pion.RTPCodecCapability{MimeType: pion.MimeTypeVP8, ClockRate: media.ClockRate, RTCPFeedback: []pion.RTCPFeedback{
 		{Type: pion.TypeRTCPFBNACK}, {Type: pion.TypeRTCPFBNACK, Parameter: "pli"}, {Type: pion.TypeRTCPFBTransportCC},
 	}}
 	audioCodec = pion.RTPCodecCapability{MimeType: pion.MimeTypeOpus, ClockRate: opusClockRate, Channels: 2, SDPFmtpLine: "minptime=10;useinbandfec=1"}

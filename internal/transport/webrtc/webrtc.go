@@ -17,8 +17,11 @@ import (
 	"github.com/galewright/galewright/internal/transport/driver"
 )
 
-// ErrConnectionFailed reports a failed DTLS handshake, or that the other peer closed the connection.
-var ErrConnectionFailed = errors.New("webrtc: the peer connection failed or was closed")
+// Errors that end a path.
+var (
+	ErrConnectionFailed = errors.New("webrtc: the DTLS handshake failed or the other peer closed the connection")
+	ErrElidedBytes      = errors.New("webrtc: ElidedSize must be 0, because this transport sends every byte")
+)
 
 // New returns a transport that opens its sockets on sockets and its timers on timeSource.
 func New(sockets network.Network, timeSource clock.Clock) *driver.Transport {
