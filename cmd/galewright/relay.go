@@ -3,13 +3,11 @@ package main
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -140,19 +138,10 @@ func (f *relayFlags) loadControlTLS() error {
 	if f.insecureControl {
 		return nil
 	}
-	certificate, err := tls.LoadX509KeyPair(f.controlCertificate, f.controlKey)
-	if err != nil {
-		return fmt.Errorf("--control-cert and --control-key: %w", err)
+	var err error
+	if f.config.ControlTLS, err = loadMutualTLS(f.controlCertificate, f.controlKey, f.controlCA); err != nil {
+		return fmt.Errorf("--control-cert, --control-key and --control-ca: %w", err)
 	}
-	authorities, err := os.ReadFile(f.controlCA)
-	if err != nil {
-		return fmt.Errorf("--control-ca: %w", err)
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(authorities) {
-		return fmt.Errorf("--control-ca: %s holds no PEM certificate", f.controlCA)
-	}
-	f.config.ControlTLS = &tls.Config{Certificates: []tls.Certificate{certificate}, RootCAs: roots, MinVersion: tls.VersionTLS13}
 	return nil
 }
 
