@@ -35,7 +35,7 @@ func (h *pathHandler) DescriptionChanged(description PathDescription) {
 }
 
 func (h *pathHandler) PathConnected() {
-	h.session.handleEvent(func(time.Duration) { h.session.engine.PathConnected(h.id) })
+	h.session.handleEvent(func(now time.Duration) { h.session.engine.PathConnected(now, h.id) })
 }
 
 func (h *pathHandler) RouteChanged() {

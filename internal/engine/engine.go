@@ -89,7 +89,7 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 			MinVideoBitrate: config.Video.MinBitrate, MaxVideoBitrate: config.Video.MaxBitrate,
 		}),
 		video:    videoState{cadence: health.NewCadence(config.Video.FrameRate)},
-		recovery: recoveryState{active: true, since: now, cause: wire.Reason_JOINING},
+		recovery: recoveryState{active: true, firstJoin: !state.Established, since: now, cause: wire.Reason_JOINING},
 	}
 	engine.channel.KeepSilentSocket = config.Tuning.DisableSocketReplacement
 	engine.applyIntents()

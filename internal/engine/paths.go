@@ -26,6 +26,7 @@ type path struct {
 	// connected stays true while the path is silent. A failed path is closed
 	// and stays listed until a grant omits it.
 	connected, failed bool
+	connectedAt       time.Duration
 
 	// description is the newest local one until the other peer acknowledges it.
 	description                   *wire.Description
@@ -105,9 +106,9 @@ func (e *Engine) closePath(p *path) {
 }
 
 // PathConnected reports that a path can carry packets.
-func (e *Engine) PathConnected(id wire.PathID) {
+func (e *Engine) PathConnected(now time.Duration, id wire.PathID) {
 	if p := e.paths.findOpen(id); p != nil {
-		p.connected, p.controlDue = true, true
+		p.connected, p.connectedAt, p.controlDue = true, now, true
 	}
 }
 

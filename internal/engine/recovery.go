@@ -25,6 +25,8 @@ type recoveryState struct {
 	sustained bool
 
 	active bool
+	// firstJoin is true until a session that has never worked becomes healthy, or stalls after its first evidence.
+	firstJoin bool
 	// since is the time of the last evidence before the outage.
 	since time.Duration
 	// cause is the newest stall of the outage.
@@ -50,6 +52,7 @@ func (e *Engine) advanceRecovery() {
 	if r.active && confirmed && r.sustained && evidencePath != 0 {
 		r.active = false
 	}
+	r.firstJoin = r.firstJoin && r.active && (r.stall == wire.Reason_NO_REASON || !e.state.Established)
 	if evidencePath != 0 && !e.state.Established {
 		e.state.Established, e.stateChanged = true, true
 	}
@@ -144,7 +147,9 @@ func (e *Engine) describeSituation() *ladder.Situation {
 	}
 	for _, p := range e.paths.all {
 		if !p.failed {
-			r.situation.Paths = append(r.situation.Paths, ladder.Path{Path: p.Path, Tracker: &p.Tracker, Connected: p.connected})
+			r.situation.Paths = append(r.situation.Paths, ladder.Path{
+				Path: p.Path, Tracker: &p.Tracker, Connected: p.connected, ConnectedAt: p.connectedAt,
+			})
 		}
 	}
 	return &r.situation

@@ -63,7 +63,7 @@ func (e *Engine) deriveStatus() (wire.Status, wire.Reason) {
 		return wire.Status_ENDED, e.endReason
 	case r.active && e.isDue(r.since+degradedTimeout):
 		return wire.Status_DEGRADED, e.explainOutage()
-	case r.active && !e.state.Established:
+	case r.firstJoin:
 		return wire.Status_CONNECTING, e.explainOutage()
 	case r.active:
 		return wire.Status_RECOVERING, e.explainOutage()
@@ -86,7 +86,7 @@ func (e *Engine) explainOutage() wire.Reason {
 	case r.sustained:
 		// Only the registry's confirmation is missing.
 		return wire.Reason_REGISTRY_UNAVAILABLE
-	case !e.state.Established && e.paths.sending == nil:
+	case r.firstJoin && e.paths.sending == nil:
 		return wire.Reason_JOINING
 	default:
 		return r.cause

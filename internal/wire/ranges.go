@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 )
@@ -11,23 +12,24 @@ type Ranges []*ChunkRange
 
 // Add returns the set with the indexes from start to end, exclusive, added.
 func (r Ranges) Add(start, end uint32) Ranges {
-	if start >= end {
-		return r
-	}
-	first := sort.Search(len(r), func(i int) bool { return r[i].End >= start })
-	last := sort.Search(len(r), func(i int) bool { return r[i].Start > end })
-	if first < last {
-		start, end = min(start, r[first].Start), max(end, r[last-1].End)
-	}
-	return slices.Concat(r[:first], Ranges{{Start: start, End: end}}, r[last:])
+	return r.Union(Ranges{{Start: start, End: end}})
 }
 
 // Union returns the set with all of other added. other may be in any order.
 func (r Ranges) Union(other []*ChunkRange) Ranges {
-	for _, added := range other {
-		r = r.Add(added.GetStart(), added.GetEnd())
+	spans := slices.Concat(r, other)
+	slices.SortFunc(spans, func(a, b *ChunkRange) int { return cmp.Compare(a.Start, b.Start) })
+	var union Ranges
+	for _, span := range spans {
+		switch last := len(union) - 1; {
+		case span.Start >= span.End:
+		case last < 0 || span.Start > union[last].End:
+			union = append(union, span)
+		case span.End > union[last].End:
+			union[last] = &ChunkRange{Start: union[last].Start, End: span.End}
+		}
 	}
-	return r
+	return union
 }
 
 // Subtract returns the indexes of r that other lacks.

@@ -360,7 +360,7 @@ type Request struct {
 	unknownFields []byte
 	// Rises within an instance. A resent request keeps its ID and content.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The peer's epoch. The registry rejects any other than the current one, except as BeginAttempt states.
+	// The peer's epoch. The registry rejects any other than the current one, except as BeginAttempt and AddPath state.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Types that are assignable to Operation:
 	//
@@ -578,6 +578,8 @@ func (x *CompleteAttempt) GetPath() uint32 {
 
 // Adds a spare path without changing the epoch. It applies if the grant's version is
 // grant_version, both instances are admitted, and the session has no spare path of that kind.
+// A queued request for a relay path is bound to the epoch and version at its admission, and
+// applies as long as the grant has no relay path that is not retired.
 type AddPath struct {
 	unknownFields []byte
 	Kind          PathKind `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`

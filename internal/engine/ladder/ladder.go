@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/galewright/galewright/internal/engine/probe"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -169,7 +170,12 @@ func isOnlySignalingAlive(s *Situation) bool {
 		return false
 	}
 	preferred := s.GetPreferredPath()
-	return preferred == nil || preferred.Connected && s.Signaling.MeasureLead(preferred.Activity) >= signalingLead
+	if preferred == nil {
+		return true
+	}
+	// The first probe on a new path arrives up to a round trip after it connects.
+	expected := probe.Activity{LastAt: max(preferred.LastAt, preferred.ConnectedAt+s.RoundTrip)}
+	return preferred.Connected && s.Signaling.MeasureLead(expected) >= signalingLead
 }
 
 // findUsableSpare returns a spare path for step that works or is still connecting, or 0.

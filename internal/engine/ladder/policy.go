@@ -51,7 +51,8 @@ type Path struct {
 	*wire.Path
 	*probe.Tracker
 	// Connected is true once setup has finished, even if the path is now silent.
-	Connected bool
+	Connected   bool
+	ConnectedAt time.Duration
 }
 
 // FindPath returns the first path for which match is true, or nil.
