@@ -111,6 +111,17 @@ func (h *Host) SetUDPBlocked(blocked bool) {
 	h.udpBlocked = blocked
 }
 
+// ChangeLinks overrides the plan for the host's links from now on, for a fault
+// whose time is not known in advance. change is called again for each new state.
+func (h *Host) ChangeLinks(change func(*scenario.LinkState)) {
+	now := h.shaper.lock()
+	defer h.shaper.mutex.Unlock()
+	for _, link := range h.links {
+		link.changes = append(link.changes, change)
+		link.applyPlan(now)
+	}
+}
+
 // GetCounters returns the totals since the host was created.
 func (h *Host) GetCounters() Counters {
 	h.shaper.mutex.Lock()

@@ -23,6 +23,8 @@ type link struct {
 	// transitions holds the plan instants at which state has yet to change.
 	transitions     []time.Duration
 	transitionTimer timer
+	// changes are applied, in order, on top of the plan.
+	changes []func(*scenario.LinkState)
 }
 
 // getLink returns the link instance with the given index, creating it on first use.
@@ -55,6 +57,9 @@ func (l *link) applyPlan(now time.Duration) {
 	planTime := now - shaper.timeZero
 	previous := l.state
 	l.state = plan.ResolveLinkState(l.index, planTime)
+	for _, change := range l.changes {
+		change(&l.state)
+	}
 
 	for direction, capacity := range l.state.Capacity {
 		p := &l.pipes[direction]
