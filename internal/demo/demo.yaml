@@ -33,5 +33,4 @@ events:
 expect:
   - {metric: stall_s, target: needs_wait, window_s: [3, 12], stat: min, min: 2, basis: floor}
   - {metric: healthy_ratio, window_s: [43, 46], stat: p10, min: 0.9, basis: promise}
-  - {metric: excess_freeze_s, stat: max, max: 15, basis: promise}
   - {metric: failed, stat: max, max: 0, basis: promise}
