@@ -25,8 +25,8 @@ type File struct {
 	EndState wire.TransferState
 	// Active is when the transfer is unfinished and no user has paused or cancelled it, or left.
 	Active Times
-	// Saves has each increase of the sender's saved bytes, and Receipts each chunk's first write.
-	Saves, Receipts []Increment
+	// Saves has each increase of the sender's saved bytes.
+	Saves []Increment
 }
 
 // TransferRecord is a transfer's registry state in the Update received at At.
@@ -67,7 +67,6 @@ func (s *Session) deriveFiles() {
 	for _, file := range s.Files {
 		s.deriveProgress(file)
 		s.deriveActiveTimes(file)
-		file.deriveReceipts()
 	}
 }
 
@@ -98,15 +97,5 @@ func (s *Session) deriveActiveTimes(file *File) {
 			Subtract(s.FindChoiceTimes(role, scenario.PauseTransfer, scenario.ResumeTransfer, file.Transfer)).
 			Subtract(s.FindChoiceTimes(role, scenario.CancelTransfer, "", file.Transfer)).
 			Subtract(s.FindChoiceTimes(role, scenario.Leave, "", 0))
-	}
-}
-
-func (f *File) deriveReceipts() {
-	written := map[uint32]bool{}
-	for _, operation := range f.Operations {
-		if operation.Kind == history.ChunkWritten && !written[operation.Chunk] {
-			written[operation.Chunk] = true
-			f.Receipts = append(f.Receipts, Increment{operation.At, float64(operation.NominalBytes)})
-		}
 	}
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/galewright/galewright/internal/clock"
@@ -98,43 +99,35 @@ func (c *checker) checkSettings() {
 func (c *checker) checkPausedVideo() {
 	for _, user := range analysis.Roles {
 		paused, _ := c.findBindingTimes(choice{user, scenario.PauseVideo, scenario.ResumeVideo, 0}, wire.Role_FIELD)
-		c.checkNothingSent(wire.Role_FIELD, history.Frames, paused, "the "+user.String()+" user has paused video")
+		c.checkNothingSent(history.Flow{Kind: history.Frames}, paused, "the "+user.String()+" user has paused video")
 	}
+}
+
+func (c *checker) findLeaveBinding(role wire.Role) analysis.Times {
+	own, _ := c.findBindingTimes(choice{user: role, set: scenario.Leave}, role)
+	other, _ := c.findBindingTimes(choice{user: role.Other(), set: scenario.Leave}, role)
+	return own.Union(other)
 }
 
 func (c *checker) checkLeave() {
-	for _, user := range analysis.Roles {
-		for instance, role := range c.Roles {
-			left, _ := c.findBindingTimes(choice{user: user, set: scenario.Leave}, role)
-			if left = left.Intersect(c.Instances[instance].Running); len(left) == 0 {
-				continue
-			}
-			cause := "the " + user.String() + " user has left"
-			c.checkNothingSent(role, history.Frames, left, cause)
-			c.checkNothingSent(role, history.Segments, left, cause)
-			for _, status := range []wire.Status{wire.Status_HEALTHY, wire.Status_RECOVERING, wire.Status_DEGRADED, wire.Status_PAUSED} {
-				c.reportTimesf(instance, c.FindStatusTimes(instance, status).Intersect(left), "is %v although %s", status, cause)
-			}
+	c.checkNothingSent(history.Flow{Kind: history.Frames}, c.findLeaveBinding(wire.Role_FIELD), "a user has left")
+	for index, instance := range c.Instances {
+		left := c.findLeaveBinding(instance.Role).Intersect(instance.Running)
+		for _, status := range []wire.Status{wire.Status_HEALTHY, wire.Status_RECOVERING, wire.Status_DEGRADED, wire.Status_PAUSED} {
+			c.reportTimesf(index, c.FindStatusTimes(index, status).Intersect(left), "is %v although a user has left", status)
 		}
 	}
 }
 
-// checkTransferChoices forbids file data while a user has stopped every unfinished
-// transfer of a sender; a Traffic record does not name its transfer.
 func (c *checker) checkTransferChoices() {
-	stopped, permitted := map[wire.Role][]analysis.Period{}, map[wire.Role][]analysis.Period{}
 	for _, file := range c.Files {
+		segments := history.Flow{Kind: history.Segments, Transfer: file.Transfer}
 		paused, _, cancelled := c.findTransferBindings(file, file.Sender)
-		unfinished := interval.New(file.At-observationDelay, file.FinishedAt+observationDelay)
-		stopped[file.Sender] = append(stopped[file.Sender], paused.Union(cancelled)...)
-		permitted[file.Sender] = append(permitted[file.Sender], unfinished.Subtract(paused).Subtract(cancelled)...)
+		c.checkNothingSent(segments, paused.Union(cancelled), fmt.Sprintf("a user has paused or cancelled transfer %x", file.Transfer))
+		c.checkNothingSent(segments, c.findLeaveBinding(file.Sender), "a user has left")
 		for instance := range c.Instances {
 			c.checkTransferReports(file, instance)
 		}
-	}
-	for _, sender := range analysis.Roles {
-		forbidden := interval.Merge(stopped[sender]).Subtract(interval.Merge(permitted[sender]))
-		c.checkNothingSent(sender, history.Segments, forbidden, "a user has paused or cancelled each of its transfers")
 	}
 }
 
@@ -172,16 +165,19 @@ func (c *checker) checkTransferReports(file *analysis.File, index int) {
 	c.reportTimesf(index, pausedTimes.Intersect(unpaused), "shows transfer %x paused although no user has paused it", file.Transfer)
 }
 
-// checkNothingSent reports the first packet of a kind that a role's measured instance sent at a forbidden time.
-func (c *checker) checkNothingSent(role wire.Role, kind history.TrafficKind, forbidden analysis.Times, cause string) {
+// checkNothingSent reports the first packet with flow's kind and transfer that a measured instance sent at a forbidden time.
+func (c *checker) checkNothingSent(flow history.Flow, forbidden analysis.Times, cause string) {
+	if len(forbidden) == 0 {
+		return
+	}
 	for _, traffic := range c.Traffic {
-		if !traffic.Sent || traffic.Kind != kind || c.Roles[traffic.Instance] != role {
+		if !traffic.Sent || traffic.Kind != flow.Kind || traffic.Transfer != flow.Transfer {
 			continue
 		}
 		end := traffic.At + traffic.Length + 1
 		for _, overlap := range forbidden.Clip(traffic.At, min(end, c.Instances[traffic.Instance].Measured.End)) {
 			if overlap.Start == traffic.At || overlap.End == end || overlap.End-overlap.Start > history.MaxTrafficGap {
-				c.reportTimesf(traffic.Instance, analysis.Times{overlap}, "sends %s on path %d under epoch %d although %s", kind, traffic.Path, traffic.Epoch, cause)
+				c.reportTimesf(traffic.Instance, analysis.Times{overlap}, "sends %s on path %d under epoch %d although %s", flow.Kind, traffic.Path, traffic.Epoch, cause)
 				return
 			}
 		}

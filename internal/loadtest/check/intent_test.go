@@ -16,7 +16,11 @@ func muteField(b *builder, expertLearnsAt float64) {
 }
 
 func sendFromField(b *builder, kind history.TrafficKind, start, end float64) {
-	b.AddTraffic(start, end, field, history.Flow{Sent: true, Epoch: 1, Kind: kind})
+	flow := history.Flow{Sent: true, Epoch: 1, Kind: kind}
+	if kind == history.Segments {
+		flow.Transfer = historytest.Transfer
+	}
+	b.AddTraffic(start, end, field, flow)
 }
 
 func TestSettings(t *testing.T) {
@@ -49,7 +53,7 @@ func TestSettings(t *testing.T) {
 			pauseVideo(b, 50, 50.1)
 			sendFromField(b, history.Frames, 20, 20)
 		}},
-		{"other peer outlasts a leave", "expert#1 is HEALTHY although the FIELD user has left", func(b *builder) {
+		{"other peer outlasts a leave", "expert#1 is HEALTHY although a user has left", func(b *builder) {
 			b.AddAction(10, field, scenario.Leave, 0)
 			b.AddStatus(10, field, wire.Status_ENDED, 1)
 		}},

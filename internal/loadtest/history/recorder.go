@@ -26,17 +26,19 @@ type Recorder struct {
 	session Session
 	// openTraffic indexes the Traffic records that a packet may still extend.
 	openTraffic []int
+	fileData    fileDataCounter
 }
 
 // NewRecorder returns a recorder that reads the generator's clock, with any origin, from now.
 func NewRecorder(now func() time.Duration) *Recorder {
-	return &Recorder{now: now}
+	return &Recorder{now: now, fileData: fileDataCounter{seen: map[chunkKey]uint64{}}}
 }
 
 // Instance records one run of a peer's program.
 type Instance struct {
 	recorder *Recorder
 	index    int
+	role     wire.Role
 
 	// The newest reported values, which suppress repeated reports.
 	status    Status
@@ -49,7 +51,7 @@ type Instance struct {
 func (r *Recorder) StartInstance(role wire.Role) *Instance {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	instance := &Instance{recorder: r, index: len(r.session.Roles), transfers: map[wire.TransferID]Progress{}}
+	instance := &Instance{recorder: r, index: len(r.session.Roles), role: role, transfers: map[wire.TransferID]Progress{}}
 	r.session.Roles = append(r.session.Roles, role)
 	r.session.Events = append(r.session.Events, Event{Stamp: Stamp{r.now(), instance.index}, Kind: Started})
 	return instance
@@ -59,7 +61,8 @@ func (r *Recorder) StartInstance(role wire.Role) *Instance {
 func (r *Recorder) RecordCounters(counters Counters) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.session.Counters = append(r.session.Counters, CounterSample{r.now(), counters})
+	received := r.fileData.nominalBytes
+	r.session.Counters = append(r.session.Counters, CounterSample{r.now(), counters, received[wire.Role_FIELD], received[wire.Role_EXPERT]})
 }
 
 // RecordSourceDigest records one whole version of a transfer's source. Only

@@ -165,6 +165,8 @@ type Flow struct {
 	Path  wire.PathID `json:"path"`
 	Epoch wire.Epoch  `json:"epoch"`
 	Kind  TrafficKind `json:"kind"`
+	// Transfer is set for Segments.
+	Transfer wire.TransferID `json:"transfer,omitempty"`
 }
 
 // Traffic is a sequence of a flow's packets, the first at At and the last Length
@@ -225,9 +227,8 @@ type StoreOperation struct {
 	Kind     StoreOperationKind `json:"kind"`
 	Transfer wire.TransferID    `json:"transfer"`
 	Epoch    wire.Epoch         `json:"epoch,omitempty"`
-	// Chunk and NominalBytes are the index and the length of a written chunk.
-	Chunk        uint32 `json:"chunk,omitempty"`
-	NominalBytes uint32 `json:"nominal_bytes,omitempty"`
+	// Chunk is the index of a written chunk.
+	Chunk uint32 `json:"chunk,omitempty"`
 	// Durable has the [start, end) chunk ranges that an open or a sync found on disk.
 	Durable [][2]uint32 `json:"durable,omitempty"`
 }
@@ -254,6 +255,9 @@ type Counters struct {
 type CounterSample struct {
 	At time.Duration `json:"at"`
 	Counters
+	// FieldFileBytes and ExpertFileBytes count the file data that reached each peer for the first time.
+	FieldFileBytes  int64 `json:"field_file_bytes,omitempty"`
+	ExpertFileBytes int64 `json:"expert_file_bytes,omitempty"`
 }
 
 // DecodedFrame is capture time (ms), decode time (ms), nominal bytes and epoch.

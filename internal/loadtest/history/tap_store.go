@@ -45,7 +45,7 @@ func (s sessionTap) OpenFile(epoch wire.Epoch, id wire.TransferID, info *wire.Fi
 		return nil, nil, err
 	}
 	s.instance.recordStoreOperation(start, nil, StoreOperation{Kind: FileOpened, Transfer: id, Epoch: epoch, Durable: copyRanges(durable)})
-	return &fileTap{file, s.instance, s.listDurable, id, uint64(info.GetChunkSize())}, durable, nil
+	return &fileTap{file, s.instance, s.listDurable, id}, durable, nil
 }
 
 func (s sessionTap) RemoveFile(id wire.TransferID) error {
@@ -60,14 +60,12 @@ type fileTap struct {
 	instance    *Instance
 	listDurable DurableChunkLister
 	id          wire.TransferID
-	chunkSize   uint64
 }
 
 func (f *fileTap) WriteChunk(epoch wire.Epoch, index uint32, data []byte, digest [sha256.Size]byte) error {
 	start := f.instance.recorder.now()
 	err := f.File.WriteChunk(epoch, index, data, digest)
-	nominalBytes := uint32(uint64(len(data)) * wire.ChunkSize / f.chunkSize)
-	f.instance.recordStoreOperation(start, err, StoreOperation{Kind: ChunkWritten, Transfer: f.id, Epoch: epoch, Chunk: index, NominalBytes: nominalBytes})
+	f.instance.recordStoreOperation(start, err, StoreOperation{Kind: ChunkWritten, Transfer: f.id, Epoch: epoch, Chunk: index})
 	return err
 }
 

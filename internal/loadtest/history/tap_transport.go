@@ -84,35 +84,41 @@ func (p pathRecorder) recordEvent(kind EventKind, detail string) {
 
 func (p pathRecorder) recordFrame(sent bool, epoch wire.Epoch) {
 	p.instance.updateSession(func(_ *Session, stamp Stamp) {
-		p.instance.recorder.countPacketLocked(stamp, Flow{sent, p.path, epoch, Frames})
+		p.instance.recorder.countPacketLocked(stamp, Flow{Sent: sent, Path: p.path, Epoch: epoch, Kind: Frames})
 	})
 }
 
 func (p pathRecorder) recordDatagrams(sent bool, datagrams []wire.Datagram) {
 	p.instance.updateSession(func(_ *Session, stamp Stamp) {
 		for _, datagram := range datagrams {
-			if kind, epoch := classifyDatagram(datagram.Bytes); kind != "" {
-				p.instance.recorder.countPacketLocked(stamp, Flow{sent, p.path, epoch, kind})
-			}
+			p.recordDatagramLocked(stamp, sent, datagram)
 		}
 	})
 }
 
-// classifyDatagram returns an empty kind for a datagram that is not recorded.
-func classifyDatagram(datagram []byte) (TrafficKind, wire.Epoch) {
-	kind, epoch, body, _ := wire.ParseDatagram(datagram) // The kind is 0 on error.
-	switch kind {
-	case wire.KindSegment:
-		return Segments, epoch
-	case wire.KindFeedback:
-		return Feedback, epoch
-	case wire.KindControl:
-		var control wire.Control
-		if control.UnmarshalVT(body) == nil && control.Heartbeat != nil {
-			return Heartbeats, epoch
+func (p pathRecorder) recordDatagramLocked(stamp Stamp, sent bool, datagram wire.Datagram) {
+	kind, epoch, body, _ := wire.ParseDatagram(datagram.Bytes) // The kind is 0 on error.
+	flow := Flow{Sent: sent, Path: p.path, Epoch: epoch}
+	switch {
+	case kind == wire.KindSegment && len(body) >= segmentHeaderSize:
+		parsed := parseSegment(body, datagram.ElidedSize)
+		flow.Kind, flow.Transfer = Segments, parsed.transfer
+		if !sent {
+			p.instance.recorder.fileData.countSegment(p.instance.role, parsed)
 		}
+	case kind == wire.KindFeedback:
+		flow.Kind = Feedback
+	case kind == wire.KindControl && hasHeartbeat(body):
+		flow.Kind = Heartbeats
+	default:
+		return
 	}
-	return "", 0
+	p.instance.recorder.countPacketLocked(stamp, flow)
+}
+
+func hasHeartbeat(body []byte) bool {
+	var control wire.Control
+	return control.UnmarshalVT(body) == nil && control.Heartbeat != nil
 }
 
 func (r *Recorder) countPacketLocked(stamp Stamp, flow Flow) {

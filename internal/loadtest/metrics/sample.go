@@ -184,32 +184,27 @@ func (w window) sampleJoinTime() []Value {
 
 func (w window) sampleRelayedRatio() []Value {
 	return sampleRatio(
-		w.measureCounter(func(c history.Counters) int64 { return c.ExpertRelayed }),
-		w.measureCounter(func(c history.Counters) int64 { return c.ExpertReceived }))
+		w.measureCounter(func(c history.CounterSample) int64 { return c.ExpertRelayed }),
+		w.measureCounter(func(c history.CounterSample) int64 { return c.ExpertReceived }))
 }
 
 func (w window) sampleOverheadRatio() []Value {
-	usefulBytes := w.sumFreshBytes()
-	for _, file := range w.Files {
-		if file.Sender == wire.Role_FIELD {
-			usefulBytes += w.sumIncrements(file.Receipts)
-		}
-	}
-	return sampleRatio(w.measureCounter(func(c history.Counters) int64 { return c.FieldSent }), usefulBytes)
+	usefulBytes := w.sumFreshBytes() + w.measureCounter(func(c history.CounterSample) int64 { return c.ExpertFileBytes })
+	return sampleRatio(w.measureCounter(func(c history.CounterSample) int64 { return c.FieldSent }), usefulBytes)
 }
 
 // measureCounter returns a counter's increase, interpolating linearly between samples.
-func (w window) measureCounter(selectCounter func(history.Counters) int64) float64 {
+func (w window) measureCounter(selectCounter func(history.CounterSample) int64) float64 {
 	interpolate := func(instant time.Duration) float64 {
 		previous := history.CounterSample{At: w.GetJoinTime()}
 		for _, next := range w.Counters {
 			if next.At > instant {
 				share := float64(max(0, instant-previous.At)) / float64(max(1, next.At-previous.At))
-				return (1-share)*float64(selectCounter(previous.Counters)) + share*float64(selectCounter(next.Counters))
+				return (1-share)*float64(selectCounter(previous)) + share*float64(selectCounter(next))
 			}
 			previous = next
 		}
-		return float64(selectCounter(previous.Counters))
+		return float64(selectCounter(previous))
 	}
 	return interpolate(w.End) - interpolate(w.Start)
 }

@@ -150,12 +150,9 @@ func TestTransferAndByteMetrics(t *testing.T) {
 	b := historytest.NewBuilder()
 	b.SetConnections([2]float64{0, 14}, [2]float64{17, 100})
 	b.AddOffer(10, 2)
-	for at, chunk := range map[float64]uint32{11: 0, 18: 0, 19: 1} {
-		b.AddStoreOperation(at, expert, history.StoreOperation{Kind: history.ChunkWritten, Chunk: chunk, NominalBytes: wire.ChunkSize})
-	}
 	b.AddProgress(13, field, history.Progress{SavedBytes: wire.ChunkSize})
 	b.AddProgress(20, field, history.Progress{SavedBytes: 2 * wire.ChunkSize, State: wire.TransferState_TRANSFER_COMPLETED})
-	b.Counters = []history.CounterSample{{}, {At: 100 * time.Second, Counters: history.Counters{
+	b.Counters = []history.CounterSample{{}, {At: 100 * time.Second, ExpertFileBytes: 2 * wire.ChunkSize, Counters: history.Counters{
 		FieldSent: 20e6, ExpertReceived: 16e6, ExpertRelayed: 4e6, GoodputBytes: 3 * wire.ChunkSize,
 	}}}
 
@@ -166,7 +163,7 @@ func TestTransferAndByteMetrics(t *testing.T) {
 	requireSamples(t, b, scenario.Failed, 0, 100, 0)
 	requireSamples(t, b, scenario.Completed, 11, 100)
 	requireSamples(t, b, scenario.RelayedRatio, 0, 50, 0.25)
-	requireSamples(t, b, scenario.OverheadRatio, 0, 50, 10e6/(500*historytest.FrameBytes+2*wire.ChunkSize))
+	requireSamples(t, b, scenario.OverheadRatio, 0, 50, 10e6/(500*historytest.FrameBytes+wire.ChunkSize))
 
 	b.AddAction(13, expert, scenario.PauseTransfer, historytest.Transfer)
 	b.AddAction(18, expert, scenario.ResumeTransfer, historytest.Transfer)

@@ -10,16 +10,6 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-func (w window) sumIncrements(increments []analysis.Increment) float64 {
-	var sum float64
-	for _, increment := range increments {
-		if w.Contains(increment.At) {
-			sum += increment.NominalBytes
-		}
-	}
-	return sum
-}
-
 func (w window) findTransferTimes() analysis.Times {
 	var active []analysis.Period
 	for _, file := range w.Files {
@@ -31,7 +21,11 @@ func (w window) findTransferTimes() analysis.Times {
 func (w window) sampleSavedRate() []Value {
 	var savedBytes float64
 	for _, file := range w.Files {
-		savedBytes += w.sumIncrements(file.Saves)
+		for _, save := range file.Saves {
+			if w.Contains(save.At) {
+				savedBytes += save.NominalBytes
+			}
+		}
 	}
 	return sampleRatio(savedBytes*kilobitsPerByte, w.countSeconds(w.findTransferTimes()))
 }
@@ -55,11 +49,8 @@ func (w window) sampleSaveGap() []Value {
 }
 
 func (w window) sampleGoodputRatio() []Value {
-	var receivedBytes float64
-	for _, file := range w.Files {
-		receivedBytes += w.sumIncrements(file.Receipts)
-	}
-	return sampleRatio(w.measureCounter(func(c history.Counters) int64 { return c.GoodputBytes }), receivedBytes)
+	receivedBytes := w.measureCounter(func(c history.CounterSample) int64 { return c.FieldFileBytes + c.ExpertFileBytes })
+	return sampleRatio(w.measureCounter(func(c history.CounterSample) int64 { return c.GoodputBytes }), receivedBytes)
 }
 
 func (w window) sampleEndStates(states ...wire.TransferState) []Value {

@@ -50,7 +50,7 @@ func (r *Report) listFacts() []string {
 		fmt.Sprintf("Checked: %d fresh frames, %d stalls, %d attempts, %d transfers (%d files compared), %d user actions, %d final registry states",
 			coverage.FreshFrameCount, coverage.StallCount, coverage.AttemptCount, coverage.TransferCount,
 			coverage.ComparedFileCount, coverage.ActionCount, coverage.RegistryStateCount),
-		fmt.Sprintf("Peak admissions %g/s (budget %g/s), peak resumes %g/s, standby coverage %.1f%% at the first fault",
+		fmt.Sprintf("Peak admissions %.0f/s (budget %.6g/s), peak resumes %.0f/s, standby coverage %.1f%% at the first fault",
 			r.PeakAdmissionsPerSecond, r.Run.AdmissionPerSecond, r.PeakResumesPerSecond, 100*r.StandbyCoverage),
 		fmt.Sprintf("Generator scheduling lag: p99 %.1f ms, max %.1f ms", r.SchedulingLagP99Ms, r.SchedulingLagMaxMs),
 	}
