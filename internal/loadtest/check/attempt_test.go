@@ -150,6 +150,15 @@ func TestFencing(t *testing.T) {
 			recoverByWait(b)
 			b.AddTraffic(11, 20, expert, history.Flow{Sent: true, Epoch: 2, Kind: history.Heartbeats})
 		}},
+		{"old frame already in the decoder", "", func(b *builder) {
+			recoverByWait(b)
+			b.AddTraffic(11.89, 20, expert, history.Flow{Sent: true, Epoch: 2, Kind: history.Heartbeats})
+		}},
+		{"old frame decoded after a new one", "after it decoded a frame under epoch 2", func(b *builder) {
+			recoverByWait(b)
+			b.SetFrameEpoch(12.1, 1)
+			b.SetFrameEpoch(12.2, 2)
+		}},
 		{"old frame only received", "", func(b *builder) {
 			recoverByWait(b)
 			b.AddTraffic(0, 15, expert, history.Flow{Epoch: 1, Kind: history.Frames})

@@ -19,9 +19,14 @@ type epochUse struct {
 // checkFencing requires that no peer and no stored file uses an epoch after a newer one.
 func (c *checker) checkFencing() {
 	for instance := range c.Instances {
-		if older, newer, found := findEpochRegression(c.listPeerUses(instance)); found {
-			c.reportf(older.earliest, "%s %s under epoch %d after it %s under epoch %d at %s",
-				c.FormatInstance(instance), older.action, older.epoch, newer.action, newer.epoch, formatInstant(newer.latest))
+		// The decoder runs behind the fence: a frame that passed it just before a new
+		// epoch is decoded just after. Among themselves, decodes get no such allowance.
+		for _, uses := range [][]epochUse{append(c.listSends(instance), c.listDecodes(instance, observationDelay)...), c.listDecodes(instance, 0)} {
+			if older, newer, found := findEpochRegression(uses); found {
+				c.reportf(older.latest, "%s %s under epoch %d after it %s under epoch %d at %s",
+					c.FormatInstance(instance), older.action, older.epoch, newer.action, newer.epoch, formatInstant(newer.latest))
+				break
+			}
 		}
 	}
 	for _, file := range c.Files {
@@ -32,7 +37,7 @@ func (c *checker) checkFencing() {
 	}
 }
 
-func (c *checker) listPeerUses(index int) []epochUse {
+func (c *checker) listSends(index int) []epochUse {
 	var uses []epochUse
 	for _, traffic := range c.Traffic {
 		if traffic.Instance == index && traffic.Sent {
@@ -41,10 +46,20 @@ func (c *checker) listPeerUses(index int) []epochUse {
 			}
 		}
 	}
+	return uses
+}
+
+// listDecodes returns an expert's decodes, each of which may have been decided up to delay earlier.
+func (c *checker) listDecodes(index int, delay time.Duration) []epochUse {
+	var uses []epochUse
 	if instance := c.Instances[index]; instance.Role == wire.Role_EXPERT {
-		for _, frame := range c.Decodes {
+		for position, frame := range c.Decodes {
+			// Only the first and last frame of a run of one epoch can be part of a regression.
+			if position > 0 && position < len(c.Decodes)-1 && c.Decodes[position-1].GetEpoch() == frame.GetEpoch() && c.Decodes[position+1].GetEpoch() == frame.GetEpoch() {
+				continue
+			}
 			if instant := frame.GetDecodeTime(); instance.Measured.Start <= instant && instant < instance.Measured.End {
-				uses = append(uses, epochUse{instant, instant + frameTimeError, frame.GetEpoch(), "decoded a frame"})
+				uses = append(uses, epochUse{instant - delay, instant + frameTimeError, frame.GetEpoch(), "decoded a frame"})
 			}
 		}
 	}
