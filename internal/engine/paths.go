@@ -22,7 +22,6 @@ const (
 type path struct {
 	*wire.Path
 	probe.Tracker
-	config *wire.PathConfig
 	// connected stays true while the path is silent. A failed path is closed
 	// and stays listed until a grant omits it.
 	connected, failed bool
@@ -78,7 +77,7 @@ func (e *Engine) synchronizePaths() {
 	s.configs = slices.DeleteFunc(s.configs, func(config *wire.PathConfig) bool {
 		granted := grant.FindPath(wire.PathID(config.Id))
 		if granted != nil && s.find(func(p *path) bool { return p.Id == config.Id }) == nil {
-			s.all = append(s.all, &path{Path: granted, config: config})
+			s.all = append(s.all, &path{Path: granted})
 			e.output.OpenPath(config)
 		}
 		return granted != nil || e.authority.newest.FindPath(wire.PathID(config.Id)) == nil
@@ -168,7 +167,7 @@ func (e *Engine) setSendingPath(p *path) {
 		p.controlDue = true
 		description = dataplane.Path{
 			ID: p.getID(), RoundTrip: cmp.Or(p.MinRoundTrip, e.paths.roundTrip),
-			StartRate: wire.Bitrate(p.config.StartRate), MaxRate: wire.Bitrate(p.config.MaxRate),
+			StartRate: wire.Bitrate(p.StartRate), MaxRate: wire.Bitrate(p.MaxRate),
 		}
 	}
 	e.plane.SetPath(e.now, description)

@@ -181,8 +181,10 @@ type PeerRequest struct {
 	Admitted bool `protobuf:"varint,4,opt,name=admitted,proto3" json:"admitted,omitempty"`
 	// For a new direct path.
 	StunUrls []string `protobuf:"bytes,5,rep,name=stun_urls,json=stunUrls,proto3" json:"stunUrls,omitempty"`
-	// A new relay path without its ID, or current rates for the one that the request puts in use.
+	// For a new relay path, without its ID.
 	Relay *Placement `protobuf:"bytes,6,opt,name=relay,proto3" json:"relay,omitempty"`
+	// Current rates for the relay path that the request creates or puts in use.
+	RelayRates *RelayRates `protobuf:"bytes,7,opt,name=relay_rates,json=relayRates,proto3" json:"relayRates,omitempty"`
 }
 
 func (x *PeerRequest) Reset() {
@@ -231,6 +233,40 @@ func (x *PeerRequest) GetRelay() *Placement {
 		return x.Relay
 	}
 	return nil
+}
+
+func (x *PeerRequest) GetRelayRates() *RelayRates {
+	if x != nil {
+		return x.RelayRates
+	}
+	return nil
+}
+
+// As in galewright.v1.Path.
+type RelayRates struct {
+	unknownFields []byte
+	StartRate     uint64 `protobuf:"varint,1,opt,name=start_rate,json=startRate,proto3" json:"startRate,omitempty"`
+	MaxRate       uint64 `protobuf:"varint,2,opt,name=max_rate,json=maxRate,proto3" json:"maxRate,omitempty"`
+}
+
+func (x *RelayRates) Reset() {
+	*x = RelayRates{}
+}
+
+func (*RelayRates) ProtoMessage() {}
+
+func (x *RelayRates) GetStartRate() uint64 {
+	if x != nil {
+		return x.StartRate
+	}
+	return 0
+}
+
+func (x *RelayRates) GetMaxRate() uint64 {
+	if x != nil {
+		return x.MaxRate
+	}
+	return 0
 }
 
 // Advances the shard clock, ends idle sessions and deletes ended ones.
@@ -336,6 +372,7 @@ func (m *PeerRequest) CloneVT() *PeerRequest {
 	r.Request = protobuf_go_lite.CloneVTValue(m.Request)
 	r.StunUrls = protobuf_go_lite.CloneSlice(m.StunUrls)
 	r.Relay = protobuf_go_lite.CloneVTValue(m.Relay)
+	r.RelayRates = protobuf_go_lite.CloneVTValue(m.RelayRates)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -343,6 +380,23 @@ func (m *PeerRequest) CloneVT() *PeerRequest {
 }
 
 func (m *PeerRequest) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *RelayRates) CloneVT() *RelayRates {
+	if m == nil {
+		return (*RelayRates)(nil)
+	}
+	r := new(RelayRates)
+	r.StartRate = m.StartRate
+	r.MaxRate = m.MaxRate
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *RelayRates) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -469,11 +523,36 @@ func (this *PeerRequest) EqualVT(that *PeerRequest) bool {
 	if !protobuf_go_lite.IsEqualVT(this.Relay, that.Relay) {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.RelayRates, that.RelayRates) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *PeerRequest) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*PeerRequest)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *RelayRates) EqualVT(that *RelayRates) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.StartRate != that.StartRate {
+		return false
+	}
+	if this.MaxRate != that.MaxRate {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RelayRates) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*RelayRates)
 	if !ok {
 		return false
 	}
@@ -705,6 +784,16 @@ func (m *PeerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.RelayRates != nil {
+		size, err := m.RelayRates.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.Relay != nil {
 		size, err := m.Relay.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -744,6 +833,48 @@ func (m *PeerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Role != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Role))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *RelayRates) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RelayRates) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RelayRates) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.MaxRate != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MaxRate))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.StartRate != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StartRate))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -873,6 +1004,22 @@ func (m *PeerRequest) SizeVT() (n int) {
 		l = m.Relay.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	if m.RelayRates != nil {
+		l = m.RelayRates.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RelayRates) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.StartRate)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.MaxRate)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1251,6 +1398,81 @@ func (m *PeerRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayRates", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.RelayRates == nil {
+				m.RelayRates = &RelayRates{}
+			}
+			if err := m.RelayRates.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RelayRates) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RelayRates: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RelayRates: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartRate", wireType)
+			}
+			m.StartRate = 0
+			m.StartRate, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRate", wireType)
+			}
+			m.MaxRate = 0
+			m.MaxRate, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -25,6 +25,7 @@ func (m *mutation) createPath(kind wire.PathKind, command *PeerRequest) *wire.Pa
 	}
 	m.session.LastPathId++
 	path := &wire.Path{Id: m.session.LastPathId, Kind: kind}
+	applyRates(path, command.RelayRates)
 	placement.Config.Id, placement.Config.Kind = path.Id, kind
 	m.grant.Paths = append(m.grant.Paths, path)
 	m.session.Placements = append(m.session.Placements, placement)
@@ -33,16 +34,20 @@ func (m *mutation) createPath(kind wire.PathKind, command *PeerRequest) *wire.Pa
 	return path
 }
 
+func applyRates(path *wire.Path, rates *RelayRates) {
+	if path.Kind == wire.PathKind_RELAY && rates != nil {
+		path.StartRate, path.MaxRate = rates.StartRate, rates.MaxRate
+	}
+}
+
 // putPathInUse puts the path pathID in use, or a new one if pathID is 0, and
 // returns its ID. It drops the other paths of kind, except the active one.
 func (m *mutation) putPathInUse(kind wire.PathKind, pathID uint32, command *PeerRequest) uint32 {
 	used := m.grant.FindPath(wire.PathID(pathID))
 	if used == nil {
 		used = m.createPath(kind, command)
-	} else if rates := command.Relay.GetConfig(); rates != nil {
-		placement := m.session.FindPlacement(pathID)
-		placement.Config.StartRate, placement.Config.MaxRate = rates.StartRate, rates.MaxRate
-		m.markChanged(&placement.Version)
+	} else {
+		applyRates(used, command.RelayRates)
 	}
 	used.InUse = true
 	m.dropPaths(func(path *wire.Path) bool { return path.Kind == kind && path != used && path.Id != m.grant.ActivePath })

@@ -237,7 +237,7 @@ func (x *Participant) GetReplaced() []*wire.Instance {
 type Placement struct {
 	unknownFields []byte
 	Config        *wire.PathConfig `protobuf:"bytes,1,opt,name=config,proto3" json:"config,omitempty"`
-	// The session version at which config last changed.
+	// The session version at which the path was created.
 	Version          uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	RelayIncarnation uint64 `protobuf:"varint,3,opt,name=relay_incarnation,json=relayIncarnation,proto3" json:"relayIncarnation,omitempty"`
 	// The expert's ICE credentials, with which the relay authenticates a migration.

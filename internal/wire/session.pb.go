@@ -438,6 +438,10 @@ type Path struct {
 	InUse bool `protobuf:"varint,3,opt,name=in_use,json=inUse,proto3" json:"inUse,omitempty"`
 	// True if the path's relay is draining, dead or restarted, so the path needs a replacement.
 	Retired bool `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
+	// Bits per second, from the relay's headroom when the path was last put in use.
+	// A start_rate of 0 selects the estimator's default; a max_rate of 0 is unlimited.
+	StartRate uint64 `protobuf:"varint,5,opt,name=start_rate,json=startRate,proto3" json:"startRate,omitempty"`
+	MaxRate   uint64 `protobuf:"varint,6,opt,name=max_rate,json=maxRate,proto3" json:"maxRate,omitempty"`
 }
 
 func (x *Path) Reset() {
@@ -474,6 +478,20 @@ func (x *Path) GetRetired() bool {
 	return false
 }
 
+func (x *Path) GetStartRate() uint64 {
+	if x != nil {
+		return x.StartRate
+	}
+	return 0
+}
+
+func (x *Path) GetMaxRate() uint64 {
+	if x != nil {
+		return x.MaxRate
+	}
+	return 0
+}
+
 // What a peer needs to open a path. It reaches peers through signaling only.
 type PathConfig struct {
 	unknownFields []byte
@@ -483,11 +501,7 @@ type PathConfig struct {
 	ServerUrls []string `protobuf:"bytes,3,rep,name=server_urls,json=serverUrls,proto3" json:"serverUrls,omitempty"`
 	Username   string   `protobuf:"bytes,4,opt,name=username,proto3" json:"username,omitempty"`
 	Password   string   `protobuf:"bytes,5,opt,name=password,proto3" json:"password,omitempty"`
-	// Bits per second; 0 selects the estimator's default.
-	StartRate uint64 `protobuf:"varint,6,opt,name=start_rate,json=startRate,proto3" json:"startRate,omitempty"`
-	// Bits per second; 0 is unlimited.
-	MaxRate uint64 `protobuf:"varint,7,opt,name=max_rate,json=maxRate,proto3" json:"maxRate,omitempty"`
-	RelayId string `protobuf:"bytes,8,opt,name=relay_id,json=relayId,proto3" json:"relayId,omitempty"`
+	RelayId    string   `protobuf:"bytes,6,opt,name=relay_id,json=relayId,proto3" json:"relayId,omitempty"`
 }
 
 func (x *PathConfig) Reset() {
@@ -529,20 +543,6 @@ func (x *PathConfig) GetPassword() string {
 		return x.Password
 	}
 	return ""
-}
-
-func (x *PathConfig) GetStartRate() uint64 {
-	if x != nil {
-		return x.StartRate
-	}
-	return 0
-}
-
-func (x *PathConfig) GetMaxRate() uint64 {
-	if x != nil {
-		return x.MaxRate
-	}
-	return 0
 }
 
 func (x *PathConfig) GetRelayId() string {
@@ -1046,6 +1046,8 @@ func (m *Path) CloneVT() *Path {
 	r.Kind = m.Kind
 	r.InUse = m.InUse
 	r.Retired = m.Retired
+	r.StartRate = m.StartRate
+	r.MaxRate = m.MaxRate
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1065,8 +1067,6 @@ func (m *PathConfig) CloneVT() *PathConfig {
 	r.Kind = m.Kind
 	r.Username = m.Username
 	r.Password = m.Password
-	r.StartRate = m.StartRate
-	r.MaxRate = m.MaxRate
 	r.RelayId = m.RelayId
 	r.ServerUrls = protobuf_go_lite.CloneSlice(m.ServerUrls)
 	if len(m.unknownFields) > 0 {
@@ -1265,6 +1265,12 @@ func (this *Path) EqualVT(that *Path) bool {
 	if this.Retired != that.Retired {
 		return false
 	}
+	if this.StartRate != that.StartRate {
+		return false
+	}
+	if this.MaxRate != that.MaxRate {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1294,12 +1300,6 @@ func (this *PathConfig) EqualVT(that *PathConfig) bool {
 		return false
 	}
 	if this.Password != that.Password {
-		return false
-	}
-	if this.StartRate != that.StartRate {
-		return false
-	}
-	if this.MaxRate != that.MaxRate {
 		return false
 	}
 	if this.RelayId != that.RelayId {
@@ -1616,6 +1616,16 @@ func (m *Path) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.MaxRate != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MaxRate))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.StartRate != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StartRate))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Retired {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Retired)
 		i--
@@ -1671,17 +1681,7 @@ func (m *PathConfig) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if len(m.RelayId) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.RelayId)
 		i--
-		dAtA[i] = 0x42
-	}
-	if m.MaxRate != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MaxRate))
-		i--
-		dAtA[i] = 0x38
-	}
-	if m.StartRate != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StartRate))
-		i--
-		dAtA[i] = 0x30
+		dAtA[i] = 0x32
 	}
 	if len(m.Password) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Password)
@@ -2280,6 +2280,8 @@ func (m *Path) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Kind)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.InUse)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Retired)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.StartRate)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.MaxRate)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2295,8 +2297,6 @@ func (m *PathConfig) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeStringSlice(1, m.ServerUrls)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Username)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Password)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.StartRate)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.MaxRate)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.RelayId)
 	n += len(m.unknownFields)
 	return n
@@ -2517,6 +2517,24 @@ func (m *Path) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Retired = bool(v)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartRate", wireType)
+			}
+			m.StartRate = 0
+			m.StartRate, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRate", wireType)
+			}
+			m.MaxRate = 0
+			m.MaxRate, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -2610,24 +2628,6 @@ func (m *PathConfig) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Password = v
 		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StartRate", wireType)
-			}
-			m.StartRate = 0
-			m.StartRate, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxRate", wireType)
-			}
-			m.MaxRate = 0
-			m.MaxRate, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-		case 8:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RelayId", wireType)
 			}

@@ -26,7 +26,7 @@ type Config struct {
 type Path struct {
 	// ID is 0 if nothing may be sent.
 	ID wire.PathID
-	// StartRate and MaxRate have the meaning of the fields of wire.PathConfig.
+	// StartRate and MaxRate have the meaning of the fields of wire.Path.
 	StartRate, MaxRate wire.Bitrate
 	// RoundTrip is used until the path has its own sample; 0 if unknown.
 	RoundTrip time.Duration

@@ -21,7 +21,7 @@ func (s *session) placePaths(command *registry.PeerRequest) (failedRelayIDs []st
 		command.StunUrls = s.shard.config.Relays.ListSTUNURLs()
 	}
 	if command.Admitted {
-		command.Relay = s.placeRelayPath(pool.Request{Standby: add != nil, Avoid: s.listRelaysInUse(0)})
+		s.placeRelayPath(command, pool.Request{Standby: add != nil, Avoid: s.listRelaysInUse(0)})
 	}
 	if begin.GetStep() != wire.Step_RELAY_FALLBACK {
 		return nil
@@ -30,7 +30,7 @@ func (s *session) placePaths(command *registry.PeerRequest) (failedRelayIDs []st
 	if begin.UsePath != 0 && s.state.CheckRequest(command).Code == wire.Result_APPLIED {
 		// Without current rates the path keeps those of its placement; the relay still enforces its limit.
 		if placement, err := s.shard.config.Relays.Activate(s.state.FindPlacement(begin.UsePath).Config.RelayId); err == nil {
-			command.Relay = convertPlacement(placement)
+			command.RelayRates = convertRates(placement)
 		}
 	}
 	if begin.Reason == wire.Reason_PATH_SWITCH {
@@ -50,26 +50,28 @@ func (s *session) listRelaysInUse(exceptPathID uint32) []string {
 	return relayIDs
 }
 
-// placeRelayPath returns a relay and new credentials, or nil if no relay has capacity.
-func (s *session) placeRelayPath(request pool.Request) *registry.Placement {
+// placeRelayPath adds a relay and new credentials to command, unless no relay has capacity.
+func (s *session) placeRelayPath(command *registry.PeerRequest, request pool.Request) {
 	chosen, err := s.shard.config.Relays.Place(request)
 	if err != nil {
-		return nil
+		return
 	}
-	var random [2 * credentialSize]byte
+	command.RelayRates = convertRates(chosen)
+	command.Relay = &registry.Placement{RelayIncarnation: chosen.Incarnation, Config: &wire.PathConfig{
+		RelayId: chosen.RelayID, ServerUrls: chosen.URLs, Username: s.generateCredential(), Password: s.generateCredential(),
+	}}
+}
+
+func (s *session) generateCredential() string {
+	var random [credentialSize]byte
 	if _, err := io.ReadFull(s.shard.config.Random, random[:]); err != nil {
 		panic(fmt.Errorf("leader: read random bytes: %w", err))
 	}
-	placement := convertPlacement(chosen)
-	placement.Config.Username = hex.EncodeToString(random[:credentialSize])
-	placement.Config.Password = hex.EncodeToString(random[credentialSize:])
-	return placement
+	return hex.EncodeToString(random[:])
 }
 
-func convertPlacement(placement pool.Placement) *registry.Placement {
-	return &registry.Placement{RelayIncarnation: placement.Incarnation, Config: &wire.PathConfig{
-		RelayId: placement.RelayID, ServerUrls: placement.URLs, StartRate: uint64(placement.StartRate), MaxRate: uint64(placement.RateCap),
-	}}
+func convertRates(placement pool.Placement) *registry.RelayRates {
+	return &registry.RelayRates{StartRate: uint64(placement.StartRate), MaxRate: uint64(placement.RateCap)}
 }
 
 // storeCredentials commits the expert's ICE credentials of a relay path, so that
@@ -104,7 +106,7 @@ func (s *session) buildReservation() pool.Reservation {
 		config := placement.Config
 		reservation.Paths = append(reservation.Paths, pool.Path{
 			ID: path.Id, RelayID: config.RelayId, Username: config.Username, Password: config.Password,
-			Standby: !path.InUse, RateCap: int64(config.MaxRate), ICEUfrag: placement.IceUfrag, ICEPassword: placement.IcePassword,
+			Standby: !path.InUse, RateCap: int64(path.MaxRate), ICEUfrag: placement.IceUfrag, ICEPassword: placement.IcePassword,
 		})
 	}
 	return reservation

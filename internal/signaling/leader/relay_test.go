@@ -76,7 +76,7 @@ func TestFallbackActivatesStandbyAndThenAvoidsItsRelay(t *testing.T) {
 
 	expert.beginStep(wire.Step_RELAY_FALLBACK, 2)
 	require.False(t, f.relays.reservations[field.sessionID].Paths[0].Standby)
-	require.EqualValues(t, activationStartRate, field.pathConfigs[2].StartRate)
+	require.EqualValues(t, activationStartRate, field.grant.FindPath(2).StartRate)
 	require.Empty(t, f.relays.failedRelayIDs)
 
 	expert.beginStep(wire.Step_RELAY_FALLBACK, 0)
