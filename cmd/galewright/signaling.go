@@ -1,14 +1,12 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -136,15 +134,11 @@ func (f *signalingFlags) parseMembers() error {
 func (f *signalingFlags) loadTokenKeys() (err error) {
 	var keys []token.Key
 	for _, text := range f.tokenKeys {
-		id, path, hasSeparator := strings.Cut(text, "=")
-		if !hasSeparator {
-			return fmt.Errorf("--token-key %q: expected ID=FILE", text)
-		}
-		content, err := os.ReadFile(path)
+		key, err := readTokenKey(text)
 		if err != nil {
-			return fmt.Errorf("--token-key: %w", err)
+			return err
 		}
-		keys = append(keys, token.Key{ID: id, Secret: bytes.Trim(content, "\ufeff \t\r\n")})
+		keys = append(keys, key)
 	}
 	if f.config.Keys, err = token.NewKeySet(keys...); err != nil {
 		return fmt.Errorf("--token-key: %w", err)
