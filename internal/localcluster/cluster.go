@@ -51,6 +51,8 @@ type Settings struct {
 	// EnableNodeLoss permits [Cluster.AddNodeLoss]. It sends all traffic between
 	// nodes through a user-space TCP model, which distorts CPU measurements.
 	EnableNodeLoss bool
+	// EnableRelayTLS makes relays serve TURN over TLS in place of TURN over TCP.
+	EnableRelayTLS bool
 	// PeerNetworks are the networks, besides loopback, to which relays may forward.
 	PeerNetworks []netip.Prefix
 	LogLevel     slog.Level

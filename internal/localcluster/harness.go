@@ -141,6 +141,13 @@ func (h *harness) startRelay(spec NodeSpec, nodeTLS *tls.Config, dial mesh.DialF
 	for _, node := range spec.Manifest.Signaling {
 		config.SignalingAddresses = append(config.SignalingAddresses, node.getAddress(relayControlPort).String())
 	}
+	if spec.Settings.EnableRelayTLS {
+		relayTLS, err := spec.Manifest.newRelayTLS()
+		if err != nil {
+			return err
+		}
+		config.TCPListener, config.TLSListener = nil, tls.NewListener(listeners[0], relayTLS)
+	}
 	if spec.Settings.ChargeElidedBytes {
 		config.Simulation.MeasurePayload = bundle.Measure
 	}
