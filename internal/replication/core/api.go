@@ -73,9 +73,9 @@ type Options struct {
 	// ShardCount is fixed at bootstrap and equal on all nodes. Two shards per
 	// node balance well.
 	ShardCount int
-	// AssumeDiskIntact lets a replica start with a bare majority of its group. It
-	// is an operator's override for a permanent loss of nodes, off by default
-	// because commits can be lost if this disk was rolled back. See
+	// AssumeDiskIntact lets a replica start from the best log of a bare majority,
+	// counting itself and empty disks. It is an operator's override for a permanent
+	// loss of nodes or disks, off by default because it can lose commits. See
 	// journal/restart-protocol.md.
 	AssumeDiskIntact bool
 	// SnapshotBytes is the minimum log growth between two snapshots of a shard.

@@ -96,5 +96,6 @@ func (r *replica) restoreSnapshot() error {
 	}
 	r.appliedIndex, r.appliedTerm = snapshot.Position.Index, snapshot.Position.Term
 	r.replicas, r.bytesSinceSnapshot = snapshot.Replicas, 0
+	r.group.core.hasRestoredState = true
 	return nil
 }

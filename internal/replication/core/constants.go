@@ -27,6 +27,8 @@ const (
 	maxElectionBackoff = 5 * time.Second
 	// maxSchedulingLag caps the measured tick delay that extends election timeouts.
 	maxSchedulingLag = 500 * time.Millisecond
+	// schedulingLagFactor is how many times that delay a leader may stay silent.
+	schedulingLagFactor = 3
 	// schedulingLagDecay is subtracted from that delay every tick: 20 ms a second.
 	schedulingLagDecay = 200 * time.Microsecond
 	// quorumTimeout makes a leader without a majority step down, and aborts a

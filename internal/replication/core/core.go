@@ -55,6 +55,8 @@ type Core struct {
 	now, lastTick time.Duration
 	// schedulingLag is the decaying maximum delay of a tick.
 	schedulingLag time.Duration
+	// hasRestoredState exempts the next tick, whose delay says nothing about other nodes.
+	hasRestoredState bool
 
 	groups   []*group
 	topology *schema.Topology
@@ -121,11 +123,11 @@ func describeIdentity(identity *schema.Identity) string {
 // Tick advances all timeouts by one [TickInterval]. clock is the driver's
 // monotonic time, which is used only to notice that ticks arrive late.
 func (c *Core) Tick(clock time.Duration) {
-	if c.now > 0 {
+	if c.now > 0 && !c.hasRestoredState {
 		lag := min(clock-c.lastTick-TickInterval, maxSchedulingLag)
 		c.schedulingLag = max(lag, c.schedulingLag-schedulingLagDecay, 0)
 	}
-	c.lastTick = clock
+	c.lastTick, c.hasRestoredState = clock, false
 	c.now += TickInterval
 	c.writer.tick()
 	isHeartbeat := c.now%heartbeatInterval == 0

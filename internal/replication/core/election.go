@@ -55,8 +55,9 @@ func (r *replica) tickElectionTimer() {
 		return
 	}
 	// If this process is short of CPU time, the leader probably is too.
-	extension := e.jitter + e.backoff + 3*c.schedulingLag + time.Duration(r.getElectionRank())*electionStagger
-	if e.elapsed < electionTimeout+extension || c.writer.isBacklogged() {
+	timeout := max(electionTimeout, heartbeatInterval+schedulingLagFactor*c.schedulingLag)
+	extension := e.jitter + e.backoff + time.Duration(r.getElectionRank())*electionStagger
+	if e.elapsed < timeout+extension || c.writer.isBacklogged() {
 		return
 	}
 	if e.state == raft.StateCandidate {

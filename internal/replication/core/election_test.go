@@ -29,6 +29,7 @@ func (f *fixture) measureWriteGap() time.Duration {
 }
 
 func TestWriteGapAfterLeaderLoss(t *testing.T) {
+	t.Parallel()
 	for _, roundTrip := range []time.Duration{2 * time.Millisecond, 40 * time.Millisecond} {
 		var gaps []time.Duration
 		for seed := range max(*seedCount, 100) {
@@ -47,6 +48,7 @@ func TestWriteGapAfterLeaderLoss(t *testing.T) {
 }
 
 func TestNoNeedlessElections(t *testing.T) {
+	t.Parallel()
 	for name, impair := range map[string]func(*fixture){
 		"sites 40 ms apart": func(f *fixture) { f.separateSites(40 * time.Millisecond) },
 		"all disks slow": func(f *fixture) {

@@ -23,6 +23,7 @@ var (
 const faultsPerRun = 50
 
 func TestRandomFaults(t *testing.T) {
+	t.Parallel()
 	for offset := range *seedCount {
 		seed := *firstSeed + offset
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { runRandomFaults(t, seed) })
@@ -30,6 +31,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		require.Equal(t, runRandomFaults(t, seed), runRandomFaults(t, seed))
 	}
@@ -46,7 +48,9 @@ func runRandomFaults(t *testing.T, seed uint64) uint32 {
 	}()
 	nodeCounts := []int{3, 5, 4, 5, 7, 3}
 	f := newFixture(t, seed, nodeCounts[seed%uint64(len(nodeCounts))], 2)
-	injector := &faultInjector{fixture: f, active: slices.Clone(f.Nodes), backups: map[core.NodeID][][]raftlog.Record{}}
+	injector := &faultInjector{
+		fixture: f, active: slices.Clone(f.Nodes), damaged: slices.Clone(f.Nodes), backups: map[core.NodeID][][]raftlog.Record{},
+	}
 	f.startWorkload(15 * time.Millisecond)
 	maxGap := 100*time.Millisecond + f.DrawDuration(time.Second)
 	for range faultsPerRun {
@@ -65,8 +69,9 @@ type faultInjector struct {
 	// active holds the nodes that have not been removed.
 	active  []*simulation.Node
 	backups map[core.NodeID][][]raftlog.Record
-	// damaged is the node that lost state last. No other node may before it is ready.
-	damaged              *simulation.Node
+	// damaged holds the nodes that have not been ready since their disk was empty or
+	// rolled back. The protocol tolerates no loss of state on another node meanwhile.
+	damaged              []*simulation.Node
 	isChangingMembership bool
 }
 
@@ -75,9 +80,9 @@ func (i *faultInjector) drawNode() *simulation.Node { return i.active[i.Random.I
 func (i *faultInjector) injectFault() {
 	node := i.drawNode()
 	i.backups[node.ID] = append(i.backups[node.ID], slices.Clone(node.Records))
-	if !slices.Contains(i.active, i.damaged) || i.damaged.Core != nil && i.damaged.Core.Ready() {
-		i.damaged = nil
-	}
+	i.damaged = slices.DeleteFunc(i.damaged, func(node *simulation.Node) bool {
+		return !slices.Contains(i.active, node) || node.Core != nil && node.Core.Ready()
+	})
 	faults := []func(){
 		node.Crash,
 		func() { i.restartNode(node) },
@@ -110,10 +115,10 @@ func (i *faultInjector) drainAndRestart(node *simulation.Node) {
 }
 
 func (i *faultInjector) loseState(node *simulation.Node) {
-	if i.damaged != nil {
-		node = i.damaged
+	if len(i.damaged) == 0 {
+		i.damaged = append(i.damaged, node)
 	}
-	i.damaged = node
+	node = i.damaged[0]
 	node.Crash()
 	images := append([][]raftlog.Record{nil}, i.backups[node.ID]...)
 	node.Records = slices.Clone(images[i.Random.IntN(len(images))])

@@ -155,7 +155,7 @@ func (r *restart) intersectsMajorities(voters []uint64) bool {
 		if id != c.id {
 			peerCount++
 		}
-		if r.replies[id].GetLast() != nil || id == c.id && c.config.AssumeDiskIntact && !r.group.log.IsEmpty() {
+		if reply := r.replies[id]; reply.GetLast() != nil || c.config.AssumeDiskIntact && (id == c.id || reply != nil) {
 			replyCount++
 		}
 	}

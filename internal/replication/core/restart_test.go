@@ -125,6 +125,16 @@ func TestBareMajorityStartsOnlyWithTheOverride(t *testing.T) {
 	f.commitToAllShards()
 }
 
+func TestOverrideRecoversFromTheOnlySurvivingDisk(t *testing.T) {
+	f := newLoadedFixture(t, 1, 3, 2)
+	f.RunFor(time.Second)
+	crashNodes(f.Nodes)
+	wipeNodes(f.Nodes[1:])
+	f.adjustOptions = func(options *core.Options) { options.AssumeDiskIntact = true }
+	startNodes(f.Nodes)
+	f.commitToAllShards()
+}
+
 func TestLaggingFollowerGetsSnapshotAndLogsStayBounded(t *testing.T) {
 	f := newLoadedFixture(t, 1, 3, 1)
 	f.startWorkload(2 * time.Millisecond)
