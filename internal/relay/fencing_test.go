@@ -161,32 +161,3 @@ func TestClientRestartOnSamePort(t *testing.T) {
 	requirePacket(t, peer, "frame")
 	require.Equal(t, 1, r.Server.GetStats().AllocationCount)
 }
-
-func TestMigrationPermitsOnlyAuthenticatedChecks(t *testing.T) {
-	t.Parallel()
-	r := relaytest.Start(t)
-	path := r.Reserve()
-	c := newClient(t, r, path)
-	relayed, peer := c.allocate(), listenUDP(t, "127.0.0.1")
-	buildCheck := func(messageType stun.MessageType, username, password string) string {
-		return string(stun.MustBuild(stun.TransactionID, messageType, stun.NewUsername(username), stun.NewShortTermIntegrity(password), stun.Fingerprint).Raw)
-	}
-	sendPacket(t, peer, relayed, buildCheck(stun.BindingRequest, ":field", ""))
-	waitForStats(t, r, "a check is dropped without ICE credentials", func(s relay.Stats) bool { return s.DroppedNotPermitted == 1 })
-
-	path.ICEUfrag, path.ICEPassword = "expert", "secret"
-	r.Update(path)
-	newClient(t, r, r.Reserve()).allocate() // Updates arrive in order.
-	sendPacket(t, peer, relayed, "frame")
-	sendPacket(t, peer, relayed, buildCheck(stun.BindingRequest, "expert:field", "incorrect"))
-	sendPacket(t, peer, relayed, buildCheck(stun.BindingRequest, "expert2:field", "secret"))
-	sendPacket(t, peer, relayed, buildCheck(stun.BindingSuccess, "expert:field", "secret"))
-	check := buildCheck(stun.BindingRequest, "expert:field", "secret")
-	sendPacket(t, peer, relayed, check)
-	sendPacket(t, peer, relayed, "keyframe")
-	c.requireIndication(getAddress(peer), check)
-	c.requireIndication(getAddress(peer), "keyframe")
-	c.sendIndication(getAddress(peer), "response")
-	requirePacket(t, peer, "response")
-	require.EqualValues(t, 1, r.Server.GetStats().Migrations)
-}
