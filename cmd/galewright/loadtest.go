@@ -108,6 +108,9 @@ func (f *loadtestFlags) runLoadtest(command *cobra.Command, args []string) error
 	if err != nil {
 		return classifyLoadtestError(err)
 	}
+	if len(result.Histories) < len(f.timelineIDs) {
+		command.PrintErrf("--timeline: only %d of the IDs %v name a session\n", len(result.Histories), f.timelineIDs)
+	}
 	for _, session := range result.Histories {
 		if err := report.WriteDetailedTimeline(command.OutOrStdout(), result.Run, session); err != nil {
 			return err

@@ -6,18 +6,18 @@ seed: 1
 duration_s: 46
 cluster: {signaling: 5, relay: 3, admission_per_s: 50, relay_mbps: 200}
 region: 1
-video: {fps: 15, min_kbps: 200, max_kbps: 600, keyframe_ratio: 6}
+video: {fps: 15, min_kbps: 150, max_kbps: 400, keyframe_ratio: 6}
 links:
   cellular: {up_kbps: 3000, down_kbps: 15000, rtt_ms: 70, jitter_ms: 20, loss: 0.01, loss_burst: 2, queue_bytes: 500000, nat_timeout_s: 40}
   satellite: {up_kbps: 2000, down_kbps: 10000, rtt_ms: 600, jitter_ms: 20, loss: 0.005, queue_bytes: 300000, nat_timeout_s: 40}
   office: {up_kbps: 50000, down_kbps: 50000, rtt_ms: 15, nat_timeout_s: 120}
 groups:
   traced: {sessions: 1, field_links: [cellular], expert_link: office, files: {share: 1, size_bytes: 2000000}}
-  blackout: {sessions: 9, field_links: [cellular], expert_link: office, files: {share: 0.25, size_bytes: 2000000}}
+  blackout: {sessions: 9, field_links: [cellular], expert_link: office, files: {share: 0.1, size_bytes: 2000000}}
   blackout_satellite: {sessions: 4, field_links: [satellite], expert_link: office, files: {share: 0.25, size_bytes: 2000000}}
-  new_address: {sessions: 9, field_links: [cellular], expert_link: office, files: {share: 0.25, size_bytes: 2000000}}
-  direct_lost: {sessions: 9, field_links: [cellular], expert_link: office, files: {share: 0.25, size_bytes: 2000000}}
-  restarted: {sessions: 9, field_links: [cellular], expert_link: office, files: {share: 0.25, size_bytes: 2000000}}
+  new_address: {sessions: 9, field_links: [cellular], expert_link: office, files: {share: 0.1, size_bytes: 2000000}}
+  direct_lost: {sessions: 9, field_links: [cellular], expert_link: office, files: {share: 0.1, size_bytes: 2000000}}
+  restarted: {sessions: 9, field_links: [cellular], expert_link: office, files: {share: 0.1, size_bytes: 2000000}}
   unaffected: {sessions: 9, field_links: [cellular], expert_link: office, relay_only: 0.33}
 sets:
   needs_wait: {from: [traced, blackout, blackout_satellite]}

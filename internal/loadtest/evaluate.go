@@ -15,6 +15,7 @@ import (
 	"github.com/galewright/galewright/internal/loadtest/oracle"
 	"github.com/galewright/galewright/internal/loadtest/report"
 	"github.com/galewright/galewright/internal/loadtest/worker"
+	"github.com/galewright/galewright/internal/localcluster"
 	"github.com/galewright/galewright/internal/registry"
 	"github.com/galewright/galewright/internal/subprocess"
 	"github.com/galewright/galewright/internal/wire"
@@ -40,7 +41,22 @@ func (c *coordinator) stopPeers(ctx context.Context, summary *history.Summary) e
 		summary.SchedulingLagMaxMs = max(summary.SchedulingLagMaxMs, lag.Max.Seconds()*1000)
 		summary.GeneratorOverloaded = summary.GeneratorOverloaded || lag.P99 > maxSchedulingLag
 	}
+	if summary.GeneratorOverloaded {
+		c.progress.Printf("the p99 scheduling lag exceeds %s: lower --byte-scale or --scale, or use more cores", maxSchedulingLag)
+	}
 	return err
+}
+
+// describeRun adds the deviations that depend on where the run takes place.
+func (c *coordinator) describeRun() *history.Run {
+	run := c.options.DescribeRun(c.plan)
+	if c.options.Existing != nil {
+		run.Deviations = append(run.Deviations, "an existing cluster replaces the scenario's, and its registry is not read")
+	}
+	if c.options.Remote != nil || !localcluster.HasLoopbackNetwork() {
+		run.Deviations = append(run.Deviations, "the peers of a worker share one IP address, so link_readdress changes only ports")
+	}
+	return run
 }
 
 // evaluation merges the workers' replies.
@@ -56,10 +72,7 @@ type evaluation struct {
 }
 
 func (c *coordinator) evaluateSessions(ctx context.Context, summary *history.Summary, relayFaults []oracle.RelayFault) (*Result, error) {
-	run, output := c.options.DescribeRun(c.plan), c.options.History
-	if c.options.Existing != nil {
-		run.Deviations = append(run.Deviations, "an existing cluster replaces the scenario's, and its registry is not read")
-	}
+	run, output := c.describeRun(), c.options.History
 	if output != nil {
 		if err := history.WriteRun(output, run); err != nil {
 			return nil, err

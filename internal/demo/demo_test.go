@@ -1,0 +1,23 @@
+package demo
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/galewright/galewright/internal/loadtest/worker"
+)
+
+func TestEveryFaultHitsTracedSession(t *testing.T) {
+	workload := newWorkload()
+	plan, err := workload.Expand()
+	if err != nil {
+		t.Fatal(err)
+	}
+	assignment := worker.Assignment{SessionPrefix: "s"}
+	isTraced := func(session int) bool { return assignment.FormatSessionID(session) == tracedSessionID }
+	for _, event := range plan.Scenario.Events {
+		if !event.Kind.IsNodeEvent() && !slices.ContainsFunc(plan.ListSessions(event.Target), isTraced) {
+			t.Errorf("%s at %s misses session %s", event.Kind, event.At, tracedSessionID)
+		}
+	}
+}
