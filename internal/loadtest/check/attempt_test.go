@@ -152,7 +152,13 @@ func TestFencing(t *testing.T) {
 		}},
 		{"old frame already in the decoder", "", func(b *builder) {
 			recoverByWait(b)
+			b.AddTraffic(0, 11.88, expert, history.Flow{Epoch: 1, Kind: history.Frames})
 			b.AddTraffic(11.89, 20, expert, history.Flow{Sent: true, Epoch: 2, Kind: history.Heartbeats})
+		}},
+		{"old frame arrives just after the new epoch", "decoded a frame under epoch 1", func(b *builder) {
+			recoverByWait(b)
+			b.AddTraffic(11.88, 20, expert, history.Flow{Sent: true, Epoch: 2, Kind: history.Heartbeats})
+			b.AddTraffic(11.89, 11.89, expert, history.Flow{Epoch: 1, Kind: history.Frames})
 		}},
 		{"old frame decoded after a new one", "after it decoded a frame under epoch 2", func(b *builder) {
 			recoverByWait(b)
@@ -163,8 +169,8 @@ func TestFencing(t *testing.T) {
 			recoverByWait(b)
 			b.AddTraffic(0, 15, expert, history.Flow{Epoch: 1, Kind: history.Frames})
 		}},
-		{"old sender keeps running", "sent segments under epoch 1", func(b *builder) {
-			b.AddTraffic(0, 15, field, history.Flow{Sent: true, Epoch: 1, Kind: history.Segments})
+		{"old sender keeps running", "sent feedback under epoch 1", func(b *builder) {
+			b.AddTraffic(0, 15, field, history.Flow{Sent: true, Epoch: 1, Kind: history.Feedback})
 			b.AddTraffic(11, 20, field, history.Flow{Sent: true, Epoch: 2, Kind: history.Frames})
 		}},
 		{"old chunk written", `accepted "write" under epoch 1`, func(b *builder) {

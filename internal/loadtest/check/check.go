@@ -23,7 +23,9 @@ type Invariant struct {
 // Invariants lists the invariants by ID.
 var Invariants = []Invariant{
 	{1, "saved ranges are durable, committed and stay saved", []func(*checker){(*checker).checkSavedRanges}},
-	{2, "a transfer ends byte-identical or explicitly failed, with one writer", []func(*checker){(*checker).checkTransfers}},
+	{2, "a transfer ends byte-identical or explicitly failed, with one writer", []func(*checker){
+		(*checker).checkTransfers, (*checker).checkSegmentOwners,
+	}},
 	{3, "one attempt, one side effect, one outcome; older epochs are rejected", []func(*checker){
 		(*checker).checkGrants, (*checker).checkOutcomes, (*checker).checkPathOpens, (*checker).checkFencing, (*checker).checkLinearizability,
 	}},

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/loadtest/analysis"
+	"github.com/galewright/galewright/internal/loadtest/history"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -49,7 +50,7 @@ func (c *checker) listSends(index int) []epochUse {
 	return uses
 }
 
-// listDecodes returns an expert's decodes, each of which may have been decided up to delay earlier.
+// listDecodes returns an expert's decodes, each of which may have passed the fence up to delay earlier.
 func (c *checker) listDecodes(index int, delay time.Duration) []epochUse {
 	var uses []epochUse
 	if instance := c.Instances[index]; instance.Role == wire.Role_EXPERT {
@@ -59,11 +60,24 @@ func (c *checker) listDecodes(index int, delay time.Duration) []epochUse {
 				continue
 			}
 			if instant := frame.GetDecodeTime(); instance.Measured.Start <= instant && instant < instance.Measured.End {
-				uses = append(uses, epochUse{instant - delay, instant + frameTimeError, frame.GetEpoch(), "decoded a frame"})
+				uses = append(uses, epochUse{c.findEarliestArrival(index, frame, delay), instant + frameTimeError, frame.GetEpoch(), "decoded a frame"})
 			}
 		}
 	}
 	return uses
+}
+
+// findEarliestArrival returns the first instant, at most delay before frame was
+// decoded, at which the instance was receiving frames of its epoch.
+func (c *checker) findEarliestArrival(instance int, frame history.DecodedFrame, delay time.Duration) time.Duration {
+	earliest := frame.GetDecodeTime()
+	limit := earliest - delay
+	for _, traffic := range c.Traffic {
+		if traffic.Instance == instance && traffic.Kind == history.Frames && traffic.Epoch == frame.GetEpoch() && traffic.At+traffic.Length >= limit {
+			earliest = min(earliest, max(traffic.At, limit))
+		}
+	}
+	return earliest
 }
 
 func listStoreUses(file *analysis.File) []epochUse {

@@ -32,6 +32,26 @@ func (c *checker) checkTransfers() {
 	}
 }
 
+// checkSegmentOwners requires all file data to belong to a known transfer. It also
+// fails if the segment layout changes and the recorder does not.
+func (c *checker) checkSegmentOwners() {
+	known := map[wire.TransferID]bool{}
+	for _, offer := range c.Offers {
+		known[offer.Transfer] = true
+	}
+	for _, update := range c.Updates {
+		for _, transfer := range update.Transfers {
+			known[wire.TransferID(transfer.GetId())] = true
+		}
+	}
+	for _, traffic := range c.Traffic {
+		if traffic.Kind == history.Segments && !known[traffic.Transfer] {
+			c.reportf(traffic.At, "%s has segments of the unknown transfer %x", c.FormatInstance(traffic.Instance), traffic.Transfer)
+			return
+		}
+	}
+}
+
 func hasTerminalState(file *analysis.File) bool {
 	return slices.ContainsFunc(file.Reports, func(report history.TransferReport) bool { return report.State.IsTerminal() }) ||
 		slices.ContainsFunc(file.Records, func(record analysis.TransferRecord) bool { return record.State.IsTerminal() })

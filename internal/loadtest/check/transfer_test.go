@@ -95,6 +95,7 @@ func TestTransferEnds(t *testing.T) {
 	runCases(t, 2, []historyCase{
 		{"equals the second source version", "", func(b *builder) { completeTransfer(b, "02") }},
 		{"equals no source version", "no version of the source", func(b *builder) { completeTransfer(b, "03") }},
+		{"data of an unknown transfer", "unknown transfer", func(b *builder) { sendFromField(b, history.Segments, 1, 2) }},
 		{"never compared", "no digest", func(b *builder) {
 			completeTransfer(b, "01")
 			b.Digests = nil

@@ -8,8 +8,9 @@ import (
 )
 
 // segmentHeaderSize covers a file segment's transfer ID (8 bytes), chunk index (2)
-// and segment index (1). Segment 0 continues with the chunk's digest. The recorder
-// parses and deduplicates segments itself, because it audits the engine's count of them.
+// and segment index (1), which follow a varint packet number. Segment 0 continues with
+// the chunk's digest. The recorder parses and deduplicates segments itself, because
+// it audits the engine's count of them.
 const segmentHeaderSize = 11
 
 type chunkKey struct {
@@ -23,8 +24,13 @@ type segment struct {
 	nominalBytes int
 }
 
-func parseSegment(body []byte, elidedSize int) segment {
-	parsed := segment{
+func parseSegment(body []byte, elidedSize int) (parsed segment, isValid bool) {
+	_, numberLength := binary.Uvarint(body)
+	if numberLength <= 0 || len(body) < numberLength+segmentHeaderSize {
+		return segment{}, false
+	}
+	body = body[numberLength:]
+	parsed = segment{
 		chunkKey:     chunkKey{wire.TransferID(binary.BigEndian.Uint64(body)), binary.BigEndian.Uint16(body[8:])},
 		index:        body[10],
 		nominalBytes: len(body) - segmentHeaderSize + elidedSize,
@@ -32,7 +38,7 @@ func parseSegment(body []byte, elidedSize int) segment {
 	if parsed.index == 0 {
 		parsed.nominalBytes -= sha256.Size
 	}
-	return parsed
+	return parsed, true
 }
 
 // fileDataCounter counts the file bytes that reach each role for the first time.

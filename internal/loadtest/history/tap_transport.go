@@ -100,10 +100,10 @@ func (p pathRecorder) recordDatagramLocked(stamp Stamp, sent bool, datagram wire
 	kind, epoch, body, _ := wire.ParseDatagram(datagram.Bytes) // The kind is 0 on error.
 	flow := Flow{Sent: sent, Path: p.path, Epoch: epoch}
 	switch {
-	case kind == wire.KindSegment && len(body) >= segmentHeaderSize:
-		parsed := parseSegment(body, datagram.ElidedSize)
+	case kind == wire.KindSegment:
+		parsed, isValid := parseSegment(body, datagram.ElidedSize)
 		flow.Kind, flow.Transfer = Segments, parsed.transfer
-		if !sent {
+		if isValid && !sent {
 			p.instance.recorder.fileData.countSegment(p.instance.role, parsed)
 		}
 	case kind == wire.KindFeedback:
