@@ -12,7 +12,7 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// fixture is the owner, the network and the only socket of an expert's agent. It sends nothing.
+// fixture is the owner, the network and the only socket of an agent. It sends nothing.
 type fixture struct {
 	network.Network
 	agent        *Agent
@@ -47,10 +47,10 @@ func newAddress(port uint16) netip.AddrPort {
 	return netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), port)
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T, role wire.Role) *fixture {
 	f := &fixture{}
 	var err error
-	f.agent, err = NewAgent(0, Config{Network: f, Role: wire.Role_EXPERT, Path: &wire.PathConfig{Kind: wire.PathKind_DIRECT}}, f)
+	f.agent, err = NewAgent(0, Config{Network: f, Role: role, Path: &wire.PathConfig{Kind: wire.PathKind_DIRECT}}, f)
 	require.NoError(t, err)
 	require.NoError(t, f.agent.SetRemoteDescription(0, Description{Ufrag: "field", Password: "secret", Candidates: []Candidate{{Type: Host, Address: newAddress(2)}}}))
 	f.destinations = nil
@@ -70,7 +70,7 @@ func (f *fixture) receiveValidCheck(now time.Duration, port uint16) {
 }
 
 func TestOnlyAValidCheckAdmitsAnAddress(t *testing.T) {
-	f := newFixture(t)
+	f := newFixture(t, wire.Role_EXPERT)
 	f.receivePacket(0, buildCheck(f.agent.local.Ufrag, "wrong"), 2)
 	f.receivePacket(0, buildCheck("wrong", f.agent.local.Password), 2)
 	f.receivePacket(0, []byte("data"), 2)
@@ -83,7 +83,7 @@ func TestOnlyAValidCheckAdmitsAnAddress(t *testing.T) {
 }
 
 func TestEachNewAddressIsUsedAtOnceAndPairsStayBounded(t *testing.T) {
-	f := newFixture(t)
+	f := newFixture(t, wire.Role_EXPERT)
 	f.receiveValidCheck(0, 2)
 	f.receivePacket(0, []byte("data"), 2)
 	for port := uint16(3); port < 3*maxPairCount; port++ {
@@ -97,7 +97,7 @@ func TestEachNewAddressIsUsedAtOnceAndPairsStayBounded(t *testing.T) {
 }
 
 func TestNoChecksAreSentWhileDataIsAnswered(t *testing.T) {
-	f := newFixture(t)
+	f := newFixture(t, wire.Role_EXPERT)
 	f.receiveValidCheck(0, 2)
 	f.destinations = nil
 	for now := time.Duration(0); now < time.Minute; now += time.Second {
@@ -108,8 +108,20 @@ func TestNoChecksAreSentWhileDataIsAnswered(t *testing.T) {
 	require.Len(t, f.destinations, 60)
 }
 
+func TestCheckMovesOnlyTheExpertOffASilentPair(t *testing.T) {
+	for role, expectedPort := range map[wire.Role]uint16{wire.Role_EXPERT: 3, wire.Role_FIELD: 2} {
+		f := newFixture(t, role)
+		f.receiveValidCheck(0, 2)
+		f.receiveValidCheck(0, 3)
+		f.receivePacket(0, []byte("data"), 2)
+		f.agent.Send(0, []byte("data"))
+		f.receiveValidCheck(time.Second, 3)
+		require.Equal(t, newAddress(expectedPort), f.agent.selected.remote.Address, role)
+	}
+}
+
 func TestChangedCredentialsAreRefused(t *testing.T) {
-	require.ErrorIs(t, newFixture(t).agent.SetRemoteDescription(0, Description{Ufrag: "other", Password: "secret"}), ErrInvalidDescription)
+	require.ErrorIs(t, newFixture(t, wire.Role_EXPERT).agent.SetRemoteDescription(0, Description{Ufrag: "other", Password: "secret"}), ErrInvalidDescription)
 }
 
 func FuzzUnauthenticatedPacketsHaveNoEffect(f *testing.F) {
@@ -117,7 +129,7 @@ func FuzzUnauthenticatedPacketsHaveNoEffect(f *testing.F) {
 	f.Add(stun.MustBuild(stun.TransactionID, stun.BindingSuccess, stun.NewShortTermIntegrity("wrong")).Raw)
 	f.Add(stun.MustBuild(stun.TransactionID, stun.BindingSuccess, stun.RawAttribute{Type: stun.AttrMessageIntegrity}).Raw)
 	f.Fuzz(func(t *testing.T, packet []byte) {
-		expert := newFixture(t)
+		expert := newFixture(t, wire.Role_EXPERT)
 		expert.receivePacket(0, packet, 2)
 		require.Empty(t, expert.destinations)
 		require.Zero(t, expert.dataCount)

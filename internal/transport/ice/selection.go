@@ -104,10 +104,12 @@ func (a *Agent) isPreferred(route *pair) bool {
 	return !a.isExpert() && route.local.preference > a.selected.local.preference
 }
 
-// checkReceived switches at once to a new address of the other peer, or away from a silent pair.
+// checkReceived switches at once to a new address of the other peer. The expert
+// also leaves a silent pair. The field peer waits for a response instead, because
+// a check does not prove that the uplink works.
 func (a *Agent) checkReceived(now time.Duration, route *pair, newAddress bool) {
 	if a.selected != nil && route != a.selected &&
-		(a.isSilent(now) || newAddress && now-a.selected.lastReceivedAt >= silenceMargin) {
+		(a.isExpert() && a.isSilent(now) || newAddress && now-a.selected.lastReceivedAt >= silenceMargin) {
 		a.selectPair(now, route)
 	}
 	a.markReceived(now, route)

@@ -2,6 +2,7 @@ package transporttest
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -44,18 +45,27 @@ func testCarriesEveryPayload(t *testing.T, factory Factory, kind wire.PathKind) 
 	require.Zero(t, arrivals[0].LostPacketCount)
 }
 
+// Without repair, 100 consecutive frames of 6 packets never all pass 5% loss. A
+// process that is suspended for longer than the repair window needs a keyframe.
 func testRepairsVideoOnLossyLink(t *testing.T, factory Factory, kind wire.PathKind) {
+	const runLength, frameSize = 100, 6000
 	c := startCall(t, factory, callOptions{kind: kind, link: lossyLink})
-	// The frames after checkedCount reveal the loss of the last checked one.
-	const checkedCount, sentCount = 100, 110
-	var expected []wire.Frame
-	for number := range uint32(sentCount) {
-		expected = append(expected, newFrame(number, 6000, number == 0))
-		c.field.sendFrame(newFrame(number, 6000, number == 0))
+	var sent []wire.Frame
+	answeredRequestCount := -1
+	c.waitUntil("an unbroken run of delta frames arrives", func(field, expert observations) bool {
+		number, keyframe := uint32(len(sent)), field.keyframeRequestCount > answeredRequestCount
+		answeredRequestCount = field.keyframeRequestCount
+		sent = append(sent, newFrame(number, frameSize, keyframe))
+		c.field.sendFrame(newFrame(number, frameSize, keyframe))
 		time.Sleep(20 * time.Millisecond)
+		return len(expert.frames) > runLength &&
+			!slices.ContainsFunc(expert.frames[len(expert.frames)-runLength:], func(frame wire.Frame) bool { return frame.Keyframe })
+	})
+	frames := c.expert.getObservations().frames
+	for index, frame := range frames {
+		require.Equal(t, sent[frame.Number], frame)
+		require.True(t, frame.Keyframe || index > 0 && frame.Number == frames[index-1].Number+1)
 	}
-	c.waitUntil("the last checked frame arrives", func(_, expert observations) bool { return expert.hasFrame(checkedCount - 1) })
-	require.Equal(t, expected[:checkedCount], c.expert.getObservations().frames[:checkedCount])
 }
 
 func testRequestsKeyframeAtBothPeers(t *testing.T, factory Factory) {
@@ -74,11 +84,12 @@ func testResumesAfterBlackout(t *testing.T, factory Factory, kind wire.PathKind)
 	c := startCall(t, factory, callOptions{kind: kind, phases: [][]string{{"kind: link_down"}}})
 	c.transferKeyframe(1, 12_000)
 	c.enterPhase(1)
-	for range 100 {
+	endsAt := time.Now().Add(blackout)
+	for time.Until(endsAt) > blackout/2 {
 		c.field.sendDatagrams(newSegments(20, lostFill))
-		time.Sleep(blackout / 200)
+		time.Sleep(40 * time.Millisecond)
 	}
-	time.Sleep(blackout / 2)
+	time.Sleep(time.Until(endsAt))
 	c.enterPhase(2)
 	c.waitForProbes()
 	c.field.sendDatagrams(newSegments(100, freshFill))
