@@ -1,0 +1,117 @@
+package acceptance
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/client"
+	"github.com/galewright/galewright/internal/loadtest/scenario"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// The promised deadlines, from the last evidence.
+const (
+	recoveryStartDeadline = 2 * time.Second
+	degradedDeadline      = 15 * time.Second
+)
+
+func matchStatus(expected wire.Status) func(client.Status) bool {
+	return func(status client.Status) bool { return status.Status == expected }
+}
+
+func (c *call) waitForServerStatus(expected wire.Status) {
+	c.t.Helper()
+	waitUntil(c.t, "the server shows "+expected.String(), func() bool { return c.inspectSession().Summary.Status == expected })
+}
+
+// requireStallShown checks the statuses of a peer whose stall has outlasted both deadlines.
+func (p *peer) requireStallShown(stalledAt time.Time) {
+	t := p.call.t
+	t.Helper()
+	recoveringAt := p.statuses.findTime(stalledAt, matchStatus(client.Recovering))
+	require.WithinDuration(t, stalledAt, recoveringAt, recoveryStartDeadline, "recovering at the %s peer", p.side)
+	degradedAt := p.statuses.findTime(stalledAt, matchStatus(client.Degraded))
+	require.WithinDuration(t, stalledAt, degradedAt, degradedDeadline, "degraded at the %s peer", p.side)
+	require.False(t, p.statuses.contains(recoveringAt, matchStatus(client.Healthy)), "healthy during the stall at the %s peer", p.side)
+}
+
+// requireStallReported runs a lasting fault until both peers and the server show degraded, and checks every deadline.
+func (c *call) requireStallReported(fault func()) {
+	c.t.Helper()
+	c.waitForServerStatus(client.Healthy)
+	epoch := c.getEpoch()
+	fault()
+	stalledAt := time.Now()
+	waitUntil(c.t, "both peers and the server show degraded", func() bool {
+		mayBeHealthy := time.Since(stalledAt) < recoveryStartDeadline+wire.HealthLease
+		status := c.inspectSession().Summary.Status
+		require.True(c.t, mayBeHealthy || status != client.Healthy, "the server shows healthy after the lease")
+		return status == client.Degraded &&
+			c.field.statuses.getLast().Status == client.Degraded && c.expert.statuses.getLast().Status == client.Degraded
+	})
+	for _, p := range c.listPeers() {
+		p.requireStallShown(stalledAt)
+	}
+	attempts := c.listAttemptsAfter(epoch)
+	require.NotEmpty(c.t, attempts)
+	require.WithinDuration(c.t, stalledAt, time.UnixMilli(attempts[0].StartedAtMs), recoveryStartDeadline, "start of the first attempt")
+	for _, attempt := range attempts {
+		require.NotEqual(c.t, wire.Outcome_RECOVERED, attempt.Outcome, "outcome of epoch %d", attempt.Epoch)
+	}
+}
+
+func TestFrozenPictureWithLargePacketsDropped(t *testing.T) {
+	runOnTransports(t, func(t *testing.T, options callOptions) {
+		c := startCall(t, options)
+		setMTU := func(size int) {
+			c.field.host.ChangeLinks(func(state *scenario.LinkState) { state.MTUBytes = size })
+		}
+		c.requireStallReported(func() { setMTU(600) })
+
+		degradedAt := time.Now()
+		waitUntil(t, "the transport still delivers small packets", func() bool { return len(c.expert.arrivals.listEntries(degradedAt)) > 0 })
+		setMTU(1500)
+		c.waitForStatus(client.Healthy)
+		c.waitForServerStatus(client.Healthy)
+	})
+}
+
+func TestFrozenPictureWithBlockedDecoder(t *testing.T) {
+	runOnTransports(t, func(t *testing.T, options callOptions) {
+		c := startCall(t, options)
+		report := c.field.sendFile("report.bin", endlessFileSize)
+		report.waitForSave()
+		releaseDecoder := sync.OnceFunc(c.expert.decoderMutex.Unlock)
+		c.requireStallReported(func() {
+			c.expert.decoderMutex.Lock()
+			t.Cleanup(releaseDecoder)
+		})
+
+		degradedAt := time.Now()
+		report.waitForSave()
+		c.requireStatuses(degradedAt, client.Degraded)
+		require.True(t, c.expert.statuses.contains(c.startedAt, func(status client.Status) bool { return status.Reason == wire.Reason_DECODER_STALLED }))
+		releaseDecoder()
+		c.waitForStatus(client.Healthy)
+	})
+}
+
+func TestServerHealthEndsWithLease(t *testing.T) {
+	t.Parallel()
+	c := startCall(t, callOptions{})
+	c.waitForServerStatus(client.Healthy)
+	c.field.crash()
+	c.expert.crash()
+	// A report that is in flight renews the lease after the crash.
+	leaseEnd := time.Now().Add(wire.HealthLease + 250*time.Millisecond)
+	waitUntil(t, "the server stops showing healthy", func() bool {
+		expired := time.Now().After(leaseEnd)
+		healthy := c.inspectSession().Summary.Status == client.Healthy
+		require.False(t, expired && healthy, "the server shows healthy after the lease")
+		return !healthy
+	})
+	c.waitForServerStatus(client.Degraded)
+}

@@ -1,0 +1,142 @@
+package acceptance
+
+import (
+	"crypto/sha256"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/client"
+	"github.com/galewright/galewright/internal/token"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// runBesideTransfer checks that sendBadInput disturbs neither the call nor its transfer.
+func runBesideTransfer(t *testing.T, sendBadInput func(c *call)) {
+	t.Parallel()
+	c := startCall(t, callOptions{})
+	report := c.field.sendFile("report.bin", mediumFileSize)
+	report.waitForSave()
+	epoch, since := c.getEpoch(), time.Now()
+	sendBadInput(c)
+	report.waitForCompletion()
+	c.requireStatuses(since, client.Healthy)
+	require.Empty(t, c.listAttemptsAfter(epoch))
+	require.Len(t, c.inspectSession().State.Transfers, 1)
+	require.Equal(t, []string{".galewright", report.name}, listFileNames(t, c.expert.directory))
+}
+
+func listFileNames(t *testing.T, directory string) (names []string) {
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	for _, found := range entries {
+		names = append(names, found.Name())
+	}
+	return names
+}
+
+// issueForeignToken signs a token with the cluster's key ID and another secret.
+func issueForeignToken(t *testing.T, sessionID string) string {
+	keys, err := token.NewKeySet(token.Key{ID: sharedCluster.GetTokenKey().ID, Secret: []byte(strings.Repeat("x", token.MinSecretBytes))})
+	require.NoError(t, err)
+	issued, err := keys.Issue(sessionID, token.RoleField, time.Now(), time.Hour)
+	require.NoError(t, err)
+	return issued
+}
+
+// requireRefusal sends payload as the first message of a socket, which must get an error and be closed.
+func requireRefusal(t *testing.T, payload []byte, expectedCode wire.ErrorCode, expectedText string) {
+	t.Helper()
+	socket, err := client.NewWebSocketDialer(nil, nil).DialSocket(t.Context(), sharedCluster.ListURLs()[0], netip.Addr{})
+	require.NoError(t, err)
+	defer socket.Close()
+	require.NoError(t, socket.WriteMessage(payload))
+	message, err := readServerMessage(socket)
+	require.NoError(t, err)
+	require.Equal(t, expectedCode, message.Error.GetCode())
+	require.Contains(t, message.Error.Message, expectedText)
+	_, err = socket.ReadMessage()
+	require.Error(t, err)
+}
+
+func encodeHello(t *testing.T, protocolVersion uint32, peerToken string) []byte {
+	encoded, err := (&wire.ClientMessage{Hello: &wire.Hello{
+		ProtocolVersion: protocolVersion, Token: peerToken, Instance: &wire.Instance{Id: 1, StoreId: "other", StartCount: 1},
+	}}).MarshalVT()
+	require.NoError(t, err)
+	return encoded
+}
+
+func TestBadTokenIsRefused(t *testing.T) {
+	runBesideTransfer(t, func(c *call) {
+		session, err := client.Connect(t.Context(), client.Config{
+			URLs: c.cluster.ListURLs(), Token: client.StaticToken(issueForeignToken(t, c.id)), Store: client.NewDirectoryStore(t.TempDir()),
+		})
+		require.NoError(t, err)
+		defer session.Close()
+		waitUntil(t, "the session ends", func() bool { return isClosed(session.Done()) })
+		require.Equal(t, wire.Reason_UNAUTHORIZED, session.GetStatus().Reason)
+		require.Contains(t, session.GetStatus().Detail, "signature")
+
+		keys, err := token.NewKeySet(c.cluster.GetTokenKey())
+		require.NoError(t, err)
+		expired, err := keys.Issue(c.id, token.RoleField, time.Now().Add(-2*time.Hour), time.Hour)
+		require.NoError(t, err)
+		requireRefusal(t, encodeHello(t, wire.ProtocolVersion, expired), wire.ErrorCode_TOKEN_EXPIRED, "expired")
+		requireRefusal(t, encodeHello(t, wire.ProtocolVersion, "not a token"), wire.ErrorCode_TOKEN_INVALID, "invalid token")
+	})
+}
+
+func TestBadMessageIsRefused(t *testing.T) {
+	runBesideTransfer(t, func(c *call) {
+		requireRefusal(t, []byte("\xff\xff\xff"), wire.ErrorCode_MESSAGE_MALFORMED, "not a binary ClientMessage")
+		requireRefusal(t, nil, wire.ErrorCode_MESSAGE_MALFORMED, "hello")
+		requireRefusal(t, make([]byte, wire.MaxClientMessageSize+1), wire.ErrorCode_MESSAGE_TOO_LARGE, "131072 bytes")
+		requireRefusal(t, encodeHello(t, 99, ""), wire.ErrorCode_VERSION_UNSUPPORTED, "protocol_version is 99")
+
+		// A datagram has no reply, so a malformed one is dropped.
+		for kind := range wire.KindSegment + 2 {
+			truncated := append(wire.AppendDatagramHeader(nil, kind, wire.Epoch(c.getEpoch())), 0xff)
+			for _, p := range c.listPeers() {
+				for _, path := range p.paths.listAll() {
+					path.PathHandler.DatagramsReceived([]client.Datagram{{}, {Bytes: truncated}})
+				}
+			}
+		}
+	})
+}
+
+func TestBadFileIsRefused(t *testing.T) {
+	runBesideTransfer(t, func(c *call) {
+		for source, expected := range map[client.Source]error{
+			{Name: "large.bin", Size: wire.MaxFileSize + 1}:       client.ErrFileTooLarge,
+			{Name: "../outside.bin"}:                              client.ErrUnsafeFileName,
+			{Name: filepath.Join(c.expert.directory, "absolute")}: client.ErrUnsafeFileName,
+			{Name: `..\outside.bin`}:                              client.ErrUnsafeFileName,
+			{Name: ".galewright"}:                                 client.ErrUnsafeFileName,
+			{Name: "two\nlines"}:                                  client.ErrUnsafeFileName,
+			{Name: ""}:                                            client.ErrUnsafeFileName,
+		} {
+			_, err := c.field.SendSource(source)
+			require.ErrorIs(t, err, expected)
+
+			// The registry repeats the check, for a client that omits it.
+			sentAt := time.Now()
+			offer := &wire.FileInfo{Name: source.Name, Size: uint64(source.Size), Digest: make([]byte, sha256.Size), ChunkSize: wire.ChunkSize}
+			require.NoError(t, c.field.sockets.getLast().sendRequest(&wire.Request{
+				Id: uint64(sentAt.UnixNano()), Epoch: c.getEpoch(),
+				Operation: &wire.Request_ChangeTransfers{ChangeTransfers: &wire.ChangeTransfers{Changes: []*wire.TransferChange{{Id: 2, Offer: offer}}}},
+			}))
+			waitUntil(t, "the registry answers "+err.Error(), func() bool {
+				return c.field.messages.contains(sentAt, func(message *wire.ServerMessage) bool {
+					return message.Reply.GetResult() == wire.Result_INVALID && strings.Contains(message.Reply.Message, err.Error())
+				})
+			})
+		}
+	})
+}

@@ -1,0 +1,75 @@
+package acceptance
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/client"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+func TestOfflineChoicesHoldThroughEveryStep(t *testing.T) {
+	t.Parallel()
+	for name, steps := range map[string][]wire.Step{
+		"link returns first": ladderSteps,
+		// Only the peer's disk knows the choices when it crashes.
+		"peer crashes first": slices.Concat(ladderSteps[3:], ladderSteps[:3]),
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnTransports(t, func(t *testing.T, options callOptions) { testOfflineChoices(t, options, steps) })
+		})
+	}
+}
+
+func testOfflineChoices(t *testing.T, options callOptions, steps []wire.Step) {
+	options.tuning.DisableStandby = true
+	c := startCall(t, options)
+	paused, cancelled := c.field.sendFile("paused.bin", mediumFileSize), c.field.sendFile("cancelled.bin", endlessFileSize)
+	refused := c.expert.sendFile("refused.bin", endlessFileSize)
+	paused.waitForSave()
+	waitUntil(t, "audio arrives", func() bool { return c.expert.audio.getLast() != nil })
+
+	epoch := c.getEpoch()
+	c.startBlackout()
+	require.NoError(t, c.field.SetVideoPaused(true))
+	require.NoError(t, c.field.SetMuted(true))
+	require.NoError(t, c.field.SetTransferPaused(paused.id, true))
+	require.NoError(t, c.field.CancelTransfer(cancelled.id))
+	require.NoError(t, c.field.CancelTransfer(refused.id))
+	chosenAt := time.Now()
+
+	for _, step := range steps {
+		c.injectFault(step)
+		taken := c.waitForRecovery(epoch)
+		require.Equal(t, step, taken[len(taken)-1])
+		c.waitForStatus(client.Paused)
+		waitUntil(t, "both peers and the registry show the choices", func() bool {
+			intents := []*wire.Intent{c.field.settings.getLast().Local, c.expert.settings.getLast().Remote, c.inspectSession().State.Field.Peer.Intent}
+			return !slices.ContainsFunc(intents, func(intent *wire.Intent) bool {
+				return !intent.GetVideoPaused() || !intent.GetMuted() || !slices.Contains(intent.PausedTransfers, uint64(paused.id))
+			})
+		})
+		waitUntil(t, "only the active path is left", func() bool { return len(c.inspectSession().State.Grant.Paths) == 1 })
+		epoch = c.getEpoch()
+	}
+	for _, started := range c.instances {
+		if started.GetRole() == client.Field {
+			require.Empty(t, started.sentFrames.listSince(chosenAt), "frames sent while paused")
+			require.Empty(t, started.sentAudio.listSince(chosenAt), "audio sent while muted")
+			require.Empty(t, started.sentChunks.listSince(chosenAt), "chunks sent of a paused or cancelled transfer")
+		}
+	}
+	require.Equal(t, wire.TransferState_TRANSFER_CANCELLED, cancelled.waitForEnd())
+	require.Equal(t, wire.TransferState_TRANSFER_CANCELLED, refused.waitForEnd())
+
+	resumedAt := time.Now()
+	require.NoError(t, c.field.SetVideoPaused(false))
+	require.NoError(t, c.field.SetMuted(false))
+	require.NoError(t, c.field.SetTransferPaused(paused.id, false))
+	c.waitForStatus(client.Healthy)
+	paused.waitForCompletion()
+	require.NotEmpty(t, c.expert.audio.listSince(resumedAt))
+}

@@ -1,0 +1,106 @@
+package acceptance
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/client"
+	"github.com/galewright/galewright/internal/loadtest/scenario"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+var ladderSteps = []wire.Step{wire.Step_WAIT, wire.Step_PATH_RESTART, wire.Step_RELAY_FALLBACK, wire.Step_REJOIN}
+
+// injectFault causes the fault that step heals, and leaves the field peer online.
+// With a standby path, a new address heals by relay fallback instead.
+func (c *call) injectFault(step wire.Step) {
+	switch step {
+	case wire.Step_WAIT:
+		c.startBlackout()
+		c.blockPaths(0)
+	case wire.Step_PATH_RESTART:
+		c.changeFieldAddress()
+		c.blockPaths(0)
+	case wire.Step_RELAY_FALLBACK:
+		c.blockPaths(scenario.PathDirect)
+	case wire.Step_REJOIN:
+		c.field.restart()
+		c.blockPaths(0)
+	}
+}
+
+// recoverFrom runs fault during a transfer, and returns the steps that healed video and file.
+func (c *call) recoverFrom(fault func()) []wire.Step {
+	c.t.Helper()
+	report := c.field.sendFile("report.bin", mediumFileSize)
+	report.waitForSave()
+	epoch, faultAt := c.getEpoch(), time.Now()
+	fault()
+	steps := c.waitForRecovery(epoch)
+	recoveredEpoch := wire.Epoch(epoch) + wire.Epoch(len(steps))
+	require.True(c.t, c.expert.decoded.contains(faultAt, func(frame client.FrameHeader) bool { return frame.Epoch == recoveredEpoch }),
+		"epoch %d was marked recovered before a frame was decoded under it", recoveredEpoch)
+	c.waitForStatus(client.Healthy)
+	report.waitForCompletion()
+	return steps
+}
+
+func TestBlackoutHealsByWait(t *testing.T) {
+	runOnTransports(t, func(t *testing.T, options callOptions) {
+		c := startCall(t, options)
+		steps := c.recoverFrom(func() { c.injectFault(wire.Step_WAIT) })
+		require.Equal(t, []wire.Step{wire.Step_WAIT}, steps)
+		require.Len(t, c.field.paths.listAll(), 2, "only the join opens paths")
+	})
+}
+
+func TestNewAddressHealsByPathRestart(t *testing.T) {
+	runOnTransports(t, func(t *testing.T, options callOptions) {
+		options.tuning.DisableStandby = true
+		c := startCall(t, options)
+		steps := c.recoverFrom(c.changeFieldAddress)
+		require.Equal(t, []wire.Step{wire.Step_WAIT, wire.Step_PATH_RESTART}, steps)
+		c.waitForHealthyPath(wire.PathKind_DIRECT)
+	})
+}
+
+func TestNewAddressUsesStandbyUntilPathRestart(t *testing.T) {
+	runOnTransports(t, func(t *testing.T, options callOptions) {
+		c := startCall(t, options)
+		steps := c.recoverFrom(c.changeFieldAddress)
+		require.Equal(t, wire.Step_RELAY_FALLBACK, steps[len(steps)-1])
+		c.waitForHealthyPath(wire.PathKind_DIRECT)
+		require.Equal(t, wire.Step_PATH_RESTART, c.inspectSession().Summary.Step)
+	})
+}
+
+func TestDeadDirectRouteHealsByRelay(t *testing.T) {
+	t.Parallel()
+	for name, tuning := range map[string]client.Tuning{"standby": {}, "allocation": {DisableStandby: true}} {
+		t.Run(name, func(t *testing.T) {
+			runOnTransports(t, func(t *testing.T, options callOptions) {
+				options.tuning = tuning
+				c := startCall(t, options)
+				steps := c.recoverFrom(func() { c.blockPaths(scenario.PathDirect) })
+				require.Equal(t, wire.Step_RELAY_FALLBACK, steps[len(steps)-1])
+				require.IsIncreasing(t, steps)
+				c.waitForHealthyPath(wire.PathKind_RELAY)
+			})
+		})
+	}
+}
+
+func TestRestartedPeerHealsByRejoin(t *testing.T) {
+	t.Parallel()
+	for index, side := range []string{"field", "expert"} {
+		t.Run(side, func(t *testing.T) {
+			runOnTransports(t, func(t *testing.T, options callOptions) {
+				c := startCall(t, options)
+				steps := c.recoverFrom(c.listPeers()[index].restart)
+				require.Equal(t, wire.Step_REJOIN, steps[len(steps)-1])
+			})
+		})
+	}
+}
