@@ -25,3 +25,9 @@ func NewDecoder() client.Decoder {
 func NewContent(seed string, size int64) *io.SectionReader {
 	return io.NewSectionReader(newContent(seed, size), 0, size)
 }
+
+// NewPausableClock returns a clock whose timers wait while it is paused.
+func NewPausableClock(source client.Clock) (pausable client.Clock, setPaused func(bool)) {
+	model := &pausableClock{Clock: source}
+	return model, model.setPaused
+}
