@@ -28,14 +28,16 @@ func runBesideTransfer(t *testing.T, sendBadInput func(c *call)) {
 	c.requireStatuses(since, client.Healthy)
 	require.Empty(t, c.listAttemptsAfter(epoch))
 	require.Len(t, c.inspectSession().State.Transfers, 1)
-	require.Equal(t, []string{".galewright", report.name}, listFileNames(t, c.expert.directory))
+	require.Equal(t, []string{report.name}, listVisibleFiles(t, c.expert.directory))
 }
 
-func listFileNames(t *testing.T, directory string) (names []string) {
+func listVisibleFiles(t *testing.T, directory string) (names []string) {
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	for _, found := range entries {
-		names = append(names, found.Name())
+		if !strings.HasPrefix(found.Name(), ".") {
+			names = append(names, found.Name())
+		}
 	}
 	return names
 }

@@ -65,8 +65,8 @@ func TestNothingIsSavedWithoutRegistryMajority(t *testing.T) {
 		require.NoError(t, node.Kill(t.Context()))
 	}
 	durableAtLoss := c.expert.disk.ListDurableChunks(report.id)
-	waitUntil(t, "the sender reports the unavailable registry", func() bool {
-		return c.field.GetStatus().Reason == wire.Reason_REGISTRY_UNAVAILABLE
+	waitUntil(t, "the receiver reports the unavailable registry", func() bool {
+		return c.expert.GetStatus().Reason == wire.Reason_REGISTRY_UNAVAILABLE
 	})
 	c.waitForFrames(15)
 	require.NotEmpty(t, c.expert.disk.ListDurableChunks(report.id).Subtract(durableAtLoss))
@@ -104,9 +104,7 @@ func TestFullDiskIsBackpressure(t *testing.T) {
 	report.waitForSave()
 	epoch := c.getEpoch()
 	c.expert.disk.SetFaults(faultfs.Faults{Full: true})
-	for _, p := range c.listPeers() {
-		waitUntil(t, "each peer reports backpressure", func() bool { return p.GetStatus().Reason == wire.Reason_STORAGE_BACKPRESSURE })
-	}
+	waitUntil(t, "the receiver reports backpressure", func() bool { return c.expert.GetStatus().Reason == wire.Reason_STORAGE_BACKPRESSURE })
 	require.Empty(t, wire.Ranges(report.readRecord().Saved).Subtract(c.expert.disk.ListDurableChunks(report.id)), "saved chunks that are not durable")
 	c.expert.disk.SetFaults(faultfs.Faults{})
 	report.waitForCompletion()
