@@ -57,17 +57,23 @@ func (h *healthTracker) recordProgress(now time.Duration, path wire.PathID, size
 func (h *healthTracker) setDemand(schedule *schedule, expected bool, waitReason wire.Reason) {
 	if expected {
 		waitReason = wire.Reason_NO_REASON
-		if !h.Expected {
-			h.ExpectedSince = schedule.now
-		}
 	}
 	if h.waitReason == wire.Reason_NO_REASON {
 		h.waitingSince = schedule.now
 	}
-	h.Expected, h.waitReason, h.Backpressure = expected, waitReason, wire.Reason_NO_REASON
-	if waitReason != wire.Reason_NO_REASON && schedule.isDue(h.waitingSince+backpressureDelay) {
+	h.waitReason, h.Backpressure = waitReason, wire.Reason_NO_REASON
+	switch {
+	case waitReason == wire.Reason_NO_REASON:
+	case schedule.isDue(h.waitingSince + backpressureDelay):
 		h.Backpressure = waitReason
+	default:
+		// A short wait, such as the read after each epoch change, must not clear a stall.
+		expected = h.Expected && h.waitingSince-max(h.ExpectedSince, h.ProgressAt) >= silenceTimeout
 	}
+	if expected && !h.Expected {
+		h.ExpectedSince = schedule.now
+	}
+	h.Expected = expected
 }
 
 // filterBackpressure returns a reason from the other peer if it is a kind of backpressure.

@@ -30,6 +30,8 @@ const (
 	// backpressureDelay hides the ordinary waits for a disk or a commit, which
 	// take up to three round trips of a satellite link.
 	backpressureDelay = 2 * time.Second
+	// silenceTimeout is the gap in progress that a later short wait no longer excuses.
+	silenceTimeout = time.Second
 	// readAheadDuration is how much sending time the chunks read in advance cover.
 	readAheadDuration = 500 * time.Millisecond
 )
