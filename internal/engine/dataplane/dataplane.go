@@ -162,7 +162,9 @@ func (p *Plane) Poll(now time.Duration) Output {
 	window := p.transfers.Receiver.GetWindow()
 	p.acknowledger.windowChanged(now, window)
 	if now >= p.acknowledger.deadline {
-		p.sendFeedback(p.acknowledger.path, &Feedback{Acknowledgement: p.acknowledger.buildAcknowledgement(now, window)})
+		acknowledgement := p.acknowledger.buildAcknowledgement(now, window)
+		acknowledgement.WaitReason = int32(p.transfers.Receiver.GetWaitReason())
+		p.sendFeedback(p.acknowledger.path, &Feedback{Acknowledgement: acknowledgement})
 	}
 	return Output{Transmissions: p.transmissions, Operations: operations, Progress: progress}
 }

@@ -65,6 +65,8 @@ type Acknowledgement struct {
 	// First transmissions of video packets since the last acknowledgement.
 	VideoPacketCount     uint32 `protobuf:"varint,7,opt,name=video_packet_count,json=videoPacketCount,proto3" json:"videoPacketCount,omitempty"`
 	LostVideoPacketCount uint32 `protobuf:"varint,8,opt,name=lost_video_packet_count,json=lostVideoPacketCount,proto3" json:"lostVideoPacketCount,omitempty"`
+	// A wire.Reason: the backpressure that keeps the receiver from finishing a transfer.
+	WaitReason int32 `protobuf:"varint,9,opt,name=wait_reason,json=waitReason,proto3" json:"waitReason,omitempty"`
 }
 
 func (x *Acknowledgement) Reset() {
@@ -125,6 +127,13 @@ func (x *Acknowledgement) GetVideoPacketCount() uint32 {
 func (x *Acknowledgement) GetLostVideoPacketCount() uint32 {
 	if x != nil {
 		return x.LostVideoPacketCount
+	}
+	return 0
+}
+
+func (x *Acknowledgement) GetWaitReason() int32 {
+	if x != nil {
+		return x.WaitReason
 	}
 	return 0
 }
@@ -194,6 +203,7 @@ func (m *Acknowledgement) CloneVT() *Acknowledgement {
 	r.WindowSize = m.WindowSize
 	r.VideoPacketCount = m.VideoPacketCount
 	r.LostVideoPacketCount = m.LostVideoPacketCount
+	r.WaitReason = m.WaitReason
 	r.RunLengths = protobuf_go_lite.CloneSlice(m.RunLengths)
 	r.PacketArrivals = protobuf_go_lite.CloneSlice(m.PacketArrivals)
 	r.FrameArrivals = protobuf_go_lite.CloneSlice(m.FrameArrivals)
@@ -278,6 +288,9 @@ func (this *Acknowledgement) EqualVT(that *Acknowledgement) bool {
 		return false
 	}
 	if this.LostVideoPacketCount != that.LostVideoPacketCount {
+		return false
+	}
+	if this.WaitReason != that.WaitReason {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -408,6 +421,11 @@ func (m *Acknowledgement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.WaitReason != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.WaitReason))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.LostVideoPacketCount != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LostVideoPacketCount))
 		i--
@@ -537,6 +555,7 @@ func (m *Acknowledgement) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintPacked(1, m.FrameArrivals)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.VideoPacketCount)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.LostVideoPacketCount)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.WaitReason)
 	n += len(m.unknownFields)
 	return n
 }
@@ -791,6 +810,15 @@ func (m *Acknowledgement) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LostVideoPacketCount = 0
 			m.LostVideoPacketCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitReason", wireType)
+			}
+			m.WaitReason = 0
+			m.WaitReason, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

@@ -97,6 +97,7 @@ func (l *ledger) applyAcknowledgement(now time.Duration, path wire.PathID, messa
 	l.collectSamples(message)
 	if len(message.RunLengths) > 0 {
 		l.sender.SetWindow(int(min(message.WindowSize, transfer.MaxWindowSize)))
+		l.sender.SetReceiverWaitReason(wire.Reason(message.WaitReason))
 		l.acknowledgeRuns(now, path, message)
 		l.detectLosses(message.PacketEnd - 1)
 	}

@@ -130,6 +130,7 @@ func TestDiskTimeoutFailsTheTransfer(t *testing.T) {
 	session.expert.setDiskFull(true)
 	session.advanceTime(transfer.DiskTimeout - time.Second)
 	session.waitForState(id, wire.TransferState_TRANSFER_ACTIVE, 0)
+	session.requireBackpressure(wire.Reason_STORAGE_BACKPRESSURE)
 	session.waitForFailure(id, "no space left")
 }
 
@@ -159,9 +160,9 @@ func TestDataFlowsWithoutTheRegistry(t *testing.T) {
 	session.registryDown = true
 	savedSize := session.expert.savedSize
 	session.advanceTime(30 * time.Second)
-	_, receiving := session.expert.plane.GetFileHealth()
-	if session.getReceivedSize() != size || receiving.Backpressure != wire.Reason_REGISTRY_UNAVAILABLE {
-		t.Errorf("%d of %d bytes arrived, with the backpressure %v", session.getReceivedSize(), size, receiving.Backpressure)
+	session.requireBackpressure(wire.Reason_REGISTRY_UNAVAILABLE)
+	if session.getReceivedSize() != size {
+		t.Errorf("%d of %d bytes arrived", session.getReceivedSize(), size)
 	}
 	if session.expert.savedSize != savedSize || session.expert.locations[id] != "" {
 		t.Error("bytes were reported saved, or the file was published, without a commit")

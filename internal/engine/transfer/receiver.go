@@ -93,6 +93,9 @@ func (r *Receiver) SetSenderWaitReason(reason wire.Reason) {
 // GetWindow returns how many bytes the sender may have in flight.
 func (r *Receiver) GetWindow() int { return max(MaxWindowSize-r.unstoredSize, 0) }
 
+// GetWaitReason returns the backpressure that stops all receiving now, if any.
+func (r *Receiver) GetWaitReason() wire.Reason { return r.health.waitReason }
+
 // GetHealth returns the health of the incoming transfers as of the last poll.
 func (r *Receiver) GetHealth() Health { return r.health.Health }
 

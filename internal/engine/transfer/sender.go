@@ -23,9 +23,10 @@ type Sender struct {
 	// readingSize is the size of the chunks in outstanding reads.
 	readingSize int
 	// windowSize is the receiver's newest limit on the bytes in flight.
-	windowSize int
-	queries    []uint64
-	health     healthTracker
+	windowSize         int
+	receiverWaitReason wire.Reason
+	queries            []uint64
+	health             healthTracker
 	// changed is true if an event since the last pass may have created work.
 	changed bool
 }
@@ -69,6 +70,13 @@ func (s *Sender) SegmentLost(segment Segment) {
 func (s *Sender) SetWindow(size int) {
 	s.changed = s.changed || (size == 0) != (s.windowSize == 0)
 	s.windowSize = size
+}
+
+// SetReceiverWaitReason takes the result of the other peer's Receiver.GetWaitReason.
+func (s *Sender) SetReceiverWaitReason(reason wire.Reason) {
+	reason = filterBackpressure(reason)
+	s.changed = s.changed || reason != s.receiverWaitReason
+	s.receiverWaitReason = reason
 }
 
 // GetQueries returns the IDs of the transfers that need an inventory, as of the last poll.
@@ -153,7 +161,7 @@ func (s *Sender) planWork(schedule *schedule, rate wire.Bitrate) {
 	s.queries = s.queries[:0]
 	budget := s.getReadBudget(rate)
 	var waitReason wire.Reason
-	var awaitsInventory bool
+	var awaitsInventory, awaitsCompletion bool
 	activeCount := 0
 	for _, transfer := range s.transfers {
 		if len(transfer.unread) == 0 && transfer.sourceOpen && !transfer.operationPending {
@@ -163,6 +171,7 @@ func (s *Sender) planWork(schedule *schedule, rate wire.Bitrate) {
 		if transfer.record == nil || transfer.failure != "" && !transfer.isTerminal() {
 			waitReason = wire.Reason_REGISTRY_UNAVAILABLE
 		}
+		awaitsCompletion = awaitsCompletion || !transfer.paused && !transfer.isTerminal()
 		needsInventory := transfer.isRunning() && transfer.record != nil && transfer.inventoryStatus != inventoryCurrent
 		if activeCount == maxActiveCount || !needsInventory && len(transfer.unread) == 0 {
 			continue
@@ -180,6 +189,9 @@ func (s *Sender) planWork(schedule *schedule, rate wire.Bitrate) {
 	}
 	if len(s.buffer) > 0 {
 		waitReason = wire.Reason_STORAGE_BACKPRESSURE
+	} else if awaitsCompletion {
+		// If the receiver waits for nothing, its commit has not reached this peer.
+		waitReason = cmp.Or(waitReason, s.receiverWaitReason, wire.Reason_REGISTRY_UNAVAILABLE)
 	}
 	s.health.setDemand(schedule, awaitsInventory || len(s.buffer) > 0 && s.windowSize > 0, waitReason)
 	s.changed = false
