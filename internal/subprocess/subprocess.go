@@ -33,6 +33,9 @@ func (p *Program) RunIfSelected() {
 	if len(os.Args) < 2 || os.Args[1] != p.Name {
 		return
 	}
+	if os.Getenv(profileVariable) != "" {
+		go serveProfiles()
+	}
 	conn := pipeConn{os.Stdin, os.Stdout}
 	os.Stdout = os.Stderr
 	Serve(exitOnError{conn}, p.NewService())
