@@ -94,13 +94,15 @@ func (e *Engine) assessHealth() {
 	slideshow := !r.active && verdict.Slideshow
 	// The other peer can mark the attempt recovered before this one sees the evidence.
 	outlastsRecovery := stalled && e.now-a.outcomeAdoptedAt > health.VideoTimeout+e.getRoundTrip()
-	if slideshow || stalled && !wasStalled || outlastsRecovery {
+	// The expert sees a frozen picture first. Its attempt is the field peer's too.
+	reported := !r.active && e.config.Role == wire.Role_FIELD && a.newest.Outcome == wire.Outcome_OPEN && a.newest.Reason == wire.Reason_VIDEO_STALLED
+	if slideshow || reported || stalled && !wasStalled || outlastsRecovery {
 		r.requiredEpoch = a.newest.Epoch
 		if a.newest.Outcome != wire.Outcome_OPEN {
 			r.requiredEpoch++
 		}
 	}
-	if (slideshow || stalled) && !r.active {
+	if (slideshow || reported || stalled) && !r.active {
 		r.active, r.since, r.cause = true, verdict.EvidenceAt, wire.Reason_VIDEO_STALLED
 		for _, p := range e.paths.all {
 			p.ResetFullSize()
@@ -124,8 +126,12 @@ func (e *Engine) getFileHealth() transfer.Health {
 // getEvidencePath returns the in-use path that has proved the session alive
 // under the current epoch, or 0.
 func (e *Engine) getEvidencePath() wire.PathID {
-	id := e.recovery.heartbeatPath
-	if file := e.getFileHealth(); e.intents.IsVideoEnabled() {
+	id, file := e.recovery.heartbeatPath, e.getFileHealth()
+	if e.authority.grant.Reason == wire.Reason_FILE_STALLED && file.Expected && file.ProgressPath == 0 {
+		// Frames do not end a file stall, also if only the other peer has noticed it yet.
+		return 0
+	}
+	if e.intents.IsVideoEnabled() {
 		id = e.video.freshPath
 	} else if file.Expected {
 		id = file.ProgressPath
