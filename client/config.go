@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net/url"
@@ -32,9 +33,12 @@ type Config struct {
 	// that is an io.Closer is closed. The default is os.Open.
 	OpenSource func(locator string) (io.ReaderAt, error)
 
+	// TLS is used by the default Dialer and Transport for signaling nodes and
+	// relays. nil trusts the system's certificate authorities.
+	TLS *tls.Config
 	// Transport defaults to WebRTC, which encrypts end to end.
 	Transport Transport
-	// Dialer defaults to NewWebSocketDialer(Network, nil).
+	// Dialer defaults to NewWebSocketDialer(Network, TLS).
 	Dialer Dialer
 	// Network and Clock default to the host's.
 	Network Network
@@ -89,10 +93,12 @@ func (c *Config) applyDefaults() error {
 		c.Clock = clock.NewSystem()
 	}
 	if c.Dialer == nil {
-		c.Dialer = NewWebSocketDialer(c.Network, nil)
+		c.Dialer = NewWebSocketDialer(c.Network, c.TLS)
 	}
 	if c.Transport == nil {
-		c.Transport = webrtc.New(c.Network, c.Clock)
+		defaultTransport := webrtc.New(c.Network, c.Clock)
+		defaultTransport.RelayTLS = c.TLS
+		c.Transport = defaultTransport
 	}
 	if c.OpenSource == nil {
 		c.OpenSource = func(locator string) (io.ReaderAt, error) { return os.Open(locator) }
