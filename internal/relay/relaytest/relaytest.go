@@ -5,11 +5,13 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -80,10 +82,26 @@ func (r *Relay) Restart(t testing.TB) {
 	for index, address := range r.Server.ListUDPAddresses() {
 		listen := &r.Config.Addresses[index].Listen
 		*listen = netip.AddrPortFrom(listen.Addr(), address.Port())
+		waitUntilBindable(t, func() (io.Closer, error) { return net.ListenPacket("udp", listen.String()) })
+	}
+	for _, listener := range []net.Listener{r.Config.TCPListener, r.Config.TLSListener} {
+		waitUntilBindable(t, func() (io.Closer, error) { return net.Listen("tcp", listener.Addr().String()) })
 	}
 	r.Config.TCPListener = Listen(t, r.Config.TCPListener.Addr().String())
 	r.Config.TLSListener = tls.NewListener(Listen(t, r.Config.TLSListener.Addr().String()), r.serverTLS)
 	r.startServer(t)
+}
+
+// waitUntilBindable waits for a closed port. A child process that a parallel test is
+// starting holds all of this process's sockets until it executes its program.
+func waitUntilBindable(t testing.TB, bind func() (io.Closer, error)) {
+	t.Helper()
+	WaitUntil(t, "the relay's port is free", func() bool {
+		syscall.ForkLock.RLock() // No new child may inherit the probing socket.
+		defer syscall.ForkLock.RUnlock()
+		socket, err := bind()
+		return err == nil && socket.Close() == nil
+	})
 }
 
 // Reserve reserves a path with new credentials, in a session of its own whose ID is
