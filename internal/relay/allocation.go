@@ -45,7 +45,7 @@ type allocation struct {
 
 	peers                peerTable
 	fromClient, toClient ratelimit.Schedule
-	usage                usage
+	flow                 egressFlow
 }
 
 // allocationIndex is a concurrent map with lock-free reads.
@@ -99,7 +99,7 @@ func (s *Server) deleteAllocationLocked(a *allocation) {
 	s.byClient.delete(a.client.getFiveTuple())
 	s.byRelayedAddress.delete(a.relayedAddress)
 	s.allocationCount--
-	s.collectUsageLocked(&a.usage)
+	s.collectUsageLocked(&a.flow.usage)
 	if a.client.stream != nil {
 		a.client.stream.setAllocated(false)
 	}

@@ -31,15 +31,25 @@ type egress struct {
 	transmit transmitFunc
 	wakeup   control.Wakeup
 	schedule ratelimit.Schedule
-	// unsentCount counts packets from being queued until they are flushed. While it
-	// is not zero new packets are queued too, so that they do not overtake.
-	unsentCount atomic.Int64
+	// droppedCount counts nominal packets.
+	droppedCount atomic.Uint64
 
 	mutex sync.Mutex // protects queue
 	queue []queuedPacket
 }
 
+// egressFlow is one allocation's state in the egress.
+type egressFlow struct {
+	usage usage
+	// unsentCount counts packets from being queued until they are flushed. While it is
+	// not zero the flow's new packets are queued too, so that they do not overtake. One
+	// count for all flows would never return to zero on a busy relay.
+	unsentCount atomic.Int32
+}
+
 type queuedPacket struct {
+	flow        *egressFlow
+	cost        packetCost
 	destination endpoint
 	data        []byte
 	sendAt      time.Duration
@@ -49,24 +59,26 @@ func newEgress(rate int64, clock clock.Clock, transmit transmitFunc) *egress {
 	return &egress{rate: rate, clock: clock, transmit: transmit, wakeup: control.NewWakeup()}
 }
 
-// send transmits or queues packet, charged as byteCount bytes. It returns false if the queue is full.
-func (e *egress) send(writer packetio.Writer, now time.Duration, destination endpoint, packet []byte, byteCount int) bool {
-	delay, ok := e.schedule.Reserve(now, ratelimit.GetTransmissionTime(byteCount, e.rate), egressQueueDelay)
+// send transmits, queues or drops packet.
+func (e *egress) send(writer packetio.Writer, flow *egressFlow, destination endpoint, packet []byte, cost packetCost) {
+	now := e.clock.Now() // The arrival time would make a preemption look like a full queue.
+	delay, ok := e.schedule.Reserve(now, ratelimit.GetTransmissionTime(cost.byteCount, e.rate), egressQueueDelay)
 	if !ok {
-		return false
+		e.countDrop(flow, cost)
+		return
 	}
-	if delay <= egressBurst && e.unsentCount.Load() == 0 {
+	if delay <= egressBurst && flow.unsentCount.Load() == 0 {
+		flow.usage.countForwarded(cost)
 		e.transmit(writer, destination, packet)
-		return true
+		return
 	}
 	writer.Flush() // Packets that writer has buffered precede this one.
-	e.unsentCount.Add(1)
-	queued := queuedPacket{destination: destination, data: slices.Clone(packet), sendAt: now + delay}
+	flow.unsentCount.Add(1)
+	queued := queuedPacket{flow: flow, cost: cost, destination: destination, data: slices.Clone(packet), sendAt: now + delay}
 	e.mutex.Lock()
 	e.queue = append(e.queue, queued)
 	e.mutex.Unlock()
 	e.wakeup.Notify()
-	return true
 }
 
 // sendQueuedPackets transmits each queued packet at its time, until ctx ends.
@@ -81,17 +93,36 @@ func (e *egress) sendQueuedPackets(ctx context.Context, writer packetio.Writer) 
 		e.mutex.Lock()
 		batch, e.queue = e.queue, batch[:0]
 		e.mutex.Unlock()
-		now := e.clock.Now()
-		for _, queued := range batch {
-			if queued.sendAt-now > egressBurst {
-				writer.Flush()
-				time.Sleep(queued.sendAt - max(now, e.clock.Now()) - egressBurst/2)
-				now = max(queued.sendAt-egressBurst/2, e.clock.Now())
-			}
-			e.transmit(writer, queued.destination, queued.data)
-		}
-		writer.Flush()
-		e.unsentCount.Add(-int64(len(batch)))
+		e.sendBatch(writer, batch)
 		clear(batch)
 	}
+}
+
+// sendBatch drops packets that are overdue by a whole queue length, which bounds the
+// queue when the CPU, not the rate, is the limit.
+func (e *egress) sendBatch(writer packetio.Writer, batch []queuedPacket) {
+	var now time.Duration
+	for _, queued := range batch {
+		now = max(now, e.clock.Now())
+		if now-queued.sendAt > egressQueueDelay {
+			e.countDrop(queued.flow, queued.cost)
+			continue
+		}
+		if delay := queued.sendAt - now; delay > egressBurst {
+			writer.Flush()
+			now += delay - egressBurst/2
+			time.Sleep(min(delay, now-e.clock.Now()))
+		}
+		queued.flow.usage.countForwarded(queued.cost)
+		e.transmit(writer, queued.destination, queued.data)
+	}
+	writer.Flush()
+	for _, queued := range batch {
+		queued.flow.unsentCount.Add(-1)
+	}
+}
+
+func (e *egress) countDrop(flow *egressFlow, cost packetCost) {
+	flow.usage.droppedBytes.Add(uint64(cost.byteCount))
+	e.droppedCount.Add(uint64(cost.packetCount))
 }

@@ -105,7 +105,7 @@ func (s *Server) forwardToPeer(writer packetio.Writer, now time.Duration, a *all
 			return
 		}
 	}
-	s.sendThroughEgress(writer, now, a, endpoint{address: peer, socket: a.socket}, payload, cost)
+	s.egress.send(writer, &a.flow, endpoint{address: peer, socket: a.socket}, payload, cost)
 }
 
 // forwardToClient handles a payload that peer sent to the relayed address of a.
@@ -131,7 +131,7 @@ func (s *Server) forwardToClient(writer packetio.Writer, now time.Duration, a *a
 	} else {
 		turnwire.BuildIndication(message, stun.MethodData, peer, payload)
 	}
-	s.sendThroughEgress(writer, now, a, a.client, message.Raw, cost)
+	s.egress.send(writer, &a.flow, a.client, message.Raw, cost)
 	messagePool.Put(message)
 }
 
@@ -175,16 +175,6 @@ func (s *Server) enforceRateCap(now time.Duration, a *allocation, direction *rat
 		s.counters.rateCap.Add(1)
 	}
 	return ok
-}
-
-func (s *Server) sendThroughEgress(writer packetio.Writer, now time.Duration, a *allocation, destination endpoint, packet []byte, cost packetCost) {
-	if s.egress.send(writer, now, destination, packet, cost.byteCount) {
-		a.usage.packets.Add(uint64(cost.packetCount))
-		a.usage.bytes.Add(uint64(cost.byteCount))
-	} else {
-		a.usage.droppedBytes.Add(uint64(cost.byteCount))
-		s.counters.egressLimit.Add(uint64(cost.packetCount))
-	}
 }
 
 // transmit is the exit point for all packets. It does not retain packet.

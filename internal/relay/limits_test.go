@@ -126,7 +126,7 @@ func TestRateCapAppliesToEachDirection(t *testing.T) {
 		sendPacket(t, peer, relayed, "frame")
 	}
 	waitForStats(t, r, "all packets are counted", func(s relay.Stats) bool { return s.ForwardedPackets+s.DroppedByRateCap == 40 })
-	require.EqualValues(t, 2*11*12500, r.Server.GetStats().ForwardedBytes)
+	waitForStats(t, r, "11 packets passed each way", func(s relay.Stats) bool { return s.ForwardedBytes == 2*11*12500 })
 }
 
 func TestEgressQueueDelaysInOrderThenDrops(t *testing.T) {

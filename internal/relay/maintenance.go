@@ -42,7 +42,7 @@ func (s *Server) sweepPathsLocked(now time.Duration) {
 	for _, p := range s.paths {
 		var byteCount uint64
 		for _, a := range slices.Backward(p.allocations) { // Deletion shifts later elements.
-			byteCount += s.collectUsageLocked(&a.usage)
+			byteCount += s.collectUsageLocked(&a.flow.usage)
 			if now >= a.expiresAt {
 				s.deleteAllocationLocked(a)
 			}

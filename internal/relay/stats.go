@@ -32,7 +32,7 @@ type Stats struct {
 
 // counters are the parts of Stats that change without Server.mutex.
 type counters struct {
-	migrations, egressLimit, rateCap, streamQueue, notPermitted, malformed, replies atomic.Uint64
+	migrations, rateCap, streamQueue, notPermitted, malformed, replies atomic.Uint64
 }
 
 // GetStats returns the relay's current statistics.
@@ -46,7 +46,7 @@ func (s *Server) GetStats() Stats {
 	stats.AllocationCount = s.allocationCount
 	stats.EgressRate = s.load.EgressRate
 	stats.Migrations = s.counters.migrations.Load()
-	stats.DroppedByEgressLimit = s.counters.egressLimit.Load()
+	stats.DroppedByEgressLimit = s.egress.droppedCount.Load()
 	stats.DroppedByRateCap = s.counters.rateCap.Load()
 	stats.DroppedByStreamQueue = s.counters.streamQueue.Load()
 	stats.DroppedNotPermitted = s.counters.notPermitted.Load()
@@ -59,6 +59,11 @@ func (s *Server) GetStats() Stats {
 // allocation keeps the cores from sharing a cache line for every packet.
 type usage struct {
 	packets, bytes, droppedBytes atomic.Uint64
+}
+
+func (u *usage) countForwarded(cost packetCost) {
+	u.packets.Add(uint64(cost.packetCount))
+	u.bytes.Add(uint64(cost.byteCount))
 }
 
 // collectUsageLocked moves u into the totals, and returns the bytes offered to the egress.
