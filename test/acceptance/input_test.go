@@ -51,6 +51,14 @@ func issueForeignToken(t *testing.T, sessionID string) string {
 	return issued
 }
 
+func issueExpiredToken(t *testing.T, sessionID string) string {
+	keys, err := token.NewKeySet(sharedCluster.GetTokenKey())
+	require.NoError(t, err)
+	expired, err := keys.Issue(sessionID, token.RoleField, time.Now().Add(-2*time.Hour), time.Hour)
+	require.NoError(t, err)
+	return expired
+}
+
 // requireRefusal sends payload as the first message of a socket, which must get an error and be closed.
 func requireRefusal(t *testing.T, payload []byte, expectedCode wire.ErrorCode, expectedText string) {
 	t.Helper()
@@ -85,11 +93,7 @@ func TestBadTokenIsRefused(t *testing.T) {
 		require.Equal(t, wire.Reason_UNAUTHORIZED, session.GetStatus().Reason)
 		require.Contains(t, session.GetStatus().Detail, "signature")
 
-		keys, err := token.NewKeySet(c.cluster.GetTokenKey())
-		require.NoError(t, err)
-		expired, err := keys.Issue(c.id, token.RoleField, time.Now().Add(-2*time.Hour), time.Hour)
-		require.NoError(t, err)
-		requireRefusal(t, encodeHello(t, wire.ProtocolVersion, expired), wire.ErrorCode_TOKEN_EXPIRED, "expired")
+		requireRefusal(t, encodeHello(t, wire.ProtocolVersion, issueExpiredToken(t, c.id)), wire.ErrorCode_TOKEN_EXPIRED, "expired")
 		requireRefusal(t, encodeHello(t, wire.ProtocolVersion, "not a token"), wire.ErrorCode_TOKEN_INVALID, "invalid token")
 	})
 }

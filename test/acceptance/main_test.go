@@ -46,6 +46,9 @@ func runTests(m *testing.M) error {
 		return err
 	}
 	defer os.RemoveAll(directory)
+	if err := buildCommand(directory); err != nil {
+		return err
+	}
 	if sharedCluster, err = localcluster.Start(context.Background(), newClusterConfig(directory, localcluster.Settings{})); err != nil {
 		return err
 	}

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/galewright/galewright/internal/filecopy"
+)
+
+const peerCommandHelp = `
+
+Each flag can also be set in the environment: --token-file as GALEWRIGHT_TOKEN_FILE.
+The exit code is 0 if every file arrived, 1 if not, and 2 for a bad flag, file or token.`
+
+// defaultConnectTimeout allows several dials on a satellite link.
+const defaultConnectTimeout = 30 * time.Second
+
+// peerFlags are the flags that send and receive share.
+type peerFlags struct {
+	config                   filecopy.Config
+	token, tokenFile, caFile string
+}
+
+// configurePeerCommand adds the shared flags to command and makes it call run.
+func configurePeerCommand(command *cobra.Command, run func(config filecopy.Config, args []string) error) *cobra.Command {
+	var values peerFlags
+	flags := command.Flags()
+	flags.StringSliceVar(&values.config.URLs, "url", nil, "`URL` of a signaling node; may be repeated (required)")
+	flags.StringVar(&values.token, "token", "", "this peer's `TOKEN`; the two sides use different roles")
+	flags.StringVar(&values.tokenFile, "token-file", "", "read the token from `FILE` instead, and again when it expires")
+	flags.StringVar(&values.caFile, "ca-file", "", "verify nodes with the PEM certificates in `FILE` (default: the system's)")
+	flags.DurationVar(&values.config.ConnectTimeout, "connect-timeout", defaultConnectTimeout, "timeout for the cluster's first answer; 0 for none")
+	command.MarkFlagsMutuallyExclusive("token", "token-file")
+	command.Long += peerCommandHelp
+	command.PreRunE = func(*cobra.Command, []string) error { return values.resolveConfig(flags) }
+	command.RunE = func(_ *cobra.Command, args []string) error {
+		values.config.Results, values.config.Progress = command.OutOrStdout(), command.ErrOrStderr()
+		err := run(values.config, args)
+		if errors.Is(err, filecopy.ErrInvalidInput) {
+			return withExitCode(exitBadInput, err)
+		}
+		return err
+	}
+	return command
+}
+
+func (f *peerFlags) resolveConfig(flags *pflag.FlagSet) error {
+	if err := setFlagsFromEnvironment(flags); err != nil {
+		return err
+	}
+	switch {
+	case len(f.config.URLs) == 0:
+		return errors.New("--url or GALEWRIGHT_URL is required")
+	case f.token == "" && f.tokenFile == "":
+		return errors.New("--token, --token-file or GALEWRIGHT_TOKEN is required")
+	case flags.Changed("token-file"):
+		f.token = "" // The command line outranks GALEWRIGHT_TOKEN.
+	}
+	f.config.ReadToken = f.readToken
+	if f.caFile == "" {
+		return nil
+	}
+	roots, err := loadAuthorities(f.caFile)
+	f.config.TLS = &tls.Config{RootCAs: roots}
+	return err
+}
+
+func (f *peerFlags) readToken() (text string, err error) {
+	content := []byte(f.token)
+	if f.token == "" {
+		content, err = os.ReadFile(f.tokenFile)
+	}
+	return strings.Trim(string(content), "\ufeff \t\r\n"), err
+}
+
+// setFlagsFromEnvironment gives each flag that the command line omits the value of GALEWRIGHT_FLAG_NAME.
+func setFlagsFromEnvironment(flags *pflag.FlagSet) (err error) {
+	flags.VisitAll(func(flag *pflag.Flag) {
+		name := "GALEWRIGHT_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		if value := os.Getenv(name); value != "" && !flag.Changed {
+			if setErr := flag.Value.Set(value); setErr != nil {
+				err = fmt.Errorf("%s: %w", name, setErr)
+			}
+		}
+	})
+	return err
+}
+
+func loadAuthorities(path string) (*x509.CertPool, error) {
+	authorities, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(authorities) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", path)
+	}
+	return roots, nil
+}

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/galewright/galewright/internal/filecopy"
+)
+
+func init() { registerCommand(newSendCommand) }
+
+func newSendCommand() *cobra.Command {
+	var stateDirectory string
+	var endSession bool
+	command := &cobra.Command{
+		Use:   "send FILE...",
+		Short: "Send files of up to 2 GiB each to the other peer of a session",
+		Long: `Send files of up to 2 GiB each to the other peer of a session, encrypted end to end.
+
+The command waits for the other peer, continues through outages, and exits when every
+file is saved and verified. After an interruption, the same command resumes.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	command.Flags().StringVar(&stateDirectory, "state-dir", "", "keep the state needed to resume in `DIR` (default: galewright in the user's cache directory)")
+	command.Flags().BoolVar(&endSession, "end-session", false, "end the session afterwards, which makes 'galewright receive' exit")
+	return configurePeerCommand(command, func(config filecopy.Config, paths []string) error {
+		if config.Directory = stateDirectory; stateDirectory == "" {
+			cacheDirectory, err := os.UserCacheDir()
+			if err != nil {
+				return err
+			}
+			config.Directory = filepath.Join(cacheDirectory, "galewright")
+		}
+		return filecopy.Send(command.Context(), config, paths, endSession)
+	})
+}
