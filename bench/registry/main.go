@@ -20,7 +20,7 @@ import (
 var (
 	etcdPath     = flag.String("etcd", "", "path of the etcd executable; empty skips the comparison")
 	sessionCount = flag.Int("sessions", 40_000, "number of sessions, or etcd keys")
-	shardCount   = flag.Int("shards", 10, "number of registry shards")
+	shardCount   = flag.Int("shards", 24, "number of registry shards; 24 is the production count for 40,000 sessions")
 	clientCount  = flag.Int("clients", 4000, "requests in flight in the closed-loop run")
 	pacedRate    = flag.Int("rate", 40_000, "requests per second in the paced run and during kills")
 	duration     = flag.Duration("duration", 10*time.Second, "length of each run")

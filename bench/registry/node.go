@@ -102,7 +102,7 @@ func (s *NodeService) Start(settings NodeSettings, _ *subprocess.Empty) (err err
 // GetStatus returns the node's status.
 func (s *NodeService) GetStatus(_ subprocess.Empty, status *replication.Status) error {
 	*status = s.node.Status()
-	return nil
+	return s.node.Err()
 }
 
 // requestReceived answers only after a commit. The generator repeats the request to the next leader.

@@ -34,8 +34,7 @@ func (r *replica) applyEntries(message *raftpb.Message) error {
 		g.committedReplicas = r.replicas
 	}
 	// Raft rejects a snapshot that omits its recipient, so each configuration needs its own.
-	threshold := max(g.core.config.SnapshotBytes, snapshotGrowthFactor*len(g.log.EncodedSnapshot()))
-	if r.replicas != previousReplicas || r.bytesSinceSnapshot >= threshold {
+	if r.replicas != previousReplicas {
 		return r.takeSnapshot()
 	}
 	return nil
@@ -71,6 +70,21 @@ func (r *replica) applyConfChange(entry *raftpb.Entry) error {
 		l.isChangePending = false
 	}
 	return nil
+}
+
+// compactLargestLog takes a snapshot of the replica whose log is furthest beyond its limit, if any.
+func (c *Core) compactLargestLog() {
+	var largest *replica
+	maxExcessBytes := 0
+	for _, g := range c.groups {
+		limit := max(c.config.SnapshotBytes, snapshotGrowthFactor*len(g.log.EncodedSnapshot()))
+		if g.replica != nil && g.replica.bytesSinceSnapshot-limit > maxExcessBytes {
+			largest, maxExcessBytes = g.replica, g.replica.bytesSinceSnapshot-limit
+		}
+	}
+	if largest != nil {
+		c.recordFailure(largest.takeSnapshot())
+	}
 }
 
 func (r *replica) takeSnapshot() error {

@@ -38,6 +38,9 @@ const (
 	peerTimeout = 500 * time.Millisecond
 	// retryInterval separates repetitions of fences and topology messages.
 	retryInterval = 100 * time.Millisecond
+	// snapshotInterval separates the snapshots of a node. Evenly loaded shards fall
+	// due together, and their snapshots in a row would outlast an election timeout.
+	snapshotInterval = 100 * time.Millisecond
 	// minBulkTimeout and maxBulkTimeout bound the doubling wait for a log copy or a
 	// snapshot. The maximum carries the largest mesh message at 130 Mbit/s.
 	minBulkTimeout = 500 * time.Millisecond

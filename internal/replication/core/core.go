@@ -135,6 +135,9 @@ func (c *Core) Tick(clock time.Duration) {
 	for _, g := range c.groups {
 		g.tick(isHeartbeat)
 	}
+	if c.now%snapshotInterval == TickInterval { // One tick after a heartbeat, so as not to delay it.
+		c.compactLargestLog()
+	}
 	if c.now%retryInterval == 0 {
 		c.maintainTopology()
 	}

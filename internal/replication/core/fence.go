@@ -31,6 +31,7 @@ func (g *group) describeLog() *schema.FenceReply {
 		Last:               g.log.LastPosition(),
 		LogReplicas:        g.findLogReplicas(),
 		CommittedReplicas:  g.committedReplicas,
+		IsStarted:          g.replica != nil,
 		BootstrapDigest:    g.core.bootstrapDigest,
 		BootstrapPermitted: g.core.config.Bootstrap,
 	}

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"hash/crc32"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -233,6 +234,11 @@ func (f *fixture) blockLinks(matches func(from, to core.NodeID) bool) {
 		}
 		return simulation.HealthyLink
 	}
+}
+
+// isolateNodes partitions the given nodes from all others.
+func (f *fixture) isolateNodes(ids ...core.NodeID) {
+	f.blockLinks(func(from, to core.NodeID) bool { return slices.Contains(ids, from) != slices.Contains(ids, to) })
 }
 
 type replicaKey struct {

@@ -115,14 +115,15 @@ func (i *faultInjector) drainAndRestart(node *simulation.Node) {
 }
 
 func (i *faultInjector) loseState(node *simulation.Node) {
+	if len(i.damaged) > 1 {
+		return
+	}
 	if len(i.damaged) == 0 {
 		i.damaged = append(i.damaged, node)
 	}
 	node = i.damaged[0]
-	node.Crash()
 	images := append([][]raftlog.Record{nil}, i.backups[node.ID]...)
-	node.Records = slices.Clone(images[i.Random.IntN(len(images))])
-	node.Start()
+	restartFromBackup(node, images[i.Random.IntN(len(images))])
 }
 
 func (i *faultInjector) cutAllPower() {

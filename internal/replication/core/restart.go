@@ -146,20 +146,33 @@ func (r *restart) hasQuorum(replicas *schema.ReplicaSet) bool {
 	return r.intersectsMajorities(replicas.Voters) && r.intersectsMajorities(replicas.PreviousVoters)
 }
 
-// intersectsMajorities reports whether every majority of voters contains a peer
-// that replied with a log. A peer without one is known to have forgotten everything.
+// intersectsMajorities reports whether every majority of voters contains a log
+// that is intact and has been seen, given that at most one is rolled back. A peer
+// without a log is known to have forgotten everything, and does not count.
 func (r *restart) intersectsMajorities(voters []uint64) bool {
 	c := r.group.core
-	peerCount, replyCount := 0, 0
+	replyCount, logCount, startedCount := 0, 0, 0
 	for _, id := range voters {
-		if id != c.id {
-			peerCount++
-		}
-		if reply := r.replies[id]; reply.GetLast() != nil || c.config.AssumeDiskIntact && (id == c.id || reply != nil) {
+		reply := r.replies[id]
+		if reply != nil || id == c.id {
 			replyCount++
 		}
+		if reply.GetLast() != nil {
+			logCount++
+		}
+		if reply.GetIsStarted() {
+			startedCount++
+		}
 	}
-	return replyCount >= min(len(voters)-len(voters)/2, peerCount)
+	switch intersectingCount := len(voters) - len(voters)/2; {
+	case c.config.AssumeDiskIntact:
+		return replyCount >= intersectingCount
+	case slices.Contains(voters, c.id):
+		return logCount >= min(intersectingCount, len(voters)-1)
+	default:
+		// The local log is in no majority, so it cannot compensate for a rolled-back peer.
+		return startedCount >= intersectingCount || logCount > intersectingCount
+	}
 }
 
 // mayBootstrap reports whether all members confirm that the group never had a

@@ -29,6 +29,12 @@ func wipeNodes(nodes []*simulation.Node) {
 	}
 }
 
+func restartFromBackup(node *simulation.Node, backup []raftlog.Record) {
+	node.Crash()
+	node.Records = slices.Clone(backup)
+	node.Start()
+}
+
 func startNodes(nodes []*simulation.Node) {
 	for _, node := range nodes {
 		node.Start()
@@ -93,7 +99,7 @@ func TestTwoOfFiveDisksWipedAtOnceRecover(t *testing.T) {
 func TestRolledBackReplicaWaitsForTheOnlyOtherCopy(t *testing.T) {
 	f := newLoadedFixture(t, 1, 3, 1)
 	backup := slices.Clone(f.Node(2).Records)
-	f.blockLinks(func(from, to core.NodeID) bool { return from == 3 || to == 3 })
+	f.isolateNodes(3)
 	f.RunFor(time.Second)
 	f.commitToAllShards()
 	crashNodes(f.Nodes[:2])
@@ -103,6 +109,49 @@ func TestRolledBackReplicaWaitsForTheOnlyOtherCopy(t *testing.T) {
 	require.Equal(t, core.RoleRestarting, f.Node(2).Core.Status().Shards[0].Role)
 	f.Node(1).Start()
 	f.commitToAllShards()
+}
+
+// The leader, which the restart does not reach, still counts an acknowledgement that node 2 forgot.
+func TestFenceVoidsForgottenAcknowledgement(t *testing.T) {
+	f := newLoadedFixture(t, 1, 5, 1)
+	f.RunFor(time.Second)
+	backup := slices.Clone(f.Node(2).Records)
+	f.isolateNodes(1, 2)
+	f.propose(f.Node(1), 0, func() {})
+	f.RunFor(10 * time.Millisecond)
+	f.isolateNodes(1)
+	restartFromBackup(f.Node(2), backup)
+	f.RunFor(30 * time.Millisecond)
+	f.isolateNodes(1, 3)
+	f.RunFor(time.Second)
+	f.commitToAllShards()
+}
+
+// Node 3 lags and restarts. During its last round, node 1 answers from a rolled-back
+// disk and recovers, and then node 2 does. The two answers must not form a quorum.
+func TestRepliesFromSuccessiveRollbacksFormNoQuorum(t *testing.T) {
+	for delay := 200 * time.Millisecond; delay < 300*time.Millisecond; delay += 10 * time.Millisecond {
+		f := newLoadedFixture(t, 1, 3, 1)
+		backups := [][]raftlog.Record{slices.Clone(f.Node(1).Records), slices.Clone(f.Node(2).Records)}
+		f.Node(3).Crash()
+		f.RunFor(time.Second)
+		f.commitToAllShards()
+		term := f.Node(1).Image.Log(0).CurrentTerm()
+		f.Node(1).SyncDelay, f.Node(2).SyncDelay = 5*time.Millisecond, 5*time.Millisecond
+		f.Node(3).Start()
+		f.waitUntil("the fence", func() bool { return f.Node(1).Image.Log(0).CurrentTerm() > term })
+		f.Node(2).Crash()
+		restartFromBackup(f.Node(1), backups[0])
+		f.RunFor(delay)
+		f.Node(2).Start()
+		f.waitUntil("the recovery of node 1", func() bool { return f.Node(1).Core.Status().Shards[0].Role == core.RoleFollower })
+		f.RunFor(20 * time.Millisecond)
+		f.isolateNodes(1)
+		restartFromBackup(f.Node(2), backups[1])
+		f.RunFor(time.Second)
+		f.GetLink = nil
+		f.commitToAllShards()
+	}
 }
 
 func TestPowerLossUnderLoadRecoversWithFourOfFiveNodes(t *testing.T) {
@@ -137,9 +186,9 @@ func TestOverrideRecoversFromTheOnlySurvivingDisk(t *testing.T) {
 
 func TestLaggingFollowerGetsSnapshotAndLogsStayBounded(t *testing.T) {
 	f := newLoadedFixture(t, 1, 3, 1)
-	f.startWorkload(2 * time.Millisecond)
+	f.startWorkload(10 * time.Millisecond)
 	f.blockLinks(func(_, to core.NodeID) bool { return to == 3 })
-	f.RunFor(10 * time.Second)
+	f.RunFor(30 * time.Second)
 	f.GetLink = nil
 	commitIndex := f.shards[0].commitIndex
 	require.Greater(t, commitIndex, uint64(2000))

@@ -330,6 +330,8 @@ type FenceReply struct {
 	// Digest of the initial placement; empty once the node knows a committed topology.
 	BootstrapDigest    []byte `protobuf:"bytes,7,opt,name=bootstrap_digest,json=bootstrapDigest,proto3" json:"bootstrapDigest,omitempty"`
 	BootstrapPermitted bool   `protobuf:"varint,8,opt,name=bootstrap_permitted,json=bootstrapPermitted,proto3" json:"bootstrapPermitted,omitempty"`
+	// True if the replica has completed its own restart protocol.
+	IsStarted bool `protobuf:"varint,9,opt,name=is_started,json=isStarted,proto3" json:"isStarted,omitempty"`
 }
 
 func (x *FenceReply) Reset() {
@@ -390,6 +392,13 @@ func (x *FenceReply) GetBootstrapDigest() []byte {
 func (x *FenceReply) GetBootstrapPermitted() bool {
 	if x != nil {
 		return x.BootstrapPermitted
+	}
+	return false
+}
+
+func (x *FenceReply) GetIsStarted() bool {
+	if x != nil {
+		return x.IsStarted
 	}
 	return false
 }
@@ -972,6 +981,7 @@ func (m *FenceReply) CloneVT() *FenceReply {
 	r.Nonce = m.Nonce
 	r.Term = m.Term
 	r.BootstrapPermitted = m.BootstrapPermitted
+	r.IsStarted = m.IsStarted
 	r.Round = protobuf_go_lite.CloneVTValue(m.Round)
 	r.Last = protobuf_go_lite.CloneVTValue(m.Last)
 	r.LogReplicas = protobuf_go_lite.CloneVTValue(m.LogReplicas)
@@ -1426,6 +1436,9 @@ func (this *FenceReply) EqualVT(that *FenceReply) bool {
 		return false
 	}
 	if this.BootstrapPermitted != that.BootstrapPermitted {
+		return false
+	}
+	if this.IsStarted != that.IsStarted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2211,6 +2224,11 @@ func (m *FenceReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.IsStarted {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsStarted)
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.BootstrapPermitted {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.BootstrapPermitted)
@@ -3047,6 +3065,7 @@ func (m *FenceReply) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.BootstrapDigest)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.BootstrapPermitted)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsStarted)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4066,6 +4085,16 @@ func (m *FenceReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.BootstrapPermitted = bool(v)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStarted", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsStarted = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
