@@ -22,6 +22,7 @@ import (
 	"github.com/galewright/galewright/internal/signaling/gateway"
 	"github.com/galewright/galewright/internal/signaling/leader"
 	"github.com/galewright/galewright/internal/signaling/nodewire"
+	"github.com/galewright/galewright/internal/signaling/router"
 )
 
 // Node is one running signaling node. Its methods are safe for concurrent use.
@@ -32,6 +33,7 @@ type Node struct {
 	relays      *pool.Pool
 	server      *http.Server
 	calls       callTable
+	router      router.Router
 
 	// leader belongs to the replication node's goroutine.
 	leader      *leader.Leader
@@ -63,8 +65,8 @@ func Start(config Config) (*Node, error) {
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.closeOnce = sync.OnceValue(n.closeComponents)
-	n.mesh.Handle(nodewire.LeaderChannel, n.handleLeaderMessage)
-	n.mesh.Handle(nodewire.GatewayChannel, n.handleGatewayMessage)
+	n.mesh.Handle(nodewire.LeaderChannel, n.router.HandleLeaderMessage)
+	n.mesh.Handle(nodewire.GatewayChannel, n.router.HandleGatewayMessage)
 	n.replication.Start()
 	n.startServer()
 	n.workers.Go(n.runTickers)
@@ -91,13 +93,16 @@ func (n *Node) openComponents() (err error) {
 	if err != nil {
 		return errors.Join(fmt.Errorf("%w: %w", ErrInvalidConfig, err), n.mesh.Close())
 	}
+	n.router = router.Router{
+		Leader: n.leader, CallLeader: n.callLeader, CallGateway: n.callGateway,
+		HandleOperatorMessage: n.handleOperatorMessage, Logger: config.Logger,
+	}
 	n.replication, err = replication.Open(replication.Config{
 		Mesh: n.mesh, Directory: config.Directory, FS: config.FS,
-		Options: replication.Options{
+		Options: n.router.AddCallbacks(replication.Options{
 			Members: config.buildMembers(), Bootstrap: config.Bootstrap, ShardCount: config.ShardCount,
 			AssumeDiskIntact: config.AssumeDiskIntact, Logger: config.Logger,
-			NewStateMachine: n.leader.NewStateMachine, OnLeadership: n.leader.HandleLeadership, OnLeaderChange: n.handleLeaderChange,
-		},
+		}),
 	})
 	if err != nil {
 		return errors.Join(err, n.mesh.Close())
@@ -109,6 +114,7 @@ func (n *Node) openComponents() (err error) {
 		ShardCount: config.ShardCount, Keys: config.Keys, Network: n.mesh, Clock: systemClock{},
 		FirstSocketID: rand.Uint64(), MaxSocketCount: config.MaxSocketCount, ResumeRate: config.ResumeRate,
 	})
+	n.router.Gateway = n.gateway
 	return nil
 }
 
@@ -118,28 +124,11 @@ func (n *Node) callGateway(call func()) {
 	call()
 }
 
-func (n *Node) handleLeaderChange(shard replication.ShardID, leaderID mesh.NodeID) {
-	n.leader.HandleLeaderChange(shard, leaderID)
-	n.callGateway(func() { n.gateway.HandleLeaderChange(shard, leaderID) })
-}
+// callLeader drops a call that the log refuses. Senders repeat their messages, and another tick follows.
+func (n *Node) callLeader(call func()) { _ = n.replication.Execute(call) }
 
-func (n *Node) handleLeaderMessage(from mesh.NodeID, payload []byte) {
-	message := new(nodewire.LeaderMessage)
-	if err := message.UnmarshalVT(payload); err != nil {
-		n.config.Logger.Warn("malformed leader message", "from", from, "error", err)
-		return
-	}
-	// A refused message is a lost message, which its sender repeats.
-	_ = n.replication.Execute(func() { n.leader.HandleMessage(from, message) })
-}
-
-func (n *Node) handleGatewayMessage(from mesh.NodeID, payload []byte) {
-	message := new(nodewire.GatewayMessage)
-	switch err := message.UnmarshalVT(payload); {
-	case err != nil:
-		n.config.Logger.Warn("malformed gateway message", "from", from, "error", err)
-	case message.Delivery != nil:
-		n.callGateway(func() { n.gateway.HandleDelivery(from, message.Delivery) })
+func (n *Node) handleOperatorMessage(from mesh.NodeID, message *nodewire.GatewayMessage) {
+	switch {
 	case message.CallResult != nil:
 		n.calls.deliverResult(message.CallResult)
 	case message.StatsCallId != 0:
@@ -150,14 +139,13 @@ func (n *Node) handleGatewayMessage(from mesh.NodeID, payload []byte) {
 func (n *Node) runTickers() {
 	leaderTicks, gatewayTicks := time.Tick(leader.TickInterval), time.Tick(gateway.TickInterval)
 	for {
-		// The next tick makes up for one that Execute refuses.
 		select {
 		case <-n.ctx.Done():
 			return
 		case <-leaderTicks:
-			_ = n.replication.Execute(n.leader.Tick)
+			n.callLeader(n.leader.Tick)
 		case <-gatewayTicks:
-			_ = n.replication.Execute(func() { n.leaderStats.Store(n.leader.GetStats()) })
+			n.callLeader(func() { n.leaderStats.Store(n.leader.GetStats()) })
 			urls := n.listOtherClientURLs()
 			n.callGateway(func() {
 				n.gateway.SetNodeURLs(urls)
