@@ -45,3 +45,43 @@ register:
 | Admission requests "that reach a node" | Every request written to a connected socket | An upper bound, so it cannot flatter the product |
 
 The 2 s and 15 s deadlines have no slack beyond the 2 ms rounding of frame times.
+
+## Cost
+
+A `regional-flap` run of 400 sessions wrote a 46 MB history, warm-up included. `galewright check` read and judged it
+in 1.9 s, or 4.7 ms a session (one run, on a busy machine).
+
+## Errors in the checker that real runs exposed
+
+- **File data counted by chunk.** First-time data was taken from chunk writes. At 30% loss few chunks are complete,
+  and the worst `goodput_ratio` read 3.9. With segments counted at the transport it read 1.3.
+- **A misparsed segment.** That change overlooked a packet number before the segment header. Every segment then had
+  its own transfer ID: one record per packet, retransmissions counted as new, and data sent during a pause invisible.
+  The unit tests passed, because they construct histories, and so did a goodput check on a lossless link. It was
+  found because the mutant "a paused transfer keeps sending" survived. The first guess, that the receiver's window
+  masked the mutation, was wrong. Segments of an unknown transfer now fail a run.
+- **A frame already in the decoder.** Three scenarios reported an old-epoch frame decoded 1 to 6 ms after the expert
+  had used the new epoch. The decoder runs behind the fence, and a decode cannot be recalled. Such a frame is now
+  judged by its possible arrival, at most 100 ms earlier. Arrivals are run-length encoded, so in a continuous stream a
+  fence that leaked for under 100 ms would pass, unless a new-epoch frame had been decoded first.
+
+## Broken builds
+
+`internal/loadtest/mutation` compiles the product with one defect through `go build -overlay` and runs 12 sessions
+for 28 s. Fault switches in the product were the alternative: they cannot go out of date, but they ship. Instead an
+ordinary test fails when a mutation's text no longer occurs. The unmodified build has no violation.
+
+| Defect | Invariant | Violations |
+|---|---|---|
+| Chunks are acknowledged without fsync | 1 | 10 |
+| The registry keeps only the newest ranges | 1 | 12 |
+| The file digest is not verified | 2 | 2 |
+| An attempt begins without comparing epochs | 3 | 6 |
+| A wait creates a path | 3 | 12 |
+| The expert decodes frames of older epochs | 3 | 2 |
+| An attempt completes without evidence | 4 | 72 |
+| Heartbeats count as video | 5 | 6 |
+| A long outage is never degraded | 5 | 6 |
+| The gateway drops a restarted peer's requests | 6 | 6 |
+| A restart forgets offline actions | 7 | 1 |
+| A paused transfer keeps sending | 7 | 2 |
