@@ -19,17 +19,23 @@ import (
 // fs.ErrNotExist fails the transfer; any other is retried.
 type SourceOpener func(id wire.TransferID) (io.ReaderAt, error)
 
+// Store is the part of a [store.Session] that holds incoming files.
+type Store interface {
+	OpenFile(epoch wire.Epoch, id wire.TransferID, info *wire.FileInfo) (store.File, wire.Ranges, error)
+	RemoveFile(id wire.TransferID) error
+}
+
 // Executor runs operations on one store session. Operations of different
 // transfers may run concurrently.
 type Executor struct {
-	session    store.Session
+	session    Store
 	openSource SourceOpener
 	sources    handleTable[io.ReaderAt]
 	files      handleTable[store.File]
 }
 
 // NewExecutor returns an Executor that stores incoming files in session.
-func NewExecutor(session store.Session, openSource SourceOpener) *Executor {
+func NewExecutor(session Store, openSource SourceOpener) *Executor {
 	return &Executor{session: session, openSource: openSource}
 }
 
