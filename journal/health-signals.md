@@ -26,6 +26,20 @@ Measurements of Chromium 156 showed that every signal the transport offers can l
 A probe whose round trip exceeds the path's minimum by x was queued for at most x. If it appears later than that, the
 baseline is too low by the difference. A standing queue adds to x, so it proves nothing.
 
+## A session that starts inside a queue
+
+The first version allowed every frame 950 ms above the baseline. The checker failed invariants 4 and 5 in 2 of 2 runs of
+the regional flap with fast joins: a satellite session joined while its site's uplink held 650 ms of queue, took that as
+the baseline, and accepted frames 1.35 to 1.5 s old against a limit of 1.31 s.
+
+| Limit on the delay above the baseline | Cellular, 85 ms | Satellite, 615 ms | Wrong when |
+|---|---|---|---|
+| 950 ms | 950 ms | 950 ms | The session starts in a queue over 50 ms |
+| 950 ms less the minimum round trip | 865 ms | 335 ms | Never, but two satellite hops can never be healthy |
+| The same, with up to 600 ms credited as distance to keep 500 ms (chosen) | 865 ms | 500 ms | A short path starts in a queue over 500 ms that never drains and then grows past 1 s |
+
+No measurement between the peers can tell that last case from a satellite path.
+
 ## Thresholds
 
 A video stall is 1 s without a fresh frame. One retransmission over a 600 ms link leaves a gap of about 750 ms, so a

@@ -135,6 +135,7 @@ func (e *Engine) Advance(now time.Duration) time.Duration {
 	}
 	e.submitIntent()
 	e.publishChanges()
+	e.channel.LinkSuspect = e.paths.sending != nil && e.isSendingPathSuspect()
 	e.wakeAt(e.channel.Advance(now, e.buildSignal()))
 	return e.deadline
 }

@@ -21,8 +21,9 @@ type recoveryState struct {
 	// heartbeatPath carried the newest acknowledged heartbeat under this epoch; 0 if there is none.
 	heartbeatPath wire.PathID
 	// stall is NO_REASON while evidence arrives.
-	stall     wire.Reason
-	sustained bool
+	stall         wire.Reason
+	sustained     bool
+	unsustainedAt time.Duration
 
 	active bool
 	// firstJoin is true until a session that has never worked becomes healthy, or stalls after its first evidence.
@@ -109,7 +110,9 @@ func (e *Engine) assessHealth() {
 		}
 	}
 	r.cause = cmp.Or(r.stall, r.cause)
-	r.sustained = verdict.Sustained
+	if r.sustained = verdict.Sustained; !r.sustained {
+		r.unsustainedAt = e.now
+	}
 }
 
 // getFileHealth returns the health of the direction that has been silent longest.

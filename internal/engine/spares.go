@@ -10,7 +10,7 @@ import (
 const (
 	// verifiedProbeCount is how many full-size probes must pass each way before a working session moves to a path.
 	verifiedProbeCount = 5
-	// verificationTimeout bounds the setup and verification of a candidate path, in addition to ten round trips.
+	// verificationTimeout bounds the setup of a candidate path, and then its verification, in addition to ten round trips.
 	verificationTimeout = 4 * time.Second
 	// minDirectBackoff and maxDirectBackoff bound the pause between tries of a
 	// direct path. It grows fourfold, since most sites that need a relay always will.
@@ -133,7 +133,7 @@ func (e *Engine) verifyCandidate(p *path) {
 		e.beginAttempt(ladder.Decision{
 			Step: ladder.GetStep(p.Kind), Evidence: wire.Evidence_SPARE_PATH_VERIFIED, UsePath: p.getID(),
 		}, wire.Reason_PATH_SWITCH)
-	case e.now-s.candidateSince >= verificationTimeout+10*e.getRoundTrip():
+	case e.now-max(s.candidateSince, p.connectedAt) >= verificationTimeout+10*e.getRoundTrip():
 		e.closePath(p)
 	default:
 		return

@@ -11,6 +11,10 @@ import (
 // the promised 15 s less a margin for late timers and delayed reports.
 const degradedTimeout = 14 * time.Second
 
+// confirmationTimeout is how long sustained evidence may lack the registry's
+// confirmation before the registry is named as the reason.
+const confirmationTimeout = time.Second
+
 // Status is what a user should be shown.
 type Status struct {
 	Status wire.Status
@@ -83,8 +87,7 @@ func (e *Engine) explainOutage() wire.Reason {
 		return wire.Reason_PEER_ABSENT
 	case admission == wire.Result_QUEUED || admission == wire.Result_RETRY_LATER:
 		return wire.Reason_ADMISSION_QUEUED
-	case r.sustained:
-		// Only the registry's confirmation is missing.
+	case r.sustained && e.now-r.unsustainedAt >= confirmationTimeout:
 		return wire.Reason_REGISTRY_UNAVAILABLE
 	case r.firstJoin && e.paths.sending == nil:
 		return wire.Reason_JOINING

@@ -113,7 +113,7 @@ func (e *Engine) FrameReceived(now time.Duration, id wire.PathID, header wire.Fr
 	if e.config.Role != wire.Role_EXPERT || !e.acceptPayload(id, header.Epoch) || !e.intents.IsVideoEnabled() {
 		return false
 	}
-	late := v.delay.MeasureDelay(now, header.CapturedAt) > health.MaxFrameDelay
+	late := !v.delay.IsFresh(now, header.CapturedAt)
 	if late {
 		v.lateFrameAt = now
 	}
@@ -137,7 +137,7 @@ func (e *Engine) FrameDecoded(now time.Duration, id wire.PathID, header wire.Fra
 		return
 	}
 	v.undecodedSince = 0
-	if v.delay.MeasureDelay(now, header.CapturedAt) > health.MaxFrameDelay {
+	if !v.delay.IsFresh(now, header.CapturedAt) {
 		return
 	}
 	wasSustained := v.cadence.IsSustained()

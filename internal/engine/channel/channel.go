@@ -16,6 +16,8 @@ const (
 	// pongMargin is added to two round trips before a socket counts as silent.
 	// It covers one TCP retransmission.
 	pongMargin = 350 * time.Millisecond
+	// suspectPongMargin covers jitter and a short queue.
+	suspectPongMargin = 200 * time.Millisecond
 	// conventionalPongTimeout is the ping timeout of common video SDKs.
 	conventionalPongTimeout = 15 * time.Second
 	// idlePingInterval finds a dead socket before a stall needs it, for one pong per two reports.
@@ -61,6 +63,9 @@ type Channel struct {
 	Hello *wire.Hello
 	// KnownVersion is sent with every message. The owner keeps it current.
 	KnownVersion uint64
+	// LinkSuspect is true while the media paths are silent too. The owner keeps it
+	// current. The channel then does not wait for a TCP retransmission.
+	LinkSuspect bool
 	// KeepSilentSocket waits conventionalPongTimeout for a pong, to measure what replacement gains.
 	KeepSilentSocket bool
 
@@ -120,6 +125,8 @@ func (c *Channel) getPongDeadline() time.Duration {
 	timeout := 2*c.roundTrip + pongMargin
 	if c.KeepSilentSocket {
 		timeout = conventionalPongTimeout
+	} else if c.LinkSuspect {
+		timeout = c.roundTrip + suspectPongMargin
 	}
 	return max(c.pingSentAt, c.heardAt) + timeout
 }

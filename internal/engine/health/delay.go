@@ -2,9 +2,16 @@ package health
 
 import "time"
 
-// maxBaseRoundTrip is the longest round trip attributed to distance. It covers a
-// geostationary hop at each peer; anything above it is treated as queueing.
-const maxBaseRoundTrip = 1400 * time.Millisecond
+const (
+	// maxFrameDelay is the most that a fresh frame may lag behind an empty path's
+	// one-way delay: 1 s less a margin for the error of the measurement.
+	maxFrameDelay = 950 * time.Millisecond
+	// longPathDelay is the delay that a frame is allowed on a satellite path, where
+	// subtracting the whole round trip would leave no room for a keyframe.
+	longPathDelay = 500 * time.Millisecond
+	// satelliteRoundTrip is the most of a round trip that is attributed to distance.
+	satelliteRoundTrip = 600 * time.Millisecond
+)
 
 // DelayMeter measures how much later than the path allows something arrived,
 // although the two peers' clocks have unrelated origins.
@@ -12,6 +19,8 @@ type DelayMeter struct {
 	// baseline is the clock offset plus the one-way delay of an empty path.
 	baseline   time.Duration
 	calibrated bool
+	// minRoundTrip belongs to the path that set the baseline; 0 until it is measured.
+	minRoundTrip time.Duration
 }
 
 // MeasureDelay returns the delay beyond the baseline of something stamped
@@ -24,11 +33,21 @@ func (m *DelayMeter) MeasureDelay(now, remoteTime time.Duration) time.Duration {
 	return offset - m.baseline
 }
 
+// IsFresh reports whether a frame captured at remoteTime is fresh at now. A
+// session can start inside a standing queue, which the baseline then contains.
+// That queue is no longer than the minimum round trip, so the limit excludes it.
+func (m *DelayMeter) IsFresh(now, remoteTime time.Duration) bool {
+	certainLimit := maxFrameDelay - m.minRoundTrip
+	limit := max(certainLimit, min(certainLimit+satelliteRoundTrip, longPathDelay))
+	return m.MeasureDelay(now, remoteTime) <= limit && m.minRoundTrip > 0
+}
+
 // RoundTripMeasured raises the baseline after clock drift, a suspended clock or
 // a move to a longer route. A probe cannot have queued for longer than its
 // round trip exceeds minRoundTrip, so a standing queue never raises it.
 func (m *DelayMeter) RoundTripMeasured(now, remoteTime, roundTrip, minRoundTrip time.Duration) {
-	maxDelay := roundTrip - min(minRoundTrip, maxBaseRoundTrip)
+	m.minRoundTrip = minRoundTrip
+	maxDelay := roundTrip - minRoundTrip
 	if delay := m.MeasureDelay(now, remoteTime); delay > maxDelay {
 		m.baseline += delay - maxDelay
 	}

@@ -83,3 +83,19 @@ func TestBaselineFollowsSuspendedRemoteClock(t *testing.T) {
 	meter.RoundTripMeasured(now, time.Second, 70*ms, 60*ms)
 	require.Equal(t, 10*ms, meter.MeasureDelay(now, time.Second))
 }
+
+func TestFrameIsStaleAfterJoinInsideStandingQueue(t *testing.T) {
+	for _, test := range []struct{ roundTrip, queue time.Duration }{{600 * ms, 650 * ms}, {80 * ms, 450 * ms}, {80 * ms, 2000 * ms}} {
+		var meter health.DelayMeter
+		oneWay, measured := test.roundTrip/2, test.roundTrip+test.queue
+		meter.RoundTripMeasured(start+oneWay+test.queue, 0, measured, measured)
+		require.False(t, meter.IsFresh(start+oneWay+max(1001*ms, test.queue), 0), "%+v", test)
+	}
+}
+
+func TestFrameIsFreshOnlyOnceRoundTripIsKnown(t *testing.T) {
+	var meter health.DelayMeter
+	require.False(t, meter.IsFresh(start, 0))
+	meter.RoundTripMeasured(start, 0, 1200*ms, 1200*ms)
+	require.True(t, meter.IsFresh(start+300*ms, 0), "a satellite hop at each peer")
+}

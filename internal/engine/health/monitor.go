@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// MaxFrameDelay is the most that a fresh frame may lag behind the path's
-	// one-way delay. It is 1 s less a margin for the error of the baseline.
-	MaxFrameDelay = 950 * time.Millisecond
 	// VideoTimeout is the gap between fresh frames that is a stall. One
 	// retransmission over a geostationary link fits in it.
 	VideoTimeout = time.Second
