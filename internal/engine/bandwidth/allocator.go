@@ -33,6 +33,8 @@ const (
 const (
 	// burstInterval separates bursts of segments, which saves timers and system calls.
 	burstInterval = 40 * time.Millisecond
+	// minWindowMargin is the queueing delay that segments in flight may cause when reports stop.
+	minWindowMargin = 100 * time.Millisecond
 	// timerSlack is how late a burst may be without a loss of rate.
 	timerSlack = 10 * time.Millisecond
 	// maxFileHold bounds how long files wait for the keyframe of a recovery.
@@ -59,8 +61,8 @@ type Allocator struct {
 	// recovering is true from the start of the route or of an epoch until a keyframe is sent.
 	recovering   bool
 	filesWaiting bool
-	// videoIdleAt is when video stops counting as active.
-	videoIdleAt time.Duration
+	// framesEndAt is when the frames sent so far would have passed a link of the estimated rate.
+	framesEndAt time.Duration
 	frameSentAt time.Duration
 	// probedUntil is the time until which an answered probe shows that the path is not dead.
 	probedUntil time.Duration
@@ -80,8 +82,8 @@ func NewAllocator(estimator *Estimator, minVideoBitrate, maxVideoBitrate wire.Bi
 
 // EpochChanged resumes sending at once: nothing sent before will be reported.
 func (a *Allocator) EpochChanged() {
-	a.forgetInFlight()
-	a.recovering = true
+	a.flight.reportedOffset, a.delivery = a.flight.sentOffset, deliveryMeter{}
+	a.recovering, a.framesEndAt, a.delay.queueDelay = true, 0, 0
 }
 
 // ProbeAnswered records that the path carries small packets in both directions.
@@ -99,7 +101,7 @@ func (a *Allocator) PlanFrame(now time.Duration, keyframe bool) wire.Bitrate {
 		rate = a.minVideoRate
 	case a.shouldSkipFrame(now, keyframe):
 		return 0
-	case a.getSilence(now) > outageSilence:
+	case a.flight.getSilence(now) > outageSilence:
 		rate = a.minVideoRate
 	case keyframe:
 		rate = max(min(rate, a.rate*keyframeShare), a.minVideoRate)
@@ -109,8 +111,10 @@ func (a *Allocator) PlanFrame(now time.Duration, keyframe bool) wire.Bitrate {
 
 // FrameSent records a frame of size payload bytes.
 func (a *Allocator) FrameSent(now time.Duration, size int, keyframe bool) Departure {
-	departure := a.recordFrame(now, int(float64(size)/videoPayloadShare)+1)
-	a.frameSentAt = now
+	size = int(float64(size)/videoPayloadShare) + 1
+	departure := a.flight.recordSend(now, size)
+	departure.serialization = getSendDuration(size, a.rate)
+	a.frameSentAt, a.framesEndAt = now, min(max(a.framesEndAt, now), now+overshootBudget)+departure.serialization
 	if keyframe {
 		a.recovering = false
 		a.segmentsEndAt = max(a.segmentsEndAt, now+min(departure.serialization, maxFileHold))
@@ -128,23 +132,31 @@ func (a *Allocator) GetFileRate(now time.Duration) wire.Bitrate {
 	if now >= a.videoIdleAt {
 		return a.GetRate()
 	}
-	return wire.Bitrate(max(a.rate-a.getVideoRate(), a.rate*minFileShare, minRate/2))
+	return wire.Bitrate(max(a.rate-a.getVideoRate(), a.rate*minFileShare, minRate))
 }
 
 // GetBurstTime returns when the next burst of segments may start, and false
 // while that needs a report.
-func (a *Allocator) GetBurstTime() (time.Duration, bool) { return a.segmentsEndAt, !a.isWindowFull() }
+func (a *Allocator) GetBurstTime() (time.Duration, bool) {
+	rate, margin := a.rate, max(minWindowMargin, a.getThreshold(a.flight.reportedAt))
+	if a.flight.reportedAt < a.videoIdleAt {
+		// Video at its minimum bitrate must not fill the window by itself.
+		rate = max(rate, a.minVideoRate/(1-minFileShare))
+	}
+	window := max(a.flight.roundTrip-a.delay.queueDelay, 0) + MaxReportInterval + margin
+	return a.segmentsEndAt, float64(a.flight.getInFlightSize()) <= rate/8*window.Seconds()
+}
 
 // GetBurstSize returns how many bytes of segments one burst holds.
 func (a *Allocator) GetBurstSize(now time.Duration) int {
-	return min(int(float64(a.GetFileRate(now))/8*burstInterval.Seconds()*a.depthScale), maxBurstSize)
+	return min(int(float64(a.GetFileRate(now))/8*burstInterval.Seconds()*min(a.burstScale, 2*a.depthScale)), maxBurstSize)
 }
 
 // DatagramSent charges a datagram of size bytes to the file rate.
 func (a *Allocator) DatagramSent(now time.Duration, size int) Departure {
 	size += packetOverhead
 	a.segmentsEndAt = max(a.segmentsEndAt, now-timerSlack) + getSendDuration(size, float64(a.GetFileRate(now)))
-	return a.recordDatagram(now, size)
+	return a.flight.recordSend(now, size)
 }
 
 func (a *Allocator) getVideoRate() float64 {
@@ -157,12 +169,16 @@ func (a *Allocator) getVideoRate() float64 {
 
 // shouldSkipFrame reports whether the path is dead, or too slow for the minimum bitrate.
 func (a *Allocator) shouldSkipFrame(now time.Duration, keyframe bool) bool {
-	if silence := a.getSilence(now); silence > deadSilence && now >= a.probedUntil {
+	if silence := a.flight.getSilence(now); silence > deadSilence && now >= a.probedUntil {
 		interval := min(silence/4, maxTestFrameInterval)
 		if keyframe {
 			interval = max(interval, testKeyframeInterval)
 		}
 		return now-a.frameSentAt < interval
 	}
-	return now < a.framesEndAt && (a.delay.rawQueueDelay > fullQueueDelay || a.maxRate < a.minVideoRate)
+	return now < a.framesEndAt && (a.delay.queueDelay > fullQueueDelay || a.maxRate < a.minVideoRate)
+}
+
+func getSendDuration(size int, rate float64) time.Duration {
+	return scaleDuration(time.Second, float64(size)*8/rate)
 }

@@ -6,62 +6,91 @@ import (
 )
 
 const (
-	// baseDelayPeriod is the length of each of the two periods whose minimum is the
-	// base delay. A clock drift of 100 ppm adds 6 ms over both.
-	baseDelayPeriod = 30 * time.Second
-	// drainCheckLoopCount is the number of loop delays in which a drain must lower the delay.
-	drainCheckLoopCount = 3
-	// flatDelayRange is the variation below which a delay that a drain does not
-	// lower belongs to the route and not to a queue.
-	flatDelayRange = 30 * time.Millisecond
+	// ordinarySerialization is how long a frame at 15 frames a second takes on a
+	// full link. Only the excess of a larger frame is not counted as queueing.
+	ordinarySerialization = 70 * time.Millisecond
+	// maxJitterCredit is how far one sample may lie below the base delay. Under
+	// jitter, a base taken from the single lowest sample would show a permanent queue.
+	maxJitterCredit = 25 * time.Millisecond
+
+	// The base delay rises by routeDrift, which follows small changes of the route.
+	// Above standingQueueDelay it rises only by clockDrift, so that it cannot absorb a queue.
+	routeDrift         = 1e-3
+	clockDrift         = 1e-4
+	standingQueueDelay = 200 * time.Millisecond
+
+	// A delay belongs to the route, not to a queue, if it stays within flatDelayRange for
+	// observationLoopCount loop delays while a drain lowers the rate to rebaseRateShare.
+	flatDelayRange       = 30 * time.Millisecond
+	observationLoopCount = 3
+	rebaseRateShare      = 0.4
+
+	// Noise is the mean change of the queueing delay between reports that does not
+	// continue a trend, each clipped to maxNoiseSample and weighted by noiseWeight.
+	maxNoiseSample = 100 * time.Millisecond
+	noiseWeight    = 0.04
+	// The noise margin is noiseMarginGain times the noise above steadyNoiseShare of the
+	// threshold, which the estimator causes itself, and at most maxNoiseMargin.
+	steadyNoiseShare = 0.16
+	noiseMarginGain  = 12
+	maxNoiseMargin   = 300 * time.Millisecond
 )
 
 // delayFilter derives queueing delay from one-way delays, which include the
 // unknown offset between the peers' clocks.
 type delayFilter struct {
-	// rawQueueDelay is the least delay of the newest report, above the base delay.
-	// queueDelay also excludes the delay that frames cause themselves.
-	rawQueueDelay, queueDelay time.Duration
-
-	hasSamples                   bool
-	currentBase, previousBase    time.Duration
-	periodEndAt                  time.Duration
-	drainCheckedAt               time.Duration
-	drainMinDelay, drainMaxDelay time.Duration
+	// queueDelay is the least delay of the newest report, above baseDelay.
+	queueDelay               time.Duration
+	change, noise            time.Duration
+	hasSamples               bool
+	smoothedDelay, baseDelay time.Duration
+	// minDelay and maxDelay bound the delays since observedSince.
+	observedSince, minDelay, maxDelay time.Duration
 }
 
-// addSamples takes the samples of one report. serializationScale is the share
-// of a frame's serialization that is not counted as queueing.
-func (f *delayFilter) addSamples(now time.Duration, samples []Sample, serializationScale float64) {
-	rawDelay, delay := time.Duration(math.MaxInt64), time.Duration(math.MaxInt64)
+// addSamples takes the samples of a report that follows the previous one by elapsed.
+func (f *delayFilter) addSamples(elapsed time.Duration, samples []Sample) {
+	delay, correctedDelay := time.Duration(math.MaxInt64), time.Duration(math.MaxInt64)
 	for _, sample := range samples {
 		oneWayDelay := sample.ArrivedAt - sample.SentAt
-		rawDelay = min(rawDelay, oneWayDelay)
-		delay = min(delay, oneWayDelay-scaleDuration(sample.serialization, serializationScale))
+		delay = min(delay, oneWayDelay)
+		correctedDelay = min(correctedDelay, oneWayDelay-max(sample.serialization-ordinarySerialization, 0))
 	}
+	f.updateBase(elapsed, delay)
+	f.minDelay, f.maxDelay = min(f.minDelay, delay), max(f.maxDelay, delay)
+	queueDelay := max(correctedDelay-f.baseDelay, 0)
+	change := queueDelay - f.queueDelay
+	f.noise += scaleDuration(min(change.Abs(), (change-f.change).Abs(), maxNoiseSample)-f.noise, noiseWeight)
+	f.queueDelay, f.change = queueDelay, change
+}
+
+func (f *delayFilter) updateBase(elapsed, delay time.Duration) {
 	if !f.hasSamples {
-		f.hasSamples, f.currentBase, f.periodEndAt = true, rawDelay, now
+		f.hasSamples, f.smoothedDelay, f.baseDelay = true, delay, delay
 	}
-	if now >= f.periodEndAt {
-		f.previousBase, f.currentBase, f.periodEndAt = f.currentBase, rawDelay, now+baseDelayPeriod
+	drift := routeDrift
+	if f.queueDelay > standingQueueDelay {
+		drift = clockDrift
 	}
-	f.currentBase = min(f.currentBase, rawDelay)
-	base := min(f.currentBase, f.previousBase)
-	f.rawQueueDelay, f.queueDelay = rawDelay-base, max(delay-base, 0)
-	f.drainMinDelay, f.drainMaxDelay = min(f.drainMinDelay, rawDelay), max(f.drainMaxDelay, rawDelay)
+	f.smoothedDelay = delay + min((f.smoothedDelay-delay)/2, maxJitterCredit)
+	f.baseDelay = min(f.baseDelay+scaleDuration(elapsed, drift), f.smoothedDelay)
 }
 
-func (f *delayFilter) startDrain(now time.Duration) {
-	f.drainCheckedAt, f.drainMinDelay, f.drainMaxDelay = now, math.MaxInt64, math.MinInt64
+func (f *delayFilter) getNoiseMargin(threshold time.Duration) time.Duration {
+	return min(noiseMarginGain*max(f.noise-scaleDuration(threshold, steadyNoiseShare), 0), maxNoiseMargin)
 }
 
-// checkDrain raises the base delay if sending less has had no effect on the delay.
-func (f *delayFilter) checkDrain(now, loopDelay time.Duration) {
-	if now-f.drainCheckedAt < drainCheckLoopCount*loopDelay {
+func (f *delayFilter) startObservation(now time.Duration) {
+	f.observedSince, f.minDelay, f.maxDelay = now, math.MaxInt64, math.MinInt64
+}
+
+// checkDrain raises the base delay if sending much less has had no effect on the delay.
+func (f *delayFilter) checkDrain(now, loopDelay time.Duration, isRateLow bool) {
+	if now-f.observedSince < observationLoopCount*loopDelay {
 		return
 	}
-	if f.drainMaxDelay-f.drainMinDelay < flatDelayRange {
-		f.previousBase, f.currentBase = f.drainMinDelay, f.drainMinDelay
+	if isRateLow && f.maxDelay-f.minDelay < flatDelayRange {
+		f.baseDelay = f.minDelay
 	}
-	f.startDrain(now)
+	f.startObservation(now)
 }

@@ -15,29 +15,24 @@ const (
 	maxDeliverySampleCount = 32
 )
 
-// deliveryMeter measures the rate at which the sent bytes pass the path, on the receiver's clock.
+// deliveryMeter measures the rate at which the sent bytes pass the route, on the
+// receiver's clock. Randomly lost bytes use the link too, so they are included;
+// lossClassifier takes away those lost to congestion.
 type deliveryMeter struct {
 	// samples holds the newest sample of each recent report, oldest first.
 	samples []Sample
 }
 
-func (m *deliveryMeter) addSample(sample Sample) {
+// addSample returns the new rate in bits per second, and false if too little has been measured.
+func (m *deliveryMeter) addSample(sample Sample) (float64, bool) {
 	m.samples = append(m.samples, sample)
 	for len(m.samples) > 2 && sample.ArrivedAt-m.samples[1].ArrivedAt >= deliveryPeriod || len(m.samples) > maxDeliverySampleCount {
 		m.samples = slices.Delete(m.samples, 0, 1)
 	}
-}
-
-func (m *deliveryMeter) clearSamples() { m.samples = m.samples[:0] }
-
-func (m *deliveryMeter) isEmpty() bool { return len(m.samples) == 0 }
-
-// getRate returns bits per second, and false if too little has been measured.
-func (m *deliveryMeter) getRate() (float64, bool) {
-	first, last := m.samples[0], m.samples[len(m.samples)-1]
-	period := last.ArrivedAt - first.ArrivedAt
+	first := m.samples[0]
+	period := sample.ArrivedAt - first.ArrivedAt
 	if period <= 0 || period < minDeliveryPeriod && len(m.samples) < maxDeliverySampleCount {
 		return 0, false
 	}
-	return float64(last.endOffset-first.endOffset) * 8 / period.Seconds(), true
+	return float64(sample.endOffset-first.endOffset) * 8 / period.Seconds(), true
 }

@@ -1,4 +1,4 @@
-// Package bandwidth estimates the rate that one path carries and divides it
+// Package bandwidth estimates the rate that one route carries and divides it
 // between video and files. It has no I/O, goroutines or clock.
 //
 // The estimate grows until queueing delay passes a threshold, and then stays
@@ -18,20 +18,19 @@ import (
 
 // Rates, in bits per second.
 const (
-	// defaultStartRate carries video at a usual minimum bitrate and fits a 0.5 Mbit/s path.
-	defaultStartRate = 400_000
+	// maxStartRate carries video at a usual minimum bitrate and fits a 0.5 Mbit/s path.
+	// A relay can only lower it, because its headroom says nothing about the site's link.
+	maxStartRate = 400_000
 	// minRate keeps enough packets flowing to measure the path.
 	minRate = 64_000
 	// unlimitedRate stands for a path without a cap.
 	unlimitedRate = 100_000_000_000
-	// referenceRate is the rate at which the delay threshold is minThreshold + scaledThreshold.
+	// referenceRate is the rate at which scaledThreshold and additiveGrowth apply in full.
 	referenceRate = 500_000
 )
 
 // Timing.
 const (
-	// defaultRoundTrip is assumed until the first sample if the caller has no hint.
-	defaultRoundTrip = 300 * time.Millisecond
 	// MaxReportInterval is the longest that a receiver holds back the report of an arrival.
 	MaxReportInterval = 160 * time.Millisecond
 	// minThreshold is the queueing delay that starts a drain at a very high rate.
@@ -40,91 +39,85 @@ const (
 	scaledThreshold = 60 * time.Millisecond
 	// overshootBudget is the queueing delay that growth may add before feedback shows it.
 	overshootBudget = 250 * time.Millisecond
-	// windowMargin is the queueing delay that the bytes in flight may cause when feedback stops.
-	windowMargin = 100 * time.Millisecond
+	// deepQueueDelay is the queue depth that the unscaled threshold and growth need to avoid loss.
+	deepQueueDelay = 200 * time.Millisecond
+	// depthRecoveryTime and burstRecoveryTime are how long the scales of controlState
+	// take to rise from 0 to 1. The first is long because each retest overflows a queue.
+	depthRecoveryTime = 180 * time.Second
+	burstRecoveryTime = 30 * time.Second
+	// meanDeliveryPeriod is how long the estimator remembers a rate from before a fade.
+	meanDeliveryPeriod = 3 * time.Second
 	// outageSilence is the silence after which losses are blamed on an outage and not on the rate.
 	outageSilence = 250 * time.Millisecond
 )
 
-// Gains. A loop delay is the time from a change of rate to its measured effect.
+// Gains. Growth is relative and per loop delay, which is the time from a change
+// of rate to its measured effect.
 const (
-	// baseGrowth is the relative growth per loop delay after a drain.
-	baseGrowth = 0.04
+	// baseGrowth follows a drain. Slow flows add additiveGrowth, so that shares converge.
+	baseGrowth     = 0.03
+	additiveGrowth = 0.05
 	// cautiousLoopCount is the number of loop delays without a queue after which growth starts to double.
 	cautiousLoopCount = 3
+	// Below returnShare of the mean delivery rate, growth is returnGain times the shortfall.
+	returnShare = 0.9
+	returnGain  = 2
+	// noiseGrowthGain makes growth fill the noise margin of a fluctuating link.
+	noiseGrowthGain = 3
 	// maxHeadroom bounds how far the estimate grows above the delivery rate.
 	maxHeadroom = 0.6
-	// drainLoopCount is the number of loop delays over which a drain aims to empty the queue.
-	drainLoopCount = 1.5
-	// minDrainGain is the lowest share of the delivery rate during a drain.
-	minDrainGain = 0.5
-	// minLossGain is the lowest share of the estimate that one lossy round leaves.
-	minLossGain = 0.6
-	// minDepthScale and depthRecoveryTime bound Estimator.depthScale and its return to 1.
-	minDepthScale     = 0.15
-	depthRecoveryTime = 60 * time.Second
+	// A drain sends at least minDrainGain of the delivery rate, and ends at drainExitGain of it.
+	minDrainGain  = 0.5
+	drainExitGain = 0.96
+	// Congestion loss lowers the rate to lossGain of what got through, by at most
+	// minLossGain at once, and by persistentLossGain in each further step of the test.
+	lossGain           = 0.9
+	minLossGain        = 0.55
+	persistentLossGain = 0.8
+	// One loss verdict at most halves a scale of controlState, down to these bounds.
+	minDepthScale = 0.25
+	minBurstScale = 0.1
 )
 
-// Departure records when a frame or datagram left. The caller keeps it for the Sample.
-type Departure struct {
-	SentAt time.Duration
-	// endOffset is the number of bytes sent on the path up to and including this unit.
-	endOffset int64
-	// serialization is the delay that a frame causes itself on a link of the estimated rate.
-	serialization time.Duration
-}
-
-// Sample is the arrival of one frame or datagram.
-type Sample struct {
-	Departure
-	// ArrivedAt is on the receiver's clock.
-	ArrivedAt time.Duration
-}
-
-// Report is the content of one feedback datagram.
-type Report struct {
-	// SentAt is on the receiver's clock.
-	SentAt  time.Duration
-	Samples []Sample
-	// PacketCount is the number of packets newly known to be received or lost.
-	PacketCount, LostPacketCount int
+// controlState is what a loss test changes, and restores if the loss proves random.
+type controlState struct {
+	rate float64
+	// emptyLoopCount is the number of loop delays without a queue since the last congestion.
+	emptyLoopCount float64
+	// depthScale is below 1 if the route's queue overflows before deepQueueDelay.
+	// It shrinks the threshold and the growth.
+	depthScale float64
+	// burstScale is below 1 if bursts overflow a queue that is too short to show as delay.
+	burstScale float64
 }
 
 // Estimator holds all state of one route, so a new route starts with a new Estimator.
 // Rates and sizes include packet headers.
 type Estimator struct {
-	rate, maxRate float64
-	roundTrip     time.Duration
-	delay         delayFilter
-	delivery      deliveryMeter
-	loss          lossClassifier
+	controlState
+	beforeLossTest controlState
+	maxRate        float64
+	flight         flightTracker
+	delay          delayFilter
+	delivery       deliveryMeter
+	loss           lossClassifier
 
-	// draining is true from a queueing delay above the threshold until one below half of it.
-	draining bool
-	// emptyLoopCount is the number of loop delays without a queue since the last congestion.
-	emptyLoopCount float64
-	// depthScale is below 1 on a path whose queue overflows before the delay
-	// threshold. It shrinks the threshold and the bursts.
-	depthScale float64
-
-	// sentOffset and reportedOffset count the bytes sent, and those up to the newest sample.
-	sentOffset, reportedOffset int64
-	// framesEndAt is when the frames sent so far would have passed a link of the estimated rate.
-	framesEndAt time.Duration
-	reportedAt  time.Duration
-	// reportDueAt is when the next report is expected while bytes are in flight.
-	reportDueAt time.Duration
+	meanDeliveryRate float64
+	// drainStartRate is the delivery rate when the queueing delay passed the
+	// threshold. It returns to 0 when the delay falls below half of the threshold.
+	drainStartRate float64
+	// videoIdleAt is when video stops counting as active.
+	videoIdleAt time.Duration
 }
 
 // NewEstimator returns the estimator of a new route. Each argument may be 0 for its default.
 func NewEstimator(startRate, maxRate wire.Bitrate, roundTrip time.Duration) *Estimator {
 	estimator := &Estimator{
-		maxRate:        float64(cmp.Or(maxRate, unlimitedRate)),
-		roundTrip:      cmp.Or(roundTrip, defaultRoundTrip),
-		emptyLoopCount: math.Inf(1),
-		depthScale:     1,
+		controlState: controlState{emptyLoopCount: math.Inf(1), depthScale: 1, burstScale: 1},
+		maxRate:      float64(cmp.Or(maxRate, unlimitedRate)),
+		flight:       flightTracker{roundTrip: cmp.Or(roundTrip, defaultRoundTrip)},
 	}
-	estimator.setRate(float64(cmp.Or(startRate, defaultStartRate)))
+	estimator.setRate(float64(min(cmp.Or(startRate, maxStartRate), maxStartRate)))
 	return estimator
 }
 
@@ -132,138 +125,127 @@ func NewEstimator(startRate, maxRate wire.Bitrate, roundTrip time.Duration) *Est
 func (e *Estimator) GetRate() wire.Bitrate { return wire.Bitrate(e.rate) }
 
 // GetRoundTrip returns the smoothed round-trip time, queueing included.
-func (e *Estimator) GetRoundTrip() time.Duration { return e.roundTrip }
+func (e *Estimator) GetRoundTrip() time.Duration { return e.flight.roundTrip }
 
 // GetLossRatio returns the recent share of packets lost.
 func (e *Estimator) GetLossRatio() float64 { return e.loss.recent.getRatio() }
 
 // ReportReceived updates the estimate. The samples must have left through this estimator.
 func (e *Estimator) ReportReceived(now time.Duration, report Report) {
-	var newest Sample
-	for _, sample := range report.Samples {
-		if sample.endOffset > newest.endOffset {
-			newest = sample
-		}
-	}
-	if newest.endOffset <= e.reportedOffset {
+	newest := report.findNewestSample()
+	if newest.endOffset <= e.flight.reportedOffset {
 		return
 	}
-	followsOutage := e.getSilence(now) > outageSilence
-	elapsed := min(now-e.reportedAt, MaxReportInterval)
-	e.updateRoundTrip(now - newest.SentAt - (report.SentAt - newest.ArrivedAt))
-	e.reportedOffset, e.reportedAt, e.reportDueAt = newest.endOffset, now, now+MaxReportInterval
-	e.delay.addSamples(now, report.Samples, e.depthScale)
-	e.delivery.addSample(newest)
-	e.depthScale = min(e.depthScale+elapsed.Seconds()/depthRecoveryTime.Seconds(), 1)
-	if !followsOutage {
-		e.respondToLoss(e.loss.addReport(now, report, newest.SentAt, e.delay.rawQueueDelay > minThreshold))
-	}
-	e.respondToDelay(now, elapsed)
-}
-
-func (e *Estimator) updateRoundTrip(sample time.Duration) {
-	if e.delivery.isEmpty() {
-		e.roundTrip = max(sample, 0)
-	}
-	e.roundTrip += (max(sample, 0) - e.roundTrip) / 4
-}
-
-// respondToLoss lowers the rate by the share of packets that congestion dropped.
-func (e *Estimator) respondToLoss(congestionLoss float64) {
-	if congestionLoss == 0 {
-		return
-	}
-	e.setRate(e.rate * max((1-congestionLoss)*(1-baseGrowth), minLossGain))
-	e.emptyLoopCount = 0
-	if e.delay.queueDelay < 2*e.getThreshold() {
-		e.depthScale = max(e.depthScale*minLossGain, minDepthScale)
-	}
-}
-
-func (e *Estimator) respondToDelay(now, elapsed time.Duration) {
-	deliveryRate, isMeasured := e.delivery.getRate()
+	followsOutage := e.flight.getSilence(now) > outageSilence
+	elapsed := min(now-e.flight.reportedAt, MaxReportInterval)
+	e.flight.recordReport(now, report.SentAt, newest)
+	e.delay.addSamples(elapsed, report.Samples)
+	deliveryRate, isMeasured := e.delivery.addSample(newest)
 	if !isMeasured {
 		return
 	}
-	deliveryRate *= 1 - e.loss.congestionLoss
-	threshold, loopDelay := e.getThreshold(), e.getLoopDelay()
-	hasQueue := e.delay.queueDelay > threshold/2
-	switch {
-	case e.delay.queueDelay > threshold || e.draining && hasQueue:
-		if !e.draining {
-			e.delay.startDrain(now)
-		}
-		e.draining, e.emptyLoopCount = true, 0
-		e.setRate(deliveryRate * max(1-e.delay.queueDelay.Seconds()/(drainLoopCount*loopDelay.Seconds()), minDrainGain))
-		e.delay.checkDrain(now, loopDelay)
-	case e.draining:
-		e.draining = false
-		e.setRate(max(e.rate, deliveryRate*(1-baseGrowth)))
-	default:
-		e.growRate(deliveryRate, elapsed.Seconds()/loopDelay.Seconds(), hasQueue)
+	e.meanDeliveryRate += (deliveryRate - e.meanDeliveryRate) * divideDurations(elapsed, meanDeliveryPeriod)
+	e.depthScale = min(e.depthScale+divideDurations(elapsed, depthRecoveryTime), 1)
+	e.burstScale = min(e.burstScale+divideDurations(elapsed, burstRecoveryTime), 1)
+	if !followsOutage {
+		counts := lossCounter{float64(report.PacketCount), float64(report.LostPacketCount)}
+		e.respondToLoss(e.loss.addReport(now, counts, newest.SentAt), deliveryRate)
+	}
+	e.respondToDelay(now, elapsed, deliveryRate)
+}
+
+func (e *Estimator) respondToLoss(verdict lossVerdict, deliveryRate float64) {
+	switch verdict {
+	case verdictExcessive:
+		e.beforeLossTest = e.controlState
+		e.lowerRate(min(e.rate, deliveryRate) * max(lossGain*(1-e.loss.getExcessRatio()), minLossGain))
+	case verdictPersistent:
+		e.lowerRate(e.rate * persistentLossGain)
+	case verdictRandom:
+		e.controlState = e.beforeLossTest
+	case verdictCongestion:
+		e.meanDeliveryRate = e.rate
 	}
 }
 
-// growRate raises the rate for loopCount loop delays, but never far above what was delivered.
-func (e *Estimator) growRate(deliveryRate, loopCount float64, hasQueue bool) {
-	headroom := min(overshootBudget.Seconds()/e.getLoopDelay().Seconds(), maxHeadroom)
-	growth := baseGrowth
-	if !hasQueue {
-		e.emptyLoopCount += loopCount
-		growth = min(growth*math.Exp2(max(e.emptyLoopCount-cautiousLoopCount, 0)), 1)
+// lowerRate responds to an overflow, whose queueing delay shows the depth of the queue.
+func (e *Estimator) lowerRate(rate float64) {
+	e.setRate(rate)
+	e.emptyLoopCount = 0
+	if e.delay.queueDelay > minThreshold {
+		e.depthScale = min(max(divideDurations(e.delay.queueDelay, deepQueueDelay), e.depthScale/2, minDepthScale), 1)
+	} else {
+		e.burstScale = max(e.burstScale/2, minBurstScale)
 	}
+}
+
+func (e *Estimator) respondToDelay(now, elapsed time.Duration, deliveryRate float64) {
+	threshold, isDraining := e.getThreshold(now), e.drainStartRate > 0
+	switch {
+	case e.delay.queueDelay > threshold || isDraining && e.delay.queueDelay > threshold/2:
+		e.drainQueue(now, deliveryRate)
+	case isDraining:
+		e.drainStartRate = 0
+		e.setRate(max(e.rate, deliveryRate*drainExitGain))
+	case !e.loss.isTesting():
+		e.growRate(now, elapsed, deliveryRate)
+	}
+}
+
+// drainQueue sets the rate that would empty the queue in one loop delay.
+func (e *Estimator) drainQueue(now time.Duration, deliveryRate float64) {
+	if e.drainStartRate == 0 {
+		e.drainStartRate, e.emptyLoopCount = deliveryRate, 0
+		e.delay.startObservation(now)
+	}
+	loopDelay := e.flight.getLoopDelay()
+	e.setRate(deliveryRate * max(1-divideDurations(e.delay.queueDelay, loopDelay), minDrainGain))
+	e.delay.checkDrain(now, loopDelay, !e.loss.isTesting() && e.rate < e.drainStartRate*rebaseRateShare)
+}
+
+// growRate raises the rate, but never far above what was delivered.
+func (e *Estimator) growRate(now, elapsed time.Duration, deliveryRate float64) {
+	loopDelay := e.flight.getLoopDelay()
+	loopCount := divideDurations(elapsed, loopDelay)
+	growth := baseGrowth + additiveGrowth*e.getSlowness()
+	if emptiness := 1 - divideDurations(e.delay.queueDelay, e.getThreshold(now)/2); emptiness >= 0 {
+		e.emptyLoopCount += loopCount
+		probingGrowth := growth * math.Exp2(max(e.emptyLoopCount-cautiousLoopCount, 0))
+		returnGrowth := returnGain * (returnShare*e.meanDeliveryRate/e.rate - 1)
+		noiseGrowth := noiseGrowthGain * emptiness * divideDurations(e.getNoiseMargin(now), loopDelay)
+		growth = min(max(probingGrowth, returnGrowth, noiseGrowth), e.depthScale*e.depthScale*e.depthScale)
+	}
+	headroom := min(divideDurations(overshootBudget, loopDelay), maxHeadroom)
 	e.setRate(max(e.rate, min(e.rate*(1+growth*loopCount), deliveryRate*(1+headroom))))
 }
 
 func (e *Estimator) setRate(rate float64) { e.rate = min(max(rate, minRate), e.maxRate) }
 
-func (e *Estimator) getThreshold() time.Duration {
-	scale := math.Sqrt(referenceRate / max(e.rate, referenceRate/4))
-	return scaleDuration(minThreshold+scaleDuration(scaledThreshold, scale), e.depthScale)
+// getSlowness returns referenceRate divided by the rate, at most 4.
+func (e *Estimator) getSlowness() float64 { return min(referenceRate/e.rate, 4) }
+
+func (e *Estimator) getThreshold(now time.Duration) time.Duration {
+	return scaleDuration(e.getSteadyThreshold()+e.getNoiseMargin(now), e.depthScale)
 }
 
-func (e *Estimator) getLoopDelay() time.Duration { return e.roundTrip + MaxReportInterval }
+// getSteadyThreshold returns the threshold for a link of constant capacity with a deep queue.
+func (e *Estimator) getSteadyThreshold() time.Duration {
+	return minThreshold + scaleDuration(scaledThreshold, math.Sqrt(e.getSlowness()))
+}
 
-// getSilence returns how long a report has been overdue.
-func (e *Estimator) getSilence(now time.Duration) time.Duration {
-	if e.sentOffset == e.reportedOffset {
+// getNoiseMargin returns the queue that keeps a fluctuating link busy. Video
+// would pay for it with late frames, so only files alone get it.
+func (e *Estimator) getNoiseMargin(now time.Duration) time.Duration {
+	if now < e.videoIdleAt {
 		return 0
 	}
-	return max(now-e.reportDueAt, 0)
-}
-
-// isWindowFull reports whether more bytes in flight would only wait in a queue.
-func (e *Estimator) isWindowFull() bool {
-	duration := max(e.roundTrip-e.delay.queueDelay, 0) + MaxReportInterval + windowMargin
-	return float64(e.sentOffset-e.reportedOffset) > e.rate/8*duration.Seconds()
-}
-
-// forgetInFlight stops waiting for reports of everything sent so far.
-func (e *Estimator) forgetInFlight() {
-	e.reportedOffset, e.framesEndAt = e.sentOffset, 0
-	e.delivery.clearSamples()
-}
-
-func (e *Estimator) recordDatagram(now time.Duration, size int) Departure {
-	if e.sentOffset == e.reportedOffset {
-		e.reportDueAt = now + e.getLoopDelay()
-	}
-	e.sentOffset += int64(size)
-	return Departure{SentAt: now, endOffset: e.sentOffset}
-}
-
-func (e *Estimator) recordFrame(now time.Duration, size int) Departure {
-	departure := e.recordDatagram(now, size)
-	duration := getSendDuration(size, e.rate)
-	e.framesEndAt = min(max(e.framesEndAt, now), now+overshootBudget) + duration
-	departure.serialization = e.framesEndAt - now
-	return departure
-}
-
-func getSendDuration(size int, rate float64) time.Duration {
-	return scaleDuration(time.Second, float64(size)*8/rate)
+	return e.delay.getNoiseMargin(e.getSteadyThreshold())
 }
 
 func scaleDuration(duration time.Duration, factor float64) time.Duration {
 	return time.Duration(float64(duration) * factor)
+}
+
+func divideDurations(dividend, divisor time.Duration) float64 {
+	return float64(dividend) / float64(divisor)
 }

@@ -6,15 +6,19 @@ import (
 )
 
 const (
-	// minRoundPacketCount is the least number of packets from which a loss ratio is judged.
-	minRoundPacketCount = 40
 	// lossMemoryPacketCount is the number of packets over which loss ratios are averaged.
 	lossMemoryPacketCount = 600
-	// toleratedLossRatio is the least random loss that every path is assumed to have.
-	toleratedLossRatio = 0.01
-	// lossDeviationCount is how many standard deviations of independent loss are
-	// still random. It is high because losses come in bursts.
-	lossDeviationCount = 5
+	// minRandomLossRatio is assumed on every route. More than maxRandomLossRatio is never accepted as random.
+	minRandomLossRatio = 0.01
+	maxRandomLossRatio = 0.5
+	// Loss is excessive if it exceeds the expected count by lossDeviationCount
+	// standard deviations plus one burst of lossBurstCount packets.
+	lossDeviationCount = 4
+	lossBurstCount     = 7
+	// A test lowers the rate testDecreaseCount times and lasts minTestDuration, in
+	// which the other flows of an overloaded link notice the loss too.
+	testDecreaseCount = 3
+	minTestDuration   = 1500 * time.Millisecond
 )
 
 // lossCounter counts packets. The counts are fractional because old packets fade out.
@@ -22,44 +26,86 @@ type lossCounter struct{ packetCount, lostCount float64 }
 
 func (c *lossCounter) getRatio() float64 { return c.lostCount / max(c.packetCount, 1) }
 
-// mergeCounts adds other and scales the result down to lossMemoryPacketCount.
-func (c *lossCounter) mergeCounts(other lossCounter) {
-	scale := min(lossMemoryPacketCount/(c.packetCount+other.packetCount), 1)
-	c.packetCount, c.lostCount = (c.packetCount+other.packetCount)*scale, (c.lostCount+other.lostCount)*scale
+// addCounts adds other and scales the result down to lossMemoryPacketCount.
+func (c *lossCounter) addCounts(other lossCounter) {
+	packetCount, lostCount := c.packetCount+other.packetCount, c.lostCount+other.lostCount
+	scale := lossMemoryPacketCount / max(packetCount, lossMemoryPacketCount)
+	c.packetCount, c.lostCount = packetCount*scale, lostCount*scale
 }
 
-// lossClassifier separates congestion loss from random loss by experiment: loss
-// that remains after the rate was lowered, and without a queue, is random.
+// lossVerdict is what a report's losses mean for the rate.
+type lossVerdict uint8
+
+const (
+	verdictNone lossVerdict = iota
+	// verdictExcessive starts a test: the loss is above the route's random loss.
+	verdictExcessive
+	// verdictPersistent continues it: the last decrease did not remove the loss.
+	verdictPersistent
+	// verdictRandom ends it: the loss does not depend on the rate.
+	verdictRandom
+	// verdictCongestion ends it: the loss stopped at the lower rate.
+	verdictCongestion
+)
+
+// lossClassifier separates congestion loss from random loss by a test: loss that
+// remains through several decreases of the rate is random.
 type lossClassifier struct {
-	recent, random, round lossCounter
-	// congestionLoss is the share of the last round's packets lost beyond random loss.
-	congestionLoss float64
-	// loweredAt is when loss last lowered the rate. Packets sent before are not judged.
-	loweredAt time.Duration
+	// recent covers all packets, test those of the test in progress, and round
+	// those since the last verdict.
+	recent, test, round lossCounter
+	randomRatio         float64
+	// The test has lowered the rate decreaseCount times, last at loweredAt.
+	decreaseCount            int
+	testStartedAt, loweredAt time.Duration
 }
 
-// addReport returns the share of packets lost to congestion if the report ends a
-// round, and otherwise 0. sentAt is when the report's newest packet was sent.
-func (c *lossClassifier) addReport(now time.Duration, report Report, sentAt time.Duration, hasQueue bool) float64 {
-	counts := lossCounter{float64(report.PacketCount), float64(report.LostPacketCount)}
-	c.recent.mergeCounts(counts)
-	if c.congestionLoss > 0 && sentAt < c.loweredAt+MaxReportInterval/2 {
-		return 0
+func (c *lossClassifier) isTesting() bool { return c.decreaseCount > 0 }
+
+// getExcessRatio returns the share of packets that the test attributes to congestion.
+func (c *lossClassifier) getExcessRatio() float64 {
+	return max(c.test.getRatio()-c.randomRatio, 0) / (1 - c.randomRatio)
+}
+
+// addReport takes the counts of a report whose newest packet was sent at sentAt.
+func (c *lossClassifier) addReport(now time.Duration, counts lossCounter, sentAt time.Duration) lossVerdict {
+	c.recent.addCounts(counts)
+	if c.isTesting() && sentAt < c.loweredAt+MaxReportInterval/2 {
+		// The report's packets left at the rate before the decrease.
+		return verdictNone
 	}
-	c.round = lossCounter{c.round.packetCount + counts.packetCount, c.round.lostCount + counts.lostCount}
-	if c.round.packetCount < minRoundPacketCount {
-		return 0
+	if c.round.addCounts(counts); c.isTesting() {
+		return c.continueTest(now)
 	}
-	round, followsDecrease := c.round, c.congestionLoss > 0
-	c.round, c.congestionLoss = lossCounter{}, 0
-	randomRatio := max(c.random.getRatio(), toleratedLossRatio)
-	expectedCount := randomRatio * round.packetCount
-	isExcessive := round.lostCount > expectedCount+lossDeviationCount*math.Sqrt(expectedCount*(1-randomRatio))+1
-	if round.getRatio() < randomRatio || !hasQueue && (followsDecrease || !isExcessive) {
-		c.random.mergeCounts(round)
+	if c.round.packetCount >= lossMemoryPacketCount/2 {
+		c.randomRatio = min(c.randomRatio, 2*c.round.getRatio())
 	}
-	if isExcessive {
-		c.congestionLoss, c.loweredAt = (round.getRatio()-randomRatio)/(1-randomRatio), now
+	expectedCount := max(c.randomRatio, minRandomLossRatio) * c.round.packetCount
+	if c.round.lostCount <= expectedCount+lossDeviationCount*math.Sqrt(expectedCount)+lossBurstCount {
+		return verdictNone
 	}
-	return c.congestionLoss
+	c.test, c.round, c.decreaseCount, c.testStartedAt, c.loweredAt = c.round, lossCounter{}, 1, now, now
+	return verdictExcessive
+}
+
+func (c *lossClassifier) continueTest(now time.Duration) lossVerdict {
+	testRatio, round := c.test.getRatio(), c.round
+	if round.packetCount*testRatio < lossBurstCount {
+		return verdictNone
+	}
+	c.round = lossCounter{}
+	c.test.addCounts(round)
+	verdict := verdictCongestion
+	switch {
+	case round.getRatio() < (c.randomRatio+testRatio)/2:
+	case c.decreaseCount < testDecreaseCount || round.getRatio() > maxRandomLossRatio:
+		c.decreaseCount, c.loweredAt = c.decreaseCount+1, now
+		return verdictPersistent
+	case now-c.testStartedAt < minTestDuration:
+		return verdictNone
+	default:
+		c.randomRatio, verdict = min(c.test.getRatio(), maxRandomLossRatio), verdictRandom
+	}
+	c.decreaseCount = 0
+	return verdict
 }

@@ -98,6 +98,7 @@ func BenchmarkBulk(b *testing.B) {
 		{"5M-100ms-30%", buildLink(5*mbps, 100*time.Millisecond, 0.3)},
 		{"200k-100ms-1%", linkConfig{capacity: 200 * kbps, queueSize: 250_000, delay: 50 * time.Millisecond, lossRatio: 0.01}},
 		{"10M-queue10ms", linkConfig{capacity: 10 * mbps, queueSize: 12_500, delay: 30 * time.Millisecond}},
+		{"5M-jitter50ms", linkConfig{capacity: 5 * mbps, queueSize: 500_000, delay: 30 * time.Millisecond, jitter: 50 * time.Millisecond}},
 		{"5M-jitter100ms", linkConfig{capacity: 5 * mbps, queueSize: 500_000, delay: 30 * time.Millisecond, jitter: 100 * time.Millisecond}},
 		{"5M-reorder20%", linkConfig{capacity: 5 * mbps, queueSize: 500_000, delay: 30 * time.Millisecond, reorderRatio: 0.2, reorderDelay: 50 * time.Millisecond}},
 		{"cellular", cellularLink},
@@ -163,8 +164,11 @@ func measureSite(s *simulation, config linkConfig, sessionCount, uploadCount int
 	for _, camera := range cameras {
 		camera.videoTotals, camera.session.expert.savedSize, shared.up.sentSize = videoTotals{}, 0, 0
 	}
-	s.advanceTime(duration)
 	result, videoSize, savedSize := metrics{"%fresh-min": 100}, 0, 0
+	s.scheduleEvery(20*time.Millisecond, func() {
+		result["file-gap-ms"] = max(result["file-gap-ms"], convertToMilliseconds(cameras[sessionCount-1].session.field.getStallDuration()))
+	})
+	s.advanceTime(duration)
 	for _, camera := range cameras {
 		result["%fresh-min"] = min(result["%fresh-min"], camera.getFreshPercent())
 		result["frame-p95-ms"] = max(result["frame-p95-ms"], convertToMilliseconds(getPercentile(camera.delays, 95)))
@@ -177,6 +181,12 @@ func measureSite(s *simulation, config linkConfig, sessionCount, uploadCount int
 }
 
 func BenchmarkSite(b *testing.B) {
+	narrow, jittery, lossy := cellularLink, cellularLink, cellularLink
+	narrow.capacity, jittery.jitter, lossy.lossRatio = 1*mbps, 80*time.Millisecond, 0.3
+	runSeeds(b, "loss30%-1video-1file", func(s *simulation) metrics { return measureSite(s, lossy, 1, 1) })
+	runSeeds(b, "1M-1video-0file", func(s *simulation) metrics { return measureSite(s, narrow, 1, 0) })
+	runSeeds(b, "1M-4video-0file", func(s *simulation) metrics { return measureSite(s, narrow, 4, 0) })
+	runSeeds(b, "jitter80ms-1video-1file", func(s *simulation) metrics { return measureSite(s, jittery, 1, 1) })
 	for _, row := range []struct {
 		name string
 		link linkConfig
@@ -330,6 +340,43 @@ func measureDelayStep(s *simulation) metrics {
 	return metrics{"%saved": session.measureSavedPercent(20*time.Second, cellularLink.capacity)}
 }
 
+// measureRecovery ends a blackout of a site with four sessions, two of which send a file.
+// It returns the worst session's time to a fresh frame and its fresh share of the next 4 s.
+func measureRecovery(s *simulation, config linkConfig, recoverSession func(*session)) metrics {
+	shared := s.newRoute(config)
+	var cameras []*camera
+	for range 2 {
+		cameras = append(cameras, s.newSession(shared).startCamera(), s.startUpload(shared).startCamera())
+	}
+	s.advanceTime(20 * time.Second)
+	shared.setDown(true)
+	s.advanceTime(3*time.Second + s.drawDuration(7*time.Second))
+	shared.setDown(false)
+	start := s.now
+	for _, camera := range cameras {
+		camera.videoTotals = videoTotals{}
+		recoverSession(camera.session)
+	}
+	s.advanceUntil(time.Minute, func() bool { return !slices.ContainsFunc(cameras, func(c *camera) bool { return c.freshCount == 0 }) })
+	result := metrics{"fresh-seconds": (s.now - start).Seconds(), "%fresh-min": 100}
+	for _, camera := range cameras {
+		camera.videoTotals = videoTotals{}
+	}
+	s.advanceTime(4 * time.Second)
+	for _, camera := range cameras {
+		result["%fresh-min"] = min(result["%fresh-min"], camera.getFreshPercent())
+		result["frame-max-ms"] = max(result["frame-max-ms"], convertToMilliseconds(getPercentile(camera.delays, 100)))
+	}
+	return result
+}
+
+func BenchmarkRecovery(b *testing.B) {
+	runSeeds(b, "cellular-same-path", func(s *simulation) metrics { return measureRecovery(s, cellularLink, (*session).advanceEpoch) })
+	runSeeds(b, "cellular-new-path", func(s *simulation) metrics { return measureRecovery(s, cellularLink, (*session).restartPath) })
+	runSeeds(b, "geo-same-path", func(s *simulation) metrics { return measureRecovery(s, geoLink, (*session).advanceEpoch) })
+	runSeeds(b, "geo-new-path", func(s *simulation) metrics { return measureRecovery(s, geoLink, (*session).restartPath) })
+}
+
 func BenchmarkChange(b *testing.B) {
 	runSeeds(b, "move-60ms", func(s *simulation) metrics { return measureMove(s, 60*time.Millisecond) })
 	runSeeds(b, "move-600ms", func(s *simulation) metrics { return measureMove(s, 600*time.Millisecond) })
@@ -344,14 +391,16 @@ func BenchmarkChange(b *testing.B) {
 func BenchmarkRelay(b *testing.B) {
 	runSeeds(b, "100M-queue50ms", func(s *simulation) metrics {
 		const duration = 20 * time.Second
-		relay := s.newRoute(linkConfig{capacity: 100 * mbps, queueSize: 625_000, delay: 40 * time.Millisecond})
+		relay := s.newRoute(linkConfig{capacity: 100 * mbps, queueSize: 625_000})
 		addSessions := func() (cameras []*camera) {
 			for index := range 50 {
 				start := s.newSession
 				if index%4 == 0 {
 					start = s.startUpload
 				}
-				cameras = append(cameras, start(relay).startCamera())
+				access := s.newRoute(leoLink)
+				access.up.next = relay.up
+				cameras = append(cameras, start(access).startCamera())
 				s.advanceTime(40 * time.Millisecond)
 			}
 			return cameras

@@ -110,6 +110,8 @@ type queuedPacket struct {
 type link struct {
 	linkConfig
 	simulation *simulation
+	// next, if set, is a second link that packets cross after this one.
+	next       *link
 	queue      []queuedPacket
 	queuedSize int
 	// traceOffset counts the trace's bytes that are used or have expired.
@@ -128,6 +130,9 @@ func (l *link) sendPacket(payloadSize int, deliver func()) {
 	l.sentSize += size
 	if l.down || l.maxPacketSize > 0 && size > l.maxPacketSize || !l.enqueuePacket(size) || l.drawLoss() {
 		return
+	}
+	if final := deliver; l.next != nil {
+		deliver = func() { l.next.sendPacket(payloadSize, final) }
 	}
 	l.arrivalAt = max(l.arrivalAt, l.freeAt+l.delay+l.simulation.drawDuration(l.jitter))
 	arrivalAt := l.arrivalAt

@@ -63,8 +63,10 @@ func (s *session) advanceEpoch() {
 func (s *session) crashPeer(peer *peer) {
 	s.requireNoError(peer.disk.Crash())
 	peer.startInstance()
-	s.switchRoute(s.getRoute())
+	s.restartPath()
 }
+
+func (s *session) restartPath() { s.switchRoute(s.getRoute()) }
 
 // sendFile sends pseudo-random content. A chunkSize below wire.ChunkSize scales nominalSize down.
 func (s *session) sendFile(sender *peer, nominalSize, chunkSize int) wire.TransferID {
