@@ -99,3 +99,15 @@ One run of each version, side by side: the regional flap with 400 sessions at a 
 | Healthy share of affected sessions, p1 | 0.87 | 0.98 |
 | Save gap, p99 | 8.1 s | 4.2 s |
 | Saved rate, p50 | 1,087 kbit/s | 1,789 kbit/s |
+
+The worst remaining freezes were at satellite sites with four sessions that moved to a relay together. Their
+joint growth queued 350 ms, parity was off on the new path, and one retransmission then made frames stale.
+With 240 such sessions, one run each:
+
+| Option | Excess freeze, p90 | p99 |
+|---|---|---|
+| Before | 2.0 s | 4.2 s |
+| A new route reports 1% loss, which turns parity on | 1.9 s | 2.4 s |
+| And video grows half as far ahead above a round trip of 400 ms (chosen) | 1.0 s | 2.1 s |
+
+The tables in the earlier sections precede these two changes.

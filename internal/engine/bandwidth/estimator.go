@@ -39,6 +39,9 @@ const (
 	scaledThreshold = 60 * time.Millisecond
 	// overshootBudget is the queueing delay that growth may add before feedback shows it.
 	overshootBudget = 250 * time.Millisecond
+	// Above longRoundTrip, video halves that budget: a retransmitted frame would
+	// otherwise be stale when several flows of a site grow together.
+	longRoundTrip = 400 * time.Millisecond
 	// deepQueueDelay is the queue depth that the unscaled threshold and growth need to avoid loss.
 	deepQueueDelay = 200 * time.Millisecond
 	// depthRecoveryTime and burstRecoveryTime are how long the scales of controlState
@@ -127,8 +130,15 @@ func (e *Estimator) GetRate() wire.Bitrate { return wire.Bitrate(e.rate) }
 // GetRoundTrip returns the smoothed round-trip time, queueing included.
 func (e *Estimator) GetRoundTrip() time.Duration { return e.flight.roundTrip }
 
-// GetLossRatio returns the recent share of packets lost.
-func (e *Estimator) GetLossRatio() float64 { return e.loss.recent.getRatio() }
+// GetLossRatio returns the recent share of packets lost. A new route counts as
+// lossy, so that the transport protects the first seconds of a recovery.
+func (e *Estimator) GetLossRatio() float64 {
+	recent := e.loss.recent
+	if recent.packetCount < lossMemoryPacketCount/2 {
+		return max(recent.getRatio(), minRandomLossRatio)
+	}
+	return math.Round(recent.lostCount) / recent.packetCount
+}
 
 // ReportReceived updates the estimate. The samples must have left through this estimator.
 func (e *Estimator) ReportReceived(now time.Duration, report Report) {
@@ -216,6 +226,9 @@ func (e *Estimator) growRate(now, elapsed time.Duration, deliveryRate float64) {
 		growth = min(max(probingGrowth, returnGrowth, noiseGrowth), e.depthScale*e.depthScale*e.depthScale)
 	}
 	headroom := min(divideDurations(overshootBudget, loopDelay), maxHeadroom)
+	if now < e.videoIdleAt && e.flight.roundTrip-e.delay.queueDelay > longRoundTrip {
+		headroom /= 2
+	}
 	e.setRate(max(e.rate, min(e.rate*(1+growth*loopCount), deliveryRate*(1+headroom))))
 }
 
