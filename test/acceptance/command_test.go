@@ -42,14 +42,15 @@ func testCommandCrashes(t *testing.T, size int64) {
 	startedAt := time.Now()
 	firstSender, firstReceiver := s.startSender(source), s.startReceiver()
 
-	savedBytes := s.waitForSavedBytes(size / 8)
-	firstSender.kill()
-	sender := s.startSender(source, "--end-session")
-
-	savedAtReceiverCrash := s.waitForSavedBytes(3 * size / 8)
+	// The receiver crashes first, because its crash also loses unsaved bytes, which the running sender must resend.
+	savedAtReceiverCrash := s.waitForSavedBytes(size / 8)
 	firstReceiver.kill()
 	require.Empty(t, listVisibleFiles(t, s.outputDirectory))
 	receiver := s.startReceiver()
+
+	savedAtSenderCrash := s.waitForSavedBytes(3 * size / 8)
+	firstSender.kill()
+	sender := s.startSender(source, "--end-session")
 
 	require.Less(t, s.waitForSavedBytes(5*size/8), size)
 	killShardLeader(t, s.cluster, s.id)
@@ -59,7 +60,7 @@ func testCommandCrashes(t *testing.T, size int64) {
 	receiver.requireExit(0, "received "+filepath.Join(s.outputDirectory, "scan.bin"))
 	t.Logf("%d bytes in %s", size, time.Since(startedAt))
 	s.requireReceived("scan.bin", size)
-	require.LessOrEqual(t, sender.parseTransferredBytes(), size-savedBytes)
+	require.LessOrEqual(t, sender.parseTransferredBytes(), size-savedAtSenderCrash)
 	require.LessOrEqual(t, receiver.parseTransferredBytes(), size-savedAtReceiverCrash)
 	for _, p := range []*process{firstSender, sender, firstReceiver, receiver} {
 		t.Logf("%s: peak resident memory %.1f MB", p.command.Args[1], float64(p.peakResidentBytes.Load())/1e6)
