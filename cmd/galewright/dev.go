@@ -62,13 +62,14 @@ func printDevCluster(output io.Writer, cluster *localcluster.Cluster, directory 
 	}
 	fmt.Fprintf(output, "%-14s %s\n%-14s %s\n", "data and logs", directory, "token key", cluster.GetTokenKeyFlag())
 	sessionID := "dev-" + time.Now().Format("20060102-150405")
-	fmt.Fprintf(output, "\nTokens for the session %s:\n", sessionID)
-	for _, role := range []token.Role{token.RoleField, token.RoleExpert} {
+	fmt.Fprintf(output, "\nTo move a file through the session %s, run in two terminals:\n", sessionID)
+	commands := map[token.Role]string{token.RoleExpert: "receive inbox", token.RoleField: "send FILE"}
+	for _, role := range []token.Role{token.RoleExpert, token.RoleField} {
 		issued, err := keys.Issue(sessionID, role, time.Now(), devTokenLifetime)
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(output, "%-7s %s\n", role, issued)
+		fmt.Fprintf(output, "  galewright %s --url %s --token %s\n", commands[role], cluster.ListURLs()[0], issued)
 	}
 	_, err = fmt.Fprintln(output, "\nThe cluster is ready. Press Ctrl-C to stop it.")
 	return err

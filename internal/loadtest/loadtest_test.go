@@ -104,6 +104,7 @@ func runToEnd(t *testing.T, options Options) *Result {
 }
 
 func TestEventsReachPeersAndHistoryGivesSameReport(t *testing.T) {
+	t.Parallel()
 	var file bytes.Buffer
 	options := newOptions(t, faultScenario)
 	options.History = &file
@@ -130,6 +131,7 @@ func TestEventsReachPeersAndHistoryGivesSameReport(t *testing.T) {
 }
 
 func TestRemoteHostsNeedSecretAndEndWithRun(t *testing.T) {
+	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -158,6 +160,7 @@ func TestRemoteHostsNeedSecretAndEndWithRun(t *testing.T) {
 }
 
 func TestSessionsOnExistingClusterAreEndedAfterRun(t *testing.T) {
+	t.Parallel()
 	if !localcluster.HasLoopbackNetwork() {
 		t.Skip("relays and peers need different IP addresses")
 	}
