@@ -9,9 +9,11 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"runtime"
 	"slices"
 
 	"github.com/galewright/galewright/internal/clock"
+	"github.com/galewright/galewright/internal/relay/packetio"
 )
 
 // Defaults of the [Config] fields with the same names.
@@ -21,6 +23,9 @@ const (
 	DefaultMaxAllocations      = 16384
 	DefaultUnauthenticatedRate = 500
 )
+
+// workerRate is the egress in bits per second that keeps one core about half busy.
+const workerRate = 1_000_000_000
 
 // ErrInvalidConfig is wrapped by every error about a [Config] value.
 var ErrInvalidConfig = errors.New("relay: invalid configuration")
@@ -75,6 +80,9 @@ type Config struct {
 	// are exempt from UnauthenticatedRate. By default only public unicast peers are allowed.
 	TrustedNetworks []netip.Prefix
 
+	// Forwarding tunes UDP input and output. Its WorkerCount defaults to one for
+	// each Gbit/s of EgressLimit, up to the number of CPUs.
+	Forwarding packetio.Options
 	// Simulation is set by local clusters and tests only.
 	Simulation Simulation
 	// Logger defaults to discarding.
@@ -103,6 +111,8 @@ func (c *Config) applyDefaults() {
 		c.Addresses[index].Advertised = cmp.Or(address.Advertised, address.Listen.Addr())
 	}
 	c.EgressLimit = cmp.Or(c.EgressLimit, DefaultEgressLimit)
+	workerCount := min(int((c.EgressLimit-1)/workerRate)+1, runtime.NumCPU())
+	c.Forwarding.WorkerCount = cmp.Or(c.Forwarding.WorkerCount, workerCount)
 	c.MaxPathRate = cmp.Or(c.MaxPathRate, DefaultMaxPathRate)
 	c.MaxAllocations = cmp.Or(c.MaxAllocations, DefaultMaxAllocations)
 	if c.MinPort != 0 && c.MinPort <= c.MaxPort {

@@ -6,7 +6,9 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
+	"hash"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,11 +26,14 @@ const (
 // this run of the relay. A nonce carries its unique issue time, which orders the
 // requests of successive clients on one address.
 type nonceIssuer struct {
-	secret       []byte
+	macs         sync.Pool // of keyed hash.Hash
 	lastIssuedAt atomic.Int64
 }
 
-func newNonceIssuer() *nonceIssuer { return &nonceIssuer{secret: []byte(rand.Text())} }
+func newNonceIssuer() *nonceIssuer {
+	secret := []byte(rand.Text())
+	return &nonceIssuer{macs: sync.Pool{New: func() any { return hmac.New(sha256.New, secret) }}}
+}
 
 func (n *nonceIssuer) issue(now time.Duration, client netip.AddrPort) stun.Nonce {
 	for {
@@ -52,7 +57,9 @@ func (n *nonceIssuer) verify(now time.Duration, client netip.AddrPort, nonce []b
 }
 
 func (n *nonceIssuer) computeMAC(timestamp []byte, client netip.AddrPort) []byte {
-	mac := hmac.New(sha256.New, n.secret)
+	mac := n.macs.Get().(hash.Hash)
+	defer n.macs.Put(mac)
+	mac.Reset()
 	mac.Write(timestamp)
 	mac.Write(client.AppendTo(nil))
 	return mac.Sum(nil)[:nonceMACSize]

@@ -74,7 +74,7 @@ func (s *Server) handleRequest(writer packetio.Writer, r *request) {
 		code = s.handleTURNRequest(r)
 	}
 	if code != codeDeferred && (r.path != nil || r.resumed || s.allowUnauthenticated(r)) {
-		s.transmit(writer, r.client, s.buildResponse(r, code))
+		s.sendResponse(writer, r, code)
 	}
 }
 
@@ -152,7 +152,7 @@ func (s *Server) allowUnauthenticated(r *request) bool {
 	return false
 }
 
-func (s *Server) buildResponse(r *request, code stun.ErrorCode) []byte {
+func (s *Server) sendResponse(writer packetio.Writer, r *request, code stun.ErrorCode) {
 	class := stun.ClassSuccessResponse
 	if code != codeSuccess {
 		class = stun.ClassErrorResponse
@@ -166,8 +166,13 @@ func (s *Server) buildResponse(r *request, code stun.ErrorCode) []byte {
 	if r.message.Contains(stun.AttrFingerprint) {
 		r.addToResponse(stun.Fingerprint)
 	}
-	header := []stun.Setter{stun.NewTransactionIDSetter(r.message.TransactionID), stun.NewType(r.message.Type.Method, class)}
-	return stun.MustBuild(append(header, r.responseAttributes...)...).Raw
+	response := messagePool.Get().(*stun.Message)
+	defer messagePool.Put(response)
+	response.Type, response.TransactionID = stun.NewType(r.message.Type.Method, class), r.message.TransactionID
+	if err := response.Build(r.responseAttributes...); err != nil {
+		panic(err) // All attributes are the relay's own.
+	}
+	s.transmit(writer, r.client, response.Raw)
 }
 
 // deferRequestLocked stores r until its reservation arrives. A retransmission

@@ -73,12 +73,16 @@ func Start(config Config) (*Server, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
+	engine, err := packetio.New(config.Forwarding)
+	if err != nil {
+		return nil, fmt.Errorf("relay: start forwarding: %w", err)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Server{
 		config:      config,
 		clock:       config.Simulation.Clock,
 		incarnation: rand.Uint64(),
-		engine:      packetio.NewPortable(),
+		engine:      engine,
 		nonces:      newNonceIssuer(),
 		replyLimit:  ratelimit.NewSourceLimiter(config.UnauthenticatedRate),
 		cancel:      cancel,

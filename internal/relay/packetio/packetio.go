@@ -52,3 +52,20 @@ type Engine interface {
 	// Close waits for running handlers. The caller closes all sockets first.
 	Close()
 }
+
+// Options tune the engine that [New] returns on Linux. The zero value enables every
+// technique. The Disable fields gain nothing in production: they exist to measure
+// each technique alone (journal/relay-forwarding.md), or to rule out a kernel fault.
+type Options struct {
+	// WorkerCount is the number of forwarding threads; at least one is started.
+	WorkerCount int
+	// Portable selects the engine of the other operating systems.
+	Portable bool
+	// DisableBatching passes one message per system call.
+	DisableBatching bool
+	// DisableSegmentation turns off UDP GSO.
+	DisableSegmentation bool
+	// DisableModeration wakes a worker for every packet, which saves up to 0.35 ms of
+	// delay and costs CPU time.
+	DisableModeration bool
+}

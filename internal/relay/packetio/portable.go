@@ -7,9 +7,9 @@ import (
 	"sync"
 )
 
-// NewPortable returns an engine on the standard library's sockets, with one
+// newPortable returns an engine on the standard library's sockets, with one
 // goroutine per socket and one system call per packet.
-func NewPortable() Engine { return &portableEngine{} }
+func newPortable() Engine { return &portableEngine{} }
 
 type portableEngine struct{ readers sync.WaitGroup }
 
