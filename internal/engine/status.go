@@ -89,7 +89,7 @@ func (e *Engine) explainOutage() wire.Reason {
 		return wire.Reason_ADMISSION_QUEUED
 	case r.sustained && e.now-r.unsustainedAt >= confirmationTimeout:
 		return wire.Reason_REGISTRY_UNAVAILABLE
-	case r.firstJoin && e.paths.sending == nil:
+	case r.firstJoin && (r.cause == wire.Reason_HEARTBEAT_STALLED || r.cause == wire.Reason_VIDEO_STALLED):
 		return wire.Reason_JOINING
 	default:
 		return r.cause
