@@ -59,6 +59,8 @@ type Config struct {
 	RatePerSecond float64
 	// Capacity is the most entries of each class, so no class displaces another.
 	Capacity int
+	// OnGrant, if set, is called once for each grant, for exact measurement of the rate.
+	OnGrant func(now time.Time) `json:"-"`
 }
 
 // Request asks for one admission.
@@ -102,6 +104,7 @@ func compareEntries(a, b *entry) int {
 // Queue is the budget and its waiting sessions. It is not safe for concurrent use.
 type Queue struct {
 	capacity int
+	onGrant  func(now time.Time)
 	bucket   bucket
 	// Every entry is in entries and in the list of its class, sorted by compareEntries.
 	entries             map[string]*entry
@@ -122,6 +125,7 @@ func NewQueue(config Config, now time.Time) (*Queue, error) {
 	}
 	return &Queue{
 		capacity: cmp.Or(config.Capacity, DefaultCapacity),
+		onGrant:  config.OnGrant,
 		bucket:   newBucket(rate, now),
 		entries:  make(map[string]*entry),
 	}, nil
@@ -167,6 +171,9 @@ func (q *Queue) Admit(now time.Time) []Grant {
 		q.lists[class] = q.lists[class][1:]
 		delete(q.entries, first.sessionID)
 		grants = append(grants, Grant{SessionID: first.sessionID, Class: class, Waited: now.Sub(first.since)})
+		if q.onGrant != nil {
+			q.onGrant(now)
+		}
 	}
 	return grants
 }
