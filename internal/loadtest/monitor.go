@@ -33,6 +33,8 @@ type sample struct {
 	// sentBytes has the nodes that answered.
 	sentBytes map[*localcluster.Node]int64
 	values    map[seriesKey]float64
+	// grantTimes has the time of each admission, on its node's clock.
+	grantTimes []time.Time
 }
 
 type seriesKey struct{ chart, name string }
@@ -133,13 +135,14 @@ func (m *monitor) replaceReading(name string, next reading) (reading, bool) {
 }
 
 func (s *sample) addNode(node *localcluster.Node, previous, next reading) {
-	// A shorter interval would report the token bucket's burst as a rate.
+	// A shorter interval would report a burst as a rate.
 	seconds := max(sampleInterval, next.takenAt.Sub(previous.takenAt)).Seconds()
 	s.sentBytes[node] = next.SentBytes - previous.SentBytes
 	if !node.IsRelay {
 		s.addUsage(HostSignaling, previous, next)
 		s.values[admissionSeries] += float64(next.AdmissionCount-previous.AdmissionCount) / seconds
 		s.values[resumeSeries] += float64(next.ResumeCount-previous.ResumeCount) / seconds
+		s.grantTimes = append(s.grantTimes, listNewTimes(previous.RecentGrantTimes, next.RecentGrantTimes)...)
 		s.values[queueSeries] += float64(next.QueueDepth)
 		return
 	}
@@ -179,9 +182,10 @@ func (m *monitor) listRecentSentBytes(nodes []*localcluster.Node) []int64 {
 // summarizeSamples returns the peaks and the series of samples, which start at time 0.
 func summarizeSamples(samples []*sample) *history.Summary {
 	summary := &history.Summary{}
+	var grantTimes []time.Time
 	valuesByKey := map[seriesKey][]float64{}
 	for index, sample := range samples {
-		summary.PeakAdmissionsPerSecond = max(summary.PeakAdmissionsPerSecond, sample.values[admissionSeries])
+		grantTimes = append(grantTimes, sample.grantTimes...)
 		summary.PeakResumesPerSecond = max(summary.PeakResumesPerSecond, sample.values[resumeSeries])
 		for key, value := range sample.values {
 			if valuesByKey[key] == nil {
@@ -191,6 +195,28 @@ func summarizeSamples(samples []*sample) *history.Summary {
 			valuesByKey[key][index] = value
 		}
 	}
+	summary.PeakAdmissionsPerSecond = float64(countPeakPerSecond(grantTimes))
 	slices.SortFunc(summary.Series, func(a, b history.Series) int { return strings.Compare(a.Chart+a.Name, b.Chart+b.Name) })
 	return summary
+}
+
+// listNewTimes returns the entries of next that are later than all of previous. Both are ascending.
+func listNewTimes(previous, next []time.Time) []time.Time {
+	for len(previous) > 0 && len(next) > 0 && !next[0].After(previous[len(previous)-1]) {
+		next = next[1:]
+	}
+	return next
+}
+
+// countPeakPerSecond returns the most instants in any half-open window of one second. It sorts instants.
+func countPeakPerSecond(instants []time.Time) (peak int) {
+	slices.SortFunc(instants, time.Time.Compare)
+	first := 0
+	for last, instant := range instants {
+		for instant.Sub(instants[first]) >= time.Second {
+			first++
+		}
+		peak = max(peak, last-first+1)
+	}
+	return peak
 }

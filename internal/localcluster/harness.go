@@ -8,7 +8,10 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/galewright/galewright/internal/admission"
 	"github.com/galewright/galewright/internal/loadtest/netem"
@@ -25,6 +28,9 @@ import (
 
 // shardsPerNode is the default of the signaling command.
 const shardsPerNode = 2
+
+// grantRetention lets a caller that reads the statistics each second miss a few readings.
+const grantRetention = 5 * time.Second
 
 // NodeProgram is the process of one node: a production node inside the harness.
 var NodeProgram = &subprocess.Program{Name: "harness-node", NewService: func() any { return &harness{} }}
@@ -48,6 +54,10 @@ type harness struct {
 	losses         atomic.Pointer[[]EndpointLoss]
 	// sentBytes counts what a signaling node writes to its connections.
 	sentBytes atomic.Int64
+
+	// grantMutex protects grantTimes, which is ascending.
+	grantMutex sync.Mutex
+	grantTimes []time.Time
 }
 
 // Start starts the node.
@@ -112,7 +122,7 @@ func (h *harness) startSignaling(spec NodeSpec, nodeTLS *tls.Config, dial mesh.D
 		Directory: spec.Directory, FS: volatilefs.New(),
 		ClientListener: listeners[0], MeshListener: listeners[1], RelayListener: listeners[2],
 		ClientURL: endpoint.getClientURL(), Keys: keys, Dial: dial, NodeTLS: nodeTLS, Logger: slog.Default(),
-		Policy: signaling.Policy{Admission: admission.Config{RatePerSecond: spec.Settings.AdmissionPerSecond}},
+		Policy: signaling.Policy{Admission: admission.Config{RatePerSecond: spec.Settings.AdmissionPerSecond, OnGrant: h.recordGrant}},
 	})
 	if err == nil {
 		go func() {
@@ -174,7 +184,19 @@ func (h *harness) GetStats(_ subprocess.Empty, stats *Stats) error {
 	current := h.signaling.GetStats()
 	stats.Ready, stats.ResumeCount = h.signaling.IsReady(), int64(current.GetGateway().GetResumes())
 	stats.AdmissionCount, stats.QueueDepth = int64(current.GetLeader().GetAdmissions()), int64(current.GetLeader().GetQueueDepth())
+	h.grantMutex.Lock()
+	defer h.grantMutex.Unlock()
+	stats.RecentGrantTimes = slices.Clone(h.grantTimes)
 	return nil
+}
+
+func (h *harness) recordGrant(now time.Time) {
+	h.grantMutex.Lock()
+	defer h.grantMutex.Unlock()
+	for len(h.grantTimes) > 0 && now.Sub(h.grantTimes[0]) > grantRetention {
+		h.grantTimes = h.grantTimes[1:]
+	}
+	h.grantTimes = append(h.grantTimes, now)
 }
 
 // InspectSession implements [Node.InspectSession].
