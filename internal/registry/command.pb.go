@@ -20,7 +20,11 @@ type Command struct {
 	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"formatVersion,omitempty"`
 	// The proposer's Unix time, for display only.
 	TimeMs int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"timeMs,omitempty"`
-	// Empty for a sweep.
+	// Whether the command's events go to the outbox.
+	RecordEvents bool `protobuf:"varint,30,opt,name=record_events,json=recordEvents,proto3" json:"recordEvents,omitempty"`
+	// With set_degraded, the reason of the session's status.
+	StatusReason wire.Reason `protobuf:"varint,32,opt,name=status_reason,json=statusReason,proto3" json:"statusReason,omitempty"`
+	// Empty for a sweep and for acknowledged_events.
 	SessionId string `protobuf:"bytes,3,opt,name=session_id,json=sessionId,proto3" json:"sessionId,omitempty"`
 	// Creates the session unless it exists.
 	Create   bool              `protobuf:"varint,4,opt,name=create,proto3" json:"create,omitempty"`
@@ -36,6 +40,8 @@ type Command struct {
 	// Ends the session for this reason.
 	End   wire.Reason `protobuf:"varint,11,opt,name=end,proto3" json:"end,omitempty"`
 	Sweep *Sweep      `protobuf:"bytes,12,opt,name=sweep,proto3" json:"sweep,omitempty"`
+	// Deletes the events with these sequences, in ascending order, from the outbox.
+	AcknowledgedEvents []uint64 `protobuf:"varint,31,rep,packed,name=acknowledged_events,json=acknowledgedEvents,proto3" json:"acknowledgedEvents,omitempty"`
 }
 
 func (x *Command) Reset() {
@@ -56,6 +62,20 @@ func (x *Command) GetTimeMs() int64 {
 		return x.TimeMs
 	}
 	return 0
+}
+
+func (x *Command) GetRecordEvents() bool {
+	if x != nil {
+		return x.RecordEvents
+	}
+	return false
+}
+
+func (x *Command) GetStatusReason() wire.Reason {
+	if x != nil {
+		return x.StatusReason
+	}
+	return wire.Reason(0)
 }
 
 func (x *Command) GetSessionId() string {
@@ -124,6 +144,13 @@ func (x *Command) GetEnd() wire.Reason {
 func (x *Command) GetSweep() *Sweep {
 	if x != nil {
 		return x.Sweep
+	}
+	return nil
+}
+
+func (x *Command) GetAcknowledgedEvents() []uint64 {
+	if x != nil {
+		return x.AcknowledgedEvents
 	}
 	return nil
 }
@@ -322,6 +349,8 @@ func (m *Command) CloneVT() *Command {
 	r := new(Command)
 	r.FormatVersion = m.FormatVersion
 	r.TimeMs = m.TimeMs
+	r.RecordEvents = m.RecordEvents
+	r.StatusReason = m.StatusReason
 	r.SessionId = m.SessionId
 	r.Create = m.Create
 	r.TimeOutEpoch = m.TimeOutEpoch
@@ -332,6 +361,7 @@ func (m *Command) CloneVT() *Command {
 	r.SetCredentials = protobuf_go_lite.CloneVTValue(m.SetCredentials)
 	r.SetDegraded = protobuf_go_lite.ClonePtr(m.SetDegraded)
 	r.Sweep = protobuf_go_lite.CloneVTValue(m.Sweep)
+	r.AcknowledgedEvents = protobuf_go_lite.CloneSlice(m.AcknowledgedEvents)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -459,6 +489,15 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.Sweep, that.Sweep) {
+		return false
+	}
+	if this.RecordEvents != that.RecordEvents {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.AcknowledgedEvents, that.AcknowledgedEvents) {
+		return false
+	}
+	if this.StatusReason != that.StatusReason {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -614,6 +653,27 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.StatusReason != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StatusReason))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if len(m.AcknowledgedEvents) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.AcknowledgedEvents)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+	}
+	if m.RecordEvents {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.RecordEvents)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Sweep != nil {
 		size, err := m.Sweep.MarshalToSizedBufferVT(dAtA[:i])
@@ -965,6 +1025,9 @@ func (m *Command) SizeVT() (n int) {
 		l = m.Sweep.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.RecordEvents)
+	n += protobuf_go_lite.SizeVarintPacked(2, m.AcknowledgedEvents)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.StatusReason)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1196,6 +1259,57 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordEvents", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.RecordEvents = bool(v)
+		case 31:
+			if wireType == 0 {
+				var v uint64
+				v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.AcknowledgedEvents = append(m.AcknowledgedEvents, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.AcknowledgedEvents) == 0 {
+					m.AcknowledgedEvents = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.AcknowledgedEvents = append(m.AcknowledgedEvents, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcknowledgedEvents", wireType)
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StatusReason", wireType)
+			}
+			m.StatusReason = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.StatusReason = wire.Reason(_v)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -14,10 +14,16 @@ type mutation struct {
 	version uint64
 	timeMs  int64
 	clockMs uint64
+	// outbox is nil unless the command records events.
+	outbox *Outbox
 }
 
-func (r *Registry) beginMutation(session *Session, timeMs int64) *mutation {
-	return &mutation{session: session, grant: session.Grant, version: session.Version + 1, timeMs: timeMs, clockMs: r.clockMs}
+func (r *Registry) beginMutation(session *Session, command *Command) *mutation {
+	m := &mutation{session: session, grant: session.Grant, version: session.Version + 1, timeMs: command.TimeMs, clockMs: r.clockMs}
+	if command.RecordEvents {
+		m.outbox = r.outbox
+	}
+	return m
 }
 
 // markChanged raises the session's version and sets partVersion to it.
@@ -42,7 +48,7 @@ func (m *mutation) execute(command *Command) Result {
 	case command.SetCredentials != nil:
 		return m.setCredentials(command.SetCredentials)
 	case command.SetDegraded != nil:
-		m.session.Degraded = *command.SetDegraded
+		m.setDegraded(*command.SetDegraded, command.StatusReason)
 		return applied
 	case command.End != wire.Reason_NO_REASON:
 		m.endSession(command.End)
@@ -84,6 +90,15 @@ func (m *mutation) setIntent(role wire.Role, intent *wire.Intent) {
 	}
 }
 
+func (m *mutation) setDegraded(isDegraded bool, reason wire.Reason) {
+	if isDegraded && !m.session.Degraded {
+		m.recordEvent(&Event{Kind: EventKind_SESSION_DEGRADED, Reason: reason})
+	} else if !isDegraded && m.session.Degraded {
+		m.recordEvent(&Event{Kind: EventKind_SESSION_RECOVERED})
+	}
+	m.session.Degraded = isDegraded
+}
+
 func (m *mutation) endSession(reason wire.Reason) {
 	m.session.EndReason, m.session.EndedAtMs, m.session.ActiveClockMs = reason, m.timeMs, m.clockMs
 	m.session.Degraded = false
@@ -93,4 +108,5 @@ func (m *mutation) endSession(reason wire.Reason) {
 		m.abandonTransfer(transfer, "the session ended")
 	}
 	m.pruneTransfers()
+	m.recordEvent(&Event{Kind: EventKind_SESSION_ENDED, Reason: reason})
 }

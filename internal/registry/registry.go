@@ -7,6 +7,7 @@
 package registry
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -68,10 +69,11 @@ type Registry struct {
 	// clockMs is the shard clock: the sum of the sweeps' elapsed times.
 	clockMs  uint64
 	sessions map[string]*Session
+	outbox   *Outbox
 }
 
 // New returns an empty registry.
-func New() *Registry { return &Registry{sessions: map[string]*Session{}} }
+func New() *Registry { return &Registry{sessions: map[string]*Session{}, outbox: new(Outbox)} }
 
 // GetSession returns the session with the given ID, or nil. The caller must not
 // modify it, and later commands do.
@@ -99,7 +101,10 @@ func (r *Registry) Apply(encoded []byte) any {
 		panic(fmt.Errorf("registry: decode committed command: %w", err))
 	}
 	if command.Sweep != nil {
-		return r.sweep(command.Sweep, command.TimeMs)
+		return r.sweep(command)
+	}
+	if len(command.AcknowledgedEvents) > 0 {
+		return r.outbox.deleteEvents(command.AcknowledgedEvents)
 	}
 	session := r.sessions[command.SessionId]
 	if session == nil {
@@ -115,10 +120,11 @@ func (r *Registry) Apply(encoded []byte) any {
 	} else if command.Create {
 		return rejectAsStale("the session exists")
 	}
-	return r.beginMutation(session, command.TimeMs).execute(command)
+	return r.beginMutation(session, command).execute(command)
 }
 
-func (r *Registry) sweep(sweep *Sweep, timeMs int64) Result {
+func (r *Registry) sweep(command *Command) Result {
+	sweep := command.Sweep
 	// A change between two sweeps carries the earlier one's clock reading. Measuring
 	// ages before advancing the clock keeps them from exceeding the real age.
 	previousClockMs := r.clockMs
@@ -130,23 +136,29 @@ func (r *Registry) sweep(sweep *Sweep, timeMs int64) Result {
 	}
 	result := applied
 	for id, session := range r.sessions {
-		switch {
-		case session.HasEnded() && session.ActiveClockMs+sweep.RetentionMs <= previousClockMs:
-			delete(r.sessions, id)
-		case !session.HasEnded() && session.ActiveClockMs+sweep.IdleTimeoutMs <= previousClockMs:
-			r.beginMutation(session, timeMs).endSession(wire.Reason_EXPIRED)
-		default:
-			continue
+		timeoutMs := sweep.IdleTimeoutMs
+		if session.HasEnded() {
+			timeoutMs = sweep.RetentionMs
 		}
-		result.SweptSessionIDs = append(result.SweptSessionIDs, id)
+		if session.ActiveClockMs+timeoutMs <= previousClockMs {
+			result.SweptSessionIDs = append(result.SweptSessionIDs, id)
+		}
 	}
+	// Sorting gives the events the same sequences on every replica.
 	slices.Sort(result.SweptSessionIDs)
+	for _, id := range result.SweptSessionIDs {
+		if session := r.sessions[id]; session.HasEnded() {
+			delete(r.sessions, id)
+		} else {
+			r.beginMutation(session, command).endSession(wire.Reason_EXPIRED)
+		}
+	}
 	return result
 }
 
 // Snapshot serializes the whole state. Equal states give equal bytes.
 func (r *Registry) Snapshot() ([]byte, error) {
-	snapshot := &Snapshot{FormatVersion: FormatVersion, ClockMs: r.clockMs}
+	snapshot := &Snapshot{FormatVersion: FormatVersion, ClockMs: r.clockMs, Outbox: r.outbox}
 	for _, id := range r.ListSessionIDs() {
 		snapshot.Sessions = append(snapshot.Sessions, r.sessions[id])
 	}
@@ -162,7 +174,7 @@ func (r *Registry) Restore(encoded []byte) error {
 	if err := checkFormat(snapshot.FormatVersion); err != nil {
 		return err
 	}
-	r.clockMs = snapshot.ClockMs
+	r.clockMs, r.outbox = snapshot.ClockMs, cmp.Or(snapshot.Outbox, new(Outbox))
 	r.sessions = make(map[string]*Session, len(snapshot.Sessions))
 	for _, session := range snapshot.Sessions {
 		r.sessions[session.Id] = session

@@ -10,10 +10,53 @@ import (
 	wire "github.com/galewright/galewright/internal/wire"
 	io "io"
 	slices "slices"
+	strconv "strconv"
 )
 
 // The stored state of one shard. Fields named *_at_ms are Unix times for display only;
 // no decision depends on them. Fields named *_clock_ms are readings of the shard clock.
+
+type EventKind int32
+
+const (
+	EventKind_NO_EVENT_KIND     EventKind = 0
+	EventKind_SESSION_DEGRADED  EventKind = 1
+	EventKind_SESSION_RECOVERED EventKind = 2
+	EventKind_SESSION_ENDED     EventKind = 3
+	EventKind_TRANSFER_FINISHED EventKind = 4
+)
+
+// Enum value maps for EventKind.
+var (
+	EventKind_name = map[int32]string{
+		0: "NO_EVENT_KIND",
+		1: "SESSION_DEGRADED",
+		2: "SESSION_RECOVERED",
+		3: "SESSION_ENDED",
+		4: "TRANSFER_FINISHED",
+	}
+	EventKind_value = map[string]int32{
+		"NO_EVENT_KIND":     0,
+		"SESSION_DEGRADED":  1,
+		"SESSION_RECOVERED": 2,
+		"SESSION_ENDED":     3,
+		"TRANSFER_FINISHED": 4,
+	}
+)
+
+func (x EventKind) Enum() *EventKind {
+	p := new(EventKind)
+	*p = x
+	return p
+}
+
+func (x EventKind) String() string {
+	name, valid := EventKind_name[int32(x)]
+	if valid {
+		return name
+	}
+	return strconv.Itoa(int(x))
+}
 
 type Snapshot struct {
 	unknownFields []byte
@@ -21,6 +64,7 @@ type Snapshot struct {
 	ClockMs       uint64 `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clockMs,omitempty"`
 	// Sorted by ID.
 	Sessions []*Session `protobuf:"bytes,3,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	Outbox   *Outbox    `protobuf:"bytes,10,opt,name=outbox,proto3" json:"outbox,omitempty"`
 }
 
 func (x *Snapshot) Reset() {
@@ -46,6 +90,13 @@ func (x *Snapshot) GetClockMs() uint64 {
 func (x *Snapshot) GetSessions() []*Session {
 	if x != nil {
 		return x.Sessions
+	}
+	return nil
+}
+
+func (x *Snapshot) GetOutbox() *Outbox {
+	if x != nil {
+		return x.Outbox
 	}
 	return nil
 }
@@ -420,6 +471,121 @@ func (x *CreatedPath) GetRelayId() string {
 	return ""
 }
 
+// The events that no webhook delivery has acknowledged.
+type Outbox struct {
+	unknownFields []byte
+	// Sorted by sequence.
+	Events       []*Event `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	LastSequence uint64   `protobuf:"varint,2,opt,name=last_sequence,json=lastSequence,proto3" json:"lastSequence,omitempty"`
+	// Events deleted so far because the outbox was full.
+	EvictedCount uint64 `protobuf:"varint,3,opt,name=evicted_count,json=evictedCount,proto3" json:"evictedCount,omitempty"`
+}
+
+func (x *Outbox) Reset() {
+	*x = Outbox{}
+}
+
+func (*Outbox) ProtoMessage() {}
+
+func (x *Outbox) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *Outbox) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *Outbox) GetEvictedCount() uint64 {
+	if x != nil {
+		return x.EvictedCount
+	}
+	return 0
+}
+
+// An event is immutable and outlives its session.
+type Event struct {
+	unknownFields []byte
+	// Rises by one with each event of the shard.
+	Sequence  uint64    `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Kind      EventKind `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	TimeMs    int64     `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"timeMs,omitempty"`
+	SessionId string    `protobuf:"bytes,4,opt,name=session_id,json=sessionId,proto3" json:"sessionId,omitempty"`
+	Epoch     uint64    `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Why the session is degraded or has ended.
+	Reason wire.Reason `protobuf:"varint,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The finished transfer, with saved_bytes in place of its ranges.
+	Transfer   *wire.Transfer `protobuf:"bytes,7,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	SavedBytes uint64         `protobuf:"varint,8,opt,name=saved_bytes,json=savedBytes,proto3" json:"savedBytes,omitempty"`
+}
+
+func (x *Event) Reset() {
+	*x = Event{}
+}
+
+func (*Event) ProtoMessage() {}
+
+func (x *Event) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Event) GetKind() EventKind {
+	if x != nil {
+		return x.Kind
+	}
+	return EventKind_NO_EVENT_KIND
+}
+
+func (x *Event) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Event) GetSessionId() string {
+	if x != nil {
+		return x.SessionId
+	}
+	return ""
+}
+
+func (x *Event) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Event) GetReason() wire.Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return wire.Reason(0)
+}
+
+func (x *Event) GetTransfer() *wire.Transfer {
+	if x != nil {
+		return x.Transfer
+	}
+	return nil
+}
+
+func (x *Event) GetSavedBytes() uint64 {
+	if x != nil {
+		return x.SavedBytes
+	}
+	return 0
+}
+
 func (m *Snapshot) CloneVT() *Snapshot {
 	if m == nil {
 		return (*Snapshot)(nil)
@@ -428,6 +594,7 @@ func (m *Snapshot) CloneVT() *Snapshot {
 	r.FormatVersion = m.FormatVersion
 	r.ClockMs = m.ClockMs
 	r.Sessions = protobuf_go_lite.CloneVTSlice(m.Sessions)
+	r.Outbox = protobuf_go_lite.CloneVTValue(m.Outbox)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -551,6 +718,47 @@ func (m *CreatedPath) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
+func (m *Outbox) CloneVT() *Outbox {
+	if m == nil {
+		return (*Outbox)(nil)
+	}
+	r := new(Outbox)
+	r.LastSequence = m.LastSequence
+	r.EvictedCount = m.EvictedCount
+	r.Events = protobuf_go_lite.CloneVTSlice(m.Events)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Outbox) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Event) CloneVT() *Event {
+	if m == nil {
+		return (*Event)(nil)
+	}
+	r := new(Event)
+	r.Sequence = m.Sequence
+	r.Kind = m.Kind
+	r.TimeMs = m.TimeMs
+	r.SessionId = m.SessionId
+	r.Epoch = m.Epoch
+	r.Reason = m.Reason
+	r.SavedBytes = m.SavedBytes
+	r.Transfer = protobuf_go_lite.CloneVTValue(m.Transfer)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Event) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
 func (this *Snapshot) EqualVT(that *Snapshot) bool {
 	if this == that {
 		return true
@@ -564,6 +772,9 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualVTSliceImplicit(this.Sessions, that.Sessions, func() *Session { return &Session{} }) {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Outbox, that.Outbox) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -770,6 +981,71 @@ func (this *CreatedPath) EqualMessageVT(thatMsg any) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *Outbox) EqualVT(that *Outbox) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.Events, that.Events, func() *Event { return &Event{} }) {
+		return false
+	}
+	if this.LastSequence != that.LastSequence {
+		return false
+	}
+	if this.EvictedCount != that.EvictedCount {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Outbox) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*Outbox)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Event) EqualVT(that *Event) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Sequence != that.Sequence {
+		return false
+	}
+	if this.Kind != that.Kind {
+		return false
+	}
+	if this.TimeMs != that.TimeMs {
+		return false
+	}
+	if this.SessionId != that.SessionId {
+		return false
+	}
+	if this.Epoch != that.Epoch {
+		return false
+	}
+	if this.Reason != that.Reason {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Transfer, that.Transfer) {
+		return false
+	}
+	if this.SavedBytes != that.SavedBytes {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Event) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*Event)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (m *Snapshot) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -798,6 +1074,16 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Outbox != nil {
+		size, err := m.Outbox.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
 	}
 	if len(m.Sessions) > 0 {
 		for iNdEx := len(m.Sessions) - 1; iNdEx >= 0; iNdEx-- {
@@ -1236,6 +1522,137 @@ func (m *CreatedPath) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Outbox) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Outbox) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Outbox) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.EvictedCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EvictedCount))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.LastSequence != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LastSequence))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Events) > 0 {
+		for iNdEx := len(m.Events) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Events[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+		}
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Event) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Event) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Event) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.SavedBytes != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SavedBytes))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.Transfer != nil {
+		size, err := m.Transfer.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if m.Reason != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Reason))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.Epoch != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x28
+	}
+	if len(m.SessionId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.SessionId)
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.TimeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TimeMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Kind != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Kind))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Sequence != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Sequence))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Snapshot) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1246,6 +1663,10 @@ func (m *Snapshot) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ClockMs)
 	for _, e := range m.Sessions {
 		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	if m.Outbox != nil {
+		l = m.Outbox.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += len(m.unknownFields)
@@ -1370,6 +1791,43 @@ func (m *CreatedPath) SizeVT() (n int) {
 	return n
 }
 
+func (m *Outbox) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	for _, e := range m.Events {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.LastSequence)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.EvictedCount)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Event) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Sequence)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Kind)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.TimeMs)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.SessionId)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Epoch)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Reason)
+	if m.Transfer != nil {
+		l = m.Transfer.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SavedBytes)
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -1418,6 +1876,21 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Sessions = append(m.Sessions, &Session{})
 			if err := m.Sessions[len(m.Sessions)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outbox", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Outbox == nil {
+				m.Outbox = &Outbox{}
+			}
+			if err := m.Outbox.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2042,6 +2515,204 @@ func (m *CreatedPath) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.RelayId = v
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Outbox) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Outbox: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Outbox: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Events", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Events = append(m.Events, &Event{})
+			if err := m.Events[len(m.Events)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastSequence", wireType)
+			}
+			m.LastSequence = 0
+			m.LastSequence, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvictedCount", wireType)
+			}
+			m.EvictedCount = 0
+			m.EvictedCount, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Event) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Event: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Event: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			m.Sequence, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Kind", wireType)
+			}
+			m.Kind = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.Kind = EventKind(_v)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeMs", wireType)
+			}
+			m.TimeMs = 0
+			m.TimeMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.SessionId = v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			m.Epoch, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reason", wireType)
+			}
+			m.Reason = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.Reason = wire.Reason(_v)
+			if err != nil {
+				return err
+			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Transfer", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Transfer == nil {
+				m.Transfer = &wire.Transfer{}
+			}
+			if err := m.Transfer.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedBytes", wireType)
+			}
+			m.SavedBytes = 0
+			m.SavedBytes, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

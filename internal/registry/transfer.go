@@ -139,6 +139,9 @@ func (m *mutation) failTransfer(transfer *wire.Transfer, failure string) {
 func (m *mutation) setTransferState(transfer *wire.Transfer, state wire.TransferState) {
 	transfer.State = state
 	m.markChanged(&transfer.Version)
+	if state.IsTerminal() {
+		m.recordTransferOutcome(transfer)
+	}
 }
 
 // pruneTransfers deletes the transfers that finished first, down to MaxFinishedTransferCount.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/galewright/galewright/internal/mesh"
+	"github.com/galewright/galewright/internal/replication"
 	"github.com/galewright/galewright/internal/signaling/nodewire"
 	"github.com/galewright/galewright/internal/token"
 	"github.com/galewright/galewright/internal/wire"
@@ -111,6 +112,18 @@ func (n *Node) CountSessions(ctx context.Context) (map[wire.Status]int, error) {
 		}
 	}
 	return counts, nil
+}
+
+// CountLiveSessions returns the number of one shard's sessions that have not ended.
+func (n *Node) CountLiveSessions(ctx context.Context, shard replication.ShardID) (int, error) {
+	result, err := n.callShard(ctx, shard, &nodewire.Call{Operation: nodewire.Operation_COUNT_SESSIONS})
+	liveCount := 0
+	for status, count := range result.GetStatusCounts() {
+		if wire.Status(status) != wire.Status_ENDED {
+			liveCount += int(count)
+		}
+	}
+	return liveCount, err
 }
 
 // GetStats returns this node's gauges and counters without waiting. The leader's

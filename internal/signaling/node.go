@@ -158,12 +158,20 @@ func (n *Node) runTickers() {
 func (n *Node) listOtherClientURLs() []string {
 	var urls []string
 	for _, member := range n.replication.Members() {
-		var metadata nodewire.NodeMetadata
-		if member.ID != n.config.ID && !member.Leaving && metadata.UnmarshalVT(member.Metadata) == nil && metadata.ClientUrl != "" {
-			urls = append(urls, metadata.ClientUrl)
+		if url := GetClientURL(member); member.ID != n.config.ID && url != "" {
+			urls = append(urls, url)
 		}
 	}
 	return urls
+}
+
+// GetClientURL returns the [Config.ClientURL] of member, or "" if it has none or is leaving.
+func GetClientURL(member replication.Member) string {
+	var metadata nodewire.NodeMetadata
+	if member.Leaving || metadata.UnmarshalVT(member.Metadata) != nil {
+		return ""
+	}
+	return metadata.ClientUrl
 }
 
 // IsReady reports whether the node has caught up and knows a leader for every shard.

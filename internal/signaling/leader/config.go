@@ -81,6 +81,8 @@ type Policy struct {
 	// Retention is how long an ended session is kept, and the greatest age of a token
 	// that creates its session. It defaults to DefaultRetention.
 	Retention time.Duration
+	// RecordEvents keeps events in the shards' outboxes until they are acknowledged.
+	RecordEvents bool
 }
 
 // Config configures a [Leader].

@@ -115,7 +115,7 @@ func (s *session) selectMaintenance(now time.Time) *registry.Command {
 		return &registry.Command{TimeOutEpoch: grant.Epoch}
 	}
 	if isDegraded := s.status == wire.Status_DEGRADED; isDegraded != s.state.Degraded {
-		return &registry.Command{SetDegraded: new(isDegraded)}
+		return &registry.Command{SetDegraded: new(isDegraded), StatusReason: s.reason}
 	}
 	return nil
 }

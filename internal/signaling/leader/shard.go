@@ -63,6 +63,7 @@ func (s *shard) isLeading() bool { return s.leader.replicas[s.id].led == s }
 // done exactly once, perhaps at once, and then publishes a committed command's effects.
 func (s *shard) proposeCommand(command *registry.Command, done func(registry.Result, error)) {
 	command.TimeMs = s.config.Clock.GetWallTime().UnixMilli()
+	command.RecordEvents = s.config.RecordEvents
 	sessionID := command.SessionId
 	err := s.config.Log.Propose(s.id, command.Encode(), func(value any, err error) {
 		if !s.isLeading() {

@@ -31,7 +31,8 @@ type Cluster struct {
 	// HTTPClient, if set, opens the sockets of later peers.
 	HTTPClient *http.Client
 
-	t testing.TB
+	t     testing.TB
+	start StartFunc
 	// configs and nodes are indexed by node ID minus one. The configs share one member list.
 	configs []signaling.Config
 	nodes   []*signaling.Node
@@ -41,9 +42,18 @@ type Cluster struct {
 // the test ends. Each option may change each node's configuration.
 func Start(t testing.TB, nodeCount int, options ...func(*signaling.Config)) *Cluster {
 	t.Helper()
+	return StartWith(t, signaling.Start, nodeCount, options...)
+}
+
+// StartFunc has the signature of [signaling.Start].
+type StartFunc func(signaling.Config) (*signaling.Node, error)
+
+// StartWith is [Start] with another function that starts and restarts each node.
+func StartWith(t testing.TB, start StartFunc, nodeCount int, options ...func(*signaling.Config)) *Cluster {
+	t.Helper()
 	keys, err := token.NewKeySet(token.Key{ID: "test", Secret: []byte(rand.Text() + rand.Text())})
 	require.NoError(t, err)
-	c := &Cluster{Keys: keys, t: t, configs: make([]signaling.Config, nodeCount), nodes: make([]*signaling.Node, nodeCount)}
+	c := &Cluster{Keys: keys, t: t, start: start, configs: make([]signaling.Config, nodeCount), nodes: make([]*signaling.Node, nodeCount)}
 	// The cluster ID is random, because concurrent tests reuse each other's ports.
 	clusterID, members := rand.Text(), make([]replication.Member, nodeCount)
 	for index := range c.configs {
@@ -75,7 +85,7 @@ func (c *Cluster) openListeners(config *signaling.Config) {
 }
 
 func (c *Cluster) startNode(config signaling.Config) {
-	node, err := signaling.Start(config)
+	node, err := c.start(config)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { require.NoError(c.t, node.Close()) })
 	c.nodes[config.ID-1] = node
