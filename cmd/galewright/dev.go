@@ -61,6 +61,9 @@ func printDevCluster(output io.Writer, cluster *localcluster.Cluster, directory 
 		fmt.Fprintf(output, "%-14s %s\n", node.Name, node.GetURL())
 	}
 	fmt.Fprintf(output, "%-14s %s\n%-14s %s\n", "data and logs", directory, "token key", cluster.GetTokenKeyFlag())
+	adminURL, apiKey := cluster.Signaling[0].GetAdminURL(), cluster.GetAPIKey()
+	fmt.Fprintf(output, "%-14s %s/#key=%s\n", "console", adminURL, apiKey)
+	fmt.Fprintf(output, "\nFor galewright token, sessions and cluster:\n  export GALEWRIGHT_ADMIN_URL=%s GALEWRIGHT_API_KEY=%s\n", adminURL, apiKey)
 	sessionID := "dev-" + time.Now().Format("20060102-150405")
 	fmt.Fprintf(output, "\nTo move a file through the session %s, run in two terminals:\n", sessionID)
 	commands := map[token.Role]string{token.RoleExpert: "receive inbox", token.RoleField: "send FILE"}

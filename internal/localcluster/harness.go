@@ -116,7 +116,11 @@ func (h *harness) startSignaling(spec NodeSpec, nodeTLS *tls.Config, dial mesh.D
 	for index, member := range spec.Manifest.Signaling {
 		members = append(members, replication.Member{ID: mesh.NodeID(index + 1), Address: member.getAddress(meshPort).String()})
 	}
-	h.signaling, err = signaling.Start(signaling.Config{
+	server, err := spec.Manifest.newAdminServer(endpoint)
+	if err != nil {
+		return err
+	}
+	h.signaling, err = server.StartSignaling(signaling.Config{
 		ID: members[spec.Index].ID, ClusterID: spec.Manifest.ClusterID, Members: members,
 		Bootstrap: !spec.Manifest.Bootstrapped, ShardCount: shardsPerNode * len(members),
 		Directory: spec.Directory, FS: volatilefs.New(),
@@ -161,7 +165,11 @@ func (h *harness) startRelay(spec NodeSpec, nodeTLS *tls.Config, dial mesh.DialF
 	if spec.Settings.ChargeElidedBytes {
 		config.Simulation.MeasurePayload = bundle.Measure
 	}
-	h.relay, err = relay.Start(config)
+	server, err := spec.Manifest.newAdminServer(endpoint)
+	if err != nil {
+		return err
+	}
+	h.relay, err = server.StartRelay(config)
 	return err
 }
 

@@ -1,0 +1,380 @@
+openapi: 3.0.3
+info:
+  title: Galewright API
+  version: "1"
+  description: >-
+    Served on the admin listener of every signaling node; any node answers for the whole cluster.
+    Webhook requests have the schema Event as their body.
+security: [{apiKey: []}]
+
+paths:
+  /v1/sessions:
+    post:
+      operationId: createSession
+      summary: Create a session unless it exists, and issue a token for each role
+      description: With an ID it is idempotent. The ID of an ended session gives 409 while that session is retained.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                id: {$ref: "#/components/schemas/SessionID"}
+                token_lifetime_seconds: {$ref: "#/components/schemas/TokenLifetime"}
+      responses:
+        "200":
+          description: The session and its tokens
+          content: {application/json: {schema: {$ref: "#/components/schemas/CreatedSession"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listSessions
+      summary: List sessions, sorted by ID
+      parameters:
+        - {name: status, in: query, schema: {type: array, items: {$ref: "#/components/schemas/Status"}}}
+        - {name: after, in: query, description: The previous page's next, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: One page
+          content: {application/json: {schema: {$ref: "#/components/schemas/SessionPage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sessions/{id}:
+    parameters: [{$ref: "#/components/parameters/SessionID"}]
+    get:
+      operationId: inspectSession
+      summary: Read a session linearizably
+      responses:
+        "200": {$ref: "#/components/responses/Session"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: endSession
+      summary: End a session unless it has ended, and fail its unfinished transfers
+      responses:
+        "200": {$ref: "#/components/responses/Session"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sessions/{id}/attempts:
+    parameters: [{$ref: "#/components/parameters/SessionID"}]
+    get:
+      operationId: listAttempts
+      summary: List a session's newest 32 attempts, oldest first
+      responses:
+        "200":
+          description: The attempts
+          content: {application/json: {schema: {$ref: "#/components/schemas/AttemptList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sessions/{id}/transfers:
+    parameters: [{$ref: "#/components/parameters/SessionID"}]
+    get:
+      operationId: listTransfers
+      summary: List a session's transfers in the order of their offers
+      responses:
+        "200":
+          description: The transfers
+          content: {application/json: {schema: {$ref: "#/components/schemas/TransferList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sessions/{id}/tokens:
+    parameters: [{$ref: "#/components/parameters/SessionID"}]
+    post:
+      operationId: createToken
+      summary: Issue a token for one role
+      description: It does not read the registry. If the session does not exist, the first peer with a recent token creates it.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [role]
+              properties:
+                role: {$ref: "#/components/schemas/Role"}
+                lifetime_seconds: {$ref: "#/components/schemas/TokenLifetime"}
+      responses:
+        "200":
+          description: The token
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster:
+    get:
+      operationId: inspectCluster
+      summary: Read this node's view of the nodes, shards and relays, with or without a quorum
+      responses:
+        "200":
+          description: The cluster
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster/history:
+    get:
+      operationId: listSamples
+      summary: List one sample a second since this node started, for at most 30 minutes
+      parameters:
+        - {name: after, in: query, description: Only later samples, schema: {type: string, format: date-time}}
+      responses:
+        "200":
+          description: The samples, oldest first
+          content: {application/json: {schema: {$ref: "#/components/schemas/History"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster/nodes/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: integer, format: int64, minimum: 1}}]
+    put:
+      operationId: addNode
+      summary: Add a signaling node, update its entry, or cancel its removal
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Member"}}}
+      responses:
+        "202": {description: The change is committed. Replicas and leaders move until the cluster is balanced}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeNode
+      summary: Move all replicas off a signaling node, running or not, and remove it
+      description: After 25 s the response is 503 and the removal continues. Repeat the request to wait longer.
+      responses:
+        "204": {description: The node is not a member}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster/relays/{id}/drain:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    put:
+      operationId: startDrain
+      summary: Move all sessions off a relay. A restart of the relay ends the drain
+      responses:
+        "202": {description: The request was sent to the relay}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelDrain
+      summary: Let a draining relay take sessions again
+      responses:
+        "202": {description: The request was sent to the relay}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    apiKey: {type: http, scheme: bearer, description: A read-only key permits GET requests only}
+  parameters:
+    SessionID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/SessionID"}}
+  responses:
+    Session:
+      description: The session
+      content: {application/json: {schema: {$ref: "#/components/schemas/Session"}}}
+    Error:
+      description: 400, 401, 403, 404, 409, 429 or 503, in the order of the codes. The last two have a Retry-After header
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+  schemas:
+    SessionID: {type: string, maxLength: 128, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]*$"}
+    TokenLifetime: {type: integer, minimum: 1, maximum: 2592000, default: 86400}
+    Role: {type: string, enum: [field, expert]}
+    Status: {type: string, enum: [connecting, healthy, recovering, degraded, paused, ended]}
+    Step: {type: string, enum: [wait, path_restart, relay_fallback, rejoin], description: The first join is a rejoin}
+    Outcome: {type: string, enum: [open, recovered, timed_out, failed, superseded, cancelled]}
+    PathKind: {type: string, enum: [direct, relay]}
+    Reason:
+      type: string
+      description: Explains a status, or why an attempt began
+      enum: [joining, video_stalled, file_stalled, heartbeat_stalled, decoder_stalled, capture_stalled, path_switch,
+        peer_absent, admission_queued, registry_unavailable, storage_backpressure, user_paused, user_left, replaced,
+        operator_ended, expired, unauthorized, lease_expired, fresh_evidence, closed]
+    Evidence:
+      type: string
+      description: The observation that justified a step, and any step skipped before it
+      enum: [stall_detected, step_deadline_passed, peer_answers_on_signaling, peer_answers_on_spare_path,
+        large_packets_lost, frames_not_decoded, relay_retired, new_instance, spare_path_verified]
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code: {type: string, enum: [invalid_argument, unauthenticated, forbidden, not_found, conflict, overloaded, unavailable]}
+        message: {type: string}
+    Token:
+      type: object
+      required: [token, expires_at]
+      properties:
+        token: {type: string}
+        expires_at: {type: string, format: date-time}
+    CreatedSession:
+      type: object
+      required: [session, urls, field_token, expert_token]
+      properties:
+        session: {$ref: "#/components/schemas/SessionSummary"}
+        urls: {type: array, items: {type: string}, description: The WebSocket URLs that the signaling nodes advertise}
+        field_token: {$ref: "#/components/schemas/Token"}
+        expert_token: {$ref: "#/components/schemas/Token"}
+    SessionSummary:
+      type: object
+      required: [id, status, epoch, created_at]
+      properties:
+        id: {$ref: "#/components/schemas/SessionID"}
+        status: {$ref: "#/components/schemas/Status"}
+        reason: {$ref: "#/components/schemas/Reason"}
+        epoch: {type: integer, format: int64, description: 0 until the first join is admitted}
+        step: {$ref: "#/components/schemas/Step"}
+        path_kind: {$ref: "#/components/schemas/PathKind"}
+        created_at: {type: string, format: date-time}
+    SessionPage:
+      type: object
+      required: [sessions]
+      properties:
+        sessions: {type: array, items: {$ref: "#/components/schemas/SessionSummary"}}
+        next: {type: string, description: Absent on the last page}
+    Session:
+      allOf:
+        - $ref: "#/components/schemas/SessionSummary"
+        - $ref: "#/components/schemas/AttemptList"
+        - $ref: "#/components/schemas/TransferList"
+        - type: object
+          required: [shard, peers, paths]
+          properties:
+            ended_at: {type: string, format: date-time}
+            shard: {type: integer}
+            peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
+            paths: {type: array, items: {$ref: "#/components/schemas/Path"}}
+    Peer:
+      type: object
+      description: status and reason are the peer's own report, absent once its lease has expired
+      required: [role, reachable, generation, video_paused, muted]
+      properties:
+        role: {$ref: "#/components/schemas/Role"}
+        reachable: {type: boolean, description: Whether the peer was recently heard through signaling}
+        node: {type: integer, format: int64, description: The node that holds the peer's socket}
+        generation: {type: integer, format: int64, description: The number of instances of the role so far}
+        status: {$ref: "#/components/schemas/Status"}
+        reason: {$ref: "#/components/schemas/Reason"}
+        video_paused: {type: boolean}
+        muted: {type: boolean}
+    PathReference:
+      type: object
+      required: [id, kind]
+      properties:
+        id: {type: integer}
+        kind: {$ref: "#/components/schemas/PathKind"}
+        relay: {type: string}
+    Path:
+      allOf:
+        - $ref: "#/components/schemas/PathReference"
+        - type: object
+          required: [in_use, active, retired]
+          properties:
+            in_use: {type: boolean, description: "False for a spare path, which carries only probes"}
+            active: {type: boolean, description: Whether the path carried the most recent recovery}
+            retired: {type: boolean, description: "Whether its relay is draining, dead or restarted"}
+    AttemptList:
+      type: object
+      required: [attempts]
+      properties:
+        attempts: {type: array, items: {$ref: "#/components/schemas/Attempt"}}
+    Attempt:
+      type: object
+      required: [epoch, step, outcome, requester, started_at, created_paths]
+      properties:
+        epoch: {type: integer, format: int64}
+        step: {$ref: "#/components/schemas/Step"}
+        outcome: {$ref: "#/components/schemas/Outcome"}
+        reason: {$ref: "#/components/schemas/Reason"}
+        evidence: {$ref: "#/components/schemas/Evidence"}
+        requester: {$ref: "#/components/schemas/Role"}
+        started_at: {type: string, format: date-time}
+        ended_at: {type: string, format: date-time}
+        created_paths: {type: array, items: {$ref: "#/components/schemas/PathReference"}}
+        used_path: {type: integer, description: The spare path that the attempt put in use}
+        recovered_path: {type: integer, description: The path that carried the recovery}
+    TransferList:
+      type: object
+      required: [transfers]
+      properties:
+        transfers: {type: array, items: {$ref: "#/components/schemas/Transfer"}}
+    Transfer:
+      type: object
+      required: [id, sender, name, size_bytes, saved_bytes, sha256, state]
+      properties:
+        id: {type: string, pattern: "^[0-9]+$"}
+        sender: {$ref: "#/components/schemas/Role"}
+        name: {type: string, description: Untrusted text from the sender}
+        size_bytes: {type: integer, format: int64}
+        saved_bytes: {type: integer, format: int64}
+        sha256: {type: string, pattern: "^[0-9a-f]{64}$"}
+        state: {type: string, enum: [active, finalizing, completed, failed, cancelled]}
+        failure: {type: string, description: Untrusted text from either peer}
+    Cluster:
+      type: object
+      required: [id, node, ready, balanced, nodes, shards, relays]
+      properties:
+        id: {type: string}
+        node: {type: integer, format: int64, description: The node that answered}
+        ready: {type: boolean, description: Whether that node has caught up and knows every shard's leader}
+        balanced: {type: boolean, description: Whether all replicas and leaders are on their assigned nodes}
+        nodes: {type: array, items: {$ref: "#/components/schemas/SignalingNode"}}
+        shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
+        relays: {type: array, items: {$ref: "#/components/schemas/Relay"}}
+    Member:
+      type: object
+      required: [address]
+      properties:
+        address: {type: string, description: "host:port of the node's mesh listener"}
+        zone: {type: string}
+    SignalingNode:
+      allOf:
+        - $ref: "#/components/schemas/Member"
+        - type: object
+          required: [id, reachable, leaving, leader_count, replica_count, socket_count]
+          properties:
+            id: {type: integer, format: int64}
+            url: {type: string}
+            reachable: {type: boolean, description: Whether the node answered within 750 ms}
+            leaving: {type: boolean}
+            leader_count: {type: integer}
+            replica_count: {type: integer}
+            socket_count: {type: integer}
+    Shard:
+      type: object
+      required: [id, term, voters, learners]
+      properties:
+        id: {type: integer}
+        leader: {type: integer, format: int64}
+        term: {type: integer, format: int64}
+        voters: {type: array, items: {type: integer, format: int64}}
+        learners: {type: array, items: {type: integer, format: int64}}
+        session_count: {type: integer, description: Sessions that have not ended. Absent if the leader did not answer}
+    Relay:
+      type: object
+      required: [id, state, egress_bps, egress_limit_bps, allocation_count, active_path_count, standby_path_count]
+      properties:
+        id: {type: string}
+        state: {type: string, enum: [up, suspect, draining, down]}
+        egress_bps: {type: integer, format: int64, description: Bits per second}
+        egress_limit_bps: {type: integer, format: int64}
+        allocation_count: {type: integer}
+        active_path_count: {type: integer}
+        standby_path_count: {type: integer}
+    History:
+      type: object
+      required: [samples]
+      properties:
+        samples: {type: array, items: {$ref: "#/components/schemas/Sample"}}
+    Sample:
+      type: object
+      required: [time, missing_node_count, sessions, admission_queue, admission_rate]
+      properties:
+        time: {type: string, format: date-time}
+        missing_node_count: {type: integer, description: Nodes that did not answer and are absent from the sums}
+        sessions: {type: object, additionalProperties: {type: integer}, description: Sessions by status}
+        admission_queue: {type: object, additionalProperties: {type: integer}, description: Queued sessions by class}
+        admission_rate: {type: number, description: Admissions per second since the previous sample}
+    Event:
+      type: object
+      required: [id, type, timestamp, data]
+      properties:
+        id: {type: string, description: Equal in every delivery of the event}
+        type:
+          type: string
+          enum: [session.degraded, session.recovered, session.ended, transfer.completed, transfer.failed, transfer.cancelled]
+        timestamp: {type: string, format: date-time}
+        data: {$ref: "#/components/schemas/EventData"}
+    EventData:
+      type: object
+      required: [session_id, sequence, epoch]
+      properties:
+        session_id: {$ref: "#/components/schemas/SessionID"}
+        sequence: {type: integer, format: int64, description: "Rises, with gaps, in the order of one session's events"}
+        epoch: {type: integer, format: int64}
+        reason: {$ref: "#/components/schemas/Reason"}
+        transfer: {$ref: "#/components/schemas/Transfer"}

@@ -1,0 +1,167 @@
+// Package api defines the operator's HTTP API: its JSON types, its OpenAPI
+// description and a client. openapi.yaml documents each field.
+package api
+
+import (
+	"encoding/hex"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// SessionSummary is a session's status and newest attempt.
+type SessionSummary struct {
+	ID        string    `json:"id"`
+	Status    string    `json:"status"`
+	Reason    string    `json:"reason,omitempty"`
+	Epoch     uint64    `json:"epoch"`
+	Step      string    `json:"step,omitempty"`
+	PathKind  string    `json:"path_kind,omitempty"`
+	CreatedAt time.Time `json:"created_at"`
+}
+
+// SessionPage is one page of sessions, sorted by ID.
+type SessionPage struct {
+	Sessions []SessionSummary `json:"sessions"`
+	Next     string           `json:"next,omitempty"`
+}
+
+// Session is the whole state of a session, without credentials.
+type Session struct {
+	SessionSummary
+	AttemptList
+	TransferList
+	EndedAt time.Time `json:"ended_at,omitzero"`
+	Shard   uint32    `json:"shard"`
+	Peers   []Peer    `json:"peers"`
+	Paths   []Path    `json:"paths"`
+}
+
+// Peer is the presence, the last report and the user's choices of one role.
+type Peer struct {
+	Role        string `json:"role"`
+	Reachable   bool   `json:"reachable"`
+	Node        uint64 `json:"node,omitempty"`
+	Generation  uint64 `json:"generation"`
+	Status      string `json:"status,omitempty"`
+	Reason      string `json:"reason,omitempty"`
+	VideoPaused bool   `json:"video_paused"`
+	Muted       bool   `json:"muted"`
+}
+
+// PathReference identifies a path, which may have been closed since.
+type PathReference struct {
+	ID    uint32 `json:"id"`
+	Kind  string `json:"kind"`
+	Relay string `json:"relay,omitempty"`
+}
+
+// Path is a live path.
+type Path struct {
+	PathReference
+	InUse   bool `json:"in_use"`
+	Active  bool `json:"active"`
+	Retired bool `json:"retired"`
+}
+
+// AttemptList holds a session's newest attempts, oldest first.
+type AttemptList struct {
+	Attempts []Attempt `json:"attempts"`
+}
+
+// Attempt is one step of the ladder under one epoch.
+type Attempt struct {
+	Epoch         uint64          `json:"epoch"`
+	Step          string          `json:"step"`
+	Outcome       string          `json:"outcome"`
+	Reason        string          `json:"reason,omitempty"`
+	Evidence      string          `json:"evidence,omitempty"`
+	Requester     string          `json:"requester"`
+	StartedAt     time.Time       `json:"started_at"`
+	EndedAt       time.Time       `json:"ended_at,omitzero"`
+	CreatedPaths  []PathReference `json:"created_paths"`
+	UsedPath      uint32          `json:"used_path,omitempty"`
+	RecoveredPath uint32          `json:"recovered_path,omitempty"`
+}
+
+// TransferList holds a session's transfers in the order of their offers.
+type TransferList struct {
+	Transfers []Transfer `json:"transfers"`
+}
+
+// Transfer is the registry's record of one file. ID is a string because it exceeds 53 bits.
+type Transfer struct {
+	ID         string `json:"id"`
+	Sender     string `json:"sender"`
+	Name       string `json:"name"`
+	SizeBytes  uint64 `json:"size_bytes"`
+	SavedBytes uint64 `json:"saved_bytes"`
+	SHA256     string `json:"sha256"`
+	State      string `json:"state"`
+	Failure    string `json:"failure,omitempty"`
+}
+
+// ConvertTransfer returns the JSON form of transfer.
+func ConvertTransfer(transfer *wire.Transfer) Transfer {
+	file := transfer.File
+	return Transfer{
+		ID: strconv.FormatUint(transfer.Id, 10), Sender: FormatEnum(transfer.Sender), Name: file.Name,
+		SizeBytes: file.Size, SavedBytes: wire.Ranges(transfer.Saved).CountBytes(file), SHA256: hex.EncodeToString(file.Digest),
+		State: strings.TrimPrefix(FormatEnum(transfer.State), "transfer_"), Failure: transfer.Failure,
+	}
+}
+
+// FormatEnum returns the lowercase name of a wire enum's value, or "" for its NO_ value.
+func FormatEnum(value fmt.Stringer) string {
+	name := value.String()
+	if strings.HasPrefix(name, "NO_") {
+		return ""
+	}
+	return strings.ToLower(name)
+}
+
+// CreateSessionRequest is the body of POST /v1/sessions. Both fields are optional.
+type CreateSessionRequest struct {
+	ID                   string `json:"id,omitempty"`
+	TokenLifetimeSeconds *int64 `json:"token_lifetime_seconds,omitempty"`
+}
+
+// CreatedSession holds all that both peers need to connect.
+type CreatedSession struct {
+	Session     SessionSummary `json:"session"`
+	URLs        []string       `json:"urls"`
+	FieldToken  Token          `json:"field_token"`
+	ExpertToken Token          `json:"expert_token"`
+}
+
+// TokenRequest is the body of POST /v1/sessions/{id}/tokens.
+type TokenRequest struct {
+	Role            string `json:"role"`
+	LifetimeSeconds *int64 `json:"lifetime_seconds,omitempty"`
+}
+
+// Token is a peer's credential for one session and role.
+type Token struct {
+	Token     string    `json:"token"`
+	ExpiresAt time.Time `json:"expires_at"`
+}
+
+// Event is the body of a webhook request.
+type Event struct {
+	ID        string    `json:"id"`
+	Type      string    `json:"type"`
+	Timestamp time.Time `json:"timestamp"`
+	Data      EventData `json:"data"`
+}
+
+// EventData describes the session of an [Event].
+type EventData struct {
+	SessionID string    `json:"session_id"`
+	Sequence  uint64    `json:"sequence"`
+	Epoch     uint64    `json:"epoch"`
+	Reason    string    `json:"reason,omitempty"`
+	Transfer  *Transfer `json:"transfer,omitempty"`
+}
