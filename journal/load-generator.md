@@ -55,8 +55,8 @@ between 19 and 116 ms has not been mapped.
 ## Wrong guesses
 
 - Peak admissions were first a counter's growth divided by the polling interval. That gave 4.83/s under a budget of
-  4/s, which could neither prove nor refute the budget. Nodes now report the time of each grant, and the peak is the
-  exact maximum over a sliding second. Grants in the last second before a node crashes are still lost.
+  4/s, which could neither prove nor refute the budget. Polling recent grant times would lose a crashed leader's last
+  second, so the harness appends each grant to a file that its supervisor reads after the run.
 - The first recorder misparsed file segments and kept one record for each. Worker memory grew by 19 kB/s a session, and
   the history above was 474 MB. The per-role memory series showed it, and a heap profile found it.
 - A higher admission rate looked like a harmless way to shorten the 100 s before time 0. It is a different test:

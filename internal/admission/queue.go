@@ -59,8 +59,8 @@ type Config struct {
 	RatePerSecond float64
 	// Capacity is the most entries of each class, so no class displaces another.
 	Capacity int
-	// OnGrant, if set, is called once for each grant, for exact measurement of the rate.
-	OnGrant func(now time.Time) `json:"-"`
+	// OnGrant, if not nil, observes each grant and the number of entries that still wait.
+	OnGrant func(now time.Time, waitingCount int) `json:"-"`
 }
 
 // Request asks for one admission.
@@ -104,8 +104,8 @@ func compareEntries(a, b *entry) int {
 // Queue is the budget and its waiting sessions. It is not safe for concurrent use.
 type Queue struct {
 	capacity int
-	onGrant  func(now time.Time)
 	bucket   bucket
+	onGrant  func(time.Time, int)
 	// Every entry is in entries and in the list of its class, sorted by compareEntries.
 	entries             map[string]*entry
 	lists               [classCount][]*entry
@@ -125,8 +125,8 @@ func NewQueue(config Config, now time.Time) (*Queue, error) {
 	}
 	return &Queue{
 		capacity: cmp.Or(config.Capacity, DefaultCapacity),
-		onGrant:  config.OnGrant,
 		bucket:   newBucket(rate, now),
+		onGrant:  config.OnGrant,
 		entries:  make(map[string]*entry),
 	}, nil
 }
@@ -172,7 +172,7 @@ func (q *Queue) Admit(now time.Time) []Grant {
 		delete(q.entries, first.sessionID)
 		grants = append(grants, Grant{SessionID: first.sessionID, Class: class, Waited: now.Sub(first.since)})
 		if q.onGrant != nil {
-			q.onGrant(now)
+			q.onGrant(now, len(q.entries))
 		}
 	}
 	return grants

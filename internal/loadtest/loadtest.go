@@ -141,12 +141,12 @@ func (c *coordinator) runScenario(ctx context.Context, injector *nodeFaultInject
 	c.progress.printAt(0, fmt.Sprintf("every initial session has decoded a frame; running for %g s", duration.Seconds()))
 
 	var samples []*sample
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return injector.injectFaults(ctx) })
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return injector.injectFaults(groupCtx) })
 	group.Go(func() error {
 		for instant := sampleInterval; instant <= duration; instant += sampleInterval {
 			c.progress.printEvents(c.plan, scenario.Interval{Start: instant - sampleInterval, End: instant})
-			sample, err := c.takeSampleAt(ctx, c.timeZero.Add(instant))
+			sample, err := c.takeSampleAt(groupCtx, c.timeZero.Add(instant))
 			if err != nil {
 				return err
 			}
@@ -154,10 +154,16 @@ func (c *coordinator) runScenario(ctx context.Context, injector *nodeFaultInject
 				c.progress.printSample(instant, sample)
 			}
 		}
-		return sleepUntil(ctx, c.timeZero.Add(duration))
+		return sleepUntil(groupCtx, c.timeZero.Add(duration))
 	})
-	err := group.Wait()
-	return summarizeSamples(samples), err
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	summary := summarizeSamples(samples)
+	grants, err := listGrants(ctx, c.monitor.nodes)
+	summary.PeakAdmissionsPerSecond = float64(countPeakPerSecond(grants))
+	summary.AdmissionBacklogSeconds, summary.AdmissionBudgetShare = measureBacklog(grants, c.plan.Cluster.AdmissionPerSecond)
+	return summary, err
 }
 
 func (c *coordinator) takeSampleAt(ctx context.Context, instant time.Time) (*sample, error) {

@@ -3,6 +3,7 @@ package loadtest
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -33,8 +34,6 @@ type sample struct {
 	// sentBytes has the nodes that answered.
 	sentBytes map[*localcluster.Node]int64
 	values    map[seriesKey]float64
-	// grantTimes has the time of each admission, on its node's clock.
-	grantTimes []time.Time
 }
 
 type seriesKey struct{ chart, name string }
@@ -135,14 +134,13 @@ func (m *monitor) replaceReading(name string, next reading) (reading, bool) {
 }
 
 func (s *sample) addNode(node *localcluster.Node, previous, next reading) {
-	// A shorter interval would report a burst as a rate.
+	// A shorter interval would report the token bucket's burst as a rate.
 	seconds := max(sampleInterval, next.takenAt.Sub(previous.takenAt)).Seconds()
 	s.sentBytes[node] = next.SentBytes - previous.SentBytes
 	if !node.IsRelay {
 		s.addUsage(HostSignaling, previous, next)
 		s.values[admissionSeries] += float64(next.AdmissionCount-previous.AdmissionCount) / seconds
 		s.values[resumeSeries] += float64(next.ResumeCount-previous.ResumeCount) / seconds
-		s.grantTimes = append(s.grantTimes, listNewTimes(previous.RecentGrantTimes, next.RecentGrantTimes)...)
 		s.values[queueSeries] += float64(next.QueueDepth)
 		return
 	}
@@ -179,14 +177,12 @@ func (m *monitor) listRecentSentBytes(nodes []*localcluster.Node) []int64 {
 	return totals
 }
 
-// summarizeSamples returns the peaks and the series of samples, which start at time 0.
+// summarizeSamples returns the peak of resumes and the series of samples, which start at time 0.
 func summarizeSamples(samples []*sample) *history.Summary {
 	summary := &history.Summary{}
-	var grantTimes []time.Time
 	valuesByKey := map[seriesKey][]float64{}
 	for index, sample := range samples {
-		grantTimes = append(grantTimes, sample.grantTimes...)
-		summary.PeakResumesPerSecond = max(summary.PeakResumesPerSecond, sample.values[resumeSeries])
+		summary.PeakResumesPerSecond = max(summary.PeakResumesPerSecond, math.Round(sample.values[resumeSeries]))
 		for key, value := range sample.values {
 			if valuesByKey[key] == nil {
 				valuesByKey[key] = make([]float64, len(samples))
@@ -195,28 +191,6 @@ func summarizeSamples(samples []*sample) *history.Summary {
 			valuesByKey[key][index] = value
 		}
 	}
-	summary.PeakAdmissionsPerSecond = float64(countPeakPerSecond(grantTimes))
 	slices.SortFunc(summary.Series, func(a, b history.Series) int { return strings.Compare(a.Chart+a.Name, b.Chart+b.Name) })
 	return summary
-}
-
-// listNewTimes returns the entries of next that are later than all of previous. Both are ascending.
-func listNewTimes(previous, next []time.Time) []time.Time {
-	for len(previous) > 0 && len(next) > 0 && !next[0].After(previous[len(previous)-1]) {
-		next = next[1:]
-	}
-	return next
-}
-
-// countPeakPerSecond returns the most instants in any half-open window of one second. It sorts instants.
-func countPeakPerSecond(instants []time.Time) (peak int) {
-	slices.SortFunc(instants, time.Time.Compare)
-	first := 0
-	for last, instant := range instants {
-		for instant.Sub(instants[first]) >= time.Second {
-			first++
-		}
-		peak = max(peak, last-first+1)
-	}
-	return peak
 }

@@ -8,10 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"slices"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/galewright/galewright/internal/admission"
 	"github.com/galewright/galewright/internal/loadtest/netem"
@@ -28,9 +25,6 @@ import (
 
 // shardsPerNode is the default of the signaling command.
 const shardsPerNode = 2
-
-// grantRetention lets a caller that reads the statistics each second miss a few readings.
-const grantRetention = 5 * time.Second
 
 // NodeProgram is the process of one node: a production node inside the harness.
 var NodeProgram = &subprocess.Program{Name: "harness-node", NewService: func() any { return &harness{} }}
@@ -54,10 +48,6 @@ type harness struct {
 	losses         atomic.Pointer[[]EndpointLoss]
 	// sentBytes counts what a signaling node writes to its connections.
 	sentBytes atomic.Int64
-
-	// grantMutex protects grantTimes, which is ascending.
-	grantMutex sync.Mutex
-	grantTimes []time.Time
 }
 
 // Start starts the node.
@@ -100,6 +90,10 @@ func (h *harness) newDialer(spec NodeSpec) (mesh.DialFunc, error) {
 }
 
 func (h *harness) startSignaling(spec NodeSpec, nodeTLS *tls.Config, dial mesh.DialFunc) error {
+	logGrant, logErr := openGrantLog(spec.Directory)
+	if logErr != nil {
+		return logErr
+	}
 	keys, err := token.NewKeySet(spec.Manifest.TokenKey)
 	if err != nil {
 		return err
@@ -126,7 +120,7 @@ func (h *harness) startSignaling(spec NodeSpec, nodeTLS *tls.Config, dial mesh.D
 		Directory: spec.Directory, FS: volatilefs.New(),
 		ClientListener: listeners[0], MeshListener: listeners[1], RelayListener: listeners[2],
 		ClientURL: endpoint.getClientURL(), Keys: keys, Dial: dial, NodeTLS: nodeTLS, Logger: slog.Default(),
-		Policy: signaling.Policy{Admission: admission.Config{RatePerSecond: spec.Settings.AdmissionPerSecond, OnGrant: h.recordGrant}},
+		Policy: signaling.Policy{Admission: admission.Config{RatePerSecond: spec.Settings.AdmissionPerSecond, OnGrant: logGrant}},
 	})
 	if err == nil {
 		go func() {
@@ -192,19 +186,7 @@ func (h *harness) GetStats(_ subprocess.Empty, stats *Stats) error {
 	current := h.signaling.GetStats()
 	stats.Ready, stats.ResumeCount = h.signaling.IsReady(), int64(current.GetGateway().GetResumes())
 	stats.AdmissionCount, stats.QueueDepth = int64(current.GetLeader().GetAdmissions()), int64(current.GetLeader().GetQueueDepth())
-	h.grantMutex.Lock()
-	defer h.grantMutex.Unlock()
-	stats.RecentGrantTimes = slices.Clone(h.grantTimes)
 	return nil
-}
-
-func (h *harness) recordGrant(now time.Time) {
-	h.grantMutex.Lock()
-	defer h.grantMutex.Unlock()
-	for len(h.grantTimes) > 0 && now.Sub(h.grantTimes[0]) > grantRetention {
-		h.grantTimes = h.grantTimes[1:]
-	}
-	h.grantTimes = append(h.grantTimes, now)
 }
 
 // InspectSession implements [Node.InspectSession].

@@ -39,8 +39,6 @@ type Stats struct {
 
 	// Signaling nodes only.
 	AdmissionCount, ResumeCount, QueueDepth int64
-	// RecentGrantTimes has the time of each of the newest admissions, in ascending order.
-	RecentGrantTimes []time.Time
 	// Relays only. DroppedPacketCount counts packets over the egress limit.
 	AllocationCount, DroppedPacketCount int64
 }

@@ -48,9 +48,9 @@ type supervisor struct {
 	mutex    sync.Mutex
 	portLock net.Listener
 	// process is nil while the node is killed.
-	process *subprocess.Process
-	logPath string
-	paused  bool
+	process            *subprocess.Process
+	directory, logPath string
+	paused             bool
 }
 
 // Reserve locks the block of ports at previous or, if that is the zero value, a free block.
@@ -79,7 +79,7 @@ func (s *supervisor) Start(spec NodeSpec, _ *subprocess.Empty) (err error) {
 	if err := errors.Join(os.MkdirAll(spec.Directory, 0o700), os.MkdirAll(s.host.LogDirectory, 0o700)); err != nil {
 		return err
 	}
-	s.logPath = filepath.Join(s.host.LogDirectory, name+".log")
+	s.directory, s.logPath = spec.Directory, filepath.Join(s.host.LogDirectory, name+".log")
 	if s.process, err = NodeProgram.Start(name, s.logPath, s.host.environment...); err != nil {
 		return err
 	}

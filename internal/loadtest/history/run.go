@@ -55,8 +55,12 @@ func NewRun(plan *scenario.Plan) *Run {
 
 // Summary holds the measurements of the cluster and of the generator itself.
 type Summary struct {
+	// PeakAdmissionsPerSecond is the most grants in any one-second window, the initial joins included.
 	PeakAdmissionsPerSecond float64 `json:"peak_admissions_per_s"`
 	PeakResumesPerSecond    float64 `json:"peak_resumes_per_s"`
+	// AdmissionBudgetShare is the share of the budget spent in the AdmissionBacklogSeconds during which sessions waited.
+	AdmissionBudgetShare    float64 `json:"admission_budget_share"`
+	AdmissionBacklogSeconds float64 `json:"admission_backlog_s"`
 	// The scheduling lag is how late the generator's own timers ran.
 	SchedulingLagP99Ms float64 `json:"scheduling_lag_p99_ms"`
 	SchedulingLagMaxMs float64 `json:"scheduling_lag_max_ms"`

@@ -54,6 +54,10 @@ func (r *Report) listFacts() []string {
 			r.PeakAdmissionsPerSecond, r.Run.AdmissionPerSecond, r.PeakResumesPerSecond, 100*r.StandbyCoverage),
 		fmt.Sprintf("Generator scheduling lag: p99 %.1f ms, max %.1f ms", r.SchedulingLagP99Ms, r.SchedulingLagMaxMs),
 	}
+	if r.AdmissionBacklogSeconds > 0 {
+		facts = append(facts, fmt.Sprintf("Admission budget used: %.1f%% in the %.1f s during which the queue was not empty",
+			100*r.AdmissionBudgetShare, r.AdmissionBacklogSeconds))
+	}
 	for _, deviation := range r.Run.Deviations {
 		facts = append(facts, "Deviation: "+deviation)
 	}
