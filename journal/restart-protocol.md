@@ -77,6 +77,10 @@ What went wrong on the way:
 - 5 of the first 20,000 seeds started a *learner* below an earlier commit. We had given it the voters' quorum, but its
   own log is in no majority, so one rolled-back reply was enough. Requiring one more reply would make a dead node of three
   irreplaceable. A non-voter now needs one more reply, or the usual number from peers that have completed their own restart.
+- 1 of the next 30,000 seeds found that deleting a removed replica is itself a loss of state. After a power loss, a
+  rolled-back peer and a lagging one convinced the removed node that it was still a voter, and the three were a majority of
+  the old configuration. We had judged a tombstone unnecessary because empty replicas never count in *others'* quorums. A
+  node now stores every committed configuration that excludes it.
 - A membership request reported success from the local member list, which may be stale. It now waits for its own ID in
   a committed topology. We found this while reading failures whose real cause was the test restarting a removed node.
 - Two seeds stopped for good, correctly: a disk was wiped while another of three had never completed its first start,

@@ -30,9 +30,7 @@ func (r *replica) applyEntries(message *raftpb.Message) error {
 	for _, response := range message.Responses {
 		r.step(response)
 	}
-	if g.committedReplicas.Precedes(r.replicas) {
-		g.committedReplicas = r.replicas
-	}
+	g.advanceCommittedReplicas(r.replicas)
 	// Raft rejects a snapshot that omits its recipient, so each configuration needs its own.
 	if r.replicas != previousReplicas {
 		return r.takeSnapshot()

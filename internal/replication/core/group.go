@@ -32,8 +32,9 @@ type group struct {
 
 func newGroup(c *Core, index uint32) *group {
 	g := &group{core: c, index: index, logger: c.config.Logger.With("group", index), log: c.config.Disk.Log(index)}
+	g.committedReplicas = g.log.Tombstone()
 	if g.log.Commit() > genesisIndex {
-		g.committedReplicas = g.log.FindLastReplicas(g.log.Commit())
+		g.advanceCommittedReplicas(g.log.FindLastReplicas(g.log.Commit()))
 	}
 	return g
 }
@@ -84,22 +85,29 @@ func (g *group) receive(from uint64, message *schema.GroupMessage) {
 	}
 }
 
-// learnCommittedReplicas records a committed configuration, and deletes the local
-// replica if that configuration excludes it and the log holds no newer one.
-func (g *group) learnCommittedReplicas(replicas *schema.ReplicaSet) {
+func (g *group) advanceCommittedReplicas(replicas *schema.ReplicaSet) {
 	if g.committedReplicas.Precedes(replicas) {
 		g.committedReplicas = replicas
 	}
-	if g.log.IsEmpty() || g.committedReplicas == nil || g.committedReplicas.Includes(g.core.id) {
+}
+
+// learnCommittedReplicas records a peer's committed configuration. If that excludes
+// this node and the disk holds no newer one, it becomes the group's tombstone.
+func (g *group) learnCommittedReplicas(replicas *schema.ReplicaSet) {
+	g.advanceCommittedReplicas(replicas)
+	if replicas.Includes(g.core.id) || !g.log.Tombstone().Precedes(replicas) || replicas.Precedes(g.committedReplicas) {
 		return
 	}
 	g.updateLog()
-	if !g.committedReplicas.Precedes(g.findLogReplicas()) && !g.committedReplicas.Includes(g.core.id) {
-		g.logger.Info("replica removed")
-		g.endLeadership(ErrNotLeader, ErrLeadershipLost)
-		g.replica, g.restart = nil, nil
-		g.log.Delete()
+	if replicas.Precedes(g.findLogReplicas()) {
+		return
 	}
+	if !g.log.IsEmpty() {
+		g.logger.Info("replica removed")
+	}
+	g.endLeadership(ErrNotLeader, ErrLeadershipLost)
+	g.replica, g.restart = nil, nil
+	g.log.Delete(replicas)
 }
 
 // findLogReplicas returns the last configuration in the log, committed or not.

@@ -60,6 +60,17 @@ func TestRemovalIsNotConfirmedFromStaleMemberList(t *testing.T) {
 	require.Len(t, f.Node(1).Core.Members(), 5)
 }
 
+func TestDeletedReplicaRemembersItsRemovalAcrossRestart(t *testing.T) {
+	f := newLoadedFixture(t, 1, 4, 1)
+	removed := f.Node(4)
+	f.changeMembership(removed, func() *core.MembershipChange { return removed.Core.RemoveMember(4) }, func() {})
+	f.waitUntil("the deletion", removed.Image.Log(0).IsEmpty)
+	f.RunFor(time.Second)
+	crashNodes(f.Nodes)
+	removed.Start()
+	require.ElementsMatch(t, []core.NodeID{1, 2, 3}, removed.Core.Status().Shards[0].Voters)
+}
+
 func TestNodePublishesItsOwnAddressAndMetadata(t *testing.T) {
 	f := newLoadedFixture(t, 1, 3, 1)
 	node := f.Node(2)

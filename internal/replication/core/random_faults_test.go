@@ -53,9 +53,13 @@ func runRandomFaults(t *testing.T, seed uint64) uint32 {
 	}
 	f.startWorkload(15 * time.Millisecond)
 	maxGap := 100*time.Millisecond + f.DrawDuration(time.Second)
+	changesMembersConstantly := f.Random.IntN(3) == 0
 	for range faultsPerRun {
 		f.RunFor(f.DrawDuration(maxGap))
 		injector.injectFault()
+		if changesMembersConstantly {
+			injector.beginMembershipChange(injector.drawNode())
+		}
 	}
 	injector.healAll()
 	f.waitUntil("the membership change", func() bool { return !injector.isChangingMembership })
@@ -175,7 +179,7 @@ func (i *faultInjector) beginMembershipChange(node *simulation.Node) {
 	}
 	i.isChangingMembership = true
 	// Node 1 stays, because a wiped node needs one configured member to find the cluster.
-	if len(i.active) > 3 && node.ID != 1 && i.Random.IntN(2) == 0 {
+	if len(i.active) > 3 && node.ID != 1 && i.Random.IntN(4) > 0 {
 		i.removeMember(i.Node(1), node, func() {
 			i.active = slices.DeleteFunc(i.active, func(other *simulation.Node) bool { return other == node })
 			i.isChangingMembership = false

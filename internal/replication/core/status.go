@@ -13,10 +13,16 @@ func (c *Core) Leader(shard ShardID) NodeID {
 // Ready returns [Status.Ready].
 func (c *Core) Ready() bool {
 	return c.topology.Version > 0 && c.topology.FindMember(c.id) != nil &&
-		!slices.ContainsFunc(c.groups, func(g *group) bool {
-			isStarted := g.replica != nil && g.replica.startOffset <= c.writer.syncedOffset
-			return g.leader == 0 || !isStarted && slices.Contains(g.committedReplicas.GetVoters(), c.id)
-		})
+		!slices.ContainsFunc(c.groups, func(g *group) bool { return g.leader == 0 || !g.isRecovered() })
+}
+
+// isRecovered reports that the disk holds what the group needs from this node.
+func (g *group) isRecovered() bool {
+	syncedOffset := g.core.writer.syncedOffset
+	if g.replica != nil {
+		return g.replica.startOffset <= syncedOffset
+	}
+	return !slices.Contains(g.committedReplicas.GetVoters(), g.core.id) && g.log.Offset() <= syncedOffset
 }
 
 // Status returns the node's current view of the cluster.

@@ -24,9 +24,9 @@ type Log struct {
 	// entries follow base without gaps. base is at or before the snapshot.
 	base    *schema.Position
 	entries []*raftpb.Entry
+	// tombstone is the configuration passed to the latest Delete, or nil.
+	tombstone *schema.ReplicaSet
 }
-
-func newLog(disk *Disk, group uint32) *Log { return &Log{disk: disk, group: group} }
 
 func (l *Log) loadRecord(kind byte, value []byte) error {
 	switch kind {
@@ -41,6 +41,9 @@ func (l *Log) loadRecord(kind byte, value []byte) error {
 			return errors.New("the preceding entry is missing")
 		}
 		l.entries = append(l.entries, importEntry(&entry))
+	case tombstoneKind:
+		l.tombstone = &schema.ReplicaSet{}
+		return l.tombstone.UnmarshalVT(value)
 	case hardStateKind:
 		var state schema.HardState
 		if err := state.UnmarshalVT(value); err != nil {
@@ -164,13 +167,19 @@ func (l *Log) Compact(index uint64, state []byte) {
 	l.base, l.entries = previous, slices.Clone(l.entries[previous.Index-l.base.Index:])
 }
 
-// Delete removes all state of the group.
-func (l *Log) Delete() {
-	*l = *newLog(l.disk, l.group)
+// Delete replaces all state of the group with tombstone, a committed configuration
+// that excludes this node. Without it, a peer's old configuration could make the
+// node a voter again that has forgotten what it acknowledged.
+func (l *Log) Delete(tombstone *schema.ReplicaSet) {
+	*l = Log{disk: l.disk, group: l.group, tombstone: tombstone}
 	for _, kind := range []byte{snapshotKind, entryKind, hardStateKind} {
 		l.enqueue(Operation{Key: makeKey(kind, l.group, 0), End: makeKey(kind, l.group+1, 0)})
 	}
+	l.write(tombstoneKind, 0, schema.Encode(tombstone))
 }
+
+// Tombstone returns the configuration passed to the latest [Log.Delete], or nil.
+func (l *Log) Tombstone() *schema.ReplicaSet { return l.tombstone }
 
 func (l *Log) writeHardState() {
 	l.write(hardStateKind, 0, schema.Encode(&schema.HardState{Term: l.term, Vote: l.vote, Commit: l.commit}))

@@ -25,6 +25,7 @@ const (
 	snapshotKind
 	entryKind
 	hardStateKind
+	tombstoneKind
 
 	keyBytes = 1 + 4 + 8
 )
@@ -78,7 +79,7 @@ func (d *Disk) loadRecord(record Record) error {
 // Log returns the log of group, which is initially empty.
 func (d *Disk) Log(group uint32) *Log {
 	if d.logs[group] == nil {
-		d.logs[group] = newLog(d, group)
+		d.logs[group] = &Log{disk: d, group: group}
 	}
 	return d.logs[group]
 }
