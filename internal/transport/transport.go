@@ -42,7 +42,8 @@ type Path interface {
 type Conditions struct {
 	// PacingRate is the rate at which video packets may leave; 0 if unknown.
 	PacingRate wire.Bitrate
-	RoundTrip  time.Duration
+	// RoundTrip excludes queueing. Until the path is measured, it is a guess.
+	RoundTrip time.Duration
 	// LossRatio is the share of packets lost, from 0 to 1.
 	LossRatio float64
 }

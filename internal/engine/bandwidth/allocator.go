@@ -143,7 +143,7 @@ func (a *Allocator) GetBurstTime() (time.Duration, bool) {
 		// Video at its minimum bitrate must not fill the window by itself.
 		rate = max(rate, a.minVideoRate/(1-minFileShare))
 	}
-	window := max(a.flight.roundTrip-a.delay.queueDelay, 0) + MaxReportInterval + margin
+	window := a.GetRoundTrip() + MaxReportInterval + margin
 	return a.segmentsEndAt, float64(a.flight.getInFlightSize()) <= rate/8*window.Seconds()
 }
 

@@ -127,8 +127,10 @@ func NewEstimator(startRate, maxRate wire.Bitrate, roundTrip time.Duration) *Est
 // GetRate returns the rate at which video and files together may be sent.
 func (e *Estimator) GetRate() wire.Bitrate { return wire.Bitrate(e.rate) }
 
-// GetRoundTrip returns the smoothed round-trip time, queueing included.
-func (e *Estimator) GetRoundTrip() time.Duration { return e.flight.roundTrip }
+// GetRoundTrip returns the smoothed round-trip time, less the queueing delay.
+func (e *Estimator) GetRoundTrip() time.Duration {
+	return max(e.flight.roundTrip-e.delay.queueDelay, 0)
+}
 
 // GetLossRatio returns the recent share of packets lost. A new route counts as
 // lossy, so that the transport protects the first seconds of a recovery.
@@ -226,7 +228,7 @@ func (e *Estimator) growRate(now, elapsed time.Duration, deliveryRate float64) {
 		growth = min(max(probingGrowth, returnGrowth, noiseGrowth), e.depthScale*e.depthScale*e.depthScale)
 	}
 	headroom := min(divideDurations(overshootBudget, loopDelay), maxHeadroom)
-	if now < e.videoIdleAt && e.flight.roundTrip-e.delay.queueDelay > longRoundTrip {
+	if now < e.videoIdleAt && e.GetRoundTrip() > longRoundTrip {
 		headroom /= 2
 	}
 	e.setRate(max(e.rate, min(e.rate*(1+growth*loopCount), deliveryRate*(1+headroom))))

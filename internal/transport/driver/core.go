@@ -198,7 +198,6 @@ func (c *Core) publishDescription() {
 // RouteSelected implements [ice.Owner].
 func (c *Core) RouteSelected(now time.Duration) {
 	if c.state == stateConnected {
-		c.sender.RouteChanged()
 		c.events.add(event{kind: eventRouteChanged})
 	} else {
 		c.protocol.RouteSelected(now)

@@ -17,8 +17,9 @@ const (
 	// unanswered data makes a pair silent. It covers delayed feedback and jitter.
 	silenceMargin = 200 * time.Millisecond
 	// idleTimeout is the time without incoming packets after which keepalives
-	// start. It is above the engine's probe interval on a spare path.
-	idleTimeout = 6 * time.Second
+	// start. It is just above the engine's probe interval on a spare path, so
+	// that a standby outlasts a 10 s outage even if the probe before it was lost.
+	idleTimeout = 3300 * time.Millisecond
 	// keepaliveInterval is the period of keepalives until one is answered.
 	keepaliveInterval = 500 * time.Millisecond
 	// backupRoundInterval keeps the NAT bindings of unselected pairs open.

@@ -1,7 +1,6 @@
 package media
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -55,9 +54,9 @@ type Sender struct {
 	keyframeSequence int64
 	keyframeRequest  keyframeRequest
 
-	pacer                   pacer
-	roundTrip, minRoundTrip time.Duration
-	lossyUntil              time.Duration
+	pacer      pacer
+	roundTrip  time.Duration
+	lossyUntil time.Duration
 }
 
 type sendEntry struct {
@@ -86,12 +85,9 @@ func (s *Sender) SetConditions(now time.Duration, conditions transport.Condition
 // SetRoundTrip updates the round-trip time. It ignores 0, which means unknown.
 func (s *Sender) SetRoundTrip(roundTrip time.Duration) {
 	if roundTrip > 0 {
-		s.roundTrip, s.minRoundTrip = roundTrip, min(roundTrip, cmp.Or(s.minRoundTrip, roundTrip))
+		s.roundTrip = roundTrip
 	}
 }
-
-// RouteChanged discards the base round trip of the previous route.
-func (s *Sender) RouteChanged() { s.minRoundTrip = 0 }
 
 // EnqueueFrame splits frame into packets of nearly equal size. It drops a frame
 // over wire.MaxFrameSize or past the queue limit, and then requests a keyframe.
@@ -144,7 +140,7 @@ func (s *Sender) planParity(now time.Duration, firstIndex int, keyframe bool) {
 		last.paritySpan, last.parityCount = uint8(packetCount), uint8(divideRoundingUp(packetCount, keyframeGroupSize))
 		return
 	}
-	if s.minRoundTrip < parityRoundTrip || now >= s.lossyUntil {
+	if s.roundTrip < parityRoundTrip || now >= s.lossyUntil {
 		s.unprotectedCount = 0
 		return
 	}
