@@ -42,10 +42,15 @@ type delayFilter struct {
 	// queueDelay is the least delay of the newest report, above baseDelay.
 	queueDelay               time.Duration
 	change, noise            time.Duration
-	hasSamples               bool
 	smoothedDelay, baseDelay time.Duration
 	// minDelay and maxDelay bound the delays since observedSince.
 	observedSince, minDelay, maxDelay time.Duration
+}
+
+// setBase takes the route's first sample, which has queued for queueDelay.
+func (f *delayFilter) setBase(sample Sample, queueDelay time.Duration) {
+	f.smoothedDelay = sample.ArrivedAt - sample.SentAt
+	f.baseDelay = f.smoothedDelay - queueDelay
 }
 
 // addSamples takes the samples of a report that follows the previous one by elapsed.
@@ -65,9 +70,6 @@ func (f *delayFilter) addSamples(elapsed time.Duration, samples []Sample) {
 }
 
 func (f *delayFilter) updateBase(elapsed, delay time.Duration) {
-	if !f.hasSamples {
-		f.hasSamples, f.smoothedDelay, f.baseDelay = true, delay, delay
-	}
 	drift := routeDrift
 	if f.queueDelay > standingQueueDelay {
 		drift = clockDrift

@@ -113,12 +113,13 @@ type Estimator struct {
 	videoIdleAt time.Duration
 }
 
-// NewEstimator returns the estimator of a new route. Each argument may be 0 for its default.
+// NewEstimator returns the estimator of a new route, whose probes took at least
+// roundTrip. Each argument may be 0 for its default.
 func NewEstimator(startRate, maxRate wire.Bitrate, roundTrip time.Duration) *Estimator {
 	estimator := &Estimator{
 		controlState: controlState{emptyLoopCount: math.Inf(1), depthScale: 1, burstScale: 1},
 		maxRate:      float64(cmp.Or(maxRate, unlimitedRate)),
-		flight:       flightTracker{roundTrip: cmp.Or(roundTrip, defaultRoundTrip)},
+		flight:       flightTracker{roundTrip: cmp.Or(roundTrip, defaultRoundTrip), probedRoundTrip: roundTrip},
 	}
 	estimator.setRate(float64(min(cmp.Or(startRate, maxStartRate), maxStartRate)))
 	return estimator
@@ -150,7 +151,11 @@ func (e *Estimator) ReportReceived(now time.Duration, report Report) {
 	}
 	followsOutage := e.flight.getSilence(now) > outageSilence
 	elapsed := min(now-e.flight.reportedAt, MaxReportInterval)
+	isFirstReport := !e.flight.hasSample
 	e.flight.recordReport(now, report.SentAt, newest)
+	if isFirstReport {
+		e.delay.setBase(newest, e.flight.estimateInitialQueue())
+	}
 	e.delay.addSamples(elapsed, report.Samples)
 	deliveryRate, isMeasured := e.delivery.addSample(newest)
 	if !isMeasured {

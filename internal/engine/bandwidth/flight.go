@@ -2,8 +2,12 @@ package bandwidth
 
 import "time"
 
-// defaultRoundTrip is assumed until the first sample if the caller has no hint.
-const defaultRoundTrip = 300 * time.Millisecond
+const (
+	// defaultRoundTrip is assumed until the first sample if the caller has no hint.
+	defaultRoundTrip = 300 * time.Millisecond
+	// roundTripJitter is how far a round trip may exceed the minimum without any queue.
+	roundTripJitter = 40 * time.Millisecond
+)
 
 // Departure records when a frame or datagram left. The caller keeps it for the Sample.
 type Departure struct {
@@ -45,6 +49,8 @@ func (r Report) findNewestSample() Sample {
 type flightTracker struct {
 	roundTrip time.Duration
 	hasSample bool
+	// probedRoundTrip is the minimum from before the first sample, or 0.
+	probedRoundTrip time.Duration
 	// sentOffset and reportedOffset count the bytes sent, and those up to the newest sample.
 	sentOffset, reportedOffset int64
 	reportedAt                 time.Duration
@@ -68,6 +74,15 @@ func (t *flightTracker) recordReport(now, reportSentAt time.Duration, newest Sam
 	}
 	t.roundTrip += (roundTrip - t.roundTrip) / 4
 	t.reportedOffset, t.reportedAt, t.reportDueAt = newest.endOffset, now, now+MaxReportInterval
+}
+
+// estimateInitialQueue returns how long the first sample has queued behind other
+// flows. A round trip of over twice the probed one is taken to be another route.
+func (t *flightTracker) estimateInitialQueue() time.Duration {
+	if t.roundTrip > 2*t.probedRoundTrip {
+		return 0
+	}
+	return max(t.roundTrip-t.probedRoundTrip-roundTripJitter, 0)
 }
 
 func (t *flightTracker) getInFlightSize() int64 { return t.sentOffset - t.reportedOffset }

@@ -28,7 +28,7 @@ type Path struct {
 	ID wire.PathID
 	// StartRate and MaxRate have the meaning of the fields of wire.Path.
 	StartRate, MaxRate wire.Bitrate
-	// RoundTrip is used until the path has its own sample; 0 if unknown.
+	// RoundTrip is the shortest round trip of a probe; 0 if unknown.
 	RoundTrip time.Duration
 }
 
