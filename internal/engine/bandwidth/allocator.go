@@ -68,6 +68,7 @@ type Allocator struct {
 	probedUntil time.Duration
 	// segmentsEndAt is when the segments sent so far would have left at the file rate.
 	segmentsEndAt time.Duration
+	encoder       encoderUsage
 }
 
 // NewAllocator returns an Allocator for an encoder with the given limits.
@@ -94,6 +95,10 @@ func (a *Allocator) SetFilesWaiting(waiting bool) { a.filesWaiting = waiting }
 
 // PlanFrame returns the bitrate at which to encode a captured frame, or 0 to skip it.
 func (a *Allocator) PlanFrame(now time.Duration, keyframe bool) wire.Bitrate {
+	captureInterval := now - (a.videoIdleAt - videoIdleTimeout)
+	if now >= a.videoIdleAt {
+		captureInterval = 0
+	}
 	a.videoIdleAt = now + videoIdleTimeout
 	rate := a.getVideoRate()
 	switch {
@@ -106,12 +111,14 @@ func (a *Allocator) PlanFrame(now time.Duration, keyframe bool) wire.Bitrate {
 	case keyframe:
 		rate = max(min(rate, a.rate*keyframeShare), a.minVideoRate)
 	}
+	a.encoder.framePlanned(captureInterval, rate)
 	return wire.Bitrate(rate*videoPayloadShare + 0.5)
 }
 
 // FrameSent records a frame of size payload bytes.
 func (a *Allocator) FrameSent(now time.Duration, size int, keyframe bool) Departure {
 	size = int(float64(size)/videoPayloadShare) + 1
+	a.encoder.frameSent(size)
 	departure := a.flight.recordSend(now, size)
 	departure.serialization = getSendDuration(size, a.rate)
 	a.frameSentAt, a.framesEndAt = now, min(max(a.framesEndAt, now), now+overshootBudget)+departure.serialization
@@ -132,7 +139,7 @@ func (a *Allocator) GetFileRate(now time.Duration) wire.Bitrate {
 	if now >= a.videoIdleAt {
 		return a.GetRate()
 	}
-	return wire.Bitrate(max(a.rate-a.getVideoRate(), a.rate*minFileShare, minRate))
+	return wire.Bitrate(max(a.rate-a.getVideoRate()*a.encoder.getShare(), a.rate*minFileShare, minRate))
 }
 
 // GetBurstTime returns when the next burst of segments may start, and false

@@ -38,6 +38,14 @@ func TestRateControlHasNoGrossFailure(t *testing.T) {
 			func(s *simulation) metrics { return measureRecovery(s, geoLink, (*session).restartPath) },
 			metrics{"%fresh-min": 50}, metrics{"fresh-seconds": 1.5},
 		},
+		"a file gets the rate that a still scene leaves": {
+			func(s *simulation) metrics {
+				session := s.startUpload(s.newRoute(cellularLink))
+				session.startCamera().sceneBitrate = 100 * kbps
+				return metrics{"%saved": session.measureSavedPercent(15*time.Second, cellularLink.capacity)}
+			},
+			metrics{"%saved": 60}, nil,
+		},
 		"small files are pipelined": {
 			func(s *simulation) metrics { return measureSmallFiles(s, 200) },
 			metrics{"%saved": 25}, nil,

@@ -28,6 +28,8 @@ type camera struct {
 	epoch          wire.Epoch
 	number         uint32
 	keyframeNeeded bool
+	// sceneBitrate is the most that the encoder produces, whatever the plan.
+	sceneBitrate wire.Bitrate
 }
 
 // videoStream is the video of one path.
@@ -40,7 +42,7 @@ type videoStream struct {
 }
 
 func (s *session) startCamera() *camera {
-	camera := &camera{session: s}
+	camera := &camera{session: s, sceneBitrate: maxVideoBitrate}
 	s.scheduleAt(s.now+s.drawDuration(time.Second/frameRate), func() { s.scheduleEvery(time.Second/frameRate, camera.captureFrame) })
 	return camera
 }
@@ -54,7 +56,7 @@ func (c *camera) captureFrame() {
 	}
 	c.capturedCount++
 	c.keyframeNeeded = c.stream.sender.TakeKeyframeRequest() || c.keyframeNeeded || c.epoch != c.session.epoch
-	size := int(field.plane.PlanFrame(now, c.keyframeNeeded)) / 8 / frameRate
+	size := int(min(field.plane.PlanFrame(now, c.keyframeNeeded), c.sceneBitrate)) / 8 / frameRate
 	if size == 0 {
 		return
 	}
