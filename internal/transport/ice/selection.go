@@ -80,7 +80,11 @@ func (a *Agent) runRound(now time.Duration) {
 			a.sendCheck(now, route)
 		}
 	}
-	if a.isRelayPath() && !a.isExpert() && a.needsRoute(now) {
+	switch {
+	case !a.isRelayPath() || !a.needsRoute(now):
+	case a.isExpert():
+		a.relay.allocation.Verify()
+	default:
 		a.probeRelay(now)
 	}
 }

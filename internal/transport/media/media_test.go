@@ -104,6 +104,15 @@ func TestParityRestoresAnyBurstInARecoveryKeyframe(t *testing.T) {
 	}
 }
 
+func TestLongPathGetsParityAfterAShortRoundTripWasAssumed(t *testing.T) {
+	f := startStream()
+	for _, roundTrip := range []time.Duration{parityRoundTrip / 2, 2 * parityRoundTrip} {
+		f.sender.SetConditions(f.now, transport.Conditions{RoundTrip: roundTrip, LossRatio: 0.01})
+	}
+	f.receivePackets(f.sendFrame(newFrame(1, minGroupSize, false))[1:]...)
+	require.Equal(t, []uint32{0, 1}, f.listFrameNumbers())
+}
+
 func TestLostTailIsRequestedWithoutALaterPacket(t *testing.T) {
 	f := startStream()
 	require.Zero(t, f.receivePackets(f.sendFrame(newFrame(1, 3, false))[:2]...))

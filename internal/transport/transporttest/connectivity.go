@@ -10,6 +10,7 @@ import (
 
 	"github.com/galewright/galewright/internal/relay/relaytest"
 	"github.com/galewright/galewright/internal/transport"
+	"github.com/galewright/galewright/internal/transport/turnclient"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -57,6 +58,13 @@ func testMigratesThroughRelay(t *testing.T, factory Factory) {
 		c.transferKeyframe(uint32(phase), 12_000)
 		require.Greater(t, c.relay.Server.GetStats().Migrations, migrationCount)
 	}
+}
+
+func testFailsWhenExpertAddressChanges(t *testing.T, factory Factory) {
+	c := startCall(t, factory, callOptions{kind: wire.PathKind_RELAY, phases: [][]string{{"kind: link_readdress, side: expert"}}})
+	c.enterPhase(1)
+	c.waitUntil("the expert fails", func(_, expert observations) bool { return len(expert.failures) > 0 })
+	require.ErrorIs(t, c.expert.getObservations().failures[0], turnclient.ErrRefused)
 }
 
 func testRelayPathUsesOnlyTheRelay(t *testing.T, factory Factory) {

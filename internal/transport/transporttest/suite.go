@@ -25,14 +25,15 @@ func RunSuite(t *testing.T, factory Factory) {
 		}
 	}
 	for name, test := range map[string]func(*testing.T, Factory){
-		"RequestsKeyframeAtBothPeers": testRequestsKeyframeAtBothPeers,
-		"BoundsControlTraffic":        testBoundsControlTraffic,
-		"RejectsInvalidInput":         testRejectsInvalidInput,
-		"RelayPathUsesOnlyTheRelay":   testRelayPathUsesOnlyTheRelay,
-		"MigratesThroughRelay":        testMigratesThroughRelay,
-		"CloseDeletesAllocation":      testCloseDeletesAllocation,
-		"ConnectsWithUDPBlocked":      testConnectsWithUDPBlocked,
-		"SurvivesUDPBlockedMidCall":   testSurvivesUDPBlockedMidCall,
+		"RequestsKeyframeAtBothPeers":   testRequestsKeyframeAtBothPeers,
+		"BoundsControlTraffic":          testBoundsControlTraffic,
+		"RejectsInvalidInput":           testRejectsInvalidInput,
+		"RelayPathUsesOnlyTheRelay":     testRelayPathUsesOnlyTheRelay,
+		"MigratesThroughRelay":          testMigratesThroughRelay,
+		"FailsWhenExpertAddressChanges": testFailsWhenExpertAddressChanges,
+		"CloseDeletesAllocation":        testCloseDeletesAllocation,
+		"ConnectsWithUDPBlocked":        testConnectsWithUDPBlocked,
+		"SurvivesUDPBlockedMidCall":     testSurvivesUDPBlockedMidCall,
 	} {
 		running.Go(func() { t.Run(name, func(t *testing.T) { test(t, factory) }) })
 	}

@@ -25,6 +25,8 @@ const (
 	// allocateTimeout bounds the Allocate request. Refusals are retried until
 	// then, because the reservation can reach the relay after the request does.
 	allocateTimeout = 15 * time.Second
+	// verifyInterval is the least time from one granted Refresh to the next that Verify causes.
+	verifyInterval = time.Second
 	// defaultLifetimeSeconds applies to a response without LIFETIME (RFC 8656 section 3.2).
 	defaultLifetimeSeconds = 600
 )
@@ -48,6 +50,8 @@ type Allocation struct {
 	request   transaction
 	relayed   netip.AddrPort
 	expiresAt time.Duration
+	// verifiableAt is the earliest time to which Verify moves the next Refresh.
+	verifiableAt time.Duration
 	// expiryError is the cause to report if expiresAt passes.
 	expiryError error
 
@@ -107,6 +111,7 @@ func (a *Allocation) Advance(now time.Duration) error {
 	}
 	if a.request.takeDue(now) {
 		if a.relayed.IsValid() {
+			a.verifiableAt = now + initialRetryInterval
 			a.sendRequest(stun.MethodRefresh, a.request.id)
 		} else {
 			a.sendRequest(stun.MethodAllocate, a.request.id,
@@ -117,6 +122,14 @@ func (a *Allocation) Advance(now time.Duration) error {
 		a.sendDueChannelBind(now, channel)
 	}
 	return nil
+}
+
+// Verify schedules an early Refresh. The server refuses it, which ends the allocation,
+// if this client's address has changed or the server has restarted.
+func (a *Allocation) Verify() {
+	if a.relayed.IsValid() {
+		a.request.dueAt = min(a.request.dueAt, a.verifiableAt)
+	}
 }
 
 // Close asks the server to delete the allocation, without waiting for a response.
@@ -202,6 +215,7 @@ func (a *Allocation) lifetimeGranted(now time.Duration, response *stun.Message) 
 	if err == nil {
 		lifetime := time.Duration(seconds) * time.Second
 		a.request, a.expiresAt, a.expiryError = newTransaction(now+lifetime/2), now+lifetime, ErrTimeout
+		a.verifiableAt = now + verifyInterval
 	}
 }
 
