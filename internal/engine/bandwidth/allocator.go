@@ -25,6 +25,8 @@ const (
 	priorityVideoShare = 0.7
 	// keyframeShare bounds a keyframe's bitrate, because it is several times as large as other frames.
 	keyframeShare = 0.4
+	// outageShare is the part of its estimate at which video resumes on a long path.
+	outageShare = 0.4
 	// pacingGain lets the transport send a frame in less than a frame interval.
 	pacingGain = 2.5
 )
@@ -64,6 +66,10 @@ type Allocator struct {
 	// framesEndAt is when the frames sent so far would have passed a link of the estimated rate.
 	framesEndAt time.Duration
 	frameSentAt time.Duration
+	// framesHeldUntil lets the keyframe of a recovery pass before more frames queue behind it.
+	framesHeldUntil time.Duration
+	// discountedReportAt is the time of the last report before the newest outage.
+	discountedReportAt time.Duration
 	// probedUntil is the time until which an answered probe shows that the path is not dead.
 	probedUntil time.Duration
 	// segmentsEndAt is when the segments sent so far would have left at the file rate.
@@ -100,6 +106,7 @@ func (a *Allocator) PlanFrame(now time.Duration, keyframe bool) wire.Bitrate {
 		captureInterval = 0
 	}
 	a.videoIdleAt = now + videoIdleTimeout
+	a.discountAfterOutage(now)
 	rate := a.getVideoRate()
 	switch {
 	case keyframe && a.recovering:
@@ -123,8 +130,11 @@ func (a *Allocator) FrameSent(now time.Duration, size int, keyframe bool) Depart
 	departure.serialization = getSendDuration(size, a.rate)
 	a.frameSentAt, a.framesEndAt = now, min(max(a.framesEndAt, now), now+overshootBudget)+departure.serialization
 	if keyframe {
-		a.recovering = false
-		a.segmentsEndAt = max(a.segmentsEndAt, now+min(departure.serialization, maxFileHold))
+		keyframeEndsAt := now + min(departure.serialization, maxFileHold)
+		if a.recovering && a.isLongPath() {
+			a.framesHeldUntil = keyframeEndsAt
+		}
+		a.recovering, a.segmentsEndAt = false, max(a.segmentsEndAt, keyframeEndsAt)
 	}
 	return departure
 }
@@ -174,7 +184,16 @@ func (a *Allocator) getVideoRate() float64 {
 	return min(max(rate, a.minVideoRate), a.maxVideoRate)
 }
 
-// shouldSkipFrame reports whether the path is dead, or too slow for the minimum bitrate.
+// discountAfterOutage lowers the rate of a long path once per outage. The sessions of a
+// site return together, and an excess would freeze them again before any report showed it.
+func (a *Allocator) discountAfterOutage(now time.Duration) {
+	if a.flight.getSilence(now) > deadSilence && a.discountedReportAt != a.flight.reportedAt && a.isLongPath() {
+		a.discountedReportAt = a.flight.reportedAt
+		a.setRate(max(a.rate*outageShare, min(a.rate, maxStartRate)))
+	}
+}
+
+// shouldSkipFrame reports whether the path is dead, busy with a keyframe, or too slow for the minimum bitrate.
 func (a *Allocator) shouldSkipFrame(now time.Duration, keyframe bool) bool {
 	if silence := a.flight.getSilence(now); silence > deadSilence && now >= a.probedUntil {
 		interval := min(silence/4, maxTestFrameInterval)
@@ -183,7 +202,7 @@ func (a *Allocator) shouldSkipFrame(now time.Duration, keyframe bool) bool {
 		}
 		return now-a.frameSentAt < interval
 	}
-	return now < a.framesEndAt && (a.delay.queueDelay > fullQueueDelay || a.maxRate < a.minVideoRate)
+	return now < a.framesHeldUntil || now < a.framesEndAt && (a.delay.queueDelay > fullQueueDelay || a.maxRate < a.minVideoRate)
 }
 
 func getSendDuration(size int, rate float64) time.Duration {

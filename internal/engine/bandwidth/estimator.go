@@ -233,11 +233,13 @@ func (e *Estimator) growRate(now, elapsed time.Duration, deliveryRate float64) {
 		growth = min(max(probingGrowth, returnGrowth, noiseGrowth), e.depthScale*e.depthScale*e.depthScale)
 	}
 	headroom := min(divideDurations(overshootBudget, loopDelay), maxHeadroom)
-	if now < e.videoIdleAt && e.GetRoundTrip() > longRoundTrip {
+	if now < e.videoIdleAt && e.isLongPath() {
 		headroom /= 2
 	}
 	e.setRate(max(e.rate, min(e.rate*(1+growth*loopCount), deliveryRate*(1+headroom))))
 }
+
+func (e *Estimator) isLongPath() bool { return e.GetRoundTrip() > longRoundTrip }
 
 func (e *Estimator) setRate(rate float64) { e.rate = min(max(rate, minRate), e.maxRate) }
 

@@ -1,6 +1,10 @@
 package transfer
 
-import "github.com/galewright/galewright/internal/wire"
+import (
+	"slices"
+
+	"github.com/galewright/galewright/internal/wire"
+)
 
 // inventoryStatus says how well a sender knows what the receiver holds.
 type inventoryStatus uint8
@@ -72,14 +76,19 @@ func (o *outgoing) selectUnread(budget int) []Chunk {
 	return chunks
 }
 
-// claimChunks appends to buffer those of chunks that are still needed.
+// claimChunks adds to buffer those of chunks that are still needed. A chunk that the
+// receiver partly holds goes first, because it can be saved soonest.
 func (o *outgoing) claimChunks(buffer []*outgoingChunk, chunks []Chunk) []*outgoingChunk {
 	for _, chunk := range chunks {
 		if !o.unread.Contains(chunk.Index) {
 			continue
 		}
 		layout, received := getChunkLayout(o.file, chunk.Index), o.partialMasks[chunk.Index]
-		buffer = append(buffer, &outgoingChunk{
+		position := len(buffer)
+		for position > 0 && received != 0 && buffer[position-1].acknowledged.countSegments() < received.countSegments() {
+			position--
+		}
+		buffer = slices.Insert(buffer, position, &outgoingChunk{
 			Chunk: chunk, transfer: o, layout: layout, unsent: layout.getFullMask() &^ received, acknowledged: received,
 		})
 		o.claimed = o.claimed.Add(chunk.Index, chunk.Index+1)

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -19,6 +20,8 @@ const (
 
 // segmentMask has one bit for each segment of a chunk.
 type segmentMask uint64
+
+func (m segmentMask) countSegments() int { return bits.OnesCount64(uint64(m)) }
 
 // chunkLayout divides a chunk into segments. Segment 0 starts with the chunk's
 // digest. A byte-scaled chunk has as many segments as its nominal size needs.

@@ -152,7 +152,7 @@ func (s *Sender) epochChanged() {
 func (s *Sender) operationCompleted(transfer *outgoing, result Result) {
 	s.readingSize -= sumChunkSizes(transfer.file, result.Chunks)
 	if result.Err == nil {
-		s.buffer = transfer.claimChunks(s.buffer, result.Chunks)
+		s.buffer, s.nextPosition = transfer.claimChunks(s.buffer, result.Chunks), 0
 	}
 }
 
@@ -202,7 +202,7 @@ func (s *Sender) planWork(schedule *schedule, rate wire.Bitrate) {
 func (s *Sender) getReadBudget(rate wire.Bitrate) int {
 	unsentSize, bufferedSize := s.readingSize, s.readingSize
 	for _, chunk := range s.buffer {
-		unsentSize += bits.OnesCount64(uint64(chunk.unsent)) * segmentPayloadSize
+		unsentSize += chunk.unsent.countSegments() * segmentPayloadSize
 		bufferedSize += chunk.layout.nominalSize
 	}
 	readAheadSize := int(min(max(float64(rate)/8*readAheadDuration.Seconds(), minReadAheadSize), maxReadAheadSize))
