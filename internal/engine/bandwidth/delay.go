@@ -31,8 +31,8 @@ const (
 	noiseWeight    = 0.04
 	// The noise margin is noiseMarginGain times the noise above steadyNoiseShare of the
 	// threshold, which the estimator causes itself, and at most maxNoiseMargin.
-	steadyNoiseShare = 0.16
-	noiseMarginGain  = 12
+	steadyNoiseShare = 0.25
+	noiseMarginGain  = 20
 	maxNoiseMargin   = 300 * time.Millisecond
 )
 
