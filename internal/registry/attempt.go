@@ -1,7 +1,10 @@
 package registry
 
 import (
-	"slices"
+	"cmp"
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -34,7 +37,13 @@ func (m *mutation) beginAttempt(begin *wire.BeginAttempt, command *PeerRequest) 
 // recordAttempt appends the grant's attempt, which created the paths after lastOldPathID.
 func (m *mutation) recordAttempt(command *PeerRequest, lastOldPathID uint32) {
 	grant := m.grant
-	attempt := &Attempt{
+	if len(m.session.Attempts) == 0 {
+		m.session.Attempts = []*Attempt{{}}
+	} else {
+		m.archiveNewestAttempt()
+	}
+	attempt := m.getNewestAttempt()
+	*attempt = Attempt{
 		Epoch: grant.Epoch, Step: grant.Step, Outcome: grant.Outcome, Reason: grant.Reason, Evidence: grant.Evidence,
 		Requester: command.Role, StartedAtMs: m.timeMs, UsedPath: command.Request.GetBeginAttempt().UsePath,
 	}
@@ -43,10 +52,32 @@ func (m *mutation) recordAttempt(command *PeerRequest, lastOldPathID uint32) {
 			attempt.CreatedPaths = append(attempt.CreatedPaths, &CreatedPath{Id: config.Id, Kind: config.Kind, RelayId: config.RelayId})
 		}
 	}
-	if len(m.session.Attempts) == MaxAttemptHistory {
-		m.session.Attempts = slices.Delete(m.session.Attempts, 0, 1)
+}
+
+func (m *mutation) archiveNewestAttempt() {
+	attempt, history := m.getNewestAttempt(), m.session.AttemptHistory
+	if attempt.Epoch >= MaxAttemptHistory { // Each epoch has exactly one attempt.
+		_, oldestSize := protowire.ConsumeBytes(history)
+		history = history[oldestSize:]
 	}
-	m.session.Attempts = append(m.session.Attempts, attempt)
+	encoded, _ := attempt.MarshalVT() // Generated encoders have no failure case.
+	m.session.AttemptHistory = protowire.AppendBytes(history, encoded)
+}
+
+// CloneWithHistory returns a copy for inspection, whose Attempts includes the earlier attempts.
+func (s *Session) CloneWithHistory() *Session {
+	clone := s.CloneVT()
+	var earlier []*Attempt
+	for history := s.AttemptHistory; len(history) > 0; {
+		encoded, size := protowire.ConsumeBytes(history)
+		attempt := new(Attempt)
+		if err := cmp.Or(protowire.ParseError(size), attempt.UnmarshalVT(encoded)); err != nil {
+			panic(fmt.Errorf("registry: decode attempt history: %w", err))
+		}
+		earlier, history = append(earlier, attempt), history[size:]
+	}
+	clone.Attempts, clone.AttemptHistory = append(earlier, clone.Attempts...), nil
+	return clone
 }
 
 func (m *mutation) completeAttempt(pathID uint32) {

@@ -110,7 +110,7 @@ func TestNewInstanceSupersedesAttemptAndBlocksOtherSteps(t *testing.T) {
 	require.Equal(t, wire.Result_STALE, f.submitRequest(field, registrytest.NewCompletion(1)))
 
 	require.Equal(t, wire.Result_APPLIED, f.applyCommand(f.buildCommand(field, 0, registrytest.NewJoin())).Code)
-	require.Equal(t, wire.Outcome_SUPERSEDED, f.getSession().Attempts[1].Outcome)
+	require.Equal(t, wire.Outcome_SUPERSEDED, f.getSession().CloneWithHistory().Attempts[1].Outcome)
 	require.Equal(t, "3:direct:preferred 4:relay", f.describePaths())
 	require.EqualValues(t, 2, f.getSession().Grant.FieldGeneration)
 }

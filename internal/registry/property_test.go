@@ -101,7 +101,7 @@ func checkCommandSequence(t *testing.T, choices []byte) {
 			f.applyCommand(repeated)
 		}
 		require.Equal(t, replica.takeSnapshot(), f.takeSnapshot())
-		checkAttempts(t, before, f.getSession())
+		checkAttempts(t, before.CloneWithHistory(), f.getSession().CloneWithHistory())
 		checkPaths(t, before, f.getSession())
 		checkTransfers(t, before, f.getSession())
 	}

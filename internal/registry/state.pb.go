@@ -112,7 +112,7 @@ type Session struct {
 	// Absent until the role's first instance registers.
 	Field  *Participant `protobuf:"bytes,5,opt,name=field,proto3" json:"field,omitempty"`
 	Expert *Participant `protobuf:"bytes,6,opt,name=expert,proto3" json:"expert,omitempty"`
-	// The newest MaxAttemptHistory attempts, oldest first.
+	// Only the newest attempt. Session.CloneWithHistory lists up to MaxAttemptHistory, oldest first.
 	Attempts []*Attempt `protobuf:"bytes,7,rep,name=attempts,proto3" json:"attempts,omitempty"`
 	// In the order of their offers.
 	Transfers []*wire.Transfer `protobuf:"bytes,8,rep,name=transfers,proto3" json:"transfers,omitempty"`
@@ -128,6 +128,9 @@ type Session struct {
 	// When a peer was last known to be present or, after the end, when the session ended.
 	ActiveClockMs uint64 `protobuf:"varint,15,opt,name=active_clock_ms,json=activeClockMs,proto3" json:"activeClockMs,omitempty"`
 	LastPathId    uint32 `protobuf:"varint,16,opt,name=last_path_id,json=lastPathId,proto3" json:"lastPathId,omitempty"`
+	// The attempts before the newest, oldest first, each encoded with a length prefix. As
+	// messages they would dominate memory, garbage collection and the time of a snapshot.
+	AttemptHistory []byte `protobuf:"bytes,17,opt,name=attempt_history,json=attemptHistory,proto3" json:"attemptHistory,omitempty"`
 }
 
 func (x *Session) Reset() {
@@ -246,6 +249,13 @@ func (x *Session) GetLastPathId() uint32 {
 		return x.LastPathId
 	}
 	return 0
+}
+
+func (x *Session) GetAttemptHistory() []byte {
+	if x != nil {
+		return x.AttemptHistory
+	}
+	return nil
 }
 
 type Participant struct {
@@ -626,6 +636,7 @@ func (m *Session) CloneVT() *Session {
 	r.Expert = protobuf_go_lite.CloneVTValue(m.Expert)
 	r.Attempts = protobuf_go_lite.CloneVTSlice(m.Attempts)
 	r.Transfers = protobuf_go_lite.CloneVTSlice(m.Transfers)
+	r.AttemptHistory = protobuf_go_lite.CloneBytes(m.AttemptHistory)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -839,6 +850,9 @@ func (this *Session) EqualVT(that *Session) bool {
 		return false
 	}
 	if this.LastPathId != that.LastPathId {
+		return false
+	}
+	if !protobuf_go_lite.EqualBytes(this.AttemptHistory, that.AttemptHistory) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1138,6 +1152,13 @@ func (m *Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.AttemptHistory) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.AttemptHistory)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8a
 	}
 	if m.LastPathId != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LastPathId))
@@ -1713,6 +1734,7 @@ func (m *Session) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EndedAtMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ActiveClockMs)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.LastPathId)
+	n += protobuf_go_lite.SizeBytesNonEmpty(2, m.AttemptHistory)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2111,6 +2133,14 @@ func (m *Session) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LastPathId = 0
 			m.LastPathId, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptHistory", wireType)
+			}
+			m.AttemptHistory, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.AttemptHistory, dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

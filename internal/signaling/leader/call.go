@@ -72,7 +72,7 @@ func (s *session) buildSummary() *nodewire.SessionSummary {
 }
 
 func (s *session) buildDetail() *nodewire.SessionDetail {
-	detail := &nodewire.SessionDetail{Summary: s.buildSummary(), State: s.state.CloneVT(), Shard: uint32(s.shard.id)}
+	detail := &nodewire.SessionDetail{Summary: s.buildSummary(), State: s.state.CloneWithHistory(), Shard: uint32(s.shard.id)}
 	for _, placement := range detail.State.Placements {
 		placement.Config.Username, placement.Config.Password, placement.IceUfrag, placement.IcePassword = "", "", "", ""
 	}
