@@ -51,7 +51,7 @@ func Open(fs vfs.FS, directory string, hasPeers bool, logger *slog.Logger) (*Sto
 }
 
 func load(fs vfs.FS, path string, logger *slog.Logger) (*Store, *raftlog.Disk, error) {
-	database, err := pebble.Open(path, &pebble.Options{
+	options := &pebble.Options{
 		FS:                 fs,
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
 		MemTableSize:       memTableBytes,
@@ -60,7 +60,9 @@ func load(fs vfs.FS, path string, logger *slog.Logger) (*Store, *raftlog.Disk, e
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 			logger.Error("a log file is corrupt; a restart copies the log from peers", "path", info.Path)
 		}},
-	})
+	}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	database, err := pebble.Open(path, options)
 	if err != nil {
 		return nil, nil, classifyError(path, err)
 	}
