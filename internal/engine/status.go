@@ -21,7 +21,7 @@ type Status struct {
 	Reason wire.Reason
 	// Path is the kind of path that carries media, or NO_PATH_KIND.
 	Path wire.PathKind
-	// Detail is the server's explanation of an ended session, if it gave one.
+	// Detail is the server's explanation of an ended session or a refused token, if it gave one.
 	Detail string
 }
 
@@ -45,7 +45,7 @@ func (e *Engine) publishChanges() {
 		p.settings = settings
 		e.output.SettingsChanged(settings)
 	}
-	status := Status{Detail: e.endDetail}
+	status := Status{Detail: cmp.Or(e.endDetail, e.channel.GetTokenRefusal())}
 	status.Status, status.Reason = e.deriveStatus()
 	if sending := e.paths.sending; sending != nil {
 		status.Path = sending.Kind

@@ -108,7 +108,7 @@ func (s *KeySet) Verify(token string, now time.Time) (Claims, error) {
 		return Claims{}, err
 	}
 	if skew := claims.IssuedAt.Sub(now); skew > maxClockSkew {
-		return Claims{}, fmt.Errorf("%w: the issue time is %v in the future, the limit is %v", ErrInvalid, skew, maxClockSkew)
+		return Claims{}, fmt.Errorf("%w: the issue time is %v in the future, the limit is %v", ErrNotYetValid, skew, maxClockSkew)
 	}
 	return claims, nil
 }

@@ -26,6 +26,8 @@ var (
 	ErrSessionID = errors.New("token: invalid session ID")
 	ErrRole      = errors.New("token: invalid role")
 	ErrKey       = errors.New("token: invalid key")
+	// ErrNotYetValid is the ErrInvalid of a correctly signed token, so the verifier's clock may be the cause.
+	ErrNotYetValid = fmt.Errorf("%w: not yet valid", ErrInvalid)
 )
 
 // Role is the value of the "role" claim.

@@ -87,7 +87,8 @@ type Channel struct {
 	dialCount  int
 	nextDialAt time.Duration
 	// nextFetchAt is clock.Never unless the token has been refused.
-	nextFetchAt time.Duration
+	nextFetchAt  time.Duration
+	tokenRefusal string
 
 	requests      []*request
 	lastRequestID uint64
@@ -112,6 +113,14 @@ func (c *Channel) addNodes(nodeURLs []string) {
 
 // GetHeardAt returns when a node last sent anything, or 0.
 func (c *Channel) GetHeardAt() time.Duration { return c.heardAt }
+
+// GetTokenRefusal returns why a node refused the token, until the first update arrives.
+func (c *Channel) GetTokenRefusal() string {
+	if c.KnownVersion != 0 {
+		return ""
+	}
+	return c.tokenRefusal
+}
 
 // IsResponsive reports whether a socket is open and not overdue with a pong.
 func (c *Channel) IsResponsive(now time.Duration) bool {
@@ -196,7 +205,7 @@ func (c *Channel) MessageReceived(now time.Duration, id SocketID, message *wire.
 		c.Close()
 		c.nextDialAt = max(c.nextDialAt, now+time.Duration(refusal.RetryAfterMs)*time.Millisecond)
 		if refusal.Code == wire.ErrorCode_TOKEN_EXPIRED || refusal.Code == wire.ErrorCode_TOKEN_INVALID {
-			c.nextFetchAt, c.nextDialAt = now, now+tokenRetryInterval
+			c.nextFetchAt, c.nextDialAt, c.tokenRefusal = now, now+tokenRetryInterval, refusal.Message
 		}
 	}
 	return true

@@ -87,7 +87,8 @@ func (s *Socket) acceptHello(hello *wire.Hello, now time.Time) bool {
 	claims, err := g.config.Keys.Verify(hello.Token, g.config.Clock.GetWallTime())
 	if err != nil {
 		code := wire.ErrorCode_TOKEN_INVALID
-		if errors.Is(err, token.ErrExpired) {
+		// This node's clock may be wrong, so an error that depends on it must let the peer retry.
+		if errors.Is(err, token.ErrExpired) || errors.Is(err, token.ErrNotYetValid) {
 			code = wire.ErrorCode_TOKEN_EXPIRED
 		}
 		s.closeWithError(&wire.SocketError{Code: code, Message: err.Error()})

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -52,9 +53,14 @@ func (s *shard) handleForward(gateway core.NodeID, forward *nodewire.Forward, re
 		Role: identity.Role, Instance: identity.Instance, SessionKnown: identity.SessionKnown, TokenRecent: tokenAge < s.config.Retention,
 	}}
 	s.proposeCommand(command, func(result registry.Result, _ error) {
-		if result.Error != wire.ErrorCode_NO_ERROR {
+		switch {
+		case result.Error == wire.ErrorCode_SESSION_NOT_FOUND && !identity.SessionKnown:
+			// This node's clock may be wrong, so the error must let the peer retry.
+			s.sendError(socket, wire.ErrorCode_TOKEN_EXPIRED, fmt.Sprintf(
+				"the session does not exist, and a token that is %v old cannot create it, limit %v", tokenAge.Round(time.Second), s.config.Retention))
+		case result.Error != wire.ErrorCode_NO_ERROR:
 			s.sendError(socket, result.Error, result.Message)
-		} else {
+		default:
 			s.serveForward(socket, forward, receivedAt)
 		}
 	})

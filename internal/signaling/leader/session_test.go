@@ -67,6 +67,8 @@ func TestOnlyAbandonedSessionExpiresAndIsDeleted(t *testing.T) {
 
 	f.advanceTime(3 * time.Minute)
 	require.Nil(t, f.inspectSession(field.sessionID))
+	require.Equal(t, wire.ErrorCode_TOKEN_EXPIRED, f.openSocket(field.sessionID, field.hello).socketError.GetCode())
+	field.hello.SessionKnown = true
 	require.Equal(t, wire.ErrorCode_SESSION_NOT_FOUND, f.openSocket(field.sessionID, field.hello).socketError.GetCode())
 	require.Equal(t, wire.Status_HEALTHY, attended.getServerStatus())
 	require.Equal(t, []uint64{wire.Status_HEALTHY: 1, wire.Status_ENDED: 0}, f.leaders[1].GetStats().StatusCounts)
