@@ -217,7 +217,8 @@ func (e *Estimator) drainQueue(now time.Duration, deliveryRate float64) {
 	}
 	loopDelay := e.flight.getLoopDelay()
 	e.setRate(deliveryRate * max(1-divideDurations(e.delay.queueDelay, loopDelay), minDrainGain))
-	e.delay.checkDrain(now, loopDelay, !e.loss.isTesting() && e.rate < e.drainStartRate*rebaseRateShare)
+	// A delay above the round trip is no queue: one peer's clock has stopped in a sleep.
+	e.delay.checkDrain(now, loopDelay, e.delay.queueDelay > e.flight.roundTrip || !e.loss.isTesting() && e.rate < e.drainStartRate*rebaseRateShare)
 }
 
 // growRate raises the rate, but never far above what was delivered.
