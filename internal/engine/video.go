@@ -33,6 +33,8 @@ type videoState struct {
 
 	// Expert.
 	cadence health.Cadence
+	// freshBaseline is the delay baseline at freshAt.
+	freshBaseline time.Duration
 	// keyframeNeeded is true while delta frames cannot be decoded.
 	keyframeNeeded bool
 	// undecodedSince is the arrival of the oldest timely frame since the last decoded one, or 0.
@@ -145,7 +147,7 @@ func (e *Engine) FrameDecoded(now time.Duration, id wire.PathID, header wire.Fra
 	if v.freshPath != id || v.cadence.IsSustained() != wasSustained {
 		e.requestHeartbeat()
 	}
-	v.freshPath, v.freshAt = id, now
+	v.freshPath, v.freshAt, v.freshBaseline = id, now, v.delay.GetBaseline()
 	e.recovery.monitor.FreshFrameDecoded(now, v.cadence.IsSustained(), 0)
 }
 
@@ -182,7 +184,8 @@ func (e *Engine) buildHeartbeat() *wire.Heartbeat {
 		heartbeat.CaptureStalled = e.isCaptureStalled()
 		return heartbeat
 	}
-	age := e.now - v.freshAt
+	// The monotonic clock stops while the machine sleeps, and the frame ages nevertheless.
+	age := e.now - v.freshAt + max(v.freshBaseline-v.delay.GetBaseline(), 0)
 	heartbeat.FreshPath, heartbeat.FreshAgeMs = uint32(v.freshPath), uint32(min(age, time.Hour).Milliseconds())
 	heartbeat.VideoSustained = v.cadence.IsSustained() && age < health.VideoTimeout
 	// While late frames still decode, a keyframe would only lengthen the queue.

@@ -46,9 +46,13 @@ func (m *DelayMeter) IsFresh(now, remoteTime time.Duration) bool {
 // a move to a longer route. A probe cannot have queued for longer than its
 // round trip exceeds minRoundTrip, so a standing queue never raises it.
 func (m *DelayMeter) RoundTripMeasured(now, remoteTime, roundTrip, minRoundTrip time.Duration) {
-	m.minRoundTrip = minRoundTrip
-	maxDelay := roundTrip - minRoundTrip
-	if delay := m.MeasureDelay(now, remoteTime); delay > maxDelay {
+	delay, maxDelay := m.MeasureDelay(now, remoteTime), roundTrip-minRoundTrip
+	// A baseline from a slower path keeps its error until a probe proves it smaller.
+	m.minRoundTrip = max(minRoundTrip, min(m.minRoundTrip, roundTrip-delay))
+	if delay > maxDelay {
 		m.baseline += delay - maxDelay
 	}
 }
+
+// GetBaseline returns the baseline. It falls by the time for which the local clock has stopped.
+func (m *DelayMeter) GetBaseline() time.Duration { return m.baseline }

@@ -99,3 +99,11 @@ func TestFrameIsFreshOnlyOnceRoundTripIsKnown(t *testing.T) {
 	meter.RoundTripMeasured(start, 0, 1200*ms, 1200*ms)
 	require.True(t, meter.IsFresh(start+300*ms, 0), "a satellite hop at each peer")
 }
+
+func TestQueueInBaselineStillCountsOnReturnToFasterPath(t *testing.T) {
+	var meter health.DelayMeter
+	const queue = 1500 * ms
+	meter.RoundTripMeasured(start+queue, 0, 60*ms+queue, 60*ms+queue)
+	meter.RoundTripMeasured(start+time.Second+queue, time.Second, 60*ms+queue, 60*ms)
+	require.False(t, meter.IsFresh(start+time.Second+queue, time.Second))
+}
