@@ -62,6 +62,8 @@ type Engine struct {
 	endReason wire.Reason
 	endDetail string
 	stopped   bool
+	// operationCount is the number of outstanding disk operations. EngineStopped follows the last one.
+	operationCount int
 }
 
 // New returns an engine that starts to connect at the first Advance.
@@ -177,5 +179,11 @@ func (e *Engine) stop(reason wire.Reason, detail string) {
 	e.channel.Close()
 	e.advanceDataPlane()
 	e.publishChanges()
-	e.output.EngineStopped()
+	e.reportStopIfIdle()
+}
+
+func (e *Engine) reportStopIfIdle() {
+	if e.operationCount == 0 {
+		e.output.EngineStopped()
+	}
 }

@@ -60,6 +60,7 @@ func (e *Engine) socketRefused(refusal *wire.SocketError) {
 	case wire.ErrorCode_INSTANCE_REPLACED:
 		e.stop(wire.Reason_REPLACED, refusal.Message)
 	case wire.ErrorCode_SESSION_NOT_FOUND:
+		e.plane.EndSession()
 		e.stop(wire.Reason_EXPIRED, refusal.Message)
 	case wire.ErrorCode_TOKEN_INVALID, wire.ErrorCode_VERSION_UNSUPPORTED:
 		// An instance that was accepted once keeps trying, through a key rotation or an upgrade.
@@ -73,8 +74,14 @@ func (e *Engine) updateReceived(update *wire.Update) {
 	for _, peer := range update.Peers {
 		e.peerUpdated(peer)
 	}
+	hasGap := update.BaseVersion > e.channel.KnownVersion
+	if hasGap && (e.authority.generation == 0 || update.EndReason != wire.Reason_NO_REASON) {
+		// The lost update may hold this instance's generation, without which it cannot
+		// enter an epoch, or the final state of a transfer. The next report fetches both.
+		return
+	}
 	// An update that predates this instance's registration must not count as known.
-	if update.BaseVersion <= e.channel.KnownVersion && e.authority.generation != 0 {
+	if !hasGap && e.authority.generation != 0 {
 		e.channel.KnownVersion = max(e.channel.KnownVersion, update.Version)
 	}
 	e.paths.configs = append(e.paths.configs, update.PathConfigs...)
@@ -84,6 +91,7 @@ func (e *Engine) updateReceived(update *wire.Update) {
 		e.plane.TransferChanged(e.now, record)
 	}
 	if update.EndReason != wire.Reason_NO_REASON {
+		e.plane.EndSession()
 		e.stop(update.EndReason, "")
 	}
 }

@@ -37,7 +37,13 @@ func (e *Engine) findOutgoingFile(id wire.TransferID) int {
 
 // OperationCompleted answers Output.StartOperation.
 func (e *Engine) OperationCompleted(now time.Duration, result transfer.Result) {
-	if err := e.plane.OperationCompleted(now, result); err != nil {
+	e.now = now
+	e.operationCount--
+	if err := e.plane.OperationCompleted(now, result); e.stopped {
+		// The partial file of a transfer that ended during this operation is still to be removed.
+		e.advanceDataPlane()
+		e.reportStopIfIdle()
+	} else if err != nil {
 		e.StoreReplaced(now)
 	}
 }
@@ -61,7 +67,10 @@ func (e *Engine) advanceDataPlane() {
 		}
 	}
 	for _, operation := range work.Operations {
-		e.output.StartOperation(operation)
+		if !e.stopped || operation.Kind == transfer.RemoveFile {
+			e.operationCount++
+			e.output.StartOperation(operation)
+		}
 	}
 	for _, progress := range work.Progress {
 		e.transferProgressed(progress)
@@ -74,7 +83,7 @@ func (e *Engine) advanceDataPlane() {
 		}
 	}
 	// A deadline in the past belongs to a batch that waits for its slot.
-	if deadline, needed := e.plane.GetDeadline(); needed {
+	if deadline, needed := e.plane.GetDeadline(); needed && e.isAdmitted() {
 		e.wakeAt(max(deadline, e.now+time.Millisecond))
 	}
 }

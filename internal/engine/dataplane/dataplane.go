@@ -121,6 +121,9 @@ func (p *Plane) TransferChanged(_ time.Duration, record *wire.Transfer) {
 	p.transfers.RecordChanged(record)
 }
 
+// EndSession fails the unfinished transfers, after the last TransferChanged of a session.
+func (p *Plane) EndSession() { p.transfers.EndSession() }
+
 // SetIntent replaces the IDs of the transfers that either user has paused or cancelled.
 func (p *Plane) SetIntent(_ time.Duration, paused, cancelled []uint64) {
 	p.transfers.SetIntent(paused, cancelled)

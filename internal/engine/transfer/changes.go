@@ -61,8 +61,7 @@ func (m *Manager) failRefusedTransfer(id wire.TransferID, message string) {
 	}
 	transfer.setFailure("the registry refused the transfer: " + message)
 	if transfer.record == nil {
-		transfer.record = &wire.Transfer{State: wire.TransferState_TRANSFER_FAILED, Failure: transfer.failure}
-		m.reportProgress(id)
+		m.failLocally(transfer, transfer.failure)
 	}
 }
 

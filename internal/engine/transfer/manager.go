@@ -24,7 +24,8 @@ type Manager struct {
 	// paused and cancelled are sorted.
 	paused, cancelled []uint64
 	// replaced is true once the store has a newer instance. No more work starts.
-	replaced bool
+	replaced     bool
+	sessionEnded bool
 	// changed is true if an event since the last pass may have created work.
 	changed  bool
 	schedule schedule
@@ -92,6 +93,28 @@ func (m *Manager) RecordChanged(record *wire.Transfer) {
 	m.reportProgress(id)
 }
 
+// EndSession fails the transfers that the registry has not ended, such as those
+// that it never knew. Partial files are then removed, also without an epoch.
+func (m *Manager) EndSession() {
+	for _, transfer := range m.Sender.transfers {
+		m.failLocally(&transfer.state, sessionEndedFailure)
+	}
+	for _, transfer := range m.Receiver.transfers {
+		m.failLocally(&transfer.state, sessionEndedFailure)
+	}
+	m.sessionEnded, m.changed = true, true
+}
+
+const sessionEndedFailure = "the session ended before the registry confirmed the transfer's outcome"
+
+// failLocally ends an unfinished transfer without the registry.
+func (m *Manager) failLocally(transfer *state, failure string) {
+	if !transfer.isTerminal() {
+		transfer.record = &wire.Transfer{State: wire.TransferState_TRANSFER_FAILED, Failure: failure}
+		m.reportProgress(transfer.id)
+	}
+}
+
 // SetIntent replaces the IDs of the paused and of the cancelled transfers.
 func (m *Manager) SetIntent(paused, cancelled []uint64) {
 	m.paused, m.cancelled = slices.Sorted(slices.Values(paused)), slices.Sorted(slices.Values(cancelled))
@@ -144,7 +167,7 @@ func (m *Manager) GetDeadline() time.Duration {
 	return min(m.schedule.deadline, m.batcher.getDeadline())
 }
 
-func (m *Manager) isEnabled() bool { return m.schedule.epoch != 0 && !m.replaced }
+func (m *Manager) isEnabled() bool { return (m.schedule.epoch != 0 || m.sessionEnded) && !m.replaced }
 
 // markChanged follows an event that may stop a transfer or change what the registry lacks.
 func (m *Manager) markChanged() {
