@@ -1,0 +1,79 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/clock"
+)
+
+// process is the operating system's view of one instance: it runs, is suspended or has ended.
+type process struct {
+	world *world
+	// clockOffset makes the monotonic clocks of the peers unrelated.
+	clockOffset time.Duration
+	isKilled    bool
+
+	// backlog holds the tasks that became due while the process is suspended.
+	backlog     []func()
+	isSuspended bool
+	suspendedAt time.Duration
+	// isClockStopped is true while the whole machine sleeps, and so receives no datagrams either.
+	isClockStopped bool
+}
+
+func (p *process) getTime() time.Duration { return p.world.Now() + p.clockOffset }
+
+// executeTask runs task now, after the suspension, or never.
+func (p *process) executeTask(task func()) {
+	switch {
+	case p.isKilled:
+	case p.isSuspended:
+		p.backlog = append(p.backlog, task)
+	default:
+		task()
+	}
+}
+
+func (p *process) scheduleTask(delay time.Duration, task func()) {
+	p.world.Schedule(delay, func() { p.executeTask(task) })
+}
+
+func (p *process) suspendProcess(stopClock bool) {
+	p.isSuspended, p.isClockStopped, p.suspendedAt = true, stopClock, p.world.Now()
+}
+
+func (p *process) resumeProcess() {
+	if p.isClockStopped {
+		p.clockOffset -= p.world.Now() - p.suspendedAt
+	}
+	backlog := p.backlog
+	p.isSuspended, p.isClockStopped, p.backlog = false, false, nil
+	for _, task := range backlog {
+		p.executeTask(task)
+	}
+}
+
+// timerResolution is the least delay of a timer, so that virtual time passes even in a busy loop.
+const timerResolution = 100 * time.Microsecond
+
+// timer calls expire at the earliest deadline that was set since it last did.
+type timer struct {
+	process  *process
+	expire   func()
+	deadline time.Duration
+}
+
+func newTimer(owner *process, expire func()) timer { return timer{owner, expire, clock.Never} }
+
+func (t *timer) setDeadline(deadline time.Duration) {
+	if deadline >= t.deadline {
+		return
+	}
+	t.deadline = deadline
+	t.process.scheduleTask(max(deadline-t.process.getTime(), timerResolution), func() {
+		if t.deadline == deadline {
+			t.deadline = clock.Never
+			t.expire()
+		}
+	})
+}

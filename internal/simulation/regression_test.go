@@ -1,0 +1,133 @@
+package simulation
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// joinDuration is the time in which a session without faults becomes healthy.
+const joinDuration = 4 * time.Second
+
+// runSession runs script on one session, from before its peers start, and judges the run as for any seed.
+func runSession(t *testing.T, script func(w *world, s *session)) {
+	var timeline strings.Builder
+	w := newWorld(1, &timeline)
+	result := w.runScript(config{nodeCount: 3, relayCount: 2, sessions: []sessionConfig{
+		{fieldDelay: 40 * time.Millisecond, expertDelay: 5 * time.Millisecond, linkRate: 1_000_000},
+	}}, func() { script(w, w.sessions[0]) })
+	require.Empty(t, result.Failures, timeline.String())
+}
+
+func TestJoinSurvivesNodeClockStep(t *testing.T) {
+	for _, step := range []time.Duration{-2 * time.Hour, 2 * time.Hour} {
+		runSession(t, func(w *world, s *session) {
+			// A clock that is behind matters at a gateway, and one that is ahead at the shard leader.
+			for _, server := range w.cluster.servers {
+				if step < 0 || server.Node == w.cluster.FindLeader(nodewire.GetShard(s.id, shardCount)) {
+					defer setTemporarily(w, server.Address, &server.wallClockOffset, step, 0)()
+				}
+			}
+			w.RunFor(joinDuration)
+			assert.Contains(t, s.field.getNewestInstance().status.Detail, "token")
+		})
+	}
+}
+
+func TestUncommittedOfferFailsWhenSessionEnds(t *testing.T) {
+	runSession(t, func(w *world, s *session) {
+		w.RunFor(joinDuration)
+		s.expert.getNewestInstance().applyAction(choiceKey{setting: wire.Setting_LEAVE}, true)
+		s.field.getNewestInstance().sendFile(chunkSize)
+	})
+}
+
+func TestPartialFileIsRemovedWhenSessionEnds(t *testing.T) {
+	for name, injectFault := range map[string]func(*world, *peer) (undo func()){
+		"receiver is down": func(_ *world, receiver *peer) func() {
+			receiver.crashDevice(false)
+			return receiver.ensureInstance
+		},
+		"write is outstanding": func(w *world, receiver *peer) func() {
+			defer w.RunFor(2 * time.Second)
+			return setTemporarily(w, receiver.name, &receiver.maxDiskDelay, 20*time.Second, healthyDiskDelay)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSession(t, func(w *world, s *session) {
+				w.RunFor(joinDuration)
+				s.field.getNewestInstance().sendFile(100 * chunkSize)
+				w.RunFor(3 * time.Second)
+				defer injectFault(w, s.expert)()
+				s.field.getNewestInstance().applyAction(choiceKey{setting: wire.Setting_LEAVE}, true)
+				w.RunFor(time.Second)
+			})
+		})
+	}
+}
+
+func TestOfflineLeaveCausesNoBusyLoop(t *testing.T) {
+	runSession(t, func(w *world, s *session) {
+		w.RunFor(joinDuration)
+		defer s.field.impairLinks(bothDirections, impairment{Routes: allRoutes, Loss: 1})()
+		s.field.getNewestInstance().applyAction(choiceKey{setting: wire.Setting_LEAVE}, true)
+		w.RunFor(2 * loopWindow)
+	})
+}
+
+func TestInstanceJoinsAfterLosingItsFirstUpdate(t *testing.T) {
+	runSession(t, func(w *world, s *session) {
+		w.RunFor(joinDuration)
+		s.field.startInstance()
+		isGrantSent := false
+		defer w.cluster.deliveryFilters.addFault(func(delivery *nodewire.Delivery) bool {
+			update := delivery.GetMessage().GetUpdate()
+			isGrantSent = isGrantSent || update.GetGrant().GetEpoch() > 1
+			return update != nil && update.BaseVersion == 0 && len(s.expert.instances) == 1
+		})()
+		w.RunFor(300 * time.Millisecond)
+		// The expert's rejoin admits the field instance, which does not know its generation yet.
+		s.expert.startInstance()
+		w.RunFor(joinDuration)
+		assert.True(t, isGrantSent)
+	})
+}
+
+func TestFrameFromBeforeExpertSleptIsNotReportedFresh(t *testing.T) {
+	runSession(t, func(w *world, s *session) {
+		w.RunFor(joinDuration)
+		// Without the registry, the attempt that answers this outage stays open.
+		undo := s.field.impairLinks(uplinkOnly, impairment{Routes: allRoutes, Loss: 1})
+		w.RunFor(2 * time.Second)
+		restartCluster := crashCluster(w, nil)
+		undo()
+		w.RunFor(3 * time.Second)
+		resume := s.expert.getNewestInstance().suspendInstance(true)
+		defer s.field.impairLinks(uplinkOnly, impairment{Routes: routeDirect | routeRelay, DropsLargePackets: true})()
+		w.RunFor(4 * time.Second)
+		restartCluster()
+		field := s.field.getNewestInstance()
+		require.True(t, w.RunUntil(time.Minute, func() bool { return field.grant.Outcome == wire.Outcome_RECOVERED }))
+		resume()
+		w.RunFor(2 * time.Second)
+	})
+}
+
+func TestTransferRateRecoversAfterSenderSlept(t *testing.T) {
+	runSession(t, func(w *world, s *session) {
+		w.RunFor(joinDuration)
+		sender := s.expert.getNewestInstance()
+		sender.sendFile(chunkSize)
+		w.RunFor(5 * time.Second)
+		resume := sender.suspendInstance(true)
+		w.RunFor(time.Second)
+		resume()
+		sender.sendFile(2 * maxChunkCount * chunkSize)
+	})
+}

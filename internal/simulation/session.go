@@ -1,0 +1,139 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/galewright/galewright/internal/loadtest/history"
+	"github.com/galewright/galewright/internal/loadtest/oracle"
+	"github.com/galewright/galewright/internal/loadtest/scenario"
+	"github.com/galewright/galewright/internal/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// satelliteRoundTrip is the most delay beyond the links' own that may count as distance.
+const satelliteRoundTrip = 600 * time.Millisecond
+
+// sessionConfig holds the choices that are fixed for one session.
+type sessionConfig struct {
+	// fieldDelay and expertDelay are the one-way delays of the access links.
+	fieldDelay, expertDelay time.Duration
+	linkRate                wire.Bitrate
+	// maxJoinDelay bounds the time until each peer first starts.
+	maxJoinDelay time.Duration
+	// needsRelay blocks direct paths for the whole run.
+	needsRelay                         bool
+	isVideoDisabled, isStandbyDisabled bool
+}
+
+func (w *world) drawSessionConfig() sessionConfig {
+	return sessionConfig{
+		fieldDelay:  drawElement[time.Duration](w, 5, 40, 300) * time.Millisecond,
+		expertDelay: drawElement[time.Duration](w, 5, 5, 40, 300) * time.Millisecond,
+		linkRate:    drawElement[wire.Bitrate](w, 1_000_000, 10_000_000), maxJoinDelay: drawElement(w, 0, time.Second),
+		needsRelay: w.drawBool(0.25), isVideoDisabled: w.drawBool(0.15), isStandbyDisabled: w.drawBool(0.2),
+	}
+}
+
+// session is one call and everything that is observed of it.
+type session struct {
+	world         *world
+	id            string
+	config        sessionConfig
+	recorder      *history.Recorder
+	field, expert *peer
+	// files is indexed by transfer ID minus 1, and paths by description.
+	files []*sourceFile
+	paths []*path
+	// instances has the order of the history's instances.
+	instances []*instance
+	// roundTrips has the start and the RTT of each period between changes of the RTT.
+	roundTrips []oracle.Connection
+	// requestedAt is when a peer last sent a registry request.
+	requestedAt time.Duration
+	// detail is the result of the last inspection, or nil if it failed.
+	detail *nodewire.SessionDetail
+}
+
+func newSession(w *world, id string, config sessionConfig) *session {
+	s := &session{world: w, id: id, config: config, recorder: history.NewRecorder(w.Now)}
+	s.field, s.expert = newPeer(s, wire.Role_FIELD, config.fieldDelay), newPeer(s, wire.Role_EXPERT, config.expertDelay)
+	s.roundTrips = []oracle.Connection{{RTT: 2 * (config.fieldDelay + config.expertDelay)}}
+	if config.needsRelay {
+		s.field.up.impairments.addFault(impairment{Routes: routeDirect, Loss: 1})
+	}
+	return s
+}
+
+func (s *session) listPeers() []*peer { return []*peer{s.field, s.expert} }
+
+// finishHistory completes the history with the digests and the last inspection.
+func (s *session) finishHistory() *history.Session {
+	w := s.world
+	for _, file := range s.files {
+		s.recorder.RecordSourceDigest(file.id, file.info.Digest)
+		if digest := file.hashReceivedFile(); digest != nil {
+			s.recorder.RecordReceivedDigest(file.id, digest)
+		}
+	}
+	description := history.Description{ID: s.id, Connections: s.listConnections()}
+	if state := s.detail.GetState(); state != nil {
+		description.Registry = &history.RegistryState{State: state.BuildUpdate(0)}
+		for _, attempt := range state.Attempts {
+			description.Registry.Attempts = append(description.Registry.Attempts,
+				history.Attempt{Epoch: wire.Epoch(attempt.Epoch), Step: attempt.Step, Outcome: attempt.Outcome})
+			w.result.Coverage[fmt.Sprintf("attempt %v %v", attempt.Step, attempt.Outcome)]++
+		}
+		for _, record := range state.Transfers {
+			w.result.Coverage[fmt.Sprintf("transfer from %v %v", record.Sender, record.State)]++
+		}
+	}
+	finished := s.recorder.Finish(0, description)
+	s.excludeEarlierDisks(finished.StoreOperations)
+	return finished
+}
+
+// excludeEarlierDisks adapts the operations to the checker, which assumes one disk per
+// role. Those on a user's earlier device remain evidence of durability and publication only.
+func (s *session) excludeEarlierDisks(operations []history.StoreOperation) {
+	for index := range operations {
+		operation := &operations[index]
+		if i := s.instances[operation.Instance]; i.diskNumber < len(i.peer.disks) {
+			if operation.Epoch = 0; operation.Kind != history.FilePublished {
+				operation.Kind = history.FileSynced
+			}
+		}
+	}
+}
+
+// recordRoundTrip records the RTT by which the checker judges a frame from path id. A
+// delay that every datagram of a route has had counts as distance: no peer can tell the two apart.
+func (s *session) recordRoundTrip(receiver *instance, id wire.PathID) {
+	p := s.paths[slices.IndexFunc(s.paths, func(p *path) bool { return p.instance == receiver && p.config.Id == uint32(id) })]
+	base := s.roundTrips[0].RTT
+	// The checker allows half the RTT, and the whole excess may lie in the frame's direction.
+	roundTrip := base + 2*min(max(0, p.minDelay-base/2)+max(0, p.remote.minDelay-base/2), satelliteRoundTrip)
+	if roundTrip != s.roundTrips[len(s.roundTrips)-1].RTT {
+		// The history rounds the time of a decode down.
+		start := s.world.Now().Truncate(time.Millisecond)
+		s.roundTrips = append(s.roundTrips, oracle.Connection{Interval: scenario.Interval{Start: start}, RTT: roundTrip})
+	}
+}
+
+// listConnections returns intervals that are empty before the end of the faults, when no connection is certain.
+func (s *session) listConnections() []oracle.Connection {
+	var connections []oracle.Connection
+	for index, period := range s.roundTrips {
+		period.End = period.Start
+		connections = append(connections, period)
+		period.Start, period.End = max(period.Start, s.world.faults.endAt), s.world.result.Duration
+		if index+1 < len(s.roundTrips) {
+			period.End = s.roundTrips[index+1].Start
+		}
+		if period.Start < period.End {
+			connections = append(connections, period)
+		}
+	}
+	return connections
+}
