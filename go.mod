@@ -77,3 +77,5 @@ require (
 )
 
 tool github.com/aperturerobotics/protobuf-go-lite/cmd/protoc-gen-go-lite
+
+ignore node_modules

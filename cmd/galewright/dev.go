@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/galewright/galewright/internal/browser/callpage"
 	"github.com/galewright/galewright/internal/localcluster"
 	"github.com/galewright/galewright/internal/token"
 )
@@ -20,19 +21,26 @@ func init() { registerCommand(newDevCommand) }
 
 func newDevCommand() *cobra.Command {
 	var config localcluster.Config
+	var pagePort uint16
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a local cluster, one process a node, until interrupted",
 		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return runDevCluster(command, config) },
+		RunE:  func(command *cobra.Command, _ []string) error { return runDevCluster(command, config, pagePort) },
 	}
 	command.Flags().IntVar(&config.SignalingCount, "signaling", 5, "`count` of signaling nodes")
 	command.Flags().IntVar(&config.RelayCount, "relays", 3, "`count` of relays")
 	command.Flags().StringVar(&config.DataDirectory, "data-dir", "", "keep sessions, secrets, addresses and logs in `DIR` (default: a temporary directory)")
+	command.Flags().Uint16Var(&pagePort, "page-port", 0, "loopback `port` of the call page; browser storage is kept per port (default: a free one)")
 	return command
 }
 
-func runDevCluster(command *cobra.Command, config localcluster.Config) (err error) {
+func runDevCluster(command *cobra.Command, config localcluster.Config, pagePort uint16) (err error) {
+	page, err := callpage.Listen(fmt.Sprint("127.0.0.1:", pagePort))
+	if err != nil {
+		return err
+	}
+	defer page.Close()
 	if config.DataDirectory == "" {
 		if config.DataDirectory, err = os.MkdirTemp("", "galewright-dev-"); err != nil {
 			return err
@@ -46,13 +54,13 @@ func runDevCluster(command *cobra.Command, config localcluster.Config) (err erro
 		return err
 	}
 	defer cluster.Close()
-	if err := printDevCluster(command.OutOrStdout(), cluster, config.DataDirectory); err != nil {
+	if err := printDevCluster(command.OutOrStdout(), cluster, page, config.DataDirectory); err != nil {
 		return err
 	}
 	return cluster.Wait(command.Context())
 }
 
-func printDevCluster(output io.Writer, cluster *localcluster.Cluster, directory string) error {
+func printDevCluster(output io.Writer, cluster *localcluster.Cluster, page *callpage.Server, directory string) error {
 	keys, err := token.NewKeySet(cluster.GetTokenKey())
 	if err != nil {
 		return err
@@ -73,6 +81,15 @@ func printDevCluster(output io.Writer, cluster *localcluster.Cluster, directory 
 			return err
 		}
 		fmt.Fprintf(output, "  galewright %s --url %s --token %s\n", commands[role], cluster.ListURLs()[0], issued)
+	}
+	fmt.Fprintf(output, "\nTo make a call in the session %s-call, open each link in Chrome or Chromium:\n", sessionID)
+	labels := map[token.Role]string{token.RoleField: "technician", token.RoleExpert: "expert"}
+	for _, role := range []token.Role{token.RoleField, token.RoleExpert} {
+		issued, err := keys.Issue(sessionID+"-call", role, time.Now(), devTokenLifetime)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(output, "  %-10s  %s\n", labels[role], page.FormatLink(issued, cluster.ListURLs()))
 	}
 	_, err = fmt.Fprintln(output, "\nThe cluster is ready. Press Ctrl-C to stop it.")
 	return err

@@ -1,0 +1,96 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"time"
+
+	"github.com/galewright/galewright/client"
+)
+
+const (
+	frameInterval = time.Second / 15
+	audioInterval = 20 * time.Millisecond
+)
+
+var (
+	// vp8StartCode follows the 3-byte tag of a keyframe (RFC 6386 section 9.1).
+	vp8StartCode = []byte{0x9d, 0x01, 0x2a}
+	errNotVP8    = errors.New("the frame's VP8 tag contradicts its header")
+)
+
+type peerOptions struct {
+	URLs                             []string
+	Token, Directory, File, ClipFile string
+}
+
+// clip is encoded media that the peer sends in a loop. Only the first video frame is a keyframe.
+type clip struct{ Video, Audio [][]byte }
+
+// tagChecker is a decoder that checks only the start of each frame.
+type tagChecker struct{}
+
+func (tagChecker) Reset() {}
+
+func (tagChecker) Decode(frame client.Frame) error {
+	payload := frame.Payload
+	if len(payload) < 3 || frame.Keyframe != (payload[0]&1 == 0) || frame.Keyframe && !bytes.HasPrefix(payload[3:], vp8StartCode) {
+		return errNotVP8
+	}
+	printEvent("frame", "")
+	return nil
+}
+
+func startPeer(argument string) error {
+	var options peerOptions
+	var media clip
+	if err := json.Unmarshal([]byte(argument), &options); err != nil {
+		return err
+	}
+	encoded, err := os.ReadFile(options.ClipFile)
+	if err = errors.Join(err, json.Unmarshal(encoded, &media)); err != nil {
+		return err
+	}
+	session, err := client.Connect(context.Background(), client.Config{
+		URLs: options.URLs, Token: client.StaticToken(options.Token), Store: client.NewDirectoryStore(options.Directory),
+		Decoder: tagChecker{},
+		Events: client.Events{
+			StatusChanged:      func(status client.Status) { printEvent("status", status.Status.String()+" "+status.Path.String()) },
+			TransferProgressed: func(progress client.Progress) { printEvent(progress.File.GetName(), progress.State.String()) },
+			AudioReceived:      func([]byte) { printEvent("audio", "") },
+		},
+	})
+	if err != nil {
+		return err
+	}
+	go sendVideo(session, media.Video)
+	go sendAudio(session, media.Audio)
+	_, err = session.SendFile(options.File)
+	return err
+}
+
+func sendVideo(session *client.Session, frames [][]byte) {
+	index := 0
+	for range time.Tick(frameInterval) {
+		if plan, planned := session.PlanFrame(); planned {
+			if plan.Keyframe {
+				index = 0
+			}
+			session.SendFrame(plan, client.EncodedFrame{Payload: bytes.Clone(frames[index]), Keyframe: index == 0})
+			index = (index + 1) % len(frames)
+		}
+	}
+}
+
+func sendAudio(session *client.Session, packets [][]byte) {
+	index := 0
+	for range time.Tick(audioInterval) {
+		session.SendAudio(bytes.Clone(packets[index]), audioInterval)
+		index = (index + 1) % len(packets)
+	}
+}

@@ -1,0 +1,20 @@
+//go:build js && wasm
+
+// Command wasm is the engine as a WebAssembly module. It sets the global function
+// createGalewrightEngine; web/src/engine-module.ts declares the interface.
+package main
+
+import "syscall/js"
+
+func main() {
+	js.Global().Set("createGalewrightEngine", js.FuncOf(func(_ js.Value, arguments []js.Value) any {
+		return startPromise(func() (any, error) {
+			created, err := newPeer(arguments[0], arguments[1], arguments[2])
+			if err != nil {
+				return nil, err
+			}
+			return exportMethods(created.listSessionMethods(), created.listNetworkMethods(), created.listMediaMethods()), nil
+		})
+	}))
+	select {}
+}

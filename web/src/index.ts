@@ -1,0 +1,3 @@
+export { connect } from "./page/connect.js";
+export type { Session } from "./page/session.js";
+export type * from "./types.js";

@@ -1,0 +1,53 @@
+import type { Attempt, SessionEvents, Settings, Status, Transfer } from "../types.js";
+
+export type Listener<Name extends keyof SessionEvents> = (value: SessionEvents[Name]) => void;
+
+/** The newest values that the engine has published, and their listeners. */
+export class SessionState {
+  status: Status = { status: "connecting", reason: "joining", path: null, detail: "" };
+  settings: Settings = {
+    local: { videoPaused: false, muted: false, pausedTransfers: [] },
+    remote: { videoPaused: false, muted: false, pausedTransfers: [] },
+  };
+  readonly transfers = new Map<string, Transfer>();
+  private attempt: Attempt | undefined;
+  private readonly events = new EventTarget();
+
+  /** Calls `listener` with the current values, then with each change. The result removes the listener. */
+  addListener<Name extends keyof SessionEvents>(name: Name, listener: Listener<Name>): () => void {
+    const current: { [Key in keyof SessionEvents]: SessionEvents[Key][] } = {
+      status: [this.status],
+      settings: [this.settings],
+      transfer: [...this.transfers.values()],
+      attempt: this.attempt ? [this.attempt] : [],
+    };
+    for (const value of current[name]) listener(value);
+    const handleEvent = (event: Event): void => listener((event as CustomEvent<SessionEvents[Name]>).detail);
+    this.events.addEventListener(name, handleEvent);
+    return (): void => this.events.removeEventListener(name, handleEvent);
+  }
+
+  setStatus(status: Status): void {
+    this.emitEvent("status", (this.status = status));
+  }
+
+  setSettings(settings: Settings): void {
+    this.emitEvent("settings", (this.settings = settings));
+  }
+
+  /** The engine also reports an attempt when only its paths have changed. */
+  setAttempt(attempt: Attempt): void {
+    if (attempt.epoch !== this.attempt?.epoch || attempt.outcome !== this.attempt.outcome) {
+      this.emitEvent("attempt", (this.attempt = attempt));
+    }
+  }
+
+  setTransfer(transfer: Transfer): void {
+    this.transfers.set(transfer.id, transfer);
+    this.emitEvent("transfer", transfer);
+  }
+
+  private emitEvent<Name extends keyof SessionEvents>(name: Name, detail: SessionEvents[Name]): void {
+    this.events.dispatchEvent(new CustomEvent(name, { detail }));
+  }
+}

@@ -1,0 +1,46 @@
+import type { Role, SessionEvents, Settings, Statistics, Status } from "../types.js";
+
+/**
+ * One instance of one peer. It recovers from stalls by itself.
+ *
+ * A user action takes effect at once, online or not, and its promise resolves when it is stored.
+ * After a storage error the action still holds, and storing is retried.
+ */
+export interface Session {
+  /** The role that the token names. */
+  readonly role: Role;
+  /** The other peer's audio and, at the expert, video. It stays valid across paths and rejoins. */
+  readonly remoteStream: MediaStream;
+  readonly status: Status;
+  readonly settings: Settings;
+  /** Resolves when this instance has stopped and released its resources. */
+  readonly closed: Promise<void>;
+
+  /** Calls `listener` with the current values, then with each change. The result removes the listener. */
+  on<Name extends keyof SessionEvents>(name: Name, listener: (value: SessionEvents[Name]) => void): () => void;
+  /** Sends the first audio track and, at the field peer, the first video track. Call it again to change devices. */
+  publishStream(stream: MediaStream): void;
+  /** Returns the milliseconds since the picture in `remoteStream` was decoded, or null before the first one. */
+  getPictureAge(): number | null;
+  getStatistics(): Promise<Statistics>;
+
+  setMuted(muted: boolean): Promise<void>;
+  /** Video flows only while neither user has paused it. */
+  setVideoPaused(paused: boolean): Promise<void>;
+
+  /** Copies `file`, of at most 2 GiB, to browser storage and resolves with its transfer ID. From then on it survives a reload. */
+  sendFile(file: File): Promise<string>;
+  /** A transfer moves only while neither user has paused it. */
+  setTransferPaused(transferId: string, paused: boolean): Promise<void>;
+  /** Ends a transfer, unless the receiver has already verified the whole file. */
+  cancelTransfer(transferId: string): Promise<void>;
+  /** Returns a completed incoming file. It is backed by browser storage, not by memory. */
+  openReceivedFile(transferId: string): Promise<File>;
+
+  /** Ends the session for both peers. `closed` resolves once the registry has recorded it. */
+  leave(): Promise<void>;
+  /** Stops this instance without ending the session, so a later `connect` resumes it. */
+  close(): Promise<void>;
+  /** Deletes this peer's stored choices and files, received ones included, once no tab has the session open. */
+  deleteStoredData(): Promise<void>;
+}

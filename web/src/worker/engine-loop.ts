@@ -1,0 +1,43 @@
+import type { CreateEngine, Engine } from "../engine-module.js";
+
+declare const createGalewrightEngine: CreateEngine;
+
+/** Starts the WebAssembly module. If it exits, the worker reports an uncaught error to the page. */
+export async function loadEngineModule(url: string): Promise<CreateEngine> {
+  const runtime = new Go();
+  const { instance } = await WebAssembly.instantiateStreaming(fetch(url), runtime.importObject);
+  void runtime.run(instance).finally((): void => reportError(new Error("the engine's WebAssembly module exited")));
+  return createGalewrightEngine;
+}
+
+/** Advances the engine after each group of events and at its deadline. */
+export class EngineLoop {
+  private timer: ReturnType<typeof setTimeout> | undefined;
+  private advanceQueued: boolean = false;
+  /** Queues a task behind the events that already wait, without the 4 ms minimum of a nested timer. */
+  private readonly tasks = new MessageChannel();
+
+  constructor(private readonly engine: Engine) {
+    this.tasks.port1.onmessage = (): void => {
+      this.advanceQueued = false;
+      this.advanceEngine();
+    };
+  }
+
+  /** Returns the engine for passing events in the current task, and queues an advance. */
+  enterEngine(): Engine {
+    if (!this.advanceQueued) {
+      this.advanceQueued = true;
+      this.tasks.port2.postMessage(null);
+    }
+    return this.engine;
+  }
+
+  advanceEngine(): void {
+    clearTimeout(this.timer);
+    const delayMs = this.engine.advance();
+    if (delayMs !== null) {
+      this.timer = setTimeout((): void => void this.enterEngine(), Math.ceil(delayMs));
+    }
+  }
+}

@@ -1,0 +1,93 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { CallPage, computeDigest, createRandomFile, startCall, waitUntilHealthy } from "../support/call.js";
+import { BLANK_URL, Environment } from "../support/environment.js";
+import { waitUntil } from "../support/process.js";
+
+const FILE_NAME = "scan.bin";
+const FILE_SIZE = 10_000_002;
+
+async function waitForProgress(page: CallPage): Promise<number> {
+  const previous = await page.getSavedBytes(FILE_NAME);
+  await waitUntil("more bytes are saved", async (): Promise<boolean> => (await page.getSavedBytes(FILE_NAME)) > previous);
+  return page.getSavedBytes(FILE_NAME);
+}
+
+function listStoredFiles({ page }: CallPage): Promise<string[]> {
+  return page.evaluate(async (): Promise<string[]> => {
+    const top = await (await navigator.storage.getDirectory()).getDirectoryHandle("galewright-v1");
+    const [directory] = await Array.fromAsync(top.values());
+    return Array.fromAsync((directory as FileSystemDirectoryHandle).keys());
+  });
+}
+
+test("a file survives a reload of the sender and a second tab at the receiver", (): Promise<void> =>
+  Environment.run(async (environment: Environment): Promise<void> => {
+    const { field, expert } = await startCall(environment);
+    const path = createRandomFile(environment, FILE_NAME, FILE_SIZE);
+    await field.sendFile(path);
+    const savedBeforeReload = await waitForProgress(field);
+    await field.page.reload();
+    assert.ok((await field.getSavedBytes(FILE_NAME)) >= savedBeforeReload);
+
+    const savedBeforeTakeover = await waitForProgress(expert);
+    const secondTab = await CallPage.open(environment, "expert");
+    await expert.waitForText("continues in another tab");
+    assert.ok((await secondTab.getSavedBytes(FILE_NAME)) >= savedBeforeTakeover);
+    await field.findTransfer(FILE_NAME, "completed").waitFor();
+    await secondTab.page.reload();
+    assert.equal(await secondTab.downloadDigest(FILE_NAME), await computeDigest(path));
+    await waitUntil("the sender's copy is deleted", async (): Promise<boolean> => (await listStoredFiles(field)).length === 0);
+    await waitUntilHealthy({ field, expert: secondTab });
+  }));
+
+test("saved chunks that were damaged in browser storage are detected on resume and sent again", (): Promise<void> =>
+  Environment.run(async (environment: Environment): Promise<void> => {
+    const { field, expert } = await startCall(environment);
+    const path = createRandomFile(environment, FILE_NAME, FILE_SIZE / 2);
+    await field.sendFile(path);
+    await waitForProgress(expert);
+    const name = (await listStoredFiles(expert)).find((stored: string): boolean => stored.endsWith(".data"));
+    assert.ok(name);
+    await expert.page.close();
+    const editor = await environment.openTab("expert", BLANK_URL);
+    const overwriteFile = async (target: { key: string; name: string }): Promise<boolean> => {
+      const top = await (await navigator.storage.getDirectory()).getDirectoryHandle("galewright-v1");
+      const handle = await (await top.getDirectoryHandle(target.key)).getFileHandle(target.name);
+      await new Blob([new Uint8Array((await handle.getFile()).size)]).stream().pipeTo(await handle.createWritable());
+      return true;
+    };
+    await waitUntil("the closed tab has released the file", (): Promise<boolean> =>
+      editor.evaluate(overwriteFile, { key: `expert.${environment.sessionId}`, name }).catch((): boolean => false),
+    );
+    const reopened = await CallPage.open(environment, "expert");
+    assert.equal(await reopened.downloadDigest(FILE_NAME), await computeDigest(path));
+  }));
+
+test("the expert sends, pauses and cancels files, and an unsafe name is refused", (): Promise<void> =>
+  Environment.run(async (environment: Environment): Promise<void> => {
+    const { field, expert } = await startCall(environment);
+    await expert.sendFile(createRandomFile(environment, FILE_NAME, 3 * FILE_SIZE));
+    await waitForProgress(field);
+    await field.clickButton("Pause");
+    await expert.waitForText("Paused by the other side");
+    await waitUntil("progress has stopped", async (): Promise<boolean> => {
+      const savedBytes = await field.getSavedBytes(FILE_NAME);
+      await sleep(2000);
+      return savedBytes === (await field.getSavedBytes(FILE_NAME));
+    });
+    await field.clickButton("Resume");
+    await waitForProgress(field);
+    await expert.clickButton("Cancel");
+    for (const page of [field, expert]) {
+      await page.findTransfer(FILE_NAME, "cancelled").waitFor();
+      await waitUntil("the cancelled file is deleted", async (): Promise<boolean> => (await listStoredFiles(page)).length === 0);
+    }
+
+    const emptyPath = createRandomFile(environment, "empty.txt", 0);
+    await expert.sendFile(emptyPath);
+    assert.equal(await field.downloadDigest("empty.txt"), await computeDigest(emptyPath));
+    await expert.sendFile(createRandomFile(environment, "<b>.txt", 1));
+    await expert.waitForText('unsafe file name: "<b>.txt"');
+  }));

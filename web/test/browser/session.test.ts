@@ -1,0 +1,68 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Dialog } from "playwright-core";
+import { startCall, waitUntilHealthy } from "../support/call.js";
+import { Environment } from "../support/environment.js";
+import { waitForFreshVideo } from "../support/faults.js";
+import { connectSdkPage, waitForReason } from "../support/sdk-page.js";
+
+test("a frozen picture shows its age, and mute and pause outlast a rejoin and a reload", (): Promise<void> =>
+  Environment.run(async (environment: Environment): Promise<void> => {
+    const { field, expert } = await startCall(environment);
+    await expert.waitForSound();
+    environment.network.dropPackets();
+    await expert.waitForText(/Frozen picture, [2-9] s old/);
+    await field.clickButton("Mute");
+    await field.waitForText("Unmute");
+    const mutedTime = Date.now();
+    await expert.waitForStatus("degraded");
+    // The registry has not seen the mute, so only browser storage can carry it across the reload.
+    await field.page.reload();
+    environment.network.removeFaults();
+    await waitUntilHealthy({ field, expert });
+    await waitForFreshVideo(expert.page);
+    await expert.page.locator("#overlay").waitFor({ state: "hidden" });
+    await expert.waitForText("rejoin: recovered");
+    await expert.waitForText("The technician is muted");
+    assert.equal(await expert.hasSoundSince(mutedTime), false);
+    await field.clickButton("Unmute");
+    await expert.waitForSound();
+
+    await expert.clickButton("Pause video");
+    await field.waitForStatus("paused");
+    await expert.page.reload();
+    await expert.waitForStatus("paused");
+    await expert.clickButton("Resume video");
+    await waitUntilHealthy({ field, expert });
+
+    await Promise.all([
+      field.page.waitForEvent("dialog").then((dialog: Dialog): Promise<void> => dialog.accept()),
+      field.clickButton("End call"),
+    ]);
+    await expert.waitForText("A participant ended the call");
+  }));
+
+test("connect renews an expired token and names bad input", (): Promise<void> =>
+  Environment.run(async (environment: Environment): Promise<void> => {
+    const token = environment.issueToken("field");
+    await assert.rejects(connectSdkPage(environment, "field", {}, ["text"]), /not a JSON Web Token/);
+    await assert.rejects(connectSdkPage(environment, "field", { urls: ["host:7400"] }), /expected wss:\/\/host:port/);
+    await assert.rejects(connectSdkPage(environment, "field", { video: { frameRate: 1000 } }), /frame rate 1000/);
+    await waitForReason(await connectSdkPage(environment, "field", {}, [token.slice(0, -3)]), "unauthorized");
+
+    const page = await connectSdkPage(environment, "field", {}, [
+      environment.cluster.issueToken(environment.sessionId, "field", 7200),
+      token,
+    ]);
+    await waitForReason(page, "peer_absent");
+    await page.evaluate((): Promise<void> => session.close());
+    await assert.rejects(
+      page.evaluate((): Promise<void> => session.setMuted(true)),
+      /the session has ended/,
+    );
+    const remaining = await page.evaluate(async (): Promise<string[]> => {
+      await session.deleteStoredData();
+      return Array.fromAsync((await (await navigator.storage.getDirectory()).getDirectoryHandle("galewright-v1")).keys());
+    });
+    assert.deepEqual(remaining, []);
+  }));

@@ -1,0 +1,73 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Page } from "playwright-core";
+import type { PathKind } from "../../src/index.js";
+import { readProbe } from "./call.js";
+import type { Environment } from "./environment.js";
+import { waitUntil } from "./process.js";
+
+/** A freeze is over once this many fresh pictures have been shown: 2 s of video. */
+const RECOVERED_PICTURE_COUNT = 30;
+
+export interface Fault {
+  name: string;
+  inject: (environment: Environment) => void;
+  /** How long no route exists. A fault without it is permanent and leaves a route. */
+  outageMs?: number;
+  /** The only kind of path that can work afterwards. */
+  remainingPath?: PathKind;
+}
+
+const LARGE_UDP = "meta l4proto udp meta length > 300";
+
+export const FAULTS: Fault[] = [
+  { name: "blackout of 3 s", outageMs: 3000, inject: ({ network }: Environment): void => network.dropPackets() },
+  { name: "blackout of 8 s", outageMs: 8000, inject: ({ network }: Environment): void => network.dropPackets() },
+  { name: "blackout of 20 s", outageMs: 20_000, inject: ({ network }: Environment): void => network.dropPackets() },
+  {
+    name: "large packets dropped",
+    remainingPath: "relay",
+    inject: ({ network }: Environment): void => network.dropDirectPackets(LARGE_UDP),
+  },
+  { name: "direct route lost", remainingPath: "relay", inject: ({ network }: Environment): void => network.dropDirectPackets() },
+  { name: "new NAT address", inject: ({ network }: Environment): void => network.rebindNat() },
+  { name: "new interface address", inject: ({ network }: Environment): void => network.replaceFieldAddress() },
+  {
+    name: "signaling node killed and direct route lost",
+    remainingPath: "relay",
+    inject: ({ network, cluster }: Environment): void => {
+      cluster.killNodeOfFieldPeer();
+      network.dropDirectPackets();
+    },
+  },
+];
+
+export function waitForFreshVideo(expert: Page): Promise<void> {
+  const startTime = Date.now();
+  return waitUntil(
+    "the expert sees fresh video",
+    async (): Promise<boolean> => ((await readProbe(expert)).freshTimes.at(-RECOVERED_PICTURE_COUNT) ?? 0) > startTime,
+  );
+}
+
+/** Returns when the fault took effect, and the longest gap between fresh pictures less the outage. */
+export async function measureFreeze(
+  environment: Environment,
+  expert: Page,
+  fault: Fault,
+): Promise<{ faultTime: number; excessFreezeMs: number }> {
+  const startIndex = (await readProbe(expert)).freshTimes.length - 1;
+  fault.inject(environment);
+  const faultTime = Date.now();
+  environment.appendLog("test", fault.name);
+  let outageMs = 0;
+  if (fault.outageMs) {
+    await sleep(fault.outageMs);
+    environment.network.removeFaults();
+    outageMs = Date.now() - faultTime;
+    environment.appendLog("test", "the outage has ended");
+  }
+  await waitForFreshVideo(expert);
+  const times = (await readProbe(expert)).freshTimes.slice(startIndex);
+  const gaps = times.map((time: number, index: number): number => time - (times[index - 1] ?? time));
+  return { faultTime, excessFreezeMs: Math.max(...gaps) - outageMs };
+}
