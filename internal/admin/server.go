@@ -12,7 +12,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,13 +21,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/net/netutil"
 
+	"github.com/galewright/galewright/internal/admin/api"
 	"github.com/galewright/galewright/internal/admin/metrics"
 )
 
 const (
 	// readTimeout bounds the arrival of one request.
 	readTimeout = 10 * time.Second
-	// writeTimeout bounds one response and exceeds handler.RequestTimeout. pprof extends it by a profile's duration.
+	// writeTimeout bounds one response and exceeds api.RequestTimeout. pprof extends it by a profile's duration.
 	writeTimeout = time.Minute
 	// idleTimeout keeps a connection across scrapes at the usual intervals.
 	idleTimeout    = 2 * time.Minute
@@ -87,10 +87,7 @@ func NewServer(config Config) (*Server, error) {
 }
 
 func validateWebhookURL(text string) error {
-	if text == "" {
-		return nil
-	}
-	if parsed, err := url.Parse(text); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+	if text != "" && !api.IsHTTPURL(text) {
 		return fmt.Errorf("%w: the webhook URL must start with http:// or https:// and have a host", ErrInvalidConfig)
 	}
 	return nil

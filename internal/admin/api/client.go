@@ -3,22 +3,60 @@ package api
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"net"
 	"net/http"
+	"net/url"
 	"strings"
+	"sync/atomic"
+	"time"
 )
 
-// Client calls the API of one signaling node.
+const (
+	// RequestTimeout is the longest time that a node works on one request.
+	RequestTimeout = 25 * time.Second
+	// dialTimeout allows two retransmissions before the next node is tried.
+	dialTimeout = 4 * time.Second
+)
+
+// Client calls the API of a cluster. It is safe for concurrent use.
 type Client struct {
-	// URL is the root of the node's admin listener.
-	URL        string
-	APIKey     string
+	// URLs are the roots of the signaling nodes' admin listeners, without a trailing slash.
+	URLs       []string
 	HTTPClient *http.Client
+
+	apiKey string
+	// preferredIndex selects the URL that a call tries first.
+	preferredIndex atomic.Int64
 }
 
-// Call sends body, unless it is nil, to an escaped path and decodes the response.
-// An error response is returned as an [*Error].
+// NewClient returns a client of at least one node. A nil tlsConfig trusts the system's certificate authorities.
+func NewClient(urls []string, apiKey string, tlsConfig *tls.Config) (*Client, error) {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.TLSClientConfig, transport.DialContext = tlsConfig, (&net.Dialer{Timeout: dialTimeout}).DialContext
+	// Many concurrent calls share connections and stay below a node's request limit.
+	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = transport.MaxIdleConns, transport.MaxIdleConns
+	client := &Client{apiKey: apiKey, HTTPClient: &http.Client{Transport: transport, Timeout: dialTimeout + RequestTimeout}}
+	for _, text := range urls {
+		if !IsHTTPURL(text) {
+			return nil, fmt.Errorf("the admin URL is %q, expected http://host:port or https://host:port", text)
+		}
+		client.URLs = append(client.URLs, strings.TrimSuffix(text, "/"))
+	}
+	return client, nil
+}
+
+// IsHTTPURL reports whether text is an absolute http or https URL.
+func IsHTTPURL(text string) bool {
+	parsed, err := url.Parse(text)
+	return err == nil && parsed.Host != "" && (parsed.Scheme == "http" || parsed.Scheme == "https")
+}
+
+// Call sends body, unless it is nil, to an escaped path and decodes the response. It
+// tries each node once until one gives a final answer. An error response is an [*Error].
 func Call[Result any](ctx context.Context, client *Client, method, path string, body any) (result Result, err error) {
 	var encoded []byte
 	if body != nil {
@@ -26,26 +64,42 @@ func Call[Result any](ctx context.Context, client *Client, method, path string, 
 			return result, err
 		}
 	}
-	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(client.URL, "/")+path, bytes.NewReader(encoded))
-	if err != nil {
-		return result, err
-	}
-	request.Header.Set("Authorization", "Bearer "+client.APIKey)
-	request.Header.Set("Content-Type", "application/json")
-	response, err := client.HTTPClient.Do(request)
-	if err != nil {
-		return result, err
-	}
-	defer response.Body.Close()
-	switch decoder := json.NewDecoder(response.Body); response.StatusCode {
-	case http.StatusOK:
-		err = decoder.Decode(&result)
-	case http.StatusAccepted, http.StatusNoContent:
-	default:
-		failure := new(Error)
-		if err = failure; decoder.Decode(failure) != nil || failure.Code == "" {
-			err = fmt.Errorf("%s %s: status %d without an API error; expected the admin listener of a signaling node", method, request.URL, response.StatusCode)
+	index := client.preferredIndex.Load()
+	for range client.URLs {
+		err = client.sendRequest(ctx, method, client.URLs[index]+path, encoded, &result)
+		if failure, isResponse := errors.AsType[*Error](err); err == nil || isResponse && !failure.IsRetryable() {
+			break
+		}
+		next := (index + 1) % int64(len(client.URLs))
+		client.preferredIndex.CompareAndSwap(index, next)
+		if index = next; ctx.Err() != nil {
+			break
 		}
 	}
 	return result, err
+}
+
+func (c *Client) sendRequest(ctx context.Context, method, target string, body []byte, result any) error {
+	request, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.apiKey)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := c.HTTPClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	decoder := json.NewDecoder(response.Body)
+	switch response.StatusCode {
+	case http.StatusOK:
+		return decoder.Decode(result)
+	case http.StatusAccepted, http.StatusNoContent:
+		return nil
+	}
+	if failure := new(Error); decoder.Decode(failure) == nil && failure.Code != "" {
+		return failure
+	}
+	return fmt.Errorf("%s %s: status %d without an API error; expected the admin listener of a signaling node", method, target, response.StatusCode)
 }

@@ -73,6 +73,16 @@ paths:
           description: The transfers
           content: {application/json: {schema: {$ref: "#/components/schemas/TransferList"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/sessions/{id}/record:
+    parameters: [{$ref: "#/components/parameters/SessionID"}]
+    get:
+      operationId: readRecord
+      summary: Read a session's replicated state linearizably, in the registry's internal format, for the history checker
+      responses:
+        "200":
+          description: The state, without credentials
+          content: {application/json: {schema: {$ref: "#/components/schemas/Record"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/sessions/{id}/tokens:
     parameters: [{$ref: "#/components/parameters/SessionID"}]
     post:
@@ -228,6 +238,11 @@ components:
             shard: {type: integer}
             peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
             paths: {type: array, items: {$ref: "#/components/schemas/Path"}}
+    Record:
+      type: object
+      required: [protobuf]
+      properties:
+        protobuf: {type: string, format: byte, description: A galewright.registry.v1.Session}
     Peer:
       type: object
       description: status and reason are the peer's own report, absent once its lease has expired

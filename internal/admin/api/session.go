@@ -40,6 +40,11 @@ type Session struct {
 	Paths   []Path    `json:"paths"`
 }
 
+// Record holds a session's replicated state, without credentials, as an encoded registry.Session.
+type Record struct {
+	Protobuf []byte `json:"protobuf"`
+}
+
 // Peer is the presence, the last report and the user's choices of one role.
 type Peer struct {
 	Role        string `json:"role"`

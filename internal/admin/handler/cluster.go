@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -80,16 +79,8 @@ func (h *Handler) fetchShard(ctx context.Context, status core.ShardStatus) api.S
 	return shard
 }
 
-func parseNodeID(request *http.Request) (replication.NodeID, error) {
-	id, err := strconv.ParseInt(request.PathValue("id"), 10, 64)
-	if err != nil || id < 1 {
-		return 0, api.NewError(api.CodeInvalidArgument, "the node ID is %q, expected an integer from 1 up", request.PathValue("id"))
-	}
-	return replication.NodeID(id), nil
-}
-
 func (h *Handler) addNode(request *http.Request) (any, error) {
-	id, err := parseNodeID(request)
+	id, err := api.ParseNodeID(request.PathValue("id"))
 	if err != nil {
 		return nil, err
 	}
@@ -100,17 +91,17 @@ func (h *Handler) addNode(request *http.Request) (any, error) {
 	if host, port, err := net.SplitHostPort(body.Address); err != nil || host == "" || port == "" {
 		return nil, api.NewError(api.CodeInvalidArgument, "the address is %q, expected host:port", body.Address)
 	}
-	member := replication.Member{ID: id, Address: body.Address, Zone: body.Zone}
+	member := replication.Member{ID: replication.NodeID(id), Address: body.Address, Zone: body.Zone}
 	return emptyResponse(http.StatusAccepted), h.config.Node.GetReplication().AddMember(request.Context(), member)
 }
 
 func (h *Handler) removeNode(request *http.Request) (any, error) {
-	id, err := parseNodeID(request)
+	id, err := api.ParseNodeID(request.PathValue("id"))
 	if err != nil {
 		return nil, err
 	}
-	if err = h.config.Node.GetReplication().RemoveMember(request.Context(), id); errors.Is(err, context.DeadlineExceeded) {
-		err = api.NewError(api.CodeUnavailable, "node %d is still a member after %v; a removal that has begun continues", id, RequestTimeout)
+	if err = h.config.Node.GetReplication().RemoveMember(request.Context(), replication.NodeID(id)); errors.Is(err, context.DeadlineExceeded) {
+		err = api.NewError(api.CodeUnavailable, "node %d is still a member after %v; a removal that has begun continues", id, api.RequestTimeout)
 	}
 	return emptyResponse(http.StatusNoContent), err
 }

@@ -9,9 +9,9 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
-	"time"
 
 	"github.com/galewright/galewright/internal/admin/api"
+	"github.com/galewright/galewright/internal/relay/pool"
 	"github.com/galewright/galewright/internal/replication"
 	"github.com/galewright/galewright/internal/signaling"
 	"github.com/galewright/galewright/internal/token"
@@ -22,8 +22,6 @@ const (
 	maxBodyBytes = 16 << 10
 	// maxConcurrentRequestCount bounds the work that waits for an unavailable shard.
 	maxConcurrentRequestCount = 512
-	// RequestTimeout bounds a membership change. Other requests end after the node's call timeout.
-	RequestTimeout = 25 * time.Second
 )
 
 // Config configures a [Handler]. Every field is required.
@@ -57,6 +55,7 @@ var routes = map[string]operation{
 	"DELETE /v1/sessions/{id}":             (*Handler).endSession,
 	"GET /v1/sessions/{id}/attempts":       (*Handler).listAttempts,
 	"GET /v1/sessions/{id}/transfers":      (*Handler).listTransfers,
+	"GET /v1/sessions/{id}/record":         (*Handler).readRecord,
 	"POST /v1/sessions/{id}/tokens":        (*Handler).createToken,
 	"GET /v1/cluster":                      (*Handler).inspectCluster,
 	"GET /v1/cluster/history":              (*Handler).listSamples,
@@ -89,7 +88,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (h *Handler) serveOperation(writer http.ResponseWriter, request *http.Request, operation operation) {
-	ctx, cancel := context.WithTimeout(request.Context(), RequestTimeout)
+	ctx, cancel := context.WithTimeout(request.Context(), api.RequestTimeout)
 	defer cancel()
 	body, err := operation(h, request.WithContext(ctx))
 	if request.Method != http.MethodGet {
@@ -115,7 +114,7 @@ func classifyError(err error) *api.Error {
 		code = api.CodeInvalidArgument
 	case errors.Is(err, signaling.ErrSessionNotFound):
 		code = api.CodeNotFound
-	case errors.Is(err, signaling.ErrSessionEnded), errors.Is(err, replication.ErrInvalidMembership):
+	case errors.Is(err, signaling.ErrSessionEnded), errors.Is(err, replication.ErrInvalidMembership), errors.Is(err, pool.ErrRelayUnavailable):
 		code = api.CodeConflict
 	}
 	return &api.Error{Code: code, Message: err.Error()}

@@ -2,7 +2,6 @@ package handler
 
 import (
 	"cmp"
-	"crypto/rand"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -15,19 +14,15 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-const (
-	// defaultTokenLifetimeSeconds outlasts a shift, with an outage of hours in it.
-	defaultTokenLifetimeSeconds = 24 * 60 * 60
-	// maxTokenLifetimeSeconds is 30 days. A retired signing key must be kept for that long at most.
-	maxTokenLifetimeSeconds = 30 * defaultTokenLifetimeSeconds
-)
+// maxTokenLifetimeSeconds is 30 days. A retired signing key must be kept for that long at most.
+const maxTokenLifetimeSeconds = 30 * api.DefaultTokenLifetimeSeconds
 
 func (h *Handler) createSession(request *http.Request) (any, error) {
 	body, err := decodeBody[api.CreateSessionRequest](request)
 	if err != nil {
 		return nil, err
 	}
-	id := cmp.Or(body.ID, strings.ToLower(rand.Text()))
+	id := cmp.Or(body.ID, api.GenerateSessionID())
 	created := api.CreatedSession{URLs: []string{}}
 	// Tokens come first, so that an invalid lifetime creates nothing.
 	if created.FieldToken, err = h.issueToken(id, token.RoleField, body.TokenLifetimeSeconds); err != nil {
@@ -59,7 +54,7 @@ func (h *Handler) createToken(request *http.Request) (any, error) {
 }
 
 func (h *Handler) issueToken(sessionID string, role token.Role, requestedSeconds *int64) (api.Token, error) {
-	seconds := *cmp.Or(requestedSeconds, new(int64(defaultTokenLifetimeSeconds)))
+	seconds := *cmp.Or(requestedSeconds, new(int64(api.DefaultTokenLifetimeSeconds)))
 	if seconds < 1 || seconds > maxTokenLifetimeSeconds {
 		return api.Token{}, api.NewError(api.CodeInvalidArgument, "the token lifetime is %d s, expected 1 to %d", seconds, maxTokenLifetimeSeconds)
 	}
@@ -113,6 +108,15 @@ func (h *Handler) readSession(request *http.Request) (api.Session, error) {
 		return api.Session{}, err
 	}
 	return convertSession(detail), nil
+}
+
+func (h *Handler) readRecord(request *http.Request) (any, error) {
+	detail, err := h.config.Node.InspectSession(request.Context(), request.PathValue("id"))
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := detail.State.MarshalVT()
+	return api.Record{Protobuf: encoded}, err
 }
 
 func (h *Handler) endSession(request *http.Request) (any, error) {

@@ -1,0 +1,117 @@
+# Prometheus alert rules for one cluster. Scrape every node's admin listener in a job whose name starts with "galewright".
+groups:
+  - name: galewright-sessions
+    rules:
+      - alert: GalewrightSessionsDegraded
+        expr: >-
+          sum(galewright_sessions{status="degraded"}) / sum(galewright_sessions{status!="ended"}) > 0.1
+          and sum(galewright_sessions{status="degraded"}) >= 20
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of sessions are degraded"
+          description: Run "galewright sessions list --status degraded". The reason lease_expired marks sessions whose peers are offline.
+      - alert: GalewrightRecoveriesQueued
+        expr: sum(galewright_admission_queue_depth{class="recovery"}) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} stalled sessions wait for admission"
+          description: A queue of 8,000 empties in 20 s at the default rate. Check the admission rate and the relays' capacity.
+      - alert: GalewrightAdmissionsRefused
+        expr: sum(increase(galewright_admission_refusals_total[5m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The admission queue is full, and requests get a retry-after
+      - alert: GalewrightGatewayOverloaded
+        expr: rate(galewright_gateway_socket_errors_total{cause="overload"}[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses sockets at its socket limit or resume rate"
+
+  - name: galewright-nodes
+    rules:
+      - alert: GalewrightNodeDown
+        expr: up{job=~"galewright.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped"
+      - alert: GalewrightNodeNotReady
+        expr: galewright_ready == 0 unless galewright_relay_draining == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs but is not ready"
+      - alert: GalewrightShardWithoutLeader
+        expr: min(galewright_registry_leaderless_shards) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have no leader, so their sessions cannot recover or save chunks"
+      - alert: GalewrightRegistryRedundancyLost
+        expr: min(galewright_registry_unreachable_members) >= 2
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} signaling nodes are unreachable. Do not restart another"
+      - alert: GalewrightDiskSlow
+        expr: avg_over_time(galewright_registry_disk_slow[5m]) > 0.2
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} declines leadership because its disk is slow or full"
+      - alert: GalewrightFrequentElections
+        expr: sum(increase(galewright_registry_election_timeouts_total[5m])) > 10
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Shard leaders time out repeatedly. Check the network and the CPU of the signaling nodes
+
+  - name: galewright-relays
+    rules:
+      - alert: GalewrightNoUsableRelay
+        expr: sum by (instance) (galewright_pool_relays{state=~"up|suspect"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No usable relay is connected to {{ $labels.instance }}. Every relay must list every signaling node"
+      - alert: GalewrightRelaySuspect
+        expr: max(galewright_pool_relays{state="suspect"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Sessions fail on one relay more than on the others. "galewright cluster status" names it
+      - alert: GalewrightRelayCapacityLow
+        expr: sum(rate(galewright_relay_forwarded_bytes_total[5m])) / sum(galewright_relay_egress_limit_bytes_per_second) > 0.7
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Relays use {{ $value | humanizePercentage }} of their egress limit"
+      - alert: GalewrightRelayDropsPackets
+        expr: >-
+          rate(galewright_relay_dropped_packets_total{cause="egress_limit"}[2m])
+          / ignoring (cause) rate(galewright_relay_forwarded_packets_total[2m]) > 0.01
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} drops {{ $value | humanizePercentage }} of packets at its egress limit"
+      - alert: GalewrightRelayRefusesAllocations
+        expr: increase(galewright_relay_refused_allocations_total[5m]) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is at an allocation quota or has no free port"
+
+  - name: galewright-webhooks
+    rules:
+      - alert: GalewrightWebhooksFailing
+        expr: sum(rate(galewright_webhook_requests_total{result="failure"}[10m])) / sum(rate(galewright_webhook_requests_total[10m])) > 0.5
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Most webhook requests fail. Events stay in the registry and are retried
+      - alert: GalewrightWebhookEventsLost
+        expr: sum(increase(galewright_webhook_evicted_events_total[10m]) + increase(galewright_webhook_expired_events_total[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Undelivered webhook events were deleted

@@ -1,0 +1,150 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// clusterPollInterval is short beside the seconds that a change takes.
+const clusterPollInterval = 200 * time.Millisecond
+
+// ParseNodeID parses a decimal node ID. Its error has [CodeInvalidArgument].
+func ParseNodeID(text string) (uint64, error) {
+	id, err := strconv.ParseUint(text, 10, 63)
+	if err != nil || id == 0 {
+		return 0, NewError(CodeInvalidArgument, "the node ID is %q, expected an integer from 1 up", text)
+	}
+	return id, nil
+}
+
+// InspectCluster returns one node's view of the cluster.
+func (c *Client) InspectCluster(ctx context.Context) (Cluster, error) {
+	return Call[Cluster](ctx, c, http.MethodGet, "/v1/cluster", nil)
+}
+
+// AddNode adds a node and waits until it answers and the cluster has rebalanced.
+func (c *Client) AddNode(ctx context.Context, idText string, member Member) (Cluster, error) {
+	id, err := c.changeMember(ctx, http.MethodPut, idText, member)
+	if err != nil {
+		return Cluster{}, err
+	}
+	return c.waitForCluster(ctx, fmt.Sprintf("the new member %d answers at %s and holds its replicas", id, member.Address), func(cluster Cluster) bool {
+		return cluster.findNode(id).Reachable && cluster.isSettled()
+	})
+}
+
+// RemoveNode waits until a node is no longer a member and the cluster has rebalanced.
+func (c *Client) RemoveNode(ctx context.Context, idText string) (Cluster, error) {
+	if _, err := c.requireMember(ctx, idText); err != nil {
+		return Cluster{}, err
+	}
+	id, err := c.changeMember(ctx, http.MethodDelete, idText, nil)
+	if err != nil {
+		return Cluster{}, err
+	}
+	// A removed node receives no further updates, so its own view never settles.
+	return c.waitForCluster(ctx, "the remaining nodes are balanced", func(cluster Cluster) bool { return cluster.Node == id || cluster.isSettled() })
+}
+
+// ReplaceNode removes a node only after its replacement has been added and answers.
+func (c *Client) ReplaceNode(ctx context.Context, oldIDText, newIDText string, member Member) (Cluster, error) {
+	oldID, err := c.requireMember(ctx, oldIDText)
+	if err != nil {
+		return Cluster{}, err
+	}
+	if newID, _ := ParseNodeID(newIDText); newID == oldID {
+		return Cluster{}, NewError(CodeInvalidArgument, "both node IDs are %d; a node that starts under an existing ID needs no command", oldID)
+	}
+	if _, err := c.AddNode(ctx, newIDText, member); err != nil {
+		return Cluster{}, err
+	}
+	return c.RemoveNode(ctx, oldIDText)
+}
+
+// SetDraining waits until a relay has no path left or, if not isDraining, takes sessions again.
+func (c *Client) SetDraining(ctx context.Context, id string, isDraining bool) (Cluster, error) {
+	method, condition := http.MethodDelete, "takes sessions"
+	if isDraining {
+		method, condition = http.MethodPut, "has no path"
+	}
+	if err := c.retryChange(ctx, method, "/v1/cluster/relays/"+url.PathEscape(id)+"/drain", nil); err != nil {
+		return Cluster{}, err
+	}
+	return c.waitForCluster(ctx, fmt.Sprintf("relay %q %s", id, condition), func(cluster Cluster) bool {
+		return slices.ContainsFunc(cluster.Relays, func(relay Relay) bool {
+			return relay.ID == id && (relay.State == RelayDraining) == isDraining && (!isDraining || relay.ActivePathCount+relay.StandbyPathCount == 0)
+		})
+	})
+}
+
+func (c *Client) requireMember(ctx context.Context, idText string) (uint64, error) {
+	id, err := ParseNodeID(idText)
+	if err != nil {
+		return 0, err
+	}
+	cluster, err := c.InspectCluster(ctx)
+	if err == nil && cluster.findNode(id).ID == 0 {
+		err = NewError(CodeNotFound, "node %d is not a member", id)
+	}
+	return id, err
+}
+
+func (c *Client) changeMember(ctx context.Context, method, idText string, body any) (uint64, error) {
+	id, err := ParseNodeID(idText)
+	if err != nil {
+		return 0, err
+	}
+	return id, c.retryChange(ctx, method, fmt.Sprint("/v1/cluster/nodes/", id), body)
+}
+
+// retryChange repeats an idempotent request for as long as its error is retryable.
+func (c *Client) retryChange(ctx context.Context, method, path string, body any) error {
+	for {
+		_, err := Call[struct{}](ctx, c, method, path, body)
+		if failure, isResponse := errors.AsType[*Error](err); !isResponse || !failure.IsRetryable() || !waitForNextPoll(ctx) {
+			return err
+		}
+	}
+}
+
+func (c *Client) waitForCluster(ctx context.Context, condition string, isSatisfied func(Cluster) bool) (Cluster, error) {
+	for {
+		cluster, err := c.InspectCluster(ctx)
+		if err == nil && isSatisfied(cluster) {
+			return cluster, nil
+		}
+		if !waitForNextPoll(ctx) {
+			return cluster, fmt.Errorf("the change continues; stopped waiting until %s: %w", condition, cmp.Or(err, ctx.Err()))
+		}
+	}
+}
+
+// waitForNextPoll returns false if ctx ends first.
+func waitForNextPoll(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(clusterPollInterval):
+		return true
+	}
+}
+
+// findNode returns the zero value if id is not a member.
+func (c Cluster) findNode(id uint64) SignalingNode {
+	if index := slices.IndexFunc(c.Nodes, func(node SignalingNode) bool { return node.ID == id }); index >= 0 {
+		return c.Nodes[index]
+	}
+	return SignalingNode{}
+}
+
+// isSettled reports whether waiting is over: the cluster is balanced, or cannot be because a member is down.
+func (c Cluster) isSettled() bool {
+	return c.Balanced || slices.ContainsFunc(c.Nodes, func(node SignalingNode) bool { return !node.Reachable })
+}
