@@ -26,6 +26,7 @@ func init() { registerCommand(newLoadtestCommand) }
 type loadtestFlags struct {
 	options                              loadtest.Options
 	existing                             loadtest.ExistingCluster
+	api                                  apiFlags
 	outputs                              reportOutputs
 	seed                                 int64
 	historyPath, listenAddress, tokenKey string
@@ -77,6 +78,8 @@ func (f *loadtestFlags) addPlacementFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&f.tokenKey, "token-key", "", "with --cluster: `ID=FILE` of a key that the cluster accepts")
 	flags.Func("signaling-network", "with --cluster: a `CIDR` that holds signaling nodes (repeatable)", appendPrefix(&f.existing.SignalingNetworks))
 	flags.Func("relay-network", "with --cluster: a `CIDR` that holds relays (repeatable)", appendPrefix(&f.existing.RelayNetworks))
+	f.api.addFlags(flags)
+	flags.StringSliceVar(&f.existing.RelayAdminURLs, "relay-admin-url", nil, "with --cluster and --admin-url: admin `URLs` of the relays to sample")
 }
 
 func addDirectoryFlags(flags *pflag.FlagSet, dataDirectory, logDirectory *string) {
@@ -135,6 +138,11 @@ func (f *loadtestFlags) completeOptions(command *cobra.Command, scenarioPath str
 	if len(f.existing.URLs) > 0 {
 		if f.existing.TokenKey, err = readTokenKey(f.tokenKey); err != nil {
 			return err
+		}
+		if len(f.api.urls)+len(f.existing.RelayAdminURLs) > 0 {
+			if f.existing.API, err = f.api.newClient(); err != nil {
+				return err
+			}
 		}
 		o.Existing = &f.existing
 	}

@@ -50,8 +50,11 @@ func (c *coordinator) stopPeers(ctx context.Context, summary *history.Summary) e
 // describeRun adds the deviations that depend on where the run takes place.
 func (c *coordinator) describeRun() *history.Run {
 	run := c.options.DescribeRun(c.plan)
-	if c.options.Existing != nil {
-		run.Deviations = append(run.Deviations, "an existing cluster replaces the scenario's, and its registry is not read")
+	if existing := c.options.Existing; existing != nil {
+		run.Deviations = append(run.Deviations, "an existing cluster replaces the scenario's, and the peak admission rate is not measured")
+		if existing.API == nil {
+			run.Deviations = append(run.Deviations, "the registry is not read after the run")
+		}
 	}
 	if c.options.Remote != nil || !localcluster.HasLoopbackNetwork() {
 		run.Deviations = append(run.Deviations, "the peers of a worker share one IP address, so link_readdress changes only ports")
@@ -103,7 +106,7 @@ func (e *evaluation) evaluateBatch(ctx context.Context, client *rpc.Client, sess
 	for position, index := range sessions {
 		session := &request.Sessions[position]
 		session.Index, session.ReturnHistory = index, e.options.History != nil || e.isKept(index)
-		if e.cluster != nil {
+		if e.cluster != nil || e.options.Existing.API != nil {
 			reads.Go(func() (err error) {
 				session.Registry, err = e.readRegistry(ctx, index)
 				return err
@@ -143,16 +146,24 @@ func (e *evaluation) isKept(session int) bool {
 func (e *evaluation) readRegistry(ctx context.Context, session int) (*history.RegistryState, error) {
 	ctx, cancel := context.WithTimeout(ctx, registryReadTimeout)
 	defer cancel()
-	id, nodes := e.assignment.FormatSessionID(session), e.cluster.Signaling
+	id := e.assignment.FormatSessionID(session)
 	for index := session; ; index++ {
-		detail, err := nodes[index%len(nodes)].InspectSession(ctx, id)
+		state, err := e.readSession(ctx, id, index)
 		if err == nil {
-			return convertRegistryState(detail.GetState()), nil
+			return convertRegistryState(state), nil
 		}
 		if sleepUntil(ctx, time.Now().Add(registryRetryInterval)) != nil {
 			return nil, fmt.Errorf("read session %s from the registry: %w", id, err)
 		}
 	}
+}
+
+func (e *evaluation) readSession(ctx context.Context, id string, nodeIndex int) (*registry.Session, error) {
+	if e.cluster == nil {
+		return e.options.Existing.readSession(ctx, id)
+	}
+	detail, err := e.cluster.Signaling[nodeIndex%len(e.cluster.Signaling)].InspectSession(ctx, id)
+	return detail.GetState(), err
 }
 
 func convertRegistryState(session *registry.Session) *history.RegistryState {

@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -14,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/galewright/galewright/internal/admin/api"
 	"github.com/galewright/galewright/internal/loadtest/history"
 	"github.com/galewright/galewright/internal/loadtest/report"
 	"github.com/galewright/galewright/internal/loadtest/worker"
@@ -174,7 +177,23 @@ func TestSessionsOnExistingClusterAreEndedAfterRun(t *testing.T) {
 	options.Existing = &ExistingCluster{
 		URLs: cluster.ListURLs(), TokenKey: cluster.GetTokenKey(), RelayNetworks: []netip.Prefix{cluster.Relays[0].Endpoint.GetNetwork()},
 	}
-	histories := runToEnd(t, options).Histories
+	// The first URL behaves like a crashing node.
+	failing := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	defer failing.Close()
+	if options.Existing.API, err = api.NewClient([]string{failing.URL, cluster.Signaling[0].GetAdminURL()}, cluster.GetAPIKey(), nil); err != nil {
+		t.Fatal(err)
+	}
+	options.Existing.RelayAdminURLs = []string{cluster.Relays[0].GetAdminURL()}
+	result := runToEnd(t, options)
+	if !slices.ContainsFunc(result.Report.Series, func(series history.Series) bool {
+		return series.Chart == egressSeries.chart && slices.Max(series.Values) > 0
+	}) {
+		t.Error("the report has no relay egress")
+	}
+	histories := result.Histories
+	if histories[0].Registry == nil {
+		t.Error("the registry was not read")
+	}
 	if histories[0].Transport == histories[1].Transport {
 		t.Errorf("both sessions use %s, expected one of each transport", histories[0].Transport)
 	}

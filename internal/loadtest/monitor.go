@@ -54,8 +54,9 @@ const (
 // monitor samples the workers and the nodes.
 type monitor struct {
 	workers *workerGroup
-	// nodes is empty for an existing cluster.
-	nodes []*localcluster.Node
+	// nodes is empty for an existing cluster without an API client.
+	nodes    []*localcluster.Node
+	readNode func(context.Context, *localcluster.Node) (reading, error)
 	// previous has the last reading of each node and worker, by name.
 	previous map[string]reading
 
@@ -76,7 +77,7 @@ func (m *monitor) takeSample(ctx context.Context) (*sample, error) {
 	var group errgroup.Group
 	for index, node := range m.nodes {
 		group.Go(func() (err error) {
-			readings[index], err = readNode(ctx, node)
+			readings[index], err = m.readNode(ctx, node)
 			return err
 		})
 	}

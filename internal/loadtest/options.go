@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/galewright/galewright/internal/admin/api"
 	"github.com/galewright/galewright/internal/loadtest/scenario"
 	"github.com/galewright/galewright/internal/loadtest/worker"
 	"github.com/galewright/galewright/internal/token"
@@ -45,6 +46,10 @@ type ExistingCluster struct {
 	TokenKey token.Key
 	// The generator sends nothing outside these networks, its own and loopback.
 	SignalingNetworks, RelayNetworks []netip.Prefix
+	// API, if not nil, reads the registry after the run and the signaling nodes' metrics during it.
+	API *api.Client
+	// RelayAdminURLs are the relays whose metrics are read. They require API.
+	RelayAdminURLs []string
 }
 
 // InputError reports an invalid scenario or option.

@@ -4,6 +4,7 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/netip"
@@ -33,6 +34,13 @@ func (c *coordinator) startProcesses(ctx context.Context) error {
 		c.assignment.Target = worker.Target{
 			URLs: existing.URLs, TokenKey: existing.TokenKey,
 			Networks: slices.Concat(existing.SignalingNetworks, existing.RelayNetworks), RelayNetworks: existing.RelayNetworks,
+		}
+		if existing.API != nil {
+			c.monitor.nodes, c.monitor.readNode = existing.listNodes(), existing.scrapeNode
+			// A wrong key or URL must fail before the run, not after it.
+			if _, err := existing.readSession(ctx, c.assignment.FormatSessionID(0)); err != nil {
+				return fmt.Errorf("read the registry through the API: %w", err)
+			}
 		}
 	} else if err := c.startCluster(ctx, hosts, peerNetworks); err != nil {
 		return err
@@ -77,7 +85,7 @@ func (c *coordinator) connectWorkers(hosts []remoteHost) (networks []netip.Prefi
 		networks = append(networks, netip.PrefixFrom(host.Address, host.Address.BitLen()))
 		c.workers.clients = append(c.workers.clients, subprocess.NewClient(host.conn))
 	}
-	c.monitor = &monitor{workers: c.workers, previous: map[string]reading{}}
+	c.monitor = &monitor{workers: c.workers, readNode: readNode, previous: map[string]reading{}}
 	return networks, err
 }
 
