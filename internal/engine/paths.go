@@ -142,8 +142,7 @@ func (e *Engine) selectSendingPath() {
 		if p == chosen || !p.InUse || !p.connected {
 			continue
 		}
-		keptDuringSetup := chosen != nil && !chosen.connected && p == s.sending
-		if chosen == nil || keptDuringSetup || p.MeasureLead(chosen.Activity) >= fallbackLead {
+		if chosen == nil || s.canReplace(p, chosen) {
 			chosen = p
 		}
 	}
@@ -156,6 +155,16 @@ func (e *Engine) selectSendingPath() {
 	if chosen != nil {
 		s.roundTrip = cmp.Or(chosen.MinRoundTrip, s.roundTrip)
 	}
+}
+
+// canReplace reports whether the connected path p should carry the media instead of other.
+func (s *pathSet) canReplace(p, other *path) bool {
+	lead := p.MeasureLead(other.Activity)
+	if other.connected {
+		return lead >= fallbackLead
+	}
+	// A direct path opens two NATs, so it connects a round trip or more after a relay path.
+	return p == s.sending || lead >= fallbackLead+3*p.MinRoundTrip/2 && p.MinRoundTrip > 0
 }
 
 // setSendingPath starts a new estimator and a new keyframe chain on p, which may be nil.

@@ -104,7 +104,7 @@ func (e *Engine) assessHealth() {
 		}
 	}
 	if (slideshow || reported || stalled) && !r.active {
-		r.active, r.since, r.cause = true, verdict.EvidenceAt, wire.Reason_VIDEO_STALLED
+		r.active, r.since, r.unsustainedAt, r.cause = true, verdict.EvidenceAt, e.now, wire.Reason_VIDEO_STALLED
 		for _, p := range e.paths.all {
 			p.ResetFullSize()
 		}

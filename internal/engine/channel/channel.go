@@ -34,6 +34,9 @@ const (
 	dialTimeout = 6 * time.Second
 	// nodeTrialPeriod is the least time on a node that answers pings but cannot reach the registry.
 	nodeTrialPeriod = 2 * time.Second
+	// unprovenSocketLimit is how many nodes are tried at full speed. After that the
+	// timeouts double up to maxBackoffDoublings times, starting from 1 s.
+	unprovenSocketLimit, maxBackoffDoublings = 3, 4
 	// tokenRetryInterval limits calls to the application's token callback.
 	tokenRetryInterval = 2 * time.Second
 )
@@ -82,6 +85,8 @@ type Channel struct {
 	pingSentAt      time.Duration
 	pongPending     bool
 	nodeUnavailable bool
+	// unprovenCount counts the sockets opened since one answered a ping after its hello.
+	unprovenCount int
 
 	dials      []dial
 	dialCount  int
@@ -137,7 +142,17 @@ func (c *Channel) getPongDeadline() time.Duration {
 	} else if c.LinkSuspect {
 		timeout = c.roundTrip + suspectPongMargin
 	}
-	return max(c.pingSentAt, c.heardAt) + timeout
+	// Other messages do not extend the deadline, because the link may work in one direction only.
+	return c.pingSentAt + timeout + c.getReplacementBackoff()
+}
+
+// getReplacementBackoff grows with each socket that is replaced before it has
+// worked, so that a large update on a slow link gets the time to arrive.
+func (c *Channel) getReplacementBackoff() time.Duration {
+	if c.unprovenCount <= unprovenSocketLimit {
+		return 0
+	}
+	return time.Second << min(c.unprovenCount-unprovenSocketLimit, maxBackoffDoublings)
 }
 
 // getReplacementTime returns from when the channel looks for another socket.
@@ -146,7 +161,7 @@ func (c *Channel) getReplacementTime() time.Duration {
 	case c.socket == 0:
 		return 0
 	case c.nodeUnavailable || c.KnownVersion == 0:
-		return min(c.getPongDeadline(), c.openedAt+nodeTrialPeriod+c.roundTrip)
+		return min(c.getPongDeadline(), c.openedAt+nodeTrialPeriod+c.roundTrip+c.getReplacementBackoff())
 	default:
 		return c.getPongDeadline()
 	}
@@ -162,6 +177,7 @@ func (c *Channel) SocketOpened(now time.Duration, id SocketID) {
 	// TCP and the upgrade take one round trip each; the first pong corrects for TLS.
 	c.socket, c.openedAt, c.roundTrip = id, now, (now-opened.startedAt)/2
 	c.pongPending, c.nodeUnavailable, c.nextReportAt = false, false, 0
+	c.unprovenCount++
 	c.scheduleResubmission(now)
 	hello := c.Hello.CloneVT()
 	hello.SocketSequence = uint64(id)
@@ -200,6 +216,9 @@ func (c *Channel) MessageReceived(now time.Duration, id SocketID, message *wire.
 		sample := min(now-c.pingSentAt, 2*c.roundTrip+pongMargin)
 		c.roundTrip = min(sample, (3*c.roundTrip+sample)/4)
 		c.pongPending, c.dialCount = false, 0
+		if c.pingSentAt > c.openedAt {
+			c.unprovenCount = 0
+		}
 	}
 	if refusal := message.Error; refusal != nil {
 		c.Close()

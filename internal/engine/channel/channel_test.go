@@ -96,3 +96,13 @@ func TestExpiredTokenIsRefreshed(t *testing.T) {
 	f.SocketOpened(f.now, 2)
 	require.Equal(t, "second", f.getLastSent().Hello.Token)
 }
+
+func TestSocketThatOnlyDeliversIsReplaced(t *testing.T) {
+	f := newFixture()
+	f.Submit(0, &wire.Request{})
+	for range 5 {
+		f.advanceBy(100 * time.Millisecond)
+		f.MessageReceived(f.now, 1, &wire.ServerMessage{Signal: &wire.Signal{}})
+	}
+	require.Len(t, f.dialedURLs, 2)
+}

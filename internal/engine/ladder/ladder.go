@@ -66,7 +66,11 @@ func (l *Ladder) ChooseStep(s *Situation) Decision {
 	if s.Stall == wire.Reason_NO_REASON && s.Now-l.stalledAt < sustainTimeout {
 		return Decision{}
 	}
-	if decision := chooseWorkingSpare(s); decision.Step >= l.position && !l.deadlinesOnly {
+	lowestStep := l.position
+	if lowestStep == wire.Step_REJOIN {
+		lowestStep = wire.Step_PATH_RESTART
+	}
+	if decision := chooseWorkingSpare(s); decision.Step >= lowestStep && !l.deadlinesOnly {
 		return decision
 	}
 	// A new path needs both peers on signaling, and the expert sees the evidence first.
@@ -147,6 +151,9 @@ func (l *Ladder) chooseHigherStep(s *Situation) (wire.Step, wire.Evidence) {
 	next := l.position + 1
 	if l.position == wire.Step_REJOIN {
 		next = wire.Step_PATH_RESTART
+	} else if l.relayed && !l.deadlinesOnly {
+		// The session keeps trying direct paths while relayed, and none has worked.
+		next = max(next, wire.Step_RELAY_FALLBACK)
 	}
 	if s.Now-l.timedSince >= getStepTimeout(l.position, s.RoundTrip)+l.backoff {
 		if s.Stall == wire.Reason_DECODER_STALLED && !l.deadlinesOnly {
@@ -156,10 +163,6 @@ func (l *Ladder) chooseHigherStep(s *Situation) (wire.Step, wire.Evidence) {
 	}
 	if l.deadlinesOnly || l.position == wire.Step_REJOIN || !isOnlySignalingAlive(s) {
 		return wire.Step_NO_STEP, wire.Evidence_NO_EVIDENCE
-	}
-	if l.relayed {
-		// The session keeps trying direct paths while relayed, and none has worked.
-		next = max(next, wire.Step_RELAY_FALLBACK)
 	}
 	return next, wire.Evidence_PEER_ANSWERS_ON_SIGNALING
 }
@@ -178,10 +181,11 @@ func isOnlySignalingAlive(s *Situation) bool {
 	return preferred.Connected && s.Signaling.MeasureLead(expected) >= signalingLead
 }
 
-// findUsableSpare returns a spare path for step that works or is still connecting, or 0.
+// findUsableSpare returns a spare path for step that works or has not had the time to, or 0.
 func findUsableSpare(s *Situation, step wire.Step) wire.PathID {
 	spare := s.FindPath(func(path *Path) bool {
-		return !path.InUse && !path.Retired && GetStep(path.Kind) == step && (!path.Connected || path.IsWorking(s.Now))
+		untried := !path.Connected || s.Now < path.ConnectedAt+s.RoundTrip+signalingLead
+		return !path.InUse && !path.Retired && GetStep(path.Kind) == step && (untried || path.IsWorking(s.Now))
 	})
 	if spare == nil {
 		return 0

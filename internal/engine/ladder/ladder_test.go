@@ -110,3 +110,11 @@ func TestUnexplainedStallClimbsInOrderWithGrowingBackoff(t *testing.T) {
 		}
 	}
 }
+
+func TestWorkingStandbyEndsFailedRejoin(t *testing.T) {
+	f := newFixture()
+	f.Grant.Step = wire.Step_REJOIN
+	decision, elapsed := f.awaitDecision(routes{relay: true, signaling: true})
+	require.Equal(t, wire.Step_RELAY_FALLBACK, decision.Step)
+	require.Less(t, elapsed, time.Second)
+}
