@@ -57,6 +57,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "galewright",
 		Short:         "Session layer for live video and file transfer over unreliable links",
+		Version:       formatVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -13,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/galewright/galewright/internal/filecopy"
+	"github.com/galewright/galewright/internal/settings"
 )
 
 const peerCommandHelp = `
@@ -84,7 +84,7 @@ func (f *peerFlags) readToken() (text string, err error) {
 // setFlagsFromEnvironment gives each flag that the command line omits the value of GALEWRIGHT_FLAG_NAME.
 func setFlagsFromEnvironment(flags *pflag.FlagSet) (err error) {
 	flags.VisitAll(func(flag *pflag.Flag) {
-		name := "GALEWRIGHT_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		name := settings.GetVariableName(flag.Name)
 		if value := os.Getenv(name); value != "" && !flag.Changed {
 			if setErr := flag.Value.Set(value); setErr != nil {
 				err = fmt.Errorf("%s: %w", name, setErr)
@@ -92,16 +92,4 @@ func setFlagsFromEnvironment(flags *pflag.FlagSet) (err error) {
 		}
 	})
 	return err
-}
-
-func loadAuthorities(path string) (*x509.CertPool, error) {
-	authorities, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(authorities) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", path)
-	}
-	return roots, nil
 }

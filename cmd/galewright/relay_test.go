@@ -25,7 +25,7 @@ func runRelayCommand(t *testing.T, arguments string) (log string, err error) {
 }
 
 func TestRelayCommandStartsAndDrains(t *testing.T) {
-	log, err := runRelayCommand(t, "--insecure-control --listen 127.0.0.1:0 --advertise 127.0.0.9")
+	log, err := runRelayCommand(t, "--insecure-nodes --listen 127.0.0.1:0 --advertise 127.0.0.9")
 	require.NoError(t, err)
 	require.Contains(t, log, "turn:127.0.0.9:")
 	require.Contains(t, log, "relay is draining")
@@ -33,12 +33,12 @@ func TestRelayCommandStartsAndDrains(t *testing.T) {
 
 func TestRelayCommandRefusesUnsafeOrInvalidFlags(t *testing.T) {
 	for arguments, expected := range map[string]string{
-		"--listen 127.0.0.1:0":                                   "control-cert",
-		"--insecure-control":                                     "advertised address",
-		"--insecure-control --listen example":                    "--listen",
-		"--insecure-control --trusted-network 127.0.0.0/8":       "loopback",
-		"--insecure-control --trusted-network 0.0.0.0/0":         "loopback",
-		"--insecure-control --listen 127.0.0.1:0 --max-port 100": "port range",
+		"--listen 127.0.0.1:0":                                 "node-cert",
+		"--insecure-nodes":                                     "advertise is required",
+		"--insecure-nodes --listen example":                    "--listen",
+		"--insecure-nodes --trusted-network 127.0.0.0/8":       "loopback",
+		"--insecure-nodes --trusted-network 0.0.0.0/0":         "loopback",
+		"--insecure-nodes --listen 127.0.0.1:0 --max-port 100": "exceeds max-port 100",
 	} {
 		_, err := runRelayCommand(t, arguments)
 		require.ErrorContains(t, err, expected, arguments)
