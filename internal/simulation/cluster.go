@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"cmp"
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/galewright/galewright/internal/admission"
 	"github.com/galewright/galewright/internal/mesh"
 	"github.com/galewright/galewright/internal/replication/core"
 	replicationsim "github.com/galewright/galewright/internal/replication/simulation"
@@ -15,6 +17,7 @@ import (
 	"github.com/galewright/galewright/internal/signaling/nodewire"
 	"github.com/galewright/galewright/internal/signaling/router"
 	"github.com/galewright/galewright/internal/token"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 // inspectTimeout bounds a linearizable read, which takes under 2 ms on a healthy cluster.
@@ -28,6 +31,8 @@ type cluster struct {
 	world   *world
 	keys    *token.KeySet
 	servers []*server
+	// admittedAt has the times of the last second's admissions.
+	admittedAt []time.Duration
 	// meshFaults are the active faults. Each changes the links that it affects.
 	meshFaults faultSet[func(from, to core.NodeID, link *replicationsim.Link)]
 	// deliveryFilters return true for the messages from leaders to sockets that are lost.
@@ -87,6 +92,19 @@ func (c *cluster) isDeliveryLost(payload []byte) bool {
 		checkError(message.UnmarshalVT(payload))
 		return (*isLost)(message.Delivery)
 	})
+}
+
+// checkAdmissionRate counts the admission that a leader message may carry. The budget must hold across leader changes.
+func (c *cluster) checkAdmissionRate(payload []byte) {
+	var message nodewire.LeaderMessage
+	checkError(message.UnmarshalVT(payload))
+	if message.AdmissionDecision.GetResult() != wire.Result_APPLIED {
+		return
+	}
+	c.admittedAt = append(slices.DeleteFunc(c.admittedAt, func(instant time.Duration) bool { return c.Now()-instant >= time.Second }), c.Now())
+	if rate := cmp.Or(c.world.config.admission.RatePerSecond, admission.DefaultRatePerSecond); float64(len(c.admittedAt)) > max(rate, 1) {
+		c.world.reportf("admissions at %v exceed the budget of %v a second", c.admittedAt, rate)
+	}
 }
 
 func (c *cluster) listURLs() []string {
@@ -177,6 +195,9 @@ func (s *server) ReadIndex(shard core.ShardID, done func(error)) error {
 }
 
 func (s *server) Send(to mesh.NodeID, channel mesh.Channel, payload []byte) bool {
+	if channel == nodewire.LeaderChannel {
+		s.cluster.checkAdmissionRate(payload)
+	}
 	s.cluster.Transmit(s.ID, to, func() {
 		if receiver := s.cluster.servers[to-1].process; channel == nodewire.LeaderChannel {
 			receiver.HandleLeaderMessage(s.ID, payload)

@@ -85,17 +85,17 @@ func TestInstanceJoinsAfterLosingItsFirstUpdate(t *testing.T) {
 	runSession(t, func(w *world, s *session) {
 		w.RunFor(joinDuration)
 		s.field.startInstance()
-		isGrantSent := false
 		defer w.cluster.deliveryFilters.addFault(func(delivery *nodewire.Delivery) bool {
 			update := delivery.GetMessage().GetUpdate()
-			isGrantSent = isGrantSent || update.GetGrant().GetEpoch() > 1
 			return update != nil && update.BaseVersion == 0 && len(s.expert.instances) == 1
 		})()
 		w.RunFor(300 * time.Millisecond)
 		// The expert's rejoin admits the field instance, which does not know its generation yet.
 		s.expert.startInstance()
 		w.RunFor(joinDuration)
-		assert.True(t, isGrantSent)
+		field := s.field.getNewestInstance()
+		assert.Equal(t, wire.Status_HEALTHY, field.status.Status)
+		assert.EqualValues(t, 2, field.grant.Epoch)
 	})
 }
 

@@ -37,10 +37,11 @@ func TestSeeds(t *testing.T) {
 		workers      sync.WaitGroup
 		mutex        sync.Mutex // protects total
 	)
+	failsFast := flag.Lookup("test.failfast").Value.String() == "true"
 	total := Result{Coverage: map[string]int{}}
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for count := startedCount.Add(1); count <= *seedCount; count = startedCount.Add(1) {
+			for count := startedCount.Add(1); count <= *seedCount && (!failsFast || !t.Failed()); count = startedCount.Add(1) {
 				seed := *firstSeed + count - 1
 				result := Run(seed, nil)
 				mutex.Lock()
