@@ -52,6 +52,9 @@ func (e *Engine) controlReceived(p *path, epoch wire.Epoch, control *wire.Contro
 		return
 	}
 	p.Record(e.now)
+	if sample.Answer {
+		p.delay.RoundTripMeasured(e.now, sample.SentAt, p.RoundTrip, p.MinRoundTrip)
+	}
 	if sample.Answer && p == e.paths.sending {
 		e.video.delay.RoundTripMeasured(e.now, sample.SentAt, p.RoundTrip, p.MinRoundTrip)
 		e.plane.ProbeAnswered(e.now, p.getID())
@@ -72,7 +75,7 @@ func (e *Engine) controlReceived(p *path, epoch wire.Epoch, control *wire.Contro
 		e.intents.RemoteIntentReceived(control.Heartbeat.Intent)
 		e.applyIntents()
 	}
-	e.videoReported(control.Heartbeat, e.video.delay.MeasureDelay(e.now, sample.SentAt))
+	e.videoReported(control.Heartbeat, e.video.delay.MeasureDelay(e.now, sample.SentAt)+e.video.delay.GetHiddenDelay())
 }
 
 // requestControls sends a control datagram on every path at the next Advance.

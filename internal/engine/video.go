@@ -115,7 +115,7 @@ func (e *Engine) FrameReceived(now time.Duration, id wire.PathID, header wire.Fr
 	if e.config.Role != wire.Role_EXPERT || !e.acceptPayload(id, header.Epoch) || !e.intents.IsVideoEnabled() {
 		return false
 	}
-	late := !v.delay.IsFresh(now, header.CapturedAt)
+	late := !e.isFresh(id, header)
 	if late {
 		v.lateFrameAt = now
 	}
@@ -131,6 +131,14 @@ func (e *Engine) FrameReceived(now time.Duration, id wire.PathID, header wire.Fr
 	return true
 }
 
+// isFresh judges a frame by its own path, because a slower path may have raised the shared baseline.
+func (e *Engine) isFresh(id wire.PathID, header wire.FrameHeader) bool {
+	if p := e.paths.findOpen(id); p != nil && p.MinRoundTrip > 0 {
+		return p.delay.IsFresh(e.now, header.CapturedAt)
+	}
+	return e.video.delay.IsFresh(e.now, header.CapturedAt)
+}
+
 // FrameDecoded reports that the decoder produced the picture of a frame that arrived on path id.
 func (e *Engine) FrameDecoded(now time.Duration, id wire.PathID, header wire.FrameHeader) {
 	v := &e.video
@@ -139,7 +147,7 @@ func (e *Engine) FrameDecoded(now time.Duration, id wire.PathID, header wire.Fra
 		return
 	}
 	v.undecodedSince = 0
-	if !v.delay.IsFresh(now, header.CapturedAt) {
+	if !e.isFresh(id, header) {
 		return
 	}
 	wasSustained := v.cadence.IsSustained()

@@ -20,6 +20,9 @@ var faultKinds = []faultKind{
 		jitter := w.drawLogUniform(10*time.Millisecond, 3*time.Second)
 		return target.impairLinks(w.drawDirections(), impairment{Routes: allRoutes, Jitter: jitter, Duplication: drawElement(w, 0, 0.3)})
 	}},
+	{"standing queue", func(w *world, target *peer) func() {
+		return target.impairLinks(w.drawDirections(), impairment{Routes: allRoutes, Delay: w.drawLogUniform(100*time.Millisecond, 4*time.Second)})
+	}},
 	{"low bandwidth", func(w *world, target *peer) func() {
 		return target.impairLinks(w.drawDirections(), impairment{Routes: allRoutes, Rate: drawElement[wire.Bitrate](w, 30_000, 100_000, 300_000)})
 	}},

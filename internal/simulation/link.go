@@ -40,6 +40,8 @@ type impairment struct {
 	Routes routeSet
 	// Loss and Duplication are probabilities per packet.
 	Loss, Duplication float64
+	// Delay is added to every packet, as by a standing queue.
+	Delay time.Duration
 	// Jitter is the largest random delay of a packet, and reorders packets.
 	Jitter time.Duration
 	// Rate limits the link unless it is 0.
@@ -70,7 +72,7 @@ func (l *link) drawDelay(route routeSet, size int) (delay time.Duration, copyCou
 		if w.drawBool(fault.Duplication) {
 			copyCount++
 		}
-		delay += w.DrawDuration(fault.Jitter)
+		delay += fault.Delay + w.DrawDuration(fault.Jitter)
 		rate = min(rate, cmp.Or(fault.Rate, rate))
 	}
 	if l.busyUntil-w.Now() > maxQueueDelay {

@@ -131,3 +131,25 @@ func TestTransferRateRecoversAfterSenderSlept(t *testing.T) {
 		sender.sendFile(2 * maxChunkCount * chunkSize)
 	})
 }
+
+func TestPathOpenedInsideQueueMakesNoOtherPathFresh(t *testing.T) {
+	// The order in which the paths connect and deliver depends on the fault's start.
+	for offset := range time.Duration(8) {
+		runSession(t, func(w *world, s *session) {
+			w.RunFor(joinDuration + offset*23*time.Millisecond)
+			defer setTemporarily(w, s.expert.name, &s.expert.maxCallbackDelay, 2200*time.Millisecond, 0)()
+			w.RunFor(15 * time.Second)
+		})
+	}
+}
+
+func TestFieldPeerCountsQueueThatPrecedesFirstHeartbeat(t *testing.T) {
+	runSession(t, func(w *world, s *session) {
+		// The expert's first probe escapes the queue, so only the field peer never measures the empty path.
+		require.True(t, w.RunUntil(joinDuration, func() bool { return s.expert.connectedNumber > 0 }))
+		defer s.expert.impairLinks(uplinkOnly, impairment{Routes: routeDirect | routeRelay, Delay: 3 * time.Second})()
+		w.RunFor(10 * time.Second)
+		defer failMedia(w, s.expert)()
+		w.RunFor(6 * time.Second)
+	})
+}

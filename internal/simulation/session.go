@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -113,7 +114,8 @@ func (s *session) recordRoundTrip(receiver *instance, id wire.PathID) {
 	p := s.paths[slices.IndexFunc(s.paths, func(p *path) bool { return p.instance == receiver && p.config.Id == uint32(id) })]
 	base := s.roundTrips[0].RTT
 	// The checker allows half the RTT, and the whole excess may lie in the frame's direction.
-	roundTrip := base + 2*min(max(0, p.minDelay-base/2)+max(0, p.remote.minDelay-base/2), satelliteRoundTrip)
+	getExcess := func(end *path) time.Duration { return max(0, cmp.Or(end.minDelay, time.Hour)-base/2) }
+	roundTrip := base + 2*min(getExcess(p)+getExcess(p.remote), satelliteRoundTrip)
 	if roundTrip != s.roundTrips[len(s.roundTrips)-1].RTT {
 		// The history rounds the time of a decode down.
 		start := s.world.Now().Truncate(time.Millisecond)

@@ -11,6 +11,8 @@ const (
 	longPathDelay = 500 * time.Millisecond
 	// satelliteRoundTrip is the most of a round trip that is attributed to distance.
 	satelliteRoundTrip = 600 * time.Millisecond
+	// maxDistanceRoundTrip covers a geostationary hop at each peer.
+	maxDistanceRoundTrip = 1400 * time.Millisecond
 )
 
 // DelayMeter measures how much later than the path allows something arrived,
@@ -56,3 +58,9 @@ func (m *DelayMeter) RoundTripMeasured(now, remoteTime, roundTrip, minRoundTrip 
 
 // GetBaseline returns the baseline. It falls by the time for which the local clock has stopped.
 func (m *DelayMeter) GetBaseline() time.Duration { return m.baseline }
+
+// GetHiddenDelay returns the part of the minimum round trip that no distance explains.
+// It is a queue that the baseline may contain.
+func (m *DelayMeter) GetHiddenDelay() time.Duration {
+	return max(m.minRoundTrip-maxDistanceRoundTrip, 0)
+}
