@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/galewright/galewright/client"
+	"github.com/galewright/galewright/internal/registry/registrytest"
+	"github.com/galewright/galewright/internal/token"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// The incident of scenarios/regional-flap.yaml: outages start within
+	// incidentSpread and last from minOutage to maxOutage.
+	incidentSpread       = 2 * time.Second
+	minOutage, maxOutage = 3 * time.Second, 10 * time.Second
+	// progressTimeout fails a phase in which no session recovers. It is twice an attempt's longest deadline.
+	progressTimeout = 2 * wire.MaxAttemptTimeout
+	pollInterval    = 50 * time.Millisecond
+	// tokenLifetime outlasts any run.
+	tokenLifetime = 6 * time.Hour
+)
+
+// driver runs the sessions of this process.
+type driver struct {
+	urls       []string
+	keys       *token.KeySet
+	dialer     client.Dialer
+	results    *results
+	fieldPeers []*peer
+	// pendingCount is the number of sessions that have not reached the goal of the current phase.
+	pendingCount atomic.Int64
+}
+
+// joinSessions starts sessions at joinRate and waits until all are healthy.
+func (d *driver) joinSessions(ctx context.Context, count int, joinRate, fileShare float64) error {
+	prefix, start := rand.Uint32(), time.Now()
+	d.pendingCount.Store(int64(count))
+	for index := range count {
+		time.Sleep(time.Until(start.Add(time.Duration(float64(index) / joinRate * float64(time.Second)))))
+		id, hasFile := fmt.Sprintf("bench-%x-%d", prefix, index), int(float64(index+1)*fileShare) > int(float64(index)*fileShare)
+		field, err := d.startPeer(ctx, id, token.RoleField, hasFile)
+		if err != nil {
+			return err
+		}
+		if _, err := d.startPeer(ctx, id, token.RoleExpert, hasFile); err != nil {
+			return err
+		}
+		d.fieldPeers = append(d.fieldPeers, field)
+	}
+	return d.waitForGoals()
+}
+
+func (d *driver) startPeer(ctx context.Context, sessionID string, role token.Role, hasFile bool) (*peer, error) {
+	peerToken, err := d.keys.Issue(sessionID, role, time.Now(), tokenLifetime)
+	if err != nil {
+		return nil, err
+	}
+	p := &peer{
+		driver: d, isExpert: role == token.RoleExpert, goal: &goal{"join", wire.Step_REJOIN, 1, time.Now()},
+		hello: &wire.Hello{ProtocolVersion: wire.ProtocolVersion, Token: peerToken, Instance: registrytest.NewInstance(rand.Uint64() | 1)},
+	}
+	go p.runSockets(ctx)
+	callPeriodically(ctx, wire.ReportInterval, p.sendReport)
+	if hasFile {
+		callPeriodically(ctx, saveInterval, p.advanceTransfer)
+	}
+	return p, nil
+}
+
+// callPeriodically starts at a random phase, and needs no goroutine between calls.
+func callPeriodically(ctx context.Context, interval time.Duration, callback func(index int)) {
+	start := time.Now().Add(rand.N(interval))
+	var schedule func(index int)
+	schedule = func(index int) {
+		time.AfterFunc(time.Until(start.Add(time.Duration(index)*interval)), func() {
+			if ctx.Err() == nil {
+				callback(index)
+				schedule(index + 1)
+			}
+		})
+	}
+	schedule(0)
+}
+
+// runIncident calls affect for a share of the sessions within incidentSpread, and waits for their recovery.
+func (d *driver) runIncident(share float64, affect func(field *peer)) error {
+	affected := d.fieldPeers[:int(share*float64(len(d.fieldPeers)))]
+	d.pendingCount.Store(int64(len(affected)))
+	for _, field := range affected {
+		time.AfterFunc(rand.N(incidentSpread), func() { affect(field) })
+	}
+	return d.waitForGoals()
+}
+
+// flapLink takes the field peer offline. On its return it resumes and completes a wait attempt.
+func flapLink(field *peer) {
+	outage := minOutage + rand.N(maxOutage-minOutage)
+	field.disconnect(outage)
+	time.AfterFunc(outage, func() { field.startGoal("recovery", wire.Step_WAIT) })
+}
+
+func forceRejoin(field *peer) { field.startGoal("rejoin", wire.Step_REJOIN) }
+
+func (d *driver) waitForGoals() error {
+	previous, progressAt := d.pendingCount.Load(), time.Now()
+	for previous > 0 {
+		time.Sleep(pollInterval)
+		if count := d.pendingCount.Load(); count < previous {
+			previous, progressAt = count, time.Now()
+		} else if time.Since(progressAt) > progressTimeout {
+			return fmt.Errorf("%d sessions made no progress for %s", count, progressTimeout)
+		}
+	}
+	return nil
+}

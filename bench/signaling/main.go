@@ -1,0 +1,114 @@
+// Command signaling loads a signaling cluster at the protocol level, without
+// paths or media: sessions join, run steadily, flap, and rejoin in a storm.
+//
+// It starts a local cluster with one process per node, and then also prints
+// the nodes' CPU and memory:
+//
+//	go run ./bench/signaling -nodes 5 -sessions 8000
+//
+// With -cluster it drives a running cluster instead. Several processes, on any
+// machines, can do so at once: give them the same -steady-at, and each its share
+// of the admission rate as -join-rate. Its sessions stay in the registry until
+// the idle timeout, so use a disposable cluster.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"log"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/galewright/galewright/client"
+	"github.com/galewright/galewright/internal/localcluster"
+	"github.com/galewright/galewright/internal/token"
+)
+
+var (
+	clusterURLs   = flag.String("cluster", "", "comma-separated client URLs of a running cluster; needs -token-key")
+	tokenKey      = flag.String("token-key", "", "`ID=FILE` of that cluster's token key")
+	nodeCount     = flag.Int("nodes", 5, "signaling nodes of the local cluster")
+	relayCount    = flag.Int("relays", 2, "relays of the local cluster; they hold reservations only")
+	admissionRate = flag.Float64("admission-rate", 1000, "admissions per second of the local cluster")
+	dataDirectory = flag.String("data-dir", "", "data and logs of the local cluster; default: a temporary directory")
+	sessionCount  = flag.Int("sessions", 8000, "sessions of this process; each needs two file descriptors")
+	joinRate      = flag.Float64("join-rate", 1000, "sessions started per second")
+	fileShare     = flag.Float64("file-share", 0.25, "share of the sessions that save a range every second")
+	affectedShare = flag.Float64("affected-share", 0.2, "share of the sessions in the flap and in the storm")
+	steadyTime    = flag.Duration("steady", 20*time.Second, "duration of the steady phase")
+	steadyAt      = flag.Int64("steady-at", 0, "Unix time at which the steady phase starts; default: after the last join")
+)
+
+func main() {
+	localcluster.NodeProgram.RunIfSelected()
+	flag.Parse()
+	if *sessionCount < 1 || *joinRate <= 0 || min(*fileShare, *affectedShare) < 0 || max(*fileShare, *affectedShare) > 1 {
+		log.Fatal("-sessions and -join-rate must be positive, and -file-share and -affected-share between 0 and 1")
+	}
+	run := runLocalCluster
+	if *clusterURLs != "" {
+		run = runGivenCluster
+	}
+	if err := run(context.Background()); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func runGivenCluster(ctx context.Context) error {
+	key, err := token.ReadKey(*tokenKey)
+	if err != nil {
+		return err
+	}
+	return runPhases(ctx, strings.Split(*clusterURLs, ","), key, nil)
+}
+
+func runLocalCluster(ctx context.Context) (err error) {
+	directory := *dataDirectory
+	if directory == "" {
+		if directory, err = os.MkdirTemp("", "bench-signaling"); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	}
+	cluster, err := localcluster.Start(ctx, localcluster.Config{
+		Settings:       localcluster.Settings{AdmissionPerSecond: *admissionRate},
+		SignalingCount: *nodeCount, RelayCount: *relayCount, DataDirectory: directory,
+	})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	log.Printf("more drivers can join with: -cluster %s -token-key %s", strings.Join(cluster.ListURLs(), ","), cluster.GetTokenKeyFlag())
+	return runPhases(ctx, cluster.ListURLs(), cluster.GetTokenKey(), cluster.Signaling)
+}
+
+func runPhases(ctx context.Context, urls []string, key token.Key, nodes []*localcluster.Node) error {
+	keys, err := token.NewKeySet(key)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	d := &driver{urls: urls, keys: keys, dialer: client.NewWebSocketDialer(nil, nil), results: &results{samples: map[string][]time.Duration{}}}
+	phases := []struct {
+		name string
+		run  func() error
+	}{
+		{"join", func() error { return d.joinSessions(ctx, *sessionCount, *joinRate, *fileShare) }},
+		{"settle", func() error { time.Sleep(max(settleTime, time.Until(time.Unix(*steadyAt, 0)))); return nil }},
+		{"steady", func() error { time.Sleep(*steadyTime); return nil }},
+		{"flap", func() error { return d.runIncident(*affectedShare, flapLink) }},
+		{"storm", func() error { return d.runIncident(*affectedShare, forceRejoin) }},
+	}
+	for _, phase := range phases {
+		if err := d.results.measurePhase(ctx, phase.name, nodes, phase.run); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// settleTime lets the last sessions offer their files before the steady phase.
+const settleTime = 2 * saveInterval

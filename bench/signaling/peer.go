@@ -1,0 +1,218 @@
+package main
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/galewright/galewright/client"
+	"github.com/galewright/galewright/internal/registry/registrytest"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// saveInterval is how often the SDK commits the saved ranges of a running transfer.
+	saveInterval = time.Second
+	// retryDelay is the least wait before a failed dial or a refused request is repeated.
+	retryDelay = 300 * time.Millisecond
+	// dialTimeout equals the SDK's.
+	dialTimeout = 6 * time.Second
+	transferID  = 1
+)
+
+// peer speaks the signaling protocol at the SDK's steady rates, without paths or media.
+// The field peer drives attempts and offers the file, and the expert saves it.
+type peer struct {
+	driver   *driver
+	hello    *wire.Hello
+	isExpert bool
+
+	mutex sync.Mutex // protects the fields below
+	// socket is nil between a failure and the next dial.
+	socket client.Socket
+	// offlineUntil delays the next dial.
+	offlineUntil time.Time
+	knownVersion uint64
+	grant        *wire.Grant
+	isOffered    bool
+	savedCount   uint32
+	// request is the one unanswered request, or nil.
+	request      *wire.Request
+	requestedAt  time.Time
+	requestCount uint64
+	// goal is nil while the session is healthy.
+	goal *goal
+}
+
+// goal is an attempt that the session must begin and complete.
+type goal struct {
+	metric    string
+	step      wire.Step
+	minEpoch  uint64
+	startedAt time.Time
+}
+
+// runSockets keeps a socket open until ctx ends.
+func (p *peer) runSockets(ctx context.Context) {
+	for ctx.Err() == nil {
+		dialedAt := time.Now()
+		dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
+		socket, err := p.driver.dialer.DialSocket(dialCtx, p.driver.urls[rand.N(len(p.driver.urls))], netip.Addr{})
+		cancel()
+		if err == nil {
+			p.serveSocket(socket, dialedAt)
+		}
+		p.mutex.Lock()
+		p.socket = nil
+		delay := time.Until(p.offlineUntil)
+		p.mutex.Unlock()
+		if delay <= 0 {
+			p.driver.results.recordSample("error: socket lost", dialedAt)
+			delay = retryDelay + rand.N(retryDelay)
+		}
+		time.Sleep(delay)
+	}
+}
+
+func (p *peer) serveSocket(socket client.Socket, dialedAt time.Time) {
+	defer socket.Close()
+	p.updateState(func() {
+		p.socket = socket
+		p.hello.SocketSequence++
+		p.sendMessageLocked(&wire.ClientMessage{Hello: p.hello})
+		p.sendRequestLocked()
+	})
+	for {
+		encoded, err := socket.ReadMessage()
+		var message wire.ServerMessage
+		if err != nil || message.UnmarshalVT(encoded) != nil {
+			return
+		}
+		p.updateState(func() { p.handleMessageLocked(&message, dialedAt) })
+	}
+}
+
+func (p *peer) handleMessageLocked(message *wire.ServerMessage, dialedAt time.Time) {
+	results := p.driver.results
+	if message.Welcome != nil && p.knownVersion > 0 {
+		results.recordSample("resume", dialedAt)
+	}
+	if failure := message.Error; failure != nil {
+		results.recordSample("error: "+failure.Code.String(), dialedAt)
+		p.offlineUntil = time.Now().Add(max(retryDelay, time.Duration(failure.RetryAfterMs)*time.Millisecond))
+	}
+	if update := message.Update; update != nil {
+		if update.BaseVersion <= p.knownVersion {
+			p.knownVersion = max(p.knownVersion, update.Version)
+		}
+		if update.Grant != nil && update.Grant.Version >= p.grant.GetVersion() {
+			p.grant = update.Grant
+		}
+	}
+	if reply := message.Reply; reply != nil && reply.RequestId == p.request.GetId() {
+		p.handleReplyLocked(reply)
+	}
+}
+
+func (p *peer) handleReplyLocked(reply *wire.Reply) {
+	switch reply.Result {
+	case wire.Result_QUEUED:
+	case wire.Result_APPLIED, wire.Result_STALE:
+		if p.request.GetChangeTransfers() != nil && reply.Result == wire.Result_APPLIED {
+			if p.isOffered = true; p.isExpert {
+				p.savedCount++
+				p.driver.results.recordSample("save", p.requestedAt)
+			}
+		}
+		p.request = nil
+	default:
+		p.driver.results.recordSample("error: "+reply.Result.String(), p.requestedAt)
+		time.AfterFunc(max(retryDelay, time.Duration(reply.DelayMs)*time.Millisecond), func() { p.updateState(p.sendRequestLocked) })
+	}
+}
+
+// updateState calls change with the mutex held, and then takes the next step toward the goal.
+func (p *peer) updateState(change func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	change()
+	if p.goal == nil || p.request != nil || p.grant == nil || p.socket == nil {
+		return
+	}
+	switch grant := p.grant; {
+	case grant.Epoch == 0:
+		p.submitLocked(registrytest.NewJoin())
+	case grant.Epoch >= p.goal.minEpoch && grant.Outcome == wire.Outcome_RECOVERED:
+		if !p.isExpert {
+			p.driver.results.recordSample(p.goal.metric, p.goal.startedAt)
+			p.driver.pendingCount.Add(-1)
+		}
+		p.goal = nil
+	case p.isExpert:
+	case grant.Outcome == wire.Outcome_OPEN:
+		p.submitLocked(registrytest.NewCompletion(grant.PreferredPath))
+	default:
+		p.submitLocked(registrytest.NewAttempt(grant.Outcome, p.goal.step, 0))
+	}
+}
+
+// startGoal must be called for a healthy field peer.
+func (p *peer) startGoal(metric string, step wire.Step) {
+	p.updateState(func() { p.goal = &goal{metric, step, p.grant.GetEpoch() + 1, time.Now()} })
+}
+
+// disconnect closes the socket and dials again after outage.
+func (p *peer) disconnect(outage time.Duration) {
+	p.updateState(func() {
+		if p.offlineUntil = time.Now().Add(outage); p.socket != nil {
+			_ = p.socket.Close() // The reader sees the socket end in either case.
+		}
+	})
+}
+
+// sendReport pings with every second report, as the SDK does.
+func (p *peer) sendReport(index int) {
+	p.updateState(func() {
+		status := wire.Status_HEALTHY
+		if p.goal != nil {
+			status = wire.Status_RECOVERING
+		}
+		p.sendMessageLocked(&wire.ClientMessage{Report: &wire.Report{Epoch: p.grant.GetEpoch(), Status: status}, Ping: uint64(index % 2)})
+	})
+}
+
+func (p *peer) advanceTransfer(int) {
+	p.updateState(func() {
+		switch {
+		case p.goal != nil || p.request != nil:
+		case p.isExpert:
+			p.submitLocked(registrytest.NewChanges(registrytest.NewSave(transferID, p.savedCount, p.savedCount+1)))
+		case !p.isOffered:
+			offer := registrytest.NewOffer(transferID)
+			offer.Offer.Size = wire.MaxFileSize
+			p.submitLocked(registrytest.NewChanges(offer))
+		}
+	})
+}
+
+func (p *peer) submitLocked(request *wire.Request) {
+	p.requestCount++
+	request.Id, request.Epoch = p.requestCount, p.grant.Epoch
+	p.request, p.requestedAt = request, time.Now()
+	p.sendRequestLocked()
+}
+
+func (p *peer) sendRequestLocked() {
+	if p.request != nil {
+		p.sendMessageLocked(&wire.ClientMessage{Requests: []*wire.Request{p.request}})
+	}
+}
+
+func (p *peer) sendMessageLocked(message *wire.ClientMessage) {
+	message.KnownVersion = p.knownVersion
+	if encoded, err := message.MarshalVT(); err == nil && p.socket != nil {
+		_ = p.socket.WriteMessage(encoded) // The reader sees the failure too.
+	}
+}
