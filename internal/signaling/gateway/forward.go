@@ -23,6 +23,15 @@ type pendingRequest struct {
 	receivedAt time.Time
 }
 
+// isUrgent is false for a request that only adds saved ranges. Those are most of
+// a cluster's writes, and share Raft rounds by waiting for the next tick.
+func (p *pendingRequest) isUrgent() bool {
+	changes := p.request.GetChangeTransfers()
+	return changes == nil || slices.ContainsFunc(changes.Changes, func(change *wire.TransferChange) bool {
+		return change.Offer != nil || change.State != 0
+	})
+}
+
 func (s *Socket) scheduleResend(r *retry, at time.Time) {
 	r.resendAt = at
 	s.gateway.timers.Schedule(&s.timer, at)
@@ -44,11 +53,11 @@ func (s *Socket) forwardMessage(message *wire.ClientMessage, now time.Time) {
 			requests = append(requests, pending)
 		}
 	}
-	isUrgent := message.Hello != nil || len(requests) > 0 || message.Signal != nil
+	isUrgent := message.Hello != nil || slices.ContainsFunc(requests, (*pendingRequest).isUrgent) || message.Signal != nil
 	if message.Report != nil {
 		isUrgent = isUrgent || !message.Report.EqualVT(s.report)
 		s.report, s.reportedAt = message.Report, now
-	} else if !isUrgent {
+	} else if !isUrgent && len(requests) == 0 {
 		return
 	}
 	forward := s.buildForward(now, requests)
