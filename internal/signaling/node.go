@@ -136,15 +136,23 @@ func (n *Node) handleOperatorMessage(from mesh.NodeID, message *nodewire.Gateway
 	}
 }
 
+// getGatewayTickDelay aligns the gateways' ticks to the wall clock, so that their batches
+// reach a leader together and share one Raft round. Clock skew costs only CPU.
+func getGatewayTickDelay() time.Duration {
+	now := time.Now()
+	return now.Truncate(gateway.TickInterval).Add(gateway.TickInterval).Sub(now)
+}
+
 func (n *Node) runTickers() {
-	leaderTicks, gatewayTicks := time.Tick(leader.TickInterval), time.Tick(gateway.TickInterval)
+	leaderTicks, gatewayTimer := time.Tick(leader.TickInterval), time.NewTimer(getGatewayTickDelay())
 	for {
 		select {
 		case <-n.ctx.Done():
 			return
 		case <-leaderTicks:
 			n.callLeader(n.leader.Tick)
-		case <-gatewayTicks:
+		case <-gatewayTimer.C:
+			gatewayTimer.Reset(getGatewayTickDelay())
 			n.callLeader(func() { n.leaderStats.Store(n.leader.GetStats()) })
 			urls := n.listOtherClientURLs()
 			n.callGateway(func() {
