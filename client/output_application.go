@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/galewright/galewright/internal/wire"
@@ -15,6 +16,8 @@ type applicationOutput struct {
 	session         *Session
 	events, decoder taskQueue
 	status          Status
+	// epoch is the adopted epoch. The decoder's goroutine reads it without the session's mutex.
+	epoch atomic.Uint64
 }
 
 func postEvent[T any](a *applicationOutput, callback func(T), value T) {
@@ -33,6 +36,7 @@ func (a *applicationOutput) SettingsChanged(settings Settings) {
 }
 
 func (a *applicationOutput) GrantAdopted(grant *Grant) {
+	a.epoch.Store(grant.Epoch)
 	postEvent(a, a.session.config.Events.GrantAdopted, grant)
 }
 
@@ -61,6 +65,10 @@ func (a *applicationOutput) decodeFrameLocked(now time.Duration, path wire.PathI
 		return
 	}
 	a.decoder.post(func() {
+		// A newer epoch may have been adopted while the frame was queued.
+		if uint64(frame.Epoch) != a.epoch.Load() {
+			return
+		}
 		err := s.config.Decoder.Decode(frame)
 		s.handleEvent(func(now time.Duration) {
 			if err != nil {

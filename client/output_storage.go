@@ -87,7 +87,7 @@ func (o *storageOutput) writeState() error {
 	}
 	o.stopRetryLocked()
 	if err := o.stored.SaveState(*state); err != nil {
-		o.retryTimer = o.session.config.Clock.AfterFunc(stateRetryInterval, o.writeStateInBackground)
+		o.retryTimer = o.session.config.Clock.AfterFunc(stateRetryInterval, func() { go o.writeStateInBackground() })
 		return fmt.Errorf("client: save state: %w", err)
 	}
 	o.unwritten.CompareAndSwap(state, nil)

@@ -53,6 +53,9 @@ func Connect(ctx context.Context, config Config) (*Session, error) {
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
 	}
+	session := &Session{config: config, done: make(chan struct{})}
+	// A slow token callback or store counts toward the degraded status.
+	startedAt := session.getTime()
 	peerToken, err := config.Token(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("client: get token: %w", err)
@@ -72,15 +75,15 @@ func Connect(ctx context.Context, config Config) (*Session, error) {
 	if err != nil {
 		return nil, fmt.Errorf("client: open store: %w", err)
 	}
-	session := &Session{config: config, role: role, done: make(chan struct{})}
-	if err := session.start(peerToken, stored); err != nil {
+	session.role = role
+	if err := session.start(startedAt, peerToken, stored); err != nil {
 		_ = stored.Close()
 		return nil, err
 	}
 	return session, nil
 }
 
-func (s *Session) start(peerToken string, stored StoreSession) error {
+func (s *Session) start(startedAt time.Duration, peerToken string, stored StoreSession) error {
 	state, err := stored.LoadState()
 	if err != nil {
 		return fmt.Errorf("client: load state: %w", err)
@@ -92,7 +95,7 @@ func (s *Session) start(peerToken string, stored StoreSession) error {
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.engine, err = engine.New(s.getTime(), engine.Config{
+	s.engine, err = engine.New(startedAt, engine.Config{
 		Role: s.role, NodeURLs: s.config.URLs, Token: peerToken, State: state,
 		Instance: &wire.Instance{Id: generateID(), StoreId: storeID, StartCount: startCount},
 		Video:    s.config.Video, Tuning: s.config.Tuning,
@@ -141,7 +144,8 @@ func (s *Session) handleEvent(event func(now time.Duration)) {
 	s.mutex.Lock()
 	now := s.getTime()
 	event(now)
-	if deadline := s.engine.Advance(now); deadline < s.timerDeadline {
+	// Most deadlines move before they are reached. Moving the timer too costs less than a needless Advance.
+	if deadline := s.engine.Advance(now); deadline != s.timerDeadline && deadline != clock.Never {
 		s.timerDeadline = deadline
 		s.timer.Reset(deadline - now)
 	}

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/client"
+	"github.com/galewright/galewright/internal/keys"
 	"github.com/galewright/galewright/internal/localcluster"
 	"github.com/galewright/galewright/internal/token"
 )
@@ -57,7 +58,7 @@ func main() {
 }
 
 func runGivenCluster(ctx context.Context) error {
-	key, err := token.ReadKey(*tokenKey)
+	key, err := keys.ReadTokenKey(*tokenKey)
 	if err != nil {
 		return err
 	}
@@ -85,13 +86,13 @@ func runLocalCluster(ctx context.Context) (err error) {
 }
 
 func runPhases(ctx context.Context, urls []string, key token.Key, nodes []*localcluster.Node) error {
-	keys, err := token.NewKeySet(key)
+	keySet, err := token.NewKeySet(key)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	d := &driver{urls: urls, keys: keys, dialer: client.NewWebSocketDialer(nil, nil), results: &results{samples: map[string][]time.Duration{}}}
+	d := &driver{urls: urls, keys: keySet, dialer: client.NewWebSocketDialer(nil, nil), results: &results{samples: map[string][]time.Duration{}}}
 	phases := []struct {
 		name string
 		run  func() error
