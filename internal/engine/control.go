@@ -52,6 +52,8 @@ func (e *Engine) controlReceived(p *path, epoch wire.Epoch, control *wire.Contro
 		return
 	}
 	p.Record(e.now)
+	// Any probe lowers the baseline, which matters at once after this machine has slept.
+	p.delay.MeasureDelay(e.now, sample.SentAt)
 	if sample.Answer {
 		p.delay.RoundTripMeasured(e.now, sample.SentAt, p.RoundTrip, p.MinRoundTrip)
 	}

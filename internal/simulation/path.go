@@ -46,7 +46,9 @@ type path struct {
 	callbackAt time.Duration
 	// minDelay is the least delay of the datagrams received on the current route, or 0.
 	minDelay time.Duration
-	video    pathVideo
+	// probeSentAt is when the newest control datagram that the path has delivered was sent.
+	probeSentAt time.Duration
+	video       pathVideo
 }
 
 // modelTransport implements transport.Transport.
@@ -203,6 +205,9 @@ func (p *path) SendDatagrams(datagrams []wire.Datagram) {
 		p.sendPayload(len(datagram.Bytes)+datagram.ElidedSize, func(remote *path) {
 			remote.postCallback(func() {
 				remote.minDelay = min(w.Now()-sentAt, cmp.Or(remote.minDelay, clock.Never))
+				if wire.DatagramKind(datagram.Bytes[0]) == wire.KindControl {
+					remote.probeSentAt = max(remote.probeSentAt, sentAt)
+				}
 				remote.handler.DatagramsReceived([]wire.Datagram{datagram})
 			})
 		})

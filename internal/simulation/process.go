@@ -19,9 +19,11 @@ type process struct {
 	suspendedAt time.Duration
 	// isClockStopped is true while the whole machine sleeps, and so receives no datagrams either.
 	isClockStopped bool
+	// sleepDuration is the total time for which the clock has stopped, last until wokeAt.
+	sleepDuration, wokeAt time.Duration
 }
 
-func (p *process) getTime() time.Duration { return p.world.Now() + p.clockOffset }
+func (p *process) getTime() time.Duration { return p.world.Now() + p.clockOffset - p.sleepDuration }
 
 // executeTask runs task now, after the suspension, or never.
 func (p *process) executeTask(task func()) {
@@ -44,7 +46,8 @@ func (p *process) suspendProcess(stopClock bool) {
 
 func (p *process) resumeProcess() {
 	if p.isClockStopped {
-		p.clockOffset -= p.world.Now() - p.suspendedAt
+		p.wokeAt = p.world.Now()
+		p.sleepDuration += p.wokeAt - p.suspendedAt
 	}
 	backlog := p.backlog
 	p.isSuspended, p.isClockStopped, p.backlog = false, false, nil

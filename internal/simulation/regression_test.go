@@ -119,6 +119,22 @@ func TestFrameFromBeforeExpertSleptIsNotReportedFresh(t *testing.T) {
 	})
 }
 
+func TestFrameDelayedWhileExpertSleptIsStale(t *testing.T) {
+	runSession(t, func(w *world, s *session) {
+		const pathRoutes = routeDirect | routeRelay
+		w.RunFor(joinDuration)
+		resume := s.expert.getNewestInstance().suspendInstance(true)
+		endQueue := s.field.impairLinks(uplinkOnly, impairment{Routes: pathRoutes, Delay: 3 * time.Second})
+		w.RunFor(4 * time.Second)
+		endQueue()
+		// New probes overtake the queued frames, and none of them is an answer.
+		defer s.field.impairLinks(uplinkOnly, impairment{Routes: pathRoutes, DropsLargePackets: true})()
+		defer s.expert.impairLinks(uplinkOnly, impairment{Routes: pathRoutes, Loss: 1})()
+		resume()
+		w.RunFor(3 * time.Second)
+	})
+}
+
 func TestTransferRateRecoversAfterSenderSlept(t *testing.T) {
 	runSession(t, func(w *world, s *session) {
 		w.RunFor(joinDuration)
@@ -151,5 +167,21 @@ func TestFieldPeerCountsQueueThatPrecedesFirstHeartbeat(t *testing.T) {
 		w.RunFor(10 * time.Second)
 		defer failMedia(w, s.expert)()
 		w.RunFor(6 * time.Second)
+	})
+}
+
+func TestHistoryWithManyAbandonedJoinsIsLinearizable(t *testing.T) {
+	runSession(t, func(w *world, s *session) {
+		w.RunFor(joinDuration)
+		for range 8 {
+			// Without the expert, each join stays queued until its instance is replaced.
+			s.expert.crashDevice(false)
+			for range 5 {
+				s.field.startInstance()
+				w.RunFor(400 * time.Millisecond)
+			}
+			s.expert.startInstance()
+			w.RunFor(200 * time.Millisecond)
+		}
 	})
 }

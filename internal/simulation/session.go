@@ -116,6 +116,10 @@ func (s *session) recordRoundTrip(receiver *instance, id wire.PathID) {
 	// The checker allows half the RTT, and the whole excess may lie in the frame's direction.
 	getExcess := func(end *path) time.Duration { return max(0, cmp.Or(end.minDelay, time.Hour)-base/2) }
 	roundTrip := base + 2*min(getExcess(p)+getExcess(p.remote), satelliteRoundTrip)
+	if p.probeSentAt < receiver.wokeAt {
+		// Only a later probe can show a peer that its clock has stopped.
+		roundTrip += 2 * receiver.sleepDuration
+	}
 	if roundTrip != s.roundTrips[len(s.roundTrips)-1].RTT {
 		// The history rounds the time of a decode down.
 		start := s.world.Now().Truncate(time.Millisecond)

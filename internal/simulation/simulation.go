@@ -72,9 +72,12 @@ func newWorld(seed uint64, timeline io.Writer) *world {
 // drawConfig prefers small clusters and few sessions: they have the same races and cost less.
 func (w *world) drawConfig() config {
 	drawn := config{
-		nodeCount: drawElement(w, 3, 3, 3, 3, 3, 3, 3, 3, 5, 6), relayCount: drawElement(w, 1, 2, 3),
+		nodeCount: 3, relayCount: drawElement(w, 1, 2, 3),
 		admission:     admission.Config{RatePerSecond: drawElement(w, 0.5, 2, 400, 400), Capacity: drawElement(w, 1, 100, 100)},
 		snapshotBytes: drawElement(w, 1<<10, 1<<20),
+	}
+	if w.drawBool(0.1) {
+		drawn.nodeCount = drawElement(w, 5, 6)
 	}
 	for range drawElement(w, 1, 1, 2, 3) {
 		drawn.sessions = append(drawn.sessions, w.drawSessionConfig())

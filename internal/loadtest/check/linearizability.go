@@ -23,6 +23,7 @@ type requestKey struct {
 
 // exchange is a request from its first transmission to its first final reply.
 type exchange struct {
+	instance          int
 	request           *wire.Request
 	sentAt, repliedAt time.Duration
 	// reply is nil, and repliedAt clock.Never, if no final reply arrived.
@@ -74,7 +75,7 @@ func (c *checker) listExchanges() []*exchange {
 	for _, message := range c.Signaling {
 		for _, request := range message.Sent.GetRequests() {
 			if key := (requestKey{message.Instance, request.Id}); byKey[key] == nil {
-				byKey[key] = &exchange{request: request, sentAt: message.At, repliedAt: clock.Never}
+				byKey[key] = &exchange{instance: message.Instance, request: request, sentAt: message.At, repliedAt: clock.Never}
 				exchanges = append(exchanges, byKey[key])
 			}
 		}
@@ -100,7 +101,7 @@ func (c *checker) listRequestOperations() []porcupine.Operation {
 			operations = append(operations, newOperation(write, current.sentAt, current.repliedAt))
 		default:
 			// A STALE reply may answer the retransmission of a request that applied.
-			if latest := c.findLatestEffect(current.request); latest >= current.sentAt {
+			if latest := min(c.findLatestEffect(current.request), c.findReplacementTime(current.instance)); latest >= current.sentAt {
 				operations = append(operations, newOperation(write, current.sentAt, min(latest, current.repliedAt)))
 			}
 		}
@@ -109,6 +110,27 @@ func (c *checker) listRequestOperations() []porcupine.Operation {
 		}
 	}
 	return operations
+}
+
+// findReplacementTime returns when a peer first saw that the registry had replaced
+// an instance, whose requests cannot apply from then on, or clock.Never.
+func (c *checker) findReplacementTime(instance int) time.Duration {
+	var instanceID, generation uint64
+	for _, message := range c.Signaling {
+		if hello := message.Sent.GetHello(); hello != nil && message.Instance == instance {
+			instanceID = hello.Instance.GetId()
+		}
+		for _, peer := range message.Received.GetUpdate().GetPeers() {
+			switch {
+			case peer.GetRole() != c.Roles[instance]:
+			case peer.GetInstance().GetId() == instanceID:
+				generation = peer.Generation
+			case generation != 0 && peer.Generation > generation:
+				return message.At
+			}
+		}
+	}
+	return clock.Never
 }
 
 // findLatestEffect returns the last instant at which an unconfirmed request can
