@@ -3,7 +3,6 @@ package sockets
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -143,9 +142,7 @@ func (s *udpSocket) bindAndRegister(local netip.Addr) error {
 	if err := unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, receiveBufferSize); err != nil {
 		return err
 	}
-	if err := unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1); err != nil {
-		return err
-	}
+	getDatagramAge(s.descriptor)
 	if err := unix.Bind(s.descriptor, &unix.SockaddrInet4{Addr: local.As4()}); err != nil {
 		return err
 	}
@@ -153,7 +150,7 @@ func (s *udpSocket) bindAndRegister(local netip.Addr) error {
 	if err != nil {
 		return err
 	}
-	s.address = convertAddress(bound)
+	s.address = netip.AddrPortFrom(local, uint16(bound.(*syscall.SockaddrInet4).Port))
 	controlErr := s.factory.epollConn.Control(func(epoll uintptr) {
 		event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(s.descriptor)}
 		err = unix.EpollCtl(int(epoll), unix.EPOLL_CTL_ADD, s.descriptor, &event)
@@ -161,41 +158,27 @@ func (s *udpSocket) bindAndRegister(local netip.Addr) error {
 	return errors.Join(controlErr, err)
 }
 
-func convertAddress(address syscall.Sockaddr) netip.AddrPort {
-	inet := address.(*syscall.SockaddrInet4)
-	return netip.AddrPortFrom(netip.AddrFrom4(inet.Addr), uint16(inet.Port))
-}
-
 func (s *udpSocket) readDatagram(buffer []byte, isLagSample bool) {
-	var control []byte
-	if isLagSample {
-		control = make([]byte, unix.CmsgSpace(binary.Size(unix.Timeval{})))
-	}
+	var age time.Duration
 	s.mutex.RLock()
-	// The function in package unix makes a second system call to convert the address.
-	length, controlLength, _, source, err := syscall.Recvmsg(s.descriptor, buffer, control, 0)
+	length, source, received := receiveDatagram(s.descriptor, buffer)
+	if isLagSample {
+		age, isLagSample = getDatagramAge(s.descriptor)
+	}
 	s.mutex.RUnlock()
-	if err != nil {
+	if !received {
 		return
 	}
-	if controlLength > 0 {
-		s.factory.recordLag(computeAge(control))
+	if isLagSample {
+		s.factory.recordLag(age)
 	}
-	s.receive(bytes.Clone(buffer[:length]), convertAddress(source))
-}
-
-// computeAge returns the time since the instant in an SCM_TIMESTAMP control message.
-func computeAge(control []byte) time.Duration {
-	var arrival unix.Timeval
-	_, _ = binary.Decode(control[unix.CmsgLen(0):], binary.NativeEndian, &arrival) // control is sized for it
-	return max(0, time.Since(time.Unix(arrival.Unix())))
+	s.receive(bytes.Clone(buffer[:length]), source)
 }
 
 func (s *udpSocket) WriteTo(packet []byte, destination netip.AddrPort) error {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	address := unix.SockaddrInet4{Addr: destination.Addr().As4(), Port: int(destination.Port())}
-	return os.NewSyscallError("sendto", unix.Sendto(s.descriptor, packet, 0, &address))
+	return sendDatagram(s.descriptor, packet, destination)
 }
 
 func (s *udpSocket) LocalAddr() netip.AddrPort { return s.address }
