@@ -25,6 +25,8 @@ type scheduler struct {
 	origin time.Time
 	timers timerHeap
 	lag    lagHistogram
+	// tickInterval, if positive, makes timers fire in batches at its multiples.
+	tickInterval time.Duration
 	// wakeAt is the instant at which the goroutine next looks at timers, unless wake is signalled.
 	wakeAt    time.Duration
 	wake      chan struct{}
@@ -44,11 +46,12 @@ func (s *scheduler) setTimer(t *timer, due time.Duration) {
 	case t.isScheduled && due >= clock.Never:
 		heap.Remove(&s.timers, t.heapIndex)
 	case t.isScheduled:
+		s.timers[t.heapIndex].due = due
 		heap.Fix(&s.timers, t.heapIndex)
 	case due < clock.Never:
 		heap.Push(&s.timers, t)
 	}
-	if due < s.wakeAt {
+	if due < s.wakeAt && s.tickInterval == 0 {
 		s.wakeAt = due
 		select {
 		case s.wake <- struct{}{}:
@@ -74,6 +77,10 @@ func (s *scheduler) fireTimers(now time.Duration) time.Duration {
 
 // waitUntil blocks, without the mutex, until instant or until an earlier timer is set.
 func (s *scheduler) waitUntil(ctx context.Context, instant time.Duration) {
+	if now := s.getTime(); s.tickInterval > 0 && instant > now {
+		time.Sleep(s.tickInterval - now%s.tickInterval)
+		return
+	}
 	s.waitTimer.Reset(instant - s.getTime())
 	select {
 	case <-s.waitTimer.C:
@@ -82,8 +89,14 @@ func (s *scheduler) waitUntil(ctx context.Context, instant time.Duration) {
 	}
 }
 
-// timerHeap implements [heap.Interface].
-type timerHeap []*timer
+// timerHeap implements [heap.Interface] for values of type *timer.
+type timerHeap []heapEntry
+
+// heapEntry repeats timer.due, so that comparisons stay within the heap's own memory.
+type heapEntry struct {
+	due time.Duration
+	*timer
+}
 
 func (h timerHeap) Len() int           { return len(h) }
 func (h timerHeap) Less(i, j int) bool { return h[i].due < h[j].due }
@@ -96,13 +109,13 @@ func (h timerHeap) Swap(i, j int) {
 func (h *timerHeap) Push(element any) {
 	t := element.(*timer)
 	t.isScheduled, t.heapIndex = true, len(*h)
-	*h = append(*h, t)
+	*h = append(*h, heapEntry{t.due, t})
 }
 
 func (h *timerHeap) Pop() any {
 	last := len(*h) - 1
-	t := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
+	t := (*h)[last].timer
+	(*h)[last], *h = heapEntry{}, (*h)[:last]
 	t.isScheduled = false
 	return t
 }

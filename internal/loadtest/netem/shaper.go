@@ -44,6 +44,9 @@ type Config struct {
 	// Classify returns the one path that a remote UDP or TCP address belongs to.
 	// It must not block or call the shaper.
 	Classify func(remote netip.AddrPort) scenario.Path
+	// TickInterval, if positive, delays each timer to the next multiple of it, which
+	// counts as lag. Work done in batches needs fewer wake-ups and cache misses.
+	TickInterval time.Duration
 }
 
 // socketFactory opens the sockets toward the core network.
@@ -77,12 +80,13 @@ type Shaper struct {
 	err     error
 }
 
-// output is a datagram to write to a real socket or, without one, to pass to a peer.
+// output is a timer's callback, or a datagram for a real socket or a peer's receiver.
 type output struct {
-	socket  network.Socket
-	receive network.Receiver
-	data    []byte
-	remote  netip.AddrPort
+	callback func()
+	socket   network.Socket
+	receive  network.Receiver
+	data     []byte
+	remote   netip.AddrPort
 }
 
 // New returns a running shaper. Links have their initial properties until [Shaper.Start].
@@ -116,6 +120,7 @@ func newShaper(config Config) *Shaper {
 		links:             map[int]*link{},
 		lastPublicAddress: config.PublicPrefix.Masked().Addr(),
 	}
+	s.scheduler.tickInterval = config.TickInterval
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -188,10 +193,13 @@ func (s *Shaper) runTimers() {
 		outputs, s.outputs = s.outputs, outputs[:0]
 		s.mutex.Unlock()
 		for _, output := range outputs {
-			if output.socket != nil {
+			switch {
+			case output.callback != nil:
+				output.callback()
+			case output.socket != nil:
 				// A datagram that the kernel refuses is lost, as on a real host.
 				_ = output.socket.WriteTo(output.data, output.remote)
-			} else {
+			default:
 				output.receive(output.data, output.remote)
 			}
 		}

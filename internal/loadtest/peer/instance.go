@@ -50,7 +50,8 @@ func newInstance(p *peer) *instance {
 	}
 	i := &instance{
 		peer: p, record: s.recorder.StartInstance(role), store: p.disk.NewStore(), transfers: map[wire.TransferID]history.Progress{},
-		host: s.environment.Shaper.NewHost(s.planned.Index, p.side), clock: &pausableClock{Clock: s.environment.Clock},
+		host:  s.environment.Shaper.NewHost(s.planned.Index, p.side),
+		clock: &pausableClock{Clock: s.environment.Shaper.WrapClock(s.environment.Clock)},
 	}
 	i.ctx, i.cancel = context.WithCancel(context.Background())
 	return i

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/netip"
 	"os"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -28,6 +29,13 @@ import (
 // MaxCount is the most workers in one run: each local one needs a /18 of 127.0.0.0/8.
 const MaxCount = 1000
 
+const (
+	// tickInterval batches the work of a worker. It adds half its length to each link's delay.
+	tickInterval = 2 * time.Millisecond
+	// gcPercent trades memory, of which a worker needs little, for CPU.
+	gcPercent = 300
+)
+
 // directoryVariable passes the directory for the peers' disks to a child process.
 const directoryVariable = "GALEWRIGHT_WORKER_DIRECTORY"
 
@@ -39,7 +47,7 @@ var Program = &subprocess.Program{
 
 // StartProcess starts a worker whose peers have their disks in directory.
 func StartProcess(name, directory, logPath string) (*subprocess.Process, error) {
-	// One goroutine drives the shaper, so further threads would only contend for its mutex.
+	// One goroutine runs the shaper and the peers' timers. The second thread keeps it running while the first is in a disk call.
 	return Program.Start(name, logPath, directoryVariable+"="+directory, "GOMAXPROCS=2")
 }
 
@@ -67,6 +75,7 @@ type service struct {
 
 // Join starts the initial sessions at the cluster's admission rate, without waiting for them.
 func (s *service) Join(assignment Assignment, _ *subprocess.Empty) error {
+	debug.SetGCPercent(gcPercent)
 	if err := s.prepareEnvironment(assignment); err != nil {
 		return err
 	}
@@ -93,7 +102,7 @@ func (s *service) prepareEnvironment(assignment Assignment) error {
 		return err
 	}
 	shaper, err := netem.New(netem.Config{
-		Plan: plan, Traces: traces, Classify: assignment.newClassifier(),
+		Plan: plan, Traces: traces, Classify: assignment.newClassifier(), TickInterval: tickInterval,
 		PublicPrefix: assignment.PeerNetwork, AllowedPrefixes: append(assignment.Target.Networks, assignment.PeerNetwork),
 	})
 	if err != nil {
