@@ -15,6 +15,9 @@ const (
 	slowProbeInterval = 250 * time.Millisecond
 	// heartbeatInterval is the period of control datagrams on the sending path.
 	heartbeatInterval = 300 * time.Millisecond
+	// heartbeatSlack is how early a heartbeat may leave together with payload, which
+	// saves a wake-up at both peers. It exceeds the gap between frames at 15 a second.
+	heartbeatSlack = 70 * time.Millisecond
 	// spareProbeInterval lets a spare path survive a 10 s outage within ICE's 15 s expiry.
 	spareProbeInterval = 3 * time.Second
 	// suspectTimeout is the silence on the sending path that starts fast probing,
@@ -108,6 +111,9 @@ func (e *Engine) sendControls() {
 		}
 		testsSize := e.isTestingFullSize(p)
 		interval := e.getControlInterval(p, searching || testsSize)
+		if interval == heartbeatInterval && e.payloadSentAt == e.now {
+			interval -= heartbeatSlack
+		}
 		if p.controlDue || e.isDue(p.controlSentAt+interval) {
 			fullSize := (testsSize || p.fullSizeDue) && e.now-p.fullSizeSentAt >= fullSizeInterval
 			// Asking for a reply to a padded reply would keep both peers padding.

@@ -42,6 +42,8 @@ type Engine struct {
 	output Output
 	// now is the time of the call in progress; deadline is when Advance is next needed.
 	now, deadline time.Duration
+	// payloadSentAt is when the newest frame, segment or acknowledgement was sent.
+	payloadSentAt time.Duration
 
 	channel *channel.Channel
 	plane   *dataplane.Plane

@@ -64,6 +64,7 @@ func (e *Engine) advanceDataPlane() {
 	for _, transmission := range work.Transmissions {
 		if e.paths.findOpen(transmission.Path) != nil {
 			e.output.SendDatagrams(transmission.Path, transmission.Datagrams)
+			e.payloadSentAt = e.now
 		}
 	}
 	for _, operation := range work.Operations {

@@ -96,6 +96,7 @@ func (e *Engine) FrameEncoded(now time.Duration, plan FramePlan, size int) bool 
 		v.keyframeDue, v.keyframeSentAt = false, now
 	}
 	v.nextNumber++
+	e.payloadSentAt = now
 	e.plane.FrameSent(now, plan.FrameHeader, size)
 	return true
 }

@@ -13,6 +13,12 @@ const (
 	// udpHeaderSize is the size of the IPv4 and UDP headers.
 	udpHeaderSize         = 28
 	channelDataHeaderSize = 4
+	// A bundle of at most maxMergedSize nominal bytes that follows another within
+	// mergeWindow shares its real datagram. That delays the other by 2 ms at 1 Mbit/s.
+	maxMergedSize = 256
+	mergeWindow   = 200 * time.Microsecond
+	// maxDatagramSize fits an MTU of 1,500 bytes.
+	maxDatagramSize = 1500 - udpHeaderSize
 )
 
 // sendDatagram passes a UDP datagram through the pipe and returns its nominal size.
@@ -40,7 +46,7 @@ func (p *pipe) sendDatagram(now time.Duration, sent packet) (nominalSize int) {
 		}
 		return result.inOrder
 	})
-	if len(survivors) == 0 {
+	if len(survivors) == 0 || p.mergeIntoTail(now, &sent, wrapper, survivors) {
 		return nominalSize
 	}
 	if len(survivors) < len(payload) {
@@ -48,6 +54,29 @@ func (p *pipe) sendDatagram(now time.Duration, sent packet) (nominalSize int) {
 	}
 	p.enqueue(now, sent, 0)
 	return nominalSize
+}
+
+// mergeIntoTail appends the admitted records of sent to the newest datagram in the pipe, if it can.
+func (p *pipe) mergeIntoTail(now time.Duration, sent *packet, wrapper turnWrapper, records []byte) bool {
+	tail := p.tail
+	if sent.sender == nil || sent.size > maxMergedSize || p.head == nil || now-tail.enqueuedAt > mergeWindow {
+		return false
+	}
+	isSameFlow := tail.sender == sent.sender && tail.remote == sent.remote
+	if !isSameFlow || tail.extraDelay > 0 || tail.dropped || len(tail.data)+len(records) > maxDatagramSize {
+		return false
+	}
+	tailWrapper, tailRecords := unwrapDatagram(tail.data)
+	if tailWrapper != wrapper || !bundle.IsValid(tailRecords) {
+		return false
+	}
+	tail.data = wrapper.wrapPayload(append(tailRecords, records[1:]...))
+	tail.size += sent.size
+	tail.departureLevel, tail.departure = p.emptyLevel, max(now, p.service.findInstant(p.emptyLevel))
+	if tail == p.head {
+		p.scheduleHead()
+	}
+	return true
 }
 
 // turnWrapper is the TURN framing of a datagram: ChannelData, a Send or Data

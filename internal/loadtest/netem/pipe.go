@@ -15,6 +15,8 @@ import (
 type packet struct {
 	data    []byte
 	segment *tcpmodel.Segment
+	// sender is set for a datagram that a peer sends.
+	sender *udpSocket
 	// size is the nominal size with IP headers, summed over the records of a bundle.
 	size   int
 	remote netip.AddrPort
@@ -26,7 +28,8 @@ type packet struct {
 // pipeEntry is a packet that is queued, or has departed and is propagating.
 type pipeEntry struct {
 	packet
-	next *pipeEntry
+	next       *pipeEntry
+	enqueuedAt time.Duration
 	// departure is when the pipe's service level reaches departureLevel.
 	departureLevel float64
 	departure      time.Duration
@@ -133,6 +136,7 @@ func (p *pipe) enqueue(now time.Duration, sent packet, extraDelay time.Duration)
 	entry := pipeEntryPool.Get().(*pipeEntry)
 	*entry = pipeEntry{
 		packet:         sent,
+		enqueuedAt:     now,
 		departureLevel: p.emptyLevel,
 		departure:      max(now, p.service.findInstant(p.emptyLevel)),
 		delay:          state.RTT/2 + time.Duration(p.random.Float64()*float64(state.Jitter)),

@@ -72,6 +72,7 @@ func (s *udpSocket) WriteTo(data []byte, destination netip.AddrPort) error {
 	shaper := s.host.shaper
 	destination = netip.AddrPortFrom(destination.Addr().Unmap(), destination.Port())
 	sent := packet{data: bytes.Clone(data), remote: destination, path: shaper.config.Classify(destination), deliver: s.deliverToCore}
+	sent.sender = s
 	now := shaper.lock()
 	defer shaper.mutex.Unlock()
 	if s.err == nil && !s.host.paused && !s.host.udpBlocked {
