@@ -44,6 +44,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} runs but is not ready"
+      - alert: GalewrightCertificateExpires
+        expr: galewright_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.setting }} of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+      - alert: GalewrightReloadFailed
+        expr: galewright_config_reload_successful == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} rejected its changed configuration and still uses the previous keys"
       - alert: GalewrightShardWithoutLeader
         expr: min(galewright_registry_leaderless_shards) > 0
         for: 30s

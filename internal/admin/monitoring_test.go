@@ -5,10 +5,13 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
+
+	"github.com/galewright/galewright/internal/admin/metrics"
 )
 
 var (
@@ -30,7 +33,12 @@ func listExpressions(node *yaml.Node) (expressions []string) {
 
 func TestDashboardAndAlertsNameOnlyExistingSeries(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, 1, startReceiver(t).buildConfig())
+	config := startReceiver(t).buildConfig()
+	config.WriteMetrics = func(w metrics.Writer) {
+		w.WriteReloadResult(true)
+		w.WriteCertificateExpiry("node-cert", time.Now())
+	}
+	f := startFixture(t, 1, config)
 	var exposition string
 	for _, url := range []string{f.adminURLs[1], f.startRelay("relay-1")} {
 		body := sendRequest(t, "GET", url+"/metrics", "", "").body

@@ -47,6 +47,8 @@ type Config struct {
 	Secrets  Secrets
 	// WebhookURL, if set, receives a signaling node's events. It must be equal on all nodes.
 	WebhookURL string
+	// WriteMetrics, if set, adds the caller's metrics to each scrape.
+	WriteMetrics metrics.Collector
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 }
@@ -99,6 +101,9 @@ func (s *Server) startServing(checkReadiness func() error) {
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		metrics.Collector(func(w metrics.Writer) { w.WriteBool("ready", "Whether /readyz succeeds.", checkReadiness() == nil) }),
 	)
+	if s.config.WriteMetrics != nil {
+		s.collectors.MustRegister(s.config.WriteMetrics)
+	}
 	s.mux.Handle("GET /metrics", promhttp.HandlerFor(s.collectors, promhttp.HandlerOpts{}))
 	s.mux.Handle("GET /livez", newProbeHandler(func() error { return nil }))
 	s.mux.Handle("GET /readyz", newProbeHandler(checkReadiness))
