@@ -142,7 +142,7 @@ func (e *evaluation) isKept(session int) bool {
 	return e.options.KeepHistory != nil && e.options.KeepHistory(e.assignment.FormatSessionID(session))
 }
 
-// readRegistry returns nil for a session that never reached the registry.
+// readRegistry returns an empty state for a session that the registry does not know.
 func (e *evaluation) readRegistry(ctx context.Context, session int) (*history.RegistryState, error) {
 	ctx, cancel := context.WithTimeout(ctx, registryReadTimeout)
 	defer cancel()
@@ -150,6 +150,7 @@ func (e *evaluation) readRegistry(ctx context.Context, session int) (*history.Re
 	for index := session; ; index++ {
 		state, err := e.readSession(ctx, id, index)
 		if err == nil {
+			e.cleanUpSession(ctx, id)
 			return convertRegistryState(state), nil
 		}
 		if sleepUntil(ctx, time.Now().Add(registryRetryInterval)) != nil {
@@ -166,9 +167,18 @@ func (e *evaluation) readSession(ctx context.Context, id string, nodeIndex int) 
 	return detail.GetState(), err
 }
 
+// cleanUpSession ends a session on an existing cluster. A failure does not affect the verdict.
+func (e *evaluation) cleanUpSession(ctx context.Context, id string) {
+	if existing := e.options.Existing; existing != nil {
+		if err := existing.endSession(ctx, id); err != nil {
+			e.progress.Printf("session %s was not ended: %v", id, err)
+		}
+	}
+}
+
 func convertRegistryState(session *registry.Session) *history.RegistryState {
 	if session == nil {
-		return nil
+		return &history.RegistryState{}
 	}
 	state := &history.RegistryState{State: session.BuildUpdate(0)}
 	for _, attempt := range session.Attempts {

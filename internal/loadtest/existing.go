@@ -25,13 +25,26 @@ func (c *ExistingCluster) readSession(ctx context.Context, id string) (*registry
 	ctx, cancel := context.WithTimeout(ctx, apiReadTimeout)
 	defer cancel()
 	record, err := api.CallSession[api.Record](ctx, c.API, http.MethodGet, id, "/record", nil)
-	if failure, isResponse := errors.AsType[*api.Error](err); isResponse && failure.Code == api.CodeNotFound {
+	if isNotFound(err) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
 	session := new(registry.Session)
 	return session, session.UnmarshalVT(record.Protobuf)
+}
+
+// endSession ends a session through the API, if it exists.
+func (c *ExistingCluster) endSession(ctx context.Context, id string) error {
+	if _, err := api.CallSession[api.Session](ctx, c.API, http.MethodDelete, id, "", nil); !isNotFound(err) {
+		return err
+	}
+	return nil
+}
+
+func isNotFound(err error) bool {
+	failure, isResponse := errors.AsType[*api.Error](err)
+	return isResponse && failure.Code == api.CodeNotFound
 }
 
 // listNodes returns nodes that have only a role and, as their name, an admin URL.

@@ -35,11 +35,13 @@ func (c *coordinator) startProcesses(ctx context.Context) error {
 			URLs: existing.URLs, TokenKey: existing.TokenKey,
 			Networks: slices.Concat(existing.SignalingNetworks, existing.RelayNetworks), RelayNetworks: existing.RelayNetworks,
 		}
+		// Leaving fails unfinished transfers, which would exempt their saved chunks from the final check.
+		c.assignment.LeaveSessions = existing.API == nil
 		if existing.API != nil {
 			c.monitor.nodes, c.monitor.readNode = existing.listNodes(), existing.scrapeNode
 			// A wrong key or URL must fail before the run, not after it.
-			if _, err := existing.readSession(ctx, c.assignment.FormatSessionID(0)); err != nil {
-				return fmt.Errorf("read the registry through the API: %w", err)
+			if err := existing.endSession(ctx, c.assignment.SessionPrefix); err != nil {
+				return fmt.Errorf("check access to the API: %w", err)
 			}
 		}
 	} else if err := c.startCluster(ctx, hosts, peerNetworks); err != nil {

@@ -39,14 +39,13 @@ type Description struct {
 	Labels
 	// Connections is when the network alone connects the peers.
 	Connections []oracle.Connection `json:"connections"`
-	// Registry is read after the end of the run. It is nil if the registry was
-	// unavailable or does not know the session.
+	// Registry is read after the end of the run. It is nil if the registry was not read.
 	Registry *RegistryState `json:"registry,omitempty"`
 }
 
 // RegistryState is the result of a linearizable read that starts after the run's duration.
 type RegistryState struct {
-	// State is the whole session, as an update from version 0.
+	// State is the whole session, as an update from version 0, or nil if the registry does not know it.
 	State *wire.Update `json:"state"`
 	// Attempts has the newest attempts, in epoch order.
 	Attempts []Attempt `json:"attempts,omitempty"`

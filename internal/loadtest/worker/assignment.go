@@ -21,6 +21,8 @@ type Assignment struct {
 	PeerNetwork netip.Prefix
 	// SessionPrefix and a session's index form its ID.
 	SessionPrefix string
+	// LeaveSessions makes the peers end their sessions when the run ends.
+	LeaveSessions bool
 }
 
 // Target describes the cluster under test.

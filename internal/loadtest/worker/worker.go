@@ -172,7 +172,7 @@ func (s *service) SetNodeLosses(losses []localcluster.EndpointLoss, _ *subproces
 func (s *service) Stop(_ subprocess.Empty, lag *netem.Lag) error {
 	time.Sleep(s.timeZero + s.environment.Plan.Scenario.Duration - s.environment.Clock.Now())
 	*lag = s.environment.Shaper.GetLag()
-	if isExistingCluster := len(s.assignment.Target.Relays) == 0; isExistingCluster {
+	if s.assignment.LeaveSessions {
 		s.visitSessions((*peer.Session).Leave)
 	}
 	return s.stopPeers()
