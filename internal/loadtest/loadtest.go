@@ -160,7 +160,10 @@ func (c *coordinator) runScenario(ctx context.Context, injector *nodeFaultInject
 		return nil, err
 	}
 	summary := summarizeSamples(samples)
-	grants, err := listGrants(ctx, c.monitor.nodes)
+	if c.cluster == nil {
+		return summary, nil // Production nodes do not record the time of each grant.
+	}
+	grants, err := listGrants(ctx, c.cluster.ListNodes())
 	summary.PeakAdmissionsPerSecond = float64(countPeakPerSecond(grants))
 	summary.AdmissionBacklogSeconds, summary.AdmissionBudgetShare = measureBacklog(grants, c.plan.Cluster.AdmissionPerSecond)
 	return summary, err
