@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +28,30 @@ type controlLink struct {
 	wakeup         control.Wakeup
 	failureCount   uint32
 	rejectedShards []uint32
+}
+
+// SetSignalingAddresses replaces [Config.SignalingAddresses]. Connections to the
+// addresses that remain are undisturbed. After Close it does nothing.
+func (s *Server) SetSignalingAddresses(addresses []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stopDialersLocked(addresses)
+	for _, address := range addresses {
+		if s.dialers != nil && s.dialers[address] == nil {
+			ctx, cancel := context.WithCancel(context.Background())
+			s.dialers[address] = cancel
+			s.goroutines.Go(func() { s.maintainControlLink(ctx, address) })
+		}
+	}
+}
+
+func (s *Server) stopDialersLocked(keptAddresses []string) {
+	for address, cancel := range s.dialers {
+		if !slices.Contains(keptAddresses, address) {
+			cancel()
+			delete(s.dialers, address)
+		}
+	}
 }
 
 // maintainControlLink keeps one signaling node connected until ctx ends.

@@ -52,7 +52,8 @@ type Server struct {
 	allocationCount int
 	deferred        map[fiveTuple]deferredRequest
 	links           map[*controlLink]struct{}
-	load            *control.Load // replaced, never modified
+	dialers         map[string]context.CancelFunc // by signaling address; nil once closed
+	load            *control.Load                 // replaced, never modified
 	measuredAt      time.Duration
 	draining        bool
 	// stats holds the counters that change only while mutex is held.
@@ -89,6 +90,7 @@ func Start(config Config) (*Server, error) {
 		paths:       map[string]*path{},
 		deferred:    map[fiveTuple]deferredRequest{},
 		links:       map[*controlLink]struct{}{},
+		dialers:     map[string]context.CancelFunc{},
 		load:        &control.Load{},
 	}
 	s.reservations = reservation.NewTable(pathOwner{s})
@@ -102,9 +104,7 @@ func Start(config Config) (*Server, error) {
 			s.goroutines.Go(func() { accept.Serve(ctx, listener, config.MaxAllocations, s.serveStream) })
 		}
 	}
-	for _, address := range config.SignalingAddresses {
-		s.goroutines.Go(func() { s.maintainControlLink(ctx, address) })
-	}
+	s.SetSignalingAddresses(config.SignalingAddresses)
 	s.goroutines.Go(func() { s.egress.sendQueuedPackets(ctx, s.engine.NewWriter()) })
 	s.goroutines.Go(func() { s.runMaintenance(ctx) })
 	return s, nil
@@ -162,6 +162,10 @@ func (s *Server) Drain(ctx context.Context) error {
 func (s *Server) Close() { s.closeOnce.Do(s.shutDown) }
 
 func (s *Server) shutDown() {
+	s.mutex.Lock()
+	s.stopDialersLocked(nil)
+	s.dialers = nil
+	s.mutex.Unlock()
 	s.cancel()
 	s.goroutines.Wait()
 	s.mutex.Lock()

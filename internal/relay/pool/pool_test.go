@@ -133,3 +133,14 @@ func TestMutualTLSAndInvalidHello(t *testing.T) {
 	t.Cleanup(server.Close)
 	n.waitForChange(t, "alive", func(s pool.Status) bool { return s.Alive })
 }
+
+func TestSignalingAddressesChangeWithoutRestart(t *testing.T) {
+	t.Parallel()
+	removed, added := startNode(t, nil), startNode(t, nil)
+	r := relaytest.Start(t, removed.addToConfig)
+	removed.waitForChange(t, "alive", func(s pool.Status) bool { return s.Alive })
+	r.Server.SetSignalingAddresses([]string{r.Config.SignalingAddresses[0], added.address})
+	removed.waitForChange(t, "dead", func(s pool.Status) bool { return !s.Alive })
+	added.waitForChange(t, "alive", func(s pool.Status) bool { return s.Alive })
+	relaytest.WaitUntil(t, "two nodes are connected", func() bool { return r.Server.GetStats().ControlConnections == 2 })
+}
