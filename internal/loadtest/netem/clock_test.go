@@ -12,9 +12,9 @@ import (
 
 func TestCallbacksRunAtTheNextTickAndCountAsLag(t *testing.T) {
 	config := newConfig(t, "", "")
-	config.TickInterval = 4 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
 		shaper := newShaper(config)
+		shaper.scheduler.tickInterval = 4 * time.Millisecond
 		shaper.startScheduler(&memoryCore{})
 		timers, firedAt := shaper.WrapClock(clock.NewSystem()), make(chan time.Duration, 2)
 		record := func() { firedAt <- timers.Now() }

@@ -85,7 +85,9 @@ func TestOnlySmallBundleSharesThePreviousDatagram(t *testing.T) {
 			require.NoError(f, peer.WriteTo(framings[name](newBundle(90)), relay.LocalAddr()))
 			f.sleepUntil(100)
 			expected := [][]byte{newBundle(1000, 100), newBundle(900), newBundle(90)}
-			isEqual := func(received arrival, payload []byte) bool { return bytes.Equal(received.data, framings[name](payload)) }
+			isEqual := func(received arrival, payload []byte) bool {
+				return bytes.Equal(received.data, framings[name](payload))
+			}
 			require.True(f, slices.EqualFunc(relay.listArrivals(), expected, isEqual), "%s: %v", name, relay.listArrivals())
 			headerSize := udpHeaderSize + len(framings[name](nil))
 			require.InDelta(f, 50+float64(1100+2*headerSize)/1000, relay.listArrivalTimes()[0], 1e-6, name)

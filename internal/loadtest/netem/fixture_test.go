@@ -175,6 +175,8 @@ func (c *memoryCore) DialTCP(_ context.Context, _ netip.Addr, address string) (n
 	return client, nil
 }
 
+func (*memoryCore) ReadSockets() bool { return false }
+
 func (*memoryCore) Close() error { return nil }
 
 type memorySocket struct {

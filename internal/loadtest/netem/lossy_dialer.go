@@ -31,12 +31,12 @@ func NewLossyDialer(getLoss func(remote netip.AddrPort) float64, allowedPrefixes
 	if err != nil {
 		return nil, err
 	}
-	shaper, err := New(Config{
+	shaper, err := openShaper(Config{
 		Plan:            plan,
 		PublicPrefix:    netip.PrefixFrom(netip.IPv4Unspecified(), 32),
 		AllowedPrefixes: allowedPrefixes,
 		Classify:        func(netip.AddrPort) scenario.Path { return scenario.PathControl },
-	})
+	}, 0)
 	if err != nil {
 		return nil, err
 	}

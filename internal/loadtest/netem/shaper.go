@@ -27,6 +27,10 @@ import (
 	"github.com/galewright/galewright/internal/network"
 )
 
+// peerTickInterval is the period at which timers fire and UDP sockets are read. Batches
+// need fewer wake-ups and cache misses. The wait for a tick counts as lag.
+const peerTickInterval = 2 * time.Millisecond
+
 // virtualPrefix holds the peers' local addresses, to which nothing is ever sent.
 var virtualPrefix = netip.MustParsePrefix("10.254.0.0/16")
 
@@ -44,15 +48,13 @@ type Config struct {
 	// Classify returns the one path that a remote UDP or TCP address belongs to.
 	// It must not block or call the shaper.
 	Classify func(remote netip.AddrPort) scenario.Path
-	// TickInterval, if positive, delays each timer to the next multiple of it, which
-	// counts as lag. Work done in batches needs fewer wake-ups and cache misses.
-	TickInterval time.Duration
 }
 
 // socketFactory opens the sockets toward the core network.
 type socketFactory interface {
 	DialTCP(ctx context.Context, local netip.Addr, address string) (net.Conn, error)
 	ListenUDP(local netip.Addr, receive network.Receiver) (network.Socket, error)
+	ReadSockets() bool
 	Close() error
 }
 
@@ -90,7 +92,10 @@ type output struct {
 }
 
 // New returns a running shaper. Links have their initial properties until [Shaper.Start].
-func New(config Config) (*Shaper, error) {
+func New(config Config) (*Shaper, error) { return openShaper(config, peerTickInterval) }
+
+// openShaper with a tickInterval of 0 runs timers exactly, and serves only TCP.
+func openShaper(config Config, tickInterval time.Duration) (*Shaper, error) {
 	if !config.PublicPrefix.IsValid() || !config.PublicPrefix.Addr().Is4() {
 		return nil, fmt.Errorf("netem: PublicPrefix %s is not an IPv4 prefix", config.PublicPrefix)
 	}
@@ -100,6 +105,7 @@ func New(config Config) (*Shaper, error) {
 		}
 	}
 	s := newShaper(config)
+	s.scheduler.tickInterval = tickInterval
 	factory, err := sockets.NewFactory(func(lag time.Duration) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -120,7 +126,6 @@ func newShaper(config Config) *Shaper {
 		links:             map[int]*link{},
 		lastPublicAddress: config.PublicPrefix.Masked().Addr(),
 	}
-	s.scheduler.tickInterval = config.TickInterval
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -204,7 +209,9 @@ func (s *Shaper) runTimers() {
 			}
 		}
 		clear(outputs)
-		s.scheduler.waitUntil(s.ctx, nextDue)
+		if !s.factory.ReadSockets() {
+			s.scheduler.waitUntil(s.ctx, nextDue)
+		}
 	}
 }
 

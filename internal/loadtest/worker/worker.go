@@ -29,12 +29,8 @@ import (
 // MaxCount is the most workers in one run: each local one needs a /18 of 127.0.0.0/8.
 const MaxCount = 1000
 
-const (
-	// tickInterval batches the work of a worker. It adds half its length to each link's delay.
-	tickInterval = 2 * time.Millisecond
-	// gcPercent trades memory, of which a worker needs little, for CPU.
-	gcPercent = 300
-)
+// gcPercent trades memory, of which a worker needs little, for CPU.
+const gcPercent = 300
 
 // directoryVariable passes the directory for the peers' disks to a child process.
 const directoryVariable = "GALEWRIGHT_WORKER_DIRECTORY"
@@ -102,7 +98,7 @@ func (s *service) prepareEnvironment(assignment Assignment) error {
 		return err
 	}
 	shaper, err := netem.New(netem.Config{
-		Plan: plan, Traces: traces, Classify: assignment.newClassifier(), TickInterval: tickInterval,
+		Plan: plan, Traces: traces, Classify: assignment.newClassifier(),
 		PublicPrefix: assignment.PeerNetwork, AllowedPrefixes: append(assignment.Target.Networks, assignment.PeerNetwork),
 	})
 	if err != nil {

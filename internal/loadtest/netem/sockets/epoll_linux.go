@@ -30,12 +30,14 @@ const (
 
 // Factory opens sockets.
 type Factory struct {
-	// epoll is itself registered with the runtime's poller, so waiting for it
-	// parks a goroutine instead of blocking a thread.
-	epoll      *os.File
-	epollConn  syscall.RawConn
-	readerDone chan struct{}
-	recordLag  func(time.Duration)
+	// No thread ever waits on epoll, so a datagram's arrival wakes none.
+	epoll     int
+	recordLag func(time.Duration)
+
+	// These fields belong to the caller of ReadSockets.
+	events    [eventBatchSize]unix.EpollEvent
+	buffer    [math.MaxUint16]byte
+	readCount int
 
 	mutex   sync.Mutex // protects sockets
 	sockets map[int]*udpSocket
@@ -48,52 +50,32 @@ func NewFactory(recordLag func(time.Duration)) (*Factory, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	if err := unix.SetNonblock(descriptor, true); err != nil {
-		return nil, errors.Join(os.NewSyscallError("fcntl", err), unix.Close(descriptor))
-	}
-	f := &Factory{
-		epoll:      os.NewFile(uintptr(descriptor), "epoll"),
-		readerDone: make(chan struct{}),
-		recordLag:  recordLag,
-		sockets:    map[int]*udpSocket{},
-	}
-	if f.epollConn, err = f.epoll.SyscallConn(); err != nil {
-		return nil, errors.Join(err, f.epoll.Close())
-	}
-	go f.readSockets()
-	return f, nil
+	return &Factory{epoll: descriptor, recordLag: recordLag, sockets: map[int]*udpSocket{}}, nil
 }
 
-// Close stops the reading goroutine.
+// Close releases the factory. It must not overlap another call.
 func (f *Factory) Close() error {
-	err := f.epoll.Close()
-	<-f.readerDone
-	return err
+	err := unix.Close(f.epoll)
+	f.epoll = -1
+	return os.NewSyscallError("close", err)
 }
 
-// readSockets reads one datagram per ready socket and round. epoll is level
-// triggered, so no read is spent on finding a socket empty.
-func (f *Factory) readSockets() {
-	defer close(f.readerDone)
-	events := make([]unix.EpollEvent, eventBatchSize)
-	buffer := make([]byte, math.MaxUint16)
-	var readyCount, readCount int
-	pollEvents := func(descriptor uintptr) bool {
-		// With a timeout of 0 and valid arguments, epoll_wait cannot fail.
-		readyCount, _ = unix.EpollWait(int(descriptor), events, 0)
-		return readyCount > 0
-	}
-	for f.epollConn.Read(pollEvents) == nil {
-		for _, event := range events[:readyCount] {
-			f.mutex.Lock()
-			socket := f.sockets[int(event.Fd)]
-			f.mutex.Unlock()
-			if socket != nil {
-				socket.readDatagram(buffer, readCount%lagSamplePeriod == 0)
-				readCount++
-			}
+// ReadSockets passes one datagram from each ready socket to its receiver, and reports
+// whether there was any. It does not wait. epoll is level triggered, so no read
+// is spent on finding a socket empty.
+func (f *Factory) ReadSockets() bool {
+	// With a timeout of 0 and valid arguments, epoll_wait cannot fail.
+	readyCount, _ := unix.EpollWait(f.epoll, f.events[:], 0)
+	for _, event := range f.events[:max(0, readyCount)] {
+		f.mutex.Lock()
+		socket := f.sockets[int(event.Fd)]
+		f.mutex.Unlock()
+		if socket != nil {
+			socket.readDatagram(f.buffer[:], f.readCount%lagSamplePeriod == 0)
+			f.readCount++
 		}
 	}
+	return readyCount > 0
 }
 
 // DialTCP connects to address from the IP local.
@@ -151,11 +133,7 @@ func (s *udpSocket) bindAndRegister(local netip.Addr) error {
 		return err
 	}
 	s.address = netip.AddrPortFrom(local, uint16(bound.(*syscall.SockaddrInet4).Port))
-	controlErr := s.factory.epollConn.Control(func(epoll uintptr) {
-		event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(s.descriptor)}
-		err = unix.EpollCtl(int(epoll), unix.EPOLL_CTL_ADD, s.descriptor, &event)
-	})
-	return errors.Join(controlErr, err)
+	return unix.EpollCtl(s.factory.epoll, unix.EPOLL_CTL_ADD, s.descriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(s.descriptor)})
 }
 
 func (s *udpSocket) readDatagram(buffer []byte, isLagSample bool) {

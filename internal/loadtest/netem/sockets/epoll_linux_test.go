@@ -10,29 +10,24 @@ import (
 
 func TestLagIncludesTheTimeInTheKernelBuffer(t *testing.T) {
 	const readerDelay = 20 * time.Millisecond
-	lags, received := make(chan time.Duration, 1), make(chan struct{})
-	factory, err := NewFactory(func(lag time.Duration) { lags <- lag })
+	var lag time.Duration
+	var source netip.AddrPort
+	factory, err := NewFactory(func(sample time.Duration) { lag = sample })
 	require.NoError(t, err)
 	defer factory.Close()
-	socket, err := factory.ListenUDP(netip.MustParseAddr("127.0.0.1"), func([]byte, netip.AddrPort) { received <- struct{}{} })
+	socket, err := factory.ListenUDP(netip.MustParseAddr("127.0.0.1"), func(_ []byte, from netip.AddrPort) { source = from })
 	require.NoError(t, err)
 	defer socket.Close()
-	sendDatagram := func() { require.NoError(t, socket.WriteTo([]byte("frame"), socket.LocalAddr())) }
 
-	for range lagSamplePeriod - 1 {
-		sendDatagram()
-		<-received
-	}
 	// The kernel turns timestamps on asynchronously, so early samples can be 0.
-	for attemptCount := 0; <-lags < readerDelay; attemptCount++ {
+	for attemptCount := 0; lag < readerDelay; attemptCount++ {
 		require.Less(t, attemptCount, 500)
-		// The first datagram blocks the reader, and the second is the sample.
 		for range lagSamplePeriod {
-			sendDatagram()
+			require.NoError(t, socket.WriteTo([]byte("frame"), socket.LocalAddr()))
 		}
 		time.Sleep(readerDelay)
-		for range lagSamplePeriod {
-			<-received
+		for factory.ReadSockets() {
+			require.Equal(t, socket.LocalAddr(), source)
 		}
 	}
 }

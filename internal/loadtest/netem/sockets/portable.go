@@ -17,3 +17,6 @@ func NewFactory(func(time.Duration)) (*Factory, error) { return &Factory{}, nil 
 
 // Close releases the factory.
 func (*Factory) Close() error { return nil }
+
+// ReadSockets returns false, because each socket has its own reading goroutine.
+func (*Factory) ReadSockets() bool { return false }
