@@ -214,6 +214,10 @@ func (s *Sender) getReadBudget(rate wire.Bitrate) int {
 
 // planRead returns the part of budget that is left for later transfers.
 func (s *Sender) planRead(schedule *schedule, transfer *outgoing, budget int) int {
+	if transfer.partialMasks[transfer.unread[0].Start] != 0 && len(s.buffer)*wire.ChunkSize < sendBufferSize {
+		// A partly received chunk does not wait behind those read before the inventory came.
+		budget = max(budget, 1)
+	}
 	if budget <= 0 || !schedule.canStartOperation(&transfer.state) {
 		return budget
 	}
