@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pion/rtcp"
 	pion "github.com/pion/webrtc/v4"
 
 	"github.com/galewright/galewright/internal/wire"
@@ -96,6 +97,14 @@ func (p *protocol) SendDatagrams(_ time.Duration, datagrams []wire.Datagram) {
 			p.core.Fail(ErrElidedBytes)
 			return
 		}
-		p.writes.push(func() { p.channel.writeDatagram(datagram.Bytes) })
+		p.writes.push(func() { p.writeDatagram(datagram.Bytes) })
+	}
+}
+
+func (p *protocol) writeDatagram(datagram []byte) {
+	if p.sendsRTCPDatagrams {
+		p.writeRTCP(&rtcp.ApplicationDefined{SSRC: p.audio.ssrc, Name: datagramName, Data: datagram})
+	} else {
+		p.channel.writeDatagram(datagram)
 	}
 }

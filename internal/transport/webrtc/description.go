@@ -9,6 +9,10 @@ import (
 // peer restores packets from parity and needs no sender reports. Browsers ignore it.
 const nativeAttribute = "a=x-galewright-transport:1\r\n"
 
+// rtcpDatagramsAttribute marks a peer that accepts datagrams in RTCP APP packets, which
+// cost less CPU and fewer bytes than the data channel. See journal/sctp-datagrams.md.
+const rtcpDatagramsAttribute = "a=x-galewright-rtcp-datagrams\r\n"
+
 // aliasCandidate is the only remote candidate that pion is given.
 var aliasCandidate = fmt.Sprintf("a=candidate:1 1 udp 2130706431 %s %d typ host\r\n", remoteAlias.IP, remoteAlias.Port)
 

@@ -39,6 +39,7 @@ type protocol struct {
 	// The core's lock protects these fields.
 	localDescription          string
 	connected, remoteIsNative bool
+	sendsRTCPDatagrams        bool
 	formats                   formats
 	limiter                   controlLimiter
 	reception                 reception
@@ -65,11 +66,12 @@ func (p *protocol) FormatDescription(local ice.Description) string {
 	if p.localDescription == "" {
 		return ""
 	}
-	return replaceCandidates(p.localDescription, nativeAttribute+local.FormatCandidates())
+	return replaceCandidates(p.localDescription, nativeAttribute+rtcpDatagramsAttribute+local.FormatCandidates())
 }
 
 func (p *protocol) SetRemoteDescription(_ time.Duration, text string) {
 	p.remoteIsNative = strings.Contains(text, nativeAttribute)
+	p.sendsRTCPDatagrams = strings.Contains(text, rtcpDatagramsAttribute)
 	p.remoteDescription <- text
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/galewright/galewright/internal/clock"
 	"github.com/galewright/galewright/internal/transport/media"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 const (
@@ -128,6 +129,8 @@ func (p *protocol) handleRTCP(encoded []byte) {
 		case *rtcp.ApplicationDefined:
 			if packet.Name == parityName {
 				p.core.VideoPacketReceived(media.Packet{Parity: true, Payload: packet.Data})
+			} else if packet.Name == datagramName && len(packet.Data) <= wire.MaxDatagramSize {
+				p.core.DatagramReceived(wire.Datagram{Bytes: packet.Data})
 			}
 		case *rtcp.SenderReport:
 			if packet.SSRC == p.reception.ssrc {

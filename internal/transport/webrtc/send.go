@@ -15,6 +15,8 @@ const (
 	// parityName identifies the RTCP APP packets that carry parity. Outside RTP,
 	// parity takes no sequence number of the video stream and needs no stream of its own.
 	parityName = "GWFP"
+	// datagramName identifies those that carry a datagram, under the SSRC of the audio stream.
+	datagramName = "GWDG"
 	// vp8StartOfPartition is the S bit of the VP8 payload descriptor (RFC 7741 section 4.2).
 	vp8StartOfPartition = 0x10
 	// senderReportInterval is the period of the reports by which a browser aligns audio and video.

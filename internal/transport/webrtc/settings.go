@@ -99,6 +99,7 @@ func configureEncryption(settings *pion.SettingEngine) {
 	settings.SetSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM, dtls.SRTP_AES128_CM_HMAC_SHA1_80)
 	settings.SetDTLSReplayProtectionWindow(replayWindow)
 	settings.SetSRTPReplayProtectionWindow(replayWindow)
+	settings.SetSRTCPReplayProtectionWindow(replayWindow)
 }
 
 func configureSCTP(settings *pion.SettingEngine) {

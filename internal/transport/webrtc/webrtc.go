@@ -4,6 +4,7 @@
 // A description is complete SDP text. The expert offers VP8 video (receive only),
 // Opus audio, and one negotiated data channel with id 0 that is unordered and
 // never retransmits. Each frame's payload is followed by its [wire.FrameHeader].
+// Two peers that run this package exchange datagrams in SRTCP instead.
 //
 // pion runs on one virtual socket with one remote address. Below it, package ice
 // chooses the real addresses, so migration and TURN over TLS need no ICE restart.
