@@ -22,6 +22,13 @@ func killShardLeader(t *testing.T, cluster *localcluster.Cluster, sessionID stri
 	require.NoError(t, leader.Kill(t.Context()))
 }
 
+func (c *call) waitForReason(expected wire.Reason) {
+	c.t.Helper()
+	waitUntil(c.t, "both peers report "+expected.String(), func() bool {
+		return c.field.GetStatus().Reason == expected && c.expert.GetStatus().Reason == expected
+	})
+}
+
 func TestTransferSurvivesCrashes(t *testing.T) {
 	runOnTransports(t, func(t *testing.T, options callOptions) {
 		options.cluster = startCluster(t, localcluster.Settings{})
@@ -65,9 +72,7 @@ func TestNothingIsSavedWithoutRegistryMajority(t *testing.T) {
 		require.NoError(t, node.Kill(t.Context()))
 	}
 	durableAtLoss := c.expert.disk.ListDurableChunks(report.id)
-	waitUntil(t, "the receiver reports the unavailable registry", func() bool {
-		return c.expert.GetStatus().Reason == wire.Reason_REGISTRY_UNAVAILABLE
-	})
+	c.waitForReason(wire.Reason_REGISTRY_UNAVAILABLE)
 	c.waitForFrames(15)
 	require.NotEmpty(t, c.expert.disk.ListDurableChunks(report.id).Subtract(durableAtLoss))
 	for _, p := range c.listPeers() {
@@ -104,7 +109,7 @@ func TestFullDiskIsBackpressure(t *testing.T) {
 	report.waitForSave()
 	epoch := c.getEpoch()
 	c.expert.disk.SetFaults(faultfs.Faults{Full: true})
-	waitUntil(t, "the receiver reports backpressure", func() bool { return c.expert.GetStatus().Reason == wire.Reason_STORAGE_BACKPRESSURE })
+	c.waitForReason(wire.Reason_STORAGE_BACKPRESSURE)
 	require.Empty(t, wire.Ranges(report.readRecord().Saved).Subtract(c.expert.disk.ListDurableChunks(report.id)), "saved chunks that are not durable")
 	c.expert.disk.SetFaults(faultfs.Faults{})
 	report.waitForCompletion()

@@ -37,8 +37,10 @@ const (
 	burstInterval = 40 * time.Millisecond
 	// minWindowMargin is the queueing delay that segments in flight may cause when reports stop.
 	minWindowMargin = 100 * time.Millisecond
-	// timerSlack is how late a burst may be without a loss of rate.
-	timerSlack = 10 * time.Millisecond
+	// timerSlack is how late a burst's timer may fire without a loss of rate, as on a
+	// starved CPU. idleSlack applies instead after a wait for data or for a report.
+	timerSlack = 100 * time.Millisecond
+	idleSlack  = 10 * time.Millisecond
 	// maxFileHold bounds how long files wait for the keyframe of a recovery.
 	maxFileHold = 200 * time.Millisecond
 	// videoIdleTimeout is the time without a captured frame after which files get the whole rate.
@@ -89,7 +91,7 @@ func NewAllocator(estimator *Estimator, minVideoBitrate, maxVideoBitrate wire.Bi
 
 // EpochChanged resumes sending at once: nothing sent before will be reported.
 func (a *Allocator) EpochChanged() {
-	a.flight.reportedOffset, a.delivery = a.flight.sentOffset, deliveryMeter{}
+	a.flight.reportedOffset, a.delivery.samples = a.flight.sentOffset, nil
 	a.recovering, a.framesEndAt, a.delay.queueDelay = true, 0, 0
 }
 
@@ -167,6 +169,11 @@ func (a *Allocator) GetBurstTime() (time.Duration, bool) {
 // GetBurstSize returns how many bytes of segments one burst holds.
 func (a *Allocator) GetBurstSize(now time.Duration) int {
 	return min(int(float64(a.GetFileRate(now))/8*burstInterval.Seconds()*min(a.burstScale, 2*a.depthScale)), maxBurstSize)
+}
+
+// FilesWereIdle forfeits the rate that files could not use until now.
+func (a *Allocator) FilesWereIdle(now time.Duration) {
+	a.segmentsEndAt = max(a.segmentsEndAt, now-idleSlack)
 }
 
 // DatagramSent charges a datagram of size bytes to the file rate.

@@ -29,9 +29,12 @@ const (
 	// continue a trend, each clipped to maxNoiseSample and weighted by noiseWeight.
 	maxNoiseSample = 100 * time.Millisecond
 	noiseWeight    = 0.04
+	// A queue is visible from minVisibleDelay plus visibleNoiseGain times the noise.
+	minVisibleDelay  = 4 * time.Millisecond
+	visibleNoiseGain = 3
 	// The noise margin is noiseMarginGain times the noise above steadyNoiseShare of the
 	// threshold, which the estimator causes itself, and at most maxNoiseMargin.
-	steadyNoiseShare = 0.25
+	steadyNoiseShare = 0.2
 	noiseMarginGain  = 20
 	maxNoiseMargin   = 300 * time.Millisecond
 )
@@ -49,7 +52,7 @@ type delayFilter struct {
 
 // setBase takes the route's first sample, which has queued for queueDelay.
 func (f *delayFilter) setBase(sample Sample, queueDelay time.Duration) {
-	f.smoothedDelay = sample.ArrivedAt - sample.SentAt
+	f.smoothedDelay = sample.getDelay()
 	f.baseDelay = f.smoothedDelay - queueDelay
 }
 
@@ -57,7 +60,7 @@ func (f *delayFilter) setBase(sample Sample, queueDelay time.Duration) {
 func (f *delayFilter) addSamples(elapsed time.Duration, samples []Sample) {
 	delay, correctedDelay := time.Duration(math.MaxInt64), time.Duration(math.MaxInt64)
 	for _, sample := range samples {
-		oneWayDelay := sample.ArrivedAt - sample.SentAt
+		oneWayDelay := sample.getDelay()
 		delay = min(delay, oneWayDelay)
 		correctedDelay = min(correctedDelay, oneWayDelay-max(sample.serialization-ordinarySerialization, 0))
 	}
@@ -76,6 +79,10 @@ func (f *delayFilter) updateBase(elapsed, delay time.Duration) {
 	}
 	f.smoothedDelay = delay + min((f.smoothedDelay-delay)/2, maxJitterCredit)
 	f.baseDelay = min(f.baseDelay+scaleDuration(elapsed, drift), f.smoothedDelay)
+}
+
+func (f *delayFilter) hasVisibleQueue() bool {
+	return f.queueDelay > min(minVisibleDelay+visibleNoiseGain*f.noise, minThreshold)
 }
 
 func (f *delayFilter) getNoiseMargin(threshold time.Duration) time.Duration {

@@ -72,6 +72,8 @@ const (
 	// A drain sends at least minDrainGain of the delivery rate, and ends at drainExitGain of it.
 	minDrainGain  = 0.5
 	drainExitGain = 0.96
+	// A backlog that passes at over pauseGain of the sending rate was not caused by that rate.
+	pauseGain = 1.3
 	// Congestion loss lowers the rate to lossGain of what got through, by at most
 	// minLossGain at once, and by persistentLossGain in each further step of the test.
 	lossGain           = 0.9
@@ -98,12 +100,12 @@ type controlState struct {
 // Rates and sizes include packet headers.
 type Estimator struct {
 	controlState
-	beforeLossTest controlState
-	maxRate        float64
-	flight         flightTracker
-	delay          delayFilter
-	delivery       deliveryMeter
-	loss           lossClassifier
+	beforeLossTest, beforeDrain controlState
+	maxRate                     float64
+	flight                      flightTracker
+	delay                       delayFilter
+	delivery                    deliveryMeter
+	loss                        lossClassifier
 
 	meanDeliveryRate float64
 	// drainStartRate is the delivery rate when the queueing delay passed the
@@ -162,7 +164,8 @@ func (e *Estimator) ReportReceived(now time.Duration, report Report) {
 		return
 	}
 	e.meanDeliveryRate += (deliveryRate - e.meanDeliveryRate) * divideDurations(elapsed, meanDeliveryPeriod)
-	e.depthScale = min(e.depthScale+divideDurations(elapsed, depthRecoveryTime), 1)
+	// A packet that has queued and arrived proves that the queue is at least that deep.
+	e.depthScale = min(max(e.depthScale+divideDurations(elapsed, depthRecoveryTime), divideDurations(e.delay.queueDelay, deepQueueDelay)), 1)
 	e.burstScale = min(e.burstScale+divideDurations(elapsed, burstRecoveryTime), 1)
 	if !followsOutage {
 		counts := lossCounter{float64(report.PacketCount), float64(report.LostPacketCount)}
@@ -189,7 +192,7 @@ func (e *Estimator) respondToLoss(verdict lossVerdict, deliveryRate float64) {
 func (e *Estimator) lowerRate(rate float64) {
 	e.setRate(rate)
 	e.emptyLoopCount = 0
-	if e.delay.queueDelay > minThreshold {
+	if e.delay.hasVisibleQueue() {
 		e.depthScale = min(max(divideDurations(e.delay.queueDelay, deepQueueDelay), e.depthScale/2, minDepthScale), 1)
 	} else {
 		e.burstScale = max(e.burstScale/2, minBurstScale)
@@ -202,8 +205,7 @@ func (e *Estimator) respondToDelay(now, elapsed time.Duration, deliveryRate floa
 	case e.delay.queueDelay > threshold || isDraining && e.delay.queueDelay > threshold/2:
 		e.drainQueue(now, deliveryRate)
 	case isDraining:
-		e.drainStartRate = 0
-		e.setRate(max(e.rate, deliveryRate*drainExitGain))
+		e.endDrain(deliveryRate)
 	case !e.loss.isTesting():
 		e.growRate(now, elapsed, deliveryRate)
 	}
@@ -212,13 +214,26 @@ func (e *Estimator) respondToDelay(now, elapsed time.Duration, deliveryRate floa
 // drainQueue sets the rate that would empty the queue in one loop delay.
 func (e *Estimator) drainQueue(now time.Duration, deliveryRate float64) {
 	if e.drainStartRate == 0 {
+		e.beforeDrain = e.controlState
 		e.drainStartRate, e.emptyLoopCount = deliveryRate, 0
+		e.delivery.startBacklog()
 		e.delay.startObservation(now)
 	}
 	loopDelay := e.flight.getLoopDelay()
 	e.setRate(deliveryRate * max(1-divideDurations(e.delay.queueDelay, loopDelay), minDrainGain))
 	// A delay above the round trip is no queue: one peer's clock has stopped in a sleep.
 	e.delay.checkDrain(now, loopDelay, e.delay.queueDelay > e.flight.roundTrip || !e.loss.isTesting() && e.rate < e.drainStartRate*rebaseRateShare)
+}
+
+// endDrain undoes the drain if the backlog passed faster than it was sent: the link or
+// a starved process had only paused. Otherwise each pause would lower the rate further.
+func (e *Estimator) endDrain(deliveryRate float64) {
+	e.drainStartRate = 0
+	e.setRate(max(e.rate, deliveryRate*drainExitGain))
+	if e.delivery.getBacklogRate() > e.beforeDrain.rate*pauseGain && !e.loss.isTesting() {
+		e.setRate(max(e.rate, e.beforeDrain.rate))
+		e.emptyLoopCount = e.beforeDrain.emptyLoopCount
+	}
 }
 
 // growRate raises the rate, but never far above what was delivered.

@@ -25,6 +25,9 @@ type Sample struct {
 	ArrivedAt time.Duration
 }
 
+// getDelay returns the one-way delay plus the offset between the clocks.
+func (s Sample) getDelay() time.Duration { return s.ArrivedAt - s.SentAt }
+
 // Report is the content of one feedback datagram.
 type Report struct {
 	// SentAt is on the receiver's clock.

@@ -340,6 +340,21 @@ func measureDelayStep(s *simulation) metrics {
 	return metrics{"%saved": session.measureSavedPercent(20*time.Second, cellularLink.capacity)}
 }
 
+// measureStarvation models an overloaded CPU, which suspends the whole process or only its
+// packet processing. Each is suspended about a seventh of the time, for up to 240 ms at once.
+func measureStarvation(s *simulation) metrics {
+	config := linkConfig{capacity: 100 * mbps, queueSize: 500_000, delay: time.Millisecond}
+	session := s.startUpload(s.newRoute(config))
+	drawSuspension := func() time.Duration { return s.drawDuration(s.drawDuration(s.drawDuration(240 * time.Millisecond))) }
+	s.scheduleEvery(170*time.Millisecond, func() { s.now += drawSuspension() })
+	s.scheduleEvery(210*time.Millisecond, func() {
+		up := session.getRoute().up
+		up.freeAt = max(up.freeAt, s.now) + drawSuspension()
+	})
+	s.advanceTime(5 * time.Second)
+	return metrics{"%saved": session.measureSavedPercent(30*time.Second, config.capacity)}
+}
+
 // measureRecovery ends a blackout of a site with four sessions, two of which send a file.
 // It returns the worst session's time to a fresh frame and its fresh share of the next 4 s.
 func measureRecovery(s *simulation, config linkConfig, recoverSession func(*session)) metrics {
@@ -380,6 +395,7 @@ func BenchmarkRecovery(b *testing.B) {
 func BenchmarkChange(b *testing.B) {
 	runSeeds(b, "move-60ms", func(s *simulation) metrics { return measureMove(s, 60*time.Millisecond) })
 	runSeeds(b, "move-600ms", func(s *simulation) metrics { return measureMove(s, 600*time.Millisecond) })
+	runSeeds(b, "starvation", measureStarvation)
 	runSeeds(b, "rise", measureRise)
 	runSeeds(b, "delay-step", measureDelayStep)
 	runSeeds(b, "blackout-cellular", func(s *simulation) metrics { return measureBlackouts(s, cellularLink, 100) })

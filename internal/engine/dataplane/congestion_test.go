@@ -46,6 +46,7 @@ func TestRateControlHasNoGrossFailure(t *testing.T) {
 			},
 			metrics{"%saved": 60}, nil,
 		},
+		"a starved CPU does not collapse the rate": {measureStarvation, metrics{"%saved": 35}, nil},
 		"small files are pipelined": {
 			func(s *simulation) metrics { return measureSmallFiles(s, 200) },
 			metrics{"%saved": 25}, nil,

@@ -73,6 +73,8 @@ type Plane struct {
 	// inventoryPath is the sending path, until a segment or a ping arrives on another.
 	inventoryPath wire.PathID
 
+	// burstScheduled is true if the last Poll left segments that wait only for their time.
+	burstScheduled              bool
 	segmentSentAt, nextPingAt   time.Duration
 	sendGoodput, receiveGoodput goodputMeter
 
@@ -151,9 +153,7 @@ func (p *Plane) ChangesAnswered(now time.Duration, result wire.Result, message s
 func (p *Plane) Poll(now time.Duration) Output {
 	clear(p.datagrams)
 	p.transmissions, p.datagrams = p.transmissions[:0], p.datagrams[:0]
-	for now >= p.getBurstDeadline() {
-		p.sendBurst(now)
-	}
+	p.sendDueBursts(now)
 	operations, progress := p.transfers.Poll(now, p.allocator.GetFileRate(now))
 	p.allocator.SetFilesWaiting(p.transfers.Sender.GetHealth().Expected)
 	if now >= p.getPingDeadline() {

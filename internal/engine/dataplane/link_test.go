@@ -67,11 +67,11 @@ func (s *simulation) advanceUntil(timeout time.Duration, condition func() bool) 
 	end := s.now + timeout
 	for !condition() {
 		if len(s.events) == 0 || s.events[0].dueAt > end {
-			s.now = end
+			s.now = max(s.now, end)
 			return false
 		}
 		next := heap.Pop(&s.events).(event)
-		s.now = next.dueAt
+		s.now = max(s.now, next.dueAt)
 		next.callback()
 	}
 	return true

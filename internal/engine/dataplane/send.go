@@ -46,6 +46,16 @@ func (p *Plane) getBurstDeadline() time.Duration {
 	return clock.Never
 }
 
+func (p *Plane) sendDueBursts(now time.Duration) {
+	if !p.burstScheduled {
+		p.allocator.FilesWereIdle(now)
+	}
+	for now >= p.getBurstDeadline() {
+		p.sendBurst(now)
+	}
+	p.burstScheduled = p.getBurstDeadline() != clock.Never
+}
+
 // sendBurst sends at least one segment. The datagrams of a burst share one allocation.
 func (p *Plane) sendBurst(now time.Duration) {
 	var buffer []byte

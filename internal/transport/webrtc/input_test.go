@@ -24,6 +24,7 @@ func FuzzDecryptedMediaPackets(f *testing.F) {
 		video, &rtcp.SenderReport{}, &rtcp.PictureLossIndication{},
 		&rtcp.TransportLayerNack{Nacks: []rtcp.NackPair{{PacketID: 1}}},
 		&rtcp.ApplicationDefined{Name: parityName, Data: make([]byte, 16)},
+		&rtcp.ApplicationDefined{Name: datagramName, Data: make([]byte, 5)},
 	} {
 		encoded, err := seed.Marshal()
 		require.NoError(f, err)

@@ -1,6 +1,7 @@
 package webrtc
 
 import (
+	"bytes"
 	"crypto/tls"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/galewright/galewright/internal/network"
 	"github.com/galewright/galewright/internal/transport"
 	"github.com/galewright/galewright/internal/transport/transporttest"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -20,6 +22,30 @@ func newTransport(sockets network.Network, relayTLS *tls.Config) transport.Trans
 	return created
 }
 
-func TestConformance(t *testing.T) { transporttest.RunSuite(t, newTransport) }
+func TestConformance(t *testing.T) {
+	t.Parallel()
+	transporttest.RunSuite(t, newTransport)
+}
+
+func TestConformanceOnTheDataChannel(t *testing.T) {
+	t.Parallel()
+	transporttest.RunSuite(t, func(sockets network.Network, relayTLS *tls.Config) transport.Transport {
+		return dataChannelTransport{newTransport(sockets, relayTLS)}
+	})
+}
+
+// dataChannelTransport hides the other peer's rtcpDatagramsAttribute, which a browser does not send.
+type dataChannelTransport struct{ transport.Transport }
+
+func (t dataChannelTransport) OpenPath(role wire.Role, config *wire.PathConfig, handler transport.Handler) (transport.Path, error) {
+	path, err := t.Transport.OpenPath(role, config, handler)
+	return dataChannelPath{path}, err
+}
+
+type dataChannelPath struct{ transport.Path }
+
+func (p dataChannelPath) SetRemoteDescription(payload []byte) {
+	p.Path.SetRemoteDescription(bytes.ReplaceAll(payload, []byte(rtcpDatagramsAttribute), nil))
+}
 
 func TestMeasurements(t *testing.T) { transporttest.RunMeasurements(t, newTransport) }
