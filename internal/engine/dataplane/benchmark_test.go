@@ -405,9 +405,9 @@ func BenchmarkChange(b *testing.B) {
 // BenchmarkRelay moves 50 sessions within 2 s onto a relay that the video of 50
 // others fills to 80%. No grant caps them, and one session in four sends a file.
 func BenchmarkRelay(b *testing.B) {
-	runSeeds(b, "100M-queue250ms", func(s *simulation) metrics {
+	runSeeds(b, "100M-queue50ms", func(s *simulation) metrics {
 		const duration = 20 * time.Second
-		relay := s.newRoute(linkConfig{capacity: 100 * mbps, queueSize: 3_125_000})
+		relay := s.newRoute(linkConfig{capacity: 100 * mbps, queueSize: 625_000})
 		addSessions := func() (cameras []*camera) {
 			for index := range 50 {
 				start := s.newSession
