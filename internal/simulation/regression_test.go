@@ -185,3 +185,14 @@ func TestHistoryWithManyAbandonedJoinsIsLinearizable(t *testing.T) {
 		}
 	})
 }
+
+func TestTransferRateRecoversAfterIdleRouteBecomesLonger(t *testing.T) {
+	runSession(t, func(w *world, s *session) {
+		w.RunFor(joinDuration)
+		sender := s.expert.getNewestInstance()
+		sender.sendFile(chunkSize)
+		w.RunFor(5 * time.Second)
+		s.expert.impairLinks(uplinkOnly, impairment{Routes: allRoutes, Delay: 300 * time.Millisecond})
+		sender.sendFile(2 * maxChunkCount * chunkSize)
+	})
+}
