@@ -15,6 +15,14 @@ import (
 type (
 	// Status is what a user should be shown, with its reason.
 	Status = engine.Status
+	// StatusCode is the type of Status.Status.
+	StatusCode = wire.Status
+	// Reason explains a Status.
+	Reason = wire.Reason
+	// PathKind tells whether a path is direct or relayed.
+	PathKind = wire.PathKind
+	// TransferState is the type of Progress.State.
+	TransferState = wire.TransferState
 	// Settings are both users' choices.
 	Settings = engine.Settings
 	// Grant is the newest recovery attempt and the live paths.
@@ -97,6 +105,45 @@ const (
 	Degraded   = wire.Status_DEGRADED
 	Paused     = wire.Status_PAUSED
 	Ended      = wire.Status_ENDED
+)
+
+// Values of Status.Reason. It is 0 if the status needs no explanation.
+const (
+	ReasonJoining             = wire.Reason_JOINING
+	ReasonVideoStalled        = wire.Reason_VIDEO_STALLED
+	ReasonFileStalled         = wire.Reason_FILE_STALLED
+	ReasonHeartbeatStalled    = wire.Reason_HEARTBEAT_STALLED
+	ReasonDecoderStalled      = wire.Reason_DECODER_STALLED
+	ReasonCaptureStalled      = wire.Reason_CAPTURE_STALLED
+	ReasonPathSwitch          = wire.Reason_PATH_SWITCH
+	ReasonPeerAbsent          = wire.Reason_PEER_ABSENT
+	ReasonAdmissionQueued     = wire.Reason_ADMISSION_QUEUED
+	ReasonRegistryUnavailable = wire.Reason_REGISTRY_UNAVAILABLE
+	ReasonStorageBackpressure = wire.Reason_STORAGE_BACKPRESSURE
+	ReasonUserPaused          = wire.Reason_USER_PAUSED
+	ReasonUserLeft            = wire.Reason_USER_LEFT
+	ReasonReplaced            = wire.Reason_REPLACED
+	ReasonOperatorEnded       = wire.Reason_OPERATOR_ENDED
+	ReasonExpired             = wire.Reason_EXPIRED
+	ReasonUnauthorized        = wire.Reason_UNAUTHORIZED
+	ReasonLeaseExpired        = wire.Reason_LEASE_EXPIRED
+	ReasonFreshEvidence       = wire.Reason_FRESH_EVIDENCE
+	ReasonClosed              = wire.Reason_CLOSED
+)
+
+// Values of Status.Path. It is 0 while no path carries media.
+const (
+	PathDirect = wire.PathKind_DIRECT
+	PathRelay  = wire.PathKind_RELAY
+)
+
+// Values of Progress.State. It is 0 until the registry has recorded the transfer.
+const (
+	TransferActive     = wire.TransferState_TRANSFER_ACTIVE
+	TransferFinalizing = wire.TransferState_TRANSFER_FINALIZING
+	TransferCompleted  = wire.TransferState_TRANSFER_COMPLETED
+	TransferFailed     = wire.TransferState_TRANSFER_FAILED
+	TransferCancelled  = wire.TransferState_TRANSFER_CANCELLED
 )
 
 // Errors to test with [errors.Is].

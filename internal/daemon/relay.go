@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"net/netip"
 	"slices"
 	"time"
@@ -18,7 +19,7 @@ const bitsPerMegabit = 1_000_000
 type relaySettings struct {
 	server               relay.Config
 	listen               []netip.AddrPort
-	advertise            []netip.Addr
+	advertise            []string
 	listenTCP, listenTLS string
 	drainTimeout         time.Duration
 }
@@ -31,10 +32,11 @@ func (c *config) defineRelaySettings() {
 	settings.AddList(set, &s.server.SignalingAddresses, "signaling", "", settings.ParseAddress,
 		"`HOST:PORT` of every signaling node's listen-relay").MarkRequired()
 	settings.AddList(set, &s.listen, "listen", "0.0.0.0:"+TURNPort, netip.ParseAddrPort, "UDP `IP:PORT` for STUN and TURN, at most one per address family")
-	settings.AddList(set, &s.advertise, "advertise", "", netip.ParseAddr, "public `IP` of each listen address, in the same order; required for a wildcard")
+	settings.AddList(set, &s.advertise, "advertise", "", settings.ParseHost,
+		"public `HOST` of each listen address, in the same order; a name is resolved at the start; required for a wildcard")
 	settings.Add(set, &s.listenTCP, "listen-tcp", ":"+TURNPort, settings.ParseOptionalAddress, "`ADDRESS` for TURN over TCP; empty disables it")
 	settings.Add(set, &s.listenTLS, "listen-tls", "", settings.ParseAddress, "`ADDRESS` for TURN over TLS, usually :443")
-	settings.Add(set, &s.server.TLSHostname, "tls-hostname", "", settings.ParseText, "`HOST` in the turns: URL (default: the advertised addresses)")
+	settings.Add(set, &s.server.TLSHostname, "tls-hostname", "", settings.ParseHost, "`HOST` in the turns: URL (default: the advertised addresses)")
 	settings.Add(set, &s.server.MinPort, "min-port", "49152", parsePort, "lowest relayed UDP `PORT`")
 	settings.Add(set, &s.server.MaxPort, "max-port", "65535", parsePort, "highest relayed UDP `PORT`")
 	settings.Add(set, &s.server.EgressLimit, "egress-mbps", fmt.Sprint(relay.DefaultEgressLimit/bitsPerMegabit), parseMegabits, "highest total egress `RATE` in Mbit/s")
@@ -77,7 +79,7 @@ func (c *config) validateRelaySettings() error {
 
 func (p *process) runRelay(ctx context.Context) error {
 	p.logger = p.logger.With("relay", p.initial.relay.server.ID)
-	server, err := p.startRelay()
+	server, err := p.startRelay(ctx)
 	if err != nil {
 		return err
 	}
@@ -93,13 +95,17 @@ func (p *process) runRelay(ctx context.Context) error {
 	return nil
 }
 
-func (p *process) startRelay() (*relay.Server, error) {
+func (p *process) startRelay(ctx context.Context) (*relay.Server, error) {
 	s := p.initial.relay
 	s.server.Logger, s.server.ControlTLS = p.logger, p.buildNodeTLS()
 	for _, address := range s.listen {
 		s.server.Addresses = append(s.server.Addresses, relay.Address{Listen: address})
 	}
-	for index, address := range s.advertise {
+	for index, host := range s.advertise {
+		address, err := resolveHost(ctx, host, s.listen[index].Addr())
+		if err != nil {
+			return nil, fmt.Errorf("advertise: %w", err)
+		}
 		s.server.Addresses[index].Advertised = address
 	}
 	s.server.TCPListener = p.openListener("listen-tcp", s.listenTCP, nil)
@@ -111,4 +117,23 @@ func (p *process) startRelay() (*relay.Server, error) {
 		return relay.Start(s.server)
 	}
 	return p.admin.StartRelay(s.server)
+}
+
+// resolveHost returns host if it is an IP address, and otherwise its only address in the family of listen.
+func resolveHost(ctx context.Context, host string, listen netip.Addr) (netip.Addr, error) {
+	if address, err := netip.ParseAddr(host); err == nil {
+		return address, nil
+	}
+	family := "ip6"
+	if listen.Is4() {
+		family = "ip4"
+	}
+	addresses, err := net.DefaultResolver.LookupNetIP(ctx, family, host)
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	if addresses = slices.Compact(addresses); len(addresses) != 1 {
+		return netip.Addr{}, fmt.Errorf("%s resolves to %v, expected only this relay's address", host, addresses)
+	}
+	return addresses[0].Unmap(), nil
 }

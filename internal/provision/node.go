@@ -80,7 +80,7 @@ func (n *node) setSignalingDefaults(clusterID string) {
 	n.setDefault("listen-relay", n.getListenAddress(daemon.RelayControlPort))
 	n.setDefault("listen-admin", n.getListenAddress(signalingAdminPort))
 	if !n.isEnabled("insecure-clients") {
-		n.setDefault("advertise-url", "wss://"+n.joinListenerPort(n.getPublicHost(), "listen"))
+		n.setDefault("advertise-url", "wss://"+n.joinListenerPort(n.entry.getPublicHost(), "listen"))
 		n.setDefault("tls-cert", publicCertificateFile)
 	}
 	for _, kind := range []Kind{kindTokenKey, kindAdminKey, kindReadOnlyKey, kindWebhookSecret} {
@@ -96,10 +96,9 @@ func (n *node) setRelayDefaults(controlAddresses []string) {
 	if isIPAddress(n.entry.Host) {
 		n.setDefault("listen", n.getListenAddress(daemon.TURNPort))
 	}
-	if isIPAddress(n.entry.PublicHost) {
-		n.setDefault("advertise", n.entry.PublicHost)
-	} else if n.entry.PublicHost != "" {
-		n.setDefault("tls-hostname", n.entry.PublicHost)
+	n.setDefault("advertise", n.entry.getPublicHost())
+	if !isIPAddress(n.entry.getPublicHost()) {
+		n.setDefault("tls-hostname", n.entry.getPublicHost())
 	}
 	if n.values["listen-tls"].Value != "" {
 		n.setDefault("tls-cert", publicCertificateFile)
@@ -126,8 +125,6 @@ func (n *node) isEnabled(settingName string) bool {
 	isEnabled, _ := settings.ParseBool(n.values[settingName].Value) // renderFiles reports an invalid value.
 	return isEnabled
 }
-
-func (n *node) getPublicHost() string { return cmp.Or(n.entry.PublicHost, n.entry.Host) }
 
 // getListenAddress binds to the node's host if that is an IP address, and to all addresses otherwise.
 func (n *node) getListenAddress(port string) string {
@@ -184,7 +181,7 @@ func (n *node) addCertificates() error {
 	hosts := slices.Concat([]string{string(n.kind.Role), n.entry.Host, "localhost"}, n.group.CertificateNames)
 	n.files[nodeCertificateFile], err = issuer.IssueCertificate(n.name, hosts, x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
 	if err == nil && n.values["tls-cert"].Value == publicCertificateFile {
-		hosts = append([]string{n.getPublicHost()}, n.group.CertificateNames...)
+		hosts = append([]string{n.entry.getPublicHost()}, n.group.CertificateNames...)
 		n.files[publicCertificateFile], err = issuer.IssueCertificate(n.name, hosts, x509.ExtKeyUsageServerAuth)
 	}
 	return err

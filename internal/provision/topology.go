@@ -1,11 +1,12 @@
 package provision
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
-	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/galewright/galewright/internal/settings"
 )
@@ -34,8 +35,6 @@ type nodeEntry struct {
 	Settings   settings.Values `yaml:"settings"`
 }
 
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
-
 func readTopology(path string) (*topology, error) {
 	var t topology
 	if err := settings.DecodeFile(path, &t); err != nil {
@@ -63,17 +62,19 @@ func (g *nodeGroup) validate(groupName string) error {
 		switch {
 		case entry.ID == 0 || slices.ContainsFunc(g.Nodes[:index], func(other nodeEntry) bool { return other.ID == entry.ID }):
 			return fmt.Errorf("%s.id is %d, expected a unique integer from 1 up", key, entry.ID)
-		case !isHost(entry.Host):
-			return fmt.Errorf("%s.host is %q, expected a host name or an IP address without a port", key, entry.Host)
-		case entry.PublicHost != "" && !isHost(entry.PublicHost):
-			return fmt.Errorf("%s.public-host is %q, expected a host name or an IP address without a port", key, entry.PublicHost)
-		case entry.Zone != "" && !namePattern.MatchString(entry.Zone):
-			return fmt.Errorf("%s.zone is %q, expected letters, digits, '.', '_' and '-'", key, entry.Zone)
+		case strings.Contains(entry.Zone, ","):
+			return fmt.Errorf("%s.zone is %q, expected a name without a comma", key, entry.Zone)
+		}
+		if _, err := settings.ParseHost(entry.Host); err != nil {
+			return fmt.Errorf("%s.host is %q, %w", key, entry.Host, err)
+		}
+		if _, err := settings.ParseHost(entry.getPublicHost()); err != nil {
+			return fmt.Errorf("%s.public-host is %q, %w", key, entry.PublicHost, err)
 		}
 	}
 	return nil
 }
 
-func isHost(text string) bool { return isIPAddress(text) || namePattern.MatchString(text) }
+func (e nodeEntry) getPublicHost() string { return cmp.Or(e.PublicHost, e.Host) }
 
 func isIPAddress(text string) bool { return net.ParseIP(text) != nil }

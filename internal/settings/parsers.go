@@ -6,6 +6,7 @@ import (
 	"math"
 	"net"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -54,6 +55,16 @@ func ParseDuration(text string) (time.Duration, error) {
 		return duration, nil
 	}
 	return 0, errors.New("expected a positive duration such as 30s, 5m or 24h")
+}
+
+var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+
+// ParseHost accepts a host name or an IP address.
+func ParseHost(text string) (string, error) {
+	if net.ParseIP(text) == nil && !hostNamePattern.MatchString(text) {
+		return "", errors.New("expected a host name or an IP address, without a port")
+	}
+	return text, nil
 }
 
 // ParseAddress accepts host:port, where the host may be empty.

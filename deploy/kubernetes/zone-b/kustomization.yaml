@@ -1,0 +1,11 @@
+apiVersion: kustomize.config.k8s.io/v1beta1
+kind: Kustomization
+resources: [../signaling]
+nameSuffix: -b
+labels:
+  - {pairs: {app.kubernetes.io/instance: zone-b}, includeSelectors: true}
+patches:
+  - target: {kind: StatefulSet}
+    patch: |
+      - {op: add, path: /spec/ordinals, value: {start: 201}}
+      - {op: add, path: /spec/template/spec/nodeSelector, value: {topology.kubernetes.io/zone: zone-b}}
