@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/galewright/galewright/internal/admin"
@@ -105,15 +105,11 @@ func readSecrets(settingName string, paths []string, secrets *[]string) error {
 	return nil
 }
 
-// listLeafCertificates returns the certificates that the node presents.
-func (c *credentials) listLeafCertificates() []*x509.Certificate {
-	var leaves []*x509.Certificate
-	for _, certificate := range []*tls.Certificate{c.identity.Certificate, c.publicCertificate} {
-		if certificate != nil {
-			leaves = append(leaves, certificate.Leaf)
-		}
-	}
-	return leaves
+// getCertificates returns the certificates that the node presents, by the name of their setting.
+func (c *credentials) getCertificates() map[string]*tls.Certificate {
+	certificates := map[string]*tls.Certificate{"node-cert": c.identity.Certificate, "tls-cert": c.publicCertificate}
+	maps.DeleteFunc(certificates, func(_ string, certificate *tls.Certificate) bool { return certificate == nil })
+	return certificates
 }
 
 // computeFingerprint identifies the settings, certificates and secrets without revealing them.
@@ -121,8 +117,12 @@ func (c *config) computeFingerprint() string {
 	digest := sha256.New()
 	c.set.WriteValues(digest)
 	fmt.Fprintln(digest, c.credentials.tokenKeys, c.credentials.adminSecrets)
-	for _, certificate := range slices.Concat(c.credentials.listLeafCertificates(), c.credentials.identity.Authorities) {
-		digest.Write(certificate.Raw)
+	certificates := c.credentials.getCertificates()
+	for _, settingName := range slices.Sorted(maps.Keys(certificates)) {
+		digest.Write(slices.Concat(certificates[settingName].Certificate...))
+	}
+	for _, authority := range c.credentials.identity.Authorities {
+		digest.Write(authority.Raw)
 	}
 	return fmt.Sprintf("%.8x", digest.Sum(nil))
 }

@@ -148,7 +148,8 @@ func (p *process) openAdminServer() (err error) {
 		return p.listenErr
 	}
 	p.admin, err = admin.NewServer(admin.Config{
-		Listener: listener, Secrets: p.initial.credentials.adminSecrets, WebhookURL: p.initial.signaling.webhookURL, Logger: p.logger,
+		Listener: listener, Secrets: p.initial.credentials.adminSecrets, WebhookURL: p.initial.signaling.webhookURL,
+		WriteMetrics: p.writeMetrics, Logger: p.logger,
 	})
 	return err
 }

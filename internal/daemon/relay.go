@@ -30,7 +30,7 @@ func (c *config) defineRelaySettings() {
 	parsePort := settings.NewIntegerParser[uint16](math.MaxUint16)
 	settings.Add(set, &s.server.ID, "id", "", settings.ParseText, "relay `ID`, unique in the cluster and stable across restarts").MarkRequired()
 	settings.AddList(set, &s.server.SignalingAddresses, "signaling", "", settings.ParseAddress,
-		"`HOST:PORT` of every signaling node's listen-relay").MarkRequired()
+		"`HOST:PORT` of every signaling node's listen-relay").MarkRequired().MarkReloadable()
 	settings.AddList(set, &s.listen, "listen", "0.0.0.0:"+TURNPort, netip.ParseAddrPort, "UDP `IP:PORT` for STUN and TURN, at most one per address family")
 	settings.AddList(set, &s.advertise, "advertise", "", settings.ParseHost,
 		"public `HOST` of each listen address, in the same order; a name is resolved at the start; required for a wildcard")
@@ -85,7 +85,10 @@ func (p *process) runRelay(ctx context.Context) error {
 	}
 	defer server.Close()
 	p.logger.Info("relay started", "urls", server.ListTURNURLs(), "fingerprint", p.initial.computeFingerprint())
-	p.reloadUntilStopped(ctx, nil, func(*config) error { return nil })
+	p.reloadUntilStopped(ctx, nil, func(next *config) error {
+		server.SetSignalingAddresses(next.relay.server.SignalingAddresses)
+		return nil
+	})
 	p.logger.Info("relay is draining", "paths", server.GetStats().PathCount)
 	drainContext, cancel := context.WithTimeout(context.Background(), p.initial.relay.drainTimeout)
 	defer cancel()

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/galewright/galewright/internal/admin/metrics"
 )
 
 const (
@@ -72,4 +74,11 @@ func (p *process) reloadConfig(apply func(*config) error) error {
 	}
 	p.logger.Info("configuration reloaded", "fingerprint", fingerprint)
 	return nil
+}
+
+func (p *process) writeMetrics(writer metrics.Writer) {
+	writer.WriteReloadResult(!p.hasReloadFailed.Load())
+	for settingName, certificate := range p.current.Load().credentials.getCertificates() {
+		writer.WriteCertificateExpiry(settingName, certificate.Leaf.NotAfter)
+	}
 }
