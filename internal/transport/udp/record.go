@@ -27,8 +27,8 @@ const (
 
 // Bytes that the webrtc transport adds to a payload, and that nominal sizes therefore include.
 const (
-	// datagramOverhead is a DTLS 1.2 record with AES-GCM, an SCTP header and an I-DATA chunk header.
-	datagramOverhead = 37 + 12 + 20
+	// datagramOverhead is an RTCP APP header, the SRTCP index and the AES-GCM tag.
+	datagramOverhead = 12 + 4 + 16
 	// audioOverhead is an RTP header and the AES-GCM tag of SRTP.
 	audioOverhead = 12 + 16
 	// videoOverhead adds the VP8 payload descriptor.
