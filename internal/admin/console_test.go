@@ -33,16 +33,21 @@ func startFullFixture(t testing.TB, options ...func(*signaling.Config)) *fixture
 	for index := range fullRelayCount {
 		f.startRelay(fmt.Sprintf("relay-%02d", index+1))
 	}
+	f.changeSessions(0, fullSessionCount, f.GetNode(1).CreateSession)
+	return f
+}
+
+// changeSessions calls change for the sessions numbered from start to end, exclusive.
+func (f *fixture) changeSessions(start, end int, change func(context.Context, string) (*signaling.SessionDetail, error)) {
 	var group errgroup.Group
 	group.SetLimit(256)
-	for index := range fullSessionCount {
+	for index := start; index < end; index++ {
 		group.Go(func() error {
-			_, err := f.GetNode(1).CreateSession(t.Context(), fmt.Sprintf("turbine-%05d", index))
+			_, err := change(f.t.Context(), fmt.Sprintf("turbine-%05d", index))
 			return err
 		})
 	}
-	require.NoError(t, group.Wait())
-	return f
+	require.NoError(f.t, group.Wait())
 }
 
 func BenchmarkRequestsAtFullScale(b *testing.B) {

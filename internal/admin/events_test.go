@@ -28,16 +28,17 @@ import (
 
 // receiver is a webhook endpoint that verifies each request's schema and its signature under both secrets.
 type receiver struct {
-	url       string
-	secrets   []string
-	isFailing atomic.Bool
+	url          string
+	secrets      []string
+	isFailing    atomic.Bool
+	requestCount atomic.Int64
 
 	// mutex protects bodies, which maps the response status and then the event ID to the request's body.
 	mutex  sync.Mutex
 	bodies map[int]map[string]string
 }
 
-func startReceiver(t *testing.T) *receiver {
+func startReceiver(t testing.TB) *receiver {
 	r := &receiver{secrets: []string{webhook.GenerateSecret(), webhook.GenerateSecret()}, bodies: map[int]map[string]string{200: {}, 500: {}}}
 	schema := loadSpecification(t).Components.Schemas["Event"].Value
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -53,6 +54,7 @@ func startReceiver(t *testing.T) *receiver {
 		var document any
 		assert.NoError(t, json.Unmarshal(body, &document))
 		assert.NoError(t, schema.VisitJSON(document))
+		r.requestCount.Add(1)
 		status := 200
 		if r.isFailing.Load() {
 			status = 500
@@ -148,4 +150,22 @@ func TestDegradationAndRecoveryAreDeliveredAndLogged(t *testing.T) {
 		content, _ := os.ReadFile(logFile.Name())
 		return strings.Contains(string(content), "session=s epoch=1 status=healthy previous_status=degraded")
 	})
+}
+
+// BenchmarkEventBurstWithNodeFailure ends 8,000 sessions, stops a node halfway, and waits for every event.
+func BenchmarkEventBurstWithNodeFailure(b *testing.B) {
+	const sessionCount = 8000
+	for b.Loop() {
+		b.StopTimer()
+		endpoint := startReceiver(b)
+		f := startFixture(b, fullNodeCount, endpoint.buildConfig())
+		f.changeSessions(0, sessionCount, f.GetNode(1).CreateSession)
+		b.StartTimer()
+		f.changeSessions(0, sessionCount/2, f.GetNode(1).EndSession)
+		f.servers[2].Close()
+		require.NoError(b, f.GetNode(2).Close())
+		f.changeSessions(sessionCount/2, sessionCount, f.GetNode(1).EndSession)
+		relaytest.WaitUntil(b, "every event was accepted", func() bool { return len(endpoint.copyBodies(200)) == sessionCount })
+		b.ReportMetric(float64(endpoint.requestCount.Load()-sessionCount), "duplicates")
+	}
 }

@@ -14,6 +14,9 @@ const evidenceDescriptions = {
   spare_path_verified: "full-size probes passed on a spare path",
 };
 
+// A session can hold 8,192 transfers, too many to redraw each second.
+const maxTransferRowCount = 200;
+
 const describePath = (path) => `${path.kind} path ${path.id}${path.relay ? ` on ${path.relay}` : ""}`;
 
 function describeEffects(attempt) {
@@ -88,6 +91,9 @@ export async function renderSession(id) {
       createSection("Peers", createPeerTable(session.peers)),
       createSection("Paths", createTable(session.paths, { Path: describePath, State: (path) => createBadge(getPathState(path)) }))),
     createSection("Timeline", createTimeline(session)),
-    createSection("Transfers", createTransferTable(session.transfers)),
+    createSection("Transfers",
+      session.transfers.length > maxTransferRowCount &&
+        createNote(`The newest ${maxTransferRowCount} of ${formatNumber(session.transfers.length)}. "galewright sessions transfers" lists all.`),
+      createTransferTable(session.transfers.slice(-maxTransferRowCount))),
   ];
 }
