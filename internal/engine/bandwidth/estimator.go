@@ -123,6 +123,11 @@ func NewEstimator(startRate, maxRate wire.Bitrate, roundTrip time.Duration) *Est
 		maxRate:      float64(cmp.Or(maxRate, unlimitedRate)),
 		flight:       flightTracker{roundTrip: cmp.Or(roundTrip, defaultRoundTrip), probedRoundTrip: roundTrip},
 	}
+	if startRate != 0 && startRate <= maxStartRate {
+		// Only a relay without headroom grants so little. Its short queue may be full
+		// already, and would then show no rise in delay however fast the flow grew.
+		estimator.depthScale = minDepthScale
+	}
 	estimator.setRate(float64(min(cmp.Or(startRate, maxStartRate), maxStartRate)))
 	return estimator
 }

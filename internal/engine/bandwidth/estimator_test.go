@@ -57,6 +57,13 @@ func TestGrantLowersTheStartAndCapsTheRate(t *testing.T) {
 	}
 }
 
+func TestFullRelayIsEnteredSlowly(t *testing.T) {
+	const fullRelayRate, idleRelayRate = 400_000, 1_000_000
+	if slow, fast := newVideoSender(fullRelayRate, 0).sendFrames(3), newVideoSender(idleRelayRate, 0).sendFrames(3); slow > fast/2 {
+		t.Errorf("video at %d on a full relay and %d on an idle one, expected at most half", slow, fast)
+	}
+}
+
 func TestSilenceStopsVideoUntilANewEpoch(t *testing.T) {
 	sender := newVideoSender(0, 0)
 	sender.FrameSent(0, 1000, true)

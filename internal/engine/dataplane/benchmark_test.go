@@ -403,12 +403,12 @@ func BenchmarkChange(b *testing.B) {
 }
 
 // BenchmarkRelay moves 50 sessions within 2 s onto a relay that the video of 50
-// others fills to 80%. No grant caps them, and one session in four sends a file.
+// others fills to 80%. Their grants are those of a full relay, and one session in four sends a file.
 func BenchmarkRelay(b *testing.B) {
 	runSeeds(b, "100M-queue50ms", func(s *simulation) metrics {
-		const duration = 20 * time.Second
+		const duration = 60 * time.Second
 		relay := s.newRoute(linkConfig{capacity: 100 * mbps, queueSize: 625_000})
-		addSessions := func() (cameras []*camera) {
+		addSessions := func(startRate, maxRate wire.Bitrate) (cameras []*camera) {
 			for index := range 50 {
 				start := s.newSession
 				if index%4 == 0 {
@@ -416,17 +416,20 @@ func BenchmarkRelay(b *testing.B) {
 				}
 				access := s.newRoute(leoLink)
 				access.up.next = relay.up
-				cameras = append(cameras, start(access).startCamera())
+				session := start(access)
+				session.startRate, session.maxRate = startRate, maxRate
+				session.restartPath()
+				cameras = append(cameras, session.startCamera())
 				s.advanceTime(40 * time.Millisecond)
 			}
 			return cameras
 		}
-		residents := addSessions()
+		residents := addSessions(1*mbps, 10*mbps)
 		s.advanceTime(10 * time.Second)
 		for _, camera := range residents {
 			camera.videoTotals, relay.up.packetCount, relay.up.overflowCount = videoTotals{}, 0, 0
 		}
-		addSessions()
+		addSessions(400*kbps, 1400*kbps)
 		s.advanceTime(duration - 2*time.Second)
 		result := metrics{"%overflow": relay.up.getOverflowPercent(), "%fresh-min": 100}
 		for _, camera := range residents {

@@ -108,7 +108,10 @@ func (p *peer) getLink(path wire.PathID) *link {
 }
 
 func (p *peer) selectPath() {
-	p.plane.SetPath(p.getTime(), dataplane.Path{ID: wire.PathID(len(p.session.routes)), RoundTrip: 2 * p.session.getRoute().up.delay})
+	p.plane.SetPath(p.getTime(), dataplane.Path{
+		ID: wire.PathID(len(p.session.routes)), RoundTrip: 2 * p.session.getRoute().up.delay,
+		StartRate: p.session.startRate, MaxRate: p.session.maxRate,
+	})
 }
 
 // scheduleEvent runs handle and then polls, unless the instance has crashed by then.

@@ -22,6 +22,8 @@ type session struct {
 	epoch         wire.Epoch
 	// routes holds the route of each path ID, less 1. The last is in use.
 	routes []route
+	// startRate and maxRate are those of a relay's grant, for the next path.
+	startRate, maxRate wire.Bitrate
 
 	records           []*wire.Transfer
 	version           uint64
