@@ -111,3 +111,51 @@ With 240 such sessions, one run each:
 | And video grows half as far ahead above a round trip of 400 ms (chosen) | 1.0 s | 2.1 s |
 
 The tables in the earlier sections precede these two changes.
+
+## Pauses and a starved CPU
+
+On an overloaded machine, loopback transfers fell to 0.04-2 Mbit/s. We guessed that scheduling delay was read as a
+queue. It is, but a trace at a load of 145 on 32 cores showed that the harm came afterwards, in three ways. The model
+(`BenchmarkChange/starvation`) suspends the process, or only its packet processing, for 30 ms on average.
+
+| Change, each alone | Starved | AT&T down, up |
+|---|---|---|
+| None | 27% | 72, 70% |
+| A delay that was observed raises the assumed queue depth. Before, an overflow after a pause cut the threshold to 7-14 ms, below the noise, for minutes | 35% | 73, 70% |
+| A drain is undone if its backlog passed at 1.3 times the sending rate. Before, each pause lowered the delivery rate at which the drain ended | 29% | 74, 75% |
+| A late timer is made up for 100 ms, not 10 ms | 38% | 72, 70% |
+| All three | 48% | 74, 75% |
+
+Undoing drains costs video about one point of fresh frames on those traces, and raises its bitrate by 4-9%.
+
+## Noise margin, again
+
+| Steady share, gain | Jain, eight cellular flows | 100 ms of jitter |
+|---|---|---|
+| 0.16, 12 | 0.91; 0.78 on one seed | 78% |
+| 0.25, 20 | 1.00 | 48% |
+| 0.2, 20 (chosen) | 1.00 | 74% |
+
+The fastest flow has the lowest threshold, so it alone took 20 ms of jitter for a fluctuating link and grew further.
+
+## A Reno flow on a queue of 30 ms
+
+An overflow counted as a sign of a shallow queue only above 25 ms of delay, which the first packet of a burst rarely
+saw. The bound is now 4 ms plus three times the noise. Reno's share rose from 10% to 56%, and ours fell from 85% to 36%.
+In a deep queue we still yield nearly 90%.
+
+## Full relays, again
+
+A time series showed that most loss fell in two seconds: newcomers met a full queue, saw no rise in delay, and doubled
+their rates until 45% was dropped. With grants in the model, over 20 s and (60 s) after the move:
+
+| Option | Dropped |
+|---|---|
+| A fair-share cap in the grant | 5.3% (2.5%) |
+| And drain on any loss beside a queue of 20 ms | 4.7% |
+| And shrink the threshold by the loss that coincides with a queue | 4.0% |
+| And start with the slowest growth if the grant shows no headroom (chosen) | 0.37% (0.86%) |
+| The last two together | 0.28% (0.50%); not kept, because it affects every relayed path and costs 8% of video rate |
+| A relay queue of 250 ms, without grants | 0%; rejected, because the scenario format defines 50 ms |
+
+A newcomer on a full relay now grows by about 7% a second.

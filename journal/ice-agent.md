@@ -43,3 +43,9 @@ pull the field peer back to it. The field peer now needs a response, which prove
 
 An expert whose own address changes loses its allocation, and the path expires. Failback checks are small, so a link
 that drops only large packets passes them. Migration with a browser at either end is not measured here.
+
+## A dead allocation
+
+After the expert's address changed, its relay path stayed open until the 15 s expiry, and the ladder could not replace
+it. While a relay path is silent, the expert now sends a Refresh each second, or each round of checks until one is
+answered. The relay refuses it from a new address, or after a restart, and the path fails two round trips later.

@@ -44,3 +44,13 @@ Medians of 20 trials at 60 / 600 ms RTT, each change measured alone (`TestMeasur
    test `BoundsControlTraffic` is there to catch a new pion version that changes the sizes.
 
 A browser's own congestion window still governs what the browser sends.
+
+## Between two Go peers: no SCTP
+
+A transfer must be no slower than a stock channel although it also hashes, syncs and verifies, so it cannot share that
+channel's cost per packet. SCTP adds nothing that an unreliable datagram needs. Peers that both announce it now put each
+datagram in an SRTCP APP packet: 32 bytes of framing instead of 69, no acknowledgements and no wait per datagram.
+
+RTP would save another 4 bytes, but its 16-bit sequence number cannot bridge a gap of 32,768 packets; SRTCP sends its whole
+index. A private cipher below pion would save two goroutine switches, at the price of a protocol that nobody has reviewed.
+Neither was built. The data channel remains for browsers, and the conformance suite runs on both.
