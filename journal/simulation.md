@@ -48,11 +48,13 @@ Each has a regression test that was seen to fail without the fix: number 9 in `e
 The expectation was bugs in the registry's preconditions, the admission tickets and failover. There were none. Six of
 the 14 involve a clock that steps or stops, and three the end of a session.
 
-## Failures that were the simulation's
+## Failures that were the tests'
 
 - The checker assumes one disk per role and measures only the newest instance. The history now has the decodes of an
   older expert until the newer one connects, and no writes of an earlier device.
 - A file whose `SendFile` returned a storage error may fail after a restart.
+- The checker required a transfer to fail within 10 s of an offline leave. That would be a wrong answer if the transfer
+  completes before the leave is committed, so the 10 s now start when the instance receives the session's end.
 - Duplicates of old replies counted as a request loop.
 
 Two cases are physically undecidable for a peer, and the simulation allows them: up to 600 ms of a queue that every

@@ -77,7 +77,7 @@ func TestOfflineLeaveCausesNoBusyLoop(t *testing.T) {
 		w.RunFor(joinDuration)
 		defer s.field.impairLinks(bothDirections, impairment{Routes: allRoutes, Loss: 1})()
 		s.field.getNewestInstance().applyAction(choiceKey{setting: wire.Setting_LEAVE}, true)
-		w.RunFor(2 * loopWindow)
+		w.RunFor(15 * time.Second)
 	})
 }
 

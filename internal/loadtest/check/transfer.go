@@ -7,6 +7,7 @@ import (
 	"github.com/galewright/galewright/internal/clock"
 	"github.com/galewright/galewright/internal/loadtest/analysis"
 	"github.com/galewright/galewright/internal/loadtest/history"
+	"github.com/galewright/galewright/internal/loadtest/scenario"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -135,9 +136,22 @@ func (c *checker) checkEndsWithSession(file *analysis.File) {
 	for instance, state := range states {
 		if !state.IsTerminal() {
 			ended := c.FindStatusTimes(instance, wire.Status_ENDED).Intersect(c.Instances[instance].Running)
+			ended = ended.Subtract(c.findUnconfirmedLeaveTimes(instance))
 			c.reportTimesf(instance, ended.DropFirst(transferReportTimeout), "reports transfer %x as %v in an ended session", file.Transfer, state)
 		}
 	}
+}
+
+// findUnconfirmedLeaveTimes returns when an instance's user has left and the instance has
+// not yet received the session's end. A transfer may still complete during that time.
+func (c *checker) findUnconfirmedLeaveTimes(instance int) analysis.Times {
+	left := c.FindChoiceTimes(c.Roles[instance], scenario.Leave, "", 0)
+	for _, message := range c.Signaling {
+		if message.Instance == instance && message.Received.GetUpdate().GetEndReason() != wire.Reason_NO_REASON {
+			return left.Clip(-clock.Never, message.At)
+		}
+	}
+	return left
 }
 
 func (c *checker) checkRegistryKeepsTransfer(file *analysis.File) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/loadtest/history"
+	"github.com/galewright/galewright/internal/loadtest/scenario"
 	"github.com/galewright/galewright/internal/loadtest/history/historytest"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -123,6 +124,17 @@ func TestTransferEnds(t *testing.T) {
 		{"unfinished in an ended session", "in an ended session", func(b *builder) {
 			saveHalf(b)
 			b.AddStatus(20, field, wire.Status_ENDED, 1)
+		}},
+		{"unfinished while a leave is unconfirmed", "", func(b *builder) {
+			saveHalf(b)
+			b.AddAction(20, field, scenario.Leave, 0)
+			b.AddStatus(20, field, wire.Status_ENDED, 1)
+		}},
+		{"unfinished after a confirmed leave", "in an ended session", func(b *builder) {
+			saveHalf(b)
+			b.AddAction(20, field, scenario.Leave, 0)
+			b.AddStatus(20, field, wire.Status_ENDED, 1)
+			b.AddReceived(21, field, &wire.ServerMessage{Update: &wire.Update{EndReason: wire.Reason_USER_LEFT}})
 		}},
 		{"old instance writes after a takeover", "two writers", func(b *builder) {
 			saveHalf(b)
