@@ -91,21 +91,28 @@ func (s *session) finishHistory() *history.Session {
 		}
 	}
 	finished := s.recorder.Finish(0, description)
-	s.excludeEarlierDisks(finished.StoreOperations)
+	finished.StoreOperations = s.excludeEarlierDisks(finished.StoreOperations)
 	return finished
 }
 
 // excludeEarlierDisks adapts the operations to the checker, which assumes one disk per
 // role. Those on a user's earlier device remain evidence of durability and publication only.
-func (s *session) excludeEarlierDisks(operations []history.StoreOperation) {
+func (s *session) excludeEarlierDisks(operations []history.StoreOperation) []history.StoreOperation {
+	publishedOn := map[wire.TransferID]int{}
 	for index := range operations {
 		operation := &operations[index]
 		if i := s.instances[operation.Instance]; i.diskNumber < len(i.peer.disks) {
 			if operation.Epoch = 0; operation.Kind != history.FilePublished {
 				operation.Kind = history.FileSynced
+			} else {
+				publishedOn[operation.Transfer] = i.diskNumber
 			}
 		}
 	}
+	return slices.DeleteFunc(operations, func(operation history.StoreOperation) bool {
+		diskNumber, isPublished := publishedOn[operation.Transfer]
+		return isPublished && operation.Kind != history.FilePublished && s.instances[operation.Instance].diskNumber != diskNumber
+	})
 }
 
 // recordRoundTrip records the RTT by which the checker judges a frame from path id. A

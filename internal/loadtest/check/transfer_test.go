@@ -127,11 +127,13 @@ func TestTransferEnds(t *testing.T) {
 		}},
 		{"unfinished while a leave is unconfirmed", "", func(b *builder) {
 			saveHalf(b)
+			b.AddEvent(20, expert, history.Stopped, 0)
 			b.AddAction(20, field, scenario.Leave, 0)
 			b.AddStatus(20, field, wire.Status_ENDED, 1)
 		}},
 		{"unfinished after a confirmed leave", "in an ended session", func(b *builder) {
 			saveHalf(b)
+			b.AddEvent(20, expert, history.Stopped, 0)
 			b.AddAction(20, field, scenario.Leave, 0)
 			b.AddStatus(20, field, wire.Status_ENDED, 1)
 			b.AddReceived(21, field, &wire.ServerMessage{Update: &wire.Update{EndReason: wire.Reason_USER_LEFT}})
