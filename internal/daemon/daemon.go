@@ -10,7 +10,10 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
+	"os/signal"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/spf13/pflag"
 
@@ -85,6 +88,9 @@ func (k Kind) Run(ctx context.Context, flags *pflag.FlagSet, logOutput io.Writer
 	p := &process{initial: initial, loadConfig: func() (*config, error) { return k.loadConfig(flags) }}
 	p.logger = slog.New(slog.NewJSONHandler(logOutput, &slog.HandlerOptions{Level: &p.logLevel}))
 	p.setCurrentConfig(initial)
+	p.hangups = make(chan os.Signal, 1)
+	signal.Notify(p.hangups, syscall.SIGHUP)
+	defer signal.Stop(p.hangups)
 	defer p.closeListeners()
 	return k.run(p, ctx)
 }
@@ -96,6 +102,8 @@ type process struct {
 	current         atomic.Pointer[config]
 	loadConfig      func() (*config, error)
 	hasReloadFailed atomic.Bool
+	// hangups receives SIGHUP, which would otherwise end a starting or draining node.
+	hangups chan os.Signal
 
 	logger   *slog.Logger
 	logLevel slog.LevelVar

@@ -3,9 +3,6 @@ package daemon
 import (
 	"context"
 	"errors"
-	"os"
-	"os/signal"
-	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -24,9 +21,6 @@ const (
 // reloadUntilStopped reloads the configuration periodically and on SIGHUP, until ctx ends or
 // failed closes. apply passes the reloadable values of the node's kind to the node.
 func (p *process) reloadUntilStopped(ctx context.Context, failed <-chan struct{}, apply func(*config) error) {
-	// The handler stays installed, because SIGHUP would otherwise end a draining node.
-	hangups := make(chan os.Signal, 1)
-	signal.Notify(hangups, syscall.SIGHUP)
 	ticks := time.Tick(reloadInterval)
 	errorLog := &rate.Sometimes{Interval: reloadErrorInterval}
 	for {
@@ -35,7 +29,7 @@ func (p *process) reloadUntilStopped(ctx context.Context, failed <-chan struct{}
 			return
 		case <-failed:
 			return
-		case <-hangups:
+		case <-p.hangups:
 		case <-ticks:
 		}
 		err := p.reloadConfig(apply)
