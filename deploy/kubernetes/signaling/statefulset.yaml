@@ -45,19 +45,21 @@ spec:
             - {name: mesh, containerPort: 7401}
             - {name: relay-control, containerPort: 7402}
             - {name: admin, containerPort: 7403}
-          # The admin listener answers once the log has been read.
+          # A pod becomes ready, and counts for the disruption budget, only once it has caught up.
+          # A restart cannot help while it waits for other pods, so the threshold is one day.
           startupProbe:
+            httpGet: {scheme: HTTPS, port: admin, path: /readyz}
+            periodSeconds: 2
+            failureThreshold: 43200
+          # Not /readyz: it fails on all pods while one shard has no leader, which would empty the Services.
+          readinessProbe:
             httpGet: {scheme: HTTPS, port: admin, path: /livez}
             periodSeconds: 2
-            failureThreshold: 150
+            timeoutSeconds: 2
           livenessProbe:
             httpGet: {scheme: HTTPS, port: admin, path: /livez}
             timeoutSeconds: 5
             failureThreshold: 6
-          readinessProbe:
-            httpGet: {scheme: HTTPS, port: admin, path: /readyz}
-            periodSeconds: 2
-            timeoutSeconds: 2
           lifecycle:
             # The load balancer must drop this pod before its peers are told to reconnect.
             preStop:
