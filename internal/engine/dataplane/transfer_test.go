@@ -252,3 +252,14 @@ func TestGoodputExcludesRetransmissionsAndDuplicates(t *testing.T) {
 		t.Errorf("goodput sums to %.0f bytes at the sender and %.0f at the receiver, expected %d", sendIntegral, receiveIntegral, size)
 	}
 }
+
+func TestPartlyReceivedChunkIsSavedFirstAfterARecovery(t *testing.T) {
+	s := newSimulation(t, 1)
+	session := s.startUpload(s.newRoute(linkConfig{capacity: 100 * kbps, queueSize: 100_000, delay: 300 * time.Millisecond}))
+	s.advanceUntil(time.Minute, func() bool { return session.getReceivedSize() > wire.ChunkSize/2 })
+	session.advanceEpoch()
+	s.advanceUntil(time.Minute, func() bool { return session.expert.savedSize > 0 })
+	if size, limit := session.getReceivedSize(), wire.ChunkSize*3/2; size > limit {
+		t.Errorf("the first chunk was saved after %d received bytes, expected at most %d", size, limit)
+	}
+}
