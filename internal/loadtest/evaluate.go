@@ -36,7 +36,10 @@ const (
 // stopPeers ends the load and records the scheduling lag in summary.
 func (c *coordinator) stopPeers(ctx context.Context, summary *history.Summary) error {
 	lags, err := callWorkers[netem.Lag](ctx, c.workers, "Stop")
-	for _, lag := range lags {
+	for index, lag := range lags {
+		if lag.P99 > maxSchedulingLag {
+			c.progress.Printf("worker %d lagged: p50 %s, p99 %s", index, lag.P50, lag.P99)
+		}
 		summary.SchedulingLagP99Ms = max(summary.SchedulingLagP99Ms, lag.P99.Seconds()*1000)
 		summary.SchedulingLagMaxMs = max(summary.SchedulingLagMaxMs, lag.Max.Seconds()*1000)
 		summary.GeneratorOverloaded = summary.GeneratorOverloaded || lag.P99 > maxSchedulingLag
