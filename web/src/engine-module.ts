@@ -1,6 +1,7 @@
 // The interface of the WebAssembly module. Its other half is internal/browser/wasm.
 
 import type { Remote } from "comlink";
+import type { IHasher } from "hash-wasm";
 import type { InstanceRecord } from "./storage/instance.js";
 import type { SessionStore } from "./storage/session-store.js";
 import type { Attempt, PathKind, Role, Settings, Statistics, Status, Transfer, VideoOptions } from "./types.js";
@@ -88,6 +89,7 @@ export interface EngineHost {
   closePath(pathId: number): void;
   sendDatagram(pathId: number, datagram: Uint8Array<ArrayBuffer>, isSegment: boolean): void;
   saveState(state: Uint8Array): void;
+  createHash(): Promise<IHasher>;
   /** Returns `data`, which a call to the store then moves instead of copying. */
   markForTransfer(data: Uint8Array<ArrayBuffer>): Uint8Array<ArrayBuffer>;
   /** Takes storage work whose end is an input of the engine. */

@@ -13,6 +13,7 @@ import (
 
 // file implements [store.File].
 type file struct {
+	store                 Store
 	data, digests, marker entry
 	info                  *wire.FileInfo
 	// epoch is the newest one accepted. The directory excludes other instances.
@@ -29,7 +30,7 @@ func (s Store) OpenFile(epoch wire.Epoch, id wire.TransferID, info *wire.FileInf
 	}
 	f := &file{
 		data: s.getEntry(id, dataSuffix), digests: s.getEntry(id, digestsSuffix), marker: s.getEntry(id, publishedSuffix),
-		info: info, epoch: epoch, chunkDigests: make([]byte, info.GetChunkCount()*sha256.Size),
+		store: s, info: info, epoch: epoch, chunkDigests: make([]byte, info.GetChunkCount()*sha256.Size),
 	}
 	if err := f.findDurableChunks(); err != nil {
 		return nil, nil, errors.Join(err, f.Close())
@@ -104,7 +105,8 @@ func (f *file) Sync() (wire.Ranges, error) {
 }
 
 func (f *file) Verify() error {
-	digest, err := copyAndHash(io.Discard, f.data, int64(f.info.Size))
+	size := int64(f.info.Size)
+	digest, err := f.store.copyAndHash(io.Discard, io.NewSectionReader(f.data, 0, size), size)
 	if err == nil && !bytes.Equal(digest, f.info.Digest) {
 		return store.ErrDigestMismatch
 	}

@@ -10,7 +10,6 @@
 package filestore
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +17,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/galewright/galewright/internal/store"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -46,7 +46,17 @@ type Directory interface {
 }
 
 // Store implements transferio.Store.
-type Store struct{ Directory Directory }
+type Store struct {
+	Directory Directory
+	// NewHash returns the SHA-256 with which whole files are hashed.
+	NewHash func() (Hash, error)
+}
+
+// Hash is the part of a [hash.Hash] that a Store uses.
+type Hash interface {
+	io.Writer
+	Sum(prefix []byte) []byte
+}
 
 // entry is one file of a Directory.
 type entry struct {
@@ -92,10 +102,10 @@ func ParseID(text string) (wire.TransferID, error) {
 	return wire.TransferID(id), nil
 }
 
-// ImportSource copies size bytes of content, so that a transfer outlives the page, and returns their SHA-256.
-func (s Store) ImportSource(id wire.TransferID, content io.ReaderAt, size int64) ([]byte, error) {
+// ImportSource copies content, so that a transfer outlives the page, and returns its SHA-256.
+func (s Store) ImportSource(id wire.TransferID, content io.Reader, size int64) ([]byte, error) {
 	source := s.getEntry(id, sourceSuffix)
-	digest, err := copyAndHash(io.NewOffsetWriter(source, 0), content, size)
+	digest, err := s.copyAndHash(io.NewOffsetWriter(source, 0), content, size)
 	if err == nil {
 		err = errors.Join(source.writeDurably(nil, 0), source.Close())
 	}
@@ -105,9 +115,15 @@ func (s Store) ImportSource(id wire.TransferID, content io.ReaderAt, size int64)
 	return digest, nil
 }
 
-func copyAndHash(destination io.Writer, content io.ReaderAt, size int64) ([]byte, error) {
-	hash := sha256.New()
-	_, err := io.CopyBuffer(io.MultiWriter(hash, destination), io.NewSectionReader(content, 0, size), make([]byte, min(size+1, copyBufferSize)))
+func (s Store) copyAndHash(destination io.Writer, content io.Reader, size int64) ([]byte, error) {
+	hash, err := s.NewHash()
+	if err != nil {
+		return nil, err
+	}
+	copiedSize, err := io.CopyBuffer(io.MultiWriter(hash, destination), content, make([]byte, min(size+1, copyBufferSize)))
+	if err == nil && copiedSize != size {
+		err = fmt.Errorf("%w: read %d of %d bytes", store.ErrDigestMismatch, copiedSize, size)
+	}
 	return hash.Sum(nil), err
 }
 

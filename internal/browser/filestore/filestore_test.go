@@ -57,7 +57,7 @@ func (d *memoryDirectory) ListNames() ([]string, error) {
 
 func newStore() (Store, *memoryDirectory) {
 	directory := &memoryDirectory{files: map[string][]byte{}}
-	return Store{directory}, directory
+	return Store{Directory: directory, NewHash: func() (Hash, error) { return sha256.New(), nil }}, directory
 }
 
 func expectError(t *testing.T, err, expected error) {

@@ -15,12 +15,27 @@ func (d directory) callStorage(method string, arguments ...any) error {
 	return err
 }
 
+// exchangeArray moves array to the storage worker and back, and copies the result to destination.
+func (d directory) exchangeArray(method, name string, offset int64, array js.Value, destination []byte) (int, error) {
+	returned, err := awaitPromise(d.storage.Call(method, name, offset, d.host.Call("markForTransfer", array)))
+	if err != nil {
+		return 0, err
+	}
+	defer releaseArray(returned)
+	return js.CopyBytesToGo(destination, returned), nil
+}
+
 func (d directory) ReadAt(name string, buffer []byte, offset int64) (int, error) {
-	return awaitBytes(buffer, d.storage.Call("readFile", name, offset, len(buffer)))
+	length, err := d.exchangeArray("readFile", name, offset, takeArray(len(buffer)), buffer)
+	if err == nil && length < len(buffer) {
+		err = io.EOF
+	}
+	return length, err
 }
 
 func (d directory) WriteAt(name string, data []byte, offset int64) error {
-	return d.callStorage("writeFile", name, offset, d.host.Call("markForTransfer", exportBytes(data)))
+	_, err := d.exchangeArray("writeFile", name, offset, takeFilledArray(data), nil)
+	return err
 }
 
 func (d directory) Flush(name string) error  { return d.callStorage("flushFile", name) }
@@ -33,25 +48,4 @@ func (d directory) ListNames() ([]string, error) {
 		return nil, err
 	}
 	return importStrings(names), nil
-}
-
-// blobReader is an io.ReaderAt on a JavaScript Blob.
-type blobReader struct{ blob js.Value }
-
-func (r blobReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	return awaitBytes(buffer, r.blob.Call("slice", offset, offset+int64(len(buffer))).Call("arrayBuffer"))
-}
-
-// awaitBytes fills buffer from a promise of an ArrayBuffer, and returns io.EOF if that is shorter.
-func awaitBytes(buffer []byte, promise js.Value) (int, error) {
-	content, err := awaitPromise(promise)
-	if err != nil {
-		return 0, err
-	}
-	length := js.CopyBytesToGo(buffer, uint8Array.New(content))
-	releaseBuffer(content)
-	if length < len(buffer) {
-		return length, io.EOF
-	}
-	return length, nil
 }

@@ -129,7 +129,3 @@ func importStrings(array js.Value) []string {
 	}
 	return values
 }
-
-// releaseBuffer frees an ArrayBuffer by detaching it. Go's collector cannot see the
-// size of a JavaScript value, so a copy loop would otherwise retain a whole file.
-func releaseBuffer(buffer js.Value) { buffer.Call("transfer", 0) }

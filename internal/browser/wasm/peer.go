@@ -33,7 +33,8 @@ type peer struct {
 }
 
 func newPeer(config, host, storage js.Value) (*peer, error) {
-	p := &peer{host: host, files: filestore.Store{Directory: directory{host, storage}}}
+	p := &peer{host: host}
+	p.files = filestore.Store{Directory: directory{host, storage}, NewHash: p.createHash}
 	sources, err := p.files.ListSources()
 	if err != nil {
 		return nil, err
@@ -126,7 +127,7 @@ func (p *peer) sendFile(file js.Value) (string, error) {
 		return "", err
 	}
 	id := wire.TransferID(generateID())
-	if info.Digest, err = p.files.ImportSource(id, blobReader{file}, int64(info.Size)); err != nil {
+	if info.Digest, err = p.files.ImportSource(id, newBlobReader(file), int64(info.Size)); err != nil {
 		return "", fmt.Errorf("copy %q to browser storage: %w", info.Name, err)
 	}
 	engineMutex.Lock()

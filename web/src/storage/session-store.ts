@@ -34,19 +34,18 @@ export class SessionStore {
     return this.instance.saveState(state);
   }
 
-  async readFile(name: string, offset: number, length: number): Promise<ArrayBuffer> {
-    const buffer = new ArrayBuffer(length);
-    const content = buffer.transfer((await this.openFile(name, false)).read(buffer, { at: offset }));
-    return transfer(content, [content]);
+  /** Returns the filled part of `data`. Like writeFile, it moves the buffer back to the caller for reuse. */
+  async readFile(name: string, offset: number, data: Uint8Array<ArrayBuffer>): Promise<Uint8Array> {
+    const readSize = (await this.openFile(name, false)).read(data, { at: offset });
+    return transfer(data.subarray(0, readSize), [data.buffer]);
   }
 
-  async writeFile(name: string, offset: number, data: Uint8Array<ArrayBuffer>): Promise<void> {
+  async writeFile(name: string, offset: number, data: Uint8Array<ArrayBuffer>): Promise<Uint8Array> {
     const writtenSize = (await this.openFile(name, true)).write(data, { at: offset });
     if (writtenSize !== data.length) {
       throw new Error(`wrote ${writtenSize} of ${data.length} bytes to ${name}`);
     }
-    // Detaching frees the buffer without waiting for the collector.
-    data.buffer.transfer(0);
+    return transfer(data, [data.buffer]);
   }
 
   async flushFile(name: string): Promise<void> {

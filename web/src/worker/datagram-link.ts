@@ -24,6 +24,15 @@ function isOpen(channel: Channel): boolean {
   return channel.readyState === "open";
 }
 
+function sendDatagram(channel: Channel, datagram: Uint8Array<ArrayBuffer>): void {
+  try {
+    channel.send(datagram);
+  } catch (error: unknown) {
+    // A channel can close before its readyState says so. The engine treats the datagram as lost.
+    if (!(error instanceof DOMException)) throw error;
+  }
+}
+
 /** Sends the datagrams of one path: control on its main channel, and segments on its stripes if any is open. */
 export class DatagramLink {
   private readonly stripes: Channel[] = [];
@@ -47,7 +56,7 @@ export class DatagramLink {
 
   sendControl(datagram: Uint8Array<ArrayBuffer>): void {
     if (isOpen(this.main) && this.main.bufferedAmount <= CONTROL_BUFFER_SIZE) {
-      this.main.send(datagram);
+      sendDatagram(this.main, datagram);
     }
   }
 
@@ -71,7 +80,7 @@ export class DatagramLink {
       while (isOpen(channel) && channel.bufferedAmount <= channel.bufferedAmountLowThreshold) {
         const segment = this.segments.shift();
         if (!segment) return;
-        channel.send(segment.datagram);
+        sendDatagram(channel, segment.datagram);
       }
     }
   }

@@ -1,4 +1,5 @@
 import { transfer, type Remote } from "comlink";
+import { createSHA256, type IHasher } from "hash-wasm";
 import type { Engine, EngineHost, PageApi } from "../engine-module.js";
 import { DatagramLink } from "./datagram-link.js";
 import type { StateWriter } from "./state-writer.js";
@@ -63,17 +64,17 @@ export class WorkerHost implements EngineHost {
 
   sendDatagram(pathId: number, datagram: Uint8Array<ArrayBuffer>, isSegment: boolean): void {
     const link = this.links.get(pathId);
-    try {
-      if (isSegment) link?.sendSegment(datagram);
-      else link?.sendControl(datagram);
-    } catch (error: unknown) {
-      // A channel can close before its readyState says so. The engine treats the datagram as lost.
-      if (!(error instanceof DOMException)) throw error;
-    }
+    if (isSegment) link?.sendSegment(datagram);
+    else link?.sendControl(datagram);
   }
 
   saveState(state: Uint8Array): void {
     this.stateWriter.saveState(state);
+  }
+
+  /** WebCrypto cannot hash incrementally. */
+  createHash(): Promise<IHasher> {
+    return createSHA256();
   }
 
   markForTransfer(data: Uint8Array<ArrayBuffer>): Uint8Array<ArrayBuffer> {
@@ -89,9 +90,9 @@ export class WorkerHost implements EngineHost {
   }
 
   engineStopped(): void {
-    void Promise.allSettled([...this.operations, this.stateWriter.waitUntilStored()]).then((): Promise<void> =>
-      this.page.engineStopped(),
-    );
+    // The page terminates this worker, so the replies to calls that waited for storage must leave first.
+    const notifyPage = (): void => void setTimeout((): void => void this.page.engineStopped());
+    void Promise.allSettled([...this.operations, this.stateWriter.waitUntilStored()]).then(notifyPage);
   }
 
   private receiveDatagrams(pathId: number, channel: RTCDataChannel): void {

@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { startCall } from "../support/call.js";
 import { Environment } from "../support/environment.js";
-import { FAULTS, measureFreeze, waitForFreshVideo, type Fault } from "../support/faults.js";
+import { buildBlackout, FAULTS, measureFreeze, waitForFreshVideo, type Fault } from "../support/faults.js";
 import { CELLULAR } from "../support/network.js";
 import { TimeoutError } from "../support/process.js";
 import { PlainCall } from "./plain-call.js";
@@ -27,7 +27,7 @@ function measureClient(fault: Fault, client: "galewright" | "plain"): Promise<st
 
 /** Prints the excess freeze of each fault whose name contains `filter`. */
 export async function compareFreezes(filter: string = ""): Promise<void> {
-  for (const fault of FAULTS) {
+  for (const fault of [buildBlackout(8), ...FAULTS]) {
     // The plain page has no signaling node to lose.
     if (!fault.name.includes(filter) || fault.name.includes("signaling")) continue;
     console.log(

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import type { Probe } from "../pages/probe.js";
-import { readProbe, startCall, waitUntilHealthy } from "../support/call.js";
+import { CallPage, readProbe, startCall, waitUntilHealthy } from "../support/call.js";
 import { Environment } from "../support/environment.js";
 import { FAULTS, measureFreeze, waitForFreshVideo } from "../support/faults.js";
 
@@ -28,3 +28,11 @@ for (const fault of FAULTS) {
       assert.ok(detectionMs <= DETECTION_LIMIT_MS, `recovery started after ${detectionMs} ms`);
     }));
 }
+
+test("a field peer whose network blocks UDP joins through the relay", (): Promise<void> =>
+  Environment.run(async (environment: Environment): Promise<void> => {
+    environment.network.dropPackets("meta l4proto udp");
+    const [field, expert] = await Promise.all([CallPage.open(environment, "field"), CallPage.open(environment, "expert")]);
+    await waitUntilHealthy({ field, expert }, "relay");
+    await waitForFreshVideo(expert.page);
+  }));

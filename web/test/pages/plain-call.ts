@@ -35,10 +35,13 @@ class PlainCall {
     dispatchEvent(new Event("DOMContentLoaded"));
     connection.ontrack = (event: RTCTrackEvent): void => void (video.srcObject = event.streams[0] ?? null);
     if (role === "expert") return;
-    connection.onnegotiationneeded = (): void => void this.sendDescription();
     connection.onconnectionstatechange = (): void => {
-      if (["disconnected", "failed"].includes(connection.connectionState)) connection.restartIce();
+      if (!["disconnected", "failed"].includes(connection.connectionState)) return;
+      console.log(`restarting ICE: ${connection.connectionState}`);
+      connection.restartIce();
     };
+    await this.sendDescription();
+    connection.onnegotiationneeded = (): void => void this.sendDescription();
   }
 
   async receiveSignal(signal: string): Promise<void> {

@@ -43,7 +43,7 @@ export class Cluster {
         GALEWRIGHT_PATH,
         "relay",
         "--id=relay-1",
-        "--insecure-control",
+        "--insecure-nodes",
         `--listen=${SERVER_ADDRESS}:3478`,
         "--trusted-network=10.0.0.0/8",
       ],

@@ -71,7 +71,7 @@ export class Environment {
     this.browsers.set(role, browser);
     const page = await (await browser).newPage();
     page.on("console", (message: ConsoleMessage): void => this.appendLog(role, message.text()));
-    page.on("pageerror", (error: Error): void => this.appendLog(role, `uncaught ${error.stack ?? error.message}`));
+    page.on("pageerror", (error: Error): void => this.appendLog(role, `uncaught ${error.message}`));
     await page.goto(url);
     return page;
   }

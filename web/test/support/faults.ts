@@ -19,10 +19,17 @@ export interface Fault {
 
 const LARGE_UDP = "meta l4proto udp meta length > 300";
 
+export function buildBlackout(seconds: number): Fault {
+  return {
+    name: `blackout of ${seconds} s`,
+    outageMs: 1000 * seconds,
+    inject: ({ network }: Environment): void => network.dropPackets(),
+  };
+}
+
 export const FAULTS: Fault[] = [
-  { name: "blackout of 3 s", outageMs: 3000, inject: ({ network }: Environment): void => network.dropPackets() },
-  { name: "blackout of 8 s", outageMs: 8000, inject: ({ network }: Environment): void => network.dropPackets() },
-  { name: "blackout of 20 s", outageMs: 20_000, inject: ({ network }: Environment): void => network.dropPackets() },
+  buildBlackout(3),
+  buildBlackout(20),
   {
     name: "large packets dropped",
     remainingPath: "relay",
