@@ -61,7 +61,6 @@ func load(fs vfs.FS, path string, logger *slog.Logger) (*Store, *raftlog.Disk, e
 			logger.Error("a log file is corrupt; a restart copies the log from peers", "path", info.Path)
 		}},
 	}
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	database, err := pebble.Open(path, options)
 	if err != nil {
 		return nil, nil, classifyError(path, err)
