@@ -32,3 +32,6 @@ leader's last message one delay late, and its pre-vote takes another.
   on a busy machine, the slowest write took 2,307 ms. Limiting a node to one snapshot per 100 ms cut that to 270 ms.
 - **Leader discovery.** Every node announces its leaderships to all members with each heartbeat and at each change. That
   is quadratic in nodes, but shares packets with the heartbeats and doubles as the failure detector.
+
+With real processes at 40,000 writes/s on eight idle cores, three runs of 72 leader losses by SIGKILL had medians of
+189-192 ms and maxima of 353, 271 and 311 ms.

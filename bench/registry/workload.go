@@ -70,7 +70,7 @@ func (w *workload) runPaced(ctx context.Context) ([]sample, error) {
 	start := w.getTime()
 	return w.runRequests(len(w.keys)/2, func(index int) (sample, bool) {
 		scheduled := start + time.Duration(index)*time.Second/time.Duration(*pacedRate)
-		if w.getTime() < scheduled {
+		if w.getTime() < scheduled && ctx.Err() == nil {
 			time.Sleep(max(scheduled-w.getTime(), time.Millisecond))
 		}
 		return w.newRequest(ctx, scheduled)

@@ -1,0 +1,37 @@
+# Registry throughput
+
+## Problem
+
+The target is ten times the durable compare-and-swap rate of a 3-member etcd on equal cores, with five replicas, and a
+p99 under 25 ms at 40,000 writes/s. Prototypes with a trivial state machine and no snapshots, on eight busy cores, gave:
+
+| System | Writes/s | Why not, or why |
+|---|---|---|
+| etcd 3.7.4, 3 members | 19,300 | Below the peak load |
+| hashicorp/raft, 1 group of 3 | 353,000 | Slower failover; hard to fence |
+| etcd's library, 1 group of 3 | 207,000 | Does not grow with nodes; a restart blocks while a node is down |
+| etcd's library, 24 groups of 5 (chosen) | 202,000 | 10.5 times etcd |
+
+## The real system
+
+`bench/registry` runs five node processes and the generator on eight otherwise idle cores: 24 shards, 40,000 sessions
+with Zipf popularity, one `BeginAttempt` a write, every resulting epoch checked. Three alternating runs of 15 s:
+
+| Build | Thousand writes/s, 4,000 in flight | Node CPU µs/write | p99 ms at 40,000/s |
+|---|---|---|---|
+| etcd 3.7.4 | 29.0, 30.7, 29.3 | 177-190 | Cannot reach it |
+| Attempt history as messages (867227e) | 125, 157, 145 | 39-49 | 57, 51, 58 |
+| Attempt history encoded (804ca02, chosen) | 193, 204, 168 | 29-35 | 15.5, 16.6, 18.2 |
+| The same without Pebble's compression (fa59d8d) | 190, 210, 182 | 28-32 | 16.0, 14.9, 17.9 |
+
+We expected Raft, the mesh or the disk to dominate. The profile of the first build showed 36% in the registry's `Apply`,
+28% in garbage collection and 5% in snapshots. Half of the heap was the 32 attempts that each session keeps for
+inspection. Keeping all but the newest as bytes removed most pointers and turned their snapshot into a copy. Compression
+made no difference beyond the noise, so it stays on.
+
+## What remains
+
+The ratio is 6.6, not 10. The prototype hid that every write runs the state machine five times, with cache misses on a
+large heap. Ten times etcd on these cores allows about 20 µs a write over all five replicas; the first profile put `Apply`
+alone near that. The disk is no limit: it takes 1.1 million such records a second in 1 MiB syncs. The next steps, both
+untried, are decoding commands without allocation (about eight objects each now) and a flat session layout.
