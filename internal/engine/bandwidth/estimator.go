@@ -106,6 +106,7 @@ type Estimator struct {
 	delay                       delayFilter
 	delivery                    deliveryMeter
 	loss                        lossClassifier
+	overflow                    overflowDetector
 
 	meanDeliveryRate float64
 	// drainStartRate is the delivery rate when the queueing delay passed the
@@ -175,6 +176,9 @@ func (e *Estimator) ReportReceived(now time.Duration, report Report) {
 	if !followsOutage {
 		counts := lossCounter{float64(report.PacketCount), float64(report.LostPacketCount)}
 		e.respondToLoss(e.loss.addReport(now, counts, newest.SentAt), deliveryRate)
+		if isRelayed := e.maxRate < unlimitedRate; isRelayed {
+			e.depthScale = min(max(e.depthScale*e.overflow.addReport(counts, e.delay.queueDelay), minDepthScale), 1)
+		}
 	}
 	e.respondToDelay(now, elapsed, deliveryRate)
 }
