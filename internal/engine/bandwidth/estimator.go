@@ -230,8 +230,10 @@ func (e *Estimator) drainQueue(now time.Duration, deliveryRate float64) {
 	}
 	loopDelay := e.flight.getLoopDelay()
 	e.setRate(deliveryRate * max(1-divideDurations(e.delay.queueDelay, loopDelay), minDrainGain))
-	// A delay above the round trip is no queue: one peer's clock has stopped in a sleep.
-	e.delay.checkDrain(now, loopDelay, e.delay.queueDelay > e.flight.roundTrip || !e.loss.isTesting() && e.rate <= max(e.drainStartRate*rebaseRateShare, minRate))
+	// A delay that the round trip lacks is no queue: one peer's clock has stopped in a
+	// sleep, or the initial queue was in the reverse direction.
+	isBaseWrong := e.delay.queueDelay > e.flight.roundTrip-e.flight.probedRoundTrip+flatDelayRange
+	e.delay.checkDrain(now, loopDelay, isBaseWrong || !e.loss.isTesting() && e.rate <= max(e.drainStartRate*rebaseRateShare, minRate))
 }
 
 // endDrain undoes the drain if the backlog passed faster than it was sent: the link or
