@@ -154,8 +154,11 @@ their rates until 45% was dropped. With grants in the model, over 20 s and (60 s
 | A fair-share cap in the grant | 5.3% (2.5%) |
 | And drain on any loss beside a queue of 20 ms | 4.7% |
 | And shrink the threshold by the loss that coincides with a queue | 4.0% |
-| And start with the slowest growth if the grant shows no headroom (chosen) | 0.37% (0.86%) |
-| The last two together | 0.28% (0.50%); not kept, because it affects every relayed path and costs 8% of video rate |
+| And start with the slowest growth if the grant shows no headroom | 0.37% (0.86%) |
+| The last two together (chosen) | 0.43% (0.43%) |
 | A relay queue of 250 ms, without grants | 0%; rejected, because the scenario format defines 50 ms |
 
-A newcomer on a full relay now grows by about 7% a second.
+A newcomer on a full relay now grows by about 7% a second. The model suggested that this was enough, but
+`scenarios/relays-nearly-full.yaml` at 400 sessions still dropped about 1.5% on two seeds. Shrinking the threshold by 3% per
+excess loss gave 1.2 and 1.1%, and by 10% (chosen) 1.1 and 0.8%. These runs had 75-100 ms of generator lag. On relayed
+paths with an idle relay the rule costs at most 3 points of goodput.

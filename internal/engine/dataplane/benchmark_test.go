@@ -402,42 +402,44 @@ func BenchmarkChange(b *testing.B) {
 	runSeeds(b, "blackout-geo", func(s *simulation) metrics { return measureBlackouts(s, geoLink, 100) })
 }
 
-// BenchmarkRelay moves 50 sessions within 2 s onto a relay that the video of 50
+// measureFullRelay moves 50 sessions within 2 s onto a relay that the video of 50
 // others fills to 80%. Their grants are those of a full relay, and one session in four sends a file.
-func BenchmarkRelay(b *testing.B) {
-	runSeeds(b, "100M-queue50ms", func(s *simulation) metrics {
-		const duration = 60 * time.Second
-		relay := s.newRoute(linkConfig{capacity: 100 * mbps, queueSize: 625_000})
-		addSessions := func(startRate, maxRate wire.Bitrate) (cameras []*camera) {
-			for index := range 50 {
-				start := s.newSession
-				if index%4 == 0 {
-					start = s.startUpload
-				}
-				access := s.newRoute(leoLink)
-				access.up.next = relay.up
-				session := start(access)
-				session.startRate, session.maxRate = startRate, maxRate
-				session.restartPath()
-				cameras = append(cameras, session.startCamera())
-				s.advanceTime(40 * time.Millisecond)
+func measureFullRelay(s *simulation) metrics {
+	const duration = time.Minute
+	relay := s.newRoute(linkConfig{capacity: 100 * mbps, queueSize: 625_000})
+	addSessions := func(startRate, maxRate wire.Bitrate) (cameras []*camera) {
+		for index := range 50 {
+			start := s.newSession
+			if index%4 == 0 {
+				start = s.startUpload
 			}
-			return cameras
+			access := s.newRoute(leoLink)
+			access.up.next = relay.up
+			session := start(access)
+			session.startRate, session.maxRate = startRate, maxRate
+			session.restartPath()
+			cameras = append(cameras, session.startCamera())
+			s.advanceTime(40 * time.Millisecond)
 		}
-		residents := addSessions(1*mbps, 10*mbps)
-		s.advanceTime(10 * time.Second)
-		for _, camera := range residents {
-			camera.videoTotals, relay.up.packetCount, relay.up.overflowCount = videoTotals{}, 0, 0
-		}
-		addSessions(400*kbps, 1400*kbps)
-		s.advanceTime(duration - 2*time.Second)
-		result := metrics{"%overflow": relay.up.getOverflowPercent(), "%fresh-min": 100}
-		for _, camera := range residents {
-			result["%fresh-min"] = min(result["%fresh-min"], camera.getFreshPercent())
-			result["video-kbps"] += computeRate(camera.freshSize/len(residents), duration) / 1000
-		}
-		return result
-	})
+		return cameras
+	}
+	residents := addSessions(1*mbps, 10*mbps)
+	s.advanceTime(10 * time.Second)
+	for _, camera := range residents {
+		camera.videoTotals, relay.up.packetCount, relay.up.overflowCount = videoTotals{}, 0, 0
+	}
+	addSessions(400*kbps, 1400*kbps)
+	s.advanceTime(duration - 2*time.Second)
+	result := metrics{"%overflow": relay.up.getOverflowPercent(), "%fresh-min": 100}
+	for _, camera := range residents {
+		result["%fresh-min"] = min(result["%fresh-min"], camera.getFreshPercent())
+		result["video-kbps"] += computeRate(camera.freshSize/len(residents), duration) / 1000
+	}
+	return result
+}
+
+func BenchmarkRelay(b *testing.B) {
+	runSeeds(b, "100M-queue50ms", measureFullRelay)
 }
 
 // measureSmallFiles sends files of 50 kB at 10 Mbit/s and a round trip of 600 ms.
