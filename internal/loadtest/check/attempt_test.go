@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/galewright/galewright/internal/loadtest/history"
@@ -154,6 +155,13 @@ func TestFencing(t *testing.T) {
 			recoverByWait(b)
 			b.AddTraffic(0, 11.88, expert, history.Flow{Epoch: 1, Kind: history.Frames})
 			b.AddTraffic(11.89, 20, expert, history.Flow{Sent: true, Epoch: 2, Kind: history.Heartbeats})
+		}},
+		{"old frame queued behind the one in the decoder", "decoded a frame under epoch 1", func(b *builder) {
+			recoverByWait(b)
+			b.AddTraffic(0, 11.88, expert, history.Flow{Epoch: 1, Kind: history.Frames})
+			b.AddTraffic(11.89, 20, expert, history.Flow{Sent: true, Epoch: 2, Kind: history.Heartbeats})
+			firstNew := slices.IndexFunc(b.Decodes, func(frame history.DecodedFrame) bool { return frame.GetEpoch() == 2 })
+			b.Decodes = slices.Insert(b.Decodes, firstNew, b.Decodes[firstNew-1])
 		}},
 		{"old frame arrives just after the new epoch", "decoded a frame under epoch 1", func(b *builder) {
 			recoverByWait(b)

@@ -20,8 +20,8 @@ type epochUse struct {
 // checkFencing requires that no peer and no stored file uses an epoch after a newer one.
 func (c *checker) checkFencing() {
 	for instance := range c.Instances {
-		// The decoder runs behind the fence: a frame that passed it just before a new
-		// epoch is decoded just after. Among themselves, decodes get no such allowance.
+		// The one frame that is inside the decoder when a new epoch is adopted is
+		// decoded just after it. Among themselves, decodes get no such allowance.
 		for _, uses := range [][]epochUse{append(c.listSends(instance), c.listDecodes(instance, observationDelay)...), c.listDecodes(instance, 0)} {
 			if older, newer, found := findEpochRegression(uses); found {
 				c.reportf(older.latest, "%s %s under epoch %d after it %s under epoch %d at %s",
@@ -60,7 +60,12 @@ func (c *checker) listDecodes(index int, delay time.Duration) []epochUse {
 				continue
 			}
 			if instant := frame.GetDecodeTime(); instance.Measured.Start <= instant && instant < instance.Measured.End {
-				uses = append(uses, epochUse{c.findEarliestArrival(index, frame, delay), instant + frameTimeError, frame.GetEpoch(), "decoded a frame"})
+				fencedAt := c.findEarliestArrival(index, frame, delay)
+				if position > 0 {
+					// A frame passes the fence only after the previous one has left the decoder.
+					fencedAt = max(fencedAt, c.Decodes[position-1].GetDecodeTime())
+				}
+				uses = append(uses, epochUse{fencedAt, instant + frameTimeError, frame.GetEpoch(), "decoded a frame"})
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/clock"
@@ -48,14 +49,20 @@ func (c *checker) findBindingTimes(chosen choice, role wire.Role) (on, off analy
 			mayBeLost = mayBeLost.Union(interval.New(c.Instances[action.Instance].Measured.End, clock.Never))
 		}
 	}
-	for _, instance := range c.Instances {
-		// A new instance learns the other user's choices from the registry.
-		if instance.Role == role && role != chosen.user {
+	for index, instance := range c.Instances {
+		// A new instance learns the other user's choices from the registry, and must send nothing before.
+		if instance.Role == role && role != chosen.user && !c.hasSentPayload(index, instance.FirstUpdateAt) {
 			transitions = append(transitions, analysis.Period{Start: instance.Measured.Start, End: min(instance.FirstUpdateAt+observationDelay, instance.Measured.End)})
 		}
 	}
 	undecided := interval.Merge(transitions).Union(mayBeLost)
 	return on.Subtract(undecided), allTimes.Subtract(on).Subtract(undecided)
+}
+
+func (c *checker) hasSentPayload(instance int, deadline time.Duration) bool {
+	return slices.ContainsFunc(c.Traffic, func(traffic history.Traffic) bool {
+		return traffic.Instance == instance && traffic.Sent && traffic.At < deadline && (traffic.Kind == history.Frames || traffic.Kind == history.Segments)
+	})
 }
 
 func (c *checker) findBindingDeadline(action history.Action, role wire.Role) time.Duration {

@@ -53,6 +53,12 @@ func TestSettings(t *testing.T) {
 			pauseVideo(b, 50, 50.1)
 			sendFromField(b, history.Frames, 20, 20)
 		}},
+		{"restarted peer sends before it learns of a pause", "field#2 sends frames", func(b *builder) {
+			b.AddAction(5, expert, scenario.PauseVideo, 0)
+			b.AddSettings(5, expert, history.Settings{LocalVideoPaused: true})
+			b.AddSettings(6, field, history.Settings{RemoteVideoPaused: true})
+			b.AddTraffic(51, 52, b.StartInstance(50, wire.Role_FIELD), history.Flow{Sent: true, Epoch: 1, Kind: history.Frames})
+		}},
 		{"other peer outlasts a leave", "expert#1 is HEALTHY although a user has left", func(b *builder) {
 			b.AddAction(10, field, scenario.Leave, 0)
 			b.AddStatus(10, field, wire.Status_ENDED, 1)

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/loadtest/history"
-	"github.com/galewright/galewright/internal/loadtest/scenario"
 	"github.com/galewright/galewright/internal/loadtest/history/historytest"
+	"github.com/galewright/galewright/internal/loadtest/scenario"
 	"github.com/galewright/galewright/internal/wire"
 )
 
