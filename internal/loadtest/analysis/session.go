@@ -39,6 +39,9 @@ type Session struct {
 	Connected, Enabled, Usable Times
 	// FreshFrames is ordered by decode time, and so by capture time.
 	FreshFrames []history.DecodedFrame
+	// UnmeasuredFreshFrames count in no metric, but they justify what the field peer
+	// and the registry report before a second expert instance has taken over.
+	UnmeasuredFreshFrames []history.DecodedFrame
 	// Gaps are the periods of at least 1 s of enabled time without a fresh frame.
 	Gaps   []Period
 	Stalls []Stall
@@ -72,7 +75,7 @@ func Analyze(run *history.Run, recorded *history.Session) (*Session, error) {
 	s.deriveAttempts()
 	s.deriveInstances()
 	s.deriveAvailability()
-	s.deriveFreshFrames()
+	s.FreshFrames, s.UnmeasuredFreshFrames = s.selectFreshFrames(s.Decodes), s.selectFreshFrames(s.UnmeasuredDecodes)
 	s.deriveStalls()
 	s.deriveFiles()
 	return s, nil

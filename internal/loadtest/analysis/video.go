@@ -41,15 +41,16 @@ func (s *Session) GetFrameDelay(frame history.DecodedFrame) time.Duration {
 	return frame.GetDecodeTime() - frame.GetCaptureTime() - s.FindRoute(frame.GetDecodeTime()).RTT/2
 }
 
-func (s *Session) deriveFreshFrames() {
-	s.FreshFrames = make([]history.DecodedFrame, 0, len(s.Decodes))
+func (s *Session) selectFreshFrames(decodes []history.DecodedFrame) []history.DecodedFrame {
+	fresh := make([]history.DecodedFrame, 0, len(decodes))
 	newestCapture := -clock.Never
-	for _, frame := range s.Decodes {
+	for _, frame := range decodes {
 		if frame.GetCaptureTime() > newestCapture && s.GetFrameDelay(frame) <= freshnessLimit {
-			s.FreshFrames = append(s.FreshFrames, frame)
+			fresh = append(fresh, frame)
 		}
 		newestCapture = max(newestCapture, frame.GetCaptureTime())
 	}
+	return fresh
 }
 
 func (s *Session) deriveStalls() {

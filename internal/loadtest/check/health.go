@@ -54,9 +54,10 @@ func (c *checker) requiresFrame(attempt analysis.Attempt) bool {
 }
 
 func (c *checker) hasFreshFrame(epoch wire.Epoch, deadline time.Duration) bool {
-	return slices.ContainsFunc(c.FreshFrames, func(frame history.DecodedFrame) bool {
+	isEvidence := func(frame history.DecodedFrame) bool {
 		return frame.GetEpoch() == epoch && frame.GetDecodeTime() <= deadline
-	})
+	}
+	return slices.ContainsFunc(c.FreshFrames, isEvidence) || slices.ContainsFunc(c.UnmeasuredFreshFrames, isEvidence)
 }
 
 func (c *checker) hasAcknowledgement(epoch wire.Epoch, deadline time.Duration) bool {
@@ -78,6 +79,9 @@ func (c *checker) checkStallStatuses() {
 	for index, instance := range c.Instances {
 		healthy, degraded := c.FindStatusTimes(index, wire.Status_HEALTHY), c.FindStatusTimes(index, wire.Status_DEGRADED)
 		informed := instance.Running.Subtract(c.findRemotePauseTimes(index))
+		if instance.Role == wire.Role_FIELD {
+			informed = informed.Subtract(c.findUnmeasuredFrameTimes())
+		}
 		for _, gap := range c.Gaps {
 			c.reportTimesf(index, c.findOverdueTimes(instance.Role, informed, gap, recoveryDeadline).Intersect(healthy),
 				"is healthy, with no fresh frame from %s to %s", formatInstant(gap.Start), formatInstant(gap.End))
@@ -85,6 +89,16 @@ func (c *checker) checkStallStatuses() {
 				"is not degraded, with no fresh frame from %s to %s", formatInstant(gap.Start), formatInstant(gap.End))
 		}
 	}
+}
+
+// findUnmeasuredFrameTimes returns when an older expert instance decoded a fresh frame,
+// which restarts the field peer's deadlines like any other.
+func (c *checker) findUnmeasuredFrameTimes() analysis.Times {
+	periods := make([]analysis.Period, len(c.UnmeasuredFreshFrames))
+	for index, frame := range c.UnmeasuredFreshFrames {
+		periods[index] = analysis.Period{Start: frame.GetDecodeTime(), End: frame.GetDecodeTime() + 1}
+	}
+	return interval.Merge(periods)
 }
 
 // findOverdueTimes returns the part of gap after a deadline that restarts with each running period.

@@ -2,6 +2,7 @@ package check_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/galewright/galewright/internal/loadtest/history"
 	"github.com/galewright/galewright/internal/loadtest/scenario"
@@ -63,7 +64,19 @@ func TestStallStatuses(t *testing.T) {
 		}
 	}
 	onTime := [2]float64{12, 25}
+	// openSecondExpert starts a second instance at 10 s, while the first decodes one more frame at 11.5 s.
+	openSecondExpert := func(frameAge time.Duration, fieldRecoveringAt float64) func(*builder) {
+		return func(b *builder) {
+			const decodedAt = 11500 * time.Millisecond
+			freezeVideo(b, [2]float64{fieldRecoveringAt, 25}, onTime)
+			b.AddStatus(25, b.StartInstance(10, wire.Role_EXPERT), wire.Status_DEGRADED, 1)
+			b.UnmeasuredDecodes = append(b.UnmeasuredDecodes, history.NewDecodedFrame(decodedAt-frameAge, decodedAt, 0, 1))
+		}
+	}
 	runCases(t, 5, []historyCase{
+		{"older expert still decodes", "", openSecondExpert(0, 13.6)},
+		{"older expert has stopped decoding", "field#1 is healthy", openSecondExpert(0, 13.61)},
+		{"older expert decodes a stale frame", "field#1 is healthy", openSecondExpert(2*time.Second, 13.6)},
 		{"at the deadlines", "", func(b *builder) { freezeVideo(b, [2]float64{12.1, 25.1}, onTime) }},
 		{"gap of 2 s", "", func(b *builder) { b.DropFrames(10, 12) }},
 		{"expert recovering late", "expert#1 is healthy", func(b *builder) { freezeVideo(b, onTime, [2]float64{12.01, 25}) }},

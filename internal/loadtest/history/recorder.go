@@ -107,9 +107,11 @@ func (r *Recorder) Finish(timeZero time.Duration, description Description) *Sess
 	for index := range session.CapturesMs {
 		session.CapturesMs[index] += offsetMs
 	}
-	for index := range session.Decodes {
-		session.Decodes[index][0] += offsetMs
-		session.Decodes[index][1] += offsetMs
+	for _, frames := range [][]DecodedFrame{session.Decodes, session.UnmeasuredDecodes} {
+		for index := range frames {
+			frames[index][0] += offsetMs
+			frames[index][1] += offsetMs
+		}
 	}
 	return &session
 }
@@ -141,6 +143,13 @@ func (i *Instance) RecordCapture(capturedAt time.Duration) {
 func (i *Instance) RecordDecode(capturedAt time.Duration, nominalBytes int, epoch wire.Epoch) {
 	i.updateSession(func(s *Session, stamp Stamp) {
 		s.Decodes = append(s.Decodes, NewDecodedFrame(capturedAt, stamp.At, nominalBytes, epoch))
+	})
+}
+
+// RecordUnmeasuredDecode is RecordDecode at an instance that is not the newest.
+func (i *Instance) RecordUnmeasuredDecode(capturedAt time.Duration, epoch wire.Epoch) {
+	i.updateSession(func(s *Session, stamp Stamp) {
+		s.UnmeasuredDecodes = append(s.UnmeasuredDecodes, NewDecodedFrame(capturedAt, stamp.At, 0, epoch))
 	})
 }
 

@@ -31,6 +31,8 @@ type Session struct {
 	// CapturesMs has the time of each captured frame, in milliseconds.
 	CapturesMs []int32        `json:"captures_ms,omitempty"`
 	Decodes    []DecodedFrame `json:"decodes,omitempty"`
+	// UnmeasuredDecodes are those of an expert instance that runs beside a newer one.
+	UnmeasuredDecodes []DecodedFrame `json:"unmeasured_decodes,omitempty"`
 }
 
 // Description is what the generator adds to a session's records after the run.

@@ -116,5 +116,7 @@ func (i *instance) frameDecoded(capturedAt time.Duration, frame client.Frame) {
 	if i.isNewest() {
 		i.record.RecordDecode(capturedAt, len(frame.Payload)+frame.ElidedSize, frame.Epoch)
 		i.peer.session.decoded.Store(true)
+	} else if i.ctx.Err() == nil {
+		i.record.RecordUnmeasuredDecode(capturedAt, frame.Epoch)
 	}
 }
