@@ -2,13 +2,9 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
-	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -18,45 +14,38 @@ import (
 
 // apiFlags select a cluster's API and the key for it.
 type apiFlags struct {
-	flags                pflag.FlagSet
-	urls                 []string
-	key, keyFile, caFile string
+	flags  pflag.FlagSet
+	urls   []string
+	caFile string
 }
 
 func (f *apiFlags) addFlags(flags *pflag.FlagSet) {
 	f.flags.StringSliceVar(&f.urls, "admin-url", nil, "`URLs` of signaling nodes' admin listeners, tried in turn (GALEWRIGHT_ADMIN_URL)")
-	f.flags.StringVar(&f.key, "api-key", "", "API `KEY` (GALEWRIGHT_API_KEY)")
-	f.flags.StringVar(&f.keyFile, "api-key-file", "", "read the API key from `FILE` instead (GALEWRIGHT_API_KEY_FILE)")
+	f.flags.String("api-key", "", "API `KEY` (GALEWRIGHT_API_KEY)")
+	f.flags.String("api-key-file", "", "read the API key from `FILE` instead (GALEWRIGHT_API_KEY_FILE)")
 	f.flags.StringVar(&f.caFile, "ca-file", "", "verify admin listeners with the PEM certificates in `FILE` (GALEWRIGHT_CA_FILE)")
 	flags.AddFlagSet(&f.flags)
 }
 
 func (f *apiFlags) newClient() (*api.Client, error) {
-	isKeyOnCommandLine := f.flags.Changed("api-key")
 	if err := setFlagsFromEnvironment(&f.flags); err != nil {
 		return nil, err
 	}
 	if len(f.urls) == 0 {
 		return nil, errors.New("--admin-url or GALEWRIGHT_ADMIN_URL is required; 'galewright dev' prints it")
 	}
-	if f.keyFile != "" && !isKeyOnCommandLine {
-		content, err := os.ReadFile(f.keyFile)
-		if err != nil {
-			return nil, fmt.Errorf("--api-key-file: %w", err)
-		}
-		f.key = string(content)
+	key, err := readSecretFlag(&f.flags, "api-key")
+	if err != nil {
+		return nil, err
 	}
-	if f.key = strings.Trim(f.key, "\ufeff \t\r\n"); f.key == "" {
+	if key == "" {
 		return nil, errors.New("--api-key-file, --api-key or GALEWRIGHT_API_KEY is required")
 	}
-	if f.caFile == "" {
-		return api.NewClient(f.urls, f.key, nil)
-	}
-	roots, err := loadAuthorities(f.caFile)
+	tlsConfig, err := loadClientTLS(f.caFile)
 	if err != nil {
-		return nil, fmt.Errorf("--ca-file: %w", err)
+		return nil, err
 	}
-	return api.NewClient(f.urls, f.key, &tls.Config{RootCAs: roots})
+	return api.NewClient(f.urls, key, tlsConfig)
 }
 
 // configureAPICommand makes command print the result of call, as JSON or through writeText.

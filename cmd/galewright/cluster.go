@@ -13,8 +13,6 @@ import (
 // defaultChangeTimeout covers copying every replica of a node over a slow network.
 const defaultChangeTimeout = 10 * time.Minute
 
-func init() { registerCommand(newClusterCommand) }
-
 func newClusterCommand() *cobra.Command {
 	status := configureAPICommand(&cobra.Command{Use: "status", Short: "Show signaling nodes, shards and relays", Args: cobra.NoArgs},
 		display.WriteCluster, func(ctx context.Context, client *api.Client, _ []string) (api.Cluster, error) {

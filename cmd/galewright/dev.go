@@ -17,8 +17,6 @@ import (
 // devTokenLifetime outlasts a working day.
 const devTokenLifetime = 24 * time.Hour
 
-func init() { registerCommand(newDevCommand) }
-
 func newDevCommand() *cobra.Command {
 	var config localcluster.Config
 	var pagePort uint16

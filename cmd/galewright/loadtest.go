@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/galewright/galewright/internal/keys"
 	"github.com/galewright/galewright/internal/loadtest"
 	"github.com/galewright/galewright/internal/loadtest/peer"
 	"github.com/galewright/galewright/internal/loadtest/report"
@@ -20,8 +21,6 @@ import (
 
 // loadtestSecretVariable holds the secret between a coordinator and its remote hosts.
 const loadtestSecretVariable = "GALEWRIGHT_LOADTEST_SECRET"
-
-func init() { registerCommand(newLoadtestCommand) }
 
 type loadtestFlags struct {
 	options                              loadtest.Options
@@ -136,8 +135,8 @@ func (f *loadtestFlags) completeOptions(command *cobra.Command, scenarioPath str
 		return err
 	}
 	if len(f.existing.URLs) > 0 {
-		if f.existing.TokenKey, err = readTokenKey(f.tokenKey); err != nil {
-			return err
+		if f.existing.TokenKey, err = keys.ReadTokenKey(f.tokenKey); err != nil {
+			return fmt.Errorf("--token-key %q: %w", f.tokenKey, err)
 		}
 		if len(f.api.urls)+len(f.existing.RelayAdminURLs) > 0 {
 			if f.existing.API, err = f.api.newClient(); err != nil {

@@ -11,18 +11,17 @@ const nodeCommandHelp = `
 Each setting is a flag, an environment variable (--node-ca is GALEWRIGHT_NODE_CA) and a key of the
 --config file, in that order of precedence. Changed keys and certificates take effect without a restart.`
 
-func init() {
-	registerCommand(func() *cobra.Command {
-		return configureNodeCommand(daemon.Signaling, &cobra.Command{
-			Use: "signaling", Short: "Run one signaling node",
-			Long: "Run one signaling node. On SIGINT or SIGTERM it hands its shards and sockets to other nodes before it exits.",
-		})
+func newSignalingCommand() *cobra.Command {
+	return configureNodeCommand(daemon.Signaling, &cobra.Command{
+		Use: "signaling", Short: "Run one signaling node",
+		Long: "Run one signaling node. On SIGINT or SIGTERM it hands its shards and sockets to other nodes before it exits.",
 	})
-	registerCommand(func() *cobra.Command {
-		return configureNodeCommand(daemon.Relay, &cobra.Command{
-			Use: "relay", Short: "Run one TURN relay",
-			Long: "Run one TURN relay. On SIGINT or SIGTERM it drains before it exits.",
-		})
+}
+
+func newRelayCommand() *cobra.Command {
+	return configureNodeCommand(daemon.Relay, &cobra.Command{
+		Use: "relay", Short: "Run one TURN relay",
+		Long: "Run one TURN relay. On SIGINT or SIGTERM it drains before it exits.",
 	})
 }
 

@@ -1,18 +1,13 @@
 package main
 
 import (
-	"crypto/tls"
 	"errors"
-	"fmt"
-	"os"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/galewright/galewright/internal/filecopy"
-	"github.com/galewright/galewright/internal/settings"
 )
 
 const peerCommandHelp = `
@@ -52,7 +47,7 @@ func configurePeerCommand(command *cobra.Command, run func(config filecopy.Confi
 	return command
 }
 
-func (f *peerFlags) resolveConfig(flags *pflag.FlagSet) error {
+func (f *peerFlags) resolveConfig(flags *pflag.FlagSet) (err error) {
 	if err := setFlagsFromEnvironment(flags); err != nil {
 		return err
 	}
@@ -61,35 +56,8 @@ func (f *peerFlags) resolveConfig(flags *pflag.FlagSet) error {
 		return errors.New("--url or GALEWRIGHT_URL is required")
 	case f.token == "" && f.tokenFile == "":
 		return errors.New("--token, --token-file or GALEWRIGHT_TOKEN is required")
-	case flags.Changed("token-file"):
-		f.token = "" // The command line outranks GALEWRIGHT_TOKEN.
 	}
-	f.config.ReadToken = f.readToken
-	if f.caFile == "" {
-		return nil
-	}
-	roots, err := loadAuthorities(f.caFile)
-	f.config.TLS = &tls.Config{RootCAs: roots}
-	return err
-}
-
-func (f *peerFlags) readToken() (text string, err error) {
-	content := []byte(f.token)
-	if f.token == "" {
-		content, err = os.ReadFile(f.tokenFile)
-	}
-	return strings.Trim(string(content), "\ufeff \t\r\n"), err
-}
-
-// setFlagsFromEnvironment gives each flag that the command line omits the value of GALEWRIGHT_FLAG_NAME.
-func setFlagsFromEnvironment(flags *pflag.FlagSet) (err error) {
-	flags.VisitAll(func(flag *pflag.Flag) {
-		name := settings.GetVariableName(flag.Name)
-		if value := os.Getenv(name); value != "" && !flag.Changed {
-			if setErr := flag.Value.Set(value); setErr != nil {
-				err = fmt.Errorf("%s: %w", name, setErr)
-			}
-		}
-	})
+	f.config.ReadToken = func() (string, error) { return readSecretFlag(flags, "token") }
+	f.config.TLS, err = loadClientTLS(f.caFile)
 	return err
 }

@@ -10,11 +10,6 @@ import (
 	"github.com/galewright/galewright/internal/provision"
 )
 
-func init() {
-	registerCommand(newGenerateCommand)
-	registerCommand(newRotateCommand)
-}
-
 func newGenerateCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "generate CLUSTER_FILE",

@@ -6,8 +6,6 @@ import (
 	"github.com/galewright/galewright/internal/filecopy"
 )
 
-func init() { registerCommand(newReceiveCommand) }
-
 func newReceiveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "receive DIR",

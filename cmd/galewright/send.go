@@ -9,8 +9,6 @@ import (
 	"github.com/galewright/galewright/internal/filecopy"
 )
 
-func init() { registerCommand(newSendCommand) }
-
 func newSendCommand() *cobra.Command {
 	var stateDirectory string
 	var endSession bool

@@ -11,8 +11,6 @@ import (
 	"github.com/galewright/galewright/internal/admin/display"
 )
 
-func init() { registerCommand(newSessionsCommand) }
-
 func newSessionsCommand() *cobra.Command {
 	return newCommandGroup("sessions", "Create, list, inspect and end sessions",
 		newCreateSessionCommand(), newListSessionsCommand(),

@@ -10,8 +10,6 @@ import (
 	"github.com/galewright/galewright/internal/admin/display"
 )
 
-func init() { registerCommand(newTokenCommand) }
-
 func newTokenCommand() *cobra.Command {
 	command := &cobra.Command{Use: "token SESSION field|expert", Short: "Issue a peer's token", Args: cobra.ExactArgs(2)}
 	lifetime := addLifetimeFlag(command)

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+)
+
+// Exit codes other than 0.
+const (
+	// exitFailed: an invariant or a required expectation does not hold, or the command could not do its job.
+	exitFailed = 1
+	// exitBadInput: a flag, an argument or an input file is invalid.
+	exitBadInput = 2
+	// exitOverloaded: the load generator lagged, so the run is invalid.
+	exitOverloaded = 3
+)
+
+// exitError is an error that selects the exit code of the process.
+type exitError struct {
+	code int
+	err  error
+}
+
+func (e *exitError) Error() string { return e.err.Error() }
+
+func (e *exitError) Unwrap() error { return e.err }
+
+// withExitCode makes the process exit with code if a command returns the result.
+// A command's other errors give exitFailed. It returns nil if err is nil.
+func withExitCode(code int, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &exitError{code: code, err: err}
+}
+
+// classifyRunErrors gives an exit code to every error that a command's RunE returns.
+// An error that has none therefore comes from cobra's validation of flags and arguments.
+func classifyRunErrors(command *cobra.Command) {
+	if run := command.RunE; run != nil {
+		command.RunE = func(command *cobra.Command, args []string) error {
+			err := run(command, args)
+			if _, classified := errors.AsType[*exitError](err); classified {
+				return err
+			}
+			return withExitCode(exitFailed, err)
+		}
+	}
+	for _, subcommand := range command.Commands() {
+		classifyRunErrors(subcommand)
+	}
+}
+
+func getExitCode(err error) int {
+	if exit, classified := errors.AsType[*exitError](err); classified {
+		return exit.code
+	}
+	return exitBadInput
+}
