@@ -29,6 +29,13 @@ guest: loopback, one core, 1,000 allocations, 1,200 bytes. Runs still differ by 
 - Not built: GRO, whose gain in the spike was within noise for separate writes, and shared relay ports, which gained
   nothing there and break peer-reflexive discovery.
 
+## The product's own traffic
+
+`galewright loadtest bench/relay/relayed-video.yaml` sends 1,000 full-byte sessions, 1.59 Gbit/s, through three relays.
+They use 3.97 cores (3.96-3.99) with the portable engine and 2.13 (2.07-2.19) with the default one, and nothing is
+dropped at the egress limit. That is 1.3 cores per Gbit/s, close to the paced cost above and not to the burst cost,
+because peers pace their frames. coturn cannot run this case, since it takes no reservations.
+
 ## What went wrong (busy machine)
 
 1. **Four cores were slower than one** (185k packets/s), and lost everything for seconds after an overload. The egress
@@ -50,10 +57,10 @@ guest: loopback, one core, 1,000 allocations, 1,200 bytes. Runs still differ by 
 
 In a profile of a saturated core with bursts, 84% of the time is inside system calls: 56% sendmmsg and 23% recvmmsg.
 Free user-space code would therefore give 1.18x, and the lookup, permission check and rate limits are about 5% of the
-total. 37 points of sendmmsg's share are loopback's receive processing (segmenting, delivering and freeing), which a NIC
+total. About a third of all the time is loopback's receive processing (segmenting, delivering and freeing), which a NIC
 does not charge to the sender, so the ratio to coturn may differ on real hardware; that is not measured. Bursts reach
 1.8-1.9x coturn against a target of 2x. Going much further means leaving the socket layer (XDP, reported at 2-3x), which
-needs privileges, while one core already carries the 2 Gbit/s egress limit.
+needs privileges.
 
 Above the egress limit, queued packets leave through one goroutine. A limit of many Gbit/s that is reached all the time
 would need a queue per worker.

@@ -24,7 +24,7 @@ const (
 	DefaultUnauthenticatedRate = 500
 )
 
-// workerRate is the egress in bits per second that keeps one core about half busy.
+// workerRate is the egress in bits per second that one core forwards without a backlog.
 const workerRate = 1_000_000_000
 
 // ErrInvalidConfig is wrapped by every error about a [Config] value.
