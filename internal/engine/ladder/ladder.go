@@ -126,7 +126,7 @@ func (l *Ladder) canStepHelp(s *Situation) bool {
 
 // chooseWorkingSpare selects a spare path that delivers what the preferred path does not.
 func chooseWorkingSpare(s *Situation) Decision {
-	spare := s.FindPath(func(path *Path) bool { return !path.InUse && path.IsWorking(s.Now) })
+	spare := s.FindPath(func(path *Path) bool { return !path.InUse && s.isAnswering(path) })
 	if spare == nil {
 		return Decision{}
 	}
@@ -136,7 +136,8 @@ func chooseWorkingSpare(s *Situation) Decision {
 	}
 	decision := Decision{Step: GetStep(spare.Kind), UsePath: wire.PathID(spare.Id)}
 	switch preferred := s.GetPreferredPath(); {
-	case preferred == nil, spare.MeasureLead(preferred.Activity) >= lead,
+	case preferred == nil, s.hasJustConnected(spare) && !s.isAnswering(preferred),
+		spare.MeasureLead(preferred.Activity) >= lead,
 		preferred.IsRecent(s.Now) && !preferred.IsWorking(s.Now) && spare.AnsweredAt >= spare.FirstAt+lead:
 		decision.Evidence = wire.Evidence_PEER_ANSWERS_ON_SPARE_PATH
 	case preferred.CountFullSize() == 0 && spare.CountFullSize() >= fullSizeLead:
@@ -184,8 +185,7 @@ func isOnlySignalingAlive(s *Situation) bool {
 // findUsableSpare returns a spare path for step that works or has not had the time to, or 0.
 func findUsableSpare(s *Situation, step wire.Step) wire.PathID {
 	spare := s.FindPath(func(path *Path) bool {
-		untried := !path.Connected || s.Now < path.ConnectedAt+s.RoundTrip+signalingLead
-		return !path.InUse && !path.Retired && GetStep(path.Kind) == step && (untried || path.IsWorking(s.Now))
+		return !path.InUse && !path.Retired && GetStep(path.Kind) == step && (!path.Connected || s.isAnswering(path))
 	})
 	if spare == nil {
 		return 0

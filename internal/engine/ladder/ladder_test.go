@@ -118,3 +118,11 @@ func TestWorkingStandbyEndsFailedRejoin(t *testing.T) {
 	require.Equal(t, wire.Step_RELAY_FALLBACK, decision.Step)
 	require.Less(t, elapsed, time.Second)
 }
+
+func TestHandshakeOnSpareIsEvidence(t *testing.T) {
+	f := newFixture()
+	f.Paths[1].ConnectedAt = f.Now
+	decision, elapsed := f.awaitDecision(routes{signaling: true})
+	require.EqualValues(t, relayID, decision.UsePath)
+	require.Zero(t, elapsed)
+}

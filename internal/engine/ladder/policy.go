@@ -65,6 +65,16 @@ func (s *Situation) FindPath(match func(*Path) bool) *Path {
 	return nil
 }
 
+// hasJustConnected is true until the first probes are due on a new path.
+func (s *Situation) hasJustConnected(path *Path) bool {
+	return path.Connected && s.Now < path.ConnectedAt+s.RoundTrip+signalingLead
+}
+
+// isAnswering is true if probes or a recent handshake have crossed path in both directions.
+func (s *Situation) isAnswering(path *Path) bool {
+	return path.IsWorking(s.Now) || s.hasJustConnected(path)
+}
+
 // GetPreferredPath returns the grant's preferred path, or nil if it is gone.
 func (s *Situation) GetPreferredPath() *Path {
 	return s.FindPath(func(path *Path) bool { return path.Id == s.Grant.GetPreferredPath() })
