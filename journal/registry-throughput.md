@@ -35,3 +35,10 @@ The ratio is 6.6, not 10. The prototype hid that every write runs the state mach
 large heap. Ten times etcd on these cores allows about 20 µs a write over all five replicas; the first profile put `Apply`
 alone near that. The disk is no limit: it takes 1.1 million such records a second in 1 MiB syncs. The next steps, both
 untried, are decoding commands without allocation (about eight objects each now) and a flat session layout.
+
+## Memory and disk over time
+
+In 30 minutes at 3,500-5,000 writes/s on 8,000 sessions, a node's directory stayed at 73-80 MB, but its resident memory
+kept rising by about 5 MB a minute. Two 7-minute runs at 12,000 writes/s separated the cause. The Go heap was flat in
+both. With `CGO_ENABLED=0`, resident memory stayed at 230-258 MB; with cgo, where Pebble allocates through `malloc`, it
+rose from 178 to 308 MB. Allocator fragmentation is the likely reason, but we did not prove it.
