@@ -46,6 +46,10 @@ proposal. Instead the leader indexes sessions by relay and compares about 30 ind
 100 ms, which covers all three. A leader that sees no live relay retires nothing. The first version ended that
 protection as soon as one relay reconnected, which would have retired the paths of the other 29; they now get 5 s.
 
+A silent relay's paths were first retired after 2.55 s: 1.5 s for three missed reports, then 1 s for a redial. Sessions
+in an outage waited that long for a new standby. Reports now come every 250 ms, and both periods run together from the
+last report, for 1 s. Only time during which the leader was polling counts, so a paused node retires nothing.
+
 ## Cost before any tuning
 
 Five `galewright signaling` processes (`GOMAXPROCS=2`, 10 shards, no TLS, no relays) held 16,668 sessions. That gives each

@@ -19,16 +19,18 @@ func (s *Server) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(control.ReportInterval)
 	defer ticker.Stop()
 	writer := s.engine.NewWriter()
-	for {
+	for elapsed := control.ReportInterval; ; elapsed += control.ReportInterval {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
 		s.mutex.Lock()
-		now := s.clock.Now()
-		s.sweepPathsLocked(now)
-		s.reservations.Expire(now)
+		if elapsed%control.LoadInterval == 0 {
+			now := s.clock.Now()
+			s.sweepPathsLocked(now)
+			s.reservations.Expire(now)
+		}
 		s.sendReportsLocked()
 		s.mutex.Unlock()
 		s.resumeDeferredRequests(writer)
@@ -37,7 +39,7 @@ func (s *Server) runMaintenance(ctx context.Context) {
 
 // sweepPathsLocked deletes expired allocations and replaces s.load.
 func (s *Server) sweepPathsLocked(now time.Duration) {
-	elapsed := max(now-s.measuredAt, control.ReportInterval)
+	elapsed := max(now-s.measuredAt, control.LoadInterval)
 	load := &control.Load{}
 	for _, p := range s.paths {
 		var byteCount uint64

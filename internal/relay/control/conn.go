@@ -22,9 +22,12 @@ const (
 	// a relay has ports.
 	MaxMessageSize = 32 << 20
 
-	// ReportInterval is the time between two reports. Three missed reports mark a
-	// relay dead, within the 2 s in which it must stop getting placements.
-	ReportInterval = 500 * time.Millisecond
+	// ReportInterval is the time between two reports. Four missed reports mark a
+	// relay dead, so that its sessions get another relay after 1 s.
+	ReportInterval = 250 * time.Millisecond
+	// LoadInterval is the period over which a relay measures the load that it
+	// reports. It spans several video frames at the lowest frame rate.
+	LoadInterval = 2 * ReportInterval
 	// RenewalInterval is the time between two lease renewals by a signaling node.
 	RenewalInterval = 2 * time.Second
 	// IdleTimeout ends a connection on which a read or write makes no progress.

@@ -31,7 +31,7 @@ const (
 	standbyRate = maxStartRate / 5
 	// placementDelay is how long a placement counts locally. By then it has been
 	// committed, pushed and included in a report, or abandoned.
-	placementDelay = 2 * control.ReportInterval
+	placementDelay = 2 * control.LoadInterval
 	// stunRelayCount is the number of relays that ListSTUNURLs names. The second
 	// covers a relay whose failure has not been detected yet.
 	stunRelayCount = 2

@@ -150,7 +150,7 @@ func (p *Pool) findRelayLocked(relayID string) *relay {
 
 // publishChanges calls OnChange until ctx ends. The ticker detects silent relays.
 func (p *Pool) publishChanges(ctx context.Context) {
-	ticker := time.NewTicker(control.ReportInterval / 2)
+	ticker := time.NewTicker(control.ReportInterval)
 	defer ticker.Stop()
 	var published map[string]Status
 	for {

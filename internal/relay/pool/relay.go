@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// silenceTimeout marks a connected relay dead: three missed reports.
-	silenceTimeout = 3 * control.ReportInterval
+	// silenceTimeout marks a connected relay dead: four missed reports, which
+	// leaves time for two TCP retransmissions of one report.
+	silenceTimeout = 4 * control.ReportInterval
 	// deadRelayRetention is how long a disconnected relay stays listed, so that an
 	// operator sees it, while retired relays do not accumulate.
 	deadRelayRetention = 24 * time.Hour
@@ -36,6 +37,8 @@ type Status struct {
 	// Alive is true while the relay is connected and its reports arrive. A relay
 	// that is cut off from this node only may still forward packets.
 	Alive bool
+	// ReportAge is the time since the relay's last report arrived.
+	ReportAge time.Duration
 	// Restarted is true only in the OnChange call that reports a new Incarnation.
 	Restarted bool
 	// Draining asks shard leaders to move their sessions off the relay.
@@ -88,6 +91,7 @@ func (r *relay) getStatus(now time.Time, typicalRatio float64) Status {
 		RelayID:          r.hello.RelayId,
 		Incarnation:      r.hello.Incarnation,
 		Alive:            r.isAlive(now),
+		ReportAge:        now.Sub(r.reportedAt),
 		Draining:         r.draining,
 		Suspect:          r.isSuspect(now, typicalRatio),
 		URLs:             r.hello.TurnUrls,

@@ -133,3 +133,30 @@ func TestRelaysThatReconnectOneByOneAfterPartitionAreNotRetired(t *testing.T) {
 	f.advanceTime(relayConnectTimeout)
 	require.True(t, field.grant.FindPath(2).Retired)
 }
+
+func TestRelayLossIsTimedFromLastReport(t *testing.T) {
+	for name, test := range map[string]struct {
+		pollGap time.Duration
+		// isIsolated stops the second relay's reports one report after the first relay's.
+		isIsolated bool
+		duration   time.Duration
+		isLost     bool
+	}{
+		"relay is silent":         {relayPollInterval, false, time.Second, true},
+		"report is retransmitted": {relayPollInterval, false, 900 * time.Millisecond, false},
+		"node is cut off":         {relayPollInterval, true, time.Second, false},
+		"node is paused":          {3 * time.Second, false, 3 * time.Second, false},
+		"node is starved of CPU":  {700 * time.Millisecond, false, 2100 * time.Millisecond, false},
+	} {
+		var monitor relayMonitor
+		relays, start := newFakeRelays(), time.Unix(1000, 0)
+		for age := time.Duration(0); age <= test.duration; age += test.pollGap {
+			relays.statuses[0].ReportAge, relays.statuses[0].Alive = age, age < time.Second
+			if test.isIsolated {
+				relays.statuses[1].ReportAge = max(0, age-250*time.Millisecond)
+			}
+			monitor.pollIfDue(relays, start.Add(age))
+		}
+		require.Equal(t, test.isLost, monitor.isLost(relayKey{id: "first"}, start.Add(test.duration)), name)
+	}
+}

@@ -12,9 +12,16 @@ const (
 	// relayPollInterval is the period at which the relays' states are compared with
 	// the paths on them. It is below the relays' report interval.
 	relayPollInterval = 100 * time.Millisecond
-	// relayLossTimeout is how long a relay must be out of contact before its paths
-	// are retired. A control connection that merely broke is back by then.
+	// relayLossTimeout is the time from a relay's last report to the retirement of
+	// its paths. A control connection that merely broke is back by then.
 	relayLossTimeout = time.Second
+	// relayIsolationTimeout is the time without a report from any relay after which
+	// this node assumes that it is cut off itself. It expires before any relay's
+	// relayLossTimeout does, and is twice the relays' report interval.
+	relayIsolationTimeout = relayLossTimeout / 2
+	// maxRelayPollGap is the most that one poll adds to a relay's reportAge. A node
+	// that was paused or starved of CPU has not read the reports sent meanwhile.
+	maxRelayPollGap = 2 * relayPollInterval
 	// relayConnectTimeout is how long the other relays get to connect after the first
 	// one has, when this node starts or was cut off. It covers their redial backoff.
 	relayConnectTimeout = 5 * time.Second
@@ -30,30 +37,35 @@ type relayKey struct {
 type relayMonitor struct {
 	polledAt time.Time
 	relays   map[string]monitoredRelay
-	// isolatedAt is the node's start, or the last poll that found no live relay.
+	// isolatedAt is the node's start, or the last poll that found no recent report.
 	isolatedAt time.Time
 }
 
 type monitoredRelay struct {
 	incarnation uint64
 	isDraining  bool
-	// lostAt is the first poll that found the relay out of contact; zero while it is alive.
-	lostAt time.Time
+	isAlive     bool
+	// reportAge is the time for which this node has run since the relay's last report.
+	reportAge time.Duration
 }
 
 func (m *relayMonitor) pollIfDue(relays Relays, now time.Time) bool {
 	if now.Sub(m.polledAt) < relayPollInterval {
 		return false
 	}
-	previous := m.relays
+	previous, elapsed := m.relays, min(now.Sub(m.polledAt), maxRelayPollGap)
 	m.polledAt, m.relays = now, make(map[string]monitoredRelay, len(previous))
 	isIsolated := true
 	for _, status := range relays.ListRelays() {
-		relay := monitoredRelay{incarnation: status.Incarnation, isDraining: status.Draining}
+		relay := monitoredRelay{
+			incarnation: status.Incarnation,
+			isDraining:  status.Draining,
+			isAlive:     status.Alive,
+			reportAge:   previous[status.RelayID].reportAge + elapsed,
+		}
 		if status.Alive {
-			isIsolated = false
-		} else if relay.lostAt = previous[status.RelayID].lostAt; relay.lostAt.IsZero() {
-			relay.lostAt = now
+			relay.reportAge = min(relay.reportAge, status.ReportAge)
+			isIsolated = isIsolated && status.ReportAge >= relayIsolationTimeout
 		}
 		m.relays[status.RelayID] = relay
 	}
@@ -64,13 +76,13 @@ func (m *relayMonitor) pollIfDue(relays Relays, now time.Time) bool {
 }
 
 // isLost reports whether a relay has restarted, is draining or is dead. A node that
-// sees no live relay is probably cut off itself, and declares none dead.
+// hears from no relay is probably cut off itself, and declares none dead.
 func (m *relayMonitor) isLost(key relayKey, now time.Time) bool {
 	relay, isKnown := m.relays[key.id]
-	if isKnown && relay.lostAt.IsZero() {
+	if isKnown && relay.isAlive {
 		return relay.isDraining || relay.incarnation != key.incarnation
 	}
-	return now.Sub(m.isolatedAt) >= relayConnectTimeout && (!isKnown || now.Sub(relay.lostAt) >= relayLossTimeout)
+	return now.Sub(m.isolatedAt) >= relayConnectTimeout && (!isKnown || relay.reportAge >= relayLossTimeout)
 }
 
 // retireLostPaths proposes the retirement of one path of each session that has one on a lost relay.
