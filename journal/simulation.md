@@ -25,7 +25,8 @@ phases, and fixing the bugs that made 10% of the seeds fail, gave 71 ms. Nine se
 
 ## Bugs found
 
-Each has a regression test that was seen to fail without the fix: number 9 in `engine/health`, the others in
+Each has a regression test that was seen to fail without the fix: number 9 in `engine/health`, 15 in
+`engine/bandwidth`, the others in
 `simulation/regression_test.go`. Rates are approximate.
 
 | | Seeds | Bug | Fix |
@@ -44,9 +45,10 @@ Each has a regression test that was seen to fail without the fix: number 9 in `e
 | 12 | 1 in 7,000 | Caused by fix 10: after a sleep, a path's baseline fell only with an answered probe | It falls with every probe |
 | 13 | 1 in 13,000 | A rise of delay on an idle path was never rebased, because that needed a rate below the minimum rate | The minimum rate suffices |
 | 14 | 1 in 13,000 | In the checker: each abandoned join doubled the linearizability search, until it timed out | A request ends when its instance is seen replaced, which is also stricter |
+| 15 | 1 in 43,000 | A first report that was late on the way back counted as a forward queue, and video at its minimum kept the drain from ending | A flat delay that the round trip lacks becomes the base delay |
 
-The expectation was bugs in the registry's preconditions, the admission tickets and failover. There were none. Six of
-the 14 involve a clock that steps or stops, and three the end of a session.
+The expectation was bugs in the registry's preconditions, the admission tickets and failover. There were none. Five of
+the 15 involve a clock that steps or stops, and three the end of a session.
 
 ## Failures that were the tests'
 
@@ -64,3 +66,18 @@ datagram of a path has had counts as distance, and a stopped clock is unknown un
 
 The simulation rejects all 18 mutants of `internal/loadtest/mutation`: 13 within the first 10 seeds, and the last, a
 lost update that counts as known, at seed 161.
+
+## Runs and open failures
+
+Over 124,000 distinct seeds ran on successive versions. The last 48,000 (from seed 200,001; 300 hours of virtual time)
+had all 15 fixes, and 9 of them fail. The causes are read from the timelines and not confirmed by a fix.
+
+| Seeds | Failure | Probable cause |
+|---|---|---|
+| 208094, 213112 | An attempt recovers on frames that are just too late | A queue that starts while the expert sleeps is hidden by the stopped clock |
+| 200814, 215555, 227795 | The same, or `healthy` up to 0.25 s too long | A path that opens inside a queue has a baseline error above the margin |
+| 201118, 222722 | A transfer is too slow to finish in 90 s | A short sleep of the sender still looks like a queue |
+| 222973, 241212 | The checker requires a choice to reach the other peer although a user has left | The checker's rule |
+
+A peer clock that keeps running in a sleep should remove the first and third rows. Limiting the baseline's rise to
+1 ms/s was rejected for the second: after a 500 ms sleep on a satellite link, frames would be stale for minutes.
