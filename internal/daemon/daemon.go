@@ -12,6 +12,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -19,6 +20,7 @@ import (
 
 	"github.com/galewright/galewright/internal/admin"
 	"github.com/galewright/galewright/internal/keys"
+	"github.com/galewright/galewright/internal/network"
 	"github.com/galewright/galewright/internal/relay"
 	"github.com/galewright/galewright/internal/settings"
 	"github.com/galewright/galewright/internal/signaling"
@@ -119,12 +121,19 @@ func (p *process) setCurrentConfig(c *config) {
 	p.logLevel.Set(c.logLevel)
 }
 
+// peerListenerSettings name the listeners that peers reach over their access links.
+var peerListenerSettings = []string{"listen", "listen-tcp", "listen-tls"}
+
 // openListener returns nil if address is empty, and after recording an error in p.listenErr.
 func (p *process) openListener(settingName, address string, tlsConfig *tls.Config) net.Listener {
 	if address == "" {
 		return nil
 	}
-	listener, err := net.Listen("tcp", address)
+	listen := net.Listen
+	if slices.Contains(peerListenerSettings, settingName) {
+		listen = network.ListenForPeers
+	}
+	listener, err := listen("tcp", address)
 	if err != nil {
 		p.listenErr = errors.Join(p.listenErr, fmt.Errorf("%s: %w", settingName, err))
 		return nil

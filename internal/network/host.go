@@ -60,11 +60,19 @@ func selectAddresses(addresses []net.Addr) []netip.Addr {
 
 // DialTCP implements [Dialer].
 func (Host) DialTCP(ctx context.Context, local netip.Addr, address string) (net.Conn, error) {
-	var dialer net.Dialer
+	dialer := net.Dialer{Control: limitSegmentSize}
 	if local.IsValid() {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(local, 0))
 	}
 	return dialer.DialContext(ctx, "tcp", address)
+}
+
+// ListenForPeers opens a TCP listener whose connections keep to [MaxTCPPacketSize].
+func ListenForPeers(networkName, address string) (net.Listener, error) {
+	config := net.ListenConfig{Control: limitSegmentSize}
+	// Multipath sockets, the default for listeners, reject the option on older kernels.
+	config.SetMultipathTCP(false)
+	return config.Listen(context.Background(), networkName, address)
 }
 
 // ListenUDP implements [Network]. Each socket has one reading goroutine.

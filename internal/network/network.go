@@ -8,6 +8,11 @@ import (
 	"net/netip"
 )
 
+// MaxTCPPacketSize bounds the IPv4 packets of a peer's TCP connections, so that signaling passes
+// wherever media does. A link that silently drops larger packets would hold a path description
+// through several retransmission timeouts, by when the peer has replaced the socket.
+const MaxTCPPacketSize = 1200
+
 // Dialer opens TCP connections.
 type Dialer interface {
 	// ListInterfaces returns one local address per usable interface and address

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/clock"
+	"github.com/galewright/galewright/internal/network"
 )
 
 // The values of RFC 6298, RFC 6928 and the defaults of Linux.
@@ -28,7 +29,8 @@ const (
 	// A segment is lost once a transmission this many later is acknowledged.
 	reorderThreshold = 3
 
-	maxSegmentSize = 1500 - HeaderSize
+	// maxSegmentSize is what the product's dialer and listeners announce.
+	maxSegmentSize = network.MaxTCPPacketSize - HeaderSize
 	// From this consecutive timeout on, each one halves a segment size above the MTU.
 	blackHoleTimeoutCount = 3
 	minSegmentSize        = 48
