@@ -46,13 +46,17 @@ func testCarriesEveryPayload(t *testing.T, factory Factory, kind wire.PathKind) 
 }
 
 // Without repair, 100 consecutive frames of 6 packets never all pass 5% loss. A
-// process that is suspended for longer than the repair window needs a keyframe.
+// keyframe is accepted only for each time that the process was suspended.
 func testRepairsVideoOnLossyLink(t *testing.T, factory Factory, kind wire.PathKind) {
-	const runLength, frameSize = 100, 6000
+	const runLength, frameSize, minSuspension = 100, 6000, 200 * time.Millisecond
 	c := startCall(t, factory, callOptions{kind: kind, link: lossyLink})
 	var sent []wire.Frame
-	answeredRequestCount := -1
+	answeredRequestCount, suspensionCount, sentAt := -1, 0, time.Now()
 	c.waitUntil("an unbroken run of delta frames arrives", func(field, expert observations) bool {
+		if time.Since(sentAt) >= minSuspension {
+			suspensionCount++
+		}
+		sentAt = time.Now()
 		number, keyframe := uint32(len(sent)), field.keyframeRequestCount > answeredRequestCount
 		answeredRequestCount = field.keyframeRequestCount
 		sent = append(sent, newFrame(number, frameSize, keyframe))
@@ -61,6 +65,7 @@ func testRepairsVideoOnLossyLink(t *testing.T, factory Factory, kind wire.PathKi
 		return len(expert.frames) > runLength &&
 			!slices.ContainsFunc(expert.frames[len(expert.frames)-runLength:], func(frame wire.Frame) bool { return frame.Keyframe })
 	})
+	require.LessOrEqual(t, answeredRequestCount, suspensionCount, "keyframe requests")
 	frames := c.expert.getObservations().frames
 	for index, frame := range frames {
 		require.Equal(t, sent[frame.Number], frame)
