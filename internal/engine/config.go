@@ -13,7 +13,7 @@ const (
 	defaultMinBitrate = 250_000
 	defaultMaxBitrate = 1_500_000
 	// minFrameRate keeps the gap between frames under the stall timeout.
-	minFrameRate, maxFrameRate = 2, 240
+	minFrameRate, maxFrameRate = 1, 240
 )
 
 // Config is fixed for the life of an Engine.

@@ -95,6 +95,7 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 		video:    videoState{cadence: health.NewCadence(config.Video.FrameRate)},
 		recovery: recoveryState{active: true, firstJoin: !state.Established, since: now, cause: wire.Reason_JOINING},
 	}
+	engine.recovery.monitor.FrameGapAllowance = health.GetFrameGapAllowance(config.Video.FrameRate)
 	engine.channel.KeepSilentSocket = config.Tuning.DisableSocketReplacement
 	engine.applyIntents()
 	for _, outgoing := range state.OutgoingFiles {

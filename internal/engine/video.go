@@ -28,8 +28,10 @@ type videoState struct {
 
 	// Field peer.
 	capturedAt, keyframeSentAt time.Duration
-	nextNumber                 uint32
-	keyframeDue                bool
+	// keyframeTransitTime is how long the newest keyframe may take to pass the slowest link.
+	keyframeTransitTime time.Duration
+	nextNumber          uint32
+	keyframeDue         bool
 
 	// Expert.
 	cadence health.Cadence
@@ -69,7 +71,7 @@ func (e *Engine) canSendVideo() bool {
 func (e *Engine) FrameCaptured(now time.Duration) (FramePlan, bool) {
 	v := &e.video
 	e.now = now
-	v.keyframeDue = v.keyframeDue || now-v.capturedAt >= captureTimeout
+	v.keyframeDue = v.keyframeDue || e.isCaptureStalled()
 	v.capturedAt = now
 	if !e.canSendVideo() {
 		return FramePlan{}, false
@@ -94,6 +96,9 @@ func (e *Engine) FrameEncoded(now time.Duration, plan FramePlan, size int) bool 
 	}
 	if plan.Keyframe {
 		v.keyframeDue, v.keyframeSentAt = false, now
+		// Half of the estimate allows for parity and for an estimate that is still a guess.
+		rate := max(plan.Bitrate, e.plane.GetStatistics(now).Estimate/2, 1)
+		v.keyframeTransitTime = time.Duration(size) * 8 * time.Second / time.Duration(rate)
 	}
 	v.nextNumber++
 	e.payloadSentAt = now
@@ -181,7 +186,7 @@ func (e *Engine) keyframeRequested(delay time.Duration) {
 	if p := e.paths.sending; p != nil {
 		roundTrip = max(roundTrip+delay, p.RoundTrip)
 	}
-	if e.now-e.video.keyframeSentAt >= roundTrip+keyframeMargin {
+	if e.now-e.video.keyframeSentAt >= roundTrip+max(keyframeMargin, e.video.keyframeTransitTime) {
 		e.video.keyframeDue = true
 	}
 }
@@ -196,9 +201,10 @@ func (e *Engine) buildHeartbeat() *wire.Heartbeat {
 	// The monotonic clock stops while the machine sleeps, and the frame ages nevertheless.
 	age := e.now - v.freshAt + max(v.freshBaseline-v.delay.GetBaseline(), 0)
 	heartbeat.FreshPath, heartbeat.FreshAgeMs = uint32(v.freshPath), uint32(min(age, time.Hour).Milliseconds())
-	heartbeat.VideoSustained = v.cadence.IsSustained() && age < health.VideoTimeout
+	videoTimeout := health.VideoTimeout + e.recovery.monitor.FrameGapAllowance
+	heartbeat.VideoSustained = v.cadence.IsSustained() && age < videoTimeout
 	// While late frames still decode, a keyframe would only lengthen the queue.
-	silent := e.now-max(v.freshAt, v.lateFrameAt) >= health.VideoTimeout
+	silent := e.now-max(v.freshAt, v.lateFrameAt) >= videoTimeout
 	heartbeat.KeyframeNeeded = e.intents.IsVideoEnabled() && (v.keyframeNeeded || silent)
 	return heartbeat
 }
@@ -225,7 +231,7 @@ func (e *Engine) videoReported(heartbeat *wire.Heartbeat, delay time.Duration) {
 func (e *Engine) isCaptureStalled() bool {
 	v := &e.video
 	if e.config.Role == wire.Role_FIELD {
-		return e.now-v.capturedAt >= captureTimeout
+		return e.now-v.capturedAt >= captureTimeout+e.recovery.monitor.FrameGapAllowance
 	}
 	return v.captureStallReportedAt > 0 && e.now-v.captureStallReportedAt < captureTimeout
 }

@@ -23,6 +23,9 @@ type DelayMeter struct {
 	calibrated bool
 	// minRoundTrip belongs to the path that set the baseline; 0 until it is measured.
 	minRoundTrip time.Duration
+	// firstRoundTrip is the first sample less the queueing that earlier probes prove. It
+	// bounds the minimum until a rise of reportedMinRoundTrip shows another route.
+	firstRoundTrip, reportedMinRoundTrip time.Duration
 }
 
 // MeasureDelay returns the delay beyond the baseline of something stamped
@@ -48,12 +51,27 @@ func (m *DelayMeter) IsFresh(now, remoteTime time.Duration) bool {
 // a move to a longer route. A probe cannot have queued for longer than its
 // round trip exceeds minRoundTrip, so a standing queue never raises it.
 func (m *DelayMeter) RoundTripMeasured(now, remoteTime, roundTrip, minRoundTrip time.Duration) {
-	delay, maxDelay := m.MeasureDelay(now, remoteTime), roundTrip-minRoundTrip
+	delay := m.MeasureDelay(now, remoteTime)
+	minRoundTrip = m.boundMinRoundTrip(minRoundTrip, roundTrip-delay)
+	maxDelay := roundTrip - minRoundTrip
 	// A baseline from a slower path keeps its error until a probe proves it smaller.
 	m.minRoundTrip = max(minRoundTrip, min(m.minRoundTrip, roundTrip-delay))
 	if delay > maxDelay {
 		m.baseline += delay - maxDelay
 	}
+}
+
+// boundMinRoundTrip corrects a minimum whose samples have all queued, as behind the path's first keyframe.
+func (m *DelayMeter) boundMinRoundTrip(reported, unqueuedRoundTrip time.Duration) time.Duration {
+	if m.reportedMinRoundTrip == 0 {
+		m.firstRoundTrip = unqueuedRoundTrip
+	} else if reported > m.reportedMinRoundTrip {
+		m.firstRoundTrip = 0
+	}
+	if m.reportedMinRoundTrip = reported; m.firstRoundTrip > 0 {
+		return min(reported, m.firstRoundTrip)
+	}
+	return reported
 }
 
 // GetBaseline returns the baseline. It falls by the time for which the local clock has stopped.

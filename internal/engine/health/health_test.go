@@ -76,6 +76,29 @@ func TestBaselineDoesNotAbsorbStandingQueue(t *testing.T) {
 	require.Equal(t, queue, meter.MeasureDelay(start+time.Hour+30*ms+queue, time.Hour))
 }
 
+func TestBaselineDoesNotAbsorbQueueOfFirstKeyframe(t *testing.T) {
+	var meter health.DelayMeter
+	meter.MeasureDelay(start+30*ms, 0)
+	const queue = 1100 * ms
+	for remote := 100 * ms; remote < time.Second; remote += 100 * ms {
+		meter.RoundTripMeasured(start+remote+30*ms+queue, remote, 60*ms+queue, 60*ms+queue)
+		require.False(t, meter.IsFresh(start+remote+30*ms+queue, remote))
+	}
+	meter.RoundTripMeasured(start+2650*ms, 2000*ms, 1300*ms, 1300*ms)
+	require.True(t, meter.IsFresh(start+2650*ms, 2000*ms), "a longer route")
+}
+
+func TestOneFramePerSecondIsSustained(t *testing.T) {
+	cadence, monitor := health.NewCadence(1), health.Monitor{FrameGapAllowance: health.GetFrameGapAllowance(1)}
+	monitor.SetExpected(start, true, false)
+	for now := start; now < start+5*time.Second; now += 1050 * ms {
+		cadence.FreshFrameDecoded(now)
+		monitor.FreshFrameDecoded(now, cadence.IsSustained(), 0)
+		require.Equal(t, now > start, monitor.GetVerdict(now+1050*ms).Sustained)
+		require.False(t, monitor.GetVerdict(now+1400*ms).Sustained)
+	}
+}
+
 func TestBaselineFollowsSuspendedRemoteClock(t *testing.T) {
 	var meter health.DelayMeter
 	meter.RoundTripMeasured(start, 0, 60*ms, 60*ms)

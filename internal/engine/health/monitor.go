@@ -43,6 +43,9 @@ func (s *stream) record(evidenceAt, timeout time.Duration) {
 // Monitor tracks video, files and heartbeats separately, so that evidence of
 // one never clears a stall of another.
 type Monitor struct {
+	// FrameGapAllowance extends VideoTimeout; see GetFrameGapAllowance.
+	FrameGapAllowance time.Duration
+
 	video, file, heartbeat stream
 	videoSustained         bool
 	// videoStartsBy is when resumed video must be sustained; 0 once it has been.
@@ -76,7 +79,7 @@ func (m *Monitor) SetExpected(now time.Duration, video, file bool) {
 // FreshFrameDecoded records a fresh frame. reportDelay extends the timeout at a
 // sender, which learns of frames only from periodic heartbeats.
 func (m *Monitor) FreshFrameDecoded(decodedAt time.Duration, sustained bool, reportDelay time.Duration) {
-	m.video.record(decodedAt, VideoTimeout+reportDelay)
+	m.video.record(decodedAt, VideoTimeout+m.FrameGapAllowance+reportDelay)
 	if m.videoSustained = sustained; sustained {
 		m.videoStartsBy = 0
 	}

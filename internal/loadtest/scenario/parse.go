@@ -130,7 +130,7 @@ func readCluster(o *object) Cluster {
 func readVideo(o *object) Video {
 	defer o.checkKeys()
 	video := Video{
-		FPS:     o.getRequired("fps").readNumber(0.1, 1000),
+		FPS:     o.getRequired("fps").readNumber(1, 240),
 		MinKbps: o.getRequired("min_kbps").readNumber(1, maxRate),
 	}
 	video.MaxKbps = o.getRequired("max_kbps").readNumber(video.MinKbps, maxRate)
