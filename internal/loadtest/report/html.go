@@ -28,7 +28,7 @@ type page struct {
 // WriteHTML writes one page with plots that loads no other resource. others are
 // reports of the same scenario under other policies, which the page compares with r.
 func (r *Report) WriteHTML(output io.Writer, others ...*Report) error {
-	content := &page{Title: r.formatTitle(), Verdict: r.formatVerdict(), Passed: r.Passed && !r.GeneratorOverloaded, Facts: r.listFacts()}
+	content := &page{Title: r.formatTitle(), Verdict: r.formatVerdict(), Passed: r.Passed, Facts: r.listFacts()}
 	for _, series := range r.Series {
 		points := make([]point, len(series.Values))
 		for second, value := range series.Values {

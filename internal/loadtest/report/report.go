@@ -53,8 +53,8 @@ type Coverage struct {
 // Report is the outcome of a run.
 type Report struct {
 	Run history.Run `json:"run"`
-	// Passed is true if every session was evaluated, and every invariant and every
-	// promise and floor expectation holds.
+	// Passed is true if the generator was not overloaded, every session was evaluated,
+	// and every invariant and every promise and floor expectation holds.
 	Passed       bool                        `json:"passed"`
 	Invariants   []InvariantResult           `json:"invariants"`
 	Expectations []metrics.ExpectationResult `json:"expectations"`
@@ -141,7 +141,7 @@ func (c *Coverage) add(other Coverage) {
 func Build(run *history.Run, results *Results, summary *history.Summary) *Report {
 	report := &Report{
 		Run:                   *run,
-		Passed:                len(results.Measurements) == run.SessionCount,
+		Passed:                len(results.Measurements) == run.SessionCount && !summary.GeneratorOverloaded,
 		Expectations:          metrics.EvaluateExpectations(run.Expectations, results.Measurements),
 		StandbyCoverage:       computeStandbyCoverage(results.Measurements),
 		EvaluatedSessionCount: len(results.Measurements),

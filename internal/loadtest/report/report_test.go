@@ -76,6 +76,17 @@ func TestMissingSessionFailsRun(t *testing.T) {
 	require.False(t, report.Build(historytest.NewBuilder().Run, &report.Results{}, &history.Summary{}).Passed)
 }
 
+func TestRunWithOverloadedGeneratorDoesNotPass(t *testing.T) {
+	b := historytest.NewBuilder()
+	var results report.Results
+	require.NoError(t, results.AddSession(b.Run, b.Session))
+	require.True(t, report.Build(b.Run, &results, &history.Summary{}).Passed)
+
+	overloaded := report.Build(b.Run, &results, &history.Summary{GeneratorOverloaded: true})
+	require.Contains(t, captureOutput(t, overloaded.WriteJSON), `"passed": false`)
+	require.Contains(t, captureOutput(t, overloaded.WriteText), "\nINVALID")
+}
+
 func TestJSONContract(t *testing.T) {
 	result := evaluateSession(t, newFrozenSession(scenario.BasisGoal))
 	encoded := captureOutput(t, result.WriteJSON)
