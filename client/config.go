@@ -73,7 +73,8 @@ func StaticToken(token string) func(context.Context) (string, error) {
 }
 
 // NewDirectoryStore returns a Store that publishes received files in directory
-// and keeps its own data in the subdirectory .galewright.
+// and keeps its own data in the subdirectory .galewright. The end of a session
+// deletes the data of those that ended more than 24 hours before.
 func NewDirectoryStore(directory string) Store { return chunkstore.New(directory) }
 
 func (c *Config) applyDefaults() error {

@@ -2,8 +2,10 @@ package client_test
 
 import (
 	"context"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -66,3 +68,18 @@ type discardingDecoder struct{}
 
 func (discardingDecoder) Decode(client.Frame) error { return nil }
 func (discardingDecoder) Reset()                    {}
+
+// offlineDialer reaches no signaling node.
+type offlineDialer struct{}
+
+func (offlineDialer) DialSocket(context.Context, string, netip.Addr) (client.Socket, error) {
+	return nil, syscall.ENETUNREACH
+}
+
+// manualClock has real timers and a time that only the test advances.
+type manualClock struct {
+	client.Clock
+	now time.Duration
+}
+
+func (c *manualClock) Now() time.Duration { return c.now }

@@ -100,11 +100,15 @@ func (o *storageOutput) stopRetryLocked() {
 	}
 }
 
-func (o *storageOutput) close() {
+func (o *storageOutput) close(sessionEnded bool) {
 	o.operations.Wait()
 	o.executor.Close()
 	o.writeMutex.Lock()
 	defer o.writeMutex.Unlock()
 	o.stopRetryLocked()
+	if sessionEnded {
+		// A failure only leaves the state on the disk.
+		_ = o.stored.MarkEnded()
+	}
 	o.closed, o.closeErr = true, o.stored.Close()
 }

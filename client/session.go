@@ -156,7 +156,10 @@ func (s *Session) handleEvent(event func(now time.Duration)) {
 func (s *Session) releaseResources() {
 	s.timer.Stop()
 	s.cancel()
-	s.storage.close()
+	s.mutex.Lock()
+	sessionEnded := s.engine.HasSessionEnded()
+	s.mutex.Unlock()
+	s.storage.close(sessionEnded)
 	s.application.events.post(func() { close(s.done) })
 }
 

@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"context"
 	"crypto/rand"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/galewright/galewright/client"
+	"github.com/galewright/galewright/internal/clock"
 )
 
 func TestConnectRejectsInvalidConfig(t *testing.T) {
@@ -48,4 +51,36 @@ func TestCloseReleasesGoroutinesAndRefusesActions(t *testing.T) {
 		err = goleak.Find(existing)
 	}
 	require.NoError(t, err)
+}
+
+func TestOnlyTheEndOfASessionMarksItsStore(t *testing.T) {
+	directory := t.TempDir()
+	config := newFileConfig(rand.Text(), "field")
+	config.Store = client.NewDirectoryStore(directory)
+	markerPattern := filepath.Join(directory, ".galewright", "ended", "*")
+
+	offlineConfig := config
+	offlineConfig.Dialer = offlineDialer{}
+	offline := mustConnect(offlineConfig)
+	require.NoError(t, offline.Leave())
+	require.NoError(t, offline.Close())
+	require.Empty(t, mustSucceed(filepath.Glob(markerPattern)), "the registry has not recorded the leave")
+
+	<-mustConnect(config).Done()
+	require.Len(t, mustSucceed(filepath.Glob(markerPattern)), 1)
+}
+
+func TestTokenDelayCountsTowardDegradedStatus(t *testing.T) {
+	for tokenDelay, expected := range map[time.Duration]client.StatusCode{time.Second: client.Connecting, 15 * time.Second: client.Degraded} {
+		config, manual := newFileConfig(rand.Text(), "field"), &manualClock{Clock: clock.NewSystem()}
+		getToken := config.Token
+		config.Clock, config.Dialer = manual, offlineDialer{}
+		config.Token = func(ctx context.Context) (string, error) {
+			manual.now += tokenDelay
+			return getToken(ctx)
+		}
+		session := mustConnect(config)
+		require.Equal(t, expected, session.GetStatus().Status, tokenDelay)
+		require.NoError(t, session.Close())
+	}
 }

@@ -44,6 +44,14 @@ record without a partial file proves publication, so a replay creates no second 
 Removing any one of these three fixes, the copy, or the sync of the partial file's name, of the truncation or of the
 output directory makes a test fail.
 
+## Ended sessions
+
+The store first kept two directories and a state file for every session, without limit. Deleting them as soon as the
+session ends was rejected: the stored state is what makes a restarted application show `ended` while offline, and what
+stops it from creating the session again with a new token once the registry has deleted the session (after 1 h by
+default). An ended session now gets a marker file, and the end of any later session deletes those whose markers are
+over 24 h old. A session whose end this peer never learns is kept, because its saved chunks may still be needed.
+
 ## The simulated disk
 
 `faultfs` writes through to real files and keeps undo records. Buffering writes in memory until a sync was the

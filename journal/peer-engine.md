@@ -3,7 +3,7 @@
 ## Problem
 
 Three programs need the same recovery decisions: the Go SDK, the browser SDK and the deterministic simulation. A second
-copy would drift, and the failures in the brief (late callbacks, overlapping restarts) are ordering bugs that only a
+copy would drift, and the failures that matter most (late callbacks, overlapping restarts) are ordering bugs that only a
 replayable test finds.
 
 ## Options

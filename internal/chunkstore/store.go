@@ -6,6 +6,7 @@
 //	        state                       the saved state
 //	        TRANSFER_ID.part            the file's bytes, then one SHA-256 per chunk
 //	        TRANSFER_ID.name            the name under which the file is published
+//	DIRECTORY/.galewright/ended/        markers of ended sessions; see retention.go
 //
 // A new instance takes over by renaming the instance directory, which invalidates
 // every path that the old instance knows. Writes through descriptors that are
@@ -64,10 +65,10 @@ func (s *Store) OpenSession(sessionID string, role wire.Role) (store.Session, er
 	// Hashing makes any session ID a safe name, also where names ignore letter case.
 	digest := sha256.Sum256(fmt.Appendf(nil, "%d %s", role, sessionID))
 	directory := filepath.Join(s.directory, metadataDirectoryName, fmt.Sprintf("v1-%x", digest[:16]))
-	if err := s.createSessionDirectory(directory); err != nil {
-		return nil, fmt.Errorf("chunkstore: create session %q: %w", sessionID, err)
-	}
 	for attemptCount := 1; ; attemptCount++ {
+		if err := s.createSessionDirectory(directory); err != nil {
+			return nil, fmt.Errorf("chunkstore: create session %q: %w", sessionID, err)
+		}
 		instance, err := s.takeOverSession(directory)
 		if err == nil {
 			return newSession(s, filepath.Join(directory, instance.String()), instance), nil
@@ -75,6 +76,8 @@ func (s *Store) OpenSession(sessionID string, role wire.Role) (store.Session, er
 		if !errors.Is(err, fs.ErrNotExist) || attemptCount == maxTakeoverAttemptCount {
 			return nil, fmt.Errorf("chunkstore: open session %q: %w", sessionID, err)
 		}
+		// An interrupted removal of an ended session leaves directory empty.
+		removeDirectoryIfEmpty(s.files, directory)
 	}
 }
 
@@ -105,7 +108,7 @@ func (s *Store) createSessionDirectory(directory string) error {
 // takeOverSession increments the start count. The rename is a compare-and-swap:
 // it fails with [fs.ErrNotExist] if another instance was faster.
 func (s *Store) takeOverSession(directory string) (identity, error) {
-	current, err := s.findInstance(directory)
+	current, err := findInstance(s.files, directory)
 	if err != nil {
 		return identity{}, err
 	}
@@ -122,8 +125,8 @@ func (s *Store) takeOverSession(directory string) (identity, error) {
 	return next, nil
 }
 
-func (s *Store) findInstance(directory string) (identity, error) {
-	entries, err := s.files.ReadDir(directory)
+func findInstance(files filesystem.FileSystem, directory string) (identity, error) {
+	entries, err := files.ReadDir(directory)
 	if err != nil {
 		return identity{}, err
 	}

@@ -23,6 +23,8 @@ type authority struct {
 	generation, remoteGeneration uint64
 	// remoteGrantVersion is the newest grant version that the other peer has shown.
 	remoteGrantVersion uint64
+	// sessionEnded is true once the registry has ended or deleted the session.
+	sessionEnded bool
 }
 
 func (e *Engine) getEpoch() wire.Epoch { return wire.Epoch(e.authority.grant.GetEpoch()) }

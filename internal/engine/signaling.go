@@ -60,8 +60,7 @@ func (e *Engine) socketRefused(refusal *wire.SocketError) {
 	case wire.ErrorCode_INSTANCE_REPLACED:
 		e.stop(wire.Reason_REPLACED, refusal.Message)
 	case wire.ErrorCode_SESSION_NOT_FOUND:
-		e.plane.EndSession()
-		e.stop(wire.Reason_EXPIRED, refusal.Message)
+		e.endSession(wire.Reason_EXPIRED, refusal.Message)
 	case wire.ErrorCode_TOKEN_INVALID, wire.ErrorCode_VERSION_UNSUPPORTED:
 		// An instance that was accepted once keeps trying, through a key rotation or an upgrade.
 		if e.authority.generation == 0 {
@@ -91,9 +90,17 @@ func (e *Engine) updateReceived(update *wire.Update) {
 		e.plane.TransferChanged(e.now, record)
 	}
 	if update.EndReason != wire.Reason_NO_REASON {
-		e.plane.EndSession()
-		e.stop(update.EndReason, "")
+		e.endSession(update.EndReason, "")
 	}
+}
+
+// HasSessionEnded reports whether the registry has ended the session, so that no instance can resume it.
+func (e *Engine) HasSessionEnded() bool { return e.authority.sessionEnded }
+
+func (e *Engine) endSession(reason wire.Reason, detail string) {
+	e.authority.sessionEnded = true
+	e.plane.EndSession()
+	e.stop(reason, detail)
 }
 
 func (e *Engine) peerUpdated(peer *wire.Peer) {

@@ -39,6 +39,9 @@ type Session interface {
 	// RemoveFile deletes what is stored for a transfer, except a published file.
 	// It succeeds if nothing is stored.
 	RemoveFile(id wire.TransferID) error
+	// MarkEnded records that the session has ended for both peers. The store may
+	// then delete everything of it, except published files.
+	MarkEnded() error
 	Close() error
 }
 

@@ -19,6 +19,7 @@ type FileSystem interface {
 	Rename(oldPath, newPath string) error
 	// RenameExclusive renames a file, or fails with [fs.ErrExist] if newPath exists.
 	RenameExclusive(oldPath, newPath string) error
+	Remove(path string) error
 	RemoveAll(path string) error
 	SyncDirectory(path string) error
 }
@@ -68,6 +69,9 @@ func (Host) Lstat(path string) (fs.FileInfo, error) { return os.Lstat(path) }
 
 // Rename implements [FileSystem].
 func (Host) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+
+// Remove implements [FileSystem].
+func (Host) Remove(path string) error { return os.Remove(path) }
 
 // RemoveAll implements [FileSystem].
 func (Host) RemoveAll(path string) error { return os.RemoveAll(path) }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 )
 
 // namespace tracks the names on a disk. As on ext4 and XFS, changes to names become
@@ -160,6 +161,15 @@ func (m mount) applyRename(oldPath, newPath string, rename func(oldPath, newPath
 		}
 		m.disk.recordNameChange(nameChange{oldPath: oldPath, newPath: newPath})
 		return nil
+	})
+}
+
+func (m mount) Remove(path string) error {
+	return m.runLocked(func() error {
+		if entries, _ := os.ReadDir(path); len(entries) > 0 {
+			return syscall.ENOTEMPTY
+		}
+		return m.disk.moveToTrash(path)
 	})
 }
 

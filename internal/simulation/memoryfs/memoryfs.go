@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/galewright/galewright/internal/chunkstore/filesystem"
 )
@@ -146,6 +147,14 @@ func (d *Disk) RenameExclusive(oldPath, newPath string) error {
 		return fs.ErrExist
 	}
 	return d.Rename(oldPath, newPath)
+}
+
+// Remove implements [filesystem.FileSystem].
+func (d *Disk) Remove(path string) error {
+	if entries, _ := d.ReadDir(path); len(entries) > 0 {
+		return syscall.ENOTEMPTY
+	}
+	return d.RemoveAll(path)
 }
 
 // RemoveAll implements [filesystem.FileSystem].
