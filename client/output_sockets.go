@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/engine/channel"
@@ -52,6 +53,8 @@ func (o *socketOutput) DialSocket(id channel.SocketID, nodeURL string, dialIndex
 // selectInterface alternates between the default route and each interface in turn.
 func (o *socketOutput) selectInterface(dialIndex int) netip.Addr {
 	interfaces, err := o.session.config.Network.ListInterfaces()
+	// No remote node can be reached from loopback, and the default route reaches a local one.
+	interfaces = slices.DeleteFunc(slices.Clone(interfaces), netip.Addr.IsLoopback)
 	if err != nil || len(interfaces) < 2 || dialIndex%2 == 0 {
 		return netip.Addr{}
 	}
