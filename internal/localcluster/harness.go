@@ -20,6 +20,7 @@ import (
 	"github.com/galewright/galewright/internal/replication/volatilefs"
 	"github.com/galewright/galewright/internal/signaling"
 	"github.com/galewright/galewright/internal/subprocess"
+	"github.com/galewright/galewright/internal/tcp"
 	"github.com/galewright/galewright/internal/token"
 )
 
@@ -67,7 +68,7 @@ func (h *harness) Start(spec NodeSpec, _ *subprocess.Empty) error {
 }
 
 // newDialer returns the dialer of all connections between nodes. Only signaling nodes are dialed.
-func (h *harness) newDialer(spec NodeSpec) (mesh.DialFunc, error) {
+func (h *harness) newDialer(spec NodeSpec) (tcp.DialFunc, error) {
 	dial := new(net.Dialer).DialContext
 	if spec.Settings.EnableNodeLoss {
 		var networks []netip.Prefix
@@ -89,7 +90,7 @@ func (h *harness) newDialer(spec NodeSpec) (mesh.DialFunc, error) {
 	}, nil
 }
 
-func (h *harness) startSignaling(spec NodeSpec, nodeTLS *tls.Config, dial mesh.DialFunc) error {
+func (h *harness) startSignaling(spec NodeSpec, nodeTLS *tls.Config, dial tcp.DialFunc) error {
 	logGrant, logErr := openGrantLog(spec.Directory)
 	if logErr != nil {
 		return logErr
@@ -132,7 +133,7 @@ func (h *harness) startSignaling(spec NodeSpec, nodeTLS *tls.Config, dial mesh.D
 	return err
 }
 
-func (h *harness) startRelay(spec NodeSpec, nodeTLS *tls.Config, dial mesh.DialFunc) error {
+func (h *harness) startRelay(spec NodeSpec, nodeTLS *tls.Config, dial tcp.DialFunc) error {
 	endpoint := spec.Manifest.Relays[spec.Index]
 	listeners, err := endpoint.listenTCP(clientPort)
 	if err != nil {

@@ -8,6 +8,7 @@
 package mesh
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -16,6 +17,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/galewright/galewright/internal/tcp"
+	"github.com/galewright/galewright/internal/wakeup"
 )
 
 const (
@@ -23,6 +27,8 @@ const (
 	MaxMessageBytes = 256 << 20
 	// maxQueueBytes is the backlog of one queue at which Send refuses messages.
 	maxQueueBytes = 16 << 20
+	// maxConnections limits inbound connections: four times what 256 nodes open on four channels.
+	maxConnections = 4096
 	// bufferBytes is the size of a connection's read or write buffer.
 	bufferBytes = 32 << 10
 
@@ -48,9 +54,6 @@ type Channel uint8
 // concurrent. Blocking delays later messages of that sender on that channel.
 type Handler func(from NodeID, payload []byte)
 
-// DialFunc opens a TCP connection to address.
-type DialFunc func(ctx context.Context, address string) (net.Conn, error)
-
 // Config configures a [Mesh].
 type Config struct {
 	ID NodeID
@@ -59,7 +62,7 @@ type Config struct {
 	// Listener accepts plain TCP connections. The mesh closes it.
 	Listener net.Listener
 	// Dial defaults to the host's TCP stack.
-	Dial DialFunc
+	Dial tcp.DialFunc
 	// TLS, if set, serves both directions, and client certificates are required.
 	// ClientCAs defaults to RootCAs, and ServerName to the dialed host.
 	TLS *tls.Config
@@ -69,7 +72,7 @@ type Config struct {
 
 // Stats holds counters since the start.
 type Stats struct {
-	SentMessages, SentBytes, DroppedMessages, OpenedConnections uint64
+	SentMessages, DroppedMessages, OpenedConnections uint64
 }
 
 // Mesh is one node's endpoint. Its methods are safe for concurrent use.
@@ -80,7 +83,7 @@ type Mesh struct {
 	workers  sync.WaitGroup
 	handlers [256]atomic.Pointer[Handler]
 
-	sentMessages, sentBytes, droppedMessages, openedConnections atomic.Uint64
+	sentMessages, droppedMessages, openedConnections atomic.Uint64
 
 	// mutex protects the maps and orders the start of a sender before Close.
 	mutex     sync.Mutex
@@ -99,19 +102,12 @@ func New(config Config) (*Mesh, error) {
 		return nil, errors.New("mesh: ID, ClusterID and Listener are required")
 	}
 	if config.Dial == nil {
-		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		}
+		config.Dial = tcp.Dial
 	}
-	if config.Logger == nil {
-		config.Logger = slog.New(slog.DiscardHandler)
-	}
-	if config.TLS != nil {
-		config.TLS = requireClientCertificates(config.TLS)
-	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	m := &Mesh{config: config, addresses: map[NodeID]string{}, senders: map[route]*sender{}}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.workers.Go(m.acceptConnections)
+	m.workers.Go(func() { tcp.Serve(m.ctx, config.Listener, maxConnections, m.serveConnection) })
 	return m, nil
 }
 
@@ -158,7 +154,7 @@ func (m *Mesh) getSender(r route) *sender {
 	}
 	s := m.senders[r]
 	if s == nil && (r.to == m.config.ID || m.addresses[r.to] != "") {
-		s = &sender{mesh: m, route: r, wake: make(chan struct{}, 1)}
+		s = &sender{mesh: m, route: r, wakeup: wakeup.NewSignal()}
 		m.senders[r] = s
 		m.workers.Go(s.run)
 	}
@@ -173,31 +169,15 @@ func (m *Mesh) deliver(from NodeID, channel Channel, payload []byte) {
 
 // Stats returns the current counters.
 func (m *Mesh) Stats() Stats {
-	return Stats{m.sentMessages.Load(), m.sentBytes.Load(), m.droppedMessages.Load(), m.openedConnections.Load()}
+	return Stats{m.sentMessages.Load(), m.droppedMessages.Load(), m.openedConnections.Load()}
 }
 
 // Close drops queued messages, closes all sockets and waits for running handlers.
 func (m *Mesh) Close() error {
+	err := m.config.Listener.Close()
 	m.mutex.Lock()
 	m.cancel()
 	m.mutex.Unlock()
-	err := m.config.Listener.Close()
 	m.workers.Wait()
 	return err
-}
-
-// closeOnShutdown closes conn when the mesh closes or release is called.
-func (m *Mesh) closeOnShutdown(conn net.Conn) (release func()) {
-	stop := context.AfterFunc(m.ctx, func() { conn.Close() })
-	return func() {
-		stop()
-		conn.Close()
-	}
-}
-
-func (m *Mesh) waitBeforeRetry() {
-	select {
-	case <-m.ctx.Done():
-	case <-time.After(redialInterval):
-	}
 }

@@ -3,14 +3,13 @@ package mesh
 import (
 	"bufio"
 	"crypto/sha256"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 )
 
-// The dialer sends a hello and the acceptor answers with one verdict byte. The
+// The dialer sends a hello and the acceptor answers with one status byte. The
 // dialer then sends frames: a uvarint holding the payload length plus one, and
 // the payload. A zero uvarint is a ping, which the acceptor answers with one byte.
 const (
@@ -25,11 +24,11 @@ type hello struct {
 	ClusterDigest [sha256.Size]byte
 }
 
-// verdict is the acceptor's answer to a hello. Every value but accepted is an error.
-type verdict uint8
+// handshakeStatus is the acceptor's answer to a hello. Every value but accepted is an error.
+type handshakeStatus uint8
 
 const (
-	accepted verdict = iota
+	accepted handshakeStatus = iota
 	versionMismatch
 	clusterMismatch
 	nodeMismatch
@@ -37,8 +36,8 @@ const (
 
 var errOversizedFrame = errors.New("mesh: frame exceeds MaxMessageBytes")
 
-func (v verdict) Error() string {
-	switch v {
+func (s handshakeStatus) Error() string {
+	switch s {
 	case versionMismatch:
 		return "mesh: the peer uses another protocol version"
 	case clusterMismatch:
@@ -46,7 +45,7 @@ func (v verdict) Error() string {
 	case nodeMismatch:
 		return "mesh: the address belongs to another node ID"
 	default:
-		return fmt.Sprintf("mesh: unknown handshake verdict %d", uint8(v))
+		return fmt.Sprintf("mesh: unknown handshake status %d", uint8(s))
 	}
 }
 
@@ -54,7 +53,7 @@ func (m *Mesh) newHello(r route) hello {
 	return hello{protocolVersion, r.channel, m.config.ID, r.to, sha256.Sum256([]byte(m.config.ClusterID))}
 }
 
-func (m *Mesh) checkHello(remote hello) verdict {
+func (m *Mesh) checkHello(remote hello) handshakeStatus {
 	switch local := m.newHello(route{}); {
 	case remote.Version != local.Version:
 		return versionMismatch
@@ -65,15 +64,6 @@ func (m *Mesh) checkHello(remote hello) verdict {
 	default:
 		return accepted
 	}
-}
-
-func requireClientCertificates(config *tls.Config) *tls.Config {
-	config = config.Clone()
-	config.ClientAuth = tls.RequireAndVerifyClientCert
-	if config.ClientCAs == nil {
-		config.ClientCAs = config.RootCAs
-	}
-	return config
 }
 
 func writeFrame(writer *bufio.Writer, payload []byte) error {

@@ -2,32 +2,21 @@ package mesh
 
 import (
 	"bufio"
-	"crypto/tls"
+	"context"
 	"encoding/binary"
 	"net"
 	"time"
+
+	"github.com/galewright/galewright/internal/tcp"
 )
 
-func (m *Mesh) acceptConnections() {
-	for m.ctx.Err() == nil {
-		conn, err := m.config.Listener.Accept()
-		if err != nil {
-			m.waitBeforeRetry()
-			continue
-		}
-		m.workers.Go(func() {
-			defer m.closeOnShutdown(conn)()
-			err := m.receiveMessages(conn)
-			m.config.Logger.Debug("inbound mesh connection ended", "remote", conn.RemoteAddr(), "error", err)
-		})
-	}
+func (m *Mesh) serveConnection(_ context.Context, conn net.Conn) {
+	err := m.receiveMessages(tcp.SecureServer(conn, m.config.TLS))
+	m.config.Logger.Debug("inbound mesh connection ended", "remote", conn.RemoteAddr(), "error", err)
 }
 
 // receiveMessages serves one inbound connection until it fails.
 func (m *Mesh) receiveMessages(conn net.Conn) error {
-	if m.config.TLS != nil {
-		conn = tls.Server(conn, m.config.TLS)
-	}
 	remote, err := m.acceptHello(conn)
 	if err != nil {
 		return err

@@ -4,13 +4,15 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/galewright/galewright/internal/tcp"
+	"github.com/galewright/galewright/internal/wakeup"
 )
 
 // queueEntryBytes is charged per queued message, so that empty ones are bounded too.
@@ -18,9 +20,9 @@ const queueEntryBytes = 24
 
 // sender owns the queue and the outbound connection of one route.
 type sender struct {
-	mesh  *Mesh
-	route route
-	wake  chan struct{}
+	mesh   *Mesh
+	route  route
+	wakeup wakeup.Signal
 	// failureLogged limits logging to one line per outage.
 	failureLogged bool
 
@@ -37,10 +39,7 @@ func (s *sender) enqueue(payload []byte) bool {
 	}
 	s.queue = append(s.queue, payload)
 	s.queueBytes += len(payload) + queueEntryBytes
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	s.wakeup.Notify()
 	return true
 }
 
@@ -58,7 +57,7 @@ func (s *sender) run() {
 		select {
 		case <-m.ctx.Done():
 			return
-		case <-s.wake:
+		case <-s.wakeup:
 		}
 		if s.route.to == m.config.ID {
 			for _, payload := range s.takeQueue() {
@@ -73,7 +72,10 @@ func (s *sender) run() {
 		}
 		// Callers retry with current data; a backlog would only deliver stale messages.
 		m.droppedMessages.Add(uint64(len(s.takeQueue())))
-		m.waitBeforeRetry()
+		select {
+		case <-m.ctx.Done():
+		case <-time.After(redialInterval):
+		}
 	}
 }
 
@@ -82,20 +84,14 @@ func (s *sender) connectAndSend() error {
 	m := s.mesh
 	address := m.getAddress(s.route.to)
 	ctx, cancel := context.WithTimeout(m.ctx, dialTimeout)
-	conn, err := m.config.Dial(ctx, address)
+	socket, err := m.config.Dial(ctx, address)
 	cancel()
 	if err != nil {
 		return err
 	}
-	defer m.closeOnShutdown(conn)()
-	if config := m.config.TLS.Clone(); config != nil {
-		if config.ServerName == "" {
-			if config.ServerName, _, err = net.SplitHostPort(address); err != nil {
-				return err
-			}
-		}
-		conn = tls.Client(conn, config)
-	}
+	defer socket.Close()
+	defer context.AfterFunc(m.ctx, func() { socket.Close() })()
+	conn := tcp.SecureClient(socket, m.config.TLS, address)
 	if err := sendHello(conn, m.newHello(s.route)); err != nil {
 		return err
 	}
@@ -111,7 +107,7 @@ func sendHello(conn net.Conn, local hello) error {
 	if err := binary.Write(conn, binary.BigEndian, local); err != nil {
 		return err
 	}
-	var answer verdict
+	var answer handshakeStatus
 	if err := binary.Read(conn, binary.BigEndian, &answer); err != nil {
 		return err
 	}
@@ -135,7 +131,6 @@ func (s *sender) sendMessages(conn net.Conn) error {
 				return err
 			}
 			s.mesh.sentMessages.Add(1)
-			s.mesh.sentBytes.Add(uint64(len(payload)))
 		}
 		if err := writer.Flush(); err != nil {
 			return err
@@ -143,7 +138,7 @@ func (s *sender) sendMessages(conn net.Conn) error {
 		select {
 		case err := <-readFailure:
 			return err
-		case <-s.wake:
+		case <-s.wakeup:
 		}
 	}
 }

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"cmp"
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/galewright/galewright/internal/clock"
 	"github.com/galewright/galewright/internal/relay/packetio"
+	"github.com/galewright/galewright/internal/tcp"
 )
 
 // Defaults of the [Config] fields with the same names.
@@ -61,7 +61,7 @@ type Config struct {
 	// SignalingAddresses are the relay control addresses of all signaling nodes.
 	SignalingAddresses []string
 	// Dial opens a control connection. It defaults to plain TCP.
-	Dial func(ctx context.Context, address string) (net.Conn, error)
+	Dial tcp.DialFunc
 	// ControlTLS, if not nil, is the client side of mutual TLS. Its ServerName
 	// defaults to the host of each signaling address.
 	ControlTLS *tls.Config
@@ -124,9 +124,7 @@ func (c *Config) applyDefaults() {
 		c.Simulation.Clock = clock.NewSystem()
 	}
 	if c.Dial == nil {
-		c.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		}
+		c.Dial = tcp.Dial
 	}
 }
 

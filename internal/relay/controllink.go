@@ -2,9 +2,7 @@ package relay
 
 import (
 	"context"
-	"crypto/tls"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"time"
 
@@ -12,6 +10,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/galewright/galewright/internal/relay/control"
+	"github.com/galewright/galewright/internal/tcp"
+	"github.com/galewright/galewright/internal/wakeup"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 
 // controlLink is what remains to be reported to one signaling node. Server.mutex protects it.
 type controlLink struct {
-	wakeup         control.Wakeup
+	wakeup         wakeup.Signal
 	failureCount   uint32
 	rejectedShards []uint32
 }
@@ -75,24 +75,13 @@ func (s *Server) runControlLink(ctx context.Context, address string) error {
 	if err != nil {
 		return err
 	}
-	conn := control.NewConn(s.secureControlLink(socket, address))
-	link := &controlLink{wakeup: control.NewWakeup()}
+	conn := control.NewConn(tcp.SecureClient(socket, s.config.ControlTLS, address))
+	link := &controlLink{wakeup: wakeup.NewSignal()}
 	group, groupContext := errgroup.WithContext(ctx)
 	context.AfterFunc(groupContext, func() { socket.Close() })
 	group.Go(func() error { return s.writeReports(groupContext, conn, link) })
 	group.Go(func() error { return s.readCommands(conn, link) })
 	return group.Wait()
-}
-
-func (s *Server) secureControlLink(socket net.Conn, address string) net.Conn {
-	if s.config.ControlTLS == nil {
-		return socket
-	}
-	config := s.config.ControlTLS.Clone()
-	if host, _, err := net.SplitHostPort(address); err == nil && config.ServerName == "" {
-		config.ServerName = host
-	}
-	return tls.Client(socket, config)
 }
 
 func (s *Server) writeReports(ctx context.Context, conn *control.Conn, link *controlLink) error {

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/clock"
-	"github.com/galewright/galewright/internal/relay/control"
 	"github.com/galewright/galewright/internal/relay/packetio"
 	"github.com/galewright/galewright/internal/relay/ratelimit"
+	"github.com/galewright/galewright/internal/wakeup"
 )
 
 const (
@@ -29,7 +29,7 @@ type egress struct {
 	rate     int64
 	clock    clock.Clock
 	transmit transmitFunc
-	wakeup   control.Wakeup
+	wakeup   wakeup.Signal
 	schedule ratelimit.Schedule
 	// droppedCount counts nominal packets.
 	droppedCount atomic.Uint64
@@ -56,7 +56,7 @@ type queuedPacket struct {
 }
 
 func newEgress(rate int64, clock clock.Clock, transmit transmitFunc) *egress {
-	return &egress{rate: rate, clock: clock, transmit: transmit, wakeup: control.NewWakeup()}
+	return &egress{rate: rate, clock: clock, transmit: transmit, wakeup: wakeup.NewSignal()}
 }
 
 // send transmits, queues or drops packet.

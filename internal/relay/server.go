@@ -17,12 +17,12 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/clock"
-	"github.com/galewright/galewright/internal/relay/accept"
 	"github.com/galewright/galewright/internal/relay/control"
 	"github.com/galewright/galewright/internal/relay/packetio"
 	"github.com/galewright/galewright/internal/relay/ratelimit"
 	"github.com/galewright/galewright/internal/relay/reservation"
 	"github.com/galewright/galewright/internal/relay/turnwire"
+	"github.com/galewright/galewright/internal/tcp"
 )
 
 // Server is one running relay.
@@ -101,7 +101,7 @@ func Start(config Config) (*Server, error) {
 	}
 	for _, listener := range []net.Listener{config.TCPListener, config.TLSListener} {
 		if listener != nil {
-			s.goroutines.Go(func() { accept.Serve(ctx, listener, config.MaxAllocations, s.serveStream) })
+			s.goroutines.Go(func() { tcp.Serve(ctx, listener, config.MaxAllocations, s.serveStream) })
 		}
 	}
 	s.SetSignalingAddresses(config.SignalingAddresses)

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/galewright/galewright/internal/relay/control"
 	"github.com/galewright/galewright/internal/relay/packetio"
 	"github.com/galewright/galewright/internal/relay/turnwire"
+	"github.com/galewright/galewright/internal/wakeup"
 )
 
 const (
@@ -28,7 +28,7 @@ const (
 // stream is a client's TCP or TLS connection.
 type stream struct {
 	conn   net.Conn
-	wakeup control.Wakeup
+	wakeup wakeup.Signal
 	// closed needs Server.mutex.
 	closed bool
 
@@ -42,7 +42,7 @@ func (s *Server) serveStream(ctx context.Context, conn net.Conn) {
 	if err != nil {
 		return
 	}
-	client := endpoint{address: address, stream: &stream{conn: conn, wakeup: control.NewWakeup()}}
+	client := endpoint{address: address, stream: &stream{conn: conn, wakeup: wakeup.NewSignal()}}
 	client.stream.setAllocated(false)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -15,6 +15,7 @@ import (
 	"github.com/galewright/galewright/internal/replication/core"
 	"github.com/galewright/galewright/internal/replication/logstore"
 	"github.com/galewright/galewright/internal/replication/raftlog"
+	"github.com/galewright/galewright/internal/wakeup"
 )
 
 const (
@@ -42,7 +43,7 @@ type Node struct {
 	leaders []atomic.Uint64
 	status  atomic.Pointer[Status]
 
-	wake   chan struct{}
+	wakeup wakeup.Signal
 	writes chan []raftlog.Operation
 	synced chan error
 	// done closes when the node goroutine has ended; err is set before that.
@@ -75,7 +76,7 @@ func Open(config Config) (*Node, error) {
 	n := &Node{
 		mesh:        config.Mesh,
 		store:       store,
-		wake:        make(chan struct{}, 1),
+		wakeup:      wakeup.NewSignal(),
 		writes:      make(chan []raftlog.Operation, 1),
 		synced:      make(chan error, 1),
 		done:        make(chan struct{}),
@@ -153,15 +154,8 @@ func (n *Node) enqueue(payloadBytes, limitBytes int, input func()) error {
 	}
 	n.inbox = append(n.inbox, input)
 	n.inboxBytes += payloadBytes + inputOverheadBytes
-	n.signalWake()
+	n.wakeup.Notify()
 	return nil
-}
-
-func (n *Node) signalWake() {
-	select {
-	case n.wake <- struct{}{}:
-	default:
-	}
 }
 
 func (n *Node) processInbox() (isClosed bool) {
@@ -184,7 +178,7 @@ func (n *Node) runCore() error {
 	for {
 		isTick := false
 		select {
-		case <-n.wake:
+		case <-n.wakeup:
 		case <-ticker.C:
 			isTick = true
 		case err := <-n.synced:
@@ -243,7 +237,7 @@ func (n *Node) refuseInput() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.isClosed = true
-	n.signalWake()
+	n.wakeup.Notify()
 }
 
 func (n *Node) failRemainingInput() {

@@ -15,6 +15,7 @@ import (
 	"github.com/galewright/galewright/internal/replication/core"
 	"github.com/galewright/galewright/internal/signaling/leader"
 	"github.com/galewright/galewright/internal/signaling/nodewire"
+	"github.com/galewright/galewright/internal/tcp"
 	"github.com/galewright/galewright/internal/token"
 )
 
@@ -61,7 +62,7 @@ type Config struct {
 	// MeshListener and RelayListener accept plain TCP connections from signaling nodes and relays.
 	MeshListener, RelayListener net.Listener
 	// Dial opens every outgoing connection. It defaults to the host's TCP stack.
-	Dial mesh.DialFunc
+	Dial tcp.DialFunc
 	// NodeTLS, if set, secures mesh and relay connections with mutual TLS. Its RootCAs verify both directions.
 	NodeTLS *tls.Config
 

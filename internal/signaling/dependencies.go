@@ -2,7 +2,6 @@ package signaling
 
 import (
 	"context"
-	"crypto/tls"
 	"time"
 
 	"github.com/galewright/galewright/internal/relay/pool"
@@ -45,14 +44,4 @@ func (n *Node) confirmTerm(ctx context.Context, shard replication.ShardID, term 
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-}
-
-// buildRelayTLS returns the server side of mutual TLS, or nil if nodeTLS is nil.
-func buildRelayTLS(nodeTLS *tls.Config) *tls.Config {
-	if nodeTLS == nil {
-		return nil
-	}
-	server := nodeTLS.Clone()
-	server.ClientAuth, server.ClientCAs = tls.RequireAndVerifyClientCert, nodeTLS.RootCAs
-	return server
 }

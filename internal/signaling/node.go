@@ -107,7 +107,7 @@ func (n *Node) openComponents() (err error) {
 	if err != nil {
 		return errors.Join(err, n.mesh.Close())
 	}
-	n.relays = pool.New(pool.Config{Listener: config.RelayListener, TLS: buildRelayTLS(config.NodeTLS), Logger: config.Logger})
+	n.relays = pool.New(pool.Config{Listener: config.RelayListener, TLS: config.NodeTLS, Logger: config.Logger})
 	dependencies.Log, dependencies.Pool, dependencies.confirmTerm = n.replication, n.relays, n.confirmTerm
 	n.leaderStats.Store(n.leader.GetStats())
 	n.gateway = gateway.New(gateway.Config{

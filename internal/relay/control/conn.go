@@ -95,18 +95,3 @@ func (c *Conn) Read(message Message) error {
 	}
 	return message.UnmarshalVT(body)
 }
-
-// Wakeup tells a connection's writer that it has something to send.
-// Notifications coalesce, which batches the messages of a busy connection.
-type Wakeup chan struct{}
-
-// NewWakeup returns a Wakeup with no notification pending.
-func NewWakeup() Wakeup { return make(Wakeup, 1) }
-
-// Notify makes a receive from w ready. It does not block.
-func (w Wakeup) Notify() {
-	select {
-	case w <- struct{}{}:
-	default:
-	}
-}

@@ -2,7 +2,6 @@ package pool
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,6 +10,8 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/relay/control"
+	"github.com/galewright/galewright/internal/tcp"
+	"github.com/galewright/galewright/internal/wakeup"
 )
 
 const (
@@ -43,7 +44,7 @@ type connection struct {
 	pool    *Pool
 	relayID string
 	cancel  context.CancelFunc
-	wakeup  control.Wakeup
+	wakeup  wakeup.Signal
 
 	syncs        map[*Shard]*shardSync
 	failureCount uint32
@@ -54,11 +55,8 @@ func (p *Pool) serveConnection(ctx context.Context, socket net.Conn) {
 	connectionContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(connectionContext, func() { socket.Close() })
-	stream := socket
-	if p.config.TLS != nil {
-		stream = tls.Server(socket, p.config.TLS)
-	}
-	c := &connection{pool: p, cancel: cancel, wakeup: control.NewWakeup(), syncs: map[*Shard]*shardSync{}}
+	stream := tcp.SecureServer(socket, p.config.TLS)
+	c := &connection{pool: p, cancel: cancel, wakeup: wakeup.NewSignal(), syncs: map[*Shard]*shardSync{}}
 	if err := c.readReports(connectionContext, control.NewConn(stream)); ctx.Err() == nil {
 		p.config.Logger.Warn("relay control connection ended", "relay", c.relayID, "address", socket.RemoteAddr(), "error", err)
 	}

@@ -18,8 +18,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/galewright/galewright/internal/relay/accept"
 	"github.com/galewright/galewright/internal/relay/control"
+	"github.com/galewright/galewright/internal/tcp"
+	"github.com/galewright/galewright/internal/wakeup"
 )
 
 var (
@@ -33,7 +34,7 @@ var (
 type Config struct {
 	// Listener accepts the relays' control connections. The pool closes it.
 	Listener net.Listener
-	// TLS, if not nil, is the server side of mutual TLS.
+	// TLS, if not nil, is the server side of mutual TLS. ClientCAs defaults to RootCAs.
 	TLS *tls.Config
 	// OnChange, if not nil, is called when a relay's Alive, Draining or Incarnation
 	// changes. Calls are ordered, come from one goroutine, and may call the pool.
@@ -49,7 +50,7 @@ type Pool struct {
 	config     Config
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	changed    control.Wakeup
+	changed    wakeup.Signal
 
 	// mutex protects the fields below, config.Random, and all mutable fields of
 	// every relay, connection and Shard.
@@ -67,8 +68,8 @@ func New(config Config) *Pool {
 		config.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	p := &Pool{config: config, cancel: cancel, changed: control.NewWakeup(), shards: map[uint32]*Shard{}}
-	p.goroutines.Go(func() { accept.Serve(ctx, config.Listener, maxConnections, p.serveConnection) })
+	p := &Pool{config: config, cancel: cancel, changed: wakeup.NewSignal(), shards: map[uint32]*Shard{}}
+	p.goroutines.Go(func() { tcp.Serve(ctx, config.Listener, maxConnections, p.serveConnection) })
 	p.goroutines.Go(func() { p.publishChanges(ctx) })
 	return p
 }

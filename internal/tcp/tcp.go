@@ -1,5 +1,5 @@
-// Package accept runs the accept loop of a stream listener.
-package accept
+// Package tcp dials, accepts and secures the connections of signaling nodes and relays.
+package tcp
 
 import (
 	"context"
@@ -12,6 +12,14 @@ import (
 
 // retryDelay prevents a busy loop while the process is out of file descriptors.
 const retryDelay = 50 * time.Millisecond
+
+// DialFunc opens a TCP connection to address.
+type DialFunc func(ctx context.Context, address string) (net.Conn, error)
+
+// Dial is the [DialFunc] of the host's TCP stack.
+func Dial(ctx context.Context, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
 
 // Serve calls handle on a new goroutine for each connection, and closes the
 // connection when handle returns or ctx ends. Connections above maxConnections
