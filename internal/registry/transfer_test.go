@@ -1,9 +1,11 @@
 package registry_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/galewright/galewright/internal/registry"
 	"github.com/galewright/galewright/internal/registry/registrytest"
@@ -97,4 +99,19 @@ func TestOffersPastLimitFailAndOnlyOldestFinishedArePruned(t *testing.T) {
 	require.Equal(t, active, lastActive.State)
 	require.Contains(t, firstFailed.Failure, "limit of 2048")
 	require.Equal(t, lastActive.Id+11, firstFailed.Id)
+}
+
+func TestLargeUnknownFieldsAreNotStored(t *testing.T) {
+	unknownField := protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 100<<10))
+	f := newFixture(t)
+	largest := registrytest.NewOffer(1)
+	largest.Offer.Name, largest.Offer.Size = strings.Repeat("n", wire.MaxFileNameSize), wire.MaxFileSize
+	f.requireApplied(field, registrytest.NewChanges(largest))
+
+	offer, save := registrytest.NewOffer(2), registrytest.NewSave(1, 0, 1)
+	require.NoError(t, offer.Offer.UnmarshalVT(unknownField))
+	require.NoError(t, save.Saved[0].UnmarshalVT(unknownField))
+	results := []wire.Result{f.submitRequest(field, registrytest.NewChanges(offer)), f.submitRequest(expert, registrytest.NewChanges(save))}
+	require.Less(t, len(f.takeSnapshot()), len(unknownField))
+	require.Equal(t, []wire.Result{wire.Result_INVALID, wire.Result_INVALID}, results)
 }

@@ -7,8 +7,14 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// MaxRequestRangeCount is the number of saved ranges that one request may add.
-const MaxRequestRangeCount = 4096
+const (
+	// maxRequestRangeCount is the number of saved ranges that one request may add.
+	maxRequestRangeCount = 4096
+	// maxOfferSize and maxRangeSize limit encoded bytes, because the registry also stores
+	// the unknown fields of these messages. The known fields need at most 247 and 12 bytes.
+	maxOfferSize = 320
+	maxRangeSize = 16
+)
 
 // ValidateRequest returns an error if request cannot apply to any session.
 func ValidateRequest(request *wire.Request) error {
@@ -46,15 +52,31 @@ func validateTransferChanges(changes []*wire.TransferChange) error {
 		if change.GetId() == 0 {
 			return errors.New("a transfer ID is 0")
 		}
-		if change.Offer != nil {
-			if err := change.Offer.Validate(); err != nil {
-				return fmt.Errorf("transfer %d: %w", change.Id, err)
-			}
+		if err := validateTransferChange(change); err != nil {
+			return fmt.Errorf("transfer %d: %w", change.Id, err)
 		}
 		rangeCount += len(change.Saved)
 	}
-	if rangeCount > MaxRequestRangeCount {
-		return fmt.Errorf("the request has %d saved ranges, limit %d", rangeCount, MaxRequestRangeCount)
+	if rangeCount > maxRequestRangeCount {
+		return fmt.Errorf("the request has %d saved ranges, limit %d", rangeCount, maxRequestRangeCount)
+	}
+	return nil
+}
+
+func validateTransferChange(change *wire.TransferChange) error {
+	for _, saved := range change.Saved {
+		if size := saved.SizeVT(); size > maxRangeSize {
+			return fmt.Errorf("a saved range has %d encoded bytes, limit %d", size, maxRangeSize)
+		}
+	}
+	if change.Offer == nil {
+		return nil
+	}
+	if err := change.Offer.Validate(); err != nil {
+		return err
+	}
+	if size := change.Offer.SizeVT(); size > maxOfferSize {
+		return fmt.Errorf("the offer has %d encoded bytes, limit %d", size, maxOfferSize)
 	}
 	return nil
 }

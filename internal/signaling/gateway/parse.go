@@ -9,6 +9,8 @@ import (
 
 const (
 	maxStoreIDSize = 128
+	// maxInstanceSize limits encoded bytes, because the registry also stores unknown fields.
+	maxInstanceSize = 2 * maxStoreIDSize
 	// maxCredentialSize is the limit of RFC 8839 for ice-ufrag and ice-pwd.
 	maxCredentialSize = 256
 	// maxDescriptionCount limits the descriptions and acknowledgements of one
@@ -57,6 +59,9 @@ func validateHello(hello *wire.Hello) *wire.SocketError {
 	}
 	if size := len(hello.Instance.StoreId); size == 0 || size > maxStoreIDSize {
 		return newMalformedError("instance.store_id has %d bytes, expected 1 to %d", size, maxStoreIDSize)
+	}
+	if size := hello.Instance.SizeVT(); size > maxInstanceSize {
+		return newMalformedError("instance has %d encoded bytes, limit %d", size, maxInstanceSize)
 	}
 	return nil
 }
