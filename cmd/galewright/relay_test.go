@@ -8,12 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/relay/relaytest"
+	"github.com/galewright/galewright/internal/testsupport"
 )
 
 // runRelayCommand runs a relay whose context has ended, so it drains as soon as it starts.
 func runRelayCommand(t *testing.T, arguments string) (log string, err error) {
-	signaling := relaytest.Listen(t, "127.0.0.1:0").Addr().String()
+	signaling := testsupport.Listen(t, "127.0.0.1:0").Addr().String()
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	var output bytes.Buffer

@@ -10,7 +10,7 @@ import (
 
 	"github.com/galewright/galewright/internal/admin"
 	"github.com/galewright/galewright/internal/admin/api"
-	"github.com/galewright/galewright/internal/relay/relaytest"
+	"github.com/galewright/galewright/internal/testsupport"
 	"github.com/galewright/galewright/internal/token"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -70,7 +70,7 @@ func checkListing(t *testing.T, client *validatingClient) {
 		require.Equal(t, expected, []string{page.Sessions[0].ID, page.Next}, query)
 	}
 	start := time.Now().UTC()
-	relaytest.WaitUntil(t, "a sample counts both sessions", func() bool {
+	testsupport.WaitUntil(t, "a sample counts both sessions", func() bool {
 		for _, sample := range callOperation[api.History](client, "GET /v1/cluster/history?after="+start.Format(time.RFC3339Nano), "", 200).Samples {
 			require.True(t, sample.Time.After(start))
 			if sample.Sessions["connecting"] == 1 && sample.Sessions["ended"] == 1 {
@@ -87,7 +87,7 @@ func checkDrain(t *testing.T, client *validatingClient, relayURL string) {
 		readinessStatus int
 	}{{"PUT", api.RelayDraining, 503}, {"DELETE", api.RelayUp, 200}} {
 		callOperation[any](client, step.method+" /v1/cluster/relays/relay-1/drain", "", 202)
-		relaytest.WaitUntil(t, "the relay is "+step.state, func() bool {
+		testsupport.WaitUntil(t, "the relay is "+step.state, func() bool {
 			return callOperation[api.Cluster](client, "GET /v1/cluster", "", 200).Relays[0].State == step.state
 		})
 		require.Equal(t, step.readinessStatus, sendRequest(t, "GET", relayURL+"/readyz", "", "").status)
@@ -141,7 +141,7 @@ func TestNodeWithoutQuorumIsLiveButNotReadyAndDescribesTheCluster(t *testing.T) 
 	t.Parallel()
 	f := startFixture(t, 3, admin.Config{})
 	url, client := f.adminURLs[1], newValidatingClient(t, f.adminURLs[1])
-	relaytest.WaitUntil(t, "the node is ready", func() bool { return sendRequest(t, "GET", url+"/readyz", "", "").status == 200 })
+	testsupport.WaitUntil(t, "the node is ready", func() bool { return sendRequest(t, "GET", url+"/readyz", "", "").status == 200 })
 	require.NoError(t, f.GetNode(2).Close())
 	require.NoError(t, f.GetNode(3).Close())
 	require.Equal(t, api.CodeUnavailable, callOperation[api.Error](client, "POST /v1/sessions", "", 503).Code)

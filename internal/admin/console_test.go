@@ -15,9 +15,9 @@ import (
 
 	"github.com/galewright/galewright/internal/admin"
 	"github.com/galewright/galewright/internal/mesh"
-	"github.com/galewright/galewright/internal/relay/relaytest"
 	"github.com/galewright/galewright/internal/signaling"
 	"github.com/galewright/galewright/internal/signaling/signalingtest"
+	"github.com/galewright/galewright/internal/testsupport"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -86,7 +86,7 @@ func (p *page) runUntilText(text string, actions ...chromedp.Action[chromedp.Voi
 	p.t.Helper()
 	start := time.Now()
 	require.NoError(p.t, chromedp.Do(p.ctx, actions...))
-	relaytest.WaitUntil(p.t, "the page shows "+text, func() bool { return p.evaluateCondition(fmt.Sprintf("document.body.innerText.includes(%q)", text)) })
+	testsupport.WaitUntil(p.t, "the page shows "+text, func() bool { return p.evaluateCondition(fmt.Sprintf("document.body.innerText.includes(%q)", text)) })
 	p.t.Logf("%q after %v", text, time.Since(start).Round(time.Millisecond))
 }
 

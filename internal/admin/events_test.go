@@ -22,7 +22,7 @@ import (
 	"github.com/galewright/galewright/internal/admin/api"
 	"github.com/galewright/galewright/internal/admin/webhook"
 	"github.com/galewright/galewright/internal/registry/registrytest"
-	"github.com/galewright/galewright/internal/relay/relaytest"
+	"github.com/galewright/galewright/internal/testsupport"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -104,20 +104,20 @@ func TestUndeliveredEventsSurviveLeaderFailoverUnchanged(t *testing.T) {
 	}
 	_, err := f.GetNode(1).EndSession(t.Context(), "s")
 	require.NoError(t, err)
-	relaytest.WaitUntil(t, "three events were refused", func() bool { return len(endpoint.copyBodies(500)) == 3 })
+	testsupport.WaitUntil(t, "three events were refused", func() bool { return len(endpoint.copyBodies(500)) == 3 })
 
 	leader := f.WaitForLeader(1, "s")
 	f.servers[leader].Close()
 	require.NoError(t, f.GetNode(leader).Close())
 	endpoint.isFailing.Store(false)
-	relaytest.WaitUntil(t, "three events were accepted", func() bool { return len(endpoint.copyBodies(200)) == 3 })
+	testsupport.WaitUntil(t, "three events were accepted", func() bool { return len(endpoint.copyBodies(200)) == 3 })
 	require.Equal(t, endpoint.copyBodies(500), endpoint.copyBodies(200))
 	events := endpoint.indexAcceptedEvents(t)
 	require.Equal(t, api.EventData{SessionID: "s", Sequence: 3, Epoch: 4, Reason: "operator_ended"}, events["session.ended"])
 	require.Equal(t, markupText, events["transfer.failed"].Transfer.Failure)
 	require.EqualValues(t, registrytest.ChunkCount*wire.ChunkSize, events["transfer.completed"].Transfer.SavedBytes)
 
-	relaytest.WaitUntil(t, "the new leader has emptied the outbox", func() bool {
+	testsupport.WaitUntil(t, "the new leader has emptied the outbox", func() bool {
 		outboxes, _ := f.GetNode(f.WaitForLeader(leader%3+1, "s")).ListOutboxes(t.Context())
 		for _, outbox := range outboxes {
 			if outbox.LastSequence == 3 {
@@ -139,14 +139,14 @@ func TestDegradationAndRecoveryAreDeliveredAndLogged(t *testing.T) {
 	field, expert := startFixture(t, 1, config).JoinSession("s", 1, 1)
 
 	sendReports(wire.Status_DEGRADED, wire.Reason_VIDEO_STALLED, expert)
-	relaytest.WaitUntil(t, "the degradation is delivered", func() bool { return len(endpoint.copyBodies(200)) == 1 })
+	testsupport.WaitUntil(t, "the degradation is delivered", func() bool { return len(endpoint.copyBodies(200)) == 1 })
 	sendReports(wire.Status_HEALTHY, wire.Reason_FRESH_EVIDENCE, field, expert)
-	relaytest.WaitUntil(t, "the recovery is delivered", func() bool { return len(endpoint.copyBodies(200)) == 2 })
+	testsupport.WaitUntil(t, "the recovery is delivered", func() bool { return len(endpoint.copyBodies(200)) == 2 })
 	require.Equal(t, map[string]api.EventData{
 		"session.degraded":  {SessionID: "s", Sequence: 1, Epoch: 1, Reason: "video_stalled"},
 		"session.recovered": {SessionID: "s", Sequence: 2, Epoch: 1},
 	}, endpoint.indexAcceptedEvents(t))
-	relaytest.WaitUntil(t, "the recovery is logged", func() bool {
+	testsupport.WaitUntil(t, "the recovery is logged", func() bool {
 		content, _ := os.ReadFile(logFile.Name())
 		return strings.Contains(string(content), "session=s epoch=1 status=healthy previous_status=degraded")
 	})
@@ -165,7 +165,7 @@ func BenchmarkEventBurstWithNodeFailure(b *testing.B) {
 		f.servers[2].Close()
 		require.NoError(b, f.GetNode(2).Close())
 		f.changeSessions(sessionCount/2, sessionCount, f.GetNode(1).EndSession)
-		relaytest.WaitUntil(b, "every event was accepted", func() bool { return len(endpoint.copyBodies(200)) == sessionCount })
+		testsupport.WaitUntil(b, "every event was accepted", func() bool { return len(endpoint.copyBodies(200)) == sessionCount })
 		b.ReportMetric(float64(endpoint.requestCount.Load()-sessionCount), "duplicates")
 	}
 }

@@ -14,9 +14,9 @@ import (
 	"github.com/galewright/galewright/internal/mesh"
 	"github.com/galewright/galewright/internal/registry/registrytest"
 	"github.com/galewright/galewright/internal/relay"
-	"github.com/galewright/galewright/internal/relay/relaytest"
 	"github.com/galewright/galewright/internal/signaling"
 	"github.com/galewright/galewright/internal/signaling/signalingtest"
+	"github.com/galewright/galewright/internal/testsupport"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -49,7 +49,7 @@ func startFixture(t testing.TB, nodeCount int, config admin.Config, options ...f
 }
 
 func (f *fixture) newServer(config admin.Config) (server *admin.Server, url string) {
-	config.Listener = relaytest.Listen(f.t, loopback)
+	config.Listener = testsupport.Listen(f.t, loopback)
 	config.Secrets.APIKeys, config.Secrets.ReadOnlyKeys = []string{apiKey}, []string{readOnlyKey}
 	server, err := admin.NewServer(config)
 	require.NoError(f.t, err)
@@ -66,7 +66,7 @@ func (f *fixture) startRelay(id string) string {
 	require.NoError(f.t, err)
 	f.t.Cleanup(started.Close)
 	for node := range f.servers {
-		relaytest.WaitUntil(f.t, "the node sees the relay", func() bool {
+		testsupport.WaitUntil(f.t, "the node sees the relay", func() bool {
 			status, _ := f.GetNode(node).GetRelayPool().GetStatus(id)
 			return status.Alive
 		})

@@ -8,7 +8,7 @@ import (
 
 	"github.com/galewright/galewright/internal/admin"
 	"github.com/galewright/galewright/internal/admin/webhook"
-	"github.com/galewright/galewright/internal/relay/relaytest"
+	"github.com/galewright/galewright/internal/testsupport"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -58,7 +58,7 @@ func TestInvalidConfigurationNamesItsCause(t *testing.T) {
 		"requires a webhook secret": {WebhookURL: startReceiver(t).url},
 		"must start with http":      {WebhookURL: "/events", Secrets: admin.Secrets{WebhookSecrets: []string{webhook.GenerateSecret()}}},
 	} {
-		config.Listener = relaytest.Listen(t, loopback)
+		config.Listener = testsupport.Listen(t, loopback)
 		_, err := admin.NewServer(config)
 		require.ErrorIs(t, err, admin.ErrInvalidConfig)
 		require.ErrorContains(t, err, expected)

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/relay/relaytest"
+	"github.com/galewright/galewright/internal/testsupport"
 )
 
 const (
@@ -61,7 +61,7 @@ func TestInvalidReloadIsLoggedAndLaterOneSucceeds(t *testing.T) {
 	require.NoError(t, err)
 	defer log.Close()
 	waitForLog := func(expected string) {
-		relaytest.WaitUntil(t, "the log contains "+expected, func() bool {
+		testsupport.WaitUntil(t, "the log contains "+expected, func() bool {
 			content, err := os.ReadFile("log")
 			return err == nil && strings.Contains(string(content), expected)
 		})

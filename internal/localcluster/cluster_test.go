@@ -9,9 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/clock"
 	"github.com/galewright/galewright/internal/network"
+	"github.com/galewright/galewright/internal/testsupport"
 	"github.com/galewright/galewright/internal/token"
 	"github.com/galewright/galewright/internal/transport/udp"
 )
@@ -21,29 +24,15 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startCluster(t *testing.T, directory string) *Cluster {
 	t.Helper()
 	cluster, err := Start(t.Context(), Config{SignalingCount: 3, RelayCount: 1, DataDirectory: directory, Settings: Settings{EnableNodeLoss: true}})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	t.Cleanup(cluster.Close)
 	return cluster
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
+var waitUntil = testsupport.Poller{Timeout: time.Minute, Interval: 10 * time.Millisecond}.WaitUntil
 
 func waitForSession(t *testing.T, node *Node, sessionID string) {
 	t.Helper()
@@ -57,15 +46,15 @@ func waitForSession(t *testing.T, node *Node, sessionID string) {
 func createSession(t *testing.T, cluster *Cluster, sessionID string) {
 	t.Helper()
 	keys, err := token.NewKeySet(cluster.GetTokenKey())
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	issued, err := keys.Issue(sessionID, token.RoleField, time.Now(), time.Hour)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	loopback := network.Host{Interfaces: []netip.Addr{netip.MustParseAddr("127.0.0.1")}}
 	session, err := client.Connect(t.Context(), client.Config{
 		URLs: cluster.ListURLs(), Token: client.StaticToken(issued), Store: client.NewDirectoryStore(t.TempDir()),
 		Network: loopback, Transport: udp.New(loopback, clock.NewSystem()),
 	})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	defer session.Close()
 	waitForSession(t, cluster.Signaling[0], sessionID)
 }
@@ -74,12 +63,12 @@ func TestSessionSurvivesKillOfEveryNode(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, t.TempDir())
 	createSession(t, cluster, "inspection")
-	requireSuccess(t, cluster.visitNodes(t.Context(), (*Node).Kill))
+	require.NoError(t, cluster.visitNodes(t.Context(), (*Node).Kill))
 	if _, err := cluster.Signaling[0].GetStats(t.Context()); err == nil {
 		t.Error("a killed node has reported statistics")
 	}
-	requireSuccess(t, cluster.visitNodes(t.Context(), (*Node).Restart))
-	requireSuccess(t, cluster.visitNodes(t.Context(), (*Node).WaitUntilReady))
+	require.NoError(t, cluster.visitNodes(t.Context(), (*Node).Restart))
+	require.NoError(t, cluster.visitNodes(t.Context(), (*Node).WaitUntilReady))
 	waitForSession(t, cluster.Signaling[1], "inspection")
 }
 
@@ -105,16 +94,16 @@ func TestNodeLossAddedDuringPauseIsolatesNodeUntilRemoved(t *testing.T) {
 	cluster := startCluster(t, t.TempDir())
 	createSession(t, cluster, "inspection")
 	isolated := cluster.Signaling[0]
-	requireSuccess(t, isolated.Pause(t.Context()))
+	require.NoError(t, isolated.Pause(t.Context()))
 	removeLoss, err := cluster.AddNodeLoss(t.Context(), []*Node{isolated}, 1)
-	requireSuccess(t, err)
-	requireSuccess(t, isolated.Resume(t.Context()))
+	require.NoError(t, err)
+	require.NoError(t, isolated.Resume(t.Context()))
 
 	waitForSession(t, cluster.Signaling[1], "inspection")
 	if _, err := isolated.InspectSession(t.Context(), "inspection"); err == nil {
 		t.Error("an isolated node has answered a linearizable read")
 	}
-	requireSuccess(t, removeLoss(t.Context()))
+	require.NoError(t, removeLoss(t.Context()))
 	waitForSession(t, isolated, "inspection")
 }
 
@@ -122,13 +111,13 @@ func TestUnexpectedExitIsReported(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, t.TempDir())
 	stats, err := cluster.Relays[0].GetStats(t.Context())
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	if stats.SentBytes == 0 {
 		t.Error("a connected relay reports 0 bytes sent")
 	}
 	process, err := os.FindProcess(stats.ProcessID)
-	requireSuccess(t, err)
-	requireSuccess(t, process.Kill())
+	require.NoError(t, err)
+	require.NoError(t, process.Kill())
 	if err := cluster.Wait(t.Context()); err == nil || !strings.Contains(err.Error(), "relay-1.log") {
 		t.Errorf("Wait returned %v, expected an error that names the log", err)
 	}
@@ -138,7 +127,7 @@ func TestNodesOnOneAddressGetDisjointPorts(t *testing.T) {
 	relays := make([]Endpoint, 30)
 	for index := range relays {
 		lock, err := lockPortBlock(netip.MustParseAddrPort("127.0.0.1:0"))
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		defer lock.Close()
 		relays[index].Base = netip.MustParseAddrPort(lock.Addr().String())
 	}

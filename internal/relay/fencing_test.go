@@ -13,6 +13,7 @@ import (
 	"github.com/galewright/galewright/internal/relay"
 	"github.com/galewright/galewright/internal/relay/pool"
 	"github.com/galewright/galewright/internal/relay/relaytest"
+	"github.com/galewright/galewright/internal/testsupport"
 )
 
 func TestAllocateThatOvertakesItsReservationSucceeds(t *testing.T) {
@@ -76,7 +77,7 @@ func TestDeposedLeaderCannotReviveCredentialsAfterRelayRestart(t *testing.T) {
 
 func TestLeaderChangeKeepsAllocationsAndFencesOldLeader(t *testing.T) {
 	t.Parallel()
-	listener := relaytest.Listen(t, "127.0.0.1:0")
+	listener := testsupport.Listen(t, "127.0.0.1:0")
 	successor := pool.New(pool.Config{Listener: listener})
 	t.Cleanup(successor.Close)
 	r := relaytest.Start(t, func(config *relay.Config) {

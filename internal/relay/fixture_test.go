@@ -16,6 +16,7 @@ import (
 	"github.com/galewright/galewright/internal/relay/pool"
 	"github.com/galewright/galewright/internal/relay/relaytest"
 	"github.com/galewright/galewright/internal/relay/turnwire"
+	"github.com/galewright/galewright/internal/testsupport"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -67,7 +68,7 @@ func requirePacket(t *testing.T, conn *net.UDPConn, expected string) {
 
 func waitForStats(t *testing.T, r *relaytest.Relay, description string, condition func(relay.Stats) bool) {
 	t.Helper()
-	relaytest.WaitUntil(t, description, func() bool { return condition(r.Server.GetStats()) })
+	testsupport.WaitUntil(t, description, func() bool { return condition(r.Server.GetStats()) })
 }
 
 // testClient adds assertions to relaytest.Client.

@@ -21,6 +21,7 @@ import (
 	"github.com/galewright/galewright/internal/relay"
 	"github.com/galewright/galewright/internal/relay/pool"
 	"github.com/galewright/galewright/internal/relay/relaytest"
+	"github.com/galewright/galewright/internal/testsupport"
 )
 
 // startEchoPeer starts a peer that returns every datagram to its source.
@@ -82,7 +83,7 @@ func allocateWithPion(t *testing.T, r *relaytest.Relay, url string, path pool.Pa
 // pion starts with indications, and changes to a channel once it is bound.
 func requireEcho(t *testing.T, relayed net.PacketConn, peer net.Addr) {
 	t.Helper()
-	require.NoError(t, relayed.SetReadDeadline(time.Now().Add(relaytest.Timeout)))
+	require.NoError(t, relayed.SetReadDeadline(time.Now().Add(testsupport.Timeout)))
 	buffer := make([]byte, 2048)
 	for size := 5; size < 1400; size += 13 { // pion cannot read a stream frame below 9 bytes.
 		payload := bytes.Repeat([]byte{byte(size)}, size)
@@ -128,7 +129,7 @@ func TestCoturnClient(t *testing.T) {
 	r := relaytest.Start(t)
 	udp, tcp, secure := r.Server.ListUDPAddresses()[0].String(), r.Config.TCPListener.Addr().String(), r.Config.TLSListener.Addr().String()
 	peerPort := strconv.Itoa(int(getAddress(startEchoPeer(t, "127.0.0.1")).Port()))
-	ctx, cancel := context.WithTimeout(t.Context(), 3*relaytest.Timeout)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*testsupport.Timeout)
 	defer cancel()
 	// The client mostly sleeps, so all modes run at once whatever -parallel is.
 	var clients sync.WaitGroup

@@ -15,6 +15,7 @@ import (
 	"github.com/galewright/galewright/internal/relay/pool"
 	"github.com/galewright/galewright/internal/relay/relaytest"
 	"github.com/galewright/galewright/internal/relay/turnwire"
+	"github.com/galewright/galewright/internal/testsupport"
 )
 
 // startRelayedAgent returns a pion ICE agent whose only candidate is on the relay.
@@ -49,7 +50,7 @@ func TestPionAgentFollowsMigratingPeer(t *testing.T) {
 	path := r.Reserve(func(path *pool.Path) { path.ICEUfrag, path.ICEPassword = "expert", "password-of-the-expert" })
 	agent, relayed := startRelayedAgent(t, r, path)
 	const fieldPassword = "password-of-the-field-peer"
-	ctx, cancel := context.WithTimeout(t.Context(), relaytest.Timeout)
+	ctx, cancel := context.WithTimeout(t.Context(), testsupport.Timeout)
 	defer cancel()
 	go func() {
 		conn, err := agent.Accept(ctx, "field", fieldPassword)

@@ -11,6 +11,7 @@ import (
 	"github.com/galewright/galewright/internal/relay"
 	"github.com/galewright/galewright/internal/relay/relaytest"
 	"github.com/galewright/galewright/internal/relay/turnwire"
+	"github.com/galewright/galewright/internal/testsupport"
 )
 
 func encodeFamily(attributeType stun.AttrType, family turnwire.Family) stun.Setter {
@@ -153,7 +154,7 @@ func TestLifetimesExpire(t *testing.T) {
 	c.requireIndication(getAddress(peer), "channel expired")
 
 	advanceFiveMinutes()
-	relaytest.WaitUntil(t, "the allocation expires", func() bool {
+	testsupport.WaitUntil(t, "the allocation expires", func() bool {
 		response, _ := c.Call(stun.MethodCreatePermission, relaytest.EncodePeer(getAddress(peer)))
 		return relaytest.GetErrorCode(response) == 437
 	})

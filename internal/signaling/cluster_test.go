@@ -10,10 +10,10 @@ import (
 	"github.com/galewright/galewright/internal/mesh"
 	"github.com/galewright/galewright/internal/registry/registrytest"
 	"github.com/galewright/galewright/internal/relay"
-	"github.com/galewright/galewright/internal/relay/relaytest"
 	"github.com/galewright/galewright/internal/signaling"
 	"github.com/galewright/galewright/internal/signaling/nodewire"
 	"github.com/galewright/galewright/internal/signaling/signalingtest"
+	"github.com/galewright/galewright/internal/testsupport"
 	"github.com/galewright/galewright/internal/token"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -143,7 +143,7 @@ func TestReservationFollowsSessionAcrossRelays(t *testing.T) {
 	t.Parallel()
 	cluster := signalingtest.Start(t, 1)
 	waitForPathCount := func(server *relay.Server, expected int) {
-		relaytest.WaitUntil(t, fmt.Sprintf("the relay has %d paths", expected), func() bool { return server.GetStats().PathCount == expected })
+		testsupport.WaitUntil(t, fmt.Sprintf("the relay has %d paths", expected), func() bool { return server.GetStats().PathCount == expected })
 	}
 	first := cluster.StartRelay("first")
 	_, expert := cluster.JoinSession("session", 1, 1)

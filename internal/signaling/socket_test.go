@@ -12,9 +12,9 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/galewright/galewright/internal/registry/registrytest"
-	"github.com/galewright/galewright/internal/relay/relaytest"
 	"github.com/galewright/galewright/internal/signaling"
 	"github.com/galewright/galewright/internal/signaling/signalingtest"
+	"github.com/galewright/galewright/internal/testsupport"
 	"github.com/galewright/galewright/internal/token"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -96,7 +96,7 @@ func TestShutdownTellsPeersToMove(t *testing.T) {
 }
 
 func TestPeerConnectsOverTLS(t *testing.T) {
-	serverTLS, clientTLS := relaytest.NewTLSConfigs()
+	serverTLS, clientTLS := testsupport.NewTLSConfigs(t)
 	cluster := signalingtest.Start(t, 1, func(config *signaling.Config) {
 		config.ClientListener = tls.NewListener(config.ClientListener, serverTLS)
 		config.ClientURL = strings.Replace(config.ClientURL, "ws:", "wss:", 1)

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/localcluster"
+	"github.com/galewright/galewright/internal/testsupport"
 	"github.com/galewright/galewright/internal/token"
 )
 
@@ -87,11 +88,4 @@ func sumStats(t *testing.T, nodes []*localcluster.Node, getValue func(localclust
 	return sum
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(pollInterval) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %s waiting until %s", waitTimeout, description)
-		}
-	}
-}
+var waitUntil = testsupport.Poller{Timeout: waitTimeout, Interval: pollInterval}.WaitUntil

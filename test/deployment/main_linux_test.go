@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/galewright/galewright/internal/testsupport"
 )
 
 const (
@@ -85,11 +87,4 @@ func configureLoopback() error {
 	)
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(conditionTimeout); !condition(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("timeout while waiting until", description)
-		}
-	}
-}
+var waitUntil = testsupport.Poller{Timeout: conditionTimeout, Interval: 20 * time.Millisecond}.WaitUntil

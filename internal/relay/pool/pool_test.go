@@ -15,6 +15,7 @@ import (
 	"github.com/galewright/galewright/internal/relay/control"
 	"github.com/galewright/galewright/internal/relay/pool"
 	"github.com/galewright/galewright/internal/relay/relaytest"
+	"github.com/galewright/galewright/internal/testsupport"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -27,7 +28,7 @@ type node struct {
 }
 
 func startNode(t *testing.T, tlsConfig *tls.Config) *node {
-	listener := relaytest.Listen(t, "127.0.0.1:0")
+	listener := testsupport.Listen(t, "127.0.0.1:0")
 	n := &node{address: listener.Addr().String(), changes: make(chan pool.Status, 100)}
 	n.pool = pool.New(pool.Config{Listener: listener, TLS: tlsConfig, OnChange: func(status pool.Status) { n.changes <- status }})
 	t.Cleanup(n.pool.Close)
@@ -40,7 +41,7 @@ func (n *node) addToConfig(config *relay.Config) {
 
 func (n *node) waitForChange(t *testing.T, description string, matches func(pool.Status) bool) {
 	t.Helper()
-	for timeout := time.After(relaytest.Timeout); ; {
+	for timeout := time.After(testsupport.Timeout); ; {
 		select {
 		case status := <-n.changes:
 			if matches(status) {
@@ -76,7 +77,7 @@ func TestLoadAndFailuresReachOtherNodes(t *testing.T) {
 	for range 50 {
 		r.Pool.ReportFailure(r.Config.ID)
 	}
-	relaytest.WaitUntil(t, "the other node has the load and the failures", func() bool {
+	testsupport.WaitUntil(t, "the other node has the load and the failures", func() bool {
 		status, _ := n.pool.GetStatus(r.Config.ID)
 		return status.Suspect && status.ActivePathCount == 1 && status.StandbyPathCount == 1
 	})
@@ -90,7 +91,7 @@ func TestDrainReachesAllNodesAndEndsWithLastPath(t *testing.T) {
 	n := startNode(t, nil)
 	r := relaytest.Start(t, n.addToConfig)
 	path := r.Reserve()
-	relaytest.WaitUntil(t, "the path is reserved", func() bool { return r.Server.GetStats().PathCount == 1 })
+	testsupport.WaitUntil(t, "the path is reserved", func() bool { return r.Server.GetStats().PathCount == 1 })
 	require.NoError(t, r.Pool.SetDraining(r.Config.ID, true))
 	n.waitForChange(t, "draining", func(s pool.Status) bool { return s.Draining })
 	require.NoError(t, r.Pool.SetDraining(r.Config.ID, false))
@@ -106,8 +107,7 @@ func TestDrainReachesAllNodesAndEndsWithLastPath(t *testing.T) {
 
 func TestMutualTLSAndInvalidHello(t *testing.T) {
 	t.Parallel()
-	serverTLS, anonymousTLS := relaytest.NewTLSConfigs()
-	serverTLS.ClientAuth = tls.RequireAnyClientCert
+	serverTLS, anonymousTLS := testsupport.NewTLSConfigs(t)
 	anonymousTLS.ServerName = "127.0.0.1"
 	clientTLS := anonymousTLS.Clone()
 	clientTLS.Certificates = serverTLS.Certificates
@@ -142,5 +142,5 @@ func TestSignalingAddressesChangeWithoutRestart(t *testing.T) {
 	r.Server.SetSignalingAddresses([]string{r.Config.SignalingAddresses[0], added.address})
 	removed.waitForChange(t, "dead", func(s pool.Status) bool { return !s.Alive })
 	added.waitForChange(t, "alive", func(s pool.Status) bool { return s.Alive })
-	relaytest.WaitUntil(t, "two nodes are connected", func() bool { return r.Server.GetStats().ControlConnections == 2 })
+	testsupport.WaitUntil(t, "two nodes are connected", func() bool { return r.Server.GetStats().ControlConnections == 2 })
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/pion/stun/v4"
 
 	"github.com/galewright/galewright/internal/relay/turnwire"
+	"github.com/galewright/galewright/internal/testsupport"
 )
 
 // UDPTransport is the REQUESTED-TRANSPORT attribute of a valid Allocate request.
@@ -122,9 +123,9 @@ func GetErrorCode(response *stun.Message) stun.ErrorCode {
 	return attribute.Code
 }
 
-// ReadPacket returns the next datagram, or fails after [Timeout].
+// ReadPacket returns the next datagram, or fails after [testsupport.Timeout].
 func ReadPacket(conn *net.UDPConn) ([]byte, netip.AddrPort, error) {
-	if err := conn.SetReadDeadline(time.Now().Add(Timeout)); err != nil {
+	if err := conn.SetReadDeadline(time.Now().Add(testsupport.Timeout)); err != nil {
 		return nil, netip.AddrPort{}, err
 	}
 	var buffer [8192]byte

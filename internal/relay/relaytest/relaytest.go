@@ -7,22 +7,17 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
-	"net/http"
-	"net/http/httptest"
 	"net/netip"
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/relay"
 	"github.com/galewright/galewright/internal/relay/pool"
+	"github.com/galewright/galewright/internal/testsupport"
 )
-
-// Timeout bounds every wait for a condition. It is reached only by a failing test.
-const Timeout = 20 * time.Second
 
 // Relay is a running relay that serves UDP, TCP and TLS, with the leader of one shard.
 type Relay struct {
@@ -42,16 +37,16 @@ type Relay struct {
 // Each option may change the configuration.
 func Start(t testing.TB, options ...func(*relay.Config)) *Relay {
 	t.Helper()
-	controlListener := Listen(t, "127.0.0.1:0")
+	controlListener := testsupport.Listen(t, "127.0.0.1:0")
 	r := &Relay{Pool: pool.New(pool.Config{Listener: controlListener})}
 	t.Cleanup(r.Pool.Close)
 	r.Shard = r.Pool.AcquireShard(pool.Leadership{Term: 1, Confirm: ConfirmAlways}, nil)
-	r.serverTLS, r.ClientTLS = NewTLSConfigs()
+	r.serverTLS, r.ClientTLS = testsupport.NewTLSConfigs(t)
 	r.Config = relay.Config{
 		ID:                 "relay-0",
 		Addresses:          []relay.Address{{Listen: netip.MustParseAddrPort("127.0.0.1:0")}},
-		TCPListener:        Listen(t, "127.0.0.1:0"),
-		TLSListener:        tls.NewListener(Listen(t, "127.0.0.1:0"), r.serverTLS),
+		TCPListener:        testsupport.Listen(t, "127.0.0.1:0"),
+		TLSListener:        tls.NewListener(testsupport.Listen(t, "127.0.0.1:0"), r.serverTLS),
 		SignalingAddresses: []string{controlListener.Addr().String()},
 		TrustedNetworks:    relay.ListLoopbackNetworks(),
 	}
@@ -68,7 +63,7 @@ func (r *Relay) startServer(t testing.TB) {
 	require.NoError(t, err)
 	t.Cleanup(server.Close)
 	r.Server = server
-	WaitUntil(t, "the relay is connected", func() bool {
+	testsupport.WaitUntil(t, "the relay is connected", func() bool {
 		status, _ := r.Pool.GetStatus(r.Config.ID)
 		return status.Alive && server.GetStats().ControlConnections == len(r.Config.SignalingAddresses)
 	})
@@ -87,8 +82,8 @@ func (r *Relay) Restart(t testing.TB) {
 	for _, listener := range []net.Listener{r.Config.TCPListener, r.Config.TLSListener} {
 		waitUntilBindable(t, func() (io.Closer, error) { return net.Listen("tcp", listener.Addr().String()) })
 	}
-	r.Config.TCPListener = Listen(t, r.Config.TCPListener.Addr().String())
-	r.Config.TLSListener = tls.NewListener(Listen(t, r.Config.TLSListener.Addr().String()), r.serverTLS)
+	r.Config.TCPListener = testsupport.Listen(t, r.Config.TCPListener.Addr().String())
+	r.Config.TLSListener = tls.NewListener(testsupport.Listen(t, r.Config.TLSListener.Addr().String()), r.serverTLS)
 	r.startServer(t)
 }
 
@@ -96,7 +91,7 @@ func (r *Relay) Restart(t testing.TB) {
 // starting holds all of this process's sockets until it executes its program.
 func waitUntilBindable(t testing.TB, bind func() (io.Closer, error)) {
 	t.Helper()
-	WaitUntil(t, "the relay's port is free", func() bool {
+	testsupport.WaitUntil(t, "the relay's port is free", func() bool {
 		syscall.ForkLock.RLock() // No new child may inherit the probing socket.
 		defer syscall.ForkLock.RUnlock()
 		socket, err := bind()
@@ -125,30 +120,3 @@ func (r *Relay) Release(path pool.Path) { r.Shard.Release(path.Username) }
 
 // ConfirmAlways is the [pool.Leadership.Confirm] of a leader that is never deposed.
 func ConfirmAlways(context.Context) error { return nil }
-
-// Listen returns a TCP listener that is closed when the test ends.
-func Listen(t testing.TB, address string) net.Listener {
-	t.Helper()
-	listener, err := net.Listen("tcp", address)
-	require.NoError(t, err)
-	t.Cleanup(func() { listener.Close() })
-	return listener
-}
-
-// NewTLSConfigs returns both sides of TLS with the standard library's loopback test certificate.
-func NewTLSConfigs() (server, client *tls.Config) {
-	source := httptest.NewTLSServer(nil)
-	defer source.Close()
-	roots := source.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
-	return &tls.Config{Certificates: source.TLS.Certificates}, &tls.Config{RootCAs: roots}
-}
-
-// WaitUntil polls condition, and fails the test if it is still false after [Timeout].
-func WaitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(Timeout); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/galewright/galewright/internal/mesh"
 	"github.com/galewright/galewright/internal/replication"
+	"github.com/galewright/galewright/internal/testsupport"
 )
 
 const (
@@ -128,7 +129,7 @@ func (c *Cluster) Node(id replication.NodeID) *replication.Node { return c.hosts
 func (c *Cluster) WaitForLeader(shard replication.ShardID) replication.NodeID {
 	c.t.Helper()
 	var index int
-	c.waitUntil(fmt.Sprint("a leader of shard ", shard), func() bool {
+	c.waitUntil(fmt.Sprintf("shard %d has a leader", shard), func() bool {
 		index = slices.IndexFunc(c.hosts, func(h *host) bool { return h.node != nil && h.node.Leader(shard) == h.mesh.ID() })
 		return index >= 0
 	})
@@ -138,13 +139,13 @@ func (c *Cluster) WaitForLeader(shard replication.ShardID) replication.NodeID {
 // WaitUntilReady waits until every running node is ready.
 func (c *Cluster) WaitUntilReady() {
 	c.t.Helper()
-	c.waitForStatus("readiness", func(status replication.Status) bool { return status.Ready })
+	c.waitForStatus("all nodes are ready", func(status replication.Status) bool { return status.Ready })
 }
 
 // WaitUntilBalanced waits until every running node is ready and no replica or leader is left to move.
 func (c *Cluster) WaitUntilBalanced() {
 	c.t.Helper()
-	c.waitForStatus("balance", func(status replication.Status) bool { return status.Ready && status.Balanced })
+	c.waitForStatus("the cluster is balanced", func(status replication.Status) bool { return status.Ready && status.Balanced })
 }
 
 func (c *Cluster) waitForStatus(description string, matches func(replication.Status) bool) {
@@ -156,5 +157,5 @@ func (c *Cluster) waitForStatus(description string, matches func(replication.Sta
 
 func (c *Cluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
-	require.Eventually(c.t, condition, waitTimeout, pollInterval, "timed out waiting for %s", description)
+	testsupport.Poller{Timeout: waitTimeout, Interval: pollInterval}.WaitUntil(c.t, description, condition)
 }

@@ -15,10 +15,10 @@ import (
 
 	"github.com/galewright/galewright/internal/mesh"
 	"github.com/galewright/galewright/internal/relay"
-	"github.com/galewright/galewright/internal/relay/relaytest"
 	"github.com/galewright/galewright/internal/replication"
 	"github.com/galewright/galewright/internal/signaling"
 	"github.com/galewright/galewright/internal/signaling/nodewire"
+	"github.com/galewright/galewright/internal/testsupport"
 	"github.com/galewright/galewright/internal/token"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -71,15 +71,15 @@ func StartWith(t testing.TB, start StartFunc, nodeCount int, options ...func(*si
 		c.startNode(config)
 	}
 	for _, node := range c.nodes {
-		relaytest.WaitUntil(t, "the node is ready", node.IsReady)
+		testsupport.WaitUntil(t, "the node is ready", node.IsReady)
 	}
 	return c
 }
 
 func (c *Cluster) openListeners(config *signaling.Config) {
-	config.ClientListener = relaytest.Listen(c.t, loopback)
-	config.MeshListener = relaytest.Listen(c.t, loopback)
-	config.RelayListener = relaytest.Listen(c.t, loopback)
+	config.ClientListener = testsupport.Listen(c.t, loopback)
+	config.MeshListener = testsupport.Listen(c.t, loopback)
+	config.RelayListener = testsupport.Listen(c.t, loopback)
 	config.ClientURL = "ws://" + config.ClientListener.Addr().String() + wire.SocketPath
 	config.Members[config.ID-1] = replication.Member{ID: config.ID, Address: config.MeshListener.Addr().String()}
 }
@@ -97,7 +97,7 @@ func (c *Cluster) RestartNode(id mesh.NodeID) {
 	require.NoError(c.t, c.GetNode(id).Close())
 	c.openListeners(&c.configs[id-1])
 	c.startNode(c.configs[id-1])
-	relaytest.WaitUntil(c.t, "the node is ready", c.GetNode(id).IsReady)
+	testsupport.WaitUntil(c.t, "the node is ready", c.GetNode(id).IsReady)
 }
 
 // StartRelay starts a relay and waits until every node, all of which must run, sees it.
@@ -112,7 +112,7 @@ func (c *Cluster) StartRelay(id string) *relay.Server {
 	require.NoError(c.t, err)
 	c.t.Cleanup(server.Close)
 	for index, node := range c.nodes {
-		relaytest.WaitUntil(c.t, fmt.Sprintf("node %d sees relay %s", index+1, id), func() bool {
+		testsupport.WaitUntil(c.t, fmt.Sprintf("node %d sees relay %s", index+1, id), func() bool {
 			status, _ := node.GetRelayPool().GetStatus(id)
 			return status.Alive
 		})
@@ -133,7 +133,7 @@ func (c *Cluster) WaitForLeader(observer mesh.NodeID, sessionID string) mesh.Nod
 
 // WaitForShardLeader returns the leader of shard, as node observer knows it.
 func (c *Cluster) WaitForShardLeader(observer mesh.NodeID, shard replication.ShardID) (leader mesh.NodeID) {
-	relaytest.WaitUntil(c.t, "the shard has a leader", func() bool {
+	testsupport.WaitUntil(c.t, "the shard has a leader", func() bool {
 		leader = c.GetNode(observer).GetReplication().Leader(shard)
 		return leader != 0
 	})

@@ -11,7 +11,7 @@ import (
 
 	"github.com/galewright/galewright/internal/mesh"
 	"github.com/galewright/galewright/internal/registry/registrytest"
-	"github.com/galewright/galewright/internal/relay/relaytest"
+	"github.com/galewright/galewright/internal/testsupport"
 	"github.com/galewright/galewright/internal/token"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -106,7 +106,7 @@ func (p *Peer) Send(message *wire.ClientMessage) {
 // Receive reads messages until one matches, and returns it.
 func (p *Peer) Receive(matches func(*wire.ServerMessage) bool) *wire.ServerMessage {
 	p.t.Helper()
-	ctx, cancel := context.WithTimeout(p.t.Context(), relaytest.Timeout)
+	ctx, cancel := context.WithTimeout(p.t.Context(), testsupport.Timeout)
 	defer cancel()
 	for {
 		_, payload, err := p.Conn.Read(ctx)

@@ -15,6 +15,7 @@ import (
 	"github.com/galewright/galewright/internal/loadtest/scenario"
 	"github.com/galewright/galewright/internal/network"
 	"github.com/galewright/galewright/internal/relay/relaytest"
+	"github.com/galewright/galewright/internal/testsupport"
 	"github.com/galewright/galewright/internal/transport"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -144,7 +145,7 @@ func (c *call) enterPhase(phase int) {
 
 func (c *call) waitUntil(description string, condition func(field, expert observations) bool) {
 	c.t.Helper()
-	relaytest.WaitUntil(c.t, description, func() bool { return condition(c.field.getObservations(), c.expert.getObservations()) })
+	testsupport.WaitUntil(c.t, description, func() bool { return condition(c.field.getObservations(), c.expert.getObservations()) })
 }
 
 func (c *call) waitUntilConnected() {

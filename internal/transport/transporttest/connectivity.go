@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/relay/relaytest"
+	"github.com/galewright/galewright/internal/testsupport"
 	"github.com/galewright/galewright/internal/transport"
 	"github.com/galewright/galewright/internal/transport/turnclient"
 	"github.com/galewright/galewright/internal/wire"
@@ -81,7 +81,7 @@ func testCloseDeletesAllocation(t *testing.T, factory Factory) {
 	require.Positive(t, c.relay.Server.GetStats().AllocationCount)
 	c.field.actions <- transport.Path.Close
 	c.expert.actions <- transport.Path.Close
-	relaytest.WaitUntil(t, "no allocation remains", func() bool { return c.relay.Server.GetStats().AllocationCount == 0 })
+	testsupport.WaitUntil(t, "no allocation remains", func() bool { return c.relay.Server.GetStats().AllocationCount == 0 })
 }
 
 func testConnectsWithUDPBlocked(t *testing.T, factory Factory) {

@@ -10,7 +10,7 @@ import (
 	"github.com/pion/rtp"
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/relay/relaytest"
+	"github.com/galewright/galewright/internal/testsupport"
 	"github.com/galewright/galewright/internal/transport/driver"
 	"github.com/galewright/galewright/internal/transport/transporttest"
 	"github.com/galewright/galewright/internal/wire"
@@ -59,7 +59,7 @@ func TestCertificateThatDiffersFromTheDescriptionFailsThePath(t *testing.T) {
 	select {
 	case err := <-expert.failures:
 		require.ErrorIs(t, err, ErrConnectionFailed)
-	case <-time.After(relaytest.Timeout):
+	case <-time.After(testsupport.Timeout):
 		t.Fatal("the path did not fail")
 	}
 }
