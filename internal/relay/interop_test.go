@@ -147,3 +147,11 @@ func TestCoturnClient(t *testing.T) {
 	}
 	clients.Wait()
 }
+
+func TestIPv6TLSHostnameGivesValidURL(t *testing.T) {
+	t.Parallel()
+	urls := relaytest.Start(t, func(config *relay.Config) { config.TLSHostname = "::1" }).Server.ListTURNURLs()
+	uri, err := stun.ParseURI(urls[len(urls)-1])
+	require.NoError(t, err)
+	require.Equal(t, "::1", uri.Host)
+}

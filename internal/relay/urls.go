@@ -51,7 +51,7 @@ func (s *Server) listStreamAddresses(listener net.Listener, hostname string) []s
 		return nil
 	}
 	if hostname != "" {
-		return []string{fmt.Sprintf("%s:%d", hostname, bound.Port())}
+		return []string{net.JoinHostPort(hostname, fmt.Sprint(bound.Port()))}
 	}
 	var addresses []string
 	for _, address := range s.ListUDPAddresses() {
