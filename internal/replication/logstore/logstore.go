@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -33,7 +34,7 @@ type Store struct {
 // database is corrupt and hasPeers is set, Open renames it to "log.corrupt",
 // replacing an earlier one, and continues with an empty database.
 func Open(fs vfs.FS, directory string, hasPeers bool, logger *slog.Logger) (*Store, *raftlog.Disk, error) {
-	fs = retryingFS{lockReportingFS{fs}, logger}
+	fs = retryingFS{lockReportingFS{privateFS{fs}}, logger}
 	path := fs.PathJoin(directory, databaseName)
 	store, disk, err := load(fs, path, logger)
 	if !hasPeers || !errors.Is(err, raftlog.ErrCorrupt) {
@@ -92,6 +93,13 @@ func (fs lockReportingFS) Lock(name string) (io.Closer, error) {
 		return nil, fmt.Errorf("%w: %w", errLocked, err)
 	}
 	return lock, nil
+}
+
+// privateFS creates directories for their owner only, because the log holds relay credentials.
+type privateFS struct{ vfs.FS }
+
+func (fs privateFS) MkdirAll(directory string, _ os.FileMode) error {
+	return fs.FS.MkdirAll(directory, 0o700)
 }
 
 func (s *Store) readDisk() (*raftlog.Disk, error) {

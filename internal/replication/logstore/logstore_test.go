@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -125,4 +126,15 @@ func TestDamagedFilesNeverPreventAStart(t *testing.T) {
 		}
 	}
 	require.Positive(t, quarantineCount)
+}
+
+func TestOtherUsersCannotReadTheLog(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("Windows has no permission bits")
+	}
+	directory := t.TempDir()
+	require.NoError(t, writeTerms(t, vfs.Default, directory, 1).Close())
+	info, err := os.Stat(filepath.Join(directory, "log"))
+	require.NoError(t, err)
+	require.Equal(t, os.FileMode(0o700), info.Mode().Perm())
 }
