@@ -63,6 +63,18 @@ type Config struct {
 	OnGrant func(now time.Time, waitingCount int) `json:"-"`
 }
 
+// Validate returns an [ErrConfig] if a value is outside its limits.
+func (c Config) Validate() error {
+	rate := cmp.Or(c.RatePerSecond, DefaultRatePerSecond)
+	if inRange := rate >= minRatePerSecond && rate <= maxRatePerSecond; !inRange {
+		return fmt.Errorf("%w: rate %v/s is outside [%v, %v]", ErrConfig, rate, minRatePerSecond, maxRatePerSecond)
+	}
+	if c.Capacity < 0 {
+		return fmt.Errorf("%w: capacity %d is negative", ErrConfig, c.Capacity)
+	}
+	return nil
+}
+
 // Request asks for one admission.
 type Request struct {
 	SessionID string
@@ -116,16 +128,12 @@ type Queue struct {
 // NewQueue returns a queue whose budget is empty at now, so the rate also holds
 // across a change of leader.
 func NewQueue(config Config, now time.Time) (*Queue, error) {
-	rate := cmp.Or(config.RatePerSecond, DefaultRatePerSecond)
-	if inRange := rate >= minRatePerSecond && rate <= maxRatePerSecond; !inRange {
-		return nil, fmt.Errorf("%w: rate %v/s is outside [%v, %v]", ErrConfig, rate, minRatePerSecond, maxRatePerSecond)
-	}
-	if config.Capacity < 0 {
-		return nil, fmt.Errorf("%w: capacity %d is negative", ErrConfig, config.Capacity)
+	if err := config.Validate(); err != nil {
+		return nil, err
 	}
 	return &Queue{
 		capacity: cmp.Or(config.Capacity, DefaultCapacity),
-		bucket:   newBucket(rate, now),
+		bucket:   newBucket(cmp.Or(config.RatePerSecond, DefaultRatePerSecond), now),
 		onGrant:  config.OnGrant,
 		entries:  make(map[string]*entry),
 	}, nil

@@ -45,12 +45,19 @@ func TestSignalingNodeRefusesUnsafeConfiguration(t *testing.T) {
 		insecureArguments + "--admin-key=short":               "short has 8 characters",
 		insecureArguments + "--read-only-key=absent":          "read-only-key: open",
 		insecureArguments + "--webhook-url=https://127.0.0.1": "webhook-url requires webhook-secret",
+		insecureArguments + "--admission-rate=0.001":          "rate 0.001/s is outside",
+		insecureArguments + "--session-retention=1s":          "must be at least 5s",
 		insecureArguments + "--id=2":                          "member has no entry for id 2",
 	} {
 		err := Signaling.CheckConfig(parseFlags(t, Signaling, signalingArguments+arguments), io.Discard)
 		require.ErrorContains(t, err, expected)
 		require.True(t, IsConfigError(err))
 	}
+}
+
+func TestCheckRefusesTwoRelayAddressesOfOneFamily(t *testing.T) {
+	flags := parseFlags(t, Relay, "--id=test --insecure-nodes --signaling=127.0.0.1:0 --listen=127.0.0.1:0,127.0.0.2:0")
+	require.ErrorContains(t, Relay.CheckConfig(flags, io.Discard), "one of each")
 }
 
 func TestInvalidReloadIsLoggedAndLaterOneSucceeds(t *testing.T) {

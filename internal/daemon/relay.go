@@ -65,6 +65,8 @@ func parseTrustedNetwork(text string) (netip.Prefix, error) {
 func (c *config) validateRelaySettings() error {
 	s := &c.relay
 	switch {
+	case len(s.listen) == 0 || len(s.listen) > 2 || len(s.listen) == 2 && s.listen[0].Addr().Is4() == s.listen[1].Addr().Is4():
+		return fmt.Errorf("listen is %v, expected an IPv4 address, an IPv6 address, or one of each", s.listen)
 	case len(s.advertise) > 0 && len(s.advertise) != len(s.listen):
 		return fmt.Errorf("advertise has %d addresses, but listen has %d", len(s.advertise), len(s.listen))
 	case len(s.advertise) == 0 && slices.ContainsFunc(s.listen, func(address netip.AddrPort) bool { return address.Addr().IsUnspecified() }):

@@ -110,6 +110,9 @@ func (c *config) validateSignalingSettings() error {
 	case c.signaling.webhookURL != "" && (c.listenAdmin == "" || len(c.credentials.paths.webhookSecrets) == 0):
 		return errors.New("webhook-url requires webhook-secret and listen-admin")
 	}
+	if err := c.signaling.node.ValidateLimits(); err != nil {
+		return err
+	}
 	return requireTLSChoice("tls-cert", c.tlsCertificatePath, "insecure-clients", c.signaling.insecureClients)
 }
 

@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"cmp"
+	"fmt"
 	"io"
 	"log/slog"
 	"time"
@@ -83,6 +85,18 @@ type Policy struct {
 	Retention time.Duration
 	// RecordEvents keeps events in the shards' outboxes until they are acknowledged.
 	RecordEvents bool
+}
+
+func (p *Policy) applyDefaults() {
+	p.IdleTimeout, p.Retention = cmp.Or(p.IdleTimeout, DefaultIdleTimeout), cmp.Or(p.Retention, DefaultRetention)
+}
+
+// ValidateLimits returns an error if a value is outside its limits.
+func (p Policy) ValidateLimits() error {
+	if p.applyDefaults(); min(p.IdleTimeout, p.Retention) < wire.HealthLease {
+		return fmt.Errorf("leader: idle timeout %v and retention %v must be at least %v", p.IdleTimeout, p.Retention, wire.HealthLease)
+	}
+	return p.Admission.Validate()
 }
 
 // Config configures a [Leader].

@@ -9,7 +9,6 @@ package leader
 
 import (
 	"cmp"
-	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -59,17 +58,12 @@ type deferredMessage struct {
 
 // New returns a Leader that leads no shard yet.
 func New(config Config) (*Leader, error) {
-	config.IdleTimeout = cmp.Or(config.IdleTimeout, DefaultIdleTimeout)
-	config.Retention = cmp.Or(config.Retention, DefaultRetention)
-	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	if min(config.IdleTimeout, config.Retention) < wire.HealthLease {
-		return nil, fmt.Errorf("leader: idle timeout %v and retention %v must be at least %v", config.IdleTimeout, config.Retention, wire.HealthLease)
-	}
-	now := config.Clock.Now()
-	if _, err := admission.NewQueue(config.Admission, now); err != nil {
+	if err := config.ValidateLimits(); err != nil {
 		return nil, err
 	}
-	return &Leader{config: config, replicas: make([]replica, config.ShardCount), relays: relayMonitor{isolatedAt: now}}, nil
+	config.applyDefaults()
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	return &Leader{config: config, replicas: make([]replica, config.ShardCount), relays: relayMonitor{isolatedAt: config.Clock.Now()}}, nil
 }
 
 // NewStateMachine is the value for [core.Options.NewStateMachine].
