@@ -59,10 +59,6 @@ func runDevCluster(command *cobra.Command, config localcluster.Config, pagePort 
 }
 
 func printDevCluster(output io.Writer, cluster *localcluster.Cluster, page *callpage.Server, directory string) error {
-	keys, err := token.NewKeySet(cluster.GetTokenKey())
-	if err != nil {
-		return err
-	}
 	for _, node := range cluster.ListNodes() {
 		fmt.Fprintf(output, "%-14s %s\n", node.Name, node.GetURL())
 	}
@@ -74,7 +70,7 @@ func printDevCluster(output io.Writer, cluster *localcluster.Cluster, page *call
 	fmt.Fprintf(output, "\nTo move a file through the session %s, run in two terminals:\n", sessionID)
 	commands := map[token.Role]string{token.RoleExpert: "receive inbox", token.RoleField: "send FILE"}
 	for _, role := range []token.Role{token.RoleExpert, token.RoleField} {
-		issued, err := keys.Issue(sessionID, role, time.Now(), devTokenLifetime)
+		issued, err := cluster.IssueToken(sessionID, role, devTokenLifetime)
 		if err != nil {
 			return err
 		}
@@ -83,12 +79,12 @@ func printDevCluster(output io.Writer, cluster *localcluster.Cluster, page *call
 	fmt.Fprintf(output, "\nTo make a call in the session %s-call, open each link in Chrome or Chromium:\n", sessionID)
 	labels := map[token.Role]string{token.RoleField: "technician", token.RoleExpert: "expert"}
 	for _, role := range []token.Role{token.RoleField, token.RoleExpert} {
-		issued, err := keys.Issue(sessionID+"-call", role, time.Now(), devTokenLifetime)
+		issued, err := cluster.IssueToken(sessionID+"-call", role, devTokenLifetime)
 		if err != nil {
 			return err
 		}
 		fmt.Fprintf(output, "  %-10s  %s\n", labels[role], page.FormatLink(issued, cluster.ListURLs()))
 	}
-	_, err = fmt.Fprintln(output, "\nThe cluster is ready. Press Ctrl-C to stop it.")
+	_, err := fmt.Fprintln(output, "\nThe cluster is ready. Press Ctrl-C to stop it.")
 	return err
 }

@@ -18,7 +18,6 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -27,7 +26,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/galewright/galewright/internal/subprocess"
-	"github.com/galewright/galewright/internal/token"
 )
 
 const (
@@ -197,14 +195,6 @@ func (c *Cluster) ListURLs() []string {
 		urls = append(urls, node.Endpoint.getClientURL())
 	}
 	return urls
-}
-
-// GetTokenKey returns the key with which the cluster verifies peer tokens.
-func (c *Cluster) GetTokenKey() token.Key { return c.manifest.TokenKey }
-
-// GetTokenKeyFlag returns that key in the form ID=FILE, which commands accept.
-func (c *Cluster) GetTokenKeyFlag() string {
-	return c.manifest.TokenKey.ID + "=" + filepath.Join(c.directory, tokenKeyFileName)
 }
 
 func (e Endpoint) getClientURL() string {

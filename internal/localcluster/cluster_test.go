@@ -45,9 +45,7 @@ func waitForSession(t *testing.T, node *Node, sessionID string) {
 // createSession connects a peer until the registry has its session.
 func createSession(t *testing.T, cluster *Cluster, sessionID string) {
 	t.Helper()
-	keys, err := token.NewKeySet(cluster.GetTokenKey())
-	require.NoError(t, err)
-	issued, err := keys.Issue(sessionID, token.RoleField, time.Now(), time.Hour)
+	issued, err := cluster.IssueToken(sessionID, token.RoleField, time.Hour)
 	require.NoError(t, err)
 	loopback := network.Host{Interfaces: []netip.Addr{netip.MustParseAddr("127.0.0.1")}}
 	session, err := client.Connect(t.Context(), client.Config{
@@ -141,4 +139,8 @@ func TestNodesOnOneAddressGetDisjointPorts(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestSupervisorDoesNotForwardStart(t *testing.T) {
+	require.ErrorContains(t, new(supervisor).ForwardCall(HarnessCall{Method: "Start"}, nil), "only the supervisor")
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"sync/atomic"
 
+	"github.com/galewright/galewright/internal/admin"
 	"github.com/galewright/galewright/internal/admission"
 	"github.com/galewright/galewright/internal/loadtest/netem"
 	"github.com/galewright/galewright/internal/mesh"
@@ -24,7 +25,7 @@ import (
 	"github.com/galewright/galewright/internal/token"
 )
 
-// shardsPerNode is the default of the signaling command.
+// shardsPerNode is the ratio of the signaling command's default, 24 shards for 12 nodes.
 const shardsPerNode = 2
 
 // NodeProgram is the process of one node: a production node inside the harness.
@@ -190,15 +191,10 @@ func (h *harness) GetStats(_ subprocess.Empty, stats *Stats) error {
 	return nil
 }
 
-// InspectSession implements [Node.InspectSession].
-func (h *harness) InspectSession(sessionID string, reply *Inspection) (err error) {
-	if h.signaling == nil {
-		return errors.New("a relay has no registry")
+func (m *Manifest) newAdminServer(endpoint Endpoint) (*admin.Server, error) {
+	listeners, err := endpoint.listenTCP(adminPort)
+	if err != nil {
+		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), nodeCallTimeout)
-	defer cancel()
-	if reply.Session, err = h.signaling.InspectSession(ctx, sessionID); errors.Is(err, signaling.ErrSessionNotFound) {
-		return nil
-	}
-	return err
+	return admin.NewServer(admin.Config{Listener: listeners[0], Secrets: admin.Secrets{APIKeys: []string{m.deriveAPIKey()}}, Logger: slog.Default()})
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+
+	"github.com/galewright/galewright/internal/subprocess"
 )
 
 // EndpointLoss is the share of packets lost to and from one node.
@@ -69,5 +71,6 @@ func (n *Node) pushLosses(ctx context.Context) error {
 	if !n.running {
 		return nil
 	}
-	return n.callSupervisor(ctx, "SetLosses", n.cluster.listLosses(n))
+	_, err := callHarness[subprocess.Empty](ctx, n, "SetLosses", n.cluster.listLosses(n))
+	return err
 }

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/natefinch/atomic"
 
 	"github.com/galewright/galewright/internal/token"
 )
@@ -76,11 +79,7 @@ func (m *Manifest) save(directory string) error {
 	if err := os.WriteFile(filepath.Join(directory, tokenKeyFileName), m.TokenKey.Secret, 0o600); err != nil {
 		return err
 	}
-	path := filepath.Join(directory, manifestFileName)
-	if err := os.WriteFile(path+".tmp", encoded, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".tmp", path)
+	return atomic.WriteFile(filepath.Join(directory, manifestFileName), bytes.NewReader(encoded))
 }
 
 func (m *Manifest) getEndpoint(isRelay bool, index int) *Endpoint {

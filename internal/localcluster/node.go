@@ -2,12 +2,12 @@ package localcluster
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/rpc"
 	"sync"
 	"time"
 
-	"github.com/galewright/galewright/internal/signaling"
 	"github.com/galewright/galewright/internal/subprocess"
 )
 
@@ -58,6 +58,9 @@ func (n *Node) GetURL() string {
 	return n.Endpoint.getClientURL()
 }
 
+// GetAdminURL returns the root of the node's admin listener.
+func (n *Node) GetAdminURL() string { return "http://" + n.Endpoint.getAddress(adminPort).String() }
+
 // Kill ends the node's process, which loses its memory and its unsynced writes.
 // The kernel resets its connections. For a silent crash, call Pause, and Kill
 // only just before Restart.
@@ -106,17 +109,7 @@ func (n *Node) CheckProcess(ctx context.Context) error {
 
 // GetStats fails if the node is killed or paused.
 func (n *Node) GetStats(ctx context.Context) (Stats, error) {
-	stats, err := subprocess.Call[Stats](ctx, n.supervisor, "GetStats", subprocess.Empty{})
-	return stats, n.wrapError(err)
-}
-
-// Inspection wraps the reply of InspectSession, because an RPC reply cannot be nil.
-type Inspection struct{ Session *signaling.SessionDetail }
-
-// InspectSession is a linearizable read through a signaling node. It returns nil for an unknown session.
-func (n *Node) InspectSession(ctx context.Context, sessionID string) (*signaling.SessionDetail, error) {
-	inspection, err := subprocess.Call[Inspection](ctx, n.supervisor, "InspectSession", sessionID)
-	return inspection.Session, n.wrapError(err)
+	return callHarness[Stats](ctx, n, "GetStats", subprocess.Empty{})
 }
 
 // WaitUntilReady waits until a signaling node can serve sessions, or a relay is
@@ -135,6 +128,15 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 func (n *Node) callSupervisor(ctx context.Context, method string, argument any) error {
 	_, err := subprocess.Call[subprocess.Empty](ctx, n.supervisor, method, argument)
 	return n.wrapError(err)
+}
+
+// callHarness calls a method of the node's process through its supervisor.
+func callHarness[Reply any](ctx context.Context, n *Node, method string, argument any) (reply Reply, err error) {
+	call := HarnessCall{Method: method}
+	if call.Argument, err = json.Marshal(argument); err == nil {
+		reply, err = subprocess.Call[Reply](ctx, n.supervisor, "ForwardCall", call)
+	}
+	return reply, n.wrapError(err)
 }
 
 func (n *Node) wrapError(err error) error {

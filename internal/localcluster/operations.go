@@ -2,27 +2,22 @@ package localcluster
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 
-	"github.com/galewright/galewright/internal/psktls"
+	"github.com/galewright/galewright/internal/signaling"
 	"github.com/galewright/galewright/internal/signaling/nodewire"
 	"github.com/galewright/galewright/internal/subprocess"
 )
 
-// This file holds an operator's actions on a node, each through its three layers.
+// This file holds an operator's actions on a node, each with its implementation in the harness.
 
 var errWrongRole = errors.New("the node's role does not have this operation")
 
 // Drain returns when no path is left on a relay.
 func (n *Node) Drain(ctx context.Context) error {
-	return n.callSupervisor(ctx, "Drain", subprocess.Empty{})
-}
-
-// Drain forwards to the node.
-func (s *supervisor) Drain(argument subprocess.Empty, reply *subprocess.Empty) error {
-	return forwardCall(s, "Drain", argument, reply)
+	_, err := callHarness[subprocess.Empty](ctx, n, "Drain", subprocess.Empty{})
+	return err
 }
 
 // Drain implements [Node.Drain].
@@ -37,12 +32,8 @@ func (h *harness) Drain(subprocess.Empty, *subprocess.Empty) error {
 
 // EndSession ends a session through a signaling node.
 func (n *Node) EndSession(ctx context.Context, sessionID string) error {
-	return n.callSupervisor(ctx, "EndSession", sessionID)
-}
-
-// EndSession forwards to the node.
-func (s *supervisor) EndSession(sessionID string, reply *subprocess.Empty) error {
-	return forwardCall(s, "EndSession", sessionID, reply)
+	_, err := callHarness[subprocess.Empty](ctx, n, "EndSession", sessionID)
+	return err
 }
 
 // EndSession implements [Node.EndSession].
@@ -58,16 +49,11 @@ func (h *harness) EndSession(sessionID string, _ *subprocess.Empty) error {
 
 // FindLeader returns the leader of a session's shard, as a signaling node knows it.
 func (n *Node) FindLeader(ctx context.Context, sessionID string) (*Node, error) {
-	leaderID, err := subprocess.Call[int](ctx, n.supervisor, "FindLeader", sessionID)
+	leaderID, err := callHarness[int](ctx, n, "FindLeader", sessionID)
 	if err != nil {
-		return nil, n.wrapError(err)
+		return nil, err
 	}
 	return n.cluster.Signaling[leaderID-1], nil
-}
-
-// FindLeader forwards to the node.
-func (s *supervisor) FindLeader(sessionID string, leaderID *int) error {
-	return forwardCall(s, "FindLeader", sessionID, leaderID)
 }
 
 // FindLeader implements [Node.FindLeader].
@@ -82,13 +68,24 @@ func (h *harness) FindLeader(sessionID string, leaderID *int) error {
 	return nil
 }
 
-// NewRelayTLS returns the configuration with which peers verify relays under [Settings.EnableRelayTLS].
-func (c *Cluster) NewRelayTLS() (*tls.Config, error) { return c.manifest.newRelayTLS() }
+// Inspection wraps the reply of InspectSession, because an RPC reply cannot be nil.
+type Inspection struct{ Session *signaling.SessionDetail }
 
-func (m *Manifest) newRelayTLS() (*tls.Config, error) {
-	config, err := psktls.NewConfig("turns:" + m.NodeSecret)
-	if err == nil {
-		config.ClientAuth = tls.NoClientCert
+// InspectSession is a linearizable read through a signaling node. It returns nil for an unknown session.
+func (n *Node) InspectSession(ctx context.Context, sessionID string) (*signaling.SessionDetail, error) {
+	inspection, err := callHarness[Inspection](ctx, n, "InspectSession", sessionID)
+	return inspection.Session, err
+}
+
+// InspectSession implements [Node.InspectSession].
+func (h *harness) InspectSession(sessionID string, reply *Inspection) (err error) {
+	if h.signaling == nil {
+		return errWrongRole
 	}
-	return config, err
+	ctx, cancel := context.WithTimeout(context.Background(), nodeCallTimeout)
+	defer cancel()
+	if reply.Session, err = h.signaling.InspectSession(ctx, sessionID); errors.Is(err, signaling.ErrSessionNotFound) {
+		return nil
+	}
+	return err
 }

@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -119,29 +120,24 @@ func (s *supervisor) CheckProcess(_ subprocess.Empty, _ *subprocess.Empty) error
 	return nil
 }
 
-// SetLosses forwards to the node.
-func (s *supervisor) SetLosses(losses []EndpointLoss, reply *subprocess.Empty) error {
-	return forwardCall(s, "SetLosses", losses, reply)
+// HarnessCall is a call of a method of the node's process.
+type HarnessCall struct {
+	Method   string
+	Argument json.RawMessage
 }
 
-// GetStats forwards to the node.
-func (s *supervisor) GetStats(argument subprocess.Empty, reply *Stats) error {
-	return forwardCall(s, "GetStats", argument, reply)
-}
-
-// InspectSession forwards to the node.
-func (s *supervisor) InspectSession(sessionID string, reply *Inspection) error {
-	return forwardCall(s, "InspectSession", sessionID, reply)
-}
-
-func forwardCall[Reply any](s *supervisor, method string, argument any, reply *Reply) (err error) {
+// ForwardCall passes call to the running node.
+func (s *supervisor) ForwardCall(call HarnessCall, reply *json.RawMessage) (err error) {
+	if call.Method == "Start" {
+		return errors.New("only the supervisor may call Start, whose argument has a path")
+	}
 	s.mutex.Lock()
 	process, paused := s.process, s.paused
 	s.mutex.Unlock()
 	if process == nil || paused {
 		return errors.New("the node is killed or paused")
 	}
-	*reply, err = callProcess[Reply](process, method, argument)
+	*reply, err = callProcess[json.RawMessage](process, call.Method, call.Argument)
 	return err
 }
 

@@ -106,7 +106,7 @@ func newCommandSession(t *testing.T, cluster *localcluster.Cluster) *commandSess
 }
 
 func (s *commandSession) startPeer(role token.Role, args ...string) *process {
-	issued, err := issueToken(s.cluster, s.id, role, time.Hour)
+	issued, err := s.cluster.IssueToken(s.id, role, time.Hour)
 	require.NoError(s.t, err)
 	environment := []string{"GALEWRIGHT_URL=" + s.cluster.ListURLs()[0], "GALEWRIGHT_TOKEN=" + issued, "GALEWRIGHT_STATE_DIR=" + s.stateDirectory}
 	return startProcess(s.t, environment, args...)

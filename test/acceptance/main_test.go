@@ -15,7 +15,6 @@ import (
 
 	"github.com/galewright/galewright/internal/localcluster"
 	"github.com/galewright/galewright/internal/testsupport"
-	"github.com/galewright/galewright/internal/token"
 )
 
 const (
@@ -68,14 +67,6 @@ func startCluster(t *testing.T, settings localcluster.Settings) *localcluster.Cl
 	require.NoError(t, err)
 	t.Cleanup(cluster.Close)
 	return cluster
-}
-
-func issueToken(cluster *localcluster.Cluster, sessionID string, role token.Role, lifetime time.Duration) (string, error) {
-	keys, err := token.NewKeySet(cluster.GetTokenKey())
-	if err != nil {
-		return "", err
-	}
-	return keys.Issue(sessionID, role, time.Now(), lifetime)
 }
 
 // sumStats adds one value over nodes.

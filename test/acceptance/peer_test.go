@@ -67,7 +67,7 @@ func (p *peer) startInstance() {
 	config := client.Config{
 		URLs: c.cluster.ListURLs(),
 		Token: func(context.Context) (string, error) {
-			return issueToken(c.cluster, c.id, token.Role(p.side), c.tokenLifetime)
+			return c.cluster.IssueToken(c.id, token.Role(p.side), c.tokenLifetime)
 		},
 		Video: client.VideoConfig{MaxBitrate: client.Bitrate(c.video.MaxKbps * 1000)},
 		Events: client.Events{
