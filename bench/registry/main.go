@@ -11,10 +11,10 @@ import (
 	"fmt"
 	"log"
 	"os"
-	"slices"
 	"time"
 
-	"github.com/prometheus/procfs"
+	"github.com/galewright/galewright/internal/percentile"
+	"github.com/galewright/galewright/internal/subprocess"
 )
 
 var (
@@ -117,23 +117,18 @@ func reportRun(label string, w *workload, run func(context.Context) ([]sample, e
 }
 
 func formatPercentiles(values []time.Duration) string {
-	slices.Sort(values)
-	getMilliseconds := func(percent int) float64 { return values[min(len(values)*percent/100, len(values)-1)].Seconds() * 1e3 }
+	getMilliseconds := func(percent float64) float64 { return percentile.Compute(values, percent).Seconds() * 1e3 }
 	return fmt.Sprintf("p50 %5.1f  p99 %5.1f  max %5.1f ms", getMilliseconds(50), getMilliseconds(99), getMilliseconds(100))
 }
 
-func readUsage(s system) (cpuSeconds float64, maxResidentBytes int, err error) {
+func readUsage(s system) (cpuSeconds float64, maxResidentBytes int64, err error) {
 	for _, id := range s.listProcessIDs() {
-		process, err := procfs.NewProc(id)
+		usage, err := subprocess.ReadUsage(id)
 		if err != nil {
 			return 0, 0, err
 		}
-		stat, err := process.Stat()
-		if err != nil {
-			return 0, 0, err
-		}
-		cpuSeconds += stat.CPUTime()
-		maxResidentBytes = max(maxResidentBytes, stat.ResidentMemory())
+		cpuSeconds += usage.CPUTime.Seconds()
+		maxResidentBytes = max(maxResidentBytes, usage.ResidentBytes)
 	}
 	return cpuSeconds, maxResidentBytes, nil
 }

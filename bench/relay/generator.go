@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/galewright/galewright/internal/percentile"
 	"github.com/galewright/galewright/internal/relay/relaytest"
 	"github.com/galewright/galewright/internal/relay/turnwire"
 )
@@ -151,7 +152,7 @@ func (r *trialResult) getP99Microseconds() float64 {
 	if len(r.delays) == 0 || r.getLossShare() >= 0.01 {
 		return math.Inf(1)
 	}
-	return float64(getPercentile(r.delays, 0.99/(1-r.getLossShare())).Microseconds())
+	return float64(percentile.Compute(r.delays, 99/(1-r.getLossShare())).Microseconds())
 }
 
 // runTrial sends rate packets per second, from one thread on each of the last CPUs.

@@ -17,6 +17,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/galewright/galewright/internal/percentile"
 )
 
 const (
@@ -76,18 +78,12 @@ func runCases() error {
 func printRow(name string, samples [][]float64) {
 	fmt.Printf("| %s |", name)
 	for index, values := range samples {
-		median := getPercentile(values, 0.5)
+		median := percentile.Compute(values, 50)
 		fmt.Printf(" %.1f (%.1f-%.1f)", median, slices.Min(values), slices.Max(values))
 		if index > 0 {
-			fmt.Printf(" %.2fx", median/getPercentile(samples[0], 0.5))
+			fmt.Printf(" %.2fx", median/percentile.Compute(samples[0], 50))
 		}
 		fmt.Print(" |")
 	}
 	fmt.Println()
-}
-
-// getPercentile sorts values, which must not be empty.
-func getPercentile[T float64 | time.Duration](values []T, share float64) T {
-	slices.Sort(values)
-	return values[int(share*float64(len(values)))]
 }

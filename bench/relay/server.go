@@ -23,6 +23,7 @@ import (
 	"github.com/galewright/galewright/internal/relay/packetio"
 	"github.com/galewright/galewright/internal/relay/pool"
 	"github.com/galewright/galewright/internal/relay/relaytest"
+	"github.com/galewright/galewright/internal/subprocess"
 )
 
 const (
@@ -184,11 +185,6 @@ func (s *server) getCPUTime() (time.Duration, error) {
 }
 
 func (s *server) getResidentBytes() (int, error) {
-	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", s.processID))
-	if err != nil {
-		return 0, err
-	}
-	var totalPages, residentPages int
-	_, err = fmt.Sscan(string(text), &totalPages, &residentPages)
-	return residentPages * os.Getpagesize(), err
+	usage, err := subprocess.ReadUsage(s.processID)
+	return int(usage.ResidentBytes), err
 }

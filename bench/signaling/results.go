@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/localcluster"
+	"github.com/galewright/galewright/internal/percentile"
 	"github.com/galewright/galewright/internal/subprocess"
 )
 
@@ -31,10 +32,9 @@ func (r *results) printAndReset(elapsed time.Duration) {
 	r.mutex.Unlock()
 	for _, metric := range slices.Sorted(maps.Keys(samples)) {
 		latencies := samples[metric]
-		slices.Sort(latencies)
-		getPercentile := func(percent int) float64 { return latencies[(len(latencies)-1)*percent/100].Seconds() * 1000 }
+		getMilliseconds := func(percent float64) float64 { return percentile.Compute(latencies, percent).Seconds() * 1000 }
 		fmt.Printf("  %-10s %7d  %7.0f/s  p50 %.1f ms  p99 %.1f ms  max %.1f ms\n",
-			metric, len(latencies), float64(len(latencies))/elapsed.Seconds(), getPercentile(50), getPercentile(99), getPercentile(100))
+			metric, len(latencies), float64(len(latencies))/elapsed.Seconds(), getMilliseconds(50), getMilliseconds(99), getMilliseconds(100))
 	}
 }
 

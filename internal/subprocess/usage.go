@@ -1,6 +1,7 @@
 package subprocess
 
 import (
+	"os"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -15,13 +16,19 @@ type Usage struct {
 
 // GetUsage returns the usage of the calling process, or zero on a system without /proc.
 func GetUsage() Usage {
-	process, err := procfs.Self()
+	usage, _ := ReadUsage(os.Getpid())
+	return usage
+}
+
+// ReadUsage returns the usage of any process from /proc.
+func ReadUsage(processID int) (Usage, error) {
+	process, err := procfs.NewProc(processID)
 	if err != nil {
-		return Usage{}
+		return Usage{}, err
 	}
 	stat, err := process.Stat()
 	if err != nil {
-		return Usage{}
+		return Usage{}, err
 	}
-	return Usage{CPUTime: time.Duration(stat.CPUTime() * float64(time.Second)), ResidentBytes: int64(stat.ResidentMemory())}
+	return Usage{CPUTime: time.Duration(stat.CPUTime() * float64(time.Second)), ResidentBytes: int64(stat.ResidentMemory())}, nil
 }
