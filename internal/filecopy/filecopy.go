@@ -22,12 +22,11 @@ import (
 // pollInterval bounds the delay between the last event and the return of Send or Receive.
 const pollInterval = 50 * time.Millisecond
 
-// Errors that callers distinguish.
 var (
 	// ErrInvalidInput means that repeating the call with the same input cannot succeed.
 	ErrInvalidInput = errors.New("invalid input")
-	// ErrInterrupted means that the context ended before every transfer had.
-	ErrInterrupted = errors.New("interrupted; run the same command again to resume")
+	// errInterrupted means that the context ended before every transfer had.
+	errInterrupted = errors.New("interrupted; run the same command again to resume")
 )
 
 // Config configures [Send] and [Receive].
@@ -135,7 +134,7 @@ func (p *peer) waitUntil(ctx context.Context, isDoneLocked func() bool) error {
 		}
 		select {
 		case <-ctx.Done():
-			return ErrInterrupted
+			return errInterrupted
 		case <-ticks:
 		}
 	}

@@ -14,7 +14,7 @@ func Receive(ctx context.Context, config Config) error {
 	return runPeer(ctx, config, func(p *peer) error {
 		err := p.waitUntil(ctx, p.hasEndedNormallyLocked)
 		transfers := p.listTransfers()
-		stoppedWhileIdle := errors.Is(err, ErrInterrupted) && !slices.ContainsFunc(transfers, isUnfinished)
+		stoppedWhileIdle := errors.Is(err, errInterrupted) && !slices.ContainsFunc(transfers, isUnfinished)
 		if err != nil && !stoppedWhileIdle {
 			return err
 		}

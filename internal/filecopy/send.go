@@ -78,7 +78,7 @@ func (p *peer) offerFiles(ctx context.Context, paths []string) ([]client.Transfe
 	var candidates []client.Progress
 	for _, path := range paths {
 		if ctx.Err() != nil {
-			return nil, ErrInterrupted
+			return nil, errInterrupted
 		}
 		earlier := earlierByName[filepath.Base(path)]
 		id, err := p.offerFile(path, earlier)
@@ -134,6 +134,6 @@ func (p *peer) endSession(ctx context.Context) error {
 	case <-p.Done():
 		return nil
 	case <-ctx.Done():
-		return ErrInterrupted
+		return errInterrupted
 	}
 }

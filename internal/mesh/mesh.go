@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// MaxMessageBytes is the largest payload. It bounds the snapshot of one shard.
-	MaxMessageBytes = 256 << 20
+	// maxMessageBytes is the largest payload. It bounds the snapshot of one shard.
+	maxMessageBytes = 256 << 20
 	// maxQueueBytes is the backlog of one queue at which Send refuses messages.
 	maxQueueBytes = 16 << 20
 	// maxConnections limits inbound connections: four times what 256 nodes open on four channels.
@@ -136,10 +136,10 @@ func (m *Mesh) getAddress(id NodeID) string {
 // Send queues payload, which the caller must not modify afterwards. It never
 // blocks and never calls a handler, even if to is the local node. It returns
 // false if to has no address, the queue is full, payload exceeds
-// [MaxMessageBytes] or the mesh is closed.
+// maxMessageBytes or the mesh is closed.
 func (m *Mesh) Send(to NodeID, channel Channel, payload []byte) bool {
 	s := m.getSender(route{to, channel})
-	if s == nil || len(payload) > MaxMessageBytes || !s.enqueue(payload) {
+	if s == nil || len(payload) > maxMessageBytes || !s.enqueue(payload) {
 		m.droppedMessages.Add(1)
 		return false
 	}

@@ -15,16 +15,16 @@ import (
 	"time"
 )
 
-// MinSecretSize is the shortest secret in bytes. The secret must be random:
+// minSecretSize is the shortest secret in bytes. The secret must be random:
 // anyone who can connect sees the public key and can test guesses offline.
-const MinSecretSize = 24
+const minSecretSize = 24
 
 const serverName = "psk.galewright.invalid"
 
 // NewConfig returns a configuration for both ends of a connection.
 func NewConfig(secret string) (*tls.Config, error) {
-	if len(secret) < MinSecretSize {
-		return nil, fmt.Errorf("psktls: the secret has %d bytes, expected at least %d", len(secret), MinSecretSize)
+	if len(secret) < minSecretSize {
+		return nil, fmt.Errorf("psktls: the secret has %d bytes, expected at least %d", len(secret), minSecretSize)
 	}
 	certificate, err := deriveCertificate(secret)
 	if err != nil {

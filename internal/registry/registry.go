@@ -26,8 +26,8 @@ const (
 	// MaxFinishedTransferCount is the number of finished transfers kept. It covers
 	// all unfinished transfers of both senders ending at once.
 	MaxFinishedTransferCount = 2 * wire.MaxUnfinishedTransferCount
-	// MaxSavedRangeCount keeps a full update below wire.MaxServerMessageSize.
-	MaxSavedRangeCount = 1 << 16
+	// maxSavedRangeCount keeps a full update below wire.MaxServerMessageSize.
+	maxSavedRangeCount = 1 << 16
 	// maxReplacedCount is the number of replaced instances remembered per role.
 	maxReplacedCount = 32
 )

@@ -60,8 +60,8 @@ func checkSavedRanges(transfers map[uint64]*wire.Transfer, changes []*wire.Trans
 			if chunkCount := transfer.File.GetChunkCount(); saved.Start >= saved.End || saved.End > chunkCount {
 				return fmt.Errorf("transfer %d: range [%d, %d) is empty or exceeds the chunk count %d", change.Id, saved.Start, saved.End, chunkCount)
 			}
-			if rangeCount++; rangeCount > MaxSavedRangeCount {
-				return fmt.Errorf("the session is at the limit of %d saved ranges", MaxSavedRangeCount)
+			if rangeCount++; rangeCount > maxSavedRangeCount {
+				return fmt.Errorf("the session is at the limit of %d saved ranges", maxSavedRangeCount)
 			}
 		}
 	}

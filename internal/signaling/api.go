@@ -15,7 +15,7 @@ import (
 
 // The default and the maximum of [ListOptions.Limit].
 const (
-	DefaultPageSize = 100
+	defaultPageSize = 100
 	MaxPageSize     = 1000
 )
 
@@ -78,7 +78,7 @@ func (n *Node) callSession(ctx context.Context, operation nodewire.Operation, id
 
 // ListSessions returns one page of the cluster's sessions.
 func (n *Node) ListSessions(ctx context.Context, options ListOptions) (SessionPage, error) {
-	limit := cmp.Or(options.Limit, DefaultPageSize)
+	limit := cmp.Or(options.Limit, defaultPageSize)
 	if limit < 1 || limit > MaxPageSize {
 		return SessionPage{}, fmt.Errorf("%w: the limit is %d, expected 1 to %d", ErrInvalidArgument, limit, MaxPageSize)
 	}
@@ -97,21 +97,6 @@ func (n *Node) ListSessions(ctx context.Context, options ListOptions) (SessionPa
 		page.Sessions, page.Next = page.Sessions[:limit], page.Sessions[limit-1].Id
 	}
 	return page, nil
-}
-
-// CountSessions returns the number of the cluster's sessions for every status.
-func (n *Node) CountSessions(ctx context.Context) (map[wire.Status]int, error) {
-	results, err := n.callAllShards(ctx, &nodewire.Call{Operation: nodewire.Operation_COUNT_SESSIONS})
-	if err != nil {
-		return nil, err
-	}
-	counts := map[wire.Status]int{}
-	for _, result := range results {
-		for status, count := range result.StatusCounts {
-			counts[wire.Status(status)] += int(count)
-		}
-	}
-	return counts, nil
 }
 
 // CountLiveSessions returns the number of one shard's sessions that have not ended.

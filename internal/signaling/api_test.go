@@ -37,10 +37,16 @@ func TestListAndCountSessionsFromAnyNode(t *testing.T) {
 	require.Equal(t, expected[1:], listed)
 	require.Empty(t, options.After)
 
-	counts, err := cluster.GetNode(3).CountSessions(t.Context())
+	liveCount := 0
+	for _, status := range cluster.GetNode(3).GetReplication().Status().Shards {
+		count, err := cluster.GetNode(3).CountLiveSessions(t.Context(), status.Shard)
+		require.NoError(t, err)
+		liveCount += count
+	}
+	require.Equal(t, 24, liveCount)
+	ended, err := cluster.GetNode(3).ListSessions(t.Context(), signaling.ListOptions{Statuses: []wire.Status{wire.Status_ENDED}})
 	require.NoError(t, err)
-	require.Equal(t, 24, counts[wire.Status_CONNECTING])
-	require.Equal(t, 1, counts[wire.Status_ENDED])
+	require.Len(t, ended.Sessions, 1)
 }
 
 func TestEndSessionReachesPeersAndFailsTransfers(t *testing.T) {

@@ -119,9 +119,9 @@ func TestQueuedJoinsSurviveAdmissionLeaderCrash(t *testing.T) {
 func TestNothingIsGrantedOrReadWithoutMajority(t *testing.T) {
 	t.Parallel()
 	cluster := signalingtest.Start(t, 3)
-	survivor := cluster.WaitForLeader(1, "session")
-	field, _ := cluster.JoinSession("session", survivor, survivor)
-	first, second := listOtherNodes(survivor)
+	remainingNode := cluster.WaitForLeader(1, "session")
+	field, _ := cluster.JoinSession("session", remainingNode, remainingNode)
+	first, second := listOtherNodes(remainingNode)
 	require.NoError(t, cluster.GetNode(first).Close())
 	require.NoError(t, cluster.GetNode(second).Close())
 
@@ -129,7 +129,7 @@ func TestNothingIsGrantedOrReadWithoutMajority(t *testing.T) {
 	defer cancel()
 	inspectErr := make(chan error, 1)
 	go func() {
-		_, err := cluster.GetNode(survivor).InspectSession(ctx, "session")
+		_, err := cluster.GetNode(remainingNode).InspectSession(ctx, "session")
 		inspectErr <- err
 	}()
 	reply := field.WaitForReply(field.Submit(registrytest.NewAttempt(wire.Outcome_RECOVERED, wire.Step_WAIT, 0)))

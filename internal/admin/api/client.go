@@ -67,7 +67,7 @@ func Call[Result any](ctx context.Context, client *Client, method, path string, 
 	index := client.preferredIndex.Load()
 	for range client.URLs {
 		err = client.sendRequest(ctx, method, client.URLs[index]+path, encoded, &result)
-		if failure, isResponse := errors.AsType[*Error](err); err == nil || isResponse && !failure.IsRetryable() {
+		if failure, isResponse := errors.AsType[*Error](err); err == nil || isResponse && !failure.isRetryable() {
 			break
 		}
 		next := (index + 1) % int64(len(client.URLs))

@@ -108,7 +108,7 @@ func (c *Client) changeMember(ctx context.Context, method, idText string, body a
 func (c *Client) retryChange(ctx context.Context, method, path string, body any) error {
 	for {
 		_, err := Call[struct{}](ctx, c, method, path, body)
-		if failure, isResponse := errors.AsType[*Error](err); !isResponse || !failure.IsRetryable() || !waitForNextPoll(ctx) {
+		if failure, isResponse := errors.AsType[*Error](err); !isResponse || !failure.isRetryable() || !waitForNextPoll(ctx) {
 			return err
 		}
 	}

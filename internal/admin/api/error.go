@@ -43,12 +43,12 @@ func NewError(code ErrorCode, format string, args ...any) *Error {
 
 func (e *Error) Error() string { return e.Message }
 
-// IsRetryable reports whether the same request may succeed later.
-func (e *Error) IsRetryable() bool { return e.Code == CodeOverloaded || e.Code == CodeUnavailable }
+// isRetryable reports whether the same request may succeed later.
+func (e *Error) isRetryable() bool { return e.Code == CodeOverloaded || e.Code == CodeUnavailable }
 
 // WriteResponse sends e with the status and headers of its code.
 func (e *Error) WriteResponse(writer http.ResponseWriter) {
-	if e.IsRetryable() {
+	if e.isRetryable() {
 		writer.Header().Set("Retry-After", "1")
 	} else if e.Code == CodeUnauthenticated {
 		writer.Header().Set("WWW-Authenticate", "Bearer")

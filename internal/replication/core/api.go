@@ -17,8 +17,8 @@ type ShardID uint32
 const (
 	MaxCommandBytes         = 1 << 20
 	MaxShardCount           = 1024
-	MaxMemberCount          = 256
-	MaxNodeID        NodeID = 1<<63 - 1
+	maxMemberCount          = 256
+	maxNodeID        NodeID = 1<<63 - 1
 	MaxMetadataBytes        = 1 << 10
 )
 

@@ -106,14 +106,14 @@ func putMember(topology *schema.Topology, member Member) error {
 	id := uint64(member.ID)
 	topology.Members = slices.DeleteFunc(topology.Members, func(m *schema.Member) bool { return m.Id == id })
 	switch {
-	case member.ID == 0 || member.ID > MaxNodeID:
-		return fmt.Errorf("%w: node ID is %d, expected 1 to %d", ErrInvalidMembership, id, MaxNodeID)
+	case member.ID == 0 || member.ID > maxNodeID:
+		return fmt.Errorf("%w: node ID is %d, expected 1 to %d", ErrInvalidMembership, id, maxNodeID)
 	case member.Address == "":
 		return fmt.Errorf("%w: node %d has no address", ErrInvalidMembership, id)
 	case max(len(member.Address), len(member.Zone), len(member.Metadata)) > MaxMetadataBytes:
 		return fmt.Errorf("%w: the address, zone or metadata of node %d exceeds %d bytes", ErrInvalidMembership, id, MaxMetadataBytes)
-	case len(topology.Members) >= MaxMemberCount:
-		return fmt.Errorf("%w: a cluster has at most %d nodes", ErrInvalidMembership, MaxMemberCount)
+	case len(topology.Members) >= maxMemberCount:
+		return fmt.Errorf("%w: a cluster has at most %d nodes", ErrInvalidMembership, maxMemberCount)
 	}
 	topology.Members = append(topology.Members, &schema.Member{Id: id, Address: member.Address, Zone: member.Zone, Metadata: member.Metadata})
 	return nil

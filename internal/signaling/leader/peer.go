@@ -91,7 +91,7 @@ func (s *shard) serveForward(socket socketAddress, forward *nodewire.Forward, re
 
 func (s *session) handleForward(socket socketAddress, forward *nodewire.Forward, receivedAt time.Time) {
 	defer s.reconcile()
-	s.dismissReplacedPeers()
+	s.disconnectReplacedPeers()
 	role := forward.Socket.Role
 	sender := s.getPeer(role)
 	if forward.Closed {
@@ -130,7 +130,7 @@ func (p *peer) recordForward(socket socketAddress, forward *nodewire.Forward, re
 	}
 }
 
-func (s *session) dismissReplacedPeers() {
+func (s *session) disconnectReplacedPeers() {
 	for _, role := range roles {
 		if old := s.getPeer(role); old.instanceID != 0 && !s.state.IsCurrentInstance(role, old.instanceID) {
 			s.shard.sendError(old.socket, wire.ErrorCode_INSTANCE_REPLACED, "a newer instance has taken over")

@@ -67,7 +67,7 @@ func (s *session) wasHeardAfter(instant time.Time) bool {
 // require. It follows every event, and repeating it has no effect.
 func (s *session) reconcile() {
 	now := s.shard.config.Clock.Now()
-	s.dismissReplacedPeers()
+	s.disconnectReplacedPeers()
 	if s.publishedVersion != s.state.Version {
 		s.publishChanges()
 	}

@@ -15,7 +15,7 @@ func (s *session) getReport(role wire.Role, now time.Time) *wire.Report {
 	return peer.report
 }
 
-func isWorking(status wire.Status) bool {
+func isHealthyOrPaused(status wire.Status) bool {
 	return status == wire.Status_HEALTHY || status == wire.Status_PAUSED
 }
 
@@ -33,9 +33,9 @@ func (s *session) hasOpenRecovery() bool {
 	return s.state.Grant.Outcome == wire.Outcome_OPEN && s.state.Grant.Reason != wire.Reason_PATH_SWITCH
 }
 
-// judgeReports returns the worst of the peers' views. HEALTHY and PAUSED need an
+// evaluateReports returns the worst of the peers' views. HEALTHY and PAUSED need an
 // unexpired report under the current epoch from both admitted instances.
-func (s *session) judgeReports(now time.Time) (wire.Status, wire.Reason) {
+func (s *session) evaluateReports(now time.Time) (wire.Status, wire.Reason) {
 	grant := s.state.Grant
 	status, reason := wire.Status_HEALTHY, wire.Reason_FRESH_EVIDENCE
 	var stalled *wire.Report
@@ -45,7 +45,7 @@ func (s *session) judgeReports(now time.Time) (wire.Status, wire.Reason) {
 			status, reason = wire.Status_RECOVERING, wire.Reason_LEASE_EXPIRED
 		case report.Status == wire.Status_DEGRADED:
 			return report.Status, report.Reason
-		case !isWorking(report.Status):
+		case !isHealthyOrPaused(report.Status):
 			stalled = report
 		case status == wire.Status_RECOVERING:
 		case report.Epoch != grant.Epoch || !s.state.IsAdmitted(role):
@@ -63,12 +63,12 @@ func (s *session) judgeReports(now time.Time) (wire.Status, wire.Reason) {
 	return status, reason
 }
 
-func (s *session) judgeStatus(now time.Time) (wire.Status, wire.Reason) {
+func (s *session) computeStatus(now time.Time) (wire.Status, wire.Reason) {
 	if s.state.HasEnded() {
 		return wire.Status_ENDED, s.state.EndReason
 	}
-	status, reason := s.judgeReports(now)
-	if isWorking(status) {
+	status, reason := s.evaluateReports(now)
+	if isHealthyOrPaused(status) {
 		s.healthyAt = selectEarlier(s.peers[0].reportedAt, s.peers[1].reportedAt)
 		return status, reason
 	}
@@ -99,7 +99,7 @@ func (s *session) initializeStatus(now time.Time) {
 	} else if s.state.RecoveredEpoch != 0 {
 		s.status = wire.Status_RECOVERING
 	}
-	s.status, s.reason = s.judgeStatus(now)
+	s.status, s.reason = s.computeStatus(now)
 	s.shard.statusCounts[s.status]++
 	if s.announcedStatus = s.status; s.status == wire.Status_RECOVERING {
 		s.announcedStatus = wire.Status_HEALTHY
@@ -108,7 +108,7 @@ func (s *session) initializeStatus(now time.Time) {
 
 func (s *session) updateStatus(now time.Time) {
 	s.shard.statusCounts[s.status]--
-	s.status, s.reason = s.judgeStatus(now)
+	s.status, s.reason = s.computeStatus(now)
 	s.shard.statusCounts[s.status]++
 	previous := s.announcedStatus
 	// A new leader lacks reports until the gateways resend them, which is no event of the session.

@@ -9,9 +9,9 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// outageAdvantage is added to the age of a standby request whose session is in an
+// outageAgeOffset is added to the age of a standby request whose session is in an
 // outage. It exceeds any real wait, so those sessions come first in their class.
-const outageAdvantage = 24 * time.Hour
+const outageAgeOffset = 24 * time.Hour
 
 // ticket is a session's one entry in the admission queue.
 type ticket struct {
@@ -99,7 +99,7 @@ func (s *session) hasHealedSince(r *request, now time.Time) bool {
 	if begin == nil || begin.Reason == wire.Reason_PATH_SWITCH {
 		return false
 	}
-	status, _ := s.judgeReports(now)
+	status, _ := s.evaluateReports(now)
 	// A gateway repeats reports and requests with ages rounded to milliseconds and
 	// different delays, so only a clearly later report counts.
 	return status == wire.Status_HEALTHY && s.getPeer(r.command.Role).reportedAt.Sub(r.since) > backlogTimeout
@@ -132,7 +132,7 @@ func (s *session) buildTicket(r *request, now time.Time) *ticket {
 	case !s.isStalled(now):
 		built.class = admission.ClassStandby
 	case !isFieldReachable:
-		built.class, built.since = admission.ClassStandby, r.since.Add(-outageAdvantage)
+		built.class, built.since = admission.ClassStandby, r.since.Add(-outageAgeOffset)
 	}
 	return built
 }
