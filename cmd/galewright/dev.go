@@ -43,7 +43,12 @@ func runDevCluster(command *cobra.Command, config localcluster.Config, pagePort 
 		if config.DataDirectory, err = os.MkdirTemp("", "galewright-dev-"); err != nil {
 			return err
 		}
-		defer os.RemoveAll(config.DataDirectory)
+		defer func() {
+			// After a failure, the error refers to a node's log in the directory.
+			if err == nil || errors.Is(err, localcluster.ErrInvalidConfig) || command.Context().Err() != nil {
+				os.RemoveAll(config.DataDirectory)
+			}
+		}()
 	}
 	cluster, err := localcluster.Start(command.Context(), config)
 	if errors.Is(err, localcluster.ErrInvalidConfig) {
