@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"strings"
 
 	"github.com/coder/websocket"
 
@@ -52,8 +51,7 @@ func (d webSocketDialer) DialSocket(ctx context.Context, nodeURL string, local n
 		},
 	}
 	defer httpTransport.CloseIdleConnections()
-	endpoint := strings.TrimSuffix(strings.TrimSuffix(nodeURL, "/"), wire.SocketPath) + wire.SocketPath
-	connection, response, err := websocket.Dial(ctx, endpoint, &websocket.DialOptions{HTTPClient: &http.Client{Transport: httpTransport}})
+	connection, response, err := websocket.Dial(ctx, wire.FormatSocketURL(nodeURL), &websocket.DialOptions{HTTPClient: &http.Client{Transport: httpTransport}})
 	if response != nil && response.Body != nil {
 		_ = response.Body.Close()
 	}

@@ -51,7 +51,7 @@ func (s *Session) SendSource(source Source) (TransferID, error) {
 	if err != nil {
 		return 0, fmt.Errorf("client: read %q: %w", source.Locator, err)
 	}
-	outgoing := &wire.OutgoingFile{Id: generateID(), Source: source.Locator, File: &FileInfo{
+	outgoing := &wire.OutgoingFile{Id: wire.GenerateID(), Source: source.Locator, File: &FileInfo{
 		Name: source.Name, Size: uint64(source.Size), Digest: digest, ChunkSize: cmp.Or(source.ChunkSize, wire.ChunkSize),
 	}}
 	var id TransferID

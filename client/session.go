@@ -6,7 +6,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -97,7 +96,7 @@ func (s *Session) start(startedAt time.Duration, peerToken string, stored StoreS
 	defer s.mutex.Unlock()
 	s.engine, err = engine.New(startedAt, engine.Config{
 		Role: s.role, NodeURLs: s.config.URLs, Token: peerToken, State: state,
-		Instance: &wire.Instance{Id: generateID(), StoreId: storeID, StartCount: startCount},
+		Instance: &wire.Instance{Id: wire.GenerateID(), StoreId: storeID, StartCount: startCount},
 		Video:    s.config.Video, Tuning: s.config.Tuning,
 	}, output{&s.sockets, &s.paths, &s.storage, &s.application})
 	if err != nil {
@@ -165,5 +164,3 @@ func (s *Session) releaseResources() {
 
 // getTime keeps instants positive, as the engine requires.
 func (s *Session) getTime() time.Duration { return s.config.Clock.Now() + time.Hour }
-
-func generateID() uint64 { return rand.Uint64() | 1 }

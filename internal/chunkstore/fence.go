@@ -74,19 +74,11 @@ func (s *session) runAsOwner(operation func() error) error {
 	return cmp.Or(s.checkOwner(), err)
 }
 
-func (f *fence) advanceEpochLocked(epoch wire.Epoch) error {
-	if epoch < f.epoch {
-		return fmt.Errorf("%w: epoch %d is older than %d", store.ErrStaleEpoch, epoch, f.epoch)
-	}
-	f.epoch = epoch
-	return nil
-}
-
 // becomeWriter revokes all other handles of the transfer in this instance.
 func (f *file) becomeWriter(epoch wire.Epoch) error {
 	f.session.fenceMutex.Lock()
 	defer f.session.fenceMutex.Unlock()
-	if err := f.fence.advanceEpochLocked(epoch); err != nil {
+	if err := store.AdvanceEpoch(&f.fence.epoch, epoch); err != nil {
 		return err
 	}
 	f.fence.writer++
@@ -105,7 +97,7 @@ func (f *file) checkWriter(epoch wire.Epoch) error {
 		return fmt.Errorf("%w: transfer %016x was reopened or removed", store.ErrStaleEpoch, uint64(f.id))
 	}
 	f.epoch = max(f.epoch, epoch)
-	return f.fence.advanceEpochLocked(epoch)
+	return store.AdvanceEpoch(&f.fence.epoch, epoch)
 }
 
 // modifyFenced runs modify atomically with the check that the handle may write.

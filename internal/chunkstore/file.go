@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -36,13 +35,9 @@ type file struct {
 	lastSyncFailed    bool
 }
 
-func (f *file) getChunkOffset(index uint32) int64 { return int64(index) * int64(f.info.ChunkSize) }
-
 func (f *file) getDigestOffset(index uint32) int64 {
 	return int64(f.info.Size) + int64(index)*sha256.Size
 }
-
-func (f *file) listAllChunks() wire.Ranges { return wire.Ranges(nil).Add(0, f.info.GetChunkCount()) }
 
 // loadFromDisk opens or creates the partial file and finds the durable chunks.
 func (f *file) loadFromDisk() (err error) {
@@ -78,9 +73,9 @@ func (f *file) findIntactChunks() (intact wire.Ranges, err error) {
 		if err = f.verifyDigest(); errors.Is(err, store.ErrDigestMismatch) {
 			return nil, nil
 		}
-		return f.listAllChunks(), err
+		return f.info.ListChunks(), err
 	}
-	return f.filterIntactChunks(f.listAllChunks(), func(uint32, []byte, [sha256.Size]byte) error { return nil })
+	return f.filterIntactChunks(f.info.ListChunks(), func(uint32, []byte, [sha256.Size]byte) error { return nil })
 }
 
 // filterIntactChunks returns, and passes to visit, the candidates that match their stored digest.
@@ -97,7 +92,7 @@ func (f *file) filterIntactChunks(candidates wire.Ranges, visit func(uint32, []b
 			continue
 		}
 		data := buffer[:f.info.GetChunkLength(index)]
-		if _, err := f.partial.ReadAt(data, f.getChunkOffset(index)); err != nil {
+		if _, err := f.partial.ReadAt(data, f.info.GetChunkOffset(index)); err != nil {
 			return nil, err
 		}
 		if sha256.Sum256(data) != digest {
@@ -112,8 +107,8 @@ func (f *file) filterIntactChunks(candidates wire.Ranges, visit func(uint32, []b
 }
 
 func (f *file) WriteChunk(epoch wire.Epoch, index uint32, data []byte, digest [sha256.Size]byte) error {
-	if index >= f.info.GetChunkCount() || len(data) != f.info.GetChunkLength(index) {
-		return fmt.Errorf("%w: chunk %d with %d bytes in a file of %d bytes", wire.ErrMalformed, index, len(data), f.info.Size)
+	if err := f.info.ValidateChunk(index, len(data)); err != nil {
+		return err
 	}
 	if f.durable.Contains(index) {
 		// A durable chunk may be saved, so no later write may risk it.
@@ -128,7 +123,7 @@ func (f *file) WriteChunk(epoch wire.Epoch, index uint32, data []byte, digest [s
 
 // storeChunk needs no barrier between its writes: a chunk counts only if both survive.
 func (f *file) storeChunk(index uint32, data []byte, digest [sha256.Size]byte) error {
-	if _, err := f.partial.WriteAt(data, f.getChunkOffset(index)); err != nil {
+	if _, err := f.partial.WriteAt(data, f.info.GetChunkOffset(index)); err != nil {
 		return err
 	}
 	_, err := f.partial.WriteAt(digest[:], f.getDigestOffset(index))

@@ -20,7 +20,7 @@ const maxNameSuffix = 100_000
 func (f *file) loadLocation() error {
 	name, err := readFileIfExists(f.session.files, f.session.getNameRecordPath(f.id))
 	if len(name) > 0 {
-		f.location, f.durable = filepath.Join(f.session.outputDirectory, string(name)), f.listAllChunks()
+		f.location, f.durable = filepath.Join(f.session.outputDirectory, string(name)), f.info.ListChunks()
 	}
 	return err
 }

@@ -4,6 +4,7 @@ package store
 import (
 	"crypto/sha256"
 	"errors"
+	"fmt"
 
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -57,4 +58,13 @@ type File interface {
 	// file, and returns its location. It can be repeated, also after a crash.
 	Publish(epoch wire.Epoch) (location string, err error)
 	Close() error
+}
+
+// AdvanceEpoch raises *newest to epoch, or fails with [ErrStaleEpoch] if epoch is older.
+func AdvanceEpoch(newest *wire.Epoch, epoch wire.Epoch) error {
+	if epoch < *newest {
+		return fmt.Errorf("%w: epoch %d is older than %d", ErrStaleEpoch, epoch, *newest)
+	}
+	*newest = epoch
+	return nil
 }

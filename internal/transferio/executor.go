@@ -73,7 +73,7 @@ func (e *Executor) readSource(operation transfer.Operation) error {
 	for i := range operation.Chunks {
 		chunk := &operation.Chunks[i]
 		chunk.Data = make([]byte, operation.File.GetChunkLength(chunk.Index))
-		length, err := source.ReadAt(chunk.Data, int64(chunk.Index)*int64(operation.File.ChunkSize))
+		length, err := source.ReadAt(chunk.Data, operation.File.GetChunkOffset(chunk.Index))
 		switch {
 		case length == len(chunk.Data):
 			chunk.Digest = sha256.Sum256(chunk.Data)

@@ -18,6 +18,20 @@ func (f *FileInfo) GetChunkLength(index uint32) int {
 	return int(min(uint64(f.ChunkSize), f.Size-uint64(index)*uint64(f.ChunkSize)))
 }
 
+// GetChunkOffset returns the offset of the chunk at index.
+func (f *FileInfo) GetChunkOffset(index uint32) int64 { return int64(index) * int64(f.ChunkSize) }
+
+// ListChunks returns all chunks of a valid file.
+func (f *FileInfo) ListChunks() Ranges { return Ranges{}.Add(0, f.GetChunkCount()) }
+
+// ValidateChunk checks that a valid file has a chunk of length bytes at index.
+func (f *FileInfo) ValidateChunk(index uint32, length int) error {
+	if index >= f.GetChunkCount() || length != f.GetChunkLength(index) {
+		return fmt.Errorf("%w: chunk %d with %d bytes in a file of %d bytes", ErrMalformed, index, length, f.Size)
+	}
+	return nil
+}
+
 // Validate checks the name, size, chunk size and digest length of an offered file.
 func (f *FileInfo) Validate() error {
 	if err := ValidateFile(f.GetName(), f.GetSize()); err != nil {

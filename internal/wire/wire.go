@@ -4,6 +4,8 @@ package wire
 
 import (
 	"errors"
+	"math/rand/v2"
+	"strings"
 	"time"
 )
 
@@ -61,3 +63,11 @@ var (
 	ErrFileTooLarge   = errors.New("wire: file too large")
 	ErrUnsafeFileName = errors.New("wire: unsafe file name")
 )
+
+// FormatSocketURL returns the WebSocket endpoint of nodeURL, which may already end in SocketPath.
+func FormatSocketURL(nodeURL string) string {
+	return strings.TrimSuffix(strings.TrimSuffix(nodeURL, "/"), SocketPath) + SocketPath
+}
+
+// GenerateID returns a random ID for an instance or a transfer. It is never 0.
+func GenerateID() uint64 { return rand.Uint64() | 1 }

@@ -38,8 +38,6 @@ func (s Store) OpenFile(epoch wire.Epoch, id wire.TransferID, info *wire.FileInf
 	return f, f.durable, nil
 }
 
-func (f *file) getChunkOffset(index uint32) int64 { return int64(index) * int64(f.info.ChunkSize) }
-
 func (f *file) findDurableChunks() error {
 	// After a crash of the tab, intact chunks may still be only in the page cache.
 	if err := errors.Join(f.data.writeDurably(nil, 0), f.digests.writeDurably(nil, 0)); err != nil {
@@ -54,7 +52,7 @@ func (f *file) findDurableChunks() error {
 		if digest == [sha256.Size]byte{} {
 			continue
 		}
-		length, err := f.data.ReadAt(buffer[:f.info.GetChunkLength(index)], f.getChunkOffset(index))
+		length, err := f.data.ReadAt(buffer[:f.info.GetChunkLength(index)], f.info.GetChunkOffset(index))
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
@@ -65,23 +63,15 @@ func (f *file) findDurableChunks() error {
 	return nil
 }
 
-func (f *file) advanceEpoch(epoch wire.Epoch) error {
-	if epoch < f.epoch {
-		return fmt.Errorf("%w: epoch %d is older than %d", store.ErrStaleEpoch, epoch, f.epoch)
-	}
-	f.epoch = epoch
-	return nil
-}
-
 func (f *file) WriteChunk(epoch wire.Epoch, index uint32, data []byte, digest [sha256.Size]byte) error {
-	if index >= f.info.GetChunkCount() || len(data) != f.info.GetChunkLength(index) {
-		return fmt.Errorf("%w: chunk %d with %d bytes in a file of %d bytes", wire.ErrMalformed, index, len(data), f.info.Size)
-	}
-	// A durable chunk may be saved, so no later write may risk it.
-	if err := f.advanceEpoch(epoch); err != nil || f.durable.Contains(index) {
+	if err := f.info.ValidateChunk(index, len(data)); err != nil {
 		return err
 	}
-	if _, err := f.data.WriteAt(data, f.getChunkOffset(index)); err != nil {
+	// A durable chunk may be saved, so no later write may risk it.
+	if err := store.AdvanceEpoch(&f.epoch, epoch); err != nil || f.durable.Contains(index) {
+		return err
+	}
+	if _, err := f.data.WriteAt(data, f.info.GetChunkOffset(index)); err != nil {
 		return err
 	}
 	copy(f.chunkDigests[index*sha256.Size:], digest[:])
@@ -115,7 +105,7 @@ func (f *file) Verify() error {
 
 // Publish returns the name of the data file, which keeps its name.
 func (f *file) Publish(epoch wire.Epoch) (string, error) {
-	if err := f.advanceEpoch(epoch); err != nil {
+	if err := store.AdvanceEpoch(&f.epoch, epoch); err != nil {
 		return "", err
 	}
 	if count := f.durable.CountChunks(); count != f.info.GetChunkCount() {

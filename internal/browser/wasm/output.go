@@ -19,7 +19,7 @@ func (p *peer) callPage(method string, arguments ...any) {
 }
 
 func (p *peer) DialSocket(id channel.SocketID, nodeURL string, _ int) {
-	p.host.Call("dialSocket", uint64(id), strings.TrimSuffix(strings.TrimSuffix(nodeURL, "/"), wire.SocketPath)+wire.SocketPath)
+	p.host.Call("dialSocket", uint64(id), wire.FormatSocketURL(nodeURL))
 }
 
 func (p *peer) CloseSocket(id channel.SocketID) { p.host.Call("closeSocket", uint64(id)) }

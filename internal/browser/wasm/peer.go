@@ -5,7 +5,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"syscall/js"
 	"time"
@@ -59,15 +58,13 @@ func importConfig(config js.Value) engine.Config {
 		NodeURLs: importStrings(config.Get("urls")),
 		Token:    config.Get("token").String(),
 		State:    importBytes(config.Get("state")),
-		Instance: &wire.Instance{Id: generateID(), StoreId: config.Get("storeId").String(), StartCount: uint64(config.Get("startCount").Int())},
+		Instance: &wire.Instance{Id: wire.GenerateID(), StoreId: config.Get("storeId").String(), StartCount: uint64(config.Get("startCount").Int())},
 		Video: engine.VideoConfig{
 			Disabled: video.Get("disabled").Bool(), FrameRate: video.Get("frameRate").Int(),
 			MinBitrate: wire.Bitrate(video.Get("minBitrate").Int()), MaxBitrate: wire.Bitrate(video.Get("maxBitrate").Int()),
 		},
 	}
 }
-
-func generateID() uint64 { return rand.Uint64() | 1 }
 
 // removeSource ignores errors, because the next instance tries again.
 func (p *peer) removeSource(id wire.TransferID) { _ = p.files.RemoveSource(id) }
@@ -126,7 +123,7 @@ func (p *peer) sendFile(file js.Value) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	id := wire.TransferID(generateID())
+	id := wire.TransferID(wire.GenerateID())
 	if info.Digest, err = p.files.ImportSource(id, newBlobReader(file), int64(info.Size)); err != nil {
 		return "", fmt.Errorf("copy %q to browser storage: %w", info.Name, err)
 	}

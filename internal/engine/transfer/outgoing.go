@@ -50,7 +50,7 @@ func (o *outgoing) applyInventory(inventory *Inventory) error {
 		return err
 	}
 	o.inventoryStatus, o.refusal, o.partialMasks = inventoryCurrent, wire.Reason_NO_REASON, partialMasks
-	o.unread = wire.Ranges{}.Add(0, o.file.GetChunkCount()).Subtract(complete).Subtract(o.claimed)
+	o.unread = o.file.ListChunks().Subtract(complete).Subtract(o.claimed)
 	return nil
 }
 
