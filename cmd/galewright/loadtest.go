@@ -17,6 +17,7 @@ import (
 	"github.com/galewright/galewright/internal/loadtest"
 	"github.com/galewright/galewright/internal/loadtest/peer"
 	"github.com/galewright/galewright/internal/loadtest/report"
+	"github.com/galewright/galewright/internal/loadtest/scenario"
 )
 
 // loadtestSecretVariable holds the secret between a coordinator and its remote hosts.
@@ -131,7 +132,7 @@ func (f *loadtestFlags) completeOptions(command *cobra.Command, scenarioPath str
 	if command.Flags().Changed("seed") {
 		o.Seed = &f.seed
 	}
-	if o.Scenario, err = os.ReadFile(scenarioPath); err != nil {
+	if o.Scenario, err = scenario.ReadFile(scenarioPath); err != nil {
 		return err
 	}
 	if len(f.existing.URLs) > 0 {

@@ -55,11 +55,7 @@ func startTestbed(ctx context.Context) (*testbed, error) {
 }
 
 func startShaper() (*netem.Shaper, error) {
-	parsed, err := scenario.Parse([]byte(linkScenario))
-	if err != nil {
-		return nil, err
-	}
-	plan, err := parsed.Expand(1)
+	plan, err := scenario.ParsePlan([]byte(linkScenario))
 	if err != nil {
 		return nil, err
 	}

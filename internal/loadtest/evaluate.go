@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/galewright/galewright/internal/loadtest/history"
+	"github.com/galewright/galewright/internal/loadtest/history/registrystate"
 	"github.com/galewright/galewright/internal/loadtest/netem"
 	"github.com/galewright/galewright/internal/loadtest/oracle"
 	"github.com/galewright/galewright/internal/loadtest/report"
@@ -18,7 +19,6 @@ import (
 	"github.com/galewright/galewright/internal/localcluster"
 	"github.com/galewright/galewright/internal/registry"
 	"github.com/galewright/galewright/internal/subprocess"
-	"github.com/galewright/galewright/internal/wire"
 )
 
 const (
@@ -154,7 +154,7 @@ func (e *evaluation) readRegistry(ctx context.Context, session int) (*history.Re
 		state, err := e.readSession(ctx, id, index)
 		if err == nil {
 			e.cleanUpSession(ctx, id)
-			return convertRegistryState(state), nil
+			return registrystate.Convert(state), nil
 		}
 		if sleepUntil(ctx, time.Now().Add(registryRetryInterval)) != nil {
 			return nil, fmt.Errorf("read session %s from the registry: %w", id, err)
@@ -177,15 +177,4 @@ func (e *evaluation) cleanUpSession(ctx context.Context, id string) {
 			e.progress.Printf("session %s was not ended: %v", id, err)
 		}
 	}
-}
-
-func convertRegistryState(session *registry.Session) *history.RegistryState {
-	if session == nil {
-		return &history.RegistryState{}
-	}
-	state := &history.RegistryState{State: session.BuildUpdate(0)}
-	for _, attempt := range session.Attempts {
-		state.Attempts = append(state.Attempts, history.Attempt{Epoch: wire.Epoch(attempt.Epoch), Step: attempt.Step, Outcome: attempt.Outcome})
-	}
-	return state
 }

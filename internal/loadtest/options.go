@@ -7,10 +7,10 @@ import (
 	"log/slog"
 	"net/netip"
 	"os"
-	"path/filepath"
 
 	"github.com/galewright/galewright/internal/admin/api"
 	"github.com/galewright/galewright/internal/loadtest/scenario"
+	"github.com/galewright/galewright/internal/loadtest/trace"
 	"github.com/galewright/galewright/internal/loadtest/worker"
 	"github.com/galewright/galewright/internal/token"
 )
@@ -75,7 +75,11 @@ func (o *Options) buildPlan() (*scenario.Plan, error) {
 			return nil, err
 		}
 	}
-	return plan, o.readTraces(plan.Scenario.ListTraces())
+	if o.Traces, err = trace.ReadFiles(o.TraceDirectory, plan.Scenario.ListTraces()); err != nil {
+		return nil, err
+	}
+	_, err = o.Traces.Parse()
+	return plan, err
 }
 
 func (o *Options) checkExistingCluster(plan *scenario.Plan) error {
@@ -88,20 +92,6 @@ func (o *Options) checkExistingCluster(plan *scenario.Plan) error {
 		return errors.New("the admission rate of an existing cluster cannot be set")
 	}
 	_, err := token.NewKeySet(o.Existing.TokenKey)
-	return err
-}
-
-func (o *Options) readTraces(names []string) (err error) {
-	if len(names) > 0 && o.TraceDirectory == "" {
-		return fmt.Errorf("the scenario uses the trace %q, but no trace directory is given", names[0])
-	}
-	o.Traces = map[string][]byte{}
-	for _, name := range names {
-		if o.Traces[name], err = os.ReadFile(filepath.Join(o.TraceDirectory, name)); err != nil {
-			return err
-		}
-	}
-	_, err = o.ParseTraces()
 	return err
 }
 

@@ -15,6 +15,9 @@ import (
 	"github.com/galewright/galewright/internal/loadtest/scenario"
 )
 
+// LadderPolicy is the name of the product's own recovery policy.
+const LadderPolicy = "ladder"
+
 // Run holds what is known before a run starts.
 type Run struct {
 	Scenario  string  `json:"scenario"`
@@ -40,7 +43,7 @@ func NewRun(plan *scenario.Plan) *Run {
 		Seed:               plan.Scenario.Seed,
 		Scale:              plan.Scale,
 		ByteScale:          1,
-		Policy:             "ladder",
+		Policy:             LadderPolicy,
 		SessionCount:       len(plan.Sessions),
 		Duration:           plan.Scenario.Duration,
 		FPS:                plan.Scenario.Video.FPS,

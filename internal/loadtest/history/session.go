@@ -132,6 +132,14 @@ type Settings struct {
 	RemoteMuted       bool `json:"remote_muted,omitempty"`
 }
 
+// NewSettings returns the settings in the intents of both users. Either may be nil.
+func NewSettings(local, remote *wire.Intent) Settings {
+	return Settings{
+		LocalVideoPaused: local.GetVideoPaused(), LocalMuted: local.GetMuted(),
+		RemoteVideoPaused: remote.GetVideoPaused(), RemoteMuted: remote.GetMuted(),
+	}
+}
+
 // SettingReport is an instance's first Settings, or a change of them.
 type SettingReport struct {
 	Stamp

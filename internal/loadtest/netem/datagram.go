@@ -7,12 +7,12 @@ import (
 	"github.com/pion/stun/v4"
 
 	"github.com/galewright/galewright/internal/network/bundle"
+	"github.com/galewright/galewright/internal/relay/turnwire"
 )
 
 const (
 	// udpHeaderSize is the size of the IPv4 and UDP headers.
-	udpHeaderSize         = 28
-	channelDataHeaderSize = 4
+	udpHeaderSize = 28
 	// A bundle of at most maxMergedSize nominal bytes that follows another within
 	// mergeWindow shares its real datagram. That delays the other by 2 ms at 1 Mbit/s.
 	maxMergedSize = 256
@@ -82,8 +82,8 @@ func (p *pipe) mergeIntoTail(now time.Duration, sent *packet, wrapper turnWrappe
 // turnWrapper is the TURN framing of a datagram: ChannelData, a Send or Data
 // indication or, if it is the zero value, none.
 type turnWrapper struct {
-	channelNumber uint16
-	indication    *stun.Message
+	channel    turnwire.Channel
+	indication *stun.Message
 }
 
 var (
@@ -91,17 +91,20 @@ var (
 	dataIndication = stun.NewType(stun.MethodData, stun.ClassIndication).Value()
 )
 
+func isIndication(datagram []byte) bool {
+	if !stun.IsMessage(datagram) {
+		return false
+	}
+	messageType := binary.BigEndian.Uint16(datagram)
+	return messageType == sendIndication || messageType == dataIndication
+}
+
 // unwrapDatagram returns the framing of datagram and the part of it that is payload.
 func unwrapDatagram(datagram []byte) (turnWrapper, []byte) {
-	if len(datagram) < channelDataHeaderSize {
-		return turnWrapper{}, datagram
+	if channel, payload, isChannelData := turnwire.ParseChannelData(datagram); isChannelData {
+		return turnWrapper{channel: channel}, payload
 	}
-	switch prefix := binary.BigEndian.Uint16(datagram); {
-	case prefix>>14 == 0b01:
-		if end := channelDataHeaderSize + int(binary.BigEndian.Uint16(datagram[2:])); end <= len(datagram) {
-			return turnWrapper{channelNumber: prefix}, datagram[channelDataHeaderSize:end]
-		}
-	case prefix == sendIndication || prefix == dataIndication:
+	if isIndication(datagram) {
 		if message := (&stun.Message{Raw: datagram}); message.Decode() == nil {
 			if payload, err := message.Get(stun.AttrData); err == nil {
 				return turnWrapper{indication: message}, payload
@@ -114,11 +117,8 @@ func unwrapDatagram(datagram []byte) (turnWrapper, []byte) {
 // wrapPayload returns a datagram with the same framing around another payload.
 func (w turnWrapper) wrapPayload(payload []byte) []byte {
 	switch {
-	case w.channelNumber != 0:
-		datagram := make([]byte, 0, channelDataHeaderSize+len(payload))
-		datagram = binary.BigEndian.AppendUint16(datagram, w.channelNumber)
-		datagram = binary.BigEndian.AppendUint16(datagram, uint16(len(payload)))
-		return append(datagram, payload...)
+	case w.channel != 0:
+		return turnwire.AppendChannelData(make([]byte, 0, turnwire.ChannelHeaderSize+len(payload)), w.channel, payload)
 	case w.indication != nil:
 		message := &stun.Message{Type: w.indication.Type, TransactionID: w.indication.TransactionID}
 		message.WriteHeader()

@@ -36,15 +36,13 @@ const serverAddress = "127.0.0.1:443"
 // newConfig describes one site of two sessions. Its field link takes 1 ms per 1,000
 // bytes and has an RTT of 100 ms, unless linkKeys says otherwise.
 func newConfig(t testing.TB, linkKeys, events string) Config {
-	parsed, err := scenario.Parse(fmt.Appendf(nil, `{
+	plan, err := scenario.ParsePlan(fmt.Appendf(nil, `{
 	  version: 1, name: test, seed: 1, duration_s: 3600, region: 1, expect: [],
 	  cluster: {signaling: 3, relay: 3, admission_per_s: 1, relay_mbps: 1},
 	  video: {fps: 15, min_kbps: 250, max_kbps: 1500, keyframe_ratio: 6},
 	  groups: {users: {sessions: 2, site_size: 2, field_links: [tested, other], expert_link: other}},
 	  links: {other: &other {up_kbps: 8000, down_kbps: 8000, rtt_ms: 100}, tested: {<<: *other, %s}},
 	  events: [%s]}`, linkKeys, events))
-	require.NoError(t, err)
-	plan, err := parsed.Expand(1)
 	require.NoError(t, err)
 	bursts, err := trace.Parse(strings.NewReader("1000\n1000\n"))
 	require.NoError(t, err)

@@ -23,7 +23,9 @@ func getProcessCPUTime(b *testing.B) time.Duration {
 // field peer across both links and real sockets to the expert. One iteration is one second.
 func BenchmarkWorkerLoad(b *testing.B) {
 	const datagramsPerMillisecond = 30
-	parsed, err := scenario.Load("../../../scenarios/rejoin-storm.yaml")
+	text, err := scenario.ReadFile("../../../scenarios/rejoin-storm.yaml")
+	require.NoError(b, err)
+	parsed, err := scenario.Parse(text)
 	require.NoError(b, err)
 	parsed.Groups[0].RelayOnlyShare = 0
 	config := newConfig(b, "", "")

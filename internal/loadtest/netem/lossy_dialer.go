@@ -23,11 +23,7 @@ type LossyDialer struct{ host *Host }
 // NewLossyDialer returns a dialer for loopback and allowedPrefixes. getLoss is called
 // for each packet, as in [Shaper.SetRemoteLoss].
 func NewLossyDialer(getLoss func(remote netip.AddrPort) float64, allowedPrefixes []netip.Prefix) (*LossyDialer, error) {
-	core, err := scenario.Parse([]byte(coreScenario))
-	if err != nil {
-		return nil, err
-	}
-	plan, err := core.Expand(1)
+	plan, err := scenario.ParsePlan([]byte(coreScenario))
 	if err != nil {
 		return nil, err
 	}

@@ -18,7 +18,7 @@ func newPlan(t *testing.T, events ...string) *scenario.Plan {
 	for index, keys := range events {
 		events[index] = "{at_s: 10, for_s: 10, target: all, kind: " + keys + "}"
 	}
-	parsed, err := scenario.Parse(fmt.Appendf(nil, `{
+	plan, err := scenario.ParsePlan(fmt.Appendf(nil, `{
 	  version: 1, name: test, seed: 1, duration_s: 30, region: 1, expect: [], events: [%s],
 	  cluster: {signaling: 3, relay: 3, admission_per_s: 1, relay_mbps: 1},
 	  video: {fps: 10, min_kbps: 200, max_kbps: 1500, keyframe_ratio: 5},
@@ -27,8 +27,6 @@ func newPlan(t *testing.T, events ...string) *scenario.Plan {
 	    slow: {up_kbps: 1000, down_kbps: 1000, rtt_ms: 580},
 	    fast: {up_kbps: 2000, down_kbps: 2000, rtt_ms: 80},
 	    office: {up_kbps: 9000, down_kbps: 9000, rtt_ms: 20}}}`, strings.Join(events, ", ")))
-	require.NoError(t, err)
-	plan, err := parsed.Expand(1)
 	require.NoError(t, err)
 	return plan
 }

@@ -85,10 +85,7 @@ func (i *instance) statusChangedLocked(status client.Status) {
 
 func (i *instance) settingsChangedLocked(settings client.Settings) {
 	i.settings = settings
-	i.record.RecordSettings(history.Settings{
-		LocalVideoPaused: settings.Local.GetVideoPaused(), LocalMuted: settings.Local.GetMuted(),
-		RemoteVideoPaused: settings.Remote.GetVideoPaused(), RemoteMuted: settings.Remote.GetMuted(),
-	})
+	i.record.RecordSettings(history.NewSettings(settings.Local, settings.Remote))
 	for _, progress := range i.transfers {
 		i.recordProgressLocked(progress)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/loadtest/baseline"
+	"github.com/galewright/galewright/internal/loadtest/history"
 	"github.com/galewright/galewright/internal/transport/udp"
 	"github.com/galewright/galewright/internal/transport/webrtc"
 )
@@ -23,7 +24,7 @@ const (
 )
 
 // LadderPolicy is the name of the product's own recovery policy.
-const LadderPolicy = "ladder"
+const LadderPolicy = history.LadderPolicy
 
 // Profile is how one session differs from others in the same run.
 type Profile struct {

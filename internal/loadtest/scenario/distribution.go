@@ -16,11 +16,10 @@ type Distribution interface {
 	Draw(random *rand.Rand) float64
 }
 
-// Constant is the distribution of a plain number.
-type Constant float64
+// constant is the distribution of a plain number.
+type constant float64
 
-// Draw implements [Distribution].
-func (c Constant) Draw(*rand.Rand) float64 { return float64(c) }
+func (c constant) Draw(*rand.Rand) float64 { return float64(c) }
 
 type uniform struct{ lower, upper float64 }
 
@@ -60,7 +59,7 @@ func (v value) readDistribution(minimum, maximum float64) Distribution {
 		return nil
 	}
 	if !v.hasKind(yaml.MappingNode) {
-		return Constant(v.readNumber(minimum, maximum))
+		return constant(v.readNumber(minimum, maximum))
 	}
 	o := v.readObject()
 	uniformValue, paretoValue, zipfValue := o.getOptional("uniform"), o.getOptional("pareto"), o.getOptional("zipf")

@@ -24,17 +24,17 @@ const (
 	NodeLoss      Kind = "node_loss"
 )
 
-// IsLinkEvent reports whether the kind acts on link instances.
-func (k Kind) IsLinkEvent() bool { return strings.HasPrefix(string(k), "link_") }
+// isLinkEvent reports whether the kind acts on link instances.
+func (k Kind) isLinkEvent() bool { return strings.HasPrefix(string(k), "link_") }
 
-// IsPeerEvent reports whether the kind acts on peers.
-func (k Kind) IsPeerEvent() bool { return strings.HasPrefix(string(k), "peer_") }
+// isPeerEvent reports whether the kind acts on peers.
+func (k Kind) isPeerEvent() bool { return strings.HasPrefix(string(k), "peer_") }
 
 // IsNodeEvent reports whether the kind acts on nodes.
 func (k Kind) IsNodeEvent() bool { return strings.HasPrefix(string(k), "node_") }
 
-// IsInstant reports whether the kind has no duration.
-func (k Kind) IsInstant() bool { return k == LinkReaddress || k == PeerFileEdit || k == PeerAction }
+// isInstant reports whether the kind has no duration.
+func (k Kind) isInstant() bool { return k == LinkReaddress || k == PeerFileEdit || k == PeerAction }
 
 // Side is one of the two peers of a session.
 type Side string
@@ -127,7 +127,7 @@ func (p *parser) readEvent(v value) Event {
 	}
 	event.Target = p.readSetName(o.getRequired("target"))
 	event.Side = readEnum(o.getOrDefault("side", string(Field)), Field, Expert)
-	if event.Kind.IsLinkEvent() {
+	if event.Kind.isLinkEvent() {
 		event.LinkName = p.readEventLink(o.getOptional("link"), event.Side)
 	}
 	switch event.Kind {
@@ -156,7 +156,7 @@ func (p *parser) readTiming(o *object, event *Event) {
 		getPeriod = o.getRequired
 	}
 	event.Period = getPeriod("every_s").readSeconds()
-	if !event.Kind.IsInstant() {
+	if !event.Kind.isInstant() {
 		event.ForSeconds = o.getOptional("for_s").readDistribution(0, maxSeconds)
 	}
 }

@@ -61,7 +61,7 @@ func (p *parser) readLinks(o *object) {
 }
 
 func readLink(o *object) Link {
-	link := Link{LossBurst: 1, ExtraDelayMilliseconds: Constant(10), QueueBytes: 250_000, MTUBytes: 1500}
+	link := Link{LossBurst: 1, ExtraDelayMilliseconds: constant(10), QueueBytes: 250_000, MTUBytes: 1500}
 	readLinkValues(o).apply(&link)
 	for _, name := range directionNames {
 		if !o.values[name+"_kbps"].isPresent() && !o.values[name+"_trace"].isPresent() {

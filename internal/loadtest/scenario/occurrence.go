@@ -66,9 +66,9 @@ func (p *Plan) expandEvents() error {
 	p.linkOccurrences, p.peerOccurrences = map[int][]*Occurrence{}, map[peerKey][]*Occurrence{}
 	for _, occurrence := range p.Occurrences {
 		switch event := occurrence.Event; {
-		case event.Kind.IsLinkEvent():
+		case event.Kind.isLinkEvent():
 			p.linkOccurrences[occurrence.Link] = append(p.linkOccurrences[occurrence.Link], occurrence)
-		case event.Kind.IsPeerEvent():
+		case event.Kind.isPeerEvent():
 			key := peerKey{occurrence.Session, event.Side}
 			p.peerOccurrences[key] = append(p.peerOccurrences[key], occurrence)
 		}
@@ -83,7 +83,7 @@ func (p *Plan) listTargets(event *Event) []int {
 		return []int{0}
 	}
 	sessions := p.ListSessions(event.Target)
-	if event.Kind.IsLinkEvent() && event.Side == Field {
+	if event.Kind.isLinkEvent() && event.Side == Field {
 		return slices.DeleteFunc(sessions, func(session int) bool { return p.GetSite(session).Sessions[0] != session })
 	}
 	return sessions
@@ -94,7 +94,7 @@ func (p *Plan) addOccurrences(event *Event, session int) {
 	start := event.At + convertSeconds(random.Float64()*event.Spread.Seconds())
 	for repetition := 0; repetition < event.RepeatCount && start < p.Scenario.Duration; repetition++ {
 		occurrence := Occurrence{Event: event, Repetition: repetition, Interval: Interval{start, clock.Never}}
-		if event.Kind.IsInstant() {
+		if event.Kind.isInstant() {
 			occurrence.End = start
 		} else if event.ForSeconds != nil {
 			occurrence.End = start + convertSeconds(event.ForSeconds.Draw(random))
@@ -102,7 +102,7 @@ func (p *Plan) addOccurrences(event *Event, session int) {
 		if event.SizeBytes != nil {
 			occurrence.SizeBytes = int64(event.SizeBytes.Draw(random))
 		}
-		if event.Kind.IsLinkEvent() {
+		if event.Kind.isLinkEvent() {
 			p.addLinkOccurrences(occurrence, p.ListLinks(session, event.Side))
 		} else {
 			occurrence.Session = session

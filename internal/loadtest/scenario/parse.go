@@ -23,22 +23,14 @@ const (
 	maxSizeBytes    = 1e12
 )
 
-// Load reads and parses the scenario file at path.
-func Load(path string) (*Scenario, error) {
+// ReadFile returns as much of the file at path as [Parse] needs to accept or refuse it.
+func ReadFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
-	if err != nil {
-		return nil, err
-	}
-	scenario, err := Parse(text)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return scenario, nil
+	return io.ReadAll(io.LimitReader(file, maxFileBytes+1))
 }
 
 // Parse parses and validates a scenario. Its errors name the line and the key.

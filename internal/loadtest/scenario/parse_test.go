@@ -46,10 +46,10 @@ func TestParseAppliesDefaultsAndMergeKeys(t *testing.T) {
 	parsed := parseExample(t)
 	require.Equal(t, Link{
 		Capacity: [2]Capacity{{Kbps: 10000}, {Kbps: 20000}}, RTT: 70 * time.Millisecond, Loss: 0.01,
-		LossBurst: 1, ExtraDelayMilliseconds: Constant(10), QueueBytes: 250000, MTUBytes: 1500,
+		LossBurst: 1, ExtraDelayMilliseconds: constant(10), QueueBytes: 250000, MTUBytes: 1500,
 	}, parsed.Links["radio"])
 	require.Equal(t, []Event{{
-		Kind: LinkDown, At: 30 * time.Second, RepeatCount: 1, ForSeconds: Constant(5),
+		Kind: LinkDown, At: 30 * time.Second, RepeatCount: 1, ForSeconds: constant(5),
 		Target: "some", Side: Field, Blocked: [2]Path{PathAll, PathAll},
 	}}, parsed.Events)
 	require.Equal(t, []Expectation{{
@@ -124,7 +124,7 @@ func FuzzParseAndExpand(f *testing.F) {
 		if err != nil {
 			return
 		}
-		plan, err := parsed.Expand(MinScale)
+		plan, err := parsed.Expand(minScale)
 		if err != nil {
 			return
 		}

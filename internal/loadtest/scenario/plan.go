@@ -11,8 +11,8 @@ import (
 
 // The range of the scale factor.
 const (
-	MinScale = 0.01
-	MaxScale = 10.0
+	minScale = 0.01
+	maxScale = 10.0
 )
 
 // minNodeCount is the smallest scaled node count of a role.
@@ -70,10 +70,19 @@ type LinkInstance struct {
 	Site int
 }
 
+// ParsePlan parses a scenario and expands it at scale factor 1.
+func ParsePlan(text []byte) (*Plan, error) {
+	parsed, err := Parse(text)
+	if err != nil {
+		return nil, err
+	}
+	return parsed.Expand(1)
+}
+
 // Expand draws the population and the event occurrences at a scale factor.
 func (s *Scenario) Expand(scale float64) (*Plan, error) {
-	if math.IsNaN(scale) || scale < MinScale || scale > MaxScale {
-		return nil, fmt.Errorf("scale factor %v is outside the range %v to %v", scale, MinScale, MaxScale)
+	if math.IsNaN(scale) || scale < minScale || scale > maxScale {
+		return nil, fmt.Errorf("scale factor %v is outside the range %v to %v", scale, minScale, maxScale)
 	}
 	plan := &Plan{Scenario: s, Scale: scale, Cluster: s.Cluster.applyScale(scale)}
 	sessionCount := 0

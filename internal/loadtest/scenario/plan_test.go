@@ -45,7 +45,7 @@ func TestPlanDependsOnlyOnFileAndScale(t *testing.T) {
 	require.Equal(t, first, second)
 	require.Equal(t, first.DrawFileSize(3, 7), second.DrawFileSize(3, 7))
 	require.NotEqual(t, first.DrawFileSize(3, 7), first.DrawFileSize(3, 8))
-	require.NotEqual(t, first.ListSites("some"), expandExample(t, 1, "seed: 1", "seed: 2").ListSites("some"))
+	require.NotEqual(t, first.listSites("some"), expandExample(t, 1, "seed: 1", "seed: 2").listSites("some"))
 }
 
 func TestSharesAndJoinTimes(t *testing.T) {
@@ -68,13 +68,13 @@ func TestSetsFilterThenSlice(t *testing.T) {
   filtered: {regions: [2, 3], relay_only: false}
   half: {regions: [2, 3], relay_only: false, slice: [0.5, 1]}
 events:`)
-	require.Equal(t, plan.ListSites("complement"), plan.ListSites("rest"))
-	require.Equal(t, plan.ListSites(AllSet), plan.ListSites("union"))
-	require.InDelta(t, 0.1*float64(len(plan.Sites)), len(plan.ListSites("some")), 0.5)
-	require.InDelta(t, 0.25*float64(len(plan.Sites)), len(plan.ListSites("relayed")), 0.5)
-	require.InDelta(t, 0.5*float64(len(plan.ListSites("filtered"))), len(plan.ListSites("half")), 0.5)
+	require.Equal(t, plan.listSites("complement"), plan.listSites("rest"))
+	require.Equal(t, plan.listSites(AllSet), plan.listSites("union"))
+	require.InDelta(t, 0.1*float64(len(plan.Sites)), len(plan.listSites("some")), 0.5)
+	require.InDelta(t, 0.25*float64(len(plan.Sites)), len(plan.listSites("relayed")), 0.5)
+	require.InDelta(t, 0.5*float64(len(plan.listSites("filtered"))), len(plan.listSites("half")), 0.5)
 	for _, site := range plan.Sites {
-		require.Equal(t, site.Region != 1 && !site.RelayOnly, slices.Contains(plan.ListSites("filtered"), site.Index))
+		require.Equal(t, site.Region != 1 && !site.RelayOnly, slices.Contains(plan.listSites("filtered"), site.Index))
 	}
 }
 
@@ -142,12 +142,14 @@ func TestLibraryCoversEveryKindActionAndMetricWithNonEmptyTargets(t *testing.T) 
 	require.NoError(t, err)
 	kinds, actions, metrics := map[Kind]bool{}, map[Action]bool{}, map[Metric]bool{}
 	for _, path := range paths {
-		loaded, err := Load(path)
+		text, err := ReadFile(path)
+		require.NoError(t, err)
+		loaded, err := Parse(text)
 		require.NoError(t, err)
 		require.Equal(t, filepath.Base(path), loaded.Name+".yaml")
 		scale := 1.0
 		if loaded.Groups[0].SessionCount >= 10_000 {
-			scale = MinScale
+			scale = minScale
 		}
 		plan, err := loaded.Expand(scale)
 		require.NoError(t, err, path)
@@ -158,7 +160,7 @@ func TestLibraryCoversEveryKindActionAndMetricWithNonEmptyTargets(t *testing.T) 
 		}
 		require.Len(t, occurred, len(loaded.Events), path)
 		for _, expectation := range loaded.Expectations {
-			require.NotEmpty(t, plan.ListSites(expectation.Target), path)
+			require.NotEmpty(t, plan.listSites(expectation.Target), path)
 			metrics[expectation.Metric] = true
 		}
 	}

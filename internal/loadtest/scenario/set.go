@@ -2,13 +2,13 @@ package scenario
 
 import "slices"
 
-// ListSites returns the ascending site indexes of a group, a set or [AllSet].
-func (p *Plan) ListSites(setName string) []int { return p.sitesBySet[setName] }
+// listSites returns the ascending site indexes of a group, a set or [AllSet].
+func (p *Plan) listSites(setName string) []int { return p.sitesBySet[setName] }
 
 // ListSessions returns the ascending session indexes of a group, a set or [AllSet].
 func (p *Plan) ListSessions(setName string) []int {
 	var sessions []int
-	for _, site := range p.ListSites(setName) {
+	for _, site := range p.listSites(setName) {
 		sessions = append(sessions, p.Sites[site].Sessions...)
 	}
 	return sessions
@@ -44,7 +44,7 @@ func (p *Plan) resolveSet(set Set) []int {
 func (p *Plan) computeUnion(setNames []string) []int {
 	var sites []int
 	for _, name := range setNames {
-		sites = append(sites, p.ListSites(name)...)
+		sites = append(sites, p.listSites(name)...)
 	}
 	slices.Sort(sites)
 	return slices.Compact(sites)

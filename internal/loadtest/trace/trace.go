@@ -4,6 +4,7 @@ package trace
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -31,29 +32,41 @@ type Trace struct{ milliseconds []uint32 }
 // Library holds traces by file name.
 type Library map[string]*Trace
 
-// Load reads the named trace files from directory.
-func Load(directory string, names []string) (Library, error) {
-	library := Library{}
+// Files holds the content of trace files by name.
+type Files map[string][]byte
+
+// ReadFiles reads the named trace files from directory.
+func ReadFiles(directory string, names []string) (files Files, err error) {
+	if len(names) > 0 && directory == "" {
+		return nil, fmt.Errorf("the scenario uses the trace %q, but no trace directory is given", names[0])
+	}
+	files = Files{}
 	for _, name := range names {
-		if directory == "" {
-			return nil, fmt.Errorf("the scenario uses the trace %q, but no trace directory was given", name)
+		if files[name], err = os.ReadFile(filepath.Join(directory, name)); err != nil {
+			return nil, err
 		}
-		trace, err := loadFile(filepath.Join(directory, name))
-		if err != nil {
+	}
+	return files, nil
+}
+
+// Parse parses every file.
+func (f Files) Parse() (library Library, err error) {
+	library = Library{}
+	for name, content := range f {
+		if library[name], err = Parse(bytes.NewReader(content)); err != nil {
 			return nil, fmt.Errorf("trace %s: %w", name, err)
 		}
-		library[name] = trace
 	}
 	return library, nil
 }
 
-func loadFile(path string) (*Trace, error) {
-	file, err := os.Open(path)
+// Load reads and parses the named trace files from directory.
+func Load(directory string, names []string) (Library, error) {
+	files, err := ReadFiles(directory, names)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	return Parse(file)
+	return files.Parse()
 }
 
 // Parse reads one trace. It ignores blank lines.

@@ -92,7 +92,7 @@ func (s *service) Join(assignment Assignment, _ *subprocess.Empty) error {
 
 func (s *service) prepareEnvironment(assignment Assignment) error {
 	plan, planErr := assignment.Expand()
-	traces, tracesErr := assignment.ParseTraces()
+	traces, tracesErr := assignment.Traces.Parse()
 	keys, keysErr := token.NewKeySet(assignment.Target.TokenKey)
 	if err := errors.Join(planErr, tracesErr, keysErr); err != nil {
 		return err

@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -27,7 +26,7 @@ type Workload struct {
 	// Scenario is the content of a scenario file.
 	Scenario []byte
 	// Traces holds the content of each trace file that the scenario names.
-	Traces map[string][]byte
+	Traces trace.Files
 	// Seed, if not nil, replaces the scenario's.
 	Seed  *int64
 	Scale float64
@@ -74,17 +73,6 @@ func checkRange(name string, value, minimum, maximum float64) error {
 		return fmt.Errorf("%s %v is outside the range %v to %v", name, value, minimum, maximum)
 	}
 	return nil
-}
-
-// ParseTraces parses every entry of Traces.
-func (w *Workload) ParseTraces() (library trace.Library, err error) {
-	library = trace.Library{}
-	for name, content := range w.Traces {
-		if library[name], err = trace.Parse(bytes.NewReader(content)); err != nil {
-			return nil, fmt.Errorf("trace %s: %w", name, err)
-		}
-	}
-	return library, nil
 }
 
 // DescribeRun returns the header of the history and the report, with every deviation from the scenario.

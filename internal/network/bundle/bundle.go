@@ -39,8 +39,8 @@ type Record struct {
 	Payload []byte
 }
 
-// HasMagic reports whether packet starts with [Magic].
-func HasMagic(packet []byte) bool { return len(packet) > 0 && packet[0] == Magic }
+// hasMagic reports whether packet starts with [Magic].
+func hasMagic(packet []byte) bool { return len(packet) > 0 && packet[0] == Magic }
 
 // Append appends a record to bundle, and starts a new bundle if it is empty.
 // A nominalSize below Overhead+len(payload) is raised to that value, so 0 means
@@ -67,7 +67,7 @@ func AppendHeader(bundle []byte, nominalSize, payloadLength int) []byte {
 // record, and yields nothing if packet is not a bundle.
 func Records(packet []byte) iter.Seq[Record] {
 	return func(yield func(Record) bool) {
-		if !HasMagic(packet) {
+		if !hasMagic(packet) {
 			return
 		}
 		for rest := packet[1:]; len(rest) >= RecordHeaderSize; {

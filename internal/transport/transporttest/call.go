@@ -89,9 +89,7 @@ expect: []
 // newCall prepares the network and the peers, whose paths are not open yet.
 func newCall(t *testing.T, options callOptions) *call {
 	t.Helper()
-	parsed, err := scenario.Parse([]byte(formatScenario(options)))
-	require.NoError(t, err)
-	plan, err := parsed.Expand(1)
+	plan, err := scenario.ParsePlan([]byte(formatScenario(options)))
 	require.NoError(t, err)
 	c := &call{t: t, relay: relaytest.Start(t)}
 	peerPrefix := netip.MustParsePrefix("127.77.0.0/16")
@@ -104,7 +102,7 @@ func newCall(t *testing.T, options callOptions) *call {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, c.shaper.Close()) })
 
-	signalingDelay := (parsed.Links["primary"].RTT + parsed.Links["office"].RTT) / 2
+	signalingDelay := (plan.Scenario.Links["primary"].RTT + plan.Scenario.Links["office"].RTT) / 2
 	c.field = newPeer(wire.Role_FIELD, c.shaper.NewHost(0, scenario.Field), signalingDelay)
 	c.expert = newPeer(wire.Role_EXPERT, c.shaper.NewHost(0, scenario.Expert), signalingDelay)
 	c.field.remote, c.expert.remote = c.expert, c.field
