@@ -142,7 +142,7 @@ The fastest flow has the lowest threshold, so it alone took 20 ms of jitter for 
 
 An overflow counted as a sign of a shallow queue only above 25 ms of delay, which the first packet of a burst rarely
 saw. The bound is now 4 ms plus three times the noise. Reno's share rose from 10% to 56%, and ours fell from 85% to 36%.
-In a deep queue we still yield nearly 90%.
+Against a real stock data channel, 29% is left to it. In a deep queue we still yield nearly 90%.
 
 ## Full relays, again
 
@@ -161,4 +161,6 @@ their rates until 45% was dropped. With grants in the model, over 20 s and (60 s
 A newcomer on a full relay now grows by about 7% a second. The model suggested that this was enough, but
 `scenarios/relays-nearly-full.yaml` at 400 sessions still dropped about 1.5% on two seeds. Shrinking the threshold by 3% per
 excess loss gave 1.2 and 1.1%, and by 10% (chosen) 1.1 and 0.8%. These runs had 75-100 ms of generator lag. On relayed
-paths with an idle relay the rule costs at most 3 points of goodput.
+paths with an idle relay the rule costs at most 3 points of goodput. On a quiet machine, 800 sessions lost 0.4-0.5%.
+Some residents still stall for 2-3 s. In the one run examined, the worst had the session numbers of the satellite group,
+where a dropped burst needs a retransmission.

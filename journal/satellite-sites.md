@@ -34,3 +34,6 @@ Each row is one run on a shared machine, and includes the rows above it.
 
 The save gap stayed near 10 s at p99. After an epoch change the sender read two new chunks before the inventory named the
 half-received one, and at 110 kbit/s a chunk takes 5 s. A partly received chunk now goes first.
+
+Three further seeds of 90 s on a quiet machine then gave an excess freeze of 0.82-0.84 s at p99, at most 0.94 s, and
+save gaps of 6.7, 7.2 and 9.2 s at p99. With under 100 transfers, that percentile is the maximum.

@@ -51,6 +51,10 @@ A transfer must be no slower than a stock channel although it also hashes, syncs
 channel's cost per packet. SCTP adds nothing that an unreliable datagram needs. Peers that both announce it now put each
 datagram in an SRTCP APP packet: 32 bytes of framing instead of 69, no acknowledgements and no wait per datagram.
 
+Unshaped, three alternating runs of `bench/bandwidth`: 134-151 Mbit/s before (400 MB, 0.43 of the stock channel in the same
+run) and 418-458 Mbit/s after (2 GiB, 1.41). The second figure includes the estimator's handling of pauses, which was
+not timed apart, and its larger file spreads the 3 s ramp more thinly.
+
 RTP would save another 4 bytes, but its 16-bit sequence number cannot bridge a gap of 32,768 packets; SRTCP sends its whole
 index. A private cipher below pion would save two goroutine switches, at the price of a protocol that nobody has reviewed.
 Neither was built. The data channel remains for browsers, and the conformance suite runs on both.
