@@ -60,15 +60,6 @@ type Attempt struct {
 	Outcome wire.Outcome `json:"outcome"`
 }
 
-// Stamp says when a record was taken and, as an index into Session.Roles, at which instance.
-type Stamp struct {
-	At       time.Duration `json:"at"`
-	Instance int           `json:"instance"`
-}
-
-// GetTime returns At, for code that is generic over records.
-func (s Stamp) GetTime() time.Duration { return s.At }
-
 // EventKind is the kind of an Event.
 type EventKind string
 
@@ -267,55 +258,4 @@ type CounterSample struct {
 	// FieldFileBytes and ExpertFileBytes count the file data that reached each peer for the first time.
 	FieldFileBytes  int64 `json:"field_file_bytes,omitempty"`
 	ExpertFileBytes int64 `json:"expert_file_bytes,omitempty"`
-}
-
-// DecodedFrame is capture time (ms), decode time (ms), nominal bytes and epoch.
-// As an array it takes 16 bytes in memory and about 20 in JSON.
-type DecodedFrame [4]int32
-
-// NewDecodedFrame rounds both instants down to milliseconds.
-func NewDecodedFrame(capturedAt, decodedAt time.Duration, nominalBytes int, epoch wire.Epoch) DecodedFrame {
-	return DecodedFrame{floorMilliseconds(capturedAt), floorMilliseconds(decodedAt), int32(nominalBytes), int32(epoch)}
-}
-
-// GetCaptureTime returns when the field peer captured the frame.
-func (f DecodedFrame) GetCaptureTime() time.Duration { return time.Duration(f[0]) * time.Millisecond }
-
-// GetDecodeTime returns when the expert decoded the frame, up to 2 ms early.
-func (f DecodedFrame) GetDecodeTime() time.Duration { return time.Duration(f[1]) * time.Millisecond }
-
-// GetSize returns the nominal size in bytes.
-func (f DecodedFrame) GetSize() int { return int(f[2]) }
-
-// GetEpoch returns the epoch in the frame's header.
-func (f DecodedFrame) GetEpoch() wire.Epoch { return wire.Epoch(f[3]) }
-
-func floorMilliseconds(instant time.Duration) int32 {
-	if instant < 0 {
-		instant -= time.Millisecond - 1
-	}
-	return int32(instant / time.Millisecond)
-}
-
-func (s *Stamp) getStamp() *Stamp { return s }
-
-// visitStamps calls visit with the stamps of each list of stamped records.
-func (s *Session) visitStamps(visit func(stamps []*Stamp)) {
-	for _, stamps := range [][]*Stamp{
-		listStamps(s.Events), listStamps(s.Actions), listStamps(s.Statuses), listStamps(s.Settings), listStamps(s.Messages),
-		listStamps(s.Traffic), listStamps(s.Offers), listStamps(s.Transfers), listStamps(s.StoreOperations),
-	} {
-		visit(stamps)
-	}
-}
-
-func listStamps[Record any, Pointer interface {
-	*Record
-	getStamp() *Stamp
-}](records []Record) []*Stamp {
-	stamps := make([]*Stamp, len(records))
-	for index := range records {
-		stamps[index] = Pointer(&records[index]).getStamp()
-	}
-	return stamps
 }

@@ -17,8 +17,8 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// fileLedger holds the source files of a session and verifies the completed ones.
-type fileLedger struct {
+// fileTable holds the source files of a session and verifies the completed ones.
+type fileTable struct {
 	session       *Session
 	verifications sync.WaitGroup
 
@@ -42,51 +42,51 @@ type sourceFile struct {
 	offerOnce, verifyOnce sync.Once
 }
 
-func (l *fileLedger) createFile(sender *instance, nominalSize int64) *sourceFile {
-	s := l.session
+func (t *fileTable) createFile(sender *instance, nominalSize int64) *sourceFile {
+	s := t.session
 	// Scaling the chunks with the file keeps the chunk count, and so the rate of registry writes.
 	chunkSize := int64(math.Round(wire.ChunkSize * s.profile.ByteScale))
 	size := (nominalSize*chunkSize + wire.ChunkSize - 1) / wire.ChunkSize
 
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	name := fmt.Sprintf("inspection-%d.bin", len(l.byName)+1)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	name := fmt.Sprintf("inspection-%d.bin", len(t.byName)+1)
 	file := &sourceFile{
 		Source:      client.Source{Name: name, Locator: name, Size: size, ChunkSize: uint32(chunkSize)},
 		nominalSize: nominalSize, sender: sender.peer, record: sender.record,
 		original: newContent(fmt.Sprintln(s.environment.Plan.Scenario.Seed, s.planned.Index, name), size),
 	}
 	file.ended, file.markEnded = context.WithCancel(context.Background())
-	l.byName[name] = file
+	t.byName[name] = file
 	return file
 }
 
-func (l *fileLedger) findFile(name string) *sourceFile {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.byName[name]
+func (t *fileTable) findFile(name string) *sourceFile {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.byName[name]
 }
 
-func (l *fileLedger) openSource(locator string) (io.ReaderAt, error) {
-	if file := l.findFile(locator); file != nil {
+func (t *fileTable) openSource(locator string) (io.ReaderAt, error) {
+	if file := t.findFile(locator); file != nil {
 		return file, nil
 	}
 	return nil, fs.ErrNotExist
 }
 
 // editSources inverts the first and the last byte of each unfinished file of sender.
-func (l *fileLedger) editSources(sender *peer) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, file := range l.byName {
+func (t *fileTable) editSources(sender *peer) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, file := range t.byName {
 		if file.sender == sender && file.ended.Err() == nil {
 			file.editCount.Add(1)
 		}
 	}
 }
 
-func (l *fileLedger) transferProgressed(progress client.Progress) {
-	file := l.findFile(progress.File.GetName())
+func (t *fileTable) transferProgressed(progress client.Progress) {
+	file := t.findFile(progress.File.GetName())
 	if file == nil || progress.State == wire.TransferState_NO_TRANSFER_STATE {
 		return
 	}
@@ -96,20 +96,20 @@ func (l *fileLedger) transferProgressed(progress client.Progress) {
 	}
 	if progress.State == wire.TransferState_TRANSFER_COMPLETED {
 		file.verifyOnce.Do(func() {
-			l.verifications.Go(func() { l.session.environment.recordFailure(l.recordDigests(file, progress.ID)) })
+			t.verifications.Go(func() { t.session.environment.recordFailure(t.recordDigests(file, progress.ID)) })
 		})
 	}
 }
 
 // recordDigests hashes each version of the source, and the received file, which it
 // then deletes. A missing file gets no digest, which the checker reports.
-func (l *fileLedger) recordDigests(file *sourceFile, id wire.TransferID) error {
+func (t *fileTable) recordDigests(file *sourceFile, id wire.TransferID) error {
 	for editCount := range min(file.editCount.Load(), 1) + 1 {
 		digest, err := computeDigest(io.NewSectionReader(file.getVersion(editCount), 0, file.Size))
 		if err != nil {
 			return err
 		}
-		l.session.recorder.RecordSourceDigest(id, digest)
+		t.session.recorder.RecordSourceDigest(id, digest)
 	}
 	path := filepath.Join(file.sender.getOther().directory, file.Name)
 	received, err := os.Open(path)
@@ -119,7 +119,7 @@ func (l *fileLedger) recordDigests(file *sourceFile, id wire.TransferID) error {
 		return err
 	}
 	digest, err := computeDigest(received)
-	l.session.recorder.RecordReceivedDigest(id, digest)
+	t.session.recorder.RecordReceivedDigest(id, digest)
 	return errors.Join(err, received.Close(), os.Remove(path))
 }
 

@@ -94,10 +94,10 @@ func (i *instance) buildConfig() client.Config {
 			FrameRate: int(math.Ceil(video.FPS)), MinBitrate: client.Bitrate(video.MinKbps * 1000), MaxBitrate: client.Bitrate(video.MaxKbps * 1000),
 		},
 		Events: client.Events{
-			StatusChanged:      whileRunning(i, i.statusChangedLocked),
-			SettingsChanged:    whileRunning(i, i.settingsChangedLocked),
-			TransferProgressed: whileRunning(i, i.transferProgressedLocked),
-			GrantAdopted:       whileRunning(i, func(grant *client.Grant) { i.epoch = wire.Epoch(grant.Epoch) }),
+			StatusChanged:      wrapCallback(i, i.statusChangedLocked),
+			SettingsChanged:    wrapCallback(i, i.settingsChangedLocked),
+			TransferProgressed: wrapCallback(i, i.transferProgressedLocked),
+			GrantAdopted:       wrapCallback(i, func(grant *client.Grant) { i.epoch = wire.Epoch(grant.Epoch) }),
 		},
 		Store:      i.record.TapStore(i.store, i.peer.disk.ListDurableChunks),
 		OpenSource: s.files.openSource,
@@ -114,7 +114,11 @@ func (i *instance) setPaused(paused bool) {
 	if i.ctx.Err() != nil || paused == i.clock.isPaused() {
 		return
 	}
-	i.record.RecordEvent(map[bool]history.EventKind{true: history.Suspended, false: history.Resumed}[paused])
+	event := history.Resumed
+	if paused {
+		event = history.Suspended
+	}
+	i.record.RecordEvent(event)
 	i.host.SetPaused(paused)
 	i.clock.setPaused(paused)
 }
@@ -139,8 +143,8 @@ func (i *instance) stop() {
 	}
 }
 
-// whileRunning returns an event callback that calls handle with the mutex held, until the instance stops.
-func whileRunning[Event any](i *instance, handle func(Event)) func(Event) {
+// wrapCallback returns an event callback that calls handle with the mutex held, until the instance stops.
+func wrapCallback[Event any](i *instance, handle func(Event)) func(Event) {
 	return func(event Event) {
 		i.mutex.Lock()
 		defer i.mutex.Unlock()

@@ -68,7 +68,7 @@ type Session struct {
 	cancel context.CancelFunc
 
 	field, expert *peer
-	files         fileLedger
+	files         fileTable
 	timeZero      time.Duration
 	decoded       atomic.Bool
 }
@@ -80,7 +80,7 @@ func NewSession(environment *Environment, index int, id string, profile Profile)
 		recorder: history.NewRecorder(environment.Clock.Now),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.files = fileLedger{session: s, byName: map[string]*sourceFile{}}
+	s.files = fileTable{session: s, byName: map[string]*sourceFile{}}
 	s.field = newPeer(s, scenario.Field, filepath.Join(environment.Directory, id+"-field"))
 	s.expert = newPeer(s, scenario.Expert, filepath.Join(environment.Directory, id+"-expert"))
 	return s
