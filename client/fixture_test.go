@@ -17,7 +17,7 @@ import (
 // The cluster that TestMain starts.
 var (
 	signalingURLs []string
-	tokenKeys     *token.KeySet
+	cluster       *localcluster.Cluster
 	dataDirectory string
 )
 
@@ -25,9 +25,9 @@ func TestMain(m *testing.M) {
 	localcluster.NodeProgram.RunIfSelected()
 	dataDirectory = mustSucceed(os.MkdirTemp("", "galewright-client-"))
 	defer os.RemoveAll(dataDirectory)
-	cluster := mustSucceed(localcluster.Start(context.Background(), localcluster.Config{SignalingCount: 1, RelayCount: 1, DataDirectory: dataDirectory}))
+	cluster = mustSucceed(localcluster.Start(context.Background(), localcluster.Config{SignalingCount: 1, RelayCount: 1, DataDirectory: dataDirectory}))
 	defer cluster.Close()
-	signalingURLs, tokenKeys = cluster.ListURLs(), mustSucceed(token.NewKeySet(cluster.GetTokenKey()))
+	signalingURLs = cluster.ListURLs()
 	m.Run()
 }
 
@@ -44,7 +44,7 @@ func mustConnect(config client.Config) *client.Session {
 
 // newTokenSource stands in for a request to the application's backend.
 func newTokenSource(sessionID string, role token.Role) func(context.Context) (string, error) {
-	return func(context.Context) (string, error) { return tokenKeys.Issue(sessionID, role, time.Now(), time.Hour) }
+	return func(context.Context) (string, error) { return cluster.IssueToken(sessionID, role, time.Hour) }
 }
 
 // newFileConfig configures a peer without video.

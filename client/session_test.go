@@ -12,6 +12,7 @@ import (
 
 	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/clock"
+	"github.com/galewright/galewright/internal/testsupport"
 )
 
 func TestConnectRejectsInvalidConfig(t *testing.T) {
@@ -32,10 +33,11 @@ func TestConnectRejectsInvalidConfig(t *testing.T) {
 }
 
 func TestCloseReleasesGoroutinesAndRefusesActions(t *testing.T) {
+	poller := testsupport.Poller{Timeout: time.Minute, Interval: 10 * time.Millisecond}
 	existing, sessionID := goleak.IgnoreCurrent(), rand.Text()
 	sessions := []*client.Session{mustConnect(newFileConfig(sessionID, "field")), mustConnect(newFileConfig(sessionID, "expert"))}
 	for _, session := range sessions {
-		require.Eventually(t, func() bool { return session.GetStatus().Status == client.Healthy }, time.Minute, 10*time.Millisecond)
+		poller.WaitUntil(t, "the session is healthy", func() bool { return session.GetStatus().Status == client.Healthy })
 	}
 	for _, session := range sessions {
 		require.NoError(t, session.Close())

@@ -69,11 +69,7 @@ func (b *testbed) newPeerConfig(role client.Role) client.Config {
 	return client.Config{
 		URLs: b.cluster.ListURLs(), Network: b.hosts[role], Store: client.NewDirectoryStore(filepath.Join(b.directory, string(tokenRole))),
 		Token: func(context.Context) (string, error) {
-			keys, err := token.NewKeySet(b.cluster.GetTokenKey())
-			if err != nil {
-				return "", err
-			}
-			return keys.Issue("vp8stream", tokenRole, time.Now(), time.Hour)
+			return b.cluster.IssueToken("vp8stream", tokenRole, time.Hour)
 		},
 	}
 }

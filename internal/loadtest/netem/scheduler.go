@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/clock"
+	"github.com/galewright/galewright/internal/wakeup"
 )
 
 // maxBatchSize limits the timers fired per acquisition of the shaper's mutex, so
@@ -29,12 +30,12 @@ type scheduler struct {
 	tickInterval time.Duration
 	// wakeAt is the instant at which the goroutine next looks at timers, unless wake is signalled.
 	wakeAt    time.Duration
-	wake      chan struct{}
+	wake      wakeup.Signal
 	waitTimer *time.Timer
 }
 
 func newScheduler() scheduler {
-	return scheduler{origin: time.Now(), wake: make(chan struct{}, 1), waitTimer: time.NewTimer(0)}
+	return scheduler{origin: time.Now(), wake: wakeup.NewSignal(), waitTimer: time.NewTimer(0)}
 }
 
 func (s *scheduler) getTime() time.Duration { return time.Since(s.origin) }
@@ -53,10 +54,7 @@ func (s *scheduler) setTimer(t *timer, due time.Duration) {
 	}
 	if due < s.wakeAt && s.tickInterval == 0 {
 		s.wakeAt = due
-		select {
-		case s.wake <- struct{}{}:
-		default:
-		}
+		s.wake.Notify()
 	}
 }
 
