@@ -118,7 +118,7 @@ func (s *Sender) discardEntries() {
 
 // packetizeFrame puts the elided bytes first, so that the last packet holds the frame header.
 func (s *Sender) packetizeFrame(frame wire.Frame) {
-	encoded, elidedSize := wire.AppendFrameHeader(frame.Payload, frame.FrameHeader), frame.ElidedSize
+	encoded, elidedSize := wire.AppendFrameHeader(slices.Clip(frame.Payload), frame.FrameHeader), frame.ElidedSize
 	packetCount := divideRoundingUp(len(encoded)+elidedSize, MaxPayloadSize)
 	timestamp := uint32(frame.CapturedAt.Microseconds() * (ClockRate / 1000) / 1000)
 	for index := range packetCount {
