@@ -99,7 +99,7 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 	engine.channel.KeepSilentSocket = config.Tuning.DisableSocketReplacement
 	engine.applyIntents()
 	for _, outgoing := range state.OutgoingFiles {
-		if err := engine.plane.SendFile(now, wire.TransferID(outgoing.Id), outgoing.File); err != nil {
+		if err := engine.plane.SendFile(wire.TransferID(outgoing.Id), outgoing.File); err != nil {
 			return nil, fmt.Errorf("%w: transfer %d: %w", ErrInvalidState, outgoing.Id, err)
 		}
 	}

@@ -42,7 +42,7 @@ func (e *Engine) AcceptsAudio(id wire.PathID) bool {
 // applyIntents puts the current choices of both users into effect.
 func (e *Engine) applyIntents() {
 	local, remote := e.intents.GetLocal(), e.intents.GetRemote()
-	e.plane.SetIntent(e.now,
+	e.plane.SetIntent(
 		slices.Concat(local.PausedTransfers, remote.GetPausedTransfers()),
 		slices.Concat(local.CancelledTransfers, remote.GetCancelledTransfers()))
 	if !e.intents.IsVideoEnabled() {

@@ -87,7 +87,7 @@ func (e *Engine) updateReceived(update *wire.Update) {
 	e.grantReceived(update.Grant)
 	e.synchronizePaths()
 	for _, record := range update.Transfers {
-		e.plane.TransferChanged(e.now, record)
+		e.plane.TransferChanged(record)
 	}
 	if update.EndReason != wire.Reason_NO_REASON {
 		e.endSession(update.EndReason, "")

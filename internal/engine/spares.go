@@ -15,8 +15,8 @@ const (
 	// minDirectBackoff and maxDirectBackoff bound the pause between tries of a
 	// direct path. It grows fourfold, since most sites that need a relay always will.
 	minDirectBackoff, maxDirectBackoff = 2 * time.Second, 5 * time.Minute
-	// directProbation is how long a direct path must work before the backoff is reset.
-	directProbation = time.Minute
+	// directStablePeriod is how long a direct path must work before the backoff is reset.
+	directStablePeriod = time.Minute
 )
 
 // spareState is the expert's upkeep of the paths that carry no media.
@@ -84,7 +84,7 @@ func (e *Engine) chooseSwitchTarget(active *path) wire.PathKind {
 	s := &e.spares
 	switch {
 	case active.Kind == wire.PathKind_DIRECT:
-		if e.now-s.directTriedAt >= directProbation {
+		if e.now-s.directTriedAt >= directStablePeriod {
 			s.directBackoff = 0
 		}
 	case active.Retired:

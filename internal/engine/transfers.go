@@ -14,7 +14,7 @@ func (e *Engine) SendFile(now time.Duration, outgoing *wire.OutgoingFile) error 
 	if e.hasEnded() {
 		return ErrEnded
 	}
-	if err := e.plane.SendFile(now, wire.TransferID(outgoing.Id), outgoing.File); err != nil {
+	if err := e.plane.SendFile(wire.TransferID(outgoing.Id), outgoing.File); err != nil {
 		return err
 	}
 	e.state.OutgoingFiles, e.stateChanged = append(e.state.OutgoingFiles, outgoing), true

@@ -1,7 +1,6 @@
 package dataplane_test
 
 import (
-	"cmp"
 	"flag"
 	"fmt"
 	"path/filepath"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/loadtest/trace"
+	"github.com/galewright/galewright/internal/percentile"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -33,10 +33,6 @@ func runSeeds(b *testing.B, name string, scenario func(*simulation) metrics) {
 			b.ReportMetric(sum/float64(seed), unit)
 		}
 	})
-}
-
-func getPercentile[Value cmp.Ordered](values []Value, percent int) Value {
-	return slices.Sorted(slices.Values(values))[(len(values)-1)*percent/100]
 }
 
 func convertToMilliseconds(duration time.Duration) float64 { return duration.Seconds() * 1000 }
@@ -81,7 +77,7 @@ func measureBulk(s *simulation, config linkConfig) metrics {
 	return metrics{
 		"%saved":       session.measureSavedPercent(30*time.Second, config.capacity),
 		"%overflow":    session.getRoute().up.getOverflowPercent(),
-		"queue-p95-ms": convertToMilliseconds(getPercentile(*queue, 95)),
+		"queue-p95-ms": convertToMilliseconds(percentile.Compute(*queue, 95)),
 		"timers/s":     float64(session.field.timerCount) / s.now.Seconds(),
 		"feedback/s":   float64(session.expert.feedbackCount) / s.now.Seconds(),
 	}
@@ -171,7 +167,7 @@ func measureSite(s *simulation, config linkConfig, sessionCount, uploadCount int
 	s.advanceTime(duration)
 	for _, camera := range cameras {
 		result["%fresh-min"] = min(result["%fresh-min"], camera.getFreshPercent())
-		result["frame-p95-ms"] = max(result["frame-p95-ms"], convertToMilliseconds(getPercentile(camera.delays, 95)))
+		result["frame-p95-ms"] = max(result["frame-p95-ms"], convertToMilliseconds(percentile.Compute(camera.delays, 95)))
 		videoSize, savedSize = videoSize+camera.freshSize, savedSize+camera.session.expert.savedSize
 	}
 	result["video-kbps"] = computeRate(videoSize/sessionCount, duration) / 1000
@@ -221,8 +217,8 @@ func measureFairness(s *simulation, config linkConfig) metrics {
 	}
 	return metrics{
 		"jain": sum * sum / (sessionCount * squareSum), "%saved": 100 * sum / float64(config.capacity),
-		"queue-p5-ms":  convertToMilliseconds(getPercentile(*queue, 5)),
-		"queue-p95-ms": convertToMilliseconds(getPercentile(*queue, 95)),
+		"queue-p5-ms":  convertToMilliseconds(percentile.Compute(*queue, 5)),
+		"queue-p95-ms": convertToMilliseconds(percentile.Compute(*queue, 95)),
 	}
 }
 
@@ -380,7 +376,7 @@ func measureRecovery(s *simulation, config linkConfig, recoverSession func(*sess
 	s.advanceTime(4 * time.Second)
 	for _, camera := range cameras {
 		result["%fresh-min"] = min(result["%fresh-min"], camera.getFreshPercent())
-		result["frame-max-ms"] = max(result["frame-max-ms"], convertToMilliseconds(getPercentile(camera.delays, 100)))
+		result["frame-max-ms"] = max(result["frame-max-ms"], convertToMilliseconds(percentile.Compute(camera.delays, 100)))
 	}
 	return result
 }

@@ -64,7 +64,7 @@ type Plane struct {
 
 	// SetEpoch resets these fields.
 	epoch        wire.Epoch
-	ledger       ledger
+	sent         sendHistory
 	acknowledger acknowledger
 
 	// SetPath resets these fields.
@@ -87,7 +87,7 @@ type Plane struct {
 // New returns a Plane without an epoch or a path.
 func New(config Config) *Plane {
 	transfers := transfer.NewManager(config.Role, config.StoreID)
-	plane := &Plane{config: config, transfers: transfers, ledger: newLedger(&transfers.Sender), acknowledger: newAcknowledger()}
+	plane := &Plane{config: config, transfers: transfers, sent: newSendHistory(&transfers.Sender), acknowledger: newAcknowledger()}
 	plane.SetPath(0, Path{})
 	return plane
 }
@@ -98,7 +98,7 @@ func (p *Plane) SetEpoch(now time.Duration, epoch wire.Epoch) {
 	if epoch <= p.epoch {
 		return
 	}
-	p.epoch, p.ledger, p.acknowledger, p.nextPingAt = epoch, newLedger(&p.transfers.Sender), newAcknowledger(), now
+	p.epoch, p.sent, p.acknowledger, p.nextPingAt = epoch, newSendHistory(&p.transfers.Sender), newAcknowledger(), now
 	p.transfers.SetEpoch(epoch)
 	p.allocator.EpochChanged()
 }
@@ -109,17 +109,17 @@ func (p *Plane) SetPath(now time.Duration, path Path) {
 	estimator := bandwidth.NewEstimator(path.StartRate, path.MaxRate, path.RoundTrip)
 	p.allocator = bandwidth.NewAllocator(estimator, p.config.MinVideoBitrate, p.config.MaxVideoBitrate)
 	p.path, p.inventoryPath, p.nextPingAt = path.ID, path.ID, now
-	p.ledger.routeChanged()
+	p.sent.routeChanged()
 }
 
 // SendFile starts or resumes an outgoing transfer. A known id is ignored. A
 // file.ChunkSize below wire.ChunkSize selects the byte scale of a load test.
-func (p *Plane) SendFile(_ time.Duration, id wire.TransferID, file *wire.FileInfo) error {
+func (p *Plane) SendFile(id wire.TransferID, file *wire.FileInfo) error {
 	return p.transfers.SendFile(id, file)
 }
 
 // TransferChanged passes a registry record, which must not be modified afterwards.
-func (p *Plane) TransferChanged(_ time.Duration, record *wire.Transfer) {
+func (p *Plane) TransferChanged(record *wire.Transfer) {
 	p.transfers.RecordChanged(record)
 }
 
@@ -127,7 +127,7 @@ func (p *Plane) TransferChanged(_ time.Duration, record *wire.Transfer) {
 func (p *Plane) EndSession() { p.transfers.EndSession() }
 
 // SetIntent replaces the IDs of the transfers that either user has paused or cancelled.
-func (p *Plane) SetIntent(_ time.Duration, paused, cancelled []uint64) {
+func (p *Plane) SetIntent(paused, cancelled []uint64) {
 	p.transfers.SetIntent(paused, cancelled)
 }
 

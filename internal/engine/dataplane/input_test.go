@@ -25,8 +25,8 @@ func newActivePlane(role wire.Role, upload, download *wire.FileInfo) *dataplane.
 	plane := dataplane.New(dataplane.Config{Role: role, StoreID: "local"})
 	plane.SetEpoch(0, 1)
 	plane.SetPath(0, dataplane.Path{ID: 1})
-	plane.TransferChanged(0, &wire.Transfer{Id: uploadID, Sender: wire.Role_FIELD, File: upload, State: wire.TransferState_TRANSFER_ACTIVE})
-	plane.TransferChanged(0, &wire.Transfer{Id: downloadID, Sender: wire.Role_EXPERT, File: download, State: wire.TransferState_TRANSFER_ACTIVE})
+	plane.TransferChanged(&wire.Transfer{Id: uploadID, Sender: wire.Role_FIELD, File: upload, State: wire.TransferState_TRANSFER_ACTIVE})
+	plane.TransferChanged(&wire.Transfer{Id: downloadID, Sender: wire.Role_EXPERT, File: download, State: wire.TransferState_TRANSFER_ACTIVE})
 	return plane
 }
 
@@ -132,7 +132,7 @@ func TestReplacedStoreStopsWorkAndFailsNothing(t *testing.T) {
 
 func TestTransferOfAnotherStoreFails(t *testing.T) {
 	plane := newActivePlane(wire.Role_FIELD, buildFileInfo(1), buildFileInfo(1))
-	plane.TransferChanged(0, &wire.Transfer{
+	plane.TransferChanged(&wire.Transfer{
 		Id: downloadID, Version: 1, Sender: wire.Role_EXPERT, File: buildFileInfo(1), State: wire.TransferState_TRANSFER_ACTIVE, StoreId: "other",
 	})
 	if changes := plane.TakeChanges(0); len(changes) != 1 || changes[0].State != wire.TransferState_TRANSFER_FAILED {
@@ -144,7 +144,7 @@ func TestOffersAreLimitedAndARefusedOneFails(t *testing.T) {
 	plane := dataplane.New(dataplane.Config{Role: wire.Role_FIELD})
 	plane.SetEpoch(0, 1)
 	for id := range wire.TransferID(wire.MaxUnfinishedTransferCount + 1) {
-		if err := plane.SendFile(0, id+1, buildFileInfo(1)); errors.Is(err, transfer.ErrTooManyTransfers) != (id == wire.MaxUnfinishedTransferCount) {
+		if err := plane.SendFile(id+1, buildFileInfo(1)); errors.Is(err, transfer.ErrTooManyTransfers) != (id == wire.MaxUnfinishedTransferCount) {
 			t.Fatalf("transfer %d: unexpected result %v", id+1, err)
 		}
 	}

@@ -81,12 +81,12 @@ func (p *peer) startInstance() {
 	})
 	config := dataplane.Config{Role: p.role, MinVideoBitrate: minVideoBitrate, MaxVideoBitrate: maxVideoBitrate}
 	p.instance = &instance{plane: dataplane.New(config), executor: executor, timerAt: clock.Never}
-	p.plane.SetIntent(p.getTime(), p.session.paused, p.session.cancelled)
+	p.plane.SetIntent(p.session.paused, p.session.cancelled)
 	for _, id := range slices.Sorted(maps.Keys(p.sources)) {
-		p.session.requireNoError(p.plane.SendFile(p.getTime(), id, p.sources[id].file))
+		p.session.requireNoError(p.plane.SendFile(id, p.sources[id].file))
 	}
 	for _, record := range p.session.records {
-		p.plane.TransferChanged(p.getTime(), record)
+		p.plane.TransferChanged(record)
 	}
 }
 

@@ -75,10 +75,10 @@ func (p *Plane) pingReceived(now time.Duration, path wire.PathID, ping *Ping) er
 
 // acknowledgementReceived changes nothing if message is empty.
 func (p *Plane) acknowledgementReceived(now time.Duration, path wire.PathID, message *Acknowledgement) error {
-	if err := p.ledger.validateAcknowledgement(message); err != nil {
+	if err := p.sent.validateAcknowledgement(message); err != nil {
 		return err
 	}
-	report := p.ledger.applyAcknowledgement(now, path, message)
+	report := p.sent.applyAcknowledgement(now, path, message)
 	if path == p.path {
 		p.allocator.ReportReceived(now, report)
 	}

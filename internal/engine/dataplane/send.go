@@ -29,12 +29,12 @@ func (p *Plane) PlanFrame(now time.Duration, keyframe bool) wire.Bitrate {
 
 // FrameSent records a frame of size bytes, elided ones included, on the sending path.
 func (p *Plane) FrameSent(now time.Duration, header wire.FrameHeader, size int) {
-	p.ledger.addFrame(header.Number, p.allocator.FrameSent(now, size, header.Keyframe))
+	p.sent.addFrame(header.Number, p.allocator.FrameSent(now, size, header.Keyframe))
 }
 
 func (p *Plane) canSend() bool { return p.epoch != 0 && p.path != 0 }
 
-func (p *Plane) hasSegment() bool { return p.transfers.Sender.HasSegment(p.ledger.segmentCount) }
+func (p *Plane) hasSegment() bool { return p.transfers.Sender.HasSegment(p.sent.segmentCount) }
 
 // getBurstDeadline returns when the next segments may leave, or clock.Never.
 func (p *Plane) getBurstDeadline() time.Duration {
@@ -64,11 +64,11 @@ func (p *Plane) sendBurst(now time.Duration) {
 		if size := min(maxHeaderSize+binary.MaxVarintLen64+segment.GetMaxSize(), wire.MaxDatagramSize); cap(buffer) < size {
 			buffer = make([]byte, 0, count*size)
 		}
-		buffer = binary.AppendUvarint(wire.AppendDatagramHeader(buffer, wire.KindSegment, p.epoch), p.ledger.packets.end)
+		buffer = binary.AppendUvarint(wire.AppendDatagramHeader(buffer, wire.KindSegment, p.epoch), p.sent.packets.end)
 		encoded, elidedSize := segment.AppendTo(buffer)
 		size := len(encoded)
 		p.queueDatagram(p.path, wire.Datagram{Bytes: encoded[:size:size], ElidedSize: elidedSize})
-		p.ledger.addPacket(sentPacket{segmentInFlight, segment, p.allocator.DatagramSent(now, size+elidedSize)})
+		p.sent.addPacket(sentPacket{segmentInFlight, segment, p.allocator.DatagramSent(now, size+elidedSize)})
 		buffer = encoded[size:]
 	}
 	p.segmentSentAt = now
@@ -82,9 +82,9 @@ func (p *Plane) getPingDeadline() time.Duration {
 		return clock.Never
 	case len(p.transfers.Sender.GetQueries()) > 0:
 		return p.nextPingAt
-	case p.ledger.segmentCount > 0 && !p.hasSegment():
+	case p.sent.segmentCount > 0 && !p.hasSegment():
 		// No later segment will reveal a loss among the last ones.
-		return max(p.nextPingAt, p.segmentSentAt+p.ledger.reorderWindow)
+		return max(p.nextPingAt, p.segmentSentAt+p.sent.reorderWindow)
 	case p.hasSegment() && p.getBurstDeadline() == clock.Never:
 		return max(p.nextPingAt, p.segmentSentAt+pingInterval)
 	case waitReason != wire.Reason_NO_REASON:
@@ -95,9 +95,9 @@ func (p *Plane) getPingDeadline() time.Duration {
 
 func (p *Plane) sendPing(now time.Duration) {
 	waitReason, _ := p.transfers.Sender.GetWaitReason()
-	ping := Ping{PacketNumber: p.ledger.packets.end, WaitReason: int32(waitReason), Queries: p.transfers.Sender.GetQueries()}
+	ping := Ping{PacketNumber: p.sent.packets.end, WaitReason: int32(waitReason), Queries: p.transfers.Sender.GetQueries()}
 	p.sendFeedback(p.path, &Feedback{Ping: &ping})
-	p.ledger.addPacket(sentPacket{state: pingInFlight, departure: p.allocator.DatagramSent(now, ping.SizeVT())})
+	p.sent.addPacket(sentPacket{state: pingInFlight, departure: p.allocator.DatagramSent(now, ping.SizeVT())})
 	p.nextPingAt = now + pingInterval
 }
 

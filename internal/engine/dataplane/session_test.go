@@ -80,7 +80,7 @@ func (s *session) sendFile(sender *peer, nominalSize, chunkSize int) wire.Transf
 	digest := sha256.Sum256(content)
 	file := &wire.FileInfo{Name: fmt.Sprintf("file-%d", id), Size: uint64(len(content)), Digest: digest[:], ChunkSize: uint32(chunkSize)}
 	sender.sources[id] = &source{file: file, content: content}
-	s.requireNoError(sender.plane.SendFile(sender.getTime(), id, file))
+	s.requireNoError(sender.plane.SendFile(id, file))
 	s.scheduleAt(s.now, sender.pollPlane)
 	return id
 }
@@ -88,7 +88,7 @@ func (s *session) sendFile(sender *peer, nominalSize, chunkSize int) wire.Transf
 func (s *session) setIntent(paused, cancelled []uint64) {
 	s.paused, s.cancelled = paused, cancelled
 	for _, peer := range s.listPeers() {
-		peer.plane.SetIntent(peer.getTime(), paused, cancelled)
+		peer.plane.SetIntent(paused, cancelled)
 		peer.pollPlane()
 	}
 	for _, id := range cancelled {
@@ -137,7 +137,7 @@ func (s *session) applyChange(from *peer, change *wire.TransferChange) {
 	}
 	s.records[index] = record
 	for _, peer := range s.listPeers() {
-		peer.scheduleEvent(peer.getSignalingDelay(), func() { peer.plane.TransferChanged(peer.getTime(), record) })
+		peer.scheduleEvent(peer.getSignalingDelay(), func() { peer.plane.TransferChanged(record) })
 	}
 }
 
