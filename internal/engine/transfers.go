@@ -14,6 +14,7 @@ func (e *Engine) SendFile(now time.Duration, outgoing *wire.OutgoingFile) error 
 	if e.hasEnded() {
 		return ErrEnded
 	}
+	e.now = now
 	if err := e.plane.SendFile(wire.TransferID(outgoing.Id), outgoing.File); err != nil {
 		return err
 	}
