@@ -40,3 +40,5 @@ excludes propagation. Overhead counts video packets with IP, UDP and SRTP header
   packet restores one loss. Reed-Solomon over two frames should do better at the same cost; it was not tried.
 - A gap of over 32,768 packets made new packets look old, and blocked reassembly. A test found it. A packet more than
   8,192 behind the window now restarts the window.
+- Answering every repeated NACK kept a full site link full, because the first copy was still queued. A packet is now
+  resent again only after the queueing delay, and bursts shrink for a short queue. See [independent-check.md](independent-check.md).

@@ -157,6 +157,7 @@ func (e *Engine) sendControl(p *path, replyRequested, fullSize bool) {
 		control.Heartbeat = e.buildHeartbeat()
 		conditions := e.plane.GetConditions()
 		conditions.RoundTrip = cmp.Or(p.MinRoundTrip, conditions.RoundTrip, e.getRoundTrip())
+		conditions.QueueDelay = p.RoundTrip - p.MinRoundTrip
 		e.output.SetConditions(p.getID(), conditions)
 	}
 	e.output.SendDatagrams(p.getID(), []wire.Datagram{{Bytes: encodeControl(e.getEpoch(), &control, fullSize)}})

@@ -44,6 +44,10 @@ type Conditions struct {
 	PacingRate wire.Bitrate
 	// RoundTrip excludes queueing. Until the path is measured, it is a guess.
 	RoundTrip time.Duration
+	// QueueDelay is what queueing adds to RoundTrip now.
+	QueueDelay time.Duration
+	// BurstScale is below 1 if bursts overflow a short queue; 0 if unknown.
+	BurstScale float64
 	// LossRatio is the share of packets lost, from 0 to 1.
 	LossRatio float64
 }

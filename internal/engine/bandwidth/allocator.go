@@ -130,7 +130,7 @@ func (a *Allocator) FrameSent(now time.Duration, size int, keyframe bool) Depart
 	a.encoder.frameSent(size)
 	departure := a.flight.recordSend(now, size)
 	departure.serialization = getSendDuration(size, a.rate)
-	a.frameSentAt, a.framesEndAt = now, min(max(a.framesEndAt, now), now+overshootBudget)+departure.serialization
+	a.frameSentAt, a.framesEndAt = now, min(max(a.framesEndAt, now), now+overshootBudget)+getSendDuration(size, a.getUsableRate())
 	if keyframe {
 		keyframeEndsAt := now + min(departure.serialization, maxFileHold)
 		if a.recovering && a.isLongPath() {
@@ -145,6 +145,9 @@ func (a *Allocator) FrameSent(now time.Duration, size int, keyframe bool) Depart
 func (a *Allocator) GetPacingRate() wire.Bitrate {
 	return wire.Bitrate(max(a.rate, a.minVideoRate) * (1 + (pacingGain-1)*a.depthScale))
 }
+
+// GetBurstScale returns the share of the usual burst size that the route's queue holds.
+func (a *Allocator) GetBurstScale() float64 { return min(a.burstScale, 2*a.depthScale) }
 
 // GetFileRate returns the part of the estimate that video leaves.
 func (a *Allocator) GetFileRate(now time.Duration) wire.Bitrate {
@@ -168,7 +171,7 @@ func (a *Allocator) GetBurstTime() (time.Duration, bool) {
 
 // GetBurstSize returns how many bytes of segments one burst holds.
 func (a *Allocator) GetBurstSize(now time.Duration) int {
-	return min(int(float64(a.GetFileRate(now))/8*burstInterval.Seconds()*min(a.burstScale, 2*a.depthScale)), maxBurstSize)
+	return min(int(float64(a.GetFileRate(now))/8*burstInterval.Seconds()*a.GetBurstScale()), maxBurstSize)
 }
 
 // FilesWereIdle forfeits the rate that files could not use until now.
@@ -183,8 +186,16 @@ func (a *Allocator) DatagramSent(now time.Duration, size int) Departure {
 	return a.flight.recordSend(now, size)
 }
 
+// getUsableRate returns the estimate, which counts lost bytes, less heavy loss and its repair.
+func (a *Allocator) getUsableRate() float64 {
+	if !a.loss.isHeavy() {
+		return a.rate
+	}
+	return max(a.rate*(1-a.loss.currentRatio)*(1-a.loss.currentRatio), minRate)
+}
+
 func (a *Allocator) getVideoRate() float64 {
-	rate := a.rate
+	rate := a.getUsableRate()
 	if a.filesWaiting {
 		rate = max(min(rate*(1-minFileShare), a.maxVideoRate*priorityVideoShare), rate/2)
 	}
@@ -208,6 +219,10 @@ func (a *Allocator) shouldSkipFrame(now time.Duration, keyframe bool) bool {
 			interval = max(interval, testKeyframeInterval)
 		}
 		return now-a.frameSentAt < interval
+	}
+	if a.loss.isHeavy() && now+ordinarySerialization < a.framesEndAt {
+		// A queue shorter than fullQueueDelay shows overload only as loss.
+		return true
 	}
 	return now < a.framesHeldUntil || now < a.framesEndAt && (a.delay.queueDelay > fullQueueDelay || a.maxRate < a.minVideoRate)
 }

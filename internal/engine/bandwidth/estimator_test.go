@@ -19,6 +19,8 @@ type videoSender struct {
 	*bandwidth.Allocator
 	now, delay time.Duration
 	silent     bool
+	// lostPacketCount of packetCount packets are reported lost with each frame.
+	packetCount, lostPacketCount int
 }
 
 func newVideoSender(startRate, maxRate wire.Bitrate) *videoSender {
@@ -37,7 +39,9 @@ func (s *videoSender) sendFrames(secondCount int) wire.Bitrate {
 		}
 		sample := bandwidth.Sample{Departure: s.FrameSent(s.now, int(bitrate)/8/frameRate, false), ArrivedAt: s.now + s.delay}
 		if !s.silent {
-			s.ReportReceived(s.now, bandwidth.Report{SentAt: sample.ArrivedAt, Samples: []bandwidth.Sample{sample}})
+			s.ReportReceived(s.now, bandwidth.Report{
+				SentAt: sample.ArrivedAt, Samples: []bandwidth.Sample{sample}, PacketCount: s.packetCount, LostPacketCount: s.lostPacketCount,
+			})
 		}
 	}
 	return sum / wire.Bitrate(secondCount*frameRate)
@@ -54,6 +58,25 @@ func TestGrantLowersTheStartAndCapsTheRate(t *testing.T) {
 		if bitrate := newVideoSender(0, maxRate).sendFrames(10); bitrate > maxRate || bitrate < maxRate*3/4 {
 			t.Errorf("video at %d under a cap of %d", bitrate, maxRate)
 		}
+	}
+}
+
+func TestHeavyLossTakesVideoBelowItsMinimum(t *testing.T) {
+	sender := newVideoSender(0, 0)
+	sender.packetCount, sender.lostPacketCount = 5, 2
+	sender.sendFrames(1)
+	if bitrate := sender.sendFrames(2); bitrate >= minVideoBitrate {
+		t.Errorf("video at %d with 40%% loss, expected skipped frames", bitrate)
+	}
+}
+
+func TestOneReportOfAnOutageSkipsNoFrames(t *testing.T) {
+	sender := newVideoSender(0, 0)
+	sender.sendFrames(1)
+	sample := bandwidth.Sample{Departure: sender.FrameSent(sender.now, 50_000, true), ArrivedAt: sender.now}
+	sender.ReportReceived(sender.now, bandwidth.Report{SentAt: sender.now, Samples: []bandwidth.Sample{sample}, PacketCount: 200, LostPacketCount: 190})
+	if sender.PlanFrame(sender.now, false) == 0 {
+		t.Error("the frame was skipped, expected a bitrate")
 	}
 }
 

@@ -15,6 +15,11 @@ const (
 	// standard deviations plus one burst of lossBurstCount packets.
 	lossDeviationCount = 4
 	lossBurstCount     = 7
+	// Loss is heavy above heavyLossRatio of currentPacketCount packets, which is 2 s of minimal video.
+	heavyLossRatio     = 0.15
+	currentPacketCount = 60
+	// maxReportWeight keeps one report, which may count the whole gap of an outage, below heavyLossRatio.
+	maxReportWeight = 0.1
 	// A test lowers the rate testDecreaseCount times and lasts minTestDuration, in
 	// which the other flows of an overloaded link notice the loss too.
 	testDecreaseCount = 3
@@ -54,13 +59,17 @@ type lossClassifier struct {
 	// recent covers all packets, test those of the test in progress, and round
 	// those since the last verdict.
 	recent, test, round lossCounter
-	randomRatio         float64
+	// currentRatio is the loss among about the last currentPacketCount packets.
+	randomRatio, currentRatio float64
 	// The test has lowered the rate decreaseCount times, last at loweredAt.
 	decreaseCount            int
 	testStartedAt, loweredAt time.Duration
 }
 
 func (c *lossClassifier) isTesting() bool { return c.decreaseCount > 0 }
+
+// isHeavy reports whether the newest packets met more loss than a usable link has.
+func (c *lossClassifier) isHeavy() bool { return c.currentRatio > heavyLossRatio }
 
 // getExcessRatio returns the share of packets that the test attributes to congestion.
 func (c *lossClassifier) getExcessRatio() float64 {
@@ -70,6 +79,7 @@ func (c *lossClassifier) getExcessRatio() float64 {
 // addReport takes the counts of a report whose newest packet was sent at sentAt.
 func (c *lossClassifier) addReport(now time.Duration, counts lossCounter, sentAt time.Duration) lossVerdict {
 	c.recent.addCounts(counts)
+	c.currentRatio += (counts.getRatio() - c.currentRatio) * min(counts.packetCount/currentPacketCount, maxReportWeight)
 	if c.isTesting() && sentAt < c.loweredAt+MaxReportInterval/2 {
 		// The report's packets left at the rate before the decrease.
 		return verdictNone

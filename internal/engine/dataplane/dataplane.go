@@ -183,6 +183,7 @@ func (p *Plane) GetConditions() transport.Conditions {
 	return transport.Conditions{
 		PacingRate: p.allocator.GetPacingRate(),
 		RoundTrip:  p.allocator.GetRoundTrip(),
+		BurstScale: p.allocator.GetBurstScale(),
 		LossRatio:  p.allocator.GetLossRatio(),
 	}
 }

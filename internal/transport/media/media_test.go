@@ -81,6 +81,21 @@ func TestDeltaFrameLeavesAsOneBurst(t *testing.T) {
 	require.Equal(t, clock.Never, f.sender.Deadline())
 }
 
+func TestBurstShrinksForAShortQueue(t *testing.T) {
+	f := startStream()
+	f.sender.SetConditions(f.now, transport.Conditions{PacingRate: 2e6, BurstScale: 0.1})
+	require.Len(t, f.sendFrame(newFrame(1, 11, false)), 2)
+}
+
+func TestQueuedRetransmissionIsNotRepeated(t *testing.T) {
+	f := startStream()
+	f.sender.SetConditions(f.now, transport.Conditions{QueueDelay: 2 * defaultRoundTrip})
+	request := Feedback{Missing: []uint16{f.sendFrame(newFrame(1, 3, false))[0].Sequence}}
+	for _, expectedCount := range []int{1, 0, 1} {
+		require.Len(t, f.answerFeedback(request), expectedCount)
+	}
+}
+
 func TestLargeFrameIsSpreadAtThePacingRate(t *testing.T) {
 	f := newFixture()
 	f.sender.SetConditions(0, transport.Conditions{PacingRate: 1000 * 8 * MaxPayloadSize})

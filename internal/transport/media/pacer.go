@@ -23,6 +23,8 @@ const (
 // pacer is a token bucket that allows a packet whenever its balance is not negative.
 type pacer struct {
 	rate wire.Bitrate
+	// burstScale shrinks the bucket; 0 stands for 1.
+	burstScale float64
 	// drainedAt is when the bytes sent so far will have left at the pacing rate.
 	drainedAt time.Duration
 }
@@ -33,7 +35,7 @@ func (p *pacer) getSendDuration(size int) time.Duration {
 
 // getSendTime returns the earliest time at which the next packet may leave.
 func (p *pacer) getSendTime() time.Duration {
-	return p.drainedAt - max(burstDuration, p.getSendDuration(minBurstSize))
+	return p.drainedAt - time.Duration(cmp.Or(p.burstScale, 1)*float64(max(burstDuration, p.getSendDuration(minBurstSize))))
 }
 
 func (p *pacer) packetSent(now time.Duration, size int) {

@@ -56,6 +56,7 @@ type Sender struct {
 
 	pacer      pacer
 	roundTrip  time.Duration
+	queueDelay time.Duration
 	lossyUntil time.Duration
 }
 
@@ -76,6 +77,7 @@ func NewSender() *Sender {
 // SetConditions updates the pacing rate and the inputs of the parity policy.
 func (s *Sender) SetConditions(now time.Duration, conditions transport.Conditions) {
 	s.pacer.setRate(now, conditions.PacingRate)
+	s.pacer.burstScale, s.queueDelay = conditions.BurstScale, conditions.QueueDelay
 	s.SetRoundTrip(conditions.RoundTrip)
 	if conditions.LossRatio > 0 {
 		s.lossyUntil = now + lossMemory
@@ -174,7 +176,7 @@ func (s *Sender) FeedbackReceived(now time.Duration, feedback Feedback) {
 			s.keyframeRequest.raise(now, s.roundTrip)
 			return
 		}
-		if entry := &s.entries[sequence-s.base]; !entry.resendQueued && now-entry.lastSentAt >= minResendInterval {
+		if entry := &s.entries[sequence-s.base]; s.needsResend(now, entry) {
 			requested = append(requested, sequence)
 			requestedSize += entry.nominalSize()
 		}
@@ -188,6 +190,16 @@ func (s *Sender) FeedbackReceived(now time.Duration, feedback Feedback) {
 		s.entries[sequence-s.base].resendQueued = true
 	}
 	s.resendQueue = append(s.resendQueue, requested...)
+}
+
+// needsResend is false while an earlier retransmission may still wait in a queue. Answering
+// each repeated request would add up to half the load of a link that is already full.
+func (s *Sender) needsResend(now time.Duration, entry *sendEntry) bool {
+	interval := minResendInterval
+	if entry.lastSentAt != entry.firstSentAt {
+		interval = max(interval, s.queueDelay)
+	}
+	return !entry.resendQueued && now-entry.lastSentAt >= interval
 }
 
 func (s *Sender) expireHistory(now time.Duration) {
