@@ -1,0 +1,77 @@
+# Independent check
+
+A model that wrote none of the system checked it against the brief and the manual. The machine was shared and busy.
+
+## Method
+
+**Faults.** A separate harness, which shares no code with `internal/loadtest/check`, ran 5 production signaling nodes
+and 2 relays with TLS in a network namespace, at 2 admissions/s with a queue of 3. Each peer of 14 WebRTC sessions was a
+process on the `client` package that recorded its calls, events, frames and signaling messages. The API of every node
+was read throughout. Nodes: two killed, two or three paused, two disks wiped, one disk of a bare majority rolled back,
+all killed (also with a wiped disk), a relay killed or paused. Peers: killed, suspended, duplicated, restarted all at
+once, cut off, and cancelling 1 ms to 3 s into a transfer. `SIGKILL` keeps the page cache, so this does not test fsync.
+
+**Scenarios.** About 150 groups of sessions, written from the scenario format alone, ran through `galewright loadtest`:
+extreme links, frame rates, peer, route and node events, and random mixes. Three of the files also ran on WebRTC.
+
+## Promises
+
+One run of 155 s, before the fixes below. The shell ended one suspended peer; the other checks passed.
+
+| Promise | Evidence | Verdict |
+|---|---|---|
+| A saved chunk survives; nothing is saved without a majority | Every later read held each reported save; saved chunks were compared on disk | Holds |
+| A transfer ends identical or explicitly | 418 transfers: 251 completed with the right SHA-256, 167 cancelled, no partial file left | Holds |
+| One attempt, outcome and side effect; old epochs are rejected | 274 attempts, equal at all peers and nodes | Holds |
+| Recovered only on fresh evidence; not healthy after 2 s, degraded after 15 s | No violation in the harness, but findings 1 and 2 | Holds, except on a path that opens inside a full queue |
+| A rejoin is never dropped | 267 first answers: 142 queued, 105 refused with a retry-after; at most 20 grants in 10 s | Holds |
+| Recovery never overrides a choice | Pause and mute across restarts; 56 of 223 cancellations lost, none committed before verification | Holds |
+| The server's `healthy` is a lease; a replaced instance stops; webhooks arrive at least once | A fifth of the webhook requests were refused | Holds |
+| No refresh is needed | All sessions ended healthy, but findings 2 and 3 | Holds, except as listed under "Not fixed" |
+
+Token rotation, membership changes, deployment files and the browser were not checked.
+
+## Findings that are fixed
+
+1. **Healthy with stale frames for 1.3 s.** A path's first round-trip sample queued behind its own keyframe, and raised
+   the delay baseline. Earlier one-way samples now bound it.
+2. **Congestion collapse on a connected link**, which also caused violations of invariant 4. Repeated keyframes, repeated
+   retransmissions and minimal video together exceeded the link, and frames were skipped only for delay, never for loss.
+3. **WebRTC never joined behind a silent MTU of 1,280 bytes.** Each signaling socket was replaced before TCP shrank its
+   segments. With `TCP_MAXSEG`, the join takes 1.4 s in the link model.
+4. **One frame a second** aborted the load test.
+5. **A false violation of invariant 5** while a second expert instance started and the first still decoded. The checker
+   now counts those frames for the field peer. Nobody else has reviewed this change to the checker.
+
+| Mean excess freeze, one run each | Before | Fewer repeats; skip above 15% loss | Also budget for repair (chosen) | Also start no faster than the old route |
+|---|---|---|---|---|
+| 12 sessions on 1.54 x their minimum, new address | never ends | 7.9 s | 5.9 s | 13.1 s |
+| 12 sessions on 1.6 x, queue of 50 KB, outage | never ends | never ends | 1.1 s | 1.3 s |
+| 12 sessions on 2 x, new address | never ends | 3.2 s | 2.5 s | 1.7 s |
+| One session, queue of 3 KB | 24 s | 11 s | 9 s | 16 s |
+
+The cost is bitrate on very lossy links: 410 instead of 478 kbit/s at 10% loss in runs of 8. The first version raised the
+p99 of a satellite-heavy flap from 0.9 to 2.5 s in three seeds: one report counted the outage's whole gap as heavy loss.
+A report's weight is now capped.
+
+## Not fixed
+
+- A path that opens inside a full queue can accept frames up to 1.5 s old. Above 1.55 s of round trip, video plays but
+  stays `degraded`. Peers cannot tell the two cases apart.
+- Below an MTU of 1,200 bytes there is no video, and a second interface with a larger MTU is not tried.
+- Without signaling, an outage of over 15 s expires every path until signaling returns.
+- Keyframes that take over a second on the link still recover slowly. `shallow_site` of `narrow-links.yaml` missed its goal.
+- `admission_requests` counts requests written to a socket, an upper bound of those that reach a node.
+
+## Changes to tests that had failed
+
+| Change | Verdict |
+|---|---|
+| 100 ms for a frame of an old epoch | Too wide. Now only the one frame inside the decoder gets it |
+| ebdada3: a new instance is unbound until its first update | It also excused sending during a pause. Restored |
+| b320d48: a request cannot apply after its instance's replacement | Stricter than before |
+| 5d682fe: a transfer stays open until a leave is confirmed | Right: the registry orders the two |
+| 8f7f61f: a later device's cleanup is ignored | Right, and only in the simulation |
+| `ResumesAfterBlackout` | The same assertions |
+| `RepairsVideoOnLossyLink` | It retried until 100 frames passed. Now each keyframe request needs a measured suspension |
+| Crash order in the 2 GiB test | Both crashes and both exact bounds remain. The harness covers other orders |
