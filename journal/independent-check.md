@@ -52,7 +52,8 @@ Token rotation, membership changes, deployment files and the browser were not ch
 
 The cost is bitrate on very lossy links: 410 instead of 478 kbit/s at 10% loss in runs of 8. The first version raised the
 p99 of a satellite-heavy flap from 0.9 to 2.5 s in three seeds: one report counted the outage's whole gap as heavy loss.
-A report's weight is now capped.
+With a report's weight capped it is 0.94 s, against 0.97 s without the change, in one pair of runs whose generator lag
+(55 and 81 ms) makes them formally invalid.
 
 ## Not fixed
 
