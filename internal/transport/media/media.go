@@ -41,7 +41,7 @@ type Packet struct {
 	Parity bool
 }
 
-func (p *Packet) nominalSize() int { return len(p.Payload) + p.ElidedSize }
+func (p *Packet) getNominalSize() int { return len(p.Payload) + p.ElidedSize }
 
 // Feedback is a repair request from the receiver to the sender.
 type Feedback struct {

@@ -50,7 +50,7 @@ func (r *Receiver) detectTailLoss(now time.Duration) {
 	if r.head == len(r.slots) {
 		return
 	}
-	if newest := &r.slots[len(r.slots)-1]; newest.Last || newest.nominalSize() == 0 {
+	if newest := &r.slots[len(r.slots)-1]; newest.Last || newest.getNominalSize() == 0 {
 		return
 	}
 	if timeoutAt := r.lastPacketAt + tailTimeout; now < timeoutAt {

@@ -29,9 +29,9 @@ type parityGroup struct {
 	count, stride int
 }
 
-func (g parityGroup) last() int64 { return g.first + int64((g.count-1)*g.stride) }
+func (g parityGroup) getLastSequence() int64 { return g.first + int64((g.count-1)*g.stride) }
 
-func (g parityGroup) sequences() iter.Seq[int64] {
+func (g parityGroup) listSequences() iter.Seq[int64] {
 	return func(yield func(int64) bool) {
 		for index := range g.count {
 			if !yield(g.first + int64(index*g.stride)) {
@@ -51,20 +51,20 @@ func parseParityGroup(payload []byte, reference int64) (group parityGroup, valid
 		count:  int(payload[2]),
 		stride: int(payload[3]),
 	}
-	return group, group.count > 0 && group.stride > 0 && group.last()-group.first < maxGroupSpan
+	return group, group.count > 0 && group.stride > 0 && group.getLastSequence()-group.first < maxGroupSpan
 }
 
 // buildParity returns the parity packet of group.
 func buildParity(group parityGroup, getPacket func(sequence int64) *Packet) Packet {
 	var realSize, nominalSize int
-	for sequence := range group.sequences() {
+	for sequence := range group.listSequences() {
 		member := getPacket(sequence)
-		realSize, nominalSize = max(realSize, len(member.Payload)), max(nominalSize, member.nominalSize())
+		realSize, nominalSize = max(realSize, len(member.Payload)), max(nominalSize, member.getNominalSize())
 	}
 	payload := make([]byte, parityHeaderSize+realSize)
 	binary.BigEndian.PutUint16(payload, uint16(group.first))
 	payload[2], payload[3] = byte(group.count), byte(group.stride)
-	for sequence := range group.sequences() {
+	for sequence := range group.listSequences() {
 		xorPacket(payload, getPacket(sequence))
 	}
 	return Packet{Parity: true, Payload: payload, ElidedSize: nominalSize - realSize}
@@ -74,7 +74,7 @@ func buildParity(group parityGroup, getPacket func(sequence int64) *Packet) Pack
 // parity payload and the other members. It fails if they are inconsistent.
 func restorePacket(group parityGroup, parity []byte, missing int64, getPacket func(sequence int64) *Packet) (Packet, bool) {
 	parity = slices.Clone(parity)
-	for sequence := range group.sequences() {
+	for sequence := range group.listSequences() {
 		if sequence != missing {
 			xorPacket(parity, getPacket(sequence))
 		}

@@ -11,7 +11,7 @@ func (r *Receiver) deliverFrames(now time.Duration) {
 	for r.head < len(r.slots) {
 		if first := &r.slots[r.head]; first.present && !first.First {
 			// Anything but padding is the rest of a frame that was given up.
-			r.needsKeyframe = r.needsKeyframe || first.nominalSize() > 0
+			r.needsKeyframe = r.needsKeyframe || first.getNominalSize() > 0
 			r.head++
 			continue
 		}

@@ -78,7 +78,7 @@ func (r *Receiver) SetRoundTrip(roundTrip time.Duration) {
 // PacketReceived stores packet and retains its payload. Frames are delivered by
 // the next call of Advance, so that a burst is processed once.
 func (r *Receiver) PacketReceived(now time.Duration, packet Packet) {
-	if packet.nominalSize() > maxAcceptedPayloadSize {
+	if packet.getNominalSize() > maxAcceptedPayloadSize {
 		return
 	}
 	r.lastPacketAt, r.deadline = now, now
@@ -120,7 +120,7 @@ func (r *Receiver) getPacket(sequence int64) *Packet { return &r.getSlot(sequenc
 
 func (r *Receiver) storePacket(sequence int64, packet Packet) {
 	*r.getSlot(sequence) = slot{Packet: packet, present: true}
-	r.arrival.Size += packet.nominalSize()
+	r.arrival.Size += packet.getNominalSize()
 	if packet.Last {
 		r.arrival.Size -= min(wire.FrameHeaderSize, len(packet.Payload))
 	}
@@ -175,7 +175,7 @@ func (r *Receiver) parityReceived(now time.Duration, payload []byte) {
 	if !valid || len(r.slots) == 0 || len(r.slots) >= maxWindowSize || group.first > r.getEnd()+maxGroupSpan {
 		return
 	}
-	r.markMissingUntil(now, group.last()+1)
+	r.markMissingUntil(now, group.getLastSequence()+1)
 	if len(r.parities) == maxParityCount {
 		r.parities = slices.Delete(r.parities, 0, 1)
 	}
@@ -190,7 +190,7 @@ func (r *Receiver) applyParity(parity heldParity) bool {
 	}
 	var missing int64
 	missingCount := 0
-	for sequence := range parity.group.sequences() {
+	for sequence := range parity.group.listSequences() {
 		if !r.getSlot(sequence).present {
 			missing = sequence
 			missingCount++

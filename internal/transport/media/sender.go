@@ -178,7 +178,7 @@ func (s *Sender) FeedbackReceived(now time.Duration, feedback Feedback) {
 		}
 		if entry := &s.entries[sequence-s.base]; s.needsResend(now, entry) {
 			requested = append(requested, sequence)
-			requestedSize += entry.nominalSize()
+			requestedSize += entry.getNominalSize()
 		}
 	}
 	if requestedSize > s.repairBudget {
@@ -227,7 +227,7 @@ func (s *Sender) AppendDuePackets(packets []Packet, now time.Duration) []Packet 
 			packets = s.appendFirstTransmission(packets, now)
 		}
 		for index := firstIndex; index < len(packets); index++ {
-			s.pacer.packetSent(now, packets[index].nominalSize())
+			s.pacer.packetSent(now, packets[index].getNominalSize())
 		}
 	}
 	return packets
@@ -238,7 +238,7 @@ func (s *Sender) appendFirstTransmission(packets []Packet, now time.Duration) []
 	entry := &s.entries[s.sentCount]
 	s.sentCount++
 	entry.firstSentAt, entry.lastSentAt = now, now
-	s.repairBudget = min(maxRepairBudget, s.repairBudget+entry.nominalSize()/repairBudgetDivisor)
+	s.repairBudget = min(maxRepairBudget, s.repairBudget+entry.getNominalSize()/repairBudgetDivisor)
 	packets = append(packets, entry.Packet)
 
 	span, stride := min(int(entry.paritySpan), s.sentCount), int(entry.parityCount)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/percentile"
 	"github.com/galewright/galewright/internal/transport"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -116,8 +117,8 @@ func (s *simulation) run(seed uint64, duration time.Duration) {
 		backward.deliver(s.now, sender.FeedbackReceived)
 		for _, packet := range sender.AppendDuePackets(nil, s.now) {
 			if !packet.Parity || !s.dropsParity {
-				s.sentSize += packet.nominalSize() + packetOverhead
-				forward.send(s.now, packet, packet.nominalSize()+packetOverhead)
+				s.sentSize += packet.getNominalSize() + packetOverhead
+				forward.send(s.now, packet, packet.getNominalSize()+packetOverhead)
 			}
 		}
 		forward.deliver(s.now, receiver.PacketReceived)
@@ -142,11 +143,6 @@ func TestFramesStayFreshWithinTheOverheadLimit(t *testing.T) {
 	}
 }
 
-func getPercentile(samples []time.Duration, percent int) int64 {
-	slices.Sort(samples)
-	return samples[len(samples)*percent/100].Milliseconds()
-}
-
 // TestMeasureRepairOptions prints the tables of journal/video-repair.md.
 func TestMeasureRepairOptions(t *testing.T) {
 	if os.Getenv("GALEWRIGHT_MEASURE") == "" {
@@ -166,7 +162,7 @@ func TestMeasureRepairOptions(t *testing.T) {
 			promptCount, _ := slices.BinarySearch(keyframeDelays, link.roundTrip)
 			fmt.Printf("%s, parity %t: overhead %.3f, fresh %.4f, stalls/h %d, keyframes/h %d, delay p50 %d p95 %d ms; recovery keyframe: retransmitted %.1f%%, p99 %d ms\n",
 				link.name, !dropsParity, stream.getOverhead(), float64(stream.freshCount)/float64(stream.frameCount), stream.stallCount, stream.keyframeCount-1,
-				getPercentile(stream.delays, 50), getPercentile(stream.delays, 95), float64(2000-promptCount)/20, getPercentile(keyframeDelays, 99))
+				percentile.Compute(stream.delays, 50).Milliseconds(), percentile.Compute(stream.delays, 95).Milliseconds(), float64(2000-promptCount)/20, percentile.Compute(keyframeDelays, 99).Milliseconds())
 		}
 	}
 }

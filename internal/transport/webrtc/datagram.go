@@ -9,6 +9,7 @@ import (
 	"github.com/pion/rtcp"
 	pion "github.com/pion/webrtc/v4"
 
+	"github.com/galewright/galewright/internal/wakeup"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -30,7 +31,7 @@ type datagramChannel struct {
 	channel *pion.DataChannel
 	// unsentSize is the size of the datagram that SCTP has accepted but not sent, or 0.
 	unsentSize    atomic.Int64
-	recordWritten chan struct{}
+	recordWritten wakeup.Signal
 	timer         *time.Timer
 }
 
@@ -52,7 +53,7 @@ func (c *datagramChannel) writeDatagram(datagram []byte) {
 func (c *datagramChannel) packetWritten(packet []byte) {
 	size := c.unsentSize.Load()
 	if packet[0] == dtlsApplicationData && size > 0 && int64(len(packet)) > size && c.unsentSize.CompareAndSwap(size, 0) {
-		notify(c.recordWritten)
+		c.recordWritten.Notify()
 	}
 }
 

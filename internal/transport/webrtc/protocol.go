@@ -12,6 +12,7 @@ import (
 	"github.com/galewright/galewright/internal/relay/turnwire"
 	"github.com/galewright/galewright/internal/transport/driver"
 	"github.com/galewright/galewright/internal/transport/ice"
+	"github.com/galewright/galewright/internal/wakeup"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -50,7 +51,7 @@ func newProtocol(core *driver.Core, role wire.Role) driver.Protocol {
 		core: core, role: role,
 		remoteDescription: make(chan string, 1),
 		writes:            newQueue[func()](writeQueueLength),
-		channel:           datagramChannel{recordWritten: make(chan struct{}, 1)},
+		channel:           datagramChannel{recordWritten: wakeup.NewSignal()},
 		video:             track{kind: pion.RTPCodecTypeVideo},
 		audio:             track{kind: pion.RTPCodecTypeAudio},
 		reception:         reception{feedbackAt: clock.Never},

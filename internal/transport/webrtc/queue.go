@@ -1,20 +1,24 @@
 package webrtc
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/galewright/galewright/internal/wakeup"
+)
 
 // queue is a bounded FIFO with one consumer. Unlike a buffered channel, it
 // occupies memory only while it holds items, and most paths are idle.
 type queue[T any] struct {
 	limit int
-	// ready holds a token after a push.
-	ready chan struct{}
+	// ready is notified after a push.
+	ready wakeup.Signal
 	// mutex protects items.
 	mutex sync.Mutex
 	items []T
 }
 
 func newQueue[T any](limit int) *queue[T] {
-	return &queue[T]{limit: limit, ready: make(chan struct{}, 1)}
+	return &queue[T]{limit: limit, ready: wakeup.NewSignal()}
 }
 
 // push drops item if the queue is full, as a socket buffer would.
@@ -24,7 +28,7 @@ func (q *queue[T]) push(item T) {
 		q.items = append(q.items, item)
 	}
 	q.mutex.Unlock()
-	notify(q.ready)
+	q.ready.Notify()
 }
 
 // pop waits for an item. It returns false if the queue is empty and done is closed.
@@ -44,13 +48,5 @@ func (q *queue[T]) pop(done <-chan struct{}) (item T, found bool) {
 		case <-done:
 			return item, false
 		}
-	}
-}
-
-// notify puts a token into a channel of capacity 1, unless it holds one.
-func notify(tokens chan<- struct{}) {
-	select {
-	case tokens <- struct{}{}:
-	default:
 	}
 }
