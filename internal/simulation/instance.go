@@ -140,10 +140,7 @@ func (i *instance) SettingsChanged(settings engine.Settings) {
 	if i.diskNumber > 1 && settings.Local.Generation == 0 {
 		return
 	}
-	i.record.RecordSettings(history.Settings{
-		LocalVideoPaused: settings.Local.GetVideoPaused(), LocalMuted: settings.Local.GetMuted(),
-		RemoteVideoPaused: settings.Remote.GetVideoPaused(), RemoteMuted: settings.Remote.GetMuted(),
-	})
+	i.record.RecordSettings(history.NewSettings(settings.Local, settings.Remote))
 	for _, file := range i.peer.session.files {
 		i.recordProgress(file)
 	}

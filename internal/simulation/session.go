@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/loadtest/history"
+	"github.com/galewright/galewright/internal/loadtest/history/registrystate"
 	"github.com/galewright/galewright/internal/loadtest/oracle"
 	"github.com/galewright/galewright/internal/loadtest/scenario"
 	"github.com/galewright/galewright/internal/signaling/nodewire"
@@ -80,10 +81,8 @@ func (s *session) finishHistory() *history.Session {
 	}
 	description := history.Description{ID: s.id, Connections: s.listConnections()}
 	if state := s.detail.GetState(); state != nil {
-		description.Registry = &history.RegistryState{State: state.BuildUpdate(0)}
+		description.Registry = registrystate.Convert(state)
 		for _, attempt := range state.Attempts {
-			description.Registry.Attempts = append(description.Registry.Attempts,
-				history.Attempt{Epoch: wire.Epoch(attempt.Epoch), Step: attempt.Step, Outcome: attempt.Outcome})
 			w.result.Coverage[fmt.Sprintf("attempt %v %v", attempt.Step, attempt.Outcome)]++
 		}
 		for _, record := range state.Transfers {

@@ -17,8 +17,8 @@ import (
 	"github.com/galewright/galewright/internal/chunkstore/filesystem"
 )
 
-// ErrInjected is the error of an operation that fails because of a fault.
-var ErrInjected = errors.New("memoryfs: injected I/O error")
+// errInjected is the error of an operation that fails because of a fault.
+var errInjected = errors.New("memoryfs: injected I/O error")
 
 // Disk implements [filesystem.FileSystem] for absolute paths. As in a journaling
 // file system, syncing any directory makes all names durable.
@@ -79,10 +79,10 @@ func (d *Disk) ReadDurable(baseName string) (content []byte, found bool) {
 func (d *Disk) applyChange(change func()) error {
 	if d.remainingCount--; d.onPowerLoss != nil && d.remainingCount < 0 {
 		d.onPowerLoss()
-		return ErrInjected
+		return errInjected
 	}
 	if d.random.Float64() < d.FailureRatio {
-		return ErrInjected
+		return errInjected
 	}
 	change()
 	return nil
