@@ -4,7 +4,7 @@ package clock
 import "time"
 
 // Clock is a monotonic time source. Instants are durations since an arbitrary
-// origin, so a step of the wall clock cannot affect them.
+// origin. They never decrease, and should include the time for which the host sleeps.
 type Clock interface {
 	Now() time.Duration
 	// AfterFunc calls callback on another goroutine after delay.
@@ -19,14 +19,3 @@ type Timer interface {
 
 // Never is an instant later than every deadline.
 const Never = time.Duration(1 << 62)
-
-// NewSystem returns the host's monotonic clock, with its origin at the call.
-func NewSystem() Clock { return system{origin: time.Now()} }
-
-type system struct{ origin time.Time }
-
-func (s system) Now() time.Duration { return time.Since(s.origin) }
-
-func (system) AfterFunc(delay time.Duration, callback func()) Timer {
-	return time.AfterFunc(delay, callback)
-}

@@ -11,20 +11,21 @@ import (
 	"syscall/js"
 	"time"
 
+	"github.com/galewright/galewright/internal/clock"
 	"github.com/galewright/galewright/internal/store"
 	"github.com/galewright/galewright/internal/wire"
 )
 
 var (
-	uint8Array = js.Global().Get("Uint8Array")
-	startTime  = time.Now()
+	uint8Array  = js.Global().Get("Uint8Array")
+	systemClock = clock.NewSystem()
 	// engineMutex protects the peer. There is one thread, but the collector can switch
 	// goroutines at any allocation. It is never held while a promise is awaited.
 	engineMutex sync.Mutex
 )
 
 // getTime keeps instants positive, as the engine requires.
-func getTime() time.Duration { return time.Since(startTime) + time.Hour }
+func getTime() time.Duration { return systemClock.Now() + time.Hour }
 
 // call is one call from JavaScript.
 type call struct {

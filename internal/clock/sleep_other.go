@@ -1,0 +1,8 @@
+//go:build !linux
+
+package clock
+
+import "time"
+
+// newKernelSleepReader returns nil, so the wall clock measures sleep.
+func newKernelSleepReader() func() time.Duration { return nil }
