@@ -86,13 +86,20 @@ func (t *Tracker) RemotePeerUpdated(peer *wire.Peer) {
 	if peer.Generation > t.remoteGeneration {
 		t.remoteGeneration, t.remote = peer.Generation, nil
 	}
-	t.RemoteIntentReceived(peer.Intent)
+	t.mergeRemote(peer.Intent)
 }
 
-// RemoteIntentReceived merges an intent that the other peer announced.
+// RemoteIntentReceived merges an intent that the other peer announced. The registry
+// will never commit that of a replaced instance, so it is ignored.
 func (t *Tracker) RemoteIntentReceived(announced *wire.Intent) {
-	if announced.IsNewerThan(t.remote) {
-		t.remote = announced
+	if announced.GetGeneration() >= t.remoteGeneration {
+		t.mergeRemote(announced)
+	}
+}
+
+func (t *Tracker) mergeRemote(received *wire.Intent) {
+	if received.IsNewerThan(t.remote) {
+		t.remote = received
 	}
 }
 
