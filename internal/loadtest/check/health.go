@@ -7,6 +7,7 @@ import (
 	"github.com/galewright/galewright/internal/loadtest/analysis"
 	"github.com/galewright/galewright/internal/loadtest/history"
 	"github.com/galewright/galewright/internal/loadtest/interval"
+	"github.com/galewright/galewright/internal/loadtest/scenario"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -72,13 +73,26 @@ func (c *checker) findRemotePauseTimes(instance int) analysis.Times {
 	return c.findSettingTimes(instance, func(settings history.Settings) bool { return settings.RemoteVideoPaused })
 }
 
+// findLostResumeTimes returns when an instance shows its user's pause because an
+// earlier instance failed to store the resume, and returned that error.
+func (c *checker) findLostResumeTimes(instance int) analysis.Times {
+	role := c.Roles[instance]
+	if !slices.ContainsFunc(c.Actions, func(action history.Action) bool {
+		return action.Unstored && action.Kind == scenario.ResumeVideo && action.Instance < instance && c.Roles[action.Instance] == role
+	}) {
+		return nil
+	}
+	_, resumed := c.findBindingTimes(choice{role, scenario.PauseVideo, scenario.ResumeVideo, 0}, role)
+	return c.findSettingTimes(instance, func(settings history.Settings) bool { return settings.LocalVideoPaused }).Subtract(resumed)
+}
+
 func (c *checker) checkStallStatuses() {
 	if len(c.Gaps) == 0 {
 		return
 	}
 	for index, instance := range c.Instances {
 		healthy, degraded := c.FindStatusTimes(index, wire.Status_HEALTHY), c.FindStatusTimes(index, wire.Status_DEGRADED)
-		informed := instance.Running.Subtract(c.findRemotePauseTimes(index))
+		informed := instance.Running.Subtract(c.findRemotePauseTimes(index)).Subtract(c.findLostResumeTimes(index))
 		if instance.Role == wire.Role_FIELD {
 			informed = informed.Subtract(c.findUnmeasuredFrameTimes())
 		}

@@ -96,6 +96,11 @@ func (c *checker) checkSettings() {
 			{role.Other(), scenario.Mute, scenario.Unmute, 0}:            func(s history.Settings) bool { return s.RemoteMuted },
 		} {
 			on, off := c.findBindingTimes(chosen, role)
+			if chosen.user != role {
+				// An instance whose session has ended receives no more choices.
+				ended := c.FindStatusTimes(instance, wire.Status_ENDED)
+				on, off = on.Subtract(ended), off.Subtract(ended)
+			}
 			isOff := func(settings history.Settings) bool { return !isOn(settings) }
 			c.reportTimesf(instance, c.findSettingTimes(instance, isOff).Intersect(on), "does not show the %s of the %v user", chosen.set, chosen.user)
 			c.reportTimesf(instance, c.findSettingTimes(instance, isOn).Intersect(off), "shows a %s that the %v user has not chosen", chosen.set, chosen.user)
