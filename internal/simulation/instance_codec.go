@@ -42,6 +42,10 @@ func (i *instance) captureFrame(now time.Duration) {
 }
 
 func (i *instance) decodeFrame(now time.Duration, id wire.PathID, frame wire.Frame) {
+	// As in package client, a newer epoch discards the frames that wait for the decoder.
+	if uint64(frame.Epoch) != i.grant.GetEpoch() {
+		return
+	}
 	capturedAt, reference := time.Duration(binary.BigEndian.Uint64(frame.Payload)), time.Duration(binary.BigEndian.Uint64(frame.Payload[8:]))
 	if i.peer.hasMediaFailed || reference != 0 && reference != i.referenceFrame {
 		i.engine.KeyframeNeeded(now, id)

@@ -19,11 +19,23 @@ type process struct {
 	suspendedAt time.Duration
 	// isClockStopped is true while the whole machine sleeps, and so receives no datagrams either.
 	isClockStopped bool
-	// sleepDuration is the total time for which the clock has stopped, last until wokeAt.
+	// sleepDuration is the total time for which the monotonic clock has stopped, last until wokeAt.
 	sleepDuration, wokeAt time.Duration
+	sleepCounter          clock.SleepCounter
+	// stopsWallClock hides sleep from sleepCounter, as in a paused virtual machine.
+	stopsWallClock bool
 }
 
-func (p *process) getTime() time.Duration { return p.world.Now() + p.clockOffset - p.sleepDuration }
+func (p *process) getTime() time.Duration {
+	return p.clockOffset + p.sleepCounter.ReadTime(p.readClocks)
+}
+
+func (p *process) readClocks() (monotonic, wall time.Duration) {
+	if monotonic = p.world.Now() - p.sleepDuration; p.stopsWallClock {
+		return monotonic, monotonic
+	}
+	return monotonic, p.world.Now()
+}
 
 // executeTask runs task now, after the suspension, or never.
 func (p *process) executeTask(task func()) {

@@ -25,6 +25,12 @@ func runSession(t *testing.T, script func(w *world, s *session)) {
 	require.Empty(t, result.Failures, timeline.String())
 }
 
+// stopAllClocks suspends target so that only the other peer's timestamps reveal the lost time.
+func stopAllClocks(target *instance) (resume func()) {
+	target.stopsWallClock = true
+	return target.suspendInstance(true)
+}
+
 func TestJoinSurvivesNodeClockStep(t *testing.T) {
 	for _, step := range []time.Duration{-2 * time.Hour, 2 * time.Hour} {
 		runSession(t, func(w *world, s *session) {
@@ -108,7 +114,7 @@ func TestFrameFromBeforeExpertSleptIsNotReportedFresh(t *testing.T) {
 		restartCluster := crashCluster(w, nil)
 		undo()
 		w.RunFor(3 * time.Second)
-		resume := s.expert.getNewestInstance().suspendInstance(true)
+		resume := stopAllClocks(s.expert.getNewestInstance())
 		defer s.field.impairLinks(uplinkOnly, impairment{Routes: routeDirect | routeRelay, DropsLargePackets: true})()
 		w.RunFor(4 * time.Second)
 		restartCluster()
@@ -123,7 +129,7 @@ func TestFrameDelayedWhileExpertSleptIsStale(t *testing.T) {
 	runSession(t, func(w *world, s *session) {
 		const pathRoutes = routeDirect | routeRelay
 		w.RunFor(joinDuration)
-		resume := s.expert.getNewestInstance().suspendInstance(true)
+		resume := stopAllClocks(s.expert.getNewestInstance())
 		endQueue := s.field.impairLinks(uplinkOnly, impairment{Routes: pathRoutes, Delay: 3 * time.Second})
 		w.RunFor(4 * time.Second)
 		endQueue()
@@ -141,7 +147,7 @@ func TestTransferRateRecoversAfterSenderSlept(t *testing.T) {
 		sender := s.expert.getNewestInstance()
 		sender.sendFile(chunkSize)
 		w.RunFor(5 * time.Second)
-		resume := sender.suspendInstance(true)
+		resume := stopAllClocks(sender)
 		w.RunFor(time.Second)
 		resume()
 		sender.sendFile(2 * maxChunkCount * chunkSize)
@@ -194,5 +200,61 @@ func TestTransferRateRecoversAfterIdleRouteBecomesLonger(t *testing.T) {
 		w.RunFor(5 * time.Second)
 		s.expert.impairLinks(uplinkOnly, impairment{Routes: allRoutes, Delay: 300 * time.Millisecond})
 		sender.sendFile(2 * maxChunkCount * chunkSize)
+	})
+}
+
+func TestSleepDoesNotHideQueue(t *testing.T) {
+	runSession(t, func(w *world, s *session) {
+		w.RunFor(joinDuration)
+		resume := s.expert.getNewestInstance().suspendInstance(true)
+		defer s.field.impairLinks(uplinkOnly, impairment{Routes: routeDirect | routeRelay, Delay: 1300 * time.Millisecond})()
+		w.RunFor(800 * time.Millisecond)
+		resume()
+		w.RunFor(10 * time.Second)
+	})
+}
+
+func TestLateHeartbeatOfReplacedInstanceChangesNoSetting(t *testing.T) {
+	runSession(t, func(w *world, s *session) {
+		w.RunFor(joinDuration)
+		// The field peer stays in the old epoch while it cannot be admitted with the new instance.
+		defer w.cluster.deliveryFilters.addFault(func(delivery *nodewire.Delivery) bool {
+			return delivery.GetMessage().GetUpdate().GetGrant().GetEpoch() > 1
+		})()
+		defer s.expert.impairLinks(uplinkOnly, impairment{Routes: routeDirect, Delay: 500 * time.Millisecond})()
+		restoreSignaling := s.expert.impairLinks(uplinkOnly, impairment{Routes: routeSignaling, Delay: time.Second})
+		restoreDisk := setTemporarily(w, s.expert.name, &s.expert.getDisk().FailureRatio, 1, 0)
+		s.expert.getNewestInstance().applyAction(choiceKey{setting: wire.Setting_PAUSE_VIDEO}, true)
+		s.expert.crashDevice(true)
+		restoreDisk()
+		restoreSignaling()
+		s.expert.startInstance()
+		w.RunFor(time.Second)
+	})
+}
+
+func TestEndedInstanceNeedNotShowLaterRemoteChoice(t *testing.T) {
+	runSession(t, func(w *world, s *session) {
+		w.RunFor(joinDuration)
+		s.expert.getNewestInstance().applyAction(choiceKey{setting: wire.Setting_LEAVE}, true)
+		s.field.getNewestInstance().applyAction(choiceKey{setting: wire.Setting_MUTE}, true)
+		w.RunFor(40 * time.Second)
+	})
+}
+
+func TestVideoStaysPausedAfterUnstoredResumeIsLost(t *testing.T) {
+	runSession(t, func(w *world, s *session) {
+		w.RunFor(joinDuration)
+		field, pause := s.field.getNewestInstance(), choiceKey{setting: wire.Setting_PAUSE_VIDEO}
+		field.applyAction(pause, true)
+		w.RunFor(time.Second)
+		restoreLink := s.field.impairLinks(uplinkOnly, impairment{Routes: allRoutes, Delay: 5 * time.Second})
+		restoreDisk := setTemporarily(w, s.field.name, &s.field.getDisk().FailureRatio, 1, 0)
+		field.applyAction(pause, false)
+		s.field.crashDevice(true)
+		restoreDisk()
+		restoreLink()
+		s.field.startInstance()
+		w.RunFor(20 * time.Second)
 	})
 }

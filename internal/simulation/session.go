@@ -122,8 +122,8 @@ func (s *session) recordRoundTrip(receiver *instance, id wire.PathID) {
 	// The checker allows half the RTT, and the whole excess may lie in the frame's direction.
 	getExcess := func(end *path) time.Duration { return max(0, cmp.Or(end.minDelay, time.Hour)-base/2) }
 	roundTrip := base + 2*min(getExcess(p)+getExcess(p.remote), satelliteRoundTrip)
-	if p.probeSentAt < receiver.wokeAt {
-		// Only a later probe can show a peer that its clock has stopped.
+	if receiver.stopsWallClock && p.probeSentAt < receiver.wokeAt {
+		// Only a later probe can show a peer that all its clocks have stopped.
 		roundTrip += 2 * receiver.sleepDuration
 	}
 	if roundTrip != s.roundTrips[len(s.roundTrips)-1].RTT {
