@@ -60,8 +60,10 @@ func (m *mutation) archiveNewestAttempt() {
 		_, oldestSize := protowire.ConsumeBytes(history)
 		history = history[oldestSize:]
 	}
-	encoded, _ := attempt.MarshalVT() // Generated encoders have no failure case.
-	m.session.AttemptHistory = protowire.AppendBytes(history, encoded)
+	size := attempt.SizeVT()
+	history = append(protowire.AppendVarint(history, uint64(size)), make([]byte, size)...)
+	_, _ = attempt.MarshalToSizedBufferVT(history) // It fills the last size bytes and has no failure case.
+	m.session.AttemptHistory = history
 }
 
 // CloneWithHistory returns a copy for inspection, whose Attempts includes the earlier attempts.

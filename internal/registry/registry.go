@@ -100,6 +100,17 @@ func (r *Registry) Apply(encoded []byte) any {
 	if err = errors.Join(err, checkFormat(command.FormatVersion)); err != nil {
 		panic(fmt.Errorf("registry: decode committed command: %w", err))
 	}
+	result := r.executeCommand(command)
+	if result.Code == wire.Result_APPLIED && command.Sweep == nil {
+		return boxedApplied
+	}
+	return result
+}
+
+// boxedApplied saves the allocation that converts the usual [Result] to an interface.
+var boxedApplied any = applied
+
+func (r *Registry) executeCommand(command *Command) Result {
 	if command.Sweep != nil {
 		return r.sweep(command)
 	}

@@ -39,21 +39,21 @@ func (r *replica) applyEntries(message *raftpb.Message) error {
 }
 
 func (r *replica) applyBatch(entry *raftpb.Entry) error {
-	var batch schema.Batch
-	if err := batch.UnmarshalVT(entry.Data); err != nil || len(batch.Commands) == 0 {
+	commands, err := schema.SplitBatch(entry.Data)
+	if err != nil || len(commands) == 0 {
 		return err
 	}
 	var proposals []proposal
 	if l := r.group.leadership; l != nil && l.term == entry.GetTerm() {
 		proposals = l.takeOldestBatch()
 	}
-	for index, command := range batch.Commands {
+	for index, command := range commands {
 		result := r.machine.Apply(command)
 		if proposals != nil && proposals[index].done != nil {
 			proposals[index].done(result, nil)
 		}
 	}
-	r.group.core.counters.AppliedCommands += uint64(len(batch.Commands))
+	r.group.core.counters.AppliedCommands += uint64(len(commands))
 	return nil
 }
 
