@@ -11,6 +11,14 @@ import (
 	"github.com/galewright/galewright/internal/replication/schema"
 )
 
+const (
+	// maxRetainedBytes bounds the entries in memory that the snapshot already covers.
+	// It holds about 15 s of a production shard's steady writes.
+	maxRetainedBytes = 512 << 10
+	// entryOverheadBytes approximates the memory of an entry beyond its data.
+	entryOverheadBytes = 128
+)
+
 // Log is the snapshot, entries and hard state of one group.
 type Log struct {
 	disk  *Disk
@@ -157,14 +165,19 @@ func (l *Log) resetToSnapshot(encoded []byte) error {
 }
 
 // Compact stores state as the snapshot at the committed index. Memory keeps the
-// entries since the previous snapshot, so that a lagging follower needs no snapshot.
+// entries since the previous snapshot, up to maxRetainedBytes, so that a lagging
+// follower needs no snapshot.
 func (l *Log) Compact(index uint64, state []byte) {
 	previous := l.snapshot.Position
 	l.snapshot = &schema.Snapshot{Position: l.findPosition(index), Replicas: l.FindLastReplicas(index), State: state}
 	l.encodedSnapshot, l.snapshot.State = schema.Encode(l.snapshot), nil
 	l.write(snapshotKind, 0, l.encodedSnapshot)
 	l.deleteEntries(previous.Index, index)
-	l.base, l.entries = previous, slices.Clone(l.entries[previous.Index-l.base.Index:])
+	baseIndex := index
+	for retainedBytes := 0; baseIndex > previous.Index && retainedBytes < maxRetainedBytes; baseIndex-- {
+		retainedBytes += len(l.entries[baseIndex-l.base.Index-1].Data) + entryOverheadBytes
+	}
+	l.base, l.entries = l.findPosition(baseIndex), slices.Clone(l.entries[baseIndex-l.base.Index:])
 }
 
 // Delete replaces all state of the group with tombstone, a committed configuration
