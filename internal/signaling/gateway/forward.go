@@ -64,8 +64,22 @@ func (s *Socket) forwardMessage(message *wire.ClientMessage, now time.Time) {
 	forward.Signal = message.Signal
 	s.gateway.enqueueForward(s.route.leader, forward)
 	if isUrgent {
-		s.gateway.flushBatch(s.route.leader)
+		s.flushForwards()
 	}
+}
+
+// flushForwards sends the socket's batched forwards, in order. Those of other sockets
+// stay in the batch, because each early save would cost its shard a Raft round.
+func (s *Socket) flushForwards() {
+	g, leader := s.gateway, s.route.leader
+	message := new(nodewire.LeaderMessage)
+	g.batches[leader] = slices.DeleteFunc(g.batches[leader], func(forward *nodewire.Forward) bool {
+		if forward.Socket == s.identity {
+			message.Forwards = append(message.Forwards, forward)
+		}
+		return forward.Socket == s.identity
+	})
+	message.Send(g.config.Network, leader)
 }
 
 // trackRequest returns the pending entry of request, or answers it and returns nil.
