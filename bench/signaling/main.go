@@ -14,6 +14,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"flag"
 	"log"
@@ -30,6 +31,7 @@ import (
 var (
 	clusterURLs   = flag.String("cluster", "", "comma-separated client URLs of a running cluster; needs -token-key")
 	tokenKey      = flag.String("token-key", "", "`ID=FILE` of that cluster's token key")
+	caFile        = flag.String("ca-file", "", "`FILE` of the authorities that verify its wss:// URLs; default: the system's")
 	nodeCount     = flag.Int("nodes", 5, "signaling nodes of the local cluster")
 	relayCount    = flag.Int("relays", 2, "relays of the local cluster; they hold reservations only")
 	admissionRate = flag.Float64("admission-rate", 1000, "admissions per second of the local cluster")
@@ -85,14 +87,26 @@ func runLocalCluster(ctx context.Context) (err error) {
 	return runPhases(ctx, cluster.ListURLs(), cluster.GetTokenKey(), cluster.Signaling)
 }
 
+func newDialer() (client.Dialer, error) {
+	if *caFile == "" {
+		return client.NewWebSocketDialer(nil, nil), nil
+	}
+	authorities, err := keys.ReadAuthorities(*caFile)
+	return client.NewWebSocketDialer(nil, &tls.Config{RootCAs: authorities.BuildPool()}), err
+}
+
 func runPhases(ctx context.Context, urls []string, key token.Key, nodes []*localcluster.Node) error {
 	keySet, err := token.NewKeySet(key)
 	if err != nil {
 		return err
 	}
+	dialer, err := newDialer()
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	d := &driver{urls: urls, keys: keySet, dialer: client.NewWebSocketDialer(nil, nil), results: &results{samples: map[string][]time.Duration{}}}
+	d := &driver{urls: urls, keys: keySet, dialer: dialer, results: &results{samples: map[string][]time.Duration{}}}
 	phases := []struct {
 		name string
 		run  func() error
