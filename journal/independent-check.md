@@ -16,7 +16,8 @@ extreme links, frame rates, peer, route and node events, and random mixes. Three
 
 ## Promises
 
-One run of 155 s, before the fixes below. The shell ended one suspended peer; the other checks passed.
+The counts are from a run before the fixes below, in which one suspended peer process vanished, probably by a signal from
+the launching shell. A second run, after the fixes and detached from the shell, passed all 36 rules.
 
 | Promise | Evidence | Verdict |
 |---|---|---|
@@ -53,7 +54,7 @@ Token rotation, membership changes, deployment files and the browser were not ch
 The cost is bitrate on very lossy links: 410 instead of 478 kbit/s at 10% loss in runs of 8. The first version raised the
 p99 of a satellite-heavy flap from 0.9 to 2.5 s in three seeds: one report counted the outage's whole gap as heavy loss.
 With a report's weight capped it is 0.94 s, against 0.97 s without the change, in one pair of runs whose generator lag
-(55 and 81 ms) makes them formally invalid.
+(55 and 81 ms) makes them formally invalid. A later valid run gave 0.84 s, against 0.89 s for that seed before.
 
 ## Not fixed
 
