@@ -56,7 +56,7 @@ func (v *pathVideo) sendDue() {
 	if v.sender.TakeKeyframeRequest() {
 		p.postCallback(p.handler.KeyframeNeeded)
 	}
-	v.timer.setDeadline(min(v.sender.Deadline(), v.receiver.Deadline()))
+	v.timer.setDeadline(min(v.sender.GetDeadline(), v.receiver.GetDeadline()))
 }
 
 func (v *pathVideo) FrameReceived(frame wire.Frame) {

@@ -80,7 +80,7 @@ func (v *videoStream) sendPackets() {
 			v.advanceReceiver()
 		})
 	}
-	v.armTimer(&v.senderTimerAt, v.sender.Deadline(), v.sendPackets)
+	v.armTimer(&v.senderTimerAt, v.sender.GetDeadline(), v.sendPackets)
 }
 
 func (v *videoStream) advanceReceiver() {
@@ -91,7 +91,7 @@ func (v *videoStream) advanceReceiver() {
 			v.sendPackets()
 		})
 	}
-	v.armTimer(&v.receiverTimerAt, v.receiver.Deadline(), v.advanceReceiver)
+	v.armTimer(&v.receiverTimerAt, v.receiver.GetDeadline(), v.advanceReceiver)
 }
 
 func (v *videoStream) armTimer(timerAt *time.Duration, deadline time.Duration, callback func()) {

@@ -98,10 +98,10 @@ func (c *Core) Leave() {
 }
 
 func (c *Core) runDueWork() {
-	if c.now >= c.agent.Deadline() {
+	if c.now >= c.agent.GetDeadline() {
 		c.agent.Advance(c.now)
 	}
-	if c.now >= c.protocol.Deadline() {
+	if c.now >= c.protocol.GetDeadline() {
 		c.protocol.Advance(c.now)
 	}
 	if c.now >= c.describeAt {
@@ -110,7 +110,7 @@ func (c *Core) runDueWork() {
 	if c.state != stateConnected {
 		return
 	}
-	if c.now >= c.receiver.Deadline() {
+	if c.now >= c.receiver.GetDeadline() {
 		c.advanceReceiver()
 	}
 	if c.packets = c.sender.AppendDuePackets(c.packets[:0], c.now); len(c.packets) > 0 {
@@ -133,9 +133,9 @@ func (c *Core) advanceReceiver() {
 }
 
 func (c *Core) armTimer() {
-	deadline := min(c.agent.Deadline(), c.protocol.Deadline(), c.describeAt)
+	deadline := min(c.agent.GetDeadline(), c.protocol.GetDeadline(), c.describeAt)
 	if c.state == stateConnected {
-		deadline = min(deadline, c.sender.Deadline(), c.receiver.Deadline())
+		deadline = min(deadline, c.sender.GetDeadline(), c.receiver.GetDeadline())
 	}
 	if deadline >= c.timerAt {
 		return

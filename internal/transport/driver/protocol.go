@@ -33,8 +33,8 @@ type Protocol interface {
 	SendFeedback(now time.Duration, feedback media.Feedback)
 	SendAudio(now time.Duration, packet []byte, duration time.Duration)
 
-	// Deadline returns when Advance must be called next, or clock.Never.
-	Deadline() time.Duration
+	// GetDeadline returns when Advance must be called next, or clock.Never.
+	GetDeadline() time.Duration
 	Advance(now time.Duration)
 	// Close must not block.
 	Close()
@@ -47,8 +47,8 @@ func (c *Core) WritePacket(packet []byte) { c.agent.Send(c.now, packet) }
 func (c *Core) HandshakeCompleted() {
 	if c.state == stateConnecting {
 		c.state = stateConnected
-		c.sender.SetRoundTrip(c.agent.RoundTrip())
-		c.receiver.SetRoundTrip(c.agent.RoundTrip())
+		c.sender.SetRoundTrip(c.agent.GetRoundTrip())
+		c.receiver.SetRoundTrip(c.agent.GetRoundTrip())
 		c.events.add(event{kind: eventConnected})
 	}
 }

@@ -165,8 +165,8 @@ func (a *Agent) SetRemoteDescription(now time.Duration, remote Description) erro
 	return nil
 }
 
-// RoundTrip returns the shortest round trip measured on the selected pair, or 0.
-func (a *Agent) RoundTrip() time.Duration {
+// GetRoundTrip returns the shortest round trip measured on the selected pair, or 0.
+func (a *Agent) GetRoundTrip() time.Duration {
 	if a.selected == nil {
 		return 0
 	}
@@ -245,8 +245,8 @@ func (a *Agent) handlePeerPacket(now time.Duration, local *endpoint, packet []by
 	}
 }
 
-// Deadline returns when Advance must be called next. It may exceed clock.Never.
-func (a *Agent) Deadline() time.Duration {
+// GetDeadline returns when Advance must be called next. It may exceed clock.Never.
+func (a *Agent) GetDeadline() time.Duration {
 	return min(a.lastReceivedAt+expiryTimeout, a.getRoundTime(), a.getFailbackCheckTime(), a.gatherer.dueAt, a.getRelayDeadline())
 }
 

@@ -96,7 +96,7 @@ func (a *Agent) probeRelay(now time.Duration) {
 	// The first round of checks on a spare path is nearly always answered.
 	if r.dialAt == clock.Never {
 		a.scheduleDial(now)
-		r.lastProbeAt = now + a.RoundTrip()/2
+		r.lastProbeAt = now + a.GetRoundTrip()/2
 		return
 	}
 	r.lastProbeAt = now
@@ -125,7 +125,7 @@ func (a *Agent) getRelayDeadline() time.Duration {
 		deadline = min(deadline, r.lastProbeAt+serverProbeInterval)
 	}
 	if r.allocation != nil {
-		deadline = min(deadline, r.allocation.Deadline())
+		deadline = min(deadline, r.allocation.GetDeadline())
 	}
 	return deadline
 }
@@ -192,8 +192,8 @@ func (a *Agent) handleRelayMessage(now time.Duration, message []byte) {
 		a.allocationFailed(now, err)
 	case r.endpoint != nil:
 		a.handlePeerPacket(now, r.endpoint, payload, peer)
-	case r.allocation.RelayedAddress().IsValid():
-		r.endpoint = &endpoint{address: r.allocation.RelayedAddress()}
+	case r.allocation.GetRelayedAddress().IsValid():
+		r.endpoint = &endpoint{address: r.allocation.GetRelayedAddress()}
 		a.formPairs(now)
 		a.owner.CandidatesChanged(now)
 	}

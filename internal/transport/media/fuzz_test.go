@@ -58,7 +58,7 @@ func FuzzReceiverStaysBoundedOnArbitraryPackets(f *testing.F) {
 			})
 			require.LessOrEqual(t, len(feedback.Missing), MaxRequestCount)
 			require.LessOrEqual(t, len(stream.receiver.slots), maxWindowSize+MaxRequestCount+1)
-			require.Greater(t, stream.receiver.Deadline(), stream.now)
+			require.Greater(t, stream.receiver.GetDeadline(), stream.now)
 		}
 	})
 }

@@ -78,7 +78,7 @@ func TestDeltaFrameLeavesAsOneBurst(t *testing.T) {
 	f := startStream()
 	f.sender.SetConditions(f.now, transport.Conditions{PacingRate: 2e6})
 	require.Len(t, f.sendFrame(newFrame(1, 11, false)), 11)
-	require.Equal(t, clock.Never, f.sender.Deadline())
+	require.Equal(t, clock.Never, f.sender.GetDeadline())
 }
 
 func TestBurstShrinksForAShortQueue(t *testing.T) {
@@ -101,8 +101,8 @@ func TestLargeFrameIsSpreadAtThePacingRate(t *testing.T) {
 	f.sender.SetConditions(0, transport.Conditions{PacingRate: 1000 * 8 * MaxPayloadSize})
 	f.receivePackets(f.sendFrame(newFrame(0, 1000, true))...)
 	startedAt := f.now
-	for f.sender.Deadline() != clock.Never {
-		f.now = f.sender.Deadline()
+	for f.sender.GetDeadline() != clock.Never {
+		f.now = f.sender.GetDeadline()
 		require.Zero(t, f.receivePackets(f.sender.AppendDuePackets(nil, f.now)...))
 	}
 	require.InDelta(t, time.Second-burstDuration, f.now-startedAt, float64(2*pacingInterval))
@@ -131,7 +131,7 @@ func TestLongPathGetsParityAfterAShortRoundTripWasAssumed(t *testing.T) {
 func TestLostTailIsRequestedWithoutALaterPacket(t *testing.T) {
 	f := startStream()
 	require.Zero(t, f.receivePackets(f.sendFrame(newFrame(1, 3, false))[:2]...))
-	f.now = f.receiver.Deadline()
+	f.now = f.receiver.GetDeadline()
 	f.receivePackets(f.answerFeedback(f.receivePackets())...)
 	require.Equal(t, []uint32{0, 1}, f.listFrameNumbers())
 	require.Len(t, f.arrivals, 1, "a retransmission is not an arrival sample")

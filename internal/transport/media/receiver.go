@@ -204,8 +204,8 @@ func (r *Receiver) applyParity(parity heldParity) bool {
 	return missingCount <= 1
 }
 
-// Deadline returns when Advance must be called next, or clock.Never.
-func (r *Receiver) Deadline() time.Duration { return r.deadline }
+// GetDeadline returns when Advance must be called next, or clock.Never.
+func (r *Receiver) GetDeadline() time.Duration { return r.deadline }
 
 // Advance delivers the frames that are decodable and returns the feedback that is due.
 func (r *Receiver) Advance(now time.Duration) Feedback {

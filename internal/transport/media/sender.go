@@ -257,8 +257,8 @@ func (s *Sender) hasQueuedPackets() bool {
 	return len(s.resendQueue) > 0 || s.sentCount < len(s.entries)
 }
 
-// Deadline returns when AppendDuePackets must be called next, or clock.Never.
-func (s *Sender) Deadline() time.Duration {
+// GetDeadline returns when AppendDuePackets must be called next, or clock.Never.
+func (s *Sender) GetDeadline() time.Duration {
 	if !s.hasQueuedPackets() {
 		return clock.Never
 	}

@@ -122,7 +122,7 @@ func (s *simulation) run(seed uint64, duration time.Duration) {
 			}
 		}
 		forward.deliver(s.now, receiver.PacketReceived)
-		if s.now >= receiver.Deadline() {
+		if s.now >= receiver.GetDeadline() {
 			if feedback := receiver.Advance(s.now); feedback.PictureLost || len(feedback.Missing) > 0 {
 				backward.send(s.now, feedback, packetOverhead)
 			}

@@ -92,11 +92,11 @@ func New(now time.Duration, username, password string, write func(message []byte
 	}
 }
 
-// RelayedAddress is invalid until the server has granted the allocation.
-func (a *Allocation) RelayedAddress() netip.AddrPort { return a.relayed }
+// GetRelayedAddress returns an invalid address until the server has granted the allocation.
+func (a *Allocation) GetRelayedAddress() netip.AddrPort { return a.relayed }
 
-// Deadline returns when Advance must be called next.
-func (a *Allocation) Deadline() time.Duration {
+// GetDeadline returns when Advance must be called next.
+func (a *Allocation) GetDeadline() time.Duration {
 	deadline := min(a.request.dueAt, a.expiresAt)
 	for _, channel := range a.channels {
 		deadline = min(deadline, channel.request.dueAt)

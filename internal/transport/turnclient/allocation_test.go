@@ -60,7 +60,7 @@ func (f *fixture) grantRequest(expected stun.Method) {
 }
 
 func (f *fixture) advanceToDeadline() error {
-	f.now = f.allocation.Deadline()
+	f.now = f.allocation.GetDeadline()
 	return f.allocation.Advance(f.now)
 }
 
@@ -98,7 +98,7 @@ func TestRefusedAllocationIsRetriedAndThenReportsItsCause(t *testing.T) {
 func TestUnauthenticatedSuccessIsIgnored(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.answerRequest(stun.ClassSuccessResponse, turnwire.Address{Type: stun.AttrXORRelayedAddress, Value: relayedAddress}))
-	require.False(t, f.allocation.RelayedAddress().IsValid())
+	require.False(t, f.allocation.GetRelayedAddress().IsValid())
 }
 
 func TestDeniedPeerIsHarmlessButALostAllocationIsFinal(t *testing.T) {

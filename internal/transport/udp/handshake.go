@@ -66,6 +66,6 @@ func (p *protocol) flightReceived(now time.Duration, flight byte) {
 	}
 }
 
-func (p *protocol) Deadline() time.Duration { return p.retransmitAt }
+func (p *protocol) GetDeadline() time.Duration { return p.retransmitAt }
 
 func (p *protocol) Advance(now time.Duration) { p.sendFlight(now, p.sentFlight) }

@@ -61,7 +61,7 @@ func (r *reception) answerSenderReport(report *rtcp.SenderReport) *rtcp.Receiver
 	}}}
 }
 
-func (p *protocol) Deadline() time.Duration { return p.reception.feedbackAt }
+func (p *protocol) GetDeadline() time.Duration { return p.reception.feedbackAt }
 
 func (p *protocol) Advance(time.Duration) {
 	p.reception.feedbackAt = clock.Never
