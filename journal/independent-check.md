@@ -77,3 +77,4 @@ With a report's weight capped it is 0.94 s, against 0.97 s without the change, i
 | `ResumesAfterBlackout` | The same assertions |
 | `RepairsVideoOnLossyLink` | It retried until 100 frames passed. Now each keyframe request needs a measured suspension |
 | Crash order in the 2 GiB test | Both crashes and both exact bounds remain. The harness covers other orders |
+| 1cba738: an ended instance learns no choices; an unstored resume may be lost | Right: sends stay checked, and a later stored resume binds again |
