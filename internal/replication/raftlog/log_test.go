@@ -79,3 +79,17 @@ func FuzzLoad(f *testing.F) {
 		require.LessOrEqual(t, disk.Log(0).Commit(), disk.Log(0).LastPosition().GetIndex())
 	})
 }
+
+func TestCompactRetainsBoundedSuffix(t *testing.T) {
+	const entryCount = 8
+	for entryBytes, expectedCount := range map[int]int{1: entryCount, 256 << 10: 2} {
+		log, logCopy := newLog(t, 1), newCopy(entryCount+1, slices.Repeat([]uint64{2}, entryCount)...)
+		for _, entry := range logCopy.Entries {
+			entry.Data = make([]byte, entryBytes)
+		}
+		require.NoError(t, log.InstallCopy(logCopy, nil))
+		log.Compact(log.Commit(), nil)
+		require.Equal(t, expectedCount, log.EntryCount())
+		require.Equal(t, &schema.Position{Term: 2, Index: entryCount + 1}, log.LastPosition())
+	}
+}

@@ -210,3 +210,19 @@ func TestPartitionedGatewaySendsItsPeersAway(t *testing.T) {
 	f.advanceTime(attachTimeout)
 	p.requireRefused("registry")
 }
+
+func TestUrgentRequestSendsOnlyItsSocketsBatchedSaves(t *testing.T) {
+	f := newFixture(t, Config{})
+	urgent, other := f.connectPeer(), f.connectPeer()
+	for _, p := range []*fakePeer{urgent, other} {
+		p.sendMessage(&wire.ClientMessage{Requests: []*wire.Request{registrytest.NewChanges(registrytest.NewSave(1, 0, 1))}})
+	}
+	require.Empty(t, f.forwards)
+
+	urgent.sendRequest(7)
+	require.Len(t, f.forwards[firstLeader], 2)
+	require.EqualValues(t, 7, f.forwards[firstLeader][1].Requests[0].Request.Id)
+	f.advanceTime(TickInterval)
+	require.Len(t, f.forwards[firstLeader], 3)
+	require.True(t, other.socket.identity.EqualVT(f.forwards[firstLeader][2].Socket))
+}
