@@ -33,8 +33,14 @@ made no difference beyond the noise, so it stays on.
 
 The ratio is 6.6, not 10. The prototype hid that every write runs the state machine five times, with cache misses on a
 large heap. Ten times etcd on these cores allows about 20 µs a write over all five replicas; the first profile put `Apply`
-alone near that. The disk is no limit: it takes 1.1 million such records a second in 1 MiB syncs. The next steps, both
-untried, are decoding commands without allocation (about eight objects each now) and a flat session layout.
+alone near that. The disk is no limit: it takes 1.1 million such records a second in 1 MiB syncs. A second profile put `Apply` at 39%,
+of which decoding is only 9 points, and garbage collection at 12%. The rest of `Apply` sits on pointer loads (the session
+map, the instance, the attempt), which suggests cache misses. Allocation-free decoding therefore cannot close the gap; a
+flat session layout is untried.
+
+Three cheap changes cut a write from eight allocations a replica to five: commands share memory with their entry, an
+archived attempt is encoded in place, and the usual result is boxed once. In three simultaneous runs on an overloaded VM,
+CPU went from 60-73 to 54-66 µs a write. `GOGC=400` gave 48-63 µs for a third more memory, and was not adopted.
 
 ## Memory and disk over time
 

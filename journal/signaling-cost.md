@@ -22,3 +22,20 @@ nodes uses 0.07 core, so the 0.2 core seen at 400 sessions was probably also a r
 
 The first version of the batching dropped a save that came without a report. CPU fell to 0.23 core; only the
 benchmark's count of saves showed why.
+
+## Twelve nodes
+
+With 40,000 real sessions on 12 machines a node used 0.93 core and 420-550 MB. `-nodes 12 -sessions 9500 -file-share 1`
+has that cluster's saves and a quarter of its sockets. It showed 0.45 core when steady, and 0.66 with only 158 recoveries
+a second. The profile is flat: 30% system calls, 10% scheduling, 7% `Apply`, 5% garbage collection.
+
+Memory with 6,300 TLS sockets is 310 MB: 108 MB of live heap, 54 MB of stacks, and the collector's headroom on both. A
+replica also kept every entry since its previous snapshot, twice the snapshot's size. It now keeps 512 KiB of them. That
+saves an estimated 25 MB of live heap at 40,000 sessions; the benchmark is too short to show it.
+
+## The descriptor limit
+
+The default of 50,000 sockets ignored `RLIMIT_NOFILE`, so peers could take the descriptors that the log and the mesh
+need. The node now keeps two reserves: one for itself, and one for answering `NODE_OVERLOADED`. With one node of three
+limited to 400 descriptors, 600 sessions and 600 silent connections, that node held 336 descriptors, stayed ready and
+refused 350 sockets. Every session joined and none lost its socket.
