@@ -54,7 +54,7 @@ func writeReportFile(path string, write func(io.Writer) error) error {
 func getVerdictError(result *report.Report) error {
 	switch {
 	case result.GeneratorOverloaded:
-		return withExitCode(exitOverloaded, errors.New("the generator was overloaded, so the run is invalid"))
+		return withExitCode(exitOverloaded, errors.New("the generator was overloaded, so the run is invalid: lower --byte-scale or --scale, or use more cores"))
 	case !result.Passed:
 		return withExitCode(exitFailed, errors.New("an invariant, a promise or a floor does not hold"))
 	}

@@ -4,6 +4,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/loadtest/history"
+	"github.com/galewright/galewright/internal/loadtest/report"
 	"github.com/galewright/galewright/internal/loadtest/worker"
 )
 
@@ -19,5 +23,17 @@ func TestEveryFaultHitsTracedSession(t *testing.T) {
 		if !event.Kind.IsNodeEvent() && !slices.ContainsFunc(plan.ListSessions(event.Target), isTraced) {
 			t.Errorf("%s at %s misses session %s", event.Kind, event.At, tracedSessionID)
 		}
+	}
+}
+
+func TestOverloadedRunPassesOnlyWithoutViolations(t *testing.T) {
+	for violationCount, expectsPass := range []bool{true, false} {
+		result := &report.Report{
+			Invariants: []report.InvariantResult{{ViolationCount: violationCount}},
+			Summary:    history.Summary{GeneratorOverloaded: true},
+		}
+		acceptHarmlessOverload(result)
+		require.Equal(t, expectsPass, result.Passed)
+		require.Equal(t, !expectsPass, result.GeneratorOverloaded)
 	}
 }

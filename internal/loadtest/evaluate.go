@@ -38,14 +38,11 @@ func (c *coordinator) stopPeers(ctx context.Context, summary *history.Summary) e
 	lags, err := callWorkers[netem.Lag](ctx, c.workers, "Stop")
 	for index, lag := range lags {
 		if lag.P99 > maxSchedulingLag {
-			c.progress.Printf("worker %d lagged: p50 %s, p99 %s", index, lag.P50, lag.P99)
+			c.progress.Printf("worker %d lagged: p50 %s, p99 %s (limit %s)", index, lag.P50, lag.P99, maxSchedulingLag)
 		}
 		summary.SchedulingLagP99Ms = max(summary.SchedulingLagP99Ms, lag.P99.Seconds()*1000)
 		summary.SchedulingLagMaxMs = max(summary.SchedulingLagMaxMs, lag.Max.Seconds()*1000)
 		summary.GeneratorOverloaded = summary.GeneratorOverloaded || lag.P99 > maxSchedulingLag
-	}
-	if summary.GeneratorOverloaded {
-		c.progress.Printf("the p99 scheduling lag exceeds %s: lower --byte-scale or --scale, or use more cores", maxSchedulingLag)
 	}
 	return err
 }

@@ -19,8 +19,7 @@ import (
 // Report is the outcome of a run.
 type Report struct {
 	Run history.Run `json:"run"`
-	// Passed is true if the generator was not overloaded, every session was evaluated,
-	// and every invariant and every promise and floor expectation holds.
+	// Passed is true if the generator was not overloaded and [Report.PassesChecks] is true.
 	Passed       bool                        `json:"passed"`
 	Invariants   []InvariantResult           `json:"invariants"`
 	Expectations []metrics.ExpectationResult `json:"expectations"`
@@ -36,7 +35,6 @@ type Report struct {
 func Build(run *history.Run, results *Results, summary *history.Summary) *Report {
 	report := &Report{
 		Run:                   *run,
-		Passed:                len(results.Measurements) == run.SessionCount && !summary.GeneratorOverloaded,
 		Expectations:          metrics.EvaluateExpectations(run.Expectations, results.Measurements),
 		StandbyCoverage:       computeStandbyCoverage(results.Measurements),
 		EvaluatedSessionCount: len(results.Measurements),
@@ -49,17 +47,27 @@ func Build(run *history.Run, results *Results, summary *history.Summary) *Report
 		result := results.Invariants[invariant.ID]
 		result.ID, result.Summary = invariant.ID, invariant.Summary
 		report.Invariants = append(report.Invariants, result)
-		report.Passed = report.Passed && result.ViolationCount == 0
 	}
-	for _, expectation := range report.Expectations {
-		report.Passed = report.Passed && (expectation.Passed || expectation.Basis == scenario.BasisGoal)
-	}
+	report.Passed = report.PassesChecks() && !summary.GeneratorOverloaded
 	report.Series = nil
 	for _, status := range slices.Sorted(maps.Keys(results.StatusCounts)) {
 		report.Series = append(report.Series, history.Series{Chart: "Sessions by the expert's status", Name: strings.ToLower(status.String()), Values: results.StatusCounts[status]})
 	}
 	report.Series = append(report.Series, summary.Series...)
 	return report
+}
+
+// PassesChecks reports whether every session was evaluated, and every invariant
+// and every promise and floor expectation holds.
+func (r *Report) PassesChecks() bool {
+	passes := r.EvaluatedSessionCount == r.Run.SessionCount
+	for _, invariant := range r.Invariants {
+		passes = passes && invariant.ViolationCount == 0
+	}
+	for _, expectation := range r.Expectations {
+		passes = passes && (expectation.Passed || expectation.Basis == scenario.BasisGoal)
+	}
+	return passes
 }
 
 func computeStandbyCoverage(measurements []metrics.Measurement) float64 {
