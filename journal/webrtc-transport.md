@@ -40,4 +40,4 @@ goroutines on webrtc. udp does not model SCTP acknowledgements, which add about 
 Parity travels in RTCP APP packets, and only to a peer whose description announces this package. For a browser's
 sender the expert returns transport-wide feedback and receiver reports: Chromium's target passed 1.4 Mbit/s within
 5 s of its start, and it decoded its own video after two Go peers had reassembled and packetized it again
-(`GALEWRIGHT_CHROMIUM=chromium go test ./internal/transport/webrtc -run Chromium`).
+(`GALEWRIGHT_TEST_CHROMIUM=chromium go test ./internal/transport/webrtc -run Chromium`).

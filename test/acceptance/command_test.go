@@ -29,8 +29,8 @@ const interruptedFileSize = 64 << 20
 func TestCommandsSurviveCrashes(t *testing.T) { testCommandCrashes(t, interruptedFileSize) }
 
 func TestCommandsSurviveCrashesAt2GiB(t *testing.T) {
-	if os.Getenv("GALEWRIGHT_LARGE_FILE") == "" {
-		t.Skip("GALEWRIGHT_LARGE_FILE is not set; the test needs 4 GiB of disk space")
+	if os.Getenv("GALEWRIGHT_TEST_LARGE_FILE") == "" {
+		t.Skip("GALEWRIGHT_TEST_LARGE_FILE is not set; the test needs 4 GiB of disk space")
 	}
 	testCommandCrashes(t, wire.MaxFileSize)
 }

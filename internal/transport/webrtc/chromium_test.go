@@ -81,9 +81,9 @@ func startChromium(t *testing.T, executable, url string) {
 
 // Chromium is both the field peer and the expert, with a Go peer of the opposite role facing each.
 func TestChromiumDecodesItsEchoAndRaisesItsBitrate(t *testing.T) {
-	executable := os.Getenv("GALEWRIGHT_CHROMIUM")
+	executable := os.Getenv("GALEWRIGHT_TEST_CHROMIUM")
 	if executable == "" {
-		t.Skip("GALEWRIGHT_CHROMIUM does not name a Chromium executable")
+		t.Skip("GALEWRIGHT_TEST_CHROMIUM does not name a Chromium executable")
 	}
 	routes := http.NewServeMux()
 	routes.Handle("/", http.FileServer(http.Dir("testdata")))
