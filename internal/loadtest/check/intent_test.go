@@ -27,6 +27,12 @@ func TestSettings(t *testing.T) {
 	runCases(t, 7, []historyCase{
 		{"other peer bound after 30 s", "", func(b *builder) { muteField(b, 40) }},
 		{"other peer bound late", "expert#1 does not show the mute", func(b *builder) { muteField(b, 41) }},
+		{"other peer has left", "", func(b *builder) {
+			b.AddAction(9, expert, scenario.Leave, 0)
+			b.AddStatus(9, expert, wire.Status_ENDED, 1)
+			muteField(b, 99)
+			b.AddStatus(11, field, wire.Status_ENDED, 1)
+		}},
 		{"disconnected time does not count", "", func(b *builder) {
 			muteField(b, 60)
 			b.SetConnections([2]float64{0, 20}, [2]float64{40, 100})

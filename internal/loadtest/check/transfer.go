@@ -143,9 +143,12 @@ func (c *checker) checkEndsWithSession(file *analysis.File) {
 }
 
 // findUnconfirmedLeaveTimes returns when an instance's user has left and the instance has
-// not yet received the session's end. A transfer may still complete during that time.
+// not yet received the session's end. A transfer may still complete during that time,
+// which ends at the latest when the leave must bind the other peer.
 func (c *checker) findUnconfirmedLeaveTimes(instance int) analysis.Times {
-	left := c.FindChoiceTimes(c.Roles[instance], scenario.Leave, "", 0)
+	role := c.Roles[instance]
+	overdue, _ := c.findBindingTimes(choice{user: role, set: scenario.Leave}, role.Other())
+	left := c.FindChoiceTimes(role, scenario.Leave, "", 0).Subtract(overdue)
 	for _, message := range c.Signaling {
 		if message.Instance == instance && message.Received.GetUpdate().GetEndReason() != wire.Reason_NO_REASON {
 			return left.Clip(-clock.Never, message.At)

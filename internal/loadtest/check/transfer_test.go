@@ -131,6 +131,12 @@ func TestTransferEnds(t *testing.T) {
 			b.AddAction(20, field, scenario.Leave, 0)
 			b.AddStatus(20, field, wire.Status_ENDED, 1)
 		}},
+		{"unfinished although a leave could be confirmed", "in an ended session", func(b *builder) {
+			saveHalf(b)
+			b.AddAction(20, field, scenario.Leave, 0)
+			b.AddStatus(20, field, wire.Status_ENDED, 1)
+			b.AddStatus(21, expert, wire.Status_CONNECTING, 1)
+		}},
 		{"unfinished after a confirmed leave", "in an ended session", func(b *builder) {
 			saveHalf(b)
 			b.AddEvent(20, expert, history.Stopped, 0)
