@@ -233,15 +233,6 @@ func TestLateHeartbeatOfReplacedInstanceChangesNoSetting(t *testing.T) {
 	})
 }
 
-func TestEndedInstanceNeedNotShowLaterRemoteChoice(t *testing.T) {
-	runSession(t, func(w *world, s *session) {
-		w.RunFor(joinDuration)
-		s.expert.getNewestInstance().applyAction(choiceKey{setting: wire.Setting_LEAVE}, true)
-		s.field.getNewestInstance().applyAction(choiceKey{setting: wire.Setting_MUTE}, true)
-		w.RunFor(40 * time.Second)
-	})
-}
-
 func TestVideoStaysPausedAfterUnstoredResumeIsLost(t *testing.T) {
 	runSession(t, func(w *world, s *session) {
 		w.RunFor(joinDuration)

@@ -14,8 +14,12 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// satelliteRoundTrip is the most delay beyond the links' own that may count as distance.
-const satelliteRoundTrip = 600 * time.Millisecond
+// Of a queue that a route has always had, the part above minExcusedQueue extends the limit of a
+// fresh frame, by at most maxExcusedDelay. A stricter peer could never be healthy on a satellite link.
+const (
+	minExcusedQueue = 400 * time.Millisecond
+	maxExcusedDelay = 550 * time.Millisecond
+)
 
 // sessionConfig holds the choices that are fixed for one session.
 type sessionConfig struct {
@@ -115,13 +119,13 @@ func (s *session) excludeEarlierDisks(operations []history.StoreOperation) []his
 }
 
 // recordRoundTrip records the RTT by which the checker judges a frame from path id. A
-// delay that every datagram of a route has had counts as distance: no peer can tell the two apart.
+// delay that every datagram of a route has had may count as distance: no peer can tell the two apart.
 func (s *session) recordRoundTrip(receiver *instance, id wire.PathID) {
 	p := s.paths[slices.IndexFunc(s.paths, func(p *path) bool { return p.instance == receiver && p.config.Id == uint32(id) })]
 	base := s.roundTrips[0].RTT
 	// The checker allows half the RTT, and the whole excess may lie in the frame's direction.
 	getExcess := func(end *path) time.Duration { return max(0, cmp.Or(end.minDelay, time.Hour)-base/2) }
-	roundTrip := base + 2*min(getExcess(p)+getExcess(p.remote), satelliteRoundTrip)
+	roundTrip := base + 2*min(max(getExcess(p)+getExcess(p.remote)-minExcusedQueue, 0), maxExcusedDelay)
 	if receiver.stopsWallClock && p.probeSentAt < receiver.wokeAt {
 		// Only a later probe can show a peer that all its clocks have stopped.
 		roundTrip += 2 * receiver.sleepDuration
