@@ -87,6 +87,18 @@ func TestWipedMajorityWithBootstrapSetCreatesNoSecondCluster(t *testing.T) {
 	}
 }
 
+// To node 3, an interrupted bootstrap and a wipe look like two wipes after commits that it missed.
+func TestTwoEmptyDisksOfThreeFormNoMajority(t *testing.T) {
+	f := newLoadedFixture(t, 1, 3, 1)
+	f.isolateNodes(3)
+	f.RunFor(time.Second)
+	f.commitToAllShards()
+	wipeNodes(f.Nodes[:2])
+	f.GetLink = nil
+	startNodes(f.Nodes)
+	require.False(t, f.commitWithin(0, blockedTime))
+}
+
 func TestTwoOfFiveDisksWipedAtOnceRecover(t *testing.T) {
 	f := newLoadedFixture(t, 1, 5, 2)
 	wipeNodes(f.Nodes[:2])
