@@ -112,7 +112,6 @@ func (c *connection) attachRelay(first *control.Report) *relay {
 	r.hello, r.connection = first.Hello, c
 	c.applyReportLocked(r, first)
 	c.wakeup.Notify()
-	p.changed.Notify()
 	return r
 }
 
@@ -121,7 +120,6 @@ func (c *connection) detachRelay(r *relay) {
 	defer c.pool.mutex.Unlock()
 	if r.connection == c {
 		r.connection = nil
-		c.pool.changed.Notify()
 	}
 }
 
@@ -130,9 +128,6 @@ func (c *connection) applyReportLocked(r *relay, report *control.Report) {
 		return
 	}
 	now := time.Now()
-	if !r.isAlive(now) || r.draining != report.Draining {
-		c.pool.changed.Notify()
-	}
 	r.load, r.draining, r.reportedAt = report.Load, report.Draining, now
 	r.failures.add(now, report.FailureCount)
 	for shard := range c.syncs {

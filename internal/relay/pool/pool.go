@@ -20,7 +20,6 @@ import (
 
 	"github.com/galewright/galewright/internal/relay/control"
 	"github.com/galewright/galewright/internal/tcp"
-	"github.com/galewright/galewright/internal/wakeup"
 )
 
 var (
@@ -36,9 +35,6 @@ type Config struct {
 	Listener net.Listener
 	// TLS, if not nil, is the server side of mutual TLS. ClientCAs defaults to RootCAs.
 	TLS *tls.Config
-	// OnChange, if not nil, is called when a relay's Alive, Draining or Incarnation
-	// changes. Calls are ordered, come from one goroutine, and may call the pool.
-	OnChange func(Status)
 	// Random makes placement reproducible. The default is randomly seeded.
 	Random *rand.Rand
 	// Logger defaults to discarding.
@@ -50,7 +46,6 @@ type Pool struct {
 	config     Config
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	changed    wakeup.Signal
 
 	// mutex protects the fields below, config.Random, and all mutable fields of
 	// every relay, connection and Shard.
@@ -68,9 +63,9 @@ func New(config Config) *Pool {
 		config.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	p := &Pool{config: config, cancel: cancel, changed: wakeup.NewSignal(), shards: map[uint32]*Shard{}}
+	p := &Pool{config: config, cancel: cancel, shards: map[uint32]*Shard{}}
 	p.goroutines.Go(func() { tcp.Serve(ctx, config.Listener, maxConnections, p.serveConnection) })
-	p.goroutines.Go(func() { p.publishChanges(ctx) })
+	p.goroutines.Go(func() { p.runMaintenance(ctx) })
 	return p
 }
 
@@ -149,34 +144,29 @@ func (p *Pool) findRelayLocked(relayID string) *relay {
 	return nil
 }
 
-// publishChanges calls OnChange until ctx ends. The ticker detects silent relays.
-func (p *Pool) publishChanges(ctx context.Context) {
+// runMaintenance removes expired relays and logs status changes, until ctx ends.
+func (p *Pool) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(control.ReportInterval)
 	defer ticker.Stop()
-	var published map[string]Status
+	var logged map[string]Status
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			p.removeExpiredRelays()
-		case <-p.changed:
 		}
-		current := make(map[string]Status, len(published))
+		p.removeExpiredRelays()
+		current := make(map[string]Status, len(logged))
 		for _, status := range p.ListRelays() {
 			current[status.RelayID] = status
-			previous, known := published[status.RelayID]
-			status.Restarted = known && previous.Incarnation != status.Incarnation
-			if !status.Restarted && previous.Alive == status.Alive && previous.Draining == status.Draining {
-				continue
-			}
-			p.config.Logger.Info("relay status changed", "relay", status.RelayID,
-				"alive", status.Alive, "restarted", status.Restarted, "draining", status.Draining)
-			if p.config.OnChange != nil {
-				p.config.OnChange(status)
+			previous, isKnown := logged[status.RelayID]
+			hasRestarted := isKnown && previous.Incarnation != status.Incarnation
+			if hasRestarted || previous.Alive != status.Alive || previous.Draining != status.Draining {
+				p.config.Logger.Info("relay status changed", "relay", status.RelayID,
+					"alive", status.Alive, "restarted", hasRestarted, "draining", status.Draining)
 			}
 		}
-		published = current
+		logged = current
 	}
 }
 

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
@@ -24,13 +24,12 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 type node struct {
 	pool    *pool.Pool
 	address string
-	changes chan pool.Status
 }
 
 func startNode(t *testing.T, tlsConfig *tls.Config) *node {
 	listener := testsupport.Listen(t, "127.0.0.1:0")
-	n := &node{address: listener.Addr().String(), changes: make(chan pool.Status, 100)}
-	n.pool = pool.New(pool.Config{Listener: listener, TLS: tlsConfig, OnChange: func(status pool.Status) { n.changes <- status }})
+	n := &node{address: listener.Addr().String()}
+	n.pool = pool.New(pool.Config{Listener: listener, TLS: tlsConfig})
 	t.Cleanup(n.pool.Close)
 	return n
 }
@@ -39,29 +38,21 @@ func (n *node) addToConfig(config *relay.Config) {
 	config.SignalingAddresses = append(config.SignalingAddresses, n.address)
 }
 
-func (n *node) waitForChange(t *testing.T, description string, matches func(pool.Status) bool) {
+func (n *node) waitForStatus(t *testing.T, description string, matches func(pool.Status) bool) {
 	t.Helper()
-	for timeout := time.After(testsupport.Timeout); ; {
-		select {
-		case status := <-n.changes:
-			if matches(status) {
-				return
-			}
-		case <-timeout:
-			t.Fatalf("OnChange did not report that the relay is %s", description)
-		}
-	}
+	testsupport.WaitUntil(t, "the relay is "+description, func() bool { return slices.ContainsFunc(n.pool.ListRelays(), matches) })
 }
 
 func TestRestartAndDeathAreReported(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, nil)
 	r := relaytest.Start(t, n.addToConfig)
-	n.waitForChange(t, "alive", func(s pool.Status) bool { return s.Alive && !s.Restarted })
+	n.waitForStatus(t, "alive", func(s pool.Status) bool { return s.Alive })
+	firstIncarnation := n.pool.ListRelays()[0].Incarnation
 	r.Restart(t)
-	n.waitForChange(t, "restarted", func(s pool.Status) bool { return s.Alive && s.Restarted })
+	n.waitForStatus(t, "restarted", func(s pool.Status) bool { return s.Alive && s.Incarnation != firstIncarnation })
 	r.Server.Close()
-	n.waitForChange(t, "dead", func(s pool.Status) bool { return !s.Alive })
+	n.waitForStatus(t, "dead", func(s pool.Status) bool { return !s.Alive })
 	_, err := n.pool.Place(pool.Request{})
 	require.ErrorIs(t, err, pool.ErrNoCapacity)
 	require.ErrorIs(t, n.pool.SetDraining(r.Config.ID, true), pool.ErrRelayUnavailable)
@@ -93,13 +84,13 @@ func TestDrainReachesAllNodesAndEndsWithLastPath(t *testing.T) {
 	path := r.Reserve()
 	testsupport.WaitUntil(t, "the path is reserved", func() bool { return r.Server.GetStats().PathCount == 1 })
 	require.NoError(t, r.Pool.SetDraining(r.Config.ID, true))
-	n.waitForChange(t, "draining", func(s pool.Status) bool { return s.Draining })
+	n.waitForStatus(t, "draining", func(s pool.Status) bool { return s.Draining })
 	require.NoError(t, r.Pool.SetDraining(r.Config.ID, false))
-	n.waitForChange(t, "not draining", func(s pool.Status) bool { return !s.Draining })
+	n.waitForStatus(t, "not draining", func(s pool.Status) bool { return !s.Draining })
 
 	drained := make(chan error, 1)
 	go func() { drained <- r.Server.Drain(t.Context()) }()
-	n.waitForChange(t, "draining", func(s pool.Status) bool { return s.Draining })
+	n.waitForStatus(t, "draining", func(s pool.Status) bool { return s.Draining })
 	require.Empty(t, drained)
 	r.Release(path)
 	require.NoError(t, <-drained)
@@ -131,16 +122,16 @@ func TestMutualTLSAndInvalidHello(t *testing.T) {
 	})
 	require.NoError(t, err)
 	t.Cleanup(server.Close)
-	n.waitForChange(t, "alive", func(s pool.Status) bool { return s.Alive })
+	n.waitForStatus(t, "alive", func(s pool.Status) bool { return s.Alive })
 }
 
 func TestSignalingAddressesChangeWithoutRestart(t *testing.T) {
 	t.Parallel()
 	removed, added := startNode(t, nil), startNode(t, nil)
 	r := relaytest.Start(t, removed.addToConfig)
-	removed.waitForChange(t, "alive", func(s pool.Status) bool { return s.Alive })
+	removed.waitForStatus(t, "alive", func(s pool.Status) bool { return s.Alive })
 	r.Server.SetSignalingAddresses([]string{r.Config.SignalingAddresses[0], added.address})
-	removed.waitForChange(t, "dead", func(s pool.Status) bool { return !s.Alive })
-	added.waitForChange(t, "alive", func(s pool.Status) bool { return s.Alive })
+	removed.waitForStatus(t, "dead", func(s pool.Status) bool { return !s.Alive })
+	added.waitForStatus(t, "alive", func(s pool.Status) bool { return s.Alive })
 	testsupport.WaitUntil(t, "two nodes are connected", func() bool { return r.Server.GetStats().ControlConnections == 2 })
 }

@@ -39,8 +39,6 @@ type Status struct {
 	Alive bool
 	// ReportAge is the time since the relay's last report arrived.
 	ReportAge time.Duration
-	// Restarted is true only in the OnChange call that reports a new Incarnation.
-	Restarted bool
 	// Draining asks shard leaders to move their sessions off the relay.
 	Draining bool
 	// Suspect is true while sessions fail on this relay more than on the others.
