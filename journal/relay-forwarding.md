@@ -26,8 +26,7 @@ guest: loopback, one core, 1,000 allocations, 1,200 bytes. Runs still differ by 
   and 400 µs put the p99 at 1.1 ms (busy).
 - Delivery in memory between two allocations was there from the start, because an advertised address behind a NAT needs
   it. A pair costs what one hop costs (239k against 213k packets/s), where coturn halves.
-- Not built: GRO, whose gain in the spike was within noise for separate writes, and shared relay ports, which gained
-  nothing there and break peer-reflexive discovery.
+- Not built: shared relay ports, which gained nothing in the spike and break peer-reflexive discovery.
 
 ## The product's own traffic
 
@@ -53,13 +52,39 @@ because peers pace their frames. coturn cannot run this case, since it takes no 
 5. A wrong guess: that the generator's late reads left cold buffers for the server's CPU to free. Reading within a few
    milliseconds changed nothing (1.63x).
 
+## Further attempts at 2x for bursts
+
+Each was prototyped and run in random order, with four benchmarks side by side on the idle machine. Cells are means and
+standard errors. Overload is at 320,000 packets/s offered, 32 samples; capacity has 12 samples per size.
+
+| Change | Overload (k packets/CPU s) | Capacity, 200 B (k packets/s) | 1,200 B |
+|---|---|---|---|
+| coturn | 113 ± 2 | 116 ± 3 | 117 ± 4 |
+| None | 221 ± 4 | | |
+| **DF bit cleared** (kept, for RFC 8656; included in our other capacity cells) | 225 ± 3 | 231 ± 9 | 228 ± 6 |
+| A: 128 sockets per round, so that the listener is read more often | 230 ± 3 | 244 ± 7 | 213 ± 6 |
+| B: one iovec per GSO message, and one clock read per packet | 228 ± 3 | | |
+| C: epoll_wait and nanosleep without the Go scheduler | 223 ± 3 | | |
+| D: sends of all sockets in one io_uring call | 230 ± 3 | | |
+| A + B + C | | 244 ± 9 | 212 ± 9 |
+| A + B + C + D | | 228 ± 4 | 215 ± 7 |
+| 1 ms between rounds, for fewer epoll and receive calls | 226 ± 4 | | |
+| Relayed sockets connected to their peer, which would also break migration | 226 ± 3 | | |
+| UDP GRO | 232 ± 3 | | |
+| io_uring multishot receive with 1,024 provided buffers, in place of epoll | 163 ± 3 | | |
+
+None was kept for speed. Loopback never coalesces separate writes, so GRO's 5% shows the size of the noise, and no other
+change exceeds it by a clear margin. The profile agrees: the time is spent per packet inside the calls, not in entering
+them. Segmenting takes 15%, queueing at the receiver 10%, freeing its buffers 9% and udp_recvmsg 17%. The multishot
+prototype was not profiled or tuned.
+
 ## Distance to the roofline
 
 In a profile of a saturated core with bursts, 84% of the time is inside system calls: 56% sendmmsg and 23% recvmmsg.
 Free user-space code would therefore give 1.18x, and the lookup, permission check and rate limits are about 5% of the
 total. About a third of all the time is loopback's receive processing (segmenting, delivering and freeing), which a NIC
 does not charge to the sender, so the ratio to coturn may differ on real hardware; that is not measured. Bursts reach
-1.8-1.9x coturn against a target of 2x. Going much further means leaving the socket layer (XDP, reported at 2-3x), which
+1.9-2.0x coturn against a target of 2x. Going much further means leaving the socket layer (XDP, reported at 2-3x), which
 needs privileges.
 
 Above the egress limit, queued packets leave through one goroutine. A limit of many Gbit/s that is reached all the time
