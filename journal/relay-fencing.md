@@ -57,6 +57,20 @@ the last second. In the test, 8,004 placements with no report at all land within
 A fixed failure threshold would mark every relay lossy in a regional flap. The test is relative to the median relay
 instead. Each node sees only a twelfth of a relay's sessions, so the relay passes failure counts on to the other nodes.
 
+## Check against the RFC texts
+
+The server was first written without the texts. A later pass over their server rules confirmed the section numbers and
+the four RFC 5769 vectors, and found nine differences that no interoperability test had shown:
+
+- The relay held passwords; it now receives only keys.
+- Teredo and 6to4 addresses were refused as peers, but not as clients.
+- Linux set the DF bit on every IPv4 packet, so a narrower link dropped packets until path MTU discovery had worked.
+- A client's ChannelData was dropped once the permission had expired, although the channel was still bound.
+- Unknown methods got a response, known but unexpected attributes got 420, and responses had no SOFTWARE.
+- Indications' transaction IDs did not come from `crypto/rand`, and ports below 1024 could be configured.
+
+The differences that remain are in [docs/relay.md](../docs/relay.md).
+
 ## Other clients
 
 - pion's stream reader waits for 9 bytes, so it stalls on a ChannelData message with up to 4 payload bytes. This first

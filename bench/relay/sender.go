@@ -56,7 +56,7 @@ func newSender(t traffic, endpoints []*endpoint) *sender {
 	return s
 }
 
-// run sends rate packets per second for one trial, visiting the *endpoints in turn.
+// run sends rate packets per second for one trial, visiting the endpoints in turn.
 func (s *sender) run(cpu int, rate float64) error {
 	runtime.LockOSThread() // The thread ends with the goroutine, and its affinity with it.
 	var cpus unix.CPUSet

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/galewright/galewright/internal/relay"
+	"github.com/galewright/galewright/internal/relay/control"
 	"github.com/galewright/galewright/internal/relay/packetio"
 	"github.com/galewright/galewright/internal/relay/pool"
 	"github.com/galewright/galewright/internal/relay/relaytest"
@@ -83,7 +84,8 @@ type server struct {
 }
 
 func (s *server) start(name string) error {
-	probe, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 200, 0, 1)})
+	// Concurrent runs on other CPUs get other addresses, so that their relayed ports cannot collide.
+	probe, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 200, byte(*firstCPU), 1)})
 	if err != nil {
 		return err
 	}
@@ -127,7 +129,7 @@ func (s *server) prepareCoturn() ([]string, error) {
 	return []string{
 		"turnserver", "-n", "--listening-ip", host, "--relay-ip", host, "--listening-port", fmt.Sprint(s.address.Port()),
 		"--relay-threads=" + strconv.Itoa(s.coreCount), "--no-tcp", "--no-tls", "--no-dtls", "--no-cli", "--allow-loopback-peers",
-		"--lt-cred-mech", "--realm", relay.Realm, "--user", relayID + ":" + password, "--no-stdout-log",
+		"--lt-cred-mech", "--realm", control.Realm, "--user", relayID + ":" + password, "--no-stdout-log",
 		"--log-file", filepath.Join(directory, "log"), "--pidfile", filepath.Join(directory, "pid"), "--db", filepath.Join(directory, "db"),
 	}, nil
 }

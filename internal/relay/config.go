@@ -27,6 +27,9 @@ const (
 // workerRate is the egress in bits per second that one core forwards without a backlog.
 const workerRate = 1_000_000_000
 
+// minRelayedPort excludes the well-known ports (RFC 8656 section 7.2).
+const minRelayedPort = 1024
+
 // ErrInvalidConfig is wrapped by every error about a [Config] value.
 var ErrInvalidConfig = errors.New("relay: invalid configuration")
 
@@ -138,8 +141,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("%w: no listen address is set", ErrInvalidConfig)
 	case len(c.Addresses) > 2 || len(c.Addresses) == 2 && c.Addresses[0].Advertised.Is4() == c.Addresses[1].Advertised.Is4():
 		return fmt.Errorf("%w: more than one listen address of a family is set", ErrInvalidConfig)
-	case c.MinPort > c.MaxPort || c.MinPort == 0 && c.MaxPort != 0:
-		return fmt.Errorf("%w: port range %d-%d is empty or includes port 0", ErrInvalidConfig, c.MinPort, c.MaxPort)
+	case c.MinPort > c.MaxPort || c.MinPort < minRelayedPort && c.MaxPort != 0:
+		return fmt.Errorf("%w: port range %d-%d is empty or starts below %d", ErrInvalidConfig, c.MinPort, c.MaxPort, minRelayedPort)
 	case c.EgressLimit < 0 || c.MaxPathRate < 0 || c.MaxAllocations < 0 || c.UnauthenticatedRate < 0:
 		return fmt.Errorf("%w: egress limit %d, maximum path rate %d, maximum allocations %d and unauthenticated rate %d must be positive",
 			ErrInvalidConfig, c.EgressLimit, c.MaxPathRate, c.MaxAllocations, c.UnauthenticatedRate)

@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -48,7 +49,7 @@ func (s *Server) handleClientMessage(writer packetio.Writer, client endpoint, pa
 	}
 	isValid := withDecodedMessage(packet, func(message *stun.Message) {
 		switch {
-		case message.Type.Class == stun.ClassRequest:
+		case message.Type.Class == stun.ClassRequest && slices.Contains(requestMethods, message.Type.Method):
 			s.handleRequest(writer, &request{message: message, client: client, now: now})
 		case message.Type == stun.NewType(stun.MethodSend, stun.ClassIndication):
 			s.handleSendIndication(writer, now, client, message)

@@ -11,7 +11,7 @@ import (
 	"github.com/galewright/galewright/internal/relay/turnwire"
 )
 
-// Bounds of an allocation's lifetime, from RFC 8656 section 7.2. An allocation
+// Bounds of an allocation's lifetime, from RFC 8656 sections 6 and 7.2. An allocation
 // usually ends earlier, with its path.
 const (
 	defaultLifetime = 10 * time.Minute
@@ -23,13 +23,13 @@ func (s *Server) runMethodLocked(r *request) stun.ErrorCode {
 	a := s.byClient.get(r.client.getFiveTuple())
 	method := r.message.Type.Method
 	switch {
+	case isTunneled(r.client.address.Addr()):
+		return stun.CodeForbidden
 	case slices.Contains(r.path.retired, r.message.TransactionID):
 		// For a repeated deletion, 437 means success (RFC 8656 section 8.3).
 		return stun.CodeAllocMismatch
 	case method == stun.MethodAllocate:
 		return s.handleAllocateLocked(r, a)
-	case method != stun.MethodRefresh && method != stun.MethodCreatePermission && method != stun.MethodChannelBind:
-		return stun.CodeBadRequest
 	case a == nil:
 		return stun.CodeAllocMismatch
 	case a.path != r.path:

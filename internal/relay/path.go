@@ -49,7 +49,7 @@ type pathOwner struct{ server *Server }
 func (o pathOwner) SetPath(settings *control.Path) {
 	p := o.server.paths[settings.Username]
 	if p == nil {
-		p = &path{key: stun.NewLongTermIntegrity(settings.Username, Realm, settings.Password)}
+		p = &path{key: settings.Key}
 		o.server.paths[settings.Username] = p
 	}
 	p.settings.Store(settings)

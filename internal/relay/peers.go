@@ -40,13 +40,14 @@ type peerTable struct {
 	bindings    []channelBinding
 }
 
-// findPeer returns the permitted peer to which channel is bound.
+// findPeer returns the peer to which channel is bound. ChannelData from the client
+// needs no permission (RFC 8656 section 12.6).
 func (t *peerTable) findPeer(now time.Duration, channel turnwire.Channel) (netip.AddrPort, bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, binding := range t.bindings {
 		if binding.channel == channel {
-			return binding.peer, now < binding.expiresAt && now < t.getExpiryLocked(binding.peer.Addr())
+			return binding.peer, now < binding.expiresAt
 		}
 	}
 	return netip.AddrPort{}, false

@@ -17,9 +17,9 @@ var (
 		netip.MustParsePrefix("192.0.0.0/24"),  // protocol assignments
 		netip.MustParsePrefix("198.18.0.0/15"), // benchmarking
 		netip.MustParsePrefix("240.0.0.0/4"),
-		netip.MustParsePrefix("2001::/32"), // Teredo (RFC 8656 section 21.4)
-		netip.MustParsePrefix("2002::/16"), // 6to4
 	}
+	// tunnelNetworks are Teredo and 6to4.
+	tunnelNetworks = []netip.Prefix{netip.MustParsePrefix("2001::/32"), netip.MustParsePrefix("2002::/16")}
 	// localNetworks reach the relay's own host or link, or many hosts at once.
 	localNetworks = []netip.Prefix{
 		netip.MustParsePrefix("0.0.0.0/8"),
@@ -42,10 +42,13 @@ func containsAddress(networks []netip.Prefix, address netip.Addr) bool {
 	return slices.ContainsFunc(networks, func(network netip.Prefix) bool { return network.Contains(address) })
 }
 
+// isTunneled reports whether RFC 8656 section 21.4 forbids address as a client or peer.
+func isTunneled(address netip.Addr) bool { return containsAddress(tunnelNetworks, address) }
+
 // isPublicUnicast reports whether address can belong to one host on the Internet.
 func isPublicUnicast(address netip.Addr) bool {
 	return address.IsGlobalUnicast() && !address.IsPrivate() && !containsAddress(specialNetworks, address) &&
-		(address.Is4() || globalIPv6.Contains(address))
+		(address.Is4() || globalIPv6.Contains(address) && !isTunneled(address))
 }
 
 func (s *Server) isTrusted(address netip.Addr) bool {

@@ -43,6 +43,7 @@ func TestAllocateErrors(t *testing.T) {
 			c := newClient(t, r, r.Reserve())
 			response := c.requireCode(test.expected, stun.MethodAllocate, test.attributes...)
 			require.NoError(t, response.Check(c.GetKey(), stun.Fingerprint))
+			require.True(t, response.Contains(stun.AttrSoftware))
 			require.Zero(t, r.Server.GetStats().AllocationCount)
 		})
 	}
@@ -96,7 +97,40 @@ func TestRequestsWithoutAllocationGet437(t *testing.T) {
 	for _, method := range []stun.Method{stun.MethodRefresh, stun.MethodCreatePermission, stun.MethodChannelBind} {
 		c.requireCode(437, method)
 	}
-	c.requireCode(400, stun.MethodConnect)
+}
+
+func TestUnsupportedMethodsGetNoResponse(t *testing.T) {
+	t.Parallel()
+	r := relaytest.Start(t)
+	c := newClient(t, r, r.Reserve())
+	c.write(c.BuildRequest(stun.MethodConnect).Raw)
+	c.write(c.BuildRequest(stun.MethodSend).Raw)
+	c.requireCode(codeSuccess, stun.MethodBinding)
+}
+
+func TestUnexpectedAndUnauthenticatedAttributesAreIgnored(t *testing.T) {
+	t.Parallel()
+	r := relaytest.Start(t)
+	c := newClient(t, r, r.Reserve())
+	unexpected := turnwire.Address{Type: stun.AttrXORRelayedAddress, Value: c.allocate()}
+	c.requireResponse(codeSuccess, stun.MustBuild(stun.TransactionID, stun.NewType(stun.MethodRefresh, stun.ClassRequest),
+		stun.NewUsername(c.Username), c.Realm, c.Nonce, c.GetKey(), relaytest.EncodeLifetime(0)))
+	c.requireCode(codeSuccess, stun.MethodRefresh, unexpected)
+}
+
+func TestEmptyAndPaddedPayloadsAreForwarded(t *testing.T) {
+	t.Parallel()
+	r := relaytest.Start(t)
+	c := newClient(t, r, r.Reserve())
+	peer, relayed := c.connectPeer()
+	c.sendChannelData("")
+	requirePacket(t, peer, "")
+	c.sendIndication(getAddress(peer), "")
+	requirePacket(t, peer, "")
+	c.write(turnwire.AppendFrame(nil, turnwire.AppendChannelData(nil, testChannel, []byte("frame"))))
+	requirePacket(t, peer, "frame")
+	sendPacket(t, peer, relayed, "")
+	c.requireChannelData("")
 }
 
 func TestPermissionAndChannelErrors(t *testing.T) {
@@ -141,10 +175,8 @@ func TestLifetimesExpire(t *testing.T) {
 	}
 
 	advanceFiveMinutes()
-	c.sendChannelData("permission expired")
 	sendPacket(t, peer, relayed, "permission expired")
-	waitForStats(t, r, "both packets are dropped", func(s relay.Stats) bool { return s.DroppedNotPermitted == 2 })
-	c.requireCode(codeSuccess, stun.MethodCreatePermission, relaytest.EncodePeer(getAddress(peer)))
+	waitForStats(t, r, "the packet is dropped", func(s relay.Stats) bool { return s.DroppedNotPermitted == 1 })
 	c.sendChannelData("channel is still bound")
 	requirePacket(t, peer, "channel is still bound")
 
@@ -203,15 +235,16 @@ func TestBothPeersOnOneRelayBehindNAT(t *testing.T) {
 func FuzzAuthenticatedRequest(f *testing.F) {
 	r := relaytest.Start(f)
 	c := newClient(f, r, r.Reserve())
-	for _, method := range []stun.Method{stun.MethodAllocate, stun.MethodRefresh, stun.MethodCreatePermission, stun.MethodChannelBind} {
-		f.Add(uint8(method), uint16(stun.AttrXORPeerAddress), []byte{0, 1, 2, 3, 4, 5, 6, 7})
-		f.Add(uint8(method), uint16(stun.AttrLifetime), []byte{0, 0, 0, 1})
+	methods := []stun.Method{stun.MethodBinding, stun.MethodAllocate, stun.MethodRefresh, stun.MethodCreatePermission, stun.MethodChannelBind}
+	for methodIndex := range methods {
+		f.Add(uint8(methodIndex), uint16(stun.AttrXORPeerAddress), []byte{0, 1, 2, 3, 4, 5, 6, 7})
+		f.Add(uint8(methodIndex), uint16(stun.AttrLifetime), []byte{0, 0, 0, 1})
 	}
-	f.Fuzz(func(t *testing.T, method uint8, attributeType uint16, value []byte) {
+	f.Fuzz(func(t *testing.T, methodIndex uint8, attributeType uint16, value []byte) {
 		if len(value) > 1000 || stun.AttrType(attributeType) == stun.AttrFingerprint {
 			t.Skip()
 		}
-		request := c.BuildRequest(stun.Method(method), stun.RawAttribute{Type: stun.AttrType(attributeType), Value: value},
+		request := c.BuildRequest(methods[int(methodIndex)%len(methods)], stun.RawAttribute{Type: stun.AttrType(attributeType), Value: value},
 			relaytest.UDPTransport, relaytest.EncodeChannel(testChannel))
 		response, err := c.Exchange(request)
 		require.NoError(t, err)

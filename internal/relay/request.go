@@ -7,12 +7,13 @@ import (
 
 	"github.com/pion/stun/v4"
 
+	"github.com/galewright/galewright/internal/relay/control"
 	"github.com/galewright/galewright/internal/relay/packetio"
 	"github.com/galewright/galewright/internal/relay/turnwire"
 )
 
-// Realm is the realm of all TURN credentials.
-const Realm = "galewright"
+// softwareName is the value of SOFTWARE. It omits the version (RFC 8656 section 21.1.6).
+const softwareName = "Galewright"
 
 // Outcomes of a request besides STUN's error codes.
 const (
@@ -30,12 +31,19 @@ const (
 )
 
 // knownAttributes are the comprehension-required attributes that the relay
-// implements or, in a Binding request, ignores. DONT-FRAGMENT is absent on purpose:
+// implements, or ignores where they are unexpected. DONT-FRAGMENT is absent on purpose:
 // RFC 8656 section 7.2 has a server that does not support it answer 420.
 var knownAttributes = []stun.AttrType{
 	stun.AttrUsername, stun.AttrMessageIntegrity, stun.AttrRealm, stun.AttrNonce, stun.AttrChannelNumber,
 	stun.AttrLifetime, stun.AttrXORPeerAddress, stun.AttrData, stun.AttrRequestedAddressFamily, stun.AttrEvenPort,
 	stun.AttrRequestedTransport, stun.AttrReservationToken, stun.AttrPriority, stun.AttrUseCandidate,
+	stun.AttrMappedAddress, stun.AttrXORMappedAddress, stun.AttrXORRelayedAddress, stun.AttrErrorCode,
+	stun.AttrUnknownAttributes,
+}
+
+// requestMethods get a response. Other requests are discarded (RFC 8489 section 6.3).
+var requestMethods = []stun.Method{
+	stun.MethodBinding, stun.MethodAllocate, stun.MethodRefresh, stun.MethodCreatePermission, stun.MethodChannelBind,
 }
 
 // request is one STUN request while it is being handled.
@@ -159,9 +167,9 @@ func (s *Server) sendResponse(writer packetio.Writer, r *request, code stun.Erro
 		r.addToResponse(code)
 	}
 	if code == stun.CodeUnauthorized || code == stun.CodeStaleNonce {
-		r.addToResponse(stun.Realm(Realm), s.nonces.issue(r.now, r.client.address))
+		r.addToResponse(stun.Realm(control.Realm), s.nonces.issue(r.now, r.client.address))
 	} else if r.path != nil {
-		r.addToResponse(r.path.key)
+		r.addToResponse(stun.Software(softwareName), r.path.key)
 	}
 	if r.message.Contains(stun.AttrFingerprint) {
 		r.addToResponse(stun.Fingerprint)

@@ -25,6 +25,9 @@ import (
 	"github.com/galewright/galewright/internal/tcp"
 )
 
+// drainPollInterval is the longest that a drained relay delays its exit.
+const drainPollInterval = 100 * time.Millisecond
+
 // Server is one running relay.
 type Server struct {
 	config      Config
@@ -145,7 +148,7 @@ func (s *Server) Drain(ctx context.Context) error {
 	s.mutex.Lock()
 	s.setDrainingLocked(true)
 	s.mutex.Unlock()
-	ticker := time.NewTicker(control.ReportInterval / 5)
+	ticker := time.NewTicker(drainPollInterval)
 	defer ticker.Stop()
 	for s.GetStats().PathCount > 0 {
 		select {

@@ -6,10 +6,9 @@ package control
 
 import (
 	fmt "fmt"
+	protobuf_go_lite "github.com/aperturerobotics/protobuf-go-lite"
 	io "io"
 	slices "slices"
-
-	protobuf_go_lite "github.com/aperturerobotics/protobuf-go-lite"
 )
 
 // Report is what a relay sends to a signaling node, once per ReportInterval.
@@ -322,8 +321,9 @@ type Path struct {
 	unknownFields []byte
 	Id            uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Username      string `protobuf:"bytes,2,opt,name=username,proto3" json:"username,omitempty"`
-	Password      string `protobuf:"bytes,3,opt,name=password,proto3" json:"password,omitempty"`
-	Standby       bool   `protobuf:"varint,4,opt,name=standby,proto3" json:"standby,omitempty"`
+	// The long-term key. A relay never holds the password (RFC 8656 section 6).
+	Key     []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Standby bool   `protobuf:"varint,4,opt,name=standby,proto3" json:"standby,omitempty"`
 	// Bits per second; 0 selects the relay's max_path_rate.
 	RateCap     int64  `protobuf:"varint,5,opt,name=rate_cap,json=rateCap,proto3" json:"rateCap,omitempty"`
 	IceUfrag    string `protobuf:"bytes,6,opt,name=ice_ufrag,json=iceUfrag,proto3" json:"iceUfrag,omitempty"`
@@ -350,11 +350,11 @@ func (x *Path) GetUsername() string {
 	return ""
 }
 
-func (x *Path) GetPassword() string {
+func (x *Path) GetKey() []byte {
 	if x != nil {
-		return x.Password
+		return x.Key
 	}
-	return ""
+	return nil
 }
 
 func (x *Path) GetStandby() bool {
@@ -511,11 +511,11 @@ func (m *Path) CloneVT() *Path {
 	r := new(Path)
 	r.Id = m.Id
 	r.Username = m.Username
-	r.Password = m.Password
 	r.Standby = m.Standby
 	r.RateCap = m.RateCap
 	r.IceUfrag = m.IceUfrag
 	r.IcePassword = m.IcePassword
+	r.Key = protobuf_go_lite.CloneBytes(m.Key)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -721,7 +721,7 @@ func (this *Path) EqualVT(that *Path) bool {
 	if this.Username != that.Username {
 		return false
 	}
-	if this.Password != that.Password {
+	if !protobuf_go_lite.EqualBytes(this.Key, that.Key) {
 		return false
 	}
 	if this.Standby != that.Standby {
@@ -1167,8 +1167,8 @@ func (m *Path) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if len(m.Password) > 0 {
-		i = protobuf_go_lite.EncodeString(dAtA, i, m.Password)
+	if len(m.Key) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Key)
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -1297,7 +1297,7 @@ func (m *Path) SizeVT() (n int) {
 	_ = l
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Id)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Username)
-	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Password)
+	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Key)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Standby)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.RateCap)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.IceUfrag)
@@ -1915,14 +1915,12 @@ func (m *Path) UnmarshalVT(dAtA []byte) error {
 			m.Username = v
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Password", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Key", wireType)
 			}
-			var v string
-			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			m.Key, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.Key, dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
-			m.Password = v
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Standby", wireType)

@@ -89,12 +89,22 @@ func callWithMessages(systemCall uintptr, descriptor int, messages []messageHead
 	return int(count), 0
 }
 
+// configureFamily keeps an IPv6 socket from receiving IPv4. On an IPv4 socket it clears
+// the DF bit, which Linux sets by default (RFC 8656 section 14).
+func configureFamily(descriptor int, address netip.Addr) error {
+	if address.Is4() {
+		return unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_OMIT)
+	}
+	return unix.SetsockoptInt(descriptor, unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 1)
+}
+
 // bindDescriptor binds descriptor, and returns its address with the port filled in.
 func bindDescriptor(descriptor int, address netip.AddrPort) (netip.AddrPort, error) {
 	var requested unix.Sockaddr = &unix.SockaddrInet6{Addr: address.Addr().As16(), Port: int(address.Port())}
 	if address.Addr().Is4() {
 		requested = &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}
-	} else if err := unix.SetsockoptInt(descriptor, unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 1); err != nil {
+	}
+	if err := configureFamily(descriptor, address.Addr()); err != nil {
 		return address, os.NewSyscallError("setsockopt", err)
 	}
 	if err := unix.Bind(descriptor, requested); err != nil {

@@ -33,3 +33,11 @@ func TestWriterDoesNotAllocate(t *testing.T) {
 		writer.Flush()
 	}))
 }
+
+func TestIPv4SocketsAllowFragmentation(t *testing.T) {
+	for _, registered := range listenAndEcho(t, startEngine(t, Options{WorkerCount: 2})).(*batchSocket).descriptors {
+		mode, err := unix.GetsockoptInt(registered.descriptor, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER)
+		require.NoError(t, err)
+		require.Equal(t, unix.IP_PMTUDISC_OMIT, mode)
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/pion/stun/v4"
+
 	"github.com/galewright/galewright/internal/relay/control"
 )
 
@@ -135,7 +137,7 @@ func (s *Shard) encodeReservationLocked(sessionID, relayID string) *control.Rese
 	for _, path := range reservation.Paths {
 		if path.RelayID == relayID {
 			encoded.Paths = append(encoded.Paths, &control.Path{
-				Id: path.ID, Username: path.Username, Password: path.Password, Standby: path.Standby,
+				Id: path.ID, Username: path.Username, Key: stun.NewLongTermIntegrity(path.Username, control.Realm, path.Password), Standby: path.Standby,
 				RateCap: path.RateCap, IceUfrag: path.ICEUfrag, IcePassword: path.ICEPassword,
 			})
 		}

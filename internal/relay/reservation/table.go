@@ -16,7 +16,7 @@ const LeaseDuration = 30 * time.Second
 
 // Owner holds the resources of reserved paths.
 type Owner interface {
-	// SetPath adds a path or updates its settings. Its password never changes.
+	// SetPath adds a path or updates its settings. Its key never changes.
 	SetPath(path *control.Path)
 	// RemovePath closes a path for good.
 	RemovePath(username string)
@@ -146,7 +146,7 @@ func (t *Table) replacePaths(s *session, paths []*control.Path) {
 		}
 	}
 	for _, previous := range s.paths {
-		if next := findPath(accepted, previous.Username); next == nil || next.Password != previous.Password {
+		if next := findPath(accepted, previous.Username); next == nil || !slices.Equal(next.Key, previous.Key) {
 			delete(t.sessionsByUsername, previous.Username)
 			t.owner.RemovePath(previous.Username)
 		}

@@ -2,8 +2,8 @@ package turnwire
 
 import (
 	"bufio"
+	"crypto/rand"
 	"encoding/binary"
-	"math/rand/v2"
 	"net/netip"
 
 	"github.com/pion/stun/v4"
@@ -68,8 +68,7 @@ func DecodeMessage(packet []byte, message *stun.Message) error {
 func BuildIndication(message *stun.Message, method stun.Method, peer netip.AddrPort, payload []byte) {
 	message.Reset()
 	message.Type = stun.NewType(method, stun.ClassIndication)
-	binary.BigEndian.PutUint64(message.TransactionID[:], rand.Uint64())
-	binary.BigEndian.PutUint32(message.TransactionID[8:], rand.Uint32())
+	rand.Read(message.TransactionID[:])
 	message.WriteHeader()
 	_ = Address{Type: stun.AttrXORPeerAddress, Value: peer}.AddTo(message) // It cannot fail.
 	message.Add(stun.AttrData, payload)
