@@ -24,6 +24,7 @@ var mutations = []mutation{
 	{"the expert decodes frames of older epochs", 3, []edit{
 		{"internal/engine/authority.go", "e.isAdmitted() && epoch == e.getEpoch()", "e.isAdmitted() && epoch <= e.getEpoch()"},
 		{"internal/engine/video.go", "v.keyframeNeeded = 0, true, true", "v.keyframeNeeded = 0, true, false"},
+		{"client/output_application.go", "uint64(frame.Epoch) != a.epoch.Load()", "uint64(frame.Epoch) > a.epoch.Load()"},
 	}},
 	{"an attempt completes without evidence", 4, []edit{{"internal/engine/recovery.go",
 		"e.completeAttempt(evidencePath)", "e.completeAttempt(cmp.Or(evidencePath, wire.PathID(grant.ActivePath)))"}}},

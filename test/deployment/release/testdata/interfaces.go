@@ -41,6 +41,7 @@ func (adapter) GetIdentity() (string, uint64)                                  {
 func (adapter) LoadState() ([]byte, error)                                     { return nil, nil }
 func (adapter) SaveState([]byte) error                                         { return client.ErrReplaced }
 func (adapter) RemoveFile(client.TransferID) error                             { return nil }
+func (adapter) MarkEnded() error                                               { return nil }
 func (a adapter) OpenFile(client.Epoch, client.TransferID, *client.FileInfo) (client.StoreFile, client.ChunkRanges, error) {
 	return a, nil, nil
 }
