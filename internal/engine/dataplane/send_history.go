@@ -141,7 +141,17 @@ func (h *sendHistory) collectSamples(message *Acknowledgement) {
 	}
 }
 
+// getHoldTime returns how long the receiver delayed the acknowledgement of its newest packet, or 0 if unknown.
+func (m *Acknowledgement) getHoldTime() time.Duration {
+	if len(m.PacketArrivals) == 0 {
+		return 0
+	}
+	return min(convertMicroseconds(m.PacketArrivals[len(m.PacketArrivals)-1]), bandwidth.MaxReportInterval)
+}
+
 func (h *sendHistory) acknowledgeRuns(now time.Duration, path wire.PathID, message *Acknowledgement) {
+	// The last acknowledgement before a stall is held longest, which must not postpone the stall's detection.
+	progressAt := now - message.getHoldTime()
 	end := message.PacketEnd
 	for i, length := range message.RunLengths {
 		start := end - length
@@ -151,7 +161,7 @@ func (h *sendHistory) acknowledgeRuns(now time.Duration, path wire.PathID, messa
 			}
 			for number := max(start, h.packets.start); number < end; number++ {
 				if segment, isSegment := h.resolvePacket(number); isSegment {
-					h.sender.SegmentAcknowledged(now, path, segment)
+					h.sender.SegmentAcknowledged(progressAt, path, segment)
 				}
 			}
 		}

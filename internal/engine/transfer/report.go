@@ -48,8 +48,8 @@ type healthTracker struct {
 	waitingSince time.Duration
 }
 
-func (h *healthTracker) recordProgress(now time.Duration, path wire.PathID, size int) {
-	h.ProgressAt, h.ProgressPath = now, path
+func (h *healthTracker) recordProgress(progressAt time.Duration, path wire.PathID, size int) {
+	h.ProgressAt, h.ProgressPath = max(h.ProgressAt, progressAt), path
 	h.uniqueBytes += uint64(size)
 }
 

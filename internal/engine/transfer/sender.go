@@ -49,11 +49,11 @@ func (s *Sender) TakeSegment() Segment {
 	return Segment{chunk, index}
 }
 
-// SegmentAcknowledged records that the receiver holds segment.
-func (s *Sender) SegmentAcknowledged(now time.Duration, path wire.PathID, segment Segment) {
+// SegmentAcknowledged records that the receiver has held segment since progressAt.
+func (s *Sender) SegmentAcknowledged(progressAt time.Duration, path wire.PathID, segment Segment) {
 	chunk := segment.chunk
 	_, _, size := chunk.layout.locateSegment(segment.index)
-	s.health.recordProgress(now, path, size)
+	s.health.recordProgress(progressAt, path, size)
 	chunk.acknowledged |= 1 << segment.index
 	if chunk.acknowledged == chunk.layout.getFullMask() {
 		s.removeChunks(func(other *outgoingChunk) bool { return other == chunk })
