@@ -43,6 +43,10 @@ func addQueuedRejoin(b *builder, epoch uint64) {
 	pushGrant(b, 50, historytest.NewGrant(epoch, rejoin, open))
 }
 
+func refuseAppliedRequest(b *builder) {
+	b.AddExchange(50, field, historytest.NewBeginRequest(1, recovered, wait), wire.Result_INVALID, historytest.NewGrant(2, wait, open))
+}
+
 func TestLinearizability(t *testing.T) {
 	runCases(t, 3, []historyCase{
 		{"race with one winner", "", func(b *builder) {
@@ -55,6 +59,15 @@ func TestLinearizability(t *testing.T) {
 		}},
 		{"stale reply to the retransmission of an applied request", "", func(b *builder) {
 			b.AddExchange(50, field, historytest.NewBeginRequest(1, recovered, wait), wire.Result_STALE, historytest.NewGrant(2, wait, open))
+		}},
+		{"invalid request that applied", "explains the grant {epoch 2", refuseAppliedRequest},
+		{"invalid retransmission of a replaced instance", "", func(b *builder) {
+			// The builder's instances send no hello, so the first has the ID 0.
+			for id := range uint64(2) {
+				peer := &wire.Peer{Role: wire.Role_FIELD, Instance: &wire.Instance{Id: id}, Generation: id + 1}
+				b.AddReceived(49+2*float64(id), expert, &wire.ServerMessage{Update: &wire.Update{Peers: []*wire.Peer{peer}}})
+			}
+			refuseAppliedRequest(b)
 		}},
 		{"epoch that nobody received", "", func(b *builder) {
 			b.AddRequest(50, field, historytest.NewBeginRequest(1, recovered, wait))

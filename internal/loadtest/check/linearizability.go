@@ -93,14 +93,14 @@ func (c *checker) listRequestOperations() []porcupine.Operation {
 	var operations []porcupine.Operation
 	for _, current := range c.listExchanges() {
 		write := registryCall{request: current.request}
-		switch current.reply.GetReply().GetResult() {
-		case wire.Result_INVALID:
+		switch result := current.reply.GetReply().GetResult(); {
+		case result == wire.Result_INVALID && c.findReplacementTime(current.instance) == clock.Never:
 			continue
-		case wire.Result_APPLIED:
+		case result == wire.Result_APPLIED:
 			write.confirmed = true
 			operations = append(operations, newOperation(write, current.sentAt, current.repliedAt))
 		default:
-			// A STALE reply may answer the retransmission of a request that applied.
+			// STALE, or INVALID to a replaced instance, may answer the retransmission of a request that applied.
 			if latest := min(c.findLatestEffect(current.request), c.findReplacementTime(current.instance)); latest >= current.sentAt {
 				operations = append(operations, newOperation(write, current.sentAt, min(latest, current.repliedAt)))
 			}
