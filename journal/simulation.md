@@ -46,9 +46,11 @@ Each has a regression test that was seen to fail without the fix: number 9 in `e
 | 13 | 1 in 13,000 | A rise of delay on an idle path was never rebased, because that needed a rate below the minimum rate | The minimum rate suffices |
 | 14 | 1 in 13,000 | In the checker: each abandoned join doubled the linearizability search, until it timed out | A request ends when its instance is seen replaced, which is also stricter |
 | 15 | 1 in 43,000 | A first report that was late on the way back counted as a forward queue, and video at its minimum kept the drain from ending | A flat delay that the round trip lacks becomes the base delay |
+| 16 | 1 in 16,000 | A queue that started while the expert slept was hidden by the stopped clock, so attempts recovered on late frames. A short sleep of a sender still slowed its transfers | The system clock counts sleep; see below |
+| 17 | 1 in 48,000 | A late heartbeat of a replaced instance restored a pause that it had neither stored nor committed. The peers then disagreed for good | An announced intent of an older generation is ignored |
 
-The expectation was bugs in the registry's preconditions, the admission tickets and failover. There were none. Five of
-the 15 involve a clock that steps or stops, and three the end of a session.
+The expectation was bugs in the registry's preconditions, the admission tickets and failover. There were none. Six of
+the 17 involve a clock that steps or stops, and three the end of a session.
 
 ## Failures that were the tests'
 
@@ -58,26 +60,44 @@ the 15 involve a clock that steps or stops, and three the end of a session.
 - The checker required a transfer to fail within 10 s of an offline leave. That would be a wrong answer if the transfer
   completes before the leave is committed, so the 10 s now start when the instance receives the session's end.
 - Duplicates of old replies counted as a request loop.
+- The checker required an ended instance to show the other user's later choices, and video to flow after a resume that
+  had returned a storage error and was lost in a restart.
+- The SDK began to discard queued frames of an older epoch, and the simulated driver did not: 1 seed in 400 failed.
 
-Two cases are physically undecidable for a peer, and the simulation allows them: up to 600 ms of a queue that every
-datagram of a path has had counts as distance, and a stopped clock is unknown until the next probe arrives.
+## A clock that stops
+
+If the expert's clock stops for 800 ms while 800 ms of queue builds towards it, every timestamp is the same as with a
+queue in the other direction, where frames are fresh. Fixes 7, 8 and 12 inferred the stop from timestamps, and so could
+not be complete.
+
+| Option | Result |
+|---|---|
+| Count all excess round trip against the frames | Rejected: a queue on the return path alone would stall a fresh picture |
+| Limit the baseline's rise to 1 ms/s | Rejected: after a 500 ms sleep on a satellite link, frames would be stale for minutes |
+| Read `CLOCK_BOOTTIME` every time | Rejected: a system call for each packet, and browsers have no such clock |
+| Watch the wall clock's lead, which `time.Now` returns anyway | Chosen. After a change of 25 ms, Linux reads `CLOCK_BOOTTIME`; other hosts take a forward step as sleep |
+
+The simulated sleep is the same fault as before, but peers now read the time through the real `clock.SleepCounter`. The
+regression tests of fixes 7, 8 and 12 stop the wall clock too. No test suspends a real machine, and no seed steps a
+peer's wall clock.
+
+## Review of the allowances
+
+| Allowance | Finding | Now |
+|---|---|---|
+| A transfer stays open until an offline leave is confirmed | Necessary, but unbounded | At most 30 s of connected time |
+| Up to 600 ms of a queue that a route has always had is distance | Undecidable for a peer, but the freshness limit already absorbs the first 450 ms | Only the part above 400 ms, and at most 550 ms |
+| A stopped clock is excused until the next probe | Avoidable for sleep | No seed has it; only the three scripts that stop all clocks |
+| Replication: no disk is wiped while another node has never been ready | Necessary for progress: the third node cannot tell that from two wipes after commits that it missed. Without the rule, 1,780 more seeds passed | Kept, and stated in the guarantees. `TestTwoEmptyDisksOfThreeFormNoMajority` requires the refusal |
 
 ## Broken builds
 
 The simulation rejects all 18 mutants of `internal/loadtest/mutation`: 13 within the first 10 seeds, and the last, a
 lost update that counts as known, at seed 161.
 
-## Runs and open failures
+## Runs
 
-Over 124,000 distinct seeds ran on successive versions. The last 48,000 (from seed 200,001; 300 hours of virtual time)
-had all 15 fixes, and 9 of them fail. The causes are read from the timelines and not confirmed by a fix.
-
-| Seeds | Failure | Probable cause |
+| Version | Seeds | Failures |
 |---|---|---|
-| 208094, 213112 | An attempt recovers on frames that are just too late | A queue that starts while the expert sleeps is hidden by the stopped clock |
-| 200814, 215555, 227795 | The same, or `healthy` up to 0.25 s too long | A path that opens inside a queue has a baseline error above the margin |
-| 201118, 222722 | A transfer is too slow to finish in 90 s | A short sleep of the sender still looks like a queue |
-| 222973, 241212 | The checker requires a choice to reach the other peer although a user has left | The checker's rule |
-
-A peer clock that keeps running in a sleep should remove the first and third rows. Limiting the baseline's rise to
-1 ms/s was rejected for the second: after a 500 ms sleep on a satellite link, frames would be stale for minutes.
+| Fixes 1 to 15 | 48,000 from 200,001 | 9: four of bug 16, two false alarms, and three of a first round trip measured behind a queue |
+| With the first round trip corrected by earlier probes | 48,000 from 1 | Apart from the simulated decoder's, 4: two of bug 16, bug 17 and a false alarm |
