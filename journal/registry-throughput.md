@@ -39,8 +39,10 @@ map, the instance, the attempt), which suggests cache misses. Allocation-free de
 flat session layout is untried.
 
 Three cheap changes cut a write from eight allocations a replica to five: commands share memory with their entry, an
-archived attempt is encoded in place, and the usual result is boxed once. In three simultaneous runs on an overloaded VM,
-CPU went from 60-73 to 54-66 µs a write. `GOGC=400` gave 48-63 µs for a third more memory, and was not adopted.
+archived attempt is encoded in place, and the usual result is boxed once. Three alternating 6 s runs on eight idle cores
+gave 168, 185 and 178 thousand writes/s before, and 199, 183 and 195 after, with the log's retention also bounded. The
+median gains 10%, but the ranges overlap. On an overloaded VM, `GOGC=400` saved another 8% of CPU for a third more memory,
+and was not adopted.
 
 ## Memory and disk over time
 

@@ -29,6 +29,17 @@ With 40,000 real sessions on 12 machines a node used 0.93 core and 420-550 MB. `
 has that cluster's saves and a quarter of its sockets. It showed 0.45 core when steady, and 0.66 with only 158 recoveries
 a second. The profile is flat: 30% system calls, 10% scheduling, 7% `Apply`, 5% garbage collection.
 
+On an idle 32-core VM, with `maxLocalThreadCount` raised to 4 to match four-core machines:
+
+| Cores per node, median (range) of three runs | Steady | 80 recoveries/s | 470 rejoins/s |
+|---|---|---|---|
+| Before | 0.55 (0.54-0.60) | 0.66 (0.65-0.70) | 1.04 (1.02-1.06) |
+| An urgent message flushes only its own socket's batch (kept) | 0.56 (0.55-0.56) | 0.61 (0.59-0.61) | 0.87 (0.87-0.89) |
+| The same with `GOMAXPROCS=2`, the benchmark's default | 0.47 (0.46-0.48) | | |
+| Before, with a 100 ms tick (not adopted: save p50 rises from 33 to 60 ms) | 0.47 (0.46-0.48) | | |
+
+The steady target is still missed.
+
 Memory with 6,300 TLS sockets is 310 MB: 108 MB of live heap, 54 MB of stacks, and the collector's headroom on both. A
 replica also kept every entry since its previous snapshot, twice the snapshot's size. It now keeps 512 KiB of them. That
 saves an estimated 25 MB of live heap at 40,000 sessions; the benchmark is too short to show it.
