@@ -63,8 +63,7 @@ type Allocator struct {
 	// minVideoRate and maxVideoRate include packet headers.
 	minVideoRate, maxVideoRate float64
 	// recovering is true from the start of the route or of an epoch until a keyframe is sent.
-	recovering   bool
-	filesWaiting bool
+	recovering bool
 	// framesEndAt is when the frames sent so far would have passed a link of the estimated rate.
 	framesEndAt time.Duration
 	frameSentAt time.Duration

@@ -84,6 +84,14 @@ const (
 	minBurstScale = 0.1
 )
 
+// Shares of the steady threshold that a relayed flow may queue above its delay noise.
+// The whole threshold exceeds a relay's queue of 50 ms, which would overflow before
+// any drain. A flow with waiting files has the smaller share, so it yields first.
+const (
+	relayFileShare  = 0.1
+	relayVideoShare = 0.2
+)
+
 // controlState is what a loss test changes, and restores if the loss proves random.
 type controlState struct {
 	rate float64
@@ -113,7 +121,8 @@ type Estimator struct {
 	// threshold. It returns to 0 when the delay falls below half of the threshold.
 	drainStartRate float64
 	// videoIdleAt is when video stops counting as active.
-	videoIdleAt time.Duration
+	videoIdleAt  time.Duration
+	filesWaiting bool
 }
 
 // NewEstimator returns the estimator of a new route, whose probes took at least
@@ -176,7 +185,7 @@ func (e *Estimator) ReportReceived(now time.Duration, report Report) {
 	if !followsOutage {
 		counts := lossCounter{float64(report.PacketCount), float64(report.LostPacketCount)}
 		e.respondToLoss(e.loss.addReport(now, counts, newest.SentAt), deliveryRate)
-		if isRelayed := e.maxRate < unlimitedRate; isRelayed {
+		if e.isRelayed() {
 			e.depthScale = min(max(e.depthScale*e.overflow.addReport(counts, e.delay.queueDelay), minDepthScale), 1)
 		}
 	}
@@ -273,8 +282,20 @@ func (e *Estimator) setRate(rate float64) { e.rate = min(max(rate, minRate), e.m
 // getSlowness returns referenceRate divided by the rate, at most 4.
 func (e *Estimator) getSlowness() float64 { return min(referenceRate/e.rate, 4) }
 
+func (e *Estimator) isRelayed() bool { return e.maxRate < unlimitedRate }
+
+// getThreshold returns the queueing delay that starts a drain.
 func (e *Estimator) getThreshold(now time.Duration) time.Duration {
-	return scaleDuration(e.getSteadyThreshold()+e.getNoiseMargin(now), e.depthScale)
+	steadyThreshold, margin := e.getSteadyThreshold(), e.getNoiseMargin(now)
+	threshold := scaleDuration(steadyThreshold+margin, e.depthScale)
+	if !e.isRelayed() {
+		return threshold
+	}
+	share := relayVideoShare
+	if e.filesWaiting {
+		share = relayFileShare
+	}
+	return min(threshold, scaleDuration(steadyThreshold, share)+margin+visibleNoiseGain*e.delay.noise)
 }
 
 // getSteadyThreshold returns the threshold for a link of constant capacity with a deep queue.

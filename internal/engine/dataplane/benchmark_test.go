@@ -400,16 +400,17 @@ func BenchmarkChange(b *testing.B) {
 
 // measureFullRelay moves 50 sessions within 2 s onto a relay that the video of 50
 // others fills to 80%. Their grants are those of a full relay, and one session in four sends a file.
-func measureFullRelay(s *simulation) metrics {
+// The sessions use accessLinks in turn.
+func measureFullRelay(s *simulation, relayLink linkConfig, accessLinks ...linkConfig) metrics {
 	const duration = time.Minute
-	relay := s.newRoute(linkConfig{capacity: 100 * mbps, queueSize: 625_000})
+	relay := s.newRoute(relayLink)
 	addSessions := func(startRate, maxRate wire.Bitrate) (cameras []*camera) {
 		for index := range 50 {
 			start := s.newSession
 			if index%4 == 0 {
 				start = s.startUpload
 			}
-			access := s.newRoute(leoLink)
+			access := s.newRoute(accessLinks[index%len(accessLinks)])
 			access.up.next = relay.up
 			session := start(access)
 			session.startRate, session.maxRate = startRate, maxRate
@@ -429,13 +430,19 @@ func measureFullRelay(s *simulation) metrics {
 	result := metrics{"%overflow": relay.up.getOverflowPercent(), "%fresh-min": 100}
 	for _, camera := range residents {
 		result["%fresh-min"] = min(result["%fresh-min"], camera.getFreshPercent())
+		result["stalls"] += float64(camera.stallCount)
 		result["video-kbps"] += computeRate(camera.freshSize/len(residents), duration) / 1000
 	}
 	return result
 }
 
 func BenchmarkRelay(b *testing.B) {
-	runSeeds(b, "100M-queue50ms", measureFullRelay)
+	fullRelay := linkConfig{capacity: 100 * mbps, queueSize: 625_000}
+	idleRelay := linkConfig{capacity: 1000 * mbps, queueSize: 6_250_000}
+	mixedLinks := []linkConfig{cellularLink, leoLink, cellularLink, geoLink, cellularLink, leoLink, cellularLink}
+	runSeeds(b, "100M-leo", func(s *simulation) metrics { return measureFullRelay(s, fullRelay, leoLink) })
+	runSeeds(b, "100M-mixed", func(s *simulation) metrics { return measureFullRelay(s, fullRelay, mixedLinks...) })
+	runSeeds(b, "1000M-mixed", func(s *simulation) metrics { return measureFullRelay(s, idleRelay, mixedLinks...) })
 }
 
 // measureSmallFiles sends files of 50 kB at 10 Mbit/s and a round trip of 600 ms.

@@ -16,6 +16,8 @@ const (
 
 type videoTotals struct {
 	capturedCount, freshCount, freshSize int
+	// stallCount counts the intervals between fresh frames that exceed 1 s.
+	stallCount int
 	// delays holds each decoded frame's age, less the one-way delay of the link.
 	delays []time.Duration
 }
@@ -28,6 +30,7 @@ type camera struct {
 	epoch          wire.Epoch
 	number         uint32
 	keyframeNeeded bool
+	freshFrameAt   time.Duration
 	// sceneBitrate is the most that the encoder produces, whatever the plan.
 	sceneBitrate wire.Bitrate
 }
@@ -106,6 +109,10 @@ func (v *videoStream) FrameReceived(frame wire.Frame) {
 	delay := field.getTime() - frame.CapturedAt - field.getLink(v.path).delay
 	camera.delays = append(camera.delays, delay)
 	if delay <= time.Second {
+		if camera.freshCount > 0 && camera.session.now-camera.freshFrameAt > time.Second {
+			camera.stallCount++
+		}
+		camera.freshFrameAt = camera.session.now
 		camera.freshCount++
 		camera.freshSize += frame.ElidedSize
 	}
