@@ -26,7 +26,8 @@ const (
 	// lateFrameWindow is how long a late frame counts as evidence of a full queue.
 	lateFrameWindow = 3 * time.Second
 	// fullSizeLead is how many full-size probes must pass on a spare path while none passes on the preferred one.
-	fullSizeLead = 2
+	// The newest may still be in transit on the preferred path, so it means that two in a row were lost.
+	fullSizeLead = 3
 	// minBackoff and maxBackoff bound the pause after a failed rejoin, which doubles each time.
 	minBackoff, maxBackoff = 2 * time.Second, 30 * time.Second
 )
@@ -63,7 +64,7 @@ func (l *Ladder) ChooseStep(s *Situation) Decision {
 		l.timedSince = s.Now
 		return Decision{}
 	}
-	if s.Stall == wire.Reason_NO_REASON && s.Now-l.stalledAt < sustainTimeout {
+	if l.isAwaitingSustainedEvidence(s) {
 		return Decision{}
 	}
 	lowestStep := l.position
@@ -109,6 +110,16 @@ func (l *Ladder) stepBegan(now time.Duration, grant *wire.Grant) {
 		l.backoff = limit/2 + time.Duration(l.random.Int64N(int64(limit/2)))
 		l.rejoinCount++
 	}
+}
+
+// isAwaitingSustainedEvidence is true while evidence arrives soon after a stall or a join.
+// The field peer always waits: an expert that reports fresh frames can act itself.
+func (l *Ladder) isAwaitingSustainedEvidence(s *Situation) bool {
+	resumedAt := l.stalledAt
+	if s.Grant.GetEvidence() == wire.Evidence_NEW_INSTANCE && s.Grant.Outcome == wire.Outcome_RECOVERED {
+		resumedAt = max(resumedAt, l.timedSince)
+	}
+	return s.Stall == wire.Reason_NO_REASON && (s.Role == wire.Role_FIELD || s.Now-resumedAt < sustainTimeout)
 }
 
 // canStepHelp is false for an unreachable peer, a dead camera and a full queue.

@@ -126,3 +126,28 @@ func TestHandshakeOnSpareIsEvidence(t *testing.T) {
 	require.EqualValues(t, relayID, decision.UsePath)
 	require.Zero(t, elapsed)
 }
+
+func TestSpareDoesNotReplacePathThatDeliversFrames(t *testing.T) {
+	field := newFixture()
+	field.Role, field.Stall = wire.Role_FIELD, wire.Reason_NO_REASON
+	decision, _ := field.awaitDecision(routes{relay: true})
+	require.Zero(t, decision)
+
+	joined := newFixture()
+	joined.Stall = wire.Reason_NO_REASON
+	joined.Grant.Step, joined.Grant.Evidence, joined.Grant.Outcome = wire.Step_REJOIN, wire.Evidence_NEW_INSTANCE, wire.Outcome_RECOVERED
+	_, elapsed := joined.awaitDecision(routes{relay: true})
+	require.Equal(t, 4*time.Second, elapsed)
+}
+
+func TestOneLostFullSizeProbeIsNoEvidence(t *testing.T) {
+	f := newFixture()
+	for index, expected := range []wire.Evidence{wire.Evidence_NO_EVIDENCE, wire.Evidence_NO_EVIDENCE, wire.Evidence_LARGE_PACKETS_LOST} {
+		for _, path := range f.Paths {
+			received := &wire.Probe{SentAtUs: uint64(index + 1), FullSizeCount: uint32(index + 1)}
+			path.ProbeReceived(f.Now, received, path.Id == relayID)
+			path.Record(f.Now)
+		}
+		require.Equal(t, expected, f.policy.ChooseStep(&f.Situation).Evidence)
+	}
+}
