@@ -41,13 +41,11 @@ func TestCheckerCatchesMutations(t *testing.T) {
 		t.Skipf("set %s=1 to build and run %d mutants", enableVariable, len(mutations))
 	}
 	t.Run("unmodified", func(t *testing.T) {
-		t.Parallel()
 		result, output := runScenario(t, nil)
 		require.True(t, result.Passed, output)
 	})
 	for _, current := range mutations {
 		t.Run(current.name, func(t *testing.T) {
-			t.Parallel()
 			result, output := runScenario(t, current.edits)
 			violated := result.Invariants[current.invariant-1]
 			require.NotZero(t, violated.ViolationCount, output)
@@ -86,6 +84,8 @@ func runScenario(t *testing.T, edits []edit) (*report.Report, string) {
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, string(output))
 
+	// Every build precedes every load test, which the compiler would starve.
+	t.Parallel()
 	output, runErr := exec.CommandContext(t.Context(), binaryPath, "loadtest", "testdata/faults.yaml", "--report", reportPath).CombinedOutput()
 	reportFile, err := os.Open(reportPath)
 	if err != nil {
