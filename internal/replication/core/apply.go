@@ -66,6 +66,8 @@ func (r *replica) applyConfChange(entry *raftpb.Entry) error {
 	r.replicas = replicas
 	if l := r.group.leadership; l != nil {
 		l.isChangePending = false
+		// A removed node must learn the configuration while it is still a member.
+		r.group.core.announcementDue = true
 	}
 	return nil
 }
