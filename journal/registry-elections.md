@@ -35,3 +35,33 @@ leader's last message one delay late, and its pre-vote takes another.
 
 With real processes at 40,000 writes/s on eight idle cores, three runs of 72 leader losses by SIGKILL had medians of
 189-192 ms and maxima of 353, 271 and 311 ms.
+
+## Heartbeats of a busy leader
+
+With 40,000 sessions on 12 four-core virtual machines (CPU 70% busy, 2-8% steal), a fault-free minute had 16 election
+timeouts and 17 leadership changes, including the balancer's transfers back to the preferred leader. The logs showed:
+
+- Where both sides were logged, the old leader stepped down 3-14 ms before its successor began, so it was handling
+  messages. That speaks against one long stall, such as a snapshot.
+- A node lost only some of its groups: one kept shard 14 and lost 8 and 20, another lost only the idle topology group.
+  A slow-disk handover moves all of them. One lost TCP segment silences one follower, whose pre-vote the others refuse.
+
+Both fit a defect in the code. A heartbeat was due every fifth tick, and a busy node goroutine drops ticks. At 35 ms per
+tick, heartbeats are 175 ms apart, and only groups with appends keep their followers. The driver made this worse: its
+`select` chose at random among the ticker, the inbox and a completed sync, so one tick could take several iterations.
+
+Heartbeats now follow the driver's clock, and every iteration polls the ticker. Timeouts still count ticks. Leadership
+changes in one virtual minute, on an idle shard whose leader alone ticks late:
+
+| Leader's tick period | 25 ms | 40 ms | 80 ms | 150 ms |
+|---|---|---|---|---|
+| Heartbeat every fifth tick | 0 | 297 | 199 | 7 |
+| Heartbeat by the clock (chosen) | 0 | 0 | 0 | 0 |
+
+The simulated write gap after a leader loss is unchanged: 188 / 202 ms at a 2 ms round trip and 359 / 372 ms at 40 ms,
+which also leaves no room for a longer timeout. The tick period of the cluster run was not recorded, so the cause there
+is an inference, and the ticker poll was not measured by itself. The `leadership changed` log line now includes
+`scheduling_lag_ms`. A leader that alone stalls for 120-170 ms or more at once can still be replaced.
+
+The new heartbeat phase exposed a race: a removed node could leave the member list before the next heartbeat announced
+its last configuration, and then kept its replica. Leaders now announce each configuration when they apply it.

@@ -191,6 +191,12 @@ func (n *Node) runCore() error {
 		if n.processInbox() {
 			return ErrClosed
 		}
+		// The select above picks a ready case at random, so under load it postpones ticks.
+		select {
+		case <-ticker.C:
+			isTick = true
+		default:
+		}
 		if isTick {
 			now := time.Since(start)
 			n.core.Tick(now)

@@ -9,7 +9,9 @@ const TickInterval = 10 * time.Millisecond
 // TickInterval per tick. A pause of the process therefore expires nothing.
 const (
 	// heartbeatInterval separates Raft heartbeats and announcements. All groups
-	// share one phase, so each peer receives one envelope per interval.
+	// share one phase, so each peer receives one envelope per interval. It is
+	// measured on the driver's clock: a busy leader drops ticks, so its running time
+	// advances more slowly than the election timers of its followers.
 	heartbeatInterval = 50 * time.Millisecond
 	// leaderLease is how long a follower refuses votes after hearing its leader.
 	// It ends before any other follower's election timeout, even across sites.

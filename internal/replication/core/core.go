@@ -53,6 +53,10 @@ type Core struct {
 
 	// now is the running time. lastTick is the driver's clock at the latest tick.
 	now, lastTick time.Duration
+	// lastHeartbeat is the driver's clock at the latest heartbeat.
+	lastHeartbeat time.Duration
+	// nextSnapshot is the earliest running time of the next log compaction.
+	nextSnapshot time.Duration
 	// schedulingLag is the decaying maximum delay of a tick.
 	schedulingLag time.Duration
 	// hasRestoredState exempts the next tick, whose delay says nothing about other nodes.
@@ -121,21 +125,26 @@ func describeIdentity(identity *schema.Identity) string {
 }
 
 // Tick advances all timeouts by one [TickInterval]. clock is the driver's
-// monotonic time, which is used only to notice that ticks arrive late.
+// monotonic time, which schedules heartbeats and measures how late ticks arrive.
 func (c *Core) Tick(clock time.Duration) {
 	if c.now > 0 && !c.hasRestoredState {
 		lag := min(clock-c.lastTick-TickInterval, maxSchedulingLag)
 		c.schedulingLag = max(lag, c.schedulingLag-schedulingLagDecay, 0)
 	}
+	followsHeartbeat := c.lastTick == c.lastHeartbeat
 	c.lastTick, c.hasRestoredState = clock, false
 	c.now += TickInterval
 	c.writer.tick()
-	isHeartbeat := c.now%heartbeatInterval == 0
+	isHeartbeat := (clock - c.lastHeartbeat).Round(TickInterval) >= heartbeatInterval
+	if isHeartbeat {
+		c.lastHeartbeat = clock
+	}
 	c.announcementDue = c.announcementDue || isHeartbeat
 	for _, g := range c.groups {
 		g.tick(isHeartbeat)
 	}
-	if c.now%snapshotInterval == TickInterval { // One tick after a heartbeat, so as not to delay it.
+	if followsHeartbeat && c.now >= c.nextSnapshot { // This tick is the furthest from the next heartbeat.
+		c.nextSnapshot = c.now + snapshotInterval
 		c.compactLargestLog()
 	}
 	if c.now%retryInterval == 0 {

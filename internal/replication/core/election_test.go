@@ -85,6 +85,23 @@ func (f *fixture) starveNode(node *simulation.Node, maxPause time.Duration) {
 	f.Schedule(pause+20*time.Millisecond, func() { f.starveNode(node, min(maxPause+10*time.Millisecond, 400*time.Millisecond)) })
 }
 
+// The shard is idle, so only heartbeats reset the election timers of its followers.
+func TestLeaderWithLateTicksKeepsLeadership(t *testing.T) {
+	t.Parallel()
+	for _, tickPeriod := range []time.Duration{25 * time.Millisecond, 40 * time.Millisecond, 80 * time.Millisecond, 150 * time.Millisecond} {
+		t.Run(tickPeriod.String(), func(t *testing.T) {
+			f := newLoadedFixture(t, 1, 5, 1)
+			leader, electionCount := f.FindLeader(0), f.countElections()
+			for end := f.Now() + time.Minute; f.Now() < end; {
+				leader.Pause(tickPeriod)
+				f.RunFor(tickPeriod + time.Microsecond)
+			}
+			f.commitToAllShards()
+			require.Equal(t, electionCount, f.countElections())
+		})
+	}
+}
+
 func TestLeaderBehindOneWayPartitionIsReplaced(t *testing.T) {
 	for name, isBlocked := range map[string]func(from, to core.NodeID) bool{
 		"cannot send":    func(from, _ core.NodeID) bool { return from == 1 },
