@@ -67,7 +67,7 @@ func (e *Engine) buildSignal() *wire.Signal {
 	}
 	s := &e.signals
 	descriptions := e.takeDueDescriptions()
-	replyNeeded := e.isSettled() && (e.recovery.active || e.isSendingPathSuspect() || e.hasOverdueDescription())
+	replyNeeded := e.isSettled() && (e.recovery.active && !e.recovery.sustained || e.isSendingPathSuspect() || e.hasOverdueDescription())
 	presenceDue := (replyNeeded || s.replyDue) && e.isDue(s.sentAt+signalInterval)
 	if !presenceDue && descriptions == nil && s.acknowledgements == nil {
 		return nil

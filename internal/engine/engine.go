@@ -141,6 +141,7 @@ func (e *Engine) Advance(now time.Duration) time.Duration {
 	e.submitIntent()
 	e.publishChanges()
 	e.channel.LinkSuspect = e.paths.sending != nil && e.isSendingPathSuspect()
+	e.channel.MediaFlowing = e.paths.sending != nil && !e.channel.LinkSuspect && e.recovery.sustained
 	e.wakeAt(e.channel.Advance(now, e.buildSignal()))
 	return e.deadline
 }

@@ -115,7 +115,7 @@ func (n *Node) CountLiveSessions(ctx context.Context, shard replication.ShardID)
 // are up to gateway.TickInterval old.
 func (n *Node) GetStats() *Stats {
 	stats := &Stats{Leader: n.leaderStats.Load().CloneVT()}
-	n.callGateway(func() { stats.Gateway = n.gateway.GetStats() })
+	n.gatewayCalls.postAndWait(n.clusterLane, func() { stats.Gateway = n.gateway.GetStats() })
 	return stats
 }
 

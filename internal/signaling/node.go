@@ -25,6 +25,14 @@ import (
 	"github.com/galewright/galewright/internal/signaling/router"
 )
 
+const (
+	// maxQueuedSocketCalls is the peers' input that a reply can have ahead of it: a few
+	// milliseconds of work. Further input waits in the sockets.
+	maxQueuedSocketCalls = 512
+	// maxQueuedClusterCalls holds one reply for each socket of a full node.
+	maxQueuedClusterCalls = gateway.DefaultMaxSocketCount
+)
+
 // Node is one running signaling node. Its methods are safe for concurrent use.
 type Node struct {
 	config      Config
@@ -39,9 +47,10 @@ type Node struct {
 	leader      *leader.Leader
 	leaderStats atomic.Pointer[nodewire.LeaderStats]
 
-	// gatewayMutex protects gateway and its sockets.
-	gatewayMutex sync.Mutex
-	gateway      *gateway.Gateway
+	// gatewayCalls has exclusive access to gateway and its sockets.
+	gatewayCalls            serializer
+	socketLane, clusterLane lane
+	gateway                 *gateway.Gateway
 
 	// ctx ends when the node closes, which aborts every socket.
 	ctx       context.Context
@@ -54,7 +63,7 @@ type Node struct {
 // Start starts a node and returns without waiting for the cluster; see [Node.IsReady].
 func Start(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	n := &Node{config: config}
+	n := &Node{config: config, socketLane: make(lane, maxQueuedSocketCalls), clusterLane: make(lane, maxQueuedClusterCalls)}
 	if err := n.openComponents(); err != nil {
 		for _, listener := range config.listListeners() {
 			if listener != nil {
@@ -118,11 +127,7 @@ func (n *Node) openComponents() (err error) {
 	return nil
 }
 
-func (n *Node) callGateway(call func()) {
-	n.gatewayMutex.Lock()
-	defer n.gatewayMutex.Unlock()
-	call()
-}
+func (n *Node) callGateway(call func()) { n.gatewayCalls.post(n.clusterLane, call) }
 
 // callLeader drops a call that the log refuses. Senders repeat their messages, and another tick follows.
 func (n *Node) callLeader(call func()) { _ = n.replication.Execute(call) }

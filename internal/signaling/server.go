@@ -56,19 +56,19 @@ func (n *Node) serveSocket(conn *socketConn) {
 	stop := context.AfterFunc(n.ctx, conn.abort)
 	defer stop()
 	var socket *gateway.Socket
-	n.callGateway(func() { socket = n.gateway.OpenSocket(conn) })
+	n.gatewayCalls.post(n.socketLane, func() { socket = n.gateway.OpenSocket(conn) })
 	// The library's own limit would close the socket without a protocol error.
 	conn.webSocket.SetReadLimit(-1)
 	for {
 		payload, err := readMessage(conn.webSocket)
 		if err == nil {
-			n.callGateway(func() { socket.HandleMessage(payload) })
+			n.gatewayCalls.post(n.socketLane, func() { socket.HandleMessage(payload) })
 		}
 		if err != nil || len(payload) > wire.MaxClientMessageSize {
 			break
 		}
 	}
-	n.callGateway(socket.Close)
+	n.gatewayCalls.post(n.socketLane, func() { socket.Close() })
 	<-conn.closed
 }
 

@@ -25,7 +25,7 @@ const (
 	// dialInterval is the mean gap between overlapping dials. A fresh SYN finds a
 	// returned link sooner than an old one's retransmission.
 	dialInterval = 600 * time.Millisecond
-	// slowDialInterval applies after fastDialCount dials, which is about a minute.
+	// slowDialInterval applies while media flows, and after fastDialCount dials, which is about a minute.
 	slowDialInterval = 2 * time.Second
 	fastDialCount    = 100
 	// refusedDialDelay is the gap after a dial that failed outright, while other nodes are untried.
@@ -69,6 +69,9 @@ type Channel struct {
 	// LinkSuspect is true while the media paths are silent too. The owner keeps it
 	// current. The channel then does not wait for a TCP retransmission.
 	LinkSuspect bool
+	// MediaFlowing is true while the user sees nothing wrong. The owner keeps it current. The
+	// channel then gives a slow node more time, since reconnecting would add to its load.
+	MediaFlowing bool
 	// KeepSilentSocket waits conventionalPongTimeout for a pong, to measure what replacement gains.
 	KeepSilentSocket bool
 
@@ -85,12 +88,14 @@ type Channel struct {
 	pingSentAt      time.Duration
 	pongPending     bool
 	nodeUnavailable bool
-	// unprovenCount counts the sockets opened since one answered a ping after its hello.
+	// unprovenCount counts the sockets opened since one worked beyond nodeTrialPeriod.
 	unprovenCount int
 
 	dials      []dial
 	dialCount  int
 	nextDialAt time.Duration
+	// dialedWhileFlowing is true if a stall may bring nextDialAt forward.
+	dialedWhileFlowing bool
 	// nextFetchAt is clock.Never unless the token has been refused.
 	nextFetchAt  time.Duration
 	tokenRefusal string
@@ -149,10 +154,14 @@ func (c *Channel) getPongDeadline() time.Duration {
 // getReplacementBackoff grows with each socket that is replaced before it has
 // worked, so that a large update on a slow link gets the time to arrive.
 func (c *Channel) getReplacementBackoff() time.Duration {
-	if c.unprovenCount <= unprovenSocketLimit {
+	switch {
+	case c.MediaFlowing:
+		return 2 * time.Second << min(c.unprovenCount, maxBackoffDoublings-1)
+	case c.unprovenCount > unprovenSocketLimit:
+		return time.Second << min(c.unprovenCount-unprovenSocketLimit, maxBackoffDoublings)
+	default:
 		return 0
 	}
-	return time.Second << min(c.unprovenCount-unprovenSocketLimit, maxBackoffDoublings)
 }
 
 // getReplacementTime returns from when the channel looks for another socket.
@@ -216,12 +225,13 @@ func (c *Channel) MessageReceived(now time.Duration, id SocketID, message *wire.
 		sample := min(now-c.pingSentAt, 2*c.roundTrip+pongMargin)
 		c.roundTrip = min(sample, (3*c.roundTrip+sample)/4)
 		c.pongPending, c.dialCount = false, 0
-		if c.pingSentAt > c.openedAt {
+		if c.pingSentAt > c.openedAt+nodeTrialPeriod && !c.nodeUnavailable {
 			c.unprovenCount = 0
 		}
 	}
 	if refusal := message.Error; refusal != nil {
 		c.Close()
+		c.dialedWhileFlowing = false
 		c.nextDialAt = max(c.nextDialAt, now+time.Duration(refusal.RetryAfterMs)*time.Millisecond)
 		if refusal.Code == wire.ErrorCode_TOKEN_EXPIRED || refusal.Code == wire.ErrorCode_TOKEN_INVALID {
 			c.nextFetchAt, c.nextDialAt, c.tokenRefusal = now, now+tokenRetryInterval, refusal.Message
@@ -270,6 +280,9 @@ func (c *Channel) Advance(now time.Duration, signal *wire.Signal) time.Duration 
 		c.cancelDials(clock.Never)
 		return min(deadline, replacementTime)
 	}
+	if c.dialedWhileFlowing && !c.MediaFlowing {
+		c.nextDialAt, c.dialedWhileFlowing = min(c.nextDialAt, now), false
+	}
 	if now >= c.nextDialAt {
 		c.dialNextNode(now)
 	}
@@ -283,8 +296,9 @@ func (c *Channel) dialNextNode(now time.Duration) {
 	c.dials = append(c.dials, dial{id: c.lastID, startedAt: now})
 	c.output.DialSocket(c.lastID, c.nodeURLs[c.nodeIndex], c.dialCount)
 	c.dialCount++
+	c.dialedWhileFlowing = c.MediaFlowing
 	interval := dialInterval
-	if c.dialCount > fastDialCount {
+	if c.dialCount > fastDialCount || c.MediaFlowing {
 		interval = slowDialInterval
 	}
 	c.nextDialAt = now + interval/2 + time.Duration(c.random.Int64N(int64(interval)))

@@ -106,3 +106,14 @@ func TestSocketThatOnlyDeliversIsReplaced(t *testing.T) {
 	}
 	require.Len(t, f.dialedURLs, 2)
 }
+
+func TestSlowNodeIsKeptUntilMediaStalls(t *testing.T) {
+	f := newFixture()
+	f.MediaFlowing = true
+	f.Submit(0, &wire.Request{})
+	f.advanceBy(2 * time.Second)
+	require.Len(t, f.dialedURLs, 1)
+	f.MediaFlowing = false
+	f.advanceBy(time.Millisecond)
+	require.Len(t, f.dialedURLs, 2)
+}

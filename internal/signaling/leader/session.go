@@ -105,11 +105,22 @@ func (s *session) publishChanges() {
 	s.publishedVersion = s.state.Version
 }
 
+// getRemainingAttemptTime lets a new leader continue the attempt's deadline, so that
+// repeated failovers cannot keep it open. A wall clock that is ahead only ends it early.
+func (s *session) getRemainingAttemptTime() time.Duration {
+	remaining := nodewire.ToDuration(s.state.Grant.TimeoutMs)
+	if count := len(s.state.Attempts); count > 0 {
+		startedAt := time.UnixMilli(s.state.Attempts[count-1].StartedAtMs)
+		remaining -= max(s.shard.config.Clock.GetWallTime().Sub(startedAt), 0)
+	}
+	return remaining
+}
+
 // selectMaintenance returns the command that the leader itself owes the session, or nil.
 func (s *session) selectMaintenance(now time.Time) *registry.Command {
 	grant := s.state.Grant
 	if s.attemptEpoch != grant.Epoch {
-		s.attemptEpoch, s.attemptDeadline = grant.Epoch, now.Add(nodewire.ToDuration(grant.TimeoutMs))
+		s.attemptEpoch, s.attemptDeadline = grant.Epoch, now.Add(s.getRemainingAttemptTime())
 	}
 	if grant.Outcome == wire.Outcome_OPEN && s.hasPassed(s.attemptDeadline, now) {
 		return &registry.Command{TimeOutEpoch: grant.Epoch}

@@ -18,7 +18,7 @@ type Router struct {
 	Leader  *leader.Leader
 	Gateway *gateway.Gateway
 	// CallLeader and CallGateway run a call with exclusive access to the component.
-	// CallLeader may defer or drop it.
+	// Either may defer it, and CallLeader may drop it.
 	CallLeader, CallGateway func(call func())
 	// HandleOperatorMessage receives the messages of nodewire.GatewayChannel that are not for a socket.
 	HandleOperatorMessage func(from mesh.NodeID, message *nodewire.GatewayMessage)
