@@ -101,3 +101,15 @@ lost update that counts as known, at seed 161.
 |---|---|---|
 | Fixes 1 to 15 | 48,000 from 200,001 | 9: four of bug 16, two false alarms, and three of a first round trip measured behind a queue |
 | With the first round trip corrected by earlier probes | 48,000 from 1 | Apart from the simulated decoder's, 4: two of bug 16, bug 17 and a false alarm |
+| All 17 fixes and the narrower allowances | 25,000 from 200,001 | 1, the checker's: `INVALID` in reply to a replaced instance's retransmission does not prove that the request never applied |
+| With that corrected | 65,000 from 300,001 | 2 |
+
+## Open failure
+
+In seed 338890 (commit 57b1d13), frames 1.33 to 1.44 s old count as fresh, and the field peer is healthy for 0.8 s. That
+is within the stated limit of 1.5 s and the earlier allowance, but avoidable. Every round trip of the path had queued,
+while one datagram had crossed with less delay. `DelayMeter` trusted the minimum round trip and raised its baseline above
+that datagram's.
+
+The likely fix bounds the minimum by every sample's round trip less its delay, as is done for the first sample. It is
+untried, and needs a rule for drift and stopped clocks: otherwise 1 s of either makes a path with two satellite hops stale for good.
