@@ -104,7 +104,7 @@ lost update that counts as known, at seed 161.
 | All 17 fixes and the narrower allowances | 25,000 from 200,001 | 1, the checker's: `INVALID` in reply to a replaced instance's retransmission does not prove that the request never applied |
 | With that corrected | 65,000 from 300,001 | 2 |
 
-## Open failure
+## Open failures
 
 In seed 338890 (commit 57b1d13), frames 1.33 to 1.44 s old count as fresh, and the field peer is healthy for 0.8 s. That
 is within the stated limit of 1.5 s and the earlier allowance, but avoidable. Every round trip of the path had queued,
@@ -113,3 +113,5 @@ that datagram's.
 
 The likely fix bounds the minimum by every sample's round trip less its delay, as is done for the first sample. It is
 untried, and needs a rule for drift and stopped clocks: otherwise 1 s of either makes a path with two satellite hops stale for good.
+
+In seed 357381, an attempt recovers without a frame that the checker counts as fresh. Its cause is not confirmed.
