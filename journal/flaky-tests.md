@@ -13,7 +13,7 @@ cores at a load average of 100 to 240, and once on 2 of those cores. Each failur
 | The sender showed `recovering` 2.003 s into a file stall | 2 of about 26 | The last acknowledgement is held for up to 160 ms, and the 1.8 s timeout started when it arrived | Subtract the hold time, which the acknowledgement already carried. A shorter timeout would cost needless attempts on satellite links |
 | Relay fallback after one lost keyframe request | 3 of 144 | The request was a full-size probe. The next pair of probes arrived on the spare path first, which made the count 2 to 0 | Require 3 to 0. An MTU black hole is detected one probe interval, 0.3 s, later |
 | Relay fallback while fresh frames arrived | 2 in 9 suites | The pause for evidence to become sustained applied only after the peer's own stall | Apply it after a join, and always at the field peer |
-| A loopback call started on a relay | 10 of 75 | A join opens both paths, and the relay's handshake sometimes ended first | Give the direct path 150 ms more. A relay-only join is that much slower |
+| A loopback call started on a relay | 10 of 75 | Without video, a join completed on whichever path answered a heartbeat first | Only the sending path counts. A first guess, that the ladder chose the relay after its handshake, changed nothing (12 of 100) and was reverted |
 | The mutant that decodes old epochs survived | 4 of 5 | The client had gained a second epoch check | The mutant removes both; caught in 5 of 5 |
 | The unmodified build's load test was invalid | 2 of 6 | Starvation: a p99 lag of 50 and 59 ms | The limit stays. All mutants are now built before any runs |
 

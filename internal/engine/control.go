@@ -73,8 +73,11 @@ func (e *Engine) controlReceived(p *path, epoch wire.Epoch, control *wire.Contro
 		return
 	}
 	if sample.Answer && p.InUse {
-		e.recovery.heartbeatPath = p.getID()
 		e.recovery.monitor.HeartbeatAcknowledged(e.now)
+	}
+	// Heartbeats cross every path in use. A relay that answers first must not displace the direct path.
+	if sample.Answer && p == e.paths.sending {
+		e.recovery.heartbeatPath = p.getID()
 	}
 	if control.Heartbeat.Intent != nil {
 		e.intents.RemoteIntentReceived(control.Heartbeat.Intent)

@@ -18,7 +18,7 @@ const switchMargin = time.Second
 // until evidence is sustained under an epoch that the registry has marked recovered.
 type recoveryState struct {
 	monitor health.Monitor
-	// heartbeatPath carried the newest acknowledged heartbeat under this epoch; 0 if there is none.
+	// heartbeatPath is the sending path that last acknowledged a heartbeat under this epoch; 0 if there is none.
 	heartbeatPath wire.PathID
 	// stall is NO_REASON while evidence arrives.
 	stall         wire.Reason

@@ -146,10 +146,8 @@ func chooseWorkingSpare(s *Situation) Decision {
 		lead += fieldLead
 	}
 	decision := Decision{Step: GetStep(spare.Kind), UsePath: wire.PathID(spare.Id)}
-	// A rejoin opens both paths together, so the order of their handshakes is no evidence.
-	isAhead := s.Grant.Step != wire.Step_REJOIN || s.Grant.Outcome != wire.Outcome_OPEN || s.Now >= spare.ConnectedAt+lead
 	switch preferred := s.GetPreferredPath(); {
-	case preferred == nil, s.hasJustConnected(spare) && isAhead && !s.isAnswering(preferred),
+	case preferred == nil, s.hasJustConnected(spare) && !s.isAnswering(preferred),
 		spare.MeasureLead(preferred.Activity) >= lead,
 		preferred.IsRecent(s.Now) && !preferred.IsWorking(s.Now) && spare.AnsweredAt >= spare.FirstAt+lead:
 		decision.Evidence = wire.Evidence_PEER_ANSWERS_ON_SPARE_PATH

@@ -151,12 +151,3 @@ func TestOneLostFullSizeProbeIsNoEvidence(t *testing.T) {
 		require.Equal(t, expected, f.policy.ChooseStep(&f.Situation).Evidence)
 	}
 }
-
-func TestDirectPathMayConnectJustAfterRelayAtJoin(t *testing.T) {
-	f := newFixture()
-	f.Grant.Step, f.Grant.Outcome = wire.Step_REJOIN, wire.Outcome_OPEN
-	f.Paths[0].Connected, f.Paths[1].ConnectedAt = false, f.Now
-	decision, elapsed := f.awaitDecision(routes{signaling: true})
-	require.EqualValues(t, relayID, decision.UsePath)
-	require.Equal(t, 200*time.Millisecond, elapsed)
-}
