@@ -13,6 +13,12 @@ const (
 	satelliteRoundTrip = 600 * time.Millisecond
 	// maxDistanceRoundTrip covers a geostationary hop at each peer.
 	maxDistanceRoundTrip = 1400 * time.Millisecond
+	// steadyRoundTripMargin is the jitter above the minimum round trip that does not indicate a queue.
+	steadyRoundTripMargin = 100 * time.Millisecond
+	// minRoundTripSettlingTime is how long a minimum must last; a draining queue lowers it sooner.
+	minRoundTripSettlingTime = 2 * time.Second
+	// clockDriftDivisor bounds the drift between the peers' clocks at 1 ms per second.
+	clockDriftDivisor = 1000
 )
 
 // DelayMeter measures how much later than the path allows something arrived,
@@ -26,6 +32,10 @@ type DelayMeter struct {
 	// firstRoundTrip is the first sample less the queueing that earlier probes prove. It
 	// bounds the minimum until a rise of reportedMinRoundTrip shows another route.
 	firstRoundTrip, reportedMinRoundTrip time.Duration
+	// previousRoundTrip is the newest sample, measured at previousSampleAt.
+	previousRoundTrip, previousSampleAt time.Duration
+	// minRoundTripChangedAt is when reportedMinRoundTrip last changed.
+	minRoundTripChangedAt time.Duration
 }
 
 // MeasureDelay returns the delay beyond the baseline of something stamped
@@ -42,9 +52,12 @@ func (m *DelayMeter) MeasureDelay(now, remoteTime time.Duration) time.Duration {
 // session can start inside a standing queue, which the baseline then contains.
 // That queue is no longer than the minimum round trip, so the limit excludes it.
 func (m *DelayMeter) IsFresh(now, remoteTime time.Duration) bool {
+	return m.MeasureDelay(now, remoteTime) <= m.getDelayLimit() && m.minRoundTrip > 0
+}
+
+func (m *DelayMeter) getDelayLimit() time.Duration {
 	certainLimit := maxFrameDelay - m.minRoundTrip
-	limit := max(certainLimit, min(certainLimit+satelliteRoundTrip, longPathDelay))
-	return m.MeasureDelay(now, remoteTime) <= limit && m.minRoundTrip > 0
+	return max(certainLimit, min(certainLimit+satelliteRoundTrip, longPathDelay))
 }
 
 // RoundTripMeasured raises the baseline after clock drift, a suspended clock or
@@ -52,13 +65,33 @@ func (m *DelayMeter) IsFresh(now, remoteTime time.Duration) bool {
 // round trip exceeds minRoundTrip, so a standing queue never raises it.
 func (m *DelayMeter) RoundTripMeasured(now, remoteTime, roundTrip, minRoundTrip time.Duration) {
 	delay := m.MeasureDelay(now, remoteTime)
+	isLongerRoute := minRoundTrip > m.reportedMinRoundTrip
+	if minRoundTrip != m.reportedMinRoundTrip {
+		m.minRoundTripChangedAt = now
+	}
 	minRoundTrip = m.boundMinRoundTrip(minRoundTrip, roundTrip-delay)
 	maxDelay := roundTrip - minRoundTrip
 	// A baseline from a slower path keeps its error until a probe proves it smaller.
 	m.minRoundTrip = max(minRoundTrip, min(m.minRoundTrip, roundTrip-delay))
-	if delay > maxDelay {
-		m.baseline += delay - maxDelay
+	rise := max(delay-maxDelay, 0)
+	// minRoundTrip may itself contain a queue unless it has settled and two consecutive samples agree with it.
+	// No queue explains a delay above roundTrip.
+	isConfirmed := now-m.minRoundTripChangedAt >= minRoundTripSettlingTime &&
+		max(roundTrip, m.previousRoundTrip) <= minRoundTrip+steadyRoundTripMargin
+	if !isConfirmed && delay <= roundTrip {
+		rise = min(rise, m.getMaxUnconfirmedRise(now, isLongerRoute))
 	}
+	m.baseline += rise
+	m.previousRoundTrip, m.previousSampleAt = roundTrip, now
+}
+
+// getMaxUnconfirmedRise returns the rise of the baseline that clock drift explains or,
+// on a longer route, that keeps a fresh frame within maxFrameDelay of the previous baseline.
+func (m *DelayMeter) getMaxUnconfirmedRise(now time.Duration, isLongerRoute bool) time.Duration {
+	if isLongerRoute {
+		return maxFrameDelay - m.getDelayLimit()
+	}
+	return (now - m.previousSampleAt) / clockDriftDivisor
 }
 
 // boundMinRoundTrip corrects a minimum whose samples have all queued, as behind the path's first keyframe.

@@ -130,3 +130,68 @@ func TestQueueInBaselineStillCountsOnReturnToFasterPath(t *testing.T) {
 	meter.RoundTripMeasured(start+time.Second+queue, time.Second, 60*ms+queue, 60*ms)
 	require.False(t, meter.IsFresh(start+time.Second+queue, time.Second))
 }
+
+// probedPath feeds a DelayMeter with one probe every 100 ms.
+type probedPath struct {
+	meter                    health.DelayMeter
+	remoteTime, minRoundTrip time.Duration
+}
+
+func (p *probedPath) measureRoundTrip(forwardDelay, returnDelay time.Duration) {
+	roundTrip := forwardDelay + returnDelay
+	if p.minRoundTrip == 0 || roundTrip < p.minRoundTrip {
+		p.minRoundTrip = roundTrip
+	}
+	p.remoteTime += 100 * ms
+	p.meter.RoundTripMeasured(start+p.remoteTime+forwardDelay, p.remoteTime, roundTrip, p.minRoundTrip)
+}
+
+func (p *probedPath) changeRoute() { p.minRoundTrip = 0 }
+
+func (p *probedPath) isFresh(frameAge time.Duration) bool {
+	return p.meter.IsFresh(start+p.remoteTime+frameAge, p.remoteTime)
+}
+
+func TestBaselineDoesNotAbsorbQueueThatChangesDirection(t *testing.T) {
+	var path probedPath
+	path.measureRoundTrip(30*ms, 2000*ms)
+	for forwardDelay := 1900 * ms; forwardDelay > time.Second; forwardDelay -= 30 * ms {
+		path.measureRoundTrip(forwardDelay, 30*ms)
+		require.False(t, path.isFresh(forwardDelay), "forwardDelay %v", forwardDelay)
+	}
+}
+
+func TestBaselineDoesNotAbsorbQueueAtRouteChange(t *testing.T) {
+	var path probedPath
+	path.measureRoundTrip(10*ms, 10*ms)
+	path.changeRoute()
+	path.measureRoundTrip(700*ms, 150*ms)
+	require.False(t, path.isFresh(1100*ms))
+	path.measureRoundTrip(1100*ms, 10*ms)
+	require.False(t, path.isFresh(1100*ms))
+}
+
+func TestFrameIsFreshAfterFailoverToSatellite(t *testing.T) {
+	var path probedPath
+	path.measureRoundTrip(40*ms, 40*ms)
+	path.changeRoute()
+	path.measureRoundTrip(320*ms, 320*ms)
+	require.True(t, path.isFresh(820*ms))
+}
+
+func TestBaselineFollowsClockStopShorterThanRoundTrip(t *testing.T) {
+	var meter health.DelayMeter
+	meter.RoundTripMeasured(start, 0, 1200*ms, 1200*ms)
+	meter.RoundTripMeasured(start+2*time.Second, time.Second, 1230*ms, 1200*ms)
+	require.Equal(t, 30*ms, meter.MeasureDelay(start+2*time.Second, time.Second))
+}
+
+func TestBaselineFollowsClockDriftInsideQueue(t *testing.T) {
+	var meter health.DelayMeter
+	meter.RoundTripMeasured(start, 0, 600*ms, 600*ms)
+	for remote := time.Second; remote < 2*time.Hour; remote += time.Second {
+		now := start + remote + remote/10000 + 200*ms
+		meter.RoundTripMeasured(now, remote, 800*ms, 600*ms)
+		require.True(t, meter.IsFresh(now, remote))
+	}
+}
