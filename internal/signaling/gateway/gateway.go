@@ -24,9 +24,9 @@ import (
 
 // Limits.
 const (
-	// DefaultMaxSocketCount holds one node's share of 160,000 sessions on 12 nodes,
-	// with room for failed nodes and for sockets that peers have abandoned.
-	DefaultMaxSocketCount = 50_000
+	// DefaultMaxSocketCount is what a four-core node serves within its deadlines, and twice
+	// its share of 40,000 sessions on 12 nodes; see journal/signaling-limit.md.
+	DefaultMaxSocketCount = 14_000
 	// DefaultResumeRate, in hellos per second, lets the other nodes take over a
 	// failed node's sockets in about a second.
 	DefaultResumeRate = 2000
@@ -62,6 +62,9 @@ const (
 	// the greatest are twice as long. After a shutdown the other nodes have capacity.
 	overloadRetryAfter = 500 * time.Millisecond
 	shutdownRetryAfter = 100 * time.Millisecond
+	// fullRetryAfter is the same at the socket limit. Sockets free up slowly, and each
+	// refusal costs a TLS handshake, so fast retries would starve the open sockets.
+	fullRetryAfter = 10 * time.Second
 )
 
 // Conn is the transport of one socket. Its methods neither block nor call the gateway.
@@ -147,7 +150,7 @@ func (g *Gateway) OpenSocket(conn Conn) *Socket {
 	if g.isShutDown {
 		s.refuseForShutdown()
 	} else if len(g.sockets) > g.config.MaxSocketCount {
-		s.refuseService(overloadRetryAfter, fmt.Sprintf("the node is at its limit of %d sockets", g.config.MaxSocketCount))
+		s.refuseService(fullRetryAfter, fmt.Sprintf("the node is at its limit of %d sockets", g.config.MaxSocketCount))
 	}
 	return s
 }
