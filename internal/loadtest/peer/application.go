@@ -73,7 +73,8 @@ func (i *instance) sendFile(nominalSize int64) <-chan struct{} {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if _, reported := i.transfers[id]; !reported && file.ended.Err() == nil {
-		i.transfers[id] = history.Progress{Transfer: id}
+		// The zero value lets actions reach the transfer without counting as the client's report.
+		i.transfers[id] = history.Progress{}
 	}
 	return file.ended.Done()
 }
@@ -87,7 +88,9 @@ func (i *instance) settingsChangedLocked(settings client.Settings) {
 	i.settings = settings
 	i.record.RecordSettings(history.NewSettings(settings.Local, settings.Remote))
 	for _, progress := range i.transfers {
-		i.recordProgressLocked(progress)
+		if progress.Transfer != 0 {
+			i.recordProgressLocked(progress)
+		}
 	}
 }
 
@@ -101,9 +104,6 @@ func (i *instance) transferProgressedLocked(reported client.Progress) {
 }
 
 func (i *instance) recordProgressLocked(progress history.Progress) {
-	if progress.State == wire.TransferState_NO_TRANSFER_STATE {
-		return
-	}
 	id := uint64(progress.Transfer)
 	progress.Paused = slices.Contains(i.settings.Local.GetPausedTransfers(), id) || slices.Contains(i.settings.Remote.GetPausedTransfers(), id)
 	i.record.RecordProgress(progress)
