@@ -93,6 +93,25 @@ func TestHealedSessionLeavesQueue(t *testing.T) {
 	}
 }
 
+func TestDelayedCopyOfHealedRequestStaysStale(t *testing.T) {
+	f := newSlowFixture(t)
+	_, expert := f.joinSession()
+	expert.sendReport(wire.Status_RECOVERING)
+	rejoin := registrytest.NewAttempt(expert.grant.Outcome, wire.Step_REJOIN, 0)
+	id := expert.submitRequest(rejoin)
+	f.advanceTime(time.Second)
+	expert.sendReport(wire.Status_HEALTHY)
+	require.Equal(t, wire.Result_STALE, expert.getReply(id).Result)
+
+	expert.sendMessage(&wire.ClientMessage{Requests: []*wire.Request{rejoin}})
+	require.Equal(t, wire.Result_STALE, expert.getReply(id).Result)
+	require.Zero(t, f.getAdmissionStats().QueueDepth)
+
+	expert.sendReport(wire.Status_RECOVERING)
+	expert.beginStep(wire.Step_REJOIN, 0)
+	f.waitForEpoch(expert, 2)
+}
+
 func TestNewerRequestKeepsPosition(t *testing.T) {
 	f := newSlowFixture(t)
 	_, first := f.joinSession()
