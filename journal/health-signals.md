@@ -40,6 +40,24 @@ the baseline, and accepted frames 1.35 to 1.5 s old against a limit of 1.31 s.
 
 No measurement between the peers can tell that last case from a satellite path.
 
+## A minimum round trip that contains a queue
+
+The proof above assumes that the minimum is an empty path's. Simulation seeds 338890 and 357381 (commit 57b1d13) broke
+that: in one every sample had queued, and in the other a route change made a queued sample the minimum.
+
+| Rule for raising the baseline | Result |
+|---|---|
+| Bound the minimum by every sample's round trip less its delay | Not built: the baseline could never follow drift or a short stop of a clock |
+| Two consecutive samples within 100 ms of the minimum | Fixes 357381 only: a slowly draining queue makes each sample the new minimum, and the baseline rose by 1,156 ms |
+| The same, with a minimum unchanged for 2 s (chosen) | Fixes both |
+
+An unconfirmed minimum allows 1 ms/s for drift. A delay above the whole round trip cannot be a queue, and raises the
+baseline at once. A longer route allows 950 ms less the delay limit; a fixed 300 ms failed the test of two satellite hops.
+A queue that changes direction at a constant round trip still looks like a stopped clock.
+
+In `link-failover.yaml` with round trips of 70 ms and, on the backup, 600 ms, all 20 sessions are healthy on the backup
+with and without the rule. The p99 excess freeze is 2.96 s with it and 2.79 s without, from one run each.
+
 ## Thresholds
 
 A video stall is 1 s without a fresh frame. One retransmission over a 600 ms link leaves a gap of about 750 ms, so a

@@ -25,7 +25,7 @@ phases, and fixing the bugs that made 10% of the seeds fail, gave 71 ms. Nine se
 
 ## Bugs found
 
-Each has a regression test that was seen to fail without the fix: number 9 in `engine/health`, 15 in
+Each has a regression test that was seen to fail without the fix: numbers 9, 18 and 19 in `engine/health`, 15 in
 `engine/bandwidth`, the others in
 `simulation/regression_test.go`. Rates are approximate.
 
@@ -48,9 +48,11 @@ Each has a regression test that was seen to fail without the fix: number 9 in `e
 | 15 | 1 in 43,000 | A first report that was late on the way back counted as a forward queue, and video at its minimum kept the drain from ending | A flat delay that the round trip lacks becomes the base delay |
 | 16 | 1 in 16,000 | A queue that started while the expert slept was hidden by the stopped clock, so attempts recovered on late frames. A short sleep of a sender still slowed its transfers | The system clock counts sleep; see below |
 | 17 | 1 in 48,000 | A late heartbeat of a replaced instance restored a pause that it had neither stored nor committed. The peers then disagreed for good | An announced intent of an older generation is ignored |
+| 18 | 1 in 65,000 | Every round trip of a path had queued, while one datagram had crossed with less delay. The baseline rose above that datagram's, and frames 1.4 s old were fresh (seed 338890 at 57b1d13) | A rise needs a confirmed minimum round trip; see `health-signals.md` |
+| 19 | 1 in 65,000 | After an address change inside a queue, one queued sample replaced the minimum round trip, and an attempt recovered on late frames (seed 357381 at 57b1d13) | The same, and the rise at a route change is bounded |
 
 The expectation was bugs in the registry's preconditions, the admission tickets and failover. There were none. Six of
-the 17 involve a clock that steps or stops, and three the end of a session.
+the 19 involve a clock that steps or stops, and three the end of a session.
 
 ## Failures that were the tests'
 
@@ -102,16 +104,18 @@ lost update that counts as known, at seed 161.
 | Fixes 1 to 15 | 48,000 from 200,001 | 9: four of bug 16, two false alarms, and three of a first round trip measured behind a queue |
 | With the first round trip corrected by earlier probes | 48,000 from 1 | Apart from the simulated decoder's, 4: two of bug 16, bug 17 and a false alarm |
 | All 17 fixes and the narrower allowances | 25,000 from 200,001 | 1, the checker's: `INVALID` in reply to a replaced instance's retransmission does not prove that the request never applied |
-| With that corrected | 65,000 from 300,001 | 2 |
+| With that corrected (57b1d13) | 65,000 from 300,001 | 2: bugs 18 and 19 |
+| All 19 fixes, before merging | 8,000 from 400,001 | 0 |
+| All 19 fixes (bf456ca) | 132,000 from 500,001 | 4: two wrong health states and two timeouts of the checker |
 
 ## Open failures
 
-In seed 338890 (commit 57b1d13), frames 1.33 to 1.44 s old count as fresh, and the field peer is healthy for 0.8 s. That
-is within the stated limit of 1.5 s and the earlier allowance, but avoidable. Every round trip of the path had queued,
-while one datagram had crossed with less delay. `DelayMeter` trusted the minimum round trip and raised its baseline above
-that datagram's.
+Replay these seeds at commit bf456ca. The first two also fail without fixes 18 and 19. In both, a standing queue starts
+within 70 ms of the paths' connection.
 
-The likely fix bounds the minimum by every sample's round trip less its delay, as is done for the first sample. It is
-untried, and needs a rule for drift and stopped clocks: otherwise 1 s of either makes a path with two satellite hops stale for good.
-
-In seed 357381, an attempt recovers without a frame that the checker counts as fresh. Its cause is not confirmed.
+| Seed | Failure | Cause |
+|---|---|---|
+| 517989 | Behind a queue of 1.49 s, the expert is healthy for 7.8 s and the field peer for 6.2 s, and an attempt recovers | The direct path's baseline contains the queue, and its minimum round trip of 1,509 ms is below the 1.55 s at which no frame is fresh. Another path had measured the queue, but baselines are per path |
+| 600555 | Behind a queue of 1.02 s in each direction, each peer is healthy for up to 0.7 s | Not investigated |
+| 512113 | The linearizability search over 67 operations exceeds its 30 s | Run alone, it finds a linearization in 18 to 22 s |
+| 608859 | The same, over 52 operations | Run alone, it passes in 15 s with a longer timeout |
