@@ -42,7 +42,7 @@ Token rotation, membership changes, deployment files and the browser were not ch
    segments. With `TCP_MAXSEG`, the join takes 1.4 s in the link model.
 4. **One frame a second** aborted the load test.
 5. **A false violation of invariant 5** while a second expert instance started and the first still decoded. The checker
-   now counts those frames for the field peer. Nobody else has reviewed this change to the checker.
+   now counts those frames for the field peer. The second check reviewed this change.
 
 | Mean excess freeze, one run each | Before | Fewer repeats; skip above 15% loss | Also budget for repair (chosen) | Also start no faster than the old route |
 |---|---|---|---|---|
@@ -58,7 +58,7 @@ With a report's weight capped it is 0.94 s, against 0.97 s without the change, i
 
 ## Not fixed
 
-- A path that opens inside a full queue can accept frames up to 1.5 s old. Above 1.55 s of round trip, video plays but
+- A path that opens inside a full queue can accept frames up to 1.55 s old. Above 1.55 s of round trip, video plays but
   stays `degraded`. Peers cannot tell the two cases apart.
 - Below an MTU of 1,200 bytes there is no video, and a second interface with a larger MTU is not tried.
 - Without signaling, an outage of over 15 s expires every path until signaling returns.
@@ -78,3 +78,33 @@ With a report's weight capped it is 0.94 s, against 0.97 s without the change, i
 | `RepairsVideoOnLossyLink` | It retried until 100 frames passed. Now each keyframe request needs a measured suspension |
 | Crash order in the 2 GiB test | Both crashes and both exact bounds remain. The harness covers other orders |
 | 1cba738: an ended instance learns no choices; an unstored resume may be lost | Right: sends stay checked, and a later stored resume binds again |
+
+## Second check, at bf456ca
+
+Another model that wrote none of the system repeated both parts. **Verdict: one violation.** The fault harness passed all
+36 rules, with 422 transfers. Of 16 scenario runs, 15 passed.
+
+**Invariant 4, not fixed.** Twelve sessions shared an uplink of 1.54 x their minimum, with a standing queue of 0.5 s. One
+wait attempt recovered when four frames decoded together, 1,440, 1,174, 1,108 and 1,041 ms old, against a limit of
+1,040 ms. The next fresh frame came 0.8 s later. The history does not say which frame the peer accepted. The path had
+opened without a queue, so the known limit does not explain it. Two more runs of that file passed.
+
+**Invariant 3 under the `rejoin` policy: a product bug, fixed.** A peer sent one rejoin on a stalled socket and again on
+its replacement. The leader refused it because the session had healed. That happened without an attempt, so the
+registry's precondition still held, and 2 to 4 s later the delayed copy rejoined a healthy session. Letting the checker
+accept an effect after a final reply would have hidden this. The leader now remembers the refused ID, in memory only.
+Three regional flaps of 160 sessions had 7 violations before the change and none after.
+
+**A false violation of invariant 2, fixed.** The load generator dropped the client's reports of an uncommitted offer, so
+a file sent during an outage of over 10 s seemed to disappear: 3 of 3 sessions before, none after. The check is unchanged.
+
+**The `rejoin` policy joins slowly on the cellular traces; the model is right.** The guess was that it restarts its first
+join. But with 40 admissions/s all 400 sessions join within 25 s, and their stalls then use 8 to 23 admissions/s. With
+the scenario's 4/s, recoveries leave joins only their reserved tenth: 189 had joined after 170 s.
+
+| Reviewed change | Verdict |
+|---|---|
+| 3b9819c: an older expert instance's frames are evidence | Right: they must be fresh, and restart only the field peer's deadlines |
+| 1cba738, e18b87a: ended instances and unconfirmed leaves | Right |
+| 5b682c7: a replaced instance's `INVALID` request may have applied | Wider than needed: it also covers refusals long before the replacement |
+| e61e43d: serializer, socket backoff, deadline across leaders | No bug found by reading. While video flows, a dead socket is replaced 2 to 16 s later |
