@@ -31,7 +31,7 @@ events:
   - {at_s: 10, kind: link_down, target: down_20s, for_s: 20}
   - {at_s: 10, kind: link_down, target: down_60s, for_s: 60}
   - {at_s: 10, kind: link_down, target: down_180s, for_s: 180}
-  - {at_s: 15, kind: peer_action, target: down_60s, action: send_file, size_bytes: 500000}
+  - {at_s: 15, kind: peer_action, target: all, action: send_file, size_bytes: 500000}
 expect:
   - {metric: healthy_ratio, window_s: [13, 30], stat: max, max: 0, basis: promise}
   - {metric: degraded_ratio, window_s: [26, 30], stat: min, min: 0.999, basis: promise}
