@@ -42,7 +42,7 @@ func (d *driver) joinSessions(ctx context.Context, count int, joinRate, fileShar
 	d.pendingCount.Store(int64(count))
 	for index := range count {
 		time.Sleep(time.Until(start.Add(time.Duration(float64(index) / joinRate * float64(time.Second)))))
-		id, hasFile := fmt.Sprintf("bench-%x-%d", prefix, index), int(float64(index+1)*fileShare) > int(float64(index)*fileShare)
+		id, hasFile := fmt.Sprintf("bench-%x-%d", prefix, index), isInShare(index, fileShare)
 		field, err := d.startPeer(ctx, id, token.RoleField, hasFile)
 		if err != nil {
 			return err
@@ -53,6 +53,11 @@ func (d *driver) joinSessions(ctx context.Context, count int, joinRate, fileShar
 		d.fieldPeers = append(d.fieldPeers, field)
 	}
 	return d.waitForGoals()
+}
+
+// isInShare selects share of all indexes, evenly spaced.
+func isInShare(index int, share float64) bool {
+	return int(float64(index+1)*share) > int(float64(index)*share)
 }
 
 func (d *driver) startPeer(ctx context.Context, sessionID string, role token.Role, hasFile bool) (*peer, error) {

@@ -10,6 +10,11 @@
 // machines, can do so at once: give them the same -steady-at, and each its share
 // of the admission rate as -join-rate. Its sessions stay in the registry until
 // the idle timeout, so use a disposable cluster.
+//
+// With -soak it replaces the sessions of a local cluster continuously, and fails
+// if a node's memory or disk usage grows:
+//
+//	go run ./bench/signaling -soak 30m -sessions 2000 -file-share 1
 package main
 
 import (
@@ -42,6 +47,7 @@ var (
 	affectedShare = flag.Float64("affected-share", 0.2, "share of the sessions in the flap and in the storm")
 	steadyTime    = flag.Duration("steady", 20*time.Second, "duration of the steady phase")
 	steadyAt      = flag.Int64("steady-at", 0, "Unix time at which the steady phase starts; default: after the last join")
+	soakDuration  = flag.Duration("soak", 0, "duration of a run with session churn, in place of the phases")
 )
 
 func main() {
@@ -53,6 +59,9 @@ func main() {
 	run := runLocalCluster
 	if *clusterURLs != "" {
 		run = runGivenCluster
+	}
+	if *soakDuration != 0 {
+		run = runSoak
 	}
 	if err := run(context.Background()); err != nil {
 		log.Fatal(err)
@@ -67,7 +76,16 @@ func runGivenCluster(ctx context.Context) error {
 	return runPhases(ctx, strings.Split(*clusterURLs, ","), key, nil)
 }
 
-func runLocalCluster(ctx context.Context) (err error) {
+func runLocalCluster(ctx context.Context) error {
+	return runWithLocalCluster(ctx, localcluster.Settings{}, func(cluster *localcluster.Cluster, _ string) error {
+		log.Printf("more drivers can join with: -cluster %s -token-key %s", strings.Join(cluster.ListURLs(), ","), cluster.GetTokenKeyFlag())
+		return runPhases(ctx, cluster.ListURLs(), cluster.GetTokenKey(), cluster.Signaling)
+	})
+}
+
+// runWithLocalCluster starts the cluster that the flags describe, and passes it and its data directory to run.
+func runWithLocalCluster(ctx context.Context, settings localcluster.Settings, run func(*localcluster.Cluster, string) error) (err error) {
+	settings.AdmissionPerSecond = *admissionRate
 	directory := *dataDirectory
 	if directory == "" {
 		if directory, err = os.MkdirTemp("", "bench-signaling"); err != nil {
@@ -76,15 +94,13 @@ func runLocalCluster(ctx context.Context) (err error) {
 		defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	}
 	cluster, err := localcluster.Start(ctx, localcluster.Config{
-		Settings:       localcluster.Settings{AdmissionPerSecond: *admissionRate},
-		SignalingCount: *nodeCount, RelayCount: *relayCount, DataDirectory: directory,
+		Settings: settings, SignalingCount: *nodeCount, RelayCount: *relayCount, DataDirectory: directory,
 	})
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	log.Printf("more drivers can join with: -cluster %s -token-key %s", strings.Join(cluster.ListURLs(), ","), cluster.GetTokenKeyFlag())
-	return runPhases(ctx, cluster.ListURLs(), cluster.GetTokenKey(), cluster.Signaling)
+	return run(cluster, directory)
 }
 
 func newDialer() (client.Dialer, error) {

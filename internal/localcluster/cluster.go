@@ -44,6 +44,8 @@ type Settings struct {
 	// AdmissionPerSecond and RelayMbps select the product's defaults if 0.
 	AdmissionPerSecond float64
 	RelayMbps          float64
+	// IdleTimeout and Retention are as in signaling.Policy.
+	IdleTimeout, Retention time.Duration
 	// ChargeElidedBytes makes relays count the nominal size of byte-scaled packets.
 	ChargeElidedBytes bool
 	// EnableNodeLoss permits [Cluster.AddNodeLoss]. It sends all traffic between

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"runtime/metrics"
 	"sync/atomic"
 
 	"github.com/galewright/galewright/internal/admin"
@@ -122,7 +123,10 @@ func (h *harness) startSignaling(spec NodeSpec, nodeTLS *tls.Config, dial tcp.Di
 		Directory: spec.Directory, FS: volatilefs.New(),
 		ClientListener: listeners[0], MeshListener: listeners[1], RelayListener: listeners[2],
 		ClientURL: endpoint.getClientURL(), Keys: keys, Dial: dial, NodeTLS: nodeTLS, Logger: slog.Default(),
-		Policy: signaling.Policy{Admission: admission.Config{RatePerSecond: spec.Settings.AdmissionPerSecond, OnGrant: logGrant}},
+		Policy: signaling.Policy{
+			Admission:   admission.Config{RatePerSecond: spec.Settings.AdmissionPerSecond, OnGrant: logGrant},
+			IdleTimeout: spec.Settings.IdleTimeout, Retention: spec.Settings.Retention,
+		},
 	})
 	if err == nil {
 		go func() {
@@ -178,6 +182,7 @@ func (h *harness) SetLosses(losses []EndpointLoss, _ *subprocess.Empty) error {
 // GetStats implements [Node.GetStats].
 func (h *harness) GetStats(_ subprocess.Empty, stats *Stats) error {
 	*stats = Stats{Usage: subprocess.GetUsage(), ProcessID: os.Getpid(), SentBytes: h.sentBytes.Load()}
+	stats.LiveHeapBytes = readLiveHeapBytes()
 	if h.relay != nil {
 		current := h.relay.GetStats()
 		stats.Ready = current.ControlConnections == h.signalingCount
@@ -189,6 +194,12 @@ func (h *harness) GetStats(_ subprocess.Empty, stats *Stats) error {
 	stats.Ready, stats.ResumeCount = h.signaling.IsReady(), int64(current.GetGateway().GetResumes())
 	stats.AdmissionCount, stats.QueueDepth = int64(current.GetLeader().GetAdmissions()), int64(current.GetLeader().GetQueueDepth())
 	return nil
+}
+
+func readLiveHeapBytes() int64 {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64())
 }
 
 func (m *Manifest) newAdminServer(endpoint Endpoint) (*admin.Server, error) {

@@ -31,6 +31,8 @@ type Node struct {
 // Stats are the gauges of a node, and its counters since its process started.
 type Stats struct {
 	subprocess.Usage
+	// LiveHeapBytes is the size of the Go heap that the latest garbage collection marked.
+	LiveHeapBytes int64
 	// ProcessID changes when the node restarts, and its counters with it.
 	ProcessID int
 	Ready     bool
