@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/registry"
 	"github.com/galewright/galewright/internal/registry/registrytest"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -129,4 +130,28 @@ func TestMalformedRequestIsInvalid(t *testing.T) {
 	} {
 		require.Equal(t, wire.Result_INVALID, newFixture(t).submitRequest(field, request), name)
 	}
+}
+
+func TestRefusalAfterHealingSurvivesSnapshotAndBindsOneInstance(t *testing.T) {
+	original := newFixture(t)
+	buildRejoin := func(role wire.Role, id uint64) *registry.Command {
+		rejoin := registrytest.NewAttempt(wire.Outcome_RECOVERED, wire.Step_REJOIN, 0)
+		rejoin.Id = id
+		return original.buildCommand(role, 1, rejoin)
+	}
+	restoreReplica := func() fixture {
+		replica := fixture{registry.New(), t}
+		require.NoError(t, replica.Restore(original.takeSnapshot()))
+		return replica
+	}
+	refusal := buildRejoin(expert, 7)
+	refusal.Request.Admitted, refusal.Request.Healed = false, true
+	require.Equal(t, wire.Result_STALE, original.applyCommand(refusal).Code)
+
+	for id, expected := range map[uint64]wire.Result{6: wire.Result_STALE, 7: wire.Result_STALE, 8: wire.Result_APPLIED} {
+		require.Equal(t, expected, restoreReplica().applyCommand(buildRejoin(expert, id)).Code, "request %d", id)
+	}
+	require.Equal(t, wire.Result_APPLIED, restoreReplica().applyCommand(buildRejoin(field, 7)).Code)
+	original.registerInstance(expert, registrytest.NewInstance(3))
+	original.requireApplied(expert, registrytest.NewJoin())
 }

@@ -212,6 +212,8 @@ type PeerRequest struct {
 	Relay *Placement `protobuf:"bytes,6,opt,name=relay,proto3" json:"relay,omitempty"`
 	// Current rates for the relay path that the request creates or puts in use.
 	RelayRates *RelayRates `protobuf:"bytes,7,opt,name=relay_rates,json=relayRates,proto3" json:"relayRates,omitempty"`
+	// True if the session healed while the request waited for admission. The command then only records the refusal.
+	Healed bool `protobuf:"varint,8,opt,name=healed,proto3" json:"healed,omitempty"`
 }
 
 func (x *PeerRequest) Reset() {
@@ -267,6 +269,13 @@ func (x *PeerRequest) GetRelayRates() *RelayRates {
 		return x.RelayRates
 	}
 	return nil
+}
+
+func (x *PeerRequest) GetHealed() bool {
+	if x != nil {
+		return x.Healed
+	}
+	return false
 }
 
 // As in galewright.v1.Path.
@@ -399,6 +408,7 @@ func (m *PeerRequest) CloneVT() *PeerRequest {
 	r.Role = m.Role
 	r.InstanceId = m.InstanceId
 	r.Admitted = m.Admitted
+	r.Healed = m.Healed
 	r.Request = protobuf_go_lite.CloneVTValue(m.Request)
 	r.StunUrls = protobuf_go_lite.CloneSlice(m.StunUrls)
 	r.Relay = protobuf_go_lite.CloneVTValue(m.Relay)
@@ -563,6 +573,9 @@ func (this *PeerRequest) EqualVT(that *PeerRequest) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.RelayRates, that.RelayRates) {
+		return false
+	}
+	if this.Healed != that.Healed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -844,6 +857,11 @@ func (m *PeerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Healed {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Healed)
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.RelayRates != nil {
 		size, err := m.RelayRates.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1071,6 +1089,7 @@ func (m *PeerRequest) SizeVT() (n int) {
 		l = m.RelayRates.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Healed)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1527,6 +1546,16 @@ func (m *PeerRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Healed", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Healed = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -58,7 +58,12 @@ func (m *mutation) execute(command *Command) Result {
 }
 
 func (m *mutation) executeRequest(command *PeerRequest) Result {
-	if result := m.session.CheckRequest(command); result.Code != wire.Result_APPLIED {
+	result := m.session.CheckRequest(command)
+	if result.Code == wire.Result_QUEUED && command.Healed {
+		m.session.getParticipant(command.Role).MinAttemptRequestId = command.Request.Id + 1
+		return sessionHealed
+	}
+	if result.Code != wire.Result_APPLIED {
 		return result
 	}
 	m.session.ActiveClockMs = m.clockMs

@@ -9,6 +9,7 @@ import (
 var (
 	epochMismatch = rejectAsStale("the request's epoch is not the current epoch")
 	notAdmitted   = rejectAsStale("a new instance has not rejoined yet")
+	sessionHealed = rejectAsStale("the session has healed")
 	pathNotFound  = rejectAsStale("the grant has no such path")
 )
 
@@ -58,6 +59,9 @@ func (s *Session) checkPrecondition(role wire.Role, request *wire.Request) Resul
 }
 
 func (s *Session) checkBeginAttempt(role wire.Role, request *wire.Request, begin *wire.BeginAttempt) Result {
+	if request.Id < s.getParticipant(role).MinAttemptRequestId {
+		return sessionHealed
+	}
 	if begin.Step == wire.Step_REJOIN && begin.Evidence == wire.Evidence_NEW_INSTANCE {
 		if s.IsAdmitted(role) {
 			return rejectAsStale("the instance has rejoined already")

@@ -265,6 +265,9 @@ type Participant struct {
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// Earlier instances that no later instance of their store outranks, oldest first.
 	Replaced []*wire.Instance `protobuf:"bytes,3,rep,name=replaced,proto3" json:"replaced,omitempty"`
+	// The current instance's requests with a lower ID begin no attempt. A refusal after healing raises it,
+	// because the precondition may still hold when a delayed copy of the refused request arrives.
+	MinAttemptRequestId uint64 `protobuf:"varint,4,opt,name=min_attempt_request_id,json=minAttemptRequestId,proto3" json:"minAttemptRequestId,omitempty"`
 }
 
 func (x *Participant) Reset() {
@@ -292,6 +295,13 @@ func (x *Participant) GetReplaced() []*wire.Instance {
 		return x.Replaced
 	}
 	return nil
+}
+
+func (x *Participant) GetMinAttemptRequestId() uint64 {
+	if x != nil {
+		return x.MinAttemptRequestId
+	}
+	return 0
 }
 
 // The servers and credentials of one path.
@@ -653,6 +663,7 @@ func (m *Participant) CloneVT() *Participant {
 	}
 	r := new(Participant)
 	r.Version = m.Version
+	r.MinAttemptRequestId = m.MinAttemptRequestId
 	r.Peer = protobuf_go_lite.CloneVTValue(m.Peer)
 	r.Replaced = protobuf_go_lite.CloneVTSlice(m.Replaced)
 	if len(m.unknownFields) > 0 {
@@ -878,6 +889,9 @@ func (this *Participant) EqualVT(that *Participant) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualVTSliceImplicit(this.Replaced, that.Replaced, func() *wire.Instance { return &wire.Instance{} }) {
+		return false
+	}
+	if this.MinAttemptRequestId != that.MinAttemptRequestId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1309,6 +1323,11 @@ func (m *Participant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.MinAttemptRequestId != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MinAttemptRequestId))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Replaced) > 0 {
 		for iNdEx := len(m.Replaced) - 1; iNdEx >= 0; iNdEx-- {
@@ -1754,6 +1773,7 @@ func (m *Participant) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.MinAttemptRequestId)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2223,6 +2243,15 @@ func (m *Participant) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinAttemptRequestId", wireType)
+			}
+			m.MinAttemptRequestId = 0
+			m.MinAttemptRequestId, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -8,6 +8,7 @@ import (
 
 	"github.com/galewright/galewright/internal/admission"
 	"github.com/galewright/galewright/internal/registry/registrytest"
+	"github.com/galewright/galewright/internal/replication/core"
 	"github.com/galewright/galewright/internal/signaling/nodewire"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -103,13 +104,31 @@ func TestDelayedCopyOfHealedRequestStaysStale(t *testing.T) {
 	expert.sendReport(wire.Status_HEALTHY)
 	require.Equal(t, wire.Result_STALE, expert.getReply(id).Result)
 
-	expert.sendMessage(&wire.ClientMessage{Requests: []*wire.Request{rejoin}})
-	require.Equal(t, wire.Result_STALE, expert.getReply(id).Result)
-	require.Zero(t, f.getAdmissionStats().QueueDepth)
+	requireCopyRefused := func() {
+		clear(expert.replies)
+		expert.sendMessage(&wire.ClientMessage{Requests: []*wire.Request{rejoin}})
+		require.Equal(t, wire.Result_STALE, expert.getReply(id).GetResult())
+		require.Zero(t, f.getAdmissionStats().QueueDepth)
+	}
+	requireCopyRefused()
+	f.electLeader(sessionShard, 2)
+	requireCopyRefused()
 
 	expert.sendReport(wire.Status_RECOVERING)
 	expert.beginStep(wire.Step_REJOIN, 0)
 	f.waitForEpoch(expert, 2)
+}
+
+func TestRefusalOfHealedRequestIsFinalOnlyIfCommitted(t *testing.T) {
+	f := newSlowFixture(t)
+	_, expert := f.joinSession()
+	expert.sendReport(wire.Status_RECOVERING)
+	id := expert.beginStep(wire.Step_REJOIN, 0)
+	f.advanceTime(time.Second)
+	f.proposeErr = core.ErrOverloaded
+	expert.sendReport(wire.Status_HEALTHY)
+	require.Equal(t, wire.Result_RETRY_LATER, expert.getReply(id).Result)
+	require.Zero(t, f.getAdmissionStats().QueueDepth)
 }
 
 func TestNewerRequestKeepsPosition(t *testing.T) {

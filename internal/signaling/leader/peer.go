@@ -30,9 +30,6 @@ type peer struct {
 	heardAt     time.Time
 	report      *wire.Report
 	reportedAt  time.Time
-	// healedRequestID is the newest request that was refused because the session healed, or 0.
-	// Its precondition may still hold, so the registry would apply a delayed copy.
-	healedRequestID uint64
 }
 
 func (s *shard) deliver(socket socketAddress, delivery *nodewire.Delivery) {

@@ -62,9 +62,9 @@ func (s *session) reconcileAdmission(now time.Time) {
 		if result := s.state.CheckRequest(r.command); result.Code != wire.Result_QUEUED {
 			s.finishRequest(r, result.Code, 0, result.Message)
 		} else if s.hasHealedSince(r, now) {
-			sender := s.getPeer(r.command.Role)
-			sender.healedRequestID = max(sender.healedRequestID, r.command.Request.Id)
-			s.finishRequest(r, wire.Result_STALE, 0, "the session has healed")
+			// The precondition still holds, so only a log entry makes this refusal final.
+			r.command.Healed = true
+			s.proposeRequest(r)
 		}
 	}
 	// The commit of an admitted request usually makes the other ones obsolete.
@@ -101,14 +101,10 @@ func (s *session) hasHealedSince(r *request, now time.Time) bool {
 	if begin == nil || begin.Reason == wire.Reason_PATH_SWITCH {
 		return false
 	}
-	sender := s.getPeer(r.command.Role)
-	if sender.healedRequestID != 0 && r.command.Request.Id <= sender.healedRequestID {
-		return true
-	}
 	status, _ := s.evaluateReports(now)
 	// A gateway repeats reports and requests with ages rounded to milliseconds and
 	// different delays, so only a clearly later report counts.
-	return status == wire.Status_HEALTHY && sender.reportedAt.Sub(r.since) > backlogTimeout
+	return status == wire.Status_HEALTHY && s.getPeer(r.command.Role).reportedAt.Sub(r.since) > backlogTimeout
 }
 
 // selectTicket returns the entry for the most urgent request on which an admission
