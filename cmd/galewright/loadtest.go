@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -65,6 +66,7 @@ func (f *loadtestFlags) addWorkloadFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&o.Disabled, "disable", nil, "recovery `mechanisms` to switch off: "+strings.Join(peer.ListMechanisms(), ", "))
 	flags.StringVar(&o.VariantSet, "variant-set", "", "apply --policy and --disable only to this `set` of the scenario")
 	flags.Float64Var(&o.AdmissionPerSecond, "admission-per-s", 0, "replace the scenario's admission `rate`, before scaling")
+	flags.TimeVar(&o.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "delay time 0 of the scenario until this RFC 3339 `time`")
 	flags.BoolVar(&o.SkipPeerSync, "skip-peer-sync", false, "omit the peers' real fsync calls, when they would saturate a shared disk")
 }
 

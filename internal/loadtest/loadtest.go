@@ -98,6 +98,9 @@ func (c *coordinator) runPhases(ctx context.Context) (*Result, error) {
 	if err := c.waitForInitialSessions(ctx); err != nil {
 		return nil, err
 	}
+	if err := c.waitForStartTime(ctx); err != nil {
+		return nil, err
+	}
 	injector := &nodeFaultInjector{coordinator: c}
 	summary, err := c.runScenario(ctx, injector)
 	if err != nil {
@@ -129,6 +132,20 @@ func (c *coordinator) waitForInitialSessions(ctx context.Context) error {
 			c.progress.Printf("joining: %d of %d sessions have decoded a frame", sample.joinedCount, initialCount)
 		}
 	}
+}
+
+// waitForStartTime returns startDelay before [Options.StartAt], or at once if that has passed.
+func (c *coordinator) waitForStartTime(ctx context.Context) error {
+	if c.options.StartAt.IsZero() {
+		return nil
+	}
+	deadline := c.options.StartAt.Add(-startDelay)
+	if remaining := time.Until(deadline); remaining < 0 {
+		c.progress.Printf("the sessions joined late: time 0 is %.1f s after the requested start", -remaining.Seconds())
+	} else {
+		c.progress.Printf("the sessions have joined; waiting %.1f s for the requested start", remaining.Seconds())
+	}
+	return sleepUntil(ctx, deadline)
 }
 
 // runScenario returns at the end of the scenario's duration.

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -84,9 +85,12 @@ func newOptions(t *testing.T, scenarioBody string) Options {
 	}
 }
 
-// runToEnd requires a passing verdict, unless the machine was too busy for a valid run.
+// runToEnd requires a passing verdict, unless the machine was too busy for a valid run,
+// and the same verdict from the history file.
 func runToEnd(t *testing.T, options Options) *Result {
 	t.Helper()
+	var file bytes.Buffer
+	options.History = &file
 	result, err := Run(t.Context(), options)
 	logPaths, _ := filepath.Glob(filepath.Join(options.LogDirectory, "*"))
 	for _, path := range logPaths {
@@ -103,15 +107,31 @@ func runToEnd(t *testing.T, options Options) *Result {
 	if entries, _ := os.ReadDir(options.DataDirectory); len(entries) > 0 {
 		t.Errorf("the run has left %v in the data directory", entries)
 	}
+	replayed, err := report.EvaluateHistory(&file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if replayed.Passed != result.Report.Passed || replayed.Coverage != result.Report.Coverage {
+		t.Errorf("the history gives %t, %+v, but the run gave %t, %+v", replayed.Passed, replayed.Coverage, result.Report.Passed, result.Report.Coverage)
+	}
 	return result
 }
 
-func TestEventsReachPeersAndHistoryGivesSameReport(t *testing.T) {
+func newRemoteOptions(t *testing.T) *RemoteOptions {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &RemoteOptions{Listener: listener, Secret: rand.Text()}
+}
+
+func joinRun(t *testing.T, remote *RemoteOptions, role HostRole, secret string) error {
+	return Join(t.Context(), JoinOptions{Role: role, Coordinator: remote.Listener.Addr().String(), Secret: secret, DataDirectory: t.TempDir()})
+}
+
+func TestEventsReachPeers(t *testing.T) {
 	t.Parallel()
-	var file bytes.Buffer
-	options := newOptions(t, faultScenario)
-	options.History = &file
-	result := runToEnd(t, options)
+	result := runToEnd(t, newOptions(t, faultScenario))
 
 	for index, kind := range []history.EventKind{history.Stopped, history.Suspended, history.MediaFailed, history.FilesEdited, history.Started} {
 		isExpected := func(event history.Event) bool {
@@ -124,34 +144,20 @@ func TestEventsReachPeersAndHistoryGivesSameReport(t *testing.T) {
 	if coverage := result.Report.Coverage; coverage.ActionCount != 1 || coverage.ComparedFileCount == 0 || coverage.RegistryStateCount != 7 {
 		t.Errorf("coverage is %+v, expected 1 action, some compared files and 7 registry states", coverage)
 	}
-	replayed, err := report.EvaluateHistory(&file)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if replayed.Passed != result.Report.Passed || replayed.Coverage != result.Report.Coverage {
-		t.Errorf("the history gives %t, %+v, but the run gave %t, %+v", replayed.Passed, replayed.Coverage, result.Report.Passed, result.Report.Coverage)
-	}
 }
 
 func TestRemoteHostsNeedSecretAndEndWithRun(t *testing.T) {
 	t.Parallel()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
 	options := newOptions(t, relayedScenario)
-	options.Remote = &RemoteOptions{Listener: listener, Secret: rand.Text()}
-	joinAs := func(role HostRole, secret string) error {
-		return Join(t.Context(), JoinOptions{Role: role, Coordinator: listener.Addr().String(), Secret: secret, DataDirectory: t.TempDir()})
-	}
+	options.Remote = newRemoteOptions(t)
 	var hosts errgroup.Group
 	hosts.Go(func() error {
-		if _, refused := errors.AsType[*InputError](joinAs(HostWorker, rand.Text())); !refused {
+		if _, refused := errors.AsType[*InputError](joinRun(t, options.Remote, HostWorker, rand.Text())); !refused {
 			t.Error("a host with a different secret was not refused")
 		}
 		for role, count := range map[HostRole]int{HostWorker: 2, HostSignaling: 3, HostRelay: 3} {
 			for range count {
-				hosts.Go(func() error { return joinAs(role, options.Remote.Secret) })
+				hosts.Go(func() error { return joinRun(t, options.Remote, role, options.Remote.Secret) })
 			}
 		}
 		return nil
@@ -162,7 +168,17 @@ func TestRemoteHostsNeedSecretAndEndWithRun(t *testing.T) {
 	}
 }
 
-func TestSessionsOnExistingClusterAreEndedAfterRun(t *testing.T) {
+func TestScenarioWaitsForStartTime(t *testing.T) {
+	t.Parallel()
+	options := newOptions(t, relayedScenario)
+	options.StartAt = time.Now().Add(6 * time.Second)
+	result := runToEnd(t, options)
+	if elapsed := time.Since(options.StartAt); elapsed < result.Run.Duration {
+		t.Errorf("the run ended %v after StartAt, expected at least %v", elapsed, result.Run.Duration)
+	}
+}
+
+func TestRemoteWorkersOnExistingClusterRecordHistoriesAndEndSessions(t *testing.T) {
 	t.Parallel()
 	if !localcluster.HasLoopbackNetwork() {
 		t.Skip("relays and peers need different IP addresses")
@@ -184,15 +200,23 @@ func TestSessionsOnExistingClusterAreEndedAfterRun(t *testing.T) {
 		t.Fatal(err)
 	}
 	options.Existing.RelayAdminURLs = []string{cluster.Relays[0].GetAdminURL()}
+	options.Remote = newRemoteOptions(t)
+	var workers errgroup.Group
+	for range options.WorkerCount {
+		workers.Go(func() error { return joinRun(t, options.Remote, HostWorker, options.Remote.Secret) })
+	}
 	result := runToEnd(t, options)
+	if err := workers.Wait(); err != nil {
+		t.Error(err)
+	}
 	if !slices.ContainsFunc(result.Report.Series, func(series history.Series) bool {
 		return series.Chart == egressSeries.chart && slices.Max(series.Values) > 0
 	}) {
 		t.Error("the report has no relay egress")
 	}
 	histories := result.Histories
-	if histories[0].Registry == nil {
-		t.Error("the registry was not read")
+	if coverage := result.Report.Coverage; coverage.RegistryStateCount != 2 || coverage.ReplyCount == 0 {
+		t.Errorf("coverage is %+v, expected 2 registry states and some replies", coverage)
 	}
 	if histories[0].Transport == histories[1].Transport {
 		t.Errorf("both sessions use %s, expected one of each transport", histories[0].Transport)

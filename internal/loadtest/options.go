@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"os"
+	"time"
 
 	"github.com/galewright/galewright/internal/admin/api"
 	"github.com/galewright/galewright/internal/loadtest/scenario"
@@ -26,6 +27,8 @@ type Options struct {
 	Remote *RemoteOptions
 	// Existing, if not nil, is used instead of a new cluster.
 	Existing *ExistingCluster
+	// StartAt is the earliest wall-clock time for time 0, which aligns events with external faults.
+	StartAt time.Time
 
 	// DataDirectory gets a subdirectory for the disks of nodes and peers, which is
 	// deleted afterwards. It defaults to the system's temporary directory.

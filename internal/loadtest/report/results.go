@@ -36,6 +36,7 @@ type Coverage struct {
 	FreshFrameCount    int `json:"fresh_frames"`
 	StallCount         int `json:"stalls"`
 	AttemptCount       int `json:"attempts"`
+	ReplyCount         int `json:"final_replies"`
 	TransferCount      int `json:"transfers"`
 	ComparedFileCount  int `json:"compared_files"`
 	ActionCount        int `json:"user_actions"`
@@ -92,6 +93,11 @@ func measureCoverage(session *analysis.Session) Coverage {
 		TransferCount:   len(session.Files),
 		ActionCount:     len(session.Actions),
 	}
+	for _, message := range session.Signaling {
+		if message.Received.GetReply().GetResult().IsFinal() {
+			coverage.ReplyCount++
+		}
+	}
 	for _, digest := range session.Digests {
 		if digest.Received {
 			coverage.ComparedFileCount++
@@ -107,6 +113,7 @@ func (c *Coverage) add(other Coverage) {
 	c.FreshFrameCount += other.FreshFrameCount
 	c.StallCount += other.StallCount
 	c.AttemptCount += other.AttemptCount
+	c.ReplyCount += other.ReplyCount
 	c.TransferCount += other.TransferCount
 	c.ComparedFileCount += other.ComparedFileCount
 	c.ActionCount += other.ActionCount

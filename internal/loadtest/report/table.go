@@ -47,8 +47,8 @@ func (r *Report) formatVerdict() string {
 func (r *Report) listFacts() []string {
 	coverage := r.Coverage
 	facts := []string{
-		fmt.Sprintf("Checked: %d fresh frames, %d stalls, %d attempts, %d transfers (%d files compared), %d user actions, %d final registry states",
-			coverage.FreshFrameCount, coverage.StallCount, coverage.AttemptCount, coverage.TransferCount,
+		fmt.Sprintf("Checked: %d fresh frames, %d stalls, %d attempts, %d final replies, %d transfers (%d files compared), %d user actions, %d final registry states",
+			coverage.FreshFrameCount, coverage.StallCount, coverage.AttemptCount, coverage.ReplyCount, coverage.TransferCount,
 			coverage.ComparedFileCount, coverage.ActionCount, coverage.RegistryStateCount),
 		fmt.Sprintf("Peak admissions %.0f/s (budget %.6g/s), peak resumes %.0f/s, standby coverage %.1f%% at the first fault",
 			r.PeakAdmissionsPerSecond, r.Run.AdmissionPerSecond, r.PeakResumesPerSecond, 100*r.StandbyCoverage),
