@@ -43,6 +43,15 @@ func addQueuedRejoin(b *builder, epoch uint64) {
 	pushGrant(b, 50, historytest.NewGrant(epoch, rejoin, open))
 }
 
+// replaceFieldInstance shows the expert a successor of the first field instance, whose ID is 0 because it sends no hello.
+func replaceFieldInstance(b *builder, at float64) {
+	for id, instant := range []float64{0, at} {
+		peer := &wire.Peer{Role: wire.Role_FIELD, Instance: &wire.Instance{Id: uint64(id)}, Generation: uint64(id + 1)}
+		b.AddReceived(instant, expert, &wire.ServerMessage{Update: &wire.Update{Peers: []*wire.Peer{peer}}})
+	}
+}
+
+// refuseAppliedRequest adds an INVALID reply, at 50.1 s, to the only request that explains epoch 2.
 func refuseAppliedRequest(b *builder) {
 	b.AddExchange(50, field, historytest.NewBeginRequest(1, recovered, wait), wire.Result_INVALID, historytest.NewGrant(2, wait, open))
 }
@@ -62,12 +71,12 @@ func TestLinearizability(t *testing.T) {
 		}},
 		{"invalid request that applied", "explains the grant {epoch 2", refuseAppliedRequest},
 		{"invalid retransmission of a replaced instance", "", func(b *builder) {
-			// The builder's instances send no hello, so the first has the ID 0.
-			for id := range uint64(2) {
-				peer := &wire.Peer{Role: wire.Role_FIELD, Instance: &wire.Instance{Id: id}, Generation: id + 1}
-				b.AddReceived(49+2*float64(id), expert, &wire.ServerMessage{Update: &wire.Update{Peers: []*wire.Peer{peer}}})
-			}
 			refuseAppliedRequest(b)
+			replaceFieldInstance(b, 50.1)
+		}},
+		{"invalid request that applied before a replacement", "explains the grant {epoch 2", func(b *builder) {
+			refuseAppliedRequest(b)
+			replaceFieldInstance(b, 50.101)
 		}},
 		{"epoch that nobody received", "", func(b *builder) {
 			b.AddRequest(50, field, historytest.NewBeginRequest(1, recovered, wait))

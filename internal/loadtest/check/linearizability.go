@@ -90,18 +90,23 @@ func (c *checker) listExchanges() []*exchange {
 
 // listRequestOperations returns each write, and the read that travels with its reply.
 func (c *checker) listRequestOperations() []porcupine.Operation {
+	replacementTimes := make([]time.Duration, len(c.Roles))
+	for instance := range c.Roles {
+		replacementTimes[instance] = c.findReplacementTime(instance)
+	}
 	var operations []porcupine.Operation
 	for _, current := range c.listExchanges() {
-		write := registryCall{request: current.request}
+		write, replacedAt := registryCall{request: current.request}, replacementTimes[current.instance]
 		switch result := current.reply.GetReply().GetResult(); {
-		case result == wire.Result_INVALID && c.findReplacementTime(current.instance) == clock.Never:
+		case result == wire.Result_INVALID && current.repliedAt < replacedAt:
+			// A refusal because of a replacement travels with an update that shows the replacement.
 			continue
 		case result == wire.Result_APPLIED:
 			write.confirmed = true
 			operations = append(operations, newOperation(write, current.sentAt, current.repliedAt))
 		default:
 			// STALE, or INVALID to a replaced instance, may answer the retransmission of a request that applied.
-			if latest := min(c.findLatestEffect(current.request), c.findReplacementTime(current.instance)); latest >= current.sentAt {
+			if latest := min(c.findLatestEffect(current.request), replacedAt); latest >= current.sentAt {
 				operations = append(operations, newOperation(write, current.sentAt, min(latest, current.repliedAt)))
 			}
 		}
