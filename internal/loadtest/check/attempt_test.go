@@ -56,6 +56,21 @@ func refuseAppliedRequest(b *builder) {
 	b.AddExchange(50, field, historytest.NewBeginRequest(1, recovered, wait), wire.Result_INVALID, historytest.NewGrant(2, wait, open))
 }
 
+// answerAfterOutage answers 101 requests under epoch 1 at 50 s. One of the first 100
+// opened epoch 2, but only after the last had applied, so the search must backtrack.
+func answerAfterOutage(b *builder) {
+	addDelayedExchange := func(at float64, request *wire.Request, result wire.Result) {
+		b.AddRequest(at, field, request)
+		b.AddReceived(50, field, &wire.ServerMessage{
+			Update: &wire.Update{Grant: historytest.NewGrant(2, wait, open)}, Reply: &wire.Reply{RequestId: request.Id, Result: result},
+		})
+	}
+	for index := range 100 {
+		addDelayedExchange(30+float64(index)/10, historytest.NewBeginRequest(1, recovered, wait), wire.Result_STALE)
+	}
+	addDelayedExchange(45, &wire.Request{Epoch: 1, Operation: &wire.Request_ChangeTransfers{ChangeTransfers: &wire.ChangeTransfers{}}}, wire.Result_APPLIED)
+}
+
 func TestLinearizability(t *testing.T) {
 	runCases(t, 3, []historyCase{
 		{"race with one winner", "", func(b *builder) {
@@ -107,6 +122,11 @@ func TestLinearizability(t *testing.T) {
 		{"final state lacks a committed epoch", "not linearizable", func(b *builder) {
 			recoverByWait(b)
 			b.Registry = &history.RegistryState{State: &wire.Update{Grant: historytest.NewGrant(1, rejoin, recovered)}}
+		}},
+		{"many replies at the end of an outage", "", answerAfterOutage},
+		{"many replies before an illegal one", "not linearizable", func(b *builder) {
+			answerAfterOutage(b)
+			beginAttempt(b, 60, field, 2, recovered, wait)
 		}},
 		{"many unanswered requests before an illegal one", "not linearizable", func(b *builder) {
 			beginAttempt(b, 2, expert, 2, recovered, wait)

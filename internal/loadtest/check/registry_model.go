@@ -1,7 +1,7 @@
 package check
 
 import (
-	"github.com/anishathalye/porcupine"
+	"time"
 
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -23,24 +23,23 @@ type registryCall struct {
 	// confirmed is true if the write applied. Otherwise it applied at most once.
 	confirmed bool
 	grant     *wire.Grant
+	// startedAt and endedAt are the recorded interval, which reduceOperations does not change.
+	startedAt, endedAt time.Duration
 }
 
-var registryModel = (&porcupine.NondeterministicModel{
-	Init: func() []any { return []any{registryState{}} },
-	Step: func(state, input, _ any) []any {
-		call := input.(registryCall)
-		var successors []any
-		if call.request != nil && !call.confirmed {
-			successors = append(successors, state)
+// listSuccessors returns every registryState that can follow call, and none if call is illegal.
+func (s registryState) listSuccessors(call registryCall) []any {
+	var successors []any
+	if call.request != nil && !call.confirmed {
+		successors = append(successors, s)
+	}
+	for _, current := range s.listSpontaneousStates() {
+		if next, isLegal := current.applyCall(call); isLegal {
+			successors = append(successors, next)
 		}
-		for _, current := range state.(registryState).listSpontaneousStates() {
-			if next, isLegal := current.applyCall(call); isLegal {
-				successors = append(successors, next)
-			}
-		}
-		return successors
-	},
-}).ToModel()
+	}
+	return successors
+}
 
 // listSpontaneousStates returns s and what a deadline or the end of the session makes of it.
 func (s registryState) listSpontaneousStates() []registryState {
@@ -79,9 +78,13 @@ func (s registryState) permitsBegin(request *wire.Request) bool {
 		return false
 	case request.Epoch == s.epoch && begin.ExpectedOutcome == s.outcome:
 		return true
-	case begin.Step == wire.Step_REJOIN && begin.Evidence == wire.Evidence_NEW_INSTANCE:
+	case isInstanceJoin(begin):
 		return true
 	}
 	hasHealed := s.recoveredEpoch > request.Epoch || s.recoveredEpoch == request.Epoch && begin.ExpectedOutcome == wire.Outcome_OPEN
 	return request.NeedsAdmission() && s.escalatedEpoch <= request.Epoch && request.Epoch <= s.epoch && !hasHealed
+}
+
+func isInstanceJoin(begin *wire.BeginAttempt) bool {
+	return begin.GetStep() == wire.Step_REJOIN && begin.Evidence == wire.Evidence_NEW_INSTANCE
 }
