@@ -55,13 +55,12 @@ func (e *Engine) controlReceived(p *path, epoch wire.Epoch, control *wire.Contro
 		return
 	}
 	p.Record(e.now)
-	// Any probe lowers the baseline, which matters at once after this machine has slept.
-	p.delay.MeasureDelay(e.now, sample.SentAt)
+	// Any probe can show that the local clock has stopped.
+	e.video.delay.RecordArrival(e.now, sample.SentAt)
 	if sample.Answer {
-		p.delay.RoundTripMeasured(e.now, sample.SentAt, p.RoundTrip, p.MinRoundTrip)
+		e.video.delay.RoundTripMeasured(e.now, sample.SentAt, p.RoundTrip, cmp.Or(e.paths.roundTrip, p.MinRoundTrip))
 	}
 	if sample.Answer && p == e.paths.sending {
-		e.video.delay.RoundTripMeasured(e.now, sample.SentAt, p.RoundTrip, p.MinRoundTrip)
 		e.plane.ProbeAnswered(e.now, p.getID())
 	}
 	if control.Probe.ReplyRequested {
@@ -83,7 +82,7 @@ func (e *Engine) controlReceived(p *path, epoch wire.Epoch, control *wire.Contro
 		e.intents.RemoteIntentReceived(control.Heartbeat.Intent)
 		e.applyIntents()
 	}
-	e.videoReported(control.Heartbeat, e.video.delay.MeasureDelay(e.now, sample.SentAt)+e.video.delay.GetHiddenDelay())
+	e.videoReported(control.Heartbeat, e.video.delay.MeasureDelay(e.now, sample.SentAt))
 }
 
 // requestControls sends a control datagram on every path at the next Advance.

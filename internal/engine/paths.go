@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/engine/dataplane"
-	"github.com/galewright/galewright/internal/engine/health"
 	"github.com/galewright/galewright/internal/engine/probe"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -23,8 +22,6 @@ const (
 type path struct {
 	*wire.Path
 	probe.Tracker
-	// delay judges the path's frames once its round trip is known.
-	delay health.DelayMeter
 	// connected stays true while the path is silent. A failed path is closed
 	// and stays listed until a grant omits it.
 	connected, failed bool

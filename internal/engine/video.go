@@ -35,8 +35,8 @@ type videoState struct {
 
 	// Expert.
 	cadence health.Cadence
-	// freshBaseline is the delay baseline at freshAt.
-	freshBaseline time.Duration
+	// freshMaxOffset is the upper bound of the clock offset at freshAt.
+	freshMaxOffset time.Duration
 	// keyframeNeeded is true while delta frames cannot be decoded.
 	keyframeNeeded bool
 	// undecodedSince is the arrival of the oldest timely frame since the last decoded one, or 0.
@@ -121,7 +121,7 @@ func (e *Engine) FrameReceived(now time.Duration, id wire.PathID, header wire.Fr
 	if e.config.Role != wire.Role_EXPERT || !e.acceptPayload(id, header.Epoch) || !e.intents.IsVideoEnabled() {
 		return false
 	}
-	late := !e.isFresh(id, header)
+	late := !v.delay.IsFresh(now, header.CapturedAt)
 	if late {
 		v.lateFrameAt = now
 	}
@@ -137,14 +137,6 @@ func (e *Engine) FrameReceived(now time.Duration, id wire.PathID, header wire.Fr
 	return true
 }
 
-// isFresh judges a frame by its own path, because a slower path may have raised the shared baseline.
-func (e *Engine) isFresh(id wire.PathID, header wire.FrameHeader) bool {
-	if p := e.paths.findOpen(id); p != nil && p.MinRoundTrip > 0 {
-		return p.delay.IsFresh(e.now, header.CapturedAt)
-	}
-	return e.video.delay.IsFresh(e.now, header.CapturedAt)
-}
-
 // FrameDecoded reports that the decoder produced the picture of a frame that arrived on path id.
 func (e *Engine) FrameDecoded(now time.Duration, id wire.PathID, header wire.FrameHeader) {
 	v := &e.video
@@ -153,7 +145,7 @@ func (e *Engine) FrameDecoded(now time.Duration, id wire.PathID, header wire.Fra
 		return
 	}
 	v.undecodedSince = 0
-	if !e.isFresh(id, header) {
+	if !v.delay.IsFresh(now, header.CapturedAt) {
 		return
 	}
 	wasSustained := v.cadence.IsSustained()
@@ -161,7 +153,7 @@ func (e *Engine) FrameDecoded(now time.Duration, id wire.PathID, header wire.Fra
 	if v.freshPath != id || v.cadence.IsSustained() != wasSustained {
 		e.requestHeartbeat()
 	}
-	v.freshPath, v.freshAt, v.freshBaseline = id, now, v.delay.GetBaseline()
+	v.freshPath, v.freshAt, v.freshMaxOffset = id, now, v.delay.GetMaxOffset()
 	e.recovery.monitor.FreshFrameDecoded(now, v.cadence.IsSustained(), 0)
 }
 
@@ -199,7 +191,7 @@ func (e *Engine) buildHeartbeat() *wire.Heartbeat {
 		return heartbeat
 	}
 	// The monotonic clock stops while the machine sleeps, and the frame ages nevertheless.
-	age := e.now - v.freshAt + max(v.freshBaseline-v.delay.GetBaseline(), 0)
+	age := e.now - v.freshAt + max(v.freshMaxOffset-v.delay.GetMaxOffset(), 0)
 	heartbeat.FreshPath, heartbeat.FreshAgeMs = uint32(v.freshPath), uint32(min(age, time.Hour).Milliseconds())
 	videoTimeout := health.VideoTimeout + e.recovery.monitor.FrameGapAllowance
 	heartbeat.VideoSustained = v.cadence.IsSustained() && age < videoTimeout

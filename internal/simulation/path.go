@@ -44,7 +44,7 @@ type path struct {
 	isConnected, isClosed bool
 	// callbackAt keeps delayed callbacks in order.
 	callbackAt time.Duration
-	// minDelay is the least delay of the datagrams received on the current route, or 0.
+	// minDelay is the least delay of the datagrams received, or 0.
 	minDelay time.Duration
 	// probeSentAt is when the newest control datagram that the path has delivered was sent.
 	probeSentAt time.Duration
@@ -152,7 +152,7 @@ func (p *path) checkAnswered() {
 func (p *path) migrateRoute() {
 	owner := p.instance.peer
 	if p.address != owner.address && p.relay != nil && owner.role == wire.Role_FIELD && p.relay.paths[p.config.Username].GetIceUfrag() != "" {
-		p.address, p.minDelay, p.remote.minDelay = owner.address, 0, 0
+		p.address = owner.address
 		if p.isConnected {
 			p.postCallback(p.handler.RouteChanged)
 			p.remote.postCallback(p.remote.handler.RouteChanged)

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -14,7 +13,7 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// Of a queue that a route has always had, the part above minExcusedQueue extends the limit of a
+// Of a queue that two instances have always had, the part above minExcusedQueue extends the limit of a
 // fresh frame, by at most maxExcusedDelay. A stricter peer could never be healthy on a satellite link.
 const (
 	minExcusedQueue = 400 * time.Millisecond
@@ -118,13 +117,13 @@ func (s *session) excludeEarlierDisks(operations []history.StoreOperation) []his
 	})
 }
 
-// recordRoundTrip records the RTT by which the checker judges a frame from path id. A
-// delay that every datagram of a route has had may count as distance: no peer can tell the two apart.
+// recordRoundTrip records the RTT by which the checker judges a frame from path id. A delay
+// that every datagram between the two instances has had may count as distance: no peer can tell the two apart.
 func (s *session) recordRoundTrip(receiver *instance, id wire.PathID) {
 	p := s.paths[slices.IndexFunc(s.paths, func(p *path) bool { return p.instance == receiver && p.config.Id == uint32(id) })]
 	base := s.roundTrips[0].RTT
 	// The checker allows half the RTT, and the whole excess may lie in the frame's direction.
-	getExcess := func(end *path) time.Duration { return max(0, cmp.Or(end.minDelay, time.Hour)-base/2) }
+	getExcess := func(end *path) time.Duration { return max(0, s.getMinDelay(end.remote.instance, end.instance)-base/2) }
 	roundTrip := base + 2*min(max(getExcess(p)+getExcess(p.remote)-minExcusedQueue, 0), maxExcusedDelay)
 	if receiver.stopsWallClock && p.probeSentAt < receiver.wokeAt {
 		// Only a later probe can show a peer that all its clocks have stopped.
@@ -135,6 +134,17 @@ func (s *session) recordRoundTrip(receiver *instance, id wire.PathID) {
 		start := s.world.Now().Truncate(time.Millisecond)
 		s.roundTrips = append(s.roundTrips, oracle.Connection{Interval: scenario.Interval{Start: start}, RTT: roundTrip})
 	}
+}
+
+// getMinDelay returns the least delay of the datagrams from sender to receiver on any path, or an hour.
+func (s *session) getMinDelay(sender, receiver *instance) time.Duration {
+	minDelay := time.Hour
+	for _, p := range s.paths {
+		if p.minDelay > 0 && p.instance == receiver && p.remote.instance == sender {
+			minDelay = min(minDelay, p.minDelay)
+		}
+	}
+	return minDelay
 }
 
 // listConnections returns intervals that are empty before the end of the faults, when no connection is certain.

@@ -3,115 +3,84 @@ package health
 import "time"
 
 const (
-	// maxFrameDelay is the most that a fresh frame may lag behind an empty path's
-	// one-way delay: 1 s less a margin for the error of the measurement.
-	maxFrameDelay = 950 * time.Millisecond
-	// longPathDelay is the delay that a frame is allowed on a satellite path, where
-	// subtracting the whole round trip would leave no room for a keyframe.
+	// maxFrameAge is the age limit of a fresh frame: 1 s less a margin for the error of the measurement.
+	maxFrameAge = 950 * time.Millisecond
+	// longPathDelay is the queueing that a frame is allowed on a satellite path, where
+	// counting the whole round trip as age would leave no room for a keyframe.
 	longPathDelay = 500 * time.Millisecond
-	// satelliteRoundTrip is the most of a round trip that is attributed to distance.
-	satelliteRoundTrip = 600 * time.Millisecond
-	// maxDistanceRoundTrip covers a geostationary hop at each peer.
-	maxDistanceRoundTrip = 1400 * time.Millisecond
-	// steadyRoundTripMargin is the jitter above the minimum round trip that does not indicate a queue.
-	steadyRoundTripMargin = 100 * time.Millisecond
-	// minRoundTripSettlingTime is how long a minimum must last; a draining queue lowers it sooner.
-	minRoundTripSettlingTime = 2 * time.Second
+	// maxReturnDelay is the most that distance may add to maxFrameAge: two geostationary hops, one way.
+	maxReturnDelay = 600 * time.Millisecond
 	// clockDriftDivisor bounds the drift between the peers' clocks at 1 ms per second.
 	clockDriftDivisor = 1000
 )
 
-// DelayMeter measures how much later than the path allows something arrived,
-// although the two peers' clocks have unrelated origins.
+// DelayMeter bounds the age of what the other peer has timestamped, although the two peers'
+// clocks have unrelated origins. The offset between the clocks is the same on every path, so
+// one meter serves all paths to an instance, and a path that opens inside a queue cannot hide it.
 type DelayMeter struct {
-	// baseline is the clock offset plus the one-way delay of an empty path.
-	baseline   time.Duration
-	calibrated bool
-	// minRoundTrip belongs to the path that set the baseline; 0 until it is measured.
-	minRoundTrip time.Duration
-	// firstRoundTrip is the first sample less the queueing that earlier probes prove. It
-	// bounds the minimum until a rise of reportedMinRoundTrip shows another route.
-	firstRoundTrip, reportedMinRoundTrip time.Duration
-	// previousRoundTrip is the newest sample, measured at previousSampleAt.
-	previousRoundTrip, previousSampleAt time.Duration
-	// minRoundTripChangedAt is when reportedMinRoundTrip last changed.
-	minRoundTripChangedAt time.Duration
+	// The local clock less the remote one lies between minOffset and maxOffset, because no delay
+	// is negative. The fastest arrival sets maxOffset, and the fastest echoed probe minOffset.
+	minOffset, maxOffset       time.Duration
+	hasMinOffset, hasMaxOffset bool
+	// sampledAt is the time of the newest round trip sample.
+	sampledAt time.Duration
+	distance  distanceFilter
 }
 
-// MeasureDelay returns the delay beyond the baseline of something stamped
-// remoteTime by the other peer and handled at now.
-func (m *DelayMeter) MeasureDelay(now, remoteTime time.Duration) time.Duration {
-	offset := now - remoteTime
-	if !m.calibrated || offset < m.baseline {
-		m.baseline, m.calibrated = offset, true
-	}
-	return offset - m.baseline
-}
-
-// IsFresh reports whether a frame captured at remoteTime is fresh at now. A
-// session can start inside a standing queue, which the baseline then contains.
-// That queue is no longer than the minimum round trip, so the limit excludes it.
+// IsFresh reports whether a frame captured at remoteTime is fresh at now. The age
+// that it tests includes the return delay of a probe, unless that is confirmed as distance.
 func (m *DelayMeter) IsFresh(now, remoteTime time.Duration) bool {
-	return m.MeasureDelay(now, remoteTime) <= m.getDelayLimit() && m.minRoundTrip > 0
+	m.RecordArrival(now, remoteTime)
+	returnDelay := min(max(m.getDistance()+longPathDelay-maxFrameAge, 0), maxReturnDelay)
+	return m.hasMinOffset && now-remoteTime-m.minOffset <= maxFrameAge+returnDelay
 }
 
-func (m *DelayMeter) getDelayLimit() time.Duration {
-	certainLimit := maxFrameDelay - m.minRoundTrip
-	return max(certainLimit, min(certainLimit+satelliteRoundTrip, longPathDelay))
+// MeasureDelay returns the longest time for which something stamped remoteTime
+// by the other peer, and handled at now, can have been queued.
+func (m *DelayMeter) MeasureDelay(now, remoteTime time.Duration) time.Duration {
+	m.RecordArrival(now, remoteTime)
+	return now - remoteTime - m.minOffset - m.getDistance()
 }
 
-// RoundTripMeasured raises the baseline after clock drift, a suspended clock or
-// a move to a longer route. A probe cannot have queued for longer than its
-// round trip exceeds minRoundTrip, so a standing queue never raises it.
+// RecordArrival narrows the offset's range by something stamped remoteTime that arrived at now.
+func (m *DelayMeter) RecordArrival(now, remoteTime time.Duration) {
+	offset := now - remoteTime
+	if !m.hasMaxOffset || offset < m.minOffset {
+		// Once minOffset is known, a lower offset means that the local clock has stopped.
+		m.minOffset, m.maxOffset, m.hasMaxOffset = offset-m.getOffsetRange(), offset, true
+	}
+	m.maxOffset = min(m.maxOffset, offset)
+}
+
+// RoundTripMeasured narrows the offset's range by an answered probe on any path.
+// minRoundTrip is that of the path that carries media.
 func (m *DelayMeter) RoundTripMeasured(now, remoteTime, roundTrip, minRoundTrip time.Duration) {
-	delay := m.MeasureDelay(now, remoteTime)
-	isLongerRoute := minRoundTrip > m.reportedMinRoundTrip
-	if minRoundTrip != m.reportedMinRoundTrip {
-		m.minRoundTripChangedAt = now
+	if m.hasMinOffset {
+		m.widenForDrift(now-m.sampledAt, minRoundTrip)
 	}
-	minRoundTrip = m.boundMinRoundTrip(minRoundTrip, roundTrip-delay)
-	maxDelay := roundTrip - minRoundTrip
-	// A baseline from a slower path keeps its error until a probe proves it smaller.
-	m.minRoundTrip = max(minRoundTrip, min(m.minRoundTrip, roundTrip-delay))
-	rise := max(delay-maxDelay, 0)
-	// minRoundTrip may itself contain a queue unless it has settled and two consecutive samples agree with it.
-	// No queue explains a delay above roundTrip.
-	isConfirmed := now-m.minRoundTripChangedAt >= minRoundTripSettlingTime &&
-		max(roundTrip, m.previousRoundTrip) <= minRoundTrip+steadyRoundTripMargin
-	if !isConfirmed && delay <= roundTrip {
-		rise = min(rise, m.getMaxUnconfirmedRise(now, isLongerRoute))
+	m.RecordArrival(now, remoteTime)
+	if minOffset := now - remoteTime - roundTrip; !m.hasMinOffset || minOffset > m.minOffset {
+		m.minOffset, m.hasMinOffset = minOffset, true
 	}
-	m.baseline += rise
-	m.previousRoundTrip, m.previousSampleAt = roundTrip, now
+	// After a stop of the remote clock, the bounds cross or the offset rises at an unchanged round trip.
+	if m.minOffset > m.maxOffset || m.getDistance() == 0 && m.distance.isRepeatedBy(roundTrip) {
+		m.maxOffset = max(m.maxOffset, m.minOffset+min(roundTrip, minRoundTrip))
+	}
+	m.distance.addSample(now, roundTrip, m.getOffsetRange())
+	m.sampledAt = now
 }
 
-// getMaxUnconfirmedRise returns the rise of the baseline that clock drift explains or,
-// on a longer route, that keeps a fresh frame within maxFrameDelay of the previous baseline.
-func (m *DelayMeter) getMaxUnconfirmedRise(now time.Duration, isLongerRoute bool) time.Duration {
-	if isLongerRoute {
-		return maxFrameDelay - m.getDelayLimit()
-	}
-	return (now - m.previousSampleAt) / clockDriftDivisor
+// widenForDrift lets the bounds follow drifting clocks. The range never grows
+// beyond minRoundTrip, so it does not absorb a standing queue of any duration.
+func (m *DelayMeter) widenForDrift(elapsed, minRoundTrip time.Duration) {
+	drift := min(elapsed/clockDriftDivisor, max(minRoundTrip-m.getOffsetRange(), 0)/2)
+	m.minOffset, m.maxOffset = m.minOffset-drift, m.maxOffset+drift
 }
 
-// boundMinRoundTrip corrects a minimum whose samples have all queued, as behind the path's first keyframe.
-func (m *DelayMeter) boundMinRoundTrip(reported, unqueuedRoundTrip time.Duration) time.Duration {
-	if m.reportedMinRoundTrip == 0 {
-		m.firstRoundTrip = unqueuedRoundTrip
-	} else if reported > m.reportedMinRoundTrip {
-		m.firstRoundTrip = 0
-	}
-	if m.reportedMinRoundTrip = reported; m.firstRoundTrip > 0 {
-		return min(reported, m.firstRoundTrip)
-	}
-	return reported
-}
+// GetMaxOffset returns the upper bound of the clock offset. It falls by the time for which the local clock has stopped.
+func (m *DelayMeter) GetMaxOffset() time.Duration { return m.maxOffset }
 
-// GetBaseline returns the baseline. It falls by the time for which the local clock has stopped.
-func (m *DelayMeter) GetBaseline() time.Duration { return m.baseline }
+// getOffsetRange returns the sum of the least delays in the two directions.
+func (m *DelayMeter) getOffsetRange() time.Duration { return m.maxOffset - m.minOffset }
 
-// GetHiddenDelay returns the part of the minimum round trip that no distance explains.
-// It is a queue that the baseline may contain.
-func (m *DelayMeter) GetHiddenDelay() time.Duration {
-	return max(m.minRoundTrip-maxDistanceRoundTrip, 0)
-}
+func (m *DelayMeter) getDistance() time.Duration { return m.distance.getDistance(m.getOffsetRange()) }
