@@ -20,7 +20,8 @@ type Config struct {
 	// URLs are signaling nodes, such as "wss://signaling-1.example.com". One is
 	// enough; the session learns the others.
 	URLs []string
-	// Token returns a token for this peer. It is called again when the token has expired.
+	// Token returns a token for this peer. It is called again when a node refuses
+	// the token, every 2 s until a call succeeds, so slow calls overlap.
 	Token func(ctx context.Context) (string, error)
 	// Store keeps user choices and transfers across restarts. See NewDirectoryStore.
 	Store Store
@@ -48,6 +49,7 @@ type Config struct {
 
 // Decoder decodes the video of an expert. Calls do not overlap. A decoder that
 // fails or blocks stalls the session, because only decoded frames count as health.
+// Session.Close discards queued frames, but does not wait for the call in progress.
 type Decoder interface {
 	// Decode returns nil once it has produced the frame's picture.
 	Decode(frame Frame) error

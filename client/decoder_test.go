@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"testing"
 
 	"github.com/galewright/galewright/internal/wire"
@@ -15,19 +16,30 @@ type blockedDecoder struct {
 func (d blockedDecoder) Reset() { <-d.released }
 
 func (d blockedDecoder) Decode(frame Frame) error {
-	d.t.Errorf("a frame of epoch %d was decoded after epoch 2 was adopted", frame.Epoch)
+	d.t.Errorf("an obsolete frame of epoch %d was decoded", frame.Epoch)
 	return nil
 }
 
-func TestFrameQueuedBeforeNewEpochIsNotDecoded(t *testing.T) {
+// checkQueuedFrameIsDiscarded calls change while a frame of epoch 1 waits for the decoder.
+func checkQueuedFrameIsDiscarded(t *testing.T, change func(*applicationOutput)) {
 	decoder := blockedDecoder{t, make(chan struct{})}
-	application := &applicationOutput{session: &Session{config: Config{Decoder: decoder}}}
+	session := &Session{config: Config{Decoder: decoder}}
+	session.ctx, session.cancel = context.WithCancel(t.Context())
+	application := &applicationOutput{session: session}
 	application.GrantAdopted(&Grant{Epoch: 1})
-	application.ResetDecoder()
+	application.decoder.post(decoder.Reset)
 	application.decodeFrameLocked(0, 1, Frame{FrameHeader: wire.FrameHeader{Epoch: 1}})
-	application.GrantAdopted(&Grant{Epoch: 2})
+	change(application)
 	drained := make(chan struct{})
 	application.decoder.post(func() { close(drained) })
 	close(decoder.released)
 	<-drained
+}
+
+func TestFrameQueuedBeforeNewEpochIsNotDecoded(t *testing.T) {
+	checkQueuedFrameIsDiscarded(t, func(application *applicationOutput) { application.GrantAdopted(&Grant{Epoch: 2}) })
+}
+
+func TestFrameQueuedBeforeCloseIsNotDecoded(t *testing.T) {
+	checkQueuedFrameIsDiscarded(t, func(application *applicationOutput) { application.session.cancel() })
 }

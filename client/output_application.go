@@ -26,6 +26,15 @@ func postEvent[T any](a *applicationOutput, callback func(T), value T) {
 	}
 }
 
+// postDecoderCall discards call if the session closes first, because the application may then release its decoder.
+func (a *applicationOutput) postDecoderCall(call func()) {
+	a.decoder.post(func() {
+		if a.session.ctx.Err() == nil {
+			call()
+		}
+	})
+}
+
 func (a *applicationOutput) StatusChanged(status Status) {
 	a.status = status
 	postEvent(a, a.session.config.Events.StatusChanged, status)
@@ -46,7 +55,7 @@ func (a *applicationOutput) TransferProgressed(progress Progress) {
 
 func (a *applicationOutput) ResetDecoder() {
 	if decoder := a.session.config.Decoder; decoder != nil {
-		a.decoder.post(decoder.Reset)
+		a.postDecoderCall(decoder.Reset)
 	}
 }
 
@@ -64,7 +73,7 @@ func (a *applicationOutput) decodeFrameLocked(now time.Duration, path wire.PathI
 		s.engine.KeyframeNeeded(now, path)
 		return
 	}
-	a.decoder.post(func() {
+	a.postDecoderCall(func() {
 		// A newer epoch may have been adopted while the frame was queued.
 		if uint64(frame.Epoch) != a.epoch.Load() {
 			return

@@ -148,11 +148,12 @@ const (
 
 // Errors to test with [errors.Is].
 var (
-	ErrInvalidConfig  = engine.ErrInvalidConfig
-	ErrEnded          = engine.ErrEnded
-	ErrFileTooLarge   = wire.ErrFileTooLarge
-	ErrUnsafeFileName = wire.ErrUnsafeFileName
-	ErrReplaced       = store.ErrReplaced
-	ErrStaleEpoch     = store.ErrStaleEpoch
-	ErrDigestMismatch = store.ErrDigestMismatch
+	ErrInvalidConfig    = engine.ErrInvalidConfig
+	ErrEnded            = engine.ErrEnded
+	ErrFileTooLarge     = wire.ErrFileTooLarge
+	ErrUnsafeFileName   = wire.ErrUnsafeFileName
+	ErrTooManyTransfers = transfer.ErrTooManyTransfers
+	ErrReplaced         = store.ErrReplaced
+	ErrStaleEpoch       = store.ErrStaleEpoch
+	ErrDigestMismatch   = store.ErrDigestMismatch
 )
