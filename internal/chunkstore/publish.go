@@ -47,8 +47,8 @@ func (f *file) moveToOutputDirectory() error {
 	if err := f.syncChunks(); err != nil {
 		return err
 	}
-	if count := f.durable.CountChunks(); count != f.info.GetChunkCount() {
-		return fmt.Errorf("%w: %d of %d chunks are stored", store.ErrDigestMismatch, count, f.info.GetChunkCount())
+	if err := store.CheckComplete(f.info, f.durable); err != nil {
+		return err
 	}
 	removeChunkDigests := func() error { return f.partial.Truncate(int64(f.info.Size)) }
 	if err := f.modifyFenced(f.epoch, removeChunkDigests); err != nil {

@@ -61,9 +61,9 @@ func (d *display) eraseStatus() {
 func (d *display) printResult(transfer client.Progress) {
 	d.eraseStatus()
 	switch file := transfer.File; {
-	case transfer.State == wire.TransferState_TRANSFER_FAILED:
+	case transfer.State == client.TransferFailed:
 		fmt.Fprintf(d.results, "failed %s: %q\n", file.Name, transfer.Failure)
-	case transfer.State == wire.TransferState_TRANSFER_CANCELLED:
+	case transfer.State == client.TransferCancelled:
 		fmt.Fprintf(d.results, "cancelled %s\n", file.Name)
 	case transfer.Outgoing:
 		fmt.Fprintf(d.results, "sent %s, %d bytes, SHA-256 %x\n", file.Name, file.Size, file.Digest)
@@ -81,7 +81,7 @@ func (d *display) printTotal(transferredBytes uint64, elapsed time.Duration) {
 
 func formatStatus(status client.Status) string {
 	text := formatEnum(status.Status)
-	if status.Reason != wire.Reason_FRESH_EVIDENCE && status.Reason != wire.Reason_NO_REASON {
+	if status.Reason != client.ReasonFreshEvidence && status.Reason != wire.Reason_NO_REASON {
 		text += " (" + formatEnum(status.Reason) + ")"
 	}
 	if status.Path != wire.PathKind_NO_PATH_KIND {

@@ -15,11 +15,11 @@ import (
 func TestDisplayPrintsChangedLines(t *testing.T) {
 	var output strings.Builder
 	d, start := newDisplay(&output, &output), time.Now()
-	healthy := client.Status{Status: client.Healthy, Reason: wire.Reason_FRESH_EVIDENCE, Path: wire.PathKind_DIRECT}
-	stalled := client.Status{Status: client.Recovering, Reason: wire.Reason_FILE_STALLED, Path: wire.PathKind_RELAY}
-	failed := client.Progress{File: &client.FileInfo{Name: "b.bin", Size: 7e6}, State: wire.TransferState_TRANSFER_FAILED, Failure: "disk\x1b[2J"}
+	healthy := client.Status{Status: client.Healthy, Reason: client.ReasonFreshEvidence, Path: wire.PathKind_DIRECT}
+	stalled := client.Status{Status: client.Recovering, Reason: client.ReasonFileStalled, Path: wire.PathKind_RELAY}
+	failed := client.Progress{File: &client.FileInfo{Name: "b.bin", Size: 7e6}, State: client.TransferFailed, Failure: "disk\x1b[2J"}
 	transfers := slices.Values([]client.Progress{
-		{File: &client.FileInfo{Name: "a.bin", Size: 100e6}, State: wire.TransferState_TRANSFER_ACTIVE, SavedBytes: 10e6}, failed,
+		{File: &client.FileInfo{Name: "a.bin", Size: 100e6}, State: client.TransferActive, SavedBytes: 10e6}, failed,
 	})
 
 	d.printStatus(start, healthy, transfers, 8e6)

@@ -9,8 +9,6 @@ type Stats struct {
 	ControlConnections int
 	PathCount          int
 	AllocationCount    int
-	// EgressRate is the offered egress in bits per second, over the last 500 ms.
-	EgressRate int64
 
 	// ForwardedPackets and ForwardedBytes count what passed all limits. They are
 	// updated every 500 ms.
@@ -44,7 +42,6 @@ func (s *Server) GetStats() Stats {
 	stats.ControlConnections = len(s.links)
 	stats.PathCount = len(s.paths)
 	stats.AllocationCount = s.allocationCount
-	stats.EgressRate = s.load.EgressRate
 	stats.Migrations = s.counters.migrations.Load()
 	stats.DroppedByEgressLimit = s.egress.droppedCount.Load()
 	stats.DroppedByRateCap = s.counters.rateCap.Load()

@@ -68,3 +68,11 @@ func AdvanceEpoch(newest *wire.Epoch, epoch wire.Epoch) error {
 	*newest = epoch
 	return nil
 }
+
+// CheckComplete fails with [ErrDigestMismatch] unless stored has every chunk of the file.
+func CheckComplete(info *wire.FileInfo, stored wire.Ranges) error {
+	if count := stored.CountChunks(); count != info.GetChunkCount() {
+		return fmt.Errorf("%w: %d of %d chunks are stored", ErrDigestMismatch, count, info.GetChunkCount())
+	}
+	return nil
+}

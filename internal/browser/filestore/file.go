@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"io"
 
 	"github.com/galewright/galewright/internal/store"
@@ -108,8 +107,8 @@ func (f *file) Publish(epoch wire.Epoch) (string, error) {
 	if err := store.AdvanceEpoch(&f.epoch, epoch); err != nil {
 		return "", err
 	}
-	if count := f.durable.CountChunks(); count != f.info.GetChunkCount() {
-		return "", fmt.Errorf("%w: %d of %d chunks are stored", store.ErrDigestMismatch, count, f.info.GetChunkCount())
+	if err := store.CheckComplete(f.info, f.durable); err != nil {
+		return "", err
 	}
 	return f.data.name, errors.Join(f.marker.writeDurably(nil, 0), f.marker.Close())
 }

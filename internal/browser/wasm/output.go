@@ -119,7 +119,7 @@ func (p *peer) TransferProgressed(progress transfer.Progress) {
 	})
 }
 
-// ResetDecoder needs no action: each path has its own decoder, and a rejoin replaces every path.
+// ResetDecoder needs no action: each path has its own decoder, and a rejoin opens new paths.
 func (*peer) ResetDecoder() {}
 
 func (p *peer) EngineStopped() { p.host.Call("engineStopped") }

@@ -43,8 +43,6 @@ type Status struct {
 	Draining bool
 	// Suspect is true while sessions fail on this relay more than on the others.
 	Suspect bool
-	// URLs are the relay's TURN URLs. The caller must not modify them.
-	URLs []string
 
 	EgressRate       int64
 	EgressLimit      int64
@@ -92,7 +90,6 @@ func (r *relay) getStatus(now time.Time, typicalRatio float64) Status {
 		ReportAge:        now.Sub(r.reportedAt),
 		Draining:         r.draining,
 		Suspect:          r.isSuspect(now, typicalRatio),
-		URLs:             r.hello.TurnUrls,
 		EgressRate:       r.load.GetEgressRate(),
 		EgressLimit:      r.hello.EgressLimit,
 		AllocationCount:  int(r.load.GetAllocationCount()),
