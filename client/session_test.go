@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"path/filepath"
 	"testing"
 	"time"
@@ -84,5 +85,23 @@ func TestTokenDelayCountsTowardDegradedStatus(t *testing.T) {
 		session := mustConnect(config)
 		require.Equal(t, expected, session.GetStatus().Status, tokenDelay)
 		require.NoError(t, session.Close())
+	}
+}
+
+func TestExpertAdoptsFrameRateOfFieldPeer(t *testing.T) {
+	for _, frameRate := range []int{5, 1} {
+		sessionID := rand.Text()
+		fieldConfig, expertConfig := newFileConfig(sessionID, "field"), newFileConfig(sessionID, "expert")
+		fieldConfig.Video = client.VideoConfig{FrameRate: frameRate}
+		expertConfig.Video, expertConfig.Decoder = client.VideoConfig{}, discardingDecoder{}
+		field, expert := mustConnect(fieldConfig), mustConnect(expertConfig)
+		camera := testsupport.Poller{Timeout: 30 * time.Second, Interval: time.Second / time.Duration(frameRate)}
+		camera.WaitUntil(t, "both peers are healthy", func() bool {
+			if plan, encode := field.PlanFrame(); encode {
+				field.SendFrame(plan, encodeFrame(plan.Bitrate, plan.Keyframe))
+			}
+			return field.GetStatus().Status == client.Healthy && expert.GetStatus().Status == client.Healthy
+		})
+		require.NoError(t, errors.Join(field.Close(), expert.Close()))
 	}
 }

@@ -56,7 +56,7 @@ func streamFile(ctx context.Context, inputPath, outputPath string, logger *log.L
 
 	recorded := &recorder{}
 	expertConfig := bed.newPeerConfig(client.Expert)
-	expertConfig.Video.FrameRate, expertConfig.Decoder = source.frameRate, recorded
+	expertConfig.Decoder = recorded
 	expertConfig.Events.StatusChanged = func(status client.Status) { logger.Printf("expert: %s (%s)", status.Status, status.Reason) }
 	expert, err := client.Connect(ctx, expertConfig)
 	if err != nil {

@@ -33,7 +33,7 @@ type Config struct {
 type VideoConfig struct {
 	// Disabled makes a session for files only.
 	Disabled bool
-	// FrameRate is in frames per second. The default is 15.
+	// FrameRate is in frames per second. The default is 15. An expert adopts the field peer's.
 	FrameRate int
 	// MinBitrate and MaxBitrate default to 250 kbit/s and 1.5 Mbit/s.
 	MinBitrate, MaxBitrate wire.Bitrate

@@ -17,7 +17,6 @@ import (
 	"github.com/galewright/galewright/internal/clock"
 	"github.com/galewright/galewright/internal/engine/channel"
 	"github.com/galewright/galewright/internal/engine/dataplane"
-	"github.com/galewright/galewright/internal/engine/health"
 	"github.com/galewright/galewright/internal/engine/intent"
 	"github.com/galewright/galewright/internal/engine/ladder"
 	"github.com/galewright/galewright/internal/wire"
@@ -92,10 +91,9 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 			Role: config.Role, StoreID: config.Instance.StoreId,
 			MinVideoBitrate: config.Video.MinBitrate, MaxVideoBitrate: config.Video.MaxBitrate,
 		}),
-		video:    videoState{cadence: health.NewCadence(config.Video.FrameRate)},
 		recovery: recoveryState{active: true, firstJoin: !state.Established, since: now, cause: wire.Reason_JOINING},
 	}
-	engine.recovery.monitor.FrameGapAllowance = health.GetFrameGapAllowance(config.Video.FrameRate)
+	engine.setFrameRate(config.Video.FrameRate)
 	engine.channel.KeepSilentSocket = config.Tuning.DisableSocketReplacement
 	engine.applyIntents()
 	for _, outgoing := range state.OutgoingFiles {

@@ -21,7 +21,9 @@ const (
 
 // videoState is the video of one peer. Each role uses its own part.
 type videoState struct {
-	delay health.DelayMeter
+	// frameRate is the field peer's. The expert assumes its own configuration until a heartbeat arrives.
+	frameRate int
+	delay     health.DelayMeter
 	// freshPath carried the newest fresh frame under this epoch; 0 if there is none.
 	freshPath wire.PathID
 	freshAt   time.Duration
@@ -50,6 +52,13 @@ type FramePlan struct {
 	wire.FrameHeader
 	Bitrate wire.Bitrate
 	Path    wire.PathID
+}
+
+func (e *Engine) setFrameRate(frameRate int) {
+	if frameRate != e.video.frameRate && frameRate >= minFrameRate && frameRate <= maxFrameRate {
+		e.video.frameRate, e.video.cadence = frameRate, health.NewCadence(frameRate)
+		e.recovery.monitor.FrameGapAllowance = health.GetFrameGapAllowance(frameRate)
+	}
 }
 
 func (e *Engine) restartVideo() {
@@ -187,7 +196,7 @@ func (e *Engine) buildHeartbeat() *wire.Heartbeat {
 	v := &e.video
 	heartbeat := &wire.Heartbeat{Intent: e.intents.GetUncommitted()}
 	if e.config.Role == wire.Role_FIELD {
-		heartbeat.CaptureStalled = e.isCaptureStalled()
+		heartbeat.CaptureStalled, heartbeat.FrameRate = e.isCaptureStalled(), uint32(v.frameRate)
 		return heartbeat
 	}
 	// The monotonic clock stops while the machine sleeps, and the frame ages nevertheless.
@@ -205,6 +214,7 @@ func (e *Engine) buildHeartbeat() *wire.Heartbeat {
 func (e *Engine) videoReported(heartbeat *wire.Heartbeat, delay time.Duration) {
 	v := &e.video
 	if e.config.Role == wire.Role_EXPERT {
+		e.setFrameRate(int(heartbeat.FrameRate))
 		if heartbeat.CaptureStalled {
 			v.captureStallReportedAt = e.now
 		}

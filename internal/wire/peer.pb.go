@@ -133,6 +133,8 @@ type Heartbeat struct {
 	CaptureStalled bool `protobuf:"varint,5,opt,name=capture_stalled,json=captureStalled,proto3" json:"captureStalled,omitempty"`
 	// The sender's intent while it is not committed, so that it binds without the registry.
 	Intent *Intent `protobuf:"bytes,6,opt,name=intent,proto3" json:"intent,omitempty"`
+	// From the field peer: its configured frames per second, by which the expert judges the video.
+	FrameRate uint32 `protobuf:"varint,7,opt,name=frame_rate,json=frameRate,proto3" json:"frameRate,omitempty"`
 }
 
 func (x *Heartbeat) Reset() {
@@ -181,6 +183,13 @@ func (x *Heartbeat) GetIntent() *Intent {
 		return x.Intent
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetFrameRate() uint32 {
+	if x != nil {
+		return x.FrameRate
+	}
+	return 0
 }
 
 func (m *Control) CloneVT() *Control {
@@ -233,6 +242,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.VideoSustained = m.VideoSustained
 	r.KeyframeNeeded = m.KeyframeNeeded
 	r.CaptureStalled = m.CaptureStalled
+	r.FrameRate = m.FrameRate
 	r.Intent = protobuf_go_lite.CloneVTValue(m.Intent)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -328,6 +338,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.Intent, that.Intent) {
+		return false
+	}
+	if this.FrameRate != that.FrameRate {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -498,6 +511,11 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.FrameRate != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FrameRate))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Intent != nil {
 		size, err := m.Intent.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -590,6 +608,7 @@ func (m *Heartbeat) SizeVT() (n int) {
 		l = m.Intent.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.FrameRate)
 	n += len(m.unknownFields)
 	return n
 }
@@ -869,6 +888,15 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrameRate", wireType)
+			}
+			m.FrameRate = 0
+			m.FrameRate, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -81,7 +81,7 @@ export interface Statistics {
 export interface VideoOptions {
   /** Makes a session for files and audio only. */
   disabled?: boolean;
-  /** The camera's frames per second. The default is 15. */
+  /** The camera's frames per second. The default is 15. An expert adopts the field peer's. */
   frameRate?: number;
   /** In bits per second. The default is 250,000. */
   minBitrate?: number;
