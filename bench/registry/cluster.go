@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"sync"
@@ -16,6 +17,8 @@ const (
 	nodeCount = 5
 	// startTimeout bounds the start of a cluster or a node.
 	startTimeout = time.Minute
+	// statusDelay lets an election in progress appear in the status of the nodes.
+	statusDelay = 200 * time.Millisecond
 )
 
 // registryCluster runs the registry nodes and routes requests to shard leaders.
@@ -91,6 +94,25 @@ func (c *registryCluster) waitUntilBalanced(ctx context.Context) (err error) {
 		}
 	}
 	return nil
+}
+
+// pauseNode stops the process of the node at index for duration, and waits until leaders are balanced.
+func (c *registryCluster) pauseNode(index int, duration time.Duration) error {
+	ctx, cancel := context.WithTimeout(context.Background(), startTimeout)
+	defer cancel()
+	pauseErr := c.processes[index].SetPaused(true)
+	time.Sleep(duration)
+	resumeErr := c.processes[index].SetPaused(false)
+	time.Sleep(statusDelay)
+	return errors.Join(pauseErr, resumeErr, c.waitUntilBalanced(ctx))
+}
+
+func (c *registryCluster) countLeadershipGains() (count uint64, err error) {
+	for _, process := range c.processes {
+		status, callErr := subprocess.Call[replication.Status](context.Background(), process.Client, "GetStatus", subprocess.Empty{})
+		count, err = count+status.LeadershipGains, errors.Join(err, callErr)
+	}
+	return count, err
 }
 
 func getShard(key int) int { return key % *shardCount }

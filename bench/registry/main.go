@@ -1,6 +1,6 @@
 // Command registry compares the durable compare-and-swap rate of the session
 // registry (5 replicas) with that of etcd (3 members), and measures the write gap
-// after a leader is killed. Every node is a process with real sockets and files.
+// after a leader is killed or paused. Every node is a process with real sockets and files.
 // Run it under taskset to give both systems the same cores.
 package main
 
@@ -22,10 +22,12 @@ var (
 	sessionCount = flag.Int("sessions", 40_000, "number of sessions, or etcd keys")
 	shardCount   = flag.Int("shards", 24, "number of registry shards; 24 is the production count for 40,000 sessions")
 	clientCount  = flag.Int("clients", 4000, "requests in flight in the closed-loop run")
-	pacedRate    = flag.Int("rate", 40_000, "requests per second in the paced run and during kills")
+	pacedRate    = flag.Int("rate", 40_000, "requests per second in the paced run and during faults")
 	duration     = flag.Duration("duration", 10*time.Second, "length of each run")
 	repeatCount  = flag.Int("repeats", 3, "number of alternating repetitions")
 	killCount    = flag.Int("kills", 0, "number of nodes to kill and restart in turn under paced load")
+	pauseCount   = flag.Int("pauses", 0, "number of 1 s pauses of one node under paced load")
+	stallCount   = flag.Int("stalls", 0, "number of pauses of each length from 100 to 300 ms, which should cause no election")
 )
 
 // system is a running cluster under test.
@@ -60,10 +62,14 @@ func runBenchmarks() error {
 			return err
 		}
 	}
-	if *killCount == 0 {
+	return errors.Join(runFaults(*killCount, measureKills), runFaults(*pauseCount, measurePauses), runFaults(*stallCount, measureStalls))
+}
+
+func runFaults(faultCount int, measure func(*registryCluster, *workload) error) error {
+	if faultCount == 0 {
 		return nil
 	}
-	return runOnNewCluster(startRegistry, measureWriteGaps)
+	return runOnNewCluster(startRegistry, measure)
 }
 
 func runOnNewCluster[S system](start func(directory string) (S, error), measure func(S, *workload) error) error {
