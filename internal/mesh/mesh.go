@@ -83,6 +83,8 @@ type Mesh struct {
 	workers  sync.WaitGroup
 	handlers [256]atomic.Pointer[Handler]
 
+	disconnectHandlers [256]atomic.Pointer[func(from NodeID)]
+
 	sentMessages, droppedMessages, openedConnections atomic.Uint64
 
 	// mutex protects the maps and orders the start of a sender before Close.
@@ -119,6 +121,12 @@ func (m *Mesh) ClusterID() string { return m.config.ClusterID }
 
 // Handle sets the handler of channel. Messages without a handler are dropped.
 func (m *Mesh) Handle(channel Channel, handler Handler) { m.handlers[channel].Store(&handler) }
+
+// HandleDisconnect sets the function that is called when an inbound connection of channel
+// has ended, after its last message. The sender may have exited, or may have reconnected.
+func (m *Mesh) HandleDisconnect(channel Channel, handler func(from NodeID)) {
+	m.disconnectHandlers[channel].Store(&handler)
+}
 
 // SetAddress sets the address used for future connections to node id.
 func (m *Mesh) SetAddress(id NodeID, address string) {

@@ -81,6 +81,24 @@ func TestMessagesArriveInOrder(t *testing.T) {
 	}
 }
 
+func TestDisconnectIsReported(t *testing.T) {
+	dialed := make(chan net.Conn, 1)
+	sender, receiver := startPair(t, func(config *Config) {
+		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			dialed <- conn
+			return conn, err
+		}
+	})
+	disconnected := make(chan NodeID, 1)
+	receiver.HandleDisconnect(testChannel, func(from NodeID) { disconnected <- from })
+	require.True(t, sender.Send(2, testChannel, nil))
+	<-receiver.received
+	require.Empty(t, disconnected)
+	require.NoError(t, (<-dialed).Close())
+	require.Equal(t, NodeID(1), <-disconnected)
+}
+
 func TestMisconfiguredPeerIsRefused(t *testing.T) {
 	for name, configure := range map[string]func(*Config){
 		"cluster ID": func(config *Config) { config.ClusterID = rand.Text() },

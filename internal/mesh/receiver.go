@@ -21,6 +21,7 @@ func (m *Mesh) receiveMessages(conn net.Conn) error {
 	if err != nil {
 		return err
 	}
+	defer m.reportDisconnect(remote)
 	reader := bufio.NewReaderSize(conn, bufferBytes)
 	for {
 		payload, isPing, err := readFrame(reader)
@@ -32,6 +33,12 @@ func (m *Mesh) receiveMessages(conn net.Conn) error {
 		} else if _, err := (deadlineWriter{conn}).Write([]byte{pingHeader}); err != nil {
 			return err
 		}
+	}
+}
+
+func (m *Mesh) reportDisconnect(remote hello) {
+	if handler := m.disconnectHandlers[remote.Channel].Load(); handler != nil {
+		(*handler)(remote.From)
 	}
 }
 

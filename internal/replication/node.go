@@ -124,6 +124,7 @@ func (n *Node) Start() {
 	n.startOnce.Do(func() {
 		n.mesh.Handle(messageChannel, n.packetReceived)
 		n.mesh.Handle(bulkChannel, n.packetReceived)
+		n.mesh.HandleDisconnect(messageChannel, n.connectionClosed)
 		go n.runWriter()
 		go func() {
 			n.err = n.runCore()
@@ -135,10 +136,18 @@ func (n *Node) Start() {
 }
 
 func (n *Node) packetReceived(from NodeID, payload []byte) {
-	// A refused packet is a lost packet, which the protocol tolerates.
-	_ = n.enqueue(len(payload), maxInboxBytes, func() {
+	n.enqueueMeshEvent(len(payload), func() { n.core.Receive(from, payload) })
+}
+
+func (n *Node) connectionClosed(from NodeID) {
+	n.enqueueMeshEvent(0, func() { n.core.ConnectionClosed(from) })
+}
+
+func (n *Node) enqueueMeshEvent(payloadBytes int, deliver func()) {
+	// A refused event equals a lost packet, which the protocol tolerates.
+	_ = n.enqueue(payloadBytes, maxInboxBytes, func() {
 		if n.err == nil {
-			n.core.Receive(from, payload)
+			deliver()
 		}
 	})
 }

@@ -8,6 +8,8 @@ import (
 
 // peer is the soft state learned from another node's announcements.
 type peer struct {
+	// lastReceived is the running time at its latest packet of any kind.
+	lastReceived time.Duration
 	// expiry is peerTimeout after its latest announcement.
 	expiry            time.Duration
 	address           string
@@ -70,8 +72,8 @@ func (c *Core) isEligibleSuccessor(id uint64) bool {
 func (c *Core) sendAnnouncements() {
 	var leaderships []*schema.Leadership
 	for _, g := range c.groups {
-		if g.leadership != nil {
-			leaderships = append(leaderships, &schema.Leadership{Group: g.index, Term: g.leadership.term, Replicas: g.replica.replicas})
+		if l := g.leadership; l != nil {
+			leaderships = append(leaderships, &schema.Leadership{Group: g.index, Term: l.term, Replicas: g.replica.replicas, IsIsolated: l.isIsolated})
 		}
 	}
 	accepts := c.acceptsLeadership()
@@ -121,6 +123,9 @@ func (g *group) leadershipClaimed(claimant uint64, claim *schema.Leadership) {
 	g.learnCommittedReplicas(claim.Replicas)
 	if g.leadership == nil && claim.Term >= g.leaderTerm {
 		g.setLeader(claimant, claim.Term)
+	}
+	if claim.IsIsolated && g.isFollowerOf(claimant) {
+		g.replica.leaderIsolated()
 	}
 	if claimant == g.getPlacement()[0] {
 		g.nextBalance = 0

@@ -121,9 +121,12 @@ type ShardStatus struct {
 // Counters holds one node's totals since its start.
 type Counters struct {
 	AppliedCommands, Syncs, WrittenBytes, Snapshots uint64
-	// ElectionTimeouts counts campaigns started because no leader was heard.
+	// ElectionTimeouts counts pre-votes started because no leader was heard. They depose no leader.
 	ElectionTimeouts uint64
-	LeadershipGains  uint64
+	// Elections counts the votes that this node started to replace another leader. A
+	// handover is none, nor is the re-election of a leader when a replica restarts.
+	Elections       uint64
+	LeadershipGains uint64
 }
 
 // Status is one node's view of the cluster.

@@ -5,8 +5,8 @@ import "time"
 // TickInterval is the period at which the driver calls [Core.Tick].
 const TickInterval = 10 * time.Millisecond
 
-// Timeouts are measured on the node's running time, which advances by one
-// TickInterval per tick. A pause of the process therefore expires nothing.
+// Unless noted, timeouts are measured on the node's running time, which advances by
+// one TickInterval per tick. A pause of the process therefore expires nothing.
 const (
 	// heartbeatInterval separates Raft heartbeats and announcements. All groups
 	// share one phase, so each peer receives one envelope per interval. It is
@@ -14,16 +14,35 @@ const (
 	// advances more slowly than the election timers of its followers.
 	heartbeatInterval = 50 * time.Millisecond
 	// leaderLease is how long a follower refuses votes after hearing its leader.
-	// It ends before any other follower's election timeout, even across sites.
+	// It ends before any other follower's election timeout, even across sites. A
+	// leader that hears no majority for this long is isolated.
 	leaderLease = 120 * time.Millisecond
-	// electionTimeout starts the first campaign, after three missed heartbeats.
+	// isolationSilence is the silence that a follower assumes when its leader announces
+	// isolation: leaderLease, plus the delay of the last packet that the leader received.
+	isolationSilence = leaderLease + 20*time.Millisecond
+	// isolationLease is the lease that remains then. It makes a follower whose own stall
+	// caused the isolation refuse the pre-votes that arrived during the stall.
+	isolationLease = 2 * TickInterval
+	// electionTimeout starts the first pre-vote, after three missed heartbeats.
 	electionTimeout = 170 * time.Millisecond
+	// disconnectDelay replaces it when the leader's connection closes. It lets the other
+	// followers see their own connections close, after which they grant pre-votes.
+	disconnectDelay = 50 * time.Millisecond
+	// failoverBudget is the planned time from a silent leader's last message to its
+	// successor's first write. The promise of 400 ms leaves 40 ms for the delay of that
+	// message and for syncs.
+	failoverBudget = 360 * time.Millisecond
+	// failoverRoundTripCount covers the vote, the term's first entry and the first write.
+	failoverRoundTripCount = 3
+	// maxTickDuration caps what one tick adds to election timers, which follow the driver's
+	// clock. A busy follower thus keeps failoverBudget, and its own pause expires no lease.
+	maxTickDuration = 40 * time.Millisecond
 	// electionStagger separates the campaigns of successive voters. It exceeds the
 	// round trip between sites plus jitter and one tick, which avoids split votes.
 	electionStagger = 70 * time.Millisecond
 	// electionJitter is the largest random addition to an election timeout.
 	electionJitter = 15 * time.Millisecond
-	// campaignGrace is how long a voter waits for the candidate it granted a pre-vote.
+	// campaignGrace is how long after failoverBudget a voter waits for another pre-candidate.
 	campaignGrace = 100 * time.Millisecond
 	// maxElectionBackoff caps the extension after votes that did not arrive in time.
 	maxElectionBackoff = 5 * time.Second

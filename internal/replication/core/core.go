@@ -53,6 +53,8 @@ type Core struct {
 
 	// now is the running time. lastTick is the driver's clock at the latest tick.
 	now, lastTick time.Duration
+	// tickDuration is the driver's time between the latest two ticks, at most maxTickDuration.
+	tickDuration time.Duration
 	// lastHeartbeat is the driver's clock at the latest heartbeat.
 	lastHeartbeat time.Duration
 	// nextSnapshot is the earliest running time of the next log compaction.
@@ -125,13 +127,14 @@ func describeIdentity(identity *schema.Identity) string {
 }
 
 // Tick advances all timeouts by one [TickInterval]. clock is the driver's
-// monotonic time, which schedules heartbeats and measures how late ticks arrive.
+// monotonic time, which drives heartbeats and election timers, and measures how late ticks arrive.
 func (c *Core) Tick(clock time.Duration) {
 	if c.now > 0 && !c.hasRestoredState {
 		lag := min(clock-c.lastTick-TickInterval, maxSchedulingLag)
 		c.schedulingLag = max(lag, c.schedulingLag-schedulingLagDecay, 0)
 	}
 	followsHeartbeat := c.lastTick == c.lastHeartbeat
+	c.tickDuration = min(clock-c.lastTick, maxTickDuration)
 	c.lastTick, c.hasRestoredState = clock, false
 	c.now += TickInterval
 	c.writer.tick()
@@ -164,6 +167,7 @@ func (c *Core) Receive(from NodeID, payload []byte) {
 		}
 		return
 	}
+	c.getPeer(sender).lastReceived = c.now
 	if envelope.Topology != nil {
 		c.adoptTopology(envelope.Topology)
 	}

@@ -6,7 +6,14 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/galewright/galewright/internal/replication/schema"
 )
+
+// An election has two phases. The pre-vote starts at electionTimeout and changes no
+// state, so a leader that was only stalled cancels it with its next message. The
+// vote deposes that leader, and starts as late as failoverBudget permits. This file
+// only delays or drops messages, which cannot affect Raft's safety.
 
 // electionTimer decides when a replica that is not the leader campaigns.
 type electionTimer struct {
@@ -18,44 +25,117 @@ type electionTimer struct {
 	// timeout, so that a candidate that cannot win blocks nobody.
 	grace time.Duration
 	// backoff grows while votes take longer than the timeout, as on slow disks.
-	backoff    time.Duration
-	lastLeader uint64
+	backoff time.Duration
+
+	lastLeader, lastLeaderTerm uint64
+	// lease is the remainder of leaderLease.
+	lease time.Duration
+	// budget is the remainder of failoverBudget. It is zero if lastLeader is not expected to return.
+	budget time.Duration
+
+	// heldGrants are the granted pre-votes that Raft has not been given yet.
+	heldGrants []*raftpb.Message
+	// quorumRoundTrip is the time in which they reached a majority, rounded up to a tick, or zero.
+	quorumRoundTrip time.Duration
 }
 
 func (r *replica) resetElectionTimer() {
 	e := &r.election
-	e.elapsed, e.grace = 0, 0
+	e.elapsed, e.grace, e.heldGrants, e.quorumRoundTrip = 0, 0, nil, 0
 	e.jitter = time.Duration(r.group.core.random.Int64N(int64(electionJitter)))
 }
 
-func (r *replica) leaderHeard(leader uint64) {
-	r.election.lastLeader, r.election.backoff = leader, 0
+func (r *replica) leaderHeard(leader, term uint64) {
+	e := &r.election
+	e.lastLeader, e.lastLeaderTerm = leader, term
+	e.lease, e.budget, e.backoff = leaderLease, failoverBudget, 0
 	r.resetElectionTimer()
 }
 
-// responseReleased postpones the local campaign if response supports another one.
+func (r *replica) shortenLease(duration time.Duration) {
+	e := &r.election
+	if e.lease > 0 && e.lease <= duration {
+		r.inputSubmitted(r.raft.ForgetLeader())
+	}
+	e.lease = max(e.lease-duration, 0)
+}
+
+// advanceTo raises elapsed to at least the given time, at the expense of the budget.
+func (e *electionTimer) advanceTo(elapsed time.Duration) {
+	if elapsed > e.elapsed {
+		e.elapsed, e.budget = elapsed, max(e.budget-(elapsed-e.elapsed), 0)
+	}
+}
+
+// getBudget returns zero once a later term has deposed the last leader.
+func (r *replica) getBudget() time.Duration {
+	if r.group.log.CurrentTerm() > r.election.lastLeaderTerm {
+		return 0
+	}
+	return r.election.budget
+}
+
+// responseReleased postpones the local campaign if response is a vote for another one.
 func (r *replica) responseReleased(response *raftpb.Message) {
-	if response.GetReject() || response.GetTo() == r.group.core.id {
+	if response.GetType() == raftpb.MsgVoteResp && !response.GetReject() && response.GetTo() != r.group.core.id {
+		r.resetElectionTimer()
+	}
+}
+
+// preVoteRequested postpones the local campaign if the requester's should win. Of two
+// concurrent pre-candidates with equal logs, the lower ID continues.
+func (r *replica) preVoteRequested(request *raftpb.Message) {
+	g, e := r.group, &r.election
+	if e.lease > 0 || e.grace != 0 || request.GetTerm() <= g.log.CurrentTerm() || !g.core.isReachable(request.GetFrom()) {
 		return
 	}
-	if kind := response.GetType(); kind == raftpb.MsgVoteResp {
-		r.resetElectionTimer()
-	} else if kind == raftpb.MsgPreVoteResp && r.election.grace == 0 {
-		r.election.grace = r.election.elapsed + campaignGrace
+	order := (&schema.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}).Compare(g.log.LastPosition())
+	if order > 0 || order == 0 && (e.state != raft.StatePreCandidate || request.GetFrom() < g.core.id) {
+		e.grace = e.elapsed + r.getBudget() + campaignGrace
 	}
+}
+
+func (r *replica) preVoteGranted(grant *raftpb.Message) {
+	e, status := &r.election, r.raft.BasicStatus()
+	// The library would count a grant from the campaign of an earlier term, and break
+	// the bound on a candidate's term that the fence relies on.
+	if status.RaftState != raft.StatePreCandidate || grant.GetTerm() != status.GetTerm()+1 ||
+		slices.ContainsFunc(e.heldGrants, func(held *raftpb.Message) bool { return held.GetFrom() == grant.GetFrom() }) {
+		return
+	}
+	e.heldGrants = append(e.heldGrants, grant)
+	if e.quorumRoundTrip == 0 && r.isMajority(1+len(e.heldGrants)) {
+		e.quorumRoundTrip = e.elapsed + TickInterval
+	}
+	r.startVoteIfDue()
+}
+
+func (r *replica) isMajority(voterCount int) bool { return 2*voterCount > len(r.replicas.Voters) }
+
+// startVoteIfDue completes a successful pre-vote once the rest of the failover needs the whole budget.
+func (r *replica) startVoteIfDue() {
+	c, e := r.group.core, &r.election
+	if e.quorumRoundTrip == 0 || e.grace != 0 || r.getBudget() > failoverRoundTripCount*e.quorumRoundTrip {
+		return
+	}
+	if e.lastLeader != c.id {
+		c.counters.Elections++
+	}
+	for _, grant := range e.heldGrants {
+		r.step(grant)
+	}
+	r.resetElectionTimer()
 }
 
 func (r *replica) tickElectionTimer() {
 	c, e := r.group.core, &r.election
-	e.elapsed += TickInterval
-	if e.elapsed == leaderLease {
-		r.inputSubmitted(r.raft.ForgetLeader())
-	}
-	if e.elapsed < max(electionTimeout, e.grace) || !slices.Contains(r.replicas.Voters, c.id) {
+	e.advanceTo(e.elapsed + c.tickDuration)
+	r.shortenLease(c.tickDuration)
+	r.startVoteIfDue()
+	if e.elapsed < electionTimeout || !slices.Contains(r.replicas.Voters, c.id) {
 		return
 	}
-	// If this process is short of CPU time, the leader probably is too.
-	timeout := max(electionTimeout, heartbeatInterval+schedulingLagFactor*c.schedulingLag)
+	timeout := max(c.getElectionTimeout(), e.grace)
 	extension := e.jitter + e.backoff + time.Duration(r.getElectionRank())*electionStagger
 	if e.elapsed < timeout+extension || c.writer.isBacklogged() {
 		return
@@ -65,6 +145,11 @@ func (r *replica) tickElectionTimer() {
 	}
 	c.counters.ElectionTimeouts++
 	r.startCampaign()
+}
+
+// getElectionTimeout assumes that the leader is short of CPU time if this process is.
+func (c *Core) getElectionTimeout() time.Duration {
+	return max(electionTimeout, heartbeatInterval+schedulingLagFactor*c.schedulingLag)
 }
 
 // getElectionRank returns the number of voters that should campaign before this one.

@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/percentile"
 	"github.com/galewright/galewright/internal/replication/core"
 	"github.com/galewright/galewright/internal/replication/simulation"
 )
@@ -28,22 +30,92 @@ func (f *fixture) measureWriteGap() time.Duration {
 	return f.Now() - start
 }
 
+// dropInboundPackets keeps the conditions of all other links.
+func (f *fixture) dropInboundPackets(node *simulation.Node) {
+	getLink := f.GetLink
+	f.GetLink = func(from, to core.NodeID) simulation.Link {
+		if to == node.ID {
+			return simulation.Link{Loss: 1}
+		}
+		return getLink(from, to)
+	}
+}
+
+// newTwoSiteFixture returns a cluster at a random heartbeat phase. Its shard is idle for even seeds.
+func newTwoSiteFixture(t *testing.T, seed uint64, roundTrip time.Duration) *fixture {
+	f := newLoadedFixture(t, seed, 5, 1)
+	f.separateSites(roundTrip)
+	if seed%2 == 1 {
+		f.startWorkload(5 * time.Millisecond)
+	}
+	f.RunFor(200*time.Millisecond + f.DrawDuration(100*time.Millisecond))
+	return f
+}
+
 func TestWriteGapAfterLeaderLoss(t *testing.T) {
 	t.Parallel()
-	for _, roundTrip := range []time.Duration{2 * time.Millisecond, 40 * time.Millisecond} {
-		var gaps []time.Duration
-		for seed := range max(*seedCount, 100) {
-			f := newLoadedFixture(t, seed, 5, 1)
-			f.separateSites(roundTrip)
-			f.startWorkload(5 * time.Millisecond)
-			f.RunFor(200*time.Millisecond + f.DrawDuration(100*time.Millisecond))
-			f.FindLeader(0).Crash()
-			gaps = append(gaps, f.measureWriteGap())
+	for name, test := range map[string]struct {
+		injectFault func(*fixture)
+		maxGap      time.Duration
+	}{
+		"power loss":     {func(f *fixture) { f.FindLeader(0).Crash() }, 400 * time.Millisecond},
+		"cannot receive": {func(f *fixture) { f.dropInboundPackets(f.FindLeader(0)) }, 400 * time.Millisecond},
+		"process exit":   {func(f *fixture) { f.FindLeader(0).Kill() }, 270 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, roundTrip := range []time.Duration{2 * time.Millisecond, 39 * time.Millisecond, 40 * time.Millisecond} {
+				var gaps []time.Duration
+				for seed := range max(*seedCount, 100) {
+					f := newTwoSiteFixture(t, seed, roundTrip)
+					test.injectFault(f)
+					gaps = append(gaps, f.measureWriteGap())
+				}
+				p99 := percentile.Compute(gaps, 99)
+				t.Logf("round trip %v: median %v, p99 %v, maximum %v", roundTrip, percentile.Compute(gaps, 50), p99, slices.Max(gaps))
+				assert.LessOrEqual(t, p99, test.maxGap)
+			}
+		})
+	}
+}
+
+func TestStalledLeaderKeepsLeadership(t *testing.T) {
+	t.Parallel()
+	for roundTrip, stall := range map[time.Duration]time.Duration{
+		2 * time.Millisecond:  265 * time.Millisecond,
+		40 * time.Millisecond: 150 * time.Millisecond,
+	} {
+		for seed := range uint64(100) {
+			f := newTwoSiteFixture(t, seed, roundTrip)
+			electionCount, reportedCount := f.countElections(), f.sumElectionCounters()
+			f.FindLeader(0).Pause(stall)
+			f.RunFor(time.Second)
+			require.Equal(t, electionCount, f.countElections(), "round trip %v, seed %d", roundTrip, seed)
+			require.Equal(t, reportedCount, f.sumElectionCounters())
 		}
-		slices.Sort(gaps)
-		p99 := gaps[len(gaps)*99/100]
-		t.Logf("round trip %v: median %v, p99 %v, maximum %v", roundTrip, gaps[len(gaps)/2], p99, slices.Max(gaps))
-		require.LessOrEqual(t, p99, 400*time.Millisecond)
+	}
+}
+
+func (f *fixture) sumElectionCounters() (sum uint64) {
+	for _, node := range f.Nodes {
+		sum += node.Core.Status().Elections
+	}
+	return sum
+}
+
+// A leader that fails while sending leaves its followers with logs of different lengths.
+func TestFollowersWithUnequalLogsNeedOneElection(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(100) {
+		f := newTwoSiteFixture(t, 2*seed+1, 2*time.Millisecond)
+		leader, reportedCount := f.FindLeader(0), f.sumElectionCounters()
+		cutTimes := map[core.NodeID]time.Duration{}
+		for _, node := range f.Nodes {
+			cutTimes[node.ID] = f.Now() + f.DrawDuration(20*time.Millisecond)
+		}
+		f.blockLinks(func(from, to core.NodeID) bool { return from == leader.ID && f.Now() >= cutTimes[to] })
+		f.RunFor(20 * time.Millisecond)
+		require.LessOrEqual(t, f.measureWriteGap(), 380*time.Millisecond, "seed %d", seed)
+		require.Equal(t, reportedCount+1, f.sumElectionCounters(), "seed %d", seed)
 	}
 }
 
@@ -59,6 +131,18 @@ func TestNoNeedlessElections(t *testing.T) {
 		"growing CPU starvation": func(f *fixture) {
 			for _, node := range f.Nodes {
 				f.starveNode(node, 50*time.Millisecond)
+			}
+		},
+		"three followers stall for 250 ms": func(f *fixture) {
+			for _, node := range f.Nodes[2:] {
+				node.Pause(250 * time.Millisecond)
+			}
+		},
+		"one follower stalls for 5 s": func(f *fixture) { f.Node(5).Pause(5 * time.Second) },
+		"connections to one follower close": func(f *fixture) {
+			f.blockLinks(func(from, to core.NodeID) bool { return from <= 2 && to == 5 })
+			for _, node := range f.Nodes[:2] {
+				f.Node(5).Execute(func() { f.Node(5).Core.ConnectionClosed(node.ID) })
 			}
 		},
 		"follower that receives nothing": func(f *fixture) { f.blockLinks(func(_, to core.NodeID) bool { return to == 5 }) },
@@ -110,7 +194,7 @@ func TestLeaderBehindOneWayPartitionIsReplaced(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newLoadedFixture(t, 1, 5, 1)
 			f.blockLinks(isBlocked)
-			t.Log("write gap:", f.measureWriteGap())
+			require.LessOrEqual(t, f.measureWriteGap(), 400*time.Millisecond)
 			electionCount := f.countElections()
 			f.RunFor(20 * time.Second)
 			require.NotEqual(t, core.NodeID(1), f.FindLeader(0).ID)

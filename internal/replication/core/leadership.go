@@ -22,6 +22,10 @@ type leadership struct {
 	// readIndex is the confirmed index of activeReads, or zero before confirmation.
 	readIndex uint64
 
+	// isIsolated is set while no majority is heard. The leader then announces that and
+	// is otherwise silent, so that its followers replace it as they do a stalled one.
+	isIsolated bool
+
 	isChangePending bool
 	// previousCommit is the commit index one heartbeat ago.
 	previousCommit uint64
@@ -143,7 +147,7 @@ func (g *group) updateLeadership() {
 	}
 	if g.leadership == nil && isLeader {
 		g.leadership = &leadership{group: g, term: term, previousCommit: g.log.Commit()}
-		g.replica.leaderHeard(g.core.id)
+		g.replica.leaderHeard(g.core.id, term)
 		g.core.counters.LeadershipGains++
 		g.leadershipChanged(term, true)
 		g.setLeader(g.core.id, term)

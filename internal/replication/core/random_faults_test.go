@@ -88,7 +88,7 @@ func (i *faultInjector) injectFault() {
 		return !slices.Contains(i.active, node) || node.Core != nil && node.Core.Ready()
 	})
 	faults := []func(){
-		node.Crash,
+		node.Crash, node.Kill, node.CloseConnections,
 		func() { i.restartNode(node) },
 		func() { i.loseState(node) },
 		func() { i.loseState(node) },

@@ -78,10 +78,14 @@ func (r *replica) tick(isHeartbeat bool) {
 		r.tickElectionTimer()
 		return
 	}
+	l := r.group.leadership
+	if l != nil && l.updateIsolation() {
+		isHeartbeat = true
+	}
 	if !isHeartbeat || !r.isLeader() {
 		return
 	}
-	if l := r.group.leadership; l != nil {
+	if l != nil {
 		l.maintainGroup()
 	}
 	r.expireSnapshots()
@@ -103,16 +107,17 @@ func (r *replica) messageReceived(from uint64, encoded []byte) {
 	case raftpb.MsgPreVote:
 		// A candidate's term is then at most one above a majority's, which the fence relies on.
 		r.raiseTerm(message.GetTerm() - 1)
+		r.preVoteRequested(message)
 	case raftpb.MsgPreVoteResp:
-		// The library would count a grant from the previous campaign, and break that bound.
-		if !message.GetReject() && message.GetTerm() != r.raft.BasicStatus().GetTerm()+1 {
+		if !message.GetReject() {
+			r.preVoteGranted(message)
 			return
 		}
 	case raftpb.MsgAppResp:
 		r.raiseTerm(message.GetTerm())
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetTerm() >= r.group.log.CurrentTerm() {
-			r.leaderHeard(from)
+			r.leaderHeard(from, message.GetTerm())
 		}
 	}
 	r.step(message)
@@ -219,6 +224,9 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 	g, c, to := r.group, r.group.core, message.GetTo()
 	if to == c.id {
 		r.step(message)
+		return
+	}
+	if g.leadership.suppressesMessage(message) {
 		return
 	}
 	encoded, err := proto.Marshal(message)

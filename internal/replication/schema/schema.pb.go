@@ -680,6 +680,8 @@ type Leadership struct {
 	Group         uint32      `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Term          uint64      `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Replicas      *ReplicaSet `protobuf:"bytes,3,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	// True while the leader receives no packets from a majority of the voters.
+	IsIsolated bool `protobuf:"varint,4,opt,name=is_isolated,json=isIsolated,proto3" json:"isIsolated,omitempty"`
 }
 
 func (x *Leadership) Reset() {
@@ -707,6 +709,13 @@ func (x *Leadership) GetReplicas() *ReplicaSet {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *Leadership) GetIsIsolated() bool {
+	if x != nil {
+		return x.IsIsolated
+	}
+	return false
 }
 
 // Topology is the member list and the target placement. Version 0 is derived
@@ -1133,6 +1142,7 @@ func (m *Leadership) CloneVT() *Leadership {
 	r := new(Leadership)
 	r.Group = m.Group
 	r.Term = m.Term
+	r.IsIsolated = m.IsIsolated
 	r.Replicas = protobuf_go_lite.CloneVTValue(m.Replicas)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -1648,6 +1658,9 @@ func (this *Leadership) EqualVT(that *Leadership) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.Replicas, that.Replicas) {
+		return false
+	}
+	if this.IsIsolated != that.IsIsolated {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2707,6 +2720,11 @@ func (m *Leadership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.IsIsolated {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsIsolated)
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Replicas != nil {
 		size, err := m.Replicas.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3197,6 +3215,7 @@ func (m *Leadership) SizeVT() (n int) {
 		l = m.Replicas.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsIsolated)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4718,6 +4737,16 @@ func (m *Leadership) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIsolated", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsIsolated = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -71,6 +71,21 @@ func (n *Node) Crash() {
 	n.Core, n.Image, n.pendingWrite, n.backlog, n.resumeTime = nil, nil, nil, nil, 0
 }
 
+// Kill is a Crash after which the kernel closes the node's connections.
+func (n *Node) Kill() {
+	n.Crash()
+	n.CloseConnections()
+}
+
+// CloseConnections reports the end of this node's connection to every other node. Later packets still arrive.
+func (n *Node) CloseConnections() {
+	for _, other := range n.cluster.Nodes {
+		if other != n {
+			n.cluster.Transmit(n.ID, other.ID, func() { other.Core.ConnectionClosed(n.ID) })
+		}
+	}
+}
+
 // Pause suspends the process for duration. Its input waits.
 func (n *Node) Pause(duration time.Duration) {
 	n.resumeTime = max(n.resumeTime, n.cluster.Now()+duration)
