@@ -9,12 +9,12 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
 	"github.com/galewright/galewright/internal/psktls"
+	"github.com/galewright/galewright/internal/testsupport"
 )
 
 const testChannel Channel = 7
@@ -59,10 +59,10 @@ func newTLSConfig(t *testing.T, secret string) *tls.Config {
 
 func sendUntil(t *testing.T, sender endpoint, condition func() bool) {
 	t.Helper()
-	require.Eventually(t, func() bool {
+	testsupport.WaitUntil(t, "the probes have the expected effect", func() bool {
 		sender.Send(2, testChannel, []byte("probe"))
 		return condition()
-	}, time.Minute, 10*time.Millisecond)
+	})
 }
 
 func TestMessagesArriveInOrder(t *testing.T) {
