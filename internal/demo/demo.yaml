@@ -33,4 +33,6 @@ events:
 expect:
   - {metric: stall_s, target: needs_wait, window_s: [3, 12], stat: min, min: 2, basis: floor}
   - {metric: healthy_ratio, window_s: [43, 46], stat: p10, min: 0.9, basis: promise}
+  - {metric: healthy_ratio, window_s: [38, 46], stat: min, min: 0.1, basis: promise}
+  - {metric: completed, window_s: [0, 3], stat: min, min: 1, basis: promise}
   - {metric: failed, stat: max, max: 0, basis: promise}

@@ -7,7 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/loadtest/history"
+	"github.com/galewright/galewright/internal/loadtest/metrics"
 	"github.com/galewright/galewright/internal/loadtest/report"
+	"github.com/galewright/galewright/internal/loadtest/scenario"
 	"github.com/galewright/galewright/internal/loadtest/worker"
 )
 
@@ -26,14 +28,16 @@ func TestEveryFaultHitsTracedSession(t *testing.T) {
 	}
 }
 
-func TestOverloadedRunPassesOnlyWithoutViolations(t *testing.T) {
-	for violationCount, expectsPass := range []bool{true, false} {
-		result := &report.Report{
-			Invariants: []report.InvariantResult{{ViolationCount: violationCount}},
-			Summary:    history.Summary{GeneratorOverloaded: true},
-		}
+func TestOverloadedRunPassesOnlyIfEveryCheckHolds(t *testing.T) {
+	for defect, result := range map[string]*report.Report{
+		"none":            {Invariants: []report.InvariantResult{{}}},
+		"violation":       {Invariants: []report.InvariantResult{{ViolationCount: 1}}},
+		"failed promise":  {Expectations: []metrics.ExpectationResult{{Basis: scenario.BasisPromise}}},
+		"missing session": {Run: history.Run{SessionCount: 1}},
+	} {
+		result.GeneratorOverloaded = true
 		acceptHarmlessOverload(result)
-		require.Equal(t, expectsPass, result.Passed)
-		require.Equal(t, !expectsPass, result.GeneratorOverloaded)
+		require.Equal(t, defect == "none", result.Passed, defect)
+		require.Equal(t, defect != "none", result.GeneratorOverloaded, defect)
 	}
 }

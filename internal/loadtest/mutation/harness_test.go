@@ -77,13 +77,17 @@ func writeOverlay(t *testing.T, edits []edit) string {
 	return overlayPath
 }
 
-// runScenario builds the binary with edits and returns the report and the output of its load test.
-func runScenario(t *testing.T, edits []edit) (*report.Report, string) {
-	binaryPath, reportPath := filepath.Join(t.TempDir(), "galewright"), filepath.Join(t.TempDir(), "report.json")
-	build := exec.CommandContext(t.Context(), "go", "build", "-C", moduleRoot, "-overlay", writeOverlay(t, edits), "-o", binaryPath, "./cmd/galewright")
+func buildBinary(t *testing.T, overlayPath string) string {
+	binaryPath := filepath.Join(t.TempDir(), "galewright")
+	build := exec.CommandContext(t.Context(), "go", "build", "-C", moduleRoot, "-overlay", overlayPath, "-o", binaryPath, "./cmd/galewright")
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, string(output))
+	return binaryPath
+}
 
+// runScenario builds the binary with edits and returns the report and the output of its load test.
+func runScenario(t *testing.T, edits []edit) (*report.Report, string) {
+	binaryPath, reportPath := buildBinary(t, writeOverlay(t, edits)), filepath.Join(t.TempDir(), "report.json")
 	// Every build precedes every load test, which the compiler would starve.
 	t.Parallel()
 	output, runErr := exec.CommandContext(t.Context(), binaryPath, "loadtest", "testdata/faults.yaml", "--report", reportPath).CombinedOutput()

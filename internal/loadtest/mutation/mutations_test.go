@@ -10,6 +10,9 @@ type mutation struct {
 // edit replaces the only occurrence of original in a file, whose path is relative to the module root.
 type edit struct{ path, original, replacement string }
 
+var waitCreatesPath = mutation{"a wait creates a path", 3, []edit{{"internal/registry/attempt.go",
+	"if begin.Step != wire.Step_WAIT {", "if begin.Step == wire.Step_WAIT { m.putPathInUse(wire.PathKind_DIRECT, 0, command) } else {"}}}
+
 var mutations = []mutation{
 	{"chunks are acknowledged without fsync", 1, []edit{{"internal/chunkstore/file.go",
 		"if err := f.partial.Sync(); err != nil {", "if err := error(nil); err != nil {"}}},
@@ -19,8 +22,7 @@ var mutations = []mutation{
 		"if !bytes.Equal(hash.Sum(nil), f.info.Digest) {", "if bytes.Equal(nil, f.info.Digest) {"}}},
 	{"an attempt begins without comparing epochs", 3, []edit{{"internal/registry/precondition.go",
 		"if !isCurrent {", "if !isCurrent && false {"}}},
-	{"a wait creates a path", 3, []edit{{"internal/registry/attempt.go",
-		"if begin.Step != wire.Step_WAIT {", "if begin.Step == wire.Step_WAIT { m.putPathInUse(wire.PathKind_DIRECT, 0, command) } else {"}}},
+	waitCreatesPath,
 	{"the expert decodes frames of older epochs", 3, []edit{
 		{"internal/engine/authority.go", "e.isAdmitted() && epoch == e.getEpoch()", "e.isAdmitted() && epoch <= e.getEpoch()"},
 		{"internal/engine/video.go", "v.keyframeNeeded = 0, true, true", "v.keyframeNeeded = 0, true, false"},

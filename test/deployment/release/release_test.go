@@ -67,7 +67,9 @@ func (w *workspace) verifyBinary(relativePath string) {
 	path := filepath.Join(w.directory, relativePath)
 	require.Contains(w.t, w.runCommand(path, "version"), version)
 	// The exit code of demo is 0 only if every promise has held.
-	w.t.Log(w.runCommand(path, "demo"))
+	output := w.runCommand(path, "demo")
+	require.Contains(w.t, output, "\nPASS: ")
+	w.t.Log(output)
 }
 
 func TestArchiveRunsDemo(t *testing.T) {
