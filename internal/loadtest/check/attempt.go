@@ -92,6 +92,10 @@ func (c *checker) checkOutcomes() {
 	if c.Registry == nil {
 		return
 	}
+	hasEnded := slices.ContainsFunc(c.Updates, func(update analysis.Update) bool { return update.EndReason != wire.Reason_NO_REASON })
+	if c.Registry.State == nil && !hasEnded {
+		c.reportf(clock.Never, "the registry has lost the session, which had epoch %d at %s and did not end", newest.Epoch, formatInstant(newest.SeenAt))
+	}
 	for _, final := range c.Registry.Attempts {
 		if final.Outcome == wire.Outcome_OPEN && final.Epoch < c.Registry.Attempts[len(c.Registry.Attempts)-1].Epoch {
 			c.reportf(clock.Never, "two attempts are active: that of epoch %d is still open at epoch %d", final.Epoch, newest.Epoch)

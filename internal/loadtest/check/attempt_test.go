@@ -151,6 +151,11 @@ func TestOutcomes(t *testing.T) {
 		}},
 		{"open for 59 s", "", func(b *builder) { beginAttempt(b, 41, expert, 2, recovered, wait) }},
 		{"open for 61 s", "no terminal state", func(b *builder) { beginAttempt(b, 39, expert, 2, recovered, wait) }},
+		{"lost session", "has lost the session", func(b *builder) { b.Registry = &history.RegistryState{} }},
+		{"session deleted after its end", "", func(b *builder) {
+			b.AddReceived(50, field, &wire.ServerMessage{Update: &wire.Update{EndReason: wire.Reason_OPERATOR_ENDED}})
+			b.Registry = &history.RegistryState{}
+		}},
 		{"two open attempts", "two attempts are active", func(b *builder) {
 			b.Registry = &history.RegistryState{Attempts: []history.Attempt{{Epoch: 2, Step: wait, Outcome: open}, {Epoch: 3, Step: wait, Outcome: open}}}
 		}},
