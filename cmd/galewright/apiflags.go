@@ -61,9 +61,7 @@ func configureAPICommand[Result any](
 			return withExitCode(exitBadInput, err)
 		}
 		result, err := call(command.Context(), client, args)
-		if failure, isResponse := errors.AsType[*api.Error](err); isResponse && failure.Code == api.CodeInvalidArgument {
-			return withExitCode(exitBadInput, err)
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		if !*isJSON {

@@ -51,9 +51,7 @@ func runDevCluster(command *cobra.Command, config localcluster.Config, pagePort 
 		}()
 	}
 	cluster, err := localcluster.Start(command.Context(), config)
-	if errors.Is(err, localcluster.ErrInvalidConfig) {
-		return withExitCode(exitBadInput, err)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	defer cluster.Close()

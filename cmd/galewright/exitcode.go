@@ -4,6 +4,14 @@ import (
 	"errors"
 
 	"github.com/spf13/cobra"
+
+	"github.com/galewright/galewright/internal/admin/api"
+	"github.com/galewright/galewright/internal/daemon"
+	"github.com/galewright/galewright/internal/filecopy"
+	"github.com/galewright/galewright/internal/loadtest"
+	"github.com/galewright/galewright/internal/loadtest/report"
+	"github.com/galewright/galewright/internal/localcluster"
+	"github.com/galewright/galewright/internal/provision"
 )
 
 // Exit codes other than 0.
@@ -27,7 +35,7 @@ func (e *exitError) Error() string { return e.err.Error() }
 func (e *exitError) Unwrap() error { return e.err }
 
 // withExitCode makes the process exit with code if a command returns the result.
-// A command's other errors give exitFailed. It returns nil if err is nil.
+// classifyRunErrors handles the other errors. It returns nil if err is nil.
 func withExitCode(code int, err error) error {
 	if err == nil {
 		return nil
@@ -44,12 +52,33 @@ func classifyRunErrors(command *cobra.Command) {
 			if _, classified := errors.AsType[*exitError](err); classified {
 				return err
 			}
+			if isInputError(err) {
+				return withExitCode(exitBadInput, err)
+			}
 			return withExitCode(exitFailed, err)
 		}
 	}
 	for _, subcommand := range command.Commands() {
 		classifyRunErrors(subcommand)
 	}
+}
+
+func isInputError(err error) bool {
+	_, isLoadtestInput := errors.AsType[*loadtest.InputError](err)
+	response, isResponse := errors.AsType[*api.Error](err)
+	return isLoadtestInput || isResponse && response.Code == api.CodeInvalidArgument || daemon.IsConfigError(err) ||
+		errors.Is(err, provision.ErrInvalidInput) || errors.Is(err, filecopy.ErrInvalidInput) || errors.Is(err, localcluster.ErrInvalidConfig)
+}
+
+// getVerdictError returns the error, with its exit code, of a run that did not pass.
+func getVerdictError(result *report.Report) error {
+	switch {
+	case result.GeneratorOverloaded:
+		return withExitCode(exitOverloaded, errors.New("the generator was overloaded, so the run is invalid: lower --byte-scale or --scale, or use more cores"))
+	case !result.Passed:
+		return withExitCode(exitFailed, errors.New("an invariant, a promise or a floor does not hold"))
+	}
+	return nil
 }
 
 func getExitCode(err error) int {

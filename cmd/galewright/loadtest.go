@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -20,9 +19,6 @@ import (
 	"github.com/galewright/galewright/internal/loadtest/report"
 	"github.com/galewright/galewright/internal/loadtest/scenario"
 )
-
-// loadtestSecretVariable holds the secret between a coordinator and its remote hosts.
-const loadtestSecretVariable = "GALEWRIGHT_LOADTEST_SECRET"
 
 type loadtestFlags struct {
 	options                              loadtest.Options
@@ -111,7 +107,7 @@ func (f *loadtestFlags) runLoadtest(command *cobra.Command, args []string) error
 	}
 	result, err := loadtest.Run(command.Context(), f.options)
 	if err != nil {
-		return classifyLoadtestError(err)
+		return err
 	}
 	if len(result.Histories) < len(f.timelineIDs) {
 		command.PrintErrf("--timeline: only %d of the IDs %v name a session\n", len(result.Histories), f.timelineIDs)
@@ -154,42 +150,6 @@ func (f *loadtestFlags) completeOptions(command *cobra.Command, scenarioPath str
 			return err
 		}
 		o.Remote.Listener, err = net.Listen("tcp", f.listenAddress)
-	}
-	return err
-}
-
-func newJoinCommand() *cobra.Command {
-	var options loadtest.JoinOptions
-	command := &cobra.Command{
-		Use:   "join worker|signaling|relay HOST:PORT",
-		Short: "Run one worker or node for a coordinator on another machine",
-		Long: "Run one worker or one node for the coordinator that listens at HOST:PORT, until its run ends.\n" +
-			"Both need the same random secret in " + loadtestSecretVariable + ".",
-		Args: cobra.ExactArgs(2),
-		RunE: func(command *cobra.Command, args []string) (err error) {
-			options.Role, options.Coordinator = loadtest.HostRole(args[0]), args[1]
-			if options.Secret, err = getLoadtestSecret(); err != nil {
-				return withExitCode(exitBadInput, err)
-			}
-			return classifyLoadtestError(loadtest.Join(command.Context(), options))
-		},
-	}
-	command.Flags().TextVar(&options.Address, "address", netip.Addr{}, "local `IP` that others reach (default: the one that reaches the coordinator)")
-	addDirectoryFlags(command.Flags(), &options.DataDirectory, &options.LogDirectory)
-	return command
-}
-
-func getLoadtestSecret() (string, error) {
-	secret := os.Getenv(loadtestSecretVariable)
-	if secret == "" {
-		return "", fmt.Errorf("set %s to a random secret, such as the output of 'openssl rand -hex 16'", loadtestSecretVariable)
-	}
-	return secret, nil
-}
-
-func classifyLoadtestError(err error) error {
-	if _, isInput := errors.AsType[*loadtest.InputError](err); isInput {
-		return withExitCode(exitBadInput, err)
 	}
 	return err
 }

@@ -35,11 +35,7 @@ func configureNodeCommand(kind daemon.Kind, command *cobra.Command) *cobra.Comma
 		if *isCheck {
 			return withExitCode(exitBadInput, kind.CheckConfig(flags, command.OutOrStdout()))
 		}
-		err := kind.Run(command.Context(), flags, command.ErrOrStderr())
-		if daemon.IsConfigError(err) {
-			return withExitCode(exitBadInput, err)
-		}
-		return err
+		return kind.Run(command.Context(), flags, command.ErrOrStderr())
 	}
 	return command
 }

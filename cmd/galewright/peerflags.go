@@ -38,11 +38,7 @@ func configurePeerCommand(command *cobra.Command, run func(config filecopy.Confi
 	command.PreRunE = func(*cobra.Command, []string) error { return values.resolveConfig(flags) }
 	command.RunE = func(_ *cobra.Command, args []string) error {
 		values.config.Results, values.config.Progress = command.OutOrStdout(), command.ErrOrStderr()
-		err := run(values.config, args)
-		if errors.Is(err, filecopy.ErrInvalidInput) {
-			return withExitCode(exitBadInput, err)
-		}
-		return err
+		return run(values.config, args)
 	}
 	return command
 }

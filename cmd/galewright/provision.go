@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 
@@ -67,9 +66,7 @@ Kinds: %v`, provision.Kinds),
 }
 
 func reportDirectories(command *cobra.Command, paths []string, advice string, err error) error {
-	if errors.Is(err, provision.ErrInvalidInput) {
-		return withExitCode(exitBadInput, err)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	fmt.Fprintln(command.OutOrStdout(), strings.Join(paths, "\n"))

@@ -49,14 +49,3 @@ func writeReportFile(path string, write func(io.Writer) error) error {
 	}
 	return withExitCode(exitBadInput, os.WriteFile(path, content.Bytes(), 0o644))
 }
-
-// getVerdictError returns the error, with its exit code, of a run that did not pass.
-func getVerdictError(result *report.Report) error {
-	switch {
-	case result.GeneratorOverloaded:
-		return withExitCode(exitOverloaded, errors.New("the generator was overloaded, so the run is invalid: lower --byte-scale or --scale, or use more cores"))
-	case !result.Passed:
-		return withExitCode(exitFailed, errors.New("an invariant, a promise or a floor does not hold"))
-	}
-	return nil
-}

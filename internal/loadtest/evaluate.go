@@ -2,50 +2,24 @@ package loadtest
 
 import (
 	"context"
-	"fmt"
 	"net/rpc"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/galewright/galewright/internal/loadtest/history"
-	"github.com/galewright/galewright/internal/loadtest/history/registrystate"
-	"github.com/galewright/galewright/internal/loadtest/netem"
 	"github.com/galewright/galewright/internal/loadtest/oracle"
 	"github.com/galewright/galewright/internal/loadtest/report"
 	"github.com/galewright/galewright/internal/loadtest/worker"
 	"github.com/galewright/galewright/internal/localcluster"
-	"github.com/galewright/galewright/internal/registry"
 	"github.com/galewright/galewright/internal/subprocess"
 )
 
 const (
-	// maxSchedulingLag is the p99 lag of the slowest worker above which a run is
-	// invalid. It is 5% of the shortest stall, and about one frame interval.
-	maxSchedulingLag = 50 * time.Millisecond
 	// evaluationBatchSize bounds one reply to about 10 MB of history.
 	evaluationBatchSize = 32
-	// registryReadTimeout covers the elections and the catch-up after the last node fault.
-	registryReadTimeout = time.Minute
-	// registryRetryInterval is the pause before a read is tried at the next node.
-	registryRetryInterval = 200 * time.Millisecond
 )
-
-// stopPeers ends the load and records the scheduling lag in summary.
-func (c *coordinator) stopPeers(ctx context.Context, summary *history.Summary) error {
-	lags, err := callWorkers[netem.Lag](ctx, c.workers, "Stop")
-	for index, lag := range lags {
-		if lag.P99 > maxSchedulingLag {
-			c.progress.Printf("worker %d lagged: p50 %s, p99 %s (limit %s)", index, lag.P50, lag.P99, maxSchedulingLag)
-		}
-		summary.SchedulingLagP99Ms = max(summary.SchedulingLagP99Ms, lag.P99.Seconds()*1000)
-		summary.SchedulingLagMaxMs = max(summary.SchedulingLagMaxMs, lag.Max.Seconds()*1000)
-		summary.GeneratorOverloaded = summary.GeneratorOverloaded || lag.P99 > maxSchedulingLag
-	}
-	return err
-}
 
 // describeRun adds the deviations that depend on where the run takes place.
 func (c *coordinator) describeRun() *history.Run {
@@ -140,38 +114,4 @@ func (e *evaluation) evaluateBatch(ctx context.Context, client *rpc.Client, sess
 
 func (e *evaluation) isKept(session int) bool {
 	return e.options.KeepHistory != nil && e.options.KeepHistory(e.assignment.FormatSessionID(session))
-}
-
-// readRegistry returns an empty state for a session that the registry does not know.
-func (e *evaluation) readRegistry(ctx context.Context, session int) (*history.RegistryState, error) {
-	ctx, cancel := context.WithTimeout(ctx, registryReadTimeout)
-	defer cancel()
-	id := e.assignment.FormatSessionID(session)
-	for index := session; ; index++ {
-		state, err := e.readSession(ctx, id, index)
-		if err == nil {
-			e.cleanUpSession(ctx, id)
-			return registrystate.Convert(state), nil
-		}
-		if sleepUntil(ctx, time.Now().Add(registryRetryInterval)) != nil {
-			return nil, fmt.Errorf("read session %s from the registry: %w", id, err)
-		}
-	}
-}
-
-func (e *evaluation) readSession(ctx context.Context, id string, nodeIndex int) (*registry.Session, error) {
-	if e.cluster == nil {
-		return e.options.Existing.readSession(ctx, id)
-	}
-	detail, err := e.cluster.Signaling[nodeIndex%len(e.cluster.Signaling)].InspectSession(ctx, id)
-	return detail.GetState(), err
-}
-
-// cleanUpSession ends a session on an existing cluster. A failure does not affect the verdict.
-func (e *evaluation) cleanUpSession(ctx context.Context, id string) {
-	if existing := e.options.Existing; existing != nil {
-		if err := existing.endSession(ctx, id); err != nil {
-			e.progress.Printf("session %s was not ended: %v", id, err)
-		}
-	}
 }

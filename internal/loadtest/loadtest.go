@@ -17,6 +17,7 @@ import (
 
 	"github.com/galewright/galewright/internal/clock"
 	"github.com/galewright/galewright/internal/loadtest/history"
+	"github.com/galewright/galewright/internal/loadtest/netem"
 	"github.com/galewright/galewright/internal/loadtest/report"
 	"github.com/galewright/galewright/internal/loadtest/scenario"
 	"github.com/galewright/galewright/internal/loadtest/worker"
@@ -28,6 +29,9 @@ const (
 	initialJoinTimeout = 600 * time.Second
 	// startDelay lets every worker learn of time 0 before it comes.
 	startDelay = 100 * time.Millisecond
+	// maxSchedulingLag is the p99 lag of the slowest worker above which a run is
+	// invalid. It is 5% of the shortest stall, and about one frame interval.
+	maxSchedulingLag = 50 * time.Millisecond
 )
 
 // Result is the outcome of a run that reached its end, whether or not it passed.
@@ -184,6 +188,20 @@ func (c *coordinator) runScenario(ctx context.Context, injector *nodeFaultInject
 	summary.PeakAdmissionsPerSecond = float64(countPeakPerSecond(grants))
 	summary.AdmissionBacklogSeconds, summary.AdmissionBudgetShare = measureBacklog(grants, c.plan.Cluster.AdmissionPerSecond)
 	return summary, err
+}
+
+// stopPeers ends the load and records the scheduling lag in summary.
+func (c *coordinator) stopPeers(ctx context.Context, summary *history.Summary) error {
+	lags, err := callWorkers[netem.Lag](ctx, c.workers, "Stop")
+	for index, lag := range lags {
+		if lag.P99 > maxSchedulingLag {
+			c.progress.Printf("worker %d lagged: p50 %s, p99 %s (limit %s)", index, lag.P50, lag.P99, maxSchedulingLag)
+		}
+		summary.SchedulingLagP99Ms = max(summary.SchedulingLagP99Ms, lag.P99.Seconds()*1000)
+		summary.SchedulingLagMaxMs = max(summary.SchedulingLagMaxMs, lag.Max.Seconds()*1000)
+		summary.GeneratorOverloaded = summary.GeneratorOverloaded || lag.P99 > maxSchedulingLag
+	}
+	return err
 }
 
 func (c *coordinator) takeSampleAt(ctx context.Context, instant time.Time) (*sample, error) {

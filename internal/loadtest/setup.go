@@ -47,8 +47,8 @@ func (c *coordinator) startProcesses(ctx context.Context) error {
 	} else if err := c.startCluster(ctx, hosts, peerNetworks); err != nil {
 		return err
 	}
-	c.progress.Printf("starting %d sessions on %d workers, at %g admissions/s",
-		len(c.plan.Sessions), c.options.WorkerCount, c.plan.Cluster.AdmissionPerSecond)
+	c.progress.Printf("starting %d sessions at %g admissions/s, worker count %d",
+		len(c.plan.Sessions), c.plan.Cluster.AdmissionPerSecond, c.options.WorkerCount)
 	return c.workers.visitWorkers(ctx, func(ctx context.Context, index int, client *rpc.Client) error {
 		assignment := c.assignment
 		assignment.Index, assignment.PeerNetwork = index, peerNetworks[index]

@@ -18,7 +18,7 @@ import (
 type Command struct {
 	unknownFields []byte
 	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"formatVersion,omitempty"`
-	// The proposer's Unix time, for display only.
+	// The proposer's Unix time, which the state machine only records.
 	TimeMs int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"timeMs,omitempty"`
 	// Whether the command's events go to the outbox.
 	RecordEvents bool `protobuf:"varint,30,opt,name=record_events,json=recordEvents,proto3" json:"recordEvents,omitempty"`

@@ -13,8 +13,9 @@ import (
 	strconv "strconv"
 )
 
-// The stored state of one shard. Fields named *_at_ms are Unix times for display only;
-// no decision depends on them. Fields named *_clock_ms are readings of the shard clock.
+// The stored state of one shard. Fields named *_at_ms are Unix times. No decision of the state
+// machine depends on them, but a new leader continues a deadline from Attempt.started_at_ms.
+// Fields named *_clock_ms are readings of the shard clock.
 
 type EventKind int32
 
