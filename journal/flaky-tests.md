@@ -36,3 +36,8 @@ the three variants side by side on a busy machine:
 The demo needs 0.7 of a core, more than half of it for the five signaling nodes, and the lag came from other programs.
 So the workload stays, and the verdict changed: lag invalidates a measurement, but not a check that held. `demo` now
 exits 3 only if a check failed during an overload. `loadtest` keeps the strict rule.
+
+A second model reviewed this change, because the release tests rely on the exit code. The rule is sound: lag turns no
+failed check into exit 0. But the checks were too weak, with or without lag. A build in which no transfer ever completes
+passed, and so did one in which one session never rejoins, because health was judged at p10. The scenario now requires
+every first file to complete and every session to be healthy again; `TestCheckerCatchesMutationsInDemo` keeps both mutants.

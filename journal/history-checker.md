@@ -33,6 +33,30 @@ register:
   time, from the last observed attempt that it could have caused.
 - A pushed update may be arbitrarily old. It is a read without a start time.
 
+### The search that timed out
+
+Simulation seeds 512113 and 608859 at bf456ca exceeded the 30 s timeout on a busy machine. The guess was that requests
+with an unknown outcome were the cause, but each history had only four. The cause was reads: an outage ended, about 20
+operations on one state overlapped, and one wrong early choice made the search visit every subset of them.
+
+| Option | Result |
+|---|---|
+| A longer timeout | 18 to 22 s and 15 s; each further reply doubles that, and the verdict still depends on load |
+| Check only the first read of each state | Not built: it would accept stale reads |
+| Merge equivalent operations, and limit steps instead of time (chosen) | 67 operations become 25 and take 0.4 ms; 52 become 22 and take 0.3 ms |
+
+The merge is exact. A state or an epoch never recurs, so all reads of it reduce to their earliest return and their
+latest start. Equal unconfirmed requests exclude each other, so overlapping ones become one. On 20,000 random histories,
+11,243 of them illegal, the verdicts with and without the merge were equal; the test keeps 4,000. The search is still
+exponential in the number of overlapping requests that differ, hence the step limit.
+
+### `INVALID` replies
+
+A replaced instance's request can apply, lose its reply, and be refused as `INVALID` when it is resent. 5b682c7 therefore
+excused every `INVALID` reply of an instance that was ever replaced. Requiring a recorded retransmission would be too
+strict, because gateways also resend. But the refusal carries the update that shows the successor, so the excuse now
+needs the replacement to be visible no later than the reply.
+
 ## Where the format needed an interpretation
 
 | Text | Reading | Why |

@@ -60,3 +60,16 @@ must have been evicted, and is refused.
 The first version sent a standby's configuration again with fresh rates when it went into use. But configurations travel
 only through signaling, and the grant that activates a standby can arrive over the path first, so the sender would start
 at a rate that was minutes old. The rates are now part of the grant.
+
+## Refusing a request whose session has healed
+
+A session can heal without an attempt, so the precondition of its queued rejoin still holds after the leader refuses
+it. A copy delayed on a replaced socket then rejoined a healthy session.
+
+| Option | Cost | Result |
+|---|---|---|
+| The leader remembers the request ID (8cccad0) | None | Lost at a failover |
+| Ignore requests from an instance's older sockets | None | Not built: a new leader may hear the old socket first |
+| Commit the refusal before replying (chosen) | One log entry per refusal, one integer per peer | Holds across failovers and snapshots |
+
+Both new fields are optional, so older logs and snapshots still open.
