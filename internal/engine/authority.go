@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/engine/health"
+	"github.com/galewright/galewright/internal/engine/probe"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -86,7 +87,7 @@ func (e *Engine) adoptNewestGrant() {
 		a.outcomeAdoptedAt = e.now
 	}
 	if remote := e.config.Role.Other(); a.grant.GetGeneration(remote) != previous.GetGeneration(remote) {
-		e.video.delay = health.DelayMeter{}
+		e.video.delay, e.signals.probes = health.DelayMeter{}, probe.Tracker{}
 	}
 	if a.grant.Epoch != previous.GetEpoch() {
 		e.enterEpoch()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/galewright/galewright/internal/engine/probe"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -50,16 +51,11 @@ func (e *Engine) DatagramReceived(now time.Duration, id wire.PathID, datagram []
 
 func (e *Engine) controlReceived(p *path, epoch wire.Epoch, control *wire.Control) {
 	fullSize := len(control.Padding) > 0
-	sample := p.ProbeReceived(e.now, control.Probe, fullSize)
+	sample := e.probeReceived(&p.Tracker, control.Probe, fullSize)
 	if !sample.InOrder {
 		return
 	}
 	p.Record(e.now)
-	// Any probe can show that the local clock has stopped.
-	e.video.delay.RecordArrival(e.now, sample.SentAt)
-	if sample.Answer {
-		e.video.delay.RoundTripMeasured(e.now, sample.SentAt, p.RoundTrip, cmp.Or(e.paths.roundTrip, p.MinRoundTrip))
-	}
 	if sample.Answer && p == e.paths.sending {
 		e.plane.ProbeAnswered(e.now, p.getID())
 	}
@@ -83,6 +79,17 @@ func (e *Engine) controlReceived(p *path, epoch wire.Epoch, control *wire.Contro
 		e.applyIntents()
 	}
 	e.videoReported(control.Heartbeat, e.video.delay.MeasureDelay(e.now, sample.SentAt))
+}
+
+// probeReceived passes message to the tracker of its route, and narrows the clock offset by it.
+func (e *Engine) probeReceived(tracker *probe.Tracker, message *wire.Probe, fullSize bool) probe.Sample {
+	sample := tracker.ProbeReceived(e.now, message, fullSize)
+	if sample.Answer {
+		e.video.delay.RoundTripMeasured(e.now, sample.SentAt, tracker.RoundTrip, cmp.Or(e.paths.roundTrip, tracker.MinRoundTrip))
+	} else if sample.InOrder {
+		e.video.delay.RecordArrival(e.now, sample.SentAt)
+	}
+	return sample
 }
 
 // requestControls sends a control datagram on every path at the next Advance.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/engine/probe"
@@ -22,6 +23,8 @@ type signalState struct {
 	acknowledgements []*wire.Description
 	// replyDue is true if the other peer has asked for a signal.
 	replyDue bool
+	// probes belongs to the other peer's current instance.
+	probes probe.Tracker
 }
 
 // DescriptionChanged reports a new local description of a path.
@@ -41,6 +44,7 @@ func (e *Engine) DescriptionChanged(id wire.PathID, description transport.LocalD
 func (e *Engine) signalReceived(signal *wire.Signal) {
 	e.signals.remote.Record(e.now)
 	e.signals.replyDue = e.signals.replyDue || signal.ReplyRequested
+	e.signalProbeReceived(signal)
 	for _, acknowledgement := range signal.Acknowledgements {
 		if p := e.paths.findOpen(wire.PathID(acknowledgement.Path)); p != nil && acknowledgement.Sequence == p.localSequence {
 			p.description = nil
@@ -60,6 +64,16 @@ func (e *Engine) signalReceived(signal *wire.Signal) {
 	}
 }
 
+// signalProbeReceived bounds the clock offset. An open path shows that signal is from the current instance.
+func (e *Engine) signalProbeReceived(signal *wire.Signal) {
+	isOpen := func(description *wire.Description) bool {
+		return e.paths.findOpen(wire.PathID(description.Path)) != nil
+	}
+	if signal.Probe != nil && slices.ContainsFunc(slices.Concat(signal.Descriptions, signal.Acknowledgements), isOpen) {
+		e.probeReceived(&e.signals.probes, signal.Probe, false)
+	}
+}
+
 // buildSignal returns the signal that is due, or nil.
 func (e *Engine) buildSignal() *wire.Signal {
 	if !e.isAdmitted() || !e.channel.IsResponsive(e.now) {
@@ -73,6 +87,9 @@ func (e *Engine) buildSignal() *wire.Signal {
 		return nil
 	}
 	signal := &wire.Signal{Descriptions: descriptions, Acknowledgements: s.acknowledgements, ReplyRequested: replyNeeded}
+	if descriptions != nil || s.acknowledgements != nil {
+		signal.Probe = s.probes.BuildProbe(e.now, false)
+	}
 	s.sentAt, s.acknowledgements, s.replyDue = e.now, nil, false
 	return signal
 }

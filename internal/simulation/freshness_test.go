@@ -5,7 +5,18 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/galewright/galewright/internal/wire"
 )
+
+func TestQueueThatPrecedesEveryProbeIsNotHealthy(t *testing.T) {
+	runSession(t, func(w *world, s *session) {
+		assert.True(t, w.RunUntil(joinDuration, func() bool { return s.expert.connectedNumber > 0 || s.field.connectedNumber > 0 }))
+		defer s.field.impairLinks(uplinkOnly, impairment{Routes: allRoutes, Delay: 1200 * time.Millisecond})()
+		expert := s.expert.getNewestInstance()
+		assert.False(t, w.RunUntil(12*time.Second, func() bool { return expert.status.Status == wire.Status_HEALTHY }))
+	})
+}
 
 // A queue that starts while the first probes are in flight is too rare among the random faults.
 func TestQueueDuringFirstProbesIsNotHealthy(t *testing.T) {

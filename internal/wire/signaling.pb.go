@@ -784,6 +784,9 @@ type Signal struct {
 	Acknowledgements []*Description `protobuf:"bytes,2,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
 	// Asks the other peer to send a signal soon.
 	ReplyRequested bool `protobuf:"varint,3,opt,name=reply_requested,json=replyRequested,proto3" json:"replyRequested,omitempty"`
+	// Accompanies descriptions and acknowledgements. It bounds the offset between the
+	// peers' clocks before media can fill a queue, and counts only if one of their paths is live.
+	Probe *Probe `protobuf:"bytes,4,opt,name=probe,proto3" json:"probe,omitempty"`
 }
 
 func (x *Signal) Reset() {
@@ -811,6 +814,13 @@ func (x *Signal) GetReplyRequested() bool {
 		return x.ReplyRequested
 	}
 	return false
+}
+
+func (x *Signal) GetProbe() *Probe {
+	if x != nil {
+		return x.Probe
+	}
+	return nil
 }
 
 // One end of a path: an SDP or its equivalent, with all candidates so far.
@@ -1211,6 +1221,7 @@ func (m *Signal) CloneVT() *Signal {
 	r.ReplyRequested = m.ReplyRequested
 	r.Descriptions = protobuf_go_lite.CloneVTSlice(m.Descriptions)
 	r.Acknowledgements = protobuf_go_lite.CloneVTSlice(m.Acknowledgements)
+	r.Probe = protobuf_go_lite.CloneVTValue(m.Probe)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1730,6 +1741,9 @@ func (this *Signal) EqualVT(that *Signal) bool {
 		return false
 	}
 	if this.ReplyRequested != that.ReplyRequested {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Probe, that.Probe) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2700,6 +2714,16 @@ func (m *Signal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Probe != nil {
+		size, err := m.Probe.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.ReplyRequested {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ReplyRequested)
 		i--
@@ -3116,6 +3140,10 @@ func (m *Signal) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.ReplyRequested)
+	if m.Probe != nil {
+		l = m.Probe.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4413,6 +4441,21 @@ func (m *Signal) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.ReplyRequested = bool(v)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Probe", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Probe == nil {
+				m.Probe = &Probe{}
+			}
+			if err := m.Probe.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -175,3 +175,13 @@ func TestOffsetFollowsClockDriftOverTwoSatelliteHops(t *testing.T) {
 		}
 	}
 }
+
+func TestInitialQueueThatReturnsToItsLengthIsNotDistance(t *testing.T) {
+	var path probedPath
+	path.measureRoundTrip(1400*ms, 30*ms)
+	path.repeatRoundTrip(3000*ms, 30*ms)
+	for range 10 {
+		path.measureRoundTrip(1400*ms, 30*ms)
+		require.False(t, path.isFresh(1400*ms))
+	}
+}

@@ -7,7 +7,7 @@ const (
 	maxDistance = 1400 * time.Millisecond
 	// jitterMargin is the difference between two round trips that does not indicate a queue.
 	jitterMargin = 100 * time.Millisecond
-	// distanceConfirmationTime is how long the least round trip must last; a draining queue lowers it sooner.
+	// distanceConfirmationTime is how long the least round trip must last, with no sample far above it.
 	distanceConfirmationTime = 2 * time.Second
 )
 
@@ -25,7 +25,7 @@ func (f *distanceFilter) addSample(now, roundTrip, leastRoundTrip time.Duration)
 	if roundTrip < f.confirmed-jitterMargin {
 		f.confirmed = 0
 	}
-	if f.candidate == 0 || !isWithinJitter(leastRoundTrip, f.candidate) {
+	if f.candidate == 0 || !isWithinJitter(leastRoundTrip, f.candidate) || roundTrip > leastRoundTrip+longPathDelay {
 		f.candidate, f.candidateAt = leastRoundTrip, now
 	} else if now-f.candidateAt >= distanceConfirmationTime && f.isSteadyAt(roundTrip, leastRoundTrip) {
 		f.confirmed, f.candidate, f.candidateAt = leastRoundTrip, leastRoundTrip, now
