@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/galewright/galewright/internal/chunkstore"
 	"github.com/galewright/galewright/internal/clock"
@@ -44,7 +45,10 @@ type Config struct {
 	// Network and Clock default to the host's.
 	Network Network
 	Clock   Clock
-	Tuning  Tuning
+	// ReadWallClock defaults to time.Now. It only helps to tell a queue from a satellite
+	// link, so no deadline depends on it and it need not be correct.
+	ReadWallClock func() time.Time
+	Tuning        Tuning
 }
 
 // Decoder decodes the video of an expert. Calls do not overlap. A decoder that
@@ -94,6 +98,9 @@ func (c *Config) applyDefaults() error {
 	}
 	if c.Clock == nil {
 		c.Clock = clock.NewSystem()
+	}
+	if c.ReadWallClock == nil {
+		c.ReadWallClock = time.Now
 	}
 	if c.Dialer == nil {
 		c.Dialer = NewWebSocketDialer(c.Network, c.TLS)

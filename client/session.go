@@ -97,7 +97,7 @@ func (s *Session) start(startedAt time.Duration, peerToken string, stored StoreS
 	s.engine, err = engine.New(startedAt, engine.Config{
 		Role: s.role, NodeURLs: s.config.URLs, Token: peerToken, State: state,
 		Instance: &wire.Instance{Id: wire.GenerateID(), StoreId: storeID, StartCount: startCount},
-		Video:    s.config.Video, Tuning: s.config.Tuning,
+		Video:    s.config.Video, Tuning: s.config.Tuning, ReadWallClock: s.config.ReadWallClock,
 	}, output{&s.sockets, &s.paths, &s.storage, &s.application})
 	if err != nil {
 		return err

@@ -58,6 +58,29 @@ A queue that changes direction at a constant round trip still looks like a stopp
 In `link-failover.yaml` with round trips of 70 ms and, on the backup, 600 ms, all 20 sessions are healthy on the backup
 with and without the rule. The p99 excess freeze is 2.96 s with it and 2.79 s without, from one run each.
 
+## One offset range instead of a baseline per path
+
+The rules above still failed: simulation seeds 517989 and 600555, and session s289 of `traces-no-incident.yaml`, were
+healthy on frames up to 1.5 s old. Each new path started a new baseline, and so forgot what the session had already proved.
+But the clock offset belongs to the two instances, not to a path. The meter now keeps a lower and an upper bound of it,
+and tests a frame's greatest possible age. A move to a longer route then needs no rise of a baseline at all.
+
+| Step | Result |
+|---|---|
+| Baselines per path, judged by an oracle that excuses only a queue that every path has had | 2 of 4,000 seeds fail; 11 of 2,001 with a queue that starts during the first probes |
+| One range, and distance counts only after 2 steady seconds | 0 and 0. s289 still fails: its uplink stopped for 2 s just before the first probe, and the queue twice passed through the same length |
+| A probe in the signals that carry descriptions; a sample 500 ms above the least restarts the 2 s | The regression test of that case passes. The new `standing-queue.yaml` has 13 violations (24 before any step): sessions join a site whose tail-drop queue is full, and so steady at 1.33 s |
+| Wall clocks may limit the distance (chosen) | No violation in three seeds. Sessions over two satellite hops stay healthy |
+
+The guess that a real queue is never steady was wrong: a full one is. Monotonic timestamps cannot tell it from distance,
+so the last step needed other evidence.
+
+| Evidence | Verdict |
+|---|---|
+| At most one satellite hop for each peer | Not built. An L-band link has a round trip above 1 s by itself, and would never be healthy |
+| Packet loss, since a full queue drops | Not built. A slight overload drops less than a usable radio link |
+| Wall clocks, since a queue usually lies in one direction | Chosen. They can only withdraw the allowance, and are ignored if they imply a negative delay. The cost (calculated): over two satellite hops, a clock that is wrong by about 0.5 to 0.8 s keeps the status `degraded` |
+
 ## Thresholds
 
 A video stall is 1 s without a fresh frame. One retransmission over a 600 ms link leaves a gap of about 750 ms, so a

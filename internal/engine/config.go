@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/galewright/galewright/internal/engine/ladder"
 	"github.com/galewright/galewright/internal/wire"
@@ -27,6 +28,8 @@ type Config struct {
 	State  []byte
 	Video  VideoConfig
 	Tuning Tuning
+	// ReadWallClock is only compared with the other peer's, to find a queue in one direction.
+	ReadWallClock func() time.Time
 }
 
 // VideoConfig describes the field peer's video. Zero values select the defaults.

@@ -178,6 +178,7 @@ func (s *server) stopProcess(resetSockets bool) {
 		for _, socket := range s.process.sockets {
 			socket.Close()
 		}
+		s.CloseConnections()
 	}
 	s.process = nil
 	s.Crash()

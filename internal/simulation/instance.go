@@ -79,6 +79,8 @@ func (i *instance) startEngine() error {
 		Instance: &wire.Instance{Id: i.world.Random.Uint64() | 1, StoreId: fmt.Sprint("disk-", i.diskNumber), StartCount: startCount},
 		Video:    engine.VideoConfig{Disabled: config.isVideoDisabled, FrameRate: frameRate, MinBitrate: minBitrate, MaxBitrate: maxBitrate},
 		Tuning:   engine.Tuning{DisableStandby: config.isStandbyDisabled},
+
+		ReadWallClock: i.readWallClock,
 	}, i)
 	checkError(err)
 	i.advanceEngine()
@@ -86,6 +88,13 @@ func (i *instance) startEngine() error {
 		i.scheduleEvent(frameInterval, i.captureFrame)
 	}
 	return nil
+}
+
+func (i *instance) readWallClock() time.Time {
+	if i.peer.role == wire.Role_FIELD {
+		return i.world.getWallTime().Add(i.peer.session.config.wallClockError)
+	}
+	return i.world.getWallTime()
 }
 
 func (i *instance) advanceEngine() { i.timer.setDeadline(i.engine.Advance(i.getTime())) }

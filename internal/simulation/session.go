@@ -27,6 +27,8 @@ type sessionConfig struct {
 	linkRate                wire.Bitrate
 	// maxJoinDelay bounds the time until each peer first starts.
 	maxJoinDelay time.Duration
+	// wallClockError is added to the field peer's wall clock.
+	wallClockError time.Duration
 	// needsRelay blocks direct paths for the whole run.
 	needsRelay                         bool
 	isVideoDisabled, isStandbyDisabled bool
@@ -38,6 +40,7 @@ func (w *world) drawSessionConfig() sessionConfig {
 		expertDelay: drawElement[time.Duration](w, 5, 5, 40, 300) * time.Millisecond,
 		linkRate:    drawElement[wire.Bitrate](w, 1_000_000, 10_000_000), maxJoinDelay: drawElement(w, 0, time.Second),
 		needsRelay: w.drawBool(0.25), isVideoDisabled: w.drawBool(0.15), isStandbyDisabled: w.drawBool(0.2),
+		wallClockError: drawElement(w, 0, 150*time.Millisecond, -2*time.Second, time.Hour),
 	}
 }
 

@@ -63,6 +63,7 @@ func importConfig(config js.Value) engine.Config {
 			Disabled: video.Get("disabled").Bool(), FrameRate: video.Get("frameRate").Int(),
 			MinBitrate: wire.Bitrate(video.Get("minBitrate").Int()), MaxBitrate: wire.Bitrate(video.Get("maxBitrate").Int()),
 		},
+		ReadWallClock: time.Now,
 	}
 }
 

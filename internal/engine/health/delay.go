@@ -70,6 +70,12 @@ func (m *DelayMeter) RoundTripMeasured(now, remoteTime, roundTrip, minRoundTrip 
 	m.sampledAt = now
 }
 
+// WallClocksCompared takes the part of roundTrip that, by the two peers' wall clocks, was
+// spent towards this peer. It can make frames stale, but never fresh.
+func (m *DelayMeter) WallClocksCompared(oneWayDelay, roundTrip time.Duration) {
+	m.distance.limitByShorterDirection(min(oneWayDelay, roundTrip-oneWayDelay))
+}
+
 // widenForDrift lets the bounds follow drifting clocks. The range never grows
 // beyond minRoundTrip, so it does not absorb a standing queue of any duration.
 func (m *DelayMeter) widenForDrift(elapsed, minRoundTrip time.Duration) {

@@ -185,3 +185,23 @@ func TestInitialQueueThatReturnsToItsLengthIsNotDistance(t *testing.T) {
 		require.False(t, path.isFresh(1400*ms))
 	}
 }
+
+func TestWallClocksTellFullQueueFromDistance(t *testing.T) {
+	for _, test := range []struct {
+		forwardDelay, returnDelay, wallClockError time.Duration
+		expectedFresh                             bool
+	}{
+		{1300 * ms, 40 * ms, 0, false},
+		{1300 * ms, 40 * ms, 200 * ms, false},
+		{650 * ms, 650 * ms, 0, true},
+		{650 * ms, 650 * ms, -300 * ms, true},
+		{650 * ms, 650 * ms, time.Second, true},
+		{650 * ms, 650 * ms, -time.Hour, true},
+	} {
+		var path probedPath
+		path.measureRoundTrip(test.forwardDelay, test.returnDelay)
+		path.meter.WallClocksCompared(test.forwardDelay+test.wallClockError, test.forwardDelay+test.returnDelay)
+		path.repeatRoundTrip(test.forwardDelay, test.returnDelay)
+		require.Equal(t, test.expectedFresh, path.isFresh(test.forwardDelay+100*ms), "%+v", test)
+	}
+}

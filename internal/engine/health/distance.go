@@ -1,6 +1,9 @@
 package health
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// maxDistance is the round trip of a geostationary hop at each peer.
@@ -9,21 +12,36 @@ const (
 	jitterMargin = 100 * time.Millisecond
 	// distanceConfirmationTime is how long the least round trip must last, with no sample far above it.
 	distanceConfirmationTime = 2 * time.Second
+	// wallClockMargin is the difference between two synchronized wall clocks that has no effect.
+	wallClockMargin = 200 * time.Millisecond
 )
 
 // distanceFilter tells propagation delay from a queue that was already there when a session
-// started. A queue drains or grows, whereas samples keep returning to a propagation delay.
+// started. Propagation delay is steady and equal in both directions, which a queue seldom is.
 type distanceFilter struct {
 	// candidate is the least round trip as of candidateAt, and confirmed the newest one that has lasted. 0 is none.
 	candidate, confirmed time.Duration
 	candidateAt          time.Duration
 	previousSample       time.Duration
+	// limit is the most distance that the wall clocks allow, or 0.
+	limit time.Duration
+}
+
+// limitByShorterDirection ignores a negative oneWayDelay, which shows that a wall clock is wrong.
+func (f *distanceFilter) limitByShorterDirection(oneWayDelay time.Duration) {
+	if f.limit = 0; oneWayDelay >= -wallClockMargin {
+		f.limit = 2 * (max(oneWayDelay, 0) + wallClockMargin)
+	}
 }
 
 // addSample records a roundTrip. leastRoundTrip is the sum of the least delays in the two directions.
 func (f *distanceFilter) addSample(now, roundTrip, leastRoundTrip time.Duration) {
 	if roundTrip < f.confirmed-jitterMargin {
 		f.confirmed = 0
+	}
+	if leastRoundTrip <= f.limit {
+		// There is no queue to exclude, and a later route may be longer.
+		f.limit = 0
 	}
 	if f.candidate == 0 || !isWithinJitter(leastRoundTrip, f.candidate) || roundTrip > leastRoundTrip+longPathDelay {
 		f.candidate, f.candidateAt = leastRoundTrip, now
@@ -47,7 +65,7 @@ func (f *distanceFilter) getDistance(leastRoundTrip time.Duration) time.Duration
 	if f.confirmed == 0 || leastRoundTrip < f.confirmed-jitterMargin {
 		return 0
 	}
-	return min(leastRoundTrip, maxDistance)
+	return min(leastRoundTrip, maxDistance, cmp.Or(f.limit, maxDistance))
 }
 
 func isWithinJitter(first, second time.Duration) bool { return (first - second).Abs() <= jitterMargin }

@@ -90,6 +90,7 @@ func (i *instance) buildConfig() client.Config {
 		Token: func(context.Context) (string, error) {
 			return s.environment.Keys.Issue(s.id, token.Role(i.peer.side), time.Now(), tokenLifetime)
 		},
+		ReadWallClock: func() time.Time { return time.Now().Add(time.Duration(i.peer.wallClockOffset.Load())) },
 		Video: client.VideoConfig{
 			FrameRate: int(math.Ceil(video.FPS)), MinBitrate: client.Bitrate(video.MinKbps * 1000), MaxBitrate: client.Bitrate(video.MaxKbps * 1000),
 		},

@@ -25,6 +25,8 @@ type peer struct {
 	media     mediaDevice
 	// newest is the instance that is measured, or nil if none runs. It changes under mutex.
 	newest atomic.Pointer[instance]
+	// wallClockOffset repeats state.ClockOffset, because a client reads it under its own lock.
+	wallClockOffset atomic.Int64
 
 	// mutex protects the fields below.
 	mutex  sync.Mutex
@@ -59,11 +61,11 @@ func (p *peer) setJoined(joined bool) {
 }
 
 // updateState calls change and then makes the device match the result.
-// PeerState.ClockOffset needs no action: a client is given no wall clock.
 func (p *peer) updateState(change func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	change()
+	p.wallClockOffset.Store(int64(p.state.ClockOffset))
 	if p.state.Crashed {
 		p.crashLocked()
 	}
