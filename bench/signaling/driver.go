@@ -2,15 +2,17 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
-	"github.com/galewright/galewright/client"
+	"github.com/galewright/galewright/internal/keys"
 	"github.com/galewright/galewright/internal/registry/registrytest"
 	"github.com/galewright/galewright/internal/token"
 	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wsloop"
 )
 
 const (
@@ -29,15 +31,51 @@ const (
 type driver struct {
 	urls       []string
 	keys       *token.KeySet
-	dialer     client.Dialer
+	tlsConfig  *tls.Config
+	sockets    *wsloop.Group
+	wheel      *timerWheel
 	results    *results
 	fieldPeers []*peer
 	// pendingCount is the number of sessions that have not reached the goal of the current phase.
 	pendingCount atomic.Int64
 }
 
+// startDriver returns a driver without sessions that runs until ctx ends.
+func startDriver(ctx context.Context, urls []string, key token.Key) (_ *driver, err error) {
+	d := &driver{urls: urls, wheel: new(timerWheel), results: &results{samples: map[string][]time.Duration{}}}
+	if d.keys, err = token.NewKeySet(key); err != nil {
+		return nil, err
+	}
+	if *caFile != "" {
+		authorities, err := keys.ReadAuthorities(*caFile)
+		if err != nil {
+			return nil, err
+		}
+		d.tlsConfig = &tls.Config{RootCAs: authorities.BuildPool()}
+	}
+	if d.sockets, err = wsloop.NewGroup(wire.MaxServerMessageSize); err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, d.sockets.Close)
+	go d.wheel.runSlots(ctx, func(dueAt time.Time) { d.results.recordSample(lagMetric, dueAt.Add(-d.sockets.GetLag())) })
+	return d, nil
+}
+
 // joinSessions starts sessions at joinRate and waits until all are healthy.
 func (d *driver) joinSessions(ctx context.Context, count int, joinRate, fileShare float64) error {
+	if err := d.startSessions(ctx, count, joinRate, fileShare); err != nil {
+		return err
+	}
+	return d.waitForGoals()
+}
+
+// offerExcessSessions starts sessions that keep trying to join, and for which no phase waits.
+func (d *driver) offerExcessSessions(ctx context.Context, count int, joinRate, fileShare float64) error {
+	excess := &driver{urls: d.urls, keys: d.keys, tlsConfig: d.tlsConfig, sockets: d.sockets, wheel: d.wheel, results: d.results}
+	return excess.startSessions(ctx, count, joinRate, fileShare)
+}
+
+func (d *driver) startSessions(ctx context.Context, count int, joinRate, fileShare float64) error {
 	prefix, start := rand.Uint32(), time.Now()
 	d.pendingCount.Store(int64(count))
 	for index := range count {
@@ -66,30 +104,15 @@ func (d *driver) startPeer(ctx context.Context, sessionID string, role token.Rol
 		return nil, err
 	}
 	p := &peer{
-		driver: d, isExpert: role == token.RoleExpert, goal: &goal{"join", wire.Step_REJOIN, 1, time.Now()},
+		ctx: ctx, driver: d, isExpert: role == token.RoleExpert, goal: &goal{"join", wire.Step_REJOIN, 1, time.Now()},
 		hello: &wire.Hello{ProtocolVersion: wire.ProtocolVersion, Token: peerToken, Instance: registrytest.NewInstance(rand.Uint64() | 1)},
 	}
-	go p.runSockets(ctx)
-	callPeriodically(ctx, wire.ReportInterval, p.sendReport)
+	go p.dialSocket()
+	d.wheel.callPeriodically(ctx, wire.ReportInterval, p.sendReport)
 	if hasFile {
-		callPeriodically(ctx, saveInterval, p.advanceTransfer)
+		d.wheel.callPeriodically(ctx, saveInterval, p.advanceTransfer)
 	}
 	return p, nil
-}
-
-// callPeriodically starts at a random phase, and needs no goroutine between calls.
-func callPeriodically(ctx context.Context, interval time.Duration, callback func(index int)) {
-	start := time.Now().Add(rand.N(interval))
-	var schedule func(index int)
-	schedule = func(index int) {
-		time.AfterFunc(time.Until(start.Add(time.Duration(index)*interval)), func() {
-			if ctx.Err() == nil {
-				callback(index)
-				schedule(index + 1)
-			}
-		})
-	}
-	schedule(0)
 }
 
 // runIncident calls affect for a share of the sessions within incidentSpread, and waits for their recovery.

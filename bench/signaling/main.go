@@ -11,6 +11,8 @@
 // of the admission rate as -join-rate. Its sessions stay in the registry until
 // the idle timeout, so use a disposable cluster.
 //
+// The metric "lag" is the delay inside this process, which every other latency includes.
+//
 // With -soak it replaces the sessions of a local cluster continuously, and fails
 // if a node's memory or disk usage grows:
 //
@@ -19,7 +21,6 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"flag"
 	"log"
@@ -27,7 +28,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/keys"
 	"github.com/galewright/galewright/internal/localcluster"
 	"github.com/galewright/galewright/internal/token"
@@ -42,6 +42,7 @@ var (
 	admissionRate = flag.Float64("admission-rate", 1000, "admissions per second of the local cluster")
 	dataDirectory = flag.String("data-dir", "", "data and logs of the local cluster; default: a temporary directory")
 	sessionCount  = flag.Int("sessions", 8000, "sessions of this process; each needs two file descriptors")
+	excessCount   = flag.Int("excess-sessions", 0, "further sessions, offered after the storm to fill the cluster; the others then flap again")
 	joinRate      = flag.Float64("join-rate", 1000, "sessions started per second")
 	fileShare     = flag.Float64("file-share", 0.25, "share of the sessions that save a range every second")
 	affectedShare = flag.Float64("affected-share", 0.2, "share of the sessions in the flap and in the storm")
@@ -103,35 +104,29 @@ func runWithLocalCluster(ctx context.Context, settings localcluster.Settings, ru
 	return run(cluster, directory)
 }
 
-func newDialer() (client.Dialer, error) {
-	if *caFile == "" {
-		return client.NewWebSocketDialer(nil, nil), nil
-	}
-	authorities, err := keys.ReadAuthorities(*caFile)
-	return client.NewWebSocketDialer(nil, &tls.Config{RootCAs: authorities.BuildPool()}), err
+type phase struct {
+	name string
+	run  func() error
 }
 
 func runPhases(ctx context.Context, urls []string, key token.Key, nodes []*localcluster.Node) error {
-	keySet, err := token.NewKeySet(key)
-	if err != nil {
-		return err
-	}
-	dialer, err := newDialer()
-	if err != nil {
-		return err
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	d := &driver{urls: urls, keys: keySet, dialer: dialer, results: &results{samples: map[string][]time.Duration{}}}
-	phases := []struct {
-		name string
-		run  func() error
-	}{
+	d, err := startDriver(ctx, urls, key)
+	if err != nil {
+		return err
+	}
+	runFlap := func() error { return d.runIncident(*affectedShare, flapLink) }
+	phases := []phase{
 		{"join", func() error { return d.joinSessions(ctx, *sessionCount, *joinRate, *fileShare) }},
 		{"settle", func() error { time.Sleep(max(settleTime, time.Until(time.Unix(*steadyAt, 0)))); return nil }},
 		{"steady", func() error { time.Sleep(*steadyTime); return nil }},
-		{"flap", func() error { return d.runIncident(*affectedShare, flapLink) }},
+		{"flap", runFlap},
 		{"storm", func() error { return d.runIncident(*affectedShare, forceRejoin) }},
+	}
+	if *excessCount > 0 {
+		offerExcess := func() error { return d.offerExcessSessions(ctx, *excessCount, *joinRate, *fileShare) }
+		phases = append(phases, phase{"overload", offerExcess}, phase{"overload-flap", runFlap})
 	}
 	for _, phase := range phases {
 		if err := d.results.measurePhase(ctx, phase.name, nodes, phase.run); err != nil {

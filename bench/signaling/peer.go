@@ -3,13 +3,12 @@ package main
 import (
 	"context"
 	"math/rand/v2"
-	"net/netip"
 	"sync"
 	"time"
 
-	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/registry/registrytest"
 	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wsloop"
 )
 
 const (
@@ -25,19 +24,23 @@ const (
 // peer speaks the signaling protocol at the SDK's steady rates, without paths or media.
 // The field peer drives attempts and offers the file, and the expert saves it.
 type peer struct {
+	// ctx ends the dials.
+	ctx      context.Context
 	driver   *driver
 	hello    *wire.Hello
 	isExpert bool
 
 	mutex sync.Mutex // protects the fields below
 	// socket is nil between a failure and the next dial.
-	socket client.Socket
+	socket   *wsloop.Conn
+	dialedAt time.Time
 	// offlineUntil delays the next dial.
 	offlineUntil time.Time
 	knownVersion uint64
 	grant        *wire.Grant
 	isOffered    bool
 	savedCount   uint32
+	reportCount  uint64
 	// request is the one unanswered request, or nil.
 	request      *wire.Request
 	requestedAt  time.Time
@@ -54,53 +57,62 @@ type goal struct {
 	startedAt time.Time
 }
 
-// runSockets keeps a socket open until ctx ends.
-func (p *peer) runSockets(ctx context.Context) {
-	for ctx.Err() == nil {
-		dialedAt := time.Now()
-		dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
-		socket, err := p.driver.dialer.DialSocket(dialCtx, p.driver.urls[rand.N(len(p.driver.urls))], netip.Addr{})
-		cancel()
-		if err == nil {
-			p.serveSocket(socket, dialedAt)
-		}
-		p.mutex.Lock()
-		p.socket = nil
-		delay := time.Until(p.offlineUntil)
-		p.mutex.Unlock()
-		if delay <= 0 {
-			p.driver.results.recordSample("error: socket lost", dialedAt)
-			delay = retryDelay + rand.N(retryDelay)
-		}
-		time.Sleep(delay)
+// dialSocket opens a socket to a random node. Its end or failure schedules the next dial.
+func (p *peer) dialSocket() {
+	dialedAt, d := time.Now(), p.driver
+	ctx, cancel := context.WithTimeout(p.ctx, dialTimeout)
+	defer cancel()
+	p.updateState(func() { p.dialedAt = dialedAt })
+	if d.sockets.Dial(ctx, wire.FormatSocketURL(d.urls[rand.N(len(d.urls))]), d.tlsConfig, p.sendHello) != nil {
+		p.HandleClose()
 	}
 }
 
-func (p *peer) serveSocket(socket client.Socket, dialedAt time.Time) {
-	defer socket.Close()
+func (p *peer) sendHello(socket *wsloop.Conn) wsloop.Handler {
 	p.updateState(func() {
-		p.socket = socket
+		p.socket, p.hello.SessionKnown = socket, p.knownVersion > 0
 		p.hello.SocketSequence++
 		p.sendMessageLocked(&wire.ClientMessage{Hello: p.hello})
 		p.sendRequestLocked()
 	})
-	for {
-		encoded, err := socket.ReadMessage()
-		var message wire.ServerMessage
-		if err != nil || message.UnmarshalVT(encoded) != nil {
-			return
-		}
-		p.updateState(func() { p.handleMessageLocked(&message, dialedAt) })
-	}
+	return p
 }
 
-func (p *peer) handleMessageLocked(message *wire.ServerMessage, dialedAt time.Time) {
+func (p *peer) HandleClose() {
+	if p.ctx.Err() != nil {
+		return
+	}
+	p.updateState(func() {
+		p.socket = nil
+		delay := time.Until(p.offlineUntil)
+		if delay <= 0 {
+			p.driver.results.recordSample("error: socket lost", p.dialedAt)
+			delay = retryDelay + rand.N(retryDelay)
+		}
+		time.AfterFunc(delay, p.dialSocket)
+	})
+}
+
+func (p *peer) HandleMessage(payload []byte) {
+	var message wire.ServerMessage
+	if message.UnmarshalVT(payload) != nil {
+		p.driver.results.recordSample("error: malformed", time.Now())
+		return
+	}
+	p.updateState(func() { p.handleMessageLocked(&message) })
+}
+
+func (p *peer) handleMessageLocked(message *wire.ServerMessage) {
 	results := p.driver.results
-	if message.Welcome != nil && p.knownVersion > 0 {
-		results.recordSample("resume", dialedAt)
+	if message.Welcome != nil && p.hello.SessionKnown {
+		results.recordSample("resume", p.dialedAt)
 	}
 	if failure := message.Error; failure != nil {
-		results.recordSample("error: "+failure.Code.String(), dialedAt)
+		metric := "error: " + failure.Code.String()
+		if failure.Code == wire.ErrorCode_NODE_OVERLOADED && !p.hello.SessionKnown {
+			metric = "refusal"
+		}
+		results.recordSample(metric, p.dialedAt)
 		p.offlineUntil = time.Now().Add(max(retryDelay, time.Duration(failure.RetryAfterMs)*time.Millisecond))
 	}
 	if update := message.Update; update != nil {
@@ -167,23 +179,24 @@ func (p *peer) startGoal(metric string, step wire.Step) {
 func (p *peer) disconnect(outage time.Duration) {
 	p.updateState(func() {
 		if p.offlineUntil = time.Now().Add(outage); p.socket != nil {
-			_ = p.socket.Close() // The reader sees the socket end in either case.
+			p.socket.Abort()
 		}
 	})
 }
 
 // sendReport pings with every second report, as the SDK does.
-func (p *peer) sendReport(index int) {
+func (p *peer) sendReport() {
 	p.updateState(func() {
+		p.reportCount++
 		status := wire.Status_HEALTHY
 		if p.goal != nil {
 			status = wire.Status_RECOVERING
 		}
-		p.sendMessageLocked(&wire.ClientMessage{Report: &wire.Report{Epoch: p.grant.GetEpoch(), Status: status}, Ping: uint64(index % 2)})
+		p.sendMessageLocked(&wire.ClientMessage{Report: &wire.Report{Epoch: p.grant.GetEpoch(), Status: status}, Ping: p.reportCount % 2})
 	})
 }
 
-func (p *peer) advanceTransfer(int) {
+func (p *peer) advanceTransfer() {
 	p.updateState(func() {
 		switch {
 		case p.goal != nil || p.request != nil:
@@ -213,6 +226,6 @@ func (p *peer) sendRequestLocked() {
 func (p *peer) sendMessageLocked(message *wire.ClientMessage) {
 	message.KnownVersion = p.knownVersion
 	if encoded, err := message.MarshalVT(); err == nil && p.socket != nil {
-		_ = p.socket.WriteMessage(encoded) // The reader sees the failure too.
+		p.socket.Send(encoded)
 	}
 }

@@ -13,6 +13,12 @@ import (
 	"github.com/galewright/galewright/internal/subprocess"
 )
 
+const (
+	lagMetric = "lag"
+	// maxLag is the p99 of lagMetric above which latencies describe the driver: 5% of the 2 s recovery deadline.
+	maxLag = 100 * time.Millisecond
+)
+
 // results collects the latencies of the current phase, by metric.
 type results struct {
 	mutex   sync.Mutex
@@ -35,6 +41,9 @@ func (r *results) printAndReset(elapsed time.Duration) {
 		getMilliseconds := func(percent float64) float64 { return percentile.Compute(latencies, percent).Seconds() * 1000 }
 		fmt.Printf("  %-10s %7d  %7.0f/s  p50 %.1f ms  p99 %.1f ms  max %.1f ms\n",
 			metric, len(latencies), float64(len(latencies))/elapsed.Seconds(), getMilliseconds(50), getMilliseconds(99), getMilliseconds(100))
+		if metric == lagMetric && percentile.Compute(latencies, 99) > maxLag {
+			fmt.Printf("warning: the driver is overloaded; its p99 lag exceeds %v\n", maxLag)
+		}
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/localcluster"
 	"github.com/galewright/galewright/internal/token"
 	"github.com/galewright/galewright/internal/wire"
@@ -42,16 +41,13 @@ func runSoak(ctx context.Context) error {
 	}
 	settings := localcluster.Settings{IdleTimeout: soakExpiry, Retention: soakExpiry}
 	return runWithLocalCluster(ctx, settings, func(cluster *localcluster.Cluster, directory string) error {
-		keySet, err := token.NewKeySet(cluster.GetTokenKey())
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		d, err := startDriver(ctx, cluster.ListURLs(), cluster.GetTokenKey())
 		if err != nil {
 			return err
 		}
-		c := &churn{nodes: cluster.Signaling, driver: &driver{
-			urls: cluster.ListURLs(), keys: keySet, dialer: client.NewWebSocketDialer(nil, nil),
-			results: &results{samples: map[string][]time.Duration{}},
-		}}
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
+		c := &churn{nodes: cluster.Signaling, driver: d}
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error {
 			defer cancel()

@@ -140,7 +140,8 @@ func (p *process) runSignaling(ctx context.Context) error {
 func (p *process) startSignaling(tokenKeys *token.KeySet) (*signaling.Node, error) {
 	s := p.initial.signaling
 	s.node.Logger, s.node.Keys, s.node.NodeTLS = p.logger, tokenKeys, p.buildNodeTLS()
-	s.node.ClientListener, s.node.MaxSocketCount = p.openClientListener()
+	s.node.ClientListener, s.node.ClientTLS = p.openListener("listen", s.listen, nil), p.buildPublicTLS()
+	s.node.MaxSocketCount, s.node.MaxConnectionCount = p.computeClientLimits()
 	s.node.MeshListener = p.openListener("listen-mesh", s.listenMesh, nil)
 	s.node.RelayListener = keys.NewRelayListener(p.openListener("listen-relay", s.listenRelay, nil))
 	if err := p.openAdminServer(); err != nil {

@@ -49,7 +49,7 @@ type harness struct {
 	relay          *relay.Server
 	signalingCount int
 	losses         atomic.Pointer[[]EndpointLoss]
-	// sentBytes counts what a signaling node writes to its connections.
+	// sentBytes counts what a signaling node writes to other nodes.
 	sentBytes atomic.Int64
 }
 
@@ -106,9 +106,6 @@ func (h *harness) startSignaling(spec NodeSpec, nodeTLS *tls.Config, dial tcp.Di
 	if err != nil {
 		return err
 	}
-	for index, listener := range listeners {
-		listeners[index] = countingListener{listener, &h.sentBytes}
-	}
 	var members []replication.Member
 	for index, member := range spec.Manifest.Signaling {
 		members = append(members, replication.Member{ID: mesh.NodeID(index + 1), Address: member.getAddress(meshPort).String()})
@@ -121,7 +118,7 @@ func (h *harness) startSignaling(spec NodeSpec, nodeTLS *tls.Config, dial tcp.Di
 		ID: members[spec.Index].ID, ClusterID: spec.Manifest.ClusterID, Members: members,
 		Bootstrap: !spec.Manifest.Bootstrapped, ShardCount: shardsPerNode * len(members),
 		Directory: spec.Directory, FS: volatilefs.New(),
-		ClientListener: listeners[0], MeshListener: listeners[1], RelayListener: listeners[2],
+		ClientListener: listeners[0], MeshListener: countingListener{listeners[1], &h.sentBytes}, RelayListener: countingListener{listeners[2], &h.sentBytes},
 		ClientURL: endpoint.getClientURL(), Keys: keys, Dial: dial, NodeTLS: nodeTLS, Logger: slog.Default(),
 		Policy: signaling.Policy{
 			Admission:   admission.Config{RatePerSecond: spec.Settings.AdmissionPerSecond, OnGrant: logGrant},
@@ -191,6 +188,7 @@ func (h *harness) GetStats(_ subprocess.Empty, stats *Stats) error {
 		return nil
 	}
 	current := h.signaling.GetStats()
+	stats.SentBytes += h.signaling.GetPeerSentByteCount()
 	stats.Ready, stats.ResumeCount = h.signaling.IsReady(), int64(current.GetGateway().GetResumes())
 	stats.AdmissionCount, stats.QueueDepth = int64(current.GetLeader().GetAdmissions()), int64(current.GetLeader().GetQueueDepth())
 	return nil

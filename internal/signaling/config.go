@@ -50,14 +50,17 @@ type Config struct {
 	Directory string
 	FS        vfs.FS
 
-	// ClientListener accepts the peers' connections; wrap it with [tls.NewListener] for TLS.
+	// ClientListener accepts the peers' plain TCP connections, which ClientTLS secures if it is set.
 	ClientListener net.Listener
+	ClientTLS      *tls.Config
 	// ClientURL is the ws:// or wss:// URL that other nodes recommend to peers. If it
 	// is empty, as behind a load balancer, they do not recommend this node.
 	ClientURL string
 	Keys      *token.KeySet
 	// MaxSocketCount and ResumeRate, in hellos per second, default to the values in package gateway.
 	MaxSocketCount, ResumeRate int
+	// MaxConnectionCount, if positive, limits sockets and handshakes together.
+	MaxConnectionCount int
 
 	// MeshListener and RelayListener accept plain TCP connections from signaling nodes and relays.
 	MeshListener, RelayListener net.Listener

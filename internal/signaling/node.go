@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +22,8 @@ import (
 	"github.com/galewright/galewright/internal/signaling/leader"
 	"github.com/galewright/galewright/internal/signaling/nodewire"
 	"github.com/galewright/galewright/internal/signaling/router"
+	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wsloop"
 )
 
 const (
@@ -39,7 +40,7 @@ type Node struct {
 	mesh        *mesh.Mesh
 	replication *replication.Node
 	relays      *pool.Pool
-	server      *http.Server
+	sockets     *wsloop.Group
 	calls       callTable
 	router      router.Router
 
@@ -52,11 +53,10 @@ type Node struct {
 	socketLane, clusterLane lane
 	gateway                 *gateway.Gateway
 
-	// ctx ends when the node closes, which aborts every socket.
+	// ctx ends when the node closes.
 	ctx       context.Context
 	cancel    context.CancelFunc
 	workers   sync.WaitGroup
-	sockets   socketGroup
 	closeOnce func() error
 }
 
@@ -70,6 +70,9 @@ func Start(config Config) (*Node, error) {
 				listener.Close()
 			}
 		}
+		if n.sockets != nil {
+			n.sockets.Close()
+		}
 		return nil, err
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
@@ -77,7 +80,7 @@ func Start(config Config) (*Node, error) {
 	n.mesh.Handle(nodewire.LeaderChannel, n.router.HandleLeaderMessage)
 	n.mesh.Handle(nodewire.GatewayChannel, n.router.HandleGatewayMessage)
 	n.replication.Start()
-	n.startServer()
+	n.workers.Go(n.servePeers)
 	n.workers.Go(n.runTickers)
 	return n, nil
 }
@@ -86,6 +89,9 @@ func (n *Node) openComponents() (err error) {
 	config := &n.config
 	if err := config.validate(); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+	}
+	if n.sockets, err = wsloop.NewGroup(wire.MaxClientMessageSize); err != nil {
+		return err
 	}
 	n.mesh, err = mesh.New(mesh.Config{
 		ID: config.ID, ClusterID: config.ClusterID, Listener: config.MeshListener, Dial: config.Dial, TLS: config.NodeTLS, Logger: config.Logger,
@@ -206,11 +212,9 @@ func (n *Node) Err() error { return n.replication.Err() }
 // lasts, and then closes it.
 func (n *Node) Shutdown(ctx context.Context) error {
 	err := n.replication.Drain(ctx)
-	n.server.Close()
+	n.config.ClientListener.Close()
 	n.callGateway(n.gateway.Shutdown)
-	stop := context.AfterFunc(ctx, n.cancel)
-	defer stop()
-	n.sockets.closeAndWait()
+	n.sockets.WaitUntilEmpty(ctx)
 	return errors.Join(err, n.Close())
 }
 
@@ -219,10 +223,10 @@ func (n *Node) Close() error { return n.closeOnce() }
 
 func (n *Node) closeComponents() error {
 	n.cancel()
-	n.server.Close()
+	n.config.ClientListener.Close()
+	n.sockets.Close()
 	err := errors.Join(n.replication.Close(), n.mesh.Close())
 	n.relays.Close()
-	n.sockets.closeAndWait()
 	n.workers.Wait()
 	return err
 }

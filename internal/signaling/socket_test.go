@@ -1,7 +1,6 @@
 package signaling_test
 
 import (
-	"crypto/tls"
 	"net/http"
 	"strings"
 	"testing"
@@ -98,7 +97,7 @@ func TestShutdownTellsPeersToMove(t *testing.T) {
 func TestPeerConnectsOverTLS(t *testing.T) {
 	serverTLS, clientTLS := testsupport.NewTLSConfigs(t)
 	cluster := signalingtest.Start(t, 1, func(config *signaling.Config) {
-		config.ClientListener = tls.NewListener(config.ClientListener, serverTLS)
+		config.ClientTLS = serverTLS
 		config.ClientURL = strings.Replace(config.ClientURL, "ws:", "wss:", 1)
 	})
 	cluster.HTTPClient = &http.Client{Transport: &http.Transport{TLSClientConfig: clientTLS}}
