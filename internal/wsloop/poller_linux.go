@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,9 +16,10 @@ const maxEventCount = 1024
 
 // poller is a level-triggered epoll instance. Except for newStream, it belongs to the loop's goroutine.
 type poller struct {
-	descriptor int
-	owners     map[int32]*Conn
-	events     [maxEventCount]unix.EpollEvent
+	descriptor       int
+	owners           map[int32]*Conn
+	events           [maxEventCount]unix.EpollEvent
+	acknowledgements acknowledgementDelayer
 }
 
 func newPoller() (*poller, error) {
@@ -26,6 +28,7 @@ func newPoller() (*poller, error) {
 }
 
 func (p *poller) visitReady(visit func(*Conn)) (isDrained bool) {
+	p.acknowledgements.advanceTime(time.Now())
 	count, _ := unix.EpollWait(p.descriptor, p.events[:], 0) // After EINTR, count is -1 and the next round retries.
 	for index := range count {
 		visit(p.owners[p.events[index].Fd])
@@ -54,10 +57,10 @@ func (p *poller) newStream(conn net.Conn, owner *Conn) (stream, error) {
 
 // descriptorStream is a non-blocking TCP socket.
 type descriptorStream struct {
-	poller         *poller
-	owner          *Conn
-	descriptor     int
-	isWriteBlocked bool
+	poller                   *poller
+	owner                    *Conn
+	descriptor               int
+	isWriteBlocked, isClosed bool
 }
 
 func (s *descriptorStream) start() error {
@@ -78,6 +81,7 @@ func (s *descriptorStream) read(buffer []byte) (int, error) {
 	if length == 0 {
 		return 0, io.EOF
 	}
+	s.poller.acknowledgements.recordRead(s)
 	return ignoreTemporaryError(length, err)
 }
 
@@ -95,6 +99,7 @@ func (s *descriptorStream) close() {
 	_ = s.registerEvents(unix.EPOLL_CTL_DEL)
 	delete(s.poller.owners, int32(s.descriptor))
 	_ = unix.Close(s.descriptor)
+	s.isClosed = true
 }
 
 func ignoreTemporaryError(length int, err error) (int, error) {
