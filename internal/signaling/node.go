@@ -147,15 +147,8 @@ func (n *Node) handleOperatorMessage(from mesh.NodeID, message *nodewire.Gateway
 	}
 }
 
-// getGatewayTickDelay aligns the gateways' ticks to the wall clock, so that their batches
-// reach a leader together and share one Raft round. Clock skew costs only CPU.
-func getGatewayTickDelay() time.Duration {
-	now := time.Now()
-	return now.Truncate(gateway.TickInterval).Add(gateway.TickInterval).Sub(now)
-}
-
 func (n *Node) runTickers() {
-	leaderTicks, gatewayTimer := time.Tick(leader.TickInterval), time.NewTimer(getGatewayTickDelay())
+	leaderTicks, gatewayTimer := time.Tick(leader.TickInterval), time.NewTimer(nodewire.GetBatchDelay(time.Now()))
 	for {
 		select {
 		case <-n.ctx.Done():
@@ -163,7 +156,7 @@ func (n *Node) runTickers() {
 		case <-leaderTicks:
 			n.callLeader(n.leader.Tick)
 		case <-gatewayTimer.C:
-			gatewayTimer.Reset(getGatewayTickDelay())
+			gatewayTimer.Reset(nodewire.GetBatchDelay(time.Now()))
 			n.callLeader(func() { n.leaderStats.Store(n.leader.GetStats()) })
 			urls := n.listOtherClientURLs()
 			n.callGateway(func() {

@@ -23,14 +23,7 @@ type pendingRequest struct {
 	receivedAt time.Time
 }
 
-// isUrgent is false for a request that only adds saved ranges. Those are most of
-// a cluster's writes, and share Raft rounds by waiting for the next tick.
-func (p *pendingRequest) isUrgent() bool {
-	changes := p.request.GetChangeTransfers()
-	return changes == nil || slices.ContainsFunc(changes.Changes, func(change *wire.TransferChange) bool {
-		return change.Offer != nil || change.State != 0
-	})
-}
+func (p *pendingRequest) isUrgent() bool { return !nodewire.IsDeferrable(p.request) }
 
 func (s *Socket) scheduleResend(r *retry, at time.Time) {
 	r.resendAt = at

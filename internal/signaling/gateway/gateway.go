@@ -42,7 +42,7 @@ const (
 const (
 	// TickInterval is the period of [Gateway.Tick], and so the longest delay of a
 	// report that repeats the previous one.
-	TickInterval = 50 * time.Millisecond
+	TickInterval = nodewire.BatchInterval
 	// helloTimeout closes a socket without a hello. It allows three TCP
 	// retransmissions on a satellite link.
 	helloTimeout = 10 * time.Second

@@ -9,6 +9,7 @@ import (
 	"github.com/galewright/galewright/internal/registry"
 	"github.com/galewright/galewright/internal/relay/pool"
 	"github.com/galewright/galewright/internal/replication/core"
+	"github.com/galewright/galewright/internal/signaling/nodewire"
 	"github.com/galewright/galewright/internal/signaling/timerheap"
 )
 
@@ -28,6 +29,7 @@ type shard struct {
 	term         uint64
 	registry     *registry.Registry
 	reservations Reservations
+	batch        *proposalBatch
 
 	// sessions has an entry for each session of the registry.
 	sessions map[string]*session
@@ -43,7 +45,7 @@ type shard struct {
 func newShard(leader *Leader, id core.ShardID, term uint64, replica *registry.Registry) *shard {
 	now := leader.config.Clock.Now()
 	s := &shard{
-		leader: leader, config: &leader.config, id: id, term: term, registry: replica, sweptAt: now,
+		leader: leader, config: &leader.config, id: id, term: term, registry: replica, sweptAt: now, batch: newProposalBatch(leader.config.Clock),
 		sessions: map[string]*session{}, submitted: map[string]*session{}, relayUsers: map[relayKey]map[string]*session{},
 	}
 	var reservations []pool.Reservation
@@ -64,8 +66,12 @@ func (s *shard) isLeading() bool { return s.leader.replicas[s.id].led == s }
 func (s *shard) proposeCommand(command *registry.Command, done func(registry.Result, error)) {
 	command.TimeMs = s.config.Clock.GetWallTime().UnixMilli()
 	command.RecordEvents = s.config.RecordEvents
-	sessionID := command.SessionId
-	err := s.config.Log.Propose(s.id, command.Encode(), func(value any, err error) {
+	sessionID, encoded := command.SessionId, command.Encode()
+	s.batch.addProposal(func() { s.appendToLog(sessionID, encoded, done) }, nodewire.IsDeferrable(command.Request.GetRequest()))
+}
+
+func (s *shard) appendToLog(sessionID string, encoded []byte, done func(registry.Result, error)) {
+	err := s.config.Log.Propose(s.id, encoded, func(value any, err error) {
 		if !s.isLeading() {
 			return
 		}
@@ -119,6 +125,7 @@ func (s *shard) reconcileDueSessions(now time.Time) {
 }
 
 func (s *shard) handleTick(now time.Time) {
+	s.batch.flushIfDue(now)
 	s.reconcileDueSessions(now)
 	if now.Sub(s.sweptAt) >= min(maxSweepInterval, s.config.Retention/4, s.config.IdleTimeout/4) {
 		s.proposeSweep(now)
