@@ -66,6 +66,9 @@ type Config struct {
 	// TLS, if set, serves both directions, and client certificates are required.
 	// ClientCAs defaults to RootCAs, and ServerName to the dialed host.
 	TLS *tls.Config
+	// WriteIntervals makes the listed channels write only at multiples of an interval
+	// on the wall clock, so that messages share packets and wake-ups.
+	WriteIntervals map[Channel]time.Duration
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 }

@@ -140,6 +140,9 @@ func (s *sender) sendMessages(conn net.Conn) error {
 			return err
 		case <-s.wakeup:
 		}
+		if interval := s.mesh.config.WriteIntervals[s.route.channel]; interval > 0 {
+			time.Sleep(time.Until(time.Now().Truncate(interval).Add(interval)))
+		}
 	}
 }
 

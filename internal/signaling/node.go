@@ -32,6 +32,9 @@ const (
 	maxQueuedSocketCalls = 512
 	// maxQueuedClusterCalls holds one reply for each socket of a full node.
 	maxQueuedClusterCalls = gateway.DefaultMaxSocketCount
+	// meshWriteInterval limits a node to 200 writes a second to each other node's gateway or leader,
+	// whatever the load. Raft's messages do not wait.
+	meshWriteInterval = 5 * time.Millisecond
 )
 
 // Node is one running signaling node. Its methods are safe for concurrent use.
@@ -95,6 +98,7 @@ func (n *Node) openComponents() (err error) {
 	}
 	n.mesh, err = mesh.New(mesh.Config{
 		ID: config.ID, ClusterID: config.ClusterID, Listener: config.MeshListener, Dial: config.Dial, TLS: config.NodeTLS, Logger: config.Logger,
+		WriteIntervals: map[mesh.Channel]time.Duration{nodewire.LeaderChannel: meshWriteInterval, nodewire.GatewayChannel: meshWriteInterval},
 	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
