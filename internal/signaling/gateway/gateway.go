@@ -62,9 +62,6 @@ const (
 	// the greatest are twice as long. After a shutdown the other nodes have capacity.
 	overloadRetryAfter = 500 * time.Millisecond
 	shutdownRetryAfter = 100 * time.Millisecond
-	// fullRetryAfter is the same at the socket limit. Sockets free up slowly, and each
-	// refusal costs a TLS handshake, so fast retries would starve the open sockets.
-	fullRetryAfter = 10 * time.Second
 )
 
 // Conn is the transport of one socket. Its methods neither block nor call the gateway.
@@ -84,7 +81,7 @@ type Config struct {
 	// FirstSocketID must be random, so that a delivery for a socket of the node's
 	// previous run reaches no socket of this run.
 	FirstSocketID uint64
-	// MaxSocketCount defaults to DefaultMaxSocketCount.
+	// MaxSocketCount limits the sockets with a hello, and separately those without. It defaults to DefaultMaxSocketCount.
 	MaxSocketCount int
 	// ResumeRate is also the burst size. It defaults to DefaultResumeRate.
 	ResumeRate int
@@ -93,6 +90,7 @@ type Config struct {
 // Gateway holds the sockets of one node.
 type Gateway struct {
 	config        Config
+	capacity      *capacity
 	resumeLimiter *rate.Limiter
 	nodeURLs      []string
 	nextSocketID  uint64
@@ -117,6 +115,7 @@ func New(config Config) *Gateway {
 	config.ResumeRate = cmp.Or(config.ResumeRate, DefaultResumeRate)
 	g := &Gateway{
 		config:        config,
+		capacity:      newCapacity(config.MaxSocketCount),
 		resumeLimiter: rate.NewLimiter(rate.Limit(config.ResumeRate), config.ResumeRate),
 		nextSocketID:  config.FirstSocketID,
 		sockets:       map[uint64]*Socket{},
@@ -138,7 +137,7 @@ func (g *Gateway) GetStats() *nodewire.GatewayStats {
 	return g.stats.CloneVT()
 }
 
-// OpenSocket registers an accepted connection. Past the socket limit, it sends an
+// OpenSocket registers an accepted connection. If it refuses, it sends an
 // error and returns a closed socket.
 func (g *Gateway) OpenSocket(conn Conn) *Socket {
 	now := g.config.Clock.Now()
@@ -149,8 +148,8 @@ func (g *Gateway) OpenSocket(conn Conn) *Socket {
 	g.timers.Schedule(&s.timer, now.Add(helloTimeout))
 	if g.isShutDown {
 		s.refuseForShutdown()
-	} else if len(g.sockets) > g.config.MaxSocketCount {
-		s.refuseService(fullRetryAfter, fmt.Sprintf("the node is at its limit of %d sockets", g.config.MaxSocketCount))
+	} else if len(g.sockets)-g.capacity.sockets.Len() > g.config.MaxSocketCount {
+		s.refuseService(fullRetryAfter, fmt.Sprintf("the node is at its limit of %d sockets without a hello", g.config.MaxSocketCount))
 	}
 	return s
 }

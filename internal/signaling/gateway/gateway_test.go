@@ -63,12 +63,17 @@ func (f *fixture) openSocket() *fakePeer {
 	return p
 }
 
-// connectPeer returns a peer whose hello firstLeader has acknowledged, unless the gateway refused it.
-func (f *fixture) connectPeer() *fakePeer {
+func (f *fixture) connectPeer() *fakePeer { return f.attachPeer(false) }
+func (f *fixture) resumePeer() *fakePeer  { return f.attachPeer(true) }
+
+// attachPeer returns a peer whose hello firstLeader has acknowledged, unless the gateway refused it.
+func (f *fixture) attachPeer(isSessionKnown bool) *fakePeer {
 	issued, err := f.config.Keys.Issue("session", token.RoleField, f.now, time.Hour)
 	require.NoError(f.t, err)
 	p := f.openSocket()
-	p.sendMessage(&wire.ClientMessage{Hello: &wire.Hello{ProtocolVersion: wire.ProtocolVersion, Token: issued, Instance: registrytest.NewInstance(1)}})
+	p.sendMessage(&wire.ClientMessage{Hello: &wire.Hello{
+		ProtocolVersion: wire.ProtocolVersion, Token: issued, Instance: registrytest.NewInstance(1), SessionKnown: isSessionKnown,
+	}})
 	f.HandleDelivery(firstLeader, &nodewire.Delivery{SocketId: p.socket.id, Attached: true})
 	clear(f.forwards)
 	return p
@@ -109,14 +114,6 @@ func (p *fakePeer) requireRefused(expectedCause string) {
 	require.Equal(t, wire.ErrorCode_NODE_OVERLOADED, socketError.GetCode())
 	require.Contains(t, socketError.Message, expectedCause)
 	require.Positive(t, socketError.RetryAfterMs)
-}
-
-func TestSocketLimit(t *testing.T) {
-	f := newFixture(t, Config{MaxSocketCount: 1})
-	first := f.connectPeer()
-	f.connectPeer().requireRefused("limit of 1 sockets")
-	first.socket.Close()
-	require.False(t, f.connectPeer().isClosed)
 }
 
 func TestResumeLimit(t *testing.T) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"container/list"
 	"errors"
 	"fmt"
 	"time"
@@ -23,9 +24,12 @@ type Socket struct {
 	timer   timerheap.Timer[*Socket]
 	heardAt time.Time
 
-	// identity and route are nil until the hello is accepted.
-	identity *nodewire.Socket
-	route    *route
+	// identity, route and capacityEntry are nil until the hello is accepted.
+	identity      *nodewire.Socket
+	route         *route
+	capacityEntry *list.Element
+	// isAttached is true once a leader has accepted the socket, and hasEnded once the session is over.
+	isAttached, hasEnded bool
 
 	// attachment is not nil until the current leader has acknowledged the socket.
 	attachment   *retry
@@ -60,6 +64,7 @@ func (s *Socket) HandleMessage(payload []byte) {
 		}
 		response.Welcome = &wire.Welcome{NodeUrls: s.gateway.nodeURLs}
 	}
+	s.gateway.capacity.recordMessage(s)
 	if response.Welcome != nil || response.Pong != 0 {
 		s.sendMessage(&response)
 	}
@@ -77,6 +82,7 @@ func (s *Socket) Close() {
 	delete(s.gateway.sockets, s.id)
 	if s.identity != nil {
 		delete(s.route.sockets, s.id)
+		s.gateway.capacity.releaseSocket(s, s.gateway.config.Clock.Now())
 		s.gateway.enqueueForward(s.route.leader, &nodewire.Forward{Socket: s.identity, Closed: true})
 	}
 }
@@ -99,6 +105,9 @@ func (s *Socket) acceptHello(hello *wire.Hello, now time.Time) bool {
 		s.refuseService(overloadRetryAfter, fmt.Sprintf("the node is at its limit of %d hellos per second", g.config.ResumeRate))
 		return false
 	}
+	if !g.capacity.admitSocket(s, hello.SessionKnown, now) {
+		return false
+	}
 	g.stats.Resumes++
 	role := wire.Role_EXPERT
 	if claims.Role == token.RoleField {
@@ -116,7 +125,7 @@ func (s *Socket) acceptHello(hello *wire.Hello, now time.Time) bool {
 
 func (s *Socket) handleDelivery(from mesh.NodeID, delivery *nodewire.Delivery) {
 	if delivery.Attached && from == s.route.leader {
-		s.attachment = nil
+		s.attachment, s.isAttached = nil, true
 	}
 	message := delivery.Message
 	if message == nil {
@@ -128,6 +137,7 @@ func (s *Socket) handleDelivery(from mesh.NodeID, delivery *nodewire.Delivery) {
 	}
 	if message.Update != nil {
 		s.identity.SessionKnown = true
+		s.hasEnded = s.hasEnded || message.Update.EndReason != wire.Reason_NO_REASON
 	}
 	if message.Reply != nil {
 		s.recordReply(message.Reply)

@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"container/list"
+	"fmt"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// resumeReserveDivisor keeps a twelfth of the socket limit for existing sessions,
+	// which holds the sockets of one failed node of 12.
+	resumeReserveDivisor = 12
+	// reservationTimeout is how long new sessions cannot use the capacity of a lost socket.
+	reservationTimeout = time.Minute
+	// evictionTimeout is the silence after which a socket yields to a resuming peer: one
+	// report interval and one retransmission. An address change leaves such a socket behind.
+	evictionTimeout = wire.ReportInterval + time.Second
+	// fullRetryAfter is the least retry_after_ms at the socket limit. Sockets free up slowly,
+	// and each refusal costs a TLS handshake, so fast retries would starve the open sockets.
+	fullRetryAfter = 10 * time.Second
+	// fastRetryRate is how many resuming peers a second get overloadRetryAfter instead,
+	// since another node may have capacity. Their handshakes cost a few percent of a core.
+	fastRetryRate = 100
+)
+
+// capacity divides the socket limit so that existing sessions take precedence over new ones.
+type capacity struct {
+	maxSocketCount int
+	// sockets holds the authenticated sockets, the longest silent first.
+	sockets list.List
+	// reservations holds, in order, the expiry time for each lost socket that no resume has replaced.
+	reservations []time.Time
+	fastRetries  *rate.Limiter
+}
+
+func newCapacity(maxSocketCount int) *capacity {
+	return &capacity{maxSocketCount: maxSocketCount, fastRetries: rate.NewLimiter(fastRetryRate, fastRetryRate)}
+}
+
+// admitSocket counts s, or closes it and returns false. isResume is the peer's
+// own claim, but a socket with that claim cannot create a session.
+func (c *capacity) admitSocket(s *Socket, isResume bool, now time.Time) bool {
+	c.expireReservations(now)
+	switch limit := c.maxSocketCount - c.maxSocketCount/resumeReserveDivisor; {
+	case !isResume && c.sockets.Len()+len(c.reservations) >= limit:
+		s.refuseService(fullRetryAfter, fmt.Sprintf("the node is at its limit of %d sockets for new sessions", limit))
+		return false
+	case c.sockets.Len() >= c.maxSocketCount && !c.evictSilentSocket(now):
+		retryAfter := fullRetryAfter
+		if c.fastRetries.AllowN(now, 1) {
+			retryAfter = overloadRetryAfter
+		}
+		s.refuseService(retryAfter, fmt.Sprintf("the node is at its limit of %d sockets", c.maxSocketCount))
+		return false
+	case isResume && len(c.reservations) > 0:
+		c.reservations = c.reservations[1:]
+	}
+	s.capacityEntry = c.sockets.PushBack(s)
+	return true
+}
+
+func (c *capacity) evictSilentSocket(now time.Time) bool {
+	oldest := c.sockets.Front().Value.(*Socket)
+	if now.Sub(oldest.heardAt) < evictionTimeout {
+		return false
+	}
+	oldest.refuseService(overloadRetryAfter, fmt.Sprintf("the socket was silent for %v on a full node", evictionTimeout))
+	return true
+}
+
+func (c *capacity) recordMessage(s *Socket) { c.sockets.MoveToBack(s.capacityEntry) }
+
+func (c *capacity) releaseSocket(s *Socket, now time.Time) {
+	c.sockets.Remove(s.capacityEntry)
+	if s.isAttached && !s.hasEnded {
+		c.reservations = append(c.reservations, now.Add(reservationTimeout))
+	}
+}
+
+func (c *capacity) expireReservations(now time.Time) {
+	for len(c.reservations) > 0 && !now.Before(c.reservations[0]) {
+		c.reservations = c.reservations[1:]
+	}
+}
