@@ -141,7 +141,7 @@ func (s *sender) sendMessages(conn net.Conn) error {
 		case <-s.wakeup:
 		}
 		if interval := s.mesh.config.WriteIntervals[s.route.channel]; interval > 0 {
-			time.Sleep(time.Until(time.Now().Truncate(interval).Add(interval)))
+			time.Sleep(wakeup.GetAlignedDelay(time.Now(), interval))
 		}
 	}
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/galewright/galewright/internal/signaling/leader"
 	"github.com/galewright/galewright/internal/signaling/nodewire"
 	"github.com/galewright/galewright/internal/signaling/router"
+	"github.com/galewright/galewright/internal/wakeup"
 	"github.com/galewright/galewright/internal/wire"
 	"github.com/galewright/galewright/internal/wsloop"
 )
@@ -84,7 +85,8 @@ func Start(config Config) (*Node, error) {
 	n.mesh.Handle(nodewire.GatewayChannel, n.router.HandleGatewayMessage)
 	n.replication.Start()
 	n.workers.Go(n.servePeers)
-	n.workers.Go(n.runTickers)
+	n.workers.Go(func() { n.runTicker(leader.TickInterval, n.tickLeader) })
+	n.workers.Go(func() { n.runTicker(gateway.TickInterval, n.tickGateway) })
 	return n, nil
 }
 
@@ -151,24 +153,27 @@ func (n *Node) handleOperatorMessage(from mesh.NodeID, message *nodewire.Gateway
 	}
 }
 
-func (n *Node) runTickers() {
-	leaderTicks, gatewayTimer := time.Tick(leader.TickInterval), time.NewTimer(nodewire.GetBatchDelay(time.Now()))
-	for {
+// runTicker follows the wall clock, so that the batches of all nodes share Raft rounds and syncs.
+func (n *Node) runTicker(interval time.Duration, tick func()) {
+	for timer := time.NewTimer(0); ; timer.Reset(wakeup.GetAlignedDelay(time.Now(), interval)) {
 		select {
 		case <-n.ctx.Done():
 			return
-		case <-leaderTicks:
-			n.callLeader(n.leader.Tick)
-		case <-gatewayTimer.C:
-			gatewayTimer.Reset(nodewire.GetBatchDelay(time.Now()))
-			n.callLeader(func() { n.leaderStats.Store(n.leader.GetStats()) })
-			urls := n.listOtherClientURLs()
-			n.callGateway(func() {
-				n.gateway.SetNodeURLs(urls)
-				n.gateway.Tick()
-			})
+		case <-timer.C:
+			tick()
 		}
 	}
+}
+
+func (n *Node) tickLeader() { n.callLeader(n.leader.Tick) }
+
+func (n *Node) tickGateway() {
+	n.callLeader(func() { n.leaderStats.Store(n.leader.GetStats()) })
+	urls := n.listOtherClientURLs()
+	n.callGateway(func() {
+		n.gateway.SetNodeURLs(urls)
+		n.gateway.Tick()
+	})
 }
 
 func (n *Node) listOtherClientURLs() []string {

@@ -13,7 +13,7 @@ import (
 const (
 	// pollInterval is the longest delay of a read or a write on an unloaded loop. It is
 	// small beside a peer's round trip, and lets tens of messages share one wake-up.
-	pollInterval = 4 * time.Millisecond
+	pollInterval = 5 * time.Millisecond
 	// readSize is what one socket may read in a round, so that none starves the others.
 	readSize = 32 << 10
 )
@@ -42,10 +42,10 @@ func newLoop(group *Group) (*loop, error) {
 
 func (l *loop) run(ctx context.Context) {
 	defer l.abortSockets()
-	ticks := time.Tick(pollInterval)
+	var startedAt time.Time
 	for {
 		if len(l.conns) > 0 {
-			<-ticks
+			time.Sleep(time.Until(startedAt.Add(wakeup.GetAlignedDelay(startedAt, pollInterval))))
 		} else {
 			l.drainedAt.Store(nil)
 			select {
@@ -56,7 +56,7 @@ func (l *loop) run(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		if startedAt := time.Now(); l.poller.visitReady((*Conn).handleReadiness) {
+		if startedAt = time.Now(); l.poller.visitReady((*Conn).handleReadiness) {
 			l.drainedAt.Store(&startedAt)
 		}
 		l.serveScheduled()

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -29,8 +30,9 @@ func newPoller() (*poller, error) {
 
 func (p *poller) visitReady(visit func(*Conn)) (isDrained bool) {
 	p.acknowledgements.advanceTime(time.Now())
-	count, _ := unix.EpollWait(p.descriptor, p.events[:], 0) // After EINTR, count is -1 and the next round retries.
-	for index := range count {
+	// After an error, count is -1 and the next round retries.
+	count, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)), maxEventCount, 0, 0, 0)
+	for index := range int(count) {
 		visit(p.owners[p.events[index].Fd])
 	}
 	return count < maxEventCount
@@ -77,16 +79,16 @@ func (s *descriptorStream) registerEvents(operation int) error {
 }
 
 func (s *descriptorStream) read(buffer []byte) (int, error) {
-	length, err := unix.Read(s.descriptor, buffer)
+	length, errno := s.transferBytes(unix.SYS_RECVFROM, buffer)
 	if length == 0 {
 		return 0, io.EOF
 	}
 	s.poller.acknowledgements.recordRead(s)
-	return ignoreTemporaryError(length, err)
+	return ignoreTemporaryError(length, errno)
 }
 
 func (s *descriptorStream) write(data []byte) (int, error) {
-	length, err := ignoreTemporaryError(unix.Write(s.descriptor, data))
+	length, err := ignoreTemporaryError(s.transferBytes(unix.SYS_SENDTO, data))
 	if isBlocked := length < len(data); err == nil && isBlocked != s.isWriteBlocked {
 		s.isWriteBlocked = isBlocked
 		err = s.registerEvents(unix.EPOLL_CTL_MOD)
@@ -102,9 +104,17 @@ func (s *descriptorStream) close() {
 	s.isClosed = true
 }
 
-func ignoreTemporaryError(length int, err error) (int, error) {
-	if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) {
-		err = nil
+// transferBytes makes a raw system call, which is safe because it never blocks.
+// An ordinary one wakes the runtime's monitor thread.
+func (s *descriptorStream) transferBytes(call uintptr, buffer []byte) (int, unix.Errno) {
+	length, _, errno := unix.RawSyscall6(call, uintptr(s.descriptor),
+		uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	return int(length), errno
+}
+
+func ignoreTemporaryError(length int, errno unix.Errno) (int, error) {
+	if errno != 0 && errno != unix.EAGAIN && errno != unix.EINTR {
+		return 0, errno
 	}
-	return max(length, 0), err
+	return max(length, 0), nil
 }

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/galewright/galewright/internal/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wakeup"
 )
 
 const (
@@ -34,7 +35,7 @@ func (b *proposalBatch) addProposal(propose func(), isDeferrable bool) {
 	now := b.clock.Now()
 	dueAt := now
 	if isDeferrable {
-		dueAt = now.Add(nodewire.GetBatchDelay(b.clock.GetWallTime().Add(-batchArrivalDelay)))
+		dueAt = now.Add(wakeup.GetAlignedDelay(b.clock.GetWallTime().Add(-batchArrivalDelay), nodewire.BatchInterval))
 	}
 	if len(b.proposals) == 0 || dueAt.Before(b.dueAt) {
 		b.dueAt = dueAt

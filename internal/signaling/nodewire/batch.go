@@ -8,13 +8,8 @@ import (
 )
 
 // BatchInterval is the period at which gateways forward, and leaders propose, what is deferrable.
+// All nodes align it to the wall clock. Clock skew adds at most one interval of delay.
 const BatchInterval = 50 * time.Millisecond
-
-// GetBatchDelay returns the time until the next multiple of BatchInterval. Batches follow the
-// wall clock, so that those of all nodes coincide. Clock skew adds at most one interval of delay.
-func GetBatchDelay(wallTime time.Time) time.Duration {
-	return wallTime.Truncate(BatchInterval).Add(BatchInterval).Sub(wallTime)
-}
 
 // IsDeferrable reports whether request, which may be nil, only adds saved ranges.
 // Those are most of a cluster's writes, and share Raft rounds by waiting for a batch.
