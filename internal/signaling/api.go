@@ -111,7 +111,7 @@ func (n *Node) CountLiveSessions(ctx context.Context, shard replication.ShardID)
 	return liveCount, err
 }
 
-// GetStats returns this node's gauges and counters without waiting. The leader's
+// GetStats returns this node's gauges and counters. The leader's
 // are up to gateway.TickInterval old.
 func (n *Node) GetStats() *Stats {
 	stats := &Stats{Leader: n.leaderStats.Load().CloneVT()}

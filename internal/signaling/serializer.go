@@ -3,9 +3,8 @@ package signaling
 import "sync"
 
 // serializer runs calls one at a time, in order, without making a caller wait
-// for its turn. A mutex would admit each waiter equally, so in a storm the few
-// goroutines that bring all replies would starve behind thousands of sockets;
-// see journal/reconnection-storm.md.
+// for its turn. With a mutex, the peers' input would delay the goroutines of Raft
+// and of the mesh; see journal/reconnection-storm.md.
 type serializer struct {
 	mutex     sync.Mutex // protects backlog and isRunning
 	backlog   []queuedCall

@@ -105,14 +105,17 @@ func (c *Conn) handleReadiness() {
 	}
 	length, err := c.stream.read(c.loop.input[:])
 	c.transport.input = c.loop.input[:length]
+	backlogSize := len(c.transport.output)
 	for err == nil {
 		length, err = c.secured.Read(c.loop.plaintext[:])
 		if err := c.decoder.decodeFrames(c.loop.plaintext[:length], c.handleFrame); err != nil {
 			c.appendCloseFrame(ws.StatusProtocolError, err.Error())
 		}
 	}
+	// TLS answers key updates by itself, which the check in appendFrame does not cover.
+	hasOverflowed := len(c.transport.output) > max(backlogSize, maxBacklogSize)
 	c.flushFrames()
-	if !errors.Is(err, errNoInput) {
+	if hasOverflowed || !errors.Is(err, errNoInput) {
 		c.release()
 	}
 }

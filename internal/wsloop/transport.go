@@ -1,7 +1,6 @@
 package wsloop
 
 import (
-	"io"
 	"net"
 	"os"
 )
@@ -31,9 +30,6 @@ func (t *transport) Read(buffer []byte) (int, error) {
 func (t *transport) Write(data []byte) (int, error) {
 	if t.Conn != nil {
 		return t.Conn.Write(data)
-	}
-	if len(t.output) > maxBacklogSize { // TLS also writes by itself, to answer key updates.
-		return 0, io.ErrShortWrite
 	}
 	t.output = append(t.output, data...)
 	return len(data), nil

@@ -24,9 +24,9 @@ import (
 
 // Limits.
 const (
-	// DefaultMaxSocketCount is what a four-core node serves within its deadlines, and twice
-	// its share of 40,000 sessions on 12 nodes; see journal/signaling-limit.md.
-	DefaultMaxSocketCount = 14_000
+	// DefaultMaxSocketCount is about the most that was measured, which a node served
+	// within its deadlines on two cores; see journal/signaling-limit.md.
+	DefaultMaxSocketCount = 18_000
 	// DefaultResumeRate, in hellos per second, lets the other nodes take over a
 	// failed node's sockets in about a second.
 	DefaultResumeRate = 2000

@@ -65,7 +65,6 @@ type Reservations interface {
 // coincides with a leader change may be lost or repeated.
 type Event struct {
 	SessionID string
-	Time      time.Time
 	Epoch     uint64
 	// Status differs from PreviousStatus exactly when Transfer is nil.
 	Status, PreviousStatus wire.Status

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/galewright/galewright/internal/mesh"
 	"github.com/galewright/galewright/internal/replication/core"
@@ -99,6 +100,7 @@ func (f *fixture) electLeader(shard core.ShardID, winner core.NodeID) {
 	f.gateway.HandleLeaderChange(shard, winner)
 	f.runTasks()
 	f.leaders[winner].HandleLeadership(shard, f.term, true)
+	f.leaders[winner].replicas[shard].led.batch.limiter.SetLimit(rate.Inf) // Tests make many requests without a tick.
 	f.runTasks()
 }
 

@@ -27,8 +27,7 @@ type session struct {
 	// ticket is the session's entry in the admission queue, or nil.
 	ticket *ticket
 
-	// attemptDeadline belongs to the attempt of attemptEpoch. A new leader grants
-	// the whole timeout again, because monotonic clocks are not comparable.
+	// attemptDeadline belongs to the attempt of attemptEpoch.
 	attemptEpoch    uint64
 	attemptDeadline time.Time
 	// isMaintaining is true while one of the leader's own commands is in flight.
@@ -149,7 +148,7 @@ func (s *session) proposeMaintenance(command *registry.Command, now time.Time) {
 func (s *session) emitEvent(previousStatus wire.Status, transfer *wire.Transfer) {
 	if config := s.shard.config; config.OnEvent != nil {
 		config.OnEvent(Event{
-			SessionID: s.state.Id, Time: config.Clock.GetWallTime(), Epoch: s.state.Grant.Epoch,
+			SessionID: s.state.Id, Epoch: s.state.Grant.Epoch,
 			Status: s.status, PreviousStatus: previousStatus, Reason: s.reason, Transfer: transfer,
 		})
 	}
