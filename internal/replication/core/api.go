@@ -113,14 +113,13 @@ type ShardStatus struct {
 	Leader           NodeID
 	Term             uint64
 	Voters, Learners []NodeID
-	// AppliedIndex, LogEntryCount and SnapshotBytes describe the local replica.
+	// AppliedIndex and LogEntryCount describe the local replica.
 	AppliedIndex, LogEntryCount uint64
-	SnapshotBytes               int
 }
 
 // Counters holds one node's totals since its start.
 type Counters struct {
-	AppliedCommands, Syncs, WrittenBytes, Snapshots uint64
+	AppliedCommands, Syncs, WrittenBytes uint64
 	// ElectionTimeouts counts pre-votes started because no leader was heard. They depose no leader.
 	ElectionTimeouts uint64
 	// Elections counts the votes that this node started to replace another leader. A

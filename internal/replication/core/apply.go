@@ -94,7 +94,6 @@ func (r *replica) takeSnapshot() error {
 	}
 	r.group.log.Compact(r.appliedIndex, state)
 	r.bytesSinceSnapshot = 0
-	r.group.core.counters.Snapshots++
 	return nil
 }
 

@@ -186,6 +186,22 @@ func TestLeaderWithLateTicksKeepsLeadership(t *testing.T) {
 	}
 }
 
+func TestFollowersWithLateTicksKeepFailoverBudget(t *testing.T) {
+	const tickPeriod = 15 * time.Millisecond
+	f := newLoadedFixture(t, 1, 5, 1)
+	var pauseNodes func()
+	pauseNodes = func() {
+		for _, node := range f.Nodes {
+			node.Pause(tickPeriod)
+		}
+		f.Schedule(tickPeriod+time.Microsecond, pauseNodes)
+	}
+	pauseNodes()
+	f.RunFor(time.Second)
+	f.FindLeader(0).Crash()
+	require.LessOrEqual(t, f.measureWriteGap(), 400*time.Millisecond)
+}
+
 func TestLeaderBehindOneWayPartitionIsReplaced(t *testing.T) {
 	for name, isBlocked := range map[string]func(from, to core.NodeID) bool{
 		"cannot send":    func(from, _ core.NodeID) bool { return from == 1 },

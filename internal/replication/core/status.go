@@ -57,7 +57,6 @@ func (g *group) getStatus() ShardStatus {
 		Voters:        convertIDs(g.committedReplicas.GetVoters()),
 		Learners:      convertIDs(g.committedReplicas.GetLearners()),
 		LogEntryCount: uint64(g.log.EntryCount()),
-		SnapshotBytes: len(g.log.EncodedSnapshot()),
 	}
 	if g.replica != nil {
 		status.AppliedIndex = g.replica.appliedIndex
