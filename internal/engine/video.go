@@ -45,6 +45,7 @@ type videoState struct {
 	undecodedSince             time.Duration
 	timelyFrameAt, lateFrameAt time.Duration
 	captureStallReportedAt     time.Duration
+	packetArrivedAt            time.Duration
 }
 
 // FramePlan tells the encoder how to encode one captured frame.
@@ -66,10 +67,11 @@ func (e *Engine) restartVideo() {
 	v.freshPath, v.keyframeDue, v.keyframeNeeded = 0, true, true
 }
 
-// isVideoFlowing is true at an expert that is decoding fresh frames.
+// isVideoFlowing is true at an expert that decodes fresh frames, or receives their
+// successors while it waits for a repair.
 func (e *Engine) isVideoFlowing() bool {
 	v := &e.video
-	return e.config.Role == wire.Role_EXPERT && v.freshPath != 0 && e.now-v.freshAt < suspectTimeout
+	return e.config.Role == wire.Role_EXPERT && v.freshPath != 0 && e.now-max(v.freshAt, v.packetArrivedAt) < suspectTimeout
 }
 
 func (e *Engine) canSendVideo() bool {
@@ -119,6 +121,7 @@ func (e *Engine) FrameEncoded(now time.Duration, plan FramePlan, size int) bool 
 func (e *Engine) VideoPacketsReceived(now time.Duration, id wire.PathID, arrival transport.VideoArrival) {
 	e.now = now
 	if e.acceptPayload(id, arrival.Epoch) {
+		e.video.packetArrivedAt = now
 		e.plane.VideoArrived(now, id, arrival)
 	}
 }

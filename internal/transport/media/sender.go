@@ -19,6 +19,10 @@ const (
 	// minResendInterval suppresses the answer to a duplicated NACK, and to one
 	// that crossed the first transmission.
 	minResendInterval = 10 * time.Millisecond
+	// A gap of longGapPacketCount packets is as large as a recovery keyframe. It is
+	// retransmitted only up to maxLongGapAge, which leaves 250 ms to send it fresh.
+	longGapPacketCount = 16
+	maxLongGapAge      = 750 * time.Millisecond
 	// maxQueuedPacketCount holds two frames of wire.MaxFrameSize. Past it, delta
 	// frames are refused with a keyframe request.
 	maxQueuedPacketCount = 4096
@@ -157,7 +161,7 @@ func (s *Sender) planParity(now time.Duration, firstIndex int, keyframe bool) {
 }
 
 // FeedbackReceived queues the requested retransmissions. If the history or the
-// budget cannot supply all of them, it queues none and requests a keyframe.
+// budget cannot supply all of them in time, it queues none and requests a keyframe.
 func (s *Sender) FeedbackReceived(now time.Duration, feedback Feedback) {
 	if feedback.PictureLost {
 		s.keyframeRequest.raise(now, s.roundTrip)
@@ -181,7 +185,7 @@ func (s *Sender) FeedbackReceived(now time.Duration, feedback Feedback) {
 			requestedSize += entry.getNominalSize()
 		}
 	}
-	if requestedSize > s.repairBudget {
+	if requestedSize > s.repairBudget || s.isRepairTooLate(now, requested) {
 		s.keyframeRequest.raise(now, s.roundTrip)
 		return
 	}
@@ -190,6 +194,12 @@ func (s *Sender) FeedbackReceived(now time.Duration, feedback Feedback) {
 		s.entries[sequence-s.base].resendQueued = true
 	}
 	s.resendQueue = append(s.resendQueue, requested...)
+}
+
+// isRepairTooLate is true for the gap of an outage on a long path. Its frames would
+// arrive stale, and the keyframe that follows would queue behind them.
+func (s *Sender) isRepairTooLate(now time.Duration, requested []int64) bool {
+	return len(requested) >= longGapPacketCount && now-s.entries[requested[0]-s.base].firstSentAt > maxLongGapAge
 }
 
 // needsResend is false while an earlier retransmission may still wait in a queue. Answering
