@@ -24,6 +24,8 @@ type recoveryState struct {
 	stall         wire.Reason
 	sustained     bool
 	unsustainedAt time.Duration
+	// videoFailingSince is when sent video was last sustained, or had a cause other than overload not to be.
+	videoFailingSince time.Duration
 
 	active bool
 	// firstJoin is true until a session that has never worked becomes healthy, or stalls after its first evidence.
@@ -45,6 +47,7 @@ func (e *Engine) advanceRecovery() {
 	}
 	r, grant := &e.recovery, e.authority.grant
 	e.assessHealth()
+	e.detectOverload()
 	if grant != e.authority.newest {
 		return
 	}

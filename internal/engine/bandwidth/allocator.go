@@ -1,6 +1,7 @@
 package bandwidth
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/galewright/galewright/internal/wire"
@@ -64,6 +65,9 @@ type Allocator struct {
 	minVideoRate, maxVideoRate float64
 	// recovering is true from the start of the route or of an epoch until a keyframe is sent.
 	recovering bool
+	overloaded bool
+	// keyframeSize is that of the newest keyframe on any route, in bytes.
+	keyframeSize int
 	// framesEndAt is when the frames sent so far would have passed a link of the estimated rate.
 	framesEndAt time.Duration
 	frameSentAt time.Duration
@@ -88,8 +92,19 @@ func NewAllocator(estimator *Estimator, minVideoBitrate, maxVideoBitrate wire.Bi
 	}
 }
 
-// EpochChanged resumes sending at once: nothing sent before will be reported.
-func (a *Allocator) EpochChanged() {
+// NewSuccessor returns the Allocator of the next route. No rate carries over, only how cautiously to find it.
+func (a *Allocator) NewSuccessor(estimator *Estimator) *Allocator {
+	estimator.caution, estimator.previousRouteRate = a.caution, cmp.Or(a.meanDeliveryRate, a.previousRouteRate)
+	return &Allocator{
+		Estimator: estimator, minVideoRate: a.minVideoRate, maxVideoRate: a.maxVideoRate,
+		recovering: true, overloaded: a.overloaded, keyframeSize: a.keyframeSize,
+	}
+}
+
+// EpochChanged resumes sending at once: nothing sent before will be reported. After
+// an outage it resumes slowly, because the grant proves only that the downlink works.
+func (a *Allocator) EpochChanged(now time.Duration) {
+	a.flight.isConfirmed = a.flight.isConfirmed && a.flight.getSilence(now) <= outageSilence
 	a.flight.reportedOffset, a.delivery.samples = a.flight.sentOffset, nil
 	a.recovering, a.framesEndAt, a.delay.queueDelay = true, 0, 0
 }
@@ -114,7 +129,7 @@ func (a *Allocator) PlanFrame(now time.Duration, keyframe bool) wire.Bitrate {
 		rate = a.minVideoRate
 	case a.shouldSkipFrame(now, keyframe):
 		return 0
-	case a.flight.getSilence(now) > outageSilence:
+	case !a.flight.isConfirmed || a.flight.getSilence(now) > outageSilence:
 		rate = a.minVideoRate
 	case keyframe:
 		rate = max(min(rate, a.rate*keyframeShare), a.minVideoRate)
@@ -132,7 +147,9 @@ func (a *Allocator) FrameSent(now time.Duration, size int, keyframe bool) Depart
 	a.frameSentAt, a.framesEndAt = now, min(max(a.framesEndAt, now), now+overshootBudget)+getSendDuration(size, a.getUsableRate())
 	if keyframe {
 		keyframeEndsAt := now + min(departure.serialization, maxFileHold)
-		if a.recovering && a.isLongPath() {
+		if a.keyframeSize = size; a.isCautious() {
+			a.framesHeldUntil = now + getSendDuration(size, a.getCautiousPacingRate())
+		} else if a.recovering && a.isLongPath() {
 			a.framesHeldUntil = keyframeEndsAt
 		}
 		a.recovering, a.segmentsEndAt = false, max(a.segmentsEndAt, keyframeEndsAt)
@@ -142,11 +159,19 @@ func (a *Allocator) FrameSent(now time.Duration, size int, keyframe bool) Depart
 
 // GetPacingRate returns the rate at which the transport may send the packets of a frame.
 func (a *Allocator) GetPacingRate() wire.Bitrate {
+	if a.isCautious() {
+		return wire.Bitrate(a.getCautiousPacingRate())
+	}
 	return wire.Bitrate(max(a.rate, a.minVideoRate) * (1 + (pacingGain-1)*a.depthScale))
 }
 
 // GetBurstScale returns the share of the usual burst size that the route's queue holds.
-func (a *Allocator) GetBurstScale() float64 { return min(a.burstScale, 2*a.depthScale) }
+func (a *Allocator) GetBurstScale() float64 {
+	if a.isCautious() {
+		return minBurstScale
+	}
+	return min(a.burstScale, 2*a.depthScale)
+}
 
 // GetFileRate returns the part of the estimate that video leaves.
 func (a *Allocator) GetFileRate(now time.Duration) wire.Bitrate {
@@ -160,6 +185,9 @@ func (a *Allocator) GetFileRate(now time.Duration) wire.Bitrate {
 // while that needs a report.
 func (a *Allocator) GetBurstTime() (time.Duration, bool) {
 	rate, margin := a.rate, max(minWindowMargin, a.getThreshold(a.flight.reportedAt))
+	if !a.flight.isConfirmed {
+		rate = min(rate, maxStartRate)
+	}
 	if a.flight.reportedAt < a.videoIdleAt {
 		// Video at its minimum bitrate must not fill the window by itself.
 		rate = max(rate, a.minVideoRate/(1-minFileShare))
@@ -194,6 +222,9 @@ func (a *Allocator) getUsableRate() float64 {
 }
 
 func (a *Allocator) getVideoRate() float64 {
+	if a.overloaded {
+		return a.minVideoRate
+	}
 	rate := a.getUsableRate()
 	if a.filesWaiting {
 		rate = max(min(rate*(1-minFileShare), a.maxVideoRate*priorityVideoShare), rate/2)

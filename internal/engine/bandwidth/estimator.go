@@ -115,8 +115,11 @@ type Estimator struct {
 	delivery                    deliveryMeter
 	loss                        lossClassifier
 	overflow                    overflowDetector
+	caution                     caution
 
 	meanDeliveryRate float64
+	// previousRouteRate is the mean delivery rate of the route before this one, or 0.
+	previousRouteRate float64
 	// drainStartRate is the delivery rate when the queueing delay passed the
 	// threshold. It returns to 0 when the delay falls below half of the threshold.
 	drainStartRate float64
@@ -266,10 +269,12 @@ func (e *Estimator) growRate(now, elapsed time.Duration, deliveryRate float64) {
 		probingGrowth := growth * math.Exp2(max(e.emptyLoopCount-cautiousLoopCount, 0))
 		returnGrowth := returnGain * (returnShare*e.meanDeliveryRate/e.rate - 1)
 		noiseGrowth := noiseGrowthGain * emptiness * divideDurations(e.getNoiseMargin(now), loopDelay)
-		growth = min(max(probingGrowth, returnGrowth, noiseGrowth), e.depthScale*e.depthScale*e.depthScale)
+		growth = min(max(probingGrowth, returnGrowth, noiseGrowth), math.Pow(e.getDepthScale(), 3))
 	}
 	headroom := min(divideDurations(overshootBudget, loopDelay), maxHeadroom)
-	if now < e.videoIdleAt && e.isLongPath() {
+	// The flows of a site fit its link at their previous rates, but may not fit a relay.
+	fitsSite := !e.isRelayed() && e.rate*(1+headroom) < e.previousRouteRate
+	if now < e.videoIdleAt && e.isLongPath() && !fitsSite {
 		headroom /= 2
 	}
 	e.setRate(max(e.rate, min(e.rate*(1+growth*loopCount), deliveryRate*(1+headroom))))
@@ -287,7 +292,7 @@ func (e *Estimator) isRelayed() bool { return e.maxRate < unlimitedRate }
 // getThreshold returns the queueing delay that starts a drain.
 func (e *Estimator) getThreshold(now time.Duration) time.Duration {
 	steadyThreshold, margin := e.getSteadyThreshold(), e.getNoiseMargin(now)
-	threshold := scaleDuration(steadyThreshold+margin, e.depthScale)
+	threshold := scaleDuration(steadyThreshold+margin, e.getDepthScale())
 	if !e.isRelayed() {
 		return threshold
 	}

@@ -96,14 +96,18 @@ func TestSilenceStopsVideoUntilANewEpoch(t *testing.T) {
 	if bitrate := sender.sendFrames(10); bitrate == 0 || bitrate > minVideoBitrate/10 {
 		t.Errorf("video at %d on a silent path, expected only occasional frames", bitrate)
 	}
-	sender.EpochChanged()
+	sender.EpochChanged(sender.now)
 	if bitrate := sender.PlanFrame(sender.now, true); bitrate != minVideoBitrate {
 		t.Errorf("recovery keyframe at %d, expected %d", bitrate, minVideoBitrate)
 	}
-	sender.FrameSent(sender.now, 12_500, true)
+	keyframe := sender.FrameSent(sender.now, 12_500, true)
 	if burstAt, _ := sender.GetBurstTime(); burstAt <= sender.now {
 		t.Error("files are not held behind the recovery keyframe")
 	}
+	if bitrate := sender.PlanFrame(sender.now, false); bitrate != minVideoBitrate {
+		t.Errorf("video at %d before the first report of the epoch, expected %d", bitrate, minVideoBitrate)
+	}
+	sender.ReportReceived(sender.now, bandwidth.Report{SentAt: sender.now, Samples: []bandwidth.Sample{{Departure: keyframe, ArrivedAt: sender.now}}})
 	sender.silent = false
 	if bitrate := sender.sendFrames(1); bitrate != maxVideoBitrate {
 		t.Errorf("video at %d after a recovery on the same route, expected %d", bitrate, maxVideoBitrate)

@@ -52,6 +52,8 @@ func (r Report) findNewestSample() Sample {
 type flightTracker struct {
 	roundTrip time.Duration
 	hasSample bool
+	// isConfirmed is false until the first report of the route, and of an epoch that began in an outage.
+	isConfirmed bool
 	// probedRoundTrip is the minimum from before the first sample, or 0.
 	probedRoundTrip time.Duration
 	// sentOffset and reportedOffset count the bytes sent, and those up to the newest sample.
@@ -75,6 +77,7 @@ func (t *flightTracker) recordReport(now, reportSentAt time.Duration, newest Sam
 	if !t.hasSample {
 		t.roundTrip, t.hasSample = roundTrip, true
 	}
+	t.isConfirmed = true
 	t.roundTrip += (roundTrip - t.roundTrip) / 4
 	t.reportedOffset, t.reportedAt, t.reportDueAt = newest.endOffset, now, now+MaxReportInterval
 }

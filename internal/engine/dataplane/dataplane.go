@@ -87,9 +87,10 @@ type Plane struct {
 // New returns a Plane without an epoch or a path.
 func New(config Config) *Plane {
 	transfers := transfer.NewManager(config.Role, config.StoreID)
-	plane := &Plane{config: config, transfers: transfers, sent: newSendHistory(&transfers.Sender), acknowledger: newAcknowledger()}
-	plane.SetPath(0, Path{})
-	return plane
+	return &Plane{
+		config: config, transfers: transfers, sent: newSendHistory(&transfers.Sender), acknowledger: newAcknowledger(),
+		allocator: bandwidth.NewAllocator(bandwidth.NewEstimator(0, 0, 0), config.MinVideoBitrate, config.MaxVideoBitrate),
+	}
 }
 
 // SetEpoch adopts an epoch under which this instance is admitted, if it is
@@ -100,16 +101,22 @@ func (p *Plane) SetEpoch(now time.Duration, epoch wire.Epoch) {
 	}
 	p.epoch, p.sent, p.acknowledger, p.nextPingAt = epoch, newSendHistory(&p.transfers.Sender), newAcknowledger(), now
 	p.transfers.SetEpoch(epoch)
-	p.allocator.EpochChanged()
+	p.allocator.EpochChanged(now)
 }
 
 // SetPath selects the sending path. Every call starts a new estimator, so call
 // it only when the path or its route has changed.
 func (p *Plane) SetPath(now time.Duration, path Path) {
 	estimator := bandwidth.NewEstimator(path.StartRate, path.MaxRate, path.RoundTrip)
-	p.allocator = bandwidth.NewAllocator(estimator, p.config.MinVideoBitrate, p.config.MaxVideoBitrate)
+	p.allocator = p.allocator.NewSuccessor(estimator)
 	p.path, p.inventoryPath, p.nextPingAt = path.ID, path.ID, now
 	p.sent.routeChanged()
+}
+
+// SetOverloaded states whether video keeps stalling on a link that answers probes.
+// While it does, the sending path carries little more than the minimum bitrate.
+func (p *Plane) SetOverloaded(now time.Duration, overloaded bool) {
+	p.allocator.SetOverloaded(now, overloaded)
 }
 
 // SendFile starts or resumes an outgoing transfer. A known id is ignored. A

@@ -127,6 +127,14 @@ func TestHandshakeOnSpareIsEvidence(t *testing.T) {
 	require.Zero(t, elapsed)
 }
 
+func TestConnectingPathGetsOneRoundTripAfterTheSpare(t *testing.T) {
+	f := newFixture()
+	f.Paths[0].Connected, f.Paths[1].ConnectedAt = false, f.Now
+	decision, elapsed := f.awaitDecision(routes{relay: true, signaling: true})
+	require.EqualValues(t, relayID, decision.UsePath)
+	require.Equal(t, roundTrip, elapsed)
+}
+
 func TestSpareDoesNotReplacePathThatDeliversFrames(t *testing.T) {
 	field := newFixture()
 	field.Role, field.Stall = wire.Role_FIELD, wire.Reason_NO_REASON

@@ -96,6 +96,25 @@ func TestQueuedRetransmissionIsNotRepeated(t *testing.T) {
 	}
 }
 
+func TestLongGapIsRepairedOnlyInTime(t *testing.T) {
+	for _, test := range []struct {
+		packetCount int
+		age         time.Duration
+		isRepaired  bool
+	}{
+		{longGapPacketCount, maxLongGapAge / 2, true},
+		{longGapPacketCount - 1, maxLongGapAge, true},
+		{longGapPacketCount, maxLongGapAge, false},
+	} {
+		f := startStream()
+		f.sendFrame(newFrame(1, test.packetCount, false))
+		f.now += test.age
+		retransmissions := f.answerFeedback(f.receivePackets(f.sendFrame(newFrame(2, 1, false))...))
+		require.Equal(t, test.isRepaired, len(retransmissions) > 0, test)
+		require.Equal(t, !test.isRepaired, f.sender.TakeKeyframeRequest(), test)
+	}
+}
+
 func TestLargeFrameIsSpreadAtThePacingRate(t *testing.T) {
 	f := newFixture()
 	f.sender.SetConditions(0, transport.Conditions{PacingRate: 1000 * 8 * MaxPayloadSize})
