@@ -12,7 +12,10 @@ const (
 	// spareLead is how long a spare path must deliver while the preferred one is
 	// silent. Both are probed together, so it means that two probes in a row were lost.
 	spareLead = 150 * time.Millisecond
-	// signalingLead is the same for signaling, whose backlog arrives in bursts.
+	// burstLead replaces it while the preferred path works. The recovery keyframes of a
+	// site can queue between the probes of the two paths.
+	burstLead = 450 * time.Millisecond
+	// signalingLead is spareLead for signaling, whose backlog arrives in bursts.
 	signalingLead = 400 * time.Millisecond
 	// fieldLead is added at the field peer, which acts only if the expert cannot.
 	fieldLead = time.Second
@@ -141,12 +144,15 @@ func chooseWorkingSpare(s *Situation) Decision {
 	if spare == nil {
 		return Decision{}
 	}
-	lead := spareLead
+	lead, preferred := spareLead, s.GetPreferredPath()
+	if preferred != nil && preferred.IsWorking(s.Now) {
+		lead = burstLead
+	}
 	if s.Role == wire.Role_FIELD {
 		lead += fieldLead
 	}
 	decision := Decision{Step: GetStep(spare.Kind), UsePath: wire.PathID(spare.Id)}
-	switch preferred := s.GetPreferredPath(); {
+	switch {
 	case preferred != nil && !preferred.Connected && s.Now < spare.ConnectedAt+s.RoundTrip:
 		// A direct path opens two NATs, so it connects after a relay path that started with it.
 		return Decision{}

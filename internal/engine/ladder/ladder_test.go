@@ -135,6 +135,13 @@ func TestConnectingPathGetsOneRoundTripAfterTheSpare(t *testing.T) {
 	require.Equal(t, roundTrip, elapsed)
 }
 
+func TestProbeDelayedByABurstIsNoEvidence(t *testing.T) {
+	f := newFixture()
+	f.Paths[0].Record(f.Now)
+	_, elapsed := f.awaitDecision(routes{relay: true})
+	require.Equal(t, 500*time.Millisecond, elapsed)
+}
+
 func TestSpareDoesNotReplacePathThatDeliversFrames(t *testing.T) {
 	field := newFixture()
 	field.Role, field.Stall = wire.Role_FIELD, wire.Reason_NO_REASON
