@@ -140,6 +140,7 @@ func (e *Engine) Advance(now time.Duration) time.Duration {
 	e.publishChanges()
 	e.channel.LinkSuspect = e.paths.sending != nil && e.isSendingPathSuspect()
 	e.channel.MediaFlowing = e.paths.sending != nil && !e.channel.LinkSuspect && e.recovery.sustained
+	e.channel.TransferActive = e.getFileHealth().Expected
 	e.wakeAt(e.channel.Advance(now, e.buildSignal()))
 	return e.deadline
 }

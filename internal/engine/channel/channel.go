@@ -18,6 +18,8 @@ const (
 	pongMargin = 350 * time.Millisecond
 	// suspectPongMargin covers jitter and a short queue.
 	suspectPongMargin = 200 * time.Millisecond
+	// slowNodeMargin is the least additional time that a node gets to answer while media flows.
+	slowNodeMargin = 2 * time.Second
 	// conventionalPongTimeout is the ping timeout of common video SDKs.
 	conventionalPongTimeout = 15 * time.Second
 	// idlePingInterval finds a dead socket before a stall needs it, for one pong per two reports.
@@ -72,6 +74,9 @@ type Channel struct {
 	// MediaFlowing is true while the user sees nothing wrong. The owner keeps it current. The
 	// channel then gives a slow node more time, since reconnecting would add to its load.
 	MediaFlowing bool
+	// TransferActive is true while saved progress should arrive about every second. The owner
+	// keeps it current. A node's silence before a ping then counts against it too.
+	TransferActive bool
 	// KeepSilentSocket waits conventionalPongTimeout for a pong, to measure what replacement gains.
 	KeepSilentSocket bool
 
@@ -156,7 +161,11 @@ func (c *Channel) getPongDeadline() time.Duration {
 func (c *Channel) getReplacementBackoff() time.Duration {
 	switch {
 	case c.MediaFlowing:
-		return 2 * time.Second << min(c.unprovenCount, maxBackoffDoublings-1)
+		backoff := slowNodeMargin << min(c.unprovenCount, maxBackoffDoublings-1)
+		if c.TransferActive {
+			backoff -= min(max(c.pingSentAt-c.heardAt, 0), slowNodeMargin)
+		}
+		return backoff
 	case c.unprovenCount > unprovenSocketLimit:
 		return time.Second << min(c.unprovenCount-unprovenSocketLimit, maxBackoffDoublings)
 	default:

@@ -117,3 +117,15 @@ func TestSlowNodeIsKeptUntilMediaStalls(t *testing.T) {
 	f.advanceBy(time.Millisecond)
 	require.Len(t, f.dialedURLs, 2)
 }
+
+func TestSilenceDuringATransferShortensTheWaitForAPong(t *testing.T) {
+	findDialTime := func(transferActive bool) time.Duration {
+		f := newFixture()
+		f.MediaFlowing, f.TransferActive = true, transferActive
+		for len(f.dialedURLs) == 1 {
+			f.advanceBy(100 * time.Millisecond)
+		}
+		return f.now
+	}
+	require.Equal(t, 2*time.Second, findDialTime(false)-findDialTime(true))
+}
