@@ -23,5 +23,5 @@ func (e *Engine) detectOverload() {
 	if !videoFails || e.paths.find(func(p *path) bool { return p.AnsweredAt > 0 && e.now-p.AnsweredAt < answerTimeout }) == nil {
 		r.videoFailingSince = e.now
 	}
-	e.plane.SetOverloaded(e.now, e.now-r.videoFailingSince > 2*e.getRoundTrip()+overloadMargin)
+	e.plane.SetVideoFailing(e.now, e.now-r.videoFailingSince > 2*e.getRoundTrip()+overloadMargin)
 }

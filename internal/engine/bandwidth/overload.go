@@ -6,6 +6,8 @@ const (
 	// overloadRateGain times the minimum video rate bounds the estimate of an overloaded
 	// link. With the probes, that fits the least usable capacity of 1.5 times the minimum.
 	overloadRateGain = 1.25
+	// symptomMemory spans the steps of the ladder, whose new estimators show no symptom at first.
+	symptomMemory = 4 * time.Second
 	// For cautionPeriod after an overload, rates below cautionRateGain times the minimum
 	// assume a queue of cautionDepthScale. The usual growth would overflow it again in 2 s.
 	cautionPeriod     = time.Minute
@@ -18,19 +20,32 @@ const (
 // caution is what remains of an overload. It passes from one route to the next,
 // because all routes of a peer usually share the overloaded link.
 type caution struct {
-	until   time.Duration
-	maxRate float64
+	until, suspectUntil time.Duration
+	maxRate             float64
 }
 
-// SetOverloaded states whether the link is overloaded, whatever the reports show.
-func (a *Allocator) SetOverloaded(now time.Duration, overloaded bool) {
-	if a.overloaded = overloaded; !overloaded {
+// SetVideoFailing states whether video stays stalled on a link that answers probes.
+// Together with any symptom of congestion, that is an overload.
+func (a *Allocator) SetVideoFailing(now time.Duration, failing bool) {
+	if a.hasCongestionSymptom(now) {
+		a.caution.suspectUntil = now + symptomMemory
+	}
+	if a.overloaded = failing && now < a.caution.suspectUntil; !a.overloaded {
 		return
 	}
-	a.caution = caution{until: now + cautionPeriod, maxRate: a.minVideoRate * cautionRateGain}
+	a.caution.until, a.caution.maxRate = now+cautionPeriod, a.minVideoRate*cautionRateGain
 	a.setRate(min(a.rate, a.minVideoRate*overloadRateGain))
 	a.meanDeliveryRate, a.previousRouteRate = min(a.meanDeliveryRate, a.rate), 0
 	a.beforeDrain, a.beforeLossTest = a.controlState, a.controlState
+}
+
+// hasCongestionSymptom is false if frames arrive in time, as they do at a stuck decoder.
+func (e *Estimator) hasCongestionSymptom(now time.Duration) bool {
+	queueDelay := e.delay.queueDelay
+	if probed := e.flight.probedRoundTrip; probed > 0 {
+		queueDelay = max(queueDelay, e.flight.roundTrip-probed)
+	}
+	return queueDelay > fullQueueDelay || e.loss.isHeavy() || e.flight.getSilence(now) > outageSilence
 }
 
 func (e *Estimator) isCautious() bool {

@@ -15,10 +15,25 @@ const leastUsableCapacity wire.Bitrate = minVideoBitrate * 3 / 2
 
 func (s *videoSender) changeRoute() { s.Allocator = s.NewSuccessor(bandwidth.NewEstimator(0, 0, 0)) }
 
+func (s *videoSender) causeOverload() {
+	s.silent = true
+	s.sendFrames(1)
+	s.SetVideoFailing(s.now, true)
+	s.silent = false
+}
+
+func TestStuckDecoderIsNoOverload(t *testing.T) {
+	sender := newVideoSender(0, 0)
+	sender.sendFrames(5)
+	expectedRate := sender.GetRate()
+	sender.SetVideoFailing(sender.now, true)
+	require.Equal(t, expectedRate, sender.GetRate())
+}
+
 func TestOverloadFitsKeyframesIntoTheLeastUsableCapacity(t *testing.T) {
 	sender := newVideoSender(0, 0)
 	sender.sendFrames(5)
-	sender.SetOverloaded(sender.now, true)
+	sender.causeOverload()
 	sender.changeRoute()
 	sender.FrameSent(sender.now, 12_500, true)
 	require.Less(t, sender.GetPacingRate(), leastUsableCapacity)
@@ -30,15 +45,15 @@ func TestOverloadFitsKeyframesIntoTheLeastUsableCapacity(t *testing.T) {
 func TestOverloadDoesNotSpreadAKeyframeOverASecond(t *testing.T) {
 	const keyframeSize = 100_000
 	sender := newVideoSender(0, 0)
-	sender.SetOverloaded(sender.now, true)
+	sender.causeOverload()
 	sender.FrameSent(sender.now, keyframeSize, true)
 	require.Greater(t, sender.GetPacingRate(), wire.Bitrate(keyframeSize*8))
 }
 
 func TestRateReturnsSlowlyAfterOverloadOnAnyRoute(t *testing.T) {
 	sender := newVideoSender(0, 0)
-	sender.SetOverloaded(sender.now, true)
-	sender.SetOverloaded(sender.now, false)
+	sender.causeOverload()
+	sender.SetVideoFailing(sender.now, false)
 	sender.changeRoute()
 	require.Less(t, sender.sendFrames(2), newVideoSender(0, 0).sendFrames(2)*2/3)
 	sender.sendFrames(3)

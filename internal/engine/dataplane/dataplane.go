@@ -113,10 +113,10 @@ func (p *Plane) SetPath(now time.Duration, path Path) {
 	p.sent.routeChanged()
 }
 
-// SetOverloaded states whether video keeps stalling on a link that answers probes.
-// While it does, the sending path carries little more than the minimum bitrate.
-func (p *Plane) SetOverloaded(now time.Duration, overloaded bool) {
-	p.allocator.SetOverloaded(now, overloaded)
+// SetVideoFailing states whether video keeps stalling on a link that answers probes.
+// A congested path then carries little more than the minimum bitrate.
+func (p *Plane) SetVideoFailing(now time.Duration, failing bool) {
+	p.allocator.SetVideoFailing(now, failing)
 }
 
 // SendFile starts or resumes an outgoing transfer. A known id is ignored. A
