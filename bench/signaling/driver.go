@@ -90,7 +90,7 @@ func (d *driver) startSessions(ctx context.Context, count int, joinRate, fileSha
 		}
 		d.fieldPeers = append(d.fieldPeers, field)
 	}
-	return d.waitForGoals()
+	return nil
 }
 
 // isInShare selects share of all indexes, evenly spaced.
