@@ -79,7 +79,19 @@ so the last step needed other evidence.
 |---|---|
 | At most one satellite hop for each peer | Not built. An L-band link has a round trip above 1 s by itself, and would never be healthy |
 | Packet loss, since a full queue drops | Not built. A slight overload drops less than a usable radio link |
-| Wall clocks, since a queue usually lies in one direction | Chosen. They can only withdraw the allowance, and are ignored if they imply a negative delay. The cost (calculated): over two satellite hops, a clock that is wrong by about 0.5 to 0.8 s keeps the status `degraded` |
+| Wall clocks, since a queue usually lies in one direction | Chosen. They can only withdraw the allowance, and are ignored if they imply a negative delay. The cost: at round trips of 0.9 to 1.4 s, a clock that is wrong by 0.4 to 0.7 s keeps the status `degraded`; 0.3 s and 1 s do not |
+
+A second model then tested that version, which compared the wall clocks only when descriptions were exchanged.
+
+| Finding | Fix | Result |
+|---|---|---|
+| Jitter of 200 to 400 ms prevented the confirmation, and `healthy_ratio` fell as low as 0 | Plausible wall clocks replace the test for steady samples | 1.00 in all six groups |
+| Clock errors of 60 to 150 ms allowed 62 violations, because the margin was added to the distance | The margin is subtracted | None. At 190 ms, one attempt recovered on a frame 5 ms too old |
+| Correcting a clock did not restore health; a queue that replaced a long route, or lasted 10 minutes on a new path, became distance | Every probe carries the wall time, for 5 bytes | Each has a unit test |
+| After a drop of a long round trip, the field peer missed its 2 s by 45 ms | It ignores at most 400 ms of a report's delay | None |
+
+Two unit tests became weaker, on purpose: two satellite hops, and a clock stop shorter than their round trip, now need
+the 2 s of confirmation first. Both changes make fewer frames fresh.
 
 ## Thresholds
 

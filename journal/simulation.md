@@ -108,14 +108,9 @@ lost update that counts as known, at seed 161.
 | All 19 fixes, before merging | 8,000 from 400,001 | 0 |
 | All 19 fixes (bf456ca) | 132,000 from 500,001 | 4: two wrong health states and two timeouts of the checker |
 
-## Open failures
+## The four failures at bf456ca
 
-Replay these seeds at commit bf456ca. The first two also fail without fixes 18 and 19. In both, a standing queue starts
-within 70 ms of the paths' connection.
-
-| Seed | Failure | Cause |
+| Seed | Failure | Fix |
 |---|---|---|
-| 517989 | Behind a queue of 1.49 s, the expert is healthy for 7.8 s and the field peer for 6.2 s, and an attempt recovers | The direct path's baseline contains the queue, and its minimum round trip of 1,509 ms is below the 1.55 s at which no frame is fresh. Another path had measured the queue, but baselines are per path |
-| 600555 | Behind a queue of 1.02 s in each direction, each peer is healthy for up to 0.7 s | Not investigated |
-| 512113 | The linearizability search over 67 operations exceeds its 30 s | Run alone, it finds a linearization in 18 to 22 s |
-| 608859 | The same, over 52 operations | Run alone, it passes in 15 s with a longer timeout |
+| 517989, 600555 | A queue of 1.49 s, or of 1.02 s in each direction, starts within 70 ms of the paths' connection, and the peers are healthy for up to 7.8 s | One range of the clock offset for all paths, which replaces fixes 9, 10, 12, 18 and 19 (`health-signals.md`). Later changes renumber the seeds, so `TestQueueDuringFirstProbesIsNotHealthy` draws this fault alone |
+| 512113, 608859 | The linearizability search exceeds its 30 s | Both saved histories now take under 1 ms (`history-checker.md`) |

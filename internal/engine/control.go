@@ -81,12 +81,25 @@ func (e *Engine) controlReceived(p *path, epoch wire.Epoch, control *wire.Contro
 	e.videoReported(control.Heartbeat, e.video.delay.MeasureDelay(e.now, sample.SentAt))
 }
 
+func (e *Engine) readWallTimeMs() uint32 { return uint32(e.config.ReadWallClock().UnixMilli()) }
+
+func (e *Engine) buildProbe(tracker *probe.Tracker, replyRequested bool) *wire.Probe {
+	message := tracker.BuildProbe(e.now, replyRequested)
+	message.WallTimeMs = e.readWallTimeMs()
+	return message
+}
+
 // probeReceived passes message to the tracker of its route, and narrows the clock offset by it.
 func (e *Engine) probeReceived(tracker *probe.Tracker, message *wire.Probe, fullSize bool) probe.Sample {
 	sample := tracker.ProbeReceived(e.now, message, fullSize)
+	if !sample.InOrder {
+		return sample
+	}
+	wallClockDelay := time.Duration(int32(e.readWallTimeMs()-message.WallTimeMs)) * time.Millisecond
+	e.video.delay.WallClocksCompared(e.now, sample.SentAt, wallClockDelay)
 	if sample.Answer {
 		e.video.delay.RoundTripMeasured(e.now, sample.SentAt, tracker.RoundTrip, cmp.Or(e.paths.roundTrip, tracker.MinRoundTrip))
-	} else if sample.InOrder {
+	} else {
 		e.video.delay.RecordArrival(e.now, sample.SentAt)
 	}
 	return sample
@@ -158,7 +171,7 @@ func (e *Engine) isTestingFullSize(p *path) bool {
 
 func (e *Engine) sendControl(p *path, replyRequested, fullSize bool) {
 	newest := e.authority.newest
-	control := wire.Control{Probe: p.BuildProbe(e.now, replyRequested), GrantVersion: newest.Version}
+	control := wire.Control{Probe: e.buildProbe(&p.Tracker, replyRequested), GrantVersion: newest.Version}
 	if newest.Version > e.authority.remoteGrantVersion && !e.config.Tuning.DisablePathGrants {
 		control.Grant = newest
 	}

@@ -69,11 +69,8 @@ func (e *Engine) signalProbeReceived(signal *wire.Signal) {
 	isOpen := func(description *wire.Description) bool {
 		return e.paths.findOpen(wire.PathID(description.Path)) != nil
 	}
-	if signal.Probe == nil || !slices.ContainsFunc(slices.Concat(signal.Descriptions, signal.Acknowledgements), isOpen) {
-		return
-	}
-	if e.probeReceived(&e.signals.probes, signal.Probe, false).Answer {
-		e.video.delay.WallClocksCompared(e.config.ReadWallClock().Sub(time.UnixMilli(signal.SentAtUnixMs)), e.signals.probes.RoundTrip)
+	if signal.Probe != nil && slices.ContainsFunc(slices.Concat(signal.Descriptions, signal.Acknowledgements), isOpen) {
+		e.probeReceived(&e.signals.probes, signal.Probe, false)
 	}
 }
 
@@ -91,7 +88,7 @@ func (e *Engine) buildSignal() *wire.Signal {
 	}
 	signal := &wire.Signal{Descriptions: descriptions, Acknowledgements: s.acknowledgements, ReplyRequested: replyNeeded}
 	if descriptions != nil || s.acknowledgements != nil {
-		signal.Probe, signal.SentAtUnixMs = s.probes.BuildProbe(e.now, false), e.config.ReadWallClock().UnixMilli()
+		signal.Probe = e.buildProbe(&s.probes, false)
 	}
 	s.sentAt, s.acknowledgements, s.replyDue = e.now, nil, false
 	return signal

@@ -78,6 +78,8 @@ type Probe struct {
 	FullSizeCount uint32 `protobuf:"varint,4,opt,name=full_size_count,json=fullSizeCount,proto3" json:"fullSizeCount,omitempty"`
 	// Asks for an immediate answer of the same size.
 	ReplyRequested bool `protobuf:"varint,5,opt,name=reply_requested,json=replyRequested,proto3" json:"replyRequested,omitempty"`
+	// The low 32 bits of the sender's wall clock, in Unix milliseconds.
+	WallTimeMs uint32 `protobuf:"fixed32,6,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wallTimeMs,omitempty"`
 }
 
 func (x *Probe) Reset() {
@@ -119,6 +121,13 @@ func (x *Probe) GetReplyRequested() bool {
 		return x.ReplyRequested
 	}
 	return false
+}
+
+func (x *Probe) GetWallTimeMs() uint32 {
+	if x != nil {
+		return x.WallTimeMs
+	}
+	return 0
 }
 
 type Heartbeat struct {
@@ -222,6 +231,7 @@ func (m *Probe) CloneVT() *Probe {
 	r.EchoDelayUs = m.EchoDelayUs
 	r.FullSizeCount = m.FullSizeCount
 	r.ReplyRequested = m.ReplyRequested
+	r.WallTimeMs = m.WallTimeMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -304,6 +314,9 @@ func (this *Probe) EqualVT(that *Probe) bool {
 		return false
 	}
 	if this.ReplyRequested != that.ReplyRequested {
+		return false
+	}
+	if this.WallTimeMs != that.WallTimeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -454,6 +467,11 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.WallTimeMs != 0 {
+		i = protobuf_go_lite.EncodeFixed32(dAtA, i, uint32(m.WallTimeMs))
+		i--
+		dAtA[i] = 0x35
+	}
 	if m.ReplyRequested {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ReplyRequested)
 		i--
@@ -589,6 +607,7 @@ func (m *Probe) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EchoDelayUs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FullSizeCount)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.ReplyRequested)
+	n += protobuf_go_lite.SizeFixed32NonZero(1, m.WallTimeMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -783,6 +802,17 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.ReplyRequested = bool(v)
+		case 6:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallTimeMs", wireType)
+			}
+			m.WallTimeMs = 0
+			var _v32 uint32
+			_v32, iNdEx, err = protobuf_go_lite.DecodeFixed32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.WallTimeMs = uint32(_v32)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -787,8 +787,6 @@ type Signal struct {
 	// Accompanies descriptions and acknowledgements. It bounds the offset between the
 	// peers' clocks before media can fill a queue, and counts only if one of their paths is live.
 	Probe *Probe `protobuf:"bytes,4,opt,name=probe,proto3" json:"probe,omitempty"`
-	// The sender's wall clock when it built probe.
-	SentAtUnixMs int64 `protobuf:"varint,5,opt,name=sent_at_unix_ms,json=sentAtUnixMs,proto3" json:"sentAtUnixMs,omitempty"`
 }
 
 func (x *Signal) Reset() {
@@ -823,13 +821,6 @@ func (x *Signal) GetProbe() *Probe {
 		return x.Probe
 	}
 	return nil
-}
-
-func (x *Signal) GetSentAtUnixMs() int64 {
-	if x != nil {
-		return x.SentAtUnixMs
-	}
-	return 0
 }
 
 // One end of a path: an SDP or its equivalent, with all candidates so far.
@@ -1228,7 +1219,6 @@ func (m *Signal) CloneVT() *Signal {
 	}
 	r := new(Signal)
 	r.ReplyRequested = m.ReplyRequested
-	r.SentAtUnixMs = m.SentAtUnixMs
 	r.Descriptions = protobuf_go_lite.CloneVTSlice(m.Descriptions)
 	r.Acknowledgements = protobuf_go_lite.CloneVTSlice(m.Acknowledgements)
 	r.Probe = protobuf_go_lite.CloneVTValue(m.Probe)
@@ -1754,9 +1744,6 @@ func (this *Signal) EqualVT(that *Signal) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.Probe, that.Probe) {
-		return false
-	}
-	if this.SentAtUnixMs != that.SentAtUnixMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2727,11 +2714,6 @@ func (m *Signal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
-	if m.SentAtUnixMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SentAtUnixMs))
-		i--
-		dAtA[i] = 0x28
-	}
 	if m.Probe != nil {
 		size, err := m.Probe.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3162,7 +3144,6 @@ func (m *Signal) SizeVT() (n int) {
 		l = m.Probe.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.SentAtUnixMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4475,15 +4456,6 @@ func (m *Signal) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SentAtUnixMs", wireType)
-			}
-			m.SentAtUnixMs = 0
-			m.SentAtUnixMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -10,6 +10,14 @@ const (
 	longPathDelay = 500 * time.Millisecond
 	// maxReturnDelay is the most that distance may add to maxFrameAge: two geostationary hops, one way.
 	maxReturnDelay = 600 * time.Millisecond
+	// maxDistance is the round trip of a geostationary hop at each peer.
+	maxDistance = 1400 * time.Millisecond
+	// maxReportDelay is the part of a report's delay that the field peer can ignore and still start recovery within 2 s.
+	maxReportDelay = 400 * time.Millisecond
+	// maxWallClockError bounds the difference between two synchronized wall clocks.
+	maxWallClockError = 150 * time.Millisecond
+	// minPlausibleDelay is the one-way delay, by the wall clocks, below which one of them must be wrong.
+	minPlausibleDelay = -200 * time.Millisecond
 	// clockDriftDivisor bounds the drift between the peers' clocks at 1 ms per second.
 	clockDriftDivisor = 1000
 )
@@ -22,6 +30,9 @@ type DelayMeter struct {
 	// is negative. The fastest arrival sets maxOffset, and the fastest echoed probe minOffset.
 	minOffset, maxOffset       time.Duration
 	hasMinOffset, hasMaxOffset bool
+	// wallClockOffset is that offset if both wall clocks are correct.
+	wallClockOffset    time.Duration
+	hasWallClockOffset bool
 	// sampledAt is the time of the newest round trip sample.
 	sampledAt time.Duration
 	distance  distanceFilter
@@ -36,10 +47,11 @@ func (m *DelayMeter) IsFresh(now, remoteTime time.Duration) bool {
 }
 
 // MeasureDelay returns the longest time for which something stamped remoteTime
-// by the other peer, and handled at now, can have been queued.
+// by the other peer, and handled at now, can have been queued. Propagation delay above maxReportDelay is included.
 func (m *DelayMeter) MeasureDelay(now, remoteTime time.Duration) time.Duration {
 	m.RecordArrival(now, remoteTime)
-	return now - remoteTime - m.minOffset - m.getDistance()
+	distance := m.getDistance()
+	return now - remoteTime - m.minOffset - min(distance, distance/2+maxReportDelay)
 }
 
 // RecordArrival narrows the offset's range by something stamped remoteTime that arrived at now.
@@ -63,17 +75,18 @@ func (m *DelayMeter) RoundTripMeasured(now, remoteTime, roundTrip, minRoundTrip 
 		m.minOffset, m.hasMinOffset = minOffset, true
 	}
 	// After a stop of the remote clock, the bounds cross or the offset rises at an unchanged round trip.
-	if m.minOffset > m.maxOffset || m.getDistance() == 0 && m.distance.isRepeatedBy(roundTrip) {
+	if m.minOffset > m.maxOffset || !m.distance.isConfirmed(m.getOffsetRange()) && m.distance.isRepeatedBy(roundTrip) {
 		m.maxOffset = max(m.maxOffset, m.minOffset+min(roundTrip, minRoundTrip))
 	}
-	m.distance.addSample(now, roundTrip, m.getOffsetRange())
+	_, hasPlausibleWallClocks := m.getShorterDelay()
+	m.distance.addSample(now, roundTrip, m.getOffsetRange(), hasPlausibleWallClocks)
 	m.sampledAt = now
 }
 
-// WallClocksCompared takes the part of roundTrip that, by the two peers' wall clocks, was
-// spent towards this peer. It can make frames stale, but never fresh.
-func (m *DelayMeter) WallClocksCompared(oneWayDelay, roundTrip time.Duration) {
-	m.distance.limitByShorterDirection(min(oneWayDelay, roundTrip-oneWayDelay))
+// WallClocksCompared takes the delay, by the two peers' wall clocks, of something stamped remoteTime
+// that arrived at now. Wall clocks decide only how much of the round trip counts as distance.
+func (m *DelayMeter) WallClocksCompared(now, remoteTime, delay time.Duration) {
+	m.wallClockOffset, m.hasWallClockOffset = now-remoteTime-delay, true
 }
 
 // widenForDrift lets the bounds follow drifting clocks. The range never grows
@@ -89,4 +102,23 @@ func (m *DelayMeter) GetMaxOffset() time.Duration { return m.maxOffset }
 // getOffsetRange returns the sum of the least delays in the two directions.
 func (m *DelayMeter) getOffsetRange() time.Duration { return m.maxOffset - m.minOffset }
 
-func (m *DelayMeter) getDistance() time.Duration { return m.distance.getDistance(m.getOffsetRange()) }
+// getShorterDelay returns the least delay of the faster direction by the wall clocks, and whether it is plausible.
+func (m *DelayMeter) getShorterDelay() (time.Duration, bool) {
+	delay := min(m.maxOffset-m.wallClockOffset, m.wallClockOffset-m.minOffset)
+	return delay, m.hasWallClockOffset && delay >= minPlausibleDelay
+}
+
+// getDistance returns the part of the least round trip that counts as propagation
+// delay. That is equal in both directions, whereas a full queue is steady but lies in one.
+func (m *DelayMeter) getDistance() time.Duration {
+	if !m.distance.isConfirmed(m.getOffsetRange()) {
+		return 0
+	}
+	distance := min(m.getOffsetRange(), maxDistance)
+	if delay, isPlausible := m.getShorterDelay(); isPlausible {
+		// IsFresh then adds no more than the round trip that the wall clocks prove.
+		provenRoundTrip := 2 * (delay - maxWallClockError)
+		return min(distance, max(provenRoundTrip+maxFrameAge-longPathDelay, maxReportDelay))
+	}
+	return distance
+}

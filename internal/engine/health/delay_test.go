@@ -124,7 +124,8 @@ func TestOffsetFollowsClockStopShorterThanRoundTrip(t *testing.T) {
 	path.repeatRoundTrip(600*ms, 600*ms)
 	const stopDuration = time.Second
 	path.measureRoundTrip(630*ms+stopDuration, 600*ms-stopDuration)
-	require.Equal(t, 30*ms, path.meter.MeasureDelay(start+path.remoteTime+630*ms+stopDuration, path.remoteTime))
+	const countedPropagationDelay = 200 * ms
+	require.Equal(t, countedPropagationDelay+30*ms, path.meter.MeasureDelay(start+path.remoteTime+630*ms+stopDuration, path.remoteTime))
 }
 
 func TestOffsetFollowsClockDriftInsideQueue(t *testing.T) {
@@ -193,15 +194,58 @@ func TestWallClocksTellFullQueueFromDistance(t *testing.T) {
 	}{
 		{1300 * ms, 40 * ms, 0, false},
 		{1300 * ms, 40 * ms, 200 * ms, false},
+		{941 * ms, 40 * ms, 150 * ms, false},
+		{941 * ms, 40 * ms, -150 * ms, false},
 		{650 * ms, 650 * ms, 0, true},
-		{650 * ms, 650 * ms, -300 * ms, true},
+		{650 * ms, 650 * ms, -250 * ms, true},
 		{650 * ms, 650 * ms, time.Second, true},
 		{650 * ms, 650 * ms, -time.Hour, true},
 	} {
 		var path probedPath
 		path.measureRoundTrip(test.forwardDelay, test.returnDelay)
-		path.meter.WallClocksCompared(test.forwardDelay+test.wallClockError, test.forwardDelay+test.returnDelay)
+		path.compareWallClocks(test.wallClockError)
 		path.repeatRoundTrip(test.forwardDelay, test.returnDelay)
 		require.Equal(t, test.expectedFresh, path.isFresh(test.forwardDelay+100*ms), "%+v", test)
+	}
+}
+
+// compareWallClocks reports wall clocks that overstate each forward delay by clockError.
+func (p *probedPath) compareWallClocks(clockError time.Duration) {
+	p.meter.WallClocksCompared(start, 0, clockError)
+}
+
+func TestFrameIsFreshAfterWallClockIsCorrected(t *testing.T) {
+	var path probedPath
+	path.compareWallClocks(600 * ms)
+	path.repeatRoundTrip(600*ms, 600*ms)
+	require.False(t, path.isFresh(700*ms))
+	path.compareWallClocks(0)
+	require.True(t, path.isFresh(700*ms))
+}
+
+func TestDistanceIsConfirmedDespiteJitter(t *testing.T) {
+	var path probedPath
+	path.compareWallClocks(0)
+	path.measureRoundTrip(500*ms, 500*ms)
+	path.repeatRoundTrip(850*ms, 850*ms)
+	require.True(t, path.isFresh(900*ms))
+}
+
+func TestQueueThatReplacesLongRouteIsNotDistance(t *testing.T) {
+	var path probedPath
+	path.compareWallClocks(0)
+	path.repeatRoundTrip(600*ms, 600*ms)
+	path.repeatRoundTrip(1170*ms, 30*ms)
+	require.False(t, path.isFresh(1170*ms))
+}
+
+func TestQueueOnNewPathIsNotAbsorbedAsDrift(t *testing.T) {
+	var path probedPath
+	path.compareWallClocks(0)
+	path.repeatRoundTrip(30*ms, 30*ms)
+	path.changeRoute()
+	for path.remoteTime < time.Hour {
+		path.repeatRoundTrip(1200*ms, 30*ms)
+		require.False(t, path.isFresh(1200*ms))
 	}
 }
