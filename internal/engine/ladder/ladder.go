@@ -156,6 +156,8 @@ func chooseWorkingSpare(s *Situation) Decision {
 	case preferred != nil && !preferred.Connected && s.Now < spare.ConnectedAt+s.RoundTrip:
 		// A direct path opens two NATs, so it connects after a relay path that started with it.
 		return Decision{}
+	case preferred != nil && s.hasJustConnected(preferred):
+		return Decision{}
 	case preferred == nil, s.hasJustConnected(spare) && !s.isAnswering(preferred),
 		spare.MeasureLead(preferred.Activity) >= lead,
 		preferred.IsRecent(s.Now) && !preferred.IsWorking(s.Now) && spare.AnsweredAt >= spare.FirstAt+lead:

@@ -135,6 +135,13 @@ func TestConnectingPathGetsOneRoundTripAfterTheSpare(t *testing.T) {
 	require.Equal(t, roundTrip, elapsed)
 }
 
+func TestNewPathGetsTimeForItsFirstProbes(t *testing.T) {
+	f := newFixture()
+	f.Paths[0].ConnectedAt = f.Now
+	_, elapsed := f.awaitDecision(routes{relay: true})
+	require.Equal(t, 500*time.Millisecond, elapsed)
+}
+
 func TestProbeDelayedByABurstIsNoEvidence(t *testing.T) {
 	f := newFixture()
 	f.Paths[0].Record(f.Now)
