@@ -192,6 +192,10 @@ func (e *Estimator) ReportReceived(now time.Duration, report Report) {
 			e.depthScale = min(max(e.depthScale*e.overflow.addReport(counts, e.delay.queueDelay), minDepthScale), 1)
 		}
 	}
+	if e.loss.isTesting() && e.loss.isHeavy() {
+		// The delivery rate includes lost bytes, so a drain would otherwise undo the test's decrease.
+		deliveryRate = min(deliveryRate, e.rate)
+	}
 	e.respondToDelay(now, elapsed, deliveryRate)
 }
 
@@ -203,6 +207,8 @@ func (e *Estimator) respondToLoss(verdict lossVerdict, deliveryRate float64) {
 	case verdictPersistent:
 		e.lowerRate(e.rate * persistentLossGain)
 	case verdictRandom:
+		// Bursts stay small, because colliding bursts of several flows also lose packets at any rate.
+		e.beforeLossTest.burstScale = e.burstScale
 		e.controlState = e.beforeLossTest
 	case verdictCongestion:
 		e.meanDeliveryRate = e.rate

@@ -137,3 +137,13 @@ func TestLongerRouteIsNotAPermanentQueue(t *testing.T) {
 		t.Errorf("video at %d, expected a return to %d", bitrate, maxVideoBitrate)
 	}
 }
+
+func TestBurstsStaySmallAfterLossProvesRandom(t *testing.T) {
+	sender := newVideoSender(0, 0)
+	sender.sendFrames(3)
+	sender.packetCount, sender.lostPacketCount = 20, 2
+	sender.sendFrames(5)
+	if bitrate, scale := sender.sendFrames(1), sender.GetBurstScale(); bitrate != maxVideoBitrate || scale > 0.5 {
+		t.Errorf("video at %d with burst scale %.2f, expected %d and at most 0.5", bitrate, scale, maxVideoBitrate)
+	}
+}
