@@ -38,3 +38,25 @@ Insertion in the middle happens only after a failover, when resubmitted entries 
 Capacity is per class. With one shared limit, 30,000 standby requests from a quiet cluster could have caused the
 refusal of a recovery. An entry whose class rises takes the age of the new request: keeping the age of a standby
 request that had waited a minute would put it ahead of every stalled session.
+
+## Where the rest of the rejoin storm goes
+
+Restarts spread over 2 s and a queue of 20 s force 18 s on the last session. From the history of 300 restarted sessions at
+15 admissions/s, on a quiet machine:
+
+| Part | Time |
+|---|---|
+| Queue | 18.0 s |
+| First restart to first grant: TCP, upgrade, registration and request | 0.42 s |
+| Grant to connected path: descriptions, checks and the handshake, five round trips | 0.43 s |
+| Next capture, and the keyframe's transit | 0.18 s |
+| Floor | -0.18 s |
+| Sum; the measured p99 was 18.80 s | 18.85 s |
+
+The rest is tail. One session in a hundred loses packets while connecting and enters the queue a second late, which gave a
+maximum of 19.6 s; with 80 sessions, p99 is that maximum. With 2,000 sessions at 100/s and an overloaded generator (lag 169 ms), the
+queue took 0.3 s longer, the slowest tenth of setups took 2 s, and p99 was 19.3 s.
+
+Two options were computed and not built. Granting on a leadership confirmation that is still valid, instead of a new one
+for each batch, would gain about 0.1 s. A burst of 500 ms would gain up to 0.4 s, but the window log repeats that burst
+every second, and each new leader would have to start 500 ms in debt.
