@@ -16,7 +16,7 @@ const (
 	// samplesPerMinute averages out garbage collection and log compaction.
 	samplesPerMinute = 60
 	// maxGrowth is the permitted relative increase from the second to the last third of a run.
-	maxGrowth = 0.05
+	maxGrowth = 0.03
 )
 
 var resourceNames = [...]string{"resident", "live heap", "disk"}
