@@ -29,9 +29,9 @@ const (
 	// followers see their own connections close, after which they grant pre-votes.
 	disconnectDelay = 50 * time.Millisecond
 	// failoverBudget is the planned time from a silent leader's last message to its
-	// successor's first write. The promise of 400 ms leaves 40 ms for the delay of that
-	// message and for syncs.
-	failoverBudget = 360 * time.Millisecond
+	// successor's first write. The promise of 400 ms leaves 50 ms for the delay of that
+	// message, for syncs and for queueing on a loaded node.
+	failoverBudget = 350 * time.Millisecond
 	// failoverRoundTripCount covers the vote, the term's first entry and the first write.
 	failoverRoundTripCount = 3
 	// maxTickDuration caps what one tick adds to election timers, which follow the driver's

@@ -60,11 +60,14 @@ func (r *replica) shortenLease(duration time.Duration) {
 	e.lease = max(e.lease-duration, 0)
 }
 
-// advanceTo raises elapsed to at least the given time, at the expense of the budget.
-func (e *electionTimer) advanceTo(elapsed time.Duration) {
-	if elapsed > e.elapsed {
-		e.elapsed, e.budget = elapsed, max(e.budget-(elapsed-e.elapsed), 0)
+// spendBudget charges one tick. Until the next heartbeat is due, any packet from the leader's
+// node restores the budget, so an idle group tolerates as long a stall as a busy one.
+func (r *replica) spendBudget() {
+	c, e := r.group.core, &r.election
+	if e.lease >= leaderLease-heartbeatInterval && c.now-c.getPeer(e.lastLeader).lastReceived <= TickInterval {
+		e.budget = failoverBudget
 	}
+	e.budget = max(e.budget-c.tickDuration, 0)
 }
 
 // getBudget returns zero once a later term has deposed the last leader.
@@ -129,7 +132,8 @@ func (r *replica) startVoteIfDue() {
 
 func (r *replica) tickElectionTimer() {
 	c, e := r.group.core, &r.election
-	e.advanceTo(e.elapsed + c.tickDuration)
+	e.elapsed += c.tickDuration
+	r.spendBudget()
 	r.shortenLease(c.tickDuration)
 	r.startVoteIfDue()
 	if e.elapsed < electionTimeout || !slices.Contains(r.replicas.Voters, c.id) {

@@ -81,8 +81,8 @@ func TestWriteGapAfterLeaderLoss(t *testing.T) {
 func TestStalledLeaderKeepsLeadership(t *testing.T) {
 	t.Parallel()
 	for roundTrip, stall := range map[time.Duration]time.Duration{
-		2 * time.Millisecond:  265 * time.Millisecond,
-		40 * time.Millisecond: 150 * time.Millisecond,
+		2 * time.Millisecond:  255 * time.Millisecond,
+		40 * time.Millisecond: 165 * time.Millisecond,
 	} {
 		for seed := range uint64(100) {
 			f := newTwoSiteFixture(t, seed, roundTrip)
@@ -92,6 +92,20 @@ func TestStalledLeaderKeepsLeadership(t *testing.T) {
 			require.Equal(t, electionCount, f.countElections(), "round trip %v, seed %d", roundTrip, seed)
 			require.Equal(t, reportedCount, f.sumElectionCounters())
 		}
+	}
+}
+
+// One of the nodes also leads the topology group, which is idle.
+func TestStalledBusyNodeKeepsAllLeaderships(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		f := newLoadedFixture(t, seed, 5, 5)
+		f.startWorkload(time.Millisecond)
+		f.RunFor(50*time.Millisecond + f.DrawDuration(50*time.Millisecond))
+		reportedCount := f.sumElectionCounters()
+		f.Nodes[seed%5].Pause(290 * time.Millisecond)
+		f.RunFor(400 * time.Millisecond)
+		require.Equal(t, reportedCount, f.sumElectionCounters(), "seed %d", seed)
 	}
 }
 

@@ -15,7 +15,7 @@ func (c *Core) ConnectionClosed(from NodeID) {
 	for _, g := range c.groups {
 		if r := g.replica; g.isFollowerOf(uint64(from)) {
 			r.shortenLease(leaderLease)
-			r.election.advanceTo(c.getElectionTimeout() - disconnectDelay)
+			r.election.elapsed = max(r.election.elapsed, c.getElectionTimeout()-disconnectDelay)
 			r.election.budget = 0
 		}
 	}
@@ -31,8 +31,9 @@ func (g *group) isFollowerOf(leader uint64) bool {
 
 // leaderIsolated continues as if the leader had been silent since it last heard a majority.
 func (r *replica) leaderIsolated() {
-	r.election.advanceTo(isolationSilence)
-	r.election.lease = min(r.election.lease, isolationLease)
+	e := &r.election
+	e.elapsed = max(e.elapsed, isolationSilence)
+	e.lease, e.budget = min(e.lease, isolationLease), min(e.budget, failoverBudget-isolationSilence)
 }
 
 // updateIsolation sets isIsolated from the packets of the last leaderLease, and reports whether an isolation has ended.
