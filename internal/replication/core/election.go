@@ -24,6 +24,9 @@ type electionTimer struct {
 	// grace postpones the campaign for another candidate. It is set once per
 	// timeout, so that a candidate that cannot win blocks nobody.
 	grace time.Duration
+	// isCampaignDue is set by a pre-vote with a shorter log. Waiting for this replica's
+	// rank instead could start its pre-vote just as the other's vote starts, and split it.
+	isCampaignDue bool
 	// backoff grows while votes take longer than the timeout, as on slow disks.
 	backoff time.Duration
 
@@ -41,7 +44,8 @@ type electionTimer struct {
 
 func (r *replica) resetElectionTimer() {
 	e := &r.election
-	e.elapsed, e.grace, e.heldGrants, e.quorumRoundTrip = 0, 0, nil, 0
+	e.elapsed, e.grace, e.isCampaignDue = 0, 0, false
+	e.heldGrants, e.quorumRoundTrip = nil, 0
 	e.jitter = time.Duration(r.group.core.random.Int64N(int64(electionJitter)))
 }
 
@@ -96,6 +100,7 @@ func (r *replica) preVoteRequested(request *raftpb.Message) {
 	if order > 0 || order == 0 && (e.state != raft.StatePreCandidate || request.GetFrom() < g.core.id) {
 		e.grace = e.elapsed + r.getBudget() + campaignGrace
 	}
+	e.isCampaignDue = order < 0 && e.state == raft.StateFollower && g.core.acceptsLeadership()
 }
 
 func (r *replica) preVoteGranted(grant *raftpb.Message) {
@@ -108,7 +113,7 @@ func (r *replica) preVoteGranted(grant *raftpb.Message) {
 	}
 	e.heldGrants = append(e.heldGrants, grant)
 	if e.quorumRoundTrip == 0 && r.isMajority(1+len(e.heldGrants)) {
-		e.quorumRoundTrip = e.elapsed + TickInterval
+		e.quorumRoundTrip = e.elapsed + max(r.group.core.tickDuration, TickInterval)
 	}
 	r.startVoteIfDue()
 }
@@ -136,12 +141,7 @@ func (r *replica) tickElectionTimer() {
 	r.spendBudget()
 	r.shortenLease(c.tickDuration)
 	r.startVoteIfDue()
-	if e.elapsed < electionTimeout || !slices.Contains(r.replicas.Voters, c.id) {
-		return
-	}
-	timeout := max(c.getElectionTimeout(), e.grace)
-	extension := e.jitter + e.backoff + time.Duration(r.getElectionRank())*electionStagger
-	if e.elapsed < timeout+extension || c.writer.isBacklogged() {
+	if !r.hasTimedOut() || !slices.Contains(r.replicas.Voters, c.id) || c.writer.isBacklogged() {
 		return
 	}
 	if e.state == raft.StateCandidate {
@@ -149,6 +149,13 @@ func (r *replica) tickElectionTimer() {
 	}
 	c.counters.ElectionTimeouts++
 	r.startCampaign()
+}
+
+func (r *replica) hasTimedOut() bool {
+	e := &r.election
+	timeout := max(r.group.core.getElectionTimeout(), e.grace) + e.jitter + e.backoff
+	// The first comparison spares healthy groups the computation of the rank.
+	return e.isCampaignDue || e.elapsed >= timeout && e.elapsed >= timeout+time.Duration(r.getElectionRank())*electionStagger
 }
 
 // getElectionTimeout assumes that the leader is short of CPU time if this process is.

@@ -119,7 +119,7 @@ func (f *fixture) sumElectionCounters() (sum uint64) {
 // A leader that fails while sending leaves its followers with logs of different lengths.
 func TestFollowersWithUnequalLogsNeedOneElection(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(100) {
+	for seed := range max(*seedCount, 100) {
 		f := newTwoSiteFixture(t, 2*seed+1, 2*time.Millisecond)
 		leader, reportedCount := f.FindLeader(0), f.sumElectionCounters()
 		cutTimes := map[core.NodeID]time.Duration{}
