@@ -23,11 +23,16 @@ func (f *fixture) separateSites(roundTrip time.Duration) {
 	}
 }
 
-// measureWriteGap returns the virtual time until shard 0 commits a new command.
+// measureWriteGap returns the virtual time until shard 0 commits any command proposed from now on.
 func (f *fixture) measureWriteGap() time.Duration {
-	start := f.Now()
+	start, earlierCount, gap := f.Now(), f.commandCount, settleTimeout
+	f.shards[0].onCommit = func(commandNumber uint64) {
+		if commandNumber > earlierCount {
+			gap = min(gap, f.Now()-start)
+		}
+	}
 	require.True(f.t, f.commitWithin(0, settleTimeout))
-	return f.Now() - start
+	return gap
 }
 
 // dropInboundPackets keeps the conditions of all other links.

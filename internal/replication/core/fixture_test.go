@@ -38,6 +38,8 @@ type shardHistory struct {
 	leaders map[uint64]core.NodeID
 	// commitIndex is the highest log index that a replica reported as committed.
 	commitIndex uint64
+	// onCommit, if set, receives the number of each command that its proposer sees committed.
+	onCommit func(commandNumber uint64)
 }
 
 func newFixture(t *testing.T, seed uint64, nodeCount, shardCount int) *fixture {
@@ -123,6 +125,9 @@ func (f *fixture) propose(node *simulation.Node, shard core.ShardID, committed f
 			if err == nil {
 				f.checkInvariant(result == string(command), "a proposal got another command's result", node, shard)
 				committed()
+				if onCommit := f.shards[shard].onCommit; onCommit != nil {
+					onCommit(binary.BigEndian.Uint64(command))
+				}
 			}
 		}))
 	})
