@@ -3,9 +3,14 @@ package wsloop
 import (
 	"context"
 	"net"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
+
+// keyExchangeQueueTimeout drops a connection that has waited this long for a thread. It is a third
+// of a peer's dial timeout, so no key exchange is computed for a peer that has already left.
+const keyExchangeQueueTimeout = 2 * time.Second
 
 // throttledConn holds a unit of threads between reading a ClientHello and writing the
 // answer, which is when a TLS server computes its key exchange and signature. Otherwise
@@ -22,8 +27,12 @@ func (c *throttledConn) Read(buffer []byte) (int, error) {
 	c.releaseThread()
 	length, err := c.Conn.Read(buffer)
 	if err == nil && !c.hasWritten {
-		err = c.threads.Acquire(c.ctx, 1)
-		c.hasThread = err == nil
+		ctx, cancel := context.WithTimeout(c.ctx, keyExchangeQueueTimeout)
+		defer cancel()
+		err = c.threads.Acquire(ctx, 1)
+		if c.hasThread = err == nil; !c.hasThread {
+			return 0, err
+		}
 	}
 	return length, err
 }
