@@ -73,7 +73,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} declines leadership because its disk is slow or full"
       - alert: GalewrightFrequentElections
-        expr: sum(increase(galewright_registry_election_timeouts_total[5m])) > 10
+        expr: sum(increase(galewright_registry_elections_total[5m])) > 10
         for: 10m
         labels: {severity: warning}
         annotations:

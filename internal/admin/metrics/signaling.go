@@ -55,7 +55,8 @@ func (w Writer) writeReplicationStatus(status replication.Status) {
 	w.WriteCounter("registry_applied_commands_total", "Commands applied by this node's replicas.", status.AppliedCommands)
 	w.WriteCounter("registry_syncs_total", "Syncs of the log.", status.Syncs)
 	w.WriteCounter("registry_written_bytes_total", "Bytes synced to the log.", status.WrittenBytes)
-	w.WriteCounter("registry_election_timeouts_total", "Campaigns started because no leader was heard.", status.ElectionTimeouts)
+	w.WriteCounter("registry_election_timeouts_total", "Pre-votes started because no leader was heard.", status.ElectionTimeouts)
+	w.WriteCounter("registry_elections_total", "Votes started to replace a leader.", status.Elections)
 	roleCounts, leaderlessCount := map[core.Role]float64{}, 0.0
 	for index, shard := range status.Shards {
 		roleCounts[shard.Role]++
