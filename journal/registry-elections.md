@@ -65,3 +65,59 @@ is an inference, and the ticker poll was not measured by itself. The `leadership
 
 The new heartbeat phase exposed a race: a removed node could leave the member list before the next heartbeat announced
 its last configuration, and then kept its replica. Leaders now announce each configuration when they apply it.
+
+## Stalled, exited and isolated leaders
+
+On virtual machines, CPU steal stopped a node for 150-260 ms three times in two minutes, and it lost its leaderships each
+time. Meanwhile a leader that could send but not receive stopped writes for 830 ms, because the library checks its quorum
+only every 400 ms. A longer fixed timeout was no option: two sites 40 ms apart already used 372 of the 400 ms.
+
+- **The pre-vote overlaps the wait.** It still starts at 170 ms, but changes nothing, and the leader's next message cancels
+  it. The pre-candidate holds the grants until the rest of a 350 ms budget is three round trips: the vote, the term's first
+  entry and the first write. The pre-vote itself measures that round trip, so there is no setting and no estimator.
+- **A closed connection skips the wait.** We use the end of the inbound connection, which all followers see together. A
+  refused redial is stronger evidence, but comes 50-100 ms later. A wrong report is harmless, since a majority must agree.
+- **A leader that hears no majority for 120 ms announces it** and sends no appends or heartbeats. Followers count that time
+  as silence. It does not step down, so a short stall of its followers costs no election.
+- **Election timers follow the clock**, at most 40 ms a tick. Counting ticks stretched the longer wait to a gap of 561 ms
+  when ticks were 15 ms apart. The cap keeps a follower's own pause from counting as its leader's silence.
+- **Any packet from the leader's node** restores an idle group's budget until its next heartbeat is due. Otherwise a busy
+  node loses the topology group after a stall up to 50 ms shorter than its shards tolerate.
+
+Virtual time, five nodes; write gaps as median / p99 of 600 seeds, stalls in steps of 25 ms with 50 seeds each:
+
+| Case | 2 ms round trip, before | After | 40 ms, before | After |
+|---|---|---|---|---|
+| Power loss | 188 / 202 ms | 320 / 329 | 359 / 372 | 363 / 372 |
+| Process exit | the same | 70 / 82 | the same | 241 / 253 |
+| Cannot receive | 830 | 295 / 309 | not measured | 355 / 370 |
+| Longest stall with no election, busy | 150 | 300 | 200 | 200 |
+| The same, idle | 125 | 250 | 150 | 175 |
+
+Two sites gain almost nothing, and cannot gain much: three round trips and the last message's delay leave 260 ms before any
+sync. Real processes at 40,000 writes/s on six cores of a busy machine, three alternating runs:
+
+| Measure | Before | After |
+|---|---|---|
+| SIGKILL, 48 losses a run, median / maximum ms | 207 / 441, 202 / 339, 207 / 395 | 157 / 210, 172 / 240, 142 / 175 |
+| SIGSTOP for 1 s, 75 losses a run | 198 / 281, 199 / 232, 198 / 230 | 340 / 361, 338 / 366, 337 / 358 |
+| Stalls of 100, 150, 200, 250, 300 ms with an election | 0, 2, 10, 10, 10 of 10 | 0, 0, 0, 1, 9 of 20 |
+
+The price is 140 ms more after a silent failure. SIGKILL gains less than simulated: in two timed kills the process took 43
+and 79 ms to exit, and followers saw the first one's sockets close only then. Some real stalls of 250-300 ms elect, probably
+because load inflates the measured round trip.
+
+What we tried and got wrong:
+
+- A budget of 360 ms (992b800) gave 362 / 393 ms for SIGSTOP, too close to the limit. 340 ms gave 334 / 360, but a busy
+  simulated leader then lost 18% of its 300 ms stalls.
+- Followers first dropped their lease as soon as the leader announced isolation. When three of four stalled for 250 ms, they
+  woke to that announcement and to the fourth's pre-vote, and elected it. They now keep the lease for 20 ms more, and the
+  leader sends a heartbeat as soon as it hears a majority again.
+- With the vote at 320 ms, the third-ranked voter's pre-vote at 310 ms could cross it, if that voter had a longer log: two
+  candidates in 1 of 100 seeds. A voter that sees a shorter log now starts its pre-vote at once, and the other yields.
+- One simulated gap of 413 ms was an error of the measurement. The shard committed at 371 ms, but two other writes had taken
+  both batch slots before the probe. The gap now ends at the first commit of any command proposed after the fault.
+
+The final code passes 12,000 seeds of `TestRandomFaults`, which now also closes connections of running nodes, and 5,000 seeds
+of the whole-system simulation.

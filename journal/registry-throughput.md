@@ -49,4 +49,4 @@ and was not adopted.
 In 30 minutes at 3,500-5,000 writes/s on 8,000 sessions, a node's directory stayed at 73-80 MB, but its resident memory
 kept rising by about 5 MB a minute. Two 7-minute runs at 12,000 writes/s separated the cause. The Go heap was flat in
 both. With `CGO_ENABLED=0`, resident memory stayed at 230-258 MB; with cgo, where Pebble allocates through `malloc`, it
-rose from 178 to 308 MB. Allocator fragmentation is the likely reason, but we did not prove it.
+rose from 178 to 308 MB. `registry-soak.md` has the cause and the fix.
