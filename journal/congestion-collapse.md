@@ -27,6 +27,11 @@ The first version ended each collapse and then caused the next, every 8 s: all s
 grew by up to 60% a round trip. The second took a stuck decoder for an overload, and cut its file transfer from over 1,000 to
 182 kbit/s; `frozen-picture.yaml` caught that.
 
+Random loss of 30% was also taken for an overload, and halved the mean file rate from 1,040 to 520 kbit/s. Loss that the
+estimator has proved random is now no symptom: 960 and 1,100 kbit/s in two runs. One session in ten still averages under
+300 kbit/s, probably because its loss test has too few packets to end. A time limit on the overload would free it, but
+would make a long collapse permanent.
+
 The trigger lives in the engine because only the end-to-end verdict survives a change of path. On the cellular traces, with
 400 sessions, the median excess freeze fell from 2.3 s to 0.9-1.4 s. The cost is bitrate on the weakest trace (AT&T):
 600-620 instead of 760 kbit/s.

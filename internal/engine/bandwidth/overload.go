@@ -45,7 +45,9 @@ func (e *Estimator) hasCongestionSymptom(now time.Duration) bool {
 	if probed := e.flight.probedRoundTrip; probed > 0 {
 		queueDelay = max(queueDelay, e.flight.roundTrip-probed)
 	}
-	return queueDelay > fullQueueDelay || e.loss.isHeavy() || e.flight.getSilence(now) > outageSilence
+	losesPackets := e.loss.isHeavy() || e.flight.getSilence(now) > outageSilence
+	// Heavy random loss stalls video at any rate, and a limit would only starve the files.
+	return queueDelay > fullQueueDelay || losesPackets && e.loss.randomRatio < heavyLossRatio
 }
 
 func (e *Estimator) isCautious() bool {

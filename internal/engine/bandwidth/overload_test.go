@@ -30,6 +30,15 @@ func TestStuckDecoderIsNoOverload(t *testing.T) {
 	require.Equal(t, expectedRate, sender.GetRate())
 }
 
+func TestRandomLossIsNoOverload(t *testing.T) {
+	sender := newVideoSender(0, 0)
+	sender.sendFrames(3)
+	sender.packetCount, sender.lostPacketCount = 10, 3
+	sender.sendFrames(10)
+	sender.SetVideoFailing(sender.now, true)
+	require.Greater(t, sender.GetRate(), leastUsableCapacity)
+}
+
 func TestOverloadFitsKeyframesIntoTheLeastUsableCapacity(t *testing.T) {
 	sender := newVideoSender(0, 0)
 	sender.sendFrames(5)
