@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -61,12 +62,19 @@ func startDriver(ctx context.Context, urls []string, key token.Key) (_ *driver, 
 	return d, nil
 }
 
-// joinSessions starts sessions at joinRate and waits until all are healthy.
+// joinSessions starts sessions at joinRate and waits until all are healthy. With -join-wait it
+// waits that long instead, and later incidents affect only the sessions that have joined by then.
 func (d *driver) joinSessions(ctx context.Context, count int, joinRate, fileShare float64) error {
 	if err := d.startSessions(ctx, count, joinRate, fileShare); err != nil {
 		return err
 	}
-	return d.waitForGoals()
+	if *joinWait == 0 {
+		return d.waitForGoals()
+	}
+	time.Sleep(*joinWait)
+	d.fieldPeers = slices.DeleteFunc(d.fieldPeers, (*peer).abandonGoal)
+	fmt.Printf("admitted=%d offered=%d\n", len(d.fieldPeers), count)
+	return nil
 }
 
 // offerExcessSessions starts sessions that keep trying to join, and for which no phase waits.
@@ -104,7 +112,7 @@ func (d *driver) startPeer(ctx context.Context, sessionID string, role token.Rol
 		return nil, err
 	}
 	p := &peer{
-		ctx: ctx, driver: d, isExpert: role == token.RoleExpert, goal: &goal{"join", wire.Step_REJOIN, 1, time.Now()},
+		ctx: ctx, driver: d, isExpert: role == token.RoleExpert, goal: &goal{metric: "join", step: wire.Step_REJOIN, minEpoch: 1, startedAt: time.Now()},
 		hello: &wire.Hello{ProtocolVersion: wire.ProtocolVersion, Token: peerToken, Instance: registrytest.NewInstance(rand.Uint64() | 1)},
 	}
 	go p.dialSocket()

@@ -44,6 +44,7 @@ var (
 	sessionCount  = flag.Int("sessions", 8000, "sessions of this process; each needs two file descriptors")
 	excessCount   = flag.Int("excess-sessions", 0, "further sessions, offered after the storm to fill the cluster; the others then flap again")
 	joinRate      = flag.Float64("join-rate", 1000, "sessions started per second")
+	joinWait      = flag.Duration("join-wait", 0, "time from the last session's start until the run continues with the admitted ones; default: wait for all")
 	fileShare     = flag.Float64("file-share", 0.25, "share of the sessions that save a range every second")
 	affectedShare = flag.Float64("affected-share", 0.2, "share of the sessions in the flap and in the storm")
 	steadyTime    = flag.Duration("steady", 20*time.Second, "duration of the steady phase")

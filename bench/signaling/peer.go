@@ -55,6 +55,8 @@ type goal struct {
 	step      wire.Step
 	minEpoch  uint64
 	startedAt time.Time
+	// isAbandoned is true if no phase waits for the goal any longer.
+	isAbandoned bool
 }
 
 // dialSocket opens a socket to a random node. Its end or failure schedules the next dial.
@@ -109,7 +111,7 @@ func (p *peer) handleMessageLocked(message *wire.ServerMessage) {
 	}
 	if failure := message.Error; failure != nil {
 		metric := "error: " + failure.Code.String()
-		if failure.Code == wire.ErrorCode_NODE_OVERLOADED && !p.hello.SessionKnown {
+		if failure.Code == wire.ErrorCode_NODE_OVERLOADED && p.knownVersion == 0 {
 			metric = "refusal"
 		}
 		results.recordSample(metric, p.dialedAt)
@@ -159,7 +161,9 @@ func (p *peer) updateState(change func()) {
 	case grant.Epoch >= p.goal.minEpoch && grant.Outcome == wire.Outcome_RECOVERED:
 		if !p.isExpert {
 			p.driver.results.recordSample(p.goal.metric, p.goal.startedAt)
-			p.driver.pendingCount.Add(-1)
+			if !p.goal.isAbandoned {
+				p.driver.pendingCount.Add(-1)
+			}
 		}
 		p.goal = nil
 	case p.isExpert:
@@ -172,7 +176,19 @@ func (p *peer) updateState(change func()) {
 
 // startGoal must be called for a healthy field peer.
 func (p *peer) startGoal(metric string, step wire.Step) {
-	p.updateState(func() { p.goal = &goal{metric, step, p.grant.GetEpoch() + 1, time.Now()} })
+	p.updateState(func() {
+		p.goal = &goal{metric: metric, step: step, minEpoch: p.grant.GetEpoch() + 1, startedAt: time.Now()}
+	})
+}
+
+// abandonGoal reports whether the peer has a goal. The peer keeps pursuing it, but no phase waits for it.
+func (p *peer) abandonGoal() (hasGoal bool) {
+	p.updateState(func() {
+		if hasGoal = p.goal != nil; hasGoal {
+			p.goal.isAbandoned = true
+		}
+	})
+	return hasGoal
 }
 
 // disconnect closes the socket and dials again after outage.
