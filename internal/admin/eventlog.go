@@ -5,24 +5,31 @@ import (
 	"log/slog"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
+
 	"github.com/galewright/galewright/internal/admin/api"
 	"github.com/galewright/galewright/internal/admin/metrics"
 	"github.com/galewright/galewright/internal/signaling"
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// maxQueuedEventCount holds a stall and a recovery of each of a node's 4,000 sessions.
-const maxQueuedEventCount = 8192
+const (
+	// maxQueuedEventCount holds a stall and a recovery of each of a node's 4,000 sessions.
+	maxQueuedEventCount = 8192
+	// maxEventRate limits the lines per second, after a burst of maxQueuedEventCount, to about 40 kB.
+	maxEventRate = 200
+)
 
 // eventLog logs session events from its own goroutine, so that a blocked log output cannot stop the registry.
 type eventLog struct {
 	logger       *slog.Logger
 	queue        chan signaling.Event
+	limiter      *rate.Limiter
 	droppedCount atomic.Uint64
 }
 
 func newEventLog(logger *slog.Logger) *eventLog {
-	return &eventLog{logger: logger, queue: make(chan signaling.Event, maxQueuedEventCount)}
+	return &eventLog{logger: logger, queue: make(chan signaling.Event, maxQueuedEventCount), limiter: rate.NewLimiter(maxEventRate, maxQueuedEventCount)}
 }
 
 func (l *eventLog) enqueueEvent(event signaling.Event) {
@@ -39,7 +46,11 @@ func (l *eventLog) writeEvents(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case event := <-l.queue:
-			l.writeEvent(ctx, event)
+			if l.limiter.Allow() {
+				l.writeEvent(ctx, event)
+			} else {
+				l.droppedCount.Add(1)
+			}
 		}
 	}
 }
@@ -60,5 +71,5 @@ func (l *eventLog) writeEvent(ctx context.Context, event signaling.Event) {
 }
 
 func (l *eventLog) writeMetrics(w metrics.Writer) {
-	w.WriteCounter("log_dropped_events_total", "Session events that were not logged because the log output was too slow.", l.droppedCount.Load())
+	w.WriteCounter("log_dropped_events_total", "Session events that were not logged because of the rate limit or a slow log output.", l.droppedCount.Load())
 }
