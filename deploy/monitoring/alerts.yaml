@@ -28,7 +28,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} refuses sockets at its socket limit or resume rate"
+          summary: "{{ $labels.instance }} refuses sockets because of overload, its socket limit or its resume rate"
 
   - name: galewright-nodes
     rules:

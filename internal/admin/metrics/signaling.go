@@ -39,6 +39,7 @@ func (w Writer) writeLeaderStats(stats *nodewire.LeaderStats) {
 
 func (w Writer) writeGatewayStats(stats *nodewire.GatewayStats) {
 	w.WriteGauge("gateway_sockets", "Open WebSockets of peers.", float64(stats.OpenSockets))
+	w.WriteBool("gateway_shedding", "Whether this node refuses new sessions because of overload.", stats.IsShedding)
 	w.WriteCounter("gateway_resumes_total", "Accepted hellos.", stats.Resumes)
 	w.WriteCounter("gateway_messages_total", "Messages received from peers.", stats.ReceivedMessages)
 	w.WriteCounter("gateway_unavailable_replies_total", "Requests that no shard leader answered in time.", stats.UnavailableReplies)

@@ -22,6 +22,10 @@ const (
 	// fullRetryAfter is the least retry_after_ms at the socket limit. Sockets free up slowly,
 	// and each refusal costs a TLS handshake, so fast retries would starve the open sockets.
 	fullRetryAfter = 10 * time.Second
+	// newRetryInterval spaces the retries of refused new sessions, 50 a second, by adding
+	// up to maxRetryBacklog to fullRetryAfter. Otherwise their rate grows with their number.
+	newRetryInterval = 20 * time.Millisecond
+	maxRetryBacklog  = 50 * time.Second
 	// fastRetryRate is how many resuming peers a second get overloadRetryAfter instead,
 	// since another node may have capacity. Their handshakes cost a few percent of a core.
 	fastRetryRate = 100
@@ -35,6 +39,8 @@ type capacity struct {
 	// reservations holds, in order, the expiry time for each lost socket that no resume has replaced.
 	reservations []time.Time
 	fastRetries  *rate.Limiter
+	// retryBacklogEnd advances by newRetryInterval for each refused new session.
+	retryBacklogEnd time.Time
 }
 
 func newCapacity(maxSocketCount int) *capacity {
@@ -47,7 +53,7 @@ func (c *capacity) admitSocket(s *Socket, isResume bool, now time.Time) bool {
 	c.expireReservations(now)
 	switch limit := c.maxSocketCount - c.maxSocketCount/resumeReserveDivisor; {
 	case !isResume && c.sockets.Len()+len(c.reservations) >= limit:
-		s.refuseService(fullRetryAfter, fmt.Sprintf("the node is at its limit of %d sockets for new sessions", limit))
+		c.refuseNewSession(s, now, fmt.Sprintf("the node is at its limit of %d sockets for new sessions", limit))
 		return false
 	case c.sockets.Len() >= c.maxSocketCount && !c.evictSilentSocket(now):
 		retryAfter := fullRetryAfter
@@ -61,6 +67,12 @@ func (c *capacity) admitSocket(s *Socket, isResume bool, now time.Time) bool {
 	}
 	s.capacityEntry = c.sockets.PushBack(s)
 	return true
+}
+
+func (c *capacity) refuseNewSession(s *Socket, now time.Time, message string) {
+	backlog := min(max(c.retryBacklogEnd.Sub(now), 0), maxRetryBacklog)
+	c.retryBacklogEnd = now.Add(backlog + newRetryInterval)
+	s.refuseService(fullRetryAfter+backlog, message)
 }
 
 func (c *capacity) evictSilentSocket(now time.Time) bool {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galewright/galewright/internal/mesh"
 	"github.com/galewright/galewright/internal/registry"
 	"github.com/galewright/galewright/internal/signaling/nodewire"
 	"github.com/galewright/galewright/internal/wire"
@@ -21,6 +22,8 @@ type pendingRequest struct {
 	retry
 	request    *wire.Request
 	receivedAt time.Time
+	// plannedDelay is the part of the latency that batching and overloadSaveDelay cause.
+	plannedDelay time.Duration
 }
 
 func (p *pendingRequest) isUrgent() bool { return !nodewire.IsDeferrable(p.request) }
@@ -75,7 +78,7 @@ func (s *Socket) flushForwards() {
 	message.Send(g.config.Network, leader)
 }
 
-// trackRequest returns the pending entry of request, or answers it and returns nil.
+// trackRequest returns the pending entry of request, or answers or delays it and returns nil.
 func (s *Socket) trackRequest(request *wire.Request, now time.Time) *pendingRequest {
 	if index := s.findPendingIndex(request.Id); index >= 0 {
 		return s.pending[index]
@@ -90,6 +93,15 @@ func (s *Socket) trackRequest(request *wire.Request, now time.Time) *pendingRequ
 	}
 	pending := &pendingRequest{retry: retry{deadline: now.Add(replyTimeout)}, request: request, receivedAt: now}
 	s.pending = append(s.pending, pending)
+	if pending.isUrgent() {
+		return pending
+	}
+	delay := s.gateway.overload.getSaveDelay(now)
+	if pending.plannedDelay = nodewire.BatchInterval + delay; delay > 0 {
+		pending.deadline = pending.deadline.Add(delay)
+		s.scheduleResend(&pending.retry, now.Add(delay))
+		return nil
+	}
 	return pending
 }
 
@@ -115,17 +127,20 @@ func (s *Socket) buildForward(now time.Time, requests []*pendingRequest) *nodewi
 
 // recordReply ends a pending request. A queued one is sent again after
 // wire.QueuedReplyInterval, so each QUEUED reply proves that the entry still exists.
-func (s *Socket) recordReply(reply *wire.Reply) {
+func (s *Socket) recordReply(from mesh.NodeID, reply *wire.Reply) {
 	index := s.findPendingIndex(reply.RequestId)
 	if index < 0 {
 		return
+	}
+	pending, now := s.pending[index], s.gateway.config.Clock.Now()
+	if !pending.request.NeedsAdmission() {
+		s.gateway.overload.recordLatency(from, max(now.Sub(pending.receivedAt)-pending.plannedDelay, 0))
 	}
 	if reply.Result != wire.Result_QUEUED {
 		s.pending = slices.Delete(s.pending, index, index+1)
 		return
 	}
-	pending := s.pending[index]
-	s.scheduleResend(&pending.retry, s.gateway.config.Clock.Now().Add(wire.QueuedReplyInterval))
+	s.scheduleResend(&pending.retry, now.Add(wire.QueuedReplyInterval))
 	pending.deadline = pending.resendAt.Add(replyTimeout)
 }
 

@@ -56,7 +56,8 @@ const (
 	replyTimeout = 2 * time.Second
 	// attachTimeout closes a socket that no leader acknowledges, so that its peer
 	// leaves a partitioned node. It is long because in a registry outage every
-	// socket reconnects at this period.
+	// socket reconnects at this period. It is suspended in an overload: leaders
+	// then answer, but late, and the handshakes would add to the load.
 	attachTimeout = 6 * time.Second
 	// overloadRetryAfter and shutdownRetryAfter are the least retry_after_ms values;
 	// the greatest are twice as long. After a shutdown the other nodes have capacity.
@@ -91,6 +92,7 @@ type Config struct {
 type Gateway struct {
 	config        Config
 	capacity      *capacity
+	overload      overloadDetector
 	resumeLimiter *rate.Limiter
 	nodeURLs      []string
 	nextSocketID  uint64
@@ -116,6 +118,7 @@ func New(config Config) *Gateway {
 	g := &Gateway{
 		config:        config,
 		capacity:      newCapacity(config.MaxSocketCount),
+		overload:      overloadDetector{leaders: map[mesh.NodeID]*leaderLatency{}},
 		resumeLimiter: rate.NewLimiter(rate.Limit(config.ResumeRate), config.ResumeRate),
 		nextSocketID:  config.FirstSocketID,
 		sockets:       map[uint64]*Socket{},
@@ -134,6 +137,7 @@ func (g *Gateway) SetNodeURLs(urls []string) { g.nodeURLs = urls }
 // GetStats returns a copy of the counters.
 func (g *Gateway) GetStats() *nodewire.GatewayStats {
 	g.stats.OpenSockets = uint64(len(g.sockets))
+	g.stats.IsShedding = g.overload.getShedding(g.config.Clock.Now()) != nodewire.Shedding_NO_SHEDDING
 	return g.stats.CloneVT()
 }
 
@@ -176,6 +180,7 @@ func (g *Gateway) HandleLeaderChange(shard core.ShardID, leader mesh.NodeID) {
 // Tick handles due timers and sends batched forwards. Call it every TickInterval.
 func (g *Gateway) Tick() {
 	now := g.config.Clock.Now()
+	g.overload.evaluateWindowIfDue(now, g.capacity.sockets.Len())
 	for _, s := range g.timers.PopDue(now) {
 		s.handleTimer(now)
 	}

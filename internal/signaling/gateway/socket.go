@@ -117,6 +117,9 @@ func (s *Socket) acceptHello(hello *wire.Hello, now time.Time) bool {
 		Id: s.id, SessionId: claims.SessionID, Role: role, Instance: hello.Instance,
 		Sequence: hello.SocketSequence, SessionKnown: hello.SessionKnown, TokenIssuedAt: claims.IssuedAt.Unix(),
 	}
+	if !hello.SessionKnown {
+		s.identity.Shedding = g.overload.getShedding(now)
+	}
 	s.route = &g.routes[nodewire.GetShard(claims.SessionID, g.config.ShardCount)]
 	s.route.sockets[s.id] = s
 	s.beginAttachment(now)
@@ -131,6 +134,10 @@ func (s *Socket) handleDelivery(from mesh.NodeID, delivery *nodewire.Delivery) {
 	if message == nil {
 		return
 	}
+	if message.Error.GetCode() == wire.ErrorCode_NODE_OVERLOADED {
+		s.gateway.capacity.refuseNewSession(s, s.gateway.config.Clock.Now(), message.Error.Message)
+		return
+	}
 	if message.Error != nil {
 		s.closeWithError(message.Error)
 		return
@@ -140,7 +147,7 @@ func (s *Socket) handleDelivery(from mesh.NodeID, delivery *nodewire.Delivery) {
 		s.hasEnded = s.hasEnded || message.Update.EndReason != wire.Reason_NO_REASON
 	}
 	if message.Reply != nil {
-		s.recordReply(message.Reply)
+		s.recordReply(from, message.Reply)
 	}
 	s.sendMessage(message)
 }
@@ -151,7 +158,7 @@ func (s *Socket) handleTimer(now time.Time) {
 		s.closeWithError(newMalformedError("no hello arrived within %v", helloTimeout))
 	case now.Sub(s.heardAt) >= idleTimeout:
 		s.Close()
-	case s.attachment != nil && s.attachment.hasExpired(now):
+	case s.attachment != nil && s.attachment.hasExpired(now) && !s.gateway.overload.isOverloaded:
 		s.refuseService(overloadRetryAfter, fmt.Sprintf("the registry has not answered this node for %v", attachTimeout))
 	default:
 		s.resendUnanswered(now)

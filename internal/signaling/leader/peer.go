@@ -48,6 +48,10 @@ func (s *shard) handleForward(gateway core.NodeID, forward *nodewire.Forward, re
 	if s.serveForward(socket, forward, receivedAt) || forward.Closed {
 		return
 	}
+	if isShed(s.registry.GetSession(identity.SessionId), identity.Shedding) {
+		s.sendError(socket, wire.ErrorCode_NODE_OVERLOADED, "the node is overloaded and refuses new sessions")
+		return
+	}
 	tokenAge := s.config.Clock.GetWallTime().Sub(time.Unix(identity.TokenIssuedAt, 0))
 	command := &registry.Command{SessionId: identity.SessionId, Register: &registry.RegisterInstance{
 		Role: identity.Role, Instance: identity.Instance, SessionKnown: identity.SessionKnown, TokenRecent: tokenAge < s.config.Retention,
@@ -64,6 +68,14 @@ func (s *shard) handleForward(gateway core.NodeID, forward *nodewire.Forward, re
 			s.serveForward(socket, forward, receivedAt)
 		}
 	})
+}
+
+// isShed reports whether shedding applies to state, which is nil for an unknown session.
+func isShed(state *registry.Session, shedding nodewire.Shedding) bool {
+	if shedding == nodewire.Shedding_SHED_UNJOINED {
+		return state.GetGrant().GetEpoch() == 0
+	}
+	return shedding == nodewire.Shedding_SHED_FIRST_PEER && state.GetField() == nil && state.GetExpert() == nil
 }
 
 // serveForward returns false if the forward needs a registration.

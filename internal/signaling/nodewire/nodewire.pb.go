@@ -16,6 +16,45 @@ import (
 
 // Messages between signaling nodes. Any of them may be lost; gateways and callers resend.
 
+// Which new instances the leader refuses for an overloaded gateway. Only the leader knows whether a session is new.
+type Shedding int32
+
+const (
+	Shedding_NO_SHEDDING Shedding = 0
+	// Those of a session without a peer.
+	Shedding_SHED_FIRST_PEER Shedding = 1
+	// Those of a session that has never been admitted.
+	Shedding_SHED_UNJOINED Shedding = 2
+)
+
+// Enum value maps for Shedding.
+var (
+	Shedding_name = map[int32]string{
+		0: "NO_SHEDDING",
+		1: "SHED_FIRST_PEER",
+		2: "SHED_UNJOINED",
+	}
+	Shedding_value = map[string]int32{
+		"NO_SHEDDING":     0,
+		"SHED_FIRST_PEER": 1,
+		"SHED_UNJOINED":   2,
+	}
+)
+
+func (x Shedding) Enum() *Shedding {
+	p := new(Shedding)
+	*p = x
+	return p
+}
+
+func (x Shedding) String() string {
+	name, valid := Shedding_name[int32(x)]
+	if valid {
+		return name
+	}
+	return strconv.Itoa(int(x))
+}
+
 type Operation int32
 
 const (
@@ -152,6 +191,8 @@ type Socket struct {
 	SessionKnown bool           `protobuf:"varint,6,opt,name=session_known,json=sessionKnown,proto3" json:"sessionKnown,omitempty"`
 	// Unix seconds.
 	TokenIssuedAt int64 `protobuf:"varint,7,opt,name=token_issued_at,json=tokenIssuedAt,proto3" json:"tokenIssuedAt,omitempty"`
+	// The gateway's state when the hello arrived.
+	Shedding Shedding `protobuf:"varint,8,opt,name=shedding,proto3" json:"shedding,omitempty"`
 }
 
 func (x *Socket) Reset() {
@@ -207,6 +248,13 @@ func (x *Socket) GetTokenIssuedAt() int64 {
 		return x.TokenIssuedAt
 	}
 	return 0
+}
+
+func (x *Socket) GetShedding() Shedding {
+	if x != nil {
+		return x.Shedding
+	}
+	return Shedding_NO_SHEDDING
 }
 
 // What a peer sent, or what its gateway repeats for it. Ages are relative, so clocks need not agree.
@@ -767,6 +815,8 @@ type GatewayStats struct {
 	ReceivedMessages uint64 `protobuf:"varint,5,opt,name=received_messages,json=receivedMessages,proto3" json:"receivedMessages,omitempty"`
 	// Requests answered with UNAVAILABLE.
 	UnavailableReplies uint64 `protobuf:"varint,6,opt,name=unavailable_replies,json=unavailableReplies,proto3" json:"unavailableReplies,omitempty"`
+	// True while the node refuses new sessions because of overload.
+	IsShedding bool `protobuf:"varint,7,opt,name=is_shedding,json=isShedding,proto3" json:"isShedding,omitempty"`
 }
 
 func (x *GatewayStats) Reset() {
@@ -815,6 +865,13 @@ func (x *GatewayStats) GetUnavailableReplies() uint64 {
 		return x.UnavailableReplies
 	}
 	return 0
+}
+
+func (x *GatewayStats) GetIsShedding() bool {
+	if x != nil {
+		return x.IsShedding
+	}
+	return false
 }
 
 type LeaderStats struct {
@@ -948,6 +1005,7 @@ func (m *Socket) CloneVT() *Socket {
 	r.Sequence = m.Sequence
 	r.SessionKnown = m.SessionKnown
 	r.TokenIssuedAt = m.TokenIssuedAt
+	r.Shedding = m.Shedding
 	r.Instance = protobuf_go_lite.CloneVTValue(m.Instance)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -1201,6 +1259,7 @@ func (m *GatewayStats) CloneVT() *GatewayStats {
 	r.ProtocolErrors = m.ProtocolErrors
 	r.ReceivedMessages = m.ReceivedMessages
 	r.UnavailableReplies = m.UnavailableReplies
+	r.IsShedding = m.IsShedding
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1326,6 +1385,9 @@ func (this *Socket) EqualVT(that *Socket) bool {
 		return false
 	}
 	if this.TokenIssuedAt != that.TokenIssuedAt {
+		return false
+	}
+	if this.Shedding != that.Shedding {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1707,6 +1769,9 @@ func (this *GatewayStats) EqualVT(that *GatewayStats) bool {
 	if this.UnavailableReplies != that.UnavailableReplies {
 		return false
 	}
+	if this.IsShedding != that.IsShedding {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1929,6 +1994,11 @@ func (m *Socket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Shedding != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Shedding))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.TokenIssuedAt != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TokenIssuedAt))
@@ -2727,6 +2797,11 @@ func (m *GatewayStats) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.IsShedding {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsShedding)
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.UnavailableReplies != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UnavailableReplies))
 		i--
@@ -2920,6 +2995,7 @@ func (m *Socket) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Sequence)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.SessionKnown)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.TokenIssuedAt)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Shedding)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3155,6 +3231,7 @@ func (m *GatewayStats) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ProtocolErrors)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReceivedMessages)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.UnavailableReplies)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsShedding)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3459,6 +3536,17 @@ func (m *Socket) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TokenIssuedAt = 0
 			m.TokenIssuedAt, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shedding", wireType)
+			}
+			m.Shedding = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.Shedding = Shedding(_v)
 			if err != nil {
 				return err
 			}
@@ -4683,6 +4771,16 @@ func (m *GatewayStats) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsShedding", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsShedding = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
