@@ -16,6 +16,8 @@ const (
 	saveInterval = time.Second
 	// retryDelay is the least wait before a failed dial or a refused request is repeated.
 	retryDelay = 300 * time.Millisecond
+	// healthyRedialDelay replaces it for the dials of a healthy session. The mean wait is then the SDK's 2 s.
+	healthyRedialDelay = 4 * time.Second / 3
 	// dialTimeout equals the SDK's.
 	dialTimeout = 6 * time.Second
 	transferID  = 1
@@ -89,7 +91,10 @@ func (p *peer) HandleClose() {
 		delay := time.Until(p.offlineUntil)
 		if delay <= 0 {
 			p.driver.results.recordSample("error: socket lost", p.dialedAt)
-			delay = retryDelay + rand.N(retryDelay)
+			if delay = retryDelay; p.goal == nil {
+				delay = healthyRedialDelay
+			}
+			delay += rand.N(delay)
 		}
 		time.AfterFunc(delay, p.dialSocket)
 	})
