@@ -59,7 +59,7 @@ func TestOverloadShedsNewSessionsUntilCooldownEnds(t *testing.T) {
 func TestRepeatedOverloadDoublesCooldown(t *testing.T) {
 	f, p := newLoadedFixture(t, minSheddingSocketCount)
 	for _, expectedCooldown := range []time.Duration{minCooldown, 2 * minCooldown} {
-		p.runWindows(3, slowCommit, slowCommit, slowCommit)
+		p.runWindows(overloadWindowCount+1, slowCommit, slowCommit, slowCommit)
 		f.advanceTime(expectedCooldown - TickInterval)
 		require.True(t, f.GetStats().IsShedding)
 		f.advanceTime(TickInterval)
