@@ -10,6 +10,7 @@ import (
 
 const (
 	// maxBacklogSize is the unwritten output, in bytes, beyond which a further message aborts the socket.
+	// The largest message does not count, because one update can exceed this.
 	maxBacklogSize = 1 << 20
 	// writeTimeout aborts a socket whose peer does not read. It lets 8 MiB cross a 1 Mbit/s link.
 	writeTimeout = 90 * time.Second
@@ -32,6 +33,8 @@ type Conn struct {
 	decoder decoder
 	open    OpenFunc
 	handler Handler
+	// largestPayloadSize is the largest since the output was last empty.
+	largestPayloadSize int
 	// writeTimer runs while transport has output that stream did not accept.
 	writeTimer               *time.Timer
 	hasSentClose, isReleased bool
@@ -147,7 +150,7 @@ func (c *Conn) appendCloseFrame(status ws.StatusCode, reason string) {
 
 // appendFrame uses the loop's buffer, so flushFrames must follow before another socket is served.
 func (c *Conn) appendFrame(frame ws.Frame) {
-	if len(c.transport.output)+c.loop.frames.Len() > maxBacklogSize {
+	if len(c.transport.output)+c.loop.frames.Len()-c.largestPayloadSize > maxBacklogSize {
 		c.release()
 	}
 	if !c.isOpen() {
@@ -156,6 +159,7 @@ func (c *Conn) appendFrame(frame ws.Frame) {
 	if c.decoder.state.ClientSide() {
 		frame = ws.MaskFrameInPlace(frame)
 	}
+	c.largestPayloadSize = max(c.largestPayloadSize, len(frame.Payload))
 	_ = ws.WriteFrame(&c.loop.frames, frame) // A bytes.Buffer has no failure case.
 }
 
@@ -188,7 +192,7 @@ func (c *Conn) discardOutput() {
 	if c.writeTimer != nil {
 		c.writeTimer.Stop()
 	}
-	c.transport.output, c.writeTimer = nil, nil
+	c.transport.output, c.writeTimer, c.largestPayloadSize = nil, nil, 0
 }
 
 // release closes the stream and tells the handler. It may be called repeatedly.

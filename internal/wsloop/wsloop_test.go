@@ -149,6 +149,22 @@ func TestClientThatDoesNotReadIsAborted(t *testing.T) {
 	})
 }
 
+func TestMessageLargerThanBacklogLimitCanBeFollowedByAnother(t *testing.T) {
+	runOnEachTransport(t, func(f *fixture) {
+		client, socket := f.connectClient()
+		client.SetReadLimit(-1)
+		sizes := []int{8 * maxBacklogSize, 1}
+		for _, size := range sizes {
+			socket.Send(make([]byte, size))
+		}
+		for _, size := range sizes {
+			_, payload, err := client.Read(f.Context())
+			require.NoError(f, err)
+			require.Len(f, payload, size)
+		}
+	})
+}
+
 func TestConnectionLimitCountsOnlyOpenConnections(t *testing.T) {
 	runOnEachTransport(t, func(f *fixture) {
 		for range 3 {
