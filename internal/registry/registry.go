@@ -16,7 +16,8 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// FormatVersion is the version of encoded commands and snapshots.
+// FormatVersion is the version of encoded commands and snapshots. After a release, it must rise with
+// any change to how a command applies, or replicas diverge during a rolling upgrade.
 const FormatVersion = 1
 
 // Limits per session.
