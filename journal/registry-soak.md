@@ -31,3 +31,13 @@ still needs no C compiler.
 lives 48 s: it joins, saves a range every second, and recovers by wait, relay fallback and rejoin. Half are then ended, and half
 expire. Idle timeout and retention are 30 s, so that expiry runs many times. The run fails if any node's mean resident memory,
 live heap or disk usage is 3% higher in the last third than in the second. Our first limit of 5% let the known defect pass.
+
+Means over five nodes in MB, second and last third, with about 73,000 sessions and 2,000 saves a second in each run:
+
+| Build | Resident | Live heap | Disk | Largest growth on one node |
+|---|---|---|---|---|
+| cgo, before the fix | 167, 174 | 35.6, 36.0 | 65.2, 65.2 | 4.8%, resident |
+| cgo (d403df2) | 137, 137 | 30.5, 30.3 | 65.5, 66.0 | 0.9%, disk |
+| No cgo (d403df2) | 173, 173 | 64.7, 64.2 | 65.4, 65.9 | 0.9%, resident |
+
+The first row is an earlier commit on fewer cores, so only its growth is comparable. Without cgo, Pebble's memtables count as Go heap.
