@@ -54,7 +54,8 @@ Restarts spread over 2 s and a queue of 20 s force 18 s on the last session. Fro
 | Sum; the measured p99 was 18.80 s | 18.85 s |
 
 The rest is tail. One session in a hundred loses packets while connecting and enters the queue a second late, which gave a
-maximum of 19.6 s; with 80 sessions, p99 is that maximum. With 2,000 sessions at 100/s and an overloaded generator (lag 169 ms), the
+maximum of 19.6 s; with 80 sessions, p99 is that maximum. At scale 0.01 one session needs 1.6 s to open its socket and
+freezes for 19.9 s, and the next worst for 18.5 s. With 2,000 sessions at 100/s and an overloaded generator (lag 169 ms), the
 queue took 0.3 s longer, the slowest tenth of setups took 2 s, and p99 was 19.3 s.
 
 Two options were computed and not built. Granting on a leadership confirmation that is still valid, instead of a new one
