@@ -121,3 +121,6 @@ What we tried and got wrong:
 
 The final code passes 12,000 seeds of `TestRandomFaults`, which now also closes connections of running nodes, and 5,000 seeds
 of the whole-system simulation.
+
+Needless elections are rarer, not gone. Two fault-free soak runs of 30 minutes, each with all processes on three cores, had
+three elections of one group each. The deposed leaders logged scheduling lags of 178-233 ms.
