@@ -85,7 +85,7 @@ func (e *Engine) explainOutage() wire.Reason {
 	switch {
 	case e.isPeerAbsent():
 		return wire.Reason_PEER_ABSENT
-	case admission == wire.Result_QUEUED || admission == wire.Result_RETRY_LATER:
+	case admission == wire.Result_QUEUED || admission == wire.Result_RETRY_LATER || e.channel.IsJoinRefused():
 		return wire.Reason_ADMISSION_QUEUED
 	case r.sustained && e.now-r.unsustainedAt >= confirmationTimeout:
 		return wire.Reason_REGISTRY_UNAVAILABLE

@@ -104,6 +104,8 @@ type Channel struct {
 	// nextFetchAt is clock.Never unless the token has been refused.
 	nextFetchAt  time.Duration
 	tokenRefusal string
+	// refusalCode is that of the newest socket error.
+	refusalCode wire.ErrorCode
 
 	requests      []*request
 	lastRequestID uint64
@@ -135,6 +137,11 @@ func (c *Channel) GetTokenRefusal() string {
 		return ""
 	}
 	return c.tokenRefusal
+}
+
+// IsJoinRefused reports whether an overloaded node has refused the instance, until the first update arrives.
+func (c *Channel) IsJoinRefused() bool {
+	return c.KnownVersion == 0 && c.refusalCode == wire.ErrorCode_NODE_OVERLOADED
 }
 
 // IsResponsive reports whether a socket is open and not overdue with a pong.
@@ -240,7 +247,7 @@ func (c *Channel) MessageReceived(now time.Duration, id SocketID, message *wire.
 	}
 	if refusal := message.Error; refusal != nil {
 		c.Close()
-		c.dialedWhileFlowing = false
+		c.dialedWhileFlowing, c.refusalCode = false, refusal.Code
 		c.nextDialAt = max(c.nextDialAt, now+time.Duration(refusal.RetryAfterMs)*time.Millisecond)
 		if refusal.Code == wire.ErrorCode_TOKEN_EXPIRED || refusal.Code == wire.ErrorCode_TOKEN_INVALID {
 			c.nextFetchAt, c.nextDialAt, c.tokenRefusal = now, now+tokenRetryInterval, refusal.Message

@@ -129,3 +129,13 @@ func TestSilenceDuringATransferShortensTheWaitForAPong(t *testing.T) {
 	}
 	require.Equal(t, 2*time.Second, findDialTime(false)-findDialTime(true))
 }
+
+func TestJoinIsRefusedFromOverloadUntilFirstUpdate(t *testing.T) {
+	f := newFixture()
+	f.KnownVersion = 0
+	require.False(t, f.IsJoinRefused())
+	f.MessageReceived(f.now, 1, &wire.ServerMessage{Error: &wire.SocketError{Code: wire.ErrorCode_NODE_OVERLOADED}})
+	require.True(t, f.IsJoinRefused())
+	f.KnownVersion = 1
+	require.False(t, f.IsJoinRefused())
+}
