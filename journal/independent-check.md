@@ -108,3 +108,46 @@ the scenario's 4/s, recoveries leave joins only their reserved tenth: 189 had jo
 | 1cba738, e18b87a: ended instances and unconfirmed leaves | Right |
 | 5b682c7: a replaced instance's `INVALID` request may have applied | Wider than needed: it also covers refusals long before the replacement |
 | e61e43d: serializer, socket backoff, deadline across leaders | No bug found by reading. While video flows, a dead socket is replaced 2 to 16 s later |
+
+## Final check, at e4289a3
+
+Another model that wrote none of the system ran both parts at ca8620f and again, with a new fault seed, at e4289a3. It
+added a client that writes WebSocket frames itself, against production nodes with TLS. The judge rejects a record with
+removed frames, altered digests or lost saves. **Verdict: no lost data, and no violation outside the documented limits.**
+
+| Check at e4289a3 | Result |
+|---|---|
+| Fault harness; the 16 scenario runs | All 36 rules hold, with 388 transfers and 284 attempts; all 16 pass |
+| 20 socket cases: fragments, one byte per segment, sizes from 128 KiB to a declared 2^63, half-closes, resets, silence, a peer that does not read | Each is served or closed as documented. No descriptor leaks, and another session's slowest commit took 93 ms |
+| Resumes on a full node after another node's crash | The reserve, the eviction and the retry-after match the protocol page |
+| A copy of a healed request, after killing each node and then all | Always `STALE`. A later request and a new instance still apply |
+| 100 sessions save while nodes are paused for 150 to 1,000 ms or killed | All 60,004 confirmed saves are stored. No election up to 300 ms. Slowest save, batching included: 174 ms with one node killed, 420 ms with one paused (464 ms at ca8620f) |
+| Shedding, caused by pausing two of three nodes repeatedly | A new session is refused and not created. Resumes and rejoins work, an SDK transfer completes on its first socket, and shedding ends after 15 s. One slow node causes none |
+| Disks and peer stores of a killed e091224 | 200 records with 133,742 saves are equal. A partial file completes from its saved chunks; an offline offer, pause and mute hold |
+| Nine scenario files on frame freshness, with a new seed | Eight pass. The ninth has 5 violations of invariants 4 and 5, in one session inside a standing queue with a clock 190 ms off. An earlier run had 10, one of them under 1.2 s of jitter in both directions. Both cases fit the documented limit on steady queues |
+
+Not checked: fsync, partitions between running nodes, membership changes, the browser, and sockets outside Linux.
+
+### Findings
+
+1. **An update above 1 MiB was cut off by the next message; fixed in 9d365d5.** The socket loops counted the message being
+   written as backlog. A hello with a request never received its 6,000 transfers, although it did at e091224.
+2. **A rolling upgrade from e091224 can lower an epoch; not fixed.** An old leader granted epoch 2 to the copy of a healed
+   request, which new replicas rejected, so the epoch was 1 after the upgrade. Neither build is a release.
+   `FormatVersion` now says when it must rise. Stopping all nodes for this upgrade is safe.
+3. **A join refused by a full node showed `JOINING`** instead of the promised `ADMISSION_QUEUED`; fixed in 56985aa.
+4. **A restart is slow in a session with thousands of transfers; not fixed.** The client replaces its socket until the
+   first update arrives whole. With 4,000 names of 200 bytes at 2 Mbit/s, that took 25 s (29 s at e091224). By the code,
+   it never ends if the update needs more than about 18 s.
+
+One rule of the new harness was wrong: it counted mesh connections, which open lazily, as leaked descriptors. It now
+counts those of the client port.
+
+### Tests that became less strict since e091224
+
+| Change | Verdict |
+|---|---|
+| 53599be: a write gap ends at any proposer's commit | Accepted: the promise is that writes resume. By the old measure, the worst of 100 seeds is 413 ms instead of 372 ms, which fails the limit of 400 ms |
+| f419ba9: a long route must be fresh with a clock error of 250 ms, not 300 ms | Accepted: the documented cost of detecting a queue despite 150 ms of error. It errs toward `degraded` |
+| A round trip of 1.2 s must last before it counts as distance, and 200 ms of it count as a report's delay | Accepted: both make `healthy` harder to reach |
+| The leader's fixture disables the limit on Raft rounds | Accepted: batches have their own tests, and the saves above ran with the limit |
