@@ -36,6 +36,14 @@ Three nodes shared two cores, with the same offer. The host was about half as bu
 
 So the rule is conservative when the joins' own handshakes saturate the CPU. Refused sessions kept joining afterwards.
 
+## The same machines with shedding
+
+Of 160,000 sessions offered to 24 processes, 113,000 were healthy, with 61 `UNAVAILABLE` replies in all and 100 elections,
+about half of them at bootstrap. A flap then recovered with a p99 of 1.8 to 2.2 s, so the nodes shed slightly too late
+for a 2 s deadline. On two-core machines they shed early instead: at about 2,600 sessions a node, with 70 to 110 joins a
+second each. 40,000 sessions on three-core machines joined at 900 a second without a refusal. The run of 100,000 on 12
+processes was not repeated.
+
 ## Choices
 
 - **A baseline for each leader.** A fixed threshold would lock out a cluster whose sites are far apart. Most leaders must

@@ -107,6 +107,9 @@ lost update that counts as known, at seed 161.
 | With that corrected (57b1d13) | 65,000 from 300,001 | 2: bugs 18 and 19 |
 | All 19 fixes, before merging | 8,000 from 400,001 | 0 |
 | All 19 fixes (bf456ca) | 132,000 from 500,001 | 4: two wrong health states and two timeouts of the checker |
+| One offset range, with the stricter oracle (f419ba9) | 40,000 from 1,000,001 | 0 |
+| With the last election and estimator fixes (d58f12e) | 80,000 from 1,100,001 | 0 |
+| With overload shedding (e4289a3) | 110,000 from 1,200,001, 704 hours of virtual time | 0 |
 
 ## The four failures at bf456ca
 
