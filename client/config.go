@@ -46,7 +46,7 @@ type Config struct {
 	Network Network
 	Clock   Clock
 	// ReadWallClock defaults to time.Now. It only helps to tell a queue from a satellite
-	// link, so no deadline depends on it and it need not be correct.
+	// link; docs/guarantees.md states the effect of a wrong clock.
 	ReadWallClock func() time.Time
 	Tuning        Tuning
 }

@@ -113,7 +113,7 @@ func (d *driver) startPeer(ctx context.Context, sessionID string, role token.Rol
 	}
 	p := &peer{
 		ctx: ctx, driver: d, isExpert: role == token.RoleExpert, goal: &goal{metric: "join", step: wire.Step_REJOIN, minEpoch: 1, startedAt: time.Now()},
-		hello: &wire.Hello{ProtocolVersion: wire.ProtocolVersion, Token: peerToken, Instance: registrytest.NewInstance(rand.Uint64() | 1)},
+		hello: &wire.Hello{ProtocolVersion: wire.ProtocolVersion, Token: peerToken, Instance: registrytest.NewInstance(wire.GenerateID())},
 	}
 	go p.dialSocket()
 	d.wheel.callPeriodically(ctx, wire.ReportInterval, p.sendReport)

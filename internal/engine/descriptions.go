@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/engine/probe"
@@ -44,9 +43,14 @@ func (e *Engine) DescriptionChanged(id wire.PathID, description transport.LocalD
 func (e *Engine) signalReceived(signal *wire.Signal) {
 	e.signals.remote.Record(e.now)
 	e.signals.replyDue = e.signals.replyDue || signal.ReplyRequested
-	e.signalProbeReceived(signal)
+	hasOpenPath := false
 	for _, acknowledgement := range signal.Acknowledgements {
-		if p := e.paths.findOpen(wire.PathID(acknowledgement.Path)); p != nil && acknowledgement.Sequence == p.localSequence {
+		p := e.paths.findOpen(wire.PathID(acknowledgement.Path))
+		if p == nil {
+			continue
+		}
+		hasOpenPath = true
+		if acknowledgement.Sequence == p.localSequence {
 			p.description = nil
 		}
 	}
@@ -55,6 +59,7 @@ func (e *Engine) signalReceived(signal *wire.Signal) {
 		if p == nil {
 			continue
 		}
+		hasOpenPath = true
 		e.signals.acknowledgements = append(e.signals.acknowledgements,
 			&wire.Description{Path: description.Path, Sequence: description.Sequence})
 		if description.Sequence > p.remoteSequence {
@@ -62,14 +67,8 @@ func (e *Engine) signalReceived(signal *wire.Signal) {
 			e.output.SetRemoteDescription(p.getID(), description.Payload)
 		}
 	}
-}
-
-// signalProbeReceived bounds the clock offset. An open path shows that signal is from the current instance.
-func (e *Engine) signalProbeReceived(signal *wire.Signal) {
-	isOpen := func(description *wire.Description) bool {
-		return e.paths.findOpen(wire.PathID(description.Path)) != nil
-	}
-	if signal.Probe != nil && slices.ContainsFunc(slices.Concat(signal.Descriptions, signal.Acknowledgements), isOpen) {
+	// An open path shows that the probe carries the clock of the other peer's current instance.
+	if hasOpenPath && signal.Probe != nil {
 		e.probeReceived(&e.signals.probes, signal.Probe, false)
 	}
 }

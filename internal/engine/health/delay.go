@@ -90,7 +90,7 @@ func (m *DelayMeter) WallClocksCompared(now, remoteTime, delay time.Duration) {
 }
 
 // widenForDrift lets the bounds follow drifting clocks. The range never grows
-// beyond minRoundTrip, so it does not absorb a standing queue of any duration.
+// beyond minRoundTrip, so it can absorb only a queue that the path has always had.
 func (m *DelayMeter) widenForDrift(elapsed, minRoundTrip time.Duration) {
 	drift := min(elapsed/clockDriftDivisor, max(minRoundTrip-m.getOffsetRange(), 0)/2)
 	m.minOffset, m.maxOffset = m.minOffset-drift, m.maxOffset+drift

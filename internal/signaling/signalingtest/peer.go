@@ -2,7 +2,6 @@ package signalingtest
 
 import (
 	"context"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -32,7 +31,7 @@ type Peer struct {
 func (c *Cluster) NewHello(sessionID string, role token.Role) *wire.Hello {
 	return &wire.Hello{
 		ProtocolVersion: wire.ProtocolVersion, Token: c.IssueToken(sessionID, role, time.Now()),
-		Instance: registrytest.NewInstance(rand.Uint64() | 1),
+		Instance: registrytest.NewInstance(wire.GenerateID()),
 	}
 }
 
