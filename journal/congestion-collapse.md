@@ -50,6 +50,19 @@ test, because the delivery rate counts lost bytes. Four runs of 54 sessions each
 | Both | 0.96-0.97 | 29% |
 | Small bursts, and no rise while a test sees over 15% loss (chosen) | 0.96-0.98 | 45% |
 
+## A cost found late
+
+The bandwidth benchmark was not repeated with these changes. On the final code, file goodput on the cellular traces had
+fallen below its target of 70%. One run for each commit points at the short-queue change above, but does not prove it.
+
+| Commit | AT&T down, up | Verizon down, up |
+|---|---|---|
+| e091224, before these changes | 78%, 75% | 81%, 82% |
+| 62308a9 | 82%, 68% | 78%, 81% |
+| fd245c5, the overload limit | 77%, 71% | 80%, 83% |
+| cb56bd5, the short-queue change | 75%, 65% | 76%, 77% |
+| Final, median of three | 70%, 63% | 76%, 68% |
+
 ## Not kept, and not fixed
 
 - Sending four frames a second behind a queue of over 1 s gained 0.2 s of median freeze on the traces, within the
