@@ -10,10 +10,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/galewright/galewright/internal/chunkstore"
-	"github.com/galewright/galewright/internal/clock"
-	"github.com/galewright/galewright/internal/network"
-	"github.com/galewright/galewright/internal/transport/webrtc"
+	"github.com/galewright/galewright/internal/peer/storage/chunkstore"
+	"github.com/galewright/galewright/internal/peer/transport/webrtc"
+	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/platform/network"
 )
 
 // Config configures a Session. URLs, Token and Store are required.

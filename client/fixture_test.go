@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/client"
-	"github.com/galewright/galewright/internal/localcluster"
-	"github.com/galewright/galewright/internal/token"
+	"github.com/galewright/galewright/internal/harness/localcluster"
+	"github.com/galewright/galewright/internal/wire/token"
 )
 
 // The cluster that TestMain starts.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/galewright/galewright/internal/engine/channel"
+	"github.com/galewright/galewright/internal/peer/engine/channel"
 	"github.com/galewright/galewright/internal/wire"
 )
 

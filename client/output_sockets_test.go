@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/network"
+	"github.com/galewright/galewright/internal/platform/network"
 )
 
 func TestRedialsRotateThroughInterfacesExceptLoopback(t *testing.T) {

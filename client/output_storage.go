@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/galewright/galewright/internal/engine/transfer"
-	"github.com/galewright/galewright/internal/transferio"
+	"github.com/galewright/galewright/internal/peer/engine/transfer"
+	"github.com/galewright/galewright/internal/peer/storage/transferio"
 )
 
 const (

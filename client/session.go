@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/galewright/galewright/internal/clock"
-	"github.com/galewright/galewright/internal/engine"
-	"github.com/galewright/galewright/internal/token"
+	"github.com/galewright/galewright/internal/peer/engine"
+	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wire/token"
 )
 
 // Session is one instance of one peer. Its methods are safe for concurrent use.

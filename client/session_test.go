@@ -12,8 +12,8 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/galewright/galewright/client"
-	"github.com/galewright/galewright/internal/clock"
-	"github.com/galewright/galewright/internal/testsupport"
+	"github.com/galewright/galewright/internal/harness/testsupport"
+	"github.com/galewright/galewright/internal/platform/clock"
 )
 
 func TestConnectRejectsInvalidConfig(t *testing.T) {

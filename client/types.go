@@ -1,13 +1,13 @@
 package client
 
 import (
-	"github.com/galewright/galewright/internal/clock"
-	"github.com/galewright/galewright/internal/engine"
-	"github.com/galewright/galewright/internal/engine/dataplane"
-	"github.com/galewright/galewright/internal/engine/transfer"
-	"github.com/galewright/galewright/internal/network"
-	"github.com/galewright/galewright/internal/store"
-	"github.com/galewright/galewright/internal/transport"
+	"github.com/galewright/galewright/internal/peer/engine"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane"
+	"github.com/galewright/galewright/internal/peer/engine/transfer"
+	"github.com/galewright/galewright/internal/peer/storage/store"
+	"github.com/galewright/galewright/internal/peer/transport"
+	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/platform/network"
 	"github.com/galewright/galewright/internal/wire"
 )
 

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/client"
-	models "github.com/galewright/galewright/internal/loadtest/peer"
-	"github.com/galewright/galewright/internal/loadtest/scenario"
-	"github.com/galewright/galewright/internal/token"
+	models "github.com/galewright/galewright/internal/harness/loadtest/peer"
+	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wire/token"
 )
 
 // call is a flow through the client package, with real disks and a real registry.

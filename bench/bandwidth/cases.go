@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/galewright/galewright/internal/loadtest/trace"
+	"github.com/galewright/galewright/internal/harness/loadtest/trace"
 )
 
 // Typical uplinks of a site. Their queues hold half a second or more.

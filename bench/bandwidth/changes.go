@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/galewright/galewright/internal/loadtest/scenario"
+	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 )
 
 // measureMove moves video and a file to a relay at a tenth of the capacity, and

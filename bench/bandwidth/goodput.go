@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/galewright/galewright/internal/loadtest/scenario"
-	"github.com/galewright/galewright/internal/loadtest/trace"
+	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/harness/loadtest/trace"
 	"github.com/galewright/galewright/internal/wire"
 )
 

@@ -17,7 +17,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/galewright/galewright/internal/localcluster"
+	"github.com/galewright/galewright/internal/harness/localcluster"
 	"github.com/galewright/galewright/internal/wire"
 )
 

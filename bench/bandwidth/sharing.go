@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/galewright/galewright/internal/loadtest/scenario"
+	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 )
 
 // queueProbeInterval separates the packets that sample a queue. They use under 10 kbit/s.

@@ -6,7 +6,7 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/galewright/galewright/internal/network"
+	"github.com/galewright/galewright/internal/platform/network"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"github.com/pion/logging"
 	pion "github.com/pion/webrtc/v4"
 
-	"github.com/galewright/galewright/internal/network"
+	"github.com/galewright/galewright/internal/platform/network"
 )
 
 // Sizes, in bytes, as applications commonly choose them.

@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/galewright/galewright/internal/loadtest/netem"
-	"github.com/galewright/galewright/internal/loadtest/scenario"
-	"github.com/galewright/galewright/internal/loadtest/trace"
-	"github.com/galewright/galewright/internal/localcluster"
-	"github.com/galewright/galewright/internal/network"
+	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/harness/loadtest/trace"
+	"github.com/galewright/galewright/internal/harness/localcluster"
+	"github.com/galewright/galewright/internal/harness/netem"
+	"github.com/galewright/galewright/internal/platform/network"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/galewright/galewright/internal/mesh"
-	"github.com/galewright/galewright/internal/replication"
-	"github.com/galewright/galewright/internal/subprocess"
+	"github.com/galewright/galewright/internal/harness/subprocess"
+	"github.com/galewright/galewright/internal/server/mesh"
+	"github.com/galewright/galewright/internal/server/replication"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/galewright/galewright/internal/percentile"
-	"github.com/galewright/galewright/internal/subprocess"
+	"github.com/galewright/galewright/internal/harness/subprocess"
+	"github.com/galewright/galewright/internal/platform/percentile"
 )
 
 var (

@@ -8,11 +8,11 @@ import (
 	"os"
 	"time"
 
-	"github.com/galewright/galewright/internal/mesh"
-	"github.com/galewright/galewright/internal/registry"
-	"github.com/galewright/galewright/internal/registry/registrytest"
-	"github.com/galewright/galewright/internal/replication"
-	"github.com/galewright/galewright/internal/subprocess"
+	"github.com/galewright/galewright/internal/harness/registrytest"
+	"github.com/galewright/galewright/internal/harness/subprocess"
+	"github.com/galewright/galewright/internal/server/mesh"
+	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/server/replication"
 	"github.com/galewright/galewright/internal/wire"
 )
 

@@ -12,8 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/galewright/galewright/internal/relay/packetio"
-	"github.com/galewright/galewright/internal/relay/turnwire"
+	"github.com/galewright/galewright/internal/server/relay/packetio"
+	"github.com/galewright/galewright/internal/wire/turnwire"
 )
 
 const (

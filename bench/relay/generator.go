@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/galewright/galewright/internal/percentile"
-	"github.com/galewright/galewright/internal/relay/relaytest"
-	"github.com/galewright/galewright/internal/relay/turnwire"
+	"github.com/galewright/galewright/internal/harness/relaytest"
+	"github.com/galewright/galewright/internal/platform/percentile"
+	"github.com/galewright/galewright/internal/wire/turnwire"
 )
 
 // traffic is an open-loop pattern, equal in both directions of every allocation.

@@ -18,7 +18,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/galewright/galewright/internal/percentile"
+	"github.com/galewright/galewright/internal/platform/percentile"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/galewright/galewright/internal/relay/turnwire"
+	"github.com/galewright/galewright/internal/wire/turnwire"
 )
 
 const (

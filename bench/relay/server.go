@@ -19,12 +19,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/galewright/galewright/internal/relay"
-	"github.com/galewright/galewright/internal/relay/control"
-	"github.com/galewright/galewright/internal/relay/packetio"
-	"github.com/galewright/galewright/internal/relay/pool"
-	"github.com/galewright/galewright/internal/relay/relaytest"
-	"github.com/galewright/galewright/internal/subprocess"
+	"github.com/galewright/galewright/internal/harness/relaytest"
+	"github.com/galewright/galewright/internal/harness/subprocess"
+	"github.com/galewright/galewright/internal/server/relay"
+	"github.com/galewright/galewright/internal/server/relay/control"
+	"github.com/galewright/galewright/internal/server/relay/packetio"
+	"github.com/galewright/galewright/internal/server/relay/pool"
 )
 
 const (

@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/galewright/galewright/internal/keys"
-	"github.com/galewright/galewright/internal/registry/registrytest"
-	"github.com/galewright/galewright/internal/token"
+	"github.com/galewright/galewright/internal/harness/registrytest"
+	"github.com/galewright/galewright/internal/server/keys"
+	"github.com/galewright/galewright/internal/server/wsloop"
 	"github.com/galewright/galewright/internal/wire"
-	"github.com/galewright/galewright/internal/wsloop"
+	"github.com/galewright/galewright/internal/wire/token"
 )
 
 const (

@@ -28,9 +28,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/galewright/galewright/internal/keys"
-	"github.com/galewright/galewright/internal/localcluster"
-	"github.com/galewright/galewright/internal/token"
+	"github.com/galewright/galewright/internal/harness/localcluster"
+	"github.com/galewright/galewright/internal/server/keys"
+	"github.com/galewright/galewright/internal/wire/token"
 )
 
 var (

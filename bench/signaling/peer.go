@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/galewright/galewright/internal/registry/registrytest"
+	"github.com/galewright/galewright/internal/harness/registrytest"
+	"github.com/galewright/galewright/internal/server/wsloop"
 	"github.com/galewright/galewright/internal/wire"
-	"github.com/galewright/galewright/internal/wsloop"
 )
 
 const (

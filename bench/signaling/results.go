@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/galewright/galewright/internal/localcluster"
-	"github.com/galewright/galewright/internal/percentile"
-	"github.com/galewright/galewright/internal/subprocess"
+	"github.com/galewright/galewright/internal/harness/localcluster"
+	"github.com/galewright/galewright/internal/harness/subprocess"
+	"github.com/galewright/galewright/internal/platform/percentile"
 )
 
 const (

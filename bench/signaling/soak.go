@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/galewright/galewright/internal/localcluster"
-	"github.com/galewright/galewright/internal/token"
+	"github.com/galewright/galewright/internal/harness/localcluster"
 	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wire/token"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/galewright/galewright/internal/localcluster"
+	"github.com/galewright/galewright/internal/harness/localcluster"
 )
 
 const (

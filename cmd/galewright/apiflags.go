@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/galewright/galewright/internal/admin/api"
+	"github.com/galewright/galewright/internal/server/admin/api"
 )
 
 // apiFlags select a cluster's API and the key for it.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/galewright/galewright/internal/loadtest/report"
+	"github.com/galewright/galewright/internal/harness/loadtest/report"
 )
 
 func newCheckCommand() *cobra.Command {

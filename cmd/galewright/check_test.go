@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/loadtest/history"
-	"github.com/galewright/galewright/internal/loadtest/history/historytest"
+	"github.com/galewright/galewright/internal/harness/loadtest/history"
+	"github.com/galewright/galewright/internal/harness/loadtest/history/historytest"
 )
 
 // writeHistoryFile writes a history whose video freezes unreported from 10 s to

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/galewright/galewright/internal/demo"
+	"github.com/galewright/galewright/internal/harness/demo"
 )
 
 func newDemoCommand() *cobra.Command {

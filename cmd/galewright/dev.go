@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/galewright/galewright/internal/browser/callpage"
-	"github.com/galewright/galewright/internal/localcluster"
-	"github.com/galewright/galewright/internal/token"
+	"github.com/galewright/galewright/internal/harness/localcluster"
+	"github.com/galewright/galewright/internal/server/callpage"
+	"github.com/galewright/galewright/internal/wire/token"
 )
 
 // devTokenLifetime outlasts a working day.

@@ -5,13 +5,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/galewright/galewright/internal/admin/api"
-	"github.com/galewright/galewright/internal/daemon"
-	"github.com/galewright/galewright/internal/filecopy"
-	"github.com/galewright/galewright/internal/loadtest"
-	"github.com/galewright/galewright/internal/loadtest/report"
-	"github.com/galewright/galewright/internal/localcluster"
-	"github.com/galewright/galewright/internal/provision"
+	"github.com/galewright/galewright/internal/harness/loadtest"
+	"github.com/galewright/galewright/internal/harness/loadtest/report"
+	"github.com/galewright/galewright/internal/harness/localcluster"
+	"github.com/galewright/galewright/internal/peer/filecopy"
+	"github.com/galewright/galewright/internal/server/admin/api"
+	"github.com/galewright/galewright/internal/server/daemon"
+	"github.com/galewright/galewright/internal/server/provision"
 )
 
 // Exit codes other than 0.

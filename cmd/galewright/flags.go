@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/galewright/galewright/internal/keys"
-	"github.com/galewright/galewright/internal/settings"
+	"github.com/galewright/galewright/internal/server/keys"
+	"github.com/galewright/galewright/internal/server/settings"
 )
 
 // setFlagsFromEnvironment gives each flag that the command line omits the value of GALEWRIGHT_FLAG_NAME.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/galewright/galewright/internal/loadtest"
+	"github.com/galewright/galewright/internal/harness/loadtest"
 )
 
 // loadtestSecretVariable holds the secret between a coordinator and its remote hosts.

@@ -13,11 +13,11 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/galewright/galewright/internal/keys"
-	"github.com/galewright/galewright/internal/loadtest"
-	"github.com/galewright/galewright/internal/loadtest/peer"
-	"github.com/galewright/galewright/internal/loadtest/report"
-	"github.com/galewright/galewright/internal/loadtest/scenario"
+	"github.com/galewright/galewright/internal/harness/loadtest"
+	"github.com/galewright/galewright/internal/harness/loadtest/peer"
+	"github.com/galewright/galewright/internal/harness/loadtest/report"
+	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/server/keys"
 )
 
 type loadtestFlags struct {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/galewright/galewright/internal/loadtest"
+	"github.com/galewright/galewright/internal/harness/loadtest"
 )
 
 func newRootCommand() *cobra.Command {

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/galewright/galewright/internal/daemon"
+	"github.com/galewright/galewright/internal/server/daemon"
 )
 
 const nodeCommandHelp = `

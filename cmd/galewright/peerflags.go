@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/galewright/galewright/internal/filecopy"
+	"github.com/galewright/galewright/internal/peer/filecopy"
 )
 
 const peerCommandHelp = `

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/galewright/galewright/internal/provision"
+	"github.com/galewright/galewright/internal/server/provision"
 )
 
 func newGenerateCommand() *cobra.Command {

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/galewright/galewright/internal/filecopy"
+	"github.com/galewright/galewright/internal/peer/filecopy"
 )
 
 func newReceiveCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/testsupport"
+	"github.com/galewright/galewright/internal/harness/testsupport"
 )
 
 // runRelayCommand runs a relay whose context has ended, so it drains as soon as it starts.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/galewright/galewright/internal/loadtest/report"
+	"github.com/galewright/galewright/internal/harness/loadtest/report"
 )
 
 // reportOutputs holds the flags that select the files written for a report.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/galewright/galewright/internal/filecopy"
+	"github.com/galewright/galewright/internal/peer/filecopy"
 )
 
 func newSendCommand() *cobra.Command {

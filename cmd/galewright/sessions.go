@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/galewright/galewright/internal/admin/api"
-	"github.com/galewright/galewright/internal/admin/display"
+	"github.com/galewright/galewright/internal/server/admin/api"
+	"github.com/galewright/galewright/internal/server/admin/display"
 )
 
 func newSessionsCommand() *cobra.Command {

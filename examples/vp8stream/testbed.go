@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/client"
-	"github.com/galewright/galewright/internal/loadtest/netem"
-	"github.com/galewright/galewright/internal/loadtest/scenario"
-	"github.com/galewright/galewright/internal/localcluster"
-	"github.com/galewright/galewright/internal/token"
+	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/harness/localcluster"
+	"github.com/galewright/galewright/internal/harness/netem"
+	"github.com/galewright/galewright/internal/wire/token"
 )
 
 // linkScenario is used only for its links.

@@ -14,14 +14,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/client"
-	"github.com/galewright/galewright/internal/loadtest/netem"
-	"github.com/galewright/galewright/internal/loadtest/scenario"
-	"github.com/galewright/galewright/internal/localcluster"
-	"github.com/galewright/galewright/internal/registry"
-	"github.com/galewright/galewright/internal/signaling"
-	"github.com/galewright/galewright/internal/transport/driver"
-	"github.com/galewright/galewright/internal/transport/udp"
-	"github.com/galewright/galewright/internal/transport/webrtc"
+	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/harness/localcluster"
+	"github.com/galewright/galewright/internal/harness/netem"
+	"github.com/galewright/galewright/internal/peer/transport/driver"
+	"github.com/galewright/galewright/internal/peer/transport/udp"
+	"github.com/galewright/galewright/internal/peer/transport/webrtc"
+	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/server/signaling"
 	"github.com/galewright/galewright/internal/wire"
 )
 

@@ -16,9 +16,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/localcluster"
-	"github.com/galewright/galewright/internal/token"
+	"github.com/galewright/galewright/internal/harness/localcluster"
 	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wire/token"
 )
 
 // The tests that move large files are not parallel: an unshaped transfer uses every core.

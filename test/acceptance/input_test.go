@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/client"
-	"github.com/galewright/galewright/internal/token"
 	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wire/token"
 )
 
 // runBesideTransfer checks that sendBadInput disturbs neither the call nor its transfer.

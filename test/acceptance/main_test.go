@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/localcluster"
-	"github.com/galewright/galewright/internal/testsupport"
+	"github.com/galewright/galewright/internal/harness/localcluster"
+	"github.com/galewright/galewright/internal/harness/testsupport"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/admin/api"
-	"github.com/galewright/galewright/internal/localcluster"
+	"github.com/galewright/galewright/internal/harness/localcluster"
+	"github.com/galewright/galewright/internal/server/admin/api"
 )
 
 const (

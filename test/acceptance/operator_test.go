@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/galewright/galewright/client"
-	"github.com/galewright/galewright/internal/admin/api"
+	"github.com/galewright/galewright/internal/server/admin/api"
 	"github.com/galewright/galewright/internal/wire"
 )
 

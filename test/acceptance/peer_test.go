@@ -8,12 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/client"
-	"github.com/galewright/galewright/internal/clock"
-	"github.com/galewright/galewright/internal/loadtest/faultfs"
-	"github.com/galewright/galewright/internal/loadtest/netem"
-	models "github.com/galewright/galewright/internal/loadtest/peer"
-	"github.com/galewright/galewright/internal/loadtest/scenario"
-	"github.com/galewright/galewright/internal/token"
+	"github.com/galewright/galewright/internal/harness/loadtest/faultfs"
+	models "github.com/galewright/galewright/internal/harness/loadtest/peer"
+	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/harness/netem"
+	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/wire/token"
 )
 
 // peer is one side's device. It embeds its newest instance.

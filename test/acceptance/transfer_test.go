@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/client"
-	"github.com/galewright/galewright/internal/loadtest/faultfs"
-	models "github.com/galewright/galewright/internal/loadtest/peer"
-	"github.com/galewright/galewright/internal/localcluster"
+	"github.com/galewright/galewright/internal/harness/loadtest/faultfs"
+	models "github.com/galewright/galewright/internal/harness/loadtest/peer"
+	"github.com/galewright/galewright/internal/harness/localcluster"
 	"github.com/galewright/galewright/internal/wire"
 )
 

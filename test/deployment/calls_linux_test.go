@@ -16,9 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/client"
-	models "github.com/galewright/galewright/internal/loadtest/peer"
-	"github.com/galewright/galewright/internal/loadtest/scenario"
-	"github.com/galewright/galewright/internal/network"
+	models "github.com/galewright/galewright/internal/harness/loadtest/peer"
+	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/platform/network"
 )
 
 const (

@@ -16,8 +16,8 @@ import (
 	atomicfile "github.com/natefinch/atomic"
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/admin/api"
-	"github.com/galewright/galewright/internal/keys"
+	"github.com/galewright/galewright/internal/server/admin/api"
+	"github.com/galewright/galewright/internal/server/keys"
 )
 
 // cluster is an operator's directory and the nodes that run from copies of its output.

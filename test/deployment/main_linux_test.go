@@ -18,7 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/galewright/galewright/internal/testsupport"
+	"github.com/galewright/galewright/internal/harness/testsupport"
 )
 
 const (

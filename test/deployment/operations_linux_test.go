@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/client"
-	"github.com/galewright/galewright/internal/admin/api"
-	"github.com/galewright/galewright/internal/provision"
+	"github.com/galewright/galewright/internal/server/admin/api"
+	"github.com/galewright/galewright/internal/server/provision"
 )
 
 func TestRollingRestartStallsNoSession(t *testing.T) {

@@ -5,7 +5,7 @@ import { copyFileSync, existsSync, mkdirSync, readFileSync, rmSync, writeFileSyn
 import { gunzipSync, gzipSync } from "node:zlib";
 import { build, type BuildOptions, type OnResolveResult, type PluginBuild } from "esbuild";
 
-const ASSET_DIRECTORY = "../internal/browser/callpage/assets";
+const ASSET_DIRECTORY = "../internal/server/callpage/assets";
 const MAX_COMPRESSED_MODULE_SIZE = 1_200_000;
 /** Disabling inlining, except in SHA-256, saves 70 kB gzipped. See journal/browser-sdk.md. */
 const GO_FLAGS: string[] = [
@@ -30,7 +30,7 @@ const bundleOptions: BuildOptions = {
 
 /** Returns the module compressed. Its content depends only on the source and the Go version. */
 function buildModule(): Buffer {
-  execFileSync("go", ["build", ...GO_FLAGS, "-o", "dist/engine.wasm", "../internal/browser/wasm"], {
+  execFileSync("go", ["build", ...GO_FLAGS, "-o", "dist/engine.wasm", "../internal/peer/browser/wasm"], {
     env: { ...process.env, GOOS: "js", GOARCH: "wasm" },
     stdio: "inherit",
   });

@@ -1,4 +1,4 @@
-// The interface of the WebAssembly module. Its other half is internal/browser/wasm.
+// The interface of the WebAssembly module. Its other half is internal/peer/browser/wasm.
 
 import type { Remote } from "comlink";
 import type { IHasher } from "hash-wasm";

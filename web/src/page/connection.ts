@@ -1,4 +1,4 @@
-// The conventions that every peer connection shares with internal/transport/webrtc.
+// The conventions that every peer connection shares with internal/peer/transport/webrtc.
 
 import { transfer } from "comlink";
 import type { PathConfig } from "../engine-module.js";

@@ -14,7 +14,7 @@ export interface InstanceRecord {
 
 type Database = IDBPDatabase<{ [TABLE]: { key: string; value: InstanceRecord } }>;
 
-/** internal/browser/wasm recognizes this error by its name. */
+/** internal/peer/browser/wasm recognizes this error by its name. */
 class ReplacedError extends Error {
   override readonly name: string = "ReplacedError";
 }

@@ -4,7 +4,7 @@ async function openTopDirectory(): Promise<FileSystemDirectoryHandle> {
   return (await navigator.storage.getDirectory()).getDirectoryHandle(STORAGE_NAME, { create: true });
 }
 
-/** Opens the directory whose files internal/browser/filestore names. `key` identifies a session and role. */
+/** Opens the directory whose files internal/peer/browser/filestore names. `key` identifies a session and role. */
 export async function openSessionDirectory(key: string): Promise<FileSystemDirectoryHandle> {
   return (await openTopDirectory()).getDirectoryHandle(key, { create: true });
 }

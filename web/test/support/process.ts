@@ -19,7 +19,7 @@ export async function waitUntil(
   }
 }
 
-/** A program in a network namespace. Its events are the JSON lines of internal/browser/testbed. */
+/** A program in a network namespace. Its events are the JSON lines of internal/harness/testbed. */
 export class NamespaceProcess {
   /** The standard output so far. */
   output: string = "";

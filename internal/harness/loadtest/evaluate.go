@@ -1,0 +1,117 @@
+package loadtest
+
+import (
+	"context"
+	"net/rpc"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/galewright/galewright/internal/harness/loadtest/history"
+	"github.com/galewright/galewright/internal/harness/loadtest/oracle"
+	"github.com/galewright/galewright/internal/harness/loadtest/report"
+	"github.com/galewright/galewright/internal/harness/loadtest/worker"
+	"github.com/galewright/galewright/internal/harness/localcluster"
+	"github.com/galewright/galewright/internal/harness/subprocess"
+)
+
+const (
+	// evaluationBatchSize bounds one reply to about 10 MB of history.
+	evaluationBatchSize = 32
+)
+
+// describeRun adds the deviations that depend on where the run takes place.
+func (c *coordinator) describeRun() *history.Run {
+	run := c.options.DescribeRun(c.plan)
+	if existing := c.options.Existing; existing != nil {
+		run.Deviations = append(run.Deviations, "an existing cluster replaces the scenario's, and the peak admission rate is not measured")
+		if existing.API == nil {
+			run.Deviations = append(run.Deviations, "the registry is not read after the run")
+		}
+	}
+	if c.options.Remote != nil || !localcluster.HasLoopbackNetwork() {
+		run.Deviations = append(run.Deviations, "the peers of a worker share one IP address, so link_readdress changes only ports")
+	}
+	return run
+}
+
+// evaluation merges the workers' replies.
+type evaluation struct {
+	*coordinator
+	relayFaults []oracle.RelayFault
+
+	// mutex protects the fields below and the history writer.
+	mutex   sync.Mutex
+	results report.Results
+	// histories is indexed by session, and nil where a history is not kept.
+	histories []*history.Session
+}
+
+func (c *coordinator) evaluateSessions(ctx context.Context, summary *history.Summary, relayFaults []oracle.RelayFault) (*Result, error) {
+	run, output := c.describeRun(), c.options.History
+	if output != nil {
+		if err := history.WriteRun(output, run); err != nil {
+			return nil, err
+		}
+	}
+	e := &evaluation{coordinator: c, relayFaults: relayFaults, histories: make([]*history.Session, len(c.plan.Sessions))}
+	err := c.workers.visitWorkers(ctx, func(ctx context.Context, index int, client *rpc.Client) error {
+		for batch := range slices.Chunk(worker.ListSessions(c.plan, index, c.options.WorkerCount), evaluationBatchSize) {
+			if err := e.evaluateBatch(ctx, client, batch); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err == nil && output != nil {
+		err = history.WriteSummary(output, summary)
+	}
+	if err != nil {
+		return nil, err
+	}
+	kept := slices.DeleteFunc(e.histories, func(session *history.Session) bool { return session == nil })
+	return &Result{Report: report.Build(run, &e.results, summary), Run: run, Histories: kept}, nil
+}
+
+func (e *evaluation) evaluateBatch(ctx context.Context, client *rpc.Client, sessions []int) error {
+	request := worker.EvaluationRequest{RelayFaults: e.relayFaults, Sessions: make([]worker.SessionRequest, len(sessions))}
+	var reads errgroup.Group
+	for position, index := range sessions {
+		session := &request.Sessions[position]
+		session.Index, session.ReturnHistory = index, e.options.History != nil || e.isKept(index)
+		if e.cluster != nil || e.options.Existing.API != nil {
+			reads.Go(func() (err error) {
+				session.Registry, err = e.readRegistry(ctx, index)
+				return err
+			})
+		}
+	}
+	if err := reads.Wait(); err != nil {
+		return err
+	}
+	reply, err := subprocess.Call[worker.Evaluation](ctx, client, "Evaluate", request)
+	if err != nil {
+		return err
+	}
+
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.results.Merge(reply.Results)
+	for _, index := range sessions {
+		session := reply.Histories[index]
+		if e.isKept(index) {
+			e.histories[index] = session
+		}
+		if e.options.History != nil {
+			if err := history.WriteSession(e.options.History, session); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (e *evaluation) isKept(session int) bool {
+	return e.options.KeepHistory != nil && e.options.KeepHistory(e.assignment.FormatSessionID(session))
+}

@@ -1,0 +1,161 @@
+package faultfs
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/galewright/galewright/internal/peer/storage/chunkstore/filesystem"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// inode is the state of one file, whatever its name and its number of handles.
+type inode struct {
+	// path is empty once the file is unlinked.
+	path string
+	// The file survives a crash once this many name changes are committed.
+	creationNameCount int
+	// changes holds the unsynced changes, which follow syncedCount others.
+	changes     []dataChange
+	syncedCount int
+	// syncedBytes holds the byte offsets that were written and then synced.
+	syncedBytes wire.Ranges
+}
+
+// dataChange is the undo record of a write or a truncation of [start, end).
+type dataChange struct {
+	start, end int64
+	isWrite    bool
+	oldSize    int64
+	// oldBytes is nil if the range held only zeros.
+	oldBytes []byte
+}
+
+// applyTo returns the written byte offsets after the change, given those before it.
+func (c dataChange) applyTo(written wire.Ranges) wire.Ranges {
+	if c.isWrite {
+		return written.Add(uint32(c.start), uint32(c.end))
+	}
+	return written.Subtract(wire.Ranges{}.Add(uint32(c.start), uint32(c.end)))
+}
+
+func (n *inode) commitChanges(count int) error {
+	for ; n.syncedCount < count; n.syncedCount++ {
+		n.syncedBytes, n.changes = n.changes[0].applyTo(n.syncedBytes), n.changes[1:]
+	}
+	return nil
+}
+
+func (n *inode) undoChanges() error {
+	if len(n.changes) == 0 {
+		return nil
+	}
+	target, err := os.OpenFile(n.path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	for _, change := range slices.Backward(n.changes) {
+		if change.oldBytes == nil {
+			change.oldBytes = make([]byte, change.end-change.start)
+		}
+		_, writeErr := target.WriteAt(change.oldBytes, change.start)
+		err = errors.Join(err, writeErr, target.Truncate(change.oldSize))
+	}
+	n.changes = nil
+	return errors.Join(err, target.Close())
+}
+
+// file is an open handle. A crash closes the real one, which releases its lock.
+type file struct {
+	filesystem.File
+	mount mount
+	inode *inode
+}
+
+func (m mount) OpenFile(path string, flags int) (filesystem.File, error) {
+	d, opened := m.disk, &file{mount: m}
+	if err := m.runLocked(func() (err error) {
+		if err := d.checkSpace(); err != nil && d.inodes[path] == nil && flags&os.O_CREATE != 0 {
+			return err
+		}
+		if opened.File, err = d.host.OpenFile(path, flags); err != nil {
+			return err
+		}
+		if d.inodes[path] == nil {
+			d.inodes[path] = &inode{path: path, creationNameCount: d.committedNameCount + len(d.nameChanges) + 1}
+			d.recordNameChange(nameChange{newPath: path})
+		}
+		opened.inode, d.openFiles[opened] = d.inodes[path], struct{}{}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	return opened, nil
+}
+
+// recordChange saves what is needed to undo a change of the bytes from start to end.
+func (f *file) recordChange(change dataChange) error {
+	status, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	change.oldSize = status.Size()
+	if !change.isWrite {
+		change.end = max(change.start, change.oldSize)
+	}
+	oldBytes := make([]byte, change.end-change.start)
+	if _, err := f.ReadAt(oldBytes, change.start); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if bytes.Count(oldBytes, []byte{0}) < len(oldBytes) {
+		change.oldBytes = oldBytes
+	}
+	f.inode.changes = append(f.inode.changes, change)
+	return nil
+}
+
+func (f *file) WriteAt(data []byte, offset int64) (length int, err error) {
+	d := f.mount.disk
+	d.mutex.Lock()
+	beforeWrite := d.beforeWrite
+	d.beforeWrite = nil
+	d.mutex.Unlock()
+	if beforeWrite != nil {
+		beforeWrite()
+	}
+	err = f.mount.runLocked(func() error {
+		if err := d.checkSpace(); err != nil {
+			return err
+		}
+		if err := f.recordChange(dataChange{start: offset, end: offset + int64(len(data)), isWrite: true}); err != nil {
+			return err
+		}
+		length, err = f.File.WriteAt(data, offset)
+		return err
+	})
+	return length, err
+}
+
+func (f *file) Truncate(size int64) error {
+	return f.mount.runLocked(func() error {
+		if err := f.recordChange(dataChange{start: size}); err != nil {
+			return err
+		}
+		return f.File.Truncate(size)
+	})
+}
+
+func (f *file) Sync() error {
+	countChanges := func() int { return f.inode.syncedCount + len(f.inode.changes) }
+	return f.mount.runSync(countChanges, f.File.Sync, f.inode.commitChanges)
+}
+
+func (f *file) Close() error {
+	d := f.mount.disk
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delete(d.openFiles, f)
+	return f.File.Close()
+}

@@ -1,0 +1,210 @@
+// Package metrics computes the metrics of docs/scenarios.md for single sessions,
+// and statistics, expectations and breakdowns over all of them.
+package metrics
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/galewright/galewright/internal/harness/loadtest/analysis"
+	"github.com/galewright/galewright/internal/harness/loadtest/history"
+	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// maxOpenExcess is the excess freeze above which a stall that outlasts the run counts as infinite.
+	maxOpenExcess   = 15 * time.Second
+	kilobitsPerByte = 8.0 / 1000
+)
+
+// window is one session between two instants.
+type window struct {
+	*analysis.Session
+	scenario.Interval
+}
+
+var samplers = map[scenario.Metric]func(window) []Value{
+	scenario.ExcessFreeze:      window.sampleExcessFreeze,
+	scenario.Stall:             window.sampleStallTime,
+	scenario.FreshRatio:        window.sampleFreshRatio,
+	scenario.FrameDelay:        window.sampleFrameDelay,
+	scenario.VideoKbps:         window.sampleVideoRate,
+	scenario.HealthyRatio:      func(w window) []Value { return w.sampleStatusRatio(wire.Status_HEALTHY) },
+	scenario.DegradedRatio:     func(w window) []Value { return w.sampleStatusRatio(wire.Status_DEGRADED) },
+	scenario.Restarts:          window.sampleRestarts,
+	scenario.AdmissionRequests: window.sampleAdmissionRequests,
+	scenario.JoinTime:          window.sampleJoinTime,
+	scenario.RelayedRatio:      window.sampleRelayedRatio,
+	scenario.OverheadRatio:     window.sampleOverheadRatio,
+	scenario.SavedKbps:         window.sampleSavedRate,
+	scenario.SaveGap:           window.sampleSaveGap,
+	scenario.GoodputRatio:      window.sampleGoodputRatio,
+	scenario.Completed:         func(w window) []Value { return w.sampleEndStates(wire.TransferState_TRANSFER_COMPLETED) },
+	scenario.Failed: func(w window) []Value {
+		return w.sampleEndStates(wire.TransferState_TRANSFER_FAILED, wire.TransferState_TRANSFER_CANCELLED)
+	},
+}
+
+// SampleMetric returns a session's samples within an interval: none or one, or one
+// per transfer for the metrics completed and failed.
+func SampleMetric(session *analysis.Session, metric scenario.Metric, within scenario.Interval) ([]Value, error) {
+	sampler, found := samplers[metric]
+	if !found {
+		return nil, fmt.Errorf("metrics: unknown metric %q", metric)
+	}
+	return sampler(window{session, within}), nil
+}
+
+func sampleRatio(numerator, denominator float64) []Value {
+	if denominator <= 0 {
+		return nil
+	}
+	return []Value{Value(numerator / denominator)}
+}
+
+func (w window) countSeconds(times analysis.Times) float64 {
+	return times.Clip(w.Start, w.End).SumLengths().Seconds()
+}
+
+func (w window) sampleExcessFreeze() []Value {
+	var sum time.Duration
+	for _, stall := range w.Stalls {
+		// A stall that began before time 0 belongs to the start of the run.
+		if !w.Contains(max(0, stall.Start)) {
+			continue
+		}
+		if stall.Open && stall.Excess > maxOpenExcess {
+			return []Value{Value(math.Inf(1))}
+		}
+		sum += stall.Excess
+	}
+	return []Value{Value(sum.Seconds())}
+}
+
+func (w window) sampleStallTime() []Value {
+	var seconds float64
+	for _, stall := range w.Stalls {
+		seconds += w.countSeconds(analysis.Times{stall.Period})
+	}
+	return []Value{Value(seconds)}
+}
+
+func (w window) sampleFreshRatio() []Value {
+	usable := w.Usable.Clip(w.Start, w.End)
+	var capturedCount, freshCount float64
+	for _, capturedMs := range w.CapturesMs {
+		if usable.Contains(time.Duration(capturedMs) * time.Millisecond) {
+			capturedCount++
+		}
+	}
+	for _, frame := range w.FreshFrames {
+		if usable.Contains(frame.GetCaptureTime()) {
+			freshCount++
+		}
+	}
+	return sampleRatio(freshCount, capturedCount)
+}
+
+func (w window) sampleFrameDelay() []Value {
+	var delays []Value
+	for _, frame := range w.Decodes {
+		if w.Contains(frame.GetDecodeTime()) {
+			delays = append(delays, Value(w.GetFrameDelay(frame))/Value(time.Millisecond))
+		}
+	}
+	if len(delays) == 0 {
+		return nil
+	}
+	return []Value{newDistribution(delays).getPercentile(95)}
+}
+
+func (w window) sumFreshBytes() float64 {
+	var sum float64
+	for _, frame := range w.ListFreshFrames(w.Start, w.End) {
+		sum += float64(frame.GetSize())
+	}
+	return sum
+}
+
+func (w window) sampleVideoRate() []Value {
+	return sampleRatio(w.sumFreshBytes()*kilobitsPerByte, w.countSeconds(w.Enabled))
+}
+
+func (w window) sampleStatusRatio(status wire.Status) []Value {
+	return sampleRatio(w.countSeconds(findExpertStatusTimes(w.Session, status)), (w.End - max(w.Start, w.GetJoinTime())).Seconds())
+}
+
+func findExpertStatusTimes(session *analysis.Session, status wire.Status) analysis.Times {
+	var times analysis.Times
+	for instance, role := range session.Roles {
+		if role == wire.Role_EXPERT {
+			times = times.Union(session.FindStatusTimes(instance, status))
+		}
+	}
+	return times
+}
+
+func (w window) sampleRestarts() []Value {
+	var count Value
+	for _, attempt := range w.Attempts {
+		// Epoch 1 is the join.
+		if attempt.Epoch > 1 && attempt.Step != wire.Step_WAIT && w.Contains(attempt.SeenAt) {
+			count++
+		}
+	}
+	return []Value{count}
+}
+
+// sampleAdmissionRequests counts every request written to a connected socket. That
+// is an upper bound: the socket may have been abandoned before the request arrived.
+func (w window) sampleAdmissionRequests() []Value {
+	var count Value
+	for _, message := range w.Signaling {
+		for _, request := range message.Sent.GetRequests() {
+			if request.NeedsAdmission() && w.Contains(message.At) {
+				count++
+			}
+		}
+	}
+	return []Value{count}
+}
+
+func (w window) sampleJoinTime() []Value {
+	switch joinedAt := w.GetJoinTime(); {
+	case !w.Contains(joinedAt):
+		return nil
+	case len(w.ListFreshFrames(joinedAt, w.Run.Duration)) == 0:
+		return []Value{Value(math.Inf(1))}
+	default:
+		return []Value{Value((w.FreshFrames[0].GetDecodeTime() - joinedAt).Seconds())}
+	}
+}
+
+func (w window) sampleRelayedRatio() []Value {
+	return sampleRatio(
+		w.measureCounter(func(c history.CounterSample) int64 { return c.ExpertRelayed }),
+		w.measureCounter(func(c history.CounterSample) int64 { return c.ExpertReceived }))
+}
+
+func (w window) sampleOverheadRatio() []Value {
+	usefulBytes := w.sumFreshBytes() + w.measureCounter(func(c history.CounterSample) int64 { return c.ExpertFileBytes })
+	return sampleRatio(w.measureCounter(func(c history.CounterSample) int64 { return c.FieldSent }), usefulBytes)
+}
+
+// measureCounter returns a counter's increase, interpolating linearly between samples.
+func (w window) measureCounter(selectCounter func(history.CounterSample) int64) float64 {
+	interpolate := func(instant time.Duration) float64 {
+		previous := history.CounterSample{At: w.GetJoinTime()}
+		for _, next := range w.Counters {
+			if next.At > instant {
+				share := float64(max(0, instant-previous.At)) / float64(max(1, next.At-previous.At))
+				return (1-share)*float64(selectCounter(previous)) + share*float64(selectCounter(next))
+			}
+			previous = next
+		}
+		return float64(selectCounter(previous))
+	}
+	return interpolate(w.End) - interpolate(w.Start)
+}

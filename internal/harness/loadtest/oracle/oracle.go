@@ -1,0 +1,184 @@
+// Package oracle computes when the network of a load test could have carried a
+// session, from the plan and the traces alone. It observes neither the product nor
+// the link shaper. docs/scenarios.md defines route, connected and floor.
+package oracle
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/harness/loadtest/trace"
+)
+
+const (
+	// maxLoss is the highest one-way loss of a connected route, with a tolerance
+	// for rounding so that exactly 10% qualifies.
+	maxLoss = 0.1 + 1e-9
+	// capacityMargin times min_kbps is the up capacity that each session needs.
+	capacityMargin = 1.5
+	// traceWindow is the interval over which a trace's capacity is averaged.
+	traceWindow = 500 * time.Millisecond
+)
+
+// RelayFault is an interval in which one relay loses packets to and from peers.
+// A relay that is crashed or paused has a Loss of 1.
+type RelayFault struct {
+	scenario.Interval
+	// Relay is an index below the plan's relay count.
+	Relay int
+	Loss  float64
+}
+
+// Connection is an interval in which some route connects a session's peers, with
+// the RTT and the floor of the route whose floor is lowest.
+type Connection struct {
+	scenario.Interval
+	RTT   time.Duration
+	Floor time.Duration
+}
+
+// Oracle answers for the sessions of one run. It is safe for concurrent use.
+type Oracle struct {
+	plan   *scenario.Plan
+	traces trace.Library
+	// The best relay loses relayLosses[i] from relayTransitions[i] on. The first transition is 0.
+	relayTransitions []time.Duration
+	relayLosses      []float64
+}
+
+// New returns the oracle of a run. traces holds every trace that the plan uses.
+func New(plan *scenario.Plan, traces trace.Library, relayFaults []RelayFault) *Oracle {
+	oracle := &Oracle{plan: plan, traces: traces}
+	instants := []time.Duration{0}
+	for _, fault := range relayFaults {
+		instants = append(instants, max(0, fault.Start), max(0, fault.End))
+	}
+	slices.Sort(instants)
+	for index, instant := range slices.Compact(instants) {
+		loss := computeBestRelayLoss(plan.Cluster.RelayCount, relayFaults, instant)
+		if index == 0 || loss != oracle.relayLosses[len(oracle.relayLosses)-1] {
+			oracle.relayTransitions = append(oracle.relayTransitions, instant)
+			oracle.relayLosses = append(oracle.relayLosses, loss)
+		}
+	}
+	return oracle
+}
+
+func computeBestRelayLoss(relayCount int, faults []RelayFault, instant time.Duration) float64 {
+	losses := map[int]float64{}
+	for _, fault := range faults {
+		if fault.Contains(instant) {
+			losses[fault.Relay] = combineLosses(losses[fault.Relay], fault.Loss)
+		}
+	}
+	best := 1.0
+	for relay := range relayCount {
+		best = min(best, losses[relay])
+	}
+	return best
+}
+
+// combineLosses returns the loss of independent stages in series.
+func combineLosses(losses ...float64) float64 {
+	delivered := 1.0
+	for _, loss := range losses {
+		delivered *= 1 - loss
+	}
+	return 1 - delivered
+}
+
+// ListConnections returns the ascending, disjoint intervals between time 0 and the
+// end of the run in which the network connects a session. Adjacent intervals differ
+// in RTT or floor. Whether both peers run is for the caller to intersect.
+func (o *Oracle) ListConnections(session int) []Connection {
+	var connections []Connection
+	boundaries := o.listBoundaries(session)
+	for index, end := range boundaries[1:] {
+		current, isConnected := o.findBestRoute(session, scenario.Interval{Start: boundaries[index], End: end})
+		if !isConnected {
+			continue
+		}
+		if count := len(connections); count > 0 {
+			if last := &connections[count-1]; last.End == current.Start && last.RTT == current.RTT && last.Floor == current.Floor {
+				last.End = end
+				continue
+			}
+		}
+		connections = append(connections, current)
+	}
+	return connections
+}
+
+// listBoundaries returns 0, each instant at which a route can change, and the end of the run.
+func (o *Oracle) listBoundaries(session int) []time.Duration {
+	duration := o.plan.Scenario.Duration
+	boundaries := slices.Clone(o.relayTransitions)
+	usesTrace := false
+	for _, link := range slices.Concat(o.plan.ListLinks(session, scenario.Field), o.plan.ListLinks(session, scenario.Expert)) {
+		for _, instant := range append(scenario.ListTransitions(o.plan.ListLinkOccurrences(link)), 0) {
+			capacity := o.plan.ResolveLinkState(link, instant).Capacity
+			usesTrace = usesTrace || capacity[scenario.Up].Trace != "" || capacity[scenario.Down].Trace != ""
+			boundaries = append(boundaries, instant)
+		}
+	}
+	for instant := traceWindow; usesTrace && instant < duration; instant += traceWindow {
+		boundaries = append(boundaries, instant)
+	}
+	boundaries = slices.DeleteFunc(boundaries, func(instant time.Duration) bool { return instant >= duration })
+	slices.Sort(boundaries)
+	return append(slices.Compact(boundaries), duration)
+}
+
+// findBestRoute evaluates an interval in which no route changes.
+func (o *Oracle) findBestRoute(session int, interval scenario.Interval) (best Connection, isConnected bool) {
+	site, video := o.plan.GetSite(session), o.plan.Scenario.Video
+	requiredKbps := capacityMargin * video.MinKbps
+	keyframeKilobits := video.MinKbps / video.FPS * video.KeyframeRatio
+	expert := o.resolveLink(o.plan.Sessions[session].ExpertLink, interval.Start)
+	for _, link := range site.FieldLinks {
+		field := o.resolveLink(link, interval.Start)
+		upKbps := field.Capacity[scenario.Up].Kbps
+		forwardKbps := min(upKbps, expert.Capacity[scenario.Down].Kbps)
+		reverseKbps := min(expert.Capacity[scenario.Up].Kbps, field.Capacity[scenario.Down].Kbps)
+		hasCapacity := upKbps >= requiredKbps*float64(len(site.Sessions)) && forwardKbps >= requiredKbps && reverseKbps > 0
+		if !hasCapacity || !o.passesPackets(field, expert, interval.Start) {
+			continue
+		}
+		rtt := field.RTT + expert.RTT
+		floor := rtt + time.Duration((1/video.FPS+keyframeKilobits/forwardKbps)*float64(time.Second))
+		if !isConnected || floor < best.Floor {
+			best, isConnected = Connection{Interval: interval, RTT: rtt, Floor: floor}, true
+		}
+	}
+	return best, isConnected
+}
+
+// passesPackets reports whether two links pass packets both ways, directly or
+// through the best relay, with at most maxLoss.
+func (o *Oracle) passesPackets(field, expert scenario.LinkState, instant time.Duration) bool {
+	blocked := field.Blocked[scenario.Up] | field.Blocked[scenario.Down] | expert.Blocked[scenario.Up] | expert.Blocked[scenario.Down]
+	if blocked&scenario.PathDirect == 0 {
+		return combineLosses(field.Loss, expert.Loss) <= maxLoss
+	}
+	next, _ := slices.BinarySearch(o.relayTransitions, instant+1)
+	// A relayed packet crosses the relay's lossy interface twice.
+	relayLoss := o.relayLosses[next-1]
+	return blocked&scenario.PathRelay == 0 && combineLosses(field.Loss, relayLoss, relayLoss, expert.Loss) <= maxLoss
+}
+
+// resolveLink returns a link's state, with Kbps of a traced direction set to the
+// mean of the window that contains instant.
+func (o *Oracle) resolveLink(link int, instant time.Duration) scenario.LinkState {
+	state := o.plan.ResolveLinkState(link, instant)
+	for direction, capacity := range state.Capacity {
+		if capacity.Trace == "" {
+			continue
+		}
+		opportunities := o.traces[capacity.Trace]
+		start := opportunities.GetOffset(o.plan.Sites[o.plan.Links[link].Site].TraceOffset) + instant.Truncate(traceWindow)
+		count := opportunities.CountBefore(start+traceWindow) - opportunities.CountBefore(start)
+		state.Capacity[direction].Kbps = float64(count*trace.OpportunityBytes*8) / 1000 / traceWindow.Seconds()
+	}
+	return state
+}

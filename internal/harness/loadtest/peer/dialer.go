@@ -1,0 +1,41 @@
+package peer
+
+import (
+	"context"
+	"net/netip"
+
+	"github.com/galewright/galewright/client"
+	"github.com/galewright/galewright/internal/harness/loadtest/history"
+)
+
+// dialerTap records the signaling messages of an instance.
+type dialerTap struct {
+	inner  client.Dialer
+	record *history.Instance
+}
+
+func (d dialerTap) DialSocket(ctx context.Context, nodeURL string, local netip.Addr) (client.Socket, error) {
+	socket, err := d.inner.DialSocket(ctx, nodeURL, local)
+	if err != nil {
+		return nil, err
+	}
+	return socketTap{socket, d.record.OpenSocket()}, nil
+}
+
+type socketTap struct {
+	client.Socket
+	record *history.Socket
+}
+
+func (s socketTap) ReadMessage() ([]byte, error) {
+	message, err := s.Socket.ReadMessage()
+	if err == nil {
+		s.record.RecordReceived(message)
+	}
+	return message, err
+}
+
+func (s socketTap) WriteMessage(message []byte) error {
+	s.record.RecordSent(message)
+	return s.Socket.WriteMessage(message)
+}

@@ -1,0 +1,174 @@
+// Package peer simulates the two peers of a session: applications that use the
+// public client package behind the link shaper, on crashable disks, with a model
+// camera and decoder and pseudo-random files. It applies a plan's peer events and
+// records what the peers observe. The client is never told of a fault.
+package peer
+
+import (
+	"context"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/galewright/galewright/internal/harness/loadtest/history"
+	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/harness/netem"
+	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wire/token"
+)
+
+const (
+	// counterInterval is the period of the byte counter samples, between which metrics interpolate.
+	counterInterval = time.Second
+	// leaveTimeout bounds the wait for a leave to be committed, since the link may still be down.
+	leaveTimeout = 3 * time.Second
+)
+
+// Environment is what the sessions of one process share.
+type Environment struct {
+	Plan   *scenario.Plan
+	Shaper *netem.Shaper
+	// Clock is the generator's clock, on which everything is measured.
+	Clock clock.Clock
+	URLs  []string
+	Keys  *token.KeySet
+	// Directory gets one subdirectory per peer.
+	Directory string
+	// SkipDeviceSync has the meaning of faultfs.Options.SkipDeviceSync.
+	SkipDeviceSync bool
+
+	failure atomic.Pointer[error]
+}
+
+// GetFailure returns the first failure of the generator itself, which invalidates the run.
+func (e *Environment) GetFailure() error {
+	if failure := e.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+func (e *Environment) recordFailure(err error) {
+	if err != nil {
+		e.failure.CompareAndSwap(nil, &err)
+	}
+}
+
+// Session is one simulated session. Its methods are safe for concurrent use,
+// except that Finish must follow Start and Stop.
+type Session struct {
+	environment *Environment
+	planned     scenario.Session
+	id          string
+	profile     Profile
+	recorder    *history.Recorder
+	// ctx ends at Stop.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	field, expert *peer
+	files         fileTable
+	timeZero      time.Duration
+	decoded       atomic.Bool
+}
+
+// NewSession returns the plan's session with the given index, not yet joined.
+func NewSession(environment *Environment, index int, id string, profile Profile) *Session {
+	s := &Session{
+		environment: environment, planned: environment.Plan.Sessions[index], id: id, profile: profile,
+		recorder: history.NewRecorder(environment.Clock.Now),
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.files = fileTable{session: s, byName: map[string]*sourceFile{}}
+	s.field = newPeer(s, scenario.Field, filepath.Join(environment.Directory, id+"-field"))
+	s.expert = newPeer(s, scenario.Expert, filepath.Join(environment.Directory, id+"-expert"))
+	return s
+}
+
+// JoinAfter starts both peers after delay.
+func (s *Session) JoinAfter(delay time.Duration) {
+	joinAt := s.environment.Clock.Now() + delay
+	go func() {
+		if s.sleepUntil(joinAt) {
+			s.expert.setJoined(true)
+			s.field.setJoined(true)
+			s.sampleCounters()
+		}
+	}()
+}
+
+// Start schedules the session's join, files and peer events. timeZero is on the environment's clock.
+func (s *Session) Start(timeZero time.Duration) {
+	s.timeZero = timeZero
+	joinAt := timeZero + s.planned.JoinAt
+	if !s.planned.Initial {
+		s.JoinAfter(joinAt - s.environment.Clock.Now())
+	}
+	if s.planned.SendsFiles {
+		go s.field.sendFilesFrom(joinAt)
+	}
+	go s.field.applyEvents()
+	go s.expert.applyEvents()
+}
+
+// HasDecoded reports whether the expert has decoded a frame.
+func (s *Session) HasDecoded() bool { return s.decoded.Load() }
+
+// GetStatus returns the expert's last status, and false if the expert is not running.
+func (s *Session) GetStatus() (wire.Status, bool) {
+	newest := s.expert.newest.Load()
+	if newest == nil {
+		return 0, false
+	}
+	return wire.Status(newest.status.Load()), true
+}
+
+// Leave ends the session, so that it does not stay on a cluster that outlives the run.
+func (s *Session) Leave() {
+	ctx, cancel := context.WithTimeout(s.ctx, leaveTimeout)
+	defer cancel()
+	if running := s.expert.waitForInstance(ctx); running != nil {
+		running.performAction(scenario.Leave)
+		select {
+		case <-running.getClient().Done():
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Stop stops both peers and waits until every completed file is verified.
+func (s *Session) Stop() {
+	s.cancel()
+	s.field.setJoined(false)
+	s.expert.setJoined(false)
+	s.files.verifications.Wait()
+}
+
+// Finish returns the session's history.
+func (s *Session) Finish(description history.Description) *history.Session {
+	return s.recorder.Finish(s.timeZero, description)
+}
+
+func (s *Session) sampleCounters() {
+	var goodputBytes float64
+	for next := s.environment.Clock.Now(); s.sleepUntil(next); next += counterInterval {
+		goodputBytes += float64(s.field.getSendGoodput()+s.expert.getSendGoodput()) / 8 * counterInterval.Seconds()
+		field, expert := s.field.sumCounters(), s.expert.sumCounters()
+		s.recorder.RecordCounters(history.Counters{
+			FieldSent:      field.SentBytes,
+			ExpertReceived: expert.ReceivedDirectBytes + expert.ReceivedRelayBytes,
+			ExpertRelayed:  expert.ReceivedRelayBytes,
+			GoodputBytes:   int64(goodputBytes),
+		})
+	}
+}
+
+// sleepUntil returns false if the session is stopped first.
+func (s *Session) sleepUntil(instant time.Duration) bool {
+	select {
+	case <-time.After(instant - s.environment.Clock.Now()):
+	case <-s.ctx.Done():
+	}
+	return s.ctx.Err() == nil
+}

@@ -1,0 +1,85 @@
+package loadtest
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/galewright/galewright/internal/harness/loadtest/history"
+	"github.com/galewright/galewright/internal/harness/localcluster"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// sample describes the interval since the previous one.
+type sample struct {
+	statusCounts map[wire.Status]int
+	// joinedCount is the number of initial sessions that have decoded a frame.
+	joinedCount int
+	// sentBytes has the nodes that answered.
+	sentBytes map[*localcluster.Node]int64
+	values    map[seriesKey]float64
+}
+
+type seriesKey struct{ chart, name string }
+
+// The series that progress lines and the summary use.
+var (
+	admissionSeries = seriesKey{"Admissions and resumes (per second)", "admissions"}
+	resumeSeries    = seriesKey{admissionSeries.chart, "resumes"}
+	queueSeries     = seriesKey{"Admission queue (sessions)", "depth"}
+	egressSeries    = seriesKey{"Relay egress (nominal Mbit/s)", "all relays"}
+)
+
+const (
+	cpuChart    = "CPU (cores)"
+	memoryChart = "Resident memory (MB)"
+)
+
+func (s *sample) addNode(node *localcluster.Node, previous, next reading) {
+	// A shorter interval would report the token bucket's burst as a rate.
+	seconds := max(sampleInterval, next.takenAt.Sub(previous.takenAt)).Seconds()
+	s.sentBytes[node] = next.SentBytes - previous.SentBytes
+	if !node.IsRelay {
+		s.addUsage(HostSignaling, previous, next)
+		s.values[admissionSeries] += float64(next.AdmissionCount-previous.AdmissionCount) / seconds
+		s.values[resumeSeries] += float64(next.ResumeCount-previous.ResumeCount) / seconds
+		s.values[queueSeries] += float64(next.QueueDepth)
+		return
+	}
+	s.addUsage(HostRelay, previous, next)
+	s.addValue(egressSeries, "busiest relay", float64(s.sentBytes[node])*8/1e6/seconds)
+	s.addValue(seriesKey{"Relay allocations", "all relays"}, "busiest relay", float64(next.AllocationCount))
+	s.values[seriesKey{"Relay drops at the egress limit (packets per second)", "all relays"}] +=
+		float64(next.DroppedPacketCount-previous.DroppedPacketCount) / seconds
+}
+
+func (s *sample) addUsage(role HostRole, previous, next reading) {
+	total, maximum := string(role)+" total", string(role)+" maximum"
+	s.addValue(seriesKey{cpuChart, total}, maximum, float64(next.CPUTime-previous.CPUTime)/float64(next.takenAt.Sub(previous.takenAt)))
+	s.addValue(seriesKey{memoryChart, total}, maximum, float64(next.ResidentBytes)/1e6)
+}
+
+// addValue adds the value of one process to a sum, and to a maximum in the same chart.
+func (s *sample) addValue(sum seriesKey, maximumName string, value float64) {
+	maximum := seriesKey{sum.chart, maximumName}
+	s.values[sum] += value
+	s.values[maximum] = max(s.values[maximum], value)
+}
+
+// summarizeSamples returns the peak of resumes and the series of samples, which start at time 0.
+func summarizeSamples(samples []*sample) *history.Summary {
+	summary := &history.Summary{}
+	valuesByKey := map[seriesKey][]float64{}
+	for index, sample := range samples {
+		summary.PeakResumesPerSecond = max(summary.PeakResumesPerSecond, math.Round(sample.values[resumeSeries]))
+		for key, value := range sample.values {
+			if valuesByKey[key] == nil {
+				valuesByKey[key] = make([]float64, len(samples))
+				summary.Series = append(summary.Series, history.Series{Chart: key.chart, Name: key.name, Values: valuesByKey[key]})
+			}
+			valuesByKey[key][index] = value
+		}
+	}
+	slices.SortFunc(summary.Series, func(a, b history.Series) int { return strings.Compare(a.Chart+a.Name, b.Chart+b.Name) })
+	return summary
+}

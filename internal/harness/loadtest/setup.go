@@ -1,0 +1,144 @@
+package loadtest
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/netip"
+	"net/rpc"
+	"slices"
+	"strings"
+
+	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/harness/loadtest/worker"
+	"github.com/galewright/galewright/internal/harness/localcluster"
+	"github.com/galewright/galewright/internal/harness/subprocess"
+)
+
+// startProcesses starts or awaits the nodes and the workers, which then begin to join sessions.
+func (c *coordinator) startProcesses(ctx context.Context) error {
+	hosts, err := c.waitForHosts(ctx)
+	if err != nil {
+		return err
+	}
+	peerNetworks, err := c.connectWorkers(hosts[HostWorker])
+	if err != nil {
+		return err
+	}
+	c.assignment = worker.Assignment{Workload: c.options.Workload, Count: c.options.WorkerCount, SessionPrefix: "s"}
+	if existing := c.options.Existing; existing != nil {
+		c.assignment.SessionPrefix = "load-" + strings.ToLower(cryptorand.Text()[:8]) + "-s"
+		c.assignment.Target = worker.Target{
+			URLs: existing.URLs, TokenKey: existing.TokenKey,
+			Networks: slices.Concat(existing.SignalingNetworks, existing.RelayNetworks), RelayNetworks: existing.RelayNetworks,
+		}
+		// Leaving fails unfinished transfers, which would exempt their saved chunks from the final check.
+		c.assignment.LeaveSessions = existing.API == nil
+		if existing.API != nil {
+			c.monitor.nodes, c.monitor.readNode = existing.listNodes(), existing.scrapeNode
+			// A wrong key or URL must fail before the run, not after it.
+			if err := existing.endSession(ctx, c.assignment.SessionPrefix); err != nil {
+				return fmt.Errorf("check access to the API: %w", err)
+			}
+		}
+	} else if err := c.startCluster(ctx, hosts, peerNetworks); err != nil {
+		return err
+	}
+	c.progress.Printf("starting %d sessions at %g admissions/s, worker count %d",
+		len(c.plan.Sessions), c.plan.Cluster.AdmissionPerSecond, c.options.WorkerCount)
+	return c.workers.visitWorkers(ctx, func(ctx context.Context, index int, client *rpc.Client) error {
+		assignment := c.assignment
+		assignment.Index, assignment.PeerNetwork = index, peerNetworks[index]
+		_, err := subprocess.Call[subprocess.Empty](ctx, client, "Join", assignment)
+		return err
+	})
+}
+
+func (c *coordinator) stopProcesses() {
+	c.workers.killProcesses()
+	if c.cluster != nil {
+		c.cluster.Close()
+	}
+}
+
+func (c *coordinator) waitForHosts(ctx context.Context) (map[HostRole][]remoteHost, error) {
+	if c.options.Remote == nil {
+		return nil, nil
+	}
+	expected := map[HostRole]int{HostWorker: c.options.WorkerCount}
+	if c.options.Existing == nil {
+		expected[HostSignaling], expected[HostRelay] = c.plan.Cluster.SignalingCount, c.plan.Cluster.RelayCount
+	}
+	c.progress.Printf("waiting on %s for %d workers, %d signaling nodes and %d relays",
+		c.options.Remote.Listener.Addr(), expected[HostWorker], expected[HostSignaling], expected[HostRelay])
+	return acceptHosts(ctx, c.options.Remote, expected)
+}
+
+// connectWorkers returns the network from which each worker's peers take their public addresses.
+func (c *coordinator) connectWorkers(hosts []remoteHost) (networks []netip.Prefix, err error) {
+	if len(hosts) == 0 {
+		networks = listLoopbackNetworks(c.options.WorkerCount)
+		err = c.workers.startProcesses(c.options.WorkerCount, c.options.DataDirectory, c.options.LogDirectory)
+	}
+	for _, host := range hosts {
+		networks = append(networks, netip.PrefixFrom(host.Address, host.Address.BitLen()))
+		c.workers.clients = append(c.workers.clients, subprocess.NewClient(host.conn))
+	}
+	c.monitor = &monitor{workers: c.workers, readNode: readNode, previous: map[string]reading{}}
+	return networks, err
+}
+
+// listLoopbackNetworks returns count disjoint /18 networks above the nodes'
+// 127.0.0.0/16. Concurrent runs may share one, because the kernel chooses the ports.
+func listLoopbackNetworks(count int) []netip.Prefix {
+	if !localcluster.HasLoopbackNetwork() {
+		return slices.Repeat([]netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}, count)
+	}
+	const firstAddress, prefixLength = 127<<24 | 1<<16, 18
+	var networks []netip.Prefix
+	for _, index := range rand.Perm(worker.MaxCount)[:count] {
+		var address [4]byte
+		binary.BigEndian.PutUint32(address[:], firstAddress+uint32(index)<<(32-prefixLength))
+		networks = append(networks, netip.PrefixFrom(netip.AddrFrom4(address), prefixLength))
+	}
+	return networks
+}
+
+func (c *coordinator) startCluster(ctx context.Context, hosts map[HostRole][]remoteHost, peerNetworks []netip.Prefix) (err error) {
+	listConns := func(role HostRole) (conns []io.ReadWriteCloser) {
+		for _, host := range hosts[role] {
+			conns = append(conns, host.conn)
+		}
+		return conns
+	}
+	planned := c.plan.Cluster
+	c.progress.Printf("starting %d signaling nodes and %d relays", planned.SignalingCount, planned.RelayCount)
+	c.cluster, err = localcluster.Start(ctx, localcluster.Config{
+		SignalingCount: planned.SignalingCount, RelayCount: planned.RelayCount,
+		SignalingHosts: listConns(HostSignaling), RelayHosts: listConns(HostRelay),
+		DataDirectory: c.options.DataDirectory, LogDirectory: c.options.LogDirectory,
+		Settings: localcluster.Settings{
+			AdmissionPerSecond: planned.AdmissionPerSecond, RelayMbps: planned.RelayMbps,
+			ChargeElidedBytes: true, PeerNetworks: peerNetworks, LogLevel: c.options.LogLevel,
+			EnableNodeLoss: slices.ContainsFunc(c.plan.Scenario.Events, func(event scenario.Event) bool {
+				return event.Kind == scenario.NodeLoss && !event.TowardPeers
+			}),
+		},
+	})
+	if err != nil {
+		return err
+	}
+	target := &c.assignment.Target
+	target.URLs, target.TokenKey = c.cluster.ListURLs(), c.cluster.GetTokenKey()
+	c.monitor.nodes = c.cluster.ListNodes()
+	for _, node := range c.monitor.nodes {
+		target.Networks = append(target.Networks, node.Endpoint.GetNetwork())
+		if node.IsRelay {
+			target.Relays = append(target.Relays, node.Endpoint)
+		}
+	}
+	return nil
+}

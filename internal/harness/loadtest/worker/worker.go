@@ -1,0 +1,215 @@
+// Package worker is the process of a load test that runs simulated peers behind
+// a link shaper and evaluates their histories. The coordinator calls, by RPC:
+// Join, Start, Stop, then Evaluate; and GetProgress and SetNodeLosses in between.
+package worker
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net/netip"
+	"os"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/galewright/galewright/internal/harness/loadtest/history"
+	"github.com/galewright/galewright/internal/harness/loadtest/oracle"
+	"github.com/galewright/galewright/internal/harness/loadtest/peer"
+	"github.com/galewright/galewright/internal/harness/loadtest/report"
+	"github.com/galewright/galewright/internal/harness/loadtest/trace"
+	"github.com/galewright/galewright/internal/harness/localcluster"
+	"github.com/galewright/galewright/internal/harness/netem"
+	"github.com/galewright/galewright/internal/harness/subprocess"
+	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wire/token"
+)
+
+// MaxCount is the most workers in one run: each local one needs a /18 of 127.0.0.0/8.
+const MaxCount = 1000
+
+// gcPercent trades memory, of which a worker needs little, for CPU.
+const gcPercent = 300
+
+// directoryVariable passes the directory for the peers' disks to a child process.
+const directoryVariable = "GALEWRIGHT_WORKER_DIRECTORY"
+
+// Program is a worker that is a child process of the coordinator.
+var Program = &subprocess.Program{
+	Name:       "harness-worker",
+	NewService: func() any { return &service{directory: os.Getenv(directoryVariable)} },
+}
+
+// StartProcess starts a worker whose peers have their disks in directory.
+func StartProcess(name, directory, logPath string) (*subprocess.Process, error) {
+	// One goroutine runs the shaper and the peers' timers. The second thread keeps it running while the first is in a disk call.
+	return Program.Start(name, logPath, directoryVariable+"="+directory, "GOMAXPROCS=2")
+}
+
+// Serve runs a worker in this process until conn closes.
+func Serve(conn io.ReadWriteCloser, directory string) {
+	s := &service{directory: directory}
+	subprocess.Serve(conn, s)
+	if s.environment != nil {
+		_ = s.stopPeers() // Nobody is left to receive an error.
+	}
+}
+
+// service is the RPC service of a worker. Join and Start set its fields before other calls read them.
+type service struct {
+	directory   string
+	assignment  Assignment
+	environment *peer.Environment
+	traces      trace.Library
+	labels      []history.Labels
+	sessions    map[int]*peer.Session
+	timeZero    time.Duration
+	// stopPeers returns the first failure of the generator itself.
+	stopPeers func() error
+}
+
+// Join starts the initial sessions at the cluster's admission rate, without waiting for them.
+func (s *service) Join(assignment Assignment, _ *subprocess.Empty) error {
+	debug.SetGCPercent(gcPercent)
+	if err := s.prepareEnvironment(assignment); err != nil {
+		return err
+	}
+	plan := s.environment.Plan
+	profiles := assignment.listProfiles(plan)
+	s.sessions, s.labels = map[int]*peer.Session{}, history.ListLabels(plan)
+	for _, index := range ListSessions(plan, assignment.Index, assignment.Count) {
+		s.sessions[index] = peer.NewSession(s.environment, index, assignment.FormatSessionID(index), profiles[index])
+		s.labels[index].Transport = string(profiles[index].Transport)
+	}
+	for rank, index := range ListInitialSessions(plan) {
+		if session := s.sessions[index]; session != nil {
+			session.JoinAfter(time.Duration(float64(rank) / plan.Cluster.AdmissionPerSecond * float64(time.Second)))
+		}
+	}
+	return nil
+}
+
+func (s *service) prepareEnvironment(assignment Assignment) error {
+	plan, planErr := assignment.Expand()
+	traces, tracesErr := assignment.Traces.Parse()
+	keys, keysErr := token.NewKeySet(assignment.Target.TokenKey)
+	if err := errors.Join(planErr, tracesErr, keysErr); err != nil {
+		return err
+	}
+	shaper, err := netem.New(netem.Config{
+		Plan: plan, Traces: traces, Classify: assignment.newClassifier(),
+		PublicPrefix: assignment.PeerNetwork, AllowedPrefixes: append(assignment.Target.Networks, assignment.PeerNetwork),
+	})
+	if err != nil {
+		return err
+	}
+	s.assignment, s.traces = assignment, traces
+	s.environment = &peer.Environment{
+		Plan: plan, Shaper: shaper, Clock: clock.NewSystem(), URLs: assignment.Target.URLs, Keys: keys,
+		Directory: s.directory, SkipDeviceSync: assignment.SkipPeerSync,
+	}
+	s.stopPeers = sync.OnceValue(func() error {
+		s.visitSessions((*peer.Session).Stop)
+		return cmp.Or(shaper.Close(), s.environment.GetFailure())
+	})
+	return nil
+}
+
+// visitSessions calls visit for all sessions concurrently.
+func (s *service) visitSessions(visit func(*peer.Session)) {
+	var group sync.WaitGroup
+	for _, session := range s.sessions {
+		group.Go(func() { visit(session) })
+	}
+	group.Wait()
+}
+
+// Progress is the state of one worker.
+type Progress struct {
+	subprocess.Usage
+	// JoinedCount is the number of sessions that have decoded a frame.
+	JoinedCount int
+	// StatusCounts counts the sessions that have started, by the expert's status.
+	StatusCounts map[wire.Status]int
+}
+
+// GetProgress fails if the generator itself has failed.
+func (s *service) GetProgress(_ subprocess.Empty, progress *Progress) error {
+	*progress = Progress{Usage: subprocess.GetUsage(), StatusCounts: map[wire.Status]int{}}
+	for _, session := range s.sessions {
+		if session.HasDecoded() {
+			progress.JoinedCount++
+		}
+		if status, started := session.GetStatus(); started {
+			progress.StatusCounts[status]++
+		}
+	}
+	return s.environment.GetFailure()
+}
+
+// Start sets time 0 to delay from now. A relative time needs no synchronized clocks.
+func (s *service) Start(delay time.Duration, _ *subprocess.Empty) error {
+	s.timeZero = s.environment.Clock.Now() + delay
+	s.environment.Shaper.Start(time.Now().Add(delay))
+	for _, session := range s.sessions {
+		session.Start(s.timeZero)
+	}
+	return nil
+}
+
+// SetNodeLosses replaces the loss between nodes and all peers.
+func (s *service) SetNodeLosses(losses []localcluster.EndpointLoss, _ *subprocess.Empty) error {
+	s.environment.Shaper.SetRemoteLoss(func(remote netip.AddrPort) float64 { return localcluster.FindLoss(losses, remote) })
+	return nil
+}
+
+// Stop waits for the end of the run on this worker's clock and stops all peers.
+func (s *service) Stop(_ subprocess.Empty, lag *netem.Lag) error {
+	time.Sleep(s.timeZero + s.environment.Plan.Scenario.Duration - s.environment.Clock.Now())
+	*lag = s.environment.Shaper.GetLag()
+	if s.assignment.LeaveSessions {
+		s.visitSessions((*peer.Session).Leave)
+	}
+	return s.stopPeers()
+}
+
+// EvaluationRequest selects sessions to evaluate.
+type EvaluationRequest struct {
+	Sessions    []SessionRequest
+	RelayFaults []oracle.RelayFault
+}
+
+// SessionRequest is what only the coordinator knows of a session.
+type SessionRequest struct {
+	Index         int
+	Registry      *history.RegistryState
+	ReturnHistory bool
+}
+
+// Evaluation is the reply to an [EvaluationRequest].
+type Evaluation struct {
+	Results   *report.Results
+	Histories map[int]*history.Session
+}
+
+// Evaluate checks the invariants and computes the metrics of stopped sessions.
+func (s *service) Evaluate(request EvaluationRequest, reply *Evaluation) error {
+	plan := s.environment.Plan
+	run, connectivity := s.assignment.DescribeRun(plan), oracle.New(plan, s.traces, request.RelayFaults)
+	*reply = Evaluation{Results: new(report.Results), Histories: map[int]*history.Session{}}
+	for _, selected := range request.Sessions {
+		index := selected.Index
+		session := s.sessions[index].Finish(history.Description{
+			ID: s.assignment.FormatSessionID(index), Labels: s.labels[index],
+			Connections: connectivity.ListConnections(index), Registry: selected.Registry,
+		})
+		if err := reply.Results.AddSession(run, session); err != nil {
+			return err
+		}
+		if selected.ReturnHistory {
+			reply.Histories[index] = session
+		}
+	}
+	return nil
+}

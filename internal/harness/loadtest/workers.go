@@ -1,0 +1,86 @@
+package loadtest
+
+import (
+	"context"
+	"fmt"
+	"net/rpc"
+	"path/filepath"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/galewright/galewright/internal/harness/loadtest/worker"
+	"github.com/galewright/galewright/internal/harness/subprocess"
+)
+
+const (
+	// minWorkerSessionCount is the load below which another process gains nothing.
+	minWorkerSessionCount = 32
+	// maxWorkerSessionCount keeps a worker within about 16,000 file descriptors.
+	maxWorkerSessionCount = 1000
+)
+
+// chooseWorkerCount leaves a quarter of the cores to the nodes.
+func chooseWorkerCount(sessionCount int) int {
+	divide := func(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
+	coreCount := divide(runtime.GOMAXPROCS(0)*3, 4)
+	return max(divide(sessionCount, maxWorkerSessionCount), min(coreCount, divide(sessionCount, minWorkerSessionCount)))
+}
+
+// workerGroup is the coordinator's connection to all workers.
+type workerGroup struct {
+	clients []*rpc.Client
+	// processes is empty if the workers are remote.
+	processes []*subprocess.Process
+}
+
+func formatWorkerName(index int) string { return fmt.Sprint("worker-", index+1) }
+
+func (g *workerGroup) startProcesses(count int, dataDirectory, logDirectory string) error {
+	for index := range count {
+		name := formatWorkerName(index)
+		process, err := worker.StartProcess(name, filepath.Join(dataDirectory, name), filepath.Join(logDirectory, name+".log"))
+		if err != nil {
+			return err
+		}
+		g.clients, g.processes = append(g.clients, process.Client), append(g.processes, process)
+	}
+	return nil
+}
+
+func (g *workerGroup) killProcesses() {
+	for _, process := range g.processes {
+		process.Kill()
+	}
+}
+
+// visitWorkers calls visit for all workers concurrently and returns the first error.
+func (g *workerGroup) visitWorkers(ctx context.Context, visit func(ctx context.Context, index int, client *rpc.Client) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for index, client := range g.clients {
+		group.Go(func() error {
+			if err := visit(ctx, index, client); err != nil {
+				return fmt.Errorf("%s: %w", formatWorkerName(index), err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// broadcast calls a method without a reply at every worker.
+func (g *workerGroup) broadcast(ctx context.Context, method string, argument any) error {
+	return g.visitWorkers(ctx, func(ctx context.Context, _ int, client *rpc.Client) error {
+		_, err := subprocess.Call[subprocess.Empty](ctx, client, method, argument)
+		return err
+	})
+}
+
+// callWorkers calls a method without an argument at every worker.
+func callWorkers[Reply any](ctx context.Context, g *workerGroup, method string) ([]Reply, error) {
+	replies := make([]Reply, len(g.clients))
+	return replies, g.visitWorkers(ctx, func(ctx context.Context, index int, client *rpc.Client) (err error) {
+		replies[index], err = subprocess.Call[Reply](ctx, client, method, subprocess.Empty{})
+		return err
+	})
+}

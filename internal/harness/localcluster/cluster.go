@@ -1,0 +1,204 @@
+// Package localcluster runs a cluster for development and tests, with one
+// process per node, real sockets and real disks, and injects node faults.
+//
+// Each node runs the production packages inside a harness, [NodeProgram], which
+// holds every fault control; the production commands have none. A supervisor owns
+// the node's process, on this machine or, see [Supervise], on another:
+//
+//	Cluster -- RPC -- supervisor -- RPC over pipes -- harness process
+//
+// A program or test binary that starts a cluster must call
+// NodeProgram.RunIfSelected first in main or TestMain.
+package localcluster
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/galewright/galewright/internal/harness/subprocess"
+)
+
+const (
+	// readyTimeout bounds the first elections, with room for a machine that is fully loaded.
+	readyTimeout = time.Minute
+	// readyPollInterval is short beside the second that a cluster takes to start.
+	readyPollInterval = 25 * time.Millisecond
+	// exitPollInterval bounds the time until a user is told that a node has exited.
+	exitPollInterval = time.Second
+	// maxLocalThreadCount keeps dozens of nodes on one machine from each spinning on every core.
+	maxLocalThreadCount = 2
+)
+
+// Settings are the parts of a [Config] that every node receives.
+type Settings struct {
+	// AdmissionPerSecond and RelayMbps select the product's defaults if 0.
+	AdmissionPerSecond float64
+	RelayMbps          float64
+	// IdleTimeout and Retention are as in signaling.Policy.
+	IdleTimeout, Retention time.Duration
+	// ChargeElidedBytes makes relays count the nominal size of byte-scaled packets.
+	ChargeElidedBytes bool
+	// EnableNodeLoss permits [Cluster.AddNodeLoss]. It sends all traffic between
+	// nodes through a user-space TCP model, which distorts CPU measurements.
+	EnableNodeLoss bool
+	// EnableRelayTLS makes relays serve TURN over TLS in place of TURN over TCP.
+	EnableRelayTLS bool
+	// PeerNetworks are the networks, besides loopback, to which relays may forward.
+	PeerNetworks []netip.Prefix
+	LogLevel     slog.Level
+}
+
+// Config configures a [Cluster].
+type Config struct {
+	Settings
+	SignalingCount, RelayCount int
+	// DataDirectory holds the cluster's secrets, its addresses and the data of its
+	// local nodes. A cluster that starts on it again has the same sessions and URLs.
+	DataDirectory string
+	// LogDirectory gets one file per local node. It defaults to DataDirectory.
+	LogDirectory string
+	// SignalingHosts and RelayHosts are connections to supervisors on other machines,
+	// one per node. Nodes without one run on loopback. The cluster closes them.
+	SignalingHosts, RelayHosts []io.ReadWriteCloser
+}
+
+// Cluster is a running cluster. Its methods are safe for concurrent use.
+type Cluster struct {
+	Signaling, Relays []*Node
+
+	settings    Settings
+	directory   string
+	manifest    Manifest
+	supervisors sync.WaitGroup
+
+	// lossMutex protects lossRules.
+	lossMutex sync.Mutex
+	lossRules []*lossRule
+}
+
+// Start returns when every node is ready. If it succeeds, the caller must call [Cluster.Close].
+func Start(ctx context.Context, config Config) (*Cluster, error) {
+	manifest, err := loadManifest(config)
+	if err != nil {
+		return nil, fmt.Errorf("localcluster: %w", err)
+	}
+	c := &Cluster{settings: config.Settings, directory: config.DataDirectory, manifest: manifest}
+	c.connectSupervisors(config)
+	if err := c.startNodes(ctx); err != nil {
+		c.Close()
+		return nil, fmt.Errorf("localcluster: %w", err)
+	}
+	return c, nil
+}
+
+func (c *Cluster) connectSupervisors(config Config) {
+	if config.LogDirectory == "" {
+		config.LogDirectory = config.DataDirectory
+	}
+	environment := []string{fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), maxLocalThreadCount))}
+	connectRole := func(isRelay bool, addresses []netip.Addr, hosts []io.ReadWriteCloser) (nodes []*Node) {
+		hosts = slices.Clone(hosts)
+		for index, address := range addresses {
+			if index == len(hosts) {
+				near, far := net.Pipe()
+				c.supervisors.Go(func() { Supervise(far, HostConfig{address, config.DataDirectory, config.LogDirectory, environment}) })
+				hosts = append(hosts, near)
+			}
+			nodes = append(nodes, &Node{
+				Name: formatNodeName(isRelay, index), IsRelay: isRelay, Index: index,
+				cluster: c, supervisor: subprocess.NewClient(hosts[index]),
+			})
+		}
+		return nodes
+	}
+	addresses := listLoopbackAddresses(config.SignalingCount + config.RelayCount)
+	c.Signaling = connectRole(false, addresses[:config.SignalingCount], config.SignalingHosts)
+	c.Relays = connectRole(true, addresses[config.SignalingCount:], config.RelayHosts)
+}
+
+func (c *Cluster) startNodes(ctx context.Context) error {
+	if err := c.reserveEndpoints(ctx); err != nil {
+		return err
+	}
+	if err := c.manifest.save(c.directory); err != nil {
+		return err
+	}
+	if err := c.visitNodes(ctx, (*Node).Restart); err != nil {
+		return err
+	}
+	if err := c.visitNodes(ctx, (*Node).WaitUntilReady); err != nil {
+		return err
+	}
+	c.manifest.Bootstrapped = true
+	return c.manifest.save(c.directory)
+}
+
+func (c *Cluster) reserveEndpoints(ctx context.Context) error {
+	err := c.visitNodes(ctx, func(node *Node, ctx context.Context) (err error) {
+		endpoint := c.manifest.getEndpoint(node.IsRelay, node.Index)
+		endpoint.Base, err = subprocess.Call[netip.AddrPort](ctx, node.supervisor, "Reserve", *endpoint)
+		return node.wrapError(err)
+	})
+	assignRelayedPorts(c.manifest.Relays)
+	for _, node := range c.ListNodes() {
+		node.Endpoint = *c.manifest.getEndpoint(node.IsRelay, node.Index)
+	}
+	return err
+}
+
+// visitNodes calls visit for all nodes concurrently and returns the first error.
+func (c *Cluster) visitNodes(ctx context.Context, visit func(*Node, context.Context) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, node := range c.ListNodes() {
+		group.Go(func() error { return visit(node, ctx) })
+	}
+	return group.Wait()
+}
+
+// Close kills every node. It waits for the exit of those on this machine.
+func (c *Cluster) Close() {
+	for _, node := range c.ListNodes() {
+		node.supervisor.Close()
+	}
+	c.supervisors.Wait()
+}
+
+// Wait returns nil when ctx ends, or an error as soon as a node has exited unexpectedly.
+func (c *Cluster) Wait(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(exitPollInterval):
+			if err := c.visitNodes(ctx, (*Node).CheckProcess); err != nil && ctx.Err() == nil {
+				return err
+			}
+		}
+	}
+}
+
+// ListNodes returns the signaling nodes, then the relays.
+func (c *Cluster) ListNodes() []*Node { return slices.Concat(c.Signaling, c.Relays) }
+
+// ListURLs returns the client URL of each signaling node.
+func (c *Cluster) ListURLs() []string {
+	var urls []string
+	for _, node := range c.Signaling {
+		urls = append(urls, node.Endpoint.getClientURL())
+	}
+	return urls
+}
+
+func (e Endpoint) getClientURL() string {
+	return "ws://" + e.getAddress(clientPort).String()
+}

@@ -1,0 +1,209 @@
+package localcluster
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"runtime/metrics"
+	"sync/atomic"
+
+	"github.com/galewright/galewright/internal/harness/netem"
+	"github.com/galewright/galewright/internal/harness/psktls"
+	"github.com/galewright/galewright/internal/harness/subprocess"
+	"github.com/galewright/galewright/internal/platform/network/bundle"
+	"github.com/galewright/galewright/internal/server/admin"
+	"github.com/galewright/galewright/internal/server/admission"
+	"github.com/galewright/galewright/internal/server/mesh"
+	"github.com/galewright/galewright/internal/server/relay"
+	"github.com/galewright/galewright/internal/server/replication"
+	"github.com/galewright/galewright/internal/server/replication/volatilefs"
+	"github.com/galewright/galewright/internal/server/signaling"
+	"github.com/galewright/galewright/internal/server/tcp"
+	"github.com/galewright/galewright/internal/wire/token"
+)
+
+// shardsPerNode is the ratio of the signaling command's default, 24 shards for 12 nodes.
+const shardsPerNode = 2
+
+// NodeProgram is the process of one node: a production node inside the harness.
+var NodeProgram = &subprocess.Program{Name: "harness-node", NewService: func() any { return &harness{} }}
+
+// NodeSpec is what a node's process needs to start.
+type NodeSpec struct {
+	Settings Settings
+	Manifest Manifest
+	IsRelay  bool
+	Index    int
+	Losses   []EndpointLoss
+	// Directory is set by the supervisor.
+	Directory string
+}
+
+// harness is the RPC service of a node's process. Start sets one of signaling and relay.
+type harness struct {
+	signaling      *signaling.Node
+	relay          *relay.Server
+	signalingCount int
+	losses         atomic.Pointer[[]EndpointLoss]
+	// sentBytes counts what a signaling node writes to other nodes.
+	sentBytes atomic.Int64
+}
+
+// Start starts the node.
+func (h *harness) Start(spec NodeSpec, _ *subprocess.Empty) error {
+	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: spec.Settings.LogLevel})))
+	h.losses.Store(&spec.Losses)
+	h.signalingCount = len(spec.Manifest.Signaling)
+	nodeTLS, tlsErr := psktls.NewConfig(spec.Manifest.NodeSecret)
+	dial, dialErr := h.newDialer(spec)
+	if err := errors.Join(tlsErr, dialErr); err != nil {
+		return err
+	}
+	if spec.IsRelay {
+		return h.startRelay(spec, nodeTLS, dial)
+	}
+	return h.startSignaling(spec, nodeTLS, dial)
+}
+
+// newDialer returns the dialer of all connections between nodes. Only signaling nodes are dialed.
+func (h *harness) newDialer(spec NodeSpec) (tcp.DialFunc, error) {
+	dial := new(net.Dialer).DialContext
+	if spec.Settings.EnableNodeLoss {
+		var networks []netip.Prefix
+		for _, endpoint := range spec.Manifest.Signaling {
+			networks = append(networks, endpoint.GetNetwork())
+		}
+		dialer, err := netem.NewLossyDialer(func(remote netip.AddrPort) float64 { return FindLoss(*h.losses.Load(), remote) }, networks)
+		if err != nil {
+			return nil, err
+		}
+		dial = dialer.DialContext
+	}
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := dial(ctx, "tcp", address)
+		if err != nil {
+			return nil, err
+		}
+		return countingConn{conn, &h.sentBytes}, nil
+	}, nil
+}
+
+func (h *harness) startSignaling(spec NodeSpec, nodeTLS *tls.Config, dial tcp.DialFunc) error {
+	logGrant, logErr := openGrantLog(spec.Directory)
+	if logErr != nil {
+		return logErr
+	}
+	keys, err := token.NewKeySet(spec.Manifest.TokenKey)
+	if err != nil {
+		return err
+	}
+	endpoint := spec.Manifest.Signaling[spec.Index]
+	listeners, err := endpoint.listenTCP(clientPort, meshPort, relayControlPort)
+	if err != nil {
+		return err
+	}
+	var members []replication.Member
+	for index, member := range spec.Manifest.Signaling {
+		members = append(members, replication.Member{ID: mesh.NodeID(index + 1), Address: member.getAddress(meshPort).String()})
+	}
+	server, err := spec.Manifest.newAdminServer(endpoint)
+	if err != nil {
+		return err
+	}
+	h.signaling, err = server.StartSignaling(signaling.Config{
+		ID: members[spec.Index].ID, ClusterID: spec.Manifest.ClusterID, Members: members,
+		Bootstrap: !spec.Manifest.Bootstrapped, ShardCount: shardsPerNode * len(members),
+		Directory: spec.Directory, FS: volatilefs.New(),
+		ClientListener: listeners[0], MeshListener: countingListener{listeners[1], &h.sentBytes}, RelayListener: countingListener{listeners[2], &h.sentBytes},
+		ClientURL: endpoint.getClientURL(), Keys: keys, Dial: dial, NodeTLS: nodeTLS, Logger: slog.Default(),
+		Policy: signaling.Policy{
+			Admission:   admission.Config{RatePerSecond: spec.Settings.AdmissionPerSecond, OnGrant: logGrant},
+			IdleTimeout: spec.Settings.IdleTimeout, Retention: spec.Settings.Retention,
+		},
+	})
+	if err == nil {
+		go func() {
+			<-h.signaling.Done()
+			slog.Error("the node has failed", "error", h.signaling.Err())
+			os.Exit(1)
+		}()
+	}
+	return err
+}
+
+func (h *harness) startRelay(spec NodeSpec, nodeTLS *tls.Config, dial tcp.DialFunc) error {
+	endpoint := spec.Manifest.Relays[spec.Index]
+	listeners, err := endpoint.listenTCP(clientPort)
+	if err != nil {
+		return err
+	}
+	config := relay.Config{
+		ID:        formatNodeName(true, spec.Index),
+		Addresses: []relay.Address{{Listen: endpoint.getAddress(clientPort)}}, TCPListener: listeners[0],
+		MinPort: endpoint.MinRelayedPort, MaxPort: endpoint.MaxRelayedPort,
+		Dial: dial, ControlTLS: nodeTLS, Logger: slog.Default(),
+		EgressLimit:     int64(spec.Settings.RelayMbps * 1e6),
+		TrustedNetworks: append(relay.ListLoopbackNetworks(), spec.Settings.PeerNetworks...),
+	}
+	for _, node := range spec.Manifest.Signaling {
+		config.SignalingAddresses = append(config.SignalingAddresses, node.getAddress(relayControlPort).String())
+	}
+	if spec.Settings.EnableRelayTLS {
+		relayTLS, err := spec.Manifest.newRelayTLS()
+		if err != nil {
+			return err
+		}
+		config.TCPListener, config.TLSListener = nil, tls.NewListener(listeners[0], relayTLS)
+	}
+	if spec.Settings.ChargeElidedBytes {
+		config.Simulation.MeasurePayload = bundle.Measure
+	}
+	server, err := spec.Manifest.newAdminServer(endpoint)
+	if err != nil {
+		return err
+	}
+	h.relay, err = server.StartRelay(config)
+	return err
+}
+
+// SetLosses replaces the losses on the connections that this node dials.
+func (h *harness) SetLosses(losses []EndpointLoss, _ *subprocess.Empty) error {
+	h.losses.Store(&losses)
+	return nil
+}
+
+// GetStats implements [Node.GetStats].
+func (h *harness) GetStats(_ subprocess.Empty, stats *Stats) error {
+	*stats = Stats{Usage: subprocess.GetUsage(), ProcessID: os.Getpid(), SentBytes: h.sentBytes.Load()}
+	stats.LiveHeapBytes = readLiveHeapBytes()
+	if h.relay != nil {
+		current := h.relay.GetStats()
+		stats.Ready = current.ControlConnections == h.signalingCount
+		stats.SentBytes += int64(current.ForwardedBytes)
+		stats.AllocationCount, stats.DroppedPacketCount = int64(current.AllocationCount), int64(current.DroppedByEgressLimit)
+		return nil
+	}
+	current := h.signaling.GetStats()
+	stats.SentBytes += h.signaling.GetPeerSentByteCount()
+	stats.Ready, stats.ResumeCount = h.signaling.IsReady(), int64(current.GetGateway().GetResumes())
+	stats.AdmissionCount, stats.QueueDepth = int64(current.GetLeader().GetAdmissions()), int64(current.GetLeader().GetQueueDepth())
+	return nil
+}
+
+func readLiveHeapBytes() int64 {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64())
+}
+
+func (m *Manifest) newAdminServer(endpoint Endpoint) (*admin.Server, error) {
+	listeners, err := endpoint.listenTCP(adminPort)
+	if err != nil {
+		return nil, err
+	}
+	return admin.NewServer(admin.Config{Listener: listeners[0], Secrets: admin.Secrets{APIKeys: []string{m.deriveAPIKey()}}, Logger: slog.Default()})
+}

@@ -1,0 +1,149 @@
+package localcluster
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/rpc"
+	"sync"
+	"time"
+
+	"github.com/galewright/galewright/internal/harness/subprocess"
+)
+
+// Node controls one node. Its methods are safe for concurrent use.
+type Node struct {
+	Name    string
+	IsRelay bool
+	// Index is the position in [Cluster.Signaling] or [Cluster.Relays].
+	Index    int
+	Endpoint Endpoint
+
+	cluster    *Cluster
+	supervisor *rpc.Client
+
+	// faultMutex serializes faults and protects running.
+	faultMutex sync.Mutex
+	// running is false while the node is killed or paused.
+	running bool
+}
+
+// Stats are the gauges of a node, and its counters since its process started.
+type Stats struct {
+	subprocess.Usage
+	// LiveHeapBytes is the size of the Go heap that the latest garbage collection marked.
+	LiveHeapBytes int64
+	// ProcessID changes when the node restarts, and its counters with it.
+	ProcessID int
+	Ready     bool
+	// SentBytes is nominal at a relay.
+	SentBytes int64
+
+	// Signaling nodes only.
+	AdmissionCount, ResumeCount, QueueDepth int64
+	// Relays only. DroppedPacketCount counts packets over the egress limit.
+	AllocationCount, DroppedPacketCount int64
+}
+
+func formatNodeName(isRelay bool, index int) string {
+	if isRelay {
+		return fmt.Sprint("relay-", index+1)
+	}
+	return fmt.Sprint("signaling-", index+1)
+}
+
+// GetURL returns the WebSocket URL of a signaling node, or the TURN URL of a relay.
+func (n *Node) GetURL() string {
+	if n.IsRelay {
+		return "turn:" + n.Endpoint.getAddress(clientPort).String()
+	}
+	return n.Endpoint.getClientURL()
+}
+
+// GetAdminURL returns the root of the node's admin listener.
+func (n *Node) GetAdminURL() string { return "http://" + n.Endpoint.getAddress(adminPort).String() }
+
+// Kill ends the node's process, which loses its memory and its unsynced writes.
+// The kernel resets its connections. For a silent crash, call Pause, and Kill
+// only just before Restart.
+func (n *Node) Kill(ctx context.Context) error {
+	n.faultMutex.Lock()
+	defer n.faultMutex.Unlock()
+	n.running = false
+	return n.callSupervisor(ctx, "Kill", subprocess.Empty{})
+}
+
+// Restart starts a killed node from its disk, on the same addresses.
+func (n *Node) Restart(ctx context.Context) error {
+	n.faultMutex.Lock()
+	defer n.faultMutex.Unlock()
+	n.running = true
+	return n.callSupervisor(ctx, "Start", NodeSpec{
+		Settings: n.cluster.settings, Manifest: n.cluster.manifest,
+		IsRelay: n.IsRelay, Index: n.Index, Losses: n.cluster.listLosses(n),
+	})
+}
+
+// Pause stops the node's process, which keeps its memory.
+func (n *Node) Pause(ctx context.Context) error {
+	n.faultMutex.Lock()
+	defer n.faultMutex.Unlock()
+	n.running = false
+	return n.callSupervisor(ctx, "SetPaused", true)
+}
+
+// Resume continues a paused node.
+func (n *Node) Resume(ctx context.Context) error {
+	n.faultMutex.Lock()
+	n.running = true
+	err := n.callSupervisor(ctx, "SetPaused", false)
+	n.faultMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return n.pushLosses(ctx)
+}
+
+// CheckProcess fails if the node's process has exited without Kill, or its supervisor is gone.
+func (n *Node) CheckProcess(ctx context.Context) error {
+	return n.callSupervisor(ctx, "CheckProcess", subprocess.Empty{})
+}
+
+// GetStats fails if the node is killed or paused.
+func (n *Node) GetStats(ctx context.Context) (Stats, error) {
+	return callHarness[Stats](ctx, n, "GetStats", subprocess.Empty{})
+}
+
+// WaitUntilReady waits until a signaling node can serve sessions, or a relay is
+// connected to every signaling node.
+func (n *Node) WaitUntilReady(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, readyTimeout, fmt.Errorf("not ready after %s", readyTimeout))
+	defer cancel()
+	for {
+		if stats, err := n.GetStats(ctx); err != nil || stats.Ready {
+			return err
+		}
+		time.Sleep(readyPollInterval)
+	}
+}
+
+func (n *Node) callSupervisor(ctx context.Context, method string, argument any) error {
+	_, err := subprocess.Call[subprocess.Empty](ctx, n.supervisor, method, argument)
+	return n.wrapError(err)
+}
+
+// callHarness calls a method of the node's process through its supervisor.
+func callHarness[Reply any](ctx context.Context, n *Node, method string, argument any) (reply Reply, err error) {
+	call := HarnessCall{Method: method}
+	if call.Argument, err = json.Marshal(argument); err == nil {
+		reply, err = subprocess.Call[Reply](ctx, n.supervisor, "ForwardCall", call)
+	}
+	return reply, n.wrapError(err)
+}
+
+func (n *Node) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", n.Name, err)
+}

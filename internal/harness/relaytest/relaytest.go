@@ -1,0 +1,122 @@
+// Package relaytest starts a relay and its pool on loopback, for tests.
+package relaytest
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/harness/testsupport"
+	"github.com/galewright/galewright/internal/server/relay"
+	"github.com/galewright/galewright/internal/server/relay/pool"
+)
+
+// Relay is a running relay that serves UDP, TCP and TLS, with the leader of one shard.
+type Relay struct {
+	Server *relay.Server
+	// Config is what Server was started with.
+	Config relay.Config
+	Pool   *pool.Pool
+	Shard  *pool.Shard
+	// ClientTLS trusts the relay's certificate, which is valid for 127.0.0.1 and ::1.
+	ClientTLS *tls.Config
+
+	serverTLS *tls.Config
+	version   atomic.Uint64
+}
+
+// Start starts a relay that allows loopback peers, and stops it when the test ends.
+// Each option may change the configuration.
+func Start(t testing.TB, options ...func(*relay.Config)) *Relay {
+	t.Helper()
+	controlListener := testsupport.Listen(t, "127.0.0.1:0")
+	r := &Relay{Pool: pool.New(pool.Config{Listener: controlListener})}
+	t.Cleanup(r.Pool.Close)
+	r.Shard = r.Pool.AcquireShard(pool.Leadership{Term: 1, Confirm: ConfirmAlways}, nil)
+	r.serverTLS, r.ClientTLS = testsupport.NewTLSConfigs(t)
+	r.Config = relay.Config{
+		ID:                 "relay-0",
+		Addresses:          []relay.Address{{Listen: netip.MustParseAddrPort("127.0.0.1:0")}},
+		TCPListener:        testsupport.Listen(t, "127.0.0.1:0"),
+		TLSListener:        tls.NewListener(testsupport.Listen(t, "127.0.0.1:0"), r.serverTLS),
+		SignalingAddresses: []string{controlListener.Addr().String()},
+		TrustedNetworks:    relay.ListLoopbackNetworks(),
+	}
+	for _, option := range options {
+		option(&r.Config)
+	}
+	r.startServer(t)
+	return r
+}
+
+func (r *Relay) startServer(t testing.TB) {
+	t.Helper()
+	server, err := relay.Start(r.Config)
+	require.NoError(t, err)
+	t.Cleanup(server.Close)
+	r.Server = server
+	testsupport.WaitUntil(t, "the relay is connected", func() bool {
+		status, _ := r.Pool.GetStatus(r.Config.ID)
+		return status.Alive && server.GetStats().ControlConnections == len(r.Config.SignalingAddresses)
+	})
+}
+
+// Restart replaces Server with a new one on the same addresses. Allocations are
+// lost, and the pool pushes the reservations again.
+func (r *Relay) Restart(t testing.TB) {
+	t.Helper()
+	r.Server.Close()
+	for index, address := range r.Server.ListUDPAddresses() {
+		listen := &r.Config.Addresses[index].Listen
+		*listen = netip.AddrPortFrom(listen.Addr(), address.Port())
+		waitUntilBindable(t, func() (io.Closer, error) { return net.ListenPacket("udp", listen.String()) })
+	}
+	for _, listener := range []net.Listener{r.Config.TCPListener, r.Config.TLSListener} {
+		waitUntilBindable(t, func() (io.Closer, error) { return net.Listen("tcp", listener.Addr().String()) })
+	}
+	r.Config.TCPListener = testsupport.Listen(t, r.Config.TCPListener.Addr().String())
+	r.Config.TLSListener = tls.NewListener(testsupport.Listen(t, r.Config.TLSListener.Addr().String()), r.serverTLS)
+	r.startServer(t)
+}
+
+// waitUntilBindable waits for a closed port. A child process that a parallel test is
+// starting holds all of this process's sockets until it executes its program.
+func waitUntilBindable(t testing.TB, bind func() (io.Closer, error)) {
+	t.Helper()
+	testsupport.WaitUntil(t, "the relay's port is free", func() bool {
+		syscall.ForkLock.RLock() // No new child may inherit the probing socket.
+		defer syscall.ForkLock.RUnlock()
+		socket, err := bind()
+		return err == nil && socket.Close() == nil
+	})
+}
+
+// Reserve reserves a path with new credentials, in a session of its own whose ID is
+// the username. A client may allocate at once: the relay waits for the reservation.
+func (r *Relay) Reserve(options ...func(*pool.Path)) pool.Path {
+	path := pool.Path{ID: 1, RelayID: r.Config.ID, Username: rand.Text(), Password: rand.Text()}
+	for _, option := range options {
+		option(&path)
+	}
+	r.Update(path)
+	return path
+}
+
+// Update pushes changed settings of a reserved path, such as its ICE credentials.
+func (r *Relay) Update(path pool.Path) {
+	r.Shard.Reserve(pool.Reservation{SessionID: path.Username, Epoch: 1, Version: r.version.Add(1), Paths: []pool.Path{path}})
+}
+
+// Release ends the session of a reserved path.
+func (r *Relay) Release(path pool.Path) { r.Shard.Release(path.Username) }
+
+// ConfirmAlways is the [pool.Leadership.Confirm] of a leader that is never deposed.
+func ConfirmAlways(context.Context) error { return nil }

@@ -1,0 +1,185 @@
+package simulation
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/galewright/galewright/internal/harness/loadtest/analysis"
+	"github.com/galewright/galewright/internal/harness/loadtest/history"
+	"github.com/galewright/galewright/internal/peer/engine"
+	"github.com/galewright/galewright/internal/peer/engine/channel"
+	"github.com/galewright/galewright/internal/peer/engine/transfer"
+	"github.com/galewright/galewright/internal/peer/transport"
+	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wire/token"
+)
+
+const (
+	tokenLifetime = time.Hour
+	// maxTokenDelay bounds the time that the application's backend takes to issue a token.
+	maxTokenDelay = time.Second
+)
+
+// instance is one run of a peer's program: the real engine, and a driver for it
+// that implements engine.Output as package client does.
+type instance struct {
+	process
+	peer *peer
+	name string
+	// number and diskNumber count the peer's instances and disks from 1.
+	number, diskNumber int
+	record             *history.Instance
+	engine             *engine.Engine
+	timer              timer
+	loops              loopDetector
+
+	sockets map[channel.SocketID]*socket
+	paths   map[wire.PathID]transport.Path
+	storage
+	// referenceFrame is the capture time of the last frame that was encoded or decoded, or 0.
+	referenceFrame time.Duration
+
+	// The newest values that the engine has reported.
+	status    engine.Status
+	settings  engine.Settings
+	grant     *wire.Grant
+	transfers map[wire.TransferID]transfer.Progress
+	isStopped bool
+}
+
+func newInstance(p *peer) *instance {
+	w := p.session.world
+	i := &instance{
+		process: process{world: w, clockOffset: time.Hour + w.DrawDuration(1000*time.Hour)},
+		peer:    p, name: fmt.Sprintf("%s#%d", p.name, len(p.instances)+1), record: p.session.recorder.StartInstance(p.role),
+		number: len(p.instances) + 1, diskNumber: len(p.disks), loops: newLoopDetector(),
+		sockets: map[channel.SocketID]*socket{}, paths: map[wire.PathID]transport.Path{}, transfers: map[wire.TransferID]transfer.Progress{},
+	}
+	p.session.instances = append(p.session.instances, i)
+	i.timer = newTimer(&i.process, func() {
+		i.loops.wakeups.countEvent(i)
+		i.advanceEngine()
+	})
+	return i
+}
+
+// startEngine fails if the disk does.
+func (i *instance) startEngine() error {
+	state, err := i.openStore()
+	if err != nil {
+		return err
+	}
+	config := i.peer.session.config
+	// The chunk store's own ID is not seeded, so the disk's name replaces it.
+	_, startCount := i.stored.GetIdentity()
+	i.engine, err = engine.New(i.getTime(), engine.Config{
+		Role: i.peer.role, NodeURLs: i.world.cluster.listURLs(), Token: i.issueToken(), State: state,
+		Instance: &wire.Instance{Id: i.world.Random.Uint64() | 1, StoreId: fmt.Sprint("disk-", i.diskNumber), StartCount: startCount},
+		Video:    engine.VideoConfig{Disabled: config.isVideoDisabled, FrameRate: frameRate, MinBitrate: minBitrate, MaxBitrate: maxBitrate},
+		Tuning:   engine.Tuning{DisableStandby: config.isStandbyDisabled},
+
+		ReadWallClock: i.readWallClock,
+	}, i)
+	checkError(err)
+	i.advanceEngine()
+	if i.peer.role == wire.Role_FIELD && !config.isVideoDisabled {
+		i.scheduleEvent(frameInterval, i.captureFrame)
+	}
+	return nil
+}
+
+func (i *instance) readWallClock() time.Time {
+	if i.peer.role == wire.Role_FIELD {
+		return i.world.getWallTime().Add(i.peer.session.config.wallClockError)
+	}
+	return i.world.getWallTime()
+}
+
+func (i *instance) advanceEngine() { i.timer.setDeadline(i.engine.Advance(i.getTime())) }
+
+func (i *instance) handleEvent(event func(now time.Duration)) {
+	i.executeTask(func() {
+		event(i.getTime())
+		i.advanceEngine()
+	})
+}
+
+func (i *instance) scheduleEvent(delay time.Duration, event func(now time.Duration)) {
+	i.world.Schedule(delay, func() { i.handleEvent(event) })
+}
+
+// killProcess ends the instance. Without resetSockets, as in a power loss, its sockets stay silent.
+func (i *instance) killProcess(resetSockets bool) {
+	if i.isKilled {
+		return
+	}
+	i.isKilled = true
+	i.record.RecordEvent(history.Stopped)
+	if resetSockets {
+		for _, id := range slices.Sorted(maps.Keys(i.sockets)) {
+			i.CloseSocket(id)
+		}
+	}
+}
+
+func (i *instance) logf(format string, arguments ...any) { i.world.logf(i.name, format, arguments...) }
+
+func (i *instance) issueToken() string {
+	issued, err := i.world.cluster.keys.Issue(i.peer.session.id, token.Role(formatRole(i.peer.role)), i.world.getWallTime(), tokenLifetime)
+	checkError(err)
+	return issued
+}
+
+func (i *instance) FetchToken() {
+	i.scheduleEvent(i.world.DrawDuration(maxTokenDelay), func(time.Duration) { i.engine.TokenFetched(i.issueToken()) })
+}
+
+func (i *instance) StatusChanged(status engine.Status) {
+	i.status = status
+	i.logf("status %v (%v) on %v %s", status.Status, status.Reason, status.Path, status.Detail)
+	i.record.RecordStatus(history.Status{Status: status.Status, Reason: status.Reason, Epoch: wire.Epoch(i.grant.GetEpoch())})
+}
+
+func (i *instance) SettingsChanged(settings engine.Settings) {
+	i.settings = settings
+	i.logf("settings: local %s, remote %s", formatIntent(settings.Local), formatIntent(settings.Remote))
+	// A new device can learn its user's choices only from the registry.
+	if i.diskNumber > 1 && settings.Local.Generation == 0 {
+		return
+	}
+	i.record.RecordSettings(history.NewSettings(settings.Local, settings.Remote))
+	for _, file := range i.peer.session.files {
+		i.recordProgress(file)
+	}
+}
+
+func (i *instance) GrantAdopted(grant *wire.Grant) {
+	i.grant = grant
+	i.logf("adopted %s", analysis.FormatGrant(grant))
+	i.world.triggerFault(i.peer.session)
+}
+
+func (i *instance) TransferProgressed(progress transfer.Progress) {
+	i.logf("transfer %x is %v with %d of %d bytes saved %s", progress.ID, progress.State, progress.SavedBytes, progress.File.GetSize(), progress.Failure)
+	if progress.State != i.transfers[progress.ID].State {
+		i.world.triggerFault(i.peer.session)
+	}
+	i.transfers[progress.ID] = progress
+	i.recordProgress(i.peer.session.getFile(progress.ID))
+}
+
+func (i *instance) recordProgress(file *sourceFile) {
+	progress, pause := i.transfers[file.id], choiceKey{wire.Setting_PAUSE_TRANSFER, file.id}
+	if progress.ID == 0 || progress.State == wire.TransferState_NO_TRANSFER_STATE && !file.isPromised {
+		return
+	}
+	file.recordOffer()
+	i.record.RecordProgress(history.Progress{
+		Transfer: file.id, State: progress.State, SavedBytes: int64(progress.SavedBytes), Failure: progress.Failure,
+		Paused: pause.getValue(i.settings.Local) || pause.getValue(i.settings.Remote),
+	})
+}
+
+func (i *instance) EngineStopped() { i.isStopped = true }

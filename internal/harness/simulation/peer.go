@@ -1,0 +1,127 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/galewright/galewright/internal/harness/loadtest/history"
+	"github.com/galewright/galewright/internal/harness/simulation/memoryfs"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// relaunchDelay is how long a user waits before starting a program again that could not open its store.
+const relaunchDelay = time.Second
+
+// peer is the user, the device and the access link of one role. It outlives its instances.
+type peer struct {
+	session *session
+	role    wire.Role
+	name    string
+
+	up, down link
+	// address rises with each change of the peer's public address.
+	address int
+	// disks has one entry per device that the user has used, the current one last.
+	disks                          []*memoryfs.Disk
+	maxDiskDelay, maxCallbackDelay time.Duration
+	hasMediaFailed                 bool
+
+	instances []*instance
+	// connectedNumber is the number of the newest instance that has connected a path.
+	connectedNumber int
+	choices         map[choiceKey]choice
+}
+
+func formatRole(role wire.Role) string { return strings.ToLower(role.String()) }
+
+func newPeer(s *session, role wire.Role, delay time.Duration) *peer {
+	access := link{world: s.world, delay: delay, rate: s.config.linkRate}
+	p := &peer{
+		session: s, role: role, name: s.id + "/" + formatRole(role), up: access, down: access,
+		disks: []*memoryfs.Disk{memoryfs.New(s.world.Random)}, maxDiskDelay: healthyDiskDelay, choices: map[choiceKey]choice{},
+	}
+	s.world.Schedule(s.world.DrawDuration(s.config.maxJoinDelay), p.ensureInstance)
+	return p
+}
+
+func (p *peer) getDisk() *memoryfs.Disk { return p.disks[len(p.disks)-1] }
+
+func (p *peer) getOtherPeer() *peer {
+	if p == p.session.field {
+		return p.session.expert
+	}
+	return p.session.field
+}
+
+// getNewestInstance returns nil unless the process of the newest instance exists.
+func (p *peer) getNewestInstance() *instance {
+	if count := len(p.instances); count > 0 && !p.instances[count-1].isKilled {
+		return p.instances[count-1]
+	}
+	return nil
+}
+
+// getRunningInstance returns the instance that the user can act on, or nil.
+func (p *peer) getRunningInstance() *instance {
+	if newest := p.getNewestInstance(); newest != nil && !newest.isSuspended {
+		return newest
+	}
+	return nil
+}
+
+// ensureInstance starts the program unless it runs. Users never restart one that has stopped by itself.
+func (p *peer) ensureInstance() {
+	if p.getNewestInstance() == nil {
+		p.startInstance()
+	}
+}
+
+// startInstance starts the program, and leaves earlier instances running.
+func (p *peer) startInstance() {
+	started := newInstance(p)
+	p.instances = append(p.instances, started)
+	started.logf("started on disk %d", len(p.disks))
+	if err := started.startEngine(); err != nil {
+		started.logf("could not open the store")
+		started.killProcess(false)
+		p.session.world.Schedule(relaunchDelay, p.ensureInstance)
+	}
+}
+
+// crashDevice kills all instances. A power loss also affects the disk and leaves sockets open.
+func (p *peer) crashDevice(isPowerLoss bool) {
+	p.session.world.logf(p.name, "crashed, power loss %t", isPowerLoss)
+	for _, running := range p.instances {
+		running.killProcess(!isPowerLoss)
+	}
+	if isPowerLoss {
+		p.getDisk().Crash()
+	}
+}
+
+// changeDevice opens the session on an empty disk. It does nothing while the current
+// disk alone has an action or an offer, because no promise covers their loss.
+func (p *peer) changeDevice() {
+	current := p.getRunningInstance()
+	if current == nil || current.settings.Local.GetGeneration() == 0 || current.status.Status == wire.Status_ENDED {
+		return
+	}
+	var state wire.PeerState
+	checkError(state.UnmarshalVT(current.state))
+	if len(state.PendingActions) > 0 || slices.ContainsFunc(state.OutgoingFiles, func(file *wire.OutgoingFile) bool {
+		return current.transfers[wire.TransferID(file.Id)].State == wire.TransferState_NO_TRANSFER_STATE
+	}) {
+		return
+	}
+	p.disks = append(p.disks, memoryfs.New(p.session.world.Random))
+	p.startInstance()
+}
+
+// setMediaFailed stops or restores the camera or the decoder.
+func (p *peer) setMediaFailed(hasFailed bool) {
+	if len(p.instances) > 0 {
+		p.hasMediaFailed = hasFailed
+		p.instances[0].record.RecordEvent(map[bool]history.EventKind{true: history.MediaFailed, false: history.MediaRestored}[hasFailed])
+	}
+}

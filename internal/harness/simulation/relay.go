@@ -1,0 +1,150 @@
+package simulation
+
+import (
+	"slices"
+
+	"github.com/galewright/galewright/internal/server/relay/control"
+	"github.com/galewright/galewright/internal/server/relay/pool"
+	"github.com/galewright/galewright/internal/server/relay/reservation"
+	"github.com/galewright/galewright/internal/server/replication/core"
+	"github.com/galewright/galewright/internal/server/signaling/leader"
+)
+
+// The rates of every relay path, in bits per second.
+const relayStartRate, relayRateCap = 400_000, 2_000_000
+
+// relay is a model of a TURN server around the real reservation table. It implements reservation.Owner.
+type relay struct {
+	id          string
+	incarnation uint64
+	// table is nil while the relay is stopped.
+	table *reservation.Table
+	// paths holds the reserved paths by username.
+	paths      map[string]*control.Path
+	isDraining bool
+	// dropsPackets makes the relay forward nothing although it reports to the signaling nodes.
+	dropsPackets bool
+	// disconnectedNodes has one bit for each node ID without a control connection.
+	disconnectedNodes uint64
+}
+
+func newRelay(id string) *relay {
+	r := &relay{id: id}
+	r.startProcess()
+	return r
+}
+
+func (r *relay) startProcess() {
+	if r.table == nil {
+		r.incarnation++
+		r.table, r.paths, r.isDraining = reservation.NewTable(r), map[string]*control.Path{}, false
+	}
+}
+
+func (r *relay) stopProcess() { r.table, r.paths = nil, nil }
+
+func (r *relay) isConnectedTo(node core.NodeID) bool {
+	return r.table != nil && r.disconnectedNodes&(1<<node) == 0
+}
+
+func (r *relay) SetPath(path *control.Path) { r.paths[path.Username] = path }
+func (r *relay) RemovePath(username string) { delete(r.paths, username) }
+
+// HasTraffic keeps every path beyond its lease, so that expiry cannot hide a leaked reservation.
+func (r *relay) HasTraffic(string) bool { return true }
+
+// relayPool is one node's view of the relays. It implements leader.Relays.
+type relayPool struct {
+	world  *world
+	server *server
+}
+
+func (p relayPool) Place(request pool.Request) (pool.Placement, error) {
+	placement, err := p.placeOnMatch(func(r *relay) bool { return !slices.Contains(request.Avoid, r.id) })
+	if err != nil {
+		return p.placeOnMatch(func(*relay) bool { return true })
+	}
+	return placement, nil
+}
+
+func (p relayPool) Activate(relayID string) (pool.Placement, error) {
+	return p.placeOnMatch(func(r *relay) bool { return r.id == relayID })
+}
+
+func (p relayPool) placeOnMatch(matches func(*relay) bool) (pool.Placement, error) {
+	candidates := slices.DeleteFunc(slices.Clone(p.world.relays), func(r *relay) bool {
+		return !r.isConnectedTo(p.server.ID) || r.isDraining || !matches(r)
+	})
+	if len(candidates) == 0 {
+		return pool.Placement{}, pool.ErrNoCapacity
+	}
+	chosen := drawElement(p.world, candidates...)
+	return pool.Placement{RelayID: chosen.id, Incarnation: chosen.incarnation, StartRate: relayStartRate, RateCap: relayRateCap}, nil
+}
+
+func (relayPool) ListSTUNURLs() []string { return nil }
+func (relayPool) ReportFailure(string)   {}
+
+func (p relayPool) ListRelays() []pool.Status {
+	statuses := make([]pool.Status, len(p.world.relays))
+	for index, r := range p.world.relays {
+		statuses[index] = pool.Status{RelayID: r.id, Incarnation: r.incarnation, Alive: r.isConnectedTo(p.server.ID), Draining: r.isDraining}
+	}
+	return statuses
+}
+
+func (p relayPool) AcquireShard(shard core.ShardID, term uint64, reservations []pool.Reservation) leader.Reservations {
+	acquired := &shardReservations{relayPool: p, shard: shard, term: term, reservations: reservations}
+	acquired.renewLeases()
+	return acquired
+}
+
+// shardReservations implements leader.Reservations by sending a snapshot after each change.
+type shardReservations struct {
+	relayPool
+	shard        core.ShardID
+	term         uint64
+	reservations []pool.Reservation
+	isForgotten  bool
+}
+
+func (s *shardReservations) Reserve(changed pool.Reservation) {
+	isReplaced := func(other pool.Reservation) bool { return other.SessionID == changed.SessionID }
+	s.reservations = append(slices.DeleteFunc(s.reservations, isReplaced), changed)
+	s.sendSnapshots()
+}
+
+func (s *shardReservations) Release(sessionID string) {
+	s.Reserve(pool.Reservation{SessionID: sessionID})
+}
+
+func (s *shardReservations) Forget() { s.isForgotten = true }
+
+func (s *shardReservations) renewLeases() {
+	if !s.isForgotten {
+		s.sendSnapshots()
+		s.server.Schedule(control.RenewalInterval, s.renewLeases)
+	}
+}
+
+func (s *shardReservations) sendSnapshots() {
+	for _, r := range s.world.relays {
+		if r.isConnectedTo(s.server.ID) {
+			r.table.Apply(s.world.Now(), s.buildSnapshot(r.id))
+		}
+	}
+}
+
+func (s *shardReservations) buildSnapshot(relayID string) *control.ShardUpdate {
+	update := &control.ShardUpdate{Shard: uint32(s.shard), Term: s.term, Snapshot: true}
+	for _, reserved := range s.reservations {
+		encoded := &control.Reservation{SessionId: reserved.SessionID, Epoch: reserved.Epoch, Version: reserved.Version}
+		for _, path := range reserved.Paths {
+			if path.RelayID == relayID {
+				encoded.Paths = append(encoded.Paths, &control.Path{Id: path.ID, Username: path.Username, IceUfrag: path.ICEUfrag})
+			}
+		}
+		update.Reservations = append(update.Reservations, encoded)
+	}
+	return update
+}

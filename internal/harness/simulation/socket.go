@@ -1,0 +1,172 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewright/galewright/internal/harness/loadtest/analysis"
+	"github.com/galewright/galewright/internal/harness/loadtest/history"
+	"github.com/galewright/galewright/internal/peer/engine/channel"
+	"github.com/galewright/galewright/internal/server/signaling/gateway"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// minRetransmissionTimeout is added to one round trip, and the sum doubles with each loss, as in TCP.
+	minRetransmissionTimeout = 200 * time.Millisecond
+	segmentOverhead          = 60
+)
+
+// socket is a model of one WebSocket. Its server side implements gateway.Conn.
+type socket struct {
+	instance *instance
+	id       channel.SocketID
+	server   *server
+	record   *history.Socket
+	// address is the peer's address at the dial. The socket is silent once that changes.
+	address  int
+	up, down stream
+	// process and accepted are nil until the node has accepted the socket.
+	process  *nodeProcess
+	accepted *gateway.Socket
+}
+
+// stream is one direction of a TCP connection: reliable and ordered, with exponential backoff.
+type stream struct {
+	socket *socket
+	link   *link
+	// unsent starts with the segment that waits for its retransmission.
+	unsent    []streamSegment
+	lossCount int
+	arrivalAt time.Duration
+}
+
+type streamSegment struct {
+	size   int
+	arrive func()
+}
+
+func (s *stream) sendSegment(size int, arrive func()) {
+	if s.unsent = append(s.unsent, streamSegment{size + segmentOverhead, arrive}); len(s.unsent) == 1 {
+		s.transmitSegments()
+	}
+}
+
+func (s *stream) transmitSegments() {
+	w := s.link.world
+	for ; len(s.unsent) > 0 && s.socket.address == s.socket.instance.peer.address; s.unsent = s.unsent[1:] {
+		delay, copyCount := s.link.drawDelay(routeSignaling, s.unsent[0].size)
+		if copyCount == 0 {
+			w.Schedule((minRetransmissionTimeout+2*s.link.delay)<<s.lossCount, s.transmitSegments)
+			s.lossCount++
+			return
+		}
+		s.lossCount, s.arrivalAt = 0, max(s.arrivalAt, w.Now()+delay)
+		w.Schedule(s.arrivalAt-w.Now(), s.unsent[0].arrive)
+	}
+}
+
+// DialSocket takes one round trip for TCP and one for the upgrade.
+func (i *instance) DialSocket(id channel.SocketID, nodeURL string, _ int) {
+	c := i.world.cluster
+	s := &socket{instance: i, id: id, server: c.servers[slices.Index(c.listURLs(), nodeURL)], address: i.peer.address}
+	s.up, s.down = stream{socket: s, link: &i.peer.up}, stream{socket: s, link: &i.peer.down}
+	i.sockets[id] = s
+	i.loops.dials.countEvent(i)
+	s.up.sendSegment(0, func() { s.down.sendSegment(0, func() { s.up.sendSegment(0, s.acceptSocket) }) })
+}
+
+func (s *socket) acceptSocket() {
+	i := s.instance
+	if i.sockets[s.id] == nil {
+		return
+	}
+	if s.process = s.server.process; s.process == nil {
+		// A stopped process refuses the connection, and a stopped machine is silent.
+		if i.world.drawBool(0.5) {
+			s.Close()
+		}
+		return
+	}
+	s.process.sockets = append(s.process.sockets, s)
+	s.server.Execute(func() {
+		s.sendToClient(0, func(now time.Duration) {
+			i.logf("opened socket %d to %s", s.id, s.server.Address)
+			s.record = i.record.OpenSocket()
+			i.engine.SocketOpened(now, s.id)
+		})
+		s.accepted = s.process.Gateway.OpenSocket(s)
+	})
+}
+
+func (i *instance) CloseSocket(id channel.SocketID) {
+	if s := i.sockets[id]; s != nil {
+		delete(i.sockets, id)
+		s.sendToServer(0, func() { s.accepted.Close() })
+	}
+}
+
+func (i *instance) SendMessage(id channel.SocketID, message *wire.ClientMessage) {
+	s := i.sockets[id]
+	encoded, err := message.MarshalVT()
+	checkError(err)
+	s.record.RecordSent(encoded)
+	i.loops.messages.countEvent(i)
+	for _, request := range message.Requests {
+		i.peer.session.requestedAt = i.world.Now()
+		i.logf("sent %s", analysis.FormatRequest(request))
+	}
+	s.sendToServer(len(encoded), func() { s.accepted.HandleMessage(encoded) })
+}
+
+// sendToServer runs handle in the process that accepted the socket. A later process resets the socket.
+func (s *socket) sendToServer(size int, handle func()) {
+	s.up.sendSegment(size, func() {
+		switch s.server.process {
+		case nil:
+		case s.process:
+			s.server.Execute(handle)
+		default:
+			s.Close()
+		}
+	})
+}
+
+// sendToClient delivers event even after the engine has closed the socket, as a late callback.
+func (s *socket) sendToClient(size int, event func(now time.Duration)) {
+	s.down.sendSegment(size, func() { s.instance.handleEvent(event) })
+}
+
+func (s *socket) Send(payload []byte) {
+	i := s.instance
+	s.sendToClient(len(payload), func(now time.Duration) {
+		message := new(wire.ServerMessage)
+		checkError(message.UnmarshalVT(payload))
+		if i.sockets[s.id] != nil {
+			s.record.RecordReceived(payload)
+			i.observeMessage(message)
+		}
+		i.engine.MessageReceived(now, s.id, message)
+	})
+}
+
+func (s *socket) Close() {
+	s.sendToClient(0, func(now time.Duration) {
+		delete(s.instance.sockets, s.id)
+		s.instance.engine.SocketClosed(now, s.id)
+	})
+}
+
+func (i *instance) observeMessage(message *wire.ServerMessage) {
+	if update := message.Update; update != nil {
+		i.logf("received the update from version %d to %d", update.BaseVersion, update.Version)
+	}
+	if reply := message.Reply; reply != nil {
+		i.logf("request %d is %v %s", reply.RequestId, reply.Result, reply.Message)
+		i.world.result.Coverage["reply "+reply.Result.String()]++
+		i.countRejection(reply, message.Update)
+	}
+	if refusal := message.Error; refusal != nil {
+		i.logf("socket error %v: %s", refusal.Code, refusal.Message)
+	}
+}

@@ -1,0 +1,159 @@
+// Package filestore keeps the files of a browser peer in one flat directory.
+//
+//	TRANSFER_ID.source      a copy of an outgoing file
+//	TRANSFER_ID.data        an incoming file, each byte at its final offset
+//	TRANSFER_ID.digests     one SHA-256 per stored chunk
+//	TRANSFER_ID.published   present once the incoming file belongs to the application
+//
+// Package chunkstore cannot serve here, because it fences by renaming a
+// directory, which the origin private file system does not offer.
+package filestore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strconv"
+	"strings"
+
+	"github.com/galewright/galewright/internal/peer/storage/store"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	sourceSuffix    = ".source"
+	dataSuffix      = ".data"
+	digestsSuffix   = ".digests"
+	publishedSuffix = ".published"
+	// copyBufferSize takes a few milliseconds to hash, during which the engine cannot run.
+	copyBufferSize = 512 << 10
+)
+
+// Directory holds the files of one session and role. A file opens on first use,
+// exclusively among all tabs. Once a newer instance has opened the session,
+// opening, flushing and removing fail with store.ErrReplaced.
+type Directory interface {
+	// ReadAt follows [io.ReaderAt], and fails with [fs.ErrNotExist] for a missing file.
+	ReadAt(name string, buffer []byte, offset int64) (int, error)
+	// WriteAt creates a missing file.
+	WriteAt(name string, data []byte, offset int64) error
+	Flush(name string) error
+	Close(name string) error
+	// Remove closes the file first, and succeeds if it is missing.
+	Remove(name string) error
+	ListNames() ([]string, error)
+}
+
+// Store implements transferio.Store.
+type Store struct {
+	Directory Directory
+	// NewHash returns the SHA-256 with which whole files are hashed.
+	NewHash func() (Hash, error)
+}
+
+// Hash is the part of a [hash.Hash] that a Store uses.
+type Hash interface {
+	io.Writer
+	Sum(prefix []byte) []byte
+}
+
+// entry is one file of a Directory.
+type entry struct {
+	directory Directory
+	name      string
+}
+
+func (s Store) getEntry(id wire.TransferID, suffix string) entry {
+	return entry{s.Directory, FormatID(id) + suffix}
+}
+
+func (e entry) ReadAt(buffer []byte, offset int64) (int, error) {
+	return e.directory.ReadAt(e.name, buffer, offset)
+}
+
+func (e entry) WriteAt(data []byte, offset int64) (int, error) {
+	if err := e.directory.WriteAt(e.name, data, offset); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+func (e entry) Close() error  { return e.directory.Close(e.name) }
+func (e entry) Remove() error { return e.directory.Remove(e.name) }
+
+// writeDurably creates the file even if data is empty, and flushes earlier writes too.
+func (e entry) writeDurably(data []byte, offset int64) error {
+	if _, err := e.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return e.directory.Flush(e.name)
+}
+
+// FormatID returns the 16 hexadecimal digits that name a transfer in files and in JavaScript.
+func FormatID(id wire.TransferID) string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// ParseID reverses FormatID.
+func ParseID(text string) (wire.TransferID, error) {
+	id, err := strconv.ParseUint(text, 16, 64)
+	if err != nil {
+		return 0, fmt.Errorf("filestore: transfer ID %q is not 16 hexadecimal digits", text)
+	}
+	return wire.TransferID(id), nil
+}
+
+// ImportSource copies content, so that a transfer outlives the page, and returns its SHA-256.
+func (s Store) ImportSource(id wire.TransferID, content io.Reader, size int64) ([]byte, error) {
+	source := s.getEntry(id, sourceSuffix)
+	digest, err := s.copyAndHash(io.NewOffsetWriter(source, 0), content, size)
+	if err == nil {
+		err = errors.Join(source.writeDurably(nil, 0), source.Close())
+	}
+	if err != nil {
+		return nil, errors.Join(err, source.Remove())
+	}
+	return digest, nil
+}
+
+func (s Store) copyAndHash(destination io.Writer, content io.Reader, size int64) ([]byte, error) {
+	hash, err := s.NewHash()
+	if err != nil {
+		return nil, err
+	}
+	copiedSize, err := io.CopyBuffer(io.MultiWriter(hash, destination), content, make([]byte, min(size+1, copyBufferSize)))
+	if err == nil && copiedSize != size {
+		err = fmt.Errorf("%w: read %d of %d bytes", store.ErrDigestMismatch, copiedSize, size)
+	}
+	return hash.Sum(nil), err
+}
+
+// OpenSource is a transferio.SourceOpener for imported sources.
+func (s Store) OpenSource(id wire.TransferID) (io.ReaderAt, error) {
+	source := s.getEntry(id, sourceSuffix)
+	_, err := source.ReadAt(nil, 0)
+	return source, err
+}
+
+// RemoveSource deletes the copy that ImportSource made.
+func (s Store) RemoveSource(id wire.TransferID) error { return s.getEntry(id, sourceSuffix).Remove() }
+
+// ListSources returns the transfers that have a complete or partial copy.
+func (s Store) ListSources() ([]wire.TransferID, error) {
+	names, err := s.Directory.ListNames()
+	var ids []wire.TransferID
+	for _, name := range names {
+		if id, err := ParseID(strings.TrimSuffix(name, sourceSuffix)); err == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
+}
+
+// RemoveFile deletes what is stored for an incoming transfer, except a published file.
+func (s Store) RemoveFile(id wire.TransferID) error {
+	_, err := s.getEntry(id, publishedSuffix).ReadAt(nil, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = s.getEntry(id, dataSuffix).Remove()
+	}
+	return errors.Join(err, s.getEntry(id, publishedSuffix).Close(), s.getEntry(id, digestsSuffix).Remove())
+}

@@ -1,0 +1,146 @@
+package filestore
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/galewright/galewright/internal/peer/storage/store"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	testID        = wire.TransferID(7)
+	testEpoch     = 2
+	testChunkSize = 4
+)
+
+var content = []byte("0123456789")
+
+type memoryDirectory struct {
+	files    map[string][]byte
+	flushErr error
+}
+
+func (d *memoryDirectory) ReadAt(name string, buffer []byte, offset int64) (int, error) {
+	data, exists := d.files[name]
+	if !exists {
+		return 0, fs.ErrNotExist
+	}
+	if length := copy(buffer, data[min(int(offset), len(data)):]); length < len(buffer) {
+		return length, io.EOF
+	}
+	return len(buffer), nil
+}
+
+func (d *memoryDirectory) WriteAt(name string, data []byte, offset int64) error {
+	d.files[name] = append(d.files[name], make([]byte, max(0, int(offset)+len(data)-len(d.files[name])))...)
+	copy(d.files[name][offset:], data)
+	return nil
+}
+
+func (d *memoryDirectory) Remove(name string) error {
+	delete(d.files, name)
+	return nil
+}
+
+func (d *memoryDirectory) Flush(string) error { return d.flushErr }
+func (d *memoryDirectory) Close(string) error { return nil }
+func (d *memoryDirectory) ListNames() ([]string, error) {
+	return slices.Sorted(maps.Keys(d.files)), nil
+}
+
+func newStore() (Store, *memoryDirectory) {
+	directory := &memoryDirectory{files: map[string][]byte{}}
+	return Store{Directory: directory, NewHash: func() (Hash, error) { return sha256.New(), nil }}, directory
+}
+
+func expectError(t *testing.T, err, expected error) {
+	t.Helper()
+	if !errors.Is(err, expected) {
+		t.Fatalf("error = %v, expected %v", err, expected)
+	}
+}
+
+func openFile(t *testing.T, s Store) (store.File, wire.Ranges) {
+	t.Helper()
+	digest := sha256.Sum256(content)
+	opened, durable, err := s.OpenFile(testEpoch, testID, &wire.FileInfo{Name: "a", Size: uint64(len(content)), ChunkSize: testChunkSize, Digest: digest[:]})
+	expectError(t, err, nil)
+	return opened, durable
+}
+
+func writeChunks(opened store.File, epoch wire.Epoch, data []byte) error {
+	for index, chunk := range slices.Collect(slices.Chunk(data, testChunkSize)) {
+		if err := opened.WriteChunk(epoch, uint32(index), chunk, sha256.Sum256(chunk)); err != nil {
+			return err
+		}
+	}
+	_, err := opened.Sync()
+	return err
+}
+
+func TestReopeningExcludesDamagedAndTruncatedChunks(t *testing.T) {
+	s, directory := newStore()
+	opened, _ := openFile(t, s)
+	expectError(t, writeChunks(opened, testEpoch, content), nil)
+	directory.files[FormatID(testID)+dataSuffix] = []byte("x12345678")
+
+	opened, durable := openFile(t, s)
+	if durable.CountChunks() != 1 || !durable.Contains(1) {
+		t.Fatalf("durable = %v, expected only chunk 1", durable)
+	}
+	expectError(t, opened.Verify(), store.ErrDigestMismatch)
+	_, err := opened.Publish(testEpoch)
+	expectError(t, err, store.ErrDigestMismatch)
+
+	// The durable chunk must not be overwritten.
+	expectError(t, writeChunks(opened, testEpoch, []byte("0123xxxx89")), nil)
+	expectError(t, opened.Verify(), nil)
+}
+
+func TestFencedWritesAreNotDurable(t *testing.T) {
+	s, directory := newStore()
+	opened, _ := openFile(t, s)
+	expectError(t, writeChunks(opened, testEpoch-1, content), store.ErrStaleEpoch)
+	directory.flushErr = store.ErrReplaced
+	expectError(t, writeChunks(opened, testEpoch, content), store.ErrReplaced)
+	directory.flushErr = nil
+	if durable, err := opened.Sync(); err != nil || len(durable) != 0 {
+		t.Fatalf("Sync() = %v, %v after a failed flush", durable, err)
+	}
+}
+
+func TestRemoveFileKeepsOnlyAPublishedFile(t *testing.T) {
+	s, directory := newStore()
+	openFile(t, s)
+	expectError(t, s.RemoveFile(testID), nil)
+	if len(directory.files) != 0 {
+		t.Fatalf("remaining files: %q", directory.files)
+	}
+	opened, _ := openFile(t, s)
+	expectError(t, writeChunks(opened, testEpoch, content), nil)
+	location, err := opened.Publish(testEpoch)
+	expectError(t, errors.Join(err, s.RemoveFile(testID)), nil)
+	if !bytes.Equal(directory.files[location], content) {
+		t.Fatalf("published content = %q", directory.files[location])
+	}
+}
+
+func TestImportedSourceExistsUntilRemoved(t *testing.T) {
+	s, _ := newStore()
+	openFile(t, s)
+	digest, err := s.ImportSource(1, bytes.NewReader(content), int64(len(content)))
+	expectError(t, err, nil)
+	if ids, _ := s.ListSources(); [sha256.Size]byte(digest) != sha256.Sum256(content) || !slices.Equal(ids, []wire.TransferID{1}) {
+		t.Fatalf("digest = %x, sources = %v", digest, ids)
+	}
+	expectError(t, s.RemoveSource(1), nil)
+	_, err = s.OpenSource(1)
+	expectError(t, err, fs.ErrNotExist)
+}

@@ -1,0 +1,81 @@
+package engine
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine/ladder"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	defaultFrameRate  = 15
+	defaultMinBitrate = 250_000
+	defaultMaxBitrate = 1_500_000
+	// minFrameRate keeps the gap between frames under the stall timeout.
+	minFrameRate, maxFrameRate = 1, 240
+)
+
+// Config is fixed for the life of an Engine.
+type Config struct {
+	Role wire.Role
+	// Instance identifies this run and seeds its jitter.
+	Instance *wire.Instance
+	NodeURLs []string
+	Token    string
+	// State is the last value passed to Output.SaveState by an earlier instance, or nil.
+	State  []byte
+	Video  VideoConfig
+	Tuning Tuning
+	// ReadWallClock is only compared with the other peer's, to find a queue in one direction.
+	ReadWallClock func() time.Time
+}
+
+// VideoConfig describes the field peer's video. Zero values select the defaults.
+type VideoConfig struct {
+	// Disabled makes a session for files only.
+	Disabled bool
+	// FrameRate is in frames per second. The default is 15. An expert adopts the field peer's.
+	FrameRate int
+	// MinBitrate and MaxBitrate default to 250 kbit/s and 1.5 Mbit/s.
+	MinBitrate, MaxBitrate wire.Bitrate
+}
+
+// Tuning switches single recovery mechanisms off. The zero value recovers
+// fastest; journal/recovery-mechanisms.md gives each one's gain and cost.
+type Tuning struct {
+	// DisableStandby keeps no idle relay path. It saves the keepalive traffic, and
+	// suits links billed by the byte, but relay fallback then waits for admission.
+	DisableStandby bool
+
+	// The remaining switches gain nothing in production. They exist to measure
+	// each mechanism alone.
+
+	// DisablePathGrants delivers grants through signaling only.
+	DisablePathGrants bool
+	// DisableEarlyStepEnds runs every step until its deadline.
+	DisableEarlyStepEnds bool
+	// DisableRelayMigration withholds ICE credentials from relays.
+	DisableRelayMigration bool
+	// DisableSocketReplacement waits 15 s for a silent signaling socket.
+	DisableSocketReplacement bool
+	// Policy replaces the ladder. A Policy serves one instance.
+	Policy ladder.Policy
+}
+
+func (c *Config) applyDefaults() error {
+	video := &c.Video
+	video.FrameRate = cmp.Or(video.FrameRate, defaultFrameRate)
+	video.MaxBitrate = cmp.Or(video.MaxBitrate, max(defaultMaxBitrate, video.MinBitrate))
+	video.MinBitrate = cmp.Or(video.MinBitrate, min(defaultMinBitrate, video.MaxBitrate))
+	switch {
+	case len(c.NodeURLs) == 0:
+		return fmt.Errorf("%w: no signaling URL", ErrInvalidConfig)
+	case video.FrameRate < minFrameRate || video.FrameRate > maxFrameRate:
+		return fmt.Errorf("%w: frame rate %d, expected %d to %d", ErrInvalidConfig, video.FrameRate, minFrameRate, maxFrameRate)
+	case video.MinBitrate <= 0 || video.MinBitrate > video.MaxBitrate:
+		return fmt.Errorf("%w: video bitrate range %d to %d", ErrInvalidConfig, video.MinBitrate, video.MaxBitrate)
+	}
+	return nil
+}

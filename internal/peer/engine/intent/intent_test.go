@@ -1,0 +1,62 @@
+package intent_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/peer/engine/intent"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+func TestOfflineActionSurvivesRestartAndMergesWithRegistry(t *testing.T) {
+	state := &wire.PeerState{}
+	crashed := intent.NewTracker(state, false)
+	crashed.Apply(&wire.Action{Setting: wire.Setting_MUTE, Value: true})
+	require.Nil(t, crashed.GetUncommitted(), "nothing is sent before the registry's intent is merged")
+	crashed.CopyTo(state)
+
+	tracker := intent.NewTracker(state, false)
+	tracker.LocalPeerUpdated(&wire.Peer{Generation: 2, Intent: &wire.Intent{Generation: 1, Sequence: 9, VideoPaused: true}})
+	merged := tracker.GetUncommitted()
+	require.True(t, merged.Muted)
+	require.True(t, merged.VideoPaused)
+
+	tracker.LocalPeerUpdated(&wire.Peer{Generation: 2, Intent: merged})
+	require.Nil(t, tracker.GetUncommitted())
+}
+
+func TestReorderedUpdatesDoNotReverseAction(t *testing.T) {
+	tracker := intent.NewTracker(&wire.PeerState{}, false)
+	tracker.LocalPeerUpdated(&wire.Peer{Generation: 1})
+	tracker.Apply(&wire.Action{Setting: wire.Setting_MUTE})
+	unmuted := tracker.GetUncommitted()
+	tracker.Apply(&wire.Action{Setting: wire.Setting_MUTE, Value: true})
+
+	tracker.LocalPeerUpdated(&wire.Peer{Generation: 1, Intent: unmuted})
+	muted := tracker.GetUncommitted()
+	require.True(t, muted.GetMuted())
+
+	tracker.LocalPeerUpdated(&wire.Peer{Generation: 1, Intent: muted})
+	tracker.LocalPeerUpdated(&wire.Peer{Generation: 1, Intent: unmuted})
+	tracker.Apply(&wire.Action{Setting: wire.Setting_PAUSE_VIDEO, Value: true})
+	require.True(t, tracker.GetLocal().Muted)
+}
+
+func TestCancellationLastsUntilTransferEnds(t *testing.T) {
+	tracker := intent.NewTracker(&wire.PeerState{}, false)
+	tracker.Apply(&wire.Action{Setting: wire.Setting_CANCEL_TRANSFER, Value: true, Transfer: 5})
+	tracker.Apply(&wire.Action{Setting: wire.Setting_CANCEL_TRANSFER, Transfer: 5})
+	require.Equal(t, []uint64{5}, tracker.GetLocal().CancelledTransfers)
+	tracker.TransferEnded(5)
+	tracker.Apply(&wire.Action{Setting: wire.Setting_MUTE, Value: true})
+	require.Empty(t, tracker.GetLocal().CancelledTransfers)
+}
+
+func TestOlderRemoteIntentIsIgnored(t *testing.T) {
+	tracker := intent.NewTracker(&wire.PeerState{}, false)
+	tracker.RemotePeerUpdated(&wire.Peer{Generation: 1})
+	tracker.RemoteIntentReceived(&wire.Intent{Generation: 1, Sequence: 3, VideoPaused: true})
+	tracker.RemotePeerUpdated(&wire.Peer{Generation: 1, Intent: &wire.Intent{Generation: 1, Sequence: 2}})
+	require.False(t, tracker.IsVideoEnabled())
+}

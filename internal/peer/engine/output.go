@@ -1,0 +1,50 @@
+package engine
+
+import (
+	"github.com/galewright/galewright/internal/peer/engine/channel"
+	"github.com/galewright/galewright/internal/peer/engine/transfer"
+	"github.com/galewright/galewright/internal/peer/transport"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// Output receives the engine's commands. Its methods must not block, call the
+// engine, or modify their arguments. Results come back as later events.
+type Output interface {
+	channel.Output
+	PathOutput
+	StorageOutput
+	ApplicationOutput
+}
+
+// PathOutput drives a transport. See [transport.Path].
+type PathOutput interface {
+	OpenPath(config *wire.PathConfig)
+	ClosePath(id wire.PathID)
+	SetRemoteDescription(id wire.PathID, payload []byte)
+	// SendDatagrams must not retain the outer slice.
+	SendDatagrams(id wire.PathID, datagrams []wire.Datagram)
+	// SelectMediaPath names the path for video and audio; 0 if there is none.
+	SelectMediaPath(id wire.PathID)
+	SetConditions(id wire.PathID, conditions transport.Conditions)
+}
+
+// StorageOutput drives a store.
+type StorageOutput interface {
+	// SaveState persists state for Config.State. Only the newest value matters.
+	SaveState(state []byte)
+	// StartOperation is answered by Engine.OperationCompleted.
+	StartOperation(operation transfer.Operation)
+}
+
+// ApplicationOutput informs the application.
+type ApplicationOutput interface {
+	StatusChanged(status Status)
+	SettingsChanged(settings Settings)
+	// GrantAdopted reports each new epoch, attempt outcome and set of paths.
+	GrantAdopted(grant *wire.Grant)
+	TransferProgressed(progress transfer.Progress)
+	// ResetDecoder discards the decoder's state. The next frame is a keyframe.
+	ResetDecoder()
+	// EngineStopped is the last command.
+	EngineStopped()
+}

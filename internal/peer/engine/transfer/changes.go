@@ -1,0 +1,80 @@
+package transfer
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// changeBatcher times the registry batches. A batch is local state minus
+// registry state, so one that is lost or rejected is simply derived again.
+type changeBatcher struct {
+	inFlight []*wire.TransferChange
+	// mayHaveChanges is false if nothing has happened since an empty derivation.
+	mayHaveChanges bool
+	// recordChanged is true if any record has changed since the last batch was taken.
+	recordChanged bool
+	nextAt        time.Duration
+}
+
+func (b *changeBatcher) getDeadline() time.Duration {
+	if b.inFlight != nil || !b.mayHaveChanges {
+		return clock.Never
+	}
+	return b.nextAt
+}
+
+// TakeChanges returns the next batch for the registry, which covers all
+// transfers. It returns nil if none is due or the previous one is unanswered.
+func (m *Manager) TakeChanges(now time.Duration) []*wire.TransferChange {
+	if !m.isEnabled() || now < m.batcher.getDeadline() {
+		return nil
+	}
+	changes := appendChanges(appendChanges(nil, m.Receiver.transfers), m.Sender.transfers)
+	if changes == nil {
+		m.batcher.mayHaveChanges = false
+	} else {
+		m.batcher = changeBatcher{inFlight: changes, mayHaveChanges: true, nextAt: now + changeInterval}
+	}
+	return changes
+}
+
+// ChangesAnswered ends the batch in flight, after RecordChanged for the reply's update.
+func (m *Manager) ChangesAnswered(now time.Duration, result wire.Result, message string) {
+	if result != wire.Result_STALE && !m.batcher.recordChanged {
+		m.batcher.nextAt = now + changeRetryInterval
+	}
+	if result == wire.Result_INVALID {
+		for _, change := range m.batcher.inFlight {
+			m.failRefusedTransfer(wire.TransferID(change.Id), message)
+		}
+	}
+	m.batcher.inFlight = nil
+}
+
+// failRefusedTransfer ends a transfer whose change can never apply.
+func (m *Manager) failRefusedTransfer(id wire.TransferID, message string) {
+	transfer := m.findState(id)
+	if transfer == nil {
+		return
+	}
+	transfer.setFailure("the registry refused the transfer: " + message)
+	if transfer.record == nil {
+		m.failLocally(transfer, transfer.failure)
+	}
+}
+
+type changeBuilder interface{ buildChange() *wire.TransferChange }
+
+func appendChanges[Builder changeBuilder](changes []*wire.TransferChange, transfers []Builder) []*wire.TransferChange {
+	for _, transfer := range transfers {
+		if len(changes) == maxBatchChangeCount {
+			break
+		}
+		if change := transfer.buildChange(); change != nil {
+			changes = append(changes, change)
+		}
+	}
+	return changes
+}

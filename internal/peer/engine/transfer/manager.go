@@ -1,0 +1,224 @@
+package transfer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/storage/store"
+	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// Manager holds every transfer of one peer and connects them to the registry,
+// the disk and the user. Its Sender and Receiver face the network.
+type Manager struct {
+	Sender   Sender
+	Receiver Receiver
+
+	role    wire.Role
+	storeID string
+	// finished holds the IDs of the transfers that have ended and been released.
+	finished map[wire.TransferID]bool
+	// paused and cancelled are sorted.
+	paused, cancelled []uint64
+	// replaced is true once the store has a newer instance. No more work starts.
+	replaced     bool
+	sessionEnded bool
+	// changed is true if an event since the last pass may have created work.
+	changed  bool
+	schedule schedule
+	batcher  changeBatcher
+	progress []Progress
+}
+
+// NewManager returns the Manager of the peer that has role and the store storeID.
+func NewManager(role wire.Role, storeID string) *Manager {
+	return &Manager{
+		Sender:   Sender{byID: map[wire.TransferID]*outgoing{}},
+		Receiver: Receiver{byID: map[wire.TransferID]*incoming{}},
+		role:     role,
+		storeID:  storeID,
+		finished: map[wire.TransferID]bool{},
+		schedule: schedule{deadline: clock.Never},
+	}
+}
+
+// SetEpoch adopts a newer epoch. The caller forgets every Segment in flight.
+func (m *Manager) SetEpoch(epoch wire.Epoch) {
+	m.schedule.epoch, m.changed, m.batcher.nextAt = epoch, true, 0
+	m.Sender.epochChanged()
+	m.Receiver.epochChanged()
+}
+
+// SendFile starts an outgoing transfer. A known id is ignored.
+func (m *Manager) SendFile(id wire.TransferID, file *wire.FileInfo) error {
+	if m.finished[id] || m.findState(id) != nil {
+		return nil
+	}
+	if err := file.Validate(); err != nil {
+		return err
+	}
+	if len(m.Sender.transfers) >= wire.MaxUnfinishedTransferCount {
+		return fmt.Errorf("%w: limit %d", ErrTooManyTransfers, wire.MaxUnfinishedTransferCount)
+	}
+	m.Sender.addTransfer(m.buildState(id, file))
+	m.reportProgress(id)
+	return nil
+}
+
+// RecordChanged takes a registry record. An unknown transfer starts, in either direction.
+func (m *Manager) RecordChanged(record *wire.Transfer) {
+	id := wire.TransferID(record.GetId())
+	if m.finished[id] || record.GetFile().Validate() != nil {
+		return
+	}
+	transfer := m.findState(id)
+	switch {
+	case transfer == nil && record.Sender == m.role:
+		transfer = &m.Sender.addTransfer(m.buildState(id, record.File)).state
+	case transfer == nil:
+		transfer = &m.Receiver.addTransfer(m.buildState(id, record.File)).state
+	case transfer.record != nil && record.Version <= transfer.record.Version:
+		return
+	}
+	if record.Sender == m.role {
+		m.Sender.removeSaved(id, wire.Ranges(record.Saved).Subtract(transfer.record.GetSaved()))
+	}
+	transfer.record, m.batcher.recordChanged = record, true
+	if record.Sender != m.role && record.StoreId != "" && record.StoreId != m.storeID {
+		transfer.setFailure("the receiver restarted with another store, which lacks the saved chunks")
+	}
+	m.reportProgress(id)
+}
+
+// EndSession fails the transfers that the registry has not ended, such as those
+// that it never knew. Partial files are then removed, also without an epoch.
+func (m *Manager) EndSession() {
+	for _, transfer := range m.Sender.transfers {
+		m.failLocally(&transfer.state, sessionEndedFailure)
+	}
+	for _, transfer := range m.Receiver.transfers {
+		m.failLocally(&transfer.state, sessionEndedFailure)
+	}
+	m.sessionEnded, m.changed = true, true
+}
+
+const sessionEndedFailure = "the session ended before the registry confirmed the transfer's outcome"
+
+// failLocally ends an unfinished transfer without the registry.
+func (m *Manager) failLocally(transfer *state, failure string) {
+	if !transfer.isTerminal() {
+		transfer.record = &wire.Transfer{State: wire.TransferState_TRANSFER_FAILED, Failure: failure}
+		m.reportProgress(transfer.id)
+	}
+}
+
+// SetIntent replaces the IDs of the paused and of the cancelled transfers.
+func (m *Manager) SetIntent(paused, cancelled []uint64) {
+	m.paused, m.cancelled = slices.Sorted(slices.Values(paused)), slices.Sorted(slices.Values(cancelled))
+	for _, transfer := range m.Sender.transfers {
+		m.applyIntent(&transfer.state)
+	}
+	for _, transfer := range m.Receiver.transfers {
+		m.applyIntent(&transfer.state)
+	}
+	m.markChanged()
+}
+
+// OperationCompleted takes the result of an operation. It returns only store.ErrReplaced.
+func (m *Manager) OperationCompleted(now time.Duration, result Result) error {
+	if errors.Is(result.Err, store.ErrReplaced) {
+		m.replaced = true
+		return store.ErrReplaced
+	}
+	m.findState(result.Transfer).operationEnded(now, result.Err)
+	if transfer := m.Sender.byID[result.Transfer]; transfer != nil {
+		m.Sender.operationCompleted(transfer, result)
+	} else {
+		m.Receiver.operationCompleted(m.Receiver.byID[result.Transfer], result)
+	}
+	m.markChanged()
+	return nil
+}
+
+// Poll returns the disk operations that are due, valid until the next call, and
+// the progress since the last call. sendRate sizes the read-ahead.
+func (m *Manager) Poll(now time.Duration, sendRate wire.Bitrate) ([]Operation, []Progress) {
+	clear(m.schedule.operations)
+	m.schedule.operations = m.schedule.operations[:0]
+	if m.isEnabled() && (m.changed || m.Sender.changed || m.Receiver.changed || now >= m.schedule.deadline) {
+		m.schedule.now, m.schedule.deadline, m.changed = now, clock.Never, false
+		m.Sender.planWork(&m.schedule, sendRate)
+		m.Receiver.planWork(&m.schedule)
+		m.releaseFinished()
+	}
+	progress := m.progress
+	m.progress = nil
+	return m.schedule.operations, progress
+}
+
+// GetDeadline returns when Poll and TakeChanges are next needed, or clock.Never.
+func (m *Manager) GetDeadline() time.Duration {
+	if !m.isEnabled() {
+		return clock.Never
+	}
+	return min(m.schedule.deadline, m.batcher.getDeadline())
+}
+
+func (m *Manager) isEnabled() bool { return (m.schedule.epoch != 0 || m.sessionEnded) && !m.replaced }
+
+// markChanged follows an event that may stop a transfer or change what the registry lacks.
+func (m *Manager) markChanged() {
+	m.changed, m.batcher.mayHaveChanges = true, true
+	m.Sender.rewindStopped()
+}
+
+func (m *Manager) findState(id wire.TransferID) *state {
+	if transfer := m.Sender.byID[id]; transfer != nil {
+		return &transfer.state
+	}
+	if transfer := m.Receiver.byID[id]; transfer != nil {
+		return &transfer.state
+	}
+	return nil
+}
+
+func (m *Manager) buildState(id wire.TransferID, file *wire.FileInfo) state {
+	transfer := state{id: id, file: file}
+	m.applyIntent(&transfer)
+	return transfer
+}
+
+func (m *Manager) applyIntent(transfer *state) {
+	_, transfer.paused = slices.BinarySearch(m.paused, uint64(transfer.id))
+	_, transfer.cancelled = slices.BinarySearch(m.cancelled, uint64(transfer.id))
+}
+
+// reportProgress follows the creation of a transfer and each change of its record.
+func (m *Manager) reportProgress(id wire.TransferID) {
+	if transfer := m.Sender.byID[id]; transfer != nil {
+		m.progress = append(m.progress, transfer.buildProgress())
+	} else {
+		m.progress = append(m.progress, m.Receiver.byID[id].buildProgress())
+	}
+	m.markChanged()
+}
+
+func (m *Manager) releaseFinished() {
+	release := func(id wire.TransferID, isFinished bool) bool {
+		if isFinished {
+			m.finished[id] = true
+			delete(m.Sender.byID, id)
+			delete(m.Receiver.byID, id)
+		}
+		return isFinished
+	}
+	m.Sender.transfers = slices.DeleteFunc(m.Sender.transfers, func(transfer *outgoing) bool {
+		return release(transfer.id, transfer.isTerminal() && !transfer.operationPending)
+	})
+	m.Receiver.transfers = slices.DeleteFunc(m.Receiver.transfers, func(transfer *incoming) bool {
+		return release(transfer.id, transfer.stage == stageRemoved)
+	})
+}

@@ -1,0 +1,100 @@
+package transfer
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/storage/store"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// state is what incoming and outgoing transfers have in common.
+type state struct {
+	id   wire.TransferID
+	file *wire.FileInfo
+	// record is the registry's newest record, or nil before the offer is committed.
+	record            *wire.Transfer
+	paused, cancelled bool
+	// failure is a local failure, which is proposed until the record is terminal.
+	failure string
+
+	// operationPending is true from the start of a disk operation to its result.
+	operationPending bool
+	// diskFailing is true if the last operation failed. The series of failures
+	// began at diskFailingSince, and no operation starts before retryAt.
+	diskFailing               bool
+	diskFailingSince, retryAt time.Duration
+}
+
+// isRunning reports whether segments of the transfer may flow.
+func (s *state) isRunning() bool {
+	return !s.paused && !s.cancelled && s.failure == "" && s.record.GetState() <= wire.TransferState_TRANSFER_ACTIVE
+}
+
+func (s *state) isTerminal() bool { return s.record.GetState().IsTerminal() }
+
+// setFailure keeps the first failure, cut to maxFailureSize.
+func (s *state) setFailure(failure string) {
+	if s.failure == "" {
+		s.failure = strings.ToValidUTF8(failure[:min(len(failure), maxFailureSize)], "")
+	}
+}
+
+// operationEnded schedules a retry after a temporary error, and fails the
+// transfer after a permanent one or DiskTimeout.
+func (s *state) operationEnded(now time.Duration, err error) {
+	if !s.diskFailing {
+		s.diskFailingSince = now
+	}
+	s.operationPending, s.diskFailing = false, err != nil
+	if err == nil {
+		return
+	}
+	s.retryAt = now + diskRetryInterval
+	switch {
+	case errors.Is(err, ErrSourceMissing), errors.Is(err, ErrSourceChanged),
+		errors.Is(err, ErrChunkCorrupt), errors.Is(err, store.ErrDigestMismatch):
+		s.setFailure(err.Error())
+	case now-s.diskFailingSince >= DiskTimeout:
+		s.setFailure(fmt.Sprintf("disk operations failed for %v: %v", DiskTimeout, err))
+	}
+}
+
+func (s *state) buildFailureChange() *wire.TransferChange {
+	return &wire.TransferChange{Id: uint64(s.id), State: wire.TransferState_TRANSFER_FAILED, Failure: s.failure}
+}
+
+func (s *state) buildProgress() Progress {
+	saved := wire.Ranges(s.record.GetSaved())
+	return Progress{
+		ID: s.id, File: s.file, State: s.record.GetState(), Failure: s.record.GetFailure(),
+		Saved: saved, SavedBytes: saved.CountBytes(s.file),
+	}
+}
+
+// schedule collects the disk operations and the next deadline of one pass over the transfers.
+type schedule struct {
+	now        time.Duration
+	epoch      wire.Epoch
+	operations []Operation
+	deadline   time.Duration
+}
+
+// isDue reports whether dueAt has passed, and otherwise makes it a deadline.
+func (s *schedule) isDue(dueAt time.Duration) bool {
+	if dueAt > s.now {
+		s.deadline = min(s.deadline, dueAt)
+	}
+	return dueAt <= s.now
+}
+
+func (s *schedule) canStartOperation(transfer *state) bool {
+	return !transfer.operationPending && (!transfer.diskFailing || s.isDue(transfer.retryAt))
+}
+
+func (s *schedule) startOperation(transfer *state, kind OperationKind, chunks []Chunk) {
+	transfer.operationPending = true
+	s.operations = append(s.operations, Operation{Kind: kind, Transfer: transfer.id, Epoch: s.epoch, File: transfer.file, Chunks: chunks})
+}

@@ -1,0 +1,163 @@
+package filecopy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/galewright/galewright/client"
+	"github.com/galewright/galewright/internal/wire/token"
+)
+
+// pollInterval bounds the delay between the last event and the return of Send or Receive.
+const pollInterval = 50 * time.Millisecond
+
+// peer is a running session with what it has reported.
+type peer struct {
+	*client.Session
+	config    Config
+	dialer    client.Dialer
+	startedAt time.Time
+
+	// mutex protects the fields below.
+	mutex     sync.Mutex
+	display   *display
+	status    client.Status
+	transfers map[client.TransferID]client.Progress
+	// registered is true once the registry has answered.
+	registered bool
+	// previousToken is the last result of Config.ReadToken.
+	previousToken     string
+	dialErr, tokenErr error
+}
+
+func connectPeer(ctx context.Context, config Config) (*peer, error) {
+	p := &peer{
+		config: config, dialer: client.NewWebSocketDialer(nil, config.TLS), startedAt: time.Now(),
+		display: newDisplay(config.Results, config.Progress), transfers: map[client.TransferID]client.Progress{},
+	}
+	var err error
+	p.Session, err = client.Connect(ctx, client.Config{
+		URLs: config.URLs, Token: p.readToken, Store: client.NewDirectoryStore(config.Directory),
+		Video: client.VideoConfig{Disabled: true}, Dialer: p, TLS: config.TLS,
+		Events: client.Events{
+			StatusChanged:      callLocked(p, func(status client.Status) { p.status = status }),
+			GrantAdopted:       callLocked(p, func(*client.Grant) { p.registered = true }),
+			TransferProgressed: callLocked(p, p.transferProgressedLocked),
+		},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidInput, err)
+	}
+	return p, nil
+}
+
+func callLocked[Event any](p *peer, handle func(Event)) func(Event) {
+	return func(event Event) {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		handle(event)
+	}
+}
+
+func (p *peer) transferProgressedLocked(progress client.Progress) {
+	if progress.State.IsTerminal() && !p.transfers[progress.ID].State.IsTerminal() {
+		p.display.printResult(progress)
+	}
+	p.transfers[progress.ID] = progress
+}
+
+// readToken ends the run if a token has been refused as expired and there is no newer one.
+func (p *peer) readToken(context.Context) (string, error) {
+	current, err := p.config.ReadToken()
+	if err != nil {
+		return "", err
+	}
+	claims, err := token.ParseUnverified(current)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err == nil && current == p.previousToken && time.Now().After(claims.ExpiresAt) {
+		p.tokenErr = fmt.Errorf("%w: the token expired at %s; transfers resume with a new one", ErrInvalidInput, claims.ExpiresAt.Format(time.RFC3339))
+	}
+	p.previousToken = current
+	return current, err
+}
+
+// DialSocket keeps the cause of the newest failure, which the session itself only retries.
+func (p *peer) DialSocket(ctx context.Context, nodeURL string, local netip.Addr) (client.Socket, error) {
+	socket, err := p.dialer.DialSocket(ctx, nodeURL, local)
+	if ctx.Err() == nil {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.dialErr = err
+	}
+	return socket, err
+}
+
+// waitUntil prints progress until isDoneLocked returns true or the run cannot continue.
+func (p *peer) waitUntil(ctx context.Context, isDoneLocked func() bool) error {
+	for ticks := time.Tick(pollInterval); ; {
+		if done, err := p.pollState(isDoneLocked); done || err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return errInterrupted
+		case <-ticks:
+		}
+	}
+}
+
+func (p *peer) pollState(isDoneLocked func() bool) (done bool, err error) {
+	statistics := p.GetStatistics()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch timeout := p.config.ConnectTimeout; {
+	case isDoneLocked():
+		return true, nil
+	case p.status.Status == client.Ended:
+		return false, explainEnd(p.status)
+	case !p.registered && timeout > 0 && time.Since(p.startedAt) > timeout:
+		return false, errors.Join(fmt.Errorf("the cluster did not answer within %s", timeout), p.dialErr)
+	}
+	p.display.printStatus(time.Now(), p.status, maps.Values(p.transfers), statistics.SendGoodput+statistics.ReceiveGoodput)
+	return false, p.tokenErr
+}
+
+func explainEnd(status client.Status) error {
+	switch status.Reason {
+	case client.ReasonUnauthorized:
+		return fmt.Errorf("%w: the cluster refused the connection: %s", ErrInvalidInput, status.Detail)
+	case client.ReasonReplaced:
+		return errors.New("another program has opened the session in the same role; each side needs its own token")
+	default:
+		return fmt.Errorf("the session has ended: %s", formatEnum(status.Reason))
+	}
+}
+
+func (p *peer) hasEndedNormallyLocked() bool {
+	return p.status.Reason == client.ReasonUserLeft || p.status.Reason == client.ReasonOperatorEnded
+}
+
+func (p *peer) listTransfers() []client.Progress {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Collect(maps.Values(p.transfers))
+}
+
+// runPeer connects, calls run and prints the totals.
+func runPeer(ctx context.Context, config Config, run func(*peer) error) error {
+	p, err := connectPeer(ctx, config)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(run(p), p.Close())
+	statistics := p.GetStatistics()
+	p.display.printTotal(statistics.AcknowledgedBytes+statistics.ReceivedBytes, time.Since(p.startedAt))
+	return err
+}

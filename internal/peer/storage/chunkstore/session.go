@@ -1,0 +1,113 @@
+package chunkstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/galewright/galewright/internal/peer/storage/chunkstore/filesystem"
+	"github.com/galewright/galewright/internal/peer/storage/store"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const stateFileName = "state"
+
+// FormatPartialName returns the base name of the file that holds an unfinished
+// transfer, with each byte at its final offset.
+func FormatPartialName(id wire.TransferID) string { return fmt.Sprintf("%016x.part", uint64(id)) }
+
+// session implements [store.Session].
+type session struct {
+	files           filesystem.FileSystem
+	outputDirectory string
+	// instanceDirectory exists until a newer instance opens the session.
+	instanceDirectory string
+	identity          identity
+	closed            atomic.Bool
+
+	// stateMutex serializes SaveState.
+	stateMutex sync.Mutex
+	// fenceMutex protects fences and their epoch and writer. It is never held during I/O.
+	fenceMutex sync.Mutex
+	fences     map[wire.TransferID]*fence
+}
+
+func newSession(parent *Store, instanceDirectory string, instance identity) *session {
+	return &session{
+		files:             parent.files,
+		outputDirectory:   parent.directory,
+		instanceDirectory: instanceDirectory,
+		identity:          instance,
+		fences:            map[wire.TransferID]*fence{},
+	}
+}
+
+func (s *session) getPartialPath(id wire.TransferID) string {
+	return filepath.Join(s.instanceDirectory, FormatPartialName(id))
+}
+
+func (s *session) getNameRecordPath(id wire.TransferID) string {
+	return filepath.Join(s.instanceDirectory, fmt.Sprintf("%016x.name", uint64(id)))
+}
+
+func (s *session) GetIdentity() (storeID string, startCount uint64) {
+	return s.identity.storeID, s.identity.startCount
+}
+
+func (s *session) LoadState() (state []byte, err error) {
+	err = s.runAsOwner(func() error {
+		state, err = readFileIfExists(s.files, filepath.Join(s.instanceDirectory, stateFileName))
+		return err
+	})
+	return state, err
+}
+
+func (s *session) SaveState(state []byte) error {
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	return s.runAsOwner(func() error {
+		return replaceFile(s.files, filepath.Join(s.instanceDirectory, stateFileName), bytes.NewReader(state))
+	})
+}
+
+func (s *session) OpenFile(epoch wire.Epoch, id wire.TransferID, info *wire.FileInfo) (store.File, wire.Ranges, error) {
+	if err := info.Validate(); err != nil {
+		return nil, nil, err
+	}
+	f := &file{session: s, id: id, info: info, fence: s.getFence(id)}
+	f.fence.namesMutex.Lock()
+	defer f.fence.namesMutex.Unlock()
+	if err := f.becomeWriter(epoch); err != nil {
+		return nil, nil, err
+	}
+	if err := s.runAsOwner(f.loadFromDisk); err != nil {
+		_ = f.Close()
+		return nil, nil, err
+	}
+	return f, f.durable, nil
+}
+
+func (s *session) RemoveFile(id wire.TransferID) error {
+	removed := s.getFence(id)
+	removed.namesMutex.Lock()
+	defer removed.namesMutex.Unlock()
+	s.revokeWriter(removed)
+	return s.runAsOwner(func() error {
+		for _, path := range []string{s.getNameRecordPath(id), s.getPartialPath(id)} {
+			// A name record without a partial file would mean published, hence the order.
+			if err := errors.Join(s.files.RemoveAll(path), s.files.RemoveAll(path+temporarySuffix)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Close makes further calls fail. Each file is still closed by its own Close.
+func (s *session) Close() error {
+	s.closed.Store(true)
+	return nil
+}

@@ -1,0 +1,170 @@
+// Package transferio executes the disk operations of file transfers.
+package transferio
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+
+	"github.com/galewright/galewright/internal/peer/engine/transfer"
+	"github.com/galewright/galewright/internal/peer/storage/store"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// SourceOpener opens the source of an outgoing transfer. The executor closes a
+// source that is an io.Closer, and may open it again. An error that wraps
+// fs.ErrNotExist fails the transfer; any other is retried.
+type SourceOpener func(id wire.TransferID) (io.ReaderAt, error)
+
+// Store is the part of a [store.Session] that holds incoming files.
+type Store interface {
+	OpenFile(epoch wire.Epoch, id wire.TransferID, info *wire.FileInfo) (store.File, wire.Ranges, error)
+	RemoveFile(id wire.TransferID) error
+}
+
+// Executor runs operations on one store session. Operations of different
+// transfers may run concurrently.
+type Executor struct {
+	session    Store
+	openSource SourceOpener
+	sources    handleTable[io.ReaderAt]
+	files      handleTable[store.File]
+}
+
+// NewExecutor returns an Executor that stores incoming files in session.
+func NewExecutor(session Store, openSource SourceOpener) *Executor {
+	return &Executor{session: session, openSource: openSource}
+}
+
+// Execute blocks until operation has ended.
+func (e *Executor) Execute(operation transfer.Operation) transfer.Result {
+	result := transfer.Result{Operation: operation}
+	switch operation.Kind {
+	case transfer.ReadSource:
+		result.Err = e.readSource(operation)
+	case transfer.CloseSource:
+		e.sources.closeHandle(operation.Transfer)
+	case transfer.OpenFile:
+		result.Durable, result.Err = e.openFile(operation)
+	case transfer.RemoveFile:
+		e.files.closeHandle(operation.Transfer)
+		result.Err = e.session.RemoveFile(operation.Transfer)
+	default:
+		result.Err = e.executeOnOpenFile(&result)
+	}
+	return result
+}
+
+// Close releases every open source and file, but not the session. It must not
+// overlap Execute.
+func (e *Executor) Close() {
+	e.sources.closeAll()
+	e.files.closeAll()
+}
+
+func (e *Executor) readSource(operation transfer.Operation) error {
+	source, err := e.getSource(operation.Transfer)
+	if err != nil {
+		return err
+	}
+	for i := range operation.Chunks {
+		chunk := &operation.Chunks[i]
+		chunk.Data = make([]byte, operation.File.GetChunkLength(chunk.Index))
+		length, err := source.ReadAt(chunk.Data, operation.File.GetChunkOffset(chunk.Index))
+		switch {
+		case length == len(chunk.Data):
+			chunk.Digest = sha256.Sum256(chunk.Data)
+		case errors.Is(err, io.EOF):
+			return fmt.Errorf("%w: it has fewer than %d bytes", transfer.ErrSourceChanged, operation.File.Size)
+		default:
+			return fmt.Errorf("read chunk %d: %w", chunk.Index, err)
+		}
+	}
+	return nil
+}
+
+func (e *Executor) getSource(id wire.TransferID) (io.ReaderAt, error) {
+	if source, found := e.sources.getHandle(id); found {
+		return source, nil
+	}
+	source, err := e.openSource(id)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, transfer.ErrSourceMissing
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open the source: %w", err)
+	}
+	e.sources.putHandle(id, source)
+	return source, nil
+}
+
+func (e *Executor) openFile(operation transfer.Operation) (wire.Ranges, error) {
+	e.files.closeHandle(operation.Transfer)
+	file, durable, err := e.session.OpenFile(operation.Epoch, operation.Transfer, operation.File)
+	if err == nil {
+		e.files.putHandle(operation.Transfer, file)
+	}
+	return durable, err
+}
+
+func (e *Executor) executeOnOpenFile(result *transfer.Result) (err error) {
+	file, found := e.files.getHandle(result.Transfer)
+	if !found {
+		return fmt.Errorf("transfer %016x: %w", result.Transfer, fs.ErrClosed)
+	}
+	switch result.Kind {
+	case transfer.StoreChunks:
+		result.Durable, err = storeChunks(file, result.Epoch, result.Chunks)
+	case transfer.VerifyFile:
+		err = file.Verify()
+	case transfer.PublishFile:
+		if result.Location, err = file.Publish(result.Epoch); err == nil {
+			e.files.closeHandle(result.Transfer)
+		}
+	default:
+		err = fmt.Errorf("operation kind %d: %w", result.Kind, errors.ErrUnsupported)
+	}
+	return err
+}
+
+func storeChunks(file store.File, epoch wire.Epoch, chunks []transfer.Chunk) (wire.Ranges, error) {
+	for _, chunk := range chunks {
+		if sha256.Sum256(chunk.Data) != chunk.Digest {
+			return nil, fmt.Errorf("%w: index %d", transfer.ErrChunkCorrupt, chunk.Index)
+		}
+		if err := file.WriteChunk(epoch, chunk.Index, chunk.Data, chunk.Digest); err != nil {
+			return nil, err
+		}
+	}
+	return file.Sync()
+}
+
+// handleTable holds the open handle of each transfer.
+type handleTable[Handle any] struct{ handles sync.Map }
+
+func (t *handleTable[Handle]) getHandle(id wire.TransferID) (Handle, bool) {
+	value, _ := t.handles.Load(id)
+	handle, found := value.(Handle)
+	return handle, found
+}
+
+func (t *handleTable[Handle]) putHandle(id wire.TransferID, handle Handle) {
+	t.handles.Store(id, handle)
+}
+
+// closeHandle ignores the error of Close, because durability rests on Sync alone.
+func (t *handleTable[Handle]) closeHandle(id wire.TransferID) {
+	value, _ := t.handles.LoadAndDelete(id)
+	if closer, isCloser := value.(io.Closer); isCloser {
+		closer.Close()
+	}
+}
+
+func (t *handleTable[Handle]) closeAll() {
+	for id := range t.handles.Range {
+		t.closeHandle(id.(wire.TransferID))
+	}
+}

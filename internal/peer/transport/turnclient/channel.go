@@ -1,0 +1,69 @@
+package turnclient
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/pion/stun/v4"
+
+	"github.com/galewright/galewright/internal/wire/turnwire"
+)
+
+const (
+	// channelRefreshInterval renews a channel before its permission, which lasts 5 minutes, expires.
+	channelRefreshInterval = 4 * time.Minute
+	// maxChannelCount bounds the peers of one allocation. The least recently used one is replaced.
+	maxChannelCount = 32
+	// channelNumberCount is the size of the range of RFC 8656 section 12.
+	channelNumberCount = 0x1000
+)
+
+type channel struct {
+	peer       netip.AddrPort
+	number     turnwire.Channel
+	bound      bool
+	request    transaction
+	lastUsedAt time.Duration
+}
+
+// Send relays payload to peer. The first call for a peer binds a channel, which
+// also installs the permission; until it is confirmed, data goes in Send indications.
+func (a *Allocation) Send(now time.Duration, payload []byte, peer netip.AddrPort) {
+	channel := a.getChannel(now, peer)
+	channel.lastUsedAt = now
+	if channel.bound {
+		a.buffer = turnwire.AppendChannelData(a.buffer[:0], channel.number, payload)
+		a.write(a.buffer)
+		return
+	}
+	var indication stun.Message
+	turnwire.BuildIndication(&indication, stun.MethodSend, peer, payload)
+	a.write(indication.Raw)
+}
+
+func (a *Allocation) getChannel(now time.Duration, peer netip.AddrPort) *channel {
+	for _, channel := range a.channels {
+		if channel.peer == peer {
+			return channel
+		}
+	}
+	if len(a.channels) == maxChannelCount {
+		slices.SortFunc(a.channels, func(x, y *channel) int { return cmp.Compare(y.lastUsedAt, x.lastUsedAt) })
+		a.channels = a.channels[:maxChannelCount-1]
+	}
+	created := &channel{peer: peer, number: a.nextChannel, request: newTransaction(now)}
+	a.nextChannel = turnwire.MinChannel + (a.nextChannel+1)%channelNumberCount
+	a.channels = append(a.channels, created)
+	a.sendDueChannelBind(now, created)
+	return created
+}
+
+func (a *Allocation) sendDueChannelBind(now time.Duration, channel *channel) {
+	if channel.request.takeDue(now) {
+		a.sendRequest(stun.MethodChannelBind, channel.request.id,
+			turnwire.Uint32{Type: stun.AttrChannelNumber, Value: uint32(channel.number) << 16},
+			turnwire.Address{Type: stun.AttrXORPeerAddress, Value: channel.peer})
+	}
+}

@@ -1,0 +1,104 @@
+package api
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/server/admission"
+	"github.com/galewright/galewright/internal/server/relay/pool"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// Cluster is one signaling node's view of the cluster.
+type Cluster struct {
+	ID       string          `json:"id"`
+	Node     uint64          `json:"node"`
+	Ready    bool            `json:"ready"`
+	Balanced bool            `json:"balanced"`
+	Nodes    []SignalingNode `json:"nodes"`
+	Shards   []Shard         `json:"shards"`
+	Relays   []Relay         `json:"relays"`
+}
+
+// Member is the body of PUT /v1/cluster/nodes/{id}.
+type Member struct {
+	Address string `json:"address"`
+	Zone    string `json:"zone,omitempty"`
+}
+
+// SignalingNode is a member and its load. SocketCount is 0 unless Reachable.
+type SignalingNode struct {
+	ID uint64 `json:"id"`
+	Member
+	URL          string `json:"url,omitempty"`
+	Reachable    bool   `json:"reachable"`
+	Leaving      bool   `json:"leaving"`
+	LeaderCount  int    `json:"leader_count"`
+	ReplicaCount int    `json:"replica_count"`
+	SocketCount  uint64 `json:"socket_count"`
+}
+
+// Shard is one Raft group. SessionCount is nil if its leader did not answer.
+type Shard struct {
+	ID           uint32   `json:"id"`
+	Leader       uint64   `json:"leader,omitempty"`
+	Term         uint64   `json:"term"`
+	Voters       []uint64 `json:"voters"`
+	Learners     []uint64 `json:"learners"`
+	SessionCount *int     `json:"session_count,omitempty"`
+}
+
+// Relay is a relay's state and load.
+type Relay struct {
+	ID               string `json:"id"`
+	State            string `json:"state"`
+	EgressBps        int64  `json:"egress_bps"`
+	EgressLimitBps   int64  `json:"egress_limit_bps"`
+	AllocationCount  int    `json:"allocation_count"`
+	ActivePathCount  int    `json:"active_path_count"`
+	StandbyPathCount int    `json:"standby_path_count"`
+}
+
+// Values of [Relay.State].
+const (
+	RelayUp       = "up"
+	RelaySuspect  = "suspect"
+	RelayDraining = "draining"
+	RelayDown     = "down"
+)
+
+// ConvertRelay returns the JSON form of status.
+func ConvertRelay(status pool.Status) Relay {
+	state := RelayUp
+	switch {
+	case !status.Alive:
+		state = RelayDown
+	case status.Draining:
+		state = RelayDraining
+	case status.Suspect:
+		state = RelaySuspect
+	}
+	return Relay{
+		ID: status.RelayID, State: state, EgressBps: status.EgressRate, EgressLimitBps: status.EgressLimit,
+		AllocationCount: status.AllocationCount, ActivePathCount: status.ActivePathCount, StandbyPathCount: status.StandbyPathCount,
+	}
+}
+
+// History holds recent samples of the cluster, oldest first.
+type History struct {
+	Samples []Sample `json:"samples"`
+}
+
+// Sample sums the nodes that answered at one time.
+type Sample struct {
+	Time             time.Time         `json:"time"`
+	MissingNodeCount int               `json:"missing_node_count"`
+	Sessions         map[string]uint64 `json:"sessions"`
+	AdmissionQueue   map[string]uint64 `json:"admission_queue"`
+	AdmissionRate    float64           `json:"admission_rate"`
+}
+
+// FormatStatus returns the name of the wire.Status with the given number.
+func FormatStatus(number int) string { return FormatEnum(wire.Status(number)) }
+
+// FormatClass returns the name of the admission.Class with the given number.
+func FormatClass(number int) string { return admission.Class(number).String() }

@@ -1,0 +1,115 @@
+package handler
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/galewright/galewright/internal/server/admin/api"
+	"github.com/galewright/galewright/internal/server/replication"
+	"github.com/galewright/galewright/internal/server/replication/core"
+	"github.com/galewright/galewright/internal/server/signaling"
+)
+
+// fanOutTimeout is how long a view of the cluster waits for a node or a shard. It
+// allows two retransmissions and is shorter than sampleInterval.
+const fanOutTimeout = 750 * time.Millisecond
+
+// fetchConcurrently returns the result of fetch for each value, within fanOutTimeout.
+func fetchConcurrently[From, To any](ctx context.Context, values []From, fetch func(context.Context, From) To) []To {
+	ctx, cancel := context.WithTimeout(ctx, fanOutTimeout)
+	defer cancel()
+	results := make([]To, len(values))
+	var group sync.WaitGroup
+	for index, value := range values {
+		group.Go(func() { results[index] = fetch(ctx, value) })
+	}
+	group.Wait()
+	return results
+}
+
+// fetchStats returns nil if member does not answer.
+func (h *Handler) fetchStats(ctx context.Context, member replication.Member) *signaling.Stats {
+	stats, _ := h.config.Node.FetchStats(ctx, member.ID)
+	return stats
+}
+
+// inspectCluster needs no quorum, so it also describes a cluster that has failed.
+func (h *Handler) inspectCluster(request *http.Request) (any, error) {
+	status := h.config.Node.GetReplication().Status()
+	return api.Cluster{
+		ID: h.config.ClusterID, Node: uint64(h.config.NodeID), Ready: status.Ready, Balanced: status.Balanced,
+		Nodes: fetchConcurrently(request.Context(), status.Members, func(ctx context.Context, member replication.Member) api.SignalingNode {
+			return convertNode(member, status.Shards, h.fetchStats(ctx, member))
+		}),
+		Shards: fetchConcurrently(request.Context(), status.Shards, h.fetchShard),
+		Relays: mapSlice(h.config.Node.GetRelayPool().ListRelays(), api.ConvertRelay),
+	}, nil
+}
+
+func convertNode(member replication.Member, shards []core.ShardStatus, stats *signaling.Stats) api.SignalingNode {
+	node := api.SignalingNode{
+		ID: uint64(member.ID), Member: api.Member{Address: member.Address, Zone: member.Zone}, URL: signaling.GetClientURL(member),
+		Reachable: stats != nil, Leaving: member.Leaving, SocketCount: stats.GetGateway().GetOpenSockets(),
+	}
+	for _, shard := range shards {
+		if shard.Leader == member.ID {
+			node.LeaderCount++
+		}
+		if slices.Contains(shard.Voters, member.ID) {
+			node.ReplicaCount++
+		}
+	}
+	return node
+}
+
+func (h *Handler) fetchShard(ctx context.Context, status core.ShardStatus) api.Shard {
+	convertID := func(id replication.NodeID) uint64 { return uint64(id) }
+	shard := api.Shard{
+		ID: uint32(status.Shard), Leader: uint64(status.Leader), Term: status.Term,
+		Voters: mapSlice(status.Voters, convertID), Learners: mapSlice(status.Learners, convertID),
+	}
+	if count, err := h.config.Node.CountLiveSessions(ctx, status.Shard); err == nil {
+		shard.SessionCount = &count
+	}
+	return shard
+}
+
+func (h *Handler) addNode(request *http.Request) (any, error) {
+	id, err := api.ParseNodeID(request.PathValue("id"))
+	if err != nil {
+		return nil, err
+	}
+	body, err := decodeBody[api.Member](request)
+	if err != nil {
+		return nil, err
+	}
+	if host, port, err := net.SplitHostPort(body.Address); err != nil || host == "" || port == "" {
+		return nil, api.NewError(api.CodeInvalidArgument, "the address is %q, expected host:port", body.Address)
+	}
+	member := replication.Member{ID: replication.NodeID(id), Address: body.Address, Zone: body.Zone}
+	return emptyResponse(http.StatusAccepted), h.config.Node.GetReplication().AddMember(request.Context(), member)
+}
+
+func (h *Handler) removeNode(request *http.Request) (any, error) {
+	id, err := api.ParseNodeID(request.PathValue("id"))
+	if err != nil {
+		return nil, err
+	}
+	if err = h.config.Node.GetReplication().RemoveMember(request.Context(), replication.NodeID(id)); errors.Is(err, context.DeadlineExceeded) {
+		err = api.NewError(api.CodeUnavailable, "node %d is still a member after %v; a removal that has begun continues", id, api.RequestTimeout)
+	}
+	return emptyResponse(http.StatusNoContent), err
+}
+
+func (h *Handler) setDraining(request *http.Request) (any, error) {
+	relays, id := h.config.Node.GetRelayPool(), request.PathValue("id")
+	if _, isKnown := relays.GetStatus(id); !isKnown {
+		return nil, api.NewError(api.CodeNotFound, "no relay with the ID %q has connected to node %d", id, h.config.NodeID)
+	}
+	return emptyResponse(http.StatusAccepted), relays.SetDraining(id, request.Method == http.MethodPut)
+}

@@ -1,0 +1,128 @@
+package handler
+
+import (
+	"cmp"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/galewright/galewright/internal/server/admin/api"
+	"github.com/galewright/galewright/internal/server/signaling"
+	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wire/token"
+)
+
+// maxTokenLifetimeSeconds is 30 days. A retired signing key must be kept for that long at most.
+const maxTokenLifetimeSeconds = 30 * api.DefaultTokenLifetimeSeconds
+
+func (h *Handler) createSession(request *http.Request) (any, error) {
+	body, err := decodeBody[api.CreateSessionRequest](request)
+	if err != nil {
+		return nil, err
+	}
+	id := cmp.Or(body.ID, api.GenerateSessionID())
+	created := api.CreatedSession{URLs: []string{}}
+	// Tokens come first, so that an invalid lifetime creates nothing.
+	if created.FieldToken, err = h.issueToken(id, token.RoleField, body.TokenLifetimeSeconds); err != nil {
+		return nil, err
+	}
+	if created.ExpertToken, err = h.issueToken(id, token.RoleExpert, body.TokenLifetimeSeconds); err != nil {
+		return nil, err
+	}
+	detail, err := h.config.Node.CreateSession(request.Context(), id)
+	if err != nil {
+		return nil, err
+	}
+	created.Session = convertSummary(detail.Summary)
+	for _, member := range h.config.Node.GetReplication().Members() {
+		if clientURL := signaling.GetClientURL(member); clientURL != "" {
+			created.URLs = append(created.URLs, clientURL)
+		}
+	}
+	return created, nil
+}
+
+// createToken does not read the registry, so peers can renew tokens while their shard is unavailable.
+func (h *Handler) createToken(request *http.Request) (any, error) {
+	body, err := decodeBody[api.TokenRequest](request)
+	if err != nil {
+		return nil, err
+	}
+	return h.issueToken(request.PathValue("id"), token.Role(strings.ToLower(body.Role)), body.LifetimeSeconds)
+}
+
+func (h *Handler) issueToken(sessionID string, role token.Role, requestedSeconds *int64) (api.Token, error) {
+	seconds := *cmp.Or(requestedSeconds, new(int64(api.DefaultTokenLifetimeSeconds)))
+	if seconds < 1 || seconds > maxTokenLifetimeSeconds {
+		return api.Token{}, api.NewError(api.CodeInvalidArgument, "the token lifetime is %d s, expected 1 to %d", seconds, maxTokenLifetimeSeconds)
+	}
+	now, lifetime := time.Now().UTC().Truncate(time.Second), time.Duration(seconds)*time.Second
+	issued, err := h.config.TokenKeys.Issue(sessionID, role, now, lifetime)
+	return api.Token{Token: issued, ExpiresAt: now.Add(lifetime)}, err
+}
+
+func (h *Handler) listSessions(request *http.Request) (any, error) {
+	options, err := parseListOptions(request.URL.Query())
+	if err != nil {
+		return nil, err
+	}
+	page, err := h.config.Node.ListSessions(request.Context(), options)
+	return api.SessionPage{Sessions: mapSlice(page.Sessions, convertSummary), Next: page.Next}, err
+}
+
+func parseListOptions(query url.Values) (options signaling.ListOptions, err error) {
+	options.After = query.Get("after")
+	if text := query.Get("limit"); text != "" {
+		if options.Limit, err = strconv.Atoi(text); err != nil || options.Limit == 0 {
+			return options, api.NewError(api.CodeInvalidArgument, "the limit is %q, expected 1 to %d", text, signaling.MaxPageSize)
+		}
+	}
+	for _, name := range query["status"] {
+		status, isKnown := wire.Status_value[strings.ToUpper(name)]
+		if !isKnown {
+			return options, api.NewError(api.CodeInvalidArgument,
+				"the status is %q, expected connecting, healthy, recovering, degraded, paused or ended", name)
+		}
+		options.Statuses = append(options.Statuses, wire.Status(status))
+	}
+	return options, nil
+}
+
+func (h *Handler) inspectSession(request *http.Request) (any, error) { return h.readSession(request) }
+
+func (h *Handler) listAttempts(request *http.Request) (any, error) {
+	session, err := h.readSession(request)
+	return session.AttemptList, err
+}
+
+func (h *Handler) listTransfers(request *http.Request) (any, error) {
+	session, err := h.readSession(request)
+	return session.TransferList, err
+}
+
+func (h *Handler) readSession(request *http.Request) (api.Session, error) {
+	detail, err := h.config.Node.InspectSession(request.Context(), request.PathValue("id"))
+	if err != nil {
+		return api.Session{}, err
+	}
+	return convertSession(detail), nil
+}
+
+func (h *Handler) readRecord(request *http.Request) (any, error) {
+	detail, err := h.config.Node.InspectSession(request.Context(), request.PathValue("id"))
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := detail.State.MarshalVT()
+	return api.Record{Protobuf: encoded}, err
+}
+
+func (h *Handler) endSession(request *http.Request) (any, error) {
+	detail, err := h.config.Node.EndSession(request.Context(), request.PathValue("id"))
+	if err != nil {
+		return nil, err
+	}
+	return convertSession(detail), nil
+}

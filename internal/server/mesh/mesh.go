@@ -1,0 +1,194 @@
+// Package mesh carries best-effort one-way messages between the nodes of a
+// cluster over TCP, optionally with mutual TLS.
+//
+// Each (destination, channel) pair has its own queue and its own connection,
+// opened on first use, so a large message delays no other channel. A message
+// may be lost, and may overtake older ones across a reconnection, but is never
+// duplicated or truncated.
+package mesh
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/galewright/galewright/internal/platform/wakeup"
+	"github.com/galewright/galewright/internal/server/tcp"
+)
+
+const (
+	// maxMessageBytes is the largest payload. It bounds the snapshot of one shard.
+	maxMessageBytes = 256 << 20
+	// maxQueueBytes is the backlog of one queue at which Send refuses messages.
+	maxQueueBytes = 16 << 20
+	// maxConnections limits inbound connections: four times what 256 nodes open on four channels.
+	maxConnections = 4096
+	// bufferBytes is the size of a connection's read or write buffer.
+	bufferBytes = 32 << 10
+
+	// dialTimeout bounds a TCP connect. It is below the kernel's first SYN
+	// retransmission (1 s), so a healed partition never waits for TCP backoff.
+	dialTimeout = 500 * time.Millisecond
+	// redialInterval separates connection attempts: one Raft heartbeat interval.
+	redialInterval = 50 * time.Millisecond
+	// pingInterval is the minimum time between pings on a connection in use.
+	pingInterval = 250 * time.Millisecond
+	// responseTimeout bounds a handshake, a pong and the write of one buffer. It
+	// is far above any round trip inside a cluster.
+	responseTimeout = time.Second
+)
+
+// NodeID identifies a node. Zero is not a valid ID.
+type NodeID uint64
+
+// Channel selects the handler at the destination. Package replication uses 0 and 1.
+type Channel uint8
+
+// Handler receives one message and owns payload afterwards. Calls may be
+// concurrent. Blocking delays later messages of that sender on that channel.
+type Handler func(from NodeID, payload []byte)
+
+// Config configures a [Mesh].
+type Config struct {
+	ID NodeID
+	// ClusterID must be equal at both ends of a connection.
+	ClusterID string
+	// Listener accepts plain TCP connections. The mesh closes it.
+	Listener net.Listener
+	// Dial defaults to the host's TCP stack.
+	Dial tcp.DialFunc
+	// TLS, if set, serves both directions, and client certificates are required.
+	// ClientCAs defaults to RootCAs, and ServerName to the dialed host.
+	TLS *tls.Config
+	// WriteIntervals makes the listed channels write only at multiples of an interval
+	// on the wall clock, so that messages share packets and wake-ups.
+	WriteIntervals map[Channel]time.Duration
+	// Logger defaults to discarding.
+	Logger *slog.Logger
+}
+
+// Stats holds counters since the start.
+type Stats struct {
+	SentMessages, DroppedMessages, OpenedConnections uint64
+}
+
+// Mesh is one node's endpoint. Its methods are safe for concurrent use.
+type Mesh struct {
+	config   Config
+	ctx      context.Context
+	cancel   context.CancelFunc
+	workers  sync.WaitGroup
+	handlers [256]atomic.Pointer[Handler]
+
+	disconnectHandlers [256]atomic.Pointer[func(from NodeID)]
+
+	sentMessages, droppedMessages, openedConnections atomic.Uint64
+
+	// mutex protects the maps and orders the start of a sender before Close.
+	mutex     sync.Mutex
+	addresses map[NodeID]string
+	senders   map[route]*sender
+}
+
+type route struct {
+	to      NodeID
+	channel Channel
+}
+
+// New starts accepting connections on config.Listener.
+func New(config Config) (*Mesh, error) {
+	if config.ID == 0 || config.ClusterID == "" || config.Listener == nil {
+		return nil, errors.New("mesh: ID, ClusterID and Listener are required")
+	}
+	if config.Dial == nil {
+		config.Dial = tcp.Dial
+	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	m := &Mesh{config: config, addresses: map[NodeID]string{}, senders: map[route]*sender{}}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m.workers.Go(func() { tcp.Serve(m.ctx, config.Listener, maxConnections, m.serveConnection) })
+	return m, nil
+}
+
+// ID returns the local node's ID.
+func (m *Mesh) ID() NodeID { return m.config.ID }
+
+// ClusterID returns the ID of the cluster.
+func (m *Mesh) ClusterID() string { return m.config.ClusterID }
+
+// Handle sets the handler of channel. Messages without a handler are dropped.
+func (m *Mesh) Handle(channel Channel, handler Handler) { m.handlers[channel].Store(&handler) }
+
+// HandleDisconnect sets the function that is called when an inbound connection of channel
+// has ended, after its last message. The sender may have exited, or may have reconnected.
+func (m *Mesh) HandleDisconnect(channel Channel, handler func(from NodeID)) {
+	m.disconnectHandlers[channel].Store(&handler)
+}
+
+// SetAddress sets the address used for future connections to node id.
+func (m *Mesh) SetAddress(id NodeID, address string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.addresses[id] = address
+}
+
+func (m *Mesh) getAddress(id NodeID) string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.addresses[id]
+}
+
+// Send queues payload, which the caller must not modify afterwards. It never
+// blocks and never calls a handler, even if to is the local node. It returns
+// false if to has no address, the queue is full, payload exceeds
+// maxMessageBytes or the mesh is closed.
+func (m *Mesh) Send(to NodeID, channel Channel, payload []byte) bool {
+	s := m.getSender(route{to, channel})
+	if s == nil || len(payload) > maxMessageBytes || !s.enqueue(payload) {
+		m.droppedMessages.Add(1)
+		return false
+	}
+	return true
+}
+
+func (m *Mesh) getSender(r route) *sender {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.ctx.Err() != nil {
+		return nil
+	}
+	s := m.senders[r]
+	if s == nil && (r.to == m.config.ID || m.addresses[r.to] != "") {
+		s = &sender{mesh: m, route: r, wakeup: wakeup.NewSignal()}
+		m.senders[r] = s
+		m.workers.Go(s.run)
+	}
+	return s
+}
+
+func (m *Mesh) deliver(from NodeID, channel Channel, payload []byte) {
+	if handler := m.handlers[channel].Load(); handler != nil {
+		(*handler)(from, payload)
+	}
+}
+
+// Stats returns the current counters.
+func (m *Mesh) Stats() Stats {
+	return Stats{m.sentMessages.Load(), m.droppedMessages.Load(), m.openedConnections.Load()}
+}
+
+// Close drops queued messages, closes all sockets and waits for running handlers.
+func (m *Mesh) Close() error {
+	err := m.config.Listener.Close()
+	m.mutex.Lock()
+	m.cancel()
+	m.mutex.Unlock()
+	m.workers.Wait()
+	return err
+}

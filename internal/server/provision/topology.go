@@ -1,0 +1,80 @@
+package provision
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/galewright/galewright/internal/server/settings"
+)
+
+// topology is the content of a cluster file.
+type topology struct {
+	ClusterID string    `yaml:"cluster-id"`
+	Signaling nodeGroup `yaml:"signaling"`
+	Relay     nodeGroup `yaml:"relay"`
+}
+
+type nodeGroup struct {
+	Nodes    []nodeEntry     `yaml:"nodes"`
+	Settings settings.Values `yaml:"settings"`
+	// CertificateNames are added to the certificates of all nodes, as for a load balancer.
+	CertificateNames []string `yaml:"certificate-names"`
+}
+
+type nodeEntry struct {
+	ID uint32 `yaml:"id"`
+	// Host is where other nodes and operators reach the node.
+	Host string `yaml:"host"`
+	// PublicHost is where peers reach the node, if that is not Host.
+	PublicHost string          `yaml:"public-host"`
+	Zone       string          `yaml:"zone"`
+	Settings   settings.Values `yaml:"settings"`
+}
+
+func readTopology(path string) (*topology, error) {
+	var t topology
+	if err := settings.DecodeFile(path, &t); err != nil {
+		return nil, err
+	}
+	if err := t.validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return &t, nil
+}
+
+func (t *topology) validate() error {
+	switch {
+	case t.ClusterID == "":
+		return errors.New("cluster-id is required")
+	case len(t.Signaling.Nodes) == 0:
+		return errors.New("signaling.nodes needs at least one node")
+	}
+	return errors.Join(t.Signaling.validate("signaling"), t.Relay.validate("relay"))
+}
+
+func (g *nodeGroup) validate(groupName string) error {
+	for index, entry := range g.Nodes {
+		key := fmt.Sprintf("%s.nodes[%d]", groupName, index)
+		switch {
+		case entry.ID == 0 || slices.ContainsFunc(g.Nodes[:index], func(other nodeEntry) bool { return other.ID == entry.ID }):
+			return fmt.Errorf("%s.id is %d, expected a unique integer from 1 up", key, entry.ID)
+		case strings.Contains(entry.Zone, ","):
+			return fmt.Errorf("%s.zone is %q, expected a name without a comma", key, entry.Zone)
+		}
+		if _, err := settings.ParseHost(entry.Host); err != nil {
+			return fmt.Errorf("%s.host is %q, %w", key, entry.Host, err)
+		}
+		if _, err := settings.ParseHost(entry.getPublicHost()); err != nil {
+			return fmt.Errorf("%s.public-host is %q, %w", key, entry.PublicHost, err)
+		}
+	}
+	return nil
+}
+
+func (e nodeEntry) getPublicHost() string { return cmp.Or(e.PublicHost, e.Host) }
+
+func isIPAddress(text string) bool { return net.ParseIP(text) != nil }

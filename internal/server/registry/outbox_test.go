@@ -1,0 +1,59 @@
+package registry_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/harness/registrytest"
+	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+func (f fixture) describeEvents() (descriptions []string) {
+	for _, event := range f.CopyOutbox().Events {
+		descriptions = append(descriptions, fmt.Sprint(event.Sequence, " ", event.Kind))
+	}
+	return descriptions
+}
+
+func TestEachChangeGivesOneEventThatStaysUntilAcknowledged(t *testing.T) {
+	f := newFixture(t)
+	f.requireApplied(field, registrytest.NewChanges(registrytest.NewOffer(7)))
+	f.requireApplied(expert, registrytest.NewChanges(registrytest.NewSave(7, 0, 2)))
+	for _, command := range []*registry.Command{{SetDegraded: new(true)}, {SetDegraded: new(false)}, {End: wire.Reason_OPERATOR_ENDED}} {
+		command.RecordEvents = true
+		f.applyCommand(command)
+		f.applyCommand(command)
+	}
+	f.applyCommand(&registry.Command{Sweep: &registry.Sweep{ElapsedMs: 1}})
+	require.Nil(t, f.getSession())
+
+	restored := fixture{registry.New(), t}
+	require.NoError(t, restored.Restore(f.takeSnapshot()))
+	require.Equal(t, []string{"1 SESSION_DEGRADED", "2 SESSION_RECOVERED", "3 TRANSFER_FINISHED", "4 SESSION_ENDED"}, restored.describeEvents())
+	require.EqualValues(t, 2*wire.ChunkSize, restored.CopyOutbox().Events[2].SavedBytes)
+	restored.applyCommand(&registry.Command{AcknowledgedEvents: []uint64{1, 3, 9}})
+	require.Equal(t, []string{"2 SESSION_RECOVERED", "4 SESSION_ENDED"}, restored.describeEvents())
+}
+
+func TestEventsAreRecordedOnlyOnRequest(t *testing.T) {
+	f := newFixture(t)
+	f.applyCommand(&registry.Command{End: wire.Reason_OPERATOR_ENDED})
+	require.Empty(t, f.describeEvents())
+}
+
+func TestFullOutboxEvictsExpiryEventsInSessionOrder(t *testing.T) {
+	const excessCount = 3
+	shard := registry.New()
+	for index := range registry.MaxOutboxLength + excessCount {
+		shard.Apply((&registry.Command{SessionId: fmt.Sprintf("s%06d", index), Create: true}).Encode())
+	}
+	shard.Apply((&registry.Command{RecordEvents: true, Sweep: &registry.Sweep{ElapsedMs: 1}}).Encode())
+	outbox := shard.CopyOutbox()
+	require.EqualValues(t, excessCount, outbox.EvictedCount)
+	require.Len(t, outbox.Events, registry.MaxOutboxLength)
+	require.Equal(t, "s000003", outbox.Events[0].SessionId)
+	require.Equal(t, wire.Reason_EXPIRED, outbox.Events[0].Reason)
+}

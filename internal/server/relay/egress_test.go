@@ -1,0 +1,66 @@
+package relay
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/server/relay/packetio"
+)
+
+// egressFixture is an egress that carries 1,000 packets per second, and its writer.
+type egressFixture struct {
+	packetio.Writer
+	egress    *egress
+	sentCount atomic.Int32
+}
+
+func newEgressFixture() *egressFixture {
+	f := &egressFixture{}
+	f.egress = newEgress(8_000_000, clock.NewSystem(), func(packetio.Writer, endpoint, []byte) { f.sentCount.Add(1) })
+	return f
+}
+
+func (*egressFixture) Flush() {}
+
+func (f *egressFixture) sendPackets(flow *egressFlow, count int) {
+	for range count {
+		f.egress.send(f, flow, endpoint{}, nil, packetCost{byteCount: 1000, packetCount: 1})
+	}
+}
+
+func TestEgressHoldsItsRateUnderOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newEgressFixture()
+		go f.egress.sendQueuedPackets(t.Context(), f)
+		var flow egressFlow
+		for range 1000 {
+			f.sendPackets(&flow, 3)
+			time.Sleep(time.Millisecond)
+		}
+		require.InDelta(t, 1000, f.sentCount.Load(), 4)
+		require.InDelta(t, 2000-50, f.egress.droppedCount.Load(), 4)
+		time.Sleep(egressQueueDelay)
+		require.InDelta(t, 1000+50, f.sentCount.Load(), 4)
+	})
+}
+
+func TestStalledEgressQueueDelaysNoOtherFlowAndDropsOverduePackets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newEgressFixture()
+		var queuedFlow, otherFlow egressFlow
+		f.sendPackets(&queuedFlow, 10) // Three are within egressBurst.
+		time.Sleep(time.Second)
+		f.sendPackets(&otherFlow, 1)
+		require.EqualValues(t, 4, f.sentCount.Load())
+
+		go f.egress.sendQueuedPackets(t.Context(), f)
+		synctest.Wait()
+		require.EqualValues(t, 7, f.egress.droppedCount.Load())
+		require.Zero(t, queuedFlow.unsentCount.Load())
+	})
+}

@@ -1,0 +1,207 @@
+package relay_test
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/pion/stun/v4"
+	"github.com/pion/turn/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/harness/relaytest"
+	"github.com/galewright/galewright/internal/server/relay"
+	"github.com/galewright/galewright/internal/server/relay/pool"
+	"github.com/galewright/galewright/internal/wire/turnwire"
+)
+
+func withoutTrustedNetworks(config *relay.Config) { config.TrustedNetworks = nil }
+
+// withNominalPacketSize charges every packet as 100,000 bits, headers included.
+func withNominalPacketSize(config *relay.Config) {
+	config.Simulation.MeasurePayload = func([]byte) (int, int) { return 12500 - 32, 1 }
+}
+
+// CreatePermission sends nothing to the address that it names.
+func TestOnlyPublicPeersAreAllowedByDefault(t *testing.T) {
+	t.Parallel()
+	listenUDP(t, "::1")
+	r := relaytest.Start(t, withoutTrustedNetworks, withIPv6)
+	for expected, addresses := range map[stun.ErrorCode][]string{
+		codeSuccess: {"192.0.2.1", "2001:db8::1"},
+		403: {
+			"0.0.0.0", "0.1.2.3", "127.0.0.2", "10.1.2.3", "172.16.0.1", "192.168.1.1", "169.254.1.1", "100.64.0.1",
+			"224.0.0.1", "240.0.0.1", "255.255.255.255", "::", "fe80::1", "fc00::1", "fec0::1", "ff02::1",
+			"::ffff:10.1.2.3", "::ffff:192.0.2.1", "64:ff9b::a01:203", "2002:a01:203::1", "2001::1",
+		},
+	} {
+		for _, text := range addresses {
+			t.Run(text, func(t *testing.T) {
+				address := netip.MustParseAddr(text)
+				c := newClient(t, r, r.Reserve())
+				c.requireCode(codeSuccess, stun.MethodAllocate, relaytest.UDPTransport,
+					encodeFamily(stun.AttrRequestedAddressFamily, turnwire.GetFamily(address)))
+				peer := relaytest.EncodePeer(netip.AddrPortFrom(address, 9))
+				c.requireCode(expected, stun.MethodCreatePermission, peer)
+				c.requireCode(expected, stun.MethodChannelBind, peer, relaytest.EncodeChannel(testChannel))
+			})
+		}
+	}
+}
+
+func TestOtherPortsOfRelayHostAreUnreachable(t *testing.T) {
+	t.Parallel()
+	r := relaytest.Start(t, withoutTrustedNetworks)
+	c := newClient(t, r, r.Reserve())
+	c.connectPeer()
+	c.sendChannelData("to another socket on the relay's address")
+	c.sendIndication(r.Server.ListUDPAddresses()[0], "to the TURN port")
+	c.synchronize()
+	require.EqualValues(t, 2, r.Server.GetStats().DroppedNotPermitted)
+}
+
+func TestUnauthenticatedRepliesAreLimited(t *testing.T) {
+	t.Parallel()
+	var clock manualClock
+	r := relaytest.Start(t, clock.install, withoutTrustedNetworks, func(config *relay.Config) { config.UnauthenticatedRate = 10 })
+	c := newClient(t, r, r.Reserve())
+	waitForStats(t, r, "the path is reserved", func(s relay.Stats) bool { return s.PathCount == 1 })
+	for range 9 {
+		c.synchronize()
+	}
+	c.write(stun.MustBuild(stun.TransactionID, stun.BindingRequest).Raw)
+	c.requireCode(codeSuccess, stun.MethodAllocate, relaytest.UDPTransport)
+	require.EqualValues(t, 1, r.Server.GetStats().DroppedReplies)
+	clock.advance(100 * time.Millisecond)
+	c.synchronize()
+}
+
+func TestAllocationQuotas(t *testing.T) {
+	t.Parallel()
+	r := relaytest.Start(t, func(config *relay.Config) { config.MaxAllocations = 17 })
+	path := r.Reserve()
+	for range 16 {
+		newClient(t, r, path).allocate()
+	}
+	newClient(t, r, path).requireCode(486, stun.MethodAllocate, relaytest.UDPTransport)
+	newClient(t, r, r.Reserve()).allocate()
+	newClient(t, r, r.Reserve()).requireCode(508, stun.MethodAllocate, relaytest.UDPTransport)
+	require.EqualValues(t, 2, r.Server.GetStats().AllocationsRefused)
+}
+
+func TestPeerQuotas(t *testing.T) {
+	t.Parallel()
+	r := relaytest.Start(t)
+	c := newClient(t, r, r.Reserve())
+	c.allocate()
+	peer := netip.MustParseAddrPort("127.0.1.0:9")
+	for index := range turnwire.Channel(64) {
+		peer = netip.AddrPortFrom(peer.Addr().Next(), 9)
+		require.NoError(t, c.BindChannel(testChannel+index, peer))
+	}
+	c.requireCode(508, stun.MethodCreatePermission, relaytest.EncodePeer(netip.AddrPortFrom(peer.Addr().Next(), 9)))
+	c.requireCode(508, stun.MethodChannelBind, relaytest.EncodeChannel(testChannel+64), relaytest.EncodePeer(netip.AddrPortFrom(peer.Addr(), 10)))
+	c.requireCode(codeSuccess, stun.MethodCreatePermission, relaytest.EncodePeer(peer), relaytest.EncodePeer(peer))
+}
+
+func TestRelayedPortsStayInRange(t *testing.T) {
+	t.Parallel()
+	r := relaytest.Start(t, func(config *relay.Config) { config.MinPort, config.MaxPort = 23000, 23200 })
+	for range 20 {
+		require.InDelta(t, 23100, newClient(t, r, r.Reserve()).allocate().Port(), 100)
+	}
+}
+
+func TestRateCapAppliesToEachDirection(t *testing.T) {
+	t.Parallel()
+	r := relaytest.Start(t, new(manualClock).install, withNominalPacketSize)
+	// With its 25% margin the cap is 1 Mbit/s: one packet, and ten more as a burst.
+	c := newClient(t, r, r.Reserve(func(path *pool.Path) { path.RateCap = 800_000 }))
+	peer, relayed := c.connectPeer()
+	for range 20 {
+		c.sendChannelData("acknowledgement")
+		sendPacket(t, peer, relayed, "frame")
+	}
+	waitForStats(t, r, "all packets are counted", func(s relay.Stats) bool { return s.ForwardedPackets+s.DroppedByRateCap == 40 })
+	waitForStats(t, r, "11 packets passed each way", func(s relay.Stats) bool { return s.ForwardedBytes == 2*11*12500 })
+}
+
+func TestEgressQueueDelaysInOrderThenDrops(t *testing.T) {
+	t.Parallel()
+	r := relaytest.Start(t, new(manualClock).install, withNominalPacketSize, func(config *relay.Config) { config.EgressLimit = 20_000_000 })
+	c := newClient(t, r, r.Reserve())
+	peer, _ := c.connectPeer()
+	start := time.Now()
+	for index := range 20 {
+		c.sendChannelData(fmt.Sprint(index))
+	}
+	for index := range 11 { // Each takes 5 ms, so the last one waits 50 ms.
+		requirePacket(t, peer, fmt.Sprint(index))
+	}
+	require.Greater(t, time.Since(start), 45*time.Millisecond)
+	c.synchronize()
+	require.EqualValues(t, 9, r.Server.GetStats().DroppedByEgressLimit)
+}
+
+func TestSimulatedLossAppliesToBothDirections(t *testing.T) {
+	t.Parallel()
+	lossy := listenUDP(t, "127.0.0.1")
+	var dropCount atomic.Int32
+	r := relaytest.Start(t, func(config *relay.Config) {
+		config.Simulation.DropPacket = func(remote netip.AddrPort) bool { return remote == getAddress(lossy) && dropCount.Add(1)%2 == 1 }
+	})
+	c := newClient(t, r, r.Reserve())
+	relayed := c.allocate()
+	require.NoError(t, c.BindChannel(testChannel, getAddress(lossy)))
+	c.sendChannelData("lost")
+	c.sendChannelData("delivered")
+	requirePacket(t, lossy, "delivered")
+	sendPacket(t, lossy, relayed, "lost")
+	sendPacket(t, lossy, relayed, "delivered")
+	c.requireChannelData("delivered")
+}
+
+func TestInvalidStreamIsClosedWithItsAllocation(t *testing.T) {
+	t.Parallel()
+	r := relaytest.Start(t)
+	for _, frame := range [][]byte{{0xFF, 0, 0, 0}, {0x40, 0, 0xFF, 0xFF}} {
+		conn, err := net.Dial("tcp", r.Config.TCPListener.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { conn.Close() })
+		path := r.Reserve()
+		client, err := turn.NewClient(&turn.ClientConfig{
+			TURNServerAddr: conn.RemoteAddr().String(), Conn: turn.NewSTUNConn(conn), Username: path.Username, Password: path.Password,
+		})
+		require.NoError(t, err)
+		t.Cleanup(client.Close)
+		require.NoError(t, client.Listen())
+		relayed, err := client.Allocate()
+		require.NoError(t, err)
+		t.Cleanup(func() { relayed.Close() })
+
+		_, err = conn.Write(frame)
+		require.NoError(t, err)
+		waitForStats(t, r, "the allocation is deleted", func(s relay.Stats) bool { return s.AllocationCount == 0 })
+	}
+}
+
+func TestInvalidConfigIsRefused(t *testing.T) {
+	t.Parallel()
+	for expected, change := range map[string]func(*relay.Config){
+		"ID is empty":        func(c *relay.Config) { c.ID = "" },
+		"no listen address":  func(c *relay.Config) { c.Addresses = nil },
+		"more than one":      func(c *relay.Config) { c.Addresses = append(c.Addresses, c.Addresses[0]) },
+		"port range 9-8":     func(c *relay.Config) { c.MinPort, c.MaxPort = 9, 8 },
+		"egress limit -1":    func(c *relay.Config) { c.EgressLimit = -1 },
+		"advertised address": func(c *relay.Config) { c.Addresses[0].Listen = netip.MustParseAddrPort("0.0.0.0:0") },
+	} {
+		config := relay.Config{ID: "relay", Addresses: []relay.Address{{Listen: netip.MustParseAddrPort("127.0.0.1:0")}}}
+		change(&config)
+		_, err := relay.Start(config)
+		require.ErrorIs(t, err, relay.ErrInvalidConfig)
+		require.ErrorContains(t, err, expected)
+	}
+}

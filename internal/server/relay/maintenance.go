@@ -1,0 +1,68 @@
+package relay
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/galewright/galewright/internal/server/relay/control"
+)
+
+// startedPathRate is the rate in bits per second below which an active path counts
+// as starting: above probes, and below video at its minimum bitrate. A stalled path
+// counts too, since its traffic will return.
+const startedPathRate = 100_000
+
+// runMaintenance expires state, measures the load and reports it, until ctx ends.
+// It is the only periodic work of a relay; allocations have no timers.
+func (s *Server) runMaintenance(ctx context.Context) {
+	ticker := time.NewTicker(control.ReportInterval)
+	defer ticker.Stop()
+	writer := s.engine.NewWriter()
+	for elapsed := control.ReportInterval; ; elapsed += control.ReportInterval {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		s.mutex.Lock()
+		if elapsed%control.LoadInterval == 0 {
+			now := s.clock.Now()
+			s.sweepPathsLocked(now)
+			s.reservations.Expire(now)
+		}
+		s.sendReportsLocked()
+		s.mutex.Unlock()
+		s.resumeDeferredRequests(writer)
+	}
+}
+
+// sweepPathsLocked deletes expired allocations and replaces s.load.
+func (s *Server) sweepPathsLocked(now time.Duration) {
+	elapsed := max(now-s.measuredAt, control.LoadInterval)
+	load := &control.Load{}
+	for _, p := range s.paths {
+		var byteCount uint64
+		for _, a := range slices.Backward(p.allocations) { // Deletion shifts later elements.
+			byteCount += s.collectUsageLocked(&a.flow.usage)
+			if now >= a.expiresAt {
+				s.deleteAllocationLocked(a)
+			}
+		}
+		if byteCount > 0 {
+			p.idleAt = now + pathIdleTimeout
+		}
+		rate := int64(float64(8*byteCount) / elapsed.Seconds())
+		load.EgressRate += rate
+		if p.settings.Load().Standby {
+			load.StandbyPathCount++
+			continue
+		}
+		load.ActivePathCount++
+		if rate < startedPathRate {
+			load.StartingPathCount++
+		}
+	}
+	load.AllocationCount = uint32(s.allocationCount)
+	s.load, s.measuredAt = load, now
+}

@@ -1,0 +1,67 @@
+package relay
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/pion/stun/v4"
+
+	"github.com/galewright/galewright/internal/server/relay/control"
+)
+
+const (
+	// pathIdleTimeout is how long a path without a lease survives without traffic.
+	// It covers a link outage during a registry outage, when no new path can be granted.
+	pathIdleTimeout = 2 * time.Minute
+	// maxPathAllocations is the quota of one credential: two peers with two
+	// interfaces and three transports each, and slack for restarts.
+	maxPathAllocations = 16
+	// maxRetiredTransactions covers the Allocate and the deleting Refresh of a
+	// path's last few allocations.
+	maxRetiredTransactions = 8
+)
+
+type transactionID = [stun.TransactionIDSize]byte
+
+// path is one reserved credential and its allocations.
+type path struct {
+	key stun.MessageIntegrity // immutable
+	// settings is read without a lock by forwarding.
+	settings    atomic.Pointer[control.Path]
+	allocations []*allocation
+	idleAt      time.Duration
+	// retired holds the transactions that created or deleted allocations that no
+	// longer exist, so that a late duplicate of one changes nothing.
+	retired []transactionID
+}
+
+func (p *path) retireTransaction(id transactionID) {
+	if len(p.retired) == maxRetiredTransactions {
+		p.retired = slices.Delete(p.retired, 0, 1)
+	}
+	p.retired = append(p.retired, id)
+}
+
+// pathOwner implements reservation.Owner. Its methods need Server.mutex.
+type pathOwner struct{ server *Server }
+
+func (o pathOwner) SetPath(settings *control.Path) {
+	p := o.server.paths[settings.Username]
+	if p == nil {
+		p = &path{key: settings.Key}
+		o.server.paths[settings.Username] = p
+	}
+	p.settings.Store(settings)
+}
+
+func (o pathOwner) RemovePath(username string) {
+	for _, a := range slices.Backward(o.server.paths[username].allocations) {
+		o.server.deleteAllocationLocked(a)
+	}
+	delete(o.server.paths, username)
+}
+
+func (o pathOwner) HasTraffic(username string) bool {
+	return o.server.clock.Now() < o.server.paths[username].idleAt
+}

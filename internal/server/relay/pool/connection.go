@@ -1,0 +1,223 @@
+package pool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/galewright/galewright/internal/platform/wakeup"
+	"github.com/galewright/galewright/internal/server/relay/control"
+	"github.com/galewright/galewright/internal/server/tcp"
+)
+
+const (
+	// maxConnections limits control connections; ten times the target has 300 relays.
+	maxConnections = 2048
+	// confirmTimeout bounds one Leadership.Confirm call, so that a lost ReadIndex
+	// message delays a relay's reservations by no more than this.
+	confirmTimeout = time.Second
+	// confirmRetryDelay keeps a deposed leader from calling Confirm in a busy loop.
+	confirmRetryDelay = 100 * time.Millisecond
+)
+
+// syncPhase is the progress of one shard on one connection.
+type syncPhase int
+
+const (
+	phaseConfirming syncPhase = iota // Leadership.Confirm is running
+	phaseConfirmed                   // the next command carries a snapshot
+	phaseStreaming                   // commands carry changed sessions
+)
+
+type shardSync struct {
+	phase           syncPhase
+	changedSessions map[string]struct{}
+}
+
+// connection is one relay's control connection, and what remains to be sent on it.
+// It queues session IDs, not messages, so a slow relay needs bounded memory.
+type connection struct {
+	pool    *Pool
+	relayID string
+	cancel  context.CancelFunc
+	wakeup  wakeup.Signal
+
+	syncs        map[*Shard]*shardSync
+	failureCount uint32
+	draining     *bool
+}
+
+func (p *Pool) serveConnection(ctx context.Context, socket net.Conn) {
+	connectionContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(connectionContext, func() { socket.Close() })
+	stream := tcp.SecureServer(socket, p.config.TLS)
+	c := &connection{pool: p, cancel: cancel, wakeup: wakeup.NewSignal(), syncs: map[*Shard]*shardSync{}}
+	if err := c.readReports(connectionContext, control.NewConn(stream)); ctx.Err() == nil {
+		p.config.Logger.Warn("relay control connection ended", "relay", c.relayID, "address", socket.RemoteAddr(), "error", err)
+	}
+}
+
+// readReports runs the connection until it fails.
+func (c *connection) readReports(ctx context.Context, conn *control.Conn) error {
+	var first control.Report
+	if err := conn.Read(&first); err != nil {
+		return err
+	}
+	if err := validateHello(first.Hello); err != nil {
+		return err
+	}
+	c.relayID = first.Hello.RelayId
+	r := c.attachRelay(&first)
+	defer c.detachRelay(r)
+	c.pool.goroutines.Go(func() { c.writeCommands(ctx, conn) })
+	for {
+		var report control.Report
+		if err := conn.Read(&report); err != nil {
+			return err
+		}
+		c.pool.mutex.Lock()
+		c.applyReportLocked(r, &report)
+		c.pool.mutex.Unlock()
+	}
+}
+
+func validateHello(hello *control.Hello) error {
+	if hello.GetProtocolVersion() != control.ProtocolVersion {
+		return fmt.Errorf("protocol_version is %d, expected %d", hello.GetProtocolVersion(), control.ProtocolVersion)
+	}
+	if hello.RelayId == "" || hello.EgressLimit <= 0 || hello.MaxPathRate <= 0 || hello.MaxAllocations == 0 {
+		return errors.New("hello lacks relay_id, egress_limit, max_path_rate or max_allocations")
+	}
+	return nil
+}
+
+// attachRelay makes c the relay's connection, and ends its previous one.
+func (c *connection) attachRelay(first *control.Report) *relay {
+	p := c.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	index, found := p.searchRelaysLocked(c.relayID)
+	if !found {
+		p.relays = slices.Insert(p.relays, index, &relay{})
+	}
+	r := p.relays[index]
+	if r.connection != nil {
+		r.connection.cancel()
+	}
+	r.hello, r.connection = first.Hello, c
+	c.applyReportLocked(r, first)
+	c.wakeup.Notify()
+	return r
+}
+
+func (c *connection) detachRelay(r *relay) {
+	c.pool.mutex.Lock()
+	defer c.pool.mutex.Unlock()
+	if r.connection == c {
+		r.connection = nil
+	}
+}
+
+func (c *connection) applyReportLocked(r *relay, report *control.Report) {
+	if r.connection != c {
+		return
+	}
+	now := time.Now()
+	r.load, r.draining, r.reportedAt = report.Load, report.Draining, now
+	r.failures.add(now, report.FailureCount)
+	for shard := range c.syncs {
+		if slices.Contains(report.RejectedShards, shard.leadership.Shard) {
+			delete(c.syncs, shard) // The next command starts again with Confirm.
+		}
+	}
+}
+
+func (c *connection) markChangedLocked(shard *Shard, sessionID string) {
+	if state := c.syncs[shard]; state != nil && state.phase == phaseStreaming {
+		state.changedSessions[sessionID] = struct{}{}
+		c.wakeup.Notify()
+	}
+}
+
+func (c *connection) writeCommands(ctx context.Context, conn *control.Conn) {
+	defer c.cancel()
+	renewals := time.NewTicker(control.RenewalInterval)
+	defer renewals.Stop()
+	for {
+		renew := false
+		select {
+		case <-ctx.Done():
+			return
+		case <-renewals.C:
+			renew = true
+		case <-c.wakeup:
+		}
+		command := c.buildCommand(ctx, renew)
+		if (renew || command.SizeVT() > 0) && conn.Write(command) != nil {
+			return
+		}
+	}
+}
+
+// buildCommand takes everything that is pending. With renew, it names unchanged
+// shards too: one renewal per shard covers all of its reservations.
+func (c *connection) buildCommand(ctx context.Context, renew bool) *control.Command {
+	p := c.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	command := &control.Command{FailureCount: c.failureCount, Draining: c.draining}
+	c.failureCount, c.draining = 0, nil
+	maps.DeleteFunc(c.syncs, func(shard *Shard, _ *shardSync) bool { return p.shards[shard.leadership.Shard] != shard })
+	for _, shard := range p.shards {
+		state := c.syncs[shard]
+		switch {
+		case state == nil:
+			state = &shardSync{changedSessions: map[string]struct{}{}}
+			c.syncs[shard] = state
+			p.goroutines.Go(func() { c.confirmLeadership(ctx, shard, state) })
+		case state.phase == phaseConfirming:
+		case state.phase == phaseConfirmed || renew || len(state.changedSessions) > 0:
+			command.Updates = append(command.Updates, c.buildUpdateLocked(shard, state))
+		}
+	}
+	return command
+}
+
+func (c *connection) buildUpdateLocked(shard *Shard, state *shardSync) *control.ShardUpdate {
+	update := &control.ShardUpdate{Shard: shard.leadership.Shard, Term: shard.leadership.Term}
+	if state.phase == phaseConfirmed {
+		state.phase = phaseStreaming
+		update.Snapshot, update.Reservations = true, shard.encodeSnapshotLocked(c.relayID)
+	}
+	for sessionID := range state.changedSessions {
+		update.Reservations = append(update.Reservations, shard.encodeReservationLocked(sessionID, c.relayID))
+	}
+	clear(state.changedSessions)
+	return update
+}
+
+// confirmLeadership moves state to phaseConfirmed, or discards it for a retry.
+func (c *connection) confirmLeadership(ctx context.Context, shard *Shard, state *shardSync) {
+	confirmContext, cancel := context.WithTimeout(ctx, confirmTimeout)
+	err := shard.leadership.Confirm(confirmContext)
+	cancel()
+	if err != nil {
+		select {
+		case <-ctx.Done():
+		case <-time.After(confirmRetryDelay):
+		}
+	}
+	c.pool.mutex.Lock()
+	defer c.pool.mutex.Unlock()
+	if err == nil {
+		state.phase = phaseConfirmed
+	} else if c.syncs[shard] == state {
+		delete(c.syncs, shard)
+	}
+	c.wakeup.Notify()
+}

@@ -1,0 +1,139 @@
+package core
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/server/replication/schema"
+)
+
+// peer is the soft state learned from another node's announcements.
+type peer struct {
+	// lastReceived is the running time at its latest packet of any kind.
+	lastReceived time.Duration
+	// expiry is peerTimeout after its latest announcement.
+	expiry            time.Duration
+	address           string
+	metadata          []byte
+	hearsLocalNode    bool
+	acceptsLeadership bool
+	acceptingSince    time.Duration
+	nextTopologyPush  time.Duration
+	mismatchLogged    bool
+}
+
+func (p *peer) hasJustExpired(now time.Duration) bool { return now == p.expiry }
+
+func (c *Core) getPeer(id uint64) *peer {
+	if c.peers[id] == nil {
+		c.peers[id] = &peer{}
+	}
+	return c.peers[id]
+}
+
+func (c *Core) isHeard(id uint64) bool { return id == c.id || c.now < c.getPeer(id).expiry }
+
+// isReachable reports recent contact with node id in both directions.
+func (c *Core) isReachable(id uint64) bool {
+	return id == c.id || c.isHeard(id) && c.getPeer(id).hearsLocalNode
+}
+
+// acceptsLeadership reports whether other nodes should transfer leadership to this one.
+func (c *Core) acceptsLeadership() bool {
+	return !c.isDraining && !c.writer.isSlow() && 2*len(c.listUnreachable()) < len(c.topology.Members)
+}
+
+func (c *Core) listUnreachable() []NodeID {
+	var ids []NodeID
+	for _, member := range c.topology.Members {
+		if !c.isReachable(member.Id) {
+			ids = append(ids, NodeID(member.Id))
+		}
+	}
+	return ids
+}
+
+// Drain makes the node hand over its leaderships and decline new ones. It may be
+// polled, and reports whether nothing is left that another node could take over.
+func (c *Core) Drain() bool {
+	c.announcementDue = c.announcementDue || !c.isDraining
+	c.isDraining = true
+	for _, g := range c.groups {
+		if g.leadership != nil && findNode(g.replica.replicas.Voters, c.isEligibleSuccessor) != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *Core) isEligibleSuccessor(id uint64) bool {
+	return id != c.id && c.isReachable(id) && c.getPeer(id).acceptsLeadership
+}
+
+func (c *Core) sendAnnouncements() {
+	var leaderships []*schema.Leadership
+	for _, g := range c.groups {
+		if l := g.leadership; l != nil {
+			leaderships = append(leaderships, &schema.Leadership{Group: g.index, Term: l.term, Replicas: g.replica.replicas, IsIsolated: l.isIsolated})
+		}
+	}
+	accepts := c.acceptsLeadership()
+	for _, member := range c.topology.Members {
+		if member.Id != c.id {
+			c.outbox.getEnvelope(member.Id).Announcement = &schema.Announcement{
+				Address:           c.configured.Address,
+				Metadata:          c.configured.Metadata,
+				TopologyVersion:   c.topology.Version,
+				HearsRecipient:    c.isHeard(member.Id),
+				AcceptsLeadership: accepts,
+				Leaderships:       leaderships,
+			}
+		}
+	}
+}
+
+func (c *Core) announcementReceived(from uint64, announcement *schema.Announcement) {
+	p := c.getPeer(from)
+	if !c.isEligibleSuccessor(from) {
+		p.acceptingSince = c.now
+	}
+	p.expiry = c.now + peerTimeout
+	p.address, p.metadata = announcement.Address, announcement.Metadata
+	p.hearsLocalNode, p.acceptsLeadership = announcement.HearsRecipient, announcement.AcceptsLeadership
+	c.publishAddress(from, announcement.Address)
+	if announcement.TopologyVersion < c.topology.Version && c.now >= p.nextTopologyPush {
+		p.nextTopologyPush = c.now + retryInterval
+		c.outbox.getEnvelope(from).Topology = c.topology
+	}
+	if announcement.TopologyVersion > c.topology.Version && c.topology.FindMember(from) == nil {
+		// The sender gets no periodic announcement from here. This one makes it push its topology.
+		c.outbox.getEnvelope(from).Announcement = &schema.Announcement{Address: c.configured.Address, TopologyVersion: c.topology.Version}
+	}
+	claims := announcement.Leaderships
+	for _, g := range c.groups {
+		if len(claims) > 0 && claims[0].Group == g.index {
+			g.leadershipClaimed(from, claims[0])
+			claims = claims[1:]
+		} else if g.leader == from {
+			g.setLeader(0, g.leaderTerm)
+		}
+	}
+}
+
+func (g *group) leadershipClaimed(claimant uint64, claim *schema.Leadership) {
+	g.learnCommittedReplicas(claim.Replicas)
+	if g.leadership == nil && claim.Term >= g.leaderTerm {
+		g.setLeader(claimant, claim.Term)
+	}
+	if claim.IsIsolated && g.isFollowerOf(claimant) {
+		g.replica.leaderIsolated()
+	}
+	if claimant == g.getPlacement()[0] {
+		g.nextBalance = 0
+	}
+}
+
+func (c *Core) publishAddress(id uint64, address string) {
+	if c.config.OnAddress != nil && address != "" {
+		c.config.OnAddress(NodeID(id), address)
+	}
+}

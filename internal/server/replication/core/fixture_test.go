@@ -1,0 +1,282 @@
+package core_test
+
+import (
+	"encoding/binary"
+	"flag"
+	"hash/crc32"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/server/replication/core"
+	"github.com/galewright/galewright/internal/server/replication/simulation"
+)
+
+var logNodes = flag.Bool("log-nodes", false, "print the log of every simulated node")
+
+// settleTimeout is the virtual time in which a cluster without faults must converge.
+const settleTimeout = time.Minute
+
+// fixture is a simulated cluster that checks the safety invariants as it runs.
+type fixture struct {
+	*simulation.Cluster
+	t        *testing.T
+	shards   []shardHistory
+	machines map[replicaKey]*digestMachine
+	// adjustOptions, if set, is applied at every later start of a node.
+	adjustOptions func(*core.Options)
+	commandCount  uint64
+}
+
+// shardHistory records what any replica of one shard has done.
+type shardHistory struct {
+	// digests[i] is the state after command i.
+	digests []uint32
+	leaders map[uint64]core.NodeID
+	// commitIndex is the highest log index that a replica reported as committed.
+	commitIndex uint64
+	// onCommit, if set, receives the number of each command that its proposer sees committed.
+	onCommit func(commandNumber uint64)
+}
+
+func newFixture(t *testing.T, seed uint64, nodeCount, shardCount int) *fixture {
+	f := &fixture{t: t, shards: make([]shardHistory, shardCount), machines: map[replicaKey]*digestMachine{}}
+	for shard := range f.shards {
+		f.shards[shard].leaders = map[uint64]core.NodeID{}
+	}
+	config := simulation.Config{NodeCount: nodeCount, ShardCount: shardCount, Configure: f.configureNode}
+	f.Cluster = simulation.NewCluster(simulation.NewScheduler(seed), config)
+	return f
+}
+
+// newLoadedFixture returns a balanced cluster in which every shard holds data.
+func newLoadedFixture(t *testing.T, seed uint64, nodeCount, shardCount int) *fixture {
+	f := newFixture(t, seed, nodeCount, shardCount)
+	f.waitUntil("balance", f.IsBalanced)
+	f.commitToAllShards()
+	return f
+}
+
+func (f *fixture) configureNode(node *simulation.Node, options *core.Options) {
+	commitsAtStart := make([]uint64, len(f.shards))
+	for shard := range f.shards {
+		commitsAtStart[shard] = f.shards[shard].commitIndex
+	}
+	options.SnapshotBytes = 2048
+	options.NewStateMachine = func(shard core.ShardID) core.StateMachine {
+		lastIndex := node.Image.Log(uint32(shard)).LastPosition().GetIndex()
+		f.checkInvariant(lastIndex >= commitsAtStart[shard], "a replica started without an earlier commit", node, shard)
+		machine := &digestMachine{fixture: f, node: node, shard: shard}
+		f.machines[replicaKey{node.ID, shard}] = machine
+		return machine
+	}
+	options.OnLeadership = func(shard core.ShardID, term uint64, isLeader bool) {
+		if leaders := f.shards[shard].leaders; isLeader {
+			f.checkInvariant(leaders[term] == 0, "a term has two leaders", node, shard)
+			leaders[term] = node.ID
+		}
+	}
+	if *logNodes {
+		options.Logger = f.newLogger().With("node", node.ID)
+	}
+	if f.adjustOptions != nil {
+		f.adjustOptions(options)
+	}
+}
+
+func (f *fixture) newLogger() *slog.Logger {
+	useVirtualTime := func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			return slog.Duration(slog.TimeKey, f.Now())
+		}
+		return attribute
+	}
+	return slog.New(slog.NewTextHandler(f.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: useVirtualTime}))
+}
+
+func (f *fixture) checkInvariant(holds bool, violation string, node *simulation.Node, shard core.ShardID) {
+	if !holds {
+		f.t.Fatalf("%s: node %d, shard %d, time %v", violation, node.ID, shard, f.Now())
+	}
+}
+
+func (f *fixture) waitUntil(description string, condition func() bool) {
+	f.t.Helper()
+	if f.RunUntil(settleTimeout, condition) {
+		return
+	}
+	for _, node := range f.Nodes {
+		if node.Core != nil {
+			f.t.Logf("node %d: %+v", node.ID, node.Core.Status())
+		}
+	}
+	f.t.Fatalf("timed out waiting for %s", description)
+}
+
+// propose submits a new command at node and calls committed if it commits there.
+func (f *fixture) propose(node *simulation.Node, shard core.ShardID, committed func()) {
+	f.commandCount++
+	command := binary.BigEndian.AppendUint64(nil, f.commandCount)
+	node.Execute(func() {
+		f.checkRefusal(node.Core.Propose(shard, command, func(result any, err error) {
+			if err == nil {
+				f.checkInvariant(result == string(command), "a proposal got another command's result", node, shard)
+				committed()
+				if onCommit := f.shards[shard].onCommit; onCommit != nil {
+					onCommit(binary.BigEndian.Uint64(command))
+				}
+			}
+		}))
+	})
+}
+
+// read checks that a read at node, if it succeeds, is linearizable.
+func (f *fixture) read(node *simulation.Node, shard core.ShardID) {
+	minimumCount := uint32(len(f.shards[shard].digests))
+	node.Execute(func() {
+		f.checkRefusal(node.Core.ReadIndex(shard, func(err error) {
+			f.checkInvariant(err != nil || f.machines[replicaKey{node.ID, shard}].state.Count >= minimumCount, "a read is stale", node, shard)
+		}))
+	})
+}
+
+func (f *fixture) checkRefusal(err error) {
+	if err != nil {
+		require.ErrorIs(f.t, err, core.ErrNotLeader)
+	}
+}
+
+// commitWithin proposes at every leader of shard until one command commits or timeout passes.
+func (f *fixture) commitWithin(shard core.ShardID, timeout time.Duration) bool {
+	isCommitted := false
+	return f.RunUntil(timeout, func() bool {
+		for _, node := range f.Nodes {
+			if !isCommitted && node.Core != nil && node.Core.Leader(shard) == node.ID {
+				f.propose(node, shard, func() { isCommitted = true })
+			}
+		}
+		return isCommitted
+	})
+}
+
+func (f *fixture) commitToAllShards() {
+	f.t.Helper()
+	for shard := range core.ShardID(len(f.shards)) {
+		require.True(f.t, f.commitWithin(shard, settleTimeout), "shard %d commits nothing", shard)
+	}
+}
+
+// startWorkload makes every leader, deposed ones included, write and read at the given mean interval.
+func (f *fixture) startWorkload(interval time.Duration) {
+	shard := core.ShardID(f.Random.IntN(len(f.shards)))
+	for _, node := range f.Nodes {
+		if node.Core == nil || node.Core.Leader(shard) != node.ID {
+			continue
+		}
+		if f.Random.IntN(4) == 0 {
+			f.read(node, shard)
+		} else {
+			f.propose(node, shard, func() {})
+		}
+	}
+	f.Schedule(f.DrawDuration(2*interval), func() { f.startWorkload(interval) })
+}
+
+// addMember starts a new node and adds it through operator in the background.
+func (f *fixture) addMember(operator *simulation.Node, completed func()) *simulation.Node {
+	node := f.AddNode()
+	node.Start()
+	f.changeMembership(operator, func() *core.MembershipChange { return operator.Core.AddMember(node.Member) }, completed)
+	return node
+}
+
+// removeMember removes node through operator in the background, and then stops it.
+func (f *fixture) removeMember(operator, node *simulation.Node, completed func()) {
+	f.changeMembership(operator, func() *core.MembershipChange { return operator.Core.RemoveMember(node.ID) }, func() {
+		node.Crash()
+		completed()
+	})
+}
+
+// changeMembership repeats a change until it completes, across refusals and restarts of operator.
+func (f *fixture) changeMembership(operator *simulation.Node, newChange func() *core.MembershipChange, completed func()) {
+	var process *core.Core
+	var change *core.MembershipChange
+	var poll func()
+	isComplete := false
+	poll = func() {
+		if isComplete {
+			completed()
+			return
+		}
+		operator.Execute(func() {
+			if process != operator.Core {
+				process, change = operator.Core, newChange()
+			}
+			isComplete, _ = change.Advance()
+		})
+		f.Schedule(50*time.Millisecond, poll)
+	}
+	poll()
+}
+
+func (f *fixture) countElections() int {
+	count := 0
+	for _, history := range f.shards {
+		count += len(history.leaders)
+	}
+	return count
+}
+
+// blockLinks drops all messages on the links that match.
+func (f *fixture) blockLinks(matches func(from, to core.NodeID) bool) {
+	f.GetLink = func(from, to core.NodeID) simulation.Link {
+		if matches(from, to) {
+			return simulation.Link{Loss: 1}
+		}
+		return simulation.HealthyLink
+	}
+}
+
+// isolateNodes partitions the given nodes from all others.
+func (f *fixture) isolateNodes(ids ...core.NodeID) {
+	f.blockLinks(func(from, to core.NodeID) bool { return slices.Contains(ids, from) != slices.Contains(ids, to) })
+}
+
+type replicaKey struct {
+	node  core.NodeID
+	shard core.ShardID
+}
+
+// digestMachine chains a checksum over its commands. A lost, reordered or
+// repeated command makes it differ from the shard's history.
+type digestMachine struct {
+	fixture *fixture
+	node    *simulation.Node
+	shard   core.ShardID
+	state   struct{ Count, Digest uint32 }
+}
+
+func (m *digestMachine) Apply(command []byte) any {
+	history := &m.fixture.shards[m.shard]
+	m.state.Digest = crc32.Update(m.state.Digest, crc32.IEEETable, command)
+	if int(m.state.Count) == len(history.digests) {
+		history.digests = append(history.digests, m.state.Digest)
+	}
+	m.fixture.checkInvariant(history.digests[m.state.Count] == m.state.Digest, "replicas diverged", m.node, m.shard)
+	m.state.Count++
+	history.commitIndex = max(history.commitIndex, m.node.Image.Log(uint32(m.shard)).Commit())
+	return string(command)
+}
+
+func (m *digestMachine) Snapshot() ([]byte, error) {
+	return binary.Append(nil, binary.BigEndian, m.state)
+}
+
+func (m *digestMachine) Restore(snapshot []byte) error {
+	_, err := binary.Decode(snapshot, binary.BigEndian, &m.state)
+	return err
+}

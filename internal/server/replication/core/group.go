@@ -1,0 +1,133 @@
+package core
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/galewright/galewright/internal/server/replication/raftlog"
+	"github.com/galewright/galewright/internal/server/replication/schema"
+)
+
+// group is what a node knows about one Raft group, whether or not it holds a replica.
+type group struct {
+	core   *Core
+	index  uint32
+	logger *slog.Logger
+	log    *raftlog.Log
+	// committedReplicas is the newest configuration known to be committed. It is nil
+	// until the node has evidence that the group ever had a leader.
+	committedReplicas *schema.ReplicaSet
+
+	// At most one of restart and replica is set. leadership requires replica.
+	restart    *restart
+	replica    *replica
+	leadership *leadership
+
+	// leader is the node that last claimed to lead, in leaderTerm, or zero.
+	leader, leaderTerm uint64
+	// nextBalance is the earliest time of a leadership transfer for balance.
+	nextBalance time.Duration
+}
+
+func newGroup(c *Core, index uint32) *group {
+	g := &group{core: c, index: index, logger: c.config.Logger.With("group", index), log: c.config.Disk.Log(index)}
+	g.committedReplicas = g.log.Tombstone()
+	if g.log.Commit() > genesisIndex {
+		g.advanceCommittedReplicas(g.log.FindLastReplicas(g.log.Commit()))
+	}
+	return g
+}
+
+func (g *group) isShard() bool { return int(g.index) < g.core.config.ShardCount }
+
+// getPlacement returns the nodes assigned to the group, the preferred leader first.
+func (g *group) getPlacement() []uint64 { return g.core.topology.Placements[g.index].Nodes }
+
+func (g *group) tick(isHeartbeat bool) {
+	if g.leader != 0 && !g.core.isHeard(g.leader) {
+		g.setLeader(0, g.leaderTerm)
+	}
+	switch {
+	case g.replica != nil:
+		g.replica.tick(isHeartbeat)
+	case !g.needsReplica():
+		g.restart = nil
+	case g.restart == nil:
+		g.beginRestart()
+	default:
+		g.restart.tick()
+	}
+}
+
+func (g *group) needsReplica() bool {
+	if !g.log.IsEmpty() {
+		return true
+	}
+	if g.committedReplicas != nil {
+		return g.committedReplicas.Includes(g.core.id)
+	}
+	return slices.Contains(g.getPlacement(), g.core.id)
+}
+
+func (g *group) receive(from uint64, message *schema.GroupMessage) {
+	switch {
+	case message.Fence != nil:
+		g.fenceReceived(from, message.Fence)
+	case message.CopyRequest != nil:
+		g.copyRequestReceived(from, message.CopyRequest)
+	case message.FenceReply != nil && g.restart != nil:
+		g.restart.fenceReplyReceived(from, message.FenceReply)
+	case message.LogCopy != nil && g.restart != nil:
+		g.restart.logCopyReceived(message.LogCopy)
+	case message.Raft != nil && g.replica != nil:
+		g.replica.messageReceived(from, message.Raft)
+	}
+}
+
+func (g *group) advanceCommittedReplicas(replicas *schema.ReplicaSet) {
+	if g.committedReplicas.Precedes(replicas) {
+		g.committedReplicas = replicas
+	}
+}
+
+// learnCommittedReplicas records a peer's committed configuration. If that excludes
+// this node and the disk holds no newer one, it becomes the group's tombstone.
+func (g *group) learnCommittedReplicas(replicas *schema.ReplicaSet) {
+	g.advanceCommittedReplicas(replicas)
+	if replicas.Includes(g.core.id) || !g.log.Tombstone().Precedes(replicas) || replicas.Precedes(g.committedReplicas) {
+		return
+	}
+	g.updateLog()
+	if replicas.Precedes(g.findLogReplicas()) {
+		return
+	}
+	if !g.log.IsEmpty() {
+		g.logger.Info("replica removed")
+	}
+	g.endLeadership(ErrNotLeader, ErrLeadershipLost)
+	g.replica, g.restart = nil, nil
+	g.log.Delete(replicas)
+}
+
+// findLogReplicas returns the last configuration in the log, committed or not.
+func (g *group) findLogReplicas() *schema.ReplicaSet {
+	return g.log.FindLastReplicas(g.log.LastPosition().GetIndex())
+}
+
+// updateLog makes the log reflect every message that Raft has handled.
+func (g *group) updateLog() {
+	if g.replica != nil {
+		g.replica.processInput()
+	}
+}
+
+func (g *group) setLeader(leader, term uint64) {
+	if leader == g.leader && term == g.leaderTerm {
+		return
+	}
+	g.leader, g.leaderTerm = leader, term
+	if notify := g.core.config.OnLeaderChange; notify != nil && g.isShard() {
+		notify(ShardID(g.index), NodeID(leader))
+	}
+}

@@ -1,0 +1,98 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/server/replication/core"
+	"github.com/galewright/galewright/internal/server/replication/simulation"
+)
+
+// replaceMember adds a new node through operator and removes old through the new node.
+func (f *fixture) replaceMember(operator, old *simulation.Node) {
+	isReplaced := false
+	var added *simulation.Node
+	added = f.addMember(operator, func() { f.removeMember(added, old, func() { isReplaced = true }) })
+	f.waitUntil("the replacement", func() bool { return isReplaced })
+}
+
+func TestEveryNodeIsReplacedUnderLoad(t *testing.T) {
+	for _, nodeCount := range []int{3, 7} {
+		f := newLoadedFixture(t, 1, nodeCount, 2*nodeCount)
+		f.startWorkload(5 * time.Millisecond)
+		for _, old := range slices.Clone(f.Nodes) {
+			f.replaceMember(old, old)
+		}
+		f.waitUntil("balance", f.IsBalanced)
+		f.commitToAllShards()
+		status := f.Nodes[nodeCount].Core.Status()
+		require.Len(t, status.Members, nodeCount)
+		for _, shard := range status.Shards {
+			require.Len(t, shard.Voters, min(5, nodeCount))
+			require.Greater(t, slices.Min(shard.Voters), core.NodeID(nodeCount))
+		}
+	}
+}
+
+func TestTwoDeadNodesOfFiveAreReplaced(t *testing.T) {
+	f := newLoadedFixture(t, 1, 5, 10)
+	crashNodes(f.Nodes[:2])
+	f.replaceMember(f.Node(3), f.Node(1))
+	f.replaceMember(f.Node(3), f.Node(2))
+	f.waitUntil("balance", f.IsBalanced)
+	f.commitToAllShards()
+}
+
+func TestRemovalIsNotConfirmedFromStaleMemberList(t *testing.T) {
+	f := newLoadedFixture(t, 1, 5, 2)
+	f.blockLinks(func(_, to core.NodeID) bool { return to == 5 })
+	isAdded, isRemoved := false, false
+	added := f.addMember(f.Node(1), func() { isAdded = true })
+	f.waitUntil("the addition", func() bool { return isAdded })
+	f.removeMember(f.Node(5), added, func() { isRemoved = true })
+	f.RunFor(blockedTime)
+	require.False(t, isRemoved)
+	f.GetLink = nil
+	f.waitUntil("the removal", func() bool { return isRemoved })
+	require.Len(t, f.Node(1).Core.Members(), 5)
+}
+
+func TestDeletedReplicaRemembersItsRemovalAcrossRestart(t *testing.T) {
+	f := newLoadedFixture(t, 1, 4, 1)
+	removed := f.Node(4)
+	f.changeMembership(removed, func() *core.MembershipChange { return removed.Core.RemoveMember(4) }, func() {})
+	f.waitUntil("the deletion", removed.Image.Log(0).IsEmpty)
+	f.RunFor(time.Second)
+	crashNodes(f.Nodes)
+	removed.Start()
+	require.ElementsMatch(t, []core.NodeID{1, 2, 3}, removed.Core.Status().Shards[0].Voters)
+}
+
+func TestNodePublishesItsOwnAddressAndMetadata(t *testing.T) {
+	f := newLoadedFixture(t, 1, 3, 1)
+	node := f.Node(2)
+	node.Crash()
+	node.Address, node.Metadata = "moved", []byte("wss://moved")
+	node.Start()
+	f.waitUntil("the new address", func() bool { return f.Node(3).Core.Members()[1].Address == "moved" })
+	require.Equal(t, node.Member, f.Node(3).Core.Members()[1])
+}
+
+func TestInvalidMembershipChangesAreRefused(t *testing.T) {
+	single, triple := newLoadedFixture(t, 1, 1, 1).Node(1).Core, newLoadedFixture(t, 1, 3, 1).Node(1).Core
+	for cause, change := range map[string]*core.MembershipChange{
+		"cannot grow":  single.AddMember(core.Member{ID: 2, Address: "a"}),
+		"must remain":  triple.RemoveMember(3),
+		"is in use":    triple.AddMember(core.Member{ID: 2, Address: "a"}),
+		"node ID is 0": triple.AddMember(core.Member{Address: "a"}),
+		"no address":   triple.AddMember(core.Member{ID: 4}),
+		"exceeds":      triple.AddMember(core.Member{ID: 4, Address: "a", Metadata: make([]byte, core.MaxMetadataBytes+1)}),
+	} {
+		_, err := change.Advance()
+		require.ErrorIs(t, err, core.ErrInvalidMembership)
+		require.ErrorContains(t, err, cause)
+	}
+}

@@ -1,0 +1,54 @@
+package core
+
+import "github.com/galewright/galewright/internal/server/replication/schema"
+
+// Packet is a best-effort message for [Core.Receive] on another node.
+type Packet struct {
+	To NodeID
+	// IsBulk marks snapshots and log copies, which should not delay other packets.
+	IsBulk  bool
+	Payload []byte
+}
+
+// outbox coalesces the messages of one Flush into one envelope per destination.
+type outbox struct {
+	// pending is in order of creation, which keeps the output deterministic.
+	pending []pendingPacket
+}
+
+type pendingPacket struct {
+	to       uint64
+	isBulk   bool
+	envelope *schema.Envelope
+}
+
+func (o *outbox) getEnvelope(to uint64) *schema.Envelope {
+	for _, p := range o.pending {
+		if p.to == to && !p.isBulk {
+			return p.envelope
+		}
+	}
+	envelope := &schema.Envelope{}
+	o.pending = append(o.pending, pendingPacket{to: to, envelope: envelope})
+	return envelope
+}
+
+func (o *outbox) addMessage(to uint64, message *schema.GroupMessage) {
+	envelope := o.getEnvelope(to)
+	envelope.Messages = append(envelope.Messages, message)
+}
+
+func (o *outbox) addBulkMessage(to uint64, message *schema.GroupMessage) {
+	o.pending = append(o.pending, pendingPacket{to, true, &schema.Envelope{Messages: []*schema.GroupMessage{message}}})
+}
+
+func (o *outbox) takePackets(format *schema.Format) []Packet {
+	packets := make([]Packet, len(o.pending))
+	for index, p := range o.pending {
+		p.envelope.Format = format
+		packets[index] = Packet{NodeID(p.to), p.isBulk, schema.Encode(p.envelope)}
+	}
+	clear(o.pending)
+	o.pending = o.pending[:0]
+	return packets
+}

@@ -1,0 +1,190 @@
+package core_test
+
+import (
+	"flag"
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/server/replication/core"
+	"github.com/galewright/galewright/internal/server/replication/raftlog"
+	"github.com/galewright/galewright/internal/server/replication/simulation"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults")
+	seedCount = flag.Uint64("seeds", 48, "number of seeds of TestRandomFaults")
+)
+
+const faultsPerRun = 50
+
+func TestRandomFaults(t *testing.T) {
+	t.Parallel()
+	for offset := range *seedCount {
+		seed := *firstSeed + offset
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { runRandomFaults(t, seed) })
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		require.Equal(t, runRandomFaults(t, seed), runRandomFaults(t, seed))
+	}
+	require.NotEqual(t, runRandomFaults(t, 1), runRandomFaults(t, 2))
+}
+
+// runRandomFaults injects faults from the bootstrap onward, requires the cluster to
+// converge once they end, and returns the digest of the run.
+func runRandomFaults(t *testing.T, seed uint64) uint32 {
+	defer func() {
+		if cause := recover(); cause != nil {
+			t.Fatalf("panic: %v\n%s", cause, debug.Stack())
+		}
+	}()
+	nodeCounts := []int{3, 5, 4, 5, 7, 3}
+	f := newFixture(t, seed, nodeCounts[seed%uint64(len(nodeCounts))], 2)
+	injector := &faultInjector{
+		fixture: f, active: slices.Clone(f.Nodes), damaged: slices.Clone(f.Nodes), backups: map[core.NodeID][][]raftlog.Record{},
+	}
+	f.startWorkload(15 * time.Millisecond)
+	maxGap := 100*time.Millisecond + f.DrawDuration(time.Second)
+	changesMembersConstantly := f.Random.IntN(3) == 0
+	for range faultsPerRun {
+		f.RunFor(f.DrawDuration(maxGap))
+		injector.injectFault()
+		if changesMembersConstantly {
+			injector.beginMembershipChange(injector.drawNode())
+		}
+	}
+	injector.healAll()
+	f.waitUntil("the membership change", func() bool { return !injector.isChangingMembership })
+	f.waitUntil("balance", f.IsBalanced)
+	f.commitToAllShards()
+	return f.TraceDigest()
+}
+
+type faultInjector struct {
+	*fixture
+	// active holds the nodes that have not been removed.
+	active  []*simulation.Node
+	backups map[core.NodeID][][]raftlog.Record
+	// damaged holds the nodes that have not been ready since their disk was empty or
+	// rolled back. The protocol tolerates no loss of state on another node meanwhile.
+	damaged              []*simulation.Node
+	isChangingMembership bool
+}
+
+func (i *faultInjector) drawNode() *simulation.Node { return i.active[i.Random.IntN(len(i.active))] }
+
+func (i *faultInjector) injectFault() {
+	node := i.drawNode()
+	i.backups[node.ID] = append(i.backups[node.ID], slices.Clone(node.Records))
+	i.damaged = slices.DeleteFunc(i.damaged, func(node *simulation.Node) bool {
+		return !slices.Contains(i.active, node) || node.Core != nil && node.Core.Ready()
+	})
+	faults := []func(){
+		node.Crash, node.Kill, node.CloseConnections,
+		func() { i.restartNode(node) },
+		func() { i.loseState(node) },
+		func() { i.loseState(node) },
+		func() { node.Pause(i.DrawDuration(time.Second)) },
+		func() { node.SyncDelay = i.DrawDuration(400 * time.Millisecond) },
+		func() { i.drainAndRestart(node) },
+		func() { i.beginMembershipChange(node) },
+		i.cutAllPower, i.degradeNetwork, i.degradeNetwork, i.partitionNetwork, i.healAll, i.healAll, i.healAll,
+	}
+	index := i.Random.IntN(len(faults))
+	if *logNodes {
+		i.newLogger().Info("fault injected", "index", index, "node", node.ID)
+	}
+	faults[index]()
+}
+
+func (i *faultInjector) restartNode(node *simulation.Node) {
+	node.Crash()
+	node.Start()
+}
+
+func (i *faultInjector) drainAndRestart(node *simulation.Node) {
+	node.Execute(func() { node.Core.Drain() })
+	i.RunFor(i.DrawDuration(100 * time.Millisecond))
+	if slices.Contains(i.active, node) {
+		i.restartNode(node)
+	}
+}
+
+func (i *faultInjector) loseState(node *simulation.Node) {
+	if len(i.damaged) > 1 {
+		return
+	}
+	if len(i.damaged) == 0 {
+		i.damaged = append(i.damaged, node)
+	}
+	node = i.damaged[0]
+	images := append([][]raftlog.Record{nil}, i.backups[node.ID]...)
+	restartFromBackup(node, images[i.Random.IntN(len(images))])
+}
+
+func (i *faultInjector) cutAllPower() {
+	for _, node := range i.active {
+		node.Crash()
+		if i.Random.IntN(5) > 0 {
+			node.Start()
+		}
+	}
+}
+
+// degradeNetwork draws each direction of each link separately.
+func (i *faultInjector) degradeNetwork() {
+	conditions := []simulation.Link{
+		{Loss: 1},
+		{Loss: 1},
+		{Jitter: i.DrawDuration(50 * time.Millisecond), Loss: 0.3, Duplication: 0.2},
+		{Jitter: i.DrawDuration(2 * time.Second), Duplication: 0.5},
+	}
+	degradedShare, links := i.Random.Float64(), map[[2]core.NodeID]simulation.Link{}
+	i.GetLink = func(from, to core.NodeID) simulation.Link {
+		key := [2]core.NodeID{from, to}
+		if _, exists := links[key]; !exists {
+			links[key] = simulation.HealthyLink
+			if i.Random.Float64() < degradedShare {
+				links[key] = conditions[i.Random.IntN(len(conditions))]
+			}
+		}
+		return links[key]
+	}
+}
+
+func (i *faultInjector) partitionNetwork() {
+	sides := i.Random.Uint64()
+	i.blockLinks(func(from, to core.NodeID) bool { return sides>>from&1 != sides>>to&1 })
+}
+
+func (i *faultInjector) healAll() {
+	i.GetLink = nil
+	for _, node := range i.active {
+		node.SyncDelay = time.Millisecond
+		node.Start()
+	}
+}
+
+func (i *faultInjector) beginMembershipChange(node *simulation.Node) {
+	if i.isChangingMembership {
+		return
+	}
+	i.isChangingMembership = true
+	// Node 1 stays, because a wiped node needs one configured member to find the cluster.
+	if len(i.active) > 3 && node.ID != 1 && i.Random.IntN(4) > 0 {
+		i.removeMember(i.Node(1), node, func() {
+			i.active = slices.DeleteFunc(i.active, func(other *simulation.Node) bool { return other == node })
+			i.isChangingMembership = false
+		})
+		return
+	}
+	i.active = append(i.active, i.addMember(i.Node(1), func() { i.isChangingMembership = false }))
+}

@@ -1,0 +1,120 @@
+package core
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/galewright/galewright/internal/server/replication/raftlog"
+	"github.com/galewright/galewright/internal/server/replication/schema"
+)
+
+// maintainGroup takes the next step, if any, that moves the group's leader and
+// replicas towards its placement.
+func (l *leadership) maintainGroup() {
+	r := l.group.replica
+	var upToDate []uint64
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if progress.RecentActive && progress.State == tracker.StateReplicate && progress.Match >= l.previousCommit {
+			upToDate = append(upToDate, id)
+		}
+	})
+	l.previousCommit = l.group.log.Commit()
+	status := r.raft.BasicStatus()
+	if l.isChangePending || status.LeadTransferee != raft.None || status.GetTerm() != l.term {
+		return
+	}
+	if successor := l.chooseSuccessor(upToDate); successor != 0 {
+		l.group.nextBalance = l.group.core.now + balanceRetryInterval
+		r.raft.TransferLeader(successor)
+	} else if change := l.planChange(upToDate); change != nil {
+		l.isChangePending = r.raft.ProposeConfChange(change) == nil
+	}
+}
+
+// chooseSuccessor returns the voter that should take over now, or zero.
+func (l *leadership) chooseSuccessor(upToDate []uint64) uint64 {
+	g, c := l.group, l.group.core
+	placement := g.getPlacement()
+	canLead := func(id uint64) bool {
+		return c.isEligibleSuccessor(id) &&
+			slices.Contains(upToDate, id) && slices.Contains(g.replica.replicas.Voters, id)
+	}
+	switch preferred := placement[0]; {
+	case c.isDraining || c.writer.stallTime >= stallHandoverThreshold:
+		return findNode(slices.Concat(placement, upToDate), canLead)
+	case c.now < g.nextBalance:
+		return 0
+	case !slices.Contains(placement, c.id):
+		return findNode(placement, canLead)
+	case canLead(preferred) && c.now >= c.getPeer(preferred).acceptingSince+balanceDelay:
+		return preferred
+	default:
+		return 0
+	}
+}
+
+// planChange returns the next single-node configuration change, or nil. A replica
+// moves in four entries: add a learner, promote it, remove the old voter, and an
+// entry that changes nothing, after which restarts no longer need the old voters.
+func (l *leadership) planChange(upToDate []uint64) *raftpb.ConfChange {
+	c, current, placement := l.group.core, l.group.replica.replicas, l.group.getPlacement()
+	isUnassigned := func(id uint64) bool { return !slices.Contains(placement, id) }
+	isNonVoter := func(id uint64) bool { return !slices.Contains(current.Voters, id) }
+	isLagging := func(id uint64) bool { return !slices.Contains(upToDate, id) }
+
+	if id := findNode(current.Learners, isUnassigned); id != 0 {
+		return newChange(current, raftpb.ConfChangeRemoveNode, id)
+	}
+	if len(current.Voters) > len(placement) {
+		// A failed voter goes first; a working one only if all that remain are working.
+		id := findNode(current.Voters, func(id uint64) bool { return isUnassigned(id) && isLagging(id) && id != c.id })
+		if id == 0 && findNode(current.Voters, isLagging) == 0 {
+			id = findNode(current.Voters, func(id uint64) bool { return isUnassigned(id) && id != c.id })
+		}
+		if id != 0 {
+			return newChange(current, raftpb.ConfChangeRemoveNode, id)
+		}
+	}
+	if id := findNode(current.Learners, func(id uint64) bool { return !isLagging(id) }); id != 0 {
+		return newChange(current, raftpb.ConfChangeAddNode, id)
+	}
+	isMissing := func(id uint64) bool {
+		return isNonVoter(id) && !slices.Contains(current.Learners, id) && c.isReachable(id)
+	}
+	if id := findNode(placement, isMissing); id != 0 {
+		return newChange(current, raftpb.ConfChangeAddLearnerNode, id)
+	}
+	if len(current.PreviousVoters) > 0 {
+		return newChange(current, raftpb.ConfChangeUpdateNode, raft.None)
+	}
+	return nil
+}
+
+func newChange(current *schema.ReplicaSet, kind raftpb.ConfChangeType, node uint64) *raftpb.ConfChange {
+	isChanged := func(id uint64) bool { return id == node }
+	result := &schema.ReplicaSet{
+		Voters:   slices.DeleteFunc(slices.Clone(current.Voters), isChanged),
+		Learners: slices.DeleteFunc(slices.Clone(current.Learners), isChanged),
+	}
+	switch kind {
+	case raftpb.ConfChangeAddNode:
+		result.Voters = append(result.Voters, node)
+	case raftpb.ConfChangeAddLearnerNode:
+		result.Learners = append(result.Learners, node)
+	}
+	if len(result.Voters) != len(current.Voters) {
+		result.PreviousVoters = current.Voters
+	}
+	return raftlog.NewConfChange(kind, node, result)
+}
+
+// findNode returns the first of ids that matches, or zero.
+func findNode(ids []uint64, matches func(uint64) bool) uint64 {
+	if index := slices.IndexFunc(ids, matches); index >= 0 {
+		return ids[index]
+	}
+	return 0
+}

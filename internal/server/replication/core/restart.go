@@ -1,0 +1,243 @@
+package core
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/galewright/galewright/internal/server/replication/schema"
+)
+
+// restart is the protocol that precedes every start of a replica, because its
+// disk may be empty or rolled back. It voids the votes and acknowledgements of
+// earlier processes with a new term, then copies the best log of a quorum. Until
+// it ends, the replica handles no Raft message. journal/restart-protocol.md
+// gives the safety argument.
+type restart struct {
+	group *group
+	phase restartPhase
+	round *schema.Round
+	// maxTerm is the highest term found by phasePoll.
+	maxTerm uint64
+	// replies holds the latest valid reply of each peer in this round.
+	replies map[uint64]*schema.FenceReply
+	// nonces holds each peer's latest nonce, and priorNonces those from before this round.
+	nonces, priorNonces map[uint64]uint64
+	// floor is the position that the copy from source must reach.
+	floor  *schema.Position
+	source uint64
+
+	startTime, retryTime, copyTimeout time.Duration
+}
+
+type restartPhase int
+
+const (
+	phasePoll  restartPhase = iota // find maxTerm
+	phaseAlign                     // raise a quorum to maxTerm
+	phaseFence                     // raise a quorum to maxTerm+1 and find the floor
+	phaseCopy                      // fetch a log at or above the floor
+)
+
+// blockedLogInterval separates warnings about a restart that lacks a quorum.
+const blockedLogInterval = 30 * time.Second
+
+func (g *group) beginRestart() {
+	g.restart = &restart{group: g, nonces: map[uint64]uint64{}, startTime: g.core.now}
+	g.restart.beginRound(phasePoll)
+}
+
+func (r *restart) beginRound(phase restartPhase) {
+	c := r.group.core
+	c.roundCount++
+	r.phase, r.round = phase, &schema.Round{Nonce: c.nonce, Number: c.roundCount}
+	r.replies, r.priorNonces = map[uint64]*schema.FenceReply{}, maps.Clone(r.nonces)
+	r.sendFences()
+	r.evaluateReplies()
+}
+
+// sendFences asks all members, because the local log may not know the current replicas.
+func (r *restart) sendFences() {
+	g, c := r.group, r.group.core
+	terms := [...]uint64{phasePoll: 0, phaseAlign: r.maxTerm, phaseFence: r.maxTerm + 1}
+	fence := &schema.Fence{Round: r.round, Term: terms[r.phase], CommittedReplicas: g.committedReplicas}
+	recipients := slices.Concat(g.committedReplicas.GetVoters(), g.committedReplicas.GetPreviousVoters())
+	for _, member := range c.topology.Members {
+		recipients = append(recipients, member.Id)
+	}
+	slices.Sort(recipients)
+	for _, id := range slices.Compact(recipients) {
+		if id != c.id {
+			c.outbox.addMessage(id, &schema.GroupMessage{Group: g.index, Fence: fence})
+		}
+	}
+	r.retryTime = c.now + retryInterval
+}
+
+func (r *restart) tick() {
+	c := r.group.core
+	if (c.now-r.startTime)%blockedLogInterval == 0 {
+		r.group.logger.Warn("replica cannot start until more of its peers answer, or until the cluster is bootstrapped",
+			"answered", slices.Sorted(maps.Keys(r.replies)), "voters", r.group.committedReplicas.GetVoters())
+	}
+	switch {
+	case r.phase == phaseCopy && c.getPeer(r.source).hasJustExpired(c.now):
+		r.beginRound(phaseFence)
+	case c.now < r.retryTime:
+	case r.phase == phaseCopy, r.phase == phaseFence && !maps.Equal(r.nonces, r.priorNonces):
+		r.beginRound(phaseFence)
+	default:
+		// The round stays open, so that replies delayed by a slow disk still count.
+		r.sendFences()
+	}
+}
+
+func (r *restart) fenceReplyReceived(from uint64, reply *schema.FenceReply) {
+	g := r.group
+	g.learnCommittedReplicas(reply.CommittedReplicas)
+	if g.restart != r || reply.Round.GetNonce() != g.core.nonce {
+		return
+	}
+	r.nonces[from] = reply.Nonce
+	// A peer that restarted during the round may have been rolled back after another
+	// peer answered from a rolled-back disk, and the floor tolerates only one such reply.
+	restartedDuringRound := r.phase == phaseFence && r.priorNonces[from] != reply.Nonce
+	if r.phase != phaseCopy && reply.Round.EqualVT(r.round) && !restartedDuringRound {
+		r.replies[from] = reply
+		r.evaluateReplies()
+	}
+}
+
+func (r *restart) evaluateReplies() {
+	g := r.group
+	source, best := g.core.id, g.describeLog()
+	maxTerm := best.Term
+	for _, id := range slices.Sorted(maps.Keys(r.replies)) {
+		reply := r.replies[id]
+		maxTerm = max(maxTerm, reply.Term)
+		if reply.Last.Compare(best.Last) > 0 {
+			source, best = id, reply
+		}
+	}
+	switch {
+	case !g.needsReplica(), !r.hasQuorum(best.LogReplicas) && !r.mayBootstrap(best.Last):
+	case r.phase == phasePoll:
+		r.maxTerm = maxTerm
+		r.beginRound(phaseAlign)
+	case r.phase == phaseAlign:
+		r.beginRound(phaseFence)
+	case best.Last == nil:
+		r.installCopy(newGenesis(g.getPlacement()))
+	case source == g.core.id:
+		r.startReplica()
+	default:
+		r.requestCopy(source, best.Last)
+	}
+}
+
+// hasQuorum reports whether the replies intersect every majority that a leader
+// can use if replicas is the last configuration in the best log.
+func (r *restart) hasQuorum(replicas *schema.ReplicaSet) bool {
+	g := r.group
+	if replicas == nil || replicas.Precedes(g.committedReplicas) || g.log.IsEmpty() && !replicas.Includes(g.core.id) {
+		return false
+	}
+	return r.intersectsMajorities(replicas.Voters) && r.intersectsMajorities(replicas.PreviousVoters)
+}
+
+// intersectsMajorities reports whether every majority of voters contains a log
+// that is intact and has been seen, given that at most one is rolled back. A peer
+// without a log is known to have forgotten everything, and does not count.
+func (r *restart) intersectsMajorities(voters []uint64) bool {
+	c := r.group.core
+	replyCount, logCount, startedCount := 0, 0, 0
+	for _, id := range voters {
+		reply := r.replies[id]
+		if reply != nil || id == c.id {
+			replyCount++
+		}
+		if reply.GetLast() != nil {
+			logCount++
+		}
+		if reply.GetIsStarted() {
+			startedCount++
+		}
+	}
+	switch intersectingCount := len(voters) - len(voters)/2; {
+	case c.config.AssumeDiskIntact:
+		return replyCount >= intersectingCount
+	case slices.Contains(voters, c.id):
+		return logCount >= min(intersectingCount, len(voters)-1)
+	default:
+		// The local log is in no majority, so it cannot compensate for a rolled-back peer.
+		return startedCount >= intersectingCount || logCount > intersectingCount
+	}
+}
+
+// mayBootstrap reports whether all members confirm that the group never had a
+// leader, agree on the initial placement, and at least one permits a bootstrap.
+func (r *restart) mayBootstrap(best *schema.Position) bool {
+	c := r.group.core
+	if best.GetIndex() > genesisIndex || r.group.committedReplicas != nil || c.bootstrapDigest == nil {
+		return false
+	}
+	permitted := c.config.Bootstrap
+	for _, member := range c.topology.Members {
+		reply := r.replies[member.Id]
+		if member.Id != c.id && !bytes.Equal(reply.GetBootstrapDigest(), c.bootstrapDigest) {
+			return false
+		}
+		permitted = permitted || reply.GetBootstrapPermitted()
+	}
+	return permitted
+}
+
+// newGenesis returns the log with which every replica of a new group starts.
+func newGenesis(voters []uint64) *schema.LogCopy {
+	position := &schema.Position{Term: genesisIndex, Index: genesisIndex}
+	snapshot := &schema.Snapshot{Position: position, Replicas: &schema.ReplicaSet{Position: position, Voters: voters}}
+	return &schema.LogCopy{Base: position, Snapshot: schema.Encode(snapshot)}
+}
+
+func (r *restart) requestCopy(source uint64, floor *schema.Position) {
+	g, c := r.group, r.group.core
+	r.phase, r.source, r.floor = phaseCopy, source, floor
+	r.copyTimeout = doubleBulkTimeout(r.copyTimeout)
+	r.retryTime = c.now + r.copyTimeout
+	request := &schema.CopyRequest{Round: r.round, Commit: g.log.Commit()}
+	c.outbox.addMessage(source, &schema.GroupMessage{Group: g.index, CopyRequest: request})
+}
+
+func doubleBulkTimeout(previous time.Duration) time.Duration {
+	return min(max(2*previous, minBulkTimeout), maxBulkTimeout)
+}
+
+func (r *restart) logCopyReceived(logCopy *schema.LogCopy) {
+	if r.phase == phaseCopy && logCopy.Round.EqualVT(r.round) {
+		r.installCopy(logCopy)
+	}
+}
+
+func (r *restart) installCopy(logCopy *schema.LogCopy) {
+	if err := r.group.log.InstallCopy(logCopy, r.floor); err != nil {
+		r.group.logger.Warn("log copy rejected", "source", r.source, "error", err)
+		r.retryTime = r.group.core.now + retryInterval
+		return
+	}
+	r.startReplica()
+}
+
+// startReplica ends the protocol. Its changes and the copy go into one atomic
+// write, and Raft's votes and acknowledgements wait for that write.
+func (r *restart) startReplica() {
+	g := r.group
+	if g.log.CurrentTerm() <= r.maxTerm+1 {
+		// An earlier process may have voted in this term, so the vote is spent.
+		g.log.SetTerm(r.maxTerm+1, g.core.id)
+	}
+	g.logger.Debug("replica started", "term", g.log.CurrentTerm(), "duration", g.core.now-r.startTime)
+	replica, err := newReplica(g)
+	g.restart, g.replica = nil, replica
+	g.core.recordFailure(err)
+}

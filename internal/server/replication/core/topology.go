@@ -1,0 +1,151 @@
+package core
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/galewright/galewright/internal/server/replication/placement"
+	"github.com/galewright/galewright/internal/server/replication/schema"
+)
+
+// loadTopology uses the stored topology, or else derives version 0 from Options.Members.
+func (c *Core) loadTopology() error {
+	initial := &schema.Topology{Placements: make([]*schema.Placement, c.config.ShardCount+1)}
+	for _, member := range c.config.Members {
+		if initial.FindMember(uint64(member.ID)) != nil {
+			return fmt.Errorf("%w: node ID %d occurs twice", ErrInvalidMembership, member.ID)
+		}
+		if err := putMember(initial, member); err != nil {
+			return err
+		}
+	}
+	if c.configured = initial.FindMember(c.id); c.configured == nil {
+		return fmt.Errorf("%w: the members do not include the local node ID %d", ErrInvalidMembership, c.id)
+	}
+	c.topology = c.config.Disk.Topology()
+	if c.topology == nil {
+		updatePlacements(initial)
+		digest := sha256.Sum256(schema.Encode(&schema.Topology{Placements: initial.Placements}))
+		c.topology, c.bootstrapDigest = initial, digest[:]
+	}
+	// Configured addresses come last, so that a whole cluster can restart on new ones.
+	for _, member := range slices.Concat(c.topology.Members, initial.Members) {
+		c.publishAddress(member.Id, member.Address)
+	}
+	return nil
+}
+
+func updatePlacements(topology *schema.Topology) {
+	slices.SortFunc(topology.Members, func(a, b *schema.Member) int { return cmp.Compare(a.Id, b.Id) })
+	var nodes []placement.Node
+	for _, member := range topology.Members {
+		if !member.Leaving {
+			nodes = append(nodes, placement.Node{ID: member.Id, Zone: member.Zone})
+		}
+	}
+	current := make([][]uint64, len(topology.Placements))
+	for index, assigned := range topology.Placements {
+		current[index] = assigned.GetNodes()
+	}
+	for index, assigned := range placement.Rebalance(nodes, current) {
+		topology.Placements[index] = &schema.Placement{Nodes: assigned}
+	}
+}
+
+// adoptTopology switches to a committed topology if it is newer.
+func (c *Core) adoptTopology(topology *schema.Topology) {
+	isEmpty := func(assigned *schema.Placement) bool { return len(assigned.Nodes) == 0 }
+	if topology.Version <= c.topology.Version || len(topology.Placements) != len(c.groups) ||
+		slices.ContainsFunc(topology.Placements, isEmpty) {
+		return
+	}
+	for _, member := range topology.Members {
+		if !c.isHeard(member.Id) {
+			c.publishAddress(member.Id, member.Address)
+		}
+	}
+	c.topology, c.bootstrapDigest, c.members = topology, nil, nil
+	c.config.Disk.SetTopology(topology)
+	c.announcementDue = true
+	c.config.Logger.Info("topology changed", "version", topology.Version, "member_count", len(topology.Members))
+}
+
+func (c *Core) getTopologyGroup() *group { return c.groups[c.config.ShardCount] }
+
+// submitTopology sends an edited copy of the current topology to the topology
+// leader, best effort. It takes effect only if no other edit came first.
+func (c *Core) submitTopology(edited *schema.Topology) {
+	edited.Version++
+	updatePlacements(edited)
+	if leader := c.getTopologyGroup().leader; leader == c.id {
+		c.proposeTopology(edited)
+	} else if leader != 0 {
+		c.outbox.getEnvelope(leader).ProposedTopology = edited
+	}
+}
+
+func (c *Core) proposeTopology(topology *schema.Topology) {
+	if l := c.getTopologyGroup().leadership; l != nil && topology.Version == c.topology.Version+1 {
+		if err := l.enqueueProposal(proposal{command: schema.Encode(topology)}); err != nil {
+			c.config.Logger.Warn("topology change dropped", "error", err)
+		}
+	}
+}
+
+// maintainTopology runs on the topology leader. It commits the first topology,
+// records the address and metadata that each node announces, and deletes leaving
+// members that hold no replica.
+func (c *Core) maintainTopology() {
+	// A committed topology forbids bootstrapping, so it waits until all groups exist.
+	if c.getTopologyGroup().leadership == nil ||
+		slices.ContainsFunc(c.groups, func(g *group) bool { return g.committedReplicas == nil }) {
+		return
+	}
+	edited := c.topology.CloneVT()
+	edited.Members = slices.DeleteFunc(edited.Members, func(member *schema.Member) bool {
+		mayHoldReplica := func(g *group) bool { return g.leader == 0 || g.committedReplicas.Includes(member.Id) }
+		return member.Leaving && !slices.ContainsFunc(c.groups, mayHoldReplica)
+	})
+	for _, member := range edited.Members {
+		if member.Id == c.id {
+			member.Address, member.Metadata = c.configured.Address, c.configured.Metadata
+		} else if p := c.getPeer(member.Id); c.isReachable(member.Id) {
+			member.Address, member.Metadata = p.address, p.metadata
+		}
+	}
+	if edited.Version == 0 || !edited.EqualVT(c.topology) {
+		c.submitTopology(edited)
+	}
+}
+
+// topologyMachine is the state machine of the topology group. A command is a whole
+// topology, so replicas need not run the same placement algorithm.
+type topologyMachine struct {
+	core    *Core
+	version uint64
+	encoded []byte
+}
+
+// Apply accepts the topology in command if it has the next version.
+func (m *topologyMachine) Apply(command []byte) any {
+	topology := &schema.Topology{}
+	if topology.UnmarshalVT(command) == nil && topology.Version == m.version+1 {
+		return m.Restore(command)
+	}
+	return nil
+}
+
+func (m *topologyMachine) Snapshot() ([]byte, error) { return m.encoded, nil }
+
+func (m *topologyMachine) Restore(snapshot []byte) error {
+	topology := &schema.Topology{}
+	if err := topology.UnmarshalVT(snapshot); err != nil {
+		return err
+	}
+	m.version, m.encoded = topology.Version, bytes.Clone(snapshot)
+	m.core.adoptTopology(topology)
+	return nil
+}

@@ -1,0 +1,292 @@
+package replication
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/galewright/galewright/internal/platform/wakeup"
+	"github.com/galewright/galewright/internal/server/mesh"
+	"github.com/galewright/galewright/internal/server/replication/core"
+	"github.com/galewright/galewright/internal/server/replication/logstore"
+	"github.com/galewright/galewright/internal/server/replication/raftlog"
+)
+
+const (
+	messageChannel mesh.Channel = 0
+	bulkChannel    mesh.Channel = 1
+
+	// maxInboxBytes bounds the input waiting for the node goroutine. Requests may fill
+	// half of it, so that they cannot displace the messages that complete them.
+	maxInboxBytes = 64 << 20
+	// inputOverheadBytes is charged per input in addition to its payload.
+	inputOverheadBytes = 128
+	// statusInterval is the largest age of the result of Status.
+	statusInterval = 50 * time.Millisecond
+	// closeTimeout bounds the wait for a stalled disk in Close.
+	closeTimeout = 10 * time.Second
+)
+
+// Node is one running node. Its methods are safe for concurrent use.
+type Node struct {
+	mesh  *mesh.Mesh
+	store *logstore.Store
+	// core belongs to the node goroutine.
+	core *core.Core
+
+	leaders []atomic.Uint64
+	status  atomic.Pointer[Status]
+
+	wakeup wakeup.Signal
+	writes chan []raftlog.Operation
+	synced chan error
+	// done closes when the node goroutine has ended; err is set before that.
+	done chan struct{}
+	err  error
+	// storeClosed receives the result of closing the store.
+	storeClosed chan error
+	startOnce   sync.Once
+	closeOnce   func() error
+
+	mutex      sync.Mutex // protects the fields below
+	inbox      []func()
+	inboxBytes int
+	isClosed   bool
+}
+
+// Open loads the node's log. Nothing runs, and no callback is made, before [Node.Start].
+func Open(config Config) (*Node, error) {
+	if config.Mesh == nil || config.Directory == "" || config.NewStateMachine == nil {
+		return nil, errors.New("replication: Mesh, Directory and NewStateMachine are required")
+	}
+	if config.FS == nil {
+		config.FS = vfs.Default
+	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	store, disk, err := logstore.Open(config.FS, config.Directory, len(config.Members) > 1, config.Logger)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		mesh:        config.Mesh,
+		store:       store,
+		wakeup:      wakeup.NewSignal(),
+		writes:      make(chan []raftlog.Operation, 1),
+		synced:      make(chan error, 1),
+		done:        make(chan struct{}),
+		storeClosed: make(chan error, 1),
+	}
+	n.closeOnce = sync.OnceValue(n.stopAndWait)
+	n.core, err = core.New(core.Config{
+		Options:   n.trackLeaders(config.Options),
+		ID:        config.Mesh.ID(),
+		ClusterID: config.Mesh.ClusterID(),
+		Seed:      rand.Uint64(),
+		Disk:      disk,
+		OnAddress: config.Mesh.SetAddress,
+	})
+	if err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	n.leaders = make([]atomic.Uint64, config.ShardCount)
+	n.publishStatus()
+	return n, nil
+}
+
+// trackLeaders wraps the callbacks, so that Leader is current inside them.
+func (n *Node) trackLeaders(options Options) Options {
+	wrapped := options
+	wrapped.OnLeaderChange = func(shard ShardID, leader NodeID) {
+		n.leaders[shard].Store(uint64(leader))
+		if options.OnLeaderChange != nil {
+			options.OnLeaderChange(shard, leader)
+		}
+	}
+	wrapped.OnLeadership = func(shard ShardID, term uint64, isLeader bool) {
+		if isLeader {
+			n.leaders[shard].Store(uint64(n.mesh.ID()))
+		}
+		if options.OnLeadership != nil {
+			options.OnLeadership(shard, term, isLeader)
+		}
+	}
+	return wrapped
+}
+
+// Start begins the restart protocol and returns without waiting for it.
+func (n *Node) Start() {
+	n.startOnce.Do(func() {
+		n.mesh.Handle(messageChannel, n.packetReceived)
+		n.mesh.Handle(bulkChannel, n.packetReceived)
+		n.mesh.HandleDisconnect(messageChannel, n.connectionClosed)
+		go n.runWriter()
+		go func() {
+			n.err = n.runCore()
+			n.failRemainingInput()
+			close(n.writes)
+			close(n.done)
+		}()
+	})
+}
+
+func (n *Node) packetReceived(from NodeID, payload []byte) {
+	n.enqueueMeshEvent(len(payload), func() { n.core.Receive(from, payload) })
+}
+
+func (n *Node) connectionClosed(from NodeID) {
+	n.enqueueMeshEvent(0, func() { n.core.ConnectionClosed(from) })
+}
+
+func (n *Node) enqueueMeshEvent(payloadBytes int, deliver func()) {
+	// A refused event equals a lost packet, which the protocol tolerates.
+	_ = n.enqueue(payloadBytes, maxInboxBytes, func() {
+		if n.err == nil {
+			deliver()
+		}
+	})
+}
+
+func (n *Node) enqueue(payloadBytes, limitBytes int, input func()) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.isClosed {
+		return ErrClosed
+	}
+	if n.inboxBytes >= limitBytes {
+		return ErrOverloaded
+	}
+	n.inbox = append(n.inbox, input)
+	n.inboxBytes += payloadBytes + inputOverheadBytes
+	n.wakeup.Notify()
+	return nil
+}
+
+func (n *Node) processInbox() (isClosed bool) {
+	n.mutex.Lock()
+	inbox, isClosed := n.inbox, n.isClosed
+	n.inbox, n.inboxBytes = nil, 0
+	n.mutex.Unlock()
+	for _, input := range inbox {
+		input()
+	}
+	return isClosed
+}
+
+// runCore is the node goroutine. It returns ErrClosed or the failure that stopped the node.
+func (n *Node) runCore() error {
+	ticker := time.NewTicker(core.TickInterval)
+	defer ticker.Stop()
+	start := time.Now()
+	var nextStatus time.Duration
+	for {
+		isTick := false
+		select {
+		case <-n.wakeup:
+		case <-ticker.C:
+			isTick = true
+		case err := <-n.synced:
+			if err != nil {
+				return err
+			}
+			n.core.WriteSynced()
+		}
+		// Waiting messages precede the tick, so that a delay here expires no timeout.
+		if n.processInbox() {
+			return ErrClosed
+		}
+		// The select above picks a ready case at random, so under load it postpones ticks.
+		select {
+		case <-ticker.C:
+			isTick = true
+		default:
+		}
+		if isTick {
+			now := time.Since(start)
+			n.core.Tick(now)
+			if now >= nextStatus {
+				nextStatus = now + statusInterval
+				n.publishStatus()
+			}
+		}
+		if err := n.flushOutput(); err != nil {
+			return err
+		}
+	}
+}
+
+func (n *Node) flushOutput() error {
+	output, err := n.core.Flush()
+	if len(output.Write) > 0 {
+		n.writes <- output.Write
+	}
+	for _, packet := range output.Packets {
+		channel := messageChannel
+		if packet.IsBulk {
+			channel = bulkChannel
+		}
+		n.mesh.Send(packet.To, channel, packet.Payload)
+	}
+	return err
+}
+
+func (n *Node) runWriter() {
+	for operations := range n.writes {
+		n.synced <- n.store.Write(operations)
+	}
+	n.storeClosed <- n.store.Close()
+}
+
+func (n *Node) publishStatus() {
+	status := n.core.Status()
+	status.Ready = status.Ready && n.err == nil
+	n.status.Store(&status)
+}
+
+func (n *Node) refuseInput() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.isClosed = true
+	n.wakeup.Notify()
+}
+
+func (n *Node) failRemainingInput() {
+	n.refuseInput()
+	n.core.Close()
+	n.processInbox()
+	n.publishStatus()
+}
+
+// Done returns a channel that closes when the node has stopped.
+func (n *Node) Done() <-chan struct{} { return n.done }
+
+// Err returns nil while the node runs, then [ErrClosed] or the failure that stopped it.
+func (n *Node) Err() error {
+	select {
+	case <-n.done:
+		return n.err
+	default:
+		return nil
+	}
+}
+
+// Close stops the node and fails pending requests. It must not be called from a
+// callback. Call [Node.Drain] first to spare the cluster an election timeout.
+func (n *Node) Close() error { return n.closeOnce() }
+
+func (n *Node) stopAndWait() error {
+	n.refuseInput()
+	n.Start()
+	<-n.done
+	select {
+	case err := <-n.storeClosed:
+		return err
+	case <-time.After(closeTimeout):
+		return errors.New("replication: the log is still open because the disk is stalled")
+	}
+}

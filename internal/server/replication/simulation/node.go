@@ -1,0 +1,156 @@
+package simulation
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/galewright/galewright/internal/server/replication/core"
+	"github.com/galewright/galewright/internal/server/replication/raftlog"
+)
+
+// Node is one simulated machine. A failure of its core panics.
+type Node struct {
+	core.Member
+	// Core and Image, its in-memory view of the disk, are nil while the node is
+	// stopped. Submit requests inside Execute or inside a callback of the core.
+	Core  *core.Core
+	Image *raftlog.Disk
+	// Records is the durable content of the disk. While the node is stopped, set it
+	// to nil to wipe the disk, or to an earlier clone to roll it back.
+	Records []raftlog.Record
+	// SyncDelay is the mean duration of the writes that start from now on.
+	SyncDelay time.Duration
+
+	cluster *Cluster
+	// pendingWrite is the write in progress.
+	pendingWrite []raftlog.Operation
+	// backlog holds the input that arrived before resumeTime.
+	resumeTime time.Duration
+	backlog    []func()
+}
+
+// Start starts a process from the node's disk, unless one is running.
+func (n *Node) Start() {
+	if n.Core != nil {
+		return
+	}
+	c := n.cluster
+	options := core.Options{Bootstrap: true, ShardCount: c.config.ShardCount}
+	for index, node := range c.Nodes {
+		if index < c.config.NodeCount || node == n {
+			options.Members = append(options.Members, node.Member)
+		}
+	}
+	c.config.Configure(n, &options)
+	var err error
+	n.Image, err = raftlog.Load(n.Records)
+	n.checkError(err)
+	n.Core, err = core.New(core.Config{Options: options, ID: n.ID, Seed: c.Random.Uint64(), Disk: n.Image})
+	n.checkError(err)
+	n.Schedule(c.DrawDuration(core.TickInterval), n.tick)
+}
+
+func (n *Node) checkError(err error) {
+	if err != nil {
+		panic(fmt.Errorf("simulation: node %d at %v: %w", n.ID, n.cluster.Now(), err))
+	}
+}
+
+func (n *Node) tick() {
+	n.Core.Tick(n.cluster.Now())
+	n.Schedule(core.TickInterval, n.tick)
+}
+
+// Crash cuts the node's power. A write in progress survives whole or not at all.
+func (n *Node) Crash() {
+	if n.cluster.Random.IntN(2) == 0 {
+		n.applyPendingWrite()
+	}
+	n.Core, n.Image, n.pendingWrite, n.backlog, n.resumeTime = nil, nil, nil, nil, 0
+}
+
+// Kill is a Crash after which the kernel closes the node's connections.
+func (n *Node) Kill() {
+	n.Crash()
+	n.CloseConnections()
+}
+
+// CloseConnections reports the end of this node's connection to every other node. Later packets still arrive.
+func (n *Node) CloseConnections() {
+	for _, other := range n.cluster.Nodes {
+		if other != n {
+			n.cluster.Transmit(n.ID, other.ID, func() { other.Core.ConnectionClosed(n.ID) })
+		}
+	}
+}
+
+// Pause suspends the process for duration. Its input waits.
+func (n *Node) Pause(duration time.Duration) {
+	n.resumeTime = max(n.resumeTime, n.cluster.Now()+duration)
+	n.Schedule(duration, func() {})
+}
+
+// Schedule executes task after delay, unless the current process has ended by then.
+func (n *Node) Schedule(delay time.Duration, task func()) {
+	process := n.Core
+	n.cluster.Schedule(delay, func() {
+		if n.Core == process {
+			n.Execute(task)
+		}
+	})
+}
+
+// Execute runs task in the node's process and carries out the core's output. The
+// task is dropped if the node is stopped, and deferred while it is paused. Execute
+// must not be called from a task or a callback of the same node.
+func (n *Node) Execute(task func()) {
+	if n.Core == nil {
+		return
+	}
+	n.backlog = append(n.backlog, task)
+	if n.cluster.Now() < n.resumeTime {
+		return
+	}
+	for _, queued := range n.backlog {
+		queued()
+	}
+	n.backlog = n.backlog[:0]
+	n.flushOutput()
+}
+
+func (n *Node) flushOutput() {
+	c := n.cluster
+	output, err := n.Core.Flush()
+	n.checkError(err)
+	for _, packet := range output.Packets {
+		c.trace.Write(packet.Payload)
+		c.Transmit(n.ID, packet.To, func() { c.Node(packet.To).Core.Receive(n.ID, packet.Payload) })
+	}
+	if len(output.Write) > 0 {
+		n.pendingWrite = output.Write
+		n.Schedule(n.SyncDelay/2+c.DrawDuration(n.SyncDelay), func() {
+			n.applyPendingWrite()
+			n.Core.WriteSynced()
+		})
+	}
+}
+
+func (n *Node) applyPendingWrite() {
+	findKey := func(key []byte) (int, bool) {
+		return slices.BinarySearchFunc(n.Records, key, func(record raftlog.Record, key []byte) int { return bytes.Compare(record.Key, key) })
+	}
+	for _, operation := range n.pendingWrite {
+		switch index, exists := findKey(operation.Key); {
+		case operation.End != nil:
+			end, _ := findKey(operation.End)
+			n.Records = slices.Delete(n.Records, index, end)
+		case exists:
+			n.Records[index].Value = operation.Value
+		default:
+			n.Records = slices.Insert(n.Records, index, raftlog.Record{Key: operation.Key, Value: operation.Value})
+		}
+	}
+	n.pendingWrite = nil
+}

@@ -1,0 +1,128 @@
+package signaling
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/galewright/galewright/internal/server/mesh"
+	"github.com/galewright/galewright/internal/server/replication"
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wire/token"
+)
+
+// The default and the maximum of [ListOptions.Limit].
+const (
+	defaultPageSize = 100
+	MaxPageSize     = 1000
+)
+
+type (
+	// SessionSummary is a session's status and newest attempt.
+	SessionSummary = nodewire.SessionSummary
+	// SessionDetail adds the replicated state and the peers' presence.
+	// State.BuildUpdate(0) gives the state as peers see it, without credentials.
+	SessionDetail = nodewire.SessionDetail
+	// Stats holds one node's gauges and counters. Sums over all nodes describe the cluster.
+	Stats = nodewire.NodeStats
+)
+
+// ListOptions selects one page of sessions.
+type ListOptions struct {
+	// After is the previous page's Next, or empty for the first page.
+	After string
+	Limit int
+	// Statuses, if not empty, keeps only sessions with one of these.
+	Statuses []wire.Status
+}
+
+// SessionPage is one page of sessions, sorted by ID.
+type SessionPage struct {
+	Sessions []*SessionSummary
+	// Next is empty on the last page.
+	Next string
+}
+
+// CreateSession creates a session unless it exists. It returns [ErrSessionEnded]
+// while an ended session with that ID is retained.
+func (n *Node) CreateSession(ctx context.Context, id string) (*SessionDetail, error) {
+	detail, err := n.callSession(ctx, nodewire.Operation_CREATE_SESSION, id)
+	if err == nil && detail.State.HasEnded() {
+		return nil, fmt.Errorf("%w: %s", ErrSessionEnded, id)
+	}
+	return detail, err
+}
+
+// EndSession ends a session unless it has ended.
+func (n *Node) EndSession(ctx context.Context, id string) (*SessionDetail, error) {
+	return n.callSession(ctx, nodewire.Operation_END_SESSION, id)
+}
+
+// InspectSession is a linearizable read of one session.
+func (n *Node) InspectSession(ctx context.Context, id string) (*SessionDetail, error) {
+	return n.callSession(ctx, nodewire.Operation_INSPECT_SESSION, id)
+}
+
+func (n *Node) callSession(ctx context.Context, operation nodewire.Operation, id string) (*SessionDetail, error) {
+	if err := token.ValidateSessionID(id); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	}
+	result, err := n.callShard(ctx, nodewire.GetShard(id, n.config.ShardCount), &nodewire.Call{Operation: operation, SessionId: id})
+	if err == nil && result.Session == nil {
+		err = fmt.Errorf("%w: %s", ErrSessionNotFound, id)
+	}
+	return result.GetSession(), err
+}
+
+// ListSessions returns one page of the cluster's sessions.
+func (n *Node) ListSessions(ctx context.Context, options ListOptions) (SessionPage, error) {
+	limit := cmp.Or(options.Limit, defaultPageSize)
+	if limit < 1 || limit > MaxPageSize {
+		return SessionPage{}, fmt.Errorf("%w: the limit is %d, expected 1 to %d", ErrInvalidArgument, limit, MaxPageSize)
+	}
+	// One extra session per shard shows whether another page follows.
+	query := &nodewire.ListQuery{After: options.After, Limit: uint32(limit + 1), Statuses: options.Statuses}
+	results, err := n.callAllShards(ctx, &nodewire.Call{Operation: nodewire.Operation_LIST_SESSIONS, Query: query})
+	if err != nil {
+		return SessionPage{}, err
+	}
+	var page SessionPage
+	for _, result := range results {
+		page.Sessions = append(page.Sessions, result.Summaries...)
+	}
+	slices.SortFunc(page.Sessions, func(a, b *SessionSummary) int { return cmp.Compare(a.Id, b.Id) })
+	if len(page.Sessions) > limit {
+		page.Sessions, page.Next = page.Sessions[:limit], page.Sessions[limit-1].Id
+	}
+	return page, nil
+}
+
+// CountLiveSessions returns the number of one shard's sessions that have not ended.
+func (n *Node) CountLiveSessions(ctx context.Context, shard replication.ShardID) (int, error) {
+	result, err := n.callShard(ctx, shard, &nodewire.Call{Operation: nodewire.Operation_COUNT_SESSIONS})
+	liveCount := 0
+	for status, count := range result.GetStatusCounts() {
+		if wire.Status(status) != wire.Status_ENDED {
+			liveCount += int(count)
+		}
+	}
+	return liveCount, err
+}
+
+// GetStats returns this node's gauges and counters. The leader's
+// are up to gateway.TickInterval old.
+func (n *Node) GetStats() *Stats {
+	stats := &Stats{Leader: n.leaderStats.Load().CloneVT()}
+	n.gatewayCalls.postAndWait(n.clusterLane, func() { stats.Gateway = n.gateway.GetStats() })
+	return stats
+}
+
+// FetchStats returns the result of [Node.GetStats] on any member.
+func (n *Node) FetchStats(ctx context.Context, member mesh.NodeID) (*Stats, error) {
+	result, err := n.calls.awaitResult(ctx, func(callID uint64) {
+		(&nodewire.GatewayMessage{StatsCallId: callID}).Send(n.mesh, member)
+	})
+	return result.GetStats(), err
+}

@@ -1,0 +1,74 @@
+package signaling
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/galewright/galewright/internal/server/replication"
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+)
+
+const (
+	// callRetryInterval repeats an unanswered call: about one election.
+	callRetryInterval = 250 * time.Millisecond
+	// callTimeout ends a call whose context lasts longer. It spans many elections.
+	callTimeout = 5 * time.Second
+)
+
+// callTable matches results to the calls that wait for them.
+type callTable struct {
+	waiters sync.Map // call ID to chan *nodewire.CallResult
+}
+
+// awaitResult calls send with one call ID until a result arrives.
+func (t *callTable) awaitResult(ctx context.Context, send func(callID uint64)) (*nodewire.CallResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	callID, waiter := rand.Uint64()|1, make(chan *nodewire.CallResult, 1)
+	t.waiters.Store(callID, waiter)
+	defer t.waiters.Delete(callID)
+	for {
+		send(callID)
+		select {
+		case result := <-waiter:
+			return result, nil
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+		case <-time.After(callRetryInterval):
+		}
+	}
+}
+
+func (t *callTable) deliverResult(result *nodewire.CallResult) {
+	if waiter, isWaiting := t.waiters.LoadAndDelete(result.Id); isWaiting {
+		waiter.(chan *nodewire.CallResult) <- result
+	}
+}
+
+func (n *Node) callShard(ctx context.Context, shard replication.ShardID, call *nodewire.Call) (*nodewire.CallResult, error) {
+	result, err := n.calls.awaitResult(ctx, func(callID uint64) {
+		call.Id, call.Shard = callID, uint32(shard)
+		(&nodewire.LeaderMessage{Call: call}).Send(n.mesh, n.replication.Leader(shard))
+	})
+	if err != nil {
+		return nil, fmt.Errorf("shard %d: %w", shard, err)
+	}
+	return result, nil
+}
+
+func (n *Node) callAllShards(ctx context.Context, call *nodewire.Call) ([]*nodewire.CallResult, error) {
+	results := make([]*nodewire.CallResult, n.config.ShardCount)
+	group, ctx := errgroup.WithContext(ctx)
+	for shard := range results {
+		group.Go(func() (err error) {
+			results[shard], err = n.callShard(ctx, replication.ShardID(shard), call.CloneVT())
+			return err
+		})
+	}
+	return results, group.Wait()
+}

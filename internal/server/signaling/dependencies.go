@@ -1,0 +1,47 @@
+package signaling
+
+import (
+	"context"
+	"time"
+
+	"github.com/galewright/galewright/internal/server/relay/pool"
+	"github.com/galewright/galewright/internal/server/replication"
+	"github.com/galewright/galewright/internal/server/signaling/leader"
+)
+
+type systemClock struct{}
+
+func (systemClock) Now() time.Time         { return time.Now() }
+func (systemClock) GetWallTime() time.Time { return time.Now() }
+
+// leaderDependencies implements [leader.Log] and [leader.Relays].
+type leaderDependencies struct {
+	leader.Log
+	*pool.Pool
+	confirmTerm func(ctx context.Context, shard replication.ShardID, term uint64) error
+}
+
+func (d *leaderDependencies) AcquireShard(shard replication.ShardID, term uint64, reservations []pool.Reservation) leader.Reservations {
+	confirm := func(ctx context.Context) error { return d.confirmTerm(ctx, shard, term) }
+	return d.Pool.AcquireShard(pool.Leadership{Shard: uint32(shard), Term: term, Confirm: confirm}, reservations)
+}
+
+// confirmTerm returns nil if this node led shard in term at some time during the call.
+func (n *Node) confirmTerm(ctx context.Context, shard replication.ShardID, term uint64) error {
+	outcome := make(chan error, 1)
+	err := n.replication.ReadIndex(shard, func(err error) {
+		if err == nil && !n.leader.IsLeading(shard, term) {
+			err = replication.ErrLeadershipLost
+		}
+		outcome <- err
+	})
+	if err != nil {
+		return err
+	}
+	select {
+	case err := <-outcome:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

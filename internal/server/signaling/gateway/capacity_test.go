@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+func (p *fakePeer) deliverUpdate(endReason wire.Reason) {
+	message := &wire.ServerMessage{Update: &wire.Update{EndReason: endReason}}
+	p.fixture.HandleDelivery(firstLeader, &nodewire.Delivery{SocketId: p.socket.id, Message: message})
+}
+
+func TestFlapOnFullNodeKeepsCapacityForExistingSessions(t *testing.T) {
+	f := newFixture(t, Config{MaxSocketCount: 24})
+	var peers []*fakePeer
+	for range 22 {
+		peers = append(peers, f.connectPeer())
+	}
+	for _, p := range peers {
+		require.False(t, p.isClosed)
+		p.socket.Close()
+		f.connectPeer().requireRefused("22 sockets for new sessions")
+	}
+	for range 24 {
+		require.False(t, f.resumePeer().isClosed)
+	}
+	f.resumePeer().requireRefused("limit of 24 sockets")
+}
+
+func TestNewSessionGetsCapacityOfEndedOrLongAbsentSession(t *testing.T) {
+	f := newFixture(t, Config{MaxSocketCount: 1})
+	ended := f.connectPeer()
+	ended.deliverUpdate(wire.Reason_EXPIRED)
+	ended.socket.Close()
+	absent := f.connectPeer()
+	require.False(t, absent.isClosed)
+
+	absent.socket.Close()
+	f.advanceTime(reservationTimeout - TickInterval)
+	f.connectPeer().requireRefused("new sessions")
+	f.advanceTime(TickInterval)
+	require.False(t, f.connectPeer().isClosed)
+}
+
+func TestRepeatedResumesReserveOneSocket(t *testing.T) {
+	f := newFixture(t, Config{MaxSocketCount: 2})
+	for range 5 {
+		f.resumePeer().socket.Close()
+	}
+	require.False(t, f.connectPeer().isClosed)
+}
+
+func TestResumeEvictsOnlySilentSocket(t *testing.T) {
+	f := newFixture(t, Config{MaxSocketCount: 2})
+	active, silent := f.connectPeer(), f.connectPeer()
+	f.advanceTime(evictionTimeout)
+	active.sendMessage(&wire.ClientMessage{Ping: 1})
+	f.connectPeer().requireRefused("new sessions")
+	require.False(t, silent.isClosed)
+
+	require.False(t, f.resumePeer().isClosed)
+	silent.requireRefused("silent")
+	f.resumePeer().requireRefused("limit of 2 sockets")
+	require.False(t, active.isClosed)
+}
+
+func TestFastRetriesOfRefusedResumesAreLimited(t *testing.T) {
+	f := newFixture(t, Config{MaxSocketCount: 1})
+	f.connectPeer()
+	for index := range fastRetryRate + 1 {
+		retryAfter := nodewire.ToDuration(f.resumePeer().getLastMessage().Error.RetryAfterMs)
+		require.Equal(t, index < fastRetryRate, retryAfter < fullRetryAfter)
+	}
+}
+
+func TestSocketsWithoutHelloAreLimited(t *testing.T) {
+	f := newFixture(t, Config{MaxSocketCount: 1})
+	require.False(t, f.openSocket().isClosed)
+	f.openSocket().requireRefused("without a hello")
+}

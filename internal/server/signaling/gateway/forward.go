@@ -1,0 +1,181 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/galewright/galewright/internal/server/mesh"
+	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// retry is the schedule of a message that awaits the leader's answer. The deadline
+// is checked when a resend is due.
+type retry struct{ resendAt, deadline time.Time }
+
+func (r *retry) hasExpired(now time.Time) bool { return !now.Before(r.deadline) }
+
+// pendingRequest is a request that is unanswered or queued.
+type pendingRequest struct {
+	retry
+	request    *wire.Request
+	receivedAt time.Time
+	// plannedDelay is the part of the latency that batching and overloadSaveDelay cause.
+	plannedDelay time.Duration
+}
+
+func (p *pendingRequest) isUrgent() bool { return !nodewire.IsDeferrable(p.request) }
+
+func (s *Socket) scheduleResend(r *retry, at time.Time) {
+	r.resendAt = at
+	s.gateway.timers.Schedule(&s.timer, at)
+}
+
+// beginAttachment makes forwards ask for the leader's acknowledgement. Further
+// leader changes do not extend the deadline.
+func (s *Socket) beginAttachment(now time.Time) {
+	if s.attachment == nil {
+		s.attachment = &retry{deadline: now.Add(attachTimeout)}
+	}
+}
+
+func (s *Socket) forwardMessage(message *wire.ClientMessage, now time.Time) {
+	s.knownVersion = max(s.knownVersion, message.KnownVersion)
+	var requests []*pendingRequest
+	for _, request := range message.Requests {
+		if pending := s.trackRequest(request, now); pending != nil {
+			requests = append(requests, pending)
+		}
+	}
+	isUrgent := message.Hello != nil || slices.ContainsFunc(requests, (*pendingRequest).isUrgent) || message.Signal != nil
+	if message.Report != nil {
+		isUrgent = isUrgent || !message.Report.EqualVT(s.report)
+		s.report, s.reportedAt = message.Report, now
+	} else if !isUrgent && len(requests) == 0 {
+		return
+	}
+	forward := s.buildForward(now, requests)
+	forward.Signal = message.Signal
+	s.gateway.enqueueForward(s.route.leader, forward)
+	if isUrgent {
+		s.flushForwards()
+	}
+}
+
+// flushForwards sends the socket's batched forwards, in order. Those of other sockets
+// stay in the batch, because each early save would cost its shard a Raft round.
+func (s *Socket) flushForwards() {
+	g, leader := s.gateway, s.route.leader
+	message := new(nodewire.LeaderMessage)
+	g.batches[leader] = slices.DeleteFunc(g.batches[leader], func(forward *nodewire.Forward) bool {
+		if forward.Socket == s.identity {
+			message.Forwards = append(message.Forwards, forward)
+		}
+		return forward.Socket == s.identity
+	})
+	message.Send(g.config.Network, leader)
+}
+
+// trackRequest returns the pending entry of request, or answers or delays it and returns nil.
+func (s *Socket) trackRequest(request *wire.Request, now time.Time) *pendingRequest {
+	if index := s.findPendingIndex(request.Id); index >= 0 {
+		return s.pending[index]
+	}
+	if err := registry.ValidateRequest(request); err != nil {
+		s.sendReply(request, wire.Result_INVALID, 0, err.Error())
+		return nil
+	}
+	if len(s.pending) == maxPendingRequestCount {
+		s.sendReply(request, wire.Result_RETRY_LATER, overloadRetryAfter, fmt.Sprintf("the socket has %d unanswered requests", len(s.pending)))
+		return nil
+	}
+	pending := &pendingRequest{retry: retry{deadline: now.Add(replyTimeout)}, request: request, receivedAt: now}
+	s.pending = append(s.pending, pending)
+	if pending.isUrgent() {
+		return pending
+	}
+	delay := s.gateway.overload.getSaveDelay(now)
+	if pending.plannedDelay = nodewire.BatchInterval + delay; delay > 0 {
+		pending.deadline = pending.deadline.Add(delay)
+		s.scheduleResend(&pending.retry, now.Add(delay))
+		return nil
+	}
+	return pending
+}
+
+// buildForward returns the socket's state with the given requests, and schedules its repetition.
+func (s *Socket) buildForward(now time.Time, requests []*pendingRequest) *nodewire.Forward {
+	forward := &nodewire.Forward{
+		Socket: s.identity, KnownVersion: s.knownVersion, SilenceMs: nodewire.ToMilliseconds(now.Sub(s.heardAt)),
+	}
+	if s.report != nil {
+		forward.Report, forward.ReportAgeMs = s.report, nodewire.ToMilliseconds(now.Sub(s.reportedAt))
+	}
+	if s.attachment != nil {
+		forward.Attach = true
+		s.scheduleResend(s.attachment, now.Add(resendInterval))
+	}
+	for _, pending := range requests {
+		ageMs := nodewire.ToMilliseconds(now.Sub(pending.receivedAt))
+		forward.Requests = append(forward.Requests, &nodewire.PendingRequest{Request: pending.request, AgeMs: ageMs})
+		s.scheduleResend(&pending.retry, now.Add(resendInterval))
+	}
+	return forward
+}
+
+// recordReply ends a pending request. A queued one is sent again after
+// wire.QueuedReplyInterval, so each QUEUED reply proves that the entry still exists.
+func (s *Socket) recordReply(from mesh.NodeID, reply *wire.Reply) {
+	index := s.findPendingIndex(reply.RequestId)
+	if index < 0 {
+		return
+	}
+	pending, now := s.pending[index], s.gateway.config.Clock.Now()
+	if !pending.request.NeedsAdmission() {
+		s.gateway.overload.recordLatency(from, max(now.Sub(pending.receivedAt)-pending.plannedDelay, 0))
+	}
+	if reply.Result != wire.Result_QUEUED {
+		s.pending = slices.Delete(s.pending, index, index+1)
+		return
+	}
+	s.scheduleResend(&pending.retry, now.Add(wire.QueuedReplyInterval))
+	pending.deadline = pending.resendAt.Add(replyTimeout)
+}
+
+func (s *Socket) resendUnanswered(now time.Time) {
+	var kept, due []*pendingRequest
+	for _, pending := range s.pending {
+		if pending.hasExpired(now) {
+			s.gateway.stats.UnavailableReplies++
+			s.sendReply(pending.request, wire.Result_UNAVAILABLE, resendInterval, fmt.Sprintf("the registry did not answer within %v", replyTimeout))
+			continue
+		}
+		if kept = append(kept, pending); s.isResendDue(&pending.retry, now) {
+			due = append(due, pending)
+		}
+	}
+	s.pending = kept
+	if len(due) > 0 || s.attachment != nil && s.isResendDue(s.attachment, now) {
+		s.gateway.enqueueForward(s.route.leader, s.buildForward(now, due))
+	}
+}
+
+// isResendDue reports whether r is due at now. If it is not, the timer is set for it.
+func (s *Socket) isResendDue(r *retry, now time.Time) bool {
+	if now.Before(r.resendAt) {
+		s.scheduleResend(r, r.resendAt)
+		return false
+	}
+	return true
+}
+
+func (s *Socket) findPendingIndex(requestID uint64) int {
+	return slices.IndexFunc(s.pending, func(pending *pendingRequest) bool { return pending.request.Id == requestID })
+}
+
+func (s *Socket) sendReply(request *wire.Request, result wire.Result, delay time.Duration, message string) {
+	reply := &wire.Reply{RequestId: request.Id, Result: result, DelayMs: nodewire.ToMilliseconds(delay), Message: message}
+	s.sendMessage(&wire.ServerMessage{Reply: reply})
+}

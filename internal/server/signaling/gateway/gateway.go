@@ -1,0 +1,214 @@
+// Package gateway terminates the peers' sockets on one node: it authenticates
+// them, enforces limits, and routes their messages to the shard leaders. It keeps
+// each socket's unanswered requests and newest report, so a new leader has them
+// at once and no request goes unanswered.
+//
+// It has no I/O or goroutines and is not safe for concurrent use.
+package gateway
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/galewright/galewright/internal/server/mesh"
+	"github.com/galewright/galewright/internal/server/replication/core"
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/server/signaling/timerheap"
+	"github.com/galewright/galewright/internal/wire/token"
+)
+
+// Limits.
+const (
+	// DefaultMaxSocketCount is about the most that was measured, which a node served
+	// within its deadlines on two cores; see journal/signaling-limit.md.
+	DefaultMaxSocketCount = 18_000
+	// DefaultResumeRate, in hellos per second, lets the other nodes take over a
+	// failed node's sockets in about a second.
+	DefaultResumeRate = 2000
+	// socketRate and socketBurst limit one socket's cost per second. A message costs
+	// 1, plus 1 for each request and for each bytesPerCost.
+	socketRate, socketBurst = 200, 600
+	bytesPerCost            = 4 << 10
+	// maxPendingRequestCount is the number of unanswered requests per socket.
+	maxPendingRequestCount = 64
+)
+
+// Timeouts.
+const (
+	// TickInterval is the period of [Gateway.Tick], and so the longest delay of a
+	// report that repeats the previous one.
+	TickInterval = nodewire.BatchInterval
+	// helloTimeout closes a socket without a hello. It allows three TCP
+	// retransmissions on a satellite link.
+	helloTimeout = 10 * time.Second
+	// idleTimeout closes a silent socket. After an outage this long, TCP's backoff
+	// makes a new socket faster than the old one.
+	idleTimeout = 45 * time.Second
+	// resendInterval repeats what a leader has not answered. It only covers lost
+	// messages: a leader change causes a resend at once.
+	resendInterval = 500 * time.Millisecond
+	// replyTimeout answers a request with UNAVAILABLE. It spans several elections.
+	replyTimeout = 2 * time.Second
+	// attachTimeout closes a socket that no leader acknowledges, so that its peer
+	// leaves a partitioned node. It is long because in a registry outage every
+	// socket reconnects at this period. It is suspended in an overload: leaders
+	// then answer, but late, and the handshakes would add to the load.
+	attachTimeout = 6 * time.Second
+	// overloadRetryAfter and shutdownRetryAfter are the least retry_after_ms values;
+	// the greatest are twice as long. After a shutdown the other nodes have capacity.
+	overloadRetryAfter = 500 * time.Millisecond
+	shutdownRetryAfter = 100 * time.Millisecond
+)
+
+// Conn is the transport of one socket. Its methods neither block nor call the gateway.
+type Conn interface {
+	// Send queues one message.
+	Send(payload []byte)
+	// Close closes the socket after the queued messages.
+	Close()
+}
+
+// Config configures a [Gateway].
+type Config struct {
+	ShardCount int
+	Keys       *token.KeySet
+	Network    nodewire.Network
+	Clock      nodewire.Clock
+	// FirstSocketID must be random, so that a delivery for a socket of the node's
+	// previous run reaches no socket of this run.
+	FirstSocketID uint64
+	// MaxSocketCount limits the sockets with a hello, and separately those without. It defaults to DefaultMaxSocketCount.
+	MaxSocketCount int
+	// ResumeRate is also the burst size. It defaults to DefaultResumeRate.
+	ResumeRate int
+}
+
+// Gateway holds the sockets of one node.
+type Gateway struct {
+	config        Config
+	capacity      *capacity
+	overload      overloadDetector
+	resumeLimiter *rate.Limiter
+	nodeURLs      []string
+	nextSocketID  uint64
+	isShutDown    bool
+	sockets       map[uint64]*Socket
+	routes        []route // indexed by shard
+	// batches holds, per leader, the forwards that wait for the next tick.
+	batches map[mesh.NodeID][]*nodewire.Forward
+	timers  timerheap.Heap[*Socket]
+	stats   nodewire.GatewayStats
+}
+
+// route is one shard's leader and authenticated sockets.
+type route struct {
+	leader  mesh.NodeID
+	sockets map[uint64]*Socket
+}
+
+// New returns a gateway without sockets that knows no leader.
+func New(config Config) *Gateway {
+	config.MaxSocketCount = cmp.Or(config.MaxSocketCount, DefaultMaxSocketCount)
+	config.ResumeRate = cmp.Or(config.ResumeRate, DefaultResumeRate)
+	g := &Gateway{
+		config:        config,
+		capacity:      newCapacity(config.MaxSocketCount),
+		overload:      overloadDetector{leaders: map[mesh.NodeID]*leaderLatency{}},
+		resumeLimiter: rate.NewLimiter(rate.Limit(config.ResumeRate), config.ResumeRate),
+		nextSocketID:  config.FirstSocketID,
+		sockets:       map[uint64]*Socket{},
+		routes:        make([]route, config.ShardCount),
+		batches:       map[mesh.NodeID][]*nodewire.Forward{},
+	}
+	for index := range g.routes {
+		g.routes[index].sockets = map[uint64]*Socket{}
+	}
+	return g
+}
+
+// SetNodeURLs sets the client URLs of the other nodes, for later welcomes.
+func (g *Gateway) SetNodeURLs(urls []string) { g.nodeURLs = urls }
+
+// GetStats returns a copy of the counters.
+func (g *Gateway) GetStats() *nodewire.GatewayStats {
+	g.stats.OpenSockets = uint64(len(g.sockets))
+	g.stats.IsShedding = g.overload.getShedding(g.config.Clock.Now()) != nodewire.Shedding_NO_SHEDDING
+	return g.stats.CloneVT()
+}
+
+// OpenSocket registers an accepted connection. If it refuses, it sends an
+// error and returns a closed socket.
+func (g *Gateway) OpenSocket(conn Conn) *Socket {
+	now := g.config.Clock.Now()
+	s := &Socket{gateway: g, conn: conn, id: g.nextSocketID, heardAt: now, limiter: rate.NewLimiter(socketRate, socketBurst)}
+	s.timer.Item = s
+	g.nextSocketID++
+	g.sockets[s.id] = s
+	g.timers.Schedule(&s.timer, now.Add(helloTimeout))
+	if g.isShutDown {
+		s.refuseForShutdown()
+	} else if len(g.sockets)-g.capacity.sockets.Len() > g.config.MaxSocketCount {
+		s.refuseService(fullRetryAfter, fmt.Sprintf("the node is at its limit of %d sockets without a hello", g.config.MaxSocketCount))
+	}
+	return s
+}
+
+// HandleDelivery passes a shard leader's message to its socket.
+func (g *Gateway) HandleDelivery(from mesh.NodeID, delivery *nodewire.Delivery) {
+	if s := g.sockets[delivery.SocketId]; s != nil && s.identity != nil {
+		s.handleDelivery(from, delivery)
+	}
+}
+
+// HandleLeaderChange sends the state of every socket of shard to its new leader,
+// which is 0 while none is known.
+func (g *Gateway) HandleLeaderChange(shard core.ShardID, leader mesh.NodeID) {
+	now := g.config.Clock.Now()
+	g.routes[shard].leader = leader
+	for _, s := range sortSockets(g.routes[shard].sockets) {
+		s.beginAttachment(now)
+		g.enqueueForward(leader, s.buildForward(now, s.pending))
+	}
+	g.flushBatch(leader)
+}
+
+// Tick handles due timers and sends batched forwards. Call it every TickInterval.
+func (g *Gateway) Tick() {
+	now := g.config.Clock.Now()
+	g.overload.evaluateWindowIfDue(now, g.capacity.sockets.Len())
+	for _, s := range g.timers.PopDue(now) {
+		s.handleTimer(now)
+	}
+	for _, leader := range slices.Sorted(maps.Keys(g.batches)) {
+		g.flushBatch(leader)
+	}
+}
+
+// Shutdown tells every current and later socket to move to another node.
+func (g *Gateway) Shutdown() {
+	g.isShutDown = true
+	for _, s := range sortSockets(g.sockets) {
+		s.refuseForShutdown()
+	}
+}
+
+func (g *Gateway) enqueueForward(leader mesh.NodeID, forward *nodewire.Forward) {
+	g.batches[leader] = append(g.batches[leader], forward)
+}
+
+func (g *Gateway) flushBatch(leader mesh.NodeID) {
+	if forwards := g.batches[leader]; len(forwards) > 0 {
+		delete(g.batches, leader)
+		(&nodewire.LeaderMessage{Forwards: forwards}).Send(g.config.Network, leader)
+	}
+}
+
+// sortSockets fixes the iteration order, so that a simulation replays exactly.
+func sortSockets(sockets map[uint64]*Socket) []*Socket {
+	return slices.SortedFunc(maps.Values(sockets), func(a, b *Socket) int { return cmp.Compare(a.id, b.id) })
+}

@@ -1,0 +1,77 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/server/admission"
+	"github.com/galewright/galewright/internal/server/replication/core"
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// maxConfirmationAge voids a confirmation of leadership that took longer, as when
+	// the process was paused. A successor needs an election timeout and then
+	// 100 ms before its first grant.
+	maxConfirmationAge = 250 * time.Millisecond
+	// minReportedWait is the estimate below which the grant itself is the first
+	// answer. It spares most joins a QUEUED reply.
+	minReportedWait = 100 * time.Millisecond
+)
+
+// admitter is the admission leader for one term of nodewire.AdmissionShard.
+type admitter struct {
+	shard        *shard
+	queue        *admission.Queue
+	isConfirming bool
+}
+
+func newAdmitter(led *shard) *admitter {
+	queue, err := admission.NewQueue(led.config.Admission, led.config.Clock.Now())
+	if err != nil {
+		panic(err) // New has validated the configuration.
+	}
+	return &admitter{shard: led, queue: queue}
+}
+
+func (a *admitter) handleRequest(from core.NodeID, request *nodewire.AdmissionRequest) {
+	if request.Cancel {
+		a.queue.Cancel(request.SessionId)
+		return
+	}
+	now := a.shard.config.Clock.Now()
+	result := a.queue.Submit(admission.Request{
+		SessionID: request.SessionId, Class: admission.Class(request.Class), Age: nodewire.ToDuration(request.AgeMs),
+	}, now)
+	if !result.Queued {
+		a.shard.leader.refusalCount++
+		a.sendDecision(from, request.SessionId, wire.Result_RETRY_LATER, result.RetryAfter)
+	} else if max(result.Estimate, nodewire.ToDuration(request.AgeMs)) >= minReportedWait {
+		a.sendDecision(from, request.SessionId, wire.Result_QUEUED, result.Estimate)
+	}
+	a.grantIfDue(now)
+}
+
+// grantIfDue grants one batch after a majority has confirmed this node's leadership.
+func (a *admitter) grantIfDue(startedAt time.Time) {
+	if readyAt, isWaiting := a.queue.NextAdmitTime(); !isWaiting || readyAt.After(startedAt) || a.isConfirming {
+		return
+	}
+	a.isConfirming = true
+	a.shard.confirmLeadership(func(isConfirmed bool) {
+		a.isConfirming = false
+		now, leader := a.shard.config.Clock.Now(), a.shard.leader
+		if !isConfirmed || now.Sub(startedAt) > maxConfirmationAge {
+			return
+		}
+		for _, grant := range a.queue.Admit(now) {
+			leader.admissionCount++
+			a.sendDecision(leader.replicas[leader.getShardID(grant.SessionID)].leaderID, grant.SessionID, wire.Result_APPLIED, 0)
+		}
+	})
+}
+
+func (a *admitter) sendDecision(to core.NodeID, sessionID string, result wire.Result, delay time.Duration) {
+	decision := &nodewire.AdmissionDecision{SessionId: sessionID, Result: result, DelayMs: nodewire.ToMilliseconds(delay)}
+	(&nodewire.LeaderMessage{AdmissionDecision: decision}).Send(a.shard.config.Network, to)
+}

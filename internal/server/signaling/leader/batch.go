@@ -1,0 +1,57 @@
+package leader
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/galewright/galewright/internal/platform/wakeup"
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+)
+
+const (
+	// batchRate and batchBurst limit the Raft rounds that a shard starts per second. A round
+	// costs 16 messages and 5 syncs at any size, and a busy shard's command waits 20 ms at most.
+	batchRate, batchBurst = 50, 20
+	// batchArrivalDelay is how long after the gateways' common tick their batches have arrived.
+	batchArrivalDelay = 10 * time.Millisecond
+)
+
+// proposalBatch collects one shard's proposals, in order, so that they share a Raft round.
+type proposalBatch struct {
+	clock     nodewire.Clock
+	limiter   *rate.Limiter
+	proposals []func()
+	// dueAt is the earliest time at which one of the proposals is due.
+	dueAt time.Time
+}
+
+func newProposalBatch(clock nodewire.Clock) *proposalBatch {
+	return &proposalBatch{clock: clock, limiter: rate.NewLimiter(batchRate, batchBurst)}
+}
+
+// addProposal calls propose now or in a later flushIfDue. A deferrable proposal waits for the batches of all gateways.
+func (b *proposalBatch) addProposal(propose func(), isDeferrable bool) {
+	now := b.clock.Now()
+	dueAt := now
+	if isDeferrable {
+		dueAt = now.Add(wakeup.GetAlignedDelay(b.clock.GetWallTime().Add(-batchArrivalDelay), nodewire.BatchInterval))
+	}
+	if len(b.proposals) == 0 || dueAt.Before(b.dueAt) {
+		b.dueAt = dueAt
+	}
+	if b.proposals = append(b.proposals, propose); !isDeferrable {
+		b.flushIfDue(now)
+	}
+}
+
+func (b *proposalBatch) flushIfDue(now time.Time) {
+	if len(b.proposals) == 0 || now.Before(b.dueAt) || !b.limiter.AllowN(now, 1) {
+		return
+	}
+	proposals := b.proposals
+	b.proposals = nil
+	for _, propose := range proposals {
+		propose()
+	}
+}

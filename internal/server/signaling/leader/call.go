@@ -1,0 +1,86 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/server/replication/core"
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// handleCall answers an operator's call through the log or after confirming the
+// leadership. On any failure it stays silent, and the caller repeats the call.
+func (s *shard) handleCall(caller core.NodeID, call *nodewire.Call) {
+	sendResult := func(isConfirmed bool) {
+		if isConfirmed {
+			(&nodewire.GatewayMessage{CallResult: s.buildCallResult(call)}).Send(s.config.Network, caller)
+		}
+	}
+	command := &registry.Command{SessionId: call.SessionId}
+	switch call.Operation {
+	case nodewire.Operation_CREATE_SESSION:
+		command.Create = true
+	case nodewire.Operation_END_SESSION:
+		command.End = wire.Reason_OPERATOR_ENDED
+	default:
+		s.confirmLeadership(sendResult)
+		return
+	}
+	s.proposeCommand(command, func(_ registry.Result, err error) { sendResult(err == nil) })
+}
+
+func (s *shard) buildCallResult(call *nodewire.Call) *nodewire.CallResult {
+	// A lease that expired since the last tick must not be shown as health.
+	s.reconcileDueSessions(s.config.Clock.Now())
+	result := &nodewire.CallResult{Id: call.Id}
+	switch call.Operation {
+	case nodewire.Operation_LIST_SESSIONS:
+		result.Summaries = s.listSessions(call.Query)
+	case nodewire.Operation_COUNT_SESSIONS:
+		result.StatusCounts = s.statusCounts[:]
+	default:
+		if session := s.loadSession(call.SessionId); session != nil {
+			session.reconcile()
+			result.Session = session.buildDetail()
+		}
+	}
+	return result
+}
+
+func (s *shard) listSessions(query *nodewire.ListQuery) []*nodewire.SessionSummary {
+	var matches []*session
+	for id, session := range s.sessions {
+		if id > query.GetAfter() && (len(query.GetStatuses()) == 0 || slices.Contains(query.Statuses, session.status)) {
+			matches = append(matches, session)
+		}
+	}
+	slices.SortFunc(matches, compareSessions)
+	summaries := make([]*nodewire.SessionSummary, min(len(matches), int(query.GetLimit())))
+	for index := range summaries {
+		summaries[index] = matches[index].buildSummary()
+	}
+	return summaries
+}
+
+func (s *session) buildSummary() *nodewire.SessionSummary {
+	grant := s.state.Grant
+	return &nodewire.SessionSummary{
+		Id: s.state.Id, Status: s.status, Reason: s.reason, Epoch: grant.Epoch, Step: grant.Step,
+		ActivePathKind: grant.FindPath(wire.PathID(grant.ActivePath)).GetKind(), CreatedAtMs: s.state.CreatedAtMs,
+	}
+}
+
+func (s *session) buildDetail() *nodewire.SessionDetail {
+	detail := &nodewire.SessionDetail{Summary: s.buildSummary(), State: s.state.CloneWithHistory(), Shard: uint32(s.shard.id)}
+	for _, placement := range detail.State.Placements {
+		placement.Config.Username, placement.Config.Password, placement.IceUfrag, placement.IcePassword = "", "", "", ""
+	}
+	now := s.shard.config.Clock.Now()
+	for _, role := range roles {
+		detail.Peers = append(detail.Peers, &nodewire.PeerPresence{
+			Role: role, Reachable: s.isReachable(role, now), Gateway: uint64(s.getPeer(role).socket.gateway), Report: s.getReport(role, now),
+		})
+	}
+	return detail
+}

@@ -1,0 +1,205 @@
+// Package leader does the work of the shards that one node leads: it proposes the
+// peers' requests, pushes the results, enforces deadlines, holds health leases,
+// obtains admission and places relay paths. The leader of
+// [nodewire.AdmissionShard] also owns the admission queue.
+//
+// It has no I/O or goroutines. All calls, including the log's callbacks and state
+// machine calls, must come from one goroutine.
+package leader
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/galewright/galewright/internal/server/admission"
+	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/server/replication/core"
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	statusCount = int(wire.Status_ENDED) + 1
+	stepCount   = int(wire.Step_REJOIN) + 1
+	// maxBacklogLength holds a forward from every socket of a shard of 16,000 sessions.
+	maxBacklogLength = 1 << 15
+)
+
+// Leader holds one node's registry replicas and the state of the shards that it leads.
+type Leader struct {
+	config   Config
+	replicas []replica // indexed by shard
+	// admitter is nil unless this node leads nodewire.AdmissionShard.
+	admitter *admitter
+	relays   relayMonitor
+
+	attemptCounts                [stepCount]uint64
+	admissionCount, refusalCount uint64
+}
+
+type replica struct {
+	// registry is nil if this node has never held a replica of the shard.
+	registry *registry.Registry
+	// leaderID is the shard's leader, or 0 while none is known.
+	leaderID core.NodeID
+	// led is nil unless this node leads the shard.
+	led *shard
+	// backlog holds recent messages, oldest first. Other nodes learn of an election
+	// before its winner has applied the log and can serve them.
+	backlog []deferredMessage
+}
+
+type deferredMessage struct {
+	receivedAt time.Time
+	handle     func(*shard)
+}
+
+// New returns a Leader that leads no shard yet.
+func New(config Config) (*Leader, error) {
+	if err := config.ValidateLimits(); err != nil {
+		return nil, err
+	}
+	config.applyDefaults()
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	return &Leader{config: config, replicas: make([]replica, config.ShardCount), relays: relayMonitor{isolatedAt: config.Clock.Now()}}, nil
+}
+
+// NewStateMachine is the value for [core.Options.NewStateMachine].
+func (l *Leader) NewStateMachine(id core.ShardID) core.StateMachine {
+	l.replicas[id].registry = registry.New()
+	return l.replicas[id].registry
+}
+
+// HandleLeadership is the value for [core.Options.OnLeadership].
+func (l *Leader) HandleLeadership(id core.ShardID, term uint64, isLeader bool) {
+	replica := &l.replicas[id]
+	if replica.led != nil {
+		replica.led.reservations.Forget()
+		replica.led = nil
+	}
+	if id == nodewire.AdmissionShard {
+		l.admitter = nil
+	}
+	if !isLeader {
+		return
+	}
+	replica.led = newShard(l, id, term, replica.registry)
+	if id == nodewire.AdmissionShard {
+		l.admitter = newAdmitter(replica.led)
+	}
+	for _, message := range replica.backlog {
+		message.handle(replica.led)
+	}
+	replica.backlog = nil
+}
+
+// HandleLeaderChange must be called from [core.Options.OnLeaderChange]. It gives a
+// new admission leader the queue entries of the led shards.
+func (l *Leader) HandleLeaderChange(id core.ShardID, node core.NodeID) {
+	l.replicas[id].leaderID = node
+	if id != nodewire.AdmissionShard || node == 0 {
+		return
+	}
+	now := l.config.Clock.Now()
+	for led := range l.iterateLedShards {
+		for _, session := range sortSessions(led.submitted) {
+			session.sendTicket(now)
+		}
+	}
+}
+
+// HandleMessage handles a message of [nodewire.LeaderChannel].
+func (l *Leader) HandleMessage(from core.NodeID, message *nodewire.LeaderMessage) {
+	now := l.config.Clock.Now()
+	for _, forward := range message.Forwards {
+		l.dispatchMessage(l.getShardID(forward.Socket.GetSessionId()), now, func(s *shard) { s.handleForward(from, forward, now) })
+	}
+	if request := message.AdmissionRequest; request != nil {
+		l.dispatchMessage(nodewire.AdmissionShard, now, func(*shard) { l.admitter.handleRequest(from, request) })
+	}
+	// A decision that was delayed past the end of its sender's leadership is void.
+	if decision := message.AdmissionDecision; decision != nil && from == l.getAdmissionLeader() {
+		l.dispatchMessage(l.getShardID(decision.SessionId), now, func(s *shard) {
+			if session := s.submitted[decision.SessionId]; session != nil {
+				session.handleDecision(decision)
+			}
+		})
+	}
+	if call := message.Call; call != nil && int(call.Shard) < len(l.replicas) {
+		l.dispatchMessage(core.ShardID(call.Shard), now, func(s *shard) { s.handleCall(from, call) })
+	}
+}
+
+// Tick handles everything that is due. Call it every TickInterval.
+func (l *Leader) Tick() {
+	now := l.config.Clock.Now()
+	hasPolledRelays := l.relays.pollIfDue(l.config.Relays, now)
+	for index := range l.replicas {
+		replica := &l.replicas[index]
+		replica.backlog = slices.DeleteFunc(replica.backlog, func(message deferredMessage) bool {
+			return now.Sub(message.receivedAt) >= backlogTimeout
+		})
+	}
+	for led := range l.iterateLedShards {
+		led.handleTick(now)
+		if hasPolledRelays {
+			led.retireLostPaths(now)
+		}
+	}
+	if l.admitter != nil {
+		l.admitter.grantIfDue(now)
+	}
+}
+
+// IsLeading reports whether this node leads a shard in term.
+func (l *Leader) IsLeading(id core.ShardID, term uint64) bool {
+	led := l.replicas[id].led
+	return led != nil && led.term == term
+}
+
+// GetStats returns the current gauges and counters.
+func (l *Leader) GetStats() *nodewire.LeaderStats {
+	stats := &nodewire.LeaderStats{
+		StatusCounts: make([]uint64, statusCount), Attempts: slices.Clone(l.attemptCounts[:]),
+		Admissions: l.admissionCount, AdmissionRefusals: l.refusalCount,
+		ClassQueueDepths: make([]uint64, admission.ClassRecovery+1),
+	}
+	for led := range l.iterateLedShards {
+		for status, count := range led.statusCounts {
+			stats.StatusCounts[status] += count
+		}
+	}
+	if l.admitter != nil {
+		for class := range stats.ClassQueueDepths {
+			stats.ClassQueueDepths[class] = uint64(l.admitter.queue.Len(admission.Class(class)))
+			stats.QueueDepth += stats.ClassQueueDepths[class]
+		}
+	}
+	return stats
+}
+
+func (l *Leader) dispatchMessage(id core.ShardID, now time.Time, handle func(*shard)) {
+	if replica := &l.replicas[id]; replica.led != nil {
+		handle(replica.led)
+	} else if replica.registry != nil && len(replica.backlog) < maxBacklogLength {
+		replica.backlog = append(replica.backlog, deferredMessage{now, handle})
+	}
+}
+
+func (l *Leader) iterateLedShards(yield func(*shard) bool) {
+	for _, replica := range l.replicas {
+		if replica.led != nil && !yield(replica.led) {
+			return
+		}
+	}
+}
+
+func (l *Leader) getShardID(sessionID string) core.ShardID {
+	return nodewire.GetShard(sessionID, l.config.ShardCount)
+}
+
+func (l *Leader) getAdmissionLeader() core.NodeID {
+	return l.replicas[nodewire.AdmissionShard].leaderID
+}

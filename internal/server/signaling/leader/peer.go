@@ -1,0 +1,178 @@
+package leader
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/server/replication/core"
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// socketAddress locates a socket. The zero value is no socket.
+type socketAddress struct {
+	gateway core.NodeID
+	id      uint64
+}
+
+func (a socketAddress) isOpen() bool { return a.gateway != 0 }
+
+// peer is the soft state of one role's current instance.
+type peer struct {
+	instanceID uint64
+	// socket is the instance's open socket with the highest sequence.
+	socket   socketAddress
+	sequence uint64
+	// sentVersion is the session version of the last update sent to socket.
+	sentVersion uint64
+	heardAt     time.Time
+	report      *wire.Report
+	reportedAt  time.Time
+}
+
+func (s *shard) deliver(socket socketAddress, delivery *nodewire.Delivery) {
+	delivery.SocketId = socket.id
+	(&nodewire.GatewayMessage{Delivery: delivery}).Send(s.config.Network, socket.gateway)
+}
+
+func (s *shard) sendError(socket socketAddress, code wire.ErrorCode, message string) {
+	s.deliver(socket, &nodewire.Delivery{Message: &wire.ServerMessage{Error: &wire.SocketError{Code: code, Message: message}}})
+}
+
+// handleForward serves a current instance from memory, and registers any other first.
+func (s *shard) handleForward(gateway core.NodeID, forward *nodewire.Forward, receivedAt time.Time) {
+	identity := forward.Socket
+	socket := socketAddress{gateway, identity.Id}
+	if s.serveForward(socket, forward, receivedAt) || forward.Closed {
+		return
+	}
+	if isShed(s.registry.GetSession(identity.SessionId), identity.Shedding) {
+		s.sendError(socket, wire.ErrorCode_NODE_OVERLOADED, "the node is overloaded and refuses new sessions")
+		return
+	}
+	tokenAge := s.config.Clock.GetWallTime().Sub(time.Unix(identity.TokenIssuedAt, 0))
+	command := &registry.Command{SessionId: identity.SessionId, Register: &registry.RegisterInstance{
+		Role: identity.Role, Instance: identity.Instance, SessionKnown: identity.SessionKnown, TokenRecent: tokenAge < s.config.Retention,
+	}}
+	s.proposeCommand(command, func(result registry.Result, _ error) {
+		switch {
+		case result.Error == wire.ErrorCode_SESSION_NOT_FOUND && !identity.SessionKnown:
+			// This node's clock may be wrong, so the error must let the peer retry.
+			s.sendError(socket, wire.ErrorCode_TOKEN_EXPIRED, fmt.Sprintf(
+				"the session does not exist, and a token that is %v old cannot create it, limit %v", tokenAge.Round(time.Second), s.config.Retention))
+		case result.Error != wire.ErrorCode_NO_ERROR:
+			s.sendError(socket, result.Error, result.Message)
+		default:
+			s.serveForward(socket, forward, receivedAt)
+		}
+	})
+}
+
+// isShed reports whether shedding applies to state, which is nil for an unknown session.
+func isShed(state *registry.Session, shedding nodewire.Shedding) bool {
+	if shedding == nodewire.Shedding_SHED_UNJOINED {
+		return state.GetGrant().GetEpoch() == 0
+	}
+	return shedding == nodewire.Shedding_SHED_FIRST_PEER && state.GetField() == nil && state.GetExpert() == nil
+}
+
+// serveForward returns false if the forward needs a registration.
+func (s *shard) serveForward(socket socketAddress, forward *nodewire.Forward, receivedAt time.Time) bool {
+	identity := forward.Socket
+	session := s.loadSession(identity.SessionId)
+	switch {
+	case session == nil:
+		return false
+	case session.state.IsCurrentInstance(identity.Role, identity.Instance.GetId()):
+		session.handleForward(socket, forward, receivedAt)
+	case session.state.HasEnded():
+		session.sendMessage(socket, &wire.ServerMessage{Update: session.state.BuildUpdate(forward.KnownVersion)})
+		for _, pending := range forward.Requests {
+			session.finishRequest(newRequest(socket, forward, pending, receivedAt), wire.Result_STALE, 0, "the session has ended")
+		}
+	default:
+		return false
+	}
+	if forward.Attach {
+		s.deliver(socket, &nodewire.Delivery{Attached: true})
+	}
+	return true
+}
+
+func (s *session) handleForward(socket socketAddress, forward *nodewire.Forward, receivedAt time.Time) {
+	defer s.reconcile()
+	s.disconnectReplacedPeers()
+	role := forward.Socket.Role
+	sender := s.getPeer(role)
+	if forward.Closed {
+		if sender.socket == socket {
+			sender.socket, sender.sequence = socketAddress{}, 0
+		}
+		return
+	}
+	sender.recordForward(socket, forward, receivedAt)
+	// A request's reply carries the update, and a signal is no occasion for one.
+	needsUpdate := forward.Attach || len(forward.Requests) == 0 && forward.Signal == nil
+	if needsUpdate && forward.KnownVersion < s.state.Version {
+		s.sendMessage(socket, &wire.ServerMessage{Update: s.state.BuildUpdate(forward.KnownVersion)})
+	}
+	for _, pending := range forward.Requests {
+		s.handleRequest(newRequest(socket, forward, pending, receivedAt))
+	}
+	if forward.Signal != nil {
+		s.forwardSignal(role, forward.Signal)
+	}
+}
+
+// recordForward notes the socket, presence and report of forward, unless the
+// instance has a newer socket: then the forward may have been delayed for long.
+func (p *peer) recordForward(socket socketAddress, forward *nodewire.Forward, receivedAt time.Time) {
+	if forward.Socket.Sequence < p.sequence {
+		return
+	}
+	if p.socket != socket {
+		p.instanceID, p.socket, p.sequence = forward.Socket.Instance.Id, socket, forward.Socket.Sequence
+		p.sentVersion = forward.KnownVersion
+	}
+	p.heardAt = receivedAt.Add(-nodewire.ToDuration(forward.SilenceMs))
+	if forward.Report != nil {
+		p.report, p.reportedAt = forward.Report, receivedAt.Add(-nodewire.ToDuration(forward.ReportAgeMs))
+	}
+}
+
+func (s *session) disconnectReplacedPeers() {
+	for _, role := range roles {
+		if old := s.getPeer(role); old.instanceID != 0 && !s.state.IsCurrentInstance(role, old.instanceID) {
+			s.shard.sendError(old.socket, wire.ErrorCode_INSTANCE_REPLACED, "a newer instance has taken over")
+			*old = peer{}
+		}
+	}
+}
+
+func (s *session) isReachable(role wire.Role, now time.Time) bool {
+	peer := s.getPeer(role)
+	return peer.socket.isOpen() && !s.hasPassed(peer.heardAt.Add(reachabilityTimeout), now)
+}
+
+func (s *session) forwardSignal(sender wire.Role, signal *wire.Signal) {
+	signal.Descriptions = slices.DeleteFunc(signal.Descriptions, func(description *wire.Description) bool {
+		return s.state.FindPlacement(description.Path) == nil
+	})
+	if sender == wire.Role_EXPERT {
+		for _, description := range signal.Descriptions {
+			s.storeCredentials(description)
+		}
+	}
+	s.sendMessage(s.getPeer(sender.Other()).socket, &wire.ServerMessage{Signal: signal})
+}
+
+func (s *session) sendMessage(socket socketAddress, message *wire.ServerMessage) {
+	for index := range s.peers {
+		if peer := &s.peers[index]; peer.socket == socket && message.Update != nil {
+			peer.sentVersion = message.Update.Version
+		}
+	}
+	s.shard.deliver(socket, &nodewire.Delivery{Message: message})
+}

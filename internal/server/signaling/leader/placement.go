@@ -1,0 +1,113 @@
+package leader
+
+import (
+	"encoding/hex"
+	"fmt"
+	"io"
+
+	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/server/relay/pool"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// credentialSize, in random bytes, makes relay usernames unique and passwords unguessable.
+const credentialSize = 16
+
+// placePaths adds to command the servers of the paths that it creates or activates.
+// It returns the relays that failed the session, if the command applies.
+func (s *session) placePaths(command *registry.PeerRequest) (failedRelayIDs []string) {
+	begin, add := command.Request.GetBeginAttempt(), command.Request.GetAddPath()
+	if step := begin.GetStep(); step == wire.Step_PATH_RESTART || step == wire.Step_REJOIN || add.GetKind() == wire.PathKind_DIRECT {
+		command.StunUrls = s.shard.config.Relays.ListSTUNURLs()
+	}
+	if command.Admitted {
+		s.placeRelayPath(command, pool.Request{Standby: add != nil, Avoid: s.listRelaysInUse(0)})
+	}
+	if begin.GetStep() != wire.Step_RELAY_FALLBACK {
+		return nil
+	}
+	// The loser of a race must not count against the relay's headroom.
+	if begin.UsePath != 0 && s.state.CheckRequest(command).Code == wire.Result_APPLIED {
+		// Without current rates the path keeps those of its placement; the relay still enforces its limit.
+		if placement, err := s.shard.config.Relays.Activate(s.state.FindPlacement(begin.UsePath).Config.RelayId); err == nil {
+			command.RelayRates = convertRates(placement)
+		}
+	}
+	if begin.Reason == wire.Reason_PATH_SWITCH {
+		return nil
+	}
+	return s.listRelaysInUse(begin.UsePath)
+}
+
+// listRelaysInUse returns the relays of the paths in use, except that of exceptPathID.
+func (s *session) listRelaysInUse(exceptPathID uint32) []string {
+	var relayIDs []string
+	for _, path := range s.state.Grant.Paths {
+		if path.Kind == wire.PathKind_RELAY && path.InUse && !path.Retired && path.Id != exceptPathID {
+			relayIDs = append(relayIDs, s.state.FindPlacement(path.Id).Config.RelayId)
+		}
+	}
+	return relayIDs
+}
+
+// placeRelayPath adds a relay and new credentials to command, unless no relay has capacity.
+func (s *session) placeRelayPath(command *registry.PeerRequest, request pool.Request) {
+	chosen, err := s.shard.config.Relays.Place(request)
+	if err != nil {
+		return
+	}
+	command.RelayRates = convertRates(chosen)
+	command.Relay = &registry.Placement{RelayIncarnation: chosen.Incarnation, Config: &wire.PathConfig{
+		RelayId: chosen.RelayID, ServerUrls: chosen.URLs, Username: s.generateCredential(), Password: s.generateCredential(),
+	}}
+}
+
+func (s *session) generateCredential() string {
+	var random [credentialSize]byte
+	if _, err := io.ReadFull(s.shard.config.Random, random[:]); err != nil {
+		panic(fmt.Errorf("leader: read random bytes: %w", err))
+	}
+	return hex.EncodeToString(random[:])
+}
+
+func convertRates(placement pool.Placement) *registry.RelayRates {
+	return &registry.RelayRates{StartRate: uint64(placement.StartRate), MaxRate: uint64(placement.RateCap)}
+}
+
+// storeCredentials commits the expert's ICE credentials of a relay path, so that
+// every later leader's reservation has them too.
+func (s *session) storeCredentials(description *wire.Description) {
+	placement := s.state.FindPlacement(description.Path)
+	isStored := placement.IceUfrag == description.IceUfrag && placement.IcePassword == description.IcePassword
+	if placement.Config.Kind != wire.PathKind_RELAY || description.IceUfrag == "" || isStored {
+		return
+	}
+	credentials := &wire.Description{Path: description.Path, IceUfrag: description.IceUfrag, IcePassword: description.IcePassword}
+	s.shard.proposeCommand(&registry.Command{SessionId: s.state.Id, SetCredentials: credentials}, func(registry.Result, error) {
+		s.updateReservation()
+	})
+}
+
+func (s *session) updateReservation() {
+	if s.state.HasEnded() {
+		s.shard.reservations.Release(s.state.Id)
+	} else {
+		s.shard.reservations.Reserve(s.buildReservation())
+	}
+}
+
+func (s *session) buildReservation() pool.Reservation {
+	reservation := pool.Reservation{SessionID: s.state.Id, Epoch: s.state.Grant.Epoch, Version: s.state.Version}
+	for _, path := range s.state.Grant.Paths {
+		if path.Kind != wire.PathKind_RELAY {
+			continue
+		}
+		placement := s.state.FindPlacement(path.Id)
+		config := placement.Config
+		reservation.Paths = append(reservation.Paths, pool.Path{
+			ID: path.Id, RelayID: config.RelayId, Username: config.Username, Password: config.Password,
+			Standby: !path.InUse, RateCap: int64(path.MaxRate), ICEUfrag: placement.IceUfrag, ICEPassword: placement.IcePassword,
+		})
+	}
+	return reservation
+}

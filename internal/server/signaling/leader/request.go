@@ -1,0 +1,121 @@
+package leader
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/server/replication/core"
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// fallbackRetryAfter and standbyRetryAfter answer a request for which no relay
+	// has capacity. Each retry spends an admission, and a standby path is not urgent.
+	fallbackRetryAfter = 2 * time.Second
+	standbyRetryAfter  = 10 * time.Second
+)
+
+// request is a peer's request that has no final reply yet.
+type request struct {
+	command *registry.PeerRequest
+	// socket and knownVersion come from the newest delivery of the request.
+	socket       socketAddress
+	knownVersion uint64
+	// since orders the admission queue.
+	since time.Time
+	// isProposed is true while the request is in the log; otherwise it waits for admission.
+	isProposed bool
+	// needsQueuedReply is true until the newest delivery has been answered with QUEUED.
+	needsQueuedReply bool
+}
+
+func newRequest(socket socketAddress, forward *nodewire.Forward, pending *nodewire.PendingRequest, receivedAt time.Time) *request {
+	return &request{
+		command: &registry.PeerRequest{Role: forward.Socket.Role, InstanceId: forward.Socket.Instance.GetId(), Request: pending.Request},
+		socket:  socket, knownVersion: forward.KnownVersion, since: receivedAt.Add(-nodewire.ToDuration(pending.AgeMs)),
+	}
+}
+
+func (r *request) isAttempt() bool { return r.command.Request.GetBeginAttempt() != nil }
+
+func (r *request) hasSameSender(other *request) bool {
+	return r.command.Role == other.command.Role && r.command.InstanceId == other.command.InstanceId
+}
+
+func (s *session) handleRequest(received *request) {
+	for _, known := range s.requests {
+		if known.hasSameSender(received) && known.command.Request.Id == received.command.Request.Id {
+			known.socket, known.knownVersion = received.socket, received.knownVersion
+			if !known.isProposed {
+				s.confirmQueued(known)
+			}
+			return
+		}
+	}
+	s.requests = append(s.requests, received)
+	// Local state may be outdated, so only the log rejects a request that has just arrived.
+	if received.command.Request.NeedsAdmission() && s.state.CheckRequest(received.command).Code == wire.Result_QUEUED {
+		s.enqueueRequest(received)
+	} else {
+		s.proposeRequest(received)
+	}
+}
+
+func (s *session) proposeRequest(r *request) {
+	r.isProposed = true
+	failedRelayIDs := s.placePaths(r.command)
+	s.shard.proposeCommand(&registry.Command{SessionId: s.state.Id, Request: r.command}, func(result registry.Result, err error) {
+		switch {
+		case errors.Is(err, core.ErrOverloaded):
+			s.finishRequest(r, wire.Result_RETRY_LATER, proposalRetryInterval, "the registry is overloaded")
+		case err != nil:
+			// The leadership is moving, and the gateway resends to the next leader.
+			s.removeRequest(r)
+		case result.Code == wire.Result_QUEUED:
+			s.enqueueRequest(r)
+		case result.Code == wire.Result_RETRY_LATER && r.isAttempt():
+			s.finishRequest(r, result.Code, fallbackRetryAfter, result.Message)
+		case result.Code == wire.Result_RETRY_LATER:
+			s.finishRequest(r, result.Code, standbyRetryAfter, result.Message)
+		default:
+			if result.Code == wire.Result_APPLIED && r.isAttempt() {
+				s.recordAttempt(r.command, failedRelayIDs)
+			}
+			s.finishRequest(r, result.Code, 0, result.Message)
+		}
+	})
+}
+
+func (s *session) recordAttempt(command *registry.PeerRequest, failedRelayIDs []string) {
+	begin := command.Request.GetBeginAttempt()
+	s.shard.leader.attemptCounts[begin.Step]++
+	s.shard.config.Logger.Debug("attempt began", "session", s.state.Id, "epoch", s.state.Grant.Epoch,
+		"step", begin.Step, "reason", begin.Reason, "evidence", begin.Evidence, "requester", command.Role)
+	for _, relayID := range failedRelayIDs {
+		s.shard.config.Relays.ReportFailure(relayID)
+	}
+}
+
+func (s *session) finishRequest(r *request, result wire.Result, delay time.Duration, message string) {
+	s.removeRequest(r)
+	s.sendReply(r, result, delay, message)
+}
+
+func (s *session) removeRequest(r *request) {
+	s.requests = slices.DeleteFunc(s.requests, func(other *request) bool { return other == r })
+}
+
+func (s *session) sendReply(r *request, result wire.Result, delay time.Duration, text string) {
+	r.needsQueuedReply = false
+	message := &wire.ServerMessage{Reply: &wire.Reply{
+		RequestId: r.command.Request.GetId(), Result: result, DelayMs: nodewire.ToMilliseconds(delay), Message: text,
+	}}
+	if result.IsFinal() || r.knownVersion < s.state.Version {
+		message.Update = s.state.BuildUpdate(r.knownVersion)
+		message.Update.Grant = s.state.Grant
+	}
+	s.sendMessage(r.socket, message)
+}

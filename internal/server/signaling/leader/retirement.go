@@ -1,0 +1,134 @@
+package leader
+
+import (
+	"maps"
+	"time"
+
+	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// relayPollInterval is the period at which the relays' states are compared with
+	// the paths on them. It is below the relays' report interval.
+	relayPollInterval = 100 * time.Millisecond
+	// relayLossTimeout is the time from a relay's last report to the retirement of
+	// its paths. A control connection that merely broke is back by then.
+	relayLossTimeout = time.Second
+	// relayIsolationTimeout is the time without a report from any relay after which
+	// this node assumes that it is cut off itself. It expires before any relay's
+	// relayLossTimeout does, and is twice the relays' report interval.
+	relayIsolationTimeout = relayLossTimeout / 2
+	// maxRelayPollGap is the most that one poll adds to a relay's reportAge. A node
+	// that was paused or starved of CPU has not read the reports sent meanwhile.
+	maxRelayPollGap = 2 * relayPollInterval
+	// relayConnectTimeout is how long the other relays get to connect after the first
+	// one has, when this node starts or was cut off. It covers their redial backoff.
+	relayConnectTimeout = 5 * time.Second
+)
+
+// relayKey identifies one run of a relay.
+type relayKey struct {
+	id          string
+	incarnation uint64
+}
+
+// relayMonitor decides which relays' paths need a replacement.
+type relayMonitor struct {
+	polledAt time.Time
+	relays   map[string]monitoredRelay
+	// isolatedAt is the node's start, or the last poll that found no recent report.
+	isolatedAt time.Time
+}
+
+type monitoredRelay struct {
+	incarnation uint64
+	isDraining  bool
+	isAlive     bool
+	// reportAge is the time for which this node has run since the relay's last report.
+	reportAge time.Duration
+}
+
+func (m *relayMonitor) pollIfDue(relays Relays, now time.Time) bool {
+	if now.Sub(m.polledAt) < relayPollInterval {
+		return false
+	}
+	previous, elapsed := m.relays, min(now.Sub(m.polledAt), maxRelayPollGap)
+	m.polledAt, m.relays = now, make(map[string]monitoredRelay, len(previous))
+	isIsolated := true
+	for _, status := range relays.ListRelays() {
+		relay := monitoredRelay{
+			incarnation: status.Incarnation,
+			isDraining:  status.Draining,
+			isAlive:     status.Alive,
+			reportAge:   previous[status.RelayID].reportAge + elapsed,
+		}
+		if status.Alive {
+			relay.reportAge = min(relay.reportAge, status.ReportAge)
+			isIsolated = isIsolated && status.ReportAge >= relayIsolationTimeout
+		}
+		m.relays[status.RelayID] = relay
+	}
+	if isIsolated {
+		m.isolatedAt = now
+	}
+	return true
+}
+
+// isLost reports whether a relay has restarted, is draining or is dead. A node that
+// hears from no relay is probably cut off itself, and declares none dead.
+func (m *relayMonitor) isLost(key relayKey, now time.Time) bool {
+	relay, isKnown := m.relays[key.id]
+	if isKnown && relay.isAlive {
+		return relay.isDraining || relay.incarnation != key.incarnation
+	}
+	return now.Sub(m.isolatedAt) >= relayConnectTimeout && (!isKnown || relay.reportAge >= relayLossTimeout)
+}
+
+// retireLostPaths proposes the retirement of one path of each session that has one on a lost relay.
+func (s *shard) retireLostPaths(now time.Time) {
+	affected := map[string]*session{}
+	for key, users := range s.relayUsers {
+		if s.leader.relays.isLost(key, now) {
+			maps.Copy(affected, users)
+		}
+	}
+	for _, session := range sortSessions(affected) {
+		for pathID, key := range session.iterateRelayPaths {
+			if s.leader.relays.isLost(key, now) {
+				session.proposeMaintenance(&registry.Command{RetirePath: pathID}, now)
+			}
+		}
+	}
+}
+
+// iterateRelayPaths yields the ID and the relay of each relay path that is not retired.
+func (s *session) iterateRelayPaths(yield func(uint32, relayKey) bool) {
+	for _, path := range s.state.Grant.Paths {
+		if path.Kind != wire.PathKind_RELAY || path.Retired {
+			continue
+		}
+		placement := s.state.FindPlacement(path.Id)
+		if !yield(path.Id, relayKey{placement.Config.RelayId, placement.RelayIncarnation}) {
+			return
+		}
+	}
+}
+
+// indexRelays updates the session's entries in the shard's relayUsers.
+func (s *session) indexRelays() {
+	users := s.shard.relayUsers
+	for _, key := range s.relayKeys {
+		if delete(users[key], s.state.Id); len(users[key]) == 0 {
+			delete(users, key)
+		}
+	}
+	s.relayKeys = s.relayKeys[:0]
+	for _, key := range s.iterateRelayPaths {
+		if users[key] == nil {
+			users[key] = map[string]*session{}
+		}
+		users[key][s.state.Id] = s
+		s.relayKeys = append(s.relayKeys, key)
+	}
+}

@@ -1,0 +1,170 @@
+package leader
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/server/relay/pool"
+	"github.com/galewright/galewright/internal/server/replication/core"
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/server/signaling/timerheap"
+)
+
+const (
+	// maxSweepInterval is the resolution of session expiry. A sweep visits every
+	// session of the shard, so it is rare.
+	maxSweepInterval = 30 * time.Second
+	// maxSweepSessionCount keeps a sweep below core.MaxCommandBytes. Later sweeps mark the rest.
+	maxSweepSessionCount = 4096
+)
+
+// shard is the soft state of one term as a shard's leader.
+type shard struct {
+	leader       *Leader
+	config       *Config
+	id           core.ShardID
+	term         uint64
+	registry     *registry.Registry
+	reservations Reservations
+	batch        *proposalBatch
+
+	// sessions has an entry for each session of the registry.
+	sessions map[string]*session
+	// submitted holds the sessions that are in the admission queue.
+	submitted map[string]*session
+	// relayUsers holds, per relay, the sessions with a path on it that is not retired.
+	relayUsers   map[relayKey]map[string]*session
+	timers       timerheap.Heap[*session]
+	statusCounts [statusCount]uint64
+	sweptAt      time.Time
+}
+
+func newShard(leader *Leader, id core.ShardID, term uint64, replica *registry.Registry) *shard {
+	now := leader.config.Clock.Now()
+	s := &shard{
+		leader: leader, config: &leader.config, id: id, term: term, registry: replica, sweptAt: now, batch: newProposalBatch(leader.config.Clock),
+		sessions: map[string]*session{}, submitted: map[string]*session{}, relayUsers: map[relayKey]map[string]*session{},
+	}
+	var reservations []pool.Reservation
+	for _, sessionID := range replica.ListSessionIDs() {
+		session := s.addSession(replica.GetSession(sessionID), now)
+		if reservation := session.buildReservation(); len(reservation.Paths) > 0 {
+			reservations = append(reservations, reservation)
+		}
+	}
+	s.reservations = s.config.Relays.AcquireShard(id, term, reservations)
+	return s
+}
+
+func (s *shard) isLeading() bool { return s.leader.replicas[s.id].led == s }
+
+// proposeCommand appends command to the log. Unless the term ends first, it calls
+// done exactly once, perhaps at once, and then publishes a committed command's effects.
+func (s *shard) proposeCommand(command *registry.Command, done func(registry.Result, error)) {
+	command.TimeMs = s.config.Clock.GetWallTime().UnixMilli()
+	command.RecordEvents = s.config.RecordEvents
+	sessionID, encoded := command.SessionId, command.Encode()
+	s.batch.addProposal(func() { s.appendToLog(sessionID, encoded, done) }, nodewire.IsDeferrable(command.Request.GetRequest()))
+}
+
+func (s *shard) appendToLog(sessionID string, encoded []byte, done func(registry.Result, error)) {
+	err := s.config.Log.Propose(s.id, encoded, func(value any, err error) {
+		if !s.isLeading() {
+			return
+		}
+		result, _ := value.(registry.Result)
+		session := s.loadSession(sessionID)
+		done(result, err)
+		if session != nil {
+			session.reconcile()
+		}
+	})
+	if err != nil {
+		done(registry.Result{}, err)
+	}
+}
+
+// confirmLeadership calls done, unless the term ends first. If isConfirmed, this
+// node was still the leader after the call began and has applied all earlier commits.
+func (s *shard) confirmLeadership(done func(isConfirmed bool)) {
+	err := s.config.Log.ReadIndex(s.id, func(err error) {
+		if s.isLeading() {
+			done(err == nil)
+		}
+	})
+	if err != nil {
+		done(false)
+	}
+}
+
+// loadSession returns the soft state of a session, or nil. It follows the
+// registry's creations and deletions.
+func (s *shard) loadSession(id string) *session {
+	state, session := s.registry.GetSession(id), s.sessions[id]
+	if session != nil && session.state != state {
+		// Only an ended session is deleted, and reconciling one releases its resources.
+		session.reconcile()
+		s.timers.Cancel(&session.timer)
+		s.statusCounts[session.status]--
+		delete(s.sessions, id)
+		session = nil
+	}
+	if session == nil && state != nil {
+		session = s.addSession(state, s.config.Clock.Now())
+	}
+	return session
+}
+
+func (s *shard) reconcileDueSessions(now time.Time) {
+	for _, session := range s.timers.PopDue(now) {
+		session.reconcile()
+	}
+}
+
+func (s *shard) handleTick(now time.Time) {
+	s.batch.flushIfDue(now)
+	s.reconcileDueSessions(now)
+	if now.Sub(s.sweptAt) >= min(maxSweepInterval, s.config.Retention/4, s.config.IdleTimeout/4) {
+		s.proposeSweep(now)
+	}
+}
+
+func (s *shard) proposeSweep(now time.Time) {
+	previousSweepAt := s.sweptAt
+	s.sweptAt = now
+	if len(s.sessions) == 0 {
+		return
+	}
+	// Presence is written only once per markInterval, so the timeout is that much longer.
+	markInterval := s.config.IdleTimeout / 16
+	sweep := &registry.Sweep{
+		ElapsedMs:     uint64(now.Sub(previousSweepAt).Milliseconds()),
+		IdleTimeoutMs: uint64((s.config.IdleTimeout + markInterval).Milliseconds()),
+		RetentionMs:   uint64(s.config.Retention.Milliseconds()),
+	}
+	for id, session := range s.sessions {
+		markAgeMs := s.registry.GetClockMs() - session.state.ActiveClockMs
+		if markAgeMs >= uint64(markInterval.Milliseconds()) && session.wasHeardAfter(previousSweepAt) {
+			sweep.ActiveSessionIds = append(sweep.ActiveSessionIds, id)
+		}
+	}
+	slices.Sort(sweep.ActiveSessionIds)
+	sweep.ActiveSessionIds = sweep.ActiveSessionIds[:min(len(sweep.ActiveSessionIds), maxSweepSessionCount)]
+	s.proposeCommand(&registry.Command{Sweep: sweep}, func(result registry.Result, _ error) {
+		for _, id := range result.SweptSessionIDs {
+			if session := s.loadSession(id); session != nil {
+				session.reconcile()
+			}
+		}
+	})
+}
+
+// sortSessions fixes the iteration order, so that a simulation replays exactly.
+func sortSessions(sessions map[string]*session) []*session {
+	return slices.SortedFunc(maps.Values(sessions), compareSessions)
+}
+
+func compareSessions(a, b *session) int { return strings.Compare(a.state.Id, b.state.Id) }

@@ -1,0 +1,195 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewright/galewright/internal/server/admission"
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// outageAgeOffset is added to the age of a standby request whose session is in an
+// outage. It exceeds any real wait, so those sessions come first in their class.
+const outageAgeOffset = 24 * time.Hour
+
+// ticket is a session's one entry in the admission queue.
+type ticket struct {
+	// request is the one that a grant admits.
+	request *request
+	class   admission.Class
+	since   time.Time
+	isSent  bool
+}
+
+// enqueueRequest makes added wait for admission. A peer has one waiting attempt and
+// one waiting spare path: its newer request replaces the older and keeps its position.
+func (s *session) enqueueRequest(added *request) {
+	added.isProposed = false
+	kept := added
+	for _, other := range s.listWaitingRequests() {
+		if other == added || !other.hasSameSender(added) || other.isAttempt() != added.isAttempt() {
+			continue
+		}
+		replaced := other
+		if other.command.Request.Id > added.command.Request.Id {
+			kept, replaced = other, added
+		}
+		kept.since = selectEarlier(kept.since, replaced.since)
+		s.finishRequest(replaced, wire.Result_STALE, 0, "a newer request replaced this one")
+	}
+	s.confirmQueued(kept)
+}
+
+// confirmQueued makes the next reconciliation obtain a QUEUED reply for r.
+func (s *session) confirmQueued(r *request) {
+	r.needsQueuedReply = true
+	if s.ticket != nil {
+		s.ticket.isSent = false
+	}
+}
+
+func (s *session) listWaitingRequests() []*request {
+	return slices.DeleteFunc(slices.Clone(s.requests), func(r *request) bool { return r.isProposed })
+}
+
+// reconcileAdmission ends the waiting requests that are obsolete, and makes the
+// session's queue entry match the most urgent of the rest.
+func (s *session) reconcileAdmission(now time.Time) {
+	for _, r := range s.listWaitingRequests() {
+		s.rebindSparePath(r.command.Request)
+		// A precondition that held and then failed never holds again, so this needs no log entry.
+		if result := s.state.CheckRequest(r.command); result.Code != wire.Result_QUEUED {
+			s.finishRequest(r, result.Code, 0, result.Message)
+		} else if s.hasHealedSince(r, now) {
+			// The precondition still holds, so only a log entry makes this refusal final.
+			r.command.Healed = true
+			s.proposeRequest(r)
+		}
+	}
+	// The commit of an admitted request usually makes the other ones obsolete.
+	if slices.ContainsFunc(s.requests, func(r *request) bool { return r.command.Admitted }) {
+		return
+	}
+	previous, current := s.ticket, s.selectTicket(now)
+	if previous != nil && (current == nil || current.class < previous.class) {
+		s.sendAdmissionRequest(&nodewire.AdmissionRequest{Cancel: true})
+	}
+	s.setTicket(current)
+	switch {
+	case current == nil:
+		s.sendQueuedReplies(0, "waiting for the other peer")
+	case previous != nil && previous.isSent && previous.class == current.class && !current.since.Before(previous.since):
+		current.isSent = true
+	default:
+		s.sendTicket(now)
+	}
+}
+
+// rebindSparePath keeps a waiting AddPath valid while the session lacks a usable
+// relay path, so that other changes of the grant do not cost it its position.
+func (s *session) rebindSparePath(request *wire.Request) {
+	if add := request.GetAddPath(); add != nil && len(s.relayKeys) == 0 {
+		request.Epoch, add.GrantVersion = s.state.Grant.Epoch, s.state.Grant.Version
+	}
+}
+
+// hasHealedSince reports whether r is a recovery step whose requester has since
+// become healthy without an attempt, as when a slow picture returns to full rate.
+func (s *session) hasHealedSince(r *request, now time.Time) bool {
+	begin := r.command.Request.GetBeginAttempt()
+	if begin == nil || begin.Reason == wire.Reason_PATH_SWITCH {
+		return false
+	}
+	status, _ := s.evaluateReports(now)
+	// A gateway repeats reports and requests with ages rounded to milliseconds and
+	// different delays, so only a clearly later report counts.
+	return status == wire.Status_HEALTHY && s.getPeer(r.command.Role).reportedAt.Sub(r.since) > backlogTimeout
+}
+
+// selectTicket returns the entry for the most urgent request on which an admission
+// would be well spent now, or nil.
+func (s *session) selectTicket(now time.Time) *ticket {
+	var best *ticket
+	for _, r := range s.listWaitingRequests() {
+		candidate := s.buildTicket(r, now)
+		if candidate != nil && (best == nil || r.isAttempt() && !best.request.isAttempt()) {
+			best = candidate
+		}
+	}
+	return best
+}
+
+// buildTicket classifies r. It returns nil if r must wait for an absent peer.
+func (s *session) buildTicket(r *request, now time.Time) *ticket {
+	isFieldReachable := s.isReachable(wire.Role_FIELD, now)
+	grant := s.state.Grant
+	built := &ticket{request: r, class: admission.ClassRecovery, since: r.since}
+	switch {
+	case !s.isReachable(wire.Role_EXPERT, now) || r.isAttempt() && !isFieldReachable:
+		return nil
+	case r.isAttempt() && grant.Epoch == 0:
+		built.class = admission.ClassJoin
+	case r.isAttempt() || grant.FindPath(wire.PathID(grant.ActivePath)).GetRetired():
+	case !s.isStalled(now):
+		built.class = admission.ClassStandby
+	case !isFieldReachable:
+		built.class, built.since = admission.ClassStandby, r.since.Add(-outageAgeOffset)
+	}
+	return built
+}
+
+func (s *session) setTicket(current *ticket) {
+	if current != nil {
+		s.shard.submitted[s.state.Id] = s
+	} else if s.ticket != nil {
+		delete(s.shard.submitted, s.state.Id)
+	}
+	s.ticket = current
+}
+
+func (s *session) sendTicket(now time.Time) {
+	s.ticket.isSent = true
+	ageMs := nodewire.ToMilliseconds(now.Sub(s.ticket.since))
+	s.sendAdmissionRequest(&nodewire.AdmissionRequest{Class: uint32(s.ticket.class), AgeMs: ageMs})
+}
+
+func (s *session) sendAdmissionRequest(request *nodewire.AdmissionRequest) {
+	request.SessionId = s.state.Id
+	(&nodewire.LeaderMessage{AdmissionRequest: request}).Send(s.shard.config.Network, s.shard.leader.getAdmissionLeader())
+}
+
+// handleDecision handles the admission leader's answer to the session's ticket.
+func (s *session) handleDecision(decision *nodewire.AdmissionDecision) {
+	delay := nodewire.ToDuration(decision.DelayMs)
+	if decision.Result == wire.Result_QUEUED {
+		s.sendQueuedReplies(delay, "waiting for admission")
+		return
+	}
+	decided := s.ticket.request
+	s.setTicket(nil)
+	// A repetition of the ticket that crossed this decision has made a second entry.
+	s.sendAdmissionRequest(&nodewire.AdmissionRequest{Cancel: true})
+	if decision.Result == wire.Result_APPLIED {
+		decided.command.Admitted = true
+		s.proposeRequest(decided)
+	} else {
+		s.finishRequest(decided, wire.Result_RETRY_LATER, delay, "the admission queue is full")
+	}
+	s.reconcile()
+}
+
+func (s *session) sendQueuedReplies(estimate time.Duration, message string) {
+	for _, r := range s.requests {
+		if r.needsQueuedReply && !r.isProposed {
+			s.sendReply(r, wire.Result_QUEUED, estimate, message)
+		}
+	}
+}
+
+func selectEarlier(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,234 @@
+// Package signaling runs one signaling node. It connects the I/O-free packages
+// gateway and leader to sockets, the replicated log and the relay pool, and offers
+// the operator's API on sessions.
+package signaling
+
+import (
+	"cmp"
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/galewright/galewright/internal/platform/wakeup"
+	"github.com/galewright/galewright/internal/server/mesh"
+	"github.com/galewright/galewright/internal/server/relay/pool"
+	"github.com/galewright/galewright/internal/server/replication"
+	"github.com/galewright/galewright/internal/server/signaling/gateway"
+	"github.com/galewright/galewright/internal/server/signaling/leader"
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/server/signaling/router"
+	"github.com/galewright/galewright/internal/server/wsloop"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// maxQueuedSocketCalls is the peers' input that a reply can have ahead of it: a few
+	// milliseconds of work. Further input waits in the sockets.
+	maxQueuedSocketCalls = 512
+	// maxQueuedClusterCalls holds one reply for each socket of a full node.
+	maxQueuedClusterCalls = gateway.DefaultMaxSocketCount
+	// meshWriteInterval limits a node to 200 writes a second to each other node's gateway or leader,
+	// whatever the load. Raft's messages do not wait.
+	meshWriteInterval = 5 * time.Millisecond
+)
+
+// Node is one running signaling node. Its methods are safe for concurrent use.
+type Node struct {
+	config      Config
+	mesh        *mesh.Mesh
+	replication *replication.Node
+	relays      *pool.Pool
+	sockets     *wsloop.Group
+	calls       callTable
+	router      router.Router
+
+	// leader belongs to the replication node's goroutine.
+	leader      *leader.Leader
+	leaderStats atomic.Pointer[nodewire.LeaderStats]
+
+	// gatewayCalls has exclusive access to gateway and its sockets.
+	gatewayCalls            serializer
+	socketLane, clusterLane lane
+	gateway                 *gateway.Gateway
+
+	// ctx ends when the node closes.
+	ctx       context.Context
+	cancel    context.CancelFunc
+	workers   sync.WaitGroup
+	closeOnce func() error
+}
+
+// Start starts a node and returns without waiting for the cluster; see [Node.IsReady].
+func Start(config Config) (*Node, error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	n := &Node{config: config, socketLane: make(lane, maxQueuedSocketCalls), clusterLane: make(lane, maxQueuedClusterCalls)}
+	if err := n.openComponents(); err != nil {
+		for _, listener := range config.listListeners() {
+			if listener != nil {
+				listener.Close()
+			}
+		}
+		if n.sockets != nil {
+			n.sockets.Close()
+		}
+		return nil, err
+	}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.closeOnce = sync.OnceValue(n.closeComponents)
+	n.mesh.Handle(nodewire.LeaderChannel, n.router.HandleLeaderMessage)
+	n.mesh.Handle(nodewire.GatewayChannel, n.router.HandleGatewayMessage)
+	n.replication.Start()
+	n.workers.Go(n.servePeers)
+	n.workers.Go(func() { n.runTicker(leader.TickInterval, n.tickLeader) })
+	n.workers.Go(func() { n.runTicker(gateway.TickInterval, n.tickGateway) })
+	return n, nil
+}
+
+func (n *Node) openComponents() (err error) {
+	config := &n.config
+	if err := config.validate(); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+	}
+	if n.sockets, err = wsloop.NewGroup(wire.MaxClientMessageSize); err != nil {
+		return err
+	}
+	n.mesh, err = mesh.New(mesh.Config{
+		ID: config.ID, ClusterID: config.ClusterID, Listener: config.MeshListener, Dial: config.Dial, TLS: config.NodeTLS, Logger: config.Logger,
+		WriteIntervals: map[mesh.Channel]time.Duration{nodewire.LeaderChannel: meshWriteInterval, nodewire.GatewayChannel: meshWriteInterval},
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+	}
+	// The leader and the log refer to each other; neither calls the other before Start.
+	dependencies := new(leaderDependencies)
+	n.leader, err = leader.New(leader.Config{
+		Policy: config.Policy, ShardCount: config.ShardCount, Log: dependencies, Relays: dependencies,
+		Network: n.mesh, Clock: systemClock{}, Random: cryptorand.Reader, OnEvent: config.OnEvent, Logger: config.Logger,
+	})
+	if err != nil {
+		return errors.Join(fmt.Errorf("%w: %w", ErrInvalidConfig, err), n.mesh.Close())
+	}
+	n.router = router.Router{
+		Leader: n.leader, CallLeader: n.callLeader, CallGateway: n.callGateway,
+		HandleOperatorMessage: n.handleOperatorMessage, Logger: config.Logger,
+	}
+	n.replication, err = replication.Open(replication.Config{
+		Mesh: n.mesh, Directory: config.Directory, FS: config.FS,
+		Options: n.router.AddCallbacks(replication.Options{
+			Members: config.buildMembers(), Bootstrap: config.Bootstrap, ShardCount: config.ShardCount,
+			AssumeDiskIntact: config.AssumeDiskIntact, Logger: config.Logger,
+		}),
+	})
+	if err != nil {
+		return errors.Join(err, n.mesh.Close())
+	}
+	n.relays = pool.New(pool.Config{Listener: config.RelayListener, TLS: config.NodeTLS, Logger: config.Logger})
+	dependencies.Log, dependencies.Pool, dependencies.confirmTerm = n.replication, n.relays, n.confirmTerm
+	n.leaderStats.Store(n.leader.GetStats())
+	n.gateway = gateway.New(gateway.Config{
+		ShardCount: config.ShardCount, Keys: config.Keys, Network: n.mesh, Clock: systemClock{},
+		FirstSocketID: rand.Uint64(), MaxSocketCount: config.MaxSocketCount, ResumeRate: config.ResumeRate,
+	})
+	n.router.Gateway = n.gateway
+	return nil
+}
+
+func (n *Node) callGateway(call func()) { n.gatewayCalls.post(n.clusterLane, call) }
+
+// callLeader drops a call that the log refuses. Senders repeat their messages, and another tick follows.
+func (n *Node) callLeader(call func()) { _ = n.replication.Execute(call) }
+
+func (n *Node) handleOperatorMessage(from mesh.NodeID, message *nodewire.GatewayMessage) {
+	switch {
+	case message.CallResult != nil:
+		n.calls.deliverResult(message.CallResult)
+	case message.StatsCallId != 0:
+		(&nodewire.GatewayMessage{CallResult: &nodewire.CallResult{Id: message.StatsCallId, Stats: n.GetStats()}}).Send(n.mesh, from)
+	}
+}
+
+// runTicker follows the wall clock, so that the batches of all nodes share Raft rounds and syncs.
+func (n *Node) runTicker(interval time.Duration, tick func()) {
+	for timer := time.NewTimer(0); ; timer.Reset(wakeup.GetAlignedDelay(time.Now(), interval)) {
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-timer.C:
+			tick()
+		}
+	}
+}
+
+func (n *Node) tickLeader() { n.callLeader(n.leader.Tick) }
+
+func (n *Node) tickGateway() {
+	n.callLeader(func() { n.leaderStats.Store(n.leader.GetStats()) })
+	urls := n.listOtherClientURLs()
+	n.callGateway(func() {
+		n.gateway.SetNodeURLs(urls)
+		n.gateway.Tick()
+	})
+}
+
+func (n *Node) listOtherClientURLs() []string {
+	var urls []string
+	for _, member := range n.replication.Members() {
+		if url := GetClientURL(member); member.ID != n.config.ID && url != "" {
+			urls = append(urls, url)
+		}
+	}
+	return urls
+}
+
+// GetClientURL returns the [Config.ClientURL] of member, or "" if it has none or is leaving.
+func GetClientURL(member replication.Member) string {
+	var metadata nodewire.NodeMetadata
+	if member.Leaving || metadata.UnmarshalVT(member.Metadata) != nil {
+		return ""
+	}
+	return metadata.ClientUrl
+}
+
+// IsReady reports whether the node has caught up and knows a leader for every shard.
+func (n *Node) IsReady() bool { return n.replication.Ready() }
+
+// GetReplication returns the node's replication layer, for cluster status and membership changes.
+func (n *Node) GetReplication() *replication.Node { return n.replication }
+
+// GetRelayPool returns the node's view of the relays, for their status and draining.
+func (n *Node) GetRelayPool() *pool.Pool { return n.relays }
+
+// Done returns a channel that closes when the node is closed or its log has failed.
+func (n *Node) Done() <-chan struct{} { return n.replication.Done() }
+
+// Err returns nil until Done closes, and then the cause.
+func (n *Node) Err() error { return n.replication.Err() }
+
+// Shutdown hands the node's shards and sockets to other nodes, for as long as ctx
+// lasts, and then closes it.
+func (n *Node) Shutdown(ctx context.Context) error {
+	err := n.replication.Drain(ctx)
+	n.config.ClientListener.Close()
+	n.callGateway(n.gateway.Shutdown)
+	n.sockets.WaitUntilEmpty(ctx)
+	return errors.Join(err, n.Close())
+}
+
+// Close stops the node at once and waits for its goroutines.
+func (n *Node) Close() error { return n.closeOnce() }
+
+func (n *Node) closeComponents() error {
+	n.cancel()
+	n.config.ClientListener.Close()
+	n.sockets.Close()
+	err := errors.Join(n.replication.Close(), n.mesh.Close())
+	n.relays.Close()
+	n.workers.Wait()
+	return err
+}

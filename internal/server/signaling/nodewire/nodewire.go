@@ -1,0 +1,69 @@
+// Package nodewire defines the messages between signaling nodes, their routing,
+// and the environment that the I/O-free gateway and leader share.
+package nodewire
+
+import (
+	"math"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/galewright/galewright/internal/server/mesh"
+	"github.com/galewright/galewright/internal/server/replication/core"
+)
+
+const (
+	// LeaderChannel carries [LeaderMessage].
+	LeaderChannel mesh.Channel = 2
+	// GatewayChannel carries [GatewayMessage].
+	GatewayChannel mesh.Channel = 3
+	// AdmissionShard is the shard whose leader is also the admission leader.
+	AdmissionShard core.ShardID = 0
+)
+
+// Network sends best-effort messages, as [mesh.Mesh] does. Send neither blocks
+// nor delivers synchronously.
+type Network interface {
+	Send(to mesh.NodeID, channel mesh.Channel, payload []byte) bool
+}
+
+// Clock is a node's time source.
+type Clock interface {
+	// Now is monotonic; only differences between its results are meaningful.
+	Now() time.Time
+	// GetWallTime may step. It serves token checks, displayed times, the phase of
+	// batches, and the deadline that a new leader continues.
+	GetWallTime() time.Time
+}
+
+// GetShard returns the shard that holds a session. The mapping is part of the stored format.
+func GetShard(sessionID string, shardCount int) core.ShardID {
+	return core.ShardID(xxhash.Sum64String(sessionID) % uint64(shardCount))
+}
+
+// Send encodes the message and sends it to node. It does nothing if node is 0.
+func (m *LeaderMessage) Send(network Network, node mesh.NodeID) {
+	sendMessage(network, node, LeaderChannel, m.MarshalVT)
+}
+
+// Send encodes the message and sends it to node. It does nothing if node is 0.
+func (m *GatewayMessage) Send(network Network, node mesh.NodeID) {
+	sendMessage(network, node, GatewayChannel, m.MarshalVT)
+}
+
+func sendMessage(network Network, node mesh.NodeID, channel mesh.Channel, marshal func() ([]byte, error)) {
+	if node != 0 {
+		payload, _ := marshal() // Generated encoders have no failure case.
+		network.Send(node, channel, payload)
+	}
+}
+
+// ToMilliseconds converts duration for a *_ms field, clamped to the field's range.
+func ToMilliseconds(duration time.Duration) uint32 {
+	return uint32(min(max(duration.Milliseconds(), 0), math.MaxUint32))
+}
+
+// ToDuration converts the value of a *_ms field.
+func ToDuration(milliseconds uint32) time.Duration {
+	return time.Duration(milliseconds) * time.Millisecond
+}

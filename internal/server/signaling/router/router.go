@@ -1,0 +1,59 @@
+// Package router connects one node's gateway and leader to the mesh and to the
+// replicated log. It has no I/O or goroutines, so a production node and the
+// simulation share it.
+package router
+
+import (
+	"log/slog"
+
+	"github.com/galewright/galewright/internal/server/mesh"
+	"github.com/galewright/galewright/internal/server/replication/core"
+	"github.com/galewright/galewright/internal/server/signaling/gateway"
+	"github.com/galewright/galewright/internal/server/signaling/leader"
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+)
+
+// Router passes a node's input to its components. All fields must be set before the first input.
+type Router struct {
+	Leader  *leader.Leader
+	Gateway *gateway.Gateway
+	// CallLeader and CallGateway run a call with exclusive access to the component.
+	// Either may defer it, and CallLeader may drop it.
+	CallLeader, CallGateway func(call func())
+	// HandleOperatorMessage receives the messages of nodewire.GatewayChannel that are not for a socket.
+	HandleOperatorMessage func(from mesh.NodeID, message *nodewire.GatewayMessage)
+	Logger                *slog.Logger
+}
+
+// AddCallbacks returns options with the state machine and the leadership callbacks set. It needs only r.Leader.
+func (r *Router) AddCallbacks(options core.Options) core.Options {
+	options.NewStateMachine, options.OnLeadership = r.Leader.NewStateMachine, r.Leader.HandleLeadership
+	options.OnLeaderChange = func(shard core.ShardID, leaderID core.NodeID) {
+		r.Leader.HandleLeaderChange(shard, leaderID)
+		r.CallGateway(func() { r.Gateway.HandleLeaderChange(shard, leaderID) })
+	}
+	return options
+}
+
+// HandleLeaderMessage handles a payload of [nodewire.LeaderChannel].
+func (r *Router) HandleLeaderMessage(from mesh.NodeID, payload []byte) {
+	message := new(nodewire.LeaderMessage)
+	if err := message.UnmarshalVT(payload); err != nil {
+		r.Logger.Warn("malformed leader message", "from", from, "error", err)
+		return
+	}
+	r.CallLeader(func() { r.Leader.HandleMessage(from, message) })
+}
+
+// HandleGatewayMessage handles a payload of [nodewire.GatewayChannel].
+func (r *Router) HandleGatewayMessage(from mesh.NodeID, payload []byte) {
+	message := new(nodewire.GatewayMessage)
+	switch err := message.UnmarshalVT(payload); {
+	case err != nil:
+		r.Logger.Warn("malformed gateway message", "from", from, "error", err)
+	case message.Delivery != nil:
+		r.CallGateway(func() { r.Gateway.HandleDelivery(from, message.Delivery) })
+	default:
+		r.HandleOperatorMessage(from, message)
+	}
+}

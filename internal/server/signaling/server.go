@@ -1,0 +1,42 @@
+package signaling
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/galewright/galewright/internal/server/signaling/gateway"
+	"github.com/galewright/galewright/internal/server/wsloop"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// servePeers accepts any origin: the credential is the token in the hello, never a cookie.
+func (n *Node) servePeers() {
+	n.sockets.Serve(n.ctx, wsloop.ServerConfig{
+		Listener: n.config.ClientListener, TLS: n.config.ClientTLS, Path: wire.SocketPath,
+		MaxConnectionCount: cmp.Or(n.config.MaxConnectionCount, math.MaxInt), Open: n.openSocket, Logger: n.config.Logger,
+	})
+}
+
+// GetPeerSentByteCount returns the bytes that the node has written to the peers' sockets.
+func (n *Node) GetPeerSentByteCount() int64 { return n.sockets.GetSentByteCount() }
+
+// socketHandler passes one socket's input to the gateway.
+type socketHandler struct {
+	node *Node
+	// socket belongs to node.gatewayCalls.
+	socket *gateway.Socket
+}
+
+func (n *Node) openSocket(conn *wsloop.Conn) wsloop.Handler {
+	h := &socketHandler{node: n}
+	h.postCall(func() { h.socket = n.gateway.OpenSocket(conn) })
+	return h
+}
+
+func (h *socketHandler) HandleMessage(payload []byte) {
+	h.postCall(func() { h.socket.HandleMessage(payload) })
+}
+
+func (h *socketHandler) HandleClose() { h.postCall(func() { h.socket.Close() }) }
+
+func (h *socketHandler) postCall(call func()) { h.node.gatewayCalls.post(h.node.socketLane, call) }

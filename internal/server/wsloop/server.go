@@ -1,0 +1,129 @@
+package wsloop
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime"
+	"time"
+
+	"github.com/gobwas/ws"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/galewright/galewright/internal/server/tcp"
+)
+
+const (
+	// handshakeTimeout bounds the TLS handshake and the HTTP request. It allows three
+	// TCP retransmissions on a satellite link.
+	handshakeTimeout = 10 * time.Second
+	// maxRequestSize leaves room for the cookies that a browser adds.
+	maxRequestSize = 32 << 10
+)
+
+// ServerConfig configures [Group.Serve].
+type ServerConfig struct {
+	// Listener is served most cheaply if it returns unwrapped TCP connections.
+	Listener net.Listener
+	// TLS is nil for plain connections.
+	TLS *tls.Config
+	// Path is the only URL path that is served, to any origin.
+	Path string
+	// MaxConnectionCount includes handshakes. Further connections wait in the kernel's backlog.
+	MaxConnectionCount int
+	Open               OpenFunc
+	Logger             *slog.Logger
+}
+
+type server struct {
+	ServerConfig
+	group *Group
+	// connections has a unit for each connection, and keyExchanges for each thread that may compute one.
+	connections, keyExchanges *semaphore.Weighted
+}
+
+// Serve accepts sockets until the listener is closed or ctx ends.
+func (g *Group) Serve(ctx context.Context, config ServerConfig) {
+	s := &server{
+		ServerConfig: config, group: g,
+		connections:  semaphore.NewWeighted(int64(config.MaxConnectionCount)),
+		keyExchanges: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
+	}
+	const unlimited = -1
+	tcp.Serve(ctx, limitedListener{config.Listener, ctx, s.connections}, unlimited, s.serveConnection)
+}
+
+func (s *server) serveConnection(ctx context.Context, conn net.Conn) {
+	socket, err := s.upgradeConnection(ctx, conn)
+	if err != nil {
+		s.connections.Release(1)
+		s.Logger.Debug("WebSocket handshake failed", "remote", conn.RemoteAddr(), "error", err)
+	} else if portable, usesConn := socket.stream.(*portableStream); usesConn {
+		<-portable.closed // Returning closes conn.
+	}
+}
+
+func (s *server) upgradeConnection(ctx context.Context, conn net.Conn) (*Conn, error) {
+	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return nil, err
+	}
+	base := &transport{Conn: conn}
+	var secured net.Conn = base
+	if s.TLS != nil {
+		throttled := &throttledConn{Conn: conn, ctx: ctx, threads: s.keyExchanges}
+		defer throttled.releaseThread()
+		base.Conn, secured = throttled, tls.Server(base, s.TLS)
+	}
+	limited := struct {
+		io.Reader
+		io.Writer
+	}{io.LimitReader(secured, maxRequestSize), secured}
+	if _, err := (ws.Upgrader{OnRequest: s.checkPath}).Upgrade(limited); err != nil {
+		return nil, err
+	}
+	if err := conn.SetDeadline(time.Time{}); err != nil {
+		return nil, err
+	}
+	base.Conn = conn
+	return s.group.adoptSocket(base, secured, ws.StateServerSide, func(c *Conn) Handler { return countedHandler{s.Open(c), s.connections} })
+}
+
+func (s *server) checkPath(uri []byte) error {
+	if path, _, _ := bytes.Cut(uri, []byte("?")); string(path) != s.Path {
+		return ws.RejectConnectionError(ws.RejectionStatus(http.StatusNotFound), ws.RejectionReason("the only path is "+s.Path))
+	}
+	return nil
+}
+
+// limitedListener acquires a unit for each connection. Unlike netutil.LimitListener, it does not wrap them.
+type limitedListener struct {
+	net.Listener
+	ctx         context.Context
+	connections *semaphore.Weighted
+}
+
+func (l limitedListener) Accept() (net.Conn, error) {
+	if err := l.connections.Acquire(l.ctx, 1); err != nil {
+		return nil, err
+	}
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		l.connections.Release(1)
+	}
+	return conn, err
+}
+
+// countedHandler releases the unit of its connection.
+type countedHandler struct {
+	Handler
+	connections *semaphore.Weighted
+}
+
+func (h countedHandler) HandleClose() {
+	h.connections.Release(1)
+	h.Handler.HandleClose()
+}
