@@ -223,6 +223,18 @@ const (
 	Reason_FRESH_EVIDENCE Reason = 19
 	// The application stopped this instance. The session continues.
 	Reason_CLOSED Reason = 20
+	// The picture moves, but is late or cannot be proved fresh.
+	Reason_VIDEO_LATE Reason = 21
+	// The camera repeats one picture.
+	Reason_CAPTURE_FROZEN Reason = 22
+	// The other peer is not muted, but its audio does not arrive.
+	Reason_AUDIO_STALLED Reason = 23
+	// The link is below the minimum video bitrate, so the frame rate is reduced.
+	Reason_LOW_BANDWIDTH Reason = 24
+	// The other peer's instance has no camera or display.
+	Reason_VIDEO_DISABLED Reason = 25
+	// No signaling node has accepted this instance.
+	Reason_SIGNALING_UNREACHABLE Reason = 26
 )
 
 // Enum value maps for Reason.
@@ -249,29 +261,41 @@ var (
 		18: "LEASE_EXPIRED",
 		19: "FRESH_EVIDENCE",
 		20: "CLOSED",
+		21: "VIDEO_LATE",
+		22: "CAPTURE_FROZEN",
+		23: "AUDIO_STALLED",
+		24: "LOW_BANDWIDTH",
+		25: "VIDEO_DISABLED",
+		26: "SIGNALING_UNREACHABLE",
 	}
 	Reason_value = map[string]int32{
-		"NO_REASON":            0,
-		"JOINING":              1,
-		"VIDEO_STALLED":        2,
-		"FILE_STALLED":         3,
-		"HEARTBEAT_STALLED":    4,
-		"DECODER_STALLED":      5,
-		"CAPTURE_STALLED":      6,
-		"PATH_SWITCH":          7,
-		"PEER_ABSENT":          8,
-		"ADMISSION_QUEUED":     9,
-		"REGISTRY_UNAVAILABLE": 10,
-		"STORAGE_BACKPRESSURE": 11,
-		"USER_PAUSED":          12,
-		"USER_LEFT":            13,
-		"REPLACED":             14,
-		"OPERATOR_ENDED":       15,
-		"EXPIRED":              16,
-		"UNAUTHORIZED":         17,
-		"LEASE_EXPIRED":        18,
-		"FRESH_EVIDENCE":       19,
-		"CLOSED":               20,
+		"NO_REASON":             0,
+		"JOINING":               1,
+		"VIDEO_STALLED":         2,
+		"FILE_STALLED":          3,
+		"HEARTBEAT_STALLED":     4,
+		"DECODER_STALLED":       5,
+		"CAPTURE_STALLED":       6,
+		"PATH_SWITCH":           7,
+		"PEER_ABSENT":           8,
+		"ADMISSION_QUEUED":      9,
+		"REGISTRY_UNAVAILABLE":  10,
+		"STORAGE_BACKPRESSURE":  11,
+		"USER_PAUSED":           12,
+		"USER_LEFT":             13,
+		"REPLACED":              14,
+		"OPERATOR_ENDED":        15,
+		"EXPIRED":               16,
+		"UNAUTHORIZED":          17,
+		"LEASE_EXPIRED":         18,
+		"FRESH_EVIDENCE":        19,
+		"CLOSED":                20,
+		"VIDEO_LATE":            21,
+		"CAPTURE_FROZEN":        22,
+		"AUDIO_STALLED":         23,
+		"LOW_BANDWIDTH":         24,
+		"VIDEO_DISABLED":        25,
+		"SIGNALING_UNREACHABLE": 26,
 	}
 )
 
