@@ -5,18 +5,8 @@ import (
 	"fmt"
 )
 
-// DatagramKind is the first byte of a datagram. The epoch follows as a varint.
-type DatagramKind byte
-
-// Datagram kinds.
-const (
-	// KindControl carries a Control message.
-	KindControl DatagramKind = 1 + iota
-	// KindFeedback acknowledges frames and segments.
-	KindFeedback
-	// KindSegment carries part of a file chunk.
-	KindSegment
-)
+// MaxControlSize bounds an encoded Control, so that its datagram passes an MTU of 576 bytes.
+const MaxControlSize = 320
 
 // Datagram is one unreliable, unordered message between the peers.
 type Datagram struct {
@@ -27,19 +17,20 @@ type Datagram struct {
 	ElidedSize int
 }
 
-// AppendDatagramHeader appends the header of a datagram to buffer.
-func AppendDatagramHeader(buffer []byte, kind DatagramKind, epoch Epoch) []byte {
-	return binary.AppendUvarint(append(buffer, byte(kind)), uint64(epoch))
+// AppendDatagramHeader appends the sender's epoch and an encoded Control, which may be empty, to buffer.
+func AppendDatagramHeader(buffer []byte, epoch Epoch, control []byte) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(epoch))
+	return append(binary.AppendUvarint(buffer, uint64(len(control))), control...)
 }
 
-// ParseDatagram splits a datagram into its header and body.
-func ParseDatagram(datagram []byte) (kind DatagramKind, epoch Epoch, body []byte, err error) {
-	if len(datagram) > 0 {
-		kind = DatagramKind(datagram[0])
-		value, length := binary.Uvarint(datagram[1:])
-		if length > 0 && kind >= KindControl && kind <= KindSegment {
-			return kind, Epoch(value), datagram[1+length:], nil
+// ParseDatagram splits a datagram into its header and the data plane's packet. The results alias datagram.
+func ParseDatagram(datagram []byte) (epoch Epoch, control, packet []byte, err error) {
+	if value, epochLength := binary.Uvarint(datagram); epochLength > 0 {
+		rest := datagram[epochLength:]
+		if size, sizeLength := binary.Uvarint(rest); sizeLength > 0 && size <= uint64(len(rest)-sizeLength) {
+			rest = rest[sizeLength:]
+			return Epoch(value), rest[:size], rest[size:], nil
 		}
 	}
-	return 0, 0, nil, fmt.Errorf("%w: invalid header in a datagram of %d bytes", ErrMalformed, len(datagram))
+	return 0, nil, nil, fmt.Errorf("%w: invalid header in a datagram of %d bytes", ErrMalformed, len(datagram))
 }

@@ -1,6 +1,6 @@
-// Package transport defines how a peer reaches the other peer. A transport
-// connects paths, paces packets and repairs lost video packets. It makes no
-// recovery decisions.
+// Package transport defines how a peer reaches the other peer. A transport opens
+// the routes of a path, and moves an encrypted datagram on the route that the
+// engine names. It selects no route, and neither paces nor repairs.
 package transport
 
 import (
@@ -12,44 +12,60 @@ import (
 // Transport opens the paths of one peer. Both peers must use the same kind.
 type Transport interface {
 	// OpenPath returns without waiting for the network. The expert offers and
-	// allocates the relay; the field peer answers and sends video. A path waits
-	// for its first remote description without a time limit.
+	// allocates the relay; the field peer answers. Silence never ends a path.
 	OpenPath(role wire.Role, config *wire.PathConfig, handler Handler) (Path, error)
 }
 
-// Path is one route to the other peer. Calls to its methods do not overlap and
-// must not block. The path owns the byte slices that it is given. Anything sent
-// before PathConnected is dropped.
+// Path holds the keys of one granted path and its routes. Calls to its methods do
+// not overlap and must not block. The path owns the byte slices that it is given.
 type Path interface {
 	// SetRemoteDescription passes the other peer's newest description. Earlier
 	// ones may have been skipped.
 	SetRemoteDescription(payload []byte)
-	// SendDatagrams sends at once, unreliably, ahead of queued video. The engine
-	// paces file segments itself. The outer slice is not retained.
-	SendDatagrams(datagrams []wire.Datagram)
-	// SendFrame packetizes, paces and repairs frame. A keyframe discards the
-	// queued packets and the repair history of earlier frames.
-	SendFrame(frame wire.Frame)
-	// SendAudio sends one Opus packet of the given duration.
-	SendAudio(packet []byte, duration time.Duration)
-	// SetConditions updates the inputs of pacing and repair.
-	SetConditions(conditions Conditions)
-	// Close releases sockets and the relay allocation, possibly after it returns.
+	// SendDatagrams sends at once and unreliably. It ignores a closed route, and
+	// does not retain the outer slice.
+	SendDatagrams(route RouteID, datagrams []wire.Datagram)
+	// CheckRoute precedes each probe of a route that has stopped answering. The path verifies the
+	// route's addresses. If the calls continue, it looks for other routes, at a rate that it limits itself.
+	CheckRoute(route RouteID)
+	// Close releases sockets and relay allocations, possibly after it returns.
 	Close()
 }
 
-// Conditions are the engine's current estimates for a path.
-type Conditions struct {
-	// PacingRate is the rate at which video packets may leave; 0 if unknown.
-	PacingRate wire.Bitrate
-	// RoundTrip excludes queueing. Until the path is measured, it is a guess.
+// RouteID identifies a route at one end of one path. It is not 0 and is never reused.
+type RouteID uint32
+
+// Protocol is what a route uses on this peer's uplink.
+type Protocol string
+
+// Route protocols.
+const (
+	UDP Protocol = "udp"
+	TCP Protocol = "tcp"
+	TLS Protocol = "tls"
+)
+
+// Route leads from one uplink to one remote address.
+type Route struct {
+	ID RouteID
+	// Uplink names the local network interface. Routes with equal names share its capacity.
+	Uplink string
+	// Cost applies unless the application sets another for Uplink.
+	Cost     wire.UplinkCost
+	Protocol Protocol
+	// Overhead is the number of bytes that the transport and IP add to each datagram.
+	Overhead int
+	// RoundTrip is that of a connectivity check; 0 if unknown.
 	RoundTrip time.Duration
-	// QueueDelay is what queueing adds to RoundTrip now.
-	QueueDelay time.Duration
-	// BurstScale is below 1 if bursts overflow a short queue; 0 if unknown.
-	BurstScale float64
-	// LossRatio is the share of packets lost, from 0 to 1.
-	LossRatio float64
+}
+
+// RouteFailure explains why a route could not be opened.
+type RouteFailure struct {
+	Uplink   string
+	Protocol Protocol
+	// Remote is the server or candidate that was tried.
+	Remote string
+	Cause  string
 }
 
 // LocalDescription is the complete state of one end of a path.
@@ -61,39 +77,21 @@ type LocalDescription struct {
 
 // Handler receives the events of one path and owns the byte slices in them.
 //
-// Its methods may be called from any goroutine, concurrently, from inside a
-// Path method and after Close. They may call Path methods before they return,
-// so the caller must hold no lock that those methods take.
+// Its methods may be called from any goroutine, from inside a Path method and
+// after Close. They may call Path methods before they return, so the caller must
+// hold no lock that those methods take.
 type Handler interface {
-	// DescriptionChanged is called again whenever candidates are added.
+	// DescriptionChanged is called again whenever the candidates change.
 	DescriptionChanged(description LocalDescription)
-	// PathConnected is called once, when frames and datagrams can be sent.
-	PathConnected()
-	// RouteChanged reports that a connected path now uses other addresses.
-	RouteChanged()
-	// PathFailed is final: setup failed or connectivity expired.
+	// RouteOpened reports that the path has its keys and that route is authenticated.
+	// It precedes the route's first datagram.
+	RouteOpened(route Route)
+	// RouteClosed reports that a route's socket, stream or address is gone. Silence closes no route.
+	RouteClosed(route RouteID)
+	// RouteFailed only informs the user. The path keeps trying.
+	RouteFailed(failure RouteFailure)
+	// PathFailed is final: the path can never have a route.
 	PathFailed(err error)
 	// DatagramsReceived does not retain the outer slice.
-	DatagramsReceived(datagrams []wire.Datagram)
-	// FrameReceived delivers complete frames in order. After a frame that could
-	// not be repaired, the next one delivered is a keyframe.
-	FrameReceived(frame wire.Frame)
-	// VideoPacketsReceived reports arrivals for bandwidth estimation, without
-	// the delay of repair. It is called about once per frame.
-	VideoPacketsReceived(arrival VideoArrival)
-	AudioReceived(packet []byte)
-	// KeyframeNeeded reports an unrepairable frame at the receiver, or a
-	// picture loss indication at the sender.
-	KeyframeNeeded()
-}
-
-// VideoArrival summarizes the first transmission of one frame, at the moment
-// when its last packet arrives. A frame whose last packet is lost is counted in
-// the next arrival.
-type VideoArrival struct {
-	wire.FrameHeader
-	// Size is the number of unique frame bytes, elided ones included, received since the previous arrival.
-	Size int
-	// PacketCount and LostPacketCount count first transmissions since the previous arrival.
-	PacketCount, LostPacketCount int
+	DatagramsReceived(route RouteID, datagrams []wire.Datagram)
 }
