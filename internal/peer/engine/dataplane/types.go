@@ -1,0 +1,112 @@
+package dataplane
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine/transfer"
+	"github.com/galewright/galewright/internal/peer/transport"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// Config is fixed for the life of a Plane.
+type Config struct {
+	Role wire.Role
+	// StoreID identifies the local store. An incoming transfer bound to another store fails.
+	StoreID string
+	// MinVideoBitrate and MaxVideoBitrate bound the result of PlanFrame.
+	MinVideoBitrate, MaxVideoBitrate wire.Bitrate
+	// PreferSharpness makes a slow link lower the frame rate before the size of a frame.
+	PreferSharpness bool
+	// BuildControl returns an encoded wire.Control of at most wire.MaxControlSize bytes. The Plane copies it.
+	BuildControl func(now time.Duration) []byte
+}
+
+// RouteKey identifies a route at this peer.
+type RouteKey struct {
+	Path  wire.PathID
+	Route transport.RouteID
+}
+
+// Transmission is a burst of datagrams for one route.
+type Transmission struct {
+	Route RouteKey
+	// Check asks for a call of transport.Path.CheckRoute before the datagrams are sent.
+	Check     bool
+	Datagrams []wire.Datagram
+}
+
+// ReceivedFrame is a complete frame whose references have been released before it.
+type ReceivedFrame struct {
+	// Path carried the packet that released the frame.
+	Path wire.PathID
+	wire.Frame
+}
+
+// Output is the work that Poll returns. Its slices, those in Transmissions included, are
+// valid until the next Poll. The caller owns the bytes of datagrams and payloads.
+type Output struct {
+	Transmissions []Transmission
+	Frames        []ReceivedFrame
+	Audio         []wire.AudioPacket
+	Messages      []wire.Message
+	Operations    []transfer.Operation
+	Progress      []transfer.Progress
+}
+
+// Delivery summarizes what the routes deliver now. A time is 0 if its event has not occurred.
+type Delivery struct {
+	// Route is the best ranked route, or zero if there is none. Uplink is its local interface.
+	Route  RouteKey
+	Uplink string
+	// RoundTrip is the minimum of that route, and QueueDelay its present delay above the minimum.
+	RoundTrip, QueueDelay time.Duration
+	// ReceivedAt is the arrival of the newest packet, and AnsweredAt of the newest acknowledgement of any route.
+	ReceivedAt, AnsweredAt time.Duration
+	// BelowMinBitrate is true at the sender of video while the routes carry less than Config.MinVideoBitrate.
+	BelowMinBitrate bool
+}
+
+// RouteState classifies a route by what it delivers.
+type RouteState string
+
+// Route states.
+const (
+	// RouteActive has carried payload in the last second.
+	RouteActive RouteState = "active"
+	// RouteReady answers probes.
+	RouteReady RouteState = "ready"
+	// RouteImpaired answers, but with heavy loss or a long queue.
+	RouteImpaired RouteState = "impaired"
+	// RouteSilent does not answer.
+	RouteSilent RouteState = "silent"
+)
+
+// RouteStatistics describes one route.
+type RouteStatistics struct {
+	Path      wire.PathID
+	PathKind  wire.PathKind
+	Uplink    string
+	Cost      wire.UplinkCost
+	Protocol  transport.Protocol
+	State     RouteState
+	RoundTrip time.Duration
+	LossRatio float64
+	// MTU is the size of the largest IP packet that is sent.
+	MTU      int
+	Estimate wire.Bitrate
+	// SentBytes and ReceivedBytes include all headers and elided bytes.
+	SentBytes, ReceivedBytes uint64
+}
+
+// Statistics are the current rates and totals. Sizes include elided bytes.
+type Statistics struct {
+	// Estimate, RoundTrip and LossRatio are those of the best ranked route.
+	Estimate  wire.Bitrate
+	RoundTrip time.Duration
+	LossRatio float64
+	// SendGoodput and ReceiveGoodput count unique file bytes over the last two seconds.
+	SendGoodput, ReceiveGoodput wire.Bitrate
+	// AcknowledgedBytes and ReceivedBytes count unique file bytes since New.
+	AcknowledgedBytes, ReceivedBytes uint64
+	Routes                           []RouteStatistics
+}
