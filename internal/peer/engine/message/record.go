@@ -1,0 +1,75 @@
+package message
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// MaxRecordSize fits one datagram under an MTU of 576 bytes.
+	MaxRecordSize = 400
+	maxHeaderSize = 1 + binary.MaxVarintLen64
+	maxBodySize   = MaxRecordSize - maxHeaderSize
+)
+
+// Record is the unit that the data plane carries.
+type Record struct {
+	// ID is not 0. A record that is sent again keeps its ID.
+	ID uint64
+	// Bytes is a recordKind, a number as a uvarint, and the body.
+	Bytes []byte
+}
+
+type recordKind uint8
+
+// The number of a fragment is its sequence number, and that of a latest value is its version.
+const (
+	kindFragment recordKind = iota
+	kindLastFragment
+	kindLatestValue
+)
+
+// recordState is what the sender knows of a record.
+type recordState uint8
+
+const (
+	stateDue recordState = iota
+	stateInFlight
+	stateAcknowledged
+)
+
+func getFragmentID(index uint64) uint64 { return index<<1 | 1 }
+
+func getValueID(version uint64) uint64 { return version << 1 }
+
+func parseRecordID(id uint64) (number uint64, reliable bool) { return id >> 1, id&1 == 1 }
+
+func encodeRecord(kind recordKind, number uint64, body []byte) []byte {
+	record := append(make([]byte, 0, maxHeaderSize+len(body)), byte(kind))
+	return append(binary.AppendUvarint(record, number), body...)
+}
+
+func parseRecord(record []byte) (kind recordKind, number uint64, body []byte, err error) {
+	if len(record) > 0 && len(record) <= MaxRecordSize && recordKind(record[0]) <= kindLatestValue {
+		if number, length := binary.Uvarint(record[1:]); length > 0 {
+			return recordKind(record[0]), number, record[1+length:], nil
+		}
+	}
+	return 0, 0, nil, fmt.Errorf("%w: invalid message record of %d bytes", wire.ErrMalformed, len(record))
+}
+
+// encodeMessage returns the topic's length in one byte, the topic and the payload.
+func encodeMessage(message wire.Message) []byte {
+	encoded := append(make([]byte, 0, 1+len(message.Topic)+len(message.Payload)), byte(len(message.Topic)))
+	return append(append(encoded, message.Topic...), message.Payload...)
+}
+
+func parseMessage(encoded []byte) (wire.Message, error) {
+	if len(encoded) == 0 || int(encoded[0]) >= len(encoded) {
+		return wire.Message{}, fmt.Errorf("%w: message of %d bytes ends in its topic", wire.ErrMalformed, len(encoded))
+	}
+	payloadOffset := 1 + int(encoded[0])
+	return wire.Message{Topic: string(encoded[1:payloadOffset]), Payload: encoded[payloadOffset:]}, nil
+}

@@ -1,0 +1,110 @@
+package message
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// fragment is a part of one encoded reliable message.
+type fragment struct {
+	body  []byte
+	kind  recordKind
+	state recordState
+}
+
+// reliableSender keeps each reliable message until it and all earlier ones are acknowledged.
+type reliableSender struct {
+	// fragments starts at the beginning of a message.
+	fragments []fragment
+	// firstIndex and firstSequence belong to fragments[0]. Indexes form record IDs and are never
+	// reused. Sequence numbers start at 0 for each receiving instance.
+	firstIndex, firstSequence uint64
+	// dueOffset is the offset in fragments of the first due fragment, or len(fragments).
+	dueOffset                   int
+	bufferedCount, bufferedSize int
+}
+
+func (s *reliableSender) addMessage(message wire.Message) error {
+	encoded := encodeMessage(message)
+	if s.bufferedCount == MaxBufferedCount || s.bufferedSize+len(encoded) > MaxBufferedSize {
+		return fmt.Errorf("%w: %d messages with %d bytes are unacknowledged, limits %d and %d",
+			ErrBufferFull, s.bufferedCount, s.bufferedSize, MaxBufferedCount, MaxBufferedSize)
+	}
+	s.bufferedCount++
+	s.bufferedSize += len(encoded)
+	for body := range slices.Chunk(encoded, maxBodySize) {
+		s.fragments = append(s.fragments, fragment{body: body})
+	}
+	s.fragments[len(s.fragments)-1].kind = kindLastFragment
+	return nil
+}
+
+func (s *reliableSender) hasRecord() bool { return s.dueOffset < len(s.fragments) }
+
+func (s *reliableSender) takeRecord() Record {
+	offset := uint64(s.dueOffset)
+	taken := &s.fragments[offset]
+	taken.state = stateInFlight
+	s.advanceDueOffset()
+	return Record{
+		ID:    getFragmentID(s.firstIndex + offset),
+		Bytes: encodeRecord(taken.kind, s.firstSequence+offset, taken.body),
+	}
+}
+
+func (s *reliableSender) advanceDueOffset() {
+	for s.hasRecord() && s.fragments[s.dueOffset].state != stateDue {
+		s.dueOffset++
+	}
+}
+
+func (s *reliableSender) findOffset(index uint64) (offset int, found bool) {
+	return int(index - s.firstIndex), index-s.firstIndex < uint64(len(s.fragments))
+}
+
+func (s *reliableSender) fragmentLost(index uint64) {
+	if offset, found := s.findOffset(index); found && s.fragments[offset].state == stateInFlight {
+		s.fragments[offset].state = stateDue
+		s.dueOffset = min(s.dueOffset, offset)
+	}
+}
+
+func (s *reliableSender) fragmentAcknowledged(index uint64) {
+	if offset, found := s.findOffset(index); found {
+		s.fragments[offset].state = stateAcknowledged
+		s.advanceDueOffset()
+		for s.releaseFirstMessage() {
+			s.bufferedCount--
+		}
+	}
+}
+
+// releaseFirstMessage removes the oldest message if all its fragments are acknowledged.
+func (s *reliableSender) releaseFirstMessage() bool {
+	count := 1 + slices.IndexFunc(s.fragments, func(candidate fragment) bool {
+		return candidate.state != stateAcknowledged || candidate.kind == kindLastFragment
+	})
+	if count == 0 || s.fragments[count-1].state != stateAcknowledged {
+		return false
+	}
+	for _, released := range s.fragments[:count] {
+		s.bufferedSize -= len(released.body)
+	}
+	clear(s.fragments[:count])
+	s.fragments = s.fragments[count:]
+	s.firstIndex += uint64(count)
+	s.firstSequence += uint64(count)
+	s.dueOffset -= count
+	return true
+}
+
+func (s *reliableSender) restartSequence() {
+	for offset := range s.fragments {
+		s.fragments[offset].state = stateDue
+	}
+	s.firstIndex += uint64(len(s.fragments))
+	s.firstSequence = 0
+	s.dueOffset = 0
+}
