@@ -3,6 +3,7 @@ package netem
 import (
 	"time"
 
+	"github.com/galewright/galewright/internal/harness/virtualtime"
 	"github.com/galewright/galewright/internal/platform/clock"
 )
 
@@ -19,21 +20,21 @@ type schedulerClock struct {
 func (c schedulerClock) AfterFunc(delay time.Duration, callback func()) clock.Timer {
 	s := c.shaper
 	t := &callbackTimer{shaper: s}
-	t.timer.fire = func(time.Duration) { s.outputs = append(s.outputs, output{callback: callback}) }
+	t.timer.Fire = func(time.Duration) { s.outputs = append(s.outputs, output{callback: callback}) }
 	t.Reset(delay)
 	return t
 }
 
 type callbackTimer struct {
 	shaper *Shaper
-	timer  timer
+	timer  virtualtime.Timer
 }
 
 func (t *callbackTimer) Reset(delay time.Duration) bool {
 	now := t.shaper.lock()
 	defer t.shaper.mutex.Unlock()
-	wasScheduled := t.timer.isScheduled
-	t.shaper.scheduler.setTimer(&t.timer, now+min(max(0, delay), clock.Never))
+	wasScheduled := t.timer.IsScheduled()
+	t.shaper.scheduler.SetTimer(&t.timer, now+min(max(0, delay), clock.Never))
 	return wasScheduled
 }
 

@@ -20,7 +20,8 @@ const (
 // sendDatagram passes a UDP datagram through the pipe and returns its nominal size.
 // Each record of a bundle is admitted as a packet of its own; those that arrive in
 // order travel as one datagram. The pipe owns sent.data afterwards.
-func (p *pipe) sendDatagram(now time.Duration, sent packet) (nominalSize int) {
+func (p pipe) sendDatagram(now time.Duration, sent packet) (nominalSize int) {
+	sent.sentAt = now
 	wrapper, payload := unwrapDatagram(sent.data)
 	if !bundle.IsValid(payload) {
 		sent.size = udpHeaderSize + len(sent.data)
@@ -33,16 +34,17 @@ func (p *pipe) sendDatagram(now time.Duration, sent packet) (nominalSize int) {
 		single.size = headerSize + record.NominalSize
 		nominalSize += single.size
 		result := p.admitPacket(now, &single)
-		if result.delayedCount > 0 {
+		if result.DelayedCount > 0 {
 			single.data = wrapper.wrapPayload(bundle.Append(nil, record.NominalSize, record.Payload))
-			p.enqueueDelayed(now, single, result.delayedCount)
+			p.enqueueDelayed(now, single, result.DelayedCount)
 		}
-		if result.inOrder {
+		if result.InOrder {
 			sent.size += single.size
 		}
-		return result.inOrder
+		return result.InOrder
 	})
-	if len(survivors) == 0 || p.mergeIntoTail(now, &sent, wrapper, survivors) {
+	merge := func(tail *packet) bool { return tail.appendRecords(&sent, wrapper, survivors) }
+	if len(survivors) == 0 || p.MergeIntoTail(now, merge) {
 		return nominalSize
 	}
 	if len(survivors) < len(payload) {
@@ -52,25 +54,19 @@ func (p *pipe) sendDatagram(now time.Duration, sent packet) (nominalSize int) {
 	return nominalSize
 }
 
-// mergeIntoTail appends the admitted records of sent to the newest datagram in the pipe, if it can.
-func (p *pipe) mergeIntoTail(now time.Duration, sent *packet, wrapper turnWrapper, records []byte) bool {
-	tail := p.tail
-	if sent.sender == nil || sent.size > maxMergedSize || p.head == nil || now-tail.enqueuedAt > mergeWindow {
+// appendRecords appends the admitted records of sent to the datagram, if it can.
+func (p *packet) appendRecords(sent *packet, wrapper turnWrapper, records []byte) bool {
+	if sent.sender == nil || sent.size > maxMergedSize || sent.sentAt-p.sentAt > mergeWindow {
 		return false
 	}
-	isSameFlow := tail.sender == sent.sender && tail.remote == sent.remote
-	if !isSameFlow || tail.extraDelay > 0 || tail.dropped || len(tail.data)+len(records) > maxDatagramSize {
+	if p.sender != sent.sender || p.remote != sent.remote || len(p.data)+len(records) > maxDatagramSize {
 		return false
 	}
-	tailWrapper, tailRecords := unwrapDatagram(tail.data)
-	if tailWrapper != wrapper || !bundle.IsValid(tailRecords) {
+	ownWrapper, ownRecords := unwrapDatagram(p.data)
+	if ownWrapper != wrapper || !bundle.IsValid(ownRecords) {
 		return false
 	}
-	tail.data = wrapper.wrapPayload(append(tailRecords, records[1:]...))
-	tail.size += sent.size
-	tail.departureLevel, tail.departure = p.emptyLevel, max(now, p.service.findInstant(p.emptyLevel))
-	if tail == p.head {
-		p.scheduleHead()
-	}
+	p.data = wrapper.wrapPayload(append(ownRecords, records[1:]...))
+	p.size += sent.size
 	return true
 }

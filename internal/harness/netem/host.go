@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/harness/virtualtime"
 	"github.com/galewright/galewright/internal/platform/network"
 )
 
@@ -100,7 +101,7 @@ func (h *Host) SetPaused(paused bool) {
 		conn.changed.Broadcast()
 	}
 	for socket := range h.sockets {
-		h.shaper.scheduler.setTimer(&timer{fire: func(time.Duration) { socket.drainBuffer() }}, now)
+		h.shaper.scheduler.SetTimer(&virtualtime.Timer{Fire: func(time.Duration) { socket.drainBuffer() }}, now)
 	}
 }
 

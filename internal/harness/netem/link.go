@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/harness/virtualtime"
 	"github.com/galewright/galewright/internal/platform/clock"
 )
 
@@ -22,7 +23,7 @@ type link struct {
 
 	// transitions holds the plan instants at which state has yet to change.
 	transitions     []time.Duration
-	transitionTimer timer
+	transitionTimer virtualtime.Timer
 	// changes are applied, in order, on top of the plan.
 	changes []func(*scenario.LinkState)
 }
@@ -40,11 +41,9 @@ func (s *Shaper) getLink(now time.Duration, index int) *link {
 		sockets:       map[*udpSocket]struct{}{},
 		transitions:   scenario.ListTransitions(s.config.Plan.ListLinkOccurrences(index)),
 	}
-	l.transitionTimer.fire = l.applyPlan
+	l.transitionTimer.Fire = l.applyPlan
 	for direction := range l.pipes {
-		p := &l.pipes[direction]
-		*p = pipe{link: l, direction: scenario.Direction(direction), random: s.config.Plan.NewRandom("link", index, direction)}
-		p.timer.fire = p.deliverPackets
+		l.pipes[direction] = s.newPipe(index, direction)
 	}
 	l.applyPlan(now)
 	s.links[index] = l
@@ -61,15 +60,10 @@ func (l *link) applyPlan(now time.Duration) {
 		change(&l.state)
 	}
 
-	for direction, capacity := range l.state.Capacity {
-		p := &l.pipes[direction]
-		if opportunities := shaper.config.Traces[capacity.Trace]; opportunities != nil {
-			offset := opportunities.GetOffset(plan.Sites[plan.Links[l.index].Site].TraceOffset)
-			p.service.continueWithTrace(now, opportunities, offset+planTime)
-		} else {
-			p.service.continueWithRate(now, capacity.Kbps)
-		}
-		p.updateQueue(now)
+	site := &plan.Sites[plan.Links[l.index].Site]
+	for direction, p := range l.pipes {
+		properties := l.state.BuildProperties(scenario.Direction(direction), site, shaper.config.Traces, shaper.timeZero)
+		p.SetProperties(now, properties)
 	}
 	if l.state.ReaddressCount != previous.ReaddressCount {
 		l.publicAddress = shaper.allocatePublicAddress()
@@ -86,7 +80,7 @@ func (l *link) applyPlan(now time.Duration) {
 	if len(l.transitions) > 0 {
 		due = shaper.timeZero + l.transitions[0]
 	}
-	shaper.scheduler.setTimer(&l.transitionTimer, due)
+	shaper.scheduler.SetTimer(&l.transitionTimer, due)
 }
 
 // neverSent is the time of the last packet to an address that nothing was sent to.

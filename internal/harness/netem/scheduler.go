@@ -1,11 +1,10 @@
 package netem
 
 import (
-	"container/heap"
 	"context"
 	"time"
 
-	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/harness/virtualtime"
 	"github.com/galewright/galewright/internal/platform/wakeup"
 )
 
@@ -13,18 +12,10 @@ import (
 // that a backlog does not block senders and shows up as lag.
 const maxBatchSize = 128
 
-// timer is a reusable callback. A pipe has one, whatever its number of packets.
-type timer struct {
-	fire        func(now time.Duration)
-	due         time.Duration
-	isScheduled bool
-	heapIndex   int
-}
-
-// scheduler orders the timers of a shaper. Instants are durations since origin.
+// scheduler runs the timers of a shaper on the real clock. Instants are durations since origin.
 type scheduler struct {
 	origin time.Time
-	timers timerHeap
+	timers virtualtime.Queue
 	lag    lagHistogram
 	// tickInterval, if positive, makes timers fire in batches at its multiples.
 	tickInterval time.Duration
@@ -40,18 +31,9 @@ func newScheduler() scheduler {
 
 func (s *scheduler) getTime() time.Duration { return time.Since(s.origin) }
 
-// setTimer schedules or moves t. A due of [clock.Never] cancels it.
-func (s *scheduler) setTimer(t *timer, due time.Duration) {
-	t.due = due
-	switch {
-	case t.isScheduled && due >= clock.Never:
-		heap.Remove(&s.timers, t.heapIndex)
-	case t.isScheduled:
-		s.timers[t.heapIndex].due = due
-		heap.Fix(&s.timers, t.heapIndex)
-	case due < clock.Never:
-		heap.Push(&s.timers, t)
-	}
+// SetTimer is [virtualtime.Queue.SetTimer], and wakes the goroutine if necessary.
+func (s *scheduler) SetTimer(timer *virtualtime.Timer, due time.Duration) {
+	s.timers.SetTimer(timer, due)
 	if due < s.wakeAt && s.tickInterval == 0 {
 		s.wakeAt = due
 		s.wake.Notify()
@@ -61,15 +43,11 @@ func (s *scheduler) setTimer(t *timer, due time.Duration) {
 // fireTimers fires a batch of the timers that are due and returns when the next one is.
 func (s *scheduler) fireTimers(now time.Duration) time.Duration {
 	s.wakeAt = 0
-	for count := 0; count < maxBatchSize && len(s.timers) > 0 && s.timers[0].due <= now; count++ {
-		t := heap.Pop(&s.timers).(*timer)
-		s.lag.recordSample(now - t.due)
-		t.fire(now)
+	for count := 0; count < maxBatchSize && s.timers.GetNextDue() <= now; count++ {
+		s.lag.recordSample(now - s.timers.GetNextDue())
+		s.timers.PopTimer().Fire(now)
 	}
-	s.wakeAt = clock.Never
-	if len(s.timers) > 0 {
-		s.wakeAt = s.timers[0].due
-	}
+	s.wakeAt = s.timers.GetNextDue()
 	return s.wakeAt
 }
 
@@ -85,35 +63,4 @@ func (s *scheduler) waitUntil(ctx context.Context, instant time.Duration) {
 	case <-s.wake:
 	case <-ctx.Done():
 	}
-}
-
-// timerHeap implements [heap.Interface] for values of type *timer.
-type timerHeap []heapEntry
-
-// heapEntry repeats timer.due, so that comparisons stay within the heap's own memory.
-type heapEntry struct {
-	due time.Duration
-	*timer
-}
-
-func (h timerHeap) Len() int           { return len(h) }
-func (h timerHeap) Less(i, j int) bool { return h[i].due < h[j].due }
-
-func (h timerHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].heapIndex, h[j].heapIndex = i, j
-}
-
-func (h *timerHeap) Push(element any) {
-	t := element.(*timer)
-	t.isScheduled, t.heapIndex = true, len(*h)
-	*h = append(*h, heapEntry{t.due, t})
-}
-
-func (h *timerHeap) Pop() any {
-	last := len(*h) - 1
-	t := (*h)[last].timer
-	(*h)[last], *h = heapEntry{}, (*h)[:last]
-	t.isScheduled = false
-	return t
 }

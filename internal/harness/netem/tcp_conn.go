@@ -8,6 +8,7 @@ import (
 
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/harness/netem/tcpmodel"
+	"github.com/galewright/galewright/internal/harness/virtualtime"
 	"github.com/galewright/galewright/internal/platform/clock"
 )
 
@@ -22,19 +23,26 @@ type tcpConn struct {
 
 	// changed is signalled whenever a blocked call may be able to proceed.
 	changed                     sync.Cond
-	retransmissionTimer         timer
-	readDeadline, writeDeadline timer
+	retransmissionTimer         virtualtime.Timer
+	readDeadline, writeDeadline deadlineTimer
 	closed                      bool
+}
+
+// deadlineTimer wakes blocked calls at due.
+type deadlineTimer struct {
+	timer virtualtime.Timer
+	due   time.Duration
 }
 
 func newTCPConn(flow *tcpFlow, direction scenario.Direction) *tcpConn {
 	c := &tcpConn{flow: flow, shaper: flow.host.shaper, direction: direction}
 	c.changed.L = &c.shaper.mutex
-	c.retransmissionTimer.fire = func(now time.Duration) {
+	c.retransmissionTimer.Fire = func(now time.Duration) {
 		c.endpoint.HandleTimeout(now)
 		c.handleChange()
 	}
-	c.readDeadline = timer{due: clock.Never, fire: func(time.Duration) { c.changed.Broadcast() }}
+	c.readDeadline.due = clock.Never
+	c.readDeadline.timer.Fire = func(time.Duration) { c.changed.Broadcast() }
 	c.writeDeadline = c.readDeadline
 	return c
 }
@@ -49,7 +57,7 @@ func (c *tcpConn) GetMTU() int { return c.flow.link.state.MTUBytes }
 
 // updateTimer must follow every call that can make the endpoint send.
 func (c *tcpConn) updateTimer() {
-	c.shaper.scheduler.setTimer(&c.retransmissionTimer, c.endpoint.GetDeadline())
+	c.shaper.scheduler.SetTimer(&c.retransmissionTimer, c.endpoint.GetDeadline())
 }
 
 func (c *tcpConn) handleChange() {
@@ -74,7 +82,7 @@ func (c *tcpConn) isPaused() bool {
 }
 
 // retryOperation acquires the mutex and calls attempt until it is done or fails.
-func (c *tcpConn) retryOperation(deadline *timer, attempt func(now time.Duration) (done bool, err error)) error {
+func (c *tcpConn) retryOperation(deadline *deadlineTimer, attempt func(now time.Duration) (bool, error)) error {
 	c.shaper.mutex.Lock()
 	defer c.shaper.mutex.Unlock()
 	for ; !c.closed; c.changed.Wait() {
@@ -123,8 +131,8 @@ func (c *tcpConn) Close() error {
 	c.closed = true
 	c.endpoint.Close(now)
 	delete(c.flow.host.connections, c)
-	c.shaper.scheduler.setTimer(&c.readDeadline, clock.Never)
-	c.shaper.scheduler.setTimer(&c.writeDeadline, clock.Never)
+	c.shaper.scheduler.SetTimer(&c.readDeadline.timer, clock.Never)
+	c.shaper.scheduler.SetTimer(&c.writeDeadline.timer, clock.Never)
 	c.handleChange()
 	return nil
 }
@@ -145,7 +153,7 @@ func (c *tcpConn) SetWriteDeadline(deadline time.Time) error {
 }
 
 // setDeadlines acquires the mutex itself.
-func (c *tcpConn) setDeadlines(deadline time.Time, timers ...*timer) error {
+func (c *tcpConn) setDeadlines(deadline time.Time, timers ...*deadlineTimer) error {
 	now := c.shaper.lock()
 	defer c.shaper.mutex.Unlock()
 	if c.closed {
@@ -157,7 +165,8 @@ func (c *tcpConn) setDeadlines(deadline time.Time, timers ...*timer) error {
 		due = max(now, deadline.Sub(c.shaper.scheduler.origin))
 	}
 	for _, t := range timers {
-		c.shaper.scheduler.setTimer(t, due)
+		t.due = due
+		c.shaper.scheduler.SetTimer(&t.timer, due)
 	}
 	return nil
 }

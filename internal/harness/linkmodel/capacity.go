@@ -1,4 +1,4 @@
-package netem
+package linkmodel
 
 import (
 	"math"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/galewright/galewright/internal/harness/loadtest/trace"
 	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 // serviceCurve gives the bytes that one direction of a link could have carried up
@@ -25,8 +26,8 @@ type serviceCurve struct {
 }
 
 // continueWithRate changes the capacity at now and keeps the level continuous.
-func (c *serviceCurve) continueWithRate(now time.Duration, kbps float64) {
-	*c = serviceCurve{start: now, startLevel: c.getLevel(now), bytesPerNanosecond: kbps * 1000 / 8 / float64(time.Second)}
+func (c *serviceCurve) continueWithRate(now time.Duration, rate wire.Bitrate) {
+	*c = serviceCurve{start: now, startLevel: c.getLevel(now), bytesPerNanosecond: float64(rate) / 8e9}
 }
 
 // continueWithTrace is continueWithRate for a trace that is at position at now.
