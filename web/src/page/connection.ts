@@ -41,3 +41,12 @@ export function restrictCodecs(transceiver: RTCRtpTransceiver): void {
   const codecs = RTCRtpReceiver.getCapabilities(transceiver.receiver.track.kind)?.codecs ?? [];
   transceiver.setCodecPreferences(codecs.filter((codec: RTCRtpCodec): boolean => /\/(VP8|rtx|opus)$/.test(codec.mimeType)));
 }
+
+const FIXED_ESTIMATE = "x-google-min-bitrate=2500;x-google-start-bitrate=2500;x-google-max-bitrate=5000";
+
+/** Edits a remote description so that Chromium's estimate stays above the engine's limit for the encoder. */
+export function neutralizeEstimator(sdp: string): string {
+  return sdp
+    .replace(/^a=fmtp:\d+ (?!apt=)[^\r\n]+/gm, `$&;${FIXED_ESTIMATE}`)
+    .replace(/^a=rtpmap:(\d+) VP8\/90000/gm, `$&\r\na=fmtp:$1 ${FIXED_ESTIMATE}`);
+}

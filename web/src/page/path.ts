@@ -3,7 +3,14 @@ import type { PathConfig } from "../engine-module.js";
 import type { Role } from "../types.js";
 import type { EngineDriver } from "../worker/driver.js";
 import type { TransformOptions } from "../worker/media-pipeline.js";
-import { buildConfiguration, createDatagramChannel, isGoPeer, listCandidates, restrictCodecs } from "./connection.js";
+import {
+  buildConfiguration,
+  createDatagramChannel,
+  isGoPeer,
+  listCandidates,
+  neutralizeEstimator,
+  restrictCodecs,
+} from "./connection.js";
 import { Stripes } from "./stripes.js";
 
 /** Decoded pictures that may wait for a busy worker. More could exhaust the buffers of a hardware decoder. */
@@ -110,7 +117,7 @@ export class Path {
       const attachChannel = (channel: RTCDataChannel): void => void driver.attachStripe(this.config.id, channel);
       this.stripes = new Stripes(this.connection, role === "expert", stripeCount, attachChannel);
     }
-    await this.connection.setRemoteDescription({ type: role === "expert" ? "answer" : "offer", sdp });
+    await this.connection.setRemoteDescription({ type: role === "expert" ? "answer" : "offer", sdp: neutralizeEstimator(sdp) });
     if (role === "field") await this.describeLocalEnd();
   }
 

@@ -14,6 +14,9 @@ const (
 	// keyframeTimeout is how long the encoder has to answer a keyframe request
 	// before it is repeated. Chromium takes up to 190 ms.
 	keyframeTimeout = 300 * time.Millisecond
+	// keyframeHoldPeriod is how long after a keyframe a skipped frame is sent anyway. The
+	// frame is already encoded, so dropping it would force the next keyframe.
+	keyframeHoldPeriod = 2 * time.Second
 	// bitrateTolerance is the relative change below which the encoder is not reconfigured.
 	bitrateTolerance = 0.1
 	// packetPayloadSize is the approximate size of a browser's RTP payloads, in bytes.
@@ -39,6 +42,9 @@ type Sender struct {
 	// configured is the plan last passed to ConfigureEncoder.
 	configured    engine.FramePlan
 	nextRequestAt time.Duration
+	// admitted is the plan of the newest admitted frame.
+	admitted   engine.FramePlan
+	keyframeAt time.Duration
 }
 
 // AdmitFrame returns the header for a frame from the encoder of path, or false
@@ -52,6 +58,10 @@ func (s *Sender) AdmitFrame(now time.Duration, path wire.PathID, keyframe bool, 
 		s.chainPath = 0
 	}
 	plan, planned := s.Planner.FrameCaptured(now)
+	if !planned && decodable && !keyframe && now-s.keyframeAt < keyframeHoldPeriod {
+		plan, planned = s.admitted, true
+		plan.Number, plan.CapturedAt, plan.Keyframe = plan.Number+1, now, false
+	}
 	if !planned || plan.Path != path {
 		return wire.FrameHeader{}, false
 	}
@@ -60,7 +70,10 @@ func (s *Sender) AdmitFrame(now time.Duration, path wire.PathID, keyframe bool, 
 	if !decodable || !s.Planner.FrameEncoded(now, plan, size) {
 		return wire.FrameHeader{}, false
 	}
-	s.chainPath = path
+	s.chainPath, s.admitted = path, plan
+	if keyframe {
+		s.keyframeAt = now
+	}
 	return plan.FrameHeader, true
 }
 
