@@ -8,6 +8,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"syscall"
 )
 
 // socketBufferSize is the requested kernel buffer size per direction. It holds
@@ -16,71 +17,115 @@ const socketBufferSize = 4 << 20
 
 // Host is the [Network] of the operating system. The zero value uses every interface.
 type Host struct {
-	// Interfaces, if not empty, replaces the result of interface discovery.
+	// Interfaces, if not empty, replaces interface discovery with one uplink for each address.
 	Interfaces []netip.Addr
+	// GetUplinks, if not nil, replaces interface discovery. See [UplinkLister].
+	GetUplinks func() ([]Uplink, error)
+	// BindSocket, if not nil, replaces the call that ties a new socket to the interface with the address local.
+	BindSocket func(descriptor uintptr, local netip.Addr) error
 }
 
-// ListInterfaces returns the first IPv4 and the first global IPv6 address of each
-// running interface, in the system's order. IPv4 loopback comes last: only it
-// reaches a cluster that listens on the same machine's loopback.
+// ListUplinks implements [UplinkLister]. The system's routes decide the order and the costs.
+func (h Host) ListUplinks() ([]Uplink, error) {
+	switch {
+	case h.GetUplinks != nil:
+		return h.GetUplinks()
+	case len(h.Interfaces) > 0:
+		return convertToUplinks(h.Interfaces), nil
+	default:
+		return getSystemState().uplinks, nil
+	}
+}
+
+// ListInterfaces implements [Dialer].
 func (h Host) ListInterfaces() ([]netip.Addr, error) {
-	if len(h.Interfaces) > 0 {
-		return h.Interfaces, nil
+	uplinks, err := h.ListUplinks()
+	var addresses []netip.Addr
+	for _, uplink := range uplinks {
+		addresses = append(addresses, uplink.Addresses...)
 	}
-	devices, err := net.Interfaces()
-	if err != nil {
-		return nil, fmt.Errorf("network: list interfaces: %w", err)
-	}
-	var locals []netip.Addr
-	for _, device := range devices {
-		if device.Flags&net.FlagRunning == 0 {
-			continue
-		}
-		// Addrs fails if the device was removed after it was listed.
-		if addresses, err := device.Addrs(); err == nil {
-			locals = append(locals, selectAddresses(addresses)...)
-		}
-	}
-	return append(locals, netip.AddrFrom4([4]byte{127, 0, 0, 1})), nil
+	return addresses, err
 }
 
-// selectAddresses returns the first global unicast address of each family.
-func selectAddresses(addresses []net.Addr) []netip.Addr {
-	var selected []netip.Addr
-	seenBitLengths := map[int]bool{}
-	for _, address := range addresses {
-		prefix, err := netip.ParsePrefix(address.String())
-		if ip := prefix.Addr(); err == nil && ip.IsGlobalUnicast() && !seenBitLengths[ip.BitLen()] {
-			seenBitLengths[ip.BitLen()] = true
-			selected = append(selected, ip)
-		}
+// bindToUplink makes the packets of socket leave by the interface that has the address local.
+// A bound address alone does not: with two default routes, Linux and macOS still take the first.
+func (h Host) bindToUplink(socket syscall.RawConn, local netip.Addr) (err error) {
+	if !local.IsGlobalUnicast() {
+		return nil
 	}
-	return selected
+	controlErr := socket.Control(func(descriptor uintptr) {
+		if h.BindSocket != nil {
+			err = h.BindSocket(descriptor, local)
+			return
+		}
+		for _, device := range getSystemState().devices {
+			if device.hasAddress(local) && device.hasDefaultRoute() {
+				// If the system refuses, the socket still works on the first uplink and under source routing.
+				_ = bindToDevice(descriptor, device.Interface, local)
+				return
+			}
+		}
+	})
+	return errors.Join(controlErr, err)
 }
 
 // DialTCP implements [Dialer].
-func (Host) DialTCP(ctx context.Context, local netip.Addr, address string) (net.Conn, error) {
-	dialer := net.Dialer{Control: limitSegmentSize}
+func (h Host) DialTCP(ctx context.Context, local netip.Addr, address string) (net.Conn, error) {
+	if remote, err := netip.ParseAddrPort(address); err == nil {
+		local = selectSource(local, remote.Addr())
+	}
+	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+		return errors.Join(limitPacketSize(socket, GetTCPPacketSize(ctx)), h.bindToUplink(socket, local))
+	}}
 	if local.IsValid() {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(local, 0))
 	}
 	return dialer.DialContext(ctx, "tcp", address)
 }
 
-// ListenForPeers opens a TCP listener whose connections keep to [MaxTCPPacketSize].
+func (h Host) dialResolver(
+	ctx context.Context, protocol string, local netip.Addr, server netip.AddrPort,
+) (net.Conn, error) {
+	if protocol == "tcp" {
+		return h.DialTCP(ctx, local, server.String())
+	}
+	local = selectSource(local, server.Addr())
+	dialer := net.Dialer{
+		LocalAddr: net.UDPAddrFromAddrPort(netip.AddrPortFrom(local, 0)),
+		Control:   func(_, _ string, socket syscall.RawConn) error { return h.bindToUplink(socket, local) },
+	}
+	return dialer.DialContext(ctx, protocol, server.String())
+}
+
+// selectSource drops local for a proxy or resolver on this machine, which no uplink leads to.
+func selectSource(local, remote netip.Addr) netip.Addr {
+	if remote.IsLoopback() && !local.IsLoopback() {
+		return netip.Addr{}
+	}
+	return local
+}
+
+// ListenForPeers opens a TCP listener whose connections keep to [SignalingPacketSize].
 func ListenForPeers(networkName, address string) (net.Listener, error) {
-	config := net.ListenConfig{Control: limitSegmentSize}
+	config := net.ListenConfig{
+		Control: func(_, _ string, socket syscall.RawConn) error { return limitPacketSize(socket, SignalingPacketSize) },
+	}
 	// Multipath sockets, the default for listeners, reject the option on older kernels.
 	config.SetMultipathTCP(false)
 	return config.Listen(context.Background(), networkName, address)
 }
 
 // ListenUDP implements [Network]. Each socket has one reading goroutine.
-func (Host) ListenUDP(local netip.Addr, receive Receiver) (Socket, error) {
-	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(local, 0)))
+func (h Host) ListenUDP(local netip.Addr, receive Receiver) (Socket, error) {
+	config := net.ListenConfig{
+		Control: func(_, _ string, socket syscall.RawConn) error { return h.bindToUplink(socket, local) },
+	}
+	address := net.UDPAddrFromAddrPort(netip.AddrPortFrom(local, 0))
+	packetConn, err := config.ListenPacket(context.Background(), "udp", address.String())
 	if err != nil {
 		return nil, fmt.Errorf("network: %w", err)
 	}
+	conn := packetConn.(*net.UDPConn)
 	// The default buffers still work, with more loss in bursts.
 	_ = conn.SetReadBuffer(socketBufferSize)
 	_ = conn.SetWriteBuffer(socketBufferSize)

@@ -41,13 +41,3 @@ func TestHostListsLoopbackLast(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, len(locals)-1, slices.IndexFunc(locals, netip.Addr.IsLoopback))
 }
-
-func TestSelectAddressesKeepsOneGlobalAddressPerFamily(t *testing.T) {
-	var addresses []net.Addr
-	for _, text := range []string{"fe80::1/64", "192.0.2.1/24", "192.0.2.2/24", "2001:db8::1/64"} {
-		ip, prefix, err := net.ParseCIDR(text)
-		require.NoError(t, err)
-		addresses = append(addresses, &net.IPNet{IP: ip, Mask: prefix.Mask})
-	}
-	require.Equal(t, []netip.Addr{netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("2001:db8::1")}, selectAddresses(addresses))
-}

@@ -8,10 +8,29 @@ import (
 	"net/netip"
 )
 
-// MaxTCPPacketSize bounds the IPv4 packets of a peer's TCP connections, so that signaling passes
-// wherever media does. A link that silently drops larger packets would hold a path description
-// through several retransmission timeouts, by when the peer has replaced the socket.
-const MaxTCPPacketSize = 1200
+// Limits of the IPv4 packets of a peer's TCP connections. TCP stalls for good on a link that drops
+// larger packets without an ICMP message.
+const (
+	// MaxTCPPacketSize is the default. It passes the common tunnels.
+	MaxTCPPacketSize = 1200
+	// SignalingPacketSize passes every link. Signaling sends too little to gain from larger packets.
+	SignalingPacketSize = 576
+)
+
+type packetSizeKey struct{}
+
+// WithTCPPacketSize returns a context under which DialTCP limits packets to size bytes.
+func WithTCPPacketSize(ctx context.Context, size int) context.Context {
+	return context.WithValue(ctx, packetSizeKey{}, size)
+}
+
+// GetTCPPacketSize returns the limit set by [WithTCPPacketSize], or [MaxTCPPacketSize].
+func GetTCPPacketSize(ctx context.Context) int {
+	if size, ok := ctx.Value(packetSizeKey{}).(int); ok {
+		return size
+	}
+	return MaxTCPPacketSize
+}
 
 // Dialer opens TCP connections.
 type Dialer interface {
@@ -32,10 +51,10 @@ type Network interface {
 
 // Receiver handles one incoming datagram and owns packet afterwards. Calls for
 // one socket do not overlap, never come from inside WriteTo, and must not block.
-type Receiver func(packet []byte, source netip.AddrPort)
+type Receiver = func(packet []byte, source netip.AddrPort)
 
 // Socket is a bound UDP socket. Its methods are safe for concurrent use.
-type Socket interface {
+type Socket = interface {
 	// WriteTo sends one datagram without blocking and does not retain packet.
 	WriteTo(packet []byte, destination netip.AddrPort) error
 	// LocalAddr returns the bound address, which a NAT may translate.

@@ -1,0 +1,102 @@
+package network
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http/httpproxy"
+
+	"github.com/galewright/galewright/internal/platform/clock"
+)
+
+// uplinkPollInterval bounds the time until a new interface or address is noticed.
+const uplinkPollInterval = 500 * time.Millisecond
+
+// Access is the view that one session has of a [Network]: its uplinks, the addresses of the names
+// that it has looked up, and the proxy. It is safe for concurrent use and needs no closing.
+type Access struct {
+	network        Network
+	clock          clock.Clock
+	selectProxy    func(*url.URL) (*url.URL, error)
+	lookupInSystem func(ctx context.Context, family, host string) ([]netip.Addr, error)
+
+	// mutex guards names and its entries.
+	mutex sync.Mutex
+	names map[string]*nameEntry
+}
+
+// NewAccess returns an Access that uses the proxy named by HTTPS_PROXY and NO_PROXY.
+func NewAccess(network Network, clock clock.Clock) *Access {
+	return &Access{
+		network:        network,
+		clock:          clock,
+		selectProxy:    httpproxy.FromEnvironment().ProxyFunc(),
+		lookupInSystem: net.DefaultResolver.LookupNetIP,
+		names:          map[string]*nameEntry{},
+	}
+}
+
+// ListUplinks returns the uplinks, best first, or none if they cannot be listed. The result is read-only.
+func (a *Access) ListUplinks() []Uplink {
+	if lister, ok := a.network.(UplinkLister); ok {
+		uplinks, _ := lister.ListUplinks()
+		return uplinks
+	}
+	addresses, _ := a.network.ListInterfaces()
+	return convertToUplinks(addresses)
+}
+
+// ListInternetUplinks returns the uplinks that have a default route, best first.
+func (a *Access) ListInternetUplinks() []Uplink {
+	return slices.DeleteFunc(slices.Clone(a.ListUplinks()), func(u Uplink) bool { return !u.HasDefaultRoute() })
+}
+
+// FindUplink returns the uplink that has the address local.
+func (a *Access) FindUplink(local netip.Addr) (Uplink, bool) {
+	for _, uplink := range a.ListUplinks() {
+		if slices.Contains(uplink.Addresses, local) {
+			return uplink, true
+		}
+	}
+	return Uplink{}, false
+}
+
+// WatchUplinks calls changed, on another goroutine, after the result of ListUplinks has changed.
+// Calls do not overlap. stop does not wait for a call in progress.
+func (a *Access) WatchUplinks(changed func()) (stop func()) {
+	// mutex guards timer, which is nil after stop.
+	var mutex sync.Mutex
+	var timer clock.Timer
+	previous := a.ListUplinks()
+	mutex.Lock()
+	defer mutex.Unlock()
+	timer = a.clock.AfterFunc(uplinkPollInterval, func() {
+		if current := a.ListUplinks(); !slices.EqualFunc(previous, current, Uplink.isEqual) {
+			previous = current
+			changed()
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if timer != nil {
+			timer.Reset(uplinkPollInterval)
+		}
+	})
+	return func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if timer != nil {
+			timer.Stop()
+			timer = nil
+		}
+	}
+}
+
+// ListenUDP binds an ephemeral port on the uplink that has the address local.
+func (a *Access) ListenUDP(local netip.Addr, receive Receiver) (Socket, error) {
+	return a.network.ListenUDP(local, receive)
+}

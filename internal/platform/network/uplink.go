@@ -1,0 +1,61 @@
+package network
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// Uplink is a local network interface.
+type Uplink struct {
+	Name string
+	// Addresses holds at most one address of each family.
+	Addresses []netip.Addr
+	Cost      wire.UplinkCost
+	// Prefixes is empty if the uplink has a default route. Otherwise it holds the only
+	// destinations that the uplink reaches, as for a container bridge, a split VPN or loopback.
+	Prefixes []netip.Prefix
+	// Resolvers are DNS servers to ask through this uplink, besides those of the system.
+	Resolvers []netip.Addr
+}
+
+// UplinkLister is implemented by a [Network] that knows the names and costs of its interfaces.
+type UplinkLister interface {
+	// ListUplinks returns the usable uplinks, best first. It is called twice a second.
+	// Neither the caller nor the implementation modifies the result later.
+	ListUplinks() ([]Uplink, error)
+}
+
+// HasDefaultRoute reports whether the uplink may lead to the Internet.
+func (u Uplink) HasDefaultRoute() bool { return len(u.Prefixes) == 0 }
+
+// SelectAddress returns the address from which the uplink sends to remote, or false if it has no route to remote.
+func (u Uplink) SelectAddress(remote netip.Addr) (netip.Addr, bool) {
+	containsRemote := func(prefix netip.Prefix) bool { return prefix.Contains(remote) }
+	if u.HasDefaultRoute() || slices.ContainsFunc(u.Prefixes, containsRemote) {
+		for _, local := range u.Addresses {
+			if local.Is4() == remote.Is4() {
+				return local, true
+			}
+		}
+	}
+	return netip.Addr{}, false
+}
+
+func (u Uplink) isEqual(other Uplink) bool {
+	return u.Name == other.Name && u.Cost == other.Cost &&
+		slices.Equal(u.Addresses, other.Addresses) && slices.Equal(u.Prefixes, other.Prefixes)
+}
+
+// convertToUplinks makes each address an uplink that is named after it. All but the first are backups.
+func convertToUplinks(addresses []netip.Addr) []Uplink {
+	uplinks := make([]Uplink, len(addresses))
+	for index, address := range addresses {
+		uplinks[index] = Uplink{Name: address.String(), Addresses: []netip.Addr{address}}
+		if index > 0 {
+			uplinks[index].Cost = wire.CostBackup
+		}
+	}
+	return uplinks
+}
