@@ -32,6 +32,9 @@ const (
 	// maxSchedulingLag is the p99 lag of the slowest worker above which a run is
 	// invalid. It is 5% of the shortest stall, and about one frame interval.
 	maxSchedulingLag = 50 * time.Millisecond
+	// maxGeneratorPause is the longest single lag of a valid run: half the shortest stall.
+	// A percentile cannot show a pause, because a paused worker takes no samples.
+	maxGeneratorPause = 500 * time.Millisecond
 )
 
 // Result is the outcome of a run that reached its end, whether or not it passed.
@@ -194,12 +197,13 @@ func (c *coordinator) runScenario(ctx context.Context, injector *nodeFaultInject
 func (c *coordinator) stopPeers(ctx context.Context, summary *history.Summary) error {
 	lags, err := callWorkers[netem.Lag](ctx, c.workers, "Stop")
 	for index, lag := range lags {
-		if lag.P99 > maxSchedulingLag {
-			c.progress.Printf("worker %d lagged: p50 %s, p99 %s (limit %s)", index, lag.P50, lag.P99, maxSchedulingLag)
+		if lag.P99 > maxSchedulingLag || lag.Max > maxGeneratorPause {
+			c.progress.Printf("worker %d lagged: p50 %s, p99 %s (limit %s), longest pause %s (limit %s)",
+				index, lag.P50, lag.P99, maxSchedulingLag, lag.Max, maxGeneratorPause)
+			summary.GeneratorOverloaded = true
 		}
 		summary.SchedulingLagP99Ms = max(summary.SchedulingLagP99Ms, lag.P99.Seconds()*1000)
 		summary.SchedulingLagMaxMs = max(summary.SchedulingLagMaxMs, lag.Max.Seconds()*1000)
-		summary.GeneratorOverloaded = summary.GeneratorOverloaded || lag.P99 > maxSchedulingLag
 	}
 	return err
 }

@@ -27,6 +27,8 @@ type Counters struct {
 	SentBytes           int64
 	ReceivedDirectBytes int64
 	ReceivedRelayBytes  int64
+	// LinkBytes has, for each link of the host, all bytes sent and received.
+	LinkBytes []int64
 }
 
 // Host is the network of one running instance of a peer. Its local addresses are
@@ -61,6 +63,7 @@ func (s *Shaper) NewHost(session int, side scenario.Side) *Host {
 		link.hosts[h] = struct{}{}
 		h.links = append(h.links, link)
 		h.localAddresses = append(h.localAddresses, s.allocateVirtualAddress())
+		h.counters.LinkBytes = append(h.counters.LinkBytes, 0)
 	}
 	return h
 }
@@ -127,10 +130,18 @@ func (h *Host) ChangeLinks(change func(*scenario.LinkState)) {
 func (h *Host) GetCounters() Counters {
 	h.shaper.mutex.Lock()
 	defer h.shaper.mutex.Unlock()
-	return h.counters
+	counters := h.counters
+	counters.LinkBytes = slices.Clone(counters.LinkBytes)
+	return counters
 }
 
-func (h *Host) countReceived(arrived *packet) {
+func (h *Host) countSent(through *link, size int) {
+	h.counters.SentBytes += int64(size)
+	h.counters.LinkBytes[slices.Index(h.links, through)] += int64(size)
+}
+
+func (h *Host) countReceived(through *link, arrived *packet) {
+	h.counters.LinkBytes[slices.Index(h.links, through)] += int64(arrived.size)
 	switch arrived.path {
 	case scenario.PathDirect:
 		h.counters.ReceivedDirectBytes += int64(arrived.size)

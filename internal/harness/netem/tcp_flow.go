@@ -93,7 +93,7 @@ func (f *tcpFlow) sendSegment(now time.Duration, direction scenario.Direction, s
 	sent := packet{segment: segment, size: segment.GetSize(), remote: f.remote, path: f.path}
 	switch {
 	case direction == scenario.Up && !f.host.crashed:
-		f.host.counters.SentBytes += int64(sent.size)
+		f.host.countSent(f.link, sent.size)
 		sent.deliver = f.handleArrivalAtCore
 	case direction == scenario.Down && !f.isReaddressed() && f.link.passesNAT(now, f.lastSentAt):
 		sent.deliver = f.handleArrivalAtHost
@@ -105,7 +105,7 @@ func (f *tcpFlow) sendSegment(now time.Duration, direction scenario.Direction, s
 
 func (f *tcpFlow) handleArrivalAtHost(now time.Duration, arrived packet) {
 	if !f.host.crashed {
-		f.host.countReceived(&arrived)
+		f.host.countReceived(f.link, &arrived)
 		f.client.handleSegment(now, arrived.segment)
 	}
 }

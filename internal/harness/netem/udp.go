@@ -76,7 +76,7 @@ func (s *udpSocket) WriteTo(data []byte, destination netip.AddrPort) error {
 	now := shaper.lock()
 	defer shaper.mutex.Unlock()
 	if s.err == nil && !s.host.paused && !s.host.udpBlocked {
-		s.host.counters.SentBytes += int64(s.link.pipes[scenario.Up].sendDatagram(now, sent))
+		s.host.countSent(s.link, s.link.pipes[scenario.Up].sendDatagram(now, sent))
 	}
 	return s.err
 }
@@ -105,7 +105,7 @@ func (s *udpSocket) receiveFromCore(data []byte, source netip.AddrPort) {
 
 func (s *udpSocket) handleArrivalAtHost(_ time.Duration, arrived packet) {
 	if s.err == nil && s.bufferedBytes < socketBufferSize {
-		s.host.countReceived(&arrived)
+		s.host.countReceived(s.link, &arrived)
 		s.buffered = append(s.buffered, output{receive: s.receive, data: arrived.data, remote: arrived.remote})
 		s.bufferedBytes += arrived.size
 		s.drainBuffer()

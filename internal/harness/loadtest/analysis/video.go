@@ -56,7 +56,7 @@ func (s *Session) selectFreshFrames(decodes []history.DecodedFrame) []history.De
 func (s *Session) deriveStalls() {
 	for _, enabled := range s.Enabled {
 		stallEnd := enabled.Start
-		for _, gap := range s.listGaps(enabled) {
+		for _, gap := range s.ListGaps(enabled, minStallLength) {
 			s.Gaps = append(s.Gaps, gap)
 			if gap.Start < stallEnd {
 				continue
@@ -71,11 +71,12 @@ func (s *Session) deriveStalls() {
 	}
 }
 
-func (s *Session) listGaps(enabled Period) []Period {
+// ListGaps returns the parts of enabled that have no fresh frame for at least minLength.
+func (s *Session) ListGaps(enabled Period, minLength time.Duration) []Period {
 	var gaps []Period
 	start := enabled.Start
 	endGap := func(end time.Duration) {
-		if end-start >= minStallLength {
+		if end-start >= minLength {
 			gaps = append(gaps, Period{Start: start, End: end})
 		}
 		start = end

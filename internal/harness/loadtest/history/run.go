@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/platform/clock"
 )
 
 // LadderPolicy is the name of the product's own recovery policy.
@@ -34,6 +35,33 @@ type Run struct {
 	// FirstFaultAt is the start of the first event, or 0 if there is none.
 	FirstFaultAt time.Duration          `json:"first_fault_ns"`
 	Expectations []scenario.Expectation `json:"expectations,omitempty"`
+	Faults       []Fault                `json:"faults,omitempty"`
+}
+
+// Fault is one event of the scenario, from the start of its first occurrence to the end
+// of its last. For an effect that never ends, End is the start of the last occurrence.
+type Fault struct {
+	Name  string        `json:"name"`
+	Start time.Duration `json:"start_ns"`
+	End   time.Duration `json:"end_ns"`
+}
+
+// listFaults returns the events of plan that occur, in order of their start.
+func listFaults(plan *scenario.Plan) (faults []Fault) {
+	indexes := map[*scenario.Event]int{}
+	for _, occurrence := range plan.Occurrences {
+		event := occurrence.Event
+		if _, found := indexes[event]; !found {
+			indexes[event] = len(faults)
+			name := formatEvent(event) + " on " + cmp.Or(event.Target, string(event.Role))
+			faults = append(faults, Fault{Name: name, Start: occurrence.Start})
+		}
+		fault := &faults[indexes[event]]
+		if fault.End = max(fault.End, occurrence.Start); occurrence.End != clock.Never {
+			fault.End = max(fault.End, min(occurrence.End, plan.Scenario.Duration))
+		}
+	}
+	return faults
 }
 
 // NewRun describes a plan that runs the product's own policy at full bytes.
@@ -49,6 +77,7 @@ func NewRun(plan *scenario.Plan) *Run {
 		FPS:                plan.Scenario.Video.FPS,
 		AdmissionPerSecond: plan.Cluster.AdmissionPerSecond,
 		Expectations:       plan.Scenario.Expectations,
+		Faults:             listFaults(plan),
 	}
 	if len(plan.Occurrences) > 0 {
 		run.FirstFaultAt = plan.Occurrences[0].Start
@@ -88,6 +117,8 @@ type Labels struct {
 	FaultClass string `json:"fault_class,omitempty"`
 	LinkType   string `json:"link_type,omitempty"`
 	Transport  string `json:"transport,omitempty"`
+	// FieldLinks has the names that LinkType joins.
+	FieldLinks []string `json:"field_links,omitempty"`
 }
 
 // ListLabels returns the labels of a plan's sessions, by index, without Transport.
@@ -99,6 +130,7 @@ func ListLabels(plan *scenario.Plan) []Labels {
 			Sets:       []string{group.Name},
 			FaultClass: classifyFaults(plan, index),
 			LinkType:   strings.Join(group.FieldLinks, "+"),
+			FieldLinks: group.FieldLinks,
 		}
 	}
 	for _, set := range plan.Scenario.Sets {
@@ -113,6 +145,11 @@ var pathSuffixes = map[scenario.Path]string{
 	scenario.PathDirect: "(direct)", scenario.PathRelay: "(relay)", scenario.PathControl: "(control)",
 }
 
+func formatEvent(event *scenario.Event) string {
+	blocked := event.Blocked[scenario.Up] | event.Blocked[scenario.Down]
+	return cmp.Or(string(event.Action), string(event.Kind)) + pathSuffixes[blocked]
+}
+
 func classifyFaults(plan *scenario.Plan, session int) string {
 	var occurrences []*scenario.Occurrence
 	for _, side := range []scenario.Side{scenario.Field, scenario.Expert} {
@@ -123,9 +160,7 @@ func classifyFaults(plan *scenario.Plan, session int) string {
 	}
 	var names []string
 	for _, occurrence := range occurrences {
-		event := occurrence.Event
-		blocked := event.Blocked[scenario.Up] | event.Blocked[scenario.Down]
-		names = append(names, cmp.Or(string(event.Action), string(event.Kind))+pathSuffixes[blocked])
+		names = append(names, formatEvent(occurrence.Event))
 	}
 	slices.Sort(names)
 	return cmp.Or(strings.Join(slices.Compact(names), "+"), "none")

@@ -241,7 +241,7 @@ type Digest struct {
 	Hex      string          `json:"hex"`
 }
 
-// Counters are nominal byte counts since the session started. The first three are the link shaper's.
+// Counters are nominal byte counts since the session started. All but GoodputBytes are the link shaper's.
 type Counters struct {
 	FieldSent      int64 `json:"field_sent"`
 	ExpertReceived int64 `json:"expert_received"`
@@ -249,6 +249,8 @@ type Counters struct {
 	ExpertRelayed int64 `json:"expert_relayed"`
 	// GoodputBytes is the file goodput that the senders reported, integrated over time.
 	GoodputBytes int64 `json:"goodput_bytes,omitempty"`
+	// FieldLinkBytes is what the field peer sent and received on each of [Labels.FieldLinks].
+	FieldLinkBytes []int64 `json:"field_link_bytes,omitempty"`
 }
 
 // CounterSample is the value of the Counters at one instant.

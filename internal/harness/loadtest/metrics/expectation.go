@@ -14,6 +14,7 @@ const worstSessionCount = 5
 type ExpectationResult struct {
 	Metric        scenario.Metric `json:"metric"`
 	Target        string          `json:"target"`
+	Link          string          `json:"link,omitempty"`
 	Stat          string          `json:"stat"`
 	Basis         scenario.Basis  `json:"basis"`
 	WindowSeconds [2]float64      `json:"window_s"`
@@ -52,7 +53,7 @@ func evaluateExpectation(expectation scenario.Expectation, samples []SessionSamp
 	result := ExpectationResult{
 		Metric: expectation.Metric, Target: expectation.Target, Stat: expectation.Stat, Basis: expectation.Basis,
 		WindowSeconds: [2]float64{expectation.Window.Start.Seconds(), expectation.Window.End.Seconds()},
-		Min:           expectation.Min, Max: expectation.Max, SampleCount: len(samples),
+		Min:           expectation.Min, Max: expectation.Max, SampleCount: len(samples), Link: expectation.Link,
 	}
 	if len(samples) == 0 {
 		return result

@@ -31,7 +31,7 @@ type Measurement struct {
 
 // MeasureSession takes all samples of one session.
 func MeasureSession(session *analysis.Session) (Measurement, error) {
-	wholeRun := window{session, scenario.Interval{End: session.Run.Duration}}
+	wholeRun := window{Session: session, Interval: scenario.Interval{End: session.Run.Duration}}
 	measurement := Measurement{
 		ID:           session.ID,
 		Labels:       session.Labels,
@@ -45,7 +45,7 @@ func MeasureSession(session *analysis.Session) (Measurement, error) {
 			continue
 		}
 		var err error
-		if measurement.Samples[index], err = SampleMetric(session, expectation.Metric, expectation.Window); err != nil {
+		if measurement.Samples[index], err = SampleMetric(session, expectation); err != nil {
 			return Measurement{}, err
 		}
 	}

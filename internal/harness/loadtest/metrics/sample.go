@@ -5,6 +5,7 @@ package metrics
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/harness/loadtest/analysis"
@@ -15,7 +16,9 @@ import (
 
 const (
 	// maxOpenExcess is the excess freeze above which a stall that outlasts the run counts as infinite.
-	maxOpenExcess   = 15 * time.Second
+	maxOpenExcess = 15 * time.Second
+	// minGapLength is the shortest gap that is longer than 300 ms, since decode times are whole milliseconds.
+	minGapLength    = 301 * time.Millisecond
 	kilobitsPerByte = 8.0 / 1000
 )
 
@@ -23,11 +26,16 @@ const (
 type window struct {
 	*analysis.Session
 	scenario.Interval
+	// link selects the field link of a metric for one link.
+	link string
 }
 
 var samplers = map[scenario.Metric]func(window) []Value{
 	scenario.ExcessFreeze:      window.sampleExcessFreeze,
 	scenario.Stall:             window.sampleStallTime,
+	scenario.GapTime:           window.sampleGapTime,
+	scenario.LongestGap:        window.sampleLongestGap,
+	scenario.LinkBytes:         window.sampleLinkBytes,
 	scenario.FreshRatio:        window.sampleFreshRatio,
 	scenario.FrameDelay:        window.sampleFrameDelay,
 	scenario.VideoKbps:         window.sampleVideoRate,
@@ -47,14 +55,14 @@ var samplers = map[scenario.Metric]func(window) []Value{
 	},
 }
 
-// SampleMetric returns a session's samples within an interval: none or one, or one
+// SampleMetric returns a session's samples for an expectation: none or one, or one
 // per transfer for the metrics completed and failed.
-func SampleMetric(session *analysis.Session, metric scenario.Metric, within scenario.Interval) ([]Value, error) {
-	sampler, found := samplers[metric]
+func SampleMetric(session *analysis.Session, expectation scenario.Expectation) ([]Value, error) {
+	sampler, found := samplers[expectation.Metric]
 	if !found {
-		return nil, fmt.Errorf("metrics: unknown metric %q", metric)
+		return nil, fmt.Errorf("metrics: unknown metric %q", expectation.Metric)
 	}
-	return sampler(window{session, within}), nil
+	return sampler(window{session, expectation.Window, expectation.Link}), nil
 }
 
 func sampleRatio(numerator, denominator float64) []Value {
@@ -89,6 +97,42 @@ func (w window) sampleStallTime() []Value {
 		seconds += w.countSeconds(analysis.Times{stall.Period})
 	}
 	return []Value{Value(seconds)}
+}
+
+// listGaps returns the parts within the window of the gaps of at least minLength.
+func (w window) listGaps(minLength time.Duration) (gaps []analysis.Period) {
+	for _, enabled := range w.Enabled {
+		gaps = append(gaps, analysis.Times(w.ListGaps(enabled, minLength)).Clip(w.Start, w.End)...)
+	}
+	return gaps
+}
+
+func (w window) sampleGapTime() []Value {
+	return []Value{Value(analysis.Times(w.listGaps(minGapLength)).SumLengths().Seconds())}
+}
+
+func (w window) sampleLongestGap() []Value {
+	var longest time.Duration
+	for _, gap := range w.listGaps(time.Millisecond) {
+		longest = max(longest, gap.End-gap.Start)
+	}
+	if longest == 0 {
+		return nil
+	}
+	return []Value{Value(longest) / Value(time.Millisecond)}
+}
+
+func (w window) sampleLinkBytes() []Value {
+	index := slices.Index(w.FieldLinks, w.link)
+	if index < 0 {
+		return nil
+	}
+	return []Value{Value(w.measureCounter(func(c history.CounterSample) int64 {
+		if index >= len(c.FieldLinkBytes) {
+			return 0
+		}
+		return c.FieldLinkBytes[index]
+	}))}
 }
 
 func (w window) sampleFreshRatio() []Value {

@@ -24,7 +24,8 @@ func requireSamples(t *testing.T, b *historytest.Builder, metric scenario.Metric
 	t.Helper()
 	session, err := analysis.Analyze(b.Run, b.Session)
 	require.NoError(t, err)
-	samples, err := metrics.SampleMetric(session, metric, scenario.Interval{Start: historytest.ConvertSeconds(start), End: historytest.ConvertSeconds(end)})
+	window := scenario.Interval{Start: historytest.ConvertSeconds(start), End: historytest.ConvertSeconds(end)}
+	samples, err := metrics.SampleMetric(session, scenario.Expectation{Metric: metric, Window: window, Link: "backup"})
 	require.NoError(t, err)
 	require.Len(t, samples, len(expected))
 	for index, sample := range samples {
@@ -42,7 +43,7 @@ func TestSteadySession(t *testing.T) {
 	} {
 		t.Run(string(metric), func(t *testing.T) { requireSamples(t, b, metric, 0, 100, expected...) })
 	}
-	_, err := metrics.SampleMetric(nil, "jitter_ms", scenario.Interval{})
+	_, err := metrics.SampleMetric(nil, scenario.Expectation{Metric: "jitter_ms"})
 	require.ErrorContains(t, err, `unknown metric "jitter_ms"`)
 }
 
@@ -52,6 +53,28 @@ func TestStallNeedsOneSecond(t *testing.T) {
 	b.DropFrames(20, 21)
 	requireSamples(t, b, scenario.Stall, 0, 100, 1)
 	requireSamples(t, b, scenario.FreshRatio, 0, 100, 0.983)
+}
+
+func TestGapsCountAbove300Milliseconds(t *testing.T) {
+	b := historytest.NewBuilder()
+	b.DropFrames(10, 10.3)
+	b.DropFrames(20, 20.4)
+	b.DropFrames(30, 32)
+	requireSamples(t, b, scenario.GapTime, 0, 100, 2.4)
+	requireSamples(t, b, scenario.GapTime, 0, 31, 1.4)
+	requireSamples(t, b, scenario.LongestGap, 0, 15, 300)
+	requireSamples(t, b, scenario.LongestGap, 0, 100, 2000)
+}
+
+func TestLinkBytesCountOnlyTheNamedLink(t *testing.T) {
+	b := historytest.NewBuilder()
+	b.Counters = []history.CounterSample{
+		{Counters: history.Counters{FieldLinkBytes: []int64{500, 50}}},
+		{At: 10 * time.Second, Counters: history.Counters{FieldLinkBytes: []int64{9000, 250}}},
+	}
+	requireSamples(t, b, scenario.LinkBytes, 0, 5)
+	b.FieldLinks = []string{"primary", "backup"}
+	requireSamples(t, b, scenario.LinkBytes, 0, 5, 100)
 }
 
 func TestExcessFreezeSubtractsFloorFromEachUsableInterval(t *testing.T) {

@@ -147,11 +147,15 @@ func (p *peer) getSendGoodput() wire.Bitrate {
 func (p *peer) sumCounters() (sum netem.Counters) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	sum.LinkBytes = make([]int64, len(p.session.environment.Plan.ListLinks(p.session.planned.Index, p.side)))
 	for _, host := range p.hosts {
 		counters := host.GetCounters()
 		sum.SentBytes += counters.SentBytes
 		sum.ReceivedDirectBytes += counters.ReceivedDirectBytes
 		sum.ReceivedRelayBytes += counters.ReceivedRelayBytes
+		for index, byteCount := range counters.LinkBytes {
+			sum.LinkBytes[index] += byteCount
+		}
 	}
 	return sum
 }

@@ -160,6 +160,7 @@ func (s *Session) sampleCounters() {
 			ExpertReceived: expert.ReceivedDirectBytes + expert.ReceivedRelayBytes,
 			ExpertRelayed:  expert.ReceivedRelayBytes,
 			GoodputBytes:   int64(goodputBytes),
+			FieldLinkBytes: field.LinkBytes,
 		})
 	}
 }

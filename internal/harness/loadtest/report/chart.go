@@ -5,6 +5,9 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"time"
+
+	"github.com/galewright/galewright/internal/harness/loadtest/history"
 )
 
 // The size of a chart's plot area in SVG units; report.html draws the axes around it.
@@ -25,6 +28,14 @@ type chart struct {
 	Title, XLabel string
 	Lines         []line
 	maximum       point
+	// faults is set if the horizontal axis is the time of the run.
+	faults []history.Fault
+}
+
+// faultBand marks the faults that start in the same second.
+type faultBand struct {
+	Position, Width float64
+	Label, Names    string
 }
 
 type line struct {
@@ -52,6 +63,23 @@ func (c *chart) FormatPoints(plotted line) string {
 		fmt.Fprintf(&text, "%.1f,%.1f ", plotWidth*xAxis.getShare(current.x), -plotHeight*yAxis.getShare(current.y))
 	}
 	return text.String()
+}
+
+// ListFaultBands returns the bands behind the lines. A label is the position of the band's first fault in the page's list.
+func (c *chart) ListFaultBands() (bands []faultBand) {
+	xAxis := newAxis(c.maximum.x)
+	getPosition := func(instant time.Duration) float64 {
+		return math.Round(plotWidth * min(1, xAxis.getShare(instant.Seconds())))
+	}
+	for index, fault := range c.faults {
+		if index == 0 || fault.Start-c.faults[index-1].Start >= time.Second {
+			bands = append(bands, faultBand{Position: getPosition(fault.Start), Width: 2, Label: strconv.Itoa(index + 1)})
+		}
+		band := &bands[len(bands)-1]
+		band.Width = max(band.Width, getPosition(fault.End)-band.Position)
+		band.Names += fault.Name + "\n"
+	}
+	return bands
 }
 
 // ListXTicks returns the ticks of the horizontal axis.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/galewright/galewright/internal/harness/loadtest/history"
 	"github.com/galewright/galewright/internal/harness/loadtest/metrics"
 )
 
@@ -18,23 +19,28 @@ var pageSource string
 var pageTemplate = template.Must(template.New("report").Parse(pageSource))
 
 type page struct {
-	Title, Verdict string
-	Passed         bool
-	Facts          []string
-	Charts         []*chart
-	Tables         []table
+	Title, Verdict  string
+	Passed          bool
+	Facts           []string
+	Charts          []*chart
+	Summary, Tables []table
+	Faults          []history.Fault
 }
 
 // WriteHTML writes one page with plots that loads no other resource. others are
 // reports of the same scenario under other policies, which the page compares with r.
 func (r *Report) WriteHTML(output io.Writer, others ...*Report) error {
 	content := &page{Title: r.formatTitle(), Verdict: r.formatVerdict(), Passed: r.Passed, Facts: r.listFacts()}
+	content.Summary, content.Faults = r.listSummaryTables(), r.Run.Faults
 	for _, series := range r.Series {
 		points := make([]point, len(series.Values))
 		for second, value := range series.Values {
 			points[second] = point{float64(second), value}
 		}
 		content.addLine(series.Chart, "time (s)", series.Name, statusColors[series.Name], points)
+	}
+	for _, timeChart := range content.Charts {
+		timeChart.faults = r.Run.Faults
 	}
 	for _, cohort := range r.Cohorts {
 		if cohort.Dimension != "set" {
@@ -44,7 +50,7 @@ func (r *Report) WriteHTML(output io.Writer, others ...*Report) error {
 	if len(others) > 0 {
 		content.addComparison(append([]*Report{r}, others...))
 	}
-	content.Tables = append(content.Tables, r.listTables()...)
+	content.Tables = slices.Concat(content.Tables, r.listDetailTables(), []table{termTable})
 	return pageTemplate.Execute(output, content)
 }
 

@@ -72,6 +72,17 @@ func TestViolationFailsRunAndAppearsInTimeline(t *testing.T) {
 	require.ErrorContains(t, report.WriteHistoryTimeline(io.Discard, encodeHistory(t, b), "s1"), `no session "s1"`)
 }
 
+func TestReportLeadsWithVerdictFailuresAndPercentiles(t *testing.T) {
+	b := newFrozenSession(scenario.BasisPromise)
+	b.Run.Faults = []history.Fault{{Name: "link_down on hit", Start: 20 * time.Second, End: 30 * time.Second}}
+	result := evaluateSession(t, b)
+	const order = `(?s)FAIL: an invariant.*What failed.*min excess_freeze_s of hit.*p95.*worst sessions: frozen.*Terms`
+	require.Regexp(t, order, captureOutput(t, result.WriteText))
+	page := captureOutput(t, func(output io.Writer) error { return result.WriteHTML(output) })
+	require.Regexp(t, order, page)
+	require.Contains(t, page, `x="100" y="-200" width="50" height="200"><title>link_down on hit`)
+}
+
 func TestMissingSessionFailsRun(t *testing.T) {
 	require.False(t, report.Build(historytest.NewBuilder().Run, &report.Results{}, &history.Summary{}).Passed)
 }

@@ -2,15 +2,13 @@ package report
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/galewright/galewright/internal/harness/loadtest/metrics"
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 )
-
-// printedExampleCount is how many violations of each invariant the text and HTML forms show.
-const printedExampleCount = 5
 
 // table is content that the text and HTML forms share.
 type table struct {
@@ -34,7 +32,8 @@ func (r *Report) formatVerdict() string {
 	}
 	switch {
 	case r.GeneratorOverloaded:
-		return "INVALID: the generator was overloaded"
+		return fmt.Sprintf("INVALID: the generator was overloaded or paused (lag: p99 %.0f ms, longest %.0f ms)",
+			r.SchedulingLagP99Ms, r.SchedulingLagMaxMs)
 	case r.EvaluatedSessionCount != r.Run.SessionCount:
 		return fmt.Sprintf("FAIL: %d of %d sessions were evaluated", r.EvaluatedSessionCount, r.Run.SessionCount)
 	case !r.Passed:
@@ -47,15 +46,19 @@ func (r *Report) formatVerdict() string {
 func (r *Report) listFacts() []string {
 	coverage := r.Coverage
 	facts := []string{
-		fmt.Sprintf("Checked: %d fresh frames, %d stalls, %d attempts, %d final replies, %d transfers (%d files compared), %d user actions, %d final registry states",
-			coverage.FreshFrameCount, coverage.StallCount, coverage.AttemptCount, coverage.ReplyCount, coverage.TransferCount,
+		fmt.Sprintf("Checked: %d fresh frames, %d stalls, %d attempts, %d final replies, "+
+			"%d transfers (%d files compared), %d user actions, %d final registry states",
+			coverage.FreshFrameCount, coverage.StallCount, coverage.AttemptCount, coverage.ReplyCount,
+			coverage.TransferCount,
 			coverage.ComparedFileCount, coverage.ActionCount, coverage.RegistryStateCount),
-		fmt.Sprintf("Peak admissions %.0f/s (budget %.6g/s), peak resumes %.0f/s, standby coverage %.1f%% at the first fault",
+		fmt.Sprintf("Peak admissions %.0f/s (budget %.6g/s), peak resumes %.0f/s, "+
+			"standby coverage %.1f%% at the first fault",
 			r.PeakAdmissionsPerSecond, r.Run.AdmissionPerSecond, r.PeakResumesPerSecond, 100*r.StandbyCoverage),
 		fmt.Sprintf("Generator scheduling lag: p99 %.1f ms, max %.1f ms", r.SchedulingLagP99Ms, r.SchedulingLagMaxMs),
 	}
 	if r.AdmissionBacklogSeconds > 0 {
-		facts = append(facts, fmt.Sprintf("Admission budget used: %.1f%% in the %.1f s during which the queue was not empty",
+		facts = append(facts, fmt.Sprintf(
+			"Admission budget used: %.1f%% in the %.1f s during which the queue was not empty",
 			100*r.AdmissionBudgetShare, r.AdmissionBacklogSeconds))
 	}
 	for _, deviation := range r.Run.Deviations {
@@ -64,12 +67,12 @@ func (r *Report) listFacts() []string {
 	return facts
 }
 
-func (r *Report) listTables() []table {
-	tables := []table{r.buildCohortTable()}
-	if len(r.Expectations) > 0 {
-		tables = append(tables, r.buildExpectationTable())
-	}
-	return append(tables, r.buildInvariantTable())
+func (r *Report) listDetailTables() []table {
+	return omitEmptyTables(r.buildCohortTable(), r.buildExpectationTable(), r.buildInvariantTable())
+}
+
+func omitEmptyTables(tables ...table) []table {
+	return slices.DeleteFunc(tables, func(current table) bool { return len(current.Rows) == 0 })
 }
 
 func (r *Report) buildInvariantTable() table {
@@ -79,36 +82,51 @@ func (r *Report) buildInvariantTable() table {
 		if invariant.ViolationCount > 0 {
 			verdict = "FAIL"
 		}
-		result.Rows = append(result.Rows, []string{verdict, strconv.Itoa(invariant.ID), strconv.Itoa(invariant.ViolationCount), invariant.Summary})
-		for _, violation := range invariant.Examples[:min(len(invariant.Examples), printedExampleCount)] {
-			result.Notes = append(result.Notes, violation.String())
-		}
+		result.Rows = append(result.Rows, []string{
+			verdict, strconv.Itoa(invariant.ID), strconv.Itoa(invariant.ViolationCount), invariant.Summary,
+		})
 	}
 	return result
 }
 
 func (r *Report) buildExpectationTable() table {
-	result := table{Title: "Expectations", Header: []string{"result", "basis", "metric", "target", "window_s", "stat", "value", "bound", "samples"}}
+	result := table{
+		Title:  "Expectations",
+		Header: []string{"result", "basis", "metric", "target", "window_s", "stat", "value", "bound", "samples"},
+	}
 	for _, expectation := range r.Expectations {
-		verdict, value := "FAIL", expectation.Value.String()
-		if expectation.Passed {
-			verdict = "pass"
-		} else if expectation.Basis == scenario.BasisGoal {
-			verdict = "MISS"
-		}
-		if expectation.SampleCount == 0 {
-			value = "-"
-		}
 		result.Rows = append(result.Rows, []string{
-			verdict, string(expectation.Basis), string(expectation.Metric), expectation.Target,
+			formatResult(expectation), string(expectation.Basis), formatMetric(expectation), expectation.Target,
 			fmt.Sprintf("%g-%g", expectation.WindowSeconds[0], expectation.WindowSeconds[1]),
-			expectation.Stat, value, formatBounds(expectation), strconv.Itoa(expectation.SampleCount),
+			expectation.Stat, formatValue(expectation), formatBounds(expectation), strconv.Itoa(expectation.SampleCount),
 		})
-		if len(expectation.Worst) > 0 {
-			result.Notes = append(result.Notes, fmt.Sprintf("worst %s in %s: %s", expectation.Metric, expectation.Target, formatSamples(expectation.Worst)))
-		}
 	}
 	return result
+}
+
+func formatResult(expectation metrics.ExpectationResult) string {
+	switch {
+	case expectation.Passed:
+		return "pass"
+	case expectation.Basis == scenario.BasisGoal:
+		return "MISS"
+	default:
+		return "FAIL"
+	}
+}
+
+func formatMetric(expectation metrics.ExpectationResult) string {
+	if expectation.Link != "" {
+		return fmt.Sprintf("%s(%s)", expectation.Metric, expectation.Link)
+	}
+	return string(expectation.Metric)
+}
+
+func formatValue(expectation metrics.ExpectationResult) string {
+	if expectation.SampleCount == 0 {
+		return "-"
+	}
+	return expectation.Value.String()
 }
 
 func formatBounds(expectation metrics.ExpectationResult) string {
@@ -141,9 +159,10 @@ func (r *Report) buildCohortTable() table {
 		result.Header, statistics = append(result.Header, name), append(statistics, guard.Stat+" "+name)
 	}
 	result.Notes = []string{"guards: " + strings.Join(statistics, ", ")}
-	for index, cohort := range r.Cohorts {
+	for _, cohort := range r.Cohorts {
 		row := []string{
-			formatCohortName(cohort), strconv.Itoa(cohort.SessionCount), strconv.Itoa(cohort.StalledCount), strconv.Itoa(cohort.UnrecoveredCount),
+			formatCohortName(cohort), strconv.Itoa(cohort.SessionCount), strconv.Itoa(cohort.StalledCount),
+			strconv.Itoa(cohort.UnrecoveredCount),
 			cohort.ExcessFreeze[50].String(), cohort.ExcessFreeze[99].String(), cohort.ExcessFreeze[100].String(),
 		}
 		for _, guard := range metrics.Guards {
@@ -154,9 +173,6 @@ func (r *Report) buildCohortTable() table {
 			row = append(row, cell)
 		}
 		result.Rows = append(result.Rows, row)
-		if index == 0 && len(cohort.Worst) > 0 {
-			result.Notes = append(result.Notes, "worst excess freeze: "+formatSamples(cohort.Worst))
-		}
 	}
 	return result
 }

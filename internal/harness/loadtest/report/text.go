@@ -4,15 +4,16 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 )
 
-// WriteText writes the report for a terminal, with the verdict last.
+// WriteText writes the report for a terminal. It repeats the verdict last, where scrolling ends.
 func (r *Report) WriteText(output io.Writer) error {
 	var text bytes.Buffer
-	fmt.Fprintln(&text, r.formatTitle())
-	for _, current := range r.listTables() {
+	fmt.Fprintf(&text, "%s\n%s\n", r.formatTitle(), r.formatVerdict())
+	for _, current := range slices.Concat(r.listSummaryTables(), r.listDetailTables(), []table{termTable}) {
 		fmt.Fprintf(&text, "\n%s\n", current.Title)
 		columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 		for _, row := range append([][]string{current.Header}, current.Rows...) {

@@ -12,6 +12,8 @@ type Metric string
 const (
 	ExcessFreeze      Metric = "excess_freeze_s"
 	Stall             Metric = "stall_s"
+	GapTime           Metric = "gap_s"
+	LongestGap        Metric = "longest_gap_ms"
 	FreshRatio        Metric = "fresh_ratio"
 	FrameDelay        Metric = "frame_delay_ms"
 	VideoKbps         Metric = "video_kbps"
@@ -22,6 +24,7 @@ const (
 	JoinTime          Metric = "join_s"
 	RelayedRatio      Metric = "relayed_ratio"
 	OverheadRatio     Metric = "overhead_ratio"
+	LinkBytes         Metric = "link_bytes"
 	SavedKbps         Metric = "saved_kbps"
 	SaveGap           Metric = "save_gap_s"
 	GoodputRatio      Metric = "goodput_ratio"
@@ -43,6 +46,8 @@ const (
 type Expectation struct {
 	Metric Metric
 	Target string
+	// Link names the field link of the metric [LinkBytes].
+	Link   string `json:",omitempty"`
 	Window Interval
 	// Stat is "min", "max", "mean" or a percentile such as "p99".
 	Stat string
@@ -63,10 +68,13 @@ func (p *parser) readExpectation(v value) Expectation {
 	expectation := Expectation{
 		Metric: readEnum(o.getRequired("metric"), ExcessFreeze, Stall, FreshRatio, FrameDelay, VideoKbps,
 			HealthyRatio, DegradedRatio, Restarts, AdmissionRequests, JoinTime, RelayedRatio, OverheadRatio,
-			SavedKbps, SaveGap, GoodputRatio, Completed, Failed),
+			SavedKbps, SaveGap, GoodputRatio, Completed, Failed, GapTime, LongestGap, LinkBytes),
 		Target: p.readSetName(o.getOrDefault("target", AllSet)),
 		Window: p.readWindow(o.getOptional("window_s")),
 		Basis:  readEnum(o.getRequired("basis"), BasisPromise, BasisFloor, BasisGoal),
+	}
+	if expectation.Metric == LinkBytes {
+		expectation.Link = p.readLinkName(o.getRequired("link"))
 	}
 	expectation.Stat, expectation.Percentile = readStat(o.getRequired("stat"))
 	lower := -maxBound

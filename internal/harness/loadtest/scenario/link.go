@@ -4,6 +4,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/galewright/galewright/internal/wire"
 )
 
 // Direction is one direction of a link. It indexes two-element arrays.
@@ -50,6 +52,8 @@ type Link struct {
 	MTUBytes               int
 	// NATTimeout is 0 if the link does not filter incoming packets.
 	NATTimeout time.Duration
+	// Cost is what the peers behind the link are told of it. No event changes it.
+	Cost wire.UplinkCost
 }
 
 func (p *parser) readLinks(o *object) {
@@ -62,6 +66,11 @@ func (p *parser) readLinks(o *object) {
 
 func readLink(o *object) Link {
 	link := Link{LossBurst: 1, ExtraDelayMilliseconds: constant(10), QueueBytes: 250_000, MTUBytes: 1500}
+	cost := o.getOrDefault("cost", wire.CostUnmetered.String())
+	var err error
+	if link.Cost, err = wire.ParseUplinkCost(cost.readString()); err != nil {
+		cost.failf("%v", err)
+	}
 	readLinkValues(o).apply(&link)
 	for _, name := range directionNames {
 		if !o.values[name+"_kbps"].isPresent() && !o.values[name+"_trace"].isPresent() {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/wire"
 )
 
 const example = `version: 1
@@ -58,6 +60,13 @@ func TestParseAppliesDefaultsAndMergeKeys(t *testing.T) {
 	}}, parsed.Expectations)
 }
 
+func TestParseReadsLinkCostAndLinkMetric(t *testing.T) {
+	parsed := parseExample(t, "loss: 0.01", "cost: metered", "stall_s", "link_bytes, link: radio")
+	require.Equal(t, wire.CostMetered, parsed.Links["radio"].Cost)
+	require.Equal(t, wire.CostUnmetered, parsed.Links["wired"].Cost)
+	require.Equal(t, "radio", parsed.Expectations[0].Link)
+}
+
 func TestParseIgnoresLineEndingsAndByteOrderMark(t *testing.T) {
 	require.Equal(t, parseExample(t), parseExample(t, "\n", " \r\n\r\n", "version", "\uFEFFversion"))
 }
@@ -66,6 +75,9 @@ func TestErrorsNameLineAndKey(t *testing.T) {
 	const event = "link_down, target: some, for_s: 5"
 	for _, test := range [][3]string{
 		{"version: 1", "version: 2", `line 1: version: expected one of [1], found "2"`},
+		{"loss: 0.01", "cost: free", `line 10: links.radio.cost: uplink cost "free", expected one of`},
+		{"stall_s", "link_bytes", `missing key "link"`},
+		{"stall_s", "stall_s, link: radio", `expect[0].link: unknown key`},
 		{"seed: 1", "Seed: 1", "line 3: Seed: unknown key; expected one of [version name seed"},
 		{"seed: 1", "seed: 1.5", "line 3: seed: expected a 64-bit integer"},
 		{"seed: 1", "seed: 1\nseed: 2", `line 4: mapping key "seed" already defined`},
