@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/galewright/galewright/internal/server/relay/packetio"
@@ -31,11 +32,11 @@ type fiveTuple struct {
 
 func (e endpoint) getFiveTuple() fiveTuple { return fiveTuple{e.address, e.stream} }
 
-// allocation is one relayed address. expiresAt needs Server.mutex; the other fields
-// are immutable or synchronize themselves.
+// allocation is one relayed address. expiresAt, nonceIssuedAt and a change of client need
+// Server.mutex; the other fields are immutable or synchronize themselves.
 type allocation struct {
 	path           *path
-	client         endpoint
+	client         atomic.Pointer[endpoint]
 	socket         packetio.Socket
 	relayedAddress netip.AddrPort
 	// transactionID and nonceIssuedAt are those of the Allocate request.
@@ -65,11 +66,11 @@ func (i *allocationIndex[Key]) delete(key Key) { i.entries.Delete(key) }
 func (s *Server) createAllocationLocked(r *request, options allocateOptions) *allocation {
 	a := &allocation{
 		path:          r.path,
-		client:        r.client,
 		transactionID: r.message.TransactionID,
 		nonceIssuedAt: r.nonceIssuedAt,
 		expiresAt:     r.now + options.lifetime,
 	}
+	a.client.Store(new(r.client))
 	a.socket = s.bindRelayedPort(options, func(packet packetio.Packet, writer packetio.Writer) {
 		if !s.isLossSimulated(packet.Source) {
 			s.forwardToClient(writer, s.clock.Now(), a, packet.Source, packet.Data)
@@ -80,13 +81,10 @@ func (s *Server) createAllocationLocked(r *request, options allocateOptions) *al
 	}
 	a.relayedAddress = netip.AddrPortFrom(options.listener.advertised.Addr(), a.socket.LocalAddr().Port())
 	a.path.allocations = append(a.path.allocations, a)
-	s.byClient.put(a.client.getFiveTuple(), a)
+	s.attachClientLocked(a)
 	s.byRelayedAddress.put(a.relayedAddress, a)
 	s.allocationCount++
 	s.stats.AllocationsCreated++
-	if a.client.stream != nil {
-		a.client.stream.setAllocated(true)
-	}
 	return a
 }
 
@@ -96,12 +94,25 @@ func (s *Server) deleteAllocationLocked(a *allocation) {
 	a.socket.Close()
 	a.path.allocations = slices.DeleteFunc(a.path.allocations, func(other *allocation) bool { return other == a })
 	a.path.retireTransaction(a.transactionID)
-	s.byClient.delete(a.client.getFiveTuple())
+	s.detachClientLocked(a)
 	s.byRelayedAddress.delete(a.relayedAddress)
 	s.allocationCount--
 	s.collectUsageLocked(&a.flow.usage)
-	if a.client.stream != nil {
-		a.client.stream.setAllocated(false)
+}
+
+func (s *Server) attachClientLocked(a *allocation) {
+	client := a.client.Load()
+	s.byClient.put(client.getFiveTuple(), a)
+	if client.stream != nil {
+		client.stream.setAllocated(true)
+	}
+}
+
+func (s *Server) detachClientLocked(a *allocation) {
+	client := a.client.Load()
+	s.byClient.delete(client.getFiveTuple())
+	if client.stream != nil {
+		client.stream.setAllocated(false)
 	}
 }
 

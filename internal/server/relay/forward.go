@@ -66,6 +66,8 @@ func (s *Server) handleChannelData(writer packetio.Writer, now time.Duration, cl
 			s.forwardToPeer(writer, now, a, peer, payload)
 			return
 		}
+	} else {
+		s.promptRefresh(writer, now, client, len(payload))
 	}
 	s.counters.notPermitted.Add(1)
 }
@@ -132,7 +134,7 @@ func (s *Server) forwardToClient(writer packetio.Writer, now time.Duration, a *a
 	} else {
 		turnwire.BuildIndication(message, stun.MethodData, peer, payload)
 	}
-	s.egress.send(writer, &a.flow, a.client, message.Raw, cost)
+	s.egress.send(writer, &a.flow, *a.client.Load(), message.Raw, cost)
 	messagePool.Put(message)
 }
 

@@ -25,31 +25,28 @@ func withNominalPacketSize(config *relay.Config) {
 	config.Simulation.MeasurePayload = func([]byte) (int, int) { return 12500 - 32, 1 }
 }
 
-// CreatePermission sends nothing to the address that it names.
-func TestOnlyPublicPeersAreAllowedByDefault(t *testing.T) {
+func TestForbiddenPeerIsAcknowledgedButUnreachable(t *testing.T) {
 	t.Parallel()
-	listenUDP(t, "::1")
-	r := relaytest.Start(t, withoutTrustedNetworks, withIPv6)
-	for expected, addresses := range map[stun.ErrorCode][]string{
-		codeSuccess: {"192.0.2.1", "2001:db8::1"},
-		403: {
-			"0.0.0.0", "0.1.2.3", "127.0.0.2", "10.1.2.3", "172.16.0.1", "192.168.1.1", "169.254.1.1", "100.64.0.1",
-			"224.0.0.1", "240.0.0.1", "255.255.255.255", "::", "fe80::1", "fc00::1", "fec0::1", "ff02::1",
-			"::ffff:10.1.2.3", "::ffff:192.0.2.1", "64:ff9b::a01:203", "2002:a01:203::1", "2001::1",
-		},
-	} {
-		for _, text := range addresses {
-			t.Run(text, func(t *testing.T) {
-				address := netip.MustParseAddr(text)
-				c := newClient(t, r, r.Reserve())
-				c.requireCode(codeSuccess, stun.MethodAllocate, relaytest.UDPTransport,
-					encodeFamily(stun.AttrRequestedAddressFamily, turnwire.GetFamily(address)))
-				peer := relaytest.EncodePeer(netip.AddrPortFrom(address, 9))
-				c.requireCode(expected, stun.MethodCreatePermission, peer)
-				c.requireCode(expected, stun.MethodChannelBind, peer, relaytest.EncodeChannel(testChannel))
-			})
-		}
-	}
+	r := relaytest.Start(t, func(config *relay.Config) {
+		config.TrustedNetworks = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
+	})
+	allowed, forbidden := listenUDP(t, "127.0.0.1"), listenUDP(t, "127.0.0.2")
+	c := newClient(t, r, r.Reserve())
+	relayed := c.allocate()
+	c.requireCode(codeSuccess, stun.MethodCreatePermission,
+		relaytest.EncodePeer(getAddress(forbidden)), relaytest.EncodePeer(getAddress(allowed)))
+	require.NoError(t, c.BindChannel(testChannel, getAddress(forbidden)))
+
+	c.sendChannelData("dropped")
+	c.sendIndication(getAddress(forbidden), "dropped")
+	c.sendIndication(getAddress(allowed), "forwarded")
+	requirePacket(t, allowed, "forwarded")
+	sendPacket(t, allowed, getAddress(forbidden), "first")
+	requirePacket(t, forbidden, "first")
+
+	sendPacket(t, forbidden, relayed, "dropped")
+	sendPacket(t, allowed, relayed, "forwarded")
+	c.requireIndication(getAddress(allowed), "forwarded")
 }
 
 func TestOtherPortsOfRelayHostAreUnreachable(t *testing.T) {

@@ -30,6 +30,8 @@ func (s *Server) runMethodLocked(r *request) stun.ErrorCode {
 		return stun.CodeAllocMismatch
 	case method == stun.MethodAllocate:
 		return s.handleAllocateLocked(r, a)
+	case a == nil && method == stun.MethodRefresh:
+		return s.handleMovedRefreshLocked(r)
 	case a == nil:
 		return stun.CodeAllocMismatch
 	case a.path != r.path:
@@ -89,7 +91,7 @@ func (s *Server) handleAllocateLocked(r *request, existing *allocation) stun.Err
 
 func (s *Server) parseAllocateOptions(message *stun.Message) (allocateOptions, stun.ErrorCode) {
 	transport, transportErr := turnwire.GetUint32(message, stun.AttrRequestedTransport, 0)
-	family, familyErr := getFamily(message, stun.AttrRequestedAddressFamily, turnwire.FamilyIPv4)
+	family, familyErr := getFamily(message, stun.AttrRequestedAddressFamily, s.getDefaultFamily())
 	additionalFamily, additionalErr := getFamily(message, turnwire.AttrAdditionalAddressFamily, turnwire.FamilyIPv6)
 	lifetime, lifetimeErr := getRequestedLifetime(message)
 	evenPort, hasEvenPort := message.Attributes.Get(stun.AttrEvenPort)
@@ -116,10 +118,18 @@ func (s *Server) parseAllocateOptions(message *stun.Message) (allocateOptions, s
 	return options, codeSuccess
 }
 
+// getDefaultFamily returns IPv6 on a relay without IPv4, because browsers never request a family.
+func (s *Server) getDefaultFamily() turnwire.Family {
+	if s.findListener(turnwire.FamilyIPv4) == nil {
+		return turnwire.FamilyIPv6
+	}
+	return turnwire.FamilyIPv4
+}
+
 func (r *request) addAllocationToResponse(a *allocation) {
 	r.addToResponse(
 		turnwire.Address{Type: stun.AttrXORRelayedAddress, Value: a.relayedAddress},
-		turnwire.Address{Type: stun.AttrXORMappedAddress, Value: a.client.address},
+		turnwire.Address{Type: stun.AttrXORMappedAddress, Value: r.client.address},
 		encodeLifetime(a.expiresAt-r.now),
 	)
 	if r.message.Contains(turnwire.AttrAdditionalAddressFamily) {
@@ -150,11 +160,13 @@ func (s *Server) handleRefreshLocked(r *request, a *allocation) stun.ErrorCode {
 	return codeSuccess
 }
 
+// handleCreatePermission reports success for a forbidden peer, as handleChannelBind does, but installs nothing.
+// After a 403 for the other peer's private host candidate, Chromium may fail the whole connection.
 func (s *Server) handleCreatePermission(r *request, a *allocation) stun.ErrorCode {
 	var addresses []netip.Addr
 	for _, attribute := range r.message.Attributes {
 		if attribute.Type == stun.AttrXORPeerAddress {
-			peer, code := s.parsePeerAddress(r.message, attribute.Value, a)
+			peer, code := parsePeerAddress(r.message, attribute.Value, a)
 			if code != codeSuccess {
 				return code
 			}
@@ -164,7 +176,8 @@ func (s *Server) handleCreatePermission(r *request, a *allocation) stun.ErrorCod
 	if len(addresses) == 0 {
 		return stun.CodeBadRequest
 	}
-	return a.peers.permit(r.now, addresses...)
+	isForbidden := func(address netip.Addr) bool { return !s.isAllowedPeer(address) }
+	return a.peers.permit(r.now, slices.DeleteFunc(addresses, isForbidden)...)
 }
 
 func (s *Server) handleChannelBind(r *request, a *allocation) stun.ErrorCode {
@@ -174,23 +187,21 @@ func (s *Server) handleChannelBind(r *request, a *allocation) stun.ErrorCode {
 		return stun.CodeBadRequest
 	}
 	attribute, _ := r.message.Attributes.Get(stun.AttrXORPeerAddress)
-	peer, code := s.parsePeerAddress(r.message, attribute.Value, a)
-	if code != codeSuccess {
+	peer, code := parsePeerAddress(r.message, attribute.Value, a)
+	if code != codeSuccess || !s.isAllowedPeer(peer.Addr()) {
 		return code
 	}
 	return a.peers.bindChannel(r.now, channel, peer)
 }
 
-// parsePeerAddress decodes an XOR-PEER-ADDRESS value and checks that a may reach it.
-func (s *Server) parsePeerAddress(message *stun.Message, value []byte, a *allocation) (netip.AddrPort, stun.ErrorCode) {
+// parsePeerAddress decodes an XOR-PEER-ADDRESS value and checks that it has the family of a.
+func parsePeerAddress(message *stun.Message, value []byte, a *allocation) (netip.AddrPort, stun.ErrorCode) {
 	peer, err := turnwire.ParseAddress(message, value)
 	switch {
 	case err != nil:
 		return peer, stun.CodeBadRequest
 	case peer.Addr().Is4() != a.relayedAddress.Addr().Is4():
 		return peer, stun.CodePeerAddrFamilyMismatch
-	case !s.isAllowedPeer(peer.Addr()):
-		return peer, stun.CodeForbidden
 	}
 	return peer, codeSuccess
 }

@@ -23,3 +23,18 @@ func TestPortRangeExcludesWellKnownPorts(t *testing.T) {
 	config.MinPort = 1023
 	require.ErrorIs(t, config.validate(), ErrInvalidConfig)
 }
+
+func TestOnlyPublicPeersAreAllowedByDefault(t *testing.T) {
+	for expected, addresses := range map[bool][]string{
+		true: {"192.0.2.1", "2001:db8::1"},
+		false: {
+			"0.0.0.0", "0.1.2.3", "127.0.0.2", "10.1.2.3", "172.16.0.1", "192.168.1.1", "169.254.1.1", "100.64.0.1",
+			"224.0.0.1", "240.0.0.1", "255.255.255.255", "::", "fe80::1", "fc00::1", "fec0::1", "ff02::1",
+			"::ffff:10.1.2.3", "::ffff:192.0.2.1", "64:ff9b::a01:203", "2002:a01:203::1", "2001::1",
+		},
+	} {
+		for _, text := range addresses {
+			require.Equal(t, expected, new(Server).isAllowedPeer(netip.MustParseAddr(text)), text)
+		}
+	}
+}

@@ -37,6 +37,7 @@ type Server struct {
 	listeners   []udpListener
 	nonces      *nonceIssuer
 	replyLimit  *ratelimit.SourceLimiter
+	promptLimit *ratelimit.SourceLimiter
 	egress      *egress
 	counters    counters
 	cancel      context.CancelFunc
@@ -89,6 +90,7 @@ func Start(config Config) (*Server, error) {
 		engine:      engine,
 		nonces:      newNonceIssuer(),
 		replyLimit:  ratelimit.NewSourceLimiter(config.UnauthenticatedRate),
+		promptLimit: ratelimit.NewSourceLimiter(config.UnauthenticatedRate),
 		cancel:      cancel,
 		paths:       map[string]*path{},
 		deferred:    map[fiveTuple]deferredRequest{},

@@ -18,7 +18,7 @@ type Stats struct {
 	AllocationsCreated     uint64
 	AllocationsRefused     uint64 // by a quota or the port range
 	AuthenticationFailures uint64 // wrong, stale or unreserved credentials
-	Migrations             uint64 // sources permitted by a connectivity check
+	Migrations             uint64 // sources permitted by a connectivity check, and moved allocations
 
 	DroppedByEgressLimit uint64
 	DroppedByRateCap     uint64

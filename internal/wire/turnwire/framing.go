@@ -38,6 +38,10 @@ func ParseChannelData(packet []byte) (channel Channel, payload []byte, ok bool) 
 	return channel, packet[ChannelHeaderSize:end], true
 }
 
+// RefreshPrompt is the type of the message, an extension of TURN, with which a relay answers ChannelData from an
+// address that has no allocation. The client then sends a Refresh that names its relayed address.
+var RefreshPrompt = stun.NewType(stun.MethodRefresh, stun.ClassIndication)
+
 // AppendChannelData appends an unpadded ChannelData message to buffer.
 func AppendChannelData(buffer []byte, channel Channel, payload []byte) []byte {
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(channel))
