@@ -235,6 +235,8 @@ const (
 	Reason_VIDEO_DISABLED Reason = 25
 	// No signaling node has accepted this instance.
 	Reason_SIGNALING_UNREACHABLE Reason = 26
+	// The registry lost commits that a peer had seen, in a restore or with --assume-disk-intact.
+	Reason_REGISTRY_ROLLED_BACK Reason = 27
 )
 
 // Enum value maps for Reason.
@@ -267,6 +269,7 @@ var (
 		24: "LOW_BANDWIDTH",
 		25: "VIDEO_DISABLED",
 		26: "SIGNALING_UNREACHABLE",
+		27: "REGISTRY_ROLLED_BACK",
 	}
 	Reason_value = map[string]int32{
 		"NO_REASON":             0,
@@ -296,6 +299,7 @@ var (
 		"LOW_BANDWIDTH":         24,
 		"VIDEO_DISABLED":        25,
 		"SIGNALING_UNREACHABLE": 26,
+		"REGISTRY_ROLLED_BACK":  27,
 	}
 )
 
@@ -878,6 +882,13 @@ type FileInfo struct {
 	// SHA-256 of the whole file.
 	Digest    []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	ChunkSize uint32 `protobuf:"varint,4,opt,name=chunk_size,json=chunkSize,proto3" json:"chunkSize,omitempty"`
+	// The sender's name of the file, as text, if it differs from the safe name.
+	OriginalName string `protobuf:"bytes,5,opt,name=original_name,json=originalName,proto3" json:"originalName,omitempty"`
+	MimeType     string `protobuf:"bytes,6,opt,name=mime_type,json=mimeType,proto3" json:"mimeType,omitempty"`
+	// Relative, with safe elements that slashes separate.
+	Directory string `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`
+	// Opaque to the session layer.
+	Metadata []byte `protobuf:"bytes,8,opt,name=metadata,proto3" json:"metadata,omitempty"`
 }
 
 func (x *FileInfo) Reset() {
@@ -912,6 +923,34 @@ func (x *FileInfo) GetChunkSize() uint32 {
 		return x.ChunkSize
 	}
 	return 0
+}
+
+func (x *FileInfo) GetOriginalName() string {
+	if x != nil {
+		return x.OriginalName
+	}
+	return ""
+}
+
+func (x *FileInfo) GetMimeType() string {
+	if x != nil {
+		return x.MimeType
+	}
+	return ""
+}
+
+func (x *FileInfo) GetDirectory() string {
+	if x != nil {
+		return x.Directory
+	}
+	return ""
+}
+
+func (x *FileInfo) GetMetadata() []byte {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
 }
 
 type Transfer struct {
@@ -993,6 +1032,7 @@ func (x *Transfer) GetFailure() string {
 }
 
 // Every change to a session after base_version, up to version. Unchanged parts may be absent.
+// So are the transfers that finished before the recipient registered, unless its hello lists them.
 type Update struct {
 	unknownFields []byte
 	BaseVersion   uint64 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"baseVersion,omitempty"`
@@ -1215,7 +1255,11 @@ func (m *FileInfo) CloneVT() *FileInfo {
 	r.Name = m.Name
 	r.Size = m.Size
 	r.ChunkSize = m.ChunkSize
+	r.OriginalName = m.OriginalName
+	r.MimeType = m.MimeType
+	r.Directory = m.Directory
 	r.Digest = protobuf_go_lite.CloneBytes(m.Digest)
+	r.Metadata = protobuf_go_lite.CloneBytes(m.Metadata)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1522,6 +1566,18 @@ func (this *FileInfo) EqualVT(that *FileInfo) bool {
 		return false
 	}
 	if this.ChunkSize != that.ChunkSize {
+		return false
+	}
+	if this.OriginalName != that.OriginalName {
+		return false
+	}
+	if this.MimeType != that.MimeType {
+		return false
+	}
+	if this.Directory != that.Directory {
+		return false
+	}
+	if !protobuf_go_lite.EqualBytes(this.Metadata, that.Metadata) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2094,6 +2150,26 @@ func (m *FileInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.Metadata) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Metadata)
+		i--
+		dAtA[i] = 0x42
+	}
+	if len(m.Directory) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Directory)
+		i--
+		dAtA[i] = 0x3a
+	}
+	if len(m.MimeType) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.MimeType)
+		i--
+		dAtA[i] = 0x32
+	}
+	if len(m.OriginalName) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.OriginalName)
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.ChunkSize != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ChunkSize))
 		i--
@@ -2424,6 +2500,10 @@ func (m *FileInfo) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Size)
 	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Digest)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ChunkSize)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.OriginalName)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.MimeType)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Directory)
+	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Metadata)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3290,6 +3370,44 @@ func (m *FileInfo) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ChunkSize = 0
 			m.ChunkSize, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginalName", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.OriginalName = v
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MimeType", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.MimeType = v
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Directory", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Directory = v
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Metadata", wireType)
+			}
+			m.Metadata, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.Metadata, dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

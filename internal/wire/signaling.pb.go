@@ -192,6 +192,7 @@ func (x *ClientMessage) GetPing() uint64 {
 type ServerMessage struct {
 	unknownFields []byte
 	// The gateway's answer to an accepted hello. It does not wait for the registry.
+	// It is repeated when the list of nodes changes.
 	Welcome *Welcome `protobuf:"bytes,1,opt,name=welcome,proto3" json:"welcome,omitempty"`
 	Update  *Update  `protobuf:"bytes,2,opt,name=update,proto3" json:"update,omitempty"`
 	Reply   *Reply   `protobuf:"bytes,3,opt,name=reply,proto3" json:"reply,omitempty"`
@@ -259,6 +260,9 @@ type Hello struct {
 	SocketSequence uint64 `protobuf:"varint,4,opt,name=socket_sequence,json=socketSequence,proto3" json:"socketSequence,omitempty"`
 	// True if this store has seen the session before, which forbids creating it again.
 	SessionKnown bool `protobuf:"varint,5,opt,name=session_known,json=sessionKnown,proto3" json:"sessionKnown,omitempty"`
+	// While known_version is 0: the transfers, in either direction, whose outcome this store lacks.
+	// At most twice MaxUnfinishedTransferCount.
+	UnfinishedTransfers []uint64 `protobuf:"fixed64,6,rep,packed,name=unfinished_transfers,json=unfinishedTransfers,proto3" json:"unfinishedTransfers,omitempty"`
 }
 
 func (x *Hello) Reset() {
@@ -302,9 +306,16 @@ func (x *Hello) GetSessionKnown() bool {
 	return false
 }
 
+func (x *Hello) GetUnfinishedTransfers() []uint64 {
+	if x != nil {
+		return x.UnfinishedTransfers
+	}
+	return nil
+}
+
 type Welcome struct {
 	unknownFields []byte
-	// Client URLs of other nodes, for later sockets.
+	// Client URLs of all current nodes, for later sockets.
 	NodeUrls []string `protobuf:"bytes,1,rep,name=node_urls,json=nodeUrls,proto3" json:"nodeUrls,omitempty"`
 }
 
@@ -928,6 +939,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.SocketSequence = m.SocketSequence
 	r.SessionKnown = m.SessionKnown
 	r.Instance = protobuf_go_lite.CloneVTValue(m.Instance)
+	r.UnfinishedTransfers = protobuf_go_lite.CloneSlice(m.UnfinishedTransfers)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1339,6 +1351,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.SessionKnown != that.SessionKnown {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.UnfinishedTransfers, that.UnfinishedTransfers) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1986,6 +2001,14 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.UnfinishedTransfers) > 0 {
+		for iNdEx := len(m.UnfinishedTransfers) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.UnfinishedTransfers[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.UnfinishedTransfers)*8))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.SessionKnown {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.SessionKnown)
@@ -2886,6 +2909,7 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.SocketSequence)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.SessionKnown)
+	n += protobuf_go_lite.SizeFixed64Packed(1, m.UnfinishedTransfers)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3480,6 +3504,40 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.SessionKnown = bool(v)
+		case 6:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.UnfinishedTransfers = append(m.UnfinishedTransfers, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.UnfinishedTransfers) == 0 {
+					m.UnfinishedTransfers = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.UnfinishedTransfers = append(m.UnfinishedTransfers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnfinishedTransfers", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

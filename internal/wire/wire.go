@@ -25,7 +25,7 @@ type Bitrate int64
 // Protocol constants.
 const (
 	// ProtocolVersion is the value of Hello.ProtocolVersion.
-	ProtocolVersion = 1
+	ProtocolVersion = 2
 	// SocketPath is the URL path of a signaling node's WebSocket endpoint.
 	SocketPath = "/v1/session"
 
@@ -43,7 +43,7 @@ const (
 const (
 	MaxClientMessageSize = 128 << 10
 	// MaxServerMessageSize holds an update with every transfer of a session.
-	MaxServerMessageSize = 8 << 20
+	MaxServerMessageSize = 16 << 20
 	MaxDescriptionSize   = 24 << 10
 	// MaxDatagramSize fits one SCTP packet inside DTLS and TURN under a 1,280-byte MTU.
 	MaxDatagramSize = 1120
@@ -55,6 +55,8 @@ const (
 	MaxChunkCount = MaxFileSize / ChunkSize
 	// MaxUnfinishedTransferCount is the limit per session and sender.
 	MaxUnfinishedTransferCount = 2048
+	// MaxUnfinishedOfferSize limits the sum of the encoded FileInfo of those transfers.
+	MaxUnfinishedOfferSize = 2 << 20
 )
 
 // Errors for input that breaks the protocol.

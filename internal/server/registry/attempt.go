@@ -56,7 +56,7 @@ func (m *mutation) recordAttempt(command *PeerRequest, lastOldPathID uint32) {
 
 func (m *mutation) archiveNewestAttempt() {
 	attempt, history := m.getNewestAttempt(), m.session.AttemptHistory
-	if attempt.Epoch >= MaxAttemptHistory { // Each epoch has exactly one attempt.
+	if attempt.Epoch-m.session.countSkippedEpochs(attempt.Epoch) >= MaxAttemptHistory { // Other epochs have one attempt.
 		_, oldestSize := protowire.ConsumeBytes(history)
 		history = history[oldestSize:]
 	}

@@ -11,6 +11,8 @@ import (
 type mutation struct {
 	session *Session
 	grant   *wire.Grant
+	// format selects the rules by which the command applies.
+	format  format
 	version uint64
 	timeMs  int64
 	clockMs uint64
@@ -19,7 +21,10 @@ type mutation struct {
 }
 
 func (r *Registry) beginMutation(session *Session, command *Command) *mutation {
-	m := &mutation{session: session, grant: session.Grant, version: session.Version + 1, timeMs: command.TimeMs, clockMs: r.clockMs}
+	m := &mutation{
+		session: session, grant: session.Grant, format: format(command.FormatVersion),
+		version: session.Version + 1, timeMs: command.TimeMs, clockMs: r.clockMs,
+	}
 	if command.RecordEvents {
 		m.outbox = r.outbox
 	}
@@ -58,7 +63,7 @@ func (m *mutation) execute(command *Command) Result {
 }
 
 func (m *mutation) executeRequest(command *PeerRequest) Result {
-	result := m.session.CheckRequest(command)
+	result := m.session.checkRequest(command, m.format)
 	if result.Code == wire.Result_QUEUED && command.Healed {
 		m.session.getParticipant(command.Role).MinAttemptRequestId = command.Request.Id + 1
 		return sessionHealed

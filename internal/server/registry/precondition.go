@@ -16,6 +16,10 @@ var (
 // CheckRequest returns the result that command would have now, without executing
 // it. The changes inside a ChangeTransfers are checked on execution only.
 func (s *Session) CheckRequest(command *PeerRequest) Result {
+	return s.checkRequest(command, format(FormatVersion))
+}
+
+func (s *Session) checkRequest(command *PeerRequest, _ format) Result {
 	request := command.Request
 	if !s.IsCurrentInstance(command.Role, command.InstanceId) {
 		return instanceReplaced

@@ -16,10 +16,6 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// FormatVersion is the version of encoded commands and snapshots. After a release, it must rise with
-// any change to how a command applies, or replicas diverge during a rolling upgrade.
-const FormatVersion = 1
-
 // Limits per session.
 const (
 	// MaxAttemptHistory is the number of attempts kept for inspection.
@@ -32,9 +28,6 @@ const (
 	// maxReplacedCount is the number of replaced instances remembered per role.
 	maxReplacedCount = 32
 )
-
-// ErrUnsupportedFormat reports data written by a version with another format.
-var ErrUnsupportedFormat = errors.New("registry: unsupported format version")
 
 // Result is the outcome of a command.
 type Result struct {
@@ -190,13 +183,6 @@ func (r *Registry) Restore(encoded []byte) error {
 	r.sessions = make(map[string]*Session, len(snapshot.Sessions))
 	for _, session := range snapshot.Sessions {
 		r.sessions[session.Id] = session
-	}
-	return nil
-}
-
-func checkFormat(version uint32) error {
-	if version != FormatVersion {
-		return fmt.Errorf("%w: %d, expected %d", ErrUnsupportedFormat, version, FormatVersion)
 	}
 	return nil
 }

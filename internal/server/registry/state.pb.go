@@ -132,6 +132,9 @@ type Session struct {
 	// The attempts before the newest, oldest first, each encoded with a length prefix. As
 	// messages they would dominate memory, garbage collection and the time of a snapshot.
 	AttemptHistory []byte `protobuf:"bytes,17,opt,name=attempt_history,json=attemptHistory,proto3" json:"attemptHistory,omitempty"`
+	// The versions and epochs that lost commits may have used, oldest first. The session skips them.
+	VersionGaps []*Gap `protobuf:"bytes,18,rep,name=version_gaps,json=versionGaps,proto3" json:"versionGaps,omitempty"`
+	EpochGaps   []*Gap `protobuf:"bytes,19,rep,name=epoch_gaps,json=epochGaps,proto3" json:"epochGaps,omitempty"`
 }
 
 func (x *Session) Reset() {
@@ -259,6 +262,47 @@ func (x *Session) GetAttemptHistory() []byte {
 	return nil
 }
 
+func (x *Session) GetVersionGaps() []*Gap {
+	if x != nil {
+		return x.VersionGaps
+	}
+	return nil
+}
+
+func (x *Session) GetEpochGaps() []*Gap {
+	if x != nil {
+		return x.EpochGaps
+	}
+	return nil
+}
+
+// The numbers from first to last, inclusive.
+type Gap struct {
+	unknownFields []byte
+	First         uint64 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Gap) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 type Participant struct {
 	unknownFields []byte
 	Peer          *wire.Peer `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
@@ -269,6 +313,10 @@ type Participant struct {
 	// The current instance's requests with a lower ID begin no attempt. A refusal after healing raises it,
 	// because the precondition may still hold when a delayed copy of the refused request arrives.
 	MinAttemptRequestId uint64 `protobuf:"varint,4,opt,name=min_attempt_request_id,json=minAttemptRequestId,proto3" json:"minAttemptRequestId,omitempty"`
+	// The session version at which the current instance registered; 0 if it did so in format 1.
+	RegisteredVersion uint64 `protobuf:"varint,5,opt,name=registered_version,json=registeredVersion,proto3" json:"registeredVersion,omitempty"`
+	// The current instance's requests with a lower ID create no transfer. A refusal of offers raises it.
+	MinOfferRequestId uint64 `protobuf:"varint,6,opt,name=min_offer_request_id,json=minOfferRequestId,proto3" json:"minOfferRequestId,omitempty"`
 }
 
 func (x *Participant) Reset() {
@@ -301,6 +349,20 @@ func (x *Participant) GetReplaced() []*wire.Instance {
 func (x *Participant) GetMinAttemptRequestId() uint64 {
 	if x != nil {
 		return x.MinAttemptRequestId
+	}
+	return 0
+}
+
+func (x *Participant) GetRegisteredVersion() uint64 {
+	if x != nil {
+		return x.RegisteredVersion
+	}
+	return 0
+}
+
+func (x *Participant) GetMinOfferRequestId() uint64 {
+	if x != nil {
+		return x.MinOfferRequestId
 	}
 	return 0
 }
@@ -648,6 +710,8 @@ func (m *Session) CloneVT() *Session {
 	r.Attempts = protobuf_go_lite.CloneVTSlice(m.Attempts)
 	r.Transfers = protobuf_go_lite.CloneVTSlice(m.Transfers)
 	r.AttemptHistory = protobuf_go_lite.CloneBytes(m.AttemptHistory)
+	r.VersionGaps = protobuf_go_lite.CloneVTSlice(m.VersionGaps)
+	r.EpochGaps = protobuf_go_lite.CloneVTSlice(m.EpochGaps)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -658,6 +722,23 @@ func (m *Session) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
+func (m *Gap) CloneVT() *Gap {
+	if m == nil {
+		return (*Gap)(nil)
+	}
+	r := new(Gap)
+	r.First = m.First
+	r.Last = m.Last
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Gap) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
 func (m *Participant) CloneVT() *Participant {
 	if m == nil {
 		return (*Participant)(nil)
@@ -665,6 +746,8 @@ func (m *Participant) CloneVT() *Participant {
 	r := new(Participant)
 	r.Version = m.Version
 	r.MinAttemptRequestId = m.MinAttemptRequestId
+	r.RegisteredVersion = m.RegisteredVersion
+	r.MinOfferRequestId = m.MinOfferRequestId
 	r.Peer = protobuf_go_lite.CloneVTValue(m.Peer)
 	r.Replaced = protobuf_go_lite.CloneVTSlice(m.Replaced)
 	if len(m.unknownFields) > 0 {
@@ -867,11 +950,39 @@ func (this *Session) EqualVT(that *Session) bool {
 	if !protobuf_go_lite.EqualBytes(this.AttemptHistory, that.AttemptHistory) {
 		return false
 	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.VersionGaps, that.VersionGaps, func() *Gap { return &Gap{} }) {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.EpochGaps, that.EpochGaps, func() *Gap { return &Gap{} }) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Session) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Session)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Gap) EqualVT(that *Gap) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.First != that.First {
+		return false
+	}
+	if this.Last != that.Last {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Gap) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*Gap)
 	if !ok {
 		return false
 	}
@@ -893,6 +1004,12 @@ func (this *Participant) EqualVT(that *Participant) bool {
 		return false
 	}
 	if this.MinAttemptRequestId != that.MinAttemptRequestId {
+		return false
+	}
+	if this.RegisteredVersion != that.RegisteredVersion {
+		return false
+	}
+	if this.MinOfferRequestId != that.MinOfferRequestId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1168,6 +1285,34 @@ func (m *Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.EpochGaps) > 0 {
+		for iNdEx := len(m.EpochGaps) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.EpochGaps[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
+	if len(m.VersionGaps) > 0 {
+		for iNdEx := len(m.VersionGaps) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.VersionGaps[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x92
+		}
+	}
 	if len(m.AttemptHistory) > 0 {
 		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.AttemptHistory)
 		i--
@@ -1296,6 +1441,48 @@ func (m *Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Gap) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Gap) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Gap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Last != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Last))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.First != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.First))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Participant) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1324,6 +1511,16 @@ func (m *Participant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.MinOfferRequestId != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MinOfferRequestId))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.RegisteredVersion != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.RegisteredVersion))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.MinAttemptRequestId != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MinAttemptRequestId))
@@ -1755,6 +1952,26 @@ func (m *Session) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ActiveClockMs)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.LastPathId)
 	n += protobuf_go_lite.SizeBytesNonEmpty(2, m.AttemptHistory)
+	for _, e := range m.VersionGaps {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	for _, e := range m.EpochGaps {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Gap) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.First)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Last)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1775,6 +1992,8 @@ func (m *Participant) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MinAttemptRequestId)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.RegisteredVersion)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.MinOfferRequestId)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2165,6 +2384,92 @@ func (m *Session) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 18:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionGaps", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.VersionGaps = append(m.VersionGaps, &Gap{})
+			if err := m.VersionGaps[len(m.VersionGaps)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 19:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochGaps", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.EpochGaps = append(m.EpochGaps, &Gap{})
+			if err := m.EpochGaps[len(m.EpochGaps)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Gap) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Gap: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Gap: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field First", wireType)
+			}
+			m.First = 0
+			m.First, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Last", wireType)
+			}
+			m.Last = 0
+			m.Last, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -2250,6 +2555,24 @@ func (m *Participant) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MinAttemptRequestId = 0
 			m.MinAttemptRequestId, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegisteredVersion", wireType)
+			}
+			m.RegisteredVersion = 0
+			m.RegisteredVersion, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinOfferRequestId", wireType)
+			}
+			m.MinOfferRequestId = 0
+			m.MinOfferRequestId, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

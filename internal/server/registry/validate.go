@@ -11,8 +11,8 @@ const (
 	// maxRequestRangeCount is the number of saved ranges that one request may add.
 	maxRequestRangeCount = 4096
 	// maxOfferSize and maxRangeSize limit encoded bytes, because the registry also stores
-	// the unknown fields of these messages. The known fields need at most 247 and 12 bytes.
-	maxOfferSize = 320
+	// the unknown fields of these messages. The known fields need at most 2,945 and 12 bytes.
+	maxOfferSize = 3 << 10
 	maxRangeSize = 16
 )
 

@@ -183,7 +183,8 @@ components:
       description: Explains a status, or why an attempt began
       enum: [joining, video_stalled, file_stalled, heartbeat_stalled, decoder_stalled, capture_stalled, path_switch,
         peer_absent, admission_queued, registry_unavailable, storage_backpressure, user_paused, user_left, replaced,
-        operator_ended, expired, unauthorized, lease_expired, fresh_evidence, closed]
+        operator_ended, expired, unauthorized, lease_expired, fresh_evidence, closed, video_late, capture_frozen,
+        audio_stalled, low_bandwidth, video_disabled, signaling_unreachable, registry_rolled_back]
     Evidence:
       type: string
       description: The observation that justified a step, and any step skipped before it
@@ -304,6 +305,10 @@ components:
         id: {type: string, pattern: "^[0-9]+$"}
         sender: {$ref: "#/components/schemas/Role"}
         name: {type: string, description: Untrusted text from the sender}
+        original_name: {type: string, description: "The sender's name of the file, if it differs. Untrusted text"}
+        mime_type: {type: string, description: Untrusted text from the sender}
+        directory: {type: string, description: Relative and separated by slashes. Untrusted text from the sender}
+        metadata: {type: string, format: byte, description: The sender's opaque bytes in base64}
         size_bytes: {type: integer, format: int64}
         saved_bytes: {type: integer, format: int64}
         sha256: {type: string, pattern: "^[0-9a-f]{64}$"}

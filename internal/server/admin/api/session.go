@@ -99,14 +99,18 @@ type TransferList struct {
 
 // Transfer is the registry's record of one file. ID is a string because it exceeds 53 bits.
 type Transfer struct {
-	ID         string `json:"id"`
-	Sender     string `json:"sender"`
-	Name       string `json:"name"`
-	SizeBytes  uint64 `json:"size_bytes"`
-	SavedBytes uint64 `json:"saved_bytes"`
-	SHA256     string `json:"sha256"`
-	State      string `json:"state"`
-	Failure    string `json:"failure,omitempty"`
+	ID           string `json:"id"`
+	Sender       string `json:"sender"`
+	Name         string `json:"name"`
+	OriginalName string `json:"original_name,omitempty"`
+	MIMEType     string `json:"mime_type,omitempty"`
+	Directory    string `json:"directory,omitempty"`
+	Metadata     []byte `json:"metadata,omitempty"`
+	SizeBytes    uint64 `json:"size_bytes"`
+	SavedBytes   uint64 `json:"saved_bytes"`
+	SHA256       string `json:"sha256"`
+	State        string `json:"state"`
+	Failure      string `json:"failure,omitempty"`
 }
 
 // ConvertTransfer returns the JSON form of transfer.
@@ -114,6 +118,7 @@ func ConvertTransfer(transfer *wire.Transfer) Transfer {
 	file := transfer.File
 	return Transfer{
 		ID: strconv.FormatUint(transfer.Id, 10), Sender: FormatEnum(transfer.Sender), Name: file.Name,
+		OriginalName: file.OriginalName, MIMEType: file.MimeType, Directory: file.Directory, Metadata: file.Metadata,
 		SizeBytes: file.Size, SavedBytes: wire.Ranges(transfer.Saved).CountBytes(file), SHA256: hex.EncodeToString(file.Digest),
 		State: strings.TrimPrefix(FormatEnum(transfer.State), "transfer_"), Failure: transfer.Failure,
 	}

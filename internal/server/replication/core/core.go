@@ -110,15 +110,30 @@ func New(config Config) (*Core, error) {
 }
 
 func (c *Core) claimDisk() error {
-	expected := &schema.Identity{Format: c.format, Node: c.id, Cluster: c.config.ClusterID}
-	stored := c.config.Disk.Identity()
-	if stored == nil {
+	switch stored, expected := c.config.Disk.Identity(), c.buildIdentity(); {
+	case stored == nil:
 		c.config.Disk.SetIdentity(expected)
-	} else if !stored.EqualVT(expected) {
+	case stored.Format.GetVersion() > formatVersion:
+		return fmt.Errorf("replication: a later release wrote the data directory: its format is %d, expected at most %d",
+			stored.Format.Version, formatVersion)
+	case stored.Node != c.id || stored.Cluster != expected.Cluster || stored.Format.GetShardCount() != c.format.ShardCount:
 		return fmt.Errorf("replication: the data directory belongs to %s, but the configuration is %s",
 			describeIdentity(stored), describeIdentity(expected))
 	}
 	return nil
+}
+
+func (c *Core) buildIdentity() *schema.Identity {
+	return &schema.Identity{Format: c.format, Node: c.id, Cluster: c.config.ClusterID}
+}
+
+// upgradeDisk makes earlier releases refuse the disk. It precedes the start of a replica, so a
+// node that never found a quorum of its own version can still return to its previous release.
+func (c *Core) upgradeDisk() {
+	if c.config.Disk.Identity().Format.GetVersion() < formatVersion {
+		c.config.Disk.SetIdentity(c.buildIdentity())
+		c.config.Logger.Info("data directory upgraded", "format", formatVersion)
+	}
 }
 
 func describeIdentity(identity *schema.Identity) string {
@@ -162,8 +177,10 @@ func (c *Core) Receive(from NodeID, payload []byte) {
 	if err := envelope.UnmarshalVT(payload); err != nil || !envelope.Format.EqualVT(c.format) {
 		if p := c.getPeer(sender); !p.mismatchLogged {
 			p.mismatchLogged = true
-			c.config.Logger.Error("peer uses another shard count or message format", "peer", from, "error", err,
-				"shard_count", envelope.Format.GetShardCount(), "format", envelope.Format.GetVersion())
+			c.config.Logger.Error("ignoring a node with another shard count or format; "+
+				"to change the format, stop all signaling nodes, then start them on one release",
+				"peer", from, "error", err, "shard_count", envelope.Format.GetShardCount(),
+				"format", envelope.Format.GetVersion(), "expected_format", formatVersion)
 		}
 		return
 	}

@@ -232,6 +232,7 @@ func (r *restart) installCopy(logCopy *schema.LogCopy) {
 // write, and Raft's votes and acknowledgements wait for that write.
 func (r *restart) startReplica() {
 	g := r.group
+	g.core.upgradeDisk()
 	if g.log.CurrentTerm() <= r.maxTerm+1 {
 		// An earlier process may have voted in this term, so the vote is spent.
 		g.log.SetTerm(r.maxTerm+1, g.core.id)

@@ -50,8 +50,9 @@ func parseMessage(payload []byte, isFirst bool) (*wire.ClientMessage, *wire.Sock
 func validateHello(hello *wire.Hello) *wire.SocketError {
 	if hello.ProtocolVersion != wire.ProtocolVersion {
 		return &wire.SocketError{
-			Code:    wire.ErrorCode_VERSION_UNSUPPORTED,
-			Message: fmt.Sprintf("protocol_version is %d, expected %d", hello.ProtocolVersion, wire.ProtocolVersion),
+			Code: wire.ErrorCode_VERSION_UNSUPPORTED,
+			Message: fmt.Sprintf("protocol_version is %d, expected %d: use the SDK of the cluster's Galewright release",
+				hello.ProtocolVersion, wire.ProtocolVersion),
 		}
 	}
 	if hello.Instance.GetId() == 0 {

@@ -1,0 +1,48 @@
+package registry_test
+
+import (
+	"compress/gzip"
+	"crypto/sha256"
+	"io"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/galewright/galewright/internal/server/registry"
+)
+
+// Commit c525ea2 wrote the test data with the chooser of the property test. Each of its logs is a snapshot,
+// commands, and the digest of the result code and the snapshot after every command.
+func TestFormat1LogsReplayExactly(t *testing.T) {
+	file, err := os.Open("testdata/format1_logs.gz")
+	require.NoError(t, err)
+	defer file.Close()
+	reader, err := gzip.NewReader(file)
+	require.NoError(t, err)
+	encoded, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	logs := splitRecords(t, encoded)
+	require.Len(t, logs, 24)
+	for index, log := range logs {
+		records, f, digest := splitRecords(t, log), fixture{registry.New(), t}, sha256.New()
+		require.NoError(t, f.Restore(records[0]))
+		for _, command := range records[1 : len(records)-1] {
+			digest.Write([]byte{byte(f.Apply(command).(registry.Result).Code)})
+			snapshot := f.takeSnapshot()
+			snapshot[1] = 1 // The value of format_version.
+			digest.Write(snapshot)
+		}
+		require.Equal(t, records[len(records)-1], digest.Sum(nil), "log at index %d", index)
+	}
+}
+
+func splitRecords(t *testing.T, encoded []byte) (records [][]byte) {
+	for len(encoded) > 0 {
+		record, size := protowire.ConsumeBytes(encoded)
+		require.Positive(t, size)
+		records, encoded = append(records, record), encoded[size:]
+	}
+	return records
+}

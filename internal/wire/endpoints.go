@@ -1,0 +1,19 @@
+package wire
+
+// EndpointsPath is the URL path at which a signaling node's client port serves [Endpoints] as JSON, without a token.
+const EndpointsPath = "/v1/endpoints"
+
+// Endpoints lists the public addresses that a site's network must be able to reach.
+type Endpoints struct {
+	// NodeURLs holds the client URL of each signaling node that advertises one.
+	NodeURLs []string `json:"node_urls"`
+	// Relays holds a few of the live relays.
+	Relays []RelayEndpoint `json:"relays"`
+	// UnixMs is the node's wall clock.
+	UnixMs int64 `json:"unix_ms"`
+}
+
+// RelayEndpoint holds the stun:, turn: and turns: URLs of one relay.
+type RelayEndpoint struct {
+	URLs []string `json:"urls"`
+}
