@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galewright/galewright/internal/harness/replicationsim"
 	"github.com/galewright/galewright/internal/server/admission"
 	"github.com/galewright/galewright/internal/server/mesh"
 	"github.com/galewright/galewright/internal/server/replication/core"
-	replicationsim "github.com/galewright/galewright/internal/server/replication/simulation"
 	"github.com/galewright/galewright/internal/server/signaling/gateway"
 	"github.com/galewright/galewright/internal/server/signaling/leader"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galewright/galewright/internal/harness/replicationsim"
 	"github.com/galewright/galewright/internal/server/replication/core"
-	replicationsim "github.com/galewright/galewright/internal/server/replication/simulation"
 )
 
 // drainTimeout is how long a node that shuts down takes to hand over its shards.

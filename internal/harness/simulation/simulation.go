@@ -15,8 +15,8 @@ import (
 	"github.com/galewright/galewright/internal/harness/loadtest/analysis"
 	"github.com/galewright/galewright/internal/harness/loadtest/check"
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
+	"github.com/galewright/galewright/internal/harness/virtualtime"
 	"github.com/galewright/galewright/internal/server/admission"
-	replicationsim "github.com/galewright/galewright/internal/server/replication/simulation"
 )
 
 const (
@@ -54,7 +54,7 @@ type config struct {
 
 // world is one run.
 type world struct {
-	*replicationsim.Scheduler
+	*virtualtime.Scheduler
 	config   config
 	timeline io.Writer
 	result   Result
@@ -66,7 +66,7 @@ type world struct {
 }
 
 func newWorld(seed uint64, timeline io.Writer) *world {
-	return &world{Scheduler: replicationsim.NewScheduler(seed), timeline: timeline, result: Result{Coverage: map[string]int{}}}
+	return &world{Scheduler: virtualtime.NewScheduler(seed), timeline: timeline, result: Result{Coverage: map[string]int{}}}
 }
 
 // drawConfig prefers small clusters and few sessions: they have the same races and cost less.

@@ -8,18 +8,18 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/harness/replicationsim"
 	"github.com/galewright/galewright/internal/platform/percentile"
 	"github.com/galewright/galewright/internal/server/replication/core"
-	"github.com/galewright/galewright/internal/server/replication/simulation"
 )
 
 // separateSites puts odd and even nodes on two sites.
 func (f *fixture) separateSites(roundTrip time.Duration) {
-	f.GetLink = func(from, to core.NodeID) simulation.Link {
+	f.GetLink = func(from, to core.NodeID) replicationsim.Link {
 		if from%2 == to%2 {
-			return simulation.HealthyLink
+			return replicationsim.HealthyLink
 		}
-		return simulation.Link{Delay: roundTrip / 2}
+		return replicationsim.Link{Delay: roundTrip / 2}
 	}
 }
 
@@ -36,11 +36,11 @@ func (f *fixture) measureWriteGap() time.Duration {
 }
 
 // dropInboundPackets keeps the conditions of all other links.
-func (f *fixture) dropInboundPackets(node *simulation.Node) {
+func (f *fixture) dropInboundPackets(node *replicationsim.Node) {
 	getLink := f.GetLink
-	f.GetLink = func(from, to core.NodeID) simulation.Link {
+	f.GetLink = func(from, to core.NodeID) replicationsim.Link {
 		if to == node.ID {
-			return simulation.Link{Loss: 1}
+			return replicationsim.Link{Loss: 1}
 		}
 		return getLink(from, to)
 	}
@@ -182,7 +182,7 @@ func TestNoNeedlessElections(t *testing.T) {
 }
 
 // starveNode pauses node repeatedly, for up to maxPause at first and up to 400 ms later.
-func (f *fixture) starveNode(node *simulation.Node, maxPause time.Duration) {
+func (f *fixture) starveNode(node *replicationsim.Node, maxPause time.Duration) {
 	pause := f.DrawDuration(maxPause)
 	node.Pause(pause)
 	f.Schedule(pause+20*time.Millisecond, func() { f.starveNode(node, min(maxPause+10*time.Millisecond, 400*time.Millisecond)) })

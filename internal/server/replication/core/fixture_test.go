@@ -11,8 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/harness/replicationsim"
+	"github.com/galewright/galewright/internal/harness/virtualtime"
 	"github.com/galewright/galewright/internal/server/replication/core"
-	"github.com/galewright/galewright/internal/server/replication/simulation"
 )
 
 var logNodes = flag.Bool("log-nodes", false, "print the log of every simulated node")
@@ -22,7 +23,7 @@ const settleTimeout = time.Minute
 
 // fixture is a simulated cluster that checks the safety invariants as it runs.
 type fixture struct {
-	*simulation.Cluster
+	*replicationsim.Cluster
 	t        *testing.T
 	shards   []shardHistory
 	machines map[replicaKey]*digestMachine
@@ -47,8 +48,8 @@ func newFixture(t *testing.T, seed uint64, nodeCount, shardCount int) *fixture {
 	for shard := range f.shards {
 		f.shards[shard].leaders = map[uint64]core.NodeID{}
 	}
-	config := simulation.Config{NodeCount: nodeCount, ShardCount: shardCount, Configure: f.configureNode}
-	f.Cluster = simulation.NewCluster(simulation.NewScheduler(seed), config)
+	config := replicationsim.Config{NodeCount: nodeCount, ShardCount: shardCount, Configure: f.configureNode}
+	f.Cluster = replicationsim.NewCluster(virtualtime.NewScheduler(seed), config)
 	return f
 }
 
@@ -60,7 +61,7 @@ func newLoadedFixture(t *testing.T, seed uint64, nodeCount, shardCount int) *fix
 	return f
 }
 
-func (f *fixture) configureNode(node *simulation.Node, options *core.Options) {
+func (f *fixture) configureNode(node *replicationsim.Node, options *core.Options) {
 	commitsAtStart := make([]uint64, len(f.shards))
 	for shard := range f.shards {
 		commitsAtStart[shard] = f.shards[shard].commitIndex
@@ -97,7 +98,7 @@ func (f *fixture) newLogger() *slog.Logger {
 	return slog.New(slog.NewTextHandler(f.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: useVirtualTime}))
 }
 
-func (f *fixture) checkInvariant(holds bool, violation string, node *simulation.Node, shard core.ShardID) {
+func (f *fixture) checkInvariant(holds bool, violation string, node *replicationsim.Node, shard core.ShardID) {
 	if !holds {
 		f.t.Fatalf("%s: node %d, shard %d, time %v", violation, node.ID, shard, f.Now())
 	}
@@ -117,7 +118,7 @@ func (f *fixture) waitUntil(description string, condition func() bool) {
 }
 
 // propose submits a new command at node and calls committed if it commits there.
-func (f *fixture) propose(node *simulation.Node, shard core.ShardID, committed func()) {
+func (f *fixture) propose(node *replicationsim.Node, shard core.ShardID, committed func()) {
 	f.commandCount++
 	command := binary.BigEndian.AppendUint64(nil, f.commandCount)
 	node.Execute(func() {
@@ -134,7 +135,7 @@ func (f *fixture) propose(node *simulation.Node, shard core.ShardID, committed f
 }
 
 // read checks that a read at node, if it succeeds, is linearizable.
-func (f *fixture) read(node *simulation.Node, shard core.ShardID) {
+func (f *fixture) read(node *replicationsim.Node, shard core.ShardID) {
 	minimumCount := uint32(len(f.shards[shard].digests))
 	node.Execute(func() {
 		f.checkRefusal(node.Core.ReadIndex(shard, func(err error) {
@@ -186,7 +187,7 @@ func (f *fixture) startWorkload(interval time.Duration) {
 }
 
 // addMember starts a new node and adds it through operator in the background.
-func (f *fixture) addMember(operator *simulation.Node, completed func()) *simulation.Node {
+func (f *fixture) addMember(operator *replicationsim.Node, completed func()) *replicationsim.Node {
 	node := f.AddNode()
 	node.Start()
 	f.changeMembership(operator, func() *core.MembershipChange { return operator.Core.AddMember(node.Member) }, completed)
@@ -194,7 +195,7 @@ func (f *fixture) addMember(operator *simulation.Node, completed func()) *simula
 }
 
 // removeMember removes node through operator in the background, and then stops it.
-func (f *fixture) removeMember(operator, node *simulation.Node, completed func()) {
+func (f *fixture) removeMember(operator, node *replicationsim.Node, completed func()) {
 	f.changeMembership(operator, func() *core.MembershipChange { return operator.Core.RemoveMember(node.ID) }, func() {
 		node.Crash()
 		completed()
@@ -202,7 +203,7 @@ func (f *fixture) removeMember(operator, node *simulation.Node, completed func()
 }
 
 // changeMembership repeats a change until it completes, across refusals and restarts of operator.
-func (f *fixture) changeMembership(operator *simulation.Node, newChange func() *core.MembershipChange, completed func()) {
+func (f *fixture) changeMembership(operator *replicationsim.Node, newChange func() *core.MembershipChange, completed func()) {
 	var process *core.Core
 	var change *core.MembershipChange
 	var poll func()
@@ -233,11 +234,11 @@ func (f *fixture) countElections() int {
 
 // blockLinks drops all messages on the links that match.
 func (f *fixture) blockLinks(matches func(from, to core.NodeID) bool) {
-	f.GetLink = func(from, to core.NodeID) simulation.Link {
+	f.GetLink = func(from, to core.NodeID) replicationsim.Link {
 		if matches(from, to) {
-			return simulation.Link{Loss: 1}
+			return replicationsim.Link{Loss: 1}
 		}
-		return simulation.HealthyLink
+		return replicationsim.HealthyLink
 	}
 }
 
@@ -255,7 +256,7 @@ type replicaKey struct {
 // repeated command makes it differ from the shard's history.
 type digestMachine struct {
 	fixture *fixture
-	node    *simulation.Node
+	node    *replicationsim.Node
 	shard   core.ShardID
 	state   struct{ Count, Digest uint32 }
 }

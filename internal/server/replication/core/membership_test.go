@@ -7,14 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/harness/replicationsim"
 	"github.com/galewright/galewright/internal/server/replication/core"
-	"github.com/galewright/galewright/internal/server/replication/simulation"
 )
 
 // replaceMember adds a new node through operator and removes old through the new node.
-func (f *fixture) replaceMember(operator, old *simulation.Node) {
+func (f *fixture) replaceMember(operator, old *replicationsim.Node) {
 	isReplaced := false
-	var added *simulation.Node
+	var added *replicationsim.Node
 	added = f.addMember(operator, func() { f.removeMember(added, old, func() { isReplaced = true }) })
 	f.waitUntil("the replacement", func() bool { return isReplaced })
 }

@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/harness/replicationsim"
 	"github.com/galewright/galewright/internal/server/replication/core"
 	"github.com/galewright/galewright/internal/server/replication/raftlog"
-	"github.com/galewright/galewright/internal/server/replication/simulation"
 )
 
 var (
@@ -71,20 +71,22 @@ func runRandomFaults(t *testing.T, seed uint64) uint32 {
 type faultInjector struct {
 	*fixture
 	// active holds the nodes that have not been removed.
-	active  []*simulation.Node
+	active  []*replicationsim.Node
 	backups map[core.NodeID][][]raftlog.Record
 	// damaged holds the nodes that have not been ready since their disk was empty or
 	// rolled back. The protocol tolerates no loss of state on another node meanwhile.
-	damaged              []*simulation.Node
+	damaged              []*replicationsim.Node
 	isChangingMembership bool
 }
 
-func (i *faultInjector) drawNode() *simulation.Node { return i.active[i.Random.IntN(len(i.active))] }
+func (i *faultInjector) drawNode() *replicationsim.Node {
+	return i.active[i.Random.IntN(len(i.active))]
+}
 
 func (i *faultInjector) injectFault() {
 	node := i.drawNode()
 	i.backups[node.ID] = append(i.backups[node.ID], slices.Clone(node.Records))
-	i.damaged = slices.DeleteFunc(i.damaged, func(node *simulation.Node) bool {
+	i.damaged = slices.DeleteFunc(i.damaged, func(node *replicationsim.Node) bool {
 		return !slices.Contains(i.active, node) || node.Core != nil && node.Core.Ready()
 	})
 	faults := []func(){
@@ -105,12 +107,12 @@ func (i *faultInjector) injectFault() {
 	faults[index]()
 }
 
-func (i *faultInjector) restartNode(node *simulation.Node) {
+func (i *faultInjector) restartNode(node *replicationsim.Node) {
 	node.Crash()
 	node.Start()
 }
 
-func (i *faultInjector) drainAndRestart(node *simulation.Node) {
+func (i *faultInjector) drainAndRestart(node *replicationsim.Node) {
 	node.Execute(func() { node.Core.Drain() })
 	i.RunFor(i.DrawDuration(100 * time.Millisecond))
 	if slices.Contains(i.active, node) {
@@ -118,7 +120,7 @@ func (i *faultInjector) drainAndRestart(node *simulation.Node) {
 	}
 }
 
-func (i *faultInjector) loseState(node *simulation.Node) {
+func (i *faultInjector) loseState(node *replicationsim.Node) {
 	if len(i.damaged) > 1 {
 		return
 	}
@@ -141,17 +143,17 @@ func (i *faultInjector) cutAllPower() {
 
 // degradeNetwork draws each direction of each link separately.
 func (i *faultInjector) degradeNetwork() {
-	conditions := []simulation.Link{
+	conditions := []replicationsim.Link{
 		{Loss: 1},
 		{Loss: 1},
 		{Jitter: i.DrawDuration(50 * time.Millisecond), Loss: 0.3, Duplication: 0.2},
 		{Jitter: i.DrawDuration(2 * time.Second), Duplication: 0.5},
 	}
-	degradedShare, links := i.Random.Float64(), map[[2]core.NodeID]simulation.Link{}
-	i.GetLink = func(from, to core.NodeID) simulation.Link {
+	degradedShare, links := i.Random.Float64(), map[[2]core.NodeID]replicationsim.Link{}
+	i.GetLink = func(from, to core.NodeID) replicationsim.Link {
 		key := [2]core.NodeID{from, to}
 		if _, exists := links[key]; !exists {
-			links[key] = simulation.HealthyLink
+			links[key] = replicationsim.HealthyLink
 			if i.Random.Float64() < degradedShare {
 				links[key] = conditions[i.Random.IntN(len(conditions))]
 			}
@@ -173,7 +175,7 @@ func (i *faultInjector) healAll() {
 	}
 }
 
-func (i *faultInjector) beginMembershipChange(node *simulation.Node) {
+func (i *faultInjector) beginMembershipChange(node *replicationsim.Node) {
 	if i.isChangingMembership {
 		return
 	}
@@ -181,7 +183,7 @@ func (i *faultInjector) beginMembershipChange(node *simulation.Node) {
 	// Node 1 stays, because a wiped node needs one configured member to find the cluster.
 	if len(i.active) > 3 && node.ID != 1 && i.Random.IntN(4) > 0 {
 		i.removeMember(i.Node(1), node, func() {
-			i.active = slices.DeleteFunc(i.active, func(other *simulation.Node) bool { return other == node })
+			i.active = slices.DeleteFunc(i.active, func(other *replicationsim.Node) bool { return other == node })
 			i.isChangingMembership = false
 		})
 		return

@@ -8,34 +8,34 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/harness/replicationsim"
 	"github.com/galewright/galewright/internal/server/replication/core"
 	"github.com/galewright/galewright/internal/server/replication/raftlog"
-	"github.com/galewright/galewright/internal/server/replication/simulation"
 )
 
 // blockedTime is how long a test watches a cluster that must make no progress.
 const blockedTime = 5 * time.Second
 
-func crashNodes(nodes []*simulation.Node) {
+func crashNodes(nodes []*replicationsim.Node) {
 	for _, node := range nodes {
 		node.Crash()
 	}
 }
 
-func wipeNodes(nodes []*simulation.Node) {
+func wipeNodes(nodes []*replicationsim.Node) {
 	for _, node := range nodes {
 		node.Crash()
 		node.Records = nil
 	}
 }
 
-func restartFromBackup(node *simulation.Node, backup []raftlog.Record) {
+func restartFromBackup(node *replicationsim.Node, backup []raftlog.Record) {
 	node.Crash()
 	node.Records = slices.Clone(backup)
 	node.Start()
 }
 
-func startNodes(nodes []*simulation.Node) {
+func startNodes(nodes []*replicationsim.Node) {
 	for _, node := range nodes {
 		node.Start()
 	}

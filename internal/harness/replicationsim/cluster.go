@@ -1,6 +1,6 @@
-// Package simulation runs replication cores on one goroutine, with virtual time,
+// Package replicationsim runs replication cores on one goroutine, with virtual time,
 // a simulated network and simulated disks. A seed determines the whole run.
-package simulation
+package replicationsim
 
 import (
 	"fmt"
@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galewright/galewright/internal/harness/virtualtime"
 	"github.com/galewright/galewright/internal/server/replication/core"
 )
 
@@ -35,7 +36,7 @@ var HealthyLink = Link{Delay: 200 * time.Microsecond}
 
 // Cluster is a set of simulated nodes.
 type Cluster struct {
-	*Scheduler
+	*virtualtime.Scheduler
 	// Nodes is indexed by node ID minus one.
 	Nodes []*Node
 	// GetLink, if set, gives the current conditions of each link. Otherwise all are healthy.
@@ -46,7 +47,7 @@ type Cluster struct {
 }
 
 // NewCluster starts config.NodeCount nodes in three zones, all permitted to bootstrap.
-func NewCluster(scheduler *Scheduler, config Config) *Cluster {
+func NewCluster(scheduler *virtualtime.Scheduler, config Config) *Cluster {
 	c := &Cluster{Scheduler: scheduler, config: config, trace: crc32.NewIEEE()}
 	for range config.NodeCount {
 		c.AddNode()
