@@ -3,17 +3,14 @@ package client
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"io"
-	"net/url"
-	"os"
-	"slices"
-	"time"
+	"log/slog"
 
-	"github.com/galewright/galewright/internal/peer/storage/chunkstore"
-	"github.com/galewright/galewright/internal/peer/transport/webrtc"
+	"github.com/galewright/galewright/internal/peer/engine"
+	"github.com/galewright/galewright/internal/peer/native"
 	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/platform/network"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 // Config configures a Session. URLs, Token and Store are required.
@@ -34,43 +31,56 @@ type Config struct {
 	// OpenSource opens the Locator of a Source, also after a restart. A result
 	// that is an io.Closer is closed. The default is os.Open.
 	OpenSource func(locator string) (io.ReaderAt, error)
+	// Logger receives status changes and every error that the session retries. Its
+	// handler must not block or call the Session. nil discards them.
+	Logger *slog.Logger
+
+	// UplinkCosts overrides the cost of uplinks, by name. Without it, the uplink
+	// of the default route is unmetered and the others are backups.
+	UplinkCosts map[string]UplinkCost
+	// AllowMeteredFiles is the user's permission to move files through metered uplinks.
+	AllowMeteredFiles bool
+	// ListUplinks replaces the operating system's list of network interfaces. It returns
+	// the preferred one first, is called periodically and must not block.
+	ListUplinks func() ([]Uplink, error)
 
 	// TLS is used by the default Dialer and Transport for signaling nodes and
 	// relays. nil trusts the system's certificate authorities.
 	TLS *tls.Config
 	// Transport defaults to WebRTC, which encrypts end to end.
 	Transport Transport
-	// Dialer defaults to NewWebSocketDialer(Network, TLS).
+	// Dialer defaults to WebSockets over Network.
 	Dialer Dialer
 	// Network and Clock default to the host's.
 	Network Network
 	Clock   Clock
-	// ReadWallClock defaults to time.Now. It only helps to tell a queue from a satellite
-	// link; docs/guarantees.md states the effect of a wrong clock.
-	ReadWallClock func() time.Time
-	Tuning        Tuning
+	Tuning  Tuning
 }
 
-// Decoder decodes the video of an expert. Calls do not overlap. A decoder that
-// fails or blocks stalls the session, because only decoded frames count as health.
-// Session.Close discards queued frames, but does not wait for the call in progress.
-type Decoder interface {
-	// Decode returns nil once it has produced the frame's picture.
-	Decode(frame Frame) error
-	// Reset discards all state. The next frame is a keyframe.
-	Reset()
+// Tuning trades recovery time for traffic. The zero value recovers fastest.
+type Tuning struct {
+	// DisableStandby keeps no idle relay path. It saves the keepalive traffic, and suits links billed
+	// by the byte, but relay fallback then waits for admission. See journal/recovery-mechanisms.md.
+	DisableStandby bool
 }
 
-// Events are optional callbacks. They are called in order, one at a time, may
-// call any Session method except Close, and must not modify their arguments.
+// Events are optional callbacks, which may call any Session method except Close.
+// Each is called in order, one call at a time. The first three share one goroutine.
+// Each of the others has its own, so that a slow one never delays the status.
 type Events struct {
-	StatusChanged      func(Status)
-	SettingsChanged    func(Settings)
-	TransferProgressed func(Progress)
+	StatusChanged   func(Status)
+	SettingsChanged func(Settings)
 	// GrantAdopted reports each new epoch, attempt outcome and set of paths.
 	GrantAdopted func(*Grant)
-	// AudioReceived delivers one Opus packet.
+
+	TransferProgressed func(Progress)
+	// MessageReceived delivers the other peer's messages. While it is slow, latest
+	// values are skipped and reliable messages wait at their sender.
+	MessageReceived func(Message)
+	// AudioReceived delivers one Opus packet. Packets are dropped while it is slow.
 	AudioReceived func(packet []byte)
+	// AudioPacketReceived replaces AudioReceived, and also gives the capture time.
+	AudioPacketReceived func(AudioPacket)
 }
 
 // StaticToken returns a Config.Token function that always returns token.
@@ -78,40 +88,49 @@ func StaticToken(token string) func(context.Context) (string, error) {
 	return func(context.Context) (string, error) { return token, nil }
 }
 
-// NewDirectoryStore returns a Store that publishes received files in directory
-// and keeps its own data in the subdirectory .galewright. The end of a session
-// deletes the data of those that ended more than 24 hours before.
-func NewDirectoryStore(directory string) Store { return chunkstore.New(directory) }
-
-func (c *Config) applyDefaults() error {
-	if c.Token == nil || c.Store == nil {
-		return fmt.Errorf("%w: Token and Store are required", ErrInvalidConfig)
+func (c *Config) buildDriverConfig() native.Config {
+	config := native.Config{
+		URLs: c.URLs, Token: c.Token, OpenSource: c.OpenSource, Logger: c.Logger,
+		TLS: c.TLS, Dialer: c.Dialer, Clock: c.Clock,
+		Video: engine.VideoConfig{
+			Disabled: c.Video.Disabled, Codec: wire.Codec(c.Video.Codec), FrameRate: c.Video.FrameRate,
+			MinBitrate: wire.Bitrate(c.Video.MinBitrate), MaxBitrate: wire.Bitrate(c.Video.MaxBitrate),
+			StillContent: c.Video.StillContent, PreferSharpness: c.Video.PreferSharpness,
+		},
+		Events:            c.Events.buildDriverEvents(),
+		Tuning:            engine.Tuning{DisableStandby: c.Tuning.DisableStandby},
+		UplinkCosts:       map[string]wire.UplinkCost{},
+		AllowMeteredFiles: c.AllowMeteredFiles,
 	}
-	for _, nodeURL := range c.URLs {
-		parsed, err := url.Parse(nodeURL)
-		if err != nil || parsed.Host == "" || !slices.Contains([]string{"ws", "wss", "http", "https"}, parsed.Scheme) {
-			return fmt.Errorf("%w: signaling URL %q, expected wss://host:port", ErrInvalidConfig, nodeURL)
-		}
-	}
-	if c.Network == nil {
-		c.Network = &network.Host{}
+	for uplink, cost := range c.UplinkCosts {
+		config.UplinkCosts[uplink] = wire.UplinkCost(cost)
 	}
 	if c.Clock == nil {
-		c.Clock = clock.NewSystem()
+		config.Clock = clock.NewSystem()
 	}
-	if c.ReadWallClock == nil {
-		c.ReadWallClock = time.Now
+	config.Access = network.NewAccess(selectNetwork(c.Network, c.ListUplinks), config.Clock)
+	if c.Store != nil {
+		config.Store = importedStore{c.Store}
 	}
-	if c.Dialer == nil {
-		c.Dialer = NewWebSocketDialer(c.Network, c.TLS)
+	if c.Decoder != nil {
+		config.Decoder = importedDecoder{c.Decoder}
 	}
-	if c.Transport == nil {
-		defaultTransport := webrtc.New(c.Network, c.Clock)
-		defaultTransport.RelayTLS = c.TLS
-		c.Transport = defaultTransport
+	if c.Transport != nil {
+		config.Transport = importedTransport{c.Transport}
 	}
-	if c.OpenSource == nil {
-		c.OpenSource = func(locator string) (io.ReaderAt, error) { return os.Open(locator) }
+	return config
+}
+
+func (e Events) buildDriverEvents() native.Events {
+	if e.AudioPacketReceived == nil {
+		e.AudioPacketReceived = adaptCallback(e.AudioReceived, func(packet AudioPacket) []byte { return packet.Payload })
 	}
-	return nil
+	return native.Events{
+		StatusChanged:      adaptCallback(e.StatusChanged, exportStatus),
+		SettingsChanged:    adaptCallback(e.SettingsChanged, exportSettings),
+		GrantAdopted:       adaptCallback(e.GrantAdopted, exportGrant),
+		TransferProgressed: adaptCallback(e.TransferProgressed, exportProgress),
+		MessageReceived:    adaptCallback(e.MessageReceived, exportMessage),
+		AudioReceived:      adaptCallback(e.AudioPacketReceived, exportAudioPacket),
+	}
 }

@@ -1,81 +1,70 @@
 package client
 
 import (
-	"cmp"
-	"crypto/sha256"
 	"fmt"
-	"io"
+	"mime"
 	"os"
 	"path/filepath"
-	"time"
+	"strings"
 
+	"github.com/galewright/galewright/internal/peer/native"
 	"github.com/galewright/galewright/internal/wire"
 )
 
 // Source is the content of an outgoing transfer.
 type Source struct {
-	// Name is the file name at the receiver.
-	Name string
+	// Name is the file name, and Directory an optional relative path with slashes. Both may
+	// be any text; the receiver gets a safe form and the original. See FileInfo.
+	Name, Directory string
+	// Size is at most 2 GiB.
 	Size int64
 	// Locator is stored and passed to Config.OpenSource.
 	Locator string
-	// ChunkSize below 64 KiB selects the byte scale of a load test. Applications leave it 0.
-	ChunkSize uint32
+	// Whole fails the transfer if the source grows beyond Size while it is read.
+	// Without it, the first Size bytes are sent.
+	Whole bool
+	// MIMEType has at most 127 bytes, and Metadata 1,024. Like the name, and unlike
+	// the content, they pass through the registry and appear in webhooks.
+	MIMEType string
+	Metadata []byte
 }
 
-// SendFile sends the file at path, of at most 2 GiB. It reads the file once for
-// its digest and returns when the transfer is stored. The transfer continues
-// across outages and restarts; Events.TransferProgressed reports how it ends.
-func (s *Session) SendFile(path string) (TransferID, error) {
+// NewFileSource describes the whole file at path. The MIME type follows from its extension.
+func NewFileSource(path string) (Source, error) {
 	absolutePath, err := filepath.Abs(path)
 	if err != nil {
-		return 0, err
+		return Source{}, err
 	}
 	info, err := os.Stat(absolutePath)
 	if err != nil {
-		return 0, err
+		return Source{}, err
 	}
 	if !info.Mode().IsRegular() {
-		return 0, fmt.Errorf("client: %q is not a regular file", path)
+		return Source{}, fmt.Errorf("client: %q is not a regular file", path)
 	}
-	return s.SendSource(Source{Name: info.Name(), Size: info.Size(), Locator: absolutePath})
+	// The parameters are dropped, because they name a character set that the file may not have.
+	mimeType, _, _ := strings.Cut(mime.TypeByExtension(filepath.Ext(path)), ";")
+	return Source{Name: info.Name(), Size: info.Size(), Locator: absolutePath, Whole: true, MIMEType: mimeType}, nil
 }
 
-// SendSource is SendFile for content that Config.OpenSource provides. If only
-// storing fails, the transfer has started and its ID is returned with the error.
-func (s *Session) SendSource(source Source) (TransferID, error) {
-	if err := wire.ValidateFile(source.Name, uint64(source.Size)); err != nil {
+// SendFile is SendSource for the result of NewFileSource.
+func (s *Session) SendFile(path string) (TransferID, error) {
+	source, err := NewFileSource(path)
+	if err != nil {
 		return 0, err
 	}
-	digest, err := s.computeDigest(source)
-	if err != nil {
-		return 0, fmt.Errorf("client: read %q: %w", source.Locator, err)
-	}
-	outgoing := &wire.OutgoingFile{Id: wire.GenerateID(), Source: source.Locator, File: &FileInfo{
-		Name: source.Name, Size: uint64(source.Size), Digest: digest, ChunkSize: cmp.Or(source.ChunkSize, wire.ChunkSize),
-	}}
-	var id TransferID
-	err = s.changeDurably(func(now time.Duration) error {
-		if err := s.engine.SendFile(now, outgoing); err != nil {
-			return err
-		}
-		id = TransferID(outgoing.Id)
-		return nil
-	})
-	return id, err
+	return s.SendSource(source)
 }
 
-func (s *Session) computeDigest(source Source) ([]byte, error) {
-	reader, err := s.config.OpenSource(source.Locator)
-	if err != nil {
-		return nil, err
-	}
-	if closer, ok := reader.(io.Closer); ok {
-		defer closer.Close()
-	}
-	hash := sha256.New()
-	if _, err := io.CopyN(hash, io.NewSectionReader(reader, 0, source.Size), source.Size); err != nil {
-		return nil, err
-	}
-	return hash.Sum(nil), nil
+// SendSource reads source once for its digest, and returns when the transfer is stored.
+// The transfer continues across outages and restarts; Events.TransferProgressed reports how
+// it ends. If only storing fails, the transfer has started and its ID is returned with the error.
+func (s *Session) SendSource(source Source) (TransferID, error) {
+	id, err := s.driver.SendSource(native.Source{
+		FileDescription: wire.FileDescription{
+			Name: source.Name, Directory: source.Directory, MIMEType: source.MIMEType, Metadata: source.Metadata,
+		},
+		Size: source.Size, Locator: source.Locator, Whole: source.Whole,
+	})
+	return TransferID(id), err
 }

@@ -1,49 +1,79 @@
 package client
 
 import (
-	"time"
+	"cmp"
+	"slices"
 
+	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/wire"
 )
+
+// Settings are both users' choices. Remote is nil until the other user has made one.
+type Settings struct {
+	Local, Remote *UserSettings
+}
+
+// UserSettings are the choices of one user. Its methods accept a nil receiver.
+type UserSettings struct {
+	VideoPaused bool
+	Muted       bool
+	Left        bool
+	// VideoDisabled is VideoConfig.Disabled of that user's instance.
+	VideoDisabled bool
+	// PausedTransfers and CancelledTransfers hold the IDs of unfinished transfers.
+	PausedTransfers, CancelledTransfers []uint64
+}
+
+// GetVideoPaused returns VideoPaused.
+func (u *UserSettings) GetVideoPaused() bool { return u.getValue().VideoPaused }
+
+// GetMuted returns Muted.
+func (u *UserSettings) GetMuted() bool { return u.getValue().Muted }
+
+// GetLeft returns Left.
+func (u *UserSettings) GetLeft() bool { return u.getValue().Left }
+
+// GetVideoDisabled returns VideoDisabled.
+func (u *UserSettings) GetVideoDisabled() bool { return u.getValue().VideoDisabled }
+
+// GetPausedTransfers returns PausedTransfers.
+func (u *UserSettings) GetPausedTransfers() []uint64 { return u.getValue().PausedTransfers }
+
+// GetCancelledTransfers returns CancelledTransfers.
+func (u *UserSettings) GetCancelledTransfers() []uint64 { return u.getValue().CancelledTransfers }
+
+func (u *UserSettings) getValue() UserSettings { return *cmp.Or(u, &UserSettings{}) }
 
 // SetVideoPaused pauses or resumes video. Video flows only while neither user has paused it.
 //
 // Like every user action, it takes effect at once, online or not, and returns
 // when it is stored. After a storage error it still holds and storing is retried.
-func (s *Session) SetVideoPaused(paused bool) error {
-	return s.applyAction(&wire.Action{Setting: wire.Setting_PAUSE_VIDEO, Value: paused})
-}
+func (s *Session) SetVideoPaused(paused bool) error { return s.driver.SetVideoPaused(paused) }
 
 // SetMuted stops or resumes this peer's audio.
-func (s *Session) SetMuted(muted bool) error {
-	return s.applyAction(&wire.Action{Setting: wire.Setting_MUTE, Value: muted})
-}
+func (s *Session) SetMuted(muted bool) error { return s.driver.SetMuted(muted) }
 
 // SetTransferPaused pauses or resumes a transfer. It moves only while neither user has paused it.
 func (s *Session) SetTransferPaused(id TransferID, paused bool) error {
-	return s.applyAction(&wire.Action{Setting: wire.Setting_PAUSE_TRANSFER, Value: paused, Transfer: uint64(id)})
+	return s.driver.SetTransferPaused(wire.TransferID(id), paused)
 }
 
 // CancelTransfer ends a transfer, unless the receiver has already verified the whole file.
 func (s *Session) CancelTransfer(id TransferID) error {
-	return s.applyAction(&wire.Action{Setting: wire.Setting_CANCEL_TRANSFER, Value: true, Transfer: uint64(id)})
+	return s.driver.CancelTransfer(wire.TransferID(id))
 }
 
-// Leave ends the session for both peers. Done is closed once the registry has recorded it.
-func (s *Session) Leave() error {
-	return s.applyAction(&wire.Action{Setting: wire.Setting_LEAVE, Value: true})
+func exportSettings(settings engine.Settings) Settings {
+	return Settings{Local: exportIntent(settings.Local), Remote: exportIntent(settings.Remote)}
 }
 
-func (s *Session) applyAction(action *wire.Action) error {
-	return s.changeDurably(func(now time.Duration) error { return s.engine.ApplyAction(now, action) })
-}
-
-// changeDurably runs change and waits until the state that it produced is stored.
-func (s *Session) changeDurably(change func(now time.Duration) error) error {
-	var err error
-	s.handleEvent(func(now time.Duration) { err = change(now) })
-	if err != nil {
-		return err
+func exportIntent(intent *wire.Intent) *UserSettings {
+	if intent == nil {
+		return nil
 	}
-	return s.storage.writeState()
+	return &UserSettings{
+		VideoPaused: intent.VideoPaused, Muted: intent.Muted, Left: intent.Left, VideoDisabled: intent.VideoDisabled,
+		PausedTransfers:    slices.Clone(intent.PausedTransfers),
+		CancelledTransfers: slices.Clone(intent.CancelledTransfers),
+	}
 }

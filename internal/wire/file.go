@@ -3,10 +3,49 @@ package wire
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 )
+
+// Limits of the fields of a FileInfo, in bytes.
+const (
+	MaxOriginalNameSize = 1024
+	MaxDirectorySize    = 512
+	MaxMIMETypeSize     = 127
+	MaxMetadataSize     = 1024
+)
+
+// FileDescription is what an application says about a file that it sends.
+type FileDescription struct {
+	// Name and Directory may be any text. Slashes separate the elements of Directory.
+	Name, Directory string
+	MIMEType        string
+	Metadata        []byte
+}
+
+// NewFileInfo describes a file under a safe name and directory. The caller sets Digest.
+func NewFileInfo(description FileDescription, size uint64) (*FileInfo, error) {
+	info := &FileInfo{
+		Name: SanitizeFileName(description.Name), Directory: sanitizeDirectory(description.Directory),
+		MimeType: description.MIMEType, Metadata: slices.Clone(description.Metadata),
+		Size: size, ChunkSize: ChunkSize,
+	}
+	if original := joinPath(description.Directory, description.Name); original != info.GetPath() {
+		info.OriginalName = TruncateText(original, MaxOriginalNameSize)
+	}
+	return info, info.validateDescription()
+}
+
+// GetPath returns the safe directory and name, joined by a slash.
+func (f *FileInfo) GetPath() string { return joinPath(f.GetDirectory(), f.GetName()) }
+
+// joinPath, unlike path.Join, keeps dot elements.
+func joinPath(directory, name string) string {
+	if directory == "" || directory == "." {
+		return name
+	}
+	return strings.TrimSuffix(directory, "/") + "/" + name
+}
 
 // GetChunkCount returns the number of chunks in a valid file.
 func (f *FileInfo) GetChunkCount() uint32 {
@@ -32,9 +71,9 @@ func (f *FileInfo) ValidateChunk(index uint32, length int) error {
 	return nil
 }
 
-// Validate checks the name, size, chunk size and digest length of an offered file.
+// Validate checks every field of an offered file.
 func (f *FileInfo) Validate() error {
-	if err := ValidateFile(f.GetName(), f.GetSize()); err != nil {
+	if err := f.validateDescription(); err != nil {
 		return err
 	}
 	if f.ChunkSize == 0 || f.ChunkSize > ChunkSize || f.GetChunkCount() > MaxChunkCount {
@@ -46,40 +85,17 @@ func (f *FileInfo) Validate() error {
 	return nil
 }
 
-// ValidateFile checks that size is within the limit and that name is one
-// visible path element on every supported operating system.
-func ValidateFile(name string, size uint64) error {
-	var problem string
+func (f *FileInfo) validateDescription() error {
+	isUnprintable := func(character rune) bool { return character < ' ' || character > '~' }
 	switch {
-	case size > MaxFileSize:
-		return fmt.Errorf("%w: %d bytes, limit %d", ErrFileTooLarge, size, uint64(MaxFileSize))
-	case name == "" || len(name) > MaxFileNameSize:
-		return fmt.Errorf("%w: %d bytes, expected 1 to %d", ErrUnsafeFileName, len(name), MaxFileNameSize)
-	case !utf8.ValidString(name):
-		problem = "is not UTF-8"
-	case strings.ContainsAny(name, `/\:*?"<>|`):
-		problem = `contains one of / \ : * ? " < > |`
-	case strings.ContainsFunc(name, isControlCharacter):
-		problem = "contains a control character"
-	case strings.Trim(name, ". ") != name:
-		problem = "starts or ends with a dot or a space"
-	case isDeviceName(name):
-		problem = "is a Windows device name"
-	default:
-		return nil
+	case f.GetSize() > MaxFileSize:
+		return fmt.Errorf("%w: %d bytes, limit %d", ErrFileTooLarge, f.Size, uint64(MaxFileSize))
+	case len(f.GetMetadata()) > MaxMetadataSize:
+		return fmt.Errorf("%w: metadata has %d bytes, limit %d", ErrMalformed, len(f.Metadata), MaxMetadataSize)
+	case len(f.GetMimeType()) > MaxMIMETypeSize || strings.ContainsFunc(f.GetMimeType(), isUnprintable):
+		return fmt.Errorf("%w: mime_type is not printable ASCII of at most %d bytes", ErrMalformed, MaxMIMETypeSize)
+	case f.GetOriginalName() != TruncateText(f.GetOriginalName(), MaxOriginalNameSize):
+		return fmt.Errorf("%w: original_name is not UTF-8 of at most %d bytes", ErrMalformed, MaxOriginalNameSize)
 	}
-	return fmt.Errorf("%w: %q %s", ErrUnsafeFileName, name, problem)
-}
-
-func isControlCharacter(character rune) bool {
-	return unicode.IsControl(character) || unicode.Is(unicode.Bidi_Control, character)
-}
-
-func isDeviceName(name string) bool {
-	stem, _, _ := strings.Cut(strings.ToUpper(name), ".")
-	switch stem = strings.TrimRight(stem, " "); stem {
-	case "CON", "PRN", "AUX", "NUL", "CONIN$", "CONOUT$":
-		return true
-	}
-	return len(stem) == 4 && (stem[:3] == "COM" || stem[:3] == "LPT") && stem[3] >= '1' && stem[3] <= '9'
+	return validateLocation(f.GetDirectory(), f.GetName())
 }

@@ -71,6 +71,8 @@ type PeerState struct {
 	OutgoingFiles  []*OutgoingFile `protobuf:"bytes,5,rep,name=outgoing_files,json=outgoingFiles,proto3" json:"outgoingFiles,omitempty"`
 	// True once any instance has had a working session.
 	Established bool `protobuf:"varint,6,opt,name=established,proto3" json:"established,omitempty"`
+	// The incoming transfers whose outcome this store has not seen.
+	IncomingTransfers []uint64 `protobuf:"fixed64,7,rep,packed,name=incoming_transfers,json=incomingTransfers,proto3" json:"incomingTransfers,omitempty"`
 }
 
 func (x *PeerState) Reset() {
@@ -121,6 +123,13 @@ func (x *PeerState) GetEstablished() bool {
 	return false
 }
 
+func (x *PeerState) GetIncomingTransfers() []uint64 {
+	if x != nil {
+		return x.IncomingTransfers
+	}
+	return nil
+}
+
 // One user action: it sets or clears one setting.
 type Action struct {
 	unknownFields []byte
@@ -163,6 +172,8 @@ type OutgoingFile struct {
 	File          *FileInfo `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	// Lets the driver open the source again after a restart, such as a file path.
 	Source string `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	// The transfer fails if the source grows beyond the size of file.
+	WholeSource bool `protobuf:"varint,4,opt,name=whole_source,json=wholeSource,proto3" json:"wholeSource,omitempty"`
 }
 
 func (x *OutgoingFile) Reset() {
@@ -192,6 +203,13 @@ func (x *OutgoingFile) GetSource() string {
 	return ""
 }
 
+func (x *OutgoingFile) GetWholeSource() bool {
+	if x != nil {
+		return x.WholeSource
+	}
+	return false
+}
+
 func (m *PeerState) CloneVT() *PeerState {
 	if m == nil {
 		return (*PeerState)(nil)
@@ -203,6 +221,7 @@ func (m *PeerState) CloneVT() *PeerState {
 	r.CommittedIntent = protobuf_go_lite.CloneVTValue(m.CommittedIntent)
 	r.PendingActions = protobuf_go_lite.CloneVTSlice(m.PendingActions)
 	r.OutgoingFiles = protobuf_go_lite.CloneVTSlice(m.OutgoingFiles)
+	r.IncomingTransfers = protobuf_go_lite.CloneSlice(m.IncomingTransfers)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -238,6 +257,7 @@ func (m *OutgoingFile) CloneVT() *OutgoingFile {
 	r := new(OutgoingFile)
 	r.Id = m.Id
 	r.Source = m.Source
+	r.WholeSource = m.WholeSource
 	r.File = protobuf_go_lite.CloneVTValue(m.File)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -271,6 +291,9 @@ func (this *PeerState) EqualVT(that *PeerState) bool {
 		return false
 	}
 	if this.Established != that.Established {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.IncomingTransfers, that.IncomingTransfers) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -323,6 +346,9 @@ func (this *OutgoingFile) EqualVT(that *OutgoingFile) bool {
 	if this.Source != that.Source {
 		return false
 	}
+	if this.WholeSource != that.WholeSource {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -361,6 +387,14 @@ func (m *PeerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.IncomingTransfers) > 0 {
+		for iNdEx := len(m.IncomingTransfers) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.IncomingTransfers[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.IncomingTransfers)*8))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.Established {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Established)
@@ -490,6 +524,11 @@ func (m *OutgoingFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.WholeSource {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.WholeSource)
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Source) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Source)
 		i--
@@ -534,6 +573,7 @@ func (m *PeerState) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Established)
+	n += protobuf_go_lite.SizeFixed64Packed(1, m.IncomingTransfers)
 	n += len(m.unknownFields)
 	return n
 }
@@ -563,6 +603,7 @@ func (m *OutgoingFile) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Source)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.WholeSource)
 	n += len(m.unknownFields)
 	return n
 }
@@ -657,6 +698,40 @@ func (m *PeerState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Established = bool(v)
+		case 7:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.IncomingTransfers = append(m.IncomingTransfers, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.IncomingTransfers) == 0 {
+					m.IncomingTransfers = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.IncomingTransfers = append(m.IncomingTransfers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncomingTransfers", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -809,6 +884,16 @@ func (m *OutgoingFile) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Source = v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WholeSource", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.WholeSource = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

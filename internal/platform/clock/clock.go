@@ -12,7 +12,8 @@ type Clock interface {
 }
 
 // Timer is a pending callback, with the semantics of [time.Timer].
-type Timer interface {
+// It is an alias, so that package client can declare the same type.
+type Timer = interface {
 	Reset(delay time.Duration) bool
 	Stop() bool
 }

@@ -1,8 +1,9 @@
-package client
+package native
 
 import (
 	"slices"
 
+	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -20,10 +21,10 @@ type pathOutput struct {
 type pathCall struct {
 	handler *pathHandler
 	// call is nil for the call that opens the path.
-	call func(Path)
+	call func(transport.Path)
 }
 
-func (o *pathOutput) callLater(id wire.PathID, call func(Path)) {
+func (o *pathOutput) callLater(id wire.PathID, call func(transport.Path)) {
 	for _, handler := range o.open {
 		if handler.id == id {
 			o.calls = append(o.calls, pathCall{handler, call})
@@ -52,29 +53,26 @@ func (o *pathOutput) flushAndUnlock() {
 	o.flushing = false
 }
 
-func (o *pathOutput) OpenPath(config *PathConfig) {
+func (o *pathOutput) OpenPath(config *wire.PathConfig) {
 	id := wire.PathID(config.Id)
 	o.open = append(o.open, &pathHandler{session: o.session, id: id, config: config})
 	o.callLater(id, nil)
 }
 
 func (o *pathOutput) ClosePath(id wire.PathID) {
-	o.callLater(id, Path.Close)
+	o.callLater(id, transport.Path.Close)
 	o.open = slices.DeleteFunc(o.open, func(handler *pathHandler) bool { return handler.id == id })
 }
 
 func (o *pathOutput) SetRemoteDescription(id wire.PathID, payload []byte) {
-	o.callLater(id, func(path Path) { path.SetRemoteDescription(payload) })
+	o.callLater(id, func(path transport.Path) { path.SetRemoteDescription(payload) })
 }
 
-func (o *pathOutput) SendDatagrams(id wire.PathID, datagrams []Datagram) {
+func (o *pathOutput) SendDatagrams(id wire.PathID, route transport.RouteID, datagrams []wire.Datagram) {
 	datagrams = slices.Clone(datagrams)
-	o.callLater(id, func(path Path) { path.SendDatagrams(datagrams) })
+	o.callLater(id, func(path transport.Path) { path.SendDatagrams(route, datagrams) })
 }
 
-// SelectMediaPath needs no action, because each FramePlan names its path.
-func (o *pathOutput) SelectMediaPath(wire.PathID) {}
-
-func (o *pathOutput) SetConditions(id wire.PathID, conditions PathConditions) {
-	o.callLater(id, func(path Path) { path.SetConditions(conditions) })
+func (o *pathOutput) CheckRoute(id wire.PathID, route transport.RouteID) {
+	o.callLater(id, func(path transport.Path) { path.CheckRoute(route) })
 }

@@ -1,4 +1,4 @@
-package client
+package native
 
 import "sync"
 
@@ -15,6 +15,13 @@ func (q *taskQueue) post(task func()) {
 	if q.tasks = append(q.tasks, task); len(q.tasks) == 1 {
 		go q.runTasks(task)
 	}
+}
+
+// waitForTasks returns when every task posted so far has run.
+func (q *taskQueue) waitForTasks() {
+	finished := make(chan struct{})
+	q.post(func() { close(finished) })
+	<-finished
 }
 
 func (q *taskQueue) countTasks() int {

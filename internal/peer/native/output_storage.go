@@ -1,4 +1,4 @@
-package client
+package native
 
 import (
 	"errors"
@@ -9,8 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
+	"github.com/galewright/galewright/internal/peer/storage/store"
 	"github.com/galewright/galewright/internal/peer/storage/transferio"
+	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 const (
@@ -23,7 +27,7 @@ const (
 // storageOutput performs the engine's disk work on other goroutines.
 type storageOutput struct {
 	session    *Session
-	stored     StoreSession
+	stored     store.Session
 	executor   *transferio.Executor
 	semaphore  chan struct{}
 	operations sync.WaitGroup
@@ -32,26 +36,30 @@ type storageOutput struct {
 	unwritten atomic.Pointer[[]byte]
 	// writeMutex orders writes of the state and protects the fields below.
 	writeMutex sync.Mutex
-	retryTimer Timer
+	retryTimer clock.Timer
 	closed     bool
 	closeErr   error
 }
 
-func (o *storageOutput) initialize(session *Session, stored StoreSession) {
+func (o *storageOutput) initialize(session *Session, stored store.Session) {
 	o.session, o.stored = session, stored
 	o.executor = transferio.NewExecutor(stored, o.openSource)
 	o.semaphore = make(chan struct{}, maxConcurrentOperations)
 }
 
-func (o *storageOutput) openSource(id TransferID) (io.ReaderAt, error) {
+func (o *storageOutput) openSource(id wire.TransferID) (io.ReaderAt, error) {
 	s := o.session
 	s.mutex.Lock()
-	locator, found := s.engine.FindSource(id)
+	outgoing := s.engine.FindOutgoingFile(id)
 	s.mutex.Unlock()
-	if !found {
+	if outgoing == nil {
 		return nil, fmt.Errorf("client: source of transfer %d: %w", id, fs.ErrNotExist)
 	}
-	return s.config.OpenSource(locator)
+	source, err := s.config.OpenSource(outgoing.Source)
+	if err != nil || !outgoing.WholeSource {
+		return source, err
+	}
+	return wholeSource{source, int64(outgoing.File.Size)}, nil
 }
 
 func (o *storageOutput) StartOperation(operation transfer.Operation) {
@@ -59,6 +67,9 @@ func (o *storageOutput) StartOperation(operation transfer.Operation) {
 		o.semaphore <- struct{}{}
 		result := o.executor.Execute(operation)
 		<-o.semaphore
+		if result.Err != nil {
+			o.session.config.Logger.Warn("disk operation failed", "transfer", operation.Transfer, "error", result.Err)
+		}
 		o.session.handleEvent(func(now time.Duration) { o.session.engine.OperationCompleted(now, result) })
 	})
 }
@@ -69,8 +80,10 @@ func (o *storageOutput) SaveState(state []byte) {
 }
 
 func (o *storageOutput) writeStateInBackground() {
-	if errors.Is(o.writeState(), ErrReplaced) {
+	if err := o.writeState(); errors.Is(err, store.ErrReplaced) {
 		o.session.handleEvent(o.session.engine.StoreReplaced)
+	} else if err != nil {
+		o.session.config.Logger.Warn("state write failed", "error", err)
 	}
 }
 
@@ -83,7 +96,7 @@ func (o *storageOutput) writeState() error {
 		return nil
 	}
 	if o.closed {
-		return ErrEnded
+		return engine.ErrEnded
 	}
 	o.stopRetryLocked()
 	if err := o.stored.SaveState(*state); err != nil {
@@ -103,6 +116,11 @@ func (o *storageOutput) stopRetryLocked() {
 func (o *storageOutput) close(sessionEnded bool) {
 	o.operations.Wait()
 	o.executor.Close()
+	writeErr := o.writeState()
+	if sessionEnded || errors.Is(writeErr, store.ErrReplaced) {
+		// No later instance continues from this state.
+		writeErr = nil
+	}
 	o.writeMutex.Lock()
 	defer o.writeMutex.Unlock()
 	o.stopRetryLocked()
@@ -110,5 +128,6 @@ func (o *storageOutput) close(sessionEnded bool) {
 		// A failure only leaves the state on the disk.
 		_ = o.stored.MarkEnded()
 	}
-	o.closed, o.closeErr = true, o.stored.Close()
+	o.closed = true
+	o.closeErr = errors.Join(writeErr, o.stored.Close())
 }

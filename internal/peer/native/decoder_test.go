@@ -1,7 +1,8 @@
-package client
+package native
 
 import (
 	"context"
+	"log/slog"
 	"testing"
 
 	"github.com/galewright/galewright/internal/wire"
@@ -15,7 +16,7 @@ type blockedDecoder struct {
 
 func (d blockedDecoder) Reset() { <-d.released }
 
-func (d blockedDecoder) Decode(frame Frame) error {
+func (d blockedDecoder) Decode(frame wire.Frame) error {
 	d.t.Errorf("an obsolete frame of epoch %d was decoded", frame.Epoch)
 	return nil
 }
@@ -23,12 +24,12 @@ func (d blockedDecoder) Decode(frame Frame) error {
 // checkQueuedFrameIsDiscarded calls change while a frame of epoch 1 waits for the decoder.
 func checkQueuedFrameIsDiscarded(t *testing.T, change func(*applicationOutput)) {
 	decoder := blockedDecoder{t, make(chan struct{})}
-	session := &Session{config: Config{Decoder: decoder}}
+	session := &Session{config: Config{Decoder: decoder, Logger: slog.New(slog.DiscardHandler)}}
 	session.ctx, session.cancel = context.WithCancel(t.Context())
 	application := &applicationOutput{session: session}
-	application.GrantAdopted(&Grant{Epoch: 1})
+	application.GrantAdopted(&wire.Grant{Epoch: 1})
 	application.decoder.post(decoder.Reset)
-	application.decodeFrameLocked(0, 1, Frame{FrameHeader: wire.FrameHeader{Epoch: 1}})
+	application.DecodeFrame(1, wire.Frame{FrameHeader: wire.FrameHeader{Epoch: 1}})
 	change(application)
 	drained := make(chan struct{})
 	application.decoder.post(func() { close(drained) })
@@ -37,7 +38,7 @@ func checkQueuedFrameIsDiscarded(t *testing.T, change func(*applicationOutput)) 
 }
 
 func TestFrameQueuedBeforeNewEpochIsNotDecoded(t *testing.T) {
-	checkQueuedFrameIsDiscarded(t, func(application *applicationOutput) { application.GrantAdopted(&Grant{Epoch: 2}) })
+	checkQueuedFrameIsDiscarded(t, func(application *applicationOutput) { application.GrantAdopted(&wire.Grant{Epoch: 2}) })
 }
 
 func TestFrameQueuedBeforeCloseIsNotDecoded(t *testing.T) {

@@ -1,0 +1,25 @@
+package client
+
+import "github.com/galewright/galewright/internal/wire"
+
+// Message is the application's message to the other peer. It is encrypted end to end.
+type Message struct {
+	// Topic is UTF-8 of at most 64 bytes.
+	Topic string
+	// Payload has at most 16 KiB, or 256 bytes with LatestValue.
+	Payload []byte
+	// LatestValue lets a newer message of the same topic replace this one, which suits a
+	// pointer. Other messages are reliable: they arrive once and in order, across every recovery.
+	LatestValue bool
+}
+
+// SendMessage queues a copy of message, online or not, and returns at once.
+//
+// Messages are not stored, so those that have not arrived are lost when this instance stops.
+// If the other peer restarts, its new instance receives the last value of every topic, and
+// every reliable message that the previous instance had not acknowledged.
+func (s *Session) SendMessage(message Message) error {
+	return s.driver.SendMessage(wire.Message(message))
+}
+
+func exportMessage(message wire.Message) Message { return Message(message) }

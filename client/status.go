@@ -1,0 +1,92 @@
+package client
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine"
+)
+
+// Status is what a user should be shown. Mark the picture unless it is Healthy.
+type Status struct {
+	Status StatusCode
+	Reason Reason
+	// Path is the kind of path that carries media, and Uplink the local interface.
+	Path   PathKind
+	Uplink string
+	// FrameAge is the age of the picture. It is set with ReasonVideoLate.
+	FrameAge time.Duration
+	// Detail names the cause, such as a dial error or the server's explanation, if one is known.
+	Detail string
+}
+
+// GetStatus returns the current status.
+func (s *Session) GetStatus() Status { return exportStatus(s.driver.GetStatus()) }
+
+func exportStatus(status engine.Status) Status {
+	return Status{
+		Status: StatusCode(status.Status), Reason: Reason(status.Reason), Detail: status.Detail,
+		Path: PathKind(status.Path), Uplink: status.Uplink, FrameAge: status.FrameAge,
+	}
+}
+
+// StatusCode is the type of Status.Status.
+type StatusCode int32
+
+// Values of Status.Status.
+const (
+	Connecting = StatusCode(wire.Status_CONNECTING)
+	Healthy    = StatusCode(wire.Status_HEALTHY)
+	Recovering = StatusCode(wire.Status_RECOVERING)
+	Degraded   = StatusCode(wire.Status_DEGRADED)
+	Paused     = StatusCode(wire.Status_PAUSED)
+	Ended      = StatusCode(wire.Status_ENDED)
+)
+
+func (s StatusCode) String() string { return wire.Status(s).String() }
+
+// Reason explains a Status. docs/guarantees.md defines each value.
+type Reason int32
+
+// Values of Status.Reason. It is 0 if the status needs no explanation.
+const (
+	ReasonJoining              = Reason(wire.Reason_JOINING)
+	ReasonVideoStalled         = Reason(wire.Reason_VIDEO_STALLED)
+	ReasonFileStalled          = Reason(wire.Reason_FILE_STALLED)
+	ReasonHeartbeatStalled     = Reason(wire.Reason_HEARTBEAT_STALLED)
+	ReasonDecoderStalled       = Reason(wire.Reason_DECODER_STALLED)
+	ReasonCaptureStalled       = Reason(wire.Reason_CAPTURE_STALLED)
+	ReasonPathSwitch           = Reason(wire.Reason_PATH_SWITCH)
+	ReasonPeerAbsent           = Reason(wire.Reason_PEER_ABSENT)
+	ReasonAdmissionQueued      = Reason(wire.Reason_ADMISSION_QUEUED)
+	ReasonRegistryUnavailable  = Reason(wire.Reason_REGISTRY_UNAVAILABLE)
+	ReasonStorageBackpressure  = Reason(wire.Reason_STORAGE_BACKPRESSURE)
+	ReasonUserPaused           = Reason(wire.Reason_USER_PAUSED)
+	ReasonUserLeft             = Reason(wire.Reason_USER_LEFT)
+	ReasonReplaced             = Reason(wire.Reason_REPLACED)
+	ReasonOperatorEnded        = Reason(wire.Reason_OPERATOR_ENDED)
+	ReasonExpired              = Reason(wire.Reason_EXPIRED)
+	ReasonUnauthorized         = Reason(wire.Reason_UNAUTHORIZED)
+	ReasonLeaseExpired         = Reason(wire.Reason_LEASE_EXPIRED)
+	ReasonFreshEvidence        = Reason(wire.Reason_FRESH_EVIDENCE)
+	ReasonClosed               = Reason(wire.Reason_CLOSED)
+	ReasonVideoLate            = Reason(wire.Reason_VIDEO_LATE)
+	ReasonCaptureFrozen        = Reason(wire.Reason_CAPTURE_FROZEN)
+	ReasonAudioStalled         = Reason(wire.Reason_AUDIO_STALLED)
+	ReasonLowBandwidth         = Reason(wire.Reason_LOW_BANDWIDTH)
+	ReasonVideoDisabled        = Reason(wire.Reason_VIDEO_DISABLED)
+	ReasonSignalingUnreachable = Reason(wire.Reason_SIGNALING_UNREACHABLE)
+	ReasonRegistryRolledBack   = Reason(wire.Reason_REGISTRY_ROLLED_BACK)
+)
+
+func (r Reason) String() string { return wire.Reason(r).String() }
+
+// PathKind tells whether a path is direct or relayed.
+type PathKind int32
+
+// Values of Status.Path. It is 0 while no path carries media.
+const (
+	PathDirect = PathKind(wire.PathKind_DIRECT)
+	PathRelay  = PathKind(wire.PathKind_RELAY)
+)
+
+func (p PathKind) String() string { return wire.PathKind(p).String() }

@@ -1,0 +1,97 @@
+package native
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/url"
+	"os"
+	"slices"
+
+	"github.com/galewright/galewright/internal/peer/engine"
+	"github.com/galewright/galewright/internal/peer/engine/transfer"
+	"github.com/galewright/galewright/internal/peer/storage/store"
+	"github.com/galewright/galewright/internal/peer/transport"
+	"github.com/galewright/galewright/internal/peer/transport/webrtc"
+	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// Config configures a Session. client.Config documents the fields that both have.
+type Config struct {
+	URLs  []string
+	Token func(ctx context.Context) (string, error)
+	Store store.Store
+
+	Video      engine.VideoConfig
+	Decoder    Decoder
+	Events     Events
+	OpenSource func(locator string) (io.ReaderAt, error)
+	Logger     *slog.Logger
+
+	UplinkCosts       map[string]wire.UplinkCost
+	AllowMeteredFiles bool
+
+	TLS       *tls.Config
+	Transport transport.Transport
+	Dialer    Dialer
+	// Access is shared by the default Dialer and Transport. It defaults to the host's network.
+	Access *network.Access
+	Clock  clock.Clock
+	Tuning engine.Tuning
+}
+
+// Decoder decodes the video of an expert. Calls do not overlap.
+type Decoder interface {
+	Decode(frame wire.Frame) error
+	Reset()
+}
+
+// Events are optional callbacks, which must not modify their arguments. The first
+// three share one queue. Each of the others has its own.
+type Events struct {
+	StatusChanged      func(engine.Status)
+	SettingsChanged    func(engine.Settings)
+	GrantAdopted       func(*wire.Grant)
+	TransferProgressed func(transfer.Progress)
+	AudioReceived      func(wire.AudioPacket)
+	MessageReceived    func(wire.Message)
+}
+
+func (c *Config) applyDefaults() error {
+	if c.Token == nil || c.Store == nil {
+		return fmt.Errorf("%w: Token and Store are required", engine.ErrInvalidConfig)
+	}
+	for _, nodeURL := range c.URLs {
+		parsed, err := url.Parse(nodeURL)
+		if err != nil || parsed.Host == "" || !slices.Contains([]string{"ws", "wss", "http", "https"}, parsed.Scheme) {
+			return fmt.Errorf("%w: signaling URL %q, expected wss://host:port", engine.ErrInvalidConfig, nodeURL)
+		}
+	}
+	if c.Video.Codec > wire.CodecH264 {
+		return fmt.Errorf("%w: Video.Codec %d, expected VP8 or H.264", engine.ErrInvalidConfig, c.Video.Codec)
+	}
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	if c.Clock == nil {
+		c.Clock = clock.NewSystem()
+	}
+	if c.Access == nil {
+		c.Access = network.NewAccess(&network.Host{}, c.Clock)
+	}
+	if c.Dialer == nil {
+		c.Dialer = NewWebSocketDialer(c.Access, c.TLS)
+	}
+	if c.Transport == nil {
+		defaultTransport := webrtc.New(c.Access, c.Clock)
+		defaultTransport.RelayTLS = c.TLS
+		c.Transport = defaultTransport
+	}
+	if c.OpenSource == nil {
+		c.OpenSource = func(locator string) (io.ReaderAt, error) { return os.Open(locator) }
+	}
+	return nil
+}

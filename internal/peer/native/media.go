@@ -1,0 +1,99 @@
+package native
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/bitstream"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// maxAudioLag is how far the audio timestamps may fall behind the clock before the
+// difference counts as a gap in the capture. It exceeds the jitter of a sound device.
+const maxAudioLag = 100 * time.Millisecond
+
+// mediaState is protected by the session's mutex.
+type mediaState struct {
+	resolution bitstream.Resolution
+	// refusal explains why a frame was refused. Later frames refer to that one, so only a keyframe clears it.
+	refusal string
+	// nextAudioAt is the time of the sample after the last one passed to SendAudio.
+	nextAudioAt time.Duration
+}
+
+func (m *mediaState) updateResolution(frame wire.Frame) {
+	if resolution, found := bitstream.ParseResolution(frame); found {
+		m.resolution = resolution
+	}
+}
+
+// advanceAudioTime returns the time of the first sample of a packet that was completed at now.
+func (m *mediaState) advanceAudioTime(now, duration time.Duration) time.Duration {
+	if m.nextAudioAt += duration; m.nextAudioAt < now-maxAudioLag {
+		m.nextAudioAt = now
+	}
+	return m.nextAudioAt - duration
+}
+
+// Capture describes one picture before it is encoded.
+type Capture struct {
+	// Age is the time since the camera took the picture.
+	Age time.Duration
+	// Fingerprint is a hash of the pixels, or 0 if unknown.
+	Fingerprint uint64
+}
+
+// PlanFrame must be called by a field peer for every captured frame. It returns
+// false if the frame must be dropped before encoding.
+func (s *Session) PlanFrame(capture Capture) (engine.FramePlan, bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.role == wire.Role_EXPERT {
+		s.setFrameRefusalLocked("an expert called PlanFrame, but only the field peer sends video")
+		return engine.FramePlan{}, false
+	}
+	now := s.getTime()
+	// Instants are positive, and a picture is not from the future.
+	capturedAt := max(1, now-max(0, capture.Age))
+	plan, encode := s.engine.FrameCaptured(now, engine.Capture{At: capturedAt, Fingerprint: capture.Fingerprint})
+	plan.Keyframe = plan.Keyframe || s.media.refusal != ""
+	return plan, encode
+}
+
+// SendFrame sends a frame that has the header of its plan. It returns false if the frame cannot be used.
+func (s *Session) SendFrame(frame wire.Frame) (sent bool) {
+	frame.Codec = s.config.Video.Codec
+	err := bitstream.ValidateFrame(frame)
+	s.handleEvent(func(now time.Duration) {
+		if err != nil {
+			s.setFrameRefusalLocked(err.Error())
+			return
+		}
+		if sent = (frame.Keyframe || s.media.refusal == "") && s.engine.FrameEncoded(now, frame); sent {
+			s.setFrameRefusalLocked("")
+			s.media.updateResolution(frame)
+		}
+	})
+	return sent
+}
+
+func (s *Session) setFrameRefusalLocked(refusal string) {
+	if refusal == s.media.refusal || s.application.status.Status == wire.Status_ENDED {
+		return
+	}
+	if s.media.refusal = refusal; refusal != "" {
+		s.config.Logger.Error("video frame refused", "error", refusal)
+	}
+	s.application.publishStatusLocked()
+}
+
+// SetStillContent replaces Config.Video.StillContent.
+func (s *Session) SetStillContent(still bool) {
+	s.handleEvent(func(time.Duration) { s.engine.SetStillContent(still) })
+}
+
+// SendAudio sends one Opus packet, which the session keeps. It is dropped while muted or disconnected.
+func (s *Session) SendAudio(packet []byte, duration time.Duration) {
+	s.handleEvent(func(now time.Duration) {
+		s.engine.SendAudio(now, wire.AudioPacket{CapturedAt: s.media.advanceAudioTime(now, duration), Payload: packet})
+	})
+}

@@ -1,0 +1,60 @@
+package native
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// maxQueuedMessageCount is the backlog of the message callback at which the other peer is asked to wait.
+const maxQueuedMessageCount = 256
+
+// messageQueue holds messages for the application. The session's mutex protects its fields.
+type messageQueue struct {
+	tasks taskQueue
+	// latestValues holds the undelivered value of each topic.
+	latestValues map[string]wire.Message
+	backpressure bool
+}
+
+// SendMessage queues a copy of message for the other peer.
+func (s *Session) SendMessage(message wire.Message) (err error) {
+	s.handleEvent(func(now time.Duration) { err = s.engine.SendMessage(now, message) })
+	return err
+}
+
+func (a *applicationOutput) DeliverMessage(message wire.Message) {
+	switch callback := a.session.config.Events.MessageReceived; {
+	case callback == nil:
+	case message.LatestValue:
+		a.postLatestValueLocked(callback, message)
+	default:
+		postEvent(&a.messages.tasks, callback, message)
+	}
+}
+
+func (a *applicationOutput) postLatestValueLocked(callback func(wire.Message), message wire.Message) {
+	queue := &a.messages
+	if queue.latestValues == nil {
+		queue.latestValues = map[string]wire.Message{}
+	}
+	_, posted := queue.latestValues[message.Topic]
+	if queue.latestValues[message.Topic] = message; posted {
+		return
+	}
+	queue.tasks.post(func() {
+		a.session.mutex.Lock()
+		newest := queue.latestValues[message.Topic]
+		delete(queue.latestValues, message.Topic)
+		a.session.mutex.Unlock()
+		callback(newest)
+	})
+}
+
+// updateBackpressureLocked precedes each Advance, which the engine requests several times a second.
+func (a *applicationOutput) updateBackpressureLocked() {
+	if behind := a.messages.tasks.countTasks() >= maxQueuedMessageCount; behind != a.messages.backpressure {
+		a.messages.backpressure = behind
+		a.session.engine.SetMessageBackpressure(behind)
+	}
+}

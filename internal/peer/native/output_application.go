@@ -1,0 +1,122 @@
+package native
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine"
+	"github.com/galewright/galewright/internal/peer/engine/transfer"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// maxQueuedMedia bounds the frames or audio packets that wait for a slow application.
+const maxQueuedMedia = 64
+
+// applicationOutput calls the application. Each kind of payload has its own queue,
+// so a blocked callback or decoder cannot hold back the status.
+type applicationOutput struct {
+	session                           *Session
+	events, transfers, audio, decoder taskQueue
+	messages                          messageQueue
+	// engineStatus is the engine's newest status, and status what the application was told.
+	engineStatus, status engine.Status
+	// needsKeyframe is true after a frame was skipped or failed. Only the decoder's goroutine uses it.
+	needsKeyframe bool
+	// epoch is the adopted epoch. The decoder's goroutine reads it without the session's mutex.
+	epoch atomic.Uint64
+}
+
+func postEvent[Event any](queue *taskQueue, callback func(Event), event Event) {
+	if callback != nil {
+		queue.post(func() { callback(event) })
+	}
+}
+
+// waitForCallbacks does not wait for the decoder, which may be blocked for good.
+func (a *applicationOutput) waitForCallbacks() {
+	for _, queue := range []*taskQueue{&a.events, &a.transfers, &a.audio, &a.messages.tasks} {
+		queue.waitForTasks()
+	}
+}
+
+func (a *applicationOutput) StatusChanged(status engine.Status) {
+	a.engineStatus = status
+	a.publishStatusLocked()
+}
+
+// publishStatusLocked names a refused frame as the cause, because the engine sees only that frames are missing.
+func (a *applicationOutput) publishStatusLocked() {
+	status, config := a.engineStatus, &a.session.config
+	if status.Status != wire.Status_ENDED {
+		status.Detail = cmp.Or(a.session.media.refusal, status.Detail)
+	}
+	a.status = status
+	a.events.post(func() {
+		config.Logger.Info("status changed",
+			"status", status.Status, "reason", status.Reason, "uplink", status.Uplink, "detail", status.Detail)
+	})
+	postEvent(&a.events, config.Events.StatusChanged, status)
+}
+
+func (a *applicationOutput) SettingsChanged(settings engine.Settings) {
+	postEvent(&a.events, a.session.config.Events.SettingsChanged, settings)
+}
+
+func (a *applicationOutput) GrantAdopted(grant *wire.Grant) {
+	a.epoch.Store(grant.Epoch)
+	postEvent(&a.events, a.session.config.Events.GrantAdopted, grant)
+}
+
+func (a *applicationOutput) TransferProgressed(progress transfer.Progress) {
+	postEvent(&a.transfers, a.session.config.Events.TransferProgressed, progress)
+}
+
+func (a *applicationOutput) PlayAudio(packet wire.AudioPacket) {
+	if a.audio.countTasks() < maxQueuedMedia {
+		postEvent(&a.audio, a.session.config.Events.AudioReceived, packet)
+	}
+}
+
+func (a *applicationOutput) EngineStopped() { go a.session.releaseResources() }
+
+// postDecoderCall discards call if the session closes first, because the application may then release its decoder.
+func (a *applicationOutput) postDecoderCall(call func(Decoder)) {
+	a.decoder.post(func() {
+		if decoder := a.session.config.Decoder; decoder != nil && a.session.ctx.Err() == nil {
+			call(decoder)
+		}
+	})
+}
+
+func (a *applicationOutput) ResetDecoder() { a.postDecoderCall(Decoder.Reset) }
+
+func (a *applicationOutput) DecodeFrame(path wire.PathID, frame wire.Frame) {
+	a.session.media.updateResolution(frame)
+	if queuedCount := a.decoder.countTasks(); queuedCount < maxQueuedMedia {
+		a.postDecoderCall(func(decoder Decoder) { a.runDecoder(decoder, path, frame) })
+	} else if queuedCount == maxQueuedMedia {
+		a.postDecoderCall(func(Decoder) { a.requestKeyframe() })
+	}
+}
+
+func (a *applicationOutput) runDecoder(decoder Decoder, path wire.PathID, frame wire.Frame) {
+	s := a.session
+	if a.needsKeyframe = a.needsKeyframe && !frame.Keyframe; a.needsKeyframe {
+		return
+	}
+	// A newer epoch may have been adopted while the frame was queued.
+	if uint64(frame.Epoch) != a.epoch.Load() {
+		a.requestKeyframe()
+	} else if err := decoder.Decode(frame); err != nil {
+		s.config.Logger.Warn("decoding failed", "frame", frame.Number, "error", err)
+		a.requestKeyframe()
+	} else {
+		s.handleEvent(func(now time.Duration) { s.engine.FrameDecoded(now, path, frame.FrameHeader) })
+	}
+}
+
+func (a *applicationOutput) requestKeyframe() {
+	a.needsKeyframe = true
+	a.session.handleEvent(a.session.engine.DecodeFailed)
+}
