@@ -1,9 +1,9 @@
 // The interface of the WebAssembly module. Its other half is internal/peer/browser/wasm.
 
 import type { Remote } from "comlink";
-import type { IHasher } from "hash-wasm";
 import type { InstanceRecord } from "./storage/instance.js";
 import type { SessionStore } from "./storage/session-store.js";
+import type { SendFileOptions } from "./storage/types.js";
 import type { Attempt, PathKind, Role, Settings, Statistics, Status, Transfer, VideoOptions } from "./types.js";
 
 export type Setting = "pause_video" | "mute" | "leave" | "pause_transfer" | "cancel_transfer";
@@ -31,7 +31,7 @@ export interface Engine {
   close(): void;
   storeReplaced(): void;
   applyAction(setting: Setting, value: boolean, transferId: string): Promise<void>;
-  sendFile(file: File): Promise<string>;
+  sendFile(transferId: string, file: File, options: SendFileOptions): Promise<void>;
   getStatistics(): Statistics;
 
   tokenFetched(token: string): void;
@@ -89,7 +89,6 @@ export interface EngineHost {
   closePath(pathId: number): void;
   sendDatagram(pathId: number, datagram: Uint8Array<ArrayBuffer>, isSegment: boolean): void;
   saveState(state: Uint8Array): void;
-  createHash(): Promise<IHasher>;
   /** Returns `data`, which a call to the store then moves instead of copying. */
   markForTransfer(data: Uint8Array<ArrayBuffer>): Uint8Array<ArrayBuffer>;
   /** Takes storage work whose end is an input of the engine. */

@@ -1,3 +1,4 @@
 export { connect } from "./page/connect.js";
 export type { Session } from "./page/session.js";
+export * from "./storage/index.js";
 export type * from "./types.js";

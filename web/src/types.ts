@@ -1,5 +1,9 @@
+import type { Transfer } from "./storage/types.js";
+
 /** The field peer sends video to the expert. Either sends audio and files. */
 export type Role = "field" | "expert";
+
+export type { Transfer };
 
 export type PathKind = "direct" | "relay";
 
@@ -46,19 +50,6 @@ export interface UserSettings {
 export interface Settings {
   local: UserSettings;
   remote: UserSettings;
-}
-
-export interface Transfer {
-  id: string;
-  outgoing: boolean;
-  /** Chosen by the sender. Treat it as untrusted text. */
-  name: string;
-  size: number;
-  state: "offered" | "active" | "finalizing" | "completed" | "failed" | "cancelled";
-  /** Bytes that the receiver has flushed and a majority of the registry has recorded. */
-  savedBytes: number;
-  /** The cause, if `state` is "failed". */
-  failure: string;
 }
 
 /** One step of the recovery ladder under one epoch. */

@@ -1,3 +1,4 @@
+import type { SendFileOptions } from "../storage/types.js";
 import type { Role, SessionEvents, Settings, Statistics, Status } from "../types.js";
 
 /**
@@ -7,7 +8,8 @@ import type { Role, SessionEvents, Settings, Statistics, Status } from "../types
  * After a storage error the action still holds, and storing is retried.
  */
 export interface Session {
-  /** The role that the token names. */
+  /** The session and the role that the token names. */
+  readonly sessionId: string;
   readonly role: Role;
   /** The other peer's audio and, at the expert, video. It stays valid across paths and rejoins. */
   readonly remoteStream: MediaStream;
@@ -29,7 +31,7 @@ export interface Session {
   setVideoPaused(paused: boolean): Promise<void>;
 
   /** Copies `file`, of at most 2 GiB, to browser storage and resolves with its transfer ID. From then on it survives a reload. */
-  sendFile(file: File): Promise<string>;
+  sendFile(file: File, options?: SendFileOptions): Promise<string>;
   /** A transfer moves only while neither user has paused it. */
   setTransferPaused(transferId: string, paused: boolean): Promise<void>;
   /** Ends a transfer, unless the receiver has already verified the whole file. */

@@ -1,6 +1,7 @@
 import { expose, transfer, wrap, type Remote } from "comlink";
 import type { EngineConfig, PageApi } from "../engine-module.js";
-import { deleteSessionData, getDataFileName, openSessionDirectory } from "../storage/layout.js";
+import { SessionFiles } from "../storage/session-files.js";
+import type { SendFileOptions } from "../storage/types.js";
 import type { ConnectOptions, Role, SessionEvents, Settings, Statistics, Status } from "../types.js";
 import type { EngineDriver } from "../worker/driver.js";
 import { MediaRouter } from "./media-router.js";
@@ -15,6 +16,7 @@ export class WorkerSession implements Session {
   private readonly storageWorker = new Worker(new URL("./storage-worker.js", import.meta.url), { type: "module" });
   private readonly driver: Remote<EngineDriver> = wrap(this.engineWorker);
   private readonly state = new SessionState();
+  private readonly files: SessionFiles;
   private readonly router: MediaRouter;
   private readonly closure: PromiseWithResolvers<void> = Promise.withResolvers();
   /** Rejects the calls that a terminated worker will never answer. */
@@ -27,6 +29,9 @@ export class WorkerSession implements Session {
     private readonly storageKey: string,
     private readonly options: ConnectOptions,
   ) {
+    this.files = new SessionFiles(storageKey, this.state, (...offer: Parameters<EngineDriver["sendFile"]>): Promise<void> =>
+      this.awaitCall(this.driver.sendFile(...offer)),
+    );
     this.router = new MediaRouter({
       role,
       worker: this.engineWorker,
@@ -54,6 +59,11 @@ export class WorkerSession implements Session {
       this.releaseResources("the engine did not start");
       throw error;
     }
+    this.files.reportInterruptedImports();
+  }
+
+  get sessionId(): string {
+    return this.files.sessionId;
   }
 
   get remoteStream(): MediaStream {
@@ -97,9 +107,8 @@ export class WorkerSession implements Session {
     return this.awaitCall(this.driver.applyAction("pause_video", paused));
   }
 
-  async sendFile(file: File): Promise<string> {
-    if (!(file instanceof File)) throw new TypeError("galewright: file must be a File; wrap a Blob in new File([blob], name)");
-    return this.awaitCall(this.driver.sendFile(file));
+  sendFile(file: File, options: SendFileOptions = {}): Promise<string> {
+    return this.files.sendFile(file, options);
   }
 
   setTransferPaused(transferId: string, paused: boolean): Promise<void> {
@@ -110,18 +119,8 @@ export class WorkerSession implements Session {
     return this.awaitCall(this.driver.applyAction("cancel_transfer", true, transferId));
   }
 
-  async openReceivedFile(transferId: string): Promise<File> {
-    const received = this.state.transfers.get(transferId);
-    if (received?.state !== "completed" || received.outgoing) {
-      throw new Error(`galewright: transfer ${transferId} is not a completed incoming transfer`);
-    }
-    const directory = await openSessionDirectory(this.storageKey);
-    const stored = await (await directory.getFileHandle(getDataFileName(transferId))).getFile();
-    if (stored.size !== received.size) {
-      throw new Error(`galewright: browser storage holds ${stored.size} of the ${received.size} bytes of transfer ${transferId}`);
-    }
-    // An opaque type keeps a browser from rendering the other peer's content in this origin.
-    return new File([stored], received.name, { type: "application/octet-stream" });
+  openReceivedFile(transferId: string): Promise<File> {
+    return this.files.openReceivedFile(transferId);
   }
 
   leave(): Promise<void> {
@@ -134,7 +133,7 @@ export class WorkerSession implements Session {
   }
 
   deleteStoredData(): Promise<void> {
-    return deleteSessionData(this.storageKey);
+    return this.files.deleteStoredData();
   }
 
   private awaitCall<Result>(call: Promise<Result>): Promise<Result> {

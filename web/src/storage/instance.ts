@@ -1,7 +1,7 @@
 import { openDB, type IDBPDatabase } from "idb";
+import { ignoreQuotaError } from "./errors.js";
+import { STORAGE_NAME } from "./layout.js";
 
-/** The name of the IndexedDB database and of the top directory. It carries the format version. */
-export const STORAGE_NAME = "galewright-v1";
 const TABLE = "instances";
 
 /** What IndexedDB holds for one session and role. */
@@ -10,6 +10,8 @@ export interface InstanceRecord {
   /** Identifies the newest instance, which alone may write. */
   startCount: number;
   state: Uint8Array;
+  /** When the newest instance started, in milliseconds since 1970. Version 0.1 did not store it. */
+  openedAt?: number;
 }
 
 type Database = IDBPDatabase<{ [TABLE]: { key: string; value: InstanceRecord } }>;
@@ -29,37 +31,66 @@ export async function deleteInstanceRecord(key: string): Promise<void> {
   database.close();
 }
 
+/** Returns `openedAt` for each key. A record without it gets the current time, from which its retention counts. */
+export async function listOpenTimes(): Promise<Map<string, number>> {
+  const database = await openDatabase();
+  const transaction = database.transaction(TABLE, "readwrite");
+  const times = new Map<string, number>();
+  const readRecords = async (): Promise<void> => {
+    for await (const cursor of transaction.store) {
+      const openedAt = cursor.value.openedAt ?? Date.now();
+      times.set(cursor.key, openedAt);
+      if (cursor.value.openedAt === undefined) await cursor.update({ ...cursor.value, openedAt });
+    }
+  };
+  await Promise.all([readRecords(), transaction.done]).catch(ignoreQuotaError);
+  database.close();
+  return times;
+}
+
 /** One instance's claim on the stored data of a session and role. */
 export class Instance {
+  private isClaimStored: boolean = false;
+
   private constructor(
     private readonly database: Database,
     private readonly key: string,
     readonly record: InstanceRecord,
   ) {}
 
-  /** Durably increments the start count, which fences every earlier instance. */
+  /**
+   * Raises the start count, which fences every earlier instance. The caller holds the takeover lock.
+   *
+   * Full storage must not prevent a call, so the claim may be stored later, before the first write. The count is at
+   * least the time in milliseconds, so that it also exceeds an earlier claim that was never stored.
+   */
   static async takeOver(key: string): Promise<Instance> {
     const database = await openDatabase();
-    const transaction = database.transaction(TABLE, "readwrite", { durability: "strict" });
-    const record = (await transaction.store.get(key)) ?? { storeId: crypto.randomUUID(), startCount: 0, state: new Uint8Array() };
-    record.startCount++;
-    await Promise.all([transaction.store.put(record, key), transaction.done]);
-    return new Instance(database, key, record);
+    const previous = (await database.get(TABLE, key)) ?? { storeId: crypto.randomUUID(), startCount: 0, state: new Uint8Array() };
+    const openedAt = Date.now();
+    const startCount = Math.max(previous.startCount + 1, openedAt);
+    const instance = new Instance(database, key, { ...previous, startCount, openedAt });
+    await instance.checkOwnership().catch(ignoreQuotaError);
+    return instance;
   }
 
   async checkOwnership(): Promise<void> {
-    this.compareRecord(await this.database.get(TABLE, this.key));
+    if (this.isClaimStored) this.compareRecord(await this.database.get(TABLE, this.key));
+    else await this.saveState(this.record.state);
   }
 
   async saveState(state: Uint8Array): Promise<void> {
+    this.record.state = state;
     const transaction = this.database.transaction(TABLE, "readwrite", { durability: "strict" });
     this.compareRecord(await transaction.store.get(this.key));
-    await Promise.all([transaction.store.put({ ...this.record, state }, this.key), transaction.done]);
+    await Promise.all([transaction.store.put(this.record, this.key), transaction.done]);
+    this.isClaimStored = true;
   }
 
   private compareRecord(stored: InstanceRecord | undefined): void {
-    if (stored?.storeId !== this.record.storeId || stored.startCount !== this.record.startCount) {
-      throw new ReplacedError(`a newer instance has opened ${this.key}`);
-    }
+    const { storeId, startCount } = this.record;
+    const isOwn = stored?.storeId === storeId && stored.startCount === startCount;
+    const isEarlier = !this.isClaimStored && (stored?.startCount ?? 0) < startCount;
+    if (!isOwn && !isEarlier) throw new ReplacedError(`a newer instance has opened ${this.key}`);
   }
 }

@@ -1,16 +1,22 @@
-import { deleteInstanceRecord, STORAGE_NAME } from "./instance.js";
+// Each session and role has a key, which names its directory, its IndexedDB record and its Web Locks.
 
-async function openTopDirectory(): Promise<FileSystemDirectoryHandle> {
-  return (await navigator.storage.getDirectory()).getDirectoryHandle(STORAGE_NAME, { create: true });
+import type { Role } from "../types.js";
+import { ignoreMissing } from "./errors.js";
+import type { StoredSessionId } from "./types.js";
+
+/** The name of the IndexedDB database and of the top directory. It carries the format version. */
+export const STORAGE_NAME = "galewright-v1";
+
+/** A file is named TRANSFER_ID.KIND. internal/peer/browser/filestore describes the kinds. */
+export type EntryKind = "source" | "data" | "digests" | "published" | "evictable";
+
+export function formatKey({ role, sessionId }: StoredSessionId): string {
+  return `${role}.${sessionId}`;
 }
 
-/** Opens the directory whose files internal/peer/browser/filestore names. `key` identifies a session and role. */
-export async function openSessionDirectory(key: string): Promise<FileSystemDirectoryHandle> {
-  return (await openTopDirectory()).getDirectoryHandle(key, { create: true });
-}
-
-export function getDataFileName(transferId: string): string {
-  return `${transferId}.data`;
+export function parseKey(key: string): StoredSessionId {
+  const separatorIndex = key.indexOf(".");
+  return { role: key.slice(0, separatorIndex) as Role, sessionId: key.slice(separatorIndex + 1) };
 }
 
 /** Returns the name of the Web Lock that the running instance holds. */
@@ -18,11 +24,55 @@ export function getLockName(key: string): string {
   return `${STORAGE_NAME}/${key}`;
 }
 
-/** Waits until no instance runs, then deletes the files and the record of `key`. */
-export async function deleteSessionData(key: string): Promise<void> {
-  await navigator.locks.request(getLockName(key), async (): Promise<void> => {
-    const { name } = await openSessionDirectory(key);
-    await deleteInstanceRecord(key);
-    await (await openTopDirectory()).removeEntry(name, { recursive: true });
-  });
+/** Returns the name of the Web Lock under which an instance starts. */
+export function getTakeoverLockName(key: string): string {
+  return `${getLockName(key)}/takeover`;
+}
+
+export async function isSessionOpen(key: string): Promise<boolean> {
+  const { held = [] } = await navigator.locks.query();
+  return held.some(({ name }: LockInfo): boolean => name === getLockName(key));
+}
+
+async function openTopDirectory(create: boolean): Promise<FileSystemDirectoryHandle> {
+  return (await navigator.storage.getDirectory()).getDirectoryHandle(STORAGE_NAME, { create });
+}
+
+/** Rejects with NotFoundError if the directory is missing and `create` is false. */
+export async function openSessionDirectory(key: string, create: boolean = false): Promise<FileSystemDirectoryHandle> {
+  return (await openTopDirectory(create)).getDirectoryHandle(key, { create });
+}
+
+export async function removeSessionDirectory(key: string): Promise<void> {
+  const top = await ignoreMissing(openTopDirectory(false));
+  if (top) await ignoreMissing(top.removeEntry(key, { recursive: true }));
+}
+
+export async function listSessionDirectories(): Promise<FileSystemDirectoryHandle[]> {
+  const top = await ignoreMissing(openTopDirectory(false));
+  return top ? ((await Array.fromAsync(top.values())) as FileSystemDirectoryHandle[]) : [];
+}
+
+export async function readEntry(directory: FileSystemDirectoryHandle, name: string): Promise<File | undefined> {
+  const handle = await ignoreMissing(directory.getFileHandle(name));
+  return handle && ignoreMissing(handle.getFile());
+}
+
+export function getEntryName(transferId: string, kind: EntryKind): string {
+  return `${transferId}.${kind}`;
+}
+
+/** Returns the IDs of the received files, and the names of the entries that belong to no received file. */
+export async function classifyEntries(
+  directory: FileSystemDirectoryHandle,
+): Promise<{ receivedIds: string[]; unfinishedNames: string[] }> {
+  const names = new Set(await ignoreMissing(Array.fromAsync(directory.keys())));
+  const receivedIds = new Set<string>();
+  const unfinishedNames: string[] = [];
+  for (const name of names) {
+    const [transferId = ""] = name.split(".");
+    if (names.has(getEntryName(transferId, "published"))) receivedIds.add(transferId);
+    else unfinishedNames.push(name);
+  }
+  return { receivedIds: [...receivedIds], unfinishedNames };
 }

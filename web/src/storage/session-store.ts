@@ -1,6 +1,11 @@
 import { transfer } from "comlink";
+import { createSHA256 } from "hash-wasm";
+import { BLOCK_SIZE, readBlocks } from "./blob-reader.js";
+import { broadcastChange } from "./changes.js";
+import { ignoreMissing, ignoreQuotaError } from "./errors.js";
 import { Instance, type InstanceRecord } from "./instance.js";
-import { getLockName, openSessionDirectory } from "./layout.js";
+import { getLockName, getTakeoverLockName, openSessionDirectory } from "./layout.js";
+import { IDLE_RETENTION_MS, removeIdleSessions, writeWithReclamation } from "./reclamation.js";
 
 /**
  * The stored data of one session and role. It has its own worker, because a flush blocks its thread.
@@ -9,19 +14,25 @@ import { getLockName, openSessionDirectory } from "./layout.js";
  * newer instance has opened a file, no older instance can write to it.
  */
 export class SessionStore {
+  private key!: string;
   private instance!: Instance;
-  private directory!: FileSystemDirectoryHandle;
-  private readonly handles = new Map<string, FileSystemSyncAccessHandle>();
+  /** Created by the first write, so that a call without files needs no quota. */
+  private directory: FileSystemDirectoryHandle | undefined;
+  private readonly handles = new Map<string, Promise<FileSystemSyncAccessHandle>>();
   private readonly replacement: PromiseWithResolvers<void> = Promise.withResolvers();
+  private newestImport: Promise<unknown> = Promise.resolve();
 
   /** Must complete before any other method is called. */
   async openSession(key: string): Promise<InstanceRecord> {
+    this.key = key;
     // The outer lock makes the order of start counts equal to the order of steals.
-    await navigator.locks.request(`${getLockName(key)}/takeover`, async (): Promise<void> => {
+    await navigator.locks.request(getTakeoverLockName(key), async (): Promise<void> => {
       await this.stealLock(getLockName(key));
       this.instance = await Instance.takeOver(key);
     });
-    this.directory = await openSessionDirectory(key);
+    removeIdleSessions(IDLE_RETENTION_MS).catch((error: unknown): void =>
+      console.warn("galewright: cannot remove idle sessions:", error),
+    );
     return this.instance.record;
   }
 
@@ -31,7 +42,30 @@ export class SessionStore {
   }
 
   saveState(state: Uint8Array): Promise<void> {
-    return this.instance.saveState(state);
+    // A repeated write must not overwrite a newer state.
+    const { record } = this.instance;
+    record.state = state;
+    return writeWithReclamation((): Promise<void> => this.instance.saveState(record.state));
+  }
+
+  /** Copies `blob` durably and returns its SHA-256. Imports run one at a time, which bounds memory and keeps their order. */
+  importFile(name: string, blob: Blob): Promise<Uint8Array> {
+    const copyBlob = (): Promise<Uint8Array> => this.copyBlob(name, blob);
+    return (this.newestImport = this.newestImport.then(copyBlob, copyBlob));
+  }
+
+  /** Returns the SHA-256 of the whole file. WebCrypto cannot hash incrementally. */
+  async hashFile(name: string): Promise<Uint8Array> {
+    const hash = await createSHA256();
+    const block = new Uint8Array(BLOCK_SIZE);
+    for (let offset = 0; ;) {
+      const readSize = (await this.openFile(name, false)).read(block, { at: offset });
+      if (readSize === 0) return hash.digest("binary");
+      hash.update(block.subarray(0, readSize));
+      offset += readSize;
+      // Besides ending a replaced instance's work, this lets other calls run.
+      await this.instance.checkOwnership();
+    }
   }
 
   /** Returns the filled part of `data`. Like writeFile, it moves the buffer back to the caller for reuse. */
@@ -41,35 +75,52 @@ export class SessionStore {
   }
 
   async writeFile(name: string, offset: number, data: Uint8Array<ArrayBuffer>): Promise<Uint8Array> {
-    const writtenSize = (await this.openFile(name, true)).write(data, { at: offset });
-    if (writtenSize !== data.length) {
-      throw new Error(`wrote ${writtenSize} of ${data.length} bytes to ${name}`);
-    }
+    await writeWithReclamation(async (): Promise<void> => {
+      const writtenSize = (await this.openFile(name, true)).write(data, { at: offset });
+      // Firefox reports a lack of quota as a short write.
+      if (writtenSize !== data.length) {
+        throw new DOMException(`wrote ${writtenSize} of ${data.length} bytes to ${name}`, "QuotaExceededError");
+      }
+    });
     return transfer(data, [data.buffer]);
   }
 
   async flushFile(name: string): Promise<void> {
     (await this.openFile(name, false)).flush();
     await this.instance.checkOwnership();
+    if (name.endsWith(".published")) broadcastChange("changed");
   }
 
-  closeFile(name: string): void {
-    this.handles.get(name)?.close();
+  async closeFile(name: string): Promise<void> {
+    const handle = this.handles.get(name);
     this.handles.delete(name);
+    (await handle?.catch((): undefined => undefined))?.close();
   }
 
   async removeFile(name: string): Promise<void> {
-    this.closeFile(name);
-    await this.instance.checkOwnership();
-    try {
-      await this.directory.removeEntry(name);
-    } catch (error: unknown) {
-      if (!(error instanceof DOMException && error.name === "NotFoundError")) throw error;
-    }
+    await this.closeFile(name);
+    // A lack of quota shows that no newer claim exists, and must not prevent freeing space.
+    await this.instance.checkOwnership().catch(ignoreQuotaError);
+    const directory = await ignoreMissing(this.openDirectory(false));
+    if (directory) await ignoreMissing(directory.removeEntry(name));
   }
 
-  listFiles(): Promise<string[]> {
-    return Array.fromAsync(this.directory.keys());
+  async listFiles(): Promise<string[]> {
+    const directory = await ignoreMissing(this.openDirectory(false));
+    return directory ? Array.fromAsync(directory.keys()) : [];
+  }
+
+  private async copyBlob(name: string, blob: Blob): Promise<Uint8Array> {
+    try {
+      const hash = await createSHA256();
+      for await (const { offset, data } of readBlocks(blob)) hash.update(await this.writeFile(name, offset, data));
+      await this.flushFile(name);
+      await this.closeFile(name);
+      return hash.digest("binary");
+    } catch (error: unknown) {
+      await this.removeFile(name);
+      throw error;
+    }
   }
 
   /** Holds the lock until the worker ends or another instance steals it. */
@@ -83,17 +134,28 @@ export class SessionStore {
     });
   }
 
-  private async openFile(name: string, create: boolean): Promise<FileSystemSyncAccessHandle> {
+  private async openDirectory(create: boolean): Promise<FileSystemDirectoryHandle> {
+    return (this.directory ??= await openSessionDirectory(this.key, create));
+  }
+
+  private openFile(name: string, create: boolean): Promise<FileSystemSyncAccessHandle> {
     let handle = this.handles.get(name);
-    if (handle) return handle;
-    handle = await (await this.directory.getFileHandle(name, { create })).createSyncAccessHandle();
+    if (!handle) {
+      this.handles.set(name, (handle = this.acquireHandle(name, create)));
+      handle.catch((): void => void this.handles.delete(name));
+    }
+    return handle;
+  }
+
+  private async acquireHandle(name: string, create: boolean): Promise<FileSystemSyncAccessHandle> {
+    const file = await (await this.openDirectory(create)).getFileHandle(name, { create });
+    const handle = await file.createSyncAccessHandle();
     try {
       await this.instance.checkOwnership();
     } catch (error: unknown) {
       handle.close();
       throw error;
     }
-    this.handles.set(name, handle);
     return handle;
   }
 }

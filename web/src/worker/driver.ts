@@ -1,6 +1,7 @@
 import { wrap, type Remote } from "comlink";
 import type { Engine, EngineConfig, PageApi, Setting } from "../engine-module.js";
 import type { SessionStore } from "../storage/session-store.js";
+import type { SendFileOptions } from "../storage/types.js";
 import type { Statistics } from "../types.js";
 import { EngineLoop, loadEngineModule } from "./engine-loop.js";
 import { WorkerHost } from "./host.js";
@@ -24,8 +25,6 @@ export class EngineDriver {
   private host!: WorkerHost;
   private media!: MediaPipeline;
   private stateWriter!: StateWriter;
-  /** Files are copied one at a time, which bounds memory and keeps their order. */
-  private newestImport: Promise<unknown> = Promise.resolve();
   private readonly enterEngine = (): Engine => this.loop.enterEngine();
 
   constructor(private readonly page: Remote<PageApi>) {}
@@ -55,11 +54,9 @@ export class EngineDriver {
     await this.storeChanges();
   }
 
-  async sendFile(file: File): Promise<string> {
-    const importFile = (): Promise<string> => this.enterEngine().sendFile(file);
-    const transferId = await (this.newestImport = this.newestImport.then(importFile, importFile));
+  async sendFile(transferId: string, file: File, options: SendFileOptions): Promise<void> {
+    await this.enterEngine().sendFile(transferId, file, options);
     await this.storeChanges();
-    return transferId;
   }
 
   getStatistics(): Statistics {

@@ -1,5 +1,4 @@
 import { transfer, type Remote } from "comlink";
-import { createSHA256, type IHasher } from "hash-wasm";
 import type { Engine, EngineHost, PageApi } from "../engine-module.js";
 import { DatagramLink } from "./datagram-link.js";
 import type { StateWriter } from "./state-writer.js";
@@ -70,11 +69,6 @@ export class WorkerHost implements EngineHost {
 
   saveState(state: Uint8Array): void {
     this.stateWriter.saveState(state);
-  }
-
-  /** WebCrypto cannot hash incrementally. */
-  createHash(): Promise<IHasher> {
-    return createSHA256();
   }
 
   markForTransfer(data: Uint8Array<ArrayBuffer>): Uint8Array<ArrayBuffer> {

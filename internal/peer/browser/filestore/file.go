@@ -94,8 +94,7 @@ func (f *file) Sync() (wire.Ranges, error) {
 }
 
 func (f *file) Verify() error {
-	size := int64(f.info.Size)
-	digest, err := f.store.copyAndHash(io.Discard, io.NewSectionReader(f.data, 0, size), size)
+	digest, err := f.store.Directory.Hash(f.data.name)
 	if err == nil && !bytes.Equal(digest, f.info.Digest) {
 		return store.ErrDigestMismatch
 	}
@@ -110,7 +109,7 @@ func (f *file) Publish(epoch wire.Epoch) (string, error) {
 	if err := store.CheckComplete(f.info, f.durable); err != nil {
 		return "", err
 	}
-	return f.data.name, errors.Join(f.marker.writeDurably(nil, 0), f.marker.Close())
+	return f.data.name, errors.Join(f.marker.writeDurably(f.store.FormatDescription(f.info), 0), f.marker.Close())
 }
 
 func (f *file) Close() error { return errors.Join(f.data.Close(), f.digests.Close()) }

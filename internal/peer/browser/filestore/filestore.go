@@ -3,7 +3,8 @@
 //	TRANSFER_ID.source      a copy of an outgoing file
 //	TRANSFER_ID.data        an incoming file, each byte at its final offset
 //	TRANSFER_ID.digests     one SHA-256 per stored chunk
-//	TRANSFER_ID.published   present once the incoming file belongs to the application
+//	TRANSFER_ID.published   its description, once the incoming file belongs to the application
+//	TRANSFER_ID.evictable   present if the application lets the SDK delete the file
 //
 // Package chunkstore cannot serve here, because it fences by renaming a
 // directory, which the origin private file system does not offer.
@@ -17,7 +18,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/galewright/galewright/internal/peer/storage/store"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -26,8 +26,6 @@ const (
 	dataSuffix      = ".data"
 	digestsSuffix   = ".digests"
 	publishedSuffix = ".published"
-	// copyBufferSize takes a few milliseconds to hash, during which the engine cannot run.
-	copyBufferSize = 512 << 10
 )
 
 // Directory holds the files of one session and role. A file opens on first use,
@@ -39,6 +37,8 @@ type Directory interface {
 	// WriteAt creates a missing file.
 	WriteAt(name string, data []byte, offset int64) error
 	Flush(name string) error
+	// Hash returns the SHA-256 of the whole file.
+	Hash(name string) ([]byte, error)
 	Close(name string) error
 	// Remove closes the file first, and succeeds if it is missing.
 	Remove(name string) error
@@ -48,14 +48,8 @@ type Directory interface {
 // Store implements transferio.Store.
 type Store struct {
 	Directory Directory
-	// NewHash returns the SHA-256 with which whole files are hashed.
-	NewHash func() (Hash, error)
-}
-
-// Hash is the part of a [hash.Hash] that a Store uses.
-type Hash interface {
-	io.Writer
-	Sum(prefix []byte) []byte
+	// FormatDescription returns the JSON from which a published file is listed without its session.
+	FormatDescription func(*wire.FileInfo) []byte
 }
 
 // entry is one file of a Directory.
@@ -102,29 +96,17 @@ func ParseID(text string) (wire.TransferID, error) {
 	return wire.TransferID(id), nil
 }
 
-// ImportSource copies content, so that a transfer outlives the page, and returns its SHA-256.
-func (s Store) ImportSource(id wire.TransferID, content io.Reader, size int64) ([]byte, error) {
-	source := s.getEntry(id, sourceSuffix)
-	digest, err := s.copyAndHash(io.NewOffsetWriter(source, 0), content, size)
-	if err == nil {
-		err = errors.Join(source.writeDurably(nil, 0), source.Close())
-	}
-	if err != nil {
-		return nil, errors.Join(err, source.Remove())
-	}
-	return digest, nil
-}
+// GetSourceName returns the name under which an outgoing file must be copied into the Directory.
+func GetSourceName(id wire.TransferID) string { return FormatID(id) + sourceSuffix }
 
-func (s Store) copyAndHash(destination io.Writer, content io.Reader, size int64) ([]byte, error) {
-	hash, err := s.NewHash()
-	if err != nil {
-		return nil, err
+// AddMissingDescription describes a published file that has no description, as version 0.1 left it.
+func (s Store) AddMissingDescription(id wire.TransferID, info *wire.FileInfo) error {
+	marker := s.getEntry(id, publishedSuffix)
+	_, err := marker.ReadAt(make([]byte, 1), 0)
+	if errors.Is(err, io.EOF) {
+		err = marker.writeDurably(s.FormatDescription(info), 0)
 	}
-	copiedSize, err := io.CopyBuffer(io.MultiWriter(hash, destination), content, make([]byte, min(size+1, copyBufferSize)))
-	if err == nil && copiedSize != size {
-		err = fmt.Errorf("%w: read %d of %d bytes", store.ErrDigestMismatch, copiedSize, size)
-	}
-	return hash.Sum(nil), err
+	return errors.Join(err, marker.Close())
 }
 
 // OpenSource is a transferio.SourceOpener for imported sources.
@@ -134,7 +116,7 @@ func (s Store) OpenSource(id wire.TransferID) (io.ReaderAt, error) {
 	return source, err
 }
 
-// RemoveSource deletes the copy that ImportSource made.
+// RemoveSource deletes the copy of an outgoing file.
 func (s Store) RemoveSource(id wire.TransferID) error { return s.getEntry(id, sourceSuffix).Remove() }
 
 // ListSources returns the transfers that have a complete or partial copy.

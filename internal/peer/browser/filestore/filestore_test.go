@@ -55,9 +55,16 @@ func (d *memoryDirectory) ListNames() ([]string, error) {
 	return slices.Sorted(maps.Keys(d.files)), nil
 }
 
+func (d *memoryDirectory) Hash(name string) ([]byte, error) {
+	digest := sha256.Sum256(d.files[name])
+	return digest[:], nil
+}
+
+func formatName(info *wire.FileInfo) []byte { return []byte(info.Name) }
+
 func newStore() (Store, *memoryDirectory) {
 	directory := &memoryDirectory{files: map[string][]byte{}}
-	return Store{Directory: directory, NewHash: func() (Hash, error) { return sha256.New(), nil }}, directory
+	return Store{Directory: directory, FormatDescription: formatName}, directory
 }
 
 func expectError(t *testing.T, err, expected error) {
@@ -70,7 +77,8 @@ func expectError(t *testing.T, err, expected error) {
 func openFile(t *testing.T, s Store) (store.File, wire.Ranges) {
 	t.Helper()
 	digest := sha256.Sum256(content)
-	opened, durable, err := s.OpenFile(testEpoch, testID, &wire.FileInfo{Name: "a", Size: uint64(len(content)), ChunkSize: testChunkSize, Digest: digest[:]})
+	info := &wire.FileInfo{Name: "a", Size: uint64(len(content)), ChunkSize: testChunkSize, Digest: digest[:]}
+	opened, durable, err := s.OpenFile(testEpoch, testID, info)
 	expectError(t, err, nil)
 	return opened, durable
 }
@@ -132,13 +140,30 @@ func TestRemoveFileKeepsOnlyAPublishedFile(t *testing.T) {
 	}
 }
 
-func TestImportedSourceExistsUntilRemoved(t *testing.T) {
-	s, _ := newStore()
-	openFile(t, s)
-	digest, err := s.ImportSource(1, bytes.NewReader(content), int64(len(content)))
+func TestOnlyAPublishedFileWithoutDescriptionIsDescribedLater(t *testing.T) {
+	s, directory := newStore()
+	opened, _ := openFile(t, s)
+	markerName, later := FormatID(testID)+publishedSuffix, &wire.FileInfo{Name: "b"}
+	expectError(t, s.AddMissingDescription(testID, later), fs.ErrNotExist)
+	expectError(t, writeChunks(opened, testEpoch, content), nil)
+	_, err := opened.Publish(testEpoch)
 	expectError(t, err, nil)
-	if ids, _ := s.ListSources(); [sha256.Size]byte(digest) != sha256.Sum256(content) || !slices.Equal(ids, []wire.TransferID{1}) {
-		t.Fatalf("digest = %x, sources = %v", digest, ids)
+	for _, expected := range []string{"a", "b"} {
+		expectError(t, s.AddMissingDescription(testID, later), nil)
+		if description := string(directory.files[markerName]); description != expected {
+			t.Fatalf("description = %q, expected %q", description, expected)
+		}
+		directory.files[markerName] = nil
+	}
+}
+
+func TestImportedSourceExistsUntilRemoved(t *testing.T) {
+	s, directory := newStore()
+	openFile(t, s)
+	directory.files[GetSourceName(1)] = content
+	ids, err := s.ListSources()
+	if err != nil || !slices.Equal(ids, []wire.TransferID{1}) {
+		t.Fatalf("ListSources() = %v, %v", ids, err)
 	}
 	expectError(t, s.RemoveSource(1), nil)
 	_, err = s.OpenSource(1)

@@ -42,6 +42,21 @@ func (d directory) Flush(name string) error  { return d.callStorage("flushFile",
 func (d directory) Close(name string) error  { return d.callStorage("closeFile", name) }
 func (d directory) Remove(name string) error { return d.callStorage("removeFile", name) }
 
+func (d directory) Hash(name string) ([]byte, error) { return d.requestDigest("hashFile", name) }
+
+// importBlob copies blob durably, so that a transfer outlives the page, and returns its SHA-256.
+func (d directory) importBlob(name string, blob js.Value) ([]byte, error) {
+	return d.requestDigest("importFile", name, blob)
+}
+
+func (d directory) requestDigest(method string, arguments ...any) ([]byte, error) {
+	digest, err := awaitPromise(d.storage.Call(method, arguments...))
+	if err != nil {
+		return nil, err
+	}
+	return importBytes(digest), nil
+}
+
 func (d directory) ListNames() ([]string, error) {
 	names, err := awaitPromise(d.storage.Call("listFiles"))
 	if err != nil {

@@ -102,23 +102,6 @@ func (p *peer) GrantAdopted(grant *wire.Grant) {
 	}
 }
 
-func (p *peer) TransferProgressed(progress transfer.Progress) {
-	if progress.Outgoing && progress.State.IsTerminal() {
-		p.host.Call("trackOperation", startPromise(func() (any, error) {
-			p.removeSource(progress.ID)
-			return nil, nil
-		}))
-	}
-	state, committed := strings.CutPrefix(exportEnum(progress.State), "transfer_")
-	if !committed {
-		state = "offered"
-	}
-	p.callPage("transferProgressed", map[string]any{
-		"id": filestore.FormatID(progress.ID), "outgoing": progress.Outgoing, "name": progress.File.GetName(), "size": progress.File.GetSize(),
-		"state": state, "savedBytes": progress.SavedBytes, "failure": progress.Failure,
-	})
-}
-
 // ResetDecoder needs no action: each path has its own decoder, and a rejoin opens new paths.
 func (*peer) ResetDecoder() {}
 

@@ -3,8 +3,6 @@
 package main
 
 import (
-	"errors"
-	"fmt"
 	"strings"
 	"syscall/js"
 	"time"
@@ -33,7 +31,7 @@ type peer struct {
 
 func newPeer(config, host, storage js.Value) (*peer, error) {
 	p := &peer{host: host}
-	p.files = filestore.Store{Directory: directory{host, storage}, NewHash: p.createHash}
+	p.files = newFileStore(host, storage)
 	sources, err := p.files.ListSources()
 	if err != nil {
 		return nil, err
@@ -67,9 +65,6 @@ func importConfig(config js.Value) engine.Config {
 	}
 }
 
-// removeSource ignores errors, because the next instance tries again.
-func (p *peer) removeSource(id wire.TransferID) { _ = p.files.RemoveSource(id) }
-
 func (p *peer) listSessionMethods() methodTable {
 	return methodTable{
 		"advance":       p.advanceEngine,
@@ -80,9 +75,7 @@ func (p *peer) listSessionMethods() methodTable {
 				return nil, p.applyAction(c.arguments[0].String(), c.arguments[1].Truthy(), c.arguments[2].String())
 			})
 		},
-		"sendFile": func(c call) any {
-			return startPromise(func() (any, error) { return p.sendFile(c.arguments[0]) })
-		},
+		"sendFile": p.sendFile,
 		"getStatistics": func(c call) any {
 			statistics := p.engine.GetStatistics(c.now)
 			return map[string]any{
@@ -116,25 +109,6 @@ func (p *peer) applyAction(setting string, value bool, transferID string) error 
 	return p.engine.ApplyAction(getTime(), &wire.Action{
 		Setting: wire.Setting(wire.Setting_value[strings.ToUpper(setting)]), Value: value, Transfer: uint64(id),
 	})
-}
-
-func (p *peer) sendFile(file js.Value) (string, error) {
-	info := &wire.FileInfo{Name: file.Get("name").String(), Size: uint64(file.Get("size").Int()), ChunkSize: wire.ChunkSize}
-	err := wire.ValidateFile(info.Name, info.Size)
-	if err != nil {
-		return "", err
-	}
-	id := wire.TransferID(wire.GenerateID())
-	if info.Digest, err = p.files.ImportSource(id, newBlobReader(file), int64(info.Size)); err != nil {
-		return "", fmt.Errorf("copy %q to browser storage: %w", info.Name, err)
-	}
-	engineMutex.Lock()
-	err = p.engine.SendFile(getTime(), &wire.OutgoingFile{Id: uint64(id), File: info})
-	engineMutex.Unlock()
-	if err != nil {
-		return "", errors.Join(err, p.files.RemoveSource(id))
-	}
-	return filestore.FormatID(id), nil
 }
 
 func (p *peer) listNetworkMethods() methodTable {

@@ -1,0 +1,73 @@
+//go:build js && wasm
+
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"syscall/js"
+
+	"github.com/galewright/galewright/internal/peer/browser/filestore"
+	"github.com/galewright/galewright/internal/peer/engine/transfer"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+func newFileStore(host, storage js.Value) filestore.Store {
+	return filestore.Store{Directory: directory{host, storage}, FormatDescription: func(info *wire.FileInfo) []byte {
+		return []byte(js.Global().Get("JSON").Call("stringify", exportFileInfo(info)).String())
+	}}
+}
+
+// exportFileInfo returns a FileDescription of web/src/storage/types.ts.
+func exportFileInfo(info *wire.FileInfo) map[string]any {
+	return map[string]any{"name": info.GetName(), "size": info.GetSize()}
+}
+
+// removeSource ignores errors, because the next instance tries again.
+func (p *peer) removeSource(id wire.TransferID) { _ = p.files.RemoveSource(id) }
+
+// sendFile implements Engine.sendFile of web/src/engine-module.ts.
+func (p *peer) sendFile(c call) any {
+	return startPromise(func() (any, error) { return nil, p.importAndOffer(c.arguments[0].String(), c.arguments[1]) })
+}
+
+func (p *peer) importAndOffer(transferID string, file js.Value) error {
+	info := &wire.FileInfo{Name: file.Get("name").String(), Size: uint64(file.Get("size").Int()), ChunkSize: wire.ChunkSize}
+	id, err := filestore.ParseID(transferID)
+	if err = errors.Join(err, wire.ValidateFile(info.Name, info.Size)); err != nil {
+		return err
+	}
+	if info.Digest, err = p.files.Directory.(directory).importBlob(filestore.GetSourceName(id), file); err != nil {
+		return fmt.Errorf("copy %q to browser storage: %w", info.Name, err)
+	}
+	engineMutex.Lock()
+	err = p.engine.SendFile(getTime(), &wire.OutgoingFile{Id: uint64(id), File: info})
+	engineMutex.Unlock()
+	if err != nil {
+		p.removeSource(id)
+	}
+	return err
+}
+
+func (p *peer) TransferProgressed(progress transfer.Progress) {
+	if progress.State.IsTerminal() {
+		p.host.Call("trackOperation", startPromise(func() (any, error) {
+			if progress.Outgoing {
+				p.removeSource(progress.ID)
+			} else {
+				// Without a description the file is still listed, under its transfer ID.
+				_ = p.files.AddMissingDescription(progress.ID, progress.File)
+			}
+			return nil, nil
+		}))
+	}
+	state, committed := strings.CutPrefix(exportEnum(progress.State), "transfer_")
+	if !committed {
+		state = "offered"
+	}
+	exported := exportFileInfo(progress.File)
+	exported["id"], exported["outgoing"] = filestore.FormatID(progress.ID), progress.Outgoing
+	exported["state"], exported["savedBytes"], exported["failure"] = state, progress.SavedBytes, progress.Failure
+	p.callPage("transferProgressed", exported)
+}

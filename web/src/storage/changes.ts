@@ -1,0 +1,15 @@
+import { STORAGE_NAME } from "./layout.js";
+import type { StorageChange } from "./types.js";
+
+/** Calls `listener` after each change made by any tab of this origin. The result removes the listener. */
+export function watchStorage(listener: (change: StorageChange) => void): () => void {
+  const channel = new BroadcastChannel(STORAGE_NAME);
+  channel.onmessage = (event: MessageEvent<StorageChange>): void => listener(event.data);
+  return (): void => channel.close();
+}
+
+export function broadcastChange(change: StorageChange): void {
+  const channel = new BroadcastChannel(STORAGE_NAME);
+  channel.postMessage(change);
+  channel.close();
+}

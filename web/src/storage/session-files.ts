@@ -1,0 +1,95 @@
+import type { SessionState } from "../page/session-state.js";
+import type { Reason, Status } from "../types.js";
+import { ImportLog } from "./import-log.js";
+import { parseKey } from "./layout.js";
+import { deleteSessionData, deleteUnfinishedTransfers } from "./reclamation.js";
+import { buildDescription, openStoredFile } from "./stored-files.js";
+import type { SendFileOptions } from "./types.js";
+
+const INTERRUPTED_FAILURE = "the page closed before the file was copied to browser storage";
+/** The reasons after which no instance can resume a transfer. */
+const FINAL_REASONS: Reason[] = ["user_left", "operator_ended", "expired"];
+
+function generateTransferId(): string {
+  const [random = 0n] = crypto.getRandomValues(new BigUint64Array(1));
+  return (random || 1n).toString(16).padStart(16, "0");
+}
+
+/** The file methods of a Session, on the page's thread. */
+export class SessionFiles {
+  private readonly importLog: ImportLog;
+  private isPersistenceRequested: boolean = false;
+
+  /** `offerFile` resolves once the file and its transfer are stored. */
+  constructor(
+    private readonly key: string,
+    private readonly state: SessionState,
+    private readonly offerFile: (transferId: string, file: File, options: SendFileOptions) => Promise<void>,
+  ) {
+    this.importLog = new ImportLog(key);
+    state.addListener("transfer", (): void => this.requestPersistence());
+    state.addListener("status", ({ status, reason }: Status): void => {
+      if (status !== "ended" || !FINAL_REASONS.includes(reason)) return;
+      this.importLog.removeAllImports();
+      deleteUnfinishedTransfers(parseKey(key)).catch((error: unknown): void =>
+        console.warn("galewright: cannot delete unfinished transfers:", error),
+      );
+    });
+  }
+
+  get sessionId(): string {
+    return parseKey(this.key).sessionId;
+  }
+
+  /** Reports the imports of earlier instances as failed transfers. The engine must have reported its own first. */
+  reportInterruptedImports(): void {
+    for (const { id, name, size } of this.importLog.listImports()) {
+      if (this.state.transfers.has(id)) {
+        this.importLog.removeImport(id);
+        continue;
+      }
+      this.state.setTransfer({
+        ...buildDescription(name, size),
+        id,
+        outgoing: true,
+        state: "failed",
+        savedBytes: 0,
+        failure: INTERRUPTED_FAILURE,
+      });
+    }
+  }
+
+  async sendFile(file: File, options: SendFileOptions): Promise<string> {
+    if (!(file instanceof File)) {
+      throw new TypeError("galewright: file must be a File; wrap a Blob in new File([blob], name)");
+    }
+    const id = generateTransferId();
+    this.importLog.addImport({ id, name: file.name, size: file.size });
+    this.requestPersistence();
+    try {
+      await this.offerFile(id, file, options);
+    } finally {
+      // The tab that took over reports what this one could not finish.
+      if (this.state.status.reason !== "replaced") this.importLog.removeImport(id);
+    }
+    for (const { id: earlierId, name, size, failure } of this.state.transfers.values()) {
+      if (failure === INTERRUPTED_FAILURE && name === file.name && size === file.size) this.importLog.removeImport(earlierId);
+    }
+    return id;
+  }
+
+  openReceivedFile(transferId: string): Promise<File> {
+    return openStoredFile({ ...parseKey(this.key), transferId });
+  }
+
+  async deleteStoredData(): Promise<void> {
+    await deleteSessionData(this.key);
+    this.importLog.removeAllImports();
+  }
+
+  /** Firefox asks the user, so the request waits for the first file. */
+  private requestPersistence(): void {
+    if (!this.isPersistenceRequested) void navigator.storage.persist();
+    this.isPersistenceRequested = true;
+  }
+}

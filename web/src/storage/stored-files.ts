@@ -1,0 +1,102 @@
+// Access to received files that needs no session, token or network.
+
+import { broadcastChange } from "./changes.js";
+import { ignoreMissing } from "./errors.js";
+import {
+  classifyEntries,
+  formatKey,
+  getEntryName,
+  isSessionOpen,
+  listSessionDirectories,
+  openSessionDirectory,
+  parseKey,
+  readEntry,
+} from "./layout.js";
+import type { FileDescription, StoredFile, StoredFileId, StoredSession } from "./types.js";
+
+/** Describes a file of which only `name` and `size` are known. */
+export function buildDescription(name: string, size: number): FileDescription {
+  return { name, size };
+}
+
+/** Version 0.1 wrote an empty marker, and a crash can leave a partial one. */
+async function parseMarker(marker: File): Promise<Partial<FileDescription>> {
+  try {
+    return JSON.parse(await marker.text()) as FileDescription;
+  } catch {
+    return {};
+  }
+}
+
+async function readStoredFile(
+  directory: FileSystemDirectoryHandle,
+  transferId: string,
+): Promise<{ file: StoredFile; data: File } | undefined> {
+  const [marker, data, evictable] = await Promise.all([
+    readEntry(directory, getEntryName(transferId, "published")),
+    readEntry(directory, getEntryName(transferId, "data")),
+    readEntry(directory, getEntryName(transferId, "evictable")),
+  ]);
+  if (!marker || !data) return undefined;
+  const file = {
+    ...buildDescription(`received-${transferId}`, data.size),
+    ...(await parseMarker(marker)),
+    ...parseKey(directory.name),
+    transferId,
+    receivedAt: data.lastModified,
+    evictable: evictable !== undefined,
+  };
+  return { file, data };
+}
+
+async function readStoredSession(directory: FileSystemDirectoryHandle): Promise<StoredSession> {
+  const { receivedIds, unfinishedNames } = await classifyEntries(directory);
+  const files: StoredFile[] = [];
+  for (const transferId of receivedIds) {
+    const stored = await readStoredFile(directory, transferId);
+    if (stored) files.push(stored.file);
+  }
+  files.sort((first: StoredFile, second: StoredFile): number => second.receivedAt - first.receivedAt);
+  let unfinishedBytes = 0;
+  for (const name of unfinishedNames) unfinishedBytes += (await readEntry(directory, name))?.size ?? 0;
+  return { ...parseKey(directory.name), isOpen: await isSessionOpen(directory.name), files, unfinishedBytes };
+}
+
+/** Lists what this browser stores for the page's origin. Each session's files are ordered newest first. */
+export async function listStoredSessions(): Promise<StoredSession[]> {
+  return Promise.all((await listSessionDirectories()).map(readStoredSession));
+}
+
+/** The result is backed by browser storage, not by memory. Rejects with NotFoundError if this browser lacks the file. */
+export async function openStoredFile(id: StoredFileId): Promise<File> {
+  const directory = await ignoreMissing(openSessionDirectory(formatKey(id)));
+  const stored = directory && (await readStoredFile(directory, id.transferId));
+  if (!stored) {
+    throw new DOMException(`galewright: this browser holds no received file for transfer ${id.transferId}`, "NotFoundError");
+  }
+  const { file, data } = stored;
+  if (data.size !== file.size) {
+    throw new Error(`galewright: browser storage holds ${data.size} of ${file.size} bytes of transfer ${id.transferId}`);
+  }
+  // An opaque type keeps a browser from rendering the other peer's content in this origin.
+  return new File([data], file.name, { type: "application/octet-stream" });
+}
+
+/** Allows or forbids the SDK to delete the file when storage is full. Allow it once a copy exists elsewhere. */
+export async function setStoredFileEvictable(id: StoredFileId, evictable: boolean): Promise<void> {
+  const directory = await openSessionDirectory(formatKey(id));
+  const name = getEntryName(id.transferId, "evictable");
+  if (evictable) await directory.getFileHandle(name, { create: true });
+  else await ignoreMissing(directory.removeEntry(name));
+  broadcastChange("changed");
+}
+
+/** Succeeds if the file is already gone. */
+export async function deleteStoredFile(id: StoredFileId): Promise<void> {
+  const directory = await ignoreMissing(openSessionDirectory(formatKey(id)));
+  if (!directory) return;
+  for (const kind of ["data", "digests", "evictable", "published"] as const) {
+    await ignoreMissing(directory.removeEntry(getEntryName(id.transferId, kind)));
+  }
+  broadcastChange("changed");
+}

@@ -1,0 +1,52 @@
+import type { Role } from "../types.js";
+
+/** What the sender says about a file. Treat all of its text as untrusted. */
+export interface FileDescription {
+  name: string;
+  size: number;
+}
+
+export interface SendFileOptions {
+  /** The default is the type of the File. */
+  mimeType?: string;
+}
+
+export interface Transfer extends FileDescription {
+  /** 16 hexadecimal digits. */
+  id: string;
+  outgoing: boolean;
+  state: "offered" | "active" | "finalizing" | "completed" | "failed" | "cancelled";
+  /** Bytes that the receiver has flushed and a majority of the registry has recorded. */
+  savedBytes: number;
+  /** The cause, if `state` is "failed". */
+  failure: string;
+}
+
+/** Names one peer's data in browser storage. */
+export interface StoredSessionId {
+  sessionId: string;
+  role: Role;
+}
+
+export interface StoredFileId extends StoredSessionId {
+  transferId: string;
+}
+
+/** A received and verified file. */
+export interface StoredFile extends StoredFileId, FileDescription {
+  /** In milliseconds since 1970. */
+  receivedAt: number;
+  /** Whether the SDK may delete the file when storage is full. See `setStoredFileEvictable`. */
+  evictable: boolean;
+}
+
+export interface StoredSession extends StoredSessionId {
+  /** Whether a tab is running the session. */
+  isOpen: boolean;
+  files: StoredFile[];
+  /** The size of partly received files, and of the copies of files that are not yet delivered. */
+  unfinishedBytes: number;
+}
+
+/** "changed": a received file was added, changed or deleted. "full": a write failed for lack of quota. */
+export type StorageChange = "changed" | "full";
