@@ -11,19 +11,18 @@ import (
 	slices "slices"
 )
 
-// The control datagram that peers exchange on a path.
+// The control message in the header of a datagram between peers.
 
 type Control struct {
 	unknownFields []byte
-	// Tests the route and carries no authority, so it is valid on any live path under any epoch.
+	// Relates the peers' clocks and carries no authority, so it is valid on any live path under any epoch.
 	Probe *Probe `protobuf:"bytes,1,opt,name=probe,proto3" json:"probe,omitempty"`
-	// The version of the sender's newest grant.
-	GrantVersion uint64 `protobuf:"varint,2,opt,name=grant_version,json=grantVersion,proto3" json:"grantVersion,omitempty"`
-	// Repeated until the other peer shows the same grant_version.
+	// The progress of the sender's newest grant: twice its epoch, plus 1 once its attempt has ended.
+	GrantProgress uint64 `protobuf:"varint,2,opt,name=grant_progress,json=grantProgress,proto3" json:"grantProgress,omitempty"`
+	// Repeated until the other peer shows the same grant_progress.
 	Grant *Grant `protobuf:"bytes,3,opt,name=grant,proto3" json:"grant,omitempty"`
 	// Valid only under the datagram's epoch.
 	Heartbeat *Heartbeat `protobuf:"bytes,4,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
-	Padding   []byte     `protobuf:"bytes,5,opt,name=padding,proto3" json:"padding,omitempty"`
 }
 
 func (x *Control) Reset() {
@@ -39,9 +38,9 @@ func (x *Control) GetProbe() *Probe {
 	return nil
 }
 
-func (x *Control) GetGrantVersion() uint64 {
+func (x *Control) GetGrantProgress() uint64 {
 	if x != nil {
-		return x.GrantVersion
+		return x.GrantProgress
 	}
 	return 0
 }
@@ -60,26 +59,13 @@ func (x *Control) GetHeartbeat() *Heartbeat {
 	return nil
 }
 
-func (x *Control) GetPadding() []byte {
-	if x != nil {
-		return x.Padding
-	}
-	return nil
-}
-
 // Times are microseconds on the monotonic clock of the peer that took them.
 type Probe struct {
 	unknownFields []byte
 	SentAtUs      uint64 `protobuf:"varint,1,opt,name=sent_at_us,json=sentAtUs,proto3" json:"sentAtUs,omitempty"`
-	// sent_at_us of the newest probe received on this path, and the time since it arrived.
+	// sent_at_us of the newest probe received, and the time since it arrived.
 	EchoUs      uint64 `protobuf:"varint,2,opt,name=echo_us,json=echoUs,proto3" json:"echoUs,omitempty"`
 	EchoDelayUs uint64 `protobuf:"varint,3,opt,name=echo_delay_us,json=echoDelayUs,proto3" json:"echoDelayUs,omitempty"`
-	// How many full-size probes the sender has received on this path.
-	FullSizeCount uint32 `protobuf:"varint,4,opt,name=full_size_count,json=fullSizeCount,proto3" json:"fullSizeCount,omitempty"`
-	// Asks for an immediate answer of the same size.
-	ReplyRequested bool `protobuf:"varint,5,opt,name=reply_requested,json=replyRequested,proto3" json:"replyRequested,omitempty"`
-	// The low 32 bits of the sender's wall clock, in Unix milliseconds.
-	WallTimeMs uint32 `protobuf:"fixed32,6,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wallTimeMs,omitempty"`
 }
 
 func (x *Probe) Reset() {
@@ -109,41 +95,26 @@ func (x *Probe) GetEchoDelayUs() uint64 {
 	return 0
 }
 
-func (x *Probe) GetFullSizeCount() uint32 {
-	if x != nil {
-		return x.FullSizeCount
-	}
-	return 0
-}
-
-func (x *Probe) GetReplyRequested() bool {
-	if x != nil {
-		return x.ReplyRequested
-	}
-	return false
-}
-
-func (x *Probe) GetWallTimeMs() uint32 {
-	if x != nil {
-		return x.WallTimeMs
-	}
-	return 0
-}
-
 type Heartbeat struct {
 	unknownFields []byte
-	// From the expert: the path of the newest fresh frame under this epoch (0 if none), and the time since.
-	FreshPath  uint32 `protobuf:"varint,1,opt,name=fresh_path,json=freshPath,proto3" json:"freshPath,omitempty"`
-	FreshAgeMs uint32 `protobuf:"varint,2,opt,name=fresh_age_ms,json=freshAgeMs,proto3" json:"freshAgeMs,omitempty"`
+	// From the expert: the path of the newest fresh frame under this epoch (0 if none),
+	// and its capture time on the field peer's clock.
+	FreshPath         uint32 `protobuf:"varint,1,opt,name=fresh_path,json=freshPath,proto3" json:"freshPath,omitempty"`
+	FreshCapturedAtMs uint64 `protobuf:"varint,2,opt,name=fresh_captured_at_ms,json=freshCapturedAtMs,proto3" json:"freshCapturedAtMs,omitempty"`
 	// From the expert: fresh video is sustained.
 	VideoSustained bool `protobuf:"varint,3,opt,name=video_sustained,json=videoSustained,proto3" json:"videoSustained,omitempty"`
-	KeyframeNeeded bool `protobuf:"varint,4,opt,name=keyframe_needed,json=keyframeNeeded,proto3" json:"keyframeNeeded,omitempty"`
-	// From the field peer: the camera delivers no frames.
-	CaptureStalled bool `protobuf:"varint,5,opt,name=capture_stalled,json=captureStalled,proto3" json:"captureStalled,omitempty"`
+	// What the sender knows to be wrong with the video: its camera or uplink, or its decoder or the frames' age.
+	VideoFault Reason `protobuf:"varint,4,opt,name=video_fault,json=videoFault,proto3" json:"videoFault,omitempty"`
+	// From the expert, with VIDEO_LATE: the greatest possible age of the newest frame.
+	FrameAgeMs uint32 `protobuf:"varint,5,opt,name=frame_age_ms,json=frameAgeMs,proto3" json:"frameAgeMs,omitempty"`
 	// The sender's intent while it is not committed, so that it binds without the registry.
 	Intent *Intent `protobuf:"bytes,6,opt,name=intent,proto3" json:"intent,omitempty"`
-	// From the field peer: its configured frames per second, by which the expert judges the video.
-	FrameRate uint32 `protobuf:"varint,7,opt,name=frame_rate,json=frameRate,proto3" json:"frameRate,omitempty"`
+	// From the field peer: the measured time between the frames that it produces.
+	FrameIntervalMs uint32 `protobuf:"varint,7,opt,name=frame_interval_ms,json=frameIntervalMs,proto3" json:"frameIntervalMs,omitempty"`
+	// The sender's application has supplied audio.
+	HasAudio bool `protobuf:"varint,8,opt,name=has_audio,json=hasAudio,proto3" json:"hasAudio,omitempty"`
+	// From the field peer: the uplink of its best route.
+	Uplink string `protobuf:"bytes,9,opt,name=uplink,proto3" json:"uplink,omitempty"`
 }
 
 func (x *Heartbeat) Reset() {
@@ -159,9 +130,9 @@ func (x *Heartbeat) GetFreshPath() uint32 {
 	return 0
 }
 
-func (x *Heartbeat) GetFreshAgeMs() uint32 {
+func (x *Heartbeat) GetFreshCapturedAtMs() uint64 {
 	if x != nil {
-		return x.FreshAgeMs
+		return x.FreshCapturedAtMs
 	}
 	return 0
 }
@@ -173,18 +144,18 @@ func (x *Heartbeat) GetVideoSustained() bool {
 	return false
 }
 
-func (x *Heartbeat) GetKeyframeNeeded() bool {
+func (x *Heartbeat) GetVideoFault() Reason {
 	if x != nil {
-		return x.KeyframeNeeded
+		return x.VideoFault
 	}
-	return false
+	return Reason_NO_REASON
 }
 
-func (x *Heartbeat) GetCaptureStalled() bool {
+func (x *Heartbeat) GetFrameAgeMs() uint32 {
 	if x != nil {
-		return x.CaptureStalled
+		return x.FrameAgeMs
 	}
-	return false
+	return 0
 }
 
 func (x *Heartbeat) GetIntent() *Intent {
@@ -194,11 +165,25 @@ func (x *Heartbeat) GetIntent() *Intent {
 	return nil
 }
 
-func (x *Heartbeat) GetFrameRate() uint32 {
+func (x *Heartbeat) GetFrameIntervalMs() uint32 {
 	if x != nil {
-		return x.FrameRate
+		return x.FrameIntervalMs
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetHasAudio() bool {
+	if x != nil {
+		return x.HasAudio
+	}
+	return false
+}
+
+func (x *Heartbeat) GetUplink() string {
+	if x != nil {
+		return x.Uplink
+	}
+	return ""
 }
 
 func (m *Control) CloneVT() *Control {
@@ -206,11 +191,10 @@ func (m *Control) CloneVT() *Control {
 		return (*Control)(nil)
 	}
 	r := new(Control)
-	r.GrantVersion = m.GrantVersion
+	r.GrantProgress = m.GrantProgress
 	r.Probe = protobuf_go_lite.CloneVTValue(m.Probe)
 	r.Grant = protobuf_go_lite.CloneVTValue(m.Grant)
 	r.Heartbeat = protobuf_go_lite.CloneVTValue(m.Heartbeat)
-	r.Padding = protobuf_go_lite.CloneBytes(m.Padding)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -229,9 +213,6 @@ func (m *Probe) CloneVT() *Probe {
 	r.SentAtUs = m.SentAtUs
 	r.EchoUs = m.EchoUs
 	r.EchoDelayUs = m.EchoDelayUs
-	r.FullSizeCount = m.FullSizeCount
-	r.ReplyRequested = m.ReplyRequested
-	r.WallTimeMs = m.WallTimeMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -248,11 +229,13 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	}
 	r := new(Heartbeat)
 	r.FreshPath = m.FreshPath
-	r.FreshAgeMs = m.FreshAgeMs
+	r.FreshCapturedAtMs = m.FreshCapturedAtMs
 	r.VideoSustained = m.VideoSustained
-	r.KeyframeNeeded = m.KeyframeNeeded
-	r.CaptureStalled = m.CaptureStalled
-	r.FrameRate = m.FrameRate
+	r.VideoFault = m.VideoFault
+	r.FrameAgeMs = m.FrameAgeMs
+	r.FrameIntervalMs = m.FrameIntervalMs
+	r.HasAudio = m.HasAudio
+	r.Uplink = m.Uplink
 	r.Intent = protobuf_go_lite.CloneVTValue(m.Intent)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -273,16 +256,13 @@ func (this *Control) EqualVT(that *Control) bool {
 	if !protobuf_go_lite.IsEqualVT(this.Probe, that.Probe) {
 		return false
 	}
-	if this.GrantVersion != that.GrantVersion {
+	if this.GrantProgress != that.GrantProgress {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.Grant, that.Grant) {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.Heartbeat, that.Heartbeat) {
-		return false
-	}
-	if !protobuf_go_lite.EqualBytes(this.Padding, that.Padding) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -310,15 +290,6 @@ func (this *Probe) EqualVT(that *Probe) bool {
 	if this.EchoDelayUs != that.EchoDelayUs {
 		return false
 	}
-	if this.FullSizeCount != that.FullSizeCount {
-		return false
-	}
-	if this.ReplyRequested != that.ReplyRequested {
-		return false
-	}
-	if this.WallTimeMs != that.WallTimeMs {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -338,22 +309,28 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 	if this.FreshPath != that.FreshPath {
 		return false
 	}
-	if this.FreshAgeMs != that.FreshAgeMs {
+	if this.FreshCapturedAtMs != that.FreshCapturedAtMs {
 		return false
 	}
 	if this.VideoSustained != that.VideoSustained {
 		return false
 	}
-	if this.KeyframeNeeded != that.KeyframeNeeded {
+	if this.VideoFault != that.VideoFault {
 		return false
 	}
-	if this.CaptureStalled != that.CaptureStalled {
+	if this.FrameAgeMs != that.FrameAgeMs {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.Intent, that.Intent) {
 		return false
 	}
-	if this.FrameRate != that.FrameRate {
+	if this.FrameIntervalMs != that.FrameIntervalMs {
+		return false
+	}
+	if this.HasAudio != that.HasAudio {
+		return false
+	}
+	if this.Uplink != that.Uplink {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -395,11 +372,6 @@ func (m *Control) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
-	if len(m.Padding) > 0 {
-		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Padding)
-		i--
-		dAtA[i] = 0x2a
-	}
 	if m.Heartbeat != nil {
 		size, err := m.Heartbeat.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -420,8 +392,8 @@ func (m *Control) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1a
 	}
-	if m.GrantVersion != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.GrantVersion))
+	if m.GrantProgress != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.GrantProgress))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -466,21 +438,6 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
-	}
-	if m.WallTimeMs != 0 {
-		i = protobuf_go_lite.EncodeFixed32(dAtA, i, uint32(m.WallTimeMs))
-		i--
-		dAtA[i] = 0x35
-	}
-	if m.ReplyRequested {
-		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ReplyRequested)
-		i--
-		dAtA[i] = 0x28
-	}
-	if m.FullSizeCount != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FullSizeCount))
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.EchoDelayUs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EchoDelayUs))
@@ -529,8 +486,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
-	if m.FrameRate != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FrameRate))
+	if len(m.Uplink) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Uplink)
+		i--
+		dAtA[i] = 0x4a
+	}
+	if m.HasAudio {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasAudio)
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.FrameIntervalMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FrameIntervalMs))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -544,13 +511,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x32
 	}
-	if m.CaptureStalled {
-		i = protobuf_go_lite.EncodeBool(dAtA, i, m.CaptureStalled)
+	if m.FrameAgeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FrameAgeMs))
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.KeyframeNeeded {
-		i = protobuf_go_lite.EncodeBool(dAtA, i, m.KeyframeNeeded)
+	if m.VideoFault != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.VideoFault))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -559,8 +526,8 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.FreshAgeMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FreshAgeMs))
+	if m.FreshCapturedAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FreshCapturedAtMs))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -582,7 +549,7 @@ func (m *Control) SizeVT() (n int) {
 		l = m.Probe.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.GrantVersion)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.GrantProgress)
 	if m.Grant != nil {
 		l = m.Grant.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
@@ -591,7 +558,6 @@ func (m *Control) SizeVT() (n int) {
 		l = m.Heartbeat.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
-	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Padding)
 	n += len(m.unknownFields)
 	return n
 }
@@ -605,9 +571,6 @@ func (m *Probe) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.SentAtUs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EchoUs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EchoDelayUs)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.FullSizeCount)
-	n += protobuf_go_lite.SizeBoolNonZero(1, m.ReplyRequested)
-	n += protobuf_go_lite.SizeFixed32NonZero(1, m.WallTimeMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -619,15 +582,17 @@ func (m *Heartbeat) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FreshPath)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.FreshAgeMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.FreshCapturedAtMs)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.VideoSustained)
-	n += protobuf_go_lite.SizeBoolNonZero(1, m.KeyframeNeeded)
-	n += protobuf_go_lite.SizeBoolNonZero(1, m.CaptureStalled)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.VideoFault)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.FrameAgeMs)
 	if m.Intent != nil {
 		l = m.Intent.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.FrameRate)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.FrameIntervalMs)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.HasAudio)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Uplink)
 	n += len(m.unknownFields)
 	return n
 }
@@ -669,10 +634,10 @@ func (m *Control) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GrantVersion", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantProgress", wireType)
 			}
-			m.GrantVersion = 0
-			m.GrantVersion, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.GrantProgress = 0
+			m.GrantProgress, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
@@ -706,14 +671,6 @@ func (m *Control) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Padding", wireType)
-			}
-			m.Padding, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.Padding, dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -783,36 +740,6 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FullSizeCount", wireType)
-			}
-			m.FullSizeCount = 0
-			m.FullSizeCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplyRequested", wireType)
-			}
-			var v bool
-			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			m.ReplyRequested = bool(v)
-		case 6:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WallTimeMs", wireType)
-			}
-			m.WallTimeMs = 0
-			var _v32 uint32
-			_v32, iNdEx, err = protobuf_go_lite.DecodeFixed32(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			m.WallTimeMs = uint32(_v32)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -866,10 +793,10 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FreshAgeMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FreshCapturedAtMs", wireType)
 			}
-			m.FreshAgeMs = 0
-			m.FreshAgeMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			m.FreshCapturedAtMs = 0
+			m.FreshCapturedAtMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
@@ -885,24 +812,24 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			m.VideoSustained = bool(v)
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeyframeNeeded", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field VideoFault", wireType)
 			}
-			var v bool
-			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			m.VideoFault = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.VideoFault = Reason(_v)
 			if err != nil {
 				return err
 			}
-			m.KeyframeNeeded = bool(v)
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CaptureStalled", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FrameAgeMs", wireType)
 			}
-			var v bool
-			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			m.FrameAgeMs = 0
+			m.FrameAgeMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
-			m.CaptureStalled = bool(v)
 		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Intent", wireType)
@@ -920,13 +847,33 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FrameRate", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FrameIntervalMs", wireType)
 			}
-			m.FrameRate = 0
-			m.FrameRate, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			m.FrameIntervalMs = 0
+			m.FrameIntervalMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAudio", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.HasAudio = bool(v)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Uplink", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Uplink = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -3,7 +3,6 @@ package engine
 import (
 	"cmp"
 	"fmt"
-	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/ladder"
 	"github.com/galewright/galewright/internal/wire"
@@ -28,18 +27,22 @@ type Config struct {
 	State  []byte
 	Video  VideoConfig
 	Tuning Tuning
-	// ReadWallClock is only compared with the other peer's, to find a queue in one direction.
-	ReadWallClock func() time.Time
 }
 
 // VideoConfig describes the field peer's video. Zero values select the defaults.
 type VideoConfig struct {
 	// Disabled makes a session for files only.
 	Disabled bool
-	// FrameRate is in frames per second. The default is 15. An expert adopts the field peer's.
+	// FrameRate is in frames per second. The default is 15. It applies until the real rate has been measured.
 	FrameRate int
 	// MinBitrate and MaxBitrate default to 250 kbit/s and 1.5 Mbit/s.
 	MinBitrate, MaxBitrate wire.Bitrate
+	// Codec is that of each FramePlan.
+	Codec wire.Codec
+	// StillContent declares that a repeated picture is intended, as in a shared screen.
+	StillContent bool
+	// PreferSharpness makes a slow link lower the frame rate before the size of a frame.
+	PreferSharpness bool
 }
 
 // Tuning switches single recovery mechanisms off. The zero value recovers
@@ -52,15 +55,11 @@ type Tuning struct {
 	// The remaining switches gain nothing in production. They exist to measure
 	// each mechanism alone.
 
-	// DisablePathGrants delivers grants through signaling only.
-	DisablePathGrants bool
-	// DisableEarlyStepEnds runs every step until its deadline.
-	DisableEarlyStepEnds bool
 	// DisableRelayMigration withholds ICE credentials from relays.
 	DisableRelayMigration bool
 	// DisableSocketReplacement waits 15 s for a silent signaling socket.
 	DisableSocketReplacement bool
-	// Policy replaces the ladder. A Policy serves one instance.
+	// Policy replaces the ladder, and then only paths in use carry data. A Policy serves one instance.
 	Policy ladder.Policy
 }
 

@@ -14,16 +14,20 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/galewright/galewright/internal/peer/engine/authority"
 	"github.com/galewright/galewright/internal/peer/engine/channel"
+	"github.com/galewright/galewright/internal/peer/engine/control"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane"
+	"github.com/galewright/galewright/internal/peer/engine/health"
 	"github.com/galewright/galewright/internal/peer/engine/intent"
 	"github.com/galewright/galewright/internal/peer/engine/ladder"
+	"github.com/galewright/galewright/internal/peer/engine/paths"
+	"github.com/galewright/galewright/internal/peer/engine/recovery"
+	"github.com/galewright/galewright/internal/peer/engine/status"
+	"github.com/galewright/galewright/internal/peer/engine/video"
 	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/wire"
 )
-
-// stateFormatVersion is the version of the persisted wire.PeerState.
-const stateFormatVersion = 1
 
 // maxAdvanceInterval bounds the delay of decisions that have no exact deadline.
 const maxAdvanceInterval = 250 * time.Millisecond
@@ -35,37 +39,60 @@ var (
 	ErrEnded         = errors.New("engine: the session has ended")
 )
 
-// Engine is one instance of one peer. It is not safe for concurrent use.
+// Engine is one instance of one peer. It passes events between its components, which hold
+// the state. It is not safe for concurrent use.
 type Engine struct {
 	config Config
 	output Output
-	// now is the time of the call in progress; deadline is when Advance is next needed.
-	now, deadline time.Duration
-	// payloadSentAt is when the newest frame, segment or acknowledgement was sent.
-	payloadSentAt time.Duration
+	// now is the time of the call in progress.
+	now time.Duration
 
-	channel *channel.Channel
-	plane   *dataplane.Plane
-	intents *intent.Tracker
-	state   *wire.PeerState
-	// stateChanged is true while state has changes that the driver has not been given.
-	stateChanged bool
+	channel   *channel.Channel
+	authority *authority.Authority
+	intents   *intent.Tracker
+	state     persistentState
+	control   control.Exchange
+	publisher status.Publisher
 
-	authority authority
-	paths     pathSet
-	signals   signalState
-	video     videoState
-	recovery  recoveryState
-	spares    spareState
-	published publishedState
+	plane *dataplane.Plane
+	// delivery is the plane's summary as of the newest Advance.
+	delivery dataplane.Delivery
 
-	// endReason is NO_REASON until the session has ended for this instance.
+	paths    *paths.Set
+	signals  *paths.Exchange
+	planner  *paths.Planner
+	backoff  *paths.Backoff
+	failures paths.Failures
+
+	source                  *video.Source
+	sink                    video.Sink
+	remoteVideo             video.Remote
+	localAudio, remoteAudio health.AudioMonitor
+	monitor                 health.Monitor
+	recovery                *recovery.Machine
+	// policyInput keeps its memory between calls of the policy.
+	policyInput ladder.Input
+
+	lifecycle lifecycle
+	// endReason and endDetail explain why lifecycle left running.
 	endReason wire.Reason
 	endDetail string
-	stopped   bool
 	// operationCount is the number of outstanding disk operations. EngineStopped follows the last one.
 	operationCount int
 }
+
+// lifecycle only increases.
+type lifecycle uint8
+
+const (
+	running lifecycle = iota
+	// leaving has stopped media and recovery. Signaling continues, so that the leave can still be committed.
+	leaving
+	// stopped has released everything. Another instance can resume the session.
+	stopped
+	// sessionEnded is stopped because the registry has ended or deleted the session.
+	sessionEnded
+)
 
 // New returns an engine that starts to connect at the first Advance.
 func New(now time.Duration, config Config, output Output) (*Engine, error) {
@@ -77,23 +104,31 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 		return nil, err
 	}
 	random := rand.New(rand.NewPCG(config.Instance.Id, config.Instance.StartCount))
-	if config.Tuning.Policy == nil {
-		config.Tuning.Policy = ladder.New(random, config.Tuning.DisableEarlyStepEnds)
-	}
 	engine := &Engine{
-		config: config, output: output, now: now, state: state,
-		intents: intent.NewTracker(state, config.Video.Disabled),
+		config: config, output: output, now: now, state: persistentState{PeerState: state},
 		channel: channel.New(output, random, config.NodeURLs, &wire.Hello{
 			ProtocolVersion: wire.ProtocolVersion, Token: config.Token,
 			Instance: config.Instance, SessionKnown: state.SessionKnown,
 		}),
-		plane: dataplane.New(dataplane.Config{
-			Role: config.Role, StoreID: config.Instance.StoreId,
-			MinVideoBitrate: config.Video.MinBitrate, MaxVideoBitrate: config.Video.MaxBitrate,
-		}),
-		recovery: recoveryState{active: true, firstJoin: !state.Established, since: now, cause: wire.Reason_JOINING},
+		authority:   authority.New(config.Role),
+		intents:     intent.NewTracker(state, config.Video.Disabled),
+		paths:       paths.NewSet(output),
+		planner:     paths.NewPlanner(!config.Tuning.DisableStandby),
+		backoff:     paths.NewBackoff(random),
+		source:      video.NewSource(config.Video.FrameRate),
+		remoteVideo: video.NewRemote(config.Video.FrameRate),
+		recovery:    recovery.NewMachine(now, config.Role, state.Established),
 	}
-	engine.setFrameRate(config.Video.FrameRate)
+	engine.signals = paths.NewExchange(engine.paths)
+	engine.plane = dataplane.New(dataplane.Config{
+		Role: config.Role, StoreID: config.Instance.StoreId, BuildControl: engine.buildControl,
+		MinVideoBitrate: config.Video.MinBitrate, MaxVideoBitrate: config.Video.MaxBitrate,
+		PreferSharpness: config.Video.PreferSharpness, DisableStandbyRepair: config.Tuning.Policy != nil,
+	})
+	if config.Tuning.Policy == nil {
+		engine.config.Tuning.Policy = ladder.New()
+	}
+	engine.source.SetStillContent(config.Video.StillContent)
 	engine.channel.KeepSilentSocket = config.Tuning.DisableSocketReplacement
 	engine.applyIntents()
 	for _, outgoing := range state.OutgoingFiles {
@@ -104,85 +139,56 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 	return engine, nil
 }
 
-func parseState(encoded []byte) (*wire.PeerState, error) {
-	if len(encoded) == 0 {
-		return &wire.PeerState{FormatVersion: stateFormatVersion}, nil
-	}
-	state := &wire.PeerState{}
-	if err := state.UnmarshalVT(encoded); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidState, err)
-	}
-	if state.FormatVersion != stateFormatVersion {
-		return nil, fmt.Errorf("%w: format version %d, expected %d", ErrInvalidState, state.FormatVersion, stateFormatVersion)
-	}
-	return state, nil
-}
-
 // Advance does the work that is due and returns when it must be called again.
 func (e *Engine) Advance(now time.Duration) time.Duration {
-	if e.stopped {
+	if e.lifecycle >= stopped {
 		return clock.Never
 	}
-	e.now, e.deadline = now, now+maxAdvanceInterval
-	e.adoptOverdueGrant()
-	if e.isAdmitted() {
-		e.selectSendingPath()
-	}
+	e.now = now
+	deadline := now + maxAdvanceInterval
+	e.adoptDueGrant()
 	e.advanceDataPlane()
-	if !e.hasEnded() {
-		e.advanceRecovery()
-	}
 	if e.isAdmitted() {
-		e.maintainPaths()
-		e.sendControls()
+		deadline = min(deadline, e.advanceRecovery(), e.control.GetDeadline(), e.getDataPlaneDeadline())
+	} else if e.lifecycle == running {
+		e.requestJoin()
 	}
 	e.submitIntent()
 	e.publishChanges()
-	e.channel.LinkSuspect = e.paths.sending != nil && e.isSendingPathSuspect()
-	e.channel.MediaFlowing = e.paths.sending != nil && !e.channel.LinkSuspect && e.recovery.sustained
-	e.channel.TransferActive = e.getFileHealth().Expected
-	e.wakeAt(e.channel.Advance(now, e.buildSignal()))
-	return e.deadline
+	if degradedAt := e.recovery.GetDegradedTime(); degradedAt > now {
+		deadline = min(deadline, degradedAt)
+	}
+	return min(deadline, e.authority.GetAdoptionDeadline(), e.advanceChannel())
 }
 
 // Close stops this instance without ending the session.
 func (e *Engine) Close(now time.Duration) {
 	e.now = now
-	e.stop(wire.Reason_CLOSED, "")
+	e.end(stopped, wire.Reason_CLOSED, "")
 }
 
-// isDue reports whether instant has come, and otherwise schedules an Advance for it.
-func (e *Engine) isDue(instant time.Duration) bool {
-	if e.now >= instant {
-		return true
-	}
-	e.wakeAt(instant)
-	return false
-}
+// HasSessionEnded reports whether the registry has ended the session, so that no instance can resume it.
+func (e *Engine) HasSessionEnded() bool { return e.lifecycle == sessionEnded }
 
-func (e *Engine) wakeAt(instant time.Duration) { e.deadline = min(e.deadline, instant) }
-
-func (e *Engine) hasEnded() bool { return e.endReason != wire.Reason_NO_REASON }
-
-// end stops media and recovery. Signaling continues, so that a leave can still be committed.
-func (e *Engine) end(reason wire.Reason, detail string) {
-	if !e.hasEnded() {
-		e.endReason, e.endDetail = reason, detail
-		e.synchronizePaths()
-	}
-}
-
-// stop ends the session and releases everything.
-func (e *Engine) stop(reason wire.Reason, detail string) {
-	if e.stopped {
+// end moves to the lifecycle next. The first reason stays.
+func (e *Engine) end(next lifecycle, reason wire.Reason, detail string) {
+	if e.lifecycle >= min(next, stopped) {
 		return
 	}
-	e.end(reason, detail)
-	e.stopped = true
-	e.channel.Close()
-	e.advanceDataPlane()
-	e.publishChanges()
-	e.reportStopIfIdle()
+	if e.lifecycle == running {
+		e.endReason, e.endDetail = reason, detail
+	}
+	e.lifecycle = next
+	e.synchronizePaths()
+	if next == sessionEnded {
+		e.plane.EndSession()
+	}
+	if next >= stopped {
+		e.channel.Close()
+		e.advanceDataPlane()
+		e.publishChanges()
+		e.reportStopIfIdle()
+	}
 }
 
 func (e *Engine) reportStopIfIdle() {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"github.com/galewright/galewright/internal/peer/engine/channel"
+	"github.com/galewright/galewright/internal/peer/engine/paths"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/wire"
@@ -18,14 +19,10 @@ type Output interface {
 
 // PathOutput drives a transport. See [transport.Path].
 type PathOutput interface {
-	OpenPath(config *wire.PathConfig)
-	ClosePath(id wire.PathID)
-	SetRemoteDescription(id wire.PathID, payload []byte)
+	paths.Output
 	// SendDatagrams must not retain the outer slice.
-	SendDatagrams(id wire.PathID, datagrams []wire.Datagram)
-	// SelectMediaPath names the path for video and audio; 0 if there is none.
-	SelectMediaPath(id wire.PathID)
-	SetConditions(id wire.PathID, conditions transport.Conditions)
+	SendDatagrams(id wire.PathID, route transport.RouteID, datagrams []wire.Datagram)
+	CheckRoute(id wire.PathID, route transport.RouteID)
 }
 
 // StorageOutput drives a store.
@@ -43,6 +40,10 @@ type ApplicationOutput interface {
 	// GrantAdopted reports each new epoch, attempt outcome and set of paths.
 	GrantAdopted(grant *wire.Grant)
 	TransferProgressed(progress transfer.Progress)
+	// DecodeFrame is answered by Engine.FrameDecoded or Engine.DecodeFailed.
+	DecodeFrame(path wire.PathID, frame wire.Frame)
+	PlayAudio(packet wire.AudioPacket)
+	DeliverMessage(message wire.Message)
 	// ResetDecoder discards the decoder's state. The next frame is a keyframe.
 	ResetDecoder()
 	// EngineStopped is the last command.

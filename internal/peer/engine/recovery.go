@@ -4,118 +4,69 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/galewright/galewright/internal/peer/engine/health"
+	"github.com/galewright/galewright/internal/peer/engine/channel"
 	"github.com/galewright/galewright/internal/peer/engine/ladder"
+	"github.com/galewright/galewright/internal/peer/engine/paths"
+	"github.com/galewright/galewright/internal/peer/engine/recovery"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// switchMargin is added to two round trips: the time that the new path of a
-// path switch gets to deliver before the old one is confirmed instead.
-const switchMargin = time.Second
-
-// recoveryState spans one outage: from a stall, or the start of the instance,
-// until evidence is sustained under an epoch that the registry has marked recovered.
-type recoveryState struct {
-	monitor health.Monitor
-	// heartbeatPath is the sending path that last acknowledged a heartbeat under this epoch; 0 if there is none.
-	heartbeatPath wire.PathID
-	// stall is NO_REASON while evidence arrives.
-	stall         wire.Reason
-	sustained     bool
-	unsustainedAt time.Duration
-	// videoFailingSince is when sent video was last sustained, or had a cause other than overload not to be.
-	videoFailingSince time.Duration
-
-	active bool
-	// firstJoin is true until a session that has never worked becomes healthy, or stalls after its first evidence.
-	firstJoin bool
-	// since is the time of the last evidence before the outage.
-	since time.Duration
-	// cause is the newest stall of the outage.
-	cause wire.Reason
-	// requiredEpoch is the oldest epoch whose recovery ends the outage.
-	requiredEpoch uint64
-
-	situation ladder.Situation
-}
-
-func (e *Engine) advanceRecovery() {
-	if !e.isAdmitted() {
-		e.requestJoin()
-		return
-	}
-	r, grant := &e.recovery, e.authority.grant
-	e.assessHealth()
-	e.detectOverload()
-	if grant != e.authority.newest {
-		return
-	}
-	evidencePath := e.getEvidencePath()
-	confirmed := grant.Outcome == wire.Outcome_RECOVERED && grant.Epoch >= r.requiredEpoch
-	if r.active && confirmed && r.sustained && evidencePath != 0 {
-		r.active = false
-	}
-	r.firstJoin = r.firstJoin && r.active && (r.stall == wire.Reason_NO_REASON || !e.state.Established)
-	if evidencePath != 0 && !e.state.Established {
-		e.state.Established, e.stateChanged = true, true
-	}
-	decision := e.config.Tuning.Policy.ChooseStep(e.describeSituation())
-	if decision.Step > wire.Step_WAIT && e.isSettled() {
-		e.beginAttempt(decision, r.cause)
-	}
-	if grant.Outcome != wire.Outcome_OPEN && r.active && !confirmed {
-		e.beginAttempt(ladder.Decision{Step: wire.Step_WAIT, Evidence: wire.Evidence_STALL_DETECTED}, r.cause)
-	} else if grant.Outcome == wire.Outcome_OPEN {
-		e.completeAttempt(evidencePath)
-	}
-}
-
 func (e *Engine) requestJoin() {
-	if e.isPeerAbsent() {
-		// Waiting for the other user to arrive is not an outage.
-		e.recovery.since = e.now
+	if e.authority.IsPeerAbsent() {
+		e.recovery.PeerAwaited(e.now)
 	}
-	if e.authority.generation != 0 {
-		e.beginAttempt(ladder.Decision{Step: wire.Step_REJOIN, Evidence: wire.Evidence_NEW_INSTANCE}, wire.Reason_JOINING)
-	}
+	e.beginAttempt(ladder.Decision{Step: wire.Step_REJOIN, Evidence: wire.Evidence_NEW_INSTANCE}, wire.Reason_JOINING)
 }
 
-// assessHealth starts or extends the outage if evidence is missing.
-func (e *Engine) assessHealth() {
-	r, a := &e.recovery, &e.authority
-	file := e.getFileHealth()
-	r.monitor.SetExpected(e.now, e.intents.IsVideoEnabled(), file.Expected)
-	r.monitor.FileProgressed(max(file.ExpectedSince, file.ProgressAt))
-	verdict := r.monitor.GetVerdict(e.now)
-	e.wakeAt(verdict.Deadline)
+// advanceRecovery judges the session, submits the requests that follow, and returns when evidence next expires.
+func (e *Engine) advanceRecovery() time.Duration {
+	observed := e.observeHealth()
+	e.recovery.Observe(observed)
+	if observed.EvidencePath != 0 {
+		e.state.markEstablished()
+		e.failures.Clear()
+	}
+	if observed.Grant != e.authority.GetGrant() {
+		return observed.Deadline
+	}
+	if e.authority.IsSettled() {
+		open := e.paths.ListPaths(e.plane.GetAnsweredAt)
+		e.climbLadder(observed, open)
+		e.maintainPaths(observed, open)
+	}
+	if e.recovery.NeedsAttempt() {
+		wait := ladder.Decision{Step: wire.Step_WAIT, Evidence: wire.Evidence_STALL_DETECTED}
+		e.beginAttempt(wait, e.recovery.GetCause())
+	} else if path := e.recovery.GetRecoveredPath(); path != 0 {
+		e.submit(slotComplete, &wire.Request{Operation: &wire.Request_CompleteAttempt{
+			CompleteAttempt: &wire.CompleteAttempt{Path: uint32(path)},
+		}})
+	}
+	return observed.Deadline
+}
 
-	wasStalled := r.stall != wire.Reason_NO_REASON
-	if r.stall = verdict.Stall; r.stall == wire.Reason_VIDEO_STALLED {
-		r.stall = e.explainVideoStall()
+func (e *Engine) observeHealth() recovery.Observation {
+	file := e.getFileHealth()
+	e.monitor.SetExpected(e.now, e.intents.IsVideoEnabled(), file.Expected)
+	e.monitor.FileProgressed(max(file.ExpectedSince, file.ProgressAt), file.ProgressPath)
+	observed := recovery.Observation{
+		Now: e.now, RoundTrip: e.getRoundTrip(), Grant: e.authority.GetNewest(),
+		Verdict: e.monitor.GetVerdict(e.now), VideoFault: e.findVideoFault(),
 	}
-	stalled := r.stall != wire.Reason_NO_REASON
-	slideshow := !r.active && verdict.Slideshow
-	// The other peer can mark the attempt recovered before this one sees the evidence.
-	outlastsRecovery := stalled && e.now-a.outcomeAdoptedAt > health.VideoTimeout+e.getRoundTrip()
-	// The expert sees a frozen picture first. Its attempt is the field peer's too.
-	reported := !r.active && e.config.Role == wire.Role_FIELD && a.newest.Outcome == wire.Outcome_OPEN && a.newest.Reason == wire.Reason_VIDEO_STALLED
-	if slideshow || reported || stalled && !wasStalled || outlastsRecovery {
-		r.requiredEpoch = a.newest.Epoch
-		if a.newest.Outcome != wire.Outcome_OPEN {
-			r.requiredEpoch++
-		}
+	if observed.Stall == wire.Reason_VIDEO_STALLED {
+		observed.Stall = cmp.Or(observed.VideoFault, observed.Stall)
 	}
-	if (slideshow || reported || stalled) && !r.active {
-		r.active, r.since, r.unsustainedAt, r.cause = true, verdict.EvidenceAt, e.now, wire.Reason_VIDEO_STALLED
-		for _, p := range e.paths.all {
-			p.ResetFullSize()
-		}
+	if observed.Stall == wire.Reason_NO_REASON && observed.Grant == e.authority.GetGrant() {
+		observed.EvidencePath = e.monitor.GetEvidencePath(observed.Grant.Reason)
 	}
-	r.cause = cmp.Or(r.stall, r.cause)
-	if r.sustained = verdict.Sustained; !r.sustained {
-		r.unsustainedAt = e.now
+	if e.intents.GetLocal().Muted {
+		e.localAudio.Excuse(e.now)
 	}
+	if e.intents.GetRemote().GetMuted() || observed.Stall != wire.Reason_NO_REASON {
+		e.remoteAudio.Excuse(e.now)
+	}
+	return observed
 }
 
 // getFileHealth returns the health of the direction that has been silent longest.
@@ -129,47 +80,57 @@ func (e *Engine) getFileHealth() transfer.Health {
 	return worse
 }
 
-// getEvidencePath returns the in-use path that has proved the session alive
-// under the current epoch, or 0.
-func (e *Engine) getEvidencePath() wire.PathID {
-	id, file := e.recovery.heartbeatPath, e.getFileHealth()
-	if e.authority.grant.Reason == wire.Reason_FILE_STALLED && file.Expected && file.ProgressPath == 0 {
-		// Frames do not end a file stall, also if only the other peer has noticed it yet.
-		return 0
-	}
-	if e.intents.IsVideoEnabled() {
-		id = e.video.freshPath
-	} else if file.Expected {
-		id = file.ProgressPath
-	}
-	if e.recovery.stall != wire.Reason_NO_REASON || !e.authority.grant.FindPath(id).GetInUse() {
-		return 0
-	}
-	return id
+// canCreatePath is the one limit on requests that create a path. Only one of them waits for admission at a time.
+func (e *Engine) canCreatePath(kind wire.PathKind) bool {
+	awaitsAdmission := e.channel.GetRequest(slotAdmittedBegin) != nil || e.channel.GetRequest(slotAddRelay) != nil
+	return e.backoff.AllowsCreation(e.now) && (kind != wire.PathKind_RELAY || !awaitsAdmission)
 }
 
-func (e *Engine) describeSituation() *ladder.Situation {
-	r := &e.recovery
-	r.situation = ladder.Situation{
-		Now: e.now, Role: e.config.Role, Grant: e.authority.grant,
-		Recovering: r.active && !r.sustained, Stall: r.stall,
-		RoundTrip: e.getRoundTrip(), LateFrameAt: e.video.lateFrameAt,
-		NodeHeardAt: e.channel.GetHeardAt(), Signaling: e.signals.remote,
-		Paths: r.situation.Paths[:0],
+func (e *Engine) climbLadder(observed recovery.Observation, open []paths.Path) {
+	e.policyInput = ladder.Input{
+		Now: e.now, Role: e.config.Role, Grant: observed.Grant, Stall: observed.Stall, Paths: open,
+		RoundTrip: observed.RoundTrip, QueueDelay: e.delivery.QueueDelay, ReceivedAt: e.delivery.ReceivedAt,
+		NodeHeardAt: e.channel.GetHeardAt(), Signaling: e.signals.GetActivity(),
 	}
-	for _, p := range e.paths.all {
-		if !p.failed {
-			r.situation.Paths = append(r.situation.Paths, ladder.Path{
-				Path: p.Path, Tracker: &p.Tracker, Connected: p.connected, ConnectedAt: p.connectedAt,
-			})
-		}
+	decision := e.config.Tuning.Policy.ChooseStep(&e.policyInput)
+	if decision.Step > wire.Step_WAIT && (decision.UsePath != 0 || e.canCreatePath(decision.Step.GetPathKind())) {
+		e.beginAttempt(decision, e.recovery.GetCause())
 	}
-	return &r.situation
+}
+
+func (e *Engine) maintainPaths(observed recovery.Observation, open []paths.Path) {
+	grant := observed.Grant
+	var plan paths.Plan
+	if e.config.Role == wire.Role_EXPERT {
+		plan = e.planner.PlanPaths(e.now, grant, open, observed.EvidencePath)
+	}
+	// Each request changes the grant that the next one would name, so they go one at a time.
+	switch dropped := cmp.Or(e.paths.FindClosed(grant), plan.Drop); {
+	case dropped != 0:
+		e.submit(slotDropPath, &wire.Request{Operation: &wire.Request_DropPath{
+			DropPath: &wire.DropPath{Path: uint32(dropped)},
+		}})
+	case plan.AddDirect && e.canCreatePath(wire.PathKind_DIRECT):
+		e.addPath(slotAddDirect, wire.PathKind_DIRECT)
+	case plan.AddRelay && e.canCreatePath(wire.PathKind_RELAY):
+		e.addPath(slotAddRelay, wire.PathKind_RELAY)
+	case plan.Promote != 0 && grant.Outcome == wire.Outcome_RECOVERED:
+		e.beginAttempt(ladder.Decision{
+			Step: ladder.GetStep(grant.FindPath(plan.Promote).Kind), UsePath: plan.Promote,
+			Evidence: wire.Evidence_SPARE_PATH_VERIFIED,
+		}, wire.Reason_PATH_SWITCH)
+	}
+}
+
+func (e *Engine) addPath(slot channel.Slot, kind wire.PathKind) {
+	e.submit(slot, &wire.Request{Operation: &wire.Request_AddPath{
+		AddPath: &wire.AddPath{Kind: kind, GrantVersion: e.authority.GetGrant().Version},
+	}})
 }
 
 func (e *Engine) beginAttempt(decision ladder.Decision, reason wire.Reason) {
 	request := &wire.Request{Operation: &wire.Request_BeginAttempt{BeginAttempt: &wire.BeginAttempt{
-		ExpectedOutcome: e.authority.newest.GetOutcome(),
+		ExpectedOutcome: e.authority.GetNewest().GetOutcome(),
 		Step:            decision.Step, Reason: reason, Evidence: decision.Evidence, UsePath: uint32(decision.UsePath),
 		// Peers end a step on evidence. The registry's deadline covers absent peers.
 		TimeoutMs: uint32(wire.MaxAttemptTimeout.Milliseconds()),
@@ -179,15 +140,4 @@ func (e *Engine) beginAttempt(decision ladder.Decision, reason wire.Reason) {
 		slot = slotAdmittedBegin
 	}
 	e.submit(slot, request)
-}
-
-func (e *Engine) completeAttempt(evidencePath wire.PathID) {
-	a := &e.authority
-	awaitsNewPath := a.grant.Reason == wire.Reason_PATH_SWITCH && uint32(evidencePath) != a.grant.PreferredPath &&
-		e.now-a.epochAdoptedAt < 2*e.getRoundTrip()+switchMargin
-	if evidencePath != 0 && !awaitsNewPath {
-		e.submit(slotComplete, &wire.Request{Operation: &wire.Request_CompleteAttempt{
-			CompleteAttempt: &wire.CompleteAttempt{Path: uint32(evidencePath)},
-		}})
-	}
 }

@@ -14,29 +14,15 @@ type Settings struct {
 
 // ApplyAction records a user action. It binds this peer before it returns.
 func (e *Engine) ApplyAction(now time.Duration, action *wire.Action) error {
-	if e.hasEnded() {
+	if e.lifecycle != running {
 		return ErrEnded
 	}
 	e.now = now
 	e.intents.Apply(action)
-	e.stateChanged = true
+	e.state.markChanged()
 	e.applyIntents()
-	e.requestHeartbeat()
+	e.control.RequestHeartbeat()
 	return nil
-}
-
-// GetAudioPath returns the path on which to send audio, or 0 if none may be sent.
-func (e *Engine) GetAudioPath() wire.PathID {
-	if e.intents.GetLocal().Muted {
-		return 0
-	}
-	return e.paths.sending.getID()
-}
-
-// AcceptsAudio reports whether audio from path id may be played.
-func (e *Engine) AcceptsAudio(id wire.PathID) bool {
-	p := e.paths.findOpen(id)
-	return p != nil && p.InUse && !e.intents.GetRemote().GetMuted()
 }
 
 // applyIntents puts the current choices of both users into effect.
@@ -46,10 +32,11 @@ func (e *Engine) applyIntents() {
 		slices.Concat(local.PausedTransfers, remote.GetPausedTransfers()),
 		slices.Concat(local.CancelledTransfers, remote.GetCancelledTransfers()))
 	if !e.intents.IsVideoEnabled() {
-		e.restartVideo()
+		e.sink.DiscardEvidence()
+		e.plane.RestartVideo(e.now)
 	}
 	if local.Left {
-		e.end(wire.Reason_USER_LEFT, "")
+		e.end(leaving, wire.Reason_USER_LEFT, "")
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/channel"
+	"github.com/galewright/galewright/internal/peer/engine/ladder"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -20,14 +21,14 @@ const (
 	slotTransfers
 )
 
-// SocketOpened reports that a dial completed.
-func (e *Engine) SocketOpened(now time.Duration, id channel.SocketID) {
-	e.channel.SocketOpened(now, id)
+// SocketOpened reports that a dial completed. uplink is empty if it is unknown.
+func (e *Engine) SocketOpened(now time.Duration, id channel.SocketID, uplink string) {
+	e.channel.SocketOpened(now, id, uplink)
 }
 
-// SocketClosed reports a failed dial or a broken socket.
-func (e *Engine) SocketClosed(now time.Duration, id channel.SocketID) {
-	e.channel.SocketClosed(now, id)
+// SocketClosed reports a failed dial or a broken socket. cause is empty if it is unknown.
+func (e *Engine) SocketClosed(now time.Duration, id channel.SocketID, cause string) {
+	e.channel.SocketClosed(now, id, cause)
 }
 
 // TokenFetched answers Output.FetchToken. After a failure the engine asks again by itself.
@@ -47,8 +48,8 @@ func (e *Engine) MessageReceived(now time.Duration, id channel.SocketID, message
 	if answered.GetChangeTransfers() != nil {
 		e.plane.ChangesAnswered(now, message.Reply.Result, message.Reply.Message)
 	}
-	if message.Signal != nil {
-		e.signalReceived(message.Signal)
+	if message.Signal != nil && e.signals.SignalReceived(now, message.Signal) {
+		e.control.SignalReceived(now, message.Signal)
 	}
 	if message.Error != nil {
 		e.socketRefused(message.Error)
@@ -58,13 +59,13 @@ func (e *Engine) MessageReceived(now time.Duration, id channel.SocketID, message
 func (e *Engine) socketRefused(refusal *wire.SocketError) {
 	switch refusal.Code {
 	case wire.ErrorCode_INSTANCE_REPLACED:
-		e.stop(wire.Reason_REPLACED, refusal.Message)
+		e.end(stopped, wire.Reason_REPLACED, refusal.Message)
 	case wire.ErrorCode_SESSION_NOT_FOUND:
-		e.endSession(wire.Reason_EXPIRED, refusal.Message)
+		e.end(sessionEnded, wire.Reason_EXPIRED, refusal.Message)
 	case wire.ErrorCode_TOKEN_INVALID, wire.ErrorCode_VERSION_UNSUPPORTED:
 		// An instance that was accepted once keeps trying, through a key rotation or an upgrade.
-		if e.authority.generation == 0 {
-			e.stop(wire.Reason_UNAUTHORIZED, refusal.Message)
+		if e.authority.GetGeneration() == 0 && e.channel.IsRefusalFinal() {
+			e.end(stopped, wire.Reason_UNAUTHORIZED, refusal.Message)
 		}
 	}
 }
@@ -74,55 +75,78 @@ func (e *Engine) updateReceived(update *wire.Update) {
 		e.peerUpdated(peer)
 	}
 	hasGap := update.BaseVersion > e.channel.KnownVersion
-	if hasGap && (e.authority.generation == 0 || update.EndReason != wire.Reason_NO_REASON) {
+	if hasGap && (e.authority.GetGeneration() == 0 || update.EndReason != wire.Reason_NO_REASON) {
 		// The lost update may hold this instance's generation, without which it cannot
 		// enter an epoch, or the final state of a transfer. The next report fetches both.
 		return
 	}
 	// An update that predates this instance's registration must not count as known.
-	if !hasGap && e.authority.generation != 0 {
+	if !hasGap && e.authority.GetGeneration() != 0 {
 		e.channel.KnownVersion = max(e.channel.KnownVersion, update.Version)
 	}
-	e.paths.configs = append(e.paths.configs, update.PathConfigs...)
-	e.grantReceived(update.Grant)
-	e.synchronizePaths()
+	e.paths.AddConfigs(update.PathConfigs)
+	if previous := e.authority.GetNewest(); e.authority.RegistryGrantReceived(update.Grant, e.getAdoptionTime()) {
+		e.newestGrantChanged(previous)
+	}
+	if len(update.PathConfigs) > 0 {
+		e.synchronizePaths()
+	}
 	for _, record := range update.Transfers {
 		e.plane.TransferChanged(record)
 	}
 	if update.EndReason != wire.Reason_NO_REASON {
-		e.endSession(update.EndReason, "")
+		e.end(sessionEnded, update.EndReason, "")
 	}
-}
-
-// HasSessionEnded reports whether the registry has ended the session, so that no instance can resume it.
-func (e *Engine) HasSessionEnded() bool { return e.authority.sessionEnded }
-
-func (e *Engine) endSession(reason wire.Reason, detail string) {
-	e.authority.sessionEnded = true
-	e.plane.EndSession()
-	e.stop(reason, detail)
 }
 
 func (e *Engine) peerUpdated(peer *wire.Peer) {
-	a := &e.authority
-	switch {
+	switch generation := e.authority.GetGeneration(); {
 	case peer.Role != e.config.Role:
-		a.remoteGeneration = max(a.remoteGeneration, peer.Generation)
+		e.authority.InstanceRegistered(peer)
 		e.intents.RemotePeerUpdated(peer)
 	case peer.Instance.GetId() == e.config.Instance.Id:
-		a.generation = peer.Generation
+		e.authority.InstanceRegistered(peer)
 		e.intents.LocalPeerUpdated(peer)
-		e.state.SessionKnown, e.channel.Hello.SessionKnown, e.stateChanged = true, true, true
-	case a.generation != 0 && peer.Generation > a.generation:
-		e.stop(wire.Reason_REPLACED, "")
+		e.state.SessionKnown, e.channel.Hello.SessionKnown = true, true
+		e.state.markChanged()
+	case generation != 0 && peer.Generation > generation:
+		e.end(stopped, wire.Reason_REPLACED, "")
 	}
 	e.applyIntents()
+}
+
+// advanceChannel sends what is due through signaling and returns the channel's deadline.
+func (e *Engine) advanceChannel() time.Duration {
+	media := e.getMediaState()
+	e.channel.SetMedia(e.now, media, e.delivery.Uplink)
+	var signal *wire.Signal
+	if e.isAdmitted() && e.channel.IsResponsive(e.now) {
+		isStalled := e.authority.IsSettled() && (media == channel.MediaAbsent || media == channel.MediaSilent)
+		signal = e.signals.TakeSignal(e.now, e.getRoundTrip(), isStalled)
+		e.control.FillSignal(e.now, signal)
+	}
+	return e.channel.Advance(e.now, signal)
+}
+
+func (e *Engine) getMediaState() channel.MediaState {
+	switch {
+	case e.delivery.Route.Path == 0:
+		return channel.MediaAbsent
+	case !e.isReceiving():
+		return channel.MediaSilent
+	case !e.recovery.IsSustained() && ladder.IsCurable(e.recovery.GetCause()):
+		return channel.MediaAbsent
+	case e.getFileHealth().Expected:
+		return channel.MediaTransferring
+	default:
+		return channel.MediaFlowing
+	}
 }
 
 // submit sends request under the newest epoch unless slot is occupied.
 func (e *Engine) submit(slot channel.Slot, request *wire.Request) {
 	if e.channel.IsFree(e.now, slot) {
-		request.Epoch = e.authority.newest.GetEpoch()
+		request.Epoch = e.authority.GetNewest().GetEpoch()
 		e.channel.Submit(slot, request)
 	}
 }
@@ -139,7 +163,8 @@ func (e *Engine) cancelFencedRequests() {
 func (e *Engine) cancelObsoleteAdmission(previous, next *wire.Grant) {
 	changed := next.Epoch != previous.GetEpoch()
 	recovered := next.Outcome == wire.Outcome_RECOVERED && (changed || previous.GetOutcome() != next.Outcome)
-	named := next.GetGeneration(e.config.Role) == e.authority.generation
+	generation := e.authority.GetGeneration()
+	named := generation != 0 && next.GetGeneration(e.config.Role) == generation
 	if named && (recovered || changed && next.Step > wire.Step_WAIT) {
 		e.channel.Cancel(slotAdmittedBegin)
 	}

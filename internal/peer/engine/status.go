@@ -2,101 +2,93 @@ package engine
 
 import (
 	"cmp"
-	"time"
+	"slices"
+	"strings"
 
+	"github.com/galewright/galewright/internal/peer/engine/status"
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// degradedTimeout is the time from the last evidence to the degraded status:
-// the promised 15 s less a margin for late timers and delayed reports.
-const degradedTimeout = 14 * time.Second
-
-// confirmationTimeout is how long sustained evidence may lack the registry's
-// confirmation before the registry is named as the reason.
-const confirmationTimeout = time.Second
-
 // Status is what a user should be shown.
-type Status struct {
-	Status wire.Status
-	Reason wire.Reason
-	// Path is the kind of path that carries media, or NO_PATH_KIND.
-	Path wire.PathKind
-	// Detail is the server's explanation of an ended session or a refused token, if it gave one.
-	Detail string
-}
-
-// publishedState is what the driver has been told.
-type publishedState struct {
-	status   Status
-	settings Settings
-	epoch    wire.Epoch
-}
+type Status = status.Status
 
 func (e *Engine) publishChanges() {
-	p := &e.published
-	if e.stateChanged && e.endReason != wire.Reason_REPLACED {
-		e.stateChanged = false
-		e.intents.CopyTo(e.state)
-		// Marshaling into a new buffer cannot fail.
-		encoded, _ := e.state.MarshalVT()
+	if encoded := e.state.takeChange(e.intents); encoded != nil && e.endReason != wire.Reason_REPLACED {
 		e.output.SaveState(encoded)
 	}
-	if settings := (Settings{Local: e.intents.GetLocal(), Remote: e.intents.GetRemote()}); settings != p.settings {
-		p.settings = settings
-		e.output.SettingsChanged(settings)
+	if e.intents.TakeChange() {
+		e.output.SettingsChanged(Settings{Local: e.intents.GetLocal(), Remote: e.intents.GetRemote()})
 	}
-	status := Status{Detail: cmp.Or(e.endDetail, e.channel.GetTokenRefusal())}
-	status.Status, status.Reason = e.deriveStatus()
-	if sending := e.paths.sending; sending != nil {
-		status.Path = sending.Kind
+	if code, reason := e.deriveStatus(); e.publisher.IsDue(e.now, code, reason) {
+		if current := e.describeStatus(code, reason); e.publisher.Publish(e.now, current) {
+			e.output.StatusChanged(current)
+		}
 	}
-	if status.Status != p.status.Status || status.Reason != p.status.Reason || e.getEpoch() != p.epoch {
-		p.epoch = e.getEpoch()
-		e.channel.SetReport(&wire.Report{Epoch: uint64(p.epoch), Status: status.Status, Reason: status.Reason})
-	}
-	if status != p.status {
-		p.status = status
-		e.output.StatusChanged(status)
+	if report := e.publisher.TakeReport(e.authority.GetEpoch()); report != nil {
+		e.channel.SetReport(report)
 	}
 }
 
 func (e *Engine) deriveStatus() (wire.Status, wire.Reason) {
-	r := &e.recovery
+	code, reason := e.recovery.GetStatus(e.now)
 	switch {
-	case e.hasEnded():
+	case e.lifecycle != running:
 		return wire.Status_ENDED, e.endReason
-	case r.active && e.isDue(r.since+degradedTimeout):
-		return wire.Status_DEGRADED, e.explainOutage()
-	case r.firstJoin:
-		return wire.Status_CONNECTING, e.explainOutage()
-	case r.active:
-		return wire.Status_RECOVERING, e.explainOutage()
-	case e.intents.IsVideoPaused() || !r.sustained:
+	case code != wire.Status_HEALTHY:
+		return code, cmp.Or(e.findServerDelay(), reason)
+	case e.intents.GetRemote().GetVideoDisabled() && !e.config.Video.Disabled:
+		return wire.Status_PAUSED, cmp.Or(e.findAudioFault(), wire.Reason_VIDEO_DISABLED)
+	case e.intents.IsVideoPaused() || !e.recovery.IsSustained():
 		// Resumed video stays paused until it moves, or until it stalls.
-		return wire.Status_PAUSED, wire.Reason_USER_PAUSED
-	default:
-		return wire.Status_HEALTHY, cmp.Or(e.getFileHealth().Backpressure, wire.Reason_FRESH_EVIDENCE)
+		return wire.Status_PAUSED, cmp.Or(e.findAudioFault(), wire.Reason_USER_PAUSED)
+	case e.findVideoFault() == wire.Reason_LOW_BANDWIDTH:
+		reason = wire.Reason_LOW_BANDWIDTH
 	}
+	return code, cmp.Or(e.findAudioFault(), e.getFileHealth().Backpressure, reason)
 }
 
-func (e *Engine) explainOutage() wire.Reason {
-	r := &e.recovery
+// findServerDelay returns why the session waits for the server or the other user, or NO_REASON.
+func (e *Engine) findServerDelay() wire.Reason {
 	admission := e.channel.GetResult(slotAdmittedBegin)
 	switch {
-	case e.isPeerAbsent():
+	case e.authority.IsPeerAbsent():
 		return wire.Reason_PEER_ABSENT
 	case admission == wire.Result_QUEUED || admission == wire.Result_RETRY_LATER || e.channel.IsJoinRefused():
 		return wire.Reason_ADMISSION_QUEUED
-	case r.sustained && e.now-r.unsustainedAt >= confirmationTimeout:
-		return wire.Reason_REGISTRY_UNAVAILABLE
-	case r.firstJoin && (r.cause == wire.Reason_HEARTBEAT_STALLED || r.cause == wire.Reason_VIDEO_STALLED):
-		return wire.Reason_JOINING
+	case e.authority.GetGeneration() == 0 && e.channel.GetFailure() != "":
+		return wire.Reason_SIGNALING_UNREACHABLE
 	default:
-		return r.cause
+		return wire.Reason_NO_REASON
 	}
 }
 
-// isPeerAbsent is true while the other peer has never opened the session.
-func (e *Engine) isPeerAbsent() bool {
-	return e.authority.generation != 0 && e.authority.remoteGeneration == 0
+func (e *Engine) findAudioFault() wire.Reason {
+	if e.localAudio.IsMissing(e.now) || e.remoteAudio.IsMissing(e.now) {
+		return wire.Reason_AUDIO_STALLED
+	}
+	return wire.Reason_NO_REASON
+}
+
+func (e *Engine) describeStatus(code wire.Status, reason wire.Reason) Status {
+	described := Status{Status: code, Reason: reason, Uplink: e.delivery.Uplink}
+	if path := e.delivery.Route.Path; path != 0 {
+		if evidencePath := e.monitor.GetEvidencePath(wire.Reason_NO_REASON); e.paths.IsOpen(evidencePath) {
+			path = evidencePath
+		}
+		described.Path = e.authority.GetGrant().FindPath(path).GetKind()
+	}
+	switch {
+	case code == wire.Status_ENDED:
+		described.Detail = e.endDetail
+	case reason == wire.Reason_VIDEO_LATE:
+		described.FrameAge = e.getFrameAge()
+	case reason == wire.Reason_AUDIO_STALLED && e.localAudio.IsMissing(e.now):
+		described.Detail = "the local microphone supplies no audio"
+	case reason == wire.Reason_AUDIO_STALLED:
+		described.Detail = "no audio arrives from the other peer"
+	case code != wire.Status_HEALTHY && code != wire.Status_PAUSED:
+		causes := []string{e.channel.GetFailure(), e.failures.String()}
+		described.Detail = strings.Join(slices.DeleteFunc(causes, func(cause string) bool { return cause == "" }), "; ")
+	}
+	return described
 }

@@ -1,46 +1,35 @@
 package engine
 
 import (
-	"slices"
 	"time"
 
-	"github.com/galewright/galewright/internal/peer/engine/dataplane"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/wire"
 )
 
 // SendFile starts an outgoing transfer, which later instances resume.
 func (e *Engine) SendFile(now time.Duration, outgoing *wire.OutgoingFile) error {
-	if e.hasEnded() {
+	if e.lifecycle != running {
 		return ErrEnded
 	}
 	e.now = now
 	if err := e.plane.SendFile(wire.TransferID(outgoing.Id), outgoing.File); err != nil {
 		return err
 	}
-	e.state.OutgoingFiles, e.stateChanged = append(e.state.OutgoingFiles, outgoing), true
+	e.state.addOutgoingFile(outgoing)
 	return nil
 }
 
-// FindSource returns the source of an unfinished outgoing transfer.
-func (e *Engine) FindSource(id wire.TransferID) (source string, found bool) {
-	if index := e.findOutgoingFile(id); index >= 0 {
-		return e.state.OutgoingFiles[index].Source, true
-	}
-	return "", false
-}
-
-func (e *Engine) findOutgoingFile(id wire.TransferID) int {
-	return slices.IndexFunc(e.state.OutgoingFiles, func(outgoing *wire.OutgoingFile) bool {
-		return wire.TransferID(outgoing.Id) == id
-	})
+// FindOutgoingFile returns an unfinished outgoing transfer, or nil.
+func (e *Engine) FindOutgoingFile(id wire.TransferID) *wire.OutgoingFile {
+	return e.state.findOutgoingFile(id)
 }
 
 // OperationCompleted answers Output.StartOperation.
 func (e *Engine) OperationCompleted(now time.Duration, result transfer.Result) {
 	e.now = now
 	e.operationCount--
-	if err := e.plane.OperationCompleted(now, result); e.stopped {
+	if err := e.plane.OperationCompleted(now, result); e.lifecycle >= stopped {
 		// The partial file of a transfer that ended during this operation is still to be removed.
 		e.advanceDataPlane()
 		e.reportStopIfIdle()
@@ -52,30 +41,23 @@ func (e *Engine) OperationCompleted(now time.Duration, result transfer.Result) {
 // StoreReplaced reports that a newer instance has opened the store.
 func (e *Engine) StoreReplaced(now time.Duration) {
 	e.now = now
-	e.stop(wire.Reason_REPLACED, "")
+	e.end(stopped, wire.Reason_REPLACED, "")
 }
 
-// GetStatistics returns the current rates and totals.
-func (e *Engine) GetStatistics(now time.Duration) dataplane.Statistics {
-	return e.plane.GetStatistics(now)
-}
-
-func (e *Engine) advanceDataPlane() {
-	work := e.plane.Poll(e.now)
-	for _, transmission := range work.Transmissions {
-		if e.paths.findOpen(transmission.Path) != nil {
-			e.output.SendDatagrams(transmission.Path, transmission.Datagrams)
-			e.payloadSentAt = e.now
-		}
-	}
-	for _, operation := range work.Operations {
-		if !e.stopped || operation.Kind == transfer.RemoveFile {
+// advanceTransfers starts operations, reports progress and proposes what the registry should record.
+func (e *Engine) advanceTransfers(operations []transfer.Operation, progresses []transfer.Progress) {
+	for _, operation := range operations {
+		if e.lifecycle < stopped || operation.Kind == transfer.RemoveFile {
 			e.operationCount++
 			e.output.StartOperation(operation)
 		}
 	}
-	for _, progress := range work.Progress {
-		e.transferProgressed(progress)
+	for _, progress := range progresses {
+		if progress.State.IsTerminal() {
+			e.intents.TransferEnded(progress.ID)
+			e.state.removeOutgoingFile(progress.ID)
+		}
+		e.output.TransferProgressed(progress)
 	}
 	if e.isAdmitted() && e.channel.IsFree(e.now, slotTransfers) {
 		if changes := e.plane.TakeChanges(e.now); changes != nil {
@@ -84,18 +66,4 @@ func (e *Engine) advanceDataPlane() {
 			}})
 		}
 	}
-	// A deadline in the past belongs to a batch that waits for its slot.
-	if deadline, needed := e.plane.GetDeadline(); needed && e.isAdmitted() {
-		e.wakeAt(max(deadline, e.now+time.Millisecond))
-	}
-}
-
-func (e *Engine) transferProgressed(progress transfer.Progress) {
-	if progress.State.IsTerminal() {
-		e.intents.TransferEnded(progress.ID)
-		if index := e.findOutgoingFile(progress.ID); index >= 0 {
-			e.state.OutgoingFiles, e.stateChanged = slices.Delete(e.state.OutgoingFiles, index, index+1), true
-		}
-	}
-	e.output.TransferProgressed(progress)
 }

@@ -26,11 +26,14 @@ type stream struct {
 	// evidenceAt is the time of the newest evidence, or when it became expected.
 	evidenceAt time.Duration
 	stallsAt   time.Duration
+	// path carried the newest evidence under this epoch; 0 if there is none.
+	path wire.PathID
 }
 
 func (s *stream) setExpected(now time.Duration, expected bool, timeout time.Duration) {
 	if expected && !s.expected {
 		s.record(now, timeout)
+		s.path = 0
 	}
 	s.expected = expected
 }
@@ -43,9 +46,6 @@ func (s *stream) record(evidenceAt, timeout time.Duration) {
 // Monitor tracks video, files and heartbeats separately, so that evidence of
 // one never clears a stall of another.
 type Monitor struct {
-	// FrameGapAllowance extends VideoTimeout; see GetFrameGapAllowance.
-	FrameGapAllowance time.Duration
-
 	video, file, heartbeat stream
 	videoSustained         bool
 	// videoStartsBy is when resumed video must be sustained; 0 once it has been.
@@ -58,8 +58,8 @@ type Verdict struct {
 	Stall wire.Reason
 	// Sustained is true if nothing is stalled and any expected video is moving.
 	Sustained bool
-	// Slideshow is true if expected video is not moving although it has had time to start.
-	Slideshow bool
+	// BelowMinFrameRate is true if expected video is not moving although it has had time to start.
+	BelowMinFrameRate bool
 	// EvidenceAt is the time of the newest evidence of the stream that has been silent longest.
 	EvidenceAt time.Duration
 	// Deadline is when another stream stalls unless evidence arrives.
@@ -69,30 +69,59 @@ type Verdict struct {
 // SetExpected declares the active streams. Heartbeats count only without video.
 func (m *Monitor) SetExpected(now time.Duration, video, file bool) {
 	if video && !m.video.expected {
-		m.videoSustained, m.videoStartsBy = false, now+slideshowWindow
+		m.videoSustained, m.videoStartsBy = false, now+cadenceTimeout
 	}
 	m.video.setExpected(now, video, videoStartTimeout)
 	m.file.setExpected(now, file, acknowledgementTimeout)
 	m.heartbeat.expected = !video
 }
 
-// FreshFrameDecoded records a fresh frame. reportDelay extends the timeout at a
-// sender, which learns of frames only from periodic heartbeats.
-func (m *Monitor) FreshFrameDecoded(decodedAt time.Duration, sustained bool, reportDelay time.Duration) {
-	m.video.record(decodedAt, VideoTimeout+m.FrameGapAllowance+reportDelay)
-	if m.videoSustained = sustained; sustained {
+// FrameEvidence is a fresh decoded frame.
+type FrameEvidence struct {
+	Path wire.PathID
+	// At is no later than the frame's decoding. Video stalls Timeout after it.
+	At, Timeout time.Duration
+	Sustained   bool
+}
+
+// FreshFrameDecoded records a fresh frame.
+func (m *Monitor) FreshFrameDecoded(frame FrameEvidence) {
+	m.video.record(frame.At, frame.Timeout)
+	m.video.path = frame.Path
+	if m.videoSustained = frame.Sustained; frame.Sustained {
 		m.videoStartsBy = 0
 	}
 }
 
-// FileProgressed records newly acknowledged file bytes.
-func (m *Monitor) FileProgressed(progressAt time.Duration) {
+// FileProgressed records newly acknowledged file bytes. path is 0 if there are none under this epoch.
+func (m *Monitor) FileProgressed(progressAt time.Duration, path wire.PathID) {
 	m.file.record(progressAt, acknowledgementTimeout)
+	m.file.path = path
 }
 
 // HeartbeatAcknowledged records a heartbeat that answers one of this peer's.
-func (m *Monitor) HeartbeatAcknowledged(now time.Duration) {
+func (m *Monitor) HeartbeatAcknowledged(now time.Duration, path wire.PathID) {
 	m.heartbeat.record(now, acknowledgementTimeout)
+	m.heartbeat.path = path
+}
+
+// EpochChanged discards the evidence paths. Stall deadlines stay.
+func (m *Monitor) EpochChanged() { m.video.path, m.file.path, m.heartbeat.path = 0, 0, 0 }
+
+// GetEvidencePath returns the path that has proved the session alive under this
+// epoch, whose attempt began for attemptReason, or 0.
+func (m *Monitor) GetEvidencePath(attemptReason wire.Reason) wire.PathID {
+	switch {
+	case attemptReason == wire.Reason_FILE_STALLED && m.file.expected && m.file.path == 0:
+		// Frames do not end a file stall, also if only the other peer has noticed it yet.
+		return 0
+	case m.video.expected:
+		return m.video.path
+	case m.file.expected:
+		return m.file.path
+	default:
+		return m.heartbeat.path
+	}
 }
 
 // GetVerdict returns the health at now.
@@ -102,7 +131,7 @@ func (m *Monitor) GetVerdict(now time.Duration) Verdict {
 	verdict.include(now, m.heartbeat, wire.Reason_HEARTBEAT_STALLED)
 	verdict.include(now, m.video, wire.Reason_VIDEO_STALLED)
 	verdict.Sustained = verdict.Stall == wire.Reason_NO_REASON && (m.videoSustained || !m.video.expected)
-	verdict.Slideshow = m.video.expected && !m.videoSustained && now >= m.videoStartsBy
+	verdict.BelowMinFrameRate = m.video.expected && !m.videoSustained && now >= m.videoStartsBy
 	return verdict
 }
 

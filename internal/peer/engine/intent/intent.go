@@ -22,6 +22,8 @@ type Tracker struct {
 
 	local, remote    *wire.Intent
 	remoteGeneration uint64
+	// taken holds local and remote as of the last TakeChange.
+	taken [2]*wire.Intent
 }
 
 // NewTracker restores a tracker from a persisted state.
@@ -41,6 +43,13 @@ func (t *Tracker) GetLocal() *wire.Intent { return t.local }
 
 // GetRemote returns the other user's newest known choices, or nil.
 func (t *Tracker) GetRemote() *wire.Intent { return t.remote }
+
+// TakeChange reports whether GetLocal or GetRemote has changed since the last call.
+func (t *Tracker) TakeChange() bool {
+	previous := t.taken
+	t.taken = [...]*wire.Intent{t.local, t.remote}
+	return t.taken != previous
+}
 
 // GetUncommitted returns the local intent if the registry still lacks it, or nil.
 func (t *Tracker) GetUncommitted() *wire.Intent {

@@ -1,0 +1,93 @@
+// Package control times and encodes the control messages between two instances, and relates their clocks.
+package control
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine/health"
+	"github.com/galewright/galewright/internal/peer/engine/probe"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// HeartbeatInterval is the longest time between control messages.
+	HeartbeatInterval = 300 * time.Millisecond
+	// heartbeatSlack is how early a heartbeat may leave together with other work, which
+	// saves a packet and a wake-up. It exceeds the gap between frames at 15 a second.
+	heartbeatSlack = 70 * time.Millisecond
+)
+
+// Exchange belongs to one instance of the other peer. The zero value is ready to use.
+type Exchange struct {
+	routeProbes, signalProbes probe.Tracker
+	ages                      health.AgeMeter
+	minRoundTrip              time.Duration
+	heartbeatDueAt            time.Duration
+	buffer                    []byte
+}
+
+// RequestHeartbeat makes a heartbeat due at once.
+func (x *Exchange) RequestHeartbeat() { x.heartbeatDueAt = 0 }
+
+// TakeHeartbeat reports whether a heartbeat must be sent now.
+func (x *Exchange) TakeHeartbeat(now time.Duration) bool {
+	isDue := now >= x.heartbeatDueAt-heartbeatSlack
+	if isDue {
+		x.heartbeatDueAt = now + HeartbeatInterval
+	}
+	return isDue
+}
+
+// GetDeadline returns when the next heartbeat is due.
+func (x *Exchange) GetDeadline() time.Duration { return x.heartbeatDueAt }
+
+// EncodeControl adds a probe to message and encodes it. The result is valid until the next call.
+func (x *Exchange) EncodeControl(now time.Duration, message *wire.Control) []byte {
+	message.Probe = x.routeProbes.BuildProbe(now)
+	if message.SizeVT() > wire.MaxControlSize {
+		// An intent that lists many transfers travels through the registry alone.
+		message.Heartbeat.Intent = nil
+	}
+	x.buffer = append(x.buffer[:0], make([]byte, message.SizeVT())...)
+	// Marshaling fails only if the buffer is too small.
+	_, _ = message.MarshalToSizedBufferVT(x.buffer)
+	return x.buffer
+}
+
+// ControlReceived takes the probe of a control message. isNewest is false for a duplicate or an
+// overtaken message, and isAnswer is true if the message echoes a new probe of this peer.
+func (x *Exchange) ControlReceived(now time.Duration, message *wire.Control) (isNewest, isAnswer bool) {
+	return x.probeReceived(now, &x.routeProbes, message.Probe)
+}
+
+// FillSignal adds a probe to a signal about paths, so that the first frame's age can be bounded.
+func (x *Exchange) FillSignal(now time.Duration, signal *wire.Signal) {
+	if signal.GetDescriptions() != nil || signal.GetAcknowledgements() != nil {
+		signal.Probe = x.signalProbes.BuildProbe(now)
+	}
+}
+
+// SignalReceived takes the probe of a signal, if it has one.
+func (x *Exchange) SignalReceived(now time.Duration, signal *wire.Signal) {
+	x.probeReceived(now, &x.signalProbes, signal.Probe)
+}
+
+func (x *Exchange) probeReceived(now time.Duration, tracker *probe.Tracker, message *wire.Probe) (bool, bool) {
+	sample, isNewest := tracker.ProbeReceived(now, message)
+	if sample.RoundTrip == 0 {
+		return isNewest, false
+	}
+	x.ages.RoundTripMeasured(now, sample.SentAt, sample.RoundTrip)
+	if x.minRoundTrip == 0 || sample.RoundTrip < x.minRoundTrip {
+		x.minRoundTrip = sample.RoundTrip
+	}
+	return true, true
+}
+
+// GetMinRoundTrip returns the shortest round trip of any probe, or 0.
+func (x *Exchange) GetMinRoundTrip() time.Duration { return x.minRoundTrip }
+
+// MeasureAge returns the greatest possible age of something that the other peer stamped remoteTime, or clock.Never.
+func (x *Exchange) MeasureAge(now, remoteTime time.Duration) time.Duration {
+	return x.ages.MeasureAge(now, remoteTime)
+}

@@ -1,0 +1,92 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine/dataplane"
+	"github.com/galewright/galewright/internal/peer/transport"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// DatagramReceived handles a datagram from the other peer. Malformed ones are dropped.
+func (e *Engine) DatagramReceived(now time.Duration, path wire.PathID, route transport.RouteID, datagram wire.Datagram) {
+	e.now = now
+	epoch, control, packet, err := wire.ParseDatagram(datagram.Bytes)
+	if err != nil || !e.paths.IsOpen(path) {
+		return
+	}
+	if len(control) > 0 {
+		e.controlReceived(path, epoch, control)
+	}
+	// Adopting the epoch may close the path.
+	if isCurrent := e.acceptEpoch(epoch); e.paths.IsOpen(path) {
+		key := dataplane.RouteKey{Path: path, Route: route}
+		_ = e.plane.PacketReceived(now, key, packet, datagram.ElidedSize, isCurrent)
+	}
+}
+
+func (e *Engine) controlReceived(path wire.PathID, epoch wire.Epoch, encoded []byte) {
+	var message wire.Control
+	if message.UnmarshalVT(encoded) != nil {
+		return
+	}
+	isNewest, isAnswer := e.control.ControlReceived(e.now, &message)
+	if previous := e.authority.GetNewest(); e.authority.ControlReceived(&message, e.getAdoptionTime()) {
+		e.newestGrantChanged(previous)
+	}
+	if !isNewest || message.Heartbeat == nil || !e.acceptEpoch(epoch) {
+		return
+	}
+	if isAnswer {
+		e.monitor.HeartbeatAcknowledged(e.now, path)
+	}
+	if message.Heartbeat.Intent != nil {
+		e.intents.RemoteIntentReceived(message.Heartbeat.Intent)
+		e.applyIntents()
+	}
+	if message.Heartbeat.HasAudio {
+		e.remoteAudio.SourceAnnounced(e.now)
+	}
+	evidence, isFresh := e.remoteVideo.HeartbeatReceived(e.now, message.Heartbeat)
+	if isFresh && e.config.Role == wire.Role_FIELD {
+		e.monitor.FreshFrameDecoded(evidence)
+	}
+}
+
+// buildControl implements dataplane.Config.BuildControl.
+func (e *Engine) buildControl(now time.Duration) []byte {
+	heartbeat := wire.Heartbeat{
+		Intent: e.intents.GetUncommitted(), VideoFault: e.findLocalVideoFault(), HasAudio: e.localAudio.HasSource(),
+	}
+	if e.config.Role == wire.Role_FIELD {
+		heartbeat.FrameIntervalMs = uint32(e.source.GetFrameInterval().Milliseconds())
+	} else {
+		e.sink.FillHeartbeat(now, &heartbeat)
+	}
+	message := wire.Control{Heartbeat: &heartbeat}
+	e.authority.FillControl(&message)
+	return e.control.EncodeControl(now, &message)
+}
+
+// advanceDataPlane passes the plane's due work to the driver.
+func (e *Engine) advanceDataPlane() {
+	if e.control.TakeHeartbeat(e.now) {
+		e.plane.RequestControl()
+	}
+	work := e.plane.Poll(e.now)
+	for _, transmission := range work.Transmissions {
+		if transmission.Check {
+			e.output.CheckRoute(transmission.Route.Path, transmission.Route.Route)
+		}
+		e.output.SendDatagrams(transmission.Route.Path, transmission.Route.Route, transmission.Datagrams)
+	}
+	e.deliverMedia(work)
+	e.advanceTransfers(work.Operations, work.Progress)
+	e.delivery = e.plane.GetDelivery(e.now)
+}
+
+func (e *Engine) getDataPlaneDeadline() time.Duration {
+	deadline, _ := e.plane.GetDeadline()
+	// A deadline in the past belongs to a batch of changes that waits for its slot.
+	return max(deadline, e.now+time.Millisecond)
+}

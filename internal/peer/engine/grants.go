@@ -1,0 +1,77 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine/control"
+	"github.com/galewright/galewright/internal/peer/engine/health"
+	"github.com/galewright/galewright/internal/peer/engine/video"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// isAdmitted reports whether this instance may use paths.
+func (e *Engine) isAdmitted() bool { return e.lifecycle == running && e.authority.IsAdmitted() }
+
+// acceptEpoch is the fence: every input that carries an epoch passes through it.
+func (e *Engine) acceptEpoch(epoch wire.Epoch) bool {
+	e.authority.EpochSeen(epoch)
+	e.adoptDueGrant()
+	return e.isAdmitted() && epoch == e.authority.GetEpoch()
+}
+
+// getAdoptionTime returns when a new epoch that is granted now must be in force. An expert
+// that receives packets lets the field peer adopt it first, or it would drop the frames in flight.
+func (e *Engine) getAdoptionTime() time.Duration {
+	if e.config.Role == wire.Role_EXPERT && e.isReceiving() {
+		return e.now + e.getRoundTrip() + control.HeartbeatInterval
+	}
+	return e.now
+}
+
+func (e *Engine) newestGrantChanged(previous *wire.Grant) {
+	newest := e.authority.GetNewest()
+	if newest.Epoch > previous.GetEpoch() {
+		e.cancelFencedRequests()
+	}
+	e.cancelObsoleteAdmission(previous, newest)
+	e.control.RequestHeartbeat()
+	e.adoptDueGrant()
+}
+
+func (e *Engine) adoptDueGrant() {
+	if e.now < e.authority.GetAdoptionDeadline() {
+		return
+	}
+	previous := e.authority.AdoptNewest()
+	grant := e.authority.GetGrant()
+	e.output.GrantAdopted(grant)
+	if remote := e.config.Role.Other(); grant.GetGeneration(remote) != previous.GetGeneration(remote) {
+		e.forgetRemoteInstance()
+	}
+	e.synchronizePaths()
+	if grant.Epoch != previous.GetEpoch() && e.isAdmitted() {
+		e.enterEpoch(grant)
+	}
+}
+
+// forgetRemoteInstance resets everything that belongs to one instance of the other peer.
+func (e *Engine) forgetRemoteInstance() {
+	e.control = control.Exchange{}
+	e.remoteVideo = video.NewRemote(e.config.Video.FrameRate)
+	e.remoteAudio = health.AudioMonitor{}
+	e.plane.PeerRestarted(e.now)
+}
+
+// enterEpoch resets everything that counts only under one epoch.
+func (e *Engine) enterEpoch(grant *wire.Grant) {
+	e.monitor.EpochChanged()
+	e.sink.DiscardEvidence()
+	e.plane.SetEpoch(e.now, wire.Epoch(grant.Epoch))
+	if grant.Step != wire.Step_REJOIN {
+		return
+	}
+	e.plane.RestartVideo(e.now)
+	if e.config.Role == wire.Role_EXPERT {
+		e.output.ResetDecoder()
+	}
+}

@@ -1,0 +1,37 @@
+package health
+
+import "time"
+
+// audioTimeout outlasts Opus's 400 ms between packets of silence, and reports missing audio within 2 s.
+const audioTimeout = 1500 * time.Millisecond
+
+// AudioMonitor detects missing audio in one direction. A source that has never had audio is not expected to.
+type AudioMonitor struct {
+	// dueSince is the time of the newest packet or muted instant; 0 until the source is known to have audio.
+	dueSince time.Duration
+}
+
+// PacketPassed records a packet.
+func (m *AudioMonitor) PacketPassed(now time.Duration) { m.dueSince = now }
+
+// SourceAnnounced records that the source has audio, even if none has arrived.
+func (m *AudioMonitor) SourceAnnounced(now time.Duration) {
+	if !m.HasSource() {
+		m.dueSince = now
+	}
+}
+
+// HasSource reports whether the source has had audio.
+func (m *AudioMonitor) HasSource() bool { return m.dueSince != 0 }
+
+// Excuse records that no packet is expected at now.
+func (m *AudioMonitor) Excuse(now time.Duration) {
+	if m.HasSource() {
+		m.dueSince = now
+	}
+}
+
+// IsMissing reports whether audio is overdue.
+func (m *AudioMonitor) IsMissing(now time.Duration) bool {
+	return m.HasSource() && now-m.dueSince >= audioTimeout
+}

@@ -1,0 +1,163 @@
+package engine
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine/control"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane"
+	"github.com/galewright/galewright/internal/peer/engine/video"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// Capture describes one picture of the camera.
+type Capture struct {
+	// At is when the camera took the picture; 0 for now.
+	At time.Duration
+	// Fingerprint is a hash of the pixels; 0 if it is unknown.
+	Fingerprint uint64
+}
+
+// FramePlan tells the encoder how to encode one captured frame.
+type FramePlan struct {
+	wire.FrameHeader
+	Bitrate wire.Bitrate
+}
+
+// Statistics are the current rates and totals.
+type Statistics struct {
+	dataplane.Statistics
+	// FrameRate is the number of frames per second that the field peer sends or the expert decodes.
+	FrameRate float64
+	// FrameAge is the greatest possible age of the expert's newest frame when it was decoded; 0 if unknown.
+	FrameAge time.Duration
+}
+
+// GetStatistics returns the current rates and totals.
+func (e *Engine) GetStatistics(now time.Duration) Statistics {
+	return Statistics{
+		Statistics: e.plane.GetStatistics(now),
+		FrameRate:  max(e.source.GetFrameRate(now), e.sink.GetFrameRate(now)),
+		FrameAge:   e.getFrameAge(),
+	}
+}
+
+func (e *Engine) getFrameAge() time.Duration {
+	return cmp.Or(e.sink.GetFrameAge(), e.remoteVideo.GetFrameAge())
+}
+
+// SetStillContent replaces VideoConfig.StillContent.
+func (e *Engine) SetStillContent(still bool) { e.source.SetStillContent(still) }
+
+func (e *Engine) canSendVideo() bool {
+	return e.config.Role == wire.Role_FIELD && e.isAdmitted() && e.intents.IsVideoEnabled()
+}
+
+// FrameCaptured reports a camera frame. It returns false if the frame must be skipped.
+func (e *Engine) FrameCaptured(now time.Duration, capture Capture) (FramePlan, bool) {
+	e.source.FrameCaptured(now, capture.Fingerprint)
+	plan := FramePlan{FrameHeader: wire.FrameHeader{
+		Epoch: e.authority.GetEpoch(), Number: e.source.GetNextNumber(),
+		CapturedAt: min(cmp.Or(capture.At, now), now), Codec: e.config.Video.Codec,
+	}}
+	if e.canSendVideo() {
+		plan.Bitrate, plan.Keyframe = e.plane.PlanFrame(now)
+	}
+	if plan.Bitrate == 0 {
+		e.source.FrameSkipped(now)
+	}
+	return plan, plan.Bitrate > 0
+}
+
+// FrameEncoded sends frame, whose header is that of its plan with what the encoder really did.
+// It returns false if the frame cannot be used; a later plan then asks for a keyframe.
+func (e *Engine) FrameEncoded(now time.Duration, frame wire.Frame) bool {
+	e.source.FrameEncoded(now, frame.Payload)
+	frame.Number = e.source.GetNextNumber()
+	if !e.canSendVideo() {
+		e.plane.RestartVideo(now)
+		return false
+	}
+	isSent := e.plane.SendFrame(now, frame)
+	if isSent {
+		e.source.FrameSent(now)
+	}
+	return isSent
+}
+
+// FrameDecoded reports that the decoder produced the picture of a frame that arrived on path.
+func (e *Engine) FrameDecoded(now time.Duration, path wire.PathID, header wire.FrameHeader) {
+	if e.now = now; !e.acceptEpoch(header.Epoch) || !e.intents.IsVideoEnabled() {
+		return
+	}
+	previous := e.sink.GetEvidence()
+	frame := video.DecodedFrame{Path: path, CapturedAt: header.CapturedAt, Age: e.control.MeasureAge(now, header.CapturedAt)}
+	evidence, isFresh := e.sink.FrameDecoded(now, frame, &e.remoteVideo)
+	if !isFresh {
+		return
+	}
+	e.monitor.FreshFrameDecoded(evidence)
+	if now-previous.At > control.HeartbeatInterval || evidence.Sustained != previous.Sustained {
+		e.control.RequestHeartbeat()
+	}
+}
+
+// DecodeFailed reports that the decoder needs a keyframe.
+func (e *Engine) DecodeFailed(now time.Duration) { e.plane.RestartVideo(now) }
+
+// findLocalVideoFault returns what is wrong at this end of the video, or NO_REASON.
+func (e *Engine) findLocalVideoFault() wire.Reason {
+	switch {
+	case !e.intents.IsVideoEnabled():
+		return wire.Reason_NO_REASON
+	case e.config.Role == wire.Role_EXPERT:
+		return e.sink.FindFault(e.now)
+	case e.delivery.BelowMinBitrate && e.isReceiving():
+		return cmp.Or(e.source.FindFault(e.now), wire.Reason_LOW_BANDWIDTH)
+	default:
+		return e.source.FindFault(e.now)
+	}
+}
+
+// findVideoFault returns what is wrong at either end of the video, or NO_REASON.
+func (e *Engine) findVideoFault() wire.Reason {
+	return e.remoteVideo.ExplainVideo(e.now, e.findLocalVideoFault())
+}
+
+// SendAudio sends packet, unless the user is muted.
+func (e *Engine) SendAudio(now time.Duration, packet wire.AudioPacket) {
+	e.localAudio.PacketPassed(now)
+	if e.isAdmitted() && !e.intents.GetLocal().Muted {
+		e.plane.SendAudio(now, packet)
+	}
+}
+
+// SendMessage queues an application's message for the other peer.
+func (e *Engine) SendMessage(now time.Duration, message wire.Message) error {
+	if e.lifecycle != running {
+		return ErrEnded
+	}
+	return e.plane.SendMessage(now, message)
+}
+
+// SetMessageBackpressure makes the other peer hold back its messages while the application is behind.
+func (e *Engine) SetMessageBackpressure(isBehind bool) { e.plane.SetMessageBackpressure(isBehind) }
+
+// deliverMedia passes on what the users' choices allow.
+func (e *Engine) deliverMedia(work dataplane.Output) {
+	if e.config.Role == wire.Role_EXPERT && e.intents.IsVideoEnabled() {
+		for _, frame := range work.Frames {
+			e.sink.FrameReceived(e.now)
+			e.output.DecodeFrame(frame.Path, frame.Frame)
+		}
+	}
+	if !e.intents.GetRemote().GetMuted() {
+		for _, packet := range work.Audio {
+			e.remoteAudio.PacketPassed(e.now)
+			e.output.PlayAudio(packet)
+		}
+	}
+	for _, message := range work.Messages {
+		e.output.DeliverMessage(message)
+	}
+}

@@ -1,0 +1,75 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/galewright/galewright/internal/peer/engine/intent"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// stateFormatVersion is the version of the persisted wire.PeerState.
+const stateFormatVersion = 1
+
+// persistentState is what later instances need.
+type persistentState struct {
+	*wire.PeerState
+	// changed is true while the driver has not been given the newest value.
+	changed bool
+}
+
+func parseState(encoded []byte) (*wire.PeerState, error) {
+	if len(encoded) == 0 {
+		return &wire.PeerState{FormatVersion: stateFormatVersion}, nil
+	}
+	state := &wire.PeerState{}
+	if err := state.UnmarshalVT(encoded); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidState, err)
+	}
+	if state.FormatVersion != stateFormatVersion {
+		return nil, fmt.Errorf("%w: format version %d, expected %d", ErrInvalidState, state.FormatVersion, stateFormatVersion)
+	}
+	return state, nil
+}
+
+func (s *persistentState) markChanged() { s.changed = true }
+
+func (s *persistentState) markEstablished() {
+	if !s.Established {
+		s.Established = true
+		s.markChanged()
+	}
+}
+
+func (s *persistentState) addOutgoingFile(outgoing *wire.OutgoingFile) {
+	s.OutgoingFiles = append(s.OutgoingFiles, outgoing)
+	s.markChanged()
+}
+
+func (s *persistentState) findOutgoingFile(id wire.TransferID) *wire.OutgoingFile {
+	for _, outgoing := range s.OutgoingFiles {
+		if wire.TransferID(outgoing.Id) == id {
+			return outgoing
+		}
+	}
+	return nil
+}
+
+func (s *persistentState) removeOutgoingFile(id wire.TransferID) {
+	if index := slices.Index(s.OutgoingFiles, s.findOutgoingFile(id)); index >= 0 {
+		s.OutgoingFiles = slices.Delete(s.OutgoingFiles, index, index+1)
+		s.markChanged()
+	}
+}
+
+// takeChange returns the encoded state with the choices of intents, or nil if it has not changed.
+func (s *persistentState) takeChange(intents *intent.Tracker) []byte {
+	if !s.changed {
+		return nil
+	}
+	s.changed = false
+	intents.CopyTo(s.PeerState)
+	// Marshaling into a new buffer cannot fail.
+	encoded, _ := s.MarshalVT()
+	return encoded
+}

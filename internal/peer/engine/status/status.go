@@ -1,0 +1,56 @@
+// Package status decides when a changed status reaches the application and the server.
+package status
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// detailInterval limits the changes that keep the status and its reason. The best route can change with every frame.
+const detailInterval = time.Second
+
+// Status is what a user should be shown.
+type Status struct {
+	Status wire.Status
+	Reason wire.Reason
+	// Path is the kind of path that carries the session, or NO_PATH_KIND.
+	Path wire.PathKind
+	// Uplink is the local interface of the best route, if it is known.
+	Uplink string
+	// FrameAge is the greatest possible age of the picture while Reason is VIDEO_LATE; 0 if no bound is known.
+	FrameAge time.Duration
+	// Detail names the cause, if one is known: what failed on each route, or the server's explanation.
+	Detail string
+}
+
+// Publisher remembers what has been published. The zero value is ready to use.
+type Publisher struct {
+	published   Status
+	publishedAt time.Duration
+	reported    *wire.Report
+}
+
+// IsDue reports whether a Status with this status and reason should be built and passed to Publish.
+func (p *Publisher) IsDue(now time.Duration, status wire.Status, reason wire.Reason) bool {
+	return status != p.published.Status || reason != p.published.Reason || now-p.publishedAt >= detailInterval
+}
+
+// Publish reports whether current differs from the last status.
+func (p *Publisher) Publish(now time.Duration, current Status) bool {
+	if current == p.published {
+		return false
+	}
+	p.published, p.publishedAt = current, now
+	return true
+}
+
+// TakeReport returns the report for the server, or nil if it has not changed.
+func (p *Publisher) TakeReport(epoch wire.Epoch) *wire.Report {
+	isSameStatus := p.reported.GetStatus() == p.published.Status && p.reported.GetReason() == p.published.Reason
+	if isSameStatus && p.reported.GetEpoch() == uint64(epoch) {
+		return nil
+	}
+	p.reported = &wire.Report{Epoch: uint64(epoch), Status: p.published.Status, Reason: p.published.Reason}
+	return p.reported
+}

@@ -1,0 +1,56 @@
+package video
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine/health"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// reportTimeout is how long a heartbeat's content holds: the promised 2 s less a margin for late timers.
+const reportTimeout = 1950 * time.Millisecond
+
+// faultsByPriority lists causes before their effects.
+var faultsByPriority = []wire.Reason{
+	wire.Reason_CAPTURE_STALLED, wire.Reason_CAPTURE_FROZEN, wire.Reason_DECODER_STALLED,
+	wire.Reason_LOW_BANDWIDTH, wire.Reason_VIDEO_LATE,
+}
+
+// Remote is what the other peer's heartbeats say about its end of the video.
+type Remote struct {
+	reportedAt              time.Duration
+	fault                   wire.Reason
+	frameInterval, frameAge time.Duration
+}
+
+// NewRemote returns a Remote that assumes frameRate until a heartbeat arrives.
+func NewRemote(frameRate int) Remote {
+	return Remote{frameInterval: newIntervalMeter(frameRate).interval}
+}
+
+// HeartbeatReceived records heartbeat, and returns false unless it reports a fresh frame.
+func (r *Remote) HeartbeatReceived(now time.Duration, heartbeat *wire.Heartbeat) (health.FrameEvidence, bool) {
+	r.reportedAt, r.fault = now, heartbeat.VideoFault
+	r.frameAge = time.Duration(heartbeat.FrameAgeMs) * time.Millisecond
+	if heartbeat.FrameIntervalMs != 0 {
+		r.frameInterval = time.Duration(heartbeat.FrameIntervalMs) * time.Millisecond
+	}
+	// The capture time is on this peer's own clock, so no delay of the heartbeat can make the frame seem newer.
+	return health.FrameEvidence{
+		Path: wire.PathID(heartbeat.FreshPath), Sustained: heartbeat.VideoSustained,
+		At: min(time.Duration(heartbeat.FreshCapturedAtMs)*time.Millisecond, now), Timeout: reportTimeout,
+	}, heartbeat.FreshPath != 0
+}
+
+// GetFrameAge returns the age of the expert's late frames, or 0.
+func (r *Remote) GetFrameAge() time.Duration { return r.frameAge }
+
+// ExplainVideo returns the most basic of localFault and the other peer's fault, or NO_REASON.
+func (r *Remote) ExplainVideo(now time.Duration, localFault wire.Reason) wire.Reason {
+	for _, fault := range faultsByPriority {
+		if fault == localFault || fault == r.fault && now-r.reportedAt < reportTimeout {
+			return fault
+		}
+	}
+	return wire.Reason_NO_REASON
+}

@@ -1,0 +1,96 @@
+package video
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine/health"
+	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// keyframeRetryTimeout spans two keyframe requests over a satellite. A failing decoder receives only keyframes.
+const keyframeRetryTimeout = 3 * time.Second
+
+// Sink watches the expert's decoder and the age of its frames.
+type Sink struct {
+	cadence health.Cadence
+	decoded intervalMeter
+	// age is the greatest possible age of the newest frame when it was decoded.
+	age time.Duration
+	// fresh is the newest fresh frame under this epoch, which was captured at freshCapturedAt.
+	fresh           health.FrameEvidence
+	freshCapturedAt time.Duration
+	// undecodedSince is the arrival of the oldest frame since the last decoded one, or 0.
+	undecodedSince, receivedAt time.Duration
+}
+
+// DecodedFrame is a frame whose picture the decoder has produced.
+type DecodedFrame struct {
+	Path wire.PathID
+	// CapturedAt is on the sender's clock. Age is an upper bound, or clock.Never.
+	CapturedAt, Age time.Duration
+}
+
+// FrameReceived records a frame that goes to the decoder.
+func (s *Sink) FrameReceived(now time.Duration) {
+	if s.undecodedSince == 0 || now-s.receivedAt >= keyframeRetryTimeout {
+		s.undecodedSince = now
+	}
+	s.receivedAt = now
+}
+
+// FrameDecoded records frame, and returns false unless it is evidence of health.
+func (s *Sink) FrameDecoded(now time.Duration, frame DecodedFrame, sender *Remote) (health.FrameEvidence, bool) {
+	s.undecodedSince, s.age = 0, frame.Age
+	s.decoded.addFrame(now)
+	if frame.Age > health.MaxFrameAge || sender.fault == wire.Reason_CAPTURE_FROZEN {
+		return health.FrameEvidence{}, false
+	}
+	s.cadence.FreshFrameDecoded(now, sender.frameInterval)
+	s.freshCapturedAt = frame.CapturedAt
+	s.fresh = health.FrameEvidence{
+		Path: frame.Path, At: now, Timeout: health.GetVideoTimeout(sender.frameInterval),
+		Sustained: s.cadence.IsSustained(),
+	}
+	return s.fresh, true
+}
+
+// GetEvidence returns the newest fresh frame under this epoch, or the zero value.
+func (s *Sink) GetEvidence() health.FrameEvidence { return s.fresh }
+
+// DiscardEvidence forgets the newest fresh frame, at a new epoch or a pause.
+func (s *Sink) DiscardEvidence() { s.fresh = health.FrameEvidence{} }
+
+// GetFrameAge returns the greatest possible age of the newest frame when it was decoded; 0 if unknown.
+func (s *Sink) GetFrameAge() time.Duration {
+	if s.age == clock.Never {
+		return 0
+	}
+	return s.age
+}
+
+// GetFrameRate returns the frames decoded per second.
+func (s *Sink) GetFrameRate(now time.Duration) float64 { return s.decoded.getRate(now) }
+
+// FindFault returns DECODER_STALLED, VIDEO_LATE or NO_REASON.
+func (s *Sink) FindFault(now time.Duration) wire.Reason {
+	isUndecoded := s.undecodedSince > 0 && s.receivedAt-s.undecodedSince >= faultLead
+	switch {
+	case isUndecoded && now-s.receivedAt < keyframeRetryTimeout:
+		return wire.Reason_DECODER_STALLED
+	case s.age > health.MaxFrameAge && !s.decoded.isInterrupted(now):
+		return wire.Reason_VIDEO_LATE
+	default:
+		return wire.Reason_NO_REASON
+	}
+}
+
+// FillHeartbeat sets the expert's fields of heartbeat.
+func (s *Sink) FillHeartbeat(now time.Duration, heartbeat *wire.Heartbeat) {
+	heartbeat.FreshPath = uint32(s.fresh.Path)
+	heartbeat.FreshCapturedAtMs = uint64(s.freshCapturedAt.Milliseconds())
+	heartbeat.VideoSustained = s.fresh.Sustained && now-s.fresh.At < s.fresh.Timeout
+	if s.age > health.MaxFrameAge {
+		heartbeat.FrameAgeMs = uint32(s.GetFrameAge().Milliseconds())
+	}
+}
