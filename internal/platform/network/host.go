@@ -105,10 +105,19 @@ func selectSource(local, remote netip.Addr) netip.Addr {
 	return local
 }
 
-// ListenForPeers opens a TCP listener whose connections keep to [SignalingPacketSize].
+// ListenForPeers opens a TCP listener whose connections keep to [MaxTCPPacketSize].
 func ListenForPeers(networkName, address string) (net.Listener, error) {
+	return listenWithPacketSize(networkName, address, MaxTCPPacketSize)
+}
+
+// ListenForSignaling opens a TCP listener whose connections keep to [SignalingPacketSize], a browser's too.
+func ListenForSignaling(networkName, address string) (net.Listener, error) {
+	return listenWithPacketSize(networkName, address, SignalingPacketSize)
+}
+
+func listenWithPacketSize(networkName, address string, size int) (net.Listener, error) {
 	config := net.ListenConfig{
-		Control: func(_, _ string, socket syscall.RawConn) error { return limitPacketSize(socket, SignalingPacketSize) },
+		Control: func(_, _ string, socket syscall.RawConn) error { return limitPacketSize(socket, size) },
 	}
 	// Multipath sockets, the default for listeners, reject the option on older kernels.
 	config.SetMultipathTCP(false)

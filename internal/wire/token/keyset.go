@@ -13,7 +13,7 @@ import (
 const (
 	// MinSecretBytes is the shortest HS256 key that RFC 7518, section 3.2, permits.
 	MinSecretBytes = 32
-	// maxClockSkew governs how far in the future an issue time may lie. Issuer and
+	// maxClockSkew governs how far in the future "iat" and "nbf" may lie. Issuer and
 	// verifier are different machines; five minutes is the customary tolerance.
 	maxClockSkew = 5 * time.Minute
 )
@@ -96,19 +96,25 @@ func (s *KeySet) Verify(token string, now time.Time) (Claims, error) {
 	var content payload
 	_, err := jwt.ParseWithClaims(token, &content, s.findSecret,
 		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}),
-		jwt.WithTimeFunc(func() time.Time { return now }))
-	if errors.Is(err, jwt.ErrTokenExpired) {
-		return Claims{}, fmt.Errorf("%w: the expiry was %s", ErrExpired, content.ExpiresAt.UTC().Format(time.RFC3339))
-	}
+		// The library's leeway would also extend the expiry.
+		jwt.WithoutClaimsValidation())
 	if err != nil {
 		return Claims{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if content.ExpiresAt != nil && !now.Before(content.ExpiresAt.Time) {
+		return Claims{}, fmt.Errorf("%w: the expiry was %s", ErrExpired, content.ExpiresAt.UTC().Format(time.RFC3339))
 	}
 	claims, err := content.toClaims()
 	if err != nil {
 		return Claims{}, err
 	}
-	if skew := claims.IssuedAt.Sub(now); skew > maxClockSkew {
-		return Claims{}, fmt.Errorf("%w: the issue time is %v in the future, the limit is %v", ErrNotYetValid, skew, maxClockSkew)
+	claimName, skew := "issue", claims.IssuedAt.Sub(now)
+	if content.NotBefore != nil && content.NotBefore.Sub(now) > skew {
+		claimName, skew = `"nbf"`, content.NotBefore.Sub(now)
+	}
+	if skew > maxClockSkew {
+		return Claims{}, fmt.Errorf("%w: the %s time is %v in the future, the limit is %v",
+			ErrNotYetValid, claimName, skew, maxClockSkew)
 	}
 	return claims, nil
 }

@@ -11,17 +11,19 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// fixture is a channel whose first socket is open and has answered.
+// fixture records the output of a channel.
 type fixture struct {
 	*channel.Channel
-	now        time.Duration
-	dialedURLs []string
-	closed     []channel.SocketID
-	sent       []*wire.ClientMessage
-	fetchCount int
+	now          time.Duration
+	dialedURLs   []string
+	dialedUplink string
+	closed       []channel.SocketID
+	sent         []*wire.ClientMessage
+	fetchCount   int
 }
 
-func (f *fixture) DialSocket(_ channel.SocketID, nodeURL string, _ int) {
+func (f *fixture) DialSocket(_ channel.SocketID, nodeURL, uplink string, _ int) {
+	f.dialedUplink = uplink
 	f.dialedURLs = append(f.dialedURLs, nodeURL)
 }
 func (f *fixture) CloseSocket(id channel.SocketID) { f.closed = append(f.closed, id) }
@@ -30,11 +32,17 @@ func (f *fixture) SendMessage(_ channel.SocketID, message *wire.ClientMessage) {
 	f.sent = append(f.sent, message)
 }
 
-func newFixture() *fixture {
+func newUnconnectedFixture(nodeURLs ...string) *fixture {
 	f := &fixture{now: time.Hour}
-	f.Channel = channel.New(f, rand.New(rand.NewPCG(1, 1)), []string{"ws://a", "ws://b"}, &wire.Hello{Token: "first"})
+	f.Channel = channel.New(f, rand.New(rand.NewPCG(1, 1)), nodeURLs, &wire.Hello{Token: "first"})
+	return f
+}
+
+// newFixture returns a channel whose first socket is open and has answered.
+func newFixture() *fixture {
+	f := newUnconnectedFixture("ws://a", "ws://b")
 	f.advanceBy(100 * time.Millisecond)
-	f.SocketOpened(f.now, 1)
+	f.SocketOpened(f.now, 1, "wifi")
 	f.advanceBy(50 * time.Millisecond)
 	f.MessageReceived(f.now, 1, &wire.ServerMessage{Pong: f.sent[0].Ping})
 	f.KnownVersion = 1
@@ -50,6 +58,26 @@ func (f *fixture) advanceBy(duration time.Duration) {
 
 func (f *fixture) getLastSent() *wire.ClientMessage { return f.sent[len(f.sent)-1] }
 
+func (f *fixture) getLastDialID() channel.SocketID { return channel.SocketID(len(f.dialedURLs)) }
+
+// advanceUntilDial returns the URL of the next dial.
+func (f *fixture) advanceUntilDial() string {
+	for previous := f.getLastDialID(); f.getLastDialID() == previous; {
+		f.advanceBy(10 * time.Millisecond)
+	}
+	return f.dialedURLs[len(f.dialedURLs)-1]
+}
+
+// answerPingsFor advances while the node answers each ping on the socket id within 50 ms.
+func (f *fixture) answerPingsFor(duration time.Duration, id channel.SocketID) {
+	for end := f.now + duration; f.now < end; f.sent = nil {
+		f.advanceBy(50 * time.Millisecond)
+		for _, message := range f.sent {
+			f.MessageReceived(f.now, id, &wire.ServerMessage{Pong: message.Ping})
+		}
+	}
+}
+
 func TestSilentSocketIsReplacedAndRequestResent(t *testing.T) {
 	f, request := newFixture(), &wire.Request{}
 	f.Submit(0, request)
@@ -57,7 +85,7 @@ func TestSilentSocketIsReplacedAndRequestResent(t *testing.T) {
 	require.ElementsMatch(t, []string{"ws://a", "ws://b"}, f.dialedURLs)
 	require.Empty(t, f.closed, "the old socket stays until another opens")
 
-	f.SocketOpened(f.now, 2)
+	f.SocketOpened(f.now, 2, "wifi")
 	require.Equal(t, []channel.SocketID{1}, f.closed)
 	require.EqualValues(t, 2, f.getLastSent().Hello.SocketSequence)
 	require.Equal(t, []*wire.Request{request}, f.getLastSent().Requests)
@@ -77,10 +105,11 @@ func TestRetryAfterHoldsAcrossSockets(t *testing.T) {
 	f, request := newFixture(), &wire.Request{}
 	f.Submit(0, request)
 	f.advanceBy(time.Millisecond)
-	require.Nil(t, f.ReplyReceived(f.now, &wire.Reply{RequestId: request.Id, Result: wire.Result_RETRY_LATER, DelayMs: 1000}))
-	f.SocketClosed(f.now, 1)
+	reply := &wire.Reply{RequestId: request.Id, Result: wire.Result_RETRY_LATER, DelayMs: 1000}
+	require.Nil(t, f.ReplyReceived(f.now, reply))
+	f.SocketClosed(f.now, 1, "")
 	f.advanceBy(999 * time.Millisecond)
-	f.SocketOpened(f.now, 2)
+	f.SocketOpened(f.now, 2, "wifi")
 	require.Empty(t, f.getLastSent().Requests)
 	f.advanceBy(2 * time.Millisecond)
 	require.Equal(t, []*wire.Request{request}, f.getLastSent().Requests)
@@ -93,7 +122,7 @@ func TestExpiredTokenIsRefreshed(t *testing.T) {
 	require.Equal(t, 1, f.fetchCount)
 	f.TokenFetched("second")
 	f.advanceBy(700 * time.Millisecond)
-	f.SocketOpened(f.now, 2)
+	f.SocketOpened(f.now, 2, "wifi")
 	require.Equal(t, "second", f.getLastSent().Hello.Token)
 }
 
@@ -109,25 +138,25 @@ func TestSocketThatOnlyDeliversIsReplaced(t *testing.T) {
 
 func TestSlowNodeIsKeptUntilMediaStalls(t *testing.T) {
 	f := newFixture()
-	f.MediaFlowing = true
+	f.SetMedia(f.now, channel.MediaFlowing, "wifi")
 	f.Submit(0, &wire.Request{})
 	f.advanceBy(2 * time.Second)
 	require.Len(t, f.dialedURLs, 1)
-	f.MediaFlowing = false
+	f.SetMedia(f.now, channel.MediaAbsent, "wifi")
 	f.advanceBy(time.Millisecond)
 	require.Len(t, f.dialedURLs, 2)
 }
 
 func TestSilenceDuringATransferShortensTheWaitForAPong(t *testing.T) {
-	findDialTime := func(transferActive bool) time.Duration {
+	findDialTime := func(state channel.MediaState) time.Duration {
 		f := newFixture()
-		f.MediaFlowing, f.TransferActive = true, transferActive
+		f.SetMedia(f.now, state, "wifi")
 		for len(f.dialedURLs) == 1 {
 			f.advanceBy(100 * time.Millisecond)
 		}
 		return f.now
 	}
-	require.Equal(t, 2*time.Second, findDialTime(false)-findDialTime(true))
+	require.Equal(t, 2*time.Second, findDialTime(channel.MediaFlowing)-findDialTime(channel.MediaTransferring))
 }
 
 func TestJoinIsRefusedFromOverloadUntilFirstUpdate(t *testing.T) {

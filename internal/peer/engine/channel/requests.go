@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// replyTimeout is the time without any reply after which a request is resent
+	// replyTimeout is the time beyond a round trip after which a request is resent
 	// on the same socket. It outlasts one lost repetition of a QUEUED reply.
 	replyTimeout = 2*wire.QueuedReplyInterval + time.Second
 	// staleCooldown and invalidCooldown keep a slot closed after a rejection, so
@@ -87,7 +87,7 @@ func (c *Channel) ReplyReceived(now time.Duration, reply *wire.Reply) *wire.Requ
 	pending := c.requests[index]
 	message := pending.message
 	pending.result = reply.Result
-	c.nodeUnavailable = reply.Result == wire.Result_UNAVAILABLE
+	c.socket.nodeUnavailable = reply.Result == wire.Result_UNAVAILABLE
 	switch reply.Result {
 	case wire.Result_APPLIED:
 		c.Cancel(pending.slot)
@@ -96,7 +96,7 @@ func (c *Channel) ReplyReceived(now time.Duration, reply *wire.Reply) *wire.Requ
 	case wire.Result_INVALID:
 		pending.message, pending.dueAt = nil, now+invalidCooldown
 	case wire.Result_QUEUED:
-		pending.dueAt = now + replyTimeout
+		pending.dueAt = now + replyTimeout + c.socket.roundTrip
 		return nil
 	default:
 		pending.dueAt = now + max(time.Duration(reply.DelayMs)*time.Millisecond, staleCooldown)
@@ -126,11 +126,11 @@ func (c *Channel) sendDue(now time.Duration, hello *wire.Hello, signal *wire.Sig
 	})
 	for _, pending := range c.requests {
 		if pending.message != nil && now >= pending.dueAt {
-			pending.dueAt = now + replyTimeout
+			pending.dueAt = now + replyTimeout + c.socket.roundTrip
 			due = append(due, pending.message)
 		}
 	}
-	urgent := hello != nil || signal != nil || due != nil
+	urgent := hello != nil || signal != nil || due != nil || now >= c.getUplinkCheckTime()
 	if !urgent && now < c.nextReportAt {
 		return
 	}
@@ -138,15 +138,15 @@ func (c *Channel) sendDue(now time.Duration, hello *wire.Hello, signal *wire.Sig
 	if now >= c.nextReportAt {
 		message.Report, c.nextReportAt = c.report, now+wire.ReportInterval
 	}
-	if !c.pongPending && (urgent || now-c.pingSentAt >= idlePingInterval) {
-		c.pingSentAt, c.pongPending = now, true
+	if !c.socket.pongPending && (urgent || now-c.socket.pingSentAt >= idlePingInterval) {
+		c.socket.pingSentAt, c.socket.pongPending = now, true
 		message.Ping = uint64(now)
 	}
-	c.output.SendMessage(c.socket, message)
+	c.output.SendMessage(c.socket.id, message)
 }
 
 func (c *Channel) getSendDeadline() time.Duration {
-	deadline := c.nextReportAt
+	deadline := min(c.nextReportAt, c.getUplinkCheckTime())
 	for _, pending := range c.requests {
 		deadline = min(deadline, pending.dueAt)
 	}

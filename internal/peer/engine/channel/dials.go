@@ -1,0 +1,116 @@
+package channel
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// dialInterval is the mean gap between overlapping dials. A fresh SYN finds a
+	// returned link sooner than an old one's retransmission.
+	dialInterval = 600 * time.Millisecond
+	// slowDialInterval applies while media flows, and after fastDialCount dials, which is about a minute.
+	slowDialInterval = 2 * time.Second
+	fastDialCount    = 100
+	// refusedDialDelay is the gap after a dial that failed outright, while other nodes are untried.
+	refusedDialDelay = 50 * time.Millisecond
+	// dialTimeout is extended by dialRoundTripCount round trips of the last socket:
+	// those of the name lookup, TCP, a proxy, TLS and the upgrade.
+	dialTimeout, dialRoundTripCount = 6 * time.Second, 5
+	// longDialTimeout applies to one dial at a time, in case the link is slower than the last socket's.
+	// It covers a round trip of 5 s, and doubles after fastDialCount dials.
+	longDialTimeout = 30 * time.Second
+)
+
+type dial struct {
+	id                  SocketID
+	nodeURL             string
+	startedAt, deadline time.Duration
+}
+
+type dialState struct {
+	pending []dial
+	// longID is the newest dial that was given longDialTimeout.
+	lastID, longID SocketID
+	// count is the number of dials since a socket last worked.
+	count  int
+	nextAt time.Duration
+}
+
+// dialIfDue returns when the next dial is due.
+func (c *Channel) dialIfDue(now time.Duration) time.Duration {
+	d := &c.dials
+	if dueAt := max(d.nextAt, c.refusals.retryAt); now < dueAt {
+		return dueAt
+	}
+	c.cancelDials(func(pending dial) bool {
+		if now >= pending.deadline {
+			c.failures.addCause(now, pending.nodeURL, "connection timed out")
+		}
+		return now >= pending.deadline
+	})
+	nodeURL := c.nodes.selectNext(d.count)
+	if c.isLongDialDue() {
+		d.longID = c.startDial(now, nodeURL, d.count, longDialTimeout<<min(d.count/fastDialCount, 1))
+	} else {
+		c.startDial(now, nodeURL, d.count, dialTimeout+dialRoundTripCount*c.socket.roundTrip)
+	}
+	d.count++
+	interval := dialInterval
+	if d.count > fastDialCount || c.media.state.isFlowing() {
+		interval = slowDialInterval
+	}
+	d.nextAt = now + interval/2 + time.Duration(c.random.Int64N(int64(interval)))
+	return d.nextAt
+}
+
+// isLongDialDue spares a sole URL that has worked for the first half minute: a browser connects to one
+// address once at a time (RFC 6455, section 4.1), so a long dial would hold up the fresh ones after an outage.
+func (c *Channel) isLongDialDue() bool {
+	d := &c.dials
+	if len(c.nodes.urls) == 1 && c.heardAt != 0 && d.count < fastDialCount/2 {
+		return false
+	}
+	return !slices.ContainsFunc(d.pending, func(pending dial) bool { return pending.id == d.longID })
+}
+
+func (c *Channel) startDial(now time.Duration, nodeURL string, dialIndex int, timeout time.Duration) SocketID {
+	d := &c.dials
+	d.lastID++
+	d.pending = append(d.pending, dial{id: d.lastID, nodeURL: nodeURL, startedAt: now, deadline: now + timeout})
+	c.output.DialSocket(d.lastID, nodeURL, c.media.uplink, dialIndex)
+	return d.lastID
+}
+
+func (c *Channel) dialFailed(now time.Duration, id SocketID, cause string) {
+	failed, found := c.removeDial(id)
+	if !found || id == c.media.migrationID {
+		return
+	}
+	c.failures.addCause(now, failed.nodeURL, cause)
+	if c.dials.count < len(c.nodes.urls) {
+		c.dials.nextAt = min(c.dials.nextAt, now+refusedDialDelay)
+	}
+}
+
+func (c *Channel) removeDial(id SocketID) (dial, bool) {
+	index := slices.IndexFunc(c.dials.pending, func(pending dial) bool { return pending.id == id })
+	if index < 0 {
+		return dial{}, false
+	}
+	removed := c.dials.pending[index]
+	c.dials.pending = slices.Delete(c.dials.pending, index, index+1)
+	return removed, true
+}
+
+func (c *Channel) cancelDials(shouldCancel func(dial) bool) {
+	kept := c.dials.pending[:0]
+	for _, pending := range c.dials.pending {
+		if shouldCancel(pending) {
+			c.output.CloseSocket(pending.id)
+		} else {
+			kept = append(kept, pending)
+		}
+	}
+	c.dials.pending = kept
+}

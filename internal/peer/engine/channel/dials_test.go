@@ -1,0 +1,102 @@
+package channel_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/peer/engine/channel"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+func TestDialsOutlastARoundTripOfThreeSeconds(t *testing.T) {
+	const roundTrip = 3 * time.Second
+	f := newUnconnectedFixture("ws://a")
+	f.advanceBy(5 * roundTrip)
+	require.NotContains(t, f.closed, channel.SocketID(1))
+	f.SocketOpened(f.now, 1, "")
+	dialCount := len(f.dialedURLs)
+	f.advanceBy(roundTrip)
+	f.MessageReceived(f.now, 1, &wire.ServerMessage{Pong: f.sent[0].Ping})
+	require.Len(t, f.dialedURLs, dialCount)
+
+	f.SocketClosed(f.now, 1, "")
+	f.advanceUntilDial()
+	redial := f.getLastDialID()
+	f.advanceBy(5 * roundTrip)
+	require.NotContains(t, f.closed, redial)
+}
+
+func TestOneDialOutlastsAMoveToAMuchSlowerLink(t *testing.T) {
+	f := newFixture()
+	f.SocketClosed(f.now, 1, "")
+	f.advanceBy(20 * time.Second)
+	require.NotContains(t, f.closed, channel.SocketID(2))
+	require.Less(t, len(f.dialedURLs)-len(f.closed), 20, "the other dials end")
+}
+
+func TestEveryNodeMeetsEveryUplink(t *testing.T) {
+	for nodeCount := 1; nodeCount <= 4; nodeCount++ {
+		for uplinkCount := 2; uplinkCount <= 4; uplinkCount++ {
+			f := newUnconnectedFixture([]string{"ws://a", "ws://b", "ws://c", "ws://d"}[:nodeCount]...)
+			pairs := map[[2]any]bool{}
+			for dialIndex := range 50 {
+				pairs[[2]any{f.advanceUntilDial(), dialIndex % uplinkCount}] = true
+			}
+			require.Len(t, pairs, nodeCount*uplinkCount)
+		}
+	}
+}
+
+func TestWelcomeReplacesLearnedNodesAndKeepsConfiguredOnes(t *testing.T) {
+	f := newFixture()
+	for _, nodeURLs := range [][]string{{"ws://old-1", "ws://old-2"}, {"ws://old-2", "ws://new"}, {"ws://new"}, {}} {
+		f.MessageReceived(f.now, 1, &wire.ServerMessage{Welcome: &wire.Welcome{NodeUrls: nodeURLs}})
+	}
+	f.SocketClosed(f.now, 1, "")
+	f.advanceBy(10 * time.Second)
+	expected := []string{"ws://a", "ws://b", "ws://new"}
+	require.ElementsMatch(t, expected, f.dialedURLs[1:4])
+	require.Subset(t, expected, f.dialedURLs)
+}
+
+func TestRefusalIsFinalOnlyAfterEveryNodeRefused(t *testing.T) {
+	nodeURLs := []string{"ws://a", "ws://b", "ws://c", "ws://d"}
+	for _, dialDuration := range []time.Duration{0, 700 * time.Millisecond, 2 * time.Second} {
+		f := newUnconnectedFixture(nodeURLs[0])
+		var refusingURLs []string
+		for !f.IsRefusalFinal() {
+			refusingURLs = append(refusingURLs, f.advanceUntilDial())
+			id := f.getLastDialID()
+			f.advanceBy(dialDuration)
+			f.SocketOpened(f.now, id, "")
+			f.MessageReceived(f.now, id, &wire.ServerMessage{
+				Welcome: &wire.Welcome{NodeUrls: nodeURLs},
+				Error:   &wire.SocketError{Code: wire.ErrorCode_TOKEN_INVALID, Message: "unknown key"},
+			})
+		}
+		require.Subset(t, refusingURLs, nodeURLs)
+		require.Len(t, refusingURLs, 6)
+		require.Equal(t, "signaling node ws://a: unknown key", f.GetFailure())
+	}
+}
+
+func TestFailureNamesEachCauseOnceUntilANodeAnswers(t *testing.T) {
+	f := newUnconnectedFixture("ws://a", "ws://b")
+	texts := map[string]bool{}
+	for range 80 {
+		if f.advanceUntilDial() == "ws://a" {
+			f.SocketClosed(f.now, f.getLastDialID(), "untrusted certificate")
+		}
+		texts[f.GetFailure()] = true
+	}
+	expected := "signaling node ws://a: untrusted certificate; signaling node ws://b: connection timed out"
+	require.Equal(t, expected, f.GetFailure())
+	require.LessOrEqual(t, len(texts), 3)
+
+	f.advanceUntilDial()
+	f.SocketOpened(f.now, f.getLastDialID(), "")
+	f.MessageReceived(f.now, f.getLastDialID(), &wire.ServerMessage{Welcome: &wire.Welcome{}})
+	require.Empty(t, f.GetFailure())
+}

@@ -1,0 +1,91 @@
+package channel
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/platform/clock"
+)
+
+const (
+	// migrationDelay is how long the media must stay on another uplink before the socket follows.
+	// It doubles with each migration, up to maxBackoffDoublings times, so that flapping costs few sockets.
+	migrationDelay = 3 * time.Second
+	// migrationResetTime is the time without a migration after which the delay is migrationDelay again.
+	migrationResetTime = 2 * migrationDelay << maxBackoffDoublings
+	// uplinkCheckInterval limits the pings that changes of the media's uplink cause.
+	uplinkCheckInterval = 500 * time.Millisecond
+)
+
+// MediaState is what the traffic between the peers shows about this peer's network.
+type MediaState int
+
+const (
+	// MediaAbsent shows nothing: there is no path, or the session is recovering.
+	MediaAbsent MediaState = iota
+	// MediaSilent makes the link suspect, so the channel does not wait for a TCP retransmission.
+	MediaSilent
+	// MediaFlowing gives a slow node more time, since reconnecting would add to its load.
+	MediaFlowing
+	// MediaTransferring is MediaFlowing while saved progress should arrive about
+	// every second. A node's silence before a ping then counts against it too.
+	MediaTransferring
+)
+
+func (s MediaState) isFlowing() bool { return s >= MediaFlowing }
+
+type mediaState struct {
+	state MediaState
+	// uplink is that of the best route, since changedAt.
+	uplink    string
+	changedAt time.Duration
+	// migrationID is the newest dial that only serves to change the uplink.
+	migrationID    SocketID
+	migratedAt     time.Duration
+	migrationCount int
+}
+
+// SetMedia precedes each Advance. uplink is that of the best-ranked route, or empty if there is none.
+// The ranking reflects delivery and cost, so following it leaves a degraded uplink and returns from a costly one.
+func (c *Channel) SetMedia(now time.Duration, state MediaState, uplink string) {
+	m := &c.media
+	if m.state.isFlowing() && !state.isFlowing() {
+		// A stall ends slowDialInterval.
+		c.dials.nextAt = min(c.dials.nextAt, now)
+	}
+	m.state = state
+	if uplink != m.uplink {
+		m.uplink, m.changedAt = uplink, now
+	}
+}
+
+func (c *Channel) isOffMediaUplink() bool {
+	return c.socket.uplink != "" && c.media.uplink != "" && c.socket.uplink != c.media.uplink
+}
+
+// getUplinkCheckTime returns when a ping must test the uplink that the media has left.
+func (c *Channel) getUplinkCheckTime() time.Duration {
+	if s := &c.socket; c.isOffMediaUplink() && !s.pongPending && s.pingSentAt < c.media.changedAt {
+		return max(c.media.changedAt, s.pingSentAt+uplinkCheckInterval)
+	}
+	return clock.Never
+}
+
+// migrateIfDue dials the current node from the media's uplink, and returns when it must be called again.
+// The working socket stays until that dial completes.
+func (c *Channel) migrateIfDue(now time.Duration) time.Duration {
+	m := &c.media
+	if !c.isOffMediaUplink() || m.state == MediaSilent || len(c.dials.pending) > 0 {
+		return clock.Never
+	}
+	if now-m.migratedAt >= migrationResetTime {
+		m.migrationCount = 0
+	}
+	delay := migrationDelay << min(m.migrationCount, maxBackoffDoublings)
+	if dueAt := max(m.changedAt, m.migratedAt, c.socket.openedAt) + delay; now < dueAt {
+		return dueAt
+	}
+	m.migratedAt = now
+	m.migrationCount++
+	m.migrationID = c.startDial(now, c.socket.nodeURL, 0, longDialTimeout)
+	return clock.Never
+}
