@@ -110,3 +110,11 @@ func (s parsedSegment) validateBounds(file *wire.FileInfo) error {
 	return fmt.Errorf("%w: segment %d of chunk %d with %d bytes in a file of %d bytes",
 		wire.ErrMalformed, s.index, s.chunkIndex, len(s.payload), file.Size)
 }
+
+// LocateSegment returns the transfer and the chunk of an encoded segment, and the nominal offset in the chunk
+// and the nominal size of its file data. elidedSize is that of its datagram.
+func LocateSegment(encoded []byte, elidedSize int) (id wire.TransferID, chunk uint32, offset, size int, err error) {
+	segment, err := parseSegment(encoded)
+	offset, size = int(segment.index)*segmentPayloadSize-sha256.Size, len(segment.payload)+elidedSize
+	return segment.transfer, segment.chunkIndex, max(offset, 0), size + min(offset, 0), err
+}
