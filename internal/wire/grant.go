@@ -10,10 +10,10 @@ func (g *Grant) CountUsablePaths(kind PathKind) (count int) {
 	return count
 }
 
-// HasSparePath reports whether a path of kind is neither in use nor retired.
+// HasSparePath reports whether a path of kind is not in use.
 func (g *Grant) HasSparePath(kind PathKind) bool {
 	for _, path := range g.GetPaths() {
-		if path.GetKind() == kind && !path.InUse && !path.Retired {
+		if path.GetKind() == kind && !path.InUse {
 			return true
 		}
 	}

@@ -457,12 +457,12 @@ func (x TransferState) String() string {
 	return strconv.Itoa(int(x))
 }
 
-// A route between the peers. IDs start at 1 and are never reused in a session.
+// Keys and, for a relay, a reservation, with any number of routes. IDs start at 1 and are never reused in a session.
 type Path struct {
 	unknownFields []byte
 	Id            uint32   `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Kind          PathKind `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
-	// True if the path may carry media and files. A spare path carries probes only.
+	// True if an attempt has put the path in use. A spare path carries only what those fail to deliver.
 	InUse bool `protobuf:"varint,3,opt,name=in_use,json=inUse,proto3" json:"inUse,omitempty"`
 	// True if the path's relay is draining, dead or restarted, so the path needs a replacement.
 	Retired bool `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
@@ -595,7 +595,7 @@ type Grant struct {
 	Paths     []*Path  `protobuf:"bytes,8,rep,name=paths,proto3" json:"paths,omitempty"`
 	// The path that carried the most recent recovery; 0 if it is gone.
 	ActivePath uint32 `protobuf:"varint,9,opt,name=active_path,json=activePath,proto3" json:"activePath,omitempty"`
-	// The in-use path that senders choose whenever it answers.
+	// The in-use path that the newest attempt expects to carry the session.
 	PreferredPath uint32 `protobuf:"varint,10,opt,name=preferred_path,json=preferredPath,proto3" json:"preferredPath,omitempty"`
 	// The instances that the newest rejoin admitted. Any other instance sends nothing on paths.
 	FieldGeneration  uint64 `protobuf:"varint,11,opt,name=field_generation,json=fieldGeneration,proto3" json:"fieldGeneration,omitempty"`

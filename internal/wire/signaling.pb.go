@@ -567,8 +567,9 @@ func (x *BeginAttempt) GetTimeoutMs() uint32 {
 	return 0
 }
 
-// Marks the open attempt recovered. The path, which must be in use, becomes active and preferred.
-// The newest path of the other kind stays as a spare; the rest are dropped.
+// Marks the open attempt recovered by evidence on path. That path becomes active and preferred if it is
+// in use; otherwise the preferred path does. The newest other relay path stays as a spare, and so does
+// the newest direct path of a relayed session. The rest are dropped.
 type CompleteAttempt struct {
 	unknownFields []byte
 	Path          uint32 `protobuf:"varint,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -590,7 +591,7 @@ func (x *CompleteAttempt) GetPath() uint32 {
 // Adds a spare path without changing the epoch. It applies if the grant's version is
 // grant_version, both instances are admitted, and the session has no spare path of that kind.
 // A queued request for a relay path is bound to the epoch and version at its admission, and
-// applies as long as the grant has no relay path that is not retired.
+// applies as long as the grant has no spare relay path.
 type AddPath struct {
 	unknownFields []byte
 	Kind          PathKind `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`

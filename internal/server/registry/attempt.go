@@ -28,7 +28,7 @@ func (m *mutation) beginAttempt(begin *wire.BeginAttempt, command *PeerRequest) 
 		if begin.Step == wire.Step_REJOIN {
 			m.rebuildPaths(command, admitsInstance)
 		} else {
-			grant.PreferredPath = m.putPathInUse(getPathKind(begin.Step), begin.UsePath, command)
+			grant.PreferredPath = m.putPathInUse(begin.Step.GetPathKind(), begin.UsePath, command)
 		}
 	}
 	m.recordAttempt(command, lastOldPathID)
@@ -86,7 +86,13 @@ func (m *mutation) completeAttempt(pathID uint32) {
 	m.endOpenAttempt(wire.Outcome_RECOVERED)
 	m.getNewestAttempt().RecoveredPath = pathID
 	m.session.RecoveredEpoch = m.grant.Epoch
-	m.activatePath(pathID)
+	// Only an attempt's beginning puts a path in use, so evidence on a spare path confirms the preferred one.
+	if !m.grant.FindPath(wire.PathID(pathID)).InUse {
+		pathID = m.grant.PreferredPath
+	}
+	if pathID != 0 {
+		m.activatePath(pathID)
+	}
 }
 
 func (m *mutation) timeOutAttempt(epoch uint64) Result {

@@ -6,17 +6,6 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// getPathKind returns the kind of the single path that step puts in use, if there is one.
-func getPathKind(step wire.Step) wire.PathKind {
-	switch step {
-	case wire.Step_PATH_RESTART:
-		return wire.PathKind_DIRECT
-	case wire.Step_RELAY_FALLBACK:
-		return wire.PathKind_RELAY
-	}
-	return wire.PathKind_NO_PATH_KIND
-}
-
 // createPath adds a spare path with the servers that command carries for kind.
 func (m *mutation) createPath(kind wire.PathKind, command *PeerRequest) *wire.Path {
 	placement := command.Relay
@@ -70,17 +59,19 @@ func (m *mutation) rebuildPaths(command *PeerRequest, admitsInstance bool) {
 	}
 }
 
-// activatePath keeps the path pathID, and the newest path of the other kind as a spare.
+// activatePath keeps the path pathID. The newest other relay path stays as a
+// spare, and so does the newest direct path of a relayed session.
 func (m *mutation) activatePath(pathID uint32) {
 	active := m.grant.FindPath(wire.PathID(pathID))
 	m.grant.ActivePath, m.grant.PreferredPath = pathID, pathID
-	var spare *wire.Path
+	spares := map[wire.PathKind]*wire.Path{}
 	for _, path := range m.grant.Paths {
-		if path.Kind != active.Kind {
-			spare, path.InUse = path, false
+		isSecondStandby := m.format != format1 && path != active && path.Kind == wire.PathKind_RELAY && !path.Retired
+		if path.Kind != active.Kind || isSecondStandby {
+			spares[path.Kind], path.InUse = path, false
 		}
 	}
-	m.dropPaths(func(path *wire.Path) bool { return path != active && path != spare })
+	m.dropPaths(func(path *wire.Path) bool { return path != active && path != spares[path.Kind] })
 }
 
 // dropPaths closes the matching paths. If the preferred path is among them, the

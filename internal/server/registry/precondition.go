@@ -19,7 +19,7 @@ func (s *Session) CheckRequest(command *PeerRequest) Result {
 	return s.checkRequest(command, format(FormatVersion))
 }
 
-func (s *Session) checkRequest(command *PeerRequest, _ format) Result {
+func (s *Session) checkRequest(command *PeerRequest, version format) Result {
 	request := command.Request
 	if !s.IsCurrentInstance(command.Role, command.InstanceId) {
 		return instanceReplaced
@@ -30,7 +30,7 @@ func (s *Session) checkRequest(command *PeerRequest, _ format) Result {
 	if s.HasEnded() {
 		return sessionEnded
 	}
-	result := s.checkPrecondition(command.Role, request)
+	result := s.checkPrecondition(command.Role, request, version)
 	switch {
 	case result.Code != wire.Result_APPLIED || !request.NeedsAdmission():
 		return result
@@ -42,7 +42,7 @@ func (s *Session) checkRequest(command *PeerRequest, _ format) Result {
 	return applied
 }
 
-func (s *Session) checkPrecondition(role wire.Role, request *wire.Request) Result {
+func (s *Session) checkPrecondition(role wire.Role, request *wire.Request, version format) Result {
 	if begin := request.GetBeginAttempt(); begin != nil {
 		return s.checkBeginAttempt(role, request, begin)
 	}
@@ -51,7 +51,7 @@ func (s *Session) checkPrecondition(role wire.Role, request *wire.Request) Resul
 	}
 	switch operation := request.Operation.(type) {
 	case *wire.Request_CompleteAttempt:
-		return s.checkCompleteAttempt(role, operation.CompleteAttempt.GetPath())
+		return s.checkCompleteAttempt(role, operation.CompleteAttempt.GetPath(), version)
 	case *wire.Request_AddPath:
 		return s.checkAddPath(operation.AddPath)
 	case *wire.Request_DropPath:
@@ -80,7 +80,7 @@ func (s *Session) checkBeginAttempt(role wire.Role, request *wire.Request, begin
 	if !isCurrent {
 		return rejectAsStale("the attempt is not in the expected epoch and state")
 	}
-	if begin.UsePath != 0 && s.Grant.FindPath(wire.PathID(begin.UsePath)).GetKind() != getPathKind(begin.Step) {
+	if begin.UsePath != 0 && s.Grant.FindPath(wire.PathID(begin.UsePath)).GetKind() != begin.Step.GetPathKind() {
 		return pathNotFound
 	}
 	return applied
@@ -95,11 +95,11 @@ func (s *Session) hasOnlyWaitedSince(epoch uint64, seenOutcome wire.Outcome) boo
 	return s.RecoveredEpoch < epoch || s.RecoveredEpoch == epoch && seenOutcome == wire.Outcome_RECOVERED
 }
 
-func (s *Session) checkCompleteAttempt(role wire.Role, pathID uint32) Result {
+func (s *Session) checkCompleteAttempt(role wire.Role, pathID uint32, version format) Result {
 	if s.Grant.Outcome != wire.Outcome_OPEN {
 		return rejectAsStale("the attempt has ended")
 	}
-	if path := s.Grant.FindPath(wire.PathID(pathID)); path != nil && !path.InUse {
+	if path := s.Grant.FindPath(wire.PathID(pathID)); version == format1 && path != nil && !path.InUse {
 		return rejectAsStale("the path is not in use")
 	}
 	return s.checkPathAccess(role, pathID)
@@ -122,10 +122,8 @@ func (s *Session) checkAddPath(add *wire.AddPath) Result {
 	if !s.areBothAdmitted() {
 		return notAdmitted
 	}
-	for _, path := range s.Grant.Paths {
-		if path.Kind == add.Kind && !path.InUse {
-			return rejectAsStale("the session has a spare path of that kind")
-		}
+	if s.Grant.HasSparePath(add.Kind) {
+		return rejectAsStale("the session has a spare path of that kind")
 	}
 	return applied
 }

@@ -40,7 +40,7 @@ func validateBeginAttempt(begin *wire.BeginAttempt) error {
 		return fmt.Errorf("step %d is not a recovery step", step)
 	case begin.TimeoutMs == 0 || int64(begin.TimeoutMs) > maxTimeoutMs:
 		return fmt.Errorf("timeout_ms is %d, expected 1 to %d", begin.TimeoutMs, maxTimeoutMs)
-	case begin.UsePath != 0 && getPathKind(step) == wire.PathKind_NO_PATH_KIND:
+	case begin.UsePath != 0 && step.GetPathKind() == wire.PathKind_NO_PATH_KIND:
 		return fmt.Errorf("use_path must be 0 for step %v", step)
 	}
 	return nil

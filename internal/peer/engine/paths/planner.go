@@ -39,7 +39,7 @@ func (p *Planner) PlanPaths(now time.Duration, grant *wire.Grant, open []Path, c
 	}
 	var plan Plan
 	carrying, isSteady := grant.FindPath(carrier), now-p.carrierSince >= promotionDelay
-	if isSteady && carrying != nil && !carrying.Retired && carrying.Id != grant.ActivePath {
+	if isSteady && carrying != nil && carrying.Id != grant.ActivePath {
 		plan.Promote = carrier
 	}
 	expectedRelayCount := 0
@@ -50,7 +50,8 @@ func (p *Planner) PlanPaths(now time.Duration, grant *wire.Grant, open []Path, c
 		expectedRelayCount = 1
 	}
 	plan.AddDirect = grant.CountUsablePaths(wire.PathKind_DIRECT) == 0
-	plan.AddRelay = grant.CountUsablePaths(wire.PathKind_RELAY) < expectedRelayCount
+	plan.AddRelay = grant.CountUsablePaths(wire.PathKind_RELAY) < expectedRelayCount &&
+		!grant.HasSparePath(wire.PathKind_RELAY)
 	for _, path := range open {
 		isUnneeded := path.Retired || path.Kind == wire.PathKind_RELAY && expectedRelayCount == 0
 		isSilent := now-max(path.OpenedAt, path.AnsweredAt, p.carrierSince) >= replacementTimeout
