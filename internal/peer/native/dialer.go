@@ -3,13 +3,15 @@ package native
 import (
 	"context"
 	"crypto/tls"
-	"net"
+	"fmt"
 	"net/http"
 	"net/netip"
+	"time"
 
 	"github.com/coder/websocket"
 
 	"github.com/galewright/galewright/internal/platform/network"
+	"github.com/galewright/galewright/internal/platform/network/httpclient"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -21,39 +23,62 @@ type Dialer interface {
 }
 
 // Socket carries binary messages in order. Close interrupts a blocked read or write.
-type Socket interface {
+type Socket = interface {
 	ReadMessage() ([]byte, error)
 	WriteMessage(message []byte) error
 	Close() error
 }
 
-// NewWebSocketDialer returns the default Dialer. A nil hostNetwork selects the
-// host's, and a nil tlsConfig trusts the system's certificate authorities.
-func NewWebSocketDialer(hostNetwork Network, tlsConfig *tls.Config) Dialer {
-	if hostNetwork == nil {
-		hostNetwork = &network.Host{}
+const (
+	// maxHandshakeCount limits the overlapping dials that continue beyond TCP. Each costs about
+	// 5 kB, which on a slow link would delay them all. The second covers a loss in the first.
+	maxHandshakeCount = 2
+	// handshakeRoundTripCount bounds the wait for other handshakes, which take two round trips.
+	handshakeRoundTripCount = 3
+)
+
+// NewWebSocketDialer returns the default Dialer. A nil tlsConfig trusts the system's certificate authorities.
+func NewWebSocketDialer(access *network.Access, tlsConfig *tls.Config) Dialer {
+	if tlsConfig = tlsConfig.Clone(); tlsConfig == nil {
+		tlsConfig = &tls.Config{}
 	}
-	return webSocketDialer{hostNetwork, tlsConfig}
+	if tlsConfig.ClientSessionCache == nil {
+		// Resumption omits the certificate chain, and under TLS 1.2 a round trip.
+		tlsConfig.ClientSessionCache = tls.NewLRUClientSessionCache(0)
+	}
+	return webSocketDialer{access: access, tlsConfig: tlsConfig, handshakes: make(chan struct{}, maxHandshakeCount)}
 }
 
 type webSocketDialer struct {
-	network   Network
+	access    *network.Access
 	tlsConfig *tls.Config
+	// handshakes is a semaphore.
+	handshakes chan struct{}
+}
+
+// waitForHandshakes holds the semaphore until ctx is done, or proceeds without it after timeout.
+func (d webSocketDialer) waitForHandshakes(ctx context.Context, timeout time.Duration) {
+	select {
+	case d.handshakes <- struct{}{}:
+		context.AfterFunc(ctx, func() { <-d.handshakes })
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
 }
 
 func (d webSocketDialer) DialSocket(ctx context.Context, nodeURL string, local netip.Addr) (Socket, error) {
-	httpTransport := &http.Transport{
-		Proxy:           http.ProxyFromEnvironment,
-		TLSClientConfig: d.tlsConfig,
-		// net/http detaches its dials from the request, so ctx is passed directly.
-		DialContext: func(_ context.Context, _, address string) (net.Conn, error) {
-			return d.network.DialTCP(ctx, local, address)
-		},
-	}
-	defer httpTransport.CloseIdleConnections()
-	connection, response, err := websocket.Dial(ctx, wire.FormatSocketURL(nodeURL), &websocket.DialOptions{HTTPClient: &http.Client{Transport: httpTransport}})
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	httpClient := httpclient.New(ctx, d.access, local, d.tlsConfig, func(dialDuration time.Duration) {
+		d.waitForHandshakes(ctx, handshakeRoundTripCount*dialDuration)
+	})
+	options := &websocket.DialOptions{HTTPClient: httpClient}
+	connection, response, err := websocket.Dial(ctx, wire.FormatSocketURL(nodeURL), options)
 	if response != nil && response.Body != nil {
 		_ = response.Body.Close()
+	}
+	if err != nil && response != nil && response.StatusCode != http.StatusSwitchingProtocols {
+		return nil, fmt.Errorf("HTTP status %d instead of a WebSocket upgrade", response.StatusCode)
 	}
 	if err != nil {
 		return nil, err

@@ -2,11 +2,11 @@ package native
 
 import (
 	"context"
-	"net/netip"
-	"slices"
+	"fmt"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/channel"
+	"github.com/galewright/galewright/internal/platform/network"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -15,8 +15,9 @@ const tokenTimeout = 30 * time.Second
 
 // socketOutput performs the engine's signaling I/O.
 type socketOutput struct {
-	session *Session
-	open    map[channel.SocketID]*socketState
+	session  *Session
+	open     map[channel.SocketID]*socketState
+	rotation uplinkRotation
 }
 
 type socketState struct {
@@ -26,7 +27,7 @@ type socketState struct {
 	writes taskQueue
 }
 
-func (o *socketOutput) DialSocket(id channel.SocketID, nodeURL string, dialIndex int) {
+func (o *socketOutput) DialSocket(id channel.SocketID, nodeURL, preferredUplink string, dialIndex int) {
 	s := o.session
 	ctx, cancel := context.WithCancel(s.ctx)
 	state := &socketState{cancel: cancel}
@@ -34,39 +35,38 @@ func (o *socketOutput) DialSocket(id channel.SocketID, nodeURL string, dialIndex
 		o.open = map[channel.SocketID]*socketState{}
 	}
 	o.open[id] = state
+	turn := o.rotation.takeTurn(nodeURL, dialIndex)
 	go func() {
-		if socket, err := s.config.Dialer.DialSocket(ctx, nodeURL, o.selectInterface(dialIndex)); err == nil {
+		uplink, local := selectUplink(s.config.Access.ListInternetUplinks(), preferredUplink, turn)
+		socket, err := s.config.Dialer.DialSocket(ctx, nodeURL, local)
+		if err == nil {
+			s.config.Logger.Debug("signaling socket opened", "node", nodeURL, "uplink", uplink)
 			context.AfterFunc(ctx, func() { _ = socket.Close() })
 			s.handleEvent(func(now time.Duration) {
 				state.socket = socket
-				s.engine.SocketOpened(now, id)
+				s.engine.SocketOpened(now, id, uplink)
 			})
-			o.readMessages(id, socket)
+			err = o.readMessages(id, socket)
+		}
+		if ctx.Err() == nil {
+			s.config.Logger.Warn("signaling socket failed", "node", nodeURL, "uplink", uplink, "error", err)
 		}
 		s.handleEvent(func(now time.Duration) {
 			o.CloseSocket(id)
-			s.engine.SocketClosed(now, id)
+			s.engine.SocketClosed(now, id, network.DescribeError(err))
 		})
 	}()
 }
 
-// selectInterface alternates between the default route and each interface in turn.
-func (o *socketOutput) selectInterface(dialIndex int) netip.Addr {
-	interfaces, err := o.session.config.Network.ListInterfaces()
-	// No remote node can be reached from loopback, and the default route reaches a local one.
-	interfaces = slices.DeleteFunc(slices.Clone(interfaces), netip.Addr.IsLoopback)
-	if err != nil || len(interfaces) < 2 || dialIndex%2 == 0 {
-		return netip.Addr{}
-	}
-	return interfaces[(1+dialIndex/2)%len(interfaces)]
-}
-
-func (o *socketOutput) readMessages(id channel.SocketID, socket Socket) {
+func (o *socketOutput) readMessages(id channel.SocketID, socket Socket) error {
 	for {
 		encoded, err := socket.ReadMessage()
+		if err != nil {
+			return err
+		}
 		message := &wire.ServerMessage{}
-		if err != nil || message.UnmarshalVT(encoded) != nil {
-			return
+		if err := message.UnmarshalVT(encoded); err != nil {
+			return fmt.Errorf("%w: %w", wire.ErrMalformed, err)
 		}
 		o.session.handleEvent(func(now time.Duration) { o.session.engine.MessageReceived(now, id, message) })
 	}
@@ -96,6 +96,8 @@ func (o *socketOutput) FetchToken() {
 		defer cancel()
 		if token, err := s.config.Token(ctx); err == nil {
 			s.handleEvent(func(time.Duration) { s.engine.TokenFetched(token) })
+		} else if s.ctx.Err() == nil {
+			s.config.Logger.Warn("token refresh failed", "error", err)
 		}
 	}()
 }

@@ -19,7 +19,7 @@ func (a *Access) DialTCP(ctx context.Context, local netip.Addr, address string) 
 	}
 	conn, err := a.dialThroughProxy(ctx, local, proxyURL, address)
 	if err != nil {
-		return nil, fmt.Errorf("proxy %s: %w", proxyURL.Host, err)
+		return nil, &ProxyError{Host: proxyURL.Host, Err: err}
 	}
 	return conn, nil
 }

@@ -72,7 +72,7 @@ func (h Host) bindToUplink(socket syscall.RawConn, local netip.Addr) (err error)
 // DialTCP implements [Dialer].
 func (h Host) DialTCP(ctx context.Context, local netip.Addr, address string) (net.Conn, error) {
 	if remote, err := netip.ParseAddrPort(address); err == nil {
-		local = selectSource(local, remote.Addr())
+		local = h.selectSource(local, remote.Addr())
 	}
 	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
 		return errors.Join(limitPacketSize(socket, GetTCPPacketSize(ctx)), h.bindToUplink(socket, local))
@@ -89,7 +89,7 @@ func (h Host) dialResolver(
 	if protocol == "tcp" {
 		return h.DialTCP(ctx, local, server.String())
 	}
-	local = selectSource(local, server.Addr())
+	local = h.selectSource(local, server.Addr())
 	dialer := net.Dialer{
 		LocalAddr: net.UDPAddrFromAddrPort(netip.AddrPortFrom(local, 0)),
 		Control:   func(_, _ string, socket syscall.RawConn) error { return h.bindToUplink(socket, local) },
@@ -98,9 +98,18 @@ func (h Host) dialResolver(
 }
 
 // selectSource drops local for a proxy or resolver on this machine, which no uplink leads to.
-func selectSource(local, remote netip.Addr) netip.Addr {
+// The application's uplinks replace the system's choice, which may be an interface that it has left out.
+func (h Host) selectSource(local, remote netip.Addr) netip.Addr {
 	if remote.IsLoopback() && !local.IsLoopback() {
 		return netip.Addr{}
+	}
+	if h.GetUplinks != nil && !local.IsValid() {
+		uplinks, _ := h.GetUplinks()
+		for _, uplink := range uplinks {
+			if source, isReachable := uplink.SelectAddress(remote); isReachable {
+				return source
+			}
+		}
 	}
 	return local
 }

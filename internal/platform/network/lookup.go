@@ -2,7 +2,7 @@ package network
 
 import (
 	"context"
-	"fmt"
+	"net"
 	"net/netip"
 	"time"
 )
@@ -55,7 +55,7 @@ func (a *Access) lookupCached(ctx context.Context, family, host string) ([]netip
 	case <-pending.failed:
 		err = pending.err
 	case <-ctx.Done():
-		err = fmt.Errorf("lookup %s: %w", host, ctx.Err())
+		err = &net.DNSError{Name: host, Err: ctx.Err().Error(), UnwrapErr: ctx.Err(), IsTimeout: true}
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

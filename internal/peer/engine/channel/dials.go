@@ -49,7 +49,7 @@ func (c *Channel) dialIfDue(now time.Duration) time.Duration {
 		}
 		return now >= pending.deadline
 	})
-	nodeURL := c.nodes.selectNext(d.count)
+	nodeURL := c.nodes.selectNext()
 	if c.isLongDialDue() {
 		d.longID = c.startDial(now, nodeURL, d.count, longDialTimeout<<min(d.count/fastDialCount, 1))
 	} else {

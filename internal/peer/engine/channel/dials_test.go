@@ -36,19 +36,6 @@ func TestOneDialOutlastsAMoveToAMuchSlowerLink(t *testing.T) {
 	require.Less(t, len(f.dialedURLs)-len(f.closed), 20, "the other dials end")
 }
 
-func TestEveryNodeMeetsEveryUplink(t *testing.T) {
-	for nodeCount := 1; nodeCount <= 4; nodeCount++ {
-		for uplinkCount := 2; uplinkCount <= 4; uplinkCount++ {
-			f := newUnconnectedFixture([]string{"ws://a", "ws://b", "ws://c", "ws://d"}[:nodeCount]...)
-			pairs := map[[2]any]bool{}
-			for dialIndex := range 50 {
-				pairs[[2]any{f.advanceUntilDial(), dialIndex % uplinkCount}] = true
-			}
-			require.Len(t, pairs, nodeCount*uplinkCount)
-		}
-	}
-}
-
 func TestWelcomeReplacesLearnedNodesAndKeepsConfiguredOnes(t *testing.T) {
 	f := newFixture()
 	for _, nodeURLs := range [][]string{{"ws://old-1", "ws://old-2"}, {"ws://old-2", "ws://new"}, {"ws://new"}, {}} {

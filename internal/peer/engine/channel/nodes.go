@@ -47,13 +47,8 @@ func (l *nodeList) replaceLearned(current []string) {
 	l.addURLs(current)
 }
 
-// selectNext takes the URLs in turn. Two of three further rounds start by repeating one,
-// so that every node meets every uplink although the driver also takes those in turn.
-func (l *nodeList) selectNext(dialIndex int) string {
-	if dialIndex == 0 || dialIndex%len(l.urls) != 0 || l.random.IntN(3) == 0 {
-		l.index++
-	}
-	l.index %= len(l.urls)
+func (l *nodeList) selectNext() string {
+	l.index = (l.index + 1) % len(l.urls)
 	return l.urls[l.index]
 }
 

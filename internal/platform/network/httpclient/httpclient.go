@@ -1,0 +1,47 @@
+// Package httpclient sends HTTP requests through one uplink.
+package httpclient
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"github.com/galewright/galewright/internal/platform/network"
+)
+
+// New returns a client that dials from local until ctx is done. It calls dialed, unless that is nil,
+// between TCP and TLS. HTTPS_PROXY applies to https URLs, and HTTP_PROXY to http URLs.
+func New(
+	ctx context.Context, access *network.Access, local netip.Addr, tlsConfig *tls.Config,
+	dialed func(dialDuration time.Duration),
+) *http.Client {
+	newTransport := func(dial func(context.Context, netip.Addr, string) (net.Conn, error)) *http.Transport {
+		transport := &http.Transport{TLSClientConfig: tlsConfig}
+		// net/http detaches its dials from the request, so ctx is passed directly.
+		transport.DialContext = func(_ context.Context, _, address string) (net.Conn, error) {
+			startedAt := time.Now()
+			conn, err := dial(ctx, local, address)
+			if err == nil && dialed != nil {
+				dialed(time.Since(startedAt))
+			}
+			return conn, err
+		}
+		context.AfterFunc(ctx, transport.CloseIdleConnections)
+		return transport
+	}
+	return &http.Client{Transport: roundTripper(func(request *http.Request) (*http.Response, error) {
+		if request.URL.Scheme == "https" {
+			return newTransport(access.DialTCP).RoundTrip(request)
+		}
+		transport := newTransport(access.DialWithoutProxy)
+		transport.Proxy = http.ProxyFromEnvironment
+		return transport.RoundTrip(request)
+	})}
+}
+
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (r roundTripper) RoundTrip(request *http.Request) (*http.Response, error) { return r(request) }
