@@ -15,15 +15,19 @@ const (
 	ms    = time.Millisecond
 )
 
+func newEvidence(decodedAt time.Duration) health.FrameEvidence {
+	return health.FrameEvidence{Path: 1, At: decodedAt, Timeout: health.VideoTimeout, Sustained: true}
+}
+
 func TestAcknowledgementsDoNotClearVideoStall(t *testing.T) {
 	var monitor health.Monitor
 	monitor.SetExpected(start, true, true)
-	monitor.FreshFrameDecoded(start+time.Second, true, 0)
+	monitor.FreshFrameDecoded(newEvidence(start + time.Second))
 	require.True(t, monitor.GetVerdict(start+1500*ms).Sustained)
 
 	now := start + 2*time.Second
-	monitor.FileProgressed(now)
-	monitor.HeartbeatAcknowledged(now)
+	monitor.FileProgressed(now, 1)
+	monitor.HeartbeatAcknowledged(now, 1)
 	verdict := monitor.GetVerdict(now)
 	require.Equal(t, wire.Reason_VIDEO_STALLED, verdict.Stall)
 	require.Equal(t, start+time.Second, verdict.EvidenceAt)
@@ -34,45 +38,67 @@ func TestFramesDoNotClearFileStall(t *testing.T) {
 	var monitor health.Monitor
 	monitor.SetExpected(start, true, true)
 	now := start + 2*time.Second
-	monitor.FreshFrameDecoded(now, true, 0)
+	monitor.FreshFrameDecoded(newEvidence(now))
 	require.Equal(t, wire.Reason_FILE_STALLED, monitor.GetVerdict(now).Stall)
 }
 
 func TestPausingVideoOfflineKeepsSessionStalled(t *testing.T) {
 	var monitor health.Monitor
 	monitor.SetExpected(start, true, false)
-	monitor.HeartbeatAcknowledged(start)
+	monitor.HeartbeatAcknowledged(start, 1)
 	now := start + 5*time.Second
 	monitor.SetExpected(now, false, false)
 	require.Equal(t, wire.Reason_HEARTBEAT_STALLED, monitor.GetVerdict(now).Stall)
-	monitor.HeartbeatAcknowledged(now)
+	monitor.HeartbeatAcknowledged(now, 1)
 	require.True(t, monitor.GetVerdict(now).Sustained)
 }
 
-func TestSlideshowIsNotSustained(t *testing.T) {
-	cadence, now := health.NewCadence(15), start
+func TestOccasionalFramesAreNotSustained(t *testing.T) {
+	cadence, now := health.Cadence{}, start
 	decodeFrames := func(count int, gap time.Duration) bool {
 		for range count {
 			now += gap
-			cadence.FreshFrameDecoded(now)
+			cadence.FreshFrameDecoded(now, 66*ms)
 		}
 		return cadence.IsSustained()
 	}
 	require.False(t, decodeFrames(30, 300*ms))
 	require.True(t, decodeFrames(9, 66*ms))
-	require.True(t, decodeFrames(1, 900*ms), "one repaired loss is not a slideshow")
+	require.True(t, decodeFrames(1, 900*ms), "one repaired loss keeps video sustained")
 	require.False(t, decodeFrames(5, 900*ms))
 	require.True(t, decodeFrames(9, 66*ms))
 	require.False(t, decodeFrames(1, time.Second), "one frame after a stall")
 }
 
-func TestOneFramePerSecondIsSustained(t *testing.T) {
-	cadence, monitor := health.NewCadence(1), health.Monitor{FrameGapAllowance: health.GetFrameGapAllowance(1)}
-	monitor.SetExpected(start, true, false)
-	for now := start; now < start+5*time.Second; now += 1050 * ms {
-		cadence.FreshFrameDecoded(now)
-		monitor.FreshFrameDecoded(now, cadence.IsSustained(), 0)
-		require.Equal(t, now > start, monitor.GetVerdict(now+1050*ms).Sustained)
-		require.False(t, monitor.GetVerdict(now+1400*ms).Sustained)
+func TestEveryProducedFrameRateIsSustained(t *testing.T) {
+	for _, frameRate := range []time.Duration{1, 2, 3, 6, 7, 30, 240} {
+		var cadence health.Cadence
+		interval := time.Second / frameRate
+		for now := start; now <= start+1100*ms; now += interval * 21 / 20 {
+			cadence.FreshFrameDecoded(now, interval)
+		}
+		require.True(t, cadence.IsSustained(), "frameRate %d", frameRate)
+		require.Less(t, health.GetVideoTimeout(interval), 1400*ms)
 	}
+}
+
+func TestEvidenceCountsUnderOneEpoch(t *testing.T) {
+	var monitor health.Monitor
+	monitor.SetExpected(start, true, true)
+	monitor.FreshFrameDecoded(newEvidence(start))
+	require.EqualValues(t, 1, monitor.GetEvidencePath(wire.Reason_VIDEO_STALLED))
+	require.Zero(t, monitor.GetEvidencePath(wire.Reason_FILE_STALLED))
+	monitor.EpochChanged()
+	require.Zero(t, monitor.GetEvidencePath(wire.Reason_VIDEO_STALLED))
+}
+
+func TestAudioIsMissingOnlyFromUnmutedSource(t *testing.T) {
+	var audio health.AudioMonitor
+	audio.Excuse(start)
+	require.False(t, audio.IsMissing(start+time.Hour))
+	audio.SourceAnnounced(start)
+	audio.SourceAnnounced(start + time.Second)
+	require.True(t, audio.IsMissing(start+1700*ms))
+	audio.Excuse(start + 2*time.Second)
+	require.False(t, audio.IsMissing(start+3*time.Second))
 }

@@ -1,0 +1,113 @@
+package paths_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/peer/engine/paths"
+	"github.com/galewright/galewright/internal/peer/transport"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const start = time.Hour
+
+type recordedOutput struct {
+	opened, closed, described []wire.PathID
+}
+
+func (o *recordedOutput) OpenPath(config *wire.PathConfig) {
+	o.opened = append(o.opened, wire.PathID(config.Id))
+}
+func (o *recordedOutput) ClosePath(id wire.PathID) { o.closed = append(o.closed, id) }
+func (o *recordedOutput) SetRemoteDescription(id wire.PathID, _ []byte) {
+	o.described = append(o.described, id)
+}
+
+// newGrant has the direct path 1 and the relay path 2.
+func newGrant(activePath uint32) *wire.Grant {
+	return &wire.Grant{ActivePath: activePath, Paths: []*wire.Path{
+		{Id: 1, Kind: wire.PathKind_DIRECT, InUse: activePath == 1},
+		{Id: 2, Kind: wire.PathKind_RELAY, InUse: activePath == 2},
+	}}
+}
+
+func openPaths(grant *wire.Grant) (*paths.Set, *recordedOutput) {
+	output := &recordedOutput{}
+	set := paths.NewSet(output)
+	set.AddConfigs([]*wire.PathConfig{{Id: 1}, {Id: 2}})
+	set.Synchronize(start, grant, grant)
+	return set, output
+}
+
+func TestClosedPathIsNeverReopened(t *testing.T) {
+	grant := newGrant(1)
+	set, output := openPaths(grant)
+	set.Close(1)
+	set.AddConfigs([]*wire.PathConfig{{Id: 1}, {Id: 2}})
+	require.False(t, set.Synchronize(start, grant, grant))
+	require.EqualValues(t, 1, set.FindClosed(grant))
+	set.Synchronize(start, nil, grant)
+	require.Equal(t, &recordedOutput{opened: []wire.PathID{1, 2}, closed: []wire.PathID{1, 2}}, output)
+}
+
+func TestDescriptionIsResentUntilAcknowledged(t *testing.T) {
+	expertPaths, _ := openPaths(newGrant(1))
+	fieldPaths, fieldOutput := openPaths(newGrant(1))
+	expert, field := paths.NewExchange(expertPaths), paths.NewExchange(fieldPaths)
+	expert.DescriptionChanged(1, transport.LocalDescription{})
+	require.Len(t, expert.TakeSignal(start, 0, false).Descriptions, 1)
+
+	now := start + time.Second
+	require.Empty(t, expert.TakeSignal(now, 0, false).Descriptions, "the field peer is absent")
+	expert.SignalReceived(now, &wire.Signal{})
+	resent := expert.TakeSignal(now, 0, false)
+	require.True(t, field.SignalReceived(now, resent))
+	require.True(t, field.SignalReceived(now, resent))
+	require.Equal(t, []wire.PathID{1}, fieldOutput.described)
+	expert.SignalReceived(now, field.TakeSignal(now, 0, false))
+	require.Nil(t, expert.TakeSignal(now+time.Minute, 0, false))
+}
+
+func TestBackoffLimitsCreationsAndThenResets(t *testing.T) {
+	backoff, now := paths.NewBackoff(rand.New(rand.NewPCG(1, 1))), start
+	countCreations := func(period time.Duration) (count int) {
+		for end := now + period; now < end; now += 100 * time.Millisecond {
+			if backoff.AllowsCreation(now) {
+				backoff.PathsCreated(now)
+				count++
+			}
+		}
+		return count
+	}
+	require.LessOrEqual(t, countCreations(30*time.Second), 8)
+	require.InDelta(t, 150, countCreations(time.Hour), 15)
+	now += 5 * time.Minute
+	require.Equal(t, 4, countCreations(time.Second))
+}
+
+// planAfter returns the plan once carrier has carried the session for duration.
+func planAfter(grant *wire.Grant, carrier wire.PathID, duration time.Duration) paths.Plan {
+	set, _ := openPaths(grant)
+	open := set.ListPaths(func(wire.PathID) time.Duration { return 0 })
+	planner := paths.NewPlanner(true)
+	planner.PlanPaths(start, grant, open, carrier)
+	return planner.PlanPaths(start+duration, grant, open, carrier)
+}
+
+func TestPlans(t *testing.T) {
+	require.Zero(t, planAfter(newGrant(1), 1, time.Minute))
+	require.Zero(t, planAfter(newGrant(1), 2, 2*time.Second), "a short repair")
+	require.Zero(t, planAfter(newGrant(1), 0, time.Hour), "paths outlive an outage")
+	require.Equal(t, paths.Plan{Promote: 2}, planAfter(newGrant(1), 2, 4*time.Second))
+	require.Equal(t, paths.Plan{Promote: 1}, planAfter(newGrant(2), 1, 4*time.Second))
+	require.Equal(t, paths.Plan{AddRelay: true}, planAfter(newGrant(2), 2, 4*time.Second), "a second standby")
+	require.Equal(t, paths.Plan{Drop: 2}, planAfter(newGrant(1), 1, 6*time.Minute), "a silent standby")
+	for activePath, expected := range map[uint32]paths.Plan{1: {Drop: 2}, 2: {AddRelay: true}} {
+		grant := newGrant(activePath)
+		grant.Paths[1].Retired = true
+		require.Equal(t, expected, planAfter(grant, 0, 0))
+	}
+}

@@ -1,0 +1,81 @@
+package video_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/peer/engine/video"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	start         = time.Hour
+	frameInterval = time.Second / 15
+)
+
+func TestSourceMeasuresProducedFrames(t *testing.T) {
+	source, now := video.NewSource(15), start
+	for index := range 30 {
+		now += time.Second / 6
+		source.FrameEncoded(now, []byte{byte(index)})
+	}
+	require.InEpsilon(t, time.Second/6, source.GetFrameInterval(), 0.02)
+	require.Equal(t, wire.Reason_NO_REASON, source.FindFault(now))
+	require.Equal(t, wire.Reason_CAPTURE_STALLED, source.FindFault(now+800*time.Millisecond))
+}
+
+func TestRepeatedPictureIsFrozenUnlessDeclaredStill(t *testing.T) {
+	for name, test := range map[string]struct {
+		fingerprintBase, fingerprintStep, payloadStep int
+		isStill                                       bool
+		expected                                      wire.Reason
+	}{
+		"equal pixels":                   {1, 0, 1, false, wire.Reason_CAPTURE_FROZEN},
+		"equal payloads without pixels":  {0, 0, 0, false, wire.Reason_CAPTURE_FROZEN},
+		"equal payloads of noisy pixels": {1, 1, 0, false, wire.Reason_NO_REASON},
+		"still content":                  {1, 0, 0, true, wire.Reason_NO_REASON},
+	} {
+		source, now := video.NewSource(15), start
+		source.SetStillContent(test.isStill)
+		for index := range 13 {
+			now += frameInterval
+			source.FrameCaptured(now, uint64(test.fingerprintBase+index*test.fingerprintStep))
+			source.FrameEncoded(now, []byte{byte(index * test.payloadStep)})
+		}
+		require.Equal(t, test.expected, source.FindFault(now), name)
+	}
+}
+
+func TestLateAndFrozenFramesAreNotEvidence(t *testing.T) {
+	var sink video.Sink
+	sender := video.NewRemote(15)
+	_, isFresh := sink.FrameDecoded(start, video.DecodedFrame{Path: 1, Age: time.Second}, &sender)
+	require.False(t, isFresh)
+	require.Equal(t, wire.Reason_VIDEO_LATE, sink.FindFault(start))
+	require.Equal(t, wire.Reason_NO_REASON, sink.FindFault(start+2*time.Second), "the picture no longer moves")
+
+	_, isFresh = sink.FrameDecoded(start, video.DecodedFrame{Path: 1}, &sender)
+	require.True(t, isFresh)
+	sender.HeartbeatReceived(start, &wire.Heartbeat{VideoFault: wire.Reason_CAPTURE_FROZEN})
+	_, isFresh = sink.FrameDecoded(start, video.DecodedFrame{Path: 1}, &sender)
+	require.False(t, isFresh)
+	require.Equal(t, wire.Reason_CAPTURE_FROZEN, sender.ExplainVideo(start, wire.Reason_VIDEO_LATE))
+}
+
+func TestUndecodedFramesNameDecoder(t *testing.T) {
+	var sink video.Sink
+	sink.FrameReceived(start)
+	require.Equal(t, wire.Reason_NO_REASON, sink.FindFault(start+time.Second))
+	sink.FrameReceived(start + time.Second)
+	require.Equal(t, wire.Reason_DECODER_STALLED, sink.FindFault(start+time.Second))
+}
+
+func TestDelayedHeartbeatDoesNotRenewEvidence(t *testing.T) {
+	expert := video.NewRemote(15)
+	heartbeat := &wire.Heartbeat{FreshPath: 1, FreshCapturedAtMs: uint64(start.Milliseconds())}
+	evidence, isFresh := expert.HeartbeatReceived(start+time.Minute, heartbeat)
+	require.True(t, isFresh)
+	require.Less(t, evidence.At+evidence.Timeout, start+2*time.Second)
+}
