@@ -47,6 +47,9 @@ func newLoadtestCommand() *cobra.Command {
 	command.Flags().StringVar(&f.historyPath, "history", "", "write the history, for the check command, to `FILE`")
 	command.Flags().StringSliceVar(&f.timelineIDs, "timeline", nil, "print the detailed timeline of these session `IDs`, such as s17")
 	command.MarkFlagsRequiredTogether("cluster", "token-key", "relay-network")
+	for _, name := range []string{"cluster", "listen", "webrtc-share", "start-at"} {
+		command.MarkFlagsMutuallyExclusive("virtual-time", name)
+	}
 	command.AddCommand(newJoinCommand())
 	return command
 }
@@ -69,6 +72,7 @@ func (f *loadtestFlags) addWorkloadFlags(flags *pflag.FlagSet) {
 func (f *loadtestFlags) addPlacementFlags(flags *pflag.FlagSet) {
 	o := &f.options
 	flags.IntVar(&o.WorkerCount, "workers", 0, "`count` of worker processes (default: by sessions and cores)")
+	flags.BoolVar(&o.VirtualTime, "virtual-time", false, "simulate the scenario in this process, with a model transport")
 	addDirectoryFlags(flags, &o.DataDirectory, &o.LogDirectory)
 	flags.TextVar(&o.LogLevel, "log-level", slog.LevelInfo, "`level` of the nodes' logs")
 	flags.StringVar(&f.listenAddress, "listen", "", "wait at this `address` for workers and nodes that run 'loadtest join'; needs --workers")

@@ -48,22 +48,34 @@ type evaluation struct {
 	histories []*history.Session
 }
 
-func (c *coordinator) evaluateSessions(ctx context.Context, summary *history.Summary, relayFaults []oracle.RelayFault) (*Result, error) {
-	run, output := c.describeRun(), c.options.History
+func (c *coordinator) evaluateSessions(
+	ctx context.Context, summary *history.Summary, relayFaults []oracle.RelayFault,
+) (*Result, error) {
+	return c.collectSessions(c.describeRun(), summary, func(e *evaluation) error {
+		e.relayFaults = relayFaults
+		return c.workers.visitWorkers(ctx, func(ctx context.Context, index int, client *rpc.Client) error {
+			for batch := range slices.Chunk(worker.ListSessions(c.plan, index, c.options.WorkerCount), evaluationBatchSize) {
+				if err := e.evaluateBatch(ctx, client, batch); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+}
+
+// collectSessions writes the history and builds the report of the sessions that addSessions passes to addReply.
+func (c *coordinator) collectSessions(
+	run *history.Run, summary *history.Summary, addSessions func(*evaluation) error,
+) (*Result, error) {
+	output := c.options.History
 	if output != nil {
 		if err := history.WriteRun(output, run); err != nil {
 			return nil, err
 		}
 	}
-	e := &evaluation{coordinator: c, relayFaults: relayFaults, histories: make([]*history.Session, len(c.plan.Sessions))}
-	err := c.workers.visitWorkers(ctx, func(ctx context.Context, index int, client *rpc.Client) error {
-		for batch := range slices.Chunk(worker.ListSessions(c.plan, index, c.options.WorkerCount), evaluationBatchSize) {
-			if err := e.evaluateBatch(ctx, client, batch); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	e := &evaluation{coordinator: c, histories: make([]*history.Session, len(c.plan.Sessions))}
+	err := addSessions(e)
 	if err == nil && output != nil {
 		err = history.WriteSummary(output, summary)
 	}
@@ -94,7 +106,10 @@ func (e *evaluation) evaluateBatch(ctx context.Context, client *rpc.Client, sess
 	if err != nil {
 		return err
 	}
+	return e.addReply(sessions, reply)
+}
 
+func (e *evaluation) addReply(sessions []int, reply worker.Evaluation) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.results.Merge(reply.Results)

@@ -72,6 +72,9 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err != nil {
 		return nil, &InputError{err}
 	}
+	if options.VirtualTime {
+		return runOnVirtualTime(ctx, options, plan)
+	}
 	if options.DataDirectory, err = createRunDirectory(options.DataDirectory); err != nil {
 		return nil, err
 	}

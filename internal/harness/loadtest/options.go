@@ -27,6 +27,8 @@ type Options struct {
 	Remote *RemoteOptions
 	// Existing, if not nil, is used instead of a new cluster.
 	Existing *ExistingCluster
+	// VirtualTime simulates the scenario in this process, with models of the transport, relays and disks.
+	VirtualTime bool
 	// StartAt is the earliest wall-clock time for time 0, which aligns events with external faults.
 	StartAt time.Time
 

@@ -35,9 +35,10 @@ type Counters struct {
 // unreachable private ones; others see the public address of the link.
 type Host struct {
 	shaper *Shaper
-	// localAddresses[i] is the address of the interface on links[i]. Both are constant.
+	// localAddresses[i] and uplinks[i] describe the interface on links[i]. All three are constant.
 	localAddresses []netip.Addr
 	links          []*link
+	uplinks        []network.Uplink
 
 	sockets                     map[*udpSocket]struct{}
 	connections                 map[*tcpConn]struct{}
@@ -62,7 +63,11 @@ func (s *Shaper) NewHost(session int, side scenario.Side) *Host {
 		link := s.getLink(now, index)
 		link.hosts[h] = struct{}{}
 		h.links = append(h.links, link)
-		h.localAddresses = append(h.localAddresses, s.allocateVirtualAddress())
+		address := s.allocateVirtualAddress()
+		h.localAddresses = append(h.localAddresses, address)
+		h.uplinks = append(h.uplinks, network.Uplink{
+			Name: s.config.Plan.FormatUplinkName(index), Addresses: []netip.Addr{address}, Cost: link.state.Cost,
+		})
 		h.counters.LinkBytes = append(h.counters.LinkBytes, 0)
 	}
 	return h
@@ -70,6 +75,10 @@ func (s *Shaper) NewHost(session int, side scenario.Side) *Host {
 
 // ListInterfaces implements [network.Dialer]. Faults do not change its result.
 func (h *Host) ListInterfaces() ([]netip.Addr, error) { return slices.Clone(h.localAddresses), nil }
+
+// ListUplinks returns the links with their names and costs, which the caller must not modify.
+// Faults do not change its result.
+func (h *Host) ListUplinks() ([]network.Uplink, error) { return h.uplinks, nil }
 
 // Crash stops the host for good. It sends nothing more, not even a FIN or a reset,
 // and its sockets and connections fail with [ErrCrashed]. Packets that it has

@@ -28,9 +28,9 @@ var discardLogger = slog.New(slog.DiscardHandler)
 // cluster is the signaling nodes and the mesh between them.
 type cluster struct {
 	*replicationsim.Cluster
-	world   *world
-	keys    *token.KeySet
-	servers []*server
+	simulator *simulator
+	keys      *token.KeySet
+	servers   []*server
 	// admittedAt has the times of the last second's admissions.
 	admittedAt []time.Duration
 	// meshFaults are the active faults. Each changes the links that it affects.
@@ -58,12 +58,12 @@ type nodeProcess struct {
 	sockets  []*socket
 }
 
-func newCluster(w *world) *cluster {
+func newCluster(sim *simulator) *cluster {
 	keys, err := token.NewKeySet(token.Key{ID: "simulation", Secret: make([]byte, token.MinSecretBytes)})
 	checkError(err)
-	c := &cluster{world: w, keys: keys}
-	c.Cluster = replicationsim.NewCluster(w.Scheduler, replicationsim.Config{
-		NodeCount: w.config.nodeCount, ShardCount: shardCount,
+	c := &cluster{simulator: sim, keys: keys}
+	c.Cluster = replicationsim.NewCluster(sim.Scheduler, replicationsim.Config{
+		NodeCount: sim.config.nodeCount, ShardCount: shardCount,
 		Configure: func(node *replicationsim.Node, options *core.Options) {
 			if int(node.ID) > len(c.servers) {
 				c.servers = append(c.servers, &server{Node: node, cluster: c})
@@ -102,8 +102,8 @@ func (c *cluster) checkAdmissionRate(payload []byte) {
 		return
 	}
 	c.admittedAt = append(slices.DeleteFunc(c.admittedAt, func(instant time.Duration) bool { return c.Now()-instant >= time.Second }), c.Now())
-	if rate := cmp.Or(c.world.config.admission.RatePerSecond, admission.DefaultRatePerSecond); float64(len(c.admittedAt)) > max(rate, 1) {
-		c.world.reportf("admissions at %v exceed the budget of %v a second", c.admittedAt, rate)
+	if rate := cmp.Or(c.simulator.config.admission.RatePerSecond, admission.DefaultRatePerSecond); float64(len(c.admittedAt)) > max(rate, 1) {
+		c.simulator.reportf("admissions at %v exceed the budget of %v a second", c.admittedAt, rate)
 	}
 }
 
@@ -118,7 +118,7 @@ func (c *cluster) listURLs() []string {
 // inspectSessions sets each session's detail by an operator's linearizable read, or to nil.
 func (c *cluster) inspectSessions() {
 	caller := c.servers[0]
-	for index, s := range c.world.sessions {
+	for index, s := range c.simulator.sessions {
 		s.detail = nil
 		shard := nodewire.GetShard(s.id, shardCount)
 		call := &nodewire.Call{Id: uint64(index), Shard: uint32(shard), Operation: nodewire.Operation_INSPECT_SESSION, SessionId: s.id}
@@ -128,33 +128,33 @@ func (c *cluster) inspectSessions() {
 }
 
 func (s *server) startProcess(options *core.Options) {
-	w := s.cluster.world
+	sim := s.cluster.simulator
 	var seed [32]byte
-	binary.LittleEndian.PutUint64(seed[:], w.Random.Uint64())
+	binary.LittleEndian.PutUint64(seed[:], sim.Random.Uint64())
 	shardLeader, err := leader.New(leader.Config{
-		Policy: leader.Policy{Admission: w.config.admission}, ShardCount: shardCount,
-		Log: s, Network: s, Clock: s, Relays: relayPool{w, s}, Random: rand.NewChaCha8(seed),
+		Policy: leader.Policy{Admission: sim.config.admission}, ShardCount: shardCount,
+		Log: s, Network: s, Clock: s, Relays: relayPool{sim, s}, Random: rand.NewChaCha8(seed),
 	})
 	checkError(err)
 	callDirectly := func(call func()) { call() }
 	process := &nodeProcess{Router: router.Router{
 		Leader: shardLeader, CallLeader: callDirectly, CallGateway: callDirectly, Logger: discardLogger,
 		Gateway: gateway.New(gateway.Config{
-			ShardCount: shardCount, Keys: s.cluster.keys, Network: s, Clock: s, FirstSocketID: w.Random.Uint64(),
+			ShardCount: shardCount, Keys: s.cluster.keys, Network: s, Clock: s, FirstSocketID: sim.Random.Uint64(),
 		}),
 		HandleOperatorMessage: func(_ mesh.NodeID, message *nodewire.GatewayMessage) {
-			w.sessions[message.CallResult.Id].detail = message.CallResult.Session
+			sim.sessions[message.CallResult.Id].detail = message.CallResult.Session
 		},
 	}}
 	s.process, *options = process, process.AddCallbacks(*options)
-	options.SnapshotBytes = w.config.snapshotBytes
+	options.SnapshotBytes = sim.config.snapshotBytes
 	newStateMachine := options.NewStateMachine
 	options.NewStateMachine = func(shard core.ShardID) core.StateMachine {
 		process.replicas[shard] = newStateMachine(shard)
 		return process.replicas[shard]
 	}
 	// The node's timers can be set only once its core exists.
-	w.Schedule(0, func() {
+	sim.Schedule(0, func() {
 		if s.process == process {
 			s.repeatTask(leader.TickInterval, process.Leader.Tick)
 			s.repeatTask(gateway.TickInterval, process.Gateway.Tick)
@@ -184,7 +184,7 @@ func (s *server) stopProcess(resetSockets bool) {
 	s.Crash()
 }
 
-func (s *server) Now() time.Time         { return s.cluster.world.getWallTime() }
+func (s *server) Now() time.Time         { return s.cluster.simulator.getWallTime() }
 func (s *server) GetWallTime() time.Time { return s.Now().Add(s.wallClockOffset) }
 
 func (s *server) Propose(shard core.ShardID, command []byte, done func(any, error)) error {

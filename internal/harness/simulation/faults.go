@@ -7,44 +7,55 @@ import (
 )
 
 var faultKinds = []faultKind{
-	{"link outage", func(_ *world, target *peer) func() {
-		return target.impairLinks(bothDirections, impairment{Routes: allRoutes, Loss: 1})
+	{"link outage", func(_ *simulator, target *peer) func() {
+		return target.impairUplinks(target.drawAffectedUplinks(), bothDirections, impairment{Traffic: allTraffic, Loss: 1})
 	}},
-	{"blocked routes", func(w *world, target *peer) func() {
-		return target.impairLinks(w.drawDirections(), impairment{Routes: 1 + routeSet(w.Random.IntN(int(allRoutes))), Loss: 1})
+	{"blocked routes", func(sim *simulator, target *peer) func() {
+		return target.impairRandomLinks(impairment{Traffic: 1 + trafficSet(sim.Random.IntN(int(allTraffic))), Loss: 1})
 	}},
-	{"packet loss", func(w *world, target *peer) func() {
-		return target.impairLinks(w.drawDirections(), impairment{Routes: allRoutes, Loss: drawElement(w, 0.02, 0.1, 0.3, 0.6)})
+	{"packet loss", func(sim *simulator, target *peer) func() {
+		return target.impairRandomLinks(impairment{Traffic: allTraffic, Loss: drawElement(sim, 0.02, 0.1, 0.3, 0.6)})
 	}},
-	{"reordering and duplication", func(w *world, target *peer) func() {
-		jitter := w.drawLogUniform(10*time.Millisecond, 3*time.Second)
-		return target.impairLinks(w.drawDirections(), impairment{Routes: allRoutes, Jitter: jitter, Duplication: drawElement(w, 0, 0.3)})
+	{"reordering and duplication", func(sim *simulator, target *peer) func() {
+		jitter := sim.drawLogUniform(10*time.Millisecond, 3*time.Second)
+		return target.impairRandomLinks(impairment{Traffic: allTraffic, Jitter: jitter, Duplication: drawElement(sim, 0, 0.3)})
 	}},
-	{"standing queue", func(w *world, target *peer) func() {
-		return target.impairLinks(w.drawDirections(), impairment{Routes: allRoutes, Delay: w.drawLogUniform(100*time.Millisecond, 4*time.Second)})
+	{"standing queue", func(sim *simulator, target *peer) func() {
+		return target.impairRandomLinks(impairment{Traffic: allTraffic, Delay: sim.drawLogUniform(100*time.Millisecond, 4*time.Second)})
 	}},
-	{"low bandwidth", func(w *world, target *peer) func() {
-		return target.impairLinks(w.drawDirections(), impairment{Routes: allRoutes, Rate: drawElement[wire.Bitrate](w, 30_000, 100_000, 300_000)})
+	{"low bandwidth", func(sim *simulator, target *peer) func() {
+		return target.impairRandomLinks(impairment{Traffic: allTraffic, Rate: drawElement[wire.Bitrate](sim, 30_000, 100_000, 300_000)})
 	}},
-	{"MTU black hole", func(w *world, target *peer) func() {
-		return target.impairLinks(w.drawDirections(), impairment{Routes: drawElement(w, routeDirect, routeRelay), DropsLargePackets: true})
+	{"MTU black hole", func(sim *simulator, target *peer) func() {
+		return target.impairRandomLinks(impairment{Traffic: drawElement(sim, directTraffic, relayTraffic), DropsLargePackets: true})
 	}},
 	{"address change", changeAddress},
 	{"peer crash", crashPeer},
 	{"power loss inside a disk operation", crashPeerInOperation},
 	{"peer suspension", suspendPeer},
-	{"second instance", func(_ *world, target *peer) func() { target.startInstance(); return nil }},
-	{"second device", func(_ *world, target *peer) func() { target.changeDevice(); return nil }},
-	{"late callbacks", func(w *world, target *peer) func() {
-		return setTemporarily(w, target.name, &target.maxCallbackDelay, w.drawLogUniform(10*time.Millisecond, 5*time.Second), 0)
+	{"second instance", func(_ *simulator, target *peer) func() { target.startInstance(); return nil }},
+	{"second device", func(_ *simulator, target *peer) func() { target.changeDevice(); return nil }},
+	{"late callbacks", func(sim *simulator, target *peer) func() {
+		return setTemporarily(sim, target.name, &target.maxCallbackDelay, sim.drawLogUniform(10*time.Millisecond, 5*time.Second), 0)
 	}},
-	{"slow peer disk", func(w *world, target *peer) func() {
-		return setTemporarily(w, target.name, &target.maxDiskDelay, w.drawLogUniform(100*time.Millisecond, 4*time.Second), healthyDiskDelay)
+	{"slow peer disk", func(sim *simulator, target *peer) func() {
+		return setTemporarily(sim, target.name, &target.maxDiskDelay, sim.drawLogUniform(100*time.Millisecond, 4*time.Second), healthyDiskDelay)
 	}},
-	{"failing peer disk", func(w *world, target *peer) func() {
-		return setTemporarily(w, target.name, &target.getDisk().FailureRatio, drawElement(w, 0.05, 0.3, 1), 0)
+	{"failing peer disk", func(sim *simulator, target *peer) func() {
+		return setTemporarily(sim, target.name, &target.getDisk().FailureRatio, drawElement(sim, 0.05, 0.3, 1), 0)
 	}},
 	{"camera or decoder failure", failMedia},
+	{"hung camera", func(sim *simulator, target *peer) func() {
+		field := target.session.field
+		return setTemporarily(sim, field.name, &field.isCameraHung, true, false)
+	}},
+	{"slow encoder", func(sim *simulator, target *peer) func() {
+		field, delay := target.session.field, sim.drawLogUniform(10*time.Millisecond, 4*time.Second)
+		return setTemporarily(sim, field.name, &field.encodeDelay, delay, 0)
+	}},
+	{"failing transport", func(sim *simulator, target *peer) func() {
+		return setTemporarily(sim, target.name, &target.failsPaths, true, false)
+	}},
 	{"source edit", editSource},
 
 	{"node crash", crashNode},
@@ -52,35 +63,35 @@ var faultKinds = []faultKind{
 	{"node disk rollback", rollBackNodeDisk},
 	{"cluster power loss", crashCluster},
 	{"node pause", pauseNode},
-	{"slow node disk", func(w *world, _ *peer) func() {
-		s := w.drawServer()
-		return setTemporarily(w, s.Address, &s.SyncDelay, w.drawLogUniform(10*time.Millisecond, 3*time.Second), time.Millisecond)
+	{"slow node disk", func(sim *simulator, _ *peer) func() {
+		s := sim.drawServer()
+		return setTemporarily(sim, s.Address, &s.SyncDelay, sim.drawLogUniform(10*time.Millisecond, 3*time.Second), time.Millisecond)
 	}},
-	{"node clock step", func(w *world, _ *peer) func() {
-		s, step := w.drawServer(), w.drawLogUniform(time.Second, 48*time.Hour)
-		return setTemporarily(w, s.Address, &s.wallClockOffset, drawElement(w, step, -step), 0)
+	{"node clock step", func(sim *simulator, _ *peer) func() {
+		s, step := sim.drawServer(), sim.drawLogUniform(time.Second, 48*time.Hour)
+		return setTemporarily(sim, s.Address, &s.wallClockOffset, drawElement(sim, step, -step), 0)
 	}},
 	{"mesh partition", partitionMesh},
 	{"unreliable mesh", impairMesh},
 
 	{"relay crash", crashRelay},
-	{"relay drain", func(w *world, _ *peer) func() {
-		r := drawElement(w, w.relays...)
-		return setTemporarily(w, r.id, &r.isDraining, true, false)
+	{"relay drain", func(sim *simulator, _ *peer) func() {
+		r := drawElement(sim, sim.relays...)
+		return setTemporarily(sim, r.id, &r.isDraining, true, false)
 	}},
-	{"relay black hole", func(w *world, _ *peer) func() {
-		r := drawElement(w, w.relays...)
-		return setTemporarily(w, r.id, &r.dropsPackets, true, false)
+	{"relay black hole", func(sim *simulator, _ *peer) func() {
+		r := drawElement(sim, sim.relays...)
+		return setTemporarily(sim, r.id, &r.dropsPackets, true, false)
 	}},
-	{"relay control loss", func(w *world, _ *peer) func() {
-		r := drawElement(w, w.relays...)
-		return setTemporarily(w, r.id, &r.disconnectedNodes, w.Random.Uint64N(2<<w.config.nodeCount), 0)
+	{"relay control loss", func(sim *simulator, _ *peer) func() {
+		r := drawElement(sim, sim.relays...)
+		return setTemporarily(sim, r.id, &r.disconnectedNodes, sim.Random.Uint64N(2<<sim.config.nodeCount), 0)
 	}},
 }
 
 // setTemporarily sets a variable of subject to faulty, and returns the function that sets it to healthy.
-func setTemporarily[Value any](w *world, subject string, variable *Value, faulty, healthy Value) (undo func()) {
-	w.logf(subject, "the fault's value is %v", faulty)
+func setTemporarily[Value any](sim *simulator, subject string, variable *Value, faulty, healthy Value) (undo func()) {
+	sim.logf(subject, "the fault's value is %v", faulty)
 	*variable = faulty
 	return func() { *variable = healthy }
 }

@@ -15,48 +15,70 @@ const (
 	bothDirections directions = "both directions"
 )
 
-func (w *world) drawDirections() directions {
-	return drawElement(w, uplinkOnly, downlinkOnly, bothDirections, bothDirections)
+func (sim *simulator) drawDirections() directions {
+	return drawElement(sim, uplinkOnly, downlinkOnly, bothDirections, bothDirections)
 }
 
+// impairLinks applies fault to all uplinks of the peer.
 func (p *peer) impairLinks(affected directions, fault impairment) (undo func()) {
-	p.session.world.logf(p.name, "%s: %+v", affected, fault)
-	switch affected {
-	case uplinkOnly:
-		return p.up.impairments.addFault(fault)
-	case downlinkOnly:
-		return p.down.impairments.addFault(fault)
-	default:
-		undoUp, undoDown := p.up.impairments.addFault(fault), p.down.impairments.addFault(fault)
-		return func() { undoUp(); undoDown() }
+	return p.impairUplinks(p.uplinks, affected, fault)
+}
+
+// impairRandomLinks applies fault to random directions of one or all uplinks.
+func (p *peer) impairRandomLinks(fault impairment) (undo func()) {
+	return p.impairUplinks(p.drawAffectedUplinks(), p.session.simulator.drawDirections(), fault)
+}
+
+func (p *peer) drawAffectedUplinks() []*uplink {
+	sim := p.session.simulator
+	return drawElement(sim, p.uplinks, p.uplinks[:1], []*uplink{drawElement(sim, p.uplinks...)}, p.uplinks)
+}
+
+func (p *peer) impairUplinks(uplinks []*uplink, affected directions, fault impairment) (undo func()) {
+	var removals []func()
+	for _, target := range uplinks {
+		p.session.simulator.logf(p.name, "%s, %s: %+v", target.name, affected, fault)
+		if affected != downlinkOnly {
+			removals = append(removals, target.up.addImpairment(fault))
+		}
+		if affected != uplinkOnly {
+			removals = append(removals, target.down.addImpairment(fault))
+		}
+	}
+	return func() {
+		for _, removeFault := range removals {
+			removeFault()
+		}
 	}
 }
 
-func changeAddress(w *world, target *peer) (undo func()) {
-	w.logf(target.name, "has a new address")
-	target.address++
+func changeAddress(sim *simulator, target *peer) (undo func()) {
+	for _, changed := range target.drawAffectedUplinks() {
+		sim.logf(target.name, "has a new address on %s", changed.name)
+		changed.generation++
+	}
 	return nil
 }
 
-func crashPeer(w *world, target *peer) (undo func()) {
-	target.crashDevice(w.drawBool(0.5))
+func crashPeer(sim *simulator, target *peer) (undo func()) {
+	target.crashDevice(sim.drawBool(0.5))
 	return target.ensureInstance
 }
 
-func crashPeerInOperation(w *world, target *peer) (undo func()) {
+func crashPeerInOperation(sim *simulator, target *peer) (undo func()) {
 	disk := target.getDisk()
-	disk.FailAfter(w.Random.IntN(20), sync.OnceFunc(func() {
-		w.Schedule(0, func() {
+	disk.FailAfter(sim.Random.IntN(20), sync.OnceFunc(func() {
+		sim.Schedule(0, func() {
 			target.crashDevice(true)
-			w.Schedule(w.DrawDuration(relaunchDelay), target.ensureInstance)
+			sim.Schedule(sim.DrawDuration(relaunchDelay), target.ensureInstance)
 		})
 	}))
 	return func() { disk.FailAfter(0, nil) }
 }
 
-func suspendPeer(w *world, target *peer) (undo func()) {
+func suspendPeer(sim *simulator, target *peer) (undo func()) {
 	if running := target.getRunningInstance(); running != nil {
-		return running.suspendInstance(w.drawBool(0.3))
+		return running.suspendInstance(sim.drawBool(0.3))
 	}
 	return nil
 }
@@ -71,16 +93,16 @@ func (i *instance) suspendInstance(stopClock bool) (undo func()) {
 	}
 }
 
-func failMedia(w *world, target *peer) (undo func()) {
-	w.logf(target.name, "the media device has failed")
+func failMedia(sim *simulator, target *peer) (undo func()) {
+	sim.logf(target.name, "the media device has failed")
 	target.setMediaFailed(true)
 	return func() { target.setMediaFailed(false) }
 }
 
-func editSource(w *world, target *peer) (undo func()) {
+func editSource(sim *simulator, target *peer) (undo func()) {
 	if files := target.session.files; len(files) > 0 {
-		w.logf(target.session.id, "the source of transfer %x changes", len(files))
-		files[len(files)-1].editContent(w)
+		sim.logf(target.session.id, "the source of transfer %x changes", len(files))
+		files[len(files)-1].editContent(sim)
 	}
 	return nil
 }

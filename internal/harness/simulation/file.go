@@ -40,7 +40,7 @@ func (i *instance) sendFile(size int) {
 	s := i.peer.session
 	file := &sourceFile{id: wire.TransferID(len(s.files) + 1), sender: i, content: make([]byte, size)}
 	for index := range file.content {
-		file.content[index] = byte(i.world.Random.Uint32()) | 1
+		file.content[index] = byte(i.simulator.Random.Uint32()) | 1
 	}
 	digest := sha256.Sum256(file.content)
 	file.info = &wire.FileInfo{Name: fmt.Sprintf("file-%d.bin", file.id), Size: uint64(size), Digest: digest[:], ChunkSize: chunkSize}
@@ -67,12 +67,12 @@ func (f *sourceFile) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 // editContent changes one byte of the source, or truncates it there.
-func (f *sourceFile) editContent(w *world) {
+func (f *sourceFile) editContent(sim *simulator) {
 	if f.isEdited || len(f.content) == 0 {
 		return
 	}
 	f.isEdited = true
-	if index := w.Random.IntN(len(f.content)); w.drawBool(0.5) {
+	if index := sim.Random.IntN(len(f.content)); sim.drawBool(0.5) {
 		f.content = f.content[:index]
 	} else {
 		f.content[index] ^= 0x80

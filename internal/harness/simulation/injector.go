@@ -26,7 +26,7 @@ func (s *faultSet[Fault]) addFault(fault Fault) (undo func()) {
 // returns the function that ends the fault, or nil.
 type faultKind struct {
 	name   string
-	inject func(w *world, target *peer) (undo func())
+	inject func(sim *simulator, target *peer) (undo func())
 }
 
 // faultInjector is the state of the fault phase.
@@ -40,52 +40,52 @@ type faultInjector struct {
 }
 
 // injectRandomFaults runs the fault phase, in which users act too.
-func (w *world) injectRandomFaults() {
-	duration := min(w.drawLogUniform(minFaultPhase, maxFaultPhase), w.drawLogUniform(minFaultPhase, maxFaultPhase))
-	w.faults = faultInjector{endAt: w.Now() + duration, triggerRatio: drawElement(w, 0, 0.05, 0.2)}
-	for _, index := range w.Random.Perm(len(faultKinds))[:drawElement(w, 2, 4, 8, len(faultKinds))] {
-		w.faults.kinds = append(w.faults.kinds, faultKinds[index])
+func (sim *simulator) injectRandomFaults() {
+	duration := min(sim.drawLogUniform(minFaultPhase, maxFaultPhase), sim.drawLogUniform(minFaultPhase, maxFaultPhase))
+	sim.faults = faultInjector{endAt: sim.Now() + duration, triggerRatio: drawElement(sim, 0, 0.05, 0.2)}
+	for _, index := range sim.Random.Perm(len(faultKinds))[:drawElement(sim, 2, 4, 8, len(faultKinds))] {
+		sim.faults.kinds = append(sim.faults.kinds, faultKinds[index])
 	}
-	for _, s := range w.sessions {
-		for range 2 + w.Random.IntN(10) {
-			w.Schedule(w.DrawDuration(duration), func() { w.injectRandomFault(s) })
+	for _, s := range sim.sessions {
+		for range 2 + sim.Random.IntN(10) {
+			sim.Schedule(sim.DrawDuration(duration), func() { sim.injectRandomFault(s) })
 		}
-		for range w.Random.IntN(12) {
-			w.Schedule(w.DrawDuration(duration), func() { w.injectUserAction(s) })
+		for range sim.Random.IntN(12) {
+			sim.Schedule(sim.DrawDuration(duration), func() { sim.injectUserAction(s) })
 		}
 	}
-	w.RunFor(duration)
+	sim.RunFor(duration)
 }
 
 // triggerFault follows a change of protocol state, when a fault is most likely to cause a race.
-func (w *world) triggerFault(s *session) {
-	if w.drawBool(w.faults.triggerRatio) {
-		inject := drawElement(w, w.injectRandomFault, w.injectRandomFault, w.injectUserAction)
-		w.Schedule(w.drawLogUniform(timerResolution, maxTriggerDelay), func() { inject(s) })
+func (sim *simulator) triggerFault(s *session) {
+	if sim.drawBool(sim.faults.triggerRatio) {
+		inject := drawElement(sim, sim.injectRandomFault, sim.injectRandomFault, sim.injectUserAction)
+		sim.Schedule(sim.drawLogUniform(timerResolution, maxTriggerDelay), func() { inject(s) })
 	}
 }
 
-func (w *world) injectUserAction(s *session) {
-	if running := drawElement(w, s.field, s.expert).getRunningInstance(); running != nil && w.Now() < w.faults.endAt {
+func (sim *simulator) injectUserAction(s *session) {
+	if running := drawElement(sim, s.field, s.expert).getRunningInstance(); running != nil && sim.Now() < sim.faults.endAt {
 		running.performRandomAction()
 	}
 }
 
-func (w *world) injectRandomFault(s *session) {
-	if w.Now() >= w.faults.endAt {
+func (sim *simulator) injectRandomFault(s *session) {
+	if sim.Now() >= sim.faults.endAt {
 		return
 	}
-	kind, startedAt := drawElement(w, w.faults.kinds...), w.Now()
-	w.result.Coverage["fault "+kind.name]++
-	w.logf("FAULT", "%s", kind.name)
-	if undo := kind.inject(w, drawElement(w, s.field, s.expert)); undo != nil {
-		w.Schedule(w.drawFaultDuration(), func() {
-			w.logf("FAULT ENDS", "%s of %.3f", kind.name, startedAt.Seconds())
+	kind, startedAt := drawElement(sim, sim.faults.kinds...), sim.Now()
+	sim.result.Coverage["fault "+kind.name]++
+	sim.logf("FAULT", "%s", kind.name)
+	if undo := kind.inject(sim, drawElement(sim, s.field, s.expert)); undo != nil {
+		sim.Schedule(sim.drawFaultDuration(), func() {
+			sim.logf("FAULT ENDS", "%s of %.3f", kind.name, startedAt.Seconds())
 			undo()
 		})
 	}
 }
 
-func (w *world) drawFaultDuration() time.Duration {
-	return min(w.drawLogUniform(minFaultDuration, maxFaultPhase), w.faults.endAt-w.Now())
+func (sim *simulator) drawFaultDuration() time.Duration {
+	return min(sim.drawLogUniform(minFaultDuration, maxFaultPhase), sim.faults.endAt-sim.Now())
 }

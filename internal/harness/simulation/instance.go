@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -40,6 +41,9 @@ type instance struct {
 	storage
 	// referenceFrame is the capture time of the last frame that was encoded or decoded, or 0.
 	referenceFrame time.Duration
+	// pictureAt is when the camera last took a new picture, and encodedAt when the encoder becomes idle.
+	pictureAt, encodedAt time.Duration
+	arrival              arrival
 
 	// The newest values that the engine has reported.
 	status    engine.Status
@@ -50,9 +54,9 @@ type instance struct {
 }
 
 func newInstance(p *peer) *instance {
-	w := p.session.world
+	sim := p.session.simulator
 	i := &instance{
-		process: process{world: w, clockOffset: time.Hour + w.DrawDuration(1000*time.Hour)},
+		process: process{simulator: sim, clockOffset: time.Hour + sim.DrawDuration(1000*time.Hour)},
 		peer:    p, name: fmt.Sprintf("%s#%d", p.name, len(p.instances)+1), record: p.session.recorder.StartInstance(p.role),
 		number: len(p.instances) + 1, diskNumber: len(p.disks), loops: newLoopDetector(),
 		sockets: map[channel.SocketID]*socket{}, paths: map[wire.PathID]transport.Path{}, transfers: map[wire.TransferID]transfer.Progress{},
@@ -71,30 +75,26 @@ func (i *instance) startEngine() error {
 	if err != nil {
 		return err
 	}
-	config := i.peer.session.config
+	config, video := i.peer.session.config, i.simulator.config.video
 	// The chunk store's own ID is not seeded, so the disk's name replaces it.
 	_, startCount := i.stored.GetIdentity()
 	i.engine, err = engine.New(i.getTime(), engine.Config{
-		Role: i.peer.role, NodeURLs: i.world.cluster.listURLs(), Token: i.issueToken(), State: state,
-		Instance: &wire.Instance{Id: i.world.Random.Uint64() | 1, StoreId: fmt.Sprint("disk-", i.diskNumber), StartCount: startCount},
-		Video:    engine.VideoConfig{Disabled: config.isVideoDisabled, FrameRate: frameRate, MinBitrate: minBitrate, MaxBitrate: maxBitrate},
-		Tuning:   engine.Tuning{DisableStandby: config.isStandbyDisabled},
-
-		ReadWallClock: i.readWallClock,
+		Role: i.peer.role, NodeURLs: i.simulator.cluster.listURLs(), Token: i.issueToken(), State: state,
+		Instance: &wire.Instance{
+			Id: i.simulator.Random.Uint64() | 1, StoreId: fmt.Sprint("disk-", i.diskNumber), StartCount: startCount,
+		},
+		Video: engine.VideoConfig{
+			Disabled: config.isVideoDisabled, FrameRate: int(math.Ceil(video.FPS)),
+			MinBitrate: wire.Bitrate(video.MinKbps * 1000), MaxBitrate: wire.Bitrate(video.MaxKbps * 1000),
+		},
+		Tuning: engine.Tuning{DisableStandby: config.isStandbyDisabled},
 	}, i)
 	checkError(err)
 	i.advanceEngine()
 	if i.peer.role == wire.Role_FIELD && !config.isVideoDisabled {
-		i.scheduleEvent(frameInterval, i.captureFrame)
+		i.scheduleEvent(0, i.captureFrame)
 	}
 	return nil
-}
-
-func (i *instance) readWallClock() time.Time {
-	if i.peer.role == wire.Role_FIELD {
-		return i.world.getWallTime().Add(i.peer.session.config.wallClockError)
-	}
-	return i.world.getWallTime()
 }
 
 func (i *instance) advanceEngine() { i.timer.setDeadline(i.engine.Advance(i.getTime())) }
@@ -107,7 +107,7 @@ func (i *instance) handleEvent(event func(now time.Duration)) {
 }
 
 func (i *instance) scheduleEvent(delay time.Duration, event func(now time.Duration)) {
-	i.world.Schedule(delay, func() { i.handleEvent(event) })
+	i.simulator.Schedule(delay, func() { i.handleEvent(event) })
 }
 
 // killProcess ends the instance. Without resetSockets, as in a power loss, its sockets stay silent.
@@ -124,16 +124,18 @@ func (i *instance) killProcess(resetSockets bool) {
 	}
 }
 
-func (i *instance) logf(format string, arguments ...any) { i.world.logf(i.name, format, arguments...) }
+func (i *instance) logf(format string, arguments ...any) {
+	i.simulator.logf(i.name, format, arguments...)
+}
 
 func (i *instance) issueToken() string {
-	issued, err := i.world.cluster.keys.Issue(i.peer.session.id, token.Role(formatRole(i.peer.role)), i.world.getWallTime(), tokenLifetime)
+	issued, err := i.simulator.cluster.keys.Issue(i.peer.session.id, token.Role(formatRole(i.peer.role)), i.simulator.getWallTime(), tokenLifetime)
 	checkError(err)
 	return issued
 }
 
 func (i *instance) FetchToken() {
-	i.scheduleEvent(i.world.DrawDuration(maxTokenDelay), func(time.Duration) { i.engine.TokenFetched(i.issueToken()) })
+	i.scheduleEvent(i.simulator.DrawDuration(maxTokenDelay), func(time.Duration) { i.engine.TokenFetched(i.issueToken()) })
 }
 
 func (i *instance) StatusChanged(status engine.Status) {
@@ -156,15 +158,21 @@ func (i *instance) SettingsChanged(settings engine.Settings) {
 }
 
 func (i *instance) GrantAdopted(grant *wire.Grant) {
+	if grant.FieldGeneration != i.grant.GetFieldGeneration() || grant.ExpertGeneration != i.grant.GetExpertGeneration() {
+		i.loops.attempts.count, i.loops.paths.count = 0, 0
+	}
+	if grant.Epoch != i.grant.GetEpoch() {
+		i.loops.attempts.countEvent(i)
+	}
 	i.grant = grant
 	i.logf("adopted %s", analysis.FormatGrant(grant))
-	i.world.triggerFault(i.peer.session)
+	i.simulator.triggerFault(i.peer.session)
 }
 
 func (i *instance) TransferProgressed(progress transfer.Progress) {
 	i.logf("transfer %x is %v with %d of %d bytes saved %s", progress.ID, progress.State, progress.SavedBytes, progress.File.GetSize(), progress.Failure)
 	if progress.State != i.transfers[progress.ID].State {
-		i.world.triggerFault(i.peer.session)
+		i.simulator.triggerFault(i.peer.session)
 	}
 	i.transfers[progress.ID] = progress
 	i.recordProgress(i.peer.session.getFile(progress.ID))

@@ -4,60 +4,81 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// The video is smaller than in production, because the packet count sets the cost of a run.
-const (
-	frameRate              = 10
-	frameInterval          = time.Second / frameRate
-	minBitrate, maxBitrate = 80_000, 160_000
-	keyframeSizeRatio      = 4
-	decodeDelay            = 5 * time.Millisecond
-)
+const decodeDelay = 5 * time.Millisecond
 
-// captureFrame encodes a frame whose payload is its true capture time and that of
-// its reference frame, or 0 for a keyframe.
+// smallVideo is smaller than in production, because the packet count sets the cost of a run.
+var smallVideo = scenario.Video{FPS: 10, MinKbps: 80, MaxKbps: 160, KeyframeRatio: 4}
+
+// framePayload is the content of a model frame. Its times are true ones.
+type framePayload struct {
+	// PictureAt precedes CapturedAt if the camera repeats a picture.
+	PictureAt, CapturedAt time.Duration
+	// Reference is CapturedAt of the previous encoded frame, or 0 for a keyframe.
+	Reference time.Duration
+}
+
 func (i *instance) captureFrame(now time.Duration) {
+	sim, video := i.simulator, i.simulator.config.video
 	if i.isStopped {
 		return
 	}
-	i.scheduleEvent(frameInterval, i.captureFrame)
+	i.scheduleEvent(time.Duration(float64(time.Second)/video.FPS), i.captureFrame)
 	if i.peer.hasMediaFailed {
 		return
 	}
-	plan, isPlanned := i.engine.FrameCaptured(now)
+	if !i.peer.isCameraHung || i.pictureAt == 0 {
+		i.pictureAt = sim.Now()
+	}
+	if i == i.peer.getNewestInstance() {
+		i.record.RecordCapture(sim.Now())
+	}
+	plan, isPlanned := i.engine.FrameCaptured(now, engine.Capture{At: now, Fingerprint: uint64(i.pictureAt)})
 	if !isPlanned {
 		return
 	}
-	size := int(plan.Bitrate) / frameRate / 8
-	if plan.Keyframe {
-		size, i.referenceFrame = size*keyframeSizeRatio, 0
-	}
-	payload := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(i.world.Now())), uint64(i.referenceFrame))
-	i.referenceFrame, size = i.world.Now(), max(size, len(payload))
-	if i.engine.FrameEncoded(now, plan, size) {
-		i.paths[plan.Path].SendFrame(wire.Frame{FrameHeader: plan.FrameHeader, Payload: payload, ElidedSize: size - len(payload)})
-	}
+	content := framePayload{PictureAt: i.pictureAt, CapturedAt: sim.Now()}
+	i.encodedAt = max(i.encodedAt, sim.Now()+i.peer.encodeDelay)
+	i.scheduleEvent(i.encodedAt-sim.Now(), func(now time.Duration) { i.encodeFrame(now, plan, content) })
 }
 
-func (i *instance) decodeFrame(now time.Duration, id wire.PathID, frame wire.Frame) {
-	// As in package client, a newer epoch discards the frames that wait for the decoder.
-	if uint64(frame.Epoch) != i.grant.GetEpoch() {
-		return
+func (i *instance) encodeFrame(now time.Duration, plan engine.FramePlan, content framePayload) {
+	video := i.simulator.config.video
+	size := float64(plan.Bitrate) / video.FPS / 8
+	if content.Reference = i.referenceFrame; plan.Keyframe {
+		size, content.Reference = size*video.KeyframeRatio, 0
 	}
-	capturedAt, reference := time.Duration(binary.BigEndian.Uint64(frame.Payload)), time.Duration(binary.BigEndian.Uint64(frame.Payload[8:]))
-	if i.peer.hasMediaFailed || reference != 0 && reference != i.referenceFrame {
-		i.engine.KeyframeNeeded(now, id)
-		return
-	}
-	i.referenceFrame = capturedAt
-	// An older instance shows the picture until a newer one has taken over.
-	if i.number >= i.peer.connectedNumber {
-		i.peer.session.recordRoundTrip(i, id)
-		i.record.RecordDecode(capturedAt, len(frame.Payload)+frame.ElidedSize, frame.Epoch)
-	}
-	i.engine.FrameDecoded(now, id, frame.FrameHeader)
+	i.referenceFrame = content.CapturedAt
+	payload, err := binary.Append(nil, binary.BigEndian, content)
+	checkError(err)
+	elidedSize := max(int(size)-len(payload), 0)
+	i.engine.FrameEncoded(now, wire.Frame{FrameHeader: plan.FrameHeader, Payload: payload, ElidedSize: elidedSize})
+}
+
+func (i *instance) DecodeFrame(id wire.PathID, frame wire.Frame) {
+	arrival := i.arrival
+	i.scheduleEvent(decodeDelay, func(now time.Duration) {
+		var content framePayload
+		_, err := binary.Decode(frame.Payload, binary.BigEndian, &content)
+		checkError(err)
+		lacksReference := content.Reference != 0 && content.Reference != i.referenceFrame
+		// As in package native, a newer epoch discards the frames that wait for the decoder.
+		if i.peer.hasMediaFailed || lacksReference || uint64(frame.Epoch) != i.grant.GetEpoch() {
+			i.engine.DecodeFailed(now)
+			return
+		}
+		i.referenceFrame = content.CapturedAt
+		// An older instance shows the picture until a newer one has taken over.
+		if i.number >= i.peer.connectedNumber {
+			i.peer.session.recordRoundTrip(i, arrival)
+			i.record.RecordDecode(content.PictureAt, len(frame.Payload)+frame.ElidedSize, frame.Epoch)
+		}
+		i.engine.FrameDecoded(now, id, frame.FrameHeader)
+	})
 }
 
 func (i *instance) ResetDecoder() { i.scheduleTask(decodeDelay, func() { i.referenceFrame = 0 }) }

@@ -1,8 +1,6 @@
 package simulation
 
 import (
-	"time"
-
 	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -12,6 +10,7 @@ func (i *instance) OpenPath(config *wire.PathConfig) {
 	opened, err := i.record.TapTransport(modelTransport{i}).OpenPath(i.peer.role, config, pathHandler{i, id})
 	checkError(err)
 	i.paths[id] = opened
+	i.loops.paths.countEvent(i)
 }
 
 func (i *instance) ClosePath(id wire.PathID) {
@@ -23,16 +22,11 @@ func (i *instance) SetRemoteDescription(id wire.PathID, payload []byte) {
 	i.paths[id].SetRemoteDescription(payload)
 }
 
-func (i *instance) SendDatagrams(id wire.PathID, datagrams []wire.Datagram) {
-	i.paths[id].SendDatagrams(datagrams)
+func (i *instance) SendDatagrams(id wire.PathID, route transport.RouteID, datagrams []wire.Datagram) {
+	i.paths[id].SendDatagrams(route, datagrams)
 }
 
-// SelectMediaPath needs no action, because each frame plan names its path.
-func (i *instance) SelectMediaPath(wire.PathID) {}
-
-func (i *instance) SetConditions(id wire.PathID, conditions transport.Conditions) {
-	i.paths[id].SetConditions(conditions)
-}
+func (i *instance) CheckRoute(id wire.PathID, route transport.RouteID) { i.paths[id].CheckRoute(route) }
 
 // pathHandler implements transport.Handler. Paths call it inside an event of the instance.
 type pathHandler struct {
@@ -40,28 +34,24 @@ type pathHandler struct {
 	id wire.PathID
 }
 
-func (h pathHandler) PathConnected()       { h.engine.PathConnected(h.getTime(), h.id) }
-func (h pathHandler) RouteChanged()        { h.engine.RouteChanged(h.getTime(), h.id) }
-func (h pathHandler) PathFailed(error)     { h.engine.PathFailed(h.getTime(), h.id) }
-func (h pathHandler) KeyframeNeeded()      { h.engine.KeyframeNeeded(h.getTime(), h.id) }
-func (h pathHandler) AudioReceived([]byte) {}
+func (h pathHandler) RouteOpened(route transport.Route) {
+	h.engine.RouteOpened(h.getTime(), h.id, route)
+}
+func (h pathHandler) RouteClosed(route transport.RouteID) {
+	h.engine.RouteClosed(h.getTime(), h.id, route)
+}
+func (h pathHandler) PathFailed(err error) { h.engine.PathFailed(h.getTime(), h.id, err.Error()) }
+
+func (h pathHandler) RouteFailed(failure transport.RouteFailure) {
+	h.engine.RouteFailed(h.getTime(), h.id, failure)
+}
 
 func (h pathHandler) DescriptionChanged(description transport.LocalDescription) {
 	h.engine.DescriptionChanged(h.id, description)
 }
 
-func (h pathHandler) DatagramsReceived(datagrams []wire.Datagram) {
+func (h pathHandler) DatagramsReceived(route transport.RouteID, datagrams []wire.Datagram) {
 	for _, datagram := range datagrams {
-		h.engine.DatagramReceived(h.getTime(), h.id, datagram.Bytes)
+		h.engine.DatagramReceived(h.getTime(), h.id, route, datagram)
 	}
-}
-
-func (h pathHandler) FrameReceived(frame wire.Frame) {
-	if h.engine.FrameReceived(h.getTime(), h.id, frame.FrameHeader) {
-		h.scheduleEvent(decodeDelay, func(now time.Duration) { h.decodeFrame(now, h.id, frame) })
-	}
-}
-
-func (h pathHandler) VideoPacketsReceived(arrival transport.VideoArrival) {
-	h.engine.VideoPacketsReceived(h.getTime(), h.id, arrival)
 }

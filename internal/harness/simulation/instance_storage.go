@@ -49,7 +49,7 @@ func (i *instance) openStore() (state []byte, err error) {
 }
 
 func (i *instance) drawDiskDelay() time.Duration {
-	return timerResolution + i.world.DrawDuration(i.peer.maxDiskDelay)
+	return timerResolution + i.simulator.DrawDuration(i.peer.maxDiskDelay)
 }
 
 func (i *instance) StartOperation(operation transfer.Operation) {

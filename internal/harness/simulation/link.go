@@ -5,6 +5,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/galewright/galewright/internal/harness/linkmodel"
+	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -15,77 +17,106 @@ const (
 	largePacketSize = 600
 )
 
-// routeSet selects kinds of traffic.
-type routeSet uint8
+// trafficSet selects kinds of traffic.
+type trafficSet scenario.Path
 
 const (
-	routeDirect routeSet = 1 << iota
-	routeRelay
-	routeSignaling
-	allRoutes = routeDirect | routeRelay | routeSignaling
+	directTraffic    = trafficSet(scenario.PathDirect)
+	relayTraffic     = trafficSet(scenario.PathRelay)
+	signalingTraffic = trafficSet(scenario.PathControl)
+	allTraffic       = trafficSet(scenario.PathAll)
 )
 
-func (r routeSet) String() string {
+func (t trafficSet) String() string {
 	var names []string
 	for index, name := range []string{"direct", "relay", "signaling"} {
-		if r&(1<<index) != 0 {
+		if t&(1<<index) != 0 {
 			names = append(names, name)
 		}
 	}
 	return strings.Join(names, "+")
 }
 
-// impairment is one fault of a link. Its fields are exported for the timeline's formatting.
+// impairment is one fault of some of a link's traffic. Its fields are exported for the timeline's formatting.
 type impairment struct {
-	Routes routeSet
+	Traffic trafficSet
 	// Loss and Duplication are probabilities per packet.
 	Loss, Duplication float64
 	// Delay is added to every packet, as by a standing queue.
 	Delay time.Duration
 	// Jitter is the largest random delay of a packet, and reorders packets.
 	Jitter time.Duration
-	// Rate limits the link unless it is 0.
+	// Rate limits the whole link unless it is 0.
 	Rate              wire.Bitrate
 	DropsLargePackets bool
 }
 
-// link is one direction of a peer's access link.
+// link is one direction of an uplink: the link model, and faults that affect each kind of traffic separately.
 type link struct {
-	world       *world
-	delay       time.Duration
+	*linkmodel.Link
+	simulator *simulator
+	// rate applies without impairments.
 	rate        wire.Bitrate
 	impairments faultSet[impairment]
-	busyUntil   time.Duration
 }
 
-// drawDelay queues a packet of size bytes and returns its transit time, and how many copies arrive.
-func (l *link) drawDelay(route routeSet, size int) (delay time.Duration, copyCount int) {
-	w, rate := l.world, l.rate
-	delay, copyCount = l.delay, 1
+func newLink(sim *simulator, delay time.Duration, rate wire.Bitrate) *link {
+	l := &link{Link: linkmodel.NewLink(sim.Scheduler, linkmodel.Properties{Delay: delay}), simulator: sim, rate: rate}
+	l.updateRate()
+	return l
+}
+
+func (l *link) addImpairment(fault impairment) (undo func()) {
+	removeFault := l.impairments.addFault(fault)
+	l.updateRate()
+	return func() {
+		removeFault()
+		l.updateRate()
+	}
+}
+
+func (l *link) updateRate() {
+	l.ChangeProperties(func(properties *linkmodel.Properties) {
+		properties.Rate = l.rate
+		for _, fault := range l.impairments {
+			properties.Rate = min(properties.Rate, cmp.Or(fault.Rate, l.rate))
+		}
+		properties.QueueBytes = int(time.Duration(properties.Rate/8) * maxQueueDelay / time.Second)
+	})
+}
+
+// transmitPacket calls arrive for each copy that crosses the link, and reports false
+// if none will. A duplicate may be seconds late.
+func (l *link) transmitPacket(traffic trafficSet, size int, arrive func()) bool {
+	sim, delay, copyCount := l.simulator, time.Duration(0), 1
 	for _, fault := range l.impairments {
-		if fault.Routes&route == 0 {
+		if fault.Traffic&traffic == 0 {
 			continue
 		}
-		if w.drawBool(fault.Loss) || fault.DropsLargePackets && size > largePacketSize {
-			return 0, 0
+		if sim.drawBool(fault.Loss) || fault.DropsLargePackets && size > largePacketSize {
+			return false
 		}
-		if w.drawBool(fault.Duplication) {
+		if sim.drawBool(fault.Duplication) {
 			copyCount++
 		}
-		delay += fault.Delay + w.DrawDuration(fault.Jitter)
-		rate = min(rate, cmp.Or(fault.Rate, rate))
+		delay += fault.Delay + sim.DrawDuration(fault.Jitter)
 	}
-	if l.busyUntil-w.Now() > maxQueueDelay {
-		return 0, 0
+	if delay > 0 || copyCount > 1 {
+		arrive = l.delayArrival(delay, copyCount, arrive)
 	}
-	l.busyUntil = max(l.busyUntil, w.Now()) + time.Duration(8*size)*time.Second/time.Duration(rate)
-	return l.busyUntil - w.Now() + delay, copyCount
+	if traffic != signalingTraffic {
+		return l.SendInClass(linkmodel.Class(traffic), size, arrive)
+	}
+	// A stream learns of a loss only from the result, so a later block must not drop a queued segment.
+	return trafficSet(l.GetProperties().Blocked)&traffic == 0 && l.SendInClass(0, size, arrive)
 }
 
-// transmitPacket calls arrive for each copy that crosses the link. A duplicate may be seconds late.
-func (l *link) transmitPacket(route routeSet, size int, arrive func()) {
-	for delay, copyCount := l.drawDelay(route, size); copyCount > 0; copyCount-- {
-		l.world.Schedule(delay, arrive)
-		delay += l.world.drawLogUniform(time.Millisecond, 8*time.Second)
+func (l *link) delayArrival(firstDelay time.Duration, copyCount int, arrive func()) func() {
+	return func() {
+		delay := firstDelay
+		for range copyCount {
+			l.simulator.Schedule(delay, arrive)
+			delay += l.simulator.drawLogUniform(time.Millisecond, 8*time.Second)
+		}
 	}
 }

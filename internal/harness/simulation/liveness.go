@@ -22,45 +22,47 @@ const (
 	convergenceTimeout = 90 * time.Second
 	// stablePeriod is how long it must stay so. It exceeds every stall timeout and request retry interval.
 	stablePeriod = 3 * time.Second
-	pollInterval = 500 * time.Millisecond
+	// maxSteadyPathCount is that of a relayed session: a direct path and two relay paths.
+	maxSteadyPathCount = 3
+	pollInterval       = 500 * time.Millisecond
 )
 
 // checkLiveness runs without faults until the system has converged for stablePeriod.
-func (w *world) checkLiveness() {
-	w.faults.endAt = w.Now()
-	for stableSince := w.Now(); w.Now()-stableSince < stablePeriod; {
-		w.RunFor(pollInterval - inspectTimeout)
-		w.cluster.inspectSessions()
-		err := w.checkConvergence()
+func (sim *simulator) checkLiveness() {
+	sim.faults.endAt = sim.Now()
+	for stableSince := sim.Now(); sim.Now()-stableSince < stablePeriod; {
+		sim.RunFor(pollInterval - inspectTimeout)
+		sim.cluster.inspectSessions()
+		err := sim.checkConvergence()
 		if err == nil {
 			continue
 		}
-		if stableSince = w.Now(); w.Now()-w.faults.endAt >= convergenceTimeout {
-			w.reportf("liveness: %v after the last fault, %v", convergenceTimeout, err)
+		if stableSince = sim.Now(); sim.Now()-sim.faults.endAt >= convergenceTimeout {
+			sim.reportf("liveness: %v after the last fault, %v", convergenceTimeout, err)
 			return
 		}
 	}
 }
 
-func (w *world) checkConvergence() error {
-	if !w.cluster.IsReady() {
+func (sim *simulator) checkConvergence() error {
+	if !sim.cluster.IsReady() {
 		return errors.New("a node is not ready")
 	}
-	for _, s := range w.sessions {
+	for _, s := range sim.sessions {
 		if err := s.checkConvergence(); err != nil {
-			return fmt.Errorf("session %s: %w", s.id, err)
+			return fmt.Errorf("session %s: %sim", s.id, err)
 		}
 	}
-	return cmp.Or(w.checkReservations(), w.cluster.checkReplicas())
+	return cmp.Or(sim.checkReservations(), sim.cluster.checkReplicas())
 }
 
 // checkReservations requires the relays to hold exactly the paths of the registry.
-func (w *world) checkReservations() error {
-	for _, r := range w.relays {
+func (sim *simulator) checkReservations() error {
+	for _, r := range sim.relays {
 		var expected []string
-		for _, s := range w.sessions {
+		for _, s := range sim.sessions {
 			// An inspection omits the credentials.
-			for _, placement := range w.cluster.readSession(s.id).GetPlacements() {
+			for _, placement := range sim.cluster.readSession(s.id).GetPlacements() {
 				if placement.Config.RelayId == r.id {
 					expected = append(expected, placement.Config.Username)
 				}
@@ -116,12 +118,12 @@ func (s *session) checkConvergence() error {
 	}
 	for _, p := range s.listPeers() {
 		if err := cmp.Or(p.checkStatus(), p.checkChoices(), p.checkResources()); err != nil {
-			return fmt.Errorf("%s: %w", p.name, err)
+			return fmt.Errorf("%s: %sim", p.name, err)
 		}
 	}
 	for _, file := range s.files {
 		if err := s.checkTransfer(file); err != nil {
-			return fmt.Errorf("transfer %x: %w", file.id, err)
+			return fmt.Errorf("transfer %x: %sim", file.id, err)
 		}
 	}
 	return s.checkServerState()
@@ -132,9 +134,9 @@ func (s *session) checkServerState() error {
 	switch {
 	case summary.Status != s.getExpectedStatus():
 		return fmt.Errorf("the server shows %v (%v), expected %v", summary.Status, summary.Reason, s.getExpectedStatus())
-	case grant.Outcome == wire.Outcome_OPEN, len(grant.Paths) > 2, slices.ContainsFunc(grant.Paths, (*wire.Path).GetRetired):
+	case grant.Outcome == wire.Outcome_OPEN, len(grant.Paths) > maxSteadyPathCount, slices.ContainsFunc(grant.Paths, (*wire.Path).GetRetired):
 		return fmt.Errorf("the grant has an open attempt or an extra path: %s", analysis.FormatGrant(grant))
-	case s.world.Now()-s.requestedAt <= pollInterval:
+	case s.simulator.Now()-s.requestedAt <= pollInterval:
 		return errors.New("the peers still send requests")
 	}
 	return nil
@@ -166,8 +168,8 @@ func (p *peer) checkStatus() error {
 	if newest.status.Status != expected {
 		return fmt.Errorf("the status is %v (%v), expected %v", newest.status.Status, newest.status.Reason, expected)
 	}
-	maxFrameAge := s.config.fieldDelay + s.config.expertDelay + time.Second
-	if age := s.world.Now() - newest.referenceFrame; expected == wire.Status_HEALTHY && !s.config.isVideoDisabled && age > maxFrameAge {
+	maxFrameAge := s.roundTrips[len(s.roundTrips)-1].RTT/2 + time.Second
+	if age := s.simulator.Now() - newest.referenceFrame; expected == wire.Status_HEALTHY && !s.config.isVideoDisabled && age > maxFrameAge {
 		return fmt.Errorf("the newest frame is %v old", age)
 	}
 	if expected == wire.Status_HEALTHY && newest.status.Reason != wire.Reason_FRESH_EVIDENCE {
@@ -231,6 +233,7 @@ func (p *peer) checkResources() error {
 
 func (i *instance) hasConnectedRelayPath() bool {
 	return slices.ContainsFunc(i.peer.session.paths, func(p *path) bool {
-		return p.instance == i && p.relay != nil && p.isConnected && !p.isClosed
+		return p.instance == i && p.relay != nil && !p.isClosed &&
+			slices.ContainsFunc(p.routes, func(r *route) bool { return r.isOpen })
 	})
 }

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// loopWindow is the period over which a rateLimit counts.
-	loopWindow = 2 * time.Second
+	// loopWindow is the period over which busy loops are counted, and recoveryWindow that for attempts and paths.
+	loopWindow, recoveryWindow = 2 * time.Second, 30 * time.Second
 	// maxRejectionCount limits the rejections of an instance's requests at one
 	// session version. It exceeds the number of requests that can be outstanding.
 	maxRejectionCount = 12
@@ -17,33 +17,37 @@ const (
 // loopDetector finds busy loops of one instance, during the faults too.
 type loopDetector struct {
 	dials, messages, operations, wakeups rateLimit
-	rejectedID, rejectedVersion          uint64
-	rejectionCount                       int
+	// attempts and paths restart when the other peer does, which a user causes.
+	attempts, paths             rateLimit
+	rejectedID, rejectedVersion uint64
+	rejectionCount              int
 }
 
 func newLoopDetector() loopDetector {
 	return loopDetector{
-		dials:      rateLimit{eventName: "dials", maxCount: 20},
-		messages:   rateLimit{eventName: "signaling messages", maxCount: 150},
-		operations: rateLimit{eventName: "disk operations", maxCount: 150},
-		wakeups:    rateLimit{eventName: "timer wakeups", maxCount: 1500},
+		dials:      rateLimit{eventName: "dials", maxCount: 20, window: loopWindow},
+		messages:   rateLimit{eventName: "signaling messages", maxCount: 150, window: loopWindow},
+		operations: rateLimit{eventName: "disk operations", maxCount: 150, window: loopWindow},
+		wakeups:    rateLimit{eventName: "timer wakeups", maxCount: 1500, window: loopWindow},
+		attempts:   rateLimit{eventName: "attempts", maxCount: 30, window: recoveryWindow},
+		paths:      rateLimit{eventName: "new paths", maxCount: 16, window: recoveryWindow},
 	}
 }
 
 type rateLimit struct {
-	eventName       string
-	count, maxCount int
-	windowEnd       time.Duration
-	isReported      bool
+	eventName         string
+	count, maxCount   int
+	window, windowEnd time.Duration
+	isReported        bool
 }
 
 func (l *rateLimit) countEvent(i *instance) {
-	if now := i.world.Now(); now >= l.windowEnd {
-		l.count, l.windowEnd = 0, now+loopWindow
+	if now := i.simulator.Now(); now >= l.windowEnd {
+		l.count, l.windowEnd = 0, now+l.window
 	}
 	if l.count++; l.count > l.maxCount && !l.isReported {
 		l.isReported = true
-		i.world.reportf("busy loop: %s exceeds %d %s in %v at %v", i.name, l.maxCount, l.eventName, loopWindow, i.world.Now())
+		i.simulator.reportf("busy loop: %s exceeds %d %s in %v at %v", i.name, l.maxCount, l.eventName, l.window, i.simulator.Now())
 	}
 }
 
@@ -58,6 +62,6 @@ func (i *instance) countRejection(reply *wire.Reply, update *wire.Update) {
 		d.rejectedVersion, d.rejectionCount = update.Version, 0
 	}
 	if d.rejectionCount++; d.rejectionCount == maxRejectionCount {
-		i.world.reportf("busy loop: %s has %d rejections at version %d at %v: %s", i.name, d.rejectionCount, d.rejectedVersion, i.world.Now(), reply.Message)
+		i.simulator.reportf("busy loop: %s has %d rejections at version %d at %v: %s", i.name, d.rejectionCount, d.rejectedVersion, i.simulator.Now(), reply.Message)
 	}
 }

@@ -1,228 +1,201 @@
 package simulation
 
 import (
-	"cmp"
+	"encoding/json"
 	"errors"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/transport"
-	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/wire"
 )
 
 const (
-	// checkInterval separates connectivity checks and allocation requests during setup.
-	checkInterval = 200 * time.Millisecond
-	// keepaliveInterval separates them on a connected path.
-	keepaliveInterval = time.Second
-	// pathExpiry fails a path whose checks or allocation requests are unanswered, as ICE does.
-	pathExpiry = 15 * time.Second
+	// An uplink without a route is searched at intervals that grow from minSearchInterval to maxSearchInterval.
+	minSearchInterval, maxSearchInterval = 200 * time.Millisecond, 5 * time.Second
+	// repairSearchInterval limits the searches that CheckRoute causes.
+	repairSearchInterval = 500 * time.Millisecond
 	// maxLateCallbackDelay is how long after Close a path may still call its handler.
 	maxLateCallbackDelay = 10 * time.Second
-	packetOverhead       = 60
 )
 
-var errPathExpired = errors.New("simulation: the path has expired")
+var errPathFailed = errors.New("simulation: the transport has failed the path")
 
 // path is a model of one end of an ICE path. It implements transport.Path.
 type path struct {
 	instance *instance
 	config   *wire.PathConfig
 	handler  transport.Handler
-	// index is the position in the session's paths, and the content of the description.
-	index int
-	// address is the peer's address on which the path works.
-	address int
-	route   routeSet
+	// index is the position in the session's paths.
+	index   int
+	traffic trafficSet
 	// relay is nil for a direct path. The expert's allocation exists in relayIncarnation only.
 	relay            *relay
 	relayIncarnation uint64
+	// candidates has the public addresses that a server has reported. On a relay path
+	// the expert has only that of its allocation's client.
+	candidates []address
 
-	remote                *path
-	expiresAt             time.Duration
-	isConnected, isClosed bool
+	remote *path
+	// remoteCandidates has the addresses of the newest remote description.
+	remoteCandidates []address
+	routes           []*route
+	routeCount       int
+	searchedAt       time.Duration
+	isClosed         bool
 	// callbackAt keeps delayed callbacks in order.
 	callbackAt time.Duration
-	// minDelay is the least delay of the datagrams received, or 0.
-	minDelay time.Duration
-	// probeSentAt is when the newest control datagram that the path has delivered was sent.
-	probeSentAt time.Duration
-	video       pathVideo
+}
+
+// description is the payload of a path's description. A candidate is an uplink's index and generation.
+type description struct {
+	Index      int
+	Candidates [][2]int
 }
 
 // modelTransport implements transport.Transport.
 type modelTransport struct{ instance *instance }
 
-func (t modelTransport) OpenPath(role wire.Role, config *wire.PathConfig, handler transport.Handler) (transport.Path, error) {
+func (t modelTransport) OpenPath(_ wire.Role, config *wire.PathConfig, h transport.Handler) (transport.Path, error) {
 	i, s := t.instance, t.instance.peer.session
-	p := &path{instance: i, config: config, handler: handler, index: len(s.paths), route: routeDirect, expiresAt: i.getTime() + pathExpiry}
-	p.video.initialize(p)
+	p := &path{instance: i, config: config, handler: h, index: len(s.paths), traffic: directTraffic}
 	s.paths = append(s.paths, p)
-	for _, r := range i.world.relays {
+	for _, r := range i.simulator.relays {
 		if r.id == config.RelayId {
-			p.relay, p.route = r, routeRelay
+			p.relay, p.traffic = r, relayTraffic
 		}
 	}
-	if role == wire.Role_EXPERT {
-		i.scheduleTask(2*i.peer.up.delay, p.gatherCandidates)
-	}
+	i.scheduleTask(0, func() { p.searchUntilOpen(minSearchInterval) })
 	return p, nil
 }
 
-// gatherCandidates produces the local description, for which the expert of a relay path needs an allocation.
-func (p *path) gatherCandidates() {
-	owner := p.instance.peer
-	if p.checkEnded() {
-		return
-	}
-	if p.relay != nil && owner.role == wire.Role_EXPERT {
-		_, requestCount := owner.up.drawDelay(routeRelay, packetOverhead)
-		_, responseCount := owner.down.drawDelay(routeRelay, packetOverhead)
-		if p.relayIncarnation = p.relay.incarnation; requestCount == 0 || responseCount == 0 || !p.hasAllocation() {
-			p.instance.scheduleTask(checkInterval, p.gatherCandidates)
-			return
-		}
-	}
-	p.address = owner.address
-	p.postCallback(p.reportDescription)
-}
-
-func (p *path) reportDescription() {
-	text := strconv.Itoa(p.index)
-	p.handler.DescriptionChanged(transport.LocalDescription{Payload: []byte(text), ICEUfrag: text, ICEPassword: text})
+func (p *path) isRelayClient() bool {
+	return p.relay != nil && p.instance.peer.role == wire.Role_EXPERT
 }
 
 func (p *path) hasAllocation() bool {
-	return p.relay.incarnation == p.relayIncarnation && p.relay.paths[p.config.Username] != nil && !p.relay.dropsPackets
+	return p.relay.incarnation == p.relayIncarnation && p.relay.forwardsFor(p.config.Username)
+}
+
+// listUplinks returns the uplinks that the path can use. An allocation has one client address.
+func (p *path) listUplinks() []*uplink {
+	if p.isRelayClient() && len(p.candidates) > 0 {
+		return []*uplink{p.candidates[0].uplink}
+	}
+	return p.instance.peer.uplinks
+}
+
+func (p *path) searchUntilOpen(interval time.Duration) {
+	isComplete := true
+	for _, local := range p.listUplinks() {
+		if !slices.ContainsFunc(p.routes, func(r *route) bool { return r.local == local && r.isOpen }) {
+			isComplete = false
+			p.searchUplink(local)
+		}
+	}
+	if !isComplete && !p.isClosed {
+		p.instance.scheduleTask(interval, func() { p.searchUntilOpen(min(interval+interval/8, maxSearchInterval)) })
+	}
+}
+
+// searchUplink asks a server for the public address of local, and checks each candidate that it has no route to.
+func (p *path) searchUplink(local *uplink) {
+	owner, source := p.instance.peer, local.getAddress()
+	if p.isClosed {
+		return
+	}
+	owner.transmitUp(local, p.traffic, checkSize, func() {
+		if !p.isRelayClient() || p.relay.forwardsFor(p.config.Username) {
+			p.receivePacket(source, checkSize, func() { p.candidateGathered(source) })
+		}
+	})
+	p.checkCandidates(local)
+}
+
+// candidateGathered also creates the allocation, or moves it to the client's new address.
+func (p *path) candidateGathered(candidate address) {
+	index := slices.IndexFunc(p.candidates, func(known address) bool { return known.uplink == candidate.uplink })
+	switch {
+	case index < 0 && p.isRelayClient() && len(p.candidates) > 0:
+		return
+	case index < 0:
+		p.candidates = append(p.candidates, candidate)
+		if p.isRelayClient() {
+			p.relayIncarnation = p.relay.incarnation
+		}
+	case p.candidates[index].generation >= candidate.generation || p.instance.peer.session.config.hasFixedCandidates:
+		return
+	default:
+		p.candidates[index] = candidate
+	}
+	// The field peer answers, so it has no description before the offer.
+	if p.remote != nil || p.instance.peer.role == wire.Role_EXPERT {
+		p.postCallback(p.reportDescription)
+	}
+}
+
+func (p *path) reportDescription() {
+	local := description{Index: p.index}
+	for _, candidate := range p.candidates {
+		index := slices.Index(p.instance.peer.uplinks, candidate.uplink)
+		local.Candidates = append(local.Candidates, [2]int{index, candidate.generation})
+	}
+	payload, err := json.Marshal(local)
+	checkError(err)
+	credential := strconv.Itoa(p.index)
+	p.handler.DescriptionChanged(transport.LocalDescription{Payload: payload, ICEUfrag: credential, ICEPassword: credential})
 }
 
 func (p *path) SetRemoteDescription(payload []byte) {
+	var received description
+	checkError(json.Unmarshal(payload, &received))
 	i := p.instance
-	index, err := strconv.Atoi(string(payload))
-	checkError(err)
-	remote := i.peer.session.paths[index]
+	remote := i.peer.session.paths[received.Index]
 	if remote.config.Id != p.config.Id || p.remote != nil && p.remote != remote {
-		i.world.reportf("%s applied the description of path %d of %s to path %d", i.name, remote.config.Id, remote.instance.name, p.config.Id)
-	}
-	if p.remote != nil {
+		i.simulator.reportf("%s applied the description of path %d of %s to path %d",
+			i.name, remote.config.Id, remote.instance.name, p.config.Id)
 		return
 	}
-	p.remote, p.expiresAt = remote, i.getTime()+pathExpiry
-	if i.peer.role == wire.Role_FIELD {
-		p.gatherCandidates()
+	if p.remote == nil && i.peer.role == wire.Role_FIELD {
+		p.postCallback(p.reportDescription)
 	}
-	p.sendChecks()
-}
-
-// checkEnded fails the path if it has expired, and reports whether it has failed or is closed.
-func (p *path) checkEnded() bool {
-	if !p.isClosed && p.instance.getTime() >= p.expiresAt {
-		p.isClosed = true
-		p.instance.logf("path %d expired", p.config.Id)
-		p.postCallback(func() { p.handler.PathFailed(errPathExpired) })
+	p.remote, p.remoteCandidates = remote, nil
+	for _, candidate := range received.Candidates {
+		p.remoteCandidates = append(p.remoteCandidates, address{remote.instance.peer.uplinks[candidate[0]], candidate[1]})
 	}
-	return p.isClosed
-}
-
-func (p *path) sendChecks() {
-	if p.checkEnded() {
-		return
+	if remote.isRelayClient() {
+		p.remoteCandidates = []address{{}}
 	}
-	p.migrateRoute()
-	p.sendPacket(p.remote, 0, func() { p.remote.sendPacket(p, 0, p.checkAnswered) })
-	if p.isConnected {
-		p.instance.scheduleTask(keepaliveInterval, p.sendChecks)
-	} else {
-		p.instance.scheduleTask(checkInterval, p.sendChecks)
-	}
-}
-
-func (p *path) checkAnswered() {
-	p.expiresAt = p.instance.getTime() + pathExpiry
-	if !p.isConnected {
-		p.isConnected = true
-		p.instance.peer.connectedNumber = max(p.instance.peer.connectedNumber, p.instance.number)
-		p.instance.logf("path %d connected", p.config.Id)
-		p.postCallback(p.handler.PathConnected)
-	}
-}
-
-// migrateRoute follows the field peer's new address if the relay has the path's ICE credentials.
-func (p *path) migrateRoute() {
-	owner := p.instance.peer
-	if p.address != owner.address && p.relay != nil && owner.role == wire.Role_FIELD && p.relay.paths[p.config.Username].GetIceUfrag() != "" {
-		p.address = owner.address
-		if p.isConnected {
-			p.postCallback(p.handler.RouteChanged)
-			p.remote.postCallback(p.remote.handler.RouteChanged)
-		}
-	}
-}
-
-// sendPacket calls arrive in the instance of destination if a packet of size bytes reaches it.
-func (p *path) sendPacket(destination *path, size int, arrive func()) {
-	sender, receiver := p.instance.peer, destination.instance.peer
-	if p.isClosed || p.address != sender.address {
-		return
-	}
-	sender.up.transmitPacket(p.route, size+packetOverhead, func() {
-		if destination.address != receiver.address || p.relay != nil && !p.hasAllocation() && !destination.hasAllocation() {
-			return
-		}
-		receiver.down.transmitPacket(p.route, size+packetOverhead, func() {
-			if !destination.isClosed && !destination.instance.isClockStopped {
-				destination.instance.executeTask(arrive)
-			}
-		})
-	})
-}
-
-// sendPayload is sendPacket for the traffic that needs both ends connected.
-func (p *path) sendPayload(size int, arrive func(remote *path)) {
-	if p.isConnected {
-		p.sendPacket(p.remote, size, func() {
-			if p.remote.isConnected {
-				arrive(p.remote)
-			}
-		})
+	for _, local := range p.listUplinks() {
+		p.checkCandidates(local)
 	}
 }
 
 // postCallback calls the handler after the peer's current callback delay.
 func (p *path) postCallback(callback func()) {
-	i := p.instance
-	p.callbackAt = max(p.callbackAt, i.world.Now()+i.world.DrawDuration(i.peer.maxCallbackDelay))
-	i.scheduleEvent(p.callbackAt-i.world.Now(), func(time.Duration) { callback() })
+	i, sim := p.instance, p.instance.simulator
+	p.callbackAt = max(p.callbackAt, sim.Now()+sim.DrawDuration(i.peer.maxCallbackDelay))
+	i.scheduleEvent(p.callbackAt-sim.Now(), func(time.Duration) { callback() })
 }
 
-func (p *path) SendDatagrams(datagrams []wire.Datagram) {
-	w, sentAt := p.instance.world, p.instance.world.Now()
-	for _, datagram := range datagrams {
-		if len(datagram.Bytes) > wire.MaxDatagramSize {
-			w.reportf("%s sent a datagram of %d bytes, limit %d", p.instance.name, len(datagram.Bytes), wire.MaxDatagramSize)
-		}
-		p.sendPayload(len(datagram.Bytes)+datagram.ElidedSize, func(remote *path) {
-			remote.postCallback(func() {
-				remote.minDelay = min(w.Now()-sentAt, cmp.Or(remote.minDelay, clock.Never))
-				if wire.DatagramKind(datagram.Bytes[0]) == wire.KindControl {
-					remote.probeSentAt = max(remote.probeSentAt, sentAt)
-				}
-				remote.handler.DatagramsReceived([]wire.Datagram{datagram})
-			})
-		})
+func (p *path) failPath() {
+	if !p.isClosed {
+		p.isClosed = true
+		p.instance.logf("path %d failed", p.config.Id)
+		p.postCallback(func() { p.handler.PathFailed(errPathFailed) })
 	}
-}
-
-func (p *path) SendAudio(packet []byte, _ time.Duration) {
-	p.sendPayload(len(packet), func(remote *path) { remote.postCallback(func() { remote.handler.AudioReceived(packet) }) })
 }
 
 // Close is followed by one late callback of a random kind.
 func (p *path) Close() {
 	p.isClosed = true
-	w, handler := p.instance.world, p.handler
-	callback := drawElement(w, handler.PathConnected, handler.RouteChanged, handler.KeyframeNeeded, p.reportDescription,
-		func() { handler.PathFailed(errPathExpired) })
-	p.instance.scheduleEvent(w.drawLogUniform(time.Millisecond, maxLateCallbackDelay), func(time.Duration) { callback() })
+	sim, handler := p.instance.simulator, p.handler
+	callback := drawElement(sim, p.reportDescription,
+		func() { handler.RouteOpened(transport.Route{ID: transport.RouteID(p.routeCount + 1), Uplink: "late"}) },
+		func() { handler.RouteClosed(1) },
+		func() { handler.RouteFailed(transport.RouteFailure{Cause: "late"}) },
+		func() { handler.PathFailed(errPathFailed) })
+	delay := sim.drawLogUniform(time.Millisecond, maxLateCallbackDelay)
+	p.instance.scheduleEvent(delay, func(time.Duration) { callback() })
 }

@@ -13,19 +13,21 @@ import (
 // relaunchDelay is how long a user waits before starting a program again that could not open its store.
 const relaunchDelay = time.Second
 
-// peer is the user, the device and the access link of one role. It outlives its instances.
+// peer is the user, the device and the uplinks of one role. It outlives its instances.
 type peer struct {
 	session *session
 	role    wire.Role
 	name    string
 
-	up, down link
-	// address rises with each change of the peer's public address.
-	address int
+	uplinks  []*uplink
+	counters byteCounters
 	// disks has one entry per device that the user has used, the current one last.
 	disks                          []*memoryfs.Disk
 	maxDiskDelay, maxCallbackDelay time.Duration
-	hasMediaFailed                 bool
+	encodeDelay                    time.Duration
+	hasMediaFailed, isCameraHung   bool
+	// failsPaths makes the transport fail a path at its first large datagram.
+	failsPaths bool
 
 	instances []*instance
 	// connectedNumber is the number of the newest instance that has connected a path.
@@ -35,14 +37,13 @@ type peer struct {
 
 func formatRole(role wire.Role) string { return strings.ToLower(role.String()) }
 
-func newPeer(s *session, role wire.Role, delay time.Duration) *peer {
-	access := link{world: s.world, delay: delay, rate: s.config.linkRate}
-	p := &peer{
-		session: s, role: role, name: s.id + "/" + formatRole(role), up: access, down: access,
-		disks: []*memoryfs.Disk{memoryfs.New(s.world.Random)}, maxDiskDelay: healthyDiskDelay, choices: map[choiceKey]choice{},
+func newPeer(s *session, role wire.Role, uplinks []*uplink) *peer {
+	return &peer{
+		session: s, role: role, name: s.id + "/" + formatRole(role),
+		uplinks: uplinks, counters: byteCounters{byUplink: map[*uplink]int64{}},
+		disks: []*memoryfs.Disk{memoryfs.New(s.simulator.Random)}, maxDiskDelay: healthyDiskDelay,
+		choices: map[choiceKey]choice{},
 	}
-	s.world.Schedule(s.world.DrawDuration(s.config.maxJoinDelay), p.ensureInstance)
-	return p
 }
 
 func (p *peer) getDisk() *memoryfs.Disk { return p.disks[len(p.disks)-1] }
@@ -85,13 +86,13 @@ func (p *peer) startInstance() {
 	if err := started.startEngine(); err != nil {
 		started.logf("could not open the store")
 		started.killProcess(false)
-		p.session.world.Schedule(relaunchDelay, p.ensureInstance)
+		p.session.simulator.Schedule(relaunchDelay, p.ensureInstance)
 	}
 }
 
 // crashDevice kills all instances. A power loss also affects the disk and leaves sockets open.
 func (p *peer) crashDevice(isPowerLoss bool) {
-	p.session.world.logf(p.name, "crashed, power loss %t", isPowerLoss)
+	p.session.simulator.logf(p.name, "crashed, power loss %t", isPowerLoss)
 	for _, running := range p.instances {
 		running.killProcess(!isPowerLoss)
 	}
@@ -114,7 +115,7 @@ func (p *peer) changeDevice() {
 	}) {
 		return
 	}
-	p.disks = append(p.disks, memoryfs.New(p.session.world.Random))
+	p.disks = append(p.disks, memoryfs.New(p.session.simulator.Random))
 	p.startInstance()
 }
 

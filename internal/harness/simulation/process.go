@@ -8,7 +8,7 @@ import (
 
 // process is the operating system's view of one instance: it runs, is suspended or has ended.
 type process struct {
-	world *world
+	simulator *simulator
 	// clockOffset makes the monotonic clocks of the peers unrelated.
 	clockOffset time.Duration
 	isKilled    bool
@@ -31,10 +31,10 @@ func (p *process) getTime() time.Duration {
 }
 
 func (p *process) readClocks() (monotonic, wall time.Duration) {
-	if monotonic = p.world.Now() - p.sleepDuration; p.stopsWallClock {
+	if monotonic = p.simulator.Now() - p.sleepDuration; p.stopsWallClock {
 		return monotonic, monotonic
 	}
-	return monotonic, p.world.Now()
+	return monotonic, p.simulator.Now()
 }
 
 // executeTask runs task now, after the suspension, or never.
@@ -49,16 +49,16 @@ func (p *process) executeTask(task func()) {
 }
 
 func (p *process) scheduleTask(delay time.Duration, task func()) {
-	p.world.Schedule(delay, func() { p.executeTask(task) })
+	p.simulator.Schedule(delay, func() { p.executeTask(task) })
 }
 
 func (p *process) suspendProcess(stopClock bool) {
-	p.isSuspended, p.isClockStopped, p.suspendedAt = true, stopClock, p.world.Now()
+	p.isSuspended, p.isClockStopped, p.suspendedAt = true, stopClock, p.simulator.Now()
 }
 
 func (p *process) resumeProcess() {
 	if p.isClockStopped {
-		p.wokeAt = p.world.Now()
+		p.wokeAt = p.simulator.Now()
 		p.sleepDuration += p.wokeAt - p.suspendedAt
 	}
 	backlog := p.backlog

@@ -16,12 +16,15 @@ import (
 const joinDuration = 4 * time.Second
 
 // runSession runs script on one session, from before its peers start, and judges the run as for any seed.
-func runSession(t *testing.T, script func(w *world, s *session)) {
+func runSession(t *testing.T, script func(sim *simulator, s *session)) {
 	var timeline strings.Builder
-	w := newWorld(1, &timeline)
-	result := w.runScript(config{nodeCount: 3, relayCount: 2, sessions: []sessionConfig{
-		{fieldDelay: 40 * time.Millisecond, expertDelay: 5 * time.Millisecond, linkRate: 1_000_000},
-	}}, func() { script(w, w.sessions[0]) })
+	sim := newSimulator(1, &timeline)
+	result := sim.runScript(config{nodeCount: 3, relayCount: 2, sessions: []sessionConfig{
+		{
+			fieldUplinks:  []uplinkConfig{{delay: 40 * time.Millisecond, rate: 1_000_000}},
+			expertUplinks: []uplinkConfig{{delay: 5 * time.Millisecond, rate: 1_000_000}},
+		},
+	}}, func() { script(sim, sim.sessions[0]) })
 	require.Empty(t, result.Failures, timeline.String())
 }
 
@@ -33,72 +36,72 @@ func stopAllClocks(target *instance) (resume func()) {
 
 func TestJoinSurvivesNodeClockStep(t *testing.T) {
 	for _, step := range []time.Duration{-2 * time.Hour, 2 * time.Hour} {
-		runSession(t, func(w *world, s *session) {
+		runSession(t, func(sim *simulator, s *session) {
 			// A clock that is behind matters at a gateway, and one that is ahead at the shard leader.
-			for _, server := range w.cluster.servers {
-				if step < 0 || server.Node == w.cluster.FindLeader(nodewire.GetShard(s.id, shardCount)) {
-					defer setTemporarily(w, server.Address, &server.wallClockOffset, step, 0)()
+			for _, server := range sim.cluster.servers {
+				if step < 0 || server.Node == sim.cluster.FindLeader(nodewire.GetShard(s.id, shardCount)) {
+					defer setTemporarily(sim, server.Address, &server.wallClockOffset, step, 0)()
 				}
 			}
-			w.RunFor(joinDuration)
+			sim.RunFor(joinDuration)
 			assert.Contains(t, s.field.getNewestInstance().status.Detail, "token")
 		})
 	}
 }
 
 func TestUncommittedOfferFailsWhenSessionEnds(t *testing.T) {
-	runSession(t, func(w *world, s *session) {
-		w.RunFor(joinDuration)
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
 		s.expert.getNewestInstance().applyAction(choiceKey{setting: wire.Setting_LEAVE}, true)
 		s.field.getNewestInstance().sendFile(chunkSize)
 	})
 }
 
 func TestPartialFileIsRemovedWhenSessionEnds(t *testing.T) {
-	for name, injectFault := range map[string]func(*world, *peer) (undo func()){
-		"receiver is down": func(_ *world, receiver *peer) func() {
+	for name, injectFault := range map[string]func(*simulator, *peer) (undo func()){
+		"receiver is down": func(_ *simulator, receiver *peer) func() {
 			receiver.crashDevice(false)
 			return receiver.ensureInstance
 		},
-		"write is outstanding": func(w *world, receiver *peer) func() {
-			defer w.RunFor(2 * time.Second)
-			return setTemporarily(w, receiver.name, &receiver.maxDiskDelay, 20*time.Second, healthyDiskDelay)
+		"write is outstanding": func(sim *simulator, receiver *peer) func() {
+			defer sim.RunFor(2 * time.Second)
+			return setTemporarily(sim, receiver.name, &receiver.maxDiskDelay, 20*time.Second, healthyDiskDelay)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runSession(t, func(w *world, s *session) {
-				w.RunFor(joinDuration)
+			runSession(t, func(sim *simulator, s *session) {
+				sim.RunFor(joinDuration)
 				s.field.getNewestInstance().sendFile(100 * chunkSize)
-				w.RunFor(3 * time.Second)
-				defer injectFault(w, s.expert)()
+				sim.RunFor(3 * time.Second)
+				defer injectFault(sim, s.expert)()
 				s.field.getNewestInstance().applyAction(choiceKey{setting: wire.Setting_LEAVE}, true)
-				w.RunFor(time.Second)
+				sim.RunFor(time.Second)
 			})
 		})
 	}
 }
 
 func TestOfflineLeaveCausesNoBusyLoop(t *testing.T) {
-	runSession(t, func(w *world, s *session) {
-		w.RunFor(joinDuration)
-		defer s.field.impairLinks(bothDirections, impairment{Routes: allRoutes, Loss: 1})()
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
+		defer s.field.impairLinks(bothDirections, impairment{Traffic: allTraffic, Loss: 1})()
 		s.field.getNewestInstance().applyAction(choiceKey{setting: wire.Setting_LEAVE}, true)
-		w.RunFor(15 * time.Second)
+		sim.RunFor(15 * time.Second)
 	})
 }
 
 func TestInstanceJoinsAfterLosingItsFirstUpdate(t *testing.T) {
-	runSession(t, func(w *world, s *session) {
-		w.RunFor(joinDuration)
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
 		s.field.startInstance()
-		defer w.cluster.deliveryFilters.addFault(func(delivery *nodewire.Delivery) bool {
+		defer sim.cluster.deliveryFilters.addFault(func(delivery *nodewire.Delivery) bool {
 			update := delivery.GetMessage().GetUpdate()
 			return update != nil && update.BaseVersion == 0 && len(s.expert.instances) == 1
 		})()
-		w.RunFor(300 * time.Millisecond)
+		sim.RunFor(300 * time.Millisecond)
 		// The expert's rejoin admits the field instance, which does not know its generation yet.
 		s.expert.startInstance()
-		w.RunFor(joinDuration)
+		sim.RunFor(joinDuration)
 		field := s.field.getNewestInstance()
 		assert.Equal(t, wire.Status_HEALTHY, field.status.Status)
 		assert.EqualValues(t, 2, field.grant.Epoch)
@@ -106,49 +109,49 @@ func TestInstanceJoinsAfterLosingItsFirstUpdate(t *testing.T) {
 }
 
 func TestFrameFromBeforeExpertSleptIsNotReportedFresh(t *testing.T) {
-	runSession(t, func(w *world, s *session) {
-		w.RunFor(joinDuration)
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
 		// Without the registry, the attempt that answers this outage stays open.
-		undo := s.field.impairLinks(uplinkOnly, impairment{Routes: allRoutes, Loss: 1})
-		w.RunFor(2 * time.Second)
-		restartCluster := crashCluster(w, nil)
+		undo := s.field.impairLinks(uplinkOnly, impairment{Traffic: allTraffic, Loss: 1})
+		sim.RunFor(2 * time.Second)
+		restartCluster := crashCluster(sim, nil)
 		undo()
-		w.RunFor(3 * time.Second)
+		sim.RunFor(3 * time.Second)
 		resume := stopAllClocks(s.expert.getNewestInstance())
-		defer s.field.impairLinks(uplinkOnly, impairment{Routes: routeDirect | routeRelay, DropsLargePackets: true})()
-		w.RunFor(4 * time.Second)
+		defer s.field.impairLinks(uplinkOnly, impairment{Traffic: directTraffic | relayTraffic, DropsLargePackets: true})()
+		sim.RunFor(4 * time.Second)
 		restartCluster()
 		field := s.field.getNewestInstance()
-		require.True(t, w.RunUntil(time.Minute, func() bool { return field.grant.Outcome == wire.Outcome_RECOVERED }))
+		require.True(t, sim.RunUntil(time.Minute, func() bool { return field.grant.Outcome == wire.Outcome_RECOVERED }))
 		resume()
-		w.RunFor(2 * time.Second)
+		sim.RunFor(2 * time.Second)
 	})
 }
 
 func TestFrameDelayedWhileExpertSleptIsStale(t *testing.T) {
-	runSession(t, func(w *world, s *session) {
-		const pathRoutes = routeDirect | routeRelay
-		w.RunFor(joinDuration)
+	runSession(t, func(sim *simulator, s *session) {
+		const pathTraffic = directTraffic | relayTraffic
+		sim.RunFor(joinDuration)
 		resume := stopAllClocks(s.expert.getNewestInstance())
-		endQueue := s.field.impairLinks(uplinkOnly, impairment{Routes: pathRoutes, Delay: 3 * time.Second})
-		w.RunFor(4 * time.Second)
+		endQueue := s.field.impairLinks(uplinkOnly, impairment{Traffic: pathTraffic, Delay: 3 * time.Second})
+		sim.RunFor(4 * time.Second)
 		endQueue()
 		// New probes overtake the queued frames, and none of them is an answer.
-		defer s.field.impairLinks(uplinkOnly, impairment{Routes: pathRoutes, DropsLargePackets: true})()
-		defer s.expert.impairLinks(uplinkOnly, impairment{Routes: pathRoutes, Loss: 1})()
+		defer s.field.impairLinks(uplinkOnly, impairment{Traffic: pathTraffic, DropsLargePackets: true})()
+		defer s.expert.impairLinks(uplinkOnly, impairment{Traffic: pathTraffic, Loss: 1})()
 		resume()
-		w.RunFor(3 * time.Second)
+		sim.RunFor(3 * time.Second)
 	})
 }
 
 func TestTransferRateRecoversAfterSenderSlept(t *testing.T) {
-	runSession(t, func(w *world, s *session) {
-		w.RunFor(joinDuration)
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
 		sender := s.expert.getNewestInstance()
 		sender.sendFile(chunkSize)
-		w.RunFor(5 * time.Second)
+		sim.RunFor(5 * time.Second)
 		resume := stopAllClocks(sender)
-		w.RunFor(time.Second)
+		sim.RunFor(time.Second)
 		resume()
 		sender.sendFile(2 * maxChunkCount * chunkSize)
 	})
@@ -157,95 +160,95 @@ func TestTransferRateRecoversAfterSenderSlept(t *testing.T) {
 func TestPathOpenedInsideQueueMakesNoOtherPathFresh(t *testing.T) {
 	// The order in which the paths connect and deliver depends on the fault's start.
 	for offset := range time.Duration(8) {
-		runSession(t, func(w *world, s *session) {
-			w.RunFor(joinDuration + offset*23*time.Millisecond)
-			defer setTemporarily(w, s.expert.name, &s.expert.maxCallbackDelay, 2200*time.Millisecond, 0)()
-			w.RunFor(15 * time.Second)
+		runSession(t, func(sim *simulator, s *session) {
+			sim.RunFor(joinDuration + offset*23*time.Millisecond)
+			defer setTemporarily(sim, s.expert.name, &s.expert.maxCallbackDelay, 2200*time.Millisecond, 0)()
+			sim.RunFor(15 * time.Second)
 		})
 	}
 }
 
 func TestFieldPeerCountsQueueThatPrecedesFirstHeartbeat(t *testing.T) {
-	runSession(t, func(w *world, s *session) {
+	runSession(t, func(sim *simulator, s *session) {
 		// The expert's first probe escapes the queue, so only the field peer never measures the empty path.
-		require.True(t, w.RunUntil(joinDuration, func() bool { return s.expert.connectedNumber > 0 }))
-		defer s.expert.impairLinks(uplinkOnly, impairment{Routes: routeDirect | routeRelay, Delay: 3 * time.Second})()
-		w.RunFor(10 * time.Second)
-		defer failMedia(w, s.expert)()
-		w.RunFor(6 * time.Second)
+		require.True(t, sim.RunUntil(joinDuration, func() bool { return s.expert.connectedNumber > 0 }))
+		defer s.expert.impairLinks(uplinkOnly, impairment{Traffic: directTraffic | relayTraffic, Delay: 3 * time.Second})()
+		sim.RunFor(10 * time.Second)
+		defer failMedia(sim, s.expert)()
+		sim.RunFor(6 * time.Second)
 	})
 }
 
 func TestHistoryWithManyAbandonedJoinsIsLinearizable(t *testing.T) {
-	runSession(t, func(w *world, s *session) {
-		w.RunFor(joinDuration)
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
 		for range 8 {
 			// Without the expert, each join stays queued until its instance is replaced.
 			s.expert.crashDevice(false)
 			for range 5 {
 				s.field.startInstance()
-				w.RunFor(400 * time.Millisecond)
+				sim.RunFor(400 * time.Millisecond)
 			}
 			s.expert.startInstance()
-			w.RunFor(200 * time.Millisecond)
+			sim.RunFor(200 * time.Millisecond)
 		}
 	})
 }
 
 func TestTransferRateRecoversAfterIdleRouteBecomesLonger(t *testing.T) {
-	runSession(t, func(w *world, s *session) {
-		w.RunFor(joinDuration)
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
 		sender := s.expert.getNewestInstance()
 		sender.sendFile(chunkSize)
-		w.RunFor(5 * time.Second)
-		s.expert.impairLinks(uplinkOnly, impairment{Routes: allRoutes, Delay: 300 * time.Millisecond})
+		sim.RunFor(5 * time.Second)
+		s.expert.impairLinks(uplinkOnly, impairment{Traffic: allTraffic, Delay: 300 * time.Millisecond})
 		sender.sendFile(2 * maxChunkCount * chunkSize)
 	})
 }
 
 func TestSleepDoesNotHideQueue(t *testing.T) {
-	runSession(t, func(w *world, s *session) {
-		w.RunFor(joinDuration)
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
 		resume := s.expert.getNewestInstance().suspendInstance(true)
-		defer s.field.impairLinks(uplinkOnly, impairment{Routes: routeDirect | routeRelay, Delay: 1300 * time.Millisecond})()
-		w.RunFor(800 * time.Millisecond)
+		defer s.field.impairLinks(uplinkOnly, impairment{Traffic: directTraffic | relayTraffic, Delay: 1300 * time.Millisecond})()
+		sim.RunFor(800 * time.Millisecond)
 		resume()
-		w.RunFor(10 * time.Second)
+		sim.RunFor(10 * time.Second)
 	})
 }
 
 func TestLateHeartbeatOfReplacedInstanceChangesNoSetting(t *testing.T) {
-	runSession(t, func(w *world, s *session) {
-		w.RunFor(joinDuration)
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
 		// The field peer stays in the old epoch while it cannot be admitted with the new instance.
-		defer w.cluster.deliveryFilters.addFault(func(delivery *nodewire.Delivery) bool {
+		defer sim.cluster.deliveryFilters.addFault(func(delivery *nodewire.Delivery) bool {
 			return delivery.GetMessage().GetUpdate().GetGrant().GetEpoch() > 1
 		})()
-		defer s.expert.impairLinks(uplinkOnly, impairment{Routes: routeDirect, Delay: 500 * time.Millisecond})()
-		restoreSignaling := s.expert.impairLinks(uplinkOnly, impairment{Routes: routeSignaling, Delay: time.Second})
-		restoreDisk := setTemporarily(w, s.expert.name, &s.expert.getDisk().FailureRatio, 1, 0)
+		defer s.expert.impairLinks(uplinkOnly, impairment{Traffic: directTraffic, Delay: 500 * time.Millisecond})()
+		restoreSignaling := s.expert.impairLinks(uplinkOnly, impairment{Traffic: signalingTraffic, Delay: time.Second})
+		restoreDisk := setTemporarily(sim, s.expert.name, &s.expert.getDisk().FailureRatio, 1, 0)
 		s.expert.getNewestInstance().applyAction(choiceKey{setting: wire.Setting_PAUSE_VIDEO}, true)
 		s.expert.crashDevice(true)
 		restoreDisk()
 		restoreSignaling()
 		s.expert.startInstance()
-		w.RunFor(time.Second)
+		sim.RunFor(time.Second)
 	})
 }
 
 func TestVideoStaysPausedAfterUnstoredResumeIsLost(t *testing.T) {
-	runSession(t, func(w *world, s *session) {
-		w.RunFor(joinDuration)
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
 		field, pause := s.field.getNewestInstance(), choiceKey{setting: wire.Setting_PAUSE_VIDEO}
 		field.applyAction(pause, true)
-		w.RunFor(time.Second)
-		restoreLink := s.field.impairLinks(uplinkOnly, impairment{Routes: allRoutes, Delay: 5 * time.Second})
-		restoreDisk := setTemporarily(w, s.field.name, &s.field.getDisk().FailureRatio, 1, 0)
+		sim.RunFor(time.Second)
+		restoreLink := s.field.impairLinks(uplinkOnly, impairment{Traffic: allTraffic, Delay: 5 * time.Second})
+		restoreDisk := setTemporarily(sim, s.field.name, &s.field.getDisk().FailureRatio, 1, 0)
 		field.applyAction(pause, false)
 		s.field.crashDevice(true)
 		restoreDisk()
 		restoreLink()
 		s.field.startInstance()
-		w.RunFor(20 * time.Second)
+		sim.RunFor(20 * time.Second)
 	})
 }

@@ -47,6 +47,8 @@ func (r *relay) isConnectedTo(node core.NodeID) bool {
 	return r.table != nil && r.disconnectedNodes&(1<<node) == 0
 }
 
+func (r *relay) forwardsFor(username string) bool { return r.paths[username] != nil && !r.dropsPackets }
+
 func (r *relay) SetPath(path *control.Path) { r.paths[path.Username] = path }
 func (r *relay) RemovePath(username string) { delete(r.paths, username) }
 
@@ -55,8 +57,8 @@ func (r *relay) HasTraffic(string) bool { return true }
 
 // relayPool is one node's view of the relays. It implements leader.Relays.
 type relayPool struct {
-	world  *world
-	server *server
+	simulator *simulator
+	server    *server
 }
 
 func (p relayPool) Place(request pool.Request) (pool.Placement, error) {
@@ -72,13 +74,13 @@ func (p relayPool) Activate(relayID string) (pool.Placement, error) {
 }
 
 func (p relayPool) placeOnMatch(matches func(*relay) bool) (pool.Placement, error) {
-	candidates := slices.DeleteFunc(slices.Clone(p.world.relays), func(r *relay) bool {
+	candidates := slices.DeleteFunc(slices.Clone(p.simulator.relays), func(r *relay) bool {
 		return !r.isConnectedTo(p.server.ID) || r.isDraining || !matches(r)
 	})
 	if len(candidates) == 0 {
 		return pool.Placement{}, pool.ErrNoCapacity
 	}
-	chosen := drawElement(p.world, candidates...)
+	chosen := drawElement(p.simulator, candidates...)
 	return pool.Placement{RelayID: chosen.id, Incarnation: chosen.incarnation, StartRate: relayStartRate, RateCap: relayRateCap}, nil
 }
 
@@ -86,8 +88,8 @@ func (relayPool) ListSTUNURLs() []string { return nil }
 func (relayPool) ReportFailure(string)   {}
 
 func (p relayPool) ListRelays() []pool.Status {
-	statuses := make([]pool.Status, len(p.world.relays))
-	for index, r := range p.world.relays {
+	statuses := make([]pool.Status, len(p.simulator.relays))
+	for index, r := range p.simulator.relays {
 		statuses[index] = pool.Status{RelayID: r.id, Incarnation: r.incarnation, Alive: r.isConnectedTo(p.server.ID), Draining: r.isDraining}
 	}
 	return statuses
@@ -128,9 +130,9 @@ func (s *shardReservations) renewLeases() {
 }
 
 func (s *shardReservations) sendSnapshots() {
-	for _, r := range s.world.relays {
+	for _, r := range s.simulator.relays {
 		if r.isConnectedTo(s.server.ID) {
-			r.table.Apply(s.world.Now(), s.buildSnapshot(r.id))
+			r.table.Apply(s.simulator.Now(), s.buildSnapshot(r.id))
 		}
 	}
 }

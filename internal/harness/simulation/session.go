@@ -13,40 +13,47 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// Of a queue that two instances have always had, the part above minExcusedQueue extends the limit of a
-// fresh frame, by at most maxExcusedDelay. A stricter peer could never be healthy on a satellite link.
-const (
-	minExcusedQueue = 400 * time.Millisecond
-	maxExcusedDelay = 550 * time.Millisecond
-)
-
 // sessionConfig holds the choices that are fixed for one session.
 type sessionConfig struct {
-	// fieldDelay and expertDelay are the one-way delays of the access links.
-	fieldDelay, expertDelay time.Duration
-	linkRate                wire.Bitrate
+	fieldUplinks, expertUplinks []uplinkConfig
 	// maxJoinDelay bounds the time until each peer first starts.
 	maxJoinDelay time.Duration
-	// wallClockError is added to the field peer's wall clock.
-	wallClockError time.Duration
 	// needsRelay blocks direct paths for the whole run.
-	needsRelay                         bool
+	needsRelay bool
+	// hasFixedCandidates keeps a path from gathering again, so a new address needs a new path.
+	hasFixedCandidates                 bool
 	isVideoDisabled, isStandbyDisabled bool
 }
 
-func (w *world) drawSessionConfig() sessionConfig {
+func (sim *simulator) drawSessionConfig() sessionConfig {
 	return sessionConfig{
-		fieldDelay:  drawElement[time.Duration](w, 5, 40, 300) * time.Millisecond,
-		expertDelay: drawElement[time.Duration](w, 5, 5, 40, 300) * time.Millisecond,
-		linkRate:    drawElement[wire.Bitrate](w, 1_000_000, 10_000_000), maxJoinDelay: drawElement(w, 0, time.Second),
-		needsRelay: w.drawBool(0.25), isVideoDisabled: w.drawBool(0.15), isStandbyDisabled: w.drawBool(0.2),
-		wallClockError: drawElement(w, 0, 150*time.Millisecond, -2*time.Second, time.Hour),
+		fieldUplinks:       sim.drawUplinks(drawElement(sim, 1, 1, 2, 2, 3), 5, 40, 300),
+		expertUplinks:      sim.drawUplinks(drawElement(sim, 1, 1, 1, 2), 5, 5, 40, 300),
+		maxJoinDelay:       drawElement(sim, 0, time.Second),
+		needsRelay:         sim.drawBool(0.25),
+		hasFixedCandidates: sim.drawBool(0.3),
+		isVideoDisabled:    sim.drawBool(0.15),
+		isStandbyDisabled:  sim.drawBool(0.2),
 	}
+}
+
+// drawUplinks returns count uplinks, of which the first is unmetered. delays are in milliseconds.
+func (sim *simulator) drawUplinks(count int, delays ...time.Duration) []uplinkConfig {
+	uplinks := make([]uplinkConfig, count)
+	for index := range uplinks {
+		uplinks[index] = uplinkConfig{
+			delay: drawElement(sim, delays...) * time.Millisecond,
+			rate:  drawElement[wire.Bitrate](sim, 1_000_000, 10_000_000),
+			cost:  drawElement(sim, wire.CostUnmetered, wire.CostUnmetered, wire.CostBackup, wire.CostMetered),
+		}
+	}
+	uplinks[0].cost = wire.CostUnmetered
+	return uplinks
 }
 
 // session is one call and everything that is observed of it.
 type session struct {
-	world         *world
+	simulator     *simulator
 	id            string
 	config        sessionConfig
 	recorder      *history.Recorder
@@ -64,38 +71,46 @@ type session struct {
 	detail *nodewire.SessionDetail
 }
 
-func newSession(w *world, id string, config sessionConfig) *session {
-	s := &session{world: w, id: id, config: config, recorder: history.NewRecorder(w.Now)}
-	s.field, s.expert = newPeer(s, wire.Role_FIELD, config.fieldDelay), newPeer(s, wire.Role_EXPERT, config.expertDelay)
-	s.roundTrips = []oracle.Connection{{RTT: 2 * (config.fieldDelay + config.expertDelay)}}
+// addSession returns a new session whose peers have not started.
+func (sim *simulator) addSession(id string, config sessionConfig, fieldUplinks, expertUplinks []*uplink) *session {
+	s := &session{simulator: sim, id: id, config: config, recorder: history.NewRecorder(sim.Now)}
+	s.field, s.expert = newPeer(s, wire.Role_FIELD, fieldUplinks), newPeer(s, wire.Role_EXPERT, expertUplinks)
+	s.roundTrips = []oracle.Connection{{RTT: 2 * (fieldUplinks[0].getDelay() + expertUplinks[0].getDelay())}}
 	if config.needsRelay {
-		s.field.up.impairments.addFault(impairment{Routes: routeDirect, Loss: 1})
+		s.field.impairLinks(uplinkOnly, impairment{Traffic: directTraffic, Loss: 1})
 	}
+	sim.sessions = append(sim.sessions, s)
 	return s
+}
+
+func (s *session) startPeers() {
+	for _, p := range s.listPeers() {
+		s.simulator.Schedule(s.simulator.DrawDuration(s.config.maxJoinDelay), p.ensureInstance)
+	}
 }
 
 func (s *session) listPeers() []*peer { return []*peer{s.field, s.expert} }
 
 // finishHistory completes the history with the digests and the last inspection.
-func (s *session) finishHistory() *history.Session {
-	w := s.world
+func (s *session) finishHistory(timeZero time.Duration, description history.Description) *history.Session {
+	sim := s.simulator
 	for _, file := range s.files {
 		s.recorder.RecordSourceDigest(file.id, file.info.Digest)
 		if digest := file.hashReceivedFile(); digest != nil {
 			s.recorder.RecordReceivedDigest(file.id, digest)
 		}
 	}
-	description := history.Description{ID: s.id, Connections: s.listConnections()}
+	description.ID = s.id
 	if state := s.detail.GetState(); state != nil {
 		description.Registry = registrystate.Convert(state)
 		for _, attempt := range state.Attempts {
-			w.result.Coverage[fmt.Sprintf("attempt %v %v", attempt.Step, attempt.Outcome)]++
+			sim.result.Coverage[fmt.Sprintf("attempt %v %v", attempt.Step, attempt.Outcome)]++
 		}
 		for _, record := range state.Transfers {
-			w.result.Coverage[fmt.Sprintf("transfer from %v %v", record.Sender, record.State)]++
+			sim.result.Coverage[fmt.Sprintf("transfer from %v %v", record.Sender, record.State)]++
 		}
 	}
-	finished := s.recorder.Finish(0, description)
+	finished := s.recorder.Finish(timeZero, description)
 	finished.StoreOperations = s.excludeEarlierDisks(finished.StoreOperations)
 	return finished
 }
@@ -120,34 +135,33 @@ func (s *session) excludeEarlierDisks(operations []history.StoreOperation) []his
 	})
 }
 
-// recordRoundTrip records the RTT by which the checker judges a frame from path id. A delay
-// that every datagram between the two instances has had may count as distance: no peer can tell the two apart.
-func (s *session) recordRoundTrip(receiver *instance, id wire.PathID) {
-	p := s.paths[slices.IndexFunc(s.paths, func(p *path) bool { return p.instance == receiver && p.config.Id == uint32(id) })]
-	base := s.roundTrips[0].RTT
-	// The checker allows half the RTT, and the whole excess may lie in the frame's direction.
-	getExcess := func(end *path) time.Duration { return max(0, s.getMinDelay(end.remote.instance, end.instance)-base/2) }
-	roundTrip := base + 2*min(max(getExcess(p)+getExcess(p.remote)-minExcusedQueue, 0), maxExcusedDelay)
-	if receiver.stopsWallClock && p.probeSentAt < receiver.wokeAt {
+// arrival describes the datagrams that an instance has received.
+type arrival struct {
+	// roundTrip is the base RTT of the newest one's route.
+	roundTrip time.Duration
+	// controlSentAt is when the newest one with a control message was sent.
+	controlSentAt time.Duration
+}
+
+func (a *arrival) recordDatagram(sentAt, roundTrip time.Duration, datagram wire.Datagram) {
+	a.roundTrip = roundTrip
+	if _, control, _, _ := wire.ParseDatagram(datagram.Bytes); len(control) > 0 {
+		a.controlSentAt = max(a.controlSentAt, sentAt)
+	}
+}
+
+// recordRoundTrip records the RTT by which the checker judges a frame: that of the route that completed it.
+func (s *session) recordRoundTrip(receiver *instance, completion arrival) {
+	roundTrip := completion.roundTrip
+	if receiver.stopsWallClock && completion.controlSentAt < receiver.wokeAt {
 		// Only a later probe can show a peer that all its clocks have stopped.
 		roundTrip += 2 * receiver.sleepDuration
 	}
 	if roundTrip != s.roundTrips[len(s.roundTrips)-1].RTT {
 		// The history rounds the time of a decode down.
-		start := s.world.Now().Truncate(time.Millisecond)
+		start := s.simulator.Now().Truncate(time.Millisecond)
 		s.roundTrips = append(s.roundTrips, oracle.Connection{Interval: scenario.Interval{Start: start}, RTT: roundTrip})
 	}
-}
-
-// getMinDelay returns the least delay of the datagrams from sender to receiver on any path, or an hour.
-func (s *session) getMinDelay(sender, receiver *instance) time.Duration {
-	minDelay := time.Hour
-	for _, p := range s.paths {
-		if p.minDelay > 0 && p.instance == receiver && p.remote.instance == sender {
-			minDelay = min(minDelay, p.minDelay)
-		}
-	}
-	return minDelay
 }
 
 // listConnections returns intervals that are empty before the end of the faults, when no connection is certain.
@@ -156,7 +170,7 @@ func (s *session) listConnections() []oracle.Connection {
 	for index, period := range s.roundTrips {
 		period.End = period.Start
 		connections = append(connections, period)
-		period.Start, period.End = max(period.Start, s.world.faults.endAt), s.world.result.Duration
+		period.Start, period.End = max(period.Start, s.simulator.faults.endAt), s.simulator.result.Duration
 		if index+1 < len(s.roundTrips) {
 			period.End = s.roundTrips[index+1].Start
 		}

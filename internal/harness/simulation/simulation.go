@@ -1,11 +1,12 @@
 // Package simulation runs the whole system on one goroutine and virtual time: the
-// real engine, video repair, chunk store, gateway, shard leader, admission queue,
+// real engine, data plane, chunk store, gateway, shard leader, admission queue,
 // registry, replication and reservation table. Links, sockets, ICE, relays, disks
 // and users are models. A seed determines the configuration, the faults and every
 // other choice, so a run replays exactly.
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/bits"
@@ -15,6 +16,7 @@ import (
 	"github.com/galewright/galewright/internal/harness/loadtest/analysis"
 	"github.com/galewright/galewright/internal/harness/loadtest/check"
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
+	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/harness/virtualtime"
 	"github.com/galewright/galewright/internal/server/admission"
 )
@@ -40,8 +42,8 @@ type Result struct {
 
 // Run simulates seed. If timeline is not nil, it receives one line per event.
 func Run(seed uint64, timeline io.Writer) Result {
-	w := newWorld(seed, timeline)
-	return w.runScript(w.drawConfig(), w.injectRandomFaults)
+	sim := newSimulator(seed, timeline)
+	return sim.runScript(sim.drawConfig(), sim.injectRandomFaults)
 }
 
 // config holds the choices that are fixed for one run.
@@ -50,10 +52,12 @@ type config struct {
 	admission             admission.Config
 	snapshotBytes         int
 	sessions              []sessionConfig
+	// video defaults to smallVideo.
+	video scenario.Video
 }
 
-// world is one run.
-type world struct {
+// simulator is one run.
+type simulator struct {
 	*virtualtime.Scheduler
 	config   config
 	timeline io.Writer
@@ -65,96 +69,102 @@ type world struct {
 	faults   faultInjector
 }
 
-func newWorld(seed uint64, timeline io.Writer) *world {
-	return &world{Scheduler: virtualtime.NewScheduler(seed), timeline: timeline, result: Result{Coverage: map[string]int{}}}
+func newSimulator(seed uint64, timeline io.Writer) *simulator {
+	return &simulator{Scheduler: virtualtime.NewScheduler(seed), timeline: timeline, result: Result{Coverage: map[string]int{}}}
 }
 
 // drawConfig prefers small clusters and few sessions: they have the same races and cost less.
-func (w *world) drawConfig() config {
+func (sim *simulator) drawConfig() config {
 	drawn := config{
-		nodeCount: 3, relayCount: drawElement(w, 1, 2, 3),
-		admission:     admission.Config{RatePerSecond: drawElement(w, 0.5, 2, 400, 400), Capacity: drawElement(w, 1, 100, 100)},
-		snapshotBytes: drawElement(w, 1<<10, 1<<20),
+		nodeCount: 3, relayCount: drawElement(sim, 1, 2, 3),
+		admission:     admission.Config{RatePerSecond: drawElement(sim, 0.5, 2, 400, 400), Capacity: drawElement(sim, 1, 100, 100)},
+		snapshotBytes: drawElement(sim, 1<<10, 1<<20),
 	}
-	if w.drawBool(0.1) {
-		drawn.nodeCount = drawElement(w, 5, 6)
+	if sim.drawBool(0.1) {
+		drawn.nodeCount = drawElement(sim, 5, 6)
 	}
-	for range drawElement(w, 1, 1, 2, 3) {
-		drawn.sessions = append(drawn.sessions, w.drawSessionConfig())
+	for range drawElement(sim, 1, 1, 2, 3) {
+		drawn.sessions = append(drawn.sessions, sim.drawSessionConfig())
 	}
 	return drawn
 }
 
 // runScript starts the cluster and the sessions, calls injectFaults, which must end
 // all its faults before it returns, and judges the run.
-func (w *world) runScript(config config, injectFaults func()) (result Result) {
+func (sim *simulator) runScript(config config, injectFaults func()) (result Result) {
 	defer func() {
 		if cause := recover(); cause != nil {
-			w.reportf("panic: %v\n%s", cause, debug.Stack())
+			sim.reportf("panic: %v\n%s", cause, debug.Stack())
 		}
-		result = w.result
+		result = sim.result
 	}()
-	w.config = config
-	w.logf("run", "%+v", config)
-	for index := range config.relayCount {
-		w.relays = append(w.relays, newRelay(fmt.Sprint("relay-", index+1)))
-	}
-	w.cluster = newCluster(w)
-	if !w.RunUntil(bootstrapTimeout, w.cluster.IsReady) {
-		w.reportf("the cluster is not ready after %v", bootstrapTimeout)
-	}
-	for index, sessionConfig := range config.sessions {
-		w.sessions = append(w.sessions, newSession(w, fmt.Sprint("s", index+1), sessionConfig))
+	sim.startCluster(config)
+	for index, chosen := range config.sessions {
+		fieldUplinks, expertUplinks := sim.newUplinks(chosen.fieldUplinks), sim.newUplinks(chosen.expertUplinks)
+		sim.addSession(fmt.Sprint("s", index+1), chosen, fieldUplinks, expertUplinks).startPeers()
 	}
 	injectFaults()
-	w.logf("run", "all faults have ended")
-	w.checkLiveness()
-	w.checkInvariants()
-	w.result.Digest = w.Random.Uint64() ^ uint64(w.cluster.TraceDigest())
-	return w.result
+	sim.logf("run", "all faults have ended")
+	sim.checkLiveness()
+	sim.checkInvariants()
+	sim.result.Digest = sim.Random.Uint64() ^ uint64(sim.cluster.TraceDigest())
+	return sim.result
+}
+
+func (sim *simulator) startCluster(config config) {
+	config.video = cmp.Or(config.video, smallVideo)
+	sim.config = config
+	sim.logf("run", "%+v", config)
+	for index := range config.relayCount {
+		sim.relays = append(sim.relays, newRelay(fmt.Sprint("relay-", index+1)))
+	}
+	sim.cluster = newCluster(sim)
+	if !sim.RunUntil(bootstrapTimeout, sim.cluster.IsReady) {
+		sim.reportf("the cluster is not ready after %v", bootstrapTimeout)
+	}
 }
 
 // checkInvariants passes each session's history to the load test's checker.
-func (w *world) checkInvariants() {
-	w.result.Duration = w.Now()
-	run := &history.Run{SessionCount: len(w.sessions), Duration: w.Now(), FPS: frameRate}
-	w.cluster.inspectSessions()
-	for _, s := range w.sessions {
-		analyzed, err := analysis.Analyze(run, s.finishHistory())
+func (sim *simulator) checkInvariants() {
+	sim.result.Duration = sim.Now()
+	run := &history.Run{SessionCount: len(sim.sessions), Duration: sim.Now(), FPS: sim.config.video.FPS}
+	sim.cluster.inspectSessions()
+	for _, s := range sim.sessions {
+		analyzed, err := analysis.Analyze(run, s.finishHistory(0, history.Description{Connections: s.listConnections()}))
 		checkError(err)
 		for _, violation := range check.FindViolations(analyzed) {
-			w.reportf("%v", violation)
+			sim.reportf("%v", violation)
 		}
 	}
 }
 
-func (w *world) logf(subject, format string, arguments ...any) {
-	if w.timeline != nil {
-		fmt.Fprintf(w.timeline, "%9.3f  %-12s %s\n", w.Now().Seconds(), subject, fmt.Sprintf(format, arguments...))
+func (sim *simulator) logf(subject, format string, arguments ...any) {
+	if sim.timeline != nil {
+		fmt.Fprintf(sim.timeline, "%9.3f  %-12s %s\n", sim.Now().Seconds(), subject, fmt.Sprintf(format, arguments...))
 	}
 }
 
-func (w *world) reportf(format string, arguments ...any) {
-	w.logf("FAILURE", format, arguments...)
-	w.result.Failures = append(w.result.Failures, fmt.Sprintf(format, arguments...))
+func (sim *simulator) reportf(format string, arguments ...any) {
+	sim.logf("FAILURE", format, arguments...)
+	sim.result.Failures = append(sim.result.Failures, fmt.Sprintf(format, arguments...))
 }
 
 // getWallTime returns the true wall time.
-func (w *world) getWallTime() time.Time { return time.Unix(1_800_000_000, 0).Add(w.Now()) }
+func (sim *simulator) getWallTime() time.Time { return time.Unix(1_800_000_000, 0).Add(sim.Now()) }
 
-func (w *world) drawBool(probability float64) bool {
-	return probability > 0 && w.Random.Float64() < probability
+func (sim *simulator) drawBool(probability float64) bool {
+	return probability > 0 && sim.Random.Float64() < probability
 }
 
 // drawLogUniform returns a duration from low to high whose orders of magnitude are equally likely.
-func (w *world) drawLogUniform(low, high time.Duration) time.Duration {
+func (sim *simulator) drawLogUniform(low, high time.Duration) time.Duration {
 	// Integer arithmetic gives the same result on every CPU architecture.
-	low <<= w.Random.IntN(bits.Len64(uint64(high / low)))
-	return low + w.DrawDuration(min(low, high-low))
+	low <<= sim.Random.IntN(bits.Len64(uint64(high / low)))
+	return low + sim.DrawDuration(min(low, high-low))
 }
 
-func drawElement[Element any](w *world, elements ...Element) Element {
-	return elements[w.Random.IntN(len(elements))]
+func drawElement[Element any](sim *simulator, elements ...Element) Element {
+	return elements[sim.Random.IntN(len(elements))]
 }
 
 // checkError panics on an error that no injected fault can cause.

@@ -15,6 +15,8 @@ const (
 	// minRetransmissionTimeout is added to one round trip, and the sum doubles with each loss, as in TCP.
 	minRetransmissionTimeout = 200 * time.Millisecond
 	segmentOverhead          = 60
+	// maxSegmentSize fits the packets of 576 bytes that signaling uses.
+	maxSegmentSize = 576 - segmentOverhead
 )
 
 // socket is a model of one WebSocket. Its server side implements gateway.Conn.
@@ -24,7 +26,7 @@ type socket struct {
 	server   *server
 	record   *history.Socket
 	// address is the peer's address at the dial. The socket is silent once that changes.
-	address  int
+	address  address
 	up, down stream
 	// process and accepted are nil until the node has accepted the socket.
 	process  *nodeProcess
@@ -33,44 +35,63 @@ type socket struct {
 
 // stream is one direction of a TCP connection: reliable and ordered, with exponential backoff.
 type stream struct {
-	socket *socket
-	link   *link
+	socket   *socket
+	transmit func(through *uplink, traffic trafficSet, size int, arrive func()) bool
 	// unsent starts with the segment that waits for its retransmission.
-	unsent    []streamSegment
-	lossCount int
-	arrivalAt time.Duration
+	unsent, inFlight []*streamSegment
+	lossCount        int
 }
 
 type streamSegment struct {
-	size   int
-	arrive func()
+	size       int
+	deliver    func()
+	hasArrived bool
 }
 
-func (s *stream) sendSegment(size int, arrive func()) {
-	if s.unsent = append(s.unsent, streamSegment{size + segmentOverhead, arrive}); len(s.unsent) == 1 {
+func (s *stream) sendSegment(size int, deliver func()) {
+	if s.unsent = append(s.unsent, &streamSegment{size: size, deliver: deliver}); len(s.unsent) == 1 {
 		s.transmitSegments()
 	}
 }
 
 func (s *stream) transmitSegments() {
-	w := s.link.world
-	for ; len(s.unsent) > 0 && s.socket.address == s.socket.instance.peer.address; s.unsent = s.unsent[1:] {
-		delay, copyCount := s.link.drawDelay(routeSignaling, s.unsent[0].size)
-		if copyCount == 0 {
-			w.Schedule((minRetransmissionTimeout+2*s.link.delay)<<s.lossCount, s.transmitSegments)
+	sim, through := s.socket.instance.simulator, s.socket.address.uplink
+	for ; len(s.unsent) > 0 && s.socket.address.isCurrent(); s.unsent = s.unsent[1:] {
+		segment := s.unsent[0]
+		if !s.transmit(through, signalingTraffic, segment.size+segmentOverhead, func() { s.segmentArrived(segment) }) {
+			sim.Schedule((minRetransmissionTimeout+2*through.getDelay())<<s.lossCount, s.transmitSegments)
 			s.lossCount++
 			return
 		}
-		s.lossCount, s.arrivalAt = 0, max(s.arrivalAt, w.Now()+delay)
-		w.Schedule(s.arrivalAt-w.Now(), s.unsent[0].arrive)
+		s.lossCount, s.inFlight = 0, append(s.inFlight, segment)
 	}
 }
 
+func (s *stream) segmentArrived(segment *streamSegment) {
+	for segment.hasArrived = true; len(s.inFlight) > 0 && s.inFlight[0].hasArrived; {
+		first := s.inFlight[0]
+		s.inFlight = s.inFlight[1:]
+		first.deliver()
+	}
+}
+
+// sendMessage calls deliver once all segments of a message of size bytes have arrived.
+func (s *stream) sendMessage(size int, deliver func()) {
+	for ; size > maxSegmentSize; size -= maxSegmentSize {
+		s.sendSegment(maxSegmentSize, func() {})
+	}
+	s.sendSegment(size, deliver)
+}
+
 // DialSocket takes one round trip for TCP and one for the upgrade.
-func (i *instance) DialSocket(id channel.SocketID, nodeURL string, _ int) {
-	c := i.world.cluster
-	s := &socket{instance: i, id: id, server: c.servers[slices.Index(c.listURLs(), nodeURL)], address: i.peer.address}
-	s.up, s.down = stream{socket: s, link: &i.peer.up}, stream{socket: s, link: &i.peer.down}
+func (i *instance) DialSocket(id channel.SocketID, nodeURL, uplinkName string, dialIndex int) {
+	c, uplinks := i.simulator.cluster, i.peer.uplinks
+	preferred := max(0, slices.IndexFunc(uplinks, func(u *uplink) bool { return u.name == uplinkName }))
+	s := &socket{
+		instance: i, id: id, server: c.servers[slices.Index(c.listURLs(), nodeURL)],
+		address: uplinks[(preferred+dialIndex)%len(uplinks)].getAddress(),
+	}
+	s.up, s.down = stream{socket: s, transmit: i.peer.transmitUp}, stream{socket: s, transmit: i.peer.transmitDown}
 	i.sockets[id] = s
 	i.loops.dials.countEvent(i)
 	s.up.sendSegment(0, func() { s.down.sendSegment(0, func() { s.up.sendSegment(0, s.acceptSocket) }) })
@@ -83,7 +104,7 @@ func (s *socket) acceptSocket() {
 	}
 	if s.process = s.server.process; s.process == nil {
 		// A stopped process refuses the connection, and a stopped machine is silent.
-		if i.world.drawBool(0.5) {
+		if i.simulator.drawBool(0.5) {
 			s.Close()
 		}
 		return
@@ -93,7 +114,7 @@ func (s *socket) acceptSocket() {
 		s.sendToClient(0, func(now time.Duration) {
 			i.logf("opened socket %d to %s", s.id, s.server.Address)
 			s.record = i.record.OpenSocket()
-			i.engine.SocketOpened(now, s.id)
+			i.engine.SocketOpened(now, s.id, s.address.uplink.name)
 		})
 		s.accepted = s.process.Gateway.OpenSocket(s)
 	})
@@ -113,7 +134,7 @@ func (i *instance) SendMessage(id channel.SocketID, message *wire.ClientMessage)
 	s.record.RecordSent(encoded)
 	i.loops.messages.countEvent(i)
 	for _, request := range message.Requests {
-		i.peer.session.requestedAt = i.world.Now()
+		i.peer.session.requestedAt = i.simulator.Now()
 		i.logf("sent %s", analysis.FormatRequest(request))
 	}
 	s.sendToServer(len(encoded), func() { s.accepted.HandleMessage(encoded) })
@@ -121,7 +142,7 @@ func (i *instance) SendMessage(id channel.SocketID, message *wire.ClientMessage)
 
 // sendToServer runs handle in the process that accepted the socket. A later process resets the socket.
 func (s *socket) sendToServer(size int, handle func()) {
-	s.up.sendSegment(size, func() {
+	s.up.sendMessage(size, func() {
 		switch s.server.process {
 		case nil:
 		case s.process:
@@ -134,7 +155,7 @@ func (s *socket) sendToServer(size int, handle func()) {
 
 // sendToClient delivers event even after the engine has closed the socket, as a late callback.
 func (s *socket) sendToClient(size int, event func(now time.Duration)) {
-	s.down.sendSegment(size, func() { s.instance.handleEvent(event) })
+	s.down.sendMessage(size, func() { s.instance.handleEvent(event) })
 }
 
 func (s *socket) Send(payload []byte) {
@@ -153,7 +174,7 @@ func (s *socket) Send(payload []byte) {
 func (s *socket) Close() {
 	s.sendToClient(0, func(now time.Duration) {
 		delete(s.instance.sockets, s.id)
-		s.instance.engine.SocketClosed(now, s.id)
+		s.instance.engine.SocketClosed(now, s.id, "")
 	})
 }
 
@@ -163,7 +184,7 @@ func (i *instance) observeMessage(message *wire.ServerMessage) {
 	}
 	if reply := message.Reply; reply != nil {
 		i.logf("request %d is %v %s", reply.RequestId, reply.Result, reply.Message)
-		i.world.result.Coverage["reply "+reply.Result.String()]++
+		i.simulator.result.Coverage["reply "+reply.Result.String()]++
 		i.countRejection(reply, message.Update)
 	}
 	if refusal := message.Error; refusal != nil {

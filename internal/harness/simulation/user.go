@@ -80,18 +80,18 @@ func (i *instance) applyToRandomTransfer(act func(wire.TransferID)) {
 		return i.transfers[id].State.IsTerminal()
 	})
 	if len(unfinished) > 0 {
-		act(drawElement(i.world, unfinished...))
+		act(drawElement(i.simulator, unfinished...))
 	}
 }
 
 // performRandomAction acts as the user of a running instance.
 func (i *instance) performRandomAction() {
-	w := i.world
-	switch percentile := w.Random.IntN(100); {
+	sim := i.simulator
+	switch percentile := sim.Random.IntN(100); {
 	case percentile < 1:
 		i.applyAction(choiceKey{setting: wire.Setting_LEAVE}, true)
 	case percentile < 15:
-		i.applyAction(choiceKey{setting: wire.Setting_PAUSE_VIDEO}, w.drawBool(0.35))
+		i.applyAction(choiceKey{setting: wire.Setting_PAUSE_VIDEO}, sim.drawBool(0.35))
 	case percentile < 25:
 		i.toggleSetting(choiceKey{setting: wire.Setting_MUTE})
 	case percentile < 45:
@@ -99,7 +99,7 @@ func (i *instance) performRandomAction() {
 	case percentile < 55:
 		i.applyToRandomTransfer(func(id wire.TransferID) { i.applyAction(choiceKey{wire.Setting_CANCEL_TRANSFER, id}, true) })
 	case len(i.peer.session.files) < maxFileCount:
-		i.sendFile(w.Random.IntN(drawElement(w, 2, chunkSize, 3*chunkSize, maxChunkCount*chunkSize)))
+		i.sendFile(sim.Random.IntN(drawElement(sim, 2, chunkSize, 3*chunkSize, maxChunkCount*chunkSize)))
 	}
 }
 

@@ -123,15 +123,16 @@ func (w window) sampleLongestGap() []Value {
 }
 
 func (w window) sampleLinkBytes() []Value {
-	index := slices.Index(w.FieldLinks, w.link)
-	if index < 0 {
+	if !slices.Contains(w.FieldLinks, w.link) {
 		return nil
 	}
-	return []Value{Value(w.measureCounter(func(c history.CounterSample) int64 {
-		if index >= len(c.FieldLinkBytes) {
-			return 0
+	return []Value{Value(w.measureCounter(func(c history.CounterSample) (sum int64) {
+		for index, byteCount := range c.FieldLinkBytes {
+			if index < len(w.FieldLinks) && w.FieldLinks[index] == w.link {
+				sum += byteCount
+			}
 		}
-		return c.FieldLinkBytes[index]
+		return sum
 	}))}
 }
 

@@ -196,6 +196,11 @@ func (p *Plan) ListLinks(session int, side Side) []int {
 	return p.GetSite(session).FieldLinks
 }
 
+// FormatUplinkName returns the interface name of a link instance. A peer may have two links of one name.
+func (p *Plan) FormatUplinkName(link int) string {
+	return fmt.Sprintf("%s-%d", p.Links[link].Name, link)
+}
+
 // DrawFileSize returns the size of file number fileIndex of a session with SendsFiles.
 func (p *Plan) DrawFileSize(session, fileIndex int) int64 {
 	return int64(p.GetSite(session).Group.FileSizeBytes.Draw(p.NewRandom("size_bytes", session, fileIndex)))
