@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"log/slog"
+	"net/netip"
 
 	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/peer/native"
@@ -41,8 +42,11 @@ type Config struct {
 	// AllowMeteredFiles is the user's permission to move files through metered uplinks.
 	AllowMeteredFiles bool
 	// ListUplinks replaces the operating system's list of network interfaces. It returns
-	// the preferred one first, is called periodically and must not block.
+	// the preferred one first, is called twice a second and must not block.
 	ListUplinks func() ([]Uplink, error)
+	// BindSocket replaces the system call that ties a new socket to the interface with the
+	// address local. Neither it nor ListUplinks can be combined with Network.
+	BindSocket func(descriptor uintptr, local netip.Addr) error
 
 	// TLS is used by the default Dialer and Transport for signaling nodes and
 	// relays. nil trusts the system's certificate authorities.
@@ -108,7 +112,7 @@ func (c *Config) buildDriverConfig() native.Config {
 	if c.Clock == nil {
 		config.Clock = clock.NewSystem()
 	}
-	config.Access = network.NewAccess(selectNetwork(c.Network, c.ListUplinks), config.Clock)
+	config.Access = network.NewAccess(c.selectNetwork(), config.Clock)
 	if c.Store != nil {
 		config.Store = importedStore{c.Store}
 	}

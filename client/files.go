@@ -27,6 +27,10 @@ type Source struct {
 	// the content, they pass through the registry and appear in webhooks.
 	MIMEType string
 	Metadata []byte
+	// IdempotencyKey, if not empty, makes the transfer's ID a function of the key, the content
+	// and the description. Sending them again in one session, even after a restart, then
+	// moves no bytes: the result is the earlier transfer, whatever its state.
+	IdempotencyKey string
 }
 
 // NewFileSource describes the whole file at path. The MIME type follows from its extension.
@@ -64,7 +68,7 @@ func (s *Session) SendSource(source Source) (TransferID, error) {
 		FileDescription: wire.FileDescription{
 			Name: source.Name, Directory: source.Directory, MIMEType: source.MIMEType, Metadata: source.Metadata,
 		},
-		Size: source.Size, Locator: source.Locator, Whole: source.Whole,
+		Size: source.Size, Locator: source.Locator, Whole: source.Whole, IdempotencyKey: source.IdempotencyKey,
 	})
 	return TransferID(id), err
 }

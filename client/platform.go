@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/galewright/galewright/internal/peer/native"
 	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/platform/network"
 )
@@ -66,5 +67,6 @@ type Socket = interface {
 // NewWebSocketDialer returns the default Dialer. A nil hostNetwork selects the
 // host's, and a nil tlsConfig trusts the system's certificate authorities.
 func NewWebSocketDialer(hostNetwork Network, tlsConfig *tls.Config) Dialer {
-	return native.NewWebSocketDialer(network.NewAccess(selectNetwork(hostNetwork, nil), clock.NewSystem()), tlsConfig)
+	config := Config{Network: hostNetwork}
+	return native.NewWebSocketDialer(network.NewAccess(config.selectNetwork(), clock.NewSystem()), tlsConfig)
 }

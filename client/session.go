@@ -5,6 +5,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/galewright/galewright/internal/peer/native"
 	"github.com/galewright/galewright/internal/wire"
@@ -31,6 +32,9 @@ type Session struct{ driver *native.Session }
 // for the network. It replaces any earlier instance of the same role. ctx bounds
 // only the first call of config.Token.
 func Connect(ctx context.Context, config Config) (*Session, error) {
+	if config.Network != nil && (config.ListUplinks != nil || config.BindSocket != nil) {
+		return nil, fmt.Errorf("%w: ListUplinks and BindSocket need the default Network", ErrInvalidConfig)
+	}
 	driver, err := native.Connect(ctx, config.buildDriverConfig())
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 // Status is what a user should be shown. Mark the picture unless it is Healthy.

@@ -11,9 +11,12 @@ import (
 // Uplink is a local network interface.
 type Uplink struct {
 	// Name is the operating system's, such as "wwan0".
-	Name      string
+	Name string
+	// Addresses holds at most one local address of each family.
 	Addresses []netip.Addr
 	Cost      UplinkCost
+	// Resolvers are DNS servers to ask through this uplink, besides those of the system.
+	Resolvers []netip.Addr
 }
 
 // UplinkCost states what a peer may send through one uplink.
@@ -45,26 +48,24 @@ func (s *Session) SetUplinkCost(uplink string, cost UplinkCost) {
 // SetMeteredFilesAllowed replaces Config.AllowMeteredFiles.
 func (s *Session) SetMeteredFilesAllowed(allowed bool) { s.driver.SetMeteredFilesAllowed(allowed) }
 
-// selectNetwork applies Config.Network and Config.ListUplinks, either of which may be nil.
-func selectNetwork(sockets Network, listUplinks func() ([]Uplink, error)) network.Network {
-	if sockets == nil {
-		sockets = &network.Host{}
+// selectNetwork returns Network, or the host's with ListUplinks and BindSocket.
+func (c *Config) selectNetwork() Network {
+	if c.Network != nil {
+		return c.Network
 	}
-	if listUplinks == nil {
-		return sockets
+	host := &network.Host{BindSocket: c.BindSocket}
+	if c.ListUplinks != nil {
+		host.GetUplinks = func() ([]network.Uplink, error) {
+			uplinks, err := c.ListUplinks()
+			return convertSlice(uplinks, importUplink), err
+		}
 	}
-	return networkWithUplinks{sockets, listUplinks}
+	return host
 }
 
-type networkWithUplinks struct {
-	Network
-	listUplinks func() ([]Uplink, error)
-}
-
-func (n networkWithUplinks) ListUplinks() ([]network.Uplink, error) {
-	uplinks, err := n.listUplinks()
-	return convertSlice(uplinks, func(uplink Uplink) network.Uplink {
-		addresses := slices.Clone(uplink.Addresses)
-		return network.Uplink{Name: uplink.Name, Addresses: addresses, Cost: wire.UplinkCost(uplink.Cost)}
-	}), err
+func importUplink(uplink Uplink) network.Uplink {
+	return network.Uplink{
+		Name: uplink.Name, Cost: wire.UplinkCost(uplink.Cost),
+		Addresses: slices.Clone(uplink.Addresses), Resolvers: slices.Clone(uplink.Resolvers),
+	}
 }

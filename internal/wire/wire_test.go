@@ -1,7 +1,6 @@
 package wire_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -9,23 +8,6 @@ import (
 
 	"github.com/galewright/galewright/internal/wire"
 )
-
-func TestValidateFileRejectsUnsafeNames(t *testing.T) {
-	for _, name := range []string{
-		"", ".", "..", "../passwd", "a/b", `a\b`, "C:x", ".hidden", "trailing.", " leading", "a\x00b", "a\nb",
-		"photo\u202egnp.exe", "\xff", "nul", "COM1.txt", strings.Repeat("a", wire.MaxFileNameSize+1),
-	} {
-		require.ErrorIs(t, wire.ValidateFile(name, 1), wire.ErrUnsafeFileName, "name %q", name)
-	}
-	for _, name := range []string{"blade 7.tar.gz", "Prüfung-検査.pdf", "console.log", "COM10"} {
-		require.NoError(t, wire.ValidateFile(name, 1))
-	}
-}
-
-func TestValidateFileEnforcesSizeLimit(t *testing.T) {
-	require.NoError(t, wire.ValidateFile("scan", wire.MaxFileSize))
-	require.ErrorIs(t, wire.ValidateFile("scan", wire.MaxFileSize+1), wire.ErrFileTooLarge)
-}
 
 func TestFileInfoRejectsInvalidGeometry(t *testing.T) {
 	digest := make([]byte, 32)

@@ -3,6 +3,7 @@ package native
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/peer/transport/webrtc"
 	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/platform/network"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -64,17 +66,14 @@ func (c *Config) applyDefaults() error {
 	if c.Token == nil || c.Store == nil {
 		return fmt.Errorf("%w: Token and Store are required", engine.ErrInvalidConfig)
 	}
-	for _, nodeURL := range c.URLs {
-		parsed, err := url.Parse(nodeURL)
-		if err != nil || parsed.Host == "" || !slices.Contains([]string{"ws", "wss", "http", "https"}, parsed.Scheme) {
-			return fmt.Errorf("%w: signaling URL %q, expected wss://host:port", engine.ErrInvalidConfig, nodeURL)
-		}
-	}
 	if c.Video.Codec > wire.CodecH264 {
 		return fmt.Errorf("%w: Video.Codec %d, expected VP8 or H.264", engine.ErrInvalidConfig, c.Video.Codec)
 	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	if err := c.removeMalformedURLs(); err != nil {
+		return err
 	}
 	if c.Clock == nil {
 		c.Clock = clock.NewSystem()
@@ -92,6 +91,26 @@ func (c *Config) applyDefaults() error {
 	}
 	if c.OpenSource == nil {
 		c.OpenSource = func(locator string) (io.ReaderAt, error) { return os.Open(locator) }
+	}
+	return nil
+}
+
+// removeMalformedURLs fails only if no URL is left, because one node is enough.
+func (c *Config) removeMalformedURLs() error {
+	var problems []error
+	c.URLs = slices.DeleteFunc(slices.Clone(c.URLs), func(nodeURL string) bool {
+		parsed, err := url.Parse(nodeURL)
+		if err == nil && parsed.Host != "" && slices.Contains([]string{"ws", "wss", "http", "https"}, parsed.Scheme) {
+			return false
+		}
+		problems = append(problems, fmt.Errorf("signaling URL %q, expected wss://host:port", nodeURL))
+		return true
+	})
+	if err := errors.Join(problems...); err != nil {
+		if len(c.URLs) == 0 {
+			return fmt.Errorf("%w: %w", engine.ErrInvalidConfig, err)
+		}
+		c.Logger.Warn("malformed URL ignored", "error", err)
 	}
 	return nil
 }

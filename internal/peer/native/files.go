@@ -3,6 +3,8 @@ package native
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -19,6 +21,8 @@ type Source struct {
 	Locator string
 	// Whole fails the transfer if the source grows beyond Size.
 	Whole bool
+	// IdempotencyKey, if not empty, replaces the random transfer ID with a derived one.
+	IdempotencyKey string
 	// ChunkSize below 64 KiB selects the byte scale of a load test.
 	ChunkSize uint32
 }
@@ -34,16 +38,29 @@ func (s *Session) SendSource(source Source) (wire.TransferID, error) {
 	if info.Digest, err = s.computeDigest(source); err != nil {
 		return 0, fmt.Errorf("client: read %q: %w", source.Locator, err)
 	}
-	outgoing := &wire.OutgoingFile{Id: wire.GenerateID(), Source: source.Locator, WholeSource: source.Whole, File: info}
-	var id wire.TransferID
-	err = s.changeDurably(func(now time.Duration) error {
-		if err := s.engine.SendFile(now, outgoing); err != nil {
-			return err
+	outgoing := &wire.OutgoingFile{
+		Id: s.selectTransferID(source.IdempotencyKey, info), File: info,
+		Source: source.Locator, WholeSource: source.Whole,
+	}
+	id := wire.TransferID(outgoing.Id)
+	s.handleEvent(func(now time.Duration) {
+		if s.engine.FindOutgoingFile(id) == nil {
+			err = s.engine.SendFile(now, outgoing)
 		}
-		id = wire.TransferID(outgoing.Id)
-		return nil
 	})
-	return id, err
+	if err != nil && !errors.Is(err, transfer.ErrAlreadyEnded) {
+		return 0, err
+	}
+	return id, s.storage.writeState()
+}
+
+func (s *Session) selectTransferID(idempotencyKey string, info *wire.FileInfo) uint64 {
+	if idempotencyKey == "" {
+		return wire.GenerateID()
+	}
+	digest := sha256.Sum256(fmt.Appendf(nil, "%d %q %q %q %q %x %x",
+		s.role, idempotencyKey, info.GetPath(), info.OriginalName, info.MimeType, info.Metadata, info.Digest))
+	return binary.BigEndian.Uint64(digest[:]) | 1
 }
 
 func (s *Session) computeDigest(source Source) ([]byte, error) {

@@ -77,13 +77,13 @@ func (s *Session) SendFrame(frame wire.Frame) (sent bool) {
 }
 
 func (s *Session) setFrameRefusalLocked(refusal string) {
-	if refusal == s.media.refusal || s.application.status.Status == wire.Status_ENDED {
+	if refusal == s.media.refusal {
 		return
 	}
 	if s.media.refusal = refusal; refusal != "" {
 		s.config.Logger.Error("video frame refused", "error", refusal)
 	}
-	s.application.publishStatusLocked()
+	s.application.updateDetailLocked()
 }
 
 // SetStillContent replaces Config.Video.StillContent.

@@ -45,12 +45,27 @@ func (a *applicationOutput) StatusChanged(status engine.Status) {
 	a.publishStatusLocked()
 }
 
-// publishStatusLocked names a refused frame as the cause, because the engine sees only that frames are missing.
+// getDetailLocked adds the causes that only the driver knows.
+func (a *applicationOutput) getDetailLocked() string {
+	switch status := a.engineStatus; {
+	case status.Status == wire.Status_ENDED:
+		return status.Detail
+	case status.Reason == wire.Reason_STORAGE_BACKPRESSURE:
+		return cmp.Or(a.session.storage.failure, status.Detail)
+	default:
+		return cmp.Or(a.session.media.refusal, status.Detail)
+	}
+}
+
+func (a *applicationOutput) updateDetailLocked() {
+	if a.getDetailLocked() != a.status.Detail {
+		a.publishStatusLocked()
+	}
+}
+
 func (a *applicationOutput) publishStatusLocked() {
 	status, config := a.engineStatus, &a.session.config
-	if status.Status != wire.Status_ENDED {
-		status.Detail = cmp.Or(a.session.media.refusal, status.Detail)
-	}
+	status.Detail = a.getDetailLocked()
 	a.status = status
 	a.events.post(func() {
 		config.Logger.Info("status changed",

@@ -32,6 +32,10 @@ type storageOutput struct {
 	semaphore  chan struct{}
 	operations sync.WaitGroup
 
+	// failure is the error of the last operation of failedTransfer. The session's mutex protects both.
+	failure        string
+	failedTransfer wire.TransferID
+
 	// unwritten is the newest state until it is stored.
 	unwritten atomic.Pointer[[]byte]
 	// writeMutex orders writes of the state and protects the fields below.
@@ -70,8 +74,20 @@ func (o *storageOutput) StartOperation(operation transfer.Operation) {
 		if result.Err != nil {
 			o.session.config.Logger.Warn("disk operation failed", "transfer", operation.Transfer, "error", result.Err)
 		}
-		o.session.handleEvent(func(now time.Duration) { o.session.engine.OperationCompleted(now, result) })
+		o.session.handleEvent(func(now time.Duration) {
+			o.recordOutcomeLocked(result)
+			o.session.engine.OperationCompleted(now, result)
+		})
 	})
+}
+
+func (o *storageOutput) recordOutcomeLocked(result transfer.Result) {
+	if result.Err != nil {
+		o.failedTransfer, o.failure = result.Transfer, result.Err.Error()
+	} else if result.Transfer == o.failedTransfer {
+		o.failure = ""
+	}
+	o.session.application.updateDetailLocked()
 }
 
 func (o *storageOutput) SaveState(state []byte) {

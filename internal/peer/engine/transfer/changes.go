@@ -31,7 +31,7 @@ func (m *Manager) TakeChanges(now time.Duration) []*wire.TransferChange {
 	if !m.isEnabled() || now < m.batcher.getDeadline() {
 		return nil
 	}
-	changes := appendChanges(appendChanges(nil, m.Receiver.transfers), m.Sender.transfers)
+	changes := appendChanges(appendChanges(batch{}, m.Receiver.transfers), m.Sender.transfers).changes
 	if changes == nil {
 		m.batcher.mayHaveChanges = false
 	} else {
@@ -67,14 +67,20 @@ func (m *Manager) failRefusedTransfer(id wire.TransferID, message string) {
 
 type changeBuilder interface{ buildChange() *wire.TransferChange }
 
-func appendChanges[Builder changeBuilder](changes []*wire.TransferChange, transfers []Builder) []*wire.TransferChange {
+type batch struct {
+	changes []*wire.TransferChange
+	size    int
+}
+
+func appendChanges[Builder changeBuilder](extended batch, transfers []Builder) batch {
 	for _, transfer := range transfers {
-		if len(changes) == maxBatchChangeCount {
+		if len(extended.changes) == maxBatchChangeCount || extended.size >= maxBatchSize {
 			break
 		}
 		if change := transfer.buildChange(); change != nil {
-			changes = append(changes, change)
+			extended.changes = append(extended.changes, change)
+			extended.size += change.SizeVT()
 		}
 	}
-	return changes
+	return extended
 }

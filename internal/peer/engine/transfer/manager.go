@@ -52,9 +52,11 @@ func (m *Manager) SetEpoch(epoch wire.Epoch) {
 	m.Receiver.epochChanged()
 }
 
-// SendFile starts an outgoing transfer. A known id is ignored.
+// SendFile starts an outgoing transfer. A known id is ignored, with ErrAlreadyEnded if its transfer has ended.
 func (m *Manager) SendFile(id wire.TransferID, file *wire.FileInfo) error {
-	if m.finished[id] || m.findState(id) != nil {
+	if known := m.findState(id); m.finished[id] || known != nil && known.isTerminal() {
+		return ErrAlreadyEnded
+	} else if known != nil {
 		return nil
 	}
 	if err := file.Validate(); err != nil {
@@ -62,6 +64,13 @@ func (m *Manager) SendFile(id wire.TransferID, file *wire.FileInfo) error {
 	}
 	if len(m.Sender.transfers) >= wire.MaxUnfinishedTransferCount {
 		return fmt.Errorf("%w: limit %d", ErrTooManyTransfers, wire.MaxUnfinishedTransferCount)
+	}
+	offerSize := file.SizeVT()
+	for _, transfer := range m.Sender.transfers {
+		offerSize += transfer.file.SizeVT()
+	}
+	if offerSize > wire.MaxUnfinishedOfferSize {
+		return fmt.Errorf("%w: their names and metadata exceed %d bytes", ErrTooManyTransfers, wire.MaxUnfinishedOfferSize)
 	}
 	m.Sender.addTransfer(m.buildState(id, file))
 	m.reportProgress(id)

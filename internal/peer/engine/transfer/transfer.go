@@ -41,9 +41,9 @@ const (
 	// maxActiveCount is the number of files in the pipeline at once. It fills
 	// 20 Mbit/s at a round trip of 600 ms with files of 50 kB.
 	maxActiveCount = 64
-	// maxBatchChangeCount keeps a batch of the longest offers or failures within
-	// wire.MaxClientMessageSize.
+	// A batch for the registry is closed at either limit. The size takes one second at 128 kbit/s.
 	maxBatchChangeCount = 256
+	maxBatchSize        = 16 << 10
 	maxFailureSize      = 200
 
 	minReadAheadSize = 128 << 10
@@ -59,5 +59,10 @@ const (
 	maxPartialSize = 16 << 20
 )
 
-// ErrTooManyTransfers refuses a file beyond wire.MaxUnfinishedTransferCount.
-var ErrTooManyTransfers = errors.New("transfer: too many unfinished transfers")
+// Errors of Manager.SendFile.
+var (
+	// ErrTooManyTransfers refuses a file beyond wire.MaxUnfinishedTransferCount or wire.MaxUnfinishedOfferSize.
+	ErrTooManyTransfers = errors.New("transfer: too many unfinished transfers")
+	// ErrAlreadyEnded means that this instance has reported the outcome of the transfer.
+	ErrAlreadyEnded = errors.New("transfer: the transfer has already ended")
+)

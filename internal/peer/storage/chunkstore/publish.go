@@ -37,7 +37,7 @@ func (f *file) Publish(epoch wire.Epoch) (string, error) {
 			return "", cmp.Or(f.session.checkOwner(), err)
 		}
 	}
-	if err := f.session.files.SyncDirectory(f.session.outputDirectory); err != nil {
+	if err := f.session.files.SyncDirectory(filepath.Dir(f.location)); err != nil {
 		return "", err
 	}
 	return f.location, nil
@@ -67,11 +67,16 @@ func (f *file) moveToOutputDirectory() error {
 
 func (f *file) renameToFreeName() error {
 	files := f.session.files
-	location, err := f.findFreeLocation()
+	directory, err := f.session.createSubdirectory(f.info.Directory)
 	if err != nil {
 		return err
 	}
-	if err := replaceFile(files, f.session.getNameRecordPath(f.id), strings.NewReader(filepath.Base(location))); err != nil {
+	relativePath, err := f.session.findFreePath(directory, f.info.Name, func(fs.FileInfo) bool { return false })
+	if err != nil {
+		return err
+	}
+	location := filepath.Join(f.session.outputDirectory, relativePath)
+	if err := replaceFile(files, f.session.getNameRecordPath(f.id), strings.NewReader(relativePath)); err != nil {
 		return err
 	}
 	if err := f.verifyUnchanged(); err != nil {
@@ -101,15 +106,37 @@ func (f *file) verifyUnchanged() error {
 	return err
 }
 
-func (f *file) findFreeLocation() (string, error) {
-	extension := filepath.Ext(f.info.Name)
-	name := f.info.Name
-	for suffix := 1; suffix <= maxNameSuffix; suffix++ {
-		location := filepath.Join(f.session.outputDirectory, name)
-		if exists, err := checkExists(f.session.files, location); !exists {
-			return location, err
+// createSubdirectory durably creates the sender's directory and returns its path below the output
+// directory. An element that names a file or a symbolic link gets a suffix, so no link is followed.
+func (s *session) createSubdirectory(directory string) (relativePath string, err error) {
+	for element := range strings.FieldsFuncSeq(directory, func(character rune) bool { return character == '/' }) {
+		if relativePath, err = s.findFreePath(relativePath, element, fs.FileInfo.IsDir); err != nil {
+			return "", err
 		}
-		name = fmt.Sprintf("%s (%d)%s", strings.TrimSuffix(f.info.Name, extension), suffix, extension)
+		path := filepath.Join(s.outputDirectory, relativePath)
+		if err := s.files.MkdirAll(path, 0o777); err != nil {
+			return "", err
+		}
+		// If another transfer created the directory, it may not have synced it yet.
+		if err := s.files.SyncDirectory(filepath.Dir(path)); err != nil {
+			return "", err
+		}
 	}
-	return "", fmt.Errorf("chunkstore: %s already has %d files named %q", f.session.outputDirectory, maxNameSuffix, f.info.Name)
+	return relativePath, nil
+}
+
+// findFreePath returns the first of "name.ext", "name (1).ext" and so on in directory that is
+// absent or reusable. directory and the result are relative to the output directory.
+func (s *session) findFreePath(directory, name string, isReusable func(fs.FileInfo) bool) (string, error) {
+	extension, candidate := filepath.Ext(name), name
+	for suffix := 1; suffix <= maxNameSuffix; suffix++ {
+		status, err := s.files.Lstat(filepath.Join(s.outputDirectory, directory, candidate))
+		if errors.Is(err, fs.ErrNotExist) || err == nil && isReusable(status) {
+			return filepath.Join(directory, candidate), nil
+		} else if err != nil {
+			return "", err
+		}
+		candidate = fmt.Sprintf("%s (%d)%s", strings.TrimSuffix(name, extension), suffix, extension)
+	}
+	return "", fmt.Errorf("chunkstore: %s already has %d files named %q", s.outputDirectory, maxNameSuffix, name)
 }

@@ -1,10 +1,13 @@
 package chunkstore
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,11 +20,20 @@ const (
 	// endedRetention is how long the state of an ended session is kept. Until then, an
 	// application that restarts with a new token cannot create the session again.
 	endedRetention = 24 * time.Hour
+	// abandonedRetention is how long partial files outlast the last use of their session. It is seven
+	// times the registry's default idle timeout. If the session still exists, the files are sent again.
+	abandonedRetention = 7 * 24 * time.Hour
 )
 
-// MarkEnded also deletes the sessions that were marked more than endedRetention ago.
+var errInUse = errors.New("chunkstore: another process is using the partial files")
+
+// MarkEnded also deletes the partial files of the session, and the expired data of others.
 func (s *session) MarkEnded() error {
 	if err := s.checkOwner(); err != nil {
+		return err
+	}
+	// This comes first, because a full disk has no room for the marker.
+	if err := removePartialFiles(s.files, s.instanceDirectory); err != nil {
 		return err
 	}
 	metadataDirectory, sessionName := filepath.Split(filepath.Dir(s.instanceDirectory))
@@ -33,7 +45,81 @@ func (s *session) MarkEnded() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(marker.Close(), removeExpiredSessions(s.files, metadataDirectory))
+	return errors.Join(marker.Close(), removeExpiredData(s.files, metadataDirectory))
+}
+
+// removeExpiredData runs whenever a session opens or ends.
+func removeExpiredData(files filesystem.FileSystem, metadataDirectory string) error {
+	entries, err := files.ReadDir(metadataDirectory)
+	for _, entry := range entries {
+		// Each takeover modifies the session's directory.
+		if entry.Name() != endedDirectoryName && !isRecentlyUsed(entry) {
+			err = errors.Join(err, removeAbandonedFiles(files, filepath.Join(metadataDirectory, entry.Name())))
+		}
+	}
+	return errors.Join(err, removeExpiredSessions(files, metadataDirectory))
+}
+
+func isRecentlyUsed(entry fs.DirEntry) bool {
+	status, err := entry.Info()
+	return err != nil || time.Since(status.ModTime()) <= abandonedRetention
+}
+
+// removeAbandonedFiles cannot affect a running instance: one that has opened
+// a file holds the usage lock, and a new one renames the instance directory.
+func removeAbandonedFiles(files filesystem.FileSystem, sessionDirectory string) error {
+	instance, err := findInstance(files, sessionDirectory)
+	if err != nil {
+		return err
+	}
+	instanceDirectory := filepath.Join(sessionDirectory, instance.String())
+	entries, err := files.ReadDir(instanceDirectory)
+	if !slices.ContainsFunc(entries, isPartialFile) || slices.ContainsFunc(entries, isRecentlyUsed) {
+		return err
+	}
+	lock, err := acquireUsageLock(files, instanceDirectory, instance)
+	if errors.Is(err, errInUse) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return removePartialFiles(files, instanceDirectory)
+}
+
+func isPartialFile(entry fs.DirEntry) bool { return filepath.Ext(entry.Name()) == partialSuffix }
+
+func removePartialFiles(files filesystem.FileSystem, instanceDirectory string) error {
+	entries, err := files.ReadDir(instanceDirectory)
+	for _, entry := range entries {
+		if isPartialFile(entry) {
+			err = errors.Join(err, removeTransferFiles(files, filepath.Join(instanceDirectory, entry.Name())))
+		}
+	}
+	return err
+}
+
+// holdUsageLock protects the partial files from removeAbandonedFiles until Close.
+func (s *session) holdUsageLock() (err error) {
+	s.usageMutex.Lock()
+	defer s.usageMutex.Unlock()
+	if s.usageLock == nil && !s.closed.Load() {
+		s.usageLock, err = acquireUsageLock(s.files, s.instanceDirectory, s.identity)
+	}
+	return err
+}
+
+// acquireUsageLock uses one file for each instance, because a suspended predecessor keeps its lock.
+func acquireUsageLock(files filesystem.FileSystem, directory string, instance identity) (filesystem.File, error) {
+	path := filepath.Join(directory, fmt.Sprintf("%d.lock", instance.startCount))
+	lock, err := files.OpenFile(path, os.O_RDWR|os.O_CREATE)
+	if err != nil {
+		return nil, err
+	}
+	if locked, err := lock.TryLock(); !locked {
+		return nil, errors.Join(cmp.Or(err, errInUse), lock.Close())
+	}
+	return lock, nil
 }
 
 func removeExpiredSessions(files filesystem.FileSystem, metadataDirectory string) error {

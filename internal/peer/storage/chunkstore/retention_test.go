@@ -61,3 +61,43 @@ func TestSessionIDIsReusableAfterInterruptedRemoval(t *testing.T) {
 	endOtherSession(t, directory, 25*time.Hour)
 	require.NoError(t, reused.SaveState(nil))
 }
+
+func TestEndOfSessionRemovesPartialFiles(t *testing.T) {
+	directory := t.TempDir()
+	file, _ := openFile(t, openSession(t, chunkstore.New(directory)), 1)
+	writeAndSync(t, file, 1, 0)
+	require.Len(t, listMetadata(t, directory, "v1-*/*/*.part"), 1)
+	require.NoError(t, openSession(t, chunkstore.New(directory)).MarkEnded())
+	require.Empty(t, listMetadata(t, directory, "v1-*/*/*.part"))
+}
+
+func TestOnlyAbandonedPartialFilesAreRemoved(t *testing.T) {
+	const day = 24 * time.Hour
+	directory := t.TempDir()
+	countPartialsAfter := func(age time.Duration) int {
+		for _, path := range append(listMetadata(t, directory, "v1-*"), listMetadata(t, directory, "v1-*/*/*")...) {
+			require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-age)))
+		}
+		_, err := chunkstore.New(directory).OpenSession("other", wire.Role_EXPERT)
+		require.NoError(t, err)
+		return len(listMetadata(t, directory, "v1-*/*/*.part"))
+	}
+	session := openSession(t, chunkstore.New(directory))
+	require.NoError(t, session.SaveState([]byte("muted")))
+	file, _ := openFile(t, session, 1)
+	writeAndSync(t, file, 1, 0)
+
+	require.Equal(t, 1, countPartialsAfter(8*day), "the instance is running")
+	require.NoError(t, session.Close())
+	require.Equal(t, 1, countPartialsAfter(6*day))
+	require.Zero(t, countPartialsAfter(8*day))
+
+	returned := openSession(t, chunkstore.New(directory))
+	state, err := returned.LoadState()
+	require.NoError(t, err)
+	require.Equal(t, "muted", string(state))
+	file, durable := openFile(t, returned, 2)
+	require.Empty(t, durable)
+	writeAndSync(t, file, 2, 0, 1, 2, 3)
+	publishAndCompare(t, file, 2)
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -13,11 +14,17 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-const stateFileName = "state"
+const (
+	stateFileName    = "state"
+	partialSuffix    = ".part"
+	nameRecordSuffix = ".name"
+)
 
 // FormatPartialName returns the base name of the file that holds an unfinished
 // transfer, with each byte at its final offset.
-func FormatPartialName(id wire.TransferID) string { return fmt.Sprintf("%016x.part", uint64(id)) }
+func FormatPartialName(id wire.TransferID) string {
+	return fmt.Sprintf("%016x%s", uint64(id), partialSuffix)
+}
 
 // session implements [store.Session].
 type session struct {
@@ -30,6 +37,9 @@ type session struct {
 
 	// stateMutex serializes SaveState.
 	stateMutex sync.Mutex
+	// usageMutex protects usageLock, which is nil until the first OpenFile. See retention.go.
+	usageMutex sync.Mutex
+	usageLock  filesystem.File
 	// fenceMutex protects fences and their epoch and writer. It is never held during I/O.
 	fenceMutex sync.Mutex
 	fences     map[wire.TransferID]*fence
@@ -50,7 +60,7 @@ func (s *session) getPartialPath(id wire.TransferID) string {
 }
 
 func (s *session) getNameRecordPath(id wire.TransferID) string {
-	return filepath.Join(s.instanceDirectory, fmt.Sprintf("%016x.name", uint64(id)))
+	return filepath.Join(s.instanceDirectory, fmt.Sprintf("%016x%s", uint64(id), nameRecordSuffix))
 }
 
 func (s *session) GetIdentity() (storeID string, startCount uint64) {
@@ -77,6 +87,9 @@ func (s *session) OpenFile(epoch wire.Epoch, id wire.TransferID, info *wire.File
 	if err := info.Validate(); err != nil {
 		return nil, nil, err
 	}
+	if err := s.runAsOwner(s.holdUsageLock); err != nil {
+		return nil, nil, err
+	}
 	f := &file{session: s, id: id, info: info, fence: s.getFence(id)}
 	f.fence.namesMutex.Lock()
 	defer f.fence.namesMutex.Unlock()
@@ -95,19 +108,26 @@ func (s *session) RemoveFile(id wire.TransferID) error {
 	removed.namesMutex.Lock()
 	defer removed.namesMutex.Unlock()
 	s.revokeWriter(removed)
-	return s.runAsOwner(func() error {
-		for _, path := range []string{s.getNameRecordPath(id), s.getPartialPath(id)} {
-			// A name record without a partial file would mean published, hence the order.
-			if err := errors.Join(s.files.RemoveAll(path), s.files.RemoveAll(path+temporarySuffix)); err != nil {
-				return err
-			}
+	return s.runAsOwner(func() error { return removeTransferFiles(s.files, s.getPartialPath(id)) })
+}
+
+func removeTransferFiles(files filesystem.FileSystem, partialPath string) error {
+	// A name record without a partial file would mean published, hence the order.
+	for _, path := range []string{strings.TrimSuffix(partialPath, partialSuffix) + nameRecordSuffix, partialPath} {
+		if err := errors.Join(files.RemoveAll(path), files.RemoveAll(path+temporarySuffix)); err != nil {
+			return err
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
 // Close makes further calls fail. Each file is still closed by its own Close.
 func (s *session) Close() error {
 	s.closed.Store(true)
+	s.usageMutex.Lock()
+	defer s.usageMutex.Unlock()
+	if s.usageLock != nil {
+		_ = s.usageLock.Close() // The file is empty, so nothing can be lost.
+	}
 	return nil
 }

@@ -5,7 +5,8 @@
 //	    STORE_ID.START_COUNT/           the instance directory
 //	        state                       the saved state
 //	        TRANSFER_ID.part            the file's bytes, then one SHA-256 per chunk
-//	        TRANSFER_ID.name            the name under which the file is published
+//	        TRANSFER_ID.name            the relative path under which the file is published
+//	        START_COUNT.lock            locked by an instance that has opened a file
 //	DIRECTORY/.galewright/ended/        markers of ended sessions; see retention.go
 //
 // A new instance takes over by renaming the instance directory, which invalidates
@@ -71,6 +72,8 @@ func (s *Store) OpenSession(sessionID string, role wire.Role) (store.Session, er
 		}
 		instance, err := s.takeOverSession(directory)
 		if err == nil {
+			// A failure only leaves old data on the disk.
+			_ = removeExpiredData(s.files, filepath.Dir(directory))
 			return newSession(s, filepath.Join(directory, instance.String()), instance), nil
 		}
 		if !errors.Is(err, fs.ErrNotExist) || attemptCount == maxTakeoverAttemptCount {

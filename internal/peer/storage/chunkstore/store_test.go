@@ -201,3 +201,21 @@ func BenchmarkReceiveFile(b *testing.B) {
 		})
 	}
 }
+
+func TestPublishCreatesDirectoriesAndFollowsNoLink(t *testing.T) {
+	for sent, expected := range map[string]string{"blade/root": "blade/root", "link/a": "link (1)/a", "file": "file (1)"} {
+		directory, outside := t.TempDir(), t.TempDir()
+		require.NoError(t, os.Symlink(outside, filepath.Join(directory, "link")))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "file"), nil, 0o600))
+		info := newFileInfo("scan.bin", content)
+		info.Directory = sent
+		// The second instance finds the published file.
+		for range 2 {
+			file, _, err := openSession(t, chunkstore.New(directory)).OpenFile(1, transferID, info)
+			require.NoError(t, err)
+			writeAndSync(t, file, 1, 0, 1, 2, 3)
+			require.Equal(t, filepath.Join(directory, expected, "scan.bin"), publishAndCompare(t, file, 1))
+			require.NoError(t, file.Close())
+		}
+	}
+}
