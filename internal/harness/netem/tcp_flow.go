@@ -12,6 +12,7 @@ import (
 
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/harness/netem/tcpmodel"
+	"github.com/galewright/galewright/internal/platform/network"
 )
 
 // proxyBufferSize is two full segments. It is small because every open connection
@@ -44,7 +45,7 @@ func (h *Host) DialTCP(ctx context.Context, local netip.Addr, address string) (n
 	flow := &tcpFlow{host: h, remote: remote, path: h.shaper.config.Classify(remote), lastSentAt: neverSent}
 	flow.client, flow.core = newTCPConn(flow, scenario.Up), newTCPConn(flow, scenario.Down)
 	flow.client.other, flow.core.other = flow.core, flow.client
-	flow.client.endpoint, flow.core.endpoint = tcpmodel.NewPair(flow.client, flow.core)
+	flow.client.endpoint, flow.core.endpoint = tcpmodel.NewPair(flow.client, flow.core, network.GetTCPPacketSize(ctx))
 
 	h.shaper.mutex.Lock()
 	defer h.shaper.mutex.Unlock()

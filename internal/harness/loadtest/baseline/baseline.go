@@ -11,22 +11,22 @@ import (
 	"slices"
 	"time"
 
-	"github.com/galewright/galewright/client"
+	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/peer/engine/ladder"
 	"github.com/galewright/galewright/internal/wire"
 )
 
 // Grants over live paths stay on in every model. The modelled systems have no
 // epochs, so a link that returns by itself must not wait for signaling.
-var constructors = map[string]func(*rand.Rand) client.Tuning{
-	"rejoin": func(*rand.Rand) client.Tuning {
-		return client.Tuning{Policy: &rejoinPolicy{}, DisableStandby: true, DisableRelayMigration: true}
+var constructors = map[string]func(*rand.Rand) engine.Tuning{
+	"rejoin": func(*rand.Rand) engine.Tuning {
+		return engine.Tuning{Policy: &rejoinPolicy{}, DisableStandby: true, DisableRelayMigration: true}
 	},
-	"tailscale": func(random *rand.Rand) client.Tuning {
-		return client.Tuning{Policy: &tailscalePolicy{random: random}}
+	"tailscale": func(random *rand.Rand) engine.Tuning {
+		return engine.Tuning{Policy: &tailscalePolicy{random: random}}
 	},
-	"livekit": func(random *rand.Rand) client.Tuning {
-		return client.Tuning{Policy: &liveKitPolicy{random: random}, DisableStandby: true, DisableRelayMigration: true, DisableSocketReplacement: true}
+	"livekit": func(random *rand.Rand) engine.Tuning {
+		return engine.Tuning{Policy: &liveKitPolicy{random: random}, DisableStandby: true, DisableRelayMigration: true, DisableSocketReplacement: true}
 	},
 }
 
@@ -34,7 +34,7 @@ var constructors = map[string]func(*rand.Rand) client.Tuning{
 func ListNames() []string { return slices.Sorted(maps.Keys(constructors)) }
 
 // NewTuning returns the model with one of [ListNames], for one instance of a peer.
-func NewTuning(name string, random *rand.Rand) client.Tuning { return constructors[name](random) }
+func NewTuning(name string, random *rand.Rand) engine.Tuning { return constructors[name](random) }
 
 // requestStep returns the decision for a new path. Every model acts on timers alone.
 func requestStep(step wire.Step) ladder.Decision {

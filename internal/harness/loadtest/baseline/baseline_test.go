@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/ladder"
-	"github.com/galewright/galewright/internal/peer/engine/probe"
+	"github.com/galewright/galewright/internal/peer/engine/paths"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -14,7 +14,7 @@ const tickInterval = 50 * time.Millisecond
 
 // fixture shows a policy a field peer with a direct path in use and a spare relay path.
 type fixture struct {
-	ladder.Situation
+	ladder.Input
 	policy ladder.Policy
 	// silentKinds has the kinds of path that deliver nothing.
 	silentKinds map[wire.PathKind]bool
@@ -23,7 +23,7 @@ type fixture struct {
 func newFixture(t *testing.T, name string, seed uint64, age time.Duration) *fixture {
 	t.Helper()
 	f := &fixture{policy: NewTuning(name, rand.New(rand.NewPCG(seed, 0))).Policy, silentKinds: map[wire.PathKind]bool{}}
-	f.Situation = ladder.Situation{Now: time.Hour, Role: wire.Role_FIELD, Grant: &wire.Grant{Epoch: 1, Outcome: wire.Outcome_RECOVERED, PreferredPath: 1}}
+	f.Input = ladder.Input{Now: time.Hour, Role: wire.Role_FIELD, Grant: &wire.Grant{Epoch: 1, Outcome: wire.Outcome_RECOVERED, PreferredPath: 1}}
 	f.addPath(wire.PathKind_DIRECT, true)
 	f.addPath(wire.PathKind_RELAY, false)
 	if decision, _ := f.waitForDecision(age); decision.Step != wire.Step_NO_STEP {
@@ -33,7 +33,7 @@ func newFixture(t *testing.T, name string, seed uint64, age time.Duration) *fixt
 }
 
 func (f *fixture) addPath(kind wire.PathKind, inUse bool) {
-	f.Paths = append(f.Paths, ladder.Path{Path: &wire.Path{Id: uint32(len(f.Paths) + 1), Kind: kind, InUse: inUse}, Tracker: &probe.Tracker{}})
+	f.Paths = append(f.Paths, paths.Path{Path: &wire.Path{Id: uint32(len(f.Paths) + 1), Kind: kind, InUse: inUse}})
 }
 
 func (f *fixture) grantStep(step wire.Step, kind wire.PathKind) {
@@ -48,11 +48,10 @@ func (f *fixture) waitForDecision(timeout time.Duration) (decision ladder.Decisi
 		f.NodeHeardAt = f.Now
 		for index := range f.Paths {
 			if path := &f.Paths[index]; !f.silentKinds[path.Kind] {
-				path.Record(f.Now)
-				path.AnsweredAt, path.Connected = f.Now, true
+				path.AnsweredAt = f.Now
 			}
 		}
-		decision = f.policy.ChooseStep(&f.Situation)
+		decision = f.policy.ChooseStep(&f.Input)
 	}
 	return decision, elapsed
 }
@@ -85,7 +84,7 @@ func TestTailscaleReplacesBrokenRelay(t *testing.T) {
 func TestModelsOfOtherSystemsIgnoreFrozenPicture(t *testing.T) {
 	for _, name := range []string{"tailscale", "livekit"} {
 		f := newFixture(t, name, 1, time.Second)
-		f.Recovering, f.Stall = true, wire.Reason_DECODER_STALLED
+		f.Stall = wire.Reason_DECODER_STALLED
 		f.expectStep(t, wire.Step_NO_STEP, 60, 60)
 	}
 }
@@ -114,7 +113,7 @@ func TestLiveKitResumesThenRejoinsThenGivesUp(t *testing.T) {
 
 func TestRejoinPolicyRejoinsAtOnceAndAfterEachTimeout(t *testing.T) {
 	f := newFixture(t, "rejoin", 1, time.Second)
-	f.Recovering, f.Stall = true, wire.Reason_VIDEO_STALLED
+	f.Stall = wire.Reason_VIDEO_STALLED
 	f.expectStep(t, wire.Step_REJOIN, 0, 0)
 	for range 3 {
 		f.grantStep(wire.Step_REJOIN, wire.PathKind_DIRECT)

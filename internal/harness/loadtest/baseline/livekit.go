@@ -48,65 +48,67 @@ type liveKitPolicy struct {
 	preferredPath uint32
 }
 
-func (p *liveKitPolicy) ChooseStep(s *ladder.Situation) ladder.Decision {
-	if s.Role != wire.Role_FIELD {
+func (p *liveKitPolicy) ChooseStep(input *ladder.Input) ladder.Decision {
+	if input.Role != wire.Role_FIELD {
 		return ladder.Decision{}
 	}
-	p.observePath(s)
+	p.observePath(input)
 	if p.step == wire.Step_NO_STEP {
-		p.detectFailure(s)
+		p.detectFailure(input)
 	} else {
-		p.superviseAttempt(s)
+		p.superviseAttempt(input)
 	}
-	if p.step == wire.Step_NO_STEP || s.Now < p.startAt || p.grantedAt != 0 {
+	if p.step == wire.Step_NO_STEP || input.Now < p.startAt || p.grantedAt != 0 {
 		return ladder.Decision{}
 	}
 	return requestStep(p.step)
 }
 
-func (p *liveKitPolicy) observePath(s *ladder.Situation) {
-	path := s.GetPreferredPath()
+func (p *liveKitPolicy) observePath(input *ladder.Input) {
+	path := input.GetPreferredPath()
 	if path == nil {
 		return
 	}
 	if path.Id != p.preferredPath {
-		p.preferredPath, p.grantedAt, p.connectedAt = path.Id, s.Now, s.Now
+		p.preferredPath, p.grantedAt, p.connectedAt = path.Id, input.Now, input.Now
 	}
-	p.relayed, p.mediaHeardAt = path.Kind == wire.PathKind_RELAY, path.LastAt
+	p.relayed, p.mediaHeardAt = path.Kind == wire.PathKind_RELAY, path.AnsweredAt
 }
 
-func (p *liveKitPolicy) detectFailure(s *ladder.Situation) {
-	isSilent := func(heardAt time.Duration) bool { return s.Now-max(heardAt, p.connectedAt) >= liveKitSilenceTimeout }
-	if !isSilent(p.mediaHeardAt) && !isSilent(s.NodeHeardAt) {
+func (p *liveKitPolicy) detectFailure(input *ladder.Input) {
+	isSilent := func(heardAt time.Duration) bool {
+		return input.Now-max(heardAt, p.connectedAt) >= liveKitSilenceTimeout
+	}
+	if !isSilent(p.mediaHeardAt) && !isSilent(input.NodeHeardAt) {
 		return
 	}
 	fallsBack := false
-	if signalingOutlivedMedia := s.NodeHeardAt-p.mediaHeardAt > liveKitSilenceTimeout/2; signalingOutlivedMedia {
-		fallsBack = s.Now-p.connectedAt < liveKitShortConnection || p.failedAt != 0 && s.Now-p.failedAt < liveKitFailureWindow
-		p.failedAt = s.Now
+	if signalingOutlivedMedia := input.NodeHeardAt-p.mediaHeardAt > liveKitSilenceTimeout/2; signalingOutlivedMedia {
+		fallsBack = input.Now-p.connectedAt < liveKitShortConnection || p.failedAt != 0 && input.Now-p.failedAt < liveKitFailureWindow
+		p.failedAt = input.Now
 	}
 	p.step = wire.Step_PATH_RESTART
 	// An ICE restart gathers relay candidates too, so a relayed session stays relayed.
 	if fallsBack || p.relayed {
 		p.step = wire.Step_RELAY_FALLBACK
 	}
-	p.attemptIndex, p.grantedAt, p.startAt = 0, 0, s.Now+drawDuration(p.random, liveKitFirstDelay, 0, 1)
+	p.attemptIndex, p.grantedAt, p.startAt = 0, 0, input.Now+drawDuration(p.random, liveKitFirstDelay, 0, 1)
 }
 
-func (p *liveKitPolicy) superviseAttempt(s *ladder.Situation) {
+func (p *liveKitPolicy) superviseAttempt(input *ladder.Input) {
 	connectTimeout := liveKitConnectTimeout
 	if p.step != wire.Step_REJOIN {
 		connectTimeout += liveKitPairTimeout
 	}
-	switch path := s.GetPreferredPath(); {
+	switch path := input.GetPreferredPath(); {
 	case p.grantedAt == 0:
-		if s.Now-p.startAt >= liveKitSignalTimeout {
-			p.scheduleRetry(s.Now, p.step)
+		if input.Now-p.startAt >= liveKitSignalTimeout {
+			p.scheduleRetry(input.Now, p.step)
 		}
-	case path != nil && path.Connected:
+	case path != nil && path.AnsweredAt > 0:
 		p.step = wire.Step_NO_STEP
-	case path == nil || s.Now-p.grantedAt >= connectTimeout:
-		p.scheduleRetry(s.Now, wire.Step_REJOIN)
+	case path == nil || input.Now-p.grantedAt >= connectTimeout:
+		p.scheduleRetry(input.Now, wire.Step_REJOIN)
 	}
 }
 

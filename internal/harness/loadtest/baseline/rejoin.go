@@ -19,12 +19,12 @@ type rejoinPolicy struct {
 	grantedAt time.Duration
 }
 
-func (p *rejoinPolicy) ChooseStep(s *ladder.Situation) ladder.Decision {
-	if s.Grant.Epoch != p.epoch {
-		p.epoch, p.grantedAt = s.Grant.Epoch, s.Now
+func (p *rejoinPolicy) ChooseStep(input *ladder.Input) ladder.Decision {
+	if input.Grant.Epoch != p.epoch {
+		p.epoch, p.grantedAt = input.Grant.Epoch, input.Now
 	}
-	rejoining := s.Grant.Step == wire.Step_REJOIN && s.Grant.Outcome == wire.Outcome_OPEN
-	if s.Stall == wire.Reason_NO_REASON || rejoining && s.Now-p.grantedAt < rejoinTimeout+rejoinRoundTripCount*s.RoundTrip {
+	rejoining := input.Grant.Step == wire.Step_REJOIN && input.Grant.Outcome == wire.Outcome_OPEN
+	if input.Stall == wire.Reason_NO_REASON || rejoining && input.Now-p.grantedAt < rejoinTimeout+rejoinRoundTripCount*input.RoundTrip {
 		return ladder.Decision{}
 	}
 	return requestStep(wire.Step_REJOIN)

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/ladder"
+	"github.com/galewright/galewright/internal/peer/engine/paths"
+	"github.com/galewright/galewright/internal/peer/engine/probe"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -31,15 +33,15 @@ type tailscalePolicy struct {
 	reconnectAt time.Duration
 }
 
-func (p *tailscalePolicy) ChooseStep(s *ladder.Situation) ladder.Decision {
-	if direct := s.GetPreferredPath(); direct != nil && direct.Kind == wire.PathKind_DIRECT && p.updateTrust(s.Now, direct) {
+func (p *tailscalePolicy) ChooseStep(input *ladder.Input) ladder.Decision {
+	if direct := input.GetPreferredPath(); direct != nil && direct.Kind == wire.PathKind_DIRECT && p.updateTrust(input.Now, direct) {
 		return ladder.Decision{}
 	}
-	relay := s.FindPath(func(path *ladder.Path) bool { return path.Kind == wire.PathKind_RELAY && !path.Retired })
+	relay := input.FindPath(func(path *paths.Path) bool { return path.Kind == wire.PathKind_RELAY && !path.Retired })
 	if relay == nil {
-		return p.reconnectRelay(s.Now)
+		return p.reconnectRelay(input.Now)
 	}
-	if p.reconnectAt = 0; relay.IsWorking(s.Now) {
+	if p.reconnectAt = 0; probe.IsRecent(input.Now, relay.AnsweredAt) {
 		p.reconnectCount = 0
 	}
 	if relay.InUse {
@@ -52,13 +54,13 @@ func (p *tailscalePolicy) ChooseStep(s *ladder.Situation) ladder.Decision {
 
 // updateTrust reports whether direct is trusted. The engine's own traffic stands in
 // for pings: one is answered if the path delivers when its pong would arrive.
-func (p *tailscalePolicy) updateTrust(now time.Duration, direct *ladder.Path) bool {
+func (p *tailscalePolicy) updateTrust(now time.Duration, direct *paths.Path) bool {
 	if direct.Id != p.trustedPath {
 		p.trustedPath, p.trustedUntil = direct.Id, now+tailscaleTrustDuration
 		p.pingAt = now + drawDuration(p.random, tailscalePingInterval, 0, 1)
 	}
-	working := direct.IsWorking(now)
-	for now >= p.pingAt && (!working || direct.LastAt >= p.pingAt) {
+	working := probe.IsRecent(now, direct.AnsweredAt)
+	for now >= p.pingAt && (!working || direct.AnsweredAt >= p.pingAt) {
 		if working {
 			p.trustedUntil = p.pingAt + tailscaleTrustDuration
 		}

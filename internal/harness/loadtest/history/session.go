@@ -151,7 +151,7 @@ type Message struct {
 // TrafficKind is the kind of the packets in a Traffic record.
 type TrafficKind string
 
-// The traffic kinds. Probes have no authority and are not recorded.
+// The traffic kinds. Probes and arrival reports have no authority and are not recorded.
 const (
 	Frames     TrafficKind = "frames"
 	Segments   TrafficKind = "segments"

@@ -1,7 +1,13 @@
 package history
 
 import (
+	"fmt"
 	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
+	"github.com/galewright/galewright/internal/peer/engine/transfer"
 
 	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/wire"
@@ -18,7 +24,7 @@ type transportTap struct {
 }
 
 func (t transportTap) OpenPath(role wire.Role, config *wire.PathConfig, handler transport.Handler) (transport.Path, error) {
-	recorder := pathRecorder{t.instance, wire.PathID(config.GetId())}
+	recorder := &pathRecorder{instance: t.instance, path: wire.PathID(config.GetId())}
 	recorder.recordEvent(PathOpened, config.GetKind().String())
 	path, err := t.inner.OpenPath(role, config, &handlerTap{handler, recorder})
 	if err != nil {
@@ -30,17 +36,12 @@ func (t transportTap) OpenPath(role wire.Role, config *wire.PathConfig, handler 
 
 type pathTap struct {
 	transport.Path
-	recorder pathRecorder
+	recorder *pathRecorder
 }
 
-func (p *pathTap) SendDatagrams(datagrams []wire.Datagram) {
+func (p *pathTap) SendDatagrams(route transport.RouteID, datagrams []wire.Datagram) {
 	p.recorder.recordDatagrams(true, datagrams)
-	p.Path.SendDatagrams(datagrams)
-}
-
-func (p *pathTap) SendFrame(frame wire.Frame) {
-	p.recorder.recordFrame(true, frame.Epoch)
-	p.Path.SendFrame(frame)
+	p.Path.SendDatagrams(route, datagrams)
 }
 
 func (p *pathTap) Close() {
@@ -50,12 +51,12 @@ func (p *pathTap) Close() {
 
 type handlerTap struct {
 	transport.Handler
-	recorder pathRecorder
+	recorder *pathRecorder
 }
 
-func (h *handlerTap) PathConnected() {
-	h.recorder.recordEvent(PathConnected, "")
-	h.Handler.PathConnected()
+func (h *handlerTap) RouteOpened(route transport.Route) {
+	h.recorder.recordEvent(PathConnected, fmt.Sprintf("route %d, %s on %s", route.ID, route.Protocol, route.Uplink))
+	h.Handler.RouteOpened(route)
 }
 
 func (h *handlerTap) PathFailed(err error) {
@@ -63,32 +64,28 @@ func (h *handlerTap) PathFailed(err error) {
 	h.Handler.PathFailed(err)
 }
 
-func (h *handlerTap) DatagramsReceived(datagrams []wire.Datagram) {
+func (h *handlerTap) DatagramsReceived(route transport.RouteID, datagrams []wire.Datagram) {
 	h.recorder.recordDatagrams(false, datagrams)
-	h.Handler.DatagramsReceived(datagrams)
-}
-
-func (h *handlerTap) FrameReceived(frame wire.Frame) {
-	h.recorder.recordFrame(false, frame.Epoch)
-	h.Handler.FrameReceived(frame)
+	h.Handler.DatagramsReceived(route, datagrams)
 }
 
 type pathRecorder struct {
 	instance *Instance
 	path     wire.PathID
+	// joiners restore the records that a small MTU has split. The recorder's mutex protects them.
+	joiners map[joinerKey]*packet.Joiner
 }
 
-func (p pathRecorder) recordEvent(kind EventKind, detail string) {
+type joinerKey struct {
+	sent  bool
+	route uint32
+}
+
+func (p *pathRecorder) recordEvent(kind EventKind, detail string) {
 	p.instance.recordPathEvent(kind, p.path, detail)
 }
 
-func (p pathRecorder) recordFrame(sent bool, epoch wire.Epoch) {
-	p.instance.updateSession(func(_ *Session, stamp Stamp) {
-		p.instance.recorder.countPacketLocked(stamp, Flow{Sent: sent, Path: p.path, Epoch: epoch, Kind: Frames})
-	})
-}
-
-func (p pathRecorder) recordDatagrams(sent bool, datagrams []wire.Datagram) {
+func (p *pathRecorder) recordDatagrams(sent bool, datagrams []wire.Datagram) {
 	p.instance.updateSession(func(_ *Session, stamp Stamp) {
 		for _, datagram := range datagrams {
 			p.recordDatagramLocked(stamp, sent, datagram)
@@ -96,29 +93,59 @@ func (p pathRecorder) recordDatagrams(sent bool, datagrams []wire.Datagram) {
 	})
 }
 
-func (p pathRecorder) recordDatagramLocked(stamp Stamp, sent bool, datagram wire.Datagram) {
-	kind, epoch, body, _ := wire.ParseDatagram(datagram.Bytes) // The kind is 0 on error.
-	flow := Flow{Sent: sent, Path: p.path, Epoch: epoch}
-	switch {
-	case kind == wire.KindSegment:
-		parsed, isValid := parseSegment(body, datagram.ElidedSize)
-		flow.Kind, flow.Transfer = Segments, parsed.transfer
-		if isValid && !sent {
-			p.instance.recorder.fileData.countSegment(p.instance.role, parsed)
-		}
-	case kind == wire.KindFeedback:
-		flow.Kind = Feedback
-	case kind == wire.KindControl && hasHeartbeat(body):
-		flow.Kind = Heartbeats
-	default:
-		return
+// recordDatagramLocked ignores parse errors, after which the remaining parts are empty.
+func (p *pathRecorder) recordDatagramLocked(stamp Stamp, sent bool, datagram wire.Datagram) {
+	epoch, control, encoded, _ := wire.ParseDatagram(datagram.Bytes)
+	if hasHeartbeat(control) {
+		p.instance.recorder.countPacketLocked(stamp, Flow{Sent: sent, Path: p.path, Epoch: epoch, Kind: Heartbeats})
 	}
-	p.instance.recorder.countPacketLocked(stamp, flow)
+	header, records, _ := packet.ParseHeader(encoded)
+	for elidedSize := datagram.ElidedSize; len(records) > 0; {
+		kind, body, rest, _ := packet.ParseRecord(records)
+		records = rest
+		flow := Flow{Sent: sent, Path: p.path, Epoch: epoch}
+		switch kind {
+		case packet.KindPiece:
+			records, elidedSize, _ = p.getJoinerLocked(joinerKey{sent, header.Route}).AddPiece(header.Sequence, body, elidedSize)
+			continue
+		case packet.KindSegment:
+			flow.Kind = Segments
+			flow.Transfer, _, _, _, _ = transfer.LocateSegment(body, elidedSize)
+			if !sent {
+				p.instance.recorder.fileData.countSegment(p.instance.role, body, elidedSize)
+			}
+		case packet.KindFragment, packet.KindParity:
+			flow.Kind = Frames
+		case packet.KindStatus, packet.KindInventories:
+			flow.Kind = Feedback
+		default:
+			continue
+		}
+		p.instance.recorder.countPacketLocked(stamp, flow)
+	}
 }
 
-func hasHeartbeat(body []byte) bool {
-	var control wire.Control
-	return control.UnmarshalVT(body) == nil && control.Heartbeat != nil
+func (p *pathRecorder) getJoinerLocked(key joinerKey) *packet.Joiner {
+	if p.joiners == nil {
+		p.joiners = map[joinerKey]*packet.Joiner{}
+	}
+	if p.joiners[key] == nil {
+		p.joiners[key] = new(packet.Joiner)
+	}
+	return p.joiners[key]
+}
+
+var heartbeatField = new(wire.Control).ProtoReflect().Descriptor().Fields().ByName("heartbeat").Number()
+
+// hasHeartbeat scans an encoded wire.Control, because decoding it would allocate.
+func hasHeartbeat(control []byte) bool {
+	for {
+		number, _, length := protowire.ConsumeField(control)
+		if length < 0 || number == heartbeatField {
+			return length > 0
+		}
+		control = control[length:]
+	}
 }
 
 func (r *Recorder) countPacketLocked(stamp Stamp, flow Flow) {

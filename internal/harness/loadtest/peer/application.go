@@ -8,9 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/peer/engine"
+	"github.com/galewright/galewright/internal/peer/engine/transfer"
+	"github.com/galewright/galewright/internal/peer/native"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -28,7 +30,7 @@ func (i *instance) performAction(action scenario.Action) {
 		// A session that has ended refuses actions, and a refused action is not recorded.
 		_ = i.record.RecordAction(action, id, func() error {
 			err := callAction(i.getClient(), action, id)
-			if err != nil && !errors.Is(err, client.ErrEnded) {
+			if err != nil && !errors.Is(err, engine.ErrEnded) {
 				return history.ErrNotStored
 			}
 			return err
@@ -36,7 +38,7 @@ func (i *instance) performAction(action scenario.Action) {
 	}
 }
 
-func callAction(session *client.Session, action scenario.Action, id wire.TransferID) error {
+func callAction(session *native.Session, action scenario.Action, id wire.TransferID) error {
 	switch action {
 	case scenario.PauseVideo, scenario.ResumeVideo:
 		return session.SetVideoPaused(action == scenario.PauseVideo)
@@ -59,7 +61,7 @@ func (i *instance) sendFile(nominalSize int64) <-chan struct{} {
 	file := i.peer.session.files.createFile(i, nominalSize)
 	id, err := i.getClient().SendSource(file.Source)
 	if id == 0 {
-		if !errors.Is(err, client.ErrEnded) {
+		if !errors.Is(err, engine.ErrEnded) {
 			slog.Warn("file refused", "session", i.peer.session.id, "error", err)
 		}
 		return nil
@@ -79,12 +81,12 @@ func (i *instance) sendFile(nominalSize int64) <-chan struct{} {
 	return file.ended.Done()
 }
 
-func (i *instance) statusChangedLocked(status client.Status) {
+func (i *instance) statusChangedLocked(status engine.Status) {
 	i.status.Store(int32(status.Status))
 	i.record.RecordStatus(history.Status{Status: status.Status, Reason: status.Reason, Epoch: i.epoch})
 }
 
-func (i *instance) settingsChangedLocked(settings client.Settings) {
+func (i *instance) settingsChangedLocked(settings engine.Settings) {
 	i.settings = settings
 	i.record.RecordSettings(history.NewSettings(settings.Local, settings.Remote))
 	for _, progress := range i.transfers {
@@ -94,7 +96,7 @@ func (i *instance) settingsChangedLocked(settings client.Settings) {
 	}
 }
 
-func (i *instance) transferProgressedLocked(reported client.Progress) {
+func (i *instance) transferProgressedLocked(reported transfer.Progress) {
 	i.peer.session.files.transferProgressed(reported)
 	progress := history.Progress{Transfer: reported.ID, State: reported.State, SavedBytes: int64(reported.SavedBytes), Failure: reported.Failure}
 	if i.transfers[reported.ID] = progress; reported.State.IsTerminal() {
@@ -109,7 +111,7 @@ func (i *instance) recordProgressLocked(progress history.Progress) {
 	i.record.RecordProgress(progress)
 }
 
-func (i *instance) frameDecoded(capturedAt time.Duration, frame client.Frame) {
+func (i *instance) frameDecoded(capturedAt time.Duration, frame wire.Frame) {
 	if i.isNewest() {
 		i.record.RecordDecode(capturedAt, len(frame.Payload)+frame.ElidedSize, frame.Epoch)
 		i.peer.session.decoded.Store(true)

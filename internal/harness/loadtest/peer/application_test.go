@@ -6,8 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
+	"github.com/galewright/galewright/internal/peer/engine"
+	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -15,11 +16,11 @@ func TestUncommittedTransferIsRecordedOnlyIfClientReportsIt(t *testing.T) {
 	const reportedID, unreportedID = 1, 2
 	recorder := history.NewRecorder(func() time.Duration { return 0 })
 	sender := &instance{
-		peer: &peer{session: &Session{}}, record: recorder.StartInstance(client.Field),
+		peer: &peer{session: &Session{}}, record: recorder.StartInstance(wire.Role_FIELD),
 		transfers: map[wire.TransferID]history.Progress{reportedID: {}, unreportedID: {}},
 	}
-	sender.transferProgressedLocked(client.Progress{ID: reportedID})
-	sender.settingsChangedLocked(client.Settings{})
+	sender.transferProgressedLocked(transfer.Progress{ID: reportedID})
+	sender.settingsChangedLocked(engine.Settings{})
 
 	reports := recorder.Finish(0, history.Description{}).Transfers
 	require.Len(t, reports, 1)

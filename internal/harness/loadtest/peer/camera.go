@@ -3,6 +3,7 @@ package peer
 import (
 	"time"
 
+	"github.com/galewright/galewright/internal/peer/native"
 	"github.com/galewright/galewright/internal/platform/clock"
 )
 
@@ -37,8 +38,8 @@ func (c *camera) captureFrame() {
 		if i.isNewest() {
 			i.record.RecordCapture(capturedAt)
 		}
-		if plan, encode := i.getClient().PlanFrame(); encode {
-			i.getClient().SendFrame(plan, c.encoder.encodeFrame(capturedAt, plan))
+		if plan, encode := i.getClient().PlanFrame(native.Capture{Fingerprint: uint64(capturedAt)}); encode {
+			i.getClient().SendFrame(c.encoder.encodeFrame(capturedAt, plan))
 		}
 	}
 	c.timer.Reset(c.interval - (i.clock.Now()-c.startedAt)%c.interval)

@@ -7,15 +7,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/peer/engine"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 // A model frame starts with this header, and the rest is zeros. The generator
 // measures with these fields, not with the product's frame header.
 const (
-	// deltaFlagOffset holds 0 for a keyframe and 1 for a delta frame, as in VP8.
-	deltaFlagOffset = 0
+	// tagOffset holds keyframeTag or deltaTag.
+	tagOffset = 0
 	// capturedAtOffset holds the capture time, which identifies the frame.
 	capturedAtOffset = 1
 	// referenceOffset holds the capture time of the previous encoded frame.
@@ -24,6 +25,9 @@ const (
 	sizeOffset      = 17
 	frameHeaderSize = 21
 )
+
+// The first byte of a VP8 frame that is shown.
+const keyframeTag, deltaTag = 0x10, 0x11
 
 var (
 	errDecoderFailed    = errors.New("peer: the decoder does not work")
@@ -74,36 +78,36 @@ type encoder struct {
 	reference referenceFrame
 }
 
-func (e *encoder) encodeFrame(capturedAt time.Duration, plan client.FramePlan) client.EncodedFrame {
-	size, deltaFlag := float64(plan.Bitrate)/e.video.FPS/8, byte(1)
+func (e *encoder) encodeFrame(capturedAt time.Duration, plan engine.FramePlan) wire.Frame {
+	size, tag := float64(plan.Bitrate)/e.video.FPS/8, byte(deltaTag)
 	if plan.Keyframe {
-		size, deltaFlag = size*e.video.KeyframeRatio, 0
+		size, tag = size*e.video.KeyframeRatio, keyframeTag
 	}
 	nominalSize := max(frameHeaderSize, int(math.Round(size)))
 	payload := make([]byte, max(frameHeaderSize, int(math.Round(size*e.byteScale))))
-	payload[deltaFlagOffset] = deltaFlag
+	payload[tagOffset] = tag
 	binary.BigEndian.PutUint64(payload[capturedAtOffset:], uint64(capturedAt))
 	binary.BigEndian.PutUint64(payload[referenceOffset:], uint64(e.device.resolveReference(e.reference)))
 	binary.BigEndian.PutUint32(payload[sizeOffset:], uint32(nominalSize))
 	e.reference = e.device.newReference(capturedAt)
-	return client.EncodedFrame{Payload: payload, Keyframe: plan.Keyframe, ElidedSize: nominalSize - len(payload)}
+	return wire.Frame{FrameHeader: plan.FrameHeader, Payload: payload, ElidedSize: nominalSize - len(payload)}
 }
 
-// decoder implements [client.Decoder] with keyframe dependence.
+// decoder implements [native.Decoder] with keyframe dependence.
 type decoder struct {
 	device       *mediaDevice
-	frameDecoded func(capturedAt time.Duration, frame client.Frame)
+	frameDecoded func(capturedAt time.Duration, frame wire.Frame)
 	reference    referenceFrame
 }
 
-func (d *decoder) Decode(frame client.Frame) error {
+func (d *decoder) Decode(frame wire.Frame) error {
 	payload, reference := frame.Payload, d.device.resolveReference(d.reference)
 	switch {
 	case !d.device.isWorking():
 		return errDecoderFailed
 	case len(payload) < frameHeaderSize || int(binary.BigEndian.Uint32(payload[sizeOffset:])) != len(payload)+frame.ElidedSize:
 		return errFrameCorrupt
-	case payload[deltaFlagOffset] != 0 && (reference == 0 || uint64(reference) != binary.BigEndian.Uint64(payload[referenceOffset:])):
+	case payload[tagOffset] == deltaTag && (reference == 0 || uint64(reference) != binary.BigEndian.Uint64(payload[referenceOffset:])):
 		return errReferenceMissing
 	}
 	d.reference = d.device.newReference(time.Duration(binary.BigEndian.Uint64(payload[capturedAtOffset:])))

@@ -4,17 +4,17 @@ import (
 	"context"
 	"net/netip"
 
-	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
+	"github.com/galewright/galewright/internal/peer/native"
 )
 
 // dialerTap records the signaling messages of an instance.
 type dialerTap struct {
-	inner  client.Dialer
+	inner  native.Dialer
 	record *history.Instance
 }
 
-func (d dialerTap) DialSocket(ctx context.Context, nodeURL string, local netip.Addr) (client.Socket, error) {
+func (d dialerTap) DialSocket(ctx context.Context, nodeURL string, local netip.Addr) (native.Socket, error) {
 	socket, err := d.inner.DialSocket(ctx, nodeURL, local)
 	if err != nil {
 		return nil, err
@@ -23,7 +23,7 @@ func (d dialerTap) DialSocket(ctx context.Context, nodeURL string, local netip.A
 }
 
 type socketTap struct {
-	client.Socket
+	native.Socket
 	record *history.Socket
 }
 

@@ -12,8 +12,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
+	"github.com/galewright/galewright/internal/peer/engine/transfer"
+	"github.com/galewright/galewright/internal/peer/native"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -29,7 +30,7 @@ type fileTable struct {
 
 // sourceFile is a file on the sender's device. It survives crashes.
 type sourceFile struct {
-	client.Source
+	native.Source
 	nominalSize int64
 	original    content
 	editCount   atomic.Int64
@@ -52,7 +53,7 @@ func (t *fileTable) createFile(sender *instance, nominalSize int64) *sourceFile 
 	defer t.mutex.Unlock()
 	name := fmt.Sprintf("inspection-%d.bin", len(t.byName)+1)
 	file := &sourceFile{
-		Source:      client.Source{Name: name, Locator: name, Size: size, ChunkSize: uint32(chunkSize)},
+		Source:      native.Source{Name: name, Locator: name, Size: size, ChunkSize: uint32(chunkSize)},
 		nominalSize: nominalSize, sender: sender.peer, record: sender.record,
 		original: newContent(fmt.Sprintln(s.environment.Plan.Scenario.Seed, s.planned.Index, name), size),
 	}
@@ -85,7 +86,7 @@ func (t *fileTable) editSources(sender *peer) {
 	}
 }
 
-func (t *fileTable) transferProgressed(progress client.Progress) {
+func (t *fileTable) transferProgressed(progress transfer.Progress) {
 	file := t.findFile(progress.File.GetName())
 	if file == nil || progress.State == wire.TransferState_NO_TRANSFER_STATE {
 		return

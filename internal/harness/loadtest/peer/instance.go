@@ -10,10 +10,13 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/harness/netem"
+	"github.com/galewright/galewright/internal/peer/engine"
+	"github.com/galewright/galewright/internal/peer/native"
+	"github.com/galewright/galewright/internal/peer/storage/store"
+	"github.com/galewright/galewright/internal/platform/network"
 	"github.com/galewright/galewright/internal/wire"
 	"github.com/galewright/galewright/internal/wire/token"
 )
@@ -27,9 +30,9 @@ type instance struct {
 	record *history.Instance
 	host   *netem.Host
 	clock  *pausableClock
-	store  client.Store
+	store  store.Store
 	// client is nil until the store is open.
-	client atomic.Pointer[client.Session]
+	client atomic.Pointer[native.Session]
 	// status is the last reported wire.Status.
 	status atomic.Int32
 	// ctx ends, under mutex, when the instance stops. Nothing that it reports afterwards is recorded.
@@ -39,14 +42,14 @@ type instance struct {
 	// mutex protects the fields below, which hold what the client has reported.
 	mutex     sync.Mutex
 	epoch     wire.Epoch
-	settings  client.Settings
+	settings  engine.Settings
 	transfers map[wire.TransferID]history.Progress // unfinished ones only
 }
 
 func newInstance(p *peer) *instance {
-	s, role := p.session, client.Field
+	s, role := p.session, wire.Role_FIELD
 	if p.side == scenario.Expert {
-		role = client.Expert
+		role = wire.Role_EXPERT
 	}
 	i := &instance{
 		peer: p, record: s.recorder.StartInstance(role), store: p.disk.NewStore(), transfers: map[wire.TransferID]history.Progress{},
@@ -57,13 +60,13 @@ func newInstance(p *peer) *instance {
 	return i
 }
 
-func (i *instance) getClient() *client.Session { return i.client.Load() }
+func (i *instance) getClient() *native.Session { return i.client.Load() }
 
 func (i *instance) isNewest() bool { return i.peer.newest.Load() == i }
 
 // connect starts the client. It stops the instance and returns false if that fails.
 func (i *instance) connect() bool {
-	session, err := client.Connect(i.ctx, i.buildConfig())
+	session, err := native.Connect(i.ctx, i.buildConfig())
 	if err != nil {
 		if i.ctx.Err() == nil && !errors.Is(err, syscall.ENOSPC) {
 			i.peer.session.environment.recordFailure(fmt.Errorf("start the %s peer of %s: %w", i.peer.side, i.peer.session.id, err))
@@ -82,30 +85,31 @@ func (i *instance) connect() bool {
 	return true
 }
 
-func (i *instance) buildConfig() client.Config {
+func (i *instance) buildConfig() native.Config {
 	s := i.peer.session
 	video := s.environment.Plan.Scenario.Video
-	return client.Config{
+	access := network.NewAccess(i.host, i.clock)
+	return native.Config{
 		URLs: s.environment.URLs,
 		Token: func(context.Context) (string, error) {
 			return s.environment.Keys.Issue(s.id, token.Role(i.peer.side), time.Now(), tokenLifetime)
 		},
-		ReadWallClock: func() time.Time { return time.Now().Add(time.Duration(i.peer.wallClockOffset.Load())) },
-		Video: client.VideoConfig{
-			FrameRate: int(math.Ceil(video.FPS)), MinBitrate: client.Bitrate(video.MinKbps * 1000), MaxBitrate: client.Bitrate(video.MaxKbps * 1000),
+		Video: engine.VideoConfig{
+			FrameRate:  int(math.Ceil(video.FPS)),
+			MinBitrate: wire.Bitrate(video.MinKbps * 1000), MaxBitrate: wire.Bitrate(video.MaxKbps * 1000),
 		},
-		Events: client.Events{
+		Events: native.Events{
 			StatusChanged:      wrapCallback(i, i.statusChangedLocked),
 			SettingsChanged:    wrapCallback(i, i.settingsChangedLocked),
 			TransferProgressed: wrapCallback(i, i.transferProgressedLocked),
-			GrantAdopted:       wrapCallback(i, func(grant *client.Grant) { i.epoch = wire.Epoch(grant.Epoch) }),
+			GrantAdopted:       wrapCallback(i, func(grant *wire.Grant) { i.epoch = wire.Epoch(grant.Epoch) }),
 		},
 		Store:      i.record.TapStore(i.store, i.peer.disk.ListDurableChunks),
 		OpenSource: s.files.openSource,
 		Decoder:    &decoder{device: &i.peer.media, frameDecoded: i.frameDecoded},
-		Transport:  i.record.TapTransport(s.profile.newTransport(i.host, i.clock)),
-		Dialer:     dialerTap{client.NewWebSocketDialer(i.host, nil), i.record},
-		Network:    i.host,
+		Transport:  i.record.TapTransport(s.profile.newTransport(access, i.clock)),
+		Dialer:     dialerTap{native.NewWebSocketDialer(access, nil), i.record},
+		Access:     access,
 		Clock:      i.clock,
 		Tuning:     s.profile.newTuning(s.environment.Plan.NewRandom("policy", s.planned.Index, string(i.peer.side))),
 	}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/peer/engine"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 // This file exports the models to tests that drive a client themselves.
@@ -13,12 +15,22 @@ import (
 // NewEncoder returns the model encoder at full bytes.
 func NewEncoder(video scenario.Video) func(client.FramePlan) client.EncodedFrame {
 	model := &encoder{device: new(mediaDevice), video: video, byteScale: 1}
-	return func(plan client.FramePlan) client.EncodedFrame { return model.encodeFrame(plan.CapturedAt, plan) }
+	return func(plan client.FramePlan) client.EncodedFrame {
+		header := wire.FrameHeader{Keyframe: plan.Keyframe}
+		frame := model.encodeFrame(plan.CapturedAt, engine.FramePlan{FrameHeader: header, Bitrate: wire.Bitrate(plan.Bitrate)})
+		return client.EncodedFrame{Payload: frame.Payload, Keyframe: plan.Keyframe}
+	}
 }
 
 // NewDecoder returns the model decoder, which fails on a delta frame whose predecessor it has not decoded.
 func NewDecoder() client.Decoder {
-	return &decoder{device: new(mediaDevice), frameDecoded: func(time.Duration, client.Frame) {}}
+	return clientDecoder{&decoder{device: new(mediaDevice), frameDecoded: func(time.Duration, wire.Frame) {}}}
+}
+
+type clientDecoder struct{ *decoder }
+
+func (d clientDecoder) Decode(frame client.Frame) error {
+	return d.decoder.Decode(wire.Frame{Payload: frame.Payload})
 }
 
 // NewContent returns a pseudo-random file of size bytes that uses no memory.

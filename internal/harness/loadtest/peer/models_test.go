@@ -11,9 +11,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 type codecPair struct {
@@ -25,14 +26,14 @@ type codecPair struct {
 func newCodecPair(byteScale float64) *codecPair {
 	return &codecPair{
 		encoder: encoder{device: &mediaDevice{}, video: scenario.Video{FPS: 10, KeyframeRatio: 5}, byteScale: byteScale},
-		decoder: decoder{device: &mediaDevice{}, frameDecoded: func(time.Duration, client.Frame) {}},
+		decoder: decoder{device: &mediaDevice{}, frameDecoded: func(time.Duration, wire.Frame) {}},
 	}
 }
 
-func (c *codecPair) encodeFrame(keyframe bool) client.Frame {
+func (c *codecPair) encodeFrame(keyframe bool) wire.Frame {
 	c.capturedAt += 100 * time.Millisecond
-	encoded := c.encoder.encodeFrame(c.capturedAt, client.FramePlan{FrameHeader: client.FrameHeader{Keyframe: keyframe}, Bitrate: 800_000})
-	return client.Frame{Payload: encoded.Payload, ElidedSize: encoded.ElidedSize}
+	encoded := c.encoder.encodeFrame(c.capturedAt, engine.FramePlan{FrameHeader: wire.FrameHeader{Keyframe: keyframe}, Bitrate: 800_000})
+	return wire.Frame{Payload: encoded.Payload, ElidedSize: encoded.ElidedSize}
 }
 
 func TestFrameSizesFollowBitrateAndByteScale(t *testing.T) {
@@ -78,7 +79,7 @@ func TestBrokenReferenceChainNeedsKeyframe(t *testing.T) {
 func TestDecoderRejectsTruncatedFrameAndFailedDevice(t *testing.T) {
 	codec := newCodecPair(1)
 	frame := codec.encodeFrame(true)
-	if err := codec.decoder.Decode(client.Frame{Payload: frame.Payload[:100]}); !errors.Is(err, errFrameCorrupt) {
+	if err := codec.decoder.Decode(wire.Frame{Payload: frame.Payload[:100]}); !errors.Is(err, errFrameCorrupt) {
 		t.Errorf("truncated frame: %v", err)
 	}
 	codec.decoder.device.setWorking(false)

@@ -25,8 +25,6 @@ type peer struct {
 	media     mediaDevice
 	// newest is the instance that is measured, or nil if none runs. It changes under mutex.
 	newest atomic.Pointer[instance]
-	// wallClockOffset repeats state.ClockOffset, because a client reads it under its own lock.
-	wallClockOffset atomic.Int64
 
 	// mutex protects the fields below.
 	mutex  sync.Mutex
@@ -65,7 +63,6 @@ func (p *peer) updateState(change func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	change()
-	p.wallClockOffset.Store(int64(p.state.ClockOffset))
 	if p.state.Crashed {
 		p.crashLocked()
 	}

@@ -7,11 +7,14 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/harness/loadtest/baseline"
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
+	"github.com/galewright/galewright/internal/peer/engine"
+	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/peer/transport/udp"
 	"github.com/galewright/galewright/internal/peer/transport/webrtc"
+	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/platform/network"
 )
 
 // TransportKind selects the transport of both peers.
@@ -42,12 +45,10 @@ type Variant struct {
 	Disabled []string
 }
 
-var mechanismSwitches = map[string]func(*client.Tuning){
-	"standby":            func(t *client.Tuning) { t.DisableStandby = true },
-	"path-grants":        func(t *client.Tuning) { t.DisablePathGrants = true },
-	"early-step-ends":    func(t *client.Tuning) { t.DisableEarlyStepEnds = true },
-	"relay-migration":    func(t *client.Tuning) { t.DisableRelayMigration = true },
-	"socket-replacement": func(t *client.Tuning) { t.DisableSocketReplacement = true },
+var mechanismSwitches = map[string]func(*engine.Tuning){
+	"standby":            func(t *engine.Tuning) { t.DisableStandby = true },
+	"relay-migration":    func(t *engine.Tuning) { t.DisableRelayMigration = true },
+	"socket-replacement": func(t *engine.Tuning) { t.DisableSocketReplacement = true },
 }
 
 // ListMechanisms returns the names of the recovery mechanisms that can be disabled.
@@ -72,7 +73,7 @@ func (v Variant) Validate() error {
 	return nil
 }
 
-func (v Variant) newTuning(random *rand.Rand) (tuning client.Tuning) {
+func (v Variant) newTuning(random *rand.Rand) (tuning engine.Tuning) {
 	if v.IsModel() {
 		tuning = baseline.NewTuning(v.Policy, random)
 	}
@@ -82,9 +83,9 @@ func (v Variant) newTuning(random *rand.Rand) (tuning client.Tuning) {
 	return tuning
 }
 
-func (p Profile) newTransport(network client.Network, clock client.Clock) client.Transport {
+func (p Profile) newTransport(access *network.Access, clock clock.Clock) transport.Transport {
 	if p.Transport == WebRTC {
-		return webrtc.New(network, clock)
+		return webrtc.New(access, clock)
 	}
-	return udp.New(network, clock)
+	return udp.New(access, clock)
 }

@@ -1,5 +1,5 @@
 // Package peer simulates the two peers of a session: applications that use the
-// public client package behind the link shaper, on crashable disks, with a model
+// Go SDK's driver behind the link shaper, on crashable disks, with a model
 // camera and decoder and pseudo-random files. It applies a plan's peer events and
 // records what the peers observe. The client is never told of a fault.
 package peer

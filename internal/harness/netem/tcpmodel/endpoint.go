@@ -86,9 +86,9 @@ type Endpoint struct {
 }
 
 // NewPair returns the two ends of a connection that has not been opened.
-func NewPair(clientWire, serverWire Wire) (client, server *Endpoint) {
-	client = &Endpoint{wire: clientWire, sender: newSender()}
-	server = &Endpoint{wire: serverWire, sender: newSender(), remote: client}
+func NewPair(clientWire, serverWire Wire, packetSize int) (client, server *Endpoint) {
+	client = &Endpoint{wire: clientWire, sender: newSender(packetSize)}
+	server = &Endpoint{wire: serverWire, sender: newSender(packetSize), remote: client}
 	client.remote = server
 	return client, server
 }

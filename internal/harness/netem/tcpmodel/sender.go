@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/platform/clock"
-	"github.com/galewright/galewright/internal/platform/network"
 )
 
 // The values of RFC 6298, RFC 6928 and the defaults of Linux.
@@ -29,8 +28,6 @@ const (
 	// A segment is lost once a transmission this many later is acknowledged.
 	reorderThreshold = 3
 
-	// maxSegmentSize is what the product's dialer and listeners announce.
-	maxSegmentSize = network.MaxTCPPacketSize - HeaderSize
 	// From this consecutive timeout on, each one halves a segment size above the MTU.
 	blackHoleTimeoutCount = 3
 	minSegmentSize        = 48
@@ -63,9 +60,9 @@ type sender struct {
 	deadline                  time.Duration
 }
 
-func newSender() sender {
+func newSender(packetSize int) sender {
 	return sender{
-		segmentSize:        maxSegmentSize,
+		segmentSize:        packetSize - HeaderSize,
 		congestionWindow:   initialWindow,
 		slowStartThreshold: math.Inf(1),
 		deadline:           clock.Never,
