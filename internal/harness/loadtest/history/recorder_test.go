@@ -2,8 +2,11 @@ package history_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,14 +43,39 @@ func TestFinishShiftsRecordsAndKeepsFramesAheadOfReports(t *testing.T) {
 	require.Equal(t, []history.DecodedFrame{{-601, -501, 900, 3}}, session.Decodes)
 }
 
-// discardingTransport opens paths that discard frames.
+// discardingTransport opens paths that discard datagrams.
 type discardingTransport struct{ transport.Path }
 
 func (d discardingTransport) OpenPath(wire.Role, *wire.PathConfig, transport.Handler) (transport.Path, error) {
 	return d, nil
 }
 
-func (discardingTransport) SendFrame(wire.Frame) {}
+func (discardingTransport) SendDatagrams(transport.RouteID, []wire.Datagram) {}
+
+func buildDatagrams(epoch wire.Epoch, control []byte, sequence uint64, records []byte) []wire.Datagram {
+	header := packet.Header{Mode: packet.ReportLater, Route: 1, Sequence: sequence}
+	return []wire.Datagram{{Bytes: append(header.AppendTo(wire.AppendDatagramHeader(nil, epoch, control)), records...)}}
+}
+
+func TestTapClassifiesControlsRecordsAndPieces(t *testing.T) {
+	f := newFixture()
+	path, err := f.TapTransport(discardingTransport{}).OpenPath(wire.Role_FIELD, &wire.PathConfig{Id: 1}, nil)
+	require.NoError(t, err)
+	for epoch, heartbeat := range []*wire.Heartbeat{nil, {}} {
+		control, err := (&wire.Control{Probe: &wire.Probe{SentAtUs: 1}, Heartbeat: heartbeat}).MarshalVT()
+		require.NoError(t, err)
+		path.SendDatagrams(1, buildDatagrams(wire.Epoch(epoch), control, 0, packet.AppendRecord(nil, packet.KindReport, nil)))
+	}
+	path.SendDatagrams(1, buildDatagrams(2, nil, 1, packet.AppendRecord(nil, packet.KindStatus, nil)))
+	for index, part := range append(packet.StartLastRecord(nil, packet.KindFragment), 0) {
+		path.SendDatagrams(1, buildDatagrams(3, nil, uint64(2+index), append(packet.StartPiece(nil, index, 2), part)))
+	}
+	var flows []string
+	for _, traffic := range f.recorder.Finish(0, history.Description{}).Traffic {
+		flows = append(flows, fmt.Sprintf("%d %s under epoch %d", traffic.Count, traffic.Kind, traffic.Epoch))
+	}
+	require.Equal(t, []string{"1 heartbeats under epoch 1", "1 feedback under epoch 2", "1 frames under epoch 3"}, flows)
+}
 
 func TestTrafficSplitsAtGapsEpochsAndActions(t *testing.T) {
 	f := newFixture()
@@ -56,7 +84,7 @@ func TestTrafficSplitsAtGapsEpochsAndActions(t *testing.T) {
 	sendFrames := func(count int, epoch wire.Epoch) {
 		for range count {
 			f.now += time.Second
-			path.SendFrame(wire.Frame{FrameHeader: wire.FrameHeader{Epoch: epoch}})
+			path.SendDatagrams(1, buildDatagrams(epoch, nil, 0, packet.StartLastRecord(nil, packet.KindFragment)))
 		}
 	}
 	sendFrames(2, 1)

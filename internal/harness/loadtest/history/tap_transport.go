@@ -135,7 +135,8 @@ func (p *pathRecorder) getJoinerLocked(key joinerKey) *packet.Joiner {
 	return p.joiners[key]
 }
 
-var heartbeatField = new(wire.Control).ProtoReflect().Descriptor().Fields().ByName("heartbeat").Number()
+// heartbeatField is the field number of wire.Control.Heartbeat.
+const heartbeatField = 4
 
 // hasHeartbeat scans an encoded wire.Control, because decoding it would allocate.
 func hasHeartbeat(control []byte) bool {
