@@ -17,7 +17,7 @@ type FileInfo struct {
 	OriginalName string
 	// MIMEType and Metadata are what the sender stated.
 	MIMEType string
-	Metadata []byte
+	Metadata string
 	Size     uint64
 	// Digest is the SHA-256 of the whole file.
 	Digest []byte
@@ -51,7 +51,7 @@ func (f *FileInfo) Validate() error { return importFileInfo(f).Validate() }
 func exportFileInfo(info *wire.FileInfo) *FileInfo {
 	return &FileInfo{
 		Name: info.Name, Directory: info.Directory, OriginalName: info.OriginalName,
-		MIMEType: info.MimeType, Metadata: slices.Clone(info.Metadata),
+		MIMEType: info.MimeType, Metadata: string(info.Metadata),
 		Size: info.Size, Digest: slices.Clone(info.Digest), ChunkSize: info.ChunkSize,
 	}
 }
@@ -59,7 +59,7 @@ func exportFileInfo(info *wire.FileInfo) *FileInfo {
 func importFileInfo(info *FileInfo) *wire.FileInfo {
 	return &wire.FileInfo{
 		Name: info.Name, Directory: info.Directory, OriginalName: info.OriginalName,
-		MimeType: info.MIMEType, Metadata: info.Metadata,
+		MimeType: info.MIMEType, Metadata: []byte(info.Metadata),
 		Size: info.Size, Digest: info.Digest, ChunkSize: info.ChunkSize,
 	}
 }

@@ -26,7 +26,7 @@ type Source struct {
 	// MIMEType has at most 127 bytes, and Metadata 1,024. Like the name, and unlike
 	// the content, they pass through the registry and appear in webhooks.
 	MIMEType string
-	Metadata []byte
+	Metadata string
 	// IdempotencyKey, if not empty, makes the transfer's ID a function of the key, the content
 	// and the description. Sending them again in one session, even after a restart, then
 	// moves no bytes: the result is the earlier transfer, whatever its state.
@@ -66,7 +66,8 @@ func (s *Session) SendFile(path string) (TransferID, error) {
 func (s *Session) SendSource(source Source) (TransferID, error) {
 	id, err := s.driver.SendSource(native.Source{
 		FileDescription: wire.FileDescription{
-			Name: source.Name, Directory: source.Directory, MIMEType: source.MIMEType, Metadata: source.Metadata,
+			Name: source.Name, Directory: source.Directory,
+			MIMEType: source.MIMEType, Metadata: []byte(source.Metadata),
 		},
 		Size: source.Size, Locator: source.Locator, Whole: source.Whole, IdempotencyKey: source.IdempotencyKey,
 	})

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,6 +23,7 @@ const defaultConnectTimeout = 30 * time.Second
 type peerFlags struct {
 	config                   filecopy.Config
 	token, tokenFile, caFile string
+	uplinkCosts              []string
 }
 
 // configurePeerCommand adds the shared flags to command and makes it call run.
@@ -31,8 +33,15 @@ func configurePeerCommand(command *cobra.Command, run func(config filecopy.Confi
 	flags.StringSliceVar(&values.config.URLs, "url", nil, "`URL` of a signaling node; may be repeated (required)")
 	flags.StringVar(&values.token, "token", "", "this peer's `TOKEN`; the two sides use different roles")
 	flags.StringVar(&values.tokenFile, "token-file", "", "read the token from `FILE` instead, and again when it expires")
-	flags.StringVar(&values.caFile, "ca-file", "", "verify nodes with the PEM certificates in `FILE` (default: the system's)")
-	flags.DurationVar(&values.config.ConnectTimeout, "connect-timeout", defaultConnectTimeout, "timeout for the cluster's first answer; 0 for none")
+	flags.StringVar(&values.caFile, "ca-file", "",
+		"verify nodes with the PEM certificates in `FILE` (default: the system's)")
+	flags.DurationVar(&values.config.ConnectTimeout, "connect-timeout", defaultConnectTimeout,
+		"timeout for the cluster's first answer; 0 for none")
+	flags.StringSliceVar(&values.uplinkCosts, "uplink-cost", nil,
+		"`INTERFACE=COST`: unmetered, backup or metered; may be repeated (default: backup, except the default route)")
+	flags.BoolVar(&values.config.AllowMeteredFiles, "allow-metered", false, "let files use metered uplinks")
+	flags.BoolVar(&values.config.ShowRoutes, "show-routes", false,
+		"print each route's uplink, state, round trip, loss and bytes")
 	command.MarkFlagsMutuallyExclusive("token", "token-file")
 	command.Long += peerCommandHelp
 	command.PreRunE = func(*cobra.Command, []string) error { return values.resolveConfig(flags) }
@@ -54,6 +63,9 @@ func (f *peerFlags) resolveConfig(flags *pflag.FlagSet) (err error) {
 		return errors.New("--token, --token-file or GALEWRIGHT_TOKEN is required")
 	}
 	f.config.ReadToken = func() (string, error) { return readSecretFlag(flags, "token") }
+	if f.config.UplinkCosts, err = filecopy.ParseUplinkCosts(f.uplinkCosts); err != nil {
+		return fmt.Errorf("--uplink-cost: %w", err)
+	}
 	f.config.TLS, err = loadClientTLS(f.caFile)
 	return err
 }

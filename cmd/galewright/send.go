@@ -11,7 +11,7 @@ import (
 
 func newSendCommand() *cobra.Command {
 	var stateDirectory string
-	var endSession bool
+	var options filecopy.SendOptions
 	command := &cobra.Command{
 		Use:   "send FILE...",
 		Short: "Send files of up to 2 GiB each to the other peer of a session",
@@ -21,8 +21,13 @@ The command waits for the other peer, continues through outages, and exits when 
 file is saved and verified. After an interruption, the same command resumes.`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	command.Flags().StringVar(&stateDirectory, "state-dir", "", "keep the state needed to resume in `DIR` (default: galewright in the user's cache directory)")
-	command.Flags().BoolVar(&endSession, "end-session", false, "end the session afterwards, which makes 'galewright receive' exit")
+	flags := command.Flags()
+	flags.StringVar(&stateDirectory, "state-dir", "",
+		"keep the state needed to resume in `DIR` (default: galewright in the user's cache directory)")
+	flags.BoolVar(&options.EndSession, "end-session", false,
+		"end the session afterwards, which makes 'galewright receive' exit")
+	flags.BoolVarP(&options.Recursive, "recursive", "r", false, "send directories, with the relative path of each file")
+	flags.StringVar(&options.Metadata, "metadata", "", "attach `TEXT` of up to 1,024 bytes to each file")
 	return configurePeerCommand(command, func(config filecopy.Config, paths []string) error {
 		if config.Directory = stateDirectory; stateDirectory == "" {
 			cacheDirectory, err := os.UserCacheDir()
@@ -31,6 +36,6 @@ file is saved and verified. After an interruption, the same command resumes.`,
 			}
 			config.Directory = filepath.Join(cacheDirectory, "galewright")
 		}
-		return filecopy.Send(command.Context(), config, paths, endSession)
+		return filecopy.Send(command.Context(), config, paths, options)
 	})
 }

@@ -30,6 +30,11 @@ type Config struct {
 	Directory string
 	// ConnectTimeout bounds the wait for the cluster's first answer; 0 does not. Later outages have no limit.
 	ConnectTimeout time.Duration
+	// UplinkCosts and AllowMeteredFiles are those of [client.Config].
+	UplinkCosts       map[string]client.UplinkCost
+	AllowMeteredFiles bool
+	// ShowRoutes adds one line for each route to Progress.
+	ShowRoutes bool
 	// Results gets one line per finished transfer, and Progress the status line.
 	Results, Progress io.Writer
 }
@@ -45,7 +50,7 @@ func checkCompleted(transfers []client.Progress, isRequired func(client.Progress
 	var failures []error
 	for _, transfer := range transfers {
 		if !isCompleted(transfer) && isRequired(transfer) {
-			failures = append(failures, fmt.Errorf("the transfer of %q did not complete", transfer.File.Name))
+			failures = append(failures, fmt.Errorf("the transfer of %q did not complete", transfer.File.GetPath()))
 		}
 	}
 	return errors.Join(failures...)

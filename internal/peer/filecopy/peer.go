@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -21,7 +20,6 @@ const pollInterval = 50 * time.Millisecond
 type peer struct {
 	*client.Session
 	config    Config
-	dialer    client.Dialer
 	startedAt time.Time
 
 	// mutex protects the fields below.
@@ -29,22 +27,25 @@ type peer struct {
 	display   *display
 	status    client.Status
 	transfers map[client.TransferID]client.Progress
+	// wasActive holds the transfers that the registry has reported as active.
+	wasActive map[client.TransferID]bool
 	// registered is true once the registry has answered.
 	registered bool
 	// previousToken is the last result of Config.ReadToken.
-	previousToken     string
-	dialErr, tokenErr error
+	previousToken string
+	tokenErr      error
 }
 
 func connectPeer(ctx context.Context, config Config) (*peer, error) {
 	p := &peer{
-		config: config, dialer: client.NewWebSocketDialer(nil, config.TLS), startedAt: time.Now(),
+		config: config, startedAt: time.Now(), wasActive: map[client.TransferID]bool{},
 		display: newDisplay(config.Results, config.Progress), transfers: map[client.TransferID]client.Progress{},
 	}
 	var err error
 	p.Session, err = client.Connect(ctx, client.Config{
 		URLs: config.URLs, Token: p.readToken, Store: client.NewDirectoryStore(config.Directory),
-		Video: client.VideoConfig{Disabled: true}, Dialer: p, TLS: config.TLS,
+		Video: client.VideoConfig{Disabled: true}, TLS: config.TLS,
+		UplinkCosts: config.UplinkCosts, AllowMeteredFiles: config.AllowMeteredFiles,
 		Events: client.Events{
 			StatusChanged:      callLocked(p, func(status client.Status) { p.status = status }),
 			GrantAdopted:       callLocked(p, func(*client.Grant) { p.registered = true }),
@@ -65,11 +66,15 @@ func callLocked[Event any](p *peer, handle func(Event)) func(Event) {
 	}
 }
 
+// transferProgressedLocked leaves outgoing results to Send, which first checks that the source is unchanged.
 func (p *peer) transferProgressedLocked(progress client.Progress) {
-	if progress.State.IsTerminal() && !p.transfers[progress.ID].State.IsTerminal() {
+	if !progress.Outgoing && progress.State.IsTerminal() && !p.transfers[progress.ID].State.IsTerminal() {
 		p.display.printResult(progress)
 	}
 	p.transfers[progress.ID] = progress
+	if progress.State == client.TransferActive {
+		p.wasActive[progress.ID] = true
+	}
 }
 
 // readToken ends the run if a token has been refused as expired and there is no newer one.
@@ -82,21 +87,11 @@ func (p *peer) readToken(context.Context) (string, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if err == nil && current == p.previousToken && time.Now().After(claims.ExpiresAt) {
-		p.tokenErr = fmt.Errorf("%w: the token expired at %s; transfers resume with a new one", ErrInvalidInput, claims.ExpiresAt.Format(time.RFC3339))
+		p.tokenErr = fmt.Errorf("%w: the token expired at %s; transfers resume with a new one",
+			ErrInvalidInput, claims.ExpiresAt.Format(time.RFC3339))
 	}
 	p.previousToken = current
 	return current, err
-}
-
-// DialSocket keeps the cause of the newest failure, which the session itself only retries.
-func (p *peer) DialSocket(ctx context.Context, nodeURL string, local netip.Addr) (client.Socket, error) {
-	socket, err := p.dialer.DialSocket(ctx, nodeURL, local)
-	if ctx.Err() == nil {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.dialErr = err
-	}
-	return socket, err
 }
 
 // waitUntil prints progress until isDoneLocked returns true or the run cannot continue.
@@ -114,19 +109,33 @@ func (p *peer) waitUntil(ctx context.Context, isDoneLocked func() bool) error {
 }
 
 func (p *peer) pollState(isDoneLocked func() bool) (done bool, err error) {
-	statistics := p.GetStatistics()
+	statistics, stopped := p.GetStatistics(), p.hasStopped()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch timeout := p.config.ConnectTimeout; {
 	case isDoneLocked():
 		return true, nil
-	case p.status.Status == client.Ended:
+	case stopped:
 		return false, explainEnd(p.status)
 	case !p.registered && timeout > 0 && time.Since(p.startedAt) > timeout:
-		return false, errors.Join(fmt.Errorf("the cluster did not answer within %s", timeout), p.dialErr)
+		return false, fmt.Errorf("the cluster did not answer within %s%s", timeout, formatDetail(p.status))
 	}
-	p.display.printStatus(time.Now(), p.status, maps.Values(p.transfers), statistics.SendGoodput+statistics.ReceiveGoodput)
+	if p.config.ShowRoutes {
+		p.display.printRoutes(time.Now(), statistics.Routes)
+	}
+	goodput := statistics.SendGoodput + statistics.ReceiveGoodput
+	p.display.printStatus(time.Now(), p.status, maps.Values(p.transfers), goodput)
 	return false, p.tokenErr
+}
+
+// hasStopped is true once every event has been delivered. The final status may precede the last progress.
+func (p *peer) hasStopped() bool {
+	select {
+	case <-p.Done():
+		return true
+	default:
+		return false
+	}
 }
 
 func explainEnd(status client.Status) error {
@@ -141,7 +150,7 @@ func explainEnd(status client.Status) error {
 }
 
 func (p *peer) hasEndedNormallyLocked() bool {
-	return p.status.Reason == client.ReasonUserLeft || p.status.Reason == client.ReasonOperatorEnded
+	return p.hasStopped() && (p.status.Reason == client.ReasonUserLeft || p.status.Reason == client.ReasonOperatorEnded)
 }
 
 func (p *peer) listTransfers() []client.Progress {
@@ -152,6 +161,7 @@ func (p *peer) listTransfers() []client.Progress {
 
 // runPeer connects, calls run and prints the totals.
 func runPeer(ctx context.Context, config Config, run func(*peer) error) error {
+	warnOfAbsentUplinks(config)
 	p, err := connectPeer(ctx, config)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package filecopy
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -9,7 +10,7 @@ import (
 )
 
 // Receive saves the other peer's files in config.Directory until the session or
-// ctx ends. It returns nil if a file has arrived for every name that was offered.
+// ctx ends. It returns nil if every file that was offered has arrived.
 func Receive(ctx context.Context, config Config) error {
 	return runPeer(ctx, config, func(p *peer) error {
 		err := p.waitUntil(ctx, p.hasEndedNormallyLocked)
@@ -18,12 +19,22 @@ func Receive(ctx context.Context, config Config) error {
 		if err != nil && !stoppedWhileIdle {
 			return err
 		}
-		receivedNames := map[string]bool{}
+		receivedByPath := map[string][]*client.FileInfo{}
 		for _, transfer := range transfers {
-			if !transfer.Outgoing && isCompleted(transfer) {
-				receivedNames[transfer.File.Name] = true
+			if path := transfer.File.GetPath(); !transfer.Outgoing && isCompleted(transfer) {
+				receivedByPath[path] = append(receivedByPath[path], transfer.File)
 			}
 		}
-		return checkCompleted(transfers, func(transfer client.Progress) bool { return !transfer.Outgoing && !receivedNames[transfer.File.Name] })
+		return checkCompleted(transfers, func(transfer client.Progress) bool {
+			return !transfer.Outgoing && !isSuperseded(transfer, receivedByPath[transfer.File.GetPath()])
+		})
+	})
+}
+
+// isSuperseded reports whether one of the files received under the same path makes up for
+// transfer: it has the same content, or transfer was cancelled, as Send does with an outdated version.
+func isSuperseded(transfer client.Progress, received []*client.FileInfo) bool {
+	return slices.ContainsFunc(received, func(file *client.FileInfo) bool {
+		return transfer.State == client.TransferCancelled || bytes.Equal(file.Digest, transfer.File.Digest)
 	})
 }

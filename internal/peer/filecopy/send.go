@@ -2,127 +2,185 @@ package filecopy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/wire"
 )
 
+// maxKeyedAttemptCount is the number of failed transfers of one file after which its transfer gets a random ID.
+const maxKeyedAttemptCount = 8
+
+// SendOptions are the settings that only [Send] has.
+type SendOptions struct {
+	// Recursive accepts directories, whose files keep their relative paths.
+	Recursive bool
+	// Metadata accompanies every file.
+	Metadata string
+	// EndSession ends the session for both peers afterwards, also if a transfer failed.
+	EndSession bool
+}
+
 // Send returns nil once the other peer has saved and verified every file. It
-// resumes or skips a file that an earlier run sent in the same session. With
-// endSession, it then ends the session for both peers, also if a transfer failed.
-func Send(ctx context.Context, config Config, paths []string, endSession bool) error {
-	if len(paths) > wire.MaxUnfinishedTransferCount {
-		return fmt.Errorf("%w: %d files, limit %d", ErrInvalidInput, len(paths), wire.MaxUnfinishedTransferCount)
+// resumes or skips a file that an earlier run sent in the same session.
+func Send(ctx context.Context, config Config, paths []string, options SendOptions) error {
+	sources, err := listSources(paths, options.Recursive)
+	if err == nil {
+		_, err = wire.NewFileInfo(wire.FileDescription{Metadata: []byte(options.Metadata)}, 0)
 	}
-	for _, path := range paths {
-		if err := validateSource(path); err != nil {
-			return fmt.Errorf("%w: %w", ErrInvalidInput, err)
-		}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidInput, err)
 	}
 	return runPeer(ctx, config, func(p *peer) error {
-		ids, err := p.offerFiles(ctx, paths)
-		if err != nil {
+		b := batch{peer: p, metadata: options.Metadata}
+		if err := b.offerFiles(ctx, sources); err != nil {
 			return err
 		}
-		err = p.waitUntil(ctx, func() bool {
-			return !slices.ContainsFunc(ids, func(id client.TransferID) bool { return !p.transfers[id].State.IsTerminal() })
-		})
-		if err != nil {
-			return err
-		}
-		if endSession {
+		results, err := b.collectResults(ctx)
+		if err == nil && options.EndSession {
 			err = p.endSession(ctx)
 		}
-		return errors.Join(checkCompleted(p.listTransfers(), func(transfer client.Progress) bool { return slices.Contains(ids, transfer.ID) }), err)
+		return errors.Join(checkCompleted(results, func(client.Progress) bool { return true }), err)
 	})
 }
 
-func validateSource(path string) error {
-	info, err := os.Stat(path)
-	if err != nil {
-		return err
-	}
-	if !info.Mode().IsRegular() {
-		return fmt.Errorf("%q is not a regular file", path)
-	}
-	if err := wire.ValidateFile(info.Name(), uint64(info.Size())); err != nil {
-		return fmt.Errorf("%q: %w", path, err)
-	}
-	source, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return source.Close()
+// batch is the files of one Send.
+type batch struct {
+	*peer
+	metadata   string
+	unfinished []*upload
 }
 
-func (p *peer) offerFiles(ctx context.Context, paths []string) ([]client.TransferID, error) {
-	// A path connects only after the registry has reported the earlier transfers.
-	if err := p.waitUntil(ctx, func() bool { return p.status.Path != wire.PathKind_NO_PATH_KIND }); err != nil {
-		return nil, err
+// upload is one file with its newest transfer.
+type upload struct {
+	sourceFile
+	id client.TransferID
+	// occurrence tells apart the files of one batch that have one name. With attempt,
+	// which counts failed transfers of earlier runs, it forms the idempotency key.
+	occurrence, attempt int
+}
+
+func (b *batch) offerFiles(ctx context.Context, sources []sourceFile) error {
+	// A path connects only after the registry has reported the unfinished and the recent transfers.
+	if err := b.waitUntil(ctx, func() bool { return b.status.Path != 0 }); err != nil {
+		return err
 	}
-	earlierByName := map[string][]client.Progress{}
-	for _, transfer := range p.listTransfers() {
+	earlierByPath := map[string][]client.Progress{}
+	for _, transfer := range b.listTransfers() {
 		if transfer.Outgoing && (isCompleted(transfer) || isUnfinished(transfer)) {
-			earlierByName[transfer.File.Name] = append(earlierByName[transfer.File.Name], transfer)
+			path := cmp.Or(transfer.File.OriginalName, transfer.File.GetPath())
+			earlierByPath[path] = append(earlierByPath[path], transfer)
 		}
 	}
-	var ids []client.TransferID
-	var candidates []client.Progress
-	for _, path := range paths {
+	occurrences := map[string]int{}
+	for _, source := range sources {
 		if ctx.Err() != nil {
-			return nil, errInterrupted
+			return errInterrupted
 		}
-		earlier := earlierByName[filepath.Base(path)]
-		id, err := p.offerFile(path, earlier)
-		if err != nil {
-			return nil, err
+		path := source.getSentPath()
+		occurrences[path]++
+		started := &upload{sourceFile: source, occurrence: occurrences[path]}
+		if err := b.resumeOrOffer(started, earlierByPath[path]); err != nil {
+			return err
 		}
-		ids, candidates = append(ids, id), append(candidates, earlier...)
+		b.unfinished = append(b.unfinished, started)
 	}
-	for _, transfer := range candidates {
-		// Its source has changed, so it could only fail, after sending every byte.
-		if isUnfinished(transfer) && !slices.Contains(ids, transfer.ID) {
-			if err := p.CancelTransfer(transfer.ID); err != nil {
-				return nil, err
+	for path := range occurrences {
+		if err := b.cancelOutdated(earlierByPath[path]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// cancelOutdated cancels transfers whose source has changed. They could only fail, after sending every byte.
+func (b *batch) cancelOutdated(earlier []client.Progress) error {
+	for _, transfer := range earlier {
+		resumed := slices.ContainsFunc(b.unfinished, func(file *upload) bool { return file.id == transfer.ID })
+		if isUnfinished(transfer) && !resumed {
+			if err := b.CancelTransfer(transfer.ID); err != nil {
+				return err
 			}
 		}
 	}
-	return ids, nil
+	return nil
 }
 
-// offerFile returns the transfer in earlier that has the file's content, or starts one.
-func (p *peer) offerFile(path string, earlier []client.Progress) (client.TransferID, error) {
+// resumeOrOffer adopts the transfer in earlier that has the file's content, or starts one.
+func (b *batch) resumeOrOffer(file *upload, earlier []client.Progress) error {
+	if err := file.recordModificationTime(); err != nil {
+		return err
+	}
 	if len(earlier) > 0 {
-		digest, err := computeDigest(path)
+		digest, err := computeDigest(file.path)
 		if err != nil {
-			return 0, err
+			return err
 		}
 		for _, transfer := range earlier {
 			if bytes.Equal(transfer.File.Digest, digest) {
-				return transfer.ID, nil
+				file.id = transfer.ID
+				return nil
 			}
 		}
 	}
-	return p.SendFile(path)
+	return b.offerFile(file)
 }
 
-func computeDigest(path string) ([]byte, error) {
-	source, err := os.Open(path)
+func (b *batch) offerFile(file *upload) error {
+	source, err := client.NewFileSource(file.path)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer source.Close()
-	hash := sha256.New()
-	_, err = io.Copy(hash, source)
-	return hash.Sum(nil), err
+	source.Directory, source.Metadata = file.directory, b.metadata
+	if file.attempt < maxKeyedAttemptCount {
+		source.IdempotencyKey = fmt.Sprint(file.occurrence, "/", file.attempt)
+	}
+	file.id, err = b.SendSource(source)
+	return err
+}
+
+// collectResults prints and returns the outcome of every file.
+func (b *batch) collectResults(ctx context.Context) (results []client.Progress, err error) {
+	for len(b.unfinished) > 0 {
+		file, result, err := b.waitForResult(ctx)
+		if err != nil {
+			return results, err
+		}
+		if b.hasFailedEarlier(result) && file.attempt < maxKeyedAttemptCount {
+			if file.attempt++; b.offerFile(file) == nil {
+				continue
+			}
+		}
+		if isCompleted(result) && file.differsFrom(result.File) {
+			result.State = client.TransferFailed
+			result.Failure = "the file changed during the transfer, so the receiver has an earlier version"
+		}
+		callLocked(b.peer, b.display.printResult)(result)
+		results = append(results, result)
+		b.unfinished = slices.DeleteFunc(b.unfinished, func(other *upload) bool { return other == file })
+	}
+	return results, nil
+}
+
+func (b *batch) waitForResult(ctx context.Context) (file *upload, result client.Progress, err error) {
+	err = b.waitUntil(ctx, func() bool {
+		return slices.ContainsFunc(b.unfinished, func(candidate *upload) bool {
+			file, result = candidate, b.transfers[candidate.id]
+			return result.State.IsTerminal()
+		})
+	})
+	return file, result, err
+}
+
+// hasFailedEarlier reports whether a transfer failed or was cancelled without being active in this run.
+func (b *batch) hasFailedEarlier(result client.Progress) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return !isCompleted(result) && !b.wasActive[result.ID]
 }
 
 // endSession returns once the registry has recorded the end.

@@ -67,6 +67,10 @@ func (f *file) moveToOutputDirectory() error {
 
 func (f *file) renameToFreeName() error {
 	files := f.session.files
+	// If the partial file has been deleted, a name record would claim that it was published.
+	if _, err := files.Lstat(f.session.getPartialPath(f.id)); err != nil {
+		return err
+	}
 	directory, err := f.session.createSubdirectory(f.info.Directory)
 	if err != nil {
 		return err

@@ -101,3 +101,14 @@ func TestOnlyAbandonedPartialFilesAreRemoved(t *testing.T) {
 	writeAndSync(t, file, 2, 0, 1, 2, 3)
 	publishAndCompare(t, file, 2)
 }
+
+func TestDeletedPartialFileNeverCountsAsPublished(t *testing.T) {
+	directory := t.TempDir()
+	file, _ := openFile(t, openSession(t, chunkstore.New(directory)), 1)
+	writeAndSync(t, file, 1, 0, 1, 2, 3)
+	require.NoError(t, os.Remove(listMetadata(t, directory, "v1-*/*/*.part")[0]))
+	_, err := file.Publish(1)
+	require.ErrorIs(t, err, os.ErrNotExist)
+	_, durable := openFile(t, openSession(t, chunkstore.New(directory)), 2)
+	require.Empty(t, durable)
+}

@@ -87,7 +87,8 @@ func (s *session) OpenFile(epoch wire.Epoch, id wire.TransferID, info *wire.File
 	if err := info.Validate(); err != nil {
 		return nil, nil, err
 	}
-	if err := s.runAsOwner(s.holdUsageLock); err != nil {
+	// A full disk has no room for the lock, but its files must still open.
+	if err := s.holdUsageLock(); errors.Is(err, errInUse) {
 		return nil, nil, err
 	}
 	f := &file{session: s, id: id, info: info, fence: s.getFence(id)}
