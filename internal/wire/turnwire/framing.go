@@ -114,3 +114,8 @@ func ReadFrame(reader *bufio.Reader) ([]byte, error) {
 
 // IsResponse reports whether message is a STUN success or error response.
 func IsResponse(message []byte) bool { return stun.IsMessage(message) && message[0]&0xC1 == 0x01 }
+
+// IsRequest reports whether message is a STUN request.
+func IsRequest(message []byte) bool {
+	return stun.IsMessage(message) && message[0]&0xC1 == 0 && message[1]&0x10 == 0
+}

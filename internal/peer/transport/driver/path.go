@@ -2,97 +2,63 @@ package driver
 
 import (
 	"crypto/tls"
-	"fmt"
 	"slices"
-	"time"
 
 	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/peer/transport/ice"
-	"github.com/galewright/galewright/internal/peer/transport/media"
 	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/platform/network"
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// maxAudioPacketSize is the largest Opus frame (RFC 6716 section 3.2.1) with its TOC byte.
-const maxAudioPacketSize = 1276
+// ProtocolFactory returns the protocol of one end of a path.
+type ProtocolFactory func(*Core, wire.Role) (Protocol, error)
 
 // Transport implements [transport.Transport].
 type Transport struct {
 	// RelayTLS verifies turns: servers. Nil selects the system's roots.
 	RelayTLS *tls.Config
 
-	network     network.Network
+	access      *network.Access
 	clock       clock.Clock
-	newProtocol func(*Core, wire.Role) Protocol
+	newProtocol ProtocolFactory
 }
 
 // NewTransport returns a transport whose packets are encoded by the results of newProtocol.
-func NewTransport(sockets network.Network, timeSource clock.Clock, newProtocol func(*Core, wire.Role) Protocol) *Transport {
-	return &Transport{network: sockets, clock: timeSource, newProtocol: newProtocol}
+func NewTransport(access *network.Access, timeSource clock.Clock, newProtocol ProtocolFactory) *Transport {
+	return &Transport{access: access, clock: timeSource, newProtocol: newProtocol}
 }
 
 // OpenPath implements [transport.Transport].
-func (t *Transport) OpenPath(role wire.Role, config *wire.PathConfig, handler transport.Handler) (transport.Path, error) {
-	core := &Core{
-		clock: t.clock, role: role, handler: handler, sender: media.NewSender(),
-		describeAt: clock.Never, timerAt: clock.Never,
-	}
-	core.receiver = media.NewReceiver(&core.events)
-	core.protocol = t.newProtocol(core, role)
-
-	now, _ := core.Enter()
-	defer core.mutex.Unlock()
+func (t *Transport) OpenPath(
+	role wire.Role, config *wire.PathConfig, handler transport.Handler,
+) (transport.Path, error) {
+	core := &Core{clock: t.clock, role: role, handler: handler, unpublishedSince: clock.Never}
 	var err error
-	if core.agent, err = ice.NewAgent(now, ice.Config{Network: t.network, TLS: t.RelayTLS, Role: role, Path: config}, core); err != nil {
-		core.state = stateClosed
+	if core.protocol, err = t.newProtocol(core, role); err != nil {
 		return nil, err
 	}
-	local, _ := core.agent.DescribeLocal()
-	core.protocol.Start(local)
+	now, _ := core.LockIfOpen()
+	defer core.mutex.Unlock()
+	core.agent, err = ice.NewAgent(now, ice.Config{Access: t.access, TLS: t.RelayTLS, Role: role, Path: config}, core)
+	if err != nil {
+		core.protocol.Close()
+		return nil, err
+	}
 	// The timer does the first work, so that no event is delivered from inside OpenPath.
-	core.CandidatesChanged(now)
-	core.armTimer()
+	core.timerAt, core.timer = now, t.clock.AfterFunc(0, core.timerFired)
 	return path{core}, nil
 }
 
 // path is the engine's view of a core.
 type path struct{ core *Core }
 
-// runConnected calls action with the core locked, if the path is connected.
-func (p path) runConnected(action func(now time.Duration)) {
-	if now, open := p.core.Enter(); open {
-		if p.core.state == stateConnected {
-			action(now)
-		}
-		p.core.Leave()
-	}
-}
-
 func (p path) SetRemoteDescription(payload []byte) {
-	if now, open := p.core.Enter(); open {
-		if err := p.core.setRemoteDescription(now, payload); err != nil {
+	p.core.RunLocked(func() {
+		if err := p.core.setRemoteDescription(payload); err != nil {
 			p.core.Fail(err)
 		}
-		p.core.Leave()
-	}
-}
-
-func (c *Core) setRemoteDescription(now time.Duration, payload []byte) error {
-	if len(payload) > wire.MaxDescriptionSize {
-		return fmt.Errorf("%w: %d bytes exceed the limit of %d", ice.ErrInvalidDescription, len(payload), wire.MaxDescriptionSize)
-	}
-	text := string(payload)
-	remote, err := ice.ParseDescription(text)
-	if err != nil {
-		return err
-	}
-	if !c.hasRemoteDescription {
-		c.protocol.SetRemoteDescription(now, text)
-		c.hasRemoteDescription = true
-		c.CandidatesChanged(now)
-	}
-	return c.agent.SetRemoteDescription(now, remote)
+	})
 }
 
 func isOutOfRange(datagram wire.Datagram) bool {
@@ -100,35 +66,19 @@ func isOutOfRange(datagram wire.Datagram) bool {
 }
 
 // SendDatagrams drops empty datagrams and those over wire.MaxDatagramSize.
-func (p path) SendDatagrams(datagrams []wire.Datagram) {
+func (p path) SendDatagrams(route transport.RouteID, datagrams []wire.Datagram) {
 	if slices.ContainsFunc(datagrams, isOutOfRange) {
 		datagrams = slices.DeleteFunc(slices.Clone(datagrams), isOutOfRange)
 	}
-	p.runConnected(func(now time.Duration) { p.core.protocol.SendDatagrams(now, datagrams) })
+	p.core.RunLocked(func() {
+		if p.core.state == stateConnected && p.core.findRoute(route) >= 0 {
+			p.core.protocol.SendDatagrams(route, datagrams)
+		}
+	})
 }
 
-func (p path) SendFrame(frame wire.Frame) {
-	p.runConnected(func(now time.Duration) { p.core.sender.EnqueueFrame(now, frame) })
+func (p path) CheckRoute(route transport.RouteID) {
+	p.core.RunLocked(func() { p.core.agent.CheckRoute(p.core.now, route) })
 }
 
-// SendAudio drops a packet over maxAudioPacketSize.
-func (p path) SendAudio(packet []byte, duration time.Duration) {
-	if len(packet) <= maxAudioPacketSize {
-		p.runConnected(func(now time.Duration) { p.core.protocol.SendAudio(now, packet, duration) })
-	}
-}
-
-func (p path) SetConditions(conditions transport.Conditions) {
-	if now, open := p.core.Enter(); open {
-		p.core.sender.SetConditions(now, conditions)
-		p.core.receiver.SetRoundTrip(conditions.RoundTrip)
-		p.core.Leave()
-	}
-}
-
-func (p path) Close() {
-	if _, open := p.core.Enter(); open {
-		p.core.state = stateClosing
-		p.core.Leave()
-	}
-}
+func (p path) Close() { p.core.RunLocked(func() { p.core.state = stateClosing }) }

@@ -1,8 +1,8 @@
 package ice
 
 import (
+	"bytes"
 	"cmp"
-	"crypto/rand"
 	"encoding/binary"
 	"net/netip"
 	"slices"
@@ -11,149 +11,96 @@ import (
 
 	"github.com/pion/stun/v4"
 
+	"github.com/galewright/galewright/internal/peer/transport/turnclient"
+	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/wire/turnwire"
 )
 
 const (
-	// maxPairCount bounds the pairs of an agent. The one that has been silent longest is replaced.
-	maxPairCount = 96
-	// maxResponseDelay rejects a response that was replayed or held in a queue.
-	maxResponseDelay = 5 * time.Second
+	// maxResponseDelay rejects a replayed response. It is the consent timeout of RFC 7675.
+	maxResponseDelay = 30 * time.Second
 	// checkTimeUnit is the resolution of the send time in a transaction ID.
 	checkTimeUnit = 10 * time.Microsecond
+	// browserKeepaliveInterval keeps a browser from deleting a pair on which it does not send.
+	browserKeepaliveInterval = 10 * time.Second
 )
 
-// pair is a local endpoint and a remote address.
-type pair struct {
-	local  *endpoint
-	remote Candidate
-	// A check's transaction ID is transactionPrefix followed by the send time,
-	// so any number of checks can be outstanding without a table.
-	transactionPrefix [8]byte
-	// authenticated is set by a valid check or response. Only then is data accepted.
-	authenticated bool
-	checked       bool
-	// mapped is the local address as the other peer last saw it.
-	mapped netip.AddrPort
-	// roundTrip is the shortest one measured, or 0 before the first response.
-	roundTrip                  time.Duration
-	lastReceivedAt, lastDataAt time.Duration
-	lastResponseAt             time.Duration
-	// responseCount counts the responses since the last gap of maxFailbackGap.
-	responseCount int
-}
+// tieBreaker wins every role conflict, so a browser is always the controlled agent and follows this end's routes.
+var tieBreaker = bytes.Repeat([]byte{0xff}, 8)
 
-func (a *Agent) findPair(local *endpoint, remote netip.AddrPort) *pair {
-	for _, route := range a.pairs {
-		if route.local == local && route.remote.Address == remote {
-			return route
-		}
-	}
-	return nil
-}
-
-func (a *Agent) addPair(local *endpoint, remote Candidate) *pair {
-	if len(a.pairs) == maxPairCount {
-		slices.SortStableFunc(a.pairs, func(x, y *pair) int { return cmp.Compare(x.lastReceivedAt, y.lastReceivedAt) })
-		index := slices.IndexFunc(a.pairs, func(route *pair) bool { return route != a.selected })
-		a.pairs = slices.Delete(a.pairs, index, index+1)
-	}
-	route := &pair{local: local, remote: remote}
-	rand.Read(route.transactionPrefix[:])
-	a.pairs = append(a.pairs, route)
-	return route
-}
-
-// allowsRemote reports whether a remote candidate of that type keeps the path
-// of its kind: a relay path always crosses the expert's allocation, and a direct path none.
-func (a *Agent) allowsRemote(remote CandidateType) bool {
-	return a.usesAllocationOnly() || a.isRelayPath() == (remote == Relayed)
-}
-
-// formPairs pairs every endpoint with every remote candidate, and sends each pair's first check.
-func (a *Agent) formPairs(now time.Duration) {
-	var locals []*endpoint
-	if !a.usesAllocationOnly() {
-		locals = append(locals, a.endpoints...)
-	}
-	if a.relay.endpoint != nil {
-		locals = append(locals, a.relay.endpoint)
-	}
-	for _, local := range locals {
-		for _, remote := range a.remote.Candidates {
-			if a.allowsRemote(remote.Type) && local.canReach(remote.Address) && a.findPair(local, remote.Address) == nil {
-				a.addPair(local, remote)
-			}
-		}
-	}
-	for _, route := range a.pairs {
-		if !route.checked {
-			a.sendCheck(now, route)
-		}
-	}
-}
-
-func (a *Agent) sendCheck(now time.Duration, route *pair) {
-	if a.remote.Ufrag == "" {
+func (a *Agent) sendCheck(now time.Duration, p *pair) {
+	if p.credentials.Password == "" {
 		return
 	}
-	route.checked = true
+	p.checkCount++
 	var id [stun.TransactionIDSize]byte
-	binary.BigEndian.PutUint32(id[copy(id[:], route.transactionPrefix[:]):], uint32(now/checkTimeUnit))
+	binary.BigEndian.PutUint32(id[copy(id[:], p.transactionPrefix[:]):], uint32(now/checkTimeUnit))
 	setters := []stun.Setter{
 		stun.NewTransactionIDSetter(id), stun.BindingRequest,
-		stun.NewUsername(a.remote.Ufrag + ":" + a.local.Ufrag),
-		turnwire.Uint32{Type: stun.AttrPriority, Value: computePriority(PeerReflexive, route.local.preference)},
+		stun.NewUsername(p.credentials.Ufrag + ":" + a.local.Ufrag),
+		turnwire.Uint32{Type: stun.AttrPriority, Value: computePriority(PeerReflexive, p.local.preference)},
 	}
-	if a.isExpert() {
-		setters = append(setters, stun.RawAttribute{Type: stun.AttrICEControlling, Value: a.tieBreaker[:]}, stun.RawAttribute{Type: stun.AttrUseCandidate})
+	if a.isExpert() || !a.remote.IsNative {
+		setters = append(setters,
+			stun.RawAttribute{Type: stun.AttrICEControlling, Value: tieBreaker},
+			stun.RawAttribute{Type: stun.AttrUseCandidate})
 	} else {
-		setters = append(setters, stun.RawAttribute{Type: stun.AttrICEControlled, Value: a.tieBreaker[:]})
+		setters = append(setters, stun.RawAttribute{Type: stun.AttrICEControlled, Value: tieBreaker})
 	}
+	setters = append(setters, stun.NewShortTermIntegrity(p.credentials.Password), stun.Fingerprint)
 	// Building cannot fail, because ParseDescription bounds the length of the ufrag.
-	a.writePacket(now, route, stun.MustBuild(append(setters, stun.NewShortTermIntegrity(a.remote.Password), stun.Fingerprint)...).Raw)
+	a.writePacket(now, p, stun.MustBuild(setters...).Raw)
 }
 
+// handleCheck accepts any remote ufrag, because a browser changes its credentials before signaling can say so.
 func (a *Agent) handleCheck(now time.Duration, local *endpoint, source netip.AddrPort, check *stun.Message) {
-	var username stun.Username
+	username, _ := check.Get(stun.AttrUsername)
+	remoteUfrag, isForThisAgent := strings.CutPrefix(string(username), a.local.Ufrag+":")
 	integrity := stun.NewShortTermIntegrity(a.local.Password)
-	if username.GetFrom(check) != nil || !strings.HasPrefix(username.String(), a.local.Ufrag+":") || integrity.Check(check) != nil {
+	if !isForThisAgent || integrity.Check(check) != nil {
 		return
 	}
-	route := a.findPair(local, source)
-	newAddress := route == nil
-	if newAddress {
-		if !a.allowsRemote(PeerReflexive) {
+	p := a.findPair(local, source)
+	if p == nil {
+		isRelay := func(server netip.AddrPort) bool { return server.Addr() == source.Addr() }
+		if !a.allowsRemote(PeerReflexive) && !slices.ContainsFunc(a.servers.addresses, isRelay) {
 			return
 		}
-		route = a.addPair(local, Candidate{Type: PeerReflexive, Address: source})
+		a.evictPair(maxPairCount, func(*pair) bool { return true })
+		priority, _ := turnwire.GetUint32(check, stun.AttrPriority, 0)
+		p = a.addPair(now, local, Candidate{PeerReflexive, source, priority})
 	}
-	a.writePacket(now, route, stun.MustBuild(check, stun.BindingSuccess,
+	if remoteUfrag == a.remote.Ufrag {
+		p.credentials = a.remote.Credentials
+	} else if remoteUfrag != p.credentials.Ufrag {
+		p.credentials = Credentials{Ufrag: remoteUfrag}
+	}
+	a.writePacket(now, p, stun.MustBuild(check, stun.BindingSuccess,
 		turnwire.Address{Type: stun.AttrXORMappedAddress, Value: source}, integrity, stun.Fingerprint).Raw)
-	// The triggered check of RFC 8445 section 7.3.1.4. Rounds repeat it if it is lost.
-	if !route.authenticated {
-		a.sendCheck(now, route)
+	// The triggered check of RFC 8445 section 7.3.1.4. The other end's pacing limits its rate.
+	if !p.isOpen() {
+		a.sendCheck(now, p)
+		p.schedule = turnclient.NewSchedule(now + triggeredCheckTimeout)
 	}
-	route.authenticated = true
-	a.checkReceived(now, route, newAddress)
-	a.owner.PacketReceived(now, check.Raw)
+	a.pairAuthenticated(now, p)
 }
 
 func (a *Agent) handleCheckResponse(now time.Duration, local *endpoint, source netip.AddrPort, response *stun.Message) {
-	route := a.findPair(local, source)
-	if route == nil || !route.checked || stun.NewShortTermIntegrity(a.remote.Password).Check(response) != nil {
+	p := a.findPair(local, source)
+	if p == nil || p.credentials.Password == "" || [8]byte(response.TransactionID[:8]) != p.transactionPrefix ||
+		stun.NewShortTermIntegrity(p.credentials.Password).Check(response) != nil {
 		return
 	}
-	if [8]byte(response.TransactionID[:8]) != route.transactionPrefix {
-		a.owner.PacketReceived(now, response.Raw)
+	elapsedUnits := uint32(now/checkTimeUnit) - binary.BigEndian.Uint32(response.TransactionID[8:])
+	roundTrip := (time.Duration(elapsedUnits) + 1) * checkTimeUnit
+	if roundTrip > maxResponseDelay {
 		return
 	}
-	roundTrip := time.Duration(uint32(now/checkTimeUnit)-binary.BigEndian.Uint32(response.TransactionID[8:]))*checkTimeUnit + checkTimeUnit
-	mapped, err := turnwire.GetAddress(response, stun.AttrXORMappedAddress)
-	if err != nil || roundTrip > maxResponseDelay {
-		return
+	p.roundTrip = min(roundTrip, cmp.Or(p.roundTrip, roundTrip))
+	p.schedule = turnclient.NewSchedule(clock.Never)
+	if !a.remote.IsNative {
+		p.schedule.DueAt = now + browserKeepaliveInterval - roundTrip
 	}
-	route.authenticated = true
-	route.roundTrip = min(roundTrip, cmp.Or(route.roundTrip, roundTrip))
-	a.responseReceived(now, route, mapped)
+	p.outage.responseReceived(now)
+	a.pairAuthenticated(now, p)
 }

@@ -25,6 +25,7 @@ const (
 	maxCandidateCount = 24
 	// maxCredentialLength is the limit of RFC 8839 section 5.4.
 	maxCredentialLength = 256
+	nativeOption        = "galewright"
 )
 
 var typePreferences = map[CandidateType]uint32{Host: 126, PeerReflexive: 110, ServerReflexive: 100, Relayed: 0}
@@ -41,20 +42,27 @@ func computePriority(candidateType CandidateType, localPreference uint16) uint32
 	return typePreferences[candidateType]<<24 | uint32(localPreference)<<8 | 255
 }
 
-// Description is the ICE part of a session description.
+// getPreference returns the local preference in c.Priority. The candidates of one socket or allocation share it.
+func (c Candidate) getPreference() uint16 { return uint16(c.Priority >> 8) }
+
+// Credentials authenticate the checks that one end receives.
+type Credentials struct{ Ufrag, Password string }
+
+// Description is the ICE part of a path's description.
 type Description struct {
-	Ufrag, Password string
-	Candidates      []Candidate
+	Credentials
+	// IsNative is set if the end runs this package, and not a browser's agent.
+	IsNative   bool
+	Candidates []Candidate
 }
 
-// FormatCredentials returns the SDP lines of the ufrag and the password.
-func (d Description) FormatCredentials() string {
-	return "a=ice-ufrag:" + d.Ufrag + "\r\na=ice-pwd:" + d.Password + "\r\n"
-}
-
-// FormatCandidates returns one SDP line per candidate (RFC 8839 section 5.1).
-func (d Description) FormatCandidates() string {
+// Format returns the SDP attribute lines of RFC 8839.
+func (d Description) Format() string {
 	var lines strings.Builder
+	lines.WriteString("a=ice-ufrag:" + d.Ufrag + "\r\na=ice-pwd:" + d.Password + "\r\n")
+	if d.IsNative {
+		lines.WriteString("a=ice-options:" + nativeOption + "\r\n")
+	}
 	for _, candidate := range d.Candidates {
 		foundation := crc32.ChecksumIEEE(append(candidate.Address.Addr().AsSlice(), candidate.Type...))
 		fmt.Fprintf(&lines, "a=candidate:%d 1 udp %d %s %d typ %s",
@@ -67,7 +75,7 @@ func (d Description) FormatCandidates() string {
 	return lines.String()
 }
 
-// ParseDescription reads the ICE attributes of SDP text whose media are bundled.
+// ParseDescription reads the ICE attributes of text.
 // It skips TCP candidates and those with a host name, such as a browser's mDNS
 // candidates, which are learned from their connectivity checks instead.
 func ParseDescription(text string) (Description, error) {
@@ -79,14 +87,19 @@ func ParseDescription(text string) (Description, error) {
 			description.Ufrag = strings.Clone(value)
 		case name == "a=ice-pwd" && description.Password == "":
 			description.Password = strings.Clone(value)
+		case name == "a=ice-options" && value == nativeOption:
+			description.IsNative = true
 		case name == "a=candidate" && len(description.Candidates) < maxCandidateCount:
-			if candidate, usable := parseCandidate(value); usable && !slices.Contains(description.Candidates, candidate) {
+			candidate, usable := parseCandidate(value)
+			if usable && !slices.Contains(description.Candidates, candidate) {
 				description.Candidates = append(description.Candidates, candidate)
 			}
 		}
 	}
-	if lengths := []int{len(description.Ufrag), len(description.Password)}; slices.Min(lengths) == 0 || slices.Max(lengths) > maxCredentialLength {
-		return Description{}, fmt.Errorf("%w: ice-ufrag and ice-pwd must have 1 to %d bytes", ErrInvalidDescription, maxCredentialLength)
+	lengths := []int{len(description.Ufrag), len(description.Password)}
+	if slices.Min(lengths) == 0 || slices.Max(lengths) > maxCredentialLength {
+		return Description{}, fmt.Errorf("%w: ice-ufrag and ice-pwd must have 1 to %d bytes",
+			ErrInvalidDescription, maxCredentialLength)
 	}
 	return description, nil
 }
@@ -103,7 +116,8 @@ func parseCandidate(value string) (candidate Candidate, usable bool) {
 	if priorityErr != nil || ipErr != nil || portErr != nil {
 		return Candidate{}, false
 	}
-	candidate = Candidate{CandidateType(strings.Clone(fields[7])), netip.AddrPortFrom(ip.Unmap(), uint16(port)), uint32(priority)}
+	address := netip.AddrPortFrom(ip.Unmap(), uint16(port))
+	candidate = Candidate{CandidateType(strings.Clone(fields[7])), address, uint32(priority)}
 	_, knownType := typePreferences[candidate.Type]
 	return candidate, knownType && port != 0 && ip.Zone() == "" && (ip.IsGlobalUnicast() || ip.IsLoopback())
 }

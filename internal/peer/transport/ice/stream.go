@@ -5,11 +5,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"net/netip"
-	"strconv"
-
-	"github.com/pion/stun/v4"
+	"time"
 
 	"github.com/galewright/galewright/internal/wire/turnwire"
 )
@@ -20,14 +19,16 @@ const (
 	streamQueueLength = 128
 	// streamBufferSize holds the largest message that a path sends.
 	streamBufferSize = 16 << 10
+	// dialTimeout covers DNS, a proxy, TCP and TLS at a round trip of 3 s, with losses.
+	dialTimeout = 40 * time.Second
 )
 
 // stream is a TCP or TLS connection to a TURN server. Closing it deletes its allocation.
 type stream struct {
-	queue  chan []byte
-	cancel context.CancelFunc
-	// answered is set by the first message from the server.
-	answered bool
+	target                 dialTarget
+	queue                  chan []byte
+	cancel                 context.CancelFunc
+	dialedAt, dialDuration time.Duration
 }
 
 func (s *stream) write(message []byte) {
@@ -37,49 +38,51 @@ func (s *stream) write(message []byte) {
 	}
 }
 
-// dialStream uses the next interface after each pass through the server list.
-func (a *Agent) dialStream(server *stun.URI) *stream {
-	var local netip.Addr
-	if index := a.relay.dialCount / len(a.relay.streamServers) % len(a.endpoints); index > 0 {
-		local = a.endpoints[index].address.Addr()
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	dialed := &stream{queue: make(chan []byte, streamQueueLength), cancel: cancel}
+func (a *Agent) dialStream(now time.Duration, client *relayClient, target dialTarget) *stream {
+	ctx, cancel := context.WithCancel(a.ctx)
+	dialed := &stream{target: target, queue: make(chan []byte, streamQueueLength), cancel: cancel, dialedAt: now}
 	go func() {
 		defer cancel()
-		err := a.runStream(ctx, dialed, local, server)
-		if now, open := a.owner.Enter(); open {
-			a.streamFailed(now, dialed, err)
-			a.owner.Leave()
-		}
+		err := a.runStream(ctx, client, dialed)
+		a.runLocked(func(now time.Duration) { a.streamFailed(now, client, dialed, err) })
 	}()
 	return dialed
 }
 
 // runStream connects and reads until the stream fails or ctx ends.
-func (a *Agent) runStream(ctx context.Context, running *stream, local netip.Addr, server *stun.URI) error {
-	socket, err := a.config.Network.DialTCP(ctx, local, net.JoinHostPort(server.Host, strconv.Itoa(server.Port)))
+func (a *Agent) runStream(ctx context.Context, client *relayClient, running *stream) error {
+	conn, err := a.connectStream(ctx, running.target)
 	if err != nil {
 		return err
 	}
-	context.AfterFunc(ctx, func() { socket.Close() })
-	conn := socket
-	if server.IsSecure() {
-		conn = tls.Client(socket, a.buildTLSConfig(server.Host))
-	}
 	go running.writeQueue(ctx, conn)
+	server, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
+	a.runLocked(func(now time.Duration) { a.streamConnected(now, client, running, server) })
 
 	reader := bufio.NewReaderSize(conn, streamBufferSize)
 	for {
 		message, err := turnwire.ReadFrame(reader)
 		if err != nil {
-			return err
+			return fmt.Errorf("the connection ended: %w", err)
 		}
-		if now, open := a.owner.Enter(); open {
-			a.handleStreamMessage(now, running, bytes.Clone(message))
-			a.owner.Leave()
-		}
+		a.runLocked(func(now time.Duration) { a.handleStreamMessage(now, client, running, bytes.Clone(message)) })
 	}
+}
+
+// connectStream returns a connection that is closed when ctx ends.
+func (a *Agent) connectStream(ctx context.Context, target dialTarget) (net.Conn, error) {
+	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := a.config.Access.DialTCP(dialContext, target.local, target.formatAddress())
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	if !target.server.IsSecure() {
+		return conn, nil
+	}
+	encrypted := tls.Client(conn, a.buildTLSConfig(target.server.Host))
+	return encrypted, encrypted.HandshakeContext(dialContext)
 }
 
 func (a *Agent) buildTLSConfig(host string) *tls.Config {

@@ -1,5 +1,5 @@
 // Package turnclient holds one TURN allocation (RFC 8656) with its permissions
-// and channels.
+// and channels. It allocates again whenever the server has lost the allocation.
 //
 // Unlike pion's client it has no goroutines, timers or blocking calls, so that a
 // process can hold thousands of allocations and answer a new peer address at once.
@@ -13,106 +13,78 @@ import (
 
 	"github.com/pion/stun/v4"
 
+	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/wire/turnwire"
 )
 
-const (
-	// initialRetryInterval is the first wait for a response. A spurious
-	// retransmission on a long path is cheaper than a late one on a short path.
-	initialRetryInterval = 150 * time.Millisecond
-	// maxRetryInterval bounds the delay after the end of an outage.
-	maxRetryInterval = time.Second
-	// allocateTimeout bounds the Allocate request. Refusals are retried until
-	// then, because the reservation can reach the relay after the request does.
-	allocateTimeout = 15 * time.Second
-	// verifyInterval is the least time from one granted Refresh to the next that Verify causes.
-	verifyInterval = time.Second
-	// defaultLifetimeSeconds applies to a response without LIFETIME (RFC 8656 section 3.2).
-	defaultLifetimeSeconds = 600
-)
+// defaultLifetimeSeconds applies to a response without LIFETIME (RFC 8656 section 3.2).
+const defaultLifetimeSeconds = 600
 
-// Errors that end an allocation.
-var (
-	ErrTimeout = errors.New("turnclient: no response from the relay")
-	ErrRefused = errors.New("turnclient: request refused")
-)
+// ErrRefused reports an error response. The request is repeated later.
+var ErrRefused = errors.New("turnclient: request refused")
+
+// Config describes an allocation.
+type Config struct {
+	Username, Password string
+	// RetryInterval is the shortest time between two transmissions of a request.
+	RetryInterval time.Duration
+	// Write sends one message to the server and must not retain it.
+	Write func(message []byte)
+}
 
 // Allocation is the client side of one allocation. It is not safe for concurrent use.
 type Allocation struct {
-	write              func(message []byte)
-	username, password string
-	realm              stun.Realm
-	nonce              stun.Nonce
+	config Config
+	realm  stun.Realm
+	nonce  stun.Nonce
 	// integrity is nil until the server's first challenge.
 	integrity stun.MessageIntegrity
 
 	// request is the Allocate request until relayed is valid, and a Refresh afterwards.
-	request   transaction
-	relayed   netip.AddrPort
-	expiresAt time.Duration
-	// verifiableAt is the earliest time to which Verify moves the next Refresh.
-	verifiableAt time.Duration
-	// expiryError is the cause to report if expiresAt passes.
-	expiryError error
+	request       transaction
+	requestSentAt time.Duration
+	confirmed     bool
+	relayed       netip.AddrPort
+	// unansweredSince is when the first request after the server's newest response was sent, or clock.Never.
+	unansweredSince time.Duration
 
 	channels    []*channel
 	nextChannel turnwire.Channel
 	buffer      []byte
 }
 
-// transaction schedules a request and its retransmissions.
-type transaction struct {
-	id       [stun.TransactionIDSize]byte
-	dueAt    time.Duration
-	interval time.Duration
-	// challenged is set if the previous transaction ended in an authentication challenge.
-	challenged bool
-}
-
-func newTransaction(dueAt time.Duration) transaction {
-	return transaction{id: stun.NewTransactionID(), dueAt: dueAt, interval: initialRetryInterval}
-}
-
-// takeDue reports whether the request must be sent now, and schedules its retransmission.
-func (t *transaction) takeDue(now time.Duration) bool {
-	if now < t.dueAt {
-		return false
-	}
-	t.dueAt, t.interval = now+t.interval, min(2*t.interval, maxRetryInterval)
-	return true
-}
-
-// New returns an allocation whose first request is due at now. write sends one
-// message to the server and must not retain it.
-func New(now time.Duration, username, password string, write func(message []byte)) *Allocation {
+// New returns an allocation whose first request is due at now.
+func New(now time.Duration, config Config) *Allocation {
 	return &Allocation{
-		write: write, username: username, password: password,
-		request: newTransaction(now), expiresAt: now + allocateTimeout, expiryError: ErrTimeout,
-		nextChannel: turnwire.MinChannel,
+		config: config, request: newTransaction(now), unansweredSince: clock.Never, nextChannel: turnwire.MinChannel,
 	}
 }
 
-// GetRelayedAddress returns an invalid address until the server has granted the allocation.
+// GetRelayedAddress returns an invalid address while the server holds no allocation.
 func (a *Allocation) GetRelayedAddress() netip.AddrPort { return a.relayed }
+
+// IsConfirmed reports whether the server has granted the newest Allocate or Refresh request.
+func (a *Allocation) IsConfirmed() bool { return a.confirmed }
+
+// GetUnansweredSince returns since when the server has left all requests unanswered, or clock.Never.
+func (a *Allocation) GetUnansweredSince() time.Duration { return a.unansweredSince }
 
 // GetDeadline returns when Advance must be called next.
 func (a *Allocation) GetDeadline() time.Duration {
-	deadline := min(a.request.dueAt, a.expiresAt)
+	deadline := a.request.DueAt
 	for _, channel := range a.channels {
-		deadline = min(deadline, channel.request.dueAt)
+		deadline = min(deadline, channel.request.DueAt)
 	}
 	return deadline
 }
 
-// Advance sends the requests that are due. An error ends the allocation.
-func (a *Allocation) Advance(now time.Duration) error {
-	if now >= a.expiresAt {
-		return a.expiryError
-	}
-	if a.request.takeDue(now) {
+// Advance sends the requests that are due.
+func (a *Allocation) Advance(now time.Duration) {
+	if a.request.TakeDue(now, a.config.RetryInterval) {
+		a.requestSentAt, a.confirmed = now, false
+		a.unansweredSince = min(a.unansweredSince, now)
 		if a.relayed.IsValid() {
-			a.verifiableAt = now + initialRetryInterval
-			a.sendRequest(stun.MethodRefresh, a.request.id)
+			a.sendRequest(stun.MethodRefresh, a.request.id, a.encodeRelayedAddress()...)
 		} else {
 			a.sendRequest(stun.MethodAllocate, a.request.id,
 				turnwire.Uint32{Type: stun.AttrRequestedTransport, Value: turnwire.ProtocolUDP << 24})
@@ -121,69 +93,82 @@ func (a *Allocation) Advance(now time.Duration) error {
 	for _, channel := range a.channels {
 		a.sendDueChannelBind(now, channel)
 	}
-	return nil
 }
 
-// Verify schedules an early Refresh. The server refuses it, which ends the allocation,
-// if this client's address has changed or the server has restarted.
-func (a *Allocation) Verify() {
-	if a.relayed.IsValid() {
-		a.request.dueAt = min(a.request.dueAt, a.verifiableAt)
+// encodeRelayedAddress names the allocation, so that the relay finds it after this client's address has changed.
+func (a *Allocation) encodeRelayedAddress() []stun.Setter {
+	if !a.relayed.IsValid() {
+		return nil
 	}
+	return []stun.Setter{turnwire.Address{Type: stun.AttrXORRelayedAddress, Value: a.relayed}}
+}
+
+// Verify schedules a request as early as the retry interval allows. A Refresh moves the allocation
+// to this client's current address, or reveals that the server has lost it.
+func (a *Allocation) Verify() {
+	a.request.DueAt = min(a.request.DueAt, a.requestSentAt+a.config.RetryInterval)
+}
+
+// ConnectionChanged makes a request due at once, because Write now uses a new connection.
+func (a *Allocation) ConnectionChanged(now time.Duration) {
+	a.request, a.unansweredSince = newTransaction(now), clock.Never
 }
 
 // Close asks the server to delete the allocation, without waiting for a response.
 func (a *Allocation) Close() {
 	if a.integrity != nil {
-		a.sendRequest(stun.MethodRefresh, stun.NewTransactionID(), turnwire.Uint32{Type: stun.AttrLifetime})
+		attributes := append(a.encodeRelayedAddress(), turnwire.Uint32{Type: stun.AttrLifetime})
+		a.sendRequest(stun.MethodRefresh, stun.NewTransactionID(), attributes...)
 	}
 }
 
 func (a *Allocation) sendRequest(method stun.Method, id [stun.TransactionIDSize]byte, attributes ...stun.Setter) {
-	setters := append([]stun.Setter{stun.NewTransactionIDSetter(id), stun.NewType(method, stun.ClassRequest)}, attributes...)
+	setters := []stun.Setter{stun.NewTransactionIDSetter(id), stun.NewType(method, stun.ClassRequest)}
+	setters = append(setters, attributes...)
 	if a.integrity != nil {
-		setters = append(setters, stun.NewUsername(a.username), a.realm, a.nonce, a.integrity)
+		setters = append(setters, stun.NewUsername(a.config.Username), a.realm, a.nonce, a.integrity)
 	}
-	message, err := stun.Build(append(setters, stun.Fingerprint)...)
-	if err != nil {
-		a.expiryError = fmt.Errorf("turnclient: build %v request: %w", method, err)
-		return
+	// Building fails only for an oversized username, realm or nonce. The request then counts as unanswered.
+	if message, err := stun.Build(append(setters, stun.Fingerprint)...); err == nil {
+		a.config.Write(message.Raw)
 	}
-	a.write(message.Raw)
 }
 
 // HandleMessage processes one message from the server. If it carries data from
-// a peer, payload aliases packet. An error ends the allocation.
+// a peer, payload aliases packet. An error only explains why there is no allocation yet.
 func (a *Allocation) HandleMessage(now time.Duration, packet []byte) (payload []byte, peer netip.AddrPort, err error) {
 	if number, data, isChannelData := turnwire.ParseChannelData(packet); isChannelData {
 		for _, channel := range a.channels {
 			if channel.number == number {
+				channel.lastUsedAt = now
 				return data, channel.peer, nil
 			}
 		}
 		return nil, peer, nil
 	}
 	var message stun.Message
-	if turnwire.DecodeMessage(packet, &message) != nil {
-		return nil, peer, nil
-	}
-	if message.Type == stun.NewType(stun.MethodData, stun.ClassIndication) {
+	switch {
+	case turnwire.DecodeMessage(packet, &message) != nil:
+	case message.Type == stun.NewType(stun.MethodData, stun.ClassIndication):
 		// A malformed indication yields no payload.
 		if peer, _ = turnwire.GetAddress(&message, stun.AttrXORPeerAddress); peer.IsValid() {
 			payload, _ = message.Get(stun.AttrData)
 		}
-		return payload, peer, nil
-	}
-	if turnwire.IsResponse(packet) {
+	case message.Type == turnwire.RefreshPrompt:
+		a.Verify()
+	case turnwire.IsResponse(packet):
 		err = a.handleResponse(now, &message)
 	}
-	return nil, peer, err
+	return payload, peer, err
 }
 
 func (a *Allocation) handleResponse(now time.Duration, response *stun.Message) error {
 	request, channel := a.findTransaction(response.TransactionID)
+	if request == nil {
+		return nil
+	}
+	a.unansweredSince = clock.Never
 	switch {
-	case request == nil:
 	case response.Type.Class == stun.ClassErrorResponse:
 		return a.handleError(now, request, response)
 	case a.integrity == nil || a.integrity.Check(response) != nil:
@@ -213,9 +198,8 @@ func (a *Allocation) lifetimeGranted(now time.Duration, response *stun.Message) 
 		a.relayed, err = turnwire.GetAddress(response, stun.AttrXORRelayedAddress)
 	}
 	if err == nil {
-		lifetime := time.Duration(seconds) * time.Second
-		a.request, a.expiresAt, a.expiryError = newTransaction(now+lifetime/2), now+lifetime, ErrTimeout
-		a.verifiableAt = now + verifyInterval
+		a.request = newTransaction(now + max(time.Duration(seconds)*time.Second/2, a.config.RetryInterval))
+		a.confirmed = true
 	}
 }
 
@@ -224,29 +208,33 @@ func (a *Allocation) handleError(now time.Duration, request *transaction, respon
 	if status.GetFrom(response) != nil {
 		return nil
 	}
-	refusal := fmt.Errorf("%w: %v: %v", ErrRefused, response.Type.Method, status)
-	challenged := (status.Code == stun.CodeUnauthorized || status.Code == stun.CodeStaleNonce) && a.acceptChallenge(response)
-	retryAt := now + initialRetryInterval
+	wasChallenged := request.challenged
+	request.id = stun.NewTransactionID()
+	request.challenged = (status.Code == stun.CodeUnauthorized || status.Code == stun.CodeStaleNonce) &&
+		a.acceptChallenge(response)
 	switch {
-	case challenged && !request.challenged:
-		retryAt = now
-	case !a.relayed.IsValid():
-		a.expiryError = refusal
-	case request == &a.request, challenged, status.Code == stun.CodeAllocMismatch:
-		return refusal
+	case request.challenged && !wasChallenged:
+		request.Schedule = NewSchedule(now)
+	case status.Code == stun.CodeStaleNonce:
+	case request != &a.request:
+		if status.Code == stun.CodeAllocMismatch {
+			a.Verify()
+		}
+	case status.Code == stun.CodeAllocMismatch && a.relayed.IsValid():
+		a.relayed, a.channels, a.request = netip.AddrPort{}, nil, newTransaction(now)
+	case status.Code == stun.CodeAllocMismatch:
+		// With a new nonce, the request replaces the allocation that occupies this address.
+		a.integrity = nil
 	default:
-		// The relay denies this one peer address, for example a private one.
-		retryAt = now + channelRefreshInterval
+		return fmt.Errorf("%w: %v: %v", ErrRefused, response.Type.Method, status)
 	}
-	*request = newTransaction(retryAt)
-	request.challenged = challenged
-	return a.Advance(now)
+	return nil
 }
 
 func (a *Allocation) acceptChallenge(response *stun.Message) bool {
 	if response.Parse(&a.realm, &a.nonce) != nil {
 		return false
 	}
-	a.integrity = stun.NewLongTermIntegrity(a.username, a.realm.String(), a.password)
+	a.integrity = stun.NewLongTermIntegrity(a.config.Username, a.realm.String(), a.config.Password)
 	return true
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pion/stun/v4"
 
+	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/wire/turnwire"
 )
 
@@ -31,19 +32,23 @@ type channel struct {
 // Send relays payload to peer. The first call for a peer binds a channel, which
 // also installs the permission; until it is confirmed, data goes in Send indications.
 func (a *Allocation) Send(now time.Duration, payload []byte, peer netip.AddrPort) {
-	channel := a.getChannel(now, peer)
+	channel := a.getChannel(peer)
 	channel.lastUsedAt = now
+	if channel.request.DueAt == clock.Never {
+		channel.request = newTransaction(now)
+		a.sendDueChannelBind(now, channel)
+	}
 	if channel.bound {
 		a.buffer = turnwire.AppendChannelData(a.buffer[:0], channel.number, payload)
-		a.write(a.buffer)
+		a.config.Write(a.buffer)
 		return
 	}
 	var indication stun.Message
 	turnwire.BuildIndication(&indication, stun.MethodSend, peer, payload)
-	a.write(indication.Raw)
+	a.config.Write(indication.Raw)
 }
 
-func (a *Allocation) getChannel(now time.Duration, peer netip.AddrPort) *channel {
+func (a *Allocation) getChannel(peer netip.AddrPort) *channel {
 	for _, channel := range a.channels {
 		if channel.peer == peer {
 			return channel
@@ -53,15 +58,17 @@ func (a *Allocation) getChannel(now time.Duration, peer netip.AddrPort) *channel
 		slices.SortFunc(a.channels, func(x, y *channel) int { return cmp.Compare(y.lastUsedAt, x.lastUsedAt) })
 		a.channels = a.channels[:maxChannelCount-1]
 	}
-	created := &channel{peer: peer, number: a.nextChannel, request: newTransaction(now)}
+	created := &channel{peer: peer, number: a.nextChannel, request: newTransaction(clock.Never)}
 	a.nextChannel = turnwire.MinChannel + (a.nextChannel+1)%channelNumberCount
 	a.channels = append(a.channels, created)
-	a.sendDueChannelBind(now, created)
 	return created
 }
 
+// sendDueChannelBind lets an unused channel expire. Its number stays reserved for the same peer.
 func (a *Allocation) sendDueChannelBind(now time.Duration, channel *channel) {
-	if channel.request.takeDue(now) {
+	if now >= channel.request.DueAt && now-channel.lastUsedAt > channelRefreshInterval {
+		channel.bound, channel.request = false, newTransaction(clock.Never)
+	} else if channel.request.TakeDue(now, a.config.RetryInterval) {
 		a.sendRequest(stun.MethodChannelBind, channel.request.id,
 			turnwire.Uint32{Type: stun.AttrChannelNumber, Value: uint32(channel.number) << 16},
 			turnwire.Address{Type: stun.AttrXORPeerAddress, Value: channel.peer})

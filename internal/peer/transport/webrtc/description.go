@@ -1,40 +1,64 @@
 package webrtc
 
 import (
+	"crypto/sha256"
+	"encoding/base64"
 	"fmt"
+	"strconv"
 	"strings"
+
+	"github.com/galewright/galewright/internal/peer/transport/ice"
 )
 
-// nativeAttribute marks the description of a peer that runs this package. Such a
-// peer restores packets from parity and needs no sender reports. Browsers ignore it.
-const nativeAttribute = "a=x-galewright-transport:1\r\n"
+// offeredPayloadType is Chromium's payload type of Opus.
+const offeredPayloadType = 111
 
-// rtcpDatagramsAttribute marks a peer that accepts datagrams in RTCP APP packets, which
-// cost less CPU and fewer bytes than the data channel. See journal/sctp-datagrams.md.
-const rtcpDatagramsAttribute = "a=x-galewright-rtcp-datagrams\r\n"
+// remoteDescription holds the attributes of the other peer's description that ICE does not use.
+type remoteDescription struct {
+	// key is the HPKE public key of an offer, or the encapsulated key of an answer. A browser has none.
+	key         []byte
+	fingerprint string
+	payloadType uint8
+	// hasLanes is false for a browser that can use only the data channel.
+	hasLanes bool
+}
 
-// aliasCandidate is the only remote candidate that pion is given.
-var aliasCandidate = fmt.Sprintf("a=candidate:1 1 udp 2130706431 %s %d typ host\r\n", remoteAlias.IP, remoteAlias.Port)
-
-// replaceCandidates removes all candidates from SDP text, and appends lines to
-// its first media section, which carries the bundle's transport.
-func replaceCandidates(text, lines string) string {
-	var result strings.Builder
-	sectionCount := 0
+func parseDescription(text string) (remoteDescription, error) {
+	remote := remoteDescription{payloadType: offeredPayloadType}
 	for line := range strings.Lines(text) {
-		line = strings.TrimSpace(line)
-		if line == "" || strings.HasPrefix(line, "a=candidate:") || line == "a=end-of-candidates" {
-			continue
+		var err error
+		switch name, value, _ := strings.Cut(strings.TrimSpace(line), ":"); name {
+		case "a=x-key":
+			remote.key, err = base64.StdEncoding.DecodeString(value)
+		case "a=fingerprint":
+			remote.fingerprint = value
+		case "a=x-lanes":
+			var payloadType uint64
+			value, _, remote.hasLanes = strings.Cut(value, " ")
+			payloadType, err = strconv.ParseUint(value, 10, 7)
+			remote.payloadType = uint8(payloadType)
 		}
-		if strings.HasPrefix(line, "m=") {
-			if sectionCount++; sectionCount == 2 {
-				result.WriteString(lines)
-			}
+		if err != nil {
+			return remote, fmt.Errorf("%w: line %.40q: %w", ice.ErrInvalidDescription, line, err)
 		}
-		result.WriteString(line + "\r\n")
 	}
-	if sectionCount < 2 {
-		result.WriteString(lines)
+	if len(remote.key) == 0 && remote.fingerprint == "" {
+		return remote, fmt.Errorf("%w: it has neither x-key nor fingerprint", ice.ErrInvalidDescription)
 	}
-	return result.String()
+	return remote, nil
+}
+
+func formatKey(key []byte) string {
+	return "a=x-key:" + base64.StdEncoding.EncodeToString(key) + "\r\n"
+}
+
+// formatFingerprint returns the value of the fingerprint attribute (RFC 8122) for a DER certificate.
+func formatFingerprint(certificate []byte) string {
+	return "sha-256 " + strings.ReplaceAll(fmt.Sprintf("% X", sha256.Sum256(certificate)), " ", ":")
+}
+
+// formatBrowserLines returns the attributes from which a browser builds its remote SDP.
+func formatBrowserLines(certificate []byte, payloadType uint8) string {
+	return fmt.Sprintf("a=fingerprint:%s\r\na=x-lanes:%d %d\r\na=x-unilateral-restart\r\n",
+		formatFingerprint(certificate), payloadType, firstSSRC)
 }

@@ -1,104 +1,129 @@
 package webrtc
 
 import (
-	"context"
-	"strings"
-	"time"
+	"crypto/hpke"
+	"crypto/tls"
+	"fmt"
 
-	"github.com/pion/stun/v4"
-	pion "github.com/pion/webrtc/v4"
+	"github.com/pion/srtp/v3"
 
+	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/peer/transport/driver"
 	"github.com/galewright/galewright/internal/peer/transport/ice"
-	"github.com/galewright/galewright/internal/platform/clock"
-	"github.com/galewright/galewright/internal/platform/wakeup"
 	"github.com/galewright/galewright/internal/wire"
-	"github.com/galewright/galewright/internal/wire/turnwire"
 )
-
-// writeQueueLength bounds the datagrams and video bursts that wait for
-// encryption. It is reached only if the CPU is slower than the link.
-const writeQueueLength = 4096
 
 // protocol implements [driver.Protocol].
 type protocol struct {
-	core *driver.Core
-	role wire.Role
-	// ctx ends when the path is closed.
-	ctx               context.Context
-	cancel            context.CancelFunc
-	socket            *aliasSocket
-	remoteDescription chan string
-	// writes holds the calls that runConnection is to make.
-	writes  *queue[func()]
-	channel datagramChannel
-
-	// These fields belong to runConnection.
-	connection   *pion.PeerConnection
-	video, audio track
-
-	// The core's lock protects these fields.
-	localDescription          string
-	connected, remoteIsNative bool
-	sendsRTCPDatagrams        bool
-	formats                   formats
-	limiter                   controlLimiter
-	reception                 reception
+	core        *driver.Core
+	role        wire.Role
+	certificate tls.Certificate
+	// privateKey belongs to the expert's offer, and is discarded when the answer arrives.
+	privateKey  hpke.PrivateKey
+	description string
+	// carrier is nil until the path has its keys.
+	carrier *carrier
+	// browser is nil unless the other peer is a browser.
+	browser *browserSession
 }
 
-func newProtocol(core *driver.Core, role wire.Role) driver.Protocol {
-	p := &protocol{
-		core: core, role: role,
-		remoteDescription: make(chan string, 1),
-		writes:            newQueue[func()](writeQueueLength),
-		channel:           datagramChannel{recordWritten: wakeup.NewSignal()},
-		video:             track{kind: pion.RTPCodecTypeVideo},
-		audio:             track{kind: pion.RTPCodecTypeAudio},
-		reception:         reception{feedbackAt: clock.Never},
-	}
-	p.ctx, p.cancel = context.WithCancel(context.Background())
-	p.socket = newAliasSocket(p.ctx, p.writePacket)
-	return p
-}
-
-func (p *protocol) Start(local ice.Description) { go p.runConnection(local) }
-
-func (p *protocol) FormatDescription(local ice.Description) string {
-	if p.localDescription == "" {
-		return ""
-	}
-	return replaceCandidates(p.localDescription, nativeAttribute+rtcpDatagramsAttribute+local.FormatCandidates())
-}
-
-func (p *protocol) SetRemoteDescription(_ time.Duration, text string) {
-	p.remoteIsNative = strings.Contains(text, nativeAttribute)
-	p.sendsRTCPDatagrams = strings.Contains(text, rtcpDatagramsAttribute)
-	p.remoteDescription <- text
-}
-
-// RouteSelected needs no action, because pion starts DTLS after its own checks.
-func (*protocol) RouteSelected(time.Duration) {}
-
-// PacketReceived withholds the checks of a connected path, which concern only the addresses below the alias.
-func (p *protocol) PacketReceived(_ time.Duration, packet []byte) {
-	if !p.connected || !stun.IsMessage(packet) {
-		p.socket.inbound.push(packet)
-	}
-}
-
-// writePacket sends a packet from pion. Responses to checks are left out: package
-// ice has sent them already, with the real address in place of the alias.
-func (p *protocol) writePacket(packet []byte) {
-	if turnwire.IsResponse(packet) {
-		return
-	}
-	p.channel.packetWritten(packet)
-	if now, open := p.core.Enter(); open {
-		if p.limiter.allowsPacket(now, packet, p.remoteIsNative) {
-			p.core.WritePacket(packet)
+func newProtocol(core *driver.Core, role wire.Role, certificate tls.Certificate) (driver.Protocol, error) {
+	p := &protocol{core: core, role: role, certificate: certificate}
+	if role == wire.Role_EXPERT {
+		var err error
+		if p.privateKey, err = keyEncapsulation.GenerateKey(); err != nil {
+			return nil, fmt.Errorf("webrtc: generate the path's key: %w", err)
 		}
-		p.core.Leave()
+		p.description = formatKey(p.privateKey.PublicKey().Bytes()) +
+			formatBrowserLines(certificate.Certificate[0], offeredPayloadType)
+	}
+	return p, nil
+}
+
+func (p *protocol) FormatDescription() string { return p.description }
+
+// isClient reports whether this end has the DTLS client's role and SRTP key.
+func (p *protocol) isClient() bool { return p.role == wire.Role_FIELD }
+
+func (p *protocol) SetRemoteDescription(text string) error {
+	defer func() { p.privateKey = nil }()
+	remote, err := parseDescription(text)
+	if err != nil {
+		return err
+	}
+	if len(remote.key) > 0 {
+		return p.agreeOnKeys(remote.key)
+	}
+	if p.isClient() {
+		p.description = formatBrowserLines(p.certificate.Certificate[0], remote.payloadType)
+	}
+	p.browser = newBrowserSession(p, remote)
+	return nil
+}
+
+func (p *protocol) agreeOnKeys(remoteKey []byte) (err error) {
+	var exporter keyExporter
+	if p.isClient() {
+		var answerKey []byte
+		answerKey, exporter, err = acceptOffer(remoteKey)
+		p.description = formatKey(answerKey)
+	} else {
+		exporter, err = acceptAnswer(p.privateKey, remoteKey)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: x-key: %w", ice.ErrInvalidDescription, err)
+	}
+	p.carrier, err = newCarrier(carrierConfig{
+		exporter: exporter, profile: srtp.ProtectionProfileAeadAes128Gcm,
+		payloadType: offeredPayloadType, isClient: p.isClient(), isNative: true,
+	})
+	if err == nil {
+		p.core.KeysEstablished(p.carrier.overhead)
+	}
+	return err
+}
+
+func (p *protocol) RouteAuthenticated(transport.RouteID) {
+	if p.browser != nil {
+		p.browser.start()
 	}
 }
 
-func (p *protocol) Close() { p.cancel() }
+// PacketReceived tells DTLS from SRTP by the first byte (RFC 7983).
+func (p *protocol) PacketReceived(route transport.RouteID, packet []byte) {
+	const firstRTPByte = 128
+	if packet[0] < firstRTPByte {
+		if p.browser != nil {
+			p.browser.recordReceived(route, packet)
+		}
+	} else if p.carrier != nil {
+		if datagram := p.carrier.decryptPacket(packet); len(datagram) > 0 {
+			p.core.DatagramReceived(route, wire.Datagram{Bytes: datagram})
+		}
+	}
+}
+
+func (p *protocol) SendDatagrams(route transport.RouteID, datagrams []wire.Datagram) {
+	for _, datagram := range datagrams {
+		if datagram.ElidedSize > 0 {
+			p.core.Fail(ErrElidedBytes)
+			return
+		}
+		if p.browser != nil && p.browser.usesChannel {
+			p.browser.channel.enqueueDatagram(route, datagram.Bytes)
+			continue
+		}
+		packet, err := p.carrier.encryptDatagram(route, datagram.Bytes)
+		if err != nil {
+			p.core.Fail(fmt.Errorf("webrtc: encrypt a datagram: %w", err))
+			return
+		}
+		p.core.WritePacket(route, packet)
+	}
+}
+
+func (p *protocol) Close() {
+	if p.browser != nil {
+		p.browser.cancel()
+	}
+}

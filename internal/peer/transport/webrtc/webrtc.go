@@ -1,21 +1,17 @@
-// Package webrtc is the production transport: one pion PeerConnection per path,
-// encrypted end to end. The other peer may be a browser.
+// Package webrtc is the production transport. Each datagram is the payload of one SRTP packet, encrypted end to end.
 //
-// A description is complete SDP text. The expert offers VP8 video (receive only),
-// Opus audio, and one negotiated data channel with id 0 that is unordered and
-// never retransmits. Each frame's payload is followed by its [wire.FrameHeader].
-// Two peers that run this package exchange datagrams in SRTCP instead.
-//
-// pion runs on one virtual socket with one remote address. Below it, package ice
-// chooses the real addresses, so migration and TURN over TLS need no ICE restart.
+// With a browser, the keys come from DTLS, and a data channel is the fallback. Two peers that run this package
+// agree on their keys inside their descriptions, which takes no round trip and no goroutine. See docs/transport.md.
 package webrtc
 
 import (
 	"errors"
+	"sync"
 
 	"github.com/galewright/galewright/internal/peer/transport/driver"
 	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/platform/network"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 // Errors that end a path.
@@ -24,7 +20,14 @@ var (
 	ErrElidedBytes      = errors.New("webrtc: ElidedSize must be 0, because this transport sends every byte")
 )
 
-// New returns a transport that opens its sockets on sockets and its timers on timeSource.
-func New(sockets network.Network, timeSource clock.Clock) *driver.Transport {
-	return driver.NewTransport(sockets, timeSource, newProtocol)
+// New returns a transport that opens its sockets on access and its timers on timeSource.
+func New(access *network.Access, timeSource clock.Clock) *driver.Transport {
+	getCertificate := sync.OnceValues(generateCertificate)
+	return driver.NewTransport(access, timeSource, func(core *driver.Core, role wire.Role) (driver.Protocol, error) {
+		certificate, err := getCertificate()
+		if err != nil {
+			return nil, err
+		}
+		return newProtocol(core, role, certificate)
+	})
 }

@@ -1,0 +1,148 @@
+package ice
+
+import (
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/pion/stun/v4"
+
+	"github.com/galewright/galewright/internal/peer/transport"
+	"github.com/galewright/galewright/internal/peer/transport/turnclient"
+)
+
+const (
+	// redialInterval is the least time between two rounds of dials. Earlier dials continue, so that a slow link
+	// completes the first while a new one avoids TCP's exponential backoff after an outage.
+	redialInterval = 2 * time.Second
+	// maxDialRoundCount bounds the rounds in progress. A new round replaces the newest one.
+	maxDialRoundCount = 2
+)
+
+// streamSet holds the connections of a TURN client over TCP or TLS.
+type streamSet struct {
+	// current carries the allocation. It is nil until a dial has completed.
+	current *stream
+	// previous stays open until the allocation has moved to current, because closing it would delete the allocation.
+	previous *stream
+	dials    []*stream
+	schedule turnclient.Schedule
+}
+
+func (s *streamSet) write(message []byte) {
+	if s.current != nil {
+		s.current.write(message)
+	}
+}
+
+func (s *streamSet) closeDials(fromIndex int) {
+	for _, dial := range s.dials[fromIndex:] {
+		dial.cancel()
+	}
+	s.dials = s.dials[:fromIndex]
+}
+
+func (s *streamSet) closeAllExcept(kept *stream) {
+	s.closeDials(0)
+	for _, closed := range []*stream{s.current, s.previous} {
+		if closed != nil && closed != kept {
+			closed.cancel()
+		}
+	}
+	s.current, s.previous = kept, nil
+}
+
+// dialTarget is a server and the local address that selects an uplink. The zero local leaves that to the system.
+type dialTarget struct {
+	server *stun.URI
+	local  netip.Addr
+}
+
+func (t dialTarget) formatAddress() string {
+	return net.JoinHostPort(t.server.Host, strconv.Itoa(t.server.Port))
+}
+
+// listDialTargets includes servers of another family than u, which a proxy or NAT64 may reach.
+func (a *Agent) listDialTargets(u *uplink, protocol transport.Protocol) (targets []dialTarget) {
+	for _, server := range a.servers.listURIs(protocol) {
+		ip, _ := netip.ParseAddr(server.Host)
+		_, hasRoute := u.SelectAddress(ip)
+		switch {
+		case a.isReservedForLoopback(u, ip):
+		case hasRoute || u.HasDefaultRoute():
+			targets = append(targets, dialTarget{server, u.Addresses[0]})
+		case u == a.uplinks[0]:
+			targets = append(targets, dialTarget{server: server})
+		}
+	}
+	return targets
+}
+
+// advanceStreams dials while client has no stream, or one on which the server has stopped answering.
+func (a *Agent) advanceStreams(now time.Duration, client *relayClient) {
+	s := &client.streams
+	if s.current != nil {
+		// The dial took at least one round trip.
+		overdueAt := client.allocation.GetUnansweredSince() + s.current.dialDuration + responseMargin
+		if now < overdueAt {
+			s.closeDials(0)
+			a.scheduleAdvance(overdueAt)
+			return
+		}
+	}
+	if s.schedule.TakeDue(now, redialInterval) {
+		for _, dial := range s.dials {
+			a.reportFailure(client.uplink, client.protocol, dial.target.formatAddress(), "no connection yet")
+		}
+		targets := a.listDialTargets(client.uplink, client.protocol)
+		s.closeDials(min(len(s.dials), (maxDialRoundCount-1)*len(targets)))
+		for _, target := range targets {
+			s.dials = append(s.dials, a.dialStream(now, client, target))
+		}
+		if client.isAllocated() && !a.assessUplink(now, client.uplink).hasUsableRoute {
+			s.schedule.DueAt = now + redialInterval
+		}
+	}
+	a.scheduleAdvance(s.schedule.DueAt)
+}
+
+func (a *Agent) streamConnected(now time.Duration, client *relayClient, connected *stream, server netip.AddrPort) {
+	s := &client.streams
+	index := slices.Index(s.dials, connected)
+	if index < 0 {
+		return
+	}
+	s.dials = slices.Delete(s.dials, index, index+1)
+	s.closeAllExcept(s.current)
+	s.previous, s.current, client.server = s.current, connected, server
+	connected.dialDuration = now - connected.dialedAt
+	client.allocation.ConnectionChanged(now)
+	a.scheduleAdvance(now)
+}
+
+func (a *Agent) streamFailed(now time.Duration, client *relayClient, failed *stream, err error) {
+	s := &client.streams
+	if index := slices.Index(s.dials, failed); index >= 0 {
+		s.dials = slices.Delete(s.dials, index, index+1)
+	} else if failed == s.current {
+		s.closeAllExcept(nil)
+	} else {
+		return
+	}
+	a.reportFailure(client.uplink, client.protocol, failed.target.formatAddress(), err.Error())
+	a.scheduleAdvance(now)
+}
+
+func (a *Agent) handleStreamMessage(now time.Duration, client *relayClient, source *stream, message []byte) {
+	s := &client.streams
+	if source != s.current {
+		return
+	}
+	a.handleRelayMessage(now, client, message)
+	if client.allocation.IsConfirmed() && now >= s.schedule.PendingSince {
+		s.closeAllExcept(source)
+		s.schedule = turnclient.NewSchedule(now + redialInterval)
+	}
+}

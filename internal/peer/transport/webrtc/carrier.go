@@ -1,0 +1,103 @@
+package webrtc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"github.com/pion/rtp"
+	"github.com/pion/srtp/v3"
+
+	"github.com/galewright/galewright/internal/peer/transport"
+)
+
+const (
+	rtpHeaderSize       = 12
+	rolloverCounterSize = 4
+	// firstSSRC is the only stream that a browser receives. Browsers reserve the SSRC 1 for their own reports.
+	firstSSRC = 2
+	// nativeStreamCount is the number of SSRCs over which routes to a Go peer are spread. Each has its own replay
+	// window, so the packets of a slow route are not rejected as too old.
+	nativeStreamCount = 64
+	// Replay windows, in packets. A browser's stream moves between routes that differ in delay by seconds.
+	nativeReplayWindow  = 2048
+	browserReplayWindow = 8192
+	// timestampStep is 10 ms of Opus.
+	timestampStep = 480
+)
+
+// browserMessagePrefix starts a payload that only browsers exchange. No engine datagram starts with it.
+var browserMessagePrefix = []byte{0x80, 0x00}
+
+// carrier converts between datagrams and SRTP packets.
+type carrier struct {
+	outgoing, incoming *srtp.Context
+	payloadType        uint8
+	// packetCounts has an element for each outgoing SSRC.
+	packetCounts []uint32
+	overhead     int
+
+	header                rtp.Header
+	plaintext, ciphertext []byte
+}
+
+// carrierConfig describes the SRTP session of a path.
+type carrierConfig struct {
+	exporter    srtp.KeyingMaterialExporter
+	profile     srtp.ProtectionProfile
+	payloadType uint8
+	isClient    bool
+	// isNative puts the rollover counter into every packet (RFC 4771), so that no gap can desynchronize the index.
+	isNative bool
+}
+
+func newCarrier(config carrierConfig) (*carrier, error) {
+	session := srtp.Config{Profile: config.profile}
+	if err := session.ExtractSessionKeysFromDTLS(config.exporter, config.isClient); err != nil {
+		return nil, err
+	}
+	tagSize, tagErr := config.profile.AuthTagRTPLen()
+	aeadTagSize, aeadErr := config.profile.AEADAuthTagLen()
+	c := &carrier{payloadType: config.payloadType, overhead: rtpHeaderSize + tagSize + aeadTagSize}
+	streamCount, options := 1, []srtp.ContextOption{srtp.SRTPReplayProtection(browserReplayWindow)}
+	if config.isNative {
+		c.overhead += rolloverCounterSize
+		streamCount, options = nativeStreamCount, []srtp.ContextOption{
+			srtp.SRTPReplayProtection(nativeReplayWindow), srtp.RolloverCounterCarryingTransform(srtp.RCCMode3, 1),
+		}
+	}
+	c.packetCounts = make([]uint32, streamCount)
+	keys := session.Keys
+	var outgoingErr, incomingErr error
+	c.outgoing, outgoingErr = srtp.CreateContext(keys.LocalMasterKey, keys.LocalMasterSalt, config.profile, options...)
+	c.incoming, incomingErr = srtp.CreateContext(keys.RemoteMasterKey, keys.RemoteMasterSalt, config.profile, options...)
+	return c, errors.Join(tagErr, aeadErr, outgoingErr, incomingErr)
+}
+
+// encryptDatagram returns a packet that is valid until the next call.
+func (c *carrier) encryptDatagram(route transport.RouteID, datagram []byte) (packet []byte, err error) {
+	const version2 = 2 << 6
+	stream := uint32(route) % uint32(len(c.packetCounts))
+	c.packetCounts[stream]++
+	c.plaintext = append(c.plaintext[:0], version2, c.payloadType)
+	c.plaintext = binary.BigEndian.AppendUint16(c.plaintext, uint16(c.packetCounts[stream]))
+	c.plaintext = binary.BigEndian.AppendUint32(c.plaintext, c.packetCounts[stream]*timestampStep)
+	c.plaintext = binary.BigEndian.AppendUint32(c.plaintext, firstSSRC+stream)
+	c.plaintext = append(c.plaintext, datagram...)
+	c.ciphertext, err = c.outgoing.EncryptRTP(c.ciphertext, c.plaintext, &c.header)
+	return c.ciphertext, err
+}
+
+// decryptPacket decrypts in place. It returns nothing for RTCP, and for a forged or replayed packet.
+func (c *carrier) decryptPacket(packet []byte) (datagram []byte) {
+	const payloadTypeMask = 0x7f
+	if len(packet) < rtpHeaderSize || packet[1]&payloadTypeMask != c.payloadType {
+		return nil
+	}
+	plaintext, err := c.incoming.DecryptRTP(packet, packet, &c.header)
+	var parsed rtp.Packet
+	if err != nil || parsed.Unmarshal(plaintext) != nil || bytes.HasPrefix(parsed.Payload, browserMessagePrefix) {
+		return nil
+	}
+	return parsed.Payload
+}
