@@ -27,7 +27,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newSignalingCommand(), newRelayCommand(), newGenerateCommand(), newRotateCommand(),
 		newTokenCommand(), newSessionsCommand(), newClusterCommand(),
-		newSendCommand(), newReceiveCommand(),
+		newSendCommand(), newReceiveCommand(), newDoctorCommand(),
 		newDemoCommand(), newDevCommand(), newLoadtestCommand(), newCheckCommand(), newVersionCommand(),
 	)
 	classifyRunErrors(root)

@@ -3,9 +3,8 @@ package native
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
-	"net/http"
 	"net/netip"
+	"net/url"
 	"time"
 
 	"github.com/coder/websocket"
@@ -72,19 +71,21 @@ func (d webSocketDialer) DialSocket(ctx context.Context, nodeURL string, local n
 	httpClient := httpclient.New(ctx, d.access, local, d.tlsConfig, func(dialDuration time.Duration) {
 		d.waitForHandshakes(ctx, handshakeRoundTripCount*dialDuration)
 	})
-	options := &websocket.DialOptions{HTTPClient: httpClient}
-	connection, response, err := websocket.Dial(ctx, wire.FormatSocketURL(nodeURL), options)
-	if response != nil && response.Body != nil {
-		_ = response.Body.Close()
-	}
-	if err != nil && response != nil && response.StatusCode != http.StatusSwitchingProtocols {
-		return nil, fmt.Errorf("HTTP status %d instead of a WebSocket upgrade", response.StatusCode)
-	}
+	connection, err := httpclient.DialWebSocket(ctx, httpClient, wire.FormatSocketURL(nodeURL))
 	if err != nil {
 		return nil, err
 	}
 	connection.SetReadLimit(wire.MaxServerMessageSize)
 	return webSocket{connection}, nil
+}
+
+// lookupNodes learns the addresses of nodeURLs while the resolver works, one name at a time.
+func (d webSocketDialer) lookupNodes(ctx context.Context, nodeURLs []string) {
+	for _, nodeURL := range nodeURLs {
+		if parsed, err := url.Parse(nodeURL); err == nil && ctx.Err() == nil {
+			d.access.PrefetchHost(ctx, parsed.Hostname())
+		}
+	}
 }
 
 type webSocket struct{ connection *websocket.Conn }

@@ -68,6 +68,11 @@ func (o *socketOutput) readMessages(id channel.SocketID, socket Socket) error {
 		if err := message.UnmarshalVT(encoded); err != nil {
 			return fmt.Errorf("%w: %w", wire.ErrMalformed, err)
 		}
+		if nodeURLs := message.Welcome.GetNodeUrls(); len(nodeURLs) > 0 {
+			if dialer, isDefault := o.session.config.Dialer.(webSocketDialer); isDefault {
+				go dialer.lookupNodes(o.session.ctx, nodeURLs)
+			}
+		}
 		o.session.handleEvent(func(now time.Duration) { o.session.engine.MessageReceived(now, id, message) })
 	}
 }

@@ -26,8 +26,7 @@ func (a *Access) DialTCP(ctx context.Context, local netip.Addr, address string) 
 
 // DialWithoutProxy is like DialTCP, but ignores the proxy. The addresses of the host compete.
 func (a *Access) DialWithoutProxy(ctx context.Context, local netip.Addr, address string) (net.Conn, error) {
-	if _, ok := a.network.(UplinkLister); !ok {
-		// Such a network may be a tunnel with names of its own.
+	if a.hasOwnResolver() {
 		return a.network.DialTCP(ctx, local, address)
 	}
 	host, port, err := net.SplitHostPort(address)

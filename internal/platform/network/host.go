@@ -56,17 +56,24 @@ func (h Host) bindToUplink(socket syscall.RawConn, local netip.Addr) (err error)
 	controlErr := socket.Control(func(descriptor uintptr) {
 		if h.BindSocket != nil {
 			err = h.BindSocket(descriptor, local)
-			return
-		}
-		for _, device := range getSystemState().devices {
-			if device.hasAddress(local) && device.hasDefaultRoute() {
-				// If the system refuses, the socket still works on the first uplink and under source routing.
-				_ = bindToDevice(descriptor, device.Interface, local)
-				return
-			}
+		} else if device, found := findBoundDevice(local); found {
+			// If the system refuses, the socket still works on the first uplink and under source routing.
+			_ = bindToDevice(descriptor, device, local)
 		}
 	})
 	return errors.Join(controlErr, err)
+}
+
+// findBoundDevice skips devices without a default route, which the routing table selects by itself.
+func findBoundDevice(local netip.Addr) (net.Interface, bool) {
+	if local.IsGlobalUnicast() {
+		for _, device := range getSystemState().devices {
+			if device.hasAddress(local) && device.hasDefaultRoute() {
+				return device.Interface, true
+			}
+		}
+	}
+	return net.Interface{}, false
 }
 
 // DialTCP implements [Dialer].
@@ -147,12 +154,17 @@ func (h Host) ListenUDP(local netip.Addr, receive Receiver) (Socket, error) {
 	// The default buffers still work, with more loss in bursts.
 	_ = conn.SetReadBuffer(socketBufferSize)
 	_ = conn.SetWriteBuffer(socketBufferSize)
-	socket := hostSocket{conn}
+	_, isBound := findBoundDevice(local)
+	socket := hostSocket{conn: conn, isBound: isBound}
 	go socket.readPackets(receive)
 	return socket, nil
 }
 
-type hostSocket struct{ conn *net.UDPConn }
+type hostSocket struct {
+	conn *net.UDPConn
+	// isBound is true if every packet leaves by one device, even one for a loopback address.
+	isBound bool
+}
 
 func (s hostSocket) readPackets(receive Receiver) {
 	buffer := make([]byte, math.MaxUint16)
@@ -169,6 +181,9 @@ func (s hostSocket) readPackets(receive Receiver) {
 }
 
 func (s hostSocket) WriteTo(packet []byte, destination netip.AddrPort) error {
+	if s.isBound && destination.Addr().IsLoopback() {
+		return syscall.ENETUNREACH
+	}
 	_, err := s.conn.WriteToUDPAddrPort(packet, destination)
 	return err
 }

@@ -46,6 +46,22 @@ func (a *Access) LookupHost(ctx context.Context, host string) ([]netip.Addr, err
 	return a.appendNAT64Addresses(ctx, addresses), nil
 }
 
+// PrefetchHost looks host up for a later DialTCP, unless its addresses are known or a proxy applies.
+func (a *Access) PrefetchHost(ctx context.Context, host string) {
+	a.mutex.Lock()
+	isKnown := a.names[host] != nil && a.names[host].addresses != nil
+	a.mutex.Unlock()
+	if proxyURL, _ := a.FindProxy(host); proxyURL == nil && !isKnown && !a.hasOwnResolver() {
+		_, _ = a.LookupHost(ctx, host)
+	}
+}
+
+// hasOwnResolver is true for a Network of the application, which may be a tunnel with names of its own.
+func (a *Access) hasOwnResolver() bool {
+	_, listsUplinks := a.network.(UplinkLister)
+	return !listsUplinks
+}
+
 // lookupCached returns known addresses even if ctx is done. Each host is always used with the same family.
 func (a *Access) lookupCached(ctx context.Context, family, host string) ([]netip.Addr, error) {
 	entry, pending := a.startLookupIfDue(family, host)

@@ -122,3 +122,16 @@ func FuzzVerify(f *testing.F) {
 		}
 	})
 }
+
+func TestNotBeforeHasTheLeewayOfTheIssueTime(t *testing.T) {
+	for aheadSeconds, expected := range map[int64]error{10: nil, 300: nil, 301: token.ErrNotYetValid} {
+		now := issueTime.Unix()
+		claims := jwt.MapClaims{"sid": "a", "role": "expert", "iat": now, "nbf": now + aheadSeconds, "exp": now + 600}
+		unsigned := jwt.NewWithClaims(jwt.SigningMethodHS256, claims)
+		unsigned.Header["kid"] = oldKey.ID
+		signed, err := unsigned.SignedString(oldKey.Secret)
+		require.NoError(t, err)
+		_, err = newKeySet(t, oldKey).Verify(signed, issueTime)
+		require.ErrorIs(t, err, expected, "nbf %d s ahead", aheadSeconds)
+	}
+}

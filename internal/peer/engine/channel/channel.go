@@ -91,6 +91,10 @@ func (c *Channel) SocketOpened(now time.Duration, id SocketID, uplink string) {
 	c.scheduleResubmission(now)
 	hello := c.Hello.CloneVT()
 	hello.SocketSequence = uint64(id)
+	if c.KnownVersion != 0 {
+		// Only the first update depends on them.
+		hello.UnfinishedTransfers = nil
+	}
 	c.sendDue(now, hello, nil)
 }
 

@@ -1,4 +1,4 @@
-// Package httpclient sends HTTP requests through one uplink.
+// Package httpclient sends HTTP requests to signaling nodes through one uplink.
 package httpclient
 
 import (
@@ -23,7 +23,7 @@ func New(
 		// net/http detaches its dials from the request, so ctx is passed directly.
 		transport.DialContext = func(_ context.Context, _, address string) (net.Conn, error) {
 			startedAt := time.Now()
-			conn, err := dial(ctx, local, address)
+			conn, err := dial(network.WithTCPPacketSize(ctx, network.SignalingPacketSize), local, address)
 			if err == nil && dialed != nil {
 				dialed(time.Since(startedAt))
 			}

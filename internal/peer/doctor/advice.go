@@ -1,0 +1,93 @@
+package doctor
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/galewright/galewright/internal/platform/network"
+)
+
+// Advice for failed checks. %s stands for their targets.
+const (
+	lookupAdvice      = "Check the spelling of %s, and ask the firewall owner to allow DNS lookups of it."
+	certificateAdvice = "The certificate of %s is not trusted. Sign in to the captive portal if there is one, check " +
+		"the clock and --ca-file, or ask the firewall owner to exempt it from TLS inspection."
+	proxyAdvice = "Check HTTPS_PROXY, and ask the proxy owner to allow CONNECT to %s."
+	nodeAdvice  = "Ask the firewall owner to allow outbound TCP to %s, with WebSocket upgrades and without TLS " +
+		"inspection. If the site has a proxy, set HTTPS_PROXY."
+	streamAdvice = "Ask the firewall owner to allow outbound TCP to %s, without TLS inspection."
+	udpAdvice    = "Ask the firewall owner to allow outbound UDP to %s and its replies. " +
+		"Without UDP, calls need a relay over TCP or TLS and have more delay."
+	reversePathAdvice = "Strict reverse-path filtering drops the replies on a second uplink. " +
+		"Run: sysctl -w net.ipv4.conf.all.rp_filter=2"
+)
+
+// listAdvice returns one sentence for each kind of failure among the checks of one uplink.
+func listAdvice(checks []Check, isReversePathFiltered bool) []string {
+	if isReversePathFiltered && !hasPassed(checks, KindUplink) {
+		return []string{reversePathAdvice}
+	}
+	var formats, advice []string
+	targetsByFormat := map[string][]string{}
+	for _, check := range checks {
+		if format, target := selectAdvice(check, hasPassed(checks, KindRelay)); format != "" {
+			formats = append(formats, format)
+			targetsByFormat[format] = append(targetsByFormat[format], target)
+		}
+	}
+	for _, format := range removeDuplicates(formats) {
+		advice = append(advice, fmt.Sprintf(format, strings.Join(removeDuplicates(targetsByFormat[format]), ", ")))
+	}
+	return advice
+}
+
+func selectAdvice(check Check, hasRelay bool) (format, target string) {
+	target = check.Target
+	if check.Kind == KindSignaling {
+		target = getNodeAddress(target)
+	}
+	_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](check.err)
+	_, isProxyError := errors.AsType[*network.ProxyError](check.err)
+	switch {
+	case check.err == nil || check.Kind == KindMTU:
+		return "", ""
+	case check.Kind == KindRelay && check.Protocol != protocolUDP && hasRelay:
+		return "", ""
+	case isProxyError:
+		return proxyAdvice, target
+	case isLookupError(check.err):
+		if host, _, err := net.SplitHostPort(target); err == nil {
+			target = host
+		}
+		return lookupAdvice, target
+	case isCertificateError:
+		return certificateAdvice, target
+	case check.Kind == KindSignaling:
+		return nodeAdvice, target
+	case check.Protocol == protocolUDP:
+		return udpAdvice, target
+	default:
+		return streamAdvice, target
+	}
+}
+
+func isLookupError(err error) bool {
+	_, found := errors.AsType[*net.DNSError](err)
+	return found
+}
+
+// hasStrictReversePathFilter reads the setting of Linux, which applies the higher of two values.
+func hasStrictReversePathFilter(device string) bool {
+	var modes []string
+	for _, scope := range []string{"all", device} {
+		mode, _ := os.ReadFile(filepath.Join("/proc/sys/net/ipv4/conf", scope, "rp_filter"))
+		modes = append(modes, strings.TrimSpace(string(mode)))
+	}
+	return slices.Max(modes) == "1"
+}
