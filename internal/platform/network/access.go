@@ -69,30 +69,32 @@ func (a *Access) FindUplink(local netip.Addr) (Uplink, bool) {
 // WatchUplinks calls changed, on another goroutine, after the result of ListUplinks has changed.
 // Calls do not overlap. stop does not wait for a call in progress.
 func (a *Access) WatchUplinks(changed func()) (stop func()) {
-	// mutex guards timer, which is nil after stop.
+	// mutex guards timer and isStopped.
 	var mutex sync.Mutex
 	var timer clock.Timer
+	var isStopped bool
 	previous := a.ListUplinks()
 	mutex.Lock()
 	defer mutex.Unlock()
 	timer = a.clock.AfterFunc(uplinkPollInterval, func() {
-		if current := a.ListUplinks(); !slices.EqualFunc(previous, current, Uplink.isEqual) {
-			previous = current
-			changed()
-		}
+		current := a.ListUplinks()
 		mutex.Lock()
 		defer mutex.Unlock()
-		if timer != nil {
+		if !isStopped && !slices.EqualFunc(previous, current, Uplink.isEqual) {
+			previous = current
+			mutex.Unlock()
+			changed()
+			mutex.Lock()
+		}
+		if !isStopped {
 			timer.Reset(uplinkPollInterval)
 		}
 	})
 	return func() {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if timer != nil {
-			timer.Stop()
-			timer = nil
-		}
+		isStopped = true
+		timer.Stop()
 	}
 }
 
