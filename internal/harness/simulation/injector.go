@@ -50,7 +50,7 @@ func (sim *simulator) injectRandomFaults() {
 		for range 2 + sim.Random.IntN(10) {
 			sim.Schedule(sim.DrawDuration(duration), func() { sim.injectRandomFault(s) })
 		}
-		for range sim.Random.IntN(12) {
+		for range sim.Random.IntN(16) {
 			sim.Schedule(sim.DrawDuration(duration), func() { sim.injectUserAction(s) })
 		}
 	}

@@ -39,6 +39,7 @@ type instance struct {
 	sockets map[channel.SocketID]*socket
 	paths   map[wire.PathID]transport.Path
 	storage
+	messages messageState
 	// referenceFrame is the capture time of the last frame that was encoded or decoded, or 0.
 	referenceFrame time.Duration
 	// pictureAt is when the camera last took a new picture, and encodedAt when the encoder becomes idle.
@@ -59,7 +60,9 @@ func newInstance(p *peer) *instance {
 		process: process{simulator: sim, clockOffset: time.Hour + sim.DrawDuration(1000*time.Hour)},
 		peer:    p, name: fmt.Sprintf("%s#%d", p.name, len(p.instances)+1), record: p.session.recorder.StartInstance(p.role),
 		number: len(p.instances) + 1, diskNumber: len(p.disks), loops: newLoopDetector(),
-		sockets: map[channel.SocketID]*socket{}, paths: map[wire.PathID]transport.Path{}, transfers: map[wire.TransferID]transfer.Progress{},
+		sockets: map[channel.SocketID]*socket{}, paths: map[wire.PathID]transport.Path{},
+		messages:  messageState{deliveredNumbers: map[string]uint32{}},
+		transfers: map[wire.TransferID]transfer.Progress{},
 	}
 	p.session.instances = append(p.session.instances, i)
 	i.timer = newTimer(&i.process, func() {
@@ -158,7 +161,7 @@ func (i *instance) SettingsChanged(settings engine.Settings) {
 }
 
 func (i *instance) GrantAdopted(grant *wire.Grant) {
-	if grant.FieldGeneration != i.grant.GetFieldGeneration() || grant.ExpertGeneration != i.grant.GetExpertGeneration() {
+	if !haveSameInstances(grant, i.grant) {
 		i.loops.attempts.count, i.loops.paths.count = 0, 0
 	}
 	if grant.Epoch != i.grant.GetEpoch() {

@@ -40,7 +40,7 @@ func (i *instance) openStore() (state []byte, err error) {
 		return nil, err
 	}
 	i.executor = transferio.NewExecutor(i.stored, func(id wire.TransferID) (io.ReaderAt, error) {
-		if _, found := i.engine.FindSource(id); !found {
+		if i.engine.FindOutgoingFile(id) == nil {
 			return nil, fs.ErrNotExist
 		}
 		return s.getFile(id), nil

@@ -117,7 +117,7 @@ func (s *session) checkConvergence() error {
 		}
 	}
 	for _, p := range s.listPeers() {
-		if err := cmp.Or(p.checkStatus(), p.checkChoices(), p.checkResources()); err != nil {
+		if err := cmp.Or(p.checkStatus(), p.checkChoices(), p.checkResources(), p.checkMessages()); err != nil {
 			return fmt.Errorf("%s: %sim", p.name, err)
 		}
 	}

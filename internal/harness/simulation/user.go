@@ -98,6 +98,8 @@ func (i *instance) performRandomAction() {
 		i.applyToRandomTransfer(func(id wire.TransferID) { i.toggleSetting(choiceKey{wire.Setting_PAUSE_TRANSFER, id}) })
 	case percentile < 55:
 		i.applyToRandomTransfer(func(id wire.TransferID) { i.applyAction(choiceKey{wire.Setting_CANCEL_TRANSFER, id}, true) })
+	case percentile < 68:
+		i.sendMessages(drawElement(sim, 1, 8))
 	case len(i.peer.session.files) < maxFileCount:
 		i.sendFile(sim.Random.IntN(drawElement(sim, 2, chunkSize, 3*chunkSize, maxChunkCount*chunkSize)))
 	}
