@@ -139,7 +139,7 @@ func (f *file) excludeEarlierWriters() error {
 	if err := replaceFile(files, path, newFileReader(f.partial)); err != nil {
 		return err
 	}
-	_ = f.Close()
+	_ = f.partial.Close()
 	f.partial, err = files.OpenFile(path, os.O_RDWR)
 	return err
 }

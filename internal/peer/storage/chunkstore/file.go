@@ -20,6 +20,8 @@ type file struct {
 	id      wire.TransferID
 	info    *wire.FileInfo
 
+	releaseUsageLock func()
+
 	fence *fence
 	// writer and epoch equal those of fence until the handle is revoked.
 	writer uint64
@@ -191,6 +193,7 @@ func (f *file) verifyDigest() error {
 }
 
 func (f *file) Close() error {
+	defer f.releaseUsageLock()
 	if f.partial == nil {
 		return nil
 	}

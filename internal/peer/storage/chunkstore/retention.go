@@ -65,8 +65,8 @@ func isRecentlyUsed(entry fs.DirEntry) bool {
 	return err != nil || time.Since(status.ModTime()) <= abandonedRetention
 }
 
-// removeAbandonedFiles cannot affect a running instance: one that has opened
-// a file holds the usage lock, and a new one renames the instance directory.
+// removeAbandonedFiles cannot affect a running instance: one that has a file
+// open holds the usage lock, and a new one renames the instance directory.
 func removeAbandonedFiles(files filesystem.FileSystem, sessionDirectory string) error {
 	instance, err := findInstance(files, sessionDirectory)
 	if err != nil {
@@ -99,14 +99,28 @@ func removePartialFiles(files filesystem.FileSystem, instanceDirectory string) e
 	return err
 }
 
-// holdUsageLock protects the partial files from removeAbandonedFiles until Close.
-func (s *session) holdUsageLock() (err error) {
+// holdUsageLock protects the partial files from removeAbandonedFiles until releaseUsageLock.
+func (s *session) holdUsageLock() error {
 	s.usageMutex.Lock()
 	defer s.usageMutex.Unlock()
-	if s.usageLock == nil && !s.closed.Load() {
-		s.usageLock, err = acquireUsageLock(s.files, s.instanceDirectory, s.identity)
+	if s.usageLock == nil {
+		// Other errors are ignored: a full disk has no room for the lock, but its files must still open.
+		var err error
+		if s.usageLock, err = acquireUsageLock(s.files, s.instanceDirectory, s.identity); errors.Is(err, errInUse) {
+			return err
+		}
 	}
-	return err
+	s.openFileCount++
+	return nil
+}
+
+func (s *session) releaseUsageLock() {
+	s.usageMutex.Lock()
+	defer s.usageMutex.Unlock()
+	if s.openFileCount--; s.openFileCount == 0 && s.usageLock != nil {
+		_ = s.usageLock.Close() // The file is empty, so nothing can be lost.
+		s.usageLock = nil
+	}
 }
 
 // acquireUsageLock uses one file for each instance, because a suspended predecessor keeps its lock.

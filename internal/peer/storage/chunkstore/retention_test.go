@@ -25,7 +25,7 @@ func listMetadata(t *testing.T, directory, pattern string) []string {
 func endOtherSession(t *testing.T, directory string, age time.Duration) {
 	t.Helper()
 	for _, marker := range listMetadata(t, directory, "ended/*") {
-		require.NoError(t, os.Chtimes(marker, time.Time{}, time.Now().Add(-age)))
+		require.NoError(t, os.Chtimes(marker, time.Now(), time.Now().Add(-age)))
 	}
 	other, err := chunkstore.New(directory).OpenSession(fmt.Sprint("other-", age), wire.Role_EXPERT)
 	require.NoError(t, err)
@@ -40,6 +40,7 @@ func TestOnlyEndedSessionsAreRemovedAfterRetention(t *testing.T) {
 	file, _ := openFile(t, ended, 1)
 	writeAndSync(t, file, 1, 0, 1, 2, 3)
 	location := publishAndCompare(t, file, 1)
+	require.NoError(t, file.Close())
 	require.NoError(t, ended.MarkEnded())
 
 	endOtherSession(t, directory, 23*time.Hour)
@@ -76,7 +77,7 @@ func TestOnlyAbandonedPartialFilesAreRemoved(t *testing.T) {
 	directory := t.TempDir()
 	countPartialsAfter := func(age time.Duration) int {
 		for _, path := range append(listMetadata(t, directory, "v1-*"), listMetadata(t, directory, "v1-*/*/*")...) {
-			require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-age)))
+			require.NoError(t, os.Chtimes(path, time.Now(), time.Now().Add(-age)))
 		}
 		_, err := chunkstore.New(directory).OpenSession("other", wire.Role_EXPERT)
 		require.NoError(t, err)
@@ -88,7 +89,7 @@ func TestOnlyAbandonedPartialFilesAreRemoved(t *testing.T) {
 	writeAndSync(t, file, 1, 0)
 
 	require.Equal(t, 1, countPartialsAfter(8*day), "the instance is running")
-	require.NoError(t, session.Close())
+	require.NoError(t, file.Close())
 	require.Equal(t, 1, countPartialsAfter(6*day))
 	require.Zero(t, countPartialsAfter(8*day))
 

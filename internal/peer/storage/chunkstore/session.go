@@ -37,9 +37,10 @@ type session struct {
 
 	// stateMutex serializes SaveState.
 	stateMutex sync.Mutex
-	// usageMutex protects usageLock, which is nil until the first OpenFile. See retention.go.
-	usageMutex sync.Mutex
-	usageLock  filesystem.File
+	// usageMutex protects openFileCount and usageLock, which is held while a file is open. See retention.go.
+	usageMutex    sync.Mutex
+	usageLock     filesystem.File
+	openFileCount int
 	// fenceMutex protects fences and their epoch and writer. It is never held during I/O.
 	fenceMutex sync.Mutex
 	fences     map[wire.TransferID]*fence
@@ -87,16 +88,16 @@ func (s *session) OpenFile(epoch wire.Epoch, id wire.TransferID, info *wire.File
 	if err := info.Validate(); err != nil {
 		return nil, nil, err
 	}
-	// A full disk has no room for the lock, but its files must still open.
-	if err := s.holdUsageLock(); errors.Is(err, errInUse) {
-		return nil, nil, err
-	}
 	f := &file{session: s, id: id, info: info, fence: s.getFence(id)}
 	f.fence.namesMutex.Lock()
 	defer f.fence.namesMutex.Unlock()
 	if err := f.becomeWriter(epoch); err != nil {
 		return nil, nil, err
 	}
+	if err := s.holdUsageLock(); err != nil {
+		return nil, nil, err
+	}
+	f.releaseUsageLock = sync.OnceFunc(s.releaseUsageLock)
 	if err := s.runAsOwner(f.loadFromDisk); err != nil {
 		_ = f.Close()
 		return nil, nil, err
@@ -125,10 +126,5 @@ func removeTransferFiles(files filesystem.FileSystem, partialPath string) error 
 // Close makes further calls fail. Each file is still closed by its own Close.
 func (s *session) Close() error {
 	s.closed.Store(true)
-	s.usageMutex.Lock()
-	defer s.usageMutex.Unlock()
-	if s.usageLock != nil {
-		_ = s.usageLock.Close() // The file is empty, so nothing can be lost.
-	}
 	return nil
 }

@@ -6,7 +6,7 @@
 //	        state                       the saved state
 //	        TRANSFER_ID.part            the file's bytes, then one SHA-256 per chunk
 //	        TRANSFER_ID.name            the relative path under which the file is published
-//	        START_COUNT.lock            locked by an instance that has opened a file
+//	        START_COUNT.lock            locked while the instance has a file open
 //	DIRECTORY/.galewright/ended/        markers of ended sessions; see retention.go
 //
 // A new instance takes over by renaming the instance directory, which invalidates
