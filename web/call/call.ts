@@ -19,7 +19,9 @@ function showControls(session: Session): void {
       textContent: local.videoPaused ? "Resume video" : "Pause video",
       className: local.videoPaused ? "primary" : "",
     });
-    const choices = [remote.muted && "is muted", remote.videoPaused && "has paused the video"].filter(Boolean).join(" and ");
+    const choices = [remote.muted && "is muted", remote.videoPaused && "has paused the video"]
+      .filter(Boolean)
+      .join(" and ");
     findElement("#remote-settings").textContent =
       choices && `The ${session.role === "field" ? "expert" : "technician"} ${choices}`;
   });

@@ -34,7 +34,9 @@ export function showStatus(session: Session): void {
     const badge = findElement("#status");
     badge.textContent = status;
     Object.assign(badge.dataset, { status, reason, path: path ?? "" });
-    findElement("#reason").textContent = [REASON_TEXTS[reason], detail, path && `${path} path`].filter(Boolean).join(" · ");
+    findElement("#reason").textContent = [REASON_TEXTS[reason], detail, path && `${path} path`]
+      .filter(Boolean)
+      .join(" · ");
     renderOverlay(session);
   });
   session.on("attempt", appendAttempt);
@@ -68,7 +70,10 @@ function appendAttempt({ epoch, step, outcome }: Attempt): void {
   const list = findElement("#attempts");
   const row = list.querySelector<HTMLElement>(`[data-epoch="${epoch}"]`) ?? document.createElement("li");
   Object.assign(row.dataset, { epoch, step, outcome });
-  row.textContent = `${new Date().toLocaleTimeString()} · ${epoch === 1 ? "join" : step}: ${outcome}`.replaceAll("_", " ");
+  row.textContent = `${new Date().toLocaleTimeString()} · ${epoch === 1 ? "join" : step}: ${outcome}`.replaceAll(
+    "_",
+    " ",
+  );
   list.prepend(row);
   list.children[MAX_ATTEMPT_ROW_COUNT]?.remove();
 }

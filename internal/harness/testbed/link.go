@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,14 +19,21 @@ const (
 	maxPacketCount = 8192
 )
 
-// linkOptions apply to each direction.
+// linkOptions apply to each direction. Index 0 is the direction that enters the link at Devices[0].
 type linkOptions struct {
 	Devices   [2]string
 	DelayMs   int
 	LossRatio float64
-	// Bitrate is in bits per second. QueueMs is the longest wait in the drop-tail queue.
-	Bitrate float64
-	QueueMs int
+	Seed      uint64
+	// Bitrate is in bits per second. The drop-tail queue holds what it sends in QueueMs.
+	Bitrate, QueueMs float64
+	// TraceFiles are Mahimahi traces. In a direction that has one, Bitrate only sizes the queue.
+	TraceFiles [2]string
+}
+
+type link struct {
+	linkOptions
+	isDown atomic.Bool
 }
 
 type delayedPacket struct {
@@ -34,21 +42,26 @@ type delayedPacket struct {
 }
 
 func startLink(argument string) (err error) {
-	var options linkOptions
-	if err := json.Unmarshal([]byte(argument), &options); err != nil {
+	var l link
+	if err := json.Unmarshal([]byte(argument), &l.linkOptions); err != nil {
 		return err
 	}
 	var devices [2]*os.File
-	for index, name := range options.Devices {
+	for index, name := range l.Devices {
 		if devices[index], err = createDevice(name); err != nil {
 			return fmt.Errorf("create TUN device %s: %w", name, err)
 		}
 	}
-	for index, source := range devices {
+	for direction, source := range devices {
+		queue, err := newBottleneck(l.linkOptions, direction)
+		if err != nil {
+			return err
+		}
 		packets := make(chan delayedPacket, maxPacketCount)
-		go options.shapePackets(source, packets)
-		go deliverPackets(packets, devices[1-index])
+		go l.shapePackets(source, queue, rand.New(rand.NewPCG(l.Seed, uint64(direction))), packets)
+		go deliverPackets(packets, devices[1-direction])
 	}
+	handleCommand = func(command string) { l.isDown.Store(command == "down") }
 	return nil
 }
 
@@ -65,22 +78,20 @@ func createDevice(name string) (*os.File, error) {
 	return os.NewFile(uintptr(descriptor), name), unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request)
 }
 
-func (o linkOptions) shapePackets(source *os.File, packets chan<- delayedPacket) {
+func (l *link) shapePackets(source *os.File, queue *bottleneck, random *rand.Rand, packets chan<- delayedPacket) {
 	defer close(packets)
-	var idleAt time.Time
 	for {
 		buffer := make([]byte, maxPacketSize)
 		length, err := source.Read(buffer)
 		if err != nil {
 			return
 		}
-		now := time.Now()
-		queueDelay := max(idleAt.Sub(now), 0)
-		if queueDelay > time.Duration(o.QueueMs)*time.Millisecond || rand.Float64() < o.LossRatio {
+		if l.isDown.Load() || random.Float64() < l.LossRatio {
 			continue
 		}
-		idleAt = now.Add(queueDelay + time.Duration(float64(8*length)/o.Bitrate*float64(time.Second)))
-		packets <- delayedPacket{buffer[:length], idleAt.Add(time.Duration(o.DelayMs) * time.Millisecond)}
+		if departure, accepted := queue.enqueuePacket(time.Now(), length); accepted {
+			packets <- delayedPacket{buffer[:length], departure.Add(time.Duration(l.DelayMs) * time.Millisecond)}
+		}
 	}
 }
 

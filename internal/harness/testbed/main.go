@@ -11,8 +11,8 @@
 package main
 
 import (
+	"bufio"
 	"encoding/json"
-	"io"
 	"log"
 	"os"
 
@@ -20,6 +20,9 @@ import (
 )
 
 var programs = map[string]func(argument string) error{"page": startPage, "link": startLink, "peer": startPeer}
+
+// handleCommand receives each line of standard input. A link accepts "down" and "up".
+var handleCommand = func(string) {}
 
 func main() {
 	if len(os.Args) != 3 || programs[os.Args[1]] == nil {
@@ -29,7 +32,9 @@ func main() {
 		log.Fatal(err)
 	}
 	printEvent("ready", "")
-	_, _ = io.Copy(io.Discard, os.Stdin)
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		handleCommand(lines.Text())
+	}
 }
 
 func startPage(address string) error {

@@ -18,8 +18,8 @@ import (
 
 const (
 	// contentSecurityPolicy allows any signaling node, because the link names them.
-	contentSecurityPolicy = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; connect-src 'self' ws: wss:; " +
-		"img-src data:; frame-ancestors 'none'"
+	contentSecurityPolicy = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; " +
+		"connect-src 'self' ws: wss: http: https:; img-src data:; frame-ancestors 'none'"
 	// headerTimeout bounds how long a client may take to send its request headers.
 	headerTimeout = 10 * time.Second
 )

@@ -14,7 +14,10 @@ async function readBlock(blob: Blob, offset: number): Promise<ArrayBuffer> {
     const block = await Promise.race([...reads, timeout.promise]).finally((): void => clearTimeout(timer));
     if (block) return block;
   }
-  throw new DOMException(`no data at offset ${offset} within ${MAX_READ_COUNT * READ_TIMEOUT_MS} ms`, "NotReadableError");
+  throw new DOMException(
+    `no data at offset ${offset} within ${MAX_READ_COUNT * READ_TIMEOUT_MS} ms`,
+    "NotReadableError",
+  );
 }
 
 /** Yields all of `blob`, at least one block. It rejects if the file changes or does not answer. */

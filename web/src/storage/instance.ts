@@ -66,7 +66,11 @@ export class Instance {
    */
   static async takeOver(key: string): Promise<Instance> {
     const database = await openDatabase();
-    const previous = (await database.get(TABLE, key)) ?? { storeId: crypto.randomUUID(), startCount: 0, state: new Uint8Array() };
+    const previous = (await database.get(TABLE, key)) ?? {
+      storeId: crypto.randomUUID(),
+      startCount: 0,
+      state: new Uint8Array(),
+    };
     const openedAt = Date.now();
     const startCount = Math.max(previous.startCount + 1, openedAt);
     const instance = new Instance(database, key, { ...previous, startCount, openedAt });

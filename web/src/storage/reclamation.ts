@@ -72,7 +72,10 @@ async function evictFile(): Promise<boolean> {
   let oldest: { file?: StoredFile; evictableAt: number } = { evictableAt: Date.now() };
   for (const { files } of await listStoredSessions()) {
     for (const file of files.filter(({ evictable }: StoredFile): boolean => evictable)) {
-      const marker = await readEntry(await openSessionDirectory(formatKey(file)), getEntryName(file.transferId, "evictable"));
+      const marker = await readEntry(
+        await openSessionDirectory(formatKey(file)),
+        getEntryName(file.transferId, "evictable"),
+      );
       const evictableAt = (marker?.lastModified ?? Infinity) + DOWNLOAD_START_MS + file.size / DOWNLOAD_BYTES_PER_MS;
       if (evictableAt < oldest.evictableAt) oldest = { file, evictableAt };
     }

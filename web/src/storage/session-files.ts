@@ -73,7 +73,8 @@ export class SessionFiles {
       if (this.state.status.reason !== "replaced") this.importLog.removeImport(id);
     }
     for (const { id: earlierId, name, size, failure } of this.state.transfers.values()) {
-      if (failure === INTERRUPTED_FAILURE && name === file.name && size === file.size) this.importLog.removeImport(earlierId);
+      if (failure === INTERRUPTED_FAILURE && name === file.name && size === file.size)
+        this.importLog.removeImport(earlierId);
     }
     return id;
   }

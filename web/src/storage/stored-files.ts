@@ -72,11 +72,16 @@ export async function openStoredFile(id: StoredFileId): Promise<File> {
   const directory = await ignoreMissing(openSessionDirectory(formatKey(id)));
   const stored = directory && (await readStoredFile(directory, id.transferId));
   if (!stored) {
-    throw new DOMException(`galewright: this browser holds no received file for transfer ${id.transferId}`, "NotFoundError");
+    throw new DOMException(
+      `galewright: this browser holds no received file for transfer ${id.transferId}`,
+      "NotFoundError",
+    );
   }
   const { file, data } = stored;
   if (data.size !== file.size) {
-    throw new Error(`galewright: browser storage holds ${data.size} of ${file.size} bytes of transfer ${id.transferId}`);
+    throw new Error(
+      `galewright: browser storage holds ${data.size} of ${file.size} bytes of transfer ${id.transferId}`,
+    );
   }
   // An opaque type keeps a browser from rendering the other peer's content in this origin.
   return new File([data], file.name, { type: "application/octet-stream" });

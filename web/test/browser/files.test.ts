@@ -10,7 +10,10 @@ const FILE_SIZE = 10_000_002;
 
 async function waitForProgress(page: CallPage): Promise<number> {
   const previous = await page.getSavedBytes(FILE_NAME);
-  await waitUntil("more bytes are saved", async (): Promise<boolean> => (await page.getSavedBytes(FILE_NAME)) > previous);
+  await waitUntil(
+    "more bytes are saved",
+    async (): Promise<boolean> => (await page.getSavedBytes(FILE_NAME)) > previous,
+  );
   return page.getSavedBytes(FILE_NAME);
 }
 
@@ -35,10 +38,13 @@ test("a file survives a reload of the sender and a second tab at the receiver", 
     const secondTab = await CallPage.open(environment, "expert");
     await expert.waitForText("continues in another tab");
     assert.ok((await secondTab.getSavedBytes(FILE_NAME)) >= savedBeforeTakeover);
-    await field.findTransfer(FILE_NAME, "completed").waitFor();
+    await field.waitForTransfer(FILE_NAME, "completed");
     await secondTab.page.reload();
     assert.equal(await secondTab.downloadDigest(FILE_NAME), await computeDigest(path));
-    await waitUntil("the sender's copy is deleted", async (): Promise<boolean> => (await listStoredFiles(field)).length === 0);
+    await waitUntil(
+      "the sender's copy is deleted",
+      async (): Promise<boolean> => (await listStoredFiles(field)).length === 0,
+    );
     await waitUntilHealthy({ field, expert: secondTab });
   }));
 
@@ -81,8 +87,11 @@ test("the expert sends, pauses and cancels files, and an unsafe name is refused"
     await waitForProgress(field);
     await expert.clickButton("Cancel");
     for (const page of [field, expert]) {
-      await page.findTransfer(FILE_NAME, "cancelled").waitFor();
-      await waitUntil("the cancelled file is deleted", async (): Promise<boolean> => (await listStoredFiles(page)).length === 0);
+      await page.waitForTransfer(FILE_NAME, "cancelled");
+      await waitUntil(
+        "the cancelled file is deleted",
+        async (): Promise<boolean> => (await listStoredFiles(page)).length === 0,
+      );
     }
 
     const emptyPath = createRandomFile(environment, "empty.txt", 0);

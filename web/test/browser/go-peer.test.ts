@@ -22,12 +22,18 @@ for (const [browserRole, goRole] of [
       };
       await browser.page.evaluate(bundlePageScript("clip"));
       writeFileSync(options.clipFile, JSON.stringify(await browser.page.evaluate((): Promise<object> => encodeClip())));
-      const goPeer = environment.network.startProcess(goRole, [TESTBED_PATH, "peer", JSON.stringify(options)]);
+      const goPeer = environment.network.startProcess(goRole, [
+        "env",
+        `SSL_CERT_FILE=${environment.cluster.caPath}`,
+        TESTBED_PATH,
+        "peer",
+        JSON.stringify(options),
+      ]);
       await Promise.all([browser.waitForStatus("healthy", "direct"), goPeer.waitForEvent("status", "HEALTHY DIRECT")]);
 
       const path = createRandomFile(environment, "from-browser.bin", 1_000_000);
       await browser.sendFile(path);
-      environment.network.dropDirectPackets();
+      await environment.network.dropDirectPackets();
       await Promise.all([browser.waitForStatus("healthy", "relay"), goPeer.waitForEvent("status", "HEALTHY RELAY")]);
 
       const audioCount = goPeer.listEvents("audio").length;

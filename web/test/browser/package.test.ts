@@ -6,8 +6,7 @@ import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join, resolve } from "node:path";
 import { test } from "node:test";
 import { CallPage } from "../support/call.js";
-import { GALEWRIGHT_PATH } from "../support/cluster.js";
-import { Environment } from "../support/environment.js";
+import { Environment, GALEWRIGHT_PATH } from "../support/environment.js";
 import { waitUntil } from "../support/process.js";
 
 const PREVIEW_PORT = 8081;
@@ -25,7 +24,9 @@ function buildExample(directory: string, link: URLSearchParams): void {
   };
   mkdirSync(join(directory, "public"), { recursive: true });
   for (const [name, content] of Object.entries(files)) writeFileSync(join(directory, name), content);
-  const archiveName = execFileSync("npm", ["pack", "--silent", "--pack-destination", directory], { encoding: "utf8" }).trim();
+  const archiveName = execFileSync("npm", ["pack", "--silent", "--pack-destination", directory], {
+    encoding: "utf8",
+  }).trim();
   const runCommand = (program: string, ...flags: string[]): void =>
     void execFileSync(program, flags, { cwd: directory, encoding: "utf8" });
   runCommand("npm", "install", "--offline", "--no-audit", archiveName);
@@ -58,6 +59,6 @@ test("the documented example, bundled from the npm package, calls the technician
 
     const technician = new CallPage(await environment.openTab("field", findLink("technician").href));
     const example = await environment.openTab("field", `http://127.0.0.1:${PREVIEW_PORT}/`);
-    await Promise.all([technician.waitForStatus("healthy"), example.getByText("healthy").waitFor()]);
+    await Promise.all([technician.waitForStatus("healthy"), new CallPage(example).waitForText("healthy")]);
     await example.waitForFunction((): boolean => Boolean(document.querySelector("video")?.videoWidth));
   }));

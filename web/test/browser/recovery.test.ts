@@ -31,8 +31,11 @@ for (const fault of FAULTS) {
 
 test("a field peer whose network blocks UDP joins through the relay", (): Promise<void> =>
   Environment.run(async (environment: Environment): Promise<void> => {
-    environment.network.dropPackets("meta l4proto udp");
-    const [field, expert] = await Promise.all([CallPage.open(environment, "field"), CallPage.open(environment, "expert")]);
+    await environment.network.dropPackets("meta l4proto udp");
+    const [field, expert] = await Promise.all([
+      CallPage.open(environment, "field"),
+      CallPage.open(environment, "expert"),
+    ]);
     await waitUntilHealthy({ field, expert }, "relay");
     await waitForFreshVideo(expert.page);
   }));

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Dialog } from "playwright-core";
+import type { Dialog } from "puppeteer-core";
 import { startCall, waitUntilHealthy } from "../support/call.js";
 import { Environment } from "../support/environment.js";
 import { waitForFreshVideo } from "../support/faults.js";
@@ -10,7 +10,7 @@ test("a frozen picture shows its age, and mute and pause outlast a rejoin and a 
   Environment.run(async (environment: Environment): Promise<void> => {
     const { field, expert } = await startCall(environment);
     await expert.waitForSound();
-    environment.network.dropPackets();
+    await environment.network.dropPackets();
     await expert.waitForText(/Frozen picture, [2-9] s old/);
     await field.clickButton("Mute");
     await field.waitForText("Unmute");
@@ -18,10 +18,10 @@ test("a frozen picture shows its age, and mute and pause outlast a rejoin and a 
     await expert.waitForStatus("degraded");
     // The registry has not seen the mute, so only browser storage can carry it across the reload.
     await field.page.reload();
-    environment.network.removeFaults();
+    await environment.network.removeFaults();
     await waitUntilHealthy({ field, expert });
     await waitForFreshVideo(expert.page);
-    await expert.page.locator("#overlay").waitFor({ state: "hidden" });
+    await expert.waitForElement("#stage:has(#overlay[hidden])");
     await expert.waitForText("rejoin: recovered");
     await expert.waitForText("The technician is muted");
     assert.equal(await expert.hasSoundSince(mutedTime), false);
@@ -35,10 +35,8 @@ test("a frozen picture shows its age, and mute and pause outlast a rejoin and a 
     await expert.clickButton("Resume video");
     await waitUntilHealthy({ field, expert });
 
-    await Promise.all([
-      field.page.waitForEvent("dialog").then((dialog: Dialog): Promise<void> => dialog.accept()),
-      field.clickButton("End call"),
-    ]);
+    field.page.on("dialog", (dialog: Dialog): void => void dialog.accept());
+    await field.clickButton("End call");
     await expert.waitForText("A participant ended the call");
   }));
 
@@ -62,7 +60,9 @@ test("connect renews an expired token and names bad input", (): Promise<void> =>
     );
     const remaining = await page.evaluate(async (): Promise<string[]> => {
       await session.deleteStoredData();
-      return Array.fromAsync((await (await navigator.storage.getDirectory()).getDirectoryHandle("galewright-v1")).keys());
+      return Array.fromAsync(
+        (await (await navigator.storage.getDirectory()).getDirectoryHandle("galewright-v1")).keys(),
+      );
     });
     assert.deepEqual(remaining, []);
   }));

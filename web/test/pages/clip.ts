@@ -34,7 +34,10 @@ globalThis.encodeClip = async (): Promise<Clip> => {
   }
   const audio = new AudioEncoder(collectBase64(clip.audio));
   const format = { sampleRate: SAMPLE_RATE, numberOfChannels: 1 };
-  const data = Float32Array.from({ length: SAMPLE_RATE }, (_: unknown, index: number): number => Math.sin(index / 16) / 2);
+  const data = Float32Array.from(
+    { length: SAMPLE_RATE },
+    (_: unknown, index: number): number => Math.sin(index / 16) / 2,
+  );
   audio.configure({ codec: "opus", ...format });
   audio.encode(new AudioData({ ...format, format: "f32", numberOfFrames: data.length, timestamp: 0, data }));
   await Promise.all([video.flush(), audio.flush()]);

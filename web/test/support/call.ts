@@ -1,39 +1,85 @@
 import { createHash, randomBytes } from "node:crypto";
-import { appendFileSync, createReadStream } from "node:fs";
+import { appendFileSync, createReadStream, readdirSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { pipeline } from "node:stream/promises";
-import type { Locator, Page } from "playwright-core";
+import type { ElementHandle, Page } from "puppeteer-core";
 import type { PathKind, Role, Status, Transfer } from "../../src/index.js";
 import type { Probe } from "../pages/probe.js";
 import { PAGE_URL, type Environment } from "./environment.js";
 import { waitUntil } from "./process.js";
 
-export function readProbe(page: Page): Promise<Probe> {
-  return page.evaluate((): Probe => probe);
+export async function readProbe(page: Page): Promise<Probe> {
+  return JSON.parse(await page.evaluate((): string => JSON.stringify(probe))) as Probe;
+}
+
+export function formatLink(environment: Environment, token: string): string {
+  const urls = environment.cluster.urls.map((url: string): string[] => ["url", url]);
+  return `${PAGE_URL}#${new URLSearchParams([["token", token], ...urls]).toString()}`;
+}
+
+export function selectTransfer(name: string, state: Transfer["state"]): string {
+  return `#transfers li[data-state=${state}][data-name=${JSON.stringify(name)}]`;
 }
 
 /** The call page, operated as a user would. */
 export class CallPage {
-  constructor(readonly page: Page) {}
+  constructor(
+    readonly page: Page,
+    private readonly downloadDirectory: string = "",
+  ) {}
 
-  static async open(environment: Environment, role: Role, token: string = environment.issueToken(role)): Promise<CallPage> {
-    const fragment = new URLSearchParams([
-      ["token", token],
-      ...environment.cluster.urls.map((url: string): string[] => ["url", url]),
-    ]);
-    return new CallPage(await environment.openTab(role, `${PAGE_URL}#${fragment.toString()}`));
+  static async open(
+    environment: Environment,
+    role: Role,
+    url: string = formatLink(environment, environment.issueToken(role)),
+  ): Promise<CallPage> {
+    return new CallPage(await environment.openTab(role, url), environment.getDownloadDirectory(role));
+  }
+
+  /** Waits until a rendered element matches `selector`. */
+  async waitForElement(selector: string): Promise<void> {
+    await waitUntil(`the page shows ${selector}`, async (): Promise<number> => this.countElements(selector));
+  }
+
+  countElements(selector: string): Promise<number> {
+    return this.page.evaluate(
+      (query: string): number =>
+        [...document.querySelectorAll(query)].filter((element: Element): boolean => element.checkVisibility()).length,
+      selector,
+    );
   }
 
   waitForStatus(status: Status["status"], path?: PathKind): Promise<void> {
-    return this.page.locator(`#status[data-status=${status}]${path ? `[data-path=${path}]` : ""}`).waitFor();
+    return this.waitForElement(`#status[data-status=${status}]${path ? `[data-path=${path}]` : ""}`);
   }
 
-  waitForText(text: string | RegExp): Promise<void> {
-    return this.page.getByText(text).first().waitFor();
+  readText(): Promise<string> {
+    return this.page.evaluate((): string => document.body.innerText);
   }
 
-  clickButton(name: string): Promise<void> {
-    return this.page.getByRole("button", { name, exact: true }).click();
+  async waitForText(expected: string | RegExp): Promise<void> {
+    let text = "";
+    const hasText = async (): Promise<boolean> => {
+      text = await this.readText();
+      return typeof expected === "string" ? text.includes(expected) : expected.test(text);
+    };
+    await waitUntil(`the page shows ${String(expected)}`, hasText).catch((cause: unknown): never => {
+      throw new Error(`expected ${String(expected)} in the page's text:\n${text}`, { cause });
+    });
+  }
+
+  /** Clicks the enabled button with the text `name` inside an element that matches `scope`. */
+  async clickButton(name: string, scope: string = "body"): Promise<void> {
+    const findButton = (query: string, text: string): Element | undefined =>
+      [...document.querySelectorAll(query)].find(
+        (button: Element): boolean => button.textContent === text && button.checkVisibility(),
+      );
+    await this.page.bringToFront();
+    const button = await waitUntil(`${scope} has the button "${name}"`, async (): Promise<ElementHandle<Node> | null> =>
+      (await this.page.evaluateHandle(findButton, `${scope} button:enabled`, name)).asElement(),
+    );
+    // A key press reaches the button even if the layout shifts meanwhile.
+    await (button as ElementHandle).press("Enter");
   }
 
   async hasSoundSince(time: number): Promise<boolean> {
@@ -41,29 +87,38 @@ export class CallPage {
   }
 
   /** Waits for sound that is newer than anything in the jitter buffer. */
-  waitForSound(): Promise<void> {
+  async waitForSound(): Promise<void> {
     const time = Date.now() + 500;
-    return waitUntil("the remote stream carries sound", (): Promise<boolean> => this.hasSoundSince(time));
+    await waitUntil("the remote stream carries sound", (): Promise<boolean> => this.hasSoundSince(time));
   }
 
-  sendFile(path: string): Promise<void> {
-    return this.page.locator("#files").setInputFiles(path);
+  async sendFile(...paths: string[]): Promise<void> {
+    await (await this.page.waitForSelector("input#files:enabled"))?.uploadFile(...paths);
   }
 
-  findTransfer(name: string, state: Transfer["state"]): Locator {
-    return this.page.locator(`#transfers li[data-state=${state}]`, { hasText: name });
+  waitForTransfer(name: string, state: Transfer["state"]): Promise<void> {
+    return this.waitForElement(selectTransfer(name, state));
   }
 
   async getSavedBytes(name: string): Promise<number> {
-    return Number(await this.findTransfer(name, "active").getAttribute("data-saved-bytes"));
+    await this.waitForTransfer(name, "active");
+    return this.page.$eval(selectTransfer(name, "active"), (row: Element): number =>
+      Number(row.getAttribute("data-saved-bytes")),
+    );
   }
 
-  /** Waits for the file to complete, downloads it and returns its SHA-256. */
+  /** Waits until the file `name` can be downloaded, downloads it and returns its SHA-256. */
   async downloadDigest(name: string): Promise<string> {
-    const row = this.findTransfer(name, "completed");
-    await row.waitFor();
-    const [download] = await Promise.all([this.page.waitForEvent("download"), row.getByText("Download").click()]);
-    return computeDigest(await download.path());
+    await this.clickButton("Download", `li[data-name=${JSON.stringify(name)}]`);
+    let previousNames = "";
+    // Firefox creates an empty file under the final name just before its partial file.
+    const savedName = await waitUntil(`${name} is downloaded`, (): string | undefined => {
+      const names = readdirSync(this.downloadDirectory);
+      const isStable = previousNames === (previousNames = names.join());
+      return isStable && names.length === 1 && !/^\.|\.(crdownload|part)$/.test(previousNames) ? names[0] : undefined;
+    });
+    const path = join(this.downloadDirectory, savedName);
+    return computeDigest(path).finally((): void => rmSync(path));
   }
 }
 
@@ -73,7 +128,10 @@ export interface Call {
 }
 
 export async function startCall(environment: Environment): Promise<Call> {
-  const [field, expert] = await Promise.all([CallPage.open(environment, "field"), CallPage.open(environment, "expert")]);
+  const [field, expert] = await Promise.all([
+    CallPage.open(environment, "field"),
+    CallPage.open(environment, "expert"),
+  ]);
   await waitUntilHealthy({ field, expert }, "direct");
   return { field, expert };
 }
@@ -85,7 +143,8 @@ export async function waitUntilHealthy({ field, expert }: Call, path?: PathKind)
 export function createRandomFile(environment: Environment, name: string, size: number): string {
   const path = join(environment.directory, name);
   const blockSize = 1 << 24;
-  for (let offset = 0; offset <= size; offset += blockSize) appendFileSync(path, randomBytes(Math.min(blockSize, size - offset)));
+  for (let offset = 0; offset <= size; offset += blockSize)
+    appendFileSync(path, randomBytes(Math.min(blockSize, size - offset)));
   return path;
 }
 

@@ -1,77 +1,116 @@
-import { createHmac, randomBytes } from "node:crypto";
-import { writeFileSync } from "node:fs";
-import { join, resolve } from "node:path";
+import { createHash, createHmac, X509Certificate } from "node:crypto";
+import { readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import type { Role } from "../../src/index.js";
-import { FIELD_ADDRESS, SERVER_ADDRESS, type Network } from "./network.js";
+import { PUBLIC_NETWORKS, SERVER_ADDRESSES, type Network } from "./network.js";
 import { waitUntil, type NamespaceProcess } from "./process.js";
 
-export const GALEWRIGHT_PATH: string = resolve("../bin/galewright");
-const NODE_IDS: number[] = [1, 2, 3];
-/** A node's port is its ID added to one of these. */
-const BASE_PORTS = { client: 7400, mesh: 7500, relay: 7600 } as const;
+export const RELAY_HOST = "relay.example.test";
+const SIGNALING_HOSTS = ["signaling-1.example.test", "signaling-2.example.test", "signaling-3.example.test"] as const;
+type SignalingHost = (typeof SIGNALING_HOSTS)[number];
 
-function getAddress(listener: keyof typeof BASE_PORTS, nodeId: number): string {
-  return `${SERVER_ADDRESS}:${BASE_PORTS[listener] + nodeId}`;
+export function signToken(keyId: string, secret: string, claims: object, ageSeconds: number = 0): string {
+  const encodePart = (part: object): string => Buffer.from(JSON.stringify(part)).toString("base64url");
+  const issuedAt = Math.floor(Date.now() / 1000) - ageSeconds;
+  const content = [
+    { alg: "HS256", typ: "JWT", kid: keyId },
+    { ...claims, iat: issuedAt, exp: issuedAt + 5400 },
+  ]
+    .map(encodePart)
+    .join(".");
+  return `${content}.${createHmac("sha256", secret).update(content).digest("base64url")}`;
 }
 
-/** Three signaling nodes and one relay, run by the production commands. */
+/** The settings are the defaults, but for addresses, TLS on port 443 and fewer shards. The relay trusts no private network. */
+function buildClusterFile(directory: string): object {
+  const relayAddress = SERVER_ADDRESSES[RELAY_HOST];
+  const relaySettings = {
+    advertise: relayAddress,
+    "listen-tls": `${relayAddress}:443`,
+    "tls-hostname": RELAY_HOST,
+    "trusted-network": PUBLIC_NETWORKS,
+  };
+  const describeNode = (host: SignalingHost, index: number): object => ({
+    id: index + 1,
+    host: SERVER_ADDRESSES[host],
+    "public-host": host,
+    settings: {
+      listen: `${SERVER_ADDRESSES[host]}:443`,
+      "advertise-url": `wss://${host}`,
+      "data-dir": join(directory, host),
+    },
+  });
+  return {
+    "cluster-id": "test",
+    signaling: { settings: { shards: 3 }, nodes: SIGNALING_HOSTS.map(describeNode) },
+    relay: { nodes: [{ id: 1, host: relayAddress, "public-host": RELAY_HOST, settings: relaySettings }] },
+  };
+}
+
+/** Three signaling nodes and one relay, from `galewright generate` and run by the production commands. */
 export class Cluster {
-  readonly urls: string[] = NODE_IDS.map((nodeId: number): string => `ws://${getAddress("client", nodeId)}`);
-  private readonly tokenSecret: string = randomBytes(32).toString("hex");
-  private readonly nodes = new Map<number, NamespaceProcess>();
+  readonly urls: string[] = SIGNALING_HOSTS.map((host: string): string => `wss://${host}`);
+  private readonly nodes = new Map<SignalingHost, NamespaceProcess>();
 
-  constructor(private readonly network: Network) {}
+  constructor(
+    private readonly network: Network,
+    private readonly directory: string,
+    private readonly programPath: string,
+  ) {}
 
-  async startNodes(directory: string): Promise<void> {
-    const keyPath = join(directory, "token.key");
-    writeFileSync(keyPath, this.tokenSecret, { mode: 0o600 });
-    for (const nodeId of NODE_IDS) {
-      const flags = [
-        ...["--bootstrap", "--insecure-clients", "--insecure-nodes", "--cluster-id=test", "--shards=3", `--id=${nodeId}`],
-        ...NODE_IDS.map((memberId: number): string => `--member=${memberId}=${getAddress("mesh", memberId)}`),
-        `--data-dir=${join(directory, `signaling-${nodeId}`)}`,
-        `--token-key=test=${keyPath}`,
-        `--listen=${getAddress("client", nodeId)}`,
-        `--listen-mesh=${getAddress("mesh", nodeId)}`,
-        `--listen-relay=${getAddress("relay", nodeId)}`,
-        `--advertise-url=ws://${getAddress("client", nodeId)}`,
-      ];
-      this.nodes.set(nodeId, this.network.startProcess("servers", [GALEWRIGHT_PATH, "signaling", ...flags]));
-    }
-    this.network.startProcess("servers", [
-      ...[
-        GALEWRIGHT_PATH,
-        "relay",
-        "--id=relay-1",
-        "--insecure-nodes",
-        `--listen=${SERVER_ADDRESS}:3478`,
-        "--trusted-network=10.0.0.0/8",
-      ],
-      ...NODE_IDS.map((nodeId: number): string => `--signaling=${getAddress("relay", nodeId)}`),
-    ]);
-    await waitUntil("the relay has reached every signaling node", (): boolean =>
-      NODE_IDS.every((nodeId: number): boolean => this.hasConnection(getAddress("relay", nodeId), SERVER_ADDRESS)),
-    );
+  get caPath(): string {
+    return join(this.directory, "operator/ca.pem");
   }
 
+  async generateConfiguration(): Promise<void> {
+    const path = join(this.directory, "cluster.yaml");
+    writeFileSync(path, JSON.stringify(buildClusterFile(this.directory)));
+    await this.network.runScript("servers", `'${this.programPath}' generate '${path}'`);
+  }
+
+  async startNodes(): Promise<void> {
+    const startNode = (kind: string, nodeId: number): NamespaceProcess =>
+      this.network.startProcess("servers", [
+        this.programPath,
+        kind,
+        `--config=${this.directory}/nodes/${kind}-${nodeId}/config.yaml`,
+      ]);
+    for (const [index, host] of SIGNALING_HOSTS.entries()) this.nodes.set(host, startNode("signaling", index + 1));
+    await this.waitUntilReady(`${SERVER_ADDRESSES[SIGNALING_HOSTS[0]]}:7403`);
+    startNode("relay", 1);
+    await this.waitUntilReady(`${SERVER_ADDRESSES[RELAY_HOST]}:7404`);
+  }
+
+  /** Returns the SHA-256 of each node's public key, by which Chromium can be told to trust it. */
+  listKeyDigests(): string[] {
+    const nodesDirectory = join(this.directory, "nodes");
+    return readdirSync(nodesDirectory, { recursive: true, encoding: "utf8" })
+      .filter((name: string): boolean => name.endsWith(".pem"))
+      .map((name: string): string => readFileSync(join(nodesDirectory, name), "utf8"))
+      .filter((pem: string): boolean => pem.includes("BEGIN CERTIFICATE"))
+      .map((pem: string): Buffer => new X509Certificate(pem).publicKey.export({ type: "spki", format: "der" }))
+      .map((key: Buffer): string => createHash("sha256").update(key).digest("base64"));
+  }
+
+  /** The token expires 90 minutes after it was issued. */
   issueToken(sessionId: string, role: Role, ageSeconds: number = 0): string {
-    const encodePart = (part: object): string => Buffer.from(JSON.stringify(part)).toString("base64url");
-    const issuedAt = Math.floor(Date.now() / 1000) - ageSeconds;
-    const claims = { sid: sessionId, role, iat: issuedAt, exp: issuedAt + 3600 };
-    const content = `${encodePart({ alg: "HS256", typ: "JWT", kid: "test" })}.${encodePart(claims)}`;
-    return `${content}.${createHmac("sha256", this.tokenSecret).update(content).digest("base64url")}`;
+    const readKey = (part: string): string =>
+      readFileSync(join(this.directory, `operator/token-key.${part}`), "utf8").trim();
+    return signToken(readKey("id"), readKey("secret"), { sid: sessionId, role }, ageSeconds);
   }
 
-  killNodeOfFieldPeer(): void {
-    for (const [nodeId, node] of this.nodes) {
-      if (this.hasConnection(getAddress("client", nodeId), FIELD_ADDRESS)) return node.kill();
+  async killNodeOfFieldPeer(): Promise<void> {
+    for (const [host, node] of this.nodes) {
+      const query = `ss -Htn state established src ${SERVER_ADDRESSES[host]}:443 dst 198.18.1.0/24`;
+      if (!(await this.network.runScript("servers", query))) continue;
+      node.kill();
+      return;
     }
     throw new Error("the field peer has no signaling socket");
   }
 
-  private hasConnection(localAddress: string, remoteHost: string): boolean {
-    return (
-      this.network.runCommand("servers", ["ss", "-Htn", "state", "established", "src", localAddress, "dst", remoteHost]) !== ""
-    );
+  private async waitUntilReady(address: string): Promise<void> {
+    const request = `curl -sf --noproxy '*' --cacert '${this.caPath}' https://${address}/readyz && echo ready || true`;
+    await waitUntil(`${address} is ready`, (): Promise<string> => this.network.runScript("servers", request));
   }
 }

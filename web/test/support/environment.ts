@@ -1,54 +1,81 @@
 import { randomUUID } from "node:crypto";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { mkdtempSync } from "node:fs";
+import { rm } from "node:fs/promises";
+import { availableParallelism, tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { buildSync } from "esbuild";
-import { chromium, type BrowserContext, type ConsoleMessage, type Page } from "playwright-core";
+import type { Browser, ConsoleMessage, Page } from "puppeteer-core";
 import type { Role } from "../../src/index.js";
+import { launchBrowser, type BrowserName } from "./browsers.js";
 import { Cluster } from "./cluster.js";
-import { CELLULAR, Network, type LinkProfile } from "./network.js";
-import { WAIT_TIMEOUT_MS } from "./process.js";
+import { Network, type NetworkOptions } from "./network.js";
 
-export const TESTBED_PATH: string = resolve("../bin/testbed");
-/** Each peer's namespace has its own page server, because only loopback is a secure context without TLS. */
+const BINARY_DIRECTORY: string = resolve("../bin");
+export const GALEWRIGHT_PATH: string = join(BINARY_DIRECTORY, "galewright");
+export const TESTBED_PATH: string = join(BINARY_DIRECTORY, "testbed");
+/** Each peer's namespace has its own page server, so that loading the page does not depend on the link. */
 const PAGE_ADDRESS = "127.0.0.1:8080";
 export const PAGE_URL: string = `http://${PAGE_ADDRESS}/`;
 /** A document of the page's origin that runs no script. */
 export const BLANK_URL: string = `${PAGE_URL}NOTICE`;
+/** tsx wraps named functions in this helper, also those that a test passes to a page. */
+const NAME_HELPER_SCRIPT = "globalThis.__name = (target) => target;";
 
-const CHROMIUM_FLAGS: string[] = [
-  "--disable-gpu",
-  "--disable-quic",
-  "--no-first-run",
-  "--disable-background-networking",
-  "--disable-component-update",
-  "--disable-sync",
-  "--use-fake-device-for-media-stream",
-  "--use-fake-ui-for-media-stream",
-  "--autoplay-policy=no-user-gesture-required",
-];
+/** Options of `describe` that run its tests side by side. A call needs about one core, and several files run at once. */
+export const PARALLEL = { concurrency: Math.ceil(availableParallelism() / 10) };
+
+export interface EnvironmentOptions extends NetworkOptions {
+  /** The default is $GALEWRIGHT_BROWSER, or Chromium. */
+  browsers?: Partial<Record<Role, BrowserName>>;
+  chromiumFlags?: Partial<Record<Role, string[]>>;
+  firefoxPreferences?: Record<string, unknown>;
+  /** Runs in each tab before the page's own scripts. The default is ../pages/probe.ts. */
+  initScript?: string;
+  /** Holds `galewright` and `testbed` of the build whose nodes and call page are used. */
+  binaryDirectory?: string;
+  /** Generates the cluster's certificates, but starts no node. */
+  withoutNodes?: boolean;
+}
 
 export function bundlePageScript(name: string): string {
   return buildSync({ entryPoints: [`test/pages/${name}.ts`], bundle: true, write: false }).outputFiles[0]?.text ?? "";
 }
 
-/** A network, a cluster, one session, and a Chromium process for each peer that needs one. */
+const openEnvironments = new Set<Environment>();
+for (const signal of ["SIGINT", "SIGTERM"]) {
+  process.once(signal, (): void => {
+    const closures = [...openEnvironments].map((environment: Environment): Promise<void> => environment.close());
+    void Promise.allSettled(closures).then((): never => process.exit(1));
+  });
+}
+
+/** A network, a cluster, one session, and a browser for each peer that needs one. Environments share nothing. */
 export class Environment {
   readonly directory: string = mkdtempSync(join(tmpdir(), "galewright-browser-"));
-  readonly network = new Network();
-  readonly cluster = new Cluster(this.network);
-  readonly sessionId: string = randomUUID();
+  readonly network: Network;
+  readonly cluster: Cluster;
+  sessionId: string = randomUUID();
   /** The pages' console output. */
-  private readonly logLines: string[] = [];
-  private readonly browsers = new Map<Role, Promise<BrowserContext>>();
+  readonly logLines: string[] = [];
+  private readonly browsers = new Map<Role, Promise<Browser>>();
+
+  private constructor(private readonly options: EnvironmentOptions) {
+    this.network = new Network(this.directory, options);
+    this.cluster = new Cluster(this.network, this.directory, this.getProgramPath("galewright"));
+    openEnvironments.add(this);
+  }
 
   /** Runs `use` in a new environment, and prints the pages' console output if it fails. */
-  static async run<Result>(use: (environment: Environment) => Promise<Result>, profile: LinkProfile = CELLULAR): Promise<Result> {
-    const environment = new Environment();
+  static async run<Result>(
+    use: (environment: Environment) => Promise<Result>,
+    options: EnvironmentOptions = {},
+  ): Promise<Result> {
+    const environment = new Environment(options);
     let printsLog = true;
     try {
-      await environment.network.connectHosts(TESTBED_PATH, profile);
-      await environment.cluster.startNodes(environment.directory);
+      await environment.network.connectHosts(TESTBED_PATH);
+      await environment.cluster.generateConfiguration();
+      if (!options.withoutNodes) await environment.cluster.startNodes();
       const result = await use(environment);
       printsLog = "GALEWRIGHT_VERBOSE" in process.env;
       return result;
@@ -66,38 +93,48 @@ export class Environment {
     this.logLines.push(`${new Date().toISOString().slice(14, 23)} ${source}: ${text}`);
   }
 
+  getDownloadDirectory(role: Role): string {
+    return join(this.directory, `downloads-${role}`);
+  }
+
+  /** Opens a tab in the browser of `role`, which hides that browser's other tabs. */
   async openTab(role: Role, url: string): Promise<Page> {
-    const browser = this.browsers.get(role) ?? this.launchBrowser(role);
+    const browser = this.browsers.get(role) ?? this.startBrowser(role);
     this.browsers.set(role, browser);
     const page = await (await browser).newPage();
     page.on("console", (message: ConsoleMessage): void => this.appendLog(role, message.text()));
-    page.on("pageerror", (error: Error): void => this.appendLog(role, `uncaught ${error.message}`));
+    page.on("pageerror", (error: unknown): void => this.appendLog(role, `uncaught ${String(error)}`));
+    await page.evaluateOnNewDocument(NAME_HELPER_SCRIPT + (this.options.initScript ?? bundlePageScript("probe")));
     await page.goto(url);
     return page;
   }
 
-  /** Starts the page server of `role`, and returns a script that runs Chromium in its namespace. */
-  async prepareBrowser(role: Role): Promise<{ executablePath: string; profileDirectory: string }> {
-    await this.network.startProcess(role, [TESTBED_PATH, "page", PAGE_ADDRESS]).waitForEvent("ready");
-    const executablePath = join(this.directory, `chromium-${role}`);
-    const command = `ip netns exec ${this.network.getNamespace(role)} "\${CHROMIUM:-chromium}" ${CHROMIUM_FLAGS.join(" ")}`;
-    writeFileSync(executablePath, `#!/bin/sh\nexec ${command} "$@"\n`, { mode: 0o700 });
-    return { executablePath, profileDirectory: join(this.directory, `profile-${role}`) };
+  async close(): Promise<void> {
+    for (const browser of await Promise.allSettled(this.browsers.values())) {
+      if (browser.status === "fulfilled") await browser.value.disconnect();
+    }
+    await this.network.close();
+    await rm(this.directory, { recursive: true, force: true, maxRetries: 5 });
+    openEnvironments.delete(this);
   }
 
-  private async launchBrowser(role: Role): Promise<BrowserContext> {
-    const { executablePath, profileDirectory } = await this.prepareBrowser(role);
-    const browser = await chromium.launchPersistentContext(profileDirectory, { executablePath });
-    browser.setDefaultTimeout(WAIT_TIMEOUT_MS);
-    await browser.addInitScript(bundlePageScript("probe"));
-    return browser;
+  private getProgramPath(name: string): string {
+    return join(this.options.binaryDirectory ?? BINARY_DIRECTORY, name);
   }
 
-  private async close(): Promise<void> {
-    await Promise.allSettled(
-      [...this.browsers.values()].map(async (browser: Promise<BrowserContext>): Promise<void> => (await browser).close()),
-    );
-    this.network.close();
-    rmSync(this.directory, { recursive: true, maxRetries: 5 });
+  private async startBrowser(role: Role): Promise<Browser> {
+    await this.network.startProcess(role, [this.getProgramPath("testbed"), "page", PAGE_ADDRESS]).waitForEvent("ready");
+    const { browsers, chromiumFlags, firefoxPreferences = {} } = this.options;
+    return launchBrowser(browsers?.[role] ?? (process.env.GALEWRIGHT_BROWSER === "firefox" ? "firefox" : "chromium"), {
+      network: this.network,
+      role,
+      profileDirectory: join(this.directory, `profile-${role}`),
+      downloadDirectory: this.getDownloadDirectory(role),
+      chromiumFlags: [
+        `--ignore-certificate-errors-spki-list=${this.cluster.listKeyDigests().join()}`,
+        ...(chromiumFlags?.[role] ?? []),
+      ],
+      firefoxPreferences,
+    });
   }
 }

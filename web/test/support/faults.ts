@@ -1,5 +1,5 @@
 import { setTimeout as sleep } from "node:timers/promises";
-import type { Page } from "playwright-core";
+import type { Page } from "puppeteer-core";
 import type { PathKind } from "../../src/index.js";
 import { readProbe } from "./call.js";
 import type { Environment } from "./environment.js";
@@ -10,7 +10,7 @@ const RECOVERED_PICTURE_COUNT = 30;
 
 export interface Fault {
   name: string;
-  inject: (environment: Environment) => void;
+  inject: (environment: Environment) => void | Promise<void>;
   /** How long no route exists. A fault without it is permanent and leaves a route. */
   outageMs?: number;
   /** The only kind of path that can work afterwards. */
@@ -23,7 +23,7 @@ export function buildBlackout(seconds: number): Fault {
   return {
     name: `blackout of ${seconds} s`,
     outageMs: 1000 * seconds,
-    inject: ({ network }: Environment): void => network.dropPackets(),
+    inject: ({ network }: Environment): void => network.setLinkState("down"),
   };
 }
 
@@ -33,24 +33,28 @@ export const FAULTS: Fault[] = [
   {
     name: "large packets dropped",
     remainingPath: "relay",
-    inject: ({ network }: Environment): void => network.dropDirectPackets(LARGE_UDP),
+    inject: ({ network }: Environment): Promise<void> => network.dropDirectPackets(LARGE_UDP),
   },
-  { name: "direct route lost", remainingPath: "relay", inject: ({ network }: Environment): void => network.dropDirectPackets() },
-  { name: "new NAT address", inject: ({ network }: Environment): void => network.rebindNat() },
-  { name: "new interface address", inject: ({ network }: Environment): void => network.replaceFieldAddress() },
+  {
+    name: "direct route lost",
+    remainingPath: "relay",
+    inject: ({ network }: Environment): Promise<void> => network.dropDirectPackets(),
+  },
+  { name: "new NAT address", inject: ({ network }: Environment): Promise<void> => network.rebindNat() },
+  { name: "new interface address", inject: ({ network }: Environment): Promise<void> => network.replaceFieldAddress() },
   {
     name: "signaling node killed and direct route lost",
     remainingPath: "relay",
-    inject: ({ network, cluster }: Environment): void => {
-      cluster.killNodeOfFieldPeer();
-      network.dropDirectPackets();
+    inject: async ({ network, cluster }: Environment): Promise<void> => {
+      await cluster.killNodeOfFieldPeer();
+      await network.dropDirectPackets();
     },
   },
 ];
 
-export function waitForFreshVideo(expert: Page): Promise<void> {
+export async function waitForFreshVideo(expert: Page): Promise<void> {
   const startTime = Date.now();
-  return waitUntil(
+  await waitUntil(
     "the expert sees fresh video",
     async (): Promise<boolean> => ((await readProbe(expert)).freshTimes.at(-RECOVERED_PICTURE_COUNT) ?? 0) > startTime,
   );
@@ -63,14 +67,14 @@ export async function measureFreeze(
   fault: Fault,
 ): Promise<{ faultTime: number; excessFreezeMs: number }> {
   const startIndex = (await readProbe(expert)).freshTimes.length - 1;
-  fault.inject(environment);
+  await fault.inject(environment);
   const faultTime = Date.now();
   environment.appendLog("test", fault.name);
   let outageMs = 0;
   if (fault.outageMs) {
     await sleep(fault.outageMs);
-    environment.network.removeFaults();
     outageMs = Date.now() - faultTime;
+    await environment.network.removeFaults();
     environment.appendLog("test", "the outage has ended");
   }
   await waitForFreshVideo(expert);

@@ -1,128 +1,191 @@
-// Four network namespaces. Only the field peer's link is shaped, and faults are nftables rules at the router.
+// An isolated Internet. Each peer has a private address behind a NAT that drops unsolicited packets.
 //
-//   field ==(user-space link)== router -- expert (stateful firewall)
-//                                  |
-//                               servers
+//   field ==(shaped links)== carrier -- servers -- office -- expert
+//   10.1.N.2                 NAT        203.0.113.N  NAT     10.2.0.2
 
-import { execFileSync } from "node:child_process";
-import { randomBytes } from "node:crypto";
-import { NamespaceProcess } from "./process.js";
+import { Namespaces, type Host } from "./namespaces.js";
+import type { NamespaceProcess } from "./process.js";
 
-const HOSTS = ["field", "expert", "servers", "router"] as const;
-export type Host = (typeof HOSTS)[number];
+/** Reserved ranges that stand for public addresses here. */
+const NAT_NETWORK = "198.18.0.0/15";
+export const PUBLIC_NETWORKS: string[] = [NAT_NETWORK, "203.0.113.0/24"];
 
-const SUBNETS = { field: "10.1.0", expert: "10.2.0", servers: "10.3.0" } as const;
-export const FIELD_ADDRESS: string = `${SUBNETS.field}.2`;
-export const SERVER_ADDRESS: string = `${SUBNETS.servers}.2`;
+export const SERVER_ADDRESSES = {
+  "signaling-1.example.test": "203.0.113.1",
+  "signaling-2.example.test": "203.0.113.2",
+  "signaling-3.example.test": "203.0.113.3",
+  "relay.example.test": "203.0.113.4",
+} as const;
 
-/** Each value applies to each direction. */
+/** Each value applies to each direction. See linkOptions in internal/harness/testbed. */
 export interface LinkProfile {
   delayMs: number;
   lossRatio: number;
   bitrate: number;
   queueMs: number;
+  seed?: number;
+  /** The uplink's trace and the downlink's. */
+  traceFiles?: [string, string];
 }
 
 export const CELLULAR: LinkProfile = { delayMs: 30, lossRatio: 0, bitrate: 10e6, queueMs: 100 };
+export const SATELLITE: LinkProfile = { delayMs: 300, lossRatio: 0, bitrate: 10e6, queueMs: 200 };
 
-export class Network {
-  private readonly prefix: string = `galewright-${randomBytes(4).toString("hex")}`;
-  private readonly processes: NamespaceProcess[] = [];
+export interface NetworkOptions {
+  /** The field peer's links. The first has the default route. */
+  links?: LinkProfile[];
+  /** Gives every flow a random public port, so that no direct route exists. */
+  symmetricNat?: boolean;
+}
 
-  constructor() {
-    for (const host of HOSTS) {
-      execFileSync("ip", ["netns", "add", this.getNamespace(host)]);
-      this.configureHost(host, "link set lo up");
-    }
+export class Network extends Namespaces {
+  private readonly links: NamespaceProcess[] = [];
+  private rebindCount: number = 0;
+  private addressChangeCount: number = 0;
+
+  constructor(
+    directory: string,
+    private readonly options: NetworkOptions,
+  ) {
+    super(directory);
   }
 
-  async connectHosts(testbedPath: string, profile: LinkProfile): Promise<void> {
-    await this.startProcess("router", [
-      testbedPath,
-      "link",
-      JSON.stringify({ ...profile, devices: ["field", "eth0"] }),
-    ]).waitForEvent("ready");
-    this.configureHost("router", `link set eth0 netns ${this.getNamespace("field")}`);
-    for (const host of ["field", "expert", "servers"] as const) {
-      if (host !== "field")
-        this.configureHost("router", `link add ${host} type veth peer name eth0 netns ${this.getNamespace(host)}`);
-      const subnet = SUBNETS[host];
-      this.configureHost("router", `address add ${subnet}.1/24 dev ${host}`, `link set ${host} up`);
-      // A link-local address that appears later would make Chromium abort its requests.
-      this.configureHost(
-        host,
-        "link set eth0 addrgenmode none",
-        `address add ${subnet}.2/24 dev eth0`,
-        "link set eth0 up",
-        `route add default via ${subnet}.1`,
+  async connectHosts(testbedPath: string): Promise<void> {
+    await this.createNamespaces(SERVER_ADDRESSES);
+    for (const [index, profile] of (this.options.links ?? [CELLULAR]).entries()) {
+      const [device, gatewayDevice] = [`eth${index}`, `lan${index}`];
+      const link = this.startProcess("carrier", [
+        testbedPath,
+        "link",
+        JSON.stringify({ ...profile, devices: [device, gatewayDevice] }),
+      ]);
+      this.links.push(link);
+      await link.waitForEvent("ready");
+      await this.runScript("carrier", `ip link set ${device} netns ${this.getNamespace("field")}`);
+      await this.configureSubnet("field", "carrier", gatewayDevice, `10.1.${index}`, index);
+    }
+    for (const [host, gateway, gatewayDevice, subnet] of [
+      ["expert", "office", "lan0", "10.2.0"],
+      ["carrier", "servers", "carrier", "198.19.1"],
+      ["office", "servers", "office", "198.19.2"],
+    ] as const) {
+      await this.runScript(
+        gateway,
+        `ip link add name ${gatewayDevice} type veth peer name eth0 netns ${this.getNamespace(host)}`,
       );
+      await this.configureSubnet(host, gateway, gatewayDevice, subnet, 0);
     }
-    this.runCommand("router", ["tee", "/proc/sys/net/ipv4/ip_forward"], "1");
-    this.addRules("expert", "input", ['iifname "eth0" ct state new drop']);
+    await this.runScript(
+      "servers",
+      "ip route add 198.18.1.0/24 via 198.19.1.2",
+      "ip route add 198.18.2.0/24 via 198.19.2.2",
+      "ip route add blackhole default",
+      ...Object.values(SERVER_ADDRESSES).map((address: string): string => `ip address add ${address}/32 dev office`),
+    );
+    await this.translateAddresses("office", ["198.18.2.1"]);
+    await this.translateFieldAddresses();
   }
 
-  getNamespace(host: Host): string {
-    return `${this.prefix}-${host}`;
+  /** A link that is down loses every packet, while its interface stays up. */
+  setLinkState(state: "down" | "up", linkIndex: number = 0): void {
+    this.links[linkIndex]?.sendCommand(state);
   }
 
-  startProcess(host: Host, command: string[]): NamespaceProcess {
-    const started = new NamespaceProcess(this.getNamespace(host), command);
-    this.processes.push(started);
-    return started;
-  }
-
-  runCommand(host: Host, command: string[], input: string = ""): string {
-    return execFileSync("ip", ["netns", "exec", this.getNamespace(host), ...command], { input, encoding: "utf8" });
+  /** Returns the bytes that each link has delivered from the field peer. */
+  async readUplinkBytes(): Promise<number[]> {
+    return (await this.runScript("carrier", "cat /sys/class/net/lan*/statistics/rx_bytes"))
+      .trim()
+      .split("\n")
+      .map(Number);
   }
 
   /** Drops the field peer's packets, in both directions, that match an nftables expression. */
-  dropPackets(expression: string = ""): void {
-    this.addRules("router", "forward", [`iifname "field" ${expression} drop`, `oifname "field" ${expression} drop`]);
+  dropPackets(expression: string = ""): Promise<void> {
+    return this.addFaultRules(`${expression} drop`);
   }
 
   /** Like dropPackets, but only between the two peers. */
-  dropDirectPackets(expression: string = ""): void {
-    this.addRules("router", "forward", [`iifname != "servers" oifname != "servers" ${expression} drop`]);
-  }
-
-  /** Gives the field peer another public address, as a carrier's NAT does. Its sockets stay valid. */
-  rebindNat(): void {
-    const translated = "10.9.0.2";
-    this.addRules("router", "prerouting", [
-      `ip daddr ${FIELD_ADDRESS} drop`,
-      `ip saddr ${FIELD_ADDRESS} ip saddr set ${translated}`,
-      `ip daddr ${translated} ip daddr set ${FIELD_ADDRESS}`,
-    ]);
-  }
-
-  /** Replaces the address of the field peer's interface, which invalidates its sockets. */
-  replaceFieldAddress(): void {
-    const subnet = SUBNETS.field;
-    this.configureHost(
-      "field",
-      "address flush dev eth0",
-      `address add ${subnet}.3/24 dev eth0`,
-      `route replace default via ${subnet}.1`,
+  dropDirectPackets(expression: string = ""): Promise<void> {
+    return this.addFaultRules(
+      `ip daddr ${NAT_NETWORK} ${expression} drop`,
+      `ip saddr ${NAT_NETWORK} ${expression} drop`,
     );
   }
 
-  removeFaults(): void {
-    this.runCommand("router", ["nft", "flush", "ruleset"]);
+  /** Adds nftables rules for the packets that the field peer's NAT forwards. */
+  async addFaultRules(...rules: string[]): Promise<void> {
+    await this.runScript(
+      "carrier",
+      `nft 'table ip fault { chain forward { type filter hook forward priority 0; ${rules.join("; ")}; }; }'`,
+    );
   }
 
-  close(): void {
-    for (const started of this.processes) started.kill();
-    for (const host of HOSTS) execFileSync("ip", ["netns", "delete", this.getNamespace(host)]);
+  async removeFaults(): Promise<void> {
+    for (const link of this.links) link.sendCommand("up");
+    await this.runScript("carrier", "nft 'table ip fault; delete table ip fault'");
   }
 
-  private configureHost(host: Host, ...commands: string[]): void {
-    this.runCommand(host, ["ip", "-batch", "-"], commands.join("\n"));
+  /** Makes the field peer's NAT forget its mappings and use other public addresses. The peer's sockets stay valid. */
+  rebindNat(): Promise<void> {
+    this.rebindCount++;
+    return this.translateFieldAddresses();
   }
 
-  private addRules(host: Host, hook: string, rules: string[]): void {
-    this.runCommand(host, [
-      "nft",
-      `table ip test { chain ${hook} { type filter hook ${hook} priority 0; ${rules.join("; ")}; }; }`,
-    ]);
+  /** Replaces the address of the field peer's first interface, which invalidates its sockets. */
+  async replaceFieldAddress(): Promise<void> {
+    await this.runScript(
+      "field",
+      "ip address flush dev eth0",
+      `ip address add 10.1.0.${2 + ++this.addressChangeCount}/24 dev eth0`,
+      "ip route replace default via 10.1.0.1",
+    );
+  }
+
+  private async configureSubnet(
+    host: Host,
+    gateway: Host,
+    gatewayDevice: string,
+    subnet: string,
+    index: number,
+  ): Promise<void> {
+    // A link-local address that appears later would make Chromium abort its requests.
+    const configureDevice = (device: string, address: string): string =>
+      `ip link set dev ${device} addrgenmode none txqueuelen 10000; ip address add ${address}/24 dev ${device}; ip link set dev ${device} up`;
+    await this.runScript(gateway, configureDevice(gatewayDevice, `${subnet}.1`), "sysctl -qw net.ipv4.ip_forward=1");
+    await this.runScript(
+      host,
+      configureDevice(`eth${index}`, `${subnet}.2`),
+      `ip route add default via ${subnet}.1 metric ${index}`,
+    );
+    // As on a phone, a socket that is bound to a second interface's address uses that interface.
+    if (index > 0)
+      await this.runScript(
+        host,
+        `ip rule add from ${subnet}.2 table ${index}`,
+        `ip route add default via ${subnet}.1 table ${index}`,
+      );
+  }
+
+  private translateFieldAddresses(): Promise<void> {
+    const firstOctet = 1 + this.rebindCount * this.links.length;
+    return this.translateAddresses(
+      "carrier",
+      [...this.links.keys()].map((index: number): string => `198.18.1.${firstOctet + index}`),
+    );
+  }
+
+  /** Replaces the NAT of `gateway`. A new connection tracking zone has none of the earlier mappings. */
+  private async translateAddresses(gateway: Host, publicAddresses: string[]): Promise<void> {
+    const flag = this.options.symmetricNat ? "fully-random" : "";
+    const rules = publicAddresses.map(
+      (address: string, index: number): string => `iifname lan${index} snat to ${address} ${flag};`,
+    );
+    await this.runScript(
+      gateway,
+      `nft 'table ip nat; delete table ip nat; table ip nat {
+      chain tracking { type filter hook prerouting priority raw; ct zone set ${this.rebindCount}; };
+      chain unsolicited { type filter hook forward priority 0; iifname eth0 ct state new,invalid drop; };
+      chain translation { type nat hook postrouting priority srcnat; ${rules.join(" ")} }; }'`,
+    );
   }
 }

@@ -7,35 +7,38 @@ export const WAIT_TIMEOUT_MS = 60_000;
 
 export class TimeoutError extends Error {}
 
-export async function waitUntil(
+/** Polls `condition` and returns its first truthy result. */
+export async function waitUntil<Result>(
   description: string,
-  condition: () => boolean | Promise<boolean>,
+  condition: () => Result | Promise<Result>,
   timeoutMs: number = WAIT_TIMEOUT_MS,
-): Promise<void> {
+): Promise<NonNullable<Result>> {
   const deadline = Date.now() + timeoutMs;
-  while (!(await condition())) {
+  for (;;) {
+    const result = await condition();
+    if (result) return result;
     if (Date.now() > deadline) throw new TimeoutError(`timed out after ${timeoutMs} ms waiting until ${description}`);
     await sleep(100);
   }
 }
 
-/** A program in a network namespace. Its events are the JSON lines of internal/harness/testbed. */
+/** A running program. Its events are the JSON lines of internal/harness/testbed. */
 export class NamespaceProcess {
-  /** The standard output so far. */
+  /** The standard output and the standard error so far. */
   output: string = "";
+  errorOutput: string = "";
   private readonly child: ChildProcessWithoutNullStreams;
   private readonly events = new Map<string, string[]>();
 
-  constructor(namespace: string, command: string[]) {
-    let errorOutput = "";
-    this.child = spawn("ip", ["netns", "exec", namespace, ...command]);
-    this.child.stderr.on("data", (data: Buffer): void => void (errorOutput += data.toString()));
+  constructor([program = "", ...flags]: string[], label: string) {
+    this.child = spawn(program, flags);
+    this.child.stderr.on("data", (data: Buffer): void => void (this.errorOutput += data.toString()));
     this.child.on("close", (exitCode: number | null): void => {
-      if (exitCode) console.error(`${command.slice(0, 2).join(" ")} exited with code ${exitCode}: ${errorOutput}`);
+      if (exitCode) console.error(`${label} exited with code ${exitCode}: ${this.errorOutput}`);
     });
     createInterface(this.child.stdout).on("line", (line: string): void => {
       this.output += `${line}\n`;
-      if (!line.startsWith("{")) return;
+      if (!line.startsWith('{"name"')) return;
       const { name, value } = JSON.parse(line) as { name: string; value: string };
       this.events.set(name, [...this.listEvents(name), value]);
     });
@@ -45,8 +48,12 @@ export class NamespaceProcess {
     return this.events.get(name) ?? [];
   }
 
-  waitForEvent(name: string, value: string = ""): Promise<void> {
-    return waitUntil(`the newest event ${name} is "${value}"`, (): boolean => this.listEvents(name).at(-1) === value);
+  async waitForEvent(name: string, value: string = ""): Promise<void> {
+    await waitUntil(`the newest event ${name} is "${value}"`, (): boolean => this.listEvents(name).at(-1) === value);
+  }
+
+  sendCommand(command: string): void {
+    this.child.stdin.write(`${command}\n`);
   }
 
   kill(): void {

@@ -1,4 +1,4 @@
-import type { Page } from "playwright-core";
+import type { Page } from "puppeteer-core";
 import type { ConnectOptions, Role, Status } from "../../src/index.js";
 import { BLANK_URL, bundlePageScript, type Environment } from "./environment.js";
 import { waitUntil } from "./process.js";
@@ -13,12 +13,15 @@ export async function connectSdkPage(
   const page = await environment.openTab(role, BLANK_URL);
   await page.evaluate(bundlePageScript("sdk"));
   const parameters: Parameters<typeof connectSession> = [{ urls: environment.cluster.urls, ...options }, tokens];
-  await page.evaluate((values: Parameters<typeof connectSession>): Promise<void> => connectSession(...values), parameters);
+  await page.evaluate(
+    (values: Parameters<typeof connectSession>): Promise<void> => connectSession(...values),
+    parameters,
+  );
   return page;
 }
 
-export function waitForReason(page: Page, reason: Status["reason"]): Promise<void> {
-  return waitUntil(
+export async function waitForReason(page: Page, reason: Status["reason"]): Promise<void> {
+  await waitUntil(
     `the reason is ${reason}`,
     async (): Promise<boolean> => (await page.evaluate((): string => session.status.reason)) === reason,
   );
@@ -28,6 +31,6 @@ export async function sendDiskFile(page: Page, path: string): Promise<void> {
   const input = await page.evaluateHandle((): HTMLInputElement =>
     document.body.appendChild(Object.assign(document.createElement("input"), { type: "file" })),
   );
-  await input.setInputFiles(path);
+  await input.uploadFile(path);
   await input.evaluate(({ files }: HTMLInputElement): Promise<string> => session.sendFile(files?.[0] as File));
 }

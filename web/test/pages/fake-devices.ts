@@ -1,0 +1,96 @@
+// Wraps the browser's fake devices: the camera stamps the time into each picture, and a test can break either device.
+
+import { CELL_COUNT, createCanvas, encodeTime, STAMP_HEIGHT_RATIO } from "./time-stamp.js";
+
+type DeviceKind = "audio" | "video";
+
+declare global {
+  /** Ends the device's tracks and makes opening it fail with `errorName`, also after a reload. "" repairs it. */
+  var setDeviceFault: (kind: DeviceKind, errorName: string) => void;
+}
+
+/** Chromium's interfaces, which unlike a canvas also deliver pictures in a hidden tab. */
+interface TrackStreams {
+  MediaStreamTrackProcessor: new (init: { track: MediaStreamTrack }) => { readable: ReadableStream<VideoFrame> };
+  MediaStreamTrackGenerator?: new (init: {
+    kind: "video";
+  }) => MediaStreamTrack & { writable: WritableStream<VideoFrame> };
+}
+
+const WIDTH = 640;
+const HEIGHT = 360;
+const FRAME_RATE = 15;
+
+function stampPictures(camera: MediaStreamTrack): MediaStreamTrack {
+  const canvas = createCanvas(WIDTH, HEIGHT);
+  const drawPicture = (source: CanvasImageSource): void => {
+    canvas.drawImage(source, 0, 0, WIDTH, HEIGHT);
+    for (const [index, isWhite] of encodeTime(Date.now()).entries()) {
+      canvas.fillStyle = isWhite ? "white" : "black";
+      canvas.fillRect((index * WIDTH) / CELL_COUNT, 0, WIDTH / CELL_COUNT, HEIGHT * STAMP_HEIGHT_RATIO);
+    }
+  };
+  const { MediaStreamTrackProcessor: Processor, MediaStreamTrackGenerator: Generator } =
+    globalThis as unknown as TrackStreams;
+  if (!Generator) {
+    const video = Object.assign(document.createElement("video"), { srcObject: new MediaStream([camera]), muted: true });
+    void video.play();
+    setInterval((): void => {
+      if (camera.readyState === "live") drawPicture(video);
+    }, 1000 / FRAME_RATE);
+    return canvas.canvas.captureStream().getVideoTracks()[0] as MediaStreamTrack;
+  }
+  const transform = (picture: VideoFrame, controller: TransformStreamDefaultController<VideoFrame>): void => {
+    drawPicture(picture);
+    controller.enqueue(new VideoFrame(canvas.canvas, { timestamp: picture.timestamp }));
+    picture.close();
+  };
+  const stamped = new Generator({ kind: "video" });
+  new Processor({ track: camera }).readable
+    .pipeThrough(new TransformStream({ transform }))
+    .pipeTo(stamped.writable)
+    .catch((): void => camera.stop());
+  return stamped;
+}
+
+function wrapCamera(camera: MediaStreamTrack): MediaStreamTrack {
+  const stamped = stampPictures(camera);
+  const stopStamped = stamped.stop.bind(stamped);
+  stamped.getSettings = (): MediaTrackSettings => ({ ...camera.getSettings(), width: WIDTH, height: HEIGHT });
+  stamped.stop = (): void => {
+    stopStamped();
+    camera.stop();
+  };
+  return stamped;
+}
+
+export function installFakeDevices(): void {
+  const openedTracks: MediaStreamTrack[] = [];
+  const getUserMedia = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
+  navigator.mediaDevices.getUserMedia = async (constraints: MediaStreamConstraints = {}): Promise<MediaStream> => {
+    for (const kind of ["audio", "video"] as const) {
+      const errorName = sessionStorage.getItem(`${kind}-fault`);
+      if (constraints[kind] && errorName) throw new DOMException("injected fault", errorName);
+    }
+    const stream = await getUserMedia({
+      audio: Boolean(constraints.audio) && { echoCancellation: false, noiseSuppression: false, autoGainControl: false },
+      video: Boolean(constraints.video) && {
+        ...(constraints.video as object),
+        width: WIDTH,
+        height: HEIGHT,
+        frameRate: FRAME_RATE,
+      },
+    });
+    const tracks = [...stream.getAudioTracks(), ...stream.getVideoTracks().map(wrapCamera)];
+    openedTracks.push(...tracks);
+    return new MediaStream(tracks);
+  };
+  globalThis.setDeviceFault = (kind: DeviceKind, errorName: string): void => {
+    sessionStorage.setItem(`${kind}-fault`, errorName);
+    for (const track of openedTracks) {
+      if (!errorName || track.kind !== kind || track.readyState === "ended") continue;
+      track.stop();
+      track.dispatchEvent(new Event("ended"));
+    }
+  };
+}

@@ -1,0 +1,76 @@
+import { execFile } from "node:child_process";
+import { randomBytes } from "node:crypto";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { promisify } from "node:util";
+import { NamespaceProcess } from "./process.js";
+
+const HOSTS = ["field", "carrier", "servers", "office", "expert"] as const;
+export type Host = (typeof HOSTS)[number];
+
+async function runIp(...words: string[]): Promise<string> {
+  return (await promisify(execFile)("ip", words)).stdout;
+}
+
+/** One network namespace for each host. None has a route to the machine's own network. */
+export class Namespaces {
+  private readonly prefix: string = `galewright-${randomBytes(4).toString("hex")}`;
+
+  constructor(private readonly directory: string) {}
+
+  /** `addresses` maps the names that programs can resolve. */
+  protected async createNamespaces(addresses: Record<string, string>): Promise<void> {
+    const entries = Object.entries({ localhost: "127.0.0.1", ...addresses });
+    writeFileSync(
+      join(this.directory, "hosts"),
+      entries.map(([name, address]: [string, string]): string => `${address} ${name}\n`).join(""),
+    );
+    writeFileSync(join(this.directory, "resolv.conf"), "nameserver 127.0.0.1\n");
+    for (const host of HOSTS) {
+      await runIp("netns", "add", this.getNamespace(host));
+      await this.runScript(
+        host,
+        "ip link set lo up",
+        "sysctl -qw net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.default.rp_filter=0",
+      );
+    }
+  }
+
+  getNamespace(host: Host): string {
+    return `${this.prefix}-${host}`;
+  }
+
+  /** Returns the words to put before a command. `ip netns exec` keeps the mounts private to that command. */
+  getCommandPrefix(host: Host): string[] {
+    const script = 'for name in hosts resolv.conf; do mount --bind "$0/$name" "/etc/$name"; done; exec "$@"';
+    return ["ip", "netns", "exec", this.getNamespace(host), "sh", "-ec", script, this.directory];
+  }
+
+  startProcess(host: Host, command: string[]): NamespaceProcess {
+    return new NamespaceProcess([...this.getCommandPrefix(host), ...command], command.slice(0, 2).join(" "));
+  }
+
+  /** Runs shell commands and returns their output. */
+  runScript(host: Host, ...lines: string[]): Promise<string> {
+    return runIp("netns", "exec", this.getNamespace(host), "sh", "-ec", lines.join("\n"));
+  }
+
+  async listProcessIds(host: Host): Promise<number[]> {
+    return (await runIp("netns", "pids", this.getNamespace(host))).split("\n").filter(Boolean).map(Number);
+  }
+
+  /** Kills every process in the namespaces and deletes them. */
+  async close(): Promise<void> {
+    const deleteNamespace = async (host: Host): Promise<void> => {
+      for (const processId of await this.listProcessIds(host)) {
+        try {
+          process.kill(processId, "SIGKILL");
+        } catch {
+          // It ended with its parent.
+        }
+      }
+      await runIp("netns", "delete", this.getNamespace(host));
+    };
+    await Promise.allSettled(HOSTS.map(deleteNamespace));
+  }
+}
