@@ -14,20 +14,17 @@ import (
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/harness/netem"
 	"github.com/galewright/galewright/internal/harness/relaytest"
-	"github.com/galewright/galewright/internal/harness/testsupport"
 	"github.com/galewright/galewright/internal/peer/transport"
+	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/platform/network"
 	"github.com/galewright/galewright/internal/wire"
 )
 
 // Factory returns the transport under test.
-type Factory func(sockets network.Network, relayTLS *tls.Config) transport.Transport
+type Factory func(access *network.Access, relayTLS *tls.Config) transport.Transport
 
-// Link properties of the field peer, as scenario YAML.
-const (
-	cleanLink = "up_kbps: 20000, down_kbps: 20000, rtt_ms: 20"
-	lossyLink = "up_kbps: 20000, down_kbps: 20000, rtt_ms: 40, loss: 0.05, loss_burst: 2, reorder: 0.02, duplicate: 0.02"
-)
+// cleanLink holds the default properties of the field peer's link, as scenario YAML.
+const cleanLink = "up_kbps: 20000, down_kbps: 20000, rtt_ms: 20"
 
 // phaseSeconds separates the phases of a call in plan time. No test runs that long.
 const phaseSeconds = 1000
@@ -47,6 +44,7 @@ type callOptions struct {
 // call is one path between two peers behind NATs.
 type call struct {
 	t             *testing.T
+	seed          int
 	relay         *relaytest.Relay
 	shaper        *netem.Shaper
 	config        *wire.PathConfig
@@ -91,7 +89,7 @@ func newCall(t *testing.T, options callOptions) *call {
 	t.Helper()
 	plan, err := scenario.ParsePlan([]byte(formatScenario(options)))
 	require.NoError(t, err)
-	c := &call{t: t, relay: relaytest.Start(t)}
+	c := &call{t: t, seed: options.seed, relay: relaytest.Start(t)}
 	peerPrefix := netip.MustParsePrefix("127.77.0.0/16")
 	c.shaper, err = netem.New(netem.Config{Plan: plan, PublicPrefix: peerPrefix, Classify: func(remote netip.AddrPort) scenario.Path {
 		if peerPrefix.Contains(remote.Addr()) {
@@ -122,18 +120,18 @@ func (c *call) reserveRelay() {
 	}
 }
 
-// startCall returns a call whose path is connected.
+// startCall returns a call in which each peer has a working route.
 func startCall(t *testing.T, factory Factory, options callOptions) *call {
 	t.Helper()
 	c := newCall(t, options)
 	c.openPaths(factory)
-	c.waitUntilConnected()
+	c.waitForRoutes()
 	return c
 }
 
 func (c *call) openPaths(factory Factory) {
 	for _, opened := range []*peer{c.field, c.expert} {
-		opened.openPath(c.t, factory(opened.host, c.relay.ClientTLS), c.config)
+		opened.openPath(c.t, factory(network.NewAccess(opened.site, clock.NewSystem()), c.relay.ClientTLS), c.config)
 	}
 }
 
@@ -141,44 +139,9 @@ func (c *call) enterPhase(phase int) {
 	c.shaper.Start(time.Now().Add(-time.Duration(phase) * phaseSeconds * time.Second))
 }
 
-func (c *call) waitUntil(description string, condition func(field, expert observations) bool) {
+// waitForRoutes returns when a probe that each peer sent after the call has been answered.
+func (c *call) waitForRoutes() {
 	c.t.Helper()
-	testsupport.WaitUntil(c.t, description, func() bool { return condition(c.field.getObservations(), c.expert.getObservations()) })
-}
-
-func (c *call) waitUntilConnected() {
-	c.t.Helper()
-	c.waitUntil("both peers are connected", func(field, expert observations) bool {
-		require.Empty(c.t, field.failures)
-		require.Empty(c.t, expert.failures)
-		return field.connectedCount == 1 && expert.connectedCount == 1
-	})
-}
-
-// waitForProbes returns when each peer has received a probe that was sent after the call.
-func (c *call) waitForProbes() {
-	c.t.Helper()
-	startedAt := time.Now()
-	c.waitUntil("new probes arrive in both directions", func(field, expert observations) bool {
-		return field.newestProbeSentAt.After(startedAt) && expert.newestProbeSentAt.After(startedAt)
-	})
-}
-
-// transferKeyframe sends a keyframe and returns when it has arrived intact.
-func (c *call) transferKeyframe(number uint32, size int) {
-	c.t.Helper()
-	c.field.sendFrame(newFrame(number, size, true))
-	c.waitUntil("the keyframe arrives", func(_, expert observations) bool { return expert.hasFrame(number) })
-	frames := c.expert.getObservations().frames
-	require.Equal(c.t, newFrame(number, size, true), frames[len(frames)-1])
-}
-
-func newFrame(number uint32, size int, keyframe bool) wire.Frame {
-	payload := make([]byte, size)
-	for index := range payload {
-		payload[index] = byte(index/251 + index + int(number))
-	}
-	return wire.Frame{Payload: payload, FrameHeader: wire.FrameHeader{
-		Epoch: 1, Number: number, CapturedAt: time.Duration(number) * 20 * time.Millisecond, Keyframe: keyframe,
-	}}
+	c.field.waitForRoute(c.t)
+	c.expert.waitForRoute(c.t)
 }

@@ -2,126 +2,105 @@ package transporttest
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/harness/testsupport"
 	"github.com/galewright/galewright/internal/peer/transport"
-	"github.com/galewright/galewright/internal/peer/transport/turnclient"
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// expiryTimeout is the silence after which a path must fail.
-const expiryTimeout = 15 * time.Second
+func usesUDP(route transport.Route) bool    { return route.Protocol == transport.UDP }
+func usesStream(route transport.Route) bool { return route.Protocol != transport.UDP }
 
-// changeRoute applies a fault, and waits until both peers have a new route that works.
-func (c *call) changeRoute(applyFault func()) {
-	c.t.Helper()
-	fieldBefore, expertBefore := c.field.getObservations(), c.expert.getObservations()
-	applyFault()
-	c.waitUntil("both peers report a route change", func(field, expert observations) bool {
-		return field.routeChangeCount > fieldBefore.routeChangeCount && expert.routeChangeCount > expertBefore.routeChangeCount
+func usesUplink(name string) func(transport.Route) bool {
+	return func(route transport.Route) bool { return route.Uplink == name }
+}
+
+func isRoute(expected transport.Route) func(transport.Route) bool {
+	return func(route transport.Route) bool { return route.ID == expected.ID }
+}
+
+func (p *peer) waitUntilClosed(t *testing.T, closed transport.Route) {
+	t.Helper()
+	p.waitUntil(t, "the route closes", func(observed observations) bool {
+		return !slices.ContainsFunc(observed.routes, func(route routeState) bool { return route.ID == closed.ID })
 	})
-	c.waitForProbes()
 }
 
-func testFailsOverAndBack(t *testing.T, factory Factory, kind wire.PathKind) {
-	c := newCall(t, callOptions{kind: kind, hasBackupLink: true, phases: [][]string{
-		{"kind: link_down, link: backup"}, {"kind: link_down, link: primary"},
-	}})
-	c.enterPhase(1)
+func testFollowsUplinks(t *testing.T, factory Factory, kind wire.PathKind) {
+	c := newCall(t, callOptions{kind: kind, hasBackupLink: true, phases: [][]string{{"kind: link_down, link: primary"}}})
+	uplinks, _ := c.field.host.ListUplinks()
+	uplinks = slices.Clone(uplinks)
+	uplinks[1].Cost = wire.CostMetered
+	c.field.site.setUplinks(nil)
 	c.openPaths(factory)
-	c.waitUntilConnected()
-	c.changeRoute(func() { c.enterPhase(2) })
-	c.transferKeyframe(1, 12_000)
-	// The backup link still works in phase 3, so only a failback changes the route.
-	c.changeRoute(func() { c.enterPhase(3) })
-	c.transferKeyframe(2, 12_000)
-}
+	c.field.waitForFailure(t, transport.UDP, "no network interface")
 
-func testFailsOverWhenOnlyUplinkIsCut(t *testing.T, factory Factory, kind wire.PathKind) {
-	c := startCall(t, factory, callOptions{kind: kind, hasBackupLink: true, phases: [][]string{{"kind: link_down, link: primary, dir: up"}}})
-	c.waitForProbes()
+	c.field.site.setUplinks(uplinks[:1])
+	primary := c.field.waitForRoute(t, usesUplink(uplinks[0].Name))
+	c.field.site.setUplinks(uplinks)
+	backup := c.field.waitForRoute(t, usesUplink(uplinks[1].Name))
+	require.Equal(t, wire.CostMetered, backup.Cost)
+	c.field.waitForRoute(t, isRoute(primary))
+
 	c.enterPhase(1)
-	c.waitForProbes()
-	c.transferKeyframe(1, 12_000)
+	c.field.waitForRoute(t, isRoute(backup))
+	c.field.site.setUplinks(uplinks[1:])
+	c.field.waitUntilClosed(t, primary)
+	c.expert.waitUntil(t, "only the routes of the backup remain", func(observed observations) bool {
+		return len(observed.routes) == len(c.field.getObservations().routes)
+	})
 }
 
-func testMigratesThroughRelay(t *testing.T, factory Factory) {
-	c := startCall(t, factory, callOptions{kind: wire.PathKind_RELAY, phases: [][]string{{"kind: link_readdress"}, {"kind: link_readdress"}}})
-	for phase := 1; phase <= 2; phase++ {
-		migrationCount := c.relay.Server.GetStats().Migrations
-		c.changeRoute(func() { c.enterPhase(phase) })
-		c.transferKeyframe(uint32(phase), 12_000)
-		require.Greater(t, c.relay.Server.GetStats().Migrations, migrationCount)
+func testRoutesOutliveSilence(t *testing.T, factory Factory, kind wire.PathKind) {
+	// Stock ICE agents end a connection after 15 s.
+	const silence = 16 * time.Second
+	c := startCall(t, factory, callOptions{kind: kind, phases: [][]string{{"kind: link_down"}}})
+	fieldRoute, expertRoute := c.field.waitForRoute(t, usesUDP), c.expert.waitForRoute(t, usesUDP)
+	c.enterPhase(1)
+	time.Sleep(time.Second)
+	allocationCount := c.relay.Server.GetStats().AllocationsCreated
+	time.Sleep(silence)
+	require.Equal(t, allocationCount, c.relay.Server.GetStats().AllocationsCreated, "the expert needs no fallback")
+	c.enterPhase(2)
+	c.field.waitForRoute(t, isRoute(fieldRoute))
+	c.expert.waitForRoute(t, isRoute(expertRoute))
+}
+
+func testFollowsNewAddresses(t *testing.T, factory Factory, kind wire.PathKind) {
+	c := startCall(t, factory, callOptions{kind: kind, phases: [][]string{
+		{"kind: link_readdress"}, {"kind: link_readdress, side: expert"},
+		{"kind: link_readdress", "kind: link_readdress, side: expert"},
+	}})
+	previous := c.expert.waitForRoute(t)
+	for phase := 1; phase <= 3; phase++ {
+		c.enterPhase(phase)
+		c.field.waitForRoute(t, usesUDP)
+		c.expert.waitForRoute(t, usesUDP)
+		c.expert.waitUntilClosed(t, previous)
 	}
 }
 
-func testFailsWhenExpertAddressChanges(t *testing.T, factory Factory) {
-	c := startCall(t, factory, callOptions{kind: wire.PathKind_RELAY, phases: [][]string{{"kind: link_readdress, side: expert"}}})
-	c.enterPhase(1)
-	c.waitUntil("the expert fails", func(_, expert observations) bool { return len(expert.failures) > 0 })
-	require.ErrorIs(t, c.expert.getObservations().failures[0], turnclient.ErrRefused)
-}
-
-func testRelayPathUsesOnlyTheRelay(t *testing.T, factory Factory) {
-	c := startCall(t, factory, callOptions{kind: wire.PathKind_RELAY})
-	c.waitForProbes()
-	c.transferKeyframe(1, 12_000)
-	require.Greater(t, c.expert.host.GetCounters().ReceivedRelayBytes, int64(12_000))
-	require.Zero(t, c.expert.host.GetCounters().ReceivedDirectBytes)
-	require.Zero(t, c.field.host.GetCounters().ReceivedDirectBytes)
-}
-
-func testCloseDeletesAllocation(t *testing.T, factory Factory) {
-	c := startCall(t, factory, callOptions{kind: wire.PathKind_RELAY})
-	require.Positive(t, c.relay.Server.GetStats().AllocationCount)
-	c.field.actions <- transport.Path.Close
-	c.expert.actions <- transport.Path.Close
-	testsupport.WaitUntil(t, "no allocation remains", func() bool { return c.relay.Server.GetStats().AllocationCount == 0 })
-}
-
-func testConnectsWithUDPBlocked(t *testing.T, factory Factory) {
-	c := newCall(t, callOptions{kind: wire.PathKind_RELAY, phases: [][]string{{"kind: link_readdress"}}})
-	c.config.ServerUrls = slices.DeleteFunc(c.config.ServerUrls, func(url string) bool {
-		return strings.HasPrefix(url, "turn:") && strings.HasSuffix(url, "=tcp")
-	})
-	c.field.host.SetUDPBlocked(true)
-	c.expert.host.SetUDPBlocked(true)
+func testConnectsOnSlowLink(t *testing.T, factory Factory, kind wire.PathKind) {
+	c := newCall(t, callOptions{kind: kind, link: "up_kbps: 64, down_kbps: 64, rtt_ms: 3000"})
+	c.field.probeInterval, c.expert.probeInterval = time.Second, time.Second
 	c.openPaths(factory)
-	c.waitUntilConnected()
-	c.transferKeyframe(1, 50_000)
-	// A new address ends the TLS connection without any notification.
-	c.changeRoute(func() { c.enterPhase(1) })
-	c.transferKeyframe(2, 50_000)
+	c.field.waitForRoute(t, usesUDP)
 }
 
-func testSurvivesUDPBlockedMidCall(t *testing.T, factory Factory) {
-	c := startCall(t, factory, callOptions{kind: wire.PathKind_RELAY})
-	c.changeRoute(func() { c.field.host.SetUDPBlocked(true) })
-	c.transferKeyframe(1, 50_000)
-	c.changeRoute(func() { c.field.host.SetUDPBlocked(false) })
-	c.transferKeyframe(2, 50_000)
+func testConnectsOnLossyLink(t *testing.T, factory Factory, kind wire.PathKind) {
+	const faults = ", loss: 0.2, loss_burst: 3, reorder: 0.05, duplicate: 0.05"
+	startCall(t, factory, callOptions{kind: kind, link: cleanLink + faults})
 }
 
-func testExpiresAfterSilence(t *testing.T, factory Factory, kind wire.PathKind) {
-	c := startCall(t, factory, callOptions{kind: kind, phases: [][]string{{"kind: link_down"}}})
-	lastAnsweredAfter := time.Now()
-	c.waitForProbes()
+func testDirectPathOpensOnceUnblocked(t *testing.T, factory Factory) {
+	c := newCall(t, callOptions{kind: wire.PathKind_DIRECT, phases: [][]string{{"kind: link_down, path: direct"}}})
 	c.enterPhase(1)
-	c.waitUntil("one peer fails", func(field, expert observations) bool { return len(field.failures)+len(expert.failures) > 0 })
-	require.GreaterOrEqual(t, time.Since(lastAnsweredAfter), expiryTimeout)
-	c.waitUntil("both peers fail", func(field, expert observations) bool { return len(field.failures) == 1 && len(expert.failures) == 1 })
-}
-
-func testSurvivesIdleTime(t *testing.T, factory Factory, kind wire.PathKind) {
-	c := startCall(t, factory, callOptions{kind: kind})
-	c.field.probesPaused.Store(true)
-	c.expert.probesPaused.Store(true)
-	time.Sleep(expiryTimeout + time.Second)
-	c.transferKeyframe(1, 12_000)
-	require.Empty(t, c.field.getObservations().failures)
+	c.openPaths(factory)
+	c.field.waitForFailure(t, transport.UDP, "no response from the other peer")
+	require.Empty(t, c.field.getObservations().routes)
+	c.enterPhase(2)
+	c.waitForRoutes()
 }

@@ -12,28 +12,31 @@ import (
 func RunSuite(t *testing.T, factory Factory) {
 	var running sync.WaitGroup
 	for name, test := range map[string]func(*testing.T, Factory, wire.PathKind){
-		"CarriesEveryPayload":          testCarriesEveryPayload,
-		"RepairsVideoOnLossyLink":      testRepairsVideoOnLossyLink,
-		"ResumesAfterBlackout":         testResumesAfterBlackout,
-		"FailsOverAndBack":             testFailsOverAndBack,
-		"FailsOverWhenOnlyUplinkIsCut": testFailsOverWhenOnlyUplinkIsCut,
-		"ExpiresAfterSilence":          testExpiresAfterSilence,
-		"SurvivesIdleTime":             testSurvivesIdleTime,
+		"CarriesDatagramsOfEverySize":       testCarriesDatagramsOfEverySize,
+		"ReportsExactOverheadAtSmallestMTU": testReportsExactOverheadAtSmallestMTU,
+		"FollowsUplinks":                    testFollowsUplinks,
+		"FollowsNewAddresses":               testFollowsNewAddresses,
+		"RoutesOutliveSilence":              testRoutesOutliveSilence,
+		"ConnectsOnSlowLink":                testConnectsOnSlowLink,
+		"ConnectsOnLossyLink":               testConnectsOnLossyLink,
 	} {
 		for _, kind := range []wire.PathKind{wire.PathKind_DIRECT, wire.PathKind_RELAY} {
 			running.Go(func() { t.Run(name+"_"+kind.String(), func(t *testing.T) { test(t, factory, kind) }) })
 		}
 	}
 	for name, test := range map[string]func(*testing.T, Factory){
-		"RequestsKeyframeAtBothPeers":   testRequestsKeyframeAtBothPeers,
-		"BoundsControlTraffic":          testBoundsControlTraffic,
-		"RejectsInvalidInput":           testRejectsInvalidInput,
-		"RelayPathUsesOnlyTheRelay":     testRelayPathUsesOnlyTheRelay,
-		"MigratesThroughRelay":          testMigratesThroughRelay,
-		"FailsWhenExpertAddressChanges": testFailsWhenExpertAddressChanges,
-		"CloseDeletesAllocation":        testCloseDeletesAllocation,
-		"ConnectsWithUDPBlocked":        testConnectsWithUDPBlocked,
-		"SurvivesUDPBlockedMidCall":     testSurvivesUDPBlockedMidCall,
+		"RejectsInvalidInput":                testRejectsInvalidInput,
+		"DirectPathOpensOnceUnblocked":       testDirectPathOpensOnceUnblocked,
+		"ConnectsWithOnlyTURNPortOpen":       testConnectsWithOnlyTURNPortOpen,
+		"ConnectsOverTLSAndRedials":          testConnectsOverTLSAndRedials,
+		"ConnectsOverTLSOnSlowLink":          testConnectsOverTLSOnSlowLink,
+		"ConnectsAcrossFamilies":             testConnectsAcrossFamilies,
+		"SurvivesRelayedPortsBlockedMidCall": testSurvivesRelayedPortsBlockedMidCall,
+		"SurvivesUDPBlockedMidCall":          testSurvivesUDPBlockedMidCall,
+		"SurvivesRelayRestart":               testSurvivesRelayRestart,
+		"UsesStreamIfFirewallPassesOnlySTUN": testUsesStreamIfFirewallPassesOnlySTUN,
+		"ReportsWhyEachProtocolFails":        testReportsWhyEachProtocolFails,
+		"CloseDeletesAllocation":             testCloseDeletesAllocation,
 	} {
 		running.Go(func() { t.Run(name, func(t *testing.T) { test(t, factory) }) })
 	}

@@ -8,131 +8,136 @@ import (
 	"github.com/pion/stun/v4"
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/platform/network"
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// fixture is the owner, the network and the only socket of an agent. It sends nothing.
-type fixture struct {
-	network.Network
-	agent        *Agent
-	destinations []netip.AddrPort
-	dataCount    int
-}
+var (
+	reflexiveCandidate = Candidate{Type: ServerReflexive, Address: newRemoteAddress(2)}
+	relayedCandidate   = Candidate{Type: Relayed, Address: newRemoteAddress(2)}
+)
 
-func (*fixture) ListInterfaces() ([]netip.Addr, error) {
-	return []netip.Addr{newAddress(1).Addr()}, nil
-}
-func (f *fixture) ListenUDP(netip.Addr, network.Receiver) (network.Socket, error) { return f, nil }
-func (*fixture) LocalAddr() netip.AddrPort                                        { return newAddress(1) }
-func (*fixture) Close() error                                                     { return nil }
-func (*fixture) Enter() (time.Duration, bool)                                     { return 0, true }
-func (*fixture) Leave()                                                           {}
-func (*fixture) CandidatesChanged(time.Duration)                                  {}
-func (*fixture) RouteSelected(time.Duration)                                      {}
-func (*fixture) Fail(err error)                                                   { panic(err) }
+func answerAllChecks(bool) bool { return true }
 
-func (f *fixture) WriteTo(_ []byte, destination netip.AddrPort) error {
-	f.destinations = append(f.destinations, destination)
-	return nil
-}
-
-func (f *fixture) PacketReceived(_ time.Duration, packet []byte) {
-	if !stun.IsMessage(packet) {
-		f.dataCount++
+func listBridgeCandidates(count int) (candidates []Candidate) {
+	for index := range count {
+		address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{172, 17, byte(index), 1}), 1)
+		candidates = append(candidates, Candidate{Host, address, computePriority(Host, uint16(index+1))})
 	}
+	return candidates
 }
 
-func newAddress(port uint16) netip.AddrPort {
-	return netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), port)
-}
-
-func newFixture(t *testing.T, role wire.Role) *fixture {
-	f := &fixture{}
-	var err error
-	f.agent, err = NewAgent(0, Config{Network: f, Role: role, Path: &wire.PathConfig{Kind: wire.PathKind_DIRECT}}, f)
-	require.NoError(t, err)
-	require.NoError(t, f.agent.SetRemoteDescription(0, Description{Ufrag: "field", Password: "secret", Candidates: []Candidate{{Type: Host, Address: newAddress(2)}}}))
-	f.destinations = nil
-	return f
-}
-
-func (f *fixture) receivePacket(now time.Duration, packet []byte, port uint16) {
-	f.agent.handleDatagram(now, f.agent.endpoints[0], packet, newAddress(port))
-}
-
-func buildCheck(ufrag, password string) []byte {
-	return stun.MustBuild(stun.TransactionID, stun.BindingRequest, stun.NewUsername(ufrag+":field"), stun.NewShortTermIntegrity(password)).Raw
-}
-
-func (f *fixture) receiveValidCheck(now time.Duration, port uint16) {
-	f.receivePacket(now, buildCheck(f.agent.local.Ufrag, f.agent.local.Password), port)
-}
-
-func TestOnlyAValidCheckAdmitsAnAddress(t *testing.T) {
-	f := newFixture(t, wire.Role_EXPERT)
-	f.receivePacket(0, buildCheck(f.agent.local.Ufrag, "wrong"), 2)
-	f.receivePacket(0, buildCheck("wrong", f.agent.local.Password), 2)
-	f.receivePacket(0, []byte("data"), 2)
-	require.Empty(t, f.destinations)
+func TestOnlyAValidCheckOpensARoute(t *testing.T) {
+	f := newFixture(t, wire.PathKind_DIRECT, 1, reflexiveCandidate)
+	f.receivePacket(buildCheck(Credentials{f.agent.local.Ufrag, "wrong"}, remoteCredentials.Ufrag), 2)
+	f.receivePacket(buildCheck(Credentials{"wrong", f.agent.local.Password}, remoteCredentials.Ufrag), 2)
+	f.receivePacket([]byte("data"), 2)
+	require.Empty(t, f.sent)
 	require.Zero(t, f.dataCount)
 
-	f.receiveValidCheck(0, 2)
-	f.receivePacket(0, []byte("data"), 2)
+	f.receiveValidCheck(2)
+	f.receivePacket([]byte("data"), 2)
+	require.Len(t, f.routes, 1)
 	require.Equal(t, 1, f.dataCount)
 }
 
-func TestEachNewAddressIsUsedAtOnceAndPairsStayBounded(t *testing.T) {
-	f := newFixture(t, wire.Role_EXPERT)
-	f.receiveValidCheck(0, 2)
-	f.receivePacket(0, []byte("data"), 2)
-	for port := uint16(3); port < 3*maxPairCount; port++ {
-		now := time.Duration(port) * time.Second
-		f.receiveValidCheck(now, port)
-		f.destinations = nil
-		f.agent.Send(now, []byte("data"))
-		require.Equal(t, []netip.AddrPort{newAddress(port)}, f.destinations)
-		require.LessOrEqual(t, len(f.agent.pairs), maxPairCount)
+func TestEachNewAddressOpensARouteAtOnceAndRoutesStayBounded(t *testing.T) {
+	f := newFixture(t, wire.PathKind_DIRECT, 1)
+	for port := uint16(1); port < 3*maxPairCount; port++ {
+		f.now += time.Second
+		f.receiveValidCheck(port)
+		f.agent.Send(f.now, f.agent.lastRouteID, []byte("data"))
+		require.Equal(t, sentPacket{f.now, f.sockets[0], []byte("data"), newRemoteAddress(port)}, f.sent[len(f.sent)-1])
+		require.LessOrEqual(t, len(f.agent.pairs), maxEndpointRouteCount)
 	}
 }
 
-func TestNoChecksAreSentWhileDataIsAnswered(t *testing.T) {
-	f := newFixture(t, wire.Role_EXPERT)
-	f.receiveValidCheck(0, 2)
-	f.destinations = nil
-	for now := time.Duration(0); now < time.Minute; now += time.Second {
-		f.receivePacket(now, []byte("data"), 2)
-		f.agent.Send(now, []byte("data"))
-		f.agent.Advance(now)
-	}
-	require.Len(t, f.destinations, 60)
-}
-
-func TestCheckMovesOnlyTheExpertOffASilentPair(t *testing.T) {
-	for role, expectedPort := range map[wire.Role]uint16{wire.Role_EXPERT: 3, wire.Role_FIELD: 2} {
-		f := newFixture(t, role)
-		f.receiveValidCheck(0, 2)
-		f.receiveValidCheck(0, 3)
-		f.receivePacket(0, []byte("data"), 2)
-		f.agent.Send(0, []byte("data"))
-		f.receiveValidCheck(time.Second, 3)
-		require.Equal(t, newAddress(expectedPort), f.agent.selected.remote.Address, role)
+func TestWorkingPathSendsAlmostNothing(t *testing.T) {
+	for kind, candidates := range map[wire.PathKind][]Candidate{
+		wire.PathKind_RELAY:  {relayedCandidate},
+		wire.PathKind_DIRECT: {reflexiveCandidate},
+	} {
+		f := newFixture(t, kind, 1, candidates...)
+		f.answersCheck = answerAllChecks
+		f.runFor(time.Hour)
+		require.Len(t, f.routes, 1)
+		require.Zero(t, f.getSentRate(time.Second, time.Hour))
 	}
 }
 
-func TestChangedCredentialsAreRefused(t *testing.T) {
-	require.ErrorIs(t, newFixture(t, wire.Role_EXPERT).agent.SetRemoteDescription(0, Description{Ufrag: "other", Password: "secret"}), ErrInvalidDescription)
+func TestChecksArePacedAndABlockedPathOpensSoonAfterItWorks(t *testing.T) {
+	// All six local interfaces claim a default route, which is the worst case.
+	f := newFixture(t, wire.PathKind_DIRECT, 6, append(listBridgeCandidates(6), reflexiveCandidate)...)
+	f.runFor(time.Hour)
+	t.Log("bit/s in the first second, in 45 s and later:",
+		f.getSentRate(0, time.Second), f.getSentRate(0, 45*time.Second), f.getSentRate(time.Minute, time.Hour))
+	require.Less(t, f.getSentRate(0, time.Second), 0.06*400_000)
+	require.Less(t, f.getSentRate(0, 2*time.Second), 0.05*400_000)
+	require.Less(t, f.getSentRate(10*time.Second, time.Hour), 2000.0)
+
+	f.answersCheck = answerAllChecks
+	f.runFor(20 * time.Second)
+	require.True(t, f.agent.findPair(&f.agent.uplinks[0].sockets[0].endpoint, reflexiveCandidate.Address).isOpen())
+}
+
+func TestBlockedPathUsesASmallPartOfAnUplinksIdleBudget(t *testing.T) {
+	f := newFixture(t, wire.PathKind_DIRECT, 1, append(listBridgeCandidates(6), reflexiveCandidate)...)
+	f.runFor(time.Hour)
+	byteCount := f.getSentRate(0, time.Hour) / 8 * time.Hour.Seconds()
+	t.Log("bytes in an hour:", byteCount)
+	require.Less(t, byteCount, 100_000.0)
+}
+
+func TestCheckRoutePrecedesEveryProbeToARelayWithACheck(t *testing.T) {
+	f := newFixture(t, wire.PathKind_RELAY, 1, relayedCandidate)
+	f.receiveValidCheck(2)
+	f.reportSilence(1, 10*time.Minute)
+	for range 3 {
+		sentCount := len(f.sent)
+		f.agent.CheckRoute(f.now, 1)
+		require.Equal(t, relayedCandidate.Address, f.sent[sentCount].destination)
+		require.True(t, stun.IsMessage(f.sent[sentCount].packet))
+	}
+}
+
+func TestFallbackStartsAfterPersistentSilenceAndClosesWhenIdle(t *testing.T) {
+	f := newFixture(t, wire.PathKind_RELAY, 1, relayedCandidate)
+	f.answersCheck = answerAllChecks
+	f.runFor(time.Second)
+	f.answersCheck = func(isRelayed bool) bool { return isRelayed }
+	f.reportSilence(1, 300*time.Millisecond)
+	require.Len(t, f.routes, 1)
+	f.reportSilence(1, 2*time.Minute)
+	require.Len(t, f.routes, 2)
+
+	f.answersCheck = answerAllChecks
+	for range 2 * idleInterval / time.Second {
+		f.receivePacket([]byte("data"), 2)
+		f.runFor(time.Second)
+	}
+	require.Len(t, f.routes, 1)
+	require.Empty(t, f.agent.uplinks[0].clients)
+}
+
+func TestBrowserRestartKeepsOldRoutesAndOpensNewOnesBeforeItsDescription(t *testing.T) {
+	f := newFixture(t, wire.PathKind_DIRECT, 1, reflexiveCandidate)
+	f.receiveValidCheck(2)
+	restarted := Credentials{"restarted", "other secret"}
+	f.receivePacket(buildCheck(f.agent.local, restarted.Ufrag), 3)
+	require.Len(t, f.routes, 2)
+	f.agent.SetRemoteDescription(f.now, Description{Credentials: restarted})
+	require.Equal(t, remoteCredentials, f.agent.findRoute(1).credentials)
+	require.Equal(t, restarted, f.agent.findRoute(2).credentials)
 }
 
 func FuzzUnauthenticatedPacketsHaveNoEffect(f *testing.F) {
-	f.Add(buildCheck("expert", "wrong"))
+	f.Add(buildCheck(remoteCredentials, "other"))
 	f.Add(stun.MustBuild(stun.TransactionID, stun.BindingSuccess, stun.NewShortTermIntegrity("wrong")).Raw)
 	f.Add(stun.MustBuild(stun.TransactionID, stun.BindingSuccess, stun.RawAttribute{Type: stun.AttrMessageIntegrity}).Raw)
 	f.Fuzz(func(t *testing.T, packet []byte) {
-		expert := newFixture(t, wire.Role_EXPERT)
-		expert.receivePacket(0, packet, 2)
-		require.Empty(t, expert.destinations)
-		require.Zero(t, expert.dataCount)
-		require.Nil(t, expert.agent.selected)
+		field := newFixture(t, wire.PathKind_DIRECT, 1, reflexiveCandidate)
+		field.receivePacket(packet, 2)
+		require.Empty(t, field.sent)
+		require.Zero(t, field.dataCount)
+		require.Empty(t, field.routes)
 	})
 }

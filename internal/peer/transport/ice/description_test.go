@@ -1,6 +1,7 @@
 package ice
 
 import (
+	"net/netip"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,7 +22,8 @@ a=candidate:1 1 udp 100 127.0.0.1 5000 typ srflx
 func TestParseDescriptionKeepsOnlyUsableCandidates(t *testing.T) {
 	parsed, err := ParseDescription(browserDescription)
 	require.NoError(t, err)
-	require.Equal(t, Description{"abcd", "secret", []Candidate{{ServerReflexive, newAddress(5000), 100}}}, parsed)
+	expected := Candidate{ServerReflexive, netip.MustParseAddrPort("127.0.0.1:5000"), 100}
+	require.Equal(t, Description{Credentials{"abcd", "secret"}, false, []Candidate{expected}}, parsed)
 }
 
 func FuzzDescriptionRoundTrip(f *testing.F) {
@@ -32,7 +34,7 @@ func FuzzDescriptionRoundTrip(f *testing.F) {
 			require.ErrorIs(t, err, ErrInvalidDescription)
 			return
 		}
-		reparsed, err := ParseDescription(parsed.FormatCredentials() + parsed.FormatCandidates())
+		reparsed, err := ParseDescription(parsed.Format())
 		require.NoError(t, err)
 		require.Equal(t, parsed, reparsed)
 	})

@@ -30,14 +30,14 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t}
-	f.allocation = New(0, "user", "password", func(packet []byte) {
+	f.allocation = New(0, Config{"user", "password", MinRetryInterval, func(packet []byte) {
 		f.packet = bytes.Clone(packet)
 		var message stun.Message
 		if turnwire.DecodeMessage(f.packet, &message) == nil && message.Type.Class == stun.ClassRequest {
 			f.request = message
 		}
-	})
-	require.NoError(t, f.allocation.Advance(0))
+	}})
+	f.allocation.Advance(0)
 	require.NoError(t, f.refuseRequest(stun.CodeUnauthorized, "first"))
 	return f
 }
@@ -45,6 +45,7 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) answerRequest(class stun.MessageClass, attributes ...stun.Setter) error {
 	response := stun.MustBuild(append([]stun.Setter{&f.request, stun.NewType(f.request.Type.Method, class)}, attributes...)...)
 	_, _, err := f.allocation.HandleMessage(f.now, response.Raw)
+	f.allocation.Advance(f.now)
 	return err
 }
 
@@ -59,9 +60,9 @@ func (f *fixture) grantRequest(expected stun.Method) {
 	require.NoError(f.t, f.answerRequest(stun.ClassSuccessResponse, turnwire.Address{Type: stun.AttrXORRelayedAddress, Value: relayedAddress}, integrity))
 }
 
-func (f *fixture) advanceToDeadline() error {
+func (f *fixture) advanceToDeadline() {
 	f.now = f.allocation.GetDeadline()
-	return f.allocation.Advance(f.now)
+	f.allocation.Advance(f.now)
 }
 
 func TestChannelAndAllocationAreRefreshedBeforeTheyExpire(t *testing.T) {
@@ -73,26 +74,42 @@ func TestChannelAndAllocationAreRefreshedBeforeTheyExpire(t *testing.T) {
 	f.allocation.Send(0, []byte("data"), peerAddress)
 	require.Equal(t, turnwire.AppendChannelData(nil, turnwire.MinChannel, []byte("data")), f.packet)
 
-	require.NoError(t, f.advanceToDeadline())
+	f.advanceToDeadline()
 	require.Less(t, f.now, 5*time.Minute)
 	f.grantRequest(stun.MethodChannelBind)
-	require.NoError(t, f.advanceToDeadline())
+	f.advanceToDeadline()
 	require.NoError(t, f.refuseRequest(stun.CodeStaleNonce, "second"))
 	require.Contains(t, string(f.packet), "second")
 	f.grantRequest(stun.MethodRefresh)
-	require.Equal(t, f.now+10*time.Minute, f.allocation.expiresAt)
+
+	f.advanceToDeadline()
+	require.Equal(t, stun.MethodRefresh, f.request.Type.Method, "an unused channel is not refreshed")
+	f.allocation.Send(f.now, []byte("data"), peerAddress)
+	f.grantRequest(stun.MethodChannelBind)
 }
 
-func TestRefusedAllocationIsRetriedAndThenReportsItsCause(t *testing.T) {
+func TestRefusedAllocationReportsItsCauseAndBacksOff(t *testing.T) {
 	f := newFixture(t)
-	var err error
-	for err == nil {
-		require.NoError(t, f.refuseRequest(stun.CodeUnauthorized, "first"))
-		err = f.advanceToDeadline()
+	requestCount := 0
+	for ; f.now < 5*time.Minute; requestCount++ {
+		require.ErrorContains(t, f.refuseRequest(stun.CodeUnauthorized, "first"), "401")
+		f.advanceToDeadline()
 	}
-	require.Equal(t, allocateTimeout, f.now)
-	require.ErrorIs(t, err, ErrRefused)
-	require.ErrorContains(t, err, "401")
+	require.Less(t, requestCount, 40)
+	f.grantRequest(stun.MethodAllocate)
+	require.Equal(t, relayedAddress, f.allocation.GetRelayedAddress())
+}
+
+func TestPromptCausesRefreshThatNamesTheAllocation(t *testing.T) {
+	f := newFixture(t)
+	f.grantRequest(stun.MethodAllocate)
+	f.now = time.Second
+	_, _, err := f.allocation.HandleMessage(f.now, stun.MustBuild(turnwire.RefreshPrompt).Raw)
+	require.NoError(t, err)
+	f.allocation.Advance(f.now)
+	named, err := turnwire.GetAddress(&f.request, stun.AttrXORRelayedAddress)
+	require.NoError(t, err)
+	require.Equal(t, relayedAddress, named)
 }
 
 func TestUnauthenticatedSuccessIsIgnored(t *testing.T) {
@@ -101,13 +118,18 @@ func TestUnauthenticatedSuccessIsIgnored(t *testing.T) {
 	require.False(t, f.allocation.GetRelayedAddress().IsValid())
 }
 
-func TestDeniedPeerIsHarmlessButALostAllocationIsFinal(t *testing.T) {
+func TestDeniedPeerIsHarmlessAndALostAllocationIsReplaced(t *testing.T) {
 	f := newFixture(t)
 	f.grantRequest(stun.MethodAllocate)
 	f.allocation.Send(0, nil, peerAddress)
 	require.NoError(t, f.refuseRequest(stun.CodeForbidden, ""))
-	require.NoError(t, f.advanceToDeadline())
-	require.ErrorIs(t, f.refuseRequest(stun.CodeAllocMismatch, ""), ErrRefused)
+	f.advanceToDeadline()
+	require.Equal(t, relayedAddress, f.allocation.GetRelayedAddress())
+	require.NoError(t, f.refuseRequest(stun.CodeAllocMismatch, ""))
+	require.Equal(t, stun.MethodRefresh, f.request.Type.Method)
+	require.NoError(t, f.refuseRequest(stun.CodeAllocMismatch, ""))
+	require.False(t, f.allocation.GetRelayedAddress().IsValid())
+	f.grantRequest(stun.MethodAllocate)
 }
 
 func FuzzServerMessages(f *testing.F) {
