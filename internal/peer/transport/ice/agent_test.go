@@ -70,8 +70,7 @@ func TestChecksArePacedAndABlockedPathOpensSoonAfterItWorks(t *testing.T) {
 	f.runFor(time.Hour)
 	t.Log("bit/s in the first second, in 45 s and later:",
 		f.getSentRate(0, time.Second), f.getSentRate(0, 45*time.Second), f.getSentRate(time.Minute, time.Hour))
-	require.Less(t, f.getSentRate(0, time.Second), 0.06*400_000)
-	require.Less(t, f.getSentRate(0, 2*time.Second), 0.05*400_000)
+	require.Less(t, f.getSentRate(0, time.Second), 0.05*400_000)
 	require.Less(t, f.getSentRate(10*time.Second, time.Hour), 2000.0)
 
 	f.answersCheck = answerAllChecks

@@ -1,6 +1,7 @@
 package ice
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +18,9 @@ const (
 	triggeredCheckTimeout = 500 * time.Millisecond
 	// alternativeCheckCount is the number of checks that a pair gets if its remote socket has a working route.
 	alternativeCheckCount = 2
+	// An unlikely pair gets initialCheckCount checks, and then one every unlikelyCheckInterval.
+	initialCheckCount     = 8
+	unlikelyCheckInterval = 5 * time.Minute
 	// mappingVerifyInterval is the period at which a socket with unanswered checks verifies its mapped address.
 	mappingVerifyInterval = 30 * time.Second
 )
@@ -40,18 +44,30 @@ func (a *Agent) getCheckTime(now time.Duration, p *pair) time.Duration {
 	return p.schedule.DueAt
 }
 
-// getCheckRank orders the due pairs, lowest first. A private address rarely works, so it gets fewer turns.
+// isUnlikely reports whether p leads to a private address that has never answered, and differs
+// from the local one in its first two bytes. Such a pair works only across a routed private network.
+func (p *pair) isUnlikely() bool {
+	remote := p.remote.Address.Addr()
+	return !p.isOpen() && remote.IsPrivate() && !netip.PrefixFrom(p.local.address.Addr(), 16).Contains(remote)
+}
+
+// getCheckRank orders the due pairs, lowest first.
 func (p *pair) getCheckRank() int {
-	if p.remote.Address.Addr().IsPrivate() {
-		return 2*p.checkCount + 1
+	rank := min(p.checkCount, initialCheckCount)
+	if p.isUnlikely() {
+		return 2*rank + 1
 	}
-	return p.checkCount
+	return rank
+}
+
+func comparePairs(x, y *pair) int {
+	return cmp.Or(cmp.Compare(x.getCheckRank(), y.getCheckRank()), cmp.Compare(x.schedule.DueAt, y.schedule.DueAt))
 }
 
 func (a *Agent) advanceChecks(now time.Duration) {
 	var next *pair
 	for _, p := range a.pairs {
-		if now >= a.getCheckTime(now, p) && (next == nil || p.getCheckRank() < next.getCheckRank()) {
+		if now >= a.getCheckTime(now, p) && (next == nil || comparePairs(p, next) < 0) {
 			next = p
 		}
 	}
@@ -71,6 +87,9 @@ func (a *Agent) sendPacedCheck(now time.Duration, p *pair) {
 		p.schedule.DueAt = min(p.schedule.DueAt, now+maxCheckInterval)
 	}
 	a.sendCheck(now, p)
+	if p.isUnlikely() && p.checkCount >= initialCheckCount {
+		p.schedule.DueAt = now + unlikelyCheckInterval
+	}
 	if s := p.local.socket; s != nil && now-s.binding.sentAt >= mappingVerifyInterval {
 		a.requestBinding(now, s)
 	}

@@ -1,6 +1,7 @@
 package webrtc
 
 import (
+	"crypto/tls"
 	"io"
 	"net/http"
 	"net/http/httptest"
