@@ -2,6 +2,7 @@ package ice
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
