@@ -152,16 +152,16 @@ func (c *call) checkAndStop() {
 
 func (c *call) listPeers() []*peer { return []*peer{c.field, c.expert} }
 
-func (c *call) hasStatus(expected wire.Status) bool {
+func (c *call) hasStatus(expected client.StatusCode) bool {
 	return c.field.GetStatus().Status == expected && c.expert.GetStatus().Status == expected
 }
 
-func (c *call) waitForStatus(expected wire.Status) {
+func (c *call) waitForStatus(expected client.StatusCode) {
 	c.t.Helper()
 	waitUntil(c.t, fmt.Sprint("both peers are ", expected), func() bool { return c.hasStatus(expected) })
 }
 
-func (c *call) waitForHealthyPath(expected wire.PathKind) {
+func (c *call) waitForHealthyPath(expected client.PathKind) {
 	c.t.Helper()
 	waitUntil(c.t, fmt.Sprint("both peers are healthy on a path of kind ", expected), func() bool {
 		return c.field.GetStatus().Path == expected && c.expert.GetStatus().Path == expected &&
@@ -177,7 +177,7 @@ func (c *call) waitForFrames(count int) {
 }
 
 // requireStatuses fails if a peer has shown another status since the given time.
-func (c *call) requireStatuses(since time.Time, allowed ...wire.Status) {
+func (c *call) requireStatuses(since time.Time, allowed ...client.StatusCode) {
 	c.t.Helper()
 	for _, p := range c.listPeers() {
 		for _, status := range append(p.statuses.listSince(since), p.GetStatus()) {

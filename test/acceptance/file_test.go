@@ -105,9 +105,9 @@ func (f *file) waitForEnd() wire.TransferState {
 	state := f.readRecord().State
 	for _, progress := range []client.Progress{f.sender.getProgress(f), f.receiver.getProgress(f)} {
 		require.Equal(t, state, progress.State)
-		require.Equal(t, state == wire.TransferState_TRANSFER_FAILED, progress.Failure != "", "failure %q in state %s", progress.Failure, state)
+		require.Equal(t, state == client.TransferFailed, progress.Failure != "", "failure %q in state %s", progress.Failure, state)
 	}
-	if path := filepath.Join(f.receiver.directory, f.name); state == wire.TransferState_TRANSFER_COMPLETED {
+	if path := filepath.Join(f.receiver.directory, f.name); state == client.TransferCompleted {
 		requireContent(t, f.original, path)
 	} else {
 		require.NoFileExists(t, path)
@@ -118,7 +118,7 @@ func (f *file) waitForEnd() wire.TransferState {
 func (f *file) waitForCompletion() {
 	t := f.sender.call.t
 	t.Helper()
-	require.Equal(t, wire.TransferState_TRANSFER_COMPLETED, f.waitForEnd(), f.sender.getProgress(f).Failure)
+	require.Equal(t, client.TransferCompleted, f.waitForEnd(), f.sender.getProgress(f).Failure)
 }
 
 // listSentChunks returns the chunks of which any instance has sent a segment since the given time.

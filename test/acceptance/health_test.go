@@ -18,11 +18,11 @@ const (
 	degradedDeadline      = 15 * time.Second
 )
 
-func matchStatus(expected wire.Status) func(client.Status) bool {
+func matchStatus(expected client.StatusCode) func(client.Status) bool {
 	return func(status client.Status) bool { return status.Status == expected }
 }
 
-func (c *call) waitForServerStatus(expected wire.Status) {
+func (c *call) waitForServerStatus(expected client.StatusCode) {
 	c.t.Helper()
 	waitUntil(c.t, "the server shows "+expected.String(), func() bool { return c.inspectSession().Summary.Status == expected })
 }
@@ -93,7 +93,7 @@ func TestFrozenPictureWithBlockedDecoder(t *testing.T) {
 		degradedAt := time.Now()
 		report.waitForSave()
 		c.requireStatuses(degradedAt, client.Degraded)
-		require.True(t, c.expert.statuses.contains(c.startedAt, func(status client.Status) bool { return status.Reason == wire.Reason_DECODER_STALLED }))
+		require.True(t, c.expert.statuses.contains(c.startedAt, func(status client.Status) bool { return status.Reason == client.ReasonDecoderStalled }))
 		releaseDecoder()
 		c.waitForStatus(client.Healthy)
 	})

@@ -90,7 +90,7 @@ func TestBadTokenIsRefused(t *testing.T) {
 		require.NoError(t, err)
 		defer session.Close()
 		waitUntil(t, "the session ends", func() bool { return isClosed(session.Done()) })
-		require.Equal(t, wire.Reason_UNAUTHORIZED, session.GetStatus().Reason)
+		require.Equal(t, client.ReasonUnauthorized, session.GetStatus().Reason)
 		require.Contains(t, session.GetStatus().Detail, "signature")
 
 		requireRefusal(t, encodeHello(t, wire.ProtocolVersion, issueExpiredToken(t, c.id)), wire.ErrorCode_TOKEN_EXPIRED, "expired")

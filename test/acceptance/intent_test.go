@@ -62,8 +62,8 @@ func testOfflineChoices(t *testing.T, options callOptions, steps []wire.Step) {
 			require.Empty(t, started.sentChunks.listSince(chosenAt), "chunks sent of a paused or cancelled transfer")
 		}
 	}
-	require.Equal(t, wire.TransferState_TRANSFER_CANCELLED, cancelled.waitForEnd())
-	require.Equal(t, wire.TransferState_TRANSFER_CANCELLED, refused.waitForEnd())
+	require.Equal(t, client.TransferCancelled, cancelled.waitForEnd())
+	require.Equal(t, client.TransferCancelled, refused.waitForEnd())
 
 	resumedAt := time.Now()
 	require.NoError(t, c.field.SetVideoPaused(false))

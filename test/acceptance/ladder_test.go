@@ -62,7 +62,7 @@ func TestNewAddressHealsByPathRestart(t *testing.T) {
 		c := startCall(t, options)
 		steps := c.recoverFrom(c.changeFieldAddress)
 		require.Equal(t, []wire.Step{wire.Step_WAIT, wire.Step_PATH_RESTART}, steps)
-		c.waitForHealthyPath(wire.PathKind_DIRECT)
+		c.waitForHealthyPath(client.PathDirect)
 	})
 }
 
@@ -71,7 +71,7 @@ func TestNewAddressUsesStandbyUntilPathRestart(t *testing.T) {
 		c := startCall(t, options)
 		steps := c.recoverFrom(c.changeFieldAddress)
 		require.Equal(t, wire.Step_RELAY_FALLBACK, steps[len(steps)-1])
-		c.waitForHealthyPath(wire.PathKind_DIRECT)
+		c.waitForHealthyPath(client.PathDirect)
 		require.Equal(t, wire.Step_PATH_RESTART, c.inspectSession().Summary.Step)
 	})
 }
@@ -86,7 +86,7 @@ func TestDeadDirectRouteHealsByRelay(t *testing.T) {
 				steps := c.recoverFrom(func() { c.blockPaths(scenario.PathDirect) })
 				require.Equal(t, wire.Step_RELAY_FALLBACK, steps[len(steps)-1])
 				require.IsIncreasing(t, steps)
-				c.waitForHealthyPath(wire.PathKind_RELAY)
+				c.waitForHealthyPath(client.PathRelay)
 			})
 		})
 	}

@@ -39,9 +39,9 @@ func TestSessionEndsWhilePeerIsAbsent(t *testing.T) {
 		},
 		"crashed": {func(c *call) { c.field.crash() }, func(c *call) { c.field.startInstance() }},
 	}
-	endings := map[wire.Reason]func(*call) error{
-		wire.Reason_USER_LEFT:      func(c *call) error { return c.expert.Leave() },
-		wire.Reason_OPERATOR_ENDED: func(c *call) error { return c.cluster.Signaling[0].EndSession(c.t.Context(), c.id) },
+	endings := map[client.Reason]func(*call) error{
+		client.ReasonUserLeft:      func(c *call) error { return c.expert.Leave() },
+		client.ReasonOperatorEnded: func(c *call) error { return c.cluster.Signaling[0].EndSession(c.t.Context(), c.id) },
 	}
 	for name, absence := range absences {
 		for reason, endSession := range endings {
@@ -62,7 +62,7 @@ func TestSessionEndsWhilePeerIsAbsent(t *testing.T) {
 				}
 				require.Equal(t, client.Ended, c.inspectSession().Summary.Status)
 				require.Empty(t, c.listAttemptsAfter(epoch))
-				require.NotEqual(t, wire.TransferState_TRANSFER_COMPLETED, report.waitForEnd())
+				require.NotEqual(t, client.TransferCompleted, report.waitForEnd())
 			})
 		}
 	}

@@ -54,7 +54,7 @@ func (s *fileStream) sendNextFile() error {
 	}
 	select {
 	case progress := <-s.finished:
-		if progress.State != wire.TransferState_TRANSFER_COMPLETED {
+		if progress.State != client.TransferCompleted {
 			return fmt.Errorf("session %s: %s ended as %v", s.files.id, name, progress.State)
 		}
 		s.completedCount.Add(1)
@@ -167,7 +167,7 @@ func checkSessionCommands(c *operatorCluster, stream *fileStream) {
 	c.startCommand("sessions", "inspect", id).requireExit(0, "file-0")
 	c.startCommand("sessions", "attempts", id).requireExit(0, "new_instance")
 	c.startCommand("sessions", "end", id).requireExit(0, "operator_ended")
-	waitUntil(c.t, "the peer learns of the end", func() bool { return stream.sender.GetStatus().Reason == wire.Reason_OPERATOR_ENDED })
+	waitUntil(c.t, "the peer learns of the end", func() bool { return stream.sender.GetStatus().Reason == client.ReasonOperatorEnded })
 	c.startCommand("sessions", "list", "--status", "ended").requireExit(0, id)
 	c.startCommand("sessions", "create", id).requireExit(1, "has ended")
 	// The first URL is that of the killed node 2.

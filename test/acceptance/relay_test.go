@@ -45,12 +45,12 @@ func TestSmallProbesDoNotMoveSessionBackToDirect(t *testing.T) {
 		}
 		c := startCall(t, options)
 		payloadBlocked.Store(true)
-		c.waitForHealthyPath(wire.PathKind_RELAY)
+		c.waitForHealthyPath(client.PathRelay)
 
 		epoch, relayedAt := c.getEpoch(), time.Now()
 		waitUntil(t, "a new direct path has carried probes and been rejected", func() bool {
 			return c.expert.paths.contains(relayedAt, func(path *pathTap) bool {
-				return path.config.Kind == wire.PathKind_DIRECT && path.newestProbe.Load() != nil && path.closed.Load()
+				return path.config.Kind == client.PathDirect && path.newestProbe.Load() != nil && path.closed.Load()
 			})
 		})
 		require.Empty(t, c.listAttemptsAfter(epoch))
@@ -69,7 +69,7 @@ func TestAllocationsReturnToZero(t *testing.T) {
 	for range recoveriesPerCall {
 		epochs := map[*call]uint64{}
 		for _, c := range calls {
-			c.waitForHealthyPath(wire.PathKind_RELAY)
+			c.waitForHealthyPath(client.PathRelay)
 			grant := c.inspectSession().State.Grant
 			epochs[c] = grant.Epoch
 			for _, p := range c.listPeers() {
@@ -112,7 +112,7 @@ func TestDrainMovesSessionsWithoutStall(t *testing.T) {
 			reports[connectCall(t, options)] = nil
 		}
 		for c := range reports {
-			c.waitForHealthyPath(wire.PathKind_RELAY)
+			c.waitForHealthyPath(client.PathRelay)
 			require.Equal(t, drained.Name, c.getActiveRelay())
 		}
 		require.NoError(t, remaining.Restart(t.Context()))
@@ -153,7 +153,7 @@ func TestBlockedUDPMidCall(t *testing.T) {
 }
 
 func (c *call) requireRelayedVideoAndFiles() {
-	c.waitForHealthyPath(wire.PathKind_RELAY)
+	c.waitForHealthyPath(client.PathRelay)
 	since := time.Now()
 	for _, p := range c.listPeers() {
 		p.sendFile(string(p.side)+".bin", smallFileSize).waitForCompletion()

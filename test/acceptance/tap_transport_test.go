@@ -1,75 +1,66 @@
 package acceptance
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/galewright/galewright/client"
+	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/wire"
 )
 
-type arrivalKind string
-
-const (
-	frameArrival    arrivalKind = "frame"
-	packetsArrival  arrivalKind = "video packets"
-	segmentArrival  arrivalKind = "segment"
-	feedbackArrival arrivalKind = "feedback"
-	controlArrival  arrivalKind = "control"
-)
-
-var arrivalKinds = map[wire.DatagramKind]arrivalKind{
-	wire.KindSegment: segmentArrival, wire.KindFeedback: feedbackArrival, wire.KindControl: controlArrival,
-}
-
-// arrival is one message from the other peer, between the transport and the client.
-type arrival struct {
-	kind     arrivalKind
-	path     *pathTap
-	epoch    wire.Epoch
-	keyframe bool
-	control  *wire.Control
-	// deliver passes the message to a handler, which may belong to another path.
-	deliver func(client.PathHandler)
-}
-
-func isVideo(a arrival) bool   { return a.kind == frameArrival || a.kind == packetsArrival }
-func isPayload(a arrival) bool { return a.kind != controlArrival }
-
-// transportTap records, and can drop, what a real transport delivers.
+// transportTap is a client.Transport that records, and can drop, what a real transport delivers.
 type transportTap struct {
-	transport client.Transport
+	transport transport.Transport
 
 	arrivalFilter dropFilter[arrival]
+	// failureFilter selects the sent datagrams that fail their path.
+	failureFilter dropFilter[datagram]
 	// arrivals includes the dropped ones.
 	arrivals   eventLog[arrival]
+	departures eventLog[datagram]
 	paths      eventLog[*pathTap]
-	sentFrames eventLog[client.FrameHeader]
-	sentAudio  eventLog[[]byte]
-	sentChunks eventLog[chunkID]
 	violations eventLog[string]
 }
 
-func (t *transportTap) OpenPath(role client.Role, config *client.PathConfig, handler client.PathHandler) (client.Path, error) {
-	if t.paths.contains(time.Time{}, func(earlier *pathTap) bool { return earlier.config.Id == config.Id }) {
-		t.violations.record(fmt.Sprintf("path %d was opened twice", config.Id))
+func (t *transportTap) OpenPath(
+	role client.Role, config *client.PathConfig, handler client.PathHandler,
+) (client.Path, error) {
+	if t.paths.contains(time.Time{}, func(earlier *pathTap) bool { return earlier.config.ID == config.ID }) {
+		t.violations.record(fmt.Sprintf("path %d was opened twice", config.ID))
 	}
-	path := &pathTap{PathHandler: handler, owner: t, config: config}
+	path := &pathTap{handler: handler, owner: t, config: config}
 	t.paths.record(path)
 	var err error
-	path.Path, err = t.transport.OpenPath(role, config, path)
+	path.Path, err = t.transport.OpenPath(wire.Role(role), &wire.PathConfig{
+		Id: config.ID, Kind: wire.PathKind(config.Kind),
+		ServerUrls: config.ServerURLs, Username: config.Username, Password: config.Password,
+	}, path)
 	return path, err
 }
 
-// pathTap is both the client's Path and the transport's PathHandler.
+func (t *transportTap) inspectDatagram(encoded []byte) datagram {
+	parsed, err := parseDatagram(encoded)
+	if err != nil {
+		t.violations.record(err.Error())
+	}
+	return parsed
+}
+
+// pathTap is both the client's Path and the transport's Handler.
 type pathTap struct {
-	client.Path
-	client.PathHandler
-	owner  *transportTap
-	config *client.PathConfig
-	closed atomic.Bool
-	// newestProbe is the last one received, or nil.
+	transport.Path
+	handler client.PathHandler
+	owner   *transportTap
+	config  *client.PathConfig
+	closed  atomic.Bool
+	// silenced drops every arrival.
+	silenced atomic.Bool
+	// newestRoute and newestProbe are those of the last arrival that had one.
+	newestRoute atomic.Uint32
 	newestProbe atomic.Pointer[wire.Probe]
 }
 
@@ -80,69 +71,75 @@ func (p *pathTap) Close() {
 
 func (p *pathTap) checkOpen(method string) {
 	if p.closed.Load() {
-		p.owner.violations.record(fmt.Sprintf("%s on closed path %d", method, p.config.Id))
+		p.owner.violations.record(fmt.Sprintf("%s on closed path %d", method, p.config.ID))
 	}
 }
 
-func (p *pathTap) SendFrame(frame client.Frame) {
-	p.checkOpen("SendFrame")
-	p.owner.sentFrames.record(frame.FrameHeader)
-	p.Path.SendFrame(frame)
+func (p *pathTap) CheckRoute(route client.RouteID) {
+	p.checkOpen("CheckRoute")
+	p.Path.CheckRoute(transport.RouteID(route))
 }
 
-func (p *pathTap) SendAudio(packet []byte, duration time.Duration) {
-	p.checkOpen("SendAudio")
-	p.owner.sentAudio.record(packet)
-	p.Path.SendAudio(packet, duration)
-}
-
-func (p *pathTap) SendDatagrams(datagrams []client.Datagram) {
+func (p *pathTap) SendDatagrams(route client.RouteID, datagrams []client.Datagram) {
 	p.checkOpen("SendDatagrams")
-	for _, datagram := range datagrams {
-		if kind, _, body, _ := wire.ParseDatagram(datagram.Bytes); kind == wire.KindSegment {
-			p.owner.sentChunks.record(parseChunkID(body))
+	for _, sent := range datagrams {
+		parsed := p.owner.inspectDatagram(sent.Bytes)
+		p.owner.departures.record(parsed)
+		if p.owner.failureFilter.shouldDrop(parsed) {
+			p.PathFailed(errInjectedPathFailure)
+			return
 		}
-	}
-	p.Path.SendDatagrams(datagrams)
-}
-
-func (p *pathTap) handleArrival(arrived arrival) {
-	arrived.path = p
-	p.owner.arrivals.record(arrived)
-	if !p.owner.arrivalFilter.shouldDrop(arrived) {
-		arrived.deliver(p.PathHandler)
+		p.Path.SendDatagrams(transport.RouteID(route), []wire.Datagram{{Bytes: sent.Bytes}})
 	}
 }
 
-func (p *pathTap) FrameReceived(frame client.Frame) {
-	p.handleArrival(arrival{
-		kind: frameArrival, epoch: frame.Epoch, keyframe: frame.Keyframe,
-		deliver: func(handler client.PathHandler) { handler.FrameReceived(frame) },
+var errInjectedPathFailure = errors.New("injected path failure")
+
+func (p *pathTap) PathFailed(err error) { p.handler.PathFailed(err) }
+
+func (p *pathTap) DescriptionChanged(description transport.LocalDescription) {
+	p.handler.DescriptionChanged(client.PathDescription(description))
+}
+
+func (p *pathTap) RouteOpened(route transport.Route) {
+	p.handler.RouteOpened(client.Route{
+		ID: client.RouteID(route.ID), Uplink: route.Uplink, Cost: client.UplinkCost(route.Cost),
+		Protocol: client.Protocol(route.Protocol), Overhead: route.Overhead, RoundTrip: route.RoundTrip,
 	})
 }
 
-func (p *pathTap) VideoPacketsReceived(packets client.VideoArrival) {
-	p.handleArrival(arrival{
-		kind: packetsArrival, epoch: packets.Epoch,
-		deliver: func(handler client.PathHandler) { handler.VideoPacketsReceived(packets) },
+func (p *pathTap) RouteClosed(route transport.RouteID) { p.handler.RouteClosed(client.RouteID(route)) }
+
+func (p *pathTap) RouteFailed(failure transport.RouteFailure) {
+	p.handler.RouteFailed(client.RouteFailure{
+		Uplink: failure.Uplink, Protocol: client.Protocol(failure.Protocol), Remote: failure.Remote, Cause: failure.Cause,
 	})
 }
 
-func (p *pathTap) DatagramsReceived(datagrams []client.Datagram) {
-	for _, datagram := range datagrams {
-		kind, epoch, body, err := wire.ParseDatagram(datagram.Bytes)
-		arrived := arrival{
-			kind: arrivalKinds[kind], epoch: epoch,
-			deliver: func(handler client.PathHandler) { handler.DatagramsReceived([]client.Datagram{datagram}) },
+func (p *pathTap) DatagramsReceived(route transport.RouteID, datagrams []wire.Datagram) {
+	p.newestRoute.Store(uint32(route))
+	for _, received := range datagrams {
+		arrived := arrival{p.owner.inspectDatagram(received.Bytes), p}
+		if probe := arrived.control.GetProbe(); probe != nil {
+			p.newestProbe.Store(probe)
 		}
-		if kind == wire.KindControl {
-			arrived.control = new(wire.Control)
-			err = arrived.control.UnmarshalVT(body)
-			p.newestProbe.Store(arrived.control.Probe)
+		p.owner.arrivals.record(arrived)
+		switch {
+		case p.silenced.Load():
+		case !p.owner.arrivalFilter.shouldDrop(arrived):
+			p.deliverBytes(client.RouteID(route), received.Bytes)
+		case arrived.control != nil:
+			// A filter drops only the packet, so that heartbeats continue.
+			p.deliverBytes(client.RouteID(route), encodeControl(arrived.epoch, arrived.control))
 		}
-		if err != nil {
-			p.owner.violations.record(fmt.Sprint("received datagram: ", err))
-		}
-		p.handleArrival(arrived)
 	}
+}
+
+func (p *pathTap) deliverBytes(route client.RouteID, encoded []byte) {
+	p.handler.DatagramsReceived(route, []client.Datagram{{Bytes: slices.Clone(encoded)}})
+}
+
+// injectBytes passes a datagram to the client as if the other peer had sent it.
+func (p *pathTap) injectBytes(encoded []byte) {
+	p.deliverBytes(client.RouteID(p.newestRoute.Load()), encoded)
 }

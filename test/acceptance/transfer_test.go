@@ -22,7 +22,7 @@ func killShardLeader(t *testing.T, cluster *localcluster.Cluster, sessionID stri
 	require.NoError(t, leader.Kill(t.Context()))
 }
 
-func (c *call) waitForReason(expected wire.Reason) {
+func (c *call) waitForReason(expected client.Reason) {
 	c.t.Helper()
 	waitUntil(c.t, "both peers report "+expected.String(), func() bool {
 		return c.field.GetStatus().Reason == expected && c.expert.GetStatus().Reason == expected
@@ -47,7 +47,7 @@ func TestTransferSurvivesCrashes(t *testing.T) {
 			}
 			for _, sent := range files {
 				record := sent.readRecord()
-				require.Equal(t, wire.TransferState_TRANSFER_ACTIVE, record.State)
+				require.Equal(t, client.TransferActive, record.State)
 				require.Empty(t, wire.Ranges(record.Saved).Subtract(sent.receiver.disk.ListDurableChunks(sent.id)), "saved chunks that are not durable")
 				snapshots = append(snapshots, snapshot{sent, record.Saved, time.Now()})
 			}
@@ -72,7 +72,7 @@ func TestNothingIsSavedWithoutRegistryMajority(t *testing.T) {
 		require.NoError(t, node.Kill(t.Context()))
 	}
 	durableAtLoss := c.expert.disk.ListDurableChunks(report.id)
-	c.waitForReason(wire.Reason_REGISTRY_UNAVAILABLE)
+	c.waitForReason(client.ReasonRegistryUnavailable)
 	c.waitForFrames(15)
 	require.NotEmpty(t, c.expert.disk.ListDurableChunks(report.id).Subtract(durableAtLoss))
 	for _, p := range c.listPeers() {
@@ -98,7 +98,7 @@ func TestBlockedWriteReleasedAfterTakeover(t *testing.T) {
 	report.waitForSave()
 	release()
 	waitUntil(t, "the old instance stops", replaced.hasEnded)
-	require.Equal(t, wire.Reason_REPLACED, replaced.GetStatus().Reason)
+	require.Equal(t, client.ReasonReplaced, replaced.GetStatus().Reason)
 	report.waitForCompletion()
 }
 
@@ -109,7 +109,7 @@ func TestFullDiskIsBackpressure(t *testing.T) {
 	report.waitForSave()
 	epoch := c.getEpoch()
 	c.expert.disk.SetFaults(faultfs.Faults{Full: true})
-	c.waitForReason(wire.Reason_STORAGE_BACKPRESSURE)
+	c.waitForReason(client.ReasonStorageBackpressure)
 	require.Empty(t, wire.Ranges(report.readRecord().Saved).Subtract(c.expert.disk.ListDurableChunks(report.id)), "saved chunks that are not durable")
 	c.expert.disk.SetFaults(faultfs.Faults{})
 	report.waitForCompletion()
@@ -122,7 +122,7 @@ func TestChangedSourceFailsExplicitly(t *testing.T) {
 	report := c.field.sendFile("report.bin", 2*mediumFileSize)
 	report.waitForSave()
 	report.current.Store(models.NewContent("edited", report.original.Size()))
-	require.Equal(t, wire.TransferState_TRANSFER_FAILED, report.waitForEnd())
+	require.Equal(t, client.TransferFailed, report.waitForEnd())
 	c.field.sendFile("next.bin", smallFileSize).waitForCompletion()
 }
 
@@ -139,10 +139,10 @@ func TestDamagedStoredBytesAreNeverPublished(t *testing.T) {
 	// waitForEnd accepts only a byte-identical file or an explicit failure.
 	foundAtCompletion := c.field.sendFile("first.bin", mediumFileSize)
 	foundAtCompletion.damageStoredBytes()
-	require.NotEqual(t, wire.TransferState_TRANSFER_CANCELLED, foundAtCompletion.waitForEnd())
+	require.NotEqual(t, client.TransferCancelled, foundAtCompletion.waitForEnd())
 
 	foundAtRestart := c.field.sendFile("second.bin", mediumFileSize)
 	foundAtRestart.damageStoredBytes()
 	c.expert.restart()
-	require.NotEqual(t, wire.TransferState_TRANSFER_CANCELLED, foundAtRestart.waitForEnd())
+	require.NotEqual(t, client.TransferCancelled, foundAtRestart.waitForEnd())
 }

@@ -1,0 +1,100 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/galewright/galewright/client"
+)
+
+const (
+	// The encoder restarts when the planned bitrate leaves this range around its own.
+	minBitrateRatio, maxBitrateRatio = 0.85, 1.3
+	// maxPendingPlanCount exceeds the number of pictures that ffmpeg buffers.
+	maxPendingPlanCount = 16
+	// outputFormat makes ffmpeg write a line that has each frame's size, and then the frame.
+	outputFormat = "[f=framecrc:flush_packets=1]pipe:1|[f=h264:flush_packets=1]pipe:1"
+	// idrPrefix is the start code and the header of a slice of a keyframe.
+	idrPrefix = "\x00\x00\x01\x65"
+)
+
+// encoder runs x264 in ffmpeg. That program accepts no new settings, so a keyframe or another
+// bitrate starts a new process. With an encoder library or a hardware encoder, each is one call.
+type encoder struct {
+	frameEncoded func(client.FramePlan, client.EncodedFrame) bool
+
+	// The fields below belong to the running process. input is nil before the first.
+	bitrate client.Bitrate
+	input   io.WriteCloser
+	plans   chan client.FramePlan
+	exited  chan struct{}
+}
+
+func (e *encoder) encodePicture(plan client.FramePlan, pixels []byte) error {
+	ratio := float64(plan.Bitrate) / float64(e.bitrate)
+	if e.input == nil || plan.Keyframe || ratio < minBitrateRatio || ratio > maxBitrateRatio {
+		e.stopProcess()
+		if err := e.startProcess(plan.Bitrate); err != nil {
+			return err
+		}
+	}
+	e.plans <- plan
+	_, err := e.input.Write(pixels)
+	return err
+}
+
+func (e *encoder) startProcess(bitrate client.Bitrate) error {
+	// The buffer size limits a keyframe to a quarter of a second at bitrate.
+	options := fmt.Sprintf("-probesize 32 -i pipe:0 -map 0 -threads 1 -c:v libx264 -preset veryfast -tune zerolatency "+
+		"-profile:v baseline -x264-params keyint=infinite:scenecut=0 -b:v %d -maxrate %[1]d -bufsize %d -f tee %s",
+		bitrate, bitrate/4, outputFormat)
+	command := newFFmpeg(context.Background(), listPictureOptions(), strings.Fields(options))
+	input, inputErr := command.StdinPipe()
+	output, outputErr := command.StdoutPipe()
+	if err := errors.Join(inputErr, outputErr); err != nil {
+		return err
+	}
+	if err := command.Start(); err != nil {
+		return err
+	}
+	e.bitrate, e.input = bitrate, input
+	e.plans, e.exited = make(chan client.FramePlan, maxPendingPlanCount), make(chan struct{})
+	go func() {
+		defer close(e.exited)
+		e.forwardFrames(bufio.NewReader(output))
+		_ = command.Wait() // After a failure, ffmpeg has printed the cause and the next write fails.
+	}()
+	return nil
+}
+
+// stopProcess returns when the last frame has been forwarded, so that frames stay in order.
+func (e *encoder) stopProcess() {
+	if e.input != nil {
+		e.input.Close()
+		<-e.exited
+	}
+}
+
+func (e *encoder) forwardFrames(output *bufio.Reader) {
+	for {
+		line, err := output.ReadString('\n')
+		if err != nil {
+			return
+		}
+		var ignored, size int
+		if _, err := fmt.Sscanf(line, "%d, %d, %d, %d, %d", &ignored, &ignored, &ignored, &ignored, &size); err != nil {
+			continue // a header line
+		}
+		payload := make([]byte, size)
+		if _, err := io.ReadFull(output, payload); err != nil {
+			return
+		}
+		keyframe := bytes.Contains(payload, []byte(idrPrefix))
+		e.frameEncoded(<-e.plans, client.EncodedFrame{Payload: payload, Keyframe: keyframe})
+	}
+}

@@ -1,0 +1,69 @@
+// H264field is a field unit that encodes a live camera to H.264, at the bitrate and with the
+// keyframes that the session asks for. Its arguments are ffmpeg's options for the camera.
+//
+//	export GALEWRIGHT_URL=ws://ADDRESS GALEWRIGHT_TOKEN=FIELD_TOKEN   # printed by galewright dev
+//	go run ./examples/h264field -f v4l2 -i /dev/video0
+//	go run ./examples/h264field -re -f lavfi -i testsrc2
+//
+// Open the expert link to see the picture.
+package main
+
+import (
+	"context"
+	"log"
+	"log/slog"
+	"os"
+	"os/signal"
+	"path/filepath"
+
+	"github.com/galewright/galewright/client"
+)
+
+func main() {
+	if len(os.Args) < 2 {
+		log.Fatal("usage: GALEWRIGHT_URL=... GALEWRIGHT_TOKEN=... h264field FFMPEG_INPUT_OPTION...")
+	}
+	cacheDirectory, err := os.UserCacheDir()
+	if err != nil {
+		log.Fatal(err)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	err = streamCamera(ctx, os.Args[1:], client.Config{
+		URLs:   []string{os.Getenv("GALEWRIGHT_URL")},
+		Token:  client.StaticToken(os.Getenv("GALEWRIGHT_TOKEN")),
+		Store:  client.NewDirectoryStore(filepath.Join(cacheDirectory, "h264field")),
+		Logger: slog.Default(),
+	})
+	stop()
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+// streamCamera runs until ctx or the session ends. It has no recovery logic.
+func streamCamera(ctx context.Context, inputOptions []string, config client.Config) error {
+	config.Video.Codec = client.CodecH264
+	config.Video.FrameRate = frameRate
+	session, err := client.Connect(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+
+	videoEncoder := &encoder{frameEncoded: session.SendFrame}
+	defer videoEncoder.stopProcess()
+	for picture, err := range capturePictures(ctx, inputOptions) {
+		if ctx.Err() != nil || session.GetStatus().Status == client.Ended {
+			break
+		} else if err != nil {
+			return err
+		}
+		capture := client.Capture{Time: picture.capturedAt, Fingerprint: client.ComputeFingerprint(picture.pixels)}
+		if plan, encode := session.PlanCapturedFrame(capture); encode {
+			if err := videoEncoder.encodePicture(plan, picture.pixels); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
