@@ -108,3 +108,35 @@ shorter timeout would open attempts on ordinary loss. The wait for the timeout i
 
 `degraded` comes at 14 s instead of 15 s, because the field peer's evidence is up to one heartbeat and one path delay
 old, and timers run late on a loaded device.
+
+## Without wall clocks
+
+The wall clocks left two wrong answers: a call that started in a full queue was healthy on frames 1.55 s old if a clock
+was 190 ms off, and a clock error of 0.3 to 0.9 s made a working call `degraded`.
+
+Let B be the measured bound of a frame's age, which is the true age plus the least return delay r. A frame is fresh if
+its age is at most 1 s plus the one-way propagation delay p. Since p may be 0 for all that two peers can measure, only
+B of at most 1 s proves freshness. Every credit for distance is a guess.
+
+| Option | Verdict |
+|---|---|
+| Credit the round trip to a signaling node or relay | It crosses the same queue |
+| No credit; a frame that cannot be proved fresh is `VIDEO_LATE`, with its bound (chosen) | Never wrong. Two satellite hops are never `healthy`, but the status says why and no step is taken. One hop leaves about 300 ms for encoding and queueing |
+
+The meter shrank from 174 lines and ten constants to one lower bound that decays by 0.5 ms/s. Its example tests of the
+distance rules were replaced by a seeded property: under random queues in both directions and drift, the bound is never
+below the true age.
+
+The field peer no longer converts the expert's times at all. A heartbeat returns the capture time of the newest fresh
+frame, which is on the field peer's own clock, and the field peer stalls 1.95 s after it.
+
+## The real frame rate, and a frozen camera
+
+A camera at 6 frames/s was never sustained against a configured 15. Heartbeats now carry the measured interval between
+frames that were encoded or that the engine chose to skip. Counting only sent frames was rejected: a link that forces one
+frame a second would be `healthy` with no explanation.
+
+For a repeated picture, two options failed on paper. Not sending it leaves a new expert without any picture. Sending it
+with its first capture time breaks the decoder's timestamps. The field peer instead declares `CAPTURE_FROZEN` after
+700 ms, and the expert stops counting frames. Without a fingerprint of the pixels the engine compares encoded payloads,
+which detects a camera that repeats an encoded frame, but not an encoder that varies its output for equal input.

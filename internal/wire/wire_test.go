@@ -2,7 +2,6 @@ package wire_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,32 +21,18 @@ func TestFileInfoRejectsInvalidGeometry(t *testing.T) {
 }
 
 func FuzzParseDatagram(f *testing.F) {
-	f.Add(append(wire.AppendDatagramHeader(nil, wire.KindSegment, 300), "body"...))
-	f.Add([]byte{byte(wire.KindControl), 0x80})
+	f.Add(append(wire.AppendDatagramHeader(nil, 300, []byte("control")), "packet"...))
+	f.Add([]byte{1, 0x80})
+	f.Add([]byte{1, 2, 0})
 	f.Fuzz(func(t *testing.T, datagram []byte) {
-		kind, epoch, body, err := wire.ParseDatagram(datagram)
+		epoch, control, packet, err := wire.ParseDatagram(datagram)
 		if err != nil {
 			require.ErrorIs(t, err, wire.ErrMalformed)
 			return
 		}
-		parsedKind, parsedEpoch, parsedBody, err := wire.ParseDatagram(append(wire.AppendDatagramHeader(nil, kind, epoch), body...))
+		encoded := append(wire.AppendDatagramHeader(nil, epoch, control), packet...)
+		parsedEpoch, parsedControl, parsedPacket, err := wire.ParseDatagram(encoded)
 		require.NoError(t, err)
-		require.Equal(t, []any{kind, epoch, body}, []any{parsedKind, parsedEpoch, parsedBody})
-	})
-}
-
-func FuzzFrameHeader(f *testing.F) {
-	f.Add([]byte("payload"), uint64(7), uint32(9), uint32(1234), true)
-	f.Fuzz(func(t *testing.T, payload []byte, epoch uint64, number, microseconds uint32, keyframe bool) {
-		if frame, err := wire.ParseFrame(payload); err == nil {
-			require.Len(t, frame.Payload, len(payload)-wire.FrameHeaderSize)
-		}
-		header := wire.FrameHeader{
-			Epoch: wire.Epoch(epoch), Number: number, CapturedAt: time.Duration(microseconds) * time.Microsecond, Keyframe: keyframe,
-		}
-		frame, err := wire.ParseFrame(wire.AppendFrameHeader([]byte(string(payload)), header))
-		require.NoError(t, err)
-		require.Equal(t, header, frame.FrameHeader)
-		require.Equal(t, string(payload), string(frame.Payload))
+		require.Equal(t, []any{epoch, control, packet}, []any{parsedEpoch, parsedControl, parsedPacket})
 	})
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/galewright/galewright/internal/peer/engine/paths"
 	"github.com/galewright/galewright/internal/peer/engine/recovery"
 	"github.com/galewright/galewright/internal/peer/engine/status"
+	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/peer/engine/video"
 	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/wire"
@@ -109,6 +110,7 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 		channel: channel.New(output, random, config.NodeURLs, &wire.Hello{
 			ProtocolVersion: wire.ProtocolVersion, Token: config.Token,
 			Instance: config.Instance, SessionKnown: state.SessionKnown,
+			UnfinishedTransfers: transfer.ListUnfinished(state),
 		}),
 		authority:   authority.New(config.Role),
 		intents:     intent.NewTracker(state, config.Video.Disabled),

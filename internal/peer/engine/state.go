@@ -2,9 +2,9 @@ package engine
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/galewright/galewright/internal/peer/engine/intent"
+	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -55,9 +55,8 @@ func (s *persistentState) findOutgoingFile(id wire.TransferID) *wire.OutgoingFil
 	return nil
 }
 
-func (s *persistentState) removeOutgoingFile(id wire.TransferID) {
-	if index := slices.Index(s.OutgoingFiles, s.findOutgoingFile(id)); index >= 0 {
-		s.OutgoingFiles = slices.Delete(s.OutgoingFiles, index, index+1)
+func (s *persistentState) transferProgressed(progress transfer.Progress) {
+	if transfer.UpdatePeerState(s.PeerState, progress) {
 		s.markChanged()
 	}
 }

@@ -55,8 +55,8 @@ func (e *Engine) advanceTransfers(operations []transfer.Operation, progresses []
 	for _, progress := range progresses {
 		if progress.State.IsTerminal() {
 			e.intents.TransferEnded(progress.ID)
-			e.state.removeOutgoingFile(progress.ID)
 		}
+		e.state.transferProgressed(progress)
 		e.output.TransferProgressed(progress)
 	}
 	if e.isAdmitted() && e.channel.IsFree(e.now, slotTransfers) {
