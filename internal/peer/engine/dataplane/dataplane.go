@@ -1,74 +1,188 @@
-// Package dataplane moves everything between the peers over several routes.
-// This commit declares the interface; the implementation follows.
+// Package dataplane moves control, audio, messages, video and files between the peers, over every route
+// that they have. It has no I/O, goroutines or clock: events and time go in, and datagrams, media,
+// disk operations and progress come out. docs/data-plane.md explains the design.
 package dataplane
 
 import (
 	"time"
 
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/route"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/video"
+	"github.com/galewright/galewright/internal/peer/engine/message"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
-	"github.com/galewright/galewright/internal/peer/transport"
+	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/wire"
 )
 
-type Plane struct{ transfers *transfer.Manager }
+// Plane is the data plane of one peer. After any sequence of events, and at
+// the deadline, the caller calls Poll, then TakeChanges, then GetDeadline.
+type Plane struct {
+	config Config
+	// now is the time of the newest event.
+	now   time.Duration
+	epoch wire.Epoch
 
-func New(config Config) *Plane                                                          { return &Plane{transfer.NewManager(config.Role, config.StoreID)} }
-func (p *Plane) SetPaths(now time.Duration, paths []*wire.Path)                         {}
-func (p *Plane) RouteOpened(now time.Duration, path wire.PathID, route transport.Route) {}
-func (p *Plane) RouteClosed(now time.Duration, key RouteKey)                            {}
-func (p *Plane) SetUplinkCost(now time.Duration, uplink string, cost wire.UplinkCost)   {}
-func (p *Plane) SetMeteredFilesAllowed(allowed bool)                                    {}
-func (p *Plane) SetEpoch(now time.Duration, epoch wire.Epoch)                           {}
-func (p *Plane) PeerRestarted(now time.Duration)                                        {}
-func (p *Plane) PacketReceived(now time.Duration, key RouteKey, packet []byte, elidedSize int, isCurrentEpoch bool) error {
-	return nil
-}
-func (p *Plane) RequestControl()                                                   {}
-func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe bool) { return 0, false }
-func (p *Plane) SendFrame(now time.Duration, frame wire.Frame) bool                { return false }
-func (p *Plane) RestartVideo(now time.Duration)                                    {}
-func (p *Plane) SendAudio(now time.Duration, packet wire.AudioPacket)              {}
-func (p *Plane) SendMessage(now time.Duration, message wire.Message) error         { return nil }
-func (p *Plane) Poll(now time.Duration) Output                                     { return Output{} }
-func (p *Plane) GetDelivery(now time.Duration) Delivery                            { return Delivery{} }
-func (p *Plane) GetAnsweredAt(path wire.PathID) time.Duration                      { return 0 }
-func (p *Plane) GetStatistics(now time.Duration) Statistics                        { return Statistics{} }
-func (p *Plane) GetDeadline() (time.Duration, bool)                                { return 0, false }
-func (p *Plane) GetFileHealth() (sending, receiving transfer.Health)               { return }
+	routes        *route.Table
+	transfers     *transfer.Manager
+	messages      message.Stream
+	videoSender   video.Sender
+	planner       *video.Planner
+	videoReceiver video.Receiver
+	audioQueue    []wire.AudioPacket
 
-// SendFile starts or resumes an outgoing transfer. A known id is ignored. A
-// file.ChunkSize below wire.ChunkSize selects the byte scale of a load test.
-func (p *Plane) SendFile(id wire.TransferID, file *wire.FileInfo) error {
-	return p.transfers.SendFile(id, file)
-}
+	feedback feedbackState
+	writer   packetWriter
+	// received collects the media of the next Output, and returned holds those of the last.
+	received, returned Output
+	// report keeps its memory between packets.
+	report packet.Report
 
-// TransferChanged passes a registry record, which must not be modified afterwards.
-func (p *Plane) TransferChanged(record *wire.Transfer) {
-	p.transfers.RecordChanged(record)
+	meteredFilesAllowed bool
+	// nextBurstAt is when waiting payload may leave, as of the last Poll.
+	nextBurstAt, nextQueryAt time.Duration
+	// sufficientRateAt is when the routes last offered the minimum bitrate, and plannedAt the time of the last plan.
+	sufficientRateAt, plannedAt time.Duration
+	// priorityRate measures the audio and the messages that are sent.
+	sendGoodput, receiveGoodput, priorityRate rateMeter
 }
 
-// EndSession fails the unfinished transfers, after the last TransferChanged of a session.
-func (p *Plane) EndSession() { p.transfers.EndSession() }
-
-// SetIntent replaces the IDs of the transfers that either user has paused or cancelled.
-func (p *Plane) SetIntent(paused, cancelled []uint64) {
-	p.transfers.SetIntent(paused, cancelled)
+// New returns a Plane without an epoch or a route.
+func New(config Config) *Plane {
+	p := &Plane{config: config, transfers: transfer.NewManager(config.Role, config.StoreID), nextBurstAt: clock.Never}
+	p.routes = route.NewTable(route.Config{Resolve: p.resolvePayload, DisableStandbys: config.DisableStandbyRepair})
+	p.planner = video.NewPlanner(&p.videoSender, config.MinVideoBitrate, config.MaxVideoBitrate, config.PreferSharpness)
+	return p
 }
 
-// OperationCompleted passes the result of every operation, whatever its epoch.
-// It returns store.ErrReplaced if the store has a newer instance, and otherwise nil.
-func (p *Plane) OperationCompleted(now time.Duration, result transfer.Result) error {
-	return p.transfers.OperationCompleted(now, result)
+// SetPaths replaces the open paths, which must not be modified afterwards. It drops the routes of all others.
+func (p *Plane) SetPaths(now time.Duration, paths []*wire.Path) {
+	p.now = now
+	p.routes.SetPaths(paths)
 }
 
-// TakeChanges returns the next batch for the registry. It returns nil if none
-// is due or the previous batch is unanswered.
-func (p *Plane) TakeChanges(now time.Duration) []*wire.TransferChange {
-	return p.transfers.TakeChanges(now)
+// RouteOpened adds a route of an open path.
+func (p *Plane) RouteOpened(now time.Duration, path wire.PathID, opened transport.Route) {
+	p.now = now
+	p.routes.AddRoute(now, path, opened)
 }
 
-// ChangesAnswered ends the batch in flight. Call it after TransferChanged for
-// the reply's update. For an abandoned batch, pass wire.Result_STALE.
-func (p *Plane) ChangesAnswered(now time.Duration, result wire.Result, message string) {
-	p.transfers.ChangesAnswered(now, result, message)
+// RouteClosed drops a route. What it had in flight is sent again.
+func (p *Plane) RouteClosed(now time.Duration, key RouteKey) {
+	p.now = now
+	p.routes.RemoveRoute(key)
+}
+
+// SetUplinkCost overrides the cost that the transport reports for an uplink.
+func (p *Plane) SetUplinkCost(now time.Duration, uplink string, cost wire.UplinkCost) {
+	p.now = now
+	p.routes.SetUplinkCost(uplink, cost)
+}
+
+// SetEpoch adopts an epoch under which this instance is admitted, if it is newer. The payload in flight
+// is sent again, because the other peer rejects it. Until the first call, only probes and reports are sent.
+func (p *Plane) SetEpoch(now time.Duration, epoch wire.Epoch) {
+	if epoch <= p.epoch {
+		return
+	}
+	p.now, p.nextQueryAt = now, now
+	p.epoch = epoch
+	p.feedback.isEpochShared = false
+	p.routes.RecallPayloads()
+	p.transfers.SetEpoch(epoch)
+}
+
+// PeerRestarted reports that the other peer is a new instance. SetEpoch follows.
+func (p *Plane) PeerRestarted(now time.Duration) {
+	p.now = now
+	p.routes.RecallPayloads()
+	p.messages.PeerRestarted()
+	p.planner.Restart()
+	p.videoReceiver = video.Receiver{}
+	p.received.Frames = nil
+	p.feedback.receivedStatusNumber = 0
+}
+
+// RequestControl makes the next Poll send a control on the best route.
+func (p *Plane) RequestControl() { p.feedback.isControlDue = true }
+
+// SendMessage queues an application message. Its errors are those of message.Stream.Send.
+func (p *Plane) SendMessage(now time.Duration, sent wire.Message) error {
+	p.now = now
+	return p.messages.Send(sent)
+}
+
+// SetMessageBackpressure states whether the application is behind with the messages that it has received.
+func (p *Plane) SetMessageBackpressure(isBehind bool) { p.messages.SetBackpressure(isBehind) }
+
+// Poll returns the work that is due.
+func (p *Plane) Poll(now time.Duration) Output {
+	p.rankRoutes(now)
+	p.writer.reset()
+	output := p.received
+	p.received = Output{Frames: p.returned.Frames[:0], Audio: p.returned.Audio[:0]}
+	p.returned = output
+	output.Messages = p.messages.TakeMessages()
+
+	p.sendProbes()
+	p.sendPayloads()
+	output.Operations, output.Progress = p.transfers.Poll(now, p.getFileRate())
+	if p.canSend() {
+		if now >= p.getQueryTime() {
+			p.sendQuery(p.routes.GetBest())
+		}
+		p.sendInventories(p.routes.GetBest())
+	}
+	p.sendDueFeedback()
+	output.Transmissions = p.writer.transmissions
+	return output
+}
+
+// GetDeadline returns when Poll is next needed; false if only an event can create work.
+func (p *Plane) GetDeadline() (time.Duration, bool) {
+	deadline := min(p.transfers.GetDeadline(), p.nextBurstAt, p.getQueryTime(), p.routes.GetDeadline(p.now))
+	return deadline, deadline != clock.Never
+}
+
+// GetDelivery summarizes what the routes deliver.
+func (p *Plane) GetDelivery(now time.Duration) Delivery {
+	p.rankRoutes(now)
+	delivery := Delivery{BelowMinBitrate: p.isBelowMinBitrate()}
+	delivery.ReceivedAt, delivery.AnsweredAt = p.routes.GetTimes()
+	if best := p.routes.GetBest(); best != nil {
+		delivery.Route, delivery.Uplink = best.Key, best.GetUplink()
+		delivery.RoundTrip, delivery.QueueDelay = best.GetDelays()
+	}
+	return delivery
+}
+
+// GetAnsweredAt returns the time of the newest acknowledgement of any route of path, or 0.
+func (p *Plane) GetAnsweredAt(path wire.PathID) time.Duration { return p.routes.GetAnsweredAt(path) }
+
+// GetStatistics returns the current rates and totals.
+func (p *Plane) GetStatistics(now time.Duration) Statistics {
+	p.rankRoutes(now)
+	statistics := Statistics{
+		SendGoodput: p.sendGoodput.getRate(now), ReceiveGoodput: p.receiveGoodput.getRate(now),
+		AcknowledgedBytes: p.sendGoodput.total, ReceivedBytes: p.receiveGoodput.total,
+	}
+	for _, described := range p.routes.GetRoutes() {
+		entry := described.GetStatistics(now)
+		if described == p.routes.GetBest() {
+			statistics.Estimate, statistics.RoundTrip, statistics.LossRatio = entry.Estimate, entry.RoundTrip, entry.LossRatio
+		}
+		statistics.Routes = append(statistics.Routes, entry)
+	}
+	return statistics
+}
+
+func (p *Plane) rankRoutes(now time.Duration) {
+	p.now = now
+	p.routes.Rank(now)
+}
+
+// canSend reports whether payload may leave, as of the last ranking.
+func (p *Plane) canSend() bool {
+	best := p.routes.GetBest()
+	return p.epoch != 0 && best != nil && !best.IsSilent()
 }

@@ -3,8 +3,8 @@ package dataplane
 import (
 	"time"
 
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/route"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
-	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -17,15 +17,15 @@ type Config struct {
 	MinVideoBitrate, MaxVideoBitrate wire.Bitrate
 	// PreferSharpness makes a slow link lower the frame rate before the size of a frame.
 	PreferSharpness bool
+	// DisableStandbyRepair leaves only probes on the paths that are not in use. It is off because each loss of
+	// a direct route then causes a stall (journal/route-scheduling.md). Turn it on to model other products.
+	DisableStandbyRepair bool
 	// BuildControl returns an encoded wire.Control of at most wire.MaxControlSize bytes. The Plane copies it.
 	BuildControl func(now time.Duration) []byte
 }
 
 // RouteKey identifies a route at this peer.
-type RouteKey struct {
-	Path  wire.PathID
-	Route transport.RouteID
-}
+type RouteKey = route.Key
 
 // Transmission is a burst of datagrams for one route.
 type Transmission struct {
@@ -66,37 +66,8 @@ type Delivery struct {
 	BelowMinBitrate bool
 }
 
-// RouteState classifies a route by what it delivers.
-type RouteState string
-
-// Route states.
-const (
-	// RouteActive has carried payload in the last second.
-	RouteActive RouteState = "active"
-	// RouteReady answers probes.
-	RouteReady RouteState = "ready"
-	// RouteImpaired answers, but with heavy loss or a long queue.
-	RouteImpaired RouteState = "impaired"
-	// RouteSilent does not answer.
-	RouteSilent RouteState = "silent"
-)
-
 // RouteStatistics describes one route.
-type RouteStatistics struct {
-	Path      wire.PathID
-	PathKind  wire.PathKind
-	Uplink    string
-	Cost      wire.UplinkCost
-	Protocol  transport.Protocol
-	State     RouteState
-	RoundTrip time.Duration
-	LossRatio float64
-	// MTU is the size of the largest IP packet that is sent.
-	MTU      int
-	Estimate wire.Bitrate
-	// SentBytes and ReceivedBytes include all headers and elided bytes.
-	SentBytes, ReceivedBytes uint64
-}
+type RouteStatistics = route.Statistics
 
 // Statistics are the current rates and totals. Sizes include elided bytes.
 type Statistics struct {

@@ -22,6 +22,8 @@ type Sender struct {
 	nextPosition int
 	// readingSize is the size of the chunks in outstanding reads.
 	readingSize int
+	// inFlightCount segments have been taken, and are neither acknowledged nor lost.
+	inFlightCount int
 	// windowSize is the receiver's newest limit on the bytes in flight.
 	windowSize         int
 	receiverWaitReason wire.Reason
@@ -31,12 +33,12 @@ type Sender struct {
 	changed bool
 }
 
-// HasSegment reports whether TakeSegment may be called while inFlightCount segments are in flight.
-func (s *Sender) HasSegment(inFlightCount int) bool {
+// HasSegment reports whether TakeSegment may be called.
+func (s *Sender) HasSegment() bool {
 	for s.nextPosition < len(s.buffer) && s.buffer[s.nextPosition].unsent == 0 {
 		s.nextPosition++
 	}
-	return s.nextPosition < len(s.buffer) && inFlightCount*segmentPayloadSize < s.windowSize
+	return s.nextPosition < len(s.buffer) && s.inFlightCount*segmentPayloadSize < s.windowSize
 }
 
 // TakeSegment returns the next segment to send. Within the epoch, the caller
@@ -45,6 +47,7 @@ func (s *Sender) TakeSegment() Segment {
 	chunk := s.buffer[s.nextPosition]
 	index := uint8(bits.TrailingZeros64(uint64(chunk.unsent)))
 	chunk.unsent &^= 1 << index
+	s.inFlightCount++
 	s.changed = s.changed || chunk.unsent == 0
 	return Segment{chunk, index}
 }
@@ -52,6 +55,7 @@ func (s *Sender) TakeSegment() Segment {
 // SegmentAcknowledged records that the receiver has held segment since progressAt.
 func (s *Sender) SegmentAcknowledged(progressAt time.Duration, path wire.PathID, segment Segment) {
 	chunk := segment.chunk
+	s.inFlightCount--
 	_, _, size := chunk.layout.locateSegment(segment.index)
 	s.health.recordProgress(progressAt, path, size)
 	chunk.acknowledged |= 1 << segment.index
@@ -63,6 +67,7 @@ func (s *Sender) SegmentAcknowledged(progressAt time.Duration, path wire.PathID,
 // SegmentLost queues segment for retransmission.
 func (s *Sender) SegmentLost(segment Segment) {
 	segment.chunk.unsent |= 1 << segment.index
+	s.inFlightCount--
 	s.nextPosition = 0
 }
 
@@ -144,6 +149,7 @@ func (s *Sender) rewindStopped() {
 
 func (s *Sender) epochChanged() {
 	s.buffer, s.nextPosition, s.windowSize, s.health.ProgressPath = nil, 0, MaxWindowSize, 0
+	s.inFlightCount = 0
 	for _, transfer := range s.transfers {
 		transfer.expireInventory()
 	}

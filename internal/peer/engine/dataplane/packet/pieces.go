@@ -1,5 +1,8 @@
 package packet
 
+// PieceOverhead bounds what a piece adds to an equal part of its record: its header and rounding.
+const PieceOverhead = 4
+
 // StartPiece appends the start of the last record of a packet that holds piece index of count, which is at most 15.
 func StartPiece(buffer []byte, index, count int) []byte {
 	return append(StartLastRecord(buffer, KindPiece), byte(index<<4|count))

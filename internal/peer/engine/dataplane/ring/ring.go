@@ -47,3 +47,13 @@ func (r *Ring[Entry]) DropOldest() {
 	*r.FindOldest() = zero
 	r.start++
 }
+
+// DropBefore removes the entries below number. If none remains, the next entry has at least that number.
+func (r *Ring[Entry]) DropBefore(number uint64) {
+	for r.start < min(number, r.end) {
+		r.DropOldest()
+	}
+	if number > r.end {
+		r.start, r.end = number, number
+	}
+}

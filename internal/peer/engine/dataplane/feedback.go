@@ -1,0 +1,120 @@
+package dataplane
+
+import (
+	"slices"
+
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/route"
+	"github.com/galewright/galewright/internal/peer/engine/transfer"
+)
+
+// feedbackState decides what accompanies payload or travels alone: controls, reports and the status.
+type feedbackState struct {
+	isControlDue bool
+	// isEpochShared is false from a change of the epoch until a packet of the other peer has it too.
+	isEpochShared bool
+	// probedRoutes lists the routes on which a probe awaits its answer.
+	probedRoutes []*route.Route
+	// needsStatus is true once the other peer has sent video or files.
+	needsStatus          bool
+	sentStatus           packet.Status
+	receivedStatusNumber uint64
+	// These fields keep their memory between calls.
+	reporters     []*route.Arrivals
+	body, records []byte
+}
+
+// sendProbes sends the due probes and the answers to those of the other peer. Both carry a
+// control, so that the first packet after an outage brings the newest epoch.
+func (p *Plane) sendProbes() {
+	for _, carrier := range p.routes.GetRoutes() {
+		if isDue, needsCheck := p.routes.TakeProbe(p.now, carrier); isDue {
+			p.writePacket(carrier, packet.Probe, p.buildFeedback(carrier, route.AllReports, true))
+			p.writer.findTransmission(carrier.Key).Check = needsCheck
+		} else if slices.Contains(p.feedback.probedRoutes, carrier) {
+			p.writePacket(carrier, packet.Unreported, p.buildFeedback(carrier, route.AllReports, true))
+		}
+	}
+	p.feedback.probedRoutes = p.feedback.probedRoutes[:0]
+}
+
+// attachFeedback adds the waiting feedback of carrier to content, or sends it ahead if it does not fit.
+func (p *Plane) attachFeedback(carrier *route.Route, content *packetContent) {
+	hasControl := !p.feedback.isEpochShared || p.feedback.isControlDue && carrier == p.routes.GetBest()
+	ahead := p.buildFeedback(carrier, route.PendingReports, hasControl)
+	if size := len(ahead.control) + len(ahead.feedback); content.getMaxSize()+size <= carrier.GetMaxSize() {
+		content.control, content.feedback = ahead.control, ahead.feedback
+	} else if size > 0 {
+		p.writePacket(carrier, packet.Unreported, ahead)
+	}
+}
+
+// sendDueFeedback sends what no other packet has taken along.
+func (p *Plane) sendDueFeedback() {
+	// The sender of files may be waiting for a window that has opened.
+	isWindowDue := p.feedback.sentStatus.Number > 0 && p.transfers.Receiver.GetWindow() > 2*p.feedback.sentStatus.FileWindow
+	if best := p.routes.GetBest(); best != nil && (p.feedback.isControlDue || isWindowDue) && !best.IsSilent() {
+		scope := route.PendingReports
+		if isWindowDue {
+			scope = route.AllReports
+		}
+		p.writePacket(best, packet.ReportLater, p.buildFeedback(best, scope, p.feedback.isControlDue))
+	}
+	for _, carrier := range p.routes.GetRoutes() {
+		if p.feedback.reporters = p.routes.AppendReporters(p.feedback.reporters[:0], p.now, carrier, route.DueReports); len(p.feedback.reporters) > 0 {
+			p.writePacket(carrier, packet.Unreported, p.buildFeedback(carrier, route.PendingReports, false))
+		}
+	}
+}
+
+// buildFeedback returns a packet with the reports of scope, which is valid until
+// the next call. What exceeds the route's MTU is sent at once.
+func (p *Plane) buildFeedback(carrier *route.Route, scope route.ReportScope, hasControl bool) packetContent {
+	state := &p.feedback
+	content := packetContent{feedback: state.records[:0]}
+	if hasControl {
+		content.control = p.config.BuildControl(p.now)
+		state.isControlDue = state.isControlDue && carrier != p.routes.GetBest()
+	}
+	addRecord := func(kind packet.Kind, body []byte) {
+		state.body = body
+		previous := content
+		if content.feedback = packet.AppendRecord(content.feedback, kind, body); content.getMaxSize() > carrier.GetBaseSize() &&
+			len(previous.control)+len(previous.feedback) > 0 {
+			p.writePacket(carrier, packet.Unreported, previous)
+			content = packetContent{feedback: packet.AppendRecord(content.feedback[:0], kind, body)}
+		}
+	}
+	state.reporters = p.routes.AppendReporters(state.reporters[:0], p.now, carrier, scope)
+	if state.needsStatus && (len(state.reporters) > 0 || scope == route.AllReports) {
+		addRecord(packet.KindStatus, p.buildStatus().AppendTo(state.body[:0]))
+	}
+	for _, arrivals := range state.reporters {
+		addRecord(packet.KindReport, arrivals.AppendReport(state.body[:0], p.now))
+	}
+	state.records = content.feedback
+	return content
+}
+
+func (p *Plane) buildStatus() packet.Status {
+	status := &p.feedback.sentStatus
+	status.Number++
+	status.NextFragment, status.NeedsKeyframe = p.videoReceiver.GetStatus()
+	status.FileWindow, status.WaitReason = p.transfers.Receiver.GetWindow(), p.transfers.Receiver.GetWaitReason()
+	return *status
+}
+
+func (p *Plane) statusReceived(body []byte) error {
+	status, err := packet.ParseStatus(body)
+	if err != nil || status.Number <= p.feedback.receivedStatusNumber {
+		return err
+	}
+	p.feedback.receivedStatusNumber = status.Number
+	p.videoSender.DiscardBefore(status.NextFragment)
+	if status.NeedsKeyframe {
+		p.planner.KeyframeRequested()
+	}
+	p.transfers.Sender.SetWindow(min(status.FileWindow, transfer.MaxWindowSize))
+	p.transfers.Sender.SetReceiverWaitReason(status.WaitReason)
+	return nil
+}

@@ -1,0 +1,87 @@
+package dataplane
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/route"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/video"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// Video leaves fileShare of the rate to waiting files, and minFileShare if it would fall below its minimum bitrate.
+	fileShare    = 0.3
+	minFileShare = 0.15
+	// maxPriorityShare bounds what audio and messages take from the video's budget.
+	maxPriorityShare = 0.75
+	// From parityRoundTrip on, a resent fragment leaves a visible gap, so parity accompanies video.
+	parityRoundTrip = 250 * time.Millisecond
+	// Each fragment then earns parityLossGain times the loss ratio in parity, within these bounds.
+	parityLossGain = 4
+	minParityRatio = 0.05
+	maxParityRatio = 0.5
+	// lowRatePeriod is how long the rate must stay below the minimum bitrate to be reported.
+	lowRatePeriod = time.Second
+	// maxAudioSize exceeds an Opus packet of 60 ms at the highest bitrate.
+	maxAudioSize = 4000
+)
+
+// PlanFrame returns how to encode a captured frame. A bitrate of 0 skips it. Several plans may be outstanding.
+func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe bool) {
+	p.rankRoutes(now)
+	if now-p.plannedAt > 2*lowRatePeriod {
+		p.sufficientRateAt = now
+	}
+	if !p.canSend() {
+		return 0, false
+	}
+	best, minRate := p.routes.GetBest(), float64(p.config.MinVideoBitrate)
+	rate := p.routes.GetVideoRate()
+	rate -= min(float64(p.priorityRate.getRate(now)), rate*maxPriorityShare)
+	rate *= best.GetPayloadShare() * (1 - best.GetLossRatio()) / (1 + getParityRatio(best))
+	if p.plannedAt = now; rate >= minRate {
+		p.sufficientRateAt = now
+	}
+	if p.transfers.Sender.GetHealth().Expected && p.carriesFiles(best) {
+		rate = max(rate*(1-fileShare), min(minRate, rate*(1-minFileShare)))
+	}
+	budget := video.Budget{Rate: rate, BurstRate: best.GetPacingRate(route.Video), IsConfirmed: best.IsConfirmed()}
+	return p.planner.PlanFrame(now, budget)
+}
+
+// SendFrame queues the next encoded frame. If it reports false, the frame was not used and a keyframe is due.
+func (p *Plane) SendFrame(now time.Duration, frame wire.Frame) bool {
+	p.now = now
+	maxSize := wire.MaxDatagramSize
+	if best := p.routes.GetBest(); best != nil {
+		maxSize = best.GetMaxSize()
+	}
+	return p.planner.SendFrame(now, frame, maxSize-packet.MaxHeaderSize)
+}
+
+// RestartVideo makes the sender drop its frames and plan a keyframe, and the receiver ask for one.
+func (p *Plane) RestartVideo(now time.Duration) {
+	p.now = now
+	p.planner.Restart()
+	p.videoReceiver.RequireKeyframe()
+}
+
+// SendAudio sends an audio packet with the next Poll, once. Its payload must stay unchanged until then.
+func (p *Plane) SendAudio(now time.Duration, audio wire.AudioPacket) {
+	if p.now = now; len(audio.Payload) <= maxAudioSize {
+		p.audioQueue = append(p.audioQueue, audio)
+	}
+}
+
+func (p *Plane) isBelowMinBitrate() bool {
+	return p.canSend() && p.plannedAt-p.sufficientRateAt >= lowRatePeriod && p.now-p.plannedAt <= 2*lowRatePeriod
+}
+
+// getParityRatio returns the parity that a fragment earns on carrier.
+func getParityRatio(carrier *route.Route) float64 {
+	if carrier.Estimator.GetRoundTrip() < parityRoundTrip {
+		return 0
+	}
+	return min(max(parityLossGain*carrier.GetLossRatio(), minParityRatio), maxParityRatio)
+}

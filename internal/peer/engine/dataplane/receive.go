@@ -1,0 +1,137 @@
+package dataplane
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/route"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// incomingPacket is the context of the records of one packet.
+type incomingPacket struct {
+	header  packet.Header
+	carrier *route.Route
+	// arrivals is nil if the packet has no sequence number.
+	arrivals       *route.Arrivals
+	isCurrentEpoch bool
+	// isRejected is true if payload was not accepted. isIncomplete is true if an earlier piece of it is missing.
+	isRejected, isIncomplete bool
+}
+
+// PacketReceived handles the packet of a datagram, and retains its bytes. Of another epoch,
+// only reports, probes and audio count. An error wraps wire.ErrMalformed.
+func (p *Plane) PacketReceived(now time.Duration, key RouteKey, bytes []byte, elidedSize int, isCurrentEpoch bool) error {
+	p.now = now
+	header, records, err := packet.ParseHeader(bytes)
+	incoming := incomingPacket{header: header, carrier: p.routes.FindRoute(key), isCurrentEpoch: isCurrentEpoch}
+	if err != nil || incoming.carrier == nil {
+		return err
+	}
+	if header.Mode != packet.Unreported {
+		if incoming.arrivals = p.routes.GetArrivals(incoming.carrier, header); incoming.arrivals.Contains(header.Sequence) {
+			return nil
+		}
+	}
+	p.feedback.isEpochShared = p.feedback.isEpochShared || isCurrentEpoch
+	if err := p.recordsReceived(&incoming, records); err != nil {
+		return err
+	}
+	if incoming.arrivals != nil && !incoming.isIncomplete {
+		incoming.arrivals.AddPacket(now, header, incoming.isRejected)
+	}
+	p.routes.PacketReceived(now, incoming.carrier, header, len(bytes)+elidedSize)
+	if header.Mode == packet.Probe && p.routes.AcceptProbe(now, incoming.arrivals) &&
+		!slices.Contains(p.feedback.probedRoutes, incoming.carrier) {
+		p.feedback.probedRoutes = append(p.feedback.probedRoutes, incoming.carrier)
+	}
+	return nil
+}
+
+func (p *Plane) recordsReceived(incoming *incomingPacket, records []byte) error {
+	for len(records) > 0 {
+		kind, body, rest, err := packet.ParseRecord(records)
+		switch {
+		case err != nil:
+		case incoming.arrivals == nil && kind != packet.KindReport && kind != packet.KindStatus:
+			err = fmt.Errorf("%w: record of kind %d without a sequence number", wire.ErrMalformed, kind)
+		case kind == packet.KindPiece:
+			var isLast bool
+			rest, _, isLast = incoming.arrivals.Joiner.AddPiece(incoming.header.Sequence, body, 0)
+			incoming.isIncomplete = isLast && rest == nil
+		case kind < packet.KindStatus || incoming.isCurrentEpoch:
+			err = p.recordReceived(incoming, kind, body)
+		case kind != packet.KindStatus:
+			incoming.isRejected = true
+		}
+		if err != nil {
+			return err
+		}
+		records = rest
+	}
+	return nil
+}
+
+func (p *Plane) recordReceived(incoming *incomingPacket, kind packet.Kind, body []byte) error {
+	if kind >= packet.KindFragment || kind == packet.KindAudio {
+		p.routes.PayloadReceived(p.now, incoming.arrivals)
+	}
+	p.feedback.needsStatus = p.feedback.needsStatus || kind >= packet.KindFragment || kind == packet.KindQuery
+	path := incoming.carrier.Key.Path
+	switch kind {
+	case packet.KindPadding:
+		return nil
+	case packet.KindReport:
+		return p.reportReceived(incoming.carrier, body)
+	case packet.KindAudio:
+		return p.audioReceived(body)
+	case packet.KindStatus:
+		return p.statusReceived(body)
+	case packet.KindQuery:
+		return p.queryReceived(body)
+	case packet.KindInventories:
+		return p.inventoriesReceived(body)
+	case packet.KindMessage:
+		return p.messages.RecordReceived(body)
+	case packet.KindFragment:
+		defer p.collectFrames(path)
+		return p.videoReceiver.FragmentReceived(body)
+	case packet.KindParity:
+		defer p.collectFrames(path)
+		return p.videoReceiver.ParityReceived(body)
+	case packet.KindSegment:
+		isAccepted, err := p.transfers.Receiver.SegmentReceived(p.now, path, body)
+		incoming.isRejected = !isAccepted
+		p.receiveGoodput.setTotal(p.now, p.transfers.Receiver.GetUniqueBytes())
+		return err
+	default:
+		return fmt.Errorf("%w: record of kind %d", wire.ErrMalformed, kind)
+	}
+}
+
+func (p *Plane) reportReceived(carrier *route.Route, body []byte) error {
+	if err := p.report.Parse(body); err != nil {
+		return err
+	}
+	err := p.routes.ReportReceived(p.now, carrier, &p.report)
+	p.sendGoodput.setTotal(p.now, p.transfers.Sender.GetUniqueBytes())
+	return err
+}
+
+func (p *Plane) audioReceived(body []byte) error {
+	reader := packet.Reader{Rest: body}
+	capturedAt := reader.ReadMicroseconds()
+	if len(reader.Rest) > 0 {
+		p.received.Audio = append(p.received.Audio, wire.AudioPacket{CapturedAt: capturedAt, Payload: reader.Rest})
+	}
+	return reader.GetError("audio")
+}
+
+func (p *Plane) collectFrames(path wire.PathID) {
+	for _, frame := range p.videoReceiver.TakeFrames() {
+		frame.Epoch = p.epoch
+		p.received.Frames = append(p.received.Frames, ReceivedFrame{path, frame})
+	}
+}

@@ -1,0 +1,193 @@
+package route
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/ring"
+	"github.com/galewright/galewright/internal/peer/engine/transfer"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// maxFlightTime is the time after which an unreported packet is lost. It bounds the memory of a silent route.
+	maxFlightTime = 15 * time.Second
+	// A packet is lost once one that was sent a reorder window later has arrived. The window starts at 0,
+	// and grows by reorderStep, up to maxReportDelay, whenever a packet that was declared lost arrives.
+	reorderStep = 10 * time.Millisecond
+)
+
+// Payload identifies what a packet carried. Its Kind is 0 for a packet without payload.
+type Payload struct {
+	Kind packet.Kind
+	// IsPartial marks a piece of a record other than the last, which alone resolves the payload.
+	IsPartial bool
+	// ID is the index of a video fragment, or the ID of a message record.
+	ID      uint64
+	Segment transfer.Segment
+}
+
+// Resolver learns once whether a payload was delivered on path. Only a video fragment may be delivered after its loss.
+type Resolver func(payload Payload, path wire.PathID, isDelivered bool)
+
+type sentPacket struct {
+	payload Payload
+	sentAt  time.Duration
+	size    int32
+	// isRecalled is true if the payload was resolved as lost while the packet was in flight.
+	isResolved, isRecalled bool
+}
+
+// sendHistory remembers the packets of one route until they have arrived or are lost.
+type sendHistory struct {
+	path    wire.PathID
+	resolve Resolver
+	packets ring.Ring[sentPacket]
+	// The packets from flightStart on are in flight. They have inFlightSize bytes, and the first left at inFlightSince.
+	flightStart   uint64
+	inFlightSize  int
+	inFlightSince time.Duration
+	// No packet before outageEnd counts toward the loss ratio.
+	outageEnd uint64
+	// All payloads before recalledEnd, and all but segments before urgentRecalledEnd, have been recalled.
+	recalledEnd, urgentRecalledEnd uint64
+	// lostEnd is one more than the number of the last packet declared lost, or 0. It ended a run of lossRunCount.
+	lostEnd       uint64
+	lossRunCount  int
+	reorderWindow time.Duration
+	// arrivedSentAt is the departure of the newest packet that has arrived.
+	arrivedSentAt time.Duration
+	summary       bandwidth.Report
+}
+
+func (h *sendHistory) addPacket(now time.Duration, size int, payload Payload) {
+	for oldest := h.packets.FindOldest(); oldest != nil && now-oldest.sentAt > maxFlightTime; {
+		h.recallPayload(oldest)
+		h.packets.DropOldest()
+		oldest = h.packets.FindOldest()
+	}
+	if h.inFlightSize == 0 {
+		h.inFlightSince = now
+	}
+	h.inFlightSize += size
+	h.packets.PushEntry(sentPacket{payload: payload, sentAt: now, size: int32(size)})
+}
+
+// recallPayloads resolves the payloads in flight as lost, so that they are sent again.
+func (h *sendHistory) recallPayloads(includeSegments bool) {
+	start := h.urgentRecalledEnd
+	if h.urgentRecalledEnd = h.packets.GetEnd(); includeSegments {
+		start, h.recalledEnd = h.recalledEnd, h.packets.GetEnd()
+	}
+	for number := max(start, h.packets.GetStart()); number < h.packets.GetEnd(); number++ {
+		if sent := h.packets.FindEntry(number); includeSegments || sent.payload.Kind != packet.KindSegment {
+			h.recallPayload(sent)
+		}
+	}
+}
+
+func (h *sendHistory) recallPayload(sent *sentPacket) {
+	if !sent.isResolved && !sent.isRecalled && !sent.payload.IsPartial {
+		sent.isRecalled = true
+		h.resolve(sent.payload, h.path, false)
+	}
+}
+
+// forgetFlight stops waiting for the packets in flight.
+func (h *sendHistory) forgetFlight() {
+	h.flightStart, h.outageEnd, h.inFlightSize = h.packets.GetEnd(), h.packets.GetEnd(), 0
+}
+
+// applyReport resolves packets. It returns a summary that is valid until the next call, or nil for a late report.
+func (h *sendHistory) applyReport(report *packet.Report, mtu *mtuSearch) (*bandwidth.Report, error) {
+	end := report.GetEnd()
+	if end > h.packets.GetEnd() {
+		return nil, fmt.Errorf("%w: report of packet %d after %d packets", wire.ErrMalformed, end-1, h.packets.GetEnd())
+	}
+	if report.SentAt < h.summary.SentAt {
+		return nil, nil
+	}
+	h.summary = bandwidth.Report{SentAt: report.SentAt, Samples: h.summary.Samples[:0]}
+	if newest := h.packets.FindEntry(end - 1); newest != nil {
+		h.arrivedSentAt = newest.sentAt
+		h.collectSamples(report)
+		h.resolveArrivals(report, mtu)
+		h.detectLosses(report, mtu)
+	}
+	h.summary.InFlightSize, h.summary.InFlightSince = h.inFlightSize, h.inFlightSince
+	return &h.summary, nil
+}
+
+// collectSamples ends the flight of the packets up to the newest that has arrived.
+func (h *sendHistory) collectSamples(report *packet.Report) {
+	end, skippedSize := report.GetEnd(), 0
+	if h.flightStart < h.packets.GetStart() {
+		h.flightStart, h.inFlightSize = h.packets.GetStart(), 0
+		for number := h.flightStart; number < h.packets.GetEnd(); number++ {
+			h.inFlightSize += int(h.packets.FindEntry(number).size)
+		}
+	}
+	for ; h.flightStart < end; h.flightStart++ {
+		sent := h.packets.FindEntry(h.flightStart)
+		h.inFlightSize -= int(sent.size)
+		index := len(report.Arrivals) - int(end-h.flightStart)
+		if index < 0 || report.Arrivals[index] == packet.NoArrival {
+			skippedSize += int(sent.size)
+			continue
+		}
+		h.summary.Samples = append(h.summary.Samples, bandwidth.Sample{
+			SentAt: sent.sentAt, ArrivedAt: report.Arrivals[index], Size: int(sent.size), SkippedSize: skippedSize,
+		})
+		skippedSize = 0
+	}
+	if first := h.packets.FindEntry(h.flightStart); first != nil {
+		h.inFlightSince = first.sentAt
+	}
+}
+
+func (h *sendHistory) resolveArrivals(report *packet.Report, mtu *mtuSearch) {
+	for _, span := range report.Ranges {
+		if span.Start < h.lostEnd && h.lostEnd <= span.End {
+			h.reorderWindow, h.lostEnd = min(h.reorderWindow+reorderStep, maxReportDelay), 0
+		}
+		for number := max(span.Start, h.packets.GetStart()); number < span.End; number++ {
+			sent := h.packets.FindEntry(number)
+			switch {
+			case sent.isResolved:
+				continue
+			case number < report.RejectedEnd:
+				h.recallPayload(sent)
+			case !sent.payload.IsPartial && (!sent.isRecalled || sent.payload.Kind == packet.KindFragment):
+				h.resolve(sent.payload, h.path, true)
+			}
+			sent.isResolved = true
+			h.summary.PacketCount++
+			mtu.packetArrived(number, int(sent.size))
+		}
+	}
+}
+
+// detectLosses drops the oldest packets, as far as they are resolved or lost.
+func (h *sendHistory) detectLosses(report *packet.Report, mtu *mtuSearch) {
+	for number := h.packets.GetStart(); number < report.GetEnd(); number++ {
+		sent := h.packets.FindEntry(number)
+		switch {
+		case sent.isResolved:
+			h.lossRunCount = 0
+		case sent.sentAt > h.arrivedSentAt-h.reorderWindow:
+			return
+		case number >= h.outageEnd && sent.payload.Kind != packet.KindPadding:
+			mtu.packetLost(number, int(sent.size))
+			// A packet before the first range may have arrived, and only its reports were lost.
+			if h.lossRunCount++; h.lossRunCount <= bandwidth.MaxLossRunCount && number > report.Ranges[0].Start {
+				h.summary.PacketCount++
+				h.summary.LostCount++
+				h.lostEnd = number + 1
+			}
+		}
+		h.recallPayload(sent)
+		h.packets.DropOldest()
+	}
+}

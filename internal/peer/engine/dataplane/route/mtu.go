@@ -1,0 +1,65 @@
+package route
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// baseMTU is the IP packet size that every route is assumed to carry.
+	baseMTU = 576
+	// maxOverhead bounds what a transport may claim of it.
+	maxOverhead = 160
+	// blackHoleCount is the number of consecutive larger packets whose loss lowers the size to baseMTU.
+	blackHoleCount = 6
+	// searchStepCount is the number of sizes above the base that a search tries.
+	searchStepCount = 5
+	// The time between searches doubles from minSearchInterval to maxSearchInterval.
+	minSearchInterval = 500 * time.Millisecond
+	maxSearchInterval = 30 * time.Second
+)
+
+// mtuSearch is the packetization-layer path MTU discovery (RFC 8899) of one route. It starts at the
+// full size, which almost every route carries. Any packet that arrives confirms its size.
+type mtuSearch struct {
+	// size and baseSize are datagram sizes, which exclude overhead.
+	size, baseSize, overhead int
+	// lostCount packets above baseSize have been lost since the one before arrivedEnd arrived.
+	lostCount          int
+	arrivedEnd         uint64
+	searchAt, interval time.Duration
+}
+
+func newMTUSearch(overhead int) mtuSearch {
+	return mtuSearch{size: wire.MaxDatagramSize, baseSize: baseMTU - min(overhead, maxOverhead), overhead: overhead}
+}
+
+func (m *mtuSearch) packetArrived(number uint64, packetSize int) {
+	if size := packetSize - m.overhead; size > m.baseSize && number >= m.arrivedEnd {
+		m.size, m.lostCount, m.arrivedEnd = max(m.size, size), 0, number+1
+	}
+}
+
+// packetLost follows the arrival of a later packet.
+func (m *mtuSearch) packetLost(number uint64, packetSize int) {
+	if size := packetSize - m.overhead; size <= m.baseSize || size > m.size || number < m.arrivedEnd {
+		return
+	}
+	if m.lostCount++; m.lostCount == blackHoleCount {
+		*m = mtuSearch{size: m.baseSize, baseSize: m.baseSize, overhead: m.overhead, arrivedEnd: number}
+	}
+}
+
+// takeProbes returns the sizes to try now. They leave together, so a search takes one round trip.
+func (m *mtuSearch) takeProbes(now time.Duration) (sizes []int) {
+	if m.size == wire.MaxDatagramSize || now < m.searchAt {
+		return nil
+	}
+	m.interval = min(max(2*m.interval, minSearchInterval), maxSearchInterval)
+	m.searchAt = now + m.interval
+	for size := wire.MaxDatagramSize; size > m.size; size -= (wire.MaxDatagramSize-m.baseSize)/searchStepCount + 1 {
+		sizes = append(sizes, size)
+	}
+	return sizes
+}

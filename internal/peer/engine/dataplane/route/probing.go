@@ -1,0 +1,137 @@
+package route
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/platform/clock"
+)
+
+const (
+	// idleProbeInterval keeps a NAT binding of 30 s alive. Three routes then cost an uplink about 0.4 MB an hour.
+	idleProbeInterval = 10 * time.Second
+	// uplinkProbeInterval bounds the time between the probes of an uplink that delivers nothing in time.
+	uplinkProbeInterval = time.Second
+	// probeInterval applies to a route that has just stopped answering, and to all routes while the best one is late.
+	probeInterval = 200 * time.Millisecond
+	// outageProbeInterval applies while the other peer is not heard. Half of it adds to the mean freeze.
+	outageProbeInterval = 70 * time.Millisecond
+	// The time between probes grows to 1/probeBackoffDivisor of a route's silence,
+	// and to 1/outageBackoffDivisor of an outage of all routes.
+	probeBackoffDivisor  = 4
+	outageBackoffDivisor = 256
+	// streamMargin is how much longer than its recent gaps a stream may pause before its receiver probes.
+	streamMargin = 100 * time.Millisecond
+)
+
+// streamMonitor notices the end of the payload that the other peer sends.
+type streamMonitor struct{ arrivedAt, longestGap time.Duration }
+
+func (m *streamMonitor) addArrival(now time.Duration) {
+	gap := now - m.arrivedAt
+	if m.arrivedAt = now; gap < outageTimeout {
+		m.longestGap = max(m.longestGap-gap/16, gap)
+	}
+}
+
+func (m *streamMonitor) getTimeout() time.Duration { return m.longestGap + streamMargin }
+
+// getOutageTime returns the time from which the silence of the other peer is suspect, or clock.Never.
+func (t *Table) getOutageTime() time.Duration {
+	quietAt := t.heardAt + t.stream.getTimeout()
+	switch {
+	case t.stream.arrivedAt > 0 && t.answeredAt < t.stream.arrivedAt+t.stream.getTimeout():
+		return quietAt
+	case t.best == nil:
+		return clock.Never
+	}
+	return max(quietAt, t.best.getReportDueTime()+overdueTimeout)
+}
+
+// GetProbeTime returns when the next probe of route is due, unless a packet arrives first.
+func (t *Table) GetProbeTime(route *Route) time.Duration {
+	if route.probedAt == 0 {
+		return 0
+	}
+	interval := idleProbeInterval
+	if leader := route.uplink.leader; leader != nil && leader.delay >= overdueTimeout ||
+		route.delay >= overdueTimeout && !route.IsOverdue() {
+		interval = uplinkProbeInterval
+	}
+	if t.best != nil && t.best.IsOverdue() {
+		interval = min(max(t.best.lateness/outageBackoffDivisor, probeInterval), uplinkProbeInterval)
+	}
+	probeAt := route.sentAt + interval
+	if dueAt := route.getReportDueTime(); dueAt != clock.Never {
+		interval = min(max((route.probedAt-dueAt)/probeBackoffDivisor, probeInterval), interval)
+		probeAt = max(dueAt+overdueTimeout, route.probedAt+interval)
+	}
+	interval = max((route.probedAt-t.heardAt)/outageBackoffDivisor, route.Estimator.GetRoundTrip()/10, outageProbeInterval)
+	return min(probeAt, max(t.getOutageTime(), route.probedAt+min(interval, uplinkProbeInterval)))
+}
+
+// TakeProbe reports whether a probe of route is due, and whether the transport should verify the route first.
+func (t *Table) TakeProbe(now time.Duration, route *Route) (isDue, needsCheck bool) {
+	if now < t.GetProbeTime(route) {
+		return false, false
+	}
+	route.probedAt = max(now, 1)
+	return true, now-route.heardAt >= overdueTimeout && (route.IsOverdue() || now >= t.getOutageTime()) || route.IsSilent()
+}
+
+// GetDeadline returns when a probe, a report or a new ranking is next due.
+func (t *Table) GetDeadline(now time.Duration) time.Duration {
+	deadline := clock.Never
+	for _, route := range t.routes {
+		deadline = min(deadline, t.GetProbeTime(route))
+		if t.best != nil && t.best.IsOverdue() && t.best.lateness < outageTimeout && !route.IsOverdue() {
+			deadline = min(deadline, now+switchCost)
+		}
+	}
+	for _, arrivals := range t.arrivals {
+		deadline = min(deadline, arrivals.dueAt)
+	}
+	return deadline
+}
+
+// ReportScope selects the reports that a packet carries.
+type ReportScope uint8
+
+// Each scope includes the one before it.
+const (
+	// DueReports cannot wait.
+	DueReports ReportScope = iota
+	// PendingReports have any unreported arrival.
+	PendingReports
+	// AllReports cover every route in use. One without news proves that nothing has arrived.
+	AllReports
+)
+
+// AppendReporters appends the arrivals that a packet on carrier reports to reporters.
+// A report returns on the route that it describes, unless that one has stopped answering.
+func (t *Table) AppendReporters(reporters []*Arrivals, now time.Duration, carrier *Route, scope ReportScope) []*Arrivals {
+	for _, arrivals := range t.arrivals {
+		if scope == DueReports && now < arrivals.dueAt || len(arrivals.report.Ranges) == 0 {
+			continue
+		}
+		returnRoute := arrivals.route
+		if returnRoute.IsOverdue() && t.best != nil && !t.best.IsOverdue() {
+			returnRoute = t.best
+		}
+		if returnRoute == carrier && arrivals.dueAt != clock.Never ||
+			scope == AllReports && (arrivals.route == carrier || now < arrivals.activeUntil) {
+			reporters = append(reporters, arrivals)
+		}
+	}
+	return reporters
+}
+
+// AcceptProbe reports whether the probe that arrivals has just recorded gets an answer of its own. While
+// no route delivers, this peer's probes carry the answers, because more packets would lengthen a stalled queue.
+func (t *Table) AcceptProbe(now time.Duration, arrivals *Arrivals) bool {
+	isOverdue := func(route *Route) bool { return route != nil && now-route.getReportDueTime() >= overdueTimeout }
+	if isOverdue(arrivals.route) && isOverdue(t.best) {
+		arrivals.dueAt = now + probeInterval
+		return false
+	}
+	return true
+}

@@ -1,0 +1,184 @@
+package route
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
+	"github.com/galewright/galewright/internal/peer/transport"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// Costs, as the time by which a route must be faster than one without that cost.
+const (
+	// switchCost keeps traffic on its route while another is about as good. A standby path and TCP each cost twice that.
+	switchCost = 30 * time.Millisecond
+	// relayCost exceeds the advantage that a route in use has over one at the start rate. A retired relay costs twice that.
+	relayCost = 120 * time.Millisecond
+	// backupCost applies to each step of wire.UplinkCost. It exceeds the costs of a standby relay.
+	backupCost = 200 * time.Millisecond
+)
+
+const (
+	// The ranking predicts the arrival of a frame of referenceFrameSize bytes. Each lost packet of
+	// referencePacketCount costs a round trip, because a frame also waits for those before it.
+	referenceFrameSize   = 2500
+	referencePacketCount = 4
+	// splitDelay is how much later than the best route another uplink may deliver, to add its rate to the video's.
+	splitDelay = 100 * time.Millisecond
+	// maxVideoDelay is the predicted queue above which a route takes no new frame.
+	maxVideoDelay = 200 * time.Millisecond
+)
+
+// Rank orders the routes as of now, and recalls the payloads that a better route would deliver sooner.
+// The methods that select or pace routes use its result.
+func (t *Table) Rank(now time.Duration) {
+	for _, route := range t.routes {
+		if !route.isIdle && now-route.payloadSentAt > idleTimeout {
+			route.isIdle = true
+			route.Estimator.Restart(restartShare)
+		}
+		route.lateness = now - route.getReportDueTime()
+		route.delay = max(route.Estimator.GetQueueDelay(), route.Estimator.GetStandingQueue())
+		if route.IsOverdue() {
+			route.delay = max(route.delay, route.lateness)
+		}
+	}
+	for _, route := range t.routes {
+		route.score = t.predictArrival(route) + route.getCostTime()
+	}
+	t.selectLeaders(now)
+	for _, route := range t.routes {
+		if route.delay >= overdueTimeout && t.best != nil && route != t.best && !t.best.IsOverdue() &&
+			route.score > t.best.score+splitDelay {
+			route.history.recallPayloads(route.delay >= outageTimeout)
+		}
+	}
+}
+
+func (t *Table) selectLeaders(now time.Duration) {
+	previousBest := t.best
+	t.best, t.leaders = nil, t.leaders[:0]
+	for _, uplink := range t.uplinks {
+		previous := uplink.leader
+		uplink.leader = nil
+		for _, route := range t.routes {
+			if route.uplink == uplink && (route.path.InUse || !t.config.DisableStandbys) {
+				uplink.leader = selectBetter(uplink.leader, route, previous)
+			}
+		}
+		if uplink.leader != nil {
+			uplink.leader.startBursts(now)
+			t.best = selectBetter(t.best, uplink.leader, previousBest)
+			t.leaders = append(t.leaders, uplink.leader)
+		}
+	}
+}
+
+// selectBetter returns the route with the lower score, where incumbent has an advantage. first may be nil.
+func selectBetter(first, second, incumbent *Route) *Route {
+	if first == nil || second.getScore(incumbent) < first.getScore(incumbent) {
+		return second
+	}
+	return first
+}
+
+func (r *Route) getScore(incumbent *Route) time.Duration {
+	if r == incumbent {
+		return r.score
+	}
+	return r.score + switchCost
+}
+
+// predictArrival returns how long a frame would take on route. An idle route looks fast
+// only because it is idle, so it shares the wait of a route in use until it proves better.
+func (t *Table) predictArrival(route *Route) time.Duration {
+	waitTime := route.getWaitTime()
+	if leader := route.uplink.leader; leader != nil && leader != route && !route.hasBypassed(leader) {
+		waitTime = max(waitTime, leader.getWaitTime())
+	}
+	// Without a packet on the costlier route, which would bring the missing report, only reports may have been lost.
+	if t.best != nil && route.GetCost() > t.best.GetCost() && route.heardAt <= t.best.getReportDueTime() {
+		waitTime = max(waitTime, t.best.lateness)
+	}
+	roundTrip := route.Estimator.GetRoundTrip()
+	repairTime := float64(roundTrip+maxReportDelay) * route.GetLossRatio() * referencePacketCount
+	return roundTrip/2 + waitTime + time.Duration(repairTime)
+}
+
+func (r *Route) getWaitTime() time.Duration {
+	return r.delay + bandwidth.GetSendDuration(referenceFrameSize, r.Estimator.GetRate())
+}
+
+// hasBypassed reports whether r is free of what delays another route of its uplink. Either a
+// packet on r has overtaken one on the other route, or only r still carries the other peer's packets.
+func (r *Route) hasBypassed(other *Route) bool {
+	return other.history.inFlightSize > 0 && r.history.arrivedSentAt > other.history.inFlightSince+overdueTimeout ||
+		other.IsOverdue() && r.heardAt > other.heardAt+overdueTimeout
+}
+
+func (r *Route) getCostTime() time.Duration {
+	cost := time.Duration(r.GetCost()) * backupCost
+	if r.path.Kind == wire.PathKind_RELAY {
+		cost += relayCost
+	}
+	if r.path.Retired {
+		cost += 2 * relayCost
+	}
+	if r.path.Kind == wire.PathKind_RELAY && !r.path.InUse {
+		cost += 2 * switchCost
+	}
+	if r.info.Protocol == transport.TCP || r.info.Protocol == transport.TLS {
+		cost += 2 * switchCost
+	}
+	return cost
+}
+
+// GetBest returns the best ranked route, or nil.
+func (t *Table) GetBest() *Route { return t.best }
+
+// GetLeaders returns the best route of each uplink. The caller must not modify the slice.
+func (t *Table) GetLeaders() []*Route { return t.leaders }
+
+// SelectVideoRoute returns the route on which the next video packet would arrive first. There must be a best route.
+func (t *Table) SelectVideoRoute() *Route {
+	if len(t.leaders) == 1 {
+		return t.best
+	}
+	predictArrival := func(route *Route) time.Duration {
+		backlogSize := route.pacer.buckets[Video].GetSize()
+		return route.getScore(t.best) + bandwidth.GetSendDuration(backlogSize, route.Estimator.GetRate())
+	}
+	selected := t.best
+	for _, route := range t.leaders {
+		if t.carriesVideo(route) && predictArrival(route) < predictArrival(selected) {
+			selected = route
+		}
+	}
+	return selected
+}
+
+func (t *Table) carriesVideo(leader *Route) bool {
+	return leader == t.best ||
+		leader.score <= t.best.score+splitDelay && leader.GetCost() <= t.best.GetCost() && !leader.IsOverdue()
+}
+
+// GetVideoRate returns the sum of the rates of the routes that would deliver a new frame in time.
+func (t *Table) GetVideoRate() (rate float64) {
+	for _, route := range t.leaders {
+		if t.carriesVideo(route) && !route.IsSilent() && route.Estimator.GetQueueDelay() <= maxVideoDelay {
+			rate += route.Estimator.GetRate()
+		}
+	}
+	return rate
+}
+
+// GetFileCost returns the lowest cost of the uplinks that answer. Files use all uplinks of that cost.
+func (t *Table) GetFileCost() wire.UplinkCost {
+	cost, isFound := wire.CostUnmetered, false
+	for _, route := range t.leaders {
+		if !route.IsSilent() && (!isFound || route.GetCost() < cost) {
+			cost, isFound = route.GetCost(), true
+		}
+	}
+	return cost
+}

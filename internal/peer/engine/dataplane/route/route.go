@@ -1,0 +1,168 @@
+// Package route holds what a peer knows about each of its routes: what is in flight, what has arrived,
+// the rate, the MTU and when to probe. Its Table ranks the routes by predicted arrival time and cost.
+package route
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
+	"github.com/galewright/galewright/internal/peer/transport"
+	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// overdueTimeout is how late a report may be. It allows for jitter and for one lost report at 15 frames a second.
+	overdueTimeout = 160 * time.Millisecond
+	// SilenceTimeout is the time without a due report after which a route carries only probes.
+	// Until then, only the direction of the reports may have failed.
+	SilenceTimeout = 1500 * time.Millisecond
+	// idleTimeout is the time without payload after which a route's estimate is outdated.
+	idleTimeout = 4 * time.Second
+	// restartShare is the part of an outdated estimate that is kept, because the sessions of a site resume together.
+	restartShare = 0.4
+)
+
+// Key identifies a route at this peer.
+type Key struct {
+	Path  wire.PathID
+	Route transport.RouteID
+}
+
+// Route is the sending state of one route. Sizes and rates include all headers and elided bytes.
+type Route struct {
+	Key       Key
+	Estimator *bandwidth.Estimator
+	pacer     pacer
+	info      transport.Route
+	path      *wire.Path
+	uplink    *uplink
+	// remoteCost is that of the other peer's uplink.
+	remoteCost wire.UplinkCost
+	history    sendHistory
+	mtu        mtuSearch
+
+	// heardAt is the arrival of the newest packet, and answeredAt of the newest report that showed progress.
+	heardAt, answeredAt time.Duration
+	// sentAt is the departure of the newest packet with a sequence number, probedAt that of
+	// the newest probe, and payloadSentAt that of the newest payload. Each is 0 before the first.
+	sentAt, probedAt, payloadSentAt time.Duration
+	// revivedAt is when a packet of the other peer ended the newest outage.
+	revivedAt                time.Duration
+	isIdle                   bool
+	minRoundTrip             time.Duration
+	sentBytes, receivedBytes uint64
+
+	// Table.Rank sets these fields. lateness is the time since a report became due, delay the
+	// predicted wait of a packet, and score the predicted arrival time of a frame plus the route's cost.
+	lateness, delay, score time.Duration
+}
+
+// GetCost returns the higher cost of the route's two uplinks.
+func (r *Route) GetCost() wire.UplinkCost { return max(r.uplink.cost, r.remoteCost) }
+
+// GetUplink returns the name of the local interface.
+func (r *Route) GetUplink() string { return r.uplink.name }
+
+// GetMaxSize returns the size of the largest datagram that the route is known or assumed to carry.
+func (r *Route) GetMaxSize() int { return r.mtu.size }
+
+// GetPayloadShare returns the part of a full packet that is not headers.
+func (r *Route) GetPayloadShare() float64 {
+	return float64(r.mtu.size-packet.MaxHeaderSize) / float64(r.mtu.size+r.info.Overhead)
+}
+
+// GetLossRatio returns the recent share of lost packets. A route that has carried few has that of its uplink.
+func (r *Route) GetLossRatio() float64 { return r.Estimator.GetLossRatio(r.uplink.loss.GetRatio(0)) }
+
+// GetDelays returns the least round trip ever measured, and the present delay above it.
+func (r *Route) GetDelays() (roundTrip, queueDelay time.Duration) {
+	recent := r.Estimator.GetRoundTrip()
+	roundTrip = min(r.minRoundTrip, recent)
+	return roundTrip, recent - roundTrip + r.Estimator.GetStandingQueue()
+}
+
+// IsOverdue reports whether a report was overdue at the last ranking.
+func (r *Route) IsOverdue() bool { return r.lateness >= overdueTimeout }
+
+// IsSilent reports whether the route had stopped answering at the last ranking.
+func (r *Route) IsSilent() bool { return r.lateness >= SilenceTimeout }
+
+// IsConfirmed reports whether the route answers, and has answered since its last outage.
+func (r *Route) IsConfirmed() bool { return !r.IsOverdue() && r.answeredAt > r.revivedAt }
+
+// BuildHeader returns the header of the route's next packet. A route that carries only
+// reports still asks for one from time to time, so that its failure is noticed.
+func (r *Route) BuildHeader(now time.Duration, mode packet.Mode) packet.Header {
+	if mode == packet.Unreported && now-max(r.sentAt, r.answeredAt) > SilenceTimeout {
+		mode = packet.ReportLater
+	}
+	return packet.Header{Mode: mode, Cost: r.uplink.cost, Route: uint32(r.Key.Route), Sequence: r.history.packets.GetEnd()}
+}
+
+// PacketSent records a datagram of size bytes with a header from BuildHeader.
+func (r *Route) PacketSent(now time.Duration, mode packet.Mode, size int, payload Payload) {
+	size += r.info.Overhead
+	r.sentBytes += uint64(size)
+	if mode == packet.Unreported {
+		return
+	}
+	r.sentAt = now
+	r.history.addPacket(now, size, payload)
+	if payload.Kind != 0 {
+		r.payloadSentAt, r.isIdle = now, false
+	}
+	r.pacer.addPacket(payload.Kind, size)
+}
+
+// TakeMTUProbes returns the sizes of the padded datagrams that are due.
+func (r *Route) TakeMTUProbes(now time.Duration) []int {
+	if r.isIdle {
+		return nil
+	}
+	return r.mtu.takeProbes(now)
+}
+
+// getReportDueTime returns when the next report should arrive, or clock.Never.
+func (r *Route) getReportDueTime() time.Duration {
+	if r.history.inFlightSize == 0 {
+		return clock.Never
+	}
+	return max(r.history.inFlightSince+r.Estimator.GetRoundTrip(), r.answeredAt)
+}
+
+func (r *Route) reportReceived(now time.Duration, report *packet.Report, isRoundTrip bool) error {
+	summary, err := r.history.applyReport(report, &r.mtu)
+	if summary == nil {
+		return err
+	}
+	if summary.PacketCount > summary.LostCount {
+		r.answeredAt = now
+	}
+	summary.IsRoundTrip = isRoundTrip
+	r.Estimator.ReportReceived(now, summary)
+	r.uplink.loss.AddCounts(now, summary.PacketCount, summary.LostCount)
+	if isRoundTrip && len(summary.Samples) > 0 {
+		r.minRoundTrip = min(r.minRoundTrip, r.Estimator.GetRoundTrip())
+	}
+	if r.isIdle {
+		r.Estimator.Restart(1)
+	}
+	return nil
+}
+
+// revive treats the route as working, and everything in flight as lost in an outage.
+func (r *Route) revive(now time.Duration) {
+	r.history.recallPayloads(true)
+	r.history.forgetFlight()
+	r.Estimator.Restart(restartShare)
+	r.pacer = pacer{}
+	r.revivedAt, r.lateness = now, 0
+}
+
+// GetBaseSize returns the size of the largest datagram that passes any MTU.
+func (r *Route) GetBaseSize() int { return r.mtu.baseSize }
+
+// GetSentBytes returns the size of all packets sent.
+func (r *Route) GetSentBytes() uint64 { return r.sentBytes }

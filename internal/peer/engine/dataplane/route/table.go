@@ -1,0 +1,204 @@
+package route
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
+	"github.com/galewright/galewright/internal/peer/transport"
+	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// maxArrivalsCount bounds the remembered routes of the other peer.
+	maxArrivalsCount = 64
+	// outageTimeout is the time without any answer after which one packet of the other peer revives its route.
+	outageTimeout = 500 * time.Millisecond
+)
+
+// uplink is a local network interface. Its routes share one bottleneck, so only one of them carries payload.
+type uplink struct {
+	name string
+	cost wire.UplinkCost
+	// isCostSet is true if cost is the application's.
+	isCostSet bool
+	loss      bandwidth.LossCounter
+	// leader is the best ranked route, or nil.
+	leader *Route
+}
+
+// Config is fixed for the life of a Table.
+type Config struct {
+	Resolve Resolver
+	// DisableStandbys keeps payload off the paths that are not in use.
+	DisableStandbys bool
+}
+
+// Table holds the routes of one peer in both directions.
+type Table struct {
+	config   Config
+	paths    []*wire.Path
+	routes   []*Route
+	uplinks  []*uplink
+	arrivals []*Arrivals
+	// best is the best ranked route, or nil. leaders holds the best one of each uplink.
+	best    *Route
+	leaders []*Route
+	// heardAt and answeredAt are the newest of all routes.
+	heardAt, answeredAt time.Duration
+	stream              streamMonitor
+}
+
+// NewTable returns a Table without paths.
+func NewTable(config Config) *Table { return &Table{config: config} }
+
+// SetPaths replaces the open paths, and removes the routes of all others.
+func (t *Table) SetPaths(paths []*wire.Path) {
+	t.paths = append(t.paths[:0], paths...)
+	for _, route := range slices.Clone(t.routes) {
+		if !t.attachPath(route) {
+			t.RemoveRoute(route.Key)
+		}
+	}
+}
+
+// attachPath applies the route's path, and reports whether it is open.
+func (t *Table) attachPath(route *Route) bool {
+	index := slices.IndexFunc(t.paths, func(path *wire.Path) bool { return wire.PathID(path.Id) == route.Key.Path })
+	if index >= 0 {
+		route.path = t.paths[index]
+		route.Estimator.SetGrant(float64(route.path.StartRate), float64(route.path.MaxRate))
+	}
+	return index >= 0
+}
+
+// AddRoute adds a route of an open path. The transport has just heard the other peer on it.
+func (t *Table) AddRoute(now time.Duration, path wire.PathID, info transport.Route) {
+	route := &Route{
+		Key: Key{path, info.ID}, Estimator: bandwidth.NewEstimator(now, info.RoundTrip), info: info,
+		uplink: t.getUplink(info.Uplink), history: sendHistory{path: path, resolve: t.config.Resolve},
+		mtu: newMTUSearch(info.Overhead), heardAt: now, isIdle: true, minRoundTrip: cmp.Or(info.RoundTrip, clock.Never),
+	}
+	if t.FindRoute(route.Key) != nil || !t.attachPath(route) {
+		return
+	}
+	if !route.uplink.isCostSet {
+		route.uplink.cost = info.Cost
+	}
+	t.routes = append(t.routes, route)
+}
+
+// RemoveRoute forgets a route. Its payloads in flight are lost.
+func (t *Table) RemoveRoute(key Key) {
+	route := t.FindRoute(key)
+	if route == nil {
+		return
+	}
+	route.history.recallPayloads(true)
+	t.routes = slices.DeleteFunc(t.routes, func(other *Route) bool { return other == route })
+	t.arrivals = slices.DeleteFunc(t.arrivals, func(arrivals *Arrivals) bool { return arrivals.route == route })
+	if route.uplink.leader == route {
+		route.uplink.leader = nil
+	}
+	if t.best == route {
+		t.best = nil
+	}
+}
+
+// FindRoute returns the route with key, or nil.
+func (t *Table) FindRoute(key Key) *Route {
+	for _, route := range t.routes {
+		if route.Key == key {
+			return route
+		}
+	}
+	return nil
+}
+
+// GetRoutes returns all routes, oldest first. The caller must not modify the slice.
+func (t *Table) GetRoutes() []*Route { return t.routes }
+
+// SetUplinkCost overrides the cost that the transport reports for an uplink.
+func (t *Table) SetUplinkCost(name string, cost wire.UplinkCost) {
+	uplink := t.getUplink(name)
+	uplink.cost, uplink.isCostSet = min(cost, wire.CostMetered), true
+}
+
+func (t *Table) getUplink(name string) *uplink {
+	index := slices.IndexFunc(t.uplinks, func(other *uplink) bool { return other.name == name })
+	if index < 0 {
+		index = len(t.uplinks)
+		t.uplinks = append(t.uplinks, &uplink{name: name})
+	}
+	return t.uplinks[index]
+}
+
+// RecallPayloads resolves every payload in flight as lost.
+func (t *Table) RecallPayloads() {
+	for _, route := range t.routes {
+		route.history.recallPayloads(true)
+	}
+}
+
+// GetTimes returns when any packet last arrived, and when a report last showed progress.
+func (t *Table) GetTimes() (heardAt, answeredAt time.Duration) { return t.heardAt, t.answeredAt }
+
+// GetAnsweredAt returns when a report last showed progress on a route of path, or 0.
+func (t *Table) GetAnsweredAt(path wire.PathID) (answeredAt time.Duration) {
+	for _, route := range t.routes {
+		if route.Key.Path == path {
+			answeredAt = max(answeredAt, route.answeredAt)
+		}
+	}
+	return answeredAt
+}
+
+// GetArrivals returns the record of the other peer's route on which a packet with header has reached route.
+func (t *Table) GetArrivals(route *Route, header packet.Header) *Arrivals {
+	for _, arrivals := range t.arrivals {
+		if report := &arrivals.report; report.Route == header.Route && report.Path == route.Key.Path {
+			if len(report.Ranges) == 0 || header.Sequence >= report.GetEnd() {
+				arrivals.route = route
+			}
+			return arrivals
+		}
+	}
+	if len(t.arrivals) == maxArrivalsCount {
+		oldest := slices.MinFunc(t.arrivals, func(a, b *Arrivals) int { return cmp.Compare(a.arrivedAt, b.arrivedAt) })
+		t.arrivals = slices.DeleteFunc(t.arrivals, func(other *Arrivals) bool { return other == oldest })
+	}
+	report := packet.Report{Path: route.Key.Path, Route: header.Route}
+	t.arrivals = append(t.arrivals, &Arrivals{route: route, report: report, dueAt: clock.Never})
+	return t.arrivals[len(t.arrivals)-1]
+}
+
+// ReportReceived applies a report that has arrived on carrier. It ignores one about an unknown route.
+func (t *Table) ReportReceived(now time.Duration, carrier *Route, report *packet.Report) error {
+	route := t.FindRoute(Key{report.Path, transport.RouteID(report.Route)})
+	if route == nil {
+		return nil
+	}
+	err := route.reportReceived(now, report, route == carrier)
+	t.answeredAt = max(t.answeredAt, route.answeredAt)
+	return err
+}
+
+// PacketReceived records a datagram of size bytes, after its reports have been applied.
+// The first one after an outage revives its route, which saves the round trip of a probe.
+func (t *Table) PacketReceived(now time.Duration, route *Route, header packet.Header, size int) {
+	if now-max(route.heardAt, t.answeredAt) >= outageTimeout && now-route.getReportDueTime() >= overdueTimeout {
+		route.revive(now)
+	}
+	route.heardAt, t.heardAt = now, now
+	route.remoteCost = min(header.Cost, wire.CostMetered)
+	route.receivedBytes += uint64(size + route.info.Overhead)
+}
+
+// PayloadReceived records that the newest packet of arrivals belongs to a stream, so that more are expected.
+func (t *Table) PayloadReceived(now time.Duration, arrivals *Arrivals) {
+	arrivals.activeUntil = now + maxFlightTime
+	t.stream.addArrival(now)
+}

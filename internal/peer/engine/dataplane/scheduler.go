@@ -1,0 +1,131 @@
+package dataplane
+
+import (
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/route"
+	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// sendPayloads sends what the routes take now, in order of priority.
+func (p *Plane) sendPayloads() {
+	p.nextBurstAt = clock.Never
+	if p.canSend() {
+		best := p.routes.GetBest()
+		sentBytes := best.GetSentBytes()
+		p.sendAudio(best)
+		p.sendMessages(best)
+		p.priorityRate.setTotal(p.now, p.priorityRate.total+best.GetSentBytes()-sentBytes)
+		for _, leader := range p.routes.GetLeaders() {
+			p.sendMTUProbes(leader)
+		}
+		p.sendVideo()
+		for _, leader := range p.routes.GetLeaders() {
+			p.sendSegments(leader)
+		}
+	}
+	clear(p.audioQueue)
+	p.audioQueue = p.audioQueue[:0]
+}
+
+func (p *Plane) sendAudio(best *route.Route) {
+	for _, audio := range p.audioQueue {
+		capturedAt := uint64(max(audio.CapturedAt.Microseconds(), 0))
+		record := append(packet.AppendNumbers(p.writer.startRecord(packet.KindAudio), capturedAt), audio.Payload...)
+		p.sendRecord(best, packet.ReportLater, record, 0, route.Payload{Kind: packet.KindAudio})
+	}
+}
+
+func (p *Plane) sendMessages(best *route.Route) {
+	for p.messages.HasRecord() && p.acquirePacer(best, route.Messages) {
+		taken := p.messages.TakeRecord()
+		record := append(p.writer.startRecord(packet.KindMessage), taken.Bytes...)
+		p.sendRecord(best, selectMode(p.messages.HasRecord()), record, 0, route.Payload{Kind: packet.KindMessage, ID: taken.ID})
+	}
+}
+
+func (p *Plane) sendMTUProbes(leader *route.Route) {
+	for _, size := range leader.TakeMTUProbes(p.now) {
+		p.writePacket(leader, packet.ReportLater, packetContent{
+			record: p.writer.startRecord(packet.KindPadding), paddedSize: size, payload: route.Payload{Kind: packet.KindPadding},
+		})
+	}
+}
+
+func (p *Plane) sendVideo() {
+	for sender := &p.videoSender; sender.HasRecord(); {
+		carrier := p.routes.SelectVideoRoute()
+		if !p.acquirePacer(carrier, route.Video) {
+			return
+		}
+		var record []byte
+		var elidedSize int
+		payload := route.Payload{Kind: packet.KindParity}
+		if sender.HasParity() {
+			record, elidedSize = sender.AppendParity(p.writer.startRecord(payload.Kind))
+		} else {
+			payload.Kind = packet.KindFragment
+			record, elidedSize, payload.ID = sender.AppendFragment(p.writer.startRecord(payload.Kind), getParityRatio(carrier))
+		}
+		p.sendRecord(carrier, selectMode(sender.HasRecord()), record, elidedSize, payload)
+	}
+}
+
+func (p *Plane) sendSegments(leader *route.Route) {
+	sender := &p.transfers.Sender
+	isEligible := sender.HasSegment() && p.carriesFiles(leader)
+	for isEligible && sender.HasSegment() && p.acquirePacer(leader, route.Files) {
+		segment := sender.TakeSegment()
+		record, elidedSize := segment.AppendTo(p.writer.startRecord(packet.KindSegment))
+		p.sendRecord(leader, packet.ReportLater, record, elidedSize, route.Payload{Kind: packet.KindSegment, Segment: segment})
+	}
+	leader.SetFileWaiting(isEligible && sender.HasSegment())
+}
+
+// acquirePacer reports whether carrier takes a packet of class now. If not, it schedules the next burst.
+func (p *Plane) acquirePacer(carrier *route.Route, class route.Class) bool {
+	if carrier.CanSend(class) {
+		return true
+	}
+	p.nextBurstAt = min(p.nextBurstAt, carrier.GetSendTime(class))
+	return false
+}
+
+// selectMode asks for an immediate report of the last waiting packet, so that a loss before it is repaired soon.
+func selectMode(hasMore bool) packet.Mode {
+	if hasMore {
+		return packet.ReportLater
+	}
+	return packet.ReportNow
+}
+
+func (p *Plane) carriesFiles(leader *route.Route) bool {
+	cost := leader.GetCost()
+	return cost == p.routes.GetFileCost() && (cost < wire.CostMetered || p.meteredFilesAllowed)
+}
+
+// getFileRate returns the sum of the rates of all uplinks, which sizes the read-ahead.
+func (p *Plane) getFileRate() (rate wire.Bitrate) {
+	for _, leader := range p.routes.GetLeaders() {
+		rate += wire.Bitrate(leader.Estimator.GetRate())
+	}
+	return rate
+}
+
+// resolvePayload is the route.Resolver of the routes.
+func (p *Plane) resolvePayload(payload route.Payload, path wire.PathID, isDelivered bool) {
+	switch kind := payload.Kind; {
+	case kind == packet.KindFragment && isDelivered:
+		p.videoSender.FragmentDelivered(payload.ID)
+	case kind == packet.KindFragment:
+		p.videoSender.FragmentLost(payload.ID)
+	case kind == packet.KindSegment && isDelivered:
+		p.transfers.Sender.SegmentAcknowledged(p.now, path, payload.Segment)
+	case kind == packet.KindSegment:
+		p.transfers.Sender.SegmentLost(payload.Segment)
+	case kind == packet.KindMessage && isDelivered:
+		p.messages.RecordAcknowledged(payload.ID)
+	case kind == packet.KindMessage:
+		p.messages.RecordLost(payload.ID)
+	}
+}

@@ -1,0 +1,63 @@
+// Package video turns frames into fragments and parity, and back. Fragments are numbered for the
+// whole session, so any route may carry any of them, and a change of route needs no keyframe.
+package video
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// A fragment record is the fragment's index and its symbol. A symbol is the fragment's position in the frame,
+// the frame's fragment count and keyframe flag, and a part of the encoded frame. A parity record is the
+// start, length and seed of a parity.Window, and the parity of the symbols in it.
+const (
+	// maxRecordOverhead bounds what a parity record adds to the largest part of a frame that it covers.
+	maxRecordOverhead = 16
+	// maxFragmentCount exceeds the fragments of wire.MaxFrameSize under an MTU of 576 bytes.
+	maxFragmentCount = 1<<13 - 1
+	// seedCount keeps a seed within two bytes.
+	seedCount = 1 << 14
+)
+
+// symbolHeader locates a fragment in its frame.
+type symbolHeader struct {
+	position, count uint64
+	keyframe        bool
+}
+
+func (h symbolHeader) appendTo(buffer []byte) []byte {
+	flagged := h.count << 1
+	if h.keyframe {
+		flagged |= 1
+	}
+	return packet.AppendNumbers(buffer, h.position, flagged)
+}
+
+func parseSymbol(symbol []byte) (header symbolHeader, data []byte, err error) {
+	reader := packet.Reader{Rest: symbol}
+	position, flagged := reader.ReadNumber(), reader.ReadBounded(maxFragmentCount<<1|1)
+	if position >= flagged>>1 {
+		return header, nil, fmt.Errorf("%w: video fragment %d of %d", wire.ErrMalformed, position, flagged>>1)
+	}
+	return symbolHeader{position, flagged >> 1, flagged&1 != 0}, reader.Rest, nil
+}
+
+// appendFrame appends the encoded frame, without its epoch and keyframe flag, to buffer.
+func appendFrame(buffer []byte, frame wire.Frame) []byte {
+	buffer = packet.AppendNumbers(buffer, uint64(frame.Number), uint64(max(frame.CapturedAt.Microseconds(), 0)),
+		uint64(frame.Codec), uint64(frame.ElidedSize))
+	return append(buffer, frame.Payload...)
+}
+
+func parseFrame(encoded []byte) (frame wire.Frame, err error) {
+	reader := packet.Reader{Rest: encoded}
+	frame.Number = uint32(reader.ReadBounded(math.MaxUint32))
+	frame.CapturedAt = reader.ReadMicroseconds()
+	frame.Codec = wire.Codec(reader.ReadBounded(math.MaxUint8))
+	frame.ElidedSize = int(reader.ReadBounded(wire.MaxFrameSize))
+	frame.Payload = reader.Rest
+	return frame, reader.GetError("frame header")
+}

@@ -1,0 +1,118 @@
+package video
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// keyframeInterval is the least time between two keyframe plans. It lets an encoder
+	// answer the first, and bounds what a failing decoder can request.
+	keyframeInterval = 300 * time.Millisecond
+	// maxBacklog is the sending time of earlier frames above which a frame is skipped.
+	maxBacklog = 150 * time.Millisecond
+	// backlogHorizon is the time in which smaller frames make up for a smaller backlog.
+	backlogHorizon = 500 * time.Millisecond
+	// maxRepairDelay is the age at which resent frames may arrive. Beyond it, a smaller keyframe replaces them.
+	maxRepairDelay = 800 * time.Millisecond
+)
+
+// Budget is what the routes offer to video now.
+type Budget struct {
+	// Rate is the part of their estimates that remains for the encoder, in bits per second.
+	// It is 0 while a new frame would be late on every route.
+	Rate float64
+	// BurstRate is the rate at which they take queued fragments.
+	BurstRate float64
+	// IsConfirmed is false while reports are overdue, and until the first one after an outage.
+	IsConfirmed bool
+}
+
+// Planner decides the size and the type of each frame before it is encoded,
+// so that a slow link leaves no backlog and no broken reference chain.
+type Planner struct {
+	sender *Sender
+	// minBitrate is that of keyframes. Below minDeltaBitrate, frames are skipped instead of shrinking.
+	minBitrate, minDeltaBitrate, maxBitrate wire.Bitrate
+	// sent drains the sizes of the frames at the budget's rate.
+	sent bandwidth.Bucket
+	// chainIntact is false from a discard until the next keyframe.
+	chainIntact    bool
+	nextKeyframeAt time.Duration
+	// keyframeSize is the size of the newest keyframe, and keyframeEnd the index behind its last fragment.
+	keyframeSize int
+	keyframeEnd  uint64
+}
+
+// NewPlanner returns the Planner of the frames of sender.
+func NewPlanner(sender *Sender, minBitrate, maxBitrate wire.Bitrate, preferSharpness bool) *Planner {
+	planner := &Planner{sender: sender, minBitrate: minBitrate, minDeltaBitrate: minBitrate, maxBitrate: maxBitrate}
+	if preferSharpness {
+		planner.minDeltaBitrate = maxBitrate
+	}
+	return planner
+}
+
+// PlanFrame returns how to encode a captured frame. A bitrate of 0 skips it.
+func (p *Planner) PlanFrame(now time.Duration, budget Budget) (bitrate wire.Bitrate, keyframe bool) {
+	if budget.Rate <= 0 {
+		return 0, false
+	}
+	queuedSize, age := p.sender.GetBacklog(now)
+	if queuedSize > 2*p.keyframeSize || queuedSize > p.keyframeSize && p.sender.GetStart() >= p.keyframeEnd {
+		if age+bandwidth.GetSendDuration(float64(queuedSize), budget.BurstRate) > maxRepairDelay {
+			p.Restart()
+			queuedSize = 0
+		}
+	}
+	backlog := bandwidth.GetSendDuration(max(p.sent.Drain(now, budget.Rate, 0), float64(queuedSize)), budget.Rate)
+	switch {
+	case backlog > maxBacklog:
+		return 0, false
+	case !p.chainIntact && now >= p.nextKeyframeAt:
+		p.nextKeyframeAt = now + keyframeInterval
+		return p.minBitrate, true
+	case !budget.IsConfirmed:
+		return p.minBitrate, false
+	}
+	bitrate = wire.Bitrate(budget.Rate * (1 - backlog.Seconds()/backlogHorizon.Seconds()))
+	return min(max(bitrate, p.minDeltaBitrate), p.maxBitrate), false
+}
+
+// SendFrame queues frame in records of at most maxRecordSize bytes. It reports
+// false if the frame is too large or depends on a discarded one.
+func (p *Planner) SendFrame(now time.Duration, frame wire.Frame, maxRecordSize int) bool {
+	size := len(frame.Payload) + frame.ElidedSize
+	if queuedSize, _ := p.sender.GetBacklog(now); max(size, queuedSize) > wire.MaxFrameSize {
+		p.Restart()
+		return false
+	}
+	if p.chainIntact = p.chainIntact || frame.Keyframe; !p.chainIntact {
+		if frame.CapturedAt > p.nextKeyframeAt-keyframeInterval {
+			// The encoder has dropped the frame that was planned as a keyframe.
+			p.nextKeyframeAt = now
+		}
+		return false
+	}
+	p.sender.AddFrame(now, frame, maxRecordSize)
+	p.sent.AddSize(size)
+	if frame.Keyframe {
+		p.keyframeSize, p.keyframeEnd = size, p.sender.GetEnd()
+	}
+	return true
+}
+
+// Restart discards all undelivered frames, and makes a keyframe due.
+func (p *Planner) Restart() {
+	p.sender.DiscardBefore(p.sender.GetEnd())
+	p.chainIntact = false
+}
+
+// KeyframeRequested handles the receiver's request, unless a keyframe is on its way.
+func (p *Planner) KeyframeRequested() {
+	if p.sender.GetStart() >= p.keyframeEnd {
+		p.Restart()
+	}
+}

@@ -1,0 +1,154 @@
+package video
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/parity"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/ring"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// keyframeParityRatio protects the frame that ends a freeze, which a resend would lengthen by a round trip.
+	keyframeParityRatio = 0.25
+	// maxParityCredit is the number of parity records that may wait behind queued fragments.
+	maxParityCredit = 8
+)
+
+type fragmentState uint8
+
+const (
+	fragmentQueued fragmentState = iota
+	fragmentInFlight
+	fragmentDelivered
+)
+
+type fragment struct {
+	symbol     []byte
+	createdAt  time.Duration
+	elidedSize int32
+	state      fragmentState
+	keyframe   bool
+}
+
+func (f *fragment) getSize() int { return len(f.symbol) + int(f.elidedSize) }
+
+// Sender holds the fragments that the receiver may still need. The zero value is usable.
+type Sender struct {
+	// The oldest fragment is not delivered. None before nextIndex is queued, and none from sentEnd on was ever sent.
+	fragments          ring.Ring[fragment]
+	nextIndex, sentEnd uint64
+	queuedSize         int
+	parityCredit       float64
+	paritySeed         uint64
+	encoded            []byte
+}
+
+// AddFrame queues frame in fragments of equal size, whose records have at most maxRecordSize bytes.
+func (s *Sender) AddFrame(now time.Duration, frame wire.Frame, maxRecordSize int) {
+	s.encoded = appendFrame(s.encoded[:0], frame)
+	data, elidedSize := s.encoded, frame.ElidedSize
+	count := (len(data)+elidedSize-1)/(maxRecordSize-maxRecordOverhead) + 1
+	buffer := make([]byte, 0, len(data)+4*count)
+	for position := range count {
+		dataPart, elidedPart := len(data)/(count-position), elidedSize/(count-position)
+		buffer = symbolHeader{uint64(position), uint64(count), frame.Keyframe}.appendTo(buffer[len(buffer):])
+		buffer = append(buffer, data[:dataPart]...)
+		s.fragments.PushEntry(fragment{buffer, now, int32(elidedPart), fragmentQueued, frame.Keyframe})
+		s.queuedSize += len(buffer) + elidedPart
+		data, elidedSize = data[dataPart:], elidedSize-elidedPart
+	}
+}
+
+// HasRecord reports whether a fragment or parity is due.
+func (s *Sender) HasRecord() bool { return s.queuedSize > 0 || s.HasParity() }
+
+// HasParity reports whether the next record is parity, which follows the queued fragments so that it covers them.
+func (s *Sender) HasParity() bool {
+	isDue := s.parityCredit >= 1 && s.queuedSize == 0 || s.parityCredit >= maxParityCredit
+	return isDue && s.sentEnd > s.fragments.GetStart()
+}
+
+// AppendFragment appends the record of the oldest queued fragment to buffer. The fragment earns
+// parityRatio parity records. The caller passes index to FragmentDelivered or FragmentLost.
+func (s *Sender) AppendFragment(buffer []byte, parityRatio float64) (extended []byte, elidedSize int, index uint64) {
+	index = max(s.nextIndex, s.fragments.GetStart())
+	for s.fragments.FindEntry(index).state != fragmentQueued {
+		index++
+	}
+	next := s.fragments.FindEntry(index)
+	s.setState(next, fragmentInFlight)
+	s.nextIndex = index + 1
+	s.sentEnd = max(s.sentEnd, index+1)
+	if next.keyframe {
+		parityRatio = max(parityRatio, keyframeParityRatio)
+	}
+	s.parityCredit += parityRatio
+	return append(packet.AppendNumbers(buffer, index), next.symbol...), int(next.elidedSize), index
+}
+
+// AppendParity appends a parity record for the newest undelivered fragments to buffer.
+func (s *Sender) AppendParity(buffer []byte) (extended []byte, elidedSize int) {
+	s.parityCredit--
+	s.paritySeed = (s.paritySeed + 1) % seedCount
+	count, nominalSize := min(s.sentEnd-s.fragments.GetStart(), parity.MaxWindowCount), 0
+	window := parity.Window{Start: s.sentEnd - count, End: s.sentEnd, Seed: s.paritySeed}
+	sum := window.Encode(func(index uint64) []byte {
+		source := s.fragments.FindEntry(index)
+		nominalSize = max(nominalSize, source.getSize()+parity.LengthSize)
+		return source.symbol
+	})
+	return append(packet.AppendNumbers(buffer, window.Start, count, window.Seed), sum...), nominalSize - len(sum)
+}
+
+// FragmentDelivered records that the receiver holds a fragment. It may follow FragmentLost.
+func (s *Sender) FragmentDelivered(index uint64) {
+	if delivered := s.fragments.FindEntry(index); delivered != nil {
+		s.setState(delivered, fragmentDelivered)
+		s.DiscardBefore(0)
+	}
+}
+
+// FragmentLost queues a fragment again, unless it has been delivered or discarded.
+func (s *Sender) FragmentLost(index uint64) {
+	if lost := s.fragments.FindEntry(index); lost != nil && lost.state == fragmentInFlight {
+		s.setState(lost, fragmentQueued)
+		s.nextIndex = min(s.nextIndex, index)
+	}
+}
+
+// DiscardBefore forgets the fragments below index, and the delivered ones that follow them.
+func (s *Sender) DiscardBefore(index uint64) {
+	for oldest := s.fragments.FindOldest(); oldest != nil; oldest = s.fragments.FindOldest() {
+		if s.fragments.GetStart() >= index && oldest.state != fragmentDelivered {
+			return
+		}
+		s.setState(oldest, fragmentDelivered)
+		s.fragments.DropOldest()
+	}
+	s.parityCredit = 0
+}
+
+// GetEnd returns the index of the first fragment of the next frame.
+func (s *Sender) GetEnd() uint64 { return s.fragments.GetEnd() }
+
+// GetStart returns the index of the oldest fragment that is neither delivered nor discarded, or GetEnd.
+func (s *Sender) GetStart() uint64 { return s.fragments.GetStart() }
+
+// GetBacklog returns the size of the queued fragments, and the age of the oldest undelivered one.
+func (s *Sender) GetBacklog(now time.Duration) (size int, age time.Duration) {
+	if oldest := s.fragments.FindOldest(); oldest != nil {
+		age = now - oldest.createdAt
+	}
+	return s.queuedSize, age
+}
+
+func (s *Sender) setState(target *fragment, state fragmentState) {
+	if target.state == fragmentQueued {
+		s.queuedSize -= target.getSize()
+	}
+	if target.state = state; state == fragmentQueued {
+		s.queuedSize += target.getSize()
+	}
+}
