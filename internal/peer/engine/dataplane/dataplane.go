@@ -11,6 +11,7 @@ import (
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/video"
 	"github.com/galewright/galewright/internal/peer/engine/message"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
+	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/wire"
 )

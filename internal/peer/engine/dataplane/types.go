@@ -66,6 +66,14 @@ type Delivery struct {
 	BelowMinBitrate bool
 }
 
+// Route states, as package route defines them.
+const (
+	RouteActive   = route.Active
+	RouteReady    = route.Ready
+	RouteImpaired = route.Impaired
+	RouteSilent   = route.Silent
+)
+
 // RouteStatistics describes one route.
 type RouteStatistics = route.Statistics
 

@@ -1,0 +1,199 @@
+package dataplane_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/galewright/galewright/internal/harness/loadtest/trace"
+	"github.com/galewright/galewright/internal/platform/percentile"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// startUpload starts a session whose field peer sends a file that outlasts any measurement.
+func (s *simulation) startUpload(uplinks ...*uplink) *session {
+	session := s.newSession(uplinks...)
+	session.sendFile(session.field, 1<<30, 4)
+	return session
+}
+
+func (s *session) getReceivedSize() int {
+	return int(s.expert.plane.GetStatistics(s.expert.getTime()).ReceivedBytes)
+}
+
+// measureGoodput returns the file data that arrives in duration, as a percentage of rate.
+func (s *session) measureGoodput(duration time.Duration, rate wire.Bitrate) float64 {
+	before := s.getReceivedSize()
+	s.RunFor(duration)
+	return 100 * computeRate(s.getReceivedSize()-before, duration) / float64(rate)
+}
+
+// sampleQueue returns a function that gives a percentile of the queue of link from now on, in milliseconds.
+func (s *simulation) sampleQueue(link *uplink) func(percent float64) float64 {
+	var delays []time.Duration
+	s.ScheduleEvery(23*ms, func() { delays = append(delays, link.up.GetQueueDelay()) })
+	return func(percent float64) float64 { return float64(percentile.Compute(delays, percent) / ms) }
+}
+
+// measureBulk uploads a file, applies fault after 15 s, and measures the next 30 s.
+func measureBulk(link properties, fault func(*simulation, *uplink)) measurement {
+	return func(s *simulation) metrics {
+		used := s.newUplink(link)
+		session := s.startUpload(used)
+		s.RunFor(15 * time.Second)
+		fault(s, used)
+		getQueue, before := s.sampleQueue(used), used.up.GetCounters()
+		goodput, after := session.measureGoodput(30*time.Second, link.Rate), used.up.GetCounters()
+		dropped := 100 * float64(after.OverflowCount-before.OverflowCount) / float64(after.PacketCount-before.PacketCount)
+		return metrics{"%goodput": goodput, "%dropped": dropped, "queue-p95-ms": getQueue(95)}
+	}
+}
+
+// injectPauses models a starved process, which forwards nothing about a seventh of the time.
+func injectPauses(s *simulation, u *uplink) {
+	rate := u.up.GetProperties().Rate
+	u.setRate(0)
+	s.Schedule(s.DrawDuration(s.DrawDuration(s.DrawDuration(240*ms))), func() {
+		u.setRate(rate)
+		s.Schedule(170*ms, func() { injectPauses(s, u) })
+	})
+}
+
+func BenchmarkFile(b *testing.B) {
+	jitteryLink := cellularLink
+	jitteryLink.Jitter = 100 * ms
+	runCases(b, map[string]measurement{
+		"20Mbps-60ms-1%":  measureBulk(buildLink(20*mbps, 60*ms, 0.01), injectNothing),
+		"10Mbps-600ms-1%": measureBulk(buildLink(10*mbps, 600*ms, 0.01), injectNothing),
+		"5Mbps-100ms-5%":  measureBulk(buildLink(5*mbps, 100*ms, 0.05), injectNothing),
+		"64kbps-3s":       measureBulk(buildLink(64*kbps, 3*time.Second, 0.01), injectNothing),
+		"cellular":        measureBulk(cellularLink, injectNothing),
+		"loss-30":         measureBulk(cellularLink, injectLoss(0.3, 2)),
+		"jitter-100":      measureBulk(jitteryLink, injectNothing),
+		"queue-10ms":      measureBulk(properties{Rate: 10 * mbps, QueueBytes: 12_500, Delay: 30 * ms}, injectNothing),
+		"delay-step":      measureBulk(cellularLink, injectChange(func(p *properties) { p.Delay += 150 * ms })),
+		"pauses":          measureBulk(properties{Rate: 50 * mbps, QueueBytes: 500_000, Delay: ms}, injectPauses),
+		"two-uplinks": func(s *simulation) metrics {
+			session := s.startUpload(s.newUplink(cellularLink), s.newUplink(leoLink))
+			return metrics{"%goodput": session.measureGoodput(30*time.Second, cellularLink.Rate+leoLink.Rate)}
+		},
+		"thin-video": func(s *simulation) metrics {
+			session := s.startUpload(s.newUplink(buildLink(7*mbps, 670*ms, 0.015)))
+			session.startCamera().getSize = func(plannedSize int) int { return min(plannedSize, 100_000/8/frameRate) }
+			s.RunFor(20 * time.Second)
+			return metrics{"%goodput": session.measureGoodput(20*time.Second, 6900*kbps)}
+		},
+		"tenfold-rise": measureRise,
+	})
+}
+
+// measureRise returns the time until file data arrives at 80% of a capacity that has risen tenfold.
+func measureRise(s *simulation) metrics {
+	link := s.newUplink(properties{Rate: mbps, QueueBytes: 250_000, Delay: 30 * ms, Loss: 0.01})
+	session := s.startUpload(link)
+	s.RunFor(15*time.Second + s.DrawDuration(3*time.Second))
+	link.setRate(10 * mbps)
+	start := s.Now()
+	for goodput := 0.0; goodput < 80 && s.Now()-start < time.Minute; {
+		goodput = session.measureGoodput(250*ms, 10*mbps)
+	}
+	return metrics{"seconds": (s.Now() - start).Seconds()}
+}
+
+func BenchmarkRecordedFile(b *testing.B) {
+	const duration = 2 * time.Minute
+	cases := map[string]measurement{}
+	for name, stem := range recordedLinks {
+		for _, direction := range []string{".up", ".down"} {
+			recorded := loadTraces(b, stem+direction)[stem+direction]
+			cases[name+direction] = func(s *simulation) metrics {
+				offset := recorded.GetOffset(s.Random.Float64())
+				link := s.newUplink(properties{Trace: recorded, TraceOffset: offset, QueueBytes: 250_000, Delay: 30 * ms})
+				size := int(recorded.CountBefore(offset+duration)-recorded.CountBefore(offset)) * trace.OpportunityBytes
+				getQueue := s.sampleQueue(link)
+				goodput := s.startUpload(link).measureGoodput(duration, wire.Bitrate(computeRate(size, duration)))
+				return metrics{"%goodput": goodput, "queue-p50-ms": getQueue(50)}
+			}
+		}
+	}
+	runCases(b, cases)
+}
+
+// measureFairness returns Jain's index of eight uploads that start 2 s apart on one link.
+func measureFairness(link properties) measurement {
+	return func(s *simulation) metrics {
+		shared, sessions, sizes := s.newUplink(link), make([]*session, 8), make([]int, 8)
+		for i := range sessions {
+			sessions[i] = s.startUpload(shared)
+			s.RunFor(2 * time.Second)
+		}
+		s.RunFor(10 * time.Second)
+		for i, session := range sessions {
+			sizes[i] = session.getReceivedSize()
+		}
+		getQueue := s.sampleQueue(shared)
+		s.RunFor(time.Minute)
+		var sum, squareSum float64
+		for i, session := range sessions {
+			share := computeRate(session.getReceivedSize()-sizes[i], time.Minute) / float64(link.Rate)
+			sum, squareSum = sum+share, squareSum+share*share
+		}
+		return metrics{"jain": sum * sum / squareSum / 8, "%goodput": 100 * sum, "queue-p5-ms": getQueue(5), "queue-p95-ms": getQueue(95)}
+	}
+}
+
+// startRenoFlow models a bulk TCP Reno sender on a link without random loss. It returns the count of delivered bytes.
+func (s *simulation) startRenoFlow(shared *uplink) *int {
+	const packetSize = 1500
+	var deliveredSize, sentCount, resolvedCount, recoveryEnd, checkedSize int
+	window := 10.0
+	var fillWindow func()
+	acknowledge := func(number int) {
+		if number > resolvedCount && number >= recoveryEnd {
+			window, recoveryEnd = max(window/2, 4), sentCount
+		} else if recoveryEnd == 0 {
+			window++
+		}
+		window, resolvedCount, deliveredSize = window+1/window, number+1, deliveredSize+packetSize
+		fillWindow()
+	}
+	fillWindow = func() {
+		for ; sentCount-resolvedCount < int(window); sentCount++ {
+			number := sentCount
+			shared.up.SendPacket(packetSize, func() { shared.down.SendPacket(headerSize, func() { acknowledge(number) }) })
+		}
+	}
+	fillWindow()
+	s.ScheduleEvery(time.Second, func() {
+		if hasTimedOut := deliveredSize == checkedSize; hasTimedOut {
+			window, resolvedCount = 4, sentCount
+			fillWindow()
+		}
+		checkedSize = deliveredSize
+	})
+	return &deliveredSize
+}
+
+// measureCompetition returns the shares of an upload and a Reno flow. Even seeds start the upload first.
+func measureCompetition(queueDelay time.Duration) measurement {
+	const rate, duration = 10 * mbps, time.Minute
+	return func(s *simulation) metrics {
+		shared := s.newUplink(properties{Rate: rate, QueueBytes: int(float64(rate) / 8 * queueDelay.Seconds()), Delay: 30 * ms})
+		var renoSize *int
+		var upload *session
+		s.Schedule(time.Duration(s.seed%2)*5*time.Second, func() { upload = s.startUpload(shared) })
+		s.Schedule(time.Duration(1-s.seed%2)*5*time.Second, func() { renoSize = s.startRenoFlow(shared) })
+		s.RunFor(10 * time.Second)
+		before := *renoSize
+		goodput := upload.measureGoodput(duration, rate)
+		return metrics{"%goodput": goodput, "%reno": 100 * computeRate(*renoSize-before, duration) / float64(rate)}
+	}
+}
+
+func BenchmarkSharing(b *testing.B) {
+	cases := map[string]measurement{"cellular": measureFairness(cellularLink), "geo": measureFairness(geoLink)}
+	for _, queueDelay := range []time.Duration{30 * ms, 100 * ms, 500 * ms} {
+		cases[fmt.Sprint("reno-", queueDelay)] = measureCompetition(queueDelay)
+	}
+	runCases(b, cases)
+}
