@@ -34,7 +34,6 @@ func TestConnectRejectsInvalidConfig(t *testing.T) {
 }
 
 func TestCloseReleasesGoroutinesAndRefusesActions(t *testing.T) {
-	poller := testsupport.Poller{Timeout: time.Minute, Interval: 10 * time.Millisecond}
 	existing, sessionID := goleak.IgnoreCurrent(), rand.Text()
 	sessions := []*client.Session{mustConnect(newFileConfig(sessionID, "field")), mustConnect(newFileConfig(sessionID, "expert"))}
 	for _, session := range sessions {

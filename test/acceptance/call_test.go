@@ -20,6 +20,8 @@ import (
 	"github.com/galewright/galewright/internal/peer/transport/driver"
 	"github.com/galewright/galewright/internal/peer/transport/udp"
 	"github.com/galewright/galewright/internal/peer/transport/webrtc"
+	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/platform/network"
 	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/signaling"
 	"github.com/galewright/galewright/internal/wire"
@@ -35,7 +37,7 @@ const callScenario = `{
     cellular: {up_kbps: 3000, down_kbps: 3000, rtt_ms: 50, jitter_ms: 4, loss: 0.002, nat_timeout_s: 30},
     office: {up_kbps: 50000, down_kbps: 50000, rtt_ms: 10, nat_timeout_s: 30}}}`
 
-type transportConstructor = func(client.Network, client.Clock) *driver.Transport
+type transportConstructor = func(*network.Access, clock.Clock) *driver.Transport
 
 // runOnTransports runs test in parallel on each transport.
 func runOnTransports(t *testing.T, test func(t *testing.T, options callOptions)) {
@@ -55,6 +57,8 @@ type callOptions struct {
 	tuning       client.Tuning
 	// tokenLifetime defaults to an hour.
 	tokenLifetime time.Duration
+	// wrapNetwork, if set, stands between the transport and the link.
+	wrapNetwork func(client.Network) client.Network
 	// prepareInstance is called before each instance of either peer connects.
 	prepareInstance func(*instance, *client.Config)
 }
@@ -62,7 +66,7 @@ type callOptions struct {
 // call is one session with its own link shaper.
 type call struct {
 	callOptions
-	t             *testing.T
+	t             testing.TB
 	id            string
 	startedAt     time.Time
 	video         scenario.Video
@@ -75,7 +79,7 @@ type call struct {
 var lastSessionNumber atomic.Uint32
 
 // startCall returns when both peers are healthy.
-func startCall(t *testing.T, options callOptions) *call {
+func startCall(t testing.TB, options callOptions) *call {
 	t.Helper()
 	c := connectCall(t, options)
 	c.waitForStatus(client.Healthy)
@@ -83,7 +87,7 @@ func startCall(t *testing.T, options callOptions) *call {
 }
 
 // connectCall starts both peers without waiting for them.
-func connectCall(t *testing.T, options callOptions) *call {
+func connectCall(t testing.TB, options callOptions) *call {
 	options.cluster = cmp.Or(options.cluster, sharedCluster)
 	options.tokenLifetime = cmp.Or(options.tokenLifetime, time.Hour)
 	if options.newTransport == nil {
@@ -141,7 +145,8 @@ func (c *call) checkAndStop() {
 		}
 		assert.Empty(c.t, started.violations.listAll(), "violations at the %s peer", started.side)
 		label := string(started.side)
-		timeline = slices.Concat(timeline, started.statuses.formatLines(c.startedAt, label), started.grants.formatLines(c.startedAt, label))
+		timeline = slices.Concat(timeline,
+			started.statuses.formatLines(c.startedAt, label), started.grants.formatLines(c.startedAt, label))
 	}
 	assert.NoError(c.t, c.shaper.Close())
 	if c.t.Failed() {
@@ -165,8 +170,17 @@ func (c *call) waitForHealthyPath(expected client.PathKind) {
 	c.t.Helper()
 	waitUntil(c.t, fmt.Sprint("both peers are healthy on a path of kind ", expected), func() bool {
 		return c.field.GetStatus().Path == expected && c.expert.GetStatus().Path == expected &&
-			c.expert.grants.getLast().GetOutcome() == wire.Outcome_RECOVERED && c.hasStatus(client.Healthy)
+			c.hasStatus(client.Healthy) && c.getActivePathKind() == expected
 	})
+}
+
+// getActivePathKind returns 0 while an attempt is open.
+func (c *call) getActivePathKind() client.PathKind {
+	grant := c.inspectSession().State.Grant
+	if grant.Outcome != wire.Outcome_RECOVERED {
+		return 0
+	}
+	return client.PathKind(grant.FindPath(wire.PathID(grant.ActivePath)).GetKind())
 }
 
 // waitForFrames waits until the expert has decoded count more frames.
@@ -198,6 +212,17 @@ func (c *call) startBlackout() {
 	c.waitForStatus(client.Recovering)
 }
 
+// silencePaths makes every existing path of the given kind deliver nothing, on any route.
+func (c *call) silencePaths(kind client.PathKind) {
+	for _, p := range c.listPeers() {
+		for _, path := range p.paths.listAll() {
+			if path.config.Kind == kind {
+				path.silenced.Store(true)
+			}
+		}
+	}
+}
+
 func (c *call) changeFieldAddress() {
 	c.field.host.ChangeLinks(func(state *scenario.LinkState) { state.ReaddressCount++ })
 }
@@ -205,7 +230,7 @@ func (c *call) changeFieldAddress() {
 func (c *call) inspectSession() *signaling.SessionDetail { return inspectSession(c.t, c.cluster, c.id) }
 
 // inspectSession reads the registry through any running node, and checks the attempt history.
-func inspectSession(t *testing.T, cluster *localcluster.Cluster, sessionID string) (detail *signaling.SessionDetail) {
+func inspectSession(t testing.TB, cluster *localcluster.Cluster, sessionID string) (detail *signaling.SessionDetail) {
 	waitUntil(t, "the registry has the session", func() bool {
 		return slices.ContainsFunc(cluster.Signaling, func(node *localcluster.Node) bool {
 			detail, _ = node.InspectSession(t.Context(), sessionID)

@@ -145,17 +145,18 @@ func TestCommandsRejectBadInput(t *testing.T) {
 	expiredTokenFile := filepath.Join(t.TempDir(), "token")
 	require.NoError(t, os.WriteFile(expiredTokenFile, []byte("\ufeff"+issueExpiredToken(t, s.id)+"\r\n"), 0o600))
 	for expectedText, args := range map[string][]string{
-		"requires at least 1 arg":  {"send"},
-		"no such file":             {"send", source + ".missing"},
-		"is not a regular file":    {"send", s.sourceDirectory},
-		"limit 2147483648":         {"send", source, oversized},
-		"unsafe file name":         {"send", s.writeSource(".hidden", 1)},
-		"expected wss://host:port": {"send", source, "--url", "no-scheme"},
-		"holds no PEM certificate": {"send", source, "--ca-file", source},
-		"invalid token":            {"send", source, "--token", "not a token"},
-		"refused the connection":   {"send", source, "--token", issueForeignToken(t, s.id)},
-		"the token expired at":     {"send", source, "--token-file", expiredTokenFile},
-		"not a directory":          {"receive", source},
+		"requires at least 1 arg":   {"send"},
+		"no such file":              {"send", source + ".missing"},
+		"is not a regular file":     {"send", s.sourceDirectory},
+		"limit 2147483648":          {"send", source, oversized},
+		"expected INTERFACE=COST":   {"send", source, "--uplink-cost", "metered"},
+		"expected one of unmetered": {"send", source, "--uplink-cost", "lo=free"},
+		"expected wss://host:port":  {"send", source, "--url", "no-scheme"},
+		"holds no PEM certificate":  {"send", source, "--ca-file", source},
+		"invalid token":             {"send", source, "--token", "not a token"},
+		"refused the connection":    {"send", source, "--token", issueForeignToken(t, s.id)},
+		"the token expired at":      {"send", source, "--token-file", expiredTokenFile},
+		"not a directory":           {"receive", source},
 	} {
 		s.startPeer(token.RoleField, args...).requireExit(2, expectedText)
 	}

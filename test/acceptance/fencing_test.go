@@ -3,6 +3,7 @@ package acceptance
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -25,7 +27,7 @@ func TestSimultaneousRecoveryOpensOneAttempt(t *testing.T) {
 	for _, p := range c.listPeers() {
 		p.requestFilter.setRule(isBeginAttempt)
 	}
-	c.expert.arrivalFilter.setRule(isVideo)
+	c.expert.arrivalFilter.setRule(arrival.hasVideo)
 	held := map[*peer]*wire.Request{}
 	for _, p := range c.listPeers() {
 		waitUntil(t, "each peer asks for an attempt", func() bool { return p.requests.contains(stalledAt, isBeginAttempt) })
@@ -61,14 +63,15 @@ func TestOldEpochChangesNothing(t *testing.T) {
 		files := []*file{c.field.sendFile("up.bin", 2*mediumFileSize), c.expert.sendFile("down.bin", 2*mediumFileSize)}
 		// One recovery first, so that even the wait step has closed paths and old grants.
 		epoch := c.getEpoch()
-		c.changeFieldAddress()
+		c.injectFault(wire.Step_PATH_RESTART)
 		c.waitForRecovery(epoch)
 		c.waitForStatus(client.Healthy)
 		files[0].waitForSave()
 
 		epoch = c.getEpoch()
 		for _, p := range c.listPeers() {
-			p.arrivalFilter.setRule(isPayload)
+			p.arrivalFilter.setRule(func(arrival) bool { return true })
+			require.NoError(t, p.SendMessage(client.Message{Topic: "chat"}))
 		}
 		c.waitForStatus(client.Recovering)
 		stalledAt, expected := time.Now(), c.countDeliveries()
@@ -76,10 +79,10 @@ func TestOldEpochChangesNothing(t *testing.T) {
 			epoch++
 			for _, p := range c.listPeers() {
 				waitUntil(t, fmt.Sprint("both peers adopt ", step), func() bool { return p.grants.getLast().Epoch >= epoch })
-				require.Equal(t, step, p.grants.getLast().Step)
+				require.Equal(t, step, wire.Step(p.grants.getLast().Step))
 			}
 			for _, p := range c.listPeers() {
-				p.replayArrivals(wire.Epoch(epoch))
+				p.replayArrivals(epoch)
 				p.replayCallbacks()
 				p.replaySignaling(epoch)
 			}
@@ -98,38 +101,47 @@ func TestOldEpochChangesNothing(t *testing.T) {
 		for _, sent := range files {
 			sent.waitForCompletion()
 		}
+		require.Equal(t, 2, c.countDeliveries().Messages)
 	})
 }
 
 type deliveryCounts struct {
-	DecodedFrames                    int
+	DecodedFrames, Messages          int
 	ReceivedBytes, AcknowledgedBytes uint64
 }
 
 func (c *call) countDeliveries() deliveryCounts {
 	field, expert := c.field.GetStatistics(), c.expert.GetStatistics()
-	return deliveryCounts{len(c.expert.decoded.listAll()), field.ReceivedBytes + expert.ReceivedBytes, field.AcknowledgedBytes + expert.AcknowledgedBytes}
+	return deliveryCounts{
+		len(c.expert.decoded.listAll()), len(c.field.received.listAll()) + len(c.expert.received.listAll()),
+		field.ReceivedBytes + expert.ReceivedBytes, field.AcknowledgedBytes + expert.AcknowledgedBytes,
+	}
 }
 
 // replayArrivals delivers everything that arrived before epoch, on its own path and on every open path.
-func (p *peer) replayArrivals(epoch wire.Epoch) {
-	paths, grants := p.paths.listAll(), p.grants.listAll()
-	replayedKinds := map[arrivalKind]bool{}
+func (p *peer) replayArrivals(epoch uint64) {
+	var grants []*wire.Grant
+	for _, message := range p.messages.listAll() {
+		if grant := message.Update.GetGrant(); grant != nil {
+			grants = append(grants, grant)
+		}
+	}
+	paths, replayedKinds := p.paths.listAll(), map[packet.Kind][]byte{}
 	for index, old := range p.arrivals.listAll() {
 		if old.epoch >= epoch {
 			continue
 		}
-		replayedKinds[old.kind] = true
+		maps.Copy(replayedKinds, old.records)
 		for _, path := range paths {
 			if path == old.path || !path.closed.Load() {
-				old.deliver(path.PathHandler)
+				path.injectBytes(old.encoded)
 				path.replayWithNewProbe(old, grants[index%len(grants)])
 			}
 		}
 	}
-	expectedKinds := []arrivalKind{segmentArrival, feedbackArrival, controlArrival}
+	expectedKinds := []packet.Kind{packet.KindSegment, packet.KindReport, packet.KindMessage}
 	if p.side == scenario.Expert {
-		expectedKinds = append(expectedKinds, frameArrival, packetsArrival)
+		expectedKinds = append(expectedKinds, packet.KindFragment)
 	}
 	for _, kind := range expectedKinds {
 		require.Contains(p.call.t, replayedKinds, kind, "kinds replayed at the %s peer", p.side)
@@ -140,14 +152,12 @@ func (p *peer) replayArrivals(epoch wire.Epoch) {
 // a duplicate, so that only the epoch and the grant version can reject them.
 func (p *pathTap) replayWithNewProbe(old arrival, grant *wire.Grant) {
 	probe := p.newestProbe.Load().CloneVT()
-	if old.kind != controlArrival || probe == nil {
+	if old.control == nil || probe == nil {
 		return
 	}
 	probe.SentAtUs++
 	p.newestProbe.Store(probe)
-	// Marshaling into a new buffer cannot fail.
-	body, _ := (&wire.Control{Probe: probe, Heartbeat: old.control.Heartbeat, Grant: grant, GrantVersion: grant.Version}).MarshalVT()
-	p.PathHandler.DatagramsReceived([]client.Datagram{{Bytes: append(wire.AppendDatagramHeader(nil, wire.KindControl, old.epoch), body...)}})
+	p.injectBytes(encodeControl(old.epoch, &wire.Control{Probe: probe, Heartbeat: old.control.Heartbeat, Grant: grant}))
 }
 
 const lateDescription = "description of a closed path"
@@ -161,11 +171,11 @@ func (p *peer) replayCallbacks() {
 	closedPaths := slices.DeleteFunc(p.paths.listAll(), func(path *pathTap) bool { return !path.closed.Load() })
 	require.NotEmpty(p.call.t, closedPaths)
 	for _, path := range closedPaths {
-		path.PathFailed(errors.New("connectivity expired"))
-		path.DescriptionChanged(client.PathDescription{Payload: []byte(lateDescription)})
-		path.PathConnected()
-		path.RouteChanged()
-		path.KeyframeNeeded()
+		path.handler.PathFailed(errors.New("connectivity expired"))
+		path.handler.DescriptionChanged(client.PathDescription{Payload: []byte(lateDescription)})
+		path.handler.RouteOpened(client.Route{ID: 99, Protocol: client.ProtocolUDP})
+		path.handler.RouteClosed(client.RouteID(path.newestRoute.Load()))
+		path.handler.RouteFailed(client.RouteFailure{Cause: "connectivity expired"})
 	}
 }
 

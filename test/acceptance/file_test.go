@@ -18,6 +18,7 @@ import (
 
 	"github.com/galewright/galewright/client"
 	models "github.com/galewright/galewright/internal/harness/loadtest/peer"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -96,13 +97,13 @@ func (f *file) waitForSave() {
 
 // waitForEnd returns the terminal state, on which both peers and the registry
 // must agree. The file must be byte-identical if it completed, and absent if not.
-func (f *file) waitForEnd() wire.TransferState {
+func (f *file) waitForEnd() client.TransferState {
 	t := f.sender.call.t
 	t.Helper()
 	waitUntil(t, fmt.Sprint("the transfer of ", f.name, " ends"), func() bool {
 		return f.sender.getProgress(f).State.IsTerminal() && f.receiver.getProgress(f).State.IsTerminal()
 	})
-	state := f.readRecord().State
+	state := client.TransferState(f.readRecord().State)
 	for _, progress := range []client.Progress{f.sender.getProgress(f), f.receiver.getProgress(f)} {
 		require.Equal(t, state, progress.State)
 		require.Equal(t, state == client.TransferFailed, progress.Failure != "", "failure %q in state %s", progress.Failure, state)
@@ -124,27 +125,23 @@ func (f *file) waitForCompletion() {
 // listSentChunks returns the chunks of which any instance has sent a segment since the given time.
 func (f *file) listSentChunks(since time.Time) (sent wire.Ranges) {
 	for _, started := range f.sender.call.instances {
-		for _, chunk := range slices.Compact(started.sentChunks.listSince(since)) {
-			if chunk.transfer == f.id {
-				sent = sent.Add(chunk.index, chunk.index+1)
+		for _, departure := range started.departures.listSince(since) {
+			// A segment starts with the transfer ID and the chunk index.
+			segment := departure.findRecord(packet.KindSegment)
+			if segment != nil && binary.BigEndian.Uint64(segment) == uint64(f.id) {
+				index := uint32(binary.BigEndian.Uint16(segment[8:]))
+				sent = sent.Add(index, index+1)
 			}
 		}
 	}
 	return sent
 }
 
-type chunkID struct {
-	transfer client.TransferID
-	index    uint32
+func (f *file) listDurableChunks() wire.Ranges {
+	return f.receiver.disk.ListDurableChunks(wire.TransferID(f.id))
 }
 
-// parseChunkID reads a segment datagram's body: packet number, transfer ID, chunk index.
-func parseChunkID(body []byte) chunkID {
-	_, offset := binary.Uvarint(body)
-	return chunkID{client.TransferID(binary.BigEndian.Uint64(body[offset:])), uint32(binary.BigEndian.Uint16(body[offset+8:]))}
-}
-
-func requireContent(t *testing.T, expected *io.SectionReader, path string) {
+func requireContent(t testing.TB, expected *io.SectionReader, path string) {
 	t.Helper()
 	actual, err := os.Open(path)
 	require.NoError(t, err)
@@ -152,7 +149,7 @@ func requireContent(t *testing.T, expected *io.SectionReader, path string) {
 	require.Equal(t, computeDigest(t, io.NewSectionReader(expected, 0, expected.Size())), computeDigest(t, actual), "SHA-256 of %s", path)
 }
 
-func computeDigest(t *testing.T, reader io.Reader) []byte {
+func computeDigest(t testing.TB, reader io.Reader) []byte {
 	hash := sha256.New()
 	_, err := io.Copy(hash, reader)
 	require.NoError(t, err)

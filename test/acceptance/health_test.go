@@ -22,9 +22,13 @@ func matchStatus(expected client.StatusCode) func(client.Status) bool {
 	return func(status client.Status) bool { return status.Status == expected }
 }
 
+func (c *call) getServerStatus() client.StatusCode {
+	return client.StatusCode(c.inspectSession().Summary.Status)
+}
+
 func (c *call) waitForServerStatus(expected client.StatusCode) {
 	c.t.Helper()
-	waitUntil(c.t, "the server shows "+expected.String(), func() bool { return c.inspectSession().Summary.Status == expected })
+	waitUntil(c.t, "the server shows "+expected.String(), func() bool { return c.getServerStatus() == expected })
 }
 
 // requireStallShown checks the statuses of a peer whose stall has outlasted both deadlines.
@@ -47,7 +51,7 @@ func (c *call) requireStallReported(fault func()) {
 	stalledAt := time.Now()
 	waitUntil(c.t, "both peers and the server show degraded", func() bool {
 		mayBeHealthy := time.Since(stalledAt) < recoveryStartDeadline+wire.HealthLease
-		status := c.inspectSession().Summary.Status
+		status := c.getServerStatus()
 		require.True(c.t, mayBeHealthy || status != client.Healthy, "the server shows healthy after the lease")
 		return status == client.Degraded &&
 			c.field.statuses.getLast().Status == client.Degraded && c.expert.statuses.getLast().Status == client.Degraded
@@ -66,16 +70,29 @@ func (c *call) requireStallReported(fault func()) {
 func TestFrozenPictureWithLargePacketsDropped(t *testing.T) {
 	runOnTransports(t, func(t *testing.T, options callOptions) {
 		c := startCall(t, options)
-		setMTU := func(size int) {
-			c.field.host.ChangeLinks(func(state *scenario.LinkState) { state.MTUBytes = size })
-		}
-		c.requireStallReported(func() { setMTU(600) })
+		// The limit is below the smallest MTU to which the data plane adapts, and applies to every route.
+		const maxDatagramSize = 200
+		c.requireStallReported(func() {
+			c.expert.arrivalFilter.setRule(func(a arrival) bool { return len(a.encoded) > maxDatagramSize })
+		})
 
 		degradedAt := time.Now()
-		waitUntil(t, "the transport still delivers small packets", func() bool { return len(c.expert.arrivals.listEntries(degradedAt)) > 0 })
-		setMTU(1500)
+		waitUntil(t, "small packets still arrive", func() bool { return len(c.expert.audio.listEntries(degradedAt)) > 0 })
+		c.expert.arrivalFilter.clearRule()
 		c.waitForStatus(client.Healthy)
 		c.waitForServerStatus(client.Healthy)
+	})
+}
+
+func TestSmallMTUCarriesVideoAndFiles(t *testing.T) {
+	runOnTransports(t, func(t *testing.T, options callOptions) {
+		c := startCall(t, options)
+		c.field.host.ChangeLinks(func(state *scenario.LinkState) { state.MTUBytes = 600 })
+		c.field.sendFile("report.bin", smallFileSize).waitForCompletion()
+		c.waitForStatus(client.Healthy)
+		adaptedAt := time.Now()
+		c.waitForFrames(30)
+		c.requireMovingPicture(adaptedAt)
 	})
 }
 
@@ -109,7 +126,7 @@ func TestServerHealthEndsWithLease(t *testing.T) {
 	leaseEnd := time.Now().Add(wire.HealthLease + 250*time.Millisecond)
 	waitUntil(t, "the server stops showing healthy", func() bool {
 		expired := time.Now().After(leaseEnd)
-		healthy := c.inspectSession().Summary.Status == client.Healthy
+		healthy := c.getServerStatus() == client.Healthy
 		require.False(t, expired && healthy, "the server shows healthy after the lease")
 		return !healthy
 	})

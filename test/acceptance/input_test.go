@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/client"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
 	"github.com/galewright/galewright/internal/wire"
 	"github.com/galewright/galewright/internal/wire/token"
 )
@@ -106,11 +107,12 @@ func TestBadMessageIsRefused(t *testing.T) {
 		requireRefusal(t, encodeHello(t, 99, ""), wire.ErrorCode_VERSION_UNSUPPORTED, "protocol_version is 99")
 
 		// A datagram has no reply, so a malformed one is dropped.
-		for kind := range wire.KindSegment + 2 {
-			truncated := append(wire.AppendDatagramHeader(nil, kind, wire.Epoch(c.getEpoch())), 0xff)
+		header := packet.Header{Route: 1}.AppendTo(wire.AppendDatagramHeader(nil, wire.Epoch(c.getEpoch()), nil))
+		for kind := range packet.KindSegment + 2 {
 			for _, p := range c.listPeers() {
 				for _, path := range p.paths.listAll() {
-					path.PathHandler.DatagramsReceived([]client.Datagram{{}, {Bytes: truncated}})
+					path.injectBytes(nil)
+					path.injectBytes(append(packet.StartLastRecord(header, kind), 0xff))
 				}
 			}
 		}
@@ -119,28 +121,32 @@ func TestBadMessageIsRefused(t *testing.T) {
 
 func TestBadFileIsRefused(t *testing.T) {
 	runBesideTransfer(t, func(c *call) {
-		for source, expected := range map[client.Source]error{
+		_, err := c.field.SendSource(client.Source{Name: "large.bin", Size: wire.MaxFileSize + 1})
+		require.ErrorIs(t, err, client.ErrFileTooLarge)
+		_, err = c.field.SendSource(client.Source{Name: "a", Metadata: strings.Repeat("m", wire.MaxMetadataSize+1)})
+		require.ErrorContains(t, err, "metadata has 1025 bytes, limit 1024")
+
+		// The registry checks offers too, for a client that neither refuses them nor makes their names safe.
+		for offer, expected := range map[*wire.FileInfo]error{
 			{Name: "large.bin", Size: wire.MaxFileSize + 1}:       client.ErrFileTooLarge,
 			{Name: "../outside.bin"}:                              client.ErrUnsafeFileName,
+			{Name: "outside.bin", Directory: ".."}:                client.ErrUnsafeFileName,
 			{Name: filepath.Join(c.expert.directory, "absolute")}: client.ErrUnsafeFileName,
 			{Name: `..\outside.bin`}:                              client.ErrUnsafeFileName,
 			{Name: ".galewright"}:                                 client.ErrUnsafeFileName,
 			{Name: "two\nlines"}:                                  client.ErrUnsafeFileName,
 			{Name: ""}:                                            client.ErrUnsafeFileName,
 		} {
-			_, err := c.field.SendSource(source)
-			require.ErrorIs(t, err, expected)
-
-			// The registry repeats the check, for a client that omits it.
-			sentAt := time.Now()
-			offer := &wire.FileInfo{Name: source.Name, Size: uint64(source.Size), Digest: make([]byte, sha256.Size), ChunkSize: wire.ChunkSize}
+			offer.Digest, offer.ChunkSize = make([]byte, sha256.Size), wire.ChunkSize
+			sentAt, change := time.Now(), &wire.ChangeTransfers{Changes: []*wire.TransferChange{{Id: 2, Offer: offer}}}
 			require.NoError(t, c.field.sockets.getLast().sendRequest(&wire.Request{
 				Id: uint64(sentAt.UnixNano()), Epoch: c.getEpoch(),
-				Operation: &wire.Request_ChangeTransfers{ChangeTransfers: &wire.ChangeTransfers{Changes: []*wire.TransferChange{{Id: 2, Offer: offer}}}},
+				Operation: &wire.Request_ChangeTransfers{ChangeTransfers: change},
 			}))
-			waitUntil(t, "the registry answers "+err.Error(), func() bool {
+			waitUntil(t, "the registry answers "+expected.Error(), func() bool {
 				return c.field.messages.contains(sentAt, func(message *wire.ServerMessage) bool {
-					return message.Reply.GetResult() == wire.Result_INVALID && strings.Contains(message.Reply.Message, err.Error())
+					reply := message.Reply
+					return reply.GetResult() == wire.Result_INVALID && strings.Contains(reply.Message, expected.Error())
 				})
 			})
 		}

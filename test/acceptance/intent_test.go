@@ -11,6 +11,12 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
+type userChoices interface {
+	GetVideoPaused() bool
+	GetMuted() bool
+	GetPausedTransfers() []uint64
+}
+
 func TestOfflineChoicesHoldThroughEveryStep(t *testing.T) {
 	t.Parallel()
 	for name, steps := range map[string][]wire.Step{
@@ -30,7 +36,7 @@ func testOfflineChoices(t *testing.T, options callOptions, steps []wire.Step) {
 	paused, cancelled := c.field.sendFile("paused.bin", mediumFileSize), c.field.sendFile("cancelled.bin", endlessFileSize)
 	refused := c.expert.sendFile("refused.bin", endlessFileSize)
 	paused.waitForSave()
-	waitUntil(t, "audio arrives", func() bool { return c.expert.audio.getLast() != nil })
+	waitUntil(t, "audio arrives", func() bool { return c.expert.audio.getLast().Payload != nil })
 
 	epoch := c.getEpoch()
 	c.startBlackout()
@@ -47,9 +53,11 @@ func testOfflineChoices(t *testing.T, options callOptions, steps []wire.Step) {
 		require.Equal(t, step, taken[len(taken)-1])
 		c.waitForStatus(client.Paused)
 		waitUntil(t, "both peers and the registry show the choices", func() bool {
-			intents := []*wire.Intent{c.field.settings.getLast().Local, c.expert.settings.getLast().Remote, c.inspectSession().State.Field.Peer.Intent}
-			return !slices.ContainsFunc(intents, func(intent *wire.Intent) bool {
-				return !intent.GetVideoPaused() || !intent.GetMuted() || !slices.Contains(intent.PausedTransfers, uint64(paused.id))
+			committed := c.inspectSession().State.Field.Peer.Intent
+			views := []userChoices{c.field.settings.getLast().Local, c.expert.settings.getLast().Remote, committed}
+			return !slices.ContainsFunc(views, func(view userChoices) bool {
+				return !view.GetVideoPaused() || !view.GetMuted() ||
+					!slices.Contains(view.GetPausedTransfers(), uint64(paused.id))
 			})
 		})
 		waitUntil(t, "only the active path is left", func() bool { return len(c.inspectSession().State.Grant.Paths) == 1 })
@@ -57,9 +65,10 @@ func testOfflineChoices(t *testing.T, options callOptions, steps []wire.Step) {
 	}
 	for _, started := range c.instances {
 		if started.GetRole() == client.Field {
-			require.Empty(t, started.sentFrames.listSince(chosenAt), "frames sent while paused")
-			require.Empty(t, started.sentAudio.listSince(chosenAt), "audio sent while muted")
-			require.Empty(t, started.sentChunks.listSince(chosenAt), "chunks sent of a paused or cancelled transfer")
+			require.False(t, started.departures.contains(chosenAt, datagram.hasVideo), "frames sent while paused")
+			require.False(t, started.departures.contains(chosenAt, datagram.hasAudio), "audio sent while muted")
+			require.False(t, started.departures.contains(chosenAt, datagram.hasSegment),
+				"chunks sent of a paused or cancelled transfer")
 		}
 	}
 	require.Equal(t, client.TransferCancelled, cancelled.waitForEnd())

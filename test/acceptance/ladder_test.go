@@ -14,14 +14,14 @@ import (
 var ladderSteps = []wire.Step{wire.Step_WAIT, wire.Step_PATH_RESTART, wire.Step_RELAY_FALLBACK, wire.Step_REJOIN}
 
 // injectFault causes the fault that step heals, and leaves the field peer online.
-// With a standby path, a new address heals by relay fallback instead.
+// A standby path would hide the faults of the direct path.
 func (c *call) injectFault(step wire.Step) {
 	switch step {
 	case wire.Step_WAIT:
 		c.startBlackout()
 		c.blockPaths(0)
 	case wire.Step_PATH_RESTART:
-		c.changeFieldAddress()
+		c.silencePaths(client.PathDirect)
 		c.blockPaths(0)
 	case wire.Step_RELAY_FALLBACK:
 		c.blockPaths(scenario.PathDirect)
@@ -56,40 +56,65 @@ func TestBlackoutHealsByWait(t *testing.T) {
 	})
 }
 
-func TestNewAddressHealsByPathRestart(t *testing.T) {
+// requireAtMostWait fails if more than one wait step has followed epoch.
+func (c *call) requireAtMostWait(epoch uint64) {
+	c.t.Helper()
+	for index, attempt := range c.listAttemptsAfter(epoch) {
+		require.True(c.t, index == 0 && attempt.Step == wire.Step_WAIT, "attempt %d is %v", index, attempt)
+	}
+}
+
+func TestNewAddressHealsWithinItsPath(t *testing.T) {
+	t.Parallel()
+	for name, tuning := range map[string]client.Tuning{"standby": {}, "no standby": {DisableStandby: true}} {
+		t.Run(name, func(t *testing.T) {
+			runOnTransports(t, func(t *testing.T, options callOptions) {
+				options.tuning = tuning
+				c := startCall(t, options)
+				report := c.field.sendFile("report.bin", mediumFileSize)
+				report.waitForSave()
+				epoch, changedAt := c.getEpoch(), time.Now()
+				c.changeFieldAddress()
+				report.waitForCompletion()
+				c.waitForHealthyPath(client.PathDirect)
+				c.requireAtMostWait(epoch)
+				require.Empty(t, c.field.paths.listSince(changedAt), "new paths")
+			})
+		})
+	}
+}
+
+func TestDeadPathHealsByPathRestart(t *testing.T) {
 	runOnTransports(t, func(t *testing.T, options callOptions) {
 		options.tuning.DisableStandby = true
 		c := startCall(t, options)
-		steps := c.recoverFrom(c.changeFieldAddress)
+		steps := c.recoverFrom(func() { c.injectFault(wire.Step_PATH_RESTART) })
 		require.Equal(t, []wire.Step{wire.Step_WAIT, wire.Step_PATH_RESTART}, steps)
 		c.waitForHealthyPath(client.PathDirect)
 	})
 }
 
-func TestNewAddressUsesStandbyUntilPathRestart(t *testing.T) {
+func TestStandbyHidesDeadDirectRoute(t *testing.T) {
 	runOnTransports(t, func(t *testing.T, options callOptions) {
 		c := startCall(t, options)
-		steps := c.recoverFrom(c.changeFieldAddress)
-		require.Equal(t, wire.Step_RELAY_FALLBACK, steps[len(steps)-1])
-		c.waitForHealthyPath(client.PathDirect)
-		require.Equal(t, wire.Step_PATH_RESTART, c.inspectSession().Summary.Step)
+		healthyAt := time.Now()
+		steps := c.recoverFrom(func() { c.blockPaths(scenario.PathDirect) })
+		require.Equal(t, []wire.Step{wire.Step_RELAY_FALLBACK}, steps, "only the promotion is an attempt")
+		c.waitForHealthyPath(client.PathRelay)
+		c.requireStatuses(healthyAt, client.Healthy)
+		c.requireMovingPicture(healthyAt)
 	})
 }
 
 func TestDeadDirectRouteHealsByRelay(t *testing.T) {
-	t.Parallel()
-	for name, tuning := range map[string]client.Tuning{"standby": {}, "allocation": {DisableStandby: true}} {
-		t.Run(name, func(t *testing.T) {
-			runOnTransports(t, func(t *testing.T, options callOptions) {
-				options.tuning = tuning
-				c := startCall(t, options)
-				steps := c.recoverFrom(func() { c.blockPaths(scenario.PathDirect) })
-				require.Equal(t, wire.Step_RELAY_FALLBACK, steps[len(steps)-1])
-				require.IsIncreasing(t, steps)
-				c.waitForHealthyPath(client.PathRelay)
-			})
-		})
-	}
+	runOnTransports(t, func(t *testing.T, options callOptions) {
+		options.tuning.DisableStandby = true
+		c := startCall(t, options)
+		steps := c.recoverFrom(func() { c.blockPaths(scenario.PathDirect) })
+		require.Equal(t, wire.Step_RELAY_FALLBACK, steps[len(steps)-1])
+		require.IsIncreasing(t, steps)
+		c.waitForHealthyPath(client.PathRelay)
+	})
 }
 
 func TestRestartedPeerHealsByRejoin(t *testing.T) {

@@ -17,7 +17,8 @@ func TestTokenExpiresDuringOutage(t *testing.T) {
 	c.startBlackout()
 	offlineAt := time.Now()
 	waitUntil(t, "the token has expired", func() bool { return time.Since(offlineAt) > lifetime })
-	c.injectFault(wire.Step_PATH_RESTART)
+	c.changeFieldAddress()
+	c.blockPaths(0)
 	c.field.sendFile("report.bin", smallFileSize).waitForCompletion()
 	c.waitForStatus(client.Healthy)
 	require.True(t, c.field.messages.contains(offlineAt, func(message *wire.ServerMessage) bool {
@@ -60,7 +61,7 @@ func TestSessionEndsWhilePeerIsAbsent(t *testing.T) {
 				for _, p := range c.listPeers() {
 					require.Equal(t, client.Status{Status: client.Ended, Reason: reason}, p.GetStatus())
 				}
-				require.Equal(t, client.Ended, c.inspectSession().Summary.Status)
+				require.Equal(t, client.Ended, c.getServerStatus())
 				require.Empty(t, c.listAttemptsAfter(epoch))
 				require.NotEqual(t, client.TransferCompleted, report.waitForEnd())
 			})

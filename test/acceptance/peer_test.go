@@ -1,8 +1,10 @@
 package acceptance
 
 import (
+	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +15,7 @@ import (
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/harness/netem"
 	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/platform/network"
 	"github.com/galewright/galewright/internal/wire/token"
 )
 
@@ -34,15 +37,19 @@ type instance struct {
 	host           *netem.Host
 	setClockPaused func(bool)
 	crashed        bool
+	devices        captureDevices
 
 	statuses eventLog[client.Status]
 	settings eventLog[client.Settings]
 	grants   eventLog[*client.Grant]
 	progress eventLog[client.Progress]
-	audio    eventLog[[]byte]
+	audio    eventLog[client.AudioPacket]
+	received eventLog[client.Message]
 	decoded  eventLog[client.FrameHeader]
 	// decoderMutex blocks the decoder while a test holds it.
 	decoderMutex sync.Mutex
+	// decoderFailure makes the decoder lose its state before the next frame.
+	decoderFailure atomic.Bool
 }
 
 func newPeer(c *call, side scenario.Side) *peer {
@@ -57,7 +64,11 @@ func (p *peer) startInstance() {
 	host := c.shaper.NewHost(0, p.side)
 	relayTLS, err := c.cluster.NewRelayTLS()
 	require.NoError(c.t, err)
-	transport := c.newTransport(host, systemClock)
+	var sockets client.Network = host
+	if c.wrapNetwork != nil {
+		sockets = c.wrapNetwork(host)
+	}
+	transport := c.newTransport(network.NewAccess(sockets, systemClock), systemClock)
 	transport.RelayTLS = relayTLS
 	i := &instance{
 		side: p.side, host: host, setClockPaused: setClockPaused,
@@ -72,7 +83,7 @@ func (p *peer) startInstance() {
 		Video: client.VideoConfig{MaxBitrate: client.Bitrate(c.video.MaxKbps * 1000)},
 		Events: client.Events{
 			StatusChanged: i.statuses.record, SettingsChanged: i.settings.record, GrantAdopted: i.grants.record,
-			TransferProgressed: i.progress.record, AudioReceived: i.audio.record,
+			TransferProgressed: i.progress.record, AudioPacketReceived: i.audio.record, MessageReceived: i.received.record,
 		},
 		Store: p.disk.NewStore(), OpenSource: c.files.openSource, Decoder: decoderTap{models.NewDecoder(), i},
 		Transport: i.transportTap, Dialer: i.dialerTap, Network: host, Clock: systemClock, Tuning: c.tuning,
@@ -88,20 +99,30 @@ func (p *peer) startInstance() {
 	}
 }
 
+// captureDevices holds the faults of a camera and a microphone. The zero value has none.
+type captureDevices struct {
+	// frameInterval and queueDelay are a time.Duration each.
+	frameInterval, queueDelay    atomic.Int64
+	cameraHung, microphoneSilent atomic.Bool
+}
+
 // captureMedia offers video and audio whatever the user has chosen, so that only the client enforces pause and mute.
 func (i *instance) captureMedia(video scenario.Video) {
 	encodeFrame := models.NewEncoder(video)
-	interval := time.Duration(float64(time.Second) / video.FPS)
-	for ticks := time.Tick(interval); ; {
-		select {
-		case <-i.Done():
-			return
-		case <-ticks:
+	capture := client.Capture{Fingerprint: 1}
+	for nextAt := time.Now(); !i.hasEnded(); time.Sleep(time.Until(nextAt)) {
+		interval := time.Duration(cmp.Or(i.devices.frameInterval.Load(), int64(float64(time.Second)/video.FPS)))
+		nextAt = nextAt.Add(interval)
+		capture.Time = time.Now().Add(-time.Duration(i.devices.queueDelay.Load()))
+		if !i.devices.cameraHung.Load() {
+			capture.Fingerprint++
 		}
-		if plan, encode := i.PlanFrame(); encode {
+		if plan, encode := i.PlanCapturedFrame(capture); encode {
 			i.SendFrame(plan, encodeFrame(plan))
 		}
-		i.SendAudio([]byte{0xf8, 0xff, 0xfe}, interval) // An Opus packet of silence.
+		if !i.devices.microphoneSilent.Load() {
+			i.SendAudio([]byte{0xf8, 0xff, 0xfe}, interval) // An Opus packet of silence.
+		}
 	}
 }
 
@@ -151,6 +172,9 @@ type decoderTap struct {
 func (d decoderTap) Decode(frame client.Frame) error {
 	d.instance.decoderMutex.Lock()
 	defer d.instance.decoderMutex.Unlock()
+	if d.instance.decoderFailure.Swap(false) {
+		d.Reset()
+	}
 	err := d.Decoder.Decode(frame)
 	if err == nil {
 		d.instance.decoded.record(frame.FrameHeader)

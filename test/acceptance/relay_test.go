@@ -2,7 +2,6 @@ package acceptance
 
 import (
 	"net/netip"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/harness/localcluster"
-	"github.com/galewright/galewright/internal/peer/transport/driver"
 	"github.com/galewright/galewright/internal/peer/transport/udp"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -37,20 +35,22 @@ func (n filteredNetwork) ListenUDP(local netip.Addr, receive client.UDPReceiver)
 func TestSmallProbesDoNotMoveSessionBackToDirect(t *testing.T) {
 	runOnTransports(t, func(t *testing.T, options callOptions) {
 		var payloadBlocked atomic.Bool
-		newTransport := options.newTransport
-		options.newTransport = func(network client.Network, clock client.Clock) *driver.Transport {
-			return newTransport(filteredNetwork{network, func(packet []byte, source netip.AddrPort) bool {
-				return payloadBlocked.Load() && len(packet) > 900 && classifyAddress(sharedCluster, source) == scenario.PathDirect
-			}}, clock)
+		// The limit passes probes, and is below the smallest MTU to which the data plane adapts.
+		const maxPacketSize = 300
+		options.wrapNetwork = func(sockets client.Network) client.Network {
+			return filteredNetwork{sockets, func(packet []byte, source netip.AddrPort) bool {
+				return payloadBlocked.Load() && len(packet) > maxPacketSize &&
+					classifyAddress(sharedCluster, source) == scenario.PathDirect
+			}}
 		}
 		c := startCall(t, options)
 		payloadBlocked.Store(true)
 		c.waitForHealthyPath(client.PathRelay)
 
 		epoch, relayedAt := c.getEpoch(), time.Now()
-		waitUntil(t, "a new direct path has carried probes and been rejected", func() bool {
-			return c.expert.paths.contains(relayedAt, func(path *pathTap) bool {
-				return path.config.Kind == client.PathDirect && path.newestProbe.Load() != nil && path.closed.Load()
+		waitUntil(t, "the direct path has carried probes for 10 s", func() bool {
+			return c.expert.arrivals.contains(relayedAt.Add(10*time.Second), func(a arrival) bool {
+				return a.path.config.Kind == client.PathDirect
 			})
 		})
 		require.Empty(t, c.listAttemptsAfter(epoch))
@@ -60,21 +60,22 @@ func TestSmallProbesDoNotMoveSessionBackToDirect(t *testing.T) {
 
 func TestAllocationsReturnToZero(t *testing.T) {
 	t.Parallel()
-	const callCount, recoveriesPerCall = 10, 10
+	// One session may not create paths at a higher rate.
+	const callCount, recoveriesPerCall = 34, 3
 	cluster := startCluster(t, localcluster.Settings{})
 	var calls []*call
 	for range callCount {
-		calls = append(calls, connectCall(t, callOptions{cluster: cluster, newTransport: udp.New, tuning: client.Tuning{DisableStandby: true}, prepareInstance: blockDirectRoute}))
+		calls = append(calls, connectCall(t, callOptions{
+			cluster: cluster, newTransport: udp.New,
+			tuning: client.Tuning{DisableStandby: true}, prepareInstance: blockDirectRoute,
+		}))
 	}
 	for range recoveriesPerCall {
 		epochs := map[*call]uint64{}
 		for _, c := range calls {
 			c.waitForHealthyPath(client.PathRelay)
-			grant := c.inspectSession().State.Grant
-			epochs[c] = grant.Epoch
-			for _, p := range c.listPeers() {
-				p.arrivalFilter.setRule(func(a arrival) bool { return a.path.config.Id <= grant.ActivePath })
-			}
+			epochs[c] = c.getEpoch()
+			c.silencePaths(client.PathRelay)
 		}
 		for c, epoch := range epochs {
 			require.Contains(t, c.waitForRecovery(epoch), wire.Step_RELAY_FALLBACK)
@@ -96,8 +97,14 @@ func blockDirectRoute(i *instance, _ *client.Config) {
 // getActiveRelay returns the name of the relay that carries the call.
 func (c *call) getActiveRelay() string {
 	activePath := c.inspectSession().State.Grant.ActivePath
-	paths := c.expert.paths.listAll()
-	return paths[slices.IndexFunc(paths, func(path *pathTap) bool { return path.config.Id == activePath })].config.RelayId
+	for _, message := range c.expert.messages.listAll() {
+		for _, config := range message.Update.GetPathConfigs() {
+			if config.Id == activePath {
+				return config.RelayId
+			}
+		}
+	}
+	return ""
 }
 
 func TestDrainMovesSessionsWithoutStall(t *testing.T) {

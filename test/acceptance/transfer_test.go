@@ -48,7 +48,7 @@ func TestTransferSurvivesCrashes(t *testing.T) {
 			for _, sent := range files {
 				record := sent.readRecord()
 				require.Equal(t, client.TransferActive, record.State)
-				require.Empty(t, wire.Ranges(record.Saved).Subtract(sent.receiver.disk.ListDurableChunks(sent.id)), "saved chunks that are not durable")
+				require.Empty(t, wire.Ranges(record.Saved).Subtract(sent.listDurableChunks()), "saved chunks that are not durable")
 				snapshots = append(snapshots, snapshot{sent, record.Saved, time.Now()})
 			}
 			crash()
@@ -71,12 +71,15 @@ func TestNothingIsSavedWithoutRegistryMajority(t *testing.T) {
 	for _, node := range c.cluster.Signaling[1:] {
 		require.NoError(t, node.Kill(t.Context()))
 	}
-	durableAtLoss := c.expert.disk.ListDurableChunks(report.id)
+	durableAtLoss := report.listDurableChunks()
 	c.waitForReason(client.ReasonRegistryUnavailable)
 	c.waitForFrames(15)
-	require.NotEmpty(t, c.expert.disk.ListDurableChunks(report.id).Subtract(durableAtLoss))
+	require.NotEmpty(t, report.listDurableChunks().Subtract(durableAtLoss))
 	for _, p := range c.listPeers() {
-		require.Empty(t, p.getProgress(report).Saved.Subtract(durableAtLoss), "chunks shown as saved at the %s peer", p.side)
+		for _, span := range p.getProgress(report).Saved {
+			shown := wire.Ranges{}.Add(span.Start, span.End)
+			require.Empty(t, shown.Subtract(durableAtLoss), "chunks shown as saved at the %s peer", p.side)
+		}
 	}
 	require.NoError(t, c.cluster.Signaling[1].Restart(t.Context()))
 	require.NoError(t, c.cluster.Signaling[2].Restart(t.Context()))
@@ -110,7 +113,8 @@ func TestFullDiskIsBackpressure(t *testing.T) {
 	epoch := c.getEpoch()
 	c.expert.disk.SetFaults(faultfs.Faults{Full: true})
 	c.waitForReason(client.ReasonStorageBackpressure)
-	require.Empty(t, wire.Ranges(report.readRecord().Saved).Subtract(c.expert.disk.ListDurableChunks(report.id)), "saved chunks that are not durable")
+	require.Contains(t, c.expert.GetStatus().Detail, "no space left")
+	require.Empty(t, wire.Ranges(report.readRecord().Saved).Subtract(report.listDurableChunks()), "saved chunks that are not durable")
 	c.expert.disk.SetFaults(faultfs.Faults{})
 	report.waitForCompletion()
 	require.Empty(t, c.listAttemptsAfter(epoch))
@@ -130,7 +134,7 @@ func (f *file) damageStoredBytes() {
 	f.waitForSave()
 	damaged, err := f.receiver.disk.EditUnfinishedFiles()
 	require.NoError(f.sender.call.t, err)
-	require.NotEmpty(f.sender.call.t, damaged[f.id])
+	require.NotEmpty(f.sender.call.t, damaged[wire.TransferID(f.id)])
 }
 
 func TestDamagedStoredBytesAreNeverPublished(t *testing.T) {

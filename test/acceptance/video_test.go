@@ -1,7 +1,7 @@
 package acceptance
 
 import (
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
@@ -17,7 +17,7 @@ func TestFirstFrameBeforeSignalingReply(t *testing.T) {
 		epoch, stalledAt := c.getEpoch(), time.Now()
 		isReply := func(message *wire.ServerMessage) bool { return message.Reply != nil || message.Update != nil }
 		c.expert.messageFilter.setRule(isReply)
-		c.expert.arrivalFilter.setRule(func(a arrival) bool { return isVideo(a) && uint64(a.epoch) == epoch })
+		c.expert.arrivalFilter.setRule(func(a arrival) bool { return a.hasVideo() && a.epoch == epoch })
 		waitUntil(t, "a frame of the next epoch is decoded", func() bool { return uint64(c.expert.decoded.getLast().Epoch) > epoch })
 
 		c.expert.messageFilter.clearRule()
@@ -36,17 +36,24 @@ func TestFirstFrameBeforeSignalingReply(t *testing.T) {
 func TestFirstKeyframeAndItsRequestLost(t *testing.T) {
 	runOnTransports(t, func(t *testing.T, options callOptions) {
 		c := startCall(t, options)
-		epoch := wire.Epoch(c.getEpoch())
-		var keyframeLost, requestLost atomic.Bool
+		// A new epoch needs no keyframe, so the decoder fails instead. Requests, and then keyframes, are lost for a time.
+		const lossDuration = 200 * time.Millisecond
+		epoch, failedAt := c.getEpoch(), time.Now()
+		getRequestTime, getKeyframeTime := sync.OnceValue(time.Now), sync.OnceValue(time.Now)
 		c.field.arrivalFilter.setRule(func(a arrival) bool {
-			return keyframeLost.Load() && a.control.GetHeartbeat().GetKeyframeNeeded() && !requestLost.Swap(true)
+			return a.requestsKeyframe() && time.Since(getRequestTime()) < lossDuration
 		})
 		c.expert.arrivalFilter.setRule(func(a arrival) bool {
-			return isVideo(a) && a.epoch == epoch || a.keyframe && !keyframeLost.Swap(true)
+			return a.hasKeyframe() && time.Since(getKeyframeTime()) < lossDuration
 		})
-		require.Equal(t, []wire.Step{wire.Step_WAIT}, c.waitForRecovery(uint64(epoch)))
-		require.True(t, keyframeLost.Load() && requestLost.Load())
+		c.expert.decoderFailure.Store(true)
+		waitUntil(t, "a keyframe is decoded", func() bool {
+			return c.expert.decoded.contains(failedAt, func(frame client.FrameHeader) bool { return frame.Keyframe })
+		})
+		require.True(t, c.field.arrivals.contains(failedAt, arrival.requestsKeyframe))
+		c.waitForFrames(15)
 		c.waitForStatus(client.Healthy)
+		c.requireAtMostWait(epoch)
 	})
 }
 
@@ -56,7 +63,7 @@ func TestFileAcknowledgementsStarveWhileVideoFlows(t *testing.T) {
 		c := startCall(t, options)
 		report := c.field.sendFile("report.bin", mediumFileSize)
 		report.waitForSave()
-		c.expert.arrivalFilter.setRule(func(a arrival) bool { return a.kind == segmentArrival })
+		c.expert.arrivalFilter.setRule(arrival.hasSegment)
 		starvedAt := time.Now()
 		waitUntil(t, "the starvation has lasted", func() bool { return time.Since(starvedAt) >= starvation })
 

@@ -17,15 +17,15 @@ import (
 	"github.com/galewright/galewright/client"
 )
 
-const fileSize, savedSize = 1 << 20, 1 << 19
+const fileSize, readableSize = 1 << 20, 1 << 19
 
 var isOffered atomic.Bool
 
-// halfSource fails every read beyond savedSize once the file is offered. The session retries them.
+// halfSource fails every read beyond readableSize once the file is offered. The session retries them.
 type halfSource struct{}
 
 func (halfSource) ReadAt(buffer []byte, offset int64) (int, error) {
-	if isOffered.Load() && offset >= savedSize {
+	if isOffered.Load() && offset >= readableSize {
 		return 0, errors.New("not readable")
 	}
 	return bytes.NewReader(bytes.Repeat([]byte("upgrade"), fileSize)).ReadAt(buffer, offset)
@@ -54,7 +54,7 @@ func main() {
 	}
 	mustSucceed(field.SendSource(client.Source{Name: "half.bin", Locator: "half.bin", Size: fileSize}))
 	isOffered.Store(true)
-	for (<-progresses).SavedBytes < savedSize {
+	for (<-progresses).SavedBytes < readableSize*3/4 {
 	}
 	mustSucceed(0, expert.Close())
 	// The node is stopped now, so only the store knows of the mute.
