@@ -83,6 +83,7 @@ func testConnectsOverTLSOnSlowLink(t *testing.T, factory Factory) {
 	c.field.host.SetUDPBlocked(true)
 	c.field.probeInterval, c.expert.probeInterval = time.Second, time.Second
 	c.openPaths(factory)
+	testsupport.WaitUntil(t, "the relay answers", func() bool { return c.field.host.GetCounters().ReceivedRelayBytes > 500 })
 	c.expert.waitUntil(t, "a route opens", func(observed observations) bool { return len(observed.routes) > 0 })
 	c.field.waitForRoute(t, usesStream)
 }

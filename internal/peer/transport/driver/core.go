@@ -42,6 +42,8 @@ type Core struct {
 	routes       []transport.Route
 	overhead     int
 	earlyPackets []earlyPacket
+	// handshakeCheckAt is when the routes of an unfinished handshake are checked, or clock.Never.
+	handshakeCheckAt time.Duration
 
 	// describeAt is when the local description is examined next, and
 	// unpublishedSince when it began to wait for candidates. Both may be clock.Never.
@@ -100,13 +102,14 @@ func (c *Core) RunLocked(action func()) {
 }
 
 func (c *Core) runDueWork() {
+	c.checkHandshakeRoutes()
 	if c.now >= c.agent.GetDeadline() {
 		c.agent.Advance(c.now)
 	}
 	if c.now >= c.describeAt {
 		c.updateDescription()
 	}
-	if deadline := min(c.agent.GetDeadline(), c.describeAt); deadline < c.timerAt {
+	if deadline := min(c.agent.GetDeadline(), c.describeAt, c.handshakeCheckAt); deadline < c.timerAt {
 		c.timerAt = deadline
 		c.timer.Reset(max(deadline-c.now, 0))
 	}

@@ -33,7 +33,9 @@ func NewTransport(access *network.Access, timeSource clock.Clock, newProtocol Pr
 func (t *Transport) OpenPath(
 	role wire.Role, config *wire.PathConfig, handler transport.Handler,
 ) (transport.Path, error) {
-	core := &Core{clock: t.clock, role: role, handler: handler, unpublishedSince: clock.Never}
+	core := &Core{
+		clock: t.clock, role: role, handler: handler, unpublishedSince: clock.Never, handshakeCheckAt: clock.Never,
+	}
 	var err error
 	if core.protocol, err = t.newProtocol(core, role); err != nil {
 		return nil, err

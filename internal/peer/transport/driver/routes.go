@@ -2,12 +2,18 @@ package driver
 
 import (
 	"slices"
+	"time"
 
 	"github.com/galewright/galewright/internal/peer/transport"
+	"github.com/galewright/galewright/internal/platform/clock"
 )
 
-// maxEarlyPacketCount holds a first keyframe that has overtaken the other peer's description.
-const maxEarlyPacketCount = 64
+const (
+	// maxEarlyPacketCount holds a first keyframe that has overtaken the other peer's description.
+	maxEarlyPacketCount = 64
+	// handshakeCheckInterval is the period of checkHandshakeRoutes.
+	handshakeCheckInterval = time.Second
+)
 
 // earlyPacket waits for the remote description.
 type earlyPacket struct {
@@ -22,6 +28,21 @@ func (c *Core) findRoute(id transport.RouteID) (index int) {
 func (c *Core) announceRoute(route transport.Route) {
 	route.Overhead += c.overhead
 	c.events.addCall(func(handler transport.Handler) { handler.RouteOpened(route) })
+}
+
+// checkHandshakeRoutes reports the routes of a slow handshake as silent. The engine does not know them yet.
+func (c *Core) checkHandshakeRoutes() {
+	switch {
+	case c.state != stateHandshaking || len(c.routes) == 0:
+		c.handshakeCheckAt = clock.Never
+	case c.now >= c.handshakeCheckAt:
+		c.handshakeCheckAt = c.now + handshakeCheckInterval
+		for _, route := range slices.Clone(c.routes) {
+			c.agent.CheckRoute(c.now, route.ID)
+		}
+	default:
+		c.handshakeCheckAt = min(c.handshakeCheckAt, c.now+handshakeCheckInterval)
+	}
 }
 
 // RouteOpened implements [ice.Owner]. The handler learns of the route once the path has its keys.
