@@ -6,7 +6,7 @@ import { gunzipSync, gzipSync } from "node:zlib";
 import { build, type BuildOptions, type OnResolveResult, type PluginBuild } from "esbuild";
 
 const ASSET_DIRECTORY = "../internal/server/callpage/assets";
-const MAX_COMPRESSED_MODULE_SIZE = 1_200_000;
+const MAX_COMPRESSED_MODULE_SIZE = 1_500_000;
 /** Disabling inlining, except in SHA-256, saves 70 kB gzipped. See journal/browser-sdk.md. */
 const GO_FLAGS: string[] = [
   "-trimpath",
@@ -15,7 +15,7 @@ const GO_FLAGS: string[] = [
   "-gcflags=all=-l",
   "-gcflags=crypto/internal/fips140/sha256=",
 ];
-const ENTRY_NAMES: string[] = ["index", "engine-worker", "storage-worker"];
+const ENTRY_NAMES: string[] = ["index", "engine-worker", "storage-worker", "audio-worklet"];
 
 const goRoot: string = execFileSync("go", ["env", "GOROOT"], { encoding: "utf8" }).trim();
 const bundleOptions: BuildOptions = {

@@ -4,22 +4,9 @@ interface MediaStreamTrackProcessorInit {
   track: MediaStreamTrack;
 }
 
-declare class MediaStreamTrackGenerator extends MediaStreamTrack {
-  constructor(init: { kind: "video" });
-  readonly writable: WritableStream<VideoFrame>;
-}
-
-interface MediaStreamTrack {
-  /** Null unless the source is a camera or a screen. */
-  readonly stats?: { readonly totalFrames: number } | null;
-}
-
-interface VideoFrame {
-  metadata(): { rtpTimestamp?: number };
-}
-
-interface RTCSetParameterOptions {
-  encodingOptions?: { keyFrame: boolean }[];
+declare class MediaStreamTrackGenerator<Frame = VideoFrame> extends MediaStreamTrack {
+  constructor(init: { kind: "audio" | "video" });
+  readonly writable: WritableStream<Frame>;
 }
 
 /** The runtime of Go's WebAssembly modules, defined by the module "go-wasm-runtime". */

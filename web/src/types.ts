@@ -7,6 +7,16 @@ export type { Transfer };
 
 export type PathKind = "direct" | "relay";
 
+export type RouteProtocol = "udp" | "tcp" | "tls";
+
+export type VideoCodec = "vp8" | "h264";
+
+/**
+ * A backup uplink carries what the unmetered ones fail to deliver in time. A metered one does too, but carries files
+ * only after `setMeteredFilesAllowed(true)`.
+ */
+export type UplinkCost = "unmetered" | "backup" | "metered";
+
 /** Explains a status, or why an attempt began. */
 export type Reason =
   | "joining"
@@ -28,6 +38,13 @@ export type Reason =
   | "expired"
   | "unauthorized"
   | "closed"
+  | "video_late"
+  | "capture_frozen"
+  | "audio_stalled"
+  | "low_bandwidth"
+  | "video_disabled"
+  | "signaling_unreachable"
+  | "registry_rolled_back"
   | "internal_error";
 
 /** What a user should be shown. */
@@ -36,7 +53,11 @@ export interface Status {
   reason: Reason;
   /** The kind of path that carries media. */
   path: PathKind | null;
-  /** The explanation of an ended session, if there is one. */
+  /** The network interface that carries media, such as "wifi-1", or "". */
+  uplink: string;
+  /** With the reason "video_late", the greatest possible age of the picture in milliseconds. */
+  frameAge: number | null;
+  /** Names the cause of a problem or of the session's end, if it is known. */
   detail: string;
 }
 
@@ -60,8 +81,37 @@ export interface Attempt {
   reason: Reason;
 }
 
-/** Rates are in bits per second. Goodput and totals count unique file bytes. */
+/** One way from a network interface to the other peer. The units are those of `Statistics`. */
+export interface RouteStatistics {
+  path: PathKind;
+  uplink: string;
+  cost: UplinkCost;
+  protocol: RouteProtocol;
+  state: "active" | "ready" | "impaired" | "silent";
+  roundTrip: number | null;
+  lossRatio: number;
+  /** The size of the largest IP packet that is sent. */
+  mtu: number;
+  estimate: number;
+  sentBytes: number;
+  receivedBytes: number;
+}
+
+/**
+ * Rates are in bits per second. Times are in milliseconds, or null until measured. Goodput and totals count unique
+ * file bytes.
+ */
 export interface Statistics {
+  /** The picture that the field peer encodes or the expert decodes. All three are 0 before the first one. */
+  width: number;
+  height: number;
+  frameRate: number;
+  /** The greatest possible age of the expert's newest picture when it was decoded. */
+  frameAge: number | null;
+  routes: RouteStatistics[];
+  /** The round trip, loss and bandwidth estimate of the best route. */
+  roundTrip: number | null;
+  lossRatio: number;
   estimate: number;
   sendGoodput: number;
   receiveGoodput: number;
@@ -72,12 +122,32 @@ export interface Statistics {
 export interface VideoOptions {
   /** Makes a session for files and audio only. */
   disabled?: boolean;
-  /** The camera's frames per second. The default is 15. An expert adopts the field peer's. */
+  /** The camera's frames per second. The default is 15. It applies until the real rate has been measured. */
   frameRate?: number;
   /** In bits per second. The default is 250,000. */
   minBitrate?: number;
   /** In bits per second. The default is 1,500,000. */
   maxBitrate?: number;
+  /** What the field peer encodes. The default is "vp8", which also replaces an H.264 encoder that fails or lags. */
+  codec?: VideoCodec;
+  /** Makes a slow link lower the frame rate before the resolution. */
+  preferSharpness?: boolean;
+  /** Declares that a repeated picture is intended, as in a shared screen. Otherwise it is reported as a hung camera. */
+  stillContent?: boolean;
+}
+
+export interface MessageOptions {
+  /** Lets a newer message of the same topic replace this one, as suits a pointer. It has at most 256 bytes. */
+  latestValue?: boolean;
+}
+
+/** A message from the other peer's `sendMessage`. */
+export interface Message {
+  topic: string;
+  data: Uint8Array;
+  /** `data` decoded as UTF-8. */
+  text: string;
+  latestValue: boolean;
 }
 
 export interface ConnectOptions {
@@ -86,11 +156,6 @@ export interface ConnectOptions {
   /** Returns this peer's token. It is called again when the token has expired. */
   getToken: () => string | Promise<string>;
   video?: VideoOptions;
-  /**
-   * Extra SCTP associations that carry files on a congested direct path between two browsers, from 0 to 16.
-   * The default is 12. Each uses one more UDP port.
-   */
-  stripeCount?: number;
 }
 
 /** The events of a session and their values. */
@@ -99,4 +164,5 @@ export interface SessionEvents {
   settings: Settings;
   transfer: Transfer;
   attempt: Attempt;
+  message: Message;
 }

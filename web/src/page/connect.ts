@@ -1,6 +1,5 @@
 import type { ConnectOptions, Role } from "../types.js";
 import type { Session } from "./session.js";
-import { MAX_STRIPE_COUNT } from "./stripes.js";
 import { WorkerSession } from "./worker-session.js";
 
 /**
@@ -13,19 +12,25 @@ export async function connect(options: ConnectOptions): Promise<Session> {
   const { sessionId, role } = parseToken(token);
   checkBrowserSupport();
   const { disabled = false, frameRate = 0, minBitrate = 0, maxBitrate = 0 } = options.video ?? {};
+  const { codec = "vp8", stillContent = false, preferSharpness = false } = options.video ?? {};
   const session = new WorkerSession(role, `${role}.${sessionId}`, options);
-  await session.startEngine({ role, token, urls: [...options.urls], video: { disabled, frameRate, minBitrate, maxBitrate } });
+  await session.startEngine({
+    role,
+    token,
+    urls: [...options.urls],
+    video: { disabled, frameRate, minBitrate, maxBitrate, codec, stillContent, preferSharpness },
+  });
   return session;
 }
 
-function validateOptions({ urls, stripeCount = 0 }: ConnectOptions): void {
+function validateOptions({ urls, video }: ConnectOptions): void {
   for (const url of urls) {
     if (!/^(ws|http)s?:\/\//.test(url) || !URL.canParse(url)) {
       throw new TypeError(`galewright: signaling URL "${url}", expected wss://host:port`);
     }
   }
-  if (!Number.isInteger(stripeCount) || stripeCount < 0 || stripeCount > MAX_STRIPE_COUNT) {
-    throw new RangeError(`galewright: stripeCount ${stripeCount}, expected 0 to ${MAX_STRIPE_COUNT}`);
+  if (video?.codec && !["vp8", "h264"].includes(video.codec)) {
+    throw new TypeError(`galewright: video codec "${video.codec}", expected "vp8" or "h264"`);
   }
 }
 
@@ -44,9 +49,7 @@ function parseToken(token: string): { sessionId: string; role: Role } {
 
 function checkBrowserSupport(): void {
   if (!isSecureContext) throw new Error("galewright: the page must be served over HTTPS or from localhost");
-  const required = ["RTCRtpScriptTransform", "MediaStreamTrackProcessor", "MediaStreamTrackGenerator", "VideoFrame"];
-  const missing =
-    required.find((name: string): boolean => !(name in globalThis)) ??
-    ("metadata" in VideoFrame.prototype ? null : "VideoFrame.metadata");
-  if (missing) throw new Error(`galewright: this browser lacks ${missing}; use a current Chromium-based browser`);
+  const required = ["RTCRtpScriptTransform", "VideoEncoder", "AudioEncoder", "AudioWorkletNode"];
+  const missing = required.find((name: string): boolean => !(name in globalThis));
+  if (missing) throw new Error(`galewright: this browser lacks ${missing}; update it, or use Chrome or Firefox`);
 }

@@ -4,7 +4,7 @@ export type Listener<Name extends keyof SessionEvents> = (value: SessionEvents[N
 
 /** The newest values that the engine has published, and their listeners. */
 export class SessionState {
-  status: Status = { status: "connecting", reason: "joining", path: null, detail: "" };
+  status: Status = { status: "connecting", reason: "joining", path: null, uplink: "", frameAge: null, detail: "" };
   settings: Settings = {
     local: { videoPaused: false, muted: false, pausedTransfers: [] },
     remote: { videoPaused: false, muted: false, pausedTransfers: [] },
@@ -12,6 +12,8 @@ export class SessionState {
   readonly transfers = new Map<string, Transfer>();
   private attempt: Attempt | undefined;
   private readonly events = new EventTarget();
+  /** Resolves, and is removed, when the first listener for messages is added. */
+  private firstMessageListener: PromiseWithResolvers<void> | undefined = Promise.withResolvers();
 
   /** Calls `listener` with the current values, then with each change. The result removes the listener. */
   addListener<Name extends keyof SessionEvents>(name: Name, listener: Listener<Name>): () => void {
@@ -20,7 +22,12 @@ export class SessionState {
       settings: [this.settings],
       transfer: [...this.transfers.values()],
       attempt: this.attempt ? [this.attempt] : [],
+      message: [],
     };
+    if (name === "message") {
+      this.firstMessageListener?.resolve();
+      this.firstMessageListener = undefined;
+    }
     for (const value of current[name]) listener(value);
     const handleEvent = (event: Event): void => listener((event as CustomEvent<SessionEvents[Name]>).detail);
     this.events.addEventListener(name, handleEvent);
@@ -45,6 +52,12 @@ export class SessionState {
   setTransfer(transfer: Transfer): void {
     this.transfers.set(transfer.id, transfer);
     this.emitEvent("transfer", transfer);
+  }
+
+  /** A reliable message waits for the first listener. */
+  async deliverMessage(topic: string, data: Uint8Array, latestValue: boolean): Promise<void> {
+    if (!latestValue) await this.firstMessageListener?.promise;
+    this.emitEvent("message", { topic, data, text: new TextDecoder().decode(data), latestValue });
   }
 
   private emitEvent<Name extends keyof SessionEvents>(name: Name, detail: SessionEvents[Name]): void {

@@ -1,5 +1,5 @@
 import type { SendFileOptions } from "../storage/types.js";
-import type { Role, SessionEvents, Settings, Statistics, Status } from "../types.js";
+import type { MessageOptions, Role, SessionEvents, Settings, Statistics, Status, UplinkCost } from "../types.js";
 
 /**
  * One instance of one peer. It recovers from stalls by itself.
@@ -11,7 +11,7 @@ export interface Session {
   /** The session and the role that the token names. */
   readonly sessionId: string;
   readonly role: Role;
-  /** The other peer's audio and, at the expert, video. It stays valid across paths and rejoins. */
+  /** The other peer's audio and, at the expert, video. Its tracks stay the same for the whole session. */
   readonly remoteStream: MediaStream;
   readonly status: Status;
   readonly settings: Settings;
@@ -20,11 +20,26 @@ export interface Session {
 
   /** Calls `listener` with the current values, then with each change. The result removes the listener. */
   on<Name extends keyof SessionEvents>(name: Name, listener: (value: SessionEvents[Name]) => void): () => void;
-  /** Sends the first audio track and, at the field peer, the first video track. Call it again to change devices. */
+  /**
+   * Sends the first audio track and the first video track; either may be absent. Call it again to change devices.
+   * At the expert, which sends no video, a video track causes a TypeError.
+   */
   publishStream(stream: MediaStream): void;
+  /** Replaces `VideoOptions.stillContent`, for example when the user starts to share a screen. */
+  setStillContent(isStill: boolean): Promise<void>;
   /** Returns the milliseconds since the picture in `remoteStream` was decoded, or null before the first one. */
   getPictureAge(): number | null;
   getStatistics(): Promise<Statistics>;
+
+  /**
+   * Queues a message of at most 16 KiB, with a topic of at most 64 bytes. The other peer receives messages once and
+   * in order across every recovery, as long as neither peer restarts. It rejects while the queue is full.
+   */
+  sendMessage(topic: string, data: string | Uint8Array, options?: MessageOptions): Promise<void>;
+
+  /** Sets the cost of an uplink that `getStatistics` names, for this instance. The default is "unmetered". */
+  setUplinkCost(uplink: string, cost: UplinkCost): Promise<void>;
+  setMeteredFilesAllowed(allowed: boolean): Promise<void>;
 
   setMuted(muted: boolean): Promise<void>;
   /** Video flows only while neither user has paused it. */

@@ -1,13 +1,26 @@
-import { expose, transfer, wrap, type Remote } from "comlink";
+import { expose, proxy, transfer, wrap, type Remote } from "comlink";
 import type { EngineConfig, PageApi } from "../engine-module.js";
 import { SessionFiles } from "../storage/session-files.js";
 import type { SendFileOptions } from "../storage/types.js";
-import type { ConnectOptions, Role, SessionEvents, Settings, Statistics, Status } from "../types.js";
+import type {
+  ConnectOptions,
+  MessageOptions,
+  Role,
+  SessionEvents,
+  Settings,
+  Statistics,
+  Status,
+  UplinkCost,
+} from "../types.js";
 import type { EngineDriver } from "../worker/driver.js";
-import { MediaRouter } from "./media-router.js";
+import { AudioGraph } from "../media/audio-graph.js";
+import { Camera } from "../media/camera.js";
+import { Display } from "../media/display.js";
+import { createLaneSource, type LaneSource } from "../paths/lane-source.js";
+import { PathSet } from "../paths/path-set.js";
+import { detectUnilateralRestart } from "../paths/restart.js";
 import { SessionState, type Listener } from "./session-state.js";
 import type { Session } from "./session.js";
-import { DEFAULT_STRIPE_COUNT } from "./stripes.js";
 
 /** Implements Session with one worker for the engine and one for storage. */
 export class WorkerSession implements Session {
@@ -17,7 +30,11 @@ export class WorkerSession implements Session {
   private readonly driver: Remote<EngineDriver> = wrap(this.engineWorker);
   private readonly state = new SessionState();
   private readonly files: SessionFiles;
-  private readonly router: MediaRouter;
+  private readonly audio = new AudioGraph();
+  private readonly camera = new Camera(this.driver.videoSender);
+  private readonly display = new Display();
+  private readonly paths: PathSet;
+  readonly remoteStream = new MediaStream([this.audio.getRemoteTrack()]);
   private readonly closure: PromiseWithResolvers<void> = Promise.withResolvers();
   /** Rejects the calls that a terminated worker will never answer. */
   private readonly pendingCalls = new Set<(error: Error) => void>();
@@ -29,32 +46,40 @@ export class WorkerSession implements Session {
     private readonly storageKey: string,
     private readonly options: ConnectOptions,
   ) {
-    this.files = new SessionFiles(storageKey, this.state, (...offer: Parameters<EngineDriver["sendFile"]>): Promise<void> =>
-      this.awaitCall(this.driver.sendFile(...offer)),
+    this.files = new SessionFiles(
+      storageKey,
+      this.state,
+      (...offer: Parameters<EngineDriver["sendFile"]>): Promise<void> => this.awaitCall(this.driver.sendFile(...offer)),
     );
-    this.router = new MediaRouter({
+    this.paths = new PathSet({
       role,
       worker: this.engineWorker,
       driver: this.driver,
-      stripeCount: options.stripeCount ?? DEFAULT_STRIPE_COUNT,
+      acceptsUnilateralRestart: detectUnilateralRestart(),
+      createLaneSource: (): LaneSource => createLaneSource(this.audio),
     });
+    if (role === "expert" && !options.video?.disabled) this.remoteStream.addTrack(this.display.track);
     expose(this.buildPageApi(), this.engineWorker);
     this.engineWorker.onerror = this.storageWorker.onerror = (event: Event): void => {
-      const detail = event instanceof ErrorEvent ? event.message : "cannot load engine-worker.js or storage-worker.js";
-      this.state.setStatus({ status: "ended", reason: "internal_error", path: null, detail });
-      this.releaseResources(detail);
+      this.failSession(
+        event instanceof ErrorEvent ? event.message : "cannot load engine-worker.js or storage-worker.js",
+      );
     };
   }
 
   async startEngine(config: EngineConfig): Promise<void> {
     const { port1, port2: storagePort } = new MessageChannel();
     this.storageWorker.postMessage(port1, [port1]);
-    const video = new MediaStreamTrackGenerator({ kind: "video" });
-    if (this.role === "expert" && !config.video.disabled) this.remoteStream.addTrack(video);
+    const { port1: workerPort, port2: workletPort } = new MessageChannel();
+    this.audio.startWorklet(workerPort).catch((error: unknown): void => {
+      if (!this.closeError) this.failSession(`cannot load audio-worklet.js: ${String(error)}`);
+    });
     const moduleUrl = new URL("./engine.wasm", import.meta.url).href;
-    const options = { config, moduleUrl, storageKey: this.storageKey, storagePort, display: video.writable };
+    const display = this.display.writable;
+    const options = { config, moduleUrl, storageKey: this.storageKey, storagePort, workletPort, display };
+    const transferred = [storagePort, workletPort, ...(display ? [display] : [])];
     try {
-      await this.awaitCall(this.driver.startEngine(transfer(options, [storagePort, options.display])));
+      await this.awaitCall(this.driver.startEngine(transfer(options, transferred)));
     } catch (error: unknown) {
       this.releaseResources("the engine did not start");
       throw error;
@@ -64,10 +89,6 @@ export class WorkerSession implements Session {
 
   get sessionId(): string {
     return this.files.sessionId;
-  }
-
-  get remoteStream(): MediaStream {
-    return this.router.remoteStream;
   }
 
   get status(): Status {
@@ -87,8 +108,33 @@ export class WorkerSession implements Session {
   }
 
   publishStream(stream: MediaStream): void {
-    this.router.publishTrack("audio", stream.getAudioTracks()[0] ?? null);
-    if (this.role === "field") this.router.publishTrack("video", stream.getVideoTracks()[0] ?? null);
+    const [videoTrack] = stream.getVideoTracks();
+    if (this.closeError) return;
+    this.audio.setMicrophone(stream.getAudioTracks()[0]);
+    if (videoTrack && this.role === "expert") {
+      throw new TypeError("galewright: an expert cannot send a video track; only the stream's audio track is sent");
+    }
+    if (!this.options.video?.disabled) this.camera.setTrack(videoTrack);
+  }
+
+  setStillContent(isStill: boolean): Promise<void> {
+    return this.awaitCall(this.driver.setStillContent(isStill));
+  }
+
+  async sendMessage(topic: string, data: string | Uint8Array, options: MessageOptions = {}): Promise<void> {
+    const bytes: unknown = typeof data === "string" ? new TextEncoder().encode(data) : data;
+    if (typeof topic !== "string" || !(bytes instanceof Uint8Array)) {
+      throw new TypeError("galewright: topic must be a string, and data a string or a Uint8Array");
+    }
+    return this.awaitCall(this.driver.sendMessage(topic, bytes.slice(), options.latestValue ?? false));
+  }
+
+  setUplinkCost(uplink: string, cost: UplinkCost): Promise<void> {
+    return this.awaitCall(this.driver.setUplinkCost(uplink, cost));
+  }
+
+  setMeteredFilesAllowed(allowed: boolean): Promise<void> {
+    return this.awaitCall(this.driver.setMeteredFilesAllowed(allowed));
   }
 
   getPictureAge(): number | null {
@@ -144,10 +190,19 @@ export class WorkerSession implements Session {
     return promise.finally((): void => void this.pendingCalls.delete(reject));
   }
 
+  private failSession(detail: string): void {
+    this.state.setStatus({ status: "ended", reason: "internal_error", path: null, uplink: "", frameAge: null, detail });
+    this.releaseResources(detail);
+  }
+
   private releaseResources(cause: string): void {
     this.closeError = new Error(`galewright: ${cause}`);
     for (const reject of this.pendingCalls) reject(this.closeError);
-    this.router.close();
+    this.paths.close();
+    this.camera.setTrack(undefined);
+    this.audio.close();
+    this.audio.getRemoteTrack().stop();
+    this.display.track.stop();
     this.engineWorker.terminate();
     this.storageWorker.terminate();
     this.closure.resolve();
@@ -163,18 +218,13 @@ export class WorkerSession implements Session {
   }
 
   private buildPageApi(): PageApi {
-    const { router, state } = this;
+    const { state, camera, audio, display } = this;
     return {
-      openPath: router.openPath.bind(router),
-      closePath: router.closePath.bind(router),
-      pollCamera: router.pollCamera.bind(router),
-      playAudio: router.playAudio.bind(router),
-      selectVideoPath: router.selectPath.bind(router, "video"),
-      selectAudioPath: router.selectPath.bind(router, "audio"),
-      setRemoteDescription: (pathId: number, sdp: string): void => router.findPath(pathId)?.setRemoteDescription(sdp),
-      configureEncoder: (pathId: number, maxBitrate: number, keyframe: boolean): void =>
-        router.findPath(pathId)?.configureEncoder(maxBitrate, keyframe),
-      openStripes: (pathId: number): void => router.findPath(pathId)?.openStripes(),
+      paths: proxy(this.paths),
+      sampleCamera: camera.sampleFrame.bind(camera),
+      isMicrophoneLive: audio.isMicrophoneLive.bind(audio),
+      drawPicture: display.drawPicture.bind(display),
+      deliverMessage: state.deliverMessage.bind(state),
       statusChanged: state.setStatus.bind(state),
       settingsChanged: state.setSettings.bind(state),
       attemptChanged: state.setAttempt.bind(state),

@@ -1,47 +1,60 @@
-import { wrap, type Remote } from "comlink";
-import type { Engine, EngineConfig, PageApi, Setting } from "../engine-module.js";
+import { proxy, transfer, wrap, type ProxyMarked, type Remote } from "comlink";
+import { LinkSet } from "../carrier/link-set.js";
+import type { CapturedBlock } from "../media/audio-blocks.js";
+import { AudioReceiver } from "../media/audio-receiver.js";
+import { AudioSender } from "../media/audio-sender.js";
+import { PictureWriter } from "../media/picture-writer.js";
+import { VideoReceiver } from "../media/video-receiver.js";
+import { VideoSender } from "../media/video-sender.js";
+import type { Engine, EngineConfig, PageApi, RouteFailure, Setting } from "../engine-module.js";
 import type { SessionStore } from "../storage/session-store.js";
 import type { SendFileOptions } from "../storage/types.js";
-import type { Statistics } from "../types.js";
+import type { Statistics, UplinkCost } from "../types.js";
 import { EngineLoop, loadEngineModule } from "./engine-loop.js";
 import { WorkerHost } from "./host.js";
-import { MediaPipeline } from "./media-pipeline.js";
 import { StateWriter } from "./state-writer.js";
-
-/** The period at which the camera is observed. Three fit in the engine's capture timeout. */
-const CAMERA_POLL_INTERVAL_MS = 200;
 
 export interface DriverOptions {
   config: EngineConfig;
   moduleUrl: string;
   storageKey: string;
   storagePort: MessagePort;
-  display: WritableStream<VideoFrame>;
+  workletPort: MessagePort;
+  display: WritableStream<VideoFrame> | undefined;
 }
 
 /** What the page's thread calls in the engine's worker. `startEngine` must complete first. */
 export class EngineDriver {
   private loop!: EngineLoop;
-  private host!: WorkerHost;
-  private media!: MediaPipeline;
+  readonly links: LinkSet & ProxyMarked;
+  videoSender!: VideoSender & ProxyMarked;
+  /** The half of the video that this role uses. */
+  private video!: VideoSender | VideoReceiver;
   private stateWriter!: StateWriter;
   private readonly enterEngine = (): Engine => this.loop.enterEngine();
 
-  constructor(private readonly page: Remote<PageApi>) {}
+  constructor(private readonly page: Remote<PageApi>) {
+    this.links = proxy(new LinkSet(this.enterEngine, page.paths));
+  }
 
   async startEngine(options: DriverOptions): Promise<void> {
     const store = wrap<SessionStore>(options.storagePort);
     const createEngine = await loadEngineModule(options.moduleUrl);
     const record = await store.openSession(options.storageKey);
     this.stateWriter = new StateWriter((state: Uint8Array): Promise<void> => store.saveState(state));
-    this.host = new WorkerHost(this.enterEngine, this.page, this.stateWriter);
-    this.media = new MediaPipeline(this.enterEngine, this.page, options.display);
-    this.loop = new EngineLoop(await createEngine({ ...options.config, ...record }, this.host, store));
+    const { enterEngine, page, links } = this;
+    const audioReceiver = new AudioReceiver(options.workletPort);
+    const videoReceiver = this.createVideoReceiver(options.display?.getWriter(), audioReceiver);
+    this.videoSender = proxy(new VideoSender(enterEngine, options.config.video, page.sampleCamera));
+    this.video = options.config.role === "field" ? this.videoSender : videoReceiver;
+    const host = new WorkerHost(enterEngine, page, this.stateWriter, links, videoReceiver, audioReceiver);
+    this.loop = new EngineLoop(await createEngine({ ...options.config, ...record }, host, store), links.incoming);
+    const audioSender = new AudioSender(enterEngine, page.isMicrophoneLive);
+    options.workletPort.onmessage = ({ data }: MessageEvent<CapturedBlock>): void => audioSender.sendBlock(data);
     self.addEventListener("rtctransform", (event: Event): void =>
-      this.media.attachTransformer((event as RTCTransformEvent).transformer),
+      links.attachTransformer((event as RTCTransformEvent).transformer),
     );
     void store.waitForReplacement().then((): void => this.enterEngine().storeReplaced());
-    if (options.config.role === "field") void this.pollCamera();
     this.loop.advanceEngine();
   }
 
@@ -60,36 +73,41 @@ export class EngineDriver {
   }
 
   getStatistics(): Statistics {
-    return this.enterEngine().getStatistics();
+    return { ...this.enterEngine().getStatistics(), ...this.video.getSize() };
+  }
+
+  sendMessage(topic: string, data: Uint8Array, latestValue: boolean): void {
+    const error = this.enterEngine().sendMessage(topic, data, latestValue);
+    if (error) throw error;
+  }
+
+  setUplinkCost(uplink: string, cost: UplinkCost): void {
+    const error = this.enterEngine().setUplinkCost(uplink, cost);
+    if (error) throw error;
+  }
+
+  setMeteredFilesAllowed(allowed: boolean): void {
+    this.enterEngine().setMeteredFilesAllowed(allowed);
+  }
+
+  setStillContent(isStill: boolean): void {
+    this.enterEngine().setStillContent(isStill);
   }
 
   tokenFetched(token: string): void {
     this.enterEngine().tokenFetched(token);
   }
 
-  descriptionChanged(pathId: number, sdp: string): void {
-    const findAttribute = (name: string): string => new RegExp(`^a=${name}:(\\S+)`, "m").exec(sdp)?.[1] ?? "";
-    this.enterEngine().descriptionChanged(pathId, sdp, findAttribute("ice-ufrag"), findAttribute("ice-pwd"));
+  descriptionChanged(pathId: number, payload: string, iceUfrag: string, icePassword: string): void {
+    this.enterEngine().descriptionChanged(pathId, payload, iceUfrag, icePassword);
   }
 
-  routeChanged(pathId: number): void {
-    this.enterEngine().routeChanged(pathId);
+  routeFailed(pathId: number, failure: RouteFailure): void {
+    this.enterEngine().routeFailed(pathId, failure);
   }
 
-  pathFailed(pathId: number): void {
-    this.enterEngine().pathFailed(pathId);
-  }
-
-  attachChannel(pathId: number, channel: RTCDataChannel): void {
-    this.host.attachChannel(pathId, channel);
-  }
-
-  attachStripe(pathId: number, channel: RTCDataChannel): void {
-    this.host.attachStripe(pathId, channel);
-  }
-
-  attachPictures(pathId: number, pictures: ReadableStream<VideoFrame>): void {
-    void this.media.displayPictures(pathId, pictures);
+  pathFailed(pathId: number, cause: string): void {
+    this.enterEngine().pathFailed(pathId, cause);
   }
 
   private storeChanges(): Promise<void> {
@@ -97,8 +115,18 @@ export class EngineDriver {
     return this.stateWriter.waitUntilStored();
   }
 
-  private async pollCamera(): Promise<void> {
-    if (await this.page.pollCamera()) this.enterEngine().cameraDelivered();
-    setTimeout((): void => void this.pollCamera(), CAMERA_POLL_INTERVAL_MS);
+  private createVideoReceiver(
+    display: WritableStreamDefaultWriter<VideoFrame> | undefined,
+    audio: AudioReceiver,
+  ): VideoReceiver {
+    const { drawPicture, pictureChanged } = this.page;
+    const writer = new PictureWriter(async (picture: VideoFrame): Promise<void> => {
+      await (display?.write(picture) ?? drawPicture(transfer(picture, [picture])));
+      void pictureChanged();
+    });
+    return new VideoReceiver(this.enterEngine, (picture: VideoFrame): void => {
+      audio.pictureDisplayed(picture.timestamp);
+      writer.writePicture(picture);
+    });
   }
 }

@@ -1,3 +1,4 @@
+import type { DatagramBatch } from "../carrier/datagram-batch.js";
 import type { CreateEngine, Engine } from "../engine-module.js";
 
 declare const createGalewrightEngine: CreateEngine;
@@ -17,7 +18,10 @@ export class EngineLoop {
   /** Queues a task behind the events that already wait, without the 4 ms minimum of a nested timer. */
   private readonly tasks = new MessageChannel();
 
-  constructor(private readonly engine: Engine) {
+  constructor(
+    private readonly engine: Engine,
+    private readonly incoming: DatagramBatch,
+  ) {
     this.tasks.port1.onmessage = (): void => {
       this.advanceQueued = false;
       this.advanceEngine();
@@ -35,7 +39,7 @@ export class EngineLoop {
 
   advanceEngine(): void {
     clearTimeout(this.timer);
-    const delayMs = this.engine.advance();
+    const delayMs = this.engine.advance(this.incoming.takeSize());
     if (delayMs !== null) {
       this.timer = setTimeout((): void => void this.enterEngine(), Math.ceil(delayMs));
     }

@@ -1,24 +1,32 @@
 import { transfer, type Remote } from "comlink";
 import type { Engine, EngineHost, PageApi } from "../engine-module.js";
-import { DatagramLink } from "./datagram-link.js";
+import type { LinkSet } from "../carrier/link-set.js";
+import type { AudioReceiver } from "../media/audio-receiver.js";
+import type { VideoReceiver } from "../media/video-receiver.js";
 import type { StateWriter } from "./state-writer.js";
 
-/** Performs the engine's I/O on WebSockets, data channels and the stored state. */
+/** The other peer holds back its messages while this many wait for the application. */
+const MAX_UNDELIVERED_COUNT = 256;
+
+/** Performs the engine's I/O on WebSockets and the stored state. */
 export class WorkerHost implements EngineHost {
   private readonly sockets = new Map<number, WebSocket>();
-  private readonly links = new Map<number, DatagramLink>();
+  private undeliveredCount: number = 0;
   private readonly operations = new Set<Promise<void>>();
 
   constructor(
     private readonly enterEngine: () => Engine,
     readonly page: Remote<PageApi>,
     private readonly stateWriter: StateWriter,
+    readonly links: LinkSet,
+    readonly video: VideoReceiver,
+    readonly audio: AudioReceiver,
   ) {}
 
   dialSocket(socketId: number, url: string): void {
-    const reportClosure = (): void => {
+    const reportClosure = (cause: string): void => {
       this.sockets.delete(socketId);
-      this.enterEngine().socketClosed(socketId);
+      this.enterEngine().socketClosed(socketId, cause);
     };
     try {
       const socket = new WebSocket(url);
@@ -26,11 +34,12 @@ export class WorkerHost implements EngineHost {
       socket.onopen = (): void => this.enterEngine().socketOpened(socketId);
       socket.onmessage = (event: MessageEvent<ArrayBuffer>): void =>
         this.enterEngine().messageReceived(socketId, new Uint8Array(event.data));
-      socket.onclose = reportClosure;
+      // A browser does not tell a script why a dial failed.
+      socket.onclose = ({ code }: CloseEvent): void =>
+        reportClosure(`the WebSocket to ${new URL(url).host} closed with code ${code}`);
       this.sockets.set(socketId, socket);
     } catch (error: unknown) {
-      console.warn(`galewright: cannot dial ${url}:`, error);
-      queueMicrotask(reportClosure);
+      queueMicrotask((): void => reportClosure(String(error)));
     }
   }
 
@@ -42,29 +51,13 @@ export class WorkerHost implements EngineHost {
     this.sockets.get(socketId)?.send(message);
   }
 
-  attachChannel(pathId: number, channel: RTCDataChannel): void {
-    this.links.set(pathId, new DatagramLink(channel, (): void => void this.page.openStripes(pathId)));
-    this.receiveDatagrams(pathId, channel);
-    channel.onopen = (): void => this.enterEngine().pathConnected(pathId);
-    channel.onclose = (): void => {
-      this.closePath(pathId);
-      this.enterEngine().pathFailed(pathId);
-    };
-  }
-
-  attachStripe(pathId: number, channel: RTCDataChannel): void {
-    this.links.get(pathId)?.addStripe(channel);
-    this.receiveDatagrams(pathId, channel);
-  }
-
-  closePath(pathId: number): void {
-    this.links.delete(pathId);
-  }
-
-  sendDatagram(pathId: number, datagram: Uint8Array<ArrayBuffer>, isSegment: boolean): void {
-    const link = this.links.get(pathId);
-    if (isSegment) link?.sendSegment(datagram);
-    else link?.sendControl(datagram);
+  deliverMessage(topic: string, data: Uint8Array, latestValue: boolean): void {
+    const updateBackpressure = (): void =>
+      this.enterEngine().setMessageBackpressure(this.undeliveredCount >= MAX_UNDELIVERED_COUNT);
+    if (++this.undeliveredCount === MAX_UNDELIVERED_COUNT) queueMicrotask(updateBackpressure);
+    void this.page.deliverMessage(topic, data, latestValue).finally((): void => {
+      if (this.undeliveredCount-- === MAX_UNDELIVERED_COUNT) updateBackpressure();
+    });
   }
 
   saveState(state: Uint8Array): void {
@@ -87,11 +80,5 @@ export class WorkerHost implements EngineHost {
     // The page terminates this worker, so the replies to calls that waited for storage must leave first.
     const notifyPage = (): void => void setTimeout((): void => void this.page.engineStopped());
     void Promise.allSettled([...this.operations, this.stateWriter.waitUntilStored()]).then(notifyPage);
-  }
-
-  private receiveDatagrams(pathId: number, channel: RTCDataChannel): void {
-    channel.binaryType = "arraybuffer";
-    channel.onmessage = (event: MessageEvent<ArrayBuffer>): void =>
-      this.enterEngine().datagramReceived(pathId, new Uint8Array(event.data));
   }
 }

@@ -33,9 +33,9 @@ func (p *peer) sendFile(c call) any {
 }
 
 func (p *peer) importAndOffer(transferID string, file js.Value) error {
-	info := &wire.FileInfo{Name: file.Get("name").String(), Size: uint64(file.Get("size").Int()), ChunkSize: wire.ChunkSize}
+	info, infoErr := wire.NewFileInfo(wire.FileDescription{Name: file.Get("name").String()}, uint64(file.Get("size").Int()))
 	id, err := filestore.ParseID(transferID)
-	if err = errors.Join(err, wire.ValidateFile(info.Name, info.Size)); err != nil {
+	if err = errors.Join(err, infoErr); err != nil {
 		return err
 	}
 	if info.Digest, err = p.files.Directory.(directory).importBlob(filestore.GetSourceName(id), file); err != nil {

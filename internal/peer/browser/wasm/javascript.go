@@ -71,7 +71,27 @@ func exportBytes(data []byte) js.Value {
 
 func exportEnum(value fmt.Stringer) string { return strings.ToLower(value.String()) }
 
-func exportList[T any](values []T, convert func(T) string) []any {
+func importMilliseconds(value js.Value) time.Duration {
+	return time.Duration(value.Float() * float64(time.Millisecond))
+}
+
+// exportMilliseconds returns nil for 0, which means unknown.
+func exportMilliseconds(duration time.Duration) any {
+	if duration == 0 {
+		return nil
+	}
+	return float64(duration) / float64(time.Millisecond)
+}
+
+// exportError returns an Error, or nil. A function of this module cannot throw.
+func exportError(err error) any {
+	if err == nil {
+		return nil
+	}
+	return js.Global().Get("Error").New(err.Error())
+}
+
+func exportList[T, U any](values []T, convert func(T) U) []any {
 	list := make([]any, len(values))
 	for index, value := range values {
 		list[index] = convert(value)
@@ -84,7 +104,7 @@ func startPromise(work func() (any, error)) js.Value {
 	resolvers := js.Global().Get("Promise").Call("withResolvers")
 	go func() {
 		if result, err := work(); err != nil {
-			resolvers.Call("reject", js.Global().Get("Error").New(err.Error()))
+			resolvers.Call("reject", exportError(err))
 		} else {
 			resolvers.Call("resolve", result)
 		}

@@ -13,7 +13,10 @@ func main() {
 			if err != nil {
 				return nil, err
 			}
-			return exportMethods(created.listSessionMethods(), created.listNetworkMethods(), created.listMediaMethods()), nil
+			return exportMethods(
+				created.listSessionMethods(), created.listSignalingMethods(),
+				created.listPathMethods(), created.listMediaMethods(),
+			), nil
 		})
 	}))
 	select {}

@@ -8,11 +8,8 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/browser/filestore"
-	"github.com/galewright/galewright/internal/peer/browser/framegate"
 	"github.com/galewright/galewright/internal/peer/engine"
-	"github.com/galewright/galewright/internal/peer/engine/channel"
 	"github.com/galewright/galewright/internal/peer/storage/transferio"
-	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -23,14 +20,16 @@ type peer struct {
 	host     js.Value
 	files    filestore.Store
 	executor *transferio.Executor
-	sender   framegate.Sender
-	arrivals framegate.ArrivalEstimator
-	// audioPath is the last value given to the host.
-	audioPath wire.PathID
+	// links is the host's LinkSet, and the arrays are the bytes of its two batches.
+	links, incomingArray, outgoingArray js.Value
+	// outgoing is the batch of datagrams that the next advance sends.
+	outgoing []byte
 }
 
 func newPeer(config, host, storage js.Value) (*peer, error) {
-	p := &peer{host: host}
+	p := &peer{host: host, links: host.Get("links")}
+	p.incomingArray = p.links.Get("incoming").Get("bytes")
+	p.outgoingArray = p.links.Get("outgoing").Get("bytes")
 	p.files = newFileStore(host, storage)
 	sources, err := p.files.ListSources()
 	if err != nil {
@@ -40,9 +39,8 @@ func newPeer(config, host, storage js.Value) (*peer, error) {
 		return nil, err
 	}
 	p.executor = transferio.NewExecutor(p.files, p.files.OpenSource)
-	p.sender = framegate.Sender{Planner: p.engine, ConfigureEncoder: p.configureEncoder}
 	for _, id := range sources {
-		if _, unfinished := p.engine.FindSource(id); !unfinished {
+		if p.engine.FindOutgoingFile(id) == nil {
 			go p.removeSource(id)
 		}
 	}
@@ -56,12 +54,17 @@ func importConfig(config js.Value) engine.Config {
 		NodeURLs: importStrings(config.Get("urls")),
 		Token:    config.Get("token").String(),
 		State:    importBytes(config.Get("state")),
-		Instance: &wire.Instance{Id: wire.GenerateID(), StoreId: config.Get("storeId").String(), StartCount: uint64(config.Get("startCount").Int())},
+		Instance: &wire.Instance{
+			Id: wire.GenerateID(), StoreId: config.Get("storeId").String(),
+			StartCount: uint64(config.Get("startCount").Int()),
+		},
 		Video: engine.VideoConfig{
 			Disabled: video.Get("disabled").Bool(), FrameRate: video.Get("frameRate").Int(),
-			MinBitrate: wire.Bitrate(video.Get("minBitrate").Int()), MaxBitrate: wire.Bitrate(video.Get("maxBitrate").Int()),
+			MinBitrate:   wire.Bitrate(video.Get("minBitrate").Int()),
+			MaxBitrate:   wire.Bitrate(video.Get("maxBitrate").Int()),
+			Codec:        importCodec(video.Get("codec")),
+			StillContent: video.Get("stillContent").Truthy(), PreferSharpness: video.Get("preferSharpness").Truthy(),
 		},
-		ReadWallClock: time.Now,
 	}
 }
 
@@ -75,23 +78,32 @@ func (p *peer) listSessionMethods() methodTable {
 				return nil, p.applyAction(c.arguments[0].String(), c.arguments[1].Truthy(), c.arguments[2].String())
 			})
 		},
-		"sendFile": p.sendFile,
-		"getStatistics": func(c call) any {
-			statistics := p.engine.GetStatistics(c.now)
-			return map[string]any{
-				"estimate": int64(statistics.Estimate), "sendGoodput": int64(statistics.SendGoodput), "receiveGoodput": int64(statistics.ReceiveGoodput),
-				"acknowledgedBytes": statistics.AcknowledgedBytes, "receivedBytes": statistics.ReceivedBytes,
+		"sendFile":      p.sendFile,
+		"getStatistics": p.getStatistics,
+		"sendMessage": func(c call) any {
+			return exportError(p.engine.SendMessage(c.now, wire.Message{
+				Topic: c.arguments[0].String(), Payload: importBytes(c.arguments[1]),
+				LatestValue: c.arguments[2].Truthy(),
+			}))
+		},
+		"setMessageBackpressure": func(c call) { p.engine.SetMessageBackpressure(c.arguments[0].Truthy()) },
+		"setMeteredFilesAllowed": func(c call) { p.engine.SetMeteredFilesAllowed(c.arguments[0].Truthy()) },
+		"setUplinkCost": func(c call) any {
+			cost, err := wire.ParseUplinkCost(c.arguments[1].String())
+			if err == nil {
+				p.engine.SetUplinkCost(c.now, c.arguments[0].String(), cost)
 			}
+			return exportError(err)
 		},
 	}
 }
 
 // advanceEngine returns the milliseconds until the next call, or nil once the engine has stopped.
 func (p *peer) advanceEngine(c call) any {
+	p.receiveBatch(c.now, p.incomingArray, c.arguments[0].Int())
 	deadline := p.engine.Advance(c.now)
-	if path := p.engine.GetAudioPath(); path != p.audioPath {
-		p.audioPath = path
-		p.callPage("selectAudioPath", uint32(path))
+	if size := p.takeBatch(p.outgoingArray); size > 0 {
+		p.links.Call("sendDatagrams", size)
 	}
 	if deadline == clock.Never {
 		return nil
@@ -109,67 +121,4 @@ func (p *peer) applyAction(setting string, value bool, transferID string) error 
 	return p.engine.ApplyAction(getTime(), &wire.Action{
 		Setting: wire.Setting(wire.Setting_value[strings.ToUpper(setting)]), Value: value, Transfer: uint64(id),
 	})
-}
-
-func (p *peer) listNetworkMethods() methodTable {
-	getSocket := func(c call) channel.SocketID { return channel.SocketID(c.arguments[0].Int()) }
-	return methodTable{
-		"tokenFetched": func(c call) { p.engine.TokenFetched(c.arguments[0].String()) },
-		"socketOpened": func(c call) { p.engine.SocketOpened(c.now, getSocket(c)) },
-		"socketClosed": func(c call) { p.engine.SocketClosed(c.now, getSocket(c)) },
-		"messageReceived": func(c call) {
-			if message := new(wire.ServerMessage); message.UnmarshalVT(importBytes(c.arguments[1])) == nil {
-				p.engine.MessageReceived(c.now, getSocket(c), message)
-				return
-			}
-			p.CloseSocket(getSocket(c))
-			p.engine.SocketClosed(c.now, getSocket(c))
-		},
-		"descriptionChanged": func(c call) {
-			p.engine.DescriptionChanged(c.getPath(), transport.LocalDescription{
-				Payload: []byte(c.arguments[1].String()), ICEUfrag: c.arguments[2].String(), ICEPassword: c.arguments[3].String(),
-			})
-		},
-		"pathConnected":    func(c call) { p.engine.PathConnected(c.now, c.getPath()) },
-		"pathFailed":       func(c call) { p.engine.PathFailed(c.now, c.getPath()) },
-		"routeChanged":     func(c call) { p.engine.RouteChanged(c.now, c.getPath()) },
-		"datagramReceived": func(c call) { p.engine.DatagramReceived(c.now, c.getPath(), importBytes(c.arguments[1])) },
-	}
-}
-
-func (p *peer) listMediaMethods() methodTable {
-	return methodTable{
-		// A browser's encoder stops on a dead link, so the camera is observed separately.
-		"cameraDelivered": func(c call) { p.engine.FrameCaptured(c.now) },
-		"acceptsAudio":    func(c call) any { return p.engine.AcceptsAudio(c.getPath()) },
-		"frameEncoded": func(c call) any {
-			header, admitted := p.sender.AdmitFrame(c.now, c.getPath(), c.arguments[1].Bool(), c.arguments[2].Int())
-			if !admitted {
-				return nil
-			}
-			return exportBytes(wire.AppendFrameHeader(nil, header))
-		},
-		"frameArrived": func(c call) {
-			if header, valid := parseHeader(c); valid {
-				if arrival, inOrder := p.arrivals.EstimateArrival(c.getPath(), header, c.arguments[2].Int()); inOrder {
-					p.engine.VideoPacketsReceived(c.now, c.getPath(), arrival)
-				}
-			}
-		},
-		"acceptFrame": func(c call) any {
-			header, valid := parseHeader(c)
-			return valid && p.engine.FrameReceived(c.now, c.getPath(), header)
-		},
-		"frameDecoded": func(c call) {
-			if header, valid := parseHeader(c); valid {
-				p.engine.FrameDecoded(c.now, c.getPath(), header)
-			}
-		},
-	}
-}
-
-// parseHeader reads the second argument of a method that concerns a received frame.
-func parseHeader(c call) (wire.FrameHeader, bool) {
-	frame, err := wire.ParseFrame(importBytes(c.arguments[1]))
-	return frame.FrameHeader, err == nil
 }

@@ -1,0 +1,135 @@
+import type { Remote } from "comlink";
+import type { Engine, RouteProperties } from "../engine-module.js";
+import type { IceCredentials } from "../paths/description.js";
+import type { PathSet } from "../paths/path-set.js";
+import { consumeStream } from "../streams.js";
+import { decodeCredentials, encodeCredentials } from "./credentials.js";
+import { DatagramBatch } from "./datagram-batch.js";
+import { GeneratedSupply, Lane, RealTimeSupply } from "./lanes.js";
+import { Link } from "./link.js";
+
+/** Bounds the datagrams that overtake the page's report that their connection is open. */
+const MAX_EARLY_DATAGRAM_COUNT = 128;
+
+/** The options of an RTCRtpScriptTransform. */
+export interface TransformOptions {
+  linkId: number;
+  laneIndex: number;
+  isSender: boolean;
+}
+
+interface LinkOptions {
+  linkId: number;
+  pathId: number;
+  channel: RTCDataChannel;
+  generator: WritableStream<AudioData> | undefined;
+}
+
+interface LinkState extends LinkOptions {
+  link: Link;
+  route?: RouteProperties & { id: number };
+  earlyDatagrams: ArrayBuffer[];
+  /** The time of the first route check since the newest datagram arrived. */
+  silentSince?: number;
+  /** The local credentials of the newest ICE restart. */
+  credentials?: IceCredentials;
+}
+
+/** Presents the worker's end of each peer connection to the engine as a route. */
+export class LinkSet {
+  readonly incoming = new DatagramBatch();
+  readonly outgoing = new DatagramBatch();
+  private readonly links = new Map<number, LinkState>();
+  private readonly routes = new Map<number, LinkState>();
+  /** A transform and a message reach a worker in no defined order. These wait for `openLink`. */
+  private readonly earlyTransformers: RTCRtpScriptTransformer[] = [];
+  private newestLinkId: number = 0;
+  private nextRouteId: number = 1;
+  private receivedAt: number = 0;
+
+  constructor(
+    private readonly enterEngine: () => Engine,
+    private readonly paths: Remote<PathSet>,
+  ) {}
+
+  openLink(options: LinkOptions): void {
+    const link = new Link(options.channel, (datagram: ArrayBuffer): void => this.receiveDatagram(state, datagram));
+    const state: LinkState = { ...options, link, earlyDatagrams: [] };
+    this.links.set((this.newestLinkId = options.linkId), state);
+    for (const transformer of this.earlyTransformers.splice(0)) this.attachTransformer(transformer);
+  }
+
+  /** The engine has already closed the link's path. */
+  closeLink(linkId: number): void {
+    this.routes.delete(this.links.get(linkId)?.route?.id ?? 0);
+    this.links.delete(linkId);
+  }
+
+  attachTransformer(transformer: RTCRtpScriptTransformer): void {
+    const { linkId, laneIndex, isSender } = transformer.options as TransformOptions;
+    const { link, generator } = this.links.get(linkId) ?? {};
+    if (!link) {
+      if (linkId > this.newestLinkId) this.earlyTransformers.push(transformer);
+    } else if (isSender) {
+      const setEnabled = (isEnabled: boolean): void => void this.paths.setLaneEnabled(linkId, laneIndex, isEnabled);
+      const supply = generator ? new GeneratedSupply(generator) : new RealTimeSupply(setEnabled);
+      link.addLane(new Lane(transformer, supply, (): void => link.flushQueue()));
+    } else {
+      const frames = transformer.readable as ReadableStream<RTCEncodedAudioFrame>;
+      void consumeStream(frames.getReader(), ({ data }: RTCEncodedAudioFrame): void =>
+        link.laneDelivered(data),
+      );
+    }
+  }
+
+  /** A new candidate pair on the same uplink and protocol keeps the route, and with it the engine's estimate. */
+  setRoute(linkId: number, properties: RouteProperties): void {
+    const state = this.links.get(linkId);
+    if (!state || (state.route?.uplink === properties.uplink && state.route.protocol === properties.protocol)) return;
+    const previous = state.route;
+    state.route = { ...properties, id: this.nextRouteId++ };
+    this.routes.set(state.route.id, state);
+    this.enterEngine().routeOpened(state.pathId, state.route.id, properties);
+    if (previous) {
+      this.routes.delete(previous.id);
+      this.enterEngine().routeClosed(state.pathId, previous.id);
+    }
+    for (const datagram of state.earlyDatagrams.splice(0)) this.receiveDatagram(state, datagram);
+  }
+
+  /** Sends the first `size` bytes of `outgoing`. */
+  sendDatagrams(size: number): void {
+    this.outgoing.readDatagrams(size, (routeId: number, datagram: ArrayBuffer): void =>
+      this.routes.get(routeId)?.link.sendDatagram(datagram),
+    );
+  }
+
+  checkRoute(routeId: number): void {
+    const state = this.routes.get(routeId);
+    if (!state) return;
+    const now = performance.now();
+    state.silentSince ??= now;
+    if (state.credentials) state.link.sendDatagram(encodeCredentials(state.credentials));
+    void this.paths.checkRoute(state.pathId, state.linkId, now - state.silentSince, now - this.receivedAt);
+  }
+
+  announceCredentials(linkId: number, credentials: IceCredentials): void {
+    const state = this.links.get(linkId);
+    if (state) state.credentials = credentials;
+  }
+
+  private receiveDatagram(state: LinkState, datagram: ArrayBuffer): void {
+    this.receivedAt = performance.now();
+    state.silentSince = undefined;
+    const bytes = new Uint8Array(datagram);
+    const credentials = decodeCredentials(bytes);
+    if (credentials) {
+      void this.paths.setRemoteCredentials(state.linkId, credentials);
+    } else if (state.route) {
+      this.incoming.appendDatagram(state.pathId, state.route.id, bytes);
+      this.enterEngine();
+    } else if (state.earlyDatagrams.length < MAX_EARLY_DATAGRAM_COUNT) {
+      state.earlyDatagrams.push(datagram);
+    }
+  }
+}

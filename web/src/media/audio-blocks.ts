@@ -1,0 +1,19 @@
+// The messages between the audio worklet and the worker. All audio is mono.
+
+export const PROCESSOR_NAME = "galewright-audio";
+/** The duration of each captured block and of each Opus packet that a browser sends. */
+export const BLOCK_DURATION_MS = 20;
+
+export interface CapturedBlock {
+  samples: Float32Array<ArrayBuffer>;
+  sampleRate: number;
+  /** The AudioContext's time of the first sample, in milliseconds. */
+  timestamp: number;
+}
+
+export interface PlayoutBlock {
+  samples: Float32Array<ArrayBuffer>;
+  sampleRate: number;
+  /** How long after this message the first sample should play. */
+  delayMs: number;
+}

@@ -1,0 +1,71 @@
+import type { Engine } from "../engine-module.js";
+import { BLOCK_DURATION_MS, type CapturedBlock } from "./audio-blocks.js";
+import { CaptureClock } from "./capture-clock.js";
+
+const BITRATE = 24_000;
+/** An AudioContext's clock loses the time of each glitch, which this ratio lets the capture times regain. */
+const MAX_DRIFT_RATIO = 0.05;
+/** A block that seems older than this follows a suspension of the AudioContext, during which its clock stood still. */
+const MAX_BLOCK_AGE_MS = 500;
+/** The period at which the page is asked for the microphone's state, because stopping a track fires no event. */
+const MICROPHONE_POLL_INTERVAL_MS = 200;
+
+/** Encodes the microphone's blocks as Opus and passes them to the engine. It runs in the worker. */
+export class AudioSender {
+  private encoder: AudioEncoder | undefined;
+  private clock = new CaptureClock(MAX_DRIFT_RATIO);
+  /** The capture times of the blocks in the encoder, whose own timestamps only count samples. */
+  private captureTimes: number[] = [];
+  private isMicrophoneLive: boolean = false;
+  private nextPollAt: number = 0;
+
+  constructor(
+    private readonly enterEngine: () => Pick<Engine, "sendAudio">,
+    private readonly pollMicrophone: () => Promise<boolean>,
+  ) {}
+
+  sendBlock({ samples, sampleRate, timestamp }: CapturedBlock): void {
+    const now = performance.now();
+    if (now >= this.nextPollAt) void this.updateMicrophoneState();
+    const capturedAt = this.clock.convertTimestamp(timestamp, now - BLOCK_DURATION_MS);
+    if (now - capturedAt > MAX_BLOCK_AGE_MS) {
+      this.clock = new CaptureClock(MAX_DRIFT_RATIO);
+      return;
+    }
+    if (!this.isMicrophoneLive) return;
+    if (this.encoder?.state !== "configured") this.encoder = this.createEncoder(sampleRate);
+    const block = new AudioData({
+      format: "f32-planar",
+      sampleRate,
+      numberOfChannels: 1,
+      numberOfFrames: samples.length,
+      timestamp: Math.round(1000 * timestamp),
+      data: samples,
+    });
+    this.captureTimes.push(capturedAt);
+    this.encoder.encode(block);
+    block.close();
+  }
+
+  private async updateMicrophoneState(): Promise<void> {
+    this.nextPollAt = Infinity;
+    this.isMicrophoneLive = await this.pollMicrophone();
+    this.nextPollAt = performance.now() + MICROPHONE_POLL_INTERVAL_MS;
+  }
+
+  private createEncoder(sampleRate: number): AudioEncoder {
+    this.captureTimes = [];
+    const encoder = new AudioEncoder({
+      output: (chunk: EncodedAudioChunk): void => {
+        const payload = new Uint8Array(chunk.byteLength);
+        chunk.copyTo(payload);
+        const now = performance.now();
+        this.enterEngine().sendAudio(now - (this.captureTimes.shift() ?? now), payload);
+      },
+      error: (error: DOMException): void => console.warn("galewright: the Opus encoder failed:", error),
+    });
+    const opus = { application: "voip", complexity: 5, frameDuration: 1000 * BLOCK_DURATION_MS };
+    encoder.configure({ codec: "opus", sampleRate, numberOfChannels: 1, bitrate: BITRATE, opus });
+    return encoder;
+  }
+}

@@ -1,0 +1,26 @@
+/** Hashes the pixels of frames, one at a time, so that the engine recognizes a camera that repeats one picture. */
+export class FrameHasher {
+  private words = new Int32Array(0);
+
+  /** Returns 0 if the browser does not expose the pixels. */
+  async computeFingerprint(frame: VideoFrame): Promise<number> {
+    try {
+      const wordCount = Math.ceil(frame.allocationSize() / 4);
+      if (this.words.length !== wordCount) this.words = new Int32Array(wordCount);
+      await frame.copyTo(this.words);
+    } catch (error: unknown) {
+      if (error instanceof DOMException) return 0;
+      throw error;
+    }
+    return hashWords(this.words);
+  }
+}
+
+/** Each step is a bijection of the state, so a change in one word always changes the result, which is never 0. */
+function hashWords(words: Int32Array): number {
+  let hash = 0;
+  for (let index = 0; index < words.length; index++) {
+    hash = Math.imul((hash << 5) | (hash >>> 27), 0x9e3779b1) ^ (words[index] ?? 0);
+  }
+  return (hash >>> 0) + 1;
+}

@@ -1,0 +1,64 @@
+/** Fractions of the camera's width and height. */
+const SCALES: number[] = [1, 3 / 4, 1 / 2, 3 / 8, 1 / 4, 3 / 16, 1 / 8];
+const MIN_PIXEL_COUNT = 320 * 180;
+/** Bits per second that each pixel needs: 550 kbit/s for 1280×720. */
+const BITRATE_PER_PIXEL = 0.6;
+/** A preference for sharpness keeps this many times as many pixels at one bitrate. */
+const SHARPNESS_FACTOR = 4;
+/** A larger size needs this much more than its bitrate. */
+const INCREASE_MARGIN = 1.2;
+/** A keyframe after an outage is planned small. It keeps the size unless its bitrate is short by more than this factor. */
+const KEYFRAME_TOLERANCE = 3;
+/** A change of size costs a keyframe, so the bitrate must call for it this long. */
+const INCREASE_DELAY_MS = 300;
+const DECREASE_DELAY_MS = 3000;
+/** Replaces INCREASE_DELAY_MS after a sustained shortage. */
+const REPEATED_INCREASE_DELAY_MS = 3000;
+/** The most that one frame adds to those delays, so that an outage does not count. */
+const MAX_FRAME_INTERVAL_MS = 300;
+
+export interface FrameSize {
+  width: number;
+  height: number;
+}
+
+/** Chooses the encoded size from the bitrates that the engine plans. */
+export class ResolutionSelector {
+  private scale: number | undefined;
+  private increaseDelayMs: number = INCREASE_DELAY_MS;
+  private surplusMs: number = 0;
+  private shortageMs: number = 0;
+  private selectedAt: number = 0;
+
+  constructor(private readonly preferSharpness: boolean) {}
+
+  selectSize(now: number, camera: FrameSize, bitrate: number, isKeyframe: boolean): FrameSize {
+    const fitting = this.findScale(camera, bitrate);
+    const larger = this.findScale(camera, bitrate / INCREASE_MARGIN);
+    let scale = this.scale ?? fitting;
+    const elapsedMs = Math.min(now - this.selectedAt, MAX_FRAME_INTERVAL_MS);
+    this.selectedAt = now;
+    this.surplusMs = larger > scale ? this.surplusMs + elapsedMs : 0;
+    this.shortageMs = fitting < scale ? this.shortageMs + elapsedMs : 0;
+    if (larger > scale && (isKeyframe || this.surplusMs >= this.increaseDelayMs)) {
+      scale = larger;
+      if (scale === 1) this.increaseDelayMs = INCREASE_DELAY_MS;
+    } else if (this.shortageMs >= DECREASE_DELAY_MS) {
+      scale = fitting;
+      this.increaseDelayMs = REPEATED_INCREASE_DELAY_MS;
+    } else if (isKeyframe && this.findScale(camera, bitrate * KEYFRAME_TOLERANCE) < scale) {
+      scale = fitting;
+    }
+    if (scale !== this.scale) this.surplusMs = this.shortageMs = 0;
+    this.scale = scale;
+    // H.264 needs even dimensions.
+    const scaleLength = (length: number): number => 2 * Math.max(Math.floor((length * scale) / 2), 1);
+    return { width: scaleLength(camera.width), height: scaleLength(camera.height) };
+  }
+
+  private findScale({ width, height }: FrameSize, bitrate: number): number {
+    const affordableCount = ((this.preferSharpness ? SHARPNESS_FACTOR : 1) * bitrate) / BITRATE_PER_PIXEL;
+    const maxPixelCount = Math.max(affordableCount, MIN_PIXEL_COUNT);
+    return SCALES.find((scale: number): boolean => width * height * scale ** 2 <= maxPixelCount) ?? Math.min(...SCALES);
+  }
+}

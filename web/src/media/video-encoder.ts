@@ -1,0 +1,104 @@
+import type { Engine, FramePlan } from "../engine-module.js";
+import type { VideoCodec } from "../types.js";
+import type { FrameSize } from "./resolution.js";
+
+/** H.264 is Constrained Baseline at level 5.1, which covers every camera size. */
+const CODEC_STRINGS: Record<VideoCodec, string> = { vp8: "vp8", h264: "avc1.42e033" };
+/** The factor by which the bits for each frame must change before the encoder is reconfigured. */
+const RATE_TOLERANCE = 1.05;
+/** The same for an encoder that answers each configuration with a keyframe, as Firefox's does. */
+const COARSE_RATE_TOLERANCE = 1.4;
+const COARSE_INTERVAL_MS = 2000;
+/** An encoder that holds this many frames is not a real-time one. Firefox's H.264 encoder holds 42. */
+const MAX_PENDING_COUNT = 8;
+
+type Configuration = VideoEncoderConfig & { bitrate: number; framerate: number };
+
+/** Encodes frames as the engine planned them, and replaces a VideoEncoder that fails. */
+export class FrameEncoder {
+  private encoder: VideoEncoder | undefined;
+  private configuration: Configuration | undefined;
+  private configuredAt: number = 0;
+  private restartsOnConfigure: boolean = false;
+  /** The frames in the encoder, oldest first. */
+  private pending: { plan: FramePlan; isReconfigured: boolean }[] = [];
+
+  constructor(
+    private readonly enterEngine: () => Pick<Engine, "frameEncoded">,
+    private codec: VideoCodec,
+  ) {}
+
+  /** A frame that waited for a busy encoder would only be late. */
+  isBusy(): boolean {
+    return (this.encoder?.encodeQueueSize ?? 0) > 1;
+  }
+
+  getSize(): FrameSize {
+    return { width: this.configuration?.width ?? 0, height: this.configuration?.height ?? 0 };
+  }
+
+  encodeFrame(frame: VideoFrame, plan: FramePlan, size: FrameSize, frameRate: number): void {
+    if (this.pending.length >= MAX_PENDING_COUNT && this.codec !== "vp8") {
+      this.handleFailure(new Error(`no output for ${MAX_PENDING_COUNT} frames`));
+    }
+    const { width, height } = this.getSize();
+    // A new encoder makes a smaller keyframe than a running one, and no oversized frame after it.
+    if (plan.keyframe || size.width !== width || size.height !== height) this.closeEncoder();
+    const keyFrame = !this.encoder;
+    const encoder = (this.encoder ??= new VideoEncoder({
+      output: (chunk: EncodedVideoChunk): void => this.sendChunk(chunk),
+      error: (error: DOMException): void => this.handleFailure(error),
+    }));
+    const isReconfigured = !keyFrame && this.isRateOutdated(plan.bitrate / frameRate);
+    if (keyFrame || isReconfigured) {
+      this.configuredAt = performance.now();
+      this.configuration = {
+        ...size,
+        codec: CODEC_STRINGS[this.codec],
+        bitrate: plan.bitrate,
+        framerate: frameRate,
+        bitrateMode: "constant",
+        latencyMode: "realtime",
+        ...(this.codec === "h264" && { avc: { format: "annexb" } }),
+      };
+      encoder.configure(this.configuration);
+    }
+    const stamped = new VideoFrame(frame, { timestamp: plan.capturedAt, duration: Math.round(1e6 / frameRate) });
+    this.pending.push({ plan, isReconfigured });
+    encoder.encode(stamped, { keyFrame });
+    stamped.close();
+  }
+
+  private isRateOutdated(bitsPerFrame: number): boolean {
+    if (!this.configuration) return true;
+    const ratio = (bitsPerFrame * this.configuration.framerate) / this.configuration.bitrate;
+    const change = Math.max(ratio, 1 / ratio);
+    if (!this.restartsOnConfigure) return change > RATE_TOLERANCE;
+    return change > COARSE_RATE_TOLERANCE && performance.now() - this.configuredAt > COARSE_INTERVAL_MS;
+  }
+
+  private sendChunk(chunk: EncodedVideoChunk): void {
+    // An encoder may drop frames.
+    let entry = this.pending.shift();
+    while (entry && entry.plan.capturedAt < chunk.timestamp) entry = this.pending.shift();
+    const keyframe = chunk.type === "key";
+    if (entry?.isReconfigured) this.restartsOnConfigure = keyframe;
+    const payload = new Uint8Array(chunk.byteLength);
+    chunk.copyTo(payload);
+    if (entry) this.enterEngine().frameEncoded({ ...entry.plan, keyframe, codec: this.codec }, payload);
+    else this.closeEncoder();
+  }
+
+  /** Every browser encodes VP8 in software. */
+  private handleFailure(error: Error): void {
+    console.warn(`galewright: the ${this.codec} encoder failed; continuing with a new vp8 encoder:`, error);
+    this.codec = "vp8";
+    this.closeEncoder();
+  }
+
+  private closeEncoder(): void {
+    if (this.encoder?.state === "configured") this.encoder.close();
+    this.encoder = undefined;
+    this.pending = [];
+  }
+}

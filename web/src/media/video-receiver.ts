@@ -1,0 +1,82 @@
+import type { Engine, FrameHeader } from "../engine-module.js";
+import type { FrameSize } from "./resolution.js";
+
+/** A decoder that holds this many frames, 4 s at 30 frames/s, has stopped or cannot keep up. */
+const MAX_PENDING_COUNT = 120;
+const SEQUENCE_PARAMETER_SET_TYPE = 7;
+
+/** Returns the WebCodecs name of the profile and level in the sequence parameter set of an Annex B access unit. */
+export function findH264CodecString(payload: Uint8Array): string | undefined {
+  for (let index = payload.indexOf(1, 2); index >= 0; index = payload.indexOf(1, index + 1)) {
+    const isStartCode = payload[index - 1] === 0 && payload[index - 2] === 0;
+    if (isStartCode && ((payload[index + 1] ?? 0) & 0x1f) === SEQUENCE_PARAMETER_SET_TYPE) {
+      const formatByte = (value: number): string => value.toString(16).padStart(2, "0");
+      return `avc1.${Array.from(payload.subarray(index + 2, index + 5), formatByte).join("")}`;
+    }
+  }
+  return undefined;
+}
+
+/** Decodes the frames that the engine releases, and reports each picture back to it. It runs in the worker. */
+export class VideoReceiver {
+  private decoder: VideoDecoder | undefined;
+  private codecString: string | undefined;
+  /** The frames in the decoder, by capture time. */
+  private readonly pending = new Map<number, { pathId: number; header: FrameHeader }>();
+  private size: FrameSize = { width: 0, height: 0 };
+
+  /** `displayPicture` must close the picture. */
+  constructor(
+    private readonly enterEngine: () => Pick<Engine, "frameDecoded" | "decodeFailed">,
+    private readonly displayPicture: (picture: VideoFrame) => void,
+  ) {}
+
+  getSize(): FrameSize {
+    return this.size;
+  }
+
+  /** The engine calls this, so it must not call the engine before it returns. */
+  decodeFrame(pathId: number, header: FrameHeader, payload: Uint8Array): void {
+    try {
+      if (header.keyframe) this.configureDecoder(header.codec === "vp8" ? "vp8" : findH264CodecString(payload));
+      if (!this.decoder) return queueMicrotask((): void => this.enterEngine().decodeFailed());
+      if (this.pending.size >= MAX_PENDING_COUNT) throw new Error(`no output for ${MAX_PENDING_COUNT} frames`);
+      this.pending.set(header.capturedAt, { pathId, header });
+      const type = header.keyframe ? "key" : "delta";
+      this.decoder.decode(new EncodedVideoChunk({ type, timestamp: header.capturedAt, data: payload }));
+    } catch (error: unknown) {
+      this.handleFailure(error);
+    }
+  }
+
+  resetDecoder(): void {
+    if (this.decoder?.state === "configured") this.decoder.close();
+    this.decoder = this.codecString = undefined;
+    this.pending.clear();
+  }
+
+  private configureDecoder(codec: string | undefined): void {
+    if (codec === undefined || codec === this.codecString) return;
+    this.resetDecoder();
+    this.codecString = codec;
+    this.decoder = new VideoDecoder({
+      output: (picture: VideoFrame): void => this.reportPicture(picture),
+      error: (error: DOMException): void => this.handleFailure(error),
+    });
+    this.decoder.configure({ codec, optimizeForLatency: true });
+  }
+
+  private reportPicture(picture: VideoFrame): void {
+    const frame = this.pending.get(picture.timestamp);
+    for (const capturedAt of this.pending.keys()) if (capturedAt <= picture.timestamp) this.pending.delete(capturedAt);
+    this.size = { width: picture.displayWidth, height: picture.displayHeight };
+    this.displayPicture(picture);
+    if (frame) this.enterEngine().frameDecoded(frame.pathId, frame.header);
+  }
+
+  private handleFailure(error: unknown): void {
+    console.warn(`galewright: the decoder for ${this.codecString ?? "video"} failed:`, error);
+    this.resetDecoder();
+    queueMicrotask((): void => this.enterEngine().decodeFailed());
+  }
+}

@@ -1,0 +1,91 @@
+import type { Engine, EngineConfig } from "../engine-module.js";
+import { consumeStream, ignoreClosure } from "../streams.js";
+import { CaptureClock } from "./capture-clock.js";
+import { FrameHasher } from "./fingerprint.js";
+import { ResolutionSelector, type FrameSize } from "./resolution.js";
+import { FrameEncoder } from "./video-encoder.js";
+
+const DEFAULT_FRAME_RATE = 15;
+/** Ten times the error of a poor oscillator. */
+const MAX_CAMERA_DRIFT_RATIO = 0.001;
+/** The weight of each interval between frames in their average. */
+const INTERVAL_GAIN = 0.1;
+/** A sampled camera is read this many times for each frame that it delivers. */
+const OVERSAMPLING_FACTOR = 2;
+
+/** Passes the camera's frames to the engine, and encodes those that it plans. It runs in the worker. */
+export class VideoSender {
+  private readonly hasher = new FrameHasher();
+  private readonly resolution: ResolutionSelector;
+  private readonly encoder: FrameEncoder;
+  private readonly nominalIntervalMs: number;
+  private frameIntervalMs: number;
+  private capturedAt: number = 0;
+  private fingerprint: number = 0;
+  private stopSource: (() => void) | undefined;
+
+  constructor(
+    private readonly enterEngine: () => Engine,
+    options: EngineConfig["video"],
+    private readonly sampleCamera: () => Promise<VideoFrame | null>,
+  ) {
+    this.resolution = new ResolutionSelector(options.preferSharpness);
+    this.encoder = new FrameEncoder(enterEngine, options.codec);
+    this.frameIntervalMs = this.nominalIntervalMs = 1000 / (options.frameRate || DEFAULT_FRAME_RATE);
+  }
+
+  getSize(): FrameSize {
+    return this.encoder.getSize();
+  }
+
+  stopCapture(): void {
+    this.stopSource?.();
+  }
+
+  /** Captures from a track processor, whose frames carry the camera's timestamps. */
+  startReading(frames: ReadableStream<VideoFrame>): void {
+    const reader = frames.getReader();
+    const clock = new CaptureClock(MAX_CAMERA_DRIFT_RATIO);
+    this.stopSource = (): void => void reader.cancel().catch(ignoreClosure);
+    void consumeStream(reader, async (frame: VideoFrame): Promise<void> => {
+      const capturedAt = clock.convertTimestamp(frame.timestamp / 1000, performance.now());
+      this.sendFrame(frame, capturedAt, await this.hasher.computeFingerprint(frame));
+    });
+  }
+
+  /** Captures from the page's video element, by the worker's timer, which a hidden tab does not throttle. */
+  startSampling(): void {
+    let isSampling = false;
+    const timer = setInterval((): void => {
+      if (isSampling) return;
+      isSampling = true;
+      void this.sendSample().finally((): void => void (isSampling = false));
+    }, this.nominalIntervalMs / OVERSAMPLING_FACTOR);
+    this.stopSource = (): void => clearInterval(timer);
+  }
+
+  private async sendSample(): Promise<void> {
+    const sampledAt = performance.now();
+    const frame = await this.sampleCamera();
+    if (!frame) return;
+    const fingerprint = await this.hasher.computeFingerprint(frame);
+    // A video element does not say whether its picture is new. A repeated one is passed on at a low rate, for still content.
+    const repeatIntervalMs = (fingerprint === 0 ? 0.75 : 1.75) * this.nominalIntervalMs;
+    if (fingerprint === this.fingerprint && sampledAt - this.capturedAt < repeatIntervalMs) frame.close();
+    else this.sendFrame(frame, sampledAt, fingerprint);
+  }
+
+  private sendFrame(frame: VideoFrame, capturedAt: number, fingerprint: number): void {
+    const intervalMs = Math.min(Math.max(capturedAt - this.capturedAt, 1), 2 * this.frameIntervalMs);
+    this.frameIntervalMs += INTERVAL_GAIN * (intervalMs - this.frameIntervalMs);
+    this.capturedAt = capturedAt;
+    this.fingerprint = fingerprint;
+    const plan = this.enterEngine().frameCaptured(performance.now() - capturedAt, fingerprint);
+    if (plan && !this.encoder.isBusy()) {
+      const camera = { width: frame.displayWidth, height: frame.displayHeight };
+      const size = this.resolution.selectSize(performance.now(), camera, plan.bitrate, plan.keyframe);
+      this.encoder.encodeFrame(frame, plan, size, Math.max(Math.round(1000 / this.frameIntervalMs), 1));
+    }
+    frame.close();
+  }
+}

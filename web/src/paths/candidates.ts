@@ -1,0 +1,58 @@
+// ICE candidates as SDP attribute values: "foundation component protocol priority address port typ type ...".
+
+import type { RouteFailure, RouteProperties } from "../engine-module.js";
+import type { RouteProtocol } from "../types.js";
+import { getUrlProtocol } from "./configuration.js";
+
+const PORT_INDEX = 5;
+const DISCARD_PORT = "9";
+
+interface StatisticsEntry {
+  type: string;
+  selected?: boolean;
+  selectedCandidatePairId?: string;
+  localCandidateId?: string;
+  currentRoundTripTime?: number;
+  relayProtocol?: RouteProtocol;
+  networkType?: string;
+}
+
+/** Returns Chromium's and Safari's number for the candidate's interface, or "0". */
+export function getNetworkId(candidate: string): string {
+  return / network-id (\d+)/.exec(candidate)?.[1] ?? "0";
+}
+
+export function getSelectedNetworkId(connection: RTCPeerConnection): string {
+  const transport: Partial<RTCIceTransport> | undefined = connection.sctp?.transport.iceTransport;
+  return getNetworkId(transport?.getSelectedCandidatePair?.()?.local.candidate ?? "");
+}
+
+/** Removes the prefix and the extension attributes, which name an ICE generation. */
+export function shortenCandidate(candidate: string): string {
+  return candidate.replace(/^candidate:| generation .*/g, "");
+}
+
+export function replaceWithDiscardPort(candidate: string): string {
+  return candidate.split(" ").with(PORT_INDEX, DISCARD_PORT).join(" ");
+}
+
+export function describeFailure({ url, errorCode, errorText }: RTCPeerConnectionIceErrorEvent): RouteFailure {
+  return { protocol: getUrlProtocol(url), remote: url, cause: `${errorText} (code ${errorCode})` };
+}
+
+/** Describes the selected candidate pair, if there is one. */
+export async function describeRoute(connection: RTCPeerConnection): Promise<RouteProperties | undefined> {
+  const report = (await connection.getStats()) as ReadonlyMap<string | undefined, StatisticsEntry>;
+  const entries = [...report.values()];
+  const pair =
+    report.get(entries.find(({ type }: StatisticsEntry): boolean => type === "transport")?.selectedCandidatePairId) ??
+    entries.find(({ selected }: StatisticsEntry): boolean => selected === true);
+  const local = report.get(pair?.localCandidateId);
+  if (!pair || !local) return undefined;
+  const networkType = local.networkType && local.networkType !== "unknown" ? local.networkType : "network";
+  return {
+    uplink: `${networkType}-${getSelectedNetworkId(connection)}`,
+    protocol: local.relayProtocol ?? "udp",
+    roundTrip: 1000 * (pair.currentRoundTripTime ?? 0),
+  };
+}

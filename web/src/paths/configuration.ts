@@ -1,0 +1,44 @@
+import type { PathConfig } from "../engine-module.js";
+import type { Role, RouteProtocol } from "../types.js";
+
+/**
+ * The peer connections of a path, in the order of their descriptions. A peer connection sends on one candidate
+ * pair, so each is one route. Only a relay path between two browsers has more than the first.
+ *
+ * - primary: the pair that ICE prefers.
+ * - stream: TCP or TLS to the relay at both ends.
+ * - alternate: UDP from another interface of the field peer than the primary connection's.
+ */
+export const CONNECTION_KINDS = ["primary", "stream", "alternate"] as const;
+export type ConnectionKind = (typeof CONNECTION_KINDS)[number];
+
+export function getUrlProtocol(url: string): RouteProtocol {
+  if (url.startsWith("turns:")) return "tls";
+  return url.endsWith("transport=tcp") ? "tcp" : "udp";
+}
+
+function isStreamUrl(url: string): boolean {
+  return getUrlProtocol(url) !== "udp";
+}
+
+function selectUrls(role: Role, path: PathConfig, kind: ConnectionKind, isOnlyConnection: boolean): string[] {
+  if (kind === "stream") return path.serverUrls.filter(isStreamUrl);
+  if (kind === "alternate") return path.serverUrls.filter((url: string): boolean => !isStreamUrl(url));
+  if (path.kind === "direct" || role === "expert") return path.serverUrls;
+  // The field peer sends to the expert's allocation from its own address, unless its network blocks UDP.
+  return isOnlyConnection ? path.serverUrls.filter(isStreamUrl) : [];
+}
+
+export function buildConfiguration(
+  role: Role,
+  path: PathConfig,
+  kind: ConnectionKind,
+  isOnlyConnection: boolean,
+): RTCConfiguration {
+  const urls = selectUrls(role, path, kind, isOnlyConnection);
+  return {
+    bundlePolicy: "max-bundle",
+    iceTransportPolicy: path.kind === "relay" && (role === "expert" || kind !== "primary") ? "relay" : "all",
+    iceServers: urls.length > 0 ? [{ urls, username: path.username, credential: path.password }] : [],
+  };
+}

@@ -1,0 +1,211 @@
+import { transfer, type Remote } from "comlink";
+import type { TransformOptions } from "../carrier/link-set.js";
+import type { Role } from "../types.js";
+import type { EngineDriver } from "../worker/driver.js";
+import { describeFailure, describeRoute, getSelectedNetworkId, shortenCandidate } from "./candidates.js";
+import { buildRemoteSdp, parseLocalSdp, type Description, type IceCredentials } from "./description.js";
+import type { LaneSource } from "./lane-source.js";
+import { RestartSchedule } from "./restart.js";
+
+/** What all peer connections of a session share. */
+export interface ConnectionContext {
+  role: Role;
+  worker: Worker;
+  driver: Remote<EngineDriver>;
+  acceptsUnilateralRestart: Promise<boolean>;
+  createLaneSource(): LaneSource;
+}
+
+export interface ConnectionOptions {
+  pathId: number;
+  configuration: RTCConfiguration;
+  acceptsCandidate(localCandidate: string): boolean;
+  /** Called when the local description or the selected candidate pair has changed. */
+  stateChanged(): void;
+}
+
+export function reportPathFailure(context: ConnectionContext, pathId: number, error: unknown): void {
+  console.warn(`galewright: cannot negotiate path ${pathId}: ${String(error)}`);
+  void context.driver.pathFailed(pathId, String(error));
+}
+
+let nextLinkId: number = 1;
+
+/** One RTCPeerConnection. Its DTLS session outlives silence, ICE failure and ICE restarts. */
+export class Connection {
+  /** Names the worker's end of this connection. */
+  readonly linkId: number = nextLinkId++;
+  local: Omit<Description, "connectionCount"> | undefined;
+  hasConnected: boolean = false;
+  private remote: Description | undefined;
+  private readonly connection: RTCPeerConnection;
+  private readonly source: LaneSource;
+  private readonly addedCandidates = new Set<string>();
+  private readonly restarts = new RestartSchedule();
+  private negotiatedAt: number | undefined;
+  /** Orders the asynchronous calls on the connection. */
+  private newestCall: Promise<void> = Promise.resolve();
+
+  constructor(
+    private readonly context: ConnectionContext,
+    private readonly options: ConnectionOptions,
+  ) {
+    const connection = (this.connection = new RTCPeerConnection(options.configuration));
+    const { generator } = (this.source = context.createLaneSource());
+    // A channel is transferable only in the task that creates it.
+    const channel = connection.createDataChannel("datagrams", {
+      negotiated: true,
+      id: 0,
+      ordered: false,
+      maxRetransmits: 0,
+    });
+    const link = { linkId: this.linkId, pathId: options.pathId, channel, generator };
+    void context.driver.links.openLink(transfer(link, generator ? [channel, generator] : [channel]));
+    connection.onicecandidate = ({ candidate }: RTCPeerConnectionIceEvent): void => {
+      if (candidate) this.enqueueCall((): void => this.addLocalCandidate(candidate));
+    };
+    connection.onicecandidateerror = (event: RTCPeerConnectionIceErrorEvent): void =>
+      void context.driver.routeFailed(options.pathId, describeFailure(event));
+    connection.onconnectionstatechange = this.reportRoute;
+    if (context.role === "expert") this.enqueueCall((): Promise<void> => this.createOffer(false));
+  }
+
+  setRemoteDescription(description: Description): void {
+    this.enqueueCall((): Promise<void> => this.applyDescription(description));
+  }
+
+  /** Applies credentials that arrived on the connection itself, ahead of the description that signaling carries. */
+  setRemoteCredentials(credentials: IceCredentials): void {
+    this.enqueueCall(async (): Promise<void> => {
+      if (this.remote && credentials.generation > this.remote.generation) {
+        await this.applyDescription({ ...this.remote, ...credentials, candidates: [] });
+      }
+    });
+  }
+
+  /** Restarts ICE, which opens sockets on the current addresses, if the schedule allows it after `silenceMs`. */
+  checkRoute(silenceMs: number, isUrgent: boolean): void {
+    this.enqueueCall(async (): Promise<void> => {
+      const { remote } = this;
+      if (!remote || this.connection.signalingState !== "stable") return;
+      if (!this.restarts.takeRestart(performance.now(), silenceMs, isUrgent)) return;
+      await this.createOffer(true);
+      if (remote.acceptsUnilateralRestart) await this.applyRemoteSdp("answer", remote);
+    });
+  }
+
+  /** The engine cannot check a route that has never opened. */
+  checkSetup(): void {
+    if (!this.hasConnected && this.negotiatedAt !== undefined && this.connection.connectionState !== "connecting") {
+      this.checkRoute(performance.now() - this.negotiatedAt, false);
+    }
+  }
+
+  setLaneEnabled(laneIndex: number, isEnabled: boolean): void {
+    this.enqueueCall(async (): Promise<void> => {
+      await this.connection.getTransceivers()[laneIndex]?.sender.replaceTrack(isEnabled ? this.source.track : null);
+    });
+  }
+
+  getNetworkId(): string {
+    return getSelectedNetworkId(this.connection);
+  }
+
+  close(): void {
+    this.connection.close();
+    this.source.track.stop();
+    void this.context.driver.links.closeLink(this.linkId);
+  }
+
+  private enqueueCall(call: () => Promise<void> | void): void {
+    this.newestCall = this.newestCall.then(call).catch((error: unknown): void => {
+      if (this.connection.signalingState !== "closed") reportPathFailure(this.context, this.options.pathId, error);
+    });
+  }
+
+  private async applyDescription(remote: Description): Promise<void> {
+    const previous = this.remote;
+    if (previous && remote.generation < previous.generation) return;
+    this.remote = remote;
+    this.negotiatedAt ??= performance.now();
+    if (remote.ufrag === previous?.ufrag) return this.addRemoteCandidates(remote);
+    const hasOffered = this.connection.signalingState === "have-local-offer";
+    if (hasOffered || (previous && this.local?.acceptsUnilateralRestart)) {
+      if (!hasOffered || this.connection.getTransceivers().length < remote.lanes.length) await this.createOffer(false);
+      await this.applyRemoteSdp("answer", remote);
+    } else {
+      await this.applyRemoteSdp("offer", remote);
+    }
+    this.connection.sctp?.transport.iceTransport.addEventListener("selectedcandidatepairchange", this.reportRoute);
+  }
+
+  private async createOffer(iceRestart: boolean): Promise<void> {
+    const { connection } = this;
+    const sectionCount = Math.max(this.source.laneCount, this.remote?.lanes.length ?? 0);
+    while (connection.getTransceivers().length < sectionCount) connection.addTransceiver("audio");
+    if (iceRestart) connection.restartIce();
+    await this.applyLocalSdp();
+  }
+
+  private async applyRemoteSdp(type: "offer" | "answer", remote: Description): Promise<void> {
+    const sdp = buildRemoteSdp(remote, this.source.laneCount, this.context.role === "expert" ? "active" : "passive");
+    await this.connection.setRemoteDescription({ type, sdp });
+    if (type === "offer") await this.applyLocalSdp();
+    this.addedCandidates.clear();
+    await this.addRemoteCandidates(remote);
+  }
+
+  private async applyLocalSdp(): Promise<void> {
+    await Promise.all(this.connection.getTransceivers().map(this.attachLane.bind(this)));
+    const acceptsUnilateralRestart = await this.context.acceptsUnilateralRestart;
+    await this.connection.setLocalDescription();
+    const values = parseLocalSdp(this.connection.localDescription?.sdp ?? "", this.source.laneCount);
+    if (values.ufrag === this.local?.ufrag) return;
+    const generation = this.local ? this.local.generation + 1 : 0;
+    this.local = { ...values, generation, candidates: [], acceptsUnilateralRestart };
+    if (generation > 0) void this.context.driver.links.announceCredentials(this.linkId, this.local);
+    this.options.stateChanged();
+  }
+
+  private async attachLane(transceiver: RTCRtpTransceiver, laneIndex: number): Promise<void> {
+    if (transceiver.receiver.transform) return;
+    const createTransform = (isSender: boolean): RTCRtpScriptTransform =>
+      new RTCRtpScriptTransform(this.context.worker, {
+        linkId: this.linkId,
+        laneIndex,
+        isSender,
+      } satisfies TransformOptions);
+    const isSending = laneIndex < this.source.laneCount;
+    transceiver.direction = isSending ? "sendrecv" : "recvonly";
+    transceiver.receiver.transform = createTransform(false);
+    if (!isSending) return;
+    transceiver.sender.transform = createTransform(true);
+    await transceiver.sender.replaceTrack(this.source.track);
+  }
+
+  private addLocalCandidate({ candidate, usernameFragment }: RTCIceCandidate): void {
+    const isCurrent = !usernameFragment || usernameFragment === this.local?.ufrag;
+    if (!isCurrent || !/^\S+ 1 udp /i.test(candidate) || !this.options.acceptsCandidate(candidate)) return;
+    this.local?.candidates.push(shortenCandidate(candidate));
+    this.options.stateChanged();
+  }
+
+  private async addRemoteCandidates({ candidates }: Description): Promise<void> {
+    for (const candidate of candidates) {
+      if (this.addedCandidates.has(candidate)) continue;
+      this.addedCandidates.add(candidate);
+      await this.connection
+        .addIceCandidate({ candidate: `candidate:${candidate}`, sdpMLineIndex: 0 })
+        .catch((error: unknown): void => console.warn(`galewright: cannot use candidate ${candidate}:`, error));
+    }
+  }
+
+  private readonly reportRoute = (): void =>
+    this.enqueueCall(async (): Promise<void> => {
+      const route = this.connection.connectionState === "connected" && (await describeRoute(this.connection));
+      if (!route) return;
+      this.hasConnected = true;
+      void this.context.driver.links.setRoute(this.linkId, route);
+      this.options.stateChanged();
+    });
+}

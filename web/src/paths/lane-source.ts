@@ -1,0 +1,20 @@
+import type { AudioGraph } from "../media/audio-graph.js";
+
+/** A real-time track gives each lane 100 datagrams a second, so these carry 10.7 Mbit/s. */
+const REAL_TIME_LANE_COUNT = 12;
+
+/** The silent audio whose encoded frames become the packets of one peer connection. */
+export interface LaneSource {
+  track: MediaStreamTrack;
+  laneCount: number;
+  /** Accepts audio faster than real time, so that one lane suffices. Only Chromium has it. */
+  generator?: WritableStream<AudioData>;
+}
+
+export function createLaneSource(audio: AudioGraph): LaneSource {
+  if (!("MediaStreamTrackGenerator" in globalThis)) {
+    return { track: audio.cloneSilentTrack(), laneCount: REAL_TIME_LANE_COUNT };
+  }
+  const track = new MediaStreamTrackGenerator<AudioData>({ kind: "audio" });
+  return { track, laneCount: 1, generator: track.writable };
+}

@@ -1,0 +1,76 @@
+import type { PathConfig } from "../engine-module.js";
+import { reportPathFailure, type Connection, type ConnectionContext } from "./connection.js";
+import type { IceCredentials } from "./description.js";
+import { Path } from "./path.js";
+
+const SETUP_CHECK_INTERVAL_MS = 1000;
+/** A working route delivers a heartbeat within this time. */
+const SESSION_TIMEOUT_MS = 1500;
+
+/** Performs the worker's commands on the peer connections, which exist only on the page's thread. */
+export class PathSet {
+  private readonly paths = new Map<number, Path>();
+  private readonly timer: ReturnType<typeof setInterval> | undefined;
+
+  constructor(private readonly context: ConnectionContext) {
+    if (context.role === "field") this.timer = setInterval((): void => this.checkSetups(), SETUP_CHECK_INTERVAL_MS);
+  }
+
+  openPath(config: PathConfig): void {
+    try {
+      this.paths.set(config.id, new Path(this.context, config));
+    } catch (error: unknown) {
+      reportPathFailure(this.context, config.id, error);
+    }
+  }
+
+  closePath(pathId: number): void {
+    this.paths.get(pathId)?.close();
+    this.paths.delete(pathId);
+  }
+
+  setRemoteDescription(pathId: number, payload: string): void {
+    try {
+      this.paths.get(pathId)?.setRemoteDescription(payload);
+    } catch (error: unknown) {
+      reportPathFailure(this.context, pathId, error);
+    }
+  }
+
+  setRemoteCredentials(linkId: number, credentials: IceCredentials): void {
+    this.findConnection(linkId)?.setRemoteCredentials(credentials);
+  }
+
+  setLaneEnabled(linkId: number, laneIndex: number, isEnabled: boolean): void {
+    this.findConnection(linkId)?.setLaneEnabled(laneIndex, isEnabled);
+  }
+
+  /**
+   * While every route is silent, only the field peer's primary connections restart. The expert keeps its
+   * addresses and credentials, so that the field peer reaches it from a new address without signaling.
+   */
+  checkRoute(pathId: number, linkId: number, silenceMs: number, sessionSilenceMs: number): void {
+    const isSessionSilent = sessionSilenceMs >= Math.min(silenceMs, SESSION_TIMEOUT_MS);
+    const isPrimary = this.paths.get(pathId)?.connections[0]?.linkId === linkId;
+    if (!isSessionSilent || (isPrimary && this.context.role === "field")) {
+      this.findConnection(linkId)?.checkRoute(silenceMs, isSessionSilent);
+    }
+  }
+
+  close(): void {
+    clearInterval(this.timer);
+    for (const pathId of this.paths.keys()) this.closePath(pathId);
+  }
+
+  private listConnections(): Connection[] {
+    return [...this.paths.values()].flatMap((path: Path): Connection[] => path.connections);
+  }
+
+  private findConnection(linkId: number): Connection | undefined {
+    return this.listConnections().find((connection: Connection): boolean => connection.linkId === linkId);
+  }
+
+  private checkSetups(): void {
+    for (const connection of this.listConnections()) connection.checkSetup();
+  }
+}

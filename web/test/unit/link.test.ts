@@ -1,0 +1,74 @@
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { DatagramBatch } from "../../src/carrier/datagram-batch.js";
+import { Link, type Channel } from "../../src/carrier/link.js";
+
+/** Each datagram is identified by its length. */
+class Fixture {
+  readonly laneLengths: number[] = [];
+  readonly channelLengths: number[] = [];
+  readonly channel = Object.assign(new EventTarget(), {
+    readyState: "open",
+    bufferedAmount: 0,
+    send: ({ byteLength }: ArrayBuffer): void => void this.channelLengths.push(byteLength),
+  });
+  readonly link = new Link(this.channel as unknown as Channel, (): void => undefined);
+  frameCount: number = Infinity;
+
+  constructor() {
+    this.link.addLane({
+      sendDatagram: ({ byteLength }: ArrayBuffer): boolean =>
+        this.laneLengths.length < this.frameCount && this.laneLengths.push(byteLength) > 0,
+    });
+  }
+}
+
+for (const hasLaneDelivered of [true, false]) {
+  test(`a link whose lanes ${hasLaneDelivered ? "deliver keeps them" : "are silent uses the channel"}`, (context: TestContext): void => {
+    context.mock.timers.enable({ apis: ["setTimeout"] });
+    const { link, channel, laneLengths, channelLengths } = new Fixture();
+    channel.dispatchEvent(new Event("open"));
+    if (hasLaneDelivered) link.laneDelivered(new ArrayBuffer(1));
+    context.mock.timers.tick(2000);
+    link.sendDatagram(new ArrayBuffer(5));
+    assert.deepEqual([laneLengths, channelLengths], hasLaneDelivered ? [[5], []] : [[], [5]]);
+  });
+}
+
+test("a link follows the other end to the channel, and drops what would queue there", (): void => {
+  const { link, channel, channelLengths } = new Fixture();
+  channel.dispatchEvent(new MessageEvent("message", { data: new ArrayBuffer(1) }));
+  link.sendDatagram(new ArrayBuffer(5));
+  channel.bufferedAmount = 100_000;
+  link.sendDatagram(new ArrayBuffer(6));
+  assert.deepEqual(channelLengths, [5]);
+});
+
+test("datagrams wait in order for frames, and old ones are dropped", (context: TestContext): void => {
+  let now = 0;
+  context.mock.method(performance, "now", (): number => now);
+  const fixture = new Fixture();
+  fixture.frameCount = 0;
+  for (const length of [1, 2, 3]) {
+    now += 60;
+    fixture.link.sendDatagram(new ArrayBuffer(length));
+  }
+  fixture.frameCount = 3;
+  fixture.link.flushQueue();
+  assert.deepEqual(fixture.laneLengths, [2, 3]);
+});
+
+test("a batch returns its datagrams, and drops one that does not fit", (): void => {
+  const batch = new DatagramBatch();
+  batch.appendDatagram(1, 7, Uint8Array.of(1, 2));
+  batch.appendDatagram(1, 8, new Uint8Array(batch.bytes.length));
+  batch.appendDatagram(2, 9, Uint8Array.of(3));
+  const records: number[][] = [];
+  batch.readDatagrams(batch.takeSize(), (routeId: number, datagram: ArrayBuffer): void => {
+    records.push([routeId, ...new Uint8Array(datagram)]);
+  });
+  assert.deepEqual(records, [
+    [7, 1, 2],
+    [9, 3],
+  ]);
+});

@@ -1,0 +1,65 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { CaptureClock } from "../../src/media/capture-clock.js";
+import { ResolutionSelector } from "../../src/media/resolution.js";
+import { findH264CodecString } from "../../src/media/video-receiver.js";
+
+class Camera {
+  now: number = 0;
+  private readonly selector: ResolutionSelector;
+
+  constructor(preferSharpness: boolean = false) {
+    this.selector = new ResolutionSelector(preferSharpness);
+  }
+
+  /** Returns the height of the last frame in `durationMs`, at 10 frames/s. */
+  captureFrames(durationMs: number, bitrate: number, isKeyframe: boolean = false): number {
+    let height = 0;
+    for (const end = this.now + durationMs; this.now < end; this.now += 100) {
+      ({ height } = this.selector.selectSize(this.now, { width: 1280, height: 720 }, bitrate, isKeyframe));
+    }
+    return height;
+  }
+}
+
+test("the resolution rises within half a second, and survives an outage", (): void => {
+  const camera = new Camera();
+  assert.equal(camera.captureFrames(100, 250_000, true), 360);
+  assert.equal(camera.captureFrames(500, 1_000_000), 720);
+  assert.equal(camera.captureFrames(500, 250_000), 720);
+  camera.now += 20_000;
+  assert.equal(camera.captureFrames(100, 250_000, true), 720);
+  assert.equal(camera.captureFrames(1000, 250_000), 720);
+});
+
+test("a lasting shortage lowers the resolution, less so with a preference for sharpness", (): void => {
+  for (const [preferSharpness, expectedHeight] of [
+    [false, 270],
+    [true, 540],
+  ] as const) {
+    const camera = new Camera(preferSharpness);
+    assert.equal(camera.captureFrames(1000, 1_500_000), 720);
+    assert.equal(camera.captureFrames(4000, 100_000), expectedHeight);
+    assert.equal(camera.captureFrames(1000, 1_500_000), expectedHeight);
+    assert.equal(camera.captureFrames(3000, 1_500_000), 720);
+  }
+});
+
+test("a keyframe for a very slow link is small at once", (): void => {
+  const camera = new Camera();
+  camera.captureFrames(1000, 1_500_000);
+  assert.equal(camera.captureFrames(100, 50_000, true), 180);
+});
+
+test("a queued frame keeps its age, and a restarted source has none", (): void => {
+  const clock = new CaptureClock(0.001);
+  assert.equal(clock.convertTimestamp(500_000, 100), 100);
+  assert.ok(clock.convertTimestamp(500_100, 10_200) < 220);
+  assert.equal(clock.convertTimestamp(0, 10_300), 10_300);
+});
+
+test("the H.264 codec string comes from the sequence parameter set", (): void => {
+  const delimiter = [0, 0, 0, 1, 0x09, 0x10];
+  assert.equal(findH264CodecString(Uint8Array.of(...delimiter, 0, 0, 1, 0x67, 0x64, 0x00, 0x28)), "avc1.640028");
+  assert.equal(findH264CodecString(Uint8Array.of(...delimiter, 0, 0, 1, 0x65, 1, 0x67)), undefined);
+});
