@@ -44,5 +44,5 @@ jq -r '. as $report | .expectations[] | [
   ] | "| \(join(" | ")) |"' "${reports[@]}" </dev/null
 
 echo
-GALEWRIGHT_TRACES=$trace_directory go test ./internal/peer/engine/dataplane -run - -bench . -benchtime 1x
+go test ./internal/peer/engine/dataplane -run - -bench . -benchtime 1x -timeout 0 -traces "$trace_directory"
 exit "$exit_code"

@@ -50,7 +50,7 @@ func (sim *simulator) checkConvergence() error {
 	}
 	for _, s := range sim.sessions {
 		if err := s.checkConvergence(); err != nil {
-			return fmt.Errorf("session %s: %sim", s.id, err)
+			return fmt.Errorf("session %s: %w", s.id, err)
 		}
 	}
 	return cmp.Or(sim.checkReservations(), sim.cluster.checkReplicas())
@@ -118,12 +118,12 @@ func (s *session) checkConvergence() error {
 	}
 	for _, p := range s.listPeers() {
 		if err := cmp.Or(p.checkStatus(), p.checkChoices(), p.checkResources(), p.checkMessages()); err != nil {
-			return fmt.Errorf("%s: %sim", p.name, err)
+			return fmt.Errorf("%s: %w", p.name, err)
 		}
 	}
 	for _, file := range s.files {
 		if err := s.checkTransfer(file); err != nil {
-			return fmt.Errorf("transfer %x: %sim", file.id, err)
+			return fmt.Errorf("transfer %x: %w", file.id, err)
 		}
 	}
 	return s.checkServerState()
