@@ -23,7 +23,7 @@ function createRow(name: string): HTMLElement {
   const row = findElement("li", (findElement("#transfer-template") as HTMLTemplateElement).content).cloneNode(
     true,
   ) as HTMLElement;
-  findElement(".name", row).textContent = name;
+  findElement(".name", row).textContent = row.dataset.name = name;
   findElement("#transfers").prepend(row);
   return row;
 }

@@ -12,7 +12,7 @@ declare global {
 /** Chromium's interfaces, which unlike a canvas also deliver pictures in a hidden tab. */
 interface TrackStreams {
   MediaStreamTrackProcessor: new (init: { track: MediaStreamTrack }) => { readable: ReadableStream<VideoFrame> };
-  MediaStreamTrackGenerator?: new (init: {
+  MediaStreamTrackGenerator: new (init: {
     kind: "video";
   }) => MediaStreamTrack & { writable: WritableStream<VideoFrame> };
 }
@@ -20,6 +20,25 @@ interface TrackStreams {
 const WIDTH = 640;
 const HEIGHT = 360;
 const FRAME_RATE = 15;
+
+/** Returns a track with the result of `mapPicture` for each picture of `camera`. It needs Chromium. */
+export function transformPictures(
+  camera: MediaStreamTrack,
+  mapPicture: (picture: VideoFrame) => VideoFrame,
+): MediaStreamTrack {
+  const { MediaStreamTrackProcessor: Processor, MediaStreamTrackGenerator: Generator } =
+    globalThis as unknown as TrackStreams;
+  const transform = (picture: VideoFrame, controller: TransformStreamDefaultController<VideoFrame>): void => {
+    controller.enqueue(mapPicture(picture));
+    picture.close();
+  };
+  const output = new Generator({ kind: "video" });
+  new Processor({ track: camera }).readable
+    .pipeThrough(new TransformStream({ transform }))
+    .pipeTo(output.writable)
+    .catch((): void => camera.stop());
+  return output;
+}
 
 function stampPictures(camera: MediaStreamTrack): MediaStreamTrack {
   const canvas = createCanvas(WIDTH, HEIGHT);
@@ -30,9 +49,7 @@ function stampPictures(camera: MediaStreamTrack): MediaStreamTrack {
       canvas.fillRect((index * WIDTH) / CELL_COUNT, 0, WIDTH / CELL_COUNT, HEIGHT * STAMP_HEIGHT_RATIO);
     }
   };
-  const { MediaStreamTrackProcessor: Processor, MediaStreamTrackGenerator: Generator } =
-    globalThis as unknown as TrackStreams;
-  if (!Generator) {
+  if (!("MediaStreamTrackGenerator" in globalThis)) {
     const video = Object.assign(document.createElement("video"), { srcObject: new MediaStream([camera]), muted: true });
     void video.play();
     setInterval((): void => {
@@ -40,17 +57,10 @@ function stampPictures(camera: MediaStreamTrack): MediaStreamTrack {
     }, 1000 / FRAME_RATE);
     return canvas.canvas.captureStream().getVideoTracks()[0] as MediaStreamTrack;
   }
-  const transform = (picture: VideoFrame, controller: TransformStreamDefaultController<VideoFrame>): void => {
+  return transformPictures(camera, (picture: VideoFrame): VideoFrame => {
     drawPicture(picture);
-    controller.enqueue(new VideoFrame(canvas.canvas, { timestamp: picture.timestamp }));
-    picture.close();
-  };
-  const stamped = new Generator({ kind: "video" });
-  new Processor({ track: camera }).readable
-    .pipeThrough(new TransformStream({ transform }))
-    .pipeTo(stamped.writable)
-    .catch((): void => camera.stop());
-  return stamped;
+    return new VideoFrame(canvas.canvas, { timestamp: picture.timestamp });
+  });
 }
 
 function wrapCamera(camera: MediaStreamTrack): MediaStreamTrack {

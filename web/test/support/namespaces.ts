@@ -18,12 +18,12 @@ export class Namespaces {
 
   constructor(private readonly directory: string) {}
 
-  /** `addresses` maps the names that programs can resolve. */
+  /** `addresses` maps the names that programs can resolve. Chromium's ICE agent adds a final dot. */
   protected async createNamespaces(addresses: Record<string, string>): Promise<void> {
     const entries = Object.entries({ localhost: "127.0.0.1", ...addresses });
     writeFileSync(
       join(this.directory, "hosts"),
-      entries.map(([name, address]: [string, string]): string => `${address} ${name}\n`).join(""),
+      entries.map(([name, address]: [string, string]): string => `${address} ${name} ${name}.\n`).join(""),
     );
     writeFileSync(join(this.directory, "resolv.conf"), "nameserver 127.0.0.1\n");
     for (const host of HOSTS) {

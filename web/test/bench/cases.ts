@@ -1,0 +1,90 @@
+import { resolve } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { CELLULAR, SATELLITE, type LinkProfile, type Network } from "../support/network.js";
+import type { System } from "./systems.js";
+
+type NetworkAction = (network: Network, system: System) => Promise<void>;
+
+export interface BenchmarkCase {
+  name: string;
+  links: LinkProfile[];
+  /** When it resolves, a working route exists. */
+  injectFault?: NetworkAction;
+  /** The measured time of a case without a fault. */
+  seconds?: number;
+  sendsFile?: boolean;
+  /** Blocks the direct route from the start. */
+  isRelayed?: boolean;
+  /** Slows the field page's main thread by this factor, as DevTools does to stand for a phone. */
+  throttlingRate?: number;
+  /** Confines the field peer's whole browser to one core: the capacity of four cores at a quarter of the speed. */
+  usesOneCore?: boolean;
+}
+
+function buildBlackout(seconds: number): NetworkAction {
+  return async (network: Network): Promise<void> => {
+    network.setLinkState("down");
+    await sleep(1000 * seconds);
+    network.setLinkState("up");
+  };
+}
+
+async function silenceBusiestLink(network: Network): Promise<void> {
+  const earlierBytes = await network.readUplinkBytes();
+  await sleep(1000);
+  const growths = (await network.readUplinkBytes()).map(
+    (size: number, index: number): number => size - (earlierBytes[index] ?? 0),
+  );
+  network.setLinkState("down", growths.indexOf(Math.max(...growths)));
+}
+
+const FAULTS: Record<string, NetworkAction> = {
+  blackout3: buildBlackout(3),
+  blackout8: buildBlackout(8),
+  blackout20: buildBlackout(20),
+  blackout180: buildBlackout(180),
+  address: (network: Network): Promise<void> => network.replaceFieldAddress(),
+  nat: (network: Network): Promise<void> => network.rebindNat(),
+  route: (network: Network, system: System): Promise<void> => system.dropMediaPackets(network, ""),
+  large: (network: Network, system: System): Promise<void> =>
+    system.dropMediaPackets(network, "meta l4proto udp meta length > 1000"),
+  udp: (network: Network): Promise<void> => network.dropPackets("meta l4proto udp"),
+  interface: silenceBusiestLink,
+};
+
+const TRACE_NAMES: Record<string, string> = { att: "ATT-LTE-driving-2016", umts: "TMobile-UMTS-driving" };
+
+/** A name's suffix is the round trip in milliseconds. */
+export function listCases(traceDirectory: string | undefined): BenchmarkCase[] {
+  const cellular = { ...CELLULAR, lossRatio: 0.01 };
+  const satellite = { ...SATELLITE, lossRatio: 0.01 };
+  const cases: BenchmarkCase[] = [];
+  for (const link of [cellular, satellite]) {
+    const roundTripMs = 2 * link.delayMs;
+    const upload = { links: [link === cellular ? { ...link, bitrate: 20e6 } : link], seconds: 45, sendsFile: true };
+    cases.push(
+      { name: `steady-${roundTripMs}`, links: [link], seconds: 30 },
+      { name: `file-direct-${roundTripMs}`, ...upload },
+      { name: `file-relay-${roundTripMs}`, ...upload, isRelayed: true },
+    );
+    for (const [name, injectFault] of Object.entries(FAULTS)) {
+      cases.push({ name: `${name}-${roundTripMs}`, links: name === "interface" ? [link, link] : [link], injectFault });
+    }
+  }
+  cases.push(
+    { name: "file-narrow-60", links: [{ ...cellular, bitrate: 2e6 }], seconds: 45, sendsFile: true },
+    { name: "cellular-and-satellite", links: [cellular, satellite], seconds: 30 },
+    { name: "throttled-60", links: [cellular], seconds: 30, throttlingRate: 4 },
+    { name: "one-core-60", links: [cellular], seconds: 30, usesOneCore: true },
+  );
+  for (const [name, fileName] of Object.entries(traceDirectory ? TRACE_NAMES : {})) {
+    const path = resolve(traceDirectory ?? "", fileName);
+    // The queue holds 150 kB.
+    cases.push({
+      name: `trace-${name}`,
+      links: [{ ...CELLULAR, queueMs: 120, traceFiles: [`${path}.up`, `${path}.down`] }],
+      seconds: 120,
+    });
+  }
+  return cases;
+}

@@ -1,0 +1,68 @@
+import { existsSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { parseArgs } from "node:util";
+import { listCases, type BenchmarkCase } from "./cases.js";
+import { transferLargeFile } from "./large-file.js";
+import { printReport } from "./report.js";
+import { parseSystem } from "./systems.js";
+import { runTrial, type Trial } from "./trial.js";
+
+const USAGE = `usage: npm run bench -- COMMAND
+  compare DIRECTORY --photo FILE [--system NAME[=DIRECTORY]]... [--cases REGEXP] [--traces DIRECTORY]
+                    [--rounds 3] [--parallel 1]
+  report DIRECTORY [--cases REGEXP]
+  large-file [MIB]`;
+
+const { values: flags, positionals } = parseArgs({
+  allowPositionals: true,
+  options: {
+    photo: { type: "string" },
+    system: { type: "string", multiple: true, default: ["galewright", "plain"] },
+    cases: { type: "string", default: "" },
+    traces: { type: "string" },
+    rounds: { type: "string", default: "3" },
+    parallel: { type: "string", default: "1" },
+  },
+});
+const casePattern = new RegExp(flags.cases);
+
+/** The systems alternate, so that a change of the machine's load affects them alike. */
+function* generateTrials(photoPath: string): Generator<Trial> {
+  const photoBase64 = readFileSync(photoPath, "base64");
+  const systems = flags.system.map(parseSystem);
+  const cases = listCases(flags.traces).filter(({ name }: BenchmarkCase): boolean => casePattern.test(name));
+  for (let round = 1; round <= Number(flags.rounds); round++) {
+    for (const benchmarkCase of cases) {
+      for (const system of systems) yield { benchmarkCase, system, round, photoBase64 };
+    }
+  }
+}
+
+/** Skips a trial whose result exists, so that an interrupted comparison can continue. */
+async function saveTrials(trials: Iterable<Trial>, outputDirectory: string): Promise<void> {
+  for (const trial of trials) {
+    const path = join(outputDirectory, `${trial.benchmarkCase.name}.${trial.system.name}.${trial.round}.json`);
+    try {
+      if (!existsSync(path)) writeFileSync(path, JSON.stringify(await runTrial(trial)));
+      console.error(path);
+    } catch (error: unknown) {
+      console.error(`${path} failed:`, error);
+      process.exitCode = 1;
+    }
+  }
+}
+
+const [command, argument] = positionals;
+if (command === "compare" && argument && flags.photo) {
+  const trials = generateTrials(flags.photo);
+  mkdirSync(argument, { recursive: true });
+  await Promise.all(Array.from({ length: Number(flags.parallel) }, (): Promise<void> => saveTrials(trials, argument)));
+  printReport(argument, casePattern);
+} else if (command === "report" && argument) {
+  printReport(argument, casePattern);
+} else if (command === "large-file") {
+  await transferLargeFile(argument);
+} else {
+  console.error(USAGE);
+  process.exitCode = 2;
+}

@@ -1,0 +1,21 @@
+import type { Role } from "../../../src/index.js";
+
+/** What a page needs to reach its system's servers. */
+export interface ClientOptions {
+  client: "galewright" | "livekit" | "plain";
+  role: Role;
+  urls: string[];
+  token: string;
+  iceServers?: RTCIceServer[];
+}
+
+export interface JoinOptions extends ClientOptions {
+  stream: MediaStream;
+  video: HTMLVideoElement;
+  reportStatus: (isHealthy: boolean, text: string) => void;
+}
+
+export interface Client {
+  sendFile(file: File): unknown;
+  getReceivedBytes(): number | Promise<number>;
+}

@@ -1,0 +1,64 @@
+import { execFile } from "node:child_process";
+import { readFile } from "node:fs/promises";
+import { availableParallelism, cpus } from "node:os";
+import { promisify } from "node:util";
+import type { Role } from "../../src/index.js";
+import type { Network } from "../support/network.js";
+import type { Usage } from "./trial-log.js";
+
+const TICKS_PER_SECOND = 100;
+let confinedBrowserCount = 0;
+
+/** Sums a value from /proc/PID/`fileName` over the processes of `role`. */
+async function sumOverProcesses(
+  network: Network,
+  role: Role,
+  fileName: string,
+  parseValue: (content: string) => number,
+): Promise<number> {
+  let total = 0;
+  for (const processId of await network.listProcessIds(role)) {
+    total += await readFile(`/proc/${processId}/${fileName}`, "utf8").then(parseValue, (): number => 0);
+  }
+  return total;
+}
+
+/** Returns the anonymous resident memory, in MiB. */
+export async function measureMemory(network: Network, role: Role): Promise<number> {
+  const parseKib = (status: string): number => Number(/RssAnon:\s*(\d+)/.exec(status)?.[1] ?? 0);
+  return Math.round((await sumOverProcesses(network, role, "status", parseKib)) / 1024);
+}
+
+function parseCpuSeconds(stat: string): number {
+  const [userTicks, systemTicks] = stat.slice(stat.lastIndexOf(")")).split(" ").slice(12);
+  return (Number(userTicks) + Number(systemTicks)) / TICKS_PER_SECOND;
+}
+
+async function readUsage(network: Network): Promise<Usage> {
+  const [firstLinkBytes = 0, secondLinkBytes = 0] = await network.readUplinkBytes();
+  let [machineIdleMs, machineTotalMs] = [0, 0];
+  for (const { times } of cpus()) {
+    machineIdleMs += times.idle;
+    machineTotalMs += times.idle + times.user + times.nice + times.sys + times.irq;
+  }
+  const fieldCpuSeconds = await sumOverProcesses(network, "field", "stat", parseCpuSeconds);
+  const expertCpuSeconds = await sumOverProcesses(network, "expert", "stat", parseCpuSeconds);
+  return { fieldCpuSeconds, expertCpuSeconds, firstLinkBytes, secondLinkBytes, machineIdleMs, machineTotalMs };
+}
+
+/** The result returns the usage since this call. */
+export async function startUsageMeter(network: Network): Promise<() => Promise<Usage>> {
+  const initial = await readUsage(network);
+  return async (): Promise<Usage> => {
+    const usage = await readUsage(network);
+    for (const name of Object.keys(usage) as (keyof Usage)[]) usage[name] -= initial[name];
+    return usage;
+  };
+}
+
+export async function confineToOneCore(network: Network, role: Role): Promise<void> {
+  const coreIndex = String(confinedBrowserCount++ % availableParallelism());
+  for (const processId of await network.listProcessIds(role)) {
+    await promisify(execFile)("taskset", ["--all-tasks", "--pid", "--cpu-list", coreIndex, String(processId)]);
+  }
+}
