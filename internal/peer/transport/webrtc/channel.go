@@ -73,7 +73,6 @@ func (c *dataChannel) run(ctx context.Context, conn net.Conn, receive func(datag
 	if err != nil {
 		return fmt.Errorf("open the data channel: %w", err)
 	}
-	stream.SetDefaultPayloadType(sctp.PayloadTypeWebRTCBinary)
 	stream.SetReliabilityParams(true, sctp.ReliabilityTypeRexmit, 0)
 	go c.writeQueue(ctx, stream)
 	buffer := make([]byte, wire.MaxDatagramSize)
@@ -95,7 +94,8 @@ func (c *dataChannel) writeQueue(ctx context.Context, stream *sctp.Stream) {
 			return
 		case datagram := <-c.queue:
 			c.outgoingRoute.Store(uint32(datagram.route))
-			if _, err := stream.Write(datagram.bytes); err != nil {
+			// Write would use the default payload type, which pion clears when a message arrives.
+			if _, err := stream.WriteSCTP(datagram.bytes, sctp.PayloadTypeWebRTCBinary); err != nil {
 				return
 			}
 			select {
