@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/harness/loadtest/analysis"
+	"github.com/galewright/galewright/internal/peer/engine/health"
 	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/replication/core"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
@@ -134,6 +135,8 @@ func (s *session) checkServerState() error {
 	switch {
 	case summary.Status != s.getExpectedStatus():
 		return fmt.Errorf("the server shows %v (%v), expected %v", summary.Status, summary.Reason, s.getExpectedStatus())
+	case summary.Status == wire.Status_DEGRADED:
+		// Without a fresh frame, an attempt cannot end.
 	case grant.Outcome == wire.Outcome_OPEN, len(grant.Paths) > maxSteadyPathCount, slices.ContainsFunc(grant.Paths, (*wire.Path).GetRetired):
 		return fmt.Errorf("the grant has an open attempt or an extra path: %s", analysis.FormatGrant(grant))
 	case s.simulator.Now()-s.requestedAt <= pollInterval:
@@ -151,12 +154,19 @@ func (p *peer) getCommittedIntent() *wire.Intent {
 	return p.session.detail.State.GetPeer(p.role).GetIntent()
 }
 
+// isTooDistant reports whether video arrives on the preferred uplinks, whose round trip leaves no frame provably fresh.
+func (s *session) isTooDistant() bool {
+	return min(s.roundTrips[0].RTT, s.roundTrips[len(s.roundTrips)-1].RTT) > health.MaxFrameAge && !s.config.isVideoDisabled
+}
+
 func (s *session) getExpectedStatus() wire.Status {
 	switch {
 	case s.isChosen(choiceKey{setting: wire.Setting_LEAVE}):
 		return wire.Status_ENDED
 	case s.isChosen(choiceKey{setting: wire.Setting_PAUSE_VIDEO}):
 		return wire.Status_PAUSED
+	case s.isTooDistant():
+		return wire.Status_DEGRADED
 	default:
 		return wire.Status_HEALTHY
 	}
@@ -169,10 +179,13 @@ func (p *peer) checkStatus() error {
 		return fmt.Errorf("the status is %v (%v), expected %v", newest.status.Status, newest.status.Reason, expected)
 	}
 	maxFrameAge := s.roundTrips[len(s.roundTrips)-1].RTT/2 + time.Second
-	if age := s.simulator.Now() - newest.referenceFrame; expected == wire.Status_HEALTHY && !s.config.isVideoDisabled && age > maxFrameAge {
+	expectedReason, isActive := map[wire.Status]wire.Reason{
+		wire.Status_HEALTHY: wire.Reason_FRESH_EVIDENCE, wire.Status_DEGRADED: wire.Reason_VIDEO_LATE,
+	}[expected]
+	if age := s.simulator.Now() - newest.referenceFrame; isActive && !s.config.isVideoDisabled && age > maxFrameAge {
 		return fmt.Errorf("the newest frame is %v old", age)
 	}
-	if expected == wire.Status_HEALTHY && newest.status.Reason != wire.Reason_FRESH_EVIDENCE {
+	if isActive && newest.status.Reason != expectedReason {
 		return fmt.Errorf("the status still has the reason %v", newest.status.Reason)
 	}
 	return nil

@@ -30,11 +30,11 @@ type path struct {
 	// index is the position in the session's paths.
 	index   int
 	traffic trafficSet
-	// relay is nil for a direct path. The expert's allocation exists in relayIncarnation only.
+	// relay is nil for a direct path. The expert's allocations exist in relayIncarnation only.
 	relay            *relay
 	relayIncarnation uint64
 	// candidates has the public addresses that a server has reported. On a relay path
-	// the expert has only that of its allocation's client.
+	// the expert has an allocation for each.
 	candidates []address
 
 	remote *path
@@ -78,17 +78,9 @@ func (p *path) hasAllocation() bool {
 	return p.relay.incarnation == p.relayIncarnation && p.relay.forwardsFor(p.config.Username)
 }
 
-// listUplinks returns the uplinks that the path can use. An allocation has one client address.
-func (p *path) listUplinks() []*uplink {
-	if p.isRelayClient() && len(p.candidates) > 0 {
-		return []*uplink{p.candidates[0].uplink}
-	}
-	return p.instance.peer.uplinks
-}
-
 func (p *path) searchUntilOpen(interval time.Duration) {
 	isComplete := true
-	for _, local := range p.listUplinks() {
+	for _, local := range p.instance.peer.uplinks {
 		if !slices.ContainsFunc(p.routes, func(r *route) bool { return r.local == local && r.isOpen }) {
 			isComplete = false
 			p.searchUplink(local)
@@ -113,12 +105,13 @@ func (p *path) searchUplink(local *uplink) {
 	p.checkCandidates(local)
 }
 
+func (p *path) findCandidate(local *uplink) int {
+	return slices.IndexFunc(p.candidates, func(known address) bool { return known.uplink == local })
+}
+
 // candidateGathered also creates the allocation, or moves it to the client's new address.
 func (p *path) candidateGathered(candidate address) {
-	index := slices.IndexFunc(p.candidates, func(known address) bool { return known.uplink == candidate.uplink })
-	switch {
-	case index < 0 && p.isRelayClient() && len(p.candidates) > 0:
-		return
+	switch index := p.findCandidate(candidate.uplink); {
 	case index < 0:
 		p.candidates = append(p.candidates, candidate)
 		if p.isRelayClient() {
@@ -138,6 +131,9 @@ func (p *path) candidateGathered(candidate address) {
 func (p *path) reportDescription() {
 	local := description{Index: p.index}
 	for _, candidate := range p.candidates {
+		if p.isRelayClient() {
+			candidate = candidate.getRelayedAddress()
+		}
 		index := slices.Index(p.instance.peer.uplinks, candidate.uplink)
 		local.Candidates = append(local.Candidates, [2]int{index, candidate.generation})
 	}
@@ -164,10 +160,7 @@ func (p *path) SetRemoteDescription(payload []byte) {
 	for _, candidate := range received.Candidates {
 		p.remoteCandidates = append(p.remoteCandidates, address{remote.instance.peer.uplinks[candidate[0]], candidate[1]})
 	}
-	if remote.isRelayClient() {
-		p.remoteCandidates = []address{{}}
-	}
-	for _, local := range p.listUplinks() {
+	for _, local := range p.instance.peer.uplinks {
 		p.checkCandidates(local)
 	}
 }

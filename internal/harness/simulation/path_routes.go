@@ -69,7 +69,7 @@ func (p *path) CheckRoute(id transport.RouteID) {
 	p.sendCheck(r)
 	if now := p.instance.simulator.Now(); now-p.searchedAt >= repairSearchInterval {
 		p.searchedAt = now
-		for _, local := range p.listUplinks() {
+		for _, local := range p.instance.peer.uplinks {
 			p.searchUplink(local)
 		}
 	}
@@ -160,8 +160,8 @@ func (p *path) sendPacket(r *route, size int, isCheck bool, arrive func(local *u
 // forwardAtRelay returns the addresses of a packet behind the relay. They are zero if the relay drops it.
 func (p *path) forwardAtRelay(source, destination address, isCheck bool) (address, address) {
 	if p.isRelayClient() {
-		if p.hasAllocation() && p.candidates[0] == source {
-			return address{}, destination
+		if p.hasAllocation() && slices.Contains(p.candidates, source) {
+			return source.getRelayedAddress(), destination
 		}
 		return address{}, address{}
 	}
@@ -169,7 +169,7 @@ func (p *path) forwardAtRelay(source, destination address, isCheck bool) (addres
 	if !client.hasAllocation() {
 		return address{}, address{}
 	}
-	local := client.candidates[0]
+	local := client.candidates[client.findCandidate(destination.uplink)]
 	// With the path's ICE credentials, the relay itself permits the source of a valid check.
 	if isCheck && p.relay.paths[p.config.Username].IceUfrag != "" {
 		client.ensureRoute(local.uplink, source)

@@ -26,7 +26,7 @@ type uplink struct {
 	generation int
 }
 
-// address is a public address of an uplink. The zero value is the address of a path's relay.
+// address is a public address of an uplink.
 type address struct {
 	uplink     *uplink
 	generation int
@@ -45,6 +45,9 @@ func (sim *simulator) newUplinks(configs []uplinkConfig) (uplinks []*uplink) {
 func (u *uplink) getAddress() address { return address{u, u.generation} }
 
 func (u *uplink) getDelay() time.Duration { return u.up.GetProperties().Delay }
+
+// getRelayedAddress returns the address of the allocation of a, which outlasts a change of a.
+func (a address) getRelayedAddress() address { return address{a.uplink, -1} }
 
 func (a address) isCurrent() bool { return a.uplink != nil && a.generation == a.uplink.generation }
 

@@ -46,11 +46,11 @@ type fileInfo struct {
 	*inode
 }
 
-func (i fileInfo) Name() string     { return i.name }
-func (i fileInfo) Size() int64      { return int64(len(i.data)) }
-func (i fileInfo) IsDir() bool      { return i.isDirectory }
-func (fileInfo) ModTime() time.Time { return time.Time{} }
-func (fileInfo) Sys() any           { return nil }
+func (i fileInfo) Name() string { return i.name }
+func (i fileInfo) Size() int64  { return int64(len(i.data)) }
+func (i fileInfo) IsDir() bool  { return i.isDirectory }
+
+func (fileInfo) Sys() any { return nil }
 
 func (i fileInfo) Mode() fs.FileMode {
 	if i.isDirectory {
@@ -58,3 +58,6 @@ func (i fileInfo) Mode() fs.FileMode {
 	}
 	return 0
 }
+
+// ModTime makes every file new, because the store measures retention on the real clock.
+func (fileInfo) ModTime() time.Time { return time.Now() }
