@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/galewright/galewright/internal/harness/localcluster"
+	"github.com/galewright/galewright/internal/server/admin/api"
 	"github.com/galewright/galewright/internal/server/callpage"
 	"github.com/galewright/galewright/internal/wire/token"
 )
@@ -55,13 +57,33 @@ func runDevCluster(command *cobra.Command, config localcluster.Config, pagePort 
 		return err
 	}
 	defer cluster.Close()
-	if err := printDevCluster(command.OutOrStdout(), cluster, page, config.DataDirectory); err != nil {
+	sessionID := "dev-" + time.Now().Format("20060102-150405")
+	if err := createSessions(command.Context(), cluster, sessionID, sessionID+"-call"); err != nil {
+		return err
+	}
+	if err := printDevCluster(command.OutOrStdout(), cluster, page, config.DataDirectory, sessionID); err != nil {
 		return err
 	}
 	return cluster.Wait(command.Context())
 }
 
-func printDevCluster(output io.Writer, cluster *localcluster.Cluster, page *callpage.Server, directory string) error {
+// createSessions keeps the printed tokens usable for their whole lifetime, since only a recent one creates its session.
+func createSessions(ctx context.Context, cluster *localcluster.Cluster, ids ...string) error {
+	client, err := api.NewClient([]string{cluster.Signaling[0].GetAdminURL()}, cluster.GetAPIKey(), nil)
+	if err != nil {
+		return err
+	}
+	for _, id := range ids {
+		if _, err := client.CreateSession(ctx, id, devTokenLifetime); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func printDevCluster(
+	output io.Writer, cluster *localcluster.Cluster, page *callpage.Server, directory, sessionID string,
+) error {
 	for _, node := range cluster.ListNodes() {
 		fmt.Fprintf(output, "%-14s %s\n", node.Name, node.GetURL())
 	}
@@ -69,7 +91,6 @@ func printDevCluster(output io.Writer, cluster *localcluster.Cluster, page *call
 	adminURL, apiKey := cluster.Signaling[0].GetAdminURL(), cluster.GetAPIKey()
 	fmt.Fprintf(output, "%-14s %s/#key=%s\n", "console", adminURL, apiKey)
 	fmt.Fprintf(output, "\nFor galewright token, sessions and cluster:\n  export GALEWRIGHT_ADMIN_URL=%s GALEWRIGHT_API_KEY=%s\n", adminURL, apiKey)
-	sessionID := "dev-" + time.Now().Format("20060102-150405")
 	fmt.Fprintf(output, "\nTo move a file through the session %s, run in two terminals:\n", sessionID)
 	commands := map[token.Role]string{token.RoleExpert: "receive inbox", token.RoleField: "send FILE"}
 	for _, role := range []token.Role{token.RoleExpert, token.RoleField} {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -23,6 +24,9 @@ const (
 	// exitOverloaded: the load generator lagged, so the run is invalid.
 	exitOverloaded = 3
 )
+
+// abortOnPanic makes a panic end the process with SIGABRT, because Go's default exit code is exitBadInput.
+func abortOnPanic() { debug.SetTraceback("crash") }
 
 // exitError is an error that selects the exit code of the process.
 type exitError struct {

@@ -35,6 +35,7 @@ func newRootCommand() *cobra.Command {
 }
 
 func main() {
+	abortOnPanic()
 	loadtest.RunChildIfSelected()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal terminates the process at once.

@@ -1032,7 +1032,7 @@ func (x *Transfer) GetFailure() string {
 }
 
 // Every change to a session after base_version, up to version. Unchanged parts may be absent.
-// So are the transfers that finished before the recipient registered, unless its hello lists them.
+// So are the transfers that finished before the recipient registered, except the last few and those its hello lists.
 type Update struct {
 	unknownFields []byte
 	BaseVersion   uint64 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"baseVersion,omitempty"`

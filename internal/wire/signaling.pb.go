@@ -192,7 +192,7 @@ func (x *ClientMessage) GetPing() uint64 {
 type ServerMessage struct {
 	unknownFields []byte
 	// The gateway's answer to an accepted hello. It does not wait for the registry.
-	// It is repeated when the list of nodes changes.
+	// It is repeated when the list of nodes changes, and accompanies an error if the socket lacks the current list.
 	Welcome *Welcome `protobuf:"bytes,1,opt,name=welcome,proto3" json:"welcome,omitempty"`
 	Update  *Update  `protobuf:"bytes,2,opt,name=update,proto3" json:"update,omitempty"`
 	Reply   *Reply   `protobuf:"bytes,3,opt,name=reply,proto3" json:"reply,omitempty"`

@@ -5,6 +5,7 @@ package wire
 import (
 	"errors"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -18,6 +19,9 @@ type PathID uint32
 
 // TransferID identifies a transfer within a session.
 type TransferID uint64
+
+// String returns the decimal form, which every API uses.
+func (id TransferID) String() string { return strconv.FormatUint(uint64(id), 10) }
 
 // Bitrate is a rate in bits per second.
 type Bitrate int64

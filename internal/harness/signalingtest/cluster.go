@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -101,12 +102,15 @@ func (c *Cluster) RestartNode(id mesh.NodeID) {
 }
 
 // StartRelay starts a relay and waits until every node, all of which must run, sees it.
-func (c *Cluster) StartRelay(id string) *relay.Server {
+// The relay does not connect to the nodes of unreachable.
+func (c *Cluster) StartRelay(id string, unreachable ...mesh.NodeID) *relay.Server {
 	config := relay.Config{
 		ID: id, Addresses: []relay.Address{{Listen: netip.MustParseAddrPort(loopback)}}, TrustedNetworks: relay.ListLoopbackNetworks(),
 	}
 	for _, node := range c.configs {
-		config.SignalingAddresses = append(config.SignalingAddresses, node.RelayListener.Addr().String())
+		if !slices.Contains(unreachable, node.ID) {
+			config.SignalingAddresses = append(config.SignalingAddresses, node.RelayListener.Addr().String())
+		}
 	}
 	server, err := relay.Start(config)
 	require.NoError(c.t, err)
@@ -114,7 +118,7 @@ func (c *Cluster) StartRelay(id string) *relay.Server {
 	for index, node := range c.nodes {
 		testsupport.WaitUntil(c.t, fmt.Sprintf("node %d sees relay %s", index+1, id), func() bool {
 			status, _ := node.GetRelayPool().GetStatus(id)
-			return status.Alive
+			return status.Alive || slices.Contains(unreachable, c.configs[index].ID)
 		})
 	}
 	return server

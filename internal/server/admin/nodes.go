@@ -33,7 +33,8 @@ func (s *Server) StartSignaling(config signaling.Config) (*signaling.Node, error
 		if err := node.Err(); err != nil || node.IsReady() {
 			return err
 		}
-		return errors.New("the node is not a member, has not caught up, or knows no leader for a shard")
+		return errors.New("the node is not a member, has not caught up, knows no leader for a shard, " +
+			"or reaches no relay while other nodes do")
 	})
 	return node, nil
 }

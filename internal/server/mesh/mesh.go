@@ -4,7 +4,7 @@
 // Each (destination, channel) pair has its own queue and its own connection,
 // opened on first use, so a large message delays no other channel. A message
 // may be lost, and may overtake older ones across a reconnection, but is never
-// duplicated or truncated.
+// duplicated or truncated. A third node forwards messages around a broken link.
 package mesh
 
 import (
@@ -47,7 +47,7 @@ const (
 // NodeID identifies a node. Zero is not a valid ID.
 type NodeID uint64
 
-// Channel selects the handler at the destination. Package replication uses 0 and 1.
+// Channel selects the handler at the destination. It is below 127; package replication uses 0 and 1.
 type Channel uint8
 
 // Handler receives one message and owns payload afterwards. Calls may be
@@ -94,6 +94,7 @@ type Mesh struct {
 	mutex     sync.Mutex
 	addresses map[NodeID]string
 	senders   map[route]*sender
+	links     map[NodeID]*link
 }
 
 type route struct {
@@ -110,7 +111,7 @@ func New(config Config) (*Mesh, error) {
 		config.Dial = tcp.Dial
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	m := &Mesh{config: config, addresses: map[NodeID]string{}, senders: map[route]*sender{}}
+	m := &Mesh{config: config, addresses: map[NodeID]string{}, senders: map[route]*sender{}, links: map[NodeID]*link{}}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.workers.Go(func() { tcp.Serve(m.ctx, config.Listener, maxConnections, m.serveConnection) })
 	return m, nil
@@ -150,6 +151,16 @@ func (m *Mesh) getAddress(id NodeID) string {
 // maxMessageBytes or the mesh is closed.
 func (m *Mesh) Send(to NodeID, channel Channel, payload []byte) bool {
 	s := m.getSender(route{to, channel})
+	if s != nil && s.link.isBroken.Load() {
+		if intermediary := m.findIntermediary(to); intermediary != 0 {
+			s.wakeup.Notify() // The sender keeps trying the direct link.
+			return m.sendThrough(intermediary, s.route, payload)
+		}
+	}
+	return m.enqueue(s, payload)
+}
+
+func (m *Mesh) enqueue(s *sender, payload []byte) bool {
 	if s == nil || len(payload) > maxMessageBytes || !s.enqueue(payload) {
 		m.droppedMessages.Add(1)
 		return false
@@ -165,7 +176,8 @@ func (m *Mesh) getSender(r route) *sender {
 	}
 	s := m.senders[r]
 	if s == nil && (r.to == m.config.ID || m.addresses[r.to] != "") {
-		s = &sender{mesh: m, route: r, wakeup: wakeup.NewSignal()}
+		m.links[r.to] = cmp.Or(m.links[r.to], new(link))
+		s = &sender{mesh: m, route: r, link: m.links[r.to], wakeup: wakeup.NewSignal()}
 		m.senders[r] = s
 		m.workers.Go(s.run)
 	}
@@ -173,7 +185,9 @@ func (m *Mesh) getSender(r route) *sender {
 }
 
 func (m *Mesh) deliver(from NodeID, channel Channel, payload []byte) {
-	if handler := m.handlers[channel].Load(); handler != nil {
+	if channel&forwardedFlag != 0 {
+		m.forwardedMessageReceived(from, channel&^forwardedFlag, payload)
+	} else if handler := m.handlers[channel].Load(); handler != nil {
 		(*handler)(from, payload)
 	}
 }

@@ -22,6 +22,7 @@ const queueEntryBytes = 24
 type sender struct {
 	mesh   *Mesh
 	route  route
+	link   *link
 	wakeup wakeup.Signal
 	// failureLogged limits logging to one line per outage.
 	failureLogged bool
@@ -66,6 +67,7 @@ func (s *sender) run() {
 			continue
 		}
 		err := s.connectAndSend()
+		s.link.isBroken.Store(true)
 		if !s.failureLogged && m.ctx.Err() == nil {
 			s.failureLogged = true
 			m.config.Logger.Warn("mesh connection failed", "peer", s.route.to, "channel", s.route.channel, "error", err)
@@ -118,7 +120,7 @@ func sendHello(conn net.Conn, local hello) error {
 }
 
 func (s *sender) sendMessages(conn net.Conn) error {
-	monitor := &pingMonitor{conn: conn}
+	monitor := &pingMonitor{conn: conn, link: s.link}
 	readFailure := make(chan error, 1)
 	s.mesh.workers.Go(func() { readFailure <- monitor.readPongs() })
 	writer := bufio.NewWriterSize(deadlineWriter{conn}, bufferBytes)
@@ -149,6 +151,7 @@ func (s *sender) sendMessages(conn net.Conn) error {
 // pingMonitor detects a connection that accepts writes and delivers nothing.
 type pingMonitor struct {
 	conn         net.Conn
+	link         *link
 	lastPing     time.Time
 	awaitingPong atomic.Bool
 }
@@ -174,6 +177,7 @@ func (p *pingMonitor) readPongs() error {
 			return err
 		}
 		p.awaitingPong.Store(false)
+		p.link.isBroken.Store(false)
 	}
 }
 

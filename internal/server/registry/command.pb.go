@@ -18,13 +18,13 @@ import (
 type Command struct {
 	unknownFields []byte
 	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"formatVersion,omitempty"`
-	// The proposer's Unix time, which the state machine only records.
+	// The proposer's Unix time, which the state machine only records, except with mark_rollback.
 	TimeMs int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"timeMs,omitempty"`
 	// Whether the command's events go to the outbox.
 	RecordEvents bool `protobuf:"varint,30,opt,name=record_events,json=recordEvents,proto3" json:"recordEvents,omitempty"`
 	// With set_degraded, the reason of the session's status.
 	StatusReason wire.Reason `protobuf:"varint,32,opt,name=status_reason,json=statusReason,proto3" json:"statusReason,omitempty"`
-	// Empty for a sweep and for acknowledged_events.
+	// Empty for a sweep, acknowledged_events and mark_rollback.
 	SessionId string `protobuf:"bytes,3,opt,name=session_id,json=sessionId,proto3" json:"sessionId,omitempty"`
 	// Creates the session unless it exists.
 	Create   bool              `protobuf:"varint,4,opt,name=create,proto3" json:"create,omitempty"`
@@ -42,6 +42,8 @@ type Command struct {
 	Sweep *Sweep      `protobuf:"bytes,12,opt,name=sweep,proto3" json:"sweep,omitempty"`
 	// Deletes the events with these sequences, in ascending order, from the outbox.
 	AcknowledgedEvents []uint64 `protobuf:"varint,31,rep,packed,name=acknowledged_events,json=acknowledgedEvents,proto3" json:"acknowledgedEvents,omitempty"`
+	// States that the shard may have lost commits, so that no version, epoch or event sequence is used twice.
+	MarkRollback bool `protobuf:"varint,33,opt,name=mark_rollback,json=markRollback,proto3" json:"markRollback,omitempty"`
 }
 
 func (x *Command) Reset() {
@@ -155,6 +157,13 @@ func (x *Command) GetAcknowledgedEvents() []uint64 {
 	return nil
 }
 
+func (x *Command) GetMarkRollback() bool {
+	if x != nil {
+		return x.MarkRollback
+	}
+	return false
+}
+
 type RegisterInstance struct {
 	unknownFields []byte
 	Role          wire.Role      `protobuf:"varint,1,opt,name=role,proto3" json:"role,omitempty"`
@@ -163,6 +172,8 @@ type RegisterInstance struct {
 	SessionKnown bool `protobuf:"varint,3,opt,name=session_known,json=sessionKnown,proto3" json:"sessionKnown,omitempty"`
 	// True if the token is younger than the retention of ended sessions.
 	TokenRecent bool `protobuf:"varint,4,opt,name=token_recent,json=tokenRecent,proto3" json:"tokenRecent,omitempty"`
+	// True if the instance has received an update, so that it cannot be a new one.
+	WasRegistered bool `protobuf:"varint,5,opt,name=was_registered,json=wasRegistered,proto3" json:"wasRegistered,omitempty"`
 }
 
 func (x *RegisterInstance) Reset() {
@@ -199,6 +210,13 @@ func (x *RegisterInstance) GetTokenRecent() bool {
 	return false
 }
 
+func (x *RegisterInstance) GetWasRegistered() bool {
+	if x != nil {
+		return x.WasRegistered
+	}
+	return false
+}
+
 type PeerRequest struct {
 	unknownFields []byte
 	Role          wire.Role     `protobuf:"varint,1,opt,name=role,proto3" json:"role,omitempty"`
@@ -214,6 +232,8 @@ type PeerRequest struct {
 	RelayRates *RelayRates `protobuf:"bytes,7,opt,name=relay_rates,json=relayRates,proto3" json:"relayRates,omitempty"`
 	// True if the session healed while the request waited for admission. The command then only records the refusal.
 	Healed bool `protobuf:"varint,8,opt,name=healed,proto3" json:"healed,omitempty"`
+	// True if the shard has no space for the offers of the request. Its other changes apply.
+	RefusesOffers bool `protobuf:"varint,20,opt,name=refuses_offers,json=refusesOffers,proto3" json:"refusesOffers,omitempty"`
 }
 
 func (x *PeerRequest) Reset() {
@@ -274,6 +294,13 @@ func (x *PeerRequest) GetRelayRates() *RelayRates {
 func (x *PeerRequest) GetHealed() bool {
 	if x != nil {
 		return x.Healed
+	}
+	return false
+}
+
+func (x *PeerRequest) GetRefusesOffers() bool {
+	if x != nil {
+		return x.RefusesOffers
 	}
 	return false
 }
@@ -365,6 +392,7 @@ func (m *Command) CloneVT() *Command {
 	r.TimeOutEpoch = m.TimeOutEpoch
 	r.RetirePath = m.RetirePath
 	r.End = m.End
+	r.MarkRollback = m.MarkRollback
 	r.Register = protobuf_go_lite.CloneVTValue(m.Register)
 	r.Request = protobuf_go_lite.CloneVTValue(m.Request)
 	r.SetCredentials = protobuf_go_lite.CloneVTValue(m.SetCredentials)
@@ -389,6 +417,7 @@ func (m *RegisterInstance) CloneVT() *RegisterInstance {
 	r.Role = m.Role
 	r.SessionKnown = m.SessionKnown
 	r.TokenRecent = m.TokenRecent
+	r.WasRegistered = m.WasRegistered
 	r.Instance = protobuf_go_lite.CloneVTValue(m.Instance)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -409,6 +438,7 @@ func (m *PeerRequest) CloneVT() *PeerRequest {
 	r.InstanceId = m.InstanceId
 	r.Admitted = m.Admitted
 	r.Healed = m.Healed
+	r.RefusesOffers = m.RefusesOffers
 	r.Request = protobuf_go_lite.CloneVTValue(m.Request)
 	r.StunUrls = protobuf_go_lite.CloneSlice(m.StunUrls)
 	r.Relay = protobuf_go_lite.CloneVTValue(m.Relay)
@@ -510,6 +540,9 @@ func (this *Command) EqualVT(that *Command) bool {
 	if this.StatusReason != that.StatusReason {
 		return false
 	}
+	if this.MarkRollback != that.MarkRollback {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -536,6 +569,9 @@ func (this *RegisterInstance) EqualVT(that *RegisterInstance) bool {
 		return false
 	}
 	if this.TokenRecent != that.TokenRecent {
+		return false
+	}
+	if this.WasRegistered != that.WasRegistered {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -576,6 +612,9 @@ func (this *PeerRequest) EqualVT(that *PeerRequest) bool {
 		return false
 	}
 	if this.Healed != that.Healed {
+		return false
+	}
+	if this.RefusesOffers != that.RefusesOffers {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -666,6 +705,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.MarkRollback {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.MarkRollback)
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.StatusReason != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StatusReason))
@@ -800,6 +846,11 @@ func (m *RegisterInstance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.WasRegistered {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.WasRegistered)
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.TokenRecent {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.TokenRecent)
 		i--
@@ -856,6 +907,13 @@ func (m *PeerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.RefusesOffers {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.RefusesOffers)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Healed {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Healed)
@@ -1046,6 +1104,7 @@ func (m *Command) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.RecordEvents)
 	n += protobuf_go_lite.SizeVarintPacked(2, m.AcknowledgedEvents)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.StatusReason)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.MarkRollback)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1063,6 +1122,7 @@ func (m *RegisterInstance) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.SessionKnown)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.TokenRecent)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.WasRegistered)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1090,6 +1150,7 @@ func (m *PeerRequest) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Healed)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.RefusesOffers)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1329,6 +1390,16 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkRollback", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.MarkRollback = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -1417,6 +1488,16 @@ func (m *RegisterInstance) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.TokenRecent = bool(v)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasRegistered", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.WasRegistered = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -1556,6 +1637,16 @@ func (m *PeerRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Healed = bool(v)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusesOffers", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.RefusesOffers = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -16,11 +16,16 @@ func (m *mutation) registerInstance(command *RegisterInstance) Result {
 		return instanceReplaced
 	case m.session.HasEnded():
 		return sessionEnded
+	case command.WasRegistered:
+		return instanceNotFound
 	}
 	participant := &Participant{Peer: &wire.Peer{
 		Role: role, Instance: instance,
 		Generation: previous.GetPeer().GetGeneration() + 1, Intent: previous.GetPeer().GetIntent(),
 	}}
+	if m.format > format1 {
+		participant.RegisteredVersion = m.version
+	}
 	if previous != nil {
 		replaced := slices.DeleteFunc(previous.listInstances(), func(old *wire.Instance) bool { return outranks(instance, old) })
 		participant.Replaced = replaced[max(0, len(replaced)-maxReplacedCount):]

@@ -17,7 +17,7 @@ type mutation struct {
 	timeMs  int64
 	clockMs uint64
 	// outbox is nil unless the command records events.
-	outbox *Outbox
+	outbox *outbox
 }
 
 func (r *Registry) beginMutation(session *Session, command *Command) *mutation {
@@ -74,6 +74,7 @@ func (m *mutation) executeRequest(command *PeerRequest) Result {
 	m.session.ActiveClockMs = m.clockMs
 	switch operation := command.Request.Operation.(type) {
 	case *wire.Request_BeginAttempt:
+		m.skipLostEpochs()
 		m.beginAttempt(operation.BeginAttempt, command)
 	case *wire.Request_CompleteAttempt:
 		m.completeAttempt(operation.CompleteAttempt.Path)
@@ -84,7 +85,7 @@ func (m *mutation) executeRequest(command *PeerRequest) Result {
 	case *wire.Request_SetIntent:
 		m.setIntent(command.Role, operation.SetIntent)
 	case *wire.Request_ChangeTransfers:
-		return m.changeTransfers(command.Role, operation.ChangeTransfers.GetChanges())
+		return m.changeTransfers(command, operation.ChangeTransfers.GetChanges())
 	}
 	return applied
 }

@@ -1,14 +1,51 @@
 package registry
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// MaxOutboxLength is the number of unacknowledged events that a shard keeps. An
-// event has under 1 KiB, so a full outbox is a small part of the largest snapshot.
-const MaxOutboxLength = 1 << 15
+const (
+	// MaxOutboxLength and maxOutboxSize, in encoded bytes, limit the unacknowledged events of a shard.
+	MaxOutboxLength = 1 << 15
+	maxOutboxSize   = 32 << 20
+	// sessionShareSize is what one session's transfer events may occupy while the outbox is over half
+	// full. Its status events have twice that, and its end is always recorded.
+	sessionShareSize = 4 << 10
+)
+
+// outbox adds the sizes of the events, in total and for each session ID.
+type outbox struct {
+	*Outbox
+	size         int
+	sessionSizes map[string]int
+}
+
+func newOutbox(stored *Outbox) *outbox {
+	o := &outbox{Outbox: cmp.Or(stored, new(Outbox)), sessionSizes: map[string]int{}}
+	for _, event := range o.Events {
+		o.addSize(event.SessionId, event.SizeVT())
+	}
+	return o
+}
+
+func (o *outbox) addSize(sessionID string, size int) {
+	o.size += size
+	if o.sessionSizes[sessionID] += size; o.sessionSizes[sessionID] == 0 {
+		delete(o.sessionSizes, sessionID)
+	}
+}
+
+// exceedsShare reports whether a session's next event is dropped, so that it cannot evict those of others.
+func (o *outbox) exceedsShare(sessionID string, kind EventKind) bool {
+	if kind == EventKind_SESSION_ENDED || len(o.Events) < MaxOutboxLength/2 && o.size < maxOutboxSize/2 {
+		return false
+	}
+	size := o.sessionSizes[sessionID]
+	return size >= 2*sessionShareSize || size >= sessionShareSize && kind == EventKind_TRANSFER_FINISHED
+}
 
 // CopyOutbox returns a copy that later commands do not change. The caller must not modify its events.
 func (r *Registry) CopyOutbox() *Outbox {
@@ -21,13 +58,19 @@ func (m *mutation) recordEvent(event *Event) {
 	if outbox == nil {
 		return
 	}
-	if len(outbox.Events) == MaxOutboxLength {
+	if m.format > format1 && outbox.exceedsShare(m.session.Id, event.Kind) {
+		outbox.EvictedCount++
+		return
+	}
+	for len(outbox.Events) == MaxOutboxLength || outbox.size >= maxOutboxSize {
+		outbox.addSize(outbox.Events[0].SessionId, -outbox.Events[0].SizeVT())
 		outbox.Events = outbox.Events[1:]
 		outbox.EvictedCount++
 	}
 	outbox.LastSequence++
 	event.Sequence, event.TimeMs, event.SessionId, event.Epoch = outbox.LastSequence, m.timeMs, m.session.Id, m.grant.Epoch
 	outbox.Events = append(outbox.Events, event)
+	outbox.addSize(event.SessionId, event.SizeVT())
 }
 
 func (m *mutation) recordTransferOutcome(transfer *wire.Transfer) {
@@ -37,9 +80,12 @@ func (m *mutation) recordTransferOutcome(transfer *wire.Transfer) {
 	})
 }
 
-func (o *Outbox) deleteEvents(sortedSequences []uint64) Result {
+func (o *outbox) deleteEvents(sortedSequences []uint64) Result {
 	o.Events = slices.DeleteFunc(o.Events, func(event *Event) bool {
 		_, isListed := slices.BinarySearch(sortedSequences, event.Sequence)
+		if isListed {
+			o.addSize(event.SessionId, -event.SizeVT())
+		}
 		return isListed
 	})
 	return applied

@@ -2,12 +2,11 @@
 // instances, attempts, paths, intents and transfers.
 //
 // It is deterministic: times and random values arrive in commands. Every command
-// except a sweep is idempotent, so a proposer may repeat one whose outcome it
+// except a sweep and the mark of a rollback is idempotent, so a proposer may repeat one whose outcome it
 // does not know.
 package registry
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -23,6 +22,8 @@ const (
 	// MaxFinishedTransferCount is the number of finished transfers kept. It covers
 	// all unfinished transfers of both senders ending at once.
 	MaxFinishedTransferCount = 2 * wire.MaxUnfinishedTransferCount
+	// maxFinishedOfferSize limits the sum of their encoded FileInfo in the same way.
+	maxFinishedOfferSize = 2 * wire.MaxUnfinishedOfferSize
 	// maxSavedRangeCount keeps a full update below wire.MaxServerMessageSize.
 	maxSavedRangeCount = 1 << 16
 	// maxReplacedCount is the number of replaced instances remembered per role.
@@ -47,6 +48,10 @@ var (
 	sessionNotFound = Result{
 		Code: wire.Result_INVALID, Error: wire.ErrorCode_SESSION_NOT_FOUND, Message: "the session does not exist",
 	}
+	instanceNotFound = Result{
+		Code: wire.Result_INVALID, Error: wire.ErrorCode_SESSION_NOT_FOUND,
+		Message: "the session has no record of this instance: it was created again, or the registry was rolled back",
+	}
 	instanceReplaced = Result{
 		Code: wire.Result_INVALID, Error: wire.ErrorCode_INSTANCE_REPLACED, Message: "a newer instance has taken over",
 	}
@@ -63,11 +68,11 @@ type Registry struct {
 	// clockMs is the shard clock: the sum of the sweeps' elapsed times.
 	clockMs  uint64
 	sessions map[string]*Session
-	outbox   *Outbox
+	outbox   *outbox
 }
 
 // New returns an empty registry.
-func New() *Registry { return &Registry{sessions: map[string]*Session{}, outbox: new(Outbox)} }
+func New() *Registry { return &Registry{sessions: map[string]*Session{}, outbox: newOutbox(nil)} }
 
 // GetSession returns the session with the given ID, or nil. The caller must not
 // modify it, and later commands do.
@@ -107,6 +112,9 @@ var boxedApplied any = applied
 func (r *Registry) executeCommand(command *Command) Result {
 	if command.Sweep != nil {
 		return r.sweep(command)
+	}
+	if command.MarkRollback {
+		return r.markRollback(uint64(max(command.TimeMs, 0)))
 	}
 	if len(command.AcknowledgedEvents) > 0 {
 		return r.outbox.deleteEvents(command.AcknowledgedEvents)
@@ -163,7 +171,7 @@ func (r *Registry) sweep(command *Command) Result {
 
 // Snapshot serializes the whole state. Equal states give equal bytes.
 func (r *Registry) Snapshot() ([]byte, error) {
-	snapshot := &Snapshot{FormatVersion: FormatVersion, ClockMs: r.clockMs, Outbox: r.outbox}
+	snapshot := &Snapshot{FormatVersion: FormatVersion, ClockMs: r.clockMs, Outbox: r.outbox.Outbox}
 	for _, id := range r.ListSessionIDs() {
 		snapshot.Sessions = append(snapshot.Sessions, r.sessions[id])
 	}
@@ -179,7 +187,7 @@ func (r *Registry) Restore(encoded []byte) error {
 	if err := checkFormat(snapshot.FormatVersion); err != nil {
 		return err
 	}
-	r.clockMs, r.outbox = snapshot.ClockMs, cmp.Or(snapshot.Outbox, new(Outbox))
+	r.clockMs, r.outbox = snapshot.ClockMs, newOutbox(snapshot.Outbox)
 	r.sessions = make(map[string]*Session, len(snapshot.Sessions))
 	for _, session := range snapshot.Sessions {
 		r.sessions[session.Id] = session

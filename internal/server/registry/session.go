@@ -55,6 +55,11 @@ func (s *Session) BuildUpdate(baseVersion uint64) *wire.Update {
 	return update
 }
 
+// PrecedesInstance reports whether transfer finished before the current instance of role registered.
+func (s *Session) PrecedesInstance(transfer *wire.Transfer, role wire.Role) bool {
+	return transfer.State.IsTerminal() && transfer.Version < s.getParticipant(role).GetRegisteredVersion()
+}
+
 func (s *Session) getParticipant(role wire.Role) *Participant {
 	if role == wire.Role_FIELD {
 		return s.GetField()

@@ -560,7 +560,7 @@ type Outbox struct {
 	// Sorted by sequence.
 	Events       []*Event `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	LastSequence uint64   `protobuf:"varint,2,opt,name=last_sequence,json=lastSequence,proto3" json:"lastSequence,omitempty"`
-	// Events deleted so far because the outbox was full.
+	// Events deleted so far because the outbox, or their session's share of it, was full.
 	EvictedCount uint64 `protobuf:"varint,3,opt,name=evicted_count,json=evictedCount,proto3" json:"evictedCount,omitempty"`
 }
 

@@ -12,21 +12,24 @@ import (
 // maxFailureSize is the length in bytes to which a peer's failure message is truncated.
 const maxFailureSize = 256
 
-func (m *mutation) changeTransfers(role wire.Role, changes []*wire.TransferChange) Result {
-	transfers := m.session.indexTransfers()
+func (m *mutation) changeTransfers(command *PeerRequest, changes []*wire.TransferChange) Result {
+	role, transfers := command.Role, m.session.indexTransfers()
 	if err := checkSavedRanges(transfers, changes); err != nil {
 		return rejectAsInvalid(err)
 	}
-	unfinishedCount := m.session.countUnfinishedTransfers(role)
-	hasOffer := false
+	sender := m.session.getParticipant(role)
+	if command.RefusesOffers {
+		sender.MinOfferRequestId = max(sender.MinOfferRequestId, command.Request.Id+1)
+	}
+	unfinishedCount, unfinishedSize := m.session.measureUnfinishedTransfers(role)
+	acceptsOffers, hasOffer := !command.RefusesOffers && command.Request.Id >= sender.MinOfferRequestId, false
 	for _, change := range changes {
 		transfer := transfers[change.Id]
-		if transfer == nil && change.Offer != nil {
+		if transfer == nil && change.Offer != nil && acceptsOffers {
 			transfer = m.createTransfer(role, change)
 			transfers[change.Id], hasOffer = transfer, true
-			if unfinishedCount++; unfinishedCount > wire.MaxUnfinishedTransferCount {
-				m.failTransfer(transfer, fmt.Sprintf("the sender is at the limit of %d unfinished transfers", wire.MaxUnfinishedTransferCount))
-			}
+			unfinishedCount, unfinishedSize = unfinishedCount+1, unfinishedSize+change.Offer.SizeVT()
+			m.enforceSenderLimits(transfer, unfinishedCount, unfinishedSize)
 		}
 		switch {
 		case transfer == nil || transfer.State.IsTerminal():
@@ -44,6 +47,15 @@ func (m *mutation) changeTransfers(role wire.Role, changes []*wire.TransferChang
 	}
 	m.pruneTransfers()
 	return applied
+}
+
+func (m *mutation) enforceSenderLimits(created *wire.Transfer, unfinishedCount, unfinishedSize int) {
+	const prefix = "the sender is at the limit of %d "
+	if unfinishedCount > wire.MaxUnfinishedTransferCount {
+		m.failTransfer(created, fmt.Sprintf(prefix+"unfinished transfers", wire.MaxUnfinishedTransferCount))
+	} else if unfinishedSize > wire.MaxUnfinishedOfferSize && m.format > format1 {
+		m.failTransfer(created, fmt.Sprintf(prefix+"bytes of names and metadata", wire.MaxUnfinishedOfferSize))
+	}
 }
 
 func checkSavedRanges(transfers map[uint64]*wire.Transfer, changes []*wire.TransferChange) error {
@@ -144,20 +156,25 @@ func (m *mutation) setTransferState(transfer *wire.Transfer, state wire.Transfer
 	}
 }
 
-// pruneTransfers deletes the transfers that finished first, down to MaxFinishedTransferCount.
+// pruneTransfers deletes the transfers that finished first, down to
+// MaxFinishedTransferCount and maxFinishedOfferSize.
 func (m *mutation) pruneTransfers() {
-	if len(m.session.Transfers) <= MaxFinishedTransferCount {
+	if len(m.session.Transfers) <= min(MaxFinishedTransferCount, maxFinishedOfferSize/maxOfferSize) {
 		return
 	}
 	finished := slices.DeleteFunc(slices.Clone(m.session.Transfers), func(t *wire.Transfer) bool { return !t.State.IsTerminal() })
-	excessCount := len(finished) - MaxFinishedTransferCount
-	if excessCount <= 0 {
+	excessCount, excessSize := len(finished)-MaxFinishedTransferCount, -maxFinishedOfferSize
+	for _, transfer := range finished {
+		excessSize += transfer.File.SizeVT()
+	}
+	if excessCount <= 0 && excessSize <= 0 {
 		return
 	}
 	slices.SortStableFunc(finished, func(a, b *wire.Transfer) int { return cmp.Compare(a.Version, b.Version) })
-	isPruned := make(map[uint64]bool, excessCount)
-	for _, transfer := range finished[:excessCount] {
-		isPruned[transfer.Id] = true
+	isPruned := map[uint64]bool{}
+	for index := 0; index < excessCount || excessSize > 0; index++ {
+		isPruned[finished[index].Id] = true
+		excessSize -= finished[index].File.SizeVT()
 	}
 	m.session.Transfers = slices.DeleteFunc(m.session.Transfers, func(t *wire.Transfer) bool { return isPruned[t.Id] })
 }
@@ -170,12 +187,11 @@ func (s *Session) indexTransfers() map[uint64]*wire.Transfer {
 	return transfers
 }
 
-func (s *Session) countUnfinishedTransfers(sender wire.Role) int {
-	count := 0
+func (s *Session) measureUnfinishedTransfers(sender wire.Role) (count, offerSize int) {
 	for _, transfer := range s.Transfers {
 		if transfer.Sender == sender && !transfer.State.IsTerminal() {
-			count++
+			count, offerSize = count+1, offerSize+transfer.File.SizeVT()
 		}
 	}
-	return count
+	return count, offerSize
 }

@@ -43,6 +43,9 @@ func (n *Node) enqueueRequest(shard ShardID, payloadBytes int, request func()) e
 // Execute queues task for the node goroutine. If it returns nil, task runs exactly once.
 func (n *Node) Execute(task func()) error { return n.enqueue(0, maxInboxBytes/2, task) }
 
+// SetImpaired is [core.Core.SetImpaired]. An overloaded node drops the call, so repeat it periodically.
+func (n *Node) SetImpaired(isImpaired bool) { _ = n.Execute(func() { n.core.SetImpaired(isImpaired) }) }
+
 // Leader returns the node that is believed to lead shard, or zero.
 func (n *Node) Leader(shard ShardID) NodeID {
 	if int(shard) >= len(n.leaders) {

@@ -3,6 +3,7 @@ package signaling
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -49,6 +50,9 @@ type SessionPage struct {
 // while an ended session with that ID is retained.
 func (n *Node) CreateSession(ctx context.Context, id string) (*SessionDetail, error) {
 	detail, err := n.callSession(ctx, nodewire.Operation_CREATE_SESSION, id)
+	if errors.Is(err, ErrSessionNotFound) {
+		return nil, fmt.Errorf("%w: the registry shard of session %s is at its size limit", ErrUnavailable, id)
+	}
 	if err == nil && detail.State.HasEnded() {
 		return nil, fmt.Errorf("%w: %s", ErrSessionEnded, id)
 	}

@@ -34,8 +34,15 @@ func listOtherNodes(id mesh.NodeID) (first, second mesh.NodeID) { return id%3 + 
 func TestRaceThroughDifferentNodesOpensOneAttempt(t *testing.T) {
 	t.Parallel()
 	cluster := signalingtest.Start(t, 3)
-	field, expert := cluster.JoinSession("session", 1, 2)
-	const roundCount = 20
+	for index := range 4 {
+		raceAttempts(t, cluster, fmt.Sprint("session-", index))
+	}
+}
+
+// raceAttempts stays within the number of paths that a session may create at once.
+func raceAttempts(t *testing.T, cluster *signalingtest.Cluster, sessionID string) {
+	field, expert := cluster.JoinSession(sessionID, 1, 2)
+	const roundCount = 5
 	for round := range roundCount {
 		fieldRequest := field.Submit(registrytest.NewAttempt(field.Grant.Outcome, wire.Step_PATH_RESTART, 0))
 		expertRequest := expert.Submit(registrytest.NewAttempt(expert.Grant.Outcome, wire.Step_PATH_RESTART, 0))
@@ -44,7 +51,9 @@ func TestRaceThroughDifferentNodesOpensOneAttempt(t *testing.T) {
 		require.EqualValues(t, round+2, field.Grant.Epoch)
 		require.Equal(t, field.Grant, expert.Grant)
 	}
-	state := inspectSession(t, cluster.GetNode(3)).State
+	detail, err := cluster.GetNode(3).InspectSession(t.Context(), sessionID)
+	require.NoError(t, err)
+	state := detail.State
 	require.Len(t, state.Attempts, roundCount+1)
 	require.EqualValues(t, roundCount+1, state.LastPathId, "each attempt creates one path")
 }

@@ -25,7 +25,7 @@ var (
 	ErrInvalidArgument = errors.New("signaling: invalid argument")
 	ErrSessionNotFound = errors.New("signaling: session not found")
 	ErrSessionEnded    = errors.New("signaling: session has ended")
-	// ErrUnavailable reports that no answer came in time. A write may still take effect.
+	// ErrUnavailable reports a full shard, or that no answer came in time. A write may then still take effect.
 	ErrUnavailable = errors.New("signaling: no answer from the cluster")
 )
 

@@ -110,6 +110,7 @@ func (n *Node) openComponents() (err error) {
 	n.leader, err = leader.New(leader.Config{
 		Policy: config.Policy, ShardCount: config.ShardCount, Log: dependencies, Relays: dependencies,
 		Network: n.mesh, Clock: systemClock{}, Random: cryptorand.Reader, OnEvent: config.OnEvent, Logger: config.Logger,
+		MayHaveLostCommits: config.AssumeDiskIntact,
 	})
 	if err != nil {
 		return errors.Join(fmt.Errorf("%w: %w", ErrInvalidConfig, err), n.mesh.Close())
@@ -169,17 +170,18 @@ func (n *Node) tickLeader() { n.callLeader(n.leader.Tick) }
 
 func (n *Node) tickGateway() {
 	n.callLeader(func() { n.leaderStats.Store(n.leader.GetStats()) })
-	urls := n.listOtherClientURLs()
+	n.replication.SetImpaired(len(n.relays.SampleURLs(1)) == 0)
+	urls := n.listClientURLs()
 	n.callGateway(func() {
 		n.gateway.SetNodeURLs(urls)
 		n.gateway.Tick()
 	})
 }
 
-func (n *Node) listOtherClientURLs() []string {
-	var urls []string
+func (n *Node) listClientURLs() []string {
+	urls := []string{}
 	for _, member := range n.replication.Members() {
-		if url := GetClientURL(member); member.ID != n.config.ID && url != "" {
+		if url := GetClientURL(member); url != "" {
 			urls = append(urls, url)
 		}
 	}
@@ -195,8 +197,12 @@ func GetClientURL(member replication.Member) string {
 	return metadata.ClientUrl
 }
 
-// IsReady reports whether the node has caught up and knows a leader for every shard.
+// IsReady reports whether the node has caught up, knows a leader for every shard, and
+// reaches a relay if other nodes do.
 func (n *Node) IsReady() bool { return n.replication.Ready() }
+
+// CountForwardedLinks returns the number of nodes that this one reaches only through a third.
+func (n *Node) CountForwardedLinks() int { return n.mesh.CountForwardedLinks() }
 
 // GetReplication returns the node's replication layer, for cluster status and membership changes.
 func (n *Node) GetReplication() *replication.Node { return n.replication }

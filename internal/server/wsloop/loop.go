@@ -57,7 +57,7 @@ func (l *loop) run(ctx context.Context) {
 			return
 		}
 		if startedAt = time.Now(); l.poller.visitReady((*Conn).handleReadiness) {
-			l.drainedAt.Store(&startedAt)
+			l.drainedAt.Store(new(startedAt))
 		}
 		l.serveScheduled()
 	}

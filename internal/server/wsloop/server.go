@@ -1,9 +1,13 @@
 package wsloop
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -18,11 +22,13 @@ import (
 )
 
 const (
-	// handshakeTimeout bounds the TLS handshake and the HTTP request. It allows three
-	// TCP retransmissions on a satellite link.
-	handshakeTimeout = 10 * time.Second
+	// handshakeTimeout bounds the TLS handshake and the HTTP request. It allows a TCP
+	// retransmission at a round trip of 5 s, queues included.
+	handshakeTimeout = 25 * time.Second
 	// maxRequestSize leaves room for the cookies that a browser adds.
 	maxRequestSize = 32 << 10
+	// requestBufferSize holds a usual request.
+	requestBufferSize = 1 << 10
 )
 
 // ServerConfig configures [Group.Serve].
@@ -31,8 +37,10 @@ type ServerConfig struct {
 	Listener net.Listener
 	// TLS is nil for plain connections.
 	TLS *tls.Config
-	// Path is the only URL path that is served, to any origin.
+	// Path is the URL path of the WebSocket endpoint, which any origin may use.
 	Path string
+	// Documents maps further URL paths to functions that return public JSON.
+	Documents map[string]func() []byte
 	// MaxConnectionCount includes handshakes. Further connections wait in the kernel's backlog.
 	MaxConnectionCount int
 	Open               OpenFunc
@@ -78,11 +86,7 @@ func (s *server) upgradeConnection(ctx context.Context, conn net.Conn) (*Conn, e
 		defer throttled.releaseThread()
 		base.Conn, secured = throttled, tls.Server(base, s.TLS)
 	}
-	limited := struct {
-		io.Reader
-		io.Writer
-	}{io.LimitReader(secured, maxRequestSize), secured}
-	if _, err := (ws.Upgrader{OnRequest: s.checkPath}).Upgrade(limited); err != nil {
+	if err := s.answerRequest(secured); err != nil {
 		return nil, err
 	}
 	if err := conn.SetDeadline(time.Time{}); err != nil {
@@ -92,9 +96,37 @@ func (s *server) upgradeConnection(ctx context.Context, conn net.Conn) (*Conn, e
 	return s.group.adoptSocket(base, secured, ws.StateServerSide, func(c *Conn) Handler { return countedHandler{s.Open(c), s.connections} })
 }
 
+var errDocumentServed = errors.New("wsloop: the request was for a document")
+
+// answerRequest returns nil if it has upgraded conn to a WebSocket.
+func (s *server) answerRequest(conn net.Conn) error {
+	// The upgrader parses the request again, because it cannot take a parsed one.
+	var raw bytes.Buffer
+	reader := bufio.NewReaderSize(io.TeeReader(io.LimitReader(conn, maxRequestSize), &raw), requestBufferSize)
+	request, err := http.ReadRequest(reader)
+	if err != nil {
+		return err
+	}
+	if build := s.Documents[request.URL.Path]; build != nil && request.Method == http.MethodGet {
+		return cmp.Or(writeDocument(conn, build()), errDocumentServed)
+	}
+	_, err = ws.Upgrader{OnRequest: s.checkPath}.Upgrade(struct {
+		io.Reader
+		io.Writer
+	}{&raw, conn})
+	return err
+}
+
+func writeDocument(conn net.Conn, document []byte) error {
+	_, err := fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: %d\r\n"+
+		"Access-Control-Allow-Origin: *\r\nCache-Control: no-store\r\nConnection: close\r\n\r\n%s", len(document), document)
+	return err
+}
+
 func (s *server) checkPath(uri []byte) error {
 	if path, _, _ := bytes.Cut(uri, []byte("?")); string(path) != s.Path {
-		return ws.RejectConnectionError(ws.RejectionStatus(http.StatusNotFound), ws.RejectionReason("the only path is "+s.Path))
+		reason := ws.RejectionReason("the WebSocket path is " + s.Path)
+		return ws.RejectConnectionError(ws.RejectionStatus(http.StatusNotFound), reason)
 	}
 	return nil
 }

@@ -19,6 +19,8 @@ func NewSignalingCollector(node *signaling.Node) Collector {
 		w.writeLeaderStats(stats.Leader)
 		w.writeGatewayStats(stats.Gateway)
 		w.writeReplicationStatus(node.GetReplication().Status())
+		w.WriteGauge("mesh_forwarded_links", "Members that this node reaches only through a third node.",
+			float64(node.CountForwardedLinks()))
 		w.writeRelayStates(node.GetRelayPool().ListRelays())
 	}
 }
@@ -33,6 +35,8 @@ func (w Writer) writeLeaderStats(stats *nodewire.LeaderStats) {
 	for class, depth := range stats.ClassQueueDepths {
 		w.WriteGauge("admission_queue_depth", "Queued sessions; 0 except on the admission leader.", float64(depth), "class", api.FormatClass(class))
 	}
+	w.WriteGauge("registry_largest_shard_bytes", "Encoded sessions of the largest shard that this node leads.",
+		float64(stats.LargestShardSize))
 	w.WriteCounter("admissions_total", "Admissions granted by this node.", stats.Admissions)
 	w.WriteCounter("admission_refusals_total", "Requests refused because the admission queue was full.", stats.AdmissionRefusals)
 }

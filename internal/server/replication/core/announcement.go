@@ -17,6 +17,7 @@ type peer struct {
 	hearsLocalNode    bool
 	acceptsLeadership bool
 	acceptingSince    time.Duration
+	impairment        impairment
 	nextTopologyPush  time.Duration
 	mismatchLogged    bool
 }
@@ -85,6 +86,7 @@ func (c *Core) sendAnnouncements() {
 				TopologyVersion:   c.topology.Version,
 				HearsRecipient:    c.isHeard(member.Id),
 				AcceptsLeadership: accepts,
+				IsImpaired:        c.impairment.isImpaired,
 				Leaderships:       leaderships,
 			}
 		}
@@ -96,6 +98,7 @@ func (c *Core) announcementReceived(from uint64, announcement *schema.Announceme
 	if !c.isEligibleSuccessor(from) {
 		p.acceptingSince = c.now
 	}
+	p.impairment.setState(announcement.IsImpaired, c.now)
 	p.expiry = c.now + peerTimeout
 	p.address, p.metadata = announcement.Address, announcement.Metadata
 	p.hearsLocalNode, p.acceptsLeadership = announcement.HearsRecipient, announcement.AcceptsLeadership

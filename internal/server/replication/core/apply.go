@@ -77,7 +77,7 @@ func (c *Core) compactLargestLog() {
 	var largest *replica
 	maxExcessBytes := 0
 	for _, g := range c.groups {
-		limit := max(c.config.SnapshotBytes, snapshotGrowthFactor*len(g.log.EncodedSnapshot()))
+		limit := max(c.config.SnapshotBytes, min(snapshotGrowthFactor*len(g.log.EncodedSnapshot()), maxLogBytes))
 		if g.replica != nil && g.replica.bytesSinceSnapshot-limit > maxExcessBytes {
 			largest, maxExcessBytes = g.replica, g.replica.bytesSinceSnapshot-limit
 		}

@@ -57,6 +57,8 @@ const (
 	quorumTimeout = 400 * time.Millisecond
 	// peerTimeout makes a silent node unreachable and voids its leadership claims.
 	peerTimeout = 500 * time.Millisecond
+	// nodeDownTimeout is the silence after which the removal of another member stops waiting for a node.
+	nodeDownTimeout = 3 * time.Second
 	// retryInterval separates repetitions of fences and topology messages.
 	retryInterval = 100 * time.Millisecond
 	// snapshotInterval separates the snapshots of a node. Evenly loaded shards fall
@@ -92,10 +94,13 @@ const (
 	minResizableMemberCount = 3
 
 	defaultSnapshotBytes = 1 << 20
+	// maxLogBytes caps the log between two snapshots, so that both fit one mesh message.
+	maxLogBytes = 64 << 20
 	// maxBatchBytes is the size at which an entry takes no further commands.
 	maxBatchBytes = 256 << 10
-	// maxUncommittedBatches makes commands accumulate into larger batches under load.
-	maxUncommittedBatches = 2
+	// maxUncommittedBatches makes commands accumulate into larger batches under load. Beyond
+	// immediateBatchCount they start one a tick, or a burst would delay the next command by a round trip.
+	maxUncommittedBatches, immediateBatchCount = 4, 2
 	// maxQueuedBytes bounds the commands waiting for a batch, per shard.
 	maxQueuedBytes = 8 << 20
 	// maxQueuedReads bounds the reads waiting for a ReadIndex round, per shard.

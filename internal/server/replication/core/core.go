@@ -66,6 +66,8 @@ type Core struct {
 
 	groups   []*group
 	topology *schema.Topology
+	// topologyAdoptedAt is the running time of its last change.
+	topologyAdoptedAt time.Duration
 	// members caches the result of Members for this topology.
 	members []Member
 	// bootstrapDigest identifies the initial topology. It is nil once a committed one is known.
@@ -75,6 +77,7 @@ type Core struct {
 	outbox          outbox
 	// announcementDue makes the next Flush announce to all members.
 	announcementDue bool
+	impairment      impairment
 	isDraining      bool
 	counters        Counters
 	// failure is the first unrecoverable error.

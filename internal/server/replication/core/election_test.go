@@ -23,16 +23,11 @@ func (f *fixture) separateSites(roundTrip time.Duration) {
 	}
 }
 
-// measureWriteGap returns the virtual time until shard 0 commits any command proposed from now on.
+// measureWriteGap returns the virtual time until shard 0 commits a new command.
 func (f *fixture) measureWriteGap() time.Duration {
-	start, earlierCount, gap := f.Now(), f.commandCount, settleTimeout
-	f.shards[0].onCommit = func(commandNumber uint64) {
-		if commandNumber > earlierCount {
-			gap = min(gap, f.Now()-start)
-		}
-	}
+	start := f.Now()
 	require.True(f.t, f.commitWithin(0, settleTimeout))
-	return gap
+	return f.Now() - start
 }
 
 // dropInboundPackets keeps the conditions of all other links.

@@ -39,8 +39,6 @@ type shardHistory struct {
 	leaders map[uint64]core.NodeID
 	// commitIndex is the highest log index that a replica reported as committed.
 	commitIndex uint64
-	// onCommit, if set, receives the number of each command that its proposer sees committed.
-	onCommit func(commandNumber uint64)
 }
 
 func newFixture(t *testing.T, seed uint64, nodeCount, shardCount int) *fixture {
@@ -126,9 +124,6 @@ func (f *fixture) propose(node *replicationsim.Node, shard core.ShardID, committ
 			if err == nil {
 				f.checkInvariant(result == string(command), "a proposal got another command's result", node, shard)
 				committed()
-				if onCommit := f.shards[shard].onCommit; onCommit != nil {
-					onCommit(binary.BigEndian.Uint64(command))
-				}
 			}
 		}))
 	})

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 
 	"github.com/galewright/galewright/internal/server/replication/schema"
@@ -16,6 +18,8 @@ type leadership struct {
 	queuedBytes int
 	// batches holds the proposals of each uncommitted entry, in log order.
 	batches [][]proposal
+	// submittedAt is the running time of the newest batch.
+	submittedAt time.Duration
 
 	// activeReads share one ReadIndex round. Later reads need a later round.
 	queuedReads, activeReads []func(error)
@@ -87,7 +91,8 @@ func (l *leadership) enqueueProposal(p proposal) error {
 // submitRequests passes queued reads and proposals to Raft.
 func (l *leadership) submitRequests() {
 	canRead := len(l.queuedReads) > 0 && len(l.activeReads) == 0
-	canPropose := len(l.queued) > 0 && len(l.batches) < maxUncommittedBatches
+	canPropose := len(l.queued) > 0 && len(l.batches) < maxUncommittedBatches &&
+		(len(l.batches) < immediateBatchCount || l.submittedAt < l.group.core.now)
 	if !canRead && !canPropose {
 		return
 	}
@@ -113,7 +118,7 @@ func (l *leadership) submitBatch() {
 		batchBytes += len(l.queued[count].command) + overheadBytes
 	}
 	if l.group.replica.raft.Propose(schema.Encode(&batch)) == nil {
-		l.batches = append(l.batches, l.queued[:count:count])
+		l.batches, l.submittedAt = append(l.batches, l.queued[:count:count]), l.group.core.now
 		l.queued, l.queuedBytes = l.queued[count:], l.queuedBytes-batchBytes
 	}
 }

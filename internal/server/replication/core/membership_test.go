@@ -96,3 +96,23 @@ func TestInvalidMembershipChangesAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, cause)
 	}
 }
+
+// The addition takes replicas from the second dead node, which the removal then assigns to it again.
+func TestReplacementCompletesWhileASecondNodeIsDead(t *testing.T) {
+	for _, nodeCount := range []int{5, 7} {
+		for _, deadCount := range []int{1, 2} {
+			f := newLoadedFixture(t, 1, nodeCount, 2*nodeCount)
+			f.startWorkload(20 * time.Millisecond)
+			crashNodes(f.Nodes[:deadCount])
+			f.addMember(f.Node(3), func() {})
+			f.RunFor(3 * time.Second)
+			isRemoved := false
+			f.removeMember(f.Node(3), f.Node(2), func() { isRemoved = true })
+			f.waitUntil("the removal", func() bool { return isRemoved })
+			f.Node(2).Crash()
+			f.commitToAllShards()
+			f.Node(1).Start()
+			f.waitUntil("balance", f.IsBalanced)
+		}
+	}
+}

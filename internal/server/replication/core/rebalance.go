@@ -49,7 +49,9 @@ func (l *leadership) chooseSuccessor(upToDate []uint64) uint64 {
 		return 0
 	case !slices.Contains(placement, c.id):
 		return findNode(placement, canLead)
-	case canLead(preferred) && c.now >= c.getPeer(preferred).acceptingSince+balanceDelay:
+	case c.hasBetterLeader():
+		return findNode(placement, func(id uint64) bool { return canLead(id) && c.isBetterLeader(id) })
+	case canLead(preferred) && !c.isWorseLeader(preferred) && c.now >= c.getPeer(preferred).acceptingSince+balanceDelay:
 		return preferred
 	default:
 		return 0
@@ -90,7 +92,28 @@ func (l *leadership) planChange(upToDate []uint64) *raftpb.ConfChange {
 	if len(current.PreviousVoters) > 0 {
 		return newChange(current, raftpb.ConfChangeUpdateNode, raft.None)
 	}
+	if id := l.findBlockedRemoval(upToDate); id != 0 {
+		return newChange(current, raftpb.ConfChangeRemoveNode, id)
+	}
 	return nil
+}
+
+// findBlockedRemoval returns a leaving voter whose removal waits only for nodes that are down, or zero.
+// A majority of the placement must work, so the group is as available as it would be with those nodes as voters.
+func (l *leadership) findBlockedRemoval(upToDate []uint64) uint64 {
+	c, voters, placement := l.group.core, l.group.replica.replicas.Voters, l.group.getPlacement()
+	workingCount := 0
+	for _, id := range placement {
+		if slices.Contains(voters, id) && slices.Contains(upToDate, id) {
+			workingCount++
+		} else if id == c.id || c.now < max(c.getPeer(id).lastReceived, c.topologyAdoptedAt)+nodeDownTimeout {
+			return 0
+		}
+	}
+	if 2*workingCount <= max(len(placement), len(voters)-1) || len(voters) <= minResizableMemberCount {
+		return 0
+	}
+	return findNode(voters, func(id uint64) bool { return id != c.id && c.topology.FindMember(id).GetLeaving() })
 }
 
 func newChange(current *schema.ReplicaSet, kind raftpb.ConfChangeType, node uint64) *raftpb.ConfChange {

@@ -79,6 +79,7 @@ func (r *replica) tick(isHeartbeat bool) {
 		return
 	}
 	l := r.group.leadership
+	r.hasInput = r.hasInput || l != nil && len(l.queued) > 0
 	if l != nil && l.updateIsolation() {
 		isHeartbeat = true
 	}

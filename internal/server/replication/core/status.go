@@ -12,7 +12,7 @@ func (c *Core) Leader(shard ShardID) NodeID {
 
 // Ready returns [Status.Ready].
 func (c *Core) Ready() bool {
-	return c.topology.Version > 0 && c.topology.FindMember(c.id) != nil &&
+	return c.topology.Version > 0 && c.topology.FindMember(c.id) != nil && !c.hasBetterLeader() &&
 		!slices.ContainsFunc(c.groups, func(g *group) bool { return g.leader == 0 || !g.isRecovered() })
 }
 

@@ -68,6 +68,7 @@ func (c *Core) adoptTopology(topology *schema.Topology) {
 		}
 	}
 	c.topology, c.bootstrapDigest, c.members = topology, nil, nil
+	c.topologyAdoptedAt = c.now
 	c.config.Disk.SetTopology(topology)
 	c.announcementDue = true
 	c.config.Logger.Info("topology changed", "version", topology.Version, "member_count", len(topology.Members))

@@ -624,6 +624,8 @@ type Announcement struct {
 	// Sorted by group.
 	Leaderships []*Leadership `protobuf:"bytes,5,rep,name=leaderships,proto3" json:"leaderships,omitempty"`
 	Metadata    []byte        `protobuf:"bytes,6,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// See Core.SetImpaired.
+	IsImpaired bool `protobuf:"varint,7,opt,name=is_impaired,json=isImpaired,proto3" json:"isImpaired,omitempty"`
 }
 
 func (x *Announcement) Reset() {
@@ -672,6 +674,13 @@ func (x *Announcement) GetMetadata() []byte {
 		return x.Metadata
 	}
 	return nil
+}
+
+func (x *Announcement) GetIsImpaired() bool {
+	if x != nil {
+		return x.IsImpaired
+	}
+	return false
 }
 
 // Leadership describes a group that the announcing node leads.
@@ -1123,6 +1132,7 @@ func (m *Announcement) CloneVT() *Announcement {
 	r.TopologyVersion = m.TopologyVersion
 	r.HearsRecipient = m.HearsRecipient
 	r.AcceptsLeadership = m.AcceptsLeadership
+	r.IsImpaired = m.IsImpaired
 	r.Leaderships = protobuf_go_lite.CloneVTSlice(m.Leaderships)
 	r.Metadata = protobuf_go_lite.CloneBytes(m.Metadata)
 	if len(m.unknownFields) > 0 {
@@ -1633,6 +1643,9 @@ func (this *Announcement) EqualVT(that *Announcement) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualBytes(this.Metadata, that.Metadata) {
+		return false
+	}
+	if this.IsImpaired != that.IsImpaired {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2651,6 +2664,11 @@ func (m *Announcement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.IsImpaired {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsImpaired)
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Metadata) > 0 {
 		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Metadata)
 		i--
@@ -3199,6 +3217,7 @@ func (m *Announcement) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Metadata)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsImpaired)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4662,6 +4681,16 @@ func (m *Announcement) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsImpaired", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsImpaired = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

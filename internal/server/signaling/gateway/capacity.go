@@ -88,8 +88,10 @@ func (c *capacity) recordMessage(s *Socket) { c.sockets.MoveToBack(s.capacityEnt
 
 func (c *capacity) releaseSocket(s *Socket, now time.Time) {
 	c.sockets.Remove(s.capacityEntry)
-	if s.isAttached && !s.hasEnded {
-		c.reservations = append(c.reservations, now.Add(reservationTimeout))
+	// A client has one reservation at a time, or its reconnections could reserve the whole node.
+	if s.isAttached && !s.hasEnded && !now.Before(s.client.reservedUntil) {
+		s.client.reservedUntil = now.Add(reservationTimeout)
+		c.reservations = append(c.reservations, s.client.reservedUntil)
 	}
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -38,6 +39,16 @@ func (s *Socket) scheduleResend(r *retry, at time.Time) {
 func (s *Socket) beginAttachment(now time.Time) {
 	if s.attachment == nil {
 		s.attachment = &retry{deadline: now.Add(attachTimeout)}
+	}
+}
+
+// recordUpdate advances knownVersion, or asks the leader for the changes of a lost delivery.
+func (s *Socket) recordUpdate(update *wire.Update) {
+	if update.BaseVersion <= s.knownVersion {
+		s.knownVersion, s.unfinishedTransfers = max(s.knownVersion, update.Version), nil
+	} else if now := s.gateway.config.Clock.Now(); s.attachment == nil {
+		s.beginAttachment(now)
+		s.gateway.enqueueForward(s.route.leader, s.buildForward(now, nil))
 	}
 }
 
@@ -83,7 +94,7 @@ func (s *Socket) trackRequest(request *wire.Request, now time.Time) *pendingRequ
 	if index := s.findPendingIndex(request.Id); index >= 0 {
 		return s.pending[index]
 	}
-	if err := registry.ValidateRequest(request); err != nil {
+	if err := cmp.Or(registry.ValidateRequest(request), checkRepeatedChanges(request)); err != nil {
 		s.sendReply(request, wire.Result_INVALID, 0, err.Error())
 		return nil
 	}
@@ -109,6 +120,7 @@ func (s *Socket) trackRequest(request *wire.Request, now time.Time) *pendingRequ
 func (s *Socket) buildForward(now time.Time, requests []*pendingRequest) *nodewire.Forward {
 	forward := &nodewire.Forward{
 		Socket: s.identity, KnownVersion: s.knownVersion, SilenceMs: nodewire.ToMilliseconds(now.Sub(s.heardAt)),
+		UnfinishedTransfers: s.unfinishedTransfers,
 	}
 	if s.report != nil {
 		forward.Report, forward.ReportAgeMs = s.report, nodewire.ToMilliseconds(now.Sub(s.reportedAt))

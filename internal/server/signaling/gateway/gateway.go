@@ -19,6 +19,7 @@ import (
 	"github.com/galewright/galewright/internal/server/replication/core"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 	"github.com/galewright/galewright/internal/server/signaling/timerheap"
+	"github.com/galewright/galewright/internal/wire"
 	"github.com/galewright/galewright/internal/wire/token"
 )
 
@@ -30,10 +31,10 @@ const (
 	// DefaultResumeRate, in hellos per second, lets the other nodes take over a
 	// failed node's sockets in about a second.
 	DefaultResumeRate = 2000
-	// socketRate and socketBurst limit one socket's cost per second. A message costs
+	// messageRate and messageBurst limit one client's cost per second. A message costs
 	// 1, plus 1 for each request and for each bytesPerCost.
-	socketRate, socketBurst = 200, 600
-	bytesPerCost            = 4 << 10
+	messageRate, messageBurst = 200, 600
+	bytesPerCost              = 4 << 10
 	// maxPendingRequestCount is the number of unanswered requests per socket.
 	maxPendingRequestCount = 64
 )
@@ -43,9 +44,9 @@ const (
 	// TickInterval is the period of [Gateway.Tick], and so the longest delay of a
 	// report that repeats the previous one.
 	TickInterval = nodewire.BatchInterval
-	// helloTimeout closes a socket without a hello. It allows three TCP
-	// retransmissions on a satellite link.
-	helloTimeout = 10 * time.Second
+	// helloTimeout closes a socket without a hello. It allows a TCP retransmission
+	// at a round trip of 5 s, queues included.
+	helloTimeout = 20 * time.Second
 	// idleTimeout closes a silent socket. After an outage this long, TCP's backoff
 	// makes a new socket faster than the old one.
 	idleTimeout = 45 * time.Second
@@ -94,15 +95,18 @@ type Gateway struct {
 	capacity      *capacity
 	overload      overloadDetector
 	resumeLimiter *rate.Limiter
-	nodeURLs      []string
-	nextSocketID  uint64
-	isShutDown    bool
-	sockets       map[uint64]*Socket
-	routes        []route // indexed by shard
+	// welcome is replaced, never modified, when the list of nodes changes.
+	welcome      *wire.Welcome
+	nextSocketID uint64
+	isShutDown   bool
+	sockets      map[uint64]*Socket
+	routes       []route // indexed by shard
 	// batches holds, per leader, the forwards that wait for the next tick.
-	batches map[mesh.NodeID][]*nodewire.Forward
-	timers  timerheap.Heap[*Socket]
-	stats   nodewire.GatewayStats
+	batches      map[mesh.NodeID][]*nodewire.Forward
+	timers       timerheap.Heap[*Socket]
+	clients      map[clientKey]*client
+	clientTimers timerheap.Heap[*client]
+	stats        nodewire.GatewayStats
 }
 
 // route is one shard's leader and authenticated sockets.
@@ -122,6 +126,8 @@ func New(config Config) *Gateway {
 		resumeLimiter: rate.NewLimiter(rate.Limit(config.ResumeRate), config.ResumeRate),
 		nextSocketID:  config.FirstSocketID,
 		sockets:       map[uint64]*Socket{},
+		welcome:       new(wire.Welcome),
+		clients:       map[clientKey]*client{},
 		routes:        make([]route, config.ShardCount),
 		batches:       map[mesh.NodeID][]*nodewire.Forward{},
 	}
@@ -131,8 +137,12 @@ func New(config Config) *Gateway {
 	return g
 }
 
-// SetNodeURLs sets the client URLs of the other nodes, for later welcomes.
-func (g *Gateway) SetNodeURLs(urls []string) { g.nodeURLs = urls }
+// SetNodeURLs sets the client URLs of all nodes. Each socket gets a changed list in answer to its next message.
+func (g *Gateway) SetNodeURLs(urls []string) {
+	if !slices.Equal(urls, g.welcome.NodeUrls) {
+		g.welcome = &wire.Welcome{NodeUrls: urls}
+	}
+}
 
 // GetStats returns a copy of the counters.
 func (g *Gateway) GetStats() *nodewire.GatewayStats {
@@ -145,7 +155,7 @@ func (g *Gateway) GetStats() *nodewire.GatewayStats {
 // error and returns a closed socket.
 func (g *Gateway) OpenSocket(conn Conn) *Socket {
 	now := g.config.Clock.Now()
-	s := &Socket{gateway: g, conn: conn, id: g.nextSocketID, heardAt: now, limiter: rate.NewLimiter(socketRate, socketBurst)}
+	s := &Socket{gateway: g, conn: conn, id: g.nextSocketID, heardAt: now}
 	s.timer.Item = s
 	g.nextSocketID++
 	g.sockets[s.id] = s
@@ -181,6 +191,7 @@ func (g *Gateway) HandleLeaderChange(shard core.ShardID, leader mesh.NodeID) {
 func (g *Gateway) Tick() {
 	now := g.config.Clock.Now()
 	g.overload.evaluateWindowIfDue(now, g.capacity.sockets.Len())
+	g.expireClients(now)
 	for _, s := range g.timers.PopDue(now) {
 		s.handleTimer(now)
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -68,7 +69,11 @@ func (f *fixture) resumePeer() *fakePeer  { return f.attachPeer(true) }
 
 // attachPeer returns a peer whose hello firstLeader has acknowledged, unless the gateway refused it.
 func (f *fixture) attachPeer(isSessionKnown bool) *fakePeer {
-	issued, err := f.config.Keys.Issue("session", token.RoleField, f.now, time.Hour)
+	return f.attachToSession(fmt.Sprint("session-", f.nextSocketID), isSessionKnown)
+}
+
+func (f *fixture) attachToSession(sessionID string, isSessionKnown bool) *fakePeer {
+	issued, err := f.config.Keys.Issue(sessionID, token.RoleField, f.now, time.Hour)
 	require.NoError(f.t, err)
 	p := f.openSocket()
 	p.sendMessage(&wire.ClientMessage{Hello: &wire.Hello{
@@ -127,7 +132,7 @@ func TestResumeLimit(t *testing.T) {
 func TestMessageRateLimitClosesOnlyThatSocket(t *testing.T) {
 	f := newFixture(t, Config{})
 	fast, slow := f.connectPeer(), f.connectPeer()
-	for range socketBurst {
+	for range messageBurst {
 		fast.sendMessage(&wire.ClientMessage{Ping: 1})
 	}
 	fast.requireRefused("per second")

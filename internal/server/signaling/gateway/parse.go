@@ -16,6 +16,8 @@ const (
 	// maxDescriptionCount limits the descriptions and acknowledgements of one
 	// signal. A session has at most five paths.
 	maxDescriptionCount = 32
+	// maxChangesPerTransfer limits the changes to one transfer in one request, since each visits all its ranges.
+	maxChangesPerTransfer = 4
 )
 
 func newMalformedError(format string, arguments ...any) *wire.SocketError {
@@ -63,6 +65,21 @@ func validateHello(hello *wire.Hello) *wire.SocketError {
 	}
 	if size := hello.Instance.SizeVT(); size > maxInstanceSize {
 		return newMalformedError("instance has %d encoded bytes, limit %d", size, maxInstanceSize)
+	}
+	if count, limit := len(hello.UnfinishedTransfers), 2*wire.MaxUnfinishedTransferCount; count > limit {
+		return newMalformedError("unfinished_transfers has %d IDs, limit %d", count, limit)
+	}
+	return nil
+}
+
+// checkRepeatedChanges is not a rule of the state machine, whose earlier logs may hold such requests.
+func checkRepeatedChanges(request *wire.Request) error {
+	counts := map[uint64]int{}
+	for _, change := range request.GetChangeTransfers().GetChanges() {
+		if counts[change.Id]++; counts[change.Id] > maxChangesPerTransfer {
+			return fmt.Errorf("the request has more than %d changes to transfer %d; put its ranges in one change",
+				maxChangesPerTransfer, change.Id)
+		}
 	}
 	return nil
 }

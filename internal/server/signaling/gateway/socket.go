@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/galewright/galewright/internal/server/mesh"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 	"github.com/galewright/galewright/internal/server/signaling/timerheap"
@@ -20,11 +18,11 @@ type Socket struct {
 	gateway *Gateway
 	conn    Conn // nil once closed
 	id      uint64
-	limiter *rate.Limiter
 	timer   timerheap.Timer[*Socket]
 	heardAt time.Time
 
-	// identity, route and capacityEntry are nil until the hello is accepted.
+	// client, identity, route and capacityEntry are nil until the hello is accepted.
+	client        *client
 	identity      *nodewire.Socket
 	route         *route
 	capacityEntry *list.Element
@@ -32,11 +30,16 @@ type Socket struct {
 	isAttached, hasEnded bool
 
 	// attachment is not nil until the current leader has acknowledged the socket.
-	attachment   *retry
+	attachment *retry
+	// knownVersion includes the updates that the socket has been sent, whatever the peer acknowledges.
 	knownVersion uint64
-	pending      []*pendingRequest
-	report       *wire.Report
-	reportedAt   time.Time
+	// unfinishedTransfers is from the hello, and kept while knownVersion is 0.
+	unfinishedTransfers []uint64
+	// welcome is the one sent last.
+	welcome    *wire.Welcome
+	pending    []*pendingRequest
+	report     *wire.Report
+	reportedAt time.Time
 }
 
 // HandleMessage handles one message from the peer. A caller that limits its reads
@@ -53,22 +56,27 @@ func (s *Socket) HandleMessage(payload []byte) {
 		s.closeWithError(socketError)
 		return
 	}
-	if !s.limiter.AllowN(now, 1+len(message.Requests)+len(payload)/bytesPerCost) {
-		s.refuseService(overloadRetryAfter, fmt.Sprintf("the socket exceeded %d messages and requests per second", socketRate))
+	if message.Hello != nil && !s.acceptHello(message.Hello, now) {
 		return
 	}
-	response := wire.ServerMessage{Pong: message.Ping}
-	if message.Hello != nil {
-		if !s.acceptHello(message.Hello, now) {
-			return
-		}
-		response.Welcome = &wire.Welcome{NodeUrls: s.gateway.nodeURLs}
+	if !s.client.messages.AllowN(now, 1+len(message.Requests)+len(payload)/bytesPerCost) {
+		s.refuseService(overloadRetryAfter, fmt.Sprintf("the token exceeded %d messages and requests per second", messageRate))
+		return
 	}
+	response := wire.ServerMessage{Pong: message.Ping, Welcome: s.takeUnsentWelcome()}
 	s.gateway.capacity.recordMessage(s)
 	if response.Welcome != nil || response.Pong != 0 {
 		s.sendMessage(&response)
 	}
 	s.forwardMessage(message, now)
+}
+
+func (s *Socket) takeUnsentWelcome() *wire.Welcome {
+	if s.welcome == s.gateway.welcome {
+		return nil
+	}
+	s.welcome = s.gateway.welcome
+	return s.welcome
 }
 
 // Close closes the socket and tells the shard leader. It may be called repeatedly.
@@ -82,7 +90,9 @@ func (s *Socket) Close() {
 	delete(s.gateway.sockets, s.id)
 	if s.identity != nil {
 		delete(s.route.sockets, s.id)
-		s.gateway.capacity.releaseSocket(s, s.gateway.config.Clock.Now())
+		now := s.gateway.config.Clock.Now()
+		s.gateway.removeClientSocket(s, now)
+		s.gateway.capacity.releaseSocket(s, now)
 		s.gateway.enqueueForward(s.route.leader, &nodewire.Forward{Socket: s.identity, Closed: true})
 	}
 }
@@ -100,14 +110,25 @@ func (s *Socket) acceptHello(hello *wire.Hello, now time.Time) bool {
 		s.closeWithError(&wire.SocketError{Code: code, Message: err.Error()})
 		return false
 	}
+	owner := g.loadClient(clientKey{claims.SessionID, claims.Role}, now)
+	if !owner.hellos.AllowN(now, 1) {
+		s.refuseService(overloadRetryAfter, fmt.Sprintf("the token is at its limit of %d hellos per second", clientHelloRate))
+		return false
+	}
 	// Only valid tokens count, so that others cannot use up the limit.
 	if !g.resumeLimiter.AllowN(now, 1) {
 		s.refuseService(overloadRetryAfter, fmt.Sprintf("the node is at its limit of %d hellos per second", g.config.ResumeRate))
 		return false
 	}
+	owner.evictExcessSocket()
 	if !g.capacity.admitSocket(s, hello.SessionKnown, now) {
 		return false
 	}
+	g.addClientSocket(owner, s)
+	if hello.SessionKnown {
+		owner.reservedUntil = now // The resume has used a reservation.
+	}
+	s.unfinishedTransfers = hello.UnfinishedTransfers
 	g.stats.Resumes++
 	role := wire.Role_EXPERT
 	if claims.Role == token.RoleField {
@@ -134,7 +155,7 @@ func (s *Socket) handleDelivery(from mesh.NodeID, delivery *nodewire.Delivery) {
 	if message == nil {
 		return
 	}
-	if message.Error.GetCode() == wire.ErrorCode_NODE_OVERLOADED {
+	if message.Error.GetCode() == wire.ErrorCode_NODE_OVERLOADED && message.Error.RetryAfterMs == 0 {
 		s.gateway.capacity.refuseNewSession(s, s.gateway.config.Clock.Now(), message.Error.Message)
 		return
 	}
@@ -143,6 +164,7 @@ func (s *Socket) handleDelivery(from mesh.NodeID, delivery *nodewire.Delivery) {
 		return
 	}
 	if message.Update != nil {
+		s.recordUpdate(message.Update)
 		s.identity.SessionKnown = true
 		s.hasEnded = s.hasEnded || message.Update.EndReason != wire.Reason_NO_REASON
 	}
@@ -177,7 +199,11 @@ func (s *Socket) closeWithError(socketError *wire.SocketError) {
 	} else {
 		s.gateway.stats.ProtocolErrors++
 	}
-	s.sendMessage(&wire.ServerMessage{Error: socketError})
+	message := &wire.ServerMessage{Error: socketError}
+	if len(s.gateway.welcome.NodeUrls) > 0 {
+		message.Welcome = s.takeUnsentWelcome() // Another node may accept the peer.
+	}
+	s.sendMessage(message)
 	s.Close()
 }
 

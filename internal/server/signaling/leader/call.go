@@ -20,7 +20,7 @@ func (s *shard) handleCall(caller core.NodeID, call *nodewire.Call) {
 	command := &registry.Command{SessionId: call.SessionId}
 	switch call.Operation {
 	case nodewire.Operation_CREATE_SESSION:
-		command.Create = true
+		command.Create = !s.refusesSession(call.SessionId)
 	case nodewire.Operation_END_SESSION:
 		command.End = wire.Reason_OPERATOR_ENDED
 	default:

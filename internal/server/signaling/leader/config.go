@@ -106,6 +106,8 @@ type Config struct {
 	Network    nodewire.Network
 	Relays     Relays
 	Clock      nodewire.Clock
+	// MayHaveLostCommits is set after a restore, and with [core.Options.AssumeDiskIntact].
+	MayHaveLostCommits bool
 	// Random supplies relay credentials and must not fail.
 	Random io.Reader
 	// OnEvent, if set, receives the events of the led shards. It must not block.

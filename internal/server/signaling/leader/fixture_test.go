@@ -41,6 +41,8 @@ type fixture struct {
 	// proposeErr, if set, refuses proposals. heldReads, if not nil, collects confirmations of leadership.
 	proposeErr error
 	heldReads  []func()
+	// losesPushes drops the deliveries that have no reply.
+	losesPushes bool
 
 	commitCount, sessionCount int
 	events                    []Event
@@ -168,7 +170,7 @@ func (n fakeNode) Send(to mesh.NodeID, channel mesh.Channel, payload []byte) boo
 	require.NoError(n.t, message.UnmarshalVT(payload))
 	if message.CallResult != nil {
 		n.callResult = message.CallResult
-	} else {
+	} else if !n.losesPushes || message.Delivery.Message.GetReply() != nil {
 		n.tasks = append(n.tasks, func() { n.gateway.HandleDelivery(n.id, message.Delivery) })
 	}
 	return true

@@ -48,7 +48,8 @@ type replica struct {
 	led *shard
 	// backlog holds recent messages, oldest first. Other nodes learn of an election
 	// before its winner has applied the log and can serve them.
-	backlog []deferredMessage
+	backlog          []deferredMessage
+	isRollbackMarked bool
 }
 
 type deferredMessage struct {
@@ -86,6 +87,7 @@ func (l *Leader) HandleLeadership(id core.ShardID, term uint64, isLeader bool) {
 		return
 	}
 	replica.led = newShard(l, id, term, replica.registry)
+	replica.led.markRollbackOnce()
 	if id == nodewire.AdmissionShard {
 		l.admitter = newAdmitter(replica.led)
 	}
@@ -167,6 +169,7 @@ func (l *Leader) GetStats() *nodewire.LeaderStats {
 		ClassQueueDepths: make([]uint64, admission.ClassRecovery+1),
 	}
 	for led := range l.iterateLedShards {
+		stats.LargestShardSize = max(stats.LargestShardSize, uint64(led.size))
 		for status, count := range led.statusCounts {
 			stats.StatusCounts[status] += count
 		}

@@ -52,9 +52,14 @@ func (s *shard) handleForward(gateway core.NodeID, forward *nodewire.Forward, re
 		s.sendError(socket, wire.ErrorCode_NODE_OVERLOADED, "the node is overloaded and refuses new sessions")
 		return
 	}
+	if !identity.SessionKnown && s.refusesSession(identity.SessionId) {
+		s.sendError(socket, wire.ErrorCode_NODE_OVERLOADED, shardFullMessage)
+		return
+	}
 	tokenAge := s.config.Clock.GetWallTime().Sub(time.Unix(identity.TokenIssuedAt, 0))
 	command := &registry.Command{SessionId: identity.SessionId, Register: &registry.RegisterInstance{
-		Role: identity.Role, Instance: identity.Instance, SessionKnown: identity.SessionKnown, TokenRecent: tokenAge < s.config.Retention,
+		Role: identity.Role, Instance: identity.Instance, SessionKnown: identity.SessionKnown,
+		TokenRecent: tokenAge < s.config.Retention, WasRegistered: forward.KnownVersion > 0,
 	}}
 	s.proposeCommand(command, func(result registry.Result, _ error) {
 		switch {
@@ -82,13 +87,25 @@ func isShed(state *registry.Session, shedding nodewire.Shedding) bool {
 func (s *shard) serveForward(socket socketAddress, forward *nodewire.Forward, receivedAt time.Time) bool {
 	identity := forward.Socket
 	session := s.loadSession(identity.SessionId)
-	switch {
-	case session == nil:
+	if session == nil {
 		return false
-	case session.state.IsCurrentInstance(identity.Role, identity.Instance.GetId()):
+	}
+	isCurrent := session.state.IsCurrentInstance(identity.Role, identity.Instance.GetId())
+	isAhead := session.state.HasLost(forward.KnownVersion, forward.Report.GetEpoch())
+	// The end itself may have reused the version that the peer knows.
+	if isAhead && session.state.HasEnded() || session.state.EndReason == wire.Reason_REGISTRY_ROLLED_BACK {
+		forward.KnownVersion, isAhead = 0, false
+	}
+	switch {
+	case isCurrent && isAhead:
+		s.endRolledBackSession(socket, forward, receivedAt)
+		return true
+	case isCurrent:
 		session.handleForward(socket, forward, receivedAt)
 	case session.state.HasEnded():
-		session.sendMessage(socket, &wire.ServerMessage{Update: session.state.BuildUpdate(forward.KnownVersion)})
+		if forward.Closed || !session.sendMissingChanges(socket, forward) {
+			return true
+		}
 		for _, pending := range forward.Requests {
 			session.finishRequest(newRequest(socket, forward, pending, receivedAt), wire.Result_STALE, 0, "the session has ended")
 		}
@@ -101,28 +118,45 @@ func (s *shard) serveForward(socket socketAddress, forward *nodewire.Forward, re
 	return true
 }
 
+// endRolledBackSession ends the session of a peer that has seen commits which this node lacks.
+// If that is because this node has been deposed, the proposal cannot commit.
+func (s *shard) endRolledBackSession(socket socketAddress, forward *nodewire.Forward, receivedAt time.Time) {
+	command := &registry.Command{SessionId: forward.Socket.SessionId, End: wire.Reason_REGISTRY_ROLLED_BACK}
+	s.proposeCommand(command, func(_ registry.Result, err error) {
+		if err == nil {
+			s.serveForward(socket, forward, receivedAt)
+		}
+	})
+}
+
 func (s *session) handleForward(socket socketAddress, forward *nodewire.Forward, receivedAt time.Time) {
 	defer s.reconcile()
 	s.disconnectReplacedPeers()
 	role := forward.Socket.Role
 	sender := s.getPeer(role)
 	if forward.Closed {
-		if sender.socket == socket {
-			sender.socket, sender.sequence = socketAddress{}, 0
-		}
+		sender.socketClosed(socket)
 		return
 	}
+	previousSocket := sender.socket
 	sender.recordForward(socket, forward, receivedAt)
 	// A request's reply carries the update, and a signal is no occasion for one.
-	needsUpdate := forward.Attach || len(forward.Requests) == 0 && forward.Signal == nil
-	if needsUpdate && forward.KnownVersion < s.state.Version {
-		s.sendMessage(socket, &wire.ServerMessage{Update: s.state.BuildUpdate(forward.KnownVersion)})
+	needsUpdate := forward.Attach || sender.socket != previousSocket || len(forward.Requests) == 0 && forward.Signal == nil
+	if needsUpdate && !s.sendMissingChanges(socket, forward) {
+		sender.socketClosed(socket)
+		return
 	}
 	for _, pending := range forward.Requests {
 		s.handleRequest(newRequest(socket, forward, pending, receivedAt))
 	}
-	if forward.Signal != nil {
+	if forward.Signal != nil && s.allowSignal(role, forward.Signal) {
 		s.forwardSignal(role, forward.Signal)
+	}
+}
+
+func (p *peer) socketClosed(socket socketAddress) {
+	if p.socket == socket {
+		p.socket, p.sequence = socketAddress{}, 0
 	}
 }
 

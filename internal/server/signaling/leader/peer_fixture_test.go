@@ -25,6 +25,9 @@ type fakePeer struct {
 	grant                       *wire.Grant
 	pathConfigs                 map[uint32]*wire.PathConfig
 	replies                     map[uint64][]*wire.Reply
+	transfers                   map[uint64]*wire.Transfer
+	endReason                   wire.Reason
+	receivedSize                int
 	signals                     []*wire.Signal
 	socketError                 *wire.SocketError
 }
@@ -37,14 +40,21 @@ func (f *fixture) connectPeer(sessionID string, role token.Role) *fakePeer {
 }
 
 func (f *fixture) openSocket(sessionID string, hello *wire.Hello) *fakePeer {
+	return f.sendFirstMessage(sessionID, &wire.ClientMessage{Hello: hello})
+}
+
+func (f *fixture) sendFirstMessage(sessionID string, message *wire.ClientMessage) *fakePeer {
+	hello := message.Hello
 	p := &fakePeer{
-		fixture: f, sessionID: sessionID, hello: hello, report: &wire.Report{}, reportedAt: f.now,
+		knownVersion: message.KnownVersion,
+		fixture:      f, sessionID: sessionID, hello: hello, report: &wire.Report{}, reportedAt: f.now,
 		pathConfigs: map[uint32]*wire.PathConfig{}, replies: map[uint64][]*wire.Reply{},
+		transfers: map[uint64]*wire.Transfer{},
 	}
 	p.socket = f.gateway.OpenSocket(p)
 	f.peers = append(f.peers, p)
 	hello.SocketSequence++
-	p.sendMessage(&wire.ClientMessage{Hello: hello})
+	p.sendMessage(message)
 	return p
 }
 
@@ -78,7 +88,12 @@ func (f *fixture) waitForEpoch(p *fakePeer, epoch uint64) {
 func (p *fakePeer) Send(payload []byte) {
 	message := new(wire.ServerMessage)
 	require.NoError(p.fixture.t, message.UnmarshalVT(payload))
+	p.receivedSize += len(payload)
 	if update := message.Update; update != nil {
+		p.endReason = update.EndReason
+		for _, transfer := range update.Transfers {
+			p.transfers[transfer.Id] = transfer
+		}
 		if update.BaseVersion <= p.knownVersion {
 			p.knownVersion = update.Version
 		}

@@ -21,9 +21,8 @@ const (
 // request is a peer's request that has no final reply yet.
 type request struct {
 	command *registry.PeerRequest
-	// socket and knownVersion come from the newest delivery of the request.
-	socket       socketAddress
-	knownVersion uint64
+	// socket comes from the newest delivery of the request.
+	socket socketAddress
 	// since orders the admission queue.
 	since time.Time
 	// isProposed is true while the request is in the log; otherwise it waits for admission.
@@ -35,7 +34,7 @@ type request struct {
 func newRequest(socket socketAddress, forward *nodewire.Forward, pending *nodewire.PendingRequest, receivedAt time.Time) *request {
 	return &request{
 		command: &registry.PeerRequest{Role: forward.Socket.Role, InstanceId: forward.Socket.Instance.GetId(), Request: pending.Request},
-		socket:  socket, knownVersion: forward.KnownVersion, since: receivedAt.Add(-nodewire.ToDuration(pending.AgeMs)),
+		socket:  socket, since: receivedAt.Add(-nodewire.ToDuration(pending.AgeMs)),
 	}
 }
 
@@ -48,13 +47,22 @@ func (r *request) hasSameSender(other *request) bool {
 func (s *session) handleRequest(received *request) {
 	for _, known := range s.requests {
 		if known.hasSameSender(received) && known.command.Request.Id == received.command.Request.Id {
-			known.socket, known.knownVersion = received.socket, received.knownVersion
+			known.socket = received.socket
 			if !known.isProposed {
 				s.confirmQueued(known)
 			}
 			return
 		}
 	}
+	if delay, cause := s.throttleRequest(received, s.shard.config.Clock.Now()); delay > 0 {
+		s.sendReply(received, wire.Result_RETRY_LATER, delay, cause)
+		return
+	}
+	if s.refusesGrowth(received.command.Request) {
+		s.sendReply(received, wire.Result_RETRY_LATER, shardFullRetryAfter, shardFullMessage)
+		return
+	}
+	received.command.RefusesOffers = s.refusesOffers()
 	s.requests = append(s.requests, received)
 	// Local state may be outdated, so only the log rejects a request that has just arrived.
 	if received.command.Request.NeedsAdmission() && s.state.CheckRequest(received.command).Code == wire.Result_QUEUED {
@@ -68,6 +76,9 @@ func (s *session) proposeRequest(r *request) {
 	r.isProposed = true
 	failedRelayIDs := s.placePaths(r.command)
 	s.shard.proposeCommand(&registry.Command{SessionId: s.state.Id, Request: r.command}, func(result registry.Result, err error) {
+		if result.Code == wire.Result_APPLIED || r.command.Admitted {
+			s.chargePath(r.command.Request)
+		}
 		switch {
 		case errors.Is(err, core.ErrOverloaded):
 			s.finishRequest(r, wire.Result_RETRY_LATER, proposalRetryInterval, "the registry is overloaded")
@@ -113,9 +124,6 @@ func (s *session) sendReply(r *request, result wire.Result, delay time.Duration,
 	message := &wire.ServerMessage{Reply: &wire.Reply{
 		RequestId: r.command.Request.GetId(), Result: result, DelayMs: nodewire.ToMilliseconds(delay), Message: text,
 	}}
-	if result.IsFinal() || r.knownVersion < s.state.Version {
-		message.Update = s.state.BuildUpdate(r.knownVersion)
-		message.Update.Grant = s.state.Grant
-	}
+	message.Update = s.buildReplyUpdate(r, result)
 	s.sendMessage(r.socket, message)
 }

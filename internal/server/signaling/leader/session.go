@@ -21,6 +21,10 @@ type session struct {
 	peers [len(roles)]peer
 	// publishedVersion is the session version whose effects have been carried out.
 	publishedVersion uint64
+	// size is that of the encoded state at publishedVersion.
+	size        int
+	workBudgets [len(roles)]workBudgets
+	pathBudgets pathBudgets
 
 	// requests are being committed or wait for admission, in order of arrival.
 	requests []*request
@@ -51,6 +55,7 @@ func (s *shard) addSession(state *registry.Session, now time.Time) *session {
 	added.timer.Item = added
 	added.initializeStatus(now)
 	added.indexRelays()
+	added.setSize(state.SizeVT())
 	s.sessions[state.Id] = added
 	s.timers.Schedule(&added.timer, now)
 	return added
@@ -102,6 +107,7 @@ func (s *session) publishChanges() {
 		}
 	}
 	s.publishedVersion = s.state.Version
+	s.setSize(s.state.SizeVT())
 }
 
 // getRemainingAttemptTime lets a new leader continue the attempt's deadline, so that

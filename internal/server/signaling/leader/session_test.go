@@ -95,9 +95,10 @@ func TestResumeWritesNothingAndOldSocketCannotRenewLease(t *testing.T) {
 func TestLostUpdateIsRepairedByNextReport(t *testing.T) {
 	f := newFixture(t, Policy{})
 	field, expert := f.joinSession()
-	knownVersion, grant := field.knownVersion, field.grant
+	f.losesPushes = true
 	expert.beginStep(wire.Step_WAIT, 0)
-	field.knownVersion, field.grant = knownVersion, grant
+	f.losesPushes = false
+	require.EqualValues(t, 1, field.grant.Epoch)
 	f.advanceTime(wire.ReportInterval)
 	require.EqualValues(t, 2, field.grant.Epoch)
 }

@@ -40,6 +40,8 @@ type shard struct {
 	timers       timerheap.Heap[*session]
 	statusCounts [statusCount]uint64
 	sweptAt      time.Time
+	// size is the sum of the sessions' sizes.
+	size int
 }
 
 func newShard(leader *Leader, id core.ShardID, term uint64, replica *registry.Registry) *shard {
@@ -57,6 +59,15 @@ func newShard(leader *Leader, id core.ShardID, term uint64, replica *registry.Re
 	}
 	s.reservations = s.config.Relays.AcquireShard(id, term, reservations)
 	return s
+}
+
+// markRollbackOnce is the first proposal of each term, until one has been committed in this process.
+func (s *shard) markRollbackOnce() {
+	if replica := &s.leader.replicas[s.id]; s.config.MayHaveLostCommits && !replica.isRollbackMarked {
+		s.proposeCommand(&registry.Command{MarkRollback: true}, func(_ registry.Result, err error) {
+			replica.isRollbackMarked = err == nil
+		})
+	}
 }
 
 func (s *shard) isLeading() bool { return s.leader.replicas[s.id].led == s }
@@ -109,6 +120,7 @@ func (s *shard) loadSession(id string) *session {
 		session.reconcile()
 		s.timers.Cancel(&session.timer)
 		s.statusCounts[session.status]--
+		session.setSize(0)
 		delete(s.sessions, id)
 		session = nil
 	}

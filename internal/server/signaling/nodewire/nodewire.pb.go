@@ -271,6 +271,8 @@ type Forward struct {
 	// Asks for a delivery with attached set.
 	Attach bool `protobuf:"varint,8,opt,name=attach,proto3" json:"attach,omitempty"`
 	Closed bool `protobuf:"varint,9,opt,name=closed,proto3" json:"closed,omitempty"`
+	// From the hello, while known_version is 0.
+	UnfinishedTransfers []uint64 `protobuf:"fixed64,10,rep,packed,name=unfinished_transfers,json=unfinishedTransfers,proto3" json:"unfinishedTransfers,omitempty"`
 }
 
 func (x *Forward) Reset() {
@@ -340,6 +342,13 @@ func (x *Forward) GetClosed() bool {
 		return x.Closed
 	}
 	return false
+}
+
+func (x *Forward) GetUnfinishedTransfers() []uint64 {
+	if x != nil {
+		return x.UnfinishedTransfers
+	}
+	return nil
 }
 
 type PendingRequest struct {
@@ -888,6 +897,8 @@ type LeaderStats struct {
 	QueueDepth uint64 `protobuf:"varint,5,opt,name=queue_depth,json=queueDepth,proto3" json:"queueDepth,omitempty"`
 	// The same, indexed by admission.Class.
 	ClassQueueDepths []uint64 `protobuf:"varint,6,rep,packed,name=class_queue_depths,json=classQueueDepths,proto3" json:"classQueueDepths,omitempty"`
+	// The encoded size of the sessions of the largest shard that the node leads.
+	LargestShardSize uint64 `protobuf:"varint,7,opt,name=largest_shard_size,json=largestShardSize,proto3" json:"largestShardSize,omitempty"`
 }
 
 func (x *LeaderStats) Reset() {
@@ -936,6 +947,13 @@ func (x *LeaderStats) GetClassQueueDepths() []uint64 {
 		return x.ClassQueueDepths
 	}
 	return nil
+}
+
+func (x *LeaderStats) GetLargestShardSize() uint64 {
+	if x != nil {
+		return x.LargestShardSize
+	}
+	return 0
 }
 
 // The value of a member's metadata in the replicated member list.
@@ -1031,6 +1049,7 @@ func (m *Forward) CloneVT() *Forward {
 	r.Requests = protobuf_go_lite.CloneVTSlice(m.Requests)
 	r.Report = protobuf_go_lite.CloneVTValue(m.Report)
 	r.Signal = protobuf_go_lite.CloneVTValue(m.Signal)
+	r.UnfinishedTransfers = protobuf_go_lite.CloneSlice(m.UnfinishedTransfers)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1278,6 +1297,7 @@ func (m *LeaderStats) CloneVT() *LeaderStats {
 	r.Admissions = m.Admissions
 	r.AdmissionRefusals = m.AdmissionRefusals
 	r.QueueDepth = m.QueueDepth
+	r.LargestShardSize = m.LargestShardSize
 	r.StatusCounts = protobuf_go_lite.CloneSlice(m.StatusCounts)
 	r.Attempts = protobuf_go_lite.CloneSlice(m.Attempts)
 	r.ClassQueueDepths = protobuf_go_lite.CloneSlice(m.ClassQueueDepths)
@@ -1431,6 +1451,9 @@ func (this *Forward) EqualVT(that *Forward) bool {
 		return false
 	}
 	if this.Closed != that.Closed {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.UnfinishedTransfers, that.UnfinishedTransfers) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1806,6 +1829,9 @@ func (this *LeaderStats) EqualVT(that *LeaderStats) bool {
 	if !protobuf_go_lite.EqualSlice(this.ClassQueueDepths, that.ClassQueueDepths) {
 		return false
 	}
+	if this.LargestShardSize != that.LargestShardSize {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2071,6 +2097,14 @@ func (m *Forward) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.UnfinishedTransfers) > 0 {
+		for iNdEx := len(m.UnfinishedTransfers) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.UnfinishedTransfers[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.UnfinishedTransfers)*8))
+		i--
+		dAtA[i] = 0x52
 	}
 	if m.Closed {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Closed)
@@ -2864,6 +2898,11 @@ func (m *LeaderStats) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.LargestShardSize != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LargestShardSize))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.ClassQueueDepths) > 0 {
 		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.ClassQueueDepths)
 		i--
@@ -3027,6 +3066,7 @@ func (m *Forward) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Attach)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Closed)
+	n += protobuf_go_lite.SizeFixed64Packed(1, m.UnfinishedTransfers)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3248,6 +3288,7 @@ func (m *LeaderStats) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.AdmissionRefusals)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.QueueDepth)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.ClassQueueDepths)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.LargestShardSize)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3697,6 +3738,40 @@ func (m *Forward) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Closed = bool(v)
+		case 10:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.UnfinishedTransfers = append(m.UnfinishedTransfers, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.UnfinishedTransfers) == 0 {
+					m.UnfinishedTransfers = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.UnfinishedTransfers = append(m.UnfinishedTransfers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnfinishedTransfers", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -4939,6 +5014,15 @@ func (m *LeaderStats) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClassQueueDepths", wireType)
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LargestShardSize", wireType)
+			}
+			m.LargestShardSize = 0
+			m.LargestShardSize, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
 			}
 		default:
 			iNdEx = preIndex

@@ -1,0 +1,49 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// A shard's sessions, outbox and log must fit one mesh message of 256 MiB, or no new disk could copy
+// them. These limits are on the encoded size of its sessions. Large sessions reach theirs first.
+const (
+	// largeSessionSize is that of a session with about 200 files.
+	largeSessionSize = 32 << 10
+	// largeOfferLimit refuses the offers of large sessions.
+	largeOfferLimit = 48 << 20
+	// shardSizeLimit refuses all offers and new sessions.
+	shardSizeLimit = 64 << 20
+	// growthLimit defers what else can enlarge a large session: saved ranges and long intents.
+	growthLimit = 96 << 20
+	// longIntentSize is above any intent without lists of transfers, so that a user can always mute or leave.
+	longIntentSize = 1 << 10
+
+	shardFullRetryAfter = 10 * time.Second
+	shardFullMessage    = "the session's registry shard is at its size limit"
+)
+
+// setSize records the encoded size of the session's state.
+func (s *session) setSize(size int) {
+	s.shard.size += size - s.size
+	s.size = size
+}
+
+// refusesSession reports whether the session id is new and the shard has no space for it.
+func (s *shard) refusesSession(id string) bool {
+	return s.size >= shardSizeLimit && s.registry.GetSession(id) == nil
+}
+
+func (s *session) refusesOffers() bool {
+	return s.shard.size >= shardSizeLimit || s.shard.size >= largeOfferLimit && s.size >= largeSessionSize
+}
+
+func (s *session) refusesGrowth(request *wire.Request) bool {
+	if s.shard.size < growthLimit || s.size+request.SizeVT() < largeSessionSize {
+		return false
+	}
+	intent, hasRanges := request.GetSetIntent(), func(change *wire.TransferChange) bool { return len(change.Saved) > 0 }
+	return intent.SizeVT() >= longIntentSize || slices.ContainsFunc(request.GetChangeTransfers().GetChanges(), hasRanges)
+}

@@ -1,0 +1,107 @@
+package leader
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// earlierOutcomeSize is what a new instance gets unasked of the transfers
+// that finished before it: about 70 of them, or 0.5 s at 128 kbit/s.
+const earlierOutcomeSize = 8 << 10
+
+// sendMissingChanges sends what the socket of forward lacks. If its role has
+// asked for too much, it closes the socket instead and returns false.
+func (s *session) sendMissingChanges(socket socketAddress, forward *nodewire.Forward) bool {
+	if forward.KnownVersion >= s.state.Version {
+		return true
+	}
+	role, now := forward.Socket.Role, s.shard.config.Clock.Now()
+	work := &s.getBudgets(role).updates
+	if delay := work.getDelay(now, updateBurst); delay > 0 {
+		s.sendMessage(socket, &wire.ServerMessage{Error: &wire.SocketError{
+			Code: wire.ErrorCode_NODE_OVERLOADED, RetryAfterMs: nodewire.ToMilliseconds(delay + TickInterval),
+			Message: "the peer is at its limit of session state per second",
+		}})
+		return false
+	}
+	update := s.state.BuildUpdate(forward.KnownVersion)
+	if forward.KnownVersion == 0 {
+		update.Transfers = s.omitEarlierOutcomes(update.Transfers, role, forward.UnfinishedTransfers)
+	}
+	work.chargeWork(now, update.SizeVT()+transferWork*len(s.state.Transfers))
+	s.sendMessage(socket, &wire.ServerMessage{Update: update})
+	return true
+}
+
+// omitEarlierOutcomes removes the transfers that finished before the instance
+// of role registered, except those of listedIDs and the last that finished.
+func (s *session) omitEarlierOutcomes(transfers []*wire.Transfer, role wire.Role, listedIDs []uint64) []*wire.Transfer {
+	oldestFirst := slices.SortedStableFunc(slices.Values(transfers), func(a, b *wire.Transfer) int {
+		return cmp.Compare(a.Version, b.Version)
+	})
+	isOmitted, size := map[uint64]bool{}, 0
+	for _, transfer := range slices.Backward(oldestFirst) {
+		if s.state.PrecedesInstance(transfer, role) {
+			size += transfer.SizeVT()
+			isOmitted[transfer.Id] = size > earlierOutcomeSize
+		}
+	}
+	for _, id := range listedIDs {
+		delete(isOmitted, id)
+	}
+	return slices.DeleteFunc(transfers, func(transfer *wire.Transfer) bool { return isOmitted[transfer.Id] })
+}
+
+// buildReplyUpdate returns the grant and the changes that have not been sent to the socket of r. After a
+// lost delivery, or for a socket that a newer one has replaced, the gateway finds a gap and asks for the rest.
+func (s *session) buildReplyUpdate(r *request, result wire.Result) *wire.Update {
+	baseVersion := s.state.Version
+	if recipient := s.getPeer(r.command.Role); recipient.socket == r.socket {
+		baseVersion = recipient.sentVersion
+	}
+	if !result.IsFinal() && baseVersion >= s.state.Version {
+		return nil
+	}
+	update := s.state.BuildUpdate(baseVersion)
+	update.Grant = s.state.Grant
+	if result == wire.Result_APPLIED && r.command.Request.GetChangeTransfers() != nil {
+		update.Transfers = append(update.Transfers, s.listUnsentOutcomes(r)...)
+	}
+	return update
+}
+
+// listUnsentOutcomes returns the outcomes that no other update has, of the transfers that r names:
+// those that finished before the instance registered, and the offers that the shard had no space for.
+func (s *session) listUnsentOutcomes(r *request) (outcomes []*wire.Transfer) {
+	isStored := map[uint64]bool{}
+	for _, transfer := range s.listNamedTransfers(r.command.Request) {
+		if isStored[transfer.Id] = true; s.state.PrecedesInstance(transfer, r.command.Role) {
+			outcomes = append(outcomes, transfer)
+		}
+	}
+	for _, change := range r.command.Request.GetChangeTransfers().Changes {
+		if change.Offer != nil && !isStored[change.Id] {
+			outcomes = append(outcomes, &wire.Transfer{
+				Id: change.Id, Version: s.state.Version, Sender: r.command.Role, File: change.Offer,
+				State: wire.TransferState_TRANSFER_FAILED, Failure: shardFullMessage,
+			})
+		}
+	}
+	return outcomes
+}
+
+func (s *session) listNamedTransfers(request *wire.Request) (named []*wire.Transfer) {
+	isNamed := map[uint64]bool{}
+	for _, change := range request.GetChangeTransfers().GetChanges() {
+		isNamed[change.Id] = true
+	}
+	for _, transfer := range s.state.Transfers {
+		if isNamed[transfer.Id] {
+			named = append(named, transfer)
+		}
+	}
+	return named
+}
