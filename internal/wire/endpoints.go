@@ -11,6 +11,8 @@ type Endpoints struct {
 	Relays []RelayEndpoint `json:"relays"`
 	// UnixMs is the node's wall clock.
 	UnixMs int64 `json:"unix_ms"`
+	// TokenStatus is "valid", "expired", "not_yet_valid" or "invalid" if the request had a bearer token.
+	TokenStatus string `json:"token_status,omitempty"`
 }
 
 // RelayEndpoint holds the stun:, turn: and turns: URLs of one relay.

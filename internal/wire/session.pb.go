@@ -237,6 +237,8 @@ const (
 	Reason_SIGNALING_UNREACHABLE Reason = 26
 	// The registry lost commits that a peer had seen, in a restore or with --assume-disk-intact.
 	Reason_REGISTRY_ROLLED_BACK Reason = 27
+	// Files wait because only a metered uplink works.
+	Reason_METERED_UPLINK Reason = 28
 )
 
 // Enum value maps for Reason.
@@ -270,6 +272,7 @@ var (
 		25: "VIDEO_DISABLED",
 		26: "SIGNALING_UNREACHABLE",
 		27: "REGISTRY_ROLLED_BACK",
+		28: "METERED_UPLINK",
 	}
 	Reason_value = map[string]int32{
 		"NO_REASON":             0,
@@ -300,6 +303,7 @@ var (
 		"VIDEO_DISABLED":        25,
 		"SIGNALING_UNREACHABLE": 26,
 		"REGISTRY_ROLLED_BACK":  27,
+		"METERED_UPLINK":        28,
 	}
 )
 

@@ -22,6 +22,7 @@ import (
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 	"github.com/galewright/galewright/internal/server/tcp"
 	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wire/token"
 )
 
 // breakableLinks dials mesh connections, except between one pair of nodes.
@@ -107,13 +108,28 @@ func TestEndpointsNeedNoToken(t *testing.T) {
 	url := strings.NewReplacer("ws://", "http://", wire.SocketPath, wire.EndpointsPath).Replace(cluster.GetURL(1))
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
 	require.NoError(t, err)
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(t, err)
-	defer response.Body.Close()
-	var endpoints wire.Endpoints
-	require.NoError(t, json.NewDecoder(response.Body).Decode(&endpoints))
-	require.Equal(t, "*", response.Header.Get("Access-Control-Allow-Origin"))
+	endpoints := fetchEndpoints(t, request)
 	require.Equal(t, []string{cluster.GetURL(1)}, endpoints.NodeURLs)
 	relayURLs := slices.Concat(relay.ListSTUNURLs(), relay.ListTURNURLs())
 	require.Equal(t, []wire.RelayEndpoint{{URLs: relayURLs}}, endpoints.Relays)
+	require.Empty(t, endpoints.TokenStatus)
+
+	for expected, bearer := range map[string]string{
+		"valid":         cluster.IssueToken("session", token.RoleField, time.Now()),
+		"expired":       cluster.IssueToken("session", token.RoleField, time.Now().Add(-48*time.Hour)),
+		"not_yet_valid": cluster.IssueToken("session", token.RoleField, time.Now().Add(48*time.Hour)),
+		"invalid":       "text",
+	} {
+		request.Header.Set("Authorization", "Bearer "+bearer)
+		require.Equal(t, expected, fetchEndpoints(t, request).TokenStatus)
+	}
+}
+
+func fetchEndpoints(t *testing.T, request *http.Request) (endpoints wire.Endpoints) {
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.NoError(t, json.NewDecoder(response.Body).Decode(&endpoints))
+	require.Equal(t, "*", response.Header.Get("Access-Control-Allow-Origin"))
+	return endpoints
 }

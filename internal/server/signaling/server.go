@@ -3,12 +3,16 @@ package signaling
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"math"
+	"net/http"
+	"strings"
 	"time"
 
 	"github.com/galewright/galewright/internal/server/signaling/gateway"
 	"github.com/galewright/galewright/internal/server/wsloop"
 	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wire/token"
 )
 
 // endpointRelayCount is enough to tell a site's firewall from the failure of one relay.
@@ -18,18 +22,34 @@ const endpointRelayCount = 3
 func (n *Node) servePeers() {
 	n.sockets.Serve(n.ctx, wsloop.ServerConfig{
 		Listener: n.config.ClientListener, TLS: n.config.ClientTLS, Path: wire.SocketPath,
-		Documents:          map[string]func() []byte{wire.EndpointsPath: n.encodeEndpoints},
+		Documents:          map[string]func(*http.Request) []byte{wire.EndpointsPath: n.encodeEndpoints},
 		MaxConnectionCount: cmp.Or(n.config.MaxConnectionCount, math.MaxInt), Open: n.openSocket, Logger: n.config.Logger,
 	})
 }
 
-func (n *Node) encodeEndpoints() []byte {
+func (n *Node) encodeEndpoints(request *http.Request) []byte {
 	endpoints := wire.Endpoints{NodeURLs: n.listClientURLs(), Relays: []wire.RelayEndpoint{}, UnixMs: time.Now().UnixMilli()}
 	for _, urls := range n.relays.SampleURLs(endpointRelayCount) {
 		endpoints.Relays = append(endpoints.Relays, wire.RelayEndpoint{URLs: urls})
 	}
+	if bearer, hasToken := strings.CutPrefix(request.Header.Get("Authorization"), "Bearer "); hasToken {
+		endpoints.TokenStatus = n.getTokenStatus(bearer)
+	}
 	encoded, _ := json.Marshal(endpoints) // Strings and integers have no failure case.
 	return encoded
+}
+
+func (n *Node) getTokenStatus(bearer string) string {
+	switch _, err := n.config.Keys.Verify(bearer, time.Now()); {
+	case err == nil:
+		return "valid"
+	case errors.Is(err, token.ErrExpired):
+		return "expired"
+	case errors.Is(err, token.ErrNotYetValid):
+		return "not_yet_valid"
+	default:
+		return "invalid"
+	}
 }
 
 // GetPeerSentByteCount returns the bytes that the node has written to the peers' sockets.

@@ -40,7 +40,7 @@ type ServerConfig struct {
 	// Path is the URL path of the WebSocket endpoint, which any origin may use.
 	Path string
 	// Documents maps further URL paths to functions that return public JSON.
-	Documents map[string]func() []byte
+	Documents map[string]func(*http.Request) []byte
 	// MaxConnectionCount includes handshakes. Further connections wait in the kernel's backlog.
 	MaxConnectionCount int
 	Open               OpenFunc
@@ -107,8 +107,8 @@ func (s *server) answerRequest(conn net.Conn) error {
 	if err != nil {
 		return err
 	}
-	if build := s.Documents[request.URL.Path]; build != nil && request.Method == http.MethodGet {
-		return cmp.Or(writeDocument(conn, build()), errDocumentServed)
+	if build := s.Documents[request.URL.Path]; build != nil {
+		return cmp.Or(writeDocument(conn, build(request)), errDocumentServed)
 	}
 	_, err = ws.Upgrader{OnRequest: s.checkPath}.Upgrade(struct {
 		io.Reader
@@ -117,9 +117,11 @@ func (s *server) answerRequest(conn net.Conn) error {
 	return err
 }
 
+// writeDocument also answers a CORS preflight request.
 func writeDocument(conn net.Conn, document []byte) error {
 	_, err := fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: %d\r\n"+
-		"Access-Control-Allow-Origin: *\r\nCache-Control: no-store\r\nConnection: close\r\n\r\n%s", len(document), document)
+		"Access-Control-Allow-Origin: *\r\nAccess-Control-Allow-Headers: Authorization\r\nTiming-Allow-Origin: *\r\n"+
+		"Cache-Control: no-store\r\nConnection: close\r\n\r\n%s", len(document), document)
 	return err
 }
 
