@@ -1,5 +1,7 @@
 # Migration and failover below pion
 
+This describes an earlier design. route-opening.md describes its successor.
+
 ## Problem
 
 A field peer comes back on a new address, or must move to another link or to TURN over TLS. Signaling first costs

@@ -58,3 +58,8 @@ not timed apart, and its larger file spreads the 3 s ramp more thinly.
 RTP would save another 4 bytes, but its 16-bit sequence number cannot bridge a gap of 32,768 packets; SRTCP sends its whole
 index. A private cipher below pion would save two goroutine switches, at the price of a protocol that nobody has reviewed.
 Neither was built. The data channel remains for browsers, and the conformance suite runs on both.
+
+## After the PeerConnection was removed
+
+Datagrams now travel as SRTP payloads (path-keys.md), and SCTP is only a browser's fallback. Both workarounds remain, in
+`dataChannel` and `chunkFilter`. They now sit above DTLS and read the chunk type, instead of guessing from encrypted sizes.

@@ -1,5 +1,7 @@
 # Keeping the light transport as slow as the real one
 
+This describes an earlier design. path-keys.md describes its successor.
+
 ## Problem
 
 Large runs use the udp transport. Its results count only if it is not more than 20% faster than webrtc.

@@ -54,7 +54,8 @@ func (s *Server) sweepPathsLocked(now time.Duration) {
 		}
 		rate := int64(float64(8*byteCount) / elapsed.Seconds())
 		load.EgressRate += rate
-		if p.settings.Load().Standby {
+		// A standby carries media before its promotion, and then needs the capacity of an active path.
+		if p.settings.Load().Standby && rate < startedPathRate {
 			load.StandbyPathCount++
 			continue
 		}

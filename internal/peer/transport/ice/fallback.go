@@ -12,8 +12,10 @@ import (
 const (
 	// assumedRoundTrip stands in until one is measured. With responseMargin it covers a satellite link and two losses.
 	assumedRoundTrip = 500 * time.Millisecond
-	// setupTimeout is how long an uplink lacks a first route, although the relay answers, before it tries streams.
-	setupTimeout = 2 * time.Second
+	// A setup timeout is how long an uplink lacks a first route, although the relay answers, before it tries streams.
+	// The expert waits longer, because the cause is more often a field peer that is still dialing.
+	fieldSetupTimeout  = 2 * time.Second
+	expertSetupTimeout = 8 * time.Second
 	// A fallback is closed if it carries less than idleByteCount in idleInterval, which
 	// is more than probes need, while another route of its uplink works.
 	idleInterval  = 30 * time.Second
@@ -74,6 +76,10 @@ func (a *Agent) planFallback(now time.Duration, u *uplink) (udpAt, streamsAt tim
 	udpAt, streamsAt = now, a.getUnansweredSince(u)+state.responseTimeout
 	switch {
 	case !state.hasRoute:
+		setupTimeout := fieldSetupTimeout
+		if a.isExpert() {
+			setupTimeout = expertSetupTimeout
+		}
 		udpAt, streamsAt = a.describedAt, min(streamsAt, a.describedAt+setupTimeout)
 		if state.hasPlainPair {
 			udpAt += state.responseTimeout

@@ -1,0 +1,50 @@
+# Opening routes without selecting one
+
+## Problem
+
+The ICE agent chose one pair by silence, ended a path after 15 s, and dialed TCP or TLS only if the relay's STUN port
+was silent. So a site with only port 3478 open, or only IPv6, never connected: the relay answered, and no route worked.
+Every pair was checked ten times a second, which made 535 kbit/s with five container bridges. The engine now selects,
+so the agent has to supply the routes worth having, at little cost.
+
+Times are medians in ms at 60 / 600 ms RTT, until a probe is answered (`TestMeasurements`; see docs/transport.md).
+
+## When to allocate
+
+| Option | Allocations for a healthy path | UDP blocked mid-call |
+|---|---|---|
+| UDP, TCP and TLS at both ends from the start, as browsers do | 6, with 4 connections: 160,000 connections at 40,000 sessions | About one round trip; not built |
+| When an uplink lacks a working route | 1 | 1,065 / 4,568 |
+
+The second is built. Its risk is a regional outage, which looks like blocked UDP to 8,000 field peers. They dial, but
+nothing passes, and when the link returns the old route answers two round trips before any allocation could complete.
+Their experts do not dial, because the relay still answers them. In 40 outages of 5 to 8 s no second allocation was made.
+
+A route works if the engine does not report it, not if a check is answered. That covers a firewall that passes only STUN.
+
+## The expert's new address
+
+| Option | Time | Cost |
+|---|---|---|
+| Fail the path and request another (before) | 1.6 / 4.2 s of excess freeze | An admission and an allocation |
+| Allocate again and send a description | Not built for this fault: it waits for the signaling socket to be replaced | |
+| A Refresh moves the allocation, after the engine reports silence | PROMPT_OFF | 12 bytes in each Refresh |
+| The same, and the relay prompts it on stray ChannelData | 150 / 648 | A 20-byte reply, rate-limited |
+
+RFC 8016's ticket adds nothing here, since a credential covers one path and the nonce is bound to the source.
+
+## Checks
+
+One rule spaces all retransmissions: half the request's age, from 0.1 to 15 s. It replaces five intervals and three
+timeouts, and needs no knowledge of the round trip. Pacing at 50 ms, slowing to 1 s, cut 42 dead pairs to 1.7 kbit/s
+over 45 s.
+
+## What failed
+
+- Checking every dead pair each 15 s cost an uplink 214 kB an hour toward a peer with six private addresses. Private
+  addresses of other networks now get eight checks and then one in five minutes: 50 kB.
+- With one setup timeout of 2 s, the expert dialed streams while a satellite field peer was still allocating: four
+  allocations instead of two. The expert now waits 8 s.
+- Behind a firewall that passes only STUN, a DTLS handshake never finished, so the engine had no route to report. The
+  driver now reports the routes of a slow handshake itself.
+- The relay answered 403 for a browser's private host candidate. It now acknowledges the request and installs nothing.
