@@ -12,7 +12,6 @@ import (
 	"net"
 	"os"
 	"os/signal"
-	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -121,16 +120,16 @@ func (p *process) setCurrentConfig(c *config) {
 	p.logLevel.Set(c.logLevel)
 }
 
-// peerListenerSettings name the listeners that peers reach over their access links.
-var peerListenerSettings = []string{"listen", "listen-tcp", "listen-tls"}
-
 // openListener returns nil if address is empty, and after recording an error in p.listenErr.
 func (p *process) openListener(settingName, address string, tlsConfig *tls.Config) net.Listener {
 	if address == "" {
 		return nil
 	}
 	listen := net.Listen
-	if slices.Contains(peerListenerSettings, settingName) {
+	switch settingName { // Peers reach these listeners over their access links.
+	case "listen":
+		listen = network.ListenForSignaling
+	case "listen-tcp", "listen-tls":
 		listen = network.ListenForPeers
 	}
 	listener, err := listen("tcp", address)
