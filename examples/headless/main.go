@@ -41,7 +41,7 @@ func main() {
 	}()
 	log.Printf("technician: http://%s/?role=field  expert: http://%[1]s/?role=expert", *address)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	err := receiveFiles(ctx, api, *outputDirectory, reportTransfer)
+	err := receiveFiles(ctx, api, *outputDirectory)
 	stop()
 	if err != nil {
 		log.Fatal(err)
@@ -49,7 +49,7 @@ func main() {
 }
 
 // receiveFiles is the expert of the upload session until that session or ctx ends.
-func receiveFiles(ctx context.Context, api *adminAPI, outputDirectory string, progressed func(client.Progress)) error {
+func receiveFiles(ctx context.Context, api *adminAPI, outputDirectory string) error {
 	access, err := api.fetchAccess(ctx, "upload", "expert")
 	if err != nil {
 		return err
@@ -62,7 +62,7 @@ func receiveFiles(ctx context.Context, api *adminAPI, outputDirectory string, pr
 		},
 		Store:  client.NewDirectoryStore(outputDirectory),
 		Video:  client.VideoConfig{Disabled: true},
-		Events: client.Events{TransferProgressed: progressed},
+		Events: client.Events{TransferProgressed: reportTransfer},
 	})
 	if err != nil {
 		return err

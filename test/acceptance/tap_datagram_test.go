@@ -73,3 +73,8 @@ func (d datagram) hasKeyframe() bool {
 	reader.ReadNumber()
 	return reader.ReadNumber()&1 != 0
 }
+
+func (d datagram) requestsKeyframe() bool {
+	status, err := packet.ParseStatus(d.findRecord(packet.KindStatus))
+	return err == nil && status.NeedsKeyframe
+}

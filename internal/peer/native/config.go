@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net/url"
 	"os"
 	"slices"
 
@@ -18,6 +17,7 @@ import (
 	"github.com/galewright/galewright/internal/peer/transport/webrtc"
 	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/platform/network"
+	"github.com/galewright/galewright/internal/platform/network/httpclient"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -99,12 +99,9 @@ func (c *Config) applyDefaults() error {
 func (c *Config) removeMalformedURLs() error {
 	var problems []error
 	c.URLs = slices.DeleteFunc(slices.Clone(c.URLs), func(nodeURL string) bool {
-		parsed, err := url.Parse(nodeURL)
-		if err == nil && parsed.Host != "" && slices.Contains([]string{"ws", "wss", "http", "https"}, parsed.Scheme) {
-			return false
-		}
-		problems = append(problems, fmt.Errorf("signaling URL %q, expected wss://host:port", nodeURL))
-		return true
+		err := httpclient.ValidateNodeURL(nodeURL)
+		problems = append(problems, err)
+		return err != nil
 	})
 	if err := errors.Join(problems...); err != nil {
 		if len(c.URLs) == 0 {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/bitstream"
+	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/wire"
 )
 

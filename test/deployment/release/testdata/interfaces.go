@@ -59,11 +59,11 @@ type echoPath struct{ handler client.PathHandler }
 func (p echoPath) SetRemoteDescription(payload []byte) {
 	p.handler.DescriptionChanged(client.PathDescription{Payload: payload})
 }
-func (p echoPath) SendFrame(frame client.Frame) {
-	p.handler.VideoPacketsReceived(client.VideoArrival{FrameHeader: frame.FrameHeader})
-	p.handler.FrameReceived(frame)
+func (p echoPath) SendDatagrams(route client.RouteID, datagrams []client.Datagram) {
+	p.handler.DatagramsReceived(route, datagrams)
 }
-func (p echoPath) SendDatagrams(datagrams []client.Datagram) { p.handler.DatagramsReceived(datagrams) }
-func (p echoPath) SendAudio(packet []byte, _ time.Duration)  { p.handler.AudioReceived(packet) }
-func (echoPath) SetConditions(client.PathConditions)         {}
-func (echoPath) Close()                                      {}
+func (p echoPath) CheckRoute(route client.RouteID) {
+	p.handler.RouteFailed(client.RouteFailure{Protocol: client.ProtocolTLS})
+	p.handler.RouteOpened(client.Route{ID: route + 1, Cost: client.CostBackup})
+}
+func (echoPath) Close() {}
