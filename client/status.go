@@ -77,6 +77,7 @@ const (
 	ReasonVideoDisabled        = Reason(wire.Reason_VIDEO_DISABLED)
 	ReasonSignalingUnreachable = Reason(wire.Reason_SIGNALING_UNREACHABLE)
 	ReasonRegistryRolledBack   = Reason(wire.Reason_REGISTRY_ROLLED_BACK)
+	ReasonMeteredUplink        = Reason(wire.Reason_METERED_UPLINK)
 )
 
 func (r Reason) String() string { return wire.Reason(r).String() }

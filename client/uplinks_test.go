@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/client"
 )
 
 func TestApplicationSuppliesUplinksAndCosts(t *testing.T) {
