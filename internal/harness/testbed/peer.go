@@ -61,7 +61,7 @@ func startPeer(argument string) error {
 		Decoder: tagChecker{},
 		Events: client.Events{
 			StatusChanged:      func(status client.Status) { printEvent("status", status.Status.String()+" "+status.Path.String()) },
-			TransferProgressed: func(progress client.Progress) { printEvent(progress.File.GetName(), progress.State.String()) },
+			TransferProgressed: func(progress client.Progress) { printEvent(progress.File.Name, progress.State.String()) },
 			AudioReceived:      func([]byte) { printEvent("audio", "") },
 		},
 	})
