@@ -12,6 +12,9 @@ const (
 	// standingPeriod is half the time over which the least delay is the standing queue.
 	// It spans the first packet of a burst, which waits for no other of its own.
 	standingPeriod = 50 * time.Millisecond
+	// noiseSampleCount is the number of those periods over which the noise is averaged.
+	noiseSampleCount = 25
+	maxNoiseSample   = 50 * time.Millisecond
 )
 
 // windowedMinimum is the least value of the current and the previous period. The zero value holds none.
@@ -40,10 +43,19 @@ func (m *windowedMinimum) raiseTo(value time.Duration) {
 type delayFilter struct {
 	base, standing, roundTrip windowedMinimum
 	newest                    time.Duration
+	// noise is the mean change of the standing queue between periods that does not continue the one before, change.
+	noise, change time.Duration
+	// returnNoise is the mean change of returnDelay, the delay of a report. The route's own traffic cannot cause it.
+	returnNoise, returnDelay time.Duration
 }
 
 func (f *delayFilter) addDelay(now, delay time.Duration) {
 	f.base.addValue(now, basePeriod, delay)
+	if standing := &f.standing; now >= standing.endsAt && standing.endsAt != 0 && standing.previous != clock.Never {
+		change := standing.current - standing.previous
+		f.noise += (min(change.Abs(), (change-f.change).Abs(), maxNoiseSample) - f.noise) / noiseSampleCount
+		f.change = change
+	}
 	f.standing.addValue(now, standingPeriod, delay)
 	f.newest = delay
 }
@@ -52,9 +64,18 @@ func (f *delayFilter) addDelay(now, delay time.Duration) {
 // queue, but a step of one peer's clock.
 func (f *delayFilter) addRoundTrip(now, roundTrip time.Duration) {
 	f.roundTrip.addValue(now, basePeriod, roundTrip)
+	if f.returnDelay != 0 {
+		f.returnNoise += (min((roundTrip-f.newest-f.returnDelay).Abs(), maxNoiseSample) - f.returnNoise) / noiseSampleCount
+	}
+	f.returnDelay = roundTrip - f.newest
 	f.base.raiseTo(f.newest - (roundTrip - f.roundTrip.getValue()) - standingPeriod)
 }
 
 func (f *delayFilter) getStandingQueue() time.Duration {
 	return max(f.standing.getValue()-f.base.getValue(), 0)
+}
+
+// getJitter returns the delay above the base that packets have without any queue.
+func (f *delayFilter) getJitter() time.Duration {
+	return scaleDuration(min(f.returnNoise, 2*f.noise), jitterGain)
 }

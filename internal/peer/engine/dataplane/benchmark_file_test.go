@@ -52,7 +52,7 @@ func measureBulk(link properties, fault func(*simulation, *uplink)) measurement 
 // injectPauses models a starved process, which forwards nothing about a seventh of the time.
 func injectPauses(s *simulation, u *uplink) {
 	rate := u.up.GetProperties().Rate
-	u.setRate(0)
+	u.setRate(rate / 1000)
 	s.Schedule(s.DrawDuration(s.DrawDuration(s.DrawDuration(240*ms))), func() {
 		u.setRate(rate)
 		s.Schedule(170*ms, func() { injectPauses(s, u) })

@@ -46,8 +46,7 @@ func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe boo
 	if p.transfers.Sender.GetHealth().Expected && p.carriesFiles(best) {
 		rate = max(rate*(1-fileShare), min(minRate, rate*(1-minFileShare)))
 	}
-	budget := video.Budget{Rate: rate, BurstRate: best.GetPacingRate(route.Video), IsConfirmed: best.IsConfirmed()}
-	return p.planner.PlanFrame(now, budget)
+	return p.planner.PlanFrame(now, video.Budget{Rate: rate, IsConfirmed: best.IsConfirmed()})
 }
 
 // SendFrame queues the next encoded frame. If it reports false, the frame was not used and a keyframe is due.

@@ -19,6 +19,7 @@ func (p *Plane) sendPayloads() {
 		for _, leader := range p.routes.GetLeaders() {
 			p.sendMTUProbes(leader)
 		}
+		p.planner.DiscardStale(p.now, best.GetPacingRate(route.Video))
 		p.sendVideo()
 		for _, leader := range p.routes.GetLeaders() {
 			p.sendSegments(leader)

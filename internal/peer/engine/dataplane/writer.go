@@ -74,6 +74,7 @@ func (p *Plane) writePacket(carrier *route.Route, mode packet.Mode, content pack
 		p.writer.free = make([]byte, 0, sharedDatagramCount*size)
 	}
 	header := carrier.BuildHeader(p.now, mode)
+	header.IsSearching = mode == packet.Probe && p.routes.IsSearching(p.now)
 	bytes := header.AppendTo(wire.AppendDatagramHeader(p.writer.free, p.epoch, content.control))
 	bytes = append(append(bytes, content.feedback...), content.record...)
 	size := max(len(bytes), content.paddedSize)

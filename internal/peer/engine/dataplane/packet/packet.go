@@ -35,6 +35,8 @@ const (
 // Header starts a packet.
 type Header struct {
 	Mode Mode
+	// IsSearching marks the probes of a peer that hears nothing, which it sends on all routes at once.
+	IsSearching bool
 	// Cost is that of the sender's uplink.
 	Cost wire.UplinkCost
 	// Route is the sender's ID of the route, within the path.
@@ -45,7 +47,11 @@ type Header struct {
 
 // AppendTo appends the encoded header to buffer.
 func (h Header) AppendTo(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(buffer, uint64(h.Route)<<4|uint64(h.Cost)<<2|uint64(h.Mode))
+	value := uint64(h.Route)<<5 | uint64(h.Cost)<<2 | uint64(h.Mode)
+	if h.IsSearching {
+		value |= 1 << 4
+	}
+	buffer = binary.AppendUvarint(buffer, value)
 	if h.Mode == Unreported {
 		return buffer
 	}
@@ -56,7 +62,8 @@ func (h Header) AppendTo(buffer []byte) []byte {
 func ParseHeader(packet []byte) (header Header, records []byte, err error) {
 	reader := Reader{Rest: packet}
 	value := reader.ReadNumber()
-	header = Header{Mode: Mode(value & 3), Cost: wire.UplinkCost(value >> 2 & 3), Route: uint32(value >> 4)}
+	header = Header{Mode: Mode(value & 3), Cost: wire.UplinkCost(value >> 2 & 3), Route: uint32(value >> 5)}
+	header.IsSearching = value>>4&1 != 0
 	if header.Mode != Unreported {
 		header.Sequence = reader.ReadNumber()
 	}

@@ -100,6 +100,14 @@ func (h *sendHistory) forgetFlight() {
 	h.flightStart, h.outageEnd, h.inFlightSize = h.packets.GetEnd(), h.packets.GetEnd(), 0
 }
 
+// isContinuedBy reports whether report shows a recent arrival of the packets in flight, with none
+// lost. The route has then only paused, or lost reports, and the rest of them will follow.
+func (h *sendHistory) isContinuedBy(report *packet.Report) bool {
+	newest, count := report.Ranges[len(report.Ranges)-1], len(report.Arrivals)
+	return newest.Start <= h.flightStart && h.flightStart < newest.End &&
+		count > 0 && report.SentAt-report.Arrivals[count-1] < outageTimeout
+}
+
 // applyReport resolves packets. It returns a summary that is valid until the next call, or nil for a late report.
 func (h *sendHistory) applyReport(report *packet.Report, mtu *mtuSearch) (*bandwidth.Report, error) {
 	end := report.GetEnd()
@@ -115,6 +123,7 @@ func (h *sendHistory) applyReport(report *packet.Report, mtu *mtuSearch) (*bandw
 		h.collectSamples(report)
 		h.resolveArrivals(report, mtu)
 		h.detectLosses(report, mtu)
+		mtu.detectBlackHole(h.packets.GetStart())
 	}
 	h.summary.InFlightSize, h.summary.InFlightSince = h.inFlightSize, h.inFlightSince
 	return &h.summary, nil
@@ -181,7 +190,8 @@ func (h *sendHistory) detectLosses(report *packet.Report, mtu *mtuSearch) {
 		case number >= h.outageEnd && sent.payload.Kind != packet.KindPadding:
 			mtu.packetLost(number, int(sent.size))
 			// A packet before the first range may have arrived, and only its reports were lost.
-			if h.lossRunCount++; h.lossRunCount <= bandwidth.MaxLossRunCount && number > report.Ranges[0].Start {
+			isCounted := number > report.Ranges[0].Start && sent.payload.Kind != 0
+			if h.lossRunCount++; h.lossRunCount <= bandwidth.MaxLossRunCount && isCounted {
 				h.summary.PacketCount++
 				h.summary.LostCount++
 				h.lostEnd = number + 1

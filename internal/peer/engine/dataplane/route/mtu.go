@@ -41,13 +41,19 @@ func (m *mtuSearch) packetArrived(number uint64, packetSize int) {
 	}
 }
 
-// packetLost follows the arrival of a later packet.
+// packetLost follows the arrival of a later packet. A run of losses that includes small packets is an outage.
 func (m *mtuSearch) packetLost(number uint64, packetSize int) {
-	if size := packetSize - m.overhead; size <= m.baseSize || size > m.size || number < m.arrivedEnd {
-		return
+	if size := packetSize - m.overhead; size <= m.baseSize {
+		m.lostCount = min(m.lostCount, 0) - blackHoleCount
+	} else if size <= m.size && number >= m.arrivedEnd {
+		m.lostCount++
 	}
-	if m.lostCount++; m.lostCount == blackHoleCount {
-		*m = mtuSearch{size: m.baseSize, baseSize: m.baseSize, overhead: m.overhead, arrivedEnd: number}
+}
+
+// detectBlackHole follows the losses of one report, which were all before the number end.
+func (m *mtuSearch) detectBlackHole(end uint64) {
+	if m.lostCount = max(m.lostCount, 0); m.lostCount >= blackHoleCount {
+		*m = mtuSearch{size: m.baseSize, baseSize: m.baseSize, overhead: m.overhead, arrivedEnd: end}
 	}
 }
 

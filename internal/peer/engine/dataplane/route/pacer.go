@@ -23,8 +23,12 @@ const (
 const (
 	// burstInterval separates the bursts of a class, which saves timers and system calls.
 	burstInterval = 30 * time.Millisecond
-	// minVideoBurstSize lets a small keyframe leave at once on a new route, like the initial window of RFC 6928.
-	minVideoBurstSize = 14_600
+	// minVideoBurstSize lets a small keyframe leave at once on a new route.
+	minVideoBurstSize = 26_000
+	// maxVideoLead is how far video, with its repairs, may run ahead of the route's rate beyond one such burst.
+	maxVideoLead = 150 * time.Millisecond
+	// minBurstSize makes a burst of two packets, whose spacing shows the rate of the link.
+	minBurstSize = 1500
 	// maxBurstSize fits a default socket buffer and one segmentation offload call.
 	maxBurstSize = 56 << 10
 	// timerSlack is how late the timer of a burst may fire without a loss of rate, as on a starved CPU.
@@ -33,14 +37,20 @@ const (
 	minWindowSize = 3 * wire.MaxDatagramSize
 )
 
-// pacingGains holds the multiple of the route's rate at which each class leaves. Messages leave some
-// of it to the others. A frame takes less than its interval, and its planner bounds the mean.
-var pacingGains = [classCount]float64{Messages: 0.7, Video: 2.5, Files: 1}
+// Multiples of the route's rate.
+const (
+	// messageGain leaves some of the rate to the other classes.
+	messageGain = 0.7
+	// videoGain lets a frame take less than its interval. The planner bounds the mean.
+	videoGain = 2.5
+)
 
 // pacer divides the packets of one route into bursts. Every packet
 // counts against the files, which therefore get what the other classes leave.
 type pacer struct {
 	buckets [classCount]bandwidth.Bucket
+	// videoLead drains the video at the route's rate.
+	videoLead bandwidth.Bucket
 	// burstLimits holds the size up to which each bucket may fill now; it is negative between bursts.
 	burstLimits [classCount]float64
 	// isFileWaiting is true if segments wait only for their time.
@@ -53,19 +63,30 @@ func (p *pacer) addPacket(kind packet.Kind, size int) {
 		p.buckets[Messages].AddSize(size)
 	} else if kind == packet.KindFragment || kind == packet.KindParity {
 		p.buckets[Video].AddSize(size)
+		p.videoLead.AddSize(size)
 	}
 }
 
 // GetPacingRate returns the rate at which class leaves.
-func (r *Route) GetPacingRate(class Class) float64 { return r.Estimator.GetRate() * pacingGains[class] }
+func (r *Route) GetPacingRate(class Class) float64 {
+	rate, scale := r.Estimator.GetRate(), r.Estimator.GetBurstScale()
+	switch {
+	case class == Messages:
+		return rate * messageGain
+	case class == Video && r.pacer.videoLead.GetSize() < minVideoBurstSize*scale+bandwidth.GetSendSize(maxVideoLead, rate):
+		return rate * (1 + (videoGain-1)*scale)
+	}
+	return rate
+}
 
 // startBursts lets each class whose previous burst has drained send another.
 func (r *Route) startBursts(now time.Duration) {
+	r.pacer.videoLead.Drain(now, r.Estimator.GetRate(), 0)
 	for class := range classCount {
 		rate, slack := r.GetPacingRate(class), time.Duration(0)
-		size := bandwidth.GetSendSize(burstInterval, rate)
+		size := max(bandwidth.GetSendSize(burstInterval, rate), minBurstSize)
 		if class == Video {
-			size = max(size, minVideoBurstSize)
+			size = max(size, minVideoBurstSize-r.pacer.videoLead.GetSize())
 		} else if class == Files && r.pacer.isFileWaiting {
 			slack = timerSlack
 		}

@@ -47,6 +47,9 @@ func (t *Table) getOutageTime() time.Duration {
 	return max(quietAt, t.best.getReportDueTime()+overdueTimeout)
 }
 
+// IsSearching reports whether the other peer should be heard, and is not.
+func (t *Table) IsSearching(now time.Duration) bool { return now >= t.getOutageTime() }
+
 // GetProbeTime returns when the next probe of route is due, unless a packet arrives first.
 func (t *Table) GetProbeTime(route *Route) time.Duration {
 	if route.probedAt == 0 {
@@ -75,7 +78,7 @@ func (t *Table) TakeProbe(now time.Duration, route *Route) (isDue, needsCheck bo
 		return false, false
 	}
 	route.probedAt = max(now, 1)
-	return true, now-route.heardAt >= overdueTimeout && (route.IsOverdue() || now >= t.getOutageTime()) || route.IsSilent()
+	return true, now-route.heardAt >= overdueTimeout && (route.IsOverdue() || t.IsSearching(now)) || route.IsSilent()
 }
 
 // GetDeadline returns when a probe, a report or a new ranking is next due.

@@ -33,7 +33,7 @@ const (
 // The methods that select or pace routes use its result.
 func (t *Table) Rank(now time.Duration) {
 	for _, route := range t.routes {
-		if !route.isIdle && now-route.payloadSentAt > idleTimeout {
+		if !route.isIdle && now-route.payloadSentAt > idleTimeout+route.Estimator.GetStandingQueue() && !route.IsOverdue() {
 			route.isIdle = true
 			route.Estimator.Restart(restartShare)
 		}
@@ -113,7 +113,7 @@ func (r *Route) getWaitTime() time.Duration {
 // packet on r has overtaken one on the other route, or only r still carries the other peer's packets.
 func (r *Route) hasBypassed(other *Route) bool {
 	return other.history.inFlightSize > 0 && r.history.arrivedSentAt > other.history.inFlightSince+overdueTimeout ||
-		other.IsOverdue() && r.heardAt > other.heardAt+overdueTimeout
+		other.IsOverdue() && r.peerProbedAt > other.heardAt+overdueTimeout
 }
 
 func (r *Route) getCostTime() time.Duration {

@@ -48,8 +48,13 @@ type Route struct {
 	// sentAt is the departure of the newest packet with a sequence number, probedAt that of
 	// the newest probe, and payloadSentAt that of the newest payload. Each is 0 before the first.
 	sentAt, probedAt, payloadSentAt time.Duration
+	// progressAt is answeredAt less the time for which the other peer had held the arrival.
+	// peerProbedAt is the arrival of the other peer's newest probe with Header.IsSearching.
+	progressAt, peerProbedAt time.Duration
 	// revivedAt is when a packet of the other peer ended the newest outage.
-	revivedAt                time.Duration
+	revivedAt time.Duration
+	// interactiveUntil is when the route stops counting as a carrier of audio, messages or video.
+	interactiveUntil         time.Duration
 	isIdle                   bool
 	minRoundTrip             time.Duration
 	sentBytes, receivedBytes uint64
@@ -90,7 +95,9 @@ func (r *Route) IsOverdue() bool { return r.lateness >= overdueTimeout }
 func (r *Route) IsSilent() bool { return r.lateness >= SilenceTimeout }
 
 // IsConfirmed reports whether the route answers, and has answered since its last outage.
-func (r *Route) IsConfirmed() bool { return !r.IsOverdue() && r.answeredAt > r.revivedAt }
+func (r *Route) IsConfirmed() bool {
+	return !r.IsOverdue() && r.history.arrivedSentAt >= max(r.revivedAt, 1)
+}
 
 // BuildHeader returns the header of the route's next packet. A route that carries only
 // reports still asks for one from time to time, so that its failure is noticed.
@@ -113,6 +120,9 @@ func (r *Route) PacketSent(now time.Duration, mode packet.Mode, size int, payloa
 	if payload.Kind != 0 {
 		r.payloadSentAt, r.isIdle = now, false
 	}
+	if payload.Kind >= packet.KindAudio && payload.Kind != packet.KindSegment {
+		r.interactiveUntil = now + idleTimeout
+	}
 	r.pacer.addPacket(payload.Kind, size)
 }
 
@@ -129,7 +139,7 @@ func (r *Route) getReportDueTime() time.Duration {
 	if r.history.inFlightSize == 0 {
 		return clock.Never
 	}
-	return max(r.history.inFlightSince+r.Estimator.GetRoundTrip(), r.answeredAt)
+	return max(r.history.inFlightSince+r.Estimator.GetRoundTrip()+r.Estimator.GetStandingQueue(), r.progressAt)
 }
 
 func (r *Route) reportReceived(now time.Duration, report *packet.Report, isRoundTrip bool) error {
@@ -140,7 +150,11 @@ func (r *Route) reportReceived(now time.Duration, report *packet.Report, isRound
 	if summary.PacketCount > summary.LostCount {
 		r.answeredAt = now
 	}
+	if count := len(summary.Samples); count > 0 {
+		r.progressAt = now - (report.SentAt - summary.Samples[count-1].ArrivedAt)
+	}
 	summary.IsRoundTrip = isRoundTrip
+	r.Estimator.SetInteractive(now < r.interactiveUntil)
 	r.Estimator.ReportReceived(now, summary)
 	r.uplink.loss.AddCounts(now, summary.PacketCount, summary.LostCount)
 	if isRoundTrip && len(summary.Samples) > 0 {
@@ -158,7 +172,7 @@ func (r *Route) revive(now time.Duration) {
 	r.history.forgetFlight()
 	r.Estimator.Restart(restartShare)
 	r.pacer = pacer{}
-	r.revivedAt, r.lateness = now, 0
+	r.revivedAt, r.peerProbedAt = now, now
 }
 
 // GetBaseSize returns the size of the largest datagram that passes any MTU.

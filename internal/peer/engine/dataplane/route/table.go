@@ -47,9 +47,9 @@ type Table struct {
 	// best is the best ranked route, or nil. leaders holds the best one of each uplink.
 	best    *Route
 	leaders []*Route
-	// heardAt and answeredAt are the newest of all routes.
-	heardAt, answeredAt time.Duration
-	stream              streamMonitor
+	// These times are the newest of all routes.
+	heardAt, answeredAt, revivedAt time.Duration
+	stream                         streamMonitor
 }
 
 // NewTable returns a Table without paths.
@@ -80,7 +80,8 @@ func (t *Table) AddRoute(now time.Duration, path wire.PathID, info transport.Rou
 	route := &Route{
 		Key: Key{path, info.ID}, Estimator: bandwidth.NewEstimator(now, info.RoundTrip), info: info,
 		uplink: t.getUplink(info.Uplink), history: sendHistory{path: path, resolve: t.config.Resolve},
-		mtu: newMTUSearch(info.Overhead), heardAt: now, isIdle: true, minRoundTrip: cmp.Or(info.RoundTrip, clock.Never),
+		mtu: newMTUSearch(info.Overhead), heardAt: now, peerProbedAt: now,
+		isIdle: true, minRoundTrip: cmp.Or(info.RoundTrip, clock.Never),
 	}
 	if t.FindRoute(route.Key) != nil || !t.attachPath(route) {
 		return
@@ -181,16 +182,29 @@ func (t *Table) ReportReceived(now time.Duration, carrier *Route, report *packet
 	if route == nil {
 		return nil
 	}
+	if route == carrier && !route.history.isContinuedBy(report) {
+		t.reviveAfterOutage(now, route)
+	}
 	err := route.reportReceived(now, report, route == carrier)
 	t.answeredAt = max(t.answeredAt, route.answeredAt)
 	return err
 }
 
-// PacketReceived records a datagram of size bytes, after its reports have been applied.
-// The first one after an outage revives its route, which saves the round trip of a probe.
-func (t *Table) PacketReceived(now time.Duration, route *Route, header packet.Header, size int) {
-	if now-max(route.heardAt, t.answeredAt) >= outageTimeout && now-route.getReportDueTime() >= overdueTimeout {
+// reviveAfterOutage trusts the first packet that route brings after an outage of all
+// routes. That saves the round trip of a probe.
+func (t *Table) reviveAfterOutage(now time.Duration, route *Route) {
+	wasOutage := now-t.answeredAt >= outageTimeout || now-t.revivedAt < outageTimeout
+	if wasOutage && now-route.heardAt >= outageTimeout && now-route.getReportDueTime() >= outageTimeout {
 		route.revive(now)
+		t.revivedAt = now
+	}
+}
+
+// PacketReceived records a datagram of size bytes, after its reports have been applied.
+func (t *Table) PacketReceived(now time.Duration, route *Route, header packet.Header, size int) {
+	t.reviveAfterOutage(now, route)
+	if header.IsSearching {
+		route.peerProbedAt = now
 	}
 	route.heardAt, t.heardAt = now, now
 	route.remoteCost = min(header.Cost, wire.CostMetered)

@@ -24,8 +24,6 @@ type Budget struct {
 	// Rate is the part of their estimates that remains for the encoder, in bits per second.
 	// It is 0 while a new frame would be late on every route.
 	Rate float64
-	// BurstRate is the rate at which they take queued fragments.
-	BurstRate float64
 	// IsConfirmed is false while reports are overdue, and until the first one after an outage.
 	IsConfirmed bool
 }
@@ -60,13 +58,7 @@ func (p *Planner) PlanFrame(now time.Duration, budget Budget) (bitrate wire.Bitr
 	if budget.Rate <= 0 {
 		return 0, false
 	}
-	queuedSize, age := p.sender.GetBacklog(now)
-	if queuedSize > 2*p.keyframeSize || queuedSize > p.keyframeSize && p.sender.GetStart() >= p.keyframeEnd {
-		if age+bandwidth.GetSendDuration(float64(queuedSize), budget.BurstRate) > maxRepairDelay {
-			p.Restart()
-			queuedSize = 0
-		}
-	}
+	queuedSize, _ := p.sender.GetBacklog(now)
 	backlog := bandwidth.GetSendDuration(max(p.sent.Drain(now, budget.Rate, 0), float64(queuedSize)), budget.Rate)
 	switch {
 	case backlog > maxBacklog:
@@ -102,6 +94,15 @@ func (p *Planner) SendFrame(now time.Duration, frame wire.Frame, maxRecordSize i
 		p.keyframeSize, p.keyframeEnd = size, p.sender.GetEnd()
 	}
 	return true
+}
+
+// DiscardStale restarts if the queued fragments would be late at pacingRate, and a keyframe would be quicker.
+func (p *Planner) DiscardStale(now time.Duration, pacingRate float64) {
+	queuedSize, age := p.sender.GetBacklog(now)
+	isLarger := queuedSize > 2*p.keyframeSize || queuedSize > p.keyframeSize && p.sender.GetStart() >= p.keyframeEnd
+	if isLarger && age+bandwidth.GetSendDuration(float64(queuedSize), pacingRate) > maxRepairDelay {
+		p.Restart()
+	}
 }
 
 // Restart discards all undelivered frames, and makes a keyframe due.
