@@ -48,7 +48,7 @@ const (
 	standingGain       = 1.0
 	limitDrainGain     = 0.9
 	// targetGain times the threshold is the queue that the rate aims at outside a drain.
-	targetGain = 2.0
+	targetGain = 1.3
 	// reactionTime, plus the round trip, is the loop delay: the time from a change of rate to its measured effect.
 	reactionTime = 150 * time.Millisecond
 	// minDrainGain is the least share of the capacity that is sent while a queue drains.
