@@ -88,6 +88,14 @@ func testConnectsOverTLSOnSlowLink(t *testing.T, factory Factory) {
 	c.field.waitForRoute(t, usesStream)
 }
 
+func testConnectsOverTLSAtSmallestMTU(t *testing.T, factory Factory) {
+	c := newCall(t, callOptions{kind: wire.PathKind_RELAY, link: cleanLink + ", mtu_bytes: 576"})
+	c.removeTCPServer()
+	c.field.host.SetUDPBlocked(true)
+	c.openPaths(factory)
+	c.waitForRoutes()
+}
+
 func testSurvivesUDPBlockedMidCall(t *testing.T, factory Factory) {
 	c := startCall(t, factory, relayPath)
 	for _, blocked := range []*peer{c.field, c.expert} {

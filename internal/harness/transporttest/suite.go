@@ -30,6 +30,7 @@ func RunSuite(t *testing.T, factory Factory) {
 		"ConnectsWithOnlyTURNPortOpen":       testConnectsWithOnlyTURNPortOpen,
 		"ConnectsOverTLSAndRedials":          testConnectsOverTLSAndRedials,
 		"ConnectsOverTLSOnSlowLink":          testConnectsOverTLSOnSlowLink,
+		"ConnectsOverTLSAtSmallestMTU":       testConnectsOverTLSAtSmallestMTU,
 		"ConnectsAcrossFamilies":             testConnectsAcrossFamilies,
 		"SurvivesRelayedPortsBlockedMidCall": testSurvivesRelayedPortsBlockedMidCall,
 		"SurvivesUDPBlockedMidCall":          testSurvivesUDPBlockedMidCall,

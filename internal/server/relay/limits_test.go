@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/harness/relaytest"
+	"github.com/galewright/galewright/internal/harness/testsupport"
 	"github.com/galewright/galewright/internal/server/relay"
 	"github.com/galewright/galewright/internal/server/relay/pool"
 	"github.com/galewright/galewright/internal/wire/turnwire"
@@ -201,4 +202,17 @@ func TestInvalidConfigIsRefused(t *testing.T) {
 		require.ErrorIs(t, err, relay.ErrInvalidConfig)
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestStandbyCarriesMediaAndThenCountsAsActive(t *testing.T) {
+	t.Parallel()
+	r := relaytest.Start(t, withNominalPacketSize)
+	c := newClient(t, r, r.Reserve(func(path *pool.Path) { path.Standby = true }))
+	peer, relayed := c.connectPeer()
+	testsupport.WaitUntil(t, "the path is reported as active", func() bool {
+		sendPacket(t, peer, relayed, "media")
+		c.requireChannelData("media")
+		status, _ := r.Pool.GetStatus(r.Config.ID)
+		return status.ActivePathCount == 1 && status.StandbyPathCount == 0
+	})
 }

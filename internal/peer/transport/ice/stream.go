@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/galewright/galewright/internal/platform/network"
 	"github.com/galewright/galewright/internal/wire/turnwire"
 )
 
@@ -21,6 +22,8 @@ const (
 	streamBufferSize = 16 << 10
 	// dialTimeout covers DNS, a proxy, TCP and TLS at a round trip of 3 s, with losses.
 	dialTimeout = 40 * time.Second
+	// redialPacketSize passes every MTU, in case a small one has stalled the previous stream.
+	redialPacketSize = 576
 )
 
 // stream is a TCP or TLS connection to a TURN server. Closing it deletes its allocation.
@@ -40,6 +43,9 @@ func (s *stream) write(message []byte) {
 
 func (a *Agent) dialStream(now time.Duration, client *relayClient, target dialTarget) *stream {
 	ctx, cancel := context.WithCancel(a.ctx)
+	if client.streams.current != nil || now > client.streams.schedule.PendingSince {
+		ctx = network.WithTCPPacketSize(ctx, redialPacketSize)
+	}
 	dialed := &stream{target: target, queue: make(chan []byte, streamQueueLength), cancel: cancel, dialedAt: now}
 	go func() {
 		defer cancel()

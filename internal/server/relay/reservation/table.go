@@ -45,7 +45,11 @@ type session struct {
 	shard          *shard
 	epoch, version uint64
 	paths          []*control.Path
+	// isUnlisted excludes the session from its shard's lease.
+	isUnlisted bool
 }
+
+func (s *session) isLeased(now time.Duration) bool { return now < s.shard.expiresAt && !s.isUnlisted }
 
 // NewTable returns an empty table that reports changes to owner.
 func NewTable(owner Owner) *Table {
@@ -55,7 +59,7 @@ func NewTable(owner Owner) *Table {
 // IsLeased reports whether username belongs to a path with a current lease.
 func (t *Table) IsLeased(now time.Duration, username string) bool {
 	s := t.sessionsByUsername[username]
-	return s != nil && now < s.shard.expiresAt
+	return s != nil && s.isLeased(now)
 }
 
 // Apply applies update and renews its shard's lease. It returns false, and changes
@@ -70,8 +74,14 @@ func (t *Table) Apply(now time.Duration, update *control.ShardUpdate) bool {
 	case current == nil:
 		current = &shard{sessions: map[string]*session{}}
 		t.shards[update.Shard] = current
-	case update.Term < current.term:
+	case update.Term < current.term && now < current.expiresAt:
 		return false
+	case update.Term < current.term:
+		// A restored registry continues from a lower term. The sender may as well
+		// be a deposed leader, so the sessions that it omits stay while they have traffic.
+		for _, s := range current.sessions {
+			s.isUnlisted = true
+		}
 	default:
 		t.removeUnlistedSessions(current, update.Reservations)
 	}
@@ -87,15 +97,12 @@ func (t *Table) Apply(now time.Duration, update *control.ShardUpdate) bool {
 func (t *Table) Expire(now time.Duration) {
 	hasTraffic := func(path *control.Path) bool { return t.owner.HasTraffic(path.Username) }
 	for shardID, current := range t.shards {
-		if now < current.expiresAt {
-			continue
-		}
 		for sessionID, s := range current.sessions {
-			if !slices.ContainsFunc(s.paths, hasTraffic) {
+			if !s.isLeased(now) && !slices.ContainsFunc(s.paths, hasTraffic) {
 				t.removeSession(current, sessionID)
 			}
 		}
-		if len(current.sessions) == 0 {
+		if len(current.sessions) == 0 && now >= current.expiresAt {
 			delete(t.shards, shardID)
 		}
 	}
@@ -123,6 +130,7 @@ func (t *Table) applyReservation(current *shard, reservation *control.Reservatio
 		s = &session{shard: current}
 		current.sessions[reservation.SessionId] = s
 	}
+	s.isUnlisted = false
 	if reservation.Epoch >= s.epoch && reservation.Version >= s.version {
 		s.epoch, s.version = reservation.Epoch, reservation.Version
 		t.replacePaths(s, reservation.Paths)

@@ -63,10 +63,13 @@ func TestLeaseExpiry(t *testing.T) {
 	require.Equal(t, []string{"busy"}, owner.listUsernames())
 	require.False(t, table.IsLeased(now, "busy"))
 	require.False(t, table.Apply(now, newUpdate(5)), "a leader that renews too late must restore the idle paths with a snapshot")
-	require.False(t, table.Apply(now, newSnapshot(1)))
+
+	require.True(t, table.Apply(now, newSnapshot(1, newReservation("c", 1, 1, "restored"))))
+	table.Expire(now)
+	require.Equal(t, []string{"busy", "restored"}, owner.listUsernames(), "a lower term ends no path with traffic")
+	require.False(t, table.IsLeased(now, "busy"))
 
 	owner["busy"] = false
 	table.Expire(now)
-	require.Empty(t, owner)
-	require.True(t, table.Apply(now, newSnapshot(1)))
+	require.Equal(t, []string{"restored"}, owner.listUsernames())
 }
