@@ -2,45 +2,86 @@ package native
 
 import (
 	"context"
-	"log/slog"
+	"net/netip"
+	"strings"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/peer/storage/chunkstore"
 	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wire/token"
 )
 
-// blockedDecoder blocks its queue in Reset until released is closed.
-type blockedDecoder struct {
-	t        *testing.T
-	released chan struct{}
+type unreachableDialer struct{}
+
+func (unreachableDialer) DialSocket(context.Context, string, netip.Addr) (Socket, error) {
+	return nil, syscall.ENETUNREACH
 }
 
-func (d blockedDecoder) Reset() { <-d.released }
+type recordingDecoder struct{ numbers []uint32 }
 
-func (d blockedDecoder) Decode(frame wire.Frame) error {
-	d.t.Errorf("an obsolete frame of epoch %d was decoded", frame.Epoch)
+func (*recordingDecoder) Reset() {}
+
+func (d *recordingDecoder) Decode(frame wire.Frame) error {
+	d.numbers = append(d.numbers, frame.Number)
 	return nil
 }
 
-// checkQueuedFrameIsDiscarded calls change while a frame of epoch 1 waits for the decoder.
-func checkQueuedFrameIsDiscarded(t *testing.T, change func(*applicationOutput)) {
-	decoder := blockedDecoder{t, make(chan struct{})}
-	session := &Session{config: Config{Decoder: decoder, Logger: slog.New(slog.DiscardHandler)}}
-	session.ctx, session.cancel = context.WithCancel(t.Context())
-	application := &applicationOutput{session: session}
+// listDecodedFrames runs each step while the decoder is busy, and lets the decoder catch up between them.
+func listDecodedFrames(t *testing.T, steps ...func(*applicationOutput)) []uint32 {
+	keys, err := token.NewKeySet(token.Key{ID: "1", Secret: []byte(strings.Repeat("x", token.MinSecretBytes))})
+	require.NoError(t, err)
+	decoder := &recordingDecoder{}
+	session, err := Connect(t.Context(), Config{
+		URLs: []string{"ws://127.0.0.1"}, Dialer: unreachableDialer{}, Store: chunkstore.New(t.TempDir()),
+		Token:   func(context.Context) (string, error) { return keys.Issue("a", "expert", time.Now(), time.Hour) },
+		Decoder: decoder,
+	})
+	require.NoError(t, err)
+	application := &session.application
 	application.GrantAdopted(&wire.Grant{Epoch: 1})
-	application.decoder.post(decoder.Reset)
-	application.DecodeFrame(1, wire.Frame{FrameHeader: wire.FrameHeader{Epoch: 1}})
-	change(application)
-	drained := make(chan struct{})
-	application.decoder.post(func() { close(drained) })
-	close(decoder.released)
-	<-drained
+	for _, step := range steps {
+		released := make(chan struct{})
+		application.decoder.post(func() { <-released })
+		step(application)
+		close(released)
+		application.decoder.waitForTasks()
+	}
+	require.NoError(t, session.Close())
+	return decoder.numbers
+}
+
+func (a *applicationOutput) queueFrame(epoch wire.Epoch, number uint32, keyframe bool) {
+	a.DecodeFrame(1, wire.Frame{FrameHeader: wire.FrameHeader{Epoch: epoch, Number: number, Keyframe: keyframe}})
 }
 
 func TestFrameQueuedBeforeNewEpochIsNotDecoded(t *testing.T) {
-	checkQueuedFrameIsDiscarded(t, func(application *applicationOutput) { application.GrantAdopted(&wire.Grant{Epoch: 2}) })
+	require.Equal(t, []uint32{2}, listDecodedFrames(t, func(application *applicationOutput) {
+		application.queueFrame(1, 0, true)
+		application.GrantAdopted(&wire.Grant{Epoch: 2})
+		application.queueFrame(2, 1, false)
+		application.queueFrame(2, 2, true)
+	}))
 }
 
 func TestFrameQueuedBeforeCloseIsNotDecoded(t *testing.T) {
-	checkQueuedFrameIsDiscarded(t, func(application *applicationOutput) { application.session.cancel() })
+	require.Empty(t, listDecodedFrames(t, func(application *applicationOutput) {
+		application.queueFrame(1, 0, true)
+		application.session.cancel()
+	}))
+}
+
+func TestDecodingResumesWithKeyframeAfterQueueOverflow(t *testing.T) {
+	numbers := listDecodedFrames(t, func(application *applicationOutput) {
+		for number := range uint32(100) {
+			application.queueFrame(1, number, number == 0)
+		}
+	}, func(application *applicationOutput) {
+		application.queueFrame(1, 100, false)
+		application.queueFrame(1, 101, true)
+	})
+	require.Equal(t, []uint32{maxQueuedMedia - 2, 101}, numbers[maxQueuedMedia-2:])
 }
