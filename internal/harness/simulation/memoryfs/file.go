@@ -59,5 +59,7 @@ func (i fileInfo) Mode() fs.FileMode {
 	return 0
 }
 
-// ModTime makes every file new, because the store measures retention on the real clock.
-func (fileInfo) ModTime() time.Time { return time.Now() }
+// modificationTime makes every file recent, because the store measures retention on the real clock.
+var modificationTime = time.Now()
+
+func (fileInfo) ModTime() time.Time { return modificationTime }
