@@ -74,7 +74,7 @@ func TestSendFailsForFileThatGrew(t *testing.T) {
 	for size, expectedText := range map[int64]string{1000: "earlier version", endlessFileSize: "it has more than"} {
 		s := newCommandSession(t, sharedCluster)
 		disk := faultfs.NewDisk(s.outputDirectory, faultfs.Options{})
-		receiver := s.connectPeer(token.RoleExpert, client.Config{Store: disk.NewStore()})
+		receiver := s.connectPeer(token.RoleExpert, client.Config{Store: diskStore{disk.NewStore()}})
 		disk.SetFaults(faultfs.Faults{SyncDelay: time.Second})
 		source := s.writeSource("recording.bin", size)
 		sender := s.startSender(source)

@@ -39,7 +39,7 @@ func (c *call) recoverFrom(fault func()) []wire.Step {
 	epoch, faultAt := c.getEpoch(), time.Now()
 	fault()
 	steps := c.waitForRecovery(epoch)
-	recoveredEpoch := wire.Epoch(epoch) + wire.Epoch(len(steps))
+	recoveredEpoch := client.Epoch(epoch) + client.Epoch(len(steps))
 	require.True(c.t, c.expert.decoded.contains(faultAt, func(frame client.FrameHeader) bool { return frame.Epoch == recoveredEpoch }),
 		"epoch %d was marked recovered before a frame was decoded under it", recoveredEpoch)
 	c.waitForStatus(client.Healthy)

@@ -157,7 +157,10 @@ func BenchmarkMessageDelay(b *testing.B) {
 			c := startCall(b, callOptions{prepareInstance: func(i *instance, config *client.Config) {
 				config.Video = client.VideoConfig{}
 				if i.side == scenario.Field {
-					i.host.ChangeLinks(func(state *scenario.LinkState) { state.UpKbps, state.RTTMs = link.kbps, link.roundTripMs })
+					i.host.ChangeLinks(func(state *scenario.LinkState) {
+state.Capacity[scenario.Up].Kbps = link.kbps
+state.RTT = time.Duration(link.roundTripMs) * time.Millisecond
+})
 				}
 			}})
 			c.field.sendFile("report.bin", endlessFileSize).waitForSave()

@@ -85,7 +85,7 @@ func (p *peer) startInstance() {
 			StatusChanged: i.statuses.record, SettingsChanged: i.settings.record, GrantAdopted: i.grants.record,
 			TransferProgressed: i.progress.record, AudioPacketReceived: i.audio.record, MessageReceived: i.received.record,
 		},
-		Store: p.disk.NewStore(), OpenSource: c.files.openSource, Decoder: decoderTap{models.NewDecoder(), i},
+		Store: diskStore{p.disk.NewStore()}, OpenSource: c.files.openSource, Decoder: decoderTap{models.NewDecoder(), i},
 		Transport: i.transportTap, Dialer: i.dialerTap, Network: host, Clock: systemClock, Tuning: c.tuning,
 	}
 	if c.prepareInstance != nil {

@@ -70,7 +70,7 @@ func TestDelayedLinkGivesLatePicture(t *testing.T) {
 	t.Parallel()
 	c := startCall(t, callOptions{})
 	epoch := c.getEpoch()
-	c.field.host.ChangeLinks(func(state *scenario.LinkState) { state.RTTMs = 4000 })
+	c.field.host.ChangeLinks(func(state *scenario.LinkState) { state.RTT = 4 * time.Second })
 	waitUntil(t, "the expert reports the age", func() bool { return c.expert.GetStatus().FrameAge >= 2*time.Second })
 	reportedAt := time.Now()
 	c.waitForFrames(90)
