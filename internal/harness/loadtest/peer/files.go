@@ -53,7 +53,9 @@ func (t *fileTable) createFile(sender *instance, nominalSize int64) *sourceFile 
 	defer t.mutex.Unlock()
 	name := fmt.Sprintf("inspection-%d.bin", len(t.byName)+1)
 	file := &sourceFile{
-		Source:      native.Source{Name: name, Locator: name, Size: size, ChunkSize: uint32(chunkSize)},
+		Source: native.Source{
+			FileDescription: wire.FileDescription{Name: name}, Locator: name, Size: size, ChunkSize: uint32(chunkSize),
+		},
 		nominalSize: nominalSize, sender: sender.peer, record: sender.record,
 		original: newContent(fmt.Sprintln(s.environment.Plan.Scenario.Seed, s.planned.Index, name), size),
 	}
