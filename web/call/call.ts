@@ -1,84 +1,78 @@
-// The call page. Its link carries the token and the signaling URLs in the fragment, which no server sees.
+// The call page: the reference application of the browser SDK.
 
-import { connect, type Session, type Settings } from "../src/index.js";
-import { findElement, handleClick, showError } from "./dom.js";
-import { showStatus } from "./status-view.js";
+import { connect, type Session } from "../src/index.js";
+import { showChat } from "./chat-view.js";
+import { showConnection } from "./connection-view.js";
+import { playRemoteStream, showControls } from "./controls-view.js";
+import { showDevices } from "./device-view.js";
+import { showNetworkCheck } from "./doctor-view.js";
+import { setText, showError } from "./dom.js";
+import { findLinkProblem, parseLink, type Link } from "./link.js";
+import { showPointers } from "./pointer-view.js";
+import { describeStartError, LINK_PROBLEMS, ROLE_NAMES } from "./status-texts.js";
+import { showNoCall, showStatus } from "./status-view.js";
+import { StoredView } from "./stored-view.js";
 import { showTransfers } from "./transfer-view.js";
 
-const CAMERA: MediaTrackConstraints = { width: 1280, height: 720, frameRate: 15, facingMode: "environment" };
-
-function showControls(session: Session): void {
-  const controls = findElement("#controls") as HTMLFieldSetElement;
-  session.on("status", (): void => void (controls.disabled = session.status.status === "ended"));
-  session.on("settings", ({ local, remote }: Settings): void => {
-    Object.assign(findElement("#mute"), {
-      textContent: local.muted ? "Unmute" : "Mute",
-      className: local.muted ? "primary" : "",
-    });
-    Object.assign(findElement("#pause"), {
-      textContent: local.videoPaused ? "Resume video" : "Pause video",
-      className: local.videoPaused ? "primary" : "",
-    });
-    const choices = [remote.muted && "is muted", remote.videoPaused && "has paused the video"]
-      .filter(Boolean)
-      .join(" and ");
-    findElement("#remote-settings").textContent =
-      choices && `The ${session.role === "field" ? "expert" : "technician"} ${choices}`;
-  });
-  handleClick(findElement("#mute"), (): Promise<void> => session.setMuted(!session.settings.local.muted));
-  handleClick(findElement("#pause"), (): Promise<void> => session.setVideoPaused(!session.settings.local.videoPaused));
-  handleClick(findElement("#leave"), async (): Promise<void> => {
-    if (confirm("End the call for both sides? Unfinished files will not be delivered.")) await session.leave();
-  });
-}
-
-/** A browser may refuse to play sound before the first click. The picture must not wait for that. */
-async function playRemoteStream(session: Session): Promise<void> {
-  const video = findElement("#remote") as HTMLVideoElement;
-  Object.assign(video, { srcObject: session.remoteStream, autoplay: true });
-  try {
-    await video.play();
-  } catch (error: unknown) {
-    if (!(error instanceof DOMException && error.name === "NotAllowedError")) return;
-    const button = findElement("#enable-sound");
-    button.hidden = false;
-    handleClick(button, (): Promise<void> => {
-      button.hidden = true;
-      video.muted = false;
-      return video.play();
-    });
-    video.muted = true;
-    await video.play();
+/** A call that has started outlives its token, but can no longer reach a node after it loses its socket. */
+async function reportRefusedLink(session: Session, link: Link): Promise<void> {
+  const problem = await findLinkProblem(link);
+  if (!problem || problem === "invalid") return;
+  const [title, advice] = LINK_PROBLEMS[problem];
+  if (session.status.status === "connecting" || session.status.reason === "signaling_unreachable") {
+    await session.close();
+    showNoCall(title, advice);
+  } else {
+    setText("#link-notice", `${title}, so files cannot finish and the call may drop. A new link continues both.`);
   }
 }
 
-async function publishDevices(session: Session): Promise<void> {
-  const isField = session.role === "field";
-  const stream = await navigator.mediaDevices
-    .getUserMedia({ audio: true, video: isField && CAMERA })
-    .catch((cause: unknown): never => {
-      throw new Error(`Cannot open the ${isField ? "camera and microphone" : "microphone"}: ${String(cause)}`);
-    });
-  session.publishStream(stream);
-  if (isField) Object.assign(findElement("#preview"), { srcObject: stream, hidden: false });
-  session.on("status", (): void => {
-    if (session.status.status !== "ended") return;
-    for (const track of stream.getTracks()) track.stop();
-  });
-}
-
-async function startCall(): Promise<void> {
-  const parameters = new URLSearchParams(location.hash.slice(1));
-  const token = parameters.get("token");
-  if (!token) throw new Error("This link has no token. Open the technician link or the expert link of a session.");
-  const session = await connect({ urls: parameters.getAll("url"), getToken: (): string => token });
-  findElement("#role").textContent = session.role === "field" ? "Technician" : "Expert";
+async function startCall(link: Link, storedView: StoredView): Promise<void> {
+  let onRefusal = (): void => undefined;
+  // The SDK asks again only after a node has refused the token.
+  const getToken = (): string => {
+    onRefusal();
+    return link.token;
+  };
+  const session = await connect({ urls: link.urls, getToken });
+  onRefusal = (): void => void reportRefusedLink(session, link);
+  setText("#role", ROLE_NAMES[session.role]);
   showStatus(session);
+  showConnection(session);
   showControls(session);
-  showTransfers(session);
-  await Promise.all([playRemoteStream(session), publishDevices(session), navigator.storage.persist()]);
+  showDevices(session);
+  showPointers(session);
+  showChat(session);
+  showTransfers(session, storedView);
+  playRemoteStream(session).catch(console.warn);
 }
 
-// Pasting another link changes only the fragment.
-window.onhashchange = (): void => location.reload();
-startCall().catch(showError);
+async function openLink(link: Link): Promise<void> {
+  const storedView = new StoredView();
+  showNetworkCheck(link.urls);
+  try {
+    if (link.problem) showNoCall(...LINK_PROBLEMS[link.problem]);
+    else await startCall(link, storedView);
+  } catch (error: unknown) {
+    const problem = String(error).includes("JSON Web Token") ? "damaged" : await findLinkProblem(link);
+    showNoCall(...(problem ? LINK_PROBLEMS[problem] : describeStartError(error)));
+    setText("#detail", String(error));
+  }
+  storedView.scheduleRefresh();
+}
+
+/** Pasting another link changes only the fragment. One that cannot work must not end the running call. */
+async function switchLink({ oldURL }: HashChangeEvent): Promise<void> {
+  const problem = await findLinkProblem(parseLink(location.hash));
+  if (!problem || document.querySelector("#status[data-status=ended]")) {
+    location.reload();
+    return;
+  }
+  history.replaceState(null, "", oldURL);
+  showError(`${LINK_PROBLEMS[problem].join(". ")} The call that was open continues.`, `link status ${problem}`);
+}
+
+window.onhashchange = (event: HashChangeEvent): void => void switchLink(event);
+await openLink(parseLink(location.hash));
+// The call's own requests come first. A private window may have no service workers.
+if ("serviceWorker" in navigator) navigator.serviceWorker.register("offline-worker.js").catch(console.warn);

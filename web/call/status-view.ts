@@ -1,79 +1,86 @@
-import type { Attempt, Reason, Session, Status } from "../src/index.js";
-import { findElement } from "./dom.js";
+import { watchStorage, type Reason, type Session, type Status, type StorageChange } from "../src/index.js";
+import { findElement, setText } from "./dom.js";
+import { describeReason, getOtherName, LINK_PROBLEMS, STATUS_NAMES } from "./status-texts.js";
 
 /** A picture of this age is marked frozen, whatever the status. It equals the engine's video timeout. */
 const FROZEN_AGE_MS = 1000;
-const OVERLAY_INTERVAL_MS = 100;
-const MAX_ATTEMPT_ROW_COUNT = 20;
+const RENDER_INTERVAL_MS = 100;
+/** A write that fails for lack of quota is repeated every second. */
+const STORAGE_FULL_HOLD_MS = 5000;
 
-const REASON_TEXTS: Record<Reason, string> = {
-  joining: "Joining the call",
-  fresh_evidence: "Live",
-  video_stalled: "Video is not arriving. Reconnecting automatically",
-  file_stalled: "File data is not arriving. Reconnecting automatically",
-  heartbeat_stalled: "The other side is not answering. Reconnecting automatically",
-  decoder_stalled: "Video arrives but cannot be decoded",
-  capture_stalled: "The technician's camera delivers no frames",
-  path_switch: "Moving to a better path",
-  peer_absent: "Waiting for the other side to join",
-  admission_queued: "Queued to join",
-  registry_unavailable: "Waiting for the server's confirmation",
-  storage_backpressure: "Files are waiting for storage",
-  user_paused: "Video is paused",
-  user_left: "A participant ended the call",
-  replaced: "This call continues in another tab or on another device",
-  operator_ended: "An operator ended the call",
-  expired: "The session has expired",
-  unauthorized: "The server rejected this link's token",
-  closed: "The call was closed",
-  internal_error: "Internal error",
+const ENDED_TITLES: Partial<Record<Reason, string>> = {
+  replaced: "Call moved",
+  unauthorized: LINK_PROBLEMS.invalid[0],
+  internal_error: "Call interrupted",
 };
 
-export function showStatus(session: Session): void {
-  session.on("status", ({ status, reason, path, detail }: Status): void => {
-    const badge = findElement("#status");
-    badge.textContent = status;
-    Object.assign(badge.dataset, { status, reason, path: path ?? "" });
-    findElement("#reason").textContent = [REASON_TEXTS[reason], detail, path && `${path} path`]
-      .filter(Boolean)
-      .join(" · ");
-    renderOverlay(session);
-  });
-  session.on("attempt", appendAttempt);
-  setInterval((): void => renderOverlay(session), OVERLAY_INTERVAL_MS);
+function showOverlay(title: string, advice: string): void {
+  findElement("#overlay").hidden = title === "";
+  setText("#overlay-title", title);
+  setText("#overlay-reason", title && advice);
+  setText("#reason", title ? "" : advice);
 }
 
-/** Returns the text that covers the picture, or "" if the picture is live. */
+/** Shows why this page has no call. */
+export function showNoCall(title: string, advice: string): void {
+  setText("#status", "No call");
+  findElement("#status").dataset.status = "ended";
+  showOverlay(title, advice);
+}
+
+function formatSeconds(milliseconds: number): string {
+  return `${Math.floor(milliseconds / 1000)} s`;
+}
+
+/** Returns the title that covers the picture, or "" if the picture is live. */
 function describePicture(session: Session): string {
-  const { status, reason } = session.status;
+  const { status, reason, frameAge } = session.status;
   const { local, remote } = session.settings;
   const ageMs = session.getPictureAge();
-  const age = ageMs !== null && ageMs >= FROZEN_AGE_MS ? `${Math.floor(ageMs / 1000)} s old` : "";
-  if (status === "ended") return "Call ended";
+  const age = ageMs !== null && ageMs >= FROZEN_AGE_MS ? `${formatSeconds(ageMs + (frameAge ?? 0))} old` : "";
+  if (status === "ended") return ENDED_TITLES[reason] ?? "Call ended";
   if (local.videoPaused || remote.videoPaused) return age ? `Paused picture, ${age}` : "Paused";
   if (age) return `Frozen picture, ${age}`;
+  if (reason === "video_late") return `Late picture, up to ${formatSeconds((frameAge ?? 0) + 999)} old`;
   if (status === "healthy" || reason === "file_stalled") return "";
+  if (reason === "peer_absent") return `Waiting for the ${getOtherName(session.role)}`;
   return status === "connecting" ? "Connecting" : "Not live";
 }
 
-function renderOverlay(session: Session): void {
-  const { status, reason } = session.status;
-  const title = describePicture(session);
-  const overlay = findElement("#overlay");
-  overlay.hidden = title === "";
-  overlay.classList.toggle("stalled", status === "recovering" || status === "degraded");
-  findElement("#overlay-title").textContent = title;
-  findElement("#overlay-reason").textContent = status === "healthy" ? "" : REASON_TEXTS[reason];
-}
-
-function appendAttempt({ epoch, step, outcome }: Attempt): void {
-  const list = findElement("#attempts");
-  const row = list.querySelector<HTMLElement>(`[data-epoch="${epoch}"]`) ?? document.createElement("li");
-  Object.assign(row.dataset, { epoch, step, outcome });
-  row.textContent = `${new Date().toLocaleTimeString()} · ${epoch === 1 ? "join" : step}: ${outcome}`.replaceAll(
-    "_",
-    " ",
-  );
-  list.prepend(row);
-  list.children[MAX_ATTEMPT_ROW_COUNT]?.remove();
+export function showStatus(session: Session): void {
+  let storageFullAt = -Infinity;
+  let isClosed = false;
+  const renderOverlay = (): void => {
+    const { role, status, settings } = session;
+    // The page closes a session only to show a problem of its link.
+    if (status.reason === "closed") return;
+    const isLeavePending = status.reason === "user_left" && !isClosed;
+    const isStorageFull = performance.now() - storageFullAt < STORAGE_FULL_HOLD_MS;
+    setText("#status", isLeavePending ? "Ending" : STATUS_NAMES[status.status]);
+    if (isLeavePending) {
+      const other = getOtherName(role);
+      showOverlay(
+        "Ending the call",
+        `Nothing more is sent, but the ${other} has not been told yet. Keep this page open.`,
+      );
+    } else {
+      showOverlay(
+        describePicture(session),
+        describeReason(status, { role, isStorageFull, isPausedLocally: settings.local.videoPaused }),
+      );
+    }
+  };
+  watchStorage((change: StorageChange): void => {
+    if (change === "full") storageFullAt = performance.now();
+  });
+  session.on("status", ({ status, reason, path, detail }: Status): void => {
+    Object.assign(findElement("#status").dataset, { status, reason, path: path ?? "" });
+    Object.assign(findElement("#overlay").dataset, { status, reason });
+    findElement("#resume-here").hidden = reason !== "replaced" && reason !== "internal_error";
+    setText("#detail", [`Call ${session.sessionId}`, status, reason, detail].filter(Boolean).join(" · "));
+    renderOverlay();
+  });
+  findElement("#resume-here").onclick = (): void => location.reload();
+  void session.closed.then((): void => void (isClosed = true));
+  setInterval(renderOverlay, RENDER_INTERVAL_MS);
 }

@@ -1,80 +1,61 @@
 import type { Session, Transfer } from "../src/index.js";
-import { findElement, handleClick, showError } from "./dom.js";
+import { findElement, setText } from "./dom.js";
+import { createFileRow, renderFileRow, type Actions } from "./file-row.js";
+import { describeImportError, describeTransfer } from "./file-texts.js";
+import { describeActionError } from "./status-texts.js";
+import type { StoredView } from "./stored-view.js";
 
-export function showTransfers(session: Session): void {
+function isUnfinished({ state }: Transfer): boolean {
+  return state === "offered" || state === "active";
+}
+
+export function showTransfers(session: Session, storedView: StoredView): void {
   const rows = new Map<string, { row: HTMLElement; transfer: Transfer }>();
   session.on("transfer", (transfer: Transfer): void => {
-    const row = rows.get(transfer.id)?.row ?? createRow(transfer.name);
+    const row = rows.get(transfer.id)?.row ?? createFileRow(transfer);
+    if (!row.isConnected) findElement("#transfers").prepend(row);
     rows.set(transfer.id, { row, transfer });
     renderTransfer(session, row, transfer);
+    if (transfer.state === "completed" && !transfer.outgoing) storedView.adoptRow(transfer.id, row);
   });
   session.on("settings", (): void => {
-    for (const { row, transfer } of rows.values()) renderTransfer(session, row, transfer);
+    for (const { row, transfer } of rows.values()) if (isUnfinished(transfer)) renderTransfer(session, row, transfer);
   });
   const input = findElement("#files") as HTMLInputElement;
   findElement("#choose-files").onclick = (): void => input.click();
   input.onchange = (): void => {
-    for (const file of input.files ?? []) sendFile(session, file).catch(showError);
+    for (const file of input.files ?? []) void sendFile(session, file);
     input.value = "";
   };
 }
 
-function createRow(name: string): HTMLElement {
-  const row = findElement("li", (findElement("#transfer-template") as HTMLTemplateElement).content).cloneNode(
-    true,
-  ) as HTMLElement;
-  findElement(".name", row).textContent = row.dataset.name = name;
+/** A file that cannot be sent keeps a row that says why, and affects no other file. */
+export async function sendFile(session: Session, file: File): Promise<void> {
+  const row = createFileRow({ name: file.name });
   findElement("#transfers").prepend(row);
-  return row;
-}
-
-async function sendFile(session: Session, file: File): Promise<void> {
-  const row = createRow(file.name);
-  findElement(".summary", row).textContent = "Preparing. Keep this page open";
+  setText(".summary", "Preparing. Keep this page open.", row);
   try {
     await session.sendFile(file);
-  } finally {
     row.remove();
+  } catch (error: unknown) {
+    console.warn(String(error));
+    row.dataset.state = "failed";
+    const sendAgain = (): Promise<void> => {
+      row.remove();
+      return sendFile(session, file);
+    };
+    renderFileRow(row, describeImportError(error), { "Send again": sendAgain }, describeActionError);
   }
 }
 
-function formatSize(size: number): string {
-  return size < 1e6 ? `${Math.ceil(size / 1e3)} kB` : `${(size / 1e6).toFixed(1)} MB`;
-}
-
 function renderTransfer(session: Session, row: HTMLElement, transfer: Transfer): void {
-  const { id, state, size, savedBytes, outgoing } = transfer;
-  const pausedLocally = session.settings.local.pausedTransfers.includes(id);
-  let activity = outgoing ? "Sending" : "Receiving";
-  if (session.settings.remote.pausedTransfers.includes(id)) activity = "Paused by the other side";
-  if (pausedLocally) activity = "Paused";
-  const summaries: Record<Transfer["state"], string> = {
-    offered: "Waiting to start",
-    active: `${activity}: ${formatSize(savedBytes)} of ${formatSize(size)} saved`,
-    finalizing: "Finalizing",
-    completed: `${outgoing ? "Delivered" : "Received"} and verified, ${formatSize(size)}`,
-    failed: `Failed: ${transfer.failure}`,
-    cancelled: "Cancelled",
+  const { id, state, size, savedBytes } = transfer;
+  const isPaused = session.settings.local.pausedTransfers.includes(id);
+  const actions: Actions = {
+    [isPaused ? "Resume" : "Pause"]: (): Promise<void> => session.setTransferPaused(id, !isPaused),
+    Cancel: (): Promise<void> => session.cancelTransfer(id),
   };
-  const unfinished = state === "offered" || state === "active";
   Object.assign(row.dataset, { state, savedBytes });
-  Object.assign(findElement("progress", row), { max: size || 1, value: savedBytes, hidden: !unfinished });
-  findElement(".summary", row).textContent = summaries[state];
-  findElement(".pause", row).textContent = pausedLocally ? "Resume" : "Pause";
-  const renderButton = (selector: string, visible: boolean, action: () => Promise<void>): void => {
-    const button = findElement(selector, row);
-    button.hidden = !visible;
-    handleClick(button, action);
-  };
-  renderButton(".pause", unfinished, (): Promise<void> => session.setTransferPaused(id, !pausedLocally));
-  renderButton(".cancel", unfinished, (): Promise<void> => session.cancelTransfer(id));
-  renderButton(".download", state === "completed" && !outgoing, async (): Promise<void> =>
-    downloadFile(await session.openReceivedFile(id)),
-  );
-}
-
-function downloadFile(file: File): void {
-  const href = URL.createObjectURL(file);
-  Object.assign(document.createElement("a"), { href, download: file.name }).click();
-  URL.revokeObjectURL(href);
+  Object.assign(findElement("progress", row), { max: size || 1, value: savedBytes, hidden: !isUnfinished(transfer) });
+  renderFileRow(row, describeTransfer(session, transfer), isUnfinished(transfer) ? actions : {}, describeActionError);
 }

@@ -54,7 +54,7 @@ async function embedCallPage(compressedModule: Buffer): Promise<void> {
   await build({
     ...bundleOptions,
     outdir: ASSET_DIRECTORY,
-    entryPoints: ["call/call.ts", "call/call.css"],
+    entryPoints: ["call/call.ts", "call/call.css", "call/offline-worker.ts"],
     plugins: [{ name: "external-sdk", setup }],
   });
   copyFileSync("call/index.html", `${ASSET_DIRECTORY}/index.html`);

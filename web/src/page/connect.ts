@@ -1,3 +1,5 @@
+import { checkTakeover } from "../doctor/token.js";
+import { formatKey } from "../storage/layout.js";
 import type { ConnectOptions, Role } from "../types.js";
 import type { Session } from "./session.js";
 import { WorkerSession } from "./worker-session.js";
@@ -13,7 +15,9 @@ export async function connect(options: ConnectOptions): Promise<Session> {
   checkBrowserSupport();
   const { disabled = false, frameRate = 0, minBitrate = 0, maxBitrate = 0 } = options.video ?? {};
   const { codec = "vp8", stillContent = false, preferSharpness = false } = options.video ?? {};
-  const session = new WorkerSession(role, `${role}.${sessionId}`, options);
+  const storageKey = formatKey({ sessionId, role });
+  await checkTakeover(storageKey, options.urls, token);
+  const session = new WorkerSession(role, storageKey, options);
   await session.startEngine({
     role,
     token,

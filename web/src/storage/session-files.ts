@@ -67,7 +67,12 @@ export class SessionFiles {
     this.importLog.addImport({ id, name: file.name, size: file.size });
     this.requestPersistence();
     try {
-      await this.offerFile(id, file, options);
+      const {
+        mimeType = file.type,
+        directory = file.webkitRelativePath.replace(/\/?[^/]*$/, ""),
+        metadata = "",
+      } = options;
+      await this.offerFile(id, file, { mimeType, directory, metadata });
     } finally {
       // The tab that took over reports what this one could not finish.
       if (this.state.status.reason !== "replaced") this.importLog.removeImport(id);

@@ -16,7 +16,7 @@ import type { FileDescription, StoredFile, StoredFileId, StoredSession } from ".
 
 /** Describes a file of which only `name` and `size` are known. */
 export function buildDescription(name: string, size: number): FileDescription {
-  return { name, size };
+  return { name, size, directory: "", originalName: "", mimeType: "", metadata: "" };
 }
 
 /** Version 0.1 wrote an empty marker, and a crash can leave a partial one. */

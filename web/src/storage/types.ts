@@ -2,13 +2,25 @@ import type { Role } from "../types.js";
 
 /** What the sender says about a file. Treat all of its text as untrusted. */
 export interface FileDescription {
+  /** A name that is safe on every common file system. */
   name: string;
+  /** A safe relative path with slashes, or "". */
+  directory: string;
+  /** The sender's directory and name if they had to be changed, or "". Show it, but never use it as a path. */
+  originalName: string;
   size: number;
+  mimeType: string;
+  /** The application's metadata, decoded as UTF-8. */
+  metadata: string;
 }
 
 export interface SendFileOptions {
   /** The default is the type of the File. */
   mimeType?: string;
+  /** A relative path with slashes. The default is the directory in the File's `webkitRelativePath`. */
+  directory?: string;
+  /** At most 1,024 bytes as UTF-8. */
+  metadata?: string;
 }
 
 export interface Transfer extends FileDescription {

@@ -51,16 +51,22 @@ function observeCallPage(): void {
   if (!video) return;
   observePictures(video);
   observeSound(video);
+  let previousStatus = "";
   const recordChanges = (changes: MutationRecord[]): void => {
     for (const { target, addedNodes } of changes) {
       const { id, dataset } = target as HTMLElement;
       if (id === "attempts" && addedNodes[0]) console.log(JSON.stringify((addedNodes[0] as HTMLElement).dataset));
-      if (id !== "status") continue;
-      console.log(dataset.status, dataset.reason, dataset.path);
+      const status = [dataset.status, dataset.reason, dataset.path].join(" ");
+      if (id !== "status" || status === previousStatus) continue;
+      console.log((previousStatus = status));
       probe.statuses.push({ time: Date.now(), status: dataset.status ?? "" });
     }
   };
-  new MutationObserver(recordChanges).observe(document.body, { subtree: true, childList: true });
+  new MutationObserver(recordChanges).observe(document.body, {
+    subtree: true,
+    childList: true,
+    attributeFilter: ["data-status"],
+  });
 }
 
 if (location.protocol === "http:") {

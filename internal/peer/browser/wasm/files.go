@@ -21,7 +21,10 @@ func newFileStore(host, storage js.Value) filestore.Store {
 
 // exportFileInfo returns a FileDescription of web/src/storage/types.ts.
 func exportFileInfo(info *wire.FileInfo) map[string]any {
-	return map[string]any{"name": info.GetName(), "size": info.GetSize()}
+	return map[string]any{
+		"name": info.GetName(), "directory": info.GetDirectory(), "originalName": info.GetOriginalName(),
+		"size": info.GetSize(), "mimeType": info.GetMimeType(), "metadata": string(info.GetMetadata()),
+	}
 }
 
 // removeSource ignores errors, because the next instance tries again.
@@ -29,11 +32,17 @@ func (p *peer) removeSource(id wire.TransferID) { _ = p.files.RemoveSource(id) }
 
 // sendFile implements Engine.sendFile of web/src/engine-module.ts.
 func (p *peer) sendFile(c call) any {
-	return startPromise(func() (any, error) { return nil, p.importAndOffer(c.arguments[0].String(), c.arguments[1]) })
+	return startPromise(func() (any, error) {
+		return nil, p.importAndOffer(c.arguments[0].String(), c.arguments[1], c.arguments[2])
+	})
 }
 
-func (p *peer) importAndOffer(transferID string, file js.Value) error {
-	info, infoErr := wire.NewFileInfo(wire.FileDescription{Name: file.Get("name").String()}, uint64(file.Get("size").Int()))
+// importAndOffer expects every member of options to be set.
+func (p *peer) importAndOffer(transferID string, file, options js.Value) error {
+	info, infoErr := wire.NewFileInfo(wire.FileDescription{
+		Name: file.Get("name").String(), Directory: options.Get("directory").String(),
+		MIMEType: options.Get("mimeType").String(), Metadata: []byte(options.Get("metadata").String()),
+	}, uint64(file.Get("size").Int()))
 	id, err := filestore.ParseID(transferID)
 	if err = errors.Join(err, infoErr); err != nil {
 		return err

@@ -1,0 +1,51 @@
+import type { Session, Settings, Status } from "../src/index.js";
+import { findElement, handleClick, setEnabled, setText } from "./dom.js";
+import { describeActionError, getOtherName } from "./status-texts.js";
+
+export function showControls(session: Session): void {
+  session.on("status", ({ status }: Status): void => setEnabled("#controls", status !== "ended"));
+  session.on("settings", ({ local, remote }: Settings): void => {
+    Object.assign(findElement("#mute"), {
+      textContent: local.muted ? "Unmute" : "Mute",
+      className: local.muted ? "primary" : "",
+    });
+    Object.assign(findElement("#pause"), {
+      textContent: local.videoPaused ? "Resume video" : "Pause video",
+      className: local.videoPaused ? "primary" : "",
+    });
+    setText("#remote-settings", remote.muted ? `The ${getOtherName(session.role)} is muted.` : "");
+  });
+  const actions: Record<string, () => Promise<void>> = {
+    "#mute": (): Promise<void> => session.setMuted(!session.settings.local.muted),
+    "#pause": (): Promise<void> => session.setVideoPaused(!session.settings.local.videoPaused),
+    "#leave": async (): Promise<void> => {
+      if (confirm("End the call for both sides? Unfinished files will not be delivered.")) await session.leave();
+    },
+  };
+  for (const [selector, action] of Object.entries(actions))
+    handleClick(findElement(selector), action, describeActionError);
+}
+
+/** A browser may refuse to play sound before the first click. The picture must not wait for that. */
+export async function playRemoteStream(session: Session): Promise<void> {
+  const video = findElement("#remote") as HTMLVideoElement;
+  Object.assign(video, { srcObject: session.remoteStream, autoplay: true });
+  try {
+    await video.play();
+  } catch (error: unknown) {
+    if (!(error instanceof DOMException && error.name === "NotAllowedError")) return;
+    const button = findElement("#enable-sound");
+    button.hidden = false;
+    handleClick(
+      button,
+      (): Promise<void> => {
+        button.hidden = true;
+        video.muted = false;
+        return video.play();
+      },
+      describeActionError,
+    );
+    video.muted = true;
+    await video.play();
+  }
+}

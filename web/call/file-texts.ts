@@ -1,0 +1,60 @@
+// Each state of a file in a technician's words.
+
+import type { Session, Transfer } from "../src/index.js";
+import { getOtherName } from "./status-texts.js";
+
+export function formatSize(size: number): string {
+  return size < 1e6 ? `${Math.ceil(size / 1e3)} kB` : `${(size / 1e6).toFixed(1)} MB`;
+}
+
+function findText(cause: string, texts: [RegExp, string][]): string | undefined {
+  return texts.find(([pattern]: [RegExp, string]): boolean => pattern.test(cause))?.[1];
+}
+
+export function describeImportError(error: unknown): string {
+  const text = findText(String(error), [
+    [/QuotaExceededError/, "this browser's storage is full. Delete files kept here, and send it again."],
+    [/NotReadableError|does not exist/, "it was moved, changed or cannot be read. Choose it again."],
+    [/too large/, "it is larger than 2 GiB. Split it or compress it."],
+    [/too many/, "too many files are waiting. Send it again when some have finished."],
+    [/has ended/, "this page is no longer in the call."],
+  ]);
+  return `Not sent: ${text ?? "it could not be prepared. Choose it again."}`;
+}
+
+function describeFailure({ failure, outgoing }: Transfer, other: string): string {
+  const receiver = outgoing ? `the ${other}` : "you";
+  const advice = outgoing ? "Send it again." : `Ask the ${other} to send it again.`;
+  const text = findText(failure, [
+    [/the page closed/, "the page was closed while it was being prepared. Choose it again."],
+    [/Quota|no space/, `${outgoing ? `the ${other}'s` : "this browser's"} storage stayed full. ${advice}`],
+    [/another store/, `${receiver} moved to another device or browser. ${advice}`],
+    [/source is missing|sender.*store/, `the sending device no longer has it. ${advice}`],
+    [/source changed|digest$|damaged/, `it changed or was damaged on the way. ${advice}`],
+    [/session/, "the call ended before it was confirmed."],
+  ]);
+  return `Failed: ${text ?? `${failure}. ${advice}`}`;
+}
+
+export function describeTransfer({ role, settings }: Session, transfer: Transfer): string {
+  const { id, state, size, savedBytes, outgoing } = transfer;
+  const other = getOtherName(role);
+  let activity = outgoing ? "Sending" : "Receiving";
+  if (settings.remote.pausedTransfers.includes(id)) activity = `Paused by the ${other}`;
+  if (settings.local.pausedTransfers.includes(id)) activity = "Paused";
+  const summaries: Record<Transfer["state"], string> = {
+    offered: "Waiting to start",
+    active: `${activity}: ${formatSize(savedBytes)} of ${formatSize(size)} saved`,
+    finalizing: "Checking the file",
+    completed: `${outgoing ? "Delivered" : "Received"} and verified, ${formatSize(size)}.`,
+    failed: describeFailure(transfer, other),
+    cancelled: "Cancelled",
+  };
+  return summaries[state];
+}
+
+export function describeStoredFileError(error: unknown): string {
+  return /NotFound|holds \d+ of/.test(String(error))
+    ? "This browser no longer holds the whole file. Ask for it again."
+    : "That did not work. Try again, or reload the page.";
+}

@@ -1,0 +1,54 @@
+// A service worker that keeps a copy of the page, so that it opens, and lists received files, without a network.
+
+const CACHE_NAME = "galewright-call-page";
+const ASSET_PATHS: string[] = [
+  "./",
+  "call.css",
+  "call.js",
+  "index.js",
+  "engine-worker.js",
+  "storage-worker.js",
+  "audio-worklet.js",
+  "engine.wasm",
+];
+/** How long the server may take to start answering before the copy is used. */
+const RESPONSE_TIMEOUT_MS = 4000;
+/** After a failure, the rest of that page load uses the copy at once, which also keeps its files of one version. */
+const OFFLINE_HOLD_MS = 10_000;
+
+const scope = self as unknown as ServiceWorkerGlobalScope;
+const assetUrls = new Set(ASSET_PATHS.map((path: string): string => new URL(path, location.href).href));
+let failedAt = -Infinity;
+
+async function fetchAndStore(event: FetchEvent, cache: Cache, url: string): Promise<Response> {
+  const response = await fetch(event.request);
+  // Full storage leaves the earlier copy.
+  if (response.ok) event.waitUntil(cache.put(url, response.clone()).catch(console.warn));
+  return response;
+}
+
+async function loadAsset(event: FetchEvent, url: string): Promise<Response> {
+  const cache = await caches.open(CACHE_NAME);
+  const copy = await cache.match(url);
+  if (!copy) return fetchAndStore(event, cache, url);
+  if (performance.now() - failedAt < OFFLINE_HOLD_MS) return copy;
+  const timeout = new Promise<undefined>(
+    (resolve: (value: undefined) => void): void => void setTimeout(resolve, RESPONSE_TIMEOUT_MS),
+  );
+  const response = await Promise.race([fetchAndStore(event, cache, url), timeout]).catch((): undefined => undefined);
+  if (response && response.status < 500) return response;
+  failedAt = performance.now();
+  return copy;
+}
+
+scope.oninstall = (event: ExtendableEvent): void => {
+  void scope.skipWaiting();
+  event.waitUntil(caches.open(CACHE_NAME).then((cache: Cache): Promise<void> => cache.addAll(ASSET_PATHS)));
+};
+
+scope.onfetch = (event: FetchEvent): void => {
+  const url = event.request.url.replace(/[?#].*/, "");
+  if (assetUrls.has(url)) event.respondWith(loadAsset(event, url));
+};
+
+export {};

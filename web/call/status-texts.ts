@@ -1,0 +1,111 @@
+// Each state of a call in a technician's words: what happened, and what to do.
+
+import type { DeviceState, Reason, Role, Status, TokenStatus } from "../src/index.js";
+
+export const ROLE_NAMES: Record<Role, string> = { field: "Technician", expert: "Expert" };
+
+export const STATUS_NAMES: Record<Status["status"], string> = {
+  connecting: "Connecting",
+  healthy: "Live",
+  recovering: "Reconnecting",
+  degraded: "Not live",
+  paused: "Paused",
+  ended: "Ended",
+};
+
+const NEW_LINK = "Ask for a new link.";
+const RECONNECTING = "Reconnecting automatically. Keep this page open.";
+const BETTER_SIGNAL = "If this lasts, move to a better signal or press Check network.";
+
+export type LinkProblem = Exclude<TokenStatus, "valid" | "unknown"> | "missing" | "damaged";
+
+export const LINK_PROBLEMS: Record<LinkProblem, [title: string, advice: string]> = {
+  missing: ["No call is open", "Open the link that you were sent for the call."],
+  damaged: [
+    "This link is incomplete",
+    "Part of it was lost in copying. Copy the whole link again, or ask for a new one.",
+  ],
+  invalid: ["This link is not valid", "It was changed or withdrawn. Copy the whole link again, or ask for a new one."],
+  expired: ["This link has expired", NEW_LINK],
+  not_yet_valid: ["This link is not valid yet", "Open it again at the time of the call, or ask for a new one."],
+};
+
+/** What the page knows besides the status. */
+export interface CallContext {
+  role: Role;
+  isStorageFull: boolean;
+  isPausedLocally: boolean;
+}
+
+export function getOtherName(role: Role): string {
+  return role === "field" ? "expert" : "technician";
+}
+
+export function describeReason({ status, reason, detail }: Status, context: CallContext): string {
+  const isField = context.role === "field";
+  const other = getOtherName(context.role);
+  const reconnecting = status === "degraded" ? `${RECONNECTING} ${BETTER_SIGNAL}` : RECONNECTING;
+  const camera = isField ? "Your camera" : "The technician's camera";
+  const cameraAdvice = isField ? "Check its cable, and close other programs that use it." : "Ask them to check it.";
+  const signalAdvice = isField
+    ? "Move to a better signal, or use Take photo for details."
+    : "Ask for a photo of details.";
+  const texts: Record<Reason, string> = {
+    joining: status === "connecting" ? "Joining the call." : `The call is not connected. ${reconnecting}`,
+    fresh_evidence: "",
+    video_stalled: `Video is not getting through. ${reconnecting}`,
+    file_stalled: `Files are not getting through. ${reconnecting}`,
+    heartbeat_stalled: `The connection to the ${other} is lost. ${reconnecting}`,
+    decoder_stalled: "Video arrives, but the expert's device cannot show it. Restarting the video automatically.",
+    capture_stalled: `${camera} gives no picture. ${cameraAdvice}`,
+    capture_frozen: `${camera} is stuck on one picture. ${cameraAdvice}`,
+    video_late: `The expert sees the picture late. ${signalAdvice}`,
+    low_bandwidth: `The connection is slow, so the picture moves in steps. ${signalAdvice}`,
+    audio_stalled: detail.includes("local microphone")
+      ? `The ${other} cannot hear you. Check your microphone, or use the chat.`
+      : `No sound arrives from the ${other}. Use the chat to ask them to check their microphone.`,
+    video_disabled: `The ${other} has joined without video. Files still work.`,
+    path_switch: "Moving to a better connection.",
+    peer_absent: `The ${other} is not in the call. Keep this page open; it connects when they open their link.`,
+    admission_queued: "The service is busy, and this call is in its queue. Keep this page open.",
+    signaling_unreachable: "The service cannot be reached. Check Wi-Fi or mobile data, or press Check network.",
+    registry_unavailable: "The service cannot confirm files at the moment. They finish by themselves when it is back.",
+    storage_backpressure: context.isStorageFull
+      ? "This browser's storage is full, so files are waiting. Delete files kept here, or free space on this device."
+      : `Files are waiting because the ${other}'s storage is full or slow. If this lasts, ask them to free space.`,
+    user_paused: context.isPausedLocally
+      ? "You paused the video. Press Resume video."
+      : `The ${other} paused the video.`,
+    user_left: `A participant ended the call. To call again, ask for a new link.`,
+    replaced: "This call continues in another tab or on another device.",
+    operator_ended: `The service's operator ended the call. ${NEW_LINK}`,
+    expired: `This call is over, or its link is too old to start it. ${NEW_LINK}`,
+    unauthorized: LINK_PROBLEMS.invalid[1],
+    registry_rolled_back: `The service was restored from a backup and lost this call. ${NEW_LINK}`,
+    closed: "This page has left the call.",
+    internal_error: "This page has failed. Press Continue here; your files and settings are kept.",
+  };
+  return texts[reason];
+}
+
+export function describeDevice(name: "camera" | "microphone", state: DeviceState): string {
+  const texts: Partial<Record<DeviceState, string>> = {
+    denied: `This page may not use the ${name}. Allow it in the site settings beside the address bar.`,
+    missing: `No ${name} is connected. Plug one in, and it starts by itself.`,
+    busy: `The ${name} does not start. Close other programs that use it, and it starts by itself.`,
+  };
+  return texts[state] ?? "";
+}
+
+export function describeActionError(error: unknown): string {
+  return String(error).includes("Quota")
+    ? "This browser's storage is full, so a reload may lose this choice. Delete files kept here."
+    : "That did not work. Try again, or reload the page.";
+}
+
+export function describeStartError(error: unknown): [title: string, advice: string] {
+  if (!isSecureContext) return ["This page is not secure", "Ask for a link that starts with https."];
+  if (String(error).includes("browser lacks"))
+    return ["This browser is too old", "Use a current Chrome, Edge or Firefox."];
+  return ["The call cannot start", "Check the connection, allow this site to store data, and reload the page."];
+}

@@ -1,0 +1,2 @@
+export { publishDevices } from "./session-devices.js";
+export type * from "./types.js";

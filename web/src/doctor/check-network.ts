@@ -1,0 +1,54 @@
+import { hasPassed, listAdvice } from "./advice.js";
+import { formatNodeUrl, type Endpoints } from "./endpoints.js";
+import { gatherCandidates } from "./gathering.js";
+import { checkRelays } from "./relays.js";
+import { checkNode } from "./signaling.js";
+import type { NetworkCheck, NetworkReport } from "./types.js";
+
+/** Allows for a lookup, TCP, TLS and a request at a round trip of 2 s. */
+const FIRST_ANSWER_TIMEOUT_MS = 10_000;
+/** The later checks get this, and twice the time that the first answer took. */
+const BASE_TIMEOUT_MS = 5000;
+
+/** A browser reveals every interface only to a page that may use a camera or microphone. */
+async function checkUplinks(signal: AbortSignal): Promise<NetworkCheck[]> {
+  const { candidates } = await gatherCandidates([], signal);
+  const addresses = new Set(
+    candidates.map(({ address }: RTCIceCandidate): string => (address ?? "").replace(/.*\.local$/, "default")),
+  );
+  const check: NetworkCheck = { kind: "uplink", target: "", protocol: "", ok: true, roundTrip: null, detail: "" };
+  if (addresses.size === 0) return [{ ...check, ok: false, detail: "no network interface is connected" }];
+  return [...addresses].map((target: string): NetworkCheck => ({ ...check, target }));
+}
+
+/**
+ * Finds out in about 10 s which signaling nodes and relay transports this browser can reach, and what to ask the
+ * site's firewall owner for. It needs no token and does not disturb a running call.
+ */
+export async function checkNetwork(urls: string[]): Promise<NetworkReport> {
+  const startTime = performance.now();
+  const firstSignal = AbortSignal.timeout(FIRST_ANSWER_TIMEOUT_MS);
+  const pending = new Map<string, Promise<NetworkCheck | NetworkCheck[]>>([["uplinks", checkUplinks(firstSignal)]]);
+  const startNodeChecks = (nodeUrls: string[], signal: AbortSignal): void => {
+    for (const url of nodeUrls.map((nodeUrl: string): string => formatNodeUrl(nodeUrl, "ws", ""))) {
+      if (!pending.has(url)) pending.set(url, checkNode(url, signal, startLaterChecks));
+    }
+  };
+  const startLaterChecks = ({ node_urls: nodeUrls, relays }: Endpoints): void => {
+    const signal = AbortSignal.timeout(Math.round(BASE_TIMEOUT_MS + 2 * (performance.now() - startTime)));
+    startNodeChecks(nodeUrls ?? [], signal);
+    if (!relays?.length || pending.has("relays")) return;
+    pending.set(
+      "relays",
+      checkRelays(
+        relays.flatMap((relay: { urls: string[] }): string[] => relay.urls),
+        signal,
+      ),
+    );
+  };
+  startNodeChecks(urls, firstSignal);
+  const checks: NetworkCheck[] = [];
+  // The iterator also visits the checks that start meanwhile.
+  for (const result of pending.values()) checks.push(...[await result].flat());
+  return { ok: hasPassed(checks, "signaling") && hasPassed(checks, "relay"), checks, advice: listAdvice(checks) };
+}

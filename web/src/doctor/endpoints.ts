@@ -1,0 +1,21 @@
+import type { TokenStatus } from "./types.js";
+
+/** The JSON of wire.Endpoints. */
+export interface Endpoints {
+  node_urls: string[] | null;
+  relays: { urls: string[] }[] | null;
+  unix_ms: number;
+  token_status?: TokenStatus;
+}
+
+/** Returns `nodeUrl` with the given scheme family and path. */
+export function formatNodeUrl(nodeUrl: string, scheme: "http" | "ws", path: string): string {
+  return nodeUrl.replace(/^(ws|http)/, scheme).replace(/(\/v1\/session)?\/?$/, path);
+}
+
+export async function fetchEndpoints(nodeUrl: string, signal: AbortSignal, token?: string): Promise<Endpoints> {
+  const headers = token ? { Authorization: `Bearer ${token}` } : undefined;
+  const response = await fetch(formatNodeUrl(nodeUrl, "http", "/v1/endpoints"), { headers, signal, cache: "no-store" });
+  if (!response.ok) throw new Error(`HTTP status ${response.status}`);
+  return (await response.json()) as Endpoints;
+}

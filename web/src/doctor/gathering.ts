@@ -1,0 +1,48 @@
+export interface Gathering {
+  candidates: RTCIceCandidate[];
+  errors: RTCPeerConnectionIceErrorEvent[];
+  /** Milliseconds from the first host candidate to the first server-reflexive one. */
+  roundTrip: number | null;
+}
+
+export function isReflexive({ type }: RTCIceCandidate): boolean {
+  return type === "srflx";
+}
+
+/** A STUN error code is an answer of the server. Codes from 700 are the browser's own. */
+export function isServerAnswer({ errorCode }: RTCPeerConnectionIceErrorEvent): boolean {
+  return errorCode >= 300 && errorCode < 600;
+}
+
+/** Gathers ICE candidates until the browser is done or `signal` aborts. A TURN server refuses the credentials. */
+export async function gatherCandidates(urls: string[], signal: AbortSignal): Promise<Gathering> {
+  const iceServers = urls.map((url: string): RTCIceServer => ({ urls: url, username: "doctor", credential: "doctor" }));
+  const connection = new RTCPeerConnection({ iceServers });
+  const gathering: Gathering = { candidates: [], errors: [], roundTrip: null };
+  const completion: PromiseWithResolvers<void> = Promise.withResolvers();
+  let startTime: number | undefined;
+  connection.onicecandidateerror = (error: RTCPeerConnectionIceErrorEvent): void => {
+    gathering.errors.push(error);
+    if (isServerAnswer(error)) completion.resolve();
+  };
+  connection.onicecandidate = ({ candidate }: RTCPeerConnectionIceEvent): void => {
+    if (!candidate) completion.resolve();
+    if (!candidate?.candidate) return;
+    startTime ??= performance.now();
+    gathering.candidates.push(candidate);
+    if (isReflexive(candidate)) gathering.roundTrip ??= Math.round(performance.now() - startTime);
+  };
+  signal.addEventListener("abort", (): void => completion.resolve());
+  try {
+    connection.createDataChannel("doctor");
+    await connection.setLocalDescription();
+    if (!signal.aborted) await completion.promise;
+    return gathering;
+  } finally {
+    connection.close();
+  }
+}
+
+export function hasLookupError({ errors }: Gathering): boolean {
+  return errors.some(({ errorText }: RTCPeerConnectionIceErrorEvent): boolean => errorText.includes("host lookup"));
+}

@@ -1,0 +1,3 @@
+export { checkNetwork } from "./check-network.js";
+export { checkToken } from "./token.js";
+export type * from "./types.js";

@@ -1,0 +1,22 @@
+export interface NetworkCheck {
+  kind: "uplink" | "lookup" | "signaling" | "relay" | "nat";
+  /** What was tried, such as a URL. */
+  target: string;
+  protocol: "" | "udp" | "tcp" | "tls";
+  /** Null if this browser cannot tell. */
+  ok: boolean | null;
+  /** In milliseconds, if it was measured. */
+  roundTrip: number | null;
+  detail: string;
+}
+
+export interface NetworkReport {
+  /** Whether a signaling node and a relay were reached, which is what a call needs. */
+  ok: boolean;
+  checks: NetworkCheck[];
+  /** What to do about the failed checks, in English. */
+  advice: string[];
+}
+
+/** "unknown" means that no node answered. */
+export type TokenStatus = "valid" | "expired" | "not_yet_valid" | "invalid" | "unknown";

@@ -1,0 +1,49 @@
+// Reads and replaces all of the SDK's browser storage, without the SDK.
+
+import { deleteDB, openDB, type IDBPDatabase } from "idb";
+
+/** One session's record and files. Bytes are in Base64. */
+export interface StorageImage {
+  key: string;
+  record: { storeId: string; startCount: number; state: string; openedAt?: number };
+  files: Record<string, string>;
+}
+
+declare global {
+  var restoreStorage: (image: StorageImage) => Promise<void>;
+  /** Returns the size of each file by its name. */
+  var listStorage: () => Promise<Record<string, number>>;
+}
+
+const STORAGE_NAME = "galewright-v1";
+
+function decodeBytes(base64: string): Uint8Array<ArrayBuffer> {
+  return Uint8Array.from(atob(base64), (character: string): number => character.charCodeAt(0));
+}
+
+async function openTopDirectory(): Promise<FileSystemDirectoryHandle> {
+  return (await navigator.storage.getDirectory()).getDirectoryHandle(STORAGE_NAME, { create: true });
+}
+
+globalThis.restoreStorage = async ({ key, record, files }: StorageImage): Promise<void> => {
+  await deleteDB(STORAGE_NAME);
+  const database = await openDB(STORAGE_NAME, 1, { upgrade: (created: IDBPDatabase): void => void created.createObjectStore("instances") });
+  await database.put("instances", { ...record, state: decodeBytes(record.state) }, key);
+  database.close();
+  const directory = await (await openTopDirectory()).getDirectoryHandle(key, { create: true });
+  for (const [name, content] of Object.entries(files)) {
+    const handle = await directory.getFileHandle(name, { create: true });
+    await new Blob([decodeBytes(content)]).stream().pipeTo(await handle.createWritable());
+  }
+};
+
+globalThis.listStorage = async (): Promise<Record<string, number>> => {
+  const sizes: Record<string, number> = {};
+  for await (const directory of (await openTopDirectory()).values()) {
+    for await (const handle of (directory as FileSystemDirectoryHandle).values()) {
+      const file = await (handle as FileSystemFileHandle).getFile().catch((): undefined => undefined);
+      if (file) sizes[handle.name] = file.size;
+    }
+  }
+  return sizes;
+};
