@@ -158,6 +158,10 @@ func rankUplinks(devices []device, defaultSources []netip.Addr) []Uplink {
 			uplinks = append(uplinks, uplink)
 		}
 	}
+	if len(uplinks) > 0 {
+		// The system's resolvers are meant for this uplink.
+		uplinks[0].Resolvers = nil
+	}
 	return append(uplinks, loopback)
 }
 

@@ -106,7 +106,7 @@ func (a *Access) runLookup(entry *nameEntry, pending *lookup, family, host strin
 	attempts := []attempt[[]netip.Addr]{func(ctx context.Context) ([]netip.Addr, error) {
 		return a.lookupInSystem(ctx, family, host)
 	}}
-	if uplinks := a.ListInternetUplinks(); len(uplinks) > 1 {
+	if uplinks := a.ListInternetUplinks(); len(uplinks) > 1 || len(uplinks) == 1 && uplinks[0].Resolvers != nil {
 		// The first uplink comes last, since the system's resolver has probably used it.
 		for _, uplink := range append(uplinks[1:], uplinks[0]) {
 			attempts = append(attempts, func(ctx context.Context) ([]netip.Addr, error) {

@@ -1,0 +1,136 @@
+package sites
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/server/keys"
+)
+
+const signalingCount, relayCount = 3, 2
+
+// The clusters are shared by the tests, and start at their first use.
+var (
+	ipv4Cluster      = &cluster{number: 1, relayHasIPv4: true}
+	dualStackCluster = &cluster{number: 2, relayHasIPv4: true, relayHasIPv6: true}
+	ipv6RelayCluster = &cluster{number: 3, relayHasIPv6: true}
+	staleKeyCluster  = &cluster{number: 4, relayHasIPv4: true, firstNodeLacksKey: true}
+)
+
+// Sets of nftables that hold the IPv4 addresses of every cluster's nodes.
+const (
+	signalingAddresses = "{ 11.0.1.0/29, 11.0.2.0/29, 11.0.3.0/29, 11.0.4.0/29 }"
+	relayAddresses     = "{ 11.0.1.8/29, 11.0.2.8/29, 11.0.3.8/29, 11.0.4.8/29 }"
+)
+
+type cluster struct {
+	number                                        int
+	relayHasIPv4, relayHasIPv6, firstNodeLacksKey bool
+
+	startOnce sync.Once
+	isReady   bool
+}
+
+func (c *cluster) getPath(name string) string {
+	return filepath.Join(workDirectory, fmt.Sprint("cluster-", c.number), name)
+}
+
+func (c *cluster) getNodeURL(id int) string {
+	return fmt.Sprintf("wss://s%d.c%d.example.test", id, c.number)
+}
+
+func (c *cluster) requireStarted(t *testing.T) {
+	c.startOnce.Do(func() {
+		adminAddresses := c.generateFiles(t)
+		for name := range adminAddresses {
+			kind, _, _ := strings.Cut(name, "-")
+			node := exec.Command(binaryPath, kind, "--config", c.getPath("nodes/"+name+"/config.yaml"), "--log-level", "error")
+			node.Stderr = os.Stderr
+			require.NoError(t, node.Start())
+		}
+		authorities, err := keys.ReadAuthorities(c.getPath("operator/ca.pem"))
+		require.NoError(t, err)
+		client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities.BuildPool()}}}
+		for name, address := range adminAddresses {
+			waitUntil(t, time.Minute, name+" is ready", func() bool {
+				response, err := client.Get("https://" + address + "/readyz")
+				return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+			})
+		}
+		c.isReady = true
+	})
+	require.True(t, c.isReady, "cluster %d failed to start", c.number)
+}
+
+// generateFiles returns the admin address of each node, by the name of its directory.
+func (c *cluster) generateFiles(t *testing.T) map[string]string {
+	type object = map[string]any
+	var signalingNodes, relayNodes []object
+	adminAddresses := map[string]string{}
+	for id := 1; id <= signalingCount; id++ {
+		host, name := fmt.Sprintf("11.0.%d.%d", c.number, id), strings.TrimPrefix(c.getNodeURL(id), "wss://")
+		registerName(name, host)
+		settings := object{"listen": host + ":443", "advertise-url": c.getNodeURL(id), "data-dir": "data"}
+		signalingNodes = append(signalingNodes, object{"id": id, "host": host, "public-host": name, "settings": settings})
+		adminAddresses[fmt.Sprint("signaling-", id)] = host + ":7403"
+	}
+	for id := 1; id <= relayCount; id++ {
+		host, name := fmt.Sprintf("11.0.%d.%d", c.number, 10+id), fmt.Sprintf("r%d.c%d.example.test", id, c.number)
+		var hosts, listeners []string
+		if c.relayHasIPv4 {
+			hosts = append(hosts, host)
+		}
+		if c.relayHasIPv6 {
+			hosts = append(hosts, fmt.Sprintf("2a00:aaaa:0:%d::%d", c.number, id))
+		}
+		for _, publicHost := range hosts {
+			listeners = append(listeners, net.JoinHostPort(publicHost, "3478"))
+		}
+		registerName(name, hosts...)
+		relayNodes = append(relayNodes, object{"id": id, "host": host, "public-host": name, "settings": object{
+			"listen": listeners, "advertise": hosts, "listen-tcp": listeners[0], "listen-tls": net.JoinHostPort(hosts[0], "443"),
+		}})
+		adminAddresses[fmt.Sprint("relay-", id)] = host + ":7404"
+		namespace{t: t}.runScript("ip address add 2a00:aaaa:0:%d::%d dev lo", c.number, id)
+	}
+	content, err := json.Marshal(object{
+		"cluster-id": "sites", "signaling": object{"nodes": signalingNodes}, "relay": object{"nodes": relayNodes},
+	})
+	require.NoError(t, err)
+	require.NoError(t, os.Mkdir(c.getPath(""), 0o700))
+	require.NoError(t, os.WriteFile(c.getPath("cluster.yaml"), content, 0o600))
+	namespace{t: t}.runScript("ip address add 11.0.%d.1/24 dev lo; cd %s; %s generate cluster.yaml",
+		c.number, c.getPath(""), binaryPath)
+	if c.firstNodeLacksKey {
+		otherSecret := []byte(strings.Repeat("0123456789abcdef", 4))
+		require.NoError(t, os.WriteFile(c.getPath("nodes/signaling-1/token-key-1.secret"), otherSecret, 0o600))
+	}
+	return adminAddresses
+}
+
+// issueToken acts as an application's backend whose clock is 10 s ahead.
+func (c *cluster) issueToken(t *testing.T, sessionID, role string) string {
+	secret, err := keys.ReadSecret(c.getPath("operator/token-key.secret"))
+	require.NoError(t, err)
+	issuedAt := time.Now().Unix() + 10
+	unsigned := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{
+		"sid": sessionID, "role": role, "iat": issuedAt, "nbf": issuedAt, "exp": issuedAt + 3600,
+	})
+	unsigned.Header["kid"] = "1"
+	signed, err := unsigned.SignedString([]byte(secret))
+	require.NoError(t, err)
+	return signed
+}
