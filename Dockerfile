@@ -7,7 +7,7 @@ COPY cmd cmd
 COPY internal internal
 ARG TARGETOS TARGETARCH VERSION=devel
 RUN CGO_ENABLED=0 GOOS=$TARGETOS GOARCH=$TARGETARCH \
-    go build -trimpath -ldflags "-s -w -X main.version=$VERSION" -o /output/galewright ./cmd/galewright \
+    go build -tags noharness -trimpath -ldflags "-s -w -X main.version=$VERSION" -o /output/galewright ./cmd/galewright \
     && mkdir /output/empty
 
 FROM scratch

@@ -6,9 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/galewright/galewright/internal/harness/loadtest"
-	"github.com/galewright/galewright/internal/harness/loadtest/report"
-	"github.com/galewright/galewright/internal/harness/localcluster"
 	"github.com/galewright/galewright/internal/peer/filecopy"
 	"github.com/galewright/galewright/internal/server/admin/api"
 	"github.com/galewright/galewright/internal/server/daemon"
@@ -68,21 +65,9 @@ func classifyRunErrors(command *cobra.Command) {
 }
 
 func isInputError(err error) bool {
-	_, isLoadtestInput := errors.AsType[*loadtest.InputError](err)
 	response, isResponse := errors.AsType[*api.Error](err)
-	return isLoadtestInput || isResponse && response.Code == api.CodeInvalidArgument || daemon.IsConfigError(err) ||
-		errors.Is(err, provision.ErrInvalidInput) || errors.Is(err, filecopy.ErrInvalidInput) || errors.Is(err, localcluster.ErrInvalidConfig)
-}
-
-// getVerdictError returns the error, with its exit code, of a run that did not pass.
-func getVerdictError(result *report.Report) error {
-	switch {
-	case result.GeneratorOverloaded:
-		return withExitCode(exitOverloaded, errors.New("the generator was overloaded, so the run is invalid: lower --byte-scale or --scale, or use more cores"))
-	case !result.Passed:
-		return withExitCode(exitFailed, errors.New("an invariant, a promise or a floor does not hold"))
-	}
-	return nil
+	return isResponse && response.Code == api.CodeInvalidArgument || daemon.IsConfigError(err) ||
+		errors.Is(err, provision.ErrInvalidInput) || errors.Is(err, filecopy.ErrInvalidInput) || isHarnessInputError(err)
 }
 
 func getExitCode(err error) int {

@@ -1,3 +1,5 @@
+//go:build !noharness
+
 package main
 
 import (

@@ -12,8 +12,6 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
-
-	"github.com/galewright/galewright/internal/harness/loadtest"
 )
 
 func newRootCommand() *cobra.Command {
@@ -28,15 +26,16 @@ func newRootCommand() *cobra.Command {
 		newSignalingCommand(), newRelayCommand(), newGenerateCommand(), newRotateCommand(),
 		newTokenCommand(), newSessionsCommand(), newClusterCommand(),
 		newSendCommand(), newReceiveCommand(), newDoctorCommand(),
-		newDemoCommand(), newDevCommand(), newLoadtestCommand(), newCheckCommand(), newVersionCommand(),
+		newVersionCommand(),
 	)
+	root.AddCommand(listHarnessCommands()...)
 	classifyRunErrors(root)
 	return root
 }
 
 func main() {
 	abortOnPanic()
-	loadtest.RunChildIfSelected()
+	runHarnessChild()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal terminates the process at once.
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {

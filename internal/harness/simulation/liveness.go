@@ -154,9 +154,11 @@ func (p *peer) getCommittedIntent() *wire.Intent {
 	return p.session.detail.State.GetPeer(p.role).GetIntent()
 }
 
-// isTooDistant reports whether video arrives on the preferred uplinks, whose round trip leaves no frame provably fresh.
+// isTooDistant reports whether video is late for a cause: the round trip of the preferred uplinks
+// leaves no frame provably fresh.
 func (s *session) isTooDistant() bool {
-	return min(s.roundTrips[0].RTT, s.roundTrips[len(s.roundTrips)-1].RTT) > health.MaxFrameAge && !s.config.isVideoDisabled
+	isLate := s.expert.getNewestInstance().status.Reason == wire.Reason_VIDEO_LATE
+	return isLate && s.roundTrips[0].RTT > health.MaxFrameAge
 }
 
 func (s *session) getExpectedStatus() wire.Status {
