@@ -50,7 +50,7 @@ The store first kept two directories and a state file for every session, without
 session ends was rejected: the stored state is what makes a restarted application show `ended` while offline, and what
 stops it from creating the session again with a new token once the registry has deleted the session (after 1 h by
 default). An ended session now gets a marker file, and the end of any later session deletes those whose markers are
-over 24 h old. A session whose end this peer never learns is kept, because its saved chunks may still be needed.
+over 24 h old. For a session whose end this peer never learns, see [go-sdk.md](go-sdk.md).
 
 ## The simulated disk
 
