@@ -175,10 +175,9 @@ export class Connection {
         laneIndex,
         isSender,
       } satisfies TransformOptions);
-    const isSending = laneIndex < this.source.laneCount;
-    transceiver.direction = isSending ? "sendrecv" : "recvonly";
+    transceiver.direction = "sendrecv";
     transceiver.receiver.transform = createTransform(false);
-    if (!isSending) return;
+    if (laneIndex >= this.source.laneCount) return;
     transceiver.sender.transform = createTransform(true);
     await transceiver.sender.replaceTrack(this.source.track);
   }
