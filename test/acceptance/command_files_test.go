@@ -151,7 +151,7 @@ func TestSendWaitsForPermissionOnMeteredUplinks(t *testing.T) {
 	s := newCommandSession(t, sharedCluster)
 	interfaces, err := net.Interfaces()
 	require.NoError(t, err)
-	args := []string{s.writeSource("photo.jpg", smallFileSize), "--show-routes"}
+	args := []string{s.writeSource("photo.jpg", smallFileSize), "--show-routes", "--uplink-cost", "loopback=metered"}
 	for _, found := range interfaces {
 		args = append(args, "--uplink-cost", found.Name+" = Metered")
 	}

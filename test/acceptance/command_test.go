@@ -133,7 +133,7 @@ func TestSendVerifiesNodeWithCAFile(t *testing.T) {
 
 	source := s.writeSource("photo.jpg", smallFileSize)
 	s.startReceiver()
-	s.startSender(source, "--url", server.URL, "--connect-timeout", "2s").requireExit(1, "failed to verify certificate")
+	s.startSender(source, "--url", server.URL, "--connect-timeout", "2s").requireExit(1, "untrusted certificate")
 	s.startSender(source, "--url", server.URL, "--ca-file", caFile).requireExit(0, "sent photo.jpg")
 }
 

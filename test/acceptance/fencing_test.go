@@ -60,13 +60,15 @@ func TestOldEpochChangesNothing(t *testing.T) {
 	runOnTransports(t, func(t *testing.T, options callOptions) {
 		options.tuning.DisableStandby = true
 		c := startCall(t, options)
-		files := []*file{c.field.sendFile("up.bin", 2*mediumFileSize), c.expert.sendFile("down.bin", 2*mediumFileSize)}
+		files := []*file{c.field.sendFile("up.bin", 3*mediumFileSize), c.expert.sendFile("down.bin", 3*mediumFileSize)}
 		// One recovery first, so that even the wait step has closed paths and old grants.
 		epoch := c.getEpoch()
 		c.injectFault(wire.Step_PATH_RESTART)
 		c.waitForRecovery(epoch)
 		c.waitForStatus(client.Healthy)
 		files[0].waitForSave()
+		// The ladder starts at its first step only after some seconds without a stall.
+		c.waitForDuration(time.Now(), 3*time.Second)
 
 		epoch = c.getEpoch()
 		for _, p := range c.listPeers() {

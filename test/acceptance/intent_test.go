@@ -60,7 +60,10 @@ func testOfflineChoices(t *testing.T, options callOptions, steps []wire.Step) {
 					!slices.Contains(view.GetPausedTransfers(), uint64(paused.id))
 			})
 		})
-		waitUntil(t, "only the active path is left", func() bool { return len(c.inspectSession().State.Grant.Paths) == 1 })
+		waitUntil(t, "only the active path and a direct one are left", func() bool {
+			expectedCounts := map[client.PathKind]int{client.PathDirect: 1, client.PathRelay: 2}
+			return len(c.inspectSession().State.Grant.Paths) == expectedCounts[c.getActivePathKind()]
+		})
 		epoch = c.getEpoch()
 	}
 	for _, started := range c.instances {

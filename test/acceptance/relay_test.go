@@ -78,7 +78,8 @@ func TestAllocationsReturnToZero(t *testing.T) {
 			c.silencePaths(client.PathRelay)
 		}
 		for c, epoch := range epochs {
-			require.Contains(t, c.waitForRecovery(epoch), wire.Step_RELAY_FALLBACK)
+			// A rejoin allocates too.
+			require.GreaterOrEqual(t, slices.Max(c.waitForRecovery(epoch)), wire.Step_RELAY_FALLBACK)
 		}
 	}
 	waitUntil(t, "each call has one allocation", func() bool { return sumStats(t, cluster.Relays, getAllocationCount) == callCount })

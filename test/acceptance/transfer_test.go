@@ -47,7 +47,7 @@ func TestTransferSurvivesCrashes(t *testing.T) {
 			}
 			for _, sent := range files {
 				record := sent.readRecord()
-				require.Equal(t, client.TransferActive, record.State)
+				require.Equal(t, wire.TransferState_TRANSFER_ACTIVE, record.State)
 				require.Empty(t, wire.Ranges(record.Saved).Subtract(sent.listDurableChunks()), "saved chunks that are not durable")
 				snapshots = append(snapshots, snapshot{sent, record.Saved, time.Now()})
 			}
