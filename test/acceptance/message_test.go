@@ -158,9 +158,9 @@ func BenchmarkMessageDelay(b *testing.B) {
 				config.Video = client.VideoConfig{}
 				if i.side == scenario.Field {
 					i.host.ChangeLinks(func(state *scenario.LinkState) {
-state.Capacity[scenario.Up].Kbps = link.kbps
-state.RTT = time.Duration(link.roundTripMs) * time.Millisecond
-})
+						state.Capacity[scenario.Up].Kbps = link.kbps
+						state.RTT = time.Duration(link.roundTripMs) * time.Millisecond
+					})
 				}
 			}})
 			c.field.sendFile("report.bin", endlessFileSize).waitForSave()

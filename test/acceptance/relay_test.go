@@ -2,6 +2,7 @@ package acceptance
 
 import (
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"

@@ -18,7 +18,9 @@ func (s diskStore) OpenSession(sessionID string, role client.Role) (client.Store
 
 type diskSession struct{ store.Session }
 
-func (s diskSession) RemoveFile(id client.TransferID) error { return s.Session.RemoveFile(wire.TransferID(id)) }
+func (s diskSession) RemoveFile(id client.TransferID) error {
+	return s.Session.RemoveFile(wire.TransferID(id))
+}
 
 func (s diskSession) OpenFile(
 	epoch client.Epoch, id client.TransferID, info *client.FileInfo,
@@ -39,7 +41,9 @@ func (f diskFile) Sync() (client.ChunkRanges, error) {
 	return convertRanges(durable), err
 }
 
-func (f diskFile) Publish(epoch client.Epoch) (string, error) { return f.File.Publish(wire.Epoch(epoch)) }
+func (f diskFile) Publish(epoch client.Epoch) (string, error) {
+	return f.File.Publish(wire.Epoch(epoch))
+}
 
 func convertRanges(ranges wire.Ranges) (converted client.ChunkRanges) {
 	for _, span := range ranges {
