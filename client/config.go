@@ -127,7 +127,10 @@ func (c *Config) buildDriverConfig() native.Config {
 
 func (e Events) buildDriverEvents() native.Events {
 	if e.AudioPacketReceived == nil {
-		e.AudioPacketReceived = adaptCallback(e.AudioReceived, func(packet AudioPacket) []byte { return packet.Payload })
+		e.AudioPacketReceived = adaptCallback(
+			e.AudioReceived,
+			func(packet AudioPacket) []byte { return packet.Payload },
+		)
 	}
 	return native.Events{
 		StatusChanged:      adaptCallback(e.StatusChanged, exportStatus),

@@ -25,7 +25,12 @@ func TestMain(m *testing.M) {
 	localcluster.NodeProgram.RunIfSelected()
 	dataDirectory = mustSucceed(os.MkdirTemp("", "galewright-client-"))
 	defer os.RemoveAll(dataDirectory)
-	cluster = mustSucceed(localcluster.Start(context.Background(), localcluster.Config{SignalingCount: 1, RelayCount: 1, DataDirectory: dataDirectory}))
+	cluster = mustSucceed(
+		localcluster.Start(
+			context.Background(),
+			localcluster.Config{SignalingCount: 1, RelayCount: 1, DataDirectory: dataDirectory},
+		),
+	)
 	defer cluster.Close()
 	signalingURLs = cluster.ListURLs()
 	m.Run()

@@ -35,9 +35,16 @@ func TestConnectRejectsInvalidConfig(t *testing.T) {
 
 func TestCloseReleasesGoroutinesAndRefusesActions(t *testing.T) {
 	existing, sessionID := goleak.IgnoreCurrent(), rand.Text()
-	sessions := []*client.Session{mustConnect(newFileConfig(sessionID, "field")), mustConnect(newFileConfig(sessionID, "expert"))}
+	sessions := []*client.Session{
+		mustConnect(newFileConfig(sessionID, "field")),
+		mustConnect(newFileConfig(sessionID, "expert")),
+	}
 	for _, session := range sessions {
-		poller.WaitUntil(t, "the session is healthy", func() bool { return session.GetStatus().Status == client.Healthy })
+		poller.WaitUntil(
+			t,
+			"the session is healthy",
+			func() bool { return session.GetStatus().Status == client.Healthy },
+		)
 	}
 	for _, session := range sessions {
 		require.NoError(t, session.Close())

@@ -27,12 +27,20 @@ type peerFlags struct {
 }
 
 // configurePeerCommand adds the shared flags to command and makes it call run.
-func configurePeerCommand(command *cobra.Command, run func(config filecopy.Config, args []string) error) *cobra.Command {
+func configurePeerCommand(
+	command *cobra.Command,
+	run func(config filecopy.Config, args []string) error,
+) *cobra.Command {
 	var values peerFlags
 	flags := command.Flags()
 	flags.StringSliceVar(&values.config.URLs, "url", nil, "`URL` of a signaling node; may be repeated (required)")
 	flags.StringVar(&values.token, "token", "", "this peer's `TOKEN`; the two sides use different roles")
-	flags.StringVar(&values.tokenFile, "token-file", "", "read the token from `FILE` instead, and again when it expires")
+	flags.StringVar(
+		&values.tokenFile,
+		"token-file",
+		"",
+		"read the token from `FILE` instead, and again when it expires",
+	)
 	flags.StringVar(&values.caFile, "ca-file", "",
 		"verify nodes with the PEM certificates in `FILE` (default: the system's)")
 	flags.DurationVar(&values.config.ConnectTimeout, "connect-timeout", defaultConnectTimeout,

@@ -248,7 +248,10 @@ func inspectSession(t testing.TB, cluster *localcluster.Cluster, sessionID strin
 func (c *call) getEpoch() uint64 { return c.inspectSession().Summary.Epoch }
 
 func (c *call) listAttemptsAfter(epoch uint64) []*registry.Attempt {
-	return slices.DeleteFunc(c.inspectSession().State.Attempts, func(attempt *registry.Attempt) bool { return attempt.Epoch <= epoch })
+	return slices.DeleteFunc(
+		c.inspectSession().State.Attempts,
+		func(attempt *registry.Attempt) bool { return attempt.Epoch <= epoch },
+	)
 }
 
 // waitForRecovery returns the steps after epoch, up to the first that recovered.

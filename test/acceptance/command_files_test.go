@@ -49,7 +49,10 @@ func TestSendDeliversAnyNameAndDirectory(t *testing.T) {
 	}
 	var progresses eventLog[client.Progress]
 	receiver := s.connectPeer(token.RoleExpert, client.Config{
-		Store: client.NewDirectoryStore(s.outputDirectory), Events: client.Events{TransferProgressed: progresses.record},
+		Store: client.NewDirectoryStore(
+			s.outputDirectory,
+		),
+		Events: client.Events{TransferProgressed: progresses.record},
 	})
 	s.startSender("--recursive", filepath.Join(s.sourceDirectory, "site"), "--metadata", "blade 2", "--end-session").
 		requireExit(0, "sent site/_calibration")
@@ -132,7 +135,10 @@ func TestRejoinCostDoesNotGrowWithFinishedTransfers(t *testing.T) {
 	s.startSender(paths...).requireExit(0, "sent ")
 
 	tap := &dialerTap{dialer: client.NewWebSocketDialer(nil, nil)}
-	restarted := s.connectPeer(token.RoleField, client.Config{Store: client.NewDirectoryStore(s.stateDirectory), Dialer: tap})
+	restarted := s.connectPeer(
+		token.RoleField,
+		client.Config{Store: client.NewDirectoryStore(s.stateDirectory), Dialer: tap},
+	)
 	waitUntil(t, "the peer has rejoined", func() bool { return restarted.GetStatus().Status == client.Healthy })
 	require.NoError(t, restarted.Close())
 	receivedSize := 0
@@ -157,7 +163,11 @@ func TestSendWaitsForPermissionOnMeteredUplinks(t *testing.T) {
 	}
 	s.startReceiver()
 	waiting := s.startSender(args...)
-	waitUntil(t, "the sender explains its wait", func() bool { return strings.Contains(waiting.readOutput(), "(metered uplink)") })
+	waitUntil(
+		t,
+		"the sender explains its wait",
+		func() bool { return strings.Contains(waiting.readOutput(), "(metered uplink)") },
+	)
 	require.Regexp(t, `route \S+ \(metered\), \w+ udp: `, waiting.readOutput())
 	require.Empty(t, listVisibleFiles(t, s.outputDirectory))
 	waiting.kill()

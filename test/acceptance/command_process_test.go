@@ -25,7 +25,13 @@ var commandPath string
 
 func buildCommand(directory string) error {
 	commandPath = filepath.Join(directory, "galewright")
-	if output, err := exec.Command("go", "build", "-o", directory, "../../cmd/galewright").CombinedOutput(); err != nil {
+	if output, err := exec.Command(
+		"go",
+		"build",
+		"-o",
+		directory,
+		"../../cmd/galewright",
+	).CombinedOutput(); err != nil {
 		return fmt.Errorf("build galewright: %w\n%s", err, output)
 	}
 	return nil
@@ -43,7 +49,12 @@ type process struct {
 
 // startProcess passes only the given environment, so that the user's GALEWRIGHT_* variables have no effect.
 func startProcess(t *testing.T, environment []string, args ...string) *process {
-	p := &process{t: t, command: exec.Command(commandPath, args...), outputPath: filepath.Join(t.TempDir(), "output"), exited: make(chan struct{})}
+	p := &process{
+		t:          t,
+		command:    exec.Command(commandPath, args...),
+		outputPath: filepath.Join(t.TempDir(), "output"),
+		exited:     make(chan struct{}),
+	}
 	output, err := os.Create(p.outputPath)
 	require.NoError(t, err)
 	defer output.Close()
@@ -102,13 +113,24 @@ type commandSession struct {
 }
 
 func newCommandSession(t *testing.T, cluster *localcluster.Cluster) *commandSession {
-	return &commandSession{t, cluster, fmt.Sprint("command-", lastSessionNumber.Add(1)), t.TempDir(), t.TempDir(), t.TempDir()}
+	return &commandSession{
+		t,
+		cluster,
+		fmt.Sprint("command-", lastSessionNumber.Add(1)),
+		t.TempDir(),
+		t.TempDir(),
+		t.TempDir(),
+	}
 }
 
 func (s *commandSession) startPeer(role token.Role, args ...string) *process {
 	issued, err := s.cluster.IssueToken(s.id, role, time.Hour)
 	require.NoError(s.t, err)
-	environment := []string{"GALEWRIGHT_URL=" + s.cluster.ListURLs()[0], "GALEWRIGHT_TOKEN=" + issued, "GALEWRIGHT_STATE_DIR=" + s.stateDirectory}
+	environment := []string{
+		"GALEWRIGHT_URL=" + s.cluster.ListURLs()[0],
+		"GALEWRIGHT_TOKEN=" + issued,
+		"GALEWRIGHT_STATE_DIR=" + s.stateDirectory,
+	}
 	return startProcess(s.t, environment, args...)
 }
 

@@ -101,11 +101,19 @@ func TestCommandsFailWhenSessionEndsEarly(t *testing.T) {
 func TestSendSkipsFilesAlreadySent(t *testing.T) {
 	t.Parallel()
 	s := newCommandSession(t, sharedCluster)
-	paths := []string{s.writeSource("blade 7 – Ø.jpg", smallFileSize), s.writeSource("empty", 0), s.writeSource("later.bin", 1)}
+	paths := []string{
+		s.writeSource("blade 7 – Ø.jpg", smallFileSize),
+		s.writeSource("empty", 0),
+		s.writeSource("later.bin", 1),
+	}
 	receiver := s.startReceiver()
 	s.startSender(paths[:2]...).requireExit(0, "sent empty")
 	s.startSender(paths...).requireExit(0, "sent later.bin")
-	waitUntil(t, "the receiver reports the last file", func() bool { return strings.Contains(receiver.readOutput(), "later.bin") })
+	waitUntil(
+		t,
+		"the receiver reports the last file",
+		func() bool { return strings.Contains(receiver.readOutput(), "later.bin") },
+	)
 	require.NoError(t, receiver.command.Process.Signal(os.Interrupt))
 	receiver.requireExit(0, "healthy, direct")
 	require.Equal(t, []string{"blade 7 – Ø.jpg", "empty", "later.bin"}, listVisibleFiles(t, s.outputDirectory))
@@ -116,7 +124,11 @@ func TestSecondReceiverReplacesFirst(t *testing.T) {
 	t.Parallel()
 	s := newCommandSession(t, sharedCluster)
 	first := s.startReceiver()
-	waitUntil(t, "the receiver waits for a sender", func() bool { return strings.Contains(first.readOutput(), "connecting (peer absent)") })
+	waitUntil(
+		t,
+		"the receiver waits for a sender",
+		func() bool { return strings.Contains(first.readOutput(), "connecting (peer absent)") },
+	)
 	s.startReceiver()
 	first.requireExit(1, "another program has opened the session")
 }
@@ -124,12 +136,23 @@ func TestSecondReceiverReplacesFirst(t *testing.T) {
 func TestSendVerifiesNodeWithCAFile(t *testing.T) {
 	t.Parallel()
 	s := newCommandSession(t, sharedCluster)
-	server := httptest.NewUnstartedServer(httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: strings.TrimPrefix(s.cluster.ListURLs()[0], "ws://")}))
+	server := httptest.NewUnstartedServer(
+		httputil.NewSingleHostReverseProxy(
+			&url.URL{Scheme: "http", Host: strings.TrimPrefix(s.cluster.ListURLs()[0], "ws://")},
+		),
+	)
 	server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
 	server.StartTLS()
 	defer server.Close()
 	caFile := filepath.Join(t.TempDir(), "ca.pem")
-	require.NoError(t, os.WriteFile(caFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	require.NoError(
+		t,
+		os.WriteFile(
+			caFile,
+			pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}),
+			0o600,
+		),
+	)
 
 	source := s.writeSource("photo.jpg", smallFileSize)
 	s.startReceiver()

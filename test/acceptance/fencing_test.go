@@ -30,7 +30,11 @@ func TestSimultaneousRecoveryOpensOneAttempt(t *testing.T) {
 	c.expert.arrivalFilter.setRule(arrival.hasVideo)
 	held := map[*peer]*wire.Request{}
 	for _, p := range c.listPeers() {
-		waitUntil(t, "each peer asks for an attempt", func() bool { return p.requests.contains(stalledAt, isBeginAttempt) })
+		waitUntil(
+			t,
+			"each peer asks for an attempt",
+			func() bool { return p.requests.contains(stalledAt, isBeginAttempt) },
+		)
 		requests := p.requests.listSince(stalledAt)
 		held[p] = requests[slices.IndexFunc(requests, isBeginAttempt)]
 		require.Equal(t, epoch, held[p].Epoch)
@@ -80,7 +84,11 @@ func TestOldEpochChangesNothing(t *testing.T) {
 		for _, step := range ladderSteps {
 			epoch++
 			for _, p := range c.listPeers() {
-				waitUntil(t, fmt.Sprint("both peers adopt ", step), func() bool { return p.grants.getLast().Epoch >= epoch })
+				waitUntil(
+					t,
+					fmt.Sprint("both peers adopt ", step),
+					func() bool { return p.grants.getLast().Epoch >= epoch },
+				)
 				require.Equal(t, step, wire.Step(p.grants.getLast().Step))
 			}
 			for _, p := range c.listPeers() {
@@ -96,7 +104,12 @@ func TestOldEpochChangesNothing(t *testing.T) {
 		c.requireStatuses(stalledAt, client.Recovering, client.Degraded)
 
 		for _, p := range c.listPeers() {
-			require.False(t, p.signals.contains(stalledAt, hasLateDescription), "the %s peer sent the description of a closed path", p.side)
+			require.False(
+				t,
+				p.signals.contains(stalledAt, hasLateDescription),
+				"the %s peer sent the description of a closed path",
+				p.side,
+			)
 			p.arrivalFilter.clearRule()
 		}
 		c.waitForStatus(client.Healthy)
@@ -165,7 +178,10 @@ func (p *pathTap) replayWithNewProbe(old arrival, grant *wire.Grant) {
 const lateDescription = "description of a closed path"
 
 func hasLateDescription(signal *wire.Signal) bool {
-	return slices.ContainsFunc(signal.Descriptions, func(sent *wire.Description) bool { return string(sent.Payload) == lateDescription })
+	return slices.ContainsFunc(
+		signal.Descriptions,
+		func(sent *wire.Description) bool { return string(sent.Payload) == lateDescription },
+	)
 }
 
 // replayCallbacks makes every state callback on every closed path.
@@ -200,6 +216,13 @@ func (p *peer) replaySignaling(epoch uint64) {
 	}
 	for request, count := range resultCounts {
 		waitUntil(t, "a replayed request is answered", func() bool { return len(p.listResults(request)) > count })
-		require.Equal(t, wire.Result_STALE, p.listResults(request)[count], "result of %v under epoch %d", request, epoch)
+		require.Equal(
+			t,
+			wire.Result_STALE,
+			p.listResults(request)[count],
+			"result of %v under epoch %d",
+			request,
+			epoch,
+		)
 	}
 }

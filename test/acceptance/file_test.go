@@ -92,7 +92,11 @@ func (f *file) waitForSave() {
 	t := f.sender.call.t
 	t.Helper()
 	savedBytes := max(f.sender.getProgress(f).SavedBytes, f.receiver.getProgress(f).SavedBytes)
-	waitUntil(t, fmt.Sprint("more of ", f.name, " is saved"), func() bool { return f.sender.getProgress(f).SavedBytes > savedBytes })
+	waitUntil(
+		t,
+		fmt.Sprint("more of ", f.name, " is saved"),
+		func() bool { return f.sender.getProgress(f).SavedBytes > savedBytes },
+	)
 }
 
 // waitForEnd returns the terminal state, on which both peers and the registry
@@ -106,7 +110,14 @@ func (f *file) waitForEnd() client.TransferState {
 	state := client.TransferState(f.readRecord().State)
 	for _, progress := range []client.Progress{f.sender.getProgress(f), f.receiver.getProgress(f)} {
 		require.Equal(t, state, progress.State)
-		require.Equal(t, state == client.TransferFailed, progress.Failure != "", "failure %q in state %s", progress.Failure, state)
+		require.Equal(
+			t,
+			state == client.TransferFailed,
+			progress.Failure != "",
+			"failure %q in state %s",
+			progress.Failure,
+			state,
+		)
 	}
 	if path := filepath.Join(f.receiver.directory, f.name); state == client.TransferCompleted {
 		requireContent(t, f.original, path)
@@ -146,7 +157,13 @@ func requireContent(t testing.TB, expected *io.SectionReader, path string) {
 	actual, err := os.Open(path)
 	require.NoError(t, err)
 	defer actual.Close()
-	require.Equal(t, computeDigest(t, io.NewSectionReader(expected, 0, expected.Size())), computeDigest(t, actual), "SHA-256 of %s", path)
+	require.Equal(
+		t,
+		computeDigest(t, io.NewSectionReader(expected, 0, expected.Size())),
+		computeDigest(t, actual),
+		"SHA-256 of %s",
+		path,
+	)
 }
 
 func computeDigest(t testing.TB, reader io.Reader) []byte {

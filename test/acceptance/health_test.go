@@ -39,7 +39,12 @@ func (p *peer) requireStallShown(stalledAt time.Time) {
 	require.WithinDuration(t, stalledAt, recoveringAt, recoveryStartDeadline, "recovering at the %s peer", p.side)
 	degradedAt := p.statuses.findTime(stalledAt, matchStatus(client.Degraded))
 	require.WithinDuration(t, stalledAt, degradedAt, degradedDeadline, "degraded at the %s peer", p.side)
-	require.False(t, p.statuses.contains(recoveringAt, matchStatus(client.Healthy)), "healthy during the stall at the %s peer", p.side)
+	require.False(
+		t,
+		p.statuses.contains(recoveringAt, matchStatus(client.Healthy)),
+		"healthy during the stall at the %s peer",
+		p.side,
+	)
 }
 
 // requireStallReported runs a lasting fault until both peers and the server show degraded, and checks every deadline.
@@ -61,7 +66,13 @@ func (c *call) requireStallReported(fault func()) {
 	}
 	attempts := c.listAttemptsAfter(epoch)
 	require.NotEmpty(c.t, attempts)
-	require.WithinDuration(c.t, stalledAt, time.UnixMilli(attempts[0].StartedAtMs), recoveryStartDeadline, "start of the first attempt")
+	require.WithinDuration(
+		c.t,
+		stalledAt,
+		time.UnixMilli(attempts[0].StartedAtMs),
+		recoveryStartDeadline,
+		"start of the first attempt",
+	)
 	for _, attempt := range attempts {
 		require.NotEqual(c.t, wire.Outcome_RECOVERED, attempt.Outcome, "outcome of epoch %d", attempt.Epoch)
 	}
@@ -77,7 +88,11 @@ func TestFrozenPictureWithLargePacketsDropped(t *testing.T) {
 		})
 
 		degradedAt := time.Now()
-		waitUntil(t, "small packets still arrive", func() bool { return len(c.expert.audio.listEntries(degradedAt)) > 0 })
+		waitUntil(
+			t,
+			"small packets still arrive",
+			func() bool { return len(c.expert.audio.listEntries(degradedAt)) > 0 },
+		)
 		c.expert.arrivalFilter.clearRule()
 		c.waitForStatus(client.Healthy)
 		c.waitForServerStatus(client.Healthy)
@@ -110,7 +125,13 @@ func TestFrozenPictureWithBlockedDecoder(t *testing.T) {
 		degradedAt := time.Now()
 		report.waitForSave()
 		c.requireStatuses(degradedAt, client.Degraded)
-		require.True(t, c.expert.statuses.contains(c.startedAt, func(status client.Status) bool { return status.Reason == client.ReasonDecoderStalled }))
+		require.True(
+			t,
+			c.expert.statuses.contains(
+				c.startedAt,
+				func(status client.Status) bool { return status.Reason == client.ReasonDecoderStalled },
+			),
+		)
 		releaseDecoder()
 		c.waitForStatus(client.Healthy)
 	})

@@ -45,7 +45,9 @@ func listVisibleFiles(t *testing.T, directory string) (names []string) {
 
 // issueForeignToken signs a token with the cluster's key ID and another secret.
 func issueForeignToken(t *testing.T, sessionID string) string {
-	keys, err := token.NewKeySet(token.Key{ID: sharedCluster.GetTokenKey().ID, Secret: []byte(strings.Repeat("x", token.MinSecretBytes))})
+	keys, err := token.NewKeySet(
+		token.Key{ID: sharedCluster.GetTokenKey().ID, Secret: []byte(strings.Repeat("x", token.MinSecretBytes))},
+	)
 	require.NoError(t, err)
 	issued, err := keys.Issue(sessionID, token.RoleField, time.Now(), time.Hour)
 	require.NoError(t, err)
@@ -63,7 +65,14 @@ func issueExpiredToken(t *testing.T, sessionID string) string {
 // requireRefusal sends payload as the first message of a socket, which must get an error and be closed.
 func requireRefusal(t *testing.T, payload []byte, expectedCode wire.ErrorCode, expectedText string) {
 	t.Helper()
-	socket, err := client.NewWebSocketDialer(nil, nil).DialSocket(t.Context(), sharedCluster.ListURLs()[0], netip.Addr{})
+	socket, err := client.NewWebSocketDialer(
+		nil,
+		nil,
+	).DialSocket(
+		t.Context(),
+		sharedCluster.ListURLs()[0],
+		netip.Addr{},
+	)
 	require.NoError(t, err)
 	defer socket.Close()
 	require.NoError(t, socket.WriteMessage(payload))
@@ -86,7 +95,9 @@ func encodeHello(t *testing.T, protocolVersion uint32, peerToken string) []byte 
 func TestBadTokenIsRefused(t *testing.T) {
 	runBesideTransfer(t, func(c *call) {
 		session, err := client.Connect(t.Context(), client.Config{
-			URLs: c.cluster.ListURLs(), Token: client.StaticToken(issueForeignToken(t, c.id)), Store: client.NewDirectoryStore(t.TempDir()),
+			URLs:  c.cluster.ListURLs(),
+			Token: client.StaticToken(issueForeignToken(t, c.id)),
+			Store: client.NewDirectoryStore(t.TempDir()),
 		})
 		require.NoError(t, err)
 		defer session.Close()
@@ -94,8 +105,18 @@ func TestBadTokenIsRefused(t *testing.T) {
 		require.Equal(t, client.ReasonUnauthorized, session.GetStatus().Reason)
 		require.Contains(t, session.GetStatus().Detail, "signature")
 
-		requireRefusal(t, encodeHello(t, wire.ProtocolVersion, issueExpiredToken(t, c.id)), wire.ErrorCode_TOKEN_EXPIRED, "expired")
-		requireRefusal(t, encodeHello(t, wire.ProtocolVersion, "not a token"), wire.ErrorCode_TOKEN_INVALID, "invalid token")
+		requireRefusal(
+			t,
+			encodeHello(t, wire.ProtocolVersion, issueExpiredToken(t, c.id)),
+			wire.ErrorCode_TOKEN_EXPIRED,
+			"expired",
+		)
+		requireRefusal(
+			t,
+			encodeHello(t, wire.ProtocolVersion, "not a token"),
+			wire.ErrorCode_TOKEN_INVALID,
+			"invalid token",
+		)
 	})
 }
 

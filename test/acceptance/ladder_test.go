@@ -40,8 +40,15 @@ func (c *call) recoverFrom(fault func()) []wire.Step {
 	fault()
 	steps := c.waitForRecovery(epoch)
 	recoveredEpoch := client.Epoch(epoch) + client.Epoch(len(steps))
-	require.True(c.t, c.expert.decoded.contains(faultAt, func(frame client.FrameHeader) bool { return frame.Epoch == recoveredEpoch }),
-		"epoch %d was marked recovered before a frame was decoded under it", recoveredEpoch)
+	require.True(
+		c.t,
+		c.expert.decoded.contains(
+			faultAt,
+			func(frame client.FrameHeader) bool { return frame.Epoch == recoveredEpoch },
+		),
+		"epoch %d was marked recovered before a frame was decoded under it",
+		recoveredEpoch,
+	)
 	c.waitForStatus(client.Healthy)
 	report.waitForCompletion()
 	return steps

@@ -34,7 +34,11 @@ func TestSessionEndsWhilePeerIsAbsent(t *testing.T) {
 		"suspended": {
 			func(c *call) {
 				c.field.setSuspended(true)
-				waitUntil(c.t, "the expert is recovering", func() bool { return c.expert.GetStatus().Status == client.Recovering })
+				waitUntil(
+					c.t,
+					"the expert is recovering",
+					func() bool { return c.expert.GetStatus().Status == client.Recovering },
+				)
 			},
 			func(c *call) { c.field.setSuspended(false) },
 		},

@@ -28,7 +28,11 @@ func (l *eventLog[Value]) record(value Value) {
 func (l *eventLog[Value]) listEntries(since time.Time) []entry[Value] {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	index, _ := slices.BinarySearchFunc(l.entries, since, func(e entry[Value], at time.Time) int { return e.at.Compare(at) })
+	index, _ := slices.BinarySearchFunc(
+		l.entries,
+		since,
+		func(e entry[Value], at time.Time) int { return e.at.Compare(at) },
+	)
 	return l.entries[index:]
 }
 

@@ -49,7 +49,10 @@ func runTests(m *testing.M) error {
 	if err := buildCommand(directory); err != nil {
 		return err
 	}
-	if sharedCluster, err = localcluster.Start(context.Background(), newClusterConfig(directory, localcluster.Settings{})); err != nil {
+	if sharedCluster, err = localcluster.Start(
+		context.Background(),
+		newClusterConfig(directory, localcluster.Settings{}),
+	); err != nil {
 		return err
 	}
 	defer sharedCluster.Close()

@@ -38,7 +38,10 @@ func (p *peer) startMessages() *messageSource {
 		for ticks := time.Tick(50 * time.Millisecond); ctx.Err() == nil; <-ticks {
 			payload := fmt.Append(nil, source.sentCount, time.Since(p.call.startedAt).Nanoseconds())
 			assert.NoError(p.call.t, session.SendMessage(client.Message{Topic: "chat", Payload: payload}))
-			assert.NoError(p.call.t, session.SendMessage(client.Message{Topic: "pointer", Payload: payload, LatestValue: true}))
+			assert.NoError(
+				p.call.t,
+				session.SendMessage(client.Message{Topic: "pointer", Payload: payload, LatestValue: true}),
+			)
 			source.sentCount++
 		}
 	})
@@ -83,7 +86,9 @@ func TestMessagesArriveOnceThroughEveryStep(t *testing.T) {
 	// Without video the ladder climbs to its end. Every third message is lost too.
 	for _, p := range c.listPeers() {
 		var messageCount atomic.Int32
-		p.arrivalFilter.setRule(func(a arrival) bool { return a.hasVideo() || a.hasMessage() && messageCount.Add(1)%3 == 0 })
+		p.arrivalFilter.setRule(
+			func(a arrival) bool { return a.hasVideo() || a.hasMessage() && messageCount.Add(1)%3 == 0 },
+		)
 	}
 	var steps []wire.Step
 	waitUntil(t, "the peers rejoin", func() bool {

@@ -37,7 +37,8 @@ type operatorCluster struct {
 	processes map[int]*process
 }
 
-// reserveSlots picks free ports. Where possible they are on an address from which no other socket takes ephemeral ports.
+// reserveSlots picks free ports. Where possible they are on an address from which no other socket takes ephemeral
+// ports.
 func reserveSlots(t *testing.T) (slots []nodeAddresses) {
 	host := "127.0.0.1"
 	if localcluster.HasLoopbackNetwork() {
@@ -77,10 +78,25 @@ func startOperatorCluster(t *testing.T) *operatorCluster {
 		controlAddresses = append(controlAddresses, slot.relay)
 	}
 	for _, id := range []string{"relay-1", "relay-2"} {
-		startProcess(t, nil, "relay", "--id", id, "--listen", "127.0.0.1:0", "--listen-tcp", "127.0.0.1:0", "--insecure-nodes",
-			"--signaling", strings.Join(controlAddresses, ","))
+		startProcess(
+			t,
+			nil,
+			"relay",
+			"--id",
+			id,
+			"--listen",
+			"127.0.0.1:0",
+			"--listen-tcp",
+			"127.0.0.1:0",
+			"--insecure-nodes",
+			"--signaling",
+			strings.Join(controlAddresses, ","),
+		)
 	}
-	c.waitForCluster("the cluster is ready", func(cluster api.Cluster) bool { return cluster.Ready && cluster.Balanced && len(cluster.Relays) == 2 })
+	c.waitForCluster(
+		"the cluster is ready",
+		func(cluster api.Cluster) bool { return cluster.Ready && cluster.Balanced && len(cluster.Relays) == 2 },
+	)
 	return c
 }
 
@@ -92,10 +108,34 @@ func (c *operatorCluster) startNode(id int, slot nodeAddresses, args ...string) 
 		}
 	}
 	c.processes[id] = startProcess(c.t, nil, append([]string{
-		"signaling", "--id", fmt.Sprint(id), "--cluster-id", c.key[:8], "--member", fmt.Sprint(id, "=", slot.mesh), "--data-dir", c.t.TempDir(),
-		"--shards", fmt.Sprint(operatorShardCount), "--token-key", "1=" + c.keyPath, "--admin-key", c.keyPath, "--advertise-url", "ws://" + slot.client,
-		"--listen", slot.client, "--listen-mesh", slot.mesh, "--listen-relay", slot.relay, "--listen-admin", slot.admin,
-		"--insecure-clients", "--insecure-nodes", "--insecure-admin",
+		"signaling",
+		"--id",
+		fmt.Sprint(id),
+		"--cluster-id",
+		c.key[:8],
+		"--member",
+		fmt.Sprint(id, "=", slot.mesh),
+		"--data-dir",
+		c.t.TempDir(),
+		"--shards",
+		fmt.Sprint(operatorShardCount),
+		"--token-key",
+		"1=" + c.keyPath,
+		"--admin-key",
+		c.keyPath,
+		"--advertise-url",
+		"ws://" + slot.client,
+		"--listen",
+		slot.client,
+		"--listen-mesh",
+		slot.mesh,
+		"--listen-relay",
+		slot.relay,
+		"--listen-admin",
+		slot.admin,
+		"--insecure-clients",
+		"--insecure-nodes",
+		"--insecure-admin",
 	}, args...)...)
 }
 
@@ -117,7 +157,10 @@ func (c *operatorCluster) waitForCluster(description string, condition func(api.
 }
 
 func (c *operatorCluster) startCommand(args ...string) *process {
-	return startProcess(c.t, []string{"GALEWRIGHT_ADMIN_URL=http://" + c.slots[0].admin, "GALEWRIGHT_API_KEY_FILE=" + c.keyPath}, args...)
+	return startProcess(
+		c.t,
+		[]string{"GALEWRIGHT_ADMIN_URL=http://" + c.slots[0].admin, "GALEWRIGHT_API_KEY_FILE=" + c.keyPath},
+		args...)
 }
 
 // runJSONCommand runs a command that must succeed, and decodes its output.

@@ -39,11 +39,15 @@ func (c *operatorCluster) openFileStream() *fileStream {
 		return session
 	}
 	connectPeer(runJSONCommand[api.Token](c, "token", s.files.id, "expert"), s.files.outputDirectory, client.Events{})
-	s.sender = connectPeer(created.FieldToken, s.files.stateDirectory, client.Events{TransferProgressed: func(progress client.Progress) {
-		if progress.State.IsTerminal() {
-			s.finished <- progress
-		}
-	}})
+	s.sender = connectPeer(
+		created.FieldToken,
+		s.files.stateDirectory,
+		client.Events{TransferProgressed: func(progress client.Progress) {
+			if progress.State.IsTerminal() {
+				s.finished <- progress
+			}
+		}},
+	)
 	return s
 }
 
@@ -140,9 +144,17 @@ func TestOperatorChangesNodesWhileSessionsWrite(t *testing.T) {
 
 	c.processes[4].kill()
 	c.startNode(4, c.slots[7])
-	requireBalanced(t, c.waitForCluster("the empty node 4 has taken over at its new address", func(cluster api.Cluster) bool {
-		return cluster.Nodes[1].Address == c.slots[7].mesh && cluster.Balanced
-	}), 1, 4, 5, 6, 7)
+	requireBalanced(
+		t,
+		c.waitForCluster("the empty node 4 has taken over at its new address", func(cluster api.Cluster) bool {
+			return cluster.Nodes[1].Address == c.slots[7].mesh && cluster.Balanced
+		}),
+		1,
+		4,
+		5,
+		6,
+		7,
+	)
 
 	drained := changeCluster("drain", "relay-1").Relays[0]
 	require.Equal(t, []any{api.RelayDraining, 0}, []any{drained.State, drained.StandbyPathCount})
@@ -150,13 +162,21 @@ func TestOperatorChangesNodesWhileSessionsWrite(t *testing.T) {
 
 	load.cancel()
 	require.NoError(t, load.writers.Wait())
-	require.Len(t, runJSONCommand[api.SessionPage](c, "sessions", "list", "--status", "connecting").Sessions, load.createdCount)
+	require.Len(
+		t,
+		runJSONCommand[api.SessionPage](c, "sessions", "list", "--status", "connecting").Sessions,
+		load.createdCount,
+	)
 	for _, stream := range load.streams {
 		fileCount := int(stream.completedCount.Load())
 		for index := range fileCount {
 			stream.files.requireReceived(fmt.Sprint("file-", index), streamedFileSize)
 		}
-		require.Len(t, runJSONCommand[api.TransferList](c, "sessions", "transfers", stream.files.id).Transfers, fileCount)
+		require.Len(
+			t,
+			runJSONCommand[api.TransferList](c, "sessions", "transfers", stream.files.id).Transfers,
+			fileCount,
+		)
 	}
 	checkSessionCommands(c, load.streams[0])
 	checkRefusedCommands(c)
@@ -167,11 +187,23 @@ func checkSessionCommands(c *operatorCluster, stream *fileStream) {
 	c.startCommand("sessions", "inspect", id).requireExit(0, "file-0")
 	c.startCommand("sessions", "attempts", id).requireExit(0, "new_instance")
 	c.startCommand("sessions", "end", id).requireExit(0, "operator_ended")
-	waitUntil(c.t, "the peer learns of the end", func() bool { return stream.sender.GetStatus().Reason == client.ReasonOperatorEnded })
+	waitUntil(
+		c.t,
+		"the peer learns of the end",
+		func() bool { return stream.sender.GetStatus().Reason == client.ReasonOperatorEnded },
+	)
 	c.startCommand("sessions", "list", "--status", "ended").requireExit(0, id)
 	c.startCommand("sessions", "create", id).requireExit(1, "has ended")
 	// The first URL is that of the killed node 2.
-	c.startCommand("cluster", "status", "--admin-url", "http://"+c.slots[1].admin+",http://"+c.slots[5].admin).requireExit(0, c.slots[7].mesh)
+	c.startCommand(
+		"cluster",
+		"status",
+		"--admin-url",
+		"http://"+c.slots[1].admin+",http://"+c.slots[5].admin,
+	).requireExit(
+		0,
+		c.slots[7].mesh,
+	)
 }
 
 func checkRefusedCommands(c *operatorCluster) {
@@ -180,7 +212,15 @@ func checkRefusedCommands(c *operatorCluster) {
 	c.startCommand("token", "a", "viewer").requireExit(2, "invalid role")
 	c.startCommand("cluster", "status", "--api-key", "wrong").requireExit(1, "valid API key")
 	c.startCommand("cluster", "status", "--admin-url", c.slots[0].admin).requireExit(2, "expected http://")
-	c.startCommand("cluster", "status", "--admin-url", "http://"+c.slots[0].client).requireExit(1, "expected the admin listener")
+	c.startCommand(
+		"cluster",
+		"status",
+		"--admin-url",
+		"http://"+c.slots[0].client,
+	).requireExit(
+		1,
+		"expected the admin listener",
+	)
 	c.startCommand("cluster", "remove", "9").requireExit(1, "not a member")
 	c.startCommand("cluster", "add", "5", c.slots[1].mesh).requireExit(1, "is in use")
 }

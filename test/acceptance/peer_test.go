@@ -82,11 +82,23 @@ func (p *peer) startInstance() {
 		},
 		Video: client.VideoConfig{MaxBitrate: client.Bitrate(c.video.MaxKbps * 1000)},
 		Events: client.Events{
-			StatusChanged: i.statuses.record, SettingsChanged: i.settings.record, GrantAdopted: i.grants.record,
-			TransferProgressed: i.progress.record, AudioPacketReceived: i.audio.record, MessageReceived: i.received.record,
+			StatusChanged:       i.statuses.record,
+			SettingsChanged:     i.settings.record,
+			GrantAdopted:        i.grants.record,
+			TransferProgressed:  i.progress.record,
+			AudioPacketReceived: i.audio.record,
+			MessageReceived:     i.received.record,
 		},
-		Store: diskStore{p.disk.NewStore()}, OpenSource: c.files.openSource, Decoder: decoderTap{models.NewDecoder(), i},
-		Transport: i.transportTap, Dialer: i.dialerTap, Network: host, Clock: systemClock, Tuning: c.tuning,
+		Store: diskStore{
+			p.disk.NewStore(),
+		},
+		OpenSource: c.files.openSource,
+		Decoder:    decoderTap{models.NewDecoder(), i},
+		Transport:  i.transportTap,
+		Dialer:     i.dialerTap,
+		Network:    host,
+		Clock:      systemClock,
+		Tuning:     c.tuning,
 	}
 	if c.prepareInstance != nil {
 		c.prepareInstance(i, &config)

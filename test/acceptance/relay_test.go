@@ -83,7 +83,11 @@ func TestAllocationsReturnToZero(t *testing.T) {
 			require.GreaterOrEqual(t, slices.Max(c.waitForRecovery(epoch)), wire.Step_RELAY_FALLBACK)
 		}
 	}
-	waitUntil(t, "each call has one allocation", func() bool { return sumStats(t, cluster.Relays, getAllocationCount) == callCount })
+	waitUntil(
+		t,
+		"each call has one allocation",
+		func() bool { return sumStats(t, cluster.Relays, getAllocationCount) == callCount },
+	)
 
 	for _, c := range calls {
 		c.expert.crash() // The expert holds the allocation, and never deletes it.

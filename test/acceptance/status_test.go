@@ -25,7 +25,11 @@ func matchReason(expected client.Reason) func(client.Status) bool {
 func (p *peer) requireReasonInTime(faultAt time.Time, expected client.Reason) {
 	t := p.call.t
 	t.Helper()
-	waitUntil(t, "the status has "+expected.String(), func() bool { return p.statuses.contains(faultAt, matchReason(expected)) })
+	waitUntil(
+		t,
+		"the status has "+expected.String(),
+		func() bool { return p.statuses.contains(faultAt, matchReason(expected)) },
+	)
 	reportedAt := p.statuses.findTime(faultAt, matchReason(expected))
 	require.WithinDuration(t, faultAt, reportedAt, recoveryStartDeadline, "%s at the %s peer", expected, p.side)
 }
@@ -121,7 +125,13 @@ func TestMissingAudioIsReportedUnlessMuted(t *testing.T) {
 	gap := time.Since(silentAt)
 	waitUntil(t, "audio resumes", func() bool { return len(c.expert.audio.listSince(resumedAt)) > 0 })
 	after := c.expert.audio.listSince(resumedAt)[0]
-	require.InDelta(t, gap, after.CapturedAt-before.CapturedAt, float64(500*time.Millisecond), "advance of the timestamps")
+	require.InDelta(
+		t,
+		gap,
+		after.CapturedAt-before.CapturedAt,
+		float64(500*time.Millisecond),
+		"advance of the timestamps",
+	)
 }
 
 func TestBlockedCallbacksDoNotDelayStatus(t *testing.T) {

@@ -112,7 +112,10 @@ func (p *pathTap) RouteClosed(route transport.RouteID) { p.handler.RouteClosed(c
 
 func (p *pathTap) RouteFailed(failure transport.RouteFailure) {
 	p.handler.RouteFailed(client.RouteFailure{
-		Uplink: failure.Uplink, Protocol: client.Protocol(failure.Protocol), Remote: failure.Remote, Cause: failure.Cause,
+		Uplink:   failure.Uplink,
+		Protocol: client.Protocol(failure.Protocol),
+		Remote:   failure.Remote,
+		Cause:    failure.Cause,
 	})
 }
 

@@ -48,17 +48,30 @@ func TestTransferSurvivesCrashes(t *testing.T) {
 			for _, sent := range files {
 				record := sent.readRecord()
 				require.Equal(t, wire.TransferState_TRANSFER_ACTIVE, record.State)
-				require.Empty(t, wire.Ranges(record.Saved).Subtract(sent.listDurableChunks()), "saved chunks that are not durable")
+				require.Empty(
+					t,
+					wire.Ranges(record.Saved).Subtract(sent.listDurableChunks()),
+					"saved chunks that are not durable",
+				)
 				snapshots = append(snapshots, snapshot{sent, record.Saved, time.Now()})
 			}
 			crash()
 			for _, before := range snapshots {
-				require.Empty(t, before.saved.Subtract(before.file.readRecord().Saved), "saved chunks that the registry lost")
+				require.Empty(
+					t,
+					before.saved.Subtract(before.file.readRecord().Saved),
+					"saved chunks that the registry lost",
+				)
 			}
 		}
 		for _, before := range snapshots {
 			before.file.waitForCompletion()
-			require.Equal(t, before.saved, before.saved.Subtract(before.file.listSentChunks(before.at)), "saved chunks, less the resent ones")
+			require.Equal(
+				t,
+				before.saved,
+				before.saved.Subtract(before.file.listSentChunks(before.at)),
+				"saved chunks, less the resent ones",
+			)
 		}
 	})
 }
@@ -114,7 +127,11 @@ func TestFullDiskIsBackpressure(t *testing.T) {
 	c.expert.disk.SetFaults(faultfs.Faults{Full: true})
 	c.waitForReason(client.ReasonStorageBackpressure)
 	require.Contains(t, c.expert.GetStatus().Detail, "no space left")
-	require.Empty(t, wire.Ranges(report.readRecord().Saved).Subtract(report.listDurableChunks()), "saved chunks that are not durable")
+	require.Empty(
+		t,
+		wire.Ranges(report.readRecord().Saved).Subtract(report.listDurableChunks()),
+		"saved chunks that are not durable",
+	)
 	c.expert.disk.SetFaults(faultfs.Faults{})
 	report.waitForCompletion()
 	require.Empty(t, c.listAttemptsAfter(epoch))

@@ -44,7 +44,11 @@ func TestStoresOfPreviousReleaseResume(t *testing.T) {
 		Store:  client.NewDirectoryStore(filepath.Join(directory, "expert")),
 		Events: client.Events{TransferProgressed: progresses.record, SettingsChanged: settings.record},
 	})
-	waitUntil(t, "the transfer completes", func() bool { return progresses.getLast().State == client.TransferCompleted })
+	waitUntil(
+		t,
+		"the transfer completes",
+		func() bool { return progresses.getLast().State == client.TransferCompleted },
+	)
 	waitUntil(t, "the offline mute binds", func() bool { return settings.getLast().Remote.GetMuted() })
 	require.LessOrEqual(t, expert.GetStatistics().ReceivedBytes, uint64(fileSize-minSavedSize))
 	require.Equal(t, []string{"finished.txt", "half.bin"}, listVisibleFiles(t, filepath.Join(directory, "expert")))

@@ -18,7 +18,11 @@ func TestFirstFrameBeforeSignalingReply(t *testing.T) {
 		isReply := func(message *wire.ServerMessage) bool { return message.Reply != nil || message.Update != nil }
 		c.expert.messageFilter.setRule(isReply)
 		c.expert.arrivalFilter.setRule(func(a arrival) bool { return a.hasVideo() && a.epoch == epoch })
-		waitUntil(t, "a frame of the next epoch is decoded", func() bool { return uint64(c.expert.decoded.getLast().Epoch) > epoch })
+		waitUntil(
+			t,
+			"a frame of the next epoch is decoded",
+			func() bool { return uint64(c.expert.decoded.getLast().Epoch) > epoch },
+		)
 
 		c.expert.messageFilter.clearRule()
 		for _, message := range c.expert.messages.listSince(stalledAt) {
@@ -36,7 +40,8 @@ func TestFirstFrameBeforeSignalingReply(t *testing.T) {
 func TestFirstKeyframeAndItsRequestLost(t *testing.T) {
 	runOnTransports(t, func(t *testing.T, options callOptions) {
 		c := startCall(t, options)
-		// A new epoch needs no keyframe, so the decoder fails instead. Requests, and then keyframes, are lost for a time.
+		// A new epoch needs no keyframe, so the decoder fails instead. Requests, and then keyframes, are lost for a
+		// time.
 		const lossDuration = 200 * time.Millisecond
 		epoch, failedAt := c.getEpoch(), time.Now()
 		getRequestTime, getKeyframeTime := sync.OnceValue(time.Now), sync.OnceValue(time.Now)
@@ -83,7 +88,13 @@ func (c *call) requireMovingPicture(since time.Time) {
 	c.waitForFrames(1)
 	previous := since
 	for _, frame := range c.expert.decoded.listEntries(since) {
-		require.Less(c.t, frame.at.Sub(previous), time.Second, "gap between decoded frames at %s", previous.Sub(c.startedAt))
+		require.Less(
+			c.t,
+			frame.at.Sub(previous),
+			time.Second,
+			"gap between decoded frames at %s",
+			previous.Sub(c.startedAt),
+		)
 		previous = frame.at
 	}
 }

@@ -16,7 +16,11 @@ func TestDisplayPrintsChangedLines(t *testing.T) {
 	d, start := newDisplay(&output, &output), time.Now()
 	healthy := client.Status{Status: client.Healthy, Reason: client.ReasonFreshEvidence, Path: client.PathDirect}
 	stalled := client.Status{Status: client.Recovering, Reason: client.ReasonFileStalled, Path: client.PathRelay}
-	failed := client.Progress{File: &client.FileInfo{Name: "b.bin", Size: 7e6}, State: client.TransferFailed, Failure: "disk\x1b[2J"}
+	failed := client.Progress{
+		File:    &client.FileInfo{Name: "b.bin", Size: 7e6},
+		State:   client.TransferFailed,
+		Failure: "disk\x1b[2J",
+	}
 	transfers := slices.Values([]client.Progress{
 		{File: &client.FileInfo{Name: "a.bin", Size: 100e6}, State: client.TransferActive, SavedBytes: 10e6}, failed,
 	})

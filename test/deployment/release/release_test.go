@@ -51,15 +51,37 @@ func (w *workspace) runCommand(name string, arguments ...string) string {
 func (w *workspace) publishModule() {
 	repository := w.t.TempDir()
 	w.runCommand("git", "init", "--bare", repository)
-	options := []string{"--git-dir", repository, "--work-tree", w.checkout, "-c", "user.name=test", "-c", "user.email=test@example.com"}
+	options := []string{
+		"--git-dir",
+		repository,
+		"--work-tree",
+		w.checkout,
+		"-c",
+		"user.name=test",
+		"-c",
+		"user.email=test@example.com",
+	}
 	for _, arguments := range [][]string{{"add", "--all"}, {"commit", "--message", version}, {"tag", version}} {
 		w.runCommand("git", append(options, arguments...)...)
 	}
-	proxies := fmt.Sprintf("file://%s/cache/download,%s", w.runCommand("go", "env", "GOMODCACHE"), w.runCommand("go", "env", "GOPROXY"))
-	w.environment = append(w.environment,
-		"GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=url.file://"+repository+".insteadOf", "GIT_CONFIG_VALUE_0=https://"+modulePath,
-		"GIT_ALLOW_PROTOCOL=file", "GOPRIVATE="+modulePath, "GONOPROXY="+modulePath, "GOPROXY="+proxies,
-		"GOMODCACHE="+w.t.TempDir(), "GOBIN="+w.directory, "GOFLAGS=-modcacherw -trimpath", "CGO_ENABLED=0",
+	proxies := fmt.Sprintf(
+		"file://%s/cache/download,%s",
+		w.runCommand("go", "env", "GOMODCACHE"),
+		w.runCommand("go", "env", "GOPROXY"),
+	)
+	w.environment = append(
+		w.environment,
+		"GIT_CONFIG_COUNT=1",
+		"GIT_CONFIG_KEY_0=url.file://"+repository+".insteadOf",
+		"GIT_CONFIG_VALUE_0=https://"+modulePath,
+		"GIT_ALLOW_PROTOCOL=file",
+		"GOPRIVATE="+modulePath,
+		"GONOPROXY="+modulePath,
+		"GOPROXY="+proxies,
+		"GOMODCACHE="+w.t.TempDir(),
+		"GOBIN="+w.directory,
+		"GOFLAGS=-modcacherw -trimpath",
+		"CGO_ENABLED=0",
 	)
 }
 

@@ -101,7 +101,11 @@ func TestRestartedPeerGetsUnacknowledgedMessagesAndLastValues(t *testing.T) {
 	deliverRecords(t, &previous, &local)
 	local.PeerRestarted()
 	local.RecordAcknowledged(lateID)
-	require.ElementsMatch(t, []wire.Message{interrupted, newValue("pointer", "1,2")}, deliverRecords(t, &local, &restarted))
+	require.ElementsMatch(
+		t,
+		[]wire.Message{interrupted, newValue("pointer", "1,2")},
+		deliverRecords(t, &local, &restarted),
+	)
 
 	expected := []wire.Message{newValue("pointer", "restarted"), newMessage("from the restarted instance")}
 	for _, message := range expected {

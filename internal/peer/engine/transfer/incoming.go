@@ -112,7 +112,8 @@ func (in *incoming) planOperation(schedule *schedule, mayOpen bool) {
 			schedule.startOperation(&in.state, OpenFile, nil)
 		}
 	case len(in.unstored) > 0:
-		if len(in.unstored) >= storeBatchSize/wire.ChunkSize || in.coversFile(in.complete) || schedule.isDue(in.storeAt) {
+		if len(in.unstored) >= storeBatchSize/wire.ChunkSize || in.coversFile(in.complete) ||
+			schedule.isDue(in.storeAt) {
 			schedule.startOperation(&in.state, StoreChunks, in.unstored)
 			in.unstored, in.storeAt = nil, schedule.now+storeInterval
 		}

@@ -54,7 +54,11 @@ func parseInventory(inventory *Inventory, file *wire.FileInfo) (wire.Ranges, map
 		masks[index] = mask
 	}
 	if !isValid {
-		return nil, nil, fmt.Errorf("%w: inventory does not fit a file of %d chunks", wire.ErrMalformed, file.GetChunkCount())
+		return nil, nil, fmt.Errorf(
+			"%w: inventory does not fit a file of %d chunks",
+			wire.ErrMalformed,
+			file.GetChunkCount(),
+		)
 	}
 	return complete, masks, nil
 }

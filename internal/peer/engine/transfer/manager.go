@@ -70,7 +70,11 @@ func (m *Manager) SendFile(id wire.TransferID, file *wire.FileInfo) error {
 		offerSize += transfer.file.SizeVT()
 	}
 	if offerSize > wire.MaxUnfinishedOfferSize {
-		return fmt.Errorf("%w: their names and metadata exceed %d bytes", ErrTooManyTransfers, wire.MaxUnfinishedOfferSize)
+		return fmt.Errorf(
+			"%w: their names and metadata exceed %d bytes",
+			ErrTooManyTransfers,
+			wire.MaxUnfinishedOfferSize,
+		)
 	}
 	m.Sender.addTransfer(m.buildState(id, file))
 	m.reportProgress(id)

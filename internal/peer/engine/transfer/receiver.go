@@ -40,7 +40,10 @@ func (r *Receiver) SegmentReceived(now time.Duration, path wire.PathID, encoded 
 	}
 	chunk := transfer.partials[segment.chunkIndex]
 	if chunk == nil {
-		if isDuplicate := transfer.complete.Contains(segment.chunkIndex); isDuplicate || r.partialSize >= maxPartialSize {
+		if isDuplicate := transfer.complete.Contains(
+			segment.chunkIndex,
+		); isDuplicate ||
+			r.partialSize >= maxPartialSize {
 			return isDuplicate, nil
 		}
 		chunk = r.addPartial(transfer, segment.chunkIndex)

@@ -96,5 +96,8 @@ func (s *schedule) canStartOperation(transfer *state) bool {
 
 func (s *schedule) startOperation(transfer *state, kind OperationKind, chunks []Chunk) {
 	transfer.operationPending = true
-	s.operations = append(s.operations, Operation{Kind: kind, Transfer: transfer.id, Epoch: s.epoch, File: transfer.file, Chunks: chunks})
+	s.operations = append(
+		s.operations,
+		Operation{Kind: kind, Transfer: transfer.id, Epoch: s.epoch, File: transfer.file, Chunks: chunks},
+	)
 }

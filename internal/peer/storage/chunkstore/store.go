@@ -116,7 +116,10 @@ func (s *Store) takeOverSession(directory string) (identity, error) {
 		return identity{}, err
 	}
 	next := identity{storeID: current.storeID, startCount: current.startCount + 1}
-	if err := s.files.Rename(filepath.Join(directory, current.String()), filepath.Join(directory, next.String())); err != nil {
+	if err := s.files.Rename(
+		filepath.Join(directory, current.String()),
+		filepath.Join(directory, next.String()),
+	); err != nil {
 		return identity{}, err
 	}
 	// The instance that created the parents may have crashed before it synced them.

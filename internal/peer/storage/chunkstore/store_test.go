@@ -115,7 +115,15 @@ func TestConcurrentInstancesGetOneStoreIDAndDistinctStartCounts(t *testing.T) {
 	var group sync.WaitGroup
 	for index := range storeIDs {
 		group.Go(func() {
-			if session, err := chunkstore.New(directory).OpenSession("session", wire.Role_FIELD); assert.NoError(t, err) {
+			if session, err := chunkstore.New(
+				directory,
+			).OpenSession(
+				"session",
+				wire.Role_FIELD,
+			); assert.NoError(
+				t,
+				err,
+			) {
 				storeIDs[index], startCounts[index] = session.GetIdentity()
 			}
 		})

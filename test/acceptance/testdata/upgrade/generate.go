@@ -47,7 +47,11 @@ func main() {
 			OpenSource: func(string) (io.ReaderAt, error) { return halfSource{}, nil },
 		}))
 	}
-	field := connect("field", os.Args[2], client.Events{TransferProgressed: func(p client.Progress) { progresses <- p }})
+	field := connect(
+		"field",
+		os.Args[2],
+		client.Events{TransferProgressed: func(p client.Progress) { progresses <- p }},
+	)
 	expert := connect("expert", os.Args[3], client.Events{})
 	mustSucceed(field.SendSource(client.Source{Name: "finished.txt", Locator: "finished.txt", Size: 7}))
 	for (<-progresses).State != client.TransferCompleted {

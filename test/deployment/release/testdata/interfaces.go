@@ -13,7 +13,14 @@ import (
 
 type adapter struct{}
 
-var _ = client.Config{Decoder: adapter{}, Clock: adapter{}, Dialer: adapter{}, Network: adapter{}, Store: adapter{}, Transport: adapter{}}
+var _ = client.Config{
+	Decoder:   adapter{},
+	Clock:     adapter{},
+	Dialer:    adapter{},
+	Network:   adapter{},
+	Store:     adapter{},
+	Transport: adapter{},
+}
 
 func (adapter) Decode(client.Frame) error { return nil }
 func (adapter) Reset()                    {}
@@ -42,7 +49,12 @@ func (adapter) LoadState() ([]byte, error)                                     {
 func (adapter) SaveState([]byte) error                                         { return client.ErrReplaced }
 func (adapter) RemoveFile(client.TransferID) error                             { return nil }
 func (adapter) MarkEnded() error                                               { return nil }
-func (a adapter) OpenFile(client.Epoch, client.TransferID, *client.FileInfo) (client.StoreFile, client.ChunkRanges, error) {
+
+func (a adapter) OpenFile(
+	client.Epoch,
+	client.TransferID,
+	*client.FileInfo,
+) (client.StoreFile, client.ChunkRanges, error) {
 	return a, nil, nil
 }
 func (adapter) WriteChunk(client.Epoch, uint32, []byte, [32]byte) error { return client.ErrStaleEpoch }
