@@ -28,7 +28,7 @@ A route works if the engine does not report it, not if a check is answered. That
 |---|---|---|
 | Fail the path and request another (before) | 1.6 / 4.2 s of excess freeze | An admission and an allocation |
 | Allocate again and send a description | Not built for this fault: it waits for the signaling socket to be replaced | |
-| A Refresh moves the allocation, after the engine reports silence | PROMPT_OFF | 12 bytes in each Refresh |
+| A Refresh moves the allocation, after the engine reports silence | 297 / 649 | 12 bytes in each Refresh |
 | The same, and the relay prompts it on stray ChannelData | 150 / 648 | A 20-byte reply, rate-limited |
 
 RFC 8016's ticket adds nothing here, since a credential covers one path and the nonce is bound to the source.
