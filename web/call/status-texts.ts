@@ -65,6 +65,7 @@ export function describeReason({ status, reason, detail }: Status, context: Call
       ? `The ${other} cannot hear you. Check your microphone, or use the chat.`
       : `No sound arrives from the ${other}. Use the chat to ask them to check their microphone.`,
     video_disabled: `The ${other} has joined without video. Files still work.`,
+    metered_uplink: "Files are waiting for a connection that is not metered, such as Wi-Fi.",
     path_switch: "Moving to a better connection.",
     peer_absent: `The ${other} is not in the call. Keep this page open; it connects when they open their link.`,
     admission_queued: "The service is busy, and this call is in its queue. Keep this page open.",

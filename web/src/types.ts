@@ -45,6 +45,7 @@ export type Reason =
   | "video_disabled"
   | "signaling_unreachable"
   | "registry_rolled_back"
+  | "metered_uplink"
   | "internal_error";
 
 /** What a user should be shown. */

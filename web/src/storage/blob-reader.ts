@@ -9,9 +9,11 @@ async function readBlock(blob: Blob, offset: number): Promise<ArrayBuffer> {
   const reads: Promise<ArrayBuffer>[] = [];
   while (reads.length < MAX_READ_COUNT) {
     reads.push(blob.slice(offset, offset + BLOCK_SIZE).arrayBuffer());
-    const timeout = Promise.withResolvers<undefined>();
-    const timer = setTimeout((): void => timeout.resolve(undefined), READ_TIMEOUT_MS);
-    const block = await Promise.race([...reads, timeout.promise]).finally((): void => clearTimeout(timer));
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const timeout = new Promise<undefined>((resolve: (value: undefined) => void): void => {
+      timer = setTimeout((): void => resolve(undefined), READ_TIMEOUT_MS);
+    });
+    const block = await Promise.race([...reads, timeout]).finally((): void => clearTimeout(timer));
     if (block) return block;
   }
   throw new DOMException(

@@ -7,7 +7,7 @@ import type { StoredSessionId } from "./types.js";
 /** The name of the IndexedDB database and of the top directory. It carries the format version. */
 export const STORAGE_NAME = "galewright-v1";
 
-/** A file is named TRANSFER_ID.KIND. internal/peer/browser/filestore describes the kinds. */
+/** A file is named TRANSFER_ID.KIND, with a hexadecimal ID. internal/peer/browser/filestore describes the kinds. */
 export type EntryKind = "source" | "data" | "digests" | "published" | "evictable";
 
 export function formatKey({ role, sessionId }: StoredSessionId): string {
@@ -59,7 +59,7 @@ export async function readEntry(directory: FileSystemDirectoryHandle, name: stri
 }
 
 export function getEntryName(transferId: string, kind: EntryKind): string {
-  return `${transferId}.${kind}`;
+  return `${BigInt(transferId).toString(16).padStart(16, "0")}.${kind}`;
 }
 
 /** Returns the IDs of the received files, and the names of the entries that belong to no received file. */
@@ -70,7 +70,7 @@ export async function classifyEntries(
   const receivedIds = new Set<string>();
   const unfinishedNames: string[] = [];
   for (const name of names) {
-    const [transferId = ""] = name.split(".");
+    const transferId = BigInt(`0x${name.slice(0, 16)}`).toString();
     if (names.has(getEntryName(transferId, "published"))) receivedIds.add(transferId);
     else unfinishedNames.push(name);
   }

@@ -12,7 +12,7 @@ const FINAL_REASONS: Reason[] = ["user_left", "operator_ended", "expired"];
 
 function generateTransferId(): string {
   const [random = 0n] = crypto.getRandomValues(new BigUint64Array(1));
-  return (random || 1n).toString(16).padStart(16, "0");
+  return (random || 1n).toString();
 }
 
 /** The file methods of a Session, on the page's thread. */

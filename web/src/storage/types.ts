@@ -24,7 +24,7 @@ export interface SendFileOptions {
 }
 
 export interface Transfer extends FileDescription {
-  /** 16 hexadecimal digits. */
+  /** A decimal number, as in the API and in webhooks. */
   id: string;
   outgoing: boolean;
   state: "offered" | "active" | "finalizing" | "completed" | "failed" | "cancelled";

@@ -1,7 +1,15 @@
 import assert from "node:assert/strict";
+import { truncateSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { CallPage, computeDigest, createRandomFile, startCall, waitUntilHealthy } from "../support/call.js";
+import {
+  CallPage,
+  computeDigest,
+  createRandomFile,
+  listStoredFiles,
+  startCall,
+  waitUntilHealthy,
+} from "../support/call.js";
 import { BLANK_URL, Environment } from "../support/environment.js";
 import { waitUntil } from "../support/process.js";
 
@@ -15,14 +23,6 @@ async function waitForProgress(page: CallPage): Promise<number> {
     async (): Promise<boolean> => (await page.getSavedBytes(FILE_NAME)) > previous,
   );
   return page.getSavedBytes(FILE_NAME);
-}
-
-function listStoredFiles({ page }: CallPage): Promise<string[]> {
-  return page.evaluate(async (): Promise<string[]> => {
-    const top = await (await navigator.storage.getDirectory()).getDirectoryHandle("galewright-v1");
-    const [directory] = await Array.fromAsync(top.values());
-    return Array.fromAsync((directory as FileSystemDirectoryHandle).keys());
-  });
 }
 
 test("a file survives a reload of the sender and a second tab at the receiver", (): Promise<void> =>
@@ -71,13 +71,13 @@ test("saved chunks that were damaged in browser storage are detected on resume a
     assert.equal(await reopened.downloadDigest(FILE_NAME), await computeDigest(path));
   }));
 
-test("the expert sends, pauses and cancels files, and an unsafe name is refused", (): Promise<void> =>
+test("the expert sends, pauses and cancels files, and no awkward file stops a batch", (): Promise<void> =>
   Environment.run(async (environment: Environment): Promise<void> => {
     const { field, expert } = await startCall(environment);
     await expert.sendFile(createRandomFile(environment, FILE_NAME, 3 * FILE_SIZE));
     await waitForProgress(field);
     await field.clickButton("Pause");
-    await expert.waitForText("Paused by the other side");
+    await expert.waitForText("Paused by the technician");
     await waitUntil("progress has stopped", async (): Promise<boolean> => {
       const savedBytes = await field.getSavedBytes(FILE_NAME);
       await sleep(2000);
@@ -94,9 +94,14 @@ test("the expert sends, pauses and cancels files, and an unsafe name is refused"
       );
     }
 
-    const emptyPath = createRandomFile(environment, "empty.txt", 0);
-    await expert.sendFile(emptyPath);
-    assert.equal(await field.downloadDigest("empty.txt"), await computeDigest(emptyPath));
-    await expert.sendFile(createRandomFile(environment, "<b>.txt", 1));
-    await expert.waitForText('unsafe file name: "<b>.txt"');
+    const oversizedPath = createRandomFile(environment, "oversized.bin", 0);
+    truncateSync(oversizedPath, 2 ** 31 + 1);
+    const names = ["empty.txt", "<b>.txt", "scan 10:15.csv", 'pipe 12" weld.jpg', `${"検査".repeat(40)}.pdf`];
+    const paths = names.map((name: string, index: number): string => createRandomFile(environment, name, 1000 * index));
+    await expert.sendFile(oversizedPath, ...paths);
+    await expert.waitForText("Not sent: it is larger than 2 GiB");
+    for (const name of names) {
+      assert.equal(await field.downloadDigest(name), await computeDigest(`${environment.directory}/${name}`));
+    }
+    await field.waitForText("(sent as <b>.txt)");
   }));

@@ -1,6 +1,5 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Dialog } from "puppeteer-core";
 import { startCall, waitUntilHealthy } from "../support/call.js";
 import { Environment } from "../support/environment.js";
 import { waitForFreshVideo } from "../support/faults.js";
@@ -22,7 +21,7 @@ test("a frozen picture shows its age, and mute and pause outlast a rejoin and a 
     await waitUntilHealthy({ field, expert });
     await waitForFreshVideo(expert.page);
     await expert.waitForElement("#stage:has(#overlay[hidden])");
-    await expert.waitForText("rejoin: recovered");
+    await expert.waitForElement("aside:has(#attempts [data-step=rejoin][data-outcome=recovered]:not([data-epoch='1']))");
     await expert.waitForText("The technician is muted");
     assert.equal(await expert.hasSoundSince(mutedTime), false);
     await field.clickButton("Unmute");
@@ -35,9 +34,12 @@ test("a frozen picture shows its age, and mute and pause outlast a rejoin and a 
     await expert.clickButton("Resume video");
     await waitUntilHealthy({ field, expert });
 
-    field.page.on("dialog", (dialog: Dialog): void => void dialog.accept());
+    environment.network.setLinkState("down");
     await field.clickButton("End call");
-    await expert.waitForText("A participant ended the call");
+    await field.waitForText("the expert has not been told yet");
+    assert.doesNotMatch(await field.readText(), /Call ended/);
+    environment.network.setLinkState("up");
+    await Promise.all([field.waitForText("Call ended"), expert.waitForText("A participant ended the call")]);
   }));
 
 test("connect renews an expired token and names bad input", (): Promise<void> =>
@@ -53,16 +55,13 @@ test("connect renews an expired token and names bad input", (): Promise<void> =>
       token,
     ]);
     await waitForReason(page, "peer_absent");
+    await page.evaluate((): Promise<string> => session.sendFile(new File(["a"], "a.txt")));
     await page.evaluate((): Promise<void> => session.close());
     await assert.rejects(
       page.evaluate((): Promise<void> => session.setMuted(true)),
       /the session has ended/,
     );
-    const remaining = await page.evaluate(async (): Promise<string[]> => {
-      await session.deleteStoredData();
-      return Array.fromAsync(
-        (await (await navigator.storage.getDirectory()).getDirectoryHandle("galewright-v1")).keys(),
-      );
-    });
-    assert.deepEqual(remaining, []);
+    assert.equal((await page.evaluate((): Promise<string[]> => listStorage())).length, 1);
+    await page.evaluate((): Promise<void> => session.deleteStoredData());
+    assert.deepEqual(await page.evaluate((): Promise<string[]> => listStorage()), []);
   }));

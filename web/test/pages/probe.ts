@@ -2,6 +2,7 @@
 // draws the time into each picture, and the time is read back from the pixels that the expert's page shows.
 
 import { installFakeDevices } from "./fake-devices.js";
+import "./storage-image.js";
 import { createCanvas, decodeTime, STAMP_HEIGHT_RATIO } from "./time-stamp.js";
 
 export interface Probe {

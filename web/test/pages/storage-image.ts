@@ -11,8 +11,8 @@ export interface StorageImage {
 
 declare global {
   var restoreStorage: (image: StorageImage) => Promise<void>;
-  /** Returns the size of each file by its name. */
-  var listStorage: () => Promise<Record<string, number>>;
+  /** Returns the names of the files of all sessions. */
+  var listStorage: () => Promise<string[]>;
 }
 
 const STORAGE_NAME = "galewright-v1";
@@ -27,7 +27,9 @@ async function openTopDirectory(): Promise<FileSystemDirectoryHandle> {
 
 globalThis.restoreStorage = async ({ key, record, files }: StorageImage): Promise<void> => {
   await deleteDB(STORAGE_NAME);
-  const database = await openDB(STORAGE_NAME, 1, { upgrade: (created: IDBPDatabase): void => void created.createObjectStore("instances") });
+  const database = await openDB(STORAGE_NAME, 1, {
+    upgrade: (created: IDBPDatabase): void => void created.createObjectStore("instances"),
+  });
   await database.put("instances", { ...record, state: decodeBytes(record.state) }, key);
   database.close();
   const directory = await (await openTopDirectory()).getDirectoryHandle(key, { create: true });
@@ -37,13 +39,10 @@ globalThis.restoreStorage = async ({ key, record, files }: StorageImage): Promis
   }
 };
 
-globalThis.listStorage = async (): Promise<Record<string, number>> => {
-  const sizes: Record<string, number> = {};
+globalThis.listStorage = async (): Promise<string[]> => {
+  const names: string[] = [];
   for await (const directory of (await openTopDirectory()).values()) {
-    for await (const handle of (directory as FileSystemDirectoryHandle).values()) {
-      const file = await (handle as FileSystemFileHandle).getFile().catch((): undefined => undefined);
-      if (file) sizes[handle.name] = file.size;
-    }
+    names.push(...(await Array.fromAsync((directory as FileSystemDirectoryHandle).keys()).catch((): string[] => [])));
   }
-  return sizes;
+  return names;
 };

@@ -2,7 +2,7 @@ import { createHash, randomBytes } from "node:crypto";
 import { appendFileSync, createReadStream, readdirSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { pipeline } from "node:stream/promises";
-import type { ElementHandle, Page } from "puppeteer-core";
+import type { Dialog, ElementHandle, Page } from "puppeteer-core";
 import type { PathKind, Role, Status, Transfer } from "../../src/index.js";
 import type { Probe } from "../pages/probe.js";
 import { PAGE_URL, type Environment } from "./environment.js";
@@ -26,7 +26,9 @@ export class CallPage {
   constructor(
     readonly page: Page,
     private readonly downloadDirectory: string = "",
-  ) {}
+  ) {
+    page.on("dialog", (dialog: Dialog): void => void dialog.accept());
+  }
 
   static async open(
     environment: Environment,
@@ -138,6 +140,10 @@ export async function startCall(environment: Environment): Promise<Call> {
 
 export async function waitUntilHealthy({ field, expert }: Call, path?: PathKind): Promise<void> {
   await Promise.all([field.waitForStatus("healthy", path), expert.waitForStatus("healthy", path)]);
+}
+
+export async function listStoredFiles({ page }: CallPage): Promise<string[]> {
+  return page.evaluate((): Promise<string[]> => listStorage());
 }
 
 export function createRandomFile(environment: Environment, name: string, size: number): string {

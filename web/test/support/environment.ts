@@ -38,7 +38,10 @@ export interface EnvironmentOptions extends NetworkOptions {
 }
 
 export function bundlePageScript(name: string): string {
-  return buildSync({ entryPoints: [`test/pages/${name}.ts`], bundle: true, write: false }).outputFiles[0]?.text ?? "";
+  return (
+    buildSync({ entryPoints: [`test/pages/${name}.ts`], bundle: true, ignoreAnnotations: true, write: false })
+      .outputFiles[0]?.text ?? ""
+  );
 }
 
 const openEnvironments = new Set<Environment>();

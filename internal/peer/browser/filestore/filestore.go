@@ -59,7 +59,7 @@ type entry struct {
 }
 
 func (s Store) getEntry(id wire.TransferID, suffix string) entry {
-	return entry{s.Directory, FormatID(id) + suffix}
+	return entry{s.Directory, formatID(id) + suffix}
 }
 
 func (e entry) ReadAt(buffer []byte, offset int64) (int, error) {
@@ -84,20 +84,11 @@ func (e entry) writeDurably(data []byte, offset int64) error {
 	return e.directory.Flush(e.name)
 }
 
-// FormatID returns the 16 hexadecimal digits that name a transfer in files and in JavaScript.
-func FormatID(id wire.TransferID) string { return fmt.Sprintf("%016x", uint64(id)) }
-
-// ParseID reverses FormatID.
-func ParseID(text string) (wire.TransferID, error) {
-	id, err := strconv.ParseUint(text, 16, 64)
-	if err != nil {
-		return 0, fmt.Errorf("filestore: transfer ID %q is not 16 hexadecimal digits", text)
-	}
-	return wire.TransferID(id), nil
-}
+// formatID returns the 16 hexadecimal digits that name a transfer in file names.
+func formatID(id wire.TransferID) string { return fmt.Sprintf("%016x", uint64(id)) }
 
 // GetSourceName returns the name under which an outgoing file must be copied into the Directory.
-func GetSourceName(id wire.TransferID) string { return FormatID(id) + sourceSuffix }
+func GetSourceName(id wire.TransferID) string { return formatID(id) + sourceSuffix }
 
 // AddMissingDescription describes a published file that has no description, as version 0.1 left it.
 func (s Store) AddMissingDescription(id wire.TransferID, info *wire.FileInfo) error {
@@ -124,8 +115,8 @@ func (s Store) ListSources() ([]wire.TransferID, error) {
 	names, err := s.Directory.ListNames()
 	var ids []wire.TransferID
 	for _, name := range names {
-		if id, err := ParseID(strings.TrimSuffix(name, sourceSuffix)); err == nil {
-			ids = append(ids, id)
+		if id, err := strconv.ParseUint(strings.TrimSuffix(name, sourceSuffix), 16, 64); err == nil {
+			ids = append(ids, wire.TransferID(id))
 		}
 	}
 	return ids, err

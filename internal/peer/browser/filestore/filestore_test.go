@@ -97,7 +97,7 @@ func TestReopeningExcludesDamagedAndTruncatedChunks(t *testing.T) {
 	s, directory := newStore()
 	opened, _ := openFile(t, s)
 	expectError(t, writeChunks(opened, testEpoch, content), nil)
-	directory.files[FormatID(testID)+dataSuffix] = []byte("x12345678")
+	directory.files[formatID(testID)+dataSuffix] = []byte("x12345678")
 
 	opened, durable := openFile(t, s)
 	if durable.CountChunks() != 1 || !durable.Contains(1) {
@@ -143,7 +143,7 @@ func TestRemoveFileKeepsOnlyAPublishedFile(t *testing.T) {
 func TestOnlyAPublishedFileWithoutDescriptionIsDescribedLater(t *testing.T) {
 	s, directory := newStore()
 	opened, _ := openFile(t, s)
-	markerName, later := FormatID(testID)+publishedSuffix, &wire.FileInfo{Name: "b"}
+	markerName, later := formatID(testID)+publishedSuffix, &wire.FileInfo{Name: "b"}
 	expectError(t, s.AddMissingDescription(testID, later), fs.ErrNotExist)
 	expectError(t, writeChunks(opened, testEpoch, content), nil)
 	_, err := opened.Publish(testEpoch)

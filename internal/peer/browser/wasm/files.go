@@ -5,6 +5,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"syscall/js"
 
@@ -27,6 +28,14 @@ func exportFileInfo(info *wire.FileInfo) map[string]any {
 	}
 }
 
+func parseTransferID(text string) (wire.TransferID, error) {
+	id, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("galewright: transfer ID %q is not a decimal number", text)
+	}
+	return wire.TransferID(id), nil
+}
+
 // removeSource ignores errors, because the next instance tries again.
 func (p *peer) removeSource(id wire.TransferID) { _ = p.files.RemoveSource(id) }
 
@@ -43,7 +52,7 @@ func (p *peer) importAndOffer(transferID string, file, options js.Value) error {
 		Name: file.Get("name").String(), Directory: options.Get("directory").String(),
 		MIMEType: options.Get("mimeType").String(), Metadata: []byte(options.Get("metadata").String()),
 	}, uint64(file.Get("size").Int()))
-	id, err := filestore.ParseID(transferID)
+	id, err := parseTransferID(transferID)
 	if err = errors.Join(err, infoErr); err != nil {
 		return err
 	}
@@ -76,7 +85,7 @@ func (p *peer) TransferProgressed(progress transfer.Progress) {
 		state = "offered"
 	}
 	exported := exportFileInfo(progress.File)
-	exported["id"], exported["outgoing"] = filestore.FormatID(progress.ID), progress.Outgoing
+	exported["id"], exported["outgoing"] = progress.ID.String(), progress.Outgoing
 	exported["state"], exported["savedBytes"], exported["failure"] = state, progress.SavedBytes, progress.Failure
 	p.callPage("transferProgressed", exported)
 }

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"github.com/galewright/galewright/internal/peer/browser/filestore"
 	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/wire"
@@ -44,7 +43,7 @@ func (p *peer) SettingsChanged(settings engine.Settings) {
 func exportIntent(intent *wire.Intent) map[string]any {
 	return map[string]any{
 		"videoPaused": intent.GetVideoPaused(), "muted": intent.GetMuted(),
-		"pausedTransfers": exportList(intent.GetPausedTransfers(), func(id uint64) string { return filestore.FormatID(wire.TransferID(id)) }),
+		"pausedTransfers": exportList(intent.GetPausedTransfers(), func(id uint64) string { return wire.TransferID(id).String() }),
 	}
 }
 

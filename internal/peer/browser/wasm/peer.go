@@ -112,7 +112,7 @@ func (p *peer) advanceEngine(c call) any {
 }
 
 func (p *peer) applyAction(setting string, value bool, transferID string) error {
-	id, err := filestore.ParseID(transferID)
+	id, err := parseTransferID(transferID)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,194 @@
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { describe, test } from "node:test";
+import { gunzipSync } from "node:zlib";
+import type { Page } from "puppeteer-core";
+import type { Role, Statistics, Transfer } from "../../src/index.js";
+import type { StorageImage } from "../pages/storage-image.js";
+import {
+  CallPage,
+  computeDigest,
+  createRandomFile,
+  formatLink,
+  listStoredFiles,
+  startCall,
+  waitUntilHealthy,
+} from "../support/call.js";
+import { BLANK_URL, Environment, PAGE_URL, PARALLEL } from "../support/environment.js";
+import { waitUntil } from "../support/process.js";
+import { connectSdkPage, waitForReason } from "../support/sdk-page.js";
+
+/**
+ * What version 0.1 stored in both browsers of the session "upgrade": finished.bin is received, 1,114,112 bytes of
+ * partial.bin are saved, and the field peer has muted while offline. Byte N of either file is N modulo 251.
+ */
+const OLD_STORAGE = JSON.parse(gunzipSync(readFileSync("test/fixtures/storage-0.1.json.gz")).toString()) as Record<
+  Role,
+  StorageImage
+>;
+
+function computePatternDigest(length: number): string {
+  return createHash("sha256")
+    .update(Uint8Array.from({ length }, (_: unknown, index: number): number => index % 251))
+    .digest("hex");
+}
+
+function restoreImage(page: Page, image: StorageImage): Promise<void> {
+  return page.evaluate((restored: StorageImage): Promise<void> => restoreStorage(restored), image);
+}
+
+async function waitForCompletions(page: Page, count: number): Promise<Transfer[]> {
+  return waitUntil(`${count} transfers have completed`, async (): Promise<Transfer[] | undefined> => {
+    const completed = (await page.evaluate((): Transfer[] => Object.values(transfers))).filter(
+      ({ state }: Transfer): boolean => state === "completed",
+    );
+    return completed.length === count ? completed : undefined;
+  });
+}
+
+describe("browser storage", PARALLEL, (): void => {
+  for (const browser of ["chromium", "firefox"] as const) {
+    test(`${browser} lists, downloads and deletes a received file with an expired link and offline`, (): Promise<void> =>
+      Environment.run(
+        async (environment: Environment): Promise<void> => {
+          const { field, expert } = await startCall(environment);
+          const path = createRandomFile(environment, "scan.bin", 100_000);
+          await field.sendFile(path);
+          await expert.waitForTransfer("scan.bin", "completed");
+          await expert.page.evaluate("navigator.serviceWorker.ready.then(String)");
+          await expert.page.goto(BLANK_URL);
+          await expert.page.goto(
+            formatLink(environment, environment.cluster.issueToken(environment.sessionId, "expert", 7200)),
+          );
+          await expert.waitForText("This link has expired");
+          assert.equal(await expert.downloadDigest("scan.bin"), await computeDigest(path));
+
+          await environment.network.runScript(
+            "expert",
+            "ip route delete default",
+            "nft 'table ip offline { chain input { type filter hook input priority 0; tcp dport 8080 drop; }; }'",
+          );
+          await expert.page.goto(PAGE_URL);
+          assert.equal(await expert.downloadDigest("scan.bin"), await computeDigest(path));
+          await expert.clickButton("Delete");
+          await expert.waitForElement("aside:has(#stored[hidden])");
+          assert.deepEqual(await listStoredFiles(expert), []);
+        },
+        { browsers: { expert: browser } },
+      ));
+  }
+
+  test("full storage names its owner, blocks no call, and evicts only a downloaded file", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const first = await startCall(environment);
+        const keptPath = createRandomFile(environment, "kept.bin", 500_000);
+        await first.field.sendFile(keptPath, createRandomFile(environment, "downloaded.bin", 1_500_000));
+        await first.expert.waitForTransfer("kept.bin", "completed");
+        await first.expert.waitForTransfer("downloaded.bin", "completed");
+        const devTools = await first.expert.page.createCDPSession();
+        const { origin } = new URL(PAGE_URL);
+        const { usage } = await devTools.send("Storage.getUsageAndQuota", { origin });
+        await first.field.clickButton("End call");
+        await devTools.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: usage / 2 });
+
+        environment.sessionId = "second";
+        const { field, expert } = await startCall(environment);
+        const laterPath = createRandomFile(environment, "later.bin", 1_000_000);
+        await field.sendFile(laterPath);
+        await expert.waitForText("This browser's storage is full");
+        await field.waitForText("the expert's storage is full");
+        await devTools.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: usage });
+        await expert.downloadDigest("downloaded.bin");
+        assert.equal(await expert.downloadDigest("later.bin"), await computeDigest(laterPath));
+        assert.equal(await expert.downloadDigest("kept.bin"), await computeDigest(keptPath));
+        assert.doesNotMatch(await expert.readText(), /downloaded\.bin/);
+      },
+      { browsers: { expert: "chromium" } },
+    ));
+
+  test("a reload while a file is prepared leaves a failed transfer, and the call's end frees copies", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      const field = await CallPage.open(environment, "field");
+      await field.sendFile(createRandomFile(environment, "waiting.bin", 1000));
+      await field.waitForTransfer("waiting.bin", "offered");
+      await field.page.evaluate((): void => {
+        const chosen = new DataTransfer();
+        chosen.items.add(new File(Array<Blob>(1000).fill(new Blob([new Uint8Array(1e6)])), "large.bin"));
+        Object.assign(document.querySelector("#files") as HTMLInputElement, { files: chosen.files }).dispatchEvent(
+          new Event("change"),
+        );
+      });
+      await field.page.reload();
+      await field.waitForTransfer("large.bin", "failed");
+      await field.waitForText("closed while it was being prepared");
+      await field.waitForTransfer("waiting.bin", "offered");
+      await field.clickButton("End call");
+      await waitUntil(
+        "the copies are deleted",
+        async (): Promise<boolean> => (await listStoredFiles(field)).length === 0,
+      );
+    }));
+
+  test("300 photos arrive with their descriptions", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      const options = { video: { disabled: true } };
+      const [field, expert] = await Promise.all([
+        connectSdkPage(environment, "field", options),
+        connectSdkPage(environment, "expert", options),
+      ]);
+      const ids = await field.evaluate((): Promise<string[]> => {
+        const sendPhoto = (_: unknown, index: number): Promise<string> =>
+          session.sendFile(new File([new Uint8Array(index)], `${index}.jpg`, { type: "image/jpeg" }), {
+            directory: "blade/2",
+            metadata: `Maß ${index}`,
+          });
+        return Promise.all(Array.from({ length: 300 }, sendPhoto));
+      });
+      for (const { id, name, size, directory, mimeType, metadata } of await waitForCompletions(expert, ids.length)) {
+        assert.deepEqual(
+          [id, name, directory, mimeType, metadata],
+          [ids[size], `${size}.jpg`, "blade/2", "image/jpeg", `Maß ${size}`],
+        );
+      }
+    }));
+
+  test("storage of version 0.1 opens whole, and its half-finished transfer resumes", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      environment.sessionId = "upgrade";
+      const creator = await connectSdkPage(environment, "field");
+      await waitForReason(creator, "peer_absent");
+      await creator.evaluate((): Promise<void> => session.close());
+      await restoreImage(creator, OLD_STORAGE.field);
+      await restoreImage(await environment.openTab("expert", BLANK_URL), OLD_STORAGE.expert);
+
+      const [field, receiver] = await Promise.all([
+        CallPage.open(environment, "field"),
+        connectSdkPage(environment, "expert"),
+      ]);
+      await waitForCompletions(receiver, 1);
+      const { receivedBytes } = await receiver.evaluate((): Promise<Statistics> => session.getStatistics());
+      assert.ok(receivedBytes > 0 && receivedBytes < 1_000_000, `${receivedBytes} bytes were received`);
+      const expert = await CallPage.open(environment, "expert");
+      await waitUntilHealthy({ field, expert });
+      await expert.waitForText("The technician is muted");
+      assert.equal(await expert.downloadDigest("partial.bin"), computePatternDigest(2_000_000));
+      assert.equal(
+        await expert.downloadDigest(`received-${String(0x40e088d694ba3245n)}`),
+        computePatternDigest(100_000),
+      );
+    }));
+
+  test("an abandoned call's unfinished files can be deleted, and its received file stays", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        await restoreImage(await environment.openTab("expert", BLANK_URL), OLD_STORAGE.expert);
+        const page = await CallPage.open(environment, "expert", PAGE_URL);
+        await page.clickButton("Delete", 'li[data-name^="Unfinished"]');
+        await page.waitForElement("#stored-files li:only-child");
+        assert.deepEqual((await listStoredFiles(page)).sort(), ["40e088d694ba3245.data", "40e088d694ba3245.published"]);
+      },
+      { withoutNodes: true },
+    ));
+});
