@@ -89,6 +89,10 @@ func (p *peer) getState() PeerState {
 	return state
 }
 
+func (c *call) disableVideo() {
+	c.field.options.Video.Disabled, c.expert.options.Video.Disabled = true, true
+}
+
 // connectPeers returns the time from the start of the field peer until both peers are healthy.
 func (c *call) connectPeers(timeout time.Duration) time.Duration {
 	c.t.Helper()

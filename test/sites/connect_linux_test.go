@@ -16,7 +16,7 @@ func TestAudioAndFileCrossASlowSatelliteLink(t *testing.T) {
 	const roundTrip = 3 * time.Second
 	c := newCall(t, ipv4Cluster)
 	c.field.addUplink(uplinkOptions{roundTrip: roundTrip, rate: 64_000, queueDelay: 2 * time.Second})
-	c.field.options.Video.Disabled = true
+	c.disableVideo()
 	checkGoal(t, "start", c.connectPeers(time.Minute), getStartGoal(roundTrip))
 	c.startFile(50_000)
 	c.waitForMedia(15 * time.Second)

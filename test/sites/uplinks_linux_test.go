@@ -77,7 +77,7 @@ func TestMediaAndSignalingFailOverAndReturn(t *testing.T) {
 func TestFileContinuesWhenWiFiGoesSilentWithItsResolver(t *testing.T) {
 	c := newLaptopCall(t)
 	c.modem.setFirewall("udp dport 53 drop;")
-	c.field.options.Video.Disabled = true
+	c.disableVideo()
 	c.connectPeers(recoveryTimeout)
 	c.startFile(2_000_000)
 	waitUntil(t, recoveryTimeout, "a chunk is saved", func() bool { return c.field.getState().SavedBytes > 0 })
@@ -88,7 +88,7 @@ func TestFileContinuesWhenWiFiGoesSilentWithItsResolver(t *testing.T) {
 func TestFileUsesBothUnmeteredUplinks(t *testing.T) {
 	const size = 16_000_000
 	c := newLaptopCall(t)
-	c.field.options.Video.Disabled = true
+	c.disableVideo()
 	c.field.options.UplinkCosts = map[string]client.UplinkCost{"wwan0": client.CostUnmetered}
 	c.connectPeers(recoveryTimeout)
 	c.startFile(size)

@@ -24,6 +24,7 @@ type socketState struct {
 	cancel context.CancelFunc
 	// socket is nil until the dial completes.
 	socket Socket
+	origin socketOrigin
 	writes taskQueue
 }
 
@@ -37,13 +38,14 @@ func (o *socketOutput) DialSocket(id channel.SocketID, nodeURL, preferredUplink 
 	o.open[id] = state
 	turn := o.rotation.takeTurn(nodeURL, dialIndex)
 	go func() {
-		uplink, local := selectUplink(s.config.Access.ListInternetUplinks(), preferredUplink, turn)
-		socket, err := s.config.Dialer.DialSocket(ctx, nodeURL, local)
+		origin := selectUplink(s.config.Access.ListInternetUplinks(), preferredUplink, turn)
+		uplink := origin.uplink.Name
+		socket, err := s.config.Dialer.DialSocket(ctx, nodeURL, origin.local)
 		if err == nil {
 			s.config.Logger.Debug("signaling socket opened", "node", nodeURL, "uplink", uplink)
 			context.AfterFunc(ctx, func() { _ = socket.Close() })
 			s.handleEvent(func(now time.Duration) {
-				state.socket = socket
+				state.socket, state.origin = socket, origin
 				s.engine.SocketOpened(now, id, uplink)
 			})
 			err = o.readMessages(id, socket)
@@ -74,6 +76,15 @@ func (o *socketOutput) readMessages(id channel.SocketID, socket Socket) error {
 			}
 		}
 		o.session.handleEvent(func(now time.Duration) { o.session.engine.MessageReceived(now, id, message) })
+	}
+}
+
+// closeUnroutable spares the wait for a pong that cannot come. The reader reports each closure to the engine.
+func (o *socketOutput) closeUnroutable(uplinks []network.Uplink) {
+	for _, state := range o.open {
+		if !state.origin.isRoutable(uplinks) {
+			state.cancel()
+		}
 	}
 }
 

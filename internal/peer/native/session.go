@@ -38,6 +38,8 @@ type Session struct {
 	timer  clock.Timer
 	// timerDeadline is when timer fires, or clock.Never.
 	timerDeadline time.Duration
+	// uplinkCosts holds the costs that the application has set.
+	uplinkCosts map[string]wire.UplinkCost
 }
 
 // output joins the parts of engine.Output.
@@ -106,11 +108,9 @@ func (s *Session) start(startedAt time.Duration, peerToken string, stored store.
 	if err != nil {
 		return err
 	}
-	for uplink, cost := range s.config.UplinkCosts {
-		s.engine.SetUplinkCost(startedAt, uplink, cost)
-	}
 	s.engine.SetMeteredFilesAllowed(s.config.AllowMeteredFiles)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.startUplinksLocked(startedAt)
 	s.timer = s.config.Clock.AfterFunc(0, func() {
 		s.handleEvent(func(time.Duration) { s.timerDeadline = clock.Never })
 	})

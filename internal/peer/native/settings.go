@@ -36,7 +36,10 @@ func (s *Session) Leave() error {
 
 // SetUplinkCost overrides the cost of the named uplink until this instance stops.
 func (s *Session) SetUplinkCost(uplink string, cost wire.UplinkCost) {
-	s.handleEvent(func(now time.Duration) { s.engine.SetUplinkCost(now, uplink, cost) })
+	s.handleEvent(func(now time.Duration) {
+		s.uplinkCosts[uplink] = cost
+		s.engine.SetUplinkCost(now, uplink, cost)
+	})
 }
 
 // SetMeteredFilesAllowed replaces Config.AllowMeteredFiles.

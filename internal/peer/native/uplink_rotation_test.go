@@ -26,8 +26,8 @@ func TestEveryNodeIsDialedOnEveryUplink(t *testing.T) {
 			pairs := map[[2]string]bool{}
 			for dialIndex := range nodeCount * uplinkCount {
 				nodeURL := fmt.Sprint("ws://", dialIndex%nodeCount)
-				name, _ := selectUplink(buildUplinks(uplinkCount), "", rotation.takeTurn(nodeURL, dialIndex))
-				pairs[[2]string{nodeURL, name}] = true
+				origin := selectUplink(buildUplinks(uplinkCount), "", rotation.takeTurn(nodeURL, dialIndex))
+				pairs[[2]string{nodeURL, origin.uplink.Name}] = true
 			}
 			require.Len(t, pairs, nodeCount*uplinkCount)
 		}
@@ -37,8 +37,18 @@ func TestEveryNodeIsDialedOnEveryUplink(t *testing.T) {
 func TestDialsStartWithThePreferredUplinkAndIncludeTheSystemRoute(t *testing.T) {
 	var selected []string
 	for turn := range 4 {
-		name, local := selectUplink(buildUplinks(2), "eth1", turn)
-		selected = append(selected, name+" "+local.String())
+		origin := selectUplink(buildUplinks(2), "eth1", turn)
+		selected = append(selected, origin.uplink.Name+" "+origin.local.String())
 	}
 	require.Equal(t, []string{"eth1 192.0.2.2", "eth0 invalid IP", "eth1 192.0.2.2", "eth0 192.0.2.1"}, selected)
+}
+
+func TestSocketIsUnroutableWithoutItsAddressOrItsDefaultRoute(t *testing.T) {
+	uplinks := buildUplinks(2)
+	unbound, bound := selectUplink(uplinks, "", 0), selectUplink(uplinks, "", 2)
+	reordered := []network.Uplink{uplinks[1], uplinks[0]}
+	require.True(t, unbound.isRoutable(uplinks[:1]))
+	require.False(t, unbound.isRoutable(reordered))
+	require.True(t, bound.isRoutable(reordered))
+	require.False(t, bound.isRoutable([]network.Uplink{{Name: "eth0", Addresses: uplinks[1].Addresses}}))
 }
