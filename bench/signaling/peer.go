@@ -111,7 +111,7 @@ func (p *peer) HandleMessage(payload []byte) {
 
 func (p *peer) handleMessageLocked(message *wire.ServerMessage) {
 	results := p.driver.results
-	if message.Welcome != nil && p.hello.SessionKnown {
+	if message.Welcome != nil && message.Error == nil && p.hello.SessionKnown {
 		results.recordSample("resume", p.dialedAt)
 	}
 	if failure := message.Error; failure != nil {
