@@ -124,3 +124,10 @@ of the whole-system simulation.
 
 Needless elections are rarer, not gone. Two fault-free soak runs of 30 minutes, each with all processes on three cores, had
 three elections of one group each. The deposed leaders logged scheduling lags of 178-233 ms.
+
+## The write gap of one proposer
+
+Commit 53599be changed `TestWriteGapAfterLeaderLoss` to end a gap at any proposer's commit. That hid a real delay: when
+two writes took both batch slots of a new leader, the next waited a whole round trip. With the earlier measure, power
+loss with sites 40 ms apart gave a p99 of 413 ms against the promised 400 ms. A third and fourth batch may now start,
+one a tick, so bursts still share rounds. The p99 is 380 ms, and the other cases are unchanged.

@@ -38,6 +38,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot be scraped"
+      - alert: GalewrightLinkBroken
+        expr: galewright_mesh_forwarded_links > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reaches {{ $value }} signaling nodes only through a third node"
+      - alert: GalewrightShardAlmostFull
+        expr: galewright_registry_largest_shard_bytes > 40 * 2^20
+        labels: {severity: warning}
+        annotations:
+          summary: "A shard of {{ $labels.instance }} is near the 48 MiB at which it begins to refuse files"
+          description: End unused sessions, or shorten session-retention and session-idle-timeout.
       - alert: GalewrightNodeNotReady
         expr: galewright_ready == 0 unless galewright_relay_draining == 1
         for: 5m

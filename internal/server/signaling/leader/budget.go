@@ -18,6 +18,8 @@ const (
 	updateBurst = time.Second
 	// commandWork is the fixed work of a log entry, and transferWork that of visiting one transfer.
 	commandWork, transferWork = 2 << 10, 4
+	// changeWork and rangeWork cover the allocations and the sorting, which cost more than the few encoded bytes.
+	changeWork, rangeWork = 128, 32
 
 	// pathBurstCount paths of one purpose are created at once, and then one in each pathInterval.
 	// The burst covers two passes of the recovery ladder.
@@ -108,8 +110,9 @@ func (s *session) chargePath(request *wire.Request) {
 // estimateWork includes the transfers that request names, which are merged and then sent whole.
 func (s *session) estimateWork(request *wire.Request) int {
 	work := commandWork + 2*request.SizeVT() + transferWork*len(s.state.Transfers)
+	work += changeWork * len(request.GetChangeTransfers().GetChanges())
 	for _, transfer := range s.listNamedTransfers(request) {
-		work += transfer.SizeVT()
+		work += transfer.SizeVT() + rangeWork*len(transfer.Saved)
 	}
 	return work
 }
