@@ -21,6 +21,8 @@ type FrameHeader struct {
 	CapturedAt time.Duration
 	Keyframe   bool
 	Codec      Codec
+	// Repeated is true for a picture that the camera had already produced. It proves nothing about health.
+	Repeated bool
 }
 
 // Frame is one encoded video frame.

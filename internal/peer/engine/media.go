@@ -72,7 +72,7 @@ func (e *Engine) FrameCaptured(now time.Duration, capture Capture) (FramePlan, b
 // FrameEncoded sends frame, whose header is that of its plan with what the encoder really did.
 // It returns false if the frame cannot be used; a later plan then asks for a keyframe.
 func (e *Engine) FrameEncoded(now time.Duration, frame wire.Frame) bool {
-	e.source.FrameEncoded(now, frame.Payload)
+	frame.Repeated = e.source.FrameEncoded(now, frame.Payload)
 	frame.Number = e.source.GetNextNumber()
 	if !e.canSendVideo() {
 		e.plane.RestartVideo(now)
@@ -91,7 +91,7 @@ func (e *Engine) FrameDecoded(now time.Duration, path wire.PathID, header wire.F
 		return
 	}
 	previous := e.sink.GetEvidence()
-	frame := video.DecodedFrame{Path: path, CapturedAt: header.CapturedAt, Age: e.control.MeasureAge(now, header.CapturedAt)}
+	frame := video.DecodedFrame{Path: path, FrameHeader: header, Age: e.control.MeasureAge(now, header.CapturedAt)}
 	evidence, isFresh := e.sink.FrameDecoded(now, frame, &e.remoteVideo)
 	if !isFresh {
 		return

@@ -22,6 +22,7 @@ func exportFrameHeader(header wire.FrameHeader) map[string]any {
 	return map[string]any{
 		"epoch": uint64(header.Epoch), "number": header.Number, "capturedAt": header.CapturedAt.Microseconds(),
 		"keyframe": header.Keyframe, "codec": codecNames[min(header.Codec, wire.CodecH264)],
+		"repeated": header.Repeated,
 	}
 }
 
@@ -30,6 +31,7 @@ func importFrameHeader(header js.Value) wire.FrameHeader {
 		Epoch: wire.Epoch(header.Get("epoch").Int()), Number: uint32(header.Get("number").Int()),
 		CapturedAt: time.Duration(header.Get("capturedAt").Int()) * time.Microsecond,
 		Keyframe:   header.Get("keyframe").Bool(), Codec: importCodec(header.Get("codec")),
+		Repeated: header.Get("repeated").Bool(),
 	}
 }
 

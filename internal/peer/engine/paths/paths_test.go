@@ -98,13 +98,13 @@ func planAfter(grant *wire.Grant, carrier wire.PathID, duration time.Duration) p
 }
 
 func TestPlans(t *testing.T) {
-	require.Zero(t, planAfter(newGrant(1), 1, time.Minute))
+	require.Zero(t, planAfter(newGrant(1), 1, 10*time.Second))
 	require.Zero(t, planAfter(newGrant(1), 2, 2*time.Second), "a short repair")
 	require.Zero(t, planAfter(newGrant(1), 0, time.Hour), "paths outlive an outage")
 	require.Equal(t, paths.Plan{Promote: 2}, planAfter(newGrant(1), 2, 4*time.Second))
 	require.Equal(t, paths.Plan{Promote: 1}, planAfter(newGrant(2), 1, 4*time.Second))
 	require.Equal(t, paths.Plan{AddRelay: true}, planAfter(newGrant(2), 2, 4*time.Second), "a second standby")
-	require.Equal(t, paths.Plan{Drop: 2}, planAfter(newGrant(1), 1, 6*time.Minute), "a silent standby")
+	require.Equal(t, paths.Plan{Drop: 2}, planAfter(newGrant(1), 1, 20*time.Second), "a standby that never answers")
 	for activePath, expected := range map[uint32]paths.Plan{1: {Drop: 2}, 2: {AddRelay: true}} {
 		grant := newGrant(activePath)
 		grant.Paths[1].Retired = true

@@ -11,7 +11,8 @@ const (
 	// the repair of a direct path after a change of address, which then costs the registry nothing.
 	promotionDelay = 3 * time.Second
 	// replacementTimeout is how long a spare path may stay silent in a working session before another is tried.
-	replacementTimeout = 5 * time.Minute
+	// For a relay path that has never answered it starts at connectTimeout, and doubles with each replacement.
+	connectTimeout, replacementTimeout = 15 * time.Second, 4 * time.Minute
 )
 
 // Plan lists the requests that would give a session the paths that it should have.
@@ -27,10 +28,15 @@ type Planner struct {
 	// carrier has carried the session's evidence since carrierSince; 0 during an outage.
 	carrier      wire.PathID
 	carrierSince time.Duration
+	// unconnected is the newest relay path that was dropped without an answer, and connectTimeout that of the next.
+	unconnected    wire.PathID
+	connectTimeout time.Duration
 }
 
 // NewPlanner returns a Planner. Unless keepsStandby is true, it keeps no idle relay path.
-func NewPlanner(keepsStandby bool) *Planner { return &Planner{keepsStandby: keepsStandby} }
+func NewPlanner(keepsStandby bool) *Planner {
+	return &Planner{keepsStandby: keepsStandby, connectTimeout: connectTimeout}
+}
 
 // PlanPaths returns the requests that are due. carrier is the path of the newest evidence, or 0 during an outage.
 func (p *Planner) PlanPaths(now time.Duration, grant *wire.Grant, open []Path, carrier wire.PathID) Plan {
@@ -54,10 +60,22 @@ func (p *Planner) PlanPaths(now time.Duration, grant *wire.Grant, open []Path, c
 		!grant.HasSparePath(wire.PathKind_RELAY)
 	for _, path := range open {
 		isUnneeded := path.Retired || path.Kind == wire.PathKind_RELAY && expectedRelayCount == 0
-		isSilent := now-max(path.OpenedAt, path.AnsweredAt, p.carrierSince) >= replacementTimeout
-		if id := wire.PathID(path.Id); (isUnneeded || isSilent) && !path.InUse && id != carrier {
+		if id := wire.PathID(path.Id); !path.InUse && id != carrier && (isUnneeded || p.checkSilence(now, path)) {
 			plan.Drop = id
 		}
 	}
 	return plan
+}
+
+// checkSilence reports whether the spare path has been silent for long enough to be replaced.
+func (p *Planner) checkSilence(now time.Duration, path Path) bool {
+	silence := now - max(path.OpenedAt, path.AnsweredAt, p.carrierSince)
+	if path.Kind != wire.PathKind_RELAY || path.AnsweredAt != 0 {
+		return silence >= replacementTimeout
+	}
+	id := wire.PathID(path.Id)
+	if id != p.unconnected && silence >= p.connectTimeout {
+		p.unconnected, p.connectTimeout = id, min(2*p.connectTimeout, replacementTimeout)
+	}
+	return id == p.unconnected
 }

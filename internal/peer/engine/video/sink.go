@@ -27,8 +27,9 @@ type Sink struct {
 // DecodedFrame is a frame whose picture the decoder has produced.
 type DecodedFrame struct {
 	Path wire.PathID
-	// CapturedAt is on the sender's clock. Age is an upper bound, or clock.Never.
-	CapturedAt, Age time.Duration
+	wire.FrameHeader
+	// Age is an upper bound, or clock.Never.
+	Age time.Duration
 }
 
 // FrameReceived records a frame that goes to the decoder.
@@ -43,7 +44,7 @@ func (s *Sink) FrameReceived(now time.Duration) {
 func (s *Sink) FrameDecoded(now time.Duration, frame DecodedFrame, sender *Remote) (health.FrameEvidence, bool) {
 	s.undecodedSince, s.age = 0, frame.Age
 	s.decoded.addFrame(now)
-	if frame.Age > health.MaxFrameAge || sender.fault == wire.Reason_CAPTURE_FROZEN {
+	if frame.Age > health.MaxFrameAge || frame.Repeated {
 		return health.FrameEvidence{}, false
 	}
 	s.cadence.FreshFrameDecoded(now, sender.frameInterval)

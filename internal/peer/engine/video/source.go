@@ -18,50 +18,64 @@ var payloadSeed = maphash.MakeSeed()
 // Source watches the field peer's camera and encoder.
 type Source struct {
 	stillContent bool
-	// produced counts the frames that were encoded, and those that the engine chose to skip.
+	// produced counts the new pictures that were encoded, and those that the engine chose to skip.
 	produced, sent intervalMeter
-	nextNumber     uint32
-	// payloads stands in for pictures if the application gives no fingerprints.
-	pictures, payloads repetition
-}
-
-// repetition measures for how long one value has been repeated.
-type repetition struct {
-	value           uint64
-	firstAt, lastAt time.Duration
-}
-
-func (r *repetition) addValue(now time.Duration, value uint64) {
-	if value != r.value {
-		r.value, r.firstAt = value, now
-	}
-	r.lastAt = now
+	// outputAt is when any frame was last encoded or skipped.
+	outputAt time.Duration
+	// fingerprint is that of the newest picture. payloadHash stands in for it while it is 0.
+	fingerprint, payloadHash uint64
+	// changedAt is when the camera first produced the newest picture.
+	changedAt time.Duration
+	// producedChangeAt and sentChangeAt are the values of changedAt at the newest produced and sent frames.
+	producedChangeAt, sentChangeAt time.Duration
+	nextNumber                     uint32
 }
 
 // NewSource returns a Source that assumes frameRate until it has measured the real one.
 func NewSource(frameRate int) *Source { return &Source{produced: newIntervalMeter(frameRate)} }
 
 // SetStillContent states whether a repeated picture is intended.
-func (s *Source) SetStillContent(still bool) {
-	if still != s.stillContent {
-		s.stillContent, s.pictures, s.payloads = still, repetition{}, repetition{}
-	}
-}
+func (s *Source) SetStillContent(still bool) { s.stillContent = still }
 
 // FrameCaptured records the fingerprint of a picture; 0 if it is unknown.
 func (s *Source) FrameCaptured(now time.Duration, fingerprint uint64) {
-	s.pictures.addValue(now, fingerprint)
+	if fingerprint != s.fingerprint || s.stillContent {
+		s.fingerprint, s.changedAt = fingerprint, now
+	}
 }
 
 // FrameSkipped records a captured frame that the engine did not ask to encode.
-func (s *Source) FrameSkipped(now time.Duration) { s.produced.addFrame(now) }
-
-// FrameEncoded records an encoder's output.
-func (s *Source) FrameEncoded(now time.Duration, payload []byte) {
-	s.produced.addFrame(now)
-	if s.pictures.value == 0 && len(payload) > 0 {
-		s.payloads.addValue(now, maphash.Bytes(payloadSeed, payload))
+func (s *Source) FrameSkipped(now time.Duration) {
+	s.outputAt = now
+	// Without a fingerprint or a payload, nothing shows that the picture is repeated.
+	if s.fingerprint == 0 {
+		s.produced.addFrame(now)
+	} else {
+		s.countNewPicture(now)
 	}
+}
+
+// FrameEncoded records an encoder's output, and reports whether it repeats an earlier picture.
+func (s *Source) FrameEncoded(now time.Duration, payload []byte) (isRepeated bool) {
+	if s.fingerprint == 0 {
+		if hash := maphash.Bytes(payloadSeed, payload); hash != s.payloadHash || len(payload) == 0 {
+			s.payloadHash, s.changedAt = hash, now
+		}
+	}
+	s.outputAt = now
+	s.countNewPicture(now)
+	return s.changedAt == s.sentChangeAt || now-s.changedAt >= s.getFaultTimeout()
+}
+
+func (s *Source) countNewPicture(now time.Duration) {
+	if s.changedAt != s.producedChangeAt {
+		s.producedChangeAt = s.changedAt
+		s.produced.addFrame(now)
+	}
+}
+
+func (s *Source) getFaultTimeout() time.Duration {
+	return health.GetVideoTimeout(s.produced.interval) - faultLead
 }
 
 // GetNextNumber returns the number of the next frame that is sent.
@@ -69,6 +83,7 @@ func (s *Source) GetNextNumber() uint32 { return s.nextNumber }
 
 // FrameSent uses up the next number.
 func (s *Source) FrameSent(now time.Duration) {
+	s.sentChangeAt = s.changedAt
 	s.nextNumber++
 	s.sent.addFrame(now)
 }
@@ -81,15 +96,10 @@ func (s *Source) GetFrameRate(now time.Duration) float64 { return s.sent.getRate
 
 // FindFault returns CAPTURE_STALLED, CAPTURE_FROZEN or NO_REASON.
 func (s *Source) FindFault(now time.Duration) wire.Reason {
-	timeout := health.GetVideoTimeout(s.produced.interval) - faultLead
-	repeated := s.pictures
-	if repeated.value == 0 {
-		repeated = s.payloads
-	}
-	switch {
-	case now-s.produced.lastAt >= timeout:
+	switch timeout := s.getFaultTimeout(); {
+	case now-s.outputAt >= timeout:
 		return wire.Reason_CAPTURE_STALLED
-	case repeated.lastAt-repeated.firstAt >= timeout && !s.stillContent:
+	case s.outputAt-s.produced.lastAt >= timeout:
 		return wire.Reason_CAPTURE_FROZEN
 	default:
 		return wire.Reason_NO_REASON

@@ -42,7 +42,9 @@ func TestRepeatedPictureIsFrozenUnlessDeclaredStill(t *testing.T) {
 		for index := range 13 {
 			now += frameInterval
 			source.FrameCaptured(now, uint64(test.fingerprintBase+index*test.fingerprintStep))
-			source.FrameEncoded(now, []byte{byte(index * test.payloadStep)})
+			isRepeated := source.FrameEncoded(now, []byte{byte(index * test.payloadStep)})
+			require.Equal(t, index > 0 && test.expected == wire.Reason_CAPTURE_FROZEN, isRepeated, name)
+			source.FrameSent(now)
 		}
 		require.Equal(t, test.expected, source.FindFault(now), name)
 	}
@@ -59,7 +61,8 @@ func TestLateAndFrozenFramesAreNotEvidence(t *testing.T) {
 	_, isFresh = sink.FrameDecoded(start, video.DecodedFrame{Path: 1}, &sender)
 	require.True(t, isFresh)
 	sender.HeartbeatReceived(start, &wire.Heartbeat{VideoFault: wire.Reason_CAPTURE_FROZEN})
-	_, isFresh = sink.FrameDecoded(start, video.DecodedFrame{Path: 1}, &sender)
+	repeated := video.DecodedFrame{Path: 1, FrameHeader: wire.FrameHeader{Repeated: true}}
+	_, isFresh = sink.FrameDecoded(start, repeated, &sender)
 	require.False(t, isFresh)
 	require.Equal(t, wire.Reason_CAPTURE_FROZEN, sender.ExplainVideo(start, wire.Reason_VIDEO_LATE))
 }

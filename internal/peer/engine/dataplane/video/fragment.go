@@ -47,8 +47,12 @@ func parseSymbol(symbol []byte) (header symbolHeader, data []byte, err error) {
 
 // appendFrame appends the encoded frame, without its epoch and keyframe flag, to buffer.
 func appendFrame(buffer []byte, frame wire.Frame) []byte {
+	flaggedCodec := uint64(frame.Codec) << 1
+	if frame.Repeated {
+		flaggedCodec |= 1
+	}
 	buffer = packet.AppendNumbers(buffer, uint64(frame.Number), uint64(max(frame.CapturedAt.Microseconds(), 0)),
-		uint64(frame.Codec), uint64(frame.ElidedSize))
+		flaggedCodec, uint64(frame.ElidedSize))
 	return append(buffer, frame.Payload...)
 }
 
@@ -56,7 +60,8 @@ func parseFrame(encoded []byte) (frame wire.Frame, err error) {
 	reader := packet.Reader{Rest: encoded}
 	frame.Number = uint32(reader.ReadBounded(math.MaxUint32))
 	frame.CapturedAt = reader.ReadMicroseconds()
-	frame.Codec = wire.Codec(reader.ReadBounded(math.MaxUint8))
+	flaggedCodec := reader.ReadBounded(math.MaxUint8)
+	frame.Codec, frame.Repeated = wire.Codec(flaggedCodec>>1), flaggedCodec&1 != 0
 	frame.ElidedSize = int(reader.ReadBounded(wire.MaxFrameSize))
 	frame.Payload = reader.Rest
 	return frame, reader.GetError("frame header")
