@@ -140,3 +140,7 @@ For a repeated picture, two options failed on paper. Not sending it leaves a new
 with its first capture time breaks the decoder's timestamps. The field peer instead declares `CAPTURE_FROZEN` after
 700 ms, and the expert stops counting frames. Without a fingerprint of the pixels the engine compares encoded payloads,
 which detects a camera that repeats an encoded frame, but not an encoder that varies its output for equal input.
+
+The simulation rejected that rule in 0.2% of seeds: on a slow link the declaration arrived late, and acknowledged
+repetitions kept the field peer healthy for 2.6 s. Each frame now carries a `Repeated` flag and is then no evidence, so
+the stall starts at the last new picture. The heartbeat only names the cause.
