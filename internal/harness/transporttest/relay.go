@@ -44,7 +44,7 @@ func (c *call) removeStreamServers() {
 
 func (c *call) allowOnlyTURNPort() {
 	server := c.relay.Server.ListUDPAddresses()[0]
-	c.field.site.setFilter(func(_ []byte, remote netip.AddrPort) bool { return remote == server })
+	c.field.site.setFilter(func(_ []byte, remote netip.AddrPort, _ bool) bool { return remote == server })
 }
 
 func testConnectsWithOnlyTURNPortOpen(t *testing.T, factory Factory) {
@@ -109,10 +109,14 @@ func testSurvivesUDPBlockedMidCall(t *testing.T, factory Factory) {
 
 func testUsesStreamIfFirewallPassesOnlySTUN(t *testing.T, factory Factory) {
 	magicCookie := []byte{0x21, 0x12, 0xa4, 0x42}
-	c := newCall(t, relayPath)
-	c.field.site.setFilter(func(packet []byte, _ netip.AddrPort) bool { return bytes.Contains(packet, magicCookie) })
-	c.openPaths(factory)
-	c.field.waitForRoute(t, usesStream)
+	for _, filtersIncoming := range []bool{true, false} {
+		c := newCall(t, relayPath)
+		c.field.site.setFilter(func(packet []byte, _ netip.AddrPort, isOutgoing bool) bool {
+			return bytes.Contains(packet, magicCookie) || !isOutgoing && !filtersIncoming
+		})
+		c.openPaths(factory)
+		c.field.waitForRoute(t, usesStream)
+	}
 }
 
 func testSurvivesRelayRestart(t *testing.T, factory Factory) {

@@ -8,7 +8,7 @@ import (
 )
 
 // packetFilter reports whether a firewall passes a UDP packet to or from remote.
-type packetFilter func(packet []byte, remote netip.AddrPort) bool
+type packetFilter func(packet []byte, remote netip.AddrPort, isOutgoing bool) bool
 
 // site is the network of a peer, with a firewall and uplinks that a test can change.
 type site struct {
@@ -20,7 +20,7 @@ type site struct {
 func newSite(sockets network.Network, uplinks []network.Uplink) *site {
 	s := &site{Network: sockets}
 	s.setUplinks(uplinks)
-	s.setFilter(func([]byte, netip.AddrPort) bool { return true })
+	s.setFilter(func([]byte, netip.AddrPort, bool) bool { return true })
 	return s
 }
 
@@ -43,7 +43,7 @@ func (s *site) ListUplinks() ([]network.Uplink, error) { return *s.uplinks.Load(
 
 func (s *site) ListenUDP(local netip.Addr, receive network.Receiver) (network.Socket, error) {
 	socket, err := s.Network.ListenUDP(local, func(packet []byte, source netip.AddrPort) {
-		if (*s.filter.Load())(packet, source) {
+		if (*s.filter.Load())(packet, source, false) {
 			receive(packet, source)
 		}
 	})
@@ -56,7 +56,7 @@ type filteredSocket struct {
 }
 
 func (s filteredSocket) WriteTo(packet []byte, destination netip.AddrPort) error {
-	if !(*s.site.filter.Load())(packet, destination) {
+	if !(*s.site.filter.Load())(packet, destination, true) {
 		return nil
 	}
 	return s.Socket.WriteTo(packet, destination)

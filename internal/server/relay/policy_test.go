@@ -1,11 +1,15 @@
 package relay
 
 import (
+	"crypto/tls"
+	"net"
 	"net/netip"
 	"testing"
 
 	"github.com/pion/stun/v4"
 	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/wire/turnwire"
 )
 
 func TestTunneledClientsCannotAllocate(t *testing.T) {
@@ -36,5 +40,13 @@ func TestOnlyPublicPeersAreAllowedByDefault(t *testing.T) {
 		for _, text := range addresses {
 			require.Equal(t, expected, new(Server).isAllowedPeer(netip.MustParseAddr(text)), text)
 		}
+	}
+}
+
+func TestFixedNonceIsValidOnlyOverTLS(t *testing.T) {
+	server := &Server{nonces: newNonceIssuer()}
+	for connection, expected := range map[*stream]bool{nil: false, {conn: &net.TCPConn{}}: false, {conn: &tls.Conn{}}: true} {
+		_, isValid := server.verifyNonce(&request{client: endpoint{stream: connection}}, []byte(turnwire.TLSNonce))
+		require.Equal(t, expected, isValid)
 	}
 }

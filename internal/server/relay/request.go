@@ -1,13 +1,13 @@
 package relay
 
 import (
+	"crypto/tls"
 	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/pion/stun/v4"
 
-	"github.com/galewright/galewright/internal/server/relay/control"
 	"github.com/galewright/galewright/internal/server/relay/packetio"
 	"github.com/galewright/galewright/internal/wire/turnwire"
 )
@@ -82,7 +82,7 @@ func (s *Server) handleTURNRequest(r *request) stun.ErrorCode {
 		return stun.CodeBadRequest
 	}
 	var isNonceValid bool
-	if r.nonceIssuedAt, isNonceValid = s.nonces.verify(r.now, r.client.address, nonce.Value); !isNonceValid {
+	if r.nonceIssuedAt, isNonceValid = s.verifyNonce(r, nonce.Value); !isNonceValid {
 		return stun.CodeStaleNonce
 	}
 	s.mutex.Lock()
@@ -94,6 +94,14 @@ func (s *Server) handleTURNRequest(r *request) stun.ErrorCode {
 		return code
 	}
 	return s.runMethodLocked(r)
+}
+
+func (s *Server) verifyNonce(r *request, nonce []byte) (issuedAt time.Duration, ok bool) {
+	if connection := r.client.stream; connection != nil && string(nonce) == turnwire.TLSNonce {
+		_, isTLS := connection.conn.(*tls.Conn)
+		return connection.acceptedAt, isTLS
+	}
+	return s.nonces.verify(r.now, r.client.address, nonce)
 }
 
 // checkCredentialsLocked sets r.path. A path that has outlived its lease keeps its
@@ -150,7 +158,7 @@ func (s *Server) sendResponse(writer packetio.Writer, r *request, code stun.Erro
 		r.addToResponse(code)
 	}
 	if code == stun.CodeUnauthorized || code == stun.CodeStaleNonce {
-		r.addToResponse(stun.Realm(control.Realm), s.nonces.issue(r.now, r.client.address))
+		r.addToResponse(stun.Realm(turnwire.Realm), s.nonces.issue(r.now, r.client.address))
 	} else if r.path != nil {
 		r.addToResponse(stun.Software(softwareName), r.path.key)
 	}

@@ -27,8 +27,9 @@ const (
 
 // stream is a client's TCP or TLS connection.
 type stream struct {
-	conn   net.Conn
-	wakeup wakeup.Signal
+	conn       net.Conn
+	wakeup     wakeup.Signal
+	acceptedAt time.Duration
 	// closed needs Server.mutex.
 	closed bool
 
@@ -42,7 +43,8 @@ func (s *Server) serveStream(ctx context.Context, conn net.Conn) {
 	if err != nil {
 		return
 	}
-	client := endpoint{address: address, stream: &stream{conn: conn, wakeup: wakeup.NewSignal()}}
+	client := endpoint{address: address}
+	client.stream = &stream{conn: conn, wakeup: wakeup.NewSignal(), acceptedAt: s.clock.Now()}
 	client.stream.setAllocated(false)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

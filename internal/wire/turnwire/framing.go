@@ -38,6 +38,13 @@ func ParseChannelData(packet []byte) (channel Channel, payload []byte, ok bool) 
 	return channel, packet[ChannelHeaderSize:end], true
 }
 
+const (
+	// Realm is the realm of every relay.
+	Realm = "galewright"
+	// TLSNonce is valid on every TLS connection, which already proves the client's address and prevents replay.
+	TLSNonce = "tls"
+)
+
 // RefreshPrompt is the type of the message, an extension of TURN, with which a relay answers ChannelData from an
 // address that has no allocation. The client then sends a Refresh that names its relayed address.
 var RefreshPrompt = stun.NewType(stun.MethodRefresh, stun.ClassIndication)

@@ -97,6 +97,7 @@ func NewAgent(now time.Duration, config Config, owner Owner) (*Agent, error) {
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	a.stopWatching = config.Access.WatchUplinks(func() { a.runLocked(a.updateUplinks) })
 	a.updateUplinks(now)
+	a.prefetchNames()
 	return a, nil
 }
 

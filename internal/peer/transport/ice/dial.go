@@ -11,6 +11,7 @@ import (
 
 	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/peer/transport/turnclient"
+	"github.com/galewright/galewright/internal/platform/network"
 )
 
 const (
@@ -131,7 +132,7 @@ func (a *Agent) streamFailed(now time.Duration, client *relayClient, failed *str
 	} else {
 		return
 	}
-	a.reportFailure(client.uplink, client.protocol, failed.target.formatAddress(), err.Error())
+	a.reportFailure(client.uplink, client.protocol, failed.target.formatAddress(), network.DescribeError(err))
 	a.scheduleAdvance(now)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/transport"
+	"github.com/galewright/galewright/internal/platform/network"
 )
 
 const (
@@ -45,7 +46,7 @@ func (a *Agent) reportIfOverdue(now, sentAt time.Duration, local *endpoint, remo
 		a.scheduleAdvance(sentAt + failureReportDelay)
 	} else if remote.IsValid() {
 		if local.socket != nil && local.socket.writeErr != nil {
-			cause = local.socket.writeErr.Error()
+			cause = network.DescribeError(local.socket.writeErr)
 		}
 		a.reportFailure(local.uplink, local.getProtocol(), remote.String(), cause)
 	}

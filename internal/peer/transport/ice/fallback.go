@@ -42,7 +42,7 @@ func (a *Agent) assessUplink(now time.Duration, u *uplink) (state uplinkState) {
 		state.hasRoute = state.hasRoute || p.isOpen()
 		state.hasUsableRoute = state.hasUsableRoute || p.isOpen() && !p.isFailing(now)
 		state.hasPlainPair = state.hasPlainPair || p.local.socket != nil
-		state.checksAreAnswered = state.checksAreAnswered || p.outage.hasResponse
+		state.checksAreAnswered = state.checksAreAnswered || p.isOpen() && p.outage.hasResponse
 		state.passesOnlyChecks = state.passesOnlyChecks || p.passesOnlyChecks(now)
 	}
 	state.responseTimeout = cmp.Or(roundTrip, assumedRoundTrip) + responseMargin
@@ -86,7 +86,9 @@ func (a *Agent) planFallback(now time.Duration, u *uplink) (udpAt, streamsAt tim
 		}
 	case state.passesOnlyChecks:
 		streamsAt = now
-	case state.checksAreAnswered, now >= streamsAt && u.findClient(transport.UDP) == nil:
+	case state.checksAreAnswered:
+		return clock.Never, clock.Never
+	case now >= streamsAt && u.findClient(transport.UDP) == nil:
 		udpAt = clock.Never
 	}
 	return udpAt, streamsAt

@@ -5,11 +5,14 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/transport"
+	"github.com/galewright/galewright/internal/platform/clock"
 )
 
 const (
-	// outageExpiry ends an outage that the engine has stopped reporting.
-	outageExpiry = 12 * time.Second
+	// outageExpiry ends an outage that the engine has stopped reporting, and
+	// answeredOutageExpiry one in which both a response and data have arrived.
+	outageExpiry         = 12 * time.Second
+	answeredOutageExpiry = 1500 * time.Millisecond
 	// persistentCallCount is the number of calls of CheckRoute that rules out a lost probe.
 	persistentCallCount = 3
 	// responseMargin is added to a round trip to get the time after which a response is overdue.
@@ -18,39 +21,66 @@ const (
 	maxVerifyInterval = 3 * time.Second
 )
 
-// outage is a series of CheckRoute calls for one route. It ends when both a response and data have arrived,
-// since either alone passes some broken routes. The zero value means that there is no outage.
+// outage is a series of CheckRoute calls for one route. The zero value means that there is none.
+//
+// The engine does not report its end. The route is presumed to work once both a response and data
+// have arrived, but further calls continue the outage, because a firewall may drop only outgoing data.
 type outage struct {
 	callCount             int
 	startedAt, lastCallAt time.Duration
-	verifyAt              time.Duration
-	// firstResponseAt is valid if hasResponse is set.
-	firstResponseAt      time.Duration
-	hasResponse, hasData bool
+	// endsAt is when the outage is over unless there is another call.
+	endsAt time.Duration
+	// verifyAt is when verifyRoute is next due, and unansweredSince when it sent the oldest unanswered check.
+	verifyAt, unansweredSince time.Duration
+	// The response times are valid if hasResponse is set.
+	firstResponseAt, lastResponseAt time.Duration
+	hasResponse, hasData            bool
 }
 
-func (o *outage) isActive(now time.Duration) bool {
-	return o.callCount > 0 && now-o.lastCallAt < outageExpiry
+func (o *outage) isActive(now time.Duration) bool { return now < o.endsAt }
+func (o *outage) isAnswered() bool                { return o.hasResponse && o.hasData }
+
+func (o *outage) getExpiry() time.Duration {
+	if o.isAnswered() {
+		return o.lastCallAt + answeredOutageExpiry
+	}
+	return o.lastCallAt + outageExpiry
+}
+
+func (o *outage) addCall(now, responseTimeout time.Duration) {
+	if o.callCount == 0 || now >= o.getExpiry() {
+		*o = outage{startedAt: now, unansweredSince: clock.Never}
+	} else if o.hasResponse && now-o.unansweredSince >= responseTimeout {
+		o.hasResponse, o.hasData = false, false
+	}
+	o.callCount++
+	o.lastCallAt = now
+	o.endsAt = o.getExpiry()
 }
 
 func (o *outage) responseReceived(now time.Duration) {
-	if o.hasData {
-		*o = outage{}
-	} else if o.callCount > 0 && !o.hasResponse {
+	o.lastResponseAt, o.unansweredSince = now, clock.Never
+	if !o.hasResponse {
 		o.hasResponse, o.firstResponseAt = true, now
+		if o.hasData {
+			o.endsAt = now
+		}
 	}
 }
+
+func (p *pair) getResponseTimeout() time.Duration { return p.roundTrip + responseMargin }
 
 // isFailing reports whether p has been silent for long enough to look for other routes.
 func (p *pair) isFailing(now time.Duration) bool {
 	o := &p.outage
-	return o.isActive(now) && o.callCount >= persistentCallCount && o.lastCallAt-o.startedAt >= p.roundTrip+responseMargin
+	return o.isActive(now) && o.callCount >= persistentCallCount && o.lastCallAt-o.startedAt >= p.getResponseTimeout()
 }
 
 // passesOnlyChecks reports whether p stays silent although its checks are answered, as behind a filtering firewall.
 func (p *pair) passesOnlyChecks(now time.Duration) bool {
 	o := &p.outage
-	return p.isFailing(now) && o.hasResponse && o.lastCallAt-o.firstResponseAt >= p.roundTrip+responseMargin
+	return p.isFailing(now) && o.hasResponse &&
+		min(o.lastCallAt, o.lastResponseAt)-o.firstResponseAt >= p.getResponseTimeout()
 }
 
 // CheckRoute implements [transport.Path.CheckRoute].
@@ -59,11 +89,7 @@ func (a *Agent) CheckRoute(now time.Duration, route transport.RouteID) {
 	if p == nil {
 		return
 	}
-	if !p.outage.isActive(now) {
-		p.outage = outage{startedAt: now}
-	}
-	p.outage.callCount++
-	p.outage.lastCallAt = now
+	p.outage.addCall(now, p.getResponseTimeout())
 	a.scheduleAdvance(now)
 	switch {
 	case p.isFailing(now) && a.isSuperseded(now, p):
@@ -91,6 +117,7 @@ func (a *Agent) isSuperseded(now time.Duration, p *pair) bool {
 // verifyRoute checks p, and asks the server whether the local address has changed.
 func (a *Agent) verifyRoute(now time.Duration, p *pair) {
 	p.outage.verifyAt = now + min(max((now-p.outage.startedAt)/2, minCheckInterval), maxVerifyInterval)
+	p.outage.unansweredSince = min(p.outage.unansweredSince, now)
 	a.sendCheck(now, p)
 	if p.local.client != nil {
 		p.local.client.allocation.Verify()
@@ -102,13 +129,15 @@ func (a *Agent) verifyRoute(now time.Duration, p *pair) {
 
 func (a *Agent) dataReceived(now time.Duration, p *pair) {
 	p.lastReceivedAt = now
-	switch o := &p.outage; {
-	case o.callCount == 0:
-	case o.hasResponse || !o.isActive(now):
-		*o = outage{}
+	o := &p.outage
+	if !o.isActive(now) || o.isAnswered() {
+		return
+	}
+	if o.hasResponse {
+		o.endsAt = now
 		a.scheduleAdvance(now)
-	case !o.hasData || now >= o.verifyAt:
-		o.hasData = true
+	} else if !o.hasData || now >= o.verifyAt {
 		a.verifyRoute(now, p)
 	}
+	o.hasData = true
 }

@@ -59,7 +59,7 @@ func (a *Agent) startClient(now time.Duration, u *uplink, protocol transport.Pro
 	client := &relayClient{protocol: protocol, streams: streamSet{schedule: turnclient.NewSchedule(now)}}
 	client.endpoint = endpoint{uplink: u, client: client}
 	config := turnclient.Config{
-		Username: a.config.Path.Username, Password: a.config.Path.Password,
+		Username: a.config.Path.Username, Password: a.config.Path.Password, IsTLS: protocol == transport.TLS,
 		RetryInterval: streamRetryInterval, Write: client.streams.write,
 	}
 	if isUDP {

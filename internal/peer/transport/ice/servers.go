@@ -11,6 +11,7 @@ import (
 
 	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/platform/network"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -104,6 +105,15 @@ func (a *Agent) sendToServers(s *socket, message []byte) {
 	}
 }
 
+// prefetchNames looks up the servers' names now, because the resolver may fail together with the first route.
+func (a *Agent) prefetchNames() {
+	for _, uri := range a.servers.uris {
+		if _, err := netip.ParseAddr(uri.Host); err != nil {
+			go a.config.Access.PrefetchHost(a.ctx, uri.Host)
+		}
+	}
+}
+
 // scheduleLookup requests a lookup if an uplink knows no server. For a literal, a lookup finds its NAT64 address.
 func (a *Agent) scheduleLookup(now time.Duration) {
 	if slices.ContainsFunc(a.uplinks, func(u *uplink) bool { return u.HasDefaultRoute() && !a.canReachServerByUDP(u) }) {
@@ -126,7 +136,7 @@ func (a *Agent) lookUpServer(uri *stun.URI) {
 	a.runLocked(func(now time.Duration) {
 		if err != nil && len(a.uplinks) > 0 {
 			a.servers.lookupAt = now + lookupRetryInterval
-			a.reportFailure(a.uplinks[0], transport.UDP, uri.Host, err.Error())
+			a.reportFailure(a.uplinks[0], transport.UDP, uri.Host, network.DescribeError(err))
 		}
 		for _, ip := range addresses {
 			a.servers.addAddress(ip, uri.Port)

@@ -22,8 +22,6 @@ const (
 	streamBufferSize = 16 << 10
 	// dialTimeout covers DNS, a proxy, TCP and TLS at a round trip of 3 s, with losses.
 	dialTimeout = 40 * time.Second
-	// redialPacketSize passes every MTU, in case a small one has stalled the previous stream.
-	redialPacketSize = 576
 )
 
 // stream is a TCP or TLS connection to a TURN server. Closing it deletes its allocation.
@@ -44,7 +42,8 @@ func (s *stream) write(message []byte) {
 func (a *Agent) dialStream(now time.Duration, client *relayClient, target dialTarget) *stream {
 	ctx, cancel := context.WithCancel(a.ctx)
 	if client.streams.current != nil || now > client.streams.schedule.PendingSince {
-		ctx = network.WithTCPPacketSize(ctx, redialPacketSize)
+		// A small MTU may have stalled the previous stream.
+		ctx = network.WithTCPPacketSize(ctx, network.SignalingPacketSize)
 	}
 	dialed := &stream{target: target, queue: make(chan []byte, streamQueueLength), cancel: cancel, dialedAt: now}
 	go func() {

@@ -182,7 +182,7 @@ func (a *Agent) openSocket(u *uplink, address netip.Addr) {
 		})
 	})
 	if err != nil {
-		a.reportFailure(u, transport.UDP, "", err.Error())
+		a.reportFailure(u, transport.UDP, "", network.DescribeError(err))
 		return
 	}
 	s.endpoint = endpoint{uplink: u, socket: s, address: s.conn.LocalAddr(), preference: a.takePreference()}

@@ -26,6 +26,8 @@ var ErrRefused = errors.New("turnclient: request refused")
 // Config describes an allocation.
 type Config struct {
 	Username, Password string
+	// IsTLS authenticates the first request with turnwire.TLSNonce, which saves the round trip of a challenge.
+	IsTLS bool
 	// RetryInterval is the shortest time between two transmissions of a request.
 	RetryInterval time.Duration
 	// Write sends one message to the server and must not retain it.
@@ -55,9 +57,13 @@ type Allocation struct {
 
 // New returns an allocation whose first request is due at now.
 func New(now time.Duration, config Config) *Allocation {
-	return &Allocation{
+	a := &Allocation{
 		config: config, request: newTransaction(now), unansweredSince: clock.Never, nextChannel: turnwire.MinChannel,
 	}
+	if config.IsTLS {
+		a.acceptChallenge(stun.MustBuild(stun.NewRealm(turnwire.Realm), stun.NewNonce(turnwire.TLSNonce)))
+	}
+	return a
 }
 
 // GetRelayedAddress returns an invalid address while the server holds no allocation.

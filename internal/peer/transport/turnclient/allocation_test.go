@@ -30,7 +30,7 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t}
-	f.allocation = New(0, Config{"user", "password", MinRetryInterval, func(packet []byte) {
+	f.allocation = New(0, Config{"user", "password", false, MinRetryInterval, func(packet []byte) {
 		f.packet = bytes.Clone(packet)
 		var message stun.Message
 		if turnwire.DecodeMessage(f.packet, &message) == nil && message.Type.Class == stun.ClassRequest {

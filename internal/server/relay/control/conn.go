@@ -13,13 +13,15 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"github.com/galewright/galewright/internal/wire/turnwire"
 )
 
 const (
 	// ProtocolVersion changes only when old and new nodes cannot interoperate.
 	ProtocolVersion = 1
 	// Realm is the realm of all TURN credentials, and an input of each Path.Key.
-	Realm = "galewright"
+	Realm = turnwire.Realm
 	// MaxMessageSize holds a snapshot of about 100,000 paths, which is more than
 	// a relay has ports.
 	MaxMessageSize = 32 << 20
