@@ -10,6 +10,8 @@ import { Link } from "./link.js";
 
 /** Bounds the datagrams that overtake the page's report that their connection is open. */
 const MAX_EARLY_DATAGRAM_COUNT = 128;
+/** A working route delivers a heartbeat within this time. */
+const SESSION_TIMEOUT_MS = 1500;
 
 /** The options of an RTCRtpScriptTransform. */
 export interface TransformOptions {
@@ -45,7 +47,9 @@ export class LinkSet {
   private readonly earlyTransformers: RTCRtpScriptTransformer[] = [];
   private newestLinkId: number = 0;
   private nextRouteId: number = 1;
+  /** When any link last delivered, and when one first did after the newest outage. */
   private receivedAt: number = 0;
+  private resumedAt: number = 0;
 
   constructor(
     private readonly enterEngine: () => Engine,
@@ -76,9 +80,7 @@ export class LinkSet {
       link.addLane(new Lane(transformer, supply, (): void => link.flushQueue()));
     } else {
       const frames = transformer.readable as ReadableStream<RTCEncodedAudioFrame>;
-      void consumeStream(frames.getReader(), ({ data }: RTCEncodedAudioFrame): void =>
-        link.laneDelivered(data),
-      );
+      void consumeStream(frames.getReader(), ({ data }: RTCEncodedAudioFrame): void => link.laneDelivered(data));
     }
   }
 
@@ -110,7 +112,10 @@ export class LinkSet {
     const now = performance.now();
     state.silentSince ??= now;
     if (state.credentials) state.link.sendDatagram(encodeCredentials(state.credentials));
-    void this.paths.checkRoute(state.pathId, state.linkId, now - state.silentSince, now - this.receivedAt);
+    // The silence counts from when the session's own state last changed, because each state has its own policy.
+    const isSessionSilent = this.receivedAt < Math.max(state.silentSince, now - SESSION_TIMEOUT_MS);
+    const silenceMs = now - Math.max(state.silentSince, isSessionSilent ? this.receivedAt : this.resumedAt);
+    void this.paths.checkRoute(state.pathId, state.linkId, silenceMs, isSessionSilent);
   }
 
   announceCredentials(linkId: number, credentials: IceCredentials): void {
@@ -119,7 +124,9 @@ export class LinkSet {
   }
 
   private receiveDatagram(state: LinkState, datagram: ArrayBuffer): void {
-    this.receivedAt = performance.now();
+    const now = performance.now();
+    if (now - this.receivedAt > SESSION_TIMEOUT_MS) this.resumedAt = now;
+    this.receivedAt = now;
     state.silentSince = undefined;
     const bytes = new Uint8Array(datagram);
     const credentials = decodeCredentials(bytes);

@@ -22,11 +22,14 @@ function isStreamUrl(url: string): boolean {
 }
 
 function selectUrls(role: Role, path: PathConfig, kind: ConnectionKind, isOnlyConnection: boolean): string[] {
-  if (kind === "stream") return path.serverUrls.filter(isStreamUrl);
-  if (kind === "alternate") return path.serverUrls.filter((url: string): boolean => !isStreamUrl(url));
+  const streamUrls = path.serverUrls.filter(isStreamUrl);
+  const udpUrls = path.serverUrls.filter((url: string): boolean => !isStreamUrl(url));
+  if (kind !== "primary") return kind === "stream" ? streamUrls : udpUrls;
   if (path.kind === "direct" || role === "expert") return path.serverUrls;
-  // The field peer sends to the expert's allocation from its own address, unless its network blocks UDP.
-  return isOnlyConnection ? path.serverUrls.filter(isStreamUrl) : [];
+  // The field peer sends to the expert's allocation from its own address, unless its network blocks UDP. It asks
+  // the relay for that address, because Firefox pairs a relayed candidate with no private one.
+  const stunUrls = udpUrls.map((url: string): string => url.replace(/^turn:([^?]*).*/, "stun:$1"));
+  return isOnlyConnection ? [...stunUrls, ...streamUrls] : stunUrls;
 }
 
 export function buildConfiguration(

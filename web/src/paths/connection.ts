@@ -5,7 +5,7 @@ import type { EngineDriver } from "../worker/driver.js";
 import { describeFailure, describeRoute, getSelectedNetworkId, shortenCandidate } from "./candidates.js";
 import { buildRemoteSdp, parseLocalSdp, type Description, type IceCredentials } from "./description.js";
 import type { LaneSource } from "./lane-source.js";
-import { RestartSchedule } from "./restart.js";
+import { RestartSchedule, ROUTE_POLICIES, type RestartPolicy } from "./restart.js";
 
 /** What all peer connections of a session share. */
 export interface ConnectionContext {
@@ -84,11 +84,12 @@ export class Connection {
   }
 
   /** Restarts ICE, which opens sockets on the current addresses, if the schedule allows it after `silenceMs`. */
-  checkRoute(silenceMs: number, isUrgent: boolean): void {
+  checkRoute(silenceMs: number, policy: RestartPolicy): void {
     this.enqueueCall(async (): Promise<void> => {
       const { remote } = this;
       if (!remote || this.connection.signalingState !== "stable") return;
-      if (!this.restarts.takeRestart(performance.now(), silenceMs, isUrgent)) return;
+      const hasCandidates = Boolean(this.local?.candidates.length);
+      if (!this.restarts.takeRestart(performance.now(), silenceMs, policy, hasCandidates)) return;
       await this.createOffer(true);
       if (remote.acceptsUnilateralRestart) await this.applyRemoteSdp("answer", remote);
     });
@@ -97,7 +98,7 @@ export class Connection {
   /** The engine cannot check a route that has never opened. */
   checkSetup(): void {
     if (!this.hasConnected && this.negotiatedAt !== undefined && this.connection.connectionState !== "connecting") {
-      this.checkRoute(performance.now() - this.negotiatedAt, false);
+      this.checkRoute(performance.now() - this.negotiatedAt, ROUTE_POLICIES.field);
     }
   }
 
@@ -141,6 +142,9 @@ export class Connection {
 
   private async createOffer(iceRestart: boolean): Promise<void> {
     const { connection } = this;
+    // Alone in a first offer, the data channel leads the bundle. After an audio section, Firefox would gather
+    // every candidate a second time for RTCP.
+    if (!connection.localDescription) await connection.setLocalDescription();
     const sectionCount = Math.max(this.source.laneCount, this.remote?.lanes.length ?? 0);
     while (connection.getTransceivers().length < sectionCount) connection.addTransceiver("audio");
     if (iceRestart) connection.restartIce();
@@ -164,7 +168,7 @@ export class Connection {
     const generation = this.local ? this.local.generation + 1 : 0;
     this.local = { ...values, generation, candidates: [], acceptsUnilateralRestart };
     if (generation > 0) void this.context.driver.links.announceCredentials(this.linkId, this.local);
-    this.options.stateChanged();
+    else this.options.stateChanged();
   }
 
   private async attachLane(transceiver: RTCRtpTransceiver, laneIndex: number): Promise<void> {

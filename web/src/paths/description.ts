@@ -102,15 +102,14 @@ export function parseLocalSdp(sdp: string, laneCount: number): SdpValues {
   };
 }
 
-/** Builds the remote SDP in the order of a local offer: the local lanes, the data channel, further remote lanes. */
+/** Builds the remote SDP: the data channel's section, then one for each lane of the end that has more. */
 export function buildRemoteSdp(remote: SdpValues, localLaneCount: number, dtlsRole: "active" | "passive"): string {
   const { payloadType, lanes } = remote;
   const mids = [...Array(1 + Math.max(localLaneCount, lanes.length)).keys()];
   const buildSection = (mid: number): string[] => {
     const common = ["c=IN IP4 0.0.0.0", `a=mid:${mid}`, ...formatKeys(remote), `a=setup:${dtlsRole}`];
-    if (mid === localLaneCount)
-      return ["m=application 9 UDP/DTLS/SCTP webrtc-datachannel", ...common, "a=sctp-port:5000"];
-    const ssrc = lanes[mid < localLaneCount ? mid : mid - 1];
+    if (mid === 0) return ["m=application 9 UDP/DTLS/SCTP webrtc-datachannel", ...common, "a=sctp-port:5000"];
+    const ssrc = lanes[mid - 1];
     // Without header extensions and feedback, the browser's congestion control does not see a lane.
     return [
       `m=audio 9 UDP/TLS/RTP/SAVPF ${payloadType}`,

@@ -2,10 +2,9 @@ import type { PathConfig } from "../engine-module.js";
 import { reportPathFailure, type Connection, type ConnectionContext } from "./connection.js";
 import type { IceCredentials } from "./description.js";
 import { Path } from "./path.js";
+import { OUTAGE_POLICY, ROUTE_POLICIES } from "./restart.js";
 
 const SETUP_CHECK_INTERVAL_MS = 1000;
-/** A working route delivers a heartbeat within this time. */
-const SESSION_TIMEOUT_MS = 1500;
 
 /** Performs the worker's commands on the peer connections, which exist only on the page's thread. */
 export class PathSet {
@@ -49,12 +48,12 @@ export class PathSet {
    * While every route is silent, only the field peer's primary connections restart. The expert keeps its
    * addresses and credentials, so that the field peer reaches it from a new address without signaling.
    */
-  checkRoute(pathId: number, linkId: number, silenceMs: number, sessionSilenceMs: number): void {
-    const isSessionSilent = sessionSilenceMs >= Math.min(silenceMs, SESSION_TIMEOUT_MS);
-    const isPrimary = this.paths.get(pathId)?.connections[0]?.linkId === linkId;
-    if (!isSessionSilent || (isPrimary && this.context.role === "field")) {
-      this.findConnection(linkId)?.checkRoute(silenceMs, isSessionSilent);
-    }
+  checkRoute(pathId: number, linkId: number, silenceMs: number, isSessionSilent: boolean): void {
+    const { role } = this.context;
+    const connection = this.findConnection(linkId);
+    const isPrimary = connection === this.paths.get(pathId)?.connections[0];
+    if (!isSessionSilent) connection?.checkRoute(silenceMs, ROUTE_POLICIES[role]);
+    else if (isPrimary && role === "field") connection?.checkRoute(silenceMs, OUTAGE_POLICY);
   }
 
   close(): void {

@@ -1,23 +1,38 @@
+import type { Role } from "../types.js";
 import { buildRemoteSdp, parseLocalSdp } from "./description.js";
 
-/** How long probes go unanswered before the first restart that needs no signaling. A needless one costs about 2 kB. */
-const UNILATERAL_DELAY_MS = 300;
-/** Chromium gives up on a candidate pair after 15 s. Restarting sooner keeps checks running through an outage. */
-const MAX_UNILATERAL_INTERVAL_MS = 10_000;
-/** Other restarts use signaling and may allocate on the relay, so they wait for ICE's own failover. */
-const SIGNALED_DELAY_MS = 5000;
-const MAX_SIGNALED_INTERVAL_MS = 60_000;
+export interface RestartPolicy {
+  /** How long probes go unanswered before the first restart. */
+  delayMs: number;
+  minIntervalMs: number;
+  maxIntervalMs: number;
+}
+
+/**
+ * Applies while every route is silent. Chromium takes up to 1.5 s to select a new candidate pair, and gives up on
+ * one after 15 s, so intervals between the two keep its checks running through an outage.
+ */
+export const OUTAGE_POLICY: RestartPolicy = { delayMs: 150, minIntervalMs: 2500, maxIntervalMs: 10_000 };
+
+/** Apply while another route works. The expert's restart allocates on the relay, so the field peer's comes first. */
+export const ROUTE_POLICIES: Record<Role, RestartPolicy> = {
+  field: { delayMs: 3000, minIntervalMs: 8000, maxIntervalMs: 60_000 },
+  expert: { delayMs: 12_000, minIntervalMs: 30_000, maxIntervalMs: 120_000 },
+};
+
+/** A browser learns of a new address late. A restart before that gathers nothing, and is repeated this soon. */
+const MIN_REGATHER_INTERVAL_MS = 100;
+const BACKOFF_RATIO = 1 / 8;
 
 /** Spaces the ICE restarts of one peer connection in proportion to the length of its silence. */
 export class RestartSchedule {
   private restartedAt: number = -Infinity;
 
   /** Returns whether to restart at `now`, and records the restart. */
-  takeRestart(now: number, silenceMs: number, isUrgent: boolean): boolean {
-    const delayMs = isUrgent ? UNILATERAL_DELAY_MS : SIGNALED_DELAY_MS;
-    const maxIntervalMs = isUrgent ? MAX_UNILATERAL_INTERVAL_MS : MAX_SIGNALED_INTERVAL_MS;
-    const intervalMs = Math.min(2 * delayMs + silenceMs / 4, maxIntervalMs);
-    if (silenceMs < delayMs || now - this.restartedAt < intervalMs) return false;
+  takeRestart(now: number, silenceMs: number, policy: RestartPolicy, hasCandidates: boolean): boolean {
+    const minIntervalMs = hasCandidates || policy !== OUTAGE_POLICY ? policy.minIntervalMs : MIN_REGATHER_INTERVAL_MS;
+    const intervalMs = Math.min(minIntervalMs + BACKOFF_RATIO * silenceMs, policy.maxIntervalMs);
+    if (silenceMs < policy.delayMs || now - this.restartedAt < intervalMs) return false;
     this.restartedAt = now;
     return true;
   }

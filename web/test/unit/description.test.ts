@@ -8,7 +8,7 @@ import {
   parseLocalSdp,
   type Description,
 } from "../../src/paths/description.js";
-import { RestartSchedule } from "../../src/paths/restart.js";
+import { OUTAGE_POLICY, RestartSchedule } from "../../src/paths/restart.js";
 
 const SDP_VALUES = {
   ufrag: "abcd",
@@ -55,7 +55,7 @@ test("in-band credentials differ from a datagram of epoch 128", (): void => {
 test("ICE restarts begin early in an outage, back off, and never pause for 15 s", (): void => {
   const schedule = new RestartSchedule();
   const times: number[] = [];
-  for (let now = 0; now < 180_000; now += 100) if (schedule.takeRestart(now, now, true)) times.push(now);
+  for (let now = 0; now < 180_000; now += 100) if (schedule.takeRestart(now, now, OUTAGE_POLICY, true)) times.push(now);
   const gaps = times.map((time: number, index: number): number => (times[index + 1] ?? 180_000) - time);
   assert.ok((times[0] ?? Infinity) <= 500 && times.length < 40 && Math.max(...gaps) < 15_000, times.join());
 });
