@@ -80,7 +80,9 @@ func TestOnlyTheEndOfASessionMarksItsStore(t *testing.T) {
 }
 
 func TestTokenDelayCountsTowardDegradedStatus(t *testing.T) {
-	for tokenDelay, expected := range map[time.Duration]client.StatusCode{time.Second: client.Connecting, 15 * time.Second: client.Degraded} {
+	for tokenDelay, expected := range map[time.Duration]client.StatusCode{
+		time.Second: client.Connecting, 15 * time.Second: client.Degraded,
+	} {
 		config, manual := newFileConfig(rand.Text(), "field"), &manualClock{Clock: clock.NewSystem()}
 		getToken := config.Token
 		config.Clock, config.Dialer = manual, offlineDialer{}

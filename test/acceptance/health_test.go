@@ -59,7 +59,8 @@ func (c *call) requireStallReported(fault func()) {
 		status := c.getServerStatus()
 		require.True(c.t, mayBeHealthy || status != client.Healthy, "the server shows healthy after the lease")
 		return status == client.Degraded &&
-			c.field.statuses.getLast().Status == client.Degraded && c.expert.statuses.getLast().Status == client.Degraded
+			c.field.statuses.getLast().Status == client.Degraded &&
+			c.expert.statuses.getLast().Status == client.Degraded
 	})
 	for _, p := range c.listPeers() {
 		p.requireStallShown(stalledAt)

@@ -86,7 +86,8 @@ func requireRefusal(t *testing.T, payload []byte, expectedCode wire.ErrorCode, e
 
 func encodeHello(t *testing.T, protocolVersion uint32, peerToken string) []byte {
 	encoded, err := (&wire.ClientMessage{Hello: &wire.Hello{
-		ProtocolVersion: protocolVersion, Token: peerToken, Instance: &wire.Instance{Id: 1, StoreId: "other", StartCount: 1},
+		ProtocolVersion: protocolVersion, Token: peerToken,
+		Instance: &wire.Instance{Id: 1, StoreId: "other", StartCount: 1},
 	}}).MarshalVT()
 	require.NoError(t, err)
 	return encoded

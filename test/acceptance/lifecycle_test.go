@@ -45,8 +45,10 @@ func TestSessionEndsWhilePeerIsAbsent(t *testing.T) {
 		"crashed": {func(c *call) { c.field.crash() }, func(c *call) { c.field.startInstance() }},
 	}
 	endings := map[client.Reason]func(*call) error{
-		client.ReasonUserLeft:      func(c *call) error { return c.expert.Leave() },
-		client.ReasonOperatorEnded: func(c *call) error { return c.cluster.Signaling[0].EndSession(c.t.Context(), c.id) },
+		client.ReasonUserLeft: func(c *call) error { return c.expert.Leave() },
+		client.ReasonOperatorEnded: func(c *call) error {
+			return c.cluster.Signaling[0].EndSession(c.t.Context(), c.id)
+		},
 	}
 	for name, absence := range absences {
 		for reason, endSession := range endings {

@@ -41,7 +41,8 @@ func TestTransferSurvivesCrashes(t *testing.T) {
 			at    time.Time
 		}
 		var snapshots []snapshot
-		for _, crash := range []func(){c.field.restart, c.expert.restart, func() { killShardLeader(t, c.cluster, c.id) }} {
+		killLeader := func() { killShardLeader(t, c.cluster, c.id) }
+		for _, crash := range []func(){c.field.restart, c.expert.restart, killLeader} {
 			for _, sent := range files {
 				sent.waitForSave()
 			}

@@ -97,7 +97,9 @@ func (w *workspace) verifyBinary(relativePath string) {
 func TestArchiveRunsDemo(t *testing.T) {
 	w := newWorkspace(t)
 	checksums := w.runCommand(filepath.Join(w.checkout, "scripts", "release.sh"), version, ".")
-	for _, suffix := range []string{"linux-amd64.tar.gz", "linux-arm64.tar.gz", "darwin-amd64.tar.gz", "darwin-arm64.tar.gz", "windows-amd64.zip"} {
+	for _, suffix := range []string{
+		"linux-amd64.tar.gz", "linux-arm64.tar.gz", "darwin-amd64.tar.gz", "darwin-arm64.tar.gz", "windows-amd64.zip",
+	} {
 		require.Contains(t, checksums, suffix)
 	}
 	w.runCommand("sha256sum", "--check", "SHA256SUMS")

@@ -85,7 +85,8 @@ func (o *outgoing) claimChunks(buffer []*outgoingChunk, chunks []Chunk) []*outgo
 		}
 		layout, received := getChunkLayout(o.file, chunk.Index), o.partialMasks[chunk.Index]
 		position := len(buffer)
-		for position > 0 && received != 0 && buffer[position-1].acknowledged.countSegments() < received.countSegments() {
+		for position > 0 && received != 0 &&
+			buffer[position-1].acknowledged.countSegments() < received.countSegments() {
 			position--
 		}
 		buffer = slices.Insert(buffer, position, &outgoingChunk{

@@ -58,7 +58,9 @@ func TestReplacedInstanceCanChangeNothing(t *testing.T) {
 	writeErr := writeChunk(oldFile, 9, 1)
 	_, loadErr := old.LoadState()
 	_, _, openErr := old.OpenFile(9, transferID, newFileInfo("scan.bin", content))
-	for index, err := range []error{syncErr, publishErr, writeErr, loadErr, openErr, old.SaveState(nil), old.RemoveFile(transferID)} {
+	for index, err := range []error{
+		syncErr, publishErr, writeErr, loadErr, openErr, old.SaveState(nil), old.RemoveFile(transferID),
+	} {
 		require.ErrorIs(t, err, store.ErrReplaced, "operation %d", index)
 	}
 	_, durable := openFile(t, current, 2)

@@ -211,7 +211,9 @@ func BenchmarkReceiveFile(b *testing.B) {
 }
 
 func TestPublishCreatesDirectoriesAndFollowsNoLink(t *testing.T) {
-	for sent, expected := range map[string]string{"blade/root": "blade/root", "link/a": "link (1)/a", "file": "file (1)"} {
+	for sent, expected := range map[string]string{
+		"blade/root": "blade/root", "link/a": "link (1)/a", "file": "file (1)",
+	} {
 		directory, outside := t.TempDir(), t.TempDir()
 		require.NoError(t, os.Symlink(outside, filepath.Join(directory, "link")))
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "file"), nil, 0o600))
