@@ -57,13 +57,15 @@ func (c *cluster) requireStarted(t *testing.T) {
 		adminAddresses := c.generateFiles(t)
 		for name := range adminAddresses {
 			kind, _, _ := strings.Cut(name, "-")
-			node := exec.Command(binaryPath, kind, "--config", c.getPath("nodes/"+name+"/config.yaml"), "--log-level", "error")
+			configPath := c.getPath("nodes/" + name + "/config.yaml")
+			node := exec.Command(binaryPath, kind, "--config", configPath, "--log-level", "error")
 			node.Stderr = os.Stderr
 			require.NoError(t, node.Start())
 		}
 		authorities, err := keys.ReadAuthorities(c.getPath("operator/ca.pem"))
 		require.NoError(t, err)
-		client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities.BuildPool()}}}
+		tlsConfig := &tls.Config{RootCAs: authorities.BuildPool()}
+		client := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}
 		for name, address := range adminAddresses {
 			waitUntil(t, time.Minute, name+" is ready", func() bool {
 				response, err := client.Get("https://" + address + "/readyz")
@@ -84,7 +86,9 @@ func (c *cluster) generateFiles(t *testing.T) map[string]string {
 		host, name := fmt.Sprintf("11.0.%d.%d", c.number, id), strings.TrimPrefix(c.getNodeURL(id), "wss://")
 		registerName(name, host)
 		settings := object{"listen": host + ":443", "advertise-url": c.getNodeURL(id), "data-dir": "data"}
-		signalingNodes = append(signalingNodes, object{"id": id, "host": host, "public-host": name, "settings": settings})
+		signalingNodes = append(signalingNodes, object{
+			"id": id, "host": host, "public-host": name, "settings": settings,
+		})
 		adminAddresses[fmt.Sprint("signaling-", id)] = host + ":7403"
 	}
 	for id := 1; id <= relayCount; id++ {
@@ -101,7 +105,8 @@ func (c *cluster) generateFiles(t *testing.T) map[string]string {
 		}
 		registerName(name, hosts...)
 		relayNodes = append(relayNodes, object{"id": id, "host": host, "public-host": name, "settings": object{
-			"listen": listeners, "advertise": hosts, "listen-tcp": listeners[0], "listen-tls": net.JoinHostPort(hosts[0], "443"),
+			"listen": listeners, "advertise": hosts,
+			"listen-tcp": listeners[0], "listen-tls": net.JoinHostPort(hosts[0], "443"),
 		}})
 		adminAddresses[fmt.Sprint("relay-", id)] = host + ":7404"
 		namespace{t: t}.runScript("ip address add 2a00:aaaa:0:%d::%d dev lo", c.number, id)

@@ -41,7 +41,10 @@ func TestCallConnects(t *testing.T) {
 	runInParallel(t)
 	const (
 		direct, relay = client.PathDirect, client.PathRelay
-		onlyRelays    = allowSignaling + "ip daddr " + relayAddresses + " accept; ip6 daddr 2a00:aaaa::/48 accept; drop;"
+		// The magic cookie of STUN follows the UDP header and 4 bytes.
+		onlySTUN   = allowDNS + "meta l4proto udp @th,96,32 != 0x2112a442 drop;"
+		onlyRelays = allowSignaling + "ip daddr " + relayAddresses + " accept;" +
+			"ip6 daddr 2a00:aaaa::/48 accept; drop;"
 	)
 	type options = uplinkOptions
 	for name, test := range map[string]struct {
@@ -58,14 +61,17 @@ func TestCallConnects(t *testing.T) {
 		"only TCP 443":              {field: options{firewall: onlyHTTPS}},
 		"only TCP 443 at both ends": {field: options{firewall: onlyHTTPS}, expert: options{firewall: onlyHTTPS}},
 		"only TCP 443 by satellite": {field: options{firewall: onlyHTTPS, roundTrip: 650 * time.Millisecond}},
-		// The magic cookie of STUN follows the UDP header and 4 bytes.
-		"UDP passes only STUN":       {field: options{firewall: allowDNS + "meta l4proto udp @th,96,32 != 0x2112a442 drop;"}},
-		"only a proxy":               {field: options{firewall: onlyProxy}, environment: "HTTPS_PROXY=" + proxyURL},
-		"NAT64 and IPv4 relay":       {field: options{usesNAT64: true, hasSymmetricNAT: true}},
-		"NAT64 and dual-stack relay": {cluster: dualStackCluster, field: options{usesNAT64: true, hasSymmetricNAT: true}},
-		"NAT64 without UDP":          {field: options{usesNAT64: true, firewall: onlyHTTPS}},
+		"UDP passes only STUN":      {field: options{firewall: onlySTUN}},
+		"only a proxy":              {field: options{firewall: onlyProxy}, environment: "HTTPS_PROXY=" + proxyURL},
+		"NAT64 and IPv4 relay":      {field: options{usesNAT64: true, hasSymmetricNAT: true}},
+		"NAT64 and dual-stack relay": {
+			cluster: dualStackCluster, field: options{usesNAT64: true, hasSymmetricNAT: true},
+		},
+		"NAT64 without UDP": {field: options{usesNAT64: true, firewall: onlyHTTPS}},
 		"IPv6-only relay": {
-			cluster: ipv6RelayCluster, field: options{hasIPv6: true, firewall: onlyRelays}, expert: options{hasIPv6: true},
+			cluster: ipv6RelayCluster,
+			field:   options{hasIPv6: true, firewall: onlyRelays},
+			expert:  options{hasIPv6: true},
 		},
 		"broken IPv6": {
 			cluster: dualStackCluster,
@@ -120,10 +126,12 @@ func TestCallHeals(t *testing.T) {
 		"the resolver and the configured node fail": func(_ *call, u *uplink) {
 			u.setFirewall("udp dport 53 drop; ip daddr 11.0.1.1 drop;")
 		},
-		"the resolver fails and only TCP 443 is left": func(_ *call, u *uplink) { u.setFirewall("tcp dport 443 accept; drop;") },
+		"the resolver fails and only TCP 443 is left": func(_ *call, u *uplink) {
+			u.setFirewall("tcp dport 443 accept; drop;")
+		},
 		"the address changes": func(c *call, u *uplink) {
-			c.field.runScript("ip -4 address flush dev eth0; ip address add %s0/24 dev eth0; ip route add default via %s",
-				u.address, u.gateway)
+			c.field.runScript(`ip -4 address flush dev eth0
+				ip address add %s0/24 dev eth0; ip route add default via %s`, u.address, u.gateway)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -186,12 +194,17 @@ func TestStatusNamesTheCause(t *testing.T) {
 		expected              []string
 	}{
 		"untrusted certificate": {
-			environment: "GALEWRIGHT_URL=" + dualStackCluster.getNodeURL(1), expected: []string{"untrusted certificate"},
+			environment: "GALEWRIGHT_URL=" + dualStackCluster.getNodeURL(1),
+			expected:    []string{"untrusted certificate"},
 		},
 		"wrong proxy password": {
-			environment: "HTTPS_PROXY=" + strings.Replace(proxyURL, "secret", "wrong", 1), expected: []string{"proxy", "407"},
+			environment: "HTTPS_PROXY=" + strings.Replace(proxyURL, "secret", "wrong", 1),
+			expected:    []string{"proxy", "407"},
 		},
-		"unknown name":   {environment: "GALEWRIGHT_URL=wss://retired.example.test", expected: []string{"no such host"}},
+		"unknown name": {
+			environment: "GALEWRIGHT_URL=wss://retired.example.test",
+			expected:    []string{"no such host"},
+		},
 		"only signaling": {firewall: allowSignaling + "drop;", expected: []string{"eth0", "udp", "tcp", "tls"}},
 	} {
 		t.Run(name, func(t *testing.T) {

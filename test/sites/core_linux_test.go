@@ -32,7 +32,8 @@ const (
 var addressesByName sync.Map
 
 func startCore() error {
-	script := "mount --make-rprivate /; mount -t proc proc /proc; mkdir -p /run/netns; mount -t tmpfs tmpfs /run/netns\n" +
+	script := "mount --make-rprivate /; mount -t proc proc /proc\n" +
+		"mkdir -p /run/netns; mount -t tmpfs tmpfs /run/netns\n" +
 		namespaceSettings + routerSettings + "ip route add blackhole default; ip -6 route add blackhole default\n"
 	for _, address := range []string{resolverIPv4, resolverIPv6, resolverDNS64, proxyHost} {
 		script += "ip address add " + address + " dev lo\n"

@@ -32,7 +32,8 @@ func TestDoctorDescribesTheNetwork(t *testing.T) {
 	}{
 		"open": {expected: []string{
 			"lookup s1.c1.example.test ok", "signaling wss://s3.c1.example.test ok", "relay udp 11.0.1.12:3478 ok",
-			"relay tcp 11.0.1.11:3478 ok", "relay tls r1.c1.example.test:443 ok", "1500 bytes pass", "endpoint-independent",
+			"relay tcp 11.0.1.11:3478 ok", "relay tls r1.c1.example.test:443 ok",
+			"1500 bytes pass", "endpoint-independent",
 		}},
 		"symmetric NAT and small MTU": {
 			uplink:   uplinkOptions{hasSymmetricNAT: true, mtu: 1100},
@@ -42,16 +43,23 @@ func TestDoctorDescribesTheNetwork(t *testing.T) {
 			"relay tcp 11.0.1.11:3478 FAILED", "relay tls r1.c1.example.test:443 ok",
 			"allow outbound UDP to 11.0.1.11:3478, 11.0.1.12:3478",
 		}},
-		"only signaling": {uplink: uplinkOptions{firewall: allowSignaling + "drop;"}, expectedExitCode: 1, expected: []string{
-			"allow outbound TCP to r1.c1.example.test:443",
-		}},
-		"proxy": {uplink: uplinkOptions{firewall: onlyProxy}, environment: "HTTPS_PROXY=" + proxyURL, expected: []string{
-			"relay tls r1.c1.example.test:443 ok", "through proxy", "status 403",
-		}},
-		"no DNS": {uplink: uplinkOptions{firewall: "drop;"}, expectedExitCode: 1, expected: []string{"allow DNS lookups"}},
-		"NAT64":  {uplink: uplinkOptions{usesNAT64: true}, expected: []string{"relay udp [2a00:aaaa:64::b00:10b]:3478 ok"}},
+		"only signaling": {
+			uplink: uplinkOptions{firewall: allowSignaling + "drop;"}, expectedExitCode: 1,
+			expected: []string{"allow outbound TCP to r1.c1.example.test:443"},
+		},
+		"proxy": {
+			uplink: uplinkOptions{firewall: onlyProxy}, environment: "HTTPS_PROXY=" + proxyURL,
+			expected: []string{"relay tls r1.c1.example.test:443 ok", "through proxy", "status 403"},
+		},
+		"no DNS": {
+			uplink: uplinkOptions{firewall: "drop;"}, expectedExitCode: 1, expected: []string{"allow DNS lookups"},
+		},
+		"NAT64": {
+			uplink: uplinkOptions{usesNAT64: true}, expected: []string{"relay udp [2a00:aaaa:64::b00:10b]:3478 ok"},
+		},
 		"untrusted certificate": {
-			environment: "GALEWRIGHT_CA_FILE=", expectedExitCode: 1, expected: []string{"unknown authority", "captive portal"},
+			environment: "GALEWRIGHT_CA_FILE=", expectedExitCode: 1,
+			expected: []string{"unknown authority", "captive portal"},
 		},
 		"slow satellite": {
 			uplink:   uplinkOptions{roundTrip: 3 * time.Second, rate: 64_000, queueDelay: 2 * time.Second},

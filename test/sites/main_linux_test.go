@@ -59,7 +59,8 @@ func runInNamespaces() error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	if output, err := exec.Command("go", "build", "-o", directory, "../../cmd/galewright").CombinedOutput(); err != nil {
+	build := exec.Command("go", "build", "-o", directory, "../../cmd/galewright")
+	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w\n%s", err, output)
 	}
 	executable, err := os.Executable()

@@ -124,7 +124,8 @@ func (m *machine) addUplink(options uplinkOptions) *uplink {
 		address: fmt.Sprintf("192.168.%d.2", number),
 		gateway: fmt.Sprintf("192.168.%d.1", number),
 	}
-	u.shapedLink = newShapedLink(m.t, [2]string{fmt.Sprint("wan", number), fmt.Sprint("to", number)}, linkmodel.Properties{
+	deviceNames := [2]string{fmt.Sprint("wan", number), fmt.Sprint("to", number)}
+	u.shapedLink = newShapedLink(m.t, deviceNames, linkmodel.Properties{
 		Rate:       rate,
 		QueueBytes: int(float64(rate) / 8 * cmp.Or(options.queueDelay, 100*time.Millisecond).Seconds()),
 		Delay:      cmp.Or(options.roundTrip, defaultRoundTrip) / 2,
@@ -134,7 +135,8 @@ func (m *machine) addUplink(options uplinkOptions) *uplink {
 		cmp.Or(options.name, "eth0"), options.metric, u.router.name, m.name,
 		map[bool]string{true: "fully-random"}[options.hasSymmetricNAT])
 	namespace{t: m.t}.runScript(`%s ip link set wan$n netns $router
-		ip address add 11.1.$n.1/24 dev to$n; ip link set to$n up; ip route add 2a00:aaaa:1:$n::/64 dev to$n`, variables)
+		ip address add 11.1.$n.1/24 dev to$n; ip link set to$n up
+		ip route add 2a00:aaaa:1:$n::/64 dev to$n`, variables)
 	u.router.runScript(routerSettings+`%s ip address add 11.1.$n.2/24 dev wan$n; ip link set wan$n up
 		ip route add default dev wan$n; ip -6 route add default dev wan$n
 		ip link add lan type veth peer name $device netns $machine; ip link set lan up

@@ -23,7 +23,9 @@ type laptopCall struct {
 func newLaptopCall(t *testing.T) laptopCall {
 	c := laptopCall{call: newCall(t, ipv4Cluster)}
 	c.modem = c.field.addUplink(uplinkOptions{name: "wwan0", metric: 700, rate: laptopRate})
-	c.wifi = c.field.addUplink(uplinkOptions{name: "wlan0", metric: 100, rate: laptopRate, roundTrip: 20 * time.Millisecond})
+	c.wifi = c.field.addUplink(uplinkOptions{
+		name: "wlan0", metric: 100, rate: laptopRate, roundTrip: 20 * time.Millisecond,
+	})
 	c.field.setResolver(c.wifi.gateway)
 	return c
 }
@@ -118,7 +120,9 @@ func TestCallFollowsInterfacesThatComeAndGo(t *testing.T) {
 	require.Less(t, modem.getSentBytes()-modemBytes, 100_000, "the modem has become a backup")
 
 	c.field.runScript("ip link delete wlan0")
-	waitUntil(t, recoveryTimeout, "media uses wwan0", func() bool { return c.field.getState().Status.Uplink == "wwan0" })
+	waitUntil(t, recoveryTimeout, "media uses wwan0", func() bool {
+		return c.field.getState().Status.Uplink == "wwan0"
+	})
 	c.waitForMedia(2 * time.Second)
 	checkGoal(t, "longest frame gap", c.expert.getState().LongestFrameGap, time.Second)
 }

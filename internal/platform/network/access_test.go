@@ -159,7 +159,9 @@ func TestDialThroughProxy(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			n := newFakeNetwork("10.0.0.2")
 			n.names["proxy"] = "10.0.0.1"
-			n.access.selectProxy = func(*url.URL) (*url.URL, error) { return url.Parse("http://" + credentials + "proxy:3128") }
+			n.access.selectProxy = func(*url.URL) (*url.URL, error) {
+				return url.Parse("http://" + credentials + "proxy:3128")
+			}
 			n.servers["10.0.0.1:3128"] = func(conn net.Conn) {
 				request, _ := http.ReadRequest(bufio.NewReader(conn))
 				switch request.Method + " " + request.Host + " " + request.Header.Get("Proxy-Authorization") {
@@ -194,5 +196,23 @@ func TestWatchUplinksReportsEachChangeUntilStopped(t *testing.T) {
 		require.Equal(t, []int32{0, 1, 2}, []int32{setAddress("10.0.0.2"), setAddress("10.0.0.3"), setAddress("")})
 		stop()
 		require.EqualValues(t, 2, setAddress("10.0.0.4"))
+	})
+}
+
+func TestDialThroughSOCKSLeavesTheLookupToTheProxy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const expected = "\x05\x01\x00\x03\x05relay\x01\xbb"
+		n := newFakeNetwork("10.0.0.2")
+		n.access.selectProxy = func(*url.URL) (*url.URL, error) { return url.Parse("socks5://10.0.0.1") }
+		request := make([]byte, len(expected))
+		n.servers["10.0.0.1:1080"] = func(conn net.Conn) {
+			_, _ = conn.Read(request)
+			_, _ = io.WriteString(conn, "\x05\x00")
+			_, _ = io.ReadFull(conn, request)
+			_, _ = io.WriteString(conn, "\x05\x00\x00\x01\x00\x00\x00\x00\x00\x00")
+		}
+		_, err := n.access.DialTCP(t.Context(), netip.Addr{}, "relay:443")
+		require.NoError(t, err)
+		require.Equal(t, expected, string(request))
 	})
 }

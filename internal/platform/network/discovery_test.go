@@ -16,7 +16,8 @@ func buildDevice(name, addresses, destinations string, metric uint32) device {
 		built.addresses = append(built.addresses, netip.MustParsePrefix(address))
 	}
 	for destination := range strings.FieldsSeq(destinations) {
-		built.routes = append(built.routes, systemRoute{destination: netip.MustParsePrefix(destination), metric: metric})
+		route := systemRoute{destination: netip.MustParsePrefix(destination), metric: metric}
+		built.routes = append(built.routes, route)
 	}
 	return built
 }
@@ -32,6 +33,7 @@ func parseAddresses(text string) []netip.Addr {
 func TestUplinksAreRankedByRoutes(t *testing.T) {
 	bridge := buildDevice("docker0", "172.17.0.1/16", "172.17.0.0/16", 0)
 	modem := buildDevice("wwan0", "10.1.0.2/24", "0.0.0.0/0", 700)
+	tunnel := buildDevice("tun0", "10.8.0.2/32", "0.0.0.0/1 128.0.0.0/1", 900)
 	wifi := buildDevice("wlan0", "fe80::1/64 10.5.0.2/24 10.5.0.3/24 2001:db8::1/64 2001:db8::2/64", "0.0.0.0/0", 100)
 	for name, test := range map[string]struct {
 		devices        []device
@@ -46,7 +48,7 @@ func TestUplinksAreRankedByRoutes(t *testing.T) {
 		"policy rule": {[]device{wifi, modem}, "10.1.0.2", []string{
 			"wwan0 [10.1.0.2] unmetered []", "wlan0 [10.5.0.2 2001:db8::1] backup []",
 		}},
-		"full VPN": {[]device{modem, buildDevice("tun0", "10.8.0.2/32", "0.0.0.0/1 128.0.0.0/1", 900)}, "10.8.0.2", []string{
+		"full VPN": {[]device{modem, tunnel}, "10.8.0.2", []string{
 			"tun0 [10.8.0.2] unmetered []", "wwan0 [10.1.0.2] backup []",
 		}},
 		"split VPN": {[]device{buildDevice("tun0", "10.8.0.2/32", "10.9.0.0/16", 0)}, "", []string{

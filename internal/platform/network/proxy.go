@@ -88,8 +88,8 @@ func requestConnect(conn net.Conn, user *url.Userinfo, address string) error {
 	if err != nil {
 		return err
 	}
-	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("CONNECT %s: status %d %s", address, response.StatusCode, http.StatusText(response.StatusCode))
+	if code := response.StatusCode; code/100 != 2 {
+		return fmt.Errorf("CONNECT %s: status %d %s", address, code, http.StatusText(code))
 	}
 	return nil
 }

@@ -57,7 +57,8 @@ func (s *KeySet) ReplaceKeys(keys ...Key) error {
 		case table.secrets[key.ID] != nil:
 			return fmt.Errorf("%w: duplicate key ID %q", ErrKey, key.ID)
 		case len(key.Secret) < MinSecretBytes:
-			return fmt.Errorf("%w: the secret of key %q has %d bytes, the minimum is %d", ErrKey, key.ID, len(key.Secret), MinSecretBytes)
+			return fmt.Errorf("%w: the secret of key %q has %d bytes, the minimum is %d",
+				ErrKey, key.ID, len(key.Secret), MinSecretBytes)
 		}
 		table.secrets[key.ID] = bytes.Clone(key.Secret)
 	}

@@ -64,7 +64,8 @@ func ValidateSessionID(id string) error {
 		return fmt.Errorf("%w: %d bytes exceed the limit of %d", ErrSessionID, len(id), MaxSessionIDBytes)
 	}
 	if !sessionIDPattern.MatchString(id) {
-		return fmt.Errorf("%w: %q must start with a letter or digit and contain only letters, digits, '.', '_' and '-'", ErrSessionID, id)
+		return fmt.Errorf("%w: %q must start with a letter or digit and contain only letters, digits, '.', '_' and '-'",
+			ErrSessionID, id)
 	}
 	return nil
 }

@@ -31,7 +31,9 @@ func issueToken(t testing.TB, set *token.KeySet) string {
 
 func TestClaimsRoundTrip(t *testing.T) {
 	set := newKeySet(t, oldKey)
-	expected := token.Claims{SessionID: "turbine-7", Role: token.RoleField, IssuedAt: issueTime, ExpiresAt: issueTime.Add(time.Hour)}
+	expected := token.Claims{
+		SessionID: "turbine-7", Role: token.RoleField, IssuedAt: issueTime, ExpiresAt: issueTime.Add(time.Hour),
+	}
 	verified, err := set.Verify(issueToken(t, set), issueTime)
 	require.NoError(t, err)
 	require.Equal(t, expected, verified)
@@ -68,7 +70,8 @@ func TestKeyRotation(t *testing.T) {
 	_, err = set.Verify(oldToken, issueTime)
 	require.ErrorContains(t, err, `unknown key ID "old"`)
 
-	for _, keys := range [][]token.Key{nil, {oldKey, oldKey}, {{Secret: oldKey.Secret}}, {{ID: "short", Secret: []byte("secret")}}} {
+	shortKey := token.Key{ID: "short", Secret: []byte("secret")}
+	for _, keys := range [][]token.Key{nil, {oldKey, oldKey}, {{Secret: oldKey.Secret}}, {shortKey}} {
 		require.ErrorIs(t, set.ReplaceKeys(keys...), token.ErrKey)
 	}
 	_, err = set.Verify(newToken, issueTime)
