@@ -11,7 +11,6 @@ import (
 
 	"github.com/galewright/galewright/internal/harness/loadtest"
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
-	"github.com/galewright/galewright/internal/harness/loadtest/peer"
 	"github.com/galewright/galewright/internal/harness/loadtest/report"
 	"github.com/galewright/galewright/internal/harness/loadtest/worker"
 	"github.com/galewright/galewright/internal/wire"
@@ -23,18 +22,14 @@ var scenarioText []byte
 // tracedSessionID is the session of the scenario's first group, which every fault hits.
 const tracedSessionID = "s0"
 
-const introduction = `Simulated peers send video and files over shaped, lossy links. Four faults follow:
-a blackout, a new address, a dead direct route and a peer crash. They need, in turn,
-a wait, a path restart, a relay fallback and a rejoin. A signaling node crashes too.
+const introduction = `Simulated peers send video and files over shaped, lossy links. Five faults follow.
+A blackout needs a wait. Another route hides a new address and a dead uplink. A dead direct
+route ends in a relay fallback, and a peer crash in a rejoin. A signaling node crashes too.
 
 `
 
 func newWorkload() worker.Workload {
-	return worker.Workload{
-		Scenario: scenarioText, Scale: 1, ByteScale: 1,
-		// With a standby, a new address would heal through the relay and show no path restart.
-		Variant: peer.Variant{Disabled: []string{"standby"}}, VariantSet: "needs_path_restart",
-	}
+	return worker.Workload{Scenario: scenarioText, Scale: 1, ByteScale: 1}
 }
 
 // Run writes progress, one session's timeline and files, and the report to output.

@@ -101,7 +101,7 @@ func failMedia(sim *simulator, target *peer) (undo func()) {
 
 func editSource(sim *simulator, target *peer) (undo func()) {
 	if files := target.session.files; len(files) > 0 {
-		sim.logf(target.session.id, "the source of transfer %x changes", len(files))
+		sim.logf(target.session.id, "the source of transfer %d changes", len(files))
 		files[len(files)-1].editContent(sim)
 	}
 	return nil

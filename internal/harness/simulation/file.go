@@ -48,7 +48,7 @@ func (i *instance) sendFile(size int) {
 	err := i.changeDurably(func(now time.Duration) error {
 		return i.engine.SendFile(now, &wire.OutgoingFile{Id: uint64(file.id), File: file.info, Source: file.info.Name})
 	})
-	i.logf("USER sends transfer %x, error %v", file.id, err)
+	i.logf("USER sends transfer %d, error %v", file.id, err)
 	if file.wasStored = err == nil; file.wasStored {
 		file.recordOffer()
 		i.recordProgress(file)

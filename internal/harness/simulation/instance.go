@@ -173,7 +173,7 @@ func (i *instance) GrantAdopted(grant *wire.Grant) {
 }
 
 func (i *instance) TransferProgressed(progress transfer.Progress) {
-	i.logf("transfer %x is %v with %d of %d bytes saved %s", progress.ID, progress.State, progress.SavedBytes, progress.File.GetSize(), progress.Failure)
+	i.logf("transfer %d is %v with %d of %d bytes saved %s", progress.ID, progress.State, progress.SavedBytes, progress.File.GetSize(), progress.Failure)
 	if progress.State != i.transfers[progress.ID].State {
 		i.simulator.triggerFault(i.peer.session)
 	}

@@ -58,7 +58,7 @@ func (i *instance) StartOperation(operation transfer.Operation) {
 		result := i.executor.Execute(operation)
 		if result.Err != nil {
 			i.hasDiskFailed = true
-			i.logf("disk operation %d of transfer %x failed: %v", operation.Kind, operation.Transfer, result.Err)
+			i.logf("disk operation %d of transfer %d failed: %v", operation.Kind, operation.Transfer, result.Err)
 		}
 		i.scheduleEvent(i.drawDiskDelay(), func(now time.Duration) { i.engine.OperationCompleted(now, result) })
 	})

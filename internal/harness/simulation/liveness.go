@@ -124,7 +124,7 @@ func (s *session) checkConvergence() error {
 	}
 	for _, file := range s.files {
 		if err := s.checkTransfer(file); err != nil {
-			return fmt.Errorf("transfer %x: %w", file.id, err)
+			return fmt.Errorf("transfer %d: %w", file.id, err)
 		}
 	}
 	return s.checkServerState()
@@ -212,7 +212,7 @@ func (p *peer) checkChoices() error {
 		committed := key.getValue(p.getCommittedIntent())
 		local, remote := key.getValue(p.getNewestInstance().settings.Local), key.getValue(p.getOtherPeer().getNewestInstance().settings.Remote)
 		if !p.permitsValue(key, committed) || local != committed || remote != committed {
-			return fmt.Errorf("%v (transfer %x) is %t for the user, %t in the registry, %t locally and %t at the other peer",
+			return fmt.Errorf("%v (transfer %d) is %t for the user, %t in the registry, %t locally and %t at the other peer",
 				key.setting, key.transfer, p.choices[key].value, committed, local, remote)
 		}
 	}

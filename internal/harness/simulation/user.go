@@ -64,7 +64,7 @@ func (i *instance) applyAction(key choiceKey, value bool) {
 			return i.engine.ApplyAction(now, &wire.Action{Setting: key.setting, Value: value, Transfer: uint64(key.transfer)})
 		})
 	})
-	i.logf("USER chose %s (transfer %x), error %v", actionNames[key.setting][value], key.transfer, err)
+	i.logf("USER chose %s (transfer %d), error %v", actionNames[key.setting][value], key.transfer, err)
 	if err == nil {
 		i.peer.choices[key] = choice{value: value}
 	} else if errors.Is(err, history.ErrNotStored) {
@@ -106,6 +106,6 @@ func (i *instance) performRandomAction() {
 }
 
 func formatIntent(intent *wire.Intent) string {
-	return fmt.Sprintf("%d.%d {video paused %t, muted %t, paused %x, cancelled %x}", intent.GetGeneration(), intent.GetSequence(),
+	return fmt.Sprintf("%d.%d {video paused %t, muted %t, paused %d, cancelled %d}", intent.GetGeneration(), intent.GetSequence(),
 		intent.GetVideoPaused(), intent.GetMuted(), intent.GetPausedTransfers(), intent.GetCancelledTransfers())
 }

@@ -32,7 +32,7 @@ func (c *checker) checkFencing() {
 	}
 	for _, file := range c.Files {
 		if older, newer, found := findEpochRegression(listStoreUses(file)); found {
-			c.reportf(older.latest, "transfer %x: the store accepted %q under epoch %d after %q under epoch %d at %s",
+			c.reportf(older.latest, "transfer %d: the store accepted %q under epoch %d after %q under epoch %d at %s",
 				file.Transfer, older.action, older.epoch, newer.action, newer.epoch, formatInstant(newer.latest))
 		}
 	}

@@ -135,7 +135,7 @@ func (c *checker) checkTransferChoices() {
 	for _, file := range c.Files {
 		segments := history.Flow{Kind: history.Segments, Transfer: file.Transfer}
 		paused, _, cancelled := c.findTransferBindings(file, file.Sender)
-		c.checkNothingSent(segments, paused.Union(cancelled), fmt.Sprintf("a user has paused or cancelled transfer %x", file.Transfer))
+		c.checkNothingSent(segments, paused.Union(cancelled), fmt.Sprintf("a user has paused or cancelled transfer %d", file.Transfer))
 		c.checkNothingSent(segments, c.findLeaveBinding(file.Sender), "a user has left")
 		for instance := range c.Instances {
 			c.checkTransferReports(file, instance)
@@ -171,10 +171,10 @@ func (c *checker) checkTransferReports(file *analysis.File, index int) {
 		// peer can show the final state only after the longer deadline.
 		cancelled, notCancelled := c.findBindingTimes(choice{user, scenario.CancelTransfer, "", file.Transfer}, user.Other())
 		paused = paused.Intersect(notCancelled)
-		c.reportTimesf(index, runningTimes.Intersect(cancelled), "shows transfer %x running although the %v user has cancelled it", file.Transfer, user)
+		c.reportTimesf(index, runningTimes.Intersect(cancelled), "shows transfer %d running although the %v user has cancelled it", file.Transfer, user)
 	}
-	c.reportTimesf(index, runningTimes.Intersect(paused), "shows transfer %x running although a user has paused it", file.Transfer)
-	c.reportTimesf(index, pausedTimes.Intersect(unpaused), "shows transfer %x paused although no user has paused it", file.Transfer)
+	c.reportTimesf(index, runningTimes.Intersect(paused), "shows transfer %d running although a user has paused it", file.Transfer)
+	c.reportTimesf(index, pausedTimes.Intersect(unpaused), "shows transfer %d paused although no user has paused it", file.Transfer)
 }
 
 // checkNothingSent reports the first packet with flow's kind and transfer that a measured instance sent at a forbidden time.

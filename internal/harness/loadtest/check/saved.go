@@ -73,7 +73,7 @@ func (c *checker) checkDurableBeforeSaved(file *analysis.File, records []savedRe
 			}
 		}
 		if missing := record.chunks.Subtract(durable); len(missing) > 0 {
-			c.reportf(record.At, "transfer %x: version %d has the chunks %v saved before the receiver synced them", file.Transfer, record.Version, missing)
+			c.reportf(record.At, "transfer %d: version %d has the chunks %v saved before the receiver synced them", file.Transfer, record.Version, missing)
 			return
 		}
 	}
@@ -87,12 +87,12 @@ func (c *checker) checkReportedBytes(file *analysis.File, records []savedRecord)
 			committedBytes = max(committedBytes, records[0].byteCount)
 		}
 		if report.SavedBytes > committedBytes {
-			c.reportf(report.At, "transfer %x: %s reports %d bytes saved, but the registry has confirmed %d",
+			c.reportf(report.At, "transfer %d: %s reports %d bytes saved, but the registry has confirmed %d",
 				file.Transfer, c.FormatInstance(report.Instance), report.SavedBytes, committedBytes)
 			return
 		}
 		if report.SavedBytes < previousBytes[report.Instance] && !isFailure(report.State) && !c.isEditedBefore(file, report.At) {
-			c.reportf(report.At, "transfer %x: the saved bytes at %s fell from %d to %d",
+			c.reportf(report.At, "transfer %d: the saved bytes at %s fell from %d to %d",
 				file.Transfer, c.FormatInstance(report.Instance), previousBytes[report.Instance], report.SavedBytes)
 			return
 		}
@@ -117,7 +117,7 @@ func (c *checker) checkStoreKeepsSaved(file *analysis.File, records []savedRecor
 			}
 		}
 		if missing := saved.Subtract(getDurableChunks(operation)); len(missing) > 0 {
-			c.reportf(operation.At, "transfer %x: the saved chunks %v are not on the disk of %s", file.Transfer, missing, c.FormatInstance(operation.Instance))
+			c.reportf(operation.At, "transfer %d: the saved chunks %v are not on the disk of %s", file.Transfer, missing, c.FormatInstance(operation.Instance))
 			return
 		}
 	}
@@ -141,7 +141,7 @@ func (c *checker) checkRegistryKeepsSaved(file *analysis.File, records []savedRe
 	for index := 1; index < len(records); index++ {
 		older, newer := records[index-1], records[index]
 		if lost := older.chunks.Subtract(newer.chunks); len(lost) > 0 && !isFailure(newer.State) && !c.isEditedBefore(file, newer.At) {
-			c.reportf(newer.At, "transfer %x: the chunks %v were saved in version %d (received at %s) and are not in version %d",
+			c.reportf(newer.At, "transfer %d: the chunks %v were saved in version %d (received at %s) and are not in version %d",
 				file.Transfer, lost, older.Version, formatInstant(older.At), newer.Version)
 			return
 		}

@@ -155,7 +155,7 @@ func (t *timeline) addTransfers() {
 			if report.Paused {
 				state += " (paused)"
 			}
-			t.addPeerEntry(report.Stamp, "transfer %x %s, %d of %d bytes saved %s", file.Transfer, state, report.SavedBytes, file.Size, report.Failure)
+			t.addPeerEntry(report.Stamp, "transfer %d %s, %d of %d bytes saved %s", file.Transfer, state, report.SavedBytes, file.Size, report.Failure)
 		}
 	}
 }
