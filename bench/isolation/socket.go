@@ -49,7 +49,7 @@ func (s *session) openSocket(ctx context.Context, role token.Role, nodeIndex int
 
 func (s *socket) dialNode() {
 	issued, tokenErr := s.session.cluster.IssueToken(s.session.id, s.role, 100**duration)
-	conn, _, err := websocket.Dial(s.ctx, s.url, nil) //nolint:bodyclose // The library closes the body.
+	conn, _, err := websocket.Dial(s.ctx, s.url, nil)
 	if s.conn = conn; s.ctx.Err() != nil {
 		return
 	}

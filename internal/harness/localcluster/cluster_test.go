@@ -50,7 +50,7 @@ func createSession(t *testing.T, cluster *Cluster, sessionID string) {
 	loopback := network.Host{Interfaces: []netip.Addr{netip.MustParseAddr("127.0.0.1")}}
 	session, err := client.Connect(t.Context(), client.Config{
 		URLs: cluster.ListURLs(), Token: client.StaticToken(issued), Store: client.NewDirectoryStore(t.TempDir()),
-		Network: loopback, Transport: udp.New(loopback, clock.NewSystem()),
+		Network: loopback, Transport: udp.New(network.NewAccess(loopback, clock.NewSystem()), clock.NewSystem()),
 	})
 	require.NoError(t, err)
 	defer session.Close()

@@ -28,7 +28,9 @@ func (n *Node) servePeers() {
 }
 
 func (n *Node) encodeEndpoints(request *http.Request) []byte {
-	endpoints := wire.Endpoints{NodeURLs: n.listClientURLs(), Relays: []wire.RelayEndpoint{}, UnixMs: time.Now().UnixMilli()}
+	endpoints := wire.Endpoints{
+		NodeURLs: n.listClientURLs(), Relays: []wire.RelayEndpoint{}, UnixMs: time.Now().UnixMilli(),
+	}
 	for _, urls := range n.relays.SampleURLs(endpointRelayCount) {
 		endpoints.Relays = append(endpoints.Relays, wire.RelayEndpoint{URLs: urls})
 	}

@@ -41,12 +41,14 @@ func TestBadFirstMessageGetsClearErrorAndDisturbsNoSession(t *testing.T) {
 		payload  []byte
 		expected wire.ErrorCode
 	}{
-		"wrong signature":  {encodeHello(func(h *wire.Hello) { h.Token += "AAAA" }), wire.ErrorCode_TOKEN_INVALID},
-		"no token":         {encodeHello(func(h *wire.Hello) { h.Token = "" }), wire.ErrorCode_TOKEN_INVALID},
-		"expired token":    {encodeTokenOfAge(25 * time.Hour), wire.ErrorCode_TOKEN_EXPIRED},
-		"token too old":    {encodeTokenOfAge(2 * time.Hour), wire.ErrorCode_TOKEN_EXPIRED},
-		"session is gone":  {encodeHello(func(h *wire.Hello) { h.SessionKnown = true }), wire.ErrorCode_SESSION_NOT_FOUND},
-		"version 1":        {encodeHello(func(h *wire.Hello) { h.ProtocolVersion = 1 }), wire.ErrorCode_VERSION_UNSUPPORTED},
+		"wrong signature": {encodeHello(func(h *wire.Hello) { h.Token += "AAAA" }), wire.ErrorCode_TOKEN_INVALID},
+		"no token":        {encodeHello(func(h *wire.Hello) { h.Token = "" }), wire.ErrorCode_TOKEN_INVALID},
+		"expired token":   {encodeTokenOfAge(25 * time.Hour), wire.ErrorCode_TOKEN_EXPIRED},
+		"token too old":   {encodeTokenOfAge(2 * time.Hour), wire.ErrorCode_TOKEN_EXPIRED},
+		"session is gone": {encodeHello(func(h *wire.Hello) { h.SessionKnown = true }), wire.ErrorCode_SESSION_NOT_FOUND},
+		"version 1": {
+			encodeHello(func(h *wire.Hello) { h.ProtocolVersion = 1 }), wire.ErrorCode_VERSION_UNSUPPORTED,
+		},
 		"future version":   {encodeHello(func(h *wire.Hello) { h.ProtocolVersion++ }), wire.ErrorCode_VERSION_UNSUPPORTED},
 		"no instance":      {encodeHello(func(h *wire.Hello) { h.Instance = nil }), wire.ErrorCode_MESSAGE_MALFORMED},
 		"no hello":         {encodeMessage(t, &wire.ClientMessage{Ping: 1}), wire.ErrorCode_MESSAGE_MALFORMED},

@@ -24,7 +24,8 @@ func TestNodeIgnoresAnEarlierFormatAndKeepsItsDiskUsableByIt(t *testing.T) {
 	require.NoError(t, err)
 	for sender, version := range map[core.NodeID]uint32{2: 1, 3: 2} {
 		node.Receive(sender, schema.Encode(&schema.Envelope{
-			Format: &schema.Format{Version: version, ShardCount: 1}, Announcement: &schema.Announcement{HearsRecipient: true},
+			Format:       &schema.Format{Version: version, ShardCount: 1},
+			Announcement: &schema.Announcement{HearsRecipient: true},
 		}))
 	}
 	node.Tick(core.TickInterval)

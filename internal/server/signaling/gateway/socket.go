@@ -60,7 +60,8 @@ func (s *Socket) HandleMessage(payload []byte) {
 		return
 	}
 	if !s.client.messages.AllowN(now, 1+len(message.Requests)+len(payload)/bytesPerCost) {
-		s.refuseService(overloadRetryAfter, fmt.Sprintf("the token exceeded %d messages and requests per second", messageRate))
+		s.refuseService(overloadRetryAfter,
+			fmt.Sprintf("the token exceeded %d messages and requests per second", messageRate))
 		return
 	}
 	response := wire.ServerMessage{Pong: message.Ping, Welcome: s.takeUnsentWelcome()}
@@ -112,7 +113,8 @@ func (s *Socket) acceptHello(hello *wire.Hello, now time.Time) bool {
 	}
 	owner := g.loadClient(clientKey{claims.SessionID, claims.Role}, now)
 	if !owner.hellos.AllowN(now, 1) {
-		s.refuseService(overloadRetryAfter, fmt.Sprintf("the token is at its limit of %d hellos per second", clientHelloRate))
+		s.refuseService(overloadRetryAfter,
+			fmt.Sprintf("the token is at its limit of %d hellos per second", clientHelloRate))
 		return false
 	}
 	// Only valid tokens count, so that others cannot use up the limit.
