@@ -13,8 +13,6 @@ import (
 
 	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/harness/testsupport"
-	"github.com/galewright/galewright/internal/peer/transport/udp"
-	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/platform/network"
 	"github.com/galewright/galewright/internal/wire/token"
 )
@@ -50,7 +48,7 @@ func createSession(t *testing.T, cluster *Cluster, sessionID string) {
 	loopback := network.Host{Interfaces: []netip.Addr{netip.MustParseAddr("127.0.0.1")}}
 	session, err := client.Connect(t.Context(), client.Config{
 		URLs: cluster.ListURLs(), Token: client.StaticToken(issued), Store: client.NewDirectoryStore(t.TempDir()),
-		Network: loopback, Transport: udp.New(network.NewAccess(loopback, clock.NewSystem()), clock.NewSystem()),
+		Network: loopback,
 	})
 	require.NoError(t, err)
 	defer session.Close()
