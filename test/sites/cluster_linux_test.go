@@ -28,9 +28,10 @@ var (
 	dualStackCluster = &cluster{number: 2, relayHasIPv4: true, relayHasIPv6: true}
 	ipv6RelayCluster = &cluster{number: 3, relayHasIPv6: true}
 	staleKeyCluster  = &cluster{number: 4, relayHasIPv4: true, firstNodeLacksKey: true}
+	replacedCluster  = &cluster{number: 5, relayHasIPv4: true}
 )
 
-// Sets of nftables that hold the IPv4 addresses of every cluster's nodes.
+// Sets of nftables that hold the IPv4 addresses of the nodes of the first four clusters.
 const (
 	signalingAddresses = "{ 11.0.1.0/29, 11.0.2.0/29, 11.0.3.0/29, 11.0.4.0/29 }"
 	relayAddresses     = "{ 11.0.1.8/29, 11.0.2.8/29, 11.0.3.8/29, 11.0.4.8/29 }"
@@ -42,6 +43,9 @@ type cluster struct {
 
 	startOnce sync.Once
 	isReady   bool
+	// Both maps are indexed by the name of a node's directory.
+	adminAddresses map[string]string
+	processes      map[string]*exec.Cmd
 }
 
 func (c *cluster) getPath(name string) string {
@@ -54,27 +58,41 @@ func (c *cluster) getNodeURL(id int) string {
 
 func (c *cluster) requireStarted(t *testing.T) {
 	c.startOnce.Do(func() {
-		adminAddresses := c.generateFiles(t)
-		for name := range adminAddresses {
-			kind, _, _ := strings.Cut(name, "-")
-			configPath := c.getPath("nodes/" + name + "/config.yaml")
-			node := exec.Command(binaryPath, kind, "--config", configPath, "--log-level", "error")
-			node.Stderr = os.Stderr
-			require.NoError(t, node.Start())
+		c.adminAddresses = c.generateFiles(t)
+		c.processes = map[string]*exec.Cmd{}
+		for name := range c.adminAddresses {
+			c.restartNode(t, name)
 		}
-		authorities, err := keys.ReadAuthorities(c.getPath("operator/ca.pem"))
-		require.NoError(t, err)
-		tlsConfig := &tls.Config{RootCAs: authorities.BuildPool()}
-		client := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}
-		for name, address := range adminAddresses {
-			waitUntil(t, time.Minute, name+" is ready", func() bool {
-				response, err := client.Get("https://" + address + "/readyz")
-				return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
-			})
-		}
+		c.waitUntilReady(t)
 		c.isReady = true
 	})
 	require.True(t, c.isReady, "cluster %d failed to start", c.number)
+}
+
+// restartNode kills the node's process, if it has one, and starts another with flags.
+func (c *cluster) restartNode(t *testing.T, name string, flags ...string) {
+	if previous := c.processes[name]; previous != nil {
+		_, _ = previous.Process.Kill(), previous.Wait() // Both report only the expected exit.
+	}
+	kind, _, _ := strings.Cut(name, "-")
+	arguments := []string{kind, "--config", c.getPath("nodes/" + name + "/config.yaml"), "--log-level", "error"}
+	node := exec.Command(binaryPath, append(arguments, flags...)...)
+	node.Stderr = os.Stderr
+	require.NoError(t, node.Start())
+	c.processes[name] = node
+}
+
+func (c *cluster) waitUntilReady(t *testing.T) {
+	authorities, err := keys.ReadAuthorities(c.getPath("operator/ca.pem"))
+	require.NoError(t, err)
+	tlsConfig := &tls.Config{RootCAs: authorities.BuildPool()}
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}
+	for name, address := range c.adminAddresses {
+		waitUntil(t, time.Minute, name+" is ready", func() bool {
+			response, err := client.Get("https://" + address + "/readyz")
+			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+		})
+	}
 }
 
 // generateFiles returns the admin address of each node, by the name of its directory.

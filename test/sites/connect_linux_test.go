@@ -2,6 +2,7 @@ package sites
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -147,6 +148,22 @@ func TestCallHeals(t *testing.T) {
 			checkGoal(t, "longest frame gap", c.expert.getState().LongestFrameGap, getStartGoal(defaultRoundTrip))
 		})
 	}
+}
+
+func TestCallFollowsTheReplacementOfEveryNodeURL(t *testing.T) {
+	c := newCall(t, replacedCluster)
+	c.field.addUplink(uplinkOptions{})
+	c.connectPeers(recoveryTimeout)
+	for id := 1; id <= signalingCount; id++ {
+		name := fmt.Sprint("signaling-", id)
+		replacedCluster.restartNode(t, name, "--listen", fmt.Sprintf("11.0.%d.%d:8443", replacedCluster.number, id),
+			"--advertise-url", replacedCluster.getNodeURL(id)+":8443")
+		t.Cleanup(func() { replacedCluster.restartNode(t, name) })
+		replacedCluster.waitUntilReady(t)
+		c.waitForMedia(3 * time.Second)
+	}
+	c.startFile(200_000)
+	c.waitForFile(recoveryTimeout)
 }
 
 func TestChecksStayWithinFivePercentBesideContainerBridges(t *testing.T) {
