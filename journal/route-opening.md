@@ -33,6 +33,11 @@ A route works if the engine does not report it, not if a check is answered. That
 
 RFC 8016's ticket adds nothing here, since a credential covers one path and the nonce is bound to the source.
 
+## TLS only
+
+A call over TLS alone at 650 ms RTT started after 11.4 s. Looking up the relay's name when the path opens, and
+accepting a fixed nonce on TLS in place of the 401 challenge, each remove a round trip: 10.0 s together.
+
 ## Checks
 
 One rule spaces all retransmissions: half the request's age, from 0.1 to 15 s. It replaces five intervals and three
@@ -47,4 +52,7 @@ over 45 s.
   allocations instead of two. The expert now waits 8 s.
 - Behind a firewall that passes only STUN, a DTLS handshake never finished, so the engine had no route to report. The
   driver now reports the routes of a slow handshake itself.
+- An outage at first ended when a response and data had both arrived. A firewall that drops only outgoing data then
+  never caused a fallback. Now only the end of the engine's reports ends it.
+- Behind that firewall an allocation over UDP won the race, cancelled the streams, and then failed too. It is no longer tried there.
 - The relay answered 403 for a browser's private host candidate. It now acknowledges the request and installs nothing.

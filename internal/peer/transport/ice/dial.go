@@ -17,7 +17,7 @@ import (
 const (
 	// redialInterval is the least time between two rounds of dials. Earlier dials continue, so that a slow link
 	// completes the first while a new one avoids TCP's exponential backoff after an outage.
-	redialInterval = 2 * time.Second
+	redialInterval = time.Second
 	// maxDialRoundCount bounds the rounds in progress. A new round replaces the newest one.
 	maxDialRoundCount = 2
 )
@@ -93,20 +93,29 @@ func (a *Agent) advanceStreams(now time.Duration, client *relayClient) {
 			return
 		}
 	}
-	if s.schedule.TakeDue(now, redialInterval) {
-		for _, dial := range s.dials {
-			a.reportFailure(client.uplink, client.protocol, dial.target.formatAddress(), "no connection yet")
-		}
-		targets := a.listDialTargets(client.uplink, client.protocol)
-		s.closeDials(min(len(s.dials), (maxDialRoundCount-1)*len(targets)))
-		for _, target := range targets {
-			s.dials = append(s.dials, a.dialStream(now, client, target))
-		}
-		if client.isAllocated() && !a.assessUplink(now, client.uplink).hasUsableRoute {
-			s.schedule.DueAt = now + redialInterval
-		}
+	// Each wait is twice the time since the first round, which lets the newest round complete on any link.
+	if s.schedule.TakeDue(now, max(redialInterval, 2*(now-min(now, s.schedule.PendingSince)))) {
+		a.startDialRound(now, client)
 	}
 	a.scheduleAdvance(s.schedule.DueAt)
+}
+
+func (a *Agent) startDialRound(now time.Duration, client *relayClient) {
+	s := &client.streams
+	for _, dial := range s.dials {
+		if now-dial.dialedAt >= failureReportDelay {
+			a.reportFailure(client.uplink, client.protocol, dial.target.formatAddress(), "no connection yet")
+		}
+	}
+	targets := a.listDialTargets(client.uplink, client.protocol)
+	s.closeDials(min(len(s.dials), (maxDialRoundCount-1)*len(targets)))
+	for _, target := range targets {
+		s.dials = append(s.dials, a.dialStream(now, client, target))
+	}
+	// An uplink that depends on this stream does not back off, so that it notices the end of an outage.
+	if s.current != nil && !a.assessUplink(now, client.uplink).hasUsableRoute {
+		s.schedule.DueAt = now + redialInterval + 2*s.current.dialDuration
+	}
 }
 
 func (a *Agent) streamConnected(now time.Duration, client *relayClient, connected *stream, server netip.AddrPort) {
@@ -118,7 +127,10 @@ func (a *Agent) streamConnected(now time.Duration, client *relayClient, connecte
 	s.dials = slices.Delete(s.dials, index, index+1)
 	s.closeAllExcept(s.current)
 	s.previous, s.current, client.server = s.current, connected, server
-	connected.dialDuration = now - connected.dialedAt
+	// A dial that spans an outage says nothing about the round trip.
+	if connected.dialDuration = now - connected.dialedAt; s.previous != nil {
+		connected.dialDuration = min(connected.dialDuration, s.previous.dialDuration)
+	}
 	client.allocation.ConnectionChanged(now)
 	a.scheduleAdvance(now)
 }

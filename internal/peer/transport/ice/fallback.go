@@ -85,7 +85,7 @@ func (a *Agent) planFallback(now time.Duration, u *uplink) (udpAt, streamsAt tim
 			udpAt += state.responseTimeout
 		}
 	case state.passesOnlyChecks:
-		streamsAt = now
+		return clock.Never, now
 	case state.checksAreAnswered:
 		return clock.Never, clock.Never
 	case now >= streamsAt && u.findClient(transport.UDP) == nil:
