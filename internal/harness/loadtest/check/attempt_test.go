@@ -194,19 +194,26 @@ func TestSideEffects(t *testing.T) {
 
 func TestFencing(t *testing.T) {
 	runCases(t, 3, []historyCase{
+		{"old frame labelled with the new epoch", "before any video of that epoch arrived", func(b *builder) {
+			recoverByWait(b)
+			b.AddTraffic(-1, 13, expert, history.Flow{Epoch: 1, Kind: history.Frames})
+			b.AddTraffic(13, 20, expert, history.Flow{Epoch: 2, Kind: history.Frames})
+		}},
 		{"old frame decoded", "decoded a frame under epoch 1", func(b *builder) {
 			recoverByWait(b)
 			b.AddTraffic(11, 20, expert, history.Flow{Sent: true, Epoch: 2, Kind: history.Heartbeats})
 		}},
 		{"old frame already in the decoder", "", func(b *builder) {
 			recoverByWait(b)
-			b.AddTraffic(0, 11.88, expert, history.Flow{Epoch: 1, Kind: history.Frames})
+			b.AddTraffic(-1, 11.88, expert, history.Flow{Epoch: 1, Kind: history.Frames})
 			b.AddTraffic(11.89, 20, expert, history.Flow{Sent: true, Epoch: 2, Kind: history.Heartbeats})
+			b.AddTraffic(11.9, 20, expert, history.Flow{Epoch: 2, Kind: history.Frames})
 		}},
 		{"old frame queued behind the one in the decoder", "decoded a frame under epoch 1", func(b *builder) {
 			recoverByWait(b)
-			b.AddTraffic(0, 11.88, expert, history.Flow{Epoch: 1, Kind: history.Frames})
+			b.AddTraffic(-1, 11.88, expert, history.Flow{Epoch: 1, Kind: history.Frames})
 			b.AddTraffic(11.89, 20, expert, history.Flow{Sent: true, Epoch: 2, Kind: history.Heartbeats})
+			b.AddTraffic(11.9, 20, expert, history.Flow{Epoch: 2, Kind: history.Frames})
 			firstNew := slices.IndexFunc(b.Decodes, func(frame history.DecodedFrame) bool { return frame.GetEpoch() == 2 })
 			b.Decodes = slices.Insert(b.Decodes, firstNew, b.Decodes[firstNew-1])
 		}},
@@ -222,7 +229,8 @@ func TestFencing(t *testing.T) {
 		}},
 		{"old frame only received", "", func(b *builder) {
 			recoverByWait(b)
-			b.AddTraffic(0, 15, expert, history.Flow{Epoch: 1, Kind: history.Frames})
+			b.AddTraffic(-1, 15, expert, history.Flow{Epoch: 1, Kind: history.Frames})
+			b.AddTraffic(11.9, 20, expert, history.Flow{Epoch: 2, Kind: history.Frames})
 		}},
 		{"old sender keeps running", "sent feedback under epoch 1", func(b *builder) {
 			b.AddTraffic(0, 15, field, history.Flow{Sent: true, Epoch: 1, Kind: history.Feedback})

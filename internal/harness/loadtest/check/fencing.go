@@ -19,8 +19,8 @@ type epochUse struct {
 
 // checkFencing requires that no peer and no stored file uses an epoch after a newer one.
 func (c *checker) checkFencing() {
+	c.checkFrameEpochs()
 	for instance := range c.Instances {
-		c.checkFrameEpochs(instance)
 		// The one frame that is inside the decoder when a new epoch is adopted is
 		// decoded just after it. Among themselves, decodes get no such allowance.
 		for _, uses := range [][]epochUse{append(c.listSends(instance), c.listDecodes(instance, observationDelay)...), c.listDecodes(instance, 0)} {
@@ -41,23 +41,21 @@ func (c *checker) checkFencing() {
 
 // checkFrameEpochs requires that video of a decoded frame's epoch had arrived. The receiver labels
 // frames with its own epoch, so only the datagrams show that it accepted those of an older one.
-func (c *checker) checkFrameEpochs(instance int) {
+func (c *checker) checkFrameEpochs() {
 	firstArrivals := map[wire.Epoch]time.Duration{}
 	for _, traffic := range slices.Backward(c.Traffic) {
-		if traffic.Instance == instance && !traffic.Sent && traffic.Kind == history.Frames {
+		if !traffic.Sent && traffic.Kind == history.Frames {
 			firstArrivals[traffic.Epoch] = traffic.At
 		}
 	}
 	if len(firstArrivals) == 0 {
 		return
 	}
-	measured := c.Instances[instance].Measured
 	for _, frame := range c.Decodes {
-		earliest, latest := frame.GetDecodeTime(), frame.GetDecodeTime()+frameTimeError
 		arrivedAt, hasArrived := firstArrivals[frame.GetEpoch()]
-		if measured.Start <= earliest && latest < measured.End && (!hasArrived || arrivedAt > latest) {
-			c.reportf(earliest, "%s decoded a frame under epoch %d before any video of that epoch arrived",
-				c.FormatInstance(instance), frame.GetEpoch())
+		if !hasArrived || arrivedAt > frame.GetDecodeTime()+frameTimeError {
+			c.reportf(frame.GetDecodeTime(), "a frame was decoded under epoch %d before any video of that epoch arrived",
+				frame.GetEpoch())
 			return
 		}
 	}
