@@ -42,7 +42,7 @@ func (m *windowedMinimum) raiseTo(value time.Duration) {
 // delays include the unknown offset between the peers' clocks.
 type delayFilter struct {
 	base, standing, roundTrip windowedMinimum
-	newest                    time.Duration
+	newest, newestRoundTrip   time.Duration
 	// noise is the mean change of the standing queue between periods that does not continue the one before, change.
 	noise, change time.Duration
 	// returnNoise is the mean change of returnDelay, the delay of a report. The route's own traffic cannot cause it.
@@ -63,6 +63,7 @@ func (f *delayFilter) addDelay(now, delay time.Duration) {
 // addRoundTrip takes the round trip of the newest packet. A delay that the round trip lacks is no
 // queue, but a step of one peer's clock.
 func (f *delayFilter) addRoundTrip(now, roundTrip time.Duration) {
+	f.newestRoundTrip = roundTrip
 	f.roundTrip.addValue(now, basePeriod, roundTrip)
 	if f.returnDelay != 0 {
 		f.returnNoise += (min((roundTrip-f.newest-f.returnDelay).Abs(), maxNoiseSample) - f.returnNoise) / noiseSampleCount

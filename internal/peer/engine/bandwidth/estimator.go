@@ -250,7 +250,7 @@ func (e *Estimator) respondToDelay(now, elapsed time.Duration, deliveryRate floa
 			e.setLimit(e.limitBeforeDrain)
 			e.meter.size = GetSendSize(e.meter.busyTime+e.meter.idleTime, e.limit)
 			e.delay.base.raiseTo(e.delay.standing.getValue())
-			e.delay.roundTrip.raiseTo(e.GetRoundTrip() + standing)
+			e.delay.roundTrip.raiseTo(e.delay.newestRoundTrip)
 			e.competitionGain = min(2*e.competitionGain+1, maxCompetitionGain)
 			e.calmLoopCount = math.Inf(1)
 		}

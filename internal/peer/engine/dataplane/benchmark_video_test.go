@@ -106,6 +106,7 @@ func BenchmarkOneUplink(b *testing.B) {
 		cases[name+"/loss-9.5"] = measureFault(1, injectLoss(0.095, 5), link)
 		cases[name+"/500kbps"] = measureFault(1, injectRate(500*kbps), link)
 	}
+	cases["cellular/rtt-4s"] = measureFault(1, injectChange(func(p *properties) { p.Delay = 2 * time.Second }), cellularLink)
 	cases["cellular/100kbps"] = measureFault(1, injectRate(100*kbps), cellularLink)
 	cases["cellular/jitter-80"] = measureFault(1, injectChange(func(p *properties) { p.Jitter = 80 * ms }), cellularLink)
 	cases["full-site/deep"] = measureFault(12, injectNothing, properties{Rate: 5760 * kbps, QueueBytes: 375_000, Delay: 40 * ms})

@@ -4,6 +4,8 @@
 package dataplane
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
@@ -174,6 +176,9 @@ func (p *Plane) GetStatistics(now time.Duration) Statistics {
 		}
 		statistics.Routes = append(statistics.Routes, entry)
 	}
+	slices.SortStableFunc(statistics.Routes, func(a, b RouteStatistics) int {
+		return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.Uplink, b.Uplink))
+	})
 	return statistics
 }
 

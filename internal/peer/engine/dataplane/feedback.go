@@ -27,6 +27,7 @@ type feedbackState struct {
 // sendProbes sends the due probes and the answers to those of the other peer. Both carry a
 // control, so that the first packet after an outage brings the newest epoch.
 func (p *Plane) sendProbes() {
+	p.routes.StartProbes(p.now)
 	for _, carrier := range p.routes.GetRoutes() {
 		if isDue, needsCheck := p.routes.TakeProbe(p.now, carrier); isDue {
 			p.writePacket(carrier, packet.Probe, p.buildFeedback(carrier, route.AllReports, true))

@@ -11,6 +11,7 @@ import (
 
 const (
 	// Video leaves fileShare of the rate to waiting files, and minFileShare if it would fall below its minimum bitrate.
+	// It takes the last fileShare of its maximum bitrate only when the files get as much as it does.
 	fileShare    = 0.3
 	minFileShare = 0.15
 	// maxPriorityShare bounds what audio and messages take from the video's budget.
@@ -21,6 +22,9 @@ const (
 	parityLossGain = 4
 	minParityRatio = 0.05
 	maxParityRatio = 0.5
+	// keyframeParityRatio protects the frame that ends a freeze, on any route with more than negligibleLossRatio.
+	keyframeParityRatio = 0.25
+	negligibleLossRatio = 1e-4
 	// lowRatePeriod is how long the rate must stay below the minimum bitrate to be reported.
 	lowRatePeriod = time.Second
 	// maxAudioSize exceeds an Opus packet of 60 ms at the highest bitrate.
@@ -39,12 +43,13 @@ func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe boo
 	best, minRate := p.routes.GetBest(), float64(p.config.MinVideoBitrate)
 	rate := p.routes.GetVideoRate()
 	rate -= min(float64(p.priorityRate.getRate(now)), rate*maxPriorityShare)
-	rate *= best.GetPayloadShare() * (1 - best.GetLossRatio()) / (1 + getParityRatio(best))
+	rate *= best.GetPayloadShare() * (1 - best.GetLossRatio()) / (1 + getProtection(best).Delta)
 	if p.plannedAt = now; rate >= minRate {
 		p.sufficientRateAt = now
 	}
 	if p.transfers.Sender.GetHealth().Expected && p.carriesFiles(best) {
-		rate = max(rate*(1-fileShare), min(minRate, rate*(1-minFileShare)))
+		priorityRate := min(rate*(1-fileShare), float64(p.config.MaxVideoBitrate)*(1-fileShare))
+		rate = max(priorityRate, rate/2, min(minRate, rate*(1-minFileShare)))
 	}
 	return p.planner.PlanFrame(now, video.Budget{Rate: rate, IsConfirmed: best.IsConfirmed()})
 }
@@ -77,10 +82,14 @@ func (p *Plane) isBelowMinBitrate() bool {
 	return p.canSend() && p.plannedAt-p.sufficientRateAt >= lowRatePeriod && p.now-p.plannedAt <= 2*lowRatePeriod
 }
 
-// getParityRatio returns the parity that a fragment earns on carrier.
-func getParityRatio(carrier *route.Route) float64 {
-	if carrier.Estimator.GetRoundTrip() < parityRoundTrip {
-		return 0
+// getProtection returns the parity that a fragment earns on carrier.
+func getProtection(carrier *route.Route) (protection video.Protection) {
+	lossRatio := carrier.GetLossRatio()
+	if carrier.Estimator.GetRoundTrip() >= parityRoundTrip {
+		protection.Delta = min(max(parityLossGain*lossRatio, minParityRatio), maxParityRatio)
 	}
-	return min(max(parityLossGain*carrier.GetLossRatio(), minParityRatio), maxParityRatio)
+	if lossRatio > negligibleLossRatio || protection.Delta > 0 {
+		protection.Keyframe = max(protection.Delta, keyframeParityRatio)
+	}
+	return protection
 }

@@ -16,11 +16,12 @@ func (p *Plane) sendPayloads() {
 		p.sendAudio(best)
 		p.sendMessages(best)
 		p.priorityRate.setTotal(p.now, p.priorityRate.total+best.GetSentBytes()-sentBytes)
-		for _, leader := range p.routes.GetLeaders() {
-			p.sendMTUProbes(leader)
+		for _, carrier := range p.routes.GetRoutes() {
+			p.sendMTUProbes(carrier)
 		}
 		p.planner.DiscardStale(p.now, best.GetPacingRate(route.Video))
 		p.sendVideo()
+		p.transfers.Sender.SetMetered(p.routes.GetFileCost() == wire.CostMetered && !p.meteredFilesAllowed)
 		for _, leader := range p.routes.GetLeaders() {
 			p.sendSegments(leader)
 		}
@@ -45,9 +46,9 @@ func (p *Plane) sendMessages(best *route.Route) {
 	}
 }
 
-func (p *Plane) sendMTUProbes(leader *route.Route) {
-	for _, size := range leader.TakeMTUProbes(p.now) {
-		p.writePacket(leader, packet.ReportLater, packetContent{
+func (p *Plane) sendMTUProbes(carrier *route.Route) {
+	for _, size := range carrier.TakeMTUProbes(p.now) {
+		p.writePacket(carrier, packet.ReportLater, packetContent{
 			record: p.writer.startRecord(packet.KindPadding), paddedSize: size, payload: route.Payload{Kind: packet.KindPadding},
 		})
 	}
@@ -66,7 +67,7 @@ func (p *Plane) sendVideo() {
 			record, elidedSize = sender.AppendParity(p.writer.startRecord(payload.Kind))
 		} else {
 			payload.Kind = packet.KindFragment
-			record, elidedSize, payload.ID = sender.AppendFragment(p.writer.startRecord(payload.Kind), getParityRatio(carrier))
+			record, elidedSize, payload.ID = sender.AppendFragment(p.writer.startRecord(payload.Kind), getProtection(carrier))
 		}
 		p.sendRecord(carrier, selectMode(sender.HasRecord()), record, elidedSize, payload)
 	}

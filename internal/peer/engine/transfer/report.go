@@ -33,8 +33,8 @@ type Health struct {
 	ProgressAt time.Duration
 	// ProgressPath carried those bytes. It is 0 if there are none under the current epoch.
 	ProgressPath wire.PathID
-	// Backpressure is STORAGE_BACKPRESSURE or REGISTRY_UNAVAILABLE while a disk
-	// or the registry holds up transfers at either peer, and otherwise NO_REASON.
+	// Backpressure is STORAGE_BACKPRESSURE, REGISTRY_UNAVAILABLE or METERED_UPLINK while a disk,
+	// the registry or a cost holds up transfers at either peer, and otherwise NO_REASON.
 	Backpressure wire.Reason
 }
 
@@ -64,7 +64,7 @@ func (h *healthTracker) setDemand(schedule *schedule, expected bool, waitReason 
 	h.waitReason, h.Backpressure = waitReason, wire.Reason_NO_REASON
 	switch {
 	case waitReason == wire.Reason_NO_REASON:
-	case schedule.isDue(h.waitingSince + backpressureDelay):
+	case waitReason == wire.Reason_METERED_UPLINK || schedule.isDue(h.waitingSince + backpressureDelay):
 		h.Backpressure = waitReason
 	default:
 		// A short wait, such as the read after each epoch change, must not clear a stall.
@@ -78,7 +78,8 @@ func (h *healthTracker) setDemand(schedule *schedule, expected bool, waitReason 
 
 // filterBackpressure returns a reason from the other peer if it is a kind of backpressure.
 func filterBackpressure(reason wire.Reason) wire.Reason {
-	if reason == wire.Reason_STORAGE_BACKPRESSURE || reason == wire.Reason_REGISTRY_UNAVAILABLE {
+	if reason == wire.Reason_STORAGE_BACKPRESSURE || reason == wire.Reason_REGISTRY_UNAVAILABLE ||
+ reason == wire.Reason_METERED_UPLINK {
 		return reason
 	}
 	return wire.Reason_NO_REASON

@@ -27,6 +27,8 @@ type Sender struct {
 	// windowSize is the receiver's newest limit on the bytes in flight.
 	windowSize         int
 	receiverWaitReason wire.Reason
+	// isMetered is true while the only working uplink is one that files may not use.
+	isMetered bool
 	queries            []uint64
 	health             healthTracker
 	// changed is true if an event since the last pass may have created work.
@@ -82,6 +84,12 @@ func (s *Sender) SetReceiverWaitReason(reason wire.Reason) {
 	reason = filterBackpressure(reason)
 	s.changed = s.changed || reason != s.receiverWaitReason
 	s.receiverWaitReason = reason
+}
+
+// SetMetered states whether the only working uplink is one that files may not use.
+func (s *Sender) SetMetered(isMetered bool) {
+	s.changed = s.changed || isMetered != s.isMetered
+	s.isMetered = isMetered
 }
 
 // GetQueries returns the IDs of the transfers that need an inventory, as of the last poll.
@@ -199,7 +207,11 @@ func (s *Sender) planWork(schedule *schedule, rate wire.Bitrate) {
 		// If the receiver waits for nothing, its commit has not reached this peer.
 		waitReason = cmp.Or(waitReason, s.receiverWaitReason, wire.Reason_REGISTRY_UNAVAILABLE)
 	}
-	s.health.setDemand(schedule, awaitsInventory || len(s.buffer) > 0 && s.windowSize > 0, waitReason)
+	isExpected := awaitsInventory || len(s.buffer) > 0 && s.windowSize > 0
+	if isExpected && s.isMetered {
+		isExpected, waitReason = false, wire.Reason_METERED_UPLINK
+	}
+	s.health.setDemand(schedule, isExpected, waitReason)
 	s.changed = false
 }
 

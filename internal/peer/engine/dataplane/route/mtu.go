@@ -25,7 +25,9 @@ const (
 type mtuSearch struct {
 	// size and baseSize are datagram sizes, which exclude overhead.
 	size, baseSize, overhead int
-	// lostCount packets above baseSize have been lost since the one before arrivedEnd arrived.
+	// isBlocked is true while the route loses even packets of baseSize, and carries only small ones.
+	isBlocked bool
+	// lostCount large packets have been lost since the one before arrivedEnd arrived.
 	lostCount          int
 	arrivedEnd         uint64
 	searchAt, interval time.Duration
@@ -35,25 +37,33 @@ func newMTUSearch(overhead int) mtuSearch {
 	return mtuSearch{size: wire.MaxDatagramSize, baseSize: baseMTU - min(overhead, maxOverhead), overhead: overhead}
 }
 
+// isLarge reports whether the loss of a datagram of size bytes may be due to its size.
+func (m *mtuSearch) isLarge(size int) bool {
+	return size > m.baseSize || m.size == m.baseSize && size > m.baseSize/2
+}
+
 func (m *mtuSearch) packetArrived(number uint64, packetSize int) {
-	if size := packetSize - m.overhead; size > m.baseSize && number >= m.arrivedEnd {
+	if size := packetSize - m.overhead; m.isLarge(size) && number >= m.arrivedEnd {
 		m.size, m.lostCount, m.arrivedEnd = max(m.size, size), 0, number+1
+		m.isBlocked = m.isBlocked && size < m.baseSize
 	}
 }
 
 // packetLost follows the arrival of a later packet. A run of losses that includes small packets is an outage.
 func (m *mtuSearch) packetLost(number uint64, packetSize int) {
-	if size := packetSize - m.overhead; size <= m.baseSize {
-		m.lostCount = min(m.lostCount, 0) - blackHoleCount
+	if size := packetSize - m.overhead; !m.isLarge(size) {
+		m.lostCount -= blackHoleCount
 	} else if size <= m.size && number >= m.arrivedEnd {
-		m.lostCount++
+		m.lostCount = min(m.lostCount+1, 2*blackHoleCount)
 	}
 }
 
 // detectBlackHole follows the losses of one report, which were all before the number end.
 func (m *mtuSearch) detectBlackHole(end uint64) {
 	if m.lostCount = max(m.lostCount, 0); m.lostCount >= blackHoleCount {
-		*m = mtuSearch{size: m.baseSize, baseSize: m.baseSize, overhead: m.overhead, arrivedEnd: end}
+		*m = mtuSearch{
+			size: m.baseSize, baseSize: m.baseSize, overhead: m.overhead, arrivedEnd: end, isBlocked: m.size == m.baseSize,
+		}
 	}
 }
 
@@ -66,6 +76,9 @@ func (m *mtuSearch) takeProbes(now time.Duration) (sizes []int) {
 	m.searchAt = now + m.interval
 	for size := wire.MaxDatagramSize; size > m.size; size -= (wire.MaxDatagramSize-m.baseSize)/searchStepCount + 1 {
 		sizes = append(sizes, size)
+	}
+	if m.isBlocked {
+		sizes = append(sizes, m.baseSize)
 	}
 	return sizes
 }

@@ -47,11 +47,11 @@ func (t *Table) getOutageTime() time.Duration {
 	return max(quietAt, t.best.getReportDueTime()+overdueTimeout)
 }
 
-// IsSearching reports whether the other peer should be heard, and is not.
-func (t *Table) IsSearching(now time.Duration) bool { return now >= t.getOutageTime() }
+// IsSearching reports whether all routes are being probed, because the other peer is not heard.
+func (t *Table) IsSearching(now time.Duration) bool { return now == t.searchedAt && now > 0 }
 
-// GetProbeTime returns when the next probe of route is due, unless a packet arrives first.
-func (t *Table) GetProbeTime(route *Route) time.Duration {
+// getProbeTime returns when the next probe of route is due, unless a packet arrives first.
+func (t *Table) getProbeTime(route *Route) time.Duration {
 	if route.probedAt == 0 {
 		return 0
 	}
@@ -68,24 +68,39 @@ func (t *Table) GetProbeTime(route *Route) time.Duration {
 		interval = min(max((route.probedAt-dueAt)/probeBackoffDivisor, probeInterval), interval)
 		probeAt = max(dueAt+overdueTimeout, route.probedAt+interval)
 	}
-	interval = max((route.probedAt-t.heardAt)/outageBackoffDivisor, route.Estimator.GetRoundTrip()/10, outageProbeInterval)
-	return min(probeAt, max(t.getOutageTime(), route.probedAt+min(interval, uplinkProbeInterval)))
+	return probeAt
+}
+
+// getSearchTime returns when all routes are next probed together.
+func (t *Table) getSearchTime() time.Duration {
+	if t.best == nil {
+		return clock.Never
+	}
+	interval := max((t.searchedAt-t.heardAt)/outageBackoffDivisor, t.best.Estimator.GetRoundTrip()/10, outageProbeInterval)
+	return max(t.getOutageTime(), t.searchedAt+min(interval, uplinkProbeInterval))
+}
+
+// StartProbes precedes the calls of TakeProbe at one instant.
+func (t *Table) StartProbes(now time.Duration) {
+	if now >= t.getSearchTime() {
+		t.searchedAt = now
+	}
 }
 
 // TakeProbe reports whether a probe of route is due, and whether the transport should verify the route first.
 func (t *Table) TakeProbe(now time.Duration, route *Route) (isDue, needsCheck bool) {
-	if now < t.GetProbeTime(route) {
+	if route.probedAt >= t.searchedAt && now < t.getProbeTime(route) {
 		return false, false
 	}
 	route.probedAt = max(now, 1)
-	return true, now-route.heardAt >= overdueTimeout && (route.IsOverdue() || t.IsSearching(now)) || route.IsSilent()
+	return true, t.IsSearching(now) || route.IsOverdue() && now-route.heardAt >= overdueTimeout || route.IsSilent()
 }
 
 // GetDeadline returns when a probe, a report or a new ranking is next due.
 func (t *Table) GetDeadline(now time.Duration) time.Duration {
-	deadline := clock.Never
+	deadline := t.getSearchTime()
 	for _, route := range t.routes {
-		deadline = min(deadline, t.GetProbeTime(route))
+		deadline = min(deadline, t.getProbeTime(route))
 		if t.best != nil && t.best.IsOverdue() && t.best.lateness < outageTimeout && !route.IsOverdue() {
 			deadline = min(deadline, now+switchCost)
 		}

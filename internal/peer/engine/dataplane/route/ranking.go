@@ -23,6 +23,8 @@ const (
 	// referencePacketCount costs a round trip, because a frame also waits for those before it.
 	referenceFrameSize   = 2500
 	referencePacketCount = 4
+	// maxLossRatio ranks a route behind every one that works, but before a long silence.
+	maxLossRatio = 0.6
 	// splitDelay is how much later than the best route another uplink may deliver, to add its rate to the video's.
 	splitDelay = 100 * time.Millisecond
 	// maxVideoDelay is the predicted queue above which a route takes no new frame.
@@ -49,7 +51,7 @@ func (t *Table) Rank(now time.Duration) {
 	t.selectLeaders(now)
 	for _, route := range t.routes {
 		if route.delay >= overdueTimeout && t.best != nil && route != t.best && !t.best.IsOverdue() &&
-			route.score > t.best.score+splitDelay {
+			route.score > t.best.score+splitDelay && (route.uplink != t.best.uplink || t.best.hasBypassed(route)) {
 			route.history.recallPayloads(route.delay >= outageTimeout)
 		}
 	}
@@ -101,7 +103,13 @@ func (t *Table) predictArrival(route *Route) time.Duration {
 		waitTime = max(waitTime, t.best.lateness)
 	}
 	roundTrip := route.Estimator.GetRoundTrip()
-	repairTime := float64(roundTrip+maxReportDelay) * route.GetLossRatio() * referencePacketCount
+	lossRatio := min(route.GetLossRatio(), maxLossRatio)
+	if route.mtu.isBlocked {
+		lossRatio = maxLossRatio
+	}
+	// A repair needs a later packet, its report and the resent packet to arrive.
+	success := (1 - lossRatio) * (1 - lossRatio) * (1 - lossRatio)
+	repairTime := float64(roundTrip+maxReportDelay) * referencePacketCount * lossRatio / success
 	return roundTrip/2 + waitTime + time.Duration(repairTime)
 }
 
@@ -112,7 +120,8 @@ func (r *Route) getWaitTime() time.Duration {
 // hasBypassed reports whether r is free of what delays another route of its uplink. Either a
 // packet on r has overtaken one on the other route, or only r still carries the other peer's packets.
 func (r *Route) hasBypassed(other *Route) bool {
-	return other.history.inFlightSize > 0 && r.history.arrivedSentAt > other.history.inFlightSince+overdueTimeout ||
+	isReported := other.history.summary.SentAt >= r.history.summary.SentAt || other.IsSilent()
+	return isReported && other.history.inFlightSize > 0 && r.history.arrivedSentAt > other.history.inFlightSince+overdueTimeout ||
 		other.IsOverdue() && r.peerProbedAt > other.heardAt+overdueTimeout
 }
 
@@ -172,12 +181,13 @@ func (t *Table) GetVideoRate() (rate float64) {
 	return rate
 }
 
-// GetFileCost returns the lowest cost of the uplinks that answer. Files use all uplinks of that cost.
+// GetFileCost returns the lowest cost of the uplinks that deliver.
+// Files use all uplinks of that cost. There must be a best route.
 func (t *Table) GetFileCost() wire.UplinkCost {
-	cost, isFound := wire.CostUnmetered, false
+	cost := t.best.GetCost()
 	for _, route := range t.leaders {
-		if !route.IsSilent() && (!isFound || route.GetCost() < cost) {
-			cost, isFound = route.GetCost(), true
+		if route.delay < outageTimeout && !route.mtu.isBlocked {
+			cost = min(cost, route.GetCost())
 		}
 	}
 	return cost

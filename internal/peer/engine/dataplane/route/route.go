@@ -20,6 +20,8 @@ const (
 	SilenceTimeout = 1500 * time.Millisecond
 	// idleTimeout is the time without payload after which a route's estimate is outdated.
 	idleTimeout = 4 * time.Second
+	// maxInheritedLoss is the loss ratio above which the other routes of an uplink are worth a try.
+	maxInheritedLoss = 0.25
 	// restartShare is the part of an outdated estimate that is kept, because the sessions of a site resume together.
 	restartShare = 0.4
 )
@@ -79,7 +81,9 @@ func (r *Route) GetPayloadShare() float64 {
 }
 
 // GetLossRatio returns the recent share of lost packets. A route that has carried few has that of its uplink.
-func (r *Route) GetLossRatio() float64 { return r.Estimator.GetLossRatio(r.uplink.loss.GetRatio(0)) }
+func (r *Route) GetLossRatio() float64 {
+	return r.Estimator.GetLossRatio(min(r.uplink.loss.GetRatio(0), maxInheritedLoss))
+}
 
 // GetDelays returns the least round trip ever measured, and the present delay above it.
 func (r *Route) GetDelays() (roundTrip, queueDelay time.Duration) {
@@ -128,7 +132,7 @@ func (r *Route) PacketSent(now time.Duration, mode packet.Mode, size int, payloa
 
 // TakeMTUProbes returns the sizes of the padded datagrams that are due.
 func (r *Route) TakeMTUProbes(now time.Duration) []int {
-	if r.isIdle {
+	if r.isIdle && !r.mtu.isBlocked || r.IsOverdue() {
 		return nil
 	}
 	return r.mtu.takeProbes(now)

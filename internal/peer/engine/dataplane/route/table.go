@@ -48,8 +48,8 @@ type Table struct {
 	best    *Route
 	leaders []*Route
 	// These times are the newest of all routes.
-	heardAt, answeredAt, revivedAt time.Duration
-	stream                         streamMonitor
+	heardAt, answeredAt, revivedAt, searchedAt time.Duration
+	stream                                     streamMonitor
 }
 
 // NewTable returns a Table without paths.
@@ -119,7 +119,8 @@ func (t *Table) FindRoute(key Key) *Route {
 	return nil
 }
 
-// GetRoutes returns all routes, oldest first. The caller must not modify the slice.
+// GetRoutes returns all routes. The caller must not modify the slice. The first
+// has brought the newest payload, so that its probe precedes those of the others.
 func (t *Table) GetRoutes() []*Route { return t.routes }
 
 // SetUplinkCost overrides the cost that the transport reports for an uplink.
@@ -141,6 +142,7 @@ func (t *Table) getUplink(name string) *uplink {
 func (t *Table) RecallPayloads() {
 	for _, route := range t.routes {
 		route.history.recallPayloads(true)
+		route.pacer = pacer{}
 	}
 }
 
@@ -215,4 +217,8 @@ func (t *Table) PacketReceived(now time.Duration, route *Route, header packet.He
 func (t *Table) PayloadReceived(now time.Duration, arrivals *Arrivals) {
 	arrivals.activeUntil = now + maxFlightTime
 	t.stream.addArrival(now)
+	if t.routes[0] != arrivals.route {
+		index := slices.Index(t.routes, arrivals.route)
+		t.routes[0], t.routes[index] = t.routes[index], t.routes[0]
+	}
 }

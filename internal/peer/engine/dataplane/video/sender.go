@@ -10,11 +10,12 @@ import (
 )
 
 const (
-	// keyframeParityRatio protects the frame that ends a freeze, which a resend would lengthen by a round trip.
-	keyframeParityRatio = 0.25
 	// maxParityCredit is the number of parity records that may wait behind queued fragments.
 	maxParityCredit = 8
 )
+
+// Protection is the number of parity records that one fragment earns, by the type of its frame.
+type Protection struct{ Delta, Keyframe float64 }
 
 type fragmentState uint8
 
@@ -70,9 +71,9 @@ func (s *Sender) HasParity() bool {
 	return isDue && s.sentEnd > s.fragments.GetStart()
 }
 
-// AppendFragment appends the record of the oldest queued fragment to buffer. The fragment earns
-// parityRatio parity records. The caller passes index to FragmentDelivered or FragmentLost.
-func (s *Sender) AppendFragment(buffer []byte, parityRatio float64) (extended []byte, elidedSize int, index uint64) {
+// AppendFragment appends the record of the oldest queued fragment to buffer.
+// The caller passes index to FragmentDelivered or FragmentLost.
+func (s *Sender) AppendFragment(buffer []byte, protection Protection) (extended []byte, elidedSize int, index uint64) {
 	index = max(s.nextIndex, s.fragments.GetStart())
 	for s.fragments.FindEntry(index).state != fragmentQueued {
 		index++
@@ -82,9 +83,10 @@ func (s *Sender) AppendFragment(buffer []byte, parityRatio float64) (extended []
 	s.nextIndex = index + 1
 	s.sentEnd = max(s.sentEnd, index+1)
 	if next.keyframe {
-		parityRatio = max(parityRatio, keyframeParityRatio)
+		s.parityCredit += protection.Keyframe
+	} else {
+		s.parityCredit += protection.Delta
 	}
-	s.parityCredit += parityRatio
 	return append(packet.AppendNumbers(buffer, index), next.symbol...), int(next.elidedSize), index
 }
 
