@@ -33,7 +33,7 @@ func (c *checker) runRequest(
 	var sentAfter, roundTrip atomic.Int64
 	startedAt := time.Now()
 	err = c.runSteps(ctx, func(ctx context.Context, stepCompleted func()) error {
-		client := httpclient.New(ctx, c.Access, c.uplink.Addresses[0], c.TLS, func(time.Duration) { stepCompleted() })
+		client := httpclient.New(ctx, c.Access, c.uplink.Addresses[0], c.TLS, stepCompleted)
 		return send(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 			TLSHandshakeDone:     func(tls.ConnectionState, error) { stepCompleted() },
 			WroteHeaders:         func() { sentAfter.Store(int64(time.Since(startedAt))) },

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"net/netip"
 	"net/url"
-	"time"
 
 	"github.com/coder/websocket"
 
@@ -28,14 +27,6 @@ type Socket = interface {
 	Close() error
 }
 
-const (
-	// maxHandshakeCount limits the overlapping dials that continue beyond TCP. Each costs about
-	// 5 kB, which on a slow link would delay them all. The second covers a loss in the first.
-	maxHandshakeCount = 2
-	// handshakeRoundTripCount bounds the wait for other handshakes, which take two round trips.
-	handshakeRoundTripCount = 3
-)
-
 // NewWebSocketDialer returns the default Dialer. A nil tlsConfig trusts the system's certificate authorities.
 func NewWebSocketDialer(access *network.Access, tlsConfig *tls.Config) Dialer {
 	if tlsConfig = tlsConfig.Clone(); tlsConfig == nil {
@@ -45,32 +36,18 @@ func NewWebSocketDialer(access *network.Access, tlsConfig *tls.Config) Dialer {
 		// Resumption omits the certificate chain, and under TLS 1.2 a round trip.
 		tlsConfig.ClientSessionCache = tls.NewLRUClientSessionCache(0)
 	}
-	return webSocketDialer{access: access, tlsConfig: tlsConfig, handshakes: make(chan struct{}, maxHandshakeCount)}
+	return webSocketDialer{access: access, tlsConfig: tlsConfig}
 }
 
 type webSocketDialer struct {
 	access    *network.Access
 	tlsConfig *tls.Config
-	// handshakes is a semaphore.
-	handshakes chan struct{}
-}
-
-// waitForHandshakes holds the semaphore until ctx is done, or proceeds without it after timeout.
-func (d webSocketDialer) waitForHandshakes(ctx context.Context, timeout time.Duration) {
-	select {
-	case d.handshakes <- struct{}{}:
-		context.AfterFunc(ctx, func() { <-d.handshakes })
-	case <-time.After(timeout):
-	case <-ctx.Done():
-	}
 }
 
 func (d webSocketDialer) DialSocket(ctx context.Context, nodeURL string, local netip.Addr) (Socket, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	httpClient := httpclient.New(ctx, d.access, local, d.tlsConfig, func(dialDuration time.Duration) {
-		d.waitForHandshakes(ctx, handshakeRoundTripCount*dialDuration)
-	})
+	httpClient := httpclient.New(ctx, d.access, local, d.tlsConfig, nil)
 	connection, err := httpclient.DialWebSocket(ctx, httpClient, wire.FormatSocketURL(nodeURL))
 	if err != nil {
 		return nil, err

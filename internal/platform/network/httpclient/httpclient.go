@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"time"
 
 	"github.com/galewright/galewright/internal/platform/network"
 )
@@ -15,17 +14,15 @@ import (
 // New returns a client that dials from local until ctx is done. It calls dialed, unless that is nil,
 // between TCP and TLS. HTTPS_PROXY applies to https URLs, and HTTP_PROXY to http URLs.
 func New(
-	ctx context.Context, access *network.Access, local netip.Addr, tlsConfig *tls.Config,
-	dialed func(dialDuration time.Duration),
+	ctx context.Context, access *network.Access, local netip.Addr, tlsConfig *tls.Config, dialed func(),
 ) *http.Client {
 	newTransport := func(dial func(context.Context, netip.Addr, string) (net.Conn, error)) *http.Transport {
 		transport := &http.Transport{TLSClientConfig: tlsConfig}
 		// net/http detaches its dials from the request, so ctx is passed directly.
 		transport.DialContext = func(_ context.Context, _, address string) (net.Conn, error) {
-			startedAt := time.Now()
 			conn, err := dial(network.WithTCPPacketSize(ctx, network.SignalingPacketSize), local, address)
 			if err == nil && dialed != nil {
-				dialed(time.Since(startedAt))
+				dialed()
 			}
 			return conn, err
 		}
