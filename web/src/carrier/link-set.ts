@@ -118,6 +118,11 @@ export class LinkSet {
     void this.paths.checkRoute(state.pathId, state.linkId, silenceMs, isSessionSilent);
   }
 
+  isSilent(linkId: number): boolean {
+    const state = this.links.get(linkId);
+    return !state?.route || state.silentSince !== undefined;
+  }
+
   announceCredentials(linkId: number, credentials: IceCredentials): void {
     const state = this.links.get(linkId);
     if (state) state.credentials = credentials;

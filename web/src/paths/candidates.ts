@@ -4,6 +4,7 @@ import type { RouteFailure, RouteProperties } from "../engine-module.js";
 import type { RouteProtocol } from "../types.js";
 import { getUrlProtocol } from "./configuration.js";
 
+const PRIORITY_INDEX = 3;
 const PORT_INDEX = 5;
 const DISCARD_PORT = "9";
 
@@ -30,6 +31,11 @@ export function getSelectedNetworkId(connection: RTCPeerConnection): string {
 /** Removes the prefix and the extension attributes, which name an ICE generation. */
 export function shortenCandidate(candidate: string): string {
   return candidate.replace(/^candidate:| generation .*/g, "");
+}
+
+/** Browsers give a type preference below 2 only to a candidate that was allocated over TCP or TLS. */
+export function isRelayedByStream(candidate: string): boolean {
+  return Number(candidate.split(" ")[PRIORITY_INDEX]) >>> 24 < 2;
 }
 
 export function replaceWithDiscardPort(candidate: string): string {

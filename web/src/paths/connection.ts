@@ -5,7 +5,7 @@ import type { EngineDriver } from "../worker/driver.js";
 import { describeFailure, describeRoute, getSelectedNetworkId, shortenCandidate } from "./candidates.js";
 import { buildRemoteSdp, parseLocalSdp, type Description, type IceCredentials } from "./description.js";
 import type { LaneSource } from "./lane-source.js";
-import { RestartSchedule, ROUTE_POLICIES, type RestartPolicy } from "./restart.js";
+import { OUTAGE_POLICY, RestartSchedule, ROUTE_POLICIES, type RestartPolicy } from "./restart.js";
 
 /** What all peer connections of a session share. */
 export interface ConnectionContext {
@@ -86,12 +86,19 @@ export class Connection {
   /** Restarts ICE, which opens sockets on the current addresses, if the schedule allows it after `silenceMs`. */
   checkRoute(silenceMs: number, policy: RestartPolicy): void {
     this.enqueueCall(async (): Promise<void> => {
-      const { remote } = this;
-      if (!remote || this.connection.signalingState !== "stable") return;
-      const hasCandidates = Boolean(this.local?.candidates.length);
-      if (!this.restarts.takeRestart(performance.now(), silenceMs, policy, hasCandidates)) return;
-      await this.createOffer(true);
-      if (remote.acceptsUnilateralRestart) await this.applyRemoteSdp("answer", remote);
+      const { local, remote, connection } = this;
+      if (!local || !remote || connection.signalingState !== "stable") return;
+      // Firefox loses its old candidate pair 5 s after a restart that fails, as one during an outage does.
+      const isRisky =
+        policy === OUTAGE_POLICY && !local.acceptsUnilateralRestart && connection.connectionState !== "failed";
+      const isRequest = this.context.role === "field" && !this.isUnilateral(remote);
+      if (isRisky && !isRequest) return;
+      if (!this.restarts.takeRestart(performance.now(), silenceMs, policy, isRequest || local.candidates.length > 0))
+        return;
+      if (!isRequest) return this.restartIce(remote);
+      // The request arrives only when signaling works, so both ends then gather on working networks.
+      local.restartRequestCount++;
+      this.options.stateChanged();
     });
   }
 
@@ -129,15 +136,30 @@ export class Connection {
     if (previous && remote.generation < previous.generation) return;
     this.remote = remote;
     this.negotiatedAt ??= performance.now();
-    if (remote.ufrag === previous?.ufrag) return this.addRemoteCandidates(remote);
     const hasOffered = this.connection.signalingState === "have-local-offer";
-    if (hasOffered || (previous && this.local?.acceptsUnilateralRestart)) {
+    if (remote.ufrag === previous?.ufrag) {
+      await this.addRemoteCandidates(remote);
+      const isRequested = remote.restartRequestCount > previous.restartRequestCount && !hasOffered;
+      if (isRequested && (await this.context.driver.links.isSilent(this.linkId))) await this.restartIce(remote);
+    } else if (hasOffered || (previous && this.isUnilateral(remote))) {
       if (!hasOffered || this.connection.getTransceivers().length < remote.lanes.length) await this.createOffer(false);
       await this.applyRemoteSdp("answer", remote);
     } else {
       await this.applyRemoteSdp("offer", remote);
     }
     this.connection.sctp?.transport.iceTransport.addEventListener("selectedcandidatepairchange", this.reportRoute);
+  }
+
+  /** A Go peer never changes its credentials. Between browsers, either both can keep theirs or neither does. */
+  private isUnilateral(remote: Description): boolean {
+    return (
+      remote.connectionCount === 0 || (remote.acceptsUnilateralRestart && this.local?.acceptsUnilateralRestart === true)
+    );
+  }
+
+  private async restartIce(remote: Description): Promise<void> {
+    await this.createOffer(true);
+    if (this.isUnilateral(remote)) await this.applyRemoteSdp("answer", remote);
   }
 
   private async createOffer(iceRestart: boolean): Promise<void> {
@@ -166,9 +188,10 @@ export class Connection {
     const values = parseLocalSdp(this.connection.localDescription?.sdp ?? "", this.source.laneCount);
     if (values.ufrag === this.local?.ufrag) return;
     const generation = this.local ? this.local.generation + 1 : 0;
-    this.local = { ...values, generation, candidates: [], acceptsUnilateralRestart };
-    if (generation > 0) void this.context.driver.links.announceCredentials(this.linkId, this.local);
-    else this.options.stateChanged();
+    this.local = { ...values, generation, candidates: [], restartRequestCount: 0, acceptsUnilateralRestart };
+    // A unilateral restart needs no answer, so it is published only with its first candidate.
+    if (generation === 0 || !this.remote || !this.isUnilateral(this.remote)) this.options.stateChanged();
+    else void this.context.driver.links.announceCredentials(this.linkId, this.local);
   }
 
   private async attachLane(transceiver: RTCRtpTransceiver, laneIndex: number): Promise<void> {

@@ -24,6 +24,8 @@ export interface Description extends IceCredentials {
   candidates: string[];
   /** Whether this end accepts new remote ICE credentials and keeps its own. */
   acceptsUnilateralRestart: boolean;
+  /** Rises each time that the field peer asks the expert to restart ICE at both ends. */
+  restartRequestCount: number;
   /** The peer connections that this end has or requests on the path. It is 0 for a Go peer, which has one. */
   connectionCount: number;
 }
@@ -36,6 +38,10 @@ function getValue(text: string, name: string): string {
   const [value] = listValues(text, name);
   if (value === undefined) throw new SyntaxError(`the description has no attribute ${name}`);
   return value;
+}
+
+function getCount(text: string, name: string): number {
+  return Number(listValues(text, name)[0] ?? 0);
 }
 
 function parseKeys(text: string): Pick<Description, "ufrag" | "password" | "fingerprint"> {
@@ -53,12 +59,13 @@ function parseDescription(text: string): Description {
     .map(Number);
   return {
     ...parseKeys(text),
-    generation: Number(listValues(text, "x-generation")[0] ?? 0),
+    generation: getCount(text, "x-generation"),
     payloadType,
     lanes,
     candidates: listValues(text, "candidate").slice(0, MAX_CANDIDATE_COUNT),
     acceptsUnilateralRestart: text.includes("a=x-unilateral-restart"),
-    connectionCount: Number(listValues(text, "x-connection-count")[0] ?? 0),
+    restartRequestCount: getCount(text, "x-restart-requests"),
+    connectionCount: getCount(text, "x-connection-count"),
   };
 }
 
@@ -75,6 +82,7 @@ function formatDescription(description: Description): string {
     ...formatKeys(description),
     `a=x-lanes:${[description.payloadType, ...description.lanes].join(" ")}`,
     `a=x-generation:${description.generation}`,
+    `a=x-restart-requests:${description.restartRequestCount}`,
     `a=x-connection-count:${description.connectionCount}`,
     ...(description.acceptsUnilateralRestart ? ["a=x-unilateral-restart"] : []),
     ...description.candidates.map((candidate: string): string => `a=candidate:${candidate}`),

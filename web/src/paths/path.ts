@@ -1,5 +1,5 @@
 import type { PathConfig } from "../engine-module.js";
-import { getNetworkId, replaceWithDiscardPort } from "./candidates.js";
+import { getNetworkId, isRelayedByStream, replaceWithDiscardPort } from "./candidates.js";
 import { buildConfiguration, CONNECTION_KINDS, type ConnectionKind } from "./configuration.js";
 import { Connection, type ConnectionContext } from "./connection.js";
 import { formatDescriptions, parseDescriptions, type Description } from "./description.js";
@@ -26,12 +26,10 @@ export class Path {
     this.isRemoteBrowser = requestedCount > 0;
     this.openConnections(isField ? descriptions.length : requestedCount);
     for (const [index, description] of descriptions.entries()) {
-      // A script cannot bind a peer connection to an interface. With the wrong port, the field peer's own checks only
-      // create the TURN permission, and the expert's checks reach only the candidates that were published.
-      if (isField && CONNECTION_KINDS[index] === "alternate") {
-        description.candidates = description.candidates.map(replaceWithDiscardPort);
-      }
-      this.connections[index]?.setRemoteDescription(description);
+      const candidates = isField
+        ? this.adaptCandidates(CONNECTION_KINDS[index], description.candidates)
+        : description.candidates;
+      this.connections[index]?.setRemoteDescription({ ...description, candidates });
     }
   }
 
@@ -50,6 +48,16 @@ export class Path {
       });
       this.connections.push(connection);
     }
+  }
+
+  /** Returns the expert's candidates as the field peer uses them. */
+  private adaptCandidates(kind: ConnectionKind | undefined, candidates: string[]): string[] {
+    // A script cannot bind a peer connection to an interface. With the wrong port, the field peer's own checks only
+    // create the TURN permission, and the expert's checks reach only the candidates that were published.
+    if (kind === "alternate") return candidates.map(replaceWithDiscardPort);
+    if (kind === "stream" || !this.isRemoteBrowser) return candidates;
+    // The stream connection covers these. After a restart, each would delay the check that matters by 480 ms.
+    return candidates.filter((candidate: string): boolean => !isRelayedByStream(candidate));
   }
 
   private acceptCandidate(kind: ConnectionKind, candidate: string): boolean {

@@ -22,6 +22,7 @@ const DESCRIPTION: Description = {
   generation: 2,
   candidates: ["1 1 udp 100 192.0.2.1 5000 typ host"],
   acceptsUnilateralRestart: true,
+  restartRequestCount: 1,
   connectionCount: 2,
 };
 
