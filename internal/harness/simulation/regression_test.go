@@ -25,7 +25,9 @@ func runSession(t *testing.T, script func(sim *simulator, s *session)) {
 			expertUplinks: []uplinkConfig{{delay: 5 * time.Millisecond, rate: 1_000_000}},
 		},
 	}}, func() { script(sim, sim.sessions[0]) })
-	require.Empty(t, result.Failures, timeline.String())
+	if assert.Empty(t, result.Failures); t.Failed() {
+		t.Fatal(timeline.String())
+	}
 }
 
 // stopAllClocks suspends target so that only the other peer's timestamps reveal the lost time.
