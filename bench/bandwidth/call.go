@@ -49,7 +49,7 @@ func (b *testbed) connectCall(hasVideo bool) (c *call, err error) {
 	}
 	return c, b.waitUntil("the call is healthy on a direct path", func() bool {
 		status := c.field.GetStatus()
-		return status.Status == client.Healthy && status.Path == wire.PathKind_DIRECT
+		return status.Status == client.Healthy && status.Path == client.PathDirect
 	})
 }
 
@@ -75,7 +75,7 @@ func (c *call) transferProgressed(progress client.Progress) {
 	previous := c.reported[progress.ID]
 	c.reported[progress.ID] = progress
 	c.savedSize.Add(int64(progress.SavedBytes) - int64(previous.SavedBytes))
-	if progress.State == wire.TransferState_TRANSFER_COMPLETED && previous.State != progress.State {
+	if progress.State == client.TransferCompleted && previous.State != progress.State {
 		c.completedSize.Add(int64(progress.File.Size))
 	}
 }

@@ -6,24 +6,36 @@ import (
 )
 
 const (
-	// capacityPeriod is the time constant with which a capacityMeter forgets.
-	capacityPeriod = 250 * time.Millisecond
+	// A capacityMeter forgets with a time constant of capacityPeriod, or of periodPacketCount packets on a slow route.
+	capacityPeriod    = 250 * time.Millisecond
+	periodPacketCount = 8
 	// idleWeight is the weight of idle time, which is weak evidence that the route would carry more.
-	idleWeight       = 0.1
-	burstMemoryCount = 30
-	maxSpacing       = 100 * time.Millisecond
-	sharedRatio      = 0.7
+	idleWeight = 0.1
+	// A queue is shared if, among the last spacingCount packets, those inside a burst
+	// took under sharedRatio of the time of all. A pause of the link counts as maxSpacing.
+	spacingCount = 30
+	sharedRatio  = 0.7
+	maxSpacing   = 100 * time.Millisecond
 )
 
 // capacityMeter measures the bytes that pass a route, and the time in which the route had any to
 // carry. Lost bytes count, because random loss uses the link too. Times are on the receiver's clock.
 type capacityMeter struct {
+	period             time.Duration
 	size               float64
 	busyTime, idleTime time.Duration
-	// burstSize bytes have arrived in burstTime directly behind a packet of the same burst, so at the link's whole rate.
+	// burstSize bytes have arrived in burstTime seconds directly behind a packet of the same
+	// burst, so at the link's whole rate. allSize and allTime cover all packets.
 	burstSize, burstTime, allSize, allTime float64
-	period                                 time.Duration
-	sentAt, arrivedAt                      time.Duration
+	// sentAt and arrivedAt are those of the newest sample.
+	sentAt, arrivedAt time.Duration
+}
+
+func (m *capacityMeter) hasSample() bool { return m.period > 0 }
+
+// setRate precedes the samples of a report.
+func (m *capacityMeter) setRate(rate float64) {
+	m.period = max(capacityPeriod, GetSendDuration(periodPacketCount*packetSize, rate))
 }
 
 // addSample takes a packet that would have arrived at dueAt on an empty route. capacity is the present estimate.
@@ -36,7 +48,7 @@ func (m *capacityMeter) addSample(sample Sample, dueAt, jitter time.Duration, ca
 	idleTime := m.forgetOver(interval - busyTime)
 	m.idleTime += idleTime
 	m.addBusyTime(busyTime, float64(sample.Size+sample.SkippedSize))
-	const decay = 1 - 1.0/burstMemoryCount
+	const decay = 1 - 1.0/spacingCount
 	waitTime := min(busyTime, maxSpacing).Seconds()
 	m.allSize, m.allTime = m.allSize*decay+float64(sample.Size+sample.SkippedSize), m.allTime*decay+waitTime
 	m.burstSize, m.burstTime = m.burstSize*decay, m.burstTime*decay
@@ -72,10 +84,10 @@ func (m capacityMeter) getRates(stallTime time.Duration, assumedRate float64) (d
 	m.addBusyTime(stallTime, 0)
 	assumedTime := scaleDuration(m.idleTime, idleWeight) + time.Microsecond
 	return m.size * 8 / (m.busyTime + m.idleTime + time.Microsecond).Seconds(),
-		(m.size + GetSendSize(assumedTime, assumedRate)) * 8 / (m.busyTime + assumedTime).Seconds()
+		max((m.size+GetSendSize(assumedTime, assumedRate))*8/(m.busyTime+assumedTime).Seconds(), minRate)
 }
 
-// isShared reports whether bursts pass much faster than capacity, so that the packets wait for those of other flows.
+// isShared reports whether the packets wait for those of other flows.
 func (m *capacityMeter) isShared() bool {
 	return m.burstTime*m.allSize <= sharedRatio*m.allTime*m.burstSize
 }

@@ -12,21 +12,26 @@ const (
 	// standingPeriod is half the time over which the least delay is the standing queue.
 	// It spans the first packet of a burst, which waits for no other of its own.
 	standingPeriod = 50 * time.Millisecond
-	// noiseSampleCount is the number of those periods over which the noise is averaged.
+	// Noise is the mean of about noiseSampleCount changes of a delay, each at most standingPeriod.
 	noiseSampleCount = 25
-	maxNoiseSample   = 50 * time.Millisecond
+	// jitterGain times the mean change of a uniformly distributed delay is its range.
+	jitterGain = 3
 )
 
 // windowedMinimum is the least value of the current and the previous period. The zero value holds none.
 type windowedMinimum struct {
-	current, previous, endsAt time.Duration
+	current, previous, addedAt, endsAt time.Duration
 }
 
 func (m *windowedMinimum) addValue(now, period, value time.Duration) {
 	if m.endsAt == 0 {
 		m.current = clock.Never
 	}
-	if now >= m.endsAt {
+	if period == basePeriod && m.endsAt != 0 {
+		// The rare probes of an idle route may all meet a queue, so the time between them counts little.
+		m.endsAt += max(now-m.addedAt-time.Second, 0)
+	}
+	if m.addedAt = now; now >= m.endsAt {
 		m.previous, m.current, m.endsAt = m.current, value, now+period
 	}
 	m.current = min(m.current, value)
@@ -53,7 +58,7 @@ func (f *delayFilter) addDelay(now, delay time.Duration) {
 	f.base.addValue(now, basePeriod, delay)
 	if standing := &f.standing; now >= standing.endsAt && standing.endsAt != 0 && standing.previous != clock.Never {
 		change := standing.current - standing.previous
-		f.noise += (min(change.Abs(), (change-f.change).Abs(), maxNoiseSample) - f.noise) / noiseSampleCount
+		f.noise += (min(change.Abs(), (change-f.change).Abs(), standingPeriod) - f.noise) / noiseSampleCount
 		f.change = change
 	}
 	f.standing.addValue(now, standingPeriod, delay)
@@ -66,7 +71,7 @@ func (f *delayFilter) addRoundTrip(now, roundTrip time.Duration) {
 	f.newestRoundTrip = roundTrip
 	f.roundTrip.addValue(now, basePeriod, roundTrip)
 	if f.returnDelay != 0 {
-		f.returnNoise += (min((roundTrip-f.newest-f.returnDelay).Abs(), maxNoiseSample) - f.returnNoise) / noiseSampleCount
+		f.returnNoise += (min((roundTrip-f.newest-f.returnDelay).Abs(), standingPeriod) - f.returnNoise) / noiseSampleCount
 	}
 	f.returnDelay = roundTrip - f.newest
 	f.base.raiseTo(f.newest - (roundTrip - f.roundTrip.getValue()) - standingPeriod)
@@ -80,3 +85,6 @@ func (f *delayFilter) getStandingQueue() time.Duration {
 func (f *delayFilter) getJitter() time.Duration {
 	return scaleDuration(min(f.returnNoise, 2*f.noise), jitterGain)
 }
+
+// getExcessQueue returns the standing queue that jitter does not explain. It may be negative.
+func (f *delayFilter) getExcessQueue() time.Duration { return f.getStandingQueue() - f.getJitter() }

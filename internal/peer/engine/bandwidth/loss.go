@@ -1,6 +1,9 @@
 package bandwidth
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// lossMemoryCount is the number of packets, and lossMemoryTime the time, over which a LossCounter forgets.
@@ -15,6 +18,14 @@ const (
 	excessLossCount    = 12
 	randomLossGain     = 1.5
 	toleratedLossRatio = 0.02
+	// Above visibleQueue, each packet that is lost beyond the loss without a queue lowers
+	// the depth scale by overflowStep, down to minDepthScale.
+	visibleQueue  = 10 * time.Millisecond
+	overflowStep  = 0.1
+	minDepthScale = 0.15
+	// The scale recovers in depthRecoveryTime, or at once if packets pass a queue of deepQueue.
+	depthRecoveryTime = time.Minute
+	deepQueue         = 150 * time.Millisecond
 )
 
 // LossCounter averages the share of lost packets. The zero value has counted none.
@@ -34,19 +45,12 @@ func (c *LossCounter) GetRatio(assumedRatio float64) float64 {
 	return (c.lostCount + assumedRatio*lossPriorCount) / (c.packetCount + lossPriorCount)
 }
 
-type lossVerdict uint8
-
-const (
-	lossExpected lossVerdict = iota
-	// lossExcessive asks for a lower rate.
-	lossExcessive
-	// lossRandom means that the lower rate did not help.
-	lossRandom
-)
-
-// lossClassifier separates congestion from random loss, which is the loss that remains at a lower rate.
+// lossClassifier separates congestion from random loss, which
+// is the loss that remains without a queue and at a lower rate.
 type lossClassifier struct {
-	randomRatio float64
+	all, unqueued LossCounter
+	// depthScale is below 1 if the route's queue overflows before it reaches the usual threshold.
+	depthScale, randomRatio float64
 	// packetCount and lostCount run from the last time that loss was as expected, or from loweredAt during a test.
 	packetCount, lostCount float64
 	// testedRatio is the excessive loss that started the test in progress, or 0.
@@ -54,28 +58,51 @@ type lossClassifier struct {
 	loweredAt   time.Duration
 }
 
-// addCounts takes the counts of a report whose packets were sent from sentAt on.
-func (c *lossClassifier) addCounts(now, sentAt time.Duration, packetCount, lostCount int) lossVerdict {
-	if sentAt < c.loweredAt {
-		return lossExpected
+// addReport takes a report whose packets met queue, and reports whether the rate must fall.
+func (c *lossClassifier) addReport(now, elapsed time.Duration, report *Report, queue time.Duration) bool {
+	c.all.AddCounts(now, report.PacketCount, report.LostCount)
+	c.depthScale += divideDurations(elapsed, depthRecoveryTime)
+	switch {
+	case queue < visibleQueue:
+		c.unqueued.AddCounts(now, report.PacketCount, report.LostCount)
+	case queue < deepQueue:
+		// A full relay spreads its drops over so many flows that none has excessive loss.
+		expectedCount := float64(report.PacketCount) * (randomLossGain*c.unqueued.GetRatio(0) + toleratedLossRatio/4)
+		c.depthScale *= math.Exp(overflowStep * (expectedCount - float64(report.LostCount)))
+	default:
+		c.depthScale = 1
 	}
-	c.packetCount += float64(packetCount)
-	c.lostCount += float64(lostCount)
-	ratio, verdict := c.lostCount/max(c.packetCount, 1), lossExpected
+	c.randomRatio = min(c.randomRatio, 2*c.unqueued.GetRatio(0))
+	isExcessive := len(report.Samples) > 0 && report.Samples[0].SentAt >= c.loweredAt && c.testLoss(report)
+	if isExcessive {
+		c.depthScale *= decreaseGain
+		c.loweredAt = now
+	}
+	c.depthScale = min(max(c.depthScale, minDepthScale), 1)
+	return isExcessive
+}
+
+// testLoss reports whether the loss has become excessive. The loss after the following decrease counts as random.
+func (c *lossClassifier) testLoss(report *Report) bool {
+	c.packetCount += float64(report.PacketCount)
+	c.lostCount += float64(report.LostCount)
+	ratio := c.lostCount / max(c.packetCount, 1)
 	excessCount := c.lostCount - c.packetCount*(randomLossGain*c.randomRatio+toleratedLossRatio)
 	switch {
 	case c.testedRatio > 0 && c.packetCount*c.testedRatio < 2*excessLossCount:
-		return lossExpected
+		return false
 	case c.testedRatio > 0:
-		if ratio > (c.testedRatio+c.randomRatio)/2 && ratio < 2*c.randomRatio {
-			verdict = lossRandom
-		}
 		c.randomRatio, c.testedRatio = (c.randomRatio+ratio)/2, 0
 	case excessCount > excessLossCount:
-		c.testedRatio, c.loweredAt, verdict = ratio, now, lossExcessive
+		c.testedRatio = ratio
 	case excessCount > 0:
-		return lossExpected
+		return false
 	}
 	c.packetCount, c.lostCount = 0, 0
-	return verdict
+	return c.testedRatio > 0
+}
+
+// isOverflowing reports whether recent loss has come with a queue.
+func (c *lossClassifier) isOverflowing() bool {
+	return c.all.GetRatio(0) > randomLossGain*c.unqueued.GetRatio(0)+toleratedLossRatio
 }

@@ -197,3 +197,31 @@ func BenchmarkSharing(b *testing.B) {
 	}
 	runCases(b, cases)
 }
+
+// measureMessages returns the delay that messages have beside video and a file, above that of the link.
+func measureMessages(link properties) measurement {
+	return func(s *simulation) metrics {
+		session := s.startUpload(s.newUplink(link))
+		session.startCamera()
+		var sendTimes, delays []time.Duration
+		session.expert.messageReceived = func(wire.Message) {
+			delays = append(delays, s.Now()-sendTimes[len(delays)]-link.Delay)
+		}
+		s.RunFor(10 * time.Second)
+		s.ScheduleEvery(50*ms, func() {
+			sendTimes = append(sendTimes, s.Now())
+			s.requireNoError(session.field.plane.SendMessage(session.field.getTime(), wire.Message{Topic: "pointer"}))
+			session.field.pollPlane()
+		})
+		goodput := session.measureGoodput(20*time.Second, link.Rate)
+		return metrics{"%goodput": goodput, "delay-ms": float64(percentile.Compute(delays, 95) / ms)}
+	}
+}
+
+func BenchmarkMessages(b *testing.B) {
+	runCases(b, map[string]measurement{
+		"3Mbps":   measureMessages(properties{Rate: 3 * mbps, QueueBytes: 250_000, Delay: 25 * ms}),
+		"800kbps": measureMessages(properties{Rate: 800 * kbps, QueueBytes: 250_000, Delay: 25 * ms}),
+		"600ms":   measureMessages(properties{Rate: 2 * mbps, QueueBytes: 250_000, Delay: 300 * ms}),
+	})
+}

@@ -51,6 +51,7 @@ func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe boo
 		priorityRate := min(rate*(1-fileShare), float64(p.config.MaxVideoBitrate)*(1-fileShare))
 		rate = max(priorityRate, rate/2, min(minRate, rate*(1-minFileShare)))
 	}
+	p.planner.DiscardStale(now, best.GetPacingRate(route.Video))
 	return p.planner.PlanFrame(now, video.Budget{Rate: rate, IsConfirmed: best.IsConfirmed()})
 }
 
@@ -85,6 +86,9 @@ func (p *Plane) isBelowMinBitrate() bool {
 // getProtection returns the parity that a fragment earns on carrier.
 func getProtection(carrier *route.Route) (protection video.Protection) {
 	lossRatio := carrier.GetLossRatio()
+	if lossRatio <= negligibleLossRatio && carrier.IsStream() {
+		return protection
+	}
 	if carrier.Estimator.GetRoundTrip() >= parityRoundTrip {
 		protection.Delta = min(max(parityLossGain*lossRatio, minParityRatio), maxParityRatio)
 	}

@@ -93,7 +93,7 @@ func (t *Table) TakeProbe(now time.Duration, route *Route) (isDue, needsCheck bo
 		return false, false
 	}
 	route.probedAt = max(now, 1)
-	return true, t.IsSearching(now) || route.IsOverdue() && now-route.heardAt >= overdueTimeout || route.IsSilent()
+	return true, t.IsSearching(now) || route.lateness >= 2*overdueTimeout
 }
 
 // GetDeadline returns when a probe, a report or a new ranking is next due.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
-	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -25,6 +24,10 @@ const (
 	referencePacketCount = 4
 	// maxLossRatio ranks a route behind every one that works, but before a long silence.
 	maxLossRatio = 0.6
+	// An overdue report is expected to take latenessGain times as long as it has exceeded its timeout.
+	latenessGain = 3
+	// lateRoundTrip is the round trip above which a picture cannot be proved fresh.
+	lateRoundTrip = 900 * time.Millisecond
 	// splitDelay is how much later than the best route another uplink may deliver, to add its rate to the video's.
 	splitDelay = 100 * time.Millisecond
 	// maxVideoDelay is the predicted queue above which a route takes no new frame.
@@ -42,7 +45,7 @@ func (t *Table) Rank(now time.Duration) {
 		route.lateness = now - route.getReportDueTime()
 		route.delay = max(route.Estimator.GetQueueDelay(), route.Estimator.GetStandingQueue())
 		if route.IsOverdue() {
-			route.delay = max(route.delay, route.lateness)
+			route.delay = max(route.delay, latenessGain*route.lateness-overdueTimeout*(latenessGain-1))
 		}
 	}
 	for _, route := range t.routes {
@@ -50,11 +53,22 @@ func (t *Table) Rank(now time.Duration) {
 	}
 	t.selectLeaders(now)
 	for _, route := range t.routes {
-		if route.delay >= overdueTimeout && t.best != nil && route != t.best && !t.best.IsOverdue() &&
-			route.score > t.best.score+splitDelay && (route.uplink != t.best.uplink || t.best.hasBypassed(route)) {
-			route.history.recallPayloads(route.delay >= outageTimeout)
+		if t.isOutrun(route) {
+			route.history.recallPayloads(max(route.lateness, route.Estimator.GetQueueDelay()) >= outageTimeout)
 		}
 	}
+}
+
+// isOutrun reports whether the best route would deliver sooner what route has in flight.
+func (t *Table) isOutrun(route *Route) bool {
+	best := t.best
+	if route.delay < overdueTimeout || best == nil || route == best || best.IsOverdue() {
+		return false
+	}
+	if route.uplink == best.uplink {
+		return best.hasBypassed(route)
+	}
+	return route.IsOverdue() || route.score > best.score+splitDelay
 }
 
 func (t *Table) selectLeaders(now time.Duration) {
@@ -69,6 +83,9 @@ func (t *Table) selectLeaders(now time.Duration) {
 			}
 		}
 		if uplink.leader != nil {
+			if previous != nil && previous != uplink.leader && uplink.leader.isIdle && !previous.IsSilent() {
+				uplink.leader.Estimator.ShareUplink(previous.Estimator)
+			}
 			uplink.leader.startBursts(now)
 			t.best = selectBetter(t.best, uplink.leader, previousBest)
 			t.leaders = append(t.leaders, uplink.leader)
@@ -99,8 +116,9 @@ func (t *Table) predictArrival(route *Route) time.Duration {
 		waitTime = max(waitTime, leader.getWaitTime())
 	}
 	// Without a packet on the costlier route, which would bring the missing report, only reports may have been lost.
-	if t.best != nil && route.GetCost() > t.best.GetCost() && route.heardAt <= t.best.getReportDueTime() {
-		waitTime = max(waitTime, t.best.lateness)
+	if t.best != nil && route.GetCost() > t.best.GetCost() && t.best.IsOverdue() &&
+		route.heardAt <= t.best.getReportDueTime() {
+		waitTime = max(waitTime, t.best.delay)
 	}
 	roundTrip := route.Estimator.GetRoundTrip()
 	lossRatio := min(route.GetLossRatio(), maxLossRatio)
@@ -110,7 +128,7 @@ func (t *Table) predictArrival(route *Route) time.Duration {
 	// A repair needs a later packet, its report and the resent packet to arrive.
 	success := (1 - lossRatio) * (1 - lossRatio) * (1 - lossRatio)
 	repairTime := float64(roundTrip+maxReportDelay) * referencePacketCount * lossRatio / success
-	return roundTrip/2 + waitTime + time.Duration(repairTime)
+	return roundTrip/2 + 2*max(roundTrip-lateRoundTrip, 0) + waitTime + time.Duration(repairTime)
 }
 
 func (r *Route) getWaitTime() time.Duration {
@@ -136,7 +154,7 @@ func (r *Route) getCostTime() time.Duration {
 	if r.path.Kind == wire.PathKind_RELAY && !r.path.InUse {
 		cost += 2 * switchCost
 	}
-	if r.info.Protocol == transport.TCP || r.info.Protocol == transport.TLS {
+	if r.IsStream() {
 		cost += 2 * switchCost
 	}
 	return cost
@@ -186,7 +204,7 @@ func (t *Table) GetVideoRate() (rate float64) {
 func (t *Table) GetFileCost() wire.UplinkCost {
 	cost := t.best.GetCost()
 	for _, route := range t.leaders {
-		if route.delay < outageTimeout && !route.mtu.isBlocked {
+		if route.delay < SilenceTimeout && !route.mtu.isBlocked {
 			cost = min(cost, route.GetCost())
 		}
 	}

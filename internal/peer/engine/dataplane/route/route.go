@@ -55,11 +55,11 @@ type Route struct {
 	progressAt, peerProbedAt time.Duration
 	// revivedAt is when a packet of the other peer ended the newest outage.
 	revivedAt time.Duration
-	// interactiveUntil is when the route stops counting as a carrier of audio, messages or video.
-	interactiveUntil         time.Duration
-	isIdle                   bool
-	minRoundTrip             time.Duration
-	sentBytes, receivedBytes uint64
+	// The route counts as a carrier of audio or video until mediaUntil, and of messages until messagesUntil.
+	mediaUntil, messagesUntil time.Duration
+	isIdle                    bool
+	minRoundTrip              time.Duration
+	sentBytes, receivedBytes  uint64
 
 	// Table.Rank sets these fields. lateness is the time since a report became due, delay the
 	// predicted wait of a packet, and score the predicted arrival time of a frame plus the route's cost.
@@ -124,8 +124,10 @@ func (r *Route) PacketSent(now time.Duration, mode packet.Mode, size int, payloa
 	if payload.Kind != 0 {
 		r.payloadSentAt, r.isIdle = now, false
 	}
-	if payload.Kind >= packet.KindAudio && payload.Kind != packet.KindSegment {
-		r.interactiveUntil = now + idleTimeout
+	if payload.Kind == packet.KindMessage {
+		r.messagesUntil = now + idleTimeout
+	} else if payload.Kind == packet.KindAudio || payload.Kind == packet.KindFragment {
+		r.mediaUntil = now + idleTimeout
 	}
 	r.pacer.addPacket(payload.Kind, size)
 }
@@ -158,7 +160,11 @@ func (r *Route) reportReceived(now time.Duration, report *packet.Report, isRound
 		r.progressAt = now - (report.SentAt - summary.Samples[count-1].ArrivedAt)
 	}
 	summary.IsRoundTrip = isRoundTrip
-	r.Estimator.SetInteractive(now < r.interactiveUntil)
+	if now < r.messagesUntil {
+		summary.Traffic = bandwidth.Messages
+	} else if now < r.mediaUntil {
+		summary.Traffic = bandwidth.Media
+	}
 	r.Estimator.ReportReceived(now, summary)
 	r.uplink.loss.AddCounts(now, summary.PacketCount, summary.LostCount)
 	if isRoundTrip && len(summary.Samples) > 0 {
@@ -184,3 +190,8 @@ func (r *Route) GetBaseSize() int { return r.mtu.baseSize }
 
 // GetSentBytes returns the size of all packets sent.
 func (r *Route) GetSentBytes() uint64 { return r.sentBytes }
+
+// IsStream reports whether TCP repairs the losses on this peer's uplink.
+func (r *Route) IsStream() bool {
+	return r.info.Protocol == transport.TCP || r.info.Protocol == transport.TLS
+}

@@ -102,6 +102,7 @@ func (p *Planner) DiscardStale(now time.Duration, pacingRate float64) {
 	isLarger := queuedSize > 2*p.keyframeSize || queuedSize > p.keyframeSize && p.sender.GetStart() >= p.keyframeEnd
 	if isLarger && age+bandwidth.GetSendDuration(float64(queuedSize), pacingRate) > maxRepairDelay {
 		p.Restart()
+		p.sent = bandwidth.Bucket{}
 	}
 }
 
