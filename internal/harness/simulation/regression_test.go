@@ -96,13 +96,15 @@ func TestInstanceJoinsAfterLosingItsFirstUpdate(t *testing.T) {
 	runSession(t, func(sim *simulator, s *session) {
 		sim.RunFor(joinDuration)
 		s.field.startInstance()
-		defer sim.cluster.deliveryFilters.addFault(func(delivery *nodewire.Delivery) bool {
+		// The rejoin in its hello admits the instance, which does not know its generation yet.
+		removeFilter := sim.cluster.deliveryFilters.addFault(func(delivery *nodewire.Delivery) bool {
 			update := delivery.GetMessage().GetUpdate()
-			return update != nil && update.BaseVersion == 0 && len(s.expert.instances) == 1
-		})()
-		sim.RunFor(300 * time.Millisecond)
-		// The expert's rejoin admits the field instance, which does not know its generation yet.
-		s.expert.startInstance()
+			return update != nil && update.BaseVersion == 0
+		})
+		sim.RunFor(time.Second)
+		assert.EqualValues(t, 2, s.expert.getNewestInstance().grant.Epoch)
+		assert.Nil(t, s.field.getNewestInstance().grant)
+		removeFilter()
 		sim.RunFor(joinDuration)
 		field := s.field.getNewestInstance()
 		assert.Equal(t, wire.Status_HEALTHY, field.status.Status)
