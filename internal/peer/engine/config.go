@@ -72,7 +72,8 @@ func (c *Config) applyDefaults() error {
 	case len(c.NodeURLs) == 0:
 		return fmt.Errorf("%w: no signaling URL", ErrInvalidConfig)
 	case video.FrameRate < minFrameRate || video.FrameRate > maxFrameRate:
-		return fmt.Errorf("%w: frame rate %d, expected %d to %d", ErrInvalidConfig, video.FrameRate, minFrameRate, maxFrameRate)
+		return fmt.Errorf("%w: frame rate %d, expected %d to %d",
+			ErrInvalidConfig, video.FrameRate, minFrameRate, maxFrameRate)
 	case video.MinBitrate <= 0 || video.MinBitrate > video.MaxBitrate:
 		return fmt.Errorf("%w: video bitrate range %d to %d", ErrInvalidConfig, video.MinBitrate, video.MaxBitrate)
 	}

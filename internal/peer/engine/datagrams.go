@@ -9,7 +9,9 @@ import (
 )
 
 // DatagramReceived handles a datagram from the other peer. Malformed ones are dropped.
-func (e *Engine) DatagramReceived(now time.Duration, path wire.PathID, route transport.RouteID, datagram wire.Datagram) {
+func (e *Engine) DatagramReceived(
+	now time.Duration, path wire.PathID, route transport.RouteID, datagram wire.Datagram,
+) {
 	e.now = now
 	epoch, control, packet, err := wire.ParseDatagram(datagram.Bytes)
 	if err != nil || !e.paths.IsOpen(path) {

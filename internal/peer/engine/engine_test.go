@@ -76,7 +76,7 @@ func TestHelloCarriesRejoin(t *testing.T) {
 func TestStatusNamesSignalingFailure(t *testing.T) {
 	d := newDriver(t)
 	d.SocketClosed(d.now, 1, "untrusted certificate")
-	d.advanceBy(time.Millisecond)
+	d.advanceBy(500 * time.Millisecond)
 	require.Equal(t, wire.Reason_SIGNALING_UNREACHABLE, d.status.Reason)
 	require.Contains(t, d.status.Detail, "untrusted certificate")
 }
@@ -84,7 +84,9 @@ func TestStatusNamesSignalingFailure(t *testing.T) {
 func TestPathOutlivesSilenceAndStatusNamesRouteFailures(t *testing.T) {
 	d := newDriver(t)
 	d.joinSession()
-	d.RouteFailed(d.now, 1, transport.RouteFailure{Uplink: "eth0", Protocol: transport.TLS, Remote: "relay", Cause: "reset"})
+	d.RouteFailed(d.now, 1, transport.RouteFailure{
+		Uplink: "eth0", Protocol: transport.TLS, Remote: "relay", Cause: "reset",
+	})
 	d.RouteFailed(d.now, 9, transport.RouteFailure{Cause: "a closed path's callback"})
 	d.advanceBy(time.Hour)
 	require.True(t, d.open[1])

@@ -93,7 +93,8 @@ func IsCurable(stall wire.Reason) bool {
 // canStepHelp is false for an incurable stall, a full queue and an unreachable peer.
 func canStepHelp(input *Input) bool {
 	isCongested := input.Now-input.ReceivedAt < resetTimeout && input.QueueDelay >= congestedDelay
-	return IsCurable(input.Stall) && !isCongested && probe.IsRecent(input.Now, max(input.ReceivedAt, input.Signaling.LastAt))
+	isReachable := probe.IsRecent(input.Now, max(input.ReceivedAt, input.Signaling.LastAt))
+	return IsCurable(input.Stall) && !isCongested && isReachable
 }
 
 // hasConnectingPath reports whether a path, perhaps added outside the ladder, has not had the time to connect.

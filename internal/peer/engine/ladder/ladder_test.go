@@ -58,7 +58,9 @@ func TestNoStepIsTakenThatCannotHelp(t *testing.T) {
 		"late picture":     func(input *ladder.Input) { input.Stall = wire.Reason_VIDEO_LATE },
 		"slow link":        func(input *ladder.Input) { input.Stall = wire.Reason_LOW_BANDWIDTH },
 		"full queue":       func(input *ladder.Input) { input.ReceivedAt, input.QueueDelay = input.Now, time.Second },
-		"connecting path":  func(input *ladder.Input) { input.Paths = []paths.Path{{Path: &wire.Path{}, OpenedAt: input.Now}} },
+		"connecting path": func(input *ladder.Input) {
+			input.Paths = []paths.Path{{Path: &wire.Path{}, OpenedAt: input.Now}}
+		},
 	} {
 		require.Empty(t, listSteps(adjust), name)
 	}

@@ -29,7 +29,8 @@ func (f *Failures) RouteFailed(route transport.RouteFailure) {
 func (f *Failures) PathFailed(cause string) { f.addFailure(failure{"path", cause}) }
 
 func (f *Failures) addFailure(added failure) {
-	if index := slices.IndexFunc(f.entries, func(entry failure) bool { return entry.subject == added.subject }); index >= 0 {
+	index := slices.IndexFunc(f.entries, func(entry failure) bool { return entry.subject == added.subject })
+	if index >= 0 {
 		f.entries[index] = added
 	} else {
 		f.entries = append(f.entries[max(len(f.entries)+1-maxFailureCount, 0):], added)

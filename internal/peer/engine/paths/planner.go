@@ -22,7 +22,8 @@ type Plan struct {
 	AddDirect, AddRelay bool
 }
 
-// Planner keeps one direct path, one relay path, and a second relay path for a relayed session. Only the expert has one.
+// Planner keeps one direct path, one relay path, and a second relay path for a relayed session.
+// Only the expert uses it.
 type Planner struct {
 	keepsStandby bool
 	// carrier has carried the session's evidence since carrierSince; 0 during an outage.

@@ -65,7 +65,8 @@ type Machine struct {
 	evidenceSince time.Duration
 }
 
-// NewMachine returns the Machine of an instance that starts at now. hasWorked is true if an earlier instance had evidence.
+// NewMachine returns the Machine of an instance that starts at now.
+// hasWorked is true if an earlier instance had evidence.
 func NewMachine(now time.Duration, role wire.Role, hasWorked bool) *Machine {
 	machine := &Machine{role: role, since: now, cause: wire.Reason_JOINING}
 	if hasWorked {
@@ -82,10 +83,11 @@ func (m *Machine) PeerAwaited(now time.Duration) { m.since = now }
 
 // Observe makes one transition.
 func (m *Machine) Observe(observed Observation) {
-	if observed.Grant.Epoch != m.previous.Grant.GetEpoch() || observed.Grant.Outcome != m.previous.Grant.GetOutcome() {
+	isNewEpoch := observed.Grant.Epoch != m.previous.Grant.GetEpoch()
+	if isNewEpoch || observed.Grant.Outcome != m.previous.Grant.GetOutcome() {
 		m.outcomeAt = observed.Now
 	}
-	if observed.EvidencePath != 0 && (m.previous.EvidencePath == 0 || observed.Grant.Epoch != m.previous.Grant.GetEpoch()) {
+	if observed.EvidencePath != 0 && (m.previous.EvidencePath == 0 || isNewEpoch) {
 		m.evidenceSince = observed.Now
 	}
 	hasFailed := m.detectFailure(observed)
@@ -111,8 +113,9 @@ func (m *Machine) Observe(observed Observation) {
 // getNextState is the transition function.
 func (m *Machine) getNextState(observed Observation, hasFailed bool) State {
 	isStalled := observed.Stall != wire.Reason_NO_REASON
+	hasRecovered := m.isConfirmed(observed.Grant) && observed.Sustained && observed.EvidencePath != 0
 	switch {
-	case m.state == Working && !hasFailed, m.isConfirmed(observed.Grant) && observed.Sustained && observed.EvidencePath != 0:
+	case m.state == Working && !hasFailed, hasRecovered:
 		return Working
 	case m.state == Joining && (!isStalled || m.evidenceSince == 0):
 		return Joining

@@ -7,8 +7,11 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// detailInterval limits the changes that keep the status and its reason. The best route can change with every frame.
-const detailInterval = time.Second
+// A new status is published at once. Its other fields can change with every frame, so they are limited.
+const (
+	reasonInterval = 400 * time.Millisecond
+	detailInterval = time.Second
+)
 
 // Status is what a user should be shown.
 type Status struct {
@@ -26,20 +29,25 @@ type Status struct {
 
 // Publisher remembers what has been published. The zero value is ready to use.
 type Publisher struct {
-	published   Status
-	publishedAt time.Duration
-	reported    *wire.Report
+	published Status
+	// publishedAt is the time of the newest change, and reasonAt of the newest status or reason.
+	publishedAt, reasonAt time.Duration
+	reported              *wire.Report
 }
 
 // IsDue reports whether a Status with this status and reason should be built and passed to Publish.
 func (p *Publisher) IsDue(now time.Duration, status wire.Status, reason wire.Reason) bool {
-	return status != p.published.Status || reason != p.published.Reason || now-p.publishedAt >= detailInterval
+	isReasonDue := reason != p.published.Reason && now-p.reasonAt >= reasonInterval
+	return status != p.published.Status || isReasonDue || now-p.publishedAt >= detailInterval
 }
 
 // Publish reports whether current differs from the last status.
 func (p *Publisher) Publish(now time.Duration, current Status) bool {
 	if current == p.published {
 		return false
+	}
+	if current.Status != p.published.Status || current.Reason != p.published.Reason {
+		p.reasonAt = now
 	}
 	p.published, p.publishedAt = current, now
 	return true

@@ -64,7 +64,7 @@ func (h *healthTracker) setDemand(schedule *schedule, expected bool, waitReason 
 	h.waitReason, h.Backpressure = waitReason, wire.Reason_NO_REASON
 	switch {
 	case waitReason == wire.Reason_NO_REASON:
-	case waitReason == wire.Reason_METERED_UPLINK || schedule.isDue(h.waitingSince + backpressureDelay):
+	case waitReason == wire.Reason_METERED_UPLINK || schedule.isDue(h.waitingSince+backpressureDelay):
 		h.Backpressure = waitReason
 	default:
 		// A short wait, such as the read after each epoch change, must not clear a stall.
@@ -79,7 +79,7 @@ func (h *healthTracker) setDemand(schedule *schedule, expected bool, waitReason 
 // filterBackpressure returns a reason from the other peer if it is a kind of backpressure.
 func filterBackpressure(reason wire.Reason) wire.Reason {
 	if reason == wire.Reason_STORAGE_BACKPRESSURE || reason == wire.Reason_REGISTRY_UNAVAILABLE ||
- reason == wire.Reason_METERED_UPLINK {
+		reason == wire.Reason_METERED_UPLINK {
 		return reason
 	}
 	return wire.Reason_NO_REASON

@@ -29,8 +29,8 @@ type Sender struct {
 	receiverWaitReason wire.Reason
 	// isMetered is true while the only working uplink is one that files may not use.
 	isMetered bool
-	queries            []uint64
-	health             healthTracker
+	queries   []uint64
+	health    healthTracker
 	// changed is true if an event since the last pass may have created work.
 	changed bool
 }
