@@ -32,11 +32,13 @@ export function showError(text: string, error: unknown): void {
 /** Runs `action` on each click, and shows its failure in place of any earlier one. */
 export function handleClick(
   element: HTMLElement,
-  action: () => Promise<unknown>,
+  action: () => unknown,
   describeError: (error: unknown) => string,
 ): void {
   element.onclick = (): void => {
     findElement("#error").hidden = true;
-    action().catch((error: unknown): void => showError(describeError(error), error));
+    Promise.resolve()
+      .then(action)
+      .catch((error: unknown): void => showError(describeError(error), error));
   };
 }

@@ -2,7 +2,7 @@ import type { FileDescription } from "../src/index.js";
 import { createElement, findElement, handleClick, setText } from "./dom.js";
 
 /** Buttons by their text. */
-export type Actions = Record<string, () => Promise<unknown>>;
+export type Actions = Record<string, () => unknown>;
 
 export function createFileRow({ name, directory, originalName }: Partial<FileDescription>): HTMLElement {
   const template = findElement("#file-template") as HTMLTemplateElement;

@@ -22,7 +22,7 @@ async function downloadFile(stored: StoredFile): Promise<void> {
   const href = URL.createObjectURL(await openStoredFile(stored));
   Object.assign(document.createElement("a"), { href, download: stored.name }).click();
   setTimeout((): void => URL.revokeObjectURL(href), OBJECT_URL_LIFETIME_MS);
-  await setStoredFileEvictable(stored, true);
+  setStoredFileEvictable(stored, true);
 }
 
 function renderStoredFile(row: HTMLElement, file: StoredFile): void {
@@ -32,7 +32,7 @@ function renderStoredFile(row: HTMLElement, file: StoredFile): void {
       if (file.evictable || confirm(`You have not saved ${file.name}. Delete it anyway?`)) await deleteStoredFile(file);
     },
   };
-  if (file.evictable) actions.Keep = (): Promise<void> => setStoredFileEvictable(file, false);
+  if (file.evictable) actions.Keep = (): void => setStoredFileEvictable(file, false);
   const time = new Date(file.receivedAt).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
   const note = file.evictable ? " You saved it, so this copy is deleted when space runs out." : "";
   renderFileRow(

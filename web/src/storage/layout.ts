@@ -8,7 +8,7 @@ import type { StoredSessionId } from "./types.js";
 export const STORAGE_NAME = "galewright-v1";
 
 /** A file is named TRANSFER_ID.KIND, with a hexadecimal ID. internal/peer/browser/filestore describes the kinds. */
-export type EntryKind = "source" | "data" | "digests" | "published" | "evictable";
+export type EntryKind = "source" | "data" | "digests" | "published";
 
 export function formatKey({ role, sessionId }: StoredSessionId): string {
   return `${role}.${sessionId}`;

@@ -1,29 +1,25 @@
-// Frees browser storage. A received file is deleted only on request, or if it was marked evictable.
+// Frees the browser storage of sessions that are over.
 
 import { broadcastChange } from "./changes.js";
-import { ignoreMissing, isQuotaError } from "./errors.js";
+import { ignoreMissing, ignoreQuotaError, isQuotaError } from "./errors.js";
 import { deleteInstanceRecord, listOpenTimes } from "./instance.js";
 import {
   classifyEntries,
   formatKey,
-  getEntryName,
   getLockName,
   getTakeoverLockName,
   isSessionOpen,
   openSessionDirectory,
   readEntry,
   removeSessionDirectory,
+  STORAGE_NAME,
 } from "./layout.js";
-import { deleteStoredFile, listStoredSessions } from "./stored-files.js";
-import type { StoredFile, StoredSessionId } from "./types.js";
+import type { StoredSessionId } from "./types.js";
 
 /** The default session-idle-timeout, after which a transfer cannot resume. It applies when storage is full. */
 const MIN_IDLE_RETENTION_MS = 24 * 3_600_000;
 /** How long unfinished transfers are kept otherwise, which allows for a longer session-idle-timeout. */
 export const IDLE_RETENTION_MS = 7 * MIN_IDLE_RETENTION_MS;
-/** A page cannot observe the end of a download, so eviction waits for the time that a slow disk needs for a copy. */
-const DOWNLOAD_START_MS = 10_000;
-const DOWNLOAD_BYTES_PER_MS = 5000;
 
 /** Waits until no tab runs the session, then deletes its partly received files and its copies of outgoing files. */
 export async function deleteUnfinishedTransfers(id: StoredSessionId): Promise<void> {
@@ -36,6 +32,9 @@ export async function deleteUnfinishedTransfers(id: StoredSessionId): Promise<vo
 /** Waits until no instance runs, then deletes the files and the record of `key`. */
 export async function deleteSessionData(key: string): Promise<void> {
   await navigator.locks.request(getLockName(key), (): Promise<void> => removeSession(key));
+  for (const itemKey of Object.keys(localStorage)) {
+    if (itemKey.startsWith(`${STORAGE_NAME}/${key}/`)) localStorage.removeItem(itemKey);
+  }
   broadcastChange("changed");
 }
 
@@ -67,36 +66,16 @@ export async function removeIdleSessions(retentionMs: number): Promise<void> {
   }
 }
 
-/** Deletes the file that has been evictable for longest, and returns whether there was one. */
-async function evictFile(): Promise<boolean> {
-  let oldest: { file?: StoredFile; evictableAt: number } = { evictableAt: Date.now() };
-  for (const { files } of await listStoredSessions()) {
-    for (const file of files.filter(({ evictable }: StoredFile): boolean => evictable)) {
-      const marker = await readEntry(
-        await openSessionDirectory(formatKey(file)),
-        getEntryName(file.transferId, "evictable"),
-      );
-      const evictableAt = (marker?.lastModified ?? Infinity) + DOWNLOAD_START_MS + file.size / DOWNLOAD_BYTES_PER_MS;
-      if (evictableAt < oldest.evictableAt) oldest = { file, evictableAt };
-    }
-  }
-  if (oldest.file) await deleteStoredFile(oldest.file);
-  return oldest.file !== undefined;
-}
-
-/** Repeats `write` while it fails for lack of quota and something can be freed. */
-export async function writeWithReclamation<Result>(write: () => Promise<Result>): Promise<Result> {
-  for (let failureCount = 0; ; failureCount++) {
-    try {
-      return await write();
-    } catch (error: unknown) {
-      if (!isQuotaError(error)) throw error;
-      if (failureCount === 0) {
-        await removeIdleSessions(MIN_IDLE_RETENTION_MS);
-      } else if (!(await evictFile())) {
-        broadcastChange("full");
-        throw error;
-      }
-    }
+/** Repeats a write that fails for lack of quota after removing idle sessions, and reports if it fails again. */
+export async function writeWithReclamation(write: () => Promise<void>): Promise<void> {
+  try {
+    await write().catch(async (error: unknown): Promise<void> => {
+      ignoreQuotaError(error);
+      await removeIdleSessions(MIN_IDLE_RETENTION_MS);
+      await write();
+    });
+  } catch (error: unknown) {
+    if (isQuotaError(error)) broadcastChange("full");
+    throw error;
   }
 }

@@ -1,14 +1,18 @@
 import type { SessionState } from "../page/session-state.js";
 import type { Reason, Status } from "../types.js";
+import { watchStorage } from "./changes.js";
+import { evictFiles } from "./eviction.js";
 import { ImportLog } from "./import-log.js";
 import { parseKey } from "./layout.js";
 import { deleteSessionData, deleteUnfinishedTransfers } from "./reclamation.js";
 import { buildDescription, openStoredFile } from "./stored-files.js";
-import type { SendFileOptions } from "./types.js";
+import type { SendFileOptions, StorageChange } from "./types.js";
 
 const INTERRUPTED_FAILURE = "the page closed before the file was copied to browser storage";
 /** The reasons after which no instance can resume a transfer. */
 const FINAL_REASONS: Reason[] = ["user_left", "operator_ended", "expired"];
+/** The engine repeats a failed write every second, and this much is freed for each repetition. */
+const EVICTION_STEP_SIZE = 4 << 20;
 
 function generateTransferId(): string {
   const [random = 0n] = crypto.getRandomValues(new BigUint64Array(1));
@@ -18,6 +22,7 @@ function generateTransferId(): string {
 /** The file methods of a Session, on the page's thread. */
 export class SessionFiles {
   private readonly importLog: ImportLog;
+  private isEvicting: boolean = false;
   private isPersistenceRequested: boolean = false;
 
   /** `offerFile` resolves once the file and its transfer are stored. */
@@ -28,7 +33,11 @@ export class SessionFiles {
   ) {
     this.importLog = new ImportLog(key);
     state.addListener("transfer", (): void => this.requestPersistence());
+    const stopWatching = watchStorage((change: StorageChange): void => {
+      if (change === "full") void this.freeSpace();
+    });
     state.addListener("status", ({ status, reason }: Status): void => {
+      if (status === "ended") stopWatching();
       if (status !== "ended" || !FINAL_REASONS.includes(reason)) return;
       this.importLog.removeAllImports();
       deleteUnfinishedTransfers(parseKey(key)).catch((error: unknown): void =>
@@ -72,7 +81,7 @@ export class SessionFiles {
         directory = file.webkitRelativePath.replace(/\/?[^/]*$/, ""),
         metadata = "",
       } = options;
-      await this.offerFile(id, file, { mimeType, directory, metadata });
+      await this.offerWithEviction(id, file, { mimeType, directory, metadata });
     } finally {
       // The tab that took over reports what this one could not finish.
       if (this.state.status.reason !== "replaced") this.importLog.removeImport(id);
@@ -88,9 +97,28 @@ export class SessionFiles {
     return openStoredFile({ ...parseKey(this.key), transferId });
   }
 
-  async deleteStoredData(): Promise<void> {
-    await deleteSessionData(this.key);
-    this.importLog.removeAllImports();
+  deleteStoredData(): Promise<void> {
+    return deleteSessionData(this.key);
+  }
+
+  private async offerWithEviction(id: string, file: File, options: SendFileOptions): Promise<void> {
+    try {
+      await this.offerFile(id, file, options);
+    } catch (error: unknown) {
+      const hasCopyFailed = String(error).includes("QuotaExceededError") && !this.state.transfers.has(id);
+      if (!hasCopyFailed) throw error;
+      await evictFiles(file.size);
+      await this.offerFile(id, file, options);
+    }
+  }
+
+  private async freeSpace(): Promise<void> {
+    if (this.isEvicting) return;
+    this.isEvicting = true;
+    await evictFiles(EVICTION_STEP_SIZE).catch((error: unknown): void =>
+      console.warn("galewright: cannot evict files:", error),
+    );
+    this.isEvicting = false;
   }
 
   /** Firefox asks the user, so the request waits for the first file. */

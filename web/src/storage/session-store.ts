@@ -142,7 +142,9 @@ export class SessionStore {
     let handle = this.handles.get(name);
     if (!handle) {
       this.handles.set(name, (handle = this.acquireHandle(name, create)));
-      handle.catch((): void => void this.handles.delete(name));
+      handle.catch((): void => {
+        if (this.handles.get(name) === handle) this.handles.delete(name);
+      });
     }
     return handle;
   }

@@ -11,12 +11,23 @@ import {
   openSessionDirectory,
   parseKey,
   readEntry,
+  STORAGE_NAME,
 } from "./layout.js";
 import type { FileDescription, StoredFile, StoredFileId, StoredSession } from "./types.js";
 
 /** Describes a file of which only `name` and `size` are known. */
 export function buildDescription(name: string, size: number): FileDescription {
   return { name, size, directory: "", originalName: "", mimeType: "", metadata: "" };
+}
+
+/** The mark is in localStorage, because it must be writable while the quota of files is exceeded. */
+function getMarkKey(id: StoredFileId): string {
+  return `${STORAGE_NAME}/${formatKey(id)}/evictable/${id.transferId}`;
+}
+
+/** Returns when the file was marked evictable, if it is. */
+export function getMarkTime(id: StoredFileId): number | null {
+  return Number(localStorage.getItem(getMarkKey(id))) || null;
 }
 
 /** Version 0.1 wrote an empty marker, and a crash can leave a partial one. */
@@ -32,19 +43,18 @@ async function readStoredFile(
   directory: FileSystemDirectoryHandle,
   transferId: string,
 ): Promise<{ file: StoredFile; data: File } | undefined> {
-  const [marker, data, evictable] = await Promise.all([
+  const [marker, data] = await Promise.all([
     readEntry(directory, getEntryName(transferId, "published")),
     readEntry(directory, getEntryName(transferId, "data")),
-    readEntry(directory, getEntryName(transferId, "evictable")),
   ]);
   if (!marker || !data) return undefined;
+  const id = { ...parseKey(directory.name), transferId };
   const file = {
     ...buildDescription(`received-${transferId}`, data.size),
     ...(await parseMarker(marker)),
-    ...parseKey(directory.name),
-    transferId,
+    ...id,
     receivedAt: data.lastModified,
-    evictable: evictable !== undefined,
+    evictable: getMarkTime(id) !== null,
   };
   return { file, data };
 }
@@ -88,11 +98,9 @@ export async function openStoredFile(id: StoredFileId): Promise<File> {
 }
 
 /** Allows or forbids the SDK to delete the file when storage is full. Allow it once a copy exists elsewhere. */
-export async function setStoredFileEvictable(id: StoredFileId, evictable: boolean): Promise<void> {
-  const directory = await openSessionDirectory(formatKey(id));
-  const name = getEntryName(id.transferId, "evictable");
-  if (evictable) await directory.getFileHandle(name, { create: true });
-  else await ignoreMissing(directory.removeEntry(name));
+export function setStoredFileEvictable(id: StoredFileId, evictable: boolean): void {
+  if (evictable) localStorage.setItem(getMarkKey(id), String(Date.now()));
+  else localStorage.removeItem(getMarkKey(id));
   broadcastChange("changed");
 }
 
@@ -100,8 +108,9 @@ export async function setStoredFileEvictable(id: StoredFileId, evictable: boolea
 export async function deleteStoredFile(id: StoredFileId): Promise<void> {
   const directory = await ignoreMissing(openSessionDirectory(formatKey(id)));
   if (!directory) return;
-  for (const kind of ["data", "digests", "evictable", "published"] as const) {
+  for (const kind of ["data", "digests", "published"] as const) {
     await ignoreMissing(directory.removeEntry(getEntryName(id.transferId, kind)));
   }
+  localStorage.removeItem(getMarkKey(id));
   broadcastChange("changed");
 }

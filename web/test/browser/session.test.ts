@@ -21,7 +21,9 @@ test("a frozen picture shows its age, and mute and pause outlast a rejoin and a 
     await waitUntilHealthy({ field, expert });
     await waitForFreshVideo(expert.page);
     await expert.waitForElement("#stage:has(#overlay[hidden])");
-    await expert.waitForElement("aside:has(#attempts [data-step=rejoin][data-outcome=recovered]:not([data-epoch='1']))");
+    await expert.waitForElement(
+      "aside:has(#attempts [data-step=rejoin][data-outcome=recovered]:not([data-epoch='1']))",
+    );
     await expert.waitForText("The technician is muted");
     assert.equal(await expert.hasSoundSince(mutedTime), false);
     await field.clickButton("Unmute");

@@ -4,7 +4,6 @@
 //	TRANSFER_ID.data        an incoming file, each byte at its final offset
 //	TRANSFER_ID.digests     one SHA-256 per stored chunk
 //	TRANSFER_ID.published   its description, once the incoming file belongs to the application
-//	TRANSFER_ID.evictable   present if the application lets the SDK delete the file
 //
 // Package chunkstore cannot serve here, because it fences by renaming a
 // directory, which the origin private file system does not offer.
