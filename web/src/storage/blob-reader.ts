@@ -4,7 +4,7 @@ export const BLOCK_SIZE = 1 << 20;
 const READ_TIMEOUT_MS = 10_000;
 const MAX_READ_COUNT = 3;
 
-/** A browser can leave a read pending for ever, which would block every later import. The first result counts. */
+/** A read from a lost network drive can stay pending, which would block every later import. The first result counts. */
 async function readBlock(blob: Blob, offset: number): Promise<ArrayBuffer> {
   const reads: Promise<ArrayBuffer>[] = [];
   while (reads.length < MAX_READ_COUNT) {

@@ -19,6 +19,8 @@ export class SessionStore {
   /** Created by the first write, so that a call without files needs no quota. */
   private directory: FileSystemDirectoryHandle | undefined;
   private readonly handles = new Map<string, Promise<FileSystemSyncAccessHandle>>();
+  /** Chromium never settles createSyncAccessHandle if its file handle is garbage collected meanwhile. */
+  private readonly openingFiles = new Set<FileSystemFileHandle>();
   private readonly replacement: PromiseWithResolvers<void> = Promise.withResolvers();
   private newestImport: Promise<unknown> = Promise.resolve();
 
@@ -151,7 +153,8 @@ export class SessionStore {
 
   private async acquireHandle(name: string, create: boolean): Promise<FileSystemSyncAccessHandle> {
     const file = await (await this.openDirectory(create)).getFileHandle(name, { create });
-    const handle = await file.createSyncAccessHandle();
+    this.openingFiles.add(file);
+    const handle = await file.createSyncAccessHandle().finally((): void => void this.openingFiles.delete(file));
     try {
       await this.instance.checkOwnership();
     } catch (error: unknown) {

@@ -28,6 +28,8 @@ const OLD_STORAGE = JSON.parse(gunzipSync(readFileSync("test/fixtures/storage-0.
   StorageImage
 >;
 
+const GC_FLAGS: string[] = ["--js-flags=--expose-gc"];
+
 function computePatternDigest(length: number): string {
   return createHash("sha256")
     .update(Uint8Array.from({ length }, (_: unknown, index: number): number => index % 251))
@@ -131,28 +133,34 @@ describe("browser storage", PARALLEL, (): void => {
       );
     }));
 
-  test("300 photos arrive with their descriptions", (): Promise<void> =>
-    Environment.run(async (environment: Environment): Promise<void> => {
-      const options = { video: { disabled: true } };
-      const [field, expert] = await Promise.all([
-        connectSdkPage(environment, "field", options),
-        connectSdkPage(environment, "expert", options),
-      ]);
-      const ids = await field.evaluate((): Promise<string[]> => {
-        const sendPhoto = (_: unknown, index: number): Promise<string> =>
-          session.sendFile(new File([new Uint8Array(index)], `${index}.jpg`, { type: "image/jpeg" }), {
-            directory: "blade/2",
-            metadata: `Maß ${index}`,
-          });
-        return Promise.all(Array.from({ length: 300 }, sendPhoto));
-      });
-      for (const { id, name, size, directory, mimeType, metadata } of await waitForCompletions(expert, ids.length)) {
-        assert.deepEqual(
-          [id, name, directory, mimeType, metadata],
-          [ids[size], `${size}.jpg`, "blade/2", "image/jpeg", `Maß ${size}`],
-        );
-      }
-    }));
+  test("300 photos arrive with their descriptions while garbage is collected often", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const options = { video: { disabled: true } };
+        const [field, expert] = await Promise.all([
+          connectSdkPage(environment, "field", options),
+          connectSdkPage(environment, "expert", options),
+        ]);
+        for (const worker of [...field.workers(), ...expert.workers()]) {
+          if (worker.url().endsWith("storage-worker.js")) await worker.evaluate("setInterval(gc, 50)");
+        }
+        const ids = await field.evaluate((): Promise<string[]> => {
+          const sendPhoto = (_: unknown, index: number): Promise<string> =>
+            session.sendFile(new File([new Uint8Array(index)], `${index}.jpg`, { type: "image/jpeg" }), {
+              directory: "blade/2",
+              metadata: `Maß ${index}`,
+            });
+          return Promise.all(Array.from({ length: 300 }, sendPhoto));
+        });
+        for (const { id, name, size, directory, mimeType, metadata } of await waitForCompletions(expert, ids.length)) {
+          assert.deepEqual(
+            [id, name, directory, mimeType, metadata],
+            [ids[size], `${size}.jpg`, "blade/2", "image/jpeg", `Maß ${size}`],
+          );
+        }
+      },
+      { browsers: { field: "chromium", expert: "chromium" }, chromiumFlags: { field: GC_FLAGS, expert: GC_FLAGS } },
+    ));
 
   test("storage of version 0.1 opens whole, and its half-finished transfer resumes", (): Promise<void> =>
     Environment.run(async (environment: Environment): Promise<void> => {
