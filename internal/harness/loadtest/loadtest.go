@@ -199,6 +199,11 @@ func (c *coordinator) runScenario(ctx context.Context, injector *nodeFaultInject
 // stopPeers ends the load and records the scheduling lag in summary.
 func (c *coordinator) stopPeers(ctx context.Context, summary *history.Summary) error {
 	lags, err := callWorkers[netem.Lag](ctx, c.workers, "Stop")
+	c.recordLags(summary, lags)
+	return err
+}
+
+func (c *coordinator) recordLags(summary *history.Summary, lags []netem.Lag) {
 	for index, lag := range lags {
 		if lag.P99 > maxSchedulingLag || lag.Max > maxGeneratorPause {
 			c.progress.Printf("worker %d lagged: p50 %s, p99 %s (limit %s), longest pause %s (limit %s)",
@@ -208,7 +213,6 @@ func (c *coordinator) stopPeers(ctx context.Context, summary *history.Summary) e
 		summary.SchedulingLagP99Ms = max(summary.SchedulingLagP99Ms, lag.P99.Seconds()*1000)
 		summary.SchedulingLagMaxMs = max(summary.SchedulingLagMaxMs, lag.Max.Seconds()*1000)
 	}
-	return err
 }
 
 func (c *coordinator) takeSampleAt(ctx context.Context, instant time.Time) (*sample, error) {

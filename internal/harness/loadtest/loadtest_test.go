@@ -21,6 +21,7 @@ import (
 	"github.com/galewright/galewright/internal/harness/loadtest/report"
 	"github.com/galewright/galewright/internal/harness/loadtest/worker"
 	"github.com/galewright/galewright/internal/harness/localcluster"
+	"github.com/galewright/galewright/internal/harness/netem"
 	"github.com/galewright/galewright/internal/server/admin/api"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -249,6 +250,17 @@ func TestBadInputIsRejectedBeforeAnyProcessStarts(t *testing.T) {
 		_, err := Run(t.Context(), options)
 		if _, isInput := errors.AsType[*InputError](err); !isInput || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Run returned %v, expected an InputError that contains %q", err, expected)
+		}
+	}
+}
+
+func TestOnePauseOfOneWorkerInvalidatesRun(t *testing.T) {
+	c := &coordinator{progress: newProgressPrinter(t.Output())}
+	for pause, expected := range map[time.Duration]bool{300 * time.Millisecond: false, 3 * time.Second: true} {
+		var summary history.Summary
+		c.recordLags(&summary, []netem.Lag{{P99: 3 * time.Millisecond, Max: pause}, {}})
+		if summary.GeneratorOverloaded != expected {
+			t.Errorf("after a pause of %s, GeneratorOverloaded is %t", pause, summary.GeneratorOverloaded)
 		}
 	}
 }

@@ -8,6 +8,7 @@ package history
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -53,7 +54,8 @@ func listFaults(plan *scenario.Plan) (faults []Fault) {
 		event := occurrence.Event
 		if _, found := indexes[event]; !found {
 			indexes[event] = len(faults)
-			name := formatEvent(event) + " on " + cmp.Or(event.Target, string(event.Role))
+			name := strings.Join(strings.Fields(
+				fmt.Sprintln(formatEvent(event)+":", event.Target, event.Side, event.LinkName, event.Role)), " ")
 			faults = append(faults, Fault{Name: name, Start: occurrence.Start})
 		}
 		fault := &faults[indexes[event]]
