@@ -27,6 +27,8 @@ var (
 type peerOptions struct {
 	URLs                             []string
 	Token, Directory, File, ClipFile string
+	// IsH264 is the codec of the clip, which is otherwise VP8.
+	IsH264 bool
 }
 
 // clip is encoded media that the peer sends in a loop. Only the first video frame is a keyframe.
@@ -56,9 +58,13 @@ func startPeer(argument string) error {
 	if err = errors.Join(err, json.Unmarshal(encoded, &media)); err != nil {
 		return err
 	}
+	var video client.VideoConfig
+	if options.IsH264 {
+		video.Codec = client.CodecH264
+	}
 	session, err := client.Connect(context.Background(), client.Config{
 		URLs: options.URLs, Token: client.StaticToken(options.Token), Store: client.NewDirectoryStore(options.Directory),
-		Decoder: tagChecker{},
+		Decoder: tagChecker{}, Video: video,
 		Events: client.Events{
 			StatusChanged:      func(status client.Status) { printEvent("status", status.Status.String()+" "+status.Path.String()) },
 			TransferProgressed: func(progress client.Progress) { printEvent(progress.File.Name, progress.State.String()) },

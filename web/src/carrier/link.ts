@@ -19,12 +19,13 @@ interface QueuedDatagram {
 
 /**
  * Moves the datagrams of one peer connection on its lanes. No specification promises that lanes work, so an end that
- * receives nothing on them changes to the data channel for good, and the other end follows.
+ * sends or receives nothing on them changes to the data channel for good, and the other end follows.
  */
 export class Link {
   private readonly lanes: Pick<Lane, "sendDatagram">[] = [];
   private readonly queue: QueuedDatagram[] = [];
   private hasLaneDelivered: boolean = false;
+  private hasLaneSent: boolean = false;
   private usesChannel: boolean = false;
 
   constructor(
@@ -33,7 +34,7 @@ export class Link {
   ) {
     channel.binaryType = "arraybuffer";
     channel.addEventListener("open", (): void => {
-      setTimeout((): void => void (this.usesChannel ||= !this.hasLaneDelivered), LANE_TIMEOUT_MS);
+      setTimeout((): void => void (this.usesChannel ||= !this.hasLaneDelivered || !this.hasLaneSent), LANE_TIMEOUT_MS);
     });
     channel.addEventListener("message", ({ data }: MessageEvent<ArrayBuffer>): void => {
       this.usesChannel = true;
@@ -64,7 +65,7 @@ export class Link {
   }
 
   private sendOnLane(datagram: ArrayBuffer): boolean {
-    for (const lane of this.lanes) if (lane.sendDatagram(datagram)) return true;
+    for (const lane of this.lanes) if (lane.sendDatagram(datagram)) return (this.hasLaneSent = true);
     return false;
   }
 

@@ -1,46 +1,75 @@
 import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { test } from "node:test";
+import { describe, test } from "node:test";
+import type { Role, VideoCodec } from "../../src/index.js";
 import { CallPage, computeDigest, createRandomFile } from "../support/call.js";
-import { bundlePageScript, Environment, TESTBED_PATH } from "../support/environment.js";
-import { waitUntil } from "../support/process.js";
+import { bundlePageScript, Environment, PARALLEL, TESTBED_PATH } from "../support/environment.js";
+import { DIRECT_ROUTE_LOST, DISABLE_LANES_SCRIPT, NEW_ADDRESS, UDP_BLOCKED, type Fault } from "../support/faults.js";
+import { waitUntil, type NamespaceProcess } from "../support/process.js";
 
-for (const [browserRole, goRole] of [
-  ["field", "expert"],
-  ["expert", "field"],
-] as const) {
-  test(`a browser as ${browserRole} exchanges media and files with the Go SDK, and falls back to the relay`, (): Promise<void> =>
-    Environment.run(async (environment: Environment): Promise<void> => {
-      const browser = await CallPage.open(environment, browserRole);
-      const options = {
-        urls: environment.cluster.urls,
-        token: environment.issueToken(goRole),
-        directory: join(environment.directory, "received"),
-        file: createRandomFile(environment, "from-go.bin", 1_000_000),
-        clipFile: join(environment.directory, "clip.json"),
-      };
-      await browser.page.evaluate(bundlePageScript("clip"));
-      writeFileSync(options.clipFile, JSON.stringify(await browser.page.evaluate((): Promise<object> => encodeClip())));
-      const goPeer = environment.network.startProcess(goRole, [
-        "env",
-        `SSL_CERT_FILE=${environment.cluster.caPath}`,
-        TESTBED_PATH,
-        "peer",
-        JSON.stringify(options),
-      ]);
-      await Promise.all([browser.waitForStatus("healthy", "direct"), goPeer.waitForEvent("status", "HEALTHY DIRECT")]);
+/** More audio packets than can be in flight when a fault begins: 2 s. */
+const RECOVERED_PACKET_COUNT = 100;
 
-      const path = createRandomFile(environment, "from-browser.bin", 1_000_000);
-      await browser.sendFile(path);
-      await environment.network.dropDirectPackets();
-      await Promise.all([browser.waitForStatus("healthy", "relay"), goPeer.waitForEvent("status", "HEALTHY RELAY")]);
-
-      const audioCount = goPeer.listEvents("audio").length;
-      await waitUntil("the Go peer receives audio", (): boolean => goPeer.listEvents("audio").length > audioCount);
-      await browser.waitForSound();
-      await goPeer.waitForEvent("from-browser.bin", "TRANSFER_COMPLETED");
-      assert.equal(await computeDigest(join(options.directory, "from-browser.bin")), await computeDigest(path));
-      assert.equal(await browser.downloadDigest("from-go.bin"), await computeDigest(options.file));
-    }));
+async function waitForMedia(browser: CallPage, goPeer: NamespaceProcess): Promise<void> {
+  const expectedCount = goPeer.listEvents("audio").length + RECOVERED_PACKET_COUNT;
+  await waitUntil("the Go peer receives audio", (): boolean => goPeer.listEvents("audio").length >= expectedCount);
+  await browser.waitForSound();
 }
+
+async function checkCall(
+  environment: Environment,
+  browserRole: Role,
+  codec: VideoCodec,
+  faults: Fault[],
+): Promise<void> {
+  const goRole = browserRole === "field" ? "expert" : "field";
+  const browser = await CallPage.open(environment, browserRole);
+  const options = {
+    urls: environment.cluster.urls,
+    token: environment.issueToken(goRole),
+    directory: join(environment.directory, "received"),
+    file: createRandomFile(environment, "from-go.bin", 1_000_000),
+    clipFile: join(environment.directory, "clip.json"),
+    isH264: codec === "h264",
+  };
+  await browser.page.evaluate(bundlePageScript("clip"));
+  writeFileSync(options.clipFile, JSON.stringify(await browser.page.evaluate(`encodeClip("${codec}")`)));
+  const command = ["env", `SSL_CERT_FILE=${environment.cluster.caPath}`, TESTBED_PATH, "peer", JSON.stringify(options)];
+  const goPeer = environment.network.startProcess(goRole, command);
+  await Promise.all([browser.waitForStatus("healthy", "direct"), goPeer.waitForEvent("status", "HEALTHY DIRECT")]);
+
+  const path = createRandomFile(environment, "from-browser.bin", 1_000_000);
+  await browser.sendFile(path);
+  for (const { name, inject, remainingPath } of faults) {
+    environment.appendLog("test", name);
+    await inject(environment);
+    await waitForMedia(browser, goPeer);
+    await browser.waitForStatus("healthy", remainingPath);
+    if (remainingPath) await goPeer.waitForEvent("status", `HEALTHY ${remainingPath.toUpperCase()}`);
+  }
+  await goPeer.waitForEvent("from-browser.bin", "TRANSFER_COMPLETED");
+  assert.equal(await computeDigest(join(options.directory, "from-browser.bin")), await computeDigest(path));
+  assert.equal(await browser.downloadDigest("from-go.bin"), await computeDigest(options.file));
+}
+
+void describe("Go peers", PARALLEL, (): void => {
+  for (const [name, role, codec] of [
+    ["chromium", "field", "vp8"],
+    ["chromium", "expert", "h264"],
+    ["firefox", "field", "vp8"],
+    ["firefox", "expert", "vp8"],
+  ] as const) {
+    test(`${name} as ${role} exchanges ${codec}, audio and files with the Go SDK through faults`, (): Promise<void> =>
+      Environment.run(
+        (environment: Environment): Promise<void> =>
+          checkCall(environment, role, codec, [DIRECT_ROUTE_LOST, NEW_ADDRESS, UDP_BLOCKED]),
+        { browsers: { [role]: name } },
+      ));
+  }
+
+  test("the Go SDK follows a browser to the data channel", (): Promise<void> =>
+    Environment.run((environment: Environment): Promise<void> => checkCall(environment, "field", "vp8", []), {
+      initScript: DISABLE_LANES_SCRIPT + bundlePageScript("probe"),
+    }));
+});

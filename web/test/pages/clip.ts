@@ -1,4 +1,6 @@
-// Encodes the real VP8 and Opus that the Go peer sends.
+// Encodes the real video and Opus that the Go peer sends.
+
+import type { VideoCodec } from "../../src/index.js";
 
 interface Clip {
   video: string[];
@@ -6,7 +8,7 @@ interface Clip {
 }
 
 declare global {
-  var encodeClip: () => Promise<Clip>;
+  var encodeClip: (codec: VideoCodec) => Promise<Clip>;
 }
 
 const FRAME_RATE = 15;
@@ -21,11 +23,12 @@ function collectBase64(packets: string[]): VideoEncoderInit & AudioEncoderInit {
   return { output, error: reportError };
 }
 
-globalThis.encodeClip = async (): Promise<Clip> => {
+globalThis.encodeClip = async (codec: VideoCodec): Promise<Clip> => {
   const clip: Clip = { video: [], audio: [] };
   const canvas = new OffscreenCanvas(320, 180);
   const video = new VideoEncoder(collectBase64(clip.video));
-  video.configure({ codec: "vp8", width: canvas.width, height: canvas.height });
+  const encoding = codec === "vp8" ? { codec } : ({ codec: "avc1.42e01f", avc: { format: "annexb" } } as const);
+  video.configure({ ...encoding, width: canvas.width, height: canvas.height });
   for (let index = 0; index < 3 * FRAME_RATE; index++) {
     canvas.getContext("2d")?.fillRect(4 * index, 0, 20, 20);
     const picture = new VideoFrame(canvas, { timestamp: (index * 1e6) / FRAME_RATE });

@@ -6,6 +6,9 @@ declare global {
   var session: Sdk.Session;
   var statuses: string[];
   var transfers: Record<string, Sdk.Transfer>;
+  /** The stream of the newest `publishDevices`. */
+  var devices: MediaStream;
+  var publishDevices: (constraints: MediaStreamConstraints) => Promise<void>;
   /** Connects with each of `tokens` in turn, then keeps using the last. */
   var connectSession: (options: Omit<Sdk.ConnectOptions, "getToken">, tokens: string[]) => Promise<void>;
 }
@@ -23,4 +26,9 @@ globalThis.connectSession = async (options: Omit<Sdk.ConnectOptions, "getToken">
     statuses.push(status);
   });
   session.on("transfer", (transfer: Sdk.Transfer): void => void (transfers[transfer.name] = transfer));
+};
+
+globalThis.publishDevices = async (constraints: MediaStreamConstraints): Promise<void> => {
+  globalThis.devices = await navigator.mediaDevices.getUserMedia(constraints);
+  session.publishStream(devices);
 };

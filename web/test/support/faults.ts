@@ -27,21 +27,38 @@ export function buildBlackout(seconds: number): Fault {
   };
 }
 
+/** Stands for a browser that gives a sender's transform no frames. */
+export const DISABLE_LANES_SCRIPT = "RTCRtpSender.prototype.replaceTrack = async () => {};";
+
+export const DIRECT_ROUTE_LOST: Fault = {
+  name: "direct route lost",
+  remainingPath: "relay",
+  inject: ({ network }: Environment): Promise<void> => network.dropDirectPackets(),
+};
+
+export const NEW_ADDRESS: Fault = {
+  name: "new interface address",
+  inject: ({ network }: Environment): Promise<void> => network.replaceFieldAddress(),
+};
+
+export const UDP_BLOCKED: Fault = {
+  name: "UDP blocked",
+  remainingPath: "relay",
+  inject: ({ network }: Environment): Promise<void> => network.dropPackets("meta l4proto udp"),
+};
+
 export const FAULTS: Fault[] = [
-  buildBlackout(3),
-  buildBlackout(20),
   {
     name: "large packets dropped",
     remainingPath: "relay",
     inject: ({ network }: Environment): Promise<void> => network.dropDirectPackets(LARGE_UDP),
   },
-  {
-    name: "direct route lost",
-    remainingPath: "relay",
-    inject: ({ network }: Environment): Promise<void> => network.dropDirectPackets(),
-  },
+  buildBlackout(3),
+  DIRECT_ROUTE_LOST,
+  buildBlackout(20),
   { name: "new NAT address", inject: ({ network }: Environment): Promise<void> => network.rebindNat() },
-  { name: "new interface address", inject: ({ network }: Environment): Promise<void> => network.replaceFieldAddress() },
+  UDP_BLOCKED,
+  NEW_ADDRESS,
   {
     name: "signaling node killed and direct route lost",
     remainingPath: "relay",

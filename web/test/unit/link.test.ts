@@ -29,9 +29,10 @@ for (const hasLaneDelivered of [true, false]) {
     const { link, channel, laneLengths, channelLengths } = new Fixture();
     channel.dispatchEvent(new Event("open"));
     if (hasLaneDelivered) link.laneDelivered(new ArrayBuffer(1));
+    link.sendDatagram(new ArrayBuffer(4));
     context.mock.timers.tick(2000);
     link.sendDatagram(new ArrayBuffer(5));
-    assert.deepEqual([laneLengths, channelLengths], hasLaneDelivered ? [[5], []] : [[], [5]]);
+    assert.deepEqual([laneLengths, channelLengths], hasLaneDelivered ? [[4, 5], []] : [[4], [5]]);
   });
 }
 

@@ -1,0 +1,84 @@
+import assert from "node:assert/strict";
+import { describe, test, type TestContext } from "node:test";
+import type { Statistics } from "../../src/index.js";
+import { CallPage, computeDigest, createRandomFile, startCall, waitUntilHealthy } from "../support/call.js";
+import { bundlePageScript, Environment, PARALLEL } from "../support/environment.js";
+import { DISABLE_LANES_SCRIPT, measureFreeze, UDP_BLOCKED, waitForFreshVideo } from "../support/faults.js";
+import { CELLULAR, SATELLITE } from "../support/network.js";
+import { waitUntil } from "../support/process.js";
+import { connectSdkPage, waitForReason } from "../support/sdk-page.js";
+
+const FILE_SIZE = 10_000_000;
+
+async function joinThroughRelay(environment: Environment): Promise<void> {
+  const [field, expert] = await Promise.all([
+    CallPage.open(environment, "field"),
+    CallPage.open(environment, "expert"),
+  ]);
+  await waitUntilHealthy({ field, expert }, "relay");
+  await waitForFreshVideo(expert.page);
+}
+
+void describe("routes", PARALLEL, (): void => {
+  test("video and a file continue when UDP is blocked during a call", (context: TestContext): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      const call = await startCall(environment);
+      const path = createRandomFile(environment, "scan.bin", FILE_SIZE);
+      await call.field.sendFile(path);
+      const savedBytes = await waitUntil("a chunk is saved", (): Promise<number> =>
+        call.expert.getSavedBytes("scan.bin"),
+      );
+      assert.ok(savedBytes < FILE_SIZE / 2, `${savedBytes} bytes were saved before the fault`);
+      const { excessFreezeMs } = await measureFreeze(environment, call.expert.page, UDP_BLOCKED);
+      context.diagnostic(`freeze ${excessFreezeMs} ms`);
+      await waitUntilHealthy(call, "relay");
+      assert.equal(await call.expert.downloadDigest("scan.bin"), await computeDigest(path));
+    }));
+
+  test("a field peer whose network blocks UDP joins through the relay", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      await UDP_BLOCKED.inject(environment);
+      await joinThroughRelay(environment);
+    }));
+
+  test("peers behind symmetric NATs join through the relay", (): Promise<void> =>
+    Environment.run(joinThroughRelay, { symmetricNat: true }));
+
+  test("browsers whose lanes carry nothing use the data channel", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const { field, expert } = await startCall(environment);
+        const path = createRandomFile(environment, "scan.bin", 1_000_000);
+        await field.sendFile(path);
+        await Promise.all([waitForFreshVideo(expert.page), expert.waitForSound(), field.waitForSound()]);
+        assert.equal(await expert.downloadDigest("scan.bin"), await computeDigest(path));
+      },
+      { initScript: DISABLE_LANES_SCRIPT + bundlePageScript("probe") },
+    ));
+
+  test("Chromium uses the faster of two interfaces, and the other when that one goes silent", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        // A page without permission to capture gets only the interface of the default route.
+        const field = await connectSdkPage(environment, "field");
+        await field.evaluate((): Promise<void> => publishDevices({ video: true }));
+        const expert = await connectSdkPage(environment, "expert");
+        const waitForUplink = (isSatellite: boolean): Promise<string> =>
+          waitUntil(`the satellite is ${isSatellite ? "in use" : "unused"}`, async (): Promise<string> => {
+            const { roundTrip } = await field.evaluate((): Promise<Statistics> => session.getStatistics());
+            if (roundTrip === null || roundTrip >= 2 * SATELLITE.delayMs !== isSatellite) return "";
+            await Promise.all([waitForReason(expert, "fresh_evidence"), waitForReason(field, "fresh_evidence")]);
+            return field.evaluate((): string => session.status.uplink);
+          });
+        await waitUntil("both interfaces have a route", (): Promise<unknown> =>
+          field.evaluate(
+            "session.getStatistics().then(({ routes }) => new Set(routes.map((route) => route.uplink)).size > 1)",
+          ),
+        );
+        const cellularName = await waitForUplink(false);
+        environment.network.setLinkState("down");
+        assert.notEqual(await waitForUplink(true), cellularName);
+      },
+      { links: [CELLULAR, SATELLITE], browsers: { field: "chromium" } },
+    ));
+});
