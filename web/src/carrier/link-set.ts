@@ -63,9 +63,9 @@ export class LinkSet {
     for (const transformer of this.earlyTransformers.splice(0)) this.attachTransformer(transformer);
   }
 
-  /** The engine has already closed the link's path. */
   closeLink(linkId: number): void {
-    this.routes.delete(this.links.get(linkId)?.route?.id ?? 0);
+    const state = this.links.get(linkId);
+    if (state?.route) this.closeRoute(state.pathId, state.route.id);
     this.links.delete(linkId);
   }
 
@@ -92,10 +92,7 @@ export class LinkSet {
     state.route = { ...properties, id: this.nextRouteId++ };
     this.routes.set(state.route.id, state);
     this.enterEngine().routeOpened(state.pathId, state.route.id, properties);
-    if (previous) {
-      this.routes.delete(previous.id);
-      this.enterEngine().routeClosed(state.pathId, previous.id);
-    }
+    if (previous) this.closeRoute(state.pathId, previous.id);
     for (const datagram of state.earlyDatagrams.splice(0)) this.receiveDatagram(state, datagram);
   }
 
@@ -118,14 +115,21 @@ export class LinkSet {
     void this.paths.checkRoute(state.pathId, state.linkId, silenceMs, isSessionSilent);
   }
 
-  isSilent(linkId: number): boolean {
-    const state = this.links.get(linkId);
-    return !state?.route || state.silentSince !== undefined;
+  /** Returns the milliseconds for which route checks have gone unanswered, or Infinity if the link has no route. */
+  getSilence(linkId: number): number {
+    const now = performance.now();
+    const { route, silentSince = now } = this.links.get(linkId) ?? {};
+    return route ? now - silentSince : Infinity;
   }
 
   announceCredentials(linkId: number, credentials: IceCredentials): void {
     const state = this.links.get(linkId);
     if (state) state.credentials = credentials;
+  }
+
+  private closeRoute(pathId: number, routeId: number): void {
+    this.routes.delete(routeId);
+    this.enterEngine().routeClosed(pathId, routeId);
   }
 
   private receiveDatagram(state: LinkState, datagram: ArrayBuffer): void {

@@ -20,6 +20,8 @@ export class FrameEncoder {
   private configuration: Configuration | undefined;
   private configuredAt: number = 0;
   private restartsOnConfigure: boolean = false;
+  /** Exists once a VP8 encoder has failed, as it does on the pixel format of a depth or infrared camera. */
+  private conversionCanvas: OffscreenCanvas | undefined;
   /** The frames in the encoder, oldest first. */
   private pending: { plan: FramePlan; isReconfigured: boolean }[] = [];
 
@@ -63,10 +65,20 @@ export class FrameEncoder {
       };
       encoder.configure(this.configuration);
     }
-    const stamped = new VideoFrame(frame, { timestamp: plan.capturedAt, duration: Math.round(1e6 / frameRate) });
+    const stamped = new VideoFrame(this.convertFrame(frame, size), {
+      timestamp: plan.capturedAt,
+      duration: Math.round(1e6 / frameRate),
+    });
     this.pending.push({ plan, isReconfigured });
     encoder.encode(stamped, { keyFrame });
     stamped.close();
+  }
+
+  private convertFrame(frame: VideoFrame, size: FrameSize): CanvasImageSource {
+    if (!this.conversionCanvas) return frame;
+    const context = Object.assign(this.conversionCanvas, size).getContext("2d", { alpha: false });
+    context?.drawImage(frame, 0, 0, size.width, size.height);
+    return this.conversionCanvas;
   }
 
   private isRateOutdated(bitsPerFrame: number): boolean {
@@ -92,6 +104,7 @@ export class FrameEncoder {
   /** Every browser encodes VP8 in software. */
   private handleFailure(error: Error): void {
     console.warn(`galewright: the ${this.codec} encoder failed; continuing with a new vp8 encoder:`, error);
+    if (this.codec === "vp8") this.conversionCanvas ??= new OffscreenCanvas(1, 1);
     this.codec = "vp8";
     this.closeEncoder();
   }

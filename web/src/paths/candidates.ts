@@ -23,7 +23,16 @@ export function getNetworkId(candidate: string): string {
   return / network-id (\d+)/.exec(candidate)?.[1] ?? "0";
 }
 
-export function getSelectedNetworkId(connection: RTCPeerConnection): string {
+/** ICE prefers the lowest network cost, and then the highest priority. A higher rank is preferred. */
+export function getCandidateRank(candidate: string): number {
+  return getPriority(candidate) - 2 ** 32 * Number(/ network-cost (\d+)/.exec(candidate)?.[1] ?? 0);
+}
+
+function getPriority(candidate: string): number {
+  return Number(candidate.split(" ")[PRIORITY_INDEX]);
+}
+
+function getSelectedNetworkId(connection: RTCPeerConnection): string {
   const transport: Partial<RTCIceTransport> | undefined = connection.sctp?.transport.iceTransport;
   return getNetworkId(transport?.getSelectedCandidatePair?.()?.local.candidate ?? "");
 }
@@ -35,7 +44,7 @@ export function shortenCandidate(candidate: string): string {
 
 /** Browsers give a type preference below 2 only to a candidate that was allocated over TCP or TLS. */
 export function isRelayedByStream(candidate: string): boolean {
-  return Number(candidate.split(" ")[PRIORITY_INDEX]) >>> 24 < 2;
+  return getPriority(candidate) >>> 24 < 2;
 }
 
 export function replaceWithDiscardPort(candidate: string): string {

@@ -7,7 +7,7 @@ import type { Role, RouteProtocol } from "../types.js";
  *
  * - primary: the pair that ICE prefers.
  * - stream: TCP or TLS to the relay at both ends.
- * - alternate: UDP from another interface of the field peer than the primary connection's.
+ * - alternate: UDP from another interface of the field peer than the one that ICE prefers.
  */
 export const CONNECTION_KINDS = ["primary", "stream", "alternate"] as const;
 export type ConnectionKind = (typeof CONNECTION_KINDS)[number];

@@ -2,7 +2,7 @@ import { transfer, type Remote } from "comlink";
 import type { TransformOptions } from "../carrier/link-set.js";
 import type { Role } from "../types.js";
 import type { EngineDriver } from "../worker/driver.js";
-import { describeFailure, describeRoute, getSelectedNetworkId, shortenCandidate } from "./candidates.js";
+import { describeFailure, describeRoute, shortenCandidate } from "./candidates.js";
 import { buildRemoteSdp, parseLocalSdp, type Description, type IceCredentials } from "./description.js";
 import type { LaneSource } from "./lane-source.js";
 import { OUTAGE_POLICY, RestartSchedule, ROUTE_POLICIES, type RestartPolicy } from "./restart.js";
@@ -20,14 +20,17 @@ export interface ConnectionOptions {
   pathId: number;
   configuration: RTCConfiguration;
   acceptsCandidate(localCandidate: string): boolean;
-  /** Called when the local description or the selected candidate pair has changed. */
-  stateChanged(): void;
+  descriptionChanged(): void;
+  replaceConnection(): void;
 }
 
 export function reportPathFailure(context: ConnectionContext, pathId: number, error: unknown): void {
-  console.warn(`galewright: cannot negotiate path ${pathId}: ${String(error)}`);
+  console.warn(`galewright: path ${pathId} failed: ${String(error)}`);
   void context.driver.pathFailed(pathId, String(error));
 }
+
+/** Once ICE has failed, Firefox sends nothing even after a successful restart. It cannot have failed sooner. */
+const REPLACEMENT_SILENCE_MS = 5000;
 
 let nextLinkId: number = 1;
 
@@ -35,8 +38,8 @@ let nextLinkId: number = 1;
 export class Connection {
   /** Names the worker's end of this connection. */
   readonly linkId: number = nextLinkId++;
-  local: Omit<Description, "connectionCount"> | undefined;
-  hasConnected: boolean = false;
+  local: Omit<Description, "replacementCount" | "connectionCount"> | undefined;
+  private hasConnected: boolean = false;
   private remote: Description | undefined;
   private readonly connection: RTCPeerConnection;
   private readonly source: LaneSource;
@@ -88,17 +91,16 @@ export class Connection {
     this.enqueueCall(async (): Promise<void> => {
       const { local, remote, connection } = this;
       if (!local || !remote || connection.signalingState !== "stable") return;
+      const isRequest = !this.isUnilateral(remote);
+      if (isRequest && this.context.role === "expert") return;
       // Firefox loses its old candidate pair 5 s after a restart that fails, as one during an outage does.
-      const isRisky =
-        policy === OUTAGE_POLICY && !local.acceptsUnilateralRestart && connection.connectionState !== "failed";
-      const isRequest = this.context.role === "field" && !this.isUnilateral(remote);
-      if (isRisky && !isRequest) return;
+      if (!isRequest && !local.acceptsUnilateralRestart && policy === OUTAGE_POLICY) return;
       if (!this.restarts.takeRestart(performance.now(), silenceMs, policy, isRequest || local.candidates.length > 0))
         return;
       if (!isRequest) return this.restartIce(remote);
       // The request arrives only when signaling works, so both ends then gather on working networks.
       local.restartRequestCount++;
-      this.options.stateChanged();
+      this.options.descriptionChanged();
     });
   }
 
@@ -113,10 +115,6 @@ export class Connection {
     this.enqueueCall(async (): Promise<void> => {
       await this.connection.getTransceivers()[laneIndex]?.sender.replaceTrack(isEnabled ? this.source.track : null);
     });
-  }
-
-  getNetworkId(): string {
-    return getSelectedNetworkId(this.connection);
   }
 
   close(): void {
@@ -139,8 +137,7 @@ export class Connection {
     const hasOffered = this.connection.signalingState === "have-local-offer";
     if (remote.ufrag === previous?.ufrag) {
       await this.addRemoteCandidates(remote);
-      const isRequested = remote.restartRequestCount > previous.restartRequestCount && !hasOffered;
-      if (isRequested && (await this.context.driver.links.isSilent(this.linkId))) await this.restartIce(remote);
+      if (remote.restartRequestCount > previous.restartRequestCount) await this.handleRestartRequest(remote);
     } else if (hasOffered || (previous && this.isUnilateral(remote))) {
       if (!hasOffered || this.connection.getTransceivers().length < remote.lanes.length) await this.createOffer(false);
       await this.applyRemoteSdp("answer", remote);
@@ -155,6 +152,20 @@ export class Connection {
     return (
       remote.connectionCount === 0 || (remote.acceptsUnilateralRestart && this.local?.acceptsUnilateralRestart === true)
     );
+  }
+
+  private async handleRestartRequest(remote: Description): Promise<void> {
+    const silenceMs = await this.context.driver.links.getSilence(this.linkId);
+    const { signalingState } = this.connection;
+    if (silenceMs > REPLACEMENT_SILENCE_MS && signalingState !== "closed") this.options.replaceConnection();
+    else if (silenceMs > 0 && signalingState === "stable") await this.restartIce(remote);
+  }
+
+  /** Only a browser can follow a replacement, so with a Go peer the engine must replace the path. */
+  private checkFailure(): void {
+    const isFinal = this.remote?.connectionCount === 0 && !this.local?.acceptsUnilateralRestart;
+    if (this.connection.sctp?.transport.state === "failed") throw new Error("the DTLS handshake failed");
+    if (this.connection.connectionState === "failed" && isFinal) throw new Error("ICE failed");
   }
 
   private async restartIce(remote: Description): Promise<void> {
@@ -190,7 +201,7 @@ export class Connection {
     const generation = this.local ? this.local.generation + 1 : 0;
     this.local = { ...values, generation, candidates: [], restartRequestCount: 0, acceptsUnilateralRestart };
     // A unilateral restart needs no answer, so it is published only with its first candidate.
-    if (generation === 0 || !this.remote || !this.isUnilateral(this.remote)) this.options.stateChanged();
+    if (generation === 0 || !this.remote || !this.isUnilateral(this.remote)) this.options.descriptionChanged();
     else void this.context.driver.links.announceCredentials(this.linkId, this.local);
   }
 
@@ -213,7 +224,7 @@ export class Connection {
     const isCurrent = !usernameFragment || usernameFragment === this.local?.ufrag;
     if (!isCurrent || !/^\S+ 1 udp /i.test(candidate) || !this.options.acceptsCandidate(candidate)) return;
     this.local?.candidates.push(shortenCandidate(candidate));
-    this.options.stateChanged();
+    this.options.descriptionChanged();
   }
 
   private async addRemoteCandidates({ candidates }: Description): Promise<void> {
@@ -228,10 +239,10 @@ export class Connection {
 
   private readonly reportRoute = (): void =>
     this.enqueueCall(async (): Promise<void> => {
+      this.checkFailure();
       const route = this.connection.connectionState === "connected" && (await describeRoute(this.connection));
       if (!route) return;
       this.hasConnected = true;
       void this.context.driver.links.setRoute(this.linkId, route);
-      this.options.stateChanged();
     });
 }

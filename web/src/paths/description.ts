@@ -26,6 +26,8 @@ export interface Description extends IceCredentials {
   acceptsUnilateralRestart: boolean;
   /** Rises each time that the field peer asks the expert to restart ICE at both ends. */
   restartRequestCount: number;
+  /** Rises each time that the expert replaces the peer connection. The field peer repeats it. */
+  replacementCount: number;
   /** The peer connections that this end has or requests on the path. It is 0 for a Go peer, which has one. */
   connectionCount: number;
 }
@@ -65,6 +67,7 @@ function parseDescription(text: string): Description {
     candidates: listValues(text, "candidate").slice(0, MAX_CANDIDATE_COUNT),
     acceptsUnilateralRestart: text.includes("a=x-unilateral-restart"),
     restartRequestCount: getCount(text, "x-restart-requests"),
+    replacementCount: getCount(text, "x-replacements"),
     connectionCount: getCount(text, "x-connection-count"),
   };
 }
@@ -83,6 +86,7 @@ function formatDescription(description: Description): string {
     `a=x-lanes:${[description.payloadType, ...description.lanes].join(" ")}`,
     `a=x-generation:${description.generation}`,
     `a=x-restart-requests:${description.restartRequestCount}`,
+    `a=x-replacements:${description.replacementCount}`,
     `a=x-connection-count:${description.connectionCount}`,
     ...(description.acceptsUnilateralRestart ? ["a=x-unilateral-restart"] : []),
     ...description.candidates.map((candidate: string): string => `a=candidate:${candidate}`),

@@ -1,5 +1,5 @@
 import type { PathConfig } from "../engine-module.js";
-import { getNetworkId, isRelayedByStream, replaceWithDiscardPort } from "./candidates.js";
+import { getCandidateRank, getNetworkId, isRelayedByStream, replaceWithDiscardPort } from "./candidates.js";
 import { buildConfiguration, CONNECTION_KINDS, type ConnectionKind } from "./configuration.js";
 import { Connection, type ConnectionContext } from "./connection.js";
 import { formatDescriptions, parseDescriptions, type Description } from "./description.js";
@@ -7,8 +7,9 @@ import { formatDescriptions, parseDescriptions, type Description } from "./descr
 /** The peer connections of one granted path. The field peer states how many it needs, and the expert offers them. */
 export class Path {
   readonly connections: Connection[] = [];
-  /** The interfaces from which the relay has answered. */
-  private readonly networkIds = new Set<string>();
+  private readonly replacementCounts: number[] = [];
+  /** The rank of each interface from which the relay has answered, by network ID. */
+  private readonly networkRanks = new Map<string, number>();
   private isRemoteBrowser: boolean = false;
   private publishedPayload: string = "";
 
@@ -25,7 +26,12 @@ export class Path {
     const isField = this.context.role === "field";
     this.isRemoteBrowser = requestedCount > 0;
     this.openConnections(isField ? descriptions.length : requestedCount);
-    for (const [index, description] of descriptions.entries()) {
+    for (const [index, description] of descriptions.slice(0, this.connections.length).entries()) {
+      if (description.replacementCount !== this.replacementCounts[index]) {
+        // The expert waits for the answer to its newest connection.
+        if (!isField) continue;
+        this.openConnection(index, description.replacementCount);
+      }
       const candidates = isField
         ? this.adaptCandidates(CONNECTION_KINDS[index], description.candidates)
         : description.candidates;
@@ -38,16 +44,22 @@ export class Path {
   }
 
   private openConnections(count: number): void {
+    while (this.connections.length < Math.min(count, CONNECTION_KINDS.length))
+      this.openConnection(this.connections.length, 0);
+  }
+
+  private openConnection(index: number, replacementCount: number): void {
     const { context, config } = this;
-    for (const kind of CONNECTION_KINDS.slice(this.connections.length, count)) {
-      const connection = new Connection(context, {
-        pathId: config.id,
-        configuration: buildConfiguration(context.role, config, kind, !this.isRemoteBrowser),
-        acceptsCandidate: (candidate: string): boolean => this.acceptCandidate(kind, candidate),
-        stateChanged: (): void => this.publishDescriptions(),
-      });
-      this.connections.push(connection);
-    }
+    const kind = CONNECTION_KINDS[index] as ConnectionKind;
+    this.connections[index]?.close();
+    this.replacementCounts[index] = replacementCount;
+    this.connections[index] = new Connection(context, {
+      pathId: config.id,
+      configuration: buildConfiguration(context.role, config, kind, !this.isRemoteBrowser),
+      acceptsCandidate: (candidate: string): boolean => this.acceptCandidate(kind, candidate),
+      descriptionChanged: (): void => this.publishDescriptions(),
+      replaceConnection: (): void => this.openConnection(index, replacementCount + 1),
+    });
   }
 
   /** Returns the expert's candidates as the field peer uses them. */
@@ -62,13 +74,14 @@ export class Path {
 
   private acceptCandidate(kind: ConnectionKind, candidate: string): boolean {
     const networkId = getNetworkId(candidate);
-    if (kind === "stream") this.networkIds.add(networkId);
-    return kind !== "alternate" || this.context.role === "expert" || networkId !== this.connections[0]?.getNetworkId();
+    const ranks = this.networkRanks;
+    if (kind === "primary" && candidate.includes(" typ srflx")) ranks.set(networkId, getCandidateRank(candidate));
+    return kind !== "alternate" || ranks.get(networkId) !== Math.max(...ranks.values());
   }
 
   private getRequiredConnectionCount(): number {
     if (this.context.role === "expert" || this.config.kind === "direct" || !this.isRemoteBrowser) return 1;
-    const lastKind = this.networkIds.size > 1 && this.connections[0]?.hasConnected ? "alternate" : "stream";
+    const lastKind = this.networkRanks.size > 1 ? "alternate" : "stream";
     return CONNECTION_KINDS.indexOf(lastKind) + 1;
   }
 
@@ -77,7 +90,11 @@ export class Path {
     const descriptions: Description[] = [];
     for (const { local } of this.connections) {
       if (!local) break;
-      descriptions.push({ ...local, connectionCount });
+      descriptions.push({
+        ...local,
+        connectionCount,
+        replacementCount: this.replacementCounts[descriptions.length] ?? 0,
+      });
     }
     const payload = formatDescriptions(descriptions);
     if (!descriptions[0] || payload === this.publishedPayload) return;

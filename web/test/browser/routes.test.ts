@@ -70,15 +70,15 @@ void describe("routes", PARALLEL, (): void => {
             await Promise.all([waitForReason(expert, "fresh_evidence"), waitForReason(field, "fresh_evidence")]);
             return field.evaluate((): string => session.status.uplink);
           });
-        await waitUntil("both interfaces have a route", (): Promise<unknown> =>
+        await waitUntil("ICE has settled on the satellite, which has the default route", (): Promise<unknown> =>
           field.evaluate(
-            "session.getStatistics().then(({ routes }) => new Set(routes.map((route) => route.uplink)).size > 1)",
+            "session.getStatistics().then(({ routes }) => routes.filter((route) => route.roundTrip > 590).length > 2)",
           ),
         );
         const cellularName = await waitForUplink(false);
-        environment.network.setLinkState("down");
+        environment.network.setLinkState("down", 1);
         assert.notEqual(await waitForUplink(true), cellularName);
       },
-      { links: [CELLULAR, SATELLITE], browsers: { field: "chromium" } },
+      { links: [SATELLITE, CELLULAR], browsers: { field: "chromium" } },
     ));
 });

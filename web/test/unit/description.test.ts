@@ -23,6 +23,7 @@ const DESCRIPTION: Description = {
   candidates: ["1 1 udp 100 192.0.2.1 5000 typ host"],
   acceptsUnilateralRestart: true,
   restartRequestCount: 1,
+  replacementCount: 3,
   connectionCount: 2,
 };
 
