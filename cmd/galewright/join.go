@@ -31,7 +31,8 @@ func newJoinCommand() *cobra.Command {
 			return loadtest.Join(command.Context(), options)
 		},
 	}
-	command.Flags().TextVar(&options.Address, "address", netip.Addr{}, "local `IP` that others reach (default: the one that reaches the coordinator)")
+	command.Flags().TextVar(&options.Address, "address", netip.Addr{},
+		"local `IP` that others reach (default: the one that reaches the coordinator)")
 	addDirectoryFlags(command.Flags(), &options.DataDirectory, &options.LogDirectory)
 	return command
 }
@@ -39,7 +40,8 @@ func newJoinCommand() *cobra.Command {
 func getLoadtestSecret() (string, error) {
 	secret := os.Getenv(loadtestSecretVariable)
 	if secret == "" {
-		return "", fmt.Errorf("set %s to a random secret, such as the output of 'openssl rand -hex 16'", loadtestSecretVariable)
+		return "", fmt.Errorf("set %s to a random secret, such as the output of 'openssl rand -hex 16'",
+			loadtestSecretVariable)
 	}
 	return secret, nil
 }

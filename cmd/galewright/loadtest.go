@@ -47,7 +47,8 @@ func newLoadtestCommand() *cobra.Command {
 	f.addPlacementFlags(command.Flags())
 	f.outputs.addFlags(command)
 	command.Flags().StringVar(&f.historyPath, "history", "", "write the history, for the check command, to `FILE`")
-	command.Flags().StringSliceVar(&f.timelineIDs, "timeline", nil, "print the detailed timeline of these session `IDs`, such as s17")
+	command.Flags().StringSliceVar(&f.timelineIDs, "timeline", nil,
+		"print the detailed timeline of these session `IDs`, such as s17")
 	command.MarkFlagsRequiredTogether("cluster", "token-key", "relay-network")
 	for _, name := range []string{"cluster", "listen", "webrtc-share", "start-at"} {
 		command.MarkFlagsMutuallyExclusive("virtual-time", name)
@@ -63,12 +64,17 @@ func (f *loadtestFlags) addWorkloadFlags(flags *pflag.FlagSet) {
 	flags.Int64Var(&f.seed, "seed", 0, "replace the scenario's seed")
 	flags.StringVar(&o.TraceDirectory, "traces", "", "`DIR` that holds the scenario's link traces")
 	flags.Float64Var(&o.WebRTCShare, "webrtc-share", 0, "`share` of the sessions that use WebRTC, always at full bytes")
-	flags.StringVar(&o.Policy, "policy", peer.LadderPolicy, "recovery policy: "+strings.Join(peer.ListPolicies(), ", ")+"; all but the first are models")
-	flags.StringSliceVar(&o.Disabled, "disable", nil, "recovery `mechanisms` to switch off: "+strings.Join(peer.ListMechanisms(), ", "))
+	flags.StringVar(&o.Policy, "policy", peer.LadderPolicy,
+		"recovery policy: "+strings.Join(peer.ListPolicies(), ", ")+"; all but the first are models")
+	flags.StringSliceVar(&o.Disabled, "disable", nil,
+		"recovery `mechanisms` to switch off: "+strings.Join(peer.ListMechanisms(), ", "))
 	flags.StringVar(&o.VariantSet, "variant-set", "", "apply --policy and --disable only to this `set` of the scenario")
-	flags.Float64Var(&o.AdmissionPerSecond, "admission-per-s", 0, "replace the scenario's admission `rate`, before scaling")
-	flags.TimeVar(&o.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "delay time 0 of the scenario until this RFC 3339 `time`")
-	flags.BoolVar(&o.SkipPeerSync, "skip-peer-sync", false, "omit the peers' real fsync calls, when they would saturate a shared disk")
+	flags.Float64Var(&o.AdmissionPerSecond, "admission-per-s", 0,
+		"replace the scenario's admission `rate`, before scaling")
+	flags.TimeVar(&o.StartAt, "start-at", time.Time{}, []string{time.RFC3339},
+		"delay time 0 of the scenario until this RFC 3339 `time`")
+	flags.BoolVar(&o.SkipPeerSync, "skip-peer-sync", false,
+		"omit the peers' real fsync calls, when they would saturate a shared disk")
 }
 
 func (f *loadtestFlags) addPlacementFlags(flags *pflag.FlagSet) {
@@ -77,13 +83,17 @@ func (f *loadtestFlags) addPlacementFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.VirtualTime, "virtual-time", false, "simulate the scenario in this process, with a model transport")
 	addDirectoryFlags(flags, &o.DataDirectory, &o.LogDirectory)
 	flags.TextVar(&o.LogLevel, "log-level", slog.LevelInfo, "`level` of the nodes' logs")
-	flags.StringVar(&f.listenAddress, "listen", "", "wait at this `address` for workers and nodes that run 'loadtest join'; needs --workers")
+	flags.StringVar(&f.listenAddress, "listen", "",
+		"wait at this `address` for workers and nodes that run 'loadtest join'; needs --workers")
 	flags.StringSliceVar(&f.existing.URLs, "cluster", nil, "use the running cluster with these signaling `URLs`")
 	flags.StringVar(&f.tokenKey, "token-key", "", "with --cluster: `ID=FILE` of a key that the cluster accepts")
-	flags.Func("signaling-network", "with --cluster: a `CIDR` that holds signaling nodes (repeatable)", appendPrefix(&f.existing.SignalingNetworks))
-	flags.Func("relay-network", "with --cluster: a `CIDR` that holds relays (repeatable)", appendPrefix(&f.existing.RelayNetworks))
+	flags.Func("signaling-network", "with --cluster: a `CIDR` that holds signaling nodes (repeatable)",
+		appendPrefix(&f.existing.SignalingNetworks))
+	flags.Func("relay-network", "with --cluster: a `CIDR` that holds relays (repeatable)",
+		appendPrefix(&f.existing.RelayNetworks))
 	f.api.addFlags(flags)
-	flags.StringSliceVar(&f.existing.RelayAdminURLs, "relay-admin-url", nil, "with --cluster and --admin-url: admin `URLs` of the relays to sample")
+	flags.StringSliceVar(&f.existing.RelayAdminURLs, "relay-admin-url", nil,
+		"with --cluster and --admin-url: admin `URLs` of the relays to sample")
 }
 
 func addDirectoryFlags(flags *pflag.FlagSet, dataDirectory, logDirectory *string) {

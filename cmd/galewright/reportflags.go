@@ -22,15 +22,16 @@ type reportOutputs struct {
 func (o *reportOutputs) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&o.jsonPath, "report", "", "write the report as JSON to `FILE`")
 	command.Flags().StringVar(&o.htmlPath, "html", "", "write the report as a self-contained page with plots to `FILE`")
-	command.Flags().Func("compare", "overlay the JSON report `FILE` of another policy in the page (repeatable)", func(path string) error {
-		content, err := os.ReadFile(path)
-		if err != nil {
+	command.Flags().Func("compare", "overlay the JSON report `FILE` of another policy in the page (repeatable)",
+		func(path string) error {
+			content, err := os.ReadFile(path)
+			if err != nil {
+				return err
+			}
+			other, err := report.ReadJSON(bytes.NewReader(content))
+			o.comparedReports = append(o.comparedReports, other)
 			return err
-		}
-		other, err := report.ReadJSON(bytes.NewReader(content))
-		o.comparedReports = append(o.comparedReports, other)
-		return err
-	})
+		})
 }
 
 // writeReport prints the text form and writes the selected files.

@@ -57,7 +57,8 @@ func Run(ctx context.Context, output io.Writer) (*report.Report, error) {
 func acceptHarmlessOverload(result *report.Report) {
 	if result.GeneratorOverloaded && result.PassesChecks() {
 		result.GeneratorOverloaded, result.Passed = false, true
-		result.Run.Deviations = append(result.Run.Deviations, "this machine was overloaded, so the times above include its scheduling lag")
+		result.Run.Deviations = append(result.Run.Deviations,
+			"this machine was overloaded, so the times above include its scheduling lag")
 	}
 }
 
@@ -71,10 +72,12 @@ func writeDigests(output io.Writer, session *history.Session) error {
 		}
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "\nCompleted files of session %s\noffered\tbytes\tSHA-256 of the source\tSHA-256 on the receiver's disk\n", session.ID)
+	fmt.Fprintf(table, "\nCompleted files of session %s\n", session.ID)
+	fmt.Fprintln(table, "offered\tbytes\tSHA-256 of the source\tSHA-256 on the receiver's disk")
 	for _, offer := range session.Offers {
 		if source, completed := sourceDigests[offer.Transfer]; completed {
-			fmt.Fprintf(table, "%.1f s\t%d\t%.32s...\t%.32s...\n", offer.At.Seconds(), offer.Size, source, receivedDigests[offer.Transfer])
+			fmt.Fprintf(table, "%.1f s\t%d\t%.32s...\t%.32s...\n",
+				offer.At.Seconds(), offer.Size, source, receivedDigests[offer.Transfer])
 		}
 	}
 	fmt.Fprintln(table)

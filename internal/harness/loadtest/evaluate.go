@@ -25,13 +25,15 @@ const (
 func (c *coordinator) describeRun() *history.Run {
 	run := c.options.DescribeRun(c.plan)
 	if existing := c.options.Existing; existing != nil {
-		run.Deviations = append(run.Deviations, "an existing cluster replaces the scenario's, and the peak admission rate is not measured")
+		run.Deviations = append(run.Deviations,
+			"an existing cluster replaces the scenario's, and the peak admission rate is not measured")
 		if existing.API == nil {
 			run.Deviations = append(run.Deviations, "the registry is not read after the run")
 		}
 	}
 	if c.options.Remote != nil || !localcluster.HasLoopbackNetwork() {
-		run.Deviations = append(run.Deviations, "the peers of a worker share one IP address, so link_readdress changes only ports")
+		run.Deviations = append(run.Deviations,
+			"the peers of a worker share one IP address, so link_readdress changes only ports")
 	}
 	return run
 }

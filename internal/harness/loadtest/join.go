@@ -60,7 +60,9 @@ func Join(ctx context.Context, options JoinOptions) error {
 	if options.Role == HostWorker {
 		worker.Serve(conn, directory)
 	} else {
-		localcluster.Supervise(conn, localcluster.HostConfig{Address: options.Address, DataDirectory: directory, LogDirectory: options.LogDirectory})
+		localcluster.Supervise(conn, localcluster.HostConfig{
+			Address: options.Address, DataDirectory: directory, LogDirectory: options.LogDirectory,
+		})
 	}
 	return nil
 }

@@ -87,7 +87,9 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		return nil, &InputError{err}
 	}
 
-	c := &coordinator{options: options, plan: plan, progress: newProgressPrinter(options.Progress), workers: &workerGroup{}}
+	c := &coordinator{
+		options: options, plan: plan, progress: newProgressPrinter(options.Progress), workers: &workerGroup{},
+	}
 	result, err := c.runPhases(ctx)
 	if err != nil && ctx.Err() == nil && options.Remote == nil {
 		return nil, fmt.Errorf("%w (logs are in %s)", err, options.LogDirectory)
@@ -137,7 +139,8 @@ func (c *coordinator) waitForInitialSessions(ctx context.Context) error {
 		case err != nil || sample.joinedCount == initialCount:
 			return err
 		case elapsed >= initialJoinTimeout:
-			return fmt.Errorf("only %d of %d initial sessions decoded a frame within %s", sample.joinedCount, initialCount, initialJoinTimeout)
+			return fmt.Errorf("only %d of %d initial sessions decoded a frame within %s",
+				sample.joinedCount, initialCount, initialJoinTimeout)
 		case elapsed%joinProgressInterval == 0:
 			c.progress.Printf("joining: %d of %d sessions have decoded a frame", sample.joinedCount, initialCount)
 		}
@@ -192,7 +195,8 @@ func (c *coordinator) runScenario(ctx context.Context, injector *nodeFaultInject
 	}
 	grants, err := listGrants(ctx, c.cluster.ListNodes())
 	summary.PeakAdmissionsPerSecond = float64(countPeakPerSecond(grants))
-	summary.AdmissionBacklogSeconds, summary.AdmissionBudgetShare = measureBacklog(grants, c.plan.Cluster.AdmissionPerSecond)
+	summary.AdmissionBacklogSeconds,
+		summary.AdmissionBudgetShare = measureBacklog(grants, c.plan.Cluster.AdmissionPerSecond)
 	return summary, err
 }
 

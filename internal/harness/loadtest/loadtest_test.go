@@ -113,7 +113,8 @@ func runToEnd(t *testing.T, options Options) *Result {
 		t.Fatal(err)
 	}
 	if replayed.Passed != result.Report.Passed || replayed.Coverage != result.Report.Coverage {
-		t.Errorf("the history gives %t, %+v, but the run gave %t, %+v", replayed.Passed, replayed.Coverage, result.Report.Passed, result.Report.Coverage)
+		t.Errorf("the history gives %t, %+v, but the run gave %t, %+v",
+			replayed.Passed, replayed.Coverage, result.Report.Passed, result.Report.Coverage)
 	}
 	return result
 }
@@ -127,14 +128,18 @@ func newRemoteOptions(t *testing.T) *RemoteOptions {
 }
 
 func joinRun(t *testing.T, remote *RemoteOptions, role HostRole, secret string) error {
-	return Join(t.Context(), JoinOptions{Role: role, Coordinator: remote.Listener.Addr().String(), Secret: secret, DataDirectory: t.TempDir()})
+	return Join(t.Context(), JoinOptions{
+		Role: role, Coordinator: remote.Listener.Addr().String(), Secret: secret, DataDirectory: t.TempDir(),
+	})
 }
 
 func TestEventsReachPeers(t *testing.T) {
 	t.Parallel()
 	result := runToEnd(t, newOptions(t, faultScenario))
 
-	for index, kind := range []history.EventKind{history.Stopped, history.Suspended, history.MediaFailed, history.FilesEdited, history.Started} {
+	for index, kind := range []history.EventKind{
+		history.Stopped, history.Suspended, history.MediaFailed, history.FilesEdited, history.Started,
+	} {
 		isExpected := func(event history.Event) bool {
 			return event.Kind == kind && event.At > 0 && event.At < result.Run.Duration
 		}
@@ -142,7 +147,8 @@ func TestEventsReachPeers(t *testing.T) {
 			t.Errorf("session %d has no %s event", index, kind)
 		}
 	}
-	if coverage := result.Report.Coverage; coverage.ActionCount != 1 || coverage.ComparedFileCount == 0 || coverage.RegistryStateCount != 7 {
+	if coverage := result.Report.Coverage; coverage.ActionCount != 1 || coverage.ComparedFileCount == 0 ||
+		coverage.RegistryStateCount != 7 {
 		t.Errorf("coverage is %+v, expected 1 action, some compared files and 7 registry states", coverage)
 	}
 }
@@ -184,7 +190,9 @@ func TestRemoteWorkersOnExistingClusterRecordHistoriesAndEndSessions(t *testing.
 	if !localcluster.HasLoopbackNetwork() {
 		t.Skip("relays and peers need different IP addresses")
 	}
-	cluster, err := localcluster.Start(t.Context(), localcluster.Config{SignalingCount: 1, RelayCount: 1, DataDirectory: t.TempDir()})
+	cluster, err := localcluster.Start(t.Context(), localcluster.Config{
+		SignalingCount: 1, RelayCount: 1, DataDirectory: t.TempDir(),
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -192,12 +200,16 @@ func TestRemoteWorkersOnExistingClusterRecordHistoriesAndEndSessions(t *testing.
 	options := newOptions(t, relayedScenario)
 	options.WebRTCShare = 0.5
 	options.Existing = &ExistingCluster{
-		URLs: cluster.ListURLs(), TokenKey: cluster.GetTokenKey(), RelayNetworks: []netip.Prefix{cluster.Relays[0].Endpoint.GetNetwork()},
+		URLs: cluster.ListURLs(), TokenKey: cluster.GetTokenKey(),
+		RelayNetworks: []netip.Prefix{cluster.Relays[0].Endpoint.GetNetwork()},
 	}
 	// The first URL behaves like a crashing node.
-	failing := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	failing := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		panic(http.ErrAbortHandler)
+	}))
 	defer failing.Close()
-	if options.Existing.API, err = api.NewClient([]string{failing.URL, cluster.Signaling[0].GetAdminURL()}, cluster.GetAPIKey(), nil); err != nil {
+	if options.Existing.API, err = api.NewClient([]string{failing.URL, cluster.Signaling[0].GetAdminURL()},
+		cluster.GetAPIKey(), nil); err != nil {
 		t.Fatal(err)
 	}
 	options.Existing.RelayAdminURLs = []string{cluster.Relays[0].GetAdminURL()}

@@ -58,7 +58,9 @@ func (m *monitor) takeSample(ctx context.Context) (*sample, error) {
 		return nil, err
 	}
 
-	current := &sample{statusCounts: map[wire.Status]int{}, sentBytes: map[*localcluster.Node]int64{}, values: map[seriesKey]float64{}}
+	current := &sample{
+		statusCounts: map[wire.Status]int{}, sentBytes: map[*localcluster.Node]int64{}, values: map[seriesKey]float64{},
+	}
 	for index, node := range m.nodes {
 		if previous, found := m.replaceReading(node.Name, readings[index]); found {
 			current.addNode(node, previous, readings[index])

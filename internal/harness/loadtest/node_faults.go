@@ -122,7 +122,9 @@ func resolveNodeStates(faults []nodeFault) map[*localcluster.Node]nodeState {
 func (f *nodeFaultInjector) applyStates(ctx context.Context) error {
 	previous, next := f.states, resolveNodeStates(f.active)
 	f.states = next
-	changed := slices.DeleteFunc(f.cluster.ListNodes(), func(node *localcluster.Node) bool { return previous[node] == next[node] })
+	changed := slices.DeleteFunc(f.cluster.ListNodes(), func(node *localcluster.Node) bool {
+		return previous[node] == next[node]
+	})
 	if len(changed) == 0 {
 		return nil
 	}

@@ -56,7 +56,8 @@ type remoteHost struct {
 
 // acceptHosts returns once the expected number of hosts of each role has joined.
 // The connections are closed when ctx ends.
-func acceptHosts(ctx context.Context, options *RemoteOptions, expected map[HostRole]int) (map[HostRole][]remoteHost, error) {
+func acceptHosts(ctx context.Context, options *RemoteOptions,
+	expected map[HostRole]int) (map[HostRole][]remoteHost, error) {
 	defer options.Listener.Close()
 	config, err := psktls.NewConfig(options.Secret)
 	if err != nil {

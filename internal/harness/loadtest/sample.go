@@ -55,7 +55,8 @@ func (s *sample) addNode(node *localcluster.Node, previous, next reading) {
 
 func (s *sample) addUsage(role HostRole, previous, next reading) {
 	total, maximum := string(role)+" total", string(role)+" maximum"
-	s.addValue(seriesKey{cpuChart, total}, maximum, float64(next.CPUTime-previous.CPUTime)/float64(next.takenAt.Sub(previous.takenAt)))
+	s.addValue(seriesKey{cpuChart, total}, maximum,
+		float64(next.CPUTime-previous.CPUTime)/float64(next.takenAt.Sub(previous.takenAt)))
 	s.addValue(seriesKey{memoryChart, total}, maximum, float64(next.ResidentBytes)/1e6)
 }
 
@@ -80,6 +81,8 @@ func summarizeSamples(samples []*sample) *history.Summary {
 			valuesByKey[key][index] = value
 		}
 	}
-	slices.SortFunc(summary.Series, func(a, b history.Series) int { return strings.Compare(a.Chart+a.Name, b.Chart+b.Name) })
+	slices.SortFunc(summary.Series, func(a, b history.Series) int {
+		return strings.Compare(a.Chart+a.Name, b.Chart+b.Name)
+	})
 	return summary
 }

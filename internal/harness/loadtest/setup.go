@@ -107,7 +107,8 @@ func listLoopbackNetworks(count int) []netip.Prefix {
 	return networks
 }
 
-func (c *coordinator) startCluster(ctx context.Context, hosts map[HostRole][]remoteHost, peerNetworks []netip.Prefix) (err error) {
+func (c *coordinator) startCluster(ctx context.Context, hosts map[HostRole][]remoteHost,
+	peerNetworks []netip.Prefix) (err error) {
 	listConns := func(role HostRole) (conns []io.ReadWriteCloser) {
 		for _, host := range hosts[role] {
 			conns = append(conns, host.conn)

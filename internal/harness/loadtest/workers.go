@@ -39,7 +39,8 @@ func formatWorkerName(index int) string { return fmt.Sprint("worker-", index+1) 
 func (g *workerGroup) startProcesses(count int, dataDirectory, logDirectory string) error {
 	for index := range count {
 		name := formatWorkerName(index)
-		process, err := worker.StartProcess(name, filepath.Join(dataDirectory, name), filepath.Join(logDirectory, name+".log"))
+		process, err := worker.StartProcess(name, filepath.Join(dataDirectory, name),
+			filepath.Join(logDirectory, name+".log"))
 		if err != nil {
 			return err
 		}
@@ -55,7 +56,8 @@ func (g *workerGroup) killProcesses() {
 }
 
 // visitWorkers calls visit for all workers concurrently and returns the first error.
-func (g *workerGroup) visitWorkers(ctx context.Context, visit func(ctx context.Context, index int, client *rpc.Client) error) error {
+func (g *workerGroup) visitWorkers(ctx context.Context,
+	visit func(ctx context.Context, index int, client *rpc.Client) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for index, client := range g.clients {
 		group.Go(func() error {

@@ -38,7 +38,8 @@ func BenchmarkWorkerLoad(b *testing.B) {
 
 	var receivedCount atomic.Int64
 	openSocket := func(session int, side scenario.Side) (network.Socket, netip.AddrPort) {
-		socket, err := shaper.NewHost(session, side).ListenUDP(netip.Addr{}, func([]byte, netip.AddrPort) { receivedCount.Add(1) })
+		socket, err := shaper.NewHost(session, side).ListenUDP(netip.Addr{},
+			func([]byte, netip.AddrPort) { receivedCount.Add(1) })
 		require.NoError(b, err)
 		return socket, socket.(*udpSocket).public.LocalAddr()
 	}

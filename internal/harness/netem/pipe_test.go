@@ -21,7 +21,8 @@ func TestPacketsTakeSerializationTimePlusHalfTheRTT(t *testing.T) {
 		relay.sendPackets(2, relay.listArrivals()[0].source)
 		f.sleepUntil(200)
 		require.Equal(f, []float64{160, 170}, peer.listArrivalTimes())
-		require.Equal(f, Counters{SentBytes: 3000, ReceivedRelayBytes: 2000, LinkBytes: []int64{5000, 0}}, f.host.GetCounters())
+		require.Equal(f, Counters{SentBytes: 3000, ReceivedRelayBytes: 2000, LinkBytes: []int64{5000, 0}},
+			f.host.GetCounters())
 	})
 }
 

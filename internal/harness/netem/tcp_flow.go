@@ -162,7 +162,8 @@ func (f *tcpFlow) answerSYN(dialErr error) {
 		f.core.updateTimer()
 		return
 	}
-	if errors.Is(dialErr, syscall.EMFILE) || errors.Is(dialErr, syscall.EADDRNOTAVAIL) || errors.Is(dialErr, syscall.EADDRINUSE) {
+	if errors.Is(dialErr, syscall.EMFILE) || errors.Is(dialErr, syscall.EADDRNOTAVAIL) ||
+		errors.Is(dialErr, syscall.EADDRINUSE) {
 		shaper.recordFailure(dialErr)
 	}
 	f.refused = true

@@ -71,7 +71,9 @@ func (s *udpSocket) LocalAddr() netip.AddrPort { return s.local }
 func (s *udpSocket) WriteTo(data []byte, destination netip.AddrPort) error {
 	shaper := s.host.shaper
 	destination = netip.AddrPortFrom(destination.Addr().Unmap(), destination.Port())
-	sent := packet{data: bytes.Clone(data), remote: destination, path: shaper.config.Classify(destination), deliver: s.deliverToCore}
+	sent := packet{
+		data: bytes.Clone(data), remote: destination, path: shaper.config.Classify(destination), deliver: s.deliverToCore,
+	}
 	sent.sender = s
 	now := shaper.lock()
 	defer shaper.mutex.Unlock()

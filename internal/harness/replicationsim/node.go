@@ -139,7 +139,9 @@ func (n *Node) flushOutput() {
 
 func (n *Node) applyPendingWrite() {
 	findKey := func(key []byte) (int, bool) {
-		return slices.BinarySearchFunc(n.Records, key, func(record raftlog.Record, key []byte) int { return bytes.Compare(record.Key, key) })
+		return slices.BinarySearchFunc(n.Records, key, func(record raftlog.Record, key []byte) int {
+			return bytes.Compare(record.Key, key)
+		})
 	}
 	for _, operation := range n.pendingWrite {
 		switch index, exists := findKey(operation.Key); {

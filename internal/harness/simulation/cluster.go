@@ -101,8 +101,11 @@ func (c *cluster) checkAdmissionRate(payload []byte) {
 	if message.AdmissionDecision.GetResult() != wire.Result_APPLIED {
 		return
 	}
-	c.admittedAt = append(slices.DeleteFunc(c.admittedAt, func(instant time.Duration) bool { return c.Now()-instant >= time.Second }), c.Now())
-	if rate := cmp.Or(c.simulator.config.admission.RatePerSecond, admission.DefaultRatePerSecond); float64(len(c.admittedAt)) > max(rate, 1) {
+	c.admittedAt = append(slices.DeleteFunc(c.admittedAt, func(instant time.Duration) bool {
+		return c.Now()-instant >= time.Second
+	}), c.Now())
+	if rate := cmp.Or(c.simulator.config.admission.RatePerSecond,
+		admission.DefaultRatePerSecond); float64(len(c.admittedAt)) > max(rate, 1) {
 		c.simulator.reportf("admissions at %v exceed the budget of %v a second", c.admittedAt, rate)
 	}
 }
@@ -121,7 +124,9 @@ func (c *cluster) inspectSessions() {
 	for index, s := range c.simulator.sessions {
 		s.detail = nil
 		shard := nodewire.GetShard(s.id, shardCount)
-		call := &nodewire.Call{Id: uint64(index), Shard: uint32(shard), Operation: nodewire.Operation_INSPECT_SESSION, SessionId: s.id}
+		call := &nodewire.Call{
+			Id: uint64(index), Shard: uint32(shard), Operation: nodewire.Operation_INSPECT_SESSION, SessionId: s.id,
+		}
 		caller.Execute(func() { (&nodewire.LeaderMessage{Call: call}).Send(caller, caller.Core.Leader(shard)) })
 	}
 	c.RunFor(inspectTimeout)

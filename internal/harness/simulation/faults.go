@@ -18,16 +18,24 @@ var faultKinds = []faultKind{
 	}},
 	{"reordering and duplication", func(sim *simulator, target *peer) func() {
 		jitter := sim.drawLogUniform(10*time.Millisecond, 3*time.Second)
-		return target.impairRandomLinks(impairment{Traffic: allTraffic, Jitter: jitter, Duplication: drawElement(sim, 0, 0.3)})
+		return target.impairRandomLinks(impairment{
+			Traffic: allTraffic, Jitter: jitter, Duplication: drawElement(sim, 0, 0.3),
+		})
 	}},
 	{"standing queue", func(sim *simulator, target *peer) func() {
-		return target.impairRandomLinks(impairment{Traffic: allTraffic, Delay: sim.drawLogUniform(100*time.Millisecond, 4*time.Second)})
+		return target.impairRandomLinks(impairment{
+			Traffic: allTraffic, Delay: sim.drawLogUniform(100*time.Millisecond, 4*time.Second),
+		})
 	}},
 	{"low bandwidth", func(sim *simulator, target *peer) func() {
-		return target.impairRandomLinks(impairment{Traffic: allTraffic, Rate: drawElement[wire.Bitrate](sim, 30_000, 100_000, 300_000)})
+		return target.impairRandomLinks(impairment{
+			Traffic: allTraffic, Rate: drawElement[wire.Bitrate](sim, 30_000, 100_000, 300_000),
+		})
 	}},
 	{"MTU black hole", func(sim *simulator, target *peer) func() {
-		return target.impairRandomLinks(impairment{Traffic: drawElement(sim, directTraffic, relayTraffic), DropsLargePackets: true})
+		return target.impairRandomLinks(impairment{
+			Traffic: drawElement(sim, directTraffic, relayTraffic), DropsLargePackets: true,
+		})
 	}},
 	{"address change", changeAddress},
 	{"peer crash", crashPeer},
@@ -36,10 +44,12 @@ var faultKinds = []faultKind{
 	{"second instance", func(_ *simulator, target *peer) func() { target.startInstance(); return nil }},
 	{"second device", func(_ *simulator, target *peer) func() { target.changeDevice(); return nil }},
 	{"late callbacks", func(sim *simulator, target *peer) func() {
-		return setTemporarily(sim, target.name, &target.maxCallbackDelay, sim.drawLogUniform(10*time.Millisecond, 5*time.Second), 0)
+		return setTemporarily(sim, target.name, &target.maxCallbackDelay,
+			sim.drawLogUniform(10*time.Millisecond, 5*time.Second), 0)
 	}},
 	{"slow peer disk", func(sim *simulator, target *peer) func() {
-		return setTemporarily(sim, target.name, &target.maxDiskDelay, sim.drawLogUniform(100*time.Millisecond, 4*time.Second), healthyDiskDelay)
+		return setTemporarily(sim, target.name, &target.maxDiskDelay,
+			sim.drawLogUniform(100*time.Millisecond, 4*time.Second), healthyDiskDelay)
 	}},
 	{"failing peer disk", func(sim *simulator, target *peer) func() {
 		return setTemporarily(sim, target.name, &target.getDisk().FailureRatio, drawElement(sim, 0.05, 0.3, 1), 0)
@@ -65,7 +75,8 @@ var faultKinds = []faultKind{
 	{"node pause", pauseNode},
 	{"slow node disk", func(sim *simulator, _ *peer) func() {
 		s := sim.drawServer()
-		return setTemporarily(sim, s.Address, &s.SyncDelay, sim.drawLogUniform(10*time.Millisecond, 3*time.Second), time.Millisecond)
+		return setTemporarily(sim, s.Address, &s.SyncDelay, sim.drawLogUniform(10*time.Millisecond, 3*time.Second),
+			time.Millisecond)
 	}},
 	{"node clock step", func(sim *simulator, _ *peer) func() {
 		s, step := sim.drawServer(), sim.drawLogUniform(time.Second, 48*time.Hour)

@@ -77,7 +77,8 @@ func pauseNode(sim *simulator, _ *peer) (undo func()) {
 }
 
 func partitionMesh(sim *simulator, _ *peer) (undo func()) {
-	isolated := []core.NodeID{sim.drawServer().ID, sim.drawServer().ID, sim.drawServer().ID}[:1+sim.Random.IntN(sim.config.nodeCount/2)]
+	isolated := []core.NodeID{sim.drawServer().ID, sim.drawServer().ID,
+		sim.drawServer().ID}[:1+sim.Random.IntN(sim.config.nodeCount/2)]
 	affected := sim.drawDirections()
 	sim.logf("mesh", "nodes %v lose %s", isolated, affected)
 	return sim.cluster.meshFaults.addFault(func(from, to core.NodeID, link *replicationsim.Link) {
@@ -89,7 +90,8 @@ func partitionMesh(sim *simulator, _ *peer) (undo func()) {
 }
 
 func impairMesh(sim *simulator, _ *peer) (undo func()) {
-	loss, jitter, duplication := drawElement(sim, 0, 0.05, 0.3), sim.drawLogUniform(time.Millisecond, time.Second), drawElement(sim, 0, 0.2)
+	loss, jitter, duplication := drawElement(sim, 0, 0.05, 0.3),
+		sim.drawLogUniform(time.Millisecond, time.Second), drawElement(sim, 0, 0.2)
 	// A few long delays let old messages arrive while the cluster still makes progress.
 	longDelayRatio := drawElement(sim, 0, 0.1)
 	sim.logf("mesh", "loss %v, jitter %v, duplication %v, long delays %v", loss, jitter, duplication, longDelayRatio)

@@ -43,7 +43,9 @@ func (i *instance) sendFile(size int) {
 		file.content[index] = byte(i.simulator.Random.Uint32()) | 1
 	}
 	digest := sha256.Sum256(file.content)
-	file.info = &wire.FileInfo{Name: fmt.Sprintf("file-%d.bin", file.id), Size: uint64(size), Digest: digest[:], ChunkSize: chunkSize}
+	file.info = &wire.FileInfo{
+		Name: fmt.Sprintf("file-%d.bin", file.id), Size: uint64(size), Digest: digest[:], ChunkSize: chunkSize,
+	}
 	s.files = append(s.files, file)
 	err := i.changeDurably(func(now time.Duration) error {
 		return i.engine.SendFile(now, &wire.OutgoingFile{Id: uint64(file.id), File: file.info, Source: file.info.Name})

@@ -11,7 +11,9 @@ import (
 
 func TestQueueThatPrecedesEveryProbeIsNotHealthy(t *testing.T) {
 	runSession(t, func(sim *simulator, s *session) {
-		assert.True(t, sim.RunUntil(joinDuration, func() bool { return s.expert.connectedNumber > 0 || s.field.connectedNumber > 0 }))
+		assert.True(t, sim.RunUntil(joinDuration, func() bool {
+			return s.expert.connectedNumber > 0 || s.field.connectedNumber > 0
+		}))
 		defer s.field.impairLinks(uplinkOnly, impairment{Traffic: allTraffic, Delay: 1200 * time.Millisecond})()
 		expert := s.expert.getNewestInstance()
 		assert.False(t, sim.RunUntil(12*time.Second, func() bool { return expert.status.Status == wire.Status_HEALTHY }))

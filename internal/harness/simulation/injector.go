@@ -66,7 +66,8 @@ func (sim *simulator) triggerFault(s *session) {
 }
 
 func (sim *simulator) injectUserAction(s *session) {
-	if running := drawElement(sim, s.field, s.expert).getRunningInstance(); running != nil && sim.Now() < sim.faults.endAt {
+	if running := drawElement(sim, s.field, s.expert).getRunningInstance(); running != nil &&
+		sim.Now() < sim.faults.endAt {
 		running.performRandomAction()
 	}
 }

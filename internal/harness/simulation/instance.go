@@ -132,7 +132,8 @@ func (i *instance) logf(format string, arguments ...any) {
 }
 
 func (i *instance) issueToken() string {
-	issued, err := i.simulator.cluster.keys.Issue(i.peer.session.id, token.Role(formatRole(i.peer.role)), i.simulator.getWallTime(), tokenLifetime)
+	issued, err := i.simulator.cluster.keys.Issue(i.peer.session.id, token.Role(formatRole(i.peer.role)),
+		i.simulator.getWallTime(), tokenLifetime)
 	checkError(err)
 	return issued
 }
@@ -144,7 +145,9 @@ func (i *instance) FetchToken() {
 func (i *instance) StatusChanged(status engine.Status) {
 	i.status = status
 	i.logf("status %v (%v) on %v %s", status.Status, status.Reason, status.Path, status.Detail)
-	i.record.RecordStatus(history.Status{Status: status.Status, Reason: status.Reason, Epoch: wire.Epoch(i.grant.GetEpoch())})
+	i.record.RecordStatus(history.Status{
+		Status: status.Status, Reason: status.Reason, Epoch: wire.Epoch(i.grant.GetEpoch()),
+	})
 }
 
 func (i *instance) SettingsChanged(settings engine.Settings) {
@@ -173,7 +176,8 @@ func (i *instance) GrantAdopted(grant *wire.Grant) {
 }
 
 func (i *instance) TransferProgressed(progress transfer.Progress) {
-	i.logf("transfer %d is %v with %d of %d bytes saved %s", progress.ID, progress.State, progress.SavedBytes, progress.File.GetSize(), progress.Failure)
+	i.logf("transfer %d is %v with %d of %d bytes saved %s",
+		progress.ID, progress.State, progress.SavedBytes, progress.File.GetSize(), progress.Failure)
 	if progress.State != i.transfers[progress.ID].State {
 		i.simulator.triggerFault(i.peer.session)
 	}

@@ -36,7 +36,8 @@ type storage struct {
 func (i *instance) openStore() (state []byte, err error) {
 	disk, s := i.peer.getDisk(), i.peer.session
 	listDurable := func(id wire.TransferID) wire.Ranges { return s.getFile(id).listDurableChunks(disk) }
-	if i.stored, err = i.record.TapStore(chunkstore.NewOnFileSystem(disk, outputDirectory), listDurable).OpenSession(s.id, i.peer.role); err != nil {
+	if i.stored, err = i.record.TapStore(chunkstore.NewOnFileSystem(disk, outputDirectory),
+		listDurable).OpenSession(s.id, i.peer.role); err != nil {
 		return nil, err
 	}
 	i.executor = transferio.NewExecutor(i.stored, func(id wire.TransferID) (io.ReaderAt, error) {

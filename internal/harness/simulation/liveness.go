@@ -137,7 +137,8 @@ func (s *session) checkServerState() error {
 		return fmt.Errorf("the server shows %v (%v), expected %v", summary.Status, summary.Reason, s.getExpectedStatus())
 	case summary.Status == wire.Status_DEGRADED:
 		// Without a fresh frame, an attempt cannot end.
-	case grant.Outcome == wire.Outcome_OPEN, len(grant.Paths) > maxSteadyPathCount, slices.ContainsFunc(grant.Paths, (*wire.Path).GetRetired):
+	case grant.Outcome == wire.Outcome_OPEN, len(grant.Paths) > maxSteadyPathCount,
+		slices.ContainsFunc(grant.Paths, (*wire.Path).GetRetired):
 		return fmt.Errorf("the grant has an open attempt or an extra path: %s", analysis.FormatGrant(grant))
 	case s.simulator.Now()-s.requestedAt <= pollInterval:
 		return errors.New("the peers still send requests")
@@ -210,7 +211,8 @@ func (p *peer) checkChoices() error {
 	}
 	for _, key := range keys {
 		committed := key.getValue(p.getCommittedIntent())
-		local, remote := key.getValue(p.getNewestInstance().settings.Local), key.getValue(p.getOtherPeer().getNewestInstance().settings.Remote)
+		local, remote := key.getValue(p.getNewestInstance().settings.Local),
+			key.getValue(p.getOtherPeer().getNewestInstance().settings.Remote)
 		if !p.permitsValue(key, committed) || local != committed || remote != committed {
 			return fmt.Errorf("%v (transfer %d) is %t for the user, %t in the registry, %t locally and %t at the other peer",
 				key.setting, key.transfer, p.choices[key].value, committed, local, remote)

@@ -34,7 +34,9 @@ func (s *session) checkTransfer(file *sourceFile) error {
 // checkUnregistered accepts a promised transfer outside the registry only if the
 // session ended first and the sender reported the failure.
 func (f *sourceFile) checkUnregistered(hasSessionEnded bool) error {
-	isReported := slices.ContainsFunc(f.sender.peer.instances, func(i *instance) bool { return i.transfers[f.id].State.IsTerminal() })
+	isReported := slices.ContainsFunc(f.sender.peer.instances, func(i *instance) bool {
+		return i.transfers[f.id].State.IsTerminal()
+	})
 	if f.isPromised && (!hasSessionEnded || !isReported) {
 		return errors.New("it was accepted, but has neither a registry record nor a reported failure")
 	}
@@ -60,7 +62,8 @@ func (f *sourceFile) checkReceiverDisk(record *wire.Transfer) error {
 	digest := f.hashReceivedFile()
 	switch {
 	case (digest != nil || record.State == wire.TransferState_TRANSFER_COMPLETED) && !bytes.Equal(digest, f.info.Digest):
-		return fmt.Errorf("it is %v and the received file has the digest %x, expected %x", record.State, digest, f.info.Digest)
+		return fmt.Errorf("it is %v and the received file has the digest %x, expected %x",
+			record.State, digest, f.info.Digest)
 	case digest != nil && record.State == wire.TransferState_TRANSFER_CANCELLED:
 		return errors.New("it is cancelled, but the file is published")
 	}

@@ -47,7 +47,8 @@ func (l *rateLimit) countEvent(i *instance) {
 	}
 	if l.count++; l.count > l.maxCount && !l.isReported {
 		l.isReported = true
-		i.simulator.reportf("busy loop: %s exceeds %d %s in %v at %v", i.name, l.maxCount, l.eventName, l.window, i.simulator.Now())
+		i.simulator.reportf("busy loop: %s exceeds %d %s in %v at %v",
+			i.name, l.maxCount, l.eventName, l.window, i.simulator.Now())
 	}
 }
 
@@ -62,6 +63,7 @@ func (i *instance) countRejection(reply *wire.Reply, update *wire.Update) {
 		d.rejectedVersion, d.rejectionCount = update.Version, 0
 	}
 	if d.rejectionCount++; d.rejectionCount == maxRejectionCount {
-		i.simulator.reportf("busy loop: %s has %d rejections at version %d at %v: %s", i.name, d.rejectionCount, d.rejectedVersion, i.simulator.Now(), reply.Message)
+		i.simulator.reportf("busy loop: %s has %d rejections at version %d at %v: %s",
+			i.name, d.rejectionCount, d.rejectedVersion, i.simulator.Now(), reply.Message)
 	}
 }

@@ -140,7 +140,9 @@ func (p *path) reportDescription() {
 	payload, err := json.Marshal(local)
 	checkError(err)
 	credential := strconv.Itoa(p.index)
-	p.handler.DescriptionChanged(transport.LocalDescription{Payload: payload, ICEUfrag: credential, ICEPassword: credential})
+	p.handler.DescriptionChanged(transport.LocalDescription{
+		Payload: payload, ICEUfrag: credential, ICEPassword: credential,
+	})
 }
 
 func (p *path) SetRemoteDescription(payload []byte) {

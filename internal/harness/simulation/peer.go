@@ -123,6 +123,7 @@ func (p *peer) changeDevice() {
 func (p *peer) setMediaFailed(hasFailed bool) {
 	if len(p.instances) > 0 {
 		p.hasMediaFailed = hasFailed
-		p.instances[0].record.RecordEvent(map[bool]history.EventKind{true: history.MediaFailed, false: history.MediaRestored}[hasFailed])
+		p.instances[0].record.RecordEvent(map[bool]history.EventKind{true: history.MediaFailed,
+			false: history.MediaRestored}[hasFailed])
 	}
 }

@@ -214,7 +214,9 @@ func TestSleepDoesNotHideQueue(t *testing.T) {
 	runSession(t, func(sim *simulator, s *session) {
 		sim.RunFor(joinDuration)
 		resume := s.expert.getNewestInstance().suspendInstance(true)
-		defer s.field.impairLinks(uplinkOnly, impairment{Traffic: directTraffic | relayTraffic, Delay: 1300 * time.Millisecond})()
+		defer s.field.impairLinks(uplinkOnly, impairment{
+			Traffic: directTraffic | relayTraffic, Delay: 1300 * time.Millisecond,
+		})()
 		sim.RunFor(800 * time.Millisecond)
 		resume()
 		sim.RunFor(10 * time.Second)

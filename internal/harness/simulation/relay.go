@@ -81,7 +81,8 @@ func (p relayPool) placeOnMatch(matches func(*relay) bool) (pool.Placement, erro
 		return pool.Placement{}, pool.ErrNoCapacity
 	}
 	chosen := drawElement(p.simulator, candidates...)
-	return pool.Placement{RelayID: chosen.id, Incarnation: chosen.incarnation, StartRate: relayStartRate, RateCap: relayRateCap}, nil
+	return pool.Placement{RelayID: chosen.id, Incarnation: chosen.incarnation, StartRate: relayStartRate,
+		RateCap: relayRateCap}, nil
 }
 
 func (relayPool) ListSTUNURLs() []string { return nil }
@@ -90,7 +91,9 @@ func (relayPool) ReportFailure(string)   {}
 func (p relayPool) ListRelays() []pool.Status {
 	statuses := make([]pool.Status, len(p.simulator.relays))
 	for index, r := range p.simulator.relays {
-		statuses[index] = pool.Status{RelayID: r.id, Incarnation: r.incarnation, Alive: r.isConnectedTo(p.server.ID), Draining: r.isDraining}
+		statuses[index] = pool.Status{
+			RelayID: r.id, Incarnation: r.incarnation, Alive: r.isConnectedTo(p.server.ID), Draining: r.isDraining,
+		}
 	}
 	return statuses
 }

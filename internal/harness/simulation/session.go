@@ -131,7 +131,8 @@ func (s *session) excludeEarlierDisks(operations []history.StoreOperation) []his
 	}
 	return slices.DeleteFunc(operations, func(operation history.StoreOperation) bool {
 		diskNumber, isPublished := publishedOn[operation.Transfer]
-		return isPublished && operation.Kind != history.FilePublished && s.instances[operation.Instance].diskNumber != diskNumber
+		return isPublished && operation.Kind != history.FilePublished &&
+			s.instances[operation.Instance].diskNumber != diskNumber
 	})
 }
 

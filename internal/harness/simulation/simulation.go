@@ -70,14 +70,18 @@ type simulator struct {
 }
 
 func newSimulator(seed uint64, timeline io.Writer) *simulator {
-	return &simulator{Scheduler: virtualtime.NewScheduler(seed), timeline: timeline, result: Result{Coverage: map[string]int{}}}
+	return &simulator{
+		Scheduler: virtualtime.NewScheduler(seed), timeline: timeline, result: Result{Coverage: map[string]int{}},
+	}
 }
 
 // drawConfig prefers small clusters and few sessions: they have the same races and cost less.
 func (sim *simulator) drawConfig() config {
 	drawn := config{
 		nodeCount: 3, relayCount: drawElement(sim, 1, 2, 3),
-		admission:     admission.Config{RatePerSecond: drawElement(sim, 0.5, 2, 400, 400), Capacity: drawElement(sim, 1, 100, 100)},
+		admission: admission.Config{
+			RatePerSecond: drawElement(sim, 0.5, 2, 400, 400), Capacity: drawElement(sim, 1, 100, 100),
+		},
 		snapshotBytes: drawElement(sim, 1<<10, 1<<20),
 	}
 	if sim.drawBool(0.1) {

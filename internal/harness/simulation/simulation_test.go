@@ -72,7 +72,7 @@ func reportFailures(t *testing.T, seed uint64, result Result) {
 		var timeline strings.Builder
 		Run(seed, &timeline)
 		lines := strings.SplitAfter(timeline.String(), "\n")
-		t.Logf("the end of the timeline; for all of it, run go test ./internal/harness/simulation -run TestTimeline -seed %d\n%s",
+		t.Logf("the end of the timeline; for all of it, pass -run TestTimeline -seed %d\n%s",
 			seed, strings.Join(lines[max(0, len(lines)-timelineTailLength):], ""))
 	}
 	t.Errorf("seed %d: %s", seed, strings.Join(result.Failures, "\n"))
@@ -87,7 +87,8 @@ func checkCoverage(t *testing.T, coverage map[string]int) {
 		assert.Contains(t, coverage, fmt.Sprintf("attempt %v RECOVERED", step))
 	}
 	for _, name := range []string{
-		"transfer from FIELD TRANSFER_COMPLETED", "transfer from EXPERT TRANSFER_COMPLETED", "reply QUEUED", "reply RETRY_LATER", "reply UNAVAILABLE",
+		"transfer from FIELD TRANSFER_COMPLETED", "transfer from EXPERT TRANSFER_COMPLETED", "reply QUEUED",
+		"reply RETRY_LATER", "reply UNAVAILABLE",
 	} {
 		assert.Contains(t, coverage, name)
 	}

@@ -106,6 +106,7 @@ func (i *instance) performRandomAction() {
 }
 
 func formatIntent(intent *wire.Intent) string {
-	return fmt.Sprintf("%d.%d {video paused %t, muted %t, paused %d, cancelled %d}", intent.GetGeneration(), intent.GetSequence(),
+	return fmt.Sprintf("%d.%d {video paused %t, muted %t, paused %d, cancelled %d}",
+		intent.GetGeneration(), intent.GetSequence(),
 		intent.GetVideoPaused(), intent.GetMuted(), intent.GetPausedTransfers(), intent.GetCancelledTransfers())
 }

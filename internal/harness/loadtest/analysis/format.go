@@ -9,7 +9,8 @@ import (
 
 // FormatGrant returns a grant as one line of text.
 func FormatGrant(grant *wire.Grant) string {
-	text := fmt.Sprintf("epoch %d %v %v (%v, %v), version %d, paths", grant.GetEpoch(), grant.GetStep(), grant.GetOutcome(),
+	text := fmt.Sprintf("epoch %d %v %v (%v, %v), version %d, paths",
+		grant.GetEpoch(), grant.GetStep(), grant.GetOutcome(),
 		grant.GetReason(), grant.GetEvidence(), grant.GetVersion())
 	for _, path := range grant.GetPaths() {
 		text += fmt.Sprintf(" %d:%v", path.GetId(), path.GetKind())
@@ -29,7 +30,8 @@ func FormatRequest(request *wire.Request) string {
 	switch operation := request.GetOperation().(type) {
 	case *wire.Request_BeginAttempt:
 		begin := operation.BeginAttempt
-		text = fmt.Sprintf("begin %v (%v, %v) if %v", begin.GetStep(), begin.GetReason(), begin.GetEvidence(), begin.GetExpectedOutcome())
+		text = fmt.Sprintf("begin %v (%v, %v) if %v",
+			begin.GetStep(), begin.GetReason(), begin.GetEvidence(), begin.GetExpectedOutcome())
 	case *wire.Request_CompleteAttempt:
 		text = fmt.Sprintf("complete on path %d", operation.CompleteAttempt.GetPath())
 	case *wire.Request_AddPath:

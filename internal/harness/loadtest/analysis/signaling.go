@@ -71,13 +71,15 @@ func (s *Session) deriveAttempts() {
 			attempts[observed.Epoch] = &Attempt{observed, reason, instant, clock.Never}
 			attempts[observed.Epoch].Outcome = wire.Outcome_OPEN
 		}
-		if attempt := attempts[observed.Epoch]; attempt.Outcome == wire.Outcome_OPEN && observed.Outcome != wire.Outcome_OPEN {
+		if attempt := attempts[observed.Epoch]; attempt.Outcome == wire.Outcome_OPEN &&
+			observed.Outcome != wire.Outcome_OPEN {
 			attempt.Outcome, attempt.EndSeenAt = observed.Outcome, instant
 		}
 	}
 	for _, update := range s.Updates {
 		if grant := update.Grant; grant.GetEpoch() > 0 {
-			observeAttempt(update.At, history.Attempt{Epoch: wire.Epoch(grant.Epoch), Step: grant.Step, Outcome: grant.Outcome}, grant.Reason)
+			observeAttempt(update.At, history.Attempt{Epoch: wire.Epoch(grant.Epoch), Step: grant.Step, Outcome: grant.Outcome},
+				grant.Reason)
 		}
 	}
 	if s.Registry != nil {

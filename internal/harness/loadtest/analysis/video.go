@@ -30,7 +30,9 @@ type Stall struct {
 // ListFreshFrames returns the fresh frames decoded from start to end.
 func (s *Session) ListFreshFrames(start, end time.Duration) []history.DecodedFrame {
 	findIndex := func(instant time.Duration) int {
-		return sort.Search(len(s.FreshFrames), func(index int) bool { return s.FreshFrames[index].GetDecodeTime() >= instant })
+		return sort.Search(len(s.FreshFrames), func(index int) bool {
+			return s.FreshFrames[index].GetDecodeTime() >= instant
+		})
 	}
 	first := findIndex(start)
 	return s.FreshFrames[first:max(first, findIndex(end))]

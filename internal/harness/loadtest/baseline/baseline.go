@@ -26,7 +26,10 @@ var constructors = map[string]func(*rand.Rand) engine.Tuning{
 		return engine.Tuning{Policy: &tailscalePolicy{random: random}}
 	},
 	"livekit": func(random *rand.Rand) engine.Tuning {
-		return engine.Tuning{Policy: &liveKitPolicy{random: random}, DisableStandby: true, DisableRelayMigration: true, DisableSocketReplacement: true}
+		return engine.Tuning{
+			Policy: &liveKitPolicy{random: random}, DisableStandby: true, DisableRelayMigration: true,
+			DisableSocketReplacement: true,
+		}
 	},
 }
 

@@ -23,7 +23,11 @@ type fixture struct {
 func newFixture(t *testing.T, name string, seed uint64, age time.Duration) *fixture {
 	t.Helper()
 	f := &fixture{policy: NewTuning(name, rand.New(rand.NewPCG(seed, 0))).Policy, silentKinds: map[wire.PathKind]bool{}}
-	f.Input = ladder.Input{Now: time.Hour, Role: wire.Role_FIELD, Grant: &wire.Grant{Epoch: 1, Outcome: wire.Outcome_RECOVERED, PreferredPath: 1}}
+	f.Input = ladder.Input{
+		Now: time.Hour, Role: wire.Role_FIELD, Grant: &wire.Grant{
+			Epoch: 1, Outcome: wire.Outcome_RECOVERED, PreferredPath: 1,
+		},
+	}
 	f.addPath(wire.PathKind_DIRECT, true)
 	f.addPath(wire.PathKind_RELAY, false)
 	if decision, _ := f.waitForDecision(age); decision.Step != wire.Step_NO_STEP {
@@ -38,7 +42,9 @@ func (f *fixture) addPath(kind wire.PathKind, inUse bool) {
 
 func (f *fixture) grantStep(step wire.Step, kind wire.PathKind) {
 	f.addPath(kind, true)
-	f.Grant = &wire.Grant{Epoch: f.Grant.Epoch + 1, Step: step, Outcome: wire.Outcome_OPEN, PreferredPath: uint32(len(f.Paths))}
+	f.Grant = &wire.Grant{
+		Epoch: f.Grant.Epoch + 1, Step: step, Outcome: wire.Outcome_OPEN, PreferredPath: uint32(len(f.Paths)),
+	}
 }
 
 // waitForDecision advances time until the policy asks for a step, or for timeout.

@@ -84,7 +84,8 @@ func (p *liveKitPolicy) detectFailure(input *ladder.Input) {
 	}
 	fallsBack := false
 	if signalingOutlivedMedia := input.NodeHeardAt-p.mediaHeardAt > liveKitSilenceTimeout/2; signalingOutlivedMedia {
-		fallsBack = input.Now-p.connectedAt < liveKitShortConnection || p.failedAt != 0 && input.Now-p.failedAt < liveKitFailureWindow
+		fallsBack = input.Now-p.connectedAt < liveKitShortConnection ||
+			p.failedAt != 0 && input.Now-p.failedAt < liveKitFailureWindow
 		p.failedAt = input.Now
 	}
 	p.step = wire.Step_PATH_RESTART

@@ -24,7 +24,8 @@ func (p *rejoinPolicy) ChooseStep(input *ladder.Input) ladder.Decision {
 		p.epoch, p.grantedAt = input.Grant.Epoch, input.Now
 	}
 	rejoining := input.Grant.Step == wire.Step_REJOIN && input.Grant.Outcome == wire.Outcome_OPEN
-	if input.Stall == wire.Reason_NO_REASON || rejoining && input.Now-p.grantedAt < rejoinTimeout+rejoinRoundTripCount*input.RoundTrip {
+	if input.Stall == wire.Reason_NO_REASON ||
+		rejoining && input.Now-p.grantedAt < rejoinTimeout+rejoinRoundTripCount*input.RoundTrip {
 		return ladder.Decision{}
 	}
 	return requestStep(wire.Step_REJOIN)

@@ -34,7 +34,8 @@ type tailscalePolicy struct {
 }
 
 func (p *tailscalePolicy) ChooseStep(input *ladder.Input) ladder.Decision {
-	if direct := input.GetPreferredPath(); direct != nil && direct.Kind == wire.PathKind_DIRECT && p.updateTrust(input.Now, direct) {
+	if direct := input.GetPreferredPath(); direct != nil && direct.Kind == wire.PathKind_DIRECT &&
+		p.updateTrust(input.Now, direct) {
 		return ladder.Decision{}
 	}
 	relay := input.FindPath(func(path *paths.Path) bool { return path.Kind == wire.PathKind_RELAY && !path.Retired })

@@ -47,7 +47,8 @@ func (c *checker) checkJoinReplies() {
 			}
 		}
 		maps.DeleteFunc(pending, func(key joinKey, join *pendingJoin) bool {
-			if reply := message.Received.GetReply(); reply != nil && key.requestKey == (requestKey{message.Instance, reply.RequestId}) {
+			if reply := message.Received.GetReply(); reply != nil &&
+				key.requestKey == (requestKey{message.Instance, reply.RequestId}) {
 				return true
 			}
 			if key.socket == message.Socket {
@@ -56,8 +57,10 @@ func (c *checker) checkJoinReplies() {
 			if join.runningTime <= joinReplyTimeout {
 				return false
 			}
-			c.reportf(message.At, "%s has no reply to {%s}, sent on socket %d at %s, although the node answered later pings for %v",
-				c.FormatInstance(key.instance), analysis.FormatRequest(join.request), key.socket, formatInstant(join.sentAt), join.runningTime.Round(time.Millisecond))
+			c.reportf(message.At,
+				"%s has no reply to {%s}, sent on socket %d at %s, although the node answered later pings for %v",
+				c.FormatInstance(key.instance), analysis.FormatRequest(join.request), key.socket,
+				formatInstant(join.sentAt), join.runningTime.Round(time.Millisecond))
 			return true
 		})
 	}
@@ -78,10 +81,14 @@ func (j *pendingJoin) observeMessage(message analysis.Message) {
 
 func (c *checker) checkRetryAfter(message analysis.Message) {
 	reply := message.Received.GetReply()
-	if result := reply.GetResult(); (result == wire.Result_RETRY_LATER || result == wire.Result_UNAVAILABLE) && reply.DelayMs == 0 {
-		c.reportf(message.At, "request %d of %s was refused without a retry-after", reply.RequestId, c.FormatInstance(message.Instance))
+	if result := reply.GetResult(); (result == wire.Result_RETRY_LATER || result == wire.Result_UNAVAILABLE) &&
+		reply.DelayMs == 0 {
+		c.reportf(message.At, "request %d of %s was refused without a retry-after",
+			reply.RequestId, c.FormatInstance(message.Instance))
 	}
-	if failure := message.Received.GetError(); failure.GetCode() == wire.ErrorCode_NODE_OVERLOADED && failure.RetryAfterMs == 0 {
-		c.reportf(message.At, "socket %d of %s was refused without a retry-after", message.Socket, c.FormatInstance(message.Instance))
+	if failure := message.Received.GetError(); failure.GetCode() == wire.ErrorCode_NODE_OVERLOADED &&
+		failure.RetryAfterMs == 0 {
+		c.reportf(message.At, "socket %d of %s was refused without a retry-after",
+			message.Socket, c.FormatInstance(message.Instance))
 	}
 }

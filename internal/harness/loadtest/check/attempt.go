@@ -32,9 +32,11 @@ func (c *checker) checkGrants() {
 		for _, path := range older.Grant.Paths {
 			listedPaths[path.GetId()] = true
 		}
-		if problem := cmp.Or(findAttemptConflict(older.Grant, newer.Grant), findPathConflict(older.Grant, newer.Grant, listedPaths)); problem != "" {
+		if problem := cmp.Or(findAttemptConflict(older.Grant, newer.Grant),
+			findPathConflict(older.Grant, newer.Grant, listedPaths)); problem != "" {
 			c.reportf(max(older.At, newer.At), "%s: {%s} at %s, then {%s} at %s", problem,
-				analysis.FormatGrant(older.Grant), formatInstant(older.At), analysis.FormatGrant(newer.Grant), formatInstant(newer.At))
+				analysis.FormatGrant(older.Grant), formatInstant(older.At), analysis.FormatGrant(newer.Grant),
+				formatInstant(newer.At))
 		}
 	}
 }
@@ -50,7 +52,8 @@ func findAttemptConflict(older, newer *wire.Grant) string {
 		return "two attempts have one epoch"
 	case newer.Epoch == older.Epoch && older.Outcome != wire.Outcome_OPEN && newer.Outcome != older.Outcome:
 		return "a terminal state changed"
-	case newer.Epoch > older.Epoch && newer.Step == wire.Step_REJOIN && newer.Evidence == wire.Evidence_NEW_INSTANCE && sameInstances:
+	case newer.Epoch > older.Epoch && newer.Step == wire.Step_REJOIN &&
+		newer.Evidence == wire.Evidence_NEW_INSTANCE && sameInstances:
 		return "the same instances were admitted twice"
 	}
 	return ""
@@ -87,18 +90,23 @@ func (c *checker) checkOutcomes() {
 	}
 	newest := c.Attempts[len(c.Attempts)-1]
 	if newest.Outcome == wire.Outcome_OPEN && newest.SeenAt < c.Run.Duration-maxOpenAttemptAge {
-		c.reportf(clock.Never, "the %v attempt of epoch %d, open since %s, has no terminal state", newest.Step, newest.Epoch, formatInstant(newest.SeenAt))
+		c.reportf(clock.Never, "the %v attempt of epoch %d, open since %s, has no terminal state",
+			newest.Step, newest.Epoch, formatInstant(newest.SeenAt))
 	}
 	if c.Registry == nil {
 		return
 	}
-	hasEnded := slices.ContainsFunc(c.Updates, func(update analysis.Update) bool { return update.EndReason != wire.Reason_NO_REASON })
+	hasEnded := slices.ContainsFunc(c.Updates, func(update analysis.Update) bool {
+		return update.EndReason != wire.Reason_NO_REASON
+	})
 	if c.Registry.State == nil && !hasEnded {
-		c.reportf(clock.Never, "the registry has lost the session, which had epoch %d at %s and did not end", newest.Epoch, formatInstant(newest.SeenAt))
+		c.reportf(clock.Never, "the registry has lost the session, which had epoch %d at %s and did not end",
+			newest.Epoch, formatInstant(newest.SeenAt))
 	}
 	for _, final := range c.Registry.Attempts {
 		if final.Outcome == wire.Outcome_OPEN && final.Epoch < c.Registry.Attempts[len(c.Registry.Attempts)-1].Epoch {
-			c.reportf(clock.Never, "two attempts are active: that of epoch %d is still open at epoch %d", final.Epoch, newest.Epoch)
+			c.reportf(clock.Never, "two attempts are active: that of epoch %d is still open at epoch %d",
+				final.Epoch, newest.Epoch)
 		}
 		// A peer may have seen the end of the newest attempt after the final read.
 		seen := c.findAttempt(final.Epoch)
@@ -133,7 +141,8 @@ func (c *checker) checkPathOpens() {
 		}
 		key := pathKey{event.Instance, event.Path}
 		if first, found := openedAt[key]; found {
-			c.reportf(event.At, "%s repeated a side effect: it had opened path %d at %s", c.FormatInstance(event.Instance), event.Path, formatInstant(first))
+			c.reportf(event.At, "%s repeated a side effect: it had opened path %d at %s",
+				c.FormatInstance(event.Instance), event.Path, formatInstant(first))
 		}
 		openedAt[key] = event.At
 		if !slices.ContainsFunc(c.Updates, func(update analysis.Update) bool {

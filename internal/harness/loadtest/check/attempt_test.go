@@ -19,11 +19,13 @@ const (
 
 // beginAttempt adds an applied request that opens epoch.
 func beginAttempt(b *builder, at float64, instance int, epoch uint64, expected wire.Outcome, step wire.Step) {
-	b.AddExchange(at, instance, historytest.NewBeginRequest(epoch-1, expected, step), wire.Result_APPLIED, historytest.NewGrant(epoch, step, open))
+	b.AddExchange(at, instance, historytest.NewBeginRequest(epoch-1, expected, step), wire.Result_APPLIED,
+		historytest.NewGrant(epoch, step, open))
 }
 
 func completeWait(b *builder, at float64, epoch uint64) {
-	b.AddExchange(at, expert, historytest.NewCompleteRequest(epoch), wire.Result_APPLIED, historytest.NewGrant(epoch, wait, recovered))
+	b.AddExchange(at, expert, historytest.NewCompleteRequest(epoch), wire.Result_APPLIED,
+		historytest.NewGrant(epoch, wait, recovered))
 }
 
 // recoverByWait opens epoch 2 at 10 s and recovers it at 13 s.
@@ -43,7 +45,8 @@ func addQueuedRejoin(b *builder, epoch uint64) {
 	pushGrant(b, 50, historytest.NewGrant(epoch, rejoin, open))
 }
 
-// replaceFieldInstance shows the expert a successor of the first field instance, whose ID is 0 because it sends no hello.
+// replaceFieldInstance shows the expert a successor of the first field instance, whose ID is 0
+// because it sends no hello.
 func replaceFieldInstance(b *builder, at float64) {
 	for id, instant := range []float64{0, at} {
 		peer := &wire.Peer{Role: wire.Role_FIELD, Instance: &wire.Instance{Id: uint64(id)}, Generation: uint64(id + 1)}
@@ -53,7 +56,8 @@ func replaceFieldInstance(b *builder, at float64) {
 
 // refuseAppliedRequest adds an INVALID reply, at 50.1 s, to the only request that explains epoch 2.
 func refuseAppliedRequest(b *builder) {
-	b.AddExchange(50, field, historytest.NewBeginRequest(1, recovered, wait), wire.Result_INVALID, historytest.NewGrant(2, wait, open))
+	b.AddExchange(50, field, historytest.NewBeginRequest(1, recovered, wait), wire.Result_INVALID,
+		historytest.NewGrant(2, wait, open))
 }
 
 // answerAfterOutage answers 101 requests under epoch 1 at 50 s. One of the first 100
@@ -62,27 +66,31 @@ func answerAfterOutage(b *builder) {
 	addDelayedExchange := func(at float64, request *wire.Request, result wire.Result) {
 		b.AddRequest(at, field, request)
 		b.AddReceived(50, field, &wire.ServerMessage{
-			Update: &wire.Update{Grant: historytest.NewGrant(2, wait, open)}, Reply: &wire.Reply{RequestId: request.Id, Result: result},
+			Update: &wire.Update{Grant: historytest.NewGrant(2, wait, open)},
+			Reply:  &wire.Reply{RequestId: request.Id, Result: result},
 		})
 	}
 	for index := range 100 {
 		addDelayedExchange(30+float64(index)/10, historytest.NewBeginRequest(1, recovered, wait), wire.Result_STALE)
 	}
-	addDelayedExchange(45, &wire.Request{Epoch: 1, Operation: &wire.Request_ChangeTransfers{ChangeTransfers: &wire.ChangeTransfers{}}}, wire.Result_APPLIED)
+	addDelayedExchange(45, &wire.Request{Epoch: 1,
+		Operation: &wire.Request_ChangeTransfers{ChangeTransfers: &wire.ChangeTransfers{}}}, wire.Result_APPLIED)
 }
 
 func TestLinearizability(t *testing.T) {
 	runCases(t, 3, []historyCase{
 		{"race with one winner", "", func(b *builder) {
 			recoverByWait(b)
-			b.AddExchange(10, field, historytest.NewBeginRequest(1, recovered, wait), wire.Result_STALE, historytest.NewGrant(2, wait, open))
+			b.AddExchange(10, field, historytest.NewBeginRequest(1, recovered, wait), wire.Result_STALE,
+				historytest.NewGrant(2, wait, open))
 		}},
 		{"race with two winners", "not linearizable", func(b *builder) {
 			recoverByWait(b)
 			beginAttempt(b, 10, field, 2, recovered, wait)
 		}},
 		{"stale reply to the retransmission of an applied request", "", func(b *builder) {
-			b.AddExchange(50, field, historytest.NewBeginRequest(1, recovered, wait), wire.Result_STALE, historytest.NewGrant(2, wait, open))
+			b.AddExchange(50, field, historytest.NewBeginRequest(1, recovered, wait), wire.Result_STALE,
+				historytest.NewGrant(2, wait, open))
 		}},
 		{"invalid request that applied", "explains the grant {epoch 2", refuseAppliedRequest},
 		{"invalid retransmission of a replaced instance", "", func(b *builder) {
@@ -95,12 +103,16 @@ func TestLinearizability(t *testing.T) {
 		}},
 		{"epoch that nobody received", "", func(b *builder) {
 			b.AddRequest(50, field, historytest.NewBeginRequest(1, recovered, wait))
-			b.AddExchange(51, expert, historytest.NewBeginRequest(1, recovered, rejoin), wire.Result_APPLIED, historytest.NewGrant(3, rejoin, open))
+			b.AddExchange(51, expert, historytest.NewBeginRequest(1, recovered, rejoin), wire.Result_APPLIED,
+				historytest.NewGrant(3, rejoin, open))
 		}},
-		{"epoch that nobody requested", "explains the grant {epoch 2", func(b *builder) { pushGrant(b, 50, historytest.NewGrant(2, wait, open)) }},
+		{"epoch that nobody requested", "explains the grant {epoch 2", func(b *builder) {
+			pushGrant(b, 50, historytest.NewGrant(2, wait, open))
+		}},
 		{"stale read", "explains the grant {epoch 2 wait open", func(b *builder) {
 			recoverByWait(b)
-			b.AddExchange(20, field, historytest.NewBeginRequest(1, recovered, wait), wire.Result_STALE, historytest.NewGrant(2, wait, open))
+			b.AddExchange(20, field, historytest.NewBeginRequest(1, recovered, wait), wire.Result_STALE,
+				historytest.NewGrant(2, wait, open))
 		}},
 		{"delayed escalation of a recovered attempt", "begin path_restart", func(b *builder) {
 			recoverByWait(b)
@@ -108,7 +120,8 @@ func TestLinearizability(t *testing.T) {
 		}},
 		{"write under an old epoch", "drop path 1", func(b *builder) {
 			recoverByWait(b)
-			b.AddExchange(20, field, &wire.Request{Epoch: 1, Operation: &wire.Request_DropPath{DropPath: &wire.DropPath{Path: 1}}}, wire.Result_APPLIED, nil)
+			b.AddExchange(20, field, &wire.Request{Epoch: 1,
+				Operation: &wire.Request_DropPath{DropPath: &wire.DropPath{Path: 1}}}, wire.Result_APPLIED, nil)
 		}},
 		{"queued rejoin after further waits", "", func(b *builder) {
 			beginAttempt(b, 10, expert, 2, recovered, wait)
@@ -157,11 +170,15 @@ func TestOutcomes(t *testing.T) {
 			b.Registry = &history.RegistryState{}
 		}},
 		{"two open attempts", "two attempts are active", func(b *builder) {
-			b.Registry = &history.RegistryState{Attempts: []history.Attempt{{Epoch: 2, Step: wait, Outcome: open}, {Epoch: 3, Step: wait, Outcome: open}}}
+			b.Registry = &history.RegistryState{
+				Attempts: []history.Attempt{{Epoch: 2, Step: wait, Outcome: open}, {Epoch: 3, Step: wait, Outcome: open}},
+			}
 		}},
 		{"registry history contradicts a grant", "in the registry's history", func(b *builder) {
 			recoverByWait(b)
-			b.Registry = &history.RegistryState{Attempts: []history.Attempt{{Epoch: 2, Step: wait, Outcome: wire.Outcome_FAILED}}}
+			b.Registry = &history.RegistryState{
+				Attempts: []history.Attempt{{Epoch: 2, Step: wait, Outcome: wire.Outcome_FAILED}},
+			}
 		}},
 	})
 }
@@ -188,7 +205,9 @@ func TestSideEffects(t *testing.T) {
 			b.AddEvent(0, field, history.PathOpened, 1)
 			b.AddEvent(5, field, history.PathOpened, 1)
 		}},
-		{"path opened without a grant", "no grant had listed", func(b *builder) { b.AddEvent(5, field, history.PathOpened, 2) }},
+		{"path opened without a grant", "no grant had listed", func(b *builder) {
+			b.AddEvent(5, field, history.PathOpened, 2)
+		}},
 	})
 }
 

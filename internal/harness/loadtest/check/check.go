@@ -27,11 +27,13 @@ var Invariants = []Invariant{
 		(*checker).checkTransfers, (*checker).checkSegmentOwners,
 	}},
 	{3, "one attempt, one side effect, one outcome; older epochs are rejected", []func(*checker){
-		(*checker).checkGrants, (*checker).checkOutcomes, (*checker).checkPathOpens, (*checker).checkFencing, (*checker).checkLinearizability,
+		(*checker).checkGrants, (*checker).checkOutcomes, (*checker).checkPathOpens, (*checker).checkFencing,
+		(*checker).checkLinearizability,
 	}},
 	{4, "recovered only on fresh evidence under the attempt's epoch", []func(*checker){(*checker).checkRecoveryEvidence}},
 	{5, "not healthy 2 s into a stall, degraded after 15 s", []func(*checker){(*checker).checkStallStatuses}},
-	{6, "a join or rejoin is granted, queued or refused with a retry-after", []func(*checker){(*checker).checkJoinReplies}},
+	{6, "a join or rejoin is granted, queued or refused with a retry-after",
+		[]func(*checker){(*checker).checkJoinReplies}},
 	{7, "only a user action reverses a user action", []func(*checker){
 		(*checker).checkSettings, (*checker).checkPausedVideo, (*checker).checkLeave, (*checker).checkTransferChoices,
 	}},
@@ -82,7 +84,8 @@ func (c *checker) reportf(instant time.Duration, format string, arguments ...any
 // reportTimesf reports the first period of times, if there is one, as a violation by an instance.
 func (c *checker) reportTimesf(instance int, times analysis.Times, format string, arguments ...any) {
 	if len(times) > 0 {
-		c.reportf(times[0].Start, "until %s, %s %s", formatInstant(times[0].End), c.FormatInstance(instance), fmt.Sprintf(format, arguments...))
+		c.reportf(times[0].Start, "until %s, %s %s",
+			formatInstant(times[0].End), c.FormatInstance(instance), fmt.Sprintf(format, arguments...))
 	}
 }
 

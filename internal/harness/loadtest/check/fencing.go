@@ -23,7 +23,9 @@ func (c *checker) checkFencing() {
 	for instance := range c.Instances {
 		// The one frame that is inside the decoder when a new epoch is adopted is
 		// decoded just after it. Among themselves, decodes get no such allowance.
-		for _, uses := range [][]epochUse{append(c.listSends(instance), c.listDecodes(instance, observationDelay)...), c.listDecodes(instance, 0)} {
+		for _, uses := range [][]epochUse{
+			append(c.listSends(instance), c.listDecodes(instance, observationDelay)...), c.listDecodes(instance, 0),
+		} {
 			if older, newer, found := findEpochRegression(uses); found {
 				c.reportf(older.latest, "%s %s under epoch %d after it %s under epoch %d at %s",
 					c.FormatInstance(instance), older.action, older.epoch, newer.action, newer.epoch, formatInstant(newer.latest))
@@ -79,7 +81,8 @@ func (c *checker) listDecodes(index int, delay time.Duration) []epochUse {
 	if instance := c.Instances[index]; instance.Role == wire.Role_EXPERT {
 		for position, frame := range c.Decodes {
 			// Only the first and last frame of a run of one epoch can be part of a regression.
-			if position > 0 && position < len(c.Decodes)-1 && c.Decodes[position-1].GetEpoch() == frame.GetEpoch() && c.Decodes[position+1].GetEpoch() == frame.GetEpoch() {
+			if position > 0 && position < len(c.Decodes)-1 && c.Decodes[position-1].GetEpoch() == frame.GetEpoch() &&
+				c.Decodes[position+1].GetEpoch() == frame.GetEpoch() {
 				continue
 			}
 			if instant := frame.GetDecodeTime(); instance.Measured.Start <= instant && instant < instance.Measured.End {
@@ -101,7 +104,8 @@ func (c *checker) findEarliestArrival(instance int, frame history.DecodedFrame, 
 	earliest := frame.GetDecodeTime()
 	limit := earliest - delay
 	for _, traffic := range c.Traffic {
-		if traffic.Instance == instance && traffic.Kind == history.Frames && traffic.Epoch == frame.GetEpoch() && traffic.At+traffic.Length >= limit {
+		if traffic.Instance == instance && traffic.Kind == history.Frames && traffic.Epoch == frame.GetEpoch() &&
+			traffic.At+traffic.Length >= limit {
 			earliest = min(earliest, max(traffic.At, limit))
 		}
 	}
@@ -112,7 +116,9 @@ func listStoreUses(file *analysis.File) []epochUse {
 	var uses []epochUse
 	for _, operation := range file.Operations {
 		if operation.Epoch != 0 {
-			uses = append(uses, epochUse{operation.At - operation.Elapsed, operation.At, operation.Epoch, string(operation.Kind)})
+			uses = append(uses, epochUse{
+				operation.At - operation.Elapsed, operation.At, operation.Epoch, string(operation.Kind),
+			})
 		}
 	}
 	return uses
@@ -120,7 +126,9 @@ func listStoreUses(file *analysis.File) []epochUse {
 
 // findEpochRegression returns the first use that certainly follows a use of a newer epoch.
 func findEpochRegression(uses []epochUse) (older, newer epochUse, found bool) {
-	byLatest := slices.SortedStableFunc(slices.Values(uses), func(a, b epochUse) int { return cmp.Compare(a.latest, b.latest) })
+	byLatest := slices.SortedStableFunc(slices.Values(uses), func(a, b epochUse) int {
+		return cmp.Compare(a.latest, b.latest)
+	})
 	slices.SortStableFunc(uses, func(a, b epochUse) int { return cmp.Compare(a.earliest, b.earliest) })
 	for _, use := range uses {
 		for ; len(byLatest) > 0 && byLatest[0].latest < use.earliest; byLatest = byLatest[1:] {

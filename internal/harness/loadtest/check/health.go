@@ -27,16 +27,20 @@ func (c *checker) checkRecoveryEvidence() {
 			continue
 		}
 		if c.requiresFrame(attempt) {
-			c.reportf(attempt.EndSeenAt, "epoch %d (%v for %v) is recovered, but no fresh frame was decoded under it", attempt.Epoch, attempt.Step, attempt.Reason)
+			c.reportf(attempt.EndSeenAt, "epoch %d (%v for %v) is recovered, but no fresh frame was decoded under it",
+				attempt.Epoch, attempt.Step, attempt.Reason)
 		} else if !c.hasAcknowledgement(attempt.Epoch, attempt.EndSeenAt) {
-			c.reportf(attempt.EndSeenAt, "epoch %d (%v) is recovered, but no fresh frame or acknowledgement arrived under it", attempt.Epoch, attempt.Step)
+			c.reportf(attempt.EndSeenAt, "epoch %d (%v) is recovered, but no fresh frame or acknowledgement arrived under it",
+				attempt.Epoch, attempt.Step)
 		}
 	}
 	isStalled := make([]bool, len(c.Instances))
 	for _, report := range c.Statuses {
 		status, epoch := report.Value.Status, report.Value.Epoch
-		if isStalled[report.Instance] && status == wire.Status_HEALTHY && !c.hasFreshFrame(epoch, report.At) && !c.hasAcknowledgement(epoch, report.At) {
-			c.reportf(report.At, "%s is healthy again under epoch %d, but no fresh frame or acknowledgement arrived under it", c.FormatInstance(report.Instance), epoch)
+		if isStalled[report.Instance] && status == wire.Status_HEALTHY && !c.hasFreshFrame(epoch, report.At) &&
+			!c.hasAcknowledgement(epoch, report.At) {
+			c.reportf(report.At, "%s is healthy again under epoch %d, but no fresh frame or acknowledgement arrived under it",
+				c.FormatInstance(report.Instance), epoch)
 		}
 		isStalled[report.Instance] = status == wire.Status_RECOVERING || status == wire.Status_DEGRADED
 	}
@@ -78,12 +82,15 @@ func (c *checker) findRemotePauseTimes(instance int) analysis.Times {
 func (c *checker) findLostResumeTimes(instance int) analysis.Times {
 	role := c.Roles[instance]
 	if !slices.ContainsFunc(c.Actions, func(action history.Action) bool {
-		return action.Unstored && action.Kind == scenario.ResumeVideo && action.Instance < instance && c.Roles[action.Instance] == role
+		return action.Unstored && action.Kind == scenario.ResumeVideo && action.Instance < instance &&
+			c.Roles[action.Instance] == role
 	}) {
 		return nil
 	}
 	_, resumed := c.findBindingTimes(choice{role, scenario.PauseVideo, scenario.ResumeVideo, 0}, role)
-	return c.findSettingTimes(instance, func(settings history.Settings) bool { return settings.LocalVideoPaused }).Subtract(resumed)
+	return c.findSettingTimes(instance, func(settings history.Settings) bool {
+		return settings.LocalVideoPaused
+	}).Subtract(resumed)
 }
 
 func (c *checker) checkStallStatuses() {
@@ -116,7 +123,8 @@ func (c *checker) findUnmeasuredFrameTimes() analysis.Times {
 }
 
 // findOverdueTimes returns the part of gap after a deadline that restarts with each running period.
-func (c *checker) findOverdueTimes(role wire.Role, running analysis.Times, gap analysis.Period, deadline time.Duration) analysis.Times {
+func (c *checker) findOverdueTimes(role wire.Role, running analysis.Times, gap analysis.Period,
+	deadline time.Duration) analysis.Times {
 	periods := running.Clip(gap.Start, gap.End)
 	for index, period := range periods {
 		periods[index].Start += deadline + frameTimeError

@@ -81,7 +81,9 @@ func TestStallStatuses(t *testing.T) {
 		{"gap of 2 s", "", func(b *builder) { b.DropFrames(10, 12) }},
 		{"expert recovering late", "expert#1 is healthy", func(b *builder) { freezeVideo(b, onTime, [2]float64{12.01, 25}) }},
 		{"field recovering late", "field#1 is healthy", func(b *builder) { freezeVideo(b, [2]float64{12.11, 25}, onTime) }},
-		{"expert degraded late", "expert#1 is not degraded", func(b *builder) { freezeVideo(b, onTime, [2]float64{12, 25.01}) }},
+		{"expert degraded late", "expert#1 is not degraded", func(b *builder) {
+			freezeVideo(b, onTime, [2]float64{12, 25.01})
+		}},
 		{"degraded ends early", "field#1 is not degraded", func(b *builder) {
 			freezeVideo(b, onTime, onTime)
 			b.AddStatus(30, field, wire.Status_RECOVERING, 1)

@@ -36,7 +36,8 @@ func (c *checker) findBindingTimes(chosen choice, role wire.Role) (on, off analy
 	var transitions []analysis.Period
 	var mayBeLost analysis.Times
 	for _, action := range c.Actions {
-		if c.Roles[action.Instance] != chosen.user || action.Transfer != chosen.transfer || action.Kind != chosen.set && action.Kind != chosen.unset {
+		if c.Roles[action.Instance] != chosen.user || action.Transfer != chosen.transfer ||
+			action.Kind != chosen.set && action.Kind != chosen.unset {
 			continue
 		}
 		// Repeating the current choice changes nothing, so it starts no new deadline.
@@ -52,7 +53,9 @@ func (c *checker) findBindingTimes(chosen choice, role wire.Role) (on, off analy
 	for index, instance := range c.Instances {
 		// A new instance learns the other user's choices from the registry, and must send nothing before.
 		if instance.Role == role && role != chosen.user && !c.hasSentPayload(index, instance.FirstUpdateAt) {
-			transitions = append(transitions, analysis.Period{Start: instance.Measured.Start, End: min(instance.FirstUpdateAt+observationDelay, instance.Measured.End)})
+			transitions = append(transitions, analysis.Period{
+				Start: instance.Measured.Start, End: min(instance.FirstUpdateAt+observationDelay, instance.Measured.End),
+			})
 		}
 	}
 	undecided := interval.Merge(transitions).Union(mayBeLost)
@@ -61,7 +64,8 @@ func (c *checker) findBindingTimes(chosen choice, role wire.Role) (on, off analy
 
 func (c *checker) hasSentPayload(instance int, deadline time.Duration) bool {
 	return slices.ContainsFunc(c.Traffic, func(traffic history.Traffic) bool {
-		return traffic.Instance == instance && traffic.Sent && traffic.At < deadline && (traffic.Kind == history.Frames || traffic.Kind == history.Segments)
+		return traffic.Instance == instance && traffic.Sent && traffic.At < deadline &&
+			(traffic.Kind == history.Frames || traffic.Kind == history.Segments)
 	})
 }
 
@@ -90,10 +94,12 @@ func (c *checker) findSettingTimes(instance int, matches func(history.Settings) 
 func (c *checker) checkSettings() {
 	for instance, role := range c.Roles {
 		for chosen, isOn := range map[choice]func(history.Settings) bool{
-			{role, scenario.PauseVideo, scenario.ResumeVideo, 0}:         func(s history.Settings) bool { return s.LocalVideoPaused },
-			{role, scenario.Mute, scenario.Unmute, 0}:                    func(s history.Settings) bool { return s.LocalMuted },
-			{role.Other(), scenario.PauseVideo, scenario.ResumeVideo, 0}: func(s history.Settings) bool { return s.RemoteVideoPaused },
-			{role.Other(), scenario.Mute, scenario.Unmute, 0}:            func(s history.Settings) bool { return s.RemoteMuted },
+			{role, scenario.PauseVideo, scenario.ResumeVideo,
+				0}: func(s history.Settings) bool { return s.LocalVideoPaused },
+			{role, scenario.Mute, scenario.Unmute, 0}: func(s history.Settings) bool { return s.LocalMuted },
+			{role.Other(), scenario.PauseVideo, scenario.ResumeVideo,
+				0}: func(s history.Settings) bool { return s.RemoteVideoPaused },
+			{role.Other(), scenario.Mute, scenario.Unmute, 0}: func(s history.Settings) bool { return s.RemoteMuted },
 		} {
 			on, off := c.findBindingTimes(chosen, role)
 			if chosen.user != role {
@@ -102,8 +108,10 @@ func (c *checker) checkSettings() {
 				on, off = on.Subtract(ended), off.Subtract(ended)
 			}
 			isOff := func(settings history.Settings) bool { return !isOn(settings) }
-			c.reportTimesf(instance, c.findSettingTimes(instance, isOff).Intersect(on), "does not show the %s of the %v user", chosen.set, chosen.user)
-			c.reportTimesf(instance, c.findSettingTimes(instance, isOn).Intersect(off), "shows a %s that the %v user has not chosen", chosen.set, chosen.user)
+			c.reportTimesf(instance, c.findSettingTimes(instance, isOff).Intersect(on), "does not show the %s of the %v user",
+				chosen.set, chosen.user)
+			c.reportTimesf(instance, c.findSettingTimes(instance, isOn).Intersect(off),
+				"shows a %s that the %v user has not chosen", chosen.set, chosen.user)
 		}
 	}
 }
@@ -125,7 +133,9 @@ func (c *checker) checkLeave() {
 	c.checkNothingSent(history.Flow{Kind: history.Frames}, c.findLeaveBinding(wire.Role_FIELD), "a user has left")
 	for index, instance := range c.Instances {
 		left := c.findLeaveBinding(instance.Role).Intersect(instance.Running)
-		for _, status := range []wire.Status{wire.Status_HEALTHY, wire.Status_RECOVERING, wire.Status_DEGRADED, wire.Status_PAUSED} {
+		for _, status := range []wire.Status{
+			wire.Status_HEALTHY, wire.Status_RECOVERING, wire.Status_DEGRADED, wire.Status_PAUSED,
+		} {
 			c.reportTimesf(index, c.FindStatusTimes(index, status).Intersect(left), "is %v although a user has left", status)
 		}
 	}
@@ -135,7 +145,8 @@ func (c *checker) checkTransferChoices() {
 	for _, file := range c.Files {
 		segments := history.Flow{Kind: history.Segments, Transfer: file.Transfer}
 		paused, _, cancelled := c.findTransferBindings(file, file.Sender)
-		c.checkNothingSent(segments, paused.Union(cancelled), fmt.Sprintf("a user has paused or cancelled transfer %d", file.Transfer))
+		c.checkNothingSent(segments, paused.Union(cancelled),
+			fmt.Sprintf("a user has paused or cancelled transfer %d", file.Transfer))
 		c.checkNothingSent(segments, c.findLeaveBinding(file.Sender), "a user has left")
 		for instance := range c.Instances {
 			c.checkTransferReports(file, instance)
@@ -144,7 +155,8 @@ func (c *checker) checkTransferChoices() {
 }
 
 // findTransferBindings combines both users' choices, as they bind the peer of a role.
-func (c *checker) findTransferBindings(file *analysis.File, role wire.Role) (paused, unpaused, cancelled analysis.Times) {
+func (c *checker) findTransferBindings(file *analysis.File, role wire.Role) (paused, unpaused,
+	cancelled analysis.Times) {
 	unpaused = allTimes
 	for _, user := range analysis.Roles {
 		on, off := c.findBindingTimes(choice{user, scenario.PauseTransfer, scenario.ResumeTransfer, file.Transfer}, role)
@@ -164,20 +176,25 @@ func (c *checker) checkTransferReports(file *analysis.File, index int) {
 		}
 	}
 	instance := c.Instances[index]
-	pausedTimes, runningTimes := showsPaused.GetTimes().Intersect(instance.Running), showsRunning.GetTimes().Intersect(instance.Running)
+	pausedTimes, runningTimes := showsPaused.GetTimes().Intersect(instance.Running),
+		showsRunning.GetTimes().Intersect(instance.Running)
 	paused, unpaused, _ := c.findTransferBindings(file, instance.Role)
 	for _, user := range analysis.Roles {
 		// The registry orders a cancellation against completion, so even the acting
 		// peer can show the final state only after the longer deadline.
 		cancelled, notCancelled := c.findBindingTimes(choice{user, scenario.CancelTransfer, "", file.Transfer}, user.Other())
 		paused = paused.Intersect(notCancelled)
-		c.reportTimesf(index, runningTimes.Intersect(cancelled), "shows transfer %d running although the %v user has cancelled it", file.Transfer, user)
+		c.reportTimesf(index, runningTimes.Intersect(cancelled),
+			"shows transfer %d running although the %v user has cancelled it", file.Transfer, user)
 	}
-	c.reportTimesf(index, runningTimes.Intersect(paused), "shows transfer %d running although a user has paused it", file.Transfer)
-	c.reportTimesf(index, pausedTimes.Intersect(unpaused), "shows transfer %d paused although no user has paused it", file.Transfer)
+	c.reportTimesf(index, runningTimes.Intersect(paused), "shows transfer %d running although a user has paused it",
+		file.Transfer)
+	c.reportTimesf(index, pausedTimes.Intersect(unpaused), "shows transfer %d paused although no user has paused it",
+		file.Transfer)
 }
 
-// checkNothingSent reports the first packet with flow's kind and transfer that a measured instance sent at a forbidden time.
+// checkNothingSent reports the first packet with flow's kind and transfer that a measured instance
+// sent at a forbidden time.
 func (c *checker) checkNothingSent(flow history.Flow, forbidden analysis.Times, cause string) {
 	if len(forbidden) == 0 {
 		return
@@ -189,7 +206,8 @@ func (c *checker) checkNothingSent(flow history.Flow, forbidden analysis.Times, 
 		end := traffic.At + traffic.Length + 1
 		for _, overlap := range forbidden.Clip(traffic.At, min(end, c.Instances[traffic.Instance].Measured.End)) {
 			if overlap.Start == traffic.At || overlap.End == end || overlap.End-overlap.Start > history.MaxTrafficGap {
-				c.reportTimesf(traffic.Instance, analysis.Times{overlap}, "sends %s on path %d under epoch %d although %s", flow.Kind, traffic.Path, traffic.Epoch, cause)
+				c.reportTimesf(traffic.Instance, analysis.Times{overlap}, "sends %s on path %d under epoch %d although %s",
+					flow.Kind, traffic.Path, traffic.Epoch, cause)
 				return
 			}
 		}

@@ -17,19 +17,22 @@ func (c *checker) checkLinearizability() {
 	operations := reduceOperations(slices.Concat(c.listRequestOperations(), c.listUpdateOperations()))
 	switch result, info := searchLinearization(operations, maxSearchStepCount); result {
 	case porcupine.Unknown:
-		c.reportf(clock.Never, "no linearization of %d registry operations was found within %d steps", len(operations), maxSearchStepCount)
+		c.reportf(clock.Never, "no linearization of %d registry operations was found within %d steps",
+			len(operations), maxSearchStepCount)
 	case porcupine.Illegal:
 		call := findUnexplainedOperation(operations, info).Input.(registryCall)
 		description := "the grant {" + analysis.FormatGrant(call.grant) + "}"
 		if call.request != nil {
-			description = "that {" + analysis.FormatRequest(call.request) + "}, sent at " + formatInstant(call.startedAt) + ", applied"
+			description = "that {" + analysis.FormatRequest(call.request) + "}, sent at " +
+				formatInstant(call.startedAt) + ", applied"
 		}
 		c.reportf(call.endedAt, "the registry is not linearizable: no order of the requests explains %s", description)
 	}
 }
 
 // searchLinearization returns porcupine.Unknown if it finds no legal order within maxStepCount steps of the model.
-func searchLinearization(operations []porcupine.Operation, maxStepCount int) (porcupine.CheckResult, porcupine.LinearizationInfo) {
+func searchLinearization(operations []porcupine.Operation, maxStepCount int) (porcupine.CheckResult,
+	porcupine.LinearizationInfo) {
 	stepCount := 0
 	model := porcupine.NondeterministicModel{
 		Init: func() []any { return []any{registryState{}} },
@@ -58,7 +61,8 @@ func findUnexplainedOperation(operations []porcupine.Operation, info porcupine.L
 	slices.Sort(longest)
 	earliest := -1
 	for index, operation := range operations {
-		if _, isExplained := slices.BinarySearch(longest, index); !isExplained && (earliest < 0 || operation.Return < operations[earliest].Return) {
+		if _, isExplained := slices.BinarySearch(longest, index); !isExplained &&
+			(earliest < 0 || operation.Return < operations[earliest].Return) {
 			earliest = index
 		}
 	}

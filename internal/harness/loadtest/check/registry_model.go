@@ -81,7 +81,8 @@ func (s registryState) permitsBegin(request *wire.Request) bool {
 	case isInstanceJoin(begin):
 		return true
 	}
-	hasHealed := s.recoveredEpoch > request.Epoch || s.recoveredEpoch == request.Epoch && begin.ExpectedOutcome == wire.Outcome_OPEN
+	hasHealed := s.recoveredEpoch > request.Epoch ||
+		s.recoveredEpoch == request.Epoch && begin.ExpectedOutcome == wire.Outcome_OPEN
 	return request.NeedsAdmission() && s.escalatedEpoch <= request.Epoch && request.Epoch <= s.epoch && !hasHealed
 }
 

@@ -73,7 +73,8 @@ func (c *checker) checkDurableBeforeSaved(file *analysis.File, records []savedRe
 			}
 		}
 		if missing := record.chunks.Subtract(durable); len(missing) > 0 {
-			c.reportf(record.At, "transfer %d: version %d has the chunks %v saved before the receiver synced them", file.Transfer, record.Version, missing)
+			c.reportf(record.At, "transfer %d: version %d has the chunks %v saved before the receiver synced them",
+				file.Transfer, record.Version, missing)
 			return
 		}
 	}
@@ -91,7 +92,8 @@ func (c *checker) checkReportedBytes(file *analysis.File, records []savedRecord)
 				file.Transfer, c.FormatInstance(report.Instance), report.SavedBytes, committedBytes)
 			return
 		}
-		if report.SavedBytes < previousBytes[report.Instance] && !isFailure(report.State) && !c.isEditedBefore(file, report.At) {
+		if report.SavedBytes < previousBytes[report.Instance] && !isFailure(report.State) &&
+			!c.isEditedBefore(file, report.At) {
 			c.reportf(report.At, "transfer %d: the saved bytes at %s fell from %d to %d",
 				file.Transfer, c.FormatInstance(report.Instance), previousBytes[report.Instance], report.SavedBytes)
 			return
@@ -117,7 +119,8 @@ func (c *checker) checkStoreKeepsSaved(file *analysis.File, records []savedRecor
 			}
 		}
 		if missing := saved.Subtract(getDurableChunks(operation)); len(missing) > 0 {
-			c.reportf(operation.At, "transfer %d: the saved chunks %v are not on the disk of %s", file.Transfer, missing, c.FormatInstance(operation.Instance))
+			c.reportf(operation.At, "transfer %d: the saved chunks %v are not on the disk of %s",
+				file.Transfer, missing, c.FormatInstance(operation.Instance))
 			return
 		}
 	}
@@ -125,7 +128,8 @@ func (c *checker) checkStoreKeepsSaved(file *analysis.File, records []savedRecor
 
 func (c *checker) isEditedBefore(file *analysis.File, instant time.Duration) bool {
 	return slices.ContainsFunc(c.Events, func(event history.Event) bool {
-		return event.Kind == history.FilesEdited && c.Roles[event.Instance] != file.Sender && file.At <= event.At && event.At <= instant
+		return event.Kind == history.FilesEdited && c.Roles[event.Instance] != file.Sender && file.At <= event.At &&
+			event.At <= instant
 	})
 }
 
@@ -137,10 +141,13 @@ func (c *checker) checkRegistryKeepsSaved(file *analysis.File, records []savedRe
 		}
 		return record.Version
 	}
-	records = slices.SortedStableFunc(slices.Values(records), func(a, b savedRecord) int { return cmp.Compare(getRank(a), getRank(b)) })
+	records = slices.SortedStableFunc(slices.Values(records), func(a, b savedRecord) int {
+		return cmp.Compare(getRank(a), getRank(b))
+	})
 	for index := 1; index < len(records); index++ {
 		older, newer := records[index-1], records[index]
-		if lost := older.chunks.Subtract(newer.chunks); len(lost) > 0 && !isFailure(newer.State) && !c.isEditedBefore(file, newer.At) {
+		if lost := older.chunks.Subtract(newer.chunks); len(lost) > 0 && !isFailure(newer.State) &&
+			!c.isEditedBefore(file, newer.At) {
 			c.reportf(newer.At, "transfer %d: the chunks %v were saved in version %d (received at %s) and are not in version %d",
 				file.Transfer, lost, older.Version, formatInstant(older.At), newer.Version)
 			return

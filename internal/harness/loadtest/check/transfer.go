@@ -47,14 +47,17 @@ func (c *checker) checkSegmentOwners() {
 	}
 	for _, traffic := range c.Traffic {
 		if traffic.Kind == history.Segments && !known[traffic.Transfer] {
-			c.reportf(traffic.At, "%s has segments of the unknown transfer %d", c.FormatInstance(traffic.Instance), traffic.Transfer)
+			c.reportf(traffic.At, "%s has segments of the unknown transfer %d",
+				c.FormatInstance(traffic.Instance), traffic.Transfer)
 			return
 		}
 	}
 }
 
 func hasTerminalState(file *analysis.File) bool {
-	return slices.ContainsFunc(file.Reports, func(report history.TransferReport) bool { return report.State.IsTerminal() }) ||
+	return slices.ContainsFunc(file.Reports, func(report history.TransferReport) bool {
+		return report.State.IsTerminal()
+	}) ||
 		slices.ContainsFunc(file.Records, func(record analysis.TransferRecord) bool { return record.State.IsTerminal() })
 }
 
@@ -80,7 +83,8 @@ func (c *checker) checkContent(file *analysis.File, digests []history.Digest) {
 		default:
 			continue
 		}
-		c.reportf(report.At, "transfer %d: %s reports it completed, but %s", file.Transfer, c.FormatInstance(report.Instance), problem)
+		c.reportf(report.At, "transfer %d: %s reports it completed, but %s",
+			file.Transfer, c.FormatInstance(report.Instance), problem)
 		return
 	}
 }
@@ -96,7 +100,8 @@ func (c *checker) checkSingleEnd(file *analysis.File) {
 	states := make([]wire.TransferState, len(c.Instances))
 	for _, report := range file.Reports {
 		if previous := states[report.Instance]; previous.IsTerminal() && !report.State.IsTerminal() {
-			c.reportf(report.At, "transfer %d: %s reports %v after %v", file.Transfer, c.FormatInstance(report.Instance), report.State, previous)
+			c.reportf(report.At, "transfer %d: %s reports %v after %v",
+				file.Transfer, c.FormatInstance(report.Instance), report.State, previous)
 		}
 		states[report.Instance] = report.State
 		observeState(report.At, report.State)
@@ -120,7 +125,8 @@ func (c *checker) checkSingleWriter(file *analysis.File) {
 		for newer := operation.Instance + 1; newer < len(openedAt); newer++ {
 			if openedAt[newer] < operation.At-operation.Elapsed {
 				c.reportf(operation.At, "transfer %d has two writers: a %s by %s succeeded after %s opened the file at %s",
-					file.Transfer, operation.Kind, c.FormatInstance(operation.Instance), c.FormatInstance(newer), formatInstant(openedAt[newer]))
+					file.Transfer, operation.Kind, c.FormatInstance(operation.Instance), c.FormatInstance(newer),
+					formatInstant(openedAt[newer]))
 				return
 			}
 		}
@@ -137,7 +143,8 @@ func (c *checker) checkEndsWithSession(file *analysis.File) {
 		if !state.IsTerminal() {
 			ended := c.FindStatusTimes(instance, wire.Status_ENDED).Intersect(c.Instances[instance].Running)
 			ended = ended.Subtract(c.findUnconfirmedLeaveTimes(instance))
-			c.reportTimesf(instance, ended.DropFirst(transferReportTimeout), "reports transfer %d as %v in an ended session", file.Transfer, state)
+			c.reportTimesf(instance, ended.DropFirst(transferReportTimeout), "reports transfer %d as %v in an ended session",
+				file.Transfer, state)
 		}
 	}
 }
@@ -159,7 +166,8 @@ func (c *checker) findUnconfirmedLeaveTimes(instance int) analysis.Times {
 
 func (c *checker) checkRegistryKeepsTransfer(file *analysis.File) {
 	if count := len(file.Records); count > 0 && c.Registry != nil && file.Records[count-1].At != clock.Never {
-		c.reportf(clock.Never, "transfer %d disappeared: it was unfinished in the registry at %s and is not in the final state",
+		c.reportf(clock.Never,
+			"transfer %d disappeared: it was unfinished in the registry at %s and is not in the final state",
 			file.Transfer, formatInstant(file.Records[count-1].At))
 	}
 }
@@ -173,6 +181,7 @@ func (c *checker) checkSenderKeepsTransfer(file *analysis.File) {
 		}
 		informed := instance.Running.Clip(max(file.At, instance.FirstUpdateAt), clock.Never)
 		c.reportTimesf(index, informed.DropFirst(transferReportTimeout),
-			"does not report transfer %d, which was accepted at %s and disappeared without a terminal state", file.Transfer, formatInstant(file.At))
+			"does not report transfer %d, which was accepted at %s and disappeared without a terminal state",
+			file.Transfer, formatInstant(file.At))
 	}
 }

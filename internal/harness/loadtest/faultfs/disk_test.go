@@ -101,7 +101,9 @@ func TestDurableAndEditedChunksFollowTheWrites(t *testing.T) {
 	disk := NewDisk(t.TempDir(), Options{SkipDeviceSync: true})
 	session, err := disk.NewStore().OpenSession("session", wire.Role_EXPERT)
 	require.NoError(t, err)
-	file, _, err := session.OpenFile(1, 7, &wire.FileInfo{Name: "a", Size: 14, ChunkSize: 4, Digest: make([]byte, sha256.Size)})
+	file, _, err := session.OpenFile(1, 7, &wire.FileInfo{
+		Name: "a", Size: 14, ChunkSize: 4, Digest: make([]byte, sha256.Size),
+	})
 	require.NoError(t, err)
 	defer file.Close()
 	writeChunk := func(index uint32, text string) {

@@ -32,7 +32,8 @@ type nameChange struct {
 }
 
 func (c nameChange) changesDirectory(directory string) bool {
-	return (c.oldPath != "" && filepath.Dir(c.oldPath) == directory) || (!c.isRemoval && filepath.Dir(c.newPath) == directory)
+	return (c.oldPath != "" && filepath.Dir(c.oldPath) == directory) ||
+		(!c.isRemoval && filepath.Dir(c.newPath) == directory)
 }
 
 // moveInodes updates the inodes at or below oldPath. An empty newPath unlinks them.

@@ -45,7 +45,8 @@ type observedSession struct {
 	disk *Disk
 }
 
-func (s observedSession) OpenFile(epoch wire.Epoch, id wire.TransferID, info *wire.FileInfo) (store.File, wire.Ranges, error) {
+func (s observedSession) OpenFile(epoch wire.Epoch, id wire.TransferID, info *wire.FileInfo) (store.File,
+	wire.Ranges, error) {
 	s.disk.mutex.Lock()
 	if name := chunkstore.FormatPartialName(id); s.disk.transfers[name] == nil && info.Validate() == nil {
 		s.disk.transfers[name] = &transfer{id: id, info: info}
@@ -68,7 +69,8 @@ func (d *Disk) ListDurableChunks(id wire.TransferID) wire.Ranges {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	incoming := d.transfers[chunkstore.FormatPartialName(id)]
-	if incoming == nil || incoming.inode == nil || incoming.inode.path == "" || incoming.inode.creationNameCount > d.committedNameCount {
+	if incoming == nil || incoming.inode == nil || incoming.inode.path == "" ||
+		incoming.inode.creationNameCount > d.committedNameCount {
 		return nil
 	}
 	var chunks wire.Ranges

@@ -64,7 +64,8 @@ func Read(input io.Reader, visit func(*Run, *Session) error) (*Run, *Summary, er
 	case state.run == nil:
 		return nil, nil, fmt.Errorf("%w: the file is empty", ErrInvalid)
 	case len(state.sessionIDs) != state.run.SessionCount:
-		return nil, nil, fmt.Errorf("%w: the file has %d sessions, expected %d", ErrInvalid, len(state.sessionIDs), state.run.SessionCount)
+		return nil, nil, fmt.Errorf("%w: the file has %d sessions, expected %d",
+			ErrInvalid, len(state.sessionIDs), state.run.SessionCount)
 	case state.summary == nil:
 		return nil, nil, fmt.Errorf("%w: the file is truncated: it has no summary line", ErrInvalid)
 	}

@@ -30,7 +30,9 @@ func readSessions(file string) (sessions []*history.Session, err error) {
 
 func TestFileRoundTrip(t *testing.T) {
 	file, expected := encodeFile(t)
-	for _, variant := range []string{file, strings.TrimSpace(file), "\ufeff" + strings.ReplaceAll(file, "\n", "\r\n\r\n")} {
+	for _, variant := range []string{
+		file, strings.TrimSpace(file), "\ufeff" + strings.ReplaceAll(file, "\n", "\r\n\r\n"),
+	} {
 		sessions, err := readSessions(variant)
 		require.NoError(t, err)
 		require.Equal(t, []*history.Session{expected}, sessions)

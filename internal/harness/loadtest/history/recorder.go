@@ -62,7 +62,9 @@ func (r *Recorder) RecordCounters(counters Counters) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	received := r.fileData.nominalBytes
-	r.session.Counters = append(r.session.Counters, CounterSample{r.now(), counters, received[wire.Role_FIELD], received[wire.Role_EXPERT]})
+	r.session.Counters = append(r.session.Counters, CounterSample{
+		r.now(), counters, received[wire.Role_FIELD], received[wire.Role_EXPERT],
+	})
 }
 
 // RecordSourceDigest records one whole version of a transfer's source. Only

@@ -117,7 +117,8 @@ func TestSocketOmitsCredentialsAndIdlePings(t *testing.T) {
 		socket.RecordReceived(encodeMessage(&wire.ServerMessage{Pong: 1}))
 	}
 	rejoin := historytest.NewBeginRequest(0, wire.Outcome_NO_OUTCOME, wire.Step_REJOIN)
-	socket.RecordSent(encodeMessage(&wire.ClientMessage{Hello: &wire.Hello{Token: "secret"}, Requests: []*wire.Request{rejoin}}))
+	socket.RecordSent(encodeMessage(&wire.ClientMessage{Hello: &wire.Hello{Token: "secret"},
+		Requests: []*wire.Request{rejoin}}))
 	exchangePing()
 	socket.RecordReceived(encodeMessage(&wire.ServerMessage{
 		Reply:  &wire.Reply{RequestId: rejoin.Id, Result: wire.Result_APPLIED},

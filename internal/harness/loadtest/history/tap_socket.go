@@ -58,7 +58,8 @@ func (s *Socket) RecordReceived(encoded []byte) {
 	}
 	removeCredentials(message.Update)
 	s.instance.updateSession(func(session *Session, stamp Stamp) {
-		if message.Welcome != nil || message.Update != nil || message.Reply != nil || message.Error != nil || len(s.unanswered) > 0 {
+		if message.Welcome != nil || message.Update != nil || message.Reply != nil || message.Error != nil ||
+			len(s.unanswered) > 0 {
 			stripped, _ := message.MarshalVT() // Encoding a decoded message cannot fail.
 			session.Messages = append(session.Messages, Message{stamp, s.number, false, stripped})
 		}

@@ -38,13 +38,16 @@ type sessionTap struct {
 	listDurable DurableChunkLister
 }
 
-func (s sessionTap) OpenFile(epoch wire.Epoch, id wire.TransferID, info *wire.FileInfo) (store.File, wire.Ranges, error) {
+func (s sessionTap) OpenFile(epoch wire.Epoch, id wire.TransferID, info *wire.FileInfo) (store.File,
+	wire.Ranges, error) {
 	start := s.instance.recorder.now()
 	file, durable, err := s.Session.OpenFile(epoch, id, info)
 	if err != nil {
 		return nil, nil, err
 	}
-	s.instance.recordStoreOperation(start, nil, StoreOperation{Kind: FileOpened, Transfer: id, Epoch: epoch, Durable: copyRanges(durable)})
+	s.instance.recordStoreOperation(start, nil, StoreOperation{
+		Kind: FileOpened, Transfer: id, Epoch: epoch, Durable: copyRanges(durable),
+	})
 	return &fileTap{file, s.instance, s.listDurable, id}, durable, nil
 }
 
@@ -65,14 +68,18 @@ type fileTap struct {
 func (f *fileTap) WriteChunk(epoch wire.Epoch, index uint32, data []byte, digest [sha256.Size]byte) error {
 	start := f.instance.recorder.now()
 	err := f.File.WriteChunk(epoch, index, data, digest)
-	f.instance.recordStoreOperation(start, err, StoreOperation{Kind: ChunkWritten, Transfer: f.id, Epoch: epoch, Chunk: index})
+	f.instance.recordStoreOperation(start, err, StoreOperation{
+		Kind: ChunkWritten, Transfer: f.id, Epoch: epoch, Chunk: index,
+	})
 	return err
 }
 
 func (f *fileTap) Sync() (wire.Ranges, error) {
 	start := f.instance.recorder.now()
 	durable, err := f.File.Sync()
-	f.instance.recordStoreOperation(start, err, StoreOperation{Kind: FileSynced, Transfer: f.id, Durable: copyRanges(f.listDurable(f.id))})
+	f.instance.recordStoreOperation(start, err, StoreOperation{
+		Kind: FileSynced, Transfer: f.id, Durable: copyRanges(f.listDurable(f.id)),
+	})
 	return durable, err
 }
 

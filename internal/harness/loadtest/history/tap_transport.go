@@ -23,7 +23,8 @@ type transportTap struct {
 	instance *Instance
 }
 
-func (t transportTap) OpenPath(role wire.Role, config *wire.PathConfig, handler transport.Handler) (transport.Path, error) {
+func (t transportTap) OpenPath(role wire.Role, config *wire.PathConfig,
+	handler transport.Handler) (transport.Path, error) {
 	recorder := &pathRecorder{instance: t.instance, path: wire.PathID(config.GetId())}
 	recorder.recordEvent(PathOpened, config.GetKind().String())
 	path, err := t.inner.OpenPath(role, config, &handlerTap{handler, recorder})

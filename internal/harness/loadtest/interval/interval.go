@@ -25,7 +25,9 @@ func New[P Point](start, end P) Set[P] {
 // Merge returns the union of ranges in any order.
 func Merge[P Point](ranges []Range[P]) Set[P] {
 	var set Set[P]
-	for _, next := range slices.SortedFunc(slices.Values(ranges), func(a, b Range[P]) int { return cmp.Compare(a.Start, b.Start) }) {
+	for _, next := range slices.SortedFunc(slices.Values(ranges), func(a, b Range[P]) int {
+		return cmp.Compare(a.Start, b.Start)
+	}) {
 		switch last := len(set) - 1; {
 		case next.Start >= next.End:
 		case last >= 0 && next.Start <= set[last].End:

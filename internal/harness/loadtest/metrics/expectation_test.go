@@ -14,7 +14,9 @@ import (
 func evaluateSequence(expectation scenario.Expectation, sampleCount int) metrics.ExpectationResult {
 	var measurements []metrics.Measurement
 	for value := sampleCount; value > 0; value-- {
-		measurements = append(measurements, metrics.Measurement{ID: fmt.Sprint("s", value), Samples: [][]metrics.Value{{metrics.Value(value)}}})
+		measurements = append(measurements, metrics.Measurement{
+			ID: fmt.Sprint("s", value), Samples: [][]metrics.Value{{metrics.Value(value)}},
+		})
 	}
 	return metrics.EvaluateExpectations([]scenario.Expectation{expectation}, measurements)[0]
 }
@@ -24,7 +26,8 @@ func TestStatistics(t *testing.T) {
 		require.Equal(t, expected, evaluateSequence(scenario.Expectation{Stat: stat}, 1000).Value)
 	}
 	for percentile, expected := range map[float64]metrics.Value{0: 1, 1: 10, 50.01: 501, 99.9: 999, 100: 1000} {
-		require.Equal(t, expected, evaluateSequence(scenario.Expectation{Stat: fmt.Sprint("p", percentile), Percentile: percentile}, 1000).Value)
+		require.Equal(t, expected,
+			evaluateSequence(scenario.Expectation{Stat: fmt.Sprint("p", percentile), Percentile: percentile}, 1000).Value)
 	}
 }
 

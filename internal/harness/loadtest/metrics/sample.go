@@ -178,7 +178,8 @@ func (w window) sampleVideoRate() []Value {
 }
 
 func (w window) sampleStatusRatio(status wire.Status) []Value {
-	return sampleRatio(w.countSeconds(findExpertStatusTimes(w.Session, status)), (w.End - max(w.Start, w.GetJoinTime())).Seconds())
+	return sampleRatio(w.countSeconds(findExpertStatusTimes(w.Session, status)),
+		(w.End - max(w.Start, w.GetJoinTime())).Seconds())
 }
 
 func findExpertStatusTimes(session *analysis.Session, status wire.Status) analysis.Times {

@@ -20,7 +20,8 @@ const (
 	expert = historytest.Expert
 )
 
-func requireSamples(t *testing.T, b *historytest.Builder, metric scenario.Metric, start, end float64, expected ...float64) {
+func requireSamples(t *testing.T, b *historytest.Builder, metric scenario.Metric, start, end float64,
+	expected ...float64) {
 	t.Helper()
 	session, err := analysis.Analyze(b.Run, b.Session)
 	require.NoError(t, err)
@@ -36,7 +37,8 @@ func requireSamples(t *testing.T, b *historytest.Builder, metric scenario.Metric
 func TestSteadySession(t *testing.T) {
 	b := historytest.NewBuilder()
 	for metric, expected := range map[scenario.Metric][]float64{
-		scenario.ExcessFreeze: {0}, scenario.Stall: {0}, scenario.FreshRatio: {1}, scenario.FrameDelay: {50}, scenario.VideoKbps: {1000},
+		scenario.ExcessFreeze: {0}, scenario.Stall: {0}, scenario.FreshRatio: {1}, scenario.FrameDelay: {50},
+		scenario.VideoKbps:    {1000},
 		scenario.HealthyRatio: {1}, scenario.DegradedRatio: {0}, scenario.Restarts: {0}, scenario.AdmissionRequests: {0},
 		scenario.JoinTime: nil, scenario.RelayedRatio: nil, scenario.SavedKbps: nil, scenario.SaveGap: nil,
 		scenario.GoodputRatio: nil, scenario.Completed: nil, scenario.Failed: nil,
@@ -158,11 +160,14 @@ func TestStatusRatiosFollowNewestExpertInstance(t *testing.T) {
 
 func TestRestartsAndAdmissionRequests(t *testing.T) {
 	b := historytest.NewBuilder()
-	for index, step := range []wire.Step{wire.Step_WAIT, wire.Step_PATH_RESTART, wire.Step_RELAY_FALLBACK, wire.Step_REJOIN} {
+	for index, step := range []wire.Step{
+		wire.Step_WAIT, wire.Step_PATH_RESTART, wire.Step_RELAY_FALLBACK, wire.Step_REJOIN,
+	} {
 		epoch := uint64(index + 2)
 		request := historytest.NewBeginRequest(epoch-1, wire.Outcome_OPEN, step)
 		b.AddRequest(float64(10*epoch-1), field, request)
-		b.AddExchange(float64(10*epoch), field, request, wire.Result_APPLIED, historytest.NewGrant(epoch, step, wire.Outcome_OPEN))
+		b.AddExchange(float64(10*epoch), field, request, wire.Result_APPLIED,
+			historytest.NewGrant(epoch, step, wire.Outcome_OPEN))
 	}
 	requireSamples(t, b, scenario.Restarts, -5, 100, 3)
 	requireSamples(t, b, scenario.Restarts, 35, 45, 1)
@@ -174,10 +179,13 @@ func TestTransferAndByteMetrics(t *testing.T) {
 	b.SetConnections([2]float64{0, 14}, [2]float64{17, 100})
 	b.AddOffer(10, 2)
 	b.AddProgress(13, field, history.Progress{SavedBytes: wire.ChunkSize})
-	b.AddProgress(20, field, history.Progress{SavedBytes: 2 * wire.ChunkSize, State: wire.TransferState_TRANSFER_COMPLETED})
-	b.Counters = []history.CounterSample{{}, {At: 100 * time.Second, ExpertFileBytes: 2 * wire.ChunkSize, Counters: history.Counters{
-		FieldSent: 20e6, ExpertReceived: 16e6, ExpertRelayed: 4e6, GoodputBytes: 3 * wire.ChunkSize,
-	}}}
+	b.AddProgress(20, field, history.Progress{
+		SavedBytes: 2 * wire.ChunkSize, State: wire.TransferState_TRANSFER_COMPLETED,
+	})
+	b.Counters = []history.CounterSample{{},
+		{At: 100 * time.Second, ExpertFileBytes: 2 * wire.ChunkSize, Counters: history.Counters{
+			FieldSent: 20e6, ExpertReceived: 16e6, ExpertRelayed: 4e6, GoodputBytes: 3 * wire.ChunkSize,
+		}}}
 
 	requireSamples(t, b, scenario.SavedKbps, 0, 100, 2*wire.ChunkSize*8/1000.0/10)
 	requireSamples(t, b, scenario.SaveGap, 0, 100, 4)

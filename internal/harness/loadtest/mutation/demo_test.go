@@ -12,8 +12,9 @@ import (
 var demoMutations = map[string]mutation{
 	`promise +completed`: {name: "no transfer completes", edits: []edit{{"internal/server/registry/transfer.go",
 		"case wire.TransferState_TRANSFER_COMPLETED:", "case -1:"}}},
-	`promise +healthy_ratio +all +\S+ +min`: {name: "one session cannot rejoin", edits: []edit{{"internal/server/registry/precondition.go",
-		"if s.IsAdmitted(role) {", `if s.IsAdmitted(role) || s.Id == "s0" && s.Grant.Epoch > 0 {`}}},
+	`promise +healthy_ratio +all +\S+ +min`: {name: "one session cannot rejoin",
+		edits: []edit{{"internal/server/registry/precondition.go",
+			"if s.IsAdmitted(role) {", `if s.IsAdmitted(role) || s.Id == "s0" && s.Grant.Epoch > 0 {`}}},
 	`3 `: waitCreatesPath,
 }
 

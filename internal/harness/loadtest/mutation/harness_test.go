@@ -68,7 +68,8 @@ func writeOverlay(t *testing.T, edits []edit) string {
 			t.Fatalf("%s has %d occurrences of %q, expected 1: update mutations_test.go", current.path, count, current.original)
 		}
 		replacements[path] = filepath.Join(directory, fmt.Sprint(index, ".go"))
-		require.NoError(t, os.WriteFile(replacements[path], []byte(strings.Replace(string(source), current.original, current.replacement, 1)), 0o600))
+		require.NoError(t, os.WriteFile(replacements[path],
+			[]byte(strings.Replace(string(source), current.original, current.replacement, 1)), 0o600))
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
 	require.NoError(t, err)
@@ -79,7 +80,8 @@ func writeOverlay(t *testing.T, edits []edit) string {
 
 func buildBinary(t *testing.T, overlayPath string) string {
 	binaryPath := filepath.Join(t.TempDir(), "galewright")
-	build := exec.CommandContext(t.Context(), "go", "build", "-C", moduleRoot, "-overlay", overlayPath, "-o", binaryPath, "./cmd/galewright")
+	build := exec.CommandContext(t.Context(), "go", "build", "-C", moduleRoot, "-overlay", overlayPath, "-o",
+		binaryPath, "./cmd/galewright")
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, string(output))
 	return binaryPath
@@ -90,7 +92,8 @@ func runScenario(t *testing.T, edits []edit) (*report.Report, string) {
 	binaryPath, reportPath := buildBinary(t, writeOverlay(t, edits)), filepath.Join(t.TempDir(), "report.json")
 	// Every build precedes every load test, which the compiler would starve.
 	t.Parallel()
-	output, runErr := exec.CommandContext(t.Context(), binaryPath, "loadtest", "testdata/faults.yaml", "--report", reportPath).CombinedOutput()
+	output, runErr := exec.CommandContext(t.Context(), binaryPath, "loadtest", "testdata/faults.yaml", "--report",
+		reportPath).CombinedOutput()
 	reportFile, err := os.Open(reportPath)
 	if err != nil {
 		t.Fatalf("the load test wrote no report: %v\n%s", errors.Join(runErr, err), output)

@@ -11,7 +11,8 @@ type mutation struct {
 type edit struct{ path, original, replacement string }
 
 var waitCreatesPath = mutation{"a wait creates a path", 3, []edit{{"internal/server/registry/attempt.go",
-	"if begin.Step != wire.Step_WAIT {", "if begin.Step == wire.Step_WAIT { m.putPathInUse(wire.PathKind_DIRECT, 0, command) } else {"}}}
+	"if begin.Step != wire.Step_WAIT {",
+	"if begin.Step == wire.Step_WAIT { m.putPathInUse(wire.PathKind_DIRECT, 0, command) } else {"}}}
 
 var mutations = []mutation{
 	{"chunks are acknowledged without fsync", 1, []edit{{"internal/peer/storage/chunkstore/file.go",

@@ -100,7 +100,8 @@ func (o *Oracle) ListConnections(session int) []Connection {
 			continue
 		}
 		if count := len(connections); count > 0 {
-			if last := &connections[count-1]; last.End == current.Start && last.RTT == current.RTT && last.Floor == current.Floor {
+			if last := &connections[count-1]; last.End == current.Start && last.RTT == current.RTT &&
+				last.Floor == current.Floor {
 				last.End = end
 				continue
 			}
@@ -115,7 +116,8 @@ func (o *Oracle) listBoundaries(session int) []time.Duration {
 	duration := o.plan.Scenario.Duration
 	boundaries := slices.Clone(o.relayTransitions)
 	usesTrace := false
-	for _, link := range slices.Concat(o.plan.ListLinks(session, scenario.Field), o.plan.ListLinks(session, scenario.Expert)) {
+	for _, link := range slices.Concat(o.plan.ListLinks(session, scenario.Field),
+		o.plan.ListLinks(session, scenario.Expert)) {
 		for _, instant := range append(scenario.ListTransitions(o.plan.ListLinkOccurrences(link)), 0) {
 			capacity := o.plan.ResolveLinkState(link, instant).Capacity
 			usesTrace = usesTrace || capacity[scenario.Up].Trace != "" || capacity[scenario.Down].Trace != ""
@@ -157,7 +159,8 @@ func (o *Oracle) findBestRoute(session int, interval scenario.Interval) (best Co
 // passesPackets reports whether two links pass packets both ways, directly or
 // through the best relay, with at most maxLoss.
 func (o *Oracle) passesPackets(field, expert scenario.LinkState, instant time.Duration) bool {
-	blocked := field.Blocked[scenario.Up] | field.Blocked[scenario.Down] | expert.Blocked[scenario.Up] | expert.Blocked[scenario.Down]
+	blocked := field.Blocked[scenario.Up] | field.Blocked[scenario.Down] | expert.Blocked[scenario.Up] |
+		expert.Blocked[scenario.Down]
 	if blocked&scenario.PathDirect == 0 {
 		return combineLosses(field.Loss, expert.Loss) <= maxLoss
 	}

@@ -33,7 +33,8 @@ func newPlan(t *testing.T, events ...string) *scenario.Plan {
 
 func formatConnections(connections []Connection) (text string) {
 	for _, connection := range connections {
-		text += fmt.Sprintf("[%v,%v):%v ", connection.Start.Seconds(), connection.End.Seconds(), connection.Floor.Round(time.Millisecond).Seconds())
+		text += fmt.Sprintf("[%v,%v):%v ",
+			connection.Start.Seconds(), connection.End.Seconds(), connection.Floor.Round(time.Millisecond).Seconds())
 	}
 	return strings.TrimSpace(text)
 }
@@ -72,7 +73,9 @@ func TestRelayedRouteNeedsOneRelayWithLittleLoss(t *testing.T) {
 	newFault := func(relay int, start, end time.Duration, loss float64) RelayFault {
 		return RelayFault{scenario.Interval{Start: start * time.Second, End: end * time.Second}, relay, loss}
 	}
-	faults := []RelayFault{newFault(0, 0, 99, 1), newFault(1, 5, 18, 1), newFault(2, 12, 25, 0.05), newFault(2, 15, 25, 0.01)}
+	faults := []RelayFault{
+		newFault(0, 0, 99, 1), newFault(1, 5, 18, 1), newFault(2, 12, 25, 0.05), newFault(2, 15, 25, 0.01),
+	}
 	require.Equal(t, "[0,15):0.25 [18,30):0.25", formatConnections(New(plan, nil, faults).ListConnections(0)))
 }
 

@@ -98,7 +98,9 @@ func (i *instance) settingsChangedLocked(settings engine.Settings) {
 
 func (i *instance) transferProgressedLocked(reported transfer.Progress) {
 	i.peer.session.files.transferProgressed(reported)
-	progress := history.Progress{Transfer: reported.ID, State: reported.State, SavedBytes: int64(reported.SavedBytes), Failure: reported.Failure}
+	progress := history.Progress{
+		Transfer: reported.ID, State: reported.State, SavedBytes: int64(reported.SavedBytes), Failure: reported.Failure,
+	}
 	if i.transfers[reported.ID] = progress; reported.State.IsTerminal() {
 		delete(i.transfers, reported.ID)
 	}
@@ -107,7 +109,8 @@ func (i *instance) transferProgressedLocked(reported transfer.Progress) {
 
 func (i *instance) recordProgressLocked(progress history.Progress) {
 	id := uint64(progress.Transfer)
-	progress.Paused = slices.Contains(i.settings.Local.GetPausedTransfers(), id) || slices.Contains(i.settings.Remote.GetPausedTransfers(), id)
+	progress.Paused = slices.Contains(i.settings.Local.GetPausedTransfers(), id) ||
+		slices.Contains(i.settings.Remote.GetPausedTransfers(), id)
 	i.record.RecordProgress(progress)
 }
 

@@ -105,9 +105,11 @@ func (d *decoder) Decode(frame wire.Frame) error {
 	switch {
 	case !d.device.isWorking():
 		return errDecoderFailed
-	case len(payload) < frameHeaderSize || int(binary.BigEndian.Uint32(payload[sizeOffset:])) != len(payload)+frame.ElidedSize:
+	case len(payload) < frameHeaderSize ||
+		int(binary.BigEndian.Uint32(payload[sizeOffset:])) != len(payload)+frame.ElidedSize:
 		return errFrameCorrupt
-	case payload[tagOffset] == deltaTag && (reference == 0 || uint64(reference) != binary.BigEndian.Uint64(payload[referenceOffset:])):
+	case payload[tagOffset] == deltaTag &&
+		(reference == 0 || uint64(reference) != binary.BigEndian.Uint64(payload[referenceOffset:])):
 		return errReferenceMissing
 	}
 	d.reference = d.device.newReference(time.Duration(binary.BigEndian.Uint64(payload[capturedAtOffset:])))

@@ -52,9 +52,10 @@ func newInstance(p *peer) *instance {
 		role = wire.Role_EXPERT
 	}
 	i := &instance{
-		peer: p, record: s.recorder.StartInstance(role), store: p.disk.NewStore(), transfers: map[wire.TransferID]history.Progress{},
-		host:  s.environment.Shaper.NewHost(s.planned.Index, p.side),
-		clock: &pausableClock{Clock: s.environment.Shaper.WrapClock(s.environment.Clock)},
+		peer: p, record: s.recorder.StartInstance(role), store: p.disk.NewStore(),
+		transfers: map[wire.TransferID]history.Progress{},
+		host:      s.environment.Shaper.NewHost(s.planned.Index, p.side),
+		clock:     &pausableClock{Clock: s.environment.Shaper.WrapClock(s.environment.Clock)},
 	}
 	i.ctx, i.cancel = context.WithCancel(context.Background())
 	return i
@@ -69,7 +70,8 @@ func (i *instance) connect() bool {
 	session, err := native.Connect(i.ctx, i.buildConfig())
 	if err != nil {
 		if i.ctx.Err() == nil && !errors.Is(err, syscall.ENOSPC) {
-			i.peer.session.environment.recordFailure(fmt.Errorf("start the %s peer of %s: %w", i.peer.side, i.peer.session.id, err))
+			i.peer.session.environment.recordFailure(fmt.Errorf("start the %s peer of %s: %w",
+				i.peer.side, i.peer.session.id, err))
 		}
 		i.stop()
 		return false

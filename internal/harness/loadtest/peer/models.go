@@ -17,7 +17,9 @@ func NewEncoder(video scenario.Video) func(client.FramePlan) client.EncodedFrame
 	model := &encoder{device: new(mediaDevice), video: video, byteScale: 1}
 	return func(plan client.FramePlan) client.EncodedFrame {
 		header := wire.FrameHeader{Keyframe: plan.Keyframe}
-		frame := model.encodeFrame(plan.CapturedAt, engine.FramePlan{FrameHeader: header, Bitrate: wire.Bitrate(plan.Bitrate)})
+		frame := model.encodeFrame(plan.CapturedAt, engine.FramePlan{
+			FrameHeader: header, Bitrate: wire.Bitrate(plan.Bitrate),
+		})
 		return client.EncodedFrame{Payload: frame.Payload, Keyframe: plan.Keyframe}
 	}
 }

@@ -32,15 +32,19 @@ func newCodecPair(byteScale float64) *codecPair {
 
 func (c *codecPair) encodeFrame(keyframe bool) wire.Frame {
 	c.capturedAt += 100 * time.Millisecond
-	encoded := c.encoder.encodeFrame(c.capturedAt, engine.FramePlan{FrameHeader: wire.FrameHeader{Keyframe: keyframe}, Bitrate: 800_000})
+	encoded := c.encoder.encodeFrame(c.capturedAt, engine.FramePlan{
+		FrameHeader: wire.FrameHeader{Keyframe: keyframe}, Bitrate: 800_000,
+	})
 	return wire.Frame{Payload: encoded.Payload, ElidedSize: encoded.ElidedSize}
 }
 
 func TestFrameSizesFollowBitrateAndByteScale(t *testing.T) {
 	codec := newCodecPair(0.1)
 	for keyframe, expected := range map[bool]int{false: 10_000, true: 50_000} {
-		if frame := codec.encodeFrame(keyframe); len(frame.Payload) != expected/10 || len(frame.Payload)+frame.ElidedSize != expected {
-			t.Errorf("keyframe %t has %d real and %d elided bytes, expected %d in all", keyframe, len(frame.Payload), frame.ElidedSize, expected)
+		if frame := codec.encodeFrame(keyframe); len(frame.Payload) != expected/10 ||
+			len(frame.Payload)+frame.ElidedSize != expected {
+			t.Errorf("keyframe %t has %d real and %d elided bytes, expected %d in all",
+				keyframe, len(frame.Payload), frame.ElidedSize, expected)
 		}
 	}
 }

@@ -66,7 +66,9 @@ func (p *peer) updateState(change func()) {
 	if p.state.Crashed {
 		p.crashLocked()
 	}
-	p.disk.SetFaults(faultfs.Faults{Paused: p.state.Paused && p.joined, Full: !p.state.Writable, SyncDelay: p.state.SyncDelay})
+	p.disk.SetFaults(faultfs.Faults{
+		Paused: p.state.Paused && p.joined, Full: !p.state.Writable, SyncDelay: p.state.SyncDelay,
+	})
 	if !p.joined {
 		p.stopInstancesLocked()
 	} else if p.newest.Load() == nil && !p.state.Crashed && !p.state.Paused {

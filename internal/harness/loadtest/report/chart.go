@@ -18,7 +18,8 @@ const plotWidth, plotHeight = 500, 200
 var palette = []string{"#0072b2", "#e69f00", "#009e73", "#d55e00", "#cc79a7", "#56b4e9", "#777777", "#000000"}
 
 var statusColors = map[string]string{
-	"connecting": "#56b4e9", "healthy": "#009e73", "recovering": "#e69f00", "degraded": "#d55e00", "paused": "#cc79a7", "ended": "#777777",
+	"connecting": "#56b4e9", "healthy": "#009e73", "recovering": "#e69f00", "degraded": "#d55e00",
+	"paused": "#cc79a7", "ended": "#777777",
 }
 
 type point struct{ x, y float64 }
@@ -65,7 +66,8 @@ func (c *chart) FormatPoints(plotted line) string {
 	return text.String()
 }
 
-// ListFaultBands returns the bands behind the lines. A label is the position of the band's first fault in the page's list.
+// ListFaultBands returns the bands behind the lines. A label is the position of the band's first
+// fault in the page's list.
 func (c *chart) ListFaultBands() (bands []faultBand) {
 	xAxis := newAxis(c.maximum.x)
 	getPosition := func(instant time.Duration) float64 {

@@ -80,7 +80,9 @@ func (p *page) addFreezeLine(subject, name, color string, cohort metrics.Cohort)
 }
 
 func (p *page) addComparison(reports []*Report) {
-	comparison := table{Title: "Excess freeze (s) by policy: p50 / p99 (unrecovered of stalled sessions)", Header: []string{"cohort"}}
+	comparison := table{
+		Title: "Excess freeze (s) by policy: p50 / p99 (unrecovered of stalled sessions)", Header: []string{"cohort"},
+	}
 	for _, report := range reports {
 		comparison.Header = append(comparison.Header, report.Run.Policy)
 		comparison.Notes = append(comparison.Notes, report.formatTitle()+". "+report.formatVerdict())
@@ -88,13 +90,16 @@ func (p *page) addComparison(reports []*Report) {
 	for cohortIndex, own := range reports[0].Cohorts {
 		row := []string{formatCohortName(own)}
 		for reportIndex, report := range reports {
-			index := slices.IndexFunc(report.Cohorts, func(other metrics.Cohort) bool { return other.Dimension == own.Dimension && other.Name == own.Name })
+			index := slices.IndexFunc(report.Cohorts, func(other metrics.Cohort) bool {
+				return other.Dimension == own.Dimension && other.Name == own.Name
+			})
 			if index < 0 {
 				row = append(row, "-")
 				continue
 			}
 			cohort := report.Cohorts[index]
-			row = append(row, fmt.Sprintf("%v / %v (%d of %d)", cohort.ExcessFreeze[50], cohort.ExcessFreeze[99], cohort.UnrecoveredCount, cohort.StalledCount))
+			row = append(row, fmt.Sprintf("%v / %v (%d of %d)",
+				cohort.ExcessFreeze[50], cohort.ExcessFreeze[99], cohort.UnrecoveredCount, cohort.StalledCount))
 			if cohortIndex == 0 || own.Dimension == "fault_class" {
 				p.addFreezeLine("by policy, "+own.Name, report.Run.Policy, palette[reportIndex%len(palette)], cohort)
 			}

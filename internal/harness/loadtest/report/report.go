@@ -51,7 +51,10 @@ func Build(run *history.Run, results *Results, summary *history.Summary) *Report
 	report.Passed = report.PassesChecks() && !summary.GeneratorOverloaded
 	report.Series = nil
 	for _, status := range slices.Sorted(maps.Keys(results.StatusCounts)) {
-		report.Series = append(report.Series, history.Series{Chart: "Sessions by the expert's status", Name: strings.ToLower(status.String()), Values: results.StatusCounts[status]})
+		report.Series = append(report.Series, history.Series{
+			Chart: "Sessions by the expert's status", Name: strings.ToLower(status.String()),
+			Values: results.StatusCounts[status],
+		})
 	}
 	report.Series = append(report.Series, summary.Series...)
 	return report

@@ -26,7 +26,8 @@ func newFrozenSession(basis scenario.Basis) *historytest.Builder {
 	b.AddStatus(2, historytest.Field, wire.Status_DEGRADED, 1)
 	b.AddStatus(2, historytest.Expert, wire.Status_DEGRADED, 1)
 	b.Run.Expectations = []scenario.Expectation{
-		{Metric: scenario.ExcessFreeze, Target: "hit", Window: scenario.Interval{End: b.Run.Duration}, Stat: "min", Max: new(2.0), Basis: basis},
+		{Metric: scenario.ExcessFreeze, Target: "hit", Window: scenario.Interval{End: b.Run.Duration}, Stat: "min",
+			Max: new(2.0), Basis: basis},
 	}
 	return b
 }
@@ -52,7 +53,9 @@ func captureOutput(t *testing.T, write func(io.Writer) error) string {
 }
 
 func TestOnlyMissedGoalsPass(t *testing.T) {
-	for basis, expected := range map[scenario.Basis]bool{scenario.BasisGoal: true, scenario.BasisPromise: false, scenario.BasisFloor: false} {
+	for basis, expected := range map[scenario.Basis]bool{
+		scenario.BasisGoal: true, scenario.BasisPromise: false, scenario.BasisFloor: false,
+	} {
 		result := evaluateSession(t, newFrozenSession(basis))
 		require.Equal(t, expected, result.Passed, basis)
 		require.Equal(t, expected, strings.Contains(captureOutput(t, result.WriteText), "\nPASS"), basis)
@@ -67,8 +70,11 @@ func TestViolationFailsRunAndAppearsInTimeline(t *testing.T) {
 	require.Equal(t, 2, result.Invariants[4].ViolationCount)
 	require.Contains(t, captureOutput(t, result.WriteText), "invariant 5, session s0, 12.002 s")
 
-	timeline := captureOutput(t, func(output io.Writer) error { return report.WriteHistoryTimeline(output, encodeHistory(t, b), "s0") })
-	require.Regexp(t, `(?s)begin rejoin.*epoch 1 rejoin recovered.*stall starts.*VIOLATION of invariant 5.*excess freeze 4.750 s`, timeline)
+	timeline := captureOutput(t, func(output io.Writer) error {
+		return report.WriteHistoryTimeline(output, encodeHistory(t, b), "s0")
+	})
+	require.Regexp(t, `(?s)begin rejoin.*epoch 1 rejoin recovered.*stall starts.*`+
+		`VIOLATION of invariant 5.*excess freeze 4.750 s`, timeline)
 	require.ErrorContains(t, report.WriteHistoryTimeline(io.Discard, encodeHistory(t, b), "s1"), `no session "s1"`)
 }
 
@@ -106,7 +112,9 @@ func TestJSONContract(t *testing.T) {
 	require.Len(t, content.Invariants, 7)
 	require.Subset(t, content.Invariants[6], map[string]any{"id": 7.0, "violations": 0.0})
 	require.Subset(t, content.Expectations[0],
-		map[string]any{"metric": "excess_freeze_s", "target": "hit", "stat": "min", "basis": "goal", "value": nil, "passed": false})
+		map[string]any{
+			"metric": "excess_freeze_s", "target": "hit", "stat": "min", "basis": "goal", "value": nil, "passed": false,
+		})
 
 	decoded, err := report.ReadJSON(strings.NewReader(encoded))
 	require.NoError(t, err)
@@ -145,7 +153,8 @@ func TestResultsFromWorkersEqualResultsFromOneProcess(t *testing.T) {
 }
 
 func TestHTMLIsSelfContainedAndEscaped(t *testing.T) {
-	result, other := evaluateSession(t, newFrozenSession(scenario.BasisGoal)), evaluateSession(t, newFrozenSession(scenario.BasisGoal))
+	result, other := evaluateSession(t, newFrozenSession(scenario.BasisGoal)),
+		evaluateSession(t, newFrozenSession(scenario.BasisGoal))
 	other.Run.Policy = "rejoin"
 	page := captureOutput(t, func(output io.Writer) error { return result.WriteHTML(output, other) })
 	require.Contains(t, page, "&lt;geo&gt;")
@@ -158,9 +167,12 @@ func FuzzEvaluateHistory(f *testing.F) {
 	b.CapturesMs = b.CapturesMs[:20]
 	b.AddOffer(1, 2)
 	b.AddAction(2, historytest.Field, scenario.PauseTransfer, historytest.Transfer)
-	b.AddStoreOperation(2, historytest.Expert, history.StoreOperation{Kind: history.FileSynced, Durable: [][2]uint32{{0, 1}}})
+	b.AddStoreOperation(2, historytest.Expert,
+		history.StoreOperation{Kind: history.FileSynced, Durable: [][2]uint32{{0, 1}}})
 	b.AddTraffic(1, 3, historytest.Field, history.Flow{Sent: true, Kind: history.Segments, Epoch: 1})
-	b.Registry = &history.RegistryState{State: &wire.Update{Grant: historytest.NewGrant(1, wire.Step_REJOIN, wire.Outcome_RECOVERED)}}
+	b.Registry = &history.RegistryState{
+		State: &wire.Update{Grant: historytest.NewGrant(1, wire.Step_REJOIN, wire.Outcome_RECOVERED)},
+	}
 	f.Add(encodeHistory(f, b).Bytes())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if result, err := report.EvaluateHistory(bytes.NewReader(input)); err == nil {

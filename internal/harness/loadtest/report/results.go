@@ -56,9 +56,13 @@ func (r *Results) AddSession(run *history.Run, recorded *history.Session) error 
 	invariants := map[int]InvariantResult{}
 	for _, violation := range check.FindViolations(session) {
 		previous := invariants[violation.Invariant]
-		invariants[violation.Invariant] = InvariantResult{ViolationCount: previous.ViolationCount + 1, Examples: append(previous.Examples, violation)}
+		invariants[violation.Invariant] = InvariantResult{
+			ViolationCount: previous.ViolationCount + 1, Examples: append(previous.Examples, violation),
+		}
 	}
-	r.Merge(&Results{[]metrics.Measurement{measurement}, metrics.CountStatuses(session), invariants, measureCoverage(session)})
+	r.Merge(&Results{
+		[]metrics.Measurement{measurement}, metrics.CountStatuses(session), invariants, measureCoverage(session),
+	})
 	return nil
 }
 

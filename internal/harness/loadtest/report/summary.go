@@ -20,7 +20,8 @@ func (r *Report) buildFailureTable() table {
 			continue
 		}
 		result.Rows = append(result.Rows, []string{
-			"FAIL", fmt.Sprint("violations of invariant ", invariant.ID), strconv.Itoa(invariant.ViolationCount), "0", "see below",
+			"FAIL", fmt.Sprint("violations of invariant ", invariant.ID), strconv.Itoa(invariant.ViolationCount), "0",
+			"see below",
 		})
 		for _, violation := range invariant.Examples[:min(len(invariant.Examples), printedExampleCount)] {
 			result.Notes = append(result.Notes, violation.String())

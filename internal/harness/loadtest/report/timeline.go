@@ -92,7 +92,8 @@ func (t *timeline) addVideo() {
 		if stall.Open {
 			ending = "is still open"
 		}
-		t.addEntry(stall.End, "video", "stall %s after %.3f s, excess freeze %.3f s", ending, (stall.End - stall.Start).Seconds(), stall.Excess.Seconds())
+		t.addEntry(stall.End, "video", "stall %s after %.3f s, excess freeze %.3f s",
+			ending, (stall.End - stall.Start).Seconds(), stall.Excess.Seconds())
 	}
 	var epoch wire.Epoch
 	for _, frame := range t.FreshFrames {
@@ -131,7 +132,8 @@ func (t *timeline) addPeerRecords() {
 	statuses := make([]wire.Status, len(t.Instances))
 	for _, report := range t.Statuses {
 		if value := report.Value; t.isDetailed || value.Status != statuses[report.Instance] {
-			t.addPeerEntry(report.Stamp, "status %s (%s), epoch %d", formatEnum(value.Status), formatEnum(value.Reason), value.Epoch)
+			t.addPeerEntry(report.Stamp, "status %s (%s), epoch %d",
+				formatEnum(value.Status), formatEnum(value.Reason), value.Epoch)
 		}
 		statuses[report.Instance] = report.Value.Status
 	}
@@ -155,7 +157,8 @@ func (t *timeline) addTransfers() {
 			if report.Paused {
 				state += " (paused)"
 			}
-			t.addPeerEntry(report.Stamp, "transfer %d %s, %d of %d bytes saved %s", file.Transfer, state, report.SavedBytes, file.Size, report.Failure)
+			t.addPeerEntry(report.Stamp, "transfer %d %s, %d of %d bytes saved %s",
+				file.Transfer, state, report.SavedBytes, file.Size, report.Failure)
 		}
 	}
 }
@@ -189,8 +192,10 @@ func (t *timeline) addSignaling() {
 			}
 		}
 		reply := message.Received.GetReply()
-		if reply != nil && (reply.Result != wire.Result_APPLIED || !isRangeCommit[[2]uint64{uint64(message.Instance), reply.RequestId}]) {
-			t.addPeerEntry(message.Stamp, "socket %d: reply to %d: %s, delay %d ms %s", message.Socket, reply.RequestId, formatEnum(reply.Result), reply.DelayMs, reply.Message)
+		if reply != nil && (reply.Result != wire.Result_APPLIED ||
+			!isRangeCommit[[2]uint64{uint64(message.Instance), reply.RequestId}]) {
+			t.addPeerEntry(message.Stamp, "socket %d: reply to %d: %s, delay %d ms %s",
+				message.Socket, reply.RequestId, formatEnum(reply.Result), reply.DelayMs, reply.Message)
 		}
 		if failure := message.Received.GetError(); failure != nil {
 			t.addPeerEntry(message.Stamp, "socket %d: error %s: %s", message.Socket, formatEnum(failure.Code), failure.Message)

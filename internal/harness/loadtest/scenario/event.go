@@ -196,7 +196,8 @@ func readPeerValues(o *object) override[PeerState] {
 	return slices.Concat(
 		readProperty(o.getOptional("media"), value.readBool, func(s *PeerState, x bool) { s.Media = x }),
 		readProperty(o.getOptional("clock_offset_s"), readOffset, func(s *PeerState, x time.Duration) { s.ClockOffset = x }),
-		readProperty(o.getOptional("sync_ms"), value.readMilliseconds, func(s *PeerState, x time.Duration) { s.SyncDelay = x }),
+		readProperty(o.getOptional("sync_ms"), value.readMilliseconds,
+			func(s *PeerState, x time.Duration) { s.SyncDelay = x }),
 		readProperty(o.getOptional("writable"), value.readBool, func(s *PeerState, x bool) { s.Writable = x }),
 	)
 }

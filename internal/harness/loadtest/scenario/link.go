@@ -96,7 +96,9 @@ func readLinkValues(o *object) override[Link] {
 		readProperty(o.getOptional("loss_burst"), readBurst, func(l *Link, x float64) { l.LossBurst = x }),
 		readProperty(o.getOptional("reorder"), value.readShare, func(l *Link, x float64) { l.Reorder = x }),
 		readProperty(o.getOptional("duplicate"), value.readShare, func(l *Link, x float64) { l.Duplicate = x }),
-		readProperty(o.getOptional("extra_delay_ms"), readDelay, func(l *Link, x Distribution) { l.ExtraDelayMilliseconds = x }),
+		readProperty(o.getOptional("extra_delay_ms"), readDelay, func(l *Link, x Distribution) {
+			l.ExtraDelayMilliseconds = x
+		}),
 		readProperty(o.getOptional("queue_bytes"), readBytes, func(l *Link, x int) { l.QueueBytes = x }),
 		readProperty(o.getOptional("mtu_bytes"), readBytes, func(l *Link, x int) { l.MTUBytes = x }),
 		readProperty(o.getOptional("nat_timeout_s"), value.readSeconds, func(l *Link, x time.Duration) { l.NATTimeout = x }),

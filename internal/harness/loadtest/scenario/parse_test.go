@@ -90,13 +90,15 @@ func TestErrorsNameLineAndKey(t *testing.T) {
 		{"max_kbps: 1000", "max_kbps: 100", "line 7: video.max_kbps: expected a number from 300"},
 		{"up_kbps: 10000, ", "", `line 9: links.wired: missing key "up_kbps" or "up_trace"`},
 		{", rtt_ms: 20", "", `line 9: links.wired: missing key "rtt_ms"`},
-		{"up_kbps: 10000", "up_trace: ../a", "line 9: links.wired.up_trace: expected the name of a file in the trace directory"},
+		{"up_kbps: 10000", "up_trace: ../a",
+			"line 9: links.wired.up_trace: expected the name of a file in the trace directory"},
 		{"loss: 0.01", "up_trace: a", "line 10: links.radio.up_trace: conflicts with up_kbps"},
 		{"loss: 0.01", "loss: .nan", "line 10: links.radio.loss: expected a number from 0 to 1"},
 		{"loss: 0.01", "loss: 0,01", "line 10: links.radio.01: unknown key"},
 		{"rtt_ms: 70", "rtt_ms: 070", "line 10: links.radio.rtt_ms: 070 has a leading zero"},
 		{"[radio, wired]", "[]", "line 15: groups.users.field_links: expected 1 to 8 link names"},
-		{"expert_link: wired", "expert_link: fiber", `line 16: groups.users.expert_link: expected one of [wired radio], found "fiber"`},
+		{"expert_link: wired", "expert_link: fiber",
+			`line 16: groups.users.expert_link: expected one of [wired radio], found "fiber"`},
 		{"relay_only: 0.25", "relay_only:", "line 17: groups.users.relay_only: expected a number"},
 		{"from: [users]", "from: [some]", "line 20: sets.some.from[0]: expected one of [all users]"},
 		{"  some:", "  users:", `line 20: sets.users: "users" is already the name`},
@@ -105,7 +107,8 @@ func TestErrorsNameLineAndKey(t *testing.T) {
 		{"link_down", "link_up", "line 22: events[0].kind: expected one of [link_down"},
 		{"link_down", "link_readdress", "line 22: events[0].for_s: unknown key"},
 		{"for_s: 5", "repeat: 2", `line 22: events[0]: missing key "every_s"`},
-		{"for_s: 5", "side: expert, link: radio", `line 22: events[0].link: no group has the link "radio" on the expert side`},
+		{"for_s: 5", "side: expert, link: radio",
+			`line 22: events[0].link: no group has the link "radio" on the expert side`},
 		{event, "peer_action, target: some, action: send_file", `line 22: events[0]: missing key "size_bytes"`},
 		{event, "peer_set, target: some, values: {loss: 1}", "line 22: events[0].values.loss: unknown key"},
 		{event, "node_loss, role: relay, share: 1, loss: 1", `line 22: events[0]: missing key "toward"`},
@@ -130,7 +133,8 @@ func TestListTracesIncludesThoseOfEvents(t *testing.T) {
 
 func FuzzParseAndExpand(f *testing.F) {
 	f.Add([]byte(example))
-	f.Add([]byte(strings.Replace(example, "link_down", "link_set, values: {up_kbps: 0}, repeat: 2, every_s: 1, spread_s: 1", 1)))
+	f.Add([]byte(strings.Replace(example, "link_down",
+		"link_set, values: {up_kbps: 0}, repeat: 2, every_s: 1, spread_s: 1", 1)))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		parsed, err := Parse(text)
 		if err != nil {

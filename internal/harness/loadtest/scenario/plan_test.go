@@ -80,7 +80,9 @@ events:`)
 
 func TestDistributionMeans(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	for expected, distribution := range map[float64]Distribution{6.5: uniform{3, 10}, 1.818: boundedPareto{1, 10, 2}, 1.463: newZipf(4, 2)} {
+	for expected, distribution := range map[float64]Distribution{
+		6.5: uniform{3, 10}, 1.818: boundedPareto{1, 10, 2}, 1.463: newZipf(4, 2),
+	} {
 		sum := 0.0
 		for range 100_000 {
 			sum += distribution.Draw(random)
@@ -106,7 +108,8 @@ func TestEventsActOncePerTargetAndRepetition(t *testing.T) {
 }
 
 func TestLinksOfASiteShareSpreadAndDuration(t *testing.T) {
-	plan := expandEvents(t, "{at_s: 1, kind: link_down, target: all, spread_s: 2, for_s: {uniform: [3, 9]}, repeat: 2, every_s: 10}")
+	plan := expandEvents(t,
+		"{at_s: 1, kind: link_down, target: all, spread_s: 2, for_s: {uniform: [3, 9]}, repeat: 2, every_s: 10}")
 	radio, wired := plan.ListLinkOccurrences(0), plan.ListLinkOccurrences(1)
 	require.Equal(t, radio[0].Interval, wired[0].Interval)
 	require.Equal(t, 10*time.Second, radio[1].Start-radio[0].Start)
@@ -127,12 +130,14 @@ func TestLaterOverlappingEffectWinsUntilItEnds(t *testing.T) {
 		require.Equal(t, expected > 0.01, plan.ResolvePeerState(0, Field, instant).Crashed)
 	}
 	require.Equal(t, 500, plan.ResolveLinkState(0, 2*time.Second).MTUBytes)
-	require.Equal(t, PeerState{Writable: true, SyncDelay: 5 * time.Millisecond, ClockOffset: -time.Second}, plan.ResolvePeerState(0, Field, time.Minute))
+	require.Equal(t, PeerState{Writable: true, SyncDelay: 5 * time.Millisecond, ClockOffset: -time.Second},
+		plan.ResolvePeerState(0, Field, time.Minute))
 	require.Equal(t, PeerState{Writable: true, Media: true}, plan.ResolvePeerState(0, Expert, time.Second))
 }
 
 func TestPickNodes(t *testing.T) {
-	plan := expandEvents(t, "{at_s: 1, kind: node_pause, role: relay, share: 0.5, pick: busiest}", "{at_s: 2, kind: node_pause, role: relay, share: 0}")
+	plan := expandEvents(t, "{at_s: 1, kind: node_pause, role: relay, share: 0.5, pick: busiest}",
+		"{at_s: 2, kind: node_pause, role: relay, share: 0}")
 	require.Equal(t, []int{1, 3}, plan.PickNodes(plan.Occurrences[0], []int64{5, 9, 1, 7}))
 	require.Len(t, plan.PickNodes(plan.Occurrences[1], make([]int64, 4)), 1)
 }

@@ -84,7 +84,8 @@ func Parse(reader io.Reader) (*Trace, error) {
 		}
 		current, err := strconv.ParseUint(line, 10, 32)
 		if err != nil || current < previous {
-			return nil, fmt.Errorf("line %d: expected a 32-bit integer time of at least %d ms, found %.40q", lineNumber, previous, line)
+			return nil, fmt.Errorf("line %d: expected a 32-bit integer time of at least %d ms, found %.40q",
+				lineNumber, previous, line)
 		}
 		trace.milliseconds = append(trace.milliseconds, uint32(current))
 		previous = current

@@ -59,7 +59,9 @@ func (a *Assignment) newClassifier() func(netip.AddrPort) scenario.Path {
 			return scenario.PathRelay
 		case a.PeerNetwork.Contains(address) && !signaling[remote]:
 			return scenario.PathDirect
-		case slices.ContainsFunc(a.Target.RelayNetworks, func(network netip.Prefix) bool { return network.Contains(address) }) && !signaling[remote]:
+		case slices.ContainsFunc(a.Target.RelayNetworks, func(network netip.Prefix) bool {
+			return network.Contains(address)
+		}) && !signaling[remote]:
 			return scenario.PathRelay
 		default:
 			return scenario.PathControl

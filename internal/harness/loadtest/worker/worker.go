@@ -43,7 +43,8 @@ var Program = &subprocess.Program{
 
 // StartProcess starts a worker whose peers have their disks in directory.
 func StartProcess(name, directory, logPath string) (*subprocess.Process, error) {
-	// One goroutine runs the shaper and the peers' timers. The second thread keeps it running while the first is in a disk call.
+	// One goroutine runs the shaper and the peers' timers. The second thread keeps it running while
+	// the first is in a disk call.
 	return Program.Start(name, logPath, directoryVariable+"="+directory, "GOMAXPROCS=2")
 }
 
@@ -160,7 +161,9 @@ func (s *service) Start(delay time.Duration, _ *subprocess.Empty) error {
 
 // SetNodeLosses replaces the loss between nodes and all peers.
 func (s *service) SetNodeLosses(losses []localcluster.EndpointLoss, _ *subprocess.Empty) error {
-	s.environment.Shaper.SetRemoteLoss(func(remote netip.AddrPort) float64 { return localcluster.FindLoss(losses, remote) })
+	s.environment.Shaper.SetRemoteLoss(func(remote netip.AddrPort) float64 {
+		return localcluster.FindLoss(losses, remote)
+	})
 	return nil
 }
 

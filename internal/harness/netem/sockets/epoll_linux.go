@@ -133,7 +133,8 @@ func (s *udpSocket) bindAndRegister(local netip.Addr) error {
 		return err
 	}
 	s.address = netip.AddrPortFrom(local, uint16(bound.(*syscall.SockaddrInet4).Port))
-	return unix.EpollCtl(s.factory.epoll, unix.EPOLL_CTL_ADD, s.descriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(s.descriptor)})
+	return unix.EpollCtl(s.factory.epoll, unix.EPOLL_CTL_ADD, s.descriptor,
+		&unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(s.descriptor)})
 }
 
 func (s *udpSocket) readDatagram(buffer []byte, isLagSample bool) {

@@ -15,7 +15,8 @@ func TestLagIncludesTheTimeInTheKernelBuffer(t *testing.T) {
 	factory, err := NewFactory(func(sample time.Duration) { lag = sample })
 	require.NoError(t, err)
 	defer factory.Close()
-	socket, err := factory.ListenUDP(netip.MustParseAddr("127.0.0.1"), func(_ []byte, from netip.AddrPort) { source = from })
+	socket, err := factory.ListenUDP(netip.MustParseAddr("127.0.0.1"),
+		func(_ []byte, from netip.AddrPort) { source = from })
 	require.NoError(t, err)
 	defer socket.Close()
 

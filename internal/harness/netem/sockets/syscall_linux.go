@@ -19,8 +19,11 @@ func swapPort(port uint16) uint16 {
 }
 
 func sendDatagram(descriptor int, packet []byte, destination netip.AddrPort) error {
-	address := unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: destination.Addr().As4(), Port: swapPort(destination.Port())}
-	_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(packet))),
+	address := unix.RawSockaddrInet4{
+		Family: unix.AF_INET, Addr: destination.Addr().As4(), Port: swapPort(destination.Port()),
+	}
+	_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(descriptor),
+		uintptr(unsafe.Pointer(unsafe.SliceData(packet))),
 		uintptr(len(packet)), 0, uintptr(unsafe.Pointer(&address)), unix.SizeofSockaddrInet4)
 	if errno != 0 {
 		return os.NewSyscallError("sendto", errno)

@@ -171,7 +171,9 @@ func (e *Endpoint) HandleSegment(now time.Duration, segment *Segment) {
 }
 
 func (e *Endpoint) reassembleSpan(arrived span) {
-	index, _ := slices.BinarySearchFunc(e.outOfOrder, arrived, func(a, b span) int { return cmp.Compare(a.sequence, b.sequence) })
+	index, _ := slices.BinarySearchFunc(e.outOfOrder, arrived, func(a, b span) int {
+		return cmp.Compare(a.sequence, b.sequence)
+	})
 	e.outOfOrder = slices.Insert(e.outOfOrder, index, arrived)
 	consumedCount := 0
 	for _, next := range e.outOfOrder {

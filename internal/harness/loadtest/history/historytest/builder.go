@@ -45,7 +45,9 @@ func ConvertSeconds(seconds float64) time.Duration {
 func NewBuilder() *Builder {
 	b := &Builder{
 		Session: &history.Session{Description: history.Description{ID: "s0"}},
-		Run:     &history.Run{Scenario: "test", Policy: "ladder", Scale: 1, ByteScale: 1, SessionCount: 1, Duration: 100 * time.Second, FPS: 10},
+		Run: &history.Run{
+			Scenario: "test", Policy: "ladder", Scale: 1, ByteScale: 1, SessionCount: 1, Duration: 100 * time.Second, FPS: 10,
+		},
 	}
 	b.SetConnections([2]float64{0, 100})
 	for _, role := range []wire.Role{wire.Role_FIELD, wire.Role_EXPERT} {
@@ -57,8 +59,10 @@ func NewBuilder() *Builder {
 		b.CapturesMs = append(b.CapturesMs, capturedMs)
 		b.Decodes = append(b.Decodes, history.DecodedFrame{capturedMs, capturedMs + 100, FrameBytes, 1})
 	}
-	b.AddExchange(-0.9, Field, NewBeginRequest(0, wire.Outcome_NO_OUTCOME, wire.Step_REJOIN), wire.Result_APPLIED, NewGrant(1, wire.Step_REJOIN, wire.Outcome_OPEN))
-	b.AddExchange(-0.4, Expert, NewCompleteRequest(1), wire.Result_APPLIED, NewGrant(1, wire.Step_REJOIN, wire.Outcome_RECOVERED))
+	b.AddExchange(-0.9, Field, NewBeginRequest(0, wire.Outcome_NO_OUTCOME, wire.Step_REJOIN), wire.Result_APPLIED,
+		NewGrant(1, wire.Step_REJOIN, wire.Outcome_OPEN))
+	b.AddExchange(-0.4, Expert, NewCompleteRequest(1), wire.Result_APPLIED,
+		NewGrant(1, wire.Step_REJOIN, wire.Outcome_RECOVERED))
 	return b
 }
 
@@ -76,12 +80,18 @@ func NewGrant(epoch uint64, step wire.Step, outcome wire.Outcome) *wire.Grant {
 
 // NewBeginRequest returns a BeginAttempt request.
 func NewBeginRequest(epoch uint64, expected wire.Outcome, step wire.Step) *wire.Request {
-	return &wire.Request{Epoch: epoch, Operation: &wire.Request_BeginAttempt{BeginAttempt: &wire.BeginAttempt{ExpectedOutcome: expected, Step: step}}}
+	return &wire.Request{
+		Epoch: epoch, Operation: &wire.Request_BeginAttempt{
+			BeginAttempt: &wire.BeginAttempt{ExpectedOutcome: expected, Step: step},
+		},
+	}
 }
 
 // NewCompleteRequest returns a CompleteAttempt request.
 func NewCompleteRequest(epoch uint64) *wire.Request {
-	return &wire.Request{Epoch: epoch, Operation: &wire.Request_CompleteAttempt{CompleteAttempt: &wire.CompleteAttempt{Path: 1}}}
+	return &wire.Request{
+		Epoch: epoch, Operation: &wire.Request_CompleteAttempt{CompleteAttempt: &wire.CompleteAttempt{Path: 1}},
+	}
 }
 
 func newStamp(at float64, instance int) history.Stamp {
@@ -137,7 +147,9 @@ func (b *Builder) AddAction(at float64, instance int, kind scenario.Action, id w
 
 // AddStatus adds a status report.
 func (b *Builder) AddStatus(at float64, instance int, status wire.Status, epoch wire.Epoch) {
-	insertRecord(&b.Statuses, history.StatusReport{Stamp: newStamp(at, instance), Value: history.Status{Status: status, Epoch: epoch}})
+	insertRecord(&b.Statuses, history.StatusReport{
+		Stamp: newStamp(at, instance), Value: history.Status{Status: status, Epoch: epoch},
+	})
 }
 
 // AddSettings adds a settings report.
@@ -147,13 +159,17 @@ func (b *Builder) AddSettings(at float64, instance int, settings history.Setting
 
 // AddTraffic adds packets from start to end.
 func (b *Builder) AddTraffic(start, end float64, instance int, flow history.Flow) {
-	insertRecord(&b.Traffic, history.Traffic{Stamp: newStamp(start, instance), Flow: flow, Length: ConvertSeconds(end - start), Count: 2})
+	insertRecord(&b.Traffic, history.Traffic{
+		Stamp: newStamp(start, instance), Flow: flow, Length: ConvertSeconds(end - start), Count: 2,
+	})
 }
 
 // AddSent adds a message on the instance's only socket.
 func (b *Builder) AddSent(at float64, instance int, message *wire.ClientMessage) {
 	encoded, _ := message.MarshalVT()
-	insertRecord(&b.Messages, history.Message{Stamp: newStamp(at, instance), Socket: instance, Sent: true, Encoded: encoded})
+	insertRecord(&b.Messages, history.Message{
+		Stamp: newStamp(at, instance), Socket: instance, Sent: true, Encoded: encoded,
+	})
 }
 
 // AddReceived adds a message on the instance's only socket.

@@ -15,7 +15,9 @@ func Convert(session *registry.Session) *history.RegistryState {
 	}
 	state := &history.RegistryState{State: session.BuildUpdate(0)}
 	for _, attempt := range session.Attempts {
-		state.Attempts = append(state.Attempts, history.Attempt{Epoch: wire.Epoch(attempt.Epoch), Step: attempt.Step, Outcome: attempt.Outcome})
+		state.Attempts = append(state.Attempts, history.Attempt{
+			Epoch: wire.Epoch(attempt.Epoch), Step: attempt.Step, Outcome: attempt.Outcome,
+		})
 	}
 	return state
 }
