@@ -42,6 +42,8 @@ const CHROMIUM_FLAGS: string[] = [
 const FIREFOX_PREFERENCES: Record<string, unknown> = {
   "media.navigator.streams.fake": true,
   "media.navigator.permission.disabled": true,
+  // Without an audio device, an AudioContext never starts.
+  "media.cubeb.force_mock_context": true,
   "media.autoplay.default": 0,
   "media.autoplay.block-webaudio": false,
   "browser.download.folderList": 2,
