@@ -81,7 +81,11 @@ func (c *call) transferProgressed(progress client.Progress) {
 }
 
 func (c *call) grantAdopted(grant *client.Grant) {
-	c.prefersRelay.Store(grant.FindPath(wire.PathID(grant.PreferredPath)).GetKind() == wire.PathKind_RELAY)
+	for _, path := range grant.Paths {
+		if path.ID == grant.ActivePath {
+			c.prefersRelay.Store(path.Kind == client.PathRelay)
+		}
+	}
 }
 
 func (c *call) sendFiles(count int, size int64) error {

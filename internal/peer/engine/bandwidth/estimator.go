@@ -99,7 +99,7 @@ type Estimator struct {
 	// deliveryRate is the mean of recent arrivals, and capacity their rate while the route was busy.
 	// undrainedRate is the delivery rate before the present drain.
 	deliveryRate, capacity, undrainedRate float64
-	queueDelay                            time.Duration
+	queueDelay, assumedRoundTrip          time.Duration
 	isDraining                            bool
 	// calmLoopCount is the number of loop delays without a queue since the last congestion.
 	calmLoopCount float64
@@ -112,9 +112,10 @@ type Estimator struct {
 	foreign foreignQueueDetector
 }
 
-// NewEstimator returns the estimator of a new route. roundTrip is 0 if it is unknown.
-func NewEstimator(now, roundTrip time.Duration) *Estimator {
-	estimator := &Estimator{loss: lossClassifier{depthScale: 1}}
+// NewEstimator returns the estimator of a new route. If its roundTrip is 0,
+// assumedRoundTrip applies until the first measurement, and otherwise a default.
+func NewEstimator(now, roundTrip, assumedRoundTrip time.Duration) *Estimator {
+	estimator := &Estimator{loss: lossClassifier{depthScale: 1}, assumedRoundTrip: assumedRoundTrip}
 	if roundTrip > 0 {
 		estimator.delay.roundTrip.addValue(now, basePeriod, roundTrip)
 	}
@@ -150,7 +151,7 @@ func (e *Estimator) GetRate() float64 { return e.rate }
 
 // GetRoundTrip returns the recent minimum of the round trip.
 func (e *Estimator) GetRoundTrip() time.Duration {
-	return cmp.Or(e.delay.roundTrip.getValue(), 2*reactionTime)
+	return cmp.Or(e.delay.roundTrip.getValue(), e.assumedRoundTrip, 2*reactionTime)
 }
 
 // GetQueueDelay returns how long a packet that was sent with the newest report is expected to queue.
@@ -265,7 +266,7 @@ func (e *Estimator) raiseLimit(elapsed time.Duration, isCalm bool) {
 	headroom := min(max(divideDurations(overshootBudget, e.getLoopDelay()), minHeadroom), 1) * e.loss.depthScale
 	growth := (baseGrowth + additiveGrowth/e.limit) * math.Exp2(max(e.calmLoopCount-cautiousLoopCount, 0))
 	growth = min(growth, headroom*e.loss.depthScale)
-	e.setLimit(max(e.limit, min(e.limit*(1+growth*loopCount), max(e.deliveryRate*(1+headroom), e.capacity/2))))
+	e.setLimit(max(e.limit, min(e.limit*(1+growth*loopCount), max(e.deliveryRate*(1+minHeadroom+headroom), e.capacity/2))))
 }
 
 func (e *Estimator) setLimit(limit float64) {

@@ -82,8 +82,8 @@ func (p *Plane) SetUplinkCost(now time.Duration, uplink string, cost wire.Uplink
 	p.routes.SetUplinkCost(uplink, cost)
 }
 
-// SetEpoch adopts an epoch under which this instance is admitted, if it is newer. The payload in flight
-// is sent again, because the other peer rejects it. Until the first call, only probes and reports are sent.
+// SetEpoch adopts an epoch under which this instance is admitted, if it is newer.
+// Until the first call, only probes and reports are sent.
 func (p *Plane) SetEpoch(now time.Duration, epoch wire.Epoch) {
 	if epoch <= p.epoch {
 		return
@@ -91,14 +91,15 @@ func (p *Plane) SetEpoch(now time.Duration, epoch wire.Epoch) {
 	p.now, p.nextQueryAt = now, now
 	p.epoch = epoch
 	p.feedback.isEpochShared = false
-	p.routes.RecallPayloads()
+	p.feedback.epochChangedAt = now
+	p.routes.RecallPayloads(route.Segments)
 	p.transfers.SetEpoch(epoch)
 }
 
 // PeerRestarted reports that the other peer is a new instance. SetEpoch follows.
 func (p *Plane) PeerRestarted(now time.Duration) {
 	p.now = now
-	p.routes.RecallPayloads()
+	p.routes.RecallPayloads(route.AllPayloads)
 	p.messages.PeerRestarted()
 	p.planner.Restart()
 	p.videoReceiver = video.Receiver{}

@@ -2,6 +2,7 @@ package dataplane
 
 import (
 	"slices"
+	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/route"
@@ -12,7 +13,8 @@ import (
 type feedbackState struct {
 	isControlDue bool
 	// isEpochShared is false from a change of the epoch until a packet of the other peer has it too.
-	isEpochShared bool
+	isEpochShared  bool
+	epochChangedAt time.Duration
 	// probedRoutes lists the routes on which a probe awaits its answer.
 	probedRoutes []*route.Route
 	// needsStatus is true once the other peer has sent video or files.
@@ -118,4 +120,14 @@ func (p *Plane) statusReceived(body []byte) error {
 	p.transfers.Sender.SetWindow(min(status.FileWindow, transfer.MaxWindowSize))
 	p.transfers.Sender.SetReceiverWaitReason(status.WaitReason)
 	return nil
+}
+
+// epochShared follows the other peer's first packet under the current epoch. If that peer
+// has adopted the epoch first, it rejects what is in flight, so that is sent again at once.
+func (p *Plane) epochShared(carrier *route.Route) {
+	p.feedback.isEpochShared = true
+	p.routes.Rank(p.now)
+	if p.now-p.feedback.epochChangedAt < carrier.Estimator.GetRoundTrip()/2 || carrier.IsOverdue() {
+		p.routes.RecallPayloads(route.Urgent)
+	}
 }

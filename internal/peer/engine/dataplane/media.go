@@ -14,6 +14,8 @@ const (
 	// It takes the last fileShare of its maximum bitrate only when the files get as much as it does.
 	fileShare    = 0.3
 	minFileShare = 0.15
+	// videoShare of the rate leaves room for a fall of the capacity. The minimum bitrate may take all of it.
+	videoShare = 0.8
 	// maxPriorityShare bounds what audio and messages take from the video's budget.
 	maxPriorityShare = 0.75
 	// From parityRoundTrip on, a resent fragment leaves a visible gap, so parity accompanies video.
@@ -48,8 +50,10 @@ func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe boo
 		p.sufficientRateAt = now
 	}
 	if p.transfers.Sender.GetHealth().Expected && p.carriesFiles(best) {
-		priorityRate := min(rate*(1-fileShare), float64(p.config.MaxVideoBitrate)*(1-fileShare))
+		priorityRate := min(rate, float64(p.config.MaxVideoBitrate)) * (1 - fileShare)
 		rate = max(priorityRate, rate/2, min(minRate, rate*(1-minFileShare)))
+	} else {
+		rate = max(rate*videoShare, min(minRate, rate))
 	}
 	p.planner.DiscardStale(now, best.GetPacingRate(route.Video))
 	return p.planner.PlanFrame(now, video.Budget{Rate: rate, IsConfirmed: best.IsConfirmed()})

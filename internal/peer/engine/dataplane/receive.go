@@ -35,9 +35,11 @@ func (p *Plane) PacketReceived(now time.Duration, key RouteKey, bytes []byte, el
 			return nil
 		}
 	}
-	p.feedback.isEpochShared = p.feedback.isEpochShared || isCurrentEpoch
 	if err := p.recordsReceived(&incoming, records); err != nil {
 		return err
+	}
+	if isCurrentEpoch && !p.feedback.isEpochShared {
+		p.epochShared(incoming.carrier)
 	}
 	if incoming.arrivals != nil && !incoming.isIncomplete {
 		incoming.arrivals.AddPacket(now, header, incoming.isRejected)

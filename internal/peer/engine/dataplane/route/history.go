@@ -32,6 +32,16 @@ type Payload struct {
 // Resolver learns once whether a payload was delivered on path. Only a video fragment may be delivered after its loss.
 type Resolver func(payload Payload, path wire.PathID, isDelivered bool)
 
+// Scope is a set of kinds of payload.
+type Scope uint8
+
+// Urgent is everything but file segments.
+const (
+	Urgent Scope = 1 << iota
+	Segments
+	AllPayloads = Urgent | Segments
+)
+
 type sentPacket struct {
 	payload Payload
 	sentAt  time.Duration
@@ -51,8 +61,8 @@ type sendHistory struct {
 	inFlightSince time.Duration
 	// No packet before outageEnd counts toward the loss ratio.
 	outageEnd uint64
-	// All payloads before recalledEnd, and all but segments before urgentRecalledEnd, have been recalled.
-	recalledEnd, urgentRecalledEnd uint64
+	// recalledEnds holds, by Scope, the number before which all payloads have been recalled.
+	recalledEnds [AllPayloads]uint64
 	// lostEnd is one more than the number of the last packet declared lost, or 0. It ended a run of lossRunCount.
 	lostEnd       uint64
 	lossRunCount  int
@@ -75,16 +85,18 @@ func (h *sendHistory) addPacket(now time.Duration, size int, payload Payload) {
 	h.packets.PushEntry(sentPacket{payload: payload, sentAt: now, size: int32(size)})
 }
 
-// recallPayloads resolves the payloads in flight as lost, so that they are sent again.
-func (h *sendHistory) recallPayloads(includeSegments bool) {
-	start := h.urgentRecalledEnd
-	if h.urgentRecalledEnd = h.packets.GetEnd(); includeSegments {
-		start, h.recalledEnd = h.recalledEnd, h.packets.GetEnd()
-	}
-	for number := max(start, h.packets.GetStart()); number < h.packets.GetEnd(); number++ {
-		if sent := h.packets.FindEntry(number); includeSegments || sent.payload.Kind != packet.KindSegment {
-			h.recallPayload(sent)
+// recallPayloads resolves the payloads of scope that are in flight as lost, so that they are sent again.
+func (h *sendHistory) recallPayloads(scope Scope) {
+	for _, part := range []Scope{Urgent, Segments} {
+		if scope&part == 0 {
+			continue
 		}
+		for number := max(h.recalledEnds[part], h.packets.GetStart()); number < h.packets.GetEnd(); number++ {
+			if sent := h.packets.FindEntry(number); (sent.payload.Kind == packet.KindSegment) == (part == Segments) {
+				h.recallPayload(sent)
+			}
+		}
+		h.recalledEnds[part] = h.packets.GetEnd()
 	}
 }
 

@@ -30,8 +30,9 @@ const (
 	lateRoundTrip = 900 * time.Millisecond
 	// splitDelay is how much later than the best route another uplink may deliver, to add its rate to the video's.
 	splitDelay = 100 * time.Millisecond
-	// maxVideoDelay is the predicted queue above which a route takes no new frame.
-	maxVideoDelay = 200 * time.Millisecond
+	// maxVideoDelay is the predicted queue above which a route takes no
+	// new frame. The error of the prediction adds an eighth of the round trip.
+	maxVideoDelay = 130 * time.Millisecond
 )
 
 // Rank orders the routes as of now, and recalls the payloads that a better route would deliver sooner.
@@ -54,7 +55,10 @@ func (t *Table) Rank(now time.Duration) {
 	t.selectLeaders(now)
 	for _, route := range t.routes {
 		if t.isOutrun(route) {
-			route.history.recallPayloads(max(route.lateness, route.Estimator.GetQueueDelay()) >= outageTimeout)
+			route.history.recallPayloads(Urgent)
+			if max(route.lateness, route.Estimator.GetQueueDelay()) >= outageTimeout {
+				route.history.recallPayloads(Segments)
+			}
 		}
 	}
 }
@@ -192,7 +196,8 @@ func (t *Table) carriesVideo(leader *Route) bool {
 // GetVideoRate returns the sum of the rates of the routes that would deliver a new frame in time.
 func (t *Table) GetVideoRate() (rate float64) {
 	for _, route := range t.leaders {
-		if t.carriesVideo(route) && !route.IsSilent() && route.Estimator.GetQueueDelay() <= maxVideoDelay {
+		maxDelay := maxVideoDelay + route.Estimator.GetRoundTrip()/8
+		if t.carriesVideo(route) && !route.IsSilent() && route.Estimator.GetQueueDelay() <= maxDelay {
 			rate += route.Estimator.GetRate()
 		}
 	}

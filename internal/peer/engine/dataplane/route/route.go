@@ -178,7 +178,7 @@ func (r *Route) reportReceived(now time.Duration, report *packet.Report, isRound
 
 // revive treats the route as working, and everything in flight as lost in an outage.
 func (r *Route) revive(now time.Duration) {
-	r.history.recallPayloads(true)
+	r.history.recallPayloads(AllPayloads)
 	r.history.forgetFlight()
 	r.Estimator.Restart(restartShare)
 	r.pacer = pacer{}

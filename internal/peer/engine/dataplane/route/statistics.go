@@ -48,7 +48,7 @@ func (r *Route) GetStatistics(now time.Duration) Statistics {
 	switch {
 	case r.IsSilent():
 		state = Silent
-	case r.delay > maxVideoDelay || r.GetLossRatio() > impairedLossRatio:
+	case r.delay > 2*overdueTimeout || r.GetLossRatio() > impairedLossRatio:
 		state = Impaired
 	case !r.isIdle && now-r.payloadSentAt < time.Second:
 		state = Active

@@ -77,8 +77,12 @@ func (t *Table) attachPath(route *Route) bool {
 
 // AddRoute adds a route of an open path. The transport has just heard the other peer on it.
 func (t *Table) AddRoute(now time.Duration, path wire.PathID, info transport.Route) {
+	var bestRoundTrip time.Duration
+	if t.best != nil {
+		bestRoundTrip = t.best.Estimator.GetRoundTrip()
+	}
 	route := &Route{
-		Key: Key{path, info.ID}, Estimator: bandwidth.NewEstimator(now, info.RoundTrip), info: info,
+		Key: Key{path, info.ID}, Estimator: bandwidth.NewEstimator(now, info.RoundTrip, bestRoundTrip), info: info,
 		uplink: t.getUplink(info.Uplink), history: sendHistory{path: path, resolve: t.config.Resolve},
 		mtu: newMTUSearch(info.Overhead), heardAt: now, peerProbedAt: now,
 		isIdle: true, minRoundTrip: cmp.Or(info.RoundTrip, clock.Never),
@@ -98,7 +102,7 @@ func (t *Table) RemoveRoute(key Key) {
 	if route == nil {
 		return
 	}
-	route.history.recallPayloads(true)
+	route.history.recallPayloads(AllPayloads)
 	t.routes = slices.DeleteFunc(t.routes, func(other *Route) bool { return other == route })
 	t.arrivals = slices.DeleteFunc(t.arrivals, func(arrivals *Arrivals) bool { return arrivals.route == route })
 	if route.uplink.leader == route {
@@ -138,10 +142,10 @@ func (t *Table) getUplink(name string) *uplink {
 	return t.uplinks[index]
 }
 
-// RecallPayloads resolves every payload in flight as lost.
-func (t *Table) RecallPayloads() {
+// RecallPayloads resolves the payloads of scope that are in flight as lost.
+func (t *Table) RecallPayloads(scope Scope) {
 	for _, route := range t.routes {
-		route.history.recallPayloads(true)
+		route.history.recallPayloads(scope)
 		route.pacer = pacer{}
 	}
 }
