@@ -6,7 +6,8 @@ import { getUrlProtocol } from "./configuration.js";
 
 const PRIORITY_INDEX = 3;
 const PORT_INDEX = 5;
-const DISCARD_PORT = "9";
+/** The lowest port that Chromium accepts, below those that a relay allocates by default. */
+const UNUSED_PORT = "1024";
 
 interface StatisticsEntry {
   type: string;
@@ -47,8 +48,8 @@ export function isRelayedByStream(candidate: string): boolean {
   return getPriority(candidate) >>> 24 < 2;
 }
 
-export function replaceWithDiscardPort(candidate: string): string {
-  return candidate.split(" ").with(PORT_INDEX, DISCARD_PORT).join(" ");
+export function replaceWithUnusedPort(candidate: string): string {
+  return candidate.split(" ").with(PORT_INDEX, UNUSED_PORT).join(" ");
 }
 
 export function describeFailure({ url, errorCode, errorText }: RTCPeerConnectionIceErrorEvent): RouteFailure {

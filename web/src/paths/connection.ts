@@ -106,7 +106,9 @@ export class Connection {
 
   /** The engine cannot check a route that has never opened. */
   checkSetup(): void {
-    if (!this.hasConnected && this.negotiatedAt !== undefined && this.connection.connectionState !== "connecting") {
+    const { connectionState, iceGatheringState } = this.connection;
+    const hasStopped = connectionState === "failed" || (connectionState === "new" && iceGatheringState === "complete");
+    if (!this.hasConnected && this.negotiatedAt !== undefined && hasStopped) {
       this.checkRoute(performance.now() - this.negotiatedAt, ROUTE_POLICIES.field);
     }
   }

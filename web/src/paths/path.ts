@@ -1,5 +1,5 @@
 import type { PathConfig } from "../engine-module.js";
-import { getCandidateRank, getNetworkId, isRelayedByStream, replaceWithDiscardPort } from "./candidates.js";
+import { getCandidateRank, getNetworkId, isRelayedByStream, replaceWithUnusedPort } from "./candidates.js";
 import { buildConfiguration, CONNECTION_KINDS, type ConnectionKind } from "./configuration.js";
 import { Connection, type ConnectionContext } from "./connection.js";
 import { formatDescriptions, parseDescriptions, type Description } from "./description.js";
@@ -66,7 +66,7 @@ export class Path {
   private adaptCandidates(kind: ConnectionKind | undefined, candidates: string[]): string[] {
     // A script cannot bind a peer connection to an interface. With the wrong port, the field peer's own checks only
     // create the TURN permission, and the expert's checks reach only the candidates that were published.
-    if (kind === "alternate") return candidates.map(replaceWithDiscardPort);
+    if (kind === "alternate") return candidates.map(replaceWithUnusedPort);
     if (kind === "stream" || !this.isRemoteBrowser) return candidates;
     // The stream connection covers these. After a restart, each would delay the check that matters by 480 ms.
     return candidates.filter((candidate: string): boolean => !isRelayedByStream(candidate));
