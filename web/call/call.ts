@@ -14,6 +14,8 @@ import { showNoCall, showStatus } from "./status-view.js";
 import { StoredView } from "./stored-view.js";
 import { showTransfers } from "./transfer-view.js";
 
+const ONLINE_POLL_INTERVAL_MS = 2000;
+
 /** A call that has started outlives its token, but can no longer reach a node after it loses its socket. */
 async function reportRefusedLink(session: Session, link: Link): Promise<void> {
   const problem = await findLinkProblem(link);
@@ -47,8 +49,20 @@ async function startCall(link: Link, storedView: StoredView): Promise<void> {
   playRemoteStream(session).catch(console.warn);
 }
 
+/** A page that was opened offline lacks the engine, so it loads again once its server answers. */
+async function reloadWhenOnline(wasOffline: boolean = false): Promise<void> {
+  const response = await fetch("engine-worker.js", { method: "HEAD", cache: "no-store" }).catch((): null => null);
+  if (!response?.ok) {
+    showNoCall("No connection", "Check Wi-Fi or mobile data. The call starts by itself when the connection is back.");
+    setTimeout((): void => void reloadWhenOnline(true), ONLINE_POLL_INTERVAL_MS);
+  } else if (wasOffline) {
+    location.reload();
+  }
+}
+
 async function openLink(link: Link): Promise<void> {
   const storedView = new StoredView();
+  storedView.scheduleRefresh();
   showNetworkCheck(link.urls);
   try {
     if (link.problem) showNoCall(...LINK_PROBLEMS[link.problem]);
@@ -57,7 +71,9 @@ async function openLink(link: Link): Promise<void> {
     const problem = String(error).includes("JSON Web Token") ? "damaged" : await findLinkProblem(link);
     showNoCall(...(problem ? LINK_PROBLEMS[problem] : describeStartError(error)));
     setText("#detail", String(error));
+    if (!problem) void reloadWhenOnline();
   }
+  // Unfinished files of this call are no longer those of a closed one.
   storedView.scheduleRefresh();
 }
 

@@ -1,16 +1,8 @@
 // A service worker that keeps a copy of the page, so that it opens, and lists received files, without a network.
 
 const CACHE_NAME = "galewright-call-page";
-const ASSET_PATHS: string[] = [
-  "./",
-  "call.css",
-  "call.js",
-  "index.js",
-  "engine-worker.js",
-  "storage-worker.js",
-  "audio-worklet.js",
-  "engine.wasm",
-];
+/** The engine is left out, because its 5 MB would count against the quota of files. */
+const ASSET_PATHS: string[] = ["./", "call.css", "call.js", "index.js"];
 /** How long the server may take to start answering before the copy is used. */
 const RESPONSE_TIMEOUT_MS = 4000;
 /** After a failure, the rest of that page load uses the copy at once, which also keeps its files of one version. */
@@ -31,11 +23,13 @@ async function loadAsset(event: FetchEvent, url: string): Promise<Response> {
   const cache = await caches.open(CACHE_NAME);
   const copy = await cache.match(url);
   if (!copy) return fetchAndStore(event, cache, url);
+  const update = fetchAndStore(event, cache, url).catch((): undefined => undefined);
+  event.waitUntil(update);
   if (performance.now() - failedAt < OFFLINE_HOLD_MS) return copy;
   const timeout = new Promise<undefined>(
     (resolve: (value: undefined) => void): void => void setTimeout(resolve, RESPONSE_TIMEOUT_MS),
   );
-  const response = await Promise.race([fetchAndStore(event, cache, url), timeout]).catch((): undefined => undefined);
+  const response = await Promise.race([update, timeout]);
   if (response && response.status < 500) return response;
   failedAt = performance.now();
   return copy;

@@ -13,9 +13,13 @@ export function formatNodeUrl(nodeUrl: string, scheme: "http" | "ws", path: stri
   return nodeUrl.replace(/^(ws|http)/, scheme).replace(/(\/v1\/session)?\/?$/, path);
 }
 
+export function formatEndpointsUrl(nodeUrl: string): string {
+  return new URL(formatNodeUrl(nodeUrl, "http", "/v1/endpoints")).href;
+}
+
 export async function fetchEndpoints(nodeUrl: string, signal: AbortSignal, token?: string): Promise<Endpoints> {
   const headers = token ? { Authorization: `Bearer ${token}` } : undefined;
-  const response = await fetch(formatNodeUrl(nodeUrl, "http", "/v1/endpoints"), { headers, signal, cache: "no-store" });
+  const response = await fetch(formatEndpointsUrl(nodeUrl), { headers, signal, cache: "no-store" });
   if (!response.ok) throw new Error(`HTTP status ${response.status}`);
   return (await response.json()) as Endpoints;
 }

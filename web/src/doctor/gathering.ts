@@ -1,7 +1,7 @@
 export interface Gathering {
   candidates: RTCIceCandidate[];
   errors: RTCPeerConnectionIceErrorEvent[];
-  /** Milliseconds from the first host candidate to the first server-reflexive one. */
+  /** Milliseconds until the first server-reflexive candidate, which includes the browser's own setup. */
   roundTrip: number | null;
 }
 
@@ -20,7 +20,7 @@ export async function gatherCandidates(urls: string[], signal: AbortSignal): Pro
   const connection = new RTCPeerConnection({ iceServers });
   const gathering: Gathering = { candidates: [], errors: [], roundTrip: null };
   const completion: PromiseWithResolvers<void> = Promise.withResolvers();
-  let startTime: number | undefined;
+  const startTime = performance.now();
   connection.onicecandidateerror = (error: RTCPeerConnectionIceErrorEvent): void => {
     gathering.errors.push(error);
     if (isServerAnswer(error)) completion.resolve();
@@ -28,7 +28,6 @@ export async function gatherCandidates(urls: string[], signal: AbortSignal): Pro
   connection.onicecandidate = ({ candidate }: RTCPeerConnectionIceEvent): void => {
     if (!candidate) completion.resolve();
     if (!candidate?.candidate) return;
-    startTime ??= performance.now();
     gathering.candidates.push(candidate);
     if (isReflexive(candidate)) gathering.roundTrip ??= Math.round(performance.now() - startTime);
   };

@@ -1,4 +1,4 @@
-import { fetchEndpoints, formatNodeUrl, type Endpoints } from "./endpoints.js";
+import { fetchEndpoints, formatEndpointsUrl, formatNodeUrl, type Endpoints } from "./endpoints.js";
 import { gatherCandidates, hasLookupError } from "./gathering.js";
 import type { NetworkCheck } from "./types.js";
 
@@ -35,11 +35,9 @@ export async function checkNode(
   const endpoints = await fetchEndpoints(nodeUrl, signal).catch((): undefined => undefined);
   if (endpoints) {
     onEndpoints(endpoints);
-    const startTime = performance.now();
-    check.roundTrip = await fetchEndpoints(nodeUrl, signal).then(
-      (): number => Math.round(performance.now() - startTime),
-      (): null => null,
-    );
+    const timings = performance.getEntriesByName(formatEndpointsUrl(nodeUrl)) as PerformanceResourceTiming[];
+    const { requestStart = 0, responseStart = 0 } = timings.at(-1) ?? {};
+    if (requestStart > 0) check.roundTrip = Math.round(responseStart - requestStart);
   }
   if (await socketOpening) return { ...check, ok: true };
   return endpoints ? { ...check, detail: "requests pass, but WebSockets do not" } : explainFailure(check);

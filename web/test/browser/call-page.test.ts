@@ -91,12 +91,15 @@ describe("the call page", PARALLEL, (): void => {
         const readSettings = async (): Promise<MediaTrackSettings> =>
           (await field.page.evaluate(PREVIEW_SETTINGS)) ?? {};
         await field.waitForStatus("healthy");
-        const { deviceId } = await readSettings();
-        await field.clickButton("Switch camera");
-        await waitUntil(
-          "another camera runs",
-          async (): Promise<boolean> => ((await readSettings()).deviceId ?? deviceId) !== deviceId,
-        );
+        // Chromium's second fake camera is a depth sensor, so the photo is taken with the third.
+        for (let switchCount = 0; switchCount < 2; switchCount++) {
+          const { deviceId } = await readSettings();
+          await field.clickButton("Switch camera");
+          await waitUntil(
+            "another camera runs",
+            async (): Promise<boolean> => ((await readSettings()).deviceId ?? deviceId) !== deviceId,
+          );
+        }
         await field.clickButton("Take photo");
         await field.waitForText("Delivered and verified");
         const size = await expert.evaluate(async (): Promise<number[]> => {
@@ -165,6 +168,7 @@ describe("the call page", PARALLEL, (): void => {
         assert.match(await blocked.readText(), /allow outbound UDP to 203\.0\.113\.4:3478/);
         assert.match(await blocked.readText(), /Check the spelling of wrong\.example\.test/);
         assert.match(await open.readText(), /NAT 198\.18\.2\.1/);
+        assert.match(await open.readText(), /example\.test \(TLS, \d+ ms\)/);
         assert.doesNotMatch(await open.readText(), /firewall/);
       },
       { browsers: { field: "chromium", expert: "chromium" } },

@@ -76,6 +76,20 @@ describe("browser storage", PARALLEL, (): void => {
           await expert.clickButton("Delete");
           await expert.waitForElement("aside:has(#stored[hidden])");
           assert.deepEqual(await listStoredFiles(expert), []);
+
+          await environment.network.runScript(
+            "expert",
+            "nft insert rule offline input tcp dport 8080 reject with tcp reset",
+          );
+          const reopened = await CallPage.open(environment, "expert");
+          await reopened.waitForText("No connection");
+          await environment.network.runScript(
+            "expert",
+            "ip route add default via 10.2.0.1",
+            "nft delete table offline",
+          );
+          await reopened.page.waitForNavigation();
+          await reopened.waitForStatus("healthy");
         },
         { browsers: { expert: browser } },
       ));
@@ -86,7 +100,7 @@ describe("browser storage", PARALLEL, (): void => {
       async (environment: Environment): Promise<void> => {
         const first = await startCall(environment);
         const keptPath = createRandomFile(environment, "kept.bin", 500_000);
-        await first.field.sendFile(keptPath, createRandomFile(environment, "downloaded.bin", 1_500_000));
+        await first.field.sendFile(keptPath, createRandomFile(environment, "downloaded.bin", 3_000_000));
         await first.expert.waitForTransfer("kept.bin", "completed");
         await first.expert.waitForTransfer("downloaded.bin", "completed");
         const devTools = await first.expert.page.createCDPSession();

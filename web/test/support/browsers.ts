@@ -34,7 +34,7 @@ const CHROMIUM_FLAGS: string[] = [
   "--disable-extensions",
   "--disable-sync",
   "--password-store=basic",
-  "--use-fake-device-for-media-stream=device-count=2",
+  "--use-fake-device-for-media-stream=device-count=3",
   "--use-fake-ui-for-media-stream",
   "--autoplay-policy=no-user-gesture-required",
 ];

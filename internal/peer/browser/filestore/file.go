@@ -10,7 +10,7 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// file implements [store.File].
+// file implements [store.File]. It closes entries early, because Chromium charges at least 1 MiB for each open one.
 type file struct {
 	store                 Store
 	data, digests, marker entry
@@ -28,11 +28,12 @@ func (s Store) OpenFile(epoch wire.Epoch, id wire.TransferID, info *wire.FileInf
 		return nil, nil, err
 	}
 	f := &file{
-		data: s.getEntry(id, dataSuffix), digests: s.getEntry(id, digestsSuffix), marker: s.getEntry(id, publishedSuffix),
-		store: s, info: info, epoch: epoch, chunkDigests: make([]byte, info.GetChunkCount()*sha256.Size),
+		data: s.getEntry(id, dataSuffix), digests: s.getEntry(id, digestsSuffix),
+		marker: s.getEntry(id, publishedSuffix), store: s, info: info, epoch: epoch,
+		chunkDigests: make([]byte, info.GetChunkCount()*sha256.Size),
 	}
-	if err := f.findDurableChunks(); err != nil {
-		return nil, nil, errors.Join(err, f.Close())
+	if err := errors.Join(f.findDurableChunks(), f.Close()); err != nil {
+		return nil, nil, err
 	}
 	return f, f.durable, nil
 }
@@ -86,7 +87,9 @@ func (f *file) Sync() (wire.Ranges, error) {
 	}
 	f.unsynced = nil
 	start, end := written[0].Start*sha256.Size, written[len(written)-1].End*sha256.Size
-	if err := errors.Join(f.data.writeDurably(nil, 0), f.digests.writeDurably(f.chunkDigests[start:end], int64(start))); err != nil {
+	dataErr := f.data.writeDurably(nil, 0)
+	digestsErr := f.digests.writeDurably(f.chunkDigests[start:end], int64(start))
+	if err := errors.Join(dataErr, digestsErr, f.digests.Close()); err != nil {
 		return nil, err
 	}
 	f.durable = f.durable.Union(written)
@@ -109,7 +112,8 @@ func (f *file) Publish(epoch wire.Epoch) (string, error) {
 	if err := store.CheckComplete(f.info, f.durable); err != nil {
 		return "", err
 	}
-	return f.data.name, errors.Join(f.marker.writeDurably(f.store.FormatDescription(f.info), 0), f.marker.Close())
+	description := f.store.FormatDescription(f.info)
+	return f.data.name, errors.Join(f.Close(), f.marker.writeDurably(description, 0), f.marker.Close())
 }
 
 func (f *file) Close() error { return errors.Join(f.data.Close(), f.digests.Close()) }
