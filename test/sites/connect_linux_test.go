@@ -130,6 +130,12 @@ func TestCallHeals(t *testing.T) {
 		"the resolver fails and only TCP 443 is left": func(_ *call, u *uplink) {
 			u.setFirewall("tcp dport 443 accept; drop;")
 		},
+		"the NAT's address changes silently": func(_ *call, u *uplink) {
+			u.setFirewall("ct state invalid drop;")
+			u.router.runScript(`n=%d; echo 0 > /proc/sys/net/netfilter/nf_conntrack_tcp_loose
+				ip -4 address flush dev wan$n; ip address add 11.1.$n.3/24 dev wan$n
+				ip route replace default dev wan$n`, u.number)
+		},
 		"the address changes": func(c *call, u *uplink) {
 			c.field.runScript(`ip -4 address flush dev eth0
 				ip address add %s0/24 dev eth0; ip route add default via %s`, u.address, u.gateway)

@@ -113,6 +113,8 @@ type uplinkOptions struct {
 // uplink is an Ethernet interface, a NAT router that forwards DNS queries, and the router's link to the core.
 type uplink struct {
 	*shapedLink
+	// number is part of each address and device name.
+	number           int32
 	router           namespace
 	address, gateway string
 }
@@ -120,6 +122,7 @@ type uplink struct {
 func (m *machine) addUplink(options uplinkOptions) *uplink {
 	number, rate := 1+uplinkCount.Add(1)%250, cmp.Or(options.rate, 10_000_000)
 	u := &uplink{
+		number:  number,
 		router:  newNamespace(m.t),
 		address: fmt.Sprintf("192.168.%d.2", number),
 		gateway: fmt.Sprintf("192.168.%d.1", number),

@@ -19,6 +19,9 @@ func (e *Engine) DescriptionChanged(path wire.PathID, description transport.Loca
 		description.ICEUfrag, description.ICEPassword = "", ""
 	}
 	e.signals.DescriptionChanged(path, description)
+	if e.plane.GetAnsweredAt(path) != 0 {
+		e.channel.AddressChanged(e.now)
+	}
 }
 
 // RouteOpened reports that a route can carry datagrams.

@@ -37,6 +37,8 @@ type socket struct {
 	pingSentAt      time.Duration
 	pongPending     bool
 	nodeUnavailable bool
+	// addressChangedAt is 0 once a later ping has been answered.
+	addressChangedAt time.Duration
 }
 
 // IsResponsive reports whether a socket is open and not overdue with a pong.
@@ -50,6 +52,9 @@ func (c *Channel) pongReceived(now time.Duration) {
 	sample := min(now-s.pingSentAt, 2*s.roundTrip+pongMargin)
 	s.roundTrip = min(sample, (3*s.roundTrip+sample)/4)
 	s.pongPending = false
+	if s.pingSentAt >= s.addressChangedAt {
+		s.addressChangedAt = 0
+	}
 	c.dials.count = 0
 	if s.pingSentAt > s.openedAt+nodeTrialPeriod && !s.nodeUnavailable {
 		c.unprovenCount = 0
@@ -75,7 +80,7 @@ func (c *Channel) getPongDeadline() time.Duration {
 // worked, so that a large update on a slow link gets the time to arrive.
 func (c *Channel) getReplacementBackoff() time.Duration {
 	switch {
-	case c.media.state.isFlowing() && !c.isOffMediaUplink():
+	case c.media.state.isFlowing() && c.getSuspectSince() == 0:
 		backoff := slowNodeMargin << min(c.unprovenCount, maxBackoffDoublings-1)
 		if c.media.state == MediaTransferring {
 			backoff -= min(max(c.socket.pingSentAt-c.heardAt, 0), slowNodeMargin)

@@ -62,10 +62,21 @@ func (c *Channel) isOffMediaUplink() bool {
 	return c.socket.uplink != "" && c.media.uplink != "" && c.socket.uplink != c.media.uplink
 }
 
-// getUplinkCheckTime returns when a ping must test the uplink that the media has left.
+// AddressChanged reports a sign that a NAT has given this peer another address, which silently ends the socket.
+func (c *Channel) AddressChanged(now time.Duration) { c.socket.addressChangedAt = now }
+
+// getSuspectSince returns when the media last gave a reason to doubt the socket rather than its node, or 0.
+func (c *Channel) getSuspectSince() time.Duration {
+	if c.isOffMediaUplink() {
+		return max(c.media.changedAt, c.socket.addressChangedAt)
+	}
+	return c.socket.addressChangedAt
+}
+
+// getUplinkCheckTime returns when a ping must test a suspect socket.
 func (c *Channel) getUplinkCheckTime() time.Duration {
-	if s := &c.socket; c.isOffMediaUplink() && !s.pongPending && s.pingSentAt < c.media.changedAt {
-		return max(c.media.changedAt, s.pingSentAt+uplinkCheckInterval)
+	if s, since := &c.socket, c.getSuspectSince(); !s.pongPending && s.pingSentAt < since {
+		return max(since, s.pingSentAt+uplinkCheckInterval)
 	}
 	return clock.Never
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/peer/engine/channel"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 func TestSocketLeavesADeadUplinkWhileMediaFlowsOnAnother(t *testing.T) {
@@ -55,4 +56,17 @@ func TestSocketOnAnUnknownUplinkDoesNotFollowTheMedia(t *testing.T) {
 	f.SetMedia(f.now, channel.MediaFlowing, "wifi")
 	f.answerPingsFor(time.Minute, 1)
 	require.Len(t, f.dialedURLs, 1)
+}
+
+func TestAddressChangeSuspendsTheMarginForASlowNodeUntilAPong(t *testing.T) {
+	f := newFixture()
+	f.SetMedia(f.now, channel.MediaFlowing, "wifi")
+	f.AddressChanged(f.now)
+	f.advanceBy(500 * time.Millisecond)
+	require.Len(t, f.dialedURLs, 2)
+
+	f.answerPingsFor(5*time.Second, 1)
+	f.Submit(0, &wire.Request{})
+	f.advanceBy(2 * time.Second)
+	require.Len(t, f.dialedURLs, 2)
 }
