@@ -1,0 +1,69 @@
+# Uplinks, names and signaling on site networks
+
+## Problem
+
+Simulated peers had one clean interface, literal addresses and no proxy. In network namespaces, the released code sent
+nothing through the second of two default routes, preferred a modem that was listed first, could not redial once the
+resolver had failed with Wi-Fi, dialled relays past the proxy, and never connected at a 2 s round trip.
+
+All figures come from `test/sites` on a busy 32-core AMD EPYC VM. Each row removes one mechanism with `go test -overlay`.
+
+| Mechanism | Case | Without | With |
+|---|---|---|---|
+| Bind sockets to the device | Wi-Fi goes silent | No failover in 30 s, 2 of 2 runs | 0.3 s |
+| Signaling follows the media's uplink | The same | Moves after 6.6 s, 3 of 3 runs, and does not return | 0.7-1.2 s; returns after 3.3-4.1 s |
+| Look up every node's name after the welcome | The resolver and the configured node fail | Nothing saved in 30 s, 1 run | File done after 5.3 s |
+| One dial at a time gets 30 s instead of 6 s | 64 kbit/s, 3 s | No start in 60 s, 1 run | 24-32 s |
+| Signaling packets of 576 bytes instead of 1,200 | MTU 1,100; MTU 576 | No start in 18 s, 1 run each | 1.2-1.5 s |
+| Close a socket whose address is gone | A 200 kB file after a new address | 6.2 s | 1.7-2.3 s |
+| Ping when a connected path gets a new candidate | The same after a new NAT address | 5.2-5.3 s | 1.6-1.7 s |
+
+## Decisions
+
+**Signaling has no link judgement of its own.** The alternative was to probe each uplink from the channel, with
+thresholds for loss, delay and cost. The data plane already ranks routes by exactly these, so the channel takes the best
+route's uplink as its only input. The price is that it inherits the ranking's faults: while a link with 40% loss still
+ranked first, because repair kept the video moving, signaling stayed on it. Ranking lossy routes last fixed both. A peer
+without a path has no ranking, and only rotates through its uplinks when a pong is overdue.
+
+**Bind always, not only with two uplinks.** A socket outlives the routing table that it was opened under. The one
+exception is the first signaling dial, which uses the system's routes so that nodes behind a split VPN work. That socket
+broke when Wi-Fi appeared and took the default route, and was replaced only after 5 s; it is now closed at the change.
+The same run showed that the modem's routes kept the cost that they were opened with, so the call never moved.
+
+**Bridges are listed, with their prefixes.** Filtering by name (`docker*`, `br-*`) misses the next tool's names, and
+dropping every interface without a default route breaks clusters on a LAN, on a VPN or in local containers.
+
+**Polling, not route notifications.** Three systems would need three notification mechanisms, and application-supplied
+lists a fourth. One reading takes 0.4 ms and is shared by the process for 200 ms; a cached one takes 76 ns. A change is
+seen within 0.7 s.
+
+**Small signaling packets from the start.** Falling back at a redial would cost a pong timeout when it hurts most, and
+would not help browsers, which the node's announced limit does. Relay streams keep 1,200 bytes in their first dial, since
+TCP's rate under loss is proportional to the segment size.
+
+**One long dial, not a doubling timeout.** Doubling from 6 s needs 6 + 12 + 13 s to open a socket that takes 13 s.
+Giving every dial 30 s would put about 20 TLS handshakes on a 64 kbit/s link. Neither was built.
+
+## What failed
+
+**A limit of two concurrent TLS handshakes** (last in 821ab7b). The guess was that overlapping dials would congest a
+slow link. Start at 64 kbit/s, three runs each:
+
+| Round trip | With the limit | Without |
+|---|---|---|
+| 650 ms | 6.4-6.7 s | 6.7-6.8 s |
+| 1.2 s | 10.9 s | 11.1-11.5 s |
+| 2 s | 16.7-17.3 s | 17.1-17.4 s |
+
+It gained about 0.3 s, and two handshakes stopped by an outage would delay each later dial by three round trips. It was removed.
+
+**TLS resumption saves no round trip under TLS 1.3**, only the certificate chain on a redial of the same node. A join
+still needs five round trips until the first update: lookup, TCP, TLS, upgrade and hello. Sending the hello before the
+upgrade's response would save one, but RFC 6455 forbids it and a browser cannot.
+
+## Not solved
+
+- Strict reverse-path filtering drops the replies on a second uplink, and only root can change it. `doctor` names it.
+  A lookup at that uplink's own gateway still succeeds, so a lookup does not count as proof that an uplink works.
+- `doctor` does not test the relays' port range, which would need an allocation and therefore a session.
