@@ -19,6 +19,9 @@ func (b *Bucket) Drain(now time.Duration, rate float64, maxCredit time.Duration)
 // AddSize adds size bytes at the time of the last Drain.
 func (b *Bucket) AddSize(size int) { b.size += float64(size) }
 
+// LimitSize forgets what exceeds maxSize.
+func (b *Bucket) LimitSize(maxSize float64) { b.size = min(b.size, maxSize) }
+
 // GetSize returns the size as of the last Drain.
 func (b *Bucket) GetSize() float64 { return b.size }
 

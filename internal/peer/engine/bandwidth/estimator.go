@@ -154,6 +154,9 @@ func (e *Estimator) GetRoundTrip() time.Duration {
 	return cmp.Or(e.delay.roundTrip.getValue(), e.assumedRoundTrip, 2*reactionTime)
 }
 
+// GetPacketTime returns how long a full packet takes at the measured capacity.
+func (e *Estimator) GetPacketTime() time.Duration { return GetSendDuration(packetSize, e.capacity) }
+
 // GetQueueDelay returns how long a packet that was sent with the newest report is expected to queue.
 func (e *Estimator) GetQueueDelay() time.Duration { return e.queueDelay }
 

@@ -77,12 +77,10 @@ func BenchmarkFile(b *testing.B) {
 			session := s.startUpload(s.newUplink(cellularLink), s.newUplink(leoLink))
 			return metrics{"%goodput": session.measureGoodput(30*time.Second, cellularLink.Rate+leoLink.Rate)}
 		},
-		"thin-video": func(s *simulation) metrics {
-			session := s.startUpload(s.newUplink(buildLink(7*mbps, 670*ms, 0.015)))
-			session.startCamera().getSize = func(plannedSize int) int { return min(plannedSize, 100_000/8/frameRate) }
-			s.RunFor(20 * time.Second)
-			return metrics{"%goodput": session.measureGoodput(20*time.Second, 6900*kbps)}
-		},
+		"thin-video":   measureThinVideo,
+		"small-files":  measureSmallFiles(1000),
+		"move-60ms":    measureMove(60 * ms),
+		"move-600ms":   measureMove(600 * ms),
 		"tenfold-rise": measureRise,
 	})
 }
@@ -224,4 +222,49 @@ func BenchmarkMessages(b *testing.B) {
 		"800kbps": measureMessages(properties{Rate: 800 * kbps, QueueBytes: 250_000, Delay: 25 * ms}),
 		"600ms":   measureMessages(properties{Rate: 2 * mbps, QueueBytes: 250_000, Delay: 300 * ms}),
 	})
+}
+
+// measureThinVideo returns the share that a file takes of what a still scene leaves on a satellite link.
+func measureThinVideo(s *simulation) metrics {
+	session := s.startUpload(s.newUplink(buildLink(7*mbps, 670*ms, 0.015)))
+	session.startCamera().getSize = func(plannedSize int) int { return min(plannedSize, 100_000/8/frameRate) }
+	s.RunFor(20 * time.Second)
+	return metrics{"%goodput": session.measureGoodput(20*time.Second, 6900*kbps)}
+}
+
+func measureSmallFiles(fileCount int) measurement {
+	const size, rate = 50_000, 10 * mbps
+	return func(s *simulation) metrics {
+		session := s.newSession(s.newUplink(buildLink(rate, 600*ms, 0)))
+		for range fileCount {
+			session.sendFile(session.field, size, scaledChunkSize)
+		}
+		for id := range wire.TransferID(fileCount) {
+			session.waitForIdenticalFile(session.field, id+1, time.Hour)
+		}
+		return metrics{"%goodput": 100 * computeRate(fileCount*size, s.Now()) / float64(rate)}
+	}
+}
+
+// measureMove moves video and a file from 5 to 0.5 Mbit/s, and finds the busiest second on the new route.
+func measureMove(roundTrip time.Duration) measurement {
+	const rate = 500 * kbps
+	return func(s *simulation) metrics {
+		session := s.startUpload(s.newUplink(buildLink(5*mbps, roundTrip, 0.01)))
+		session.startCamera()
+		s.RunFor(15 * time.Second)
+		relay := s.newUplink(properties{Rate: rate, QueueBytes: 250_000}).up
+		session.uplinks[0].relay = relay
+		session.uplinks[0].setBlocked(directTraffic)
+		totals, peakSize := make([]int, 10), 0
+		for range 200 {
+			s.RunFor(100 * ms)
+			totals = append(totals, relay.GetCounters().SentBytes)
+			peakSize = max(peakSize, totals[len(totals)-1]-totals[len(totals)-11])
+		}
+		return metrics{
+			"peak/capacity": computeRate(peakSize, time.Second) / float64(rate),
+			"mean/capacity": computeRate(totals[len(totals)-1], 20*time.Second) / float64(rate),
+		}
+	}
 }

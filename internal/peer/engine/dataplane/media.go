@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
@@ -10,11 +11,10 @@ import (
 )
 
 const (
-	// Video leaves fileShare of the rate to waiting files, and minFileShare if it would fall below its minimum bitrate.
+	// Video leaves fileShare of the rate to waiting files, unless it would fall below its minimum bitrate.
 	// It takes the last fileShare of its maximum bitrate only when the files get as much as it does.
-	fileShare    = 0.3
-	minFileShare = 0.15
-	// videoShare of the rate leaves room for a fall of the capacity. The minimum bitrate may take all of it.
+	fileShare = 0.3
+	// videoShare of the rate leaves room for a fall of the capacity. The minimum bitrate may take half of that room.
 	videoShare = 0.8
 	// maxPriorityShare bounds what audio and messages take from the video's budget.
 	maxPriorityShare = 0.75
@@ -49,11 +49,11 @@ func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe boo
 	if p.plannedAt = now; rate >= minRate {
 		p.sufficientRateAt = now
 	}
-	if p.transfers.Sender.GetHealth().Expected && p.carriesFiles(best) {
+	if p.transfers.Sender.GetHealth().Expected && slices.Contains(p.routes.GetFileRoutes(), best) {
 		priorityRate := min(rate, float64(p.config.MaxVideoBitrate)) * (1 - fileShare)
-		rate = max(priorityRate, rate/2, min(minRate, rate*(1-minFileShare)))
+		rate = max(priorityRate, rate/2, min(minRate, rate*(1-route.MinFileShare)))
 	} else {
-		rate = max(rate*videoShare, min(minRate, rate))
+		rate = max(rate*videoShare, min(minRate, rate*(1+videoShare)/2))
 	}
 	p.planner.DiscardStale(now, best.GetPacingRate(route.Video))
 	return p.planner.PlanFrame(now, video.Budget{Rate: rate, IsConfirmed: best.IsConfirmed()})

@@ -41,11 +41,12 @@ func (p *Plane) PacketReceived(now time.Duration, key RouteKey, bytes []byte, el
 	if isCurrentEpoch && !p.feedback.isEpochShared {
 		p.epochShared(incoming.carrier)
 	}
-	if incoming.arrivals != nil && !incoming.isIncomplete {
+	isRecorded := incoming.arrivals != nil && !incoming.isIncomplete
+	if isRecorded {
 		incoming.arrivals.AddPacket(now, header, incoming.isRejected)
 	}
 	p.routes.PacketReceived(now, incoming.carrier, header, len(bytes)+elidedSize)
-	if header.Mode == packet.Probe && p.routes.AcceptProbe(now, incoming.arrivals) &&
+	if isRecorded && header.Mode == packet.Probe && p.routes.AcceptProbe(now, incoming.arrivals) &&
 		!slices.Contains(p.feedback.probedRoutes, incoming.carrier) {
 		p.feedback.probedRoutes = append(p.feedback.probedRoutes, incoming.carrier)
 	}

@@ -21,10 +21,7 @@ func (p *Plane) sendPayloads() {
 		}
 		p.planner.DiscardStale(p.now, best.GetPacingRate(route.Video))
 		p.sendVideo()
-		p.transfers.Sender.SetMetered(p.routes.GetFileCost() == wire.CostMetered && !p.meteredFilesAllowed)
-		for _, leader := range p.routes.GetLeaders() {
-			p.sendSegments(leader)
-		}
+		p.sendFiles()
 	}
 	clear(p.audioQueue)
 	p.audioQueue = p.audioQueue[:0]
@@ -73,15 +70,25 @@ func (p *Plane) sendVideo() {
 	}
 }
 
-func (p *Plane) sendSegments(leader *route.Route) {
+func (p *Plane) sendFiles() {
+	carriers := p.routes.GetFileRoutes()
+	isForbidden := carriers[0].GetCost() == wire.CostMetered && !p.meteredFilesAllowed
+	if p.transfers.Sender.SetMetered(isForbidden); !isForbidden {
+		for _, carrier := range carriers {
+			p.sendSegments(carrier)
+		}
+	}
+}
+
+func (p *Plane) sendSegments(carrier *route.Route) {
 	sender := &p.transfers.Sender
-	isEligible := sender.HasSegment() && p.carriesFiles(leader)
-	for isEligible && sender.HasSegment() && p.acquirePacer(leader, route.Files) {
+	for sender.HasSegment() && (p.acquirePacer(carrier, route.Files) || p.acquirePacer(carrier, route.MinFiles)) {
 		segment := sender.TakeSegment()
 		record, elidedSize := segment.AppendTo(p.writer.startRecord(packet.KindSegment))
-		p.sendRecord(leader, packet.ReportLater, record, elidedSize, route.Payload{Kind: packet.KindSegment, Segment: segment})
+		payload := route.Payload{Kind: packet.KindSegment, Segment: segment}
+		p.sendRecord(carrier, packet.ReportLater, record, elidedSize, payload)
 	}
-	leader.SetFileWaiting(isEligible && sender.HasSegment())
+	carrier.SetFileWaiting(sender.HasSegment())
 }
 
 // acquirePacer reports whether carrier takes a packet of class now. If not, it schedules the next burst.
@@ -99,11 +106,6 @@ func selectMode(hasMore bool) packet.Mode {
 		return packet.ReportLater
 	}
 	return packet.ReportNow
-}
-
-func (p *Plane) carriesFiles(leader *route.Route) bool {
-	cost := leader.GetCost()
-	return cost == p.routes.GetFileCost() && (cost < wire.CostMetered || p.meteredFilesAllowed)
 }
 
 // getFileRate returns the sum of the rates of all uplinks, which sizes the read-ahead.

@@ -16,7 +16,9 @@ type Class uint8
 const (
 	Messages Class = iota
 	Video
+	// Files gets what the others leave, and MinFiles its minimum share whatever they take.
 	Files
+	MinFiles
 	classCount
 )
 
@@ -41,6 +43,8 @@ const (
 const (
 	// messageGain leaves some of the rate to the other classes.
 	messageGain = 0.7
+	// MinFileShare completes a chunk in 7 s on a link of 0.5 Mbit/s.
+	MinFileShare = 0.15
 	// videoGain lets a frame take less than its interval. The planner bounds the mean.
 	videoGain = 2.5
 )
@@ -59,11 +63,15 @@ type pacer struct {
 
 func (p *pacer) addPacket(kind packet.Kind, size int) {
 	p.buckets[Files].AddSize(size)
-	if kind == packet.KindMessage {
+	switch kind {
+	case packet.KindMessage:
 		p.buckets[Messages].AddSize(size)
-	} else if kind == packet.KindFragment || kind == packet.KindParity {
+	case packet.KindFragment, packet.KindParity:
 		p.buckets[Video].AddSize(size)
 		p.videoLead.AddSize(size)
+	case packet.KindSegment:
+		p.buckets[MinFiles].AddSize(size)
+	default:
 	}
 }
 
@@ -73,6 +81,8 @@ func (r *Route) GetPacingRate(class Class) float64 {
 	switch {
 	case class == Messages:
 		return rate * messageGain
+	case class == MinFiles:
+		return rate * MinFileShare
 	case class == Video && r.pacer.videoLead.GetSize() < minVideoBurstSize*scale+bandwidth.GetSendSize(maxVideoLead, rate):
 		return rate * (1 + (videoGain-1)*scale)
 	}
@@ -85,7 +95,10 @@ func (r *Route) startBursts(now time.Duration) {
 	for class := range classCount {
 		rate, slack := r.GetPacingRate(class), time.Duration(0)
 		size := max(bandwidth.GetSendSize(burstInterval, rate), minBurstSize)
-		if class == Video {
+		if class == MinFiles {
+			size = 0
+			r.pacer.buckets[class].LimitSize(wire.MaxDatagramSize + bandwidth.GetSendSize(overdueTimeout, rate))
+		} else if class == Video {
 			size = max(size, minVideoBurstSize-r.pacer.videoLead.GetSize())
 		} else if class == Files && r.pacer.isFileWaiting {
 			slack = timerSlack
@@ -116,8 +129,12 @@ func (r *Route) SetFileWaiting(isWaiting bool) {
 }
 
 func (r *Route) isWindowOpen(class Class) bool {
-	if class != Files {
+	switch class {
+	case Files:
+		return r.IsConfirmed() && float64(r.history.inFlightSize) < max(r.Estimator.GetWindow(), minWindowSize)
+	case MinFiles:
+		return r.IsConfirmed() && r.delay < outageTimeout
+	default:
 		return !r.IsSilent()
 	}
-	return r.IsConfirmed() && float64(r.history.inFlightSize) < max(r.Estimator.GetWindow(), minWindowSize)
 }

@@ -53,6 +53,7 @@ func (t *Table) Rank(now time.Duration) {
 		route.score = t.predictArrival(route) + route.getCostTime()
 	}
 	t.selectLeaders(now)
+	t.selectFileLeaders(now)
 	for _, route := range t.routes {
 		if t.isOutrun(route) {
 			route.history.recallPayloads(Urgent)
@@ -80,12 +81,7 @@ func (t *Table) selectLeaders(now time.Duration) {
 	t.best, t.leaders = nil, t.leaders[:0]
 	for _, uplink := range t.uplinks {
 		previous := uplink.leader
-		uplink.leader = nil
-		for _, route := range t.routes {
-			if route.uplink == uplink && (route.path.InUse || !t.config.DisableStandbys) {
-				uplink.leader = selectBetter(uplink.leader, route, previous)
-			}
-		}
+		uplink.leader = t.findBest(uplink, wire.CostUnmetered, wire.CostMetered, previous)
 		if uplink.leader != nil {
 			if previous != nil && previous != uplink.leader && uplink.leader.isIdle && !previous.IsSilent() {
 				uplink.leader.Estimator.ShareUplink(previous.Estimator)
@@ -95,6 +91,18 @@ func (t *Table) selectLeaders(now time.Duration) {
 			t.leaders = append(t.leaders, uplink.leader)
 		}
 	}
+}
+
+func (t *Table) isUsable(route *Route) bool { return route.path.InUse || !t.config.DisableStandbys }
+
+// findBest returns the best route of uplink whose cost is within the bounds, or nil.
+func (t *Table) findBest(uplink *uplink, minCost, maxCost wire.UplinkCost, incumbent *Route) (best *Route) {
+	for _, route := range t.routes {
+		if route.uplink == uplink && minCost <= route.GetCost() && route.GetCost() <= maxCost && t.isUsable(route) {
+			best = selectBetter(best, route, incumbent)
+		}
+	}
+	return best
 }
 
 // selectBetter returns the route with the lower score, where incumbent has an advantage. first may be nil.
@@ -142,6 +150,9 @@ func (r *Route) getWaitTime() time.Duration {
 // hasBypassed reports whether r is free of what delays another route of its uplink. Either a
 // packet on r has overtaken one on the other route, or only r still carries the other peer's packets.
 func (r *Route) hasBypassed(other *Route) bool {
+	if r.Estimator.GetStandingQueue() >= outageTimeout {
+		return other.IsSilent() && !r.IsOverdue()
+	}
 	isReported := other.history.summary.SentAt >= r.history.summary.SentAt || other.IsSilent()
 	return isReported && other.history.inFlightSize > 0 && r.history.arrivedSentAt > other.history.inFlightSince+overdueTimeout ||
 		other.IsOverdue() && r.peerProbedAt > other.heardAt+overdueTimeout
@@ -204,14 +215,28 @@ func (t *Table) GetVideoRate() (rate float64) {
 	return rate
 }
 
-// GetFileCost returns the lowest cost of the uplinks that deliver.
-// Files use all uplinks of that cost. There must be a best route.
-func (t *Table) GetFileCost() wire.UplinkCost {
+// GetFileRoutes returns the best route of each uplink, among those
+// of the lowest cost that deliver. The caller must not modify the slice.
+func (t *Table) GetFileRoutes() []*Route { return t.fileLeaders }
+
+func (t *Table) selectFileLeaders(now time.Duration) {
+	if t.fileLeaders = t.fileLeaders[:0]; t.best == nil {
+		return
+	}
 	cost := t.best.GetCost()
-	for _, route := range t.leaders {
-		if route.delay < SilenceTimeout && !route.mtu.isBlocked {
+	for _, route := range t.routes {
+		if route.delay < SilenceTimeout && !route.mtu.isBlocked && t.isUsable(route) {
 			cost = min(cost, route.GetCost())
 		}
 	}
-	return cost
+	for _, leader := range t.leaders {
+		if leader.GetCost() != cost {
+			// Another route of the uplink may reach a cheaper uplink of the other peer.
+			if leader = t.findBest(leader.uplink, cost, cost, nil); leader == nil {
+				continue
+			}
+			leader.startBursts(now)
+		}
+		t.fileLeaders = append(t.fileLeaders, leader)
+	}
 }

@@ -145,7 +145,8 @@ func (r *Route) getReportDueTime() time.Duration {
 	if r.history.inFlightSize == 0 {
 		return clock.Never
 	}
-	return max(r.history.inFlightSince+r.Estimator.GetRoundTrip()+r.Estimator.GetStandingQueue(), r.progressAt)
+	roundTrip := r.Estimator.GetRoundTrip() + r.Estimator.GetStandingQueue()
+	return max(r.history.inFlightSince+roundTrip, r.progressAt) + r.Estimator.GetPacketTime()
 }
 
 func (r *Route) reportReceived(now time.Duration, report *packet.Report, isRoundTrip bool) error {
@@ -170,7 +171,9 @@ func (r *Route) reportReceived(now time.Duration, report *packet.Report, isRound
 	if isRoundTrip && len(summary.Samples) > 0 {
 		r.minRoundTrip = min(r.minRoundTrip, r.Estimator.GetRoundTrip())
 	}
-	if r.isIdle {
+	if r.payloadSentAt == 0 {
+		r.Estimator.Restart(0)
+	} else if r.isIdle {
 		r.Estimator.Restart(1)
 	}
 	return nil

@@ -44,9 +44,10 @@ type Table struct {
 	routes   []*Route
 	uplinks  []*uplink
 	arrivals []*Arrivals
-	// best is the best ranked route, or nil. leaders holds the best one of each uplink.
-	best    *Route
-	leaders []*Route
+	// best is the best ranked route, or nil. leaders holds the best one of each uplink,
+	// and fileLeaders those that carry files.
+	best                 *Route
+	leaders, fileLeaders []*Route
 	// These times are the newest of all routes.
 	heardAt, answeredAt, revivedAt, searchedAt time.Duration
 	stream                                     streamMonitor
