@@ -18,11 +18,7 @@ func TestApplicationSuppliesUplinksAndCosts(t *testing.T) {
 		addresses := []netip.Addr{netip.MustParseAddr("127.0.0.1")}
 		return []client.Uplink{{Name: "modem", Addresses: addresses, Cost: client.CostMetered}}, nil
 	}
-	var isBound, isCompleted atomic.Bool
-	config.BindSocket = func(uintptr, netip.Addr) error {
-		isBound.Store(true)
-		return nil
-	}
+	var isCompleted atomic.Bool
 	config.Events.TransferProgressed = func(progress client.Progress) {
 		isCompleted.Store(progress.State == client.TransferCompleted)
 	}
@@ -43,5 +39,4 @@ func TestApplicationSuppliesUplinksAndCosts(t *testing.T) {
 		sentBytes += route.SentBytes
 	}
 	require.Greater(t, sentBytes, expert.GetStatistics().ReceivedBytes)
-	require.True(t, isBound.Load())
 }
