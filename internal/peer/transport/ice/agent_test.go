@@ -117,6 +117,17 @@ func TestFallbackStartsAfterPersistentSilenceAndClosesWhenIdle(t *testing.T) {
 	require.Empty(t, f.agent.uplinks[0].clients)
 }
 
+func TestQueueIsNotMistakenForAFilteringFirewall(t *testing.T) {
+	for isLate, expected := range map[bool]bool{false: true, true: false} {
+		p, now := &pair{route: 1}, time.Duration(0)
+		for ; now < 10*time.Second; now += 200 * time.Millisecond {
+			p.outage.addCall(now, p.getResponseTimeout())
+			p.outage.responseReceived(now, isLate)
+		}
+		require.Equal(t, expected, p.passesOnlyChecks(now))
+	}
+}
+
 func TestBrowserRestartKeepsOldRoutesAndOpensNewOnesBeforeItsDescription(t *testing.T) {
 	f := newFixture(t, wire.PathKind_DIRECT, 1, reflexiveCandidate)
 	f.receiveValidCheck(2)

@@ -19,6 +19,8 @@ import (
 const (
 	// maxResponseDelay rejects a replayed response. It is the consent timeout of RFC 7675.
 	maxResponseDelay = 30 * time.Second
+	// maxTimelyQueueDelay is the delay of a response above which a queue explains why the engine reports silence.
+	maxTimelyQueueDelay = 100 * time.Millisecond
 	// checkTimeUnit is the resolution of the send time in a transaction ID.
 	checkTimeUnit = 10 * time.Microsecond
 	// browserKeepaliveInterval keeps a browser from deleting a pair on which it does not send.
@@ -101,6 +103,6 @@ func (a *Agent) handleCheckResponse(now time.Duration, local *endpoint, source n
 	if !a.remote.IsNative {
 		p.schedule.DueAt = now + browserKeepaliveInterval - roundTrip
 	}
-	p.outage.responseReceived(now)
+	p.outage.responseReceived(now, roundTrip > p.roundTrip+maxTimelyQueueDelay)
 	a.pairAuthenticated(now, p)
 }

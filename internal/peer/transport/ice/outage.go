@@ -17,6 +17,8 @@ const (
 	persistentCallCount = 3
 	// responseMargin is added to a round trip to get the time after which a response is overdue.
 	responseMargin = 500 * time.Millisecond
+	// filterTimeout is the extra wait before a firewall is suspected on a route that has worked for as long.
+	filterTimeout = 5 * time.Second
 	// maxVerifyInterval is the period at which a route is verified in a long outage.
 	maxVerifyInterval = 3 * time.Second
 )
@@ -32,9 +34,9 @@ type outage struct {
 	endsAt time.Duration
 	// verifyAt is when verifyRoute is next due, and unansweredSince when it sent the oldest unanswered check.
 	verifyAt, unansweredSince time.Duration
-	// The response times are valid if hasResponse is set.
-	firstResponseAt, lastResponseAt time.Duration
-	hasResponse, hasData            bool
+	// From timelySince until lastResponseAt, every check was answered in time. Both are valid if hasResponse is set.
+	timelySince, lastResponseAt time.Duration
+	hasResponse, hasData        bool
 }
 
 func (o *outage) isActive(now time.Duration) bool { return now < o.endsAt }
@@ -58,14 +60,14 @@ func (o *outage) addCall(now, responseTimeout time.Duration) {
 	o.endsAt = o.getExpiry()
 }
 
-func (o *outage) responseReceived(now time.Duration) {
-	o.lastResponseAt, o.unansweredSince = now, clock.Never
-	if !o.hasResponse {
-		o.hasResponse, o.firstResponseAt = true, now
-		if o.hasData {
-			o.endsAt = now
-		}
+func (o *outage) responseReceived(now time.Duration, isLate bool) {
+	if !o.hasResponse || isLate {
+		o.timelySince = now
 	}
+	if !o.hasResponse && o.hasData {
+		o.endsAt = now
+	}
+	o.hasResponse, o.lastResponseAt, o.unansweredSince = true, now, clock.Never
 }
 
 func (p *pair) getResponseTimeout() time.Duration { return p.roundTrip + responseMargin }
@@ -76,11 +78,14 @@ func (p *pair) isFailing(now time.Duration) bool {
 	return o.isActive(now) && o.callCount >= persistentCallCount && o.lastCallAt-o.startedAt >= p.getResponseTimeout()
 }
 
-// passesOnlyChecks reports whether p stays silent although its checks are answered, as behind a filtering firewall.
+// passesOnlyChecks reports whether p stays silent although its checks are answered
+// in time, as behind a filtering firewall. Loss can look the same for a while.
 func (p *pair) passesOnlyChecks(now time.Duration) bool {
-	o := &p.outage
-	return p.isFailing(now) && o.hasResponse &&
-		min(o.lastCallAt, o.lastResponseAt)-o.firstResponseAt >= p.getResponseTimeout()
+	o, timeout := &p.outage, p.getResponseTimeout()
+	if o.startedAt-p.openedAt >= filterTimeout {
+		timeout += filterTimeout
+	}
+	return p.isFailing(now) && o.hasResponse && min(o.lastCallAt, o.lastResponseAt)-o.timelySince >= timeout
 }
 
 // CheckRoute implements [transport.Path.CheckRoute].

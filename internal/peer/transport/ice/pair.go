@@ -34,9 +34,9 @@ type pair struct {
 	// route is 0 until a valid check or response has arrived. Only then is data accepted.
 	route transport.RouteID
 	// roundTrip is the shortest one measured, or 0 before the first response.
-	roundTrip      time.Duration
-	lastReceivedAt time.Duration
-	outage         outage
+	roundTrip                time.Duration
+	openedAt, lastReceivedAt time.Duration
+	outage                   outage
 }
 
 func (p *pair) isOpen() bool { return p.route != 0 }
@@ -143,7 +143,7 @@ func (a *Agent) pairAuthenticated(now time.Duration, p *pair) {
 	}
 	a.evictPair(maxEndpointRouteCount, func(other *pair) bool { return other.isOpen() && other.local == p.local })
 	a.lastRouteID++
-	p.route = a.lastRouteID
+	p.route, p.openedAt = a.lastRouteID, now
 	u := p.local.uplink
 	u.failures = nil
 	a.owner.RouteOpened(transport.Route{
