@@ -55,4 +55,9 @@ over 45 s.
 - An outage at first ended when a response and data had both arrived. A firewall that drops only outgoing data then
   never caused a fallback. Now only the end of the engine's reports ends it.
 - Behind that firewall an allocation over UDP won the race, cancelled the streams, and then failed too. It is no longer tried there.
+- That rule then mistook every queue for such a firewall, since late responses keep arriving while the engine reports
+  silence. In `regional-flap.yaml` at 800 sessions, on a generator that paused for up to 1.8 s, it made 2,128 stream
+  allocations. Late responses no longer count, and a route that has worked gets 5 s more: 1 allocation and 379 accepted
+  connections, with pauses of up to 3 s. The pauses make both runs invalid as timing results. The second still made 93
+  extra allocations over UDP, and `fault-classes.yaml` at 216 sessions 24 on streams; their causes were not separated.
 - The relay answered 403 for a browser's private host candidate. It now acknowledges the request and installs nothing.
