@@ -1,3 +1,5 @@
+import type { EncoderLoad } from "./encoder-load.js";
+
 /** Fractions of the camera's width and height. */
 const SCALES: number[] = [1, 3 / 4, 1 / 2, 3 / 8, 1 / 4, 3 / 16, 1 / 8];
 const MIN_PIXEL_COUNT = 320 * 180;
@@ -30,12 +32,15 @@ export class ResolutionSelector {
   private shortageMs: number = 0;
   private selectedAt: number = 0;
 
-  constructor(private readonly preferSharpness: boolean) {}
+  constructor(
+    private readonly preferSharpness: boolean,
+    private readonly load: Pick<EncoderLoad, "maxPixelCount">,
+  ) {}
 
   selectSize(now: number, camera: FrameSize, bitrate: number, isKeyframe: boolean): FrameSize {
     const fitting = this.findScale(camera, bitrate);
     const larger = this.findScale(camera, bitrate / INCREASE_MARGIN);
-    let scale = this.scale ?? fitting;
+    let scale = Math.min(this.scale ?? fitting, this.findScale(camera, Infinity));
     const elapsedMs = Math.min(now - this.selectedAt, MAX_FRAME_INTERVAL_MS);
     this.selectedAt = now;
     this.surplusMs = larger > scale ? this.surplusMs + elapsedMs : 0;
@@ -58,7 +63,7 @@ export class ResolutionSelector {
 
   private findScale({ width, height }: FrameSize, bitrate: number): number {
     const affordableCount = ((this.preferSharpness ? SHARPNESS_FACTOR : 1) * bitrate) / BITRATE_PER_PIXEL;
-    const maxPixelCount = Math.max(affordableCount, MIN_PIXEL_COUNT);
+    const maxPixelCount = Math.max(Math.min(affordableCount, this.load.maxPixelCount), MIN_PIXEL_COUNT);
     return SCALES.find((scale: number): boolean => width * height * scale ** 2 <= maxPixelCount) ?? Math.min(...SCALES);
   }
 }

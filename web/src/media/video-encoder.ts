@@ -12,12 +12,18 @@ const COARSE_INTERVAL_MS = 2000;
 /** An encoder that holds this many frames is not a real-time one. Firefox's H.264 encoder holds 42. */
 const MAX_PENDING_COUNT = 8;
 
+/** An encoder that still holds this many frames when the next is captured does not keep up. */
+const BEHIND_PENDING_COUNT = 2;
+/** A busy encoder gets another frame after this long, because it may have dropped those that are pending. */
+const OUTPUT_TIMEOUT_MS = 400;
+
 type Configuration = VideoEncoderConfig & { bitrate: number; framerate: number };
 
 /** Encodes frames as the engine planned them, and replaces a VideoEncoder that fails. */
 export class FrameEncoder {
   private encoder: VideoEncoder | undefined;
   private configuration: Configuration | undefined;
+  private submittedAt: number = 0;
   private configuredAt: number = 0;
   private restartsOnConfigure: boolean = false;
   /** Exists once a VP8 encoder has failed, as it does on the pixel format of a depth or infrared camera. */
@@ -30,9 +36,13 @@ export class FrameEncoder {
     private codec: VideoCodec,
   ) {}
 
+  isBehind(): boolean {
+    return this.pending.length >= BEHIND_PENDING_COUNT;
+  }
+
   /** A frame that waited for a busy encoder would only be late. */
   isBusy(): boolean {
-    return (this.encoder?.encodeQueueSize ?? 0) > 1;
+    return this.pending.length > BEHIND_PENDING_COUNT && performance.now() - this.submittedAt < OUTPUT_TIMEOUT_MS;
   }
 
   getSize(): FrameSize {
@@ -40,7 +50,7 @@ export class FrameEncoder {
   }
 
   encodeFrame(frame: VideoFrame, plan: FramePlan, size: FrameSize, frameRate: number): void {
-    if (this.pending.length >= MAX_PENDING_COUNT && this.codec !== "vp8") {
+    if (this.pending.length >= MAX_PENDING_COUNT) {
       this.handleFailure(new Error(`no output for ${MAX_PENDING_COUNT} frames`));
     }
     const { width, height } = this.getSize();
@@ -70,6 +80,7 @@ export class FrameEncoder {
       duration: Math.round(1e6 / frameRate),
     });
     this.pending.push({ plan, isReconfigured });
+    this.submittedAt = performance.now();
     encoder.encode(stamped, { keyFrame });
     stamped.close();
   }
@@ -104,7 +115,7 @@ export class FrameEncoder {
   /** Every browser encodes VP8 in software. */
   private handleFailure(error: Error): void {
     console.warn(`galewright: the ${this.codec} encoder failed; continuing with a new vp8 encoder:`, error);
-    if (this.codec === "vp8") this.conversionCanvas ??= new OffscreenCanvas(1, 1);
+    if (this.codec === "vp8" && error instanceof DOMException) this.conversionCanvas ??= new OffscreenCanvas(1, 1);
     this.codec = "vp8";
     this.closeEncoder();
   }

@@ -1,6 +1,7 @@
 import type { Engine, EngineConfig } from "../engine-module.js";
 import { consumeStream, ignoreClosure } from "../streams.js";
 import { CaptureClock } from "./capture-clock.js";
+import { EncoderLoad } from "./encoder-load.js";
 import { FrameHasher } from "./fingerprint.js";
 import { ResolutionSelector, type FrameSize } from "./resolution.js";
 import { FrameEncoder } from "./video-encoder.js";
@@ -16,6 +17,7 @@ const OVERSAMPLING_FACTOR = 2;
 /** Passes the camera's frames to the engine, and encodes those that it plans. It runs in the worker. */
 export class VideoSender {
   private readonly hasher = new FrameHasher();
+  private readonly load = new EncoderLoad();
   private readonly resolution: ResolutionSelector;
   private readonly encoder: FrameEncoder;
   private readonly nominalIntervalMs: number;
@@ -29,7 +31,7 @@ export class VideoSender {
     options: EngineConfig["video"],
     private readonly sampleCamera: () => Promise<VideoFrame | null>,
   ) {
-    this.resolution = new ResolutionSelector(options.preferSharpness);
+    this.resolution = new ResolutionSelector(options.preferSharpness, this.load);
     this.encoder = new FrameEncoder(enterEngine, options.codec);
     this.frameIntervalMs = this.nominalIntervalMs = 1000 / (options.frameRate || DEFAULT_FRAME_RATE);
   }
@@ -81,6 +83,8 @@ export class VideoSender {
     this.capturedAt = capturedAt;
     this.fingerprint = fingerprint;
     const plan = this.enterEngine().frameCaptured(performance.now() - capturedAt, fingerprint);
+    const { width, height } = this.getSize();
+    if (plan) this.load.framePlanned(performance.now(), this.encoder.isBehind(), width * height);
     if (plan && !this.encoder.isBusy()) {
       const camera = { width: frame.displayWidth, height: frame.displayHeight };
       const size = this.resolution.selectSize(performance.now(), camera, plan.bitrate, plan.keyframe);

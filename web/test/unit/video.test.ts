@@ -1,24 +1,30 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { CaptureClock } from "../../src/media/capture-clock.js";
-import { ResolutionSelector } from "../../src/media/resolution.js";
+import { EncoderLoad } from "../../src/media/encoder-load.js";
+import { ResolutionSelector, type FrameSize } from "../../src/media/resolution.js";
 import { findH264CodecString } from "../../src/media/video-receiver.js";
 
 class Camera {
   now: number = 0;
+  /** The encoder falls behind on a larger picture. */
+  maxEncodableHeight: number = Infinity;
+  private size: FrameSize = { width: 0, height: 0 };
+  private readonly load = new EncoderLoad();
   private readonly selector: ResolutionSelector;
 
   constructor(preferSharpness: boolean = false) {
-    this.selector = new ResolutionSelector(preferSharpness);
+    this.selector = new ResolutionSelector(preferSharpness, this.load);
   }
 
   /** Returns the height of the last frame in `durationMs`, at 10 frames/s. */
   captureFrames(durationMs: number, bitrate: number, isKeyframe: boolean = false): number {
-    let height = 0;
     for (const end = this.now + durationMs; this.now < end; this.now += 100) {
-      ({ height } = this.selector.selectSize(this.now, { width: 1280, height: 720 }, bitrate, isKeyframe));
+      const { width, height } = this.size;
+      this.load.framePlanned(this.now, height > this.maxEncodableHeight, width * height);
+      this.size = this.selector.selectSize(this.now, { width: 1280, height: 720 }, bitrate, isKeyframe);
     }
-    return height;
+    return this.size.height;
   }
 }
 
@@ -49,6 +55,14 @@ test("a keyframe for a very slow link is small at once", (): void => {
   const camera = new Camera();
   camera.captureFrames(1000, 1_500_000);
   assert.equal(camera.captureFrames(100, 50_000, true), 180);
+});
+
+test("a slow processor lowers the resolution only while it is slow", (): void => {
+  const camera = new Camera();
+  camera.maxEncodableHeight = 360;
+  assert.equal(camera.captureFrames(5000, 1_500_000), 360);
+  camera.maxEncodableHeight = Infinity;
+  assert.equal(camera.captureFrames(15_000, 1_500_000), 720);
 });
 
 test("a queued frame keeps its age, and a restarted source has none", (): void => {
