@@ -91,12 +91,13 @@ func newCall(t *testing.T, options callOptions) *call {
 	require.NoError(t, err)
 	c := &call{t: t, seed: options.seed, relay: relaytest.Start(t)}
 	peerPrefix := netip.MustParsePrefix("127.77.0.0/16")
-	c.shaper, err = netem.New(netem.Config{Plan: plan, PublicPrefix: peerPrefix, Classify: func(remote netip.AddrPort) scenario.Path {
+	classifyRemote := func(remote netip.AddrPort) scenario.Path {
 		if peerPrefix.Contains(remote.Addr()) {
 			return scenario.PathDirect
 		}
 		return scenario.PathRelay
-	}})
+	}
+	c.shaper, err = netem.New(netem.Config{Plan: plan, PublicPrefix: peerPrefix, Classify: classifyRemote})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, c.shaper.Close()) })
 
@@ -113,7 +114,8 @@ func newCall(t *testing.T, options callOptions) *call {
 
 func (c *call) reserveRelay() {
 	reserved := c.relay.Reserve()
-	c.config.ServerUrls, c.config.Username, c.config.Password = c.relay.Server.ListTURNURLs(), reserved.Username, reserved.Password
+	c.config.ServerUrls = c.relay.Server.ListTURNURLs()
+	c.config.Username, c.config.Password = reserved.Username, reserved.Password
 	c.expert.onDescription = func(description transport.LocalDescription) {
 		reserved.ICEUfrag, reserved.ICEPassword = description.ICEUfrag, description.ICEPassword
 		c.relay.Update(reserved)

@@ -83,7 +83,9 @@ func testConnectsOverTLSOnSlowLink(t *testing.T, factory Factory) {
 	c.field.host.SetUDPBlocked(true)
 	c.field.probeInterval, c.expert.probeInterval = time.Second, time.Second
 	c.openPaths(factory)
-	testsupport.WaitUntil(t, "the relay answers", func() bool { return c.field.host.GetCounters().ReceivedRelayBytes > 500 })
+	testsupport.WaitUntil(t, "the relay answers", func() bool {
+		return c.field.host.GetCounters().ReceivedRelayBytes > 500
+	})
 	c.expert.waitUntil(t, "a route opens", func(observed observations) bool { return len(observed.routes) > 0 })
 	c.field.waitForRoute(t, usesStream)
 }
@@ -144,7 +146,9 @@ func testCloseDeletesAllocation(t *testing.T, factory Factory) {
 	require.Positive(t, c.relay.Server.GetStats().AllocationCount)
 	c.field.actions <- transport.Path.Close
 	c.expert.actions <- transport.Path.Close
-	testsupport.WaitUntil(t, "no allocation is left", func() bool { return c.relay.Server.GetStats().AllocationCount == 0 })
+	testsupport.WaitUntil(t, "no allocation is left", func() bool {
+		return c.relay.Server.GetStats().AllocationCount == 0
+	})
 }
 
 func testConnectsAcrossFamilies(t *testing.T, factory Factory) {

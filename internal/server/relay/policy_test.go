@@ -45,7 +45,9 @@ func TestOnlyPublicPeersAreAllowedByDefault(t *testing.T) {
 
 func TestFixedNonceIsValidOnlyOverTLS(t *testing.T) {
 	server := &Server{nonces: newNonceIssuer()}
-	for connection, expected := range map[*stream]bool{nil: false, {conn: &net.TCPConn{}}: false, {conn: &tls.Conn{}}: true} {
+	for connection, expected := range map[*stream]bool{
+		nil: false, {conn: &net.TCPConn{}}: false, {conn: &tls.Conn{}}: true,
+	} {
 		_, isValid := server.verifyNonce(&request{client: endpoint{stream: connection}}, []byte(turnwire.TLSNonce))
 		require.Equal(t, expected, isValid)
 	}

@@ -13,9 +13,10 @@ import (
 )
 
 var (
-	relayedAddress = netip.MustParseAddrPort("127.0.0.1:1")
-	peerAddress    = netip.MustParseAddrPort("127.0.0.1:2")
-	integrity      = stun.NewLongTermIntegrity("user", "realm", "password")
+	relayedAddress   = netip.MustParseAddrPort("127.0.0.1:1")
+	relayedAttribute = turnwire.Address{Type: stun.AttrXORRelayedAddress, Value: relayedAddress}
+	peerAddress      = netip.MustParseAddrPort("127.0.0.1:2")
+	integrity        = stun.NewLongTermIntegrity("user", "realm", "password")
 )
 
 // fixture plays the server, on virtual time.
@@ -43,7 +44,8 @@ func newFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) answerRequest(class stun.MessageClass, attributes ...stun.Setter) error {
-	response := stun.MustBuild(append([]stun.Setter{&f.request, stun.NewType(f.request.Type.Method, class)}, attributes...)...)
+	header := []stun.Setter{&f.request, stun.NewType(f.request.Type.Method, class)}
+	response := stun.MustBuild(append(header, attributes...)...)
 	_, _, err := f.allocation.HandleMessage(f.now, response.Raw)
 	f.allocation.Advance(f.now)
 	return err
@@ -57,7 +59,7 @@ func (f *fixture) grantRequest(expected stun.Method) {
 	f.t.Helper()
 	require.Equal(f.t, expected, f.request.Type.Method)
 	require.NoError(f.t, integrity.Check(&f.request))
-	require.NoError(f.t, f.answerRequest(stun.ClassSuccessResponse, turnwire.Address{Type: stun.AttrXORRelayedAddress, Value: relayedAddress}, integrity))
+	require.NoError(f.t, f.answerRequest(stun.ClassSuccessResponse, relayedAttribute, integrity))
 }
 
 func (f *fixture) advanceToDeadline() {
@@ -114,7 +116,7 @@ func TestPromptCausesRefreshThatNamesTheAllocation(t *testing.T) {
 
 func TestUnauthenticatedSuccessIsIgnored(t *testing.T) {
 	f := newFixture(t)
-	require.NoError(t, f.answerRequest(stun.ClassSuccessResponse, turnwire.Address{Type: stun.AttrXORRelayedAddress, Value: relayedAddress}))
+	require.NoError(t, f.answerRequest(stun.ClassSuccessResponse, relayedAttribute))
 	require.False(t, f.allocation.GetRelayedAddress().IsValid())
 }
 
