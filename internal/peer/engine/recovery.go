@@ -48,10 +48,9 @@ func (e *Engine) advanceRecovery() time.Duration {
 
 func (e *Engine) observeHealth() recovery.Observation {
 	file := e.getFileHealth()
+	e.monitor.SetRoundTrip(e.getRoundTrip())
 	e.monitor.SetExpected(e.now, e.intents.IsVideoEnabled(), file.Expected)
-	// A transfer's first bytes cannot be acknowledged before its inventory and one segment have each made a round trip.
-	firstProgressAt := min(file.ExpectedSince+2*e.getRoundTrip(), e.now)
-	e.monitor.FileProgressed(max(firstProgressAt, file.ProgressAt), file.ProgressPath)
+	e.monitor.FileProgressed(max(file.ExpectedSince, file.ProgressAt), file.ProgressPath)
 	observed := recovery.Observation{
 		Now: e.now, RoundTrip: e.getRoundTrip(), Grant: e.authority.GetNewest(),
 		Verdict: e.monitor.GetVerdict(e.now), VideoFault: e.findVideoFault(),

@@ -48,6 +48,7 @@ func (s *stream) record(evidenceAt, timeout time.Duration) {
 type Monitor struct {
 	video, file, heartbeat stream
 	videoSustained         bool
+	roundTrip              time.Duration
 	// videoStartsBy is when resumed video must be sustained; 0 once it has been.
 	videoStartsBy time.Duration
 }
@@ -66,13 +67,22 @@ type Verdict struct {
 	Deadline time.Duration
 }
 
+// SetRoundTrip states the round trip between the peers, without queueing.
+func (m *Monitor) SetRoundTrip(roundTrip time.Duration) { m.roundTrip = roundTrip }
+
+// getAcknowledgementTimeout grows beyond one satellite hop, because a new transfer or epoch
+// needs two round trips for its first acknowledgement.
+func (m *Monitor) getAcknowledgementTimeout() time.Duration {
+	return max(acknowledgementTimeout, m.roundTrip*5/2)
+}
+
 // SetExpected declares the active streams. Heartbeats count only without video.
 func (m *Monitor) SetExpected(now time.Duration, video, file bool) {
 	if video && !m.video.expected {
 		m.videoSustained, m.videoStartsBy = false, now+cadenceTimeout
 	}
 	m.video.setExpected(now, video, videoStartTimeout)
-	m.file.setExpected(now, file, acknowledgementTimeout)
+	m.file.setExpected(now, file, m.getAcknowledgementTimeout())
 	m.heartbeat.expected = !video
 }
 
@@ -95,13 +105,13 @@ func (m *Monitor) FreshFrameDecoded(frame FrameEvidence) {
 
 // FileProgressed records newly acknowledged file bytes. path is 0 if there are none under this epoch.
 func (m *Monitor) FileProgressed(progressAt time.Duration, path wire.PathID) {
-	m.file.record(progressAt, acknowledgementTimeout)
+	m.file.record(progressAt, m.getAcknowledgementTimeout())
 	m.file.path = path
 }
 
 // HeartbeatAcknowledged records a heartbeat that answers one of this peer's.
 func (m *Monitor) HeartbeatAcknowledged(now time.Duration, path wire.PathID) {
-	m.heartbeat.record(now, acknowledgementTimeout)
+	m.heartbeat.record(now, m.getAcknowledgementTimeout())
 	m.heartbeat.path = path
 }
 

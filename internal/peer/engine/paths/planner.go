@@ -1,6 +1,7 @@
 package paths
 
 import (
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/wire"
@@ -11,7 +12,8 @@ const (
 	// the repair of a direct path after a change of address, which then costs the registry nothing.
 	promotionDelay = 3 * time.Second
 	// replacementTimeout is how long a spare path may stay silent in a working session before another is tried.
-	// For a relay path that has never answered it starts at connectTimeout, and doubles with each replacement.
+	// For a relay path that has never answered, or must replace a retired one, it starts at connectTimeout
+	// and doubles with each replacement.
 	connectTimeout, replacementTimeout = 15 * time.Second, 4 * time.Minute
 )
 
@@ -50,8 +52,9 @@ func (p *Planner) PlanPaths(now time.Duration, grant *wire.Grant, open []Path, c
 		plan.Promote = carrier
 	}
 	expectedRelayCount := 0
-	switch active := grant.FindPath(wire.PathID(grant.ActivePath)); {
-	case p.keepsStandby && isSteady && active == carrying && active.GetKind() == wire.PathKind_RELAY:
+	active := grant.FindPath(wire.PathID(grant.ActivePath))
+	switch {
+	case p.keepsStandby && active == carrying && active.GetKind() == wire.PathKind_RELAY && p.staysRelayed(now, open):
 		expectedRelayCount = 2
 	case p.keepsStandby || active.GetRetired():
 		expectedRelayCount = 1
@@ -61,17 +64,26 @@ func (p *Planner) PlanPaths(now time.Duration, grant *wire.Grant, open []Path, c
 		!grant.HasSparePath(wire.PathKind_RELAY)
 	for _, path := range open {
 		isUnneeded := path.Retired || path.Kind == wire.PathKind_RELAY && expectedRelayCount == 0
-		if id := wire.PathID(path.Id); !path.InUse && id != carrier && (isUnneeded || p.checkSilence(now, path)) {
+		id := wire.PathID(path.Id)
+		if !path.InUse && id != carrier && (isUnneeded || p.checkSilence(now, path, active)) {
 			plan.Drop = id
 		}
 	}
 	return plan
 }
 
+// staysRelayed reports whether the direct path has never worked, or has had connectTimeout to return.
+func (p *Planner) staysRelayed(now time.Duration, open []Path) bool {
+	hadDirectRoute := slices.ContainsFunc(open, func(path Path) bool {
+		return path.Kind == wire.PathKind_DIRECT && path.AnsweredAt != 0
+	})
+	return now-p.carrierSince >= connectTimeout || now-p.carrierSince >= promotionDelay && !hadDirectRoute
+}
+
 // checkSilence reports whether the spare path has been silent for long enough to be replaced.
-func (p *Planner) checkSilence(now time.Duration, path Path) bool {
+func (p *Planner) checkSilence(now time.Duration, path Path, active *wire.Path) bool {
 	silence := now - max(path.OpenedAt, path.AnsweredAt, p.carrierSince)
-	if path.Kind != wire.PathKind_RELAY || path.AnsweredAt != 0 {
+	if path.Kind != wire.PathKind_RELAY || path.AnsweredAt != 0 && !active.GetRetired() {
 		return silence >= replacementTimeout
 	}
 	id := wire.PathID(path.Id)

@@ -3,6 +3,7 @@
 package video
 
 import (
+	"bytes"
 	"hash/maphash"
 	"time"
 
@@ -26,6 +27,8 @@ type Source struct {
 	fingerprint, payloadHash uint64
 	// changedAt is when the camera first produced the newest picture.
 	changedAt time.Duration
+	// frozenUntil is the newest capture of a picture that had been repeated for the fault timeout.
+	frozenUntil time.Duration
 	// producedChangeAt and sentChangeAt are the values of changedAt at the newest produced and sent frames.
 	producedChangeAt, sentChangeAt time.Duration
 	nextNumber                     uint32
@@ -41,6 +44,8 @@ func (s *Source) SetStillContent(still bool) { s.stillContent = still }
 func (s *Source) FrameCaptured(now time.Duration, fingerprint uint64) {
 	if fingerprint != s.fingerprint || s.stillContent {
 		s.fingerprint, s.changedAt = fingerprint, now
+	} else if fingerprint != 0 && now-s.changedAt >= s.getFaultTimeout() {
+		s.frozenUntil = now
 	}
 }
 
@@ -56,15 +61,20 @@ func (s *Source) FrameSkipped(now time.Duration) {
 }
 
 // FrameEncoded records an encoder's output, and reports whether it repeats an earlier picture.
-func (s *Source) FrameEncoded(now time.Duration, payload []byte) (isRepeated bool) {
+func (s *Source) FrameEncoded(now time.Duration, frame wire.Frame) (isRepeated bool) {
 	if s.fingerprint == 0 {
-		if hash := maphash.Bytes(payloadSeed, payload); hash != s.payloadHash || len(payload) == 0 {
+		if hash := maphash.Bytes(payloadSeed, frame.Payload); hash != s.payloadHash || isFiller(frame.Payload) {
 			s.payloadHash, s.changedAt = hash, now
 		}
 	}
 	s.outputAt = now
 	s.countNewPicture(now)
-	return s.changedAt == s.sentChangeAt || now-s.changedAt >= s.getFaultTimeout()
+	return s.changedAt == s.sentChangeAt || frame.CapturedAt <= s.frozenUntil || now-s.changedAt >= s.getFaultTimeout()
+}
+
+// isFiller reports whether all bytes of payload are equal. No codec produces that, so it identifies no picture.
+func isFiller(payload []byte) bool {
+	return len(payload) == 0 || bytes.Equal(payload[1:], payload[:len(payload)-1])
 }
 
 func (s *Source) countNewPicture(now time.Duration) {

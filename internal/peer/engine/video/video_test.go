@@ -15,11 +15,23 @@ const (
 	frameInterval = time.Second / 15
 )
 
+func newFrame(capturedAt time.Duration, content int) wire.Frame {
+	return wire.Frame{FrameHeader: wire.FrameHeader{CapturedAt: capturedAt}, Payload: []byte{0, 1, byte(content)}}
+}
+
+func TestFrozenPictureInsideEncoderStaysRepeated(t *testing.T) {
+	source := video.NewSource(15)
+	source.FrameCaptured(start, 1)
+	source.FrameCaptured(start+time.Second, 1)
+	source.FrameCaptured(start+time.Second+frameInterval, 2)
+	require.True(t, source.FrameEncoded(start+time.Second+frameInterval, newFrame(start+time.Second, 0)))
+}
+
 func TestSourceMeasuresProducedFrames(t *testing.T) {
 	source, now := video.NewSource(15), start
 	for index := range 30 {
 		now += time.Second / 6
-		source.FrameEncoded(now, []byte{byte(index)})
+		source.FrameEncoded(now, newFrame(now, index))
 	}
 	require.InEpsilon(t, time.Second/6, source.GetFrameInterval(), 0.02)
 	require.Equal(t, wire.Reason_NO_REASON, source.FindFault(now))
@@ -42,7 +54,7 @@ func TestRepeatedPictureIsFrozenUnlessDeclaredStill(t *testing.T) {
 		for index := range 13 {
 			now += frameInterval
 			source.FrameCaptured(now, uint64(test.fingerprintBase+index*test.fingerprintStep))
-			isRepeated := source.FrameEncoded(now, []byte{byte(index * test.payloadStep)})
+			isRepeated := source.FrameEncoded(now, newFrame(now, index*test.payloadStep))
 			require.Equal(t, index > 0 && test.expected == wire.Reason_CAPTURE_FROZEN, isRepeated, name)
 			source.FrameSent(now)
 		}

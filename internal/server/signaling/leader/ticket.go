@@ -9,9 +9,9 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// outageAgeOffset is added to the age of a standby request whose session is in an
-// outage. It exceeds any real wait, so those sessions come first in their class.
-const outageAgeOffset = 24 * time.Hour
+// priorityAgeOffset is added to the age of a request that comes first in its class.
+// It exceeds any real wait.
+const priorityAgeOffset = 24 * time.Hour
 
 // ticket is a session's one entry in the admission queue.
 type ticket struct {
@@ -131,10 +131,13 @@ func (s *session) buildTicket(r *request, now time.Time) *ticket {
 	case r.isAttempt() && grant.Epoch == 0:
 		built.class = admission.ClassJoin
 	case r.isAttempt() || grant.FindPath(wire.PathID(grant.ActivePath)).GetRetired():
+	case grant.Epoch == 1 && grant.FindPath(wire.PathID(grant.ActivePath)).GetKind() == wire.PathKind_RELAY:
+		// The second standby completes a relayed session's join, so a stream of later joins must not starve it.
+		built.class, built.since = admission.ClassJoin, r.since.Add(-priorityAgeOffset)
 	case !s.isStalled(now):
 		built.class = admission.ClassStandby
 	case !isFieldReachable:
-		built.class, built.since = admission.ClassStandby, r.since.Add(-outageAgeOffset)
+		built.class, built.since = admission.ClassStandby, r.since.Add(-priorityAgeOffset)
 	}
 	return built
 }
