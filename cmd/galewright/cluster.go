@@ -34,13 +34,18 @@ func newClusterCommand() *cobra.Command {
 	for _, command := range []*cobra.Command{add, replace} {
 		command.Flags().StringVar(&zone, "zone", "", "failure domain of the new node")
 	}
-	var isCancellation bool
-	drain := newChangeCommand("drain RELAY", "Move all sessions off a relay, and wait until it has no path", 1,
+	var isCancellation, isSignaling bool
+	drain := newChangeCommand("drain ID", "Move all sessions off a relay or a signaling node, and wait for that", 1,
 		func(ctx context.Context, client *api.Client, args []string) (api.Cluster, error) {
+			if isSignaling {
+				return client.SetNodeDraining(ctx, args[0], !isCancellation)
+			}
 			return client.SetDraining(ctx, args[0], !isCancellation)
 		})
-	drain.Flags().BoolVar(&isCancellation, "cancel", false, "let the relay take sessions again")
-	return newCommandGroup("cluster", "Show and change signaling nodes and relays", status, add, remove, replace, drain)
+	drain.Flags().BoolVar(&isCancellation, "cancel", false, "let the node take sessions again")
+	drain.Flags().BoolVar(&isSignaling, "signaling", false, "the ID is that of a signaling node, not of a relay")
+	return newCommandGroup("cluster", "Show and change signaling nodes and relays",
+		status, add, remove, replace, drain, newBackupCommand(), newRestoreCommand())
 }
 
 func newChangeCommand(usage, summary string, argumentCount int, change func(context.Context, *api.Client, []string) (api.Cluster, error)) *cobra.Command {

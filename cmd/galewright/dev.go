@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,20 +26,27 @@ const devTokenLifetime = 24 * time.Hour
 func newDevCommand() *cobra.Command {
 	var config localcluster.Config
 	var pagePort uint16
+	var restartDelay time.Duration
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a local cluster, one process a node, until interrupted",
 		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return runDevCluster(command, config, pagePort) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runDevCluster(command, config, pagePort, restartDelay)
+		},
 	}
 	command.Flags().IntVar(&config.SignalingCount, "signaling", 5, "`count` of signaling nodes")
 	command.Flags().IntVar(&config.RelayCount, "relays", 3, "`count` of relays")
 	command.Flags().StringVar(&config.DataDirectory, "data-dir", "", "keep sessions, secrets, addresses and logs in `DIR` (default: a temporary directory)")
 	command.Flags().Uint16Var(&pagePort, "page-port", 0, "loopback `port` of the call page; browser storage is kept per port (default: a free one)")
+	command.Flags().DurationVar(&restartDelay, "restart-delay", defaultRestartDelay,
+		"time after which a node whose process was killed starts again")
 	return command
 }
 
-func runDevCluster(command *cobra.Command, config localcluster.Config, pagePort uint16) (err error) {
+func runDevCluster(
+	command *cobra.Command, config localcluster.Config, pagePort uint16, restartDelay time.Duration,
+) (err error) {
 	page, err := callpage.Listen(fmt.Sprint("127.0.0.1:", pagePort))
 	if err != nil {
 		return err
@@ -63,10 +72,30 @@ func runDevCluster(command *cobra.Command, config localcluster.Config, pagePort 
 	if err := createSessions(command.Context(), cluster, sessionID, sessionID+"-call"); err != nil {
 		return err
 	}
+	if err := printDevNodes(command.Context(), command.OutOrStdout(), cluster); err != nil {
+		return err
+	}
 	if err := printDevCluster(command.OutOrStdout(), cluster, page, config.DataDirectory, sessionID); err != nil {
 		return err
 	}
-	return cluster.Wait(command.Context())
+	var restarters sync.WaitGroup
+	output := log.New(command.OutOrStdout(), "", log.Ltime)
+	for _, node := range cluster.ListNodes() {
+		restarters.Go(func() { restartAfterExits(command.Context(), node, restartDelay, output) })
+	}
+	restarters.Wait()
+	return nil
+}
+
+func printDevNodes(ctx context.Context, output io.Writer, cluster *localcluster.Cluster) error {
+	for _, node := range cluster.ListNodes() {
+		stats, err := node.GetStats(ctx)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(output, "%-14s %-26s process %d\n", node.Name, node.GetURL(), stats.ProcessID)
+	}
+	return nil
 }
 
 // createSessions keeps the printed tokens usable for their whole lifetime, since only a recent one creates its session.
@@ -86,9 +115,6 @@ func createSessions(ctx context.Context, cluster *localcluster.Cluster, ids ...s
 func printDevCluster(
 	output io.Writer, cluster *localcluster.Cluster, page *callpage.Server, directory, sessionID string,
 ) error {
-	for _, node := range cluster.ListNodes() {
-		fmt.Fprintf(output, "%-14s %s\n", node.Name, node.GetURL())
-	}
 	fmt.Fprintf(output, "%-14s %s\n%-14s %s\n", "data and logs", directory, "token key", cluster.GetTokenKeyFlag())
 	adminURL, apiKey := cluster.Signaling[0].GetAdminURL(), cluster.GetAPIKey()
 	fmt.Fprintf(output, "%-14s %s/#key=%s\n", "console", adminURL, apiKey)
@@ -111,6 +137,7 @@ func printDevCluster(
 		}
 		fmt.Fprintf(output, "  %-10s  %s\n", labels[role], page.FormatLink(issued, cluster.ListURLs()))
 	}
-	_, err := fmt.Fprintln(output, "\nThe cluster is ready. Press Ctrl-C to stop it.")
+	_, err := fmt.Fprintln(output,
+		"\nThe cluster is ready. Press Ctrl-C to stop it. Kill a node's process to try a failure.")
 	return err
 }

@@ -2,8 +2,11 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
+	"net/url"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +19,7 @@ func newSessionsCommand() *cobra.Command {
 		newCreateSessionCommand(), newListSessionsCommand(),
 		newSessionCommand("inspect", "Show a session's status, peers, paths, attempts and transfers", http.MethodGet, "", display.WriteSession),
 		newSessionCommand("attempts", "Show a session's attempts and their evidence", http.MethodGet, "/attempts", display.WriteAttempts),
+		newSessionCommand("freezes", "Show a session's freezes", http.MethodGet, "/freezes", display.WriteFreezes),
 		newSessionCommand("transfers", "Show a session's transfers", http.MethodGet, "/transfers", display.WriteTransfers),
 		newSessionCommand("end", "End a session and fail its unfinished transfers", http.MethodDelete, "", display.WriteSession),
 	)
@@ -41,9 +45,24 @@ func newCreateSessionCommand() *cobra.Command {
 }
 
 func newListSessionsCommand() *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "List all sessions, sorted by ID", Args: cobra.NoArgs}
-	statuses := command.Flags().StringSlice("status", nil, "only these `statuses`: connecting, healthy, recovering, degraded, paused, ended")
-	return configureAPICommand(command, display.WriteSessions, func(ctx context.Context, client *api.Client, _ []string) (api.SessionPage, error) {
-		return client.ListAllSessions(ctx, *statuses)
-	})
+	command := &cobra.Command{Use: "list", Short: "List or search sessions", Args: cobra.NoArgs}
+	flags := command.Flags()
+	statuses := flags.StringSlice("status", nil,
+		"only these `statuses`: connecting, healthy, recovering, degraded, absent, paused, ended")
+	search := flags.String("search", "", "only sessions with this `TEXT` in their ID or in a token's subject")
+	subject := flags.String("subject", "", "only sessions of the token subject `NAME`")
+	order := flags.String("order", "id", "id, or latest_freeze for the sessions that have frozen, newest first")
+	minFreeze := flags.Duration("min-freeze", 0, "only sessions whose latest freeze lasted this long")
+	frozenWithin := flags.Duration("frozen-within", 0, "only sessions that were frozen this recently")
+	listSessions := func(ctx context.Context, client *api.Client, _ []string) (api.SessionPage, error) {
+		filter := url.Values{
+			"status": *statuses, "search": {*search}, "subject": {*subject}, "order": {*order},
+			"min_freeze_ms": {fmt.Sprint(minFreeze.Milliseconds())},
+		}
+		if *frozenWithin != 0 {
+			filter.Set("frozen_after", time.Now().Add(-*frozenWithin).Format(time.RFC3339Nano))
+		}
+		return client.ListAllSessions(ctx, filter)
+	}
+	return configureAPICommand(command, display.WriteSessions, listSessions)
 }

@@ -4,13 +4,33 @@ groups:
     rules:
       - alert: GalewrightSessionsDegraded
         expr: >-
-          sum(galewright_sessions{status="degraded"}) / sum(galewright_sessions{status!="ended"}) > 0.1
+          sum(galewright_sessions{status="degraded"}) / sum(galewright_sessions{status!~"ended|absent"}) > 0.1
           and sum(galewright_sessions{status="degraded"}) >= 20
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanizePercentage }} of sessions are degraded"
           description: Run "galewright sessions list --status degraded". The reason lease_expired marks sessions whose peers are offline.
+      - alert: GalewrightCallsLost
+        # Also covers outages whose sessions count as absent: a failed proxy, or a long silence of both peers.
+        expr: >-
+          sum(galewright_sessions{status=~"healthy|paused"})
+          < 0.5 * (sum(galewright_sessions{status=~"healthy|paused"} offset 5m) >= 100)
+        for: 2m
+        keep_firing_for: 30m
+        labels: {severity: critical}
+        annotations:
+          summary: Working sessions have halved within 5 minutes
+      - alert: GalewrightLongFreezes
+        expr: >-
+          sum(rate(galewright_freeze_duration_seconds_sum[15m]))
+          / sum(avg_over_time(galewright_sessions{status=~"healthy|paused|recovering|degraded"}[15m])) > 0.05
+          and sum(increase(galewright_freeze_duration_seconds_count[15m])) >= 20
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of call time is frozen"
+          description: Run "galewright sessions list --order latest_freeze --frozen-within 15m".
       - alert: GalewrightRecoveriesQueued
         expr: sum(galewright_admission_queue_depth{class="recovery"}) > 0
         for: 2m
@@ -44,6 +64,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} reaches {{ $value }} signaling nodes only through a third node"
+      - alert: GalewrightDuplicateID
+        expr: max(galewright_registry_duplicate_ids + galewright_pool_duplicate_ids) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Two running signaling nodes or relays have one ID. "galewright cluster status" names it
       - alert: GalewrightShardAlmostFull
         expr: galewright_registry_largest_shard_bytes > 40 * 2^20
         labels: {severity: warning}
@@ -51,7 +77,7 @@ groups:
           summary: "A shard of {{ $labels.instance }} is near the 48 MiB at which it begins to refuse files"
           description: End unused sessions, or shorten session-retention and session-idle-timeout.
       - alert: GalewrightNodeNotReady
-        expr: galewright_ready == 0 unless galewright_relay_draining == 1
+        expr: galewright_ready == 0 unless galewright_relay_draining == 1 unless galewright_signaling_draining == 1
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -113,6 +113,8 @@ type Heartbeat struct {
 	FrameIntervalMs uint32 `protobuf:"varint,7,opt,name=frame_interval_ms,json=frameIntervalMs,proto3" json:"frameIntervalMs,omitempty"`
 	// The sender's application has supplied audio.
 	HasAudio bool `protobuf:"varint,8,opt,name=has_audio,json=hasAudio,proto3" json:"hasAudio,omitempty"`
+	// From the field peer: the local interface of its best route, for freeze reports.
+	Uplink string `protobuf:"bytes,15,opt,name=uplink,proto3" json:"uplink,omitempty"`
 }
 
 func (x *Heartbeat) Reset() {
@@ -177,6 +179,13 @@ func (x *Heartbeat) GetHasAudio() bool {
 	return false
 }
 
+func (x *Heartbeat) GetUplink() string {
+	if x != nil {
+		return x.Uplink
+	}
+	return ""
+}
+
 func (m *Control) CloneVT() *Control {
 	if m == nil {
 		return (*Control)(nil)
@@ -226,6 +235,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.FrameAgeMs = m.FrameAgeMs
 	r.FrameIntervalMs = m.FrameIntervalMs
 	r.HasAudio = m.HasAudio
+	r.Uplink = m.Uplink
 	r.Intent = protobuf_go_lite.CloneVTValue(m.Intent)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -318,6 +328,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.HasAudio != that.HasAudio {
+		return false
+	}
+	if this.Uplink != that.Uplink {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -473,6 +486,11 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.Uplink) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Uplink)
+		i--
+		dAtA[i] = 0x7a
+	}
 	if m.HasAudio {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasAudio)
 		i--
@@ -574,6 +592,7 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FrameIntervalMs)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.HasAudio)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Uplink)
 	n += len(m.unknownFields)
 	return n
 }
@@ -845,6 +864,16 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.HasAudio = bool(v)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Uplink", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Uplink = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -158,6 +158,8 @@ const (
 	Status_DEGRADED   Status = 3
 	Status_PAUSED     Status = 4
 	Status_ENDED      Status = 5
+	// Only in the server's view: the session would be degraded, but a peer is gone rather than cut off.
+	Status_ABSENT Status = 6
 )
 
 // Enum value maps for Status.
@@ -169,6 +171,7 @@ var (
 		3: "DEGRADED",
 		4: "PAUSED",
 		5: "ENDED",
+		6: "ABSENT",
 	}
 	Status_value = map[string]int32{
 		"CONNECTING": 0,
@@ -177,6 +180,7 @@ var (
 		"DEGRADED":   3,
 		"PAUSED":     4,
 		"ENDED":      5,
+		"ABSENT":     6,
 	}
 )
 
@@ -1105,6 +1109,111 @@ func (x *Update) GetEndReason() Reason {
 	return Reason_NO_REASON
 }
 
+// A gap between the expert's fresh frames or, without video, a stall of its other evidence.
+type Freeze struct {
+	unknownFields []byte
+	// In a request, on the expert's monotonic clock. In the registry, Unix time.
+	StartedAtMs int64        `protobuf:"varint,1,opt,name=started_at_ms,json=startedAtMs,proto3" json:"startedAtMs,omitempty"`
+	DurationMs  uint32       `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"durationMs,omitempty"`
+	Cause       Reason       `protobuf:"varint,3,opt,name=cause,proto3" json:"cause,omitempty"`
+	RouteBefore *FreezeRoute `protobuf:"bytes,4,opt,name=route_before,json=routeBefore,proto3" json:"routeBefore,omitempty"`
+	RouteAfter  *FreezeRoute `protobuf:"bytes,5,opt,name=route_after,json=routeAfter,proto3" json:"routeAfter,omitempty"`
+	// The call ended, or a peer became absent, before evidence returned.
+	Unfinished bool `protobuf:"varint,6,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	// The registry derived the freeze from its own records, because the expert could not report it.
+	Estimated bool `protobuf:"varint,7,opt,name=estimated,proto3" json:"estimated,omitempty"`
+}
+
+func (x *Freeze) Reset() {
+	*x = Freeze{}
+}
+
+func (*Freeze) ProtoMessage() {}
+
+func (x *Freeze) GetStartedAtMs() int64 {
+	if x != nil {
+		return x.StartedAtMs
+	}
+	return 0
+}
+
+func (x *Freeze) GetDurationMs() uint32 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *Freeze) GetCause() Reason {
+	if x != nil {
+		return x.Cause
+	}
+	return Reason_NO_REASON
+}
+
+func (x *Freeze) GetRouteBefore() *FreezeRoute {
+	if x != nil {
+		return x.RouteBefore
+	}
+	return nil
+}
+
+func (x *Freeze) GetRouteAfter() *FreezeRoute {
+	if x != nil {
+		return x.RouteAfter
+	}
+	return nil
+}
+
+func (x *Freeze) GetUnfinished() bool {
+	if x != nil {
+		return x.Unfinished
+	}
+	return false
+}
+
+func (x *Freeze) GetEstimated() bool {
+	if x != nil {
+		return x.Estimated
+	}
+	return false
+}
+
+// The route that carried a session. Unknown parts are empty.
+type FreezeRoute struct {
+	unknownFields []byte
+	PathKind      PathKind `protobuf:"varint,1,opt,name=path_kind,json=pathKind,proto3" json:"pathKind,omitempty"`
+	FieldUplink   string   `protobuf:"bytes,2,opt,name=field_uplink,json=fieldUplink,proto3" json:"fieldUplink,omitempty"`
+	ExpertUplink  string   `protobuf:"bytes,3,opt,name=expert_uplink,json=expertUplink,proto3" json:"expertUplink,omitempty"`
+}
+
+func (x *FreezeRoute) Reset() {
+	*x = FreezeRoute{}
+}
+
+func (*FreezeRoute) ProtoMessage() {}
+
+func (x *FreezeRoute) GetPathKind() PathKind {
+	if x != nil {
+		return x.PathKind
+	}
+	return PathKind_NO_PATH_KIND
+}
+
+func (x *FreezeRoute) GetFieldUplink() string {
+	if x != nil {
+		return x.FieldUplink
+	}
+	return ""
+}
+
+func (x *FreezeRoute) GetExpertUplink() string {
+	if x != nil {
+		return x.ExpertUplink
+	}
+	return ""
+}
+
 func (m *Path) CloneVT() *Path {
 	if m == nil {
 		return (*Path)(nil)
@@ -1316,6 +1425,46 @@ func (m *Update) CloneVT() *Update {
 }
 
 func (m *Update) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Freeze) CloneVT() *Freeze {
+	if m == nil {
+		return (*Freeze)(nil)
+	}
+	r := new(Freeze)
+	r.StartedAtMs = m.StartedAtMs
+	r.DurationMs = m.DurationMs
+	r.Cause = m.Cause
+	r.Unfinished = m.Unfinished
+	r.Estimated = m.Estimated
+	r.RouteBefore = protobuf_go_lite.CloneVTValue(m.RouteBefore)
+	r.RouteAfter = protobuf_go_lite.CloneVTValue(m.RouteAfter)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Freeze) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *FreezeRoute) CloneVT() *FreezeRoute {
+	if m == nil {
+		return (*FreezeRoute)(nil)
+	}
+	r := new(FreezeRoute)
+	r.PathKind = m.PathKind
+	r.FieldUplink = m.FieldUplink
+	r.ExpertUplink = m.ExpertUplink
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *FreezeRoute) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -1666,6 +1815,68 @@ func (this *Update) EqualVT(that *Update) bool {
 
 func (this *Update) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Update)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Freeze) EqualVT(that *Freeze) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.StartedAtMs != that.StartedAtMs {
+		return false
+	}
+	if this.DurationMs != that.DurationMs {
+		return false
+	}
+	if this.Cause != that.Cause {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.RouteBefore, that.RouteBefore) {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.RouteAfter, that.RouteAfter) {
+		return false
+	}
+	if this.Unfinished != that.Unfinished {
+		return false
+	}
+	if this.Estimated != that.Estimated {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Freeze) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*Freeze)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *FreezeRoute) EqualVT(that *FreezeRoute) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.PathKind != that.PathKind {
+		return false
+	}
+	if this.FieldUplink != that.FieldUplink {
+		return false
+	}
+	if this.ExpertUplink != that.ExpertUplink {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *FreezeRoute) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*FreezeRoute)
 	if !ok {
 		return false
 	}
@@ -2374,6 +2585,130 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Freeze) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Freeze) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Freeze) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Estimated {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Estimated)
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.Unfinished {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Unfinished)
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.RouteAfter != nil {
+		size, err := m.RouteAfter.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if m.RouteBefore != nil {
+		size, err := m.RouteBefore.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.Cause != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Cause))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.DurationMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.DurationMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.StartedAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StartedAtMs))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *FreezeRoute) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *FreezeRoute) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *FreezeRoute) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.ExpertUplink) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.ExpertUplink)
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.FieldUplink) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.FieldUplink)
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.PathKind != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PathKind))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Path) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2561,6 +2896,42 @@ func (m *Update) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EndReason)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Freeze) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.StartedAtMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.DurationMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Cause)
+	if m.RouteBefore != nil {
+		l = m.RouteBefore.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	if m.RouteAfter != nil {
+		l = m.RouteAfter.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Unfinished)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Estimated)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *FreezeRoute) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.PathKind)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.FieldUplink)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.ExpertUplink)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3672,6 +4043,200 @@ func (m *Update) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Freeze) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Freeze: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Freeze: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedAtMs", wireType)
+			}
+			m.StartedAtMs = 0
+			m.StartedAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DurationMs", wireType)
+			}
+			m.DurationMs = 0
+			m.DurationMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cause", wireType)
+			}
+			m.Cause = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.Cause = Reason(_v)
+			if err != nil {
+				return err
+			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RouteBefore", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.RouteBefore == nil {
+				m.RouteBefore = &FreezeRoute{}
+			}
+			if err := m.RouteBefore.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RouteAfter", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.RouteAfter == nil {
+				m.RouteAfter = &FreezeRoute{}
+			}
+			if err := m.RouteAfter.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unfinished", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Unfinished = bool(v)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Estimated", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Estimated = bool(v)
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *FreezeRoute) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: FreezeRoute: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: FreezeRoute: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PathKind", wireType)
+			}
+			m.PathKind = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.PathKind = PathKind(_v)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FieldUplink", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.FieldUplink = v
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpertUplink", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ExpertUplink = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

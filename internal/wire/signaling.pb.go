@@ -138,6 +138,8 @@ type ClientMessage struct {
 	Signal *Signal `protobuf:"bytes,5,opt,name=signal,proto3" json:"signal,omitempty"`
 	// If not 0, the gateway itself returns the value as pong at once.
 	Ping uint64 `protobuf:"varint,6,opt,name=ping,proto3" json:"ping,omitempty"`
+	// With requests: the peer's monotonic clock, by which the server dates freezes.
+	SentAtMs int64 `protobuf:"varint,7,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sentAtMs,omitempty"`
 }
 
 func (x *ClientMessage) Reset() {
@@ -184,6 +186,13 @@ func (x *ClientMessage) GetSignal() *Signal {
 func (x *ClientMessage) GetPing() uint64 {
 	if x != nil {
 		return x.Ping
+	}
+	return 0
+}
+
+func (x *ClientMessage) GetSentAtMs() int64 {
+	if x != nil {
+		return x.SentAtMs
 	}
 	return 0
 }
@@ -381,6 +390,7 @@ type Request struct {
 	//	*Request_DropPath
 	//	*Request_SetIntent
 	//	*Request_ChangeTransfers
+	//	*Request_RecordFreezes
 	Operation isRequest_Operation `protobuf_oneof:"operation"`
 }
 
@@ -453,6 +463,13 @@ func (x *Request) GetChangeTransfers() *ChangeTransfers {
 	return nil
 }
 
+func (x *Request) GetRecordFreezes() *RecordFreezes {
+	if x, ok := x.GetOperation().(*Request_RecordFreezes); ok {
+		return x.RecordFreezes
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -483,6 +500,10 @@ type Request_ChangeTransfers struct {
 	ChangeTransfers *ChangeTransfers `protobuf:"bytes,8,opt,name=change_transfers,json=changeTransfers,proto3,oneof"`
 }
 
+type Request_RecordFreezes struct {
+	RecordFreezes *RecordFreezes `protobuf:"bytes,9,opt,name=record_freezes,json=recordFreezes,proto3,oneof"`
+}
+
 func (*Request_BeginAttempt) isRequest_Operation() {}
 
 func (*Request_CompleteAttempt) isRequest_Operation() {}
@@ -494,6 +515,8 @@ func (*Request_DropPath) isRequest_Operation() {}
 func (*Request_SetIntent) isRequest_Operation() {}
 
 func (*Request_ChangeTransfers) isRequest_Operation() {}
+
+func (*Request_RecordFreezes) isRequest_Operation() {}
 
 // Ends an open attempt, increments the epoch and opens the next attempt.
 //
@@ -709,6 +732,35 @@ func (x *TransferChange) GetFailure() string {
 	return ""
 }
 
+// From the expert. It changes nothing that peers see, and also applies after the session's end.
+type RecordFreezes struct {
+	unknownFields []byte
+	// At most MaxFreezeCount, oldest first. Those that do not start after the instance's last recorded one are skipped.
+	Freezes []*Freeze `protobuf:"bytes,1,rep,name=freezes,proto3" json:"freezes,omitempty"`
+	// The peer's clock at the proposal, which the server derives from ClientMessage.sent_at_ms.
+	PeerClockMs int64 `protobuf:"varint,2,opt,name=peer_clock_ms,json=peerClockMs,proto3" json:"peerClockMs,omitempty"`
+}
+
+func (x *RecordFreezes) Reset() {
+	*x = RecordFreezes{}
+}
+
+func (*RecordFreezes) ProtoMessage() {}
+
+func (x *RecordFreezes) GetFreezes() []*Freeze {
+	if x != nil {
+		return x.Freezes
+	}
+	return nil
+}
+
+func (x *RecordFreezes) GetPeerClockMs() int64 {
+	if x != nil {
+		return x.PeerClockMs
+	}
+	return 0
+}
+
 // A final reply travels with an update that holds the grant as of the request's commit or later.
 type Reply struct {
 	unknownFields []byte
@@ -895,6 +947,7 @@ func (m *ClientMessage) CloneVT() *ClientMessage {
 	r := new(ClientMessage)
 	r.KnownVersion = m.KnownVersion
 	r.Ping = m.Ping
+	r.SentAtMs = m.SentAtMs
 	r.Hello = protobuf_go_lite.CloneVTValue(m.Hello)
 	r.Requests = protobuf_go_lite.CloneVTSlice(m.Requests)
 	r.Report = protobuf_go_lite.CloneVTValue(m.Report)
@@ -1083,6 +1136,19 @@ func (m *Request_ChangeTransfers) CloneOneofVT() isRequest_Operation {
 	return m.CloneVT()
 }
 
+func (m *Request_RecordFreezes) CloneVT() *Request_RecordFreezes {
+	if m == nil {
+		return (*Request_RecordFreezes)(nil)
+	}
+	r := new(Request_RecordFreezes)
+	r.RecordFreezes = protobuf_go_lite.CloneVTValue(m.RecordFreezes)
+	return r
+}
+
+func (m *Request_RecordFreezes) CloneOneofVT() isRequest_Operation {
+	return m.CloneVT()
+}
+
 func (m *BeginAttempt) CloneVT() *BeginAttempt {
 	if m == nil {
 		return (*BeginAttempt)(nil)
@@ -1189,6 +1255,23 @@ func (m *TransferChange) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
+func (m *RecordFreezes) CloneVT() *RecordFreezes {
+	if m == nil {
+		return (*RecordFreezes)(nil)
+	}
+	r := new(RecordFreezes)
+	r.PeerClockMs = m.PeerClockMs
+	r.Freezes = protobuf_go_lite.CloneVTSlice(m.Freezes)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *RecordFreezes) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
 func (m *Reply) CloneVT() *Reply {
 	if m == nil {
 		return (*Reply)(nil)
@@ -1287,6 +1370,9 @@ func (this *ClientMessage) EqualVT(that *ClientMessage) bool {
 		return false
 	}
 	if this.Ping != that.Ping {
+		return false
+	}
+	if this.SentAtMs != that.SentAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1547,6 +1633,23 @@ func (this *Request_ChangeTransfers) EqualVT(thatIface isRequest_Operation) bool
 	return true
 }
 
+func (this *Request_RecordFreezes) EqualVT(thatIface isRequest_Operation) bool {
+	that, ok := thatIface.(*Request_RecordFreezes)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTImplicit(this.RecordFreezes, that.RecordFreezes, func() *RecordFreezes { return &RecordFreezes{} }) {
+		return false
+	}
+	return true
+}
+
 func (this *BeginAttempt) EqualVT(that *BeginAttempt) bool {
 	if this == that {
 		return true
@@ -1686,6 +1789,28 @@ func (this *TransferChange) EqualVT(that *TransferChange) bool {
 
 func (this *TransferChange) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*TransferChange)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *RecordFreezes) EqualVT(that *RecordFreezes) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.Freezes, that.Freezes, func() *Freeze { return &Freeze{} }) {
+		return false
+	}
+	if this.PeerClockMs != that.PeerClockMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RecordFreezes) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*RecordFreezes)
 	if !ok {
 		return false
 	}
@@ -1831,6 +1956,11 @@ func (m *ClientMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.SentAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SentAtMs))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Ping != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Ping))
@@ -2319,6 +2449,29 @@ func (m *Request_ChangeTransfers) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_RecordFreezes) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_RecordFreezes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RecordFreezes != nil {
+		size, err := m.RecordFreezes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
+	} else {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x4a
+	}
+	return len(dAtA) - i, nil
+}
 func (m *BeginAttempt) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2610,6 +2763,55 @@ func (m *TransferChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *RecordFreezes) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RecordFreezes) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RecordFreezes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.PeerClockMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PeerClockMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Freezes) > 0 {
+		for iNdEx := len(m.Freezes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Freezes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+		}
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Reply) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2861,6 +3063,7 @@ func (m *ClientMessage) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Ping)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SentAtMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3038,6 +3241,20 @@ func (m *Request_ChangeTransfers) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_RecordFreezes) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RecordFreezes != nil {
+		l = m.RecordFreezes.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	} else {
+		n += 2
+	}
+	return n
+}
 func (m *BeginAttempt) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3119,6 +3336,21 @@ func (m *TransferChange) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.State)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Failure)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RecordFreezes) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	for _, e := range m.Freezes {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.PeerClockMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3281,6 +3513,15 @@ func (m *ClientMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Ping = 0
 			m.Ping, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAtMs", wireType)
+			}
+			m.SentAtMs = 0
+			m.SentAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
@@ -3843,6 +4084,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Request_ChangeTransfers{ChangeTransfers: v}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordFreezes", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if oneof, ok := m.Operation.(*Request_RecordFreezes); ok {
+				if err := oneof.RecordFreezes.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &RecordFreezes{}
+				if err := v.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Request_RecordFreezes{RecordFreezes: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -4268,6 +4529,70 @@ func (m *TransferChange) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Failure = v
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RecordFreezes) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RecordFreezes: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RecordFreezes: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Freezes", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Freezes = append(m.Freezes, &Freeze{})
+			if err := m.Freezes[len(m.Freezes)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerClockMs", wireType)
+			}
+			m.PeerClockMs = 0
+			m.PeerClockMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

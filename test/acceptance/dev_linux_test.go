@@ -2,26 +2,38 @@ package acceptance
 
 import (
 	"regexp"
-	"slices"
-	"strings"
+	"strconv"
 	"syscall"
 	"testing"
 
-	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/server/admin/api"
 )
 
-func TestDevKeepsTheLogOfAFailedNode(t *testing.T) {
+func TestDevSurvivesAndRestartsKilledNode(t *testing.T) {
 	t.Parallel()
-	dev := startProcess(t, []string{"TMPDIR=" + t.TempDir()}, "dev", "--signaling", "1", "--relays", "1")
-	waitUntil(t, "the cluster is ready", func() bool { return strings.Contains(dev.readOutput(), "is ready") })
-	processes, err := procfs.AllProcs()
+	dev := startProcess(t, []string{"TMPDIR=" + t.TempDir()},
+		"dev", "--signaling", "1", "--relays", "1", "--restart-delay", "1s")
+	waitForOutput := func(pattern string) (match []string) {
+		waitUntil(t, "the output matches "+pattern, func() bool {
+			match = regexp.MustCompile(pattern).FindStringSubmatch(dev.readOutput())
+			return match != nil
+		})
+		return match
+	}
+	waitForOutput("is ready")
+	processID, err := strconv.Atoi(waitForOutput(`signaling-1 .* process (\d+)`)[1])
 	require.NoError(t, err)
-	nodeIndex := slices.IndexFunc(processes, func(process procfs.Proc) bool {
-		stat, err := process.Stat()
-		return err == nil && stat.PPID == dev.command.Process.Pid
+	require.NoError(t, syscall.Kill(processID, syscall.SIGKILL))
+	require.FileExists(t, waitForOutput(`exited unexpectedly; see (.*)\. It restarts`)[1])
+	waitForOutput("signaling-1: restarted")
+
+	exported := waitForOutput(`ADMIN_URL=(\S+) GALEWRIGHT_API_KEY=(\S+)`)
+	operator, err := api.NewClient([]string{exported[1]}, exported[2], nil)
+	require.NoError(t, err)
+	waitUntil(t, "the node serves its sessions", func() bool {
+		page, _ := operator.ListAllSessions(t.Context(), nil)
+		return len(page.Sessions) == 2
 	})
-	require.NoError(t, syscall.Kill(processes[nodeIndex].PID, syscall.SIGKILL))
-	dev.requireExit(1, "exited unexpectedly")
-	require.FileExists(t, regexp.MustCompile(`; see (.*)`).FindStringSubmatch(dev.readOutput())[1])
 }

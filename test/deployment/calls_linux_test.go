@@ -2,6 +2,7 @@ package deployment
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +21,7 @@ import (
 	models "github.com/galewright/galewright/internal/harness/loadtest/peer"
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/platform/network"
+	"github.com/galewright/galewright/internal/server/admin/api"
 )
 
 const (
@@ -37,6 +40,8 @@ type call struct {
 	id, url, inbox string
 	expectedPath   client.PathKind
 	field, expert  *client.Session
+	// holdsFiles stops new files, so that the call commits nothing.
+	holdsFiles atomic.Bool
 
 	// mutex protects the fields below.
 	mutex sync.Mutex
@@ -69,7 +74,7 @@ func (c *cluster) startCalls(prefix string, count int) []*call {
 	for index := range count {
 		started := &call{
 			Decoder: models.NewDecoder(), cluster: c, id: fmt.Sprint(prefix, "-", index), inbox: c.t.TempDir(),
-			url:          "wss://" + c.nodes[index%*signalingCount].host + ":7400",
+			url:          cmp.Or(c.proxyURL, "wss://"+c.nodes[index%*signalingCount].host+":7400"),
 			expectedPath: []client.PathKind{client.PathRelay, client.PathDirect}[index%2],
 		}
 		started.expert = started.connectPeer("expert", started.inbox, expertAddress, fieldAddress)
@@ -94,7 +99,7 @@ func (c *call) connectPeer(role, directory string, local, remote netip.Addr) *cl
 	session, err := client.Connect(c.cluster.t.Context(), client.Config{
 		URLs: []string{c.url},
 		Token: func(ctx context.Context) (string, error) {
-			issued, err := c.cluster.operator.Load().api.CreateToken(ctx, c.id, role, time.Hour)
+			issued, err := c.cluster.operator.Load().api.CreateToken(ctx, c.id, api.TokenRequest{Role: role})
 			return issued.Token, err
 		},
 		Store: client.NewDirectoryStore(directory), Network: peerNetwork, Dialer: c, Decoder: c,
@@ -127,6 +132,9 @@ func (c *call) sendMedia() {
 		}
 		if plan, encode := c.field.PlanFrame(); encode {
 			c.field.SendFrame(plan, encodeFrame(plan))
+		}
+		if c.holdsFiles.Load() {
+			continue
 		}
 		if frameCount, completedFileCount := c.getCounts(); completedFileCount == sentFileCount && frameCount > sentFileCount*int(video.FPS) {
 			go c.sendFile(c.getFileName(sentFileCount))

@@ -25,6 +25,8 @@ type cluster struct {
 	t         *testing.T
 	directory string
 	nodes     []*node
+	// proxyURL, if set, replaces the nodes' own URLs and their TLS for peers.
+	proxyURL string
 	// operator holds the files of the operator's directory at the last call of distributeFiles.
 	operator atomic.Pointer[operatorCredentials]
 }
@@ -41,11 +43,13 @@ type node struct {
 	process               *exec.Cmd
 }
 
-func startCluster(t *testing.T) *cluster {
+func startCluster(t *testing.T) *cluster { return startClusterBehindProxy(t, "") }
+
+func startClusterBehindProxy(t *testing.T, proxyURL string) *cluster {
 	if os.Getenv(enableVariable) == "" {
 		t.Skip("set", enableVariable+"=1 to run the production commands in a network namespace")
 	}
-	c := &cluster{t: t, directory: t.TempDir()}
+	c := &cluster{t: t, directory: t.TempDir(), proxyURL: proxyURL}
 	for index := range *signalingCount {
 		c.addNode("signaling", index+1)
 	}
@@ -66,9 +70,7 @@ func (c *cluster) addNode(kind string, id int) *node {
 	n := &node{cluster: c, kind: kind, id: id, host: fmt.Sprint("10.1.0.", len(c.nodes)+1), directory: c.t.TempDir()}
 	c.nodes = append(c.nodes, n)
 	c.t.Cleanup(func() {
-		if n.process != nil {
-			_, _ = n.process.Process.Kill(), n.process.Wait() // Both report only the expected exit.
-		}
+		n.killProcess()
 		if c.t.Failed() {
 			log := n.readLog()
 			c.t.Logf("end of the log of %s:\n%s", n.getName(), log[max(0, len(log)-1500):])
@@ -83,9 +85,9 @@ func (c *cluster) generateFiles() {
 		entries[n.kind] += fmt.Sprintf("{id: %d, host: %s},", n.id, n.host)
 	}
 	content := fmt.Sprintf(`cluster-id: test
-signaling: {settings: {data-dir: data}, nodes: [%s]}
+signaling: {settings: {data-dir: data, insecure-clients: %t}, nodes: [%s]}
 relay: {settings: {trusted-network: 10.0.0.0/8}, nodes: [%s]}
-`, entries["signaling"], entries["relay"])
+`, c.proxyURL != "", entries["signaling"], entries["relay"])
 	require.NoError(c.t, os.WriteFile(filepath.Join(c.directory, "cluster.yaml"), []byte(content), 0o600))
 	c.runCommand("generate", "cluster.yaml")
 	c.distributeFiles()
@@ -154,14 +156,21 @@ func (n *node) updateFiles() {
 	waitUntil(t, n.getName()+" has reloaded", func() bool { return strings.Contains(n.readLog(), strings.TrimSpace(fingerprint)) })
 }
 
-func (n *node) start() {
+func (n *node) start(flags ...string) {
 	log, err := os.OpenFile(n.getLogPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	require.NoError(n.cluster.t, err)
 	defer log.Close()
 	process := exec.Command(os.Getenv(binaryVariable), n.kind, "--config", n.getConfigPath())
+	process.Args = append(process.Args, flags...)
 	process.Stderr, process.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	require.NoError(n.cluster.t, process.Start())
 	n.process = process
+}
+
+func (n *node) killProcess() {
+	if n.process != nil {
+		_, _ = n.process.Process.Kill(), n.process.Wait() // Both report only the expected exit.
+	}
 }
 
 // restart follows docs/operations.md: SIGTERM, a clean exit, a start, and a wait for readiness.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,7 +26,7 @@ func TestRotationOfAllSecretsDropsNoCall(t *testing.T) {
 	c := startCluster(t)
 	calls := c.startCalls("before", *sessionCount)
 	oldOperator, oldKeys := c.operator.Load(), c.readAdminKeys()
-	oldToken, err := oldOperator.api.CreateToken(t.Context(), "old", "field", time.Hour)
+	oldToken, err := oldOperator.api.CreateToken(t.Context(), "old", api.TokenRequest{Role: "field"})
 	require.NoError(t, err)
 
 	for _, phase := range []string{"add", "promote", "retire"} {

@@ -33,8 +33,6 @@ const (
 	readyTimeout = time.Minute
 	// readyPollInterval is short beside the second that a cluster takes to start.
 	readyPollInterval = 25 * time.Millisecond
-	// exitPollInterval bounds the time until a user is told that a node has exited.
-	exitPollInterval = time.Second
 	// maxLocalThreadCount keeps dozens of nodes on one machine from each spinning on every core.
 	maxLocalThreadCount = 2
 )
@@ -171,20 +169,6 @@ func (c *Cluster) Close() {
 		node.supervisor.Close()
 	}
 	c.supervisors.Wait()
-}
-
-// Wait returns nil when ctx ends, or an error as soon as a node has exited unexpectedly.
-func (c *Cluster) Wait(ctx context.Context) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(exitPollInterval):
-			if err := c.visitNodes(ctx, (*Node).CheckProcess); err != nil && ctx.Err() == nil {
-				return err
-			}
-		}
-	}
 }
 
 // ListNodes returns the signaling nodes, then the relays.

@@ -114,9 +114,10 @@ func TestUnexpectedExitIsReported(t *testing.T) {
 	process, err := os.FindProcess(stats.ProcessID)
 	require.NoError(t, err)
 	require.NoError(t, process.Kill())
-	if err := cluster.Wait(t.Context()); err == nil || !strings.Contains(err.Error(), "relay-1.log") {
-		t.Errorf("Wait returned %v, expected an error that names the log", err)
-	}
+	testsupport.WaitUntil(t, "CheckProcess names the log", func() bool {
+		err := cluster.Relays[0].CheckProcess(t.Context())
+		return err != nil && strings.Contains(err.Error(), "relay-1.log")
+	})
 }
 
 func TestNodesOnOneAddressGetDisjointPorts(t *testing.T) {

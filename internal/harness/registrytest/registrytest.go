@@ -69,3 +69,8 @@ func NewOffer(id uint64) *wire.TransferChange {
 func NewSave(id uint64, start, end uint32) *wire.TransferChange {
 	return &wire.TransferChange{Id: id, Saved: []*wire.ChunkRange{{Start: start, End: end}}}
 }
+
+// NewFreezes reports freezes. Its message needs a SentAtMs that is no earlier than their ends.
+func NewFreezes(freezes ...*wire.Freeze) *wire.Request {
+	return &wire.Request{Operation: &wire.Request_RecordFreezes{RecordFreezes: &wire.RecordFreezes{Freezes: freezes}}}
+}

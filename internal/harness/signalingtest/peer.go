@@ -93,10 +93,10 @@ func (c *Cluster) JoinSession(sessionID string, fieldNode, expertNode mesh.NodeI
 	return join.Field, join.Expert
 }
 
-// Send sends message with the peer's known version.
+// Send sends message with the peer's known version. The peer's clock is the Unix time.
 func (p *Peer) Send(message *wire.ClientMessage) {
 	p.t.Helper()
-	message.KnownVersion = p.knownVersion
+	message.KnownVersion, message.SentAtMs = p.knownVersion, time.Now().UnixMilli()
 	payload, err := message.MarshalVT()
 	require.NoError(p.t, err)
 	require.NoError(p.t, p.Conn.Write(p.t.Context(), websocket.MessageBinary, payload))

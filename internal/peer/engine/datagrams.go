@@ -62,6 +62,7 @@ func (e *Engine) buildControl(now time.Duration) []byte {
 	}
 	if e.config.Role == wire.Role_FIELD {
 		heartbeat.FrameIntervalMs = uint32(e.source.GetFrameInterval().Milliseconds())
+		heartbeat.Uplink = wire.TruncateText(e.delivery.Uplink, wire.MaxUplinkNameSize)
 	} else {
 		e.sink.FillHeartbeat(now, &heartbeat)
 	}

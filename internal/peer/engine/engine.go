@@ -71,6 +71,8 @@ type Engine struct {
 	localAudio, remoteAudio health.AudioMonitor
 	monitor                 health.Monitor
 	recovery                *recovery.Machine
+	// freezes is used by the expert only.
+	freezes recovery.FreezeMeter
 	// policyInput keeps its memory between calls of the policy.
 	policyInput ladder.Input
 
@@ -155,6 +157,7 @@ func (e *Engine) Advance(now time.Duration) time.Duration {
 	} else if e.lifecycle == running {
 		e.requestJoin()
 	}
+	e.submitFreezes()
 	e.submitIntent()
 	e.publishChanges()
 	if degradedAt := e.recovery.GetDegradedTime(); degradedAt > now {

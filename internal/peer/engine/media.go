@@ -97,6 +97,7 @@ func (e *Engine) FrameDecoded(now time.Duration, path wire.PathID, header wire.F
 		return
 	}
 	e.monitor.FreshFrameDecoded(evidence)
+	e.freezes.FreshFrameDecoded(now, evidence.Timeout, e.describeRoute(path))
 	if now-previous.At > control.HeartbeatInterval || evidence.Sustained != previous.Sustained {
 		e.control.RequestHeartbeat()
 	}

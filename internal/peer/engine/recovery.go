@@ -23,6 +23,9 @@ func (e *Engine) requestJoin() {
 func (e *Engine) advanceRecovery() time.Duration {
 	observed := e.observeHealth()
 	e.recovery.Observe(observed)
+	if e.config.Role == wire.Role_EXPERT {
+		e.freezes.Observe(observed, e.intents.IsVideoEnabled(), e.describeRoute(observed.EvidencePath))
+	}
 	if observed.EvidencePath != 0 {
 		e.state.markEstablished()
 		e.failures.Clear()

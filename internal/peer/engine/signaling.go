@@ -19,6 +19,7 @@ const (
 	slotDropPath
 	slotIntent
 	slotTransfers
+	slotFreezes
 )
 
 // SocketOpened reports that a dial completed. uplink is empty if it is unknown.
@@ -45,6 +46,7 @@ func (e *Engine) MessageReceived(now time.Duration, id channel.SocketID, message
 	if message.Update != nil {
 		e.updateReceived(message.Update)
 	}
+	e.freezes.ReportAnswered(answered.GetRecordFreezes(), message.Reply.GetResult())
 	if answered.GetChangeTransfers() != nil {
 		e.plane.ChangesAnswered(now, message.Reply.Result, message.Reply.Message)
 	}
@@ -156,7 +158,8 @@ func (e *Engine) cancelFencedRequests() {
 	if e.channel.GetRequest(slotTransfers) != nil {
 		e.plane.ChangesAnswered(e.now, wire.Result_STALE, "")
 	}
-	e.channel.Cancel(slotBegin, slotComplete, slotAddDirect, slotAddRelay, slotDropPath, slotIntent, slotTransfers)
+	e.channel.Cancel(
+		slotBegin, slotComplete, slotAddDirect, slotAddRelay, slotDropPath, slotIntent, slotTransfers, slotFreezes)
 }
 
 // cancelObsoleteAdmission drops a queued step once the session has recovered or escalated.

@@ -23,6 +23,8 @@ func TestEveryOperationMatchesTheOpenAPIFile(t *testing.T) {
 	checkSessionHistory(t, f, client)
 	checkListing(t, client)
 	checkDrain(t, client, relayURL)
+	checkNodeDrain(t, f, client)
+	checkShardBackup(t, client)
 	checkMembership(t, client)
 	require.Empty(t, client.untestedOperations)
 }
@@ -54,6 +56,7 @@ func checkSessionHistory(t *testing.T, f *fixture, client *validatingClient) {
 	}, steps)
 	transfers := callOperation[api.TransferList](client, "GET /v1/sessions/b/transfers", "", 200).Transfers
 	require.Equal(t, []any{"active", uint64(3 * wire.ChunkSize), markupText}, []any{transfers[0].State, transfers[0].SavedBytes, transfers[1].Failure})
+	require.Empty(t, callOperation[api.FreezeList](client, "GET /v1/sessions/a/freezes", "", 200).Freezes)
 	record := string(callOperation[api.Record](client, "GET /v1/sessions/b/record", "", 200).Protobuf)
 	require.Contains(t, record, "relay-1")
 	require.NotContains(t, record, expert.PathConfigs[2].Password)
@@ -121,6 +124,15 @@ func TestBadRequestsNameTheirCauseAndChangeNothing(t *testing.T) {
 		{"POST /v1/sessions/a/tokens", `{"role": "viewer"}`, 400, "invalid role"},
 		{"GET /v1/sessions?status=frozen", "", 400, `"frozen"`},
 		{"GET /v1/sessions?limit=1001", "", 400, "1 to 1000"},
+		{"GET /v1/sessions?order=size", "", 400, "id or latest_freeze"},
+		{"GET /v1/sessions?min_freeze_ms=-1", "", 400, "min_freeze_ms"},
+		{"GET /v1/sessions?frozen_after=noon", "", 400, "RFC 3339"},
+		{"POST /v1/sessions", `{"field_subject": "` + strings.Repeat("x", 129) + `"}`, 400, "129 bytes"},
+		{"PUT /v1/cluster/nodes/1/drain", "", 409, "no other node is ready"},
+		{"PUT /v1/cluster/nodes/9/drain", "", 404, "not a member"},
+		{"POST /v1/cluster/shards/2/backup", "", 400, "expected 0 to 1"},
+		{"PUT /v1/cluster/shards/0/backup", `{"snapshot": "AAAA"}`, 400, "decode snapshot"},
+		{"PUT /v1/cluster/shards/0/backup", "", 400, "format"},
 		{"GET /v1/sessions/absent", "", 404, "absent"},
 		{"DELETE /v1/sessions/absent", "", 404, "absent"},
 		{"GET /v1/cluster/history?after=yesterday", "", 400, "RFC 3339"},

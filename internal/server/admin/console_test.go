@@ -132,6 +132,7 @@ func TestConsoleAtFullScale(t *testing.T) {
 	require.True(t, p.evaluateCondition("document.querySelector('path.join').getBBox().height > 0"))
 	p.saveScreenshot("overview")
 
+	p.runUntilText("All 12 signaling nodes and 30 relays work")
 	p.runUntilText("turbine-00098", chromedp.Click(chromedp.CSS("header a[href='#view=sessions']")))
 	p.saveScreenshot("sessions")
 	p.runUntilText("turbine-00198", chromedp.Click(chromedp.CSS("[aria-label=Pages] a")))
@@ -139,14 +140,15 @@ func TestConsoleAtFullScale(t *testing.T) {
 	p.runUntilText("Evidence: the other peer answered on a spare path", chromedp.Click(chromedp.CSS("tbody a")))
 	p.runUntilText(markupText)
 	p.saveScreenshot("session")
-	p.runUntilText("\"<b>x</b>\" must start with", chromedp.SendKeys(chromedp.CSS("#search input"), "<b>x</b>\r"))
+	p.runUntilText(`Sessions matching "<b>x</b>"`, chromedp.SendKeys(chromedp.CSS("#search input"), "<b>x</b>\r"))
 	p.runUntilText("peer absent", chromedp.SendKeys(chromedp.CSS("#search input"), "turbine-39999\r"))
+	p.runUntilText("End session", chromedp.Click(chromedp.CSS("tbody a")))
 
 	_, err := f.GetNode(1).EndSession(t.Context(), "turbine-39999")
 	require.NoError(t, err)
 	p.runUntilText("Ended: operator ended")
 	f.servers[2].Close()
-	p.runUntilText("Failed to fetch")
+	p.runUntilText(" s old. 127.0.0.1:")
 	require.True(t, p.evaluateCondition("document.querySelector('main.stale')"))
 
 	start := time.Now()

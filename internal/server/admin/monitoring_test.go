@@ -17,7 +17,7 @@ import (
 var (
 	// selectorPattern captures a metric's name and its label matchers.
 	selectorPattern = regexp.MustCompile(`\b((?:galewright|process|go)_\w+)(\{[^}]*\})?`)
-	matcherPattern  = regexp.MustCompile(`(\w+)(?:=|!=|=~)"([^"]*)"`)
+	matcherPattern  = regexp.MustCompile(`(\w+)(?:=|!=|=~|!~)"([^"]*)"`)
 )
 
 // listExpressions returns the value of every "expr" key in a YAML or JSON document.
@@ -55,7 +55,8 @@ func TestDashboardAndAlertsNameOnlyExistingSeries(t *testing.T) {
 		selectors := selectorPattern.FindAllStringSubmatch(strings.Join(listExpressions(&document), " "), -1)
 		require.NotEmpty(t, selectors)
 		for _, selector := range selectors {
-			require.True(t, strings.Contains(exposition, "# TYPE "+selector[1]+" "), "%s names the unknown metric %s", name, selector[1])
+			isExposed := regexp.MustCompile(`(?m)^` + selector[1] + `[ {]`).MatchString(exposition)
+			require.True(t, isExposed, "%s names the unknown metric %s", name, selector[1])
 			for _, matcher := range matcherPattern.FindAllStringSubmatch(selector[2], -1) {
 				for value := range strings.SplitSeq(matcher[2], "|") {
 					series := selector[1] + "{" + matcher[1] + `="` + value + `"}`

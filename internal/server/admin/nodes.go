@@ -33,6 +33,9 @@ func (s *Server) StartSignaling(config signaling.Config) (*signaling.Node, error
 		if err := node.Err(); err != nil || node.IsReady() {
 			return err
 		}
+		if node.IsDraining() {
+			return errors.New("the node is draining")
+		}
 		return errors.New("the node is not a member, has not caught up, knows no leader for a shard, " +
 			"or reaches no relay while other nodes do")
 	})

@@ -95,6 +95,7 @@ func TestSchemasHaveExactlyTheFieldsOfTheGoTypes(t *testing.T) {
 	for _, value := range []any{
 		api.Error{}, api.Token{}, api.CreatedSession{}, api.SessionSummary{}, api.SessionPage{}, api.Session{}, api.Record{}, api.Peer{}, api.Path{},
 		api.Attempt{}, api.Transfer{}, api.Cluster{}, api.SignalingNode{}, api.Shard{}, api.Relay{}, api.History{}, api.Sample{}, api.Event{}, api.EventData{},
+		api.Freeze{}, api.FreezeRoute{}, api.ShardBackup{},
 	} {
 		goType, fields := reflect.TypeOf(value), map[string]bool{}
 		for _, field := range reflect.VisibleFields(goType) {

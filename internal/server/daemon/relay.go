@@ -29,6 +29,8 @@ func (c *config) defineRelaySettings() {
 	set, s := &c.set, &c.relay
 	parsePort := settings.NewIntegerParser[uint16](math.MaxUint16)
 	settings.Add(set, &s.server.ID, "id", "", settings.ParseText, "relay `ID`, unique in the cluster and stable across restarts").MarkRequired()
+	settings.Add(set, &s.server.Zone, "zone", "", settings.ParseText,
+		"`NAME` of the failure domain; a relayed session's standby goes to another")
 	settings.AddList(set, &s.server.SignalingAddresses, "signaling", "", settings.ParseAddress,
 		"`HOST:PORT` of every signaling node's listen-relay").MarkRequired().MarkReloadable()
 	settings.AddList(set, &s.listen, "listen", "0.0.0.0:"+TURNPort, netip.ParseAddrPort, "UDP `IP:PORT` for STUN and TURN, at most one per address family")

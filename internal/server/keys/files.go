@@ -8,6 +8,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/galewright/galewright/internal/server/settings"
 )
@@ -28,6 +29,7 @@ func ReadSecret(path string) (string, error) {
 }
 
 // ReadCertificate reads a PEM certificate chain and its private key. The paths may be equal.
+// An expired certificate is an error.
 func ReadCertificate(certificatePath, keyPath string) (*tls.Certificate, error) {
 	chain, err := settings.ReadTextFile(certificatePath)
 	if err != nil {
@@ -40,6 +42,9 @@ func ReadCertificate(certificatePath, keyPath string) (*tls.Certificate, error) 
 	certificate, err := tls.X509KeyPair(chain, key)
 	if err != nil {
 		return nil, fmt.Errorf("%s with the key in %s: %w", certificatePath, keyPath, err)
+	}
+	if expiresAt := certificate.Leaf.NotAfter; time.Now().After(expiresAt) {
+		return nil, fmt.Errorf("the certificate in %s expired at %s", certificatePath, expiresAt.Format(time.RFC3339))
 	}
 	return &certificate, nil
 }

@@ -91,6 +91,9 @@ func (n *node) setSignalingDefaults(clusterID string) {
 func (n *node) setRelayDefaults(controlAddresses []string) {
 	n.setDefault("id", n.name)
 	n.setDefault("signaling", controlAddresses...)
+	if n.entry.Zone != "" {
+		n.setDefault("zone", n.entry.Zone)
+	}
 	n.setDefault("listen-tcp", n.getListenAddress(daemon.TURNPort))
 	n.setDefault("listen-admin", n.getListenAddress(relayAdminPort))
 	if isIPAddress(n.entry.Host) {

@@ -10,6 +10,10 @@ import (
 )
 
 func (m *mutation) beginAttempt(begin *wire.BeginAttempt, command *PeerRequest) {
+	// A file can stall beside moving video.
+	if begin.Reason != wire.Reason_PATH_SWITCH && begin.Reason != wire.Reason_FILE_STALLED {
+		m.beginOutage(begin.Reason)
+	}
 	admitsInstance := begin.Step == wire.Step_REJOIN && !m.session.areBothAdmitted()
 	if admitsInstance {
 		m.endOpenAttempt(wire.Outcome_SUPERSEDED)
@@ -86,6 +90,7 @@ func (m *mutation) completeAttempt(pathID uint32) {
 	m.endOpenAttempt(wire.Outcome_RECOVERED)
 	m.getNewestAttempt().RecoveredPath = pathID
 	m.session.RecoveredEpoch = m.grant.Epoch
+	m.endOutage(m.grant.FindPath(wire.PathID(pathID)).Kind)
 	// Only an attempt's beginning puts a path in use, so evidence on a spare path confirms the preferred one.
 	if !m.grant.FindPath(wire.PathID(pathID)).InUse {
 		pathID = m.grant.PreferredPath

@@ -18,13 +18,16 @@ import (
 type Command struct {
 	unknownFields []byte
 	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"formatVersion,omitempty"`
-	// The proposer's Unix time, which the state machine only records, except with mark_rollback.
+	// The proposer's Unix time, which the state machine only records, except in freezes and rollbacks.
 	TimeMs int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"timeMs,omitempty"`
 	// Whether the command's events go to the outbox.
 	RecordEvents bool `protobuf:"varint,30,opt,name=record_events,json=recordEvents,proto3" json:"recordEvents,omitempty"`
 	// With set_degraded, the reason of the session's status.
 	StatusReason wire.Reason `protobuf:"varint,32,opt,name=status_reason,json=statusReason,proto3" json:"statusReason,omitempty"`
-	// Empty for a sweep, acknowledged_events and mark_rollback.
+	// With a command that may begin an outage: the time since the expert last reported health.
+	// With set_absent: the time since the expert was last heard.
+	ExpertAgeMs *uint32 `protobuf:"varint,34,opt,name=expert_age_ms,json=expertAgeMs,proto3,oneof" json:"expertAgeMs,omitempty"`
+	// Empty for a sweep, acknowledged_events, mark_rollback and restore.
 	SessionId string `protobuf:"bytes,3,opt,name=session_id,json=sessionId,proto3" json:"sessionId,omitempty"`
 	// Creates the session unless it exists.
 	Create   bool              `protobuf:"varint,4,opt,name=create,proto3" json:"create,omitempty"`
@@ -43,7 +46,9 @@ type Command struct {
 	// Deletes the events with these sequences, in ascending order, from the outbox.
 	AcknowledgedEvents []uint64 `protobuf:"varint,31,rep,packed,name=acknowledged_events,json=acknowledgedEvents,proto3" json:"acknowledgedEvents,omitempty"`
 	// States that the shard may have lost commits, so that no version, epoch or event sequence is used twice.
-	MarkRollback bool `protobuf:"varint,33,opt,name=mark_rollback,json=markRollback,proto3" json:"markRollback,omitempty"`
+	MarkRollback bool          `protobuf:"varint,33,opt,name=mark_rollback,json=markRollback,proto3" json:"markRollback,omitempty"`
+	SetAbsent    *bool         `protobuf:"varint,35,opt,name=set_absent,json=setAbsent,proto3,oneof" json:"setAbsent,omitempty"`
+	Restore      *RestoreChunk `protobuf:"bytes,36,opt,name=restore,proto3" json:"restore,omitempty"`
 }
 
 func (x *Command) Reset() {
@@ -78,6 +83,13 @@ func (x *Command) GetStatusReason() wire.Reason {
 		return x.StatusReason
 	}
 	return wire.Reason(0)
+}
+
+func (x *Command) GetExpertAgeMs() uint32 {
+	if x != nil && x.ExpertAgeMs != nil {
+		return *x.ExpertAgeMs
+	}
+	return 0
 }
 
 func (x *Command) GetSessionId() string {
@@ -164,6 +176,64 @@ func (x *Command) GetMarkRollback() bool {
 	return false
 }
 
+func (x *Command) GetSetAbsent() bool {
+	if x != nil && x.SetAbsent != nil {
+		return *x.SetAbsent
+	}
+	return false
+}
+
+func (x *Command) GetRestore() *RestoreChunk {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+// Part of an encoded Snapshot. The last part replaces the state of an empty shard and marks a rollback.
+type RestoreChunk struct {
+	unknownFields []byte
+	// As in Restoration.
+	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Offset uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data   []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	IsLast bool   `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3" json:"isLast,omitempty"`
+}
+
+func (x *RestoreChunk) Reset() {
+	*x = RestoreChunk{}
+}
+
+func (*RestoreChunk) ProtoMessage() {}
+
+func (x *RestoreChunk) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *RestoreChunk) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *RestoreChunk) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *RestoreChunk) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
 type RegisterInstance struct {
 	unknownFields []byte
 	Role          wire.Role      `protobuf:"varint,1,opt,name=role,proto3" json:"role,omitempty"`
@@ -173,7 +243,8 @@ type RegisterInstance struct {
 	// True if the token is younger than the retention of ended sessions.
 	TokenRecent bool `protobuf:"varint,4,opt,name=token_recent,json=tokenRecent,proto3" json:"tokenRecent,omitempty"`
 	// True if the instance has received an update, so that it cannot be a new one.
-	WasRegistered bool `protobuf:"varint,5,opt,name=was_registered,json=wasRegistered,proto3" json:"wasRegistered,omitempty"`
+	WasRegistered bool   `protobuf:"varint,5,opt,name=was_registered,json=wasRegistered,proto3" json:"wasRegistered,omitempty"`
+	Subject       string `protobuf:"bytes,6,opt,name=subject,proto3" json:"subject,omitempty"`
 }
 
 func (x *RegisterInstance) Reset() {
@@ -215,6 +286,13 @@ func (x *RegisterInstance) GetWasRegistered() bool {
 		return x.WasRegistered
 	}
 	return false
+}
+
+func (x *RegisterInstance) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
 }
 
 type PeerRequest struct {
@@ -393,12 +471,15 @@ func (m *Command) CloneVT() *Command {
 	r.RetirePath = m.RetirePath
 	r.End = m.End
 	r.MarkRollback = m.MarkRollback
+	r.ExpertAgeMs = protobuf_go_lite.ClonePtr(m.ExpertAgeMs)
 	r.Register = protobuf_go_lite.CloneVTValue(m.Register)
 	r.Request = protobuf_go_lite.CloneVTValue(m.Request)
 	r.SetCredentials = protobuf_go_lite.CloneVTValue(m.SetCredentials)
 	r.SetDegraded = protobuf_go_lite.ClonePtr(m.SetDegraded)
 	r.Sweep = protobuf_go_lite.CloneVTValue(m.Sweep)
 	r.AcknowledgedEvents = protobuf_go_lite.CloneSlice(m.AcknowledgedEvents)
+	r.SetAbsent = protobuf_go_lite.ClonePtr(m.SetAbsent)
+	r.Restore = protobuf_go_lite.CloneVTValue(m.Restore)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -406,6 +487,25 @@ func (m *Command) CloneVT() *Command {
 }
 
 func (m *Command) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *RestoreChunk) CloneVT() *RestoreChunk {
+	if m == nil {
+		return (*RestoreChunk)(nil)
+	}
+	r := new(RestoreChunk)
+	r.Offset = m.Offset
+	r.IsLast = m.IsLast
+	r.Digest = protobuf_go_lite.CloneBytes(m.Digest)
+	r.Data = protobuf_go_lite.CloneBytes(m.Data)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *RestoreChunk) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -418,6 +518,7 @@ func (m *RegisterInstance) CloneVT() *RegisterInstance {
 	r.SessionKnown = m.SessionKnown
 	r.TokenRecent = m.TokenRecent
 	r.WasRegistered = m.WasRegistered
+	r.Subject = m.Subject
 	r.Instance = protobuf_go_lite.CloneVTValue(m.Instance)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -543,11 +644,48 @@ func (this *Command) EqualVT(that *Command) bool {
 	if this.MarkRollback != that.MarkRollback {
 		return false
 	}
+	if !protobuf_go_lite.EqualPtr(this.ExpertAgeMs, that.ExpertAgeMs) {
+		return false
+	}
+	if !protobuf_go_lite.EqualPtr(this.SetAbsent, that.SetAbsent) {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Restore, that.Restore) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Command) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Command)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *RestoreChunk) EqualVT(that *RestoreChunk) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !protobuf_go_lite.EqualBytes(this.Digest, that.Digest) {
+		return false
+	}
+	if this.Offset != that.Offset {
+		return false
+	}
+	if !protobuf_go_lite.EqualBytes(this.Data, that.Data) {
+		return false
+	}
+	if this.IsLast != that.IsLast {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RestoreChunk) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*RestoreChunk)
 	if !ok {
 		return false
 	}
@@ -572,6 +710,9 @@ func (this *RegisterInstance) EqualVT(that *RegisterInstance) bool {
 		return false
 	}
 	if this.WasRegistered != that.WasRegistered {
+		return false
+	}
+	if this.Subject != that.Subject {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -706,6 +847,32 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Restore != nil {
+		size, err := m.Restore.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa2
+	}
+	if m.SetAbsent != nil {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, *m.SetAbsent)
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.ExpertAgeMs != nil {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(*m.ExpertAgeMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.MarkRollback {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.MarkRollback)
 		i--
@@ -817,6 +984,58 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *RestoreChunk) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RestoreChunk) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RestoreChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.IsLast {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsLast)
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.Data) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Data)
+		i--
+		dAtA[i] = 0x1a
+	}
+	if m.Offset != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Offset))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Digest) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Digest)
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *RegisterInstance) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -845,6 +1064,11 @@ func (m *RegisterInstance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Subject) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Subject)
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.WasRegistered {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.WasRegistered)
@@ -1105,6 +1329,26 @@ func (m *Command) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintPacked(2, m.AcknowledgedEvents)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.StatusReason)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.MarkRollback)
+	n += protobuf_go_lite.SizeVarintPtr(2, m.ExpertAgeMs)
+	n += protobuf_go_lite.SizeBoolPtr(2, m.SetAbsent)
+	if m.Restore != nil {
+		l = m.Restore.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RestoreChunk) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Digest)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Offset)
+	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Data)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsLast)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1123,6 +1367,7 @@ func (m *RegisterInstance) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.SessionKnown)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.TokenRecent)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.WasRegistered)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Subject)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1400,6 +1645,119 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.MarkRollback = bool(v)
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpertAgeMs", wireType)
+			}
+			var v uint32
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ExpertAgeMs = &v
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetAbsent", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			b := bool(v)
+			m.SetAbsent = &b
+		case 36:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restore", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Restore == nil {
+				m.Restore = &RestoreChunk{}
+			}
+			if err := m.Restore.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RestoreChunk) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RestoreChunk: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RestoreChunk: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			m.Digest, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.Digest, dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Offset", wireType)
+			}
+			m.Offset = 0
+			m.Offset, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Data", wireType)
+			}
+			m.Data, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.Data, dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLast", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsLast = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -1498,6 +1856,16 @@ func (m *RegisterInstance) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.WasRegistered = bool(v)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Subject", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Subject = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -19,7 +19,7 @@ func (m *mutation) registerInstance(command *RegisterInstance) Result {
 	case command.WasRegistered:
 		return instanceNotFound
 	}
-	participant := &Participant{Peer: &wire.Peer{
+	participant := &Participant{Subject: command.Subject, Peer: &wire.Peer{
 		Role: role, Instance: instance,
 		Generation: previous.GetPeer().GetGeneration() + 1, Intent: previous.GetPeer().GetIntent(),
 	}}
@@ -37,6 +37,7 @@ func (m *mutation) registerInstance(command *RegisterInstance) Result {
 		m.session.Field = participant
 	} else {
 		m.session.Expert = participant
+		m.expertReplaced()
 	}
 	m.session.ActiveClockMs = m.clockMs
 	m.markChanged(&participant.Version)

@@ -16,6 +16,8 @@ type mutation struct {
 	version uint64
 	timeMs  int64
 	clockMs uint64
+	// expertAgeMs is that of the command.
+	expertAgeMs *uint32
 	// outbox is nil unless the command records events.
 	outbox *outbox
 }
@@ -23,7 +25,7 @@ type mutation struct {
 func (r *Registry) beginMutation(session *Session, command *Command) *mutation {
 	m := &mutation{
 		session: session, grant: session.Grant, format: format(command.FormatVersion),
-		version: session.Version + 1, timeMs: command.TimeMs, clockMs: r.clockMs,
+		version: session.Version + 1, timeMs: command.TimeMs, clockMs: r.clockMs, expertAgeMs: command.ExpertAgeMs,
 	}
 	if command.RecordEvents {
 		m.outbox = r.outbox
@@ -55,6 +57,11 @@ func (m *mutation) execute(command *Command) Result {
 	case command.SetDegraded != nil:
 		m.setDegraded(*command.SetDegraded, command.StatusReason)
 		return applied
+	case command.SetAbsent != nil:
+		if m.session.Absent = *command.SetAbsent && m.session.Degraded; m.session.Absent {
+			m.suspendOutage()
+		}
+		return applied
 	case command.End != wire.Reason_NO_REASON:
 		m.endSession(command.End)
 		return applied
@@ -84,6 +91,8 @@ func (m *mutation) executeRequest(command *PeerRequest) Result {
 		m.dropPaths(func(path *wire.Path) bool { return path.Id == operation.DropPath.Path })
 	case *wire.Request_SetIntent:
 		m.setIntent(command.Role, operation.SetIntent)
+	case *wire.Request_RecordFreezes:
+		m.recordReportedFreezes(operation.RecordFreezes)
 	case *wire.Request_ChangeTransfers:
 		return m.changeTransfers(command, operation.ChangeTransfers.GetChanges())
 	}
@@ -104,15 +113,19 @@ func (m *mutation) setIntent(role wire.Role, intent *wire.Intent) {
 func (m *mutation) setDegraded(isDegraded bool, reason wire.Reason) {
 	if isDegraded && !m.session.Degraded {
 		m.recordEvent(&Event{Kind: EventKind_SESSION_DEGRADED, Reason: reason})
+		m.beginOutage(reason)
 	} else if !isDegraded && m.session.Degraded {
 		m.recordEvent(&Event{Kind: EventKind_SESSION_RECOVERED})
+		m.endOutage(m.grant.FindPath(wire.PathID(m.grant.ActivePath)).GetKind())
+		m.session.Absent = false
 	}
 	m.session.Degraded = isDegraded
 }
 
 func (m *mutation) endSession(reason wire.Reason) {
 	m.session.EndReason, m.session.EndedAtMs, m.session.ActiveClockMs = reason, m.timeMs, m.clockMs
-	m.session.Degraded = false
+	m.session.Degraded, m.session.Absent = false, false
+	m.endOutage(wire.PathKind_NO_PATH_KIND)
 	m.endOpenAttempt(wire.Outcome_CANCELLED)
 	m.dropPaths(func(*wire.Path) bool { return true })
 	for _, transfer := range m.session.Transfers {

@@ -11,7 +11,7 @@ const (
 	// MaxOutboxLength and maxOutboxSize, in encoded bytes, limit the unacknowledged events of a shard.
 	MaxOutboxLength = 1 << 15
 	maxOutboxSize   = 32 << 20
-	// sessionShareSize is what one session's transfer events may occupy while the outbox is over half
+	// sessionShareSize is what one session's transfer and freeze events may occupy while the outbox is over half
 	// full. Its status events have twice that, and its end is always recorded.
 	sessionShareSize = 4 << 10
 )
@@ -44,7 +44,8 @@ func (o *outbox) exceedsShare(sessionID string, kind EventKind) bool {
 		return false
 	}
 	size := o.sessionSizes[sessionID]
-	return size >= 2*sessionShareSize || size >= sessionShareSize && kind == EventKind_TRANSFER_FINISHED
+	isStatus := kind == EventKind_SESSION_DEGRADED || kind == EventKind_SESSION_RECOVERED
+	return size >= 2*sessionShareSize || size >= sessionShareSize && !isStatus
 }
 
 // CopyOutbox returns a copy that later commands do not change. The caller must not modify its events.

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/galewright/galewright/internal/wire"
@@ -27,7 +28,7 @@ func (s *Session) checkRequest(command *PeerRequest, version format) Result {
 	if err := ValidateRequest(request); err != nil {
 		return rejectAsInvalid(err)
 	}
-	if s.HasEnded() {
+	if s.HasEnded() && request.GetRecordFreezes() == nil {
 		return sessionEnded
 	}
 	result := s.checkPrecondition(command.Role, request, version)
@@ -58,6 +59,10 @@ func (s *Session) checkPrecondition(role wire.Role, request *wire.Request, versi
 		return s.checkPathAccess(role, operation.DropPath.GetPath())
 	case *wire.Request_SetIntent:
 		return checkIntent(s.GetPeer(role), operation.SetIntent)
+	case *wire.Request_RecordFreezes:
+		if role != wire.Role_EXPERT {
+			return rejectAsInvalid(errors.New("only the expert reports freezes"))
+		}
 	}
 	return applied
 }

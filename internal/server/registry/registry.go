@@ -69,6 +69,8 @@ type Registry struct {
 	clockMs  uint64
 	sessions map[string]*Session
 	outbox   *outbox
+	// restoration is nil unless the shard has received part of a backup.
+	restoration *Restoration
 }
 
 // New returns an empty registry.
@@ -115,6 +117,9 @@ func (r *Registry) executeCommand(command *Command) Result {
 	}
 	if command.MarkRollback {
 		return r.markRollback(uint64(max(command.TimeMs, 0)))
+	}
+	if command.Restore != nil {
+		return r.restoreChunk(command.Restore, uint64(max(command.TimeMs, 0)))
 	}
 	if len(command.AcknowledgedEvents) > 0 {
 		return r.outbox.deleteEvents(command.AcknowledgedEvents)
@@ -171,7 +176,9 @@ func (r *Registry) sweep(command *Command) Result {
 
 // Snapshot serializes the whole state. Equal states give equal bytes.
 func (r *Registry) Snapshot() ([]byte, error) {
-	snapshot := &Snapshot{FormatVersion: FormatVersion, ClockMs: r.clockMs, Outbox: r.outbox.Outbox}
+	snapshot := &Snapshot{
+		FormatVersion: FormatVersion, ClockMs: r.clockMs, Outbox: r.outbox.Outbox, Restoration: r.restoration,
+	}
 	for _, id := range r.ListSessionIDs() {
 		snapshot.Sessions = append(snapshot.Sessions, r.sessions[id])
 	}
@@ -187,7 +194,7 @@ func (r *Registry) Restore(encoded []byte) error {
 	if err := checkFormat(snapshot.FormatVersion); err != nil {
 		return err
 	}
-	r.clockMs, r.outbox = snapshot.ClockMs, newOutbox(snapshot.Outbox)
+	r.clockMs, r.outbox, r.restoration = snapshot.ClockMs, newOutbox(snapshot.Outbox), snapshot.Restoration
 	r.sessions = make(map[string]*Session, len(snapshot.Sessions))
 	for _, session := range snapshot.Sessions {
 		r.sessions[session.Id] = session

@@ -13,8 +13,8 @@ import (
 	strconv "strconv"
 )
 
-// The stored state of one shard. Fields named *_at_ms are Unix times. No decision of the state
-// machine depends on them, but a new leader continues a deadline from Attempt.started_at_ms.
+// The stored state of one shard. Fields named *_at_ms are Unix times. Only freeze records
+// depend on them, and a new leader continues a deadline from Attempt.started_at_ms.
 // Fields named *_clock_ms are readings of the shard clock.
 
 type EventKind int32
@@ -25,6 +25,7 @@ const (
 	EventKind_SESSION_RECOVERED EventKind = 2
 	EventKind_SESSION_ENDED     EventKind = 3
 	EventKind_TRANSFER_FINISHED EventKind = 4
+	EventKind_FREEZE_RECORDED   EventKind = 5
 )
 
 // Enum value maps for EventKind.
@@ -35,6 +36,7 @@ var (
 		2: "SESSION_RECOVERED",
 		3: "SESSION_ENDED",
 		4: "TRANSFER_FINISHED",
+		5: "FREEZE_RECORDED",
 	}
 	EventKind_value = map[string]int32{
 		"NO_EVENT_KIND":     0,
@@ -42,6 +44,7 @@ var (
 		"SESSION_RECOVERED": 2,
 		"SESSION_ENDED":     3,
 		"TRANSFER_FINISHED": 4,
+		"FREEZE_RECORDED":   5,
 	}
 )
 
@@ -64,8 +67,9 @@ type Snapshot struct {
 	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"formatVersion,omitempty"`
 	ClockMs       uint64 `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clockMs,omitempty"`
 	// Sorted by ID.
-	Sessions []*Session `protobuf:"bytes,3,rep,name=sessions,proto3" json:"sessions,omitempty"`
-	Outbox   *Outbox    `protobuf:"bytes,10,opt,name=outbox,proto3" json:"outbox,omitempty"`
+	Sessions    []*Session   `protobuf:"bytes,3,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	Outbox      *Outbox      `protobuf:"bytes,10,opt,name=outbox,proto3" json:"outbox,omitempty"`
+	Restoration *Restoration `protobuf:"bytes,11,opt,name=restoration,proto3" json:"restoration,omitempty"`
 }
 
 func (x *Snapshot) Reset() {
@@ -98,6 +102,42 @@ func (x *Snapshot) GetSessions() []*Session {
 func (x *Snapshot) GetOutbox() *Outbox {
 	if x != nil {
 		return x.Outbox
+	}
+	return nil
+}
+
+func (x *Snapshot) GetRestoration() *Restoration {
+	if x != nil {
+		return x.Restoration
+	}
+	return nil
+}
+
+// The backup that the shard is receiving, or that it was last restored from.
+type Restoration struct {
+	unknownFields []byte
+	// SHA-256 of the whole snapshot.
+	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The chunks so far; empty once the last has arrived.
+	Received []byte `protobuf:"bytes,2,opt,name=received,proto3" json:"received,omitempty"`
+}
+
+func (x *Restoration) Reset() {
+	*x = Restoration{}
+}
+
+func (*Restoration) ProtoMessage() {}
+
+func (x *Restoration) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Restoration) GetReceived() []byte {
+	if x != nil {
+		return x.Received
 	}
 	return nil
 }
@@ -135,6 +175,9 @@ type Session struct {
 	// The versions and epochs that lost commits may have used, oldest first. The session skips them.
 	VersionGaps []*Gap `protobuf:"bytes,18,rep,name=version_gaps,json=versionGaps,proto3" json:"versionGaps,omitempty"`
 	EpochGaps   []*Gap `protobuf:"bytes,19,rep,name=epoch_gaps,json=epochGaps,proto3" json:"epochGaps,omitempty"`
+	// As degraded, which stays true, for the status ABSENT.
+	Absent  bool       `protobuf:"varint,20,opt,name=absent,proto3" json:"absent,omitempty"`
+	Freezes *FreezeLog `protobuf:"bytes,21,opt,name=freezes,proto3" json:"freezes,omitempty"`
 }
 
 func (x *Session) Reset() {
@@ -276,6 +319,74 @@ func (x *Session) GetEpochGaps() []*Gap {
 	return nil
 }
 
+func (x *Session) GetAbsent() bool {
+	if x != nil {
+		return x.Absent
+	}
+	return false
+}
+
+func (x *Session) GetFreezes() *FreezeLog {
+	if x != nil {
+		return x.Freezes
+	}
+	return nil
+}
+
+type FreezeLog struct {
+	unknownFields []byte
+	// The last MaxFreezeCount that were recorded, each encoded for the same reason as attempt_history.
+	History [][]byte `protobuf:"bytes,1,rep,name=history,proto3" json:"history,omitempty"`
+	// The recorded freeze with the latest start.
+	Latest *wire.Freeze `protobuf:"bytes,2,opt,name=latest,proto3" json:"latest,omitempty"`
+	// Totals of all that were recorded.
+	Count   uint64 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	TotalMs uint64 `protobuf:"varint,4,opt,name=total_ms,json=totalMs,proto3" json:"totalMs,omitempty"`
+	// The outage in progress. It is recorded only once it is estimated; otherwise the expert reports it.
+	Open *wire.Freeze `protobuf:"bytes,5,opt,name=open,proto3" json:"open,omitempty"`
+}
+
+func (x *FreezeLog) Reset() {
+	*x = FreezeLog{}
+}
+
+func (*FreezeLog) ProtoMessage() {}
+
+func (x *FreezeLog) GetHistory() [][]byte {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *FreezeLog) GetLatest() *wire.Freeze {
+	if x != nil {
+		return x.Latest
+	}
+	return nil
+}
+
+func (x *FreezeLog) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *FreezeLog) GetTotalMs() uint64 {
+	if x != nil {
+		return x.TotalMs
+	}
+	return 0
+}
+
+func (x *FreezeLog) GetOpen() *wire.Freeze {
+	if x != nil {
+		return x.Open
+	}
+	return nil
+}
+
 // The numbers from first to last, inclusive.
 type Gap struct {
 	unknownFields []byte
@@ -317,6 +428,10 @@ type Participant struct {
 	RegisteredVersion uint64 `protobuf:"varint,5,opt,name=registered_version,json=registeredVersion,proto3" json:"registeredVersion,omitempty"`
 	// The current instance's requests with a lower ID create no transfer. A refusal of offers raises it.
 	MinOfferRequestId uint64 `protobuf:"varint,6,opt,name=min_offer_request_id,json=minOfferRequestId,proto3" json:"minOfferRequestId,omitempty"`
+	// The "sub" claim of the token with which the current instance registered.
+	Subject string `protobuf:"bytes,7,opt,name=subject,proto3" json:"subject,omitempty"`
+	// The start, on its own clock, of the last freeze that the current instance reported.
+	LastFreezeStartMs int64 `protobuf:"varint,8,opt,name=last_freeze_start_ms,json=lastFreezeStartMs,proto3" json:"lastFreezeStartMs,omitempty"`
 }
 
 func (x *Participant) Reset() {
@@ -363,6 +478,20 @@ func (x *Participant) GetRegisteredVersion() uint64 {
 func (x *Participant) GetMinOfferRequestId() uint64 {
 	if x != nil {
 		return x.MinOfferRequestId
+	}
+	return 0
+}
+
+func (x *Participant) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Participant) GetLastFreezeStartMs() int64 {
+	if x != nil {
+		return x.LastFreezeStartMs
 	}
 	return 0
 }
@@ -605,6 +734,7 @@ type Event struct {
 	// The finished transfer, with saved_bytes in place of its ranges.
 	Transfer   *wire.Transfer `protobuf:"bytes,7,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	SavedBytes uint64         `protobuf:"varint,8,opt,name=saved_bytes,json=savedBytes,proto3" json:"savedBytes,omitempty"`
+	Freeze     *wire.Freeze   `protobuf:"bytes,9,opt,name=freeze,proto3" json:"freeze,omitempty"`
 }
 
 func (x *Event) Reset() {
@@ -669,6 +799,13 @@ func (x *Event) GetSavedBytes() uint64 {
 	return 0
 }
 
+func (x *Event) GetFreeze() *wire.Freeze {
+	if x != nil {
+		return x.Freeze
+	}
+	return nil
+}
+
 func (m *Snapshot) CloneVT() *Snapshot {
 	if m == nil {
 		return (*Snapshot)(nil)
@@ -678,6 +815,7 @@ func (m *Snapshot) CloneVT() *Snapshot {
 	r.ClockMs = m.ClockMs
 	r.Sessions = protobuf_go_lite.CloneVTSlice(m.Sessions)
 	r.Outbox = protobuf_go_lite.CloneVTValue(m.Outbox)
+	r.Restoration = protobuf_go_lite.CloneVTValue(m.Restoration)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -685,6 +823,23 @@ func (m *Snapshot) CloneVT() *Snapshot {
 }
 
 func (m *Snapshot) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Restoration) CloneVT() *Restoration {
+	if m == nil {
+		return (*Restoration)(nil)
+	}
+	r := new(Restoration)
+	r.Digest = protobuf_go_lite.CloneBytes(m.Digest)
+	r.Received = protobuf_go_lite.CloneBytes(m.Received)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Restoration) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -703,6 +858,7 @@ func (m *Session) CloneVT() *Session {
 	r.EndedAtMs = m.EndedAtMs
 	r.ActiveClockMs = m.ActiveClockMs
 	r.LastPathId = m.LastPathId
+	r.Absent = m.Absent
 	r.Grant = protobuf_go_lite.CloneVTValue(m.Grant)
 	r.Placements = protobuf_go_lite.CloneVTSlice(m.Placements)
 	r.Field = protobuf_go_lite.CloneVTValue(m.Field)
@@ -712,6 +868,7 @@ func (m *Session) CloneVT() *Session {
 	r.AttemptHistory = protobuf_go_lite.CloneBytes(m.AttemptHistory)
 	r.VersionGaps = protobuf_go_lite.CloneVTSlice(m.VersionGaps)
 	r.EpochGaps = protobuf_go_lite.CloneVTSlice(m.EpochGaps)
+	r.Freezes = protobuf_go_lite.CloneVTValue(m.Freezes)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -719,6 +876,26 @@ func (m *Session) CloneVT() *Session {
 }
 
 func (m *Session) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *FreezeLog) CloneVT() *FreezeLog {
+	if m == nil {
+		return (*FreezeLog)(nil)
+	}
+	r := new(FreezeLog)
+	r.Count = m.Count
+	r.TotalMs = m.TotalMs
+	r.History = protobuf_go_lite.CloneBytesSlice(m.History)
+	r.Latest = protobuf_go_lite.CloneVTValue(m.Latest)
+	r.Open = protobuf_go_lite.CloneVTValue(m.Open)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *FreezeLog) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -748,6 +925,8 @@ func (m *Participant) CloneVT() *Participant {
 	r.MinAttemptRequestId = m.MinAttemptRequestId
 	r.RegisteredVersion = m.RegisteredVersion
 	r.MinOfferRequestId = m.MinOfferRequestId
+	r.Subject = m.Subject
+	r.LastFreezeStartMs = m.LastFreezeStartMs
 	r.Peer = protobuf_go_lite.CloneVTValue(m.Peer)
 	r.Replaced = protobuf_go_lite.CloneVTSlice(m.Replaced)
 	if len(m.unknownFields) > 0 {
@@ -855,6 +1034,7 @@ func (m *Event) CloneVT() *Event {
 	r.Reason = m.Reason
 	r.SavedBytes = m.SavedBytes
 	r.Transfer = protobuf_go_lite.CloneVTValue(m.Transfer)
+	r.Freeze = protobuf_go_lite.CloneVTValue(m.Freeze)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -883,11 +1063,36 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 	if !protobuf_go_lite.IsEqualVT(this.Outbox, that.Outbox) {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.Restoration, that.Restoration) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Snapshot) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Snapshot)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Restoration) EqualVT(that *Restoration) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !protobuf_go_lite.EqualBytes(this.Digest, that.Digest) {
+		return false
+	}
+	if !protobuf_go_lite.EqualBytes(this.Received, that.Received) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Restoration) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*Restoration)
 	if !ok {
 		return false
 	}
@@ -956,11 +1161,48 @@ func (this *Session) EqualVT(that *Session) bool {
 	if !protobuf_go_lite.EqualVTSliceImplicit(this.EpochGaps, that.EpochGaps, func() *Gap { return &Gap{} }) {
 		return false
 	}
+	if this.Absent != that.Absent {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Freezes, that.Freezes) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Session) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Session)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *FreezeLog) EqualVT(that *FreezeLog) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !protobuf_go_lite.EqualBytesSlice(this.History, that.History) {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Latest, that.Latest) {
+		return false
+	}
+	if this.Count != that.Count {
+		return false
+	}
+	if this.TotalMs != that.TotalMs {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Open, that.Open) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *FreezeLog) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*FreezeLog)
 	if !ok {
 		return false
 	}
@@ -1010,6 +1252,12 @@ func (this *Participant) EqualVT(that *Participant) bool {
 		return false
 	}
 	if this.MinOfferRequestId != that.MinOfferRequestId {
+		return false
+	}
+	if this.Subject != that.Subject {
+		return false
+	}
+	if this.LastFreezeStartMs != that.LastFreezeStartMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1182,6 +1430,9 @@ func (this *Event) EqualVT(that *Event) bool {
 	if this.SavedBytes != that.SavedBytes {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.Freeze, that.Freeze) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1221,6 +1472,16 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Restoration != nil {
+		size, err := m.Restoration.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
+	}
 	if m.Outbox != nil {
 		size, err := m.Outbox.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1256,6 +1517,48 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Restoration) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Restoration) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Restoration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Received) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Received)
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Digest) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Digest)
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Session) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1284,6 +1587,25 @@ func (m *Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Freezes != nil {
+		size, err := m.Freezes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
+	if m.Absent {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Absent)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.EpochGaps) > 0 {
 		for iNdEx := len(m.EpochGaps) - 1; iNdEx >= 0; iNdEx-- {
@@ -1441,6 +1763,75 @@ func (m *Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *FreezeLog) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *FreezeLog) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *FreezeLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Open != nil {
+		size, err := m.Open.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if m.TotalMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TotalMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Count != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Count))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Latest != nil {
+		size, err := m.Latest.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.History) > 0 {
+		for iNdEx := len(m.History) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeBytes(dAtA, i, m.History[iNdEx])
+			i--
+			dAtA[i] = 0xa
+		}
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Gap) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1511,6 +1902,16 @@ func (m *Participant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.LastFreezeStartMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LastFreezeStartMs))
+		i--
+		dAtA[i] = 0x40
+	}
+	if len(m.Subject) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Subject)
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.MinOfferRequestId != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MinOfferRequestId))
@@ -1843,6 +2244,16 @@ func (m *Event) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Freeze != nil {
+		size, err := m.Freeze.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if m.SavedBytes != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SavedBytes))
 		i--
@@ -1907,6 +2318,22 @@ func (m *Snapshot) SizeVT() (n int) {
 		l = m.Outbox.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	if m.Restoration != nil {
+		l = m.Restoration.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Restoration) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Digest)
+	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Received)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1960,6 +2387,32 @@ func (m *Session) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.Absent)
+	if m.Freezes != nil {
+		l = m.Freezes.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *FreezeLog) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeBytesSlice(1, m.History)
+	if m.Latest != nil {
+		l = m.Latest.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Count)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.TotalMs)
+	if m.Open != nil {
+		l = m.Open.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1994,6 +2447,8 @@ func (m *Participant) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MinAttemptRequestId)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.RegisteredVersion)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MinOfferRequestId)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Subject)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.LastFreezeStartMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2086,6 +2541,10 @@ func (m *Event) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.SavedBytes)
+	if m.Freeze != nil {
+		l = m.Freeze.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2156,6 +2615,79 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restoration", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Restoration == nil {
+				m.Restoration = &Restoration{}
+			}
+			if err := m.Restoration.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Restoration) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Restoration: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Restoration: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			m.Digest, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.Digest, dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Received", wireType)
+			}
+			m.Received, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.Received, dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -2410,6 +2942,131 @@ func (m *Session) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Absent", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Absent = bool(v)
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Freezes", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Freezes == nil {
+				m.Freezes = &FreezeLog{}
+			}
+			if err := m.Freezes.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *FreezeLog) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: FreezeLog: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: FreezeLog: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+			}
+			var v []byte
+			v, iNdEx, err = protobuf_go_lite.DecodeBytes(dAtA, iNdEx, true)
+			if err != nil {
+				return err
+			}
+			m.History = append(m.History, v)
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Latest", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Latest == nil {
+				m.Latest = &wire.Freeze{}
+			}
+			if err := m.Latest.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Count", wireType)
+			}
+			m.Count = 0
+			m.Count, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TotalMs", wireType)
+			}
+			m.TotalMs = 0
+			m.TotalMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Open", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Open == nil {
+				m.Open = &wire.Freeze{}
+			}
+			if err := m.Open.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -2573,6 +3230,25 @@ func (m *Participant) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MinOfferRequestId = 0
 			m.MinOfferRequestId, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Subject", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Subject = v
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastFreezeStartMs", wireType)
+			}
+			m.LastFreezeStartMs = 0
+			m.LastFreezeStartMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
@@ -3096,6 +3772,21 @@ func (m *Event) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Freeze", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Freeze == nil {
+				m.Freeze = &wire.Freeze{}
+			}
+			if err := m.Freeze.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

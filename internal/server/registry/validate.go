@@ -14,6 +14,8 @@ const (
 	// the unknown fields of these messages. The known fields need at most 2,945 and 12 bytes.
 	maxOfferSize = 3 << 10
 	maxRangeSize = 16
+	// maxFreezeSize does the same for a freeze, whose known fields need at most 200 bytes.
+	maxFreezeSize = 256
 )
 
 // ValidateRequest returns an error if request cannot apply to any session.
@@ -29,6 +31,8 @@ func ValidateRequest(request *wire.Request) error {
 		}
 	case *wire.Request_ChangeTransfers:
 		return validateTransferChanges(operation.ChangeTransfers.GetChanges())
+	case *wire.Request_RecordFreezes:
+		return validateFreezes(operation.RecordFreezes)
 	}
 	return nil
 }

@@ -48,6 +48,8 @@ type Address struct {
 type Config struct {
 	// ID is unique in the cluster, and the same after a restart.
 	ID string
+	// Zone is the failure domain. A session's second relay path goes to another one.
+	Zone string
 	// Addresses has at most one IPv4 and one IPv6 entry.
 	Addresses []Address
 	// TCPListener, if not nil, accepts TURN over TCP. The server closes it.

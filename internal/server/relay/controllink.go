@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -89,6 +90,7 @@ func (s *Server) writeReports(ctx context.Context, conn *control.Conn, link *con
 	first.Hello = &control.Hello{
 		ProtocolVersion: control.ProtocolVersion,
 		RelayId:         s.config.ID,
+		Zone:            s.config.Zone,
 		Incarnation:     s.incarnation,
 		TurnUrls:        s.ListTURNURLs(),
 		StunUrls:        s.ListSTUNURLs(),
@@ -133,6 +135,9 @@ func (s *Server) readCommands(conn *control.Conn, link *controlLink) error {
 		var command control.Command
 		if err := conn.Read(&command); err != nil {
 			return err
+		}
+		if command.Refusal != "" {
+			return fmt.Errorf("the signaling node refuses this relay: %s", command.Refusal)
 		}
 		s.applyCommand(&command, link)
 		s.resumeDeferredRequests(writer)

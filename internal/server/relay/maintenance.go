@@ -50,7 +50,9 @@ func (s *Server) sweepPathsLocked(now time.Duration) {
 			}
 		}
 		if byteCount > 0 {
-			p.idleAt = now + pathIdleTimeout
+			p.idleAt, p.abandonedAt = now+pathIdleTimeout, now+abandonedPathTimeout
+		} else if s.draining && now >= p.abandonedAt {
+			continue
 		}
 		rate := int64(float64(8*byteCount) / elapsed.Seconds())
 		load.EgressRate += rate

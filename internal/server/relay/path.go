@@ -14,6 +14,9 @@ const (
 	// pathIdleTimeout is how long a path without a lease survives without traffic.
 	// It covers a link outage during a registry outage, when no new path can be granted.
 	pathIdleTimeout = 2 * time.Minute
+	// abandonedPathTimeout is the time without traffic after which a path no longer holds a drain.
+	// Peers probe even a standby path every 10 s.
+	abandonedPathTimeout = 15 * time.Second
 	// maxPathAllocations is the quota of one credential: two peers with two
 	// interfaces and three transports each, and slack for restarts.
 	maxPathAllocations = 16
@@ -31,6 +34,8 @@ type path struct {
 	settings    atomic.Pointer[control.Path]
 	allocations []*allocation
 	idleAt      time.Duration
+	// abandonedAt is abandonedPathTimeout after the reservation or the last traffic.
+	abandonedAt time.Duration
 	// retired holds the transactions that created or deleted allocations that no
 	// longer exist, so that a late duplicate of one changes nothing.
 	retired []transactionID
@@ -49,7 +54,7 @@ type pathOwner struct{ server *Server }
 func (o pathOwner) SetPath(settings *control.Path) {
 	p := o.server.paths[settings.Username]
 	if p == nil {
-		p = &path{key: settings.Key}
+		p = &path{key: settings.Key, abandonedAt: o.server.clock.Now() + abandonedPathTimeout}
 		o.server.paths[settings.Username] = p
 	}
 	p.settings.Store(settings)

@@ -145,14 +145,14 @@ func (s *Server) findListener(family turnwire.Family) *udpListener {
 }
 
 // Drain asks the signaling nodes to move all sessions to other relays, and waits
-// until no path is reserved or ctx ends. The relay keeps forwarding meanwhile.
+// until every path is released or abandoned, or ctx ends. The relay keeps forwarding meanwhile.
 func (s *Server) Drain(ctx context.Context) error {
 	s.mutex.Lock()
 	s.setDrainingLocked(true)
 	s.mutex.Unlock()
 	ticker := time.NewTicker(drainPollInterval)
 	defer ticker.Stop()
-	for s.GetStats().PathCount > 0 {
+	for s.hasLivePath() {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -160,6 +160,18 @@ func (s *Server) Drain(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (s *Server) hasLivePath() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := s.clock.Now()
+	for _, p := range s.paths {
+		if now < p.abandonedAt {
+			return true
+		}
+	}
+	return false
 }
 
 // Close ends all allocations and connections, and waits for the goroutines.

@@ -46,6 +46,11 @@ func (n *Node) Execute(task func()) error { return n.enqueue(0, maxInboxBytes/2,
 // SetImpaired is [core.Core.SetImpaired]. An overloaded node drops the call, so repeat it periodically.
 func (n *Node) SetImpaired(isImpaired bool) { _ = n.Execute(func() { n.core.SetImpaired(isImpaired) }) }
 
+// SetDraining is [core.Core.SetDraining].
+func (n *Node) SetDraining(isDraining bool) error {
+	return n.Execute(func() { n.core.SetDraining(isDraining) })
+}
+
 // Leader returns the node that is believed to lead shard, or zero.
 func (n *Node) Leader(shard ShardID) NodeID {
 	if int(shard) >= len(n.leaders) {

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
-	"github.com/galewright/galewright/internal/server/mesh"
 	"github.com/galewright/galewright/internal/server/replication"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 	"github.com/galewright/galewright/internal/wire"
@@ -37,9 +37,16 @@ type ListOptions struct {
 	Limit int
 	// Statuses, if not empty, keeps only sessions with one of these.
 	Statuses []wire.Status
+	// Search is part of the ID or of a peer's subject, in any letter case. Subject is a whole subject.
+	Search, Subject string
+	// ByLatestFreeze keeps only sessions that have frozen, and sorts them by their latest freeze, newest first.
+	ByLatestFreeze bool
+	// MinFreeze is the least duration of the latest freeze, and FrozenAfter a time that precedes its end.
+	MinFreeze   time.Duration
+	FrozenAfter time.Time
 }
 
-// SessionPage is one page of sessions, sorted by ID.
+// SessionPage is one page of sessions, by default sorted by ID.
 type SessionPage struct {
 	Sessions []*SessionSummary
 	// Next is empty on the last page.
@@ -87,7 +94,14 @@ func (n *Node) ListSessions(ctx context.Context, options ListOptions) (SessionPa
 		return SessionPage{}, fmt.Errorf("%w: the limit is %d, expected 1 to %d", ErrInvalidArgument, limit, MaxPageSize)
 	}
 	// One extra session per shard shows whether another page follows.
-	query := &nodewire.ListQuery{After: options.After, Limit: uint32(limit + 1), Statuses: options.Statuses}
+	query := &nodewire.ListQuery{
+		After: options.After, Limit: uint32(limit + 1), Statuses: options.Statuses,
+		Search: options.Search, Subject: options.Subject,
+		ByLatestFreeze: options.ByLatestFreeze, MinFreezeMs: nodewire.ToMilliseconds(options.MinFreeze),
+	}
+	if !options.FrozenAfter.IsZero() {
+		query.FrozenAfterMs = options.FrozenAfter.UnixMilli()
+	}
 	results, err := n.callAllShards(ctx, &nodewire.Call{Operation: nodewire.Operation_LIST_SESSIONS, Query: query})
 	if err != nil {
 		return SessionPage{}, err
@@ -96,9 +110,9 @@ func (n *Node) ListSessions(ctx context.Context, options ListOptions) (SessionPa
 	for _, result := range results {
 		page.Sessions = append(page.Sessions, result.Summaries...)
 	}
-	slices.SortFunc(page.Sessions, func(a, b *SessionSummary) int { return cmp.Compare(a.Id, b.Id) })
+	slices.SortFunc(page.Sessions, func(a, b *SessionSummary) int { return cmp.Compare(a.SortKey, b.SortKey) })
 	if len(page.Sessions) > limit {
-		page.Sessions, page.Next = page.Sessions[:limit], page.Sessions[limit-1].Id
+		page.Sessions, page.Next = page.Sessions[:limit], page.Sessions[limit-1].SortKey
 	}
 	return page, nil
 }
@@ -113,20 +127,4 @@ func (n *Node) CountLiveSessions(ctx context.Context, shard replication.ShardID)
 		}
 	}
 	return liveCount, err
-}
-
-// GetStats returns this node's gauges and counters. The leader's
-// are up to gateway.TickInterval old.
-func (n *Node) GetStats() *Stats {
-	stats := &Stats{Leader: n.leaderStats.Load().CloneVT()}
-	n.gatewayCalls.postAndWait(n.clusterLane, func() { stats.Gateway = n.gateway.GetStats() })
-	return stats
-}
-
-// FetchStats returns the result of [Node.GetStats] on any member.
-func (n *Node) FetchStats(ctx context.Context, member mesh.NodeID) (*Stats, error) {
-	result, err := n.calls.awaitResult(ctx, func(callID uint64) {
-		(&nodewire.GatewayMessage{StatsCallId: callID}).Send(n.mesh, member)
-	})
-	return result.GetStats(), err
 }

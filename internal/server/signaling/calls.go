@@ -18,6 +18,10 @@ const (
 	callRetryInterval = 250 * time.Millisecond
 	// callTimeout ends a call whose context lasts longer. It spans many elections.
 	callTimeout = 5 * time.Second
+	// backupRetryInterval lets the largest shard arrive at 200 Mbit/s before its leader encodes it again.
+	backupRetryInterval = 5 * time.Second
+	// minSendCount extends callTimeout for such a call.
+	minSendCount = 4
 )
 
 // callTable matches results to the calls that wait for them.
@@ -26,8 +30,10 @@ type callTable struct {
 }
 
 // awaitResult calls send with one call ID until a result arrives.
-func (t *callTable) awaitResult(ctx context.Context, send func(callID uint64)) (*nodewire.CallResult, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+func (t *callTable) awaitResult(
+	ctx context.Context, retryInterval time.Duration, send func(callID uint64),
+) (*nodewire.CallResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, max(callTimeout, minSendCount*retryInterval))
 	defer cancel()
 	callID, waiter := rand.Uint64()|1, make(chan *nodewire.CallResult, 1)
 	t.waiters.Store(callID, waiter)
@@ -39,7 +45,7 @@ func (t *callTable) awaitResult(ctx context.Context, send func(callID uint64)) (
 			return result, nil
 		case <-ctx.Done():
 			return nil, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
-		case <-time.After(callRetryInterval):
+		case <-time.After(retryInterval):
 		}
 	}
 }
@@ -51,7 +57,11 @@ func (t *callTable) deliverResult(result *nodewire.CallResult) {
 }
 
 func (n *Node) callShard(ctx context.Context, shard replication.ShardID, call *nodewire.Call) (*nodewire.CallResult, error) {
-	result, err := n.calls.awaitResult(ctx, func(callID uint64) {
+	retryInterval := callRetryInterval
+	if call.Operation == nodewire.Operation_BACK_UP_SHARD {
+		retryInterval = backupRetryInterval
+	}
+	result, err := n.calls.awaitResult(ctx, retryInterval, func(callID uint64) {
 		call.Id, call.Shard = callID, uint32(shard)
 		(&nodewire.LeaderMessage{Call: call}).Send(n.mesh, n.replication.Leader(shard))
 	})

@@ -25,6 +25,7 @@ var (
 	ErrInvalidArgument = errors.New("signaling: invalid argument")
 	ErrSessionNotFound = errors.New("signaling: session not found")
 	ErrSessionEnded    = errors.New("signaling: session has ended")
+	ErrRestoreRejected = errors.New("signaling: restore rejected")
 	// ErrUnavailable reports a full shard, or that no answer came in time. A write may then still take effect.
 	ErrUnavailable = errors.New("signaling: no answer from the cluster")
 )

@@ -47,6 +47,7 @@ type Node struct {
 	sockets     *wsloop.Group
 	calls       callTable
 	router      router.Router
+	isDraining  atomic.Bool
 
 	// leader belongs to the replication node's goroutine.
 	leader      *leader.Leader
@@ -145,15 +146,6 @@ func (n *Node) callGateway(call func()) { n.gatewayCalls.post(n.clusterLane, cal
 // callLeader drops a call that the log refuses. Senders repeat their messages, and another tick follows.
 func (n *Node) callLeader(call func()) { _ = n.replication.Execute(call) }
 
-func (n *Node) handleOperatorMessage(from mesh.NodeID, message *nodewire.GatewayMessage) {
-	switch {
-	case message.CallResult != nil:
-		n.calls.deliverResult(message.CallResult)
-	case message.StatsCallId != 0:
-		(&nodewire.GatewayMessage{CallResult: &nodewire.CallResult{Id: message.StatsCallId, Stats: n.GetStats()}}).Send(n.mesh, from)
-	}
-}
-
 // runTicker follows the wall clock, so that the batches of all nodes share Raft rounds and syncs.
 func (n *Node) runTicker(interval time.Duration, tick func()) {
 	for timer := time.NewTimer(0); ; timer.Reset(wakeup.GetAlignedDelay(time.Now(), interval)) {
@@ -197,9 +189,9 @@ func GetClientURL(member replication.Member) string {
 	return metadata.ClientUrl
 }
 
-// IsReady reports whether the node has caught up, knows a leader for every shard, and
-// reaches a relay if other nodes do.
-func (n *Node) IsReady() bool { return n.replication.Ready() }
+// IsReady reports whether the node has caught up, knows a leader for every shard,
+// reaches a relay if other nodes do, and is not draining.
+func (n *Node) IsReady() bool { return n.replication.Ready() && !n.IsDraining() }
 
 // CountForwardedLinks returns the number of nodes that this one reaches only through a third.
 func (n *Node) CountForwardedLinks() int { return n.mesh.CountForwardedLinks() }

@@ -74,6 +74,6 @@ func (h *socketHandler) HandleMessage(payload []byte) {
 	h.postCall(func() { h.socket.HandleMessage(payload) })
 }
 
-func (h *socketHandler) HandleClose() { h.postCall(func() { h.socket.Close() }) }
+func (h *socketHandler) HandleClose() { h.postCall(func() { h.socket.HandleClose() }) }
 
 func (h *socketHandler) postCall(call func()) { h.node.gatewayCalls.post(h.node.socketLane, call) }

@@ -68,19 +68,25 @@ func (s *KeySet) ReplaceKeys(keys ...Key) error {
 
 // Issue signs a token for one peer that is valid from now for lifetime.
 func (s *KeySet) Issue(sessionID string, role Role, now time.Time, lifetime time.Duration) (string, error) {
-	if err := validateIdentity(sessionID, role); err != nil {
+	return s.SignClaims(Claims{SessionID: sessionID, Role: role, IssuedAt: now, ExpiresAt: now.Add(lifetime)})
+}
+
+// SignClaims returns a token with the given content.
+func (s *KeySet) SignClaims(claims Claims) (string, error) {
+	if err := validateIdentity(claims.SessionID, claims.Role); err != nil {
 		return "", err
 	}
-	if lifetime < time.Second {
+	if lifetime := claims.ExpiresAt.Sub(claims.IssuedAt); lifetime < time.Second {
 		return "", fmt.Errorf("token: lifetime %v is below the minimum of 1s", lifetime)
 	}
 	table := s.current.Load()
 	unsigned := jwt.NewWithClaims(jwt.SigningMethodHS256, payload{
-		SessionID: sessionID,
-		Role:      role,
+		SessionID: claims.SessionID,
+		Role:      claims.Role,
 		RegisteredClaims: jwt.RegisteredClaims{
-			IssuedAt:  jwt.NewNumericDate(now),
-			ExpiresAt: jwt.NewNumericDate(now.Add(lifetime)),
+			Subject:   claims.Subject,
+			IssuedAt:  jwt.NewNumericDate(claims.IssuedAt),
+			ExpiresAt: jwt.NewNumericDate(claims.ExpiresAt),
 		},
 	})
 	unsigned.Header["kid"] = table.signingID

@@ -14,6 +14,8 @@ import (
 const (
 	// MaxSessionIDBytes limits a session ID, which is repeated in every registry command.
 	MaxSessionIDBytes = 128
+	// MaxSubjectBytes is the part of a subject that the registry keeps.
+	MaxSubjectBytes = 128
 	// MaxTokenBytes limits the input that is parsed before a signature is checked.
 	// A token with the longest session ID has about 400 bytes.
 	MaxTokenBytes = 4096
@@ -43,6 +45,8 @@ const (
 type Claims struct {
 	SessionID string
 	Role      Role
+	// Subject is the optional "sub" claim, by which operators find a user's sessions.
+	Subject   string
 	IssuedAt  time.Time
 	ExpiresAt time.Time
 }
@@ -104,5 +108,8 @@ func (p *payload) toClaims() (Claims, error) {
 	if p.IssuedAt == nil || p.ExpiresAt == nil {
 		return Claims{}, fmt.Errorf(`%w: the claims "iat" and "exp" are required`, ErrInvalid)
 	}
-	return Claims{SessionID: p.SessionID, Role: p.Role, IssuedAt: p.IssuedAt.Time, ExpiresAt: p.ExpiresAt.Time}, nil
+	return Claims{
+		SessionID: p.SessionID, Role: p.Role, Subject: p.Subject,
+		IssuedAt: p.IssuedAt.Time, ExpiresAt: p.ExpiresAt.Time,
+	}, nil
 }

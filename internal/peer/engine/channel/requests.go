@@ -135,6 +135,9 @@ func (c *Channel) sendDue(now time.Duration, hello *wire.Hello, signal *wire.Sig
 		return
 	}
 	message := &wire.ClientMessage{Hello: hello, KnownVersion: c.KnownVersion, Requests: due, Signal: signal}
+	if due != nil {
+		message.SentAtMs = now.Milliseconds()
+	}
 	if now >= c.nextReportAt {
 		message.Report, c.nextReportAt = c.report, now+wire.ReportInterval
 	}

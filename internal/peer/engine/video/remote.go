@@ -21,6 +21,7 @@ type Remote struct {
 	reportedAt              time.Duration
 	fault                   wire.Reason
 	frameInterval, frameAge time.Duration
+	uplink                  string
 }
 
 // NewRemote returns a Remote that assumes frameRate until a heartbeat arrives.
@@ -30,7 +31,7 @@ func NewRemote(frameRate int) Remote {
 
 // HeartbeatReceived records heartbeat, and returns false unless it reports a fresh frame.
 func (r *Remote) HeartbeatReceived(now time.Duration, heartbeat *wire.Heartbeat) (health.FrameEvidence, bool) {
-	r.reportedAt, r.fault = now, heartbeat.VideoFault
+	r.reportedAt, r.fault, r.uplink = now, heartbeat.VideoFault, heartbeat.Uplink
 	r.frameAge = time.Duration(heartbeat.FrameAgeMs) * time.Millisecond
 	if heartbeat.FrameIntervalMs != 0 {
 		r.frameInterval = time.Duration(heartbeat.FrameIntervalMs) * time.Millisecond
@@ -44,6 +45,9 @@ func (r *Remote) HeartbeatReceived(now time.Duration, heartbeat *wire.Heartbeat)
 
 // GetFrameAge returns the age of the expert's late frames, or 0.
 func (r *Remote) GetFrameAge() time.Duration { return r.frameAge }
+
+// GetUplink returns the interface from which the field peer sends, or "" if it is unknown.
+func (r *Remote) GetUplink() string { return r.uplink }
 
 // ExplainVideo returns the most basic of localFault and the other peer's fault, or NO_REASON.
 func (r *Remote) ExplainVideo(now time.Duration, localFault wire.Reason) wire.Reason {

@@ -84,6 +84,25 @@ func (c *Client) SetDraining(ctx context.Context, id string, isDraining bool) (C
 	})
 }
 
+// SetNodeDraining waits until a signaling node has no shard or socket left or, if not isDraining, is ready again.
+func (c *Client) SetNodeDraining(ctx context.Context, idText string, isDraining bool) (Cluster, error) {
+	id, err := ParseNodeID(idText)
+	if err != nil {
+		return Cluster{}, err
+	}
+	method, condition := http.MethodDelete, "is ready"
+	if isDraining {
+		method, condition = http.MethodPut, "leads no shard and has no socket"
+	}
+	if err := c.retryChange(ctx, method, fmt.Sprintf("/v1/cluster/nodes/%d/drain", id), nil); err != nil {
+		return Cluster{}, err
+	}
+	return c.waitForCluster(ctx, fmt.Sprintf("node %d %s", id, condition), func(cluster Cluster) bool {
+		node := cluster.findNode(id)
+		return !isDraining && node.Ready || isDraining && node.Draining && node.LeaderCount == 0 && node.SocketCount == 0
+	})
+}
+
 func (c *Client) requireMember(ctx context.Context, idText string) (uint64, error) {
 	id, err := ParseNodeID(idText)
 	if err != nil {

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"crypto/rand"
+	"maps"
 	"net/http"
 	"net/url"
 	"strings"
@@ -27,18 +28,21 @@ func CallSession[Result any](ctx context.Context, client *Client, method, id, su
 
 // CreateSession creates a session unless it exists, and issues both tokens.
 func (c *Client) CreateSession(ctx context.Context, id string, tokenLifetime time.Duration) (CreatedSession, error) {
-	return Call[CreatedSession](ctx, c, http.MethodPost, "/v1/sessions", CreateSessionRequest{id, new(int64(tokenLifetime.Seconds()))})
+	request := CreateSessionRequest{ID: id, TokenLifetimeSeconds: new(int64(tokenLifetime.Seconds()))}
+	return Call[CreatedSession](ctx, c, http.MethodPost, "/v1/sessions", request)
 }
 
 // CreateToken issues a token for one role of a session.
-func (c *Client) CreateToken(ctx context.Context, sessionID, role string, lifetime time.Duration) (Token, error) {
-	return CallSession[Token](ctx, c, http.MethodPost, sessionID, "/tokens", TokenRequest{role, new(int64(lifetime.Seconds()))})
+func (c *Client) CreateToken(ctx context.Context, sessionID string, request TokenRequest) (Token, error) {
+	return CallSession[Token](ctx, c, http.MethodPost, sessionID, "/tokens", request)
 }
 
-// ListAllSessions concatenates all pages. Empty statuses select every session.
-func (c *Client) ListAllSessions(ctx context.Context, statuses []string) (SessionPage, error) {
+// ListAllSessions concatenates all pages. An empty filter selects every session.
+func (c *Client) ListAllSessions(ctx context.Context, filter url.Values) (SessionPage, error) {
 	all := SessionPage{Sessions: []SessionSummary{}}
-	for query := (url.Values{"status": statuses, "limit": {"1000"}}); ; {
+	query := url.Values{"limit": {"1000"}}
+	maps.Copy(query, filter)
+	for {
 		page, err := Call[SessionPage](ctx, c, http.MethodGet, "/v1/sessions?"+query.Encode(), nil)
 		if all.Sessions = append(all.Sessions, page.Sessions...); err != nil || page.Next == "" {
 			return all, err

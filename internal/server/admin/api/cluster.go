@@ -25,12 +25,15 @@ type Member struct {
 	Zone    string `json:"zone,omitempty"`
 }
 
-// SignalingNode is a member and its load. SocketCount is 0 unless Reachable.
+// SignalingNode is a member and its load. Ready, Draining and SocketCount are zero unless Reachable.
 type SignalingNode struct {
 	ID uint64 `json:"id"`
 	Member
 	URL          string `json:"url,omitempty"`
 	Reachable    bool   `json:"reachable"`
+	Ready        bool   `json:"ready"`
+	Draining     bool   `json:"draining"`
+	Duplicated   bool   `json:"duplicated"`
 	Leaving      bool   `json:"leaving"`
 	LeaderCount  int    `json:"leader_count"`
 	ReplicaCount int    `json:"replica_count"`
@@ -47,10 +50,17 @@ type Shard struct {
 	SessionCount *int     `json:"session_count,omitempty"`
 }
 
+// ShardBackup is the whole state of one shard, with relay credentials.
+type ShardBackup struct {
+	Snapshot []byte `json:"snapshot"`
+}
+
 // Relay is a relay's state and load.
 type Relay struct {
 	ID               string `json:"id"`
+	Zone             string `json:"zone,omitempty"`
 	State            string `json:"state"`
+	DuplicateAddress string `json:"duplicate_address,omitempty"`
 	EgressBps        int64  `json:"egress_bps"`
 	EgressLimitBps   int64  `json:"egress_limit_bps"`
 	AllocationCount  int    `json:"allocation_count"`
@@ -78,7 +88,8 @@ func ConvertRelay(status pool.Status) Relay {
 		state = RelaySuspect
 	}
 	return Relay{
-		ID: status.RelayID, State: state, EgressBps: status.EgressRate, EgressLimitBps: status.EgressLimit,
+		ID: status.RelayID, Zone: status.Zone, State: state, DuplicateAddress: status.DuplicateAddress,
+		EgressBps: status.EgressRate, EgressLimitBps: status.EgressLimit,
 		AllocationCount: status.AllocationCount, ActivePathCount: status.ActivePathCount, StandbyPathCount: status.StandbyPathCount,
 	}
 }
@@ -90,11 +101,12 @@ type History struct {
 
 // Sample sums the nodes that answered at one time.
 type Sample struct {
-	Time             time.Time         `json:"time"`
-	MissingNodeCount int               `json:"missing_node_count"`
-	Sessions         map[string]uint64 `json:"sessions"`
-	AdmissionQueue   map[string]uint64 `json:"admission_queue"`
-	AdmissionRate    float64           `json:"admission_rate"`
+	Time              time.Time         `json:"time"`
+	MissingNodeCount  int               `json:"missing_node_count"`
+	MissingShardCount int               `json:"missing_shard_count"`
+	Sessions          map[string]uint64 `json:"sessions"`
+	AdmissionQueue    map[string]uint64 `json:"admission_queue"`
+	AdmissionRate     float64           `json:"admission_rate"`
 }
 
 // FormatStatus returns the name of the wire.Status with the given number.

@@ -22,6 +22,8 @@ paths:
               properties:
                 id: {$ref: "#/components/schemas/SessionID"}
                 token_lifetime_seconds: {$ref: "#/components/schemas/TokenLifetime"}
+                field_subject: {$ref: "#/components/schemas/Subject"}
+                expert_subject: {$ref: "#/components/schemas/Subject"}
       responses:
         "200":
           description: The session and its tokens
@@ -29,9 +31,23 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     get:
       operationId: listSessions
-      summary: List sessions, sorted by ID
+      summary: List or search sessions
       parameters:
         - {name: status, in: query, schema: {type: array, items: {$ref: "#/components/schemas/Status"}}}
+        - {name: search, in: query, description: Part of the ID or of a subject in any case, schema: {type: string}}
+        - {name: subject, in: query, description: The whole subject of either peer, schema: {type: string}}
+        - name: min_freeze_ms
+          in: query
+          description: The least duration of the latest freeze
+          schema: {type: integer, format: int64, minimum: 0}
+        - name: frozen_after
+          in: query
+          description: A time before the end of the latest freeze
+          schema: {type: string, format: date-time}
+        - name: order
+          in: query
+          description: latest_freeze lists only sessions that have frozen, by that freeze's start, newest first
+          schema: {type: string, enum: [id, latest_freeze], default: id}
         - {name: after, in: query, description: The previous page's next, schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
       responses:
@@ -62,6 +78,16 @@ paths:
         "200":
           description: The attempts
           content: {application/json: {schema: {$ref: "#/components/schemas/AttemptList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sessions/{id}/freezes:
+    parameters: [{$ref: "#/components/parameters/SessionID"}]
+    get:
+      operationId: listFreezes
+      summary: List a session's newest 64 freezes, and the one in progress, oldest first
+      responses:
+        "200":
+          description: The freezes
+          content: {application/json: {schema: {$ref: "#/components/schemas/FreezeList"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/sessions/{id}/transfers:
     parameters: [{$ref: "#/components/parameters/SessionID"}]
@@ -100,6 +126,7 @@ paths:
               properties:
                 role: {$ref: "#/components/schemas/Role"}
                 lifetime_seconds: {$ref: "#/components/schemas/TokenLifetime"}
+                subject: {$ref: "#/components/schemas/Subject"}
       responses:
         "200":
           description: The token
@@ -143,6 +170,41 @@ paths:
       responses:
         "204": {description: The node is not a member}
         default: {$ref: "#/components/responses/Error"}
+  /v1/cluster/nodes/{id}/drain:
+    parameters: [{name: id, in: path, required: true, schema: {type: integer, format: int64, minimum: 1}}]
+    put:
+      operationId: startNodeDrain
+      summary: Move the shard leaderships and sockets off a signaling node. A restart of the node ends the drain
+      description: The node keeps its replicas. The response is 409 if no other node is ready.
+      responses:
+        "202": {description: The node is draining}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelNodeDrain
+      summary: Let a draining signaling node take shards and sockets again
+      responses:
+        "202": {description: The node is not draining}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster/shards/{id}/backup:
+    parameters: [{name: id, in: path, required: true, schema: {type: integer, minimum: 0}}]
+    post:
+      operationId: backUpShard
+      summary: Read a shard's whole state linearizably. It includes relay credentials
+      responses:
+        "200":
+          description: The state
+          content: {application/json: {schema: {$ref: "#/components/schemas/ShardBackup"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: restoreShard
+      summary: Commit a backup to an empty shard. Its sessions skip every epoch that they may have used since
+      description: It is idempotent. The response is 409 if the shard holds other sessions or events.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ShardBackup"}}}
+      responses:
+        "204": {description: The shard is restored}
+        default: {$ref: "#/components/responses/Error"}
   /v1/cluster/relays/{id}/drain:
     parameters: [{name: id, in: path, required: true, schema: {type: string}}]
     put:
@@ -174,7 +236,11 @@ components:
     SessionID: {type: string, maxLength: 128, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]*$"}
     TokenLifetime: {type: integer, minimum: 1, maximum: 2592000, default: 86400}
     Role: {type: string, enum: [field, expert]}
-    Status: {type: string, enum: [connecting, healthy, recovering, degraded, paused, ended]}
+    Subject: {type: string, maxLength: 128, description: The "sub" claim of a token. The registry keeps 128 bytes}
+    Status:
+      type: string
+      description: absent is degraded with a peer that is gone rather than cut off
+      enum: [connecting, healthy, recovering, degraded, absent, paused, ended]
     Step: {type: string, enum: [wait, path_restart, relay_fallback, rejoin], description: The first join is a rejoin}
     Outcome: {type: string, enum: [open, recovered, timed_out, failed, superseded, cancelled]}
     PathKind: {type: string, enum: [direct, relay]}
@@ -212,7 +278,7 @@ components:
         expert_token: {$ref: "#/components/schemas/Token"}
     SessionSummary:
       type: object
-      required: [id, status, epoch, created_at]
+      required: [id, status, epoch, created_at, freeze_count, frozen_ms]
       properties:
         id: {$ref: "#/components/schemas/SessionID"}
         status: {$ref: "#/components/schemas/Status"}
@@ -221,6 +287,11 @@ components:
         step: {$ref: "#/components/schemas/Step"}
         path_kind: {$ref: "#/components/schemas/PathKind"}
         created_at: {type: string, format: date-time}
+        field_subject: {$ref: "#/components/schemas/Subject"}
+        expert_subject: {$ref: "#/components/schemas/Subject"}
+        freeze_count: {type: integer, format: int64, description: All recorded freezes. One in progress is not recorded}
+        frozen_ms: {type: integer, format: int64, description: The sum of their durations}
+        latest_freeze: {$ref: "#/components/schemas/Freeze"}
     SessionPage:
       type: object
       required: [sessions]
@@ -231,6 +302,7 @@ components:
       allOf:
         - $ref: "#/components/schemas/SessionSummary"
         - $ref: "#/components/schemas/AttemptList"
+        - $ref: "#/components/schemas/FreezeList"
         - $ref: "#/components/schemas/TransferList"
         - type: object
           required: [shard, peers, paths]
@@ -293,6 +365,32 @@ components:
         created_paths: {type: array, items: {$ref: "#/components/schemas/PathReference"}}
         used_path: {type: integer, description: The spare path that the attempt put in use}
         recovered_path: {type: integer, description: The path that carried the recovery}
+    FreezeList:
+      type: object
+      required: [freezes]
+      properties:
+        freezes: {type: array, items: {$ref: "#/components/schemas/Freeze"}}
+    Freeze:
+      type: object
+      description: A gap of 1 s or more between the expert's fresh frames or, without video, a stall of other evidence
+      required: [started_at, duration_ms, outcome, estimated]
+      properties:
+        started_at: {type: string, format: date-time}
+        duration_ms: {type: integer, format: int64}
+        cause: {$ref: "#/components/schemas/Reason"}
+        outcome:
+          type: string
+          description: unfinished means that the call ended, or a peer became absent, before evidence returned
+          enum: [open, recovered, unfinished]
+        estimated: {type: boolean, description: Whether the registry derived it because the expert could not report it}
+        route_before: {$ref: "#/components/schemas/FreezeRoute"}
+        route_after: {$ref: "#/components/schemas/FreezeRoute"}
+    FreezeRoute:
+      type: object
+      properties:
+        path_kind: {$ref: "#/components/schemas/PathKind"}
+        field_uplink: {type: string, description: The field peer's network interface. Untrusted text}
+        expert_uplink: {type: string, description: The expert's network interface. Untrusted text}
     TransferList:
       type: object
       required: [transfers]
@@ -313,6 +411,7 @@ components:
         saved_bytes: {type: integer, format: int64}
         sha256: {type: string, pattern: "^[0-9a-f]{64}$"}
         state: {type: string, enum: [active, finalizing, completed, failed, cancelled]}
+        paused: {type: boolean, description: True while either user has paused an active transfer}
         failure: {type: string, description: Untrusted text from either peer}
     Cluster:
       type: object
@@ -335,11 +434,14 @@ components:
       allOf:
         - $ref: "#/components/schemas/Member"
         - type: object
-          required: [id, reachable, leaving, leader_count, replica_count, socket_count]
+          required: [id, reachable, ready, draining, duplicated, leaving, leader_count, replica_count, socket_count]
           properties:
             id: {type: integer, format: int64}
             url: {type: string}
             reachable: {type: boolean, description: Whether the node answered within 750 ms}
+            ready: {type: boolean, description: Whether its /readyz succeeds}
+            draining: {type: boolean}
+            duplicated: {type: boolean, description: Whether two running nodes use this ID}
             leaving: {type: boolean}
             leader_count: {type: integer}
             replica_count: {type: integer}
@@ -354,12 +456,19 @@ components:
         voters: {type: array, items: {type: integer, format: int64}}
         learners: {type: array, items: {type: integer, format: int64}}
         session_count: {type: integer, description: Sessions that have not ended. Absent if the leader did not answer}
+    ShardBackup:
+      type: object
+      required: [snapshot]
+      properties:
+        snapshot: {type: string, format: byte, description: A galewright.registry.v1.Snapshot}
     Relay:
       type: object
       required: [id, state, egress_bps, egress_limit_bps, allocation_count, active_path_count, standby_path_count]
       properties:
         id: {type: string}
+        zone: {type: string}
         state: {type: string, enum: [up, suspect, draining, down]}
+        duplicate_address: {type: string, description: The host of a second relay that is refused for having this ID}
         egress_bps: {type: integer, format: int64, description: Bits per second}
         egress_limit_bps: {type: integer, format: int64}
         allocation_count: {type: integer}
@@ -372,10 +481,11 @@ components:
         samples: {type: array, items: {$ref: "#/components/schemas/Sample"}}
     Sample:
       type: object
-      required: [time, missing_node_count, sessions, admission_queue, admission_rate]
+      required: [time, missing_node_count, missing_shard_count, sessions, admission_queue, admission_rate]
       properties:
         time: {type: string, format: date-time}
         missing_node_count: {type: integer, description: Nodes that did not answer and are absent from the sums}
+        missing_shard_count: {type: integer, description: Shards without an answering leader. The sums omit them}
         sessions: {type: object, additionalProperties: {type: integer}, description: Sessions by status}
         admission_queue: {type: object, additionalProperties: {type: integer}, description: Queued sessions by class}
         admission_rate: {type: number, description: Admissions per second since the previous sample}
@@ -386,7 +496,8 @@ components:
         id: {type: string, description: Equal in every delivery of the event}
         type:
           type: string
-          enum: [session.degraded, session.recovered, session.ended, transfer.completed, transfer.failed, transfer.cancelled]
+          enum: [session.degraded, session.recovered, session.ended, freeze.recorded,
+            transfer.completed, transfer.failed, transfer.cancelled]
         timestamp: {type: string, format: date-time}
         data: {$ref: "#/components/schemas/EventData"}
     EventData:
@@ -398,3 +509,4 @@ components:
         epoch: {type: integer, format: int64}
         reason: {$ref: "#/components/schemas/Reason"}
         transfer: {$ref: "#/components/schemas/Transfer"}
+        freeze: {$ref: "#/components/schemas/Freeze"}

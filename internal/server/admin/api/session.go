@@ -5,7 +5,6 @@ package api
 import (
 	"encoding/hex"
 	"fmt"
-	"strconv"
 	"strings"
 	"time"
 
@@ -21,9 +20,15 @@ type SessionSummary struct {
 	Step      string    `json:"step,omitempty"`
 	PathKind  string    `json:"path_kind,omitempty"`
 	CreatedAt time.Time `json:"created_at"`
+
+	FieldSubject  string `json:"field_subject,omitempty"`
+	ExpertSubject string `json:"expert_subject,omitempty"`
+	FreezeCount   uint64 `json:"freeze_count"`
+	FrozenMs      uint64 `json:"frozen_ms"`
+	LatestFreeze  Freeze `json:"latest_freeze,omitzero"`
 }
 
-// SessionPage is one page of sessions, sorted by ID.
+// SessionPage is one page of sessions.
 type SessionPage struct {
 	Sessions []SessionSummary `json:"sessions"`
 	Next     string           `json:"next,omitempty"`
@@ -33,6 +38,7 @@ type SessionPage struct {
 type Session struct {
 	SessionSummary
 	AttemptList
+	FreezeList
 	TransferList
 	EndedAt time.Time `json:"ended_at,omitzero"`
 	Shard   uint32    `json:"shard"`
@@ -110,6 +116,7 @@ type Transfer struct {
 	SavedBytes   uint64 `json:"saved_bytes"`
 	SHA256       string `json:"sha256"`
 	State        string `json:"state"`
+	Paused       bool   `json:"paused,omitempty"`
 	Failure      string `json:"failure,omitempty"`
 }
 
@@ -117,7 +124,7 @@ type Transfer struct {
 func ConvertTransfer(transfer *wire.Transfer) Transfer {
 	file := transfer.File
 	return Transfer{
-		ID: strconv.FormatUint(transfer.Id, 10), Sender: FormatEnum(transfer.Sender), Name: file.Name,
+		ID: wire.TransferID(transfer.Id).String(), Sender: FormatEnum(transfer.Sender), Name: file.Name,
 		OriginalName: file.OriginalName, MIMEType: file.MimeType, Directory: file.Directory, Metadata: file.Metadata,
 		SizeBytes: file.Size, SavedBytes: wire.Ranges(transfer.Saved).CountBytes(file), SHA256: hex.EncodeToString(file.Digest),
 		State: strings.TrimPrefix(FormatEnum(transfer.State), "transfer_"), Failure: transfer.Failure,
@@ -133,10 +140,12 @@ func FormatEnum(value fmt.Stringer) string {
 	return strings.ToLower(name)
 }
 
-// CreateSessionRequest is the body of POST /v1/sessions. Both fields are optional.
+// CreateSessionRequest is the body of POST /v1/sessions. All fields are optional.
 type CreateSessionRequest struct {
 	ID                   string `json:"id,omitempty"`
 	TokenLifetimeSeconds *int64 `json:"token_lifetime_seconds,omitempty"`
+	FieldSubject         string `json:"field_subject,omitempty"`
+	ExpertSubject        string `json:"expert_subject,omitempty"`
 }
 
 // CreatedSession holds all that both peers need to connect.
@@ -151,6 +160,7 @@ type CreatedSession struct {
 type TokenRequest struct {
 	Role            string `json:"role"`
 	LifetimeSeconds *int64 `json:"lifetime_seconds,omitempty"`
+	Subject         string `json:"subject,omitempty"`
 }
 
 // Token is a peer's credential for one session and role.
@@ -174,4 +184,5 @@ type EventData struct {
 	Epoch     uint64    `json:"epoch"`
 	Reason    string    `json:"reason,omitempty"`
 	Transfer  *Transfer `json:"transfer,omitempty"`
+	Freeze    Freeze    `json:"freeze,omitzero"`
 }

@@ -1,8 +1,10 @@
 package display
 
 import (
+	"cmp"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -35,6 +37,19 @@ func WriteAttempts(output io.Writer, list api.AttemptList) error {
 	return writeTable(output, func(t *table) { t.addAttempts(list.Attempts) })
 }
 
+// WriteFreezes prints one row per freeze.
+func WriteFreezes(output io.Writer, list api.FreezeList) error {
+	return writeTable(output, func(t *table) { t.addFreezes(list.Freezes) })
+}
+
+// WriteBackupManifest describes a backup.
+func WriteBackupManifest(output io.Writer, manifest api.BackupManifest) error {
+	return writeTable(output, func(t *table) {
+		t.addHeader("CLUSTER SHARDS BACKED_UP")
+		t.addRow(manifest.ClusterID, manifest.ShardCount, manifest.StartedAt)
+	})
+}
+
 // WriteTransfers prints one row per transfer.
 func WriteTransfers(output io.Writer, list api.TransferList) error {
 	return writeTable(output, func(t *table) { t.addTransfers(list.Transfers) })
@@ -52,16 +67,53 @@ func WriteSession(output io.Writer, session api.Session) error {
 		for _, path := range session.Paths {
 			t.addRow(path.ID, path.Kind, path.Relay, path.InUse, path.Active, path.Retired)
 		}
+		t.addFreezes(session.Freezes)
 		t.addAttempts(session.Attempts)
 		t.addTransfers(session.Transfers)
 	})
 }
 
 func (t *table) addSessions(sessions ...api.SessionSummary) {
-	t.addHeader("SESSION STATUS REASON EPOCH STEP PATH CREATED")
+	t.addHeader("SESSION STATUS REASON EPOCH STEP PATH CREATED FREEZES LATEST_FREEZE FIELD_SUBJECT EXPERT_SUBJECT")
 	for _, session := range sessions {
-		t.addRow(session.ID, session.Status, session.Reason, session.Epoch, session.Step, session.PathKind, session.CreatedAt)
+		t.addRow(session.ID, session.Status, session.Reason, session.Epoch, formatStep(session.Epoch, session.Step),
+			session.PathKind, session.CreatedAt, session.FreezeCount, formatFreezeDuration(session.LatestFreeze),
+			session.FieldSubject, session.ExpertSubject)
 	}
+}
+
+// formatStep names the first attempt, which the API counts as a rejoin, a join.
+func formatStep(epoch uint64, step string) string {
+	if epoch == 1 {
+		return "join"
+	}
+	return step
+}
+
+func (t *table) addFreezes(freezes []api.Freeze) {
+	t.addHeader("FREEZE_STARTED DURATION OUTCOME CAUSE ROUTE_BEFORE ROUTE_AFTER")
+	for _, freeze := range freezes {
+		t.addRow(freeze.StartedAt, formatFreezeDuration(freeze), freeze.Outcome, freeze.Cause,
+			formatRoute(freeze.RouteBefore), formatRoute(freeze.RouteAfter))
+	}
+}
+
+func formatFreezeDuration(freeze api.Freeze) string {
+	switch text := (time.Duration(freeze.DurationMs) * time.Millisecond).String(); {
+	case freeze.StartedAt.IsZero():
+		return ""
+	case freeze.Estimated:
+		return "~" + text
+	default:
+		return text
+	}
+}
+
+func formatRoute(route api.FreezeRoute) string {
+	if route.FieldUplink == "" && route.ExpertUplink == "" {
+		return route.PathKind
+	}
+	return route.PathKind + ":" + cmp.Or(route.FieldUplink, "?") + ">" + cmp.Or(route.ExpertUplink, "?")
 }
 
 func (t *table) addAttempts(attempts []api.Attempt) {
@@ -71,13 +123,17 @@ func (t *table) addAttempts(attempts []api.Attempt) {
 		if !attempt.EndedAt.IsZero() {
 			duration = attempt.EndedAt.Sub(attempt.StartedAt).String()
 		}
-		t.addRow(attempt.Epoch, attempt.StartedAt, attempt.Step, attempt.Outcome, duration, attempt.Requester, attempt.Reason, attempt.Evidence)
+		t.addRow(attempt.Epoch, attempt.StartedAt, formatStep(attempt.Epoch, attempt.Step), attempt.Outcome, duration,
+			attempt.Requester, attempt.Reason, attempt.Evidence)
 	}
 }
 
 func (t *table) addTransfers(transfers []api.Transfer) {
 	t.addHeader("TRANSFER SENDER STATE SAVED SIZE NAME FAILURE")
 	for _, transfer := range transfers {
+		if transfer.Paused {
+			transfer.State = "paused"
+		}
 		t.addRow(transfer.ID, transfer.Sender, transfer.State,
 			humanize.Bytes(transfer.SavedBytes), humanize.Bytes(transfer.SizeBytes), transfer.Name, transfer.Failure)
 	}
@@ -88,9 +144,10 @@ func WriteCluster(output io.Writer, cluster api.Cluster) error {
 	return writeTable(output, func(t *table) {
 		t.addHeader("CLUSTER ANSWERING_NODE READY BALANCED")
 		t.addRow(cluster.ID, cluster.Node, cluster.Ready, cluster.Balanced)
-		t.addHeader("NODE ADDRESS ZONE REACHABLE LEAVING LEADERS REPLICAS SOCKETS")
+		t.addHeader("NODE ADDRESS ZONE REACHABLE LEAVING LEADERS REPLICAS SOCKETS READY DRAINING DUPLICATED")
 		for _, node := range cluster.Nodes {
-			t.addRow(node.ID, node.Address, node.Zone, node.Reachable, node.Leaving, node.LeaderCount, node.ReplicaCount, node.SocketCount)
+			t.addRow(node.ID, node.Address, node.Zone, node.Reachable, node.Leaving, node.LeaderCount, node.ReplicaCount,
+				node.SocketCount, node.Ready, node.Draining, node.Duplicated)
 		}
 		t.addHeader("SHARD LEADER TERM VOTERS LEARNERS SESSIONS")
 		for _, shard := range cluster.Shards {
@@ -100,10 +157,10 @@ func WriteCluster(output io.Writer, cluster api.Cluster) error {
 			}
 			t.addRow(shard.ID, shard.Leader, shard.Term, shard.Voters, shard.Learners, sessionCount)
 		}
-		t.addHeader("RELAY STATE ACTIVE_PATHS STANDBY_PATHS ALLOCATIONS EGRESS EGRESS_LIMIT")
+		t.addHeader("RELAY STATE ACTIVE_PATHS STANDBY_PATHS ALLOCATIONS EGRESS EGRESS_LIMIT ZONE DUPLICATE_AT")
 		for _, relay := range cluster.Relays {
 			t.addRow(relay.ID, relay.State, relay.ActivePathCount, relay.StandbyPathCount, relay.AllocationCount,
-				formatBitrate(relay.EgressBps), formatBitrate(relay.EgressLimitBps))
+				formatBitrate(relay.EgressBps), formatBitrate(relay.EgressLimitBps), relay.Zone, relay.DuplicateAddress)
 		}
 	})
 }

@@ -44,19 +44,21 @@ func (h *Handler) inspectCluster(request *http.Request) (any, error) {
 	return api.Cluster{
 		ID: h.config.ClusterID, Node: uint64(h.config.NodeID), Ready: status.Ready, Balanced: status.Balanced,
 		Nodes: fetchConcurrently(request.Context(), status.Members, func(ctx context.Context, member replication.Member) api.SignalingNode {
-			return convertNode(member, status.Shards, h.fetchStats(ctx, member))
+			return convertNode(member, status, h.fetchStats(ctx, member))
 		}),
 		Shards: fetchConcurrently(request.Context(), status.Shards, h.fetchShard),
 		Relays: mapSlice(h.config.Node.GetRelayPool().ListRelays(), api.ConvertRelay),
 	}, nil
 }
 
-func convertNode(member replication.Member, shards []core.ShardStatus, stats *signaling.Stats) api.SignalingNode {
+func convertNode(member replication.Member, status replication.Status, stats *signaling.Stats) api.SignalingNode {
 	node := api.SignalingNode{
 		ID: uint64(member.ID), Member: api.Member{Address: member.Address, Zone: member.Zone}, URL: signaling.GetClientURL(member),
 		Reachable: stats != nil, Leaving: member.Leaving, SocketCount: stats.GetGateway().GetOpenSockets(),
+		Ready: stats.GetIsReady(), Draining: stats.GetIsDraining(),
+		Duplicated: slices.Contains(status.Duplicates, member.ID),
 	}
-	for _, shard := range shards {
+	for _, shard := range status.Shards {
 		if shard.Leader == member.ID {
 			node.LeaderCount++
 		}
@@ -104,6 +106,23 @@ func (h *Handler) removeNode(request *http.Request) (any, error) {
 		err = api.NewError(api.CodeUnavailable, "node %d is still a member after %v; a removal that has begun continues", id, api.RequestTimeout)
 	}
 	return emptyResponse(http.StatusNoContent), err
+}
+
+func (h *Handler) setNodeDraining(request *http.Request) (any, error) {
+	id, err := api.ParseNodeID(request.PathValue("id"))
+	if err != nil {
+		return nil, err
+	}
+	ctx, target, isDraining := request.Context(), replication.NodeID(id), request.Method == http.MethodPut
+	members := h.config.Node.GetReplication().Members()
+	others := slices.DeleteFunc(slices.Clone(members), func(member replication.Member) bool { return member.ID == target })
+	if len(others) == len(members) {
+		return nil, api.NewError(api.CodeNotFound, "node %d is not a member", id)
+	}
+	if isDraining && !slices.ContainsFunc(fetchConcurrently(ctx, others, h.fetchStats), (*signaling.Stats).GetIsReady) {
+		return nil, api.NewError(api.CodeConflict, "no other node is ready to take the sockets of node %d", id)
+	}
+	return emptyResponse(http.StatusAccepted), h.config.Node.SetDraining(ctx, target, isDraining)
 }
 
 func (h *Handler) setDraining(request *http.Request) (any, error) {

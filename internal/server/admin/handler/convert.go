@@ -1,6 +1,7 @@
 package handler
 
 import (
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/server/admin/api"
@@ -11,10 +12,42 @@ import (
 )
 
 func convertSummary(summary *signaling.SessionSummary) api.SessionSummary {
-	return api.SessionSummary{
+	converted := api.SessionSummary{
 		ID: summary.Id, Status: api.FormatEnum(summary.Status), Reason: api.FormatEnum(summary.Reason), Epoch: summary.Epoch,
 		Step: api.FormatEnum(summary.Step), PathKind: api.FormatEnum(summary.ActivePathKind), CreatedAt: convertTime(summary.CreatedAtMs),
+		FieldSubject: summary.FieldSubject, ExpertSubject: summary.ExpertSubject,
+		FreezeCount: summary.FreezeCount, FrozenMs: summary.FrozenMs,
 	}
+	if summary.LatestFreeze != nil {
+		converted.LatestFreeze = api.ConvertFreeze(summary.LatestFreeze)
+	}
+	if summary.IsFrozen && !summary.LatestFreeze.Unfinished {
+		converted.LatestFreeze.Outcome = api.FreezeOpen
+	}
+	return converted
+}
+
+func convertFreezes(detail *signaling.SessionDetail) []api.Freeze {
+	freezes := mapSlice(detail.State.ListFreezes(wire.MaxFreezeCount), api.ConvertFreeze)
+	slices.SortStableFunc(freezes, func(a, b api.Freeze) int { return a.StartedAt.Compare(b.StartedAt) })
+	if detail.Summary.IsFrozen {
+		freezes = append(freezes, convertSummary(detail.Summary).LatestFreeze)
+	}
+	return freezes
+}
+
+func convertTransfers(state *registry.Session) []api.Transfer {
+	isPaused := map[uint64]bool{}
+	for _, role := range []wire.Role{wire.Role_FIELD, wire.Role_EXPERT} {
+		for _, id := range state.GetPeer(role).GetIntent().GetPausedTransfers() {
+			isPaused[id] = true
+		}
+	}
+	return mapSlice(state.Transfers, func(transfer *wire.Transfer) api.Transfer {
+		converted := api.ConvertTransfer(transfer)
+		converted.Paused = isPaused[transfer.Id] && transfer.State == wire.TransferState_TRANSFER_ACTIVE
+		return converted
+	})
 }
 
 func convertSession(detail *signaling.SessionDetail) api.Session {
@@ -22,7 +55,8 @@ func convertSession(detail *signaling.SessionDetail) api.Session {
 	return api.Session{
 		SessionSummary: convertSummary(detail.Summary), EndedAt: convertTime(state.EndedAtMs), Shard: detail.Shard,
 		AttemptList:  api.AttemptList{Attempts: mapSlice(state.Attempts, convertAttempt)},
-		TransferList: api.TransferList{Transfers: mapSlice(state.Transfers, api.ConvertTransfer)},
+		TransferList: api.TransferList{Transfers: convertTransfers(state)},
+		FreezeList:   api.FreezeList{Freezes: convertFreezes(detail)},
 		Peers:        mapSlice(detail.Peers, func(presence *nodewire.PeerPresence) api.Peer { return convertPeer(state, presence) }),
 		Paths:        mapSlice(state.Grant.Paths, func(path *wire.Path) api.Path { return convertPath(state, path) }),
 	}

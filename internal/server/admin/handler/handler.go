@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// maxBodyBytes is several times the largest valid request, a member's address and zone.
+	// maxBodyBytes is several times the largest request other than a restore, a member's address and zone.
 	maxBodyBytes = 16 << 10
 	// maxConcurrentRequestCount bounds the work that waits for an unavailable shard.
 	maxConcurrentRequestCount = 512
@@ -54,6 +54,7 @@ var routes = map[string]operation{
 	"GET /v1/sessions/{id}":                (*Handler).inspectSession,
 	"DELETE /v1/sessions/{id}":             (*Handler).endSession,
 	"GET /v1/sessions/{id}/attempts":       (*Handler).listAttempts,
+	"GET /v1/sessions/{id}/freezes":        (*Handler).listFreezes,
 	"GET /v1/sessions/{id}/transfers":      (*Handler).listTransfers,
 	"GET /v1/sessions/{id}/record":         (*Handler).readRecord,
 	"POST /v1/sessions/{id}/tokens":        (*Handler).createToken,
@@ -61,6 +62,10 @@ var routes = map[string]operation{
 	"GET /v1/cluster/history":              (*Handler).listSamples,
 	"PUT /v1/cluster/nodes/{id}":           (*Handler).addNode,
 	"DELETE /v1/cluster/nodes/{id}":        (*Handler).removeNode,
+	"PUT /v1/cluster/nodes/{id}/drain":     (*Handler).setNodeDraining,
+	"DELETE /v1/cluster/nodes/{id}/drain":  (*Handler).setNodeDraining,
+	"POST /v1/cluster/shards/{id}/backup":  (*Handler).backUpShard,
+	restoreRoute:                           (*Handler).restoreShard,
 	"PUT /v1/cluster/relays/{id}/drain":    (*Handler).setDraining,
 	"DELETE /v1/cluster/relays/{id}/drain": (*Handler).setDraining,
 }
@@ -81,7 +86,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	select {
 	case h.requestSlots <- struct{}{}:
 		defer func() { <-h.requestSlots }()
-		http.MaxBytesHandler(&h.mux, maxBodyBytes).ServeHTTP(writer, request)
+		h.mux.ServeHTTP(writer, request)
 	default:
 		api.NewError(api.CodeOverloaded, "the node is at its limit of %d concurrent requests", maxConcurrentRequestCount).WriteResponse(writer)
 	}
@@ -90,6 +95,11 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 func (h *Handler) serveOperation(writer http.ResponseWriter, request *http.Request, operation operation) {
 	ctx, cancel := context.WithTimeout(request.Context(), api.RequestTimeout)
 	defer cancel()
+	bodyLimit := int64(maxBodyBytes)
+	if request.Pattern == restoreRoute {
+		bodyLimit = maxRestoreBodyBytes
+	}
+	request.Body = http.MaxBytesReader(writer, request.Body, bodyLimit)
 	body, err := operation(h, request.WithContext(ctx))
 	if request.Method != http.MethodGet {
 		h.config.Logger.Info("API request", "method", request.Method, "path", request.URL.Path, "remote", request.RemoteAddr, "error", err)
@@ -114,7 +124,8 @@ func classifyError(err error) *api.Error {
 		code = api.CodeInvalidArgument
 	case errors.Is(err, signaling.ErrSessionNotFound):
 		code = api.CodeNotFound
-	case errors.Is(err, signaling.ErrSessionEnded), errors.Is(err, replication.ErrInvalidMembership), errors.Is(err, pool.ErrRelayUnavailable):
+	case errors.Is(err, signaling.ErrSessionEnded), errors.Is(err, replication.ErrInvalidMembership),
+		errors.Is(err, pool.ErrRelayUnavailable), errors.Is(err, signaling.ErrRestoreRejected):
 		code = api.CodeConflict
 	}
 	return &api.Error{Code: code, Message: err.Error()}
@@ -123,8 +134,10 @@ func classifyError(err error) *api.Error {
 // decodeBody reads one JSON object without unknown fields. An empty body is an empty object.
 func decodeBody[Body any](request *http.Request) (body Body, err error) {
 	encoded, err := io.ReadAll(request.Body)
-	if err != nil {
-		return body, api.NewError(api.CodeInvalidArgument, "read a request body of at most %d bytes: %v", maxBodyBytes, err)
+	if excess, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return body, api.NewError(api.CodeInvalidArgument, "the request body exceeds %d bytes", excess.Limit)
+	} else if err != nil {
+		return body, api.NewError(api.CodeInvalidArgument, "read the request body: %v", err)
 	}
 	encoded = bytes.TrimSpace(bytes.TrimPrefix(encoded, []byte("\ufeff")))
 	decoder := json.NewDecoder(bytes.NewReader(encoded))

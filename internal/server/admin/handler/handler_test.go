@@ -15,6 +15,7 @@ import (
 
 	"github.com/galewright/galewright/internal/server/admin/api"
 	"github.com/galewright/galewright/internal/server/replication"
+	"github.com/galewright/galewright/internal/server/replication/core"
 	"github.com/galewright/galewright/internal/server/signaling"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 )
@@ -46,12 +47,14 @@ func TestHistoryIsBoundedAndIgnoresCounterGaps(t *testing.T) {
 	now := time.Now()
 	addSample := func(stats *nodewire.LeaderStats) api.Sample {
 		now = now.Add(2 * time.Second)
-		recorded.addSample(now, []replication.Member{{ID: 1}}, []*signaling.Stats{{Leader: stats}})
+		cluster := replication.Status{Members: []replication.Member{{ID: 1}}, Shards: make([]core.ShardStatus, 3)}
+		recorded.addSample(now, cluster, []*signaling.Stats{{Leader: stats}})
 		return recorded.listSamplesAfter(now.Add(-time.Second))[0]
 	}
 	require.Zero(t, addSample(&nodewire.LeaderStats{Admissions: 1000}).AdmissionRate)
 	require.EqualValues(t, 400, addSample(&nodewire.LeaderStats{Admissions: 1800}).AdmissionRate)
 	require.Zero(t, addSample(&nodewire.LeaderStats{Admissions: 10}).AdmissionRate)
+	require.Equal(t, 2, addSample(&nodewire.LeaderStats{LedShards: []uint32{1}}).MissingShardCount)
 	require.Equal(t, 1, addSample(nil).MissingNodeCount)
 	require.Zero(t, addSample(&nodewire.LeaderStats{Admissions: 1600}).AdmissionRate)
 	for range maxSampleCount {

@@ -36,23 +36,27 @@ func (h *Handler) RecordHistory(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticks:
-			now, members := time.Now(), h.config.Node.GetReplication().Members()
-			h.history.addSample(now, members, fetchConcurrently(ctx, members, h.fetchStats))
+			now, status := time.Now(), h.config.Node.GetReplication().Status()
+			h.history.addSample(now, status, fetchConcurrently(ctx, status.Members, h.fetchStats))
 		}
 	}
 }
 
 // addSample sums stats, which has one entry for each member: nil if it did not answer.
-func (h *history) addSample(now time.Time, members []replication.Member, stats []*signaling.Stats) {
+func (h *history) addSample(now time.Time, cluster replication.Status, stats []*signaling.Stats) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	sample := api.Sample{Time: convertTime(now.UnixMilli()), Sessions: map[string]uint64{}, AdmissionQueue: map[string]uint64{}}
 	admissionCounts := map[replication.NodeID]uint64{}
-	for index, member := range members {
+	countedShards := map[uint32]bool{}
+	for index, member := range cluster.Members {
 		leader := stats[index].GetLeader()
 		if leader == nil {
 			sample.MissingNodeCount++
 			continue
+		}
+		for _, shard := range leader.LedShards {
+			countedShards[shard] = true
 		}
 		for status, count := range leader.StatusCounts {
 			sample.Sessions[api.FormatStatus(status)] += count
@@ -66,6 +70,7 @@ func (h *history) addSample(now time.Time, members []replication.Member, stats [
 		}
 		admissionCounts[member.ID] = leader.Admissions
 	}
+	sample.MissingShardCount = len(cluster.Shards) - len(countedShards)
 	h.admissionCounts, h.sampledAt = admissionCounts, now
 	h.samples = append(h.samples[max(0, len(h.samples)+1-maxSampleCount):], sample)
 }
@@ -77,9 +82,6 @@ func (h *history) listSamplesAfter(after time.Time) []api.Sample {
 }
 
 func (h *Handler) listSamples(request *http.Request) (any, error) {
-	var after time.Time
-	if text := request.URL.Query().Get("after"); text != "" && after.UnmarshalText([]byte(text)) != nil {
-		return nil, api.NewError(api.CodeInvalidArgument, "after is %q, expected an RFC 3339 time", text)
-	}
-	return api.History{Samples: h.history.listSamplesAfter(after)}, nil
+	after, err := parseTime(request.URL.Query(), "after")
+	return api.History{Samples: h.history.listSamplesAfter(after)}, err
 }

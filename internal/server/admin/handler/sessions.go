@@ -2,6 +2,7 @@ package handler
 
 import (
 	"cmp"
+	"math"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -25,10 +26,11 @@ func (h *Handler) createSession(request *http.Request) (any, error) {
 	id := cmp.Or(body.ID, api.GenerateSessionID())
 	created := api.CreatedSession{URLs: []string{}}
 	// Tokens come first, so that an invalid lifetime creates nothing.
-	if created.FieldToken, err = h.issueToken(id, token.RoleField, body.TokenLifetimeSeconds); err != nil {
+	lifetime := body.TokenLifetimeSeconds
+	if created.FieldToken, err = h.issueToken(id, token.RoleField, body.FieldSubject, lifetime); err != nil {
 		return nil, err
 	}
-	if created.ExpertToken, err = h.issueToken(id, token.RoleExpert, body.TokenLifetimeSeconds); err != nil {
+	if created.ExpertToken, err = h.issueToken(id, token.RoleExpert, body.ExpertSubject, lifetime); err != nil {
 		return nil, err
 	}
 	detail, err := h.config.Node.CreateSession(request.Context(), id)
@@ -50,16 +52,23 @@ func (h *Handler) createToken(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return h.issueToken(request.PathValue("id"), token.Role(strings.ToLower(body.Role)), body.LifetimeSeconds)
+	role := token.Role(strings.ToLower(body.Role))
+	return h.issueToken(request.PathValue("id"), role, body.Subject, body.LifetimeSeconds)
 }
 
-func (h *Handler) issueToken(sessionID string, role token.Role, requestedSeconds *int64) (api.Token, error) {
+func (h *Handler) issueToken(id string, role token.Role, subject string, requestedSeconds *int64) (api.Token, error) {
 	seconds := *cmp.Or(requestedSeconds, new(int64(api.DefaultTokenLifetimeSeconds)))
 	if seconds < 1 || seconds > maxTokenLifetimeSeconds {
 		return api.Token{}, api.NewError(api.CodeInvalidArgument, "the token lifetime is %d s, expected 1 to %d", seconds, maxTokenLifetimeSeconds)
 	}
+	if len(subject) > token.MaxSubjectBytes {
+		return api.Token{}, api.NewError(api.CodeInvalidArgument,
+			"the subject has %d bytes, limit %d", len(subject), token.MaxSubjectBytes)
+	}
 	now, lifetime := time.Now().UTC().Truncate(time.Second), time.Duration(seconds)*time.Second
-	issued, err := h.config.TokenKeys.Issue(sessionID, role, now, lifetime)
+	issued, err := h.config.TokenKeys.SignClaims(token.Claims{
+		SessionID: id, Role: role, Subject: subject, IssuedAt: now, ExpiresAt: now.Add(lifetime),
+	})
 	return api.Token{Token: issued, ExpiresAt: now.Add(lifetime)}, err
 }
 
@@ -74,6 +83,7 @@ func (h *Handler) listSessions(request *http.Request) (any, error) {
 
 func parseListOptions(query url.Values) (options signaling.ListOptions, err error) {
 	options.After = query.Get("after")
+	options.Search, options.Subject = strings.TrimSpace(query.Get("search")), query.Get("subject")
 	if text := query.Get("limit"); text != "" {
 		if options.Limit, err = strconv.Atoi(text); err != nil || options.Limit == 0 {
 			return options, api.NewError(api.CodeInvalidArgument, "the limit is %q, expected 1 to %d", text, signaling.MaxPageSize)
@@ -83,11 +93,35 @@ func parseListOptions(query url.Values) (options signaling.ListOptions, err erro
 		status, isKnown := wire.Status_value[strings.ToUpper(name)]
 		if !isKnown {
 			return options, api.NewError(api.CodeInvalidArgument,
-				"the status is %q, expected connecting, healthy, recovering, degraded, paused or ended", name)
+				"the status is %q, expected connecting, healthy, recovering, degraded, absent, paused or ended", name)
 		}
 		options.Statuses = append(options.Statuses, wire.Status(status))
 	}
-	return options, nil
+	err = parseFreezeOptions(query, &options)
+	return options, err
+}
+
+func parseFreezeOptions(query url.Values, options *signaling.ListOptions) error {
+	order := cmp.Or(query.Get("order"), "id")
+	if options.ByLatestFreeze = order == "latest_freeze"; !options.ByLatestFreeze && order != "id" {
+		return api.NewError(api.CodeInvalidArgument, "the order is %q, expected id or latest_freeze", order)
+	}
+	text := cmp.Or(query.Get("min_freeze_ms"), "0")
+	minFreezeMs, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		return api.NewError(api.CodeInvalidArgument, "min_freeze_ms is %q, expected 0 to %d", text, uint32(math.MaxUint32))
+	}
+	options.MinFreeze = time.Duration(minFreezeMs) * time.Millisecond
+	options.FrozenAfter, err = parseTime(query, "frozen_after")
+	return err
+}
+
+// parseTime returns the zero time if the parameter is absent.
+func parseTime(query url.Values, name string) (parsed time.Time, err error) {
+	if text := query.Get(name); text != "" && parsed.UnmarshalText([]byte(text)) != nil {
+		return parsed, api.NewError(api.CodeInvalidArgument, "%s is %q, expected an RFC 3339 time", name, text)
+	}
+	return parsed, nil
 }
 
 func (h *Handler) inspectSession(request *http.Request) (any, error) { return h.readSession(request) }
@@ -95,6 +129,11 @@ func (h *Handler) inspectSession(request *http.Request) (any, error) { return h.
 func (h *Handler) listAttempts(request *http.Request) (any, error) {
 	session, err := h.readSession(request)
 	return session.AttemptList, err
+}
+
+func (h *Handler) listFreezes(request *http.Request) (any, error) {
+	session, err := h.readSession(request)
+	return session.FreezeList, err
 }
 
 func (h *Handler) listTransfers(request *http.Request) (any, error) {

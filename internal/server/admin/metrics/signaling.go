@@ -3,6 +3,8 @@ package metrics
 import (
 	"strconv"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/galewright/galewright/internal/server/admin/api"
 	"github.com/galewright/galewright/internal/server/relay/pool"
 	"github.com/galewright/galewright/internal/server/replication"
@@ -21,6 +23,7 @@ func NewSignalingCollector(node *signaling.Node) Collector {
 		w.writeReplicationStatus(node.GetReplication().Status())
 		w.WriteGauge("mesh_forwarded_links", "Members that this node reaches only through a third node.",
 			float64(node.CountForwardedLinks()))
+		w.WriteBool("signaling_draining", "Whether an operator has drained this node.", stats.IsDraining)
 		w.writeRelayStates(node.GetRelayPool().ListRelays())
 	}
 }
@@ -39,6 +42,20 @@ func (w Writer) writeLeaderStats(stats *nodewire.LeaderStats) {
 		float64(stats.LargestShardSize))
 	w.WriteCounter("admissions_total", "Admissions granted by this node.", stats.Admissions)
 	w.WriteCounter("admission_refusals_total", "Requests refused because the admission queue was full.", stats.AdmissionRefusals)
+	w.writeFreezes(api.FreezeRecovered, stats.RecoveredFreezes)
+	w.writeFreezes(api.FreezeUnfinished, stats.UnfinishedFreezes)
+}
+
+var freezeDescription = prometheus.NewDesc("galewright_freeze_duration_seconds",
+	"Freezes recorded in the shards that this node led at the time.", []string{"outcome"}, nil)
+
+func (w Writer) writeFreezes(outcome string, histogram *nodewire.FreezeHistogram) {
+	buckets := map[float64]uint64{}
+	for index, boundMs := range nodewire.FreezeBoundsMs {
+		buckets[nodewire.ToDuration(boundMs).Seconds()] = histogram.CumulativeCounts[index]
+	}
+	totalSeconds := float64(histogram.TotalMs) / 1000
+	w <- prometheus.MustNewConstHistogram(freezeDescription, histogram.Count, totalSeconds, buckets, outcome)
 }
 
 func (w Writer) writeGatewayStats(stats *nodewire.GatewayStats) {
@@ -57,6 +74,7 @@ func (w Writer) writeReplicationStatus(status replication.Status) {
 	w.WriteBool("registry_disk_slow", "Whether this node declines leadership because its syncs are slow.", status.DiskSlow)
 	w.WriteGauge("registry_members", "Signaling nodes in the member list.", float64(len(status.Members)))
 	w.WriteGauge("registry_unreachable_members", "Members without two-way contact with this node.", float64(len(status.Unreachable)))
+	w.WriteGauge("registry_duplicate_ids", "Members whose ID two running nodes use.", float64(len(status.Duplicates)))
 	w.WriteCounter("registry_applied_commands_total", "Commands applied by this node's replicas.", status.AppliedCommands)
 	w.WriteCounter("registry_syncs_total", "Syncs of the log.", status.Syncs)
 	w.WriteCounter("registry_written_bytes_total", "Bytes synced to the log.", status.WrittenBytes)
@@ -80,10 +98,15 @@ func (w Writer) writeReplicationStatus(status replication.Status) {
 
 func (w Writer) writeRelayStates(relays []pool.Status) {
 	stateCounts := map[string]float64{api.RelayUp: 0, api.RelaySuspect: 0, api.RelayDraining: 0, api.RelayDown: 0}
+	duplicateCount := 0.0
 	for _, status := range relays {
+		if status.DuplicateAddress != "" {
+			duplicateCount++
+		}
 		stateCounts[api.ConvertRelay(status).State]++
 	}
+	w.WriteGauge("pool_duplicate_ids", "Relays whose ID a second running relay uses.", duplicateCount)
 	for state, count := range stateCounts {
-		w.WriteGauge("pool_relays", "Relays that have connected to this node.", count, "state", state)
+		w.WriteGauge("pool_relays", "Relays that this node knows.", count, "state", state)
 	}
 }

@@ -80,6 +80,9 @@ func convertEvent(event *registry.Event) api.Event {
 		transfer.SavedBytes = event.SavedBytes
 		converted.Type, converted.Data.Transfer = "transfer."+transfer.State, &transfer
 	}
+	if event.Freeze != nil {
+		converted.Data.Freeze = api.ConvertFreeze(event.Freeze)
+	}
 	return converted
 }
 

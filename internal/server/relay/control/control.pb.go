@@ -77,6 +77,8 @@ type Hello struct {
 	EgressLimit    int64    `protobuf:"varint,6,opt,name=egress_limit,json=egressLimit,proto3" json:"egressLimit,omitempty"`
 	MaxPathRate    int64    `protobuf:"varint,7,opt,name=max_path_rate,json=maxPathRate,proto3" json:"maxPathRate,omitempty"`
 	MaxAllocations uint32   `protobuf:"varint,8,opt,name=max_allocations,json=maxAllocations,proto3" json:"maxAllocations,omitempty"`
+	// The relay's failure domain; empty if it has none.
+	Zone string `protobuf:"bytes,9,opt,name=zone,proto3" json:"zone,omitempty"`
 }
 
 func (x *Hello) Reset() {
@@ -141,6 +143,13 @@ func (x *Hello) GetMaxAllocations() uint32 {
 	return 0
 }
 
+func (x *Hello) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 // Load is a relay's use by all signaling nodes together.
 type Load struct {
 	unknownFields []byte
@@ -201,6 +210,8 @@ type Command struct {
 	Updates       []*ShardUpdate `protobuf:"bytes,1,rep,name=updates,proto3" json:"updates,omitempty"`
 	FailureCount  uint32         `protobuf:"varint,2,opt,name=failure_count,json=failureCount,proto3" json:"failureCount,omitempty"`
 	Draining      *bool          `protobuf:"varint,3,opt,name=draining,proto3,oneof" json:"draining,omitempty"`
+	// Why the node refuses the hello. It then closes the connection.
+	Refusal string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
 }
 
 func (x *Command) Reset() {
@@ -228,6 +239,13 @@ func (x *Command) GetDraining() bool {
 		return *x.Draining
 	}
 	return false
+}
+
+func (x *Command) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
 }
 
 // ShardUpdate changes the reservations of one shard, and renews their lease.
@@ -416,6 +434,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.EgressLimit = m.EgressLimit
 	r.MaxPathRate = m.MaxPathRate
 	r.MaxAllocations = m.MaxAllocations
+	r.Zone = m.Zone
 	r.TurnUrls = protobuf_go_lite.CloneSlice(m.TurnUrls)
 	r.StunUrls = protobuf_go_lite.CloneSlice(m.StunUrls)
 	if len(m.unknownFields) > 0 {
@@ -454,6 +473,7 @@ func (m *Command) CloneVT() *Command {
 	}
 	r := new(Command)
 	r.FailureCount = m.FailureCount
+	r.Refusal = m.Refusal
 	r.Updates = protobuf_go_lite.CloneVTSlice(m.Updates)
 	r.Draining = protobuf_go_lite.ClonePtr(m.Draining)
 	if len(m.unknownFields) > 0 {
@@ -587,6 +607,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 	if this.MaxAllocations != that.MaxAllocations {
 		return false
 	}
+	if this.Zone != that.Zone {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -641,6 +664,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualPtr(this.Draining, that.Draining) {
+		return false
+	}
+	if this.Refusal != that.Refusal {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -842,6 +868,11 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.Zone) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Zone)
+		i--
+		dAtA[i] = 0x4a
+	}
 	if m.MaxAllocations != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MaxAllocations))
 		i--
@@ -974,6 +1005,11 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Refusal) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Refusal)
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.Draining != nil {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, *m.Draining)
@@ -1220,6 +1256,7 @@ func (m *Hello) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EgressLimit)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MaxPathRate)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MaxAllocations)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Zone)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1251,6 +1288,7 @@ func (m *Command) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FailureCount)
 	n += protobuf_go_lite.SizeBoolPtr(1, m.Draining)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Refusal)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1524,6 +1562,16 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Zone = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -1686,6 +1734,16 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v)
 			m.Draining = &b
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refusal", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Refusal = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -24,6 +24,8 @@ const (
 	confirmRetryDelay = 100 * time.Millisecond
 )
 
+var errDuplicateID = errors.New("pool: duplicate relay ID")
+
 // syncPhase is the progress of one shard on one connection.
 type syncPhase int
 
@@ -43,6 +45,7 @@ type shardSync struct {
 type connection struct {
 	pool    *Pool
 	relayID string
+	host    string
 	cancel  context.CancelFunc
 	wakeup  wakeup.Signal
 
@@ -57,7 +60,10 @@ func (p *Pool) serveConnection(ctx context.Context, socket net.Conn) {
 	context.AfterFunc(connectionContext, func() { socket.Close() })
 	stream := tcp.SecureServer(socket, p.config.TLS)
 	c := &connection{pool: p, cancel: cancel, wakeup: wakeup.NewSignal(), syncs: map[*Shard]*shardSync{}}
-	if err := c.readReports(connectionContext, control.NewConn(stream)); ctx.Err() == nil {
+	c.host, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
+	err := c.readReports(connectionContext, control.NewConn(stream))
+	// A duplicate redials without end, so runMaintenance logs it once.
+	if ctx.Err() == nil && !errors.Is(err, errDuplicateID) {
 		p.config.Logger.Warn("relay control connection ended", "relay", c.relayID, "address", socket.RemoteAddr(), "error", err)
 	}
 }
@@ -73,6 +79,10 @@ func (c *connection) readReports(ctx context.Context, conn *control.Conn) error 
 	}
 	c.relayID = first.Hello.RelayId
 	r := c.attachRelay(&first)
+	if r == nil {
+		refusal := &control.Command{Refusal: fmt.Sprintf("another running relay has the ID %q", c.relayID)}
+		return errors.Join(errDuplicateID, conn.Write(refusal))
+	}
 	defer c.detachRelay(r)
 	c.pool.goroutines.Go(func() { c.writeCommands(ctx, conn) })
 	for {
@@ -97,6 +107,7 @@ func validateHello(hello *control.Hello) error {
 }
 
 // attachRelay makes c the relay's connection, and ends its previous one.
+// It returns nil if another process with the same ID still reports.
 func (c *connection) attachRelay(first *control.Report) *relay {
 	p := c.pool
 	p.mutex.Lock()
@@ -106,6 +117,10 @@ func (c *connection) attachRelay(first *control.Report) *relay {
 		p.relays = slices.Insert(p.relays, index, &relay{})
 	}
 	r := p.relays[index]
+	if now := time.Now(); r.isAlive(now) && r.hello.Incarnation != first.Hello.Incarnation {
+		r.duplicateAddress, r.duplicateAt = c.host, now
+		return nil
+	}
 	if r.connection != nil {
 		r.connection.cancel()
 	}

@@ -41,7 +41,7 @@ const (
 type Request struct {
 	// Standby is true for a path that carries only probes until it is activated.
 	Standby bool
-	// Avoid lists relays to use only if no other has capacity.
+	// Avoid lists relays to use only if no other has capacity. The same then holds for their zones.
 	Avoid []string
 }
 
@@ -114,7 +114,13 @@ func (p *Pool) listCandidatesLocked(now time.Time, request Request) []*relay {
 	})
 	typicalRatio := p.getTypicalFailureRatioLocked(now)
 	candidates = preferRelays(candidates, func(r *relay) bool { return !r.isSuspect(now, typicalRatio) })
-	return preferRelays(candidates, func(r *relay) bool { return !slices.Contains(request.Avoid, r.hello.RelayId) })
+	avoided := filterRelays(p.relays, func(r *relay) bool { return slices.Contains(request.Avoid, r.hello.RelayId) })
+	candidates = preferRelays(candidates, func(r *relay) bool { return !slices.Contains(avoided, r) })
+	return preferRelays(candidates, func(r *relay) bool { return !slices.ContainsFunc(avoided, r.sharesZone) })
+}
+
+func (r *relay) sharesZone(other *relay) bool {
+	return r.hello.Zone != "" && r.hello.Zone == other.hello.Zone
 }
 
 // sampleRelaysLocked returns up to count random relays. It reorders its argument.

@@ -138,3 +138,16 @@ func TestRegionalOutageMakesNoRelaySuspect(t *testing.T) {
 		require.Len(t, countPlacements(p, Request{}, 20), 3)
 	})
 }
+
+func TestStandbyGoesToAnotherZoneWhileOneHasCapacity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPoolWithLoads(1, nil, nil, &control.Load{EgressRate: testEgressLimit / 2, AllocationCount: 8990})
+		for index, zone := range []string{"a", "a", "b"} {
+			p.relays[index].hello.Zone = zone
+		}
+		request := Request{Standby: true, Avoid: []string{"00"}}
+		require.Equal(t, map[string]int{"02": 50}, countPlacements(p, request, 50))
+		p.relays[2].load.AllocationCount = 9000
+		require.Equal(t, map[string]int{"01": 50}, countPlacements(p, request, 50))
+	})
+}

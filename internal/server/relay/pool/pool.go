@@ -100,6 +100,16 @@ func (p *Pool) ListRelays() []Status {
 	return statuses
 }
 
+// AddDeadRelay lists a relay whose last report reached another node reportAge ago, unless it is known.
+func (p *Pool) AddDeadRelay(relayID string, reportAge time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if index, found := p.searchRelaysLocked(relayID); !found && reportAge < deadRelayRetention {
+		dead := &relay{hello: &control.Hello{RelayId: relayID}, reportedAt: time.Now().Add(-reportAge)}
+		p.relays = slices.Insert(p.relays, index, dead)
+	}
+}
+
 // SetDraining asks a relay to start or stop draining. The relay then reports its
 // new state to all signaling nodes, this one included. A restart ends draining.
 func (p *Pool) SetDraining(relayID string, draining bool) error {
@@ -160,6 +170,10 @@ func (p *Pool) runMaintenance(ctx context.Context) {
 		for _, status := range p.ListRelays() {
 			current[status.RelayID] = status
 			previous, isKnown := logged[status.RelayID]
+			if status.DuplicateAddress != "" && previous.DuplicateAddress == "" {
+				p.config.Logger.Error("refusing a second relay with the same ID; give it an ID of its own",
+					"relay", status.RelayID, "address", status.DuplicateAddress)
+			}
 			hasRestarted := isKnown && previous.Incarnation != status.Incarnation
 			if hasRestarted || previous.Alive != status.Alive || previous.Draining != status.Draining {
 				p.config.Logger.Info("relay status changed", "relay", status.RelayID,

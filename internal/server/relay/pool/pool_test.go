@@ -135,3 +135,17 @@ func TestSignalingAddressesChangeWithoutRestart(t *testing.T) {
 	added.waitForStatus(t, "alive", func(s pool.Status) bool { return s.Alive })
 	testsupport.WaitUntil(t, "two nodes are connected", func() bool { return r.Server.GetStats().ControlConnections == 2 })
 }
+
+func TestSecondRelayWithOneIDIsNamedAndWaitsForTheFirstToStop(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, nil)
+	first := relaytest.Start(t, n.addToConfig)
+	n.waitForStatus(t, "alive", func(s pool.Status) bool { return s.Alive })
+	incarnation := n.pool.ListRelays()[0].Incarnation
+	relaytest.Start(t, n.addToConfig)
+	n.waitForStatus(t, "duplicated", func(s pool.Status) bool {
+		return s.DuplicateAddress == "127.0.0.1" && s.Incarnation == incarnation
+	})
+	first.Server.Close()
+	n.waitForStatus(t, "replaced", func(s pool.Status) bool { return s.Alive && s.Incarnation != incarnation })
+}

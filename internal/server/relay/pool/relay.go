@@ -15,6 +15,8 @@ const (
 	// deadRelayRetention is how long a disconnected relay stays listed, so that an
 	// operator sees it, while retired relays do not accumulate.
 	deadRelayRetention = 24 * time.Hour
+	// duplicateTimeout is how long a refused duplicate stays listed. It redials several times a second.
+	duplicateTimeout = 3 * time.Second
 	// failureHalfLife sets how fast a suspect relay is tried again: after about a
 	// minute if 100 sessions failed on it.
 	failureHalfLife = 10 * time.Second
@@ -32,6 +34,8 @@ const (
 // second, and counts cover all signaling nodes.
 type Status struct {
 	RelayID string
+	// Zone is the relay's failure domain, if it has one.
+	Zone string
 	// Incarnation changes when the relay restarts and so loses its allocations.
 	Incarnation uint64
 	// Alive is true while the relay is connected and its reports arrive. A relay
@@ -43,6 +47,8 @@ type Status struct {
 	Draining bool
 	// Suspect is true while sessions fail on this relay more than on the others.
 	Suspect bool
+	// DuplicateAddress is the host of a second running relay that is refused for having this ID, or empty.
+	DuplicateAddress string
 
 	EgressRate       int64
 	EgressLimit      int64
@@ -62,6 +68,9 @@ type relay struct {
 	// recentActive and recentStandby are this node's placements that load may not
 	// include yet.
 	recentActive, recentStandby recentPlacements
+	// duplicateAddress belongs to the last process with this ID that was refused, at duplicateAt.
+	duplicateAddress string
+	duplicateAt      time.Time
 }
 
 func (r *relay) isAlive(now time.Time) bool {
@@ -83,7 +92,8 @@ func (r *relay) isSuspect(now time.Time, typicalRatio float64) bool {
 }
 
 func (r *relay) getStatus(now time.Time, typicalRatio float64) Status {
-	return Status{
+	status := Status{
+		Zone:             r.hello.Zone,
 		RelayID:          r.hello.RelayId,
 		Incarnation:      r.hello.Incarnation,
 		Alive:            r.isAlive(now),
@@ -96,6 +106,10 @@ func (r *relay) getStatus(now time.Time, typicalRatio float64) Status {
 		ActivePathCount:  int(r.load.GetActivePathCount()),
 		StandbyPathCount: int(r.load.GetStandbyPathCount()),
 	}
+	if now.Sub(r.duplicateAt) < duplicateTimeout {
+		status.DuplicateAddress = r.duplicateAddress
+	}
+	return status
 }
 
 // getTypicalFailureRatioLocked returns the lower median of the live relays' ratios.

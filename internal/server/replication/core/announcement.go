@@ -20,6 +20,7 @@ type peer struct {
 	impairment        impairment
 	nextTopologyPush  time.Duration
 	mismatchLogged    bool
+	duplicates        duplicateDetector
 }
 
 func (p *peer) hasJustExpired(now time.Duration) bool { return now == p.expiry }
@@ -53,11 +54,15 @@ func (c *Core) listUnreachable() []NodeID {
 	return ids
 }
 
-// Drain makes the node hand over its leaderships and decline new ones. It may be
-// polled, and reports whether nothing is left that another node could take over.
+// SetDraining makes the node hand over its leaderships and decline new ones, or ends that.
+func (c *Core) SetDraining(isDraining bool) {
+	c.announcementDue = c.announcementDue || c.isDraining != isDraining
+	c.isDraining = isDraining
+}
+
+// Drain starts draining. It may be polled, and reports whether nothing is left that another node could take over.
 func (c *Core) Drain() bool {
-	c.announcementDue = c.announcementDue || !c.isDraining
-	c.isDraining = true
+	c.SetDraining(true)
 	for _, g := range c.groups {
 		if g.leadership != nil && findNode(g.replica.replicas.Voters, c.isEligibleSuccessor) != 0 {
 			return false
@@ -88,6 +93,7 @@ func (c *Core) sendAnnouncements() {
 				AcceptsLeadership: accepts,
 				IsImpaired:        c.impairment.isImpaired,
 				Leaderships:       leaderships,
+				Nonce:             c.nonce,
 			}
 		}
 	}
@@ -97,6 +103,10 @@ func (c *Core) announcementReceived(from uint64, announcement *schema.Announceme
 	p := c.getPeer(from)
 	if !c.isEligibleSuccessor(from) {
 		p.acceptingSince = c.now
+	}
+	if p.duplicates.nonceReceived(announcement.Nonce, c.now) {
+		c.config.Logger.Error("two running signaling nodes have one ID; stop one and give it an ID of its own",
+			"id", from, "addresses", []string{p.address, announcement.Address})
 	}
 	p.impairment.setState(announcement.IsImpaired, c.now)
 	p.expiry = c.now + peerTimeout
@@ -109,7 +119,9 @@ func (c *Core) announcementReceived(from uint64, announcement *schema.Announceme
 	}
 	if announcement.TopologyVersion > c.topology.Version && c.topology.FindMember(from) == nil {
 		// The sender gets no periodic announcement from here. This one makes it push its topology.
-		c.outbox.getEnvelope(from).Announcement = &schema.Announcement{Address: c.configured.Address, TopologyVersion: c.topology.Version}
+		c.outbox.getEnvelope(from).Announcement = &schema.Announcement{
+			Address: c.configured.Address, TopologyVersion: c.topology.Version, Nonce: c.nonce,
+		}
 	}
 	claims := announcement.Leaderships
 	for _, g := range c.groups {

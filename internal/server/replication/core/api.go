@@ -140,6 +140,8 @@ type Status struct {
 	Members  []Member
 	// Unreachable lists the members without two-way contact with this node.
 	Unreachable []NodeID
-	Shards      []ShardStatus
+	// Duplicates lists the members whose ID two running processes use.
+	Duplicates []NodeID
+	Shards     []ShardStatus
 	Counters
 }

@@ -33,6 +33,7 @@ func (c *Core) Status() Status {
 		DiskSlow:    c.writer.isSlow(),
 		Members:     c.Members(),
 		Unreachable: c.listUnreachable(),
+		Duplicates:  c.listDuplicates(),
 		Counters:    c.counters,
 	}
 	status.WrittenBytes = c.writer.syncedOffset

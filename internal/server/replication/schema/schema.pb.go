@@ -626,6 +626,8 @@ type Announcement struct {
 	Metadata    []byte        `protobuf:"bytes,6,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	// See Core.SetImpaired.
 	IsImpaired bool `protobuf:"varint,7,opt,name=is_impaired,json=isImpaired,proto3" json:"isImpaired,omitempty"`
+	// Identifies the sender's process, as in Round.
+	Nonce uint64 `protobuf:"fixed64,8,opt,name=nonce,proto3" json:"nonce,omitempty"`
 }
 
 func (x *Announcement) Reset() {
@@ -681,6 +683,13 @@ func (x *Announcement) GetIsImpaired() bool {
 		return x.IsImpaired
 	}
 	return false
+}
+
+func (x *Announcement) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
 }
 
 // Leadership describes a group that the announcing node leads.
@@ -1133,6 +1142,7 @@ func (m *Announcement) CloneVT() *Announcement {
 	r.HearsRecipient = m.HearsRecipient
 	r.AcceptsLeadership = m.AcceptsLeadership
 	r.IsImpaired = m.IsImpaired
+	r.Nonce = m.Nonce
 	r.Leaderships = protobuf_go_lite.CloneVTSlice(m.Leaderships)
 	r.Metadata = protobuf_go_lite.CloneBytes(m.Metadata)
 	if len(m.unknownFields) > 0 {
@@ -1646,6 +1656,9 @@ func (this *Announcement) EqualVT(that *Announcement) bool {
 		return false
 	}
 	if this.IsImpaired != that.IsImpaired {
+		return false
+	}
+	if this.Nonce != that.Nonce {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2664,6 +2677,11 @@ func (m *Announcement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Nonce != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Nonce))
+		i--
+		dAtA[i] = 0x41
+	}
 	if m.IsImpaired {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsImpaired)
 		i--
@@ -3218,6 +3236,7 @@ func (m *Announcement) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Metadata)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsImpaired)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Nonce)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4691,6 +4710,17 @@ func (m *Announcement) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.IsImpaired = bool(v)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
+			}
+			m.Nonce = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Nonce = uint64(_v64)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

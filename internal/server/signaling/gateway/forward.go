@@ -56,6 +56,9 @@ func (s *Socket) forwardMessage(message *wire.ClientMessage, now time.Time) {
 	s.knownVersion = max(s.knownVersion, message.KnownVersion)
 	var requests []*pendingRequest
 	for _, request := range message.Requests {
+		if report := request.GetRecordFreezes(); report != nil {
+			report.PeerClockMs = message.SentAtMs
+		}
 		if pending := s.trackRequest(request, now); pending != nil {
 			requests = append(requests, pending)
 		}

@@ -208,6 +208,9 @@ func (g *Gateway) Shutdown() {
 	}
 }
 
+// CancelShutdown accepts sockets again.
+func (g *Gateway) CancelShutdown() { g.isShutDown = false }
+
 func (g *Gateway) enqueueForward(leader mesh.NodeID, forward *nodewire.Forward) {
 	g.batches[leader] = append(g.batches[leader], forward)
 }

@@ -80,8 +80,16 @@ func (s *Socket) takeUnsentWelcome() *wire.Welcome {
 	return s.welcome
 }
 
+// HandleClose is [Socket.Close] for a connection that the other end has closed.
+func (s *Socket) HandleClose() {
+	// A proxy also closes the socket of a peer that is cut off, but only after a longer silence.
+	s.closeSocket(s.gateway.config.Clock.Now().Sub(s.heardAt) < wire.HealthLease)
+}
+
 // Close closes the socket and tells the shard leader. It may be called repeatedly.
-func (s *Socket) Close() {
+func (s *Socket) Close() { s.closeSocket(false) }
+
+func (s *Socket) closeSocket(isClosedByPeer bool) {
 	if s.conn == nil {
 		return
 	}
@@ -94,7 +102,8 @@ func (s *Socket) Close() {
 		now := s.gateway.config.Clock.Now()
 		s.gateway.removeClientSocket(s, now)
 		s.gateway.capacity.releaseSocket(s, now)
-		s.gateway.enqueueForward(s.route.leader, &nodewire.Forward{Socket: s.identity, Closed: true})
+		s.gateway.enqueueForward(s.route.leader,
+			&nodewire.Forward{Socket: s.identity, Closed: true, ClosedByPeer: isClosedByPeer})
 	}
 }
 
@@ -139,6 +148,7 @@ func (s *Socket) acceptHello(hello *wire.Hello, now time.Time) bool {
 	s.identity = &nodewire.Socket{
 		Id: s.id, SessionId: claims.SessionID, Role: role, Instance: hello.Instance,
 		Sequence: hello.SocketSequence, SessionKnown: hello.SessionKnown, TokenIssuedAt: claims.IssuedAt.Unix(),
+		Subject: wire.TruncateText(claims.Subject, token.MaxSubjectBytes),
 	}
 	if !hello.SessionKnown {
 		s.identity.Shedding = g.overload.getShedding(now)
@@ -219,5 +229,5 @@ func (s *Socket) refuseService(minDelay time.Duration, message string) {
 }
 
 func (s *Socket) refuseForShutdown() {
-	s.refuseService(shutdownRetryAfter, "the node is shutting down")
+	s.refuseService(shutdownRetryAfter, "the node is draining or shutting down")
 }

@@ -1,8 +1,6 @@
 package leader
 
 import (
-	"slices"
-
 	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/replication/core"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
@@ -23,11 +21,29 @@ func (s *shard) handleCall(caller core.NodeID, call *nodewire.Call) {
 		command.Create = !s.refusesSession(call.SessionId)
 	case nodewire.Operation_END_SESSION:
 		command.End = wire.Reason_OPERATOR_ENDED
+	case nodewire.Operation_RESTORE_SHARD:
+		s.restoreChunk(caller, call)
+		return
 	default:
 		s.confirmLeadership(sendResult)
 		return
 	}
 	s.proposeCommand(command, func(_ registry.Result, err error) { sendResult(err == nil) })
+}
+
+func (s *shard) restoreChunk(caller core.NodeID, call *nodewire.Call) {
+	s.proposeCommand(&registry.Command{Restore: call.Restore}, func(result registry.Result, err error) {
+		if err != nil {
+			return
+		}
+		for _, id := range s.registry.ListSessionIDs() {
+			if s.sessions[id] == nil {
+				s.loadSession(id).updateReservation()
+			}
+		}
+		answer := &nodewire.CallResult{Id: call.Id, Rejection: result.Message}
+		(&nodewire.GatewayMessage{CallResult: answer}).Send(s.config.Network, caller)
+	})
 }
 
 func (s *shard) buildCallResult(call *nodewire.Call) *nodewire.CallResult {
@@ -39,6 +55,8 @@ func (s *shard) buildCallResult(call *nodewire.Call) *nodewire.CallResult {
 		result.Summaries = s.listSessions(call.Query)
 	case nodewire.Operation_COUNT_SESSIONS:
 		result.StatusCounts = s.statusCounts[:]
+	case nodewire.Operation_BACK_UP_SHARD:
+		result.Snapshot, _ = s.registry.Snapshot() // Generated encoders have no failure case.
 	default:
 		if session := s.loadSession(call.SessionId); session != nil {
 			session.reconcile()
@@ -48,26 +66,15 @@ func (s *shard) buildCallResult(call *nodewire.Call) *nodewire.CallResult {
 	return result
 }
 
-func (s *shard) listSessions(query *nodewire.ListQuery) []*nodewire.SessionSummary {
-	var matches []*session
-	for id, session := range s.sessions {
-		if id > query.GetAfter() && (len(query.GetStatuses()) == 0 || slices.Contains(query.Statuses, session.status)) {
-			matches = append(matches, session)
-		}
-	}
-	slices.SortFunc(matches, compareSessions)
-	summaries := make([]*nodewire.SessionSummary, min(len(matches), int(query.GetLimit())))
-	for index := range summaries {
-		summaries[index] = matches[index].buildSummary()
-	}
-	return summaries
-}
-
 func (s *session) buildSummary() *nodewire.SessionSummary {
 	grant := s.state.Grant
+	latestFreeze, isFrozen := s.getLatestFreeze(s.shard.config.Clock.GetWallTime())
 	return &nodewire.SessionSummary{
 		Id: s.state.Id, Status: s.status, Reason: s.reason, Epoch: grant.Epoch, Step: grant.Step,
 		ActivePathKind: grant.FindPath(wire.PathID(grant.ActivePath)).GetKind(), CreatedAtMs: s.state.CreatedAtMs,
+		FieldSubject: s.state.Field.GetSubject(), ExpertSubject: s.state.Expert.GetSubject(),
+		LatestFreeze: latestFreeze, IsFrozen: isFrozen,
+		FreezeCount: s.state.Freezes.GetCount(), FrozenMs: s.state.Freezes.GetTotalMs(),
 	}
 }
 

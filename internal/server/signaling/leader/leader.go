@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	statusCount = int(wire.Status_ENDED) + 1
+	statusCount = int(wire.Status_ABSENT) + 1
 	stepCount   = int(wire.Step_REJOIN) + 1
 	// maxBacklogLength holds a forward from every socket of a shard of 16,000 sessions.
 	maxBacklogLength = 1 << 15
@@ -35,8 +35,9 @@ type Leader struct {
 	admitter *admitter
 	relays   relayMonitor
 
-	attemptCounts                [stepCount]uint64
-	admissionCount, refusalCount uint64
+	attemptCounts                       [stepCount]uint64
+	admissionCount, refusalCount        uint64
+	recoveredFreezes, unfinishedFreezes *nodewire.FreezeHistogram
 }
 
 type replica struct {
@@ -64,7 +65,11 @@ func New(config Config) (*Leader, error) {
 	}
 	config.applyDefaults()
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	return &Leader{config: config, replicas: make([]replica, config.ShardCount), relays: relayMonitor{isolatedAt: config.Clock.Now()}}, nil
+	return &Leader{
+		config: config, replicas: make([]replica, config.ShardCount),
+		relays:           relayMonitor{isolatedAt: config.Clock.Now()},
+		recoveredFreezes: nodewire.NewFreezeHistogram(), unfinishedFreezes: nodewire.NewFreezeHistogram(),
+	}, nil
 }
 
 // NewStateMachine is the value for [core.Options.NewStateMachine].
@@ -167,8 +172,10 @@ func (l *Leader) GetStats() *nodewire.LeaderStats {
 		StatusCounts: make([]uint64, statusCount), Attempts: slices.Clone(l.attemptCounts[:]),
 		Admissions: l.admissionCount, AdmissionRefusals: l.refusalCount,
 		ClassQueueDepths: make([]uint64, admission.ClassRecovery+1),
+		RecoveredFreezes: l.recoveredFreezes.CloneVT(), UnfinishedFreezes: l.unfinishedFreezes.CloneVT(),
 	}
 	for led := range l.iterateLedShards {
+		stats.LedShards = append(stats.LedShards, uint32(led.id))
 		stats.LargestShardSize = max(stats.LargestShardSize, uint64(led.size))
 		for status, count := range led.statusCounts {
 			stats.StatusCounts[status] += count

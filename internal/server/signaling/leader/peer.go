@@ -30,6 +30,8 @@ type peer struct {
 	heardAt     time.Time
 	report      *wire.Report
 	reportedAt  time.Time
+	// hasClosedSocket is true if the instance closed its last socket itself, as when its tab or process ends.
+	hasClosedSocket bool
 }
 
 func (s *shard) deliver(socket socketAddress, delivery *nodewire.Delivery) {
@@ -59,8 +61,9 @@ func (s *shard) handleForward(gateway core.NodeID, forward *nodewire.Forward, re
 	tokenAge := s.config.Clock.GetWallTime().Sub(time.Unix(identity.TokenIssuedAt, 0))
 	command := &registry.Command{SessionId: identity.SessionId, Register: &registry.RegisterInstance{
 		Role: identity.Role, Instance: identity.Instance, SessionKnown: identity.SessionKnown,
-		TokenRecent: tokenAge < s.config.Retention, WasRegistered: forward.KnownVersion > 0,
+		TokenRecent: tokenAge < s.config.Retention, WasRegistered: forward.KnownVersion > 0, Subject: identity.Subject,
 	}}
+	command.ExpertAgeMs = s.sessions[identity.SessionId].getOutageAgeMs()
 	s.proposeCommand(command, func(result registry.Result, _ error) {
 		switch {
 		case result.Error == wire.ErrorCode_SESSION_NOT_FOUND && !identity.SessionKnown:
@@ -135,11 +138,15 @@ func (s *session) handleForward(socket socketAddress, forward *nodewire.Forward,
 	role := forward.Socket.Role
 	sender := s.getPeer(role)
 	if forward.Closed {
+		sender.hasClosedSocket = sender.hasClosedSocket || forward.ClosedByPeer && sender.socket == socket
 		sender.socketClosed(socket)
 		return
 	}
 	previousSocket := sender.socket
 	sender.recordForward(socket, forward, receivedAt)
+	if role == wire.Role_EXPERT && isHealthyOrPaused(sender.report.GetStatus()) {
+		s.expertHealthyAt = sender.reportedAt
+	}
 	// A request's reply carries the update, and a signal is no occasion for one.
 	needsUpdate := forward.Attach || sender.socket != previousSocket || len(forward.Requests) == 0 && forward.Signal == nil
 	if needsUpdate && !s.sendMissingChanges(socket, forward) {
@@ -168,7 +175,7 @@ func (p *peer) recordForward(socket socketAddress, forward *nodewire.Forward, re
 	}
 	if p.socket != socket {
 		p.instanceID, p.socket, p.sequence = forward.Socket.Instance.Id, socket, forward.Socket.Sequence
-		p.sentVersion = forward.KnownVersion
+		p.sentVersion, p.hasClosedSocket = forward.KnownVersion, false
 	}
 	p.heardAt = receivedAt.Add(-nodewire.ToDuration(forward.SilenceMs))
 	if forward.Report != nil {

@@ -115,8 +115,11 @@ func (p *fakePeer) Send(payload []byte) {
 
 func (p *fakePeer) Close() { p.isSilent = true }
 
+// getClockMs returns a clock whose origin the nodes do not know.
+func (p *fakePeer) getClockMs() int64 { return p.fixture.now.UnixMilli() - 999e9 }
+
 func (p *fakePeer) sendMessage(message *wire.ClientMessage) {
-	message.KnownVersion = p.knownVersion
+	message.KnownVersion, message.SentAtMs = p.knownVersion, p.getClockMs()
 	payload, err := message.MarshalVT()
 	require.NoError(p.fixture.t, err)
 	p.socket.HandleMessage(payload)

@@ -75,7 +75,13 @@ func (s *session) handleRequest(received *request) {
 func (s *session) proposeRequest(r *request) {
 	r.isProposed = true
 	failedRelayIDs := s.placePaths(r.command)
-	s.shard.proposeCommand(&registry.Command{SessionId: s.state.Id, Request: r.command}, func(result registry.Result, err error) {
+	command := &registry.Command{SessionId: s.state.Id, Request: r.command}
+	if r.isAttempt() {
+		command.ExpertAgeMs = s.getOutageAgeMs()
+	} else if report := r.command.Request.GetRecordFreezes(); report != nil {
+		report.PeerClockMs += s.shard.config.Clock.Now().Sub(r.since).Milliseconds()
+	}
+	s.shard.proposeCommand(command, func(result registry.Result, err error) {
 		if result.Code == wire.Result_APPLIED || r.command.Admitted {
 			s.chargePath(r.command.Request)
 		}

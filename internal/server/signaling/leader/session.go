@@ -21,6 +21,8 @@ type session struct {
 	peers [len(roles)]peer
 	// publishedVersion is the session version whose effects have been carried out.
 	publishedVersion uint64
+	// publishedFreezeCount is the same for its freezes.
+	publishedFreezeCount uint64
 	// size is that of the encoded state at publishedVersion.
 	size        int
 	workBudgets [len(roles)]workBudgets
@@ -48,10 +50,15 @@ type session struct {
 	loadedAt time.Time
 	// healthyAt is the last time at which both peers were known to be healthy or paused.
 	healthyAt time.Time
+	// expertHealthyAt is the same for the expert alone, whichever its instance.
+	expertHealthyAt time.Time
 }
 
 func (s *shard) addSession(state *registry.Session, now time.Time) *session {
-	added := &session{shard: s, state: state, publishedVersion: state.Version, loadedAt: now, healthyAt: now}
+	added := &session{
+		shard: s, state: state, publishedVersion: state.Version, publishedFreezeCount: state.Freezes.GetCount(),
+		loadedAt: now, healthyAt: now, expertHealthyAt: now,
+	}
 	added.timer.Item = added
 	added.initializeStatus(now)
 	added.indexRelays()
@@ -75,6 +82,7 @@ func (s *session) reconcile() {
 	if s.publishedVersion != s.state.Version {
 		s.publishChanges()
 	}
+	s.publishFreezes()
 	s.reconcileAdmission(now)
 	for _, role := range roles {
 		if peer := s.getPeer(role); peer.socket.isOpen() && peer.sentVersion < s.state.Version {
@@ -130,8 +138,17 @@ func (s *session) selectMaintenance(now time.Time) *registry.Command {
 	if grant.Outcome == wire.Outcome_OPEN && s.hasPassed(s.attemptDeadline, now) {
 		return &registry.Command{TimeOutEpoch: grant.Epoch}
 	}
-	if isDegraded := s.status == wire.Status_DEGRADED; isDegraded != s.state.Degraded {
-		return &registry.Command{SetDegraded: new(isDegraded), StatusReason: s.reason}
+	isAbsent := s.status == wire.Status_ABSENT
+	if isDegraded := isAbsent || s.status == wire.Status_DEGRADED; isDegraded != s.state.Degraded {
+		command := &registry.Command{SetDegraded: new(isDegraded), StatusReason: s.reason}
+		if !s.hasHealthyReport(now) {
+			command.ExpertAgeMs = s.getOutageAgeMs()
+		}
+		return command
+	}
+	if isAbsent != s.state.Absent {
+		silenceMs := nodewire.ToMilliseconds(now.Sub(s.getPeer(wire.Role_EXPERT).heardAt))
+		return &registry.Command{SetAbsent: new(isAbsent), ExpertAgeMs: &silenceMs}
 	}
 	return nil
 }

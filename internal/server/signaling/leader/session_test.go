@@ -71,7 +71,7 @@ func TestOnlyAbandonedSessionExpiresAndIsDeleted(t *testing.T) {
 	field.hello.SessionKnown = true
 	require.Equal(t, wire.ErrorCode_SESSION_NOT_FOUND, f.openSocket(field.sessionID, field.hello).socketError.GetCode())
 	require.Equal(t, wire.Status_HEALTHY, attended.getServerStatus())
-	require.Equal(t, []uint64{wire.Status_HEALTHY: 1, wire.Status_ENDED: 0}, f.leaders[1].GetStats().StatusCounts)
+	require.Equal(t, []uint64{wire.Status_HEALTHY: 1, wire.Status_ABSENT: 0}, f.leaders[1].GetStats().StatusCounts)
 }
 
 func TestResumeWritesNothingAndOldSocketCannotRenewLease(t *testing.T) {

@@ -78,23 +78,32 @@ func (s *session) computeStatus(now time.Time) (wire.Status, wire.Reason) {
 		reason = wire.Reason_PEER_ABSENT
 	}
 	switch {
-	case status == wire.Status_DEGRADED || s.status == wire.Status_DEGRADED:
-		return wire.Status_DEGRADED, reason
+	case status == wire.Status_DEGRADED || s.status == wire.Status_DEGRADED || s.status == wire.Status_ABSENT:
+		return s.classifyDegradation(reason, now)
 	case s.status == wire.Status_CONNECTING && s.state.RecoveredEpoch == 0:
 		s.healthyAt = now
 		return wire.Status_CONNECTING, reason
 	case s.hasPassed(s.healthyAt.Add(degradedTimeout), now):
-		return wire.Status_DEGRADED, reason
+		return s.classifyDegradation(reason, now)
 	case s.status == wire.Status_CONNECTING:
 		return wire.Status_CONNECTING, reason
 	}
 	return status, reason
 }
 
+func (s *session) classifyDegradation(reason wire.Reason, now time.Time) (wire.Status, wire.Reason) {
+	if s.isAbsent(s.status == wire.Status_ABSENT, now) {
+		return wire.Status_ABSENT, wire.Reason_PEER_ABSENT
+	}
+	return wire.Status_DEGRADED, reason
+}
+
 // initializeStatus sets the status that the registry alone implies. A session that
 // has worked and is not degraded is presumed to have been announced as healthy.
 func (s *session) initializeStatus(now time.Time) {
-	if s.state.Degraded {
+	if s.state.Absent {
+		s.status = wire.Status_ABSENT
+	} else if s.state.Degraded {
 		s.status = wire.Status_DEGRADED
 	} else if s.state.RecoveredEpoch != 0 {
 		s.status = wire.Status_RECOVERING

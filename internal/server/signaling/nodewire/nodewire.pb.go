@@ -64,6 +64,8 @@ const (
 	Operation_INSPECT_SESSION Operation = 3
 	Operation_LIST_SESSIONS   Operation = 4
 	Operation_COUNT_SESSIONS  Operation = 5
+	Operation_BACK_UP_SHARD   Operation = 6
+	Operation_RESTORE_SHARD   Operation = 7
 )
 
 // Enum value maps for Operation.
@@ -75,6 +77,8 @@ var (
 		3: "INSPECT_SESSION",
 		4: "LIST_SESSIONS",
 		5: "COUNT_SESSIONS",
+		6: "BACK_UP_SHARD",
+		7: "RESTORE_SHARD",
 	}
 	Operation_value = map[string]int32{
 		"NO_OPERATION":    0,
@@ -83,6 +87,8 @@ var (
 		"INSPECT_SESSION": 3,
 		"LIST_SESSIONS":   4,
 		"COUNT_SESSIONS":  5,
+		"BACK_UP_SHARD":   6,
+		"RESTORE_SHARD":   7,
 	}
 )
 
@@ -150,6 +156,8 @@ type GatewayMessage struct {
 	CallResult    *CallResult `protobuf:"bytes,2,opt,name=call_result,json=callResult,proto3" json:"callResult,omitempty"`
 	// Asks the node for its counters under this call ID.
 	StatsCallId uint64 `protobuf:"varint,3,opt,name=stats_call_id,json=statsCallId,proto3" json:"statsCallId,omitempty"`
+	// With stats_call_id: first starts or ends the node's drain.
+	SetDraining *bool `protobuf:"varint,4,opt,name=set_draining,json=setDraining,proto3,oneof" json:"setDraining,omitempty"`
 }
 
 func (x *GatewayMessage) Reset() {
@@ -179,6 +187,13 @@ func (x *GatewayMessage) GetStatsCallId() uint64 {
 	return 0
 }
 
+func (x *GatewayMessage) GetSetDraining() bool {
+	if x != nil && x.SetDraining != nil {
+		return *x.SetDraining
+	}
+	return false
+}
+
 // An authenticated socket. Every forward repeats it, so a new leader needs no handshake.
 type Socket struct {
 	unknownFields []byte
@@ -193,6 +208,8 @@ type Socket struct {
 	TokenIssuedAt int64 `protobuf:"varint,7,opt,name=token_issued_at,json=tokenIssuedAt,proto3" json:"tokenIssuedAt,omitempty"`
 	// The gateway's state when the hello arrived.
 	Shedding Shedding `protobuf:"varint,8,opt,name=shedding,proto3" json:"shedding,omitempty"`
+	// The token's "sub" claim.
+	Subject string `protobuf:"bytes,9,opt,name=subject,proto3" json:"subject,omitempty"`
 }
 
 func (x *Socket) Reset() {
@@ -257,6 +274,13 @@ func (x *Socket) GetShedding() Shedding {
 	return Shedding_NO_SHEDDING
 }
 
+func (x *Socket) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
 // What a peer sent, or what its gateway repeats for it. Ages are relative, so clocks need not agree.
 type Forward struct {
 	unknownFields []byte
@@ -273,6 +297,8 @@ type Forward struct {
 	Closed bool `protobuf:"varint,9,opt,name=closed,proto3" json:"closed,omitempty"`
 	// From the hello, while known_version is 0.
 	UnfinishedTransfers []uint64 `protobuf:"fixed64,10,rep,packed,name=unfinished_transfers,json=unfinishedTransfers,proto3" json:"unfinishedTransfers,omitempty"`
+	// With closed: the other end closed the socket soon after a message, so its network worked.
+	ClosedByPeer bool `protobuf:"varint,11,opt,name=closed_by_peer,json=closedByPeer,proto3" json:"closedByPeer,omitempty"`
 }
 
 func (x *Forward) Reset() {
@@ -349,6 +375,13 @@ func (x *Forward) GetUnfinishedTransfers() []uint64 {
 		return x.UnfinishedTransfers
 	}
 	return nil
+}
+
+func (x *Forward) GetClosedByPeer() bool {
+	if x != nil {
+		return x.ClosedByPeer
+	}
+	return false
 }
 
 type PendingRequest struct {
@@ -495,11 +528,12 @@ func (x *AdmissionDecision) GetDelayMs() uint32 {
 // An idempotent operator's request to a shard leader.
 type Call struct {
 	unknownFields []byte
-	Id            uint64     `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Shard         uint32     `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Operation     Operation  `protobuf:"varint,3,opt,name=operation,proto3" json:"operation,omitempty"`
-	SessionId     string     `protobuf:"bytes,4,opt,name=session_id,json=sessionId,proto3" json:"sessionId,omitempty"`
-	Query         *ListQuery `protobuf:"bytes,5,opt,name=query,proto3" json:"query,omitempty"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Operation     Operation              `protobuf:"varint,3,opt,name=operation,proto3" json:"operation,omitempty"`
+	SessionId     string                 `protobuf:"bytes,4,opt,name=session_id,json=sessionId,proto3" json:"sessionId,omitempty"`
+	Query         *ListQuery             `protobuf:"bytes,5,opt,name=query,proto3" json:"query,omitempty"`
+	Restore       *registry.RestoreChunk `protobuf:"bytes,6,opt,name=restore,proto3" json:"restore,omitempty"`
 }
 
 func (x *Call) Reset() {
@@ -543,13 +577,29 @@ func (x *Call) GetQuery() *ListQuery {
 	return nil
 }
 
+func (x *Call) GetRestore() *registry.RestoreChunk {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
 type ListQuery struct {
 	unknownFields []byte
-	// Only IDs that sort after this one.
+	// Only sessions whose sort key is greater.
 	After string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Empty selects every status.
 	Statuses []wire.Status `protobuf:"varint,3,rep,packed,name=statuses,proto3" json:"statuses,omitempty"`
+	// Part of the ID or of a subject, in any letter case.
+	Search string `protobuf:"bytes,4,opt,name=search,proto3" json:"search,omitempty"`
+	// A whole subject.
+	Subject string `protobuf:"bytes,5,opt,name=subject,proto3" json:"subject,omitempty"`
+	// Only sessions that have frozen, sorted by the start of their latest freeze, newest first.
+	ByLatestFreeze bool `protobuf:"varint,6,opt,name=by_latest_freeze,json=byLatestFreeze,proto3" json:"byLatestFreeze,omitempty"`
+	// Limits on the latest freeze: its least duration, and a Unix time that precedes its end.
+	MinFreezeMs   uint32 `protobuf:"varint,7,opt,name=min_freeze_ms,json=minFreezeMs,proto3" json:"minFreezeMs,omitempty"`
+	FrozenAfterMs int64  `protobuf:"varint,8,opt,name=frozen_after_ms,json=frozenAfterMs,proto3" json:"frozenAfterMs,omitempty"`
 }
 
 func (x *ListQuery) Reset() {
@@ -579,6 +629,41 @@ func (x *ListQuery) GetStatuses() []wire.Status {
 	return nil
 }
 
+func (x *ListQuery) GetSearch() string {
+	if x != nil {
+		return x.Search
+	}
+	return ""
+}
+
+func (x *ListQuery) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *ListQuery) GetByLatestFreeze() bool {
+	if x != nil {
+		return x.ByLatestFreeze
+	}
+	return false
+}
+
+func (x *ListQuery) GetMinFreezeMs() uint32 {
+	if x != nil {
+		return x.MinFreezeMs
+	}
+	return 0
+}
+
+func (x *ListQuery) GetFrozenAfterMs() int64 {
+	if x != nil {
+		return x.FrozenAfterMs
+	}
+	return 0
+}
+
 type CallResult struct {
 	unknownFields []byte
 	Id            uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -588,6 +673,10 @@ type CallResult struct {
 	// Indexed by status.
 	StatusCounts []uint64   `protobuf:"varint,4,rep,packed,name=status_counts,json=statusCounts,proto3" json:"statusCounts,omitempty"`
 	Stats        *NodeStats `protobuf:"bytes,5,opt,name=stats,proto3" json:"stats,omitempty"`
+	// An encoded galewright.registry.v1.Snapshot.
+	Snapshot []byte `protobuf:"bytes,6,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Why the registry rejected a chunk of a restore.
+	Rejection string `protobuf:"bytes,7,opt,name=rejection,proto3" json:"rejection,omitempty"`
 }
 
 func (x *CallResult) Reset() {
@@ -631,6 +720,20 @@ func (x *CallResult) GetStats() *NodeStats {
 	return nil
 }
 
+func (x *CallResult) GetSnapshot() []byte {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *CallResult) GetRejection() string {
+	if x != nil {
+		return x.Rejection
+	}
+	return ""
+}
+
 type SessionSummary struct {
 	unknownFields []byte
 	Id            string      `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -641,6 +744,15 @@ type SessionSummary struct {
 	Step           wire.Step     `protobuf:"varint,5,opt,name=step,proto3" json:"step,omitempty"`
 	ActivePathKind wire.PathKind `protobuf:"varint,6,opt,name=active_path_kind,json=activePathKind,proto3" json:"activePathKind,omitempty"`
 	CreatedAtMs    int64         `protobuf:"varint,7,opt,name=created_at_ms,json=createdAtMs,proto3" json:"createdAtMs,omitempty"`
+	FieldSubject   string        `protobuf:"bytes,8,opt,name=field_subject,json=fieldSubject,proto3" json:"fieldSubject,omitempty"`
+	ExpertSubject  string        `protobuf:"bytes,9,opt,name=expert_subject,json=expertSubject,proto3" json:"expertSubject,omitempty"`
+	LatestFreeze   *wire.Freeze  `protobuf:"bytes,10,opt,name=latest_freeze,json=latestFreeze,proto3" json:"latestFreeze,omitempty"`
+	// True if latest_freeze is in progress, and so not part of the totals.
+	IsFrozen    bool   `protobuf:"varint,11,opt,name=is_frozen,json=isFrozen,proto3" json:"isFrozen,omitempty"`
+	FreezeCount uint64 `protobuf:"varint,12,opt,name=freeze_count,json=freezeCount,proto3" json:"freezeCount,omitempty"`
+	FrozenMs    uint64 `protobuf:"varint,13,opt,name=frozen_ms,json=frozenMs,proto3" json:"frozenMs,omitempty"`
+	// Set in a list.
+	SortKey string `protobuf:"bytes,14,opt,name=sort_key,json=sortKey,proto3" json:"sortKey,omitempty"`
 }
 
 func (x *SessionSummary) Reset() {
@@ -696,6 +808,55 @@ func (x *SessionSummary) GetCreatedAtMs() int64 {
 		return x.CreatedAtMs
 	}
 	return 0
+}
+
+func (x *SessionSummary) GetFieldSubject() string {
+	if x != nil {
+		return x.FieldSubject
+	}
+	return ""
+}
+
+func (x *SessionSummary) GetExpertSubject() string {
+	if x != nil {
+		return x.ExpertSubject
+	}
+	return ""
+}
+
+func (x *SessionSummary) GetLatestFreeze() *wire.Freeze {
+	if x != nil {
+		return x.LatestFreeze
+	}
+	return nil
+}
+
+func (x *SessionSummary) GetIsFrozen() bool {
+	if x != nil {
+		return x.IsFrozen
+	}
+	return false
+}
+
+func (x *SessionSummary) GetFreezeCount() uint64 {
+	if x != nil {
+		return x.FreezeCount
+	}
+	return 0
+}
+
+func (x *SessionSummary) GetFrozenMs() uint64 {
+	if x != nil {
+		return x.FrozenMs
+	}
+	return 0
+}
+
+func (x *SessionSummary) GetSortKey() string {
+	if x != nil {
+		return x.SortKey
+	}
+	return ""
 }
 
 type SessionDetail struct {
@@ -790,6 +951,9 @@ type NodeStats struct {
 	unknownFields []byte
 	Gateway       *GatewayStats `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	Leader        *LeaderStats  `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	IsReady       bool          `protobuf:"varint,3,opt,name=is_ready,json=isReady,proto3" json:"isReady,omitempty"`
+	IsDraining    bool          `protobuf:"varint,4,opt,name=is_draining,json=isDraining,proto3" json:"isDraining,omitempty"`
+	DeadRelays    []*DeadRelay  `protobuf:"bytes,5,rep,name=dead_relays,json=deadRelays,proto3" json:"deadRelays,omitempty"`
 }
 
 func (x *NodeStats) Reset() {
@@ -810,6 +974,53 @@ func (x *NodeStats) GetLeader() *LeaderStats {
 		return x.Leader
 	}
 	return nil
+}
+
+func (x *NodeStats) GetIsReady() bool {
+	if x != nil {
+		return x.IsReady
+	}
+	return false
+}
+
+func (x *NodeStats) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
+	}
+	return false
+}
+
+func (x *NodeStats) GetDeadRelays() []*DeadRelay {
+	if x != nil {
+		return x.DeadRelays
+	}
+	return nil
+}
+
+type DeadRelay struct {
+	unknownFields []byte
+	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	ReportAgeMs   uint32 `protobuf:"varint,2,opt,name=report_age_ms,json=reportAgeMs,proto3" json:"reportAgeMs,omitempty"`
+}
+
+func (x *DeadRelay) Reset() {
+	*x = DeadRelay{}
+}
+
+func (*DeadRelay) ProtoMessage() {}
+
+func (x *DeadRelay) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *DeadRelay) GetReportAgeMs() uint32 {
+	if x != nil {
+		return x.ReportAgeMs
+	}
+	return 0
 }
 
 type GatewayStats struct {
@@ -898,7 +1109,11 @@ type LeaderStats struct {
 	// The same, indexed by admission.Class.
 	ClassQueueDepths []uint64 `protobuf:"varint,6,rep,packed,name=class_queue_depths,json=classQueueDepths,proto3" json:"classQueueDepths,omitempty"`
 	// The encoded size of the sessions of the largest shard that the node leads.
-	LargestShardSize uint64 `protobuf:"varint,7,opt,name=largest_shard_size,json=largestShardSize,proto3" json:"largestShardSize,omitempty"`
+	LargestShardSize uint64   `protobuf:"varint,7,opt,name=largest_shard_size,json=largestShardSize,proto3" json:"largestShardSize,omitempty"`
+	LedShards        []uint32 `protobuf:"varint,8,rep,packed,name=led_shards,json=ledShards,proto3" json:"ledShards,omitempty"`
+	// The freezes that were recorded while this node led their shard.
+	RecoveredFreezes  *FreezeHistogram `protobuf:"bytes,9,opt,name=recovered_freezes,json=recoveredFreezes,proto3" json:"recoveredFreezes,omitempty"`
+	UnfinishedFreezes *FreezeHistogram `protobuf:"bytes,10,opt,name=unfinished_freezes,json=unfinishedFreezes,proto3" json:"unfinishedFreezes,omitempty"`
 }
 
 func (x *LeaderStats) Reset() {
@@ -956,6 +1171,62 @@ func (x *LeaderStats) GetLargestShardSize() uint64 {
 	return 0
 }
 
+func (x *LeaderStats) GetLedShards() []uint32 {
+	if x != nil {
+		return x.LedShards
+	}
+	return nil
+}
+
+func (x *LeaderStats) GetRecoveredFreezes() *FreezeHistogram {
+	if x != nil {
+		return x.RecoveredFreezes
+	}
+	return nil
+}
+
+func (x *LeaderStats) GetUnfinishedFreezes() *FreezeHistogram {
+	if x != nil {
+		return x.UnfinishedFreezes
+	}
+	return nil
+}
+
+type FreezeHistogram struct {
+	unknownFields []byte
+	// For each of FreezeBoundsMs, the freezes that were no longer.
+	CumulativeCounts []uint64 `protobuf:"varint,1,rep,packed,name=cumulative_counts,json=cumulativeCounts,proto3" json:"cumulativeCounts,omitempty"`
+	Count            uint64   `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	TotalMs          uint64   `protobuf:"varint,3,opt,name=total_ms,json=totalMs,proto3" json:"totalMs,omitempty"`
+}
+
+func (x *FreezeHistogram) Reset() {
+	*x = FreezeHistogram{}
+}
+
+func (*FreezeHistogram) ProtoMessage() {}
+
+func (x *FreezeHistogram) GetCumulativeCounts() []uint64 {
+	if x != nil {
+		return x.CumulativeCounts
+	}
+	return nil
+}
+
+func (x *FreezeHistogram) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *FreezeHistogram) GetTotalMs() uint64 {
+	if x != nil {
+		return x.TotalMs
+	}
+	return 0
+}
+
 // The value of a member's metadata in the replicated member list.
 type NodeMetadata struct {
 	unknownFields []byte
@@ -1002,6 +1273,7 @@ func (m *GatewayMessage) CloneVT() *GatewayMessage {
 	r.StatsCallId = m.StatsCallId
 	r.Delivery = protobuf_go_lite.CloneVTValue(m.Delivery)
 	r.CallResult = protobuf_go_lite.CloneVTValue(m.CallResult)
+	r.SetDraining = protobuf_go_lite.ClonePtr(m.SetDraining)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1024,6 +1296,7 @@ func (m *Socket) CloneVT() *Socket {
 	r.SessionKnown = m.SessionKnown
 	r.TokenIssuedAt = m.TokenIssuedAt
 	r.Shedding = m.Shedding
+	r.Subject = m.Subject
 	r.Instance = protobuf_go_lite.CloneVTValue(m.Instance)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -1045,6 +1318,7 @@ func (m *Forward) CloneVT() *Forward {
 	r.ReportAgeMs = m.ReportAgeMs
 	r.Attach = m.Attach
 	r.Closed = m.Closed
+	r.ClosedByPeer = m.ClosedByPeer
 	r.Socket = protobuf_go_lite.CloneVTValue(m.Socket)
 	r.Requests = protobuf_go_lite.CloneVTSlice(m.Requests)
 	r.Report = protobuf_go_lite.CloneVTValue(m.Report)
@@ -1142,6 +1416,7 @@ func (m *Call) CloneVT() *Call {
 	r.Operation = m.Operation
 	r.SessionId = m.SessionId
 	r.Query = protobuf_go_lite.CloneVTValue(m.Query)
+	r.Restore = protobuf_go_lite.CloneVTValue(m.Restore)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1159,6 +1434,11 @@ func (m *ListQuery) CloneVT() *ListQuery {
 	r := new(ListQuery)
 	r.After = m.After
 	r.Limit = m.Limit
+	r.Search = m.Search
+	r.Subject = m.Subject
+	r.ByLatestFreeze = m.ByLatestFreeze
+	r.MinFreezeMs = m.MinFreezeMs
+	r.FrozenAfterMs = m.FrozenAfterMs
 	r.Statuses = protobuf_go_lite.CloneSlice(m.Statuses)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -1176,10 +1456,12 @@ func (m *CallResult) CloneVT() *CallResult {
 	}
 	r := new(CallResult)
 	r.Id = m.Id
+	r.Rejection = m.Rejection
 	r.Session = protobuf_go_lite.CloneVTValue(m.Session)
 	r.Summaries = protobuf_go_lite.CloneVTSlice(m.Summaries)
 	r.StatusCounts = protobuf_go_lite.CloneSlice(m.StatusCounts)
 	r.Stats = protobuf_go_lite.CloneVTValue(m.Stats)
+	r.Snapshot = protobuf_go_lite.CloneBytes(m.Snapshot)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1202,6 +1484,13 @@ func (m *SessionSummary) CloneVT() *SessionSummary {
 	r.Step = m.Step
 	r.ActivePathKind = m.ActivePathKind
 	r.CreatedAtMs = m.CreatedAtMs
+	r.FieldSubject = m.FieldSubject
+	r.ExpertSubject = m.ExpertSubject
+	r.IsFrozen = m.IsFrozen
+	r.FreezeCount = m.FreezeCount
+	r.FrozenMs = m.FrozenMs
+	r.SortKey = m.SortKey
+	r.LatestFreeze = protobuf_go_lite.CloneVTValue(m.LatestFreeze)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1255,8 +1544,11 @@ func (m *NodeStats) CloneVT() *NodeStats {
 		return (*NodeStats)(nil)
 	}
 	r := new(NodeStats)
+	r.IsReady = m.IsReady
+	r.IsDraining = m.IsDraining
 	r.Gateway = protobuf_go_lite.CloneVTValue(m.Gateway)
 	r.Leader = protobuf_go_lite.CloneVTValue(m.Leader)
+	r.DeadRelays = protobuf_go_lite.CloneVTSlice(m.DeadRelays)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1264,6 +1556,23 @@ func (m *NodeStats) CloneVT() *NodeStats {
 }
 
 func (m *NodeStats) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *DeadRelay) CloneVT() *DeadRelay {
+	if m == nil {
+		return (*DeadRelay)(nil)
+	}
+	r := new(DeadRelay)
+	r.Id = m.Id
+	r.ReportAgeMs = m.ReportAgeMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *DeadRelay) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -1301,6 +1610,9 @@ func (m *LeaderStats) CloneVT() *LeaderStats {
 	r.StatusCounts = protobuf_go_lite.CloneSlice(m.StatusCounts)
 	r.Attempts = protobuf_go_lite.CloneSlice(m.Attempts)
 	r.ClassQueueDepths = protobuf_go_lite.CloneSlice(m.ClassQueueDepths)
+	r.LedShards = protobuf_go_lite.CloneSlice(m.LedShards)
+	r.RecoveredFreezes = protobuf_go_lite.CloneVTValue(m.RecoveredFreezes)
+	r.UnfinishedFreezes = protobuf_go_lite.CloneVTValue(m.UnfinishedFreezes)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1308,6 +1620,24 @@ func (m *LeaderStats) CloneVT() *LeaderStats {
 }
 
 func (m *LeaderStats) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *FreezeHistogram) CloneVT() *FreezeHistogram {
+	if m == nil {
+		return (*FreezeHistogram)(nil)
+	}
+	r := new(FreezeHistogram)
+	r.Count = m.Count
+	r.TotalMs = m.TotalMs
+	r.CumulativeCounts = protobuf_go_lite.CloneSlice(m.CumulativeCounts)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *FreezeHistogram) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -1370,6 +1700,9 @@ func (this *GatewayMessage) EqualVT(that *GatewayMessage) bool {
 	if this.StatsCallId != that.StatsCallId {
 		return false
 	}
+	if !protobuf_go_lite.EqualPtr(this.SetDraining, that.SetDraining) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1408,6 +1741,9 @@ func (this *Socket) EqualVT(that *Socket) bool {
 		return false
 	}
 	if this.Shedding != that.Shedding {
+		return false
+	}
+	if this.Subject != that.Subject {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1454,6 +1790,9 @@ func (this *Forward) EqualVT(that *Forward) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualSlice(this.UnfinishedTransfers, that.UnfinishedTransfers) {
+		return false
+	}
+	if this.ClosedByPeer != that.ClosedByPeer {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1587,6 +1926,9 @@ func (this *Call) EqualVT(that *Call) bool {
 	if !protobuf_go_lite.IsEqualVT(this.Query, that.Query) {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.Restore, that.Restore) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1610,6 +1952,21 @@ func (this *ListQuery) EqualVT(that *ListQuery) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualSlice(this.Statuses, that.Statuses) {
+		return false
+	}
+	if this.Search != that.Search {
+		return false
+	}
+	if this.Subject != that.Subject {
+		return false
+	}
+	if this.ByLatestFreeze != that.ByLatestFreeze {
+		return false
+	}
+	if this.MinFreezeMs != that.MinFreezeMs {
+		return false
+	}
+	if this.FrozenAfterMs != that.FrozenAfterMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1641,6 +1998,12 @@ func (this *CallResult) EqualVT(that *CallResult) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.Stats, that.Stats) {
+		return false
+	}
+	if !protobuf_go_lite.EqualBytes(this.Snapshot, that.Snapshot) {
+		return false
+	}
+	if this.Rejection != that.Rejection {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1678,6 +2041,27 @@ func (this *SessionSummary) EqualVT(that *SessionSummary) bool {
 		return false
 	}
 	if this.CreatedAtMs != that.CreatedAtMs {
+		return false
+	}
+	if this.FieldSubject != that.FieldSubject {
+		return false
+	}
+	if this.ExpertSubject != that.ExpertSubject {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.LatestFreeze, that.LatestFreeze) {
+		return false
+	}
+	if this.IsFrozen != that.IsFrozen {
+		return false
+	}
+	if this.FreezeCount != that.FreezeCount {
+		return false
+	}
+	if this.FrozenMs != that.FrozenMs {
+		return false
+	}
+	if this.SortKey != that.SortKey {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1758,11 +2142,42 @@ func (this *NodeStats) EqualVT(that *NodeStats) bool {
 	if !protobuf_go_lite.IsEqualVT(this.Leader, that.Leader) {
 		return false
 	}
+	if this.IsReady != that.IsReady {
+		return false
+	}
+	if this.IsDraining != that.IsDraining {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.DeadRelays, that.DeadRelays, func() *DeadRelay { return &DeadRelay{} }) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *NodeStats) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*NodeStats)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *DeadRelay) EqualVT(that *DeadRelay) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Id != that.Id {
+		return false
+	}
+	if this.ReportAgeMs != that.ReportAgeMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *DeadRelay) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*DeadRelay)
 	if !ok {
 		return false
 	}
@@ -1832,11 +2247,45 @@ func (this *LeaderStats) EqualVT(that *LeaderStats) bool {
 	if this.LargestShardSize != that.LargestShardSize {
 		return false
 	}
+	if !protobuf_go_lite.EqualSlice(this.LedShards, that.LedShards) {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.RecoveredFreezes, that.RecoveredFreezes) {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.UnfinishedFreezes, that.UnfinishedFreezes) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *LeaderStats) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*LeaderStats)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *FreezeHistogram) EqualVT(that *FreezeHistogram) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.CumulativeCounts, that.CumulativeCounts) {
+		return false
+	}
+	if this.Count != that.Count {
+		return false
+	}
+	if this.TotalMs != that.TotalMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *FreezeHistogram) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*FreezeHistogram)
 	if !ok {
 		return false
 	}
@@ -1964,6 +2413,11 @@ func (m *GatewayMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.SetDraining != nil {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, *m.SetDraining)
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.StatsCallId != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StatsCallId))
 		i--
@@ -2020,6 +2474,11 @@ func (m *Socket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Subject) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Subject)
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.Shedding != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Shedding))
@@ -2097,6 +2556,11 @@ func (m *Forward) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.ClosedByPeer {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ClosedByPeer)
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.UnfinishedTransfers) > 0 {
 		for iNdEx := len(m.UnfinishedTransfers) - 1; iNdEx >= 0; iNdEx-- {
@@ -2403,6 +2867,16 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Restore != nil {
+		size, err := m.Restore.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.Query != nil {
 		size, err := m.Query.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2465,6 +2939,31 @@ func (m *ListQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.FrozenAfterMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FrozenAfterMs))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.MinFreezeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MinFreezeMs))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.ByLatestFreeze {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ByLatestFreeze)
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.Subject) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Subject)
+		i--
+		dAtA[i] = 0x2a
+	}
+	if len(m.Search) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Search)
+		i--
+		dAtA[i] = 0x22
+	}
 	if len(m.Statuses) > 0 {
 		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Statuses)
 		i--
@@ -2511,6 +3010,16 @@ func (m *CallResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Rejection) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Rejection)
+		i--
+		dAtA[i] = 0x3a
+	}
+	if len(m.Snapshot) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Snapshot)
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.Stats != nil {
 		size, err := m.Stats.MarshalToSizedBufferVT(dAtA[:i])
@@ -2585,6 +3094,46 @@ func (m *SessionSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.SortKey) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.SortKey)
+		i--
+		dAtA[i] = 0x72
+	}
+	if m.FrozenMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FrozenMs))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.FreezeCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FreezeCount))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.IsFrozen {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsFrozen)
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.LatestFreeze != nil {
+		size, err := m.LatestFreeze.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
+	}
+	if len(m.ExpertSubject) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.ExpertSubject)
+		i--
+		dAtA[i] = 0x4a
+	}
+	if len(m.FieldSubject) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.FieldSubject)
+		i--
+		dAtA[i] = 0x42
 	}
 	if m.CreatedAtMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.CreatedAtMs))
@@ -2779,6 +3328,28 @@ func (m *NodeStats) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.DeadRelays) > 0 {
+		for iNdEx := len(m.DeadRelays) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.DeadRelays[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
+	if m.IsDraining {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsDraining)
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.IsReady {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsReady)
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Leader != nil {
 		size, err := m.Leader.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2796,6 +3367,48 @@ func (m *NodeStats) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *DeadRelay) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *DeadRelay) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *DeadRelay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.ReportAgeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReportAgeMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Id) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Id)
 		i--
 		dAtA[i] = 0xa
 	}
@@ -2898,6 +3511,31 @@ func (m *LeaderStats) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.UnfinishedFreezes != nil {
+		size, err := m.UnfinishedFreezes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
+	}
+	if m.RecoveredFreezes != nil {
+		size, err := m.RecoveredFreezes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
+	}
+	if len(m.LedShards) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.LedShards)
+		i--
+		dAtA[i] = 0x42
+	}
 	if m.LargestShardSize != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LargestShardSize))
 		i--
@@ -2930,6 +3568,53 @@ func (m *LeaderStats) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.StatusCounts) > 0 {
 		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.StatusCounts)
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *FreezeHistogram) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *FreezeHistogram) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *FreezeHistogram) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.TotalMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TotalMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Count != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Count))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.CumulativeCounts) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.CumulativeCounts)
 		i--
 		dAtA[i] = 0xa
 	}
@@ -3014,6 +3699,7 @@ func (m *GatewayMessage) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StatsCallId)
+	n += protobuf_go_lite.SizeBoolPtr(1, m.SetDraining)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3035,6 +3721,7 @@ func (m *Socket) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.SessionKnown)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.TokenIssuedAt)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Shedding)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Subject)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3067,6 +3754,7 @@ func (m *Forward) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Attach)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Closed)
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.UnfinishedTransfers)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.ClosedByPeer)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3143,6 +3831,10 @@ func (m *Call) SizeVT() (n int) {
 		l = m.Query.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	if m.Restore != nil {
+		l = m.Restore.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3156,6 +3848,11 @@ func (m *ListQuery) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.After)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Limit)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.Statuses)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Search)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Subject)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.ByLatestFreeze)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.MinFreezeMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.FrozenAfterMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3180,6 +3877,8 @@ func (m *CallResult) SizeVT() (n int) {
 		l = m.Stats.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Snapshot)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Rejection)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3197,6 +3896,16 @@ func (m *SessionSummary) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Step)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ActivePathKind)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.CreatedAtMs)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.FieldSubject)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.ExpertSubject)
+	if m.LatestFreeze != nil {
+		l = m.LatestFreeze.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsFrozen)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.FreezeCount)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.FrozenMs)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.SortKey)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3255,6 +3964,24 @@ func (m *NodeStats) SizeVT() (n int) {
 		l = m.Leader.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsReady)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsDraining)
+	for _, e := range m.DeadRelays {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *DeadRelay) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Id)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReportAgeMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3289,6 +4016,28 @@ func (m *LeaderStats) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.QueueDepth)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.ClassQueueDepths)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.LargestShardSize)
+	n += protobuf_go_lite.SizeVarintPacked(1, m.LedShards)
+	if m.RecoveredFreezes != nil {
+		l = m.RecoveredFreezes.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	if m.UnfinishedFreezes != nil {
+		l = m.UnfinishedFreezes.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *FreezeHistogram) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintPacked(1, m.CumulativeCounts)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Count)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.TotalMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3463,6 +4212,17 @@ func (m *GatewayMessage) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetDraining", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			b := bool(v)
+			m.SetDraining = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -3591,6 +4351,16 @@ func (m *Socket) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Subject", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Subject = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -3772,6 +4542,16 @@ func (m *Forward) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnfinishedTransfers", wireType)
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosedByPeer", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ClosedByPeer = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -4164,6 +4944,21 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restore", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Restore == nil {
+				m.Restore = &registry.RestoreChunk{}
+			}
+			if err := m.Restore.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -4258,6 +5053,54 @@ func (m *ListQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Statuses", wireType)
+			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Search", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Search = v
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Subject", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Subject = v
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByLatestFreeze", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ByLatestFreeze = bool(v)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinFreezeMs", wireType)
+			}
+			m.MinFreezeMs = 0
+			m.MinFreezeMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrozenAfterMs", wireType)
+			}
+			m.FrozenAfterMs = 0
+			m.FrozenAfterMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
 			}
 		default:
 			iNdEx = preIndex
@@ -4383,6 +5226,24 @@ func (m *CallResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Snapshot", wireType)
+			}
+			m.Snapshot, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.Snapshot, dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rejection", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Rejection = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -4497,6 +5358,79 @@ func (m *SessionSummary) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FieldSubject", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.FieldSubject = v
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpertSubject", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ExpertSubject = v
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestFreeze", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.LatestFreeze == nil {
+				m.LatestFreeze = &wire.Freeze{}
+			}
+			if err := m.LatestFreeze.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFrozen", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsFrozen = bool(v)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreezeCount", wireType)
+			}
+			m.FreezeCount = 0
+			m.FreezeCount, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrozenMs", wireType)
+			}
+			m.FrozenMs = 0
+			m.FrozenMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SortKey", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.SortKey = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -4750,6 +5684,100 @@ func (m *NodeStats) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReady", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsReady = bool(v)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDraining", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsDraining = bool(v)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadRelays", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.DeadRelays = append(m.DeadRelays, &DeadRelay{})
+			if err := m.DeadRelays[len(m.DeadRelays)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *DeadRelay) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: DeadRelay: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: DeadRelay: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Id = v
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportAgeMs", wireType)
+			}
+			m.ReportAgeMs = 0
+			m.ReportAgeMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -5021,6 +6049,156 @@ func (m *LeaderStats) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LargestShardSize = 0
 			m.LargestShardSize, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 8:
+			if wireType == 0 {
+				var v uint32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.LedShards = append(m.LedShards, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.LedShards) == 0 {
+					m.LedShards = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.LedShards = append(m.LedShards, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LedShards", wireType)
+			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredFreezes", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.RecoveredFreezes == nil {
+				m.RecoveredFreezes = &FreezeHistogram{}
+			}
+			if err := m.RecoveredFreezes.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnfinishedFreezes", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.UnfinishedFreezes == nil {
+				m.UnfinishedFreezes = &FreezeHistogram{}
+			}
+			if err := m.UnfinishedFreezes.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *FreezeHistogram) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: FreezeHistogram: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: FreezeHistogram: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType == 0 {
+				var v uint64
+				v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.CumulativeCounts = append(m.CumulativeCounts, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.CumulativeCounts) == 0 {
+					m.CumulativeCounts = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.CumulativeCounts = append(m.CumulativeCounts, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field CumulativeCounts", wireType)
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Count", wireType)
+			}
+			m.Count = 0
+			m.Count, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TotalMs", wireType)
+			}
+			m.TotalMs = 0
+			m.TotalMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

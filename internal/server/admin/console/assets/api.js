@@ -4,22 +4,36 @@ const storageKey = "galewright-api-key";
 // Longer than the 5 s after which the node itself reports an unavailable shard.
 const requestTimeoutMs = 8000;
 
+export const noAnswerMessage =
+  `${location.host} does not answer. Check your network, or open the console of another signaling node.`;
+const errorMessages = {
+  unavailable: "Part of the cluster does not answer. The overview shows which signaling nodes are down.",
+  forbidden: "This API key is read-only. Sign out, then sign in with an admin key.",
+};
+
 export class UnauthenticatedError extends Error {}
 
 export function storeAPIKey(key) {
   sessionStorage.setItem(storageKey, key.trim());
 }
 
-export async function fetchResource(path, query = {}) {
+/** Returns the response's body, if it has one. The message of any error says what to do. */
+export async function sendRequest(method, path) {
   const key = sessionStorage.getItem(storageKey);
   if (!key) throw new UnauthenticatedError("");
   if (/[^ -~]/.test(key)) throw new UnauthenticatedError("The API key has characters outside printable ASCII.");
-  const response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, {
+  const response = await fetch(`v1/${path}`, {
+    method,
     headers: { Authorization: `Bearer ${key}` },
     signal: AbortSignal.timeout(requestTimeoutMs),
-  });
-  if (response.status === 401) throw new UnauthenticatedError("The API key is not valid.");
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.message);
+  }).catch(() => undefined);
+  if (response?.status === 401) throw new UnauthenticatedError("The API key is not valid.");
+  if (response?.status === 202) return undefined;
+  // A proxy answers for a dead node with a page that is not JSON.
+  const body = await response?.json().catch(() => undefined);
+  if (!body) throw new Error(noAnswerMessage);
+  if (!response.ok) throw new Error(errorMessages[body.code] ?? body.message);
   return body;
 }
+
+export const fetchResource = (path, query = {}) => sendRequest("GET", `${path}?${new URLSearchParams(query)}`);

@@ -2,6 +2,22 @@ import { createBadge, createElement, createNote, createSVGElement } from "./dom.
 import { formatNumber, formatTime } from "./format.js";
 
 const plot = { left: 48, right: 632, top: 8, bottom: 140 };
+// Samples are a second apart. A longer interval means that the node was not running.
+const maxSampleIntervalMs = 2500;
+
+const isComplete = (sample) => sample.missing_shard_count === 0;
+
+/** Returns the first and last index of each run of consecutive, complete samples. Nothing is drawn between runs. */
+function listKnownRuns(samples, times) {
+  const runs = [];
+  samples.forEach((sample, index) => {
+    if (!isComplete(sample)) return;
+    const run = runs.at(-1);
+    if (run?.[1] === index - 1 && times[index] - times[index - 1] <= maxSampleIntervalMs) run[1] = index;
+    else runs.push([index, index]);
+  });
+  return runs;
+}
 
 /** Returns the smallest even axis maximum of the form m * 10^n that is at least `value`. */
 function getAxisMaximum(value) {
@@ -29,11 +45,25 @@ export function createChart(samples, names, getValue) {
     const time = times[0] + (duration * index) / 2;
     return createSVGElement("text", { x: getX(time), y: plot.bottom + 15, "text-anchor": anchor }, formatTime(time));
   });
-  const areas = names.map((name, index) =>
-    createSVGElement("path", { class: name, d: `M${outlines[index + 1].join(" ")} ${outlines[index].toReversed().join(" ")}Z` }));
-  const legend = names.map((name) => createElement("span", {}, createBadge(name), ` ${formatNumber(getValue(samples.at(-1), name) ?? 0)}`));
+  const runs = listKnownRuns(samples, times);
+  const areas = names.map((name, index) => {
+    const traceRun = ([first, last]) => {
+      const [lower, upper] = [outlines[index], outlines[index + 1]].map((points) => points.slice(first, last + 1));
+      return `M${upper.join(" ")} ${lower.toReversed().join(" ")}Z`;
+    };
+    return createSVGElement("path", { class: name, d: runs.map(traceRun).join("") });
+  });
+  const edges = [0, ...runs.flat(), samples.length - 1].map((index) => getX(times[index]));
+  const gaps = Array.from({ length: runs.length + 1 }, (_, index) => edges.slice(2 * index, 2 * index + 2))
+    .filter(([left, right]) => left !== right)
+    .map(([left, right]) => createSVGElement("rect",
+      { class: "no_data", x: left, width: right - left, y: plot.top, height: plot.bottom - plot.top }));
+  const newest = samples.at(-1);
+  const legend = names.map((name) => createElement("span", {},
+    createBadge(name), " ", isComplete(newest) ? formatNumber(getValue(newest, name) ?? 0) : "unknown"));
   return [
-    createSVGElement("svg", { viewBox: "0 0 640 162", role: "img", "aria-label": `${names.join(", ")} over time` }, valueAxis, timeAxis, areas),
-    createElement("div", { class: "legend" }, legend),
+    createSVGElement("svg", { viewBox: "0 0 640 162", role: "img", "aria-label": `${names.join(", ")} over time` },
+      gaps, valueAxis, timeAxis, areas),
+    createElement("div", { class: "legend" }, legend, gaps.length > 0 && createBadge("no_data")),
   ];
 }

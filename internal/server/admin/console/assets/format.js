@@ -6,6 +6,14 @@ export const formatNumber = (value) => numberFormat.format(value);
 export const formatTime = (time) => timeFormat.format(new Date(time));
 export const formatDateTime = (time) => dateTimeFormat.format(new Date(time));
 export const formatEnum = (value = "") => value.replaceAll("_", " ");
+/** The API counts the first join as a rejoin. */
+export const formatStep = ({ epoch, step }) => (epoch === 1 ? "join" : formatEnum(step));
+
+export function formatDuration(durationMs) {
+  return durationMs < 120_000 ? `${formatNumber(durationMs / 1000)} s` : `${formatNumber(durationMs / 60_000)} min`;
+}
+
+export const formatFreezeDuration = (freeze) => (freeze.estimated ? "about " : "") + formatDuration(freeze.duration_ms);
 
 /** Formats `value` with a decimal prefix on `unit`. */
 export function formatQuantity(value, unit) {

@@ -1,7 +1,9 @@
 // Routing and polling. The URL's fragment selects the view.
 
-import { storeAPIKey, UnauthenticatedError } from "./api.js";
+import { confirmAction } from "./action.js";
+import { noAnswerMessage, storeAPIKey, UnauthenticatedError } from "./api.js";
 import { updateChildren } from "./dom.js";
+import { formatDuration } from "./format.js";
 import { renderOverview } from "./overview.js";
 import { renderSession } from "./session.js";
 import { renderSessionList } from "./session-list.js";
@@ -13,9 +15,13 @@ const staleTimeoutMs = 3000;
 const main = document.querySelector("main");
 const errorBanner = document.querySelector("#error");
 const signInForm = document.querySelector("#sign-in");
+const signOutButton = document.querySelector("#sign-out");
 // Responses that belong to an earlier refresh are ignored.
 let newestRefreshID = 0;
-let refreshTimer, staleTimer;
+let refreshTimer;
+// The view was received at viewReceivedAt. refreshError is that of the newest refresh.
+let viewReceivedAt = 0;
+let refreshError;
 
 function renderRoute(route) {
   if (route.has("session")) return renderSession(route.get("session"));
@@ -33,22 +39,32 @@ function readRoute() {
   return route;
 }
 
+/** Shows the newest error, and the age of a view that is no longer current. */
+function updateBanner() {
+  const ageMs = Date.now() - viewReceivedAt;
+  const isStale = main.hasChildNodes() && (Boolean(refreshError) || ageMs > staleTimeoutMs);
+  const cause = refreshError?.message ?? (isStale ? noAnswerMessage : "");
+  const age = formatDuration(1000 * Math.round(ageMs / 1000));
+  errorBanner.textContent = isStale ? `The data below is ${age} old. ${cause}` : cause;
+  errorBanner.hidden = !cause;
+  main.classList.toggle("stale", isStale);
+}
+
 async function refreshView() {
   clearTimeout(refreshTimer);
   const refreshID = ++newestRefreshID;
   const [{ value: children, reason: error }] = await Promise.allSettled([renderRoute(readRoute())]);
   if (refreshID !== newestRefreshID) return;
-  errorBanner.textContent = error?.message ?? "";
-  errorBanner.hidden = !error?.message;
+  refreshError = error;
   signInForm.hidden = !(error instanceof UnauthenticatedError);
-  main.classList.toggle("stale", Boolean(error));
+  signOutButton.hidden = !signInForm.hidden;
   if (children) {
     updateChildren(main, children);
-    clearTimeout(staleTimer);
-    staleTimer = setTimeout(() => main.classList.add("stale"), staleTimeoutMs);
+    viewReceivedAt = Date.now();
   }
   if (!signInForm.hidden) main.replaceChildren();
   else if (!document.hidden) refreshTimer = setTimeout(refreshView, refreshIntervalMs);
+  updateBanner();
 }
 
 function addSubmitListener(form, handleValue) {
@@ -59,16 +75,24 @@ function addSubmitListener(form, handleValue) {
   });
 }
 
-addSubmitListener(document.querySelector("#search"), (session) => {
-  location.hash = new URLSearchParams({ session });
+addSubmitListener(document.querySelector("#search"), (search) => {
+  location.hash = new URLSearchParams({ view: "sessions", search });
 });
 addSubmitListener(signInForm, (key) => {
   storeAPIKey(key);
   refreshView();
+});
+signOutButton.addEventListener("click", () => {
+  storeAPIKey("");
+  refreshView();
+});
+main.addEventListener("click", ({ target }) => {
+  if (target.dataset.method) confirmAction(target, refreshView);
 });
 addEventListener("hashchange", () => {
   main.replaceChildren();
   refreshView();
 });
 document.addEventListener("visibilitychange", refreshView);
+setInterval(updateBanner, refreshIntervalMs / 4);
 refreshView();

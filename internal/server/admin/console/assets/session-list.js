@@ -1,34 +1,53 @@
 import { fetchResource } from "./api.js";
 import { createBadge, createElement, createLink, createSection, createTable } from "./dom.js";
-import { formatDateTime, formatEnum } from "./format.js";
+import { formatDateTime, formatEnum, formatFreezeDuration, formatStep } from "./format.js";
 
-export const statuses = ["healthy", "paused", "connecting", "recovering", "degraded", "ended"];
+export const statuses = ["healthy", "paused", "connecting", "recovering", "degraded", "absent", "ended"];
 
-const buildFilter = (status) => (status ? { status } : {});
+const freezeFilters = {
+  all: {},
+  "newest freeze first": { order: "latest_freeze" },
+  "latest freeze of 5 s or more": { order: "latest_freeze", min_freeze_ms: "5000" },
+  "of 15 s or more": { order: "latest_freeze", min_freeze_ms: "15000" },
+};
+const statusFilters = { all: {}, ...Object.fromEntries(statuses.map((status) => [status, { status }])) };
 
-function createFilterLink(status, selectedStatus) {
-  const label = status ?? "all";
-  return status === selectedStatus ? createElement("strong", {}, label) : createLink({ view: "sessions", ...buildFilter(status) }, label);
+const omitKeys = (object, keys) => Object.fromEntries(Object.entries(object).filter(([key]) => !keys.includes(key)));
+
+/** `choices` maps each label to the parameters that it sets. They replace those of the other choices in `filter`. */
+function createFilterLinks(title, filter, choices) {
+  const keys = Object.values(choices).flatMap(Object.keys);
+  const links = Object.entries(choices).map(([label, choice]) => (keys.every((key) => choice[key] === filter[key])
+    ? createElement("strong", {}, label)
+    : createLink({ ...omitKeys(filter, keys), ...choice }, label)));
+  return createElement("nav", { "aria-label": title }, createElement("span", { class: "muted" }, title), links);
 }
 
 /** Renders one page. The server filters and pages, so the page's size is independent of the session count. */
 export async function renderSessionList(route) {
-  const filter = buildFilter(route.get("status"));
-  const page = await fetchResource("sessions", { ...filter, after: route.get("after") ?? "" });
+  const parameters = Object.fromEntries(route);
+  const filter = omitKeys(parameters, ["after"]);
+  const page = await fetchResource("sessions", omitKeys(parameters, ["view"]));
   return [
-    createSection("Sessions",
-      createElement("nav", { "aria-label": "Status" }, [null, ...statuses].map((status) => createFilterLink(status, route.get("status")))),
+    createSection(filter.search ? `Sessions matching "${filter.search}"` : "Sessions",
+      createFilterLinks("Status", filter, statusFilters),
+      createFilterLinks("Freezes", filter, freezeFilters),
       createTable(page.sessions, {
         Session: (session) => createLink({ session: session.id }, session.id),
         Status: (session) => createBadge(session.status),
         Reason: (session) => formatEnum(session.reason),
+        Users: (session) =>
+          createElement("bdi", {}, [session.field_subject, session.expert_subject].filter(Boolean).join(", ")),
+        Freezes: (session) => session.freeze_count,
+        "Latest freeze": ({ latest_freeze: freeze }) =>
+          freeze && `${formatFreezeDuration(freeze)}, from ${formatDateTime(freeze.started_at)}`,
         Epoch: (session) => session.epoch,
-        "Last step": (session) => formatEnum(session.step),
+        "Last step": formatStep,
         Path: (session) => session.path_kind,
         Created: (session) => formatDateTime(session.created_at),
       }),
       createElement("nav", { "aria-label": "Pages" },
-        route.has("after") && createLink({ view: "sessions", ...filter }, "First page"),
-        page.next && createLink({ view: "sessions", ...filter, after: page.next }, "Next page"))),
+        route.has("after") && createLink(filter, "First page"),
+        page.next && createLink({ ...filter, after: page.next }, "Next page"))),
   ];
 }

@@ -1,6 +1,10 @@
+import { createActionButton } from "./action.js";
 import { fetchResource } from "./api.js";
 import { createBadge, createBar, createColumns, createElement, createNote, createSection, createTable } from "./dom.js";
-import { formatDateTime, formatEnum, formatNumber, formatQuantity, formatTime } from "./format.js";
+import {
+  formatDateTime, formatDuration, formatEnum, formatFreezeDuration, formatNumber, formatQuantity, formatStep,
+  formatTime,
+} from "./format.js";
 
 const evidenceDescriptions = {
   stall_detected: "no fresh frame or acknowledgement arrived within the stall timeout",
@@ -35,9 +39,10 @@ function createEntry(time, className, heading, ...details) {
 
 function createAttemptEntry(attempt) {
   const heading = [
-    createElement("strong", {}, `Epoch ${attempt.epoch}: ${attempt.epoch === 1 ? "join" : formatEnum(attempt.step)}`),
+    createElement("strong", {}, `Epoch ${attempt.epoch}: ${formatStep(attempt)}`),
     createBadge(attempt.outcome),
-    attempt.ended_at && createNote(`after ${formatNumber(Date.parse(attempt.ended_at) - Date.parse(attempt.started_at))} ms`),
+    attempt.ended_at &&
+      createNote(`the attempt took ${formatNumber(Date.parse(attempt.ended_at) - Date.parse(attempt.started_at))} ms`),
   ];
   const evidence = evidenceDescriptions[attempt.evidence] ?? formatEnum(attempt.evidence ?? "none");
   return createEntry(attempt.started_at, attempt.outcome, heading,
@@ -45,20 +50,39 @@ function createAttemptEntry(attempt) {
     createNote(describeEffects(attempt)));
 }
 
+function describeRoute(label, route) {
+  const uplinks = ["field", "expert"].filter((role) => route[`${role}_uplink`])
+    .map((role) => `${role} on ${route[`${role}_uplink`]}`);
+  return createElement("bdi", {}, `${label}: ${[`${route.path_kind ?? "unknown"} path`, ...uplinks].join(", ")}. `);
+}
+
+function createFreezeEntry(freeze) {
+  const heading = [createElement("strong", {}, `Freeze: ${formatFreezeDuration(freeze)}`), createBadge(freeze.outcome)];
+  return createEntry(freeze.started_at, "freeze", heading,
+    createElement("p", {}, `Cause: ${formatEnum(freeze.cause ?? "unknown")}. `,
+      freeze.route_before && describeRoute("Before", freeze.route_before),
+      freeze.route_after && describeRoute("After", freeze.route_after)),
+    freeze.estimated && createNote("The server estimated this freeze; the expert has not reported it."));
+}
+
 function createTimeline(session) {
-  const omittedCount = session.epoch - session.attempts.length;
+  const isTruncated = session.attempts[0]?.epoch > 1 || session.freeze_count > session.freezes.length;
+  const entries = [...session.freezes, ...session.attempts]
+    .toSorted((a, b) => Date.parse(a.started_at) - Date.parse(b.started_at))
+    .map((entry) => ("epoch" in entry ? createAttemptEntry(entry) : createFreezeEntry(entry)));
   return createElement("ol", { class: "timeline" },
-    createEntry(session.created_at, "", "Created", omittedCount > 0 && createNote(`The first ${omittedCount} attempts are no longer stored.`)),
-    session.attempts.map(createAttemptEntry),
+    createEntry(session.created_at, "", "Created", isTruncated && createNote("Older entries are no longer stored.")),
+    entries,
     session.ended_at && createEntry(session.ended_at, "ended", `Ended: ${formatEnum(session.reason)}`));
 }
 
-function createPeerTable(peers) {
-  return createTable(peers, {
+function createPeerTable(session) {
+  return createTable(session.peers, {
     Role: (peer) => peer.role,
+    User: (peer) => createElement("bdi", {}, session[`${peer.role}_subject`]),
     Signaling: (peer) => createBadge(peer.reachable ? "reachable" : "unreachable"),
     Node: (peer) => peer.node,
-    Report: (peer) => (peer.status ? [createBadge(peer.status), peer.reason && ` (${formatEnum(peer.reason)})`] : "none"),
+    Report: (peer) => (peer.status ? [createBadge(peer.status), peer.reason && ` (${formatEnum(peer.reason)})`] : "unknown"),
     Choices: (peer) => [peer.video_paused && "video paused", peer.muted && "muted"].filter(Boolean).join(", "),
   });
 }
@@ -73,8 +97,9 @@ function getPathState(path) {
 function createTransferTable(transfers) {
   return createTable(transfers, {
     File: (transfer) => createElement("bdi", { title: `SHA-256 ${transfer.sha256}` }, transfer.name),
+    ID: (transfer) => transfer.id,
     Sender: (transfer) => transfer.sender,
-    State: (transfer) => createBadge(transfer.state),
+    State: (transfer) => createBadge(transfer.paused ? "paused" : transfer.state),
     Saved: ({ saved_bytes: saved, size_bytes: size }) => createBar(saved, size, `${formatQuantity(saved, "B")} of ${formatQuantity(size, "B")}`),
     Failure: (transfer) => createElement("bdi", {}, transfer.failure),
   });
@@ -86,11 +111,15 @@ export async function renderSession(id) {
     createElement("div", { class: "title" },
       createElement("h1", {}, session.id),
       createBadge(session.status),
-      createNote(`${formatEnum(session.reason)} · epoch ${session.epoch} · shard ${session.shard} · created ${formatDateTime(session.created_at)}`)),
+      createNote(`${formatEnum(session.reason)} · epoch ${session.epoch} · shard ${session.shard} · created ${formatDateTime(session.created_at)}`),
+      session.status !== "ended" && createActionButton("End session", "DELETE", `sessions/${session.id}`,
+        `End ${session.id} for both users? Its unfinished transfers fail. This cannot be undone.`)),
     createColumns(
-      createSection("Peers", createPeerTable(session.peers)),
+      createSection("Peers", createPeerTable(session)),
       createSection("Paths", createTable(session.paths, { Path: describePath, State: (path) => createBadge(getPathState(path)) }))),
-    createSection("Timeline", createTimeline(session)),
+    createSection("Timeline",
+      createNote(`Recorded freezes: ${session.freeze_count}, ${formatDuration(session.frozen_ms)} in total`),
+      createTimeline(session)),
     createSection("Transfers",
       session.transfers.length > maxTransferRowCount &&
         createNote(`The newest ${maxTransferRowCount} of ${formatNumber(session.transfers.length)}. "galewright sessions transfers" lists all.`),

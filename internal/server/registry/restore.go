@@ -1,0 +1,36 @@
+package registry
+
+import (
+	"bytes"
+	"fmt"
+)
+
+// restoreChunk collects a backup in an empty shard. Repeating the chunks of a complete restore changes nothing.
+func (r *Registry) restoreChunk(chunk *RestoreChunk, timeMs uint64) Result {
+	isSameBackup := r.restoration != nil && bytes.Equal(r.restoration.Digest, chunk.Digest)
+	if len(r.sessions) > 0 || len(r.outbox.Events) > 0 {
+		if isSameBackup && len(r.restoration.Received) == 0 {
+			return applied
+		}
+		r.restoration = nil
+		return rejectAsStale("the shard already holds sessions or events; restore into a new cluster")
+	}
+	if !isSameBackup {
+		r.restoration = &Restoration{Digest: chunk.Digest}
+	}
+	switch size := uint64(len(r.restoration.Received)); {
+	case chunk.Offset < size:
+		return applied
+	case chunk.Offset > size:
+		return rejectAsInvalid(fmt.Errorf("the chunk's offset is %d, expected %d", chunk.Offset, size))
+	}
+	if r.restoration.Received = append(r.restoration.Received, chunk.Data...); !chunk.IsLast {
+		return applied
+	}
+	err := r.Restore(r.restoration.Received)
+	if r.restoration = nil; err != nil {
+		return rejectAsInvalid(err)
+	}
+	r.restoration = &Restoration{Digest: chunk.Digest}
+	return r.markRollback(timeMs)
+}

@@ -1,0 +1,74 @@
+package signaling
+
+import (
+	"context"
+
+	"github.com/galewright/galewright/internal/server/mesh"
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+)
+
+// GetStats returns this node's gauges and counters. The leader's
+// are up to gateway.TickInterval old.
+func (n *Node) GetStats() *Stats {
+	stats := &Stats{Leader: n.leaderStats.Load().CloneVT(), IsReady: n.IsReady(), IsDraining: n.IsDraining()}
+	n.gatewayCalls.postAndWait(n.clusterLane, func() { stats.Gateway = n.gateway.GetStats() })
+	for _, relay := range n.relays.ListRelays() {
+		if !relay.Alive {
+			dead := &nodewire.DeadRelay{Id: relay.RelayID, ReportAgeMs: nodewire.ToMilliseconds(relay.ReportAge)}
+			stats.DeadRelays = append(stats.DeadRelays, dead)
+		}
+	}
+	return stats
+}
+
+// FetchStats returns the result of [Node.GetStats] on any member. This node
+// then lists that member's dead relays too, so that a restart does not forget them.
+func (n *Node) FetchStats(ctx context.Context, member mesh.NodeID) (*Stats, error) {
+	stats, err := n.callMember(ctx, member, nil)
+	for _, dead := range stats.GetDeadRelays() {
+		n.relays.AddDeadRelay(dead.Id, nodewire.ToDuration(dead.ReportAgeMs))
+	}
+	return stats, err
+}
+
+// SetDraining makes any member hand over its shards and sockets, or take them again.
+// It keeps its replicas. A restart ends the drain.
+func (n *Node) SetDraining(ctx context.Context, member mesh.NodeID, isDraining bool) error {
+	_, err := n.callMember(ctx, member, &isDraining)
+	return err
+}
+
+// IsDraining reports whether [Node.SetDraining] has drained this node.
+func (n *Node) IsDraining() bool { return n.isDraining.Load() }
+
+func (n *Node) callMember(ctx context.Context, member mesh.NodeID, setDraining *bool) (*Stats, error) {
+	result, err := n.calls.awaitResult(ctx, callRetryInterval, func(callID uint64) {
+		(&nodewire.GatewayMessage{StatsCallId: callID, SetDraining: setDraining}).Send(n.mesh, member)
+	})
+	return result.GetStats(), err
+}
+
+// handleOperatorMessage stays silent on a failure, and the caller repeats the call.
+func (n *Node) handleOperatorMessage(from mesh.NodeID, message *nodewire.GatewayMessage) {
+	switch {
+	case message.CallResult != nil:
+		n.calls.deliverResult(message.CallResult)
+	case message.SetDraining != nil && n.applyDraining(*message.SetDraining) != nil:
+	case message.StatsCallId != 0:
+		result := &nodewire.CallResult{Id: message.StatsCallId, Stats: n.GetStats()}
+		(&nodewire.GatewayMessage{CallResult: result}).Send(n.mesh, from)
+	}
+}
+
+func (n *Node) applyDraining(isDraining bool) error {
+	if err := n.replication.SetDraining(isDraining); err != nil || n.isDraining.Swap(isDraining) == isDraining {
+		return err
+	}
+	n.config.Logger.Info("drain state changed", "draining", isDraining)
+	if isDraining {
+		n.callGateway(n.gateway.Shutdown)
+	} else {
+		n.callGateway(n.gateway.CancelShutdown)
+	}
+	return nil
+}

@@ -1,0 +1,15 @@
+package wire
+
+import "time"
+
+const (
+	// MinFreezeDuration is the shortest gap that is a freeze.
+	MinFreezeDuration = time.Second
+	// MaxFreezeCount limits the freezes that a peer queues, that a request holds, and that a session keeps.
+	MaxFreezeCount = 64
+	// MaxUplinkNameSize limits the bytes of an uplink's name in a [FreezeRoute]. It holds an IPv6 address.
+	MaxUplinkNameSize = 40
+)
+
+// GetEndedAtMs returns the end of the freeze, on the clock of its start, or 0 if f is nil.
+func (f *Freeze) GetEndedAtMs() int64 { return f.GetStartedAtMs() + int64(f.GetDurationMs()) }

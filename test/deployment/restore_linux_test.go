@@ -1,0 +1,93 @@
+package deployment
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/client"
+	"github.com/galewright/galewright/internal/server/admin/api"
+)
+
+// These tests follow "A lost majority" in docs/backup.md.
+
+func TestMinorityOfDisksRestartsCluster(t *testing.T) {
+	c := startCluster(t)
+	_, err := c.operator.Load().api.CreateSession(t.Context(), "kept", time.Hour)
+	require.NoError(t, err)
+	c.startCalls("before", 2)
+	nodes := c.nodes[:*signalingCount]
+	for index, n := range nodes {
+		if n.killProcess(); index < 3 {
+			require.NoError(t, os.RemoveAll(filepath.Join(n.directory, "data")))
+		}
+	}
+	startTogether(nodes, "--assume-disk-intact")
+	for _, n := range nodes {
+		n.restart()
+	}
+	_, err = api.CallSession[api.Session](t.Context(), c.operator.Load().api, "GET", "kept", "", nil)
+	require.NoError(t, err)
+	verifyUninterrupted(t, c.startCalls("after", 2))
+}
+
+func startTogether(nodes []*node, flags ...string) {
+	for _, n := range nodes {
+		n.start(flags...)
+	}
+	for _, n := range nodes {
+		n.waitUntilReady()
+	}
+}
+
+func TestRestoreAfterAllDisksAreLost(t *testing.T) {
+	c := startCluster(t)
+	runClusterCommand := func(name string) {
+		c.runCommand("cluster", name, "backup.zip", "--admin-url", c.nodes[0].getAdminURL(),
+			"--ca-file", "operator/ca.pem", "--api-key-file", "operator/admin-key.secret")
+	}
+	// Restarts raise the terms that the relays know above those of the restored cluster.
+	for _, n := range slices.Repeat(c.nodes[:*signalingCount], 2) {
+		n.restart()
+	}
+	calls := c.startCalls("before", 4)
+	unchanged, changed := calls[:2], calls[2:]
+	for _, quiet := range unchanged {
+		quiet.holdsFiles.Store(true)
+	}
+	// This outlasts the last file and the request for a second standby.
+	for range 3 {
+		waitForProgress(t, changed)
+	}
+	runClusterCommand("backup")
+	info, err := os.Stat(filepath.Join(c.directory, "backup.zip"))
+	require.NoError(t, err)
+	require.EqualValues(t, 0o600, info.Mode())
+	waitForProgress(t, changed)
+
+	nodes := c.nodes[:*signalingCount]
+	for _, n := range nodes {
+		n.killProcess()
+		require.NoError(t, os.RemoveAll(filepath.Join(n.directory, "data")))
+	}
+	startTogether(nodes, "--listen", "127.0.0.1:0")
+	runClusterCommand("restore")
+	for _, n := range nodes {
+		n.restart()
+	}
+
+	for _, ended := range changed {
+		waitUntil(t, ended.id+" has ended", func() bool {
+			return ended.field.GetStatus().Reason == client.ReasonRegistryRolledBack &&
+				ended.expert.GetStatus().Reason == client.ReasonRegistryRolledBack
+		})
+	}
+	for _, quiet := range unchanged {
+		quiet.holdsFiles.Store(false)
+	}
+	verifyUninterrupted(t, append(unchanged, c.startCalls("after", 2)...))
+}
