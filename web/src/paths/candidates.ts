@@ -5,6 +5,8 @@ import type { RouteProtocol } from "../types.js";
 import { getUrlProtocol } from "./configuration.js";
 
 const PRIORITY_INDEX = 3;
+/** The type preferences of peer-reflexive and server-reflexive candidates differ by this much of the priority. */
+const PEER_REFLEXIVE_ADVANTAGE = 10 << 24;
 const PORT_INDEX = 5;
 /** The lowest port that Chromium accepts, below those that a relay allocates by default. */
 const UNUSED_PORT = "1024";
@@ -20,12 +22,12 @@ interface StatisticsEntry {
 }
 
 /** Returns Chromium's and Safari's number for the candidate's interface, or "0". */
-export function getNetworkId(candidate: string): string {
+function getNetworkId(candidate: string): string {
   return / network-id (\d+)/.exec(candidate)?.[1] ?? "0";
 }
 
 /** ICE prefers the lowest network cost, and then the highest priority. A higher rank is preferred. */
-export function getCandidateRank(candidate: string): number {
+function getCandidateRank(candidate: string): number {
   return getPriority(candidate) - 2 ** 32 * Number(/ network-cost (\d+)/.exec(candidate)?.[1] ?? 0);
 }
 
@@ -38,9 +40,29 @@ function getSelectedNetworkId(connection: RTCPeerConnection): string {
   return getNetworkId(transport?.getSelectedCandidatePair?.()?.local.candidate ?? "");
 }
 
-/** Removes the prefix and the extension attributes, which name an ICE generation. */
-export function shortenCandidate(candidate: string): string {
-  return candidate.replace(/^candidate:| generation .*/g, "");
+/** Counts only IPv4, because each IPv6 prefix of an interface has a network ID of its own. */
+export function countInterfaces(candidates: string[]): number {
+  return new Set(
+    candidates.filter((candidate: string): boolean => /\.\d+ \d+ typ host/.test(candidate)).map(getNetworkId),
+  ).size;
+}
+
+export function omitPreferredInterface(candidates: string[]): string[] {
+  const [preferred = ""] = candidates.toSorted(
+    (left: string, right: string): number => getCandidateRank(right) - getCandidateRank(left),
+  );
+  return candidates.filter((candidate: string): boolean => getNetworkId(candidate) !== getNetworkId(preferred));
+}
+
+/** Returns a local candidate as it is published: without its prefix and the extensions, which name an ICE generation. */
+export function normalizeCandidate(candidate: string): string {
+  // Chromium stops gathering once it is connected, so a slow interface stays peer-reflexive. That must not rank it first.
+  const priority = getPriority(candidate) + (candidate.includes(" typ srflx") ? PEER_REFLEXIVE_ADVANTAGE : 0);
+  return candidate
+    .replace(/^candidate:| generation .*/g, "")
+    .split(" ")
+    .with(PRIORITY_INDEX, String(priority))
+    .join(" ");
 }
 
 /** Browsers give a type preference below 2 only to a candidate that was allocated over TCP or TLS. */

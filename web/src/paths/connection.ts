@@ -2,7 +2,7 @@ import { transfer, type Remote } from "comlink";
 import type { TransformOptions } from "../carrier/link-set.js";
 import type { Role } from "../types.js";
 import type { EngineDriver } from "../worker/driver.js";
-import { describeFailure, describeRoute, shortenCandidate } from "./candidates.js";
+import { describeFailure, describeRoute } from "./candidates.js";
 import { buildRemoteSdp, parseLocalSdp, type Description, type IceCredentials } from "./description.js";
 import type { LaneSource } from "./lane-source.js";
 import { OUTAGE_POLICY, RestartSchedule, ROUTE_POLICIES, type RestartPolicy } from "./restart.js";
@@ -19,7 +19,6 @@ export interface ConnectionContext {
 export interface ConnectionOptions {
   pathId: number;
   configuration: RTCConfiguration;
-  acceptsCandidate(localCandidate: string): boolean;
   descriptionChanged(): void;
   replaceConnection(): void;
 }
@@ -224,8 +223,8 @@ export class Connection {
 
   private addLocalCandidate({ candidate, usernameFragment }: RTCIceCandidate): void {
     const isCurrent = !usernameFragment || usernameFragment === this.local?.ufrag;
-    if (!isCurrent || !/^\S+ 1 udp /i.test(candidate) || !this.options.acceptsCandidate(candidate)) return;
-    this.local?.candidates.push(shortenCandidate(candidate));
+    if (!isCurrent || !/^\S+ 1 udp /i.test(candidate)) return;
+    this.local?.candidates.push(candidate);
     this.options.descriptionChanged();
   }
 

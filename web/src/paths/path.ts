@@ -1,5 +1,11 @@
 import type { PathConfig } from "../engine-module.js";
-import { getCandidateRank, getNetworkId, isRelayedByStream, replaceWithUnusedPort } from "./candidates.js";
+import {
+  countInterfaces,
+  isRelayedByStream,
+  normalizeCandidate,
+  omitPreferredInterface,
+  replaceWithUnusedPort,
+} from "./candidates.js";
 import { buildConfiguration, CONNECTION_KINDS, type ConnectionKind } from "./configuration.js";
 import { Connection, type ConnectionContext } from "./connection.js";
 import { formatDescriptions, parseDescriptions, type Description } from "./description.js";
@@ -8,8 +14,7 @@ import { formatDescriptions, parseDescriptions, type Description } from "./descr
 export class Path {
   readonly connections: Connection[] = [];
   private readonly replacementCounts: number[] = [];
-  /** The rank of each interface from which the relay has answered, by network ID. */
-  private readonly networkRanks = new Map<string, number>();
+  private hasSeveralInterfaces: boolean = false;
   private isRemoteBrowser: boolean = false;
   private publishedPayload: string = "";
 
@@ -56,7 +61,6 @@ export class Path {
     this.connections[index] = new Connection(context, {
       pathId: config.id,
       configuration: buildConfiguration(context.role, config, kind, !this.isRemoteBrowser),
-      acceptsCandidate: (candidate: string): boolean => this.acceptCandidate(kind, candidate),
       descriptionChanged: (): void => this.publishDescriptions(),
       replaceConnection: (): void => this.openConnection(index, replacementCount + 1),
     });
@@ -72,16 +76,10 @@ export class Path {
     return candidates.filter((candidate: string): boolean => !isRelayedByStream(candidate));
   }
 
-  private acceptCandidate(kind: ConnectionKind, candidate: string): boolean {
-    const networkId = getNetworkId(candidate);
-    const ranks = this.networkRanks;
-    if (kind === "primary" && candidate.includes(" typ srflx")) ranks.set(networkId, getCandidateRank(candidate));
-    return kind !== "alternate" || ranks.get(networkId) !== Math.max(...ranks.values());
-  }
-
   private getRequiredConnectionCount(): number {
     if (this.context.role === "expert" || this.config.kind === "direct" || !this.isRemoteBrowser) return 1;
-    const lastKind = this.networkRanks.size > 1 ? "alternate" : "stream";
+    this.hasSeveralInterfaces ||= countInterfaces(this.connections[0]?.local?.candidates ?? []) > 1;
+    const lastKind = this.hasSeveralInterfaces ? "alternate" : "stream";
     return CONNECTION_KINDS.indexOf(lastKind) + 1;
   }
 
@@ -90,10 +88,16 @@ export class Path {
     const descriptions: Description[] = [];
     for (const { local } of this.connections) {
       if (!local) break;
+      const index = descriptions.length;
+      const isRestricted = this.context.role === "field" && CONNECTION_KINDS[index] === "alternate";
+      const candidates = (isRestricted ? omitPreferredInterface(local.candidates) : local.candidates).map(
+        normalizeCandidate,
+      );
       descriptions.push({
         ...local,
+        candidates,
         connectionCount,
-        replacementCount: this.replacementCounts[descriptions.length] ?? 0,
+        replacementCount: this.replacementCounts[index] ?? 0,
       });
     }
     const payload = formatDescriptions(descriptions);
