@@ -3,7 +3,6 @@ package deployment
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -50,10 +49,6 @@ func TestRestoreAfterAllDisksAreLost(t *testing.T) {
 		c.runCommand("cluster", name, "backup.zip", "--admin-url", c.nodes[0].getAdminURL(),
 			"--ca-file", "operator/ca.pem", "--api-key-file", "operator/admin-key.secret")
 	}
-	// Restarts raise the terms that the relays know above those of the restored cluster.
-	for _, n := range slices.Repeat(c.nodes[:*signalingCount], 2) {
-		n.restart()
-	}
 	calls := c.startCalls("before", 4)
 	unchanged, changed := calls[:2], calls[2:]
 	for _, quiet := range unchanged {
@@ -74,7 +69,7 @@ func TestRestoreAfterAllDisksAreLost(t *testing.T) {
 		n.killProcess()
 		require.NoError(t, os.RemoveAll(filepath.Join(n.directory, "data")))
 	}
-	startTogether(nodes, "--listen", "127.0.0.1:0")
+	startTogether(nodes, "--listen", "127.0.0.1:0", "--listen-relay", "127.0.0.1:0")
 	runClusterCommand("restore")
 	for _, n := range nodes {
 		n.restart()

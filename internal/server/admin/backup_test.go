@@ -37,7 +37,7 @@ func checkShardBackup(t *testing.T, client *validatingClient) {
 
 func (f *fixture) takeBackup() []byte {
 	var archive bytes.Buffer
-	_, err := f.newClient(1).WriteBackup(f.t.Context(), &archive)
+	_, err := f.newClient().WriteBackup(f.t.Context(), &archive)
 	require.NoError(f.t, err)
 	return archive.Bytes()
 }
@@ -45,12 +45,12 @@ func (f *fixture) takeBackup() []byte {
 func (f *fixture) restoreBackup(backup []byte) error {
 	archive, err := zip.NewReader(bytes.NewReader(backup), int64(len(backup)))
 	require.NoError(f.t, err)
-	_, err = f.newClient(1).RestoreBackup(f.t.Context(), archive)
+	_, err = f.newClient().RestoreBackup(f.t.Context(), archive)
 	return err
 }
 
 func (f *fixture) inspectSession(id string) api.Session {
-	session, err := api.CallSession[api.Session](f.t.Context(), f.newClient(1), "GET", id, "", nil)
+	session, err := api.CallSession[api.Session](f.t.Context(), f.newClient(), "GET", id, "", nil)
 	require.NoError(f.t, err)
 	return session
 }
@@ -76,7 +76,7 @@ func TestRestoreKeepsStateAndReusesNoEpoch(t *testing.T) {
 	restored := target.inspectSession("s")
 	require.Equal(t, expected.Transfers, restored.Transfers)
 	require.Equal(t, expected.Attempts, restored.Attempts)
-	all, err := target.newClient(1).ListAllSessions(t.Context(), nil)
+	all, err := target.newClient().ListAllSessions(t.Context(), nil)
 	require.NoError(t, err)
 	require.Len(t, all.Sessions, sessionCount+1)
 

@@ -152,7 +152,7 @@ func TestConsoleAtFullScale(t *testing.T) {
 	require.True(t, p.evaluateCondition("document.querySelector('main.stale')"))
 
 	start := time.Now()
-	all, err := f.newClient(1).ListAllSessions(t.Context(), nil)
+	all, err := f.newClient().ListAllSessions(t.Context(), nil)
 	require.NoError(t, err)
 	require.Len(t, all.Sessions, fullSessionCount+1)
 	t.Logf("listed all sessions in %v", time.Since(start))

@@ -121,8 +121,8 @@ func sendRequest(t testing.TB, method, url, key, body string) httpResult {
 	return httpResult{response.StatusCode, response.Header, string(content)}
 }
 
-func (f *fixture) newClient(node mesh.NodeID) *api.Client {
-	client, err := api.NewClient([]string{f.adminURLs[node]}, apiKey, nil)
+func (f *fixture) newClient() *api.Client {
+	client, err := api.NewClient([]string{f.adminURLs[1]}, apiKey, nil)
 	require.NoError(f.t, err)
 	return client
 }

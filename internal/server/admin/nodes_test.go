@@ -16,7 +16,7 @@ import (
 func checkNodeDrain(t *testing.T, f *fixture, client *validatingClient) {
 	socket := f.OpenSocket(2)
 	callOperation[any](client, "PUT /v1/cluster/nodes/2/drain", "", 202)
-	cluster, err := f.newClient(1).SetNodeDraining(t.Context(), "2", true)
+	cluster, err := f.newClient().SetNodeDraining(t.Context(), "2", true)
 	require.NoError(t, err)
 	require.Zero(t, cluster.Nodes[1].LeaderCount)
 	require.Equal(t, wire.ErrorCode_NODE_OVERLOADED, socket.ReceiveError().Code)
@@ -36,7 +36,7 @@ func TestRestartedNodeStillListsDeadRelay(t *testing.T) {
 	f.StartRelay("relay-1").Close()
 	f.RestartNode(1)
 	testsupport.WaitUntil(t, "the relay is listed as down", func() bool {
-		cluster, err := f.newClient(1).InspectCluster(t.Context())
+		cluster, err := f.newClient().InspectCluster(t.Context())
 		return err == nil && len(cluster.Relays) == 1 && cluster.Relays[0].State == api.RelayDown
 	})
 }
@@ -55,7 +55,7 @@ func TestSecondNodeWithOneIDIsNamed(t *testing.T) {
 	require.NoError(t, err)
 	defer duplicate.Close()
 	isNamed := func() bool {
-		cluster, err := f.newClient(1).InspectCluster(t.Context())
+		cluster, err := f.newClient().InspectCluster(t.Context())
 		require.NoError(t, err)
 		require.False(t, cluster.Nodes[1].Duplicated)
 		return cluster.Nodes[2].Duplicated

@@ -25,7 +25,7 @@ type Command struct {
 	// With set_degraded, the reason of the session's status.
 	StatusReason wire.Reason `protobuf:"varint,32,opt,name=status_reason,json=statusReason,proto3" json:"statusReason,omitempty"`
 	// With a command that may begin an outage: the time since the expert last reported health.
-	// With set_absent: the time since the expert was last heard.
+	// With set_absent: the time since the expert was last known to see the outage.
 	ExpertAgeMs *uint32 `protobuf:"varint,34,opt,name=expert_age_ms,json=expertAgeMs,proto3,oneof" json:"expertAgeMs,omitempty"`
 	// Empty for a sweep, acknowledged_events, mark_rollback and restore.
 	SessionId string `protobuf:"bytes,3,opt,name=session_id,json=sessionId,proto3" json:"sessionId,omitempty"`

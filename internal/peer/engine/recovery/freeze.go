@@ -116,7 +116,8 @@ func (m *FreezeMeter) enqueueEnded() {
 		shortest := slices.MinFunc(queue, func(a, b *wire.Freeze) int { return cmp.Compare(a.DurationMs, b.DurationMs) })
 		queue = slices.DeleteFunc(queue, func(freeze *wire.Freeze) bool { return freeze == shortest })
 	}
-	m.unreported, m.ended = append(queue, m.ended), nil
+	queue = append(queue, m.ended)
+	m.unreported, m.ended = queue, nil
 }
 
 // GetUnreported returns the freezes that the registry may lack, unless outstanding, which may be nil, holds them all.

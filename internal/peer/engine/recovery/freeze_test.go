@@ -27,8 +27,8 @@ type meterFixture struct {
 	videoFault wire.Reason
 }
 
-func newMeterFixture(hasVideo bool) *meterFixture {
-	return &meterFixture{now: start, hasVideo: hasVideo, route: cellularRoute}
+func newMeterFixture() *meterFixture {
+	return &meterFixture{now: start, hasVideo: true, route: cellularRoute}
 }
 
 func (f *meterFixture) advanceTime(duration time.Duration, hasEvidence bool) {
@@ -66,7 +66,7 @@ func (f *meterFixture) listDurationsMs() (durations []uint32) {
 }
 
 func TestFreezeIsGapOfOneSecondAfterFirstFrame(t *testing.T) {
-	f := newMeterFixture(true)
+	f := newMeterFixture()
 	for _, gapMs := range []time.Duration{5000, 900, 1000, 10_300, 78_000} {
 		f.addGap(gapMs * time.Millisecond)
 	}
@@ -74,7 +74,7 @@ func TestFreezeIsGapOfOneSecondAfterFirstFrame(t *testing.T) {
 }
 
 func TestFreezeHasLongestCauseAndBothRoutes(t *testing.T) {
-	f := newMeterFixture(true)
+	f := newMeterFixture()
 	f.advanceTime(time.Second, true)
 	f.advanceTime(1500*time.Millisecond, false)
 	f.videoFault = wire.Reason_CAPTURE_STALLED
@@ -92,7 +92,7 @@ func TestFreezeHasLongestCauseAndBothRoutes(t *testing.T) {
 }
 
 func TestPauseIsNoFreezeButOutageWithoutVideoIs(t *testing.T) {
-	f := newMeterFixture(true)
+	f := newMeterFixture()
 	f.advanceTime(time.Second, true)
 	f.hasVideo = false
 	f.advanceTime(time.Minute, true)
@@ -103,7 +103,7 @@ func TestPauseIsNoFreezeButOutageWithoutVideoIs(t *testing.T) {
 }
 
 func TestPauseDuringOutageDoesNotSplitFreeze(t *testing.T) {
-	f := newMeterFixture(true)
+	f := newMeterFixture()
 	f.advanceTime(time.Second, true)
 	for _, f.hasVideo = range []bool{true, false, true} {
 		f.advanceTime(5*time.Second, false)
@@ -113,7 +113,7 @@ func TestPauseDuringOutageDoesNotSplitFreeze(t *testing.T) {
 }
 
 func TestLeavingReportsOpenFreezeOnce(t *testing.T) {
-	f := newMeterFixture(true)
+	f := newMeterFixture()
 	f.advanceTime(time.Second, true)
 	f.advanceTime(7*time.Second, false)
 	f.Finish(f.now)
@@ -123,7 +123,7 @@ func TestLeavingReportsOpenFreezeOnce(t *testing.T) {
 }
 
 func TestQueueKeepsLongestFreezesUntilTheyAreApplied(t *testing.T) {
-	f := newMeterFixture(true)
+	f := newMeterFixture()
 	f.advanceTime(time.Second, true)
 	f.addGap(time.Minute)
 	for range 2 * wire.MaxFreezeCount {

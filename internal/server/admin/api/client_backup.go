@@ -22,6 +22,8 @@ type BackupManifest struct {
 
 func formatShardName(shard int) string { return fmt.Sprint("shard-", shard) }
 
+func formatShardPath(shard int) string { return fmt.Sprintf("/v1/cluster/shards/%d/backup", shard) }
+
 // WriteBackup reads one shard after another. The backup holds every commit that preceded the call.
 func (c *Client) WriteBackup(ctx context.Context, output io.Writer) (BackupManifest, error) {
 	cluster, err := c.InspectCluster(ctx)
@@ -34,7 +36,7 @@ func (c *Client) WriteBackup(ctx context.Context, output io.Writer) (BackupManif
 		return manifest, err
 	}
 	for shard := range manifest.ShardCount {
-		backup, err := Call[ShardBackup](ctx, c, http.MethodPost, fmt.Sprintf("/v1/cluster/shards/%d/backup", shard), nil)
+		backup, err := Call[ShardBackup](ctx, c, http.MethodPost, formatShardPath(shard), nil)
 		if err != nil {
 			return manifest, err
 		}
@@ -65,7 +67,7 @@ func (c *Client) RestoreBackup(ctx context.Context, archive fs.FS) (BackupManife
 	for shard := range manifest.ShardCount {
 		snapshot, err := fs.ReadFile(archive, formatShardName(shard))
 		if err == nil {
-			err = c.retryChange(ctx, http.MethodPut, fmt.Sprintf("/v1/cluster/shards/%d/backup", shard), ShardBackup{snapshot})
+			err = c.retryChange(ctx, http.MethodPut, formatShardPath(shard), ShardBackup{snapshot})
 		}
 		if err != nil {
 			return manifest, fmt.Errorf("restored only %d of %d shards; start again on empty data directories: %w",

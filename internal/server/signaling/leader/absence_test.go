@@ -39,6 +39,8 @@ func TestRegionalOutageStaysDegradedWhileExpertWaits(t *testing.T) {
 func TestSilentCallBecomesAbsentAndExpiresWithoutFreeze(t *testing.T) {
 	f := newFixture(t, Policy{IdleTimeout: abandonedTimeout + time.Minute})
 	field, expert := f.joinSession()
+	f.advanceTime(1500 * time.Millisecond)
+	expert.sendMessage(&wire.ClientMessage{Signal: &wire.Signal{}})
 	field.isSilent, expert.isSilent = true, true
 	f.advanceTime(abandonedTimeout - time.Second)
 	require.Equal(t, wire.Status_DEGRADED, field.getServerStatus())

@@ -15,6 +15,16 @@ func (s *session) getOutageAgeMs() *uint32 {
 	return new(nodewire.ToMilliseconds(s.shard.config.Clock.Now().Sub(s.expertHealthyAt)))
 }
 
+// getObservationAgeMs returns the time since the expert was last known to see the outage. An expert
+// whose last report was healthy saw none of it, whatever else it sent afterwards.
+func (s *session) getObservationAgeMs(now time.Time) *uint32 {
+	expert := s.getPeer(wire.Role_EXPERT)
+	if isHealthyOrPaused(expert.report.GetStatus()) {
+		return s.getOutageAgeMs()
+	}
+	return new(nodewire.ToMilliseconds(now.Sub(expert.heardAt)))
+}
+
 // hasHealthyReport reports whether either peer has evidence, in which case only signaling can have failed.
 func (s *session) hasHealthyReport(now time.Time) bool {
 	return isHealthyOrPaused(s.getReport(wire.Role_FIELD, now).GetStatus()) ||

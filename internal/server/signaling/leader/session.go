@@ -147,8 +147,7 @@ func (s *session) selectMaintenance(now time.Time) *registry.Command {
 		return command
 	}
 	if isAbsent != s.state.Absent {
-		silenceMs := nodewire.ToMilliseconds(now.Sub(s.getPeer(wire.Role_EXPERT).heardAt))
-		return &registry.Command{SetAbsent: new(isAbsent), ExpertAgeMs: &silenceMs}
+		return &registry.Command{SetAbsent: new(isAbsent), ExpertAgeMs: s.getObservationAgeMs(now)}
 	}
 	return nil
 }

@@ -101,11 +101,12 @@ func (s *session) classifyDegradation(reason wire.Reason, now time.Time) (wire.S
 // initializeStatus sets the status that the registry alone implies. A session that
 // has worked and is not degraded is presumed to have been announced as healthy.
 func (s *session) initializeStatus(now time.Time) {
-	if s.state.Absent {
+	switch {
+	case s.state.Absent:
 		s.status = wire.Status_ABSENT
-	} else if s.state.Degraded {
+	case s.state.Degraded:
 		s.status = wire.Status_DEGRADED
-	} else if s.state.RecoveredEpoch != 0 {
+	case s.state.RecoveredEpoch != 0:
 		s.status = wire.Status_RECOVERING
 	}
 	s.status, s.reason = s.computeStatus(now)

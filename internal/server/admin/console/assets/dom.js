@@ -49,7 +49,8 @@ export function createTable(rows, columns) {
   const createRow = (tag, cells) => createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell)));
   return createElement("table", {},
     createElement("thead", {}, createRow("th", Object.keys(columns))),
-    createElement("tbody", {}, rows.map((row) => createRow("td", Object.values(columns).map((getCell) => getCell(row))))));
+    createElement("tbody", {},
+      rows.map((row) => createRow("td", Object.values(columns).map((getCell) => getCell(row))))));
 }
 
 /** Replaces only the nodes that differ, which preserves focus, selection and clicks in progress. */

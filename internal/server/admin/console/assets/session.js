@@ -82,7 +82,8 @@ function createPeerTable(session) {
     User: (peer) => createElement("bdi", {}, session[`${peer.role}_subject`]),
     Signaling: (peer) => createBadge(peer.reachable ? "reachable" : "unreachable"),
     Node: (peer) => peer.node,
-    Report: (peer) => (peer.status ? [createBadge(peer.status), peer.reason && ` (${formatEnum(peer.reason)})`] : "unknown"),
+    Report: (peer) =>
+      (peer.status ? [createBadge(peer.status), peer.reason && ` (${formatEnum(peer.reason)})`] : "unknown"),
     Choices: (peer) => [peer.video_paused && "video paused", peer.muted && "muted"].filter(Boolean).join(", "),
   });
 }
@@ -100,7 +101,8 @@ function createTransferTable(transfers) {
     ID: (transfer) => transfer.id,
     Sender: (transfer) => transfer.sender,
     State: (transfer) => createBadge(transfer.paused ? "paused" : transfer.state),
-    Saved: ({ saved_bytes: saved, size_bytes: size }) => createBar(saved, size, `${formatQuantity(saved, "B")} of ${formatQuantity(size, "B")}`),
+    Saved: ({ saved_bytes: saved, size_bytes: size }) =>
+      createBar(saved, size, `${formatQuantity(saved, "B")} of ${formatQuantity(size, "B")}`),
     Failure: (transfer) => createElement("bdi", {}, transfer.failure),
   });
 }
@@ -111,7 +113,8 @@ export async function renderSession(id) {
     createElement("div", { class: "title" },
       createElement("h1", {}, session.id),
       createBadge(session.status),
-      createNote(`${formatEnum(session.reason)} · epoch ${session.epoch} · shard ${session.shard} · created ${formatDateTime(session.created_at)}`),
+      createNote(`${formatEnum(session.reason)} · epoch ${session.epoch} · shard ${session.shard} · ` +
+        `created ${formatDateTime(session.created_at)}`),
       session.status !== "ended" && createActionButton("End session", "DELETE", `sessions/${session.id}`,
         `End ${session.id} for both users? Its unfinished transfers fail. This cannot be undone.`)),
     createColumns(
@@ -122,7 +125,8 @@ export async function renderSession(id) {
       createTimeline(session)),
     createSection("Transfers",
       session.transfers.length > maxTransferRowCount &&
-        createNote(`The newest ${maxTransferRowCount} of ${formatNumber(session.transfers.length)}. "galewright sessions transfers" lists all.`),
+        createNote(`The newest ${maxTransferRowCount} of ${formatNumber(session.transfers.length)}. ` +
+          '"galewright sessions transfers" lists all.'),
       createTransferTable(session.transfers.slice(-maxTransferRowCount))),
   ];
 }

@@ -1,0 +1,34 @@
+# Absent sessions, drains and restore
+
+## Absent or degraded
+
+Abandoned tabs stayed degraded for 24 hours and raised the alert. But a region that is cut off is silent too.
+
+| Rule | Why not, or why |
+|---|---|
+| Absent when a lease expires | Hides a regional outage after 5 s |
+| Absent on a WebSocket close frame | A killed process and the Go SDK send none |
+| **Absent if the other end closes within 5 s of a message; otherwise after 15 minutes, or 2 hours while a peer waits** | Chosen: a close that arrives shows a working network. The two timeouts are judgement, not measurement |
+
+A proxy that dies closes every socket in the same way, so a second alert watches the number of working sessions.
+
+Releasing the relay paths of absent sessions would not have fixed drains: among thousands of sessions, one has always gone
+silent within the last 15 minutes. Releasing those of degraded sessions would cut calls that lack only signaling. The
+relay knows better than the registry, so a drain now ignores paths without traffic for 15 s. With a killed call on the
+relay, `cluster drain` took 0.5 s; such a path used to hold a drain until its timeout.
+
+## Restore
+
+| Option | Why not, or why |
+|---|---|
+| Write data directories offline | Needs the file on every host, and a second writer of the log format |
+| One command for each session | A session can exceed the 1 MiB of a command |
+| **Chunks of a shard's snapshot through the log, applied by the last** | Chosen: atomic for a shard, for any set of nodes, and the same command skips the epochs |
+
+An empty registry tells peers that their sessions have expired, and tells relays to drop their paths. The first procedure
+kept out only peers and passed its test, but a relay obeys an empty snapshot unless its term is lower; it now keeps out
+relays too. With the old cluster's terms raised by ten restarts, the test took 46 s in place of 22 s, the restarts
+included, because relays refuse a lower term until their 30 s lease ends. The surviving calls' longest frame gap was 74 ms.
+
+40,000 sessions without peers or history, 12 nodes in one process on memory disks, three runs: backup 282 to 339 ms,
+restore 461 to 550 ms. Shards near their size limit were not measured.
