@@ -79,7 +79,8 @@ export class Network extends Namespaces {
       "servers",
       "ip route add 198.18.1.0/24 via 198.19.1.2",
       "ip route add 198.18.2.0/24 via 198.19.2.2",
-      "ip route add blackhole default",
+      // The NAT drops these silently, as the Internet does. A blackhole route would fail the send call.
+      "ip route add default via 198.19.2.2",
       ...Object.values(SERVER_ADDRESSES).map((address: string): string => `ip address add ${address}/32 dev office`),
     );
     await this.translateAddresses("office", ["198.18.2.1"]);
