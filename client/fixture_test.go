@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"crypto/rand"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -64,8 +63,6 @@ func newFileConfig(sessionID string, role token.Role) client.Config {
 // encodeFrame stands in for a VP8 encoder at 15 frames per second.
 func encodeFrame(bitrate client.Bitrate, keyframe bool) client.EncodedFrame {
 	payload := make([]byte, bitrate/8/15)
-	// Equal frames would be reported as a camera that repeats one picture.
-	_, _ = rand.Read(payload[len(payload)/2:])
 	if !keyframe {
 		payload[0] = 1
 	}
