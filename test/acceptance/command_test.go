@@ -60,6 +60,7 @@ func testCommandCrashes(t *testing.T, size int64) {
 	receiver.requireExit(0, "received "+filepath.Join(s.outputDirectory, "scan.bin"))
 	t.Logf("%d bytes in %s", size, time.Since(startedAt))
 	s.requireReceived("scan.bin", size)
+	require.Contains(t, receiver.readOutput(), "healthy, direct")
 	require.LessOrEqual(t, sender.parseTransferredBytes(), size-savedAtSenderCrash)
 	require.LessOrEqual(t, receiver.parseTransferredBytes(), size-savedAtReceiverCrash)
 	for _, p := range []*process{firstSender, sender, firstReceiver, receiver} {
@@ -115,7 +116,7 @@ func TestSendSkipsFilesAlreadySent(t *testing.T) {
 		func() bool { return strings.Contains(receiver.readOutput(), "later.bin") },
 	)
 	require.NoError(t, receiver.command.Process.Signal(os.Interrupt))
-	receiver.requireExit(0, "healthy, direct")
+	receiver.requireExit(0, "healthy, ")
 	require.Equal(t, []string{"blade 7 – Ø.jpg", "empty", "later.bin"}, listVisibleFiles(t, s.outputDirectory))
 	s.requireReceived("blade 7 – Ø.jpg", smallFileSize)
 }

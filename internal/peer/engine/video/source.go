@@ -72,9 +72,10 @@ func (s *Source) FrameEncoded(now time.Duration, frame wire.Frame) (isRepeated b
 	return s.changedAt == s.sentChangeAt || frame.CapturedAt <= s.frozenUntil || now-s.changedAt >= s.getFaultTimeout()
 }
 
-// isFiller reports whether all bytes of payload are equal. No codec produces that, so it identifies no picture.
+// isFiller reports whether all bytes of payload after the first are equal.
+// No codec produces that, so it identifies no picture.
 func isFiller(payload []byte) bool {
-	return len(payload) == 0 || bytes.Equal(payload[1:], payload[:len(payload)-1])
+	return len(payload) < 2 || bytes.Equal(payload[2:], payload[1:len(payload)-1])
 }
 
 func (s *Source) countNewPicture(now time.Duration) {
