@@ -44,7 +44,10 @@ func runLoads(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	cluster, err := localcluster.Start(ctx, localcluster.Config{SignalingCount: 5, RelayCount: 1, DataDirectory: directory})
+	cluster, err := localcluster.Start(
+		ctx,
+		localcluster.Config{SignalingCount: 5, RelayCount: 1, DataDirectory: directory},
+	)
 	if err != nil {
 		return err
 	}
@@ -57,9 +60,16 @@ func runLoads(ctx context.Context) (err error) {
 		if err := errors.Join(beforeErr, afterErr); err != nil {
 			return err
 		}
-		fmt.Printf("%-14s commits=%d p99=%v max=%v elections=%d received=%dkB last_refusal=%q\n", l.name, len(latencies),
-			percentile.Compute(latencies, 99).Round(time.Millisecond), slices.Max(latencies).Round(time.Millisecond),
-			after-before, busy.receivedSize.Load()/1000, busy.getLastRefusal())
+		fmt.Printf(
+			"%-14s commits=%d p99=%v max=%v elections=%d received=%dkB last_refusal=%q\n",
+			l.name,
+			len(latencies),
+			percentile.Compute(latencies, 99).Round(time.Millisecond),
+			slices.Max(latencies).Round(time.Millisecond),
+			after-before,
+			busy.receivedSize.Load()/1000,
+			busy.getLastRefusal(),
+		)
 	}
 	return nil
 }

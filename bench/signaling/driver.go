@@ -58,7 +58,10 @@ func startDriver(ctx context.Context, urls []string, key token.Key) (_ *driver, 
 		return nil, err
 	}
 	context.AfterFunc(ctx, d.sockets.Close)
-	go d.wheel.runSlots(ctx, func(dueAt time.Time) { d.results.recordSample(lagMetric, dueAt.Add(-d.sockets.GetLag())) })
+	go d.wheel.runSlots(
+		ctx,
+		func(dueAt time.Time) { d.results.recordSample(lagMetric, dueAt.Add(-d.sockets.GetLag())) },
+	)
 	return d, nil
 }
 
@@ -79,7 +82,14 @@ func (d *driver) joinSessions(ctx context.Context, count int, joinRate, fileShar
 
 // offerExcessSessions starts sessions that keep trying to join, and for which no phase waits.
 func (d *driver) offerExcessSessions(ctx context.Context, count int, joinRate, fileShare float64) error {
-	excess := &driver{urls: d.urls, keys: d.keys, tlsConfig: d.tlsConfig, sockets: d.sockets, wheel: d.wheel, results: d.results}
+	excess := &driver{
+		urls:      d.urls,
+		keys:      d.keys,
+		tlsConfig: d.tlsConfig,
+		sockets:   d.sockets,
+		wheel:     d.wheel,
+		results:   d.results,
+	}
 	return excess.startSessions(ctx, count, joinRate, fileShare)
 }
 
@@ -112,8 +122,15 @@ func (d *driver) startPeer(ctx context.Context, sessionID string, role token.Rol
 		return nil, err
 	}
 	p := &peer{
-		ctx: ctx, driver: d, isExpert: role == token.RoleExpert, goal: &goal{metric: "join", step: wire.Step_REJOIN, minEpoch: 1, startedAt: time.Now()},
-		hello: &wire.Hello{ProtocolVersion: wire.ProtocolVersion, Token: peerToken, Instance: registrytest.NewInstance(wire.GenerateID())},
+		ctx:      ctx,
+		driver:   d,
+		isExpert: role == token.RoleExpert,
+		goal:     &goal{metric: "join", step: wire.Step_REJOIN, minEpoch: 1, startedAt: time.Now()},
+		hello: &wire.Hello{
+			ProtocolVersion: wire.ProtocolVersion,
+			Token:           peerToken,
+			Instance:        registrytest.NewInstance(wire.GenerateID()),
+		},
 	}
 	go p.dialSocket()
 	d.wheel.callPeriodically(ctx, wire.ReportInterval, p.sendReport)

@@ -148,7 +148,10 @@ func (p *peer) handleReplyLocked(reply *wire.Reply) {
 		p.request = nil
 	default:
 		p.driver.results.recordSample("error: "+reply.Result.String(), p.requestedAt)
-		time.AfterFunc(max(retryDelay, time.Duration(reply.DelayMs)*time.Millisecond), func() { p.updateState(p.sendRequestLocked) })
+		time.AfterFunc(
+			max(retryDelay, time.Duration(reply.DelayMs)*time.Millisecond),
+			func() { p.updateState(p.sendRequestLocked) },
+		)
 	}
 }
 
@@ -213,7 +216,12 @@ func (p *peer) sendReport() {
 		if p.goal != nil {
 			status = wire.Status_RECOVERING
 		}
-		p.sendMessageLocked(&wire.ClientMessage{Report: &wire.Report{Epoch: p.grant.GetEpoch(), Status: status}, Ping: p.reportCount % 2})
+		p.sendMessageLocked(
+			&wire.ClientMessage{
+				Report: &wire.Report{Epoch: p.grant.GetEpoch(), Status: status},
+				Ping:   p.reportCount % 2,
+			},
+		)
 	})
 }
 

@@ -65,7 +65,12 @@ func (c *churn) measureGrowth(ctx context.Context, directory string) error {
 		if err := history.recordMinute(ctx, c.nodes, directory); err != nil {
 			return err
 		}
-		fmt.Printf("minute %d: %d sessions finished; %s\n", minute+1, c.finishedCount.Load(), history[minute:].formatMeans())
+		fmt.Printf(
+			"minute %d: %d sessions finished; %s\n",
+			minute+1,
+			c.finishedCount.Load(),
+			history[minute:].formatMeans(),
+		)
 		c.results.printAndReset(time.Minute)
 	}
 	completedCount, finishedCount := c.completedCount.Load(), c.finishedCount.Load()

@@ -39,12 +39,16 @@ func (w *timerWheel) callPeriodically(ctx context.Context, interval time.Duratio
 	}
 }
 
-// runSlots skips no slot, so lag does not lower the load. It calls recordLag after each with the time at which it was due.
+// runSlots skips no slot, so lag does not lower the load. It calls recordLag after each with the time at which it was
+// due.
 func (w *timerWheel) runSlots(ctx context.Context, recordLag func(dueAt time.Time)) {
 	for index, dueAt := 0, time.Now(); ctx.Err() == nil; index, dueAt = (index+1)%slotCount, dueAt.Add(slotDuration) {
 		time.Sleep(time.Until(dueAt))
 		w.mutex.Lock()
-		w.slots[index] = slices.DeleteFunc(w.slots[index], func(periodic periodicCall) bool { return periodic.ctx.Err() != nil })
+		w.slots[index] = slices.DeleteFunc(
+			w.slots[index],
+			func(periodic periodicCall) bool { return periodic.ctx.Err() != nil },
+		)
 		for _, periodic := range w.slots[index] {
 			periodic.call()
 		}

@@ -20,10 +20,20 @@ type apiFlags struct {
 }
 
 func (f *apiFlags) addFlags(flags *pflag.FlagSet) {
-	f.flags.StringSliceVar(&f.urls, "admin-url", nil, "`URLs` of signaling nodes' admin listeners, tried in turn (GALEWRIGHT_ADMIN_URL)")
+	f.flags.StringSliceVar(
+		&f.urls,
+		"admin-url",
+		nil,
+		"`URLs` of signaling nodes' admin listeners, tried in turn (GALEWRIGHT_ADMIN_URL)",
+	)
 	f.flags.String("api-key", "", "API `KEY` (GALEWRIGHT_API_KEY)")
 	f.flags.String("api-key-file", "", "read the API key from `FILE` instead (GALEWRIGHT_API_KEY_FILE)")
-	f.flags.StringVar(&f.caFile, "ca-file", "", "verify admin listeners with the PEM certificates in `FILE` (GALEWRIGHT_CA_FILE)")
+	f.flags.StringVar(
+		&f.caFile,
+		"ca-file",
+		"",
+		"verify admin listeners with the PEM certificates in `FILE` (GALEWRIGHT_CA_FILE)",
+	)
 	flags.AddFlagSet(&f.flags)
 }
 
@@ -50,7 +60,9 @@ func (f *apiFlags) newClient() (*api.Client, error) {
 
 // configureAPICommand makes command print the result of call, as JSON or through writeText.
 func configureAPICommand[Result any](
-	command *cobra.Command, writeText func(io.Writer, Result) error, call func(context.Context, *api.Client, []string) (Result, error),
+	command *cobra.Command,
+	writeText func(io.Writer, Result) error,
+	call func(context.Context, *api.Client, []string) (Result, error),
 ) *cobra.Command {
 	var flags apiFlags
 	flags.addFlags(command.Flags())

@@ -32,7 +32,9 @@ func writeBackupFile(ctx context.Context, client *api.Client, args []string) (ap
 
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "restore FILE", Short: "Load a backup into a running cluster that has no session", Args: cobra.ExactArgs(1),
+		Use:   "restore FILE",
+		Short: "Load a backup into a running cluster that has no session",
+		Args:  cobra.ExactArgs(1),
 	}
 	return configureAPICommand(command, display.WriteBackupManifest, restoreBackupFile)
 }

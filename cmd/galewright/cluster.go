@@ -14,23 +14,34 @@ import (
 const defaultChangeTimeout = 10 * time.Minute
 
 func newClusterCommand() *cobra.Command {
-	status := configureAPICommand(&cobra.Command{Use: "status", Short: "Show signaling nodes, shards and relays", Args: cobra.NoArgs},
-		display.WriteCluster, func(ctx context.Context, client *api.Client, _ []string) (api.Cluster, error) {
+	status := configureAPICommand(
+		&cobra.Command{Use: "status", Short: "Show signaling nodes, shards and relays", Args: cobra.NoArgs},
+		display.WriteCluster,
+		func(ctx context.Context, client *api.Client, _ []string) (api.Cluster, error) {
 			return client.InspectCluster(ctx)
-		})
+		},
+	)
 	var zone string
-	add := newChangeCommand("add ID HOST:PORT", "Add a running signaling node by its mesh address, and wait until it holds its replicas", 2,
+	add := newChangeCommand(
+		"add ID HOST:PORT",
+		"Add a running signaling node by its mesh address, and wait until it holds its replicas",
+		2,
 		func(ctx context.Context, client *api.Client, args []string) (api.Cluster, error) {
 			return client.AddNode(ctx, args[0], api.Member{Address: args[1], Zone: zone})
-		})
+		},
+	)
 	remove := newChangeCommand("remove ID", "Move all replicas off a signaling node, running or not, and remove it", 1,
 		func(ctx context.Context, client *api.Client, args []string) (api.Cluster, error) {
 			return client.RemoveNode(ctx, args[0])
 		})
-	replace := newChangeCommand("replace OLD_ID NEW_ID HOST:PORT", "Add a running signaling node, then remove another", 3,
+	replace := newChangeCommand(
+		"replace OLD_ID NEW_ID HOST:PORT",
+		"Add a running signaling node, then remove another",
+		3,
 		func(ctx context.Context, client *api.Client, args []string) (api.Cluster, error) {
 			return client.ReplaceNode(ctx, args[0], args[1], api.Member{Address: args[2], Zone: zone})
-		})
+		},
+	)
 	for _, command := range []*cobra.Command{add, replace} {
 		command.Flags().StringVar(&zone, "zone", "", "failure domain of the new node")
 	}
@@ -48,12 +59,21 @@ func newClusterCommand() *cobra.Command {
 		status, add, remove, replace, drain, newBackupCommand(), newRestoreCommand())
 }
 
-func newChangeCommand(usage, summary string, argumentCount int, change func(context.Context, *api.Client, []string) (api.Cluster, error)) *cobra.Command {
+func newChangeCommand(
+	usage, summary string,
+	argumentCount int,
+	change func(context.Context, *api.Client, []string) (api.Cluster, error),
+) *cobra.Command {
 	command := &cobra.Command{Use: usage, Short: summary, Args: cobra.ExactArgs(argumentCount)}
-	timeout := command.Flags().Duration("timeout", defaultChangeTimeout, "longest wait; a change that has begun continues afterwards")
-	return configureAPICommand(command, display.WriteCluster, func(ctx context.Context, client *api.Client, args []string) (api.Cluster, error) {
-		ctx, cancel := context.WithTimeout(ctx, *timeout)
-		defer cancel()
-		return change(ctx, client, args)
-	})
+	timeout := command.Flags().
+		Duration("timeout", defaultChangeTimeout, "longest wait; a change that has begun continues afterwards")
+	return configureAPICommand(
+		command,
+		display.WriteCluster,
+		func(ctx context.Context, client *api.Client, args []string) (api.Cluster, error) {
+			ctx, cancel := context.WithTimeout(ctx, *timeout)
+			defer cancel()
+			return change(ctx, client, args)
+		},
+	)
 }

@@ -13,8 +13,10 @@ Each setting is a flag, an environment variable (--node-ca is GALEWRIGHT_NODE_CA
 
 func newSignalingCommand() *cobra.Command {
 	return configureNodeCommand(daemon.Signaling, &cobra.Command{
-		Use: "signaling", Short: "Run one signaling node",
-		Long: "Run one signaling node. On SIGINT or SIGTERM it hands its shards and sockets to other nodes before it exits.",
+		Use:   "signaling",
+		Short: "Run one signaling node",
+		Long: "Run one signaling node. On SIGINT or SIGTERM it hands its shards and sockets to " +
+			"other nodes before it exits.",
 	})
 }
 

@@ -36,9 +36,10 @@ A later run keeps the keys, applies changes of the file, and renews all certific
 }
 
 var rotationAdvice = map[provision.Phase]string{
-	provision.PhaseAdd:     "Once all nodes have reloaded, run the phase promote.",
-	provision.PhasePromote: "Give the files in operator to their users. Once nothing uses the old secrets, run the phase retire.",
-	provision.PhaseRetire:  "That completes the rotation.",
+	provision.PhaseAdd: "Once all nodes have reloaded, run the phase promote.",
+	provision.PhasePromote: "Give the files in operator to their users. Once nothing uses the old " +
+		"secrets, run the phase retire.",
+	provision.PhaseRetire: "That completes the rotation.",
 }
 
 func newRotateCommand() *cobra.Command {

@@ -48,7 +48,9 @@ func TestFreezeReportsMatchDecodedFrames(t *testing.T) {
 			require.NoError(t, err)
 			c := startCall(t, callOptions{})
 			blockExpert := func(paths scenario.Path) {
-				c.expert.host.ChangeLinks(func(link *scenario.LinkState) { link.Blocked = [2]scenario.Path{paths, paths} })
+				c.expert.host.ChangeLinks(
+					func(link *scenario.LinkState) { link.Blocked = [2]scenario.Path{paths, paths} },
+				)
 			}
 			middle := time.Now().Add(outage / 2)
 			c.blockPaths(scenario.PathAll)

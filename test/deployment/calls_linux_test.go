@@ -136,7 +136,8 @@ func (c *call) sendMedia() {
 		if c.holdsFiles.Load() {
 			continue
 		}
-		if frameCount, completedFileCount := c.getCounts(); completedFileCount == sentFileCount && frameCount > sentFileCount*int(video.FPS) {
+		if frameCount, completedFileCount := c.getCounts(); completedFileCount == sentFileCount &&
+			frameCount > sentFileCount*int(video.FPS) {
 			go c.sendFile(c.getFileName(sentFileCount))
 			sentFileCount++
 		}
@@ -206,12 +207,14 @@ func waitForProgress(t *testing.T, calls []*call) {
 	for index, c := range calls {
 		waitUntil(t, c.id+" has made progress", func() bool {
 			frameCount, fileCount := c.getCounts()
-			return frameCount >= frameCounts[index]+2*int(video.FPS) && fileCount >= fileCounts[index]+2 && c.isHealthy()
+			return frameCount >= frameCounts[index]+2*int(video.FPS) && fileCount >= fileCounts[index]+2 &&
+				c.isHealthy()
 		})
 	}
 }
 
-// verifyUninterrupted fails if a peer has ever shown another status than healthy, a picture has stalled, or a file differs.
+// verifyUninterrupted fails if a peer has ever shown another status than healthy, a picture has stalled, or a file
+// differs.
 func verifyUninterrupted(t *testing.T, calls []*call) {
 	waitForProgress(t, calls)
 	var longestFrameGap time.Duration
@@ -224,7 +227,12 @@ func verifyUninterrupted(t *testing.T, calls []*call) {
 		c.mutex.Unlock()
 		totalFileCount += c.verifyFiles()
 	}
-	t.Logf("%d calls, %d files, longest gap between decoded frames %v", len(calls), totalFileCount, longestFrameGap.Round(time.Millisecond))
+	t.Logf(
+		"%d calls, %d files, longest gap between decoded frames %v",
+		len(calls),
+		totalFileCount,
+		longestFrameGap.Round(time.Millisecond),
+	)
 }
 
 func (c *call) verifyFiles() (fileCount int) {

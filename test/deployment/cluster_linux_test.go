@@ -145,15 +145,25 @@ func (n *node) updateFiles() {
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
-		require.NoError(t, atomicfile.WriteFile(filepath.Join(n.directory, filepath.Base(path)), strings.NewReader(string(content))))
+		require.NoError(
+			t,
+			atomicfile.WriteFile(filepath.Join(n.directory, filepath.Base(path)), strings.NewReader(string(content))),
+		)
 	}
 	if n.process == nil {
 		return
 	}
 	require.NoError(t, n.process.Process.Signal(syscall.SIGHUP))
-	_, fingerprint, found := strings.Cut(n.cluster.runCommand(n.kind, "--check", "--config", n.getConfigPath()), "fingerprint: ")
+	_, fingerprint, found := strings.Cut(
+		n.cluster.runCommand(n.kind, "--check", "--config", n.getConfigPath()),
+		"fingerprint: ",
+	)
 	require.True(t, found)
-	waitUntil(t, n.getName()+" has reloaded", func() bool { return strings.Contains(n.readLog(), strings.TrimSpace(fingerprint)) })
+	waitUntil(
+		t,
+		n.getName()+" has reloaded",
+		func() bool { return strings.Contains(n.readLog(), strings.TrimSpace(fingerprint)) },
+	)
 }
 
 func (n *node) start(flags ...string) {
@@ -188,7 +198,11 @@ func (n *node) restart() {
 }
 
 func (n *node) waitUntilReady() {
-	waitUntil(n.cluster.t, n.getName()+" is ready", func() bool { return n.fetchStatusCode("/readyz", "") == http.StatusOK })
+	waitUntil(
+		n.cluster.t,
+		n.getName()+" is ready",
+		func() bool { return n.fetchStatusCode("/readyz", "") == http.StatusOK },
+	)
 }
 
 // fetchStatusCode sends a GET request on a new connection to the admin listener. It returns 0 if that fails.
@@ -196,7 +210,10 @@ func (n *node) fetchStatusCode(path, apiKey string) int {
 	request, err := http.NewRequestWithContext(n.cluster.t.Context(), http.MethodGet, n.getAdminURL()+path, nil)
 	require.NoError(n.cluster.t, err)
 	request.Header.Set("Authorization", "Bearer "+apiKey)
-	response, err := (&http.Transport{TLSClientConfig: n.cluster.operator.Load().tls, DisableKeepAlives: true}).RoundTrip(request)
+	response, err := (&http.Transport{TLSClientConfig: n.cluster.operator.Load().tls,
+		DisableKeepAlives: true}).RoundTrip(
+		request,
+	)
 	if err != nil {
 		return 0
 	}

@@ -70,7 +70,11 @@ func TestAddedSignalingNodeGetsRelaysWithoutTheirRestart(t *testing.T) {
 	require.NoError(t, err)
 	added.waitUntilReady()
 
-	addedAPI, err := api.NewClient([]string{added.getAdminURL()}, c.readSecret("admin-key"), c.operator.Load().tls.Clone())
+	addedAPI, err := api.NewClient(
+		[]string{added.getAdminURL()},
+		c.readSecret("admin-key"),
+		c.operator.Load().tls.Clone(),
+	)
 	require.NoError(t, err)
 	waitUntil(t, "the added node knows every relay", func() bool {
 		status, err := addedAPI.InspectCluster(t.Context())
@@ -92,5 +96,9 @@ func (n *node) waitForRefusal(token string) {
 	})
 	require.NoError(t, err)
 	defer session.Close()
-	waitUntil(t, n.getName()+" refuses the token", func() bool { return session.GetStatus().Reason == client.ReasonUnauthorized })
+	waitUntil(
+		t,
+		n.getName()+" refuses the token",
+		func() bool { return session.GetStatus().Reason == client.ReasonUnauthorized },
+	)
 }

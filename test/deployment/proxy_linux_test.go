@@ -22,8 +22,10 @@ func (c *cluster) startNginx() {
 	for _, module := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		content += module + "_temp_path temporary;"
 	}
-	content = fmt.Sprintf("daemon off; master_process off; user root; pid nginx.pid; events {} http {access_log off; %s}",
-		"\n"+content)
+	content = fmt.Sprintf(
+		"daemon off; master_process off; user root; pid nginx.pid; events {} http {access_log off; %s}",
+		"\n"+content,
+	)
 	directory := c.t.TempDir()
 	require.NoError(c.t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(content), 0o600))
 	process := exec.Command("/usr/sbin/nginx", "-p", directory, "-c", "nginx.conf", "-e", "stderr")

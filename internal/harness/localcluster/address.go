@@ -86,7 +86,13 @@ func lockPortBlock(base netip.AddrPort) (lock net.Listener, err error) {
 	for _, block := range rand.Perm(portBlockCount) {
 		candidate := Endpoint{Base: netip.AddrPortFrom(base.Addr(), uint16(firstBlockPort+block*portBlockSize))}
 		var listeners []net.Listener
-		if listeners, err = candidate.listenTCP(lockPort, clientPort, meshPort, relayControlPort, adminPort); err == nil {
+		if listeners, err = candidate.listenTCP(
+			lockPort,
+			clientPort,
+			meshPort,
+			relayControlPort,
+			adminPort,
+		); err == nil {
 			closeListeners(listeners[1:])
 			return listeners[0], nil
 		}

@@ -109,7 +109,11 @@ func (c *Cluster) connectSupervisors(config Config) {
 		for index, address := range addresses {
 			if index == len(hosts) {
 				near, far := net.Pipe()
-				c.supervisors.Go(func() { Supervise(far, HostConfig{address, config.DataDirectory, config.LogDirectory, environment}) })
+				c.supervisors.Go(
+					func() {
+						Supervise(far, HostConfig{address, config.DataDirectory, config.LogDirectory, environment})
+					},
+				)
 				hosts = append(hosts, near)
 			}
 			nodes = append(nodes, &Node{

@@ -24,7 +24,10 @@ func TestMain(m *testing.M) {
 
 func startCluster(t *testing.T, directory string) *Cluster {
 	t.Helper()
-	cluster, err := Start(t.Context(), Config{SignalingCount: 3, RelayCount: 1, DataDirectory: directory, Settings: Settings{EnableNodeLoss: true}})
+	cluster, err := Start(
+		t.Context(),
+		Config{SignalingCount: 3, RelayCount: 1, DataDirectory: directory, Settings: Settings{EnableNodeLoss: true}},
+	)
 	require.NoError(t, err)
 	t.Cleanup(cluster.Close)
 	return cluster
@@ -75,7 +78,13 @@ func TestDataDirectoryKeepsIdentityAndSessions(t *testing.T) {
 	createSession(t, first, "inspection")
 	first.Close()
 
-	if _, err := Start(t.Context(), Config{SignalingCount: 5, RelayCount: 1, DataDirectory: directory}); !errors.Is(err, ErrInvalidConfig) {
+	if _, err := Start(
+		t.Context(),
+		Config{SignalingCount: 5, RelayCount: 1, DataDirectory: directory},
+	); !errors.Is(
+		err,
+		ErrInvalidConfig,
+	) {
 		t.Errorf("a different node count gave %v, expected ErrInvalidConfig", err)
 	}
 	second := startCluster(t, directory)
@@ -132,7 +141,9 @@ func TestNodesOnOneAddressGetDisjointPorts(t *testing.T) {
 	for index, relay := range relays {
 		for _, port := range []uint16{relay.getAddress(clientPort).Port(), relay.MinRelayedPort, relay.MaxRelayedPort} {
 			for otherIndex, other := range relays {
-				if contained := other.Contains(netip.AddrPortFrom(relay.Base.Addr(), port)); contained != (index == otherIndex) {
+				if contained := other.Contains(
+					netip.AddrPortFrom(relay.Base.Addr(), port),
+				); contained != (index == otherIndex) {
 					t.Fatalf("%+v contains port %d of %+v: %t", other, port, relay, contained)
 				}
 			}

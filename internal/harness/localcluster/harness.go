@@ -77,7 +77,10 @@ func (h *harness) newDialer(spec NodeSpec) (tcp.DialFunc, error) {
 		for _, endpoint := range spec.Manifest.Signaling {
 			networks = append(networks, endpoint.GetNetwork())
 		}
-		dialer, err := netem.NewLossyDialer(func(remote netip.AddrPort) float64 { return FindLoss(*h.losses.Load(), remote) }, networks)
+		dialer, err := netem.NewLossyDialer(
+			func(remote netip.AddrPort) float64 { return FindLoss(*h.losses.Load(), remote) },
+			networks,
+		)
 		if err != nil {
 			return nil, err
 		}
@@ -108,18 +111,31 @@ func (h *harness) startSignaling(spec NodeSpec, nodeTLS *tls.Config, dial tcp.Di
 	}
 	var members []replication.Member
 	for index, member := range spec.Manifest.Signaling {
-		members = append(members, replication.Member{ID: mesh.NodeID(index + 1), Address: member.getAddress(meshPort).String()})
+		members = append(
+			members,
+			replication.Member{ID: mesh.NodeID(index + 1), Address: member.getAddress(meshPort).String()},
+		)
 	}
 	server, err := spec.Manifest.newAdminServer(endpoint)
 	if err != nil {
 		return err
 	}
 	h.signaling, err = server.StartSignaling(signaling.Config{
-		ID: members[spec.Index].ID, ClusterID: spec.Manifest.ClusterID, Members: members,
-		Bootstrap: !spec.Manifest.Bootstrapped, ShardCount: shardsPerNode * len(members),
-		Directory: spec.Directory, FS: volatilefs.New(),
-		ClientListener: listeners[0], MeshListener: countingListener{listeners[1], &h.sentBytes}, RelayListener: countingListener{listeners[2], &h.sentBytes},
-		ClientURL: endpoint.getClientURL(), Keys: keys, Dial: dial, NodeTLS: nodeTLS, Logger: slog.Default(),
+		ID:             members[spec.Index].ID,
+		ClusterID:      spec.Manifest.ClusterID,
+		Members:        members,
+		Bootstrap:      !spec.Manifest.Bootstrapped,
+		ShardCount:     shardsPerNode * len(members),
+		Directory:      spec.Directory,
+		FS:             volatilefs.New(),
+		ClientListener: listeners[0],
+		MeshListener:   countingListener{listeners[1], &h.sentBytes},
+		RelayListener:  countingListener{listeners[2], &h.sentBytes},
+		ClientURL:      endpoint.getClientURL(),
+		Keys:           keys,
+		Dial:           dial,
+		NodeTLS:        nodeTLS,
+		Logger:         slog.Default(),
 		Policy: signaling.Policy{
 			Admission:   admission.Config{RatePerSecond: spec.Settings.AdmissionPerSecond, OnGrant: logGrant},
 			IdleTimeout: spec.Settings.IdleTimeout, Retention: spec.Settings.Retention,
@@ -184,13 +200,21 @@ func (h *harness) GetStats(_ subprocess.Empty, stats *Stats) error {
 		current := h.relay.GetStats()
 		stats.Ready = current.ControlConnections == h.signalingCount
 		stats.SentBytes += int64(current.ForwardedBytes)
-		stats.AllocationCount, stats.DroppedPacketCount = int64(current.AllocationCount), int64(current.DroppedByEgressLimit)
+		stats.AllocationCount, stats.DroppedPacketCount = int64(
+			current.AllocationCount,
+		), int64(
+			current.DroppedByEgressLimit,
+		)
 		return nil
 	}
 	current := h.signaling.GetStats()
 	stats.SentBytes += h.signaling.GetPeerSentByteCount()
 	stats.Ready, stats.ResumeCount = h.signaling.IsReady(), int64(current.GetGateway().GetResumes())
-	stats.AdmissionCount, stats.QueueDepth = int64(current.GetLeader().GetAdmissions()), int64(current.GetLeader().GetQueueDepth())
+	stats.AdmissionCount, stats.QueueDepth = int64(
+		current.GetLeader().GetAdmissions(),
+	), int64(
+		current.GetLeader().GetQueueDepth(),
+	)
 	return nil
 }
 
@@ -205,5 +229,11 @@ func (m *Manifest) newAdminServer(endpoint Endpoint) (*admin.Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	return admin.NewServer(admin.Config{Listener: listeners[0], Secrets: admin.Secrets{APIKeys: []string{m.deriveAPIKey()}}, Logger: slog.Default()})
+	return admin.NewServer(
+		admin.Config{
+			Listener: listeners[0],
+			Secrets:  admin.Secrets{APIKeys: []string{m.deriveAPIKey()}},
+			Logger:   slog.Default(),
+		},
+	)
 }

@@ -32,7 +32,11 @@ type lossRule struct {
 
 // AddNodeLoss drops a share of the packets, both ways, between nodes and all other
 // nodes, until remove is called. Where rules overlap, the later one applies.
-func (c *Cluster) AddNodeLoss(ctx context.Context, nodes []*Node, loss float64) (remove func(context.Context) error, err error) {
+func (c *Cluster) AddNodeLoss(
+	ctx context.Context,
+	nodes []*Node,
+	loss float64,
+) (remove func(context.Context) error, err error) {
 	if !c.settings.EnableNodeLoss {
 		return nil, errors.New("localcluster: AddNodeLoss requires Config.EnableNodeLoss")
 	}

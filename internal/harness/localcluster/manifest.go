@@ -39,7 +39,8 @@ type Manifest struct {
 
 // loadManifest reads the manifest in the data directory, or returns one with random secrets.
 func loadManifest(config Config) (Manifest, error) {
-	if min(config.SignalingCount, config.RelayCount) < 1 || max(config.SignalingCount, config.RelayCount) > maxNodeCount {
+	if min(config.SignalingCount, config.RelayCount) < 1 ||
+		max(config.SignalingCount, config.RelayCount) > maxNodeCount {
 		return Manifest{}, fmt.Errorf("%w: %d signaling nodes and %d relays, expected 1 to %d of each",
 			ErrInvalidConfig, config.SignalingCount, config.RelayCount, maxNodeCount)
 	}
@@ -62,8 +63,15 @@ func loadManifest(config Config) (Manifest, error) {
 		return Manifest{}, fmt.Errorf("read %s: %w", path, err)
 	}
 	if len(manifest.Signaling) != config.SignalingCount || len(manifest.Relays) != config.RelayCount {
-		return Manifest{}, fmt.Errorf("%w: %s holds a cluster of %d signaling nodes and %d relays, not %d and %d", ErrInvalidConfig,
-			config.DataDirectory, len(manifest.Signaling), len(manifest.Relays), config.SignalingCount, config.RelayCount)
+		return Manifest{}, fmt.Errorf(
+			"%w: %s holds a cluster of %d signaling nodes and %d relays, not %d and %d",
+			ErrInvalidConfig,
+			config.DataDirectory,
+			len(manifest.Signaling),
+			len(manifest.Relays),
+			config.SignalingCount,
+			config.RelayCount,
+		)
 	}
 	return manifest, nil
 }

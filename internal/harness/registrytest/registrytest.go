@@ -20,8 +20,12 @@ func NewInstance(id uint64) *wire.Instance {
 // NewAttempt begins step, with the longest timeout, after an attempt in the state expected.
 func NewAttempt(expected wire.Outcome, step wire.Step, usePath uint32) *wire.Request {
 	return &wire.Request{Operation: &wire.Request_BeginAttempt{BeginAttempt: &wire.BeginAttempt{
-		ExpectedOutcome: expected, Step: step, UsePath: usePath, TimeoutMs: uint32(wire.MaxAttemptTimeout.Milliseconds()),
-		Reason: wire.Reason_VIDEO_STALLED, Evidence: wire.Evidence_STALL_DETECTED,
+		ExpectedOutcome: expected,
+		Step:            step,
+		UsePath:         usePath,
+		TimeoutMs:       uint32(wire.MaxAttemptTimeout.Milliseconds()),
+		Reason:          wire.Reason_VIDEO_STALLED,
+		Evidence:        wire.Evidence_STALL_DETECTED,
 	}}}
 }
 
@@ -40,7 +44,9 @@ func NewCompletion(path uint32) *wire.Request {
 
 // NewSparePath adds a spare path of kind.
 func NewSparePath(kind wire.PathKind, grantVersion uint64) *wire.Request {
-	return &wire.Request{Operation: &wire.Request_AddPath{AddPath: &wire.AddPath{Kind: kind, GrantVersion: grantVersion}}}
+	return &wire.Request{
+		Operation: &wire.Request_AddPath{AddPath: &wire.AddPath{Kind: kind, GrantVersion: grantVersion}},
+	}
 }
 
 // NewDrop closes path.
@@ -55,13 +61,18 @@ func NewIntent(intent *wire.Intent) *wire.Request {
 
 // NewChanges changes transfers.
 func NewChanges(changes ...*wire.TransferChange) *wire.Request {
-	return &wire.Request{Operation: &wire.Request_ChangeTransfers{ChangeTransfers: &wire.ChangeTransfers{Changes: changes}}}
+	return &wire.Request{
+		Operation: &wire.Request_ChangeTransfers{ChangeTransfers: &wire.ChangeTransfers{Changes: changes}},
+	}
 }
 
 // NewOffer offers a file of ChunkCount chunks.
 func NewOffer(id uint64) *wire.TransferChange {
 	return &wire.TransferChange{Id: id, Offer: &wire.FileInfo{
-		Name: "blade.jpg", Size: ChunkCount * wire.ChunkSize, ChunkSize: wire.ChunkSize, Digest: make([]byte, sha256.Size),
+		Name:      "blade.jpg",
+		Size:      ChunkCount * wire.ChunkSize,
+		ChunkSize: wire.ChunkSize,
+		Digest:    make([]byte, sha256.Size),
 	}}
 }
 

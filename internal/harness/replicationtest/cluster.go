@@ -130,7 +130,10 @@ func (c *Cluster) WaitForLeader(shard replication.ShardID) replication.NodeID {
 	c.t.Helper()
 	var index int
 	c.waitUntil(fmt.Sprintf("shard %d has a leader", shard), func() bool {
-		index = slices.IndexFunc(c.hosts, func(h *host) bool { return h.node != nil && h.node.Leader(shard) == h.mesh.ID() })
+		index = slices.IndexFunc(
+			c.hosts,
+			func(h *host) bool { return h.node != nil && h.node.Leader(shard) == h.mesh.ID() },
+		)
 		return index >= 0
 	})
 	return c.members[index].ID
@@ -145,7 +148,10 @@ func (c *Cluster) WaitUntilReady() {
 // WaitUntilBalanced waits until every running node is ready and no replica or leader is left to move.
 func (c *Cluster) WaitUntilBalanced() {
 	c.t.Helper()
-	c.waitForStatus("the cluster is balanced", func(status replication.Status) bool { return status.Ready && status.Balanced })
+	c.waitForStatus(
+		"the cluster is balanced",
+		func(status replication.Status) bool { return status.Ready && status.Balanced },
+	)
 }
 
 func (c *Cluster) waitForStatus(description string, matches func(replication.Status) bool) {

@@ -54,14 +54,28 @@ func StartWith(t testing.TB, start StartFunc, nodeCount int, options ...func(*si
 	t.Helper()
 	keys, err := token.NewKeySet(token.Key{ID: "test", Secret: []byte(rand.Text() + rand.Text())})
 	require.NoError(t, err)
-	c := &Cluster{Keys: keys, t: t, start: start, configs: make([]signaling.Config, nodeCount), nodes: make([]*signaling.Node, nodeCount)}
+	c := &Cluster{
+		Keys:    keys,
+		t:       t,
+		start:   start,
+		configs: make([]signaling.Config, nodeCount),
+		nodes:   make([]*signaling.Node, nodeCount),
+	}
 	// The cluster ID is random, because concurrent tests reuse each other's ports.
 	clusterID, members := rand.Text(), make([]replication.Member, nodeCount)
 	for index := range c.configs {
 		config := &c.configs[index]
 		*config = signaling.Config{
-			ID: mesh.NodeID(index + 1), ClusterID: clusterID, Members: members, Bootstrap: true, ShardCount: 2 * nodeCount,
-			Directory: "data", FS: vfs.NewMem(), Keys: keys,
+			ID: mesh.NodeID(
+				index + 1,
+			),
+			ClusterID:  clusterID,
+			Members:    members,
+			Bootstrap:  true,
+			ShardCount: 2 * nodeCount,
+			Directory:  "data",
+			FS:         vfs.NewMem(),
+			Keys:       keys,
 		}
 		c.openListeners(config)
 		for _, option := range options {
@@ -105,7 +119,9 @@ func (c *Cluster) RestartNode(id mesh.NodeID) {
 // The relay does not connect to the nodes of unreachable.
 func (c *Cluster) StartRelay(id string, unreachable ...mesh.NodeID) *relay.Server {
 	config := relay.Config{
-		ID: id, Addresses: []relay.Address{{Listen: netip.MustParseAddrPort(loopback)}}, TrustedNetworks: relay.ListLoopbackNetworks(),
+		ID:              id,
+		Addresses:       []relay.Address{{Listen: netip.MustParseAddrPort(loopback)}},
+		TrustedNetworks: relay.ListLoopbackNetworks(),
 	}
 	for _, node := range c.configs {
 		if !slices.Contains(unreachable, node.ID) {

@@ -38,7 +38,10 @@ func startFullFixture(t testing.TB, options ...func(*signaling.Config)) *fixture
 }
 
 // changeSessions calls change for the sessions numbered from start to end, exclusive.
-func (f *fixture) changeSessions(start, end int, change func(context.Context, string) (*signaling.SessionDetail, error)) {
+func (f *fixture) changeSessions(
+	start, end int,
+	change func(context.Context, string) (*signaling.SessionDetail, error),
+) {
 	var group errgroup.Group
 	group.SetLimit(256)
 	for index := start; index < end; index++ {
@@ -52,7 +55,10 @@ func (f *fixture) changeSessions(start, end int, change func(context.Context, st
 
 func BenchmarkRequestsAtFullScale(b *testing.B) {
 	url := startFullFixture(b).adminURLs[1]
-	for _, path := range []string{"v1/cluster", "v1/sessions", "v1/sessions?limit=1000", "v1/sessions?status=degraded", "v1/sessions/turbine-20000", "metrics"} {
+	for _, path := range []string{
+		"v1/cluster", "v1/sessions", "v1/sessions?limit=1000", "v1/sessions?status=degraded",
+		"v1/sessions/turbine-20000", "metrics",
+	} {
 		b.Run(path, func(b *testing.B) {
 			for b.Loop() {
 				require.Equal(b, 200, sendRequest(b, "GET", url+"/"+path, apiKey, "").status)
@@ -70,11 +76,25 @@ type page struct {
 func openPage(t *testing.T) *page {
 	executable := os.Getenv("GALEWRIGHT_TEST_CHROMIUM")
 	if executable == "" {
-		t.Skip("set GALEWRIGHT_TEST_CHROMIUM to the browser's executable, and optionally GALEWRIGHT_TEST_SCREENSHOTS to a directory")
+		t.Skip(
+			"set GALEWRIGHT_TEST_CHROMIUM to the browser's executable, and optionally " +
+				"GALEWRIGHT_TEST_SCREENSHOTS to a directory",
+		)
 	}
-	ctx, cancel := chromedp.NewExecAllocator(t.Context(), append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(executable), chromedp.WindowSize(1400, 900), chromedp.DisableGPU, chromedp.Flag("disable-component-update", true),
-		chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))...)
+	ctx, cancel := chromedp.NewExecAllocator(t.Context(), append(
+		chromedp.DefaultExecAllocatorOptions[:],
+		chromedp.ExecPath(
+			executable,
+		),
+		chromedp.WindowSize(1400, 900),
+		chromedp.DisableGPU,
+		chromedp.Flag("disable-component-update", true),
+		chromedp.Flag(
+			"no-proxy-server",
+			true,
+		),
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
+	)...)
 	t.Cleanup(cancel)
 	ctx, cancel = chromedp.NewContext(ctx)
 	t.Cleanup(cancel)
@@ -86,7 +106,11 @@ func (p *page) runUntilText(text string, actions ...chromedp.Action[chromedp.Voi
 	p.t.Helper()
 	start := time.Now()
 	require.NoError(p.t, chromedp.Do(p.ctx, actions...))
-	testsupport.WaitUntil(p.t, "the page shows "+text, func() bool { return p.evaluateCondition(fmt.Sprintf("document.body.innerText.includes(%q)", text)) })
+	testsupport.WaitUntil(
+		p.t,
+		"the page shows "+text,
+		func() bool { return p.evaluateCondition(fmt.Sprintf("document.body.innerText.includes(%q)", text)) },
+	)
 	p.t.Logf("%q after %v", text, time.Since(start).Round(time.Millisecond))
 }
 
@@ -111,7 +135,10 @@ func TestConsoleAtFullScale(t *testing.T) {
 	// These joins fill the admission queue for several samples.
 	var joins []*signalingtest.Join
 	for index := range 60 {
-		joins = append(joins, f.BeginJoin(fmt.Sprintf("turbine-%05d", index), mesh.NodeID(index%fullNodeCount+1), mesh.NodeID(index%5+1)))
+		joins = append(
+			joins,
+			f.BeginJoin(fmt.Sprintf("turbine-%05d", index), mesh.NodeID(index%fullNodeCount+1), mesh.NodeID(index%5+1)),
+		)
 	}
 	var completions sync.WaitGroup
 	for _, join := range joins {

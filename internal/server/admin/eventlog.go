@@ -29,7 +29,11 @@ type eventLog struct {
 }
 
 func newEventLog(logger *slog.Logger) *eventLog {
-	return &eventLog{logger: logger, queue: make(chan signaling.Event, maxQueuedEventCount), limiter: rate.NewLimiter(maxEventRate, maxQueuedEventCount)}
+	return &eventLog{
+		logger:  logger,
+		queue:   make(chan signaling.Event, maxQueuedEventCount),
+		limiter: rate.NewLimiter(maxEventRate, maxQueuedEventCount),
+	}
 }
 
 func (l *eventLog) enqueueEvent(event signaling.Event) {
@@ -58,18 +62,48 @@ func (l *eventLog) writeEvents(ctx context.Context) {
 func (l *eventLog) writeEvent(ctx context.Context, event signaling.Event) {
 	if event.Transfer != nil {
 		transfer := api.ConvertTransfer(event.Transfer)
-		l.logger.Info("transfer finished", "session", event.SessionID, "epoch", event.Epoch,
-			"transfer", transfer.ID, "state", transfer.State, "size_bytes", transfer.SizeBytes, "failure", transfer.Failure)
+		l.logger.Info(
+			"transfer finished",
+			"session",
+			event.SessionID,
+			"epoch",
+			event.Epoch,
+			"transfer",
+			transfer.ID,
+			"state",
+			transfer.State,
+			"size_bytes",
+			transfer.SizeBytes,
+			"failure",
+			transfer.Failure,
+		)
 		return
 	}
 	level := slog.LevelInfo
 	if event.Status == wire.Status_DEGRADED {
 		level = slog.LevelWarn
 	}
-	l.logger.Log(ctx, level, "session status changed", "session", event.SessionID, "epoch", event.Epoch,
-		"status", api.FormatEnum(event.Status), "previous_status", api.FormatEnum(event.PreviousStatus), "reason", api.FormatEnum(event.Reason))
+	l.logger.Log(
+		ctx,
+		level,
+		"session status changed",
+		"session",
+		event.SessionID,
+		"epoch",
+		event.Epoch,
+		"status",
+		api.FormatEnum(event.Status),
+		"previous_status",
+		api.FormatEnum(event.PreviousStatus),
+		"reason",
+		api.FormatEnum(event.Reason),
+	)
 }
 
 func (l *eventLog) writeMetrics(w metrics.Writer) {
-	w.WriteCounter("log_dropped_events_total", "Session events that were not logged because of the rate limit or a slow log output.", l.droppedCount.Load())
+	w.WriteCounter(
+		"log_dropped_events_total",
+		"Session events that were not logged because of the rate limit or a slow log output.",
+		l.droppedCount.Load(),
+	)
 }

@@ -39,7 +39,10 @@ type receiver struct {
 }
 
 func startReceiver(t testing.TB) *receiver {
-	r := &receiver{secrets: []string{webhook.GenerateSecret(), webhook.GenerateSecret()}, bodies: map[int]map[string]string{200: {}, 500: {}}}
+	r := &receiver{
+		secrets: []string{webhook.GenerateSecret(), webhook.GenerateSecret()},
+		bodies:  map[int]map[string]string{200: {}, 500: {}},
+	}
 	schema := loadSpecification(t).Components.Schemas["Event"].Value
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, err := io.ReadAll(request.Body)
@@ -99,7 +102,9 @@ func TestUndeliveredEventsSurviveLeaderFailoverUnchanged(t *testing.T) {
 	f.startRelay("relay-1")
 	_, expert := f.joinWithHistory("s")
 	expert.Call(registrytest.NewChanges(registrytest.NewSave(7, 0, registrytest.ChunkCount)))
-	for _, state := range []wire.TransferState{wire.TransferState_TRANSFER_FINALIZING, wire.TransferState_TRANSFER_COMPLETED} {
+	for _, state := range []wire.TransferState{
+		wire.TransferState_TRANSFER_FINALIZING, wire.TransferState_TRANSFER_COMPLETED,
+	} {
 		expert.Call(registrytest.NewChanges(&wire.TransferChange{Id: 7, State: state}))
 	}
 	_, err := f.GetNode(1).EndSession(t.Context(), "s")
@@ -113,7 +118,11 @@ func TestUndeliveredEventsSurviveLeaderFailoverUnchanged(t *testing.T) {
 	testsupport.WaitUntil(t, "three events were accepted", func() bool { return len(endpoint.copyBodies(200)) == 3 })
 	require.Equal(t, endpoint.copyBodies(500), endpoint.copyBodies(200))
 	events := endpoint.indexAcceptedEvents(t)
-	require.Equal(t, api.EventData{SessionID: "s", Sequence: 3, Epoch: 4, Reason: "operator_ended"}, events["session.ended"])
+	require.Equal(
+		t,
+		api.EventData{SessionID: "s", Sequence: 3, Epoch: 4, Reason: "operator_ended"},
+		events["session.ended"],
+	)
 	require.Equal(t, markupText, events["transfer.failed"].Transfer.Failure)
 	require.EqualValues(t, registrytest.ChunkCount*wire.ChunkSize, events["transfer.completed"].Transfer.SavedBytes)
 
@@ -165,7 +174,11 @@ func BenchmarkEventBurstWithNodeFailure(b *testing.B) {
 		f.servers[2].Close()
 		require.NoError(b, f.GetNode(2).Close())
 		f.changeSessions(sessionCount/2, sessionCount, f.GetNode(1).EndSession)
-		testsupport.WaitUntil(b, "every event was accepted", func() bool { return len(endpoint.copyBodies(200)) == sessionCount })
+		testsupport.WaitUntil(
+			b,
+			"every event was accepted",
+			func() bool { return len(endpoint.copyBodies(200)) == sessionCount },
+		)
 		b.ReportMetric(float64(endpoint.requestCount.Load()-sessionCount), "duplicates")
 	}
 }

@@ -61,7 +61,9 @@ func (f *fixture) newServer(config admin.Config) (server *admin.Server, url stri
 func (f *fixture) startRelay(id string) string {
 	server, url := f.newServer(admin.Config{})
 	started, err := server.StartRelay(relay.Config{
-		ID: id, Addresses: []relay.Address{{Listen: netip.MustParseAddrPort(loopback)}}, SignalingAddresses: f.controlAddresses,
+		ID:                 id,
+		Addresses:          []relay.Address{{Listen: netip.MustParseAddrPort(loopback)}},
+		SignalingAddresses: f.controlAddresses,
 	})
 	require.NoError(f.t, err)
 	f.t.Cleanup(started.Close)
@@ -83,8 +85,11 @@ func (f *fixture) joinWithHistory(id string) (field, expert *signalingtest.Peer)
 	fallback := registrytest.NewAttempt(wire.Outcome_OPEN, wire.Step_RELAY_FALLBACK, 2)
 	fallback.GetBeginAttempt().Evidence = wire.Evidence_PEER_ANSWERS_ON_SPARE_PATH
 	for _, request := range []*wire.Request{
-		registrytest.NewChanges(registrytest.NewSave(7, 0, 3), &wire.TransferChange{Id: 8, State: wire.TransferState_TRANSFER_FAILED, Failure: markupText}),
-		registrytest.NewAttempt(wire.Outcome_RECOVERED, wire.Step_WAIT, 0), restart, fallback, registrytest.NewCompletion(2),
+		registrytest.NewChanges(registrytest.NewSave(7, 0, 3), &wire.TransferChange{
+			Id: 8, State: wire.TransferState_TRANSFER_FAILED, Failure: markupText,
+		}),
+		registrytest.NewAttempt(wire.Outcome_RECOVERED, wire.Step_WAIT, 0), restart, fallback,
+		registrytest.NewCompletion(2),
 	} {
 		reply := expert.Call(request)
 		require.NotEqual(f.t, wire.Result_INVALID, reply.Result, reply.Message)

@@ -21,7 +21,9 @@ import (
 func reportFreeze(expert *signalingtest.Peer, age, duration time.Duration) time.Time {
 	startedAt := time.Now().Add(-age)
 	expert.Call(registrytest.NewFreezes(&wire.Freeze{
-		StartedAtMs: startedAt.UnixMilli(), DurationMs: uint32(duration.Milliseconds()), Cause: wire.Reason_VIDEO_STALLED,
+		StartedAtMs: startedAt.UnixMilli(),
+		DurationMs:  uint32(duration.Milliseconds()),
+		Cause:       wire.Reason_VIDEO_STALLED,
 		RouteBefore: &wire.FreezeRoute{PathKind: wire.PathKind_DIRECT, FieldUplink: "wwan0", ExpertUplink: "eth0"},
 		RouteAfter:  &wire.FreezeRoute{PathKind: wire.PathKind_RELAY, FieldUplink: "sat0", ExpertUplink: "eth0"},
 	}))

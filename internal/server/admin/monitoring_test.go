@@ -60,7 +60,13 @@ func TestDashboardAndAlertsNameOnlyExistingSeries(t *testing.T) {
 			for _, matcher := range matcherPattern.FindAllStringSubmatch(selector[2], -1) {
 				for value := range strings.SplitSeq(matcher[2], "|") {
 					series := selector[1] + "{" + matcher[1] + `="` + value + `"}`
-					require.True(t, strings.Contains(exposition, series), "%s names the unknown series %s", name, series)
+					require.True(
+						t,
+						strings.Contains(exposition, series),
+						"%s names the unknown series %s",
+						name,
+						series,
+					)
 				}
 			}
 		}

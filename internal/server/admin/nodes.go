@@ -28,7 +28,15 @@ func (s *Server) StartSignaling(config signaling.Config) (*signaling.Node, error
 	if config.RecordEvents {
 		s.startWebhooks(node)
 	}
-	s.addAPIRoutes(handler.Config{Node: node, NodeID: config.ID, ClusterID: config.ClusterID, TokenKeys: config.Keys, Logger: s.config.Logger})
+	s.addAPIRoutes(
+		handler.Config{
+			Node:      node,
+			NodeID:    config.ID,
+			ClusterID: config.ClusterID,
+			TokenKeys: config.Keys,
+			Logger:    s.config.Logger,
+		},
+	)
 	s.startServing(func() error {
 		if err := node.Err(); err != nil || node.IsReady() {
 			return err

@@ -62,7 +62,10 @@ func callOperation[Result any](c *validatingClient, operation, body string, expe
 	route, parameters, err := c.router.FindRoute(request)
 	require.NoError(c.t, err, operation)
 	input := &openapi3filter.RequestValidationInput{
-		Request: request, Route: route, PathParams: parameters, Options: &openapi3filter.Options{AuthenticationFunc: openapi3filter.NoopAuthenticationFunc},
+		Request:    request,
+		Route:      route,
+		PathParams: parameters,
+		Options:    &openapi3filter.Options{AuthenticationFunc: openapi3filter.NoopAuthenticationFunc},
 	}
 	if response.status < http.StatusBadRequest {
 		require.NoError(c.t, openapi3filter.ValidateRequest(c.t.Context(), input))
@@ -70,7 +73,10 @@ func callOperation[Result any](c *validatingClient, operation, body string, expe
 		delete(c.untestedOperations, route.Operation.OperationID)
 	}
 	require.NoError(c.t, openapi3filter.ValidateResponse(c.t.Context(), &openapi3filter.ResponseValidationInput{
-		RequestValidationInput: input, Status: response.status, Header: response.header, Body: io.NopCloser(strings.NewReader(response.body)),
+		RequestValidationInput: input,
+		Status:                 response.status,
+		Header:                 response.header,
+		Body:                   io.NopCloser(strings.NewReader(response.body)),
 	}))
 	if response.body != "" {
 		require.NoError(c.t, json.Unmarshal([]byte(response.body), &result))
@@ -93,8 +99,10 @@ func listProperties(schema *openapi3.Schema) map[string]bool {
 func TestSchemasHaveExactlyTheFieldsOfTheGoTypes(t *testing.T) {
 	schemas := loadSpecification(t).Components.Schemas
 	for _, value := range []any{
-		api.Error{}, api.Token{}, api.CreatedSession{}, api.SessionSummary{}, api.SessionPage{}, api.Session{}, api.Record{}, api.Peer{}, api.Path{},
-		api.Attempt{}, api.Transfer{}, api.Cluster{}, api.SignalingNode{}, api.Shard{}, api.Relay{}, api.History{}, api.Sample{}, api.Event{}, api.EventData{},
+		api.Error{}, api.Token{}, api.CreatedSession{}, api.SessionSummary{}, api.SessionPage{}, api.Session{},
+		api.Record{}, api.Peer{}, api.Path{},
+		api.Attempt{}, api.Transfer{}, api.Cluster{}, api.SignalingNode{}, api.Shard{}, api.Relay{}, api.History{},
+		api.Sample{}, api.Event{}, api.EventData{},
 		api.Freeze{}, api.FreezeRoute{}, api.ShardBackup{},
 	} {
 		goType, fields := reflect.TypeOf(value), map[string]bool{}

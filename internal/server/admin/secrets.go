@@ -49,10 +49,17 @@ func (s *Server) ReplaceSecrets(secrets Secrets) error {
 		return fmt.Errorf("%w: a webhook URL requires a webhook secret", ErrInvalidConfig)
 	}
 	accessLevels := map[[sha256.Size]byte]accessLevel{}
-	for level, keys := range map[accessLevel][]string{accessFull: secrets.APIKeys, accessReadOnly: secrets.ReadOnlyKeys} {
+	for level, keys := range map[accessLevel][]string{
+		accessFull: secrets.APIKeys, accessReadOnly: secrets.ReadOnlyKeys,
+	} {
 		for _, key := range keys {
 			if len(key) < minKeyLength {
-				return fmt.Errorf("%w: an API key has %d characters, the minimum is %d", ErrInvalidConfig, len(key), minKeyLength)
+				return fmt.Errorf(
+					"%w: an API key has %d characters, the minimum is %d",
+					ErrInvalidConfig,
+					len(key),
+					minKeyLength,
+				)
 			}
 			digest := sha256.Sum256([]byte(key))
 			if previous, isListed := accessLevels[digest]; isListed && previous != level {
@@ -71,7 +78,8 @@ func (s *Server) requireAccess(required accessLevel, next http.Handler) http.Han
 		scheme, key, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 		switch level := s.credentials.Load().accessLevels[sha256.Sum256([]byte(strings.TrimSpace(key)))]; {
 		case level == accessNone || !strings.EqualFold(scheme, "Bearer"):
-			api.NewError(api.CodeUnauthenticated, `expected a valid API key in the header "Authorization: Bearer KEY"`).WriteResponse(writer)
+			api.NewError(api.CodeUnauthenticated, `expected a valid API key in the header "Authorization: Bearer KEY"`).
+				WriteResponse(writer)
 		case level < required:
 			api.NewError(api.CodeForbidden, "the API key is read-only").WriteResponse(writer)
 		default:

@@ -21,7 +21,14 @@ func TestOperationsAndProfilesRequireAKey(t *testing.T) {
 			for _, key := range []string{"", apiKey[1:], apiKey + "0"} {
 				require.Equal(t, 401, sendRequest(t, method, url, key, "").status, "%s %s", method, path)
 			}
-			require.Equal(t, method != "GET", sendRequest(t, method, url, readOnlyKey, "").status == 403, "%s %s", method, path)
+			require.Equal(
+				t,
+				method != "GET",
+				sendRequest(t, method, url, readOnlyKey, "").status == 403,
+				"%s %s",
+				method,
+				path,
+			)
 		}
 	}
 	for _, url := range []string{f.adminURLs[1], f.startRelay("relay-1")} {
@@ -44,7 +51,11 @@ func TestReplaceSecretsIsAtomic(t *testing.T) {
 		url := f.adminURLs[1] + "/v1/cluster"
 		return []int{sendRequest(t, "GET", url, apiKey, "").status, sendRequest(t, "GET", url, newKey, "").status}
 	}
-	require.ErrorIs(t, f.servers[1].ReplaceSecrets(admin.Secrets{APIKeys: []string{newKey, ""}}), admin.ErrInvalidConfig)
+	require.ErrorIs(
+		t,
+		f.servers[1].ReplaceSecrets(admin.Secrets{APIKeys: []string{newKey, ""}}),
+		admin.ErrInvalidConfig,
+	)
 	require.Equal(t, []int{200, 401}, listStatuses())
 	require.NoError(t, f.servers[1].ReplaceSecrets(admin.Secrets{APIKeys: []string{newKey}}))
 	require.Equal(t, []int{401, 200}, listStatuses())
@@ -52,11 +63,15 @@ func TestReplaceSecretsIsAtomic(t *testing.T) {
 
 func TestInvalidConfigurationNamesItsCause(t *testing.T) {
 	for expected, config := range map[string]admin.Config{
-		"the minimum is 32":         {Secrets: admin.Secrets{APIKeys: []string{"short"}}},
-		"also listed":               {Secrets: admin.Secrets{APIKeys: []string{apiKey}, ReadOnlyKeys: []string{apiKey}}},
+		"the minimum is 32": {Secrets: admin.Secrets{APIKeys: []string{"short"}}},
+		"also listed": {
+			Secrets: admin.Secrets{APIKeys: []string{apiKey}, ReadOnlyKeys: []string{apiKey}},
+		},
 		"at least 24 bytes":         {Secrets: admin.Secrets{WebhookSecrets: []string{"whsec_c2hvcnQ="}}},
 		"requires a webhook secret": {WebhookURL: startReceiver(t).url},
-		"must start with http":      {WebhookURL: "/events", Secrets: admin.Secrets{WebhookSecrets: []string{webhook.GenerateSecret()}}},
+		"must start with http": {
+			WebhookURL: "/events", Secrets: admin.Secrets{WebhookSecrets: []string{webhook.GenerateSecret()}},
+		},
 	} {
 		config.Listener = testsupport.Listen(t, loopback)
 		_, err := admin.NewServer(config)

@@ -81,9 +81,13 @@ func NewServer(config Config) (*Server, error) {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.httpServer = &http.Server{
-		Handler: &s.mux, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		BaseContext: func(net.Listener) context.Context { return s.ctx },
-		ErrorLog:    slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+		Handler:        &s.mux,
+		ReadTimeout:    readTimeout,
+		WriteTimeout:   writeTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		BaseContext:    func(net.Listener) context.Context { return s.ctx },
+		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 	}
 	return s, nil
 }
@@ -98,8 +102,11 @@ func validateWebhookURL(text string) error {
 // startServing adds the routes that all nodes have, and accepts connections.
 func (s *Server) startServing(checkReadiness func() error) {
 	s.collectors.MustRegister(
-		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		metrics.Collector(func(w metrics.Writer) { w.WriteBool("ready", "Whether /readyz succeeds.", checkReadiness() == nil) }),
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		metrics.Collector(
+			func(w metrics.Writer) { w.WriteBool("ready", "Whether /readyz succeeds.", checkReadiness() == nil) },
+		),
 	)
 	if s.config.WriteMetrics != nil {
 		s.collectors.MustRegister(s.config.WriteMetrics)
@@ -107,11 +114,18 @@ func (s *Server) startServing(checkReadiness func() error) {
 	s.mux.Handle("GET /metrics", promhttp.HandlerFor(s.collectors, promhttp.HandlerOpts{}))
 	s.mux.Handle("GET /livez", newProbeHandler(func() error { return nil }))
 	s.mux.Handle("GET /readyz", newProbeHandler(checkReadiness))
-	for name, serveProfile := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "symbol": pprof.Symbol, "trace": pprof.Trace} {
+	for name, serveProfile := range map[string]http.HandlerFunc{
+		"": pprof.Index, "profile": pprof.Profile, "symbol": pprof.Symbol, "trace": pprof.Trace,
+	} {
 		s.mux.Handle("/debug/pprof/"+name, s.requireAccess(accessFull, serveProfile))
 	}
 	s.workers.Go(func() {
-		if err := s.httpServer.Serve(netutil.LimitListener(s.config.Listener, maxConnectionCount)); !errors.Is(err, http.ErrServerClosed) {
+		if err := s.httpServer.Serve(
+			netutil.LimitListener(s.config.Listener, maxConnectionCount),
+		); !errors.Is(
+			err,
+			http.ErrServerClosed,
+		) {
 			s.config.Logger.Error("the admin listener has failed", "error", err)
 		}
 	})

@@ -125,7 +125,10 @@ func TestRetryKeepsPositionAndPredictsGrant(t *testing.T) {
 	}
 	for class := range classCount {
 		for index := 49; index >= 0; index-- {
-			results[fmt.Sprint(class, index)] = f.Submit(Request{SessionID: fmt.Sprint(class, index), Class: class}, f.now)
+			results[fmt.Sprint(class, index)] = f.Submit(
+				Request{SessionID: fmt.Sprint(class, index), Class: class},
+				f.now,
+			)
 		}
 	}
 	order := f.drainQueue()
@@ -133,7 +136,13 @@ func TestRetryKeepsPositionAndPredictsGrant(t *testing.T) {
 	require.Equal(t, fmt.Sprint(ClassRecovery, 0), order[0])
 	for position, sessionID := range order {
 		require.Equal(t, position, results[sessionID].Position, sessionID)
-		require.InDelta(t, f.grantTimes[position].Sub(start).Seconds(), results[sessionID].Estimate.Seconds(), 0.05, sessionID)
+		require.InDelta(
+			t,
+			f.grantTimes[position].Sub(start).Seconds(),
+			results[sessionID].Estimate.Seconds(),
+			0.05,
+			sessionID,
+		)
 	}
 }
 
@@ -180,7 +189,9 @@ func TestRateBelowOnePerSecond(t *testing.T) {
 }
 
 func TestInvalidConfig(t *testing.T) {
-	for _, config := range []Config{{RatePerSecond: -1}, {RatePerSecond: math.NaN()}, {RatePerSecond: math.Inf(1)}, {Capacity: -1}} {
+	for _, config := range []Config{
+		{RatePerSecond: -1}, {RatePerSecond: math.NaN()}, {RatePerSecond: math.Inf(1)}, {Capacity: -1},
+	} {
 		_, err := NewQueue(config, time.Time{})
 		require.ErrorIs(t, err, ErrConfig)
 	}

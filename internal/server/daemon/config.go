@@ -21,7 +21,8 @@ const (
 type config struct {
 	role keys.Role
 	set  settings.Set
-	// validateKindSettings checks the relations between the settings of signaling or relay, of which only one is defined.
+	// validateKindSettings checks the relations between the settings of signaling or relay, of which only one is
+	// defined.
 	validateKindSettings func() error
 	signaling            signalingSettings
 	relay                relaySettings
@@ -37,17 +38,51 @@ type config struct {
 
 func (c *config) defineCommonSettings() {
 	set := &c.set
-	settings.Add(set, &c.tlsCertificatePath, "tls-cert", "", set.ParsePath, "PEM `FILE` with the certificate chain that peers verify").MarkReloadable()
-	settings.Add(set, &c.tlsKeyPath, "tls-key", "", set.ParsePath, "PEM `FILE` with its private key (default: the file of tls-cert)").MarkReloadable()
-	settings.Add(set, &c.nodeCertificatePath, "node-cert", "", set.ParsePath,
-		"PEM `FILE` with the certificate for other nodes and the admin listener; it must name "+string(c.role)).MarkReloadable()
-	settings.Add(set, &c.nodeKeyPath, "node-key", "", set.ParsePath, "PEM `FILE` with its private key (default: the file of node-cert)").MarkReloadable()
-	settings.Add(set, &c.authoritiesPath, "node-ca", "", set.ParsePath, "PEM `FILE` with the authorities that sign node certificates").MarkReloadable()
-	settings.Add(set, &c.insecureNodes, "insecure-nodes", "", settings.ParseBool, "use plain, unauthenticated TCP between nodes")
-	settings.Add(set, &c.listenAdmin, "listen-admin", "", settings.ParseAddress, "`ADDRESS` for probes, metrics, the API and the console (default: none)")
+	settings.Add(set, &c.tlsCertificatePath, "tls-cert", "", set.ParsePath,
+		"PEM `FILE` with the certificate chain that peers verify").
+		MarkReloadable()
+	settings.Add(set, &c.tlsKeyPath, "tls-key", "", set.ParsePath,
+		"PEM `FILE` with its private key (default: the file of tls-cert)").
+		MarkReloadable()
+	settings.Add(
+		set,
+		&c.nodeCertificatePath,
+		"node-cert",
+		"",
+		set.ParsePath,
+		"PEM `FILE` with the certificate for other nodes and the admin listener; it must name "+string(
+			c.role,
+		),
+	).MarkReloadable()
+	settings.Add(set, &c.nodeKeyPath, "node-key", "", set.ParsePath,
+		"PEM `FILE` with its private key (default: the file of node-cert)").
+		MarkReloadable()
+	settings.Add(set, &c.authoritiesPath, "node-ca", "", set.ParsePath,
+		"PEM `FILE` with the authorities that sign node certificates").
+		MarkReloadable()
+	settings.Add(
+		set,
+		&c.insecureNodes,
+		"insecure-nodes",
+		"",
+		settings.ParseBool,
+		"use plain, unauthenticated TCP between nodes",
+	)
+	settings.Add(
+		set,
+		&c.listenAdmin,
+		"listen-admin",
+		"",
+		settings.ParseAddress,
+		"`ADDRESS` for probes, metrics, the API and the console (default: none)",
+	)
 	settings.Add(set, &c.insecureAdmin, "insecure-admin", "", settings.ParseBool, "serve listen-admin without TLS")
-	settings.AddList(set, &c.credentials.paths.adminKeys, "admin-key", "", set.ParsePath, "`FILE` of each API key with full access").MarkReloadable()
-	settings.Add(set, &c.logLevel, "log-level", "info", parseLogLevel, "lowest `LEVEL` that is logged: debug, info, warn or error").MarkReloadable()
+	settings.AddList(set, &c.credentials.paths.adminKeys, "admin-key", "", set.ParsePath,
+		"`FILE` of each API key with full access").
+		MarkReloadable()
+	settings.Add(set, &c.logLevel, "log-level", "info", parseLogLevel,
+		"lowest `LEVEL` that is logged: debug, info, warn or error").
+		MarkReloadable()
 }
 
 func parseLogLevel(text string) (level slog.Level, err error) {
@@ -75,7 +110,11 @@ func (c *config) validateCommonSettings() error {
 func requireTLSChoice(certificateName, certificatePath, insecureName string, isInsecure bool) error {
 	switch {
 	case certificatePath == "" && !isInsecure:
-		return fmt.Errorf("%s is required unless %s is set; 'galewright generate' creates certificates", certificateName, insecureName)
+		return fmt.Errorf(
+			"%s is required unless %s is set; 'galewright generate' creates certificates",
+			certificateName,
+			insecureName,
+		)
 	case certificatePath != "" && isInsecure:
 		return fmt.Errorf("%s and %s exclude each other", certificateName, insecureName)
 	}

@@ -52,7 +52,10 @@ func (c *config) readIdentity() (err error) {
 		return nil
 	}
 	identity := &c.credentials.identity
-	if identity.Certificate, err = keys.ReadCertificate(c.nodeCertificatePath, cmp.Or(c.nodeKeyPath, c.nodeCertificatePath)); err != nil {
+	if identity.Certificate, err = keys.ReadCertificate(
+		c.nodeCertificatePath,
+		cmp.Or(c.nodeKeyPath, c.nodeCertificatePath),
+	); err != nil {
 		return fmt.Errorf("node-cert: %w", err)
 	}
 	if identity.Authorities, err = keys.ReadAuthorities(c.authoritiesPath); err != nil {
@@ -68,7 +71,10 @@ func (c *config) readPublicCertificate() (err error) {
 	if c.tlsCertificatePath == "" {
 		return nil
 	}
-	if c.credentials.publicCertificate, err = keys.ReadCertificate(c.tlsCertificatePath, cmp.Or(c.tlsKeyPath, c.tlsCertificatePath)); err != nil {
+	if c.credentials.publicCertificate, err = keys.ReadCertificate(
+		c.tlsCertificatePath,
+		cmp.Or(c.tlsKeyPath, c.tlsCertificatePath),
+	); err != nil {
 		return fmt.Errorf("tls-cert: %w", err)
 	}
 	return nil
@@ -98,7 +104,13 @@ func readSecrets(settingName string, paths []string, secrets *[]string) error {
 			return fmt.Errorf("%s: %w", settingName, err)
 		}
 		if len(secret) < token.MinSecretBytes {
-			return fmt.Errorf("%s: %s has %d characters, the minimum is %d", settingName, path, len(secret), token.MinSecretBytes)
+			return fmt.Errorf(
+				"%s: %s has %d characters, the minimum is %d",
+				settingName,
+				path,
+				len(secret),
+				token.MinSecretBytes,
+			)
 		}
 		*secrets = append(*secrets, secret)
 	}

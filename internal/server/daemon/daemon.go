@@ -60,7 +60,9 @@ func (k Kind) NewSettings() *settings.Set { return &k.newConfig().set }
 func (k Kind) loadConfig(flags *pflag.FlagSet) (*config, error) {
 	c := k.newConfig()
 	loadSettings := func() error { return c.set.Load(flags) }
-	for _, step := range []func() error{loadSettings, c.validateCommonSettings, c.validateKindSettings, c.readCredentials} {
+	for _, step := range []func() error{
+		loadSettings, c.validateCommonSettings, c.validateKindSettings, c.readCredentials,
+	} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("%w: %w", errInvalidConfig, err)
 		}
@@ -175,7 +177,11 @@ func (p *process) buildServerTLS(selectCertificate func(*config) *tls.Certificat
 	if selectCertificate(p.initial) == nil {
 		return nil
 	}
-	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return selectCertificate(p.current.Load()), nil }}
+	return &tls.Config{
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return selectCertificate(p.current.Load()), nil
+		},
+	}
 }
 
 func (p *process) buildPublicTLS() *tls.Config {

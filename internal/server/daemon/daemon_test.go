@@ -36,12 +36,13 @@ func TestSignalingNodeRefusesUnsafeConfiguration(t *testing.T) {
 	writeFile(t, "valid", strings.Repeat("k", 32))
 	writeFile(t, "short", "changeme")
 	for arguments, expected := range map[string]string{
-		"--insecure-clients --insecure-nodes":                 "token-key is required",
-		"--token-key=1=valid --insecure-nodes":                "tls-cert is required unless insecure-clients",
-		"--token-key=1=valid --insecure-clients":              "node-cert is required unless insecure-nodes",
-		insecureArguments + "--tls-cert=valid":                "tls-cert and insecure-clients exclude each other",
-		insecureArguments + "--listen-admin=127.0.0.1:0":      "requires insecure-admin",
-		insecureArguments + "--token-key=2=short":             `token-key: token: invalid key: the secret of key "2" has 8 bytes`,
+		"--insecure-clients --insecure-nodes":            "token-key is required",
+		"--token-key=1=valid --insecure-nodes":           "tls-cert is required unless insecure-clients",
+		"--token-key=1=valid --insecure-clients":         "node-cert is required unless insecure-nodes",
+		insecureArguments + "--tls-cert=valid":           "tls-cert and insecure-clients exclude each other",
+		insecureArguments + "--listen-admin=127.0.0.1:0": "requires insecure-admin",
+		insecureArguments +
+			"--token-key=2=short": `token-key: token: invalid key: the secret of key "2" has 8 bytes`,
 		insecureArguments + "--admin-key=short":               "short has 8 characters",
 		insecureArguments + "--read-only-key=absent":          "read-only-key: open",
 		insecureArguments + "--webhook-url=https://127.0.0.1": "webhook-url requires webhook-secret",

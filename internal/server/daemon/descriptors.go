@@ -13,7 +13,13 @@ func (p *process) computeClientLimits() (maxSocketCount, maxConnectionCount int)
 	maxConnectionCount = descriptorLimit - reservedCount
 	maxSocketCount = min(configuredCount, maxConnectionCount-reservedCount/4)
 	if maxSocketCount < configuredCount {
-		p.logger.Warn("the file descriptor limit lowers max-sockets", "descriptor_limit", descriptorLimit, "max_sockets", maxSocketCount)
+		p.logger.Warn(
+			"the file descriptor limit lowers max-sockets",
+			"descriptor_limit",
+			descriptorLimit,
+			"max_sockets",
+			maxSocketCount,
+		)
 	}
 	return maxSocketCount, maxConnectionCount
 }

@@ -28,26 +28,104 @@ func (c *config) defineRelaySettings() {
 	c.validateKindSettings = c.validateRelaySettings
 	set, s := &c.set, &c.relay
 	parsePort := settings.NewIntegerParser[uint16](math.MaxUint16)
-	settings.Add(set, &s.server.ID, "id", "", settings.ParseText, "relay `ID`, unique in the cluster and stable across restarts").MarkRequired()
+	settings.Add(set, &s.server.ID, "id", "", settings.ParseText,
+		"relay `ID`, unique in the cluster and stable across restarts").
+		MarkRequired()
 	settings.Add(set, &s.server.Zone, "zone", "", settings.ParseText,
 		"`NAME` of the failure domain; a relayed session's standby goes to another")
 	settings.AddList(set, &s.server.SignalingAddresses, "signaling", "", settings.ParseAddress,
 		"`HOST:PORT` of every signaling node's listen-relay").MarkRequired().MarkReloadable()
-	settings.AddList(set, &s.listen, "listen", "0.0.0.0:"+TURNPort, netip.ParseAddrPort, "UDP `IP:PORT` for STUN and TURN, at most one per address family")
-	settings.AddList(set, &s.advertise, "advertise", "", settings.ParseHost,
-		"public `HOST` of each listen address, in the same order; a name is resolved at the start; required for a wildcard")
-	settings.Add(set, &s.listenTCP, "listen-tcp", ":"+TURNPort, settings.ParseOptionalAddress, "`ADDRESS` for TURN over TCP; empty disables it")
-	settings.Add(set, &s.listenTLS, "listen-tls", "", settings.ParseAddress, "`ADDRESS` for TURN over TLS, usually :443")
-	settings.Add(set, &s.server.TLSHostname, "tls-hostname", "", settings.ParseHost, "`HOST` in the turns: URL (default: the advertised addresses)")
+	settings.AddList(
+		set,
+		&s.listen,
+		"listen",
+		"0.0.0.0:"+TURNPort,
+		netip.ParseAddrPort,
+		"UDP `IP:PORT` for STUN and TURN, at most one per address family",
+	)
+	settings.AddList(
+		set,
+		&s.advertise,
+		"advertise",
+		"",
+		settings.ParseHost,
+		"public `HOST` of each listen address, in the same order; a name is resolved at the start; "+
+			"required for a wildcard",
+	)
+	settings.Add(
+		set,
+		&s.listenTCP,
+		"listen-tcp",
+		":"+TURNPort,
+		settings.ParseOptionalAddress,
+		"`ADDRESS` for TURN over TCP; empty disables it",
+	)
+	settings.Add(
+		set,
+		&s.listenTLS,
+		"listen-tls",
+		"",
+		settings.ParseAddress,
+		"`ADDRESS` for TURN over TLS, usually :443",
+	)
+	settings.Add(
+		set,
+		&s.server.TLSHostname,
+		"tls-hostname",
+		"",
+		settings.ParseHost,
+		"`HOST` in the turns: URL (default: the advertised addresses)",
+	)
 	settings.Add(set, &s.server.MinPort, "min-port", "49152", parsePort, "lowest relayed UDP `PORT`")
 	settings.Add(set, &s.server.MaxPort, "max-port", "65535", parsePort, "highest relayed UDP `PORT`")
-	settings.Add(set, &s.server.EgressLimit, "egress-mbps", fmt.Sprint(relay.DefaultEgressLimit/bitsPerMegabit), parseMegabits, "highest total egress `RATE` in Mbit/s")
-	settings.Add(set, &s.server.MaxPathRate, "max-path-mbps", fmt.Sprint(relay.DefaultMaxPathRate/bitsPerMegabit), parseMegabits, "highest `RATE` of one path in Mbit/s")
-	settings.Add(set, &s.server.MaxAllocations, "max-allocations", fmt.Sprint(relay.DefaultMaxAllocations), settings.ParseCount, "highest allocation `COUNT`")
-	settings.Add(set, &s.server.UnauthenticatedRate, "unauthenticated-rate", fmt.Sprint(relay.DefaultUnauthenticatedRate), settings.ParseCount,
-		"`RATE` of replies per second to one unauthenticated source")
-	settings.AddList(set, &s.server.TrustedNetworks, "trusted-network", "", parseTrustedNetwork, "private `CIDR` network whose hosts may be peers")
-	settings.Add(set, &s.drainTimeout, "drain-timeout", "2m", settings.ParseDuration, "longest `DURATION` for which sessions may move away before the exit")
+	settings.Add(
+		set,
+		&s.server.EgressLimit,
+		"egress-mbps",
+		fmt.Sprint(relay.DefaultEgressLimit/bitsPerMegabit),
+		parseMegabits,
+		"highest total egress `RATE` in Mbit/s",
+	)
+	settings.Add(
+		set,
+		&s.server.MaxPathRate,
+		"max-path-mbps",
+		fmt.Sprint(relay.DefaultMaxPathRate/bitsPerMegabit),
+		parseMegabits,
+		"highest `RATE` of one path in Mbit/s",
+	)
+	settings.Add(
+		set,
+		&s.server.MaxAllocations,
+		"max-allocations",
+		fmt.Sprint(relay.DefaultMaxAllocations),
+		settings.ParseCount,
+		"highest allocation `COUNT`",
+	)
+	settings.Add(
+		set,
+		&s.server.UnauthenticatedRate,
+		"unauthenticated-rate",
+		fmt.Sprint(relay.DefaultUnauthenticatedRate),
+		settings.ParseCount,
+		"`RATE` of replies per second to one unauthenticated source",
+	)
+	settings.AddList(
+		set,
+		&s.server.TrustedNetworks,
+		"trusted-network",
+		"",
+		parseTrustedNetwork,
+		"private `CIDR` network whose hosts may be peers",
+	)
+	settings.Add(
+		set,
+		&s.drainTimeout,
+		"drain-timeout",
+		"2m",
+		settings.ParseDuration,
+		"longest `DURATION` for which sessions may move away before the exit",
+	)
 }
 
 // parseMegabits returns bits.
@@ -67,11 +145,14 @@ func parseTrustedNetwork(text string) (netip.Prefix, error) {
 func (c *config) validateRelaySettings() error {
 	s := &c.relay
 	switch {
-	case len(s.listen) == 0 || len(s.listen) > 2 || len(s.listen) == 2 && s.listen[0].Addr().Is4() == s.listen[1].Addr().Is4():
+	case len(s.listen) == 0 || len(s.listen) > 2 || len(s.listen) == 2 &&
+		s.listen[0].Addr().Is4() == s.listen[1].Addr().Is4():
 		return fmt.Errorf("listen is %v, expected an IPv4 address, an IPv6 address, or one of each", s.listen)
 	case len(s.advertise) > 0 && len(s.advertise) != len(s.listen):
 		return fmt.Errorf("advertise has %d addresses, but listen has %d", len(s.advertise), len(s.listen))
-	case len(s.advertise) == 0 && slices.ContainsFunc(s.listen, func(address netip.AddrPort) bool { return address.Addr().IsUnspecified() }):
+	case len(s.advertise) == 0 && slices.ContainsFunc(s.listen, func(address netip.AddrPort) bool {
+		return address.Addr().IsUnspecified()
+	}):
 		return errors.New("advertise is required, because listen has a wildcard address")
 	case s.server.MinPort > s.server.MaxPort:
 		return fmt.Errorf("min-port %d exceeds max-port %d", s.server.MinPort, s.server.MaxPort)
@@ -97,7 +178,11 @@ func (p *process) runRelay(ctx context.Context) error {
 	drainContext, cancel := context.WithTimeout(context.Background(), p.initial.relay.drainTimeout)
 	defer cancel()
 	if server.Drain(drainContext) != nil {
-		p.logger.Warn("drain timed out; the remaining sessions will recover on other relays", "paths", server.GetStats().PathCount)
+		p.logger.Warn(
+			"drain timed out; the remaining sessions will recover on other relays",
+			"paths",
+			server.GetStats().PathCount,
+		)
 	}
 	return nil
 }

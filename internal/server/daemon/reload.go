@@ -51,7 +51,8 @@ func (p *process) reloadConfig(apply func(*config) error) error {
 	if fingerprint == p.current.Load().computeFingerprint() {
 		return nil
 	}
-	if next.insecureNodes != p.initial.insecureNodes || (next.tlsCertificatePath == "") != (p.initial.tlsCertificatePath == "") {
+	if next.insecureNodes != p.initial.insecureNodes ||
+		(next.tlsCertificatePath == "") != (p.initial.tlsCertificatePath == "") {
 		return errors.New("adding or removing node-cert or tls-cert requires a restart")
 	}
 	if p.admin != nil {

@@ -44,37 +44,128 @@ func (c *config) defineSignalingSettings() {
 	set, paths := &c.set, &c.credentials.paths
 	settings.AddList(set, &paths.tokenKeys, "token-key", "", c.parseTokenKeyFile,
 		"`ID=FILE` of each key that verifies tokens; the first also signs them").MarkRequired().MarkReloadable()
-	settings.AddList(set, &paths.readOnlyKeys, "read-only-key", "", set.ParsePath, "`FILE` of each API key for GET requests and the console").MarkReloadable()
-	settings.Add(set, &c.signaling.webhookURL, "webhook-url", "", settings.NewURLParser("https", "http"), "`URL` that receives events, equal on all nodes")
-	settings.AddList(set, &paths.webhookSecrets, "webhook-secret", "", set.ParsePath, "`FILE` of each secret that signs webhooks").MarkReloadable()
-	settings.Add(set, &c.signaling.insecureClients, "insecure-clients", "", settings.ParseBool, "serve peers without TLS, as behind a proxy that terminates it")
+	settings.AddList(set, &paths.readOnlyKeys, "read-only-key", "", set.ParsePath,
+		"`FILE` of each API key for GET requests and the console").
+		MarkReloadable()
+	settings.Add(
+		set,
+		&c.signaling.webhookURL,
+		"webhook-url",
+		"",
+		settings.NewURLParser("https", "http"),
+		"`URL` that receives events, equal on all nodes",
+	)
+	settings.AddList(set, &paths.webhookSecrets, "webhook-secret", "", set.ParsePath,
+		"`FILE` of each secret that signs webhooks").
+		MarkReloadable()
+	settings.Add(
+		set,
+		&c.signaling.insecureClients,
+		"insecure-clients",
+		"",
+		settings.ParseBool,
+		"serve peers without TLS, as behind a proxy that terminates it",
+	)
 }
 
 func (s *signalingSettings) defineMembership(set *settings.Set) {
-	settings.Add(set, &s.node.ID, "id", "", parseNodeID, "node `ID` from 1 up, unique in the cluster and stable across restarts").MarkRequired()
-	settings.Add(set, &s.node.ClusterID, "cluster-id", "", settings.ParseText, "`NAME` of the cluster, equal on all nodes").MarkRequired()
-	settings.Add(set, &s.node.Directory, "data-dir", "", set.ParsePath, "`DIRECTORY` of the registry's log").MarkRequired()
+	settings.Add(set, &s.node.ID, "id", "", parseNodeID,
+		"node `ID` from 1 up, unique in the cluster and stable across restarts").
+		MarkRequired()
+	settings.Add(set, &s.node.ClusterID, "cluster-id", "", settings.ParseText,
+		"`NAME` of the cluster, equal on all nodes").
+		MarkRequired()
+	settings.Add(set, &s.node.Directory, "data-dir", "", set.ParsePath, "`DIRECTORY` of the registry's log").
+		MarkRequired()
 	settings.Add(set, &s.listen, "listen", ":"+ClientPort, settings.ParseAddress, "`ADDRESS` for the peers' WebSockets")
-	settings.Add(set, &s.listenMesh, "listen-mesh", ":"+MeshPort, settings.ParseAddress, "`ADDRESS` for other signaling nodes")
-	settings.Add(set, &s.listenRelay, "listen-relay", ":"+RelayControlPort, settings.ParseAddress, "`ADDRESS` for the relays' control connections")
-	settings.Add(set, &s.node.ClientURL, "advertise-url", "", settings.NewURLParser("wss", "ws"), "`URL` of this node that other nodes recommend to peers")
-	settings.AddList(set, &s.node.Members, "member", "", parseMember, "`ID=HOST:PORT[@ZONE]` of each node's listen-mesh, including this node's").MarkRequired()
-	settings.Add(set, &s.node.Bootstrap, "bootstrap", "", settings.ParseBool, "create the cluster once every member confirms that it has no data")
-	settings.Add(set, &s.node.ShardCount, "shards", fmt.Sprint(defaultShardCount), settings.NewIntegerParser(core.MaxShardCount),
-		"shard `COUNT`, equal on all nodes and fixed at bootstrap")
+	settings.Add(
+		set,
+		&s.listenMesh,
+		"listen-mesh",
+		":"+MeshPort,
+		settings.ParseAddress,
+		"`ADDRESS` for other signaling nodes",
+	)
+	settings.Add(
+		set,
+		&s.listenRelay,
+		"listen-relay",
+		":"+RelayControlPort,
+		settings.ParseAddress,
+		"`ADDRESS` for the relays' control connections",
+	)
+	settings.Add(
+		set,
+		&s.node.ClientURL,
+		"advertise-url",
+		"",
+		settings.NewURLParser("wss", "ws"),
+		"`URL` of this node that other nodes recommend to peers",
+	)
+	settings.AddList(set, &s.node.Members, "member", "", parseMember,
+		"`ID=HOST:PORT[@ZONE]` of each node's listen-mesh, including this node's").
+		MarkRequired()
+	settings.Add(
+		set,
+		&s.node.Bootstrap,
+		"bootstrap",
+		"",
+		settings.ParseBool,
+		"create the cluster once every member confirms that it has no data",
+	)
+	settings.Add(
+		set,
+		&s.node.ShardCount,
+		"shards",
+		fmt.Sprint(defaultShardCount),
+		settings.NewIntegerParser(core.MaxShardCount),
+		"shard `COUNT`, equal on all nodes and fixed at bootstrap",
+	)
 	settings.Add(set, &s.node.AssumeDiskIntact, "assume-disk-intact", "", settings.ParseBool,
 		"start with a bare majority after a permanent loss of nodes; loses commits if this disk was rolled back")
 }
 
 func (s *signalingSettings) defineLimits(set *settings.Set) {
-	settings.Add(set, &s.node.Admission.RatePerSecond, "admission-rate", fmt.Sprint(admission.DefaultRatePerSecond), settings.ParseRate,
-		"`RATE` of joins, rejoins and relay allocations per second in the whole cluster")
-	settings.Add(set, &s.node.Admission.Capacity, "admission-queue", fmt.Sprint(admission.DefaultCapacity), settings.ParseCount,
-		"`COUNT` of sessions that may wait in each admission class")
-	settings.Add(set, &s.node.MaxSocketCount, "max-sockets", fmt.Sprint(gateway.DefaultMaxSocketCount), settings.ParseCount, "highest socket `COUNT` of this node")
-	settings.Add(set, &s.node.ResumeRate, "resume-rate", fmt.Sprint(gateway.DefaultResumeRate), settings.ParseCount, "`RATE` of hellos per second that this node accepts")
-	settings.Add(set, &s.node.IdleTimeout, "session-idle-timeout", leader.DefaultIdleTimeout.String(), settings.ParseDuration,
-		"`DURATION` without either peer after which a session expires")
+	settings.Add(
+		set,
+		&s.node.Admission.RatePerSecond,
+		"admission-rate",
+		fmt.Sprint(admission.DefaultRatePerSecond),
+		settings.ParseRate,
+		"`RATE` of joins, rejoins and relay allocations per second in the whole cluster",
+	)
+	settings.Add(
+		set,
+		&s.node.Admission.Capacity,
+		"admission-queue",
+		fmt.Sprint(admission.DefaultCapacity),
+		settings.ParseCount,
+		"`COUNT` of sessions that may wait in each admission class",
+	)
+	settings.Add(
+		set,
+		&s.node.MaxSocketCount,
+		"max-sockets",
+		fmt.Sprint(gateway.DefaultMaxSocketCount),
+		settings.ParseCount,
+		"highest socket `COUNT` of this node",
+	)
+	settings.Add(
+		set,
+		&s.node.ResumeRate,
+		"resume-rate",
+		fmt.Sprint(gateway.DefaultResumeRate),
+		settings.ParseCount,
+		"`RATE` of hellos per second that this node accepts",
+	)
+	settings.Add(
+		set,
+		&s.node.IdleTimeout,
+		"session-idle-timeout",
+		leader.DefaultIdleTimeout.String(),
+		settings.ParseDuration,
+		"`DURATION` without either peer after which a session expires",
+	)
 	settings.Add(set, &s.node.Retention, "session-retention", leader.DefaultRetention.String(), settings.ParseDuration,
 		"`DURATION` for which an ended session is kept, and greatest age of a token that creates its session")
 }
@@ -126,8 +217,18 @@ func (p *process) runSignaling(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p.logger.Info("signaling node started", "address", p.initial.signaling.listen, "fingerprint", p.initial.computeFingerprint())
-	p.reloadUntilStopped(ctx, node.Done(), func(next *config) error { return tokenKeys.ReplaceKeys(next.credentials.tokenKeys...) })
+	p.logger.Info(
+		"signaling node started",
+		"address",
+		p.initial.signaling.listen,
+		"fingerprint",
+		p.initial.computeFingerprint(),
+	)
+	p.reloadUntilStopped(
+		ctx,
+		node.Done(),
+		func(next *config) error { return tokenKeys.ReplaceKeys(next.credentials.tokenKeys...) },
+	)
 	if err := node.Err(); err != nil {
 		return errors.Join(err, node.Close())
 	}

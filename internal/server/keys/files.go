@@ -22,7 +22,8 @@ func ReadSecret(path string) (string, error) {
 		return "", err
 	}
 	secret := strings.TrimSpace(string(content))
-	if secret == "" || strings.ContainsFunc(secret, func(character rune) bool { return character < ' ' || character > '~' }) {
+	if secret == "" ||
+		strings.ContainsFunc(secret, func(character rune) bool { return character < ' ' || character > '~' }) {
 		return "", fmt.Errorf("%s: expected one line of printable ASCII", path)
 	}
 	return secret, nil

@@ -57,7 +57,9 @@ func NewMutualTLS(getIdentity func() *Identity) *tls.Config {
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			return getIdentity().buildServerTLS(hello.Conn), nil
 		},
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return getIdentity().Certificate, nil },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return getIdentity().Certificate, nil
+		},
 		// crypto/tls has no callback for a client's roots, so VerifyConnection replaces its verification.
 		RootCAs:            x509.NewCertPool(),
 		InsecureSkipVerify: true,

@@ -171,7 +171,9 @@ func (n *node) renderFiles(clusterPath string) error {
 	if err != nil {
 		return err
 	}
-	n.files[configFile] = "# Written by 'galewright generate', which overwrites changes. Edit the cluster file instead.\n" + string(content)
+	n.files[configFile] = "# Written by 'galewright generate', which overwrites changes. Edit the " +
+		"cluster file instead.\n" +
+		string(content)
 	return n.addCertificates()
 }
 
@@ -182,7 +184,12 @@ func (n *node) addCertificates() error {
 	}
 	n.files[authoritiesFile] = bundle
 	hosts := slices.Concat([]string{string(n.kind.Role), n.entry.Host, "localhost"}, n.group.CertificateNames)
-	n.files[nodeCertificateFile], err = issuer.IssueCertificate(n.name, hosts, x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
+	n.files[nodeCertificateFile], err = issuer.IssueCertificate(
+		n.name,
+		hosts,
+		x509.ExtKeyUsageServerAuth,
+		x509.ExtKeyUsageClientAuth,
+	)
 	if err == nil && n.values["tls-cert"].Value == publicCertificateFile {
 		hosts = append([]string{n.entry.getPublicHost()}, n.group.CertificateNames...)
 		n.files[publicCertificateFile], err = issuer.IssueCertificate(n.name, hosts, x509.ExtKeyUsageServerAuth)

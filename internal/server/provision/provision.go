@@ -41,7 +41,11 @@ func Generate(clusterPath string) ([]string, error) {
 		}
 		nodesPath := filepath.Join(filepath.Dir(keyringPath), nodesDirectory)
 		if _, err := os.Stat(nodesPath); err == nil {
-			return nil, fmt.Errorf("%s is missing; restore it, or move %s away to create a cluster with new keys", keyringPath, nodesPath)
+			return nil, fmt.Errorf(
+				"%s is missing; restore it, or move %s away to create a cluster with new keys",
+				keyringPath,
+				nodesPath,
+			)
 		}
 		return generateKeyring()
 	})
@@ -104,7 +108,10 @@ func writeOperatorDirectory(path string, ring *keyring) error {
 	if err != nil {
 		return err
 	}
-	files := map[string]string{authoritiesFile: bundle, "token-key.id": fmt.Sprintln(ring.Secrets[kindTokenKey][0].Generation)}
+	files := map[string]string{
+		authoritiesFile: bundle,
+		"token-key.id":  fmt.Sprintln(ring.Secrets[kindTokenKey][0].Generation),
+	}
 	for _, kind := range Kinds {
 		if kind != kindAuthority {
 			files[string(kind)+".secret"] = ring.Secrets[kind][0].Value + "\n"

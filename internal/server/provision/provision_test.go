@@ -75,7 +75,12 @@ func TestSecretsReachOnlyTheirUsers(t *testing.T) {
 	ring, err := readKeyring(keyringFile)
 	require.NoError(t, err)
 	for _, kind := range Kinds {
-		require.Equal(t, kind == kindRelayAdminKey, strings.Contains(readFiles(t, "nodes/relay-1/*"), ring.Secrets[kind][0].Value), kind)
+		require.Equal(
+			t,
+			kind == kindRelayAdminKey,
+			strings.Contains(readFiles(t, "nodes/relay-1/*"), ring.Secrets[kind][0].Value),
+			kind,
+		)
 	}
 	_, authorityKey, _ := strings.Cut(ring.Secrets[kindAuthority][0].Value, "BEGIN PRIVATE KEY")
 	require.NotContains(t, readFiles(t, "nodes/*/*")+readFiles(t, "operator/*"), authorityKey)

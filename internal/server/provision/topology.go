@@ -60,7 +60,9 @@ func (g *nodeGroup) validate(groupName string) error {
 	for index, entry := range g.Nodes {
 		key := fmt.Sprintf("%s.nodes[%d]", groupName, index)
 		switch {
-		case entry.ID == 0 || slices.ContainsFunc(g.Nodes[:index], func(other nodeEntry) bool { return other.ID == entry.ID }):
+		case entry.ID == 0 || slices.ContainsFunc(g.Nodes[:index], func(other nodeEntry) bool {
+			return other.ID == entry.ID
+		}):
 			return fmt.Errorf("%s.id is %d, expected a unique integer from 1 up", key, entry.ID)
 		case strings.Contains(entry.Zone, ","):
 			return fmt.Errorf("%s.zone is %q, expected a name without a comma", key, entry.Zone)

@@ -40,11 +40,16 @@ func TestPathsAfterRequests(t *testing.T) {
 			"1:direct:active 2:relay:preferred",
 		},
 		"recovery on a relay keeps the newest direct path as a spare": {
-			[]*wire.Request{beginStep(wire.Step_PATH_RESTART, 0), escalateToStep(wire.Step_RELAY_FALLBACK), registrytest.NewCompletion(4)},
+			[]*wire.Request{
+				beginStep(wire.Step_PATH_RESTART, 0), escalateToStep(wire.Step_RELAY_FALLBACK),
+				registrytest.NewCompletion(4),
+			},
 			"3:direct:spare 4:relay:active:preferred",
 		},
 		"rejoin prefers the kind of the active path": {
-			[]*wire.Request{beginStep(wire.Step_RELAY_FALLBACK, 2), registrytest.NewCompletion(2), beginStep(wire.Step_REJOIN, 0)},
+			[]*wire.Request{
+				beginStep(wire.Step_RELAY_FALLBACK, 2), registrytest.NewCompletion(2), beginStep(wire.Step_REJOIN, 0),
+			},
 			"2:relay:active 3:direct 4:relay:preferred",
 		},
 		"dropping the preferred path prefers the active one": {
@@ -72,11 +77,19 @@ func TestDelayedEscalation(t *testing.T) {
 		expected wire.Result
 	}{
 		"restart after the session healed": {wire.Step_PATH_RESTART, []*wire.Request{recovery}, wire.Result_STALE},
-		"restart after another wait":       {wire.Step_PATH_RESTART, []*wire.Request{escalateToStep(wire.Step_WAIT)}, wire.Result_STALE},
-		"rejoin after another wait":        {wire.Step_REJOIN, []*wire.Request{escalateToStep(wire.Step_WAIT)}, wire.Result_APPLIED},
-		"rejoin after a restart":           {wire.Step_REJOIN, []*wire.Request{escalateToStep(wire.Step_PATH_RESTART)}, wire.Result_STALE},
-		"rejoin after the session healed":  {wire.Step_REJOIN, []*wire.Request{recovery}, wire.Result_STALE},
-		"rejoin during the next stall":     {wire.Step_REJOIN, []*wire.Request{recovery, beginStep(wire.Step_WAIT, 0)}, wire.Result_STALE},
+		"restart after another wait": {
+			wire.Step_PATH_RESTART, []*wire.Request{escalateToStep(wire.Step_WAIT)}, wire.Result_STALE,
+		},
+		"rejoin after another wait": {
+			wire.Step_REJOIN, []*wire.Request{escalateToStep(wire.Step_WAIT)}, wire.Result_APPLIED,
+		},
+		"rejoin after a restart": {
+			wire.Step_REJOIN, []*wire.Request{escalateToStep(wire.Step_PATH_RESTART)}, wire.Result_STALE,
+		},
+		"rejoin after the session healed": {wire.Step_REJOIN, []*wire.Request{recovery}, wire.Result_STALE},
+		"rejoin during the next stall": {
+			wire.Step_REJOIN, []*wire.Request{recovery, beginStep(wire.Step_WAIT, 0)}, wire.Result_STALE,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -148,7 +161,9 @@ func TestRefusalAfterHealingSurvivesSnapshotAndBindsOneInstance(t *testing.T) {
 	refusal.Request.Admitted, refusal.Request.Healed = false, true
 	require.Equal(t, wire.Result_STALE, original.applyCommand(refusal).Code)
 
-	for id, expected := range map[uint64]wire.Result{6: wire.Result_STALE, 7: wire.Result_STALE, 8: wire.Result_APPLIED} {
+	for id, expected := range map[uint64]wire.Result{
+		6: wire.Result_STALE, 7: wire.Result_STALE, 8: wire.Result_APPLIED,
+	} {
 		require.Equal(t, expected, restoreReplica().applyCommand(buildRejoin(expert, id)).Code, "request %d", id)
 	}
 	require.Equal(t, wire.Result_APPLIED, restoreReplica().applyCommand(buildRejoin(field, 7)).Code)

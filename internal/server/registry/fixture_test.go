@@ -46,7 +46,9 @@ func (f fixture) applyCommand(command *registry.Command) registry.Result {
 }
 
 func (f fixture) registerInstance(role wire.Role, instance *wire.Instance) wire.ErrorCode {
-	return f.applyCommand(&registry.Command{Register: &registry.RegisterInstance{Role: role, Instance: instance, TokenRecent: true}}).Error
+	return f.applyCommand(
+		&registry.Command{Register: &registry.RegisterInstance{Role: role, Instance: instance, TokenRecent: true}},
+	).Error
 }
 
 // buildCommand wraps a request of role's current instance, with an admission and a relay if it needs them.

@@ -27,7 +27,10 @@ func (m *mutation) registerInstance(command *RegisterInstance) Result {
 		participant.RegisteredVersion = m.version
 	}
 	if previous != nil {
-		replaced := slices.DeleteFunc(previous.listInstances(), func(old *wire.Instance) bool { return outranks(instance, old) })
+		replaced := slices.DeleteFunc(
+			previous.listInstances(),
+			func(old *wire.Instance) bool { return outranks(instance, old) },
+		)
 		participant.Replaced = replaced[max(0, len(replaced)-maxReplacedCount):]
 		if previous.Peer.Instance.StoreId != instance.StoreId {
 			m.abandonTransfersOfStore(role)

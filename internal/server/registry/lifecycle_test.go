@@ -27,7 +27,12 @@ func TestInstanceOrder(t *testing.T) {
 		{"restart on the first machine", &wire.Instance{Id: 14, StoreId: "store-1", StartCount: 4}, false},
 		{"replaced machine", &wire.Instance{Id: 13, StoreId: "other", StartCount: 1}, true},
 	} {
-		require.Equal(t, step.isReplaced, f.registerInstance(field, step.instance) == wire.ErrorCode_INSTANCE_REPLACED, step.name)
+		require.Equal(
+			t,
+			step.isReplaced,
+			f.registerInstance(field, step.instance) == wire.ErrorCode_INSTANCE_REPLACED,
+			step.name,
+		)
 	}
 	require.EqualValues(t, 5, f.getSession().GetPeer(field).Generation)
 }
@@ -46,7 +51,11 @@ func TestInstanceStaysReplacedAfterManyOthers(t *testing.T) {
 func TestIntentSurvivesRejoinAndOlderIntent(t *testing.T) {
 	f := newFixture(t)
 	f.requireApplied(field, registrytest.NewIntent(&wire.Intent{Generation: 1, Sequence: 2, Muted: true}))
-	require.Equal(t, wire.Result_STALE, f.submitRequest(field, registrytest.NewIntent(&wire.Intent{Generation: 1, Sequence: 1})))
+	require.Equal(
+		t,
+		wire.Result_STALE,
+		f.submitRequest(field, registrytest.NewIntent(&wire.Intent{Generation: 1, Sequence: 1})),
+	)
 	f.registerInstance(field, registrytest.NewInstance(3))
 	f.requireApplied(field, registrytest.NewJoin())
 	require.True(t, f.getSession().GetPeer(field).Intent.Muted)
@@ -60,7 +69,16 @@ func TestIdleSessionExpiresAndCannotBeRevived(t *testing.T) {
 	f := newFixture(t)
 	sweepRepeatedly := func(count int, activeIDs ...string) {
 		for range count {
-			f.applyCommand(&registry.Command{Sweep: &registry.Sweep{ElapsedMs: 10, IdleTimeoutMs: 100, RetentionMs: 50, ActiveSessionIds: activeIDs}})
+			f.applyCommand(
+				&registry.Command{
+					Sweep: &registry.Sweep{
+						ElapsedMs:        10,
+						IdleTimeoutMs:    100,
+						RetentionMs:      50,
+						ActiveSessionIds: activeIDs,
+					},
+				},
+			)
 		}
 	}
 	sweepRepeatedly(30, sessionID)

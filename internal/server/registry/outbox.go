@@ -50,7 +50,11 @@ func (o *outbox) exceedsShare(sessionID string, kind EventKind) bool {
 
 // CopyOutbox returns a copy that later commands do not change. The caller must not modify its events.
 func (r *Registry) CopyOutbox() *Outbox {
-	return &Outbox{Events: slices.Clone(r.outbox.Events), LastSequence: r.outbox.LastSequence, EvictedCount: r.outbox.EvictedCount}
+	return &Outbox{
+		Events:       slices.Clone(r.outbox.Events),
+		LastSequence: r.outbox.LastSequence,
+		EvictedCount: r.outbox.EvictedCount,
+	}
 }
 
 // recordEvent completes event and appends it to the outbox. A full outbox evicts its oldest event.
@@ -69,15 +73,23 @@ func (m *mutation) recordEvent(event *Event) {
 		outbox.EvictedCount++
 	}
 	outbox.LastSequence++
-	event.Sequence, event.TimeMs, event.SessionId, event.Epoch = outbox.LastSequence, m.timeMs, m.session.Id, m.grant.Epoch
+	event.Sequence, event.TimeMs = outbox.LastSequence, m.timeMs
+	event.SessionId, event.Epoch = m.session.Id, m.grant.Epoch
 	outbox.Events = append(outbox.Events, event)
 	outbox.addSize(event.SessionId, event.SizeVT())
 }
 
 func (m *mutation) recordTransferOutcome(transfer *wire.Transfer) {
 	m.recordEvent(&Event{
-		Kind: EventKind_TRANSFER_FINISHED, SavedBytes: wire.Ranges(transfer.Saved).CountBytes(transfer.File),
-		Transfer: &wire.Transfer{Id: transfer.Id, Sender: transfer.Sender, File: transfer.File, State: transfer.State, Failure: transfer.Failure},
+		Kind:       EventKind_TRANSFER_FINISHED,
+		SavedBytes: wire.Ranges(transfer.Saved).CountBytes(transfer.File),
+		Transfer: &wire.Transfer{
+			Id:      transfer.Id,
+			Sender:  transfer.Sender,
+			File:    transfer.File,
+			State:   transfer.State,
+			Failure: transfer.Failure,
+		},
 	})
 }
 

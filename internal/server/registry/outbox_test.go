@@ -22,7 +22,9 @@ func TestEachChangeGivesOneEventThatStaysUntilAcknowledged(t *testing.T) {
 	f := newFixture(t)
 	f.requireApplied(field, registrytest.NewChanges(registrytest.NewOffer(7)))
 	f.requireApplied(expert, registrytest.NewChanges(registrytest.NewSave(7, 0, 2)))
-	for _, command := range []*registry.Command{{SetDegraded: new(true)}, {SetDegraded: new(false)}, {End: wire.Reason_OPERATOR_ENDED}} {
+	for _, command := range []*registry.Command{
+		{SetDegraded: new(true)}, {SetDegraded: new(false)}, {End: wire.Reason_OPERATOR_ENDED},
+	} {
 		command.RecordEvents = true
 		f.applyCommand(command)
 		f.applyCommand(command)
@@ -32,7 +34,11 @@ func TestEachChangeGivesOneEventThatStaysUntilAcknowledged(t *testing.T) {
 
 	restored := fixture{registry.New(), t}
 	require.NoError(t, restored.Restore(f.takeSnapshot()))
-	require.Equal(t, []string{"1 SESSION_DEGRADED", "2 SESSION_RECOVERED", "3 TRANSFER_FINISHED", "4 SESSION_ENDED"}, restored.describeEvents())
+	require.Equal(
+		t,
+		[]string{"1 SESSION_DEGRADED", "2 SESSION_RECOVERED", "3 TRANSFER_FINISHED", "4 SESSION_ENDED"},
+		restored.describeEvents(),
+	)
 	require.EqualValues(t, 2*wire.ChunkSize, restored.CopyOutbox().Events[2].SavedBytes)
 	restored.applyCommand(&registry.Command{AcknowledgedEvents: []uint64{1, 3, 9}})
 	require.Equal(t, []string{"2 SESSION_RECOVERED", "4 SESSION_ENDED"}, restored.describeEvents())

@@ -39,7 +39,9 @@ func (m *mutation) putPathInUse(kind wire.PathKind, pathID uint32, command *Peer
 		applyRates(used, command.RelayRates)
 	}
 	used.InUse = true
-	m.dropPaths(func(path *wire.Path) bool { return path.Kind == kind && path != used && path.Id != m.grant.ActivePath })
+	m.dropPaths(
+		func(path *wire.Path) bool { return path.Kind == kind && path != used && path.Id != m.grant.ActivePath },
+	)
 	return used.Id
 }
 
@@ -80,7 +82,10 @@ func (m *mutation) dropPaths(matches func(*wire.Path) bool) {
 	grant := m.grant
 	isDropped := func(id uint32) bool { return grant.FindPath(wire.PathID(id)) == nil }
 	grant.Paths = slices.DeleteFunc(grant.Paths, matches)
-	m.session.Placements = slices.DeleteFunc(m.session.Placements, func(p *Placement) bool { return isDropped(p.Config.Id) })
+	m.session.Placements = slices.DeleteFunc(
+		m.session.Placements,
+		func(p *Placement) bool { return isDropped(p.Config.Id) },
+	)
 	if isDropped(grant.ActivePath) {
 		grant.ActivePath = 0
 	}

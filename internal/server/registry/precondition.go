@@ -135,7 +135,9 @@ func (s *Session) checkAddPath(add *wire.AddPath) Result {
 
 func checkIntent(peer *wire.Peer, intent *wire.Intent) Result {
 	if intent.GetGeneration() > peer.Generation {
-		return rejectAsInvalid(fmt.Errorf("intent generation %d exceeds instance generation %d", intent.Generation, peer.Generation))
+		return rejectAsInvalid(
+			fmt.Errorf("intent generation %d exceeds instance generation %d", intent.Generation, peer.Generation),
+		)
 	}
 	if !intent.IsNewerThan(peer.Intent) {
 		return rejectAsStale("the registry has this intent or a newer one")

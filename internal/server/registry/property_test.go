@@ -53,7 +53,9 @@ func (c *chooser) chooseRequest(session *registry.Session) *wire.Request {
 	case 6:
 		return registrytest.NewDrop(pathID)
 	case 7:
-		return registrytest.NewIntent(&wire.Intent{Generation: 1, Sequence: uint64(c.chooseBelow(8)), CancelledTransfers: []uint64{transferID}})
+		return registrytest.NewIntent(
+			&wire.Intent{Generation: 1, Sequence: uint64(c.chooseBelow(8)), CancelledTransfers: []uint64{transferID}},
+		)
 	case 8:
 		return registrytest.NewChanges(registrytest.NewOffer(transferID))
 	}
@@ -69,7 +71,11 @@ func (c *chooser) chooseCommand(f fixture) *registry.Command {
 		return &registry.Command{End: wire.Reason_OPERATOR_ENDED}
 	case choice < 8:
 		store, startCount := uint64(c.chooseBelow(3)), uint64(c.chooseBelow(4))
-		instance := &wire.Instance{Id: 100 + 10*store + startCount, StoreId: fmt.Sprint("store-", store), StartCount: startCount}
+		instance := &wire.Instance{
+			Id:         100 + 10*store + startCount,
+			StoreId:    fmt.Sprint("store-", store),
+			StartCount: startCount,
+		}
 		return &registry.Command{Register: &registry.RegisterInstance{Role: role, Instance: instance}}
 	case choice < 20:
 		return &registry.Command{TimeOutEpoch: session.Grant.Epoch}
@@ -97,7 +103,8 @@ func checkCommandSequence(t *testing.T, choices []byte) {
 		appliedCommands = append(appliedCommands, command)
 		// A change that was skipped may apply when it is repeated, unless its epoch has passed.
 		repeated := appliedCommands[len(appliedCommands)-1-int(c.chooseBelow(uint32(len(appliedCommands))))]
-		if request := repeated.Request.GetRequest(); request.GetChangeTransfers() == nil || repeated == command || request.Epoch < before.Grant.Epoch {
+		if request := repeated.Request.GetRequest(); request.GetChangeTransfers() == nil || repeated == command ||
+			request.Epoch < before.Grant.Epoch {
 			f.applyCommand(repeated)
 		}
 		require.Equal(t, replica.takeSnapshot(), f.takeSnapshot())

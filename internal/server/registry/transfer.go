@@ -70,7 +70,13 @@ func checkSavedRanges(transfers map[uint64]*wire.Transfer, changes []*wire.Trans
 		}
 		for _, saved := range change.Saved {
 			if chunkCount := transfer.File.GetChunkCount(); saved.Start >= saved.End || saved.End > chunkCount {
-				return fmt.Errorf("transfer %d: range [%d, %d) is empty or exceeds the chunk count %d", change.Id, saved.Start, saved.End, chunkCount)
+				return fmt.Errorf(
+					"transfer %d: range [%d, %d) is empty or exceeds the chunk count %d",
+					change.Id,
+					saved.Start,
+					saved.End,
+					chunkCount,
+				)
 			}
 			if rangeCount++; rangeCount > maxSavedRangeCount {
 				return fmt.Errorf("the session is at the limit of %d saved ranges", maxSavedRangeCount)
@@ -98,7 +104,8 @@ func (m *mutation) recordProgress(transfer *wire.Transfer, change *wire.Transfer
 	}
 	switch change.State {
 	case wire.TransferState_TRANSFER_FINALIZING:
-		if transfer.State == wire.TransferState_TRANSFER_ACTIVE && saved.CountChunks() == transfer.File.GetChunkCount() {
+		if transfer.State == wire.TransferState_TRANSFER_ACTIVE &&
+			saved.CountChunks() == transfer.File.GetChunkCount() {
 			m.setTransferState(transfer, change.State)
 		}
 	case wire.TransferState_TRANSFER_COMPLETED:
@@ -162,7 +169,10 @@ func (m *mutation) pruneTransfers() {
 	if len(m.session.Transfers) <= min(MaxFinishedTransferCount, maxFinishedOfferSize/maxOfferSize) {
 		return
 	}
-	finished := slices.DeleteFunc(slices.Clone(m.session.Transfers), func(t *wire.Transfer) bool { return !t.State.IsTerminal() })
+	finished := slices.DeleteFunc(
+		slices.Clone(m.session.Transfers),
+		func(t *wire.Transfer) bool { return !t.State.IsTerminal() },
+	)
 	excessCount, excessSize := len(finished)-MaxFinishedTransferCount, -maxFinishedOfferSize
 	for _, transfer := range finished {
 		excessSize += transfer.File.SizeVT()

@@ -40,7 +40,9 @@ func TestTransferStates(t *testing.T) {
 	}
 	moveSender := func(f fixture) { f.registerInstance(field, registrytest.NewInstance(3)) }
 	moveReceiver := func(f fixture) { f.registerInstance(expert, registrytest.NewInstance(3)) }
-	restartReceiver := func(f fixture) { f.registerInstance(expert, &wire.Instance{Id: 3, StoreId: "store-2", StartCount: 2}) }
+	restartReceiver := func(f fixture) {
+		f.registerInstance(expert, &wire.Instance{Id: 3, StoreId: "store-2", StartCount: 2})
+	}
 	endSession := func(f fixture) { f.applyCommand(&registry.Command{End: wire.Reason_OPERATOR_ENDED}) }
 
 	for name, test := range map[string]struct {
@@ -79,7 +81,10 @@ func TestTransferStates(t *testing.T) {
 func TestRangePastEndOfFileRejectsWholeRequest(t *testing.T) {
 	f := newFixture(t)
 	f.requireApplied(field, registrytest.NewChanges(registrytest.NewOffer(1)))
-	request := registrytest.NewChanges(registrytest.NewSave(1, 0, 1), registrytest.NewSave(1, 2, registrytest.ChunkCount+1))
+	request := registrytest.NewChanges(
+		registrytest.NewSave(1, 0, 1),
+		registrytest.NewSave(1, 2, registrytest.ChunkCount+1),
+	)
 	require.Equal(t, wire.Result_INVALID, f.submitRequest(expert, request))
 	require.Empty(t, f.getSession().Transfers[0].Saved)
 }
@@ -111,7 +116,10 @@ func TestLargeUnknownFieldsAreNotStored(t *testing.T) {
 	offer, save := registrytest.NewOffer(2), registrytest.NewSave(1, 0, 1)
 	require.NoError(t, offer.Offer.UnmarshalVT(unknownField))
 	require.NoError(t, save.Saved[0].UnmarshalVT(unknownField))
-	results := []wire.Result{f.submitRequest(field, registrytest.NewChanges(offer)), f.submitRequest(expert, registrytest.NewChanges(save))}
+	results := []wire.Result{
+		f.submitRequest(field, registrytest.NewChanges(offer)),
+		f.submitRequest(expert, registrytest.NewChanges(save)),
+	}
 	require.Less(t, len(f.takeSnapshot()), len(unknownField))
 	require.Equal(t, []wire.Result{wire.Result_INVALID, wire.Result_INVALID}, results)
 }

@@ -27,7 +27,9 @@ func ReadTextFile(path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(encoding.Nop.NewDecoder())), maxFileBytes+1))
+	content, err := io.ReadAll(
+		io.LimitReader(transform.NewReader(file, unicode.BOMOverride(encoding.Nop.NewDecoder())), maxFileBytes+1),
+	)
 	if len(content) > maxFileBytes {
 		return nil, fmt.Errorf("%s exceeds the limit of %d bytes", path, maxFileBytes)
 	}
@@ -71,7 +73,12 @@ func (v *Values) UnmarshalYAML(node *yaml.Node) error {
 	for key, value := range original {
 		name := strings.ReplaceAll(strings.ToLower(key), "_", "-")
 		if other, isDuplicate := (*v)[name]; isDuplicate {
-			return fmt.Errorf("lines %d and %d both set %s", min(other.Line, value.Line), max(other.Line, value.Line), name)
+			return fmt.Errorf(
+				"lines %d and %d both set %s",
+				min(other.Line, value.Line),
+				max(other.Line, value.Line),
+				name,
+			)
 		}
 		(*v)[name] = resolveAliases(value)
 	}
@@ -105,7 +112,10 @@ func (s *Set) convertDocument(document Document) (map[string]input, error) {
 	inputs := map[string]input{}
 	for _, name := range slices.Sorted(maps.Keys(document.Values)) {
 		node := document.Values[name]
-		converted := input{origin: fmt.Sprintf("%s:%d: %s", document.Path, node.Line, name), directory: filepath.Dir(document.Path)}
+		converted := input{
+			origin:    fmt.Sprintf("%s:%d: %s", document.Path, node.Line, name),
+			directory: filepath.Dir(document.Path),
+		}
 		index := slices.IndexFunc(s.settings, func(setting *Setting) bool { return setting.name == name })
 		if index < 0 {
 			return nil, fmt.Errorf("%s: unknown key", converted.origin)

@@ -80,7 +80,11 @@ func (n *Node) callSession(ctx context.Context, operation nodewire.Operation, id
 	if err := token.ValidateSessionID(id); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
-	result, err := n.callShard(ctx, nodewire.GetShard(id, n.config.ShardCount), &nodewire.Call{Operation: operation, SessionId: id})
+	result, err := n.callShard(
+		ctx,
+		nodewire.GetShard(id, n.config.ShardCount),
+		&nodewire.Call{Operation: operation, SessionId: id},
+	)
 	if err == nil && result.Session == nil {
 		err = fmt.Errorf("%w: %s", ErrSessionNotFound, id)
 	}
@@ -91,7 +95,12 @@ func (n *Node) callSession(ctx context.Context, operation nodewire.Operation, id
 func (n *Node) ListSessions(ctx context.Context, options ListOptions) (SessionPage, error) {
 	limit := cmp.Or(options.Limit, defaultPageSize)
 	if limit < 1 || limit > MaxPageSize {
-		return SessionPage{}, fmt.Errorf("%w: the limit is %d, expected 1 to %d", ErrInvalidArgument, limit, MaxPageSize)
+		return SessionPage{}, fmt.Errorf(
+			"%w: the limit is %d, expected 1 to %d",
+			ErrInvalidArgument,
+			limit,
+			MaxPageSize,
+		)
 	}
 	// One extra session per shard shows whether another page follows.
 	query := &nodewire.ListQuery{

@@ -44,7 +44,8 @@ func TestListAndCountSessionsFromAnyNode(t *testing.T) {
 		liveCount += count
 	}
 	require.Equal(t, 24, liveCount)
-	ended, err := cluster.GetNode(3).ListSessions(t.Context(), signaling.ListOptions{Statuses: []wire.Status{wire.Status_ENDED}})
+	ended, err := cluster.GetNode(3).
+		ListSessions(t.Context(), signaling.ListOptions{Statuses: []wire.Status{wire.Status_ENDED}})
 	require.NoError(t, err)
 	require.Len(t, ended.Sessions, 1)
 }
@@ -58,7 +59,9 @@ func TestEndSessionReachesPeersAndFailsTransfers(t *testing.T) {
 	detail, err := cluster.GetNode(3).EndSession(t.Context(), "session")
 	require.NoError(t, err)
 	require.Equal(t, wire.Status_ENDED, detail.Summary.Status)
-	update := field.Receive(func(message *wire.ServerMessage) bool { return message.Update.GetEndReason() != wire.Reason_NO_REASON }).Update
+	update := field.Receive(
+		func(message *wire.ServerMessage) bool { return message.Update.GetEndReason() != wire.Reason_NO_REASON },
+	).Update
 	require.Equal(t, wire.Reason_OPERATOR_ENDED, update.EndReason)
 	require.Equal(t, wire.TransferState_TRANSFER_FAILED, update.Transfers[0].State)
 	_, err = cluster.GetNode(3).CreateSession(t.Context(), "session")

@@ -56,7 +56,11 @@ func (t *callTable) deliverResult(result *nodewire.CallResult) {
 	}
 }
 
-func (n *Node) callShard(ctx context.Context, shard replication.ShardID, call *nodewire.Call) (*nodewire.CallResult, error) {
+func (n *Node) callShard(
+	ctx context.Context,
+	shard replication.ShardID,
+	call *nodewire.Call,
+) (*nodewire.CallResult, error) {
 	retryInterval := callRetryInterval
 	if call.Operation == nodewire.Operation_BACK_UP_SHARD {
 		retryInterval = backupRetryInterval

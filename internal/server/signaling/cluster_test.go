@@ -152,7 +152,11 @@ func TestReservationFollowsSessionAcrossRelays(t *testing.T) {
 	t.Parallel()
 	cluster := signalingtest.Start(t, 1)
 	waitForPathCount := func(server *relay.Server, expected int) {
-		testsupport.WaitUntil(t, fmt.Sprintf("the relay has %d paths", expected), func() bool { return server.GetStats().PathCount == expected })
+		testsupport.WaitUntil(
+			t,
+			fmt.Sprintf("the relay has %d paths", expected),
+			func() bool { return server.GetStats().PathCount == expected },
+		)
 	}
 	first := cluster.StartRelay("first")
 	_, expert := cluster.JoinSession("session", 1, 1)

@@ -21,7 +21,11 @@ type leaderDependencies struct {
 	confirmTerm func(ctx context.Context, shard replication.ShardID, term uint64) error
 }
 
-func (d *leaderDependencies) AcquireShard(shard replication.ShardID, term uint64, reservations []pool.Reservation) leader.Reservations {
+func (d *leaderDependencies) AcquireShard(
+	shard replication.ShardID,
+	term uint64,
+	reservations []pool.Reservation,
+) leader.Reservations {
 	confirm := func(ctx context.Context) error { return d.confirmTerm(ctx, shard, term) }
 	return d.Pool.AcquireShard(pool.Leadership{Shard: uint32(shard), Term: term, Confirm: confirm}, reservations)
 }

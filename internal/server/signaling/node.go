@@ -68,7 +68,11 @@ type Node struct {
 // Start starts a node and returns without waiting for the cluster; see [Node.IsReady].
 func Start(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	n := &Node{config: config, socketLane: make(lane, maxQueuedSocketCalls), clusterLane: make(lane, maxQueuedClusterCalls)}
+	n := &Node{
+		config:      config,
+		socketLane:  make(lane, maxQueuedSocketCalls),
+		clusterLane: make(lane, maxQueuedClusterCalls),
+	}
 	if err := n.openComponents(); err != nil {
 		for _, listener := range config.listListeners() {
 			if listener != nil {
@@ -100,8 +104,16 @@ func (n *Node) openComponents() (err error) {
 		return err
 	}
 	n.mesh, err = mesh.New(mesh.Config{
-		ID: config.ID, ClusterID: config.ClusterID, Listener: config.MeshListener, Dial: config.Dial, TLS: config.NodeTLS, Logger: config.Logger,
-		WriteIntervals: map[mesh.Channel]time.Duration{nodewire.LeaderChannel: meshWriteInterval, nodewire.GatewayChannel: meshWriteInterval},
+		ID:        config.ID,
+		ClusterID: config.ClusterID,
+		Listener:  config.MeshListener,
+		Dial:      config.Dial,
+		TLS:       config.NodeTLS,
+		Logger:    config.Logger,
+		WriteIntervals: map[mesh.Channel]time.Duration{
+			nodewire.LeaderChannel:  meshWriteInterval,
+			nodewire.GatewayChannel: meshWriteInterval,
+		},
 	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
@@ -109,8 +121,15 @@ func (n *Node) openComponents() (err error) {
 	// The leader and the log refer to each other; neither calls the other before Start.
 	dependencies := new(leaderDependencies)
 	n.leader, err = leader.New(leader.Config{
-		Policy: config.Policy, ShardCount: config.ShardCount, Log: dependencies, Relays: dependencies,
-		Network: n.mesh, Clock: systemClock{}, Random: cryptorand.Reader, OnEvent: config.OnEvent, Logger: config.Logger,
+		Policy:             config.Policy,
+		ShardCount:         config.ShardCount,
+		Log:                dependencies,
+		Relays:             dependencies,
+		Network:            n.mesh,
+		Clock:              systemClock{},
+		Random:             cryptorand.Reader,
+		OnEvent:            config.OnEvent,
+		Logger:             config.Logger,
 		MayHaveLostCommits: config.AssumeDiskIntact,
 	})
 	if err != nil {

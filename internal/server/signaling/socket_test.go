@@ -35,7 +35,9 @@ func TestBadFirstMessageGetsClearErrorAndDisturbsNoSession(t *testing.T) {
 		return encodeMessage(t, &wire.ClientMessage{Hello: hello})
 	}
 	encodeTokenOfAge := func(age time.Duration) []byte {
-		return encodeHello(func(h *wire.Hello) { h.Token = cluster.IssueToken("other", token.RoleField, time.Now().Add(-age)) })
+		return encodeHello(
+			func(h *wire.Hello) { h.Token = cluster.IssueToken("other", token.RoleField, time.Now().Add(-age)) },
+		)
 	}
 	for name, test := range map[string]struct {
 		payload  []byte
@@ -45,11 +47,15 @@ func TestBadFirstMessageGetsClearErrorAndDisturbsNoSession(t *testing.T) {
 		"no token":        {encodeHello(func(h *wire.Hello) { h.Token = "" }), wire.ErrorCode_TOKEN_INVALID},
 		"expired token":   {encodeTokenOfAge(25 * time.Hour), wire.ErrorCode_TOKEN_EXPIRED},
 		"token too old":   {encodeTokenOfAge(2 * time.Hour), wire.ErrorCode_TOKEN_EXPIRED},
-		"session is gone": {encodeHello(func(h *wire.Hello) { h.SessionKnown = true }), wire.ErrorCode_SESSION_NOT_FOUND},
+		"session is gone": {
+			encodeHello(func(h *wire.Hello) { h.SessionKnown = true }), wire.ErrorCode_SESSION_NOT_FOUND,
+		},
 		"version 1": {
 			encodeHello(func(h *wire.Hello) { h.ProtocolVersion = 1 }), wire.ErrorCode_VERSION_UNSUPPORTED,
 		},
-		"future version":   {encodeHello(func(h *wire.Hello) { h.ProtocolVersion++ }), wire.ErrorCode_VERSION_UNSUPPORTED},
+		"future version": {
+			encodeHello(func(h *wire.Hello) { h.ProtocolVersion++ }), wire.ErrorCode_VERSION_UNSUPPORTED,
+		},
 		"no instance":      {encodeHello(func(h *wire.Hello) { h.Instance = nil }), wire.ErrorCode_MESSAGE_MALFORMED},
 		"no hello":         {encodeMessage(t, &wire.ClientMessage{Ping: 1}), wire.ErrorCode_MESSAGE_MALFORMED},
 		"not protobuf":     {[]byte(`{"hello": true}`), wire.ErrorCode_MESSAGE_MALFORMED},
@@ -74,7 +80,9 @@ func TestBadOfferIsInvalidAndKeepsSocket(t *testing.T) {
 	field, _ := signalingtest.Start(t, 1).JoinSession("session", 1, 1)
 	oversized, unsafe := registrytest.NewOffer(1), registrytest.NewOffer(2)
 	oversized.Offer.Size, unsafe.Offer.Name = wire.MaxFileSize+1, "../blade.jpg"
-	for cause, offer := range map[error]*wire.TransferChange{wire.ErrFileTooLarge: oversized, wire.ErrUnsafeFileName: unsafe} {
+	for cause, offer := range map[error]*wire.TransferChange{
+		wire.ErrFileTooLarge: oversized, wire.ErrUnsafeFileName: unsafe,
+	} {
 		reply := field.Call(registrytest.NewChanges(offer))
 		require.Equal(t, wire.Result_INVALID, reply.Result)
 		require.Contains(t, reply.Message, cause.Error())

@@ -17,10 +17,13 @@ var errEarlyMessage = errors.New("wsloop: the server sent a message before the c
 // Dial opens a socket to a ws:// or wss:// URL. The client must send the first message.
 func (g *Group) Dial(ctx context.Context, url string, tlsConfig *tls.Config, open OpenFunc) error {
 	base := new(transport)
-	dialer := ws.Dialer{TLSConfig: tlsConfig, NetDial: func(ctx context.Context, _, address string) (_ net.Conn, err error) {
-		base.Conn, err = network.Host{}.DialTCP(ctx, netip.Addr{}, address)
-		return base, err
-	}}
+	dialer := ws.Dialer{
+		TLSConfig: tlsConfig,
+		NetDial: func(ctx context.Context, _, address string) (_ net.Conn, err error) {
+			base.Conn, err = network.Host{}.DialTCP(ctx, netip.Addr{}, address)
+			return base, err
+		},
+	}
 	secured, unread, _, err := dialer.Dial(ctx, url)
 	if err != nil {
 		return err

@@ -18,7 +18,10 @@ func encodeFrame(opCode ws.OpCode, isFinal bool, payload string) []byte {
 func decodeInChunks(input []byte, chunkSize int) (payloads []string, err error) {
 	d := decoder{state: ws.StateServerSide, maxMessageSize: decoderLimit}
 	for chunk := range slices.Chunk(slices.Clone(input), chunkSize) {
-		if err = d.decodeFrames(chunk, func(_ ws.OpCode, payload []byte) { payloads = append(payloads, string(payload)) }); err != nil {
+		if err = d.decodeFrames(
+			chunk,
+			func(_ ws.OpCode, payload []byte) { payloads = append(payloads, string(payload)) },
+		); err != nil {
 			break
 		}
 		clear(chunk)
@@ -39,14 +42,25 @@ func TestDecodeFrames(t *testing.T) {
 		expectedErr error
 	}{
 		"fragments around a ping": {input: fragmentsAroundPing, expected: []string{"ping", "abcdefgh", ""}},
-		"longest message":         {input: slices.Repeat(encodeFrame(ws.OpBinary, true, longest), 2), expected: []string{longest, longest}},
-		"oversized frame":         {input: slices.Repeat(encodeFrame(ws.OpBinary, true, longest+"yz"), 2), expected: []string{longest + "y"}},
-		"oversized fragments": {
-			input: append(encodeFrame(ws.OpBinary, false, longest), encodeFrame(ws.OpContinuation, false, "yz")...), expected: []string{longest + "y"},
+		"longest message": {
+			input: slices.Repeat(encodeFrame(ws.OpBinary, true, longest), 2), expected: []string{longest, longest},
 		},
-		"no mask":                 {input: ws.MustCompileFrame(ws.NewBinaryFrame(nil)), expectedErr: ws.ErrProtocolMaskRequired},
-		"unexpected continuation": {input: encodeFrame(ws.OpContinuation, true, "a"), expectedErr: ws.ErrProtocolContinuationUnexpected},
-		"oversized ping":          {input: encodeFrame(ws.OpPing, true, longest), expectedErr: ws.ErrProtocolControlPayloadOverflow},
+		"oversized frame": {
+			input: slices.Repeat(encodeFrame(ws.OpBinary, true, longest+"yz"), 2), expected: []string{longest + "y"},
+		},
+		"oversized fragments": {
+			input:    append(encodeFrame(ws.OpBinary, false, longest), encodeFrame(ws.OpContinuation, false, "yz")...),
+			expected: []string{longest + "y"},
+		},
+		"no mask": {
+			input: ws.MustCompileFrame(ws.NewBinaryFrame(nil)), expectedErr: ws.ErrProtocolMaskRequired,
+		},
+		"unexpected continuation": {
+			input: encodeFrame(ws.OpContinuation, true, "a"), expectedErr: ws.ErrProtocolContinuationUnexpected,
+		},
+		"oversized ping": {
+			input: encodeFrame(ws.OpPing, true, longest), expectedErr: ws.ErrProtocolControlPayloadOverflow,
+		},
 	} {
 		for _, chunkSize := range []int{1, 7, len(test.input)} {
 			payloads, err := decodeInChunks(test.input, chunkSize)

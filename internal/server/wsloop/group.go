@@ -92,7 +92,13 @@ func (g *Group) Close() {
 // base or a TLS connection over it.
 func (g *Group) adoptSocket(base *transport, secured net.Conn, side ws.State, open OpenFunc) (*Conn, error) {
 	l := g.loops[g.adoptedCount.Add(1)%int64(len(g.loops))]
-	c := &Conn{loop: l, transport: base, secured: secured, open: open, decoder: decoder{state: side, maxMessageSize: g.maxMessageSize}}
+	c := &Conn{
+		loop:      l,
+		transport: base,
+		secured:   secured,
+		open:      open,
+		decoder:   decoder{state: side, maxMessageSize: g.maxMessageSize},
+	}
 	g.closeMutex.RLock()
 	defer g.closeMutex.RUnlock()
 	if g.isClosed {

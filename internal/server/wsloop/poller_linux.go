@@ -31,7 +31,15 @@ func newPoller() (*poller, error) {
 func (p *poller) visitReady(visit func(*Conn)) (isDrained bool) {
 	p.acknowledgements.advanceTime(time.Now())
 	// After an error, count is -1 and the next round retries.
-	count, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)), maxEventCount, 0, 0, 0)
+	count, _, _ := unix.RawSyscall6(
+		unix.SYS_EPOLL_PWAIT,
+		uintptr(p.descriptor),
+		uintptr(unsafe.Pointer(&p.events)),
+		maxEventCount,
+		0,
+		0,
+		0,
+	)
 	for index := range int(count) {
 		visit(p.owners[p.events[index].Fd])
 	}
@@ -53,7 +61,9 @@ func (p *poller) newStream(conn net.Conn, owner *Conn) (stream, error) {
 		return nil, err
 	}
 	s := &descriptorStream{poller: p, owner: owner}
-	controlErr := raw.Control(func(descriptor uintptr) { s.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
+	controlErr := raw.Control(
+		func(descriptor uintptr) { s.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) },
+	)
 	return s, errors.Join(controlErr, os.NewSyscallError("fcntl", err))
 }
 

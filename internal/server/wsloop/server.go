@@ -93,7 +93,12 @@ func (s *server) upgradeConnection(ctx context.Context, conn net.Conn) (*Conn, e
 		return nil, err
 	}
 	base.Conn = conn
-	return s.group.adoptSocket(base, secured, ws.StateServerSide, func(c *Conn) Handler { return countedHandler{s.Open(c), s.connections} })
+	return s.group.adoptSocket(
+		base,
+		secured,
+		ws.StateServerSide,
+		func(c *Conn) Handler { return countedHandler{s.Open(c), s.connections} },
+	)
 }
 
 var errDocumentServed = errors.New("wsloop: the request was for a document")

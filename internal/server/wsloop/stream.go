@@ -36,7 +36,11 @@ type portableStream struct {
 
 func newPortableStream(conn net.Conn, owner *Conn) *portableStream {
 	return &portableStream{
-		conn: conn, markReady: owner.markReady, input: make(chan []byte, 1), output: make(chan []byte, 1), closed: make(chan struct{}),
+		conn:      conn,
+		markReady: owner.markReady,
+		input:     make(chan []byte, 1),
+		output:    make(chan []byte, 1),
+		closed:    make(chan struct{}),
 	}
 }
 

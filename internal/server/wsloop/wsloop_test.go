@@ -54,7 +54,14 @@ func runOnEachTransport(t *testing.T, test func(*fixture)) {
 			require.NoError(t, err)
 			f := &fixture{T: t, group: group, url: "ws://", opened: make(chan *recordedSocket, 4)}
 			config := ServerConfig{
-				Listener: testsupport.Listen(t, "127.0.0.1:0"), Path: "/path", MaxConnectionCount: 2, Open: f.recordSocket, Logger: slog.New(slog.DiscardHandler),
+				Listener: testsupport.Listen(
+					t,
+					"127.0.0.1:0",
+				),
+				Path:               "/path",
+				MaxConnectionCount: 2,
+				Open:               f.recordSocket,
+				Logger:             slog.New(slog.DiscardHandler),
 			}
 			if name != "plain" {
 				f.url = "wss://"
@@ -83,7 +90,11 @@ func (f *fixture) recordSocket(conn *Conn) Handler {
 func (f *fixture) dialClient(ctx context.Context, url string) (*websocket.Conn, error) {
 	transport := &http.Transport{TLSClientConfig: f.clientTLS}
 	f.Cleanup(transport.CloseIdleConnections)
-	client, response, err := websocket.Dial(ctx, url, &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}})
+	client, response, err := websocket.Dial(
+		ctx,
+		url,
+		&websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}},
+	)
 	if response != nil && response.Body != nil {
 		response.Body.Close()
 	}

@@ -39,7 +39,10 @@ func NewClient(urls []string, apiKey string, tlsConfig *tls.Config) (*Client, er
 	transport.TLSClientConfig, transport.DialContext = tlsConfig, (&net.Dialer{Timeout: dialTimeout}).DialContext
 	// Many concurrent calls share connections and stay below a node's request limit.
 	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = transport.MaxIdleConns, transport.MaxIdleConns
-	client := &Client{apiKey: apiKey, HTTPClient: &http.Client{Transport: transport, Timeout: dialTimeout + RequestTimeout}}
+	client := &Client{
+		apiKey:     apiKey,
+		HTTPClient: &http.Client{Transport: transport, Timeout: dialTimeout + RequestTimeout},
+	}
 	for _, text := range urls {
 		if !IsHTTPURL(text) {
 			return nil, fmt.Errorf("the admin URL is %q, expected http://host:port or https://host:port", text)
@@ -101,5 +104,10 @@ func (c *Client) sendRequest(ctx context.Context, method, target string, body []
 	if failure := new(Error); decoder.Decode(failure) == nil && failure.Code != "" {
 		return failure
 	}
-	return fmt.Errorf("%s %s: status %d without an API error; expected the admin listener of a signaling node", method, target, response.StatusCode)
+	return fmt.Errorf(
+		"%s %s: status %d without an API error; expected the admin listener of a signaling node",
+		method,
+		target,
+		response.StatusCode,
+	)
 }

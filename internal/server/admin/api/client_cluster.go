@@ -35,9 +35,13 @@ func (c *Client) AddNode(ctx context.Context, idText string, member Member) (Clu
 	if err != nil {
 		return Cluster{}, err
 	}
-	return c.waitForCluster(ctx, fmt.Sprintf("the new member %d answers at %s and holds its replicas", id, member.Address), func(cluster Cluster) bool {
-		return cluster.findNode(id).Reachable && cluster.isSettled()
-	})
+	return c.waitForCluster(
+		ctx,
+		fmt.Sprintf("the new member %d answers at %s and holds its replicas", id, member.Address),
+		func(cluster Cluster) bool {
+			return cluster.findNode(id).Reachable && cluster.isSettled()
+		},
+	)
 }
 
 // RemoveNode waits until a node is no longer a member and the cluster has rebalanced.
@@ -50,7 +54,11 @@ func (c *Client) RemoveNode(ctx context.Context, idText string) (Cluster, error)
 		return Cluster{}, err
 	}
 	// A removed node receives no further updates, so its own view never settles.
-	return c.waitForCluster(ctx, "the remaining nodes are balanced", func(cluster Cluster) bool { return cluster.Node == id || cluster.isSettled() })
+	return c.waitForCluster(
+		ctx,
+		"the remaining nodes are balanced",
+		func(cluster Cluster) bool { return cluster.Node == id || cluster.isSettled() },
+	)
 }
 
 // ReplaceNode removes a node only after its replacement has been added and answers.
@@ -60,7 +68,11 @@ func (c *Client) ReplaceNode(ctx context.Context, oldIDText, newIDText string, m
 		return Cluster{}, err
 	}
 	if newID, _ := ParseNodeID(newIDText); newID == oldID {
-		return Cluster{}, NewError(CodeInvalidArgument, "both node IDs are %d; a node that starts under an existing ID needs no command", oldID)
+		return Cluster{}, NewError(
+			CodeInvalidArgument,
+			"both node IDs are %d; a node that starts under an existing ID needs no command",
+			oldID,
+		)
 	}
 	if _, err := c.AddNode(ctx, newIDText, member); err != nil {
 		return Cluster{}, err
@@ -79,7 +91,8 @@ func (c *Client) SetDraining(ctx context.Context, id string, isDraining bool) (C
 	}
 	return c.waitForCluster(ctx, fmt.Sprintf("relay %q %s", id, condition), func(cluster Cluster) bool {
 		return slices.ContainsFunc(cluster.Relays, func(relay Relay) bool {
-			return relay.ID == id && (relay.State == RelayDraining) == isDraining && (!isDraining || relay.ActivePathCount+relay.StandbyPathCount == 0)
+			return relay.ID == id && (relay.State == RelayDraining) == isDraining &&
+				(!isDraining || relay.ActivePathCount+relay.StandbyPathCount == 0)
 		})
 	})
 }
@@ -99,7 +112,8 @@ func (c *Client) SetNodeDraining(ctx context.Context, idText string, isDraining 
 	}
 	return c.waitForCluster(ctx, fmt.Sprintf("node %d %s", id, condition), func(cluster Cluster) bool {
 		node := cluster.findNode(id)
-		return !isDraining && node.Ready || isDraining && node.Draining && node.LeaderCount == 0 && node.SocketCount == 0
+		return !isDraining && node.Ready ||
+			isDraining && node.Draining && node.LeaderCount == 0 && node.SocketCount == 0
 	})
 }
 
@@ -127,20 +141,31 @@ func (c *Client) changeMember(ctx context.Context, method, idText string, body a
 func (c *Client) retryChange(ctx context.Context, method, path string, body any) error {
 	for {
 		_, err := Call[struct{}](ctx, c, method, path, body)
-		if failure, isResponse := errors.AsType[*Error](err); !isResponse || !failure.isRetryable() || !waitForNextPoll(ctx) {
+		if failure, isResponse := errors.AsType[*Error](
+			err,
+		); !isResponse || !failure.isRetryable() ||
+			!waitForNextPoll(ctx) {
 			return err
 		}
 	}
 }
 
-func (c *Client) waitForCluster(ctx context.Context, condition string, isSatisfied func(Cluster) bool) (Cluster, error) {
+func (c *Client) waitForCluster(
+	ctx context.Context,
+	condition string,
+	isSatisfied func(Cluster) bool,
+) (Cluster, error) {
 	for {
 		cluster, err := c.InspectCluster(ctx)
 		if err == nil && isSatisfied(cluster) {
 			return cluster, nil
 		}
 		if !waitForNextPoll(ctx) {
-			return cluster, fmt.Errorf("the change continues; stopped waiting until %s: %w", condition, cmp.Or(err, ctx.Err()))
+			return cluster, fmt.Errorf(
+				"the change continues; stopped waiting until %s: %w",
+				condition,
+				cmp.Or(err, ctx.Err()),
+			)
 		}
 	}
 }

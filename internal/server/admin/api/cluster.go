@@ -88,9 +88,15 @@ func ConvertRelay(status pool.Status) Relay {
 		state = RelaySuspect
 	}
 	return Relay{
-		ID: status.RelayID, Zone: status.Zone, State: state, DuplicateAddress: status.DuplicateAddress,
-		EgressBps: status.EgressRate, EgressLimitBps: status.EgressLimit,
-		AllocationCount: status.AllocationCount, ActivePathCount: status.ActivePathCount, StandbyPathCount: status.StandbyPathCount,
+		ID:               status.RelayID,
+		Zone:             status.Zone,
+		State:            state,
+		DuplicateAddress: status.DuplicateAddress,
+		EgressBps:        status.EgressRate,
+		EgressLimitBps:   status.EgressLimit,
+		AllocationCount:  status.AllocationCount,
+		ActivePathCount:  status.ActivePathCount,
+		StandbyPathCount: status.StandbyPathCount,
 	}
 }
 

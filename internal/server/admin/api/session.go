@@ -124,10 +124,18 @@ type Transfer struct {
 func ConvertTransfer(transfer *wire.Transfer) Transfer {
 	file := transfer.File
 	return Transfer{
-		ID: wire.TransferID(transfer.Id).String(), Sender: FormatEnum(transfer.Sender), Name: file.Name,
-		OriginalName: file.OriginalName, MIMEType: file.MimeType, Directory: file.Directory, Metadata: file.Metadata,
-		SizeBytes: file.Size, SavedBytes: wire.Ranges(transfer.Saved).CountBytes(file), SHA256: hex.EncodeToString(file.Digest),
-		State: strings.TrimPrefix(FormatEnum(transfer.State), "transfer_"), Failure: transfer.Failure,
+		ID:           wire.TransferID(transfer.Id).String(),
+		Sender:       FormatEnum(transfer.Sender),
+		Name:         file.Name,
+		OriginalName: file.OriginalName,
+		MIMEType:     file.MimeType,
+		Directory:    file.Directory,
+		Metadata:     file.Metadata,
+		SizeBytes:    file.Size,
+		SavedBytes:   wire.Ranges(transfer.Saved).CountBytes(file),
+		SHA256:       hex.EncodeToString(file.Digest),
+		State:        strings.TrimPrefix(FormatEnum(transfer.State), "transfer_"),
+		Failure:      transfer.Failure,
 	}
 }
 

@@ -42,10 +42,17 @@ func (h *Handler) fetchStats(ctx context.Context, member replication.Member) *si
 func (h *Handler) inspectCluster(request *http.Request) (any, error) {
 	status := h.config.Node.GetReplication().Status()
 	return api.Cluster{
-		ID: h.config.ClusterID, Node: uint64(h.config.NodeID), Ready: status.Ready, Balanced: status.Balanced,
-		Nodes: fetchConcurrently(request.Context(), status.Members, func(ctx context.Context, member replication.Member) api.SignalingNode {
-			return convertNode(member, status, h.fetchStats(ctx, member))
-		}),
+		ID:       h.config.ClusterID,
+		Node:     uint64(h.config.NodeID),
+		Ready:    status.Ready,
+		Balanced: status.Balanced,
+		Nodes: fetchConcurrently(
+			request.Context(),
+			status.Members,
+			func(ctx context.Context, member replication.Member) api.SignalingNode {
+				return convertNode(member, status, h.fetchStats(ctx, member))
+			},
+		),
 		Shards: fetchConcurrently(request.Context(), status.Shards, h.fetchShard),
 		Relays: mapSlice(h.config.Node.GetRelayPool().ListRelays(), api.ConvertRelay),
 	}, nil
@@ -53,10 +60,17 @@ func (h *Handler) inspectCluster(request *http.Request) (any, error) {
 
 func convertNode(member replication.Member, status replication.Status, stats *signaling.Stats) api.SignalingNode {
 	node := api.SignalingNode{
-		ID: uint64(member.ID), Member: api.Member{Address: member.Address, Zone: member.Zone}, URL: signaling.GetClientURL(member),
-		Reachable: stats != nil, Leaving: member.Leaving, SocketCount: stats.GetGateway().GetOpenSockets(),
-		Ready: stats.GetIsReady(), Draining: stats.GetIsDraining(),
-		Duplicated: slices.Contains(status.Duplicates, member.ID),
+		ID: uint64(
+			member.ID,
+		),
+		Member:      api.Member{Address: member.Address, Zone: member.Zone},
+		URL:         signaling.GetClientURL(member),
+		Reachable:   stats != nil,
+		Leaving:     member.Leaving,
+		SocketCount: stats.GetGateway().GetOpenSockets(),
+		Ready:       stats.GetIsReady(),
+		Draining:    stats.GetIsDraining(),
+		Duplicated:  slices.Contains(status.Duplicates, member.ID),
 	}
 	for _, shard := range status.Shards {
 		if shard.Leader == member.ID {
@@ -102,8 +116,17 @@ func (h *Handler) removeNode(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = h.config.Node.GetReplication().RemoveMember(request.Context(), replication.NodeID(id)); errors.Is(err, context.DeadlineExceeded) {
-		err = api.NewError(api.CodeUnavailable, "node %d is still a member after %v; a removal that has begun continues", id, api.RequestTimeout)
+	if err = h.config.Node.GetReplication().
+		RemoveMember(request.Context(), replication.NodeID(id)); errors.Is(
+		err,
+		context.DeadlineExceeded,
+	) {
+		err = api.NewError(
+			api.CodeUnavailable,
+			"node %d is still a member after %v; a removal that has begun continues",
+			id,
+			api.RequestTimeout,
+		)
 	}
 	return emptyResponse(http.StatusNoContent), err
 }
@@ -115,7 +138,10 @@ func (h *Handler) setNodeDraining(request *http.Request) (any, error) {
 	}
 	ctx, target, isDraining := request.Context(), replication.NodeID(id), request.Method == http.MethodPut
 	members := h.config.Node.GetReplication().Members()
-	others := slices.DeleteFunc(slices.Clone(members), func(member replication.Member) bool { return member.ID == target })
+	others := slices.DeleteFunc(
+		slices.Clone(members),
+		func(member replication.Member) bool { return member.ID == target },
+	)
 	if len(others) == len(members) {
 		return nil, api.NewError(api.CodeNotFound, "node %d is not a member", id)
 	}
@@ -128,7 +154,12 @@ func (h *Handler) setNodeDraining(request *http.Request) (any, error) {
 func (h *Handler) setDraining(request *http.Request) (any, error) {
 	relays, id := h.config.Node.GetRelayPool(), request.PathValue("id")
 	if _, isKnown := relays.GetStatus(id); !isKnown {
-		return nil, api.NewError(api.CodeNotFound, "no relay with the ID %q has connected to node %d", id, h.config.NodeID)
+		return nil, api.NewError(
+			api.CodeNotFound,
+			"no relay with the ID %q has connected to node %d",
+			id,
+			h.config.NodeID,
+		)
 	}
 	return emptyResponse(http.StatusAccepted), relays.SetDraining(id, request.Method == http.MethodPut)
 }

@@ -13,10 +13,19 @@ import (
 
 func convertSummary(summary *signaling.SessionSummary) api.SessionSummary {
 	converted := api.SessionSummary{
-		ID: summary.Id, Status: api.FormatEnum(summary.Status), Reason: api.FormatEnum(summary.Reason), Epoch: summary.Epoch,
-		Step: api.FormatEnum(summary.Step), PathKind: api.FormatEnum(summary.ActivePathKind), CreatedAt: convertTime(summary.CreatedAtMs),
-		FieldSubject: summary.FieldSubject, ExpertSubject: summary.ExpertSubject,
-		FreezeCount: summary.FreezeCount, FrozenMs: summary.FrozenMs,
+		ID:     summary.Id,
+		Status: api.FormatEnum(summary.Status),
+		Reason: api.FormatEnum(summary.Reason),
+		Epoch:  summary.Epoch,
+		Step: api.FormatEnum(
+			summary.Step,
+		),
+		PathKind:      api.FormatEnum(summary.ActivePathKind),
+		CreatedAt:     convertTime(summary.CreatedAtMs),
+		FieldSubject:  summary.FieldSubject,
+		ExpertSubject: summary.ExpertSubject,
+		FreezeCount:   summary.FreezeCount,
+		FrozenMs:      summary.FrozenMs,
 	}
 	if summary.LatestFreeze != nil {
 		converted.LatestFreeze = api.ConvertFreeze(summary.LatestFreeze)
@@ -53,20 +62,31 @@ func convertTransfers(state *registry.Session) []api.Transfer {
 func convertSession(detail *signaling.SessionDetail) api.Session {
 	state := detail.State
 	return api.Session{
-		SessionSummary: convertSummary(detail.Summary), EndedAt: convertTime(state.EndedAtMs), Shard: detail.Shard,
-		AttemptList:  api.AttemptList{Attempts: mapSlice(state.Attempts, convertAttempt)},
-		TransferList: api.TransferList{Transfers: convertTransfers(state)},
-		FreezeList:   api.FreezeList{Freezes: convertFreezes(detail)},
-		Peers:        mapSlice(detail.Peers, func(presence *nodewire.PeerPresence) api.Peer { return convertPeer(state, presence) }),
-		Paths:        mapSlice(state.Grant.Paths, func(path *wire.Path) api.Path { return convertPath(state, path) }),
+		SessionSummary: convertSummary(detail.Summary),
+		EndedAt:        convertTime(state.EndedAtMs),
+		Shard:          detail.Shard,
+		AttemptList:    api.AttemptList{Attempts: mapSlice(state.Attempts, convertAttempt)},
+		TransferList:   api.TransferList{Transfers: convertTransfers(state)},
+		FreezeList:     api.FreezeList{Freezes: convertFreezes(detail)},
+		Peers: mapSlice(
+			detail.Peers,
+			func(presence *nodewire.PeerPresence) api.Peer { return convertPeer(state, presence) },
+		),
+		Paths: mapSlice(state.Grant.Paths, func(path *wire.Path) api.Path { return convertPath(state, path) }),
 	}
 }
 
 func convertPeer(state *registry.Session, presence *nodewire.PeerPresence) api.Peer {
 	registered := state.GetPeer(presence.Role)
 	peer := api.Peer{
-		Role: api.FormatEnum(presence.Role), Reachable: presence.Reachable, Node: presence.Gateway, Generation: registered.GetGeneration(),
-		VideoPaused: registered.GetIntent().GetVideoPaused(), Muted: registered.GetIntent().GetMuted(),
+		Role: api.FormatEnum(
+			presence.Role,
+		),
+		Reachable:   presence.Reachable,
+		Node:        presence.Gateway,
+		Generation:  registered.GetGeneration(),
+		VideoPaused: registered.GetIntent().GetVideoPaused(),
+		Muted:       registered.GetIntent().GetMuted(),
 	}
 	if report := presence.Report; report != nil {
 		peer.Status, peer.Reason = api.FormatEnum(report.Status), api.FormatEnum(report.Reason)
@@ -84,10 +104,18 @@ func convertPath(state *registry.Session, path *wire.Path) api.Path {
 
 func convertAttempt(attempt *registry.Attempt) api.Attempt {
 	return api.Attempt{
-		Epoch: attempt.Epoch, Step: api.FormatEnum(attempt.Step), Outcome: api.FormatEnum(attempt.Outcome),
-		Reason: api.FormatEnum(attempt.Reason), Evidence: api.FormatEnum(attempt.Evidence), Requester: api.FormatEnum(attempt.Requester),
-		StartedAt: convertTime(attempt.StartedAtMs), EndedAt: convertTime(attempt.EndedAtMs),
-		UsedPath: attempt.UsedPath, RecoveredPath: attempt.RecoveredPath,
+		Epoch:   attempt.Epoch,
+		Step:    api.FormatEnum(attempt.Step),
+		Outcome: api.FormatEnum(attempt.Outcome),
+		Reason: api.FormatEnum(
+			attempt.Reason,
+		),
+		Evidence:      api.FormatEnum(attempt.Evidence),
+		Requester:     api.FormatEnum(attempt.Requester),
+		StartedAt:     convertTime(attempt.StartedAtMs),
+		EndedAt:       convertTime(attempt.EndedAtMs),
+		UsedPath:      attempt.UsedPath,
+		RecoveredPath: attempt.RecoveredPath,
 		CreatedPaths: mapSlice(attempt.CreatedPaths, func(path *registry.CreatedPath) api.PathReference {
 			return api.PathReference{ID: path.Id, Kind: api.FormatEnum(path.Kind), Relay: path.RelayId}
 		}),

@@ -74,10 +74,14 @@ var routes = map[string]operation{
 func New(config Config) *Handler {
 	h := &Handler{config: config, requestSlots: make(chan struct{}, maxConcurrentRequestCount)}
 	for pattern, operation := range routes {
-		h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) { h.serveOperation(writer, request, operation) })
+		h.mux.HandleFunc(
+			pattern,
+			func(writer http.ResponseWriter, request *http.Request) { h.serveOperation(writer, request, operation) },
+		)
 	}
 	h.mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		api.NewError(api.CodeNotFound, "the API has no operation %s %q", request.Method, request.URL.Path).WriteResponse(writer)
+		api.NewError(api.CodeNotFound, "the API has no operation %s %q", request.Method, request.URL.Path).
+			WriteResponse(writer)
 	})
 	return h
 }
@@ -88,7 +92,9 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		defer func() { <-h.requestSlots }()
 		h.mux.ServeHTTP(writer, request)
 	default:
-		api.NewError(api.CodeOverloaded, "the node is at its limit of %d concurrent requests", maxConcurrentRequestCount).WriteResponse(writer)
+		api.NewError(api.CodeOverloaded, "the node is at its limit of %d concurrent requests",
+			maxConcurrentRequestCount).
+			WriteResponse(writer)
 	}
 }
 
@@ -102,7 +108,17 @@ func (h *Handler) serveOperation(writer http.ResponseWriter, request *http.Reque
 	request.Body = http.MaxBytesReader(writer, request.Body, bodyLimit)
 	body, err := operation(h, request.WithContext(ctx))
 	if request.Method != http.MethodGet {
-		h.config.Logger.Info("API request", "method", request.Method, "path", request.URL.Path, "remote", request.RemoteAddr, "error", err)
+		h.config.Logger.Info(
+			"API request",
+			"method",
+			request.Method,
+			"path",
+			request.URL.Path,
+			"remote",
+			request.RemoteAddr,
+			"error",
+			err,
+		)
 	}
 	switch status, isEmpty := body.(emptyResponse); {
 	case err != nil:
@@ -120,7 +136,9 @@ func classifyError(err error) *api.Error {
 	}
 	code := api.CodeUnavailable
 	switch {
-	case errors.Is(err, signaling.ErrInvalidArgument), errors.Is(err, token.ErrSessionID), errors.Is(err, token.ErrRole):
+	case errors.Is(err, signaling.ErrInvalidArgument),
+		errors.Is(err, token.ErrSessionID),
+		errors.Is(err, token.ErrRole):
 		code = api.CodeInvalidArgument
 	case errors.Is(err, signaling.ErrSessionNotFound):
 		code = api.CodeNotFound

@@ -68,7 +68,9 @@ func FuzzDecodeBody(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, body string) {
-		_, err := decodeBody[api.CreateSessionRequest](httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body)))
+		_, err := decodeBody[api.CreateSessionRequest](
+			httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body)),
+		)
 		if content := strings.TrimSpace(strings.TrimPrefix(body, "\ufeff")); err != nil {
 			require.Equal(t, api.CodeInvalidArgument, classifyError(err).Code)
 		} else if content != "" {

@@ -46,7 +46,11 @@ func (h *Handler) RecordHistory(ctx context.Context) {
 func (h *history) addSample(now time.Time, cluster replication.Status, stats []*signaling.Stats) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	sample := api.Sample{Time: convertTime(now.UnixMilli()), Sessions: map[string]uint64{}, AdmissionQueue: map[string]uint64{}}
+	sample := api.Sample{
+		Time:           convertTime(now.UnixMilli()),
+		Sessions:       map[string]uint64{},
+		AdmissionQueue: map[string]uint64{},
+	}
 	admissionCounts := map[replication.NodeID]uint64{}
 	countedShards := map[uint32]bool{}
 	for index, member := range cluster.Members {
@@ -78,7 +82,10 @@ func (h *history) addSample(now time.Time, cluster replication.Status, stats []*
 func (h *history) listSamplesAfter(after time.Time) []api.Sample {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return slices.DeleteFunc(append([]api.Sample{}, h.samples...), func(sample api.Sample) bool { return !sample.Time.After(after) })
+	return slices.DeleteFunc(
+		append([]api.Sample{}, h.samples...),
+		func(sample api.Sample) bool { return !sample.Time.After(after) },
+	)
 }
 
 func (h *Handler) listSamples(request *http.Request) (any, error) {

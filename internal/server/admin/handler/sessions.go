@@ -59,7 +59,12 @@ func (h *Handler) createToken(request *http.Request) (any, error) {
 func (h *Handler) issueToken(id string, role token.Role, subject string, requestedSeconds *int64) (api.Token, error) {
 	seconds := *cmp.Or(requestedSeconds, new(int64(api.DefaultTokenLifetimeSeconds)))
 	if seconds < 1 || seconds > maxTokenLifetimeSeconds {
-		return api.Token{}, api.NewError(api.CodeInvalidArgument, "the token lifetime is %d s, expected 1 to %d", seconds, maxTokenLifetimeSeconds)
+		return api.Token{}, api.NewError(
+			api.CodeInvalidArgument,
+			"the token lifetime is %d s, expected 1 to %d",
+			seconds,
+			maxTokenLifetimeSeconds,
+		)
 	}
 	if len(subject) > token.MaxSubjectBytes {
 		return api.Token{}, api.NewError(api.CodeInvalidArgument,
@@ -86,7 +91,12 @@ func parseListOptions(query url.Values) (options signaling.ListOptions, err erro
 	options.Search, options.Subject = strings.TrimSpace(query.Get("search")), query.Get("subject")
 	if text := query.Get("limit"); text != "" {
 		if options.Limit, err = strconv.Atoi(text); err != nil || options.Limit == 0 {
-			return options, api.NewError(api.CodeInvalidArgument, "the limit is %q, expected 1 to %d", text, signaling.MaxPageSize)
+			return options, api.NewError(
+				api.CodeInvalidArgument,
+				"the limit is %q, expected 1 to %d",
+				text,
+				signaling.MaxPageSize,
+			)
 		}
 	}
 	for _, name := range query["status"] {
@@ -109,7 +119,12 @@ func parseFreezeOptions(query url.Values, options *signaling.ListOptions) error 
 	text := cmp.Or(query.Get("min_freeze_ms"), "0")
 	minFreezeMs, err := strconv.ParseUint(text, 10, 32)
 	if err != nil {
-		return api.NewError(api.CodeInvalidArgument, "min_freeze_ms is %q, expected 0 to %d", text, uint32(math.MaxUint32))
+		return api.NewError(
+			api.CodeInvalidArgument,
+			"min_freeze_ms is %q, expected 0 to %d",
+			text,
+			uint32(math.MaxUint32),
+		)
 	}
 	options.MinFreeze = time.Duration(minFreezeMs) * time.Millisecond
 	options.FrozenAfter, err = parseTime(query, "frozen_after")

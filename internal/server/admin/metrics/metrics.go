@@ -37,5 +37,6 @@ func (w Writer) WriteCounter(name, help string, value uint64, label ...string) {
 
 func (w Writer) writeSample(valueType prometheus.ValueType, name, help string, value float64, label []string) {
 	labelNames, labelValues := label[:len(label)/2], label[len(label)/2:]
-	w <- prometheus.MustNewConstMetric(prometheus.NewDesc("galewright_"+name, help, labelNames, nil), valueType, value, labelValues...)
+	w <- prometheus.MustNewConstMetric(prometheus.NewDesc("galewright_"+name, help, labelNames, nil), valueType, value,
+		labelValues...)
 }

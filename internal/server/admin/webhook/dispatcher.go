@@ -98,7 +98,12 @@ func NewDispatcher(config Config) *Dispatcher {
 		Transport: transport, Timeout: requestTimeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	return &Dispatcher{config: config, client: client, deliveries: map[eventKey]*delivery{}, failureLog: rate.Sometimes{Interval: failureLogInterval}}
+	return &Dispatcher{
+		config:     config,
+		client:     client,
+		deliveries: map[eventKey]*delivery{},
+		failureLog: rate.Sometimes{Interval: failureLogInterval},
+	}
 }
 
 // Run delivers events until ctx ends.
@@ -152,7 +157,12 @@ func (d *Dispatcher) scheduleEvents(shard replication.ShardID, events []*registr
 		key := eventKey{shard, event.Sequence}
 		current := d.deliveries[key]
 		if current == nil {
-			current = &delivery{event: event, retryInterval: minRetryInterval, retryAt: now, expiresAt: now.Add(deliveryTimeout)}
+			current = &delivery{
+				event:         event,
+				retryInterval: minRetryInterval,
+				retryAt:       now,
+				expiresAt:     now.Add(deliveryTimeout),
+			}
 			d.deliveries[key] = current
 		}
 		current.listedAt = now
@@ -177,7 +187,16 @@ func (d *Dispatcher) handleResult(result requestResult) {
 		return
 	}
 	d.failureCount.Add(1)
-	attributes := []any{"session", current.event.SessionId, "epoch", current.event.Epoch, "sequence", current.event.Sequence, "error", result.err}
+	attributes := []any{
+		"session",
+		current.event.SessionId,
+		"epoch",
+		current.event.Epoch,
+		"sequence",
+		current.event.Sequence,
+		"error",
+		result.err,
+	}
 	if now.After(current.expiresAt) {
 		d.expiredCount.Add(1)
 		current.isFinished = true
@@ -191,9 +210,21 @@ func (d *Dispatcher) handleResult(result requestResult) {
 
 // WriteMetrics is the dispatcher's [metrics.Collector].
 func (d *Dispatcher) WriteMetrics(w metrics.Writer) {
-	w.WriteGauge("webhook_pending_events", "Events in the outboxes of the shards that this node leads.", float64(d.pendingCount.Load()))
-	w.WriteCounter("webhook_evicted_events_total", "Events deleted undelivered because their outbox was full.", d.evictedCount.Load())
-	w.WriteCounter("webhook_expired_events_total", "Events deleted undelivered after the delivery timeout.", d.expiredCount.Load())
+	w.WriteGauge(
+		"webhook_pending_events",
+		"Events in the outboxes of the shards that this node leads.",
+		float64(d.pendingCount.Load()),
+	)
+	w.WriteCounter(
+		"webhook_evicted_events_total",
+		"Events deleted undelivered because their outbox was full.",
+		d.evictedCount.Load(),
+	)
+	w.WriteCounter(
+		"webhook_expired_events_total",
+		"Events deleted undelivered after the delivery timeout.",
+		d.expiredCount.Load(),
+	)
 	for result, count := range map[string]uint64{"success": d.successCount.Load(), "failure": d.failureCount.Load()} {
 		w.WriteCounter("webhook_requests_total", "Webhook requests.", count, "result", result)
 	}

@@ -34,9 +34,19 @@ type fixture struct {
 func startFixture(t *testing.T, eventCount uint64, getStatus func(sequence uint64) int) *fixture {
 	f := &fixture{getStatus: getStatus, requestTimes: map[uint64][]time.Time{}}
 	for index := range eventCount {
-		f.outbox.Events = append(f.outbox.Events, &registry.Event{Sequence: index + 1, Kind: registry.EventKind_SESSION_ENDED})
+		f.outbox.Events = append(
+			f.outbox.Events,
+			&registry.Event{Sequence: index + 1, Kind: registry.EventKind_SESSION_ENDED},
+		)
 	}
-	f.Dispatcher = NewDispatcher(Config{URL: "http://endpoint.invalid", Source: f, GetSigner: func() Signer { return nil }, Logger: slog.New(slog.DiscardHandler)})
+	f.Dispatcher = NewDispatcher(
+		Config{
+			URL:       "http://endpoint.invalid",
+			Source:    f,
+			GetSigner: func() Signer { return nil },
+			Logger:    slog.New(slog.DiscardHandler),
+		},
+	)
 	f.client.Transport = f
 	go f.Run(t.Context())
 	return f
@@ -54,7 +64,10 @@ func (f *fixture) ListOutboxes(context.Context) (map[replication.ShardID]*regist
 func (f *fixture) AcknowledgeEvents(_ replication.ShardID, sequences []uint64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.outbox.Events = slices.DeleteFunc(f.outbox.Events, func(event *registry.Event) bool { return slices.Contains(sequences, event.Sequence) })
+	f.outbox.Events = slices.DeleteFunc(
+		f.outbox.Events,
+		func(event *registry.Event) bool { return slices.Contains(sequences, event.Sequence) },
+	)
 }
 
 func (f *fixture) RoundTrip(request *http.Request) (*http.Response, error) {

@@ -45,7 +45,12 @@ func NewSigner(secrets []string) (Signer, error) {
 	for index, secret := range secrets {
 		key, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(secret, secretPrefix))
 		if err != nil || len(key) < minSecretBytes {
-			return nil, fmt.Errorf("webhook secret %d: expected %q and at least %d bytes in base64", index+1, secretPrefix, minSecretBytes)
+			return nil, fmt.Errorf(
+				"webhook secret %d: expected %q and at least %d bytes in base64",
+				index+1,
+				secretPrefix,
+				minSecretBytes,
+			)
 		}
 		if signer[index], err = standardwebhooks.NewWebhookRaw(key); err != nil {
 			return nil, err
@@ -72,8 +77,18 @@ func convertEvent(event *registry.Event) api.Event {
 	// The time separates clusters that reuse a session ID.
 	digest := sha256.Sum256(fmt.Appendf(nil, "%s/%d/%d", event.SessionId, event.Sequence, event.TimeMs))
 	converted := api.Event{
-		ID: fmt.Sprintf("evt_%x", digest[:16]), Type: strings.Replace(api.FormatEnum(event.Kind), "_", ".", 1), Timestamp: time.UnixMilli(event.TimeMs).UTC(),
-		Data: api.EventData{SessionID: event.SessionId, Sequence: event.Sequence, Epoch: event.Epoch, Reason: api.FormatEnum(event.Reason)},
+		ID: fmt.Sprintf(
+			"evt_%x",
+			digest[:16],
+		),
+		Type:      strings.Replace(api.FormatEnum(event.Kind), "_", ".", 1),
+		Timestamp: time.UnixMilli(event.TimeMs).UTC(),
+		Data: api.EventData{
+			SessionID: event.SessionId,
+			Sequence:  event.Sequence,
+			Epoch:     event.Epoch,
+			Reason:    api.FormatEnum(event.Reason),
+		},
 	}
 	if event.Transfer != nil {
 		transfer := api.ConvertTransfer(event.Transfer)

@@ -64,7 +64,15 @@ func (p *Pool) serveConnection(ctx context.Context, socket net.Conn) {
 	err := c.readReports(connectionContext, control.NewConn(stream))
 	// A duplicate redials without end, so runMaintenance logs it once.
 	if ctx.Err() == nil && !errors.Is(err, errDuplicateID) {
-		p.config.Logger.Warn("relay control connection ended", "relay", c.relayID, "address", socket.RemoteAddr(), "error", err)
+		p.config.Logger.Warn(
+			"relay control connection ended",
+			"relay",
+			c.relayID,
+			"address",
+			socket.RemoteAddr(),
+			"error",
+			err,
+		)
 	}
 }
 

@@ -21,7 +21,13 @@ func newPoolWithLoads(seed uint64, loads ...*control.Load) *Pool {
 	for index, load := range loads {
 		id := fmt.Sprintf("%02d", index)
 		p.relays = append(p.relays, &relay{
-			hello:      &control.Hello{RelayId: id, StunUrls: []string{id}, EgressLimit: testEgressLimit, MaxPathRate: 200_000_000, MaxAllocations: 10000},
+			hello: &control.Hello{
+				RelayId:        id,
+				StunUrls:       []string{id},
+				EgressLimit:    testEgressLimit,
+				MaxPathRate:    200_000_000,
+				MaxAllocations: 10000,
+			},
 			connection: &connection{},
 			load:       load,
 			reportedAt: time.Now(),
@@ -52,7 +58,8 @@ func TestStormFromAllNodesSpreadsEvenly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		totals := map[string]int{}
 		for node := range uint64(12) { // No node sees the others' placements.
-			for id, count := range countPlacements(newPoolWithLoads(node, make([]*control.Load, 30)...), Request{}, 667) {
+			p := newPoolWithLoads(node, make([]*control.Load, 30)...)
+			for id, count := range countPlacements(p, Request{}, 667) {
 				totals[id] += count
 			}
 		}
@@ -65,7 +72,9 @@ func TestStormFromAllNodesSpreadsEvenly(t *testing.T) {
 
 func TestPlacementCountsUnusedReservations(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for _, load := range []*control.Load{{EgressRate: 500_000_000}, {StartingPathCount: 500}, {StandbyPathCount: 2500}} {
+		for _, load := range []*control.Load{
+			{EgressRate: 500_000_000}, {StartingPathCount: 500}, {StandbyPathCount: 2500},
+		} {
 			counts := countPlacements(newPoolWithLoads(1, load, nil), Request{}, 700)
 			require.Equal(t, map[string]int{"00": 100, "01": 600}, counts)
 		}
@@ -74,7 +83,9 @@ func TestPlacementCountsUnusedReservations(t *testing.T) {
 
 func TestFullRelayRefusesStandbyPathsFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for _, load := range []*control.Load{{ActivePathCount: testEgressLimit/minPathRate - 10}, {StandbyPathCount: 9990}} {
+		for _, load := range []*control.Load{
+			{ActivePathCount: testEgressLimit/minPathRate - 10}, {StandbyPathCount: 9990},
+		} {
 			p := newPoolWithLoads(1, load)
 			_, err := p.Place(Request{Standby: true})
 			require.ErrorIs(t, err, ErrNoCapacity)
@@ -87,7 +98,12 @@ func TestFullRelayRefusesStandbyPathsFirst(t *testing.T) {
 
 func TestRatesFollowHeadroom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := newPoolWithLoads(1, nil, &control.Load{EgressRate: testEgressLimit, ActivePathCount: 999}, &control.Load{ActivePathCount: 5000})
+		p := newPoolWithLoads(
+			1,
+			nil,
+			&control.Load{EgressRate: testEgressLimit, ActivePathCount: 999},
+			&control.Load{ActivePathCount: 5000},
+		)
 		idle, err := p.Activate("00")
 		require.NoError(t, err)
 		require.Equal(t, Placement{RelayID: "00", StartRate: maxStartRate, RateCap: 200_000_000}, idle)

@@ -40,7 +40,11 @@ func (n *node) addToConfig(config *relay.Config) {
 
 func (n *node) waitForStatus(t *testing.T, description string, matches func(pool.Status) bool) {
 	t.Helper()
-	testsupport.WaitUntil(t, "the relay is "+description, func() bool { return slices.ContainsFunc(n.pool.ListRelays(), matches) })
+	testsupport.WaitUntil(
+		t,
+		"the relay is "+description,
+		func() bool { return slices.ContainsFunc(n.pool.ListRelays(), matches) },
+	)
 }
 
 func TestRestartAndDeathAreReported(t *testing.T) {
@@ -104,12 +108,20 @@ func TestMutualTLSAndInvalidHello(t *testing.T) {
 	clientTLS.Certificates = serverTLS.Certificates
 	n := startNode(t, serverTLS)
 
-	for tlsConfig, version := range map[*tls.Config]uint32{anonymousTLS: control.ProtocolVersion, clientTLS: control.ProtocolVersion + 1} {
+	for tlsConfig, version := range map[*tls.Config]uint32{
+		anonymousTLS: control.ProtocolVersion, clientTLS: control.ProtocolVersion + 1,
+	} {
 		socket, err := net.Dial("tcp", n.address)
 		require.NoError(t, err)
 		t.Cleanup(func() { socket.Close() })
 		conn := control.NewConn(tls.Client(socket, tlsConfig))
-		hello := &control.Hello{ProtocolVersion: version, RelayId: "refused", EgressLimit: 1, MaxPathRate: 1, MaxAllocations: 1}
+		hello := &control.Hello{
+			ProtocolVersion: version,
+			RelayId:         "refused",
+			EgressLimit:     1,
+			MaxPathRate:     1,
+			MaxAllocations:  1,
+		}
 		require.Error(t, errors.Join(conn.Write(&control.Report{Hello: hello}), conn.Read(&control.Command{})))
 	}
 	require.Empty(t, n.pool.ListRelays())
@@ -133,7 +145,11 @@ func TestSignalingAddressesChangeWithoutRestart(t *testing.T) {
 	r.Server.SetSignalingAddresses([]string{r.Config.SignalingAddresses[0], added.address})
 	removed.waitForStatus(t, "dead", func(s pool.Status) bool { return !s.Alive })
 	added.waitForStatus(t, "alive", func(s pool.Status) bool { return s.Alive })
-	testsupport.WaitUntil(t, "two nodes are connected", func() bool { return r.Server.GetStats().ControlConnections == 2 })
+	testsupport.WaitUntil(
+		t,
+		"two nodes are connected",
+		func() bool { return r.Server.GetStats().ControlConnections == 2 },
+	)
 }
 
 func TestSecondRelayWithOneIDIsNamedAndWaitsForTheFirstToStop(t *testing.T) {

@@ -137,8 +137,13 @@ func (s *Shard) encodeReservationLocked(sessionID, relayID string) *control.Rese
 	for _, path := range reservation.Paths {
 		if path.RelayID == relayID {
 			encoded.Paths = append(encoded.Paths, &control.Path{
-				Id: path.ID, Username: path.Username, Key: stun.NewLongTermIntegrity(path.Username, control.Realm, path.Password), Standby: path.Standby,
-				RateCap: path.RateCap, IceUfrag: path.ICEUfrag, IcePassword: path.ICEPassword,
+				Id:          path.ID,
+				Username:    path.Username,
+				Key:         stun.NewLongTermIntegrity(path.Username, control.Realm, path.Password),
+				Standby:     path.Standby,
+				RateCap:     path.RateCap,
+				IceUfrag:    path.ICEUfrag,
+				IcePassword: path.ICEPassword,
 			})
 		}
 	}

@@ -79,7 +79,15 @@ func (c *Core) sendAnnouncements() {
 	var leaderships []*schema.Leadership
 	for _, g := range c.groups {
 		if l := g.leadership; l != nil {
-			leaderships = append(leaderships, &schema.Leadership{Group: g.index, Term: l.term, Replicas: g.replica.replicas, IsIsolated: l.isIsolated})
+			leaderships = append(
+				leaderships,
+				&schema.Leadership{
+					Group:      g.index,
+					Term:       l.term,
+					Replicas:   g.replica.replicas,
+					IsIsolated: l.isIsolated,
+				},
+			)
 		}
 	}
 	accepts := c.acceptsLeadership()

@@ -117,9 +117,13 @@ func (c *Core) claimDisk() error {
 	case stored == nil:
 		c.config.Disk.SetIdentity(expected)
 	case stored.Format.GetVersion() > formatVersion:
-		return fmt.Errorf("replication: a later release wrote the data directory: its format is %d, expected at most %d",
-			stored.Format.Version, formatVersion)
-	case stored.Node != c.id || stored.Cluster != expected.Cluster || stored.Format.GetShardCount() != c.format.ShardCount:
+		return fmt.Errorf(
+			"replication: a later release wrote the data directory: its format is %d, expected at most %d",
+			stored.Format.Version,
+			formatVersion,
+		)
+	case stored.Node != c.id || stored.Cluster != expected.Cluster ||
+		stored.Format.GetShardCount() != c.format.ShardCount:
 		return fmt.Errorf("replication: the data directory belongs to %s, but the configuration is %s",
 			describeIdentity(stored), describeIdentity(expected))
 	}

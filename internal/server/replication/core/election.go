@@ -93,7 +93,8 @@ func (r *replica) responseReleased(response *raftpb.Message) {
 // concurrent pre-candidates with equal logs, the lower ID continues.
 func (r *replica) preVoteRequested(request *raftpb.Message) {
 	g, e := r.group, &r.election
-	if e.lease > 0 || e.grace != 0 || request.GetTerm() <= g.log.CurrentTerm() || !g.core.isReachable(request.GetFrom()) {
+	if e.lease > 0 || e.grace != 0 || request.GetTerm() <= g.log.CurrentTerm() ||
+		!g.core.isReachable(request.GetFrom()) {
 		return
 	}
 	order := (&schema.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}).Compare(g.log.LastPosition())
@@ -108,7 +109,10 @@ func (r *replica) preVoteGranted(grant *raftpb.Message) {
 	// The library would count a grant from the campaign of an earlier term, and break
 	// the bound on a candidate's term that the fence relies on.
 	if status.RaftState != raft.StatePreCandidate || grant.GetTerm() != status.GetTerm()+1 ||
-		slices.ContainsFunc(e.heldGrants, func(held *raftpb.Message) bool { return held.GetFrom() == grant.GetFrom() }) {
+		slices.ContainsFunc(
+			e.heldGrants,
+			func(held *raftpb.Message) bool { return held.GetFrom() == grant.GetFrom() },
+		) {
 		return
 	}
 	e.heldGrants = append(e.heldGrants, grant)
@@ -155,7 +159,8 @@ func (r *replica) hasTimedOut() bool {
 	e := &r.election
 	timeout := max(r.group.core.getElectionTimeout(), e.grace) + e.jitter + e.backoff
 	// The first comparison spares healthy groups the computation of the rank.
-	return e.isCampaignDue || e.elapsed >= timeout && e.elapsed >= timeout+time.Duration(r.getElectionRank())*electionStagger
+	return e.isCampaignDue ||
+		e.elapsed >= timeout && e.elapsed >= timeout+time.Duration(r.getElectionRank())*electionStagger
 }
 
 // getElectionTimeout assumes that the leader is short of CPU time if this process is.

@@ -63,7 +63,9 @@ func TestWriteGapAfterLeaderLoss(t *testing.T) {
 		"process exit":   {func(f *fixture) { f.FindLeader(0).Kill() }, 270 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for _, roundTrip := range []time.Duration{2 * time.Millisecond, 39 * time.Millisecond, 40 * time.Millisecond} {
+			for _, roundTrip := range []time.Duration{
+				2 * time.Millisecond, 39 * time.Millisecond, 40 * time.Millisecond,
+			} {
 				var gaps []time.Duration
 				for seed := range max(*seedCount, 100) {
 					f := newTwoSiteFixture(t, seed, roundTrip)
@@ -71,7 +73,13 @@ func TestWriteGapAfterLeaderLoss(t *testing.T) {
 					gaps = append(gaps, f.measureWriteGap())
 				}
 				p99 := percentile.Compute(gaps, 99)
-				t.Logf("round trip %v: median %v, p99 %v, maximum %v", roundTrip, percentile.Compute(gaps, 50), p99, slices.Max(gaps))
+				t.Logf(
+					"round trip %v: median %v, p99 %v, maximum %v",
+					roundTrip,
+					percentile.Compute(gaps, 50),
+					p99,
+					slices.Max(gaps),
+				)
 				assert.LessOrEqual(t, p99, test.maxGap)
 			}
 		})
@@ -159,7 +167,9 @@ func TestNoNeedlessElections(t *testing.T) {
 				f.Node(5).Execute(func() { f.Node(5).Core.ConnectionClosed(node.ID) })
 			}
 		},
-		"follower that receives nothing": func(f *fixture) { f.blockLinks(func(_, to core.NodeID) bool { return to == 5 }) },
+		"follower that receives nothing": func(f *fixture) {
+			f.blockLinks(func(_, to core.NodeID) bool { return to == 5 })
+		},
 		"follower cut off from leaders": func(f *fixture) {
 			f.blockLinks(func(from, to core.NodeID) bool { return min(from, to) <= 2 && max(from, to) == 5 })
 		},
@@ -180,13 +190,18 @@ func TestNoNeedlessElections(t *testing.T) {
 func (f *fixture) starveNode(node *replicationsim.Node, maxPause time.Duration) {
 	pause := f.DrawDuration(maxPause)
 	node.Pause(pause)
-	f.Schedule(pause+20*time.Millisecond, func() { f.starveNode(node, min(maxPause+10*time.Millisecond, 400*time.Millisecond)) })
+	f.Schedule(
+		pause+20*time.Millisecond,
+		func() { f.starveNode(node, min(maxPause+10*time.Millisecond, 400*time.Millisecond)) },
+	)
 }
 
 // The shard is idle, so only heartbeats reset the election timers of its followers.
 func TestLeaderWithLateTicksKeepsLeadership(t *testing.T) {
 	t.Parallel()
-	for _, tickPeriod := range []time.Duration{25 * time.Millisecond, 40 * time.Millisecond, 80 * time.Millisecond, 150 * time.Millisecond} {
+	for _, tickPeriod := range []time.Duration{
+		25 * time.Millisecond, 40 * time.Millisecond, 80 * time.Millisecond, 150 * time.Millisecond,
+	} {
 		t.Run(tickPeriod.String(), func(t *testing.T) {
 			f := newLoadedFixture(t, 1, 5, 1)
 			leader, electionCount := f.FindLeader(0), f.countElections()

@@ -93,7 +93,9 @@ func (f *fixture) newLogger() *slog.Logger {
 		}
 		return attribute
 	}
-	return slog.New(slog.NewTextHandler(f.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: useVirtualTime}))
+	return slog.New(
+		slog.NewTextHandler(f.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: useVirtualTime}),
+	)
 }
 
 func (f *fixture) checkInvariant(holds bool, violation string, node *replicationsim.Node, shard core.ShardID) {
@@ -134,7 +136,12 @@ func (f *fixture) read(node *replicationsim.Node, shard core.ShardID) {
 	minimumCount := uint32(len(f.shards[shard].digests))
 	node.Execute(func() {
 		f.checkRefusal(node.Core.ReadIndex(shard, func(err error) {
-			f.checkInvariant(err != nil || f.machines[replicaKey{node.ID, shard}].state.Count >= minimumCount, "a read is stale", node, shard)
+			f.checkInvariant(
+				err != nil || f.machines[replicaKey{node.ID, shard}].state.Count >= minimumCount,
+				"a read is stale",
+				node,
+				shard,
+			)
 		}))
 	})
 }
@@ -185,7 +192,11 @@ func (f *fixture) startWorkload(interval time.Duration) {
 func (f *fixture) addMember(operator *replicationsim.Node, completed func()) *replicationsim.Node {
 	node := f.AddNode()
 	node.Start()
-	f.changeMembership(operator, func() *core.MembershipChange { return operator.Core.AddMember(node.Member) }, completed)
+	f.changeMembership(
+		operator,
+		func() *core.MembershipChange { return operator.Core.AddMember(node.Member) },
+		completed,
+	)
 	return node
 }
 
@@ -198,7 +209,11 @@ func (f *fixture) removeMember(operator, node *replicationsim.Node, completed fu
 }
 
 // changeMembership repeats a change until it completes, across refusals and restarts of operator.
-func (f *fixture) changeMembership(operator *replicationsim.Node, newChange func() *core.MembershipChange, completed func()) {
+func (f *fixture) changeMembership(
+	operator *replicationsim.Node,
+	newChange func() *core.MembershipChange,
+	completed func(),
+) {
 	var process *core.Core
 	var change *core.MembershipChange
 	var poll func()

@@ -186,7 +186,15 @@ func failProposals(proposals []proposal, err error) {
 }
 
 func (g *group) leadershipChanged(term uint64, isLeader bool) {
-	g.logger.Info("leadership changed", "term", term, "is_leader", isLeader, "scheduling_lag_ms", g.core.schedulingLag.Milliseconds())
+	g.logger.Info(
+		"leadership changed",
+		"term",
+		term,
+		"is_leader",
+		isLeader,
+		"scheduling_lag_ms",
+		g.core.schedulingLag.Milliseconds(),
+	)
 	g.core.announcementDue = true
 	if notify := g.core.config.OnLeadership; notify != nil && g.isShard() {
 		notify(ShardID(g.index), term, isLeader)

@@ -89,7 +89,9 @@ func TestInvalidMembershipChangesAreRefused(t *testing.T) {
 		"is in use":    triple.AddMember(core.Member{ID: 2, Address: "a"}),
 		"node ID is 0": triple.AddMember(core.Member{Address: "a"}),
 		"no address":   triple.AddMember(core.Member{ID: 4}),
-		"exceeds":      triple.AddMember(core.Member{ID: 4, Address: "a", Metadata: make([]byte, core.MaxMetadataBytes+1)}),
+		"exceeds": triple.AddMember(core.Member{
+			ID: 4, Address: "a", Metadata: make([]byte, core.MaxMetadataBytes+1),
+		}),
 	} {
 		_, err := change.Advance()
 		require.ErrorIs(t, err, core.ErrInvalidMembership)

@@ -49,7 +49,10 @@ func runRandomFaults(t *testing.T, seed uint64) uint32 {
 	nodeCounts := []int{3, 5, 4, 5, 7, 3}
 	f := newFixture(t, seed, nodeCounts[seed%uint64(len(nodeCounts))], 2)
 	injector := &faultInjector{
-		fixture: f, active: slices.Clone(f.Nodes), damaged: slices.Clone(f.Nodes), backups: map[core.NodeID][][]raftlog.Record{},
+		fixture: f,
+		active:  slices.Clone(f.Nodes),
+		damaged: slices.Clone(f.Nodes),
+		backups: map[core.NodeID][][]raftlog.Record{},
 	}
 	f.startWorkload(15 * time.Millisecond)
 	maxGap := 100*time.Millisecond + f.DrawDuration(time.Second)

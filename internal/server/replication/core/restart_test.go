@@ -156,7 +156,10 @@ func TestRepliesFromSuccessiveRollbacksFormNoQuorum(t *testing.T) {
 		restartFromBackup(f.Node(1), backups[0])
 		f.RunFor(delay)
 		f.Node(2).Start()
-		f.waitUntil("the recovery of node 1", func() bool { return f.Node(1).Core.Status().Shards[0].Role == core.RoleFollower })
+		f.waitUntil(
+			"the recovery of node 1",
+			func() bool { return f.Node(1).Core.Status().Shards[0].Role == core.RoleFollower },
+		)
 		f.RunFor(20 * time.Millisecond)
 		f.isolateNodes(1)
 		restartFromBackup(f.Node(2), backups[1])

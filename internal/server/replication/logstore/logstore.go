@@ -78,7 +78,8 @@ func load(fs vfs.FS, path string, logger *slog.Logger) (*Store, *raftlog.Disk, e
 // caused it. Pebble's own marker omits missing and truncated files.
 func classifyError(path string, err error) error {
 	errno, isSystemError := errors.AsType[syscall.Errno](err)
-	if !errors.Is(err, errLocked) && !errors.Is(err, raftlog.ErrCorrupt) && (!isSystemError || errno == syscall.ENOENT) {
+	if !errors.Is(err, errLocked) && !errors.Is(err, raftlog.ErrCorrupt) &&
+		(!isSystemError || errno == syscall.ENOENT) {
 		err = fmt.Errorf("%w: %w", raftlog.ErrCorrupt, err)
 	}
 	return fmt.Errorf("open %s: %w", path, err)
@@ -109,7 +110,10 @@ func (s *Store) readDisk() (*raftlog.Disk, error) {
 	}
 	var records []raftlog.Record
 	for valid := iterator.First(); valid; valid = iterator.Next() {
-		records = append(records, raftlog.Record{Key: bytes.Clone(iterator.Key()), Value: bytes.Clone(iterator.Value())})
+		records = append(
+			records,
+			raftlog.Record{Key: bytes.Clone(iterator.Key()), Value: bytes.Clone(iterator.Value())},
+		)
 	}
 	if err := iterator.Close(); err != nil {
 		return nil, err

@@ -12,7 +12,12 @@ func exportEntry(entry *raftpb.Entry) *schema.Entry {
 }
 
 func importEntry(entry *schema.Entry) *raftpb.Entry {
-	return &raftpb.Entry{Term: new(entry.Term), Index: new(entry.Index), Type: new(raftpb.EntryType(entry.Type)), Data: entry.Data}
+	return &raftpb.Entry{
+		Term:  new(entry.Term),
+		Index: new(entry.Index),
+		Type:  new(raftpb.EntryType(entry.Type)),
+		Data:  entry.Data,
+	}
 }
 
 // NewConfChange returns a change that carries the whole resulting

@@ -63,5 +63,7 @@ func (l *Log) Snapshot() (*raftpb.Snapshot, error) {
 
 func (l *Log) newConfState() *raftpb.ConfState {
 	replicas := l.snapshot.GetReplicas()
-	return raftpb.EnsureConfState(&raftpb.ConfState{Voters: slices.Clone(replicas.GetVoters()), Learners: slices.Clone(replicas.GetLearners())})
+	return raftpb.EnsureConfState(
+		&raftpb.ConfState{Voters: slices.Clone(replicas.GetVoters()), Learners: slices.Clone(replicas.GetLearners())},
+	)
 }

@@ -23,7 +23,10 @@ func TestOnlySyncedDataReachesTheKernel(t *testing.T) {
 		data     string
 		finish   func() error
 		expected string
-	}{{"a", hintSync, ""}, {"b", file.Sync, "ab"}, {"c", file.SyncData, "abc"}, {"d", hintSync, "abc"}, {"e", file.Close, "abcde"}} {
+	}{
+		{"a", hintSync, ""}, {"b", file.Sync, "ab"}, {"c", file.SyncData, "abc"}, {"d", hintSync, "abc"},
+		{"e", file.Close, "abcde"},
+	} {
 		_, err := file.Write([]byte(step.data))
 		require.NoError(t, err)
 		require.NoError(t, step.finish())

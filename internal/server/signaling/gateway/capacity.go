@@ -80,7 +80,10 @@ func (c *capacity) evictSilentSocket(now time.Time) bool {
 	if now.Sub(oldest.heardAt) < evictionTimeout {
 		return false
 	}
-	oldest.refuseService(overloadRetryAfter, fmt.Sprintf("the socket was silent for %v on a full node", evictionTimeout))
+	oldest.refuseService(
+		overloadRetryAfter,
+		fmt.Sprintf("the socket was silent for %v on a full node", evictionTimeout),
+	)
 	return true
 }
 

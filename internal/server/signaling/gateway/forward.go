@@ -63,7 +63,8 @@ func (s *Socket) forwardMessage(message *wire.ClientMessage, now time.Time) {
 			requests = append(requests, pending)
 		}
 	}
-	isUrgent := message.Hello != nil || slices.ContainsFunc(requests, (*pendingRequest).isUrgent) || message.Signal != nil
+	isUrgent := message.Hello != nil || slices.ContainsFunc(requests, (*pendingRequest).isUrgent) ||
+		message.Signal != nil
 	if message.Report != nil {
 		isUrgent = isUrgent || !message.Report.EqualVT(s.report)
 		s.report, s.reportedAt = message.Report, now
@@ -102,7 +103,12 @@ func (s *Socket) trackRequest(request *wire.Request, now time.Time) *pendingRequ
 		return nil
 	}
 	if len(s.pending) == maxPendingRequestCount {
-		s.sendReply(request, wire.Result_RETRY_LATER, overloadRetryAfter, fmt.Sprintf("the socket has %d unanswered requests", len(s.pending)))
+		s.sendReply(
+			request,
+			wire.Result_RETRY_LATER,
+			overloadRetryAfter,
+			fmt.Sprintf("the socket has %d unanswered requests", len(s.pending)),
+		)
 		return nil
 	}
 	pending := &pendingRequest{retry: retry{deadline: now.Add(replyTimeout)}, request: request, receivedAt: now}
@@ -164,7 +170,12 @@ func (s *Socket) resendUnanswered(now time.Time) {
 	for _, pending := range s.pending {
 		if pending.hasExpired(now) {
 			s.gateway.stats.UnavailableReplies++
-			s.sendReply(pending.request, wire.Result_UNAVAILABLE, resendInterval, fmt.Sprintf("the registry did not answer within %v", replyTimeout))
+			s.sendReply(
+				pending.request,
+				wire.Result_UNAVAILABLE,
+				resendInterval,
+				fmt.Sprintf("the registry did not answer within %v", replyTimeout),
+			)
 			continue
 		}
 		if kept = append(kept, pending); s.isResendDue(&pending.retry, now) {
@@ -191,6 +202,11 @@ func (s *Socket) findPendingIndex(requestID uint64) int {
 }
 
 func (s *Socket) sendReply(request *wire.Request, result wire.Result, delay time.Duration, message string) {
-	reply := &wire.Reply{RequestId: request.Id, Result: result, DelayMs: nodewire.ToMilliseconds(delay), Message: message}
+	reply := &wire.Reply{
+		RequestId: request.Id,
+		Result:    result,
+		DelayMs:   nodewire.ToMilliseconds(delay),
+		Message:   message,
+	}
 	s.sendMessage(&wire.ServerMessage{Reply: reply})
 }

@@ -11,7 +11,9 @@ import (
 
 func TestOnlySavedRangesWaitForTick(t *testing.T) {
 	save := registrytest.NewSave(1, 0, 1)
-	for _, change := range []*wire.TransferChange{save, registrytest.NewOffer(1), {Id: 1, State: wire.TransferState_TRANSFER_FINALIZING}} {
+	for _, change := range []*wire.TransferChange{
+		save, registrytest.NewOffer(1), {Id: 1, State: wire.TransferState_TRANSFER_FINALIZING},
+	} {
 		f := newFixture(t, Config{})
 		request := registrytest.NewChanges(change)
 		request.Id = 1

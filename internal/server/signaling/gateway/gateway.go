@@ -83,7 +83,8 @@ type Config struct {
 	// FirstSocketID must be random, so that a delivery for a socket of the node's
 	// previous run reaches no socket of this run.
 	FirstSocketID uint64
-	// MaxSocketCount limits the sockets with a hello, and separately those without. It defaults to DefaultMaxSocketCount.
+	// MaxSocketCount limits the sockets with a hello, and separately those without. It defaults to
+	// DefaultMaxSocketCount.
 	MaxSocketCount int
 	// ResumeRate is also the burst size. It defaults to DefaultResumeRate.
 	ResumeRate int
@@ -163,7 +164,10 @@ func (g *Gateway) OpenSocket(conn Conn) *Socket {
 	if g.isShutDown {
 		s.refuseForShutdown()
 	} else if len(g.sockets)-g.capacity.sockets.Len() > g.config.MaxSocketCount {
-		s.refuseService(fullRetryAfter, fmt.Sprintf("the node is at its limit of %d sockets without a hello", g.config.MaxSocketCount))
+		s.refuseService(
+			fullRetryAfter,
+			fmt.Sprintf("the node is at its limit of %d sockets without a hello", g.config.MaxSocketCount),
+		)
 	}
 	return s
 }

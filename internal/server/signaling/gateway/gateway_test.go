@@ -77,7 +77,10 @@ func (f *fixture) attachToSession(sessionID string, isSessionKnown bool) *fakePe
 	require.NoError(f.t, err)
 	p := f.openSocket()
 	p.sendMessage(&wire.ClientMessage{Hello: &wire.Hello{
-		ProtocolVersion: wire.ProtocolVersion, Token: issued, Instance: registrytest.NewInstance(1), SessionKnown: isSessionKnown,
+		ProtocolVersion: wire.ProtocolVersion,
+		Token:           issued,
+		Instance:        registrytest.NewInstance(1),
+		SessionKnown:    isSessionKnown,
 	}})
 	f.HandleDelivery(firstLeader, &nodewire.Delivery{SocketId: p.socket.id, Attached: true})
 	clear(f.forwards)
@@ -217,7 +220,9 @@ func TestUrgentRequestSendsOnlyItsSocketsBatchedSaves(t *testing.T) {
 	f := newFixture(t, Config{})
 	urgent, other := f.connectPeer(), f.connectPeer()
 	for _, p := range []*fakePeer{urgent, other} {
-		p.sendMessage(&wire.ClientMessage{Requests: []*wire.Request{registrytest.NewChanges(registrytest.NewSave(1, 0, 1))}})
+		p.sendMessage(
+			&wire.ClientMessage{Requests: []*wire.Request{registrytest.NewChanges(registrytest.NewSave(1, 0, 1))}},
+		)
 	}
 	require.Empty(t, f.forwards)
 

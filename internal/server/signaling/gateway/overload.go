@@ -17,7 +17,8 @@ const (
 	// baselineDrift is the most that a baseline rises per window, so that it does not follow a growing
 	// queue. sheddingDrift replaces it while shedding: a delay that persists then is a longer route.
 	baselineDrift, sheddingDrift = time.Millisecond, 10 * time.Millisecond
-	// overloadWindowCount is the number of consecutive slow windows that mean overload. One pause of the process does not.
+	// overloadWindowCount is the number of consecutive slow windows that mean overload. One pause of the process does
+	// not.
 	overloadWindowCount = 3
 	// minCooldown is how long after an overload no session is created. It doubles up to maxCooldown
 	// if the overload returns within maxCooldown, and after a time without a save delay.

@@ -71,7 +71,9 @@ func TestOverloadDelaysOnlySaves(t *testing.T) {
 	f, p := newLoadedFixture(t, minSheddingSocketCount)
 	p.runWindows(overloadWindowCount, slowCommit, slowCommit, slowCommit)
 	clear(f.forwards)
-	p.sendMessage(&wire.ClientMessage{Requests: []*wire.Request{registrytest.NewChanges(registrytest.NewSave(1, 0, 1))}})
+	p.sendMessage(
+		&wire.ClientMessage{Requests: []*wire.Request{registrytest.NewChanges(registrytest.NewSave(1, 0, 1))}},
+	)
 	p.sendRequest(1)
 	p.deliverReply(wire.Result_APPLIED)
 	f.advanceTime(overloadSaveDelay - TickInterval)
@@ -87,10 +89,12 @@ func TestFaultsWithoutOverloadShedNothing(t *testing.T) {
 		socketCount, windowCount int
 		latencies                []time.Duration
 	}{
-		"one slow leader":           {minSheddingSocketCount, 5, []time.Duration{fastCommit, fastCommit, slowCommit}},
-		"one slow, others idle":     {minSheddingSocketCount, 5, []time.Duration{slowCommit}},
-		"one pause":                 {minSheddingSocketCount, 1, []time.Duration{slowCommit, slowCommit, slowCommit}},
-		"slow leaders, few sockets": {minSheddingSocketCount - 1, 5, []time.Duration{slowCommit, slowCommit, slowCommit}},
+		"one slow leader":       {minSheddingSocketCount, 5, []time.Duration{fastCommit, fastCommit, slowCommit}},
+		"one slow, others idle": {minSheddingSocketCount, 5, []time.Duration{slowCommit}},
+		"one pause":             {minSheddingSocketCount, 1, []time.Duration{slowCommit, slowCommit, slowCommit}},
+		"slow leaders, few sockets": {
+			minSheddingSocketCount - 1, 5, []time.Duration{slowCommit, slowCommit, slowCommit},
+		},
 	} {
 		f, p := newLoadedFixture(t, fault.socketCount)
 		p.runWindows(fault.windowCount, fault.latencies...)

@@ -28,7 +28,8 @@ func newMalformedError(format string, arguments ...any) *wire.SocketError {
 func parseMessage(payload []byte, isFirst bool) (*wire.ClientMessage, *wire.SocketError) {
 	if len(payload) > wire.MaxClientMessageSize {
 		return nil, &wire.SocketError{
-			Code: wire.ErrorCode_MESSAGE_TOO_LARGE, Message: fmt.Sprintf("the message exceeds %d bytes", wire.MaxClientMessageSize),
+			Code:    wire.ErrorCode_MESSAGE_TOO_LARGE,
+			Message: fmt.Sprintf("the message exceeds %d bytes", wire.MaxClientMessageSize),
 		}
 	}
 	message := new(wire.ClientMessage)
@@ -39,7 +40,11 @@ func parseMessage(payload []byte, isFirst bool) (*wire.ClientMessage, *wire.Sock
 		return nil, newMalformedError("the first message of a socket, and no other, must have a hello")
 	}
 	if len(message.Requests) > maxPendingRequestCount {
-		return nil, newMalformedError("the message has %d requests, limit %d", len(message.Requests), maxPendingRequestCount)
+		return nil, newMalformedError(
+			"the message has %d requests, limit %d",
+			len(message.Requests),
+			maxPendingRequestCount,
+		)
 	}
 	if isFirst {
 		if socketError := validateHello(message.Hello); socketError != nil {
@@ -87,12 +92,17 @@ func checkRepeatedChanges(request *wire.Request) error {
 func validateSignal(signal *wire.Signal) *wire.SocketError {
 	descriptions := slices.Concat(signal.GetDescriptions(), signal.GetAcknowledgements())
 	if len(descriptions) > maxDescriptionCount {
-		return newMalformedError("the signal has %d descriptions and acknowledgements, limit %d", len(descriptions), maxDescriptionCount)
+		return newMalformedError(
+			"the signal has %d descriptions and acknowledgements, limit %d",
+			len(descriptions),
+			maxDescriptionCount,
+		)
 	}
 	for _, description := range descriptions {
 		if size := len(description.Payload); size > wire.MaxDescriptionSize {
 			return &wire.SocketError{
-				Code: wire.ErrorCode_MESSAGE_TOO_LARGE, Message: fmt.Sprintf("a description has %d bytes, limit %d", size, wire.MaxDescriptionSize),
+				Code:    wire.ErrorCode_MESSAGE_TOO_LARGE,
+				Message: fmt.Sprintf("a description has %d bytes, limit %d", size, wire.MaxDescriptionSize),
 			}
 		}
 		if max(len(description.IceUfrag), len(description.IcePassword)) > maxCredentialSize {

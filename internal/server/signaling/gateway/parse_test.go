@@ -16,7 +16,10 @@ func TestInstanceWithLargeUnknownFieldIsRefused(t *testing.T) {
 	hello := &wire.Hello{ProtocolVersion: wire.ProtocolVersion, Instance: instance}
 	require.Nil(t, validateHello(hello))
 
-	unknownField := protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, maxInstanceSize))
+	unknownField := protowire.AppendBytes(
+		protowire.AppendTag(nil, 99, protowire.BytesType),
+		make([]byte, maxInstanceSize),
+	)
 	require.NoError(t, instance.UnmarshalVT(unknownField))
 	require.Equal(t, wire.ErrorCode_MESSAGE_MALFORMED, validateHello(hello).GetCode())
 }

@@ -128,7 +128,10 @@ func (s *Socket) acceptHello(hello *wire.Hello, now time.Time) bool {
 	}
 	// Only valid tokens count, so that others cannot use up the limit.
 	if !g.resumeLimiter.AllowN(now, 1) {
-		s.refuseService(overloadRetryAfter, fmt.Sprintf("the node is at its limit of %d hellos per second", g.config.ResumeRate))
+		s.refuseService(
+			overloadRetryAfter,
+			fmt.Sprintf("the node is at its limit of %d hellos per second", g.config.ResumeRate),
+		)
 		return false
 	}
 	owner.evictExcessSocket()
@@ -193,7 +196,10 @@ func (s *Socket) handleTimer(now time.Time) {
 	case now.Sub(s.heardAt) >= idleTimeout:
 		s.Close()
 	case s.attachment != nil && s.attachment.hasExpired(now) && !s.gateway.overload.isOverloaded:
-		s.refuseService(overloadRetryAfter, fmt.Sprintf("the registry has not answered this node for %v", attachTimeout))
+		s.refuseService(
+			overloadRetryAfter,
+			fmt.Sprintf("the registry has not answered this node for %v", attachTimeout),
+		)
 	default:
 		s.resendUnanswered(now)
 		s.gateway.timers.Schedule(&s.timer, s.heardAt.Add(idleTimeout))

@@ -66,12 +66,21 @@ func (a *admitter) grantIfDue(startedAt time.Time) {
 		}
 		for _, grant := range a.queue.Admit(now) {
 			leader.admissionCount++
-			a.sendDecision(leader.replicas[leader.getShardID(grant.SessionID)].leaderID, grant.SessionID, wire.Result_APPLIED, 0)
+			a.sendDecision(
+				leader.replicas[leader.getShardID(grant.SessionID)].leaderID,
+				grant.SessionID,
+				wire.Result_APPLIED,
+				0,
+			)
 		}
 	})
 }
 
 func (a *admitter) sendDecision(to core.NodeID, sessionID string, result wire.Result, delay time.Duration) {
-	decision := &nodewire.AdmissionDecision{SessionId: sessionID, Result: result, DelayMs: nodewire.ToMilliseconds(delay)}
+	decision := &nodewire.AdmissionDecision{
+		SessionId: sessionID,
+		Result:    result,
+		DelayMs:   nodewire.ToMilliseconds(delay),
+	}
 	(&nodewire.LeaderMessage{AdmissionDecision: decision}).Send(a.shard.config.Network, to)
 }

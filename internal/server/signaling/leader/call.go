@@ -79,14 +79,21 @@ func (s *session) buildSummary() *nodewire.SessionSummary {
 }
 
 func (s *session) buildDetail() *nodewire.SessionDetail {
-	detail := &nodewire.SessionDetail{Summary: s.buildSummary(), State: s.state.CloneWithHistory(), Shard: uint32(s.shard.id)}
+	detail := &nodewire.SessionDetail{
+		Summary: s.buildSummary(),
+		State:   s.state.CloneWithHistory(),
+		Shard:   uint32(s.shard.id),
+	}
 	for _, placement := range detail.State.Placements {
 		placement.Config.Username, placement.Config.Password, placement.IceUfrag, placement.IcePassword = "", "", "", ""
 	}
 	now := s.shard.config.Clock.Now()
 	for _, role := range roles {
 		detail.Peers = append(detail.Peers, &nodewire.PeerPresence{
-			Role: role, Reachable: s.isReachable(role, now), Gateway: uint64(s.getPeer(role).socket.gateway), Report: s.getReport(role, now),
+			Role:      role,
+			Reachable: s.isReachable(role, now),
+			Gateway:   uint64(s.getPeer(role).socket.gateway),
+			Report:    s.getReport(role, now),
 		})
 	}
 	return detail

@@ -93,7 +93,12 @@ func (p *Policy) applyDefaults() {
 // ValidateLimits returns an error if a value is outside its limits.
 func (p Policy) ValidateLimits() error {
 	if p.applyDefaults(); min(p.IdleTimeout, p.Retention) < wire.HealthLease {
-		return fmt.Errorf("leader: idle timeout %v and retention %v must be at least %v", p.IdleTimeout, p.Retention, wire.HealthLease)
+		return fmt.Errorf(
+			"leader: idle timeout %v and retention %v must be at least %v",
+			p.IdleTimeout,
+			p.Retention,
+			wire.HealthLease,
+		)
 	}
 	return p.Admission.Validate()
 }

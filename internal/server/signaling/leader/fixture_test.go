@@ -53,11 +53,21 @@ func newFixture(t *testing.T, policy Policy) *fixture {
 	keys, err := token.NewKeySet(token.Key{ID: "test", Secret: make([]byte, token.MinSecretBytes)})
 	require.NoError(t, err)
 	f := &fixture{t: t, now: time.Unix(1e9, 0), keys: keys, leaders: map[core.NodeID]*Leader{}, relays: newFakeRelays()}
-	f.gateway = gateway.New(gateway.Config{ShardCount: shardCount, Keys: keys, Network: fakeNode{f, gatewayNode}, Clock: f})
+	f.gateway = gateway.New(
+		gateway.Config{ShardCount: shardCount, Keys: keys, Network: fakeNode{f, gatewayNode}, Clock: f},
+	)
 	for _, id := range []core.NodeID{1, 2} {
 		f.leaders[id], err = New(Config{
-			Policy: policy, ShardCount: shardCount, Log: fakeNode{f, id}, Network: fakeNode{f, id}, Relays: f.relays, Clock: f,
-			Random: rand.NewChaCha8([32]byte{byte(id)}), OnEvent: func(event Event) { f.events = append(f.events, event) },
+			Policy:     policy,
+			ShardCount: shardCount,
+			Log:        fakeNode{f, id},
+			Network:    fakeNode{f, id},
+			Relays:     f.relays,
+			Clock:      f,
+			Random: rand.NewChaCha8(
+				[32]byte{byte(id)},
+			),
+			OnEvent: func(event Event) { f.events = append(f.events, event) },
 		})
 		require.NoError(t, err)
 		for shard := range core.ShardID(shardCount) {

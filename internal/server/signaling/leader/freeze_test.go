@@ -14,7 +14,10 @@ import (
 
 // newFreeze returns a freeze that ends now.
 func (p *fakePeer) newFreeze(duration time.Duration) *wire.Freeze {
-	return &wire.Freeze{StartedAtMs: p.getClockMs() - duration.Milliseconds(), DurationMs: uint32(duration.Milliseconds())}
+	return &wire.Freeze{
+		StartedAtMs: p.getClockMs() - duration.Milliseconds(),
+		DurationMs:  uint32(duration.Milliseconds()),
+	}
 }
 
 func (p *fakePeer) reportFreezes(freezes ...*wire.Freeze) wire.Result {

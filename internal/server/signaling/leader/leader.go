@@ -121,7 +121,11 @@ func (l *Leader) HandleLeaderChange(id core.ShardID, node core.NodeID) {
 func (l *Leader) HandleMessage(from core.NodeID, message *nodewire.LeaderMessage) {
 	now := l.config.Clock.Now()
 	for _, forward := range message.Forwards {
-		l.dispatchMessage(l.getShardID(forward.Socket.GetSessionId()), now, func(s *shard) { s.handleForward(from, forward, now) })
+		l.dispatchMessage(
+			l.getShardID(forward.Socket.GetSessionId()),
+			now,
+			func(s *shard) { s.handleForward(from, forward, now) },
+		)
 	}
 	if request := message.AdmissionRequest; request != nil {
 		l.dispatchMessage(nodewire.AdmissionShard, now, func(*shard) { l.admitter.handleRequest(from, request) })

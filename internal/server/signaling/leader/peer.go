@@ -40,7 +40,10 @@ func (s *shard) deliver(socket socketAddress, delivery *nodewire.Delivery) {
 }
 
 func (s *shard) sendError(socket socketAddress, code wire.ErrorCode, message string) {
-	s.deliver(socket, &nodewire.Delivery{Message: &wire.ServerMessage{Error: &wire.SocketError{Code: code, Message: message}}})
+	s.deliver(
+		socket,
+		&nodewire.Delivery{Message: &wire.ServerMessage{Error: &wire.SocketError{Code: code, Message: message}}},
+	)
 }
 
 // handleForward serves a current instance from memory, and registers any other first.
@@ -69,7 +72,10 @@ func (s *shard) handleForward(gateway core.NodeID, forward *nodewire.Forward, re
 		case result.Error == wire.ErrorCode_SESSION_NOT_FOUND && !identity.SessionKnown:
 			// This node's clock may be wrong, so the error must let the peer retry.
 			s.sendError(socket, wire.ErrorCode_TOKEN_EXPIRED, fmt.Sprintf(
-				"the session does not exist, and a token that is %v old cannot create it, limit %v", tokenAge.Round(time.Second), s.config.Retention))
+				"the session does not exist, and a token that is %v old cannot create it, limit %v",
+				tokenAge.Round(time.Second),
+				s.config.Retention,
+			))
 		case result.Error != wire.ErrorCode_NO_ERROR:
 			s.sendError(socket, result.Error, result.Message)
 		default:
@@ -110,7 +116,12 @@ func (s *shard) serveForward(socket socketAddress, forward *nodewire.Forward, re
 			return true
 		}
 		for _, pending := range forward.Requests {
-			session.finishRequest(newRequest(socket, forward, pending, receivedAt), wire.Result_STALE, 0, "the session has ended")
+			session.finishRequest(
+				newRequest(socket, forward, pending, receivedAt),
+				wire.Result_STALE,
+				0,
+				"the session has ended",
+			)
 		}
 	default:
 		return false
@@ -148,7 +159,8 @@ func (s *session) handleForward(socket socketAddress, forward *nodewire.Forward,
 		s.expertHealthyAt = sender.reportedAt
 	}
 	// A request's reply carries the update, and a signal is no occasion for one.
-	needsUpdate := forward.Attach || sender.socket != previousSocket || len(forward.Requests) == 0 && forward.Signal == nil
+	needsUpdate := forward.Attach || sender.socket != previousSocket ||
+		len(forward.Requests) == 0 && forward.Signal == nil
 	if needsUpdate && !s.sendMissingChanges(socket, forward) {
 		sender.socketClosed(socket)
 		return

@@ -36,7 +36,10 @@ func (f *fixture) connectPeer(sessionID string, role token.Role) *fakePeer {
 	issued, err := f.keys.Issue(sessionID, role, f.GetWallTime(), time.Hour)
 	require.NoError(f.t, err)
 	instance := registrytest.NewInstance(uint64(len(f.peers) + 1))
-	return f.openSocket(sessionID, &wire.Hello{ProtocolVersion: wire.ProtocolVersion, Token: issued, Instance: instance})
+	return f.openSocket(
+		sessionID,
+		&wire.Hello{ProtocolVersion: wire.ProtocolVersion, Token: issued, Instance: instance},
+	)
 }
 
 func (f *fixture) openSocket(sessionID string, hello *wire.Hello) *fakePeer {

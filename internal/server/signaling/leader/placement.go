@@ -17,7 +17,8 @@ const credentialSize = 16
 // It returns the relays that failed the session, if the command applies.
 func (s *session) placePaths(command *registry.PeerRequest) (failedRelayIDs []string) {
 	begin, add := command.Request.GetBeginAttempt(), command.Request.GetAddPath()
-	if step := begin.GetStep(); step == wire.Step_PATH_RESTART || step == wire.Step_REJOIN || add.GetKind() == wire.PathKind_DIRECT {
+	if step := begin.GetStep(); step == wire.Step_PATH_RESTART || step == wire.Step_REJOIN ||
+		add.GetKind() == wire.PathKind_DIRECT {
 		command.StunUrls = s.shard.config.Relays.ListSTUNURLs()
 	}
 	if command.Admitted {
@@ -29,7 +30,9 @@ func (s *session) placePaths(command *registry.PeerRequest) (failedRelayIDs []st
 	// The loser of a race must not count against the relay's headroom.
 	if begin.UsePath != 0 && s.state.CheckRequest(command).Code == wire.Result_APPLIED {
 		// Without current rates the path keeps those of its placement; the relay still enforces its limit.
-		if placement, err := s.shard.config.Relays.Activate(s.state.FindPlacement(begin.UsePath).Config.RelayId); err == nil {
+		if placement, err := s.shard.config.Relays.Activate(
+			s.state.FindPlacement(begin.UsePath).Config.RelayId,
+		); err == nil {
 			command.RelayRates = convertRates(placement)
 		}
 	}
@@ -58,7 +61,10 @@ func (s *session) placeRelayPath(command *registry.PeerRequest, request pool.Req
 	}
 	command.RelayRates = convertRates(chosen)
 	command.Relay = &registry.Placement{RelayIncarnation: chosen.Incarnation, Config: &wire.PathConfig{
-		RelayId: chosen.RelayID, ServerUrls: chosen.URLs, Username: s.generateCredential(), Password: s.generateCredential(),
+		RelayId:    chosen.RelayID,
+		ServerUrls: chosen.URLs,
+		Username:   s.generateCredential(),
+		Password:   s.generateCredential(),
 	}}
 }
 
@@ -82,10 +88,17 @@ func (s *session) storeCredentials(description *wire.Description) {
 	if placement.Config.Kind != wire.PathKind_RELAY || description.IceUfrag == "" || isStored {
 		return
 	}
-	credentials := &wire.Description{Path: description.Path, IceUfrag: description.IceUfrag, IcePassword: description.IcePassword}
-	s.shard.proposeCommand(&registry.Command{SessionId: s.state.Id, SetCredentials: credentials}, func(registry.Result, error) {
-		s.updateReservation()
-	})
+	credentials := &wire.Description{
+		Path:        description.Path,
+		IceUfrag:    description.IceUfrag,
+		IcePassword: description.IcePassword,
+	}
+	s.shard.proposeCommand(
+		&registry.Command{SessionId: s.state.Id, SetCredentials: credentials},
+		func(registry.Result, error) {
+			s.updateReservation()
+		},
+	)
 }
 
 func (s *session) updateReservation() {
@@ -105,8 +118,14 @@ func (s *session) buildReservation() pool.Reservation {
 		placement := s.state.FindPlacement(path.Id)
 		config := placement.Config
 		reservation.Paths = append(reservation.Paths, pool.Path{
-			ID: path.Id, RelayID: config.RelayId, Username: config.Username, Password: config.Password,
-			Standby: !path.InUse, RateCap: int64(path.MaxRate), ICEUfrag: placement.IceUfrag, ICEPassword: placement.IcePassword,
+			ID:          path.Id,
+			RelayID:     config.RelayId,
+			Username:    config.Username,
+			Password:    config.Password,
+			Standby:     !path.InUse,
+			RateCap:     int64(path.MaxRate),
+			ICEUfrag:    placement.IceUfrag,
+			ICEPassword: placement.IcePassword,
 		})
 	}
 	return reservation

@@ -45,5 +45,6 @@ func (s *session) refusesGrowth(request *wire.Request) bool {
 		return false
 	}
 	intent, hasRanges := request.GetSetIntent(), func(change *wire.TransferChange) bool { return len(change.Saved) > 0 }
-	return intent.SizeVT() >= longIntentSize || slices.ContainsFunc(request.GetChangeTransfers().GetChanges(), hasRanges)
+	return intent.SizeVT() >= longIntentSize ||
+		slices.ContainsFunc(request.GetChangeTransfers().GetChanges(), hasRanges)
 }

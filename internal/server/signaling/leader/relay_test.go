@@ -91,8 +91,12 @@ func TestFallbackActivatesStandbyAndThenAvoidsItsRelay(t *testing.T) {
 func TestExpertCredentialsReachRelayAndSurviveFailover(t *testing.T) {
 	f := newFixture(t, Policy{})
 	field, expert := f.joinSession()
-	expert.sendMessage(&wire.ClientMessage{Signal: &wire.Signal{Descriptions: []*wire.Description{{Path: 2, IceUfrag: "expert"}}}})
-	field.sendMessage(&wire.ClientMessage{Signal: &wire.Signal{Descriptions: []*wire.Description{{Path: 2, IceUfrag: "field"}}}})
+	expert.sendMessage(
+		&wire.ClientMessage{Signal: &wire.Signal{Descriptions: []*wire.Description{{Path: 2, IceUfrag: "expert"}}}},
+	)
+	field.sendMessage(
+		&wire.ClientMessage{Signal: &wire.Signal{Descriptions: []*wire.Description{{Path: 2, IceUfrag: "field"}}}},
+	)
 	require.Equal(t, "expert", f.relays.reservations[field.sessionID].Paths[0].ICEUfrag)
 	f.electLeader(sessionShard, 2)
 	require.Equal(t, "expert", f.relays.reservations[field.sessionID].Paths[0].ICEUfrag)
@@ -104,9 +108,13 @@ func TestPathRetirement(t *testing.T) {
 		duration      time.Duration
 		isRetired     bool
 	}{
-		"relay drains":            {pool.Status{Alive: true, Draining: true}, pool.Status{Alive: true}, relayPollInterval, true},
-		"relay restarts":          {pool.Status{Alive: true, Incarnation: 2}, pool.Status{}, relayPollInterval, true},
-		"relay dies":              {pool.Status{}, pool.Status{Alive: true}, relayLossTimeout + relayPollInterval, true},
+		"relay drains": {
+			pool.Status{Alive: true, Draining: true}, pool.Status{Alive: true}, relayPollInterval, true,
+		},
+		"relay restarts": {pool.Status{Alive: true, Incarnation: 2}, pool.Status{}, relayPollInterval, true},
+		"relay dies": {
+			pool.Status{}, pool.Status{Alive: true}, relayLossTimeout + relayPollInterval, true,
+		},
 		"relay reconnects":        {pool.Status{}, pool.Status{Alive: true}, relayLossTimeout / 2, false},
 		"other relay dies":        {pool.Status{Alive: true}, pool.Status{}, time.Minute, false},
 		"leader loses all relays": {pool.Status{}, pool.Status{}, time.Minute, false},

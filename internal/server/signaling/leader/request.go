@@ -31,10 +31,20 @@ type request struct {
 	needsQueuedReply bool
 }
 
-func newRequest(socket socketAddress, forward *nodewire.Forward, pending *nodewire.PendingRequest, receivedAt time.Time) *request {
+func newRequest(
+	socket socketAddress,
+	forward *nodewire.Forward,
+	pending *nodewire.PendingRequest,
+	receivedAt time.Time,
+) *request {
 	return &request{
-		command: &registry.PeerRequest{Role: forward.Socket.Role, InstanceId: forward.Socket.Instance.GetId(), Request: pending.Request},
-		socket:  socket, since: receivedAt.Add(-nodewire.ToDuration(pending.AgeMs)),
+		command: &registry.PeerRequest{
+			Role:       forward.Socket.Role,
+			InstanceId: forward.Socket.Instance.GetId(),
+			Request:    pending.Request,
+		},
+		socket: socket,
+		since:  receivedAt.Add(-nodewire.ToDuration(pending.AgeMs)),
 	}
 }
 

@@ -88,7 +88,9 @@ func TestResumeWritesNothingAndOldSocketCannotRenewLease(t *testing.T) {
 	f.advanceTime(time.Second)
 	require.Equal(t, wire.Status_RECOVERING, old.getServerStatus())
 
-	expert.sendMessage(&wire.ClientMessage{Signal: &wire.Signal{Descriptions: []*wire.Description{{Path: 1}, {Path: 9}}}})
+	expert.sendMessage(
+		&wire.ClientMessage{Signal: &wire.Signal{Descriptions: []*wire.Description{{Path: 1}, {Path: 9}}}},
+	)
 	require.Equal(t, []*wire.Signal{{Descriptions: []*wire.Description{{Path: 1}}}}, resumed.signals)
 }
 
@@ -115,7 +117,8 @@ func FuzzClientMessage(fuzzer *testing.F) {
 	} {
 		request.Id, request.Epoch = 100, 1
 		signal := &wire.Signal{Descriptions: []*wire.Description{{Path: 2, IceUfrag: "ufrag"}}}
-		payload, err := (&wire.ClientMessage{Requests: []*wire.Request{request}, Report: &wire.Report{Epoch: 1}, Signal: signal}).MarshalVT()
+		payload, err := (&wire.ClientMessage{Requests: []*wire.Request{request}, Report: &wire.Report{Epoch: 1},
+			Signal: signal}).MarshalVT()
 		require.NoError(fuzzer, err)
 		fuzzer.Add(payload)
 	}

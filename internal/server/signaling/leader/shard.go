@@ -47,8 +47,16 @@ type shard struct {
 func newShard(leader *Leader, id core.ShardID, term uint64, replica *registry.Registry) *shard {
 	now := leader.config.Clock.Now()
 	s := &shard{
-		leader: leader, config: &leader.config, id: id, term: term, registry: replica, sweptAt: now, batch: newProposalBatch(leader.config.Clock),
-		sessions: map[string]*session{}, submitted: map[string]*session{}, relayUsers: map[relayKey]map[string]*session{},
+		leader:     leader,
+		config:     &leader.config,
+		id:         id,
+		term:       term,
+		registry:   replica,
+		sweptAt:    now,
+		batch:      newProposalBatch(leader.config.Clock),
+		sessions:   map[string]*session{},
+		submitted:  map[string]*session{},
+		relayUsers: map[relayKey]map[string]*session{},
 	}
 	var reservations []pool.Reservation
 	for _, sessionID := range replica.ListSessionIDs() {
@@ -78,7 +86,10 @@ func (s *shard) proposeCommand(command *registry.Command, done func(registry.Res
 	command.TimeMs = s.config.Clock.GetWallTime().UnixMilli()
 	command.RecordEvents = s.config.RecordEvents
 	sessionID, encoded := command.SessionId, command.Encode()
-	s.batch.addProposal(func() { s.appendToLog(sessionID, encoded, done) }, nodewire.IsDeferrable(command.Request.GetRequest()))
+	s.batch.addProposal(
+		func() { s.appendToLog(sessionID, encoded, done) },
+		nodewire.IsDeferrable(command.Request.GetRequest()),
+	)
 }
 
 func (s *shard) appendToLog(sessionID string, encoded []byte, done func(registry.Result, error)) {

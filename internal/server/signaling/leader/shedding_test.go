@@ -17,9 +17,17 @@ func TestSheddingSparesNewInstancesOfExistingSessions(t *testing.T) {
 	waiting := f.connectPeer(f.newSessionID(), token.RoleField)
 	registerExpert := func(sessionID string, shedding nodewire.Shedding) (isRegistered bool) {
 		previousCount := f.commitCount
-		f.leaders[1].HandleMessage(gatewayNode, &nodewire.LeaderMessage{Forwards: []*nodewire.Forward{{Socket: &nodewire.Socket{
-			Id: 99, SessionId: sessionID, Role: wire.Role_EXPERT, Instance: registrytest.NewInstance(99), TokenIssuedAt: f.now.Unix(), Shedding: shedding,
-		}}}})
+		f.leaders[1].HandleMessage(
+			gatewayNode,
+			&nodewire.LeaderMessage{Forwards: []*nodewire.Forward{{Socket: &nodewire.Socket{
+				Id:            99,
+				SessionId:     sessionID,
+				Role:          wire.Role_EXPERT,
+				Instance:      registrytest.NewInstance(99),
+				TokenIssuedAt: f.now.Unix(),
+				Shedding:      shedding,
+			}}}},
+		)
 		f.runTasks()
 		return f.commitCount > previousCount
 	}

@@ -22,7 +22,9 @@ func isHealthyOrPaused(status wire.Status) bool {
 // isStalled reports whether a recovery attempt is open or a peer reports a stall.
 func (s *session) isStalled(now time.Time) bool {
 	for _, role := range roles {
-		if status := s.getReport(role, now).GetStatus(); status == wire.Status_RECOVERING || status == wire.Status_DEGRADED {
+		if status := s.getReport(role, now).
+			GetStatus(); status == wire.Status_RECOVERING ||
+			status == wire.Status_DEGRADED {
 			return true
 		}
 	}
@@ -122,7 +124,8 @@ func (s *session) updateStatus(now time.Time) {
 	s.shard.statusCounts[s.status]++
 	previous := s.announcedStatus
 	// A new leader lacks reports until the gateways resend them, which is no event of the session.
-	if s.status == previous || s.reason == wire.Reason_LEASE_EXPIRED && !s.hasPassed(s.loadedAt.Add(wire.HealthLease), now) {
+	if s.status == previous ||
+		s.reason == wire.Reason_LEASE_EXPIRED && !s.hasPassed(s.loadedAt.Add(wire.HealthLease), now) {
 		return
 	}
 	s.announcedStatus = s.status

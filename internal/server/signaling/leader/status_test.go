@@ -55,7 +55,9 @@ func TestHealthNeedsBothReportsUnderRecoveredEpoch(t *testing.T) {
 func TestWorseReportWins(t *testing.T) {
 	f := newFixture(t, Policy{})
 	field, _ := f.joinSession()
-	for _, status := range []wire.Status{wire.Status_PAUSED, wire.Status_RECOVERING, wire.Status_DEGRADED, wire.Status_HEALTHY} {
+	for _, status := range []wire.Status{
+		wire.Status_PAUSED, wire.Status_RECOVERING, wire.Status_DEGRADED, wire.Status_HEALTHY,
+	} {
 		field.sendReport(status)
 		require.Equal(t, status, field.getServerStatus())
 	}

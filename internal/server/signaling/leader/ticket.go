@@ -159,7 +159,10 @@ func (s *session) sendTicket(now time.Time) {
 
 func (s *session) sendAdmissionRequest(request *nodewire.AdmissionRequest) {
 	request.SessionId = s.state.Id
-	(&nodewire.LeaderMessage{AdmissionRequest: request}).Send(s.shard.config.Network, s.shard.leader.getAdmissionLeader())
+	(&nodewire.LeaderMessage{AdmissionRequest: request}).Send(
+		s.shard.config.Network,
+		s.shard.leader.getAdmissionLeader(),
+	)
 }
 
 // handleDecision handles the admission leader's answer to the session's ticket.
