@@ -131,9 +131,6 @@ func (s *session) buildTicket(r *request, now time.Time) *ticket {
 	case r.isAttempt() && grant.Epoch == 0:
 		built.class = admission.ClassJoin
 	case r.isAttempt() || grant.FindPath(wire.PathID(grant.ActivePath)).GetRetired():
-	case grant.Epoch == 1 && grant.FindPath(wire.PathID(grant.ActivePath)).GetKind() == wire.PathKind_RELAY:
-		// The second standby completes a relayed session's join, so a stream of later joins must not starve it.
-		built.class, built.since = admission.ClassJoin, r.since.Add(-priorityAgeOffset)
 	case !s.isStalled(now):
 		built.class = admission.ClassStandby
 	case !isFieldReachable:
