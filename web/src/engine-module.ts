@@ -139,7 +139,7 @@ export interface EngineHost {
 }
 
 export type CreateEngine = (
-  config: EngineConfig & InstanceRecord,
+  config: EngineConfig & InstanceRecord & { firstUrl: string },
   host: EngineHost,
   store: Remote<SessionStore>,
 ) => Promise<Engine>;

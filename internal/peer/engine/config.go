@@ -22,7 +22,9 @@ type Config struct {
 	// Instance identifies this run and seeds its jitter.
 	Instance *wire.Instance
 	NodeURLs []string
-	Token    string
+	// FirstNodeURL is dialed first, if it is one of NodeURLs. A driver sets it when it has already begun that dial.
+	FirstNodeURL string
+	Token        string
 	// State is the last value passed to Output.SaveState by an earlier instance, or nil.
 	State  []byte
 	Video  VideoConfig

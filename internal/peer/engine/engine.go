@@ -133,6 +133,7 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 		engine.config.Tuning.Policy = ladder.New()
 	}
 	engine.source.SetStillContent(config.Video.StillContent)
+	engine.channel.SetFirstNode(config.FirstNodeURL)
 	engine.channel.KeepSilentSocket = config.Tuning.DisableSocketReplacement
 	engine.applyIntents()
 	for _, outgoing := range state.OutgoingFiles {

@@ -27,8 +27,9 @@ export class AudioReceiver {
     this.releasePackets();
   }
 
-  pictureDisplayed(capturedAt: number): void {
-    this.buffer?.pictureDisplayed(performance.now(), capturedAt / 1000);
+  /** Takes the capture time of a decoded picture, and returns the milliseconds until its sound plays. */
+  synchronizePicture(capturedAt: number): number {
+    return this.buffer?.synchronizePicture(performance.now(), capturedAt / 1000) ?? 0;
   }
 
   private releasePackets(): void {

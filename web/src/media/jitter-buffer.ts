@@ -57,8 +57,11 @@ export class JitterBuffer {
   /** `releasePacket` receives the packets in order, each with the local time at which it should play. */
   constructor(private readonly releasePacket: (payload: Uint8Array, playAt: number) => void) {}
 
-  pictureDisplayed(now: number, capturedAt: number): void {
+  /** Records a decoded picture, and returns the time until its sound plays, or 0 if there is no sound. */
+  synchronizePicture(now: number, capturedAt: number): number {
     this.videoTransits.addSample(now, now - capturedAt);
+    const hasSound = Math.abs(capturedAt - this.releasedUntil) < MAX_ADDED_DELAY_MS;
+    return hasSound ? capturedAt + this.deadlineTransit + DECODE_MARGIN_MS - now : 0;
   }
 
   addPacket(now: number, packet: AudioPacket): void {

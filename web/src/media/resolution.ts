@@ -9,6 +9,8 @@ const BITRATE_PER_PIXEL = 0.6;
 const SHARPNESS_FACTOR = 4;
 /** A larger size needs this much more than its bitrate. */
 const INCREASE_MARGIN = 1.2;
+/** While a call's first estimate rises, the size anticipates this much more, which saves the keyframes between. */
+const RAMP_UP_FACTOR = 1.6;
 /** A keyframe after an outage is planned small. It keeps the size unless its bitrate is short by more than this factor. */
 const KEYFRAME_TOLERANCE = 3;
 /** A change of size costs a keyframe, so the bitrate must call for it this long. */
@@ -28,6 +30,8 @@ export interface FrameSize {
 export class ResolutionSelector {
   private scale: number | undefined;
   private increaseDelayMs: number = INCREASE_DELAY_MS;
+  private firstBitrate: number | undefined;
+  private hasDecreased: boolean = false;
   private surplusMs: number = 0;
   private shortageMs: number = 0;
   private selectedAt: number = 0;
@@ -38,8 +42,10 @@ export class ResolutionSelector {
   ) {}
 
   selectSize(now: number, camera: FrameSize, bitrate: number, isKeyframe: boolean): FrameSize {
+    this.firstBitrate ??= bitrate;
+    const isRampingUp = !this.hasDecreased && bitrate > INCREASE_MARGIN * this.firstBitrate;
     const fitting = this.findScale(camera, bitrate);
-    const larger = this.findScale(camera, bitrate / INCREASE_MARGIN);
+    const larger = this.findScale(camera, bitrate * (isRampingUp ? RAMP_UP_FACTOR : 1 / INCREASE_MARGIN));
     let scale = Math.min(this.scale ?? fitting, this.findScale(camera, Infinity));
     const elapsedMs = Math.min(now - this.selectedAt, MAX_FRAME_INTERVAL_MS);
     this.selectedAt = now;
@@ -55,6 +61,7 @@ export class ResolutionSelector {
       scale = fitting;
     }
     if (scale !== this.scale) this.surplusMs = this.shortageMs = 0;
+    this.hasDecreased ||= scale < (this.scale ?? 0);
     this.scale = scale;
     // H.264 needs even dimensions.
     const scaleLength = (length: number): number => 2 * Math.max(Math.floor((length * scale) / 2), 1);

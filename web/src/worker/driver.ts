@@ -1,5 +1,6 @@
 import { proxy, transfer, wrap, type ProxyMarked, type Remote } from "comlink";
 import { LinkSet } from "../carrier/link-set.js";
+import { formatNodeUrl } from "../doctor/endpoints.js";
 import type { CapturedBlock } from "../media/audio-blocks.js";
 import { AudioReceiver } from "../media/audio-receiver.js";
 import { AudioSender } from "../media/audio-sender.js";
@@ -39,8 +40,6 @@ export class EngineDriver {
 
   async startEngine(options: DriverOptions): Promise<void> {
     const store = wrap<SessionStore>(options.storagePort);
-    const createEngine = await loadEngineModule(options.moduleUrl);
-    const record = await store.openSession(options.storageKey);
     this.stateWriter = new StateWriter((state: Uint8Array): Promise<void> => store.saveState(state));
     const { enterEngine, page, links } = this;
     const audioReceiver = new AudioReceiver(options.workletPort);
@@ -48,7 +47,17 @@ export class EngineDriver {
     this.videoSender = proxy(new VideoSender(enterEngine, options.config.video, page.sampleCamera));
     this.video = options.config.role === "field" ? this.videoSender : videoReceiver;
     const host = new WorkerHost(enterEngine, page, this.stateWriter, links, videoReceiver, audioReceiver);
-    this.loop = new EngineLoop(await createEngine({ ...options.config, ...record }, host, store), links.incoming);
+    const { urls } = options.config;
+    const firstUrl = urls[Math.floor(Math.random() * urls.length)] ?? "";
+    if (firstUrl) host.dialEarly(formatNodeUrl(firstUrl, "ws", "/v1/session"));
+    const [createEngine, record] = await Promise.all([
+      loadEngineModule(options.moduleUrl),
+      store.openSession(options.storageKey),
+    ]);
+    this.loop = new EngineLoop(
+      await createEngine({ ...options.config, ...record, firstUrl }, host, store),
+      links.incoming,
+    );
     const audioSender = new AudioSender(enterEngine, page.isMicrophoneLive);
     options.workletPort.onmessage = ({ data }: MessageEvent<CapturedBlock>): void => audioSender.sendBlock(data);
     self.addEventListener("rtctransform", (event: Event): void =>
@@ -125,8 +134,7 @@ export class EngineDriver {
       void pictureChanged();
     });
     return new VideoReceiver(this.enterEngine, (picture: VideoFrame): void => {
-      audio.pictureDisplayed(picture.timestamp);
-      writer.writePicture(picture);
+      writer.schedulePicture(picture, audio.synchronizePicture(picture.timestamp));
     });
   }
 }

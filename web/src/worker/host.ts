@@ -11,6 +11,7 @@ const MAX_UNDELIVERED_COUNT = 256;
 /** Performs the engine's I/O on WebSockets and the stored state. */
 export class WorkerHost implements EngineHost {
   private readonly sockets = new Map<number, WebSocket>();
+  private earlySocket: WebSocket | undefined;
   private undeliveredCount: number = 0;
   private readonly operations = new Set<Promise<void>>();
 
@@ -23,15 +24,29 @@ export class WorkerHost implements EngineHost {
     readonly audio: AudioReceiver,
   ) {}
 
+  /** Begins the engine's first dial, so that its handshakes overlap the loading of the engine. */
+  dialEarly(url: string): void {
+    try {
+      this.earlySocket = new WebSocket(url);
+    } catch (error: unknown) {
+      // The engine's own dial reports it.
+      if (!(error instanceof DOMException)) throw error;
+    }
+  }
+
   dialSocket(socketId: number, url: string): void {
     const reportClosure = (cause: string): void => {
       this.sockets.delete(socketId);
       this.enterEngine().socketClosed(socketId, cause);
     };
     try {
-      const socket = new WebSocket(url);
+      const { earlySocket } = this;
+      this.earlySocket = undefined;
+      const socket = earlySocket && earlySocket.readyState <= WebSocket.OPEN ? earlySocket : new WebSocket(url);
+      const reportOpening = (): void => this.enterEngine().socketOpened(socketId);
+      if (socket.readyState === WebSocket.OPEN) queueMicrotask(reportOpening);
       socket.binaryType = "arraybuffer";
-      socket.onopen = (): void => this.enterEngine().socketOpened(socketId);
+      socket.onopen = reportOpening;
       socket.onmessage = (event: MessageEvent<ArrayBuffer>): void =>
         this.enterEngine().messageReceived(socketId, new Uint8Array(event.data));
       // A browser does not tell a script why a dial failed.

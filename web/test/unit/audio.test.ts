@@ -22,7 +22,7 @@ function simulatePlayout(getTransitMs: (packetNumber: number) => number, videoTr
     if (packetNumber !== undefined) playout.delayMs = playAt - 20 * packetNumber;
   });
   for (let now = 0; now < 8000; now++) {
-    if (videoTransitMs !== undefined && now % 66 === 0) buffer.pictureDisplayed(now, now - videoTransitMs);
+    if (videoTransitMs !== undefined && now % 66 === 0) buffer.synchronizePicture(now, now - videoTransitMs);
     for (let number = 0; number < PACKET_COUNT; number++) {
       if (20 * number + getTransitMs(number) !== now) continue;
       buffer.addPacket(now, { capturedAt: 20 * number, payload: Uint8Array.of(CONTENTS, number) });

@@ -54,3 +54,10 @@ func (l *nodeList) selectNext() string {
 
 // continueAfter makes the URL that follows nodeURL the next one.
 func (l *nodeList) continueAfter(nodeURL string) { l.index = max(slices.Index(l.urls, nodeURL), 0) }
+
+// SetFirstNode makes the next dial go to nodeURL, if that is a known node.
+func (c *Channel) SetFirstNode(nodeURL string) {
+	if index := slices.Index(c.nodes.urls, nodeURL); index >= 0 {
+		c.nodes.index = (index + len(c.nodes.urls) - 1) % len(c.nodes.urls)
+	}
+}
