@@ -106,7 +106,7 @@ func (e *Engine) maintainPaths(observed recovery.Observation, open []paths.Path)
 	grant := observed.Grant
 	var plan paths.Plan
 	if e.config.Role == wire.Role_EXPERT {
-		plan = e.planner.PlanPaths(e.now, grant, open, observed.EvidencePath)
+		plan = e.planner.PlanPaths(e.now, observed.RoundTrip, grant, open, observed.EvidencePath)
 	}
 	// Each request changes the grant that the next one would name, so they go one at a time.
 	switch dropped := cmp.Or(e.paths.FindClosed(grant), plan.Drop); {

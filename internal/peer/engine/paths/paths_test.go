@@ -93,8 +93,8 @@ func planAfter(grant *wire.Grant, carrier wire.PathID, duration time.Duration) p
 	set, _ := openPaths(grant)
 	open := set.ListPaths(func(wire.PathID) time.Duration { return 0 })
 	planner := paths.NewPlanner(true)
-	planner.PlanPaths(start, grant, open, carrier)
-	return planner.PlanPaths(start+duration, grant, open, carrier)
+	planner.PlanPaths(start, 0, grant, open, carrier)
+	return planner.PlanPaths(start+duration, 0, grant, open, carrier)
 }
 
 func TestPlans(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// promotionDelay is how long a path carries the session before an attempt records that. It outlasts
-	// the repair of a direct path after a change of address, which then costs the registry nothing.
+	// promotionDelay and six round trips are how long a path carries the session before an attempt records that.
+	// They outlast the repair of a direct path after a change of address, which then costs the registry nothing.
 	promotionDelay = 3 * time.Second
 	// replacementTimeout is how long a spare path may stay silent in a working session before another is tried.
 	// For a relay path that has never answered, or must replace a retired one, it starts at connectTimeout
@@ -42,12 +42,12 @@ func NewPlanner(keepsStandby bool) *Planner {
 }
 
 // PlanPaths returns the requests that are due. carrier is the path of the newest evidence, or 0 during an outage.
-func (p *Planner) PlanPaths(now time.Duration, grant *wire.Grant, open []Path, carrier wire.PathID) Plan {
+func (p *Planner) PlanPaths(now, roundTrip time.Duration, grant *wire.Grant, open []Path, carrier wire.PathID) Plan {
 	if carrier != p.carrier || carrier == 0 {
 		p.carrier, p.carrierSince = carrier, now
 	}
 	var plan Plan
-	carrying, isSteady := grant.FindPath(carrier), now-p.carrierSince >= promotionDelay
+	carrying, isSteady := grant.FindPath(carrier), now-p.carrierSince >= promotionDelay+6*roundTrip
 	if isSteady && carrying != nil && carrying.Id != grant.ActivePath {
 		plan.Promote = carrier
 	}

@@ -59,8 +59,9 @@ func (s *Sink) FrameDecoded(now time.Duration, frame DecodedFrame, sender *Remot
 // GetEvidence returns the newest fresh frame under this epoch, or the zero value.
 func (s *Sink) GetEvidence() health.FrameEvidence { return s.fresh }
 
-// DiscardEvidence forgets the newest fresh frame, at a new epoch or a pause.
-func (s *Sink) DiscardEvidence() { s.fresh = health.FrameEvidence{} }
+// DiscardEvidence forgets the newest fresh frame and the frames that wait for the decoder,
+// at a new epoch or a pause.
+func (s *Sink) DiscardEvidence() { s.fresh, s.undecodedSince = health.FrameEvidence{}, 0 }
 
 // GetFrameAge returns the greatest possible age of the newest frame when it was decoded; 0 if unknown.
 func (s *Sink) GetFrameAge() time.Duration {
