@@ -73,7 +73,7 @@ export function describeReason({ status, reason, detail }: Status, context: Call
     registry_unavailable: "The service cannot confirm files at the moment. They finish by themselves when it is back.",
     storage_backpressure: context.isStorageFull
       ? "This browser's storage is full, so files are waiting. Delete files kept here, or free space on this device."
-      : `Files are waiting because the ${other}'s storage is full or slow. If this lasts, ask them to free space.`,
+      : `Files are waiting to be stored. If this lasts, the ${other}'s storage is full: ask them to free space.`,
     user_paused: context.isPausedLocally
       ? "You paused the video. Press Resume video."
       : `The ${other} paused the video.`,

@@ -7,6 +7,8 @@ const FROZEN_AGE_MS = 1000;
 const RENDER_INTERVAL_MS = 100;
 /** A write that fails for lack of quota is repeated every second. */
 const STORAGE_FULL_HOLD_MS = 5000;
+/** An ended session closes sooner than this, unless its own leave has yet to reach the registry. */
+const LEAVE_NOTICE_DELAY_MS = 1000;
 
 const ENDED_TITLES: Partial<Record<Reason, string>> = {
   replaced: "Call moved",
@@ -49,6 +51,7 @@ function describePicture(session: Session): string {
 
 export function showStatus(session: Session): void {
   let storageFullAt = -Infinity;
+  let changedAt = 0;
   let isClosed = false;
   const renderOverlay = (): void => {
     const { role, status, settings } = session;
@@ -58,11 +61,8 @@ export function showStatus(session: Session): void {
     const isStorageFull = performance.now() - storageFullAt < STORAGE_FULL_HOLD_MS;
     setText("#status", isLeavePending ? "Ending" : STATUS_NAMES[status.status]);
     if (isLeavePending) {
-      const other = getOtherName(role);
-      showOverlay(
-        "Ending the call",
-        `Nothing more is sent, but the ${other} has not been told yet. Keep this page open.`,
-      );
+      const advice = `Nothing more is sent, but the ${getOtherName(role)} has not been told yet. Keep this page open.`;
+      showOverlay("Ending the call", performance.now() - changedAt > LEAVE_NOTICE_DELAY_MS ? advice : "");
     } else {
       showOverlay(
         describePicture(session),
@@ -74,6 +74,7 @@ export function showStatus(session: Session): void {
     if (change === "full") storageFullAt = performance.now();
   });
   session.on("status", ({ status, reason, path, detail }: Status): void => {
+    changedAt = performance.now();
     Object.assign(findElement("#status").dataset, { status, reason, path: path ?? "" });
     Object.assign(findElement("#overlay").dataset, { status, reason });
     findElement("#resume-here").hidden = reason !== "replaced" && reason !== "internal_error";

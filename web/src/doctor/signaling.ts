@@ -23,6 +23,14 @@ async function explainFailure(check: NetworkCheck): Promise<NetworkCheck> {
     : { ...check, detail: "no answer, or a certificate that is not trusted" };
 }
 
+/** The TCP handshake is too short behind a proxy, and Firefox understates the request, so the longer one counts. */
+function readRoundTrip(url: string): number | null {
+  const timing = performance.getEntriesByName(url).at(-1) as PerformanceResourceTiming | undefined;
+  if (!timing?.requestStart) return null;
+  const handshakeMs = (timing.secureConnectionStart || timing.connectEnd) - timing.connectStart;
+  return Math.round(Math.max(handshakeMs, timing.responseStart - timing.requestStart));
+}
+
 /** Tries a request and a WebSocket. `onEndpoints` gets the node's answer at once. */
 export async function checkNode(
   nodeUrl: string,
@@ -35,9 +43,7 @@ export async function checkNode(
   const endpoints = await fetchEndpoints(nodeUrl, signal).catch((): undefined => undefined);
   if (endpoints) {
     onEndpoints(endpoints);
-    const timings = performance.getEntriesByName(formatEndpointsUrl(nodeUrl)) as PerformanceResourceTiming[];
-    const { requestStart = 0, responseStart = 0 } = timings.at(-1) ?? {};
-    if (requestStart > 0) check.roundTrip = Math.round(responseStart - requestStart);
+    check.roundTrip = readRoundTrip(formatEndpointsUrl(nodeUrl));
   }
   if (await socketOpening) return { ...check, ok: true };
   return endpoints ? { ...check, detail: "requests pass, but WebSockets do not" } : explainFailure(check);

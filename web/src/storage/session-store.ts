@@ -50,7 +50,7 @@ export class SessionStore {
     return writeWithReclamation((): Promise<void> => this.instance.saveState(record.state));
   }
 
-  /** Copies `blob` durably and returns its SHA-256. Imports run one at a time, which bounds memory and keeps their order. */
+  /** Copies `blob` durably and returns its SHA-256. Imports run in order, one at a time, which bounds memory. */
   importFile(name: string, blob: Blob): Promise<Uint8Array> {
     const copyBlob = (): Promise<Uint8Array> => this.copyBlob(name, blob);
     return (this.newestImport = this.newestImport.then(copyBlob, copyBlob));

@@ -77,7 +77,7 @@ export async function listStoredSessions(): Promise<StoredSession[]> {
   return Promise.all((await listSessionDirectories()).map(readStoredSession));
 }
 
-/** The result is backed by browser storage, not by memory. Rejects with NotFoundError if this browser lacks the file. */
+/** The result is backed by browser storage, not by memory. Rejects with NotFoundError if the file is missing. */
 export async function openStoredFile(id: StoredFileId): Promise<File> {
   const directory = await ignoreMissing(openSessionDirectory(formatKey(id)));
   const stored = directory && (await readStoredFile(directory, id.transferId));

@@ -34,9 +34,7 @@ export function transferLargeFile(sizeMib: string = "2048"): Promise<void> {
         console.log(`${state} after ${(Date.now() - startTime) / 1000} s; peak memory, MiB:`, peakMib);
       }
       assert.equal(await expert.downloadDigest(FILE_NAME), await computeDigest(path));
-      console.log(
-        `the download is identical; ${(await readProbe(expert.page)).statuses.length} status changes, the join included`,
-      );
+      console.log(`the download is identical; ${(await readProbe(expert.page)).statuses.length} status changes in all`);
     },
     { links: [LOCAL_NETWORK] },
   );

@@ -202,6 +202,23 @@ describe("browser storage", PARALLEL, (): void => {
       );
     }));
 
+  test("retention removes only the unfinished files of a closed and idle session", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        environment.sessionId = "upgrade";
+        await restoreImage(await environment.openTab("expert", BLANK_URL), OLD_STORAGE.expert);
+        const page = await connectSdkPage(environment, "expert");
+        const countFilesAfter = (retentionMs: number): Promise<unknown> =>
+          page.evaluate(`removeIdleSessions(${retentionMs}).then(listStorage).then((names) => names.length)`);
+        assert.equal(await countFilesAfter(0), 4);
+        await page.goto(`${BLANK_URL}?closed`);
+        await page.waitForFunction("navigator.locks.query().then(({ held }) => held.length === 0)");
+        assert.equal(await countFilesAfter(3_600_000), 4);
+        assert.equal(await countFilesAfter(0), 2);
+      },
+      { withoutNodes: true },
+    ));
+
   test("an abandoned call's unfinished files can be deleted, and its received file stays", (): Promise<void> =>
     Environment.run(
       async (environment: Environment): Promise<void> => {

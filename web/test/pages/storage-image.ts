@@ -1,6 +1,7 @@
-// Reads and replaces all of the SDK's browser storage, without the SDK.
+// Reads and replaces all of the SDK's browser storage, without a session.
 
 import { deleteDB, openDB, type IDBPDatabase } from "idb";
+import * as reclamation from "../../src/storage/reclamation.js";
 
 /** One session's record and files. Bytes are in Base64. */
 export interface StorageImage {
@@ -10,6 +11,7 @@ export interface StorageImage {
 }
 
 declare global {
+  var removeIdleSessions: typeof reclamation.removeIdleSessions;
   var restoreStorage: (image: StorageImage) => Promise<void>;
   /** Returns the names of the files of all sessions. */
   var listStorage: () => Promise<string[]>;
@@ -24,6 +26,8 @@ function decodeBytes(base64: string): Uint8Array<ArrayBuffer> {
 async function openTopDirectory(): Promise<FileSystemDirectoryHandle> {
   return (await navigator.storage.getDirectory()).getDirectoryHandle(STORAGE_NAME, { create: true });
 }
+
+globalThis.removeIdleSessions = reclamation.removeIdleSessions;
 
 globalThis.restoreStorage = async ({ key, record, files }: StorageImage): Promise<void> => {
   await deleteDB(STORAGE_NAME);

@@ -21,7 +21,7 @@ export function signToken(keyId: string, secret: string, claims: object, ageSeco
   return `${content}.${createHmac("sha256", secret).update(content).digest("base64url")}`;
 }
 
-/** The settings are the defaults, but for addresses, TLS on port 443 and fewer shards. The relay trusts no private network. */
+/** Default settings, but for addresses, TLS on port 443 and fewer shards. The relay trusts no private network. */
 function buildClusterFile(directory: string): object {
   const relayAddress = SERVER_ADDRESSES[RELAY_HOST];
   const relaySettings = {

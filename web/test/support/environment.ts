@@ -21,7 +21,7 @@ export const BLANK_URL: string = `${PAGE_URL}NOTICE`;
 /** tsx wraps named functions in this helper, also those that a test passes to a page. */
 const NAME_HELPER_SCRIPT = "globalThis.__name = (target) => target;";
 
-/** Options of `describe` that run its tests side by side. A call needs about one core, and several files run at once. */
+/** Options of `describe` that run its tests side by side. Several test files also run at once. */
 export const PARALLEL = { concurrency: Math.ceil(availableParallelism() / 10) };
 
 export interface EnvironmentOptions extends NetworkOptions {

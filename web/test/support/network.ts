@@ -126,7 +126,7 @@ export class Network extends Namespaces {
     await this.runScript("carrier", "nft 'table ip fault; delete table ip fault'");
   }
 
-  /** Makes the field peer's NAT forget its mappings and use other public addresses. The peer's sockets stay valid. */
+  /** Gives the field peer's NAT new mappings and public addresses. The peer's sockets stay valid. */
   rebindNat(): Promise<void> {
     this.rebindCount++;
     return this.translateFieldAddresses();
