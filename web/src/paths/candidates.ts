@@ -5,8 +5,12 @@ import type { RouteProtocol } from "../types.js";
 import { getUrlProtocol } from "./configuration.js";
 
 const PRIORITY_INDEX = 3;
-/** The type preferences of peer-reflexive and server-reflexive candidates differ by this much of the priority. */
-const PEER_REFLEXIVE_ADVANTAGE = 10 << 24;
+/**
+ * Ranks a server-reflexive candidate just below a peer-reflexive one of the same interface. After a restart the new
+ * address then outranks the old one, and Chromium does not prune it. A slow second interface, which stays
+ * peer-reflexive because Chromium stops gathering once it is connected, does not outrank the first.
+ */
+const SERVER_REFLEXIVE_INCREMENT = (10 << 24) - 1;
 const PORT_INDEX = 5;
 /** The lowest port that Chromium accepts, below those that a relay allocates by default. */
 const UNUSED_PORT = "1024";
@@ -56,8 +60,7 @@ export function omitPreferredInterface(candidates: string[]): string[] {
 
 /** Returns a local candidate as it is published: without its prefix and the extensions, which name an ICE generation. */
 export function normalizeCandidate(candidate: string): string {
-  // Chromium stops gathering once it is connected, so a slow interface stays peer-reflexive. That must not rank it first.
-  const priority = getPriority(candidate) + (candidate.includes(" typ srflx") ? PEER_REFLEXIVE_ADVANTAGE : 0);
+  const priority = getPriority(candidate) + (candidate.includes(" typ srflx") ? SERVER_REFLEXIVE_INCREMENT : 0);
   return candidate
     .replace(/^candidate:| generation .*/g, "")
     .split(" ")
