@@ -23,5 +23,8 @@ events:
   - {at_s: 20, kind: link_down, target: second_hop_later, link: cellular}
 expect:
   - {metric: healthy_ratio, target: collapsing, window_s: [50, 70], stat: min, min: 0.9, basis: goal}
-  - {metric: healthy_ratio, target: two_hops, window_s: [50, 70], stat: min, min: 0.9, basis: goal}
-  - {metric: healthy_ratio, target: second_hop_later, window_s: [50, 70], stat: min, min: 0.9, basis: goal}
+  # Over two satellite hops no frame can be proved fresh, so the status is video_late. The video must flow all the same.
+  - {metric: fresh_ratio, target: two_hops, window_s: [48, 68], stat: min, min: 0.9, basis: goal}
+  - {metric: fresh_ratio, target: second_hop_later, window_s: [48, 68], stat: min, min: 0.9, basis: goal}
+  - {metric: restarts, target: two_hops, window_s: [50, 70], stat: max, max: 0, basis: goal}
+  - {metric: restarts, target: second_hop_later, window_s: [50, 70], stat: max, max: 0, basis: goal}

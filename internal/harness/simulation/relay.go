@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/galewright/galewright/internal/server/relay/control"
@@ -10,8 +11,10 @@ import (
 	"github.com/galewright/galewright/internal/server/signaling/leader"
 )
 
-// The rates of every relay path, in bits per second.
-const relayStartRate, relayRateCap = 400_000, 2_000_000
+// relayRates are the rates of every relay path of a run, in bits per second.
+type relayRates struct{ start, limit int64 }
+
+var busyRelayRates, idleRelayRates = relayRates{400_000, 2_000_000}, relayRates{1_000_000, 50_000_000}
 
 // relay is a model of a TURN server around the real reservation table. It implements reservation.Owner.
 type relay struct {
@@ -80,9 +83,9 @@ func (p relayPool) placeOnMatch(matches func(*relay) bool) (pool.Placement, erro
 	if len(candidates) == 0 {
 		return pool.Placement{}, pool.ErrNoCapacity
 	}
-	chosen := drawElement(p.simulator, candidates...)
-	return pool.Placement{RelayID: chosen.id, Incarnation: chosen.incarnation, StartRate: relayStartRate,
-		RateCap: relayRateCap}, nil
+	chosen, rates := drawElement(p.simulator, candidates...), cmp.Or(p.simulator.config.relayRates, busyRelayRates)
+	return pool.Placement{RelayID: chosen.id, Incarnation: chosen.incarnation, StartRate: rates.start,
+		RateCap: rates.limit}, nil
 }
 
 func (relayPool) ListSTUNURLs() []string { return nil }

@@ -41,7 +41,9 @@ type siteRun struct {
 // RunSite returns the histories, without labels, of the sessions of one site. It is safe for concurrent use.
 func (s *Scenario) RunSite(index int) []*history.Session {
 	plan, sim := s.Plan, newSimulator(s.Plan.NewRandom("simulation", index).Uint64(), nil)
-	sim.startCluster(config{nodeCount: siteNodeCount, relayCount: plan.Cluster.RelayCount, video: plan.Scenario.Video})
+	sim.startCluster(config{
+		nodeCount: siteNodeCount, relayCount: plan.Cluster.RelayCount, relayRates: idleRelayRates, video: plan.Scenario.Video,
+	})
 	r := &siteRun{Scenario: s, simulator: sim, site: &plan.Sites[index], timeZero: sim.Now() + warmUpDuration}
 	fieldUplinks := r.newPlannedUplinks(r.site.FieldLinks...)
 	for _, session := range r.site.Sessions {

@@ -52,8 +52,9 @@ type config struct {
 	admission             admission.Config
 	snapshotBytes         int
 	sessions              []sessionConfig
-	// video defaults to smallVideo.
-	video scenario.Video
+	// relayRates defaults to busyRelayRates, and video to smallVideo.
+	relayRates relayRates
+	video      scenario.Video
 }
 
 // simulator is one run.

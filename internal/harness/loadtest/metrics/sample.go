@@ -246,7 +246,8 @@ func (w window) measureCounter(selectCounter func(history.CounterSample) int64) 
 		for _, next := range w.Counters {
 			if next.At > instant {
 				share := float64(max(0, instant-previous.At)) / float64(max(1, next.At-previous.At))
-				return (1-share)*float64(selectCounter(previous)) + share*float64(selectCounter(next))
+				// Whole bytes keep the ratio of two equal increases at exactly 1.
+				return float64(selectCounter(previous)) + math.Round(share*float64(selectCounter(next)-selectCounter(previous)))
 			}
 			previous = next
 		}

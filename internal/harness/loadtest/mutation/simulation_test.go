@@ -33,12 +33,21 @@ func TestSimulationCatchesMutations(t *testing.T) {
 			if os.Getenv(enableVariable) == "" {
 				t.Skipf("set %s=1 to simulate the mutant", enableVariable)
 			}
-			output, err := exec.CommandContext(t.Context(), "go", "test", "-C", moduleRoot, "-overlay", overlayPath, "-vet=off",
-				"./internal/harness/simulation", "-run", "TestSeeds$", "-failfast", "-seeds", "5000").CombinedOutput()
+			output, err := runSeeds(t, "-overlay", overlayPath, "-seeds", "5000")
 			require.Error(t, err, "no seed fails")
-			failure := regexp.MustCompile(`seed \d+: .*`).Find(output)
-			require.NotNil(t, failure, string(output))
-			t.Logf("%s", failure)
+			failure := regexp.MustCompile(`seed (\d+): .*`).FindStringSubmatch(output)
+			require.NotNil(t, failure, output)
+			t.Log(failure[0])
+			output, err = runSeeds(t, "-first-seed", failure[1], "-seeds", "1")
+			require.NoError(t, err, "the seed also fails without the mutation: %s", output)
 		})
 	}
+}
+
+func runSeeds(t *testing.T, flags ...string) (output string, err error) {
+	arguments := []string{
+		"test", "-C", moduleRoot, "./internal/harness/simulation", "-vet=off", "-run", "TestSeeds$", "-failfast",
+	}
+	combined, err := exec.CommandContext(t.Context(), "go", append(arguments, flags...)...).CombinedOutput()
+	return string(combined), err
 }

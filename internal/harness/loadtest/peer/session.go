@@ -70,7 +70,9 @@ type Session struct {
 	field, expert *peer
 	files         fileTable
 	timeZero      time.Duration
-	decoded       atomic.Bool
+	// counterPhase repeats timeZero for sampleCounters, which may already run when Start sets it.
+	counterPhase atomic.Int64
+	decoded      atomic.Bool
 }
 
 // NewSession returns the plan's session with the given index, not yet joined.
@@ -101,6 +103,7 @@ func (s *Session) JoinAfter(delay time.Duration) {
 // Start schedules the session's join, files and peer events. timeZero is on the environment's clock.
 func (s *Session) Start(timeZero time.Duration) {
 	s.timeZero = timeZero
+	s.counterPhase.Store(int64(timeZero % counterInterval))
 	joinAt := timeZero + s.planned.JoinAt
 	if !s.planned.Initial {
 		s.JoinAfter(joinAt - s.environment.Clock.Now())
@@ -150,10 +153,18 @@ func (s *Session) Finish(description history.Description) *history.Session {
 	return s.recorder.Finish(s.timeZero, description)
 }
 
+// findNextSampleTime returns the next whole second of the run. Events and windows
+// usually start there, so interpolation moves no bytes across them.
+func (s *Session) findNextSampleTime(previous time.Duration) time.Duration {
+	phase := time.Duration(s.counterPhase.Load())
+	return (previous + counterInterval - phase).Truncate(counterInterval) + phase
+}
+
 func (s *Session) sampleCounters() {
 	var goodputBytes float64
-	for next := s.environment.Clock.Now(); s.sleepUntil(next); next += counterInterval {
-		goodputBytes += float64(s.field.getSendGoodput()+s.expert.getSendGoodput()) / 8 * counterInterval.Seconds()
+	previous := s.environment.Clock.Now()
+	for next := previous; s.sleepUntil(next); previous, next = next, s.findNextSampleTime(next) {
+		goodputBytes += float64(s.field.getSendGoodput()+s.expert.getSendGoodput()) / 8 * (next - previous).Seconds()
 		field, expert := s.field.sumCounters(), s.expert.sumCounters()
 		s.recorder.RecordCounters(history.Counters{
 			FieldSent:      field.SentBytes,
