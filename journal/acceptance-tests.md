@@ -38,3 +38,18 @@ were rightly sent again. With the receiver killed first, the same bound is exact
 Pinned to two of those overloaded cores, all processes together got about a quarter of a core, and goodput on loopback
 fell mostly to between 0.04 and 2 Mbit/s while the peers used 1-3% of a core each. The likely cause, not confirmed, is that the
 estimator takes scheduling delay for a queue: with a round trip near zero, each late report halves the rate.
+
+## After routes
+
+Three faults no longer stall a call, so each test was split: one asserts that the fault is hidden, and one uses a harder
+fault to reach the old step.
+
+| Hidden fault | Harder fault |
+|---|---|
+| A new address | A path that delivers nothing on any route |
+| An MTU of 600 bytes | Every datagram above 200 bytes is dropped |
+| A dead direct route beside a standby | The same without a standby |
+
+The first run found two faults of the data plane. A direct route that passed only packets up to 300 bytes kept the first
+rank beside a perfect relay, which froze the picture for the test's 45 s. After a change of address a call stayed on its
+standby for 6 s, which cost two attempts.

@@ -30,3 +30,18 @@ Latest values are state, so the new instance gets the last of each topic.
 
 Withholding acknowledgements would have looked like loss and lowered the video bitrate. The receiver instead sends a
 reserved latest value that holds the sender's reliable records. The sender's buffer then fills and refuses clearly.
+
+## Delay
+
+`BenchmarkMessageDelay` in `test/acceptance` sends 20 messages a second of each kind beside video and a file, with 0.2%
+loss. The table gives the p95 above the one-way delay in ms, in the file's direction, on a busy 32-core machine. The
+target is 60. In the other direction it is 7 to 12.
+
+| Uplink | First data plane, reliable and latest | Three later runs, reliable | The same, latest |
+|---|---|---|---|
+| 3 Mbit/s, 50 ms | 78, 71 | 41, 47, 45 | 41, 48, 45 |
+| 800 kbit/s, 50 ms | 99, 99 | 63, 64, 71 | 63, 72, 71 |
+| 3 Mbit/s, 600 ms | 76, 62 | 173, 42, 46 | 49, 43, 51 |
+
+Two likely causes, not confirmed: the excess is the queue that the file keeps at the bottleneck, and the 173 is reliable
+messages waiting a round trip behind a lost one.

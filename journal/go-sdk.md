@@ -29,6 +29,9 @@ The registry sent every finished transfer to a new instance, and `send` relied o
 The newest finished transfers are still sent, up to 8 KiB. Without them a restarted `receive` would have forgotten a
 failure and exited 0. A failure older than that is reported only by the run that saw it.
 
+`BenchmarkRejoinAfterTransfers` at 128 kbit/s, three runs: 1.2 to 1.3 s after 2,000 files and 0.7 s after one. The
+difference is the time of those 8 KiB.
+
 ## A file that grows
 
 A check at each read catches a large file, but a small one is read whole before it grows. `send` therefore also compares
