@@ -65,6 +65,9 @@ func TestCallConnects(t *testing.T) {
 		"UDP passes only STUN":      {field: options{firewall: onlySTUN}},
 		"only a proxy":              {field: options{firewall: onlyProxy}, environment: "HTTPS_PROXY=" + proxyURL},
 		"NAT64 and IPv4 relay":      {field: options{usesNAT64: true, hasSymmetricNAT: true}},
+		"only UDP 3478 by satellite": {
+			field: options{firewall: allowSignaling + "udp dport 3478 accept; drop;", roundTrip: 650 * time.Millisecond},
+		},
 		"NAT64 and dual-stack relay": {
 			cluster: dualStackCluster, field: options{usesNAT64: true, hasSymmetricNAT: true},
 		},

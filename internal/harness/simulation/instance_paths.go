@@ -26,6 +26,9 @@ func (i *instance) SendDatagrams(id wire.PathID, route transport.RouteID, datagr
 	i.paths[id].SendDatagrams(route, datagrams)
 }
 
+// RequestStreams has no effect, because the model has only UDP.
+func (*instance) RequestStreams(wire.PathID, string) {}
+
 func (i *instance) CheckRoute(id wire.PathID, route transport.RouteID) { i.paths[id].CheckRoute(route) }
 
 // pathHandler implements transport.Handler. Paths call it inside an event of the instance.

@@ -83,6 +83,9 @@ func (e *Engine) advanceDataPlane() {
 		}
 		e.output.SendDatagrams(transmission.Route.Path, transmission.Route.Route, transmission.Datagrams)
 	}
+	for _, uplink := range work.StreamRequests {
+		e.requestStreams(uplink)
+	}
 	e.deliverMedia(work)
 	e.advanceTransfers(work.Operations, work.Progress)
 	e.delivery = e.plane.GetDelivery(e.now)

@@ -23,6 +23,8 @@ type PathOutput interface {
 	// SendDatagrams must not retain the outer slice.
 	SendDatagrams(id wire.PathID, route transport.RouteID, datagrams []wire.Datagram)
 	CheckRoute(id wire.PathID, route transport.RouteID)
+	// RequestStreams calls [transport.StreamOpener] on a relay path, if the transport has it.
+	RequestStreams(id wire.PathID, uplink string)
 }
 
 // StorageOutput drives a store.

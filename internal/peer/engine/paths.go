@@ -82,3 +82,11 @@ func (e *Engine) getRoundTrip() time.Duration {
 func (e *Engine) isReceiving() bool {
 	return e.delivery.ReceivedAt > 0 && e.now-e.delivery.ReceivedAt < control.HeartbeatInterval*3/2
 }
+
+func (e *Engine) requestStreams(uplink string) {
+	for _, path := range e.paths.ListGranted() {
+		if path.Kind == wire.PathKind_RELAY && !path.Retired {
+			e.output.RequestStreams(wire.PathID(path.Id), uplink)
+		}
+	}
+}

@@ -76,3 +76,11 @@ func (o *pathOutput) SendDatagrams(id wire.PathID, route transport.RouteID, data
 func (o *pathOutput) CheckRoute(id wire.PathID, route transport.RouteID) {
 	o.callLater(id, func(path transport.Path) { path.CheckRoute(route) })
 }
+
+func (o *pathOutput) RequestStreams(id wire.PathID, uplink string) {
+	o.callLater(id, func(path transport.Path) {
+		if opener, isOpener := path.(transport.StreamOpener); isOpener {
+			opener.RequestStreams(uplink)
+		}
+	})
+}

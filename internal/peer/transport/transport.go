@@ -32,6 +32,13 @@ type Path interface {
 	Close()
 }
 
+// StreamOpener is optional for a Path.
+type StreamOpener interface {
+	// RequestStreams opens routes over TCP and TLS on uplink, although its UDP routes answer.
+	// The path gives up after some seconds unless the call is repeated, and closes the routes that stay unused.
+	RequestStreams(uplink string)
+}
+
 // RouteID identifies a route at one end of one path. It is not 0 and is never reused.
 type RouteID uint32
 

@@ -94,6 +94,9 @@ func (p *peer) SetRemoteDescription(id wire.PathID, payload []byte) {
 	p.getPaths().Call("setRemoteDescription", uint32(id), string(payload))
 }
 
+// RequestStreams has no effect, because a browser selects the protocol of each connection itself.
+func (*peer) RequestStreams(wire.PathID, string) {}
+
 func (p *peer) CheckRoute(_ wire.PathID, route transport.RouteID) {
 	p.links.Call("checkRoute", uint32(route))
 }

@@ -138,7 +138,7 @@ func (p *Plane) Poll(now time.Duration) Output {
 		p.sendInventories(p.routes.GetBest())
 	}
 	p.sendDueFeedback()
-	output.Transmissions = p.writer.transmissions
+	output.Transmissions, output.StreamRequests = p.writer.transmissions, p.routes.TakeStreamRequests()
 	return output
 }
 

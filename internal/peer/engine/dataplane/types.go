@@ -51,6 +51,8 @@ type Output struct {
 	Messages      []wire.Message
 	Operations    []transfer.Operation
 	Progress      []transfer.Progress
+	// StreamRequests names the uplinks whose UDP routes deliver so little that TCP or TLS is worth a trial.
+	StreamRequests []string
 }
 
 // Delivery summarizes what the routes deliver now. A time is 0 if its event has not occurred.

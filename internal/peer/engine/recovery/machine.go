@@ -165,7 +165,8 @@ func (m *Machine) GetRecoveredPath() wire.PathID {
 	observed := &m.previous
 	path := observed.Grant.FindPath(observed.EvidencePath)
 	// Completion makes a path in use the active one. A relay connects first, and must not displace the direct path.
-	awaitsPreferred := path.GetInUse() && path.Id != observed.Grant.PreferredPath &&
+	isPreferredOverdue := observed.Sustained && observed.Now-m.outcomeAt >= 2*m.getConfirmationTimeout()
+	awaitsPreferred := path.GetInUse() && path.Id != observed.Grant.PreferredPath && !isPreferredOverdue &&
 		observed.Now-m.evidenceSince < m.getConfirmationTimeout()
 	// Each occasional frame of a slow link would otherwise end one attempt, and the gap after it begin the next.
 	awaitsMotion := !observed.Sustained && (m.cause == wire.Reason_LOW_BANDWIDTH || m.cause == wire.Reason_VIDEO_LATE)

@@ -95,3 +95,11 @@ func TestOccasionalFrameOfSlowLinkEndsNoAttempt(t *testing.T) {
 	f.observeEvidence(1, false)
 	require.Zero(t, f.GetRecoveredPath())
 }
+
+func TestRelayThatConnectsLateDoesNotWaitForPreferredPath(t *testing.T) {
+	f := newWorkingFixture(t, wire.Role_EXPERT)
+	f.setGrant(2, wire.Outcome_OPEN)
+	f.observeStall(wire.Reason_VIDEO_STALLED)
+	f.observeEvidence(2, true)
+	require.EqualValues(t, 2, f.GetRecoveredPath())
+}

@@ -83,4 +83,9 @@ func (p path) CheckRoute(route transport.RouteID) {
 	p.core.RunLocked(func() { p.core.agent.CheckRoute(p.core.now, route) })
 }
 
+// RequestStreams implements [transport.StreamOpener].
+func (p path) RequestStreams(uplink string) {
+	p.core.RunLocked(func() { p.core.agent.RequestStreams(p.core.now, uplink) })
+}
+
 func (p path) Close() { p.core.RunLocked(func() { p.core.state = stateClosing }) }

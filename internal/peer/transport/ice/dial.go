@@ -59,10 +59,12 @@ func (s *streamSet) closeAllExcept(kept *stream) {
 type dialTarget struct {
 	server *stun.URI
 	local  netip.Addr
+	// host is that of server, or an address that it probably has.
+	host string
 }
 
 func (t dialTarget) formatAddress() string {
-	return net.JoinHostPort(t.server.Host, strconv.Itoa(t.server.Port))
+	return net.JoinHostPort(t.host, strconv.Itoa(t.server.Port))
 }
 
 // listDialTargets includes servers of another family than u, which a proxy or NAT64 may reach.
@@ -73,9 +75,13 @@ func (a *Agent) listDialTargets(u *uplink, protocol transport.Protocol) (targets
 		switch {
 		case a.isReservedForLoopback(u, ip):
 		case hasRoute || u.HasDefaultRoute():
-			targets = append(targets, dialTarget{server, u.Addresses[0]})
+			targets = append(targets, dialTarget{server, u.Addresses[0], server.Host})
+			// The URLs of a path name one relay, so its UDP address saves a new path the round trip of a lookup.
+			if !ip.IsValid() && a.lastRouteID == 0 && len(a.servers.addresses) > 0 {
+				targets = append(targets, dialTarget{server, u.Addresses[0], a.servers.addresses[0].Addr().String()})
+			}
 		case u == a.uplinks[0]:
-			targets = append(targets, dialTarget{server: server})
+			targets = append(targets, dialTarget{server: server, host: server.Host})
 		}
 	}
 	return targets

@@ -16,6 +16,11 @@ const (
 	// The expert waits longer, because the cause is more often a field peer that is still dialing.
 	fieldSetupTimeout  = 2 * time.Second
 	expertSetupTimeout = 8 * time.Second
+	// udpHeadStart is how long a new path waits for the relay's answer over UDP before it dials too (RFC 8305). On a
+	// longer route that answer still precedes the end of TCP's handshake, and cancels the dials.
+	udpHeadStart = 250 * time.Millisecond
+	// streamRequestLifetime outlasts the engine's period of requests.
+	streamRequestLifetime = 8 * time.Second
 	// A fallback is closed if it carries less than idleByteCount in idleInterval, which
 	// is more than probes need, while another route of its uplink works.
 	idleInterval  = 30 * time.Second
@@ -80,7 +85,7 @@ func (a *Agent) planFallback(now time.Duration, u *uplink) (udpAt, streamsAt tim
 		if a.isExpert() {
 			setupTimeout = expertSetupTimeout
 		}
-		udpAt, streamsAt = a.describedAt, min(streamsAt, a.describedAt+setupTimeout)
+		udpAt, streamsAt = a.describedAt, min(a.getUnansweredSince(u)+udpHeadStart, a.describedAt+setupTimeout)
 		if state.hasPlainPair {
 			udpAt += state.responseTimeout
 		}
@@ -94,12 +99,26 @@ func (a *Agent) planFallback(now time.Duration, u *uplink) (udpAt, streamsAt tim
 	return udpAt, streamsAt
 }
 
+// RequestStreams implements [transport.StreamOpener].
+func (a *Agent) RequestStreams(now time.Duration, uplinkName string) {
+	for _, u := range a.uplinks {
+		if u.Name == uplinkName {
+			u.streamsRequestedUntil = now + streamRequestLifetime
+			a.scheduleAdvance(now)
+		}
+	}
+}
+
 // advanceFallback starts, advances and closes the TURN clients of u. Each is a fallback, except the expert's over UDP.
 func (a *Agent) advanceFallback(now time.Duration, u *uplink) {
 	for _, client := range u.clients {
 		a.advanceClient(now, client)
 	}
 	udpAt, streamsAt := a.planFallback(now, u)
+	if now < u.streamsRequestedUntil {
+		streamsAt = now
+		a.scheduleAdvance(u.streamsRequestedUntil)
+	}
 	if !a.isExpert() {
 		a.updateFallback(now, u, transport.UDP, udpAt)
 	}

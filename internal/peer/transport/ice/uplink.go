@@ -35,6 +35,8 @@ type uplink struct {
 	clients []*relayClient
 	// failures holds what has been reported since a route of the uplink last opened.
 	failures []transport.RouteFailure
+	// streamsRequestedUntil is the end of the newest request for streams.
+	streamsRequestedUntil time.Duration
 }
 
 // endpoint is the local end of pairs. Either socket or client is set.

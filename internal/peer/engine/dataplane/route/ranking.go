@@ -49,6 +49,9 @@ func (t *Table) Rank(now time.Duration) {
 			route.delay = max(route.delay, latenessGain*route.lateness-overdueTimeout*(latenessGain-1))
 		}
 	}
+	for _, uplink := range t.uplinks {
+		t.updateTrial(now, uplink)
+	}
 	for _, route := range t.routes {
 		route.score = t.predictArrival(route) + route.getCostTime()
 	}
@@ -171,6 +174,8 @@ func (r *Route) getCostTime() time.Duration {
 	}
 	if r.IsStream() {
 		cost += 2 * switchCost
+	} else if r.uplink.trial.prefersStream {
+		cost += throttlingCost
 	}
 	return cost
 }

@@ -28,6 +28,7 @@ type uplink struct {
 	loss      bandwidth.LossCounter
 	// leader is the best ranked route, or nil.
 	leader *Route
+	trial  streamTrial
 }
 
 // Config is fixed for the life of a Table.
