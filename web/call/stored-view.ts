@@ -5,6 +5,7 @@ import {
   openStoredFile,
   setStoredFileEvictable,
   watchStorage,
+  type FileDescription,
   type StorageChange,
   type StoredFile,
   type StoredSession,
@@ -43,20 +44,20 @@ function renderStoredFile(row: HTMLElement, file: StoredFile): void {
   );
 }
 
-function createUnfinishedRow(session: StoredSession): HTMLElement {
-  const row = createFileRow({ name: `Unfinished files of call ${session.sessionId}` });
+function renderUnfinishedFiles(row: HTMLElement, session: StoredSession): void {
   const deleteFiles = async (): Promise<void> => {
     if (confirm("Delete them? They can then no longer finish.")) await deleteUnfinishedTransfers(session);
   };
   const summary = `${formatSize(session.unfinishedBytes)}. They continue if you open that call's link again.`;
   renderFileRow(row, summary, { Delete: deleteFiles }, describeStoredFileError);
-  return row;
 }
 
 /** Shows the received files in browser storage. It needs no session and no network. */
 export class StoredView {
   /** The rows in the call's own list, by transfer ID. */
   private readonly adoptedRows = new Map<string, HTMLElement>();
+  /** The other rows. They are reused, so that a refresh does not interrupt a click. */
+  private ownRows = new Map<string, HTMLElement>();
   private isRefreshDue: boolean = false;
   private newestRefresh: Promise<unknown> = Promise.resolve();
 
@@ -88,21 +89,27 @@ export class StoredView {
 
   private async renderFiles(): Promise<void> {
     const unmatchedRows = new Map(this.adoptedRows);
-    const rows: HTMLElement[] = [];
+    const rows = new Map<string, HTMLElement>();
+    const getRow = (key: string, description: Partial<FileDescription>): HTMLElement => {
+      const row = this.ownRows.get(key) ?? findElement("#stored-files").appendChild(createFileRow(description));
+      rows.set(key, row);
+      return row;
+    };
     for (const session of await listStoredSessions()) {
-      if (!session.isOpen && session.unfinishedBytes > 0) rows.push(createUnfinishedRow(session));
-      for (const file of session.files) {
-        const adoptedRow = this.adoptedRows.get(file.transferId);
-        const row = adoptedRow ?? createFileRow(file);
-        if (!adoptedRow) rows.push(row);
+      const { role, sessionId, isOpen, unfinishedBytes, files } = session;
+      if (!isOpen && unfinishedBytes > 0) {
+        renderUnfinishedFiles(getRow(role + sessionId, { name: `Unfinished files of call ${sessionId}` }), session);
+      }
+      for (const file of files) {
         unmatchedRows.delete(file.transferId);
-        renderStoredFile(row, file);
+        renderStoredFile(this.adoptedRows.get(file.transferId) ?? getRow(file.transferId, file), file);
       }
     }
     const absence =
       "Not in this browser: it was deleted here, or another device received it. Open this page on that device.";
     for (const row of unmatchedRows.values()) renderFileRow(row, absence, {}, describeStoredFileError);
-    findElement("#stored-files").replaceChildren(...rows);
-    findElement("#stored").hidden = rows.length === 0;
+    for (const [key, row] of this.ownRows) if (!rows.has(key)) row.remove();
+    this.ownRows = rows;
+    findElement("#stored").hidden = rows.size === 0;
   }
 }
