@@ -24,7 +24,7 @@ type windowedMinimum struct {
 }
 
 func (m *windowedMinimum) addValue(now, period, value time.Duration) {
-	if m.endsAt == 0 {
+	if m.endsAt == 0 || period != basePeriod && now > m.endsAt+flatTime {
 		m.current = clock.Never
 	}
 	if period == basePeriod && m.endsAt != 0 {

@@ -115,7 +115,7 @@ type Estimator struct {
 // NewEstimator returns the estimator of a new route. If its roundTrip is 0,
 // assumedRoundTrip applies until the first measurement, and otherwise a default.
 func NewEstimator(now, roundTrip, assumedRoundTrip time.Duration) *Estimator {
-	estimator := &Estimator{loss: lossClassifier{depthScale: 1}, assumedRoundTrip: assumedRoundTrip}
+	estimator := &Estimator{loss: lossClassifier{depthScale: 1, burstScale: 1}, assumedRoundTrip: assumedRoundTrip}
 	if roundTrip > 0 {
 		estimator.delay.roundTrip.addValue(now, basePeriod, roundTrip)
 	}
@@ -154,8 +154,16 @@ func (e *Estimator) GetRoundTrip() time.Duration {
 	return cmp.Or(e.delay.roundTrip.getValue(), e.assumedRoundTrip, 2*reactionTime)
 }
 
+// IsShared reports whether the route's packets wait for those of other flows.
+func (e *Estimator) IsShared() bool { return e.meter.isShared() }
+
 // GetPacketTime returns how long a full packet takes at the measured capacity.
 func (e *Estimator) GetPacketTime() time.Duration { return GetSendDuration(packetSize, e.capacity) }
+
+// GetPassedTime returns when a packet was sent that arrives, without a queue, at arrivedAt on the receiver's clock.
+func (e *Estimator) GetPassedTime(arrivedAt time.Duration) time.Duration {
+	return arrivedAt - e.delay.base.getValue()
+}
 
 // GetQueueDelay returns how long a packet that was sent with the newest report is expected to queue.
 func (e *Estimator) GetQueueDelay() time.Duration { return e.queueDelay }
@@ -168,8 +176,10 @@ func (e *Estimator) GetLossRatio(assumedRatio float64) float64 {
 	return e.loss.all.GetRatio(assumedRatio)
 }
 
-// GetBurstScale returns the share of the usual burst size and queue that the route and its traffic tolerate.
-func (e *Estimator) GetBurstScale() float64 {
+// GetBurstScale returns the share of the usual burst size that the route and its traffic tolerate.
+func (e *Estimator) GetBurstScale() float64 { return min(e.getQueueScale(), e.loss.burstScale) }
+
+func (e *Estimator) getQueueScale() float64 {
 	if e.traffic == Messages && !e.meter.isShared() {
 		return min(e.loss.depthScale, messageScale)
 	}
@@ -181,7 +191,11 @@ const messageScale = 0.4
 
 // GetWindow returns how many bytes may be in flight, which bounds the queue when reports stop.
 func (e *Estimator) GetWindow() float64 {
-	return GetSendSize(e.getLoopDelay()+scaleDuration(e.getThreshold(), targetGain), e.rate)
+	margin := reactionTime + e.delay.getJitter()
+	if e.traffic != Files {
+		margin -= reactionTime / 3
+	}
+	return GetSendSize(e.GetRoundTrip()+margin+scaleDuration(e.getThreshold(), targetGain), e.rate)
 }
 
 // ReportReceived updates the estimate. Reports must be passed in the order in which they were sent.
@@ -191,9 +205,13 @@ func (e *Estimator) ReportReceived(now time.Duration, report *Report) {
 	if len(report.Samples) > 0 {
 		e.addSamples(now, report)
 	}
-	if e.loss.addReport(now, elapsed, report, e.delay.getExcessQueue()) {
+	switch e.loss.addReport(now, elapsed, report, e.delay.getExcessQueue()) {
+	case lossExcessive:
 		e.setLimit(min(e.limit, e.deliveryRate) * decreaseGain)
 		e.calmLoopCount = 0
+	case lossRandom:
+		e.calmLoopCount = math.Inf(1)
+	case lossExpected:
 	}
 	if !e.meter.hasSample() {
 		return
@@ -221,8 +239,7 @@ func (e *Estimator) addSamples(now time.Duration, report *Report) {
 
 // predictQueue sets queueDelay. It returns the capacity, including the time in which a due packet has not arrived.
 func (e *Estimator) predictQueue(now time.Duration, report *Report) float64 {
-	// A packet that was sent at passedAt and did not queue has arrived together with the report's departure.
-	passedAt := report.SentAt - e.delay.base.getValue()
+	passedAt := e.GetPassedTime(report.SentAt)
 	var stallTime time.Duration
 	if report.InFlightSize > 0 {
 		stallTime = min(min(passedAt, now)-report.InFlightSince, report.SentAt-e.meter.arrivedAt)
@@ -237,7 +254,8 @@ func (e *Estimator) predictQueue(now time.Duration, report *Report) float64 {
 func (e *Estimator) respondToDelay(now, elapsed time.Duration) time.Duration {
 	queue, threshold := e.delay.getExcessQueue(), e.getThreshold()
 	if !e.isDraining {
-		e.undrainedRate = max(e.deliveryRate, minRate)
+		// A flow that has only started, or has skipped frames, has delivered less than its share.
+		e.undrainedRate = max(e.deliveryRate, min(e.limit, maxStartRate))
 	}
 	e.isDraining = queue > threshold || e.isDraining && queue > threshold/2
 	isYielding := e.isDraining && e.meter.isShared()
@@ -268,8 +286,9 @@ func (e *Estimator) raiseLimit(elapsed time.Duration, isCalm bool) {
 	}
 	headroom := min(max(divideDurations(overshootBudget, e.getLoopDelay()), minHeadroom), 1) * e.loss.depthScale
 	growth := (baseGrowth + additiveGrowth/e.limit) * math.Exp2(max(e.calmLoopCount-cautiousLoopCount, 0))
-	growth = min(growth, headroom*e.loss.depthScale)
-	e.setLimit(max(e.limit, min(e.limit*(1+growth*loopCount), max(e.deliveryRate*(1+minHeadroom+headroom), e.capacity/2))))
+	growth = min(growth, headroom*e.loss.depthScale, e.loss.burstScale)
+	ceiling := max(e.deliveryRate*(1+headroom), min(e.capacity, 2*e.deliveryRate), e.capacity/2)
+	e.setLimit(max(e.limit, min(e.limit*(1+growth*loopCount), ceiling)))
 }
 
 func (e *Estimator) setLimit(limit float64) {
@@ -286,5 +305,6 @@ func (e *Estimator) getThreshold() time.Duration {
 	if e.traffic == Files && !e.meter.isShared() {
 		threshold += noiseGain * e.delay.noise
 	}
-	return scaleDuration(threshold, e.GetBurstScale()*e.foreign.getThresholdGain())
+	competing := min(scaleDuration(threshold, e.foreign.thresholdGain), maxCompetingThreshold)
+	return scaleDuration(max(threshold, competing), e.getQueueScale())
 }

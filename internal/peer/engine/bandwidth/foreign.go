@@ -8,9 +8,10 @@ const (
 	flatRange       = 30 * time.Millisecond
 	flatTime        = 500 * time.Millisecond
 	minForeignQueue = 50 * time.Millisecond
-	// Each further foreign queue doubles the threshold, up to maxThresholdGain. That fades in competitionTime.
-	maxThresholdGain = 8
-	competitionTime  = 30 * time.Second
+	// Each foreign queue doubles the threshold, within these bounds. That fades in competitionTime.
+	maxThresholdGain      = 12
+	maxCompetingThreshold = 250 * time.Millisecond
+	competitionTime       = time.Minute
 )
 
 // foreignQueueDetector finds delay that a lower rate does not reduce. Once, that
@@ -36,7 +37,5 @@ func (d *foreignQueueDetector) observeQueue(now, elapsed time.Duration, delay *d
 func (d *foreignQueueDetector) acceptQueue(delay *delayFilter) {
 	delay.base.raiseTo(delay.standing.getValue())
 	delay.roundTrip.raiseTo(delay.newestRoundTrip)
-	d.thresholdGain = min(2*d.thresholdGain+1, maxThresholdGain)
+	d.thresholdGain = min(2*d.thresholdGain+2, maxThresholdGain)
 }
-
-func (d *foreignQueueDetector) getThresholdGain() float64 { return max(d.thresholdGain, 1) }

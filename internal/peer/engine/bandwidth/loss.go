@@ -23,6 +23,7 @@ const (
 	visibleQueue  = 10 * time.Millisecond
 	overflowStep  = 0.1
 	minDepthScale = 0.15
+	minBurstScale = 0.07
 	// The scale recovers in depthRecoveryTime, or at once if packets pass a queue of deepQueue.
 	depthRecoveryTime = time.Minute
 	deepQueue         = 150 * time.Millisecond
@@ -45,12 +46,22 @@ func (c *LossCounter) GetRatio(assumedRatio float64) float64 {
 	return (c.lostCount + assumedRatio*lossPriorCount) / (c.packetCount + lossPriorCount)
 }
 
+type lossVerdict uint8
+
+const (
+	lossExpected lossVerdict = iota
+	// lossExcessive asks for a lower rate, and lossRandom means that the lower rate did not help.
+	lossExcessive
+	lossRandom
+)
+
 // lossClassifier separates congestion from random loss, which
 // is the loss that remains without a queue and at a lower rate.
 type lossClassifier struct {
 	all, unqueued LossCounter
 	// depthScale is below 1 if the route's queue overflows before it reaches the usual threshold.
-	depthScale, randomRatio float64
+	// burstScale is below 1 after excessive loss, because colliding bursts lose packets at any rate.
+	depthScale, burstScale, randomRatio float64
 	// packetCount and lostCount run from the last time that loss was as expected, or from loweredAt during a test.
 	packetCount, lostCount float64
 	// testedRatio is the excessive loss that started the test in progress, or 0.
@@ -58,9 +69,10 @@ type lossClassifier struct {
 	loweredAt   time.Duration
 }
 
-// addReport takes a report whose packets met queue, and reports whether the rate must fall.
-func (c *lossClassifier) addReport(now, elapsed time.Duration, report *Report, queue time.Duration) bool {
+// addReport takes a report whose packets met queue, and returns what its loss means for the rate.
+func (c *lossClassifier) addReport(now, elapsed time.Duration, report *Report, queue time.Duration) lossVerdict {
 	c.all.AddCounts(now, report.PacketCount, report.LostCount)
+	c.burstScale = min(c.burstScale+divideDurations(elapsed, depthRecoveryTime), 1)
 	c.depthScale += divideDurations(elapsed, depthRecoveryTime)
 	switch {
 	case queue < visibleQueue:
@@ -73,33 +85,38 @@ func (c *lossClassifier) addReport(now, elapsed time.Duration, report *Report, q
 		c.depthScale = 1
 	}
 	c.randomRatio = min(c.randomRatio, 2*c.unqueued.GetRatio(0))
-	isExcessive := len(report.Samples) > 0 && report.Samples[0].SentAt >= c.loweredAt && c.testLoss(report)
-	if isExcessive {
-		c.depthScale *= decreaseGain
-		c.loweredAt = now
+	verdict := lossExpected
+	if len(report.Samples) > 0 && report.Samples[0].SentAt >= c.loweredAt {
+		verdict = c.testLoss(now, report)
 	}
 	c.depthScale = min(max(c.depthScale, minDepthScale), 1)
-	return isExcessive
+	return verdict
 }
 
-// testLoss reports whether the loss has become excessive. The loss after the following decrease counts as random.
-func (c *lossClassifier) testLoss(report *Report) bool {
+// testLoss finds excessive loss, and then measures how much of it remains at a lower rate.
+func (c *lossClassifier) testLoss(now time.Duration, report *Report) (verdict lossVerdict) {
 	c.packetCount += float64(report.PacketCount)
 	c.lostCount += float64(report.LostCount)
 	ratio := c.lostCount / max(c.packetCount, 1)
 	excessCount := c.lostCount - c.packetCount*(randomLossGain*c.randomRatio+toleratedLossRatio)
 	switch {
 	case c.testedRatio > 0 && c.packetCount*c.testedRatio < 2*excessLossCount:
-		return false
+		return lossExpected
 	case c.testedRatio > 0:
-		c.randomRatio, c.testedRatio = (c.randomRatio+ratio)/2, 0
+		congestionRatio := max(1-(1-c.testedRatio)/decreaseGain, 0)
+		if ratio-congestionRatio > max(c.testedRatio/5, toleratedLossRatio) && !c.isOverflowing() {
+			c.randomRatio, verdict = max(c.randomRatio, ratio-congestionRatio), lossRandom
+			c.depthScale = 1
+		}
+		c.testedRatio = 0
 	case excessCount > excessLossCount:
-		c.testedRatio = ratio
+		c.testedRatio, c.loweredAt, verdict = ratio, now, lossExcessive
+		c.burstScale = max(c.burstScale/2, minBurstScale)
 	case excessCount > 0:
-		return false
+		return lossExpected
 	}
 	c.packetCount, c.lostCount = 0, 0
-	return c.testedRatio > 0
+	return verdict
 }
 
 // isOverflowing reports whether recent loss has come with a queue.

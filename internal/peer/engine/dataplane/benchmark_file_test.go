@@ -42,8 +42,9 @@ func measureBulk(link properties, fault func(*simulation, *uplink)) measurement 
 		session := s.startUpload(used)
 		s.RunFor(15 * time.Second)
 		fault(s, used)
+		rate := used.up.GetProperties().Rate
 		getQueue, before := s.sampleQueue(used), used.up.GetCounters()
-		goodput, after := session.measureGoodput(30*time.Second, link.Rate), used.up.GetCounters()
+		goodput, after := session.measureGoodput(30*time.Second, rate), used.up.GetCounters()
 		dropped := 100 * float64(after.OverflowCount-before.OverflowCount) / float64(after.PacketCount-before.PacketCount)
 		return metrics{"%goodput": goodput, "%dropped": dropped, "queue-p95-ms": getQueue(95)}
 	}
@@ -52,10 +53,10 @@ func measureBulk(link properties, fault func(*simulation, *uplink)) measurement 
 // injectPauses models a starved process, which forwards nothing about a seventh of the time.
 func injectPauses(s *simulation, u *uplink) {
 	rate := u.up.GetProperties().Rate
-	u.setRate(rate / 1000)
-	s.Schedule(s.DrawDuration(s.DrawDuration(s.DrawDuration(240*ms))), func() {
+	s.Schedule(170*ms, func() { u.setRate(rate / 1000) })
+	s.Schedule(170*ms+s.DrawDuration(s.DrawDuration(s.DrawDuration(240*ms))), func() {
 		u.setRate(rate)
-		s.Schedule(170*ms, func() { injectPauses(s, u) })
+		injectPauses(s, u)
 	})
 }
 
@@ -71,6 +72,7 @@ func BenchmarkFile(b *testing.B) {
 		"loss-30":         measureBulk(cellularLink, injectLoss(0.3, 2)),
 		"jitter-100":      measureBulk(jitteryLink, injectNothing),
 		"queue-10ms":      measureBulk(properties{Rate: 10 * mbps, QueueBytes: 12_500, Delay: 30 * ms}, injectNothing),
+		"policer":         measureBulk(properties{Rate: 10 * mbps, QueueBytes: 5000, Delay: 30 * ms}, injectRate(mbps)),
 		"delay-step":      measureBulk(cellularLink, injectChange(func(p *properties) { p.Delay += 150 * ms })),
 		"pauses":          measureBulk(properties{Rate: 50 * mbps, QueueBytes: 500_000, Delay: ms}, injectPauses),
 		"two-uplinks": func(s *simulation) metrics {

@@ -111,6 +111,7 @@ func BenchmarkOneUplink(b *testing.B) {
 	cases["cellular/jitter-80"] = measureFault(1, injectChange(func(p *properties) { p.Jitter = 80 * ms }), cellularLink)
 	cases["full-site/deep"] = measureFault(12, injectNothing, properties{Rate: 5760 * kbps, QueueBytes: 375_000, Delay: 40 * ms})
 	cases["full-site/shallow"] = measureFault(12, injectNothing, properties{Rate: 5760 * kbps, QueueBytes: 50_000, Delay: 40 * ms})
+	cases["full-site/policer"] = measureFault(4, injectNothing, properties{Rate: 4 * mbps, QueueBytes: 8000, Delay: 40 * ms})
 	runCases(b, cases)
 }
 

@@ -14,18 +14,19 @@ const (
 	// Video leaves fileShare of the rate to waiting files, unless it would fall below its minimum bitrate.
 	// It takes the last fileShare of its maximum bitrate only when the files get as much as it does.
 	fileShare = 0.3
-	// videoShare of the rate leaves room for a fall of the capacity. The minimum bitrate may take half of that room.
+	// videoShare of the rate leaves room for a fall of the capacity, unless other flows would take that room.
+	// The minimum bitrate may take all of it.
 	videoShare = 0.8
 	// maxPriorityShare bounds what audio and messages take from the video's budget.
 	maxPriorityShare = 0.75
 	// From parityRoundTrip on, a resent fragment leaves a visible gap, so parity accompanies video.
 	parityRoundTrip = 250 * time.Millisecond
 	// Each fragment then earns parityLossGain times the loss ratio in parity, within these bounds.
-	parityLossGain = 4
+	parityLossGain = 5
 	minParityRatio = 0.05
-	maxParityRatio = 0.5
-	// keyframeParityRatio protects the frame that ends a freeze, on any route with more than negligibleLossRatio.
-	keyframeParityRatio = 0.25
+	maxParityRatio = 0.6
+	// urgentParityRatio protects the fragments that end a freeze, on any route with more than negligibleLossRatio.
+	urgentParityRatio   = 0.25
 	negligibleLossRatio = 1e-4
 	// lowRatePeriod is how long the rate must stay below the minimum bitrate to be reported.
 	lowRatePeriod = time.Second
@@ -52,8 +53,8 @@ func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe boo
 	if p.transfers.Sender.GetHealth().Expected && slices.Contains(p.routes.GetFileRoutes(), best) {
 		priorityRate := min(rate, float64(p.config.MaxVideoBitrate)) * (1 - fileShare)
 		rate = max(priorityRate, rate/2, min(minRate, rate*(1-route.MinFileShare)))
-	} else {
-		rate = max(rate*videoShare, min(minRate, rate*(1+videoShare)/2))
+	} else if !best.Estimator.IsShared() {
+		rate = max(rate*videoShare, min(minRate, rate))
 	}
 	p.planner.DiscardStale(now, best.GetPacingRate(route.Video))
 	return p.planner.PlanFrame(now, video.Budget{Rate: rate, IsConfirmed: best.IsConfirmed()})
@@ -97,7 +98,7 @@ func getProtection(carrier *route.Route) (protection video.Protection) {
 		protection.Delta = min(max(parityLossGain*lossRatio, minParityRatio), maxParityRatio)
 	}
 	if lossRatio > negligibleLossRatio || protection.Delta > 0 {
-		protection.Keyframe = max(protection.Delta, keyframeParityRatio)
+		protection.Urgent = max(2*protection.Delta, urgentParityRatio)
 	}
 	return protection
 }

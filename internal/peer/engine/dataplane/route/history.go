@@ -112,14 +112,6 @@ func (h *sendHistory) forgetFlight() {
 	h.flightStart, h.outageEnd, h.inFlightSize = h.packets.GetEnd(), h.packets.GetEnd(), 0
 }
 
-// isContinuedBy reports whether report shows a recent arrival of the packets in flight, with none
-// lost. The route has then only paused, or lost reports, and the rest of them will follow.
-func (h *sendHistory) isContinuedBy(report *packet.Report) bool {
-	newest, count := report.Ranges[len(report.Ranges)-1], len(report.Arrivals)
-	return newest.Start <= h.flightStart && h.flightStart < newest.End &&
-		count > 0 && report.SentAt-report.Arrivals[count-1] < outageTimeout
-}
-
 // applyReport resolves packets. It returns a summary that is valid until the next call, or nil for a late report.
 func (h *sendHistory) applyReport(report *packet.Report, mtu *mtuSearch) (*bandwidth.Report, error) {
 	end := report.GetEnd()

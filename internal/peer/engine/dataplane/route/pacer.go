@@ -25,8 +25,8 @@ const (
 const (
 	// burstInterval separates the bursts of a class, which saves timers and system calls.
 	burstInterval = 30 * time.Millisecond
-	// minVideoBurstSize lets a small keyframe leave at once on a new route.
-	minVideoBurstSize = 26_000
+	// minVideoBurstSize lets a small keyframe, or two resent frames, leave at once on a new route.
+	minVideoBurstSize = 33_000
 	// maxVideoLead is how far video, with its repairs, may run ahead of the route's rate beyond one such burst.
 	maxVideoLead = 150 * time.Millisecond
 	// minBurstSize makes a burst of two packets, whose spacing shows the rate of the link.

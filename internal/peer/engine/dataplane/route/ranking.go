@@ -25,7 +25,7 @@ const (
 	// maxLossRatio ranks a route behind every one that works, but before a long silence.
 	maxLossRatio = 0.6
 	// An overdue report is expected to take latenessGain times as long as it has exceeded its timeout.
-	latenessGain = 3
+	latenessGain = 5
 	// lateRoundTrip is the round trip above which a picture cannot be proved fresh.
 	lateRoundTrip = 900 * time.Millisecond
 	// splitDelay is how much later than the best route another uplink may deliver, to add its rate to the video's.
@@ -60,6 +60,7 @@ func (t *Table) Rank(now time.Duration) {
 	for _, route := range t.routes {
 		if t.isOutrun(route) {
 			route.history.recallPayloads(Urgent)
+			route.recalledAt = now
 			if max(route.lateness, route.Estimator.GetQueueDelay()) >= outageTimeout {
 				route.history.recallPayloads(Segments)
 			}
@@ -135,6 +136,9 @@ func (t *Table) predictArrival(route *Route) time.Duration {
 		route.heardAt <= t.best.getReportDueTime() {
 		waitTime = max(waitTime, t.best.delay)
 	}
+	if route.progressAt < route.recalledAt && route.IsOverdue() {
+		waitTime += SilenceTimeout
+	}
 	roundTrip := route.Estimator.GetRoundTrip()
 	lossRatio := min(route.GetLossRatio(), maxLossRatio)
 	if route.mtu.isBlocked {
@@ -205,8 +209,8 @@ func (t *Table) SelectVideoRoute() *Route {
 }
 
 func (t *Table) carriesVideo(leader *Route) bool {
-	return leader == t.best ||
-		leader.score <= t.best.score+splitDelay && leader.GetCost() <= t.best.GetCost() && !leader.IsOverdue()
+	isDelivering := !leader.IsOverdue() && leader.progressAt >= leader.recalledAt
+	return leader == t.best || isDelivering && leader.score <= t.best.score+splitDelay && leader.GetCost() <= t.best.GetCost()
 }
 
 // GetVideoRate returns the sum of the rates of the routes that would deliver a new frame in time.
@@ -230,7 +234,7 @@ func (t *Table) selectFileLeaders(now time.Duration) {
 	}
 	cost := t.best.GetCost()
 	for _, route := range t.routes {
-		if route.delay < SilenceTimeout && !route.mtu.isBlocked && t.isUsable(route) {
+		if max(route.lateness, route.Estimator.GetStandingQueue()) < 2*outageTimeout && !route.mtu.isBlocked && t.isUsable(route) {
 			cost = min(cost, route.GetCost())
 		}
 	}

@@ -14,7 +14,7 @@ import (
 
 const (
 	// overdueTimeout is how late a report may be. It allows for jitter and for one lost report at 15 frames a second.
-	overdueTimeout = 160 * time.Millisecond
+	overdueTimeout = 145 * time.Millisecond
 	// SilenceTimeout is the time without a due report after which a route carries only probes.
 	// Until then, only the direction of the reports may have failed.
 	SilenceTimeout = 1500 * time.Millisecond
@@ -53,6 +53,8 @@ type Route struct {
 	// progressAt is answeredAt less the time for which the other peer had held the arrival.
 	// peerProbedAt is the arrival of the other peer's newest probe with Header.IsSearching.
 	progressAt, peerProbedAt time.Duration
+	// recalledAt is when a better route last took over the payload in flight.
+	recalledAt time.Duration
 	// revivedAt is when a packet of the other peer ended the newest outage.
 	revivedAt time.Duration
 	// The route counts as a carrier of audio or video until mediaUntil, and of messages until messagesUntil.
@@ -177,6 +179,21 @@ func (r *Route) reportReceived(now time.Duration, report *packet.Report, isRound
 		r.Estimator.Restart(1)
 	}
 	return nil
+}
+
+// hasKeptPackets reports whether the first report after a silence shows that the packets in flight
+// have survived. Either the link has held the report in a queue, or it has lost only reports.
+func (r *Route) hasKeptPackets(now time.Duration, report *packet.Report) bool {
+	roundTrip, start, end := r.Estimator.GetRoundTrip(), r.history.flightStart, report.GetEnd()
+	if now-r.Estimator.GetPassedTime(report.SentAt) > roundTrip+overdueTimeout && r.answeredAt > 0 {
+		return true
+	}
+	var arrivedCount uint64
+	for _, span := range report.Ranges {
+		arrivedCount += max(span.End, start) - max(span.Start, start)
+	}
+	newest := r.history.packets.FindEntry(end - 1)
+	return newest != nil && start+2*arrivedCount > end && newest.sentAt > r.heardAt-roundTrip/2+overdueTimeout
 }
 
 // revive treats the route as working, and everything in flight as lost in an outage.

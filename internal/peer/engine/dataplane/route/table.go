@@ -15,7 +15,9 @@ import (
 const (
 	// maxArrivalsCount bounds the remembered routes of the other peer.
 	maxArrivalsCount = 64
-	// outageTimeout is the time without any answer after which one packet of the other peer revives its route.
+	// revivalTimeout is the time without any answer after which one packet of the other peer revives its route.
+	revivalTimeout = 300 * time.Millisecond
+	// outageTimeout is the delay or pause from which a route counts as failed rather than slow.
 	outageTimeout = 500 * time.Millisecond
 )
 
@@ -72,9 +74,20 @@ func (t *Table) attachPath(route *Route) bool {
 	index := slices.IndexFunc(t.paths, func(path *wire.Path) bool { return wire.PathID(path.Id) == route.Key.Path })
 	if index >= 0 {
 		route.path = t.paths[index]
-		route.Estimator.SetGrant(float64(route.path.StartRate), float64(route.path.MaxRate))
+		t.applyGrant(route)
 	}
 	return index >= 0
+}
+
+// applyGrant gives route its part of the path's rate, which the routes in use share.
+func (t *Table) applyGrant(route *Route) {
+	count := uint64(1)
+	for _, other := range t.routes {
+		if other != route && other.Key.Path == route.Key.Path && other.payloadSentAt > route.sentAt-outageTimeout && !other.isIdle {
+			count++
+		}
+	}
+	route.Estimator.SetGrant(float64(route.path.StartRate), float64(route.path.MaxRate/count))
 }
 
 // AddRoute adds a route of an open path. The transport has just heard the other peer on it.
@@ -148,7 +161,9 @@ func (t *Table) getUplink(name string) *uplink {
 func (t *Table) RecallPayloads(scope Scope) {
 	for _, route := range t.routes {
 		route.history.recallPayloads(scope)
-		route.pacer = pacer{}
+		if scope&Urgent != 0 {
+			route.pacer = pacer{}
+		}
 	}
 }
 
@@ -190,9 +205,13 @@ func (t *Table) ReportReceived(now time.Duration, carrier *Route, report *packet
 	if route == nil {
 		return nil
 	}
-	if route == carrier && !route.history.isContinuedBy(report) {
-		t.reviveAfterOutage(now, route)
+	if route == carrier && now-route.heardAt >= revivalTimeout {
+		if !route.hasKeptPackets(now, report) {
+			t.reviveAfterOutage(now, route)
+		}
+		route.heardAt = now
 	}
+	t.applyGrant(route)
 	err := route.reportReceived(now, report, route == carrier)
 	t.answeredAt = max(t.answeredAt, route.answeredAt)
 	return err
@@ -201,8 +220,8 @@ func (t *Table) ReportReceived(now time.Duration, carrier *Route, report *packet
 // reviveAfterOutage trusts the first packet that route brings after an outage of all
 // routes. That saves the round trip of a probe.
 func (t *Table) reviveAfterOutage(now time.Duration, route *Route) {
-	wasOutage := now-t.answeredAt >= outageTimeout || now-t.revivedAt < outageTimeout
-	if wasOutage && now-route.heardAt >= outageTimeout && now-route.getReportDueTime() >= outageTimeout {
+	wasOutage := now-t.answeredAt >= revivalTimeout || now-t.revivedAt < outageTimeout
+	if wasOutage && now-route.heardAt >= revivalTimeout && now-route.getReportDueTime() >= revivalTimeout {
 		route.revive(now)
 		t.revivedAt = now
 	}

@@ -11,11 +11,12 @@ import (
 
 const (
 	// maxParityCredit is the number of parity records that may wait behind queued fragments.
-	maxParityCredit = 8
+	maxParityCredit = 3
 )
 
-// Protection is the number of parity records that one fragment earns, by the type of its frame.
-type Protection struct{ Delta, Keyframe float64 }
+// Protection is the number of parity records that one fragment earns. Urgent
+// applies to keyframes and to resent fragments, for which the picture already waits.
+type Protection struct{ Delta, Urgent float64 }
 
 type fragmentState uint8
 
@@ -41,9 +42,11 @@ type Sender struct {
 	fragments          ring.Ring[fragment]
 	nextIndex, sentEnd uint64
 	queuedSize         int
-	parityCredit       float64
-	paritySeed         uint64
-	encoded            []byte
+	// parityEnd follows the fragment that was sent last, and ends the window of the next parity.
+	parityEnd    uint64
+	parityCredit float64
+	paritySeed   uint64
+	encoded      []byte
 }
 
 // AddFrame queues frame in fragments of equal size, whose records have at most maxRecordSize bytes.
@@ -68,7 +71,7 @@ func (s *Sender) HasRecord() bool { return s.queuedSize > 0 || s.HasParity() }
 // HasParity reports whether the next record is parity, which follows the queued fragments so that it covers them.
 func (s *Sender) HasParity() bool {
 	isDue := s.parityCredit >= 1 && s.queuedSize == 0 || s.parityCredit >= maxParityCredit
-	return isDue && s.sentEnd > s.fragments.GetStart()
+	return isDue && s.parityEnd > s.fragments.GetStart()
 }
 
 // AppendFragment appends the record of the oldest queued fragment to buffer.
@@ -80,13 +83,13 @@ func (s *Sender) AppendFragment(buffer []byte, protection Protection) (extended 
 	}
 	next := s.fragments.FindEntry(index)
 	s.setState(next, fragmentInFlight)
-	s.nextIndex = index + 1
-	s.sentEnd = max(s.sentEnd, index+1)
-	if next.keyframe {
-		s.parityCredit += protection.Keyframe
+	s.nextIndex, s.parityEnd = index+1, index+1
+	if next.keyframe || index < s.sentEnd {
+		s.parityCredit += protection.Urgent
 	} else {
 		s.parityCredit += protection.Delta
 	}
+	s.sentEnd = max(s.sentEnd, index+1)
 	return append(packet.AppendNumbers(buffer, index), next.symbol...), int(next.elidedSize), index
 }
 
@@ -94,8 +97,8 @@ func (s *Sender) AppendFragment(buffer []byte, protection Protection) (extended 
 func (s *Sender) AppendParity(buffer []byte) (extended []byte, elidedSize int) {
 	s.parityCredit--
 	s.paritySeed = (s.paritySeed + 1) % seedCount
-	count, nominalSize := min(s.sentEnd-s.fragments.GetStart(), parity.MaxWindowCount), 0
-	window := parity.Window{Start: s.sentEnd - count, End: s.sentEnd, Seed: s.paritySeed}
+	count, nominalSize := min(s.parityEnd-s.fragments.GetStart(), parity.MaxWindowCount), 0
+	window := parity.Window{Start: s.parityEnd - count, End: s.parityEnd, Seed: s.paritySeed}
 	sum := window.Encode(func(index uint64) []byte {
 		source := s.fragments.FindEntry(index)
 		nominalSize = max(nominalSize, source.getSize()+parity.LengthSize)

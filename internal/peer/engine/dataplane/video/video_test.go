@@ -57,7 +57,7 @@ func TestOutstandingPlansShareOneKeyframe(t *testing.T) {
 func FuzzReceiver(f *testing.F) {
 	var sender video.Sender
 	sender.AddFrame(0, wire.Frame{FrameHeader: wire.FrameHeader{Keyframe: true}, Payload: make([]byte, 30)}, 40)
-	first, _, _ := sender.AppendFragment(nil, video.Protection{Keyframe: 1})
+	first, _, _ := sender.AppendFragment(nil, video.Protection{Urgent: 1})
 	second, _, _ := sender.AppendFragment(nil, video.Protection{})
 	parity, _ := sender.AppendParity(nil)
 	f.Add(first, parity, parity, second)
