@@ -12,7 +12,6 @@ import (
 	"github.com/galewright/galewright/client"
 	models "github.com/galewright/galewright/internal/harness/loadtest/peer"
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
-	"github.com/galewright/galewright/internal/wire"
 	"github.com/galewright/galewright/internal/wire/token"
 )
 

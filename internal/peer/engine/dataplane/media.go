@@ -56,7 +56,7 @@ func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe boo
 	} else if !best.Estimator.IsShared() {
 		rate = max(rate*videoShare, min(minRate, rate))
 	}
-	p.planner.DiscardStale(now, best.GetPacingRate(route.Video))
+	p.discardStaleVideo(best)
 	return p.planner.PlanFrame(now, video.Budget{Rate: rate, IsConfirmed: best.IsConfirmed()})
 }
 
@@ -82,6 +82,10 @@ func (p *Plane) SendAudio(now time.Duration, audio wire.AudioPacket) {
 	if p.now = now; len(audio.Payload) <= maxAudioSize {
 		p.audioQueue = append(p.audioQueue, audio)
 	}
+}
+
+func (p *Plane) discardStaleVideo(best *route.Route) {
+	p.planner.DiscardStale(p.now, best.Estimator.GetRoundTrip()/2, best.GetPacingRate(route.Video))
 }
 
 func (p *Plane) isBelowMinBitrate() bool {

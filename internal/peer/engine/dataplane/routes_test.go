@@ -37,10 +37,12 @@ func TestMeasurementsHaveNoGrossFailure(t *testing.T) {
 		"parity repairs a satellite link": {
 			measureFault(1, injectLoss(0.05, 3), geoLink), metrics{"%fresh": 95}, metrics{"gaps-s": 10, "overhead": 1.45},
 		},
-		"an outage ends near its floor": {measureOutage(geoLink, 1, 5*time.Second, 0), nil, metrics{"excess-p90": 0.2}},
-		"a long outage ends as quickly": {measureOutage(cellularLink, 1, time.Minute, 0), nil, metrics{"excess-p90": 0.4}},
-		"a backup is idle until needed": {measureBackup, nil, metrics{"MB/h": 1, "gap-p90": 0.6}},
-		"a full relay drops little":     {measureFullRelay, metrics{"%fresh": 95}, metrics{"%dropped": 2.5}},
+		"an MTU that passes small frames is found": {measureFault(1, injectMTU(1100), geoLink), nil, metrics{"stall-s": 3}},
+		"a satellite site returns together":        {measureOutage(geoLink, 4, 5*time.Second, 0), nil, metrics{"excess-p90": 0.6}},
+		"an outage ends near its floor":            {measureOutage(geoLink, 1, 5*time.Second, 0), nil, metrics{"excess-p90": 0.2}},
+		"a long outage ends as quickly":            {measureOutage(cellularLink, 1, time.Minute, 0), nil, metrics{"excess-p90": 0.4}},
+		"a backup is idle until needed":            {measureBackup, nil, metrics{"MB/h": 1, "gap-p90": 0.6}},
+		"a full relay drops little":                {measureFullRelay, metrics{"%fresh": 95}, metrics{"%dropped": 2.5}},
 		"a full site with a short queue does not collapse": {
 			measureFault(12, injectNothing, properties{Rate: 5760 * kbps, QueueBytes: 50_000, Delay: 40 * ms}),
 			metrics{"%fresh": 80}, metrics{"overhead": 1.25},

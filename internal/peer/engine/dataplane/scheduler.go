@@ -19,7 +19,7 @@ func (p *Plane) sendPayloads() {
 		for _, carrier := range p.routes.GetRoutes() {
 			p.sendMTUProbes(carrier)
 		}
-		p.planner.DiscardStale(p.now, best.GetPacingRate(route.Video))
+		p.discardStaleVideo(best)
 		p.sendVideo()
 		p.sendFiles()
 	}

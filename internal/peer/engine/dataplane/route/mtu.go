@@ -12,7 +12,7 @@ const (
 	// maxOverhead bounds what a transport may claim of it.
 	maxOverhead = 160
 	// blackHoleCount is the number of consecutive larger packets whose loss lowers the size to baseMTU.
-	blackHoleCount = 6
+	blackHoleCount = 8
 	// searchStepCount is the number of sizes above the base that a search tries.
 	searchStepCount = 5
 	// The time between searches doubles from minSearchInterval to maxSearchInterval.
@@ -27,9 +27,11 @@ type mtuSearch struct {
 	size, baseSize, overhead int
 	// isBlocked is true while the route loses even packets of baseSize, and carries only small ones.
 	isBlocked bool
-	// lostCount large packets have been lost since the one before arrivedEnd arrived.
-	lostCount          int
-	arrivedEnd         uint64
+	// lostCount packets of at least lostSize have been lost since one of that size
+	// arrived. arrivedSize is the largest arrival of the current report.
+	lostCount, lostSize, arrivedSize int
+	// startNumber is the first packet whose fate counts, after the size has fallen.
+	startNumber        uint64
 	searchAt, interval time.Duration
 }
 
@@ -43,26 +45,35 @@ func (m *mtuSearch) isLarge(size int) bool {
 }
 
 func (m *mtuSearch) packetArrived(number uint64, packetSize int) {
-	if size := packetSize - m.overhead; m.isLarge(size) && number >= m.arrivedEnd {
-		m.size, m.lostCount, m.arrivedEnd = max(m.size, size), 0, number+1
-		m.isBlocked = m.isBlocked && size < m.baseSize
+	size := packetSize - m.overhead
+	if !m.isLarge(size) || number < m.startNumber {
+		return
+	}
+	m.size, m.arrivedSize = max(m.size, size), max(m.arrivedSize, size)
+	m.isBlocked = m.isBlocked && size < m.baseSize
+	if size >= m.lostSize {
+		m.lostCount = 0
 	}
 }
 
-// packetLost follows the arrival of a later packet. A run of losses that includes small packets is an outage.
+// packetLost follows the arrivals of the same report. A run of losses that includes small packets is an outage.
 func (m *mtuSearch) packetLost(number uint64, packetSize int) {
 	if size := packetSize - m.overhead; !m.isLarge(size) {
 		m.lostCount -= blackHoleCount
-	} else if size <= m.size && number >= m.arrivedEnd {
+	} else if m.arrivedSize < size && size <= m.size && number >= m.startNumber {
+		if m.lostCount <= 0 || size < m.lostSize {
+			m.lostSize = size
+		}
 		m.lostCount = min(m.lostCount+1, 2*blackHoleCount)
 	}
 }
 
 // detectBlackHole follows the losses of one report, which were all before the number end.
 func (m *mtuSearch) detectBlackHole(end uint64) {
+	m.arrivedSize = 0
 	if m.lostCount = max(m.lostCount, 0); m.lostCount >= blackHoleCount {
 		*m = mtuSearch{
-			size: m.baseSize, baseSize: m.baseSize, overhead: m.overhead, arrivedEnd: end, isBlocked: m.size == m.baseSize,
+			size: m.baseSize, baseSize: m.baseSize, overhead: m.overhead, startNumber: end, isBlocked: m.size == m.baseSize,
 		}
 	}
 }

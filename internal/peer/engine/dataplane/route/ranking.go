@@ -39,7 +39,7 @@ const (
 // The methods that select or pace routes use its result.
 func (t *Table) Rank(now time.Duration) {
 	for _, route := range t.routes {
-		if !route.isIdle && now-route.payloadSentAt > idleTimeout+route.Estimator.GetStandingQueue() && !route.IsOverdue() {
+		if !route.isIdle && now-route.payloadSentAt > idleTimeout+route.Estimator.GetStandingQueue() && route.delay < outageTimeout {
 			route.isIdle = true
 			route.Estimator.Restart(restartShare)
 		}

@@ -193,7 +193,8 @@ func (r *Route) hasKeptPackets(now time.Duration, report *packet.Report) bool {
 		arrivedCount += max(span.End, start) - max(span.Start, start)
 	}
 	newest := r.history.packets.FindEntry(end - 1)
-	return newest != nil && start+2*arrivedCount > end && newest.sentAt > r.heardAt-roundTrip/2+overdueTimeout
+	silenceStart := r.heardAt - roundTrip/2 - 2*max(r.Estimator.GetStandingQueue()-revivalTimeout, 0)
+	return newest != nil && start+2*arrivedCount > end && newest.sentAt > silenceStart+overdueTimeout
 }
 
 // revive treats the route as working, and everything in flight as lost in an outage.

@@ -96,11 +96,12 @@ func (p *Planner) SendFrame(now time.Duration, frame wire.Frame, maxRecordSize i
 	return true
 }
 
-// DiscardStale restarts if the queued fragments would be late at pacingRate, and a keyframe would be quicker.
-func (p *Planner) DiscardStale(now time.Duration, pacingRate float64) {
+// DiscardStale restarts if the queued fragments would be late on a route with
+// that delay and pacingRate, and a keyframe would be quicker.
+func (p *Planner) DiscardStale(now, delay time.Duration, pacingRate float64) {
 	queuedSize, age := p.sender.GetBacklog(now)
 	isLarger := queuedSize > 2*p.keyframeSize || queuedSize > p.keyframeSize && p.sender.GetStart() >= p.keyframeEnd
-	if isLarger && age+bandwidth.GetSendDuration(float64(queuedSize), pacingRate) > maxRepairDelay {
+	if isLarger && age+delay+bandwidth.GetSendDuration(float64(queuedSize), pacingRate) > maxRepairDelay {
 		p.Restart()
 		p.sent = bandwidth.Bucket{}
 	}
