@@ -24,6 +24,9 @@ Versions: BELABOX/srtla 37862da; Haivision/srt 562958a9 with bonding; BELABOX/sr
 Galewright stalls 41% as long as the best rival, at the same overhead and a fifth of its delay. That rival has fewer short gaps,
 because its 700 ms buffer hides them. With 12 offsets, of which the rival stalled in three, the ratio is rough.
 
+A second, simultaneous run of the first five rows was invalid: the machine paused for up to 2.3 s. Its stalls were, in
+the same order, 0.61, 10.2, 3.6, 5.9 and 2.1 s. The rivals' rows with a high lag above are therefore somewhat pessimistic.
+
 ## What is not equal
 
 - Every complete frame of a rival counts as decodable, and it sends no keyframes. Galewright's frames need their references.

@@ -26,7 +26,7 @@ type sessionConfig struct {
 }
 
 func (sim *simulator) drawSessionConfig() sessionConfig {
-	return sessionConfig{
+	drawn := sessionConfig{
 		fieldUplinks:       sim.drawUplinks(drawElement(sim, 1, 1, 2, 2, 3), 5, 40, 300),
 		expertUplinks:      sim.drawUplinks(drawElement(sim, 1, 1, 1, 2), 5, 5, 40, 300),
 		maxJoinDelay:       drawElement(sim, 0, time.Second),
@@ -35,6 +35,13 @@ func (sim *simulator) drawSessionConfig() sessionConfig {
 		isVideoDisabled:    sim.drawBool(0.15),
 		isStandbyDisabled:  sim.drawBool(0.2),
 	}
+	if slices.ContainsFunc(slices.Concat(drawn.fieldUplinks, drawn.expertUplinks), func(uplink uplinkConfig) bool {
+		return uplink.cost == wire.CostMetered
+	}) {
+		// A new address could otherwise leave only a metered route for good, on which files rightly wait.
+		drawn.hasFixedCandidates = false
+	}
+	return drawn
 }
 
 // drawUplinks returns count uplinks, of which the first is unmetered. delays are in milliseconds.
