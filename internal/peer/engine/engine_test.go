@@ -20,6 +20,8 @@ type driver struct {
 	status   engine.Status
 	messages []*wire.ClientMessage
 	open     map[wire.PathID]bool
+	// decodedNumbers lists the frames that went to the decoder.
+	decodedNumbers []uint32
 }
 
 func (*driver) DialSocket(channel.SocketID, string, string, int) {}

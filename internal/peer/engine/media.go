@@ -151,6 +151,9 @@ func (e *Engine) deliverMedia(work dataplane.Output) {
 			e.sink.FrameReceived(e.now)
 			e.output.DecodeFrame(frame.Path, frame.Frame)
 		}
+	} else if len(work.Frames) > 0 {
+		// A keyframe can overtake the resume that precedes it. The decoder then lacks the reference of later frames.
+		e.plane.RestartVideo(e.now)
 	}
 	if !e.intents.GetRemote().GetMuted() {
 		for _, packet := range work.Audio {
