@@ -54,14 +54,15 @@ func (p *Plane) PacketReceived(now time.Duration, key RouteKey, bytes []byte, el
 }
 
 func (p *Plane) recordsReceived(incoming *incomingPacket, records []byte) error {
-	for len(records) > 0 {
+	for isLast := false; len(records) > 0; {
 		kind, body, rest, err := packet.ParseRecord(records)
 		switch {
 		case err != nil:
 		case incoming.arrivals == nil && kind != packet.KindReport && kind != packet.KindStatus:
 			err = fmt.Errorf("%w: record of kind %d without a sequence number", wire.ErrMalformed, kind)
+		case kind == packet.KindPiece && isLast:
+			err = fmt.Errorf("%w: piece inside a joined record", wire.ErrMalformed)
 		case kind == packet.KindPiece:
-			var isLast bool
 			rest, _, isLast = incoming.arrivals.Joiner.AddPiece(incoming.header.Sequence, body, 0)
 			incoming.isIncomplete = isLast && rest == nil
 		case kind < packet.KindStatus || incoming.isCurrentEpoch:

@@ -55,6 +55,8 @@ type Route struct {
 	progressAt, peerProbedAt time.Duration
 	// recalledAt is when a better route last took over the payload in flight.
 	recalledAt time.Duration
+	// activeSince is the departure of the first payload after the route was last idle.
+	activeSince time.Duration
 	// revivedAt is when a packet of the other peer ended the newest outage.
 	revivedAt time.Duration
 	// The route counts as a carrier of audio or video until mediaUntil, and of messages until messagesUntil.
@@ -124,6 +126,9 @@ func (r *Route) PacketSent(now time.Duration, mode packet.Mode, size int, payloa
 	r.sentAt = now
 	r.history.addPacket(now, size, payload)
 	if payload.Kind != 0 {
+		if r.isIdle {
+			r.activeSince = now
+		}
 		r.payloadSentAt, r.isIdle = now, false
 	}
 	if payload.Kind == packet.KindMessage {
@@ -175,7 +180,8 @@ func (r *Route) reportReceived(now time.Duration, report *packet.Report, isRound
 	}
 	if r.payloadSentAt == 0 {
 		r.Estimator.Restart(0)
-	} else if r.isIdle {
+	} else if r.isIdle || r.history.arrivedSentAt < r.activeSince {
+		// Small probes that wait behind the packets of another route say nothing about the rate.
 		r.Estimator.Restart(1)
 	}
 	return nil
