@@ -15,7 +15,8 @@ import (
 func TestAllocationFollowsItsClientToANewAddress(t *testing.T) {
 	t.Parallel()
 	r := relaytest.Start(t)
-	path := r.Reserve()
+	// Reservations arrive in order, and an Allocate waits for its own.
+	otherPath, path := r.Reserve(), r.Reserve()
 	previous := newClient(t, r, path)
 	peer, relayed := previous.connectPeer()
 	name := turnwire.Address{Type: stun.AttrXORRelayedAddress, Value: relayed}
@@ -32,12 +33,32 @@ func TestAllocationFollowsItsClientToANewAddress(t *testing.T) {
 	moved.requireCode(codeSuccess, stun.MethodRefresh, name)
 
 	previous.requireResponse(stun.CodeStaleNonce, lateRefresh)
-	newClient(t, r, r.Reserve()).requireCode(stun.CodeAllocMismatch, stun.MethodRefresh, name)
+	newClient(t, r, otherPath).requireCode(stun.CodeAllocMismatch, stun.MethodRefresh, name)
 	previous.sendChannelData("dropped")
 	moved.sendChannelData("outgoing")
 	requirePacket(t, peer, "outgoing")
 	sendPacket(t, peer, relayed, "incoming")
 	moved.requireChannelData("incoming")
+}
+
+func TestAllocationDoesNotMoveWithoutItsCredential(t *testing.T) {
+	t.Parallel()
+	r := relaytest.Start(t)
+	path := r.Reserve()
+	owner := newClient(t, r, path)
+	peer, relayed := owner.connectPeer()
+	name := turnwire.Address{Type: stun.AttrXORRelayedAddress, Value: relayed}
+	require.NoError(t, owner.FetchNonce())
+
+	other := newClient(t, r, path)
+	other.Password = "incorrect"
+	other.requireResponse(stun.CodeUnauthorized, other.BuildRequest(stun.MethodRefresh, name))
+	other.requireResponse(stun.CodeStaleNonce, owner.BuildRequest(stun.MethodRefresh, name))
+	owner.Nonce = stun.NewNonce(turnwire.TLSNonce)
+	other.requireResponse(stun.CodeStaleNonce, owner.BuildRequest(stun.MethodRefresh, name))
+
+	sendPacket(t, peer, relayed, "incoming")
+	owner.requireChannelData("incoming")
 }
 
 func TestRelayWithoutIPv4AllocatesIPv6ByDefault(t *testing.T) {

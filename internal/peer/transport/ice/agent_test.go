@@ -8,6 +8,7 @@ import (
 	"github.com/pion/stun/v4"
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -49,6 +50,24 @@ func TestEachNewAddressOpensARouteAtOnceAndRoutesStayBounded(t *testing.T) {
 		require.Equal(t, sentPacket{f.now, f.sockets[0], []byte("data"), newRemoteAddress(port)}, f.sent[len(f.sent)-1])
 		require.LessOrEqual(t, len(f.agent.pairs), maxEndpointRouteCount)
 	}
+}
+
+func TestCopiesOfACheckFromOtherAddressesDoNotEvictAnAnsweringRoute(t *testing.T) {
+	f := newFixture(t, wire.PathKind_DIRECT, 1, reflexiveCandidate)
+	f.answersCheck = answerAllChecks
+	f.runFor(time.Second)
+	for port := range uint16(2 * maxEndpointRouteCount) {
+		f.receiveValidCheck(100 + port)
+	}
+	require.Contains(t, f.routes, transport.RouteID(1))
+}
+
+func TestRelayPathUsesOnlyTheRelay(t *testing.T) {
+	f := newFixture(t, wire.PathKind_RELAY, 1, reflexiveCandidate)
+	f.answersCheck = answerAllChecks
+	f.receiveValidCheck(2)
+	f.runFor(time.Minute)
+	require.Empty(t, f.routes)
 }
 
 func TestWorkingPathSendsAlmostNothing(t *testing.T) {

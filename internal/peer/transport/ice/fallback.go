@@ -85,7 +85,10 @@ func (a *Agent) planFallback(now time.Duration, u *uplink) (udpAt, streamsAt tim
 		if a.isExpert() {
 			setupTimeout = expertSetupTimeout
 		}
-		udpAt, streamsAt = a.describedAt, min(a.getUnansweredSince(u)+udpHeadStart, a.describedAt+setupTimeout)
+		udpAt, streamsAt = a.describedAt, min(streamsAt, a.describedAt+setupTimeout)
+		if client := u.findClient(transport.UDP); client == nil || client.carrier == nil {
+			streamsAt = min(streamsAt, a.getUnansweredSince(u)+udpHeadStart)
+		}
 		if state.hasPlainPair {
 			udpAt += state.responseTimeout
 		}

@@ -88,10 +88,13 @@ func (a *Agent) removePairs(isRemoved func(*pair) bool) {
 }
 
 // evictPair removes the pair that has been silent longest among those that match, if there are limit of them.
+// Pairs that have never answered go first, because a copy of a check opens a route from any address.
 func (a *Agent) evictPair(limit int, matches func(*pair) bool) {
 	matching := slices.DeleteFunc(slices.Clone(a.pairs), func(p *pair) bool { return !matches(p) })
 	if len(matching) >= limit {
-		oldest := slices.MinFunc(matching, func(x, y *pair) int { return cmp.Compare(x.lastReceivedAt, y.lastReceivedAt) })
+		oldest := slices.MinFunc(matching, func(x, y *pair) int {
+			return cmp.Or(cmp.Compare(min(x.roundTrip, 1), min(y.roundTrip, 1)), cmp.Compare(x.lastReceivedAt, y.lastReceivedAt))
+		})
 		a.removePairs(func(p *pair) bool { return p == oldest })
 	}
 }
