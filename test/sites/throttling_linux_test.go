@@ -7,17 +7,26 @@ import (
 
 func TestCallLeavesUDPThatAnswersButDeliversLittle(t *testing.T) {
 	runInParallel(t)
-	for name, firewall := range map[string]string{
-		"UDP is policed to 96 kbit/s":   "meta l4proto udp limit rate over 12 kbytes/second drop;",
-		"UDP passes only small packets": "udp length > 400 drop;",
+	const (
+		policer   = "meta l4proto udp limit rate over 12 kbytes/second drop;"
+		sizeLimit = "udp length > 400 drop;"
+	)
+	for name, test := range map[string]struct{ fieldOutbound, expertInbound string }{
+		"policer of 96 kbit at the field peer": {fieldOutbound: policer},
+		"size limit at the field peer":         {fieldOutbound: sizeLimit},
+		"policer of 96 kbit at the expert":     {expertInbound: policer},
+		"size limit at the expert":             {expertInbound: sizeLimit},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCall(t, ipv4Cluster)
-			c.field.addUplink(uplinkOptions{firewall: allowDNS + firewall})
-			t.Log("start:", c.connectPeers(recoveryTimeout))
+			c := newUnlinkedCall(t, ipv4Cluster)
+			c.field.addUplink(uplinkOptions{firewall: allowDNS + test.fieldOutbound})
+			c.expert.addUplink(uplinkOptions{roundTrip: 2 * time.Millisecond}).router.runScript(`nft "table inet inbound {
+				chain inbound { type filter hook forward priority 0; iifname lan accept; udp sport 53 accept; %s }
+			}"`, test.expertInbound)
+			t.Log("start:", c.connectPeers(2*recoveryTimeout))
 			// Over UDP, this file would take more than two minutes.
 			c.startFile(1_500_000)
-			checkGoal(t, "file", c.waitForFile(2*recoveryTimeout), 20*time.Second)
+			checkGoal(t, "file", c.waitForFile(2*recoveryTimeout), 10*time.Second)
 			c.waitForMedia(2 * time.Second)
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
 	"github.com/galewright/galewright/internal/platform/clock"
 )
@@ -54,6 +55,9 @@ func (a *Arrivals) AddPacket(now time.Duration, header packet.Header, isRejected
 		report.Arrivals = report.Arrivals[:0]
 		copy(a.lowestNumbers[1:], a.lowestNumbers[:])
 		a.lowestNumbers[0] = number
+	}
+	if len(report.Ranges) > 0 && number >= report.GetEnd() && now-a.arrivedAt < outageTimeout {
+		a.route.uplink.trial.countIncomingLoss(now, int(min(number-report.GetEnd(), bandwidth.MaxLossRunCount)))
 	}
 	if len(report.Ranges) == 0 || number >= report.GetEnd() {
 		if len(report.Arrivals) > 0 && number-report.GetEnd() >= uint64(packet.MaxArrivalCount-len(report.Arrivals)) {

@@ -3,6 +3,8 @@ package route
 import (
 	"slices"
 	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 	blockedGain = 8
 	// The time for which streams are preferred doubles with each trial, between these bounds.
 	minTrialDuration, maxTrialDuration = 30 * time.Second, 16 * time.Minute
+	// maxIncomingLoss is the share of missing packets above which their receiver opens streams too.
+	maxIncomingLoss = 0.4
 	// throttlingCost exceeds the costs of a stream to a standby relay.
 	throttlingCost = 500 * time.Millisecond
 )
@@ -29,6 +33,18 @@ type streamTrial struct {
 	isRequestDue     bool
 	// prefersStream is true during a trial while a stream answers.
 	prefersStream bool
+	// incomingLoss counts the other peer's packets. It causes no request before nextRequestAt.
+	incomingLoss  bandwidth.LossCounter
+	nextRequestAt time.Duration
+}
+
+// countIncomingLoss takes an arrival that follows missingCount packets. If this uplink
+// drops them, only its streams give the other peer a route that delivers.
+func (s *streamTrial) countIncomingLoss(now time.Duration, missingCount int) {
+	s.incomingLoss.AddCounts(now, missingCount+1, missingCount)
+	if s.incomingLoss.GetRatio(0) > maxIncomingLoss && now >= s.nextRequestAt {
+		s.isRequestDue, s.nextRequestAt = true, now+throttlingTimeout
+	}
 }
 
 func (r *Route) isThrottled() bool {
