@@ -84,6 +84,9 @@ type Report struct {
 	Samples []Sample
 	// IsRoundTrip is true if the report came back on the route that it describes.
 	IsRoundTrip bool
+	// PrecedesPayload is true if Samples are the probes of a route that was idle.
+	// They may have waited behind the packets of another route, so they say nothing about the rate.
+	PrecedesPayload bool
 	// PacketCount is the number of packets newly known to be received or lost.
 	PacketCount, LostCount int
 	// InFlightSize counts the packets behind the newest that has arrived. The first of them left at InFlightSince.
@@ -228,6 +231,9 @@ func (e *Estimator) addSamples(now time.Duration, report *Report) {
 	}
 	if newest := report.Samples[len(report.Samples)-1]; report.IsRoundTrip {
 		e.delay.addRoundTrip(now, max(now-newest.SentAt-(report.SentAt-newest.ArrivedAt), time.Microsecond))
+	}
+	if report.PrecedesPayload {
+		return
 	}
 	e.meter.setRate(e.limit)
 	baseDelay, jitter := e.delay.base.getValue(), e.delay.getJitter()

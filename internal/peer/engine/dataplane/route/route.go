@@ -167,7 +167,7 @@ func (r *Route) reportReceived(now time.Duration, report *packet.Report, isRound
 	if count := len(summary.Samples); count > 0 {
 		r.progressAt = now - (report.SentAt - summary.Samples[count-1].ArrivedAt)
 	}
-	summary.IsRoundTrip = isRoundTrip
+	summary.IsRoundTrip, summary.PrecedesPayload = isRoundTrip, r.history.arrivedSentAt < r.activeSince
 	if now < r.messagesUntil {
 		summary.Traffic = bandwidth.Messages
 	} else if now < r.mediaUntil {
@@ -180,8 +180,7 @@ func (r *Route) reportReceived(now time.Duration, report *packet.Report, isRound
 	}
 	if r.payloadSentAt == 0 {
 		r.Estimator.Restart(0)
-	} else if r.isIdle || r.history.arrivedSentAt < r.activeSince {
-		// Small probes that wait behind the packets of another route say nothing about the rate.
+	} else if r.isIdle {
 		r.Estimator.Restart(1)
 	}
 	return nil
