@@ -52,8 +52,8 @@ type Table struct {
 	best                 *Route
 	leaders, fileLeaders []*Route
 	// These times are the newest of all routes.
-	heardAt, answeredAt, revivedAt, searchedAt time.Duration
-	stream                                     streamMonitor
+	heardAt, answeredAt, outageAt, searchedAt time.Duration
+	stream                                    streamMonitor
 }
 
 // NewTable returns a Table without paths.
@@ -205,6 +205,7 @@ func (t *Table) ReportReceived(now time.Duration, carrier *Route, report *packet
 	if route == nil {
 		return nil
 	}
+	t.noteOutage(now)
 	if route == carrier && now-route.heardAt >= revivalTimeout {
 		if !route.hasKeptPackets(now, report) {
 			t.reviveAfterOutage(now, route)
@@ -217,13 +218,20 @@ func (t *Table) ReportReceived(now time.Duration, carrier *Route, report *packet
 	return err
 }
 
+// noteOutage precedes anything that may end an outage, so that every route can be revived shortly after it.
+func (t *Table) noteOutage(now time.Duration) {
+	if now-t.answeredAt >= revivalTimeout {
+		t.outageAt = now
+	}
+}
+
 // reviveAfterOutage trusts the first packet that route brings after an outage of all
 // routes. That saves the round trip of a probe.
 func (t *Table) reviveAfterOutage(now time.Duration, route *Route) {
-	wasOutage := now-t.answeredAt >= revivalTimeout || now-t.revivedAt < outageTimeout
-	if wasOutage && now-route.heardAt >= revivalTimeout && now-route.getReportDueTime() >= revivalTimeout {
+	t.noteOutage(now)
+	if now-t.outageAt < outageTimeout &&
+		now-route.heardAt >= revivalTimeout && now-route.getReportDueTime() >= revivalTimeout {
 		route.revive(now)
-		t.revivedAt = now
 	}
 }
 
