@@ -41,7 +41,8 @@ func (tagChecker) Reset() {}
 
 func (tagChecker) Decode(frame client.Frame) error {
 	payload := frame.Payload
-	if len(payload) < 3 || frame.Keyframe != (payload[0]&1 == 0) || frame.Keyframe && !bytes.HasPrefix(payload[3:], vp8StartCode) {
+	if len(payload) < 3 || frame.Keyframe != (payload[0]&1 == 0) ||
+		frame.Keyframe && !bytes.HasPrefix(payload[3:], vp8StartCode) {
 		return errNotVP8
 	}
 	printEvent("frame", "")
@@ -63,12 +64,17 @@ func startPeer(argument string) error {
 		video.Codec = client.CodecH264
 	}
 	session, err := client.Connect(context.Background(), client.Config{
-		URLs: options.URLs, Token: client.StaticToken(options.Token), Store: client.NewDirectoryStore(options.Directory),
+		URLs: options.URLs, Token: client.StaticToken(options.Token),
+		Store:   client.NewDirectoryStore(options.Directory),
 		Decoder: tagChecker{}, Video: video,
 		Events: client.Events{
-			StatusChanged:      func(status client.Status) { printEvent("status", status.Status.String()+" "+status.Path.String()) },
-			TransferProgressed: func(progress client.Progress) { printEvent(progress.File.Name, progress.State.String()) },
-			AudioReceived:      func([]byte) { printEvent("audio", "") },
+			StatusChanged: func(status client.Status) {
+				printEvent("status", status.Status.String()+" "+status.Path.String())
+			},
+			TransferProgressed: func(progress client.Progress) {
+				printEvent(progress.File.Name, progress.State.String())
+			},
+			AudioReceived: func([]byte) { printEvent("audio", "") },
 		},
 	})
 	if err != nil {

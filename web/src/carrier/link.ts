@@ -25,7 +25,8 @@ export class Link {
   private readonly lanes: Pick<Lane, "sendDatagram">[] = [];
   private readonly queue: QueuedDatagram[] = [];
   private hasLaneDelivered: boolean = false;
-  private hasLaneSent: boolean = false;
+  /** Since when no lane has had a frame, as while an AudioContext is interrupted. */
+  private starvedSince: number | undefined;
   private usesChannel: boolean = false;
 
   constructor(
@@ -34,7 +35,7 @@ export class Link {
   ) {
     channel.binaryType = "arraybuffer";
     channel.addEventListener("open", (): void => {
-      setTimeout((): void => void (this.usesChannel ||= !this.hasLaneDelivered || !this.hasLaneSent), LANE_TIMEOUT_MS);
+      setTimeout((): void => void (this.usesChannel ||= !this.hasLaneDelivered), LANE_TIMEOUT_MS);
     });
     channel.addEventListener("message", ({ data }: MessageEvent<ArrayBuffer>): void => {
       this.usesChannel = true;
@@ -65,8 +66,11 @@ export class Link {
   }
 
   private sendOnLane(datagram: ArrayBuffer): boolean {
-    for (const lane of this.lanes) if (lane.sendDatagram(datagram)) return (this.hasLaneSent = true);
-    return false;
+    const isSent = this.lanes.some((lane: Pick<Lane, "sendDatagram">): boolean => lane.sendDatagram(datagram));
+    const now = performance.now();
+    this.starvedSince = isSent ? undefined : (this.starvedSince ?? now);
+    this.usesChannel ||= now - (this.starvedSince ?? now) >= LANE_TIMEOUT_MS;
+    return isSent;
   }
 
   private sendOnChannel(datagram: ArrayBuffer): void {

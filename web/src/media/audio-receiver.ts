@@ -3,6 +3,8 @@ import { JitterBuffer } from "./jitter-buffer.js";
 
 /** A larger step of the transit time means that the other peer has restarted with another clock, or an outage. */
 const MAX_TRANSIT_STEP_MS = 1000;
+/** A worklet that has rendered nothing for this long is suspended, and blocks would pile up in its port. */
+const RENDER_TIMEOUT_MS = 1000;
 
 /** Decodes the other peer's Opus packets and schedules them in the audio worklet. It runs in the worker. */
 export class AudioReceiver {
@@ -11,13 +13,19 @@ export class AudioReceiver {
   /** The playout times of the packets in the decoder. */
   private playoutTimes: number[] = [];
   private transitMs: number = 0;
+  private renderedAt: number = -Infinity;
   private timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(private readonly workletPort: MessagePort) {}
 
+  blockRendered(): void {
+    this.renderedAt = performance.now();
+  }
+
   /** `capturedAt` is in microseconds on the other peer's clock. */
   playAudio(capturedAt: number, payload: Uint8Array): void {
     const now = performance.now();
+    if (now - this.renderedAt > RENDER_TIMEOUT_MS) return;
     const transitMs = now - capturedAt / 1000;
     if (!this.buffer || Math.abs(transitMs - this.transitMs) > MAX_TRANSIT_STEP_MS) {
       this.buffer = new JitterBuffer(this.decodePacket.bind(this));

@@ -18,7 +18,9 @@ export class PictureWriter {
     const now = performance.now();
     const maxDelayMs = now - this.dueAt > FREEZE_GAP_MS ? 0 : MAX_DELAY_MS;
     this.dueAt = Math.max(this.dueAt, now, now + Math.min(delayMs, maxDelayMs));
-    this.scheduled.push(picture);
+    // The track's timestamps must keep rising when the other peer restarts with another clock.
+    this.scheduled.push(new VideoFrame(picture, { timestamp: Math.round(1000 * this.dueAt) }));
+    picture.close();
     setTimeout((): void => this.writePicture(this.scheduled.shift()), this.dueAt - now);
   }
 

@@ -11,7 +11,7 @@ const SHARPNESS_FACTOR = 4;
 const INCREASE_MARGIN = 1.2;
 /** While a call's first estimate rises, the size anticipates this much more, which saves the keyframes between. */
 const RAMP_UP_FACTOR = 1.6;
-/** A keyframe after an outage is planned small. It keeps the size unless its bitrate is short by more than this factor. */
+/** A keyframe after an outage is planned small. It keeps the size unless its bitrate is this many times short. */
 const KEYFRAME_TOLERANCE = 3;
 /** A change of size costs a keyframe, so the bitrate must call for it this long. */
 const INCREASE_DELAY_MS = 300;

@@ -71,7 +71,7 @@ export class VideoSender {
     const frame = await this.sampleCamera();
     if (!frame) return;
     const fingerprint = await this.hasher.computeFingerprint(frame);
-    // A video element does not say whether its picture is new. A repeated one is passed on at a low rate, for still content.
+    // A video element does not say whether its picture is new. A repeated one is passed on at a lower rate.
     const repeatIntervalMs = (fingerprint === 0 ? 0.75 : 1.75) * this.nominalIntervalMs;
     if (fingerprint === this.fingerprint && sampledAt - this.capturedAt < repeatIntervalMs) frame.close();
     else this.sendFrame(frame, sampledAt, fingerprint);

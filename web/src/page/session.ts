@@ -45,7 +45,10 @@ export interface Session {
   /** Video flows only while neither user has paused it. */
   setVideoPaused(paused: boolean): Promise<void>;
 
-  /** Copies `file`, of at most 2 GiB, to browser storage and resolves with its transfer ID. From then on it survives a reload. */
+  /**
+   * Copies `file`, of at most 2 GiB, to browser storage and resolves with its transfer ID. From then on it survives
+   * a reload.
+   */
   sendFile(file: File, options?: SendFileOptions): Promise<string>;
   /** A transfer moves only while neither user has paused it. */
   setTransferPaused(transferId: string, paused: boolean): Promise<void>;

@@ -58,7 +58,7 @@ export function omitPreferredInterface(candidates: string[]): string[] {
   return candidates.filter((candidate: string): boolean => getNetworkId(candidate) !== getNetworkId(preferred));
 }
 
-/** Returns a local candidate as it is published: without its prefix and the extensions, which name an ICE generation. */
+/** Returns a local candidate as published: without its prefix and its extensions, which name an ICE generation. */
 export function normalizeCandidate(candidate: string): string {
   const priority = getPriority(candidate) + (candidate.includes(" typ srflx") ? SERVER_REFLEXIVE_INCREMENT : 0);
   return candidate

@@ -59,7 +59,10 @@ export class EngineDriver {
       links.incoming,
     );
     const audioSender = new AudioSender(enterEngine, page.isMicrophoneLive);
-    options.workletPort.onmessage = ({ data }: MessageEvent<CapturedBlock>): void => audioSender.sendBlock(data);
+    options.workletPort.onmessage = ({ data }: MessageEvent<CapturedBlock>): void => {
+      audioReceiver.blockRendered();
+      audioSender.sendBlock(data);
+    };
     self.addEventListener("rtctransform", (event: Event): void =>
       links.attachTransformer((event as RTCTransformEvent).transformer),
     );

@@ -9,6 +9,12 @@ import { waitUntil } from "../support/process.js";
 import { connectSdkPage, waitForReason } from "../support/sdk-page.js";
 
 const FILE_SIZE = 10_000_000;
+const PROXY_PORT = 3128;
+const PROXY_SCRIPT = `http.createServer().on("connect", ({ url }, client) => {
+  const [host, port] = url.split(":");
+  const server = net.connect(port, host, () => client.write("HTTP/1.1 200 OK\\r\\n\\r\\n"));
+  stream.pipeline(client, server, client, () => {});
+}).listen(${PROXY_PORT}, () => console.log('{"name":"ready","value":""}'))`;
 
 async function joinThroughRelay(environment: Environment): Promise<void> {
   const [field, expert] = await Promise.all([
@@ -40,6 +46,20 @@ void describe("routes", PARALLEL, (): void => {
       await UDP_BLOCKED.inject(environment);
       await joinThroughRelay(environment);
     }));
+
+  test("Chromium joins from a network that allows only an HTTP proxy", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const { network } = environment;
+        await network.startProcess("servers", [process.execPath, "-e", PROXY_SCRIPT]).waitForEvent("ready");
+        await network.addFaultRules(`tcp dport ${PROXY_PORT} accept`, `tcp sport ${PROXY_PORT} accept`, "drop");
+        await joinThroughRelay(environment);
+      },
+      {
+        browsers: { field: "chromium" },
+        chromiumFlags: { field: [`--proxy-server=relay.example.test:${PROXY_PORT}`] },
+      },
+    ));
 
   test("peers behind symmetric NATs join through the relay", (): Promise<void> =>
     Environment.run(joinThroughRelay, { symmetricNat: true }));

@@ -24,7 +24,7 @@ class Fixture {
 }
 
 for (const hasLaneDelivered of [true, false]) {
-  test(`a link whose lanes ${hasLaneDelivered ? "deliver keeps them" : "are silent uses the channel"}`, (context: TestContext): void => {
+  test(`${hasLaneDelivered ? "working lanes stay" : "silent lanes are replaced"}`, (context: TestContext): void => {
     context.mock.timers.enable({ apis: ["setTimeout"] });
     const { link, channel, laneLengths, channelLengths } = new Fixture();
     channel.dispatchEvent(new Event("open"));
@@ -43,6 +43,15 @@ test("a link follows the other end to the channel, and drops what would queue th
   channel.bufferedAmount = 100_000;
   link.sendDatagram(new ArrayBuffer(6));
   assert.deepEqual(channelLengths, [5]);
+});
+
+test("lanes that stop giving frames are replaced by the channel", (context: TestContext): void => {
+  let now = 0;
+  context.mock.method(performance, "now", (): number => now);
+  const fixture = new Fixture();
+  fixture.frameCount = 1;
+  for (let length = 1; length <= 5; length++, now += 1000) fixture.link.sendDatagram(new ArrayBuffer(length));
+  assert.deepEqual([fixture.laneLengths, fixture.channelLengths], [[1], [5]]);
 });
 
 test("datagrams wait in order for frames, and old ones are dropped", (context: TestContext): void => {

@@ -53,17 +53,21 @@ func (p *peer) listMediaMethods() methodTable {
 			header := importFrameHeader(c.arguments[0])
 			p.engine.FrameEncoded(c.now, wire.Frame{FrameHeader: header, Payload: importBytes(c.arguments[1])})
 		},
-		"frameDecoded":    func(c call) { p.engine.FrameDecoded(c.now, c.getPath(), importFrameHeader(c.arguments[1])) },
+		"frameDecoded": func(c call) {
+			p.engine.FrameDecoded(c.now, c.getPath(), importFrameHeader(c.arguments[1]))
+		},
 		"decodeFailed":    func(c call) { p.engine.DecodeFailed(c.now) },
 		"setStillContent": func(c call) { p.engine.SetStillContent(c.arguments[0].Truthy()) },
 		"sendAudio": func(c call) {
-			p.engine.SendAudio(c.now, wire.AudioPacket{CapturedAt: getCaptureTime(c), Payload: importBytes(c.arguments[1])})
+			packet := wire.AudioPacket{CapturedAt: getCaptureTime(c), Payload: importBytes(c.arguments[1])}
+			p.engine.SendAudio(c.now, packet)
 		},
 	}
 }
 
 func (p *peer) DecodeFrame(path wire.PathID, frame wire.Frame) {
-	p.host.Get("video").Call("decodeFrame", uint32(path), exportFrameHeader(frame.FrameHeader), exportBytes(frame.Payload))
+	header := exportFrameHeader(frame.FrameHeader)
+	p.host.Get("video").Call("decodeFrame", uint32(path), header, exportBytes(frame.Payload))
 }
 
 func (p *peer) ResetDecoder() { p.host.Get("video").Call("resetDecoder") }

@@ -37,20 +37,25 @@ func (p *peer) StatusChanged(status engine.Status) {
 }
 
 func (p *peer) SettingsChanged(settings engine.Settings) {
-	p.callPage("settingsChanged", map[string]any{"local": exportIntent(settings.Local), "remote": exportIntent(settings.Remote)})
+	p.callPage("settingsChanged", map[string]any{
+		"local": exportIntent(settings.Local), "remote": exportIntent(settings.Remote),
+	})
 }
 
 func exportIntent(intent *wire.Intent) map[string]any {
 	return map[string]any{
 		"videoPaused": intent.GetVideoPaused(), "muted": intent.GetMuted(),
-		"pausedTransfers": exportList(intent.GetPausedTransfers(), func(id uint64) string { return wire.TransferID(id).String() }),
+		"pausedTransfers": exportList(intent.GetPausedTransfers(), func(id uint64) string {
+			return wire.TransferID(id).String()
+		}),
 	}
 }
 
 func (p *peer) GrantAdopted(grant *wire.Grant) {
 	if grant.Epoch != 0 {
 		p.callPage("attemptChanged", map[string]any{
-			"epoch": grant.Epoch, "step": exportEnum(grant.Step), "outcome": exportEnum(grant.Outcome), "reason": exportEnum(grant.Reason),
+			"epoch": grant.Epoch, "step": exportEnum(grant.Step),
+			"outcome": exportEnum(grant.Outcome), "reason": exportEnum(grant.Reason),
 		})
 	}
 }
