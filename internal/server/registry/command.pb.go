@@ -37,6 +37,8 @@ type Command struct {
 	TimeOutEpoch uint64 `protobuf:"varint,7,opt,name=time_out_epoch,json=timeOutEpoch,proto3" json:"timeOutEpoch,omitempty"`
 	// Marks this relay path retired.
 	RetirePath uint32 `protobuf:"varint,8,opt,name=retire_path,json=retirePath,proto3" json:"retirePath,omitempty"`
+	// Reverses retire_path, because the relay has returned with its allocations.
+	ReinstatePath uint32 `protobuf:"varint,37,opt,name=reinstate_path,json=reinstatePath,proto3" json:"reinstatePath,omitempty"`
 	// Stores the ICE credentials of a relay path.
 	SetCredentials *wire.Description `protobuf:"bytes,9,opt,name=set_credentials,json=setCredentials,proto3" json:"setCredentials,omitempty"`
 	SetDegraded    *bool             `protobuf:"varint,10,opt,name=set_degraded,json=setDegraded,proto3,oneof" json:"setDegraded,omitempty"`
@@ -130,6 +132,13 @@ func (x *Command) GetTimeOutEpoch() uint64 {
 func (x *Command) GetRetirePath() uint32 {
 	if x != nil {
 		return x.RetirePath
+	}
+	return 0
+}
+
+func (x *Command) GetReinstatePath() uint32 {
+	if x != nil {
+		return x.ReinstatePath
 	}
 	return 0
 }
@@ -469,6 +478,7 @@ func (m *Command) CloneVT() *Command {
 	r.Create = m.Create
 	r.TimeOutEpoch = m.TimeOutEpoch
 	r.RetirePath = m.RetirePath
+	r.ReinstatePath = m.ReinstatePath
 	r.End = m.End
 	r.MarkRollback = m.MarkRollback
 	r.ExpertAgeMs = protobuf_go_lite.ClonePtr(m.ExpertAgeMs)
@@ -651,6 +661,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.Restore, that.Restore) {
+		return false
+	}
+	if this.ReinstatePath != that.ReinstatePath {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -846,6 +859,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.ReinstatePath != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReinstatePath))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Restore != nil {
 		size, err := m.Restore.MarshalToSizedBufferVT(dAtA[:i])
@@ -1335,6 +1355,7 @@ func (m *Command) SizeVT() (n int) {
 		l = m.Restore.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.ReinstatePath)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1681,6 +1702,15 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 37:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReinstatePath", wireType)
+			}
+			m.ReinstatePath = 0
+			m.ReinstatePath, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

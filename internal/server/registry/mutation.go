@@ -51,7 +51,9 @@ func (m *mutation) execute(command *Command) Result {
 	case command.TimeOutEpoch != 0:
 		return m.timeOutAttempt(command.TimeOutEpoch)
 	case command.RetirePath != 0:
-		return m.retirePath(command.RetirePath)
+		return m.setRetired(command.RetirePath, true)
+	case command.ReinstatePath != 0:
+		return m.setRetired(command.ReinstatePath, false)
 	case command.SetCredentials != nil:
 		return m.setCredentials(command.SetCredentials)
 	case command.SetDegraded != nil:

@@ -100,13 +100,13 @@ func (m *mutation) dropPaths(matches func(*wire.Path) bool) {
 	m.markChanged(&grant.Version)
 }
 
-func (m *mutation) retirePath(pathID uint32) Result {
+func (m *mutation) setRetired(pathID uint32, retired bool) Result {
 	path := m.grant.FindPath(wire.PathID(pathID))
 	if path == nil {
 		return pathNotFound
 	}
-	if !path.Retired {
-		path.Retired = true
+	if path.Retired != retired {
+		path.Retired = retired
 		m.markChanged(&m.grant.Version)
 	}
 	return applied

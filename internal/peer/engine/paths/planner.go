@@ -63,7 +63,9 @@ func (p *Planner) PlanPaths(now, roundTrip time.Duration, grant *wire.Grant, ope
 	plan.AddRelay = grant.CountUsablePaths(wire.PathKind_RELAY) < expectedRelayCount &&
 		!grant.HasSparePath(wire.PathKind_RELAY)
 	for _, path := range open {
-		isUnneeded := path.Retired || path.Kind == wire.PathKind_RELAY && expectedRelayCount == 0
+		// A working session gives a relay that was only late the time to be reinstated.
+		isLost := path.Retired && (carrier == 0 || now-path.RetiredAt >= promotionDelay)
+		isUnneeded := isLost || path.Kind == wire.PathKind_RELAY && expectedRelayCount == 0
 		id := wire.PathID(path.Id)
 		if !path.InUse && id != carrier && (isUnneeded || p.checkSilence(now, path, active)) {
 			plan.Drop = id

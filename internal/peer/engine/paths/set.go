@@ -22,7 +22,8 @@ type Output interface {
 // Path is the state of one open path.
 type Path struct {
 	*wire.Path
-	OpenedAt time.Duration
+	// RetiredAt is valid while the path is retired.
+	OpenedAt, RetiredAt time.Duration
 	// AnsweredAt is when the other peer last acknowledged a packet of any of its routes; 0 if it never has.
 	AnsweredAt time.Duration
 }
@@ -79,6 +80,9 @@ func (s *Set) Synchronize(now time.Duration, grant, newest *wire.Grant) (hasOpen
 	})
 	for _, path := range slices.Clone(s.open) {
 		if granted := grant.FindPath(wire.PathID(path.Id)); granted != nil {
+			if !path.Retired {
+				path.RetiredAt = now
+			}
 			path.Path.Path = granted
 		} else {
 			s.Close(wire.PathID(path.Id))

@@ -156,7 +156,7 @@ func (l *Leader) Tick() {
 	for led := range l.iterateLedShards {
 		led.handleTick(now)
 		if hasPolledRelays {
-			led.retireLostPaths(now)
+			led.updateRetirements(now)
 		}
 	}
 	if l.admitter != nil {

@@ -168,3 +168,17 @@ func TestRelayLossIsTimedFromLastReport(t *testing.T) {
 		require.Equal(t, test.isLost, monitor.isLost(relayKey{id: "first"}, start.Add(test.duration)), name)
 	}
 }
+
+func TestPathOfLateRelayIsReinstatedUnlessItRestarted(t *testing.T) {
+	for incarnation, expectedRetired := range []bool{false, true} {
+		f := newFixture(t, Policy{})
+		_, expert := f.joinSession()
+		f.advanceTime(relayConnectTimeout)
+		f.relays.statuses[0].Alive = false
+		f.advanceTime(2 * relayLossTimeout)
+		require.True(t, expert.grant.FindPath(2).Retired)
+		f.relays.statuses[0].Alive, f.relays.statuses[0].Incarnation = true, uint64(incarnation)
+		f.advanceTime(relayLossTimeout)
+		require.Equal(t, expectedRetired, expert.grant.FindPath(2).Retired)
+	}
+}

@@ -27,10 +27,11 @@ const (
 	relayConnectTimeout = 5 * time.Second
 )
 
-// relayKey identifies one run of a relay.
+// relayKey groups the paths on one run of a relay by whether they are retired.
 type relayKey struct {
 	id          string
 	incarnation uint64
+	isRetired   bool
 }
 
 // relayMonitor decides which relays' paths need a replacement.
@@ -85,31 +86,44 @@ func (m *relayMonitor) isLost(key relayKey, now time.Time) bool {
 	return now.Sub(m.isolatedAt) >= relayConnectTimeout && (!isKnown || relay.reportAge >= relayLossTimeout)
 }
 
-// retireLostPaths proposes the retirement of one path of each session that has one on a lost relay.
-func (s *shard) retireLostPaths(now time.Time) {
+// isOutdated reports whether the paths of key must be retired, or reinstated. Without reinstatement, one late
+// report of a busy relay would cost an admission for each of its paths, and move their load to the other relays.
+func (m *relayMonitor) isOutdated(key relayKey, now time.Time) bool {
+	if key.isRetired {
+		return m.relays[key.id].isAlive && !m.isLost(key, now)
+	}
+	return m.isLost(key, now)
+}
+
+// updateRetirements proposes a change to one path of each session that has an outdated one.
+func (s *shard) updateRetirements(now time.Time) {
 	affected := map[string]*session{}
 	for key, users := range s.relayUsers {
-		if s.leader.relays.isLost(key, now) {
+		if s.leader.relays.isOutdated(key, now) {
 			maps.Copy(affected, users)
 		}
 	}
 	for _, session := range sortSessions(affected) {
 		for pathID, key := range session.iterateRelayPaths {
-			if s.leader.relays.isLost(key, now) {
+			switch {
+			case !s.leader.relays.isOutdated(key, now):
+			case key.isRetired:
+				session.proposeMaintenance(&registry.Command{ReinstatePath: pathID}, now)
+			default:
 				session.proposeMaintenance(&registry.Command{RetirePath: pathID}, now)
 			}
 		}
 	}
 }
 
-// iterateRelayPaths yields the ID and the relay of each relay path that is not retired.
+// iterateRelayPaths yields the ID and the relay of each relay path.
 func (s *session) iterateRelayPaths(yield func(uint32, relayKey) bool) {
 	for _, path := range s.state.Grant.Paths {
-		if path.Kind != wire.PathKind_RELAY || path.Retired {
+		if path.Kind != wire.PathKind_RELAY {
 			continue
 		}
 		placement := s.state.FindPlacement(path.Id)
-		if !yield(path.Id, relayKey{placement.Config.RelayId, placement.RelayIncarnation}) {
+		if !yield(path.Id, relayKey{placement.Config.RelayId, placement.RelayIncarnation, path.Retired}) {
 			return
 		}
 	}
