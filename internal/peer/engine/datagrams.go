@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/dataplane"
@@ -40,7 +41,8 @@ func (e *Engine) controlReceived(path wire.PathID, epoch wire.Epoch, encoded []b
 		return
 	}
 	if isAnswer {
-		e.monitor.HeartbeatAcknowledged(e.now, path)
+		// Probes of idle routes carry heartbeats too, so the best route names the path.
+		e.monitor.HeartbeatAcknowledged(e.now, cmp.Or(e.delivery.Route.Path, path))
 	}
 	if message.Heartbeat.Intent != nil {
 		e.intents.RemoteIntentReceived(message.Heartbeat.Intent)
