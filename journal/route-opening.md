@@ -38,6 +38,17 @@ RFC 8016's ticket adds nothing here, since a credential covers one path and the 
 A call over TLS alone at 650 ms RTT started after 11.4 s. Looking up the relay's name when the path opens, and
 accepting a fixed nonce on TLS in place of the 401 challenge, each remove a round trip: 10.0 s together.
 
+A later trace (9.7 s, goal 8.2) showed five round trips of signaling, 1 s of waiting for UDP, four round trips for the
+route, and then 1.8 s in which the expert waited for a direct path. One run each, in `test/sites`:
+
+| Change | 60 ms | 650 ms |
+|---|---|---|
+| None | 2.4 s | 9.7 s |
+| Dial after 0.25 s instead of 1 s | 1.7 s | 9.4 s: the lookup of the relay's name now takes the rest of that wait |
+| Also dial the relay's UDP address, and stop waiting for a direct path that has had twice its time (not measured apart) | 1.7 s | 7.9 s |
+
+Not built: a check that follows the Allocate on a stream without waiting for its response, which would save one more round trip.
+
 ## Checks
 
 One rule spaces all retransmissions: half the request's age, from 0.1 to 15 s. It replaces five intervals and three
