@@ -1,5 +1,7 @@
 # Browser SDK
 
+The video pipeline below has since been replaced; see [browser-data-plane.md](browser-data-plane.md).
+
 ## Problem
 
 Users are in browsers, and recovery logic must exist once. The engine plans a frame before it is encoded and is told

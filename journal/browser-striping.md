@@ -1,5 +1,7 @@
 # File goodput from a browser
 
+Striping has since been removed; see [browser-data-plane.md](browser-data-plane.md).
+
 ## Problem
 
 The engine paces files itself and ignores random loss, but Chromium's SCTP applies a loss-based congestion window even

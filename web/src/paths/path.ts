@@ -72,7 +72,7 @@ export class Path {
     // create the TURN permission, and the expert's checks reach only the candidates that were published.
     if (kind === "alternate") return candidates.map(replaceWithUnusedPort);
     if (kind === "stream" || !this.isRemoteBrowser) return candidates;
-    // The stream connection covers these. After a restart, each would delay the check that matters by 480 ms.
+    // The stream connection covers these. After a restart, their checks would delay the one that matters.
     return candidates.filter((candidate: string): boolean => !isRelayedByStream(candidate));
   }
 
