@@ -31,4 +31,4 @@ close. Now good time only subtracts from the timer, a size limit counts eight ti
 
 The field peer's policer misses the start goal of 3.5 s, because the sender waits 5 s. A shorter wait would dial in the
 fades of cellular links; that was not measured. A link that is really slow pays two connections for each trial and relay
-path. `regional-flap.yaml` at 400 sessions opened 4 stream routes from all causes.
+path. `regional-flap.yaml` at 400 sessions opened no stream route.

@@ -206,7 +206,8 @@ func (p *peer) replaySignaling(epoch uint64) {
 	}
 	resultCounts := map[*wire.Request]int{}
 	for _, request := range p.requests.listAll() {
-		if request.Epoch < epoch {
+		// A freeze report describes the past, so no epoch fences it.
+		if request.Epoch < epoch && request.GetRecordFreezes() == nil {
 			resultCounts[request] = len(p.listResults(request))
 		}
 	}

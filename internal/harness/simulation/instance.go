@@ -44,7 +44,9 @@ type instance struct {
 	referenceFrame time.Duration
 	// pictureAt is when the camera last took a new picture, and encodedAt when the encoder becomes idle.
 	pictureAt, encodedAt time.Duration
-	arrival              arrival
+	// decodedAt is when the decoder becomes idle.
+	decodedAt time.Duration
+	arrival   arrival
 
 	// The newest values that the engine has reported.
 	status    engine.Status

@@ -61,13 +61,15 @@ func (i *instance) encodeFrame(now time.Duration, plan engine.FramePlan, content
 
 func (i *instance) DecodeFrame(id wire.PathID, frame wire.Frame) {
 	arrival := i.arrival
+	isAccepted := i.simulator.Now() >= i.decodedAt && uint64(frame.Epoch) == i.grant.GetEpoch()
+	i.decodedAt = i.simulator.Now() + decodeDelay
 	i.scheduleEvent(decodeDelay, func(now time.Duration) {
 		var content framePayload
 		_, err := binary.Decode(frame.Payload, binary.BigEndian, &content)
 		checkError(err)
 		lacksReference := content.Reference != 0 && content.Reference != i.referenceFrame
-		// As in package native, a newer epoch discards the frames that wait for the decoder.
-		if i.peer.hasMediaFailed || lacksReference || uint64(frame.Epoch) != i.grant.GetEpoch() {
+		// As in package native, a newer epoch discards the frames that wait behind another.
+		if i.peer.hasMediaFailed || lacksReference || !isAccepted && uint64(frame.Epoch) != i.grant.GetEpoch() {
 			i.engine.DecodeFailed(now)
 			return
 		}

@@ -30,8 +30,7 @@ func (d *recordingDecoder) Decode(frame wire.Frame) error {
 	return nil
 }
 
-// listDecodedFrames runs each step while the decoder is busy, and lets the decoder catch up between them.
-func listDecodedFrames(t *testing.T, steps ...func(*applicationOutput)) []uint32 {
+func connectExpert(t *testing.T) (*Session, *recordingDecoder) {
 	keys, err := token.NewKeySet(token.Key{ID: "1", Secret: []byte(strings.Repeat("x", token.MinSecretBytes))})
 	require.NoError(t, err)
 	decoder := &recordingDecoder{}
@@ -41,6 +40,12 @@ func listDecodedFrames(t *testing.T, steps ...func(*applicationOutput)) []uint32
 		Decoder: decoder,
 	})
 	require.NoError(t, err)
+	return session, decoder
+}
+
+// listDecodedFrames runs each step while the decoder is busy, and lets the decoder catch up between them.
+func listDecodedFrames(t *testing.T, steps ...func(*applicationOutput)) []uint32 {
+	session, decoder := connectExpert(t)
 	application := &session.application
 	application.GrantAdopted(&wire.Grant{Epoch: 1})
 	for _, step := range steps {
@@ -65,6 +70,19 @@ func TestFrameQueuedBeforeNewEpochIsNotDecoded(t *testing.T) {
 		application.queueFrame(2, 1, false)
 		application.queueFrame(2, 2, true)
 	}))
+}
+
+func TestFrameThatFindsTheDecoderIdleIsFencedOnlyAtItsArrival(t *testing.T) {
+	session, decoder := connectExpert(t)
+	application := &session.application
+	application.GrantAdopted(&wire.Grant{Epoch: 1})
+	application.queueFrame(1, 0, true)
+	application.GrantAdopted(&wire.Grant{Epoch: 2})
+	require.Eventually(t, func() bool { return application.decoder.countTasks() == 0 }, time.Minute, time.Millisecond)
+	application.queueFrame(1, 1, true)
+	application.decoder.waitForTasks()
+	require.NoError(t, session.Close())
+	require.Equal(t, []uint32{0}, decoder.numbers)
 }
 
 func TestFrameQueuedBeforeCloseIsNotDecoded(t *testing.T) {

@@ -109,19 +109,21 @@ func (a *applicationOutput) ResetDecoder() { a.postDecoderCall(Decoder.Reset) }
 func (a *applicationOutput) DecodeFrame(path wire.PathID, frame wire.Frame) {
 	a.session.media.updateResolution(frame)
 	if queuedCount := a.decoder.countTasks(); queuedCount < maxQueuedMedia {
-		a.postDecoderCall(func(decoder Decoder) { a.runDecoder(decoder, path, frame) })
+		// A frame that finds the decoder idle is not checked again: the next packet often brings the new epoch.
+		isAccepted := queuedCount == 0 && uint64(frame.Epoch) == a.epoch.Load()
+		a.postDecoderCall(func(decoder Decoder) { a.runDecoder(decoder, path, frame, isAccepted) })
 	} else if queuedCount == maxQueuedMedia {
 		a.postDecoderCall(func(Decoder) { a.requestKeyframe() })
 	}
 }
 
-func (a *applicationOutput) runDecoder(decoder Decoder, path wire.PathID, frame wire.Frame) {
+func (a *applicationOutput) runDecoder(decoder Decoder, path wire.PathID, frame wire.Frame, isAccepted bool) {
 	s := a.session
 	if a.needsKeyframe = a.needsKeyframe && !frame.Keyframe; a.needsKeyframe {
 		return
 	}
 	// A newer epoch may have been adopted while the frame was queued.
-	if uint64(frame.Epoch) != a.epoch.Load() {
+	if !isAccepted && uint64(frame.Epoch) != a.epoch.Load() {
 		a.requestKeyframe()
 	} else if err := decoder.Decode(frame); err != nil {
 		s.config.Logger.Warn("decoding failed", "frame", frame.Number, "error", err)
