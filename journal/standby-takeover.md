@@ -14,6 +14,6 @@ the dead route's packets, and their reports arrived just after the keyframe had 
 Not built: video that follows the check at once. It would save the remaining round trip, but each burst of lost reports
 would then cost a keyframe.
 
-Nine of 216 sessions still had 1.7 s. The packet behind a frame brought the attempt's epoch, the frame was dropped on its
+Eight of 216 sessions still had 1.7 s. The packet behind a frame brought the attempt's epoch, the frame was dropped on its
 way to the decoder, and a keyframe took another round trip. A frame that finds the decoder idle is now fenced only at
 its arrival. The worst of the same 216 sessions is then 0.92 s.
