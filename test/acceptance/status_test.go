@@ -73,10 +73,10 @@ func TestFramesQueuedBeforeEncoderAreLate(t *testing.T) {
 func TestDelayedLinkGivesLatePicture(t *testing.T) {
 	t.Parallel()
 	c := startCall(t, callOptions{})
+	epoch := c.getEpoch()
 	c.field.host.ChangeLinks(func(state *scenario.LinkState) { state.RTT = 4 * time.Second })
 	waitUntil(t, "the expert reports the age", func() bool { return c.expert.GetStatus().FrameAge >= 2*time.Second })
-	// The step in the delay is a real stall, which may have begun attempts.
-	epoch, reportedAt := c.getEpoch(), time.Now()
+	reportedAt := time.Now()
 	c.waitForFrames(90)
 	c.requireStatuses(reportedAt, client.Recovering, client.Degraded)
 	require.Equal(t, client.ReasonVideoLate, c.expert.GetStatus().Reason)

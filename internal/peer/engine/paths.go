@@ -78,6 +78,12 @@ func (e *Engine) getRoundTrip() time.Duration {
 	return cmp.Or(e.delivery.RoundTrip, e.control.GetMinRoundTrip(), assumedRoundTrip)
 }
 
+// getQueueDelay returns what is now added to the round trip. The age of a control message
+// shows a rise half a round trip before any acknowledgement does.
+func (e *Engine) getQueueDelay() time.Duration {
+	return max(e.delivery.QueueDelay, e.control.GetNewestAge()-e.getRoundTrip())
+}
+
 // isReceiving reports whether packets arrive at least as often as the other peer's heartbeats should.
 func (e *Engine) isReceiving() bool {
 	return e.delivery.ReceivedAt > 0 && e.now-e.delivery.ReceivedAt < control.HeartbeatInterval*3/2

@@ -93,7 +93,7 @@ func (e *Engine) canCreatePath(kind wire.PathKind) bool {
 func (e *Engine) climbLadder(observed recovery.Observation, open []paths.Path) {
 	e.policyInput = ladder.Input{
 		Now: e.now, Role: e.config.Role, Grant: observed.Grant, Stall: observed.Stall, Paths: open,
-		RoundTrip: observed.RoundTrip, QueueDelay: e.delivery.QueueDelay, ReceivedAt: e.delivery.ReceivedAt,
+		RoundTrip: observed.RoundTrip, QueueDelay: e.getQueueDelay(), ReceivedAt: e.delivery.ReceivedAt,
 		NodeHeardAt: e.channel.GetHeardAt(), Signaling: e.signals.GetActivity(),
 	}
 	decision := e.config.Tuning.Policy.ChooseStep(&e.policyInput)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/galewright/galewright/internal/peer/engine/health"
 	"github.com/galewright/galewright/internal/peer/engine/probe"
+	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -22,6 +23,7 @@ type Exchange struct {
 	routeProbes, signalProbes probe.Tracker
 	ages                      health.AgeMeter
 	minRoundTrip              time.Duration
+	newestAge                 time.Duration
 	heartbeatDueAt            time.Duration
 	buffer                    []byte
 }
@@ -57,7 +59,19 @@ func (x *Exchange) EncodeControl(now time.Duration, message *wire.Control) []byt
 // ControlReceived takes the probe of a control message. isNewest is false for a duplicate or an
 // overtaken message, and isAnswer is true if the message echoes a new probe of this peer.
 func (x *Exchange) ControlReceived(now time.Duration, message *wire.Control) (isNewest, isAnswer bool) {
-	return x.probeReceived(now, &x.routeProbes, message.Probe)
+	isNewest, isAnswer = x.probeReceived(now, &x.routeProbes, message.Probe)
+	if isNewest {
+		x.newestAge = x.MeasureAge(now, time.Duration(message.Probe.SentAtUs)*time.Microsecond)
+	}
+	return isNewest, isAnswer
+}
+
+// GetNewestAge returns the greatest possible age of the newest control message at its arrival; 0 if unknown.
+func (x *Exchange) GetNewestAge() time.Duration {
+	if x.newestAge == clock.Never {
+		return 0
+	}
+	return x.newestAge
 }
 
 // FillSignal adds a probe to a signal about paths, so that the first frame's age can be bounded.

@@ -39,6 +39,25 @@ func TestLadderClimbsInOrderAndStartsAgain(t *testing.T) {
 	require.Equal(t, expected, listSteps(func(*ladder.Input) {}))
 }
 
+func TestFirstStepHasItsDeadlineAndEvidence(t *testing.T) {
+	for _, isReceiving := range []bool{false, true} {
+		policy := ladder.New()
+		input := &ladder.Input{
+			Now: start, Role: wire.Role_EXPERT, Grant: &wire.Grant{}, Stall: wire.Reason_FILE_STALLED,
+			RoundTrip: 100 * time.Millisecond,
+		}
+		expected := ladder.Decision{Step: wire.Step_PATH_RESTART, Evidence: wire.Evidence_PEER_ANSWERS_ON_SIGNALING}
+		for ; input.Now < start+2400*time.Millisecond; input.Now += 100 * time.Millisecond {
+			input.Signaling.Record(input.Now)
+			if isReceiving {
+				input.ReceivedAt, expected.Evidence = input.Now, wire.Evidence_STEP_DEADLINE_PASSED
+			}
+			require.Zero(t, policy.ChooseStep(input))
+		}
+		require.Equal(t, expected, policy.ChooseStep(input))
+	}
+}
+
 func TestRelayedSessionSkipsPathRestart(t *testing.T) {
 	steps := listSteps(func(input *ladder.Input) { input.Grant.Paths[0].Kind = wire.PathKind_RELAY })
 	require.Equal(t, wire.Step_RELAY_FALLBACK, steps[0])
