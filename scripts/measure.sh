@@ -23,7 +23,7 @@ reports=()
 for entry in "${scenarios[@]}"; do
   name=${entry%:*}
   output=$output_directory/$name
-  echo "Running $name at scale ${entry#*:}" >&2
+  echo "Running $name" >&2
   bin/galewright loadtest "scenarios/$name.yaml" --scale "${entry#*:}" --byte-scale 0.02 --skip-peer-sync \
     --traces "$trace_directory" --report "$output.json" --html "$output.html" "$@" >"$output.txt" 2>&1 || {
     exit_code=$?

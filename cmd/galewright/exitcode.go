@@ -18,8 +18,6 @@ const (
 	exitFailed = 1
 	// exitBadInput: a flag, an argument or an input file is invalid.
 	exitBadInput = 2
-	// exitOverloaded: the load generator lagged, so the run is invalid.
-	exitOverloaded = 3
 )
 
 // abortOnPanic makes a panic end the process with SIGABRT, because Go's default exit code is exitBadInput.

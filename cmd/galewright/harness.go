@@ -12,6 +12,9 @@ import (
 	"github.com/galewright/galewright/internal/harness/localcluster"
 )
 
+// exitOverloaded is the exit code of a run that is invalid because the load generator lagged.
+const exitOverloaded = 3
+
 func listHarnessCommands() []*cobra.Command {
 	return []*cobra.Command{newDemoCommand(), newDevCommand(), newLoadtestCommand(), newCheckCommand()}
 }

@@ -20,7 +20,9 @@ type loopDetector struct {
 	// attempts and paths restart when the other peer does, which a user causes.
 	attempts, paths             rateLimit
 	rejectedID, rejectedVersion uint64
-	rejectionCount              int
+	// sentID is the newest request, and uninformedID the newest one sent before rejectedVersion was reported.
+	sentID, uninformedID uint64
+	rejectionCount       int
 }
 
 func newLoopDetector() loopDetector {
@@ -60,7 +62,10 @@ func (i *instance) countRejection(reply *wire.Reply, update *wire.Update) {
 	}
 	d.rejectedID = reply.RequestId
 	if update.GetVersion() > d.rejectedVersion {
-		d.rejectedVersion, d.rejectionCount = update.Version, 0
+		d.rejectedVersion, d.rejectionCount, d.uninformedID = update.Version, 0, d.sentID
+	}
+	if reply.RequestId <= d.uninformedID {
+		return
 	}
 	if d.rejectionCount++; d.rejectionCount == maxRejectionCount {
 		i.simulator.reportf("busy loop: %s has %d rejections at version %d at %v: %s",

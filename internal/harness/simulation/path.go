@@ -91,15 +91,15 @@ func (p *path) searchUntilOpen(interval time.Duration) {
 	}
 }
 
-// searchUplink asks a server for the public address of local, and checks each candidate that it has no route to.
+// searchUplink asks a relay for the public address of local, and checks each candidate that it has no route to.
 func (p *path) searchUplink(local *uplink) {
 	owner, source := p.instance.peer, local.getAddress()
 	if p.isClosed {
 		return
 	}
-	owner.transmitUp(local, p.traffic, checkSize, func() {
+	owner.transmitUp(local, relayTraffic, checkSize, func() {
 		if !p.isRelayClient() || p.relay.forwardsFor(p.config.Username) {
-			p.receivePacket(source, checkSize, func() { p.candidateGathered(source) })
+			p.receivePacket(source, relayTraffic, checkSize, func() { p.candidateGathered(source) })
 		}
 	})
 	p.checkCandidates(local)

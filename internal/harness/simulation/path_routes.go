@@ -152,7 +152,7 @@ func (p *path) sendPacket(r *route, size int, isCheck bool, arrive func(local *u
 			source, destination = p.forwardAtRelay(source, destination, isCheck)
 		}
 		if destination.isCurrent() && p.remote.passesNAT(source, destination) {
-			p.remote.receivePacket(destination, size, func() { arrive(destination.uplink, source) })
+			p.remote.receivePacket(destination, p.traffic, size, func() { arrive(destination.uplink, source) })
 		}
 	})
 }
@@ -189,9 +189,9 @@ func (p *path) passesNAT(source, destination address) bool {
 }
 
 // receivePacket passes a packet from the core network to the instance.
-func (p *path) receivePacket(destination address, size int, arrive func()) {
+func (p *path) receivePacket(destination address, traffic trafficSet, size int, arrive func()) {
 	i := p.instance
-	i.peer.transmitDown(destination.uplink, p.traffic, size, func() {
+	i.peer.transmitDown(destination.uplink, traffic, size, func() {
 		if !p.isClosed && !i.isClockStopped {
 			i.executeTask(arrive)
 		}

@@ -135,6 +135,7 @@ func (i *instance) SendMessage(id channel.SocketID, message *wire.ClientMessage)
 	i.loops.messages.countEvent(i)
 	for _, request := range message.Requests {
 		i.peer.session.requestedAt = i.simulator.Now()
+		i.loops.sentID = max(i.loops.sentID, request.Id)
 		i.logf("sent %s", analysis.FormatRequest(request))
 	}
 	s.sendToServer(len(encoded), func() { s.accepted.HandleMessage(encoded) })

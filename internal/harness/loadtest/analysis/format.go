@@ -42,6 +42,8 @@ func FormatRequest(request *wire.Request) string {
 		text = fmt.Sprintf("set intent %d.%d", operation.SetIntent.GetGeneration(), operation.SetIntent.GetSequence())
 	case *wire.Request_ChangeTransfers:
 		text = fmt.Sprintf("change %d transfers", len(operation.ChangeTransfers.GetChanges()))
+	case *wire.Request_RecordFreezes:
+		text = "record freezes"
 	}
 	return fmt.Sprintf("request %d under epoch %d: %s", request.GetId(), request.GetEpoch(), strings.ToLower(text))
 }
