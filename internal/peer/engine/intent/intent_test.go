@@ -60,3 +60,21 @@ func TestOlderRemoteIntentIsIgnored(t *testing.T) {
 	tracker.RemotePeerUpdated(&wire.Peer{Generation: 1, Intent: &wire.Intent{Generation: 1, Sequence: 2}})
 	require.False(t, tracker.IsVideoEnabled())
 }
+
+func TestRestoredRegistryDoesNotUndoStoredChoices(t *testing.T) {
+	stored := &wire.Intent{
+		Generation: 3, Sequence: 7, Muted: true, VideoPaused: true,
+		PausedTransfers: []uint64{4}, CancelledTransfers: []uint64{5},
+	}
+	tracker := intent.NewTracker(&wire.PeerState{CommittedIntent: stored}, false)
+	tracker.LocalPeerUpdated(&wire.Peer{Generation: 2, Intent: &wire.Intent{Generation: 1, Sequence: 9}})
+	merged := tracker.GetUncommitted()
+	require.True(t, merged.GetMuted())
+	require.True(t, merged.VideoPaused)
+	require.Equal(t, []uint64{4}, merged.PausedTransfers)
+	require.Equal(t, []uint64{5}, merged.CancelledTransfers)
+
+	tracker = intent.NewTracker(&wire.PeerState{CommittedIntent: stored}, false)
+	tracker.LocalPeerUpdated(&wire.Peer{Generation: 5, Intent: &wire.Intent{Generation: 4, Sequence: 1}})
+	require.False(t, tracker.GetLocal().Muted, "a later choice on another machine applies")
+}
