@@ -1,8 +1,10 @@
 import type { Engine, FrameHeader } from "../engine-module.js";
 import type { FrameSize } from "./resolution.js";
 
-/** A decoder that holds this many frames, 4 s at 30 frames/s, has stopped or cannot keep up. */
-const MAX_PENDING_COUNT = 120;
+/** A decoder that holds a frame this long cannot keep up. Skipping to a keyframe then keeps the picture recent. */
+const DECODE_TIMEOUT_MS = 1000;
+/** A new decoder gets longer, because a browser may start a process for it. */
+const FIRST_DECODE_TIMEOUT_MS = 5000;
 const SEQUENCE_PARAMETER_SET_TYPE = 7;
 
 /** Returns the WebCodecs name of the profile and level in the sequence parameter set of an Annex B access unit. */
@@ -22,7 +24,8 @@ export class VideoReceiver {
   private decoder: VideoDecoder | undefined;
   private codecString: string | undefined;
   /** The frames in the decoder, by capture time. */
-  private readonly pending = new Map<number, { pathId: number; header: FrameHeader }>();
+  private readonly pending = new Map<number, { pathId: number; header: FrameHeader; submittedAt: number }>();
+  private firstOutputAt: number | undefined;
   private size: FrameSize = { width: 0, height: 0 };
 
   /** `displayPicture` must close the picture. */
@@ -40,8 +43,8 @@ export class VideoReceiver {
     try {
       if (header.keyframe) this.configureDecoder(header.codec === "vp8" ? "vp8" : findH264CodecString(payload));
       if (!this.decoder) return queueMicrotask((): void => this.enterEngine().decodeFailed());
-      if (this.pending.size >= MAX_PENDING_COUNT) throw new Error(`no output for ${MAX_PENDING_COUNT} frames`);
-      this.pending.set(header.capturedAt, { pathId, header });
+      this.checkBacklog();
+      this.pending.set(header.capturedAt, { pathId, header, submittedAt: performance.now() });
       const type = header.keyframe ? "key" : "delta";
       this.decoder.decode(new EncodedVideoChunk({ type, timestamp: header.capturedAt, data: payload }));
     } catch (error: unknown) {
@@ -51,8 +54,16 @@ export class VideoReceiver {
 
   resetDecoder(): void {
     if (this.decoder?.state === "configured") this.decoder.close();
-    this.decoder = this.codecString = undefined;
+    this.decoder = this.codecString = this.firstOutputAt = undefined;
     this.pending.clear();
+  }
+
+  private checkBacklog(): void {
+    const [oldest] = this.pending.values();
+    const timeoutMs = this.firstOutputAt === undefined ? FIRST_DECODE_TIMEOUT_MS : DECODE_TIMEOUT_MS;
+    if (oldest && performance.now() - Math.max(oldest.submittedAt, this.firstOutputAt ?? 0) > timeoutMs) {
+      throw new Error(`a frame has waited for over ${timeoutMs} ms`);
+    }
   }
 
   private configureDecoder(codec: string | undefined): void {
@@ -67,8 +78,13 @@ export class VideoReceiver {
   }
 
   private reportPicture(picture: VideoFrame): void {
+    this.firstOutputAt ??= performance.now();
     const frame = this.pending.get(picture.timestamp);
-    for (const capturedAt of this.pending.keys()) if (capturedAt <= picture.timestamp) this.pending.delete(capturedAt);
+    // A decoder may drop the frames before this one.
+    for (const capturedAt of frame ? this.pending.keys() : []) {
+      this.pending.delete(capturedAt);
+      if (capturedAt === picture.timestamp) break;
+    }
     this.size = { width: picture.displayWidth, height: picture.displayHeight };
     this.displayPicture(picture);
     if (frame) this.enterEngine().frameDecoded(frame.pathId, frame.header);

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { describe, test, type TestContext } from "node:test";
-import type { Statistics } from "../../src/index.js";
+import type { Page } from "puppeteer-core";
+import type { RouteStatistics, Statistics } from "../../src/index.js";
 import { CallPage, computeDigest, createRandomFile, startCall, waitUntilHealthy } from "../support/call.js";
 import { bundlePageScript, Environment, PARALLEL } from "../support/environment.js";
 import { DISABLE_LANES_SCRIPT, measureFreeze, UDP_BLOCKED, waitForFreshVideo } from "../support/faults.js";
@@ -83,21 +84,25 @@ void describe("routes", PARALLEL, (): void => {
         const field = await connectSdkPage(environment, "field");
         await field.evaluate((): Promise<void> => publishDevices({ video: true }));
         const expert = await connectSdkPage(environment, "expert");
-        const waitForUplink = (isSatellite: boolean): Promise<string> =>
-          waitUntil(`the satellite is ${isSatellite ? "in use" : "unused"}`, async (): Promise<string> => {
-            const { roundTrip } = await field.evaluate((): Promise<Statistics> => session.getStatistics());
-            if (roundTrip === null || roundTrip >= 2 * SATELLITE.delayMs !== isSatellite) return "";
-            await Promise.all([waitForReason(expert, "fresh_evidence"), waitForReason(field, "fresh_evidence")]);
-            return field.evaluate((): string => session.status.uplink);
-          });
-        await waitUntil("ICE has settled on the satellite, which has the default route", (): Promise<unknown> =>
-          field.evaluate(
-            "session.getStatistics().then(({ routes }) => routes.filter((route) => route.roundTrip > 590).length > 2)",
-          ),
+        const getStatistics = (page: Page): Promise<Statistics> =>
+          page.evaluate((): Promise<Statistics> => session.getStatistics());
+        const getUplink = (): Promise<string> => field.evaluate((): string => session.status.uplink);
+        // TCP follows the default route, which is the satellite's.
+        const satellite = await waitUntil("the stream route is open", async (): Promise<RouteStatistics | undefined> =>
+          (await getStatistics(field)).routes.find(({ protocol }: RouteStatistics): boolean => protocol !== "udp"),
         );
-        const cellularName = await waitForUplink(false);
+        const waitForUplink = (isSatellite: boolean): Promise<boolean> =>
+          waitUntil(
+            `the status and the picture's age show that the satellite is ${isSatellite ? "in use" : "unused"}`,
+            async (): Promise<boolean> => {
+              await waitForReason(expert, "fresh_evidence");
+              const isSlow = ((await getStatistics(expert)).frameAge ?? Infinity) >= SATELLITE.delayMs;
+              return isSlow === isSatellite && ((await getUplink()) === satellite.uplink) === isSatellite;
+            },
+          );
+        await waitForUplink(false);
         environment.network.setLinkState("down", 1);
-        assert.notEqual(await waitForUplink(true), cellularName);
+        await waitForUplink(true);
       },
       { links: [SATELLITE, CELLULAR], browsers: { field: "chromium" } },
     ));

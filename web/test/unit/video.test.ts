@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
+import type { FrameHeader } from "../../src/engine-module.js";
 import { CaptureClock } from "../../src/media/capture-clock.js";
 import { EncoderLoad } from "../../src/media/encoder-load.js";
 import { ResolutionSelector, type FrameSize } from "../../src/media/resolution.js";
-import { findH264CodecString } from "../../src/media/video-receiver.js";
+import { findH264CodecString, VideoReceiver } from "../../src/media/video-receiver.js";
 
 class Camera {
   now: number = 0;
@@ -76,4 +77,36 @@ test("the H.264 codec string comes from the sequence parameter set", (): void =>
   const delimiter = [0, 0, 0, 1, 0x09, 0x10];
   assert.equal(findH264CodecString(Uint8Array.of(...delimiter, 0, 0, 1, 0x67, 0x64, 0x00, 0x28)), "avc1.640028");
   assert.equal(findH264CodecString(Uint8Array.of(...delimiter, 0, 0, 1, 0x65, 1, 0x67)), undefined);
+});
+
+test("a decoder that falls a second behind is replaced", async (context: TestContext): Promise<void> => {
+  let now = 0;
+  let failedAt = 0;
+  context.mock.method(performance, "now", (): number => now);
+  /** Takes 200 ms for each frame. */
+  class SlowDecoder {
+    private readonly chunks: VideoFrame[] = [];
+    readonly configure = (): void => undefined;
+    constructor(private readonly callbacks: VideoDecoderInit) {}
+    decode(chunk: VideoFrame): void {
+      this.chunks.push(chunk);
+      if (now % 200 === 0) this.callbacks.output(this.chunks.shift() as VideoFrame);
+    }
+  }
+  Object.assign(globalThis, { VideoDecoder: SlowDecoder, EncodedVideoChunk: Object });
+  context.mock.method(console, "warn", (): void => undefined);
+  const engine = { frameDecoded: (): void => undefined, decodeFailed: (): void => void (failedAt ||= now) };
+  const receiver = new VideoReceiver(
+    (): typeof engine => engine,
+    (): void => undefined,
+  );
+  for (; now < 5000; now += 100) {
+    receiver.decodeFrame(
+      1,
+      { capturedAt: 1000 * now, keyframe: now === 0, codec: "vp8" } as FrameHeader,
+      new Uint8Array(),
+    );
+    await Promise.resolve();
+  }
+  assert.ok(failedAt >= 2000 && failedAt <= 2300, `the decoder was replaced after ${failedAt} ms`);
 });
