@@ -106,7 +106,12 @@ func (e *Engine) maintainPaths(observed recovery.Observation, open []paths.Path)
 	grant := observed.Grant
 	var plan paths.Plan
 	if e.config.Role == wire.Role_EXPERT {
-		plan = e.planner.PlanPaths(e.now, observed.RoundTrip, grant, open, observed.EvidencePath)
+		carrier := observed.EvidencePath
+		if observed.Stall != wire.Reason_NO_REASON && !ladder.IsCurable(observed.Stall) {
+			// The paths of a late picture or a dead camera work, and need the usual upkeep.
+			carrier = e.delivery.Route.Path
+		}
+		plan = e.planner.PlanPaths(e.now, observed.RoundTrip, grant, open, carrier)
 	}
 	// Each request changes the grant that the next one would name, so they go one at a time.
 	switch dropped := cmp.Or(e.paths.FindClosed(grant), plan.Drop); {
