@@ -69,3 +69,9 @@ of 0.9 s, and a 20 s blackout, whose pairs are gone, 2.2 to 2.3 s.
 Dialing while the module loads, and opening storage meanwhile, cut the first picture at 60 ms from 1.0-1.1 s to
 0.7-0.9 s. At 600 ms it takes 4.2 s without loss: four round trips for signaling, two for ICE and DTLS, and half a one
 for the picture.
+
+## Memory
+
+Two calls of 25 minutes had an 8 s blackout every 3 minutes. From minute 5 to minute 25, the anonymous memory of each
+whole browser went from 296 to 298 MB (Chromium field), 267 to 272 MB (Chromium expert), 211 to 211 MB (Firefox field)
+and 213 to 215 MB (Firefox expert). A full hour was not run.

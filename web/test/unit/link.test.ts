@@ -24,7 +24,7 @@ class Fixture {
 }
 
 for (const hasLaneDelivered of [true, false]) {
-  test(`${hasLaneDelivered ? "working lanes stay" : "silent lanes are replaced"}`, (context: TestContext): void => {
+  test(hasLaneDelivered ? "working lanes stay" : "silent lanes are replaced", (context: TestContext): void => {
     context.mock.timers.enable({ apis: ["setTimeout"] });
     const { link, channel, laneLengths, channelLengths } = new Fixture();
     channel.dispatchEvent(new Event("open"));
