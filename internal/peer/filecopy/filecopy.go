@@ -45,11 +45,11 @@ func isCompleted(transfer client.Progress) bool {
 
 func isUnfinished(transfer client.Progress) bool { return !transfer.State.IsTerminal() }
 
-// checkCompleted returns an error that names each required transfer that has not completed.
-func checkCompleted(transfers []client.Progress, isRequired func(client.Progress) bool) error {
+// checkCompleted returns an error that names each transfer that has not completed.
+func checkCompleted(transfers []client.Progress) error {
 	var failures []error
 	for _, transfer := range transfers {
-		if !isCompleted(transfer) && isRequired(transfer) {
+		if !isCompleted(transfer) {
 			failures = append(failures, fmt.Errorf("the transfer of %q did not complete", transfer.File.GetPath()))
 		}
 	}

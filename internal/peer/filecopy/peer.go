@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +26,8 @@ type peer struct {
 	display   *display
 	status    client.Status
 	transfers map[client.TransferID]client.Progress
+	// offerOrder lists the keys of transfers, oldest offer first.
+	offerOrder []client.TransferID
 	// wasActive holds the transfers that the registry has reported as active.
 	wasActive map[client.TransferID]bool
 	// registered is true once the registry has answered.
@@ -70,6 +71,9 @@ func callLocked[Event any](p *peer, handle func(Event)) func(Event) {
 func (p *peer) transferProgressedLocked(progress client.Progress) {
 	if !progress.Outgoing && progress.State.IsTerminal() && !p.transfers[progress.ID].State.IsTerminal() {
 		p.display.printResult(progress)
+	}
+	if _, isKnown := p.transfers[progress.ID]; !isKnown {
+		p.offerOrder = append(p.offerOrder, progress.ID)
 	}
 	p.transfers[progress.ID] = progress
 	if progress.State == client.TransferActive {
@@ -153,10 +157,14 @@ func (p *peer) hasEndedNormallyLocked() bool {
 	return p.hasStopped() && (p.status.Reason == client.ReasonUserLeft || p.status.Reason == client.ReasonOperatorEnded)
 }
 
-func (p *peer) listTransfers() []client.Progress {
+// listTransfers returns the transfers in the order of their offers.
+func (p *peer) listTransfers() (transfers []client.Progress) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return slices.Collect(maps.Values(p.transfers))
+	for _, id := range p.offerOrder {
+		transfers = append(transfers, p.transfers[id])
+	}
+	return transfers
 }
 
 // runPeer connects, calls run and prints the totals.

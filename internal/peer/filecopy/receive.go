@@ -1,7 +1,6 @@
 package filecopy
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -19,22 +18,28 @@ func Receive(ctx context.Context, config Config) error {
 		if err != nil && !stoppedWhileIdle {
 			return err
 		}
-		receivedByPath := map[string][]*client.FileInfo{}
-		for _, transfer := range transfers {
-			if path := transfer.File.GetPath(); !transfer.Outgoing && isCompleted(transfer) {
-				receivedByPath[path] = append(receivedByPath[path], transfer.File)
-			}
-		}
-		return checkCompleted(transfers, func(transfer client.Progress) bool {
-			return !transfer.Outgoing && !isSuperseded(transfer, receivedByPath[transfer.File.GetPath()])
-		})
+		return checkCompleted(listMissingFiles(transfers))
 	})
 }
 
-// isSuperseded reports whether one of the files received under the same path makes up for
-// transfer: it has the same content, or transfer was cancelled, as Send does with an outdated version.
-func isSuperseded(transfer client.Progress, received []*client.FileInfo) bool {
-	return slices.ContainsFunc(received, func(file *client.FileInfo) bool {
-		return transfer.State == client.TransferCancelled || bytes.Equal(file.Digest, transfer.File.Digest)
-	})
+// listMissingFiles returns the incoming transfers whose content has not arrived under their path. It omits a
+// cancelled one if a later offer of its path has completed: Send replaces an outdated version that way.
+// transfers is in the order of the offers.
+func listMissingFiles(transfers []client.Progress) (missing []client.Progress) {
+	type content struct{ path, digest string }
+	hasArrived, lastCompletedIndex := map[content]bool{}, map[string]int{}
+	for index, transfer := range transfers {
+		if path := transfer.File.GetPath(); !transfer.Outgoing && isCompleted(transfer) {
+			hasArrived[content{path, string(transfer.File.Digest)}] = true
+			lastCompletedIndex[path] = index
+		}
+	}
+	for index, transfer := range transfers {
+		path := transfer.File.GetPath()
+		isReplaced := transfer.State == client.TransferCancelled && lastCompletedIndex[path] > index
+		if !transfer.Outgoing && !isReplaced && !hasArrived[content{path, string(transfer.File.Digest)}] {
+			missing = append(missing, transfer)
+		}
+	}
+	return missing
 }

@@ -44,7 +44,7 @@ func Send(ctx context.Context, config Config, paths []string, options SendOption
 		if err == nil && options.EndSession {
 			err = p.endSession(ctx)
 		}
-		return errors.Join(checkCompleted(results, func(client.Progress) bool { return true }), err)
+		return errors.Join(checkCompleted(results), err)
 	})
 }
 

@@ -94,7 +94,7 @@ func (f *file) checkWriter(epoch wire.Epoch) error {
 	f.session.fenceMutex.Lock()
 	defer f.session.fenceMutex.Unlock()
 	if f.writer != f.fence.writer {
-		return fmt.Errorf("%w: transfer %016x was reopened or removed", store.ErrStaleEpoch, uint64(f.id))
+		return fmt.Errorf("%w: transfer %s was reopened or removed", store.ErrStaleEpoch, f.id)
 	}
 	f.epoch = max(f.epoch, epoch)
 	return store.AdvanceEpoch(&f.fence.epoch, epoch)

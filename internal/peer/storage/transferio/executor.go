@@ -113,7 +113,7 @@ func (e *Executor) openFile(operation transfer.Operation) (wire.Ranges, error) {
 func (e *Executor) executeOnOpenFile(result *transfer.Result) (err error) {
 	file, found := e.files.getHandle(result.Transfer)
 	if !found {
-		return fmt.Errorf("transfer %016x: %w", result.Transfer, fs.ErrClosed)
+		return fmt.Errorf("transfer %s: %w", result.Transfer, fs.ErrClosed)
 	}
 	switch result.Kind {
 	case transfer.StoreChunks:

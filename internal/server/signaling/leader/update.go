@@ -37,16 +37,24 @@ func (s *session) sendMissingChanges(socket socketAddress, forward *nodewire.For
 }
 
 // omitEarlierOutcomes removes the transfers that finished before the instance
-// of role registered, except those of listedIDs and the last that finished.
+// of role registered, except those of listedIDs and the last that finished. The paths of failed or
+// cancelled transfers have their own earlierOutcomeSize, so that later files do not hide a failure.
 func (s *session) omitEarlierOutcomes(transfers []*wire.Transfer, role wire.Role, listedIDs []uint64) []*wire.Transfer {
 	oldestFirst := slices.SortedStableFunc(slices.Values(transfers), func(a, b *wire.Transfer) int {
 		return cmp.Compare(a.Version, b.Version)
 	})
-	isOmitted, size := map[uint64]bool{}, 0
+	hasFailure := map[string]bool{}
+	for _, transfer := range transfers {
+		if transfer.State.IsTerminal() && transfer.State != wire.TransferState_TRANSFER_COMPLETED {
+			hasFailure[transfer.File.GetPath()] = true
+		}
+	}
+	isOmitted, sizeByFailure := map[uint64]bool{}, map[bool]int{}
 	for _, transfer := range slices.Backward(oldestFirst) {
 		if s.state.PrecedesInstance(transfer, role) {
-			size += transfer.SizeVT()
-			isOmitted[transfer.Id] = size > earlierOutcomeSize
+			failed := hasFailure[transfer.File.GetPath()]
+			sizeByFailure[failed] += transfer.SizeVT()
+			isOmitted[transfer.Id] = sizeByFailure[failed] > earlierOutcomeSize
 		}
 	}
 	for _, id := range listedIDs {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/harness/registrytest"
+	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -100,4 +101,23 @@ func TestGapInUpdatesIsRepairedAtOnce(t *testing.T) {
 	f.advanceTime(TickInterval)
 	require.Len(t, expert.transfers, 1)
 	require.Equal(t, field.knownVersion, expert.knownVersion)
+}
+
+func TestRejoinListsOldFailureWithItsReplacement(t *testing.T) {
+	const completed, failed = wire.TransferState_TRANSFER_COMPLETED, wire.TransferState_TRANSFER_FAILED
+	var transfers []*wire.Transfer
+	addTransfer := func(name string, state wire.TransferState) {
+		id := uint64(len(transfers) + 1)
+		file := &wire.FileInfo{Name: name}
+		transfers = append(transfers, &wire.Transfer{Id: id, Version: id, State: state, File: file})
+	}
+	addTransfer("a.jpg", failed)
+	addTransfer("a.jpg", completed)
+	for range 2000 {
+		addTransfer("b.jpg", completed)
+	}
+	s := session{state: &registry.Session{Expert: &registry.Participant{RegisteredVersion: 3000}}}
+	listed := s.omitEarlierOutcomes(transfers, wire.Role_EXPERT, nil)
+	require.Equal(t, []uint64{1, 2}, []uint64{listed[0].Id, listed[1].Id})
+	require.Greater(t, listed[2].Id, uint64(1500))
 }
