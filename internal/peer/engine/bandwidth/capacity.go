@@ -43,6 +43,9 @@ func (m *capacityMeter) addSample(sample Sample, dueAt, jitter time.Duration, ca
 	interval := max(sample.ArrivedAt-m.arrivedAt, 0)
 	if dueAt > m.arrivedAt {
 		dueAt += jitter
+	} else if sample.SentAt != m.sentAt {
+		// Jitter above the gap between bursts hides that gap, and the capacity would equal the sending rate.
+		dueAt += max(jitter-standingPeriod/2, 0)
 	}
 	busyTime := min(max(sample.ArrivedAt-dueAt, 0)+GetSendDuration(float64(sample.SkippedSize), capacity), interval)
 	idleTime := m.forgetOver(interval - busyTime)

@@ -106,8 +106,12 @@ type Estimator struct {
 	isDraining                            bool
 	// calmLoopCount is the number of loop delays without a queue since the last congestion.
 	calmLoopCount float64
-	traffic       Traffic
-	reportedAt    time.Duration
+	// sharedLimit is the rate at which the flow last met a shared queue, or 0.
+	sharedLimit float64
+	// drainedAt is the start of the present drain.
+	drainedAt  time.Duration
+	traffic    Traffic
+	reportedAt time.Duration
 
 	delay   delayFilter
 	meter   capacityMeter
@@ -148,6 +152,9 @@ func (e *Estimator) Restart(keptShare float64) {
 
 // ShareUplink lowers the rate to the capacity that another route has measured on the same uplink.
 func (e *Estimator) ShareUplink(other *Estimator) { e.setLimit(min(e.limit, other.capacity)) }
+
+// InheritSharing makes the route as cautious as another one of its uplink, whose other flows it will meet.
+func (e *Estimator) InheritSharing(other *Estimator) { e.sharedLimit = other.sharedLimit }
 
 // GetRate returns the rate at which the route may be used.
 func (e *Estimator) GetRate() float64 { return e.rate }
@@ -222,7 +229,16 @@ func (e *Estimator) ReportReceived(now time.Duration, report *Report) {
 	capacity := e.predictQueue(now, report)
 	target := e.respondToDelay(now, elapsed) + e.delay.getJitter()
 	gain := max(1+divideDurations(target-e.queueDelay, e.getLoopDelay()), minDrainGain)
-	e.rate = min(max(capacity*gain, minRate), e.limit)
+	e.rate = min(max(capacity*gain, e.getLeastRate(now)), e.limit)
+}
+
+// getLeastRate lets a slow flow keep half of its frames while faster ones drain the queue that they have built.
+func (e *Estimator) getLeastRate(now time.Duration) float64 {
+	if e.meter.isShared() && now-e.drainedAt < cautiousLoopCount*e.getLoopDelay() &&
+		max(e.queueDelay, e.GetStandingQueue()) < e.getLoopDelay() && !e.loss.isOverflowing() {
+		return maxStartRate * decreaseGain
+	}
+	return minRate
 }
 
 func (e *Estimator) addSamples(now time.Duration, report *Report) {
@@ -260,6 +276,7 @@ func (e *Estimator) predictQueue(now time.Duration, report *Report) float64 {
 func (e *Estimator) respondToDelay(now, elapsed time.Duration) time.Duration {
 	queue, threshold := e.delay.getExcessQueue(), e.getThreshold()
 	if !e.isDraining {
+		e.drainedAt = now
 		// A flow that has only started, or has skipped frames, has delivered less than its share.
 		e.undrainedRate = max(e.deliveryRate, min(e.limit, maxStartRate))
 	}
@@ -280,7 +297,7 @@ func (e *Estimator) respondToDelay(now, elapsed time.Duration) time.Duration {
 	}
 	share := max(e.deliveryRate*sharedGain, e.undrainedRate*decreaseGain)
 	e.setLimit(e.limit - max(e.limit-share, 0)*min(divideDurations(elapsed, reactionTime), 1))
-	e.calmLoopCount = 0
+	e.calmLoopCount, e.sharedLimit = 0, e.undrainedRate
 	return scaleDuration(threshold, drainTargetGain) - max(queue-e.queueDelay, 0)
 }
 
@@ -289,6 +306,10 @@ func (e *Estimator) raiseLimit(elapsed time.Duration, isCalm bool) {
 	loopCount := divideDurations(elapsed, e.getLoopDelay())
 	if isCalm {
 		e.calmLoopCount += loopCount
+	}
+	// A start ends where the flow has met others before, or begins to meet them.
+	if math.IsInf(e.calmLoopCount, 1) && e.sharedLimit > 0 && e.limit > e.sharedLimit*decreaseGain || !isCalm && e.meter.isShared() {
+		e.calmLoopCount = min(e.calmLoopCount, cautiousLoopCount)
 	}
 	headroom := min(max(divideDurations(overshootBudget, e.getLoopDelay()), minHeadroom), 1) * e.loss.depthScale
 	growth := (baseGrowth + additiveGrowth/e.limit) * math.Exp2(max(e.calmLoopCount-cautiousLoopCount, 0))

@@ -106,11 +106,12 @@ func (c *lossClassifier) testLoss(now time.Duration, report *Report) (verdict lo
 		congestionRatio := max(1-(1-c.testedRatio)/decreaseGain, 0)
 		if ratio-congestionRatio > max(c.testedRatio/5, toleratedLossRatio) && !c.isOverflowing() {
 			c.randomRatio, verdict = max(c.randomRatio, ratio-congestionRatio), lossRandom
-			c.depthScale = 1
+			c.depthScale /= decreaseGain * decreaseGain
 		}
 		c.testedRatio = 0
 	case excessCount > excessLossCount:
 		c.testedRatio, c.loweredAt, verdict = ratio, now, lossExcessive
+		c.depthScale *= decreaseGain
 		c.burstScale = max(c.burstScale/2, minBurstScale)
 	case excessCount > 0:
 		return lossExpected

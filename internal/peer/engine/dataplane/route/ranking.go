@@ -90,6 +90,9 @@ func (t *Table) selectLeaders(now time.Duration) {
 			if previous != nil && previous != uplink.leader && uplink.leader.isIdle && !previous.IsSilent() {
 				uplink.leader.Estimator.ShareUplink(previous.Estimator)
 			}
+			if previous != nil {
+				uplink.leader.Estimator.InheritSharing(previous.Estimator)
+			}
 			uplink.leader.startBursts(now)
 			t.best = selectBetter(t.best, uplink.leader, previousBest)
 			t.leaders = append(t.leaders, uplink.leader)

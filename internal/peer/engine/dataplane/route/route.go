@@ -178,7 +178,7 @@ func (r *Route) reportReceived(now time.Duration, report *packet.Report, isRound
 	if isRoundTrip && len(summary.Samples) > 0 {
 		r.minRoundTrip = min(r.minRoundTrip, r.Estimator.GetRoundTrip())
 	}
-	if r.payloadSentAt == 0 {
+	if r.payloadSentAt == 0 || r.mtu.isBlocked {
 		r.Estimator.Restart(0)
 	} else if r.isIdle {
 		r.Estimator.Restart(1)
