@@ -101,7 +101,7 @@ func (s *NodeService) Start(settings NodeSettings, _ *subprocess.Empty) (err err
 
 // GetStatus returns the node's status.
 func (s *NodeService) GetStatus(_ subprocess.Empty, status *replication.Status) error {
-	*status = s.node.Status()
+	*status = s.node.GetStatus()
 	return s.node.Err()
 }
 

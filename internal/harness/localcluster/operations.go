@@ -62,7 +62,7 @@ func (h *harness) FindLeader(sessionID string, leaderID *int) error {
 		return errWrongRole
 	}
 	shard := nodewire.GetShard(sessionID, shardsPerNode*h.signalingCount)
-	if *leaderID = int(h.signaling.GetReplication().Leader(shard)); *leaderID == 0 {
+	if *leaderID = int(h.signaling.GetReplication().GetLeader(shard)); *leaderID == 0 {
 		return fmt.Errorf("shard %d has no leader", shard)
 	}
 	return nil

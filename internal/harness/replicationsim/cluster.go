@@ -76,7 +76,7 @@ func (c *Cluster) Node(id core.NodeID) *Node { return c.Nodes[id-1] }
 // FindLeader returns a running node that considers itself the leader of shard, or nil.
 func (c *Cluster) FindLeader(shard core.ShardID) *Node {
 	for _, node := range c.Nodes {
-		if node.Core != nil && node.Core.Leader(shard) == node.ID {
+		if node.Core != nil && node.Core.GetLeader(shard) == node.ID {
 			return node
 		}
 	}
@@ -85,13 +85,15 @@ func (c *Cluster) FindLeader(shard core.ShardID) *Node {
 
 // IsReady reports whether every running node is ready.
 func (c *Cluster) IsReady() bool {
-	return !slices.ContainsFunc(c.Nodes, func(node *Node) bool { return node.Core != nil && !node.Core.Ready() })
+	return !slices.ContainsFunc(c.Nodes, func(node *Node) bool { return node.Core != nil && !node.Core.IsReady() })
 }
 
 // IsBalanced reports whether every running node is ready and sees nothing left to move.
 func (c *Cluster) IsBalanced() bool {
 	return c.IsReady() &&
-		!slices.ContainsFunc(c.Nodes, func(node *Node) bool { return node.Core != nil && !node.Core.Status().Balanced })
+		!slices.ContainsFunc(c.Nodes, func(node *Node) bool {
+			return node.Core != nil && !node.Core.GetStatus().Balanced
+		})
 }
 
 // Transmit simulates one mesh message: deliver runs on node to zero, one or two

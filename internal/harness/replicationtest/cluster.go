@@ -132,7 +132,7 @@ func (c *Cluster) WaitForLeader(shard replication.ShardID) replication.NodeID {
 	c.waitUntil(fmt.Sprintf("shard %d has a leader", shard), func() bool {
 		index = slices.IndexFunc(
 			c.hosts,
-			func(h *host) bool { return h.node != nil && h.node.Leader(shard) == h.mesh.ID() },
+			func(h *host) bool { return h.node != nil && h.node.GetLeader(shard) == h.mesh.ID() },
 		)
 		return index >= 0
 	})
@@ -157,7 +157,9 @@ func (c *Cluster) WaitUntilBalanced() {
 func (c *Cluster) waitForStatus(description string, matches func(replication.Status) bool) {
 	c.t.Helper()
 	c.waitUntil(description, func() bool {
-		return !slices.ContainsFunc(c.hosts, func(h *host) bool { return h.node != nil && !matches(h.node.Status()) })
+		return !slices.ContainsFunc(c.hosts, func(h *host) bool {
+			return h.node != nil && !matches(h.node.GetStatus())
+		})
 	})
 }
 

@@ -154,7 +154,7 @@ func (c *Cluster) WaitForLeader(observer mesh.NodeID, sessionID string) mesh.Nod
 // WaitForShardLeader returns the leader of shard, as node observer knows it.
 func (c *Cluster) WaitForShardLeader(observer mesh.NodeID, shard replication.ShardID) (leader mesh.NodeID) {
 	testsupport.WaitUntil(c.t, "the shard has a leader", func() bool {
-		leader = c.GetNode(observer).GetReplication().Leader(shard)
+		leader = c.GetNode(observer).GetReplication().GetLeader(shard)
 		return leader != 0
 	})
 	return leader

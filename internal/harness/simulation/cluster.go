@@ -127,7 +127,7 @@ func (c *cluster) inspectSessions() {
 		call := &nodewire.Call{
 			Id: uint64(index), Shard: uint32(shard), Operation: nodewire.Operation_INSPECT_SESSION, SessionId: s.id,
 		}
-		caller.Execute(func() { (&nodewire.LeaderMessage{Call: call}).Send(caller, caller.Core.Leader(shard)) })
+		caller.Execute(func() { (&nodewire.LeaderMessage{Call: call}).Send(caller, caller.Core.GetLeader(shard)) })
 	}
 	c.RunFor(inspectTimeout)
 }

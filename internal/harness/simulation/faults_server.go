@@ -55,7 +55,7 @@ func rollBackNodeDisk(sim *simulator, _ *peer) (undo func()) {
 	backup := drawElement(sim, slices.Clone(s.Records), nil)
 	return func() {
 		for _, other := range sim.cluster.servers {
-			other.hasDamagedDisk = other.hasDamagedDisk && (other.Core == nil || !other.Core.Ready())
+			other.hasDamagedDisk = other.hasDamagedDisk && (other.Core == nil || !other.Core.IsReady())
 			if other.hasDamagedDisk && other != s {
 				return
 			}

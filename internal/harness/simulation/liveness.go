@@ -93,7 +93,7 @@ func (c *cluster) checkReplicas() error {
 		if depth := s.process.Leader.GetStats().QueueDepth; depth > 0 {
 			return fmt.Errorf("the admission queue has %d entries", depth)
 		}
-		for _, status := range s.Core.Status().Shards {
+		for _, status := range s.Core.GetStatus().Shards {
 			if status.Role == core.RoleNone {
 				continue
 			}

@@ -65,10 +65,10 @@ func (e *Engine) observeHealth() recovery.Observation {
 		observed.EvidencePath = e.monitor.GetEvidencePath(observed.Grant.Reason)
 	}
 	if e.intents.GetLocal().Muted {
-		e.localAudio.Excuse(e.now)
+		e.localAudio.ResetTimeout(e.now)
 	}
 	if e.intents.GetRemote().GetMuted() || observed.Stall != wire.Reason_NO_REASON {
-		e.remoteAudio.Excuse(e.now)
+		e.remoteAudio.ResetTimeout(e.now)
 	}
 	return observed
 }

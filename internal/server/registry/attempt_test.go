@@ -158,7 +158,7 @@ func TestRefusalAfterHealingSurvivesSnapshotAndBindsOneInstance(t *testing.T) {
 		return replica
 	}
 	refusal := buildRejoin(expert, 7)
-	refusal.Request.Admitted, refusal.Request.Healed = false, true
+	refusal.Request.Admitted, refusal.Request.RecoveredWhileQueued = false, true
 	require.Equal(t, wire.Result_STALE, original.applyCommand(refusal).Code)
 
 	for id, expected := range map[uint64]wire.Result{

@@ -317,8 +317,8 @@ type PeerRequest struct {
 	Relay *Placement `protobuf:"bytes,6,opt,name=relay,proto3" json:"relay,omitempty"`
 	// Current rates for the relay path that the request creates or puts in use.
 	RelayRates *RelayRates `protobuf:"bytes,7,opt,name=relay_rates,json=relayRates,proto3" json:"relayRates,omitempty"`
-	// True if the session healed while the request waited for admission. The command then only records the refusal.
-	Healed bool `protobuf:"varint,8,opt,name=healed,proto3" json:"healed,omitempty"`
+	// True if the session recovered while the request waited for admission. The command then only records the refusal.
+	RecoveredWhileQueued bool `protobuf:"varint,8,opt,name=recovered_while_queued,json=recoveredWhileQueued,proto3" json:"recoveredWhileQueued,omitempty"`
 	// True if the shard has no space for the offers of the request. Its other changes apply.
 	RefusesOffers bool `protobuf:"varint,20,opt,name=refuses_offers,json=refusesOffers,proto3" json:"refusesOffers,omitempty"`
 }
@@ -378,9 +378,9 @@ func (x *PeerRequest) GetRelayRates() *RelayRates {
 	return nil
 }
 
-func (x *PeerRequest) GetHealed() bool {
+func (x *PeerRequest) GetRecoveredWhileQueued() bool {
 	if x != nil {
-		return x.Healed
+		return x.RecoveredWhileQueued
 	}
 	return false
 }
@@ -548,7 +548,7 @@ func (m *PeerRequest) CloneVT() *PeerRequest {
 	r.Role = m.Role
 	r.InstanceId = m.InstanceId
 	r.Admitted = m.Admitted
-	r.Healed = m.Healed
+	r.RecoveredWhileQueued = m.RecoveredWhileQueued
 	r.RefusesOffers = m.RefusesOffers
 	r.Request = protobuf_go_lite.CloneVTValue(m.Request)
 	r.StunUrls = protobuf_go_lite.CloneSlice(m.StunUrls)
@@ -765,7 +765,7 @@ func (this *PeerRequest) EqualVT(that *PeerRequest) bool {
 	if !protobuf_go_lite.IsEqualVT(this.RelayRates, that.RelayRates) {
 		return false
 	}
-	if this.Healed != that.Healed {
+	if this.RecoveredWhileQueued != that.RecoveredWhileQueued {
 		return false
 	}
 	if this.RefusesOffers != that.RefusesOffers {
@@ -1159,8 +1159,8 @@ func (m *PeerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.Healed {
-		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Healed)
+	if m.RecoveredWhileQueued {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.RecoveredWhileQueued)
 		i--
 		dAtA[i] = 0x40
 	}
@@ -1415,7 +1415,7 @@ func (m *PeerRequest) SizeVT() (n int) {
 		l = m.RelayRates.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
-	n += protobuf_go_lite.SizeBoolNonZero(1, m.Healed)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.RecoveredWhileQueued)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.RefusesOffers)
 	n += len(m.unknownFields)
 	return n
@@ -2027,14 +2027,14 @@ func (m *PeerRequest) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Healed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredWhileQueued", wireType)
 			}
 			var v bool
 			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
-			m.Healed = bool(v)
+			m.RecoveredWhileQueued = bool(v)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefusesOffers", wireType)

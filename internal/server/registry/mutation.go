@@ -73,9 +73,9 @@ func (m *mutation) execute(command *Command) Result {
 
 func (m *mutation) executeRequest(command *PeerRequest) Result {
 	result := m.session.checkRequest(command, m.format)
-	if result.Code == wire.Result_QUEUED && command.Healed {
+	if result.Code == wire.Result_QUEUED && command.RecoveredWhileQueued {
 		m.session.getParticipant(command.Role).MinAttemptRequestId = command.Request.Id + 1
-		return sessionHealed
+		return sessionRecovered
 	}
 	if result.Code != wire.Result_APPLIED {
 		return result

@@ -8,10 +8,10 @@ import (
 )
 
 var (
-	epochMismatch = rejectAsStale("the request's epoch is not the current epoch")
-	notAdmitted   = rejectAsStale("a new instance has not rejoined yet")
-	sessionHealed = rejectAsStale("the session has healed")
-	pathNotFound  = rejectAsStale("the grant has no such path")
+	epochMismatch    = rejectAsStale("the request's epoch is not the current epoch")
+	notAdmitted      = rejectAsStale("a new instance has not rejoined yet")
+	sessionRecovered = rejectAsStale("the session has healed")
+	pathNotFound     = rejectAsStale("the grant has no such path")
 )
 
 // CheckRequest returns the result that command would have now, without executing
@@ -69,7 +69,7 @@ func (s *Session) checkPrecondition(role wire.Role, request *wire.Request, versi
 
 func (s *Session) checkBeginAttempt(role wire.Role, request *wire.Request, begin *wire.BeginAttempt) Result {
 	if request.Id < s.getParticipant(role).MinAttemptRequestId {
-		return sessionHealed
+		return sessionRecovered
 	}
 	if begin.Step == wire.Step_REJOIN && begin.Evidence == wire.Evidence_NEW_INSTANCE {
 		if s.IsAdmitted(role) {

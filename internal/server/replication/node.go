@@ -243,7 +243,7 @@ func (n *Node) runWriter() {
 }
 
 func (n *Node) publishStatus() {
-	status := n.core.Status()
+	status := n.core.GetStatus()
 	status.Ready = status.Ready && n.err == nil
 	n.status.Store(&status)
 }

@@ -99,7 +99,7 @@ func TestDeadNodeIsReplaced(t *testing.T) {
 	require.NoError(t, cluster.Node(2).AddMember(t.Context(), cluster.StartNewNode()))
 	require.NoError(t, cluster.Node(2).RemoveMember(t.Context(), 1))
 	cluster.WaitUntilBalanced()
-	for _, shard := range cluster.Node(4).Status().Shards {
+	for _, shard := range cluster.Node(4).GetStatus().Shards {
 		require.ElementsMatch(t, []replication.NodeID{2, 3, 4}, shard.Voters)
 	}
 	appendToAllShards(t, cluster, 6, "b", "ab")
@@ -128,5 +128,5 @@ func TestRequestsAreRefusedWithCause(t *testing.T) {
 	<-node.Done()
 	require.ErrorIs(t, node.Err(), replication.ErrClosed)
 	require.ErrorIs(t, node.Execute(func() {}), replication.ErrClosed)
-	require.False(t, node.Ready())
+	require.False(t, node.IsReady())
 }

@@ -34,7 +34,7 @@ func (n *Node) ReadIndex(shard ShardID, done func(error)) error {
 }
 
 func (n *Node) enqueueRequest(shard ShardID, payloadBytes int, request func()) error {
-	if n.Leader(shard) != n.mesh.ID() {
+	if n.GetLeader(shard) != n.mesh.ID() {
 		return ErrNotLeader
 	}
 	return n.enqueue(payloadBytes, maxInboxBytes/2, request)
@@ -51,22 +51,22 @@ func (n *Node) SetDraining(isDraining bool) error {
 	return n.Execute(func() { n.core.SetDraining(isDraining) })
 }
 
-// Leader returns the node that is believed to lead shard, or zero.
-func (n *Node) Leader(shard ShardID) NodeID {
+// GetLeader returns the node that is believed to lead shard, or zero.
+func (n *Node) GetLeader(shard ShardID) NodeID {
 	if int(shard) >= len(n.leaders) {
 		return 0
 	}
 	return NodeID(n.leaders[shard].Load())
 }
 
-// Status returns a recent view of the cluster, whose slices must not be modified.
-func (n *Node) Status() Status { return *n.status.Load() }
+// GetStatus returns a recent view of the cluster, whose slices must not be modified.
+func (n *Node) GetStatus() Status { return *n.status.Load() }
 
 // Ready returns [core.Status.Ready].
-func (n *Node) Ready() bool { return n.status.Load().Ready }
+func (n *Node) IsReady() bool { return n.status.Load().Ready }
 
-// Members returns the member list, sorted by ID, which must not be modified.
-func (n *Node) Members() []Member { return n.status.Load().Members }
+// ListMembers returns the member list, sorted by ID, which must not be modified.
+func (n *Node) ListMembers() []Member { return n.status.Load().Members }
 
 // AddMember adds member, or updates the one with its ID, and waits for the commit.
 // Replicas then move in the background until [core.Status.Balanced]. Any node may call it.

@@ -38,7 +38,7 @@ func TestListAndCountSessionsFromAnyNode(t *testing.T) {
 	require.Empty(t, options.After)
 
 	liveCount := 0
-	for _, status := range cluster.GetNode(3).GetReplication().Status().Shards {
+	for _, status := range cluster.GetNode(3).GetReplication().GetStatus().Shards {
 		count, err := cluster.GetNode(3).CountLiveSessions(t.Context(), status.Shard)
 		require.NoError(t, err)
 		liveCount += count

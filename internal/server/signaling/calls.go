@@ -67,7 +67,7 @@ func (n *Node) callShard(
 	}
 	result, err := n.calls.awaitResult(ctx, retryInterval, func(callID uint64) {
 		call.Id, call.Shard = callID, uint32(shard)
-		(&nodewire.LeaderMessage{Call: call}).Send(n.mesh, n.replication.Leader(shard))
+		(&nodewire.LeaderMessage{Call: call}).Send(n.mesh, n.replication.GetLeader(shard))
 	})
 	if err != nil {
 		return nil, fmt.Errorf("shard %d: %w", shard, err)

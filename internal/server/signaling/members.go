@@ -11,7 +11,7 @@ import (
 // are up to gateway.TickInterval old.
 func (n *Node) GetStats() *Stats {
 	stats := &Stats{Leader: n.leaderStats.Load().CloneVT(), IsReady: n.IsReady(), IsDraining: n.IsDraining()}
-	n.gatewayCalls.postAndWait(n.clusterLane, func() { stats.Gateway = n.gateway.GetStats() })
+	n.gatewayCalls.postAndWait(n.clusterSemaphore, func() { stats.Gateway = n.gateway.GetStats() })
 	for _, relay := range n.relays.ListRelays() {
 		if !relay.Alive {
 			dead := &nodewire.DeadRelay{Id: relay.RelayID, ReportAgeMs: nodewire.ToMilliseconds(relay.ReportAge)}

@@ -54,9 +54,9 @@ type Node struct {
 	leaderStats atomic.Pointer[nodewire.LeaderStats]
 
 	// gatewayCalls has exclusive access to gateway and its sockets.
-	gatewayCalls            serializer
-	socketLane, clusterLane lane
-	gateway                 *gateway.Gateway
+	gatewayCalls                      serializer
+	socketSemaphore, clusterSemaphore callSemaphore
+	gateway                           *gateway.Gateway
 
 	// ctx ends when the node closes.
 	ctx       context.Context
@@ -69,9 +69,9 @@ type Node struct {
 func Start(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	n := &Node{
-		config:      config,
-		socketLane:  make(lane, maxQueuedSocketCalls),
-		clusterLane: make(lane, maxQueuedClusterCalls),
+		config:           config,
+		socketSemaphore:  make(callSemaphore, maxQueuedSocketCalls),
+		clusterSemaphore: make(callSemaphore, maxQueuedClusterCalls),
 	}
 	if err := n.openComponents(); err != nil {
 		for _, listener := range config.listListeners() {
@@ -160,7 +160,7 @@ func (n *Node) openComponents() (err error) {
 	return nil
 }
 
-func (n *Node) callGateway(call func()) { n.gatewayCalls.post(n.clusterLane, call) }
+func (n *Node) callGateway(call func()) { n.gatewayCalls.post(n.clusterSemaphore, call) }
 
 // callLeader drops a call that the log refuses. Senders repeat their messages, and another tick follows.
 func (n *Node) callLeader(call func()) { _ = n.replication.Execute(call) }
@@ -191,7 +191,7 @@ func (n *Node) tickGateway() {
 
 func (n *Node) listClientURLs() []string {
 	urls := []string{}
-	for _, member := range n.replication.Members() {
+	for _, member := range n.replication.ListMembers() {
 		if url := GetClientURL(member); url != "" {
 			urls = append(urls, url)
 		}
@@ -210,7 +210,7 @@ func GetClientURL(member replication.Member) string {
 
 // IsReady reports whether the node has caught up, knows a leader for every shard,
 // reaches a relay if other nodes do, and is not draining.
-func (n *Node) IsReady() bool { return n.replication.Ready() && !n.IsDraining() }
+func (n *Node) IsReady() bool { return n.replication.IsReady() && !n.IsDraining() }
 
 // CountForwardedLinks returns the number of nodes that this one reaches only through a third.
 func (n *Node) CountForwardedLinks() int { return n.mesh.CountForwardedLinks() }

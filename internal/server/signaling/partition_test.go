@@ -62,7 +62,7 @@ func (b *breakableLinks) breakLink(first, second mesh.NodeID) {
 // findSessionLedBy waits for balance, and returns the ID of a session whose shard node id leads.
 func findSessionLedBy(t *testing.T, cluster *signalingtest.Cluster, id mesh.NodeID) string {
 	replication := cluster.GetNode(id).GetReplication()
-	testsupport.WaitUntil(t, "the cluster is balanced", func() bool { return replication.Status().Balanced })
+	testsupport.WaitUntil(t, "the cluster is balanced", func() bool { return replication.GetStatus().Balanced })
 	for index := 0; ; index++ {
 		if sessionID := fmt.Sprint("session-", index); cluster.WaitForLeader(id, sessionID) == id {
 			return sessionID

@@ -11,36 +11,36 @@ type serializer struct {
 	isRunning bool
 }
 
-// lane bounds the queued calls of one kind of caller to its capacity.
-type lane chan struct{}
+// callSemaphore bounds the queued calls of one kind of caller to its capacity.
+type callSemaphore chan struct{}
 
 type queuedCall struct {
-	call func()
-	lane lane
+	call      func()
+	semaphore callSemaphore
 }
 
-// post runs call now or queues it. It blocks only while the lane is full.
-func (s *serializer) post(lane lane, call func()) {
-	lane <- struct{}{}
+// post runs call now or queues it. It blocks only while the semaphore is full.
+func (s *serializer) post(semaphore callSemaphore, call func()) {
+	semaphore <- struct{}{}
 	s.mutex.Lock()
 	if s.isRunning {
-		s.backlog = append(s.backlog, queuedCall{call, lane})
+		s.backlog = append(s.backlog, queuedCall{call, semaphore})
 		s.mutex.Unlock()
 		return
 	}
 	s.isRunning = true
 	s.mutex.Unlock()
 	call()
-	<-lane
+	<-semaphore
 	if backlog := s.takeBacklog(); backlog != nil {
 		go s.runBacklog(backlog)
 	}
 }
 
 // postAndWait returns when call has run.
-func (s *serializer) postAndWait(lane lane, call func()) {
+func (s *serializer) postAndWait(semaphore callSemaphore, call func()) {
 	done := make(chan struct{})
-	s.post(lane, func() {
+	s.post(semaphore, func() {
 		call()
 		close(done)
 	})
@@ -51,7 +51,7 @@ func (s *serializer) runBacklog(backlog []queuedCall) {
 	for ; backlog != nil; backlog = s.takeBacklog() {
 		for _, queued := range backlog {
 			queued.call()
-			<-queued.lane
+			<-queued.semaphore
 		}
 	}
 }

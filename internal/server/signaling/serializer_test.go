@@ -12,7 +12,7 @@ func TestRepliesOvertakeWaitingSockets(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var calls serializer
 		var order []string
-		sockets, replies, release := make(lane, 3), make(lane, 100), make(chan struct{})
+		sockets, replies, release := make(callSemaphore, 3), make(callSemaphore, 100), make(chan struct{})
 		go calls.post(sockets, func() { <-release })
 		synctest.Wait()
 		for range 1000 {

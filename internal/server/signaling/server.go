@@ -83,4 +83,4 @@ func (h *socketHandler) HandleMessage(payload []byte) {
 
 func (h *socketHandler) HandleClose() { h.postCall(func() { h.socket.HandleClose() }) }
 
-func (h *socketHandler) postCall(call func()) { h.node.gatewayCalls.post(h.node.socketLane, call) }
+func (h *socketHandler) postCall(call func()) { h.node.gatewayCalls.post(h.node.socketSemaphore, call) }

@@ -24,8 +24,8 @@ func (m *AudioMonitor) SourceAnnounced(now time.Duration) {
 // HasSource reports whether the source has had audio.
 func (m *AudioMonitor) HasSource() bool { return m.dueSince != 0 }
 
-// Excuse records that no packet is expected at now.
-func (m *AudioMonitor) Excuse(now time.Duration) {
+// ResetTimeout records that no packet is expected at now.
+func (m *AudioMonitor) ResetTimeout(now time.Duration) {
 	if m.HasSource() {
 		m.dueSince = now
 	}

@@ -94,11 +94,11 @@ func TestEvidenceCountsUnderOneEpoch(t *testing.T) {
 
 func TestAudioIsMissingOnlyFromUnmutedSource(t *testing.T) {
 	var audio health.AudioMonitor
-	audio.Excuse(start)
+	audio.ResetTimeout(start)
 	require.False(t, audio.IsMissing(start+time.Hour))
 	audio.SourceAnnounced(start)
 	audio.SourceAnnounced(start + time.Second)
 	require.True(t, audio.IsMissing(start+1700*ms))
-	audio.Excuse(start + 2*time.Second)
+	audio.ResetTimeout(start + 2*time.Second)
 	require.False(t, audio.IsMissing(start+3*time.Second))
 }

@@ -30,7 +30,7 @@ const (
 	// backpressureDelay hides the ordinary waits for a disk or a commit, which
 	// take up to three round trips of a satellite link.
 	backpressureDelay = 2 * time.Second
-	// silenceTimeout is the gap in progress that a later short wait no longer excuses.
+	// silenceTimeout is the gap in progress beyond which a later short wait does not reset the stall timer.
 	silenceTimeout = time.Second
 	// readAheadDuration is how much sending time the chunks read in advance cover.
 	readAheadDuration = 500 * time.Millisecond

@@ -76,7 +76,7 @@ func (s *Sink) GetFrameRate(now time.Duration) float64 { return s.decoded.getRat
 
 // FindFault returns DECODER_STALLED, VIDEO_LATE or NO_REASON.
 func (s *Sink) FindFault(now time.Duration) wire.Reason {
-	isUndecoded := s.undecodedSince > 0 && s.receivedAt-s.undecodedSince >= faultLead
+	isUndecoded := s.undecodedSince > 0 && s.receivedAt-s.undecodedSince >= faultReportMargin
 	switch {
 	case isUndecoded && now-s.receivedAt < keyframeRetryTimeout:
 		return wire.Reason_DECODER_STALLED

@@ -11,8 +11,8 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// faultLead is how long before a stall its cause is declared, so that the other peer knows the cause in time.
-const faultLead = 300 * time.Millisecond
+// faultReportMargin is how long before a stall its cause is declared, so that the other peer knows the cause in time.
+const faultReportMargin = 300 * time.Millisecond
 
 var payloadSeed = maphash.MakeSeed()
 
@@ -86,7 +86,7 @@ func (s *Source) countNewPicture(now time.Duration) {
 }
 
 func (s *Source) getFaultTimeout() time.Duration {
-	return health.GetVideoTimeout(s.produced.interval) - faultLead
+	return health.GetVideoTimeout(s.produced.interval) - faultReportMargin
 }
 
 // GetNextNumber returns the number of the next frame that is sent.

@@ -40,7 +40,7 @@ func (h *Handler) fetchStats(ctx context.Context, member replication.Member) *si
 
 // inspectCluster needs no quorum, so it also describes a cluster that has failed.
 func (h *Handler) inspectCluster(request *http.Request) (any, error) {
-	status := h.config.Node.GetReplication().Status()
+	status := h.config.Node.GetReplication().GetStatus()
 	return api.Cluster{
 		ID:       h.config.ClusterID,
 		Node:     uint64(h.config.NodeID),
@@ -137,7 +137,7 @@ func (h *Handler) setNodeDraining(request *http.Request) (any, error) {
 		return nil, err
 	}
 	ctx, target, isDraining := request.Context(), replication.NodeID(id), request.Method == http.MethodPut
-	members := h.config.Node.GetReplication().Members()
+	members := h.config.Node.GetReplication().ListMembers()
 	others := slices.DeleteFunc(
 		slices.Clone(members),
 		func(member replication.Member) bool { return member.ID == target },

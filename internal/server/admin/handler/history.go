@@ -36,7 +36,7 @@ func (h *Handler) RecordHistory(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticks:
-			now, status := time.Now(), h.config.Node.GetReplication().Status()
+			now, status := time.Now(), h.config.Node.GetReplication().GetStatus()
 			h.history.addSample(now, status, fetchConcurrently(ctx, status.Members, h.fetchStats))
 		}
 	}

@@ -38,7 +38,7 @@ func (h *Handler) createSession(request *http.Request) (any, error) {
 		return nil, err
 	}
 	created.Session = convertSummary(detail.Summary)
-	for _, member := range h.config.Node.GetReplication().Members() {
+	for _, member := range h.config.Node.GetReplication().ListMembers() {
 		if clientURL := signaling.GetClientURL(member); clientURL != "" {
 			created.URLs = append(created.URLs, clientURL)
 		}

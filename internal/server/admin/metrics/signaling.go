@@ -20,7 +20,7 @@ func NewSignalingCollector(node *signaling.Node) Collector {
 		stats := node.GetStats()
 		w.writeLeaderStats(stats.Leader)
 		w.writeGatewayStats(stats.Gateway)
-		w.writeReplicationStatus(node.GetReplication().Status())
+		w.writeReplicationStatus(node.GetReplication().GetStatus())
 		w.WriteGauge("mesh_forwarded_links", "Members that this node reaches only through a third node.",
 			float64(node.CountForwardedLinks()))
 		w.WriteBool("signaling_draining", "Whether an operator has drained this node.", stats.IsDraining)

@@ -77,7 +77,7 @@ func (c *Core) compactLargestLog() {
 	var largest *replica
 	maxExcessBytes := 0
 	for _, g := range c.groups {
-		limit := max(c.config.SnapshotBytes, min(snapshotGrowthFactor*len(g.log.EncodedSnapshot()), maxLogBytes))
+		limit := max(c.config.SnapshotBytes, min(snapshotGrowthFactor*len(g.log.GetEncodedSnapshot()), maxLogBytes))
 		if g.replica != nil && g.replica.bytesSinceSnapshot-limit > maxExcessBytes {
 			largest, maxExcessBytes = g.replica, g.replica.bytesSinceSnapshot-limit
 		}
@@ -100,7 +100,7 @@ func (r *replica) takeSnapshot() error {
 // restoreSnapshot resets the state machine to the snapshot of the log.
 func (r *replica) restoreSnapshot() error {
 	var snapshot schema.Snapshot
-	err := snapshot.UnmarshalVT(r.group.log.EncodedSnapshot())
+	err := snapshot.UnmarshalVT(r.group.log.GetEncodedSnapshot())
 	if err == nil && snapshot.Position.Index > genesisIndex {
 		err = r.machine.Restore(snapshot.State)
 	}

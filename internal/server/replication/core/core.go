@@ -113,7 +113,7 @@ func New(config Config) (*Core, error) {
 }
 
 func (c *Core) claimDisk() error {
-	switch stored, expected := c.config.Disk.Identity(), c.buildIdentity(); {
+	switch stored, expected := c.config.Disk.GetIdentity(), c.buildIdentity(); {
 	case stored == nil:
 		c.config.Disk.SetIdentity(expected)
 	case stored.Format.GetVersion() > formatVersion:
@@ -137,7 +137,7 @@ func (c *Core) buildIdentity() *schema.Identity {
 // upgradeDisk makes earlier releases refuse the disk. It precedes the start of a replica, so a
 // node that never found a quorum of its own version can still return to its previous release.
 func (c *Core) upgradeDisk() {
-	if c.config.Disk.Identity().Format.GetVersion() < formatVersion {
+	if c.config.Disk.GetIdentity().Format.GetVersion() < formatVersion {
 		c.config.Disk.SetIdentity(c.buildIdentity())
 		c.config.Logger.Info("data directory upgraded", "format", formatVersion)
 	}

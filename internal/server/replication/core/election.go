@@ -76,7 +76,7 @@ func (r *replica) spendBudget() {
 
 // getBudget returns zero once a later term has deposed the last leader.
 func (r *replica) getBudget() time.Duration {
-	if r.group.log.CurrentTerm() > r.election.lastLeaderTerm {
+	if r.group.log.GetCurrentTerm() > r.election.lastLeaderTerm {
 		return 0
 	}
 	return r.election.budget
@@ -93,11 +93,11 @@ func (r *replica) responseReleased(response *raftpb.Message) {
 // concurrent pre-candidates with equal logs, the lower ID continues.
 func (r *replica) preVoteRequested(request *raftpb.Message) {
 	g, e := r.group, &r.election
-	if e.lease > 0 || e.grace != 0 || request.GetTerm() <= g.log.CurrentTerm() ||
+	if e.lease > 0 || e.grace != 0 || request.GetTerm() <= g.log.GetCurrentTerm() ||
 		!g.core.isReachable(request.GetFrom()) {
 		return
 	}
-	order := (&schema.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}).Compare(g.log.LastPosition())
+	order := (&schema.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}).Compare(g.log.GetLastPosition())
 	if order > 0 || order == 0 && (e.state != raft.StatePreCandidate || request.GetFrom() < g.core.id) {
 		e.grace = e.elapsed + r.getBudget() + campaignGrace
 	}

@@ -119,7 +119,7 @@ func TestStalledBusyNodeKeepsAllLeaderships(t *testing.T) {
 
 func (f *fixture) sumElectionCounters() (sum uint64) {
 	for _, node := range f.Nodes {
-		sum += node.Core.Status().Elections
+		sum += node.Core.GetStatus().Elections
 	}
 	return sum
 }
@@ -267,7 +267,7 @@ func TestLeaderWithSlowDiskKeepsCommittingAndHandsOver(t *testing.T) {
 		require.Less(t, f.measureWriteGap(), 50*time.Millisecond)
 	}
 	require.NotEqual(t, slow.ID, f.FindLeader(0).ID)
-	require.True(t, slow.Core.Status().DiskSlow)
+	require.True(t, slow.Core.GetStatus().DiskSlow)
 	slow.SyncDelay = time.Millisecond
 	f.waitUntil("balance", f.IsBalanced)
 }

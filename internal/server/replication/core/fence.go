@@ -13,7 +13,7 @@ func (g *group) fenceReceived(from uint64, fence *schema.Fence) {
 	g.learnCommittedReplicas(fence.CommittedReplicas)
 	if g.replica != nil {
 		g.replica.raiseTerm(fence.Term)
-	} else if g.needsReplica() && fence.Term > g.log.CurrentTerm() {
+	} else if g.needsReplica() && fence.Term > g.log.GetCurrentTerm() {
 		g.log.SetTerm(fence.Term, 0)
 	}
 	g.updateLog()
@@ -27,8 +27,8 @@ func (g *group) fenceReceived(from uint64, fence *schema.Fence) {
 func (g *group) describeLog() *schema.FenceReply {
 	return &schema.FenceReply{
 		Nonce:              g.core.nonce,
-		Term:               g.log.CurrentTerm(),
-		Last:               g.log.LastPosition(),
+		Term:               g.log.GetCurrentTerm(),
+		Last:               g.log.GetLastPosition(),
 		LogReplicas:        g.findLogReplicas(),
 		CommittedReplicas:  g.committedReplicas,
 		IsStarted:          g.replica != nil,

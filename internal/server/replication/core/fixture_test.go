@@ -66,7 +66,7 @@ func (f *fixture) configureNode(node *replicationsim.Node, options *core.Options
 	}
 	options.SnapshotBytes = 2048
 	options.NewStateMachine = func(shard core.ShardID) core.StateMachine {
-		lastIndex := node.Image.Log(uint32(shard)).LastPosition().GetIndex()
+		lastIndex := node.Image.GetLog(uint32(shard)).GetLastPosition().GetIndex()
 		f.checkInvariant(lastIndex >= commitsAtStart[shard], "a replica started without an earlier commit", node, shard)
 		machine := &digestMachine{fixture: f, node: node, shard: shard}
 		f.machines[replicaKey{node.ID, shard}] = machine
@@ -111,7 +111,7 @@ func (f *fixture) waitUntil(description string, condition func() bool) {
 	}
 	for _, node := range f.Nodes {
 		if node.Core != nil {
-			f.t.Logf("node %d: %+v", node.ID, node.Core.Status())
+			f.t.Logf("node %d: %+v", node.ID, node.Core.GetStatus())
 		}
 	}
 	f.t.Fatalf("timed out waiting for %s", description)
@@ -157,7 +157,7 @@ func (f *fixture) commitWithin(shard core.ShardID, timeout time.Duration) bool {
 	isCommitted := false
 	return f.RunUntil(timeout, func() bool {
 		for _, node := range f.Nodes {
-			if !isCommitted && node.Core != nil && node.Core.Leader(shard) == node.ID {
+			if !isCommitted && node.Core != nil && node.Core.GetLeader(shard) == node.ID {
 				f.propose(node, shard, func() { isCommitted = true })
 			}
 		}
@@ -176,7 +176,7 @@ func (f *fixture) commitToAllShards() {
 func (f *fixture) startWorkload(interval time.Duration) {
 	shard := core.ShardID(f.Random.IntN(len(f.shards)))
 	for _, node := range f.Nodes {
-		if node.Core == nil || node.Core.Leader(shard) != node.ID {
+		if node.Core == nil || node.Core.GetLeader(shard) != node.ID {
 			continue
 		}
 		if f.Random.IntN(4) == 0 {
@@ -279,7 +279,7 @@ func (m *digestMachine) Apply(command []byte) any {
 	}
 	m.fixture.checkInvariant(history.digests[m.state.Count] == m.state.Digest, "replicas diverged", m.node, m.shard)
 	m.state.Count++
-	history.commitIndex = max(history.commitIndex, m.node.Image.Log(uint32(m.shard)).Commit())
+	history.commitIndex = max(history.commitIndex, m.node.Image.GetLog(uint32(m.shard)).GetCommitIndex())
 	return string(command)
 }
 

@@ -29,8 +29,8 @@ func TestNodeIgnoresAnEarlierFormatAndKeepsItsDiskUsableByIt(t *testing.T) {
 		}))
 	}
 	node.Tick(core.TickInterval)
-	require.Equal(t, []core.NodeID{2}, node.Status().Unreachable)
-	require.EqualValues(t, 1, disk.Identity().Format.Version)
+	require.Equal(t, []core.NodeID{2}, node.GetStatus().Unreachable)
+	require.EqualValues(t, 1, disk.GetIdentity().Format.Version)
 }
 
 func TestDiskOfALaterFormatIsRefused(t *testing.T) {

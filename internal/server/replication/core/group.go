@@ -31,10 +31,10 @@ type group struct {
 }
 
 func newGroup(c *Core, index uint32) *group {
-	g := &group{core: c, index: index, logger: c.config.Logger.With("group", index), log: c.config.Disk.Log(index)}
-	g.committedReplicas = g.log.Tombstone()
-	if g.log.Commit() > genesisIndex {
-		g.advanceCommittedReplicas(g.log.FindLastReplicas(g.log.Commit()))
+	g := &group{core: c, index: index, logger: c.config.Logger.With("group", index), log: c.config.Disk.GetLog(index)}
+	g.committedReplicas = g.log.GetTombstone()
+	if g.log.GetCommitIndex() > genesisIndex {
+		g.advanceCommittedReplicas(g.log.FindLastReplicas(g.log.GetCommitIndex()))
 	}
 	return g
 }
@@ -95,7 +95,8 @@ func (g *group) advanceCommittedReplicas(replicas *schema.ReplicaSet) {
 // this node and the disk holds no newer one, it becomes the group's tombstone.
 func (g *group) learnCommittedReplicas(replicas *schema.ReplicaSet) {
 	g.advanceCommittedReplicas(replicas)
-	if replicas.Includes(g.core.id) || !g.log.Tombstone().Precedes(replicas) || replicas.Precedes(g.committedReplicas) {
+	if replicas.Includes(g.core.id) || !g.log.GetTombstone().Precedes(replicas) ||
+		replicas.Precedes(g.committedReplicas) {
 		return
 	}
 	g.updateLog()
@@ -112,7 +113,7 @@ func (g *group) learnCommittedReplicas(replicas *schema.ReplicaSet) {
 
 // findLogReplicas returns the last configuration in the log, committed or not.
 func (g *group) findLogReplicas() *schema.ReplicaSet {
-	return g.log.FindLastReplicas(g.log.LastPosition().GetIndex())
+	return g.log.FindLastReplicas(g.log.GetLastPosition().GetIndex())
 }
 
 // updateLog makes the log reflect every message that Raft has handled.

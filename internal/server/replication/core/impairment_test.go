@@ -19,11 +19,11 @@ func TestImpairedNodeHandsOverUnlessAllAreImpaired(t *testing.T) {
 	setImpaired(true, false, time.Second)
 	setImpaired(true, true, 10*time.Second)
 	require.Equal(t, electionCount, f.countElections())
-	require.True(t, leader.Core.Ready())
+	require.True(t, leader.Core.IsReady())
 
 	setImpaired(true, false, 3*time.Second)
 	require.NotEqual(t, leader.ID, f.FindLeader(0).ID)
-	require.False(t, leader.Core.Ready())
+	require.False(t, leader.Core.IsReady())
 	electionCount = f.countElections()
 	f.RunFor(20 * time.Second)
 	require.Equal(t, electionCount, f.countElections())

@@ -26,7 +26,7 @@ func (g *group) isFollowerOf(leader uint64) bool {
 		return false
 	}
 	e := &g.replica.election
-	return e.state == raft.StateFollower && e.lastLeader == leader && e.lastLeaderTerm == g.log.CurrentTerm()
+	return e.state == raft.StateFollower && e.lastLeader == leader && e.lastLeaderTerm == g.log.GetCurrentTerm()
 }
 
 // leaderIsolated continues as if the leader had been silent since it last heard a majority.

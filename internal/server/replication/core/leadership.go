@@ -145,13 +145,13 @@ func (l *leadership) completeReads(confirmed []raft.ReadState) {
 
 // updateLeadership begins or ends the leadership according to Raft's state.
 func (g *group) updateLeadership() {
-	term := g.log.CurrentTerm()
+	term := g.log.GetCurrentTerm()
 	isLeader := g.replica.election.state == raft.StateLeader && g.replica.appliedTerm == term
 	if g.leadership != nil && (!isLeader || g.leadership.term != term) {
 		g.endLeadership(ErrNotLeader, ErrLeadershipLost)
 	}
 	if g.leadership == nil && isLeader {
-		g.leadership = &leadership{group: g, term: term, previousCommit: g.log.Commit()}
+		g.leadership = &leadership{group: g, term: term, previousCommit: g.log.GetCommitIndex()}
 		g.replica.leaderHeard(g.core.id, term)
 		g.core.counters.LeadershipGains++
 		g.leadershipChanged(term, true)

@@ -7,9 +7,9 @@ import (
 	"github.com/galewright/galewright/internal/server/replication/schema"
 )
 
-// Members returns the member list, sorted by ID. The result is never modified,
+// ListMembers returns the member list, sorted by ID. The result is never modified,
 // and the caller must not modify it.
-func (c *Core) Members() []Member {
+func (c *Core) ListMembers() []Member {
 	if c.members == nil {
 		for _, m := range c.topology.Members {
 			c.members = append(c.members, Member{NodeID(m.Id), m.Address, m.Zone, m.Metadata, m.Leaving})

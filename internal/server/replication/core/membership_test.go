@@ -28,7 +28,7 @@ func TestEveryNodeIsReplacedUnderLoad(t *testing.T) {
 		}
 		f.waitUntil("balance", f.IsBalanced)
 		f.commitToAllShards()
-		status := f.Nodes[nodeCount].Core.Status()
+		status := f.Nodes[nodeCount].Core.GetStatus()
 		require.Len(t, status.Members, nodeCount)
 		for _, shard := range status.Shards {
 			require.Len(t, shard.Voters, min(5, nodeCount))
@@ -57,18 +57,18 @@ func TestRemovalIsNotConfirmedFromStaleMemberList(t *testing.T) {
 	require.False(t, isRemoved)
 	f.GetLink = nil
 	f.waitUntil("the removal", func() bool { return isRemoved })
-	require.Len(t, f.Node(1).Core.Members(), 5)
+	require.Len(t, f.Node(1).Core.ListMembers(), 5)
 }
 
 func TestDeletedReplicaRemembersItsRemovalAcrossRestart(t *testing.T) {
 	f := newLoadedFixture(t, 1, 4, 1)
 	removed := f.Node(4)
 	f.changeMembership(removed, func() *core.MembershipChange { return removed.Core.RemoveMember(4) }, func() {})
-	f.waitUntil("the deletion", removed.Image.Log(0).IsEmpty)
+	f.waitUntil("the deletion", removed.Image.GetLog(0).IsEmpty)
 	f.RunFor(time.Second)
 	crashNodes(f.Nodes)
 	removed.Start()
-	require.ElementsMatch(t, []core.NodeID{1, 2, 3}, removed.Core.Status().Shards[0].Voters)
+	require.ElementsMatch(t, []core.NodeID{1, 2, 3}, removed.Core.GetStatus().Shards[0].Voters)
 }
 
 func TestNodePublishesItsOwnAddressAndMetadata(t *testing.T) {
@@ -77,8 +77,8 @@ func TestNodePublishesItsOwnAddressAndMetadata(t *testing.T) {
 	node.Crash()
 	node.Address, node.Metadata = "moved", []byte("wss://moved")
 	node.Start()
-	f.waitUntil("the new address", func() bool { return f.Node(3).Core.Members()[1].Address == "moved" })
-	require.Equal(t, node.Member, f.Node(3).Core.Members()[1])
+	f.waitUntil("the new address", func() bool { return f.Node(3).Core.ListMembers()[1].Address == "moved" })
+	require.Equal(t, node.Member, f.Node(3).Core.ListMembers()[1])
 }
 
 func TestInvalidMembershipChangesAreRefused(t *testing.T) {

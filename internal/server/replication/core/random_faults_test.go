@@ -90,7 +90,7 @@ func (i *faultInjector) injectFault() {
 	node := i.drawNode()
 	i.backups[node.ID] = append(i.backups[node.ID], slices.Clone(node.Records))
 	i.damaged = slices.DeleteFunc(i.damaged, func(node *replicationsim.Node) bool {
-		return !slices.Contains(i.active, node) || node.Core != nil && node.Core.Ready()
+		return !slices.Contains(i.active, node) || node.Core != nil && node.Core.IsReady()
 	})
 	faults := []func(){
 		node.Crash, node.Kill, node.CloseConnections,

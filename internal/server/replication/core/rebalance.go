@@ -21,7 +21,7 @@ func (l *leadership) maintainGroup() {
 			upToDate = append(upToDate, id)
 		}
 	})
-	l.previousCommit = l.group.log.Commit()
+	l.previousCommit = l.group.log.GetCommitIndex()
 	status := r.raft.BasicStatus()
 	if l.isChangePending || status.LeadTransferee != raft.None || status.GetTerm() != l.term {
 		return

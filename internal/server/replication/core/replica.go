@@ -39,7 +39,7 @@ var silentLogger = &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)}
 
 func newReplica(g *group) (*replica, error) {
 	c := g.core
-	r := &replica{group: g, machine: &topologyMachine{core: c}, startOffset: g.log.Offset(), hasInput: true}
+	r := &replica{group: g, machine: &topologyMachine{core: c}, startOffset: g.log.GetOffset(), hasInput: true}
 	if g.isShard() {
 		r.machine = c.config.NewStateMachine(ShardID(g.index))
 	}
@@ -117,7 +117,7 @@ func (r *replica) messageReceived(from uint64, encoded []byte) {
 	case raftpb.MsgAppResp:
 		r.raiseTerm(message.GetTerm())
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
-		if message.GetTerm() >= r.group.log.CurrentTerm() {
+		if message.GetTerm() >= r.group.log.GetCurrentTerm() {
 			r.leaderHeard(from, message.GetTerm())
 		}
 	}
@@ -138,7 +138,7 @@ func (r *replica) inputSubmitted(err error) {
 // raiseTerm makes the term at least term. A leader deposed by it campaigns at
 // once, so that a fence costs one election rather than an election timeout.
 func (r *replica) raiseTerm(term uint64) {
-	if term <= r.group.log.CurrentTerm() || term <= r.raft.BasicStatus().GetTerm() {
+	if term <= r.group.log.GetCurrentTerm() || term <= r.raft.BasicStatus().GetTerm() {
 		return
 	}
 	wasLeader := r.isLeader()

@@ -205,7 +205,7 @@ func (r *restart) requestCopy(source uint64, floor *schema.Position) {
 	r.phase, r.source, r.floor = phaseCopy, source, floor
 	r.copyTimeout = doubleBulkTimeout(r.copyTimeout)
 	r.retryTime = c.now + r.copyTimeout
-	request := &schema.CopyRequest{Round: r.round, Commit: g.log.Commit()}
+	request := &schema.CopyRequest{Round: r.round, Commit: g.log.GetCommitIndex()}
 	c.outbox.addMessage(source, &schema.GroupMessage{Group: g.index, CopyRequest: request})
 }
 
@@ -233,11 +233,11 @@ func (r *restart) installCopy(logCopy *schema.LogCopy) {
 func (r *restart) startReplica() {
 	g := r.group
 	g.core.upgradeDisk()
-	if g.log.CurrentTerm() <= r.maxTerm+1 {
+	if g.log.GetCurrentTerm() <= r.maxTerm+1 {
 		// An earlier process may have voted in this term, so the vote is spent.
 		g.log.SetTerm(r.maxTerm+1, g.core.id)
 	}
-	g.logger.Debug("replica started", "term", g.log.CurrentTerm(), "duration", g.core.now-r.startTime)
+	g.logger.Debug("replica started", "term", g.log.GetCurrentTerm(), "duration", g.core.now-r.startTime)
 	replica, err := newReplica(g)
 	g.restart, g.replica = nil, replica
 	g.core.recordFailure(err)

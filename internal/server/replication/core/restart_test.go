@@ -51,7 +51,7 @@ func TestBootstrapSpreadsLeadersAndEveryNodeKnowsThem(t *testing.T) {
 				leaderships[leader]++
 				require.LessOrEqual(t, leaderships[leader], 3)
 				for _, node := range f.Nodes {
-					require.Equal(t, leader, node.Core.Leader(shard))
+					require.Equal(t, leader, node.Core.GetLeader(shard))
 				}
 			}
 			require.Len(t, leaderships, nodeCount)
@@ -118,7 +118,7 @@ func TestRolledBackReplicaWaitsForTheOnlyOtherCopy(t *testing.T) {
 	f.Node(2).Records, f.GetLink = backup, nil
 	f.Node(2).Start()
 	require.False(t, f.commitWithin(0, blockedTime))
-	require.Equal(t, core.RoleRestarting, f.Node(2).Core.Status().Shards[0].Role)
+	require.Equal(t, core.RoleRestarting, f.Node(2).Core.GetStatus().Shards[0].Role)
 	f.Node(1).Start()
 	f.commitToAllShards()
 }
@@ -148,17 +148,17 @@ func TestRepliesFromSuccessiveRollbacksFormNoQuorum(t *testing.T) {
 		f.Node(3).Crash()
 		f.RunFor(time.Second)
 		f.commitToAllShards()
-		term := f.Node(1).Image.Log(0).CurrentTerm()
+		term := f.Node(1).Image.GetLog(0).GetCurrentTerm()
 		f.Node(1).SyncDelay, f.Node(2).SyncDelay = 5*time.Millisecond, 5*time.Millisecond
 		f.Node(3).Start()
-		f.waitUntil("the fence", func() bool { return f.Node(1).Image.Log(0).CurrentTerm() > term })
+		f.waitUntil("the fence", func() bool { return f.Node(1).Image.GetLog(0).GetCurrentTerm() > term })
 		f.Node(2).Crash()
 		restartFromBackup(f.Node(1), backups[0])
 		f.RunFor(delay)
 		f.Node(2).Start()
 		f.waitUntil(
 			"the recovery of node 1",
-			func() bool { return f.Node(1).Core.Status().Shards[0].Role == core.RoleFollower },
+			func() bool { return f.Node(1).Core.GetStatus().Shards[0].Role == core.RoleFollower },
 		)
 		f.RunFor(20 * time.Millisecond)
 		f.isolateNodes(1)
@@ -207,10 +207,10 @@ func TestLaggingFollowerGetsSnapshotAndLogsStayBounded(t *testing.T) {
 	f.GetLink = nil
 	commitIndex := f.shards[0].commitIndex
 	require.Greater(t, commitIndex, uint64(2000))
-	f.waitUntil("catch-up", func() bool { return f.Node(3).Core.Status().Shards[0].AppliedIndex > commitIndex })
+	f.waitUntil("catch-up", func() bool { return f.Node(3).Core.GetStatus().Shards[0].AppliedIndex > commitIndex })
 	for _, node := range f.Nodes {
 		require.Less(t, len(node.Records), 50)
-		require.Less(t, node.Core.Status().Shards[0].LogEntryCount, uint64(50))
+		require.Less(t, node.Core.GetStatus().Shards[0].LogEntryCount, uint64(50))
 	}
 }
 

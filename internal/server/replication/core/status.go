@@ -2,8 +2,8 @@ package core
 
 import "slices"
 
-// Leader returns the node that is believed to lead shard, or zero.
-func (c *Core) Leader(shard ShardID) NodeID {
+// GetLeader returns the node that is believed to lead shard, or zero.
+func (c *Core) GetLeader(shard ShardID) NodeID {
 	if int(shard) >= c.config.ShardCount {
 		return 0
 	}
@@ -11,7 +11,7 @@ func (c *Core) Leader(shard ShardID) NodeID {
 }
 
 // Ready returns [Status.Ready].
-func (c *Core) Ready() bool {
+func (c *Core) IsReady() bool {
 	return c.topology.Version > 0 && c.topology.FindMember(c.id) != nil && !c.hasBetterLeader() &&
 		!slices.ContainsFunc(c.groups, func(g *group) bool { return g.leader == 0 || !g.isRecovered() })
 }
@@ -22,16 +22,16 @@ func (g *group) isRecovered() bool {
 	if g.replica != nil {
 		return g.replica.startOffset <= syncedOffset
 	}
-	return !slices.Contains(g.committedReplicas.GetVoters(), g.core.id) && g.log.Offset() <= syncedOffset
+	return !slices.Contains(g.committedReplicas.GetVoters(), g.core.id) && g.log.GetOffset() <= syncedOffset
 }
 
-// Status returns the node's current view of the cluster.
-func (c *Core) Status() Status {
+// GetStatus returns the node's current view of the cluster.
+func (c *Core) GetStatus() Status {
 	status := Status{
-		Ready:       c.Ready(),
+		Ready:       c.IsReady(),
 		Balanced:    !slices.ContainsFunc(c.groups, func(g *group) bool { return !g.isBalanced() }),
 		DiskSlow:    c.writer.isSlow(),
-		Members:     c.Members(),
+		Members:     c.ListMembers(),
 		Unreachable: c.listUnreachable(),
 		Duplicates:  c.listDuplicates(),
 		Counters:    c.counters,
@@ -54,10 +54,10 @@ func (g *group) getStatus() ShardStatus {
 		Shard:         ShardID(g.index),
 		Role:          g.getRole(),
 		Leader:        NodeID(g.leader),
-		Term:          max(g.leaderTerm, g.log.CurrentTerm()),
+		Term:          max(g.leaderTerm, g.log.GetCurrentTerm()),
 		Voters:        convertIDs(g.committedReplicas.GetVoters()),
 		Learners:      convertIDs(g.committedReplicas.GetLearners()),
-		LogEntryCount: uint64(g.log.EntryCount()),
+		LogEntryCount: uint64(g.log.GetEntryCount()),
 	}
 	if g.replica != nil {
 		status.AppliedIndex = g.replica.appliedIndex

@@ -25,7 +25,7 @@ func (c *Core) loadTopology() error {
 	if c.configured = initial.FindMember(c.id); c.configured == nil {
 		return fmt.Errorf("%w: the members do not include the local node ID %d", ErrInvalidMembership, c.id)
 	}
-	c.topology = c.config.Disk.Topology()
+	c.topology = c.config.Disk.GetTopology()
 	if c.topology == nil {
 		updatePlacements(initial)
 		digest := sha256.Sum256(schema.Encode(&schema.Topology{Placements: initial.Placements}))

@@ -27,11 +27,11 @@ type deferredAction struct {
 
 // runWhenDurable calls action once all changes to log so far are synced, which may be at once.
 func (w *writer) runWhenDurable(log *raftlog.Log, action func()) {
-	if log.Offset() <= w.syncedOffset {
+	if log.GetOffset() <= w.syncedOffset {
 		action()
 		return
 	}
-	w.deferred = append(w.deferred, deferredAction{log.Offset(), action})
+	w.deferred = append(w.deferred, deferredAction{log.GetOffset(), action})
 }
 
 func (w *writer) isWriting() bool { return w.syncedOffset < w.submittedOffset }
@@ -40,7 +40,7 @@ func (w *writer) startWrite() []raftlog.Operation {
 	if w.isWriting() {
 		return nil
 	}
-	w.submittedOffset = w.disk.Offset()
+	w.submittedOffset = w.disk.GetOffset()
 	return w.disk.TakeOperations()
 }
 
@@ -72,5 +72,5 @@ func (w *writer) isSlow() bool { return w.stallTime >= stallDeclineThreshold }
 
 // isBacklogged reports that the node must take no input that causes a write.
 func (w *writer) isBacklogged() bool {
-	return w.disk.Offset()-w.syncedOffset+uint64(len(w.deferred))*4*overheadBytes > maxUnsyncedBytes
+	return w.disk.GetOffset()-w.syncedOffset+uint64(len(w.deferred))*4*overheadBytes > maxUnsyncedBytes
 }

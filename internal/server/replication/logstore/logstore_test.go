@@ -28,7 +28,7 @@ func writeTerms(t *testing.T, fs vfs.FS, directory string, count int) *logstore.
 	require.NoError(t, err)
 	disk.SetIdentity(&schema.Identity{Node: 1})
 	for range count {
-		disk.Log(0).SetTerm(disk.Log(0).CurrentTerm()+1, 0)
+		disk.GetLog(0).SetTerm(disk.GetLog(0).GetCurrentTerm()+1, 0)
 		require.NoError(t, store.Write(disk.TakeOperations()))
 	}
 	return store
@@ -39,7 +39,7 @@ func readTerm(fs vfs.FS, directory string, hasPeers bool) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return disk.Log(0).CurrentTerm(), store.Close()
+	return disk.GetLog(0).GetCurrentTerm(), store.Close()
 }
 
 func TestWritesSurvivePowerLoss(t *testing.T) {
@@ -62,7 +62,7 @@ func TestFullDiskDelaysWrites(t *testing.T) {
 	store, disk, err := logstore.Open(fs, "data", false, discardLogger)
 	require.NoError(t, err)
 	disk.SetIdentity(&schema.Identity{Node: 1})
-	disk.Log(0).SetTerm(7, 0)
+	disk.GetLog(0).SetTerm(7, 0)
 	failuresLeft.Store(3)
 	require.NoError(t, store.Write(disk.TakeOperations()))
 	require.Negative(t, failuresLeft.Load())

@@ -70,25 +70,25 @@ func (l *Log) loadRecord(kind byte, value []byte) error {
 // IsEmpty reports whether the log has neither a snapshot nor entries.
 func (l *Log) IsEmpty() bool { return l.snapshot == nil }
 
-// Offset returns the [Disk.Offset] at which this log's changes are durable.
-func (l *Log) Offset() uint64 { return l.offset }
+// GetOffset returns the [Disk.Offset] at which this log's changes are durable.
+func (l *Log) GetOffset() uint64 { return l.offset }
 
-// CurrentTerm returns the term of the hard state.
-func (l *Log) CurrentTerm() uint64 { return l.term }
+// GetCurrentTerm returns the term of the hard state.
+func (l *Log) GetCurrentTerm() uint64 { return l.term }
 
-// Commit returns the commit index.
-func (l *Log) Commit() uint64 { return l.commit }
+// GetCommitIndex returns the commit index.
+func (l *Log) GetCommitIndex() uint64 { return l.commit }
 
-// EntryCount returns the number of entries in memory.
-func (l *Log) EntryCount() int { return len(l.entries) }
+// GetEntryCount returns the number of entries in memory.
+func (l *Log) GetEntryCount() int { return len(l.entries) }
 
-// EncodedSnapshot returns the latest schema.Snapshot, which must not be modified.
-func (l *Log) EncodedSnapshot() []byte { return l.encodedSnapshot }
+// GetEncodedSnapshot returns the latest schema.Snapshot, which must not be modified.
+func (l *Log) GetEncodedSnapshot() []byte { return l.encodedSnapshot }
 
 func (l *Log) getLastIndex() uint64 { return l.base.GetIndex() + uint64(len(l.entries)) }
 
-// LastPosition returns the position of the last entry, or nil if the log is empty.
-func (l *Log) LastPosition() *schema.Position { return l.findPosition(l.getLastIndex()) }
+// GetLastPosition returns the position of the last entry, or nil if the log is empty.
+func (l *Log) GetLastPosition() *schema.Position { return l.findPosition(l.getLastIndex()) }
 
 func (l *Log) findPosition(index uint64) *schema.Position {
 	term, err := l.Term(index)
@@ -191,8 +191,8 @@ func (l *Log) Delete(tombstone *schema.ReplicaSet) {
 	l.write(tombstoneKind, 0, schema.Encode(tombstone))
 }
 
-// Tombstone returns the configuration passed to the latest [Log.Delete], or nil.
-func (l *Log) Tombstone() *schema.ReplicaSet { return l.tombstone }
+// GetTombstone returns the configuration passed to the latest [Log.Delete], or nil.
+func (l *Log) GetTombstone() *schema.ReplicaSet { return l.tombstone }
 
 func (l *Log) writeHardState() {
 	l.write(hardStateKind, 0, schema.Encode(&schema.HardState{Term: l.term, Vote: l.vote, Commit: l.commit}))
@@ -208,5 +208,5 @@ func (l *Log) deleteEntries(first, last uint64) {
 
 func (l *Log) enqueue(operation Operation) {
 	l.disk.enqueue(operation)
-	l.offset = l.disk.Offset()
+	l.offset = l.disk.GetOffset()
 }

@@ -24,18 +24,18 @@ func newCopy(commit uint64, terms ...uint64) *schema.LogCopy {
 func newLog(t *testing.T, commit uint64, terms ...uint64) *raftlog.Log {
 	disk, err := raftlog.Load(nil)
 	require.NoError(t, err)
-	require.NoError(t, disk.Log(0).InstallCopy(newCopy(commit, terms...), nil))
-	return disk.Log(0)
+	require.NoError(t, disk.GetLog(0).InstallCopy(newCopy(commit, terms...), nil))
+	return disk.GetLog(0)
 }
 
 func TestCopyReplacesLongerTailOfOlderTerm(t *testing.T) {
 	source, target := newLog(t, 2, 2, 3), newLog(t, 2, 2, 2, 2, 2)
-	logCopy := source.ExportCopy(target.Commit())
+	logCopy := source.ExportCopy(target.GetCommitIndex())
 	require.Empty(t, logCopy.Snapshot)
-	require.NoError(t, target.InstallCopy(logCopy, source.LastPosition()))
-	require.Equal(t, &schema.Position{Term: 3, Index: 3}, target.LastPosition())
-	require.Equal(t, uint64(2), target.Commit(), "the copied tail is not committed")
-	require.Equal(t, uint64(3), target.CurrentTerm())
+	require.NoError(t, target.InstallCopy(logCopy, source.GetLastPosition()))
+	require.Equal(t, &schema.Position{Term: 3, Index: 3}, target.GetLastPosition())
+	require.Equal(t, uint64(2), target.GetCommitIndex(), "the copied tail is not committed")
+	require.Equal(t, uint64(3), target.GetCurrentTerm())
 }
 
 func TestUnusableCopyChangesNothing(t *testing.T) {
@@ -48,10 +48,10 @@ func TestUnusableCopyChangesNothing(t *testing.T) {
 		"has a gap":                 withGap,
 	} {
 		target := newLog(t, 3, 2, 2)
-		offset := target.Offset()
+		offset := target.GetOffset()
 		require.ErrorContains(t, target.InstallCopy(logCopy, &schema.Position{Term: 3}), cause)
-		require.Equal(t, offset, target.Offset())
-		require.Equal(t, &schema.Position{Term: 2, Index: 3}, target.LastPosition())
+		require.Equal(t, offset, target.GetOffset())
+		require.Equal(t, &schema.Position{Term: 2, Index: 3}, target.GetLastPosition())
 	}
 }
 
@@ -60,7 +60,7 @@ func FuzzLoad(f *testing.F) {
 	disk, err := raftlog.Load(nil)
 	require.NoError(f, err)
 	disk.SetIdentity(&schema.Identity{Node: 1})
-	require.NoError(f, disk.Log(0).InstallCopy(newCopy(2, 2, 2), nil))
+	require.NoError(f, disk.GetLog(0).InstallCopy(newCopy(2, 2, 2), nil))
 	var valid []raftlog.Record
 	for _, operation := range disk.TakeOperations() {
 		if operation.End == nil {
@@ -76,7 +76,7 @@ func FuzzLoad(f *testing.F) {
 			require.ErrorIs(t, err, raftlog.ErrCorrupt)
 			return
 		}
-		require.LessOrEqual(t, disk.Log(0).Commit(), disk.Log(0).LastPosition().GetIndex())
+		require.LessOrEqual(t, disk.GetLog(0).GetCommitIndex(), disk.GetLog(0).GetLastPosition().GetIndex())
 	})
 }
 
@@ -88,8 +88,8 @@ func TestCompactRetainsBoundedSuffix(t *testing.T) {
 			entry.Data = make([]byte, entryBytes)
 		}
 		require.NoError(t, log.InstallCopy(logCopy, nil))
-		log.Compact(log.Commit(), nil)
-		require.Equal(t, expectedCount, log.EntryCount())
-		require.Equal(t, &schema.Position{Term: 2, Index: entryCount + 1}, log.LastPosition())
+		log.Compact(log.GetCommitIndex(), nil)
+		require.Equal(t, expectedCount, log.GetEntryCount())
+		require.Equal(t, &schema.Position{Term: 2, Index: entryCount + 1}, log.GetLastPosition())
 	}
 }

@@ -72,20 +72,20 @@ func (d *Disk) loadRecord(record Record) error {
 		d.topology = &schema.Topology{}
 		return d.topology.UnmarshalVT(record.Value)
 	default:
-		return d.Log(binary.BigEndian.Uint32(record.Key[1:])).loadRecord(kind, record.Value)
+		return d.GetLog(binary.BigEndian.Uint32(record.Key[1:])).loadRecord(kind, record.Value)
 	}
 }
 
-// Log returns the log of group, which is initially empty.
-func (d *Disk) Log(group uint32) *Log {
+// GetLog returns the log of group, which is initially empty.
+func (d *Disk) GetLog(group uint32) *Log {
 	if d.logs[group] == nil {
 		d.logs[group] = &Log{disk: d, group: group}
 	}
 	return d.logs[group]
 }
 
-// Identity returns the owner of the disk, or nil if the disk is empty.
-func (d *Disk) Identity() *schema.Identity { return d.identity }
+// GetIdentity returns the owner of the disk, or nil if the disk is empty.
+func (d *Disk) GetIdentity() *schema.Identity { return d.identity }
 
 // SetIdentity records the owner of the disk.
 func (d *Disk) SetIdentity(identity *schema.Identity) {
@@ -93,8 +93,8 @@ func (d *Disk) SetIdentity(identity *schema.Identity) {
 	d.enqueue(Operation{Key: makeKey(identityKind, 0, 0), Value: schema.Encode(identity)})
 }
 
-// Topology returns the stored topology, or nil.
-func (d *Disk) Topology() *schema.Topology { return d.topology }
+// GetTopology returns the stored topology, or nil.
+func (d *Disk) GetTopology() *schema.Topology { return d.topology }
 
 // SetTopology stores topology.
 func (d *Disk) SetTopology(topology *schema.Topology) {
@@ -107,8 +107,8 @@ func (d *Disk) enqueue(operation Operation) {
 	d.queuedBytes += uint64(len(operation.Key) + len(operation.Value))
 }
 
-// Offset returns the total size of the operations queued since Load.
-func (d *Disk) Offset() uint64 { return d.queuedBytes }
+// GetOffset returns the total size of the operations queued since Load.
+func (d *Disk) GetOffset() uint64 { return d.queuedBytes }
 
 // TakeOperations empties the queue. The caller must write the result atomically.
 func (d *Disk) TakeOperations() []Operation {

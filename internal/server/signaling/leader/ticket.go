@@ -61,9 +61,9 @@ func (s *session) reconcileAdmission(now time.Time) {
 		// A precondition that held and then failed never holds again, so this needs no log entry.
 		if result := s.state.CheckRequest(r.command); result.Code != wire.Result_QUEUED {
 			s.finishRequest(r, result.Code, 0, result.Message)
-		} else if s.hasHealedSince(r, now) {
+		} else if s.hasRecoveredSince(r, now) {
 			// The precondition still holds, so only a log entry makes this refusal final.
-			r.command.Healed = true
+			r.command.RecoveredWhileQueued = true
 			s.proposeRequest(r)
 		}
 	}
@@ -94,9 +94,9 @@ func (s *session) rebindSparePath(request *wire.Request) {
 	}
 }
 
-// hasHealedSince reports whether r is a recovery step whose requester has since
+// hasRecoveredSince reports whether r is a recovery step whose requester has since
 // become healthy without an attempt, as when a slow picture returns to full rate.
-func (s *session) hasHealedSince(r *request, now time.Time) bool {
+func (s *session) hasRecoveredSince(r *request, now time.Time) bool {
 	begin := r.command.Request.GetBeginAttempt()
 	if begin == nil || begin.Reason == wire.Reason_PATH_SWITCH {
 		return false
