@@ -151,3 +151,61 @@ counts those of the client port.
 | f419ba9: a long route must be fresh with a clock error of 250 ms, not 300 ms | Accepted: the documented cost of detecting a queue despite 150 ms of error. It errs toward `degraded` |
 | A round trip of 1.2 s must last before it counts as distance, and 200 ms of it count as a report's delay | Accepted: both make `healthy` harder to reach |
 | The leader's fixture disables the limit on Raft rounds | Accepted: batches have their own tests, and the saves above ran with the limit |
+
+## Check of the route redesign, at b47e590
+
+Another model that wrote none of the system made a new recorder and checker, with 38 rules. Nodes ran the production
+commands with TLS, each node and Go peer in its own network namespace. Only addresses, data directories, a webhook URL
+and the relays' trusted network were set. Go peers used the `client` package on uplinks of 6 Mbit/s without added delay,
+and sent synthetic video, audio, messages and files throughout. One run takes 7 minutes on 8 cores.
+
+| Plan | Faults |
+|---|---|
+| Nodes: 5 signaling, 3 relays, 8 calls, `send` and `receive` | Kills and pauses; minority, ring and one-way partitions; a node cut from the relays; two wiped disks; an old disk in a bare majority; everything killed; 75 s of random overlapping faults |
+| Peers: 9 calls | Slow, late, repeated and absent pictures; blocked decoder and callbacks; pauses; second instances; flaps; loss; no UDP; offline leave; 40 s of random faults |
+| Members | All five nodes replaced in turn, with a dead node or a broken link |
+| Restore | Three of five disks lost; backup and restore, with running and stopped peers |
+| fsync order | `strace` delays each sync by up to 120 ms, so that an early acknowledgement arrives before it |
+| Browsers: Chromium to Chromium and to Firefox, behind NATs, 3 shards | Blackout with chat, reloads, offline choices, new address, node kill, no UDP; each during a transfer |
+| `galewright check` | `combined-faults.yaml` and `admission-overload.yaml`, with new seeds, on the load test's own cluster |
+
+**Verdict: no lost data. Two violations were found and are fixed; one wrong report after a restore remains.**
+
+| Last run | Checked | Violations |
+|---|---|---|
+| Transfers; saved chunks compared on disk; saves compared with later reads | 1,290; 15,511; 207,091 | 0, apart from finding 3 |
+| Attempts; stalls; seconds shown healthy | 332; 125; 6,430 | 0 |
+| Reliable messages; user choices; recoveries of a session | 45,705; 543; 286 | 0 |
+| Syncs of chunks; Raft entries; peer state; renames | 239; 150; 64; 260 | 0 |
+| Browsers: stalls; recoveries; downloads | 10; 14; 12 | 0 |
+
+After the last fresh picture, `healthy` lasted at most 1.0 s at an expert and 1.94 s at a field peer.
+
+### Findings
+
+1. **Delta frames without their keyframe; fixed in ccaf196.** Video overtook the intent that resumed it. The expert
+   discarded the keyframe and decoded the frames behind it.
+2. **A restore undid a user's choice; fixed in bda89d1.** A peer that was stopped during the restore took the registry's
+   older intent, and a paused transfer completed. It now repeats its stored pauses, mute and cancellations. Repeating a
+   lost resume was rejected, because it could undo a pause on another machine. The checking model wrote this fix.
+3. **After a restore, a completed transfer can be reported again as failed; not fixed.** This happened to 13 transfers
+   whose completion the backup lacked. Each file stayed with its receiver, identical. The manual now says so.
+4. **A Firefox expert that was short of CPU fell 6.8 s behind** for about 35 s. It was not shown as healthy.
+
+### The check can fail
+
+A build without three syncs and with longer health timeouts violated all four fsync rules and four health rules. Eight
+edits to a record violated all nine rules that they should.
+
+The checker itself was corrected after it failed, in these cases:
+
+| False violation | Correction |
+|---|---|
+| A rejoin without video recovered without a frame | Exempt once the field peer returns as `receive` |
+| `connecting` for over 15 s while the other browser started | A call that never had a picture has no stall |
+| A replaced instance's events were counted for its successor (two rules) | Events are attributed by instance |
+| Pictures just before a reload were not recorded | The record outlasts the reload |
+| Sound 2 s after a mute in a starved Firefox, probably buffered | The check waits for silence while the link is down |
+| Finding 3, as a second outcome or as old progress without a partial file | Allowed only if the transfer ended before a restore |
+
+Not checked: power loss, clock steps, long round trips on production nodes, rotation, and one client's effect on others.
