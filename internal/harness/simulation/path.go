@@ -16,6 +16,8 @@ const (
 	minSearchInterval, maxSearchInterval = 200 * time.Millisecond, 5 * time.Second
 	// repairSearchInterval limits the searches that CheckRoute causes.
 	repairSearchInterval = 500 * time.Millisecond
+	// Calls of CheckRoute at most checkSeriesTimeout apart verify the route at intervals of up to maxVerifyInterval.
+	checkSeriesTimeout, maxVerifyInterval = 1500 * time.Millisecond, 3 * time.Second
 	// maxLateCallbackDelay is how long after Close a path may still call its handler.
 	maxLateCallbackDelay = 10 * time.Second
 )

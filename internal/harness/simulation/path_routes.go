@@ -22,6 +22,8 @@ type route struct {
 	// sentFrom is the newest public address from which the NAT has forwarded a packet to remote.
 	sentFrom address
 	isOpen   bool
+	// The present series of CheckRoute calls lasts from firstCallAt to lastCallAt. verifyAt is its next verification.
+	firstCallAt, lastCallAt, verifyAt time.Duration
 }
 
 func (p *path) findRoute(local *uplink, remote address) *route {
@@ -61,13 +63,24 @@ func (p *path) checkCandidates(local *uplink) {
 	}
 }
 
+// CheckRoute backs off as the ICE agent does.
 func (p *path) CheckRoute(id transport.RouteID) {
 	r := p.findOpenRoute(id)
 	if r == nil {
 		return
 	}
-	p.sendCheck(r)
-	if now := p.instance.simulator.Now(); now-p.searchedAt >= repairSearchInterval {
+	now := p.instance.simulator.Now()
+	if now-r.lastCallAt > checkSeriesTimeout {
+		r.firstCallAt, r.verifyAt = now, now
+	}
+	isVerifying := now >= r.verifyAt
+	if r.lastCallAt = now; isVerifying {
+		r.verifyAt = now + min((now-r.firstCallAt)/2, maxVerifyInterval)
+	}
+	if isVerifying || p.relay != nil && !p.isRelayClient() {
+		p.sendCheck(r)
+	}
+	if (isVerifying || p.isRelayClient()) && now-p.searchedAt >= repairSearchInterval {
 		p.searchedAt = now
 		for _, local := range p.instance.peer.uplinks {
 			p.searchUplink(local)
