@@ -14,6 +14,10 @@ const (
 	reportInterval = 50 * time.Millisecond
 	// maxReportDelay is the longest that an arrival waits for its report.
 	maxReportDelay = 70 * time.Millisecond
+	// minRequestInterval grants the request of each frame up to 24 frames a second.
+	minRequestInterval = 40 * time.Millisecond
+	// maxReportSpacing keeps reports on a congested route more frequent than overdueTimeout.
+	maxReportSpacing = 100 * time.Millisecond
 	// repeatCount is the number of reports that cover each packet. At 30% loss, 0.2% then go unreported.
 	repeatCount = 5
 )
@@ -28,6 +32,11 @@ type Arrivals struct {
 	lowestNumbers [repeatCount]uint64
 	// dueAt is the time of the next report, or clock.Never.
 	dueAt time.Duration
+	// reportedAt is the time of the newest report, and answeredAt that of the newest answer to a probe.
+	reportedAt, answeredAt time.Duration
+	// Before nextRequestAt, packet.ReportNow is granted only if hasGap: a packet is missing since the newest report.
+	nextRequestAt time.Duration
+	hasGap        bool
 	// arrivedAt is the time of the newest packet, and activeUntil the end of the time in which more payload is likely.
 	arrivedAt, activeUntil time.Duration
 }
@@ -59,6 +68,7 @@ func (a *Arrivals) AddPacket(now time.Duration, header packet.Header, isRejected
 	if len(report.Ranges) > 0 && number >= report.GetEnd() && now-a.arrivedAt < outageTimeout {
 		a.route.uplink.trial.countIncomingLoss(now, int(min(number-report.GetEnd(), bandwidth.MaxLossRunCount)))
 	}
+	a.hasGap = a.hasGap || len(report.Ranges) > 0 && number > report.GetEnd()
 	if len(report.Ranges) == 0 || number >= report.GetEnd() {
 		if len(report.Arrivals) > 0 && number-report.GetEnd() >= uint64(packet.MaxArrivalCount-len(report.Arrivals)) {
 			report.Arrivals = report.Arrivals[:0]
@@ -73,11 +83,21 @@ func (a *Arrivals) AddPacket(now time.Duration, header packet.Header, isRejected
 		report.RejectedEnd = max(report.RejectedEnd, number+1)
 	}
 	a.arrivedAt = max(now, a.arrivedAt)
-	if header.Mode >= packet.ReportNow || len(report.Arrivals) >= packet.MaxArrivalCount/2 ||
+	a.scheduleReport(now, header.Mode)
+}
+
+// scheduleReport follows each arrival. Reports do not become more frequent
+// with the frame rate, and become less frequent on a route that they congest.
+func (a *Arrivals) scheduleReport(now time.Duration, mode packet.Mode) {
+	isRequested := mode == packet.ReportNow && (a.hasGap || now >= a.nextRequestAt)
+	if isRequested {
+		a.nextRequestAt = now + minRequestInterval
+	}
+	if isRequested || mode == packet.Probe || len(a.report.Arrivals) >= packet.MaxArrivalCount/2 ||
 		a.dueAt-now <= maxReportDelay-reportInterval {
 		a.dueAt = now
 	}
-	a.dueAt = min(a.dueAt, now+maxReportDelay)
+	a.dueAt = max(min(a.dueAt, now+maxReportDelay), a.reportedAt+min(a.route.getFeedbackQueue(), maxReportSpacing))
 }
 
 func (a *Arrivals) addNumber(number uint64) {
@@ -103,6 +123,6 @@ func (a *Arrivals) AppendReport(buffer []byte, now time.Duration) []byte {
 	a.report.Ranges = slices.Delete(a.report.Ranges, 0, oldest)
 	a.report.SentAt = max(now, a.arrivedAt)
 	buffer = a.report.AppendTo(buffer)
-	a.dueAt = clock.Never
+	a.dueAt, a.reportedAt, a.hasGap = clock.Never, now, false
 	return buffer
 }

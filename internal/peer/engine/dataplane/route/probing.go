@@ -35,6 +35,15 @@ func (m *streamMonitor) addArrival(now time.Duration) {
 
 func (m *streamMonitor) getTimeout() time.Duration { return m.longestGap + streamMargin }
 
+// getFeedbackQueue returns the queue of a route without payload, less what
+// jitter and other users of a link commonly cause. Only fewer reports and probes can shorten it.
+func (r *Route) getFeedbackQueue() time.Duration {
+	if !r.isIdle {
+		return 0
+	}
+	return max(r.Estimator.GetStandingQueue()-reportInterval, 0)
+}
+
 // getOutageTime returns the time from which the silence of the other peer is suspect, or clock.Never.
 func (t *Table) getOutageTime() time.Duration {
 	quietAt := t.heardAt + t.stream.getTimeout()
@@ -68,7 +77,7 @@ func (t *Table) getProbeTime(route *Route) time.Duration {
 		interval = min(max((route.probedAt-dueAt)/probeBackoffDivisor, probeInterval), interval)
 		probeAt = max(dueAt+overdueTimeout, route.probedAt+interval)
 	}
-	return probeAt
+	return max(probeAt, route.probedAt+min(route.getFeedbackQueue(), uplinkProbeInterval))
 }
 
 // getSearchTime returns when all routes are next probed together.
@@ -77,7 +86,7 @@ func (t *Table) getSearchTime() time.Duration {
 		return clock.Never
 	}
 	interval := max((t.searchedAt-t.heardAt)/outageBackoffDivisor, t.best.Estimator.GetRoundTrip()/10, outageProbeInterval)
-	return max(t.getOutageTime(), t.searchedAt+min(interval, uplinkProbeInterval))
+	return max(t.getOutageTime(), t.searchedAt+min(max(interval, t.best.getFeedbackQueue()), uplinkProbeInterval))
 }
 
 // StartProbes precedes the calls of TakeProbe at one instant.
@@ -151,5 +160,12 @@ func (t *Table) AcceptProbe(now time.Duration, arrivals *Arrivals) bool {
 		arrivals.dueAt = now + probeInterval
 		return false
 	}
+	// The probes that a queue has held arrive together, and need one answer.
+	spacing := min(max(arrivals.route.getFeedbackQueue(), reportInterval), uplinkProbeInterval)
+	if arrivals.answeredAt > 0 && now < arrivals.answeredAt+spacing {
+		arrivals.dueAt = max(now, arrivals.reportedAt+maxReportSpacing)
+		return false
+	}
+	arrivals.answeredAt = now
 	return true
 }
