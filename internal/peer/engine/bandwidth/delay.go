@@ -81,6 +81,14 @@ func (f *delayFilter) getStandingQueue() time.Duration {
 	return max(f.standing.getValue()-f.base.getValue(), 0)
 }
 
+// getReturnQueue returns how long the newest report has queued.
+func (f *delayFilter) getReturnQueue() time.Duration {
+	if f.returnDelay == 0 {
+		return 0
+	}
+	return f.returnDelay - (f.roundTrip.getValue() - f.base.getValue())
+}
+
 // getJitter returns the delay above the base that packets have without any queue.
 func (f *delayFilter) getJitter() time.Duration {
 	return scaleDuration(min(f.returnNoise, 2*f.noise), jitterGain)

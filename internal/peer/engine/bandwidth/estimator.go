@@ -181,6 +181,9 @@ func (e *Estimator) GetQueueDelay() time.Duration { return e.queueDelay }
 // GetStandingQueue returns the least time that the newest packets have queued.
 func (e *Estimator) GetStandingQueue() time.Duration { return e.delay.getStandingQueue() }
 
+// GetReturnQueue returns how long the newest report has queued.
+func (e *Estimator) GetReturnQueue() time.Duration { return e.delay.getReturnQueue() }
+
 // GetLossRatio returns the recent share of lost packets. With few of them it approaches assumedRatio.
 func (e *Estimator) GetLossRatio(assumedRatio float64) float64 {
 	return e.loss.all.GetRatio(assumedRatio)
@@ -323,7 +326,9 @@ func (e *Estimator) setLimit(limit float64) {
 	e.rate = min(e.rate, e.limit)
 }
 
-func (e *Estimator) getLoopDelay() time.Duration { return e.GetRoundTrip() + reactionTime }
+func (e *Estimator) getLoopDelay() time.Duration {
+	return e.GetRoundTrip() + max(reactionTime, e.delay.getReturnQueue())
+}
 
 // getThreshold returns the queue that starts a drain.
 func (e *Estimator) getThreshold() time.Duration {

@@ -97,7 +97,7 @@ func (a *Arrivals) scheduleReport(now time.Duration, mode packet.Mode) {
 		a.dueAt-now <= maxReportDelay-reportInterval {
 		a.dueAt = now
 	}
-	a.dueAt = max(min(a.dueAt, now+maxReportDelay), a.reportedAt+min(a.route.getFeedbackQueue(), maxReportSpacing))
+	a.dueAt = max(min(a.dueAt, now+maxReportDelay), a.reportedAt+min(a.route.getReportQueue(), maxReportSpacing))
 }
 
 func (a *Arrivals) addNumber(number uint64) {

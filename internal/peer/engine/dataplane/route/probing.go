@@ -35,13 +35,24 @@ func (m *streamMonitor) addArrival(now time.Duration) {
 
 func (m *streamMonitor) getTimeout() time.Duration { return m.longestGap + streamMargin }
 
-// getFeedbackQueue returns the queue of a route without payload, less what
-// jitter and other users of a link commonly cause. Only fewer reports and probes can shorten it.
-func (r *Route) getFeedbackQueue() time.Duration {
+// getReportQueue returns the queue of a route that carries only reports and probes, less what jitter commonly causes.
+func (r *Route) getReportQueue() time.Duration {
 	if !r.isIdle {
 		return 0
 	}
-	return max(r.Estimator.GetStandingQueue()-reportInterval, 0)
+	return min(max(r.Estimator.GetStandingQueue()-reportInterval, 0), uplinkProbeInterval)
+}
+
+// getProbeSpacing returns the least time between probes, which is the queue in the direction of the reports.
+// Otherwise late reports would cause probes, whose answers make the reports later.
+func (t *Table) getProbeSpacing() time.Duration {
+	if t.best == nil {
+		return 0
+	}
+	if t.best.isIdle {
+		return t.best.getReportQueue()
+	}
+	return min(t.best.Estimator.GetReturnQueue()-reportInterval, uplinkProbeInterval)
 }
 
 // getOutageTime returns the time from which the silence of the other peer is suspect, or clock.Never.
@@ -77,7 +88,7 @@ func (t *Table) getProbeTime(route *Route) time.Duration {
 		interval = min(max((route.probedAt-dueAt)/probeBackoffDivisor, probeInterval), interval)
 		probeAt = max(dueAt+overdueTimeout, route.probedAt+interval)
 	}
-	return max(probeAt, route.probedAt+min(route.getFeedbackQueue(), uplinkProbeInterval))
+	return max(probeAt, route.probedAt+t.getProbeSpacing())
 }
 
 // getSearchTime returns when all routes are next probed together.
@@ -86,7 +97,7 @@ func (t *Table) getSearchTime() time.Duration {
 		return clock.Never
 	}
 	interval := max((t.searchedAt-t.heardAt)/outageBackoffDivisor, t.best.Estimator.GetRoundTrip()/10, outageProbeInterval)
-	return max(t.getOutageTime(), t.searchedAt+min(max(interval, t.best.getFeedbackQueue()), uplinkProbeInterval))
+	return max(t.getOutageTime(), t.searchedAt+min(max(interval, t.getProbeSpacing()), uplinkProbeInterval))
 }
 
 // StartProbes precedes the calls of TakeProbe at one instant.
@@ -161,7 +172,7 @@ func (t *Table) AcceptProbe(now time.Duration, arrivals *Arrivals) bool {
 		return false
 	}
 	// The probes that a queue has held arrive together, and need one answer.
-	spacing := min(max(arrivals.route.getFeedbackQueue(), reportInterval), uplinkProbeInterval)
+	spacing := max(arrivals.route.getReportQueue(), reportInterval)
 	if arrivals.answeredAt > 0 && now < arrivals.answeredAt+spacing {
 		arrivals.dueAt = max(now, arrivals.reportedAt+maxReportSpacing)
 		return false
