@@ -127,7 +127,10 @@ func (h *sendHistory) applyReport(report *packet.Report, mtu *mtuSearch) (*bandw
 		h.collectSamples(report)
 		h.resolveArrivals(report, mtu)
 		h.detectLosses(report, mtu)
-		mtu.detectBlackHole(h.packets.GetStart())
+		if mtu.detectBlackHole(h.packets.GetStart()) && !mtu.isBlocked {
+			// Smaller packets remove this loss, so it must not lower the rate or add parity.
+			h.summary.PacketCount, h.summary.LostCount = h.summary.PacketCount-h.summary.LostCount, 0
+		}
 	}
 	h.summary.InFlightSize, h.summary.InFlightSince = h.inFlightSize, h.inFlightSince
 	return &h.summary, nil
@@ -194,7 +197,7 @@ func (h *sendHistory) detectLosses(report *packet.Report, mtu *mtuSearch) {
 		case number >= h.outageEnd && sent.payload.Kind != packet.KindPadding:
 			mtu.packetLost(number, int(sent.size))
 			// A packet before the first range may have arrived, and only its reports were lost.
-			isCounted := number > report.Ranges[0].Start && sent.payload.Kind != 0
+			isCounted := number > report.Ranges[0].Start && sent.payload.Kind != 0 && mtu.allowsSize(int(sent.size))
 			if h.lossRunCount++; h.lossRunCount <= bandwidth.MaxLossRunCount && isCounted {
 				h.summary.PacketCount++
 				h.summary.LostCount++

@@ -69,12 +69,26 @@ func (m *mtuSearch) packetLost(number uint64, packetSize int) {
 }
 
 // detectBlackHole follows the losses of one report, which were all before the number end.
-func (m *mtuSearch) detectBlackHole(end uint64) {
+// It reports whether it has found one.
+func (m *mtuSearch) detectBlackHole(end uint64) bool {
 	m.arrivedSize = 0
-	if m.lostCount = max(m.lostCount, 0); m.lostCount >= blackHoleCount {
-		*m = mtuSearch{
-			size: m.baseSize, baseSize: m.baseSize, overhead: m.overhead, startNumber: end, isBlocked: m.size == m.baseSize,
-		}
+	if m.lostCount = max(m.lostCount, 0); m.lostCount < blackHoleCount {
+		return false
+	}
+	*m = mtuSearch{
+		size: m.baseSize, baseSize: m.baseSize, overhead: m.overhead, startNumber: end, isBlocked: m.size == m.baseSize,
+	}
+	return true
+}
+
+func (m *mtuSearch) allowsSize(packetSize int) bool { return packetSize-m.overhead <= m.size }
+
+// shareUplink assumes, from packet number end on, the smaller MTU of another route of the uplink.
+// The next search undoes that if it is wrong.
+func (m *mtuSearch) shareUplink(other *mtuSearch, end uint64) {
+	size := max(other.size+other.overhead-m.overhead, m.baseSize)
+	if other.size < wire.MaxDatagramSize && size < m.size {
+		*m = mtuSearch{size: size, baseSize: m.baseSize, overhead: m.overhead, startNumber: end}
 	}
 }
 

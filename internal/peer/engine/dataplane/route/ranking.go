@@ -90,8 +90,9 @@ func (t *Table) selectLeaders(now time.Duration) {
 			if previous != nil && previous != uplink.leader && uplink.leader.isIdle && !previous.IsSilent() {
 				uplink.leader.Estimator.ShareUplink(previous.Estimator)
 			}
-			if previous != nil {
+			if previous != nil && previous != uplink.leader {
 				uplink.leader.Estimator.InheritSharing(previous.Estimator)
+				uplink.leader.mtu.shareUplink(&previous.mtu, uplink.leader.history.packets.GetEnd())
 			}
 			uplink.leader.startBursts(now)
 			t.best = selectBetter(t.best, uplink.leader, previousBest)
