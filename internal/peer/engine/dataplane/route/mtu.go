@@ -83,12 +83,15 @@ func (m *mtuSearch) detectBlackHole(end uint64) bool {
 
 func (m *mtuSearch) allowsSize(packetSize int) bool { return packetSize-m.overhead <= m.size }
 
-// shareUplink assumes, from packet number end on, the smaller MTU of another route of the uplink.
-// The next search undoes that if it is wrong.
-func (m *mtuSearch) shareUplink(other *mtuSearch, end uint64) {
-	size := max(other.size+other.overhead-m.overhead, m.baseSize)
-	if other.size < wire.MaxDatagramSize && size < m.size {
-		*m = mtuSearch{size: size, baseSize: m.baseSize, overhead: m.overhead, startNumber: end}
+// takeOverMTU assumes that the smaller MTU of r and of the previous leader is that of their uplink.
+// If that is wrong, the next search of r undoes it.
+func (r *Route) takeOverMTU(previous *Route) {
+	m, other := &r.mtu, &previous.mtu
+	if m.size < other.size {
+		previous.history.recallPayloads(Urgent)
+	} else if other.size < m.size {
+		size := min(max(other.size+other.overhead-m.overhead, m.baseSize), m.size)
+		*m = mtuSearch{size: size, baseSize: m.baseSize, overhead: m.overhead, startNumber: r.history.packets.GetEnd()}
 	}
 }
 

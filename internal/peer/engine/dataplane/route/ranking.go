@@ -92,7 +92,7 @@ func (t *Table) selectLeaders(now time.Duration) {
 			}
 			if previous != nil && previous != uplink.leader {
 				uplink.leader.Estimator.InheritSharing(previous.Estimator)
-				uplink.leader.mtu.shareUplink(&previous.mtu, uplink.leader.history.packets.GetEnd())
+				uplink.leader.takeOverMTU(previous)
 			}
 			uplink.leader.startBursts(now)
 			t.best = selectBetter(t.best, uplink.leader, previousBest)
