@@ -128,8 +128,7 @@ func (c *Config) buildDriverConfig() native.Config {
 func (e Events) buildDriverEvents() native.Events {
 	if e.AudioPacketReceived == nil {
 		e.AudioPacketReceived = adaptCallback(
-			e.AudioReceived,
-			func(packet AudioPacket) []byte { return packet.Payload },
+			e.AudioReceived, func(packet AudioPacket) []byte { return packet.Payload },
 		)
 	}
 	return native.Events{

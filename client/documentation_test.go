@@ -16,10 +16,7 @@ func TestGoDocShowsEveryTypeAndReason(t *testing.T) {
 	require.Empty(t, regexp.MustCompile(`(?m)^type \w+ (= )?[a-z]+\.\w+`).FindAllString(documentation, -1))
 	for value, name := range wire.Reason_name {
 		require.True(
-			t,
-			value == 0 || strings.Contains(documentation, "wire.Reason_"+name+")"),
-			"no constant for %s",
-			name,
+			t, value == 0 || strings.Contains(documentation, "wire.Reason_"+name+")"), "no constant for %s", name,
 		)
 	}
 }

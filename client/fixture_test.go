@@ -27,9 +27,7 @@ func TestMain(m *testing.M) {
 	defer os.RemoveAll(dataDirectory)
 	cluster = mustSucceed(
 		localcluster.Start(
-			context.Background(),
-			localcluster.Config{SignalingCount: 1, RelayCount: 1, DataDirectory: dataDirectory},
-		),
+			context.Background(), localcluster.Config{SignalingCount: 1, RelayCount: 1, DataDirectory: dataDirectory}),
 	)
 	defer cluster.Close()
 	signalingURLs = cluster.ListURLs()

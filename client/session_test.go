@@ -41,9 +41,7 @@ func TestCloseReleasesGoroutinesAndRefusesActions(t *testing.T) {
 	}
 	for _, session := range sessions {
 		poller.WaitUntil(
-			t,
-			"the session is healthy",
-			func() bool { return session.GetStatus().Status == client.Healthy },
+			t, "the session is healthy", func() bool { return session.GetStatus().Status == client.Healthy },
 		)
 	}
 	for _, session := range sessions {

@@ -45,8 +45,7 @@ func runLoads(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	cluster, err := localcluster.Start(
-		ctx,
-		localcluster.Config{SignalingCount: 5, RelayCount: 1, DataDirectory: directory},
+		ctx, localcluster.Config{SignalingCount: 5, RelayCount: 1, DataDirectory: directory},
 	)
 	if err != nil {
 		return err

@@ -59,8 +59,7 @@ func startDriver(ctx context.Context, urls []string, key token.Key) (_ *driver, 
 	}
 	context.AfterFunc(ctx, d.sockets.Close)
 	go d.wheel.runSlots(
-		ctx,
-		func(dueAt time.Time) { d.results.recordSample(lagMetric, dueAt.Add(-d.sockets.GetLag())) },
+		ctx, func(dueAt time.Time) { d.results.recordSample(lagMetric, dueAt.Add(-d.sockets.GetLag())) },
 	)
 	return d, nil
 }

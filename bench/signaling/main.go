@@ -47,23 +47,19 @@ var (
 	dataDirectory = flag.String("data-dir", "", "data and logs of the local cluster; default: a temporary directory")
 	sessionCount  = flag.Int("sessions", 8000, "sessions of this process; each needs two file descriptors")
 	excessCount   = flag.Int(
-		"excess-sessions",
-		0,
+		"excess-sessions", 0,
 		"further sessions, offered after the storm to fill the cluster; the others then flap again",
 	)
 	joinRate = flag.Float64("join-rate", 1000, "sessions started per second")
 	joinWait = flag.Duration(
-		"join-wait",
-		0,
+		"join-wait", 0,
 		"time from the last session's start until the run continues with the admitted ones; default: wait for all",
 	)
 	fileShare     = flag.Float64("file-share", 0.25, "share of the sessions that save a range every second")
 	affectedShare = flag.Float64("affected-share", 0.2, "share of the sessions in the flap and in the storm")
 	steadyTime    = flag.Duration("steady", 20*time.Second, "duration of the steady phase")
 	steadyAt      = flag.Int64(
-		"steady-at",
-		0,
-		"Unix time at which the steady phase starts; default: after the last join",
+		"steady-at", 0, "Unix time at which the steady phase starts; default: after the last join",
 	)
 	soakDuration = flag.Duration("soak", 0, "duration of a run with session churn, in place of the phases")
 )
@@ -98,8 +94,7 @@ func runGivenCluster(ctx context.Context) error {
 func runLocalCluster(ctx context.Context) error {
 	return runWithLocalCluster(ctx, localcluster.Settings{}, func(cluster *localcluster.Cluster, _ string) error {
 		log.Printf(
-			"more drivers can join with: -cluster %s -token-key %s",
-			strings.Join(cluster.ListURLs(), ","),
+			"more drivers can join with: -cluster %s -token-key %s", strings.Join(cluster.ListURLs(), ","),
 			cluster.GetTokenKeyFlag(),
 		)
 		return runPhases(ctx, cluster.ListURLs(), cluster.GetTokenKey(), cluster.Signaling)
@@ -108,9 +103,7 @@ func runLocalCluster(ctx context.Context) error {
 
 // runWithLocalCluster starts the cluster that the flags describe, and passes it and its data directory to run.
 func runWithLocalCluster(
-	ctx context.Context,
-	settings localcluster.Settings,
-	run func(*localcluster.Cluster, string) error,
+	ctx context.Context, settings localcluster.Settings, run func(*localcluster.Cluster, string) error,
 ) (err error) {
 	settings.AdmissionPerSecond = *admissionRate
 	directory := *dataDirectory

@@ -42,13 +42,8 @@ func (r *results) printAndReset(elapsed time.Duration) {
 			return percentile.Compute(latencies, percent).Seconds() * 1000
 		}
 		fmt.Printf(
-			"  %-10s %7d  %7.0f/s  p50 %.1f ms  p99 %.1f ms  max %.1f ms\n",
-			metric,
-			len(latencies),
-			float64(len(latencies))/elapsed.Seconds(),
-			getMilliseconds(50),
-			getMilliseconds(99),
-			getMilliseconds(100),
+			"  %-10s %7d  %7.0f/s  p50 %.1f ms  p99 %.1f ms  max %.1f ms\n", metric, len(latencies),
+			float64(len(latencies))/elapsed.Seconds(), getMilliseconds(50), getMilliseconds(99), getMilliseconds(100),
 		)
 		if metric == lagMetric && percentile.Compute(latencies, 99) > maxLag {
 			fmt.Printf("warning: the driver is overloaded; its p99 lag exceeds %v\n", maxLag)
@@ -75,18 +70,12 @@ func (r *results) measurePhase(ctx context.Context, name string, nodes []*localc
 		var totalCores, maxCores, maxMegabytes float64
 		for index, usage := range after {
 			cores := float64(usage.CPUTime-before[index].CPUTime) / float64(elapsed)
-			totalCores, maxCores, maxMegabytes = totalCores+cores, max(
-				maxCores,
-				cores,
-			), max(
-				maxMegabytes,
-				float64(usage.ResidentBytes)/1e6,
+			totalCores, maxCores, maxMegabytes = totalCores+cores, max(maxCores, cores), max(
+				maxMegabytes, float64(usage.ResidentBytes)/1e6,
 			)
 		}
 		fmt.Printf(
-			"  per node: mean %.3f core, maximum %.3f core and %.0f MB\n",
-			totalCores/float64(len(nodes)),
-			maxCores,
+			"  per node: mean %.3f core, maximum %.3f core and %.0f MB\n", totalCores/float64(len(nodes)), maxCores,
 			maxMegabytes,
 		)
 	}

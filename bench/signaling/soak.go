@@ -66,10 +66,7 @@ func (c *churn) measureGrowth(ctx context.Context, directory string) error {
 			return err
 		}
 		fmt.Printf(
-			"minute %d: %d sessions finished; %s\n",
-			minute+1,
-			c.finishedCount.Load(),
-			history[minute:].formatMeans(),
+			"minute %d: %d sessions finished; %s\n", minute+1, c.finishedCount.Load(), history[minute:].formatMeans(),
 		)
 		c.results.printAndReset(time.Minute)
 	}

@@ -87,23 +87,13 @@ func (h usageHistory) checkGrowth() (err error) {
 	fmt.Printf("second third: %s\nlast third:   %s\n", middle.formatMeans(), last.formatMeans())
 	for resource, name := range resourceNames {
 		for node := range h[0] {
-			if before, after := middle.computeMean(
-				node,
-				resource,
-			), last.computeMean(
-				node,
-				resource,
-			); after > before*(1+maxGrowth) {
+			before, after := middle.computeMean(node, resource), last.computeMean(node, resource)
+			if after > before*(1+maxGrowth) {
 				err = errors.Join(
 					err,
 					fmt.Errorf(
 						"node %d: %s grew from %.1f to %.1f MB, limit %v%%",
-						node+1,
-						name,
-						before,
-						after,
-						100*maxGrowth,
-					),
+						node+1, name, before, after, 100*maxGrowth),
 				)
 			}
 		}

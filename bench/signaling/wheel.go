@@ -46,8 +46,7 @@ func (w *timerWheel) runSlots(ctx context.Context, recordLag func(dueAt time.Tim
 		time.Sleep(time.Until(dueAt))
 		w.mutex.Lock()
 		w.slots[index] = slices.DeleteFunc(
-			w.slots[index],
-			func(periodic periodicCall) bool { return periodic.ctx.Err() != nil },
+			w.slots[index], func(periodic periodicCall) bool { return periodic.ctx.Err() != nil },
 		)
 		for _, periodic := range w.slots[index] {
 			periodic.call()

@@ -249,8 +249,7 @@ func (c *call) getEpoch() uint64 { return c.inspectSession().Summary.Epoch }
 
 func (c *call) listAttemptsAfter(epoch uint64) []*registry.Attempt {
 	return slices.DeleteFunc(
-		c.inspectSession().State.Attempts,
-		func(attempt *registry.Attempt) bool { return attempt.Epoch <= epoch },
+		c.inspectSession().State.Attempts, func(attempt *registry.Attempt) bool { return attempt.Epoch <= epoch },
 	)
 }
 

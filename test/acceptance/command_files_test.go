@@ -49,9 +49,7 @@ func TestSendDeliversAnyNameAndDirectory(t *testing.T) {
 	}
 	var progresses eventLog[client.Progress]
 	receiver := s.connectPeer(token.RoleExpert, client.Config{
-		Store: client.NewDirectoryStore(
-			s.outputDirectory,
-		),
+		Store:  client.NewDirectoryStore(s.outputDirectory),
 		Events: client.Events{TransferProgressed: progresses.record},
 	})
 	s.startSender("--recursive", filepath.Join(s.sourceDirectory, "site"), "--metadata", "blade 2", "--end-session").
@@ -136,8 +134,7 @@ func TestRejoinCostDoesNotGrowWithFinishedTransfers(t *testing.T) {
 
 	tap := &dialerTap{dialer: client.NewWebSocketDialer(nil, nil)}
 	restarted := s.connectPeer(
-		token.RoleField,
-		client.Config{Store: client.NewDirectoryStore(s.stateDirectory), Dialer: tap},
+		token.RoleField, client.Config{Store: client.NewDirectoryStore(s.stateDirectory), Dialer: tap},
 	)
 	waitUntil(t, "the peer has rejoined", func() bool { return restarted.GetStatus().Status == client.Healthy })
 	require.NoError(t, restarted.Close())
@@ -164,8 +161,7 @@ func TestSendWaitsForPermissionOnMeteredUplinks(t *testing.T) {
 	s.startReceiver()
 	waiting := s.startSender(args...)
 	waitUntil(
-		t,
-		"the sender explains its wait",
+		t, "the sender explains its wait",
 		func() bool { return strings.Contains(waiting.readOutput(), "(metered uplink)") },
 	)
 	require.Regexp(t, `route \S+ \(metered\), \w+ udp: `, waiting.readOutput())

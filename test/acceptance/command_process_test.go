@@ -26,11 +26,7 @@ var commandPath string
 func buildCommand(directory string) error {
 	commandPath = filepath.Join(directory, "galewright")
 	if output, err := exec.Command(
-		"go",
-		"build",
-		"-o",
-		directory,
-		"../../cmd/galewright",
+		"go", "build", "-o", directory, "../../cmd/galewright",
 	).CombinedOutput(); err != nil {
 		return fmt.Errorf("build galewright: %w\n%s", err, output)
 	}

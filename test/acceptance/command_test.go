@@ -111,8 +111,7 @@ func TestSendSkipsFilesAlreadySent(t *testing.T) {
 	s.startSender(paths[:2]...).requireExit(0, "sent empty")
 	s.startSender(paths...).requireExit(0, "sent later.bin")
 	waitUntil(
-		t,
-		"the receiver reports the last file",
+		t, "the receiver reports the last file",
 		func() bool { return strings.Contains(receiver.readOutput(), "later.bin") },
 	)
 	require.NoError(t, receiver.command.Process.Signal(os.Interrupt))
@@ -126,8 +125,7 @@ func TestSecondReceiverReplacesFirst(t *testing.T) {
 	s := newCommandSession(t, sharedCluster)
 	first := s.startReceiver()
 	waitUntil(
-		t,
-		"the receiver waits for a sender",
+		t, "the receiver waits for a sender",
 		func() bool { return strings.Contains(first.readOutput(), "connecting (peer absent)") },
 	)
 	s.startReceiver()
@@ -139,8 +137,7 @@ func TestSendVerifiesNodeWithCAFile(t *testing.T) {
 	s := newCommandSession(t, sharedCluster)
 	server := httptest.NewUnstartedServer(
 		httputil.NewSingleHostReverseProxy(
-			&url.URL{Scheme: "http", Host: strings.TrimPrefix(s.cluster.ListURLs()[0], "ws://")},
-		),
+			&url.URL{Scheme: "http", Host: strings.TrimPrefix(s.cluster.ListURLs()[0], "ws://")}),
 	)
 	server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
 	server.StartTLS()
@@ -149,10 +146,7 @@ func TestSendVerifiesNodeWithCAFile(t *testing.T) {
 	require.NoError(
 		t,
 		os.WriteFile(
-			caFile,
-			pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}),
-			0o600,
-		),
+			caFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600),
 	)
 
 	source := s.writeSource("photo.jpg", smallFileSize)

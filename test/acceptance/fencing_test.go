@@ -31,9 +31,7 @@ func TestSimultaneousRecoveryOpensOneAttempt(t *testing.T) {
 	held := map[*peer]*wire.Request{}
 	for _, p := range c.listPeers() {
 		waitUntil(
-			t,
-			"each peer asks for an attempt",
-			func() bool { return p.requests.contains(stalledAt, isBeginAttempt) },
+			t, "each peer asks for an attempt", func() bool { return p.requests.contains(stalledAt, isBeginAttempt) },
 		)
 		requests := p.requests.listSince(stalledAt)
 		held[p] = requests[slices.IndexFunc(requests, isBeginAttempt)]
@@ -85,9 +83,7 @@ func TestOldEpochChangesNothing(t *testing.T) {
 			epoch++
 			for _, p := range c.listPeers() {
 				waitUntil(
-					t,
-					fmt.Sprint("both peers adopt ", step),
-					func() bool { return p.grants.getLast().Epoch >= epoch },
+					t, fmt.Sprint("both peers adopt ", step), func() bool { return p.grants.getLast().Epoch >= epoch },
 				)
 				require.Equal(t, step, wire.Step(p.grants.getLast().Step))
 			}
@@ -105,10 +101,8 @@ func TestOldEpochChangesNothing(t *testing.T) {
 
 		for _, p := range c.listPeers() {
 			require.False(
-				t,
-				p.signals.contains(stalledAt, hasLateDescription),
-				"the %s peer sent the description of a closed path",
-				p.side,
+				t, p.signals.contains(stalledAt, hasLateDescription),
+				"the %s peer sent the description of a closed path", p.side,
 			)
 			p.arrivalFilter.clearRule()
 		}
@@ -179,8 +173,7 @@ const lateDescription = "description of a closed path"
 
 func hasLateDescription(signal *wire.Signal) bool {
 	return slices.ContainsFunc(
-		signal.Descriptions,
-		func(sent *wire.Description) bool { return string(sent.Payload) == lateDescription },
+		signal.Descriptions, func(sent *wire.Description) bool { return string(sent.Payload) == lateDescription },
 	)
 }
 
@@ -218,12 +211,7 @@ func (p *peer) replaySignaling(epoch uint64) {
 	for request, count := range resultCounts {
 		waitUntil(t, "a replayed request is answered", func() bool { return len(p.listResults(request)) > count })
 		require.Equal(
-			t,
-			wire.Result_STALE,
-			p.listResults(request)[count],
-			"result of %v under epoch %d",
-			request,
-			epoch,
+			t, wire.Result_STALE, p.listResults(request)[count], "result of %v under epoch %d", request, epoch,
 		)
 	}
 }

@@ -93,8 +93,7 @@ func (f *file) waitForSave() {
 	t.Helper()
 	savedBytes := max(f.sender.getProgress(f).SavedBytes, f.receiver.getProgress(f).SavedBytes)
 	waitUntil(
-		t,
-		fmt.Sprint("more of ", f.name, " is saved"),
+		t, fmt.Sprint("more of ", f.name, " is saved"),
 		func() bool { return f.sender.getProgress(f).SavedBytes > savedBytes },
 	)
 }
@@ -111,11 +110,7 @@ func (f *file) waitForEnd() client.TransferState {
 	for _, progress := range []client.Progress{f.sender.getProgress(f), f.receiver.getProgress(f)} {
 		require.Equal(t, state, progress.State)
 		require.Equal(
-			t,
-			state == client.TransferFailed,
-			progress.Failure != "",
-			"failure %q in state %s",
-			progress.Failure,
+			t, state == client.TransferFailed, progress.Failure != "", "failure %q in state %s", progress.Failure,
 			state,
 		)
 	}
@@ -158,11 +153,8 @@ func requireContent(t testing.TB, expected *io.SectionReader, path string) {
 	require.NoError(t, err)
 	defer actual.Close()
 	require.Equal(
-		t,
-		computeDigest(t, io.NewSectionReader(expected, 0, expected.Size())),
-		computeDigest(t, actual),
-		"SHA-256 of %s",
-		path,
+		t, computeDigest(t, io.NewSectionReader(expected, 0, expected.Size())), computeDigest(t, actual),
+		"SHA-256 of %s", path,
 	)
 }
 

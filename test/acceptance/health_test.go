@@ -40,9 +40,7 @@ func (p *peer) requireStallShown(stalledAt time.Time) {
 	degradedAt := p.statuses.findTime(stalledAt, matchStatus(client.Degraded))
 	require.WithinDuration(t, stalledAt, degradedAt, degradedDeadline, "degraded at the %s peer", p.side)
 	require.False(
-		t,
-		p.statuses.contains(recoveringAt, matchStatus(client.Healthy)),
-		"healthy during the stall at the %s peer",
+		t, p.statuses.contains(recoveringAt, matchStatus(client.Healthy)), "healthy during the stall at the %s peer",
 		p.side,
 	)
 }
@@ -68,11 +66,7 @@ func (c *call) requireStallReported(fault func()) {
 	attempts := c.listAttemptsAfter(epoch)
 	require.NotEmpty(c.t, attempts)
 	require.WithinDuration(
-		c.t,
-		stalledAt,
-		time.UnixMilli(attempts[0].StartedAtMs),
-		recoveryStartDeadline,
-		"start of the first attempt",
+		c.t, stalledAt, time.UnixMilli(attempts[0].StartedAtMs), recoveryStartDeadline, "start of the first attempt",
 	)
 	for _, attempt := range attempts {
 		require.NotEqual(c.t, wire.Outcome_RECOVERED, attempt.Outcome, "outcome of epoch %d", attempt.Epoch)
@@ -90,9 +84,7 @@ func TestFrozenPictureWithLargePacketsDropped(t *testing.T) {
 
 		degradedAt := time.Now()
 		waitUntil(
-			t,
-			"small packets still arrive",
-			func() bool { return len(c.expert.audio.listEntries(degradedAt)) > 0 },
+			t, "small packets still arrive", func() bool { return len(c.expert.audio.listEntries(degradedAt)) > 0 },
 		)
 		c.expert.arrivalFilter.clearRule()
 		c.waitForStatus(client.Healthy)
@@ -129,9 +121,7 @@ func TestFrozenPictureWithBlockedDecoder(t *testing.T) {
 		require.True(
 			t,
 			c.expert.statuses.contains(
-				c.startedAt,
-				func(status client.Status) bool { return status.Reason == client.ReasonDecoderStalled },
-			),
+				c.startedAt, func(status client.Status) bool { return status.Reason == client.ReasonDecoderStalled }),
 		)
 		releaseDecoder()
 		c.waitForStatus(client.Healthy)

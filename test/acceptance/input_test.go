@@ -65,14 +65,8 @@ func issueExpiredToken(t *testing.T, sessionID string) string {
 // requireRefusal sends payload as the first message of a socket, which must get an error and be closed.
 func requireRefusal(t *testing.T, payload []byte, expectedCode wire.ErrorCode, expectedText string) {
 	t.Helper()
-	socket, err := client.NewWebSocketDialer(
-		nil,
-		nil,
-	).DialSocket(
-		t.Context(),
-		sharedCluster.ListURLs()[0],
-		netip.Addr{},
-	)
+	dialer := client.NewWebSocketDialer(nil, nil)
+	socket, err := dialer.DialSocket(t.Context(), sharedCluster.ListURLs()[0], netip.Addr{})
 	require.NoError(t, err)
 	defer socket.Close()
 	require.NoError(t, socket.WriteMessage(payload))
@@ -107,16 +101,11 @@ func TestBadTokenIsRefused(t *testing.T) {
 		require.Contains(t, session.GetStatus().Detail, "signature")
 
 		requireRefusal(
-			t,
-			encodeHello(t, wire.ProtocolVersion, issueExpiredToken(t, c.id)),
-			wire.ErrorCode_TOKEN_EXPIRED,
+			t, encodeHello(t, wire.ProtocolVersion, issueExpiredToken(t, c.id)), wire.ErrorCode_TOKEN_EXPIRED,
 			"expired",
 		)
 		requireRefusal(
-			t,
-			encodeHello(t, wire.ProtocolVersion, "not a token"),
-			wire.ErrorCode_TOKEN_INVALID,
-			"invalid token",
+			t, encodeHello(t, wire.ProtocolVersion, "not a token"), wire.ErrorCode_TOKEN_INVALID, "invalid token",
 		)
 	})
 }

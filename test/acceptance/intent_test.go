@@ -33,12 +33,8 @@ func TestOfflineChoicesHoldThroughEveryStep(t *testing.T) {
 func testOfflineChoices(t *testing.T, options callOptions, steps []wire.Step) {
 	options.tuning.DisableStandby = true
 	c := startCall(t, options)
-	paused, cancelled := c.field.sendFile(
-		"paused.bin",
-		mediumFileSize,
-	), c.field.sendFile(
-		"cancelled.bin",
-		endlessFileSize,
+	paused, cancelled := c.field.sendFile("paused.bin", mediumFileSize), c.field.sendFile(
+		"cancelled.bin", endlessFileSize,
 	)
 	refused := c.expert.sendFile("refused.bin", endlessFileSize)
 	paused.waitForSave()

@@ -43,11 +43,8 @@ func (c *call) recoverFrom(fault func()) []wire.Step {
 	require.True(
 		c.t,
 		c.expert.decoded.contains(
-			faultAt,
-			func(frame client.FrameHeader) bool { return frame.Epoch == recoveredEpoch },
-		),
-		"epoch %d was marked recovered before a frame was decoded under it",
-		recoveredEpoch,
+			faultAt, func(frame client.FrameHeader) bool { return frame.Epoch == recoveredEpoch }),
+		"epoch %d was marked recovered before a frame was decoded under it", recoveredEpoch,
 	)
 	c.waitForStatus(client.Healthy)
 	report.waitForCompletion()

@@ -35,8 +35,7 @@ func TestSessionEndsWhilePeerIsAbsent(t *testing.T) {
 			func(c *call) {
 				c.field.setSuspended(true)
 				waitUntil(
-					c.t,
-					"the expert is recovering",
+					c.t, "the expert is recovering",
 					func() bool { return c.expert.GetStatus().Status == client.Recovering },
 				)
 			},

@@ -29,9 +29,7 @@ func (l *eventLog[Value]) listEntries(since time.Time) []entry[Value] {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	index, _ := slices.BinarySearchFunc(
-		l.entries,
-		since,
-		func(e entry[Value], at time.Time) int { return e.at.Compare(at) },
+		l.entries, since, func(e entry[Value], at time.Time) int { return e.at.Compare(at) },
 	)
 	return l.entries[index:]
 }

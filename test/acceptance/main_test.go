@@ -50,8 +50,7 @@ func runTests(m *testing.M) error {
 		return err
 	}
 	if sharedCluster, err = localcluster.Start(
-		context.Background(),
-		newClusterConfig(directory, localcluster.Settings{}),
+		context.Background(), newClusterConfig(directory, localcluster.Settings{}),
 	); err != nil {
 		return err
 	}

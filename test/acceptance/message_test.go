@@ -39,8 +39,7 @@ func (p *peer) startMessages() *messageSource {
 			payload := fmt.Append(nil, source.sentCount, time.Since(p.call.startedAt).Nanoseconds())
 			assert.NoError(p.call.t, session.SendMessage(client.Message{Topic: "chat", Payload: payload}))
 			assert.NoError(
-				p.call.t,
-				session.SendMessage(client.Message{Topic: "pointer", Payload: payload, LatestValue: true}),
+				p.call.t, session.SendMessage(client.Message{Topic: "pointer", Payload: payload, LatestValue: true}),
 			)
 			source.sentCount++
 		}

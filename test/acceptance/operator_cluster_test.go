@@ -79,18 +79,8 @@ func startOperatorCluster(t *testing.T) *operatorCluster {
 	}
 	for _, id := range []string{"relay-1", "relay-2"} {
 		startProcess(
-			t,
-			nil,
-			"relay",
-			"--id",
-			id,
-			"--listen",
-			"127.0.0.1:0",
-			"--listen-tcp",
-			"127.0.0.1:0",
-			"--insecure-nodes",
-			"--signaling",
-			strings.Join(controlAddresses, ","),
+			t, nil, "relay", "--id", id, "--listen", "127.0.0.1:0", "--listen-tcp", "127.0.0.1:0", "--insecure-nodes",
+			"--signaling", strings.Join(controlAddresses, ","),
 		)
 	}
 	c.waitForCluster(

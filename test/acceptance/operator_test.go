@@ -163,9 +163,7 @@ func TestOperatorChangesNodesWhileSessionsWrite(t *testing.T) {
 	load.cancel()
 	require.NoError(t, load.writers.Wait())
 	require.Len(
-		t,
-		runJSONCommand[api.SessionPage](c, "sessions", "list", "--status", "connecting").Sessions,
-		load.createdCount,
+		t, runJSONCommand[api.SessionPage](c, "sessions", "list", "--status", "connecting").Sessions, load.createdCount,
 	)
 	for _, stream := range load.streams {
 		fileCount := int(stream.completedCount.Load())
@@ -173,9 +171,7 @@ func TestOperatorChangesNodesWhileSessionsWrite(t *testing.T) {
 			stream.files.requireReceived(fmt.Sprint("file-", index), streamedFileSize)
 		}
 		require.Len(
-			t,
-			runJSONCommand[api.TransferList](c, "sessions", "transfers", stream.files.id).Transfers,
-			fileCount,
+			t, runJSONCommand[api.TransferList](c, "sessions", "transfers", stream.files.id).Transfers, fileCount,
 		)
 	}
 	checkSessionCommands(c, load.streams[0])
@@ -188,18 +184,14 @@ func checkSessionCommands(c *operatorCluster, stream *fileStream) {
 	c.startCommand("sessions", "attempts", id).requireExit(0, "new_instance")
 	c.startCommand("sessions", "end", id).requireExit(0, "operator_ended")
 	waitUntil(
-		c.t,
-		"the peer learns of the end",
+		c.t, "the peer learns of the end",
 		func() bool { return stream.sender.GetStatus().Reason == client.ReasonOperatorEnded },
 	)
 	c.startCommand("sessions", "list", "--status", "ended").requireExit(0, id)
 	c.startCommand("sessions", "create", id).requireExit(1, "has ended")
 	// The first URL is that of the killed node 2.
 	c.startCommand(
-		"cluster",
-		"status",
-		"--admin-url",
-		"http://"+c.slots[1].admin+",http://"+c.slots[5].admin,
+		"cluster", "status", "--admin-url", "http://"+c.slots[1].admin+",http://"+c.slots[5].admin,
 	).requireExit(
 		0,
 		c.slots[7].mesh,
@@ -212,14 +204,8 @@ func checkRefusedCommands(c *operatorCluster) {
 	c.startCommand("token", "a", "viewer").requireExit(2, "invalid role")
 	c.startCommand("cluster", "status", "--api-key", "wrong").requireExit(1, "valid API key")
 	c.startCommand("cluster", "status", "--admin-url", c.slots[0].admin).requireExit(2, "expected http://")
-	c.startCommand(
-		"cluster",
-		"status",
-		"--admin-url",
-		"http://"+c.slots[0].client,
-	).requireExit(
-		1,
-		"expected the admin listener",
+	c.startCommand("cluster", "status", "--admin-url", "http://"+c.slots[0].client).requireExit(
+		1, "expected the admin listener",
 	)
 	c.startCommand("cluster", "remove", "9").requireExit(1, "not a member")
 	c.startCommand("cluster", "add", "5", c.slots[1].mesh).requireExit(1, "is in use")

@@ -84,8 +84,7 @@ func TestAllocationsReturnToZero(t *testing.T) {
 		}
 	}
 	waitUntil(
-		t,
-		"each call has one allocation",
+		t, "each call has one allocation",
 		func() bool { return sumStats(t, cluster.Relays, getAllocationCount) == callCount },
 	)
 

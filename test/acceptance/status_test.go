@@ -26,8 +26,7 @@ func (p *peer) requireReasonInTime(faultAt time.Time, expected client.Reason) {
 	t := p.call.t
 	t.Helper()
 	waitUntil(
-		t,
-		"the status has "+expected.String(),
+		t, "the status has "+expected.String(),
 		func() bool { return p.statuses.contains(faultAt, matchReason(expected)) },
 	)
 	reportedAt := p.statuses.findTime(faultAt, matchReason(expected))
@@ -126,11 +125,7 @@ func TestMissingAudioIsReportedUnlessMuted(t *testing.T) {
 	waitUntil(t, "audio resumes", func() bool { return len(c.expert.audio.listSince(resumedAt)) > 0 })
 	after := c.expert.audio.listSince(resumedAt)[0]
 	require.InDelta(
-		t,
-		gap,
-		after.CapturedAt-before.CapturedAt,
-		float64(500*time.Millisecond),
-		"advance of the timestamps",
+		t, gap, after.CapturedAt-before.CapturedAt, float64(500*time.Millisecond), "advance of the timestamps",
 	)
 }
 

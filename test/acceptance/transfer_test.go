@@ -50,8 +50,7 @@ func TestTransferSurvivesCrashes(t *testing.T) {
 				record := sent.readRecord()
 				require.Equal(t, wire.TransferState_TRANSFER_ACTIVE, record.State)
 				require.Empty(
-					t,
-					wire.Ranges(record.Saved).Subtract(sent.listDurableChunks()),
+					t, wire.Ranges(record.Saved).Subtract(sent.listDurableChunks()),
 					"saved chunks that are not durable",
 				)
 				snapshots = append(snapshots, snapshot{sent, record.Saved, time.Now()})
@@ -59,18 +58,14 @@ func TestTransferSurvivesCrashes(t *testing.T) {
 			crash()
 			for _, before := range snapshots {
 				require.Empty(
-					t,
-					before.saved.Subtract(before.file.readRecord().Saved),
-					"saved chunks that the registry lost",
+					t, before.saved.Subtract(before.file.readRecord().Saved), "saved chunks that the registry lost",
 				)
 			}
 		}
 		for _, before := range snapshots {
 			before.file.waitForCompletion()
 			require.Equal(
-				t,
-				before.saved,
-				before.saved.Subtract(before.file.listSentChunks(before.at)),
+				t, before.saved, before.saved.Subtract(before.file.listSentChunks(before.at)),
 				"saved chunks, less the resent ones",
 			)
 		}
@@ -129,8 +124,7 @@ func TestFullDiskIsBackpressure(t *testing.T) {
 	c.waitForReason(client.ReasonStorageBackpressure)
 	require.Contains(t, c.expert.GetStatus().Detail, "no space left")
 	require.Empty(
-		t,
-		wire.Ranges(report.readRecord().Saved).Subtract(report.listDurableChunks()),
+		t, wire.Ranges(report.readRecord().Saved).Subtract(report.listDurableChunks()),
 		"saved chunks that are not durable",
 	)
 	c.expert.disk.SetFaults(faultfs.Faults{})

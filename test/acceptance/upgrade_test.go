@@ -45,9 +45,7 @@ func TestStoresOfPreviousReleaseResume(t *testing.T) {
 		Events: client.Events{TransferProgressed: progresses.record, SettingsChanged: settings.record},
 	})
 	waitUntil(
-		t,
-		"the transfer completes",
-		func() bool { return progresses.getLast().State == client.TransferCompleted },
+		t, "the transfer completes", func() bool { return progresses.getLast().State == client.TransferCompleted },
 	)
 	waitUntil(t, "the offline mute binds", func() bool { return settings.getLast().Remote.GetMuted() })
 	require.LessOrEqual(t, expert.GetStatistics().ReceivedBytes, uint64(fileSize-minSavedSize))

@@ -19,8 +19,7 @@ func TestFirstFrameBeforeSignalingReply(t *testing.T) {
 		c.expert.messageFilter.setRule(isReply)
 		c.expert.arrivalFilter.setRule(func(a arrival) bool { return a.hasVideo() && a.epoch == epoch })
 		waitUntil(
-			t,
-			"a frame of the next epoch is decoded",
+			t, "a frame of the next epoch is decoded",
 			func() bool { return uint64(c.expert.decoded.getLast().Epoch) > epoch },
 		)
 
@@ -89,11 +88,7 @@ func (c *call) requireMovingPicture(since time.Time) {
 	previous := since
 	for _, frame := range c.expert.decoded.listEntries(since) {
 		require.Less(
-			c.t,
-			frame.at.Sub(previous),
-			time.Second,
-			"gap between decoded frames at %s",
-			previous.Sub(c.startedAt),
+			c.t, frame.at.Sub(previous), time.Second, "gap between decoded frames at %s", previous.Sub(c.startedAt),
 		)
 		previous = frame.at
 	}

@@ -228,9 +228,7 @@ func verifyUninterrupted(t *testing.T, calls []*call) {
 		totalFileCount += c.verifyFiles()
 	}
 	t.Logf(
-		"%d calls, %d files, longest gap between decoded frames %v",
-		len(calls),
-		totalFileCount,
+		"%d calls, %d files, longest gap between decoded frames %v", len(calls), totalFileCount,
 		longestFrameGap.Round(time.Millisecond),
 	)
 }

@@ -155,13 +155,11 @@ func (n *node) updateFiles() {
 	}
 	require.NoError(t, n.process.Process.Signal(syscall.SIGHUP))
 	_, fingerprint, found := strings.Cut(
-		n.cluster.runCommand(n.kind, "--check", "--config", n.getConfigPath()),
-		"fingerprint: ",
+		n.cluster.runCommand(n.kind, "--check", "--config", n.getConfigPath()), "fingerprint: ",
 	)
 	require.True(t, found)
 	waitUntil(
-		t,
-		n.getName()+" has reloaded",
+		t, n.getName()+" has reloaded",
 		func() bool { return strings.Contains(n.readLog(), strings.TrimSpace(fingerprint)) },
 	)
 }
@@ -199,9 +197,7 @@ func (n *node) restart() {
 
 func (n *node) waitUntilReady() {
 	waitUntil(
-		n.cluster.t,
-		n.getName()+" is ready",
-		func() bool { return n.fetchStatusCode("/readyz", "") == http.StatusOK },
+		n.cluster.t, n.getName()+" is ready", func() bool { return n.fetchStatusCode("/readyz", "") == http.StatusOK },
 	)
 }
 
@@ -210,10 +206,8 @@ func (n *node) fetchStatusCode(path, apiKey string) int {
 	request, err := http.NewRequestWithContext(n.cluster.t.Context(), http.MethodGet, n.getAdminURL()+path, nil)
 	require.NoError(n.cluster.t, err)
 	request.Header.Set("Authorization", "Bearer "+apiKey)
-	response, err := (&http.Transport{TLSClientConfig: n.cluster.operator.Load().tls,
-		DisableKeepAlives: true}).RoundTrip(
-		request,
-	)
+	transport := &http.Transport{TLSClientConfig: n.cluster.operator.Load().tls, DisableKeepAlives: true}
+	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return 0
 	}

@@ -71,9 +71,7 @@ func TestAddedSignalingNodeGetsRelaysWithoutTheirRestart(t *testing.T) {
 	added.waitUntilReady()
 
 	addedAPI, err := api.NewClient(
-		[]string{added.getAdminURL()},
-		c.readSecret("admin-key"),
-		c.operator.Load().tls.Clone(),
+		[]string{added.getAdminURL()}, c.readSecret("admin-key"), c.operator.Load().tls.Clone(),
 	)
 	require.NoError(t, err)
 	waitUntil(t, "the added node knows every relay", func() bool {
@@ -97,8 +95,7 @@ func (n *node) waitForRefusal(token string) {
 	require.NoError(t, err)
 	defer session.Close()
 	waitUntil(
-		t,
-		n.getName()+" refuses the token",
+		t, n.getName()+" refuses the token",
 		func() bool { return session.GetStatus().Reason == client.ReasonUnauthorized },
 	)
 }

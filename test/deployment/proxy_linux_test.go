@@ -23,8 +23,7 @@ func (c *cluster) startNginx() {
 		content += module + "_temp_path temporary;"
 	}
 	content = fmt.Sprintf(
-		"daemon off; master_process off; user root; pid nginx.pid; events {} http {access_log off; %s}",
-		"\n"+content,
+		"daemon off; master_process off; user root; pid nginx.pid; events {} http {access_log off; %s}", "\n"+content,
 	)
 	directory := c.t.TempDir()
 	require.NoError(c.t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(content), 0o600))

@@ -78,13 +78,8 @@ func TestDataDirectoryKeepsIdentityAndSessions(t *testing.T) {
 	createSession(t, first, "inspection")
 	first.Close()
 
-	if _, err := Start(
-		t.Context(),
-		Config{SignalingCount: 5, RelayCount: 1, DataDirectory: directory},
-	); !errors.Is(
-		err,
-		ErrInvalidConfig,
-	) {
+	larger := Config{SignalingCount: 5, RelayCount: 1, DataDirectory: directory}
+	if _, err := Start(t.Context(), larger); !errors.Is(err, ErrInvalidConfig) {
 		t.Errorf("a different node count gave %v, expected ErrInvalidConfig", err)
 	}
 	second := startCluster(t, directory)
@@ -141,9 +136,8 @@ func TestNodesOnOneAddressGetDisjointPorts(t *testing.T) {
 	for index, relay := range relays {
 		for _, port := range []uint16{relay.getAddress(clientPort).Port(), relay.MinRelayedPort, relay.MaxRelayedPort} {
 			for otherIndex, other := range relays {
-				if contained := other.Contains(
-					netip.AddrPortFrom(relay.Base.Addr(), port),
-				); contained != (index == otherIndex) {
+				contained := other.Contains(netip.AddrPortFrom(relay.Base.Addr(), port))
+				if contained != (index == otherIndex) {
 					t.Fatalf("%+v contains port %d of %+v: %t", other, port, relay, contained)
 				}
 			}

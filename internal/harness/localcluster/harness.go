@@ -200,21 +200,15 @@ func (h *harness) GetStats(_ subprocess.Empty, stats *Stats) error {
 		current := h.relay.GetStats()
 		stats.Ready = current.ControlConnections == h.signalingCount
 		stats.SentBytes += int64(current.ForwardedBytes)
-		stats.AllocationCount, stats.DroppedPacketCount = int64(
-			current.AllocationCount,
-		), int64(
-			current.DroppedByEgressLimit,
-		)
+		stats.AllocationCount = int64(current.AllocationCount)
+		stats.DroppedPacketCount = int64(current.DroppedByEgressLimit)
 		return nil
 	}
 	current := h.signaling.GetStats()
 	stats.SentBytes += h.signaling.GetPeerSentByteCount()
 	stats.Ready, stats.ResumeCount = h.signaling.IsReady(), int64(current.GetGateway().GetResumes())
-	stats.AdmissionCount, stats.QueueDepth = int64(
-		current.GetLeader().GetAdmissions(),
-	), int64(
-		current.GetLeader().GetQueueDepth(),
-	)
+	stats.AdmissionCount = int64(current.GetLeader().GetAdmissions())
+	stats.QueueDepth = int64(current.GetLeader().GetQueueDepth())
 	return nil
 }
 

@@ -66,9 +66,7 @@ func StartWith(t testing.TB, start StartFunc, nodeCount int, options ...func(*si
 	for index := range c.configs {
 		config := &c.configs[index]
 		*config = signaling.Config{
-			ID: mesh.NodeID(
-				index + 1,
-			),
+			ID:         mesh.NodeID(index + 1),
 			ClusterID:  clusterID,
 			Members:    members,
 			Bootstrap:  true,

@@ -54,8 +54,7 @@ func checkCreationAndTokens(t *testing.T, f *fixture, client *validatingClient) 
 		claims, err := f.Keys.Verify(issued.Token, time.Now())
 		require.NoError(t, err)
 		require.Equal(
-			t,
-			[]any{"a", role, 10 * time.Minute},
+			t, []any{"a", role, 10 * time.Minute},
 			[]any{claims.SessionID, claims.Role, claims.ExpiresAt.Sub(claims.IssuedAt)},
 		)
 		require.True(t, claims.ExpiresAt.Equal(issued.ExpiresAt))
@@ -66,8 +65,7 @@ func checkSessionHistory(t *testing.T, f *fixture, client *validatingClient) {
 	_, expert := f.joinWithHistory("b")
 	session := callOperation[api.Session](client, "GET /v1/sessions/b", "", 200)
 	require.Contains(
-		t,
-		session.Paths,
+		t, session.Paths,
 		api.Path{PathReference: api.PathReference{ID: 2, Kind: "relay", Relay: "relay-1"}, InUse: true, Active: true},
 	)
 	var steps []string
@@ -80,8 +78,7 @@ func checkSessionHistory(t *testing.T, f *fixture, client *validatingClient) {
 	}, steps)
 	transfers := callOperation[api.TransferList](client, "GET /v1/sessions/b/transfers", "", 200).Transfers
 	require.Equal(
-		t,
-		[]any{"active", uint64(3 * wire.ChunkSize), markupText},
+		t, []any{"active", uint64(3 * wire.ChunkSize), markupText},
 		[]any{transfers[0].State, transfers[0].SavedBytes, transfers[1].Failure},
 	)
 	require.Empty(t, callOperation[api.FreezeList](client, "GET /v1/sessions/a/freezes", "", 200).Freezes)
@@ -91,8 +88,7 @@ func checkSessionHistory(t *testing.T, f *fixture, client *validatingClient) {
 
 	ended := callOperation[api.Session](client, "DELETE /v1/sessions/b", "", 200)
 	require.Equal(
-		t,
-		[]string{"ended", "operator_ended", "failed"},
+		t, []string{"ended", "operator_ended", "failed"},
 		[]string{ended.Status, ended.Reason, ended.Transfers[0].State},
 	)
 	callOperation[api.Error](client, "POST /v1/sessions", `{"id": "b"}`, http.StatusConflict)
@@ -137,9 +133,7 @@ func checkMembership(t *testing.T, client *validatingClient) {
 	callOperation[any](client, "DELETE /v1/cluster/nodes/4", "", 204)
 	require.Len(t, callOperation[api.Cluster](client, "GET /v1/cluster", "", 200).Nodes, 3)
 	require.Contains(
-		t,
-		callOperation[api.Error](client, "DELETE /v1/cluster/nodes/3", "", 409).Message,
-		"at least 3 nodes",
+		t, callOperation[api.Error](client, "DELETE /v1/cluster/nodes/3", "", 409).Message, "at least 3 nodes",
 	)
 	callOperation[any](client, "PUT /v1/cluster/nodes/4", `{"address": "`+address+`"}`, 202)
 	require.Len(t, callOperation[api.Cluster](client, "GET /v1/cluster", "", 200).Nodes, 4)
@@ -183,9 +177,7 @@ func TestBadRequestsNameTheirCauseAndChangeNothing(t *testing.T) {
 		{"PUT /v1/cluster/relays/absent/drain", "", 404, "absent"},
 	} {
 		require.Contains(
-			t,
-			callOperation[api.Error](client, test.operation, test.body, test.status).Message,
-			test.message,
+			t, callOperation[api.Error](client, test.operation, test.body, test.status).Message, test.message,
 		)
 	}
 	require.Empty(t, callOperation[api.SessionPage](client, "GET /v1/sessions", "", 200).Sessions)
@@ -200,9 +192,7 @@ func TestNodeWithoutQuorumIsLiveButNotReadyAndDescribesTheCluster(t *testing.T) 
 	f := startFixture(t, 3, admin.Config{})
 	url, client := f.adminURLs[1], newValidatingClient(t, f.adminURLs[1])
 	testsupport.WaitUntil(
-		t,
-		"the node is ready",
-		func() bool { return sendRequest(t, "GET", url+"/readyz", "", "").status == 200 },
+		t, "the node is ready", func() bool { return sendRequest(t, "GET", url+"/readyz", "", "").status == 200 },
 	)
 	require.NoError(t, f.GetNode(2).Close())
 	require.NoError(t, f.GetNode(3).Close())

@@ -39,8 +39,7 @@ func startFullFixture(t testing.TB, options ...func(*signaling.Config)) *fixture
 
 // changeSessions calls change for the sessions numbered from start to end, exclusive.
 func (f *fixture) changeSessions(
-	start, end int,
-	change func(context.Context, string) (*signaling.SessionDetail, error),
+	start, end int, change func(context.Context, string) (*signaling.SessionDetail, error),
 ) {
 	var group errgroup.Group
 	group.SetLimit(256)
@@ -83,16 +82,12 @@ func openPage(t *testing.T) *page {
 	}
 	ctx, cancel := chromedp.NewExecAllocator(t.Context(), append(
 		chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(
-			executable,
-		),
+		chromedp.ExecPath(executable),
 		chromedp.WindowSize(1400, 900),
 		chromedp.DisableGPU,
 		chromedp.Flag("disable-component-update", true),
 		chromedp.Flag(
-			"no-proxy-server",
-			true,
-		),
+			"no-proxy-server", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
 	)...)
 	t.Cleanup(cancel)
@@ -107,8 +102,7 @@ func (p *page) runUntilText(text string, actions ...chromedp.Action[chromedp.Voi
 	start := time.Now()
 	require.NoError(p.t, chromedp.Do(p.ctx, actions...))
 	testsupport.WaitUntil(
-		p.t,
-		"the page shows "+text,
+		p.t, "the page shows "+text,
 		func() bool { return p.evaluateCondition(fmt.Sprintf("document.body.innerText.includes(%q)", text)) },
 	)
 	p.t.Logf("%q after %v", text, time.Since(start).Round(time.Millisecond))

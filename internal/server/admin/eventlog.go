@@ -63,19 +63,8 @@ func (l *eventLog) writeEvent(ctx context.Context, event signaling.Event) {
 	if event.Transfer != nil {
 		transfer := api.ConvertTransfer(event.Transfer)
 		l.logger.Info(
-			"transfer finished",
-			"session",
-			event.SessionID,
-			"epoch",
-			event.Epoch,
-			"transfer",
-			transfer.ID,
-			"state",
-			transfer.State,
-			"size_bytes",
-			transfer.SizeBytes,
-			"failure",
-			transfer.Failure,
+			"transfer finished", "session", event.SessionID, "epoch", event.Epoch, "transfer", transfer.ID, "state",
+			transfer.State, "size_bytes", transfer.SizeBytes, "failure", transfer.Failure,
 		)
 		return
 	}
@@ -103,7 +92,6 @@ func (l *eventLog) writeEvent(ctx context.Context, event signaling.Event) {
 func (l *eventLog) writeMetrics(w metrics.Writer) {
 	w.WriteCounter(
 		"log_dropped_events_total",
-		"Session events that were not logged because of the rate limit or a slow log output.",
-		l.droppedCount.Load(),
+		"Session events that were not logged because of the rate limit or a slow log output.", l.droppedCount.Load(),
 	)
 }

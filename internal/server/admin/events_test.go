@@ -119,9 +119,7 @@ func TestUndeliveredEventsSurviveLeaderFailoverUnchanged(t *testing.T) {
 	require.Equal(t, endpoint.copyBodies(500), endpoint.copyBodies(200))
 	events := endpoint.indexAcceptedEvents(t)
 	require.Equal(
-		t,
-		api.EventData{SessionID: "s", Sequence: 3, Epoch: 4, Reason: "operator_ended"},
-		events["session.ended"],
+		t, api.EventData{SessionID: "s", Sequence: 3, Epoch: 4, Reason: "operator_ended"}, events["session.ended"],
 	)
 	require.Equal(t, markupText, events["transfer.failed"].Transfer.Failure)
 	require.EqualValues(t, registrytest.ChunkCount*wire.ChunkSize, events["transfer.completed"].Transfer.SavedBytes)
@@ -175,9 +173,7 @@ func BenchmarkEventBurstWithNodeFailure(b *testing.B) {
 		require.NoError(b, f.GetNode(2).Close())
 		f.changeSessions(sessionCount/2, sessionCount, f.GetNode(1).EndSession)
 		testsupport.WaitUntil(
-			b,
-			"every event was accepted",
-			func() bool { return len(endpoint.copyBodies(200)) == sessionCount },
+			b, "every event was accepted", func() bool { return len(endpoint.copyBodies(200)) == sessionCount },
 		)
 		b.ReportMetric(float64(endpoint.requestCount.Load()-sessionCount), "duplicates")
 	}

@@ -61,11 +61,7 @@ func TestDashboardAndAlertsNameOnlyExistingSeries(t *testing.T) {
 				for value := range strings.SplitSeq(matcher[2], "|") {
 					series := selector[1] + "{" + matcher[1] + `="` + value + `"}`
 					require.True(
-						t,
-						strings.Contains(exposition, series),
-						"%s names the unknown series %s",
-						name,
-						series,
+						t, strings.Contains(exposition, series), "%s names the unknown series %s", name, series,
 					)
 				}
 			}

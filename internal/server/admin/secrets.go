@@ -55,10 +55,7 @@ func (s *Server) ReplaceSecrets(secrets Secrets) error {
 		for _, key := range keys {
 			if len(key) < minKeyLength {
 				return fmt.Errorf(
-					"%w: an API key has %d characters, the minimum is %d",
-					ErrInvalidConfig,
-					len(key),
-					minKeyLength,
+					"%w: an API key has %d characters, the minimum is %d", ErrInvalidConfig, len(key), minKeyLength,
 				)
 			}
 			digest := sha256.Sum256([]byte(key))

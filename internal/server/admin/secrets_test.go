@@ -22,12 +22,7 @@ func TestOperationsAndProfilesRequireAKey(t *testing.T) {
 				require.Equal(t, 401, sendRequest(t, method, url, key, "").status, "%s %s", method, path)
 			}
 			require.Equal(
-				t,
-				method != "GET",
-				sendRequest(t, method, url, readOnlyKey, "").status == 403,
-				"%s %s",
-				method,
-				path,
+				t, method != "GET", sendRequest(t, method, url, readOnlyKey, "").status == 403, "%s %s", method, path,
 			)
 		}
 	}
@@ -52,9 +47,7 @@ func TestReplaceSecretsIsAtomic(t *testing.T) {
 		return []int{sendRequest(t, "GET", url, apiKey, "").status, sendRequest(t, "GET", url, newKey, "").status}
 	}
 	require.ErrorIs(
-		t,
-		f.servers[1].ReplaceSecrets(admin.Secrets{APIKeys: []string{newKey, ""}}),
-		admin.ErrInvalidConfig,
+		t, f.servers[1].ReplaceSecrets(admin.Secrets{APIKeys: []string{newKey, ""}}), admin.ErrInvalidConfig,
 	)
 	require.Equal(t, []int{200, 401}, listStatuses())
 	require.NoError(t, f.servers[1].ReplaceSecrets(admin.Secrets{APIKeys: []string{newKey}}))

@@ -105,8 +105,7 @@ func (s *Server) startServing(checkReadiness func() error) {
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		metrics.Collector(
-			func(w metrics.Writer) { w.WriteBool("ready", "Whether /readyz succeeds.", checkReadiness() == nil) },
-		),
+			func(w metrics.Writer) { w.WriteBool("ready", "Whether /readyz succeeds.", checkReadiness() == nil) }),
 	)
 	if s.config.WriteMetrics != nil {
 		s.collectors.MustRegister(s.config.WriteMetrics)
@@ -120,12 +119,8 @@ func (s *Server) startServing(checkReadiness func() error) {
 		s.mux.Handle("/debug/pprof/"+name, s.requireAccess(accessFull, serveProfile))
 	}
 	s.workers.Go(func() {
-		if err := s.httpServer.Serve(
-			netutil.LimitListener(s.config.Listener, maxConnectionCount),
-		); !errors.Is(
-			err,
-			http.ErrServerClosed,
-		) {
+		err := s.httpServer.Serve(netutil.LimitListener(s.config.Listener, maxConnectionCount))
+		if !errors.Is(err, http.ErrServerClosed) {
 			s.config.Logger.Error("the admin listener has failed", "error", err)
 		}
 	})

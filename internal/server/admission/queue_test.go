@@ -126,8 +126,7 @@ func TestRetryKeepsPositionAndPredictsGrant(t *testing.T) {
 	for class := range classCount {
 		for index := 49; index >= 0; index-- {
 			results[fmt.Sprint(class, index)] = f.Submit(
-				Request{SessionID: fmt.Sprint(class, index), Class: class},
-				f.now,
+				Request{SessionID: fmt.Sprint(class, index), Class: class}, f.now,
 			)
 		}
 	}
@@ -137,11 +136,7 @@ func TestRetryKeepsPositionAndPredictsGrant(t *testing.T) {
 	for position, sessionID := range order {
 		require.Equal(t, position, results[sessionID].Position, sessionID)
 		require.InDelta(
-			t,
-			f.grantTimes[position].Sub(start).Seconds(),
-			results[sessionID].Estimate.Seconds(),
-			0.05,
-			sessionID,
+			t, f.grantTimes[position].Sub(start).Seconds(), results[sessionID].Estimate.Seconds(), 0.05, sessionID,
 		)
 	}
 }

@@ -50,9 +50,7 @@ func (c *config) defineCommonSettings() {
 		"node-cert",
 		"",
 		set.ParsePath,
-		"PEM `FILE` with the certificate for other nodes and the admin listener; it must name "+string(
-			c.role,
-		),
+		"PEM `FILE` with the certificate for other nodes and the admin listener; it must name "+string(c.role),
 	).MarkReloadable()
 	settings.Add(set, &c.nodeKeyPath, "node-key", "", set.ParsePath,
 		"PEM `FILE` with its private key (default: the file of node-cert)").
@@ -61,12 +59,7 @@ func (c *config) defineCommonSettings() {
 		"PEM `FILE` with the authorities that sign node certificates").
 		MarkReloadable()
 	settings.Add(
-		set,
-		&c.insecureNodes,
-		"insecure-nodes",
-		"",
-		settings.ParseBool,
-		"use plain, unauthenticated TCP between nodes",
+		set, &c.insecureNodes, "insecure-nodes", "", settings.ParseBool, "use plain, unauthenticated TCP between nodes",
 	)
 	settings.Add(
 		set,
@@ -111,8 +104,7 @@ func requireTLSChoice(certificateName, certificatePath, insecureName string, isI
 	switch {
 	case certificatePath == "" && !isInsecure:
 		return fmt.Errorf(
-			"%s is required unless %s is set; 'galewright generate' creates certificates",
-			certificateName,
+			"%s is required unless %s is set; 'galewright generate' creates certificates", certificateName,
 			insecureName,
 		)
 	case certificatePath != "" && isInsecure:

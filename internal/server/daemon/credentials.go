@@ -53,8 +53,7 @@ func (c *config) readIdentity() (err error) {
 	}
 	identity := &c.credentials.identity
 	if identity.Certificate, err = keys.ReadCertificate(
-		c.nodeCertificatePath,
-		cmp.Or(c.nodeKeyPath, c.nodeCertificatePath),
+		c.nodeCertificatePath, cmp.Or(c.nodeKeyPath, c.nodeCertificatePath),
 	); err != nil {
 		return fmt.Errorf("node-cert: %w", err)
 	}
@@ -72,8 +71,7 @@ func (c *config) readPublicCertificate() (err error) {
 		return nil
 	}
 	if c.credentials.publicCertificate, err = keys.ReadCertificate(
-		c.tlsCertificatePath,
-		cmp.Or(c.tlsKeyPath, c.tlsCertificatePath),
+		c.tlsCertificatePath, cmp.Or(c.tlsKeyPath, c.tlsCertificatePath),
 	); err != nil {
 		return fmt.Errorf("tls-cert: %w", err)
 	}
@@ -105,11 +103,7 @@ func readSecrets(settingName string, paths []string, secrets *[]string) error {
 		}
 		if len(secret) < token.MinSecretBytes {
 			return fmt.Errorf(
-				"%s: %s has %d characters, the minimum is %d",
-				settingName,
-				path,
-				len(secret),
-				token.MinSecretBytes,
+				"%s: %s has %d characters, the minimum is %d", settingName, path, len(secret), token.MinSecretBytes,
 			)
 		}
 		*secrets = append(*secrets, secret)

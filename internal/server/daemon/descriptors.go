@@ -14,10 +14,7 @@ func (p *process) computeClientLimits() (maxSocketCount, maxConnectionCount int)
 	maxSocketCount = min(configuredCount, maxConnectionCount-reservedCount/4)
 	if maxSocketCount < configuredCount {
 		p.logger.Warn(
-			"the file descriptor limit lowers max-sockets",
-			"descriptor_limit",
-			descriptorLimit,
-			"max_sockets",
+			"the file descriptor limit lowers max-sockets", "descriptor_limit", descriptorLimit, "max_sockets",
 			maxSocketCount,
 		)
 	}

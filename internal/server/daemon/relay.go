@@ -179,8 +179,7 @@ func (p *process) runRelay(ctx context.Context) error {
 	defer cancel()
 	if server.Drain(drainContext) != nil {
 		p.logger.Warn(
-			"drain timed out; the remaining sessions will recover on other relays",
-			"paths",
+			"drain timed out; the remaining sessions will recover on other relays", "paths",
 			server.GetStats().PathCount,
 		)
 	}

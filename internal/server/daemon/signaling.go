@@ -59,11 +59,7 @@ func (c *config) defineSignalingSettings() {
 		"`FILE` of each secret that signs webhooks").
 		MarkReloadable()
 	settings.Add(
-		set,
-		&c.signaling.insecureClients,
-		"insecure-clients",
-		"",
-		settings.ParseBool,
+		set, &c.signaling.insecureClients, "insecure-clients", "", settings.ParseBool,
 		"serve peers without TLS, as behind a proxy that terminates it",
 	)
 }
@@ -106,11 +102,7 @@ func (s *signalingSettings) defineMembership(set *settings.Set) {
 		"`ID=HOST:PORT[@ZONE]` of each node's listen-mesh, including this node's").
 		MarkRequired()
 	settings.Add(
-		set,
-		&s.node.Bootstrap,
-		"bootstrap",
-		"",
-		settings.ParseBool,
+		set, &s.node.Bootstrap, "bootstrap", "", settings.ParseBool,
 		"create the cluster once every member confirms that it has no data",
 	)
 	settings.Add(
@@ -218,16 +210,10 @@ func (p *process) runSignaling(ctx context.Context) error {
 		return err
 	}
 	p.logger.Info(
-		"signaling node started",
-		"address",
-		p.initial.signaling.listen,
-		"fingerprint",
-		p.initial.computeFingerprint(),
+		"signaling node started", "address", p.initial.signaling.listen, "fingerprint", p.initial.computeFingerprint(),
 	)
 	p.reloadUntilStopped(
-		ctx,
-		node.Done(),
-		func(next *config) error { return tokenKeys.ReplaceKeys(next.credentials.tokenKeys...) },
+		ctx, node.Done(), func(next *config) error { return tokenKeys.ReplaceKeys(next.credentials.tokenKeys...) },
 	)
 	if err := node.Err(); err != nil {
 		return errors.Join(err, node.Close())

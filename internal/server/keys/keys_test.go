@@ -30,10 +30,7 @@ func newAuthority(t *testing.T, name string) *Authority {
 // newIdentity returns an identity that the first of trusted has issued.
 func newIdentity(t *testing.T, role Role, trusted ...*Authority) *Identity {
 	text, err := trusted[0].IssueCertificate(
-		"node",
-		[]string{string(role)},
-		x509.ExtKeyUsageClientAuth,
-		x509.ExtKeyUsageServerAuth,
+		"node", []string{string(role)}, x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth,
 	)
 	require.NoError(t, err)
 	path, identity := writeFile(t, text), new(Identity)
@@ -64,8 +61,7 @@ func runHandshake(t *testing.T, dialing, listening *Identity, isRelayListener bo
 		serverResult <- tls.Server(accepted, NewMutualTLS(func() *Identity { return listening })).Handshake()
 	}()
 	return errors.Join(
-		tls.Client(dialed, NewMutualTLS(func() *Identity { return dialing })).Handshake(),
-		<-serverResult,
+		tls.Client(dialed, NewMutualTLS(func() *Identity { return dialing })).Handshake(), <-serverResult,
 	)
 }
 

@@ -185,10 +185,7 @@ func (n *node) addCertificates() error {
 	n.files[authoritiesFile] = bundle
 	hosts := slices.Concat([]string{string(n.kind.Role), n.entry.Host, "localhost"}, n.group.CertificateNames)
 	n.files[nodeCertificateFile], err = issuer.IssueCertificate(
-		n.name,
-		hosts,
-		x509.ExtKeyUsageServerAuth,
-		x509.ExtKeyUsageClientAuth,
+		n.name, hosts, x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth,
 	)
 	if err == nil && n.values["tls-cert"].Value == publicCertificateFile {
 		hosts = append([]string{n.entry.getPublicHost()}, n.group.CertificateNames...)

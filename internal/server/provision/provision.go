@@ -42,9 +42,7 @@ func Generate(clusterPath string) ([]string, error) {
 		nodesPath := filepath.Join(filepath.Dir(keyringPath), nodesDirectory)
 		if _, err := os.Stat(nodesPath); err == nil {
 			return nil, fmt.Errorf(
-				"%s is missing; restore it, or move %s away to create a cluster with new keys",
-				keyringPath,
-				nodesPath,
+				"%s is missing; restore it, or move %s away to create a cluster with new keys", keyringPath, nodesPath,
 			)
 		}
 		return generateKeyring()

@@ -76,10 +76,8 @@ func TestSecretsReachOnlyTheirUsers(t *testing.T) {
 	require.NoError(t, err)
 	for _, kind := range Kinds {
 		require.Equal(
-			t,
-			kind == kindRelayAdminKey,
-			strings.Contains(readFiles(t, "nodes/relay-1/*"), ring.Secrets[kind][0].Value),
-			kind,
+			t, kind == kindRelayAdminKey,
+			strings.Contains(readFiles(t, "nodes/relay-1/*"), ring.Secrets[kind][0].Value), kind,
 		)
 	}
 	_, authorityKey, _ := strings.Cut(ring.Secrets[kindAuthority][0].Value, "BEGIN PRIVATE KEY")

@@ -54,8 +54,7 @@ func (m *mutation) recordAttempt(command *PeerRequest, lastOldPathID uint32) {
 	for _, placement := range m.session.Placements {
 		if config := placement.Config; config.Id > lastOldPathID {
 			attempt.CreatedPaths = append(
-				attempt.CreatedPaths,
-				&CreatedPath{Id: config.Id, Kind: config.Kind, RelayId: config.RelayId},
+				attempt.CreatedPaths, &CreatedPath{Id: config.Id, Kind: config.Kind, RelayId: config.RelayId},
 			)
 		}
 	}
@@ -63,9 +62,8 @@ func (m *mutation) recordAttempt(command *PeerRequest, lastOldPathID uint32) {
 
 func (m *mutation) archiveNewestAttempt() {
 	attempt, history := m.getNewestAttempt(), m.session.AttemptHistory
-	if attempt.Epoch-m.session.countSkippedEpochs(
-		attempt.Epoch,
-	) >= MaxAttemptHistory { // Other epochs have one attempt.
+	// Each epoch that was not skipped has one attempt.
+	if attempt.Epoch-m.session.countSkippedEpochs(attempt.Epoch) >= MaxAttemptHistory {
 		_, oldestSize := protowire.ConsumeBytes(history)
 		history = history[oldestSize:]
 	}

@@ -28,8 +28,7 @@ func (m *mutation) registerInstance(command *RegisterInstance) Result {
 	}
 	if previous != nil {
 		replaced := slices.DeleteFunc(
-			previous.listInstances(),
-			func(old *wire.Instance) bool { return outranks(instance, old) },
+			previous.listInstances(), func(old *wire.Instance) bool { return outranks(instance, old) },
 		)
 		participant.Replaced = replaced[max(0, len(replaced)-maxReplacedCount):]
 		if previous.Peer.Instance.StoreId != instance.StoreId {

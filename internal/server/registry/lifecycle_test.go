@@ -28,10 +28,7 @@ func TestInstanceOrder(t *testing.T) {
 		{"replaced machine", &wire.Instance{Id: 13, StoreId: "other", StartCount: 1}, true},
 	} {
 		require.Equal(
-			t,
-			step.isReplaced,
-			f.registerInstance(field, step.instance) == wire.ErrorCode_INSTANCE_REPLACED,
-			step.name,
+			t, step.isReplaced, f.registerInstance(field, step.instance) == wire.ErrorCode_INSTANCE_REPLACED, step.name,
 		)
 	}
 	require.EqualValues(t, 5, f.getSession().GetPeer(field).Generation)
@@ -52,9 +49,7 @@ func TestIntentSurvivesRejoinAndOlderIntent(t *testing.T) {
 	f := newFixture(t)
 	f.requireApplied(field, registrytest.NewIntent(&wire.Intent{Generation: 1, Sequence: 2, Muted: true}))
 	require.Equal(
-		t,
-		wire.Result_STALE,
-		f.submitRequest(field, registrytest.NewIntent(&wire.Intent{Generation: 1, Sequence: 1})),
+		t, wire.Result_STALE, f.submitRequest(field, registrytest.NewIntent(&wire.Intent{Generation: 1, Sequence: 1})),
 	)
 	f.registerInstance(field, registrytest.NewInstance(3))
 	f.requireApplied(field, registrytest.NewJoin())

@@ -35,8 +35,7 @@ func TestEachChangeGivesOneEventThatStaysUntilAcknowledged(t *testing.T) {
 	restored := fixture{registry.New(), t}
 	require.NoError(t, restored.Restore(f.takeSnapshot()))
 	require.Equal(
-		t,
-		[]string{"1 SESSION_DEGRADED", "2 SESSION_RECOVERED", "3 TRANSFER_FINISHED", "4 SESSION_ENDED"},
+		t, []string{"1 SESSION_DEGRADED", "2 SESSION_RECOVERED", "3 TRANSFER_FINISHED", "4 SESSION_ENDED"},
 		restored.describeEvents(),
 	)
 	require.EqualValues(t, 2*wire.ChunkSize, restored.CopyOutbox().Events[2].SavedBytes)

@@ -83,8 +83,7 @@ func (m *mutation) dropPaths(matches func(*wire.Path) bool) {
 	isDropped := func(id uint32) bool { return grant.FindPath(wire.PathID(id)) == nil }
 	grant.Paths = slices.DeleteFunc(grant.Paths, matches)
 	m.session.Placements = slices.DeleteFunc(
-		m.session.Placements,
-		func(p *Placement) bool { return isDropped(p.Config.Id) },
+		m.session.Placements, func(p *Placement) bool { return isDropped(p.Config.Id) },
 	)
 	if isDropped(grant.ActivePath) {
 		grant.ActivePath = 0

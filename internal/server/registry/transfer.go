@@ -71,11 +71,8 @@ func checkSavedRanges(transfers map[uint64]*wire.Transfer, changes []*wire.Trans
 		for _, saved := range change.Saved {
 			if chunkCount := transfer.File.GetChunkCount(); saved.Start >= saved.End || saved.End > chunkCount {
 				return fmt.Errorf(
-					"transfer %d: range [%d, %d) is empty or exceeds the chunk count %d",
-					change.Id,
-					saved.Start,
-					saved.End,
-					chunkCount,
+					"transfer %d: range [%d, %d) is empty or exceeds the chunk count %d", change.Id, saved.Start,
+					saved.End, chunkCount,
 				)
 			}
 			if rangeCount++; rangeCount > maxSavedRangeCount {
@@ -170,8 +167,7 @@ func (m *mutation) pruneTransfers() {
 		return
 	}
 	finished := slices.DeleteFunc(
-		slices.Clone(m.session.Transfers),
-		func(t *wire.Transfer) bool { return !t.State.IsTerminal() },
+		slices.Clone(m.session.Transfers), func(t *wire.Transfer) bool { return !t.State.IsTerminal() },
 	)
 	excessCount, excessSize := len(finished)-MaxFinishedTransferCount, -maxFinishedOfferSize
 	for _, transfer := range finished {

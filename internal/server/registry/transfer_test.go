@@ -82,8 +82,7 @@ func TestRangePastEndOfFileRejectsWholeRequest(t *testing.T) {
 	f := newFixture(t)
 	f.requireApplied(field, registrytest.NewChanges(registrytest.NewOffer(1)))
 	request := registrytest.NewChanges(
-		registrytest.NewSave(1, 0, 1),
-		registrytest.NewSave(1, 2, registrytest.ChunkCount+1),
+		registrytest.NewSave(1, 0, 1), registrytest.NewSave(1, 2, registrytest.ChunkCount+1),
 	)
 	require.Equal(t, wire.Result_INVALID, f.submitRequest(expert, request))
 	require.Empty(t, f.getSession().Transfers[0].Saved)

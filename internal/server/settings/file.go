@@ -74,10 +74,7 @@ func (v *Values) UnmarshalYAML(node *yaml.Node) error {
 		name := strings.ReplaceAll(strings.ToLower(key), "_", "-")
 		if other, isDuplicate := (*v)[name]; isDuplicate {
 			return fmt.Errorf(
-				"lines %d and %d both set %s",
-				min(other.Line, value.Line),
-				max(other.Line, value.Line),
-				name,
+				"lines %d and %d both set %s", min(other.Line, value.Line), max(other.Line, value.Line), name,
 			)
 		}
 		(*v)[name] = resolveAliases(value)

@@ -87,13 +87,10 @@ func ParseOptionalAddress(text string) (string, error) {
 // NewURLParser returns a parser of URLs that have a host and one of schemes.
 func NewURLParser(schemes ...string) func(string) (string, error) {
 	return func(text string) (string, error) {
-		if parsed, err := url.Parse(
-			text,
-		); err != nil || parsed.Hostname() == "" ||
-			!slices.Contains(schemes, parsed.Scheme) {
+		parsed, err := url.Parse(text)
+		if err != nil || parsed.Hostname() == "" || !slices.Contains(schemes, parsed.Scheme) {
 			return "", fmt.Errorf(
-				"expected a URL that starts with %s:// and has a host",
-				strings.Join(schemes, ":// or "),
+				"expected a URL that starts with %s:// and has a host", strings.Join(schemes, ":// or "),
 			)
 		}
 		return text, nil

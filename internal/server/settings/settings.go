@@ -55,11 +55,7 @@ func Add[T any](s *Set, target *T, name, defaultText string, parse func(string) 
 
 // AddList defines a setting that takes a repeated flag, comma-separated text or a YAML list.
 func AddList[T any](
-	s *Set,
-	target *[]T,
-	name, defaultText string,
-	parse func(string) (T, error),
-	usage string,
+	s *Set, target *[]T, name, defaultText string, parse func(string) (T, error), usage string,
 ) *Setting {
 	setting := Add(s, target, name, defaultText, func(text string) ([]T, error) {
 		element, err := parse(text)
@@ -166,9 +162,7 @@ func (s *Setting) parseInput(selected input) error {
 	}
 	if s.isRequired && len(s.texts) == 0 {
 		return fmt.Errorf(
-			"%[1]s is required: set --%[1]s, %[2]s, or that key in the --config file",
-			s.name,
-			GetVariableName(s.name),
+			"%[1]s is required: set --%[1]s, %[2]s, or that key in the --config file", s.name, GetVariableName(s.name),
 		)
 	}
 	for _, text := range s.texts {

@@ -81,9 +81,7 @@ func (n *Node) callSession(ctx context.Context, operation nodewire.Operation, id
 		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
 	result, err := n.callShard(
-		ctx,
-		nodewire.GetShard(id, n.config.ShardCount),
-		&nodewire.Call{Operation: operation, SessionId: id},
+		ctx, nodewire.GetShard(id, n.config.ShardCount), &nodewire.Call{Operation: operation, SessionId: id},
 	)
 	if err == nil && result.Session == nil {
 		err = fmt.Errorf("%w: %s", ErrSessionNotFound, id)
@@ -96,10 +94,7 @@ func (n *Node) ListSessions(ctx context.Context, options ListOptions) (SessionPa
 	limit := cmp.Or(options.Limit, defaultPageSize)
 	if limit < 1 || limit > MaxPageSize {
 		return SessionPage{}, fmt.Errorf(
-			"%w: the limit is %d, expected 1 to %d",
-			ErrInvalidArgument,
-			limit,
-			MaxPageSize,
+			"%w: the limit is %d, expected 1 to %d", ErrInvalidArgument, limit, MaxPageSize,
 		)
 	}
 	// One extra session per shard shows whether another page follows.

@@ -57,9 +57,7 @@ func (t *callTable) deliverResult(result *nodewire.CallResult) {
 }
 
 func (n *Node) callShard(
-	ctx context.Context,
-	shard replication.ShardID,
-	call *nodewire.Call,
+	ctx context.Context, shard replication.ShardID, call *nodewire.Call,
 ) (*nodewire.CallResult, error) {
 	retryInterval := callRetryInterval
 	if call.Operation == nodewire.Operation_BACK_UP_SHARD {

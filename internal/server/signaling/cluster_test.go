@@ -153,8 +153,7 @@ func TestReservationFollowsSessionAcrossRelays(t *testing.T) {
 	cluster := signalingtest.Start(t, 1)
 	waitForPathCount := func(server *relay.Server, expected int) {
 		testsupport.WaitUntil(
-			t,
-			fmt.Sprintf("the relay has %d paths", expected),
+			t, fmt.Sprintf("the relay has %d paths", expected),
 			func() bool { return server.GetStats().PathCount == expected },
 		)
 	}

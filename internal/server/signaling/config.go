@@ -86,9 +86,7 @@ func (c *Config) validate() error {
 		return fmt.Errorf("the shard count is %d, expected 1 to %d", c.ShardCount, core.MaxShardCount)
 	case c.MaxSocketCount < 0 || c.ResumeRate < 0:
 		return fmt.Errorf(
-			"the socket limit %d and the resume rate %d must not be negative",
-			c.MaxSocketCount,
-			c.ResumeRate,
+			"the socket limit %d and the resume rate %d must not be negative", c.MaxSocketCount, c.ResumeRate,
 		)
 	case !slices.ContainsFunc(c.Members, func(member replication.Member) bool { return member.ID == c.ID }):
 		return fmt.Errorf("the member list lacks this node's ID %d", c.ID)

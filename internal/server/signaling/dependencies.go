@@ -22,9 +22,7 @@ type leaderDependencies struct {
 }
 
 func (d *leaderDependencies) AcquireShard(
-	shard replication.ShardID,
-	term uint64,
-	reservations []pool.Reservation,
+	shard replication.ShardID, term uint64, reservations []pool.Reservation,
 ) leader.Reservations {
 	confirm := func(ctx context.Context) error { return d.confirmTerm(ctx, shard, term) }
 	return d.Pool.AcquireShard(pool.Leadership{Shard: uint32(shard), Term: term, Confirm: confirm}, reservations)

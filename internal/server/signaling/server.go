@@ -21,16 +21,13 @@ const endpointRelayCount = 3
 // servePeers accepts any origin: the credential is the token in the hello, never a cookie.
 func (n *Node) servePeers() {
 	n.sockets.Serve(n.ctx, wsloop.ServerConfig{
-		Listener:  n.config.ClientListener,
-		TLS:       n.config.ClientTLS,
-		Path:      wire.SocketPath,
-		Documents: map[string]func(*http.Request) []byte{wire.EndpointsPath: n.encodeEndpoints},
-		MaxConnectionCount: cmp.Or(
-			n.config.MaxConnectionCount,
-			math.MaxInt,
-		),
-		Open:   n.openSocket,
-		Logger: n.config.Logger,
+		Listener:           n.config.ClientListener,
+		TLS:                n.config.ClientTLS,
+		Path:               wire.SocketPath,
+		Documents:          map[string]func(*http.Request) []byte{wire.EndpointsPath: n.encodeEndpoints},
+		MaxConnectionCount: cmp.Or(n.config.MaxConnectionCount, math.MaxInt),
+		Open:               n.openSocket,
+		Logger:             n.config.Logger,
 	})
 }
 

@@ -30,10 +30,7 @@ func (d *acknowledgementDelayer) advanceTime(now time.Time) {
 	for d.now = now; len(d.reads) > 0 && now.Sub(d.reads[0].readAt) >= maxAcknowledgementDelay; d.reads = d.reads[1:] {
 		if stream := d.reads[0].stream; !stream.isClosed {
 			_ = unix.SetsockoptInt(
-				stream.descriptor,
-				unix.IPPROTO_TCP,
-				unix.TCP_QUICKACK,
-				0,
+				stream.descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0,
 			) // A failure costs one packet.
 		}
 	}

@@ -19,8 +19,7 @@ func decodeInChunks(input []byte, chunkSize int) (payloads []string, err error) 
 	d := decoder{state: ws.StateServerSide, maxMessageSize: decoderLimit}
 	for chunk := range slices.Chunk(slices.Clone(input), chunkSize) {
 		if err = d.decodeFrames(
-			chunk,
-			func(_ ws.OpCode, payload []byte) { payloads = append(payloads, string(payload)) },
+			chunk, func(_ ws.OpCode, payload []byte) { payloads = append(payloads, string(payload)) },
 		); err != nil {
 			break
 		}

@@ -32,13 +32,7 @@ func (p *poller) visitReady(visit func(*Conn)) (isDrained bool) {
 	p.acknowledgements.advanceTime(time.Now())
 	// After an error, count is -1 and the next round retries.
 	count, _, _ := unix.RawSyscall6(
-		unix.SYS_EPOLL_PWAIT,
-		uintptr(p.descriptor),
-		uintptr(unsafe.Pointer(&p.events)),
-		maxEventCount,
-		0,
-		0,
-		0,
+		unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)), maxEventCount, 0, 0, 0,
 	)
 	for index := range int(count) {
 		visit(p.owners[p.events[index].Fd])

@@ -94,10 +94,7 @@ func (s *server) upgradeConnection(ctx context.Context, conn net.Conn) (*Conn, e
 	}
 	base.Conn = conn
 	return s.group.adoptSocket(
-		base,
-		secured,
-		ws.StateServerSide,
-		func(c *Conn) Handler { return countedHandler{s.Open(c), s.connections} },
+		base, secured, ws.StateServerSide, func(c *Conn) Handler { return countedHandler{s.Open(c), s.connections} },
 	)
 }
 

@@ -54,10 +54,7 @@ func runOnEachTransport(t *testing.T, test func(*fixture)) {
 			require.NoError(t, err)
 			f := &fixture{T: t, group: group, url: "ws://", opened: make(chan *recordedSocket, 4)}
 			config := ServerConfig{
-				Listener: testsupport.Listen(
-					t,
-					"127.0.0.1:0",
-				),
+				Listener:           testsupport.Listen(t, "127.0.0.1:0"),
 				Path:               "/path",
 				MaxConnectionCount: 2,
 				Open:               f.recordSocket,
@@ -91,9 +88,7 @@ func (f *fixture) dialClient(ctx context.Context, url string) (*websocket.Conn, 
 	transport := &http.Transport{TLSClientConfig: f.clientTLS}
 	f.Cleanup(transport.CloseIdleConnections)
 	client, response, err := websocket.Dial(
-		ctx,
-		url,
-		&websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}},
+		ctx, url, &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}},
 	)
 	if response != nil && response.Body != nil {
 		response.Body.Close()

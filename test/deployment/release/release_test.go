@@ -65,9 +65,7 @@ func (w *workspace) publishModule() {
 		w.runCommand("git", append(options, arguments...)...)
 	}
 	proxies := fmt.Sprintf(
-		"file://%s/cache/download,%s",
-		w.runCommand("go", "env", "GOMODCACHE"),
-		w.runCommand("go", "env", "GOPROXY"),
+		"file://%s/cache/download,%s", w.runCommand("go", "env", "GOMODCACHE"), w.runCommand("go", "env", "GOPROXY"),
 	)
 	w.environment = append(
 		w.environment,

@@ -40,10 +40,8 @@ func (r *Receiver) SegmentReceived(now time.Duration, path wire.PathID, encoded 
 	}
 	chunk := transfer.partials[segment.chunkIndex]
 	if chunk == nil {
-		if isDuplicate := transfer.complete.Contains(
-			segment.chunkIndex,
-		); isDuplicate ||
-			r.partialSize >= maxPartialSize {
+		isDuplicate := transfer.complete.Contains(segment.chunkIndex)
+		if isDuplicate || r.partialSize >= maxPartialSize {
 			return isDuplicate, nil
 		}
 		chunk = r.addPartial(transfer, segment.chunkIndex)

@@ -82,8 +82,7 @@ func (f *file) findIntactChunks() (intact wire.Ranges, err error) {
 
 // filterIntactChunks returns, and passes to visit, the candidates that match their stored digest.
 func (f *file) filterIntactChunks(
-	candidates wire.Ranges,
-	visit func(uint32, []byte, [sha256.Size]byte) error,
+	candidates wire.Ranges, visit func(uint32, []byte, [sha256.Size]byte) error,
 ) (wire.Ranges, error) {
 	digests := make([]byte, f.info.GetChunkCount()*sha256.Size)
 	if _, err := f.partial.ReadAt(digests, f.getDigestOffset(0)); err != nil && !errors.Is(err, io.EOF) {

@@ -117,8 +117,7 @@ func (s *Store) takeOverSession(directory string) (identity, error) {
 	}
 	next := identity{storeID: current.storeID, startCount: current.startCount + 1}
 	if err := s.files.Rename(
-		filepath.Join(directory, current.String()),
-		filepath.Join(directory, next.String()),
+		filepath.Join(directory, current.String()), filepath.Join(directory, next.String()),
 	); err != nil {
 		return identity{}, err
 	}

@@ -115,15 +115,8 @@ func TestConcurrentInstancesGetOneStoreIDAndDistinctStartCounts(t *testing.T) {
 	var group sync.WaitGroup
 	for index := range storeIDs {
 		group.Go(func() {
-			if session, err := chunkstore.New(
-				directory,
-			).OpenSession(
-				"session",
-				wire.Role_FIELD,
-			); assert.NoError(
-				t,
-				err,
-			) {
+			session, err := chunkstore.New(directory).OpenSession("session", wire.Role_FIELD)
+			if assert.NoError(t, err) {
 				storeIDs[index], startCounts[index] = session.GetIdentity()
 			}
 		})

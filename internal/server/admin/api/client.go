@@ -105,9 +105,7 @@ func (c *Client) sendRequest(ctx context.Context, method, target string, body []
 		return failure
 	}
 	return fmt.Errorf(
-		"%s %s: status %d without an API error; expected the admin listener of a signaling node",
-		method,
-		target,
+		"%s %s: status %d without an API error; expected the admin listener of a signaling node", method, target,
 		response.StatusCode,
 	)
 }

@@ -55,8 +55,7 @@ func (c *Client) RemoveNode(ctx context.Context, idText string) (Cluster, error)
 	}
 	// A removed node receives no further updates, so its own view never settles.
 	return c.waitForCluster(
-		ctx,
-		"the remaining nodes are balanced",
+		ctx, "the remaining nodes are balanced",
 		func(cluster Cluster) bool { return cluster.Node == id || cluster.isSettled() },
 	)
 }
@@ -69,8 +68,7 @@ func (c *Client) ReplaceNode(ctx context.Context, oldIDText, newIDText string, m
 	}
 	if newID, _ := ParseNodeID(newIDText); newID == oldID {
 		return Cluster{}, NewError(
-			CodeInvalidArgument,
-			"both node IDs are %d; a node that starts under an existing ID needs no command",
+			CodeInvalidArgument, "both node IDs are %d; a node that starts under an existing ID needs no command",
 			oldID,
 		)
 	}
@@ -141,19 +139,15 @@ func (c *Client) changeMember(ctx context.Context, method, idText string, body a
 func (c *Client) retryChange(ctx context.Context, method, path string, body any) error {
 	for {
 		_, err := Call[struct{}](ctx, c, method, path, body)
-		if failure, isResponse := errors.AsType[*Error](
-			err,
-		); !isResponse || !failure.isRetryable() ||
-			!waitForNextPoll(ctx) {
+		failure, isResponse := errors.AsType[*Error](err)
+		if !isResponse || !failure.isRetryable() || !waitForNextPoll(ctx) {
 			return err
 		}
 	}
 }
 
 func (c *Client) waitForCluster(
-	ctx context.Context,
-	condition string,
-	isSatisfied func(Cluster) bool,
+	ctx context.Context, condition string, isSatisfied func(Cluster) bool,
 ) (Cluster, error) {
 	for {
 		cluster, err := c.InspectCluster(ctx)
@@ -162,9 +156,7 @@ func (c *Client) waitForCluster(
 		}
 		if !waitForNextPoll(ctx) {
 			return cluster, fmt.Errorf(
-				"the change continues; stopped waiting until %s: %w",
-				condition,
-				cmp.Or(err, ctx.Err()),
+				"the change continues; stopped waiting until %s: %w", condition, cmp.Or(err, ctx.Err()),
 			)
 		}
 	}

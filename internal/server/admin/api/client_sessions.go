@@ -20,10 +20,7 @@ func GenerateSessionID() string { return strings.ToLower(rand.Text()) }
 
 // CallSession is [Call] for a session or, if subresource starts with a slash, a part of it.
 func CallSession[Result any](
-	ctx context.Context,
-	client *Client,
-	method, id, subresource string,
-	body any,
+	ctx context.Context, client *Client, method, id, subresource string, body any,
 ) (result Result, err error) {
 	if err := token.ValidateSessionID(id); err != nil {
 		return result, NewError(CodeInvalidArgument, "%v", err)

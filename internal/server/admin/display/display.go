@@ -147,17 +147,8 @@ func WriteCluster(output io.Writer, cluster api.Cluster) error {
 		t.addHeader("NODE ADDRESS ZONE REACHABLE LEAVING LEADERS REPLICAS SOCKETS READY DRAINING DUPLICATED")
 		for _, node := range cluster.Nodes {
 			t.addRow(
-				node.ID,
-				node.Address,
-				node.Zone,
-				node.Reachable,
-				node.Leaving,
-				node.LeaderCount,
-				node.ReplicaCount,
-				node.SocketCount,
-				node.Ready,
-				node.Draining,
-				node.Duplicated,
+				node.ID, node.Address, node.Zone, node.Reachable, node.Leaving, node.LeaderCount, node.ReplicaCount,
+				node.SocketCount, node.Ready, node.Draining, node.Duplicated,
 			)
 		}
 		t.addHeader("SHARD LEADER TERM VOTERS LEARNERS SESSIONS")

@@ -60,9 +60,7 @@ func (h *Handler) inspectCluster(request *http.Request) (any, error) {
 
 func convertNode(member replication.Member, status replication.Status, stats *signaling.Stats) api.SignalingNode {
 	node := api.SignalingNode{
-		ID: uint64(
-			member.ID,
-		),
+		ID:          uint64(member.ID),
 		Member:      api.Member{Address: member.Address, Zone: member.Zone},
 		URL:         signaling.GetClientURL(member),
 		Reachable:   stats != nil,
@@ -117,14 +115,9 @@ func (h *Handler) removeNode(request *http.Request) (any, error) {
 		return nil, err
 	}
 	if err = h.config.Node.GetReplication().
-		RemoveMember(request.Context(), replication.NodeID(id)); errors.Is(
-		err,
-		context.DeadlineExceeded,
-	) {
+		RemoveMember(request.Context(), replication.NodeID(id)); errors.Is(err, context.DeadlineExceeded) {
 		err = api.NewError(
-			api.CodeUnavailable,
-			"node %d is still a member after %v; a removal that has begun continues",
-			id,
+			api.CodeUnavailable, "node %d is still a member after %v; a removal that has begun continues", id,
 			api.RequestTimeout,
 		)
 	}
@@ -139,8 +132,7 @@ func (h *Handler) setNodeDraining(request *http.Request) (any, error) {
 	ctx, target, isDraining := request.Context(), replication.NodeID(id), request.Method == http.MethodPut
 	members := h.config.Node.GetReplication().ListMembers()
 	others := slices.DeleteFunc(
-		slices.Clone(members),
-		func(member replication.Member) bool { return member.ID == target },
+		slices.Clone(members), func(member replication.Member) bool { return member.ID == target },
 	)
 	if len(others) == len(members) {
 		return nil, api.NewError(api.CodeNotFound, "node %d is not a member", id)
@@ -155,10 +147,7 @@ func (h *Handler) setDraining(request *http.Request) (any, error) {
 	relays, id := h.config.Node.GetRelayPool(), request.PathValue("id")
 	if _, isKnown := relays.GetStatus(id); !isKnown {
 		return nil, api.NewError(
-			api.CodeNotFound,
-			"no relay with the ID %q has connected to node %d",
-			id,
-			h.config.NodeID,
+			api.CodeNotFound, "no relay with the ID %q has connected to node %d", id, h.config.NodeID,
 		)
 	}
 	return emptyResponse(http.StatusAccepted), relays.SetDraining(id, request.Method == http.MethodPut)

@@ -13,13 +13,11 @@ import (
 
 func convertSummary(summary *signaling.SessionSummary) api.SessionSummary {
 	converted := api.SessionSummary{
-		ID:     summary.Id,
-		Status: api.FormatEnum(summary.Status),
-		Reason: api.FormatEnum(summary.Reason),
-		Epoch:  summary.Epoch,
-		Step: api.FormatEnum(
-			summary.Step,
-		),
+		ID:            summary.Id,
+		Status:        api.FormatEnum(summary.Status),
+		Reason:        api.FormatEnum(summary.Reason),
+		Epoch:         summary.Epoch,
+		Step:          api.FormatEnum(summary.Step),
 		PathKind:      api.FormatEnum(summary.ActivePathKind),
 		CreatedAt:     convertTime(summary.CreatedAtMs),
 		FieldSubject:  summary.FieldSubject,
@@ -69,8 +67,7 @@ func convertSession(detail *signaling.SessionDetail) api.Session {
 		TransferList:   api.TransferList{Transfers: convertTransfers(state)},
 		FreezeList:     api.FreezeList{Freezes: convertFreezes(detail)},
 		Peers: mapSlice(
-			detail.Peers,
-			func(presence *nodewire.PeerPresence) api.Peer { return convertPeer(state, presence) },
+			detail.Peers, func(presence *nodewire.PeerPresence) api.Peer { return convertPeer(state, presence) },
 		),
 		Paths: mapSlice(state.Grant.Paths, func(path *wire.Path) api.Path { return convertPath(state, path) }),
 	}
@@ -79,9 +76,7 @@ func convertSession(detail *signaling.SessionDetail) api.Session {
 func convertPeer(state *registry.Session, presence *nodewire.PeerPresence) api.Peer {
 	registered := state.GetPeer(presence.Role)
 	peer := api.Peer{
-		Role: api.FormatEnum(
-			presence.Role,
-		),
+		Role:        api.FormatEnum(presence.Role),
 		Reachable:   presence.Reachable,
 		Node:        presence.Gateway,
 		Generation:  registered.GetGeneration(),
@@ -104,12 +99,10 @@ func convertPath(state *registry.Session, path *wire.Path) api.Path {
 
 func convertAttempt(attempt *registry.Attempt) api.Attempt {
 	return api.Attempt{
-		Epoch:   attempt.Epoch,
-		Step:    api.FormatEnum(attempt.Step),
-		Outcome: api.FormatEnum(attempt.Outcome),
-		Reason: api.FormatEnum(
-			attempt.Reason,
-		),
+		Epoch:         attempt.Epoch,
+		Step:          api.FormatEnum(attempt.Step),
+		Outcome:       api.FormatEnum(attempt.Outcome),
+		Reason:        api.FormatEnum(attempt.Reason),
 		Evidence:      api.FormatEnum(attempt.Evidence),
 		Requester:     api.FormatEnum(attempt.Requester),
 		StartedAt:     convertTime(attempt.StartedAtMs),

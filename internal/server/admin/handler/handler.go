@@ -109,14 +109,7 @@ func (h *Handler) serveOperation(writer http.ResponseWriter, request *http.Reque
 	body, err := operation(h, request.WithContext(ctx))
 	if request.Method != http.MethodGet {
 		h.config.Logger.Info(
-			"API request",
-			"method",
-			request.Method,
-			"path",
-			request.URL.Path,
-			"remote",
-			request.RemoteAddr,
-			"error",
+			"API request", "method", request.Method, "path", request.URL.Path, "remote", request.RemoteAddr, "error",
 			err,
 		)
 	}

@@ -83,8 +83,7 @@ func (h *history) listSamplesAfter(after time.Time) []api.Sample {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return slices.DeleteFunc(
-		append([]api.Sample{}, h.samples...),
-		func(sample api.Sample) bool { return !sample.Time.After(after) },
+		append([]api.Sample{}, h.samples...), func(sample api.Sample) bool { return !sample.Time.After(after) },
 	)
 }
 

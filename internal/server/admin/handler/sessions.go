@@ -60,10 +60,7 @@ func (h *Handler) issueToken(id string, role token.Role, subject string, request
 	seconds := *cmp.Or(requestedSeconds, new(int64(api.DefaultTokenLifetimeSeconds)))
 	if seconds < 1 || seconds > maxTokenLifetimeSeconds {
 		return api.Token{}, api.NewError(
-			api.CodeInvalidArgument,
-			"the token lifetime is %d s, expected 1 to %d",
-			seconds,
-			maxTokenLifetimeSeconds,
+			api.CodeInvalidArgument, "the token lifetime is %d s, expected 1 to %d", seconds, maxTokenLifetimeSeconds,
 		)
 	}
 	if len(subject) > token.MaxSubjectBytes {
@@ -92,10 +89,7 @@ func parseListOptions(query url.Values) (options signaling.ListOptions, err erro
 	if text := query.Get("limit"); text != "" {
 		if options.Limit, err = strconv.Atoi(text); err != nil || options.Limit == 0 {
 			return options, api.NewError(
-				api.CodeInvalidArgument,
-				"the limit is %q, expected 1 to %d",
-				text,
-				signaling.MaxPageSize,
+				api.CodeInvalidArgument, "the limit is %q, expected 1 to %d", text, signaling.MaxPageSize,
 			)
 		}
 	}
@@ -120,10 +114,7 @@ func parseFreezeOptions(query url.Values, options *signaling.ListOptions) error 
 	minFreezeMs, err := strconv.ParseUint(text, 10, 32)
 	if err != nil {
 		return api.NewError(
-			api.CodeInvalidArgument,
-			"min_freeze_ms is %q, expected 0 to %d",
-			text,
-			uint32(math.MaxUint32),
+			api.CodeInvalidArgument, "min_freeze_ms is %q, expected 0 to %d", text, uint32(math.MaxUint32),
 		)
 	}
 	options.MinFreeze = time.Duration(minFreezeMs) * time.Millisecond

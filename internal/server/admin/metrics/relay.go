@@ -8,9 +8,7 @@ func NewRelayCollector(server *relay.Server, egressLimit int64) Collector {
 		stats := server.GetStats()
 		w.WriteBool("relay_draining", "Whether the relay is draining.", stats.Draining)
 		w.WriteGauge(
-			"relay_control_connections",
-			"Signaling nodes connected to the relay.",
-			float64(stats.ControlConnections),
+			"relay_control_connections", "Signaling nodes connected to the relay.", float64(stats.ControlConnections),
 		)
 		w.WriteGauge("relay_paths", "Reserved paths.", float64(stats.PathCount))
 		w.WriteGauge("relay_allocations", "Open TURN allocations.", float64(stats.AllocationCount))
@@ -19,13 +17,11 @@ func NewRelayCollector(server *relay.Server, egressLimit int64) Collector {
 		w.WriteCounter("relay_forwarded_bytes_total", "Bytes forwarded.", stats.ForwardedBytes)
 		w.WriteCounter("relay_created_allocations_total", "Allocations created.", stats.AllocationsCreated)
 		w.WriteCounter(
-			"relay_refused_allocations_total",
-			"Allocations refused by a quota or the port range.",
+			"relay_refused_allocations_total", "Allocations refused by a quota or the port range.",
 			stats.AllocationsRefused,
 		)
 		w.WriteCounter(
-			"relay_authentication_failures_total",
-			"Requests with wrong, stale or unreserved credentials.",
+			"relay_authentication_failures_total", "Requests with wrong, stale or unreserved credentials.",
 			stats.AuthenticationFailures,
 		)
 		w.WriteCounter("relay_migrations_total", "Sources permitted by a connectivity check.", stats.Migrations)

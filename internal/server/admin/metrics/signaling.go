@@ -31,28 +31,19 @@ func NewSignalingCollector(node *signaling.Node) Collector {
 func (w Writer) writeLeaderStats(stats *nodewire.LeaderStats) {
 	for status, count := range stats.StatusCounts {
 		w.WriteGauge(
-			"sessions",
-			"Sessions in the shards that this node leads.",
-			float64(count),
-			"status",
+			"sessions", "Sessions in the shards that this node leads.", float64(count), "status",
 			api.FormatStatus(status),
 		)
 	}
 	for step := wire.Step_WAIT; step <= wire.Step_REJOIN; step++ {
 		w.WriteCounter(
-			"attempts_total",
-			"Attempts begun. A first join counts as a rejoin.",
-			stats.Attempts[step],
-			"step",
+			"attempts_total", "Attempts begun. A first join counts as a rejoin.", stats.Attempts[step], "step",
 			api.FormatEnum(step),
 		)
 	}
 	for class, depth := range stats.ClassQueueDepths {
 		w.WriteGauge(
-			"admission_queue_depth",
-			"Queued sessions; 0 except on the admission leader.",
-			float64(depth),
-			"class",
+			"admission_queue_depth", "Queued sessions; 0 except on the admission leader.", float64(depth), "class",
 			api.FormatClass(class),
 		)
 	}
@@ -60,9 +51,7 @@ func (w Writer) writeLeaderStats(stats *nodewire.LeaderStats) {
 		float64(stats.LargestShardSize))
 	w.WriteCounter("admissions_total", "Admissions granted by this node.", stats.Admissions)
 	w.WriteCounter(
-		"admission_refusals_total",
-		"Requests refused because the admission queue was full.",
-		stats.AdmissionRefusals,
+		"admission_refusals_total", "Requests refused because the admission queue was full.", stats.AdmissionRefusals,
 	)
 	w.writeFreezes(api.FreezeRecovered, stats.RecoveredFreezes)
 	w.writeFreezes(api.FreezeUnfinished, stats.UnfinishedFreezes)
@@ -86,8 +75,7 @@ func (w Writer) writeGatewayStats(stats *nodewire.GatewayStats) {
 	w.WriteCounter("gateway_resumes_total", "Accepted hellos.", stats.Resumes)
 	w.WriteCounter("gateway_messages_total", "Messages received from peers.", stats.ReceivedMessages)
 	w.WriteCounter(
-		"gateway_unavailable_replies_total",
-		"Requests that no shard leader answered in time.",
+		"gateway_unavailable_replies_total", "Requests that no shard leader answered in time.",
 		stats.UnavailableReplies,
 	)
 	for cause, count := range map[string]uint64{"overload": stats.OverloadErrors, "protocol": stats.ProtocolErrors} {
@@ -98,28 +86,21 @@ func (w Writer) writeGatewayStats(stats *nodewire.GatewayStats) {
 func (w Writer) writeReplicationStatus(status replication.Status) {
 	w.WriteBool("registry_balanced", "Whether all replicas and leaders are on their assigned nodes.", status.Balanced)
 	w.WriteBool(
-		"registry_disk_slow",
-		"Whether this node declines leadership because its syncs are slow.",
-		status.DiskSlow,
+		"registry_disk_slow", "Whether this node declines leadership because its syncs are slow.", status.DiskSlow,
 	)
 	w.WriteGauge("registry_members", "Signaling nodes in the member list.", float64(len(status.Members)))
 	w.WriteGauge(
-		"registry_unreachable_members",
-		"Members without two-way contact with this node.",
+		"registry_unreachable_members", "Members without two-way contact with this node.",
 		float64(len(status.Unreachable)),
 	)
 	w.WriteGauge("registry_duplicate_ids", "Members whose ID two running nodes use.", float64(len(status.Duplicates)))
 	w.WriteCounter(
-		"registry_applied_commands_total",
-		"Commands applied by this node's replicas.",
-		status.AppliedCommands,
+		"registry_applied_commands_total", "Commands applied by this node's replicas.", status.AppliedCommands,
 	)
 	w.WriteCounter("registry_syncs_total", "Syncs of the log.", status.Syncs)
 	w.WriteCounter("registry_written_bytes_total", "Bytes synced to the log.", status.WrittenBytes)
 	w.WriteCounter(
-		"registry_election_timeouts_total",
-		"Pre-votes started because no leader was heard.",
-		status.ElectionTimeouts,
+		"registry_election_timeouts_total", "Pre-votes started because no leader was heard.", status.ElectionTimeouts,
 	)
 	w.WriteCounter("registry_elections_total", "Votes started to replace a leader.", status.Elections)
 	roleCounts, leaderlessCount := map[core.Role]float64{}, 0.0
@@ -130,11 +111,8 @@ func (w Writer) writeReplicationStatus(status replication.Status) {
 		}
 		if shard.Role == core.RoleLeader || shard.Role == core.RoleFollower {
 			w.WriteGauge(
-				"registry_applied_index",
-				"Log index applied by the local replica.",
-				float64(shard.AppliedIndex),
-				"shard",
-				strconv.Itoa(index),
+				"registry_applied_index", "Log index applied by the local replica.", float64(shard.AppliedIndex),
+				"shard", strconv.Itoa(index),
 			)
 		}
 	}

@@ -211,19 +211,15 @@ func (d *Dispatcher) handleResult(result requestResult) {
 // WriteMetrics is the dispatcher's [metrics.Collector].
 func (d *Dispatcher) WriteMetrics(w metrics.Writer) {
 	w.WriteGauge(
-		"webhook_pending_events",
-		"Events in the outboxes of the shards that this node leads.",
+		"webhook_pending_events", "Events in the outboxes of the shards that this node leads.",
 		float64(d.pendingCount.Load()),
 	)
 	w.WriteCounter(
-		"webhook_evicted_events_total",
-		"Events deleted undelivered because their outbox was full.",
+		"webhook_evicted_events_total", "Events deleted undelivered because their outbox was full.",
 		d.evictedCount.Load(),
 	)
 	w.WriteCounter(
-		"webhook_expired_events_total",
-		"Events deleted undelivered after the delivery timeout.",
-		d.expiredCount.Load(),
+		"webhook_expired_events_total", "Events deleted undelivered after the delivery timeout.", d.expiredCount.Load(),
 	)
 	for result, count := range map[string]uint64{"success": d.successCount.Load(), "failure": d.failureCount.Load()} {
 		w.WriteCounter("webhook_requests_total", "Webhook requests.", count, "result", result)

@@ -35,8 +35,7 @@ func startFixture(t *testing.T, eventCount uint64, getStatus func(sequence uint6
 	f := &fixture{getStatus: getStatus, requestTimes: map[uint64][]time.Time{}}
 	for index := range eventCount {
 		f.outbox.Events = append(
-			f.outbox.Events,
-			&registry.Event{Sequence: index + 1, Kind: registry.EventKind_SESSION_ENDED},
+			f.outbox.Events, &registry.Event{Sequence: index + 1, Kind: registry.EventKind_SESSION_ENDED},
 		)
 	}
 	f.Dispatcher = NewDispatcher(
@@ -65,8 +64,7 @@ func (f *fixture) AcknowledgeEvents(_ replication.ShardID, sequences []uint64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.outbox.Events = slices.DeleteFunc(
-		f.outbox.Events,
-		func(event *registry.Event) bool { return slices.Contains(sequences, event.Sequence) },
+		f.outbox.Events, func(event *registry.Event) bool { return slices.Contains(sequences, event.Sequence) },
 	)
 }
 

@@ -46,10 +46,7 @@ func NewSigner(secrets []string) (Signer, error) {
 		key, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(secret, secretPrefix))
 		if err != nil || len(key) < minSecretBytes {
 			return nil, fmt.Errorf(
-				"webhook secret %d: expected %q and at least %d bytes in base64",
-				index+1,
-				secretPrefix,
-				minSecretBytes,
+				"webhook secret %d: expected %q and at least %d bytes in base64", index+1, secretPrefix, minSecretBytes,
 			)
 		}
 		if signer[index], err = standardwebhooks.NewWebhookRaw(key); err != nil {
@@ -77,10 +74,7 @@ func convertEvent(event *registry.Event) api.Event {
 	// The time separates clusters that reuse a session ID.
 	digest := sha256.Sum256(fmt.Appendf(nil, "%s/%d/%d", event.SessionId, event.Sequence, event.TimeMs))
 	converted := api.Event{
-		ID: fmt.Sprintf(
-			"evt_%x",
-			digest[:16],
-		),
+		ID:        fmt.Sprintf("evt_%x", digest[:16]),
 		Type:      strings.Replace(api.FormatEnum(event.Kind), "_", ".", 1),
 		Timestamp: time.UnixMilli(event.TimeMs).UTC(),
 		Data: api.EventData{

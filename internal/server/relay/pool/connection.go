@@ -65,13 +65,7 @@ func (p *Pool) serveConnection(ctx context.Context, socket net.Conn) {
 	// A duplicate redials without end, so runMaintenance logs it once.
 	if ctx.Err() == nil && !errors.Is(err, errDuplicateID) {
 		p.config.Logger.Warn(
-			"relay control connection ended",
-			"relay",
-			c.relayID,
-			"address",
-			socket.RemoteAddr(),
-			"error",
-			err,
+			"relay control connection ended", "relay", c.relayID, "address", socket.RemoteAddr(), "error", err,
 		)
 	}
 }

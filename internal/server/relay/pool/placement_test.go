@@ -99,9 +99,7 @@ func TestFullRelayRefusesStandbyPathsFirst(t *testing.T) {
 func TestRatesFollowHeadroom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newPoolWithLoads(
-			1,
-			nil,
-			&control.Load{EgressRate: testEgressLimit, ActivePathCount: 999},
+			1, nil, &control.Load{EgressRate: testEgressLimit, ActivePathCount: 999},
 			&control.Load{ActivePathCount: 5000},
 		)
 		idle, err := p.Activate("00")

@@ -41,9 +41,7 @@ func (n *node) addToConfig(config *relay.Config) {
 func (n *node) waitForStatus(t *testing.T, description string, matches func(pool.Status) bool) {
 	t.Helper()
 	testsupport.WaitUntil(
-		t,
-		"the relay is "+description,
-		func() bool { return slices.ContainsFunc(n.pool.ListRelays(), matches) },
+		t, "the relay is "+description, func() bool { return slices.ContainsFunc(n.pool.ListRelays(), matches) },
 	)
 }
 
@@ -146,9 +144,7 @@ func TestSignalingAddressesChangeWithoutRestart(t *testing.T) {
 	removed.waitForStatus(t, "dead", func(s pool.Status) bool { return !s.Alive })
 	added.waitForStatus(t, "alive", func(s pool.Status) bool { return s.Alive })
 	testsupport.WaitUntil(
-		t,
-		"two nodes are connected",
-		func() bool { return r.Server.GetStats().ControlConnections == 2 },
+		t, "two nodes are connected", func() bool { return r.Server.GetStats().ControlConnections == 2 },
 	)
 }
 

@@ -119,8 +119,7 @@ func (c *Core) claimDisk() error {
 	case stored.Format.GetVersion() > formatVersion:
 		return fmt.Errorf(
 			"replication: a later release wrote the data directory: its format is %d, expected at most %d",
-			stored.Format.Version,
-			formatVersion,
+			stored.Format.Version, formatVersion,
 		)
 	case stored.Node != c.id || stored.Cluster != expected.Cluster ||
 		stored.Format.GetShardCount() != c.format.ShardCount:

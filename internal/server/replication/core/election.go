@@ -110,8 +110,7 @@ func (r *replica) preVoteGranted(grant *raftpb.Message) {
 	// the bound on a candidate's term that the fence relies on.
 	if status.RaftState != raft.StatePreCandidate || grant.GetTerm() != status.GetTerm()+1 ||
 		slices.ContainsFunc(
-			e.heldGrants,
-			func(held *raftpb.Message) bool { return held.GetFrom() == grant.GetFrom() },
+			e.heldGrants, func(held *raftpb.Message) bool { return held.GetFrom() == grant.GetFrom() },
 		) {
 		return
 	}

@@ -74,10 +74,7 @@ func TestWriteGapAfterLeaderLoss(t *testing.T) {
 				}
 				p99 := percentile.Compute(gaps, 99)
 				t.Logf(
-					"round trip %v: median %v, p99 %v, maximum %v",
-					roundTrip,
-					percentile.Compute(gaps, 50),
-					p99,
+					"round trip %v: median %v, p99 %v, maximum %v", roundTrip, percentile.Compute(gaps, 50), p99,
 					slices.Max(gaps),
 				)
 				assert.LessOrEqual(t, p99, test.maxGap)

@@ -137,10 +137,8 @@ func (f *fixture) read(node *replicationsim.Node, shard core.ShardID) {
 	node.Execute(func() {
 		f.checkRefusal(node.Core.ReadIndex(shard, func(err error) {
 			f.checkInvariant(
-				err != nil || f.machines[replicaKey{node.ID, shard}].state.Count >= minimumCount,
-				"a read is stale",
-				node,
-				shard,
+				err != nil || f.machines[replicaKey{node.ID, shard}].state.Count >= minimumCount, "a read is stale",
+				node, shard,
 			)
 		}))
 	})
@@ -193,9 +191,7 @@ func (f *fixture) addMember(operator *replicationsim.Node, completed func()) *re
 	node := f.AddNode()
 	node.Start()
 	f.changeMembership(
-		operator,
-		func() *core.MembershipChange { return operator.Core.AddMember(node.Member) },
-		completed,
+		operator, func() *core.MembershipChange { return operator.Core.AddMember(node.Member) }, completed,
 	)
 	return node
 }
@@ -210,9 +206,7 @@ func (f *fixture) removeMember(operator, node *replicationsim.Node, completed fu
 
 // changeMembership repeats a change until it completes, across refusals and restarts of operator.
 func (f *fixture) changeMembership(
-	operator *replicationsim.Node,
-	newChange func() *core.MembershipChange,
-	completed func(),
+	operator *replicationsim.Node, newChange func() *core.MembershipChange, completed func(),
 ) {
 	var process *core.Core
 	var change *core.MembershipChange

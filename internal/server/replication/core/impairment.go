@@ -44,7 +44,6 @@ func (c *Core) isWorseLeader(id uint64) bool {
 
 func (c *Core) hasBetterLeader() bool {
 	return slices.ContainsFunc(
-		c.topology.Members,
-		func(member *schema.Member) bool { return c.isBetterLeader(member.Id) },
+		c.topology.Members, func(member *schema.Member) bool { return c.isBetterLeader(member.Id) },
 	)
 }

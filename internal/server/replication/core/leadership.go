@@ -187,12 +187,7 @@ func failProposals(proposals []proposal, err error) {
 
 func (g *group) leadershipChanged(term uint64, isLeader bool) {
 	g.logger.Info(
-		"leadership changed",
-		"term",
-		term,
-		"is_leader",
-		isLeader,
-		"scheduling_lag_ms",
+		"leadership changed", "term", term, "is_leader", isLeader, "scheduling_lag_ms",
 		g.core.schedulingLag.Milliseconds(),
 	)
 	g.core.announcementDue = true

@@ -41,9 +41,7 @@ func (c *Core) AddMember(member Member) *MembershipChange {
 		existing := topology.FindMember(uint64(member.ID))
 		if existing == nil && countActiveMembers(topology) < minResizableMemberCount {
 			return fmt.Errorf(
-				"%w: a cluster of fewer than %d nodes cannot grow",
-				ErrInvalidMembership,
-				minResizableMemberCount,
+				"%w: a cluster of fewer than %d nodes cannot grow", ErrInvalidMembership, minResizableMemberCount,
 			)
 		}
 		if existing != nil && existing.Address != member.Address && c.isReachable(existing.Id) {
@@ -65,8 +63,7 @@ func (c *Core) RemoveMember(id NodeID) *MembershipChange {
 		member.Leaving = true
 		if countActiveMembers(topology) < minResizableMemberCount {
 			return fmt.Errorf(
-				"%w: at least %d nodes must remain; add the replacement first",
-				ErrInvalidMembership,
+				"%w: at least %d nodes must remain; add the replacement first", ErrInvalidMembership,
 				minResizableMemberCount,
 			)
 		}
@@ -120,17 +117,13 @@ func putMember(topology *schema.Topology, member Member) error {
 		return fmt.Errorf("%w: node %d has no address", ErrInvalidMembership, id)
 	case max(len(member.Address), len(member.Zone), len(member.Metadata)) > MaxMetadataBytes:
 		return fmt.Errorf(
-			"%w: the address, zone or metadata of node %d exceeds %d bytes",
-			ErrInvalidMembership,
-			id,
-			MaxMetadataBytes,
+			"%w: the address, zone or metadata of node %d exceeds %d bytes", ErrInvalidMembership, id, MaxMetadataBytes,
 		)
 	case len(topology.Members) >= maxMemberCount:
 		return fmt.Errorf("%w: a cluster has at most %d nodes", ErrInvalidMembership, maxMemberCount)
 	}
 	topology.Members = append(
-		topology.Members,
-		&schema.Member{Id: id, Address: member.Address, Zone: member.Zone, Metadata: member.Metadata},
+		topology.Members, &schema.Member{Id: id, Address: member.Address, Zone: member.Zone, Metadata: member.Metadata},
 	)
 	return nil
 }

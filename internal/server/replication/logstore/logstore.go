@@ -111,8 +111,7 @@ func (s *Store) readDisk() (*raftlog.Disk, error) {
 	var records []raftlog.Record
 	for valid := iterator.First(); valid; valid = iterator.Next() {
 		records = append(
-			records,
-			raftlog.Record{Key: bytes.Clone(iterator.Key()), Value: bytes.Clone(iterator.Value())},
+			records, raftlog.Record{Key: bytes.Clone(iterator.Key()), Value: bytes.Clone(iterator.Value())},
 		)
 	}
 	if err := iterator.Close(); err != nil {

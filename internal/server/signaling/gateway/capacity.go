@@ -81,8 +81,7 @@ func (c *capacity) evictSilentSocket(now time.Time) bool {
 		return false
 	}
 	oldest.refuseService(
-		overloadRetryAfter,
-		fmt.Sprintf("the socket was silent for %v on a full node", evictionTimeout),
+		overloadRetryAfter, fmt.Sprintf("the socket was silent for %v on a full node", evictionTimeout),
 	)
 	return true
 }

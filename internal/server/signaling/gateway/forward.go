@@ -104,9 +104,7 @@ func (s *Socket) trackRequest(request *wire.Request, now time.Time) *pendingRequ
 	}
 	if len(s.pending) == maxPendingRequestCount {
 		s.sendReply(
-			request,
-			wire.Result_RETRY_LATER,
-			overloadRetryAfter,
+			request, wire.Result_RETRY_LATER, overloadRetryAfter,
 			fmt.Sprintf("the socket has %d unanswered requests", len(s.pending)),
 		)
 		return nil
@@ -171,9 +169,7 @@ func (s *Socket) resendUnanswered(now time.Time) {
 		if pending.hasExpired(now) {
 			s.gateway.stats.UnavailableReplies++
 			s.sendReply(
-				pending.request,
-				wire.Result_UNAVAILABLE,
-				resendInterval,
+				pending.request, wire.Result_UNAVAILABLE, resendInterval,
 				fmt.Sprintf("the registry did not answer within %v", replyTimeout),
 			)
 			continue

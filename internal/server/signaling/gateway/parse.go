@@ -41,9 +41,7 @@ func parseMessage(payload []byte, isFirst bool) (*wire.ClientMessage, *wire.Sock
 	}
 	if len(message.Requests) > maxPendingRequestCount {
 		return nil, newMalformedError(
-			"the message has %d requests, limit %d",
-			len(message.Requests),
-			maxPendingRequestCount,
+			"the message has %d requests, limit %d", len(message.Requests), maxPendingRequestCount,
 		)
 	}
 	if isFirst {
@@ -93,9 +91,7 @@ func validateSignal(signal *wire.Signal) *wire.SocketError {
 	descriptions := slices.Concat(signal.GetDescriptions(), signal.GetAcknowledgements())
 	if len(descriptions) > maxDescriptionCount {
 		return newMalformedError(
-			"the signal has %d descriptions and acknowledgements, limit %d",
-			len(descriptions),
-			maxDescriptionCount,
+			"the signal has %d descriptions and acknowledgements, limit %d", len(descriptions), maxDescriptionCount,
 		)
 	}
 	for _, description := range descriptions {

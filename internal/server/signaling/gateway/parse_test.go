@@ -17,8 +17,7 @@ func TestInstanceWithLargeUnknownFieldIsRefused(t *testing.T) {
 	require.Nil(t, validateHello(hello))
 
 	unknownField := protowire.AppendBytes(
-		protowire.AppendTag(nil, 99, protowire.BytesType),
-		make([]byte, maxInstanceSize),
+		protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, maxInstanceSize),
 	)
 	require.NoError(t, instance.UnmarshalVT(unknownField))
 	require.Equal(t, wire.ErrorCode_MESSAGE_MALFORMED, validateHello(hello).GetCode())

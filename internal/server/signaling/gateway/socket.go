@@ -129,8 +129,7 @@ func (s *Socket) acceptHello(hello *wire.Hello, now time.Time) bool {
 	// Only valid tokens count, so that others cannot use up the limit.
 	if !g.resumeLimiter.AllowN(now, 1) {
 		s.refuseService(
-			overloadRetryAfter,
-			fmt.Sprintf("the node is at its limit of %d hellos per second", g.config.ResumeRate),
+			overloadRetryAfter, fmt.Sprintf("the node is at its limit of %d hellos per second", g.config.ResumeRate),
 		)
 		return false
 	}
@@ -197,8 +196,7 @@ func (s *Socket) handleTimer(now time.Time) {
 		s.Close()
 	case s.attachment != nil && s.attachment.hasExpired(now) && !s.gateway.overload.isOverloaded:
 		s.refuseService(
-			overloadRetryAfter,
-			fmt.Sprintf("the registry has not answered this node for %v", attachTimeout),
+			overloadRetryAfter, fmt.Sprintf("the registry has not answered this node for %v", attachTimeout),
 		)
 	default:
 		s.resendUnanswered(now)

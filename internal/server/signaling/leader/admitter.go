@@ -67,10 +67,7 @@ func (a *admitter) grantIfDue(startedAt time.Time) {
 		for _, grant := range a.queue.Admit(now) {
 			leader.admissionCount++
 			a.sendDecision(
-				leader.replicas[leader.getShardID(grant.SessionID)].leaderID,
-				grant.SessionID,
-				wire.Result_APPLIED,
-				0,
+				leader.replicas[leader.getShardID(grant.SessionID)].leaderID, grant.SessionID, wire.Result_APPLIED, 0,
 			)
 		}
 	})

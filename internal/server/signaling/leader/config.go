@@ -94,9 +94,7 @@ func (p *Policy) applyDefaults() {
 func (p Policy) ValidateLimits() error {
 	if p.applyDefaults(); min(p.IdleTimeout, p.Retention) < wire.HealthLease {
 		return fmt.Errorf(
-			"leader: idle timeout %v and retention %v must be at least %v",
-			p.IdleTimeout,
-			p.Retention,
+			"leader: idle timeout %v and retention %v must be at least %v", p.IdleTimeout, p.Retention,
 			wire.HealthLease,
 		)
 	}

@@ -64,10 +64,8 @@ func newFixture(t *testing.T, policy Policy) *fixture {
 			Network:    fakeNode{f, id},
 			Relays:     f.relays,
 			Clock:      f,
-			Random: rand.NewChaCha8(
-				[32]byte{byte(id)},
-			),
-			OnEvent: func(event Event) { f.events = append(f.events, event) },
+			Random:     rand.NewChaCha8([32]byte{byte(id)}),
+			OnEvent:    func(event Event) { f.events = append(f.events, event) },
 		})
 		require.NoError(t, err)
 		for shard := range core.ShardID(shardCount) {

@@ -122,9 +122,7 @@ func (l *Leader) HandleMessage(from core.NodeID, message *nodewire.LeaderMessage
 	now := l.config.Clock.Now()
 	for _, forward := range message.Forwards {
 		l.dispatchMessage(
-			l.getShardID(forward.Socket.GetSessionId()),
-			now,
-			func(s *shard) { s.handleForward(from, forward, now) },
+			l.getShardID(forward.Socket.GetSessionId()), now, func(s *shard) { s.handleForward(from, forward, now) },
 		)
 	}
 	if request := message.AdmissionRequest; request != nil {

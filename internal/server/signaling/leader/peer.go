@@ -73,8 +73,7 @@ func (s *shard) handleForward(gateway core.NodeID, forward *nodewire.Forward, re
 			// This node's clock may be wrong, so the error must let the peer retry.
 			s.sendError(socket, wire.ErrorCode_TOKEN_EXPIRED, fmt.Sprintf(
 				"the session does not exist, and a token that is %v old cannot create it, limit %v",
-				tokenAge.Round(time.Second),
-				s.config.Retention,
+				tokenAge.Round(time.Second), s.config.Retention,
 			))
 		case result.Error != wire.ErrorCode_NO_ERROR:
 			s.sendError(socket, result.Error, result.Message)
@@ -117,10 +116,7 @@ func (s *shard) serveForward(socket socketAddress, forward *nodewire.Forward, re
 		}
 		for _, pending := range forward.Requests {
 			session.finishRequest(
-				newRequest(socket, forward, pending, receivedAt),
-				wire.Result_STALE,
-				0,
-				"the session has ended",
+				newRequest(socket, forward, pending, receivedAt), wire.Result_STALE, 0, "the session has ended",
 			)
 		}
 	default:

@@ -37,8 +37,7 @@ func (f *fixture) connectPeer(sessionID string, role token.Role) *fakePeer {
 	require.NoError(f.t, err)
 	instance := registrytest.NewInstance(uint64(len(f.peers) + 1))
 	return f.openSocket(
-		sessionID,
-		&wire.Hello{ProtocolVersion: wire.ProtocolVersion, Token: issued, Instance: instance},
+		sessionID, &wire.Hello{ProtocolVersion: wire.ProtocolVersion, Token: issued, Instance: instance},
 	)
 }
 

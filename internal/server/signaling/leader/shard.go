@@ -87,8 +87,7 @@ func (s *shard) proposeCommand(command *registry.Command, done func(registry.Res
 	command.RecordEvents = s.config.RecordEvents
 	sessionID, encoded := command.SessionId, command.Encode()
 	s.batch.addProposal(
-		func() { s.appendToLog(sessionID, encoded, done) },
-		nodewire.IsDeferrable(command.Request.GetRequest()),
+		func() { s.appendToLog(sessionID, encoded, done) }, nodewire.IsDeferrable(command.Request.GetRequest()),
 	)
 }
 

@@ -157,8 +157,7 @@ func (s *session) sendTicket(now time.Time) {
 func (s *session) sendAdmissionRequest(request *nodewire.AdmissionRequest) {
 	request.SessionId = s.state.Id
 	(&nodewire.LeaderMessage{AdmissionRequest: request}).Send(
-		s.shard.config.Network,
-		s.shard.leader.getAdmissionLeader(),
+		s.shard.config.Network, s.shard.leader.getAdmissionLeader(),
 	)
 }
 

@@ -48,9 +48,7 @@ func main() {
 		}))
 	}
 	field := connect(
-		"field",
-		os.Args[2],
-		client.Events{TransferProgressed: func(p client.Progress) { progresses <- p }},
+		"field", os.Args[2], client.Events{TransferProgressed: func(p client.Progress) { progresses <- p }},
 	)
 	expert := connect("expert", os.Args[3], client.Events{})
 	mustSucceed(field.SendSource(client.Source{Name: "finished.txt", Locator: "finished.txt", Size: 7}))

@@ -51,9 +51,7 @@ func (adapter) RemoveFile(client.TransferID) error                             {
 func (adapter) MarkEnded() error                                               { return nil }
 
 func (a adapter) OpenFile(
-	client.Epoch,
-	client.TransferID,
-	*client.FileInfo,
+	client.Epoch, client.TransferID, *client.FileInfo,
 ) (client.StoreFile, client.ChunkRanges, error) {
 	return a, nil, nil
 }
