@@ -45,6 +45,8 @@ path 2 Mbit/s, which alone explained three missed goals for relayed files.
 | A standby that never connected was replaced only after 5 minutes | 0.3% | Engine |
 | A retired relay path stayed in use beside a silent standby | 1 in 12,000 | Engine |
 | Without video, every answered probe changed the session's path, so a retired relay was never left | 0.06% | Engine |
+| A replaced instance took the refusal of its request for the failure of a transfer, which its successor completed | 1 in about 60,000 | Shard leader |
+| A permanently late session never replaced a relay path that had not connected | 0.02% | Engine |
 | Video alternated for ever between a late unmetered route and a timely metered one | 0.05% | Data plane |
 | After that fix, a file waited for ever, because the best route of its uplink was the metered one | 0.7% | Data plane |
 | Saved chunks vanished at a second instance | 1.5% | The model: simulated files had no modification time, so the store expired them |

@@ -83,7 +83,7 @@ func (p *path) hasAllocation() bool {
 func (p *path) searchUntilOpen(interval time.Duration) {
 	isComplete := true
 	for _, local := range p.instance.peer.uplinks {
-		if !slices.ContainsFunc(p.routes, func(r *route) bool { return r.local == local && r.isOpen }) {
+		if !p.reachesAllUplinks(local) {
 			isComplete = false
 			p.searchUplink(local)
 		}
@@ -91,6 +91,15 @@ func (p *path) searchUntilOpen(interval time.Duration) {
 	if !isComplete && !p.isClosed {
 		p.instance.scheduleTask(interval, func() { p.searchUntilOpen(min(interval+interval/8, maxSearchInterval)) })
 	}
+}
+
+// reachesAllUplinks reports whether local has an open route to each uplink of the other peer.
+func (p *path) reachesAllUplinks(local *uplink) bool {
+	return !slices.ContainsFunc(p.instance.peer.getOtherPeer().uplinks, func(remote *uplink) bool {
+		return !slices.ContainsFunc(p.routes, func(r *route) bool {
+			return r.local == local && r.remote.uplink == remote && r.isOpen
+		})
+	})
 }
 
 // searchUplink asks a relay for the public address of local, and checks each candidate that it has no route to.

@@ -258,3 +258,26 @@ func TestVideoStaysPausedAfterUnstoredResumeIsLost(t *testing.T) {
 		sim.RunFor(20 * time.Second)
 	})
 }
+
+func TestReplacedInstanceDoesNotFailTransferThatItsSuccessorCompletes(t *testing.T) {
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
+		// The offer enters the log behind the successor's registration, and the first socket error is lost.
+		for _, server := range sim.cluster.servers {
+			defer setTemporarily(sim, server.Address, &server.SyncDelay, 200*time.Millisecond, time.Millisecond)()
+		}
+		errorCount := 0
+		defer sim.cluster.deliveryFilters.addFault(func(delivery *nodewire.Delivery) bool {
+			if delivery.GetMessage().GetError() == nil {
+				return false
+			}
+			errorCount++
+			return errorCount == 1
+		})()
+		endDelay := s.expert.impairLinks(uplinkOnly, impairment{Traffic: signalingTraffic, Delay: 30 * time.Millisecond})
+		s.expert.getNewestInstance().sendFile(chunkSize)
+		endDelay()
+		s.expert.startInstance()
+		sim.RunFor(joinDuration)
+	})
+}

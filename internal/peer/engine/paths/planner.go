@@ -67,7 +67,8 @@ func (p *Planner) PlanPaths(now, roundTrip time.Duration, grant *wire.Grant, ope
 		isLost := path.Retired && (carrier == 0 || now-path.RetiredAt >= promotionDelay)
 		isUnneeded := isLost || path.Kind == wire.PathKind_RELAY && expectedRelayCount == 0
 		id := wire.PathID(path.Id)
-		if !path.InUse && id != carrier && (isUnneeded || p.checkSilence(now, path, active)) {
+		// While an attempt cannot complete, a path stays in use even if it never connects.
+		if id != carrier && (isUnneeded && !path.InUse || p.checkSilence(now, path, active)) {
 			plan.Drop = id
 		}
 	}

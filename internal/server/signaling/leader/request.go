@@ -101,6 +101,10 @@ func (s *session) proposeRequest(r *request) {
 		case err != nil:
 			// The leadership is moving, and the gateway resends to the next leader.
 			s.removeRequest(r)
+		case result.Error == wire.ErrorCode_INSTANCE_REPLACED:
+			// INVALID would make the instance report the failure of a transfer that its successor continues.
+			s.removeRequest(r)
+			s.shard.sendError(r.socket, result.Error, result.Message)
 		case result.Code == wire.Result_QUEUED:
 			s.enqueueRequest(r)
 		case result.Code == wire.Result_RETRY_LATER && r.isAttempt():
