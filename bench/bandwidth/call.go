@@ -33,7 +33,12 @@ func (b *testbed) connectCall(hasVideo bool) (c *call, err error) {
 	c.video.Decoder = models.NewDecoder()
 	fieldNetwork, expertNetwork := b.addPeers()
 	video := client.VideoConfig{Disabled: !hasVideo}
-	if c.expert, err = b.connectPeer(c.id, token.RoleExpert, client.Config{Network: expertNetwork, Video: video, Decoder: &c.video}); err != nil {
+	c.expert, err = b.connectPeer(
+		c.id,
+		token.RoleExpert,
+		client.Config{Network: expertNetwork, Video: video, Decoder: &c.video},
+	)
+	if err != nil {
 		return nil, err
 	}
 	if c.field, err = b.connectPeer(c.id, token.RoleField, client.Config{

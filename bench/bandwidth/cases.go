@@ -26,20 +26,58 @@ var unshapedCase = benchmarkCase{name: "Unshaped", comparesStock: true, measure:
 
 // formatLink returns a link whose queue holds one round trip, and at least 100 ms.
 func formatLink(kbps, roundTripMs int, loss float64) string {
-	return fmt.Sprintf("up_kbps: %d, rtt_ms: %d, loss: %g, queue_bytes: %d", kbps, roundTripMs, loss, kbps*max(roundTripMs, 100)/8)
+	return fmt.Sprintf(
+		"up_kbps: %d, rtt_ms: %d, loss: %g, queue_bytes: %d",
+		kbps,
+		roundTripMs,
+		loss,
+		kbps*max(roundTripMs, 100)/8,
+	)
 }
 
 func listShapedCases() []benchmarkCase {
 	cases := []benchmarkCase{
-		{name: "Saved, 20 Mbit/s, 60 ms, 1%", link: formatLink(20_000, 60, 0.01), comparesStock: true, measure: measureSaved},
-		{name: "Saved, 10 Mbit/s, 600 ms, 1%", link: formatLink(10_000, 600, 0.01), comparesStock: true, measure: measureSaved},
-		{name: "Saved, 5 Mbit/s, 100 ms, 5%", link: formatLink(5000, 100, 0.05), comparesStock: true, measure: measureSaved},
-		{name: "Small files, 600 ms", link: formatLink(10_000, 600, 0.01), comparesStock: true, measure: measureSmallFiles},
+		{
+			name:          "Saved, 20 Mbit/s, 60 ms, 1%",
+			link:          formatLink(20_000, 60, 0.01),
+			comparesStock: true,
+			measure:       measureSaved,
+		},
+		{
+			name:          "Saved, 10 Mbit/s, 600 ms, 1%",
+			link:          formatLink(10_000, 600, 0.01),
+			comparesStock: true,
+			measure:       measureSaved,
+		},
+		{
+			name:          "Saved, 5 Mbit/s, 100 ms, 5%",
+			link:          formatLink(5000, 100, 0.05),
+			comparesStock: true,
+			measure:       measureSaved,
+		},
+		{
+			name:          "Small files, 600 ms",
+			link:          formatLink(10_000, 600, 0.01),
+			comparesStock: true,
+			measure:       measureSmallFiles,
+		},
 		{name: "Frame delay, cellular", link: cellularLink, sessionCount: 2, measure: measureFrameDelay},
 		{name: "Frame delay, LEO", link: leoLink, sessionCount: 2, measure: measureFrameDelay},
 		{name: "Frame delay, GEO", link: geoLink, sessionCount: 2, measure: measureFrameDelay},
-		{name: "Fairness, cellular", link: cellularLink, sessionCount: fairnessSessionCount, siteSize: fairnessSessionCount, measure: measureFairness},
-		{name: "Fairness, GEO", link: geoLink, sessionCount: fairnessSessionCount, siteSize: fairnessSessionCount, measure: measureFairness},
+		{
+			name:         "Fairness, cellular",
+			link:         cellularLink,
+			sessionCount: fairnessSessionCount,
+			siteSize:     fairnessSessionCount,
+			measure:      measureFairness,
+		},
+		{
+			name:         "Fairness, GEO",
+			link:         geoLink,
+			sessionCount: fairnessSessionCount,
+			siteSize:     fairnessSessionCount,
+			measure:      measureFairness,
+		},
 		{name: "Rise", link: "up_kbps: 1000, rtt_ms: 60, loss: 0.01", comparesStock: true, measure: measureRise},
 		{name: "Reported goodput", link: formatLink(5000, 100, 0), measure: measureReportedGoodput},
 	}
@@ -54,8 +92,14 @@ func listShapedCases() []benchmarkCase {
 	}
 	for _, queueMs := range []int{30, 100, 500} {
 		cases = append(cases, benchmarkCase{
-			name: fmt.Sprintf("Competitor, queue %d ms", queueMs), measure: measureCompetitor,
-			link: fmt.Sprintf("up_kbps: 10000, rtt_ms: 60, queue_bytes: %d", 10_000*queueMs/8), sessionCount: 2, siteSize: 2,
+			name:    fmt.Sprintf("Competitor, queue %d ms", queueMs),
+			measure: measureCompetitor,
+			link: fmt.Sprintf(
+				"up_kbps: 10000, rtt_ms: 60, queue_bytes: %d",
+				10_000*queueMs/8,
+			),
+			sessionCount: 2,
+			siteSize:     2,
 		})
 	}
 	return cases

@@ -77,7 +77,10 @@ func measureBlackouts(b *testbed) (string, error) {
 		blockPaths(0)
 		for endedAt := time.Now(); len(stalled) > 0; time.Sleep(pollInterval) {
 			delay, count := min(time.Since(endedAt), resumeTimeout), len(stalled)
-			stalled = slices.DeleteFunc(stalled, func(upload flow) bool { return upload.getReceivedSize() > sizes[upload] || delay == resumeTimeout })
+			stalled = slices.DeleteFunc(
+				stalled,
+				func(upload flow) bool { return upload.getReceivedSize() > sizes[upload] || delay == resumeTimeout },
+			)
 			delays = append(delays, slices.Repeat([]time.Duration{delay}, count-len(stalled))...)
 		}
 	}

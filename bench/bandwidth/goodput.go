@@ -49,13 +49,19 @@ func measureSaved(b *testbed) (string, error) {
 // measureTrace includes the start of the transfer.
 func measureTrace(b *testbed, capacities *trace.Trace) (string, error) {
 	countBytes := func(instant time.Duration) int64 {
-		return capacities.CountBefore(capacities.GetOffset(b.plan.Sites[0].TraceOffset)+instant) * trace.OpportunityBytes
+		return capacities.CountBefore(
+			capacities.GetOffset(b.plan.Sites[0].TraceOffset)+instant,
+		) * trace.OpportunityBytes
 	}
 	uploads, err := b.startUploads(1, min(countBytes(2*traceTime)-countBytes(0), wire.MaxFileSize), 0)
 	if err != nil {
 		return "", err
 	}
-	rates := measureRates(traceTime, uploads[0].getSavedSize, func() int64 { return countBytes(time.Since(b.startedAt)) })
+	rates := measureRates(
+		traceTime,
+		uploads[0].getSavedSize,
+		func() int64 { return countBytes(time.Since(b.startedAt)) },
+	)
 	return formatPercent(rates[0] / rates[1]), nil
 }
 

@@ -49,7 +49,10 @@ func runBenchmark() error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	cluster, err := localcluster.Start(context.Background(), localcluster.Config{SignalingCount: 3, RelayCount: 1, DataDirectory: directory})
+	cluster, err := localcluster.Start(
+		context.Background(),
+		localcluster.Config{SignalingCount: 3, RelayCount: 1, DataDirectory: directory},
+	)
 	if err != nil {
 		return err
 	}

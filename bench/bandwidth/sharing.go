@@ -71,7 +71,11 @@ func measureFairness(b *testbed) (string, error) {
 	if min(len(idleDelays), len(delays)) == 0 {
 		return "", errNoSamples
 	}
-	return fmt.Sprintf("Jain %.3f, p5 queue %v", sum*sum/(fairnessSessionCount*squareSum), getPercentile(delays, 5)-getPercentile(idleDelays, 5)), nil
+	return fmt.Sprintf(
+		"Jain %.3f, p5 queue %v",
+		sum*sum/(fairnessSessionCount*squareSum),
+		getPercentile(delays, 5)-getPercentile(idleDelays, 5),
+	), nil
 }
 
 // sampleUplinkDelay sends small packets through the first site's uplink until stop returns their delays.
@@ -86,7 +90,10 @@ func (b *testbed) sampleUplinkDelay() (stop func() []time.Duration, err error) {
 	}
 	go func() {
 		for err := error(nil); err == nil; time.Sleep(queueProbeInterval) {
-			_, err = sender.WriteTo(binary.BigEndian.AppendUint64(nil, uint64(time.Since(b.startedAt))), observer.LocalAddr())
+			_, err = sender.WriteTo(
+				binary.BigEndian.AppendUint64(nil, uint64(time.Since(b.startedAt))),
+				observer.LocalAddr(),
+			)
 		}
 	}()
 	result := make(chan []time.Duration)
@@ -119,5 +126,9 @@ func measureCompetitor(b *testbed) (string, error) {
 	}
 	err = competitor.sendFiles(1, endlessFileSize)
 	rates := measureRates(2*measurementTime, uploads[0].getSavedSize, competitor.getReceivedSize)
-	return fmt.Sprintf("takes %s, leaves %s", formatPercent(rates[0]/b.getCapacity()), formatPercent(rates[1]/b.getCapacity())), err
+	return fmt.Sprintf(
+		"takes %s, leaves %s",
+		formatPercent(rates[0]/b.getCapacity()),
+		formatPercent(rates[1]/b.getCapacity()),
+	), err
 }

@@ -45,7 +45,10 @@ func (b *testbed) connectStockChannel() (*stockChannel, error) {
 	if err := negotiateConnection(sender, receiver); err != nil {
 		return nil, err
 	}
-	return s, b.waitUntil("the data channel is open", func() bool { return s.channel.ReadyState() == pion.DataChannelStateOpen })
+	return s, b.waitUntil(
+		"the data channel is open",
+		func() bool { return s.channel.ReadyState() == pion.DataChannelStateOpen },
+	)
 }
 
 func (b *testbed) newPeerConnection(sockets network.Network) (*pion.PeerConnection, error) {

@@ -91,7 +91,14 @@ func (b *testbed) startShaper(c benchmarkCase) error {
 	if b.plan, err = parsed.Expand(1); err != nil {
 		return err
 	}
-	b.shaper, err = netem.New(netem.Config{Plan: b.plan, Traces: c.traces, PublicPrefix: netip.PrefixFrom(loopback, 32), Classify: b.classifyAddress})
+	b.shaper, err = netem.New(
+		netem.Config{
+			Plan:         b.plan,
+			Traces:       c.traces,
+			PublicPrefix: netip.PrefixFrom(loopback, 32),
+			Classify:     b.classifyAddress,
+		},
+	)
 	if err == nil {
 		b.shaper.Start(b.startedAt)
 		b.cleanups = append(b.cleanups, b.shaper.Close)
@@ -101,7 +108,10 @@ func (b *testbed) startShaper(c benchmarkCase) error {
 
 // classifyAddress does not tell the kinds of node apart, because no case blocks only one.
 func (b *testbed) classifyAddress(remote netip.AddrPort) scenario.Path {
-	if slices.ContainsFunc(b.cluster.ListNodes(), func(node *localcluster.Node) bool { return node.Endpoint.Contains(remote) }) {
+	if slices.ContainsFunc(
+		b.cluster.ListNodes(),
+		func(node *localcluster.Node) bool { return node.Endpoint.Contains(remote) },
+	) {
 		return scenario.PathControl
 	}
 	return scenario.PathDirect

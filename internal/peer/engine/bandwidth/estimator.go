@@ -311,7 +311,8 @@ func (e *Estimator) raiseLimit(elapsed time.Duration, isCalm bool) {
 		e.calmLoopCount += loopCount
 	}
 	// A start ends where the flow has met others before, or begins to meet them.
-	if math.IsInf(e.calmLoopCount, 1) && e.sharedLimit > 0 && e.limit > e.sharedLimit*decreaseGain || !isCalm && e.meter.isShared() {
+	isNearShare := e.sharedLimit > 0 && e.limit > e.sharedLimit*decreaseGain
+	if math.IsInf(e.calmLoopCount, 1) && isNearShare || !isCalm && e.meter.isShared() {
 		e.calmLoopCount = min(e.calmLoopCount, cautiousLoopCount)
 	}
 	headroom := min(max(divideDurations(overshootBudget, e.getLoopDelay()), minHeadroom), 1) * e.loss.depthScale

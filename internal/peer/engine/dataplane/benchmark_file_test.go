@@ -45,7 +45,11 @@ func measureBulk(link properties, fault func(*simulation, *uplink)) measurement 
 		rate := used.up.GetProperties().Rate
 		getQueue, before := s.sampleQueue(used), used.up.GetCounters()
 		goodput, after := session.measureGoodput(30*time.Second, rate), used.up.GetCounters()
-		dropped := 100 * float64(after.OverflowCount-before.OverflowCount) / float64(after.PacketCount-before.PacketCount)
+		dropped := 100 * float64(
+			after.OverflowCount-before.OverflowCount,
+		) / float64(
+			after.PacketCount-before.PacketCount,
+		)
 		return metrics{"%goodput": goodput, "%dropped": dropped, "queue-p95-ms": getQueue(95)}
 	}
 }
@@ -108,7 +112,9 @@ func BenchmarkRecordedFile(b *testing.B) {
 			recorded := loadTraces(b, stem+direction)[stem+direction]
 			cases[name+direction] = func(s *simulation) metrics {
 				offset := recorded.GetOffset(s.Random.Float64())
-				link := s.newUplink(properties{Trace: recorded, TraceOffset: offset, QueueBytes: 250_000, Delay: 30 * ms})
+				link := s.newUplink(
+					properties{Trace: recorded, TraceOffset: offset, QueueBytes: 250_000, Delay: 30 * ms},
+				)
 				size := int(recorded.CountBefore(offset+duration)-recorded.CountBefore(offset)) * trace.OpportunityBytes
 				getQueue := s.sampleQueue(link)
 				goodput := s.startUpload(link).measureGoodput(duration, wire.Bitrate(computeRate(size, duration)))
@@ -138,7 +144,12 @@ func measureFairness(link properties) measurement {
 			share := computeRate(session.getReceivedSize()-sizes[i], time.Minute) / float64(link.Rate)
 			sum, squareSum = sum+share, squareSum+share*share
 		}
-		return metrics{"jain": sum * sum / squareSum / 8, "%goodput": 100 * sum, "queue-p5-ms": getQueue(5), "queue-p95-ms": getQueue(95)}
+		return metrics{
+			"jain":         sum * sum / squareSum / 8,
+			"%goodput":     100 * sum,
+			"queue-p5-ms":  getQueue(5),
+			"queue-p95-ms": getQueue(95),
+		}
 	}
 }
 
@@ -160,7 +171,10 @@ func (s *simulation) startRenoFlow(shared *uplink) *int {
 	fillWindow = func() {
 		for ; sentCount-resolvedCount < int(window); sentCount++ {
 			number := sentCount
-			shared.up.SendPacket(packetSize, func() { shared.down.SendPacket(headerSize, func() { acknowledge(number) }) })
+			shared.up.SendPacket(
+				packetSize,
+				func() { shared.down.SendPacket(headerSize, func() { acknowledge(number) }) },
+			)
 		}
 	}
 	fillWindow()
@@ -178,7 +192,9 @@ func (s *simulation) startRenoFlow(shared *uplink) *int {
 func measureCompetition(queueDelay time.Duration) measurement {
 	const rate, duration = 10 * mbps, time.Minute
 	return func(s *simulation) metrics {
-		shared := s.newUplink(properties{Rate: rate, QueueBytes: int(float64(rate) / 8 * queueDelay.Seconds()), Delay: 30 * ms})
+		shared := s.newUplink(
+			properties{Rate: rate, QueueBytes: int(float64(rate) / 8 * queueDelay.Seconds()), Delay: 30 * ms},
+		)
 		var renoSize *int
 		var upload *session
 		s.Schedule(time.Duration(s.seed%2)*5*time.Second, func() { upload = s.startUpload(shared) })

@@ -106,12 +106,32 @@ func BenchmarkOneUplink(b *testing.B) {
 		cases[name+"/loss-9.5"] = measureFault(1, injectLoss(0.095, 5), link)
 		cases[name+"/500kbps"] = measureFault(1, injectRate(500*kbps), link)
 	}
-	cases["cellular/rtt-4s"] = measureFault(1, injectChange(func(p *properties) { p.Delay = 2 * time.Second }), cellularLink)
+	cases["cellular/rtt-4s"] = measureFault(
+		1,
+		injectChange(func(p *properties) { p.Delay = 2 * time.Second }),
+		cellularLink,
+	)
 	cases["cellular/100kbps"] = measureFault(1, injectRate(100*kbps), cellularLink)
-	cases["cellular/jitter-80"] = measureFault(1, injectChange(func(p *properties) { p.Jitter = 80 * ms }), cellularLink)
-	cases["full-site/deep"] = measureFault(12, injectNothing, properties{Rate: 5760 * kbps, QueueBytes: 375_000, Delay: 40 * ms})
-	cases["full-site/shallow"] = measureFault(12, injectNothing, properties{Rate: 5760 * kbps, QueueBytes: 50_000, Delay: 40 * ms})
-	cases["full-site/policer"] = measureFault(4, injectNothing, properties{Rate: 4 * mbps, QueueBytes: 8000, Delay: 40 * ms})
+	cases["cellular/jitter-80"] = measureFault(
+		1,
+		injectChange(func(p *properties) { p.Jitter = 80 * ms }),
+		cellularLink,
+	)
+	cases["full-site/deep"] = measureFault(
+		12,
+		injectNothing,
+		properties{Rate: 5760 * kbps, QueueBytes: 375_000, Delay: 40 * ms},
+	)
+	cases["full-site/shallow"] = measureFault(
+		12,
+		injectNothing,
+		properties{Rate: 5760 * kbps, QueueBytes: 50_000, Delay: 40 * ms},
+	)
+	cases["full-site/policer"] = measureFault(
+		4,
+		injectNothing,
+		properties{Rate: 4 * mbps, QueueBytes: 8000, Delay: 40 * ms},
+	)
 	runCases(b, cases)
 }
 
@@ -170,7 +190,10 @@ func measureOutage(link properties, sessionCount int, duration time.Duration, bl
 		result := s.measureCalls(sessions, func() { s.RunFor(10 * time.Second) })
 		result = metrics{"kbps": result["kbps"], "delay-ms": result["delay-ms"], "excess-p90": -1}
 		for _, session := range sessions {
-			result["excess-p90"] = max(result["excess-p90"], (session.camera.summarizeSince(0).resumedAt - floorAt).Seconds())
+			result["excess-p90"] = max(
+				result["excess-p90"],
+				(session.camera.summarizeSince(0).resumedAt - floorAt).Seconds(),
+			)
 		}
 		return result
 	}
@@ -178,7 +201,12 @@ func measureOutage(link properties, sessionCount int, duration time.Duration, bl
 
 func BenchmarkOutage(b *testing.B) {
 	cases := map[string]measurement{
-		"full-site": measureOutage(properties{Rate: 5760 * kbps, QueueBytes: 50_000, Delay: 40 * ms}, 12, 5*time.Second, 0),
+		"full-site": measureOutage(
+			properties{Rate: 5760 * kbps, QueueBytes: 50_000, Delay: 40 * ms},
+			12,
+			5*time.Second,
+			0,
+		),
 	}
 	for name, link := range map[string]properties{"cellular": cellularLink, "geo": geoLink} {
 		cases[name+"/5s"] = measureOutage(link, 1, 5*time.Second, 0)
@@ -195,7 +223,9 @@ func measureFullRelay(s *simulation) metrics {
 	relay := linkmodel.NewLink(s.Scheduler, properties{Rate: rate, QueueBytes: int(rate) / 8 / 20})
 	var sessions []*session
 	for index := range 40 {
-		access := s.newUplink([]properties{cellularLink, leoLink, cellularLink, geoLink, cellularLink, leoLink, cellularLink}[index%7])
+		access := s.newUplink(
+			[]properties{cellularLink, leoLink, cellularLink, geoLink, cellularLink, leoLink, cellularLink}[index%7],
+		)
 		if access.relay = relay; index < 25 {
 			access.setBlocked(directTraffic)
 		} else {
@@ -207,14 +237,22 @@ func measureFullRelay(s *simulation) metrics {
 	before := relay.GetCounters()
 	result := s.measureCalls(sessions[:25], func() { s.RunFor(20 * time.Second) })
 	after := relay.GetCounters()
-	result["%dropped"] = 100 * float64(after.OverflowCount-before.OverflowCount) / float64(after.PacketCount-before.PacketCount)
+	result["%dropped"] = 100 * float64(
+		after.OverflowCount-before.OverflowCount,
+	) / float64(
+		after.PacketCount-before.PacketCount,
+	)
 	return result
 }
 
 func BenchmarkRelay(b *testing.B) { runCases(b, map[string]measurement{"full": measureFullRelay}) }
 
 // recordedLinks maps names to the stem of their trace files.
-var recordedLinks = map[string]string{"att": "ATT-LTE-driving-2016", "verizon": "Verizon-LTE-short", "umts": "TMobile-UMTS-driving"}
+var recordedLinks = map[string]string{
+	"att":     "ATT-LTE-driving-2016",
+	"verizon": "Verizon-LTE-short",
+	"umts":    "TMobile-UMTS-driving",
+}
 
 // loadLink returns a function that builds the named link, at a random offset if it is recorded.
 func loadLink(b *testing.B, name string) func(*simulation) *uplink {

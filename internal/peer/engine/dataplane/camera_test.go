@@ -2,6 +2,7 @@ package dataplane_test
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/platform/percentile"
@@ -63,7 +64,10 @@ func (c *camera) captureFrame() {
 	header := wire.FrameHeader{Number: c.nextNumber, CapturedAt: field.getTime(), Keyframe: keyframe}
 	payload := buildPayload(c.nextNumber, size/c.byteDivisor)
 	c.nextNumber++
-	field.plane.SendFrame(field.getTime(), wire.Frame{FrameHeader: header, Payload: payload, ElidedSize: size - len(payload)})
+	field.plane.SendFrame(
+		field.getTime(),
+		wire.Frame{FrameHeader: header, Payload: payload, ElidedSize: size - len(payload)},
+	)
 }
 
 // decodeFrame fails the test if frame is damaged or its reference is missing.
@@ -95,7 +99,7 @@ type videoResult struct {
 func (c *camera) summarizeSince(start time.Duration) videoResult {
 	var result videoResult
 	delays, previous, now, isStalled := []time.Duration{0}, start, c.session.Now(), false
-	frames := append(c.fresh[:len(c.fresh):len(c.fresh)], freshFrame{decodedAt: now})
+	frames := slices.Concat(c.fresh, []freshFrame{{decodedAt: now}})
 	for index, frame := range frames {
 		if frame.decodedAt < start {
 			continue

@@ -55,7 +55,8 @@ func (p *Plane) attachFeedback(carrier *route.Route, content *packetContent) {
 // sendDueFeedback sends what no other packet has taken along.
 func (p *Plane) sendDueFeedback() {
 	// The sender of files may be waiting for a window that has opened.
-	isWindowDue := p.feedback.sentStatus.Number > 0 && p.transfers.Receiver.GetWindow() > 2*p.feedback.sentStatus.FileWindow
+	isWindowDue := p.feedback.sentStatus.Number > 0 &&
+		p.transfers.Receiver.GetWindow() > 2*p.feedback.sentStatus.FileWindow
 	if best := p.routes.GetBest(); best != nil && (p.feedback.isControlDue || isWindowDue) && !best.IsSilent() {
 		scope := route.PendingReports
 		if isWindowDue {
@@ -64,7 +65,8 @@ func (p *Plane) sendDueFeedback() {
 		p.writePacket(best, packet.ReportLater, p.buildFeedback(best, scope, p.feedback.isControlDue))
 	}
 	for _, carrier := range p.routes.GetRoutes() {
-		if p.feedback.reporters = p.routes.AppendReporters(p.feedback.reporters[:0], p.now, carrier, route.DueReports); len(p.feedback.reporters) > 0 {
+		p.feedback.reporters = p.routes.AppendReporters(p.feedback.reporters[:0], p.now, carrier, route.DueReports)
+		if len(p.feedback.reporters) > 0 {
 			p.writePacket(carrier, packet.Unreported, p.buildFeedback(carrier, route.PendingReports, false))
 		}
 	}
@@ -82,8 +84,8 @@ func (p *Plane) buildFeedback(carrier *route.Route, scope route.ReportScope, has
 	addRecord := func(kind packet.Kind, body []byte) {
 		state.body = body
 		previous := content
-		if content.feedback = packet.AppendRecord(content.feedback, kind, body); content.getMaxSize() > carrier.GetBaseSize() &&
-			len(previous.control)+len(previous.feedback) > 0 {
+		content.feedback = packet.AppendRecord(content.feedback, kind, body)
+		if content.getMaxSize() > carrier.GetBaseSize() && len(previous.control)+len(previous.feedback) > 0 {
 			p.writePacket(carrier, packet.Unreported, previous)
 			content = packetContent{feedback: packet.AppendRecord(content.feedback[:0], kind, body)}
 		}

@@ -32,8 +32,17 @@ func newActivePlane(role wire.Role, upload, download *wire.FileInfo) *dataplane.
 	plane.SetEpoch(0, 1)
 	plane.SetPaths(0, []*wire.Path{{Id: 1}})
 	plane.RouteOpened(0, 1, transport.Route{ID: 1, Overhead: headerSize})
-	plane.TransferChanged(&wire.Transfer{Id: uploadID, Sender: wire.Role_FIELD, File: upload, State: wire.TransferState_TRANSFER_ACTIVE})
-	plane.TransferChanged(&wire.Transfer{Id: downloadID, Sender: wire.Role_EXPERT, File: download, State: wire.TransferState_TRANSFER_ACTIVE})
+	plane.TransferChanged(
+		&wire.Transfer{Id: uploadID, Sender: wire.Role_FIELD, File: upload, State: wire.TransferState_TRANSFER_ACTIVE},
+	)
+	plane.TransferChanged(
+		&wire.Transfer{
+			Id:     downloadID,
+			Sender: wire.Role_EXPERT,
+			File:   download,
+			State:  wire.TransferState_TRANSFER_ACTIVE,
+		},
+	)
 	return plane
 }
 
@@ -75,7 +84,11 @@ func FuzzPacketReceived(f *testing.F) {
 	}
 	report := packet.Report{Path: 1, Route: 1, Ranges: []packet.Range{{End: 1}}, Arrivals: []time.Duration{0}}
 	feedback := packet.Header{Mode: packet.Probe, Route: 1, Sequence: 3}.AppendTo(nil)
-	feedback = packet.AppendRecord(feedback, packet.KindStatus, packet.Status{Number: 1, FileWindow: 9000}.AppendTo(nil))
+	feedback = packet.AppendRecord(
+		feedback,
+		packet.KindStatus,
+		packet.Status{Number: 1, FileWindow: 9000}.AppendTo(nil),
+	)
 	feedback = packet.AppendRecord(feedback, packet.KindReport, report.AppendTo(nil))
 	feedback = packet.AppendRecord(feedback, packet.KindInventories, append([]byte{byte(len(inventory))}, inventory...))
 	feedback = packet.AppendRecord(feedback, packet.KindQuery, binary.BigEndian.AppendUint64([]byte{0}, downloadID))
@@ -91,7 +104,8 @@ func FuzzPacketReceived(f *testing.F) {
 			if deadline, _ := plane.GetDeadline(); deadline <= now {
 				t.Fatalf("the deadline is %v directly after a Poll at %v", deadline, now)
 			}
-			if err := plane.PacketReceived(now, onlyRoute, body, 0, true); err != nil && !errors.Is(err, wire.ErrMalformed) {
+			err := plane.PacketReceived(now, onlyRoute, body, 0, true)
+			if err != nil && !errors.Is(err, wire.ErrMalformed) {
 				t.Fatalf("error %v does not wrap ErrMalformed", err)
 			}
 			size := uint64(len(first) + len(second) + len(third))
@@ -149,7 +163,12 @@ func TestReplacedStoreStopsWorkAndFailsNothing(t *testing.T) {
 func TestTransferOfAnotherStoreFails(t *testing.T) {
 	plane := newActivePlane(wire.Role_FIELD, buildFileInfo(1), buildFileInfo(1))
 	plane.TransferChanged(&wire.Transfer{
-		Id: downloadID, Version: 1, Sender: wire.Role_EXPERT, File: buildFileInfo(1), State: wire.TransferState_TRANSFER_ACTIVE, StoreId: "other",
+		Id:      downloadID,
+		Version: 1,
+		Sender:  wire.Role_EXPERT,
+		File:    buildFileInfo(1),
+		State:   wire.TransferState_TRANSFER_ACTIVE,
+		StoreId: "other",
 	})
 	if changes := plane.TakeChanges(0); len(changes) != 1 || changes[0].State != wire.TransferState_TRANSFER_FAILED {
 		t.Errorf("changes %v, expected one failure", changes)
@@ -160,14 +179,16 @@ func TestOffersAreLimitedAndARefusedOneFails(t *testing.T) {
 	plane := dataplane.New(dataplane.Config{Role: wire.Role_FIELD})
 	plane.SetEpoch(0, 1)
 	for id := range wire.TransferID(wire.MaxUnfinishedTransferCount + 1) {
-		if err := plane.SendFile(id+1, buildFileInfo(1)); errors.Is(err, transfer.ErrTooManyTransfers) != (id == wire.MaxUnfinishedTransferCount) {
+		err := plane.SendFile(id+1, buildFileInfo(1))
+		if errors.Is(err, transfer.ErrTooManyTransfers) != (id == wire.MaxUnfinishedTransferCount) {
 			t.Fatalf("transfer %d: unexpected result %v", id+1, err)
 		}
 	}
 	plane.Poll(0)
 	changes := plane.TakeChanges(0)
 	plane.ChangesAnswered(0, wire.Result_INVALID, "quota")
-	if progress := plane.Poll(0).Progress; len(progress) != len(changes) || progress[0].State != wire.TransferState_TRANSFER_FAILED {
+	progress := plane.Poll(0).Progress
+	if len(progress) != len(changes) || progress[0].State != wire.TransferState_TRANSFER_FAILED {
 		t.Errorf("%d progress events for %d refused offers, expected a failure for each", len(progress), len(changes))
 	}
 }
@@ -178,7 +199,10 @@ func BenchmarkSegmentCost(b *testing.B) {
 	b.SetBytes(int64(file.Size))
 	b.ReportAllocs()
 	for b.Loop() {
-		planes := []*dataplane.Plane{newActivePlane(wire.Role_FIELD, file, buildFileInfo(0)), newActivePlane(wire.Role_EXPERT, file, buildFileInfo(0))}
+		planes := []*dataplane.Plane{
+			newActivePlane(wire.Role_FIELD, file, buildFileInfo(0)),
+			newActivePlane(wire.Role_EXPERT, file, buildFileInfo(0)),
+		}
 		for now := time.Duration(0); planes[1].GetStatistics(now).ReceivedBytes < file.Size; now += time.Millisecond {
 			for index, plane := range planes {
 				pollWithoutDisk(b, plane, now, func(body []byte) error {

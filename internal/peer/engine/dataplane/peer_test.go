@@ -154,7 +154,11 @@ func (p *peer) scheduleEvent(delay time.Duration, handle func()) {
 func (p *peer) pollPlane() {
 	output := p.plane.Poll(p.getTime())
 	for _, progress := range output.Progress {
-		p.savedSize += int(progress.SavedBytes-p.progress[progress.ID].SavedBytes) * wire.ChunkSize / int(progress.File.ChunkSize)
+		p.savedSize += int(
+			progress.SavedBytes-p.progress[progress.ID].SavedBytes,
+		) * wire.ChunkSize / int(
+			progress.File.ChunkSize,
+		)
 		p.progress[progress.ID] = progress
 	}
 	for _, transmission := range output.Transmissions {
@@ -210,7 +214,13 @@ func (p *peer) sendDatagram(key dataplane.RouteKey, datagram wire.Datagram) {
 		if len(control) > 0 && epoch > receiver.epoch {
 			receiver.adoptEpoch(epoch)
 		}
-		err := receiver.plane.PacketReceived(receiver.getTime(), key, body, datagram.ElidedSize, epoch == receiver.epoch)
+		err := receiver.plane.PacketReceived(
+			receiver.getTime(),
+			key,
+			body,
+			datagram.ElidedSize,
+			epoch == receiver.epoch,
+		)
 		p.session.requireNoError(err)
 		receiver.pollPlane()
 	}

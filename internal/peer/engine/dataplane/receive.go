@@ -23,7 +23,13 @@ type incomingPacket struct {
 
 // PacketReceived handles the packet of a datagram, and retains its bytes. Of another epoch,
 // only reports, probes and audio count. An error wraps wire.ErrMalformed.
-func (p *Plane) PacketReceived(now time.Duration, key RouteKey, bytes []byte, elidedSize int, isCurrentEpoch bool) error {
+func (p *Plane) PacketReceived(
+	now time.Duration,
+	key RouteKey,
+	bytes []byte,
+	elidedSize int,
+	isCurrentEpoch bool,
+) error {
 	p.now = now
 	header, records, err := packet.ParseHeader(bytes)
 	incoming := incomingPacket{header: header, carrier: p.routes.FindRoute(key), isCurrentEpoch: isCurrentEpoch}
@@ -31,7 +37,8 @@ func (p *Plane) PacketReceived(now time.Duration, key RouteKey, bytes []byte, el
 		return err
 	}
 	if header.Mode != packet.Unreported {
-		if incoming.arrivals = p.routes.GetArrivals(incoming.carrier, header); incoming.arrivals.Contains(header.Sequence) {
+		incoming.arrivals = p.routes.GetArrivals(incoming.carrier, header)
+		if incoming.arrivals.Contains(header.Sequence) {
 			return nil
 		}
 	}

@@ -202,7 +202,8 @@ func TestSlowLinkLowersTheFrameRateAndKeepsAudioAndFiles(t *testing.T) {
 	getQueue := s.sampleQueue(link)
 	goodput := session.measureGoodput(duration, 150*kbps)
 	video, audioCount := session.camera.summarizeSince(s.Now()-duration), len(session.expert.audio)
-	if goodput < 10 || video.longestGap > 2*time.Second || audioCount < int(duration/audioInterval)-10 || getQueue(50) > 300 {
+	if goodput < 10 || video.longestGap > 2*time.Second || audioCount < int(duration/audioInterval)-10 ||
+		getQueue(50) > 300 {
 		t.Errorf("file goodput %.0f%%, video gap %v, %d audio packets and a median queue of %v ms",
 			goodput, video.longestGap, audioCount, getQueue(50))
 	}
@@ -213,7 +214,9 @@ func TestSlowLinkLowersTheFrameRateAndKeepsAudioAndFiles(t *testing.T) {
 
 func TestEncoderThatMissesItsTargetCausesNoStall(t *testing.T) {
 	s := newSimulation(t, 1)
-	camera := s.newSession(s.newUplink(properties{Rate: 1200 * kbps, QueueBytes: 500_000, Delay: 40 * ms})).startCamera()
+	camera := s.newSession(
+		s.newUplink(properties{Rate: 1200 * kbps, QueueBytes: 500_000, Delay: 40 * ms}),
+	).startCamera()
 	camera.getSize = func(plannedSize int) int { return plannedSize/2 + s.Random.IntN(3*plannedSize) }
 	s.RunFor(time.Minute)
 	if video := camera.summarizeSince(5 * time.Second); video.stallTime > 0 || video.kbps < 700 {
@@ -258,7 +261,8 @@ func TestPayloadOfAnotherEpochIsRejectedAndResent(t *testing.T) {
 	s.requireNoError(session.field.plane.SendMessage(session.field.getTime(), wire.Message{Topic: "note"}))
 	s.RunFor(2 * time.Second)
 	acknowledgedSize := int(session.field.getStatistics().AcknowledgedBytes)
-	if len(camera.fresh) > frameCount || max(session.getReceivedSize(), acknowledgedSize) > fileSize || messageCount > 0 {
+	if len(camera.fresh) > frameCount || max(session.getReceivedSize(), acknowledgedSize) > fileSize ||
+		messageCount > 0 {
 		t.Fatal("payload of an older epoch was accepted or acknowledged")
 	}
 	session.advanceEpoch()

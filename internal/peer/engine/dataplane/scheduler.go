@@ -39,14 +39,19 @@ func (p *Plane) sendMessages(best *route.Route) {
 	for p.messages.HasRecord() && p.acquirePacer(best, route.Messages) {
 		taken := p.messages.TakeRecord()
 		record := append(p.writer.startRecord(packet.KindMessage), taken.Bytes...)
-		p.sendRecord(best, selectMode(p.messages.HasRecord()), record, 0, route.Payload{Kind: packet.KindMessage, ID: taken.ID})
+		payload := route.Payload{Kind: packet.KindMessage, ID: taken.ID}
+		p.sendRecord(best, selectMode(p.messages.HasRecord()), record, 0, payload)
 	}
 }
 
 func (p *Plane) sendMTUProbes(carrier *route.Route) {
 	for _, size := range carrier.TakeMTUProbes(p.now) {
 		p.writePacket(carrier, packet.ReportLater, packetContent{
-			record: p.writer.startRecord(packet.KindPadding), paddedSize: size, payload: route.Payload{Kind: packet.KindPadding},
+			record: p.writer.startRecord(
+				packet.KindPadding,
+			),
+			paddedSize: size,
+			payload:    route.Payload{Kind: packet.KindPadding},
 		})
 	}
 }
@@ -64,7 +69,8 @@ func (p *Plane) sendVideo() {
 			record, elidedSize = sender.AppendParity(p.writer.startRecord(payload.Kind))
 		} else {
 			payload.Kind = packet.KindFragment
-			record, elidedSize, payload.ID = sender.AppendFragment(p.writer.startRecord(payload.Kind), getProtection(carrier))
+			record = p.writer.startRecord(payload.Kind)
+			record, elidedSize, payload.ID = sender.AppendFragment(record, getProtection(carrier))
 		}
 		p.sendRecord(carrier, selectMode(sender.HasRecord()), record, elidedSize, payload)
 	}

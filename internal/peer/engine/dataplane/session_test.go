@@ -85,7 +85,12 @@ func (s *session) sendFile(sender *peer, nominalSize, chunkSize int) wire.Transf
 	_, err := rand.NewChaCha8([32]byte{byte(id), byte(id >> 8)}).Read(content)
 	s.requireNoError(err)
 	digest := sha256.Sum256(content)
-	file := &wire.FileInfo{Name: fmt.Sprintf("file-%d", id), Size: uint64(len(content)), Digest: digest[:], ChunkSize: uint32(chunkSize)}
+	file := &wire.FileInfo{
+		Name:      fmt.Sprintf("file-%d", id),
+		Size:      uint64(len(content)),
+		Digest:    digest[:],
+		ChunkSize: uint32(chunkSize),
+	}
 	sender.sources[id] = &source{file: file, content: content}
 	s.requireNoError(sender.plane.SendFile(id, file))
 	s.Schedule(0, sender.pollPlane)
@@ -125,13 +130,22 @@ func (s *session) applyChange(from *peer, change *wire.TransferChange) {
 	index := slices.IndexFunc(s.records, func(record *wire.Transfer) bool { return record.Id == change.Id })
 	if index < 0 && change.Offer != nil {
 		index = len(s.records)
-		s.records = append(s.records, &wire.Transfer{Id: change.Id, Sender: from.role, File: change.Offer, State: wire.TransferState_TRANSFER_ACTIVE})
+		s.records = append(
+			s.records,
+			&wire.Transfer{
+				Id:     change.Id,
+				Sender: from.role,
+				File:   change.Offer,
+				State:  wire.TransferState_TRANSFER_ACTIVE,
+			},
+		)
 	}
 	if index < 0 || s.records[index].State.IsTerminal() {
 		return
 	}
 	if len(change.Saved) > 0 {
-		if missing := wire.Ranges(change.Saved).Subtract(from.disk.ListDurableChunks(wire.TransferID(change.Id))); len(missing) > 0 {
+		missing := wire.Ranges(change.Saved).Subtract(from.disk.ListDurableChunks(wire.TransferID(change.Id)))
+		if len(missing) > 0 {
 			s.Fatalf("transfer %d: chunk %d was proposed as saved before it was durable", change.Id, missing[0].Start)
 		}
 	}

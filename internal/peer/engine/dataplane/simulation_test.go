@@ -27,9 +27,23 @@ type properties = linkmodel.Properties
 
 // Typical uplinks of a site, with the expert's link included in the delay.
 var (
-	cellularLink = properties{Rate: 4 * mbps, QueueBytes: 500_000, Delay: 45 * ms, Jitter: 20 * ms, Loss: 0.01, LossBurst: 2}
-	leoLink      = properties{Rate: 8 * mbps, QueueBytes: 500_000, Delay: 30 * ms, Jitter: 10 * ms, Loss: 0.01, LossBurst: 2}
-	geoLink      = properties{Rate: 2 * mbps, QueueBytes: 300_000, Delay: 310 * ms, Jitter: 20 * ms, Loss: 0.005}
+	cellularLink = properties{
+		Rate:       4 * mbps,
+		QueueBytes: 500_000,
+		Delay:      45 * ms,
+		Jitter:     20 * ms,
+		Loss:       0.01,
+		LossBurst:  2,
+	}
+	leoLink = properties{
+		Rate:       8 * mbps,
+		QueueBytes: 500_000,
+		Delay:      30 * ms,
+		Jitter:     10 * ms,
+		Loss:       0.01,
+		LossBurst:  2,
+	}
+	geoLink = properties{Rate: 2 * mbps, QueueBytes: 300_000, Delay: 310 * ms, Jitter: 20 * ms, Loss: 0.005}
 )
 
 // buildLink returns a link whose queue holds one round trip, and at least 100 ms.

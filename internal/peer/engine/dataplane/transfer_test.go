@@ -23,7 +23,9 @@ const (
 // startTransfer returns a session on a lossless link in which part of a file is saved.
 func startTransfer(t *testing.T, nominalSize int) (*session, wire.TransferID) {
 	simulation := newSimulation(t, 1)
-	session := simulation.newSession(simulation.newUplink(properties{Rate: 5 * mbps, QueueBytes: 1_000_000, Delay: 30 * time.Millisecond}))
+	session := simulation.newSession(
+		simulation.newUplink(properties{Rate: 5 * mbps, QueueBytes: 1_000_000, Delay: 30 * time.Millisecond}),
+	)
 	id := session.sendFile(session.field, nominalSize, scaledChunkSize)
 	if !session.RunUntil(time.Minute, func() bool { return session.field.savedSize > 4*wire.ChunkSize }) {
 		t.Fatal("nothing was saved in a minute")
@@ -47,7 +49,12 @@ func (s *session) requireBackpressure(expected wire.Reason) {
 	sending, _ := s.field.plane.GetFileHealth()
 	_, receiving := s.expert.plane.GetFileHealth()
 	if sending.Backpressure != expected || receiving.Backpressure != expected {
-		s.Fatalf("backpressure %v at the sender and %v at the receiver, expected %v", sending.Backpressure, receiving.Backpressure, expected)
+		s.Fatalf(
+			"backpressure %v at the sender and %v at the receiver, expected %v",
+			sending.Backpressure,
+			receiving.Backpressure,
+			expected,
+		)
 	}
 }
 
@@ -65,7 +72,15 @@ func TestBoundarySizesArriveInBothDirections(t *testing.T) {
 		session := simulation.newSession(simulation.newUplink(cellularLink))
 		session.forbidStalls()
 		for _, size := range []int{0, 1, 1061, 1062, wire.ChunkSize - 1, wire.ChunkSize, wire.ChunkSize + 1, 1_000_000} {
-			upload, download := session.sendFile(session.field, size, chunkSize), session.sendFile(session.expert, size, chunkSize)
+			upload, download := session.sendFile(
+				session.field,
+				size,
+				chunkSize,
+			), session.sendFile(
+				session.expert,
+				size,
+				chunkSize,
+			)
 			session.waitForIdenticalFile(session.field, upload, time.Minute)
 			session.waitForIdenticalFile(session.expert, download, time.Minute)
 		}
@@ -188,12 +203,14 @@ func TestCancellationEndsExplicitlyAndFreesTheDisk(t *testing.T) {
 	for _, id := range []wire.TransferID{started, unoffered} {
 		session.waitForState(id, wire.TransferState_TRANSFER_CANCELLED, time.Minute)
 	}
-	session.requireNoError(filepath.WalkDir(session.expert.directory, func(path string, _ fs.DirEntry, err error) error {
-		if filepath.Base(path) == chunkstore.FormatPartialName(started) {
-			t.Errorf("%s remains on disk", path)
-		}
-		return err
-	}))
+	session.requireNoError(
+		filepath.WalkDir(session.expert.directory, func(path string, _ fs.DirEntry, err error) error {
+			if filepath.Base(path) == chunkstore.FormatPartialName(started) {
+				t.Errorf("%s remains on disk", path)
+			}
+			return err
+		}),
+	)
 }
 
 func TestAlteredSourceFailsTheTransfer(t *testing.T) {
@@ -243,13 +260,20 @@ func TestGoodputExcludesRetransmissionsAndDuplicates(t *testing.T) {
 	session.waitForIdenticalFile(session.field, session.sendFile(session.field, size, scaledChunkSize), time.Hour)
 	session.RunFor(5 * time.Second)
 	if max(math.Abs(sendIntegral/size-1), math.Abs(receiveIntegral/size-1)) > 0.01 {
-		t.Errorf("goodput sums to %.0f bytes at the sender and %.0f at the receiver, expected %d", sendIntegral, receiveIntegral, size)
+		t.Errorf(
+			"goodput sums to %.0f bytes at the sender and %.0f at the receiver, expected %d",
+			sendIntegral,
+			receiveIntegral,
+			size,
+		)
 	}
 }
 
 func TestPartlyReceivedChunkIsSavedFirstAfterARecovery(t *testing.T) {
 	s := newSimulation(t, 1)
-	session := s.startUpload(s.newUplink(properties{Rate: 100 * kbps, QueueBytes: 100_000, Delay: 300 * time.Millisecond}))
+	session := s.startUpload(
+		s.newUplink(properties{Rate: 100 * kbps, QueueBytes: 100_000, Delay: 300 * time.Millisecond}),
+	)
 	s.RunUntil(time.Minute, func() bool { return session.getReceivedSize() > wire.ChunkSize/2 })
 	session.advanceEpoch()
 	s.RunUntil(time.Minute, func() bool { return session.expert.savedSize > 0 })

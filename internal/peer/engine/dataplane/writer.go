@@ -84,7 +84,13 @@ func (p *Plane) writePacket(carrier *route.Route, mode packet.Mode, content pack
 }
 
 // sendRecord sends a record from startRecord. The first of a burst takes the route's feedback along.
-func (p *Plane) sendRecord(carrier *route.Route, mode packet.Mode, record []byte, elidedSize int, payload route.Payload) {
+func (p *Plane) sendRecord(
+	carrier *route.Route,
+	mode packet.Mode,
+	record []byte,
+	elidedSize int,
+	payload route.Payload,
+) {
 	content := packetContent{record: record, elidedSize: elidedSize, payload: payload}
 	if p.writer.findTransmission(carrier.Key) == nil {
 		p.attachFeedback(carrier, &content)

@@ -61,7 +61,11 @@ type equation struct {
 }
 
 func (e *equation) findTerm(index uint64) (int, bool) {
-	return slices.BinarySearchFunc(e.terms, index, func(t term, index uint64) int { return cmp.Compare(t.index, index) })
+	return slices.BinarySearchFunc(
+		e.terms,
+		index,
+		func(t term, index uint64) int { return cmp.Compare(t.index, index) },
+	)
 }
 
 func (e *equation) addEquation(other *equation, factor byte) {

@@ -78,12 +78,13 @@ func (p *pacer) addPacket(kind packet.Kind, size int) {
 // GetPacingRate returns the rate at which class leaves.
 func (r *Route) GetPacingRate(class Class) float64 {
 	rate, scale := r.Estimator.GetRate(), r.Estimator.GetBurstScale()
+	maxLead := minVideoBurstSize*scale + bandwidth.GetSendSize(maxVideoLead, rate)
 	switch {
 	case class == Messages:
 		return rate * messageGain
 	case class == MinFiles:
 		return rate * MinFileShare
-	case class == Video && r.pacer.videoLead.GetSize() < minVideoBurstSize*scale+bandwidth.GetSendSize(maxVideoLead, rate):
+	case class == Video && r.pacer.videoLead.GetSize() < maxLead:
 		return rate * (1 + (videoGain-1)*scale)
 	}
 	return rate
@@ -95,12 +96,13 @@ func (r *Route) startBursts(now time.Duration) {
 	for class := range classCount {
 		rate, slack := r.GetPacingRate(class), time.Duration(0)
 		size := max(bandwidth.GetSendSize(burstInterval, rate), minBurstSize)
-		if class == MinFiles {
+		switch {
+		case class == MinFiles:
 			size = 0
 			r.pacer.buckets[class].LimitSize(wire.MaxDatagramSize + bandwidth.GetSendSize(overdueTimeout, rate))
-		} else if class == Video {
+		case class == Video:
 			size = max(size, minVideoBurstSize-r.pacer.videoLead.GetSize())
-		} else if class == Files && r.pacer.isFileWaiting {
+		case class == Files && r.pacer.isFileWaiting:
 			slack = timerSlack
 		}
 		r.pacer.burstLimits[class] = min(size, maxBurstSize) * r.Estimator.GetBurstScale()

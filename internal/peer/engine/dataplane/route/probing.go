@@ -96,7 +96,11 @@ func (t *Table) getSearchTime() time.Duration {
 	if t.best == nil {
 		return clock.Never
 	}
-	interval := max((t.searchedAt-t.heardAt)/outageBackoffDivisor, t.best.Estimator.GetRoundTrip()/10, outageProbeInterval)
+	interval := max(
+		(t.searchedAt-t.heardAt)/outageBackoffDivisor,
+		t.best.Estimator.GetRoundTrip()/10,
+		outageProbeInterval,
+	)
 	return max(t.getOutageTime(), t.searchedAt+min(max(interval, t.getProbeSpacing()), uplinkProbeInterval))
 }
 
@@ -146,7 +150,12 @@ const (
 
 // AppendReporters appends the arrivals that a packet on carrier reports to reporters.
 // A report returns on the route that it describes, unless that one has stopped answering.
-func (t *Table) AppendReporters(reporters []*Arrivals, now time.Duration, carrier *Route, scope ReportScope) []*Arrivals {
+func (t *Table) AppendReporters(
+	reporters []*Arrivals,
+	now time.Duration,
+	carrier *Route,
+	scope ReportScope,
+) []*Arrivals {
 	for _, arrivals := range t.arrivals {
 		if scope == DueReports && now < arrivals.dueAt || len(arrivals.report.Ranges) == 0 {
 			continue

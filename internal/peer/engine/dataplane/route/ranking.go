@@ -9,9 +9,11 @@ import (
 
 // Costs, as the time by which a route must be faster than one without that cost.
 const (
-	// switchCost keeps traffic on its route while another is about as good. A standby path and TCP each cost twice that.
+	// switchCost keeps traffic on its route while another is about as good. A standby path and TCP each cost twice
+	// that.
 	switchCost = 30 * time.Millisecond
-	// relayCost exceeds the advantage that a route in use has over one at the start rate. A retired relay costs twice that.
+	// relayCost exceeds the advantage that a route in use has over one at the start rate. A retired relay costs twice
+	// that.
 	relayCost = 120 * time.Millisecond
 	// backupCost applies to each step of wire.UplinkCost. It exceeds the costs of a standby relay.
 	backupCost = 200 * time.Millisecond
@@ -39,7 +41,8 @@ const (
 // The methods that select or pace routes use its result.
 func (t *Table) Rank(now time.Duration) {
 	for _, route := range t.routes {
-		if !route.isIdle && now-route.payloadSentAt > idleTimeout+route.Estimator.GetStandingQueue() && route.delay < outageTimeout {
+		isUnused := now-route.payloadSentAt > idleTimeout+route.Estimator.GetStandingQueue()
+		if !route.isIdle && isUnused && route.delay < outageTimeout {
 			route.isIdle = true
 			route.Estimator.Restart(restartShare)
 		}
@@ -165,8 +168,9 @@ func (r *Route) hasBypassed(other *Route) bool {
 		return other.IsSilent() && !r.IsOverdue()
 	}
 	isReported := other.history.summary.SentAt >= r.history.summary.SentAt || other.IsSilent()
-	return isReported && other.history.inFlightSize > 0 && r.history.arrivedSentAt > other.history.inFlightSince+overdueTimeout ||
-		other.IsOverdue() && r.peerProbedAt > other.heardAt+overdueTimeout
+	hasOvertaken := other.history.inFlightSize > 0 &&
+		r.history.arrivedSentAt > other.history.inFlightSince+overdueTimeout
+	return isReported && hasOvertaken || other.IsOverdue() && r.peerProbedAt > other.heardAt+overdueTimeout
 }
 
 func (r *Route) getCostTime() time.Duration {
@@ -214,7 +218,8 @@ func (t *Table) SelectVideoRoute() *Route {
 
 func (t *Table) carriesVideo(leader *Route) bool {
 	isDelivering := !leader.IsOverdue() && leader.progressAt >= leader.recalledAt
-	return leader == t.best || isDelivering && leader.score <= t.best.score+splitDelay && leader.GetCost() <= t.best.GetCost()
+	return leader == t.best ||
+		isDelivering && leader.score <= t.best.score+splitDelay && leader.GetCost() <= t.best.GetCost()
 }
 
 // GetVideoRate returns the sum of the rates of the routes that would deliver a new frame in time.
@@ -238,7 +243,8 @@ func (t *Table) selectFileLeaders(now time.Duration) {
 	}
 	cost := t.best.GetCost()
 	for _, route := range t.routes {
-		if max(route.lateness, route.Estimator.GetStandingQueue()) < 2*outageTimeout && !route.mtu.isBlocked && t.isUsable(route) {
+		isTimely := max(route.lateness, route.Estimator.GetStandingQueue()) < 2*outageTimeout
+		if isTimely && !route.mtu.isBlocked && t.isUsable(route) {
 			cost = min(cost, route.GetCost())
 		}
 	}

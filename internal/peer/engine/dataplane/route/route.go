@@ -113,7 +113,12 @@ func (r *Route) BuildHeader(now time.Duration, mode packet.Mode) packet.Header {
 	if mode == packet.Unreported && now-max(r.sentAt, r.answeredAt) > SilenceTimeout {
 		mode = packet.ReportLater
 	}
-	return packet.Header{Mode: mode, Cost: r.uplink.cost, Route: uint32(r.Key.Route), Sequence: r.history.packets.GetEnd()}
+	return packet.Header{
+		Mode:     mode,
+		Cost:     r.uplink.cost,
+		Route:    uint32(r.Key.Route),
+		Sequence: r.history.packets.GetEnd(),
+	}
 }
 
 // PacketSent records a datagram of size bytes with a header from BuildHeader.
@@ -131,10 +136,12 @@ func (r *Route) PacketSent(now time.Duration, mode packet.Mode, size int, payloa
 		}
 		r.payloadSentAt, r.isIdle = now, false
 	}
-	if payload.Kind == packet.KindMessage {
+	switch payload.Kind {
+	case packet.KindMessage:
 		r.messagesUntil = now + idleTimeout
-	} else if payload.Kind == packet.KindAudio || payload.Kind == packet.KindFragment {
+	case packet.KindAudio, packet.KindFragment:
 		r.mediaUntil = now + idleTimeout
+	default:
 	}
 	r.pacer.addPacket(payload.Kind, size)
 }

@@ -54,9 +54,17 @@ func (r *Route) GetStatistics(now time.Duration) Statistics {
 		state = Active
 	}
 	return Statistics{
-		Path: r.Key.Path, PathKind: r.path.Kind, Uplink: r.uplink.name, Cost: r.uplink.cost, Protocol: r.info.Protocol,
-		State: state, RoundTrip: r.Estimator.GetRoundTrip() + r.Estimator.GetStandingQueue(), LossRatio: r.GetLossRatio(),
-		MTU: r.mtu.size + r.info.Overhead, Estimate: wire.Bitrate(r.Estimator.GetRate()),
-		SentBytes: r.sentBytes, ReceivedBytes: r.receivedBytes,
+		Path:          r.Key.Path,
+		PathKind:      r.path.Kind,
+		Uplink:        r.uplink.name,
+		Cost:          r.uplink.cost,
+		Protocol:      r.info.Protocol,
+		State:         state,
+		RoundTrip:     r.Estimator.GetRoundTrip() + r.Estimator.GetStandingQueue(),
+		LossRatio:     r.GetLossRatio(),
+		MTU:           r.mtu.size + r.info.Overhead,
+		Estimate:      wire.Bitrate(r.Estimator.GetRate()),
+		SentBytes:     r.sentBytes,
+		ReceivedBytes: r.receivedBytes,
 	}
 }

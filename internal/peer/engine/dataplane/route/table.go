@@ -83,7 +83,8 @@ func (t *Table) attachPath(route *Route) bool {
 func (t *Table) applyGrant(route *Route) {
 	count := uint64(1)
 	for _, other := range t.routes {
-		if other != route && other.Key.Path == route.Key.Path && other.payloadSentAt > route.sentAt-outageTimeout && !other.isIdle {
+		isInUse := other.payloadSentAt > route.sentAt-outageTimeout && !other.isIdle
+		if other != route && other.Key.Path == route.Key.Path && isInUse {
 			count++
 		}
 	}

@@ -54,7 +54,8 @@ func (r *Route) isThrottled() bool {
 	}
 	lossRatio := r.GetLossRatio()
 	isGranted := r.path.MaxRate == 0 || r.path.MaxRate > 2*throttledRate
-	return !r.isIdle && (lossRatio > maxInheritedLoss || isGranted && r.Estimator.GetRate()*(1-lossRatio) < throttledRate)
+	return !r.isIdle &&
+		(lossRatio > maxInheritedLoss || isGranted && r.Estimator.GetRate()*(1-lossRatio) < throttledRate)
 }
 
 // updateTrial precedes the ranking of the routes of uplink.
@@ -79,9 +80,10 @@ func (t *Table) updateTrial(now time.Duration, uplink *uplink) {
 		}
 		trial.isRequestDue = !trial.hasFailed || leader.mtu.isBlocked
 	}
-	trial.prefersStream = now < trial.endsAt && !trial.hasFailed && slices.ContainsFunc(t.routes, func(route *Route) bool {
-		return route.uplink == uplink && route.IsStream() && route.IsConfirmed() && t.isUsable(route)
-	})
+	trial.prefersStream = now < trial.endsAt && !trial.hasFailed &&
+		slices.ContainsFunc(t.routes, func(route *Route) bool {
+			return route.uplink == uplink && route.IsStream() && route.IsConfirmed() && t.isUsable(route)
+		})
 }
 
 // TakeStreamRequests returns the names of the uplinks on which the transport should open TCP or TLS routes.
