@@ -21,12 +21,17 @@ const minWallClockSleep = 2 * time.Second
 type SleepCounter struct {
 	// readKernelTotal returns the exact total; nil if the host does not provide it.
 	readKernelTotal func() time.Duration
+	countsEveryStep atomic.Bool
 
 	// mutex serializes updates. total is stored before wallLead, so an unlocked
 	// reader that sees the new wallLead also sees the new total.
 	mutex           sync.Mutex
 	wallLead, total atomic.Int64
 }
+
+// CountEveryStep also counts steps below minWallClockSleep. That is safe for the receiver of
+// video, to which a step that was no sleep only makes frames seem older.
+func (c *SleepCounter) CountEveryStep() { c.countsEveryStep.Store(true) }
 
 // ReadTime returns the monotonic time plus all sleep. The two clocks of readClocks must start equal.
 func (c *SleepCounter) ReadTime(readClocks func() (monotonic, wall time.Duration)) time.Duration {
@@ -44,7 +49,7 @@ func (c *SleepCounter) updateTotal(readClocks func() (monotonic, wall time.Durat
 	sleep := wallLead - time.Duration(c.wallLead.Load())
 	if c.readKernelTotal != nil {
 		sleep = c.readKernelTotal() - time.Duration(c.total.Load())
-	} else if sleep < minWallClockSleep {
+	} else if sleep < minWallClockSleep && !c.countsEveryStep.Load() {
 		sleep = 0
 	}
 	c.total.Add(int64(max(sleep, 0)))

@@ -49,8 +49,12 @@ func newPeer(config, host, storage js.Value) (*peer, error) {
 
 func importConfig(config js.Value) engine.Config {
 	video := config.Get("video")
+	role := wire.Role(wire.Role_value[strings.ToUpper(config.Get("role").String())])
+	if role == wire.Role_EXPERT {
+		clock.CountEveryStep(systemClock)
+	}
 	return engine.Config{
-		Role:         wire.Role(wire.Role_value[strings.ToUpper(config.Get("role").String())]),
+		Role:         role,
 		NodeURLs:     importStrings(config.Get("urls")),
 		FirstNodeURL: config.Get("firstUrl").String(),
 		Token:        config.Get("token").String(),
