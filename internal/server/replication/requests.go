@@ -62,7 +62,7 @@ func (n *Node) GetLeader(shard ShardID) NodeID {
 // GetStatus returns a recent view of the cluster, whose slices must not be modified.
 func (n *Node) GetStatus() Status { return *n.status.Load() }
 
-// Ready returns [core.Status.Ready].
+// IsReady returns [core.Status.Ready].
 func (n *Node) IsReady() bool { return n.status.Load().Ready }
 
 // ListMembers returns the member list, sorted by ID, which must not be modified.

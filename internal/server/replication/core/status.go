@@ -10,7 +10,7 @@ func (c *Core) GetLeader(shard ShardID) NodeID {
 	return NodeID(c.groups[shard].leader)
 }
 
-// Ready returns [Status.Ready].
+// IsReady returns [Status.Ready].
 func (c *Core) IsReady() bool {
 	return c.topology.Version > 0 && c.topology.FindMember(c.id) != nil && !c.hasBetterLeader() &&
 		!slices.ContainsFunc(c.groups, func(g *group) bool { return g.leader == 0 || !g.isRecovered() })
