@@ -1,5 +1,7 @@
 # Bandwidth estimator
 
+This estimator has since been replaced; see [route-estimator.md](route-estimator.md).
+
 ## Problem
 
 Stock congestion control reads random loss as congestion and gets 2-9% of a lossy link. Chromium carries

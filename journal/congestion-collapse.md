@@ -1,5 +1,7 @@
 # Congestion collapse on a barely sufficient link
 
+This estimator has since been replaced; see [route-estimator.md](route-estimator.md).
+
 ## Problem
 
 In `narrow-links.yaml`, 12 sessions share 1.6 times their minimum bitrate. After an outage they were healthy 15-89% of

@@ -1,5 +1,7 @@
 # Draining before a relay's queue overflows
 
+This estimator has since been replaced; see [route-estimator.md](route-estimator.md).
+
 ## Problem
 
 In `scenarios/relays-nearly-full.yaml`, the five residents with the longest stalls were satellite sessions on each of three

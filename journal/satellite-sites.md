@@ -1,5 +1,7 @@
 # Satellite sites: the tail of the regional flap
 
+These mechanisms have since been replaced; see [route-scheduling.md](route-scheduling.md).
+
 ## Problem
 
 The worst sessions of the regional flap were at sites where two to four sessions share 2 Mbit/s at a round trip of

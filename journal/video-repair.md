@@ -1,5 +1,7 @@
 # Video repair: NACK everywhere, parity where a round trip is too slow
 
+These mechanisms have since been replaced; see [route-scheduling.md](route-scheduling.md).
+
 ## Problem
 
 A frame is fresh within 1 s + RTT/2 of capture, and one missing packet blocks every later frame. At 1.5 Mbit/s a

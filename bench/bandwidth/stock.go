@@ -114,7 +114,8 @@ func (s *stockChannel) sendFiles(count int, size int64) error {
 
 func (s *stockChannel) sendMessages(remainingSize int64, drained <-chan struct{}) {
 	message := make([]byte, stockMessageSize)
-	for ; remainingSize > 0 && s.channel.Send(message[:min(remainingSize, stockMessageSize)]) == nil; remainingSize -= stockMessageSize {
+	for remainingSize > 0 && s.channel.Send(message[:min(remainingSize, stockMessageSize)]) == nil {
+		remainingSize -= stockMessageSize
 		for s.channel.BufferedAmount() > stockBufferSize {
 			select {
 			case <-drained:

@@ -71,7 +71,8 @@ func (f *delayFilter) addRoundTrip(now, roundTrip time.Duration) {
 	f.newestRoundTrip = roundTrip
 	f.roundTrip.addValue(now, basePeriod, roundTrip)
 	if f.returnDelay != 0 {
-		f.returnNoise += (min((roundTrip-f.newest-f.returnDelay).Abs(), standingPeriod) - f.returnNoise) / noiseSampleCount
+		change := roundTrip - f.newest - f.returnDelay
+		f.returnNoise += (min(change.Abs(), standingPeriod) - f.returnNoise) / noiseSampleCount
 	}
 	f.returnDelay = roundTrip - f.newest
 	f.base.raiseTo(f.newest - (roundTrip - f.roundTrip.getValue()) - standingPeriod)

@@ -261,7 +261,9 @@ func loadLink(b *testing.B, name string) func(*simulation) *uplink {
 		"verizon": {QueueBytes: 1_000_000, Delay: 40 * ms},
 		"umts":    {QueueBytes: 500_000, Delay: 70 * ms},
 		"leo":     {Rate: 10 * mbps, QueueBytes: 750_000, Delay: 32 * ms, Jitter: 15 * ms, Loss: 0.005, LossBurst: 3},
-		"geo":     {Rate: 1500 * kbps, QueueBytes: 400_000, Delay: 320 * ms, Jitter: 30 * ms, Loss: 0.003, LossBurst: 2},
+		"geo": {
+			Rate: 1500 * kbps, QueueBytes: 400_000, Delay: 320 * ms, Jitter: 30 * ms, Loss: 0.003, LossBurst: 2,
+		},
 	}[name]
 	stem := recordedLinks[name]
 	if stem == "" {

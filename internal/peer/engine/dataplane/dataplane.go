@@ -173,7 +173,9 @@ func (p *Plane) GetStatistics(now time.Duration) Statistics {
 	for _, described := range p.routes.GetRoutes() {
 		entry := described.GetStatistics(now)
 		if described == p.routes.GetBest() {
-			statistics.Estimate, statistics.RoundTrip, statistics.LossRatio = entry.Estimate, entry.RoundTrip, entry.LossRatio
+			statistics.Estimate = entry.Estimate
+			statistics.RoundTrip = entry.RoundTrip
+			statistics.LossRatio = entry.LossRatio
 		}
 		statistics.Routes = append(statistics.Routes, entry)
 	}

@@ -120,7 +120,10 @@ func TestSegmentOutsideItsFileIsMalformed(t *testing.T) {
 	file := buildFileInfo(wire.ChunkSize + 1)
 	plane := newActivePlane(wire.Role_FIELD, file, file)
 	pollWithoutDisk(t, plane, 0, discardDatagram)
-	for _, body := range [][]byte{nil, {0, 1}, buildSegment(0, 2, 0, 33), buildSegment(0, 1, 1, 0), buildSegment(0, 1, 0, 34), buildSegment(0, 0, 60, 1093)} {
+	for _, body := range [][]byte{
+		nil, {0, 1}, buildSegment(0, 2, 0, 33), buildSegment(0, 1, 1, 0),
+		buildSegment(0, 1, 0, 34), buildSegment(0, 0, 60, 1093),
+	} {
 		if err := plane.PacketReceived(0, onlyRoute, body, 0, true); !errors.Is(err, wire.ErrMalformed) {
 			t.Errorf("segment %.12x: error %v, expected ErrMalformed", body, err)
 		}

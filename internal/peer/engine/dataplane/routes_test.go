@@ -27,40 +27,68 @@ func TestMeasurementsHaveNoGrossFailure(t *testing.T) {
 		measure         measurement
 		atLeast, atMost metrics
 	}{
-		"overhead is low":              {measureFault(1, injectNothing, cellularLink), fullVideo, metrics{"overhead": 1.1}},
-		"a standby hides a lost route": {measureFault(1, injectBlock(directTraffic), cellularLink), fullVideo, noStall},
-		"a silent uplink is hidden":    {measureFailover(injectBlock(linkmodel.AllClasses)), fullVideo, noStall},
+		"overhead is low": {
+			measureFault(1, injectNothing, cellularLink), fullVideo, metrics{"overhead": 1.1},
+		},
+		"a standby hides a lost route": {
+			measureFault(1, injectBlock(directTraffic), cellularLink), fullVideo, noStall,
+		},
+		"a silent uplink is hidden": {
+			measureFailover(injectBlock(linkmodel.AllClasses)), fullVideo, noStall,
+		},
 		"a flapping uplink is hidden":  {measureFailover(injectFlapping), fullVideo, noStall},
 		"a throttled uplink is hidden": {measureFailover(injectRate(100 * kbps)), fullVideo, noStall},
 		"a lossy uplink is hidden":     {measureFailover(injectLoss(0.4, 3)), fullVideo, noStall},
 		"a small MTU is hidden":        {measureFailover(injectMTU(600)), fullVideo, noStall},
 		"parity repairs a satellite link": {
-			measureFault(1, injectLoss(0.05, 3), geoLink), metrics{"%fresh": 95}, metrics{"gaps-s": 10, "overhead": 1.45},
+			measureFault(1, injectLoss(0.05, 3), geoLink),
+			metrics{"%fresh": 95}, metrics{"gaps-s": 10, "overhead": 1.45},
 		},
-		"an MTU that passes small frames is found": {measureFault(1, injectMTU(1100), geoLink), nil, metrics{"stall-s": 3}},
-		"a satellite site returns together":        {measureOutage(geoLink, 4, 5*time.Second, 0), nil, metrics{"excess-p90": 0.6}},
-		"an outage ends near its floor":            {measureOutage(geoLink, 1, 5*time.Second, 0), nil, metrics{"excess-p90": 0.2}},
-		"a long outage ends as quickly":            {measureOutage(cellularLink, 1, time.Minute, 0), nil, metrics{"excess-p90": 0.4}},
-		"a backup is idle until needed":            {measureBackup, nil, metrics{"MB/h": 1, "gap-p90": 0.6}},
-		"a full relay drops little":                {measureFullRelay, metrics{"%fresh": 95}, metrics{"%dropped": 2.5}},
+		"an MTU that passes small frames is found": {
+			measureFault(1, injectMTU(1100), geoLink), nil, metrics{"stall-s": 3},
+		},
+		"a satellite site returns together": {
+			measureOutage(geoLink, 4, 5*time.Second, 0), nil, metrics{"excess-p90": 0.6},
+		},
+		"an outage ends near its floor": {
+			measureOutage(geoLink, 1, 5*time.Second, 0), nil, metrics{"excess-p90": 0.2},
+		},
+		"a long outage ends as quickly": {
+			measureOutage(cellularLink, 1, time.Minute, 0), nil, metrics{"excess-p90": 0.4},
+		},
+		"a backup is idle until needed": {measureBackup, nil, metrics{"MB/h": 1, "gap-p90": 0.6}},
+		"a full relay drops little": {
+			measureFullRelay, metrics{"%fresh": 95}, metrics{"%dropped": 2.5},
+		},
 		"a full site with a short queue does not collapse": {
 			measureFault(12, injectNothing, properties{Rate: 5760 * kbps, QueueBytes: 50_000, Delay: 40 * ms}),
 			metrics{"%fresh": 80}, metrics{"overhead": 1.25},
 		},
-		"random loss is not congestion": {measureBulk(buildLink(5*mbps, 100*ms, 0.3), injectNothing), metrics{"%goodput": 40}, nil},
+		"random loss is not congestion": {
+			measureBulk(buildLink(5*mbps, 100*ms, 0.3), injectNothing), metrics{"%goodput": 40}, nil,
+		},
 		"overflow without delay is congestion": {
 			measureBulk(properties{Rate: 10 * mbps, QueueBytes: 12_500, Delay: 30 * ms}, injectNothing),
 			metrics{"%goodput": 60}, metrics{"%dropped": 10},
 		},
 		"pauses do not collapse the rate": {
-			measureBulk(properties{Rate: 20 * mbps, QueueBytes: 500_000, Delay: ms}, injectPauses), metrics{"%goodput": 50}, nil,
+			measureBulk(properties{Rate: 20 * mbps, QueueBytes: 500_000, Delay: ms}, injectPauses),
+			metrics{"%goodput": 50}, nil,
 		},
-		"late flows get a fair share":           {measureFairness(cellularLink), metrics{"jain": 0.9}, metrics{"queue-p5-ms": 20}},
-		"a loss-based flow shares":              {measureCompetition(100 * ms), metrics{"%goodput": 15, "%reno": 25}, nil},
-		"messages overtake a file":              {measureMessages(buildLink(3*mbps, 50*ms, 0)), nil, metrics{"delay-ms": 60}},
-		"small files are pipelined":             {measureSmallFiles(200), metrics{"%goodput": 25}, nil},
-		"a file gets what thin video leaves":    {measureThinVideo, metrics{"%goodput": 80}, nil},
-		"a new route does not inherit the rate": {measureMove(60 * ms), metrics{"mean/capacity": 0.7}, metrics{"peak/capacity": 1.5}},
+		"late flows get a fair share": {
+			measureFairness(cellularLink), metrics{"jain": 0.9}, metrics{"queue-p5-ms": 20},
+		},
+		"a loss-based flow shares": {
+			measureCompetition(100 * ms), metrics{"%goodput": 15, "%reno": 25}, nil,
+		},
+		"messages overtake a file": {
+			measureMessages(buildLink(3*mbps, 50*ms, 0)), nil, metrics{"delay-ms": 60},
+		},
+		"small files are pipelined":          {measureSmallFiles(200), metrics{"%goodput": 25}, nil},
+		"a file gets what thin video leaves": {measureThinVideo, metrics{"%goodput": 80}, nil},
+		"a new route does not inherit the rate": {
+			measureMove(60 * ms), metrics{"mean/capacity": 0.7}, metrics{"peak/capacity": 1.5},
+		},
 		"a satellite site keeps video and files": {
 			measureFault(4, injectNothing, geoLink), metrics{"%fresh": 90, "file-kbps": 50}, nil,
 		},

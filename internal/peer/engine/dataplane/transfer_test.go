@@ -71,7 +71,8 @@ func TestBoundarySizesArriveInBothDirections(t *testing.T) {
 		simulation := newSimulation(t, 1)
 		session := simulation.newSession(simulation.newUplink(cellularLink))
 		session.forbidStalls()
-		for _, size := range []int{0, 1, 1061, 1062, wire.ChunkSize - 1, wire.ChunkSize, wire.ChunkSize + 1, 1_000_000} {
+		sizes := []int{0, 1, 1061, 1062, wire.ChunkSize - 1, wire.ChunkSize, wire.ChunkSize + 1, 1_000_000}
+		for _, size := range sizes {
 			upload, download := session.sendFile(
 				session.field,
 				size,
