@@ -65,5 +65,6 @@ every keyframe had 25% parity. The traces lose nothing, so there it only lengthe
   then cross a link that has barely returned. Letting the expert defer the epoch lowered the excess freeze on AT&T from
   3.3 to 2.6 s in 130 s. We kept the prompt fence, because it is a promise. Shorter timeouts, a shorter capacity period
   and a later keyframe did not help.
-- When one of two uplinks dies, the p95 gap is about 400 ms, against a goal of 350. A new route starts at 400 kbit/s,
+- When one of two uplinks dies, the p95 gap is about 420 ms, and 400-600 ms toward a backup, against a goal of 350.
+  A new route starts at 400 kbit/s,
   and its first burst often begins with a frame that had arrived but was not yet reported.
