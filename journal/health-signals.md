@@ -144,3 +144,10 @@ which detects a camera that repeats an encoded frame, but not an encoder that va
 The simulation rejected that rule in 0.2% of seeds: on a slow link the declaration arrived late, and acknowledged
 repetitions kept the field peer healthy for 2.6 s. Each frame now carries a `Repeated` flag and is then no evidence, so
 the stall starts at the last new picture. The heartbeat only names the cause.
+
+## A step of the wall clock
+
+Where the host reports no sleep total, a forward step of the wall clock counts as sleep. Ignoring steps under 2 s was
+tried and reverted: a real sleep of 0.8 s then hid a queue of 1.3 s at the expert, and at the field peer it failed
+invariant 4 in about 1 of 15,000 seeds. The complete fix is to send the total of such steps in each probe, so that the
+other peer can widen its bound. It is not built.

@@ -66,9 +66,6 @@ func newInstance(p *peer) *instance {
 		messages:  messageState{deliveredNumbers: map[string]uint32{}},
 		transfers: map[wire.TransferID]transfer.Progress{},
 	}
-	if p.role == wire.Role_EXPERT {
-		i.sleepCounter.CountEveryStep()
-	}
 	p.session.instances = append(p.session.instances, i)
 	i.timer = newTimer(&i.process, func() {
 		i.loops.wakeups.countEvent(i)

@@ -71,7 +71,6 @@ func Connect(ctx context.Context, config Config) (*Session, error) {
 	role := wire.Role_FIELD
 	if claims.Role == token.RoleExpert {
 		role = wire.Role_EXPERT
-		clock.CountEveryStep(config.Clock)
 	}
 	if role == wire.Role_EXPERT && config.Decoder == nil && !config.Video.Disabled {
 		return nil, fmt.Errorf("%w: an expert needs a Decoder unless Video.Disabled is set", engine.ErrInvalidConfig)

@@ -11,27 +11,18 @@ import (
 // the rounding of browsers' clocks, and below the 50 ms margin of the freshness limit.
 const minSleep = 25 * time.Millisecond
 
-// minWallClockSleep is shorter than a host needs to suspend and resume. A smaller step is a correction
-// of the wall clock, and counting it would make the frames in a queue seem that much newer.
-const minWallClockSleep = 2 * time.Second
-
 // SleepCounter corrects a monotonic clock that stops while the host sleeps. To the peers,
 // such a stop is indistinguishable from a change of the one-way delay, and so hides a queue.
-// It is safe for concurrent use. The zero value counts each large forward step of the wall clock as sleep.
+// It is safe for concurrent use. The zero value counts each forward step of the wall clock as sleep.
 type SleepCounter struct {
 	// readKernelTotal returns the exact total; nil if the host does not provide it.
 	readKernelTotal func() time.Duration
-	countsEveryStep atomic.Bool
 
 	// mutex serializes updates. total is stored before wallLead, so an unlocked
 	// reader that sees the new wallLead also sees the new total.
 	mutex           sync.Mutex
 	wallLead, total atomic.Int64
 }
-
-// CountEveryStep also counts steps below minWallClockSleep. That is safe for the receiver of
-// video, to which a step that was no sleep only makes frames seem older.
-func (c *SleepCounter) CountEveryStep() { c.countsEveryStep.Store(true) }
 
 // ReadTime returns the monotonic time plus all sleep. The two clocks of readClocks must start equal.
 func (c *SleepCounter) ReadTime(readClocks func() (monotonic, wall time.Duration)) time.Duration {
@@ -49,8 +40,6 @@ func (c *SleepCounter) updateTotal(readClocks func() (monotonic, wall time.Durat
 	sleep := wallLead - time.Duration(c.wallLead.Load())
 	if c.readKernelTotal != nil {
 		sleep = c.readKernelTotal() - time.Duration(c.total.Load())
-	} else if sleep < minWallClockSleep && !c.countsEveryStep.Load() {
-		sleep = 0
 	}
 	c.total.Add(int64(max(sleep, 0)))
 	c.wallLead.Store(int64(wallLead))

@@ -36,8 +36,3 @@ func TestPreemptionBetweenClockReadsIsNotSleep(t *testing.T) {
 	})
 	require.Equal(t, time.Second, readAt(&counter, time.Second, time.Second))
 }
-
-func TestCorrectionOfWallClockIsNotSleep(t *testing.T) {
-	var counter SleepCounter
-	require.Equal(t, time.Second, readAt(&counter, time.Second, 2*time.Second))
-}

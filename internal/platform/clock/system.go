@@ -23,10 +23,3 @@ func (s *system) readClocks() (monotonic, wall time.Duration) {
 func (*system) AfterFunc(delay time.Duration, callback func()) Timer {
 	return time.AfterFunc(delay, callback)
 }
-
-// CountEveryStep applies [SleepCounter.CountEveryStep] to a clock from [NewSystem], and ignores any other.
-func CountEveryStep(source Clock) {
-	if systemClock, isSystem := source.(*system); isSystem {
-		systemClock.sleep.CountEveryStep()
-	}
-}

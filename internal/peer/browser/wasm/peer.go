@@ -49,12 +49,8 @@ func newPeer(config, host, storage js.Value) (*peer, error) {
 
 func importConfig(config js.Value) engine.Config {
 	video := config.Get("video")
-	role := wire.Role(wire.Role_value[strings.ToUpper(config.Get("role").String())])
-	if role == wire.Role_EXPERT {
-		clock.CountEveryStep(systemClock)
-	}
 	return engine.Config{
-		Role:         role,
+		Role:         wire.Role(wire.Role_value[strings.ToUpper(config.Get("role").String())]),
 		NodeURLs:     importStrings(config.Get("urls")),
 		FirstNodeURL: config.Get("firstUrl").String(),
 		Token:        config.Get("token").String(),
