@@ -11,6 +11,8 @@ const PRIORITY_INDEX = 3;
  * peer-reflexive because Chromium stops gathering once it is connected, does not outrank the first.
  */
 const SERVER_REFLEXIVE_INCREMENT = (10 << 24) - 1;
+/** Among server-reflexive candidates a newer generation ranks higher, within the priority's lowest byte. */
+const MAX_RANKED_GENERATION = 254;
 const PORT_INDEX = 5;
 /** The lowest port that Chromium accepts, below those that a relay allocates by default. */
 const UNUSED_PORT = "1024";
@@ -59,8 +61,9 @@ export function omitPreferredInterface(candidates: string[]): string[] {
 }
 
 /** Returns a local candidate as published: without its prefix and its extensions, which name an ICE generation. */
-export function normalizeCandidate(candidate: string): string {
-  const priority = getPriority(candidate) + (candidate.includes(" typ srflx") ? SERVER_REFLEXIVE_INCREMENT : 0);
+export function normalizeCandidate(candidate: string, generation: number): string {
+  const increment = SERVER_REFLEXIVE_INCREMENT - Math.max(MAX_RANKED_GENERATION - generation, 0);
+  const priority = getPriority(candidate) + (candidate.includes(" typ srflx") ? increment : 0);
   return candidate
     .replace(/^candidate:| generation .*/g, "")
     .split(" ")

@@ -19,6 +19,8 @@ export interface ConnectionContext {
 export interface ConnectionOptions {
   pathId: number;
   configuration: RTCConfiguration;
+  /** Whether a restart may gather twice. It is false if gathering allocates on the relay. */
+  canRegather: boolean;
   descriptionChanged(): void;
   replaceConnection(): void;
 }
@@ -170,8 +172,21 @@ export class Connection {
   }
 
   private async restartIce(remote: Description): Promise<void> {
-    await this.createOffer(true);
+    const keepsCredentials = this.options.canRegather && remote.acceptsUnilateralRestart && this.isUnilateral(remote);
+    if (keepsCredentials) await this.discardCandidates();
+    await this.createOffer(!keepsCredentials);
     if (this.isUnilateral(remote)) await this.applyRemoteSdp("answer", remote);
+  }
+
+  /**
+   * Begins an ICE restart and rolls it back. The next offer then gathers again under the credentials that the other
+   * peer already has, so it can check a new address at once.
+   */
+  private async discardCandidates(): Promise<void> {
+    const { connection, local } = this;
+    await connection.setLocalDescription(await connection.createOffer({ iceRestart: true }));
+    await connection.setLocalDescription({ type: "rollback" });
+    if (local) this.local = { ...local, generation: local.generation + 1, candidates: [] };
   }
 
   private async createOffer(iceRestart: boolean): Promise<void> {

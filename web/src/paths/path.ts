@@ -61,6 +61,7 @@ export class Path {
     this.connections[index] = new Connection(context, {
       pathId: config.id,
       configuration: buildConfiguration(context.role, config, kind, !this.isRemoteBrowser),
+      canRegather: context.role === "field" && kind === "primary",
       descriptionChanged: (): void => this.publishDescriptions(),
       replaceConnection: (): void => this.openConnection(index, replacementCount + 1),
     });
@@ -91,7 +92,7 @@ export class Path {
       const index = descriptions.length;
       const isRestricted = this.context.role === "field" && CONNECTION_KINDS[index] === "alternate";
       const candidates = (isRestricted ? omitPreferredInterface(local.candidates) : local.candidates).map(
-        normalizeCandidate,
+        (candidate: string): string => normalizeCandidate(candidate, local.generation),
       );
       descriptions.push({
         ...local,
