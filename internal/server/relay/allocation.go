@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"iter"
 	"math/rand/v2"
 	"net/netip"
@@ -32,7 +33,7 @@ type fiveTuple struct {
 
 func (e endpoint) getFiveTuple() fiveTuple { return fiveTuple{e.address, e.stream} }
 
-// allocation is one relayed address. expiresAt, nonceIssuedAt and a change of client need
+// allocation is one relayed address. expiresAt, usedAt, nonceIssuedAt and a change of client need
 // Server.mutex; the other fields are immutable or synchronize themselves.
 type allocation struct {
 	path           *path
@@ -43,6 +44,8 @@ type allocation struct {
 	transactionID transactionID
 	nonceIssuedAt time.Duration
 	expiresAt     time.Duration
+	// usedAt is the time of the Allocate, or of the newest sweep that found traffic.
+	usedAt time.Duration
 
 	peers                peerTable
 	fromClient, toClient ratelimit.Schedule
@@ -69,6 +72,7 @@ func (s *Server) createAllocationLocked(r *request, options allocateOptions) *al
 		transactionID: r.message.TransactionID,
 		nonceIssuedAt: r.nonceIssuedAt,
 		expiresAt:     r.now + options.lifetime,
+		usedAt:        r.now,
 	}
 	a.client.Store(new(r.client))
 	a.socket = s.bindRelayedPort(options, func(packet packetio.Packet, writer packetio.Writer) {
@@ -98,6 +102,17 @@ func (s *Server) deleteAllocationLocked(a *allocation) {
 	s.byRelayedAddress.delete(a.relayedAddress)
 	s.allocationCount--
 	s.collectUsageLocked(&a.flow.usage)
+}
+
+// deleteAbandonedAllocationLocked deletes the least recently used allocation of p, if it has carried nothing
+// for abandonedPathTimeout. A browser cannot delete the allocations of an address that it has lost.
+func (s *Server) deleteAbandonedAllocationLocked(now time.Duration, p *path) (isDeleted bool) {
+	oldest := slices.MinFunc(p.allocations, func(a, b *allocation) int { return cmp.Compare(a.usedAt, b.usedAt) })
+	if now-oldest.usedAt < abandonedPathTimeout {
+		return false
+	}
+	s.deleteAllocationLocked(oldest)
+	return true
 }
 
 func (s *Server) attachClientLocked(a *allocation) {

@@ -90,6 +90,29 @@ func TestAllocationQuotas(t *testing.T) {
 	require.EqualValues(t, 2, r.Server.GetStats().AllocationsRefused)
 }
 
+func TestAllocateAtQuotaReplacesAbandonedAllocation(t *testing.T) {
+	t.Parallel()
+	var clock manualClock
+	r := relaytest.Start(t, clock.install)
+	path := r.Reserve()
+	active := newClient(t, r, path)
+	peer, _ := active.connectPeer()
+	for range 15 {
+		newClient(t, r, path).allocate()
+	}
+	clock.advance(16 * time.Second)
+	active.sendChannelData("before")
+	requirePacket(t, peer, "before")
+	waitForStats(t, r, "the packet is counted", func(s relay.Stats) bool { return s.ForwardedPackets == 1 })
+
+	for range 15 {
+		newClient(t, r, path).allocate()
+	}
+	newClient(t, r, path).requireCode(486, stun.MethodAllocate, relaytest.UDPTransport)
+	active.sendChannelData("after")
+	requirePacket(t, peer, "after")
+}
+
 func TestPeerQuotas(t *testing.T) {
 	t.Parallel()
 	r := relaytest.Start(t)

@@ -75,7 +75,7 @@ func (s *Server) handleAllocateLocked(r *request, existing *allocation) stun.Err
 	case existing != nil:
 		s.deleteAllocationLocked(existing)
 	}
-	if len(r.path.allocations) == maxPathAllocations {
+	if len(r.path.allocations) == maxPathAllocations && !s.deleteAbandonedAllocationLocked(r.now, r.path) {
 		s.stats.AllocationsRefused++
 		return stun.CodeAllocQuotaReached
 	}
