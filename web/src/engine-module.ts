@@ -90,6 +90,7 @@ export interface Engine {
 
   descriptionChanged(pathId: number, sdp: string, iceUfrag: string, icePassword: string): void;
   routeOpened(pathId: number, routeId: number, properties: RouteProperties): void;
+  routeVerified(pathId: number, routeId: number): void;
   routeClosed(pathId: number, routeId: number): void;
   routeFailed(pathId: number, failure: RouteFailure): void;
   pathFailed(pathId: number, cause: string): void;

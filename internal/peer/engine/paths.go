@@ -31,6 +31,13 @@ func (e *Engine) RouteOpened(now time.Duration, path wire.PathID, route transpor
 	}
 }
 
+// RouteVerified reports that a connectivity check has succeeded on an open route. A transport that
+// sends nothing until then calls it, so that video resumes without waiting for the other peer's datagram.
+func (e *Engine) RouteVerified(now time.Duration, path wire.PathID, route transport.RouteID) {
+	e.now = now
+	e.plane.RouteVerified(now, dataplane.RouteKey{Path: path, Route: route})
+}
+
 // RouteClosed reports that a route is gone.
 func (e *Engine) RouteClosed(now time.Duration, path wire.PathID, route transport.RouteID) {
 	if e.paths.IsOpen(path) {

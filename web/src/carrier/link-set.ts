@@ -1,9 +1,7 @@
 import type { Remote } from "comlink";
 import type { Engine, RouteProperties } from "../engine-module.js";
-import type { IceCredentials } from "../paths/description.js";
 import type { PathSet } from "../paths/path-set.js";
 import { consumeStream } from "../streams.js";
-import { decodeCredentials, encodeCredentials } from "./credentials.js";
 import { DatagramBatch } from "./datagram-batch.js";
 import { GeneratedSupply, Lane, RealTimeSupply } from "./lanes.js";
 import { Link } from "./link.js";
@@ -33,8 +31,6 @@ interface LinkState extends LinkOptions {
   earlyDatagrams: ArrayBuffer[];
   /** The time of the first route check since the newest datagram arrived. */
   silentSince?: number;
-  /** The local credentials of the newest ICE restart. */
-  credentials?: IceCredentials;
 }
 
 /** Presents the worker's end of each peer connection to the engine as a route. */
@@ -87,8 +83,11 @@ export class LinkSet {
   /** A new candidate pair on the same uplink and protocol keeps the route, and with it the engine's estimate. */
   setRoute(linkId: number, properties: RouteProperties): void {
     const state = this.links.get(linkId);
-    if (!state || (state.route?.uplink === properties.uplink && state.route.protocol === properties.protocol)) return;
+    if (!state) return;
     const previous = state.route;
+    if (previous?.uplink === properties.uplink && previous.protocol === properties.protocol) {
+      return this.enterEngine().routeVerified(state.pathId, previous.id);
+    }
     state.route = { ...properties, id: this.nextRouteId++ };
     this.routes.set(state.route.id, state);
     this.enterEngine().routeOpened(state.pathId, state.route.id, properties);
@@ -108,7 +107,6 @@ export class LinkSet {
     if (!state) return;
     const now = performance.now();
     state.silentSince ??= now;
-    if (state.credentials) state.link.sendDatagram(encodeCredentials(state.credentials));
     // The silence counts from when the session's own state last changed, because each state has its own policy.
     const isSessionSilent = this.receivedAt < Math.max(state.silentSince, now - SESSION_TIMEOUT_MS);
     const silenceMs = now - Math.max(state.silentSince, isSessionSilent ? this.receivedAt : this.resumedAt);
@@ -122,11 +120,6 @@ export class LinkSet {
     return route ? now - silentSince : Infinity;
   }
 
-  announceCredentials(linkId: number, credentials: IceCredentials): void {
-    const state = this.links.get(linkId);
-    if (state) state.credentials = credentials;
-  }
-
   private closeRoute(pathId: number, routeId: number): void {
     this.routes.delete(routeId);
     this.enterEngine().routeClosed(pathId, routeId);
@@ -137,12 +130,8 @@ export class LinkSet {
     if (now - this.receivedAt > SESSION_TIMEOUT_MS) this.resumedAt = now;
     this.receivedAt = now;
     state.silentSince = undefined;
-    const bytes = new Uint8Array(datagram);
-    const credentials = decodeCredentials(bytes);
-    if (credentials) {
-      void this.paths.setRemoteCredentials(state.linkId, credentials);
-    } else if (state.route) {
-      this.incoming.appendDatagram(state.pathId, state.route.id, bytes);
+    if (state.route) {
+      this.incoming.appendDatagram(state.pathId, state.route.id, new Uint8Array(datagram));
       this.enterEngine();
     } else if (state.earlyDatagrams.length < MAX_EARLY_DATAGRAM_COUNT) {
       state.earlyDatagrams.push(datagram);

@@ -3,7 +3,7 @@ import type { TransformOptions } from "../carrier/link-set.js";
 import type { Role } from "../types.js";
 import type { EngineDriver } from "../worker/driver.js";
 import { describeFailure, describeRoute } from "./candidates.js";
-import { buildRemoteSdp, parseLocalSdp, type Description, type IceCredentials } from "./description.js";
+import { buildRemoteSdp, parseLocalSdp, type Description } from "./description.js";
 import type { LaneSource } from "./lane-source.js";
 import { OUTAGE_POLICY, RestartSchedule, ROUTE_POLICIES, type RestartPolicy } from "./restart.js";
 
@@ -19,8 +19,6 @@ export interface ConnectionContext {
 export interface ConnectionOptions {
   pathId: number;
   configuration: RTCConfiguration;
-  /** Whether a restart may gather twice. It is false if gathering allocates on the relay. */
-  canRegather: boolean;
   descriptionChanged(): void;
   replaceConnection(): void;
 }
@@ -76,15 +74,6 @@ export class Connection {
 
   setRemoteDescription(description: Description): void {
     this.enqueueCall((): Promise<void> => this.applyDescription(description));
-  }
-
-  /** Applies credentials that arrived on the connection itself, ahead of the description that signaling carries. */
-  setRemoteCredentials(credentials: IceCredentials): void {
-    this.enqueueCall(async (): Promise<void> => {
-      if (this.remote && credentials.generation > this.remote.generation) {
-        await this.applyDescription({ ...this.remote, ...credentials, candidates: [] });
-      }
-    });
   }
 
   /** Restarts ICE, which opens sockets on the current addresses, if the schedule allows it after `silenceMs`. */
@@ -172,21 +161,29 @@ export class Connection {
   }
 
   private async restartIce(remote: Description): Promise<void> {
-    const keepsCredentials = this.options.canRegather && remote.acceptsUnilateralRestart && this.isUnilateral(remote);
-    if (keepsCredentials) await this.discardCandidates();
-    await this.createOffer(!keepsCredentials);
+    if (this.isUnilateral(remote) && remote.acceptsUnilateralRestart) return this.regatherCandidates(remote);
+    await this.createOffer(true);
     if (this.isUnilateral(remote)) await this.applyRemoteSdp("answer", remote);
   }
 
   /**
-   * Begins an ICE restart and rolls it back. The next offer then gathers again under the credentials that the other
-   * peer already has, so it can check a new address at once.
+   * Gathers again under the credentials that the other browser already has, so that it can check a new address
+   * without signaling. Chromium does that for the first description after a restart that was rolled back.
    */
-  private async discardCandidates(): Promise<void> {
+  private async regatherCandidates(remote: Description): Promise<void> {
     const { connection, local } = this;
+    const { configuration } = this.options;
+    // The discarded restart must gather nothing.
+    connection.setConfiguration({ ...configuration, iceTransportPolicy: "relay", iceServers: [] });
     await connection.setLocalDescription(await connection.createOffer({ iceRestart: true }));
     await connection.setLocalDescription({ type: "rollback" });
+    // The end that offers becomes the controlling agent, and a role conflict would cost a round trip.
+    // An offer that is created after setConfiguration would have new credentials.
+    const offer = this.context.role === "expert" ? await connection.createOffer() : undefined;
+    connection.setConfiguration(configuration);
     if (local) this.local = { ...local, generation: local.generation + 1, candidates: [] };
+    if (offer) await this.applyLocalSdp(offer);
+    await this.applyRemoteSdp(offer ? "answer" : "offer", remote);
   }
 
   private async createOffer(iceRestart: boolean): Promise<void> {
@@ -208,17 +205,16 @@ export class Connection {
     await this.addRemoteCandidates(remote);
   }
 
-  private async applyLocalSdp(): Promise<void> {
+  private async applyLocalSdp(offer?: RTCSessionDescriptionInit): Promise<void> {
     await Promise.all(this.connection.getTransceivers().map(this.attachLane.bind(this)));
     const acceptsUnilateralRestart = await this.context.acceptsUnilateralRestart;
-    await this.connection.setLocalDescription();
+    await this.connection.setLocalDescription(offer);
     const values = parseLocalSdp(this.connection.localDescription?.sdp ?? "", this.source.laneCount);
     if (values.ufrag === this.local?.ufrag) return;
     const generation = this.local ? this.local.generation + 1 : 0;
     this.local = { ...values, generation, candidates: [], restartRequestCount: 0, acceptsUnilateralRestart };
     // A unilateral restart needs no answer, so it is published only with its first candidate.
     if (generation === 0 || !this.remote || !this.isUnilateral(this.remote)) this.options.descriptionChanged();
-    else void this.context.driver.links.announceCredentials(this.linkId, this.local);
   }
 
   private async attachLane(transceiver: RTCRtpTransceiver, laneIndex: number): Promise<void> {

@@ -8,15 +8,12 @@ const MAX_CANDIDATE_COUNT = 24;
 /** The cheapest Opus that gives a frame every 10 ms. */
 const LANE_FORMAT = "minptime=10;ptime=10;maxptime=10;maxplaybackrate=8000;stereo=0;maxaveragebitrate=6000";
 
-export interface IceCredentials {
-  /** Rises with each ICE restart of this end. */
+/** One end of one peer connection. */
+export interface Description {
+  /** Rises each time that this end gathers candidates again. */
   generation: number;
   ufrag: string;
   password: string;
-}
-
-/** One end of one peer connection. */
-export interface Description extends IceCredentials {
   fingerprint: string;
   payloadType: number;
   /** The SSRC of each audio stream on which this end sends datagrams. */

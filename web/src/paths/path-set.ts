@@ -1,6 +1,5 @@
 import type { PathConfig } from "../engine-module.js";
 import { reportPathFailure, type Connection, type ConnectionContext } from "./connection.js";
-import type { IceCredentials } from "./description.js";
 import { Path } from "./path.js";
 import { OUTAGE_POLICY, ROUTE_POLICIES } from "./restart.js";
 
@@ -34,10 +33,6 @@ export class PathSet {
     } catch (error: unknown) {
       reportPathFailure(this.context, pathId, error);
     }
-  }
-
-  setRemoteCredentials(linkId: number, credentials: IceCredentials): void {
-    this.findConnection(linkId)?.setRemoteCredentials(credentials);
   }
 
   setLaneEnabled(linkId: number, laneIndex: number, isEnabled: boolean): void {

@@ -61,7 +61,6 @@ export class Path {
     this.connections[index] = new Connection(context, {
       pathId: config.id,
       configuration: buildConfiguration(context.role, config, kind, !this.isRemoteBrowser),
-      canRegather: context.role === "field" && kind === "primary",
       descriptionChanged: (): void => this.publishDescriptions(),
       replaceConnection: (): void => this.openConnection(index, replacementCount + 1),
     });

@@ -6,10 +6,13 @@ function computePriority(typePreference: number, localPreference: number): numbe
   return (typePreference << 24) + (localPreference << 8) + 255;
 }
 
-test("a published address ranks below a new one of its interface, and above that of a second interface", (): void => {
+test("a published address ranks below a newer one of its interface, and above that of a second interface", (): void => {
   const candidate = `candidate:1 1 udp ${computePriority(100, 2)} 192.0.2.1 5000 typ srflx generation 0 ufrag abcd`;
-  const [, priority] = /^1 1 udp (\d+) 192.0.2.1 5000 typ srflx$/.exec(normalizeCandidate(candidate)) ?? [];
-  assert.ok(Number(priority) < computePriority(110, 2) && Number(priority) > computePriority(110, 1), priority);
+  const getPriority = (generation: number): number =>
+    Number(/^1 1 udp (\d+) 192.0.2.1 5000 typ srflx$/.exec(normalizeCandidate(candidate, generation))?.[1]);
+  assert.ok(computePriority(110, 1) < getPriority(0));
+  assert.ok(getPriority(0) < getPriority(1));
+  assert.ok(getPriority(1000) < computePriority(110, 2));
 });
 
 test("the preferred interface is the cheapest, whatever its priority", (): void => {

@@ -1,6 +1,5 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { decodeCredentials, encodeCredentials } from "../../src/carrier/credentials.js";
 import {
   buildRemoteSdp,
   formatDescriptions,
@@ -46,12 +45,6 @@ test("the remote SDP declares each remote lane, whichever end has more", (): voi
   for (const localLaneCount of [1, 3, 12]) {
     assert.deepEqual(parseLocalSdp(buildRemoteSdp(SDP_VALUES, localLaneCount, "active"), 3), SDP_VALUES);
   }
-});
-
-test("in-band credentials differ from a datagram of epoch 128", (): void => {
-  const credentials = { generation: 3, ufrag: "a+b/", password: "secret" };
-  assert.deepEqual(decodeCredentials(new Uint8Array(encodeCredentials(credentials))), credentials);
-  assert.equal(decodeCredentials(Uint8Array.of(0x80, 0x01, ...Buffer.from("1 a b"))), undefined);
 });
 
 test("ICE restarts begin early in an outage, back off, and never pause for 15 s", (): void => {

@@ -64,6 +64,9 @@ func (p *peer) listPathMethods() methodTable {
 				RoundTrip: importMilliseconds(properties.Get("roundTrip")),
 			})
 		},
+		"routeVerified": func(c call) {
+			p.engine.RouteVerified(c.now, c.getPath(), transport.RouteID(c.arguments[1].Int()))
+		},
 		"routeClosed": func(c call) {
 			p.engine.RouteClosed(c.now, c.getPath(), transport.RouteID(c.arguments[1].Int()))
 		},

@@ -70,6 +70,12 @@ func (p *Plane) RouteOpened(now time.Duration, path wire.PathID, opened transpor
 	p.routes.AddRoute(now, path, opened)
 }
 
+// RouteVerified handles a round trip that the transport has completed on an open route.
+func (p *Plane) RouteVerified(now time.Duration, key RouteKey) {
+	p.now = now
+	p.routes.RouteVerified(now, key)
+}
+
 // RouteClosed drops a route. What it had in flight is sent again.
 func (p *Plane) RouteClosed(now time.Duration, key RouteKey) {
 	p.now = now

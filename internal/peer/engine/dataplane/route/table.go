@@ -236,6 +236,14 @@ func (t *Table) reviveAfterOutage(now time.Duration, route *Route) {
 	}
 }
 
+// RouteVerified records a round trip of the transport's own, which ends an outage as a packet does.
+func (t *Table) RouteVerified(now time.Duration, key Key) {
+	if route := t.FindRoute(key); route != nil {
+		t.reviveAfterOutage(now, route)
+		route.heardAt = now
+	}
+}
+
 // PacketReceived records a datagram of size bytes, after its reports have been applied.
 func (t *Table) PacketReceived(now time.Duration, route *Route, header packet.Header, size int) {
 	t.reviveAfterOutage(now, route)
