@@ -19,6 +19,8 @@ export interface ConnectionContext {
 export interface ConnectionOptions {
   pathId: number;
   configuration: RTCConfiguration;
+  /** Whether the expert learns new addresses of the field peer from checks alone, as its allocation allows. */
+  isPeerReflexive: boolean;
   descriptionChanged(): void;
   replaceConnection(): void;
 }
@@ -39,6 +41,8 @@ export class Connection {
   readonly linkId: number = nextLinkId++;
   local: Omit<Description, "replacementCount" | "connectionCount"> | undefined;
   private hasConnected: boolean = false;
+  /** A candidate of a newer remote generation would replace the working pair of the same address. */
+  private ignoresCandidates: boolean = false;
   private remote: Description | undefined;
   private readonly connection: RTCPeerConnection;
   private readonly source: LaneSource;
@@ -94,6 +98,30 @@ export class Connection {
     });
   }
 
+  /**
+   * Makes the expert prefer the field peer's next address. Chromium prunes a pair that ranks no higher than the
+   * selected one, until that has been silent for 2.5 s. Changing the remote credentials and restoring them gives
+   * later pairs a higher generation.
+   */
+  advanceRemoteGeneration(): void {
+    this.enqueueCall(async (): Promise<void> => {
+      const { remote, connection } = this;
+      if (!remote || !this.options.isPeerReflexive || !this.canRegather(remote)) return;
+      if (connection.signalingState !== "stable") return;
+      // The first change also advances the pairs of generation 0.
+      const prefixes = this.ignoresCandidates ? ["x", ""] : ["x", "", "x", ""];
+      this.ignoresCandidates = true;
+      for (const prefix of prefixes) {
+        await this.createOffer(false);
+        await this.applyRemoteSdp("answer", {
+          ...remote,
+          ufrag: prefix + remote.ufrag,
+          password: prefix + remote.password,
+        });
+      }
+    });
+  }
+
   /** The engine cannot check a route that has never opened. */
   checkSetup(): void {
     const { connectionState, iceGatheringState } = this.connection;
@@ -141,9 +169,11 @@ export class Connection {
 
   /** A Go peer never changes its credentials. Between browsers, either both can keep theirs or neither does. */
   private isUnilateral(remote: Description): boolean {
-    return (
-      remote.connectionCount === 0 || (remote.acceptsUnilateralRestart && this.local?.acceptsUnilateralRestart === true)
-    );
+    return remote.connectionCount === 0 || this.canRegather(remote);
+  }
+
+  private canRegather(remote: Description): boolean {
+    return remote.acceptsUnilateralRestart && this.local?.acceptsUnilateralRestart === true;
   }
 
   private async handleRestartRequest(remote: Description): Promise<void> {
@@ -161,7 +191,7 @@ export class Connection {
   }
 
   private async restartIce(remote: Description): Promise<void> {
-    if (this.isUnilateral(remote) && remote.acceptsUnilateralRestart) return this.regatherCandidates(remote);
+    if (this.canRegather(remote)) return this.regatherCandidates(remote);
     await this.createOffer(true);
     if (this.isUnilateral(remote)) await this.applyRemoteSdp("answer", remote);
   }
@@ -172,18 +202,18 @@ export class Connection {
    */
   private async regatherCandidates(remote: Description): Promise<void> {
     const { connection, local } = this;
-    const { configuration } = this.options;
-    // The discarded restart must gather nothing.
-    connection.setConfiguration({ ...configuration, iceTransportPolicy: "relay", iceServers: [] });
+    const { configuration, isPeerReflexive } = this.options;
+    const isField = this.context.role === "field";
+    // The discarded restart must open no host socket.
+    if (isField) connection.setConfiguration({ ...configuration, iceTransportPolicy: "relay", iceServers: [] });
     await connection.setLocalDescription(await connection.createOffer({ iceRestart: true }));
     await connection.setLocalDescription({ type: "rollback" });
-    // The end that offers becomes the controlling agent, and a role conflict would cost a round trip.
-    // An offer that is created after setConfiguration would have new credentials.
-    const offer = this.context.role === "expert" ? await connection.createOffer() : undefined;
-    connection.setConfiguration(configuration);
+    // Chromium would prune a server-reflexive candidate in favour of an older peer-reflexive one.
+    if (isField) connection.setConfiguration(isPeerReflexive ? { ...configuration, iceServers: [] } : configuration);
     if (local) this.local = { ...local, generation: local.generation + 1, candidates: [] };
-    if (offer) await this.applyLocalSdp(offer);
-    await this.applyRemoteSdp(offer ? "answer" : "offer", remote);
+    // The end that offers becomes the controlling agent, and a role conflict would cost a round trip.
+    if (!isField) await this.createOffer(false);
+    await this.applyRemoteSdp(isField ? "offer" : "answer", remote);
   }
 
   private async createOffer(iceRestart: boolean): Promise<void> {
@@ -205,10 +235,10 @@ export class Connection {
     await this.addRemoteCandidates(remote);
   }
 
-  private async applyLocalSdp(offer?: RTCSessionDescriptionInit): Promise<void> {
+  private async applyLocalSdp(): Promise<void> {
     await Promise.all(this.connection.getTransceivers().map(this.attachLane.bind(this)));
     const acceptsUnilateralRestart = await this.context.acceptsUnilateralRestart;
-    await this.connection.setLocalDescription(offer);
+    await this.connection.setLocalDescription();
     const values = parseLocalSdp(this.connection.localDescription?.sdp ?? "", this.source.laneCount);
     if (values.ufrag === this.local?.ufrag) return;
     const generation = this.local ? this.local.generation + 1 : 0;
@@ -241,7 +271,7 @@ export class Connection {
 
   private async addRemoteCandidates({ candidates }: Description): Promise<void> {
     for (const candidate of candidates) {
-      if (this.addedCandidates.has(candidate)) continue;
+      if (this.ignoresCandidates || this.addedCandidates.has(candidate)) continue;
       this.addedCandidates.add(candidate);
       await this.connection
         .addIceCandidate({ candidate: `candidate:${candidate}`, sdpMLineIndex: 0 })

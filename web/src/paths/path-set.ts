@@ -42,11 +42,13 @@ export class PathSet {
   /**
    * While every route is silent, only the field peer's primary connections restart. The expert keeps its
    * addresses and credentials, so that the field peer reaches it from a new address without signaling.
+   * `silenceMs` is 0 at the first check of a silence.
    */
   checkRoute(pathId: number, linkId: number, silenceMs: number, isSessionSilent: boolean): void {
     const { role } = this.context;
     const connection = this.findConnection(linkId);
     const isPrimary = connection === this.paths.get(pathId)?.connections[0];
+    if (role === "expert" && silenceMs === 0) connection?.advanceRemoteGeneration();
     if (!isSessionSilent) connection?.checkRoute(silenceMs, ROUTE_POLICIES[role]);
     else if (isPrimary && role === "field") connection?.checkRoute(silenceMs, OUTAGE_POLICY);
   }

@@ -61,6 +61,7 @@ export class Path {
     this.connections[index] = new Connection(context, {
       pathId: config.id,
       configuration: buildConfiguration(context.role, config, kind, !this.isRemoteBrowser),
+      isPeerReflexive: config.kind === "relay" && kind === "primary",
       descriptionChanged: (): void => this.publishDescriptions(),
       replaceConnection: (): void => this.openConnection(index, replacementCount + 1),
     });

@@ -17,13 +17,15 @@ const PROXY_SCRIPT = `http.createServer().on("connect", ({ url }, client) => {
   stream.pipeline(client, server, client, () => {});
 }).listen(${PROXY_PORT}, () => console.log('{"name":"ready","value":""}'))`;
 
-async function joinThroughRelay(environment: Environment): Promise<void> {
+/** Returns the expert's page. */
+async function joinThroughRelay(environment: Environment): Promise<CallPage> {
   const [field, expert] = await Promise.all([
     CallPage.open(environment, "field"),
     CallPage.open(environment, "expert"),
   ]);
   await waitUntilHealthy({ field, expert }, "relay");
   await waitForFreshVideo(expert.page);
+  return expert;
 }
 
 void describe("routes", PARALLEL, (): void => {
@@ -62,8 +64,9 @@ void describe("routes", PARALLEL, (): void => {
       },
     ));
 
-  test("peers behind symmetric NATs join through the relay", (): Promise<void> =>
-    Environment.run(joinThroughRelay, { symmetricNat: true }));
+  test("peers behind symmetric NATs join through the relay", async (): Promise<void> => {
+    await Environment.run(joinThroughRelay, { symmetricNat: true });
+  });
 
   test("browsers whose lanes carry nothing use the data channel", (): Promise<void> =>
     Environment.run(
@@ -75,6 +78,21 @@ void describe("routes", PARALLEL, (): void => {
         assert.equal(await expert.downloadDigest("scan.bin"), await computeDigest(path));
       },
       { initScript: DISABLE_LANES_SCRIPT + bundlePageScript("probe") },
+    ));
+
+  test("Chromium follows consecutive changes of address without signaling", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const { network } = environment;
+        const { page } = await joinThroughRelay(environment);
+        await network.dropPackets("meta l4proto tcp");
+        for (let changeCount = 0; changeCount < 2; changeCount++) {
+          await network.rebindNat();
+          await network.replaceFieldAddress();
+          await waitForFreshVideo(page);
+        }
+      },
+      { symmetricNat: true, browsers: { field: "chromium", expert: "chromium" } },
     ));
 
   test("Chromium uses the faster of two interfaces, and the other when that one goes silent", (): Promise<void> =>
