@@ -80,6 +80,11 @@ export function replaceWithUnusedPort(candidate: string): string {
   return candidate.split(" ").with(PORT_INDEX, UNUSED_PORT).join(" ");
 }
 
+/** Returns a distinct candidate for each `index` at the dummy address of RFC 7600, to which no relay forwards. */
+export function buildUnreachableCandidate(index: number): string {
+  return `${index} 1 udp 1 192.0.0.8 ${Number(UNUSED_PORT) + (index % 2 ** 15)} typ host`;
+}
+
 export function describeFailure({ url, errorCode, errorText }: RTCPeerConnectionIceErrorEvent): RouteFailure {
   return { protocol: getUrlProtocol(url), remote: url, cause: `${errorText} (code ${errorCode})` };
 }

@@ -2,7 +2,7 @@ import { transfer, type Remote } from "comlink";
 import type { TransformOptions } from "../carrier/link-set.js";
 import type { Role } from "../types.js";
 import type { EngineDriver } from "../worker/driver.js";
-import { describeFailure, describeRoute } from "./candidates.js";
+import { buildUnreachableCandidate, describeFailure, describeRoute } from "./candidates.js";
 import { buildRemoteSdp, parseLocalSdp, type Description } from "./description.js";
 import type { LaneSource } from "./lane-source.js";
 import { OUTAGE_POLICY, RestartSchedule, ROUTE_POLICIES, type RestartPolicy } from "./restart.js";
@@ -32,6 +32,8 @@ export function reportPathFailure(context: ConnectionContext, pathId: number, er
 
 /** Once ICE has failed, Firefox sends nothing even after a successful restart. It cannot have failed sooner. */
 const REPLACEMENT_SILENCE_MS = 5000;
+/** Chromium checks a pair for 15 s. */
+const MAPPING_REFRESH_INTERVAL_MS = 14_000;
 
 let nextLinkId: number = 1;
 
@@ -48,6 +50,8 @@ export class Connection {
   private readonly source: LaneSource;
   private readonly addedCandidates = new Set<string>();
   private readonly restarts = new RestartSchedule();
+  private mappingRefreshedAt: number = 0;
+  private mappingRefreshCount: number = 0;
   private negotiatedAt: number | undefined;
   /** Orders the asynchronous calls on the connection. */
   private newestCall: Promise<void> = Promise.resolve();
@@ -120,6 +124,18 @@ export class Connection {
         });
       }
     });
+  }
+
+  /**
+   * Keeps the NAT mapping of the expert's allocation. Chromium sends nothing to the relay once its pairs have failed,
+   * so it gets a new pair, whose checks the relay drops.
+   */
+  refreshMapping(silenceMs: number): void {
+    const now = performance.now();
+    if (!this.options.isPeerReflexive || !this.local?.acceptsUnilateralRestart) return;
+    if (Math.min(silenceMs, now - this.mappingRefreshedAt) < MAPPING_REFRESH_INTERVAL_MS) return;
+    this.mappingRefreshedAt = now;
+    this.enqueueCall((): Promise<void> => this.addCandidate(buildUnreachableCandidate(this.mappingRefreshCount++)));
   }
 
   /** The engine cannot check a route that has never opened. */
@@ -273,10 +289,14 @@ export class Connection {
     for (const candidate of candidates) {
       if (this.ignoresCandidates || this.addedCandidates.has(candidate)) continue;
       this.addedCandidates.add(candidate);
-      await this.connection
-        .addIceCandidate({ candidate: `candidate:${candidate}`, sdpMLineIndex: 0 })
-        .catch((error: unknown): void => console.warn(`galewright: cannot use candidate ${candidate}:`, error));
+      await this.addCandidate(candidate);
     }
+  }
+
+  private addCandidate(candidate: string): Promise<void> {
+    return this.connection
+      .addIceCandidate({ candidate: `candidate:${candidate}`, sdpMLineIndex: 0 })
+      .catch((error: unknown): void => console.warn(`galewright: cannot use candidate ${candidate}:`, error));
   }
 
   private readonly reportRoute = (): void =>

@@ -49,6 +49,7 @@ export class PathSet {
     const connection = this.findConnection(linkId);
     const isPrimary = connection === this.paths.get(pathId)?.connections[0];
     if (role === "expert" && silenceMs === 0) connection?.advanceRemoteGeneration();
+    if (role === "expert") connection?.refreshMapping(silenceMs);
     if (!isSessionSilent) connection?.checkRoute(silenceMs, ROUTE_POLICIES[role]);
     else if (isPrimary && role === "field") connection?.checkRoute(silenceMs, OUTAGE_POLICY);
   }

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { describe, test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "puppeteer-core";
 import type { RouteStatistics, Statistics } from "../../src/index.js";
 import { CallPage, computeDigest, createRandomFile, startCall, waitUntilHealthy } from "../support/call.js";
@@ -80,7 +81,7 @@ void describe("routes", PARALLEL, (): void => {
       { initScript: DISABLE_LANES_SCRIPT + bundlePageScript("probe") },
     ));
 
-  test("Chromium follows consecutive changes of address without signaling", (): Promise<void> =>
+  test("Chromium follows changes of address and a long outage without signaling", (): Promise<void> =>
     Environment.run(
       async (environment: Environment): Promise<void> => {
         const { network } = environment;
@@ -91,6 +92,12 @@ void describe("routes", PARALLEL, (): void => {
           await network.replaceFieldAddress();
           await waitForFreshVideo(page);
         }
+        // The candidate pairs fail after about 17 s, so an idle mapping of the expert's NAT would expire in the outage.
+        await network.runScript("office", "sysctl -qw net.netfilter.nf_conntrack_udp_timeout_stream=4");
+        network.setLinkState("down");
+        await sleep(23_000);
+        network.setLinkState("up");
+        await waitForFreshVideo(page);
       },
       { symmetricNat: true, browsers: { field: "chromium", expert: "chromium" } },
     ));
