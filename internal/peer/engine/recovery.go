@@ -123,7 +123,7 @@ func (e *Engine) maintainPaths(observed recovery.Observation, open []paths.Path)
 		e.addPath(slotAddDirect, wire.PathKind_DIRECT)
 	case plan.AddRelay && e.canCreatePath(wire.PathKind_RELAY):
 		e.addPath(slotAddRelay, wire.PathKind_RELAY)
-	case plan.Promote != 0 && grant.Outcome == wire.Outcome_RECOVERED:
+	case plan.Promote != 0 && grant.Outcome != wire.Outcome_OPEN && !e.recovery.NeedsAttempt():
 		e.beginAttempt(ladder.Decision{
 			Step: ladder.GetStep(grant.FindPath(plan.Promote).Kind), UsePath: plan.Promote,
 			Evidence: wire.Evidence_SPARE_PATH_VERIFIED,

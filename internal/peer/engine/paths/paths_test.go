@@ -28,7 +28,7 @@ func (o *recordedOutput) SetRemoteDescription(id wire.PathID, _ []byte) {
 
 // newGrant has the direct path 1 and the relay path 2.
 func newGrant(activePath uint32) *wire.Grant {
-	return &wire.Grant{ActivePath: activePath, Paths: []*wire.Path{
+	return &wire.Grant{ActivePath: activePath, PreferredPath: activePath, Paths: []*wire.Path{
 		{Id: 1, Kind: wire.PathKind_DIRECT, InUse: activePath == 1},
 		{Id: 2, Kind: wire.PathKind_RELAY, InUse: activePath == 2},
 	}}
@@ -105,6 +105,9 @@ func TestPlans(t *testing.T) {
 	require.Equal(t, paths.Plan{Promote: 1}, planAfter(newGrant(2), 1, 4*time.Second))
 	require.Equal(t, paths.Plan{AddRelay: true}, planAfter(newGrant(2), 2, 4*time.Second), "a second standby")
 	require.Equal(t, paths.Plan{Drop: 2}, planAfter(newGrant(1), 1, 20*time.Second), "a standby that never answers")
+	abandoned := newGrant(1)
+	abandoned.PreferredPath, abandoned.Paths[1].InUse = 2, true
+	require.Equal(t, paths.Plan{Promote: 1}, planAfter(abandoned, 1, 4*time.Second), "a switch that timed out")
 	for activePath, expected := range map[uint32]paths.Plan{1: {Drop: 2}, 2: {AddRelay: true}} {
 		grant := newGrant(activePath)
 		grant.Paths[1].Retired = true

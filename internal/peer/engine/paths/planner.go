@@ -48,7 +48,7 @@ func (p *Planner) PlanPaths(now, roundTrip time.Duration, grant *wire.Grant, ope
 	}
 	var plan Plan
 	carrying, isSteady := grant.FindPath(carrier), now-p.carrierSince >= promotionDelay+6*roundTrip
-	if isSteady && carrying != nil && carrying.Id != grant.ActivePath {
+	if isSteady && carrying != nil && (carrying.Id != grant.ActivePath || carrying.Id != grant.PreferredPath) {
 		plan.Promote = carrier
 	}
 	expectedRelayCount := 0

@@ -141,6 +141,10 @@ func (s *session) removeRequest(r *request) {
 
 func (s *session) sendReply(r *request, result wire.Result, delay time.Duration, text string) {
 	r.needsQueuedReply = false
+	if result == wire.Result_RETRY_LATER {
+		// A shorter delay would be rounded to no retry-after.
+		delay = max(delay, time.Millisecond)
+	}
 	message := &wire.ServerMessage{Reply: &wire.Reply{
 		RequestId: r.command.Request.GetId(), Result: result, DelayMs: nodewire.ToMilliseconds(delay), Message: text,
 	}}
