@@ -8,10 +8,11 @@ import { FAULTS, measureFreeze, waitForFreshVideo, type Fault } from "../support
 /** The promised time from a stall to its report. */
 const DETECTION_LIMIT_MS = 2000;
 
-function assertFreezesAreReported({ freshTimes, statuses }: Probe, faultTime: number): void {
+function assertFreezesAreReported({ freshTimes, statuses }: Probe, fault: Fault, faultTime: number): void {
   const getStatus = (instant: number): string | undefined =>
     statuses.findLast(({ time }: Probe["statuses"][number]): boolean => time <= instant)?.status;
   assert.ok(getStatus(faultTime), "the page has been reloaded since the fault");
+  if (fault.outageMs) assert.equal(getStatus(faultTime + DETECTION_LIMIT_MS), "recovering", fault.name);
   for (const [index, freshTime] of freshTimes.entries()) {
     const deadline = Math.max(freshTimes[index - 1] ?? 0, faultTime) + DETECTION_LIMIT_MS;
     if (freshTime > deadline)
@@ -26,7 +27,7 @@ async function checkRecovery(context: TestContext, environment: Environment, cal
   await waitUntilHealthy(call, fault.remainingPath);
   await Promise.all([call.expert.waitForSound(), call.field.waitForSound()]);
   context.diagnostic(`${fault.name}: excess freeze ${excessFreezeMs} ms`);
-  assertFreezesAreReported(await readProbe(call.expert.page), faultTime);
+  assertFreezesAreReported(await readProbe(call.expert.page), fault, faultTime);
 }
 
 void describe("recovery", PARALLEL, (): void => {
