@@ -64,6 +64,8 @@ Chromium reports 1 to 1.5 s late.
 Chromium sends nothing once ICE is unwritable, after about 5 s. So an 8 s blackout at 600 ms takes 1.3 to 1.7 s instead
 of 0.9 s, and a 20 s blackout, whose pairs are gone, 2.2 to 2.3 s.
 
+[browser-ice-recovery.md](browser-ice-recovery.md) continues this, with newer figures.
+
 ## Start
 
 Dialing while the module loads, and opening storage meanwhile, cut the first picture at 60 ms from 1.0-1.1 s to
