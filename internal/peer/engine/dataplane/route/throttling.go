@@ -80,6 +80,10 @@ func (t *Table) updateTrial(now time.Duration, uplink *uplink) {
 		}
 		trial.isRequestDue = !trial.hasFailed || leader.mtu.isBlocked
 	}
+	if trial.prefersStream && leader != nil && t.best != nil && t.best.GetCost() > leader.GetCost() {
+		// The stream has lost the ranking, so throttlingCost would only keep the payload on a costlier uplink.
+		trial.hasFailed = true
+	}
 	trial.prefersStream = now < trial.endsAt && !trial.hasFailed &&
 		slices.ContainsFunc(t.routes, func(route *Route) bool {
 			return route.uplink == uplink && route.IsStream() && route.IsConfirmed() && t.isUsable(route)
