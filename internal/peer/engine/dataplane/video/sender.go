@@ -74,13 +74,19 @@ func (s *Sender) HasParity() bool {
 	return isDue && s.parityEnd > s.fragments.GetStart()
 }
 
-// AppendFragment appends the record of the oldest queued fragment to buffer.
-// The caller passes index to FragmentDelivered or FragmentLost.
-func (s *Sender) AppendFragment(buffer []byte, protection Protection) (extended []byte, elidedSize int, index uint64) {
-	index = max(s.nextIndex, s.fragments.GetStart())
+// findOldestQueued returns the index of the oldest queued fragment, which must exist.
+func (s *Sender) findOldestQueued() uint64 {
+	index := max(s.nextIndex, s.fragments.GetStart())
 	for s.fragments.FindEntry(index).state != fragmentQueued {
 		index++
 	}
+	return index
+}
+
+// AppendFragment appends the record of the oldest queued fragment to buffer.
+// The caller passes index to FragmentDelivered or FragmentLost.
+func (s *Sender) AppendFragment(buffer []byte, protection Protection) (extended []byte, elidedSize int, index uint64) {
+	index = s.findOldestQueued()
 	next := s.fragments.FindEntry(index)
 	s.setState(next, fragmentInFlight)
 	s.nextIndex, s.parityEnd = index+1, index+1
@@ -141,10 +147,10 @@ func (s *Sender) GetEnd() uint64 { return s.fragments.GetEnd() }
 // GetStart returns the index of the oldest fragment that is neither delivered nor discarded, or GetEnd.
 func (s *Sender) GetStart() uint64 { return s.fragments.GetStart() }
 
-// GetBacklog returns the size of the queued fragments, and the age of the oldest undelivered one.
+// GetBacklog returns the size of the queued fragments, and the age of the oldest of them.
 func (s *Sender) GetBacklog(now time.Duration) (size int, age time.Duration) {
-	if oldest := s.fragments.FindOldest(); oldest != nil {
-		age = now - oldest.createdAt
+	if s.queuedSize > 0 {
+		age = now - s.fragments.FindEntry(s.findOldestQueued()).createdAt
 	}
 	return s.queuedSize, age
 }
