@@ -122,7 +122,12 @@ func (e *Engine) findLocalVideoFault() wire.Reason {
 
 // findVideoFault returns what is wrong at either end of the video, or NO_REASON.
 func (e *Engine) findVideoFault() wire.Reason {
-	return e.remoteVideo.ExplainVideo(e.now, e.findLocalVideoFault())
+	fault := e.remoteVideo.ExplainVideo(e.now, e.findLocalVideoFault())
+	// To the sender, a path that drops all video looks like a slow link. Another path may cure it.
+	if fault == wire.Reason_LOW_BANDWIDTH && e.config.Role == wire.Role_EXPERT && e.sink.IsStarved(e.now) {
+		return wire.Reason_NO_REASON
+	}
+	return fault
 }
 
 // SendAudio sends packet, unless the user is muted.

@@ -11,6 +11,9 @@ import (
 // keyframeRetryTimeout spans two keyframe requests over a satellite. A failing decoder receives only keyframes.
 const keyframeRetryTimeout = 3 * time.Second
 
+// slowLinkTimeout is the longest gap between frames that a slow link explains: one small keyframe at 24 kbit/s.
+const slowLinkTimeout = 6 * time.Second
+
 // Sink watches the expert's decoder and the age of its frames.
 type Sink struct {
 	cadence health.Cadence
@@ -86,6 +89,9 @@ func (s *Sink) FindFault(now time.Duration) wire.Reason {
 		return wire.Reason_NO_REASON
 	}
 }
+
+// IsStarved reports whether frames have stopped for longer than any slow link explains.
+func (s *Sink) IsStarved(now time.Duration) bool { return now-s.receivedAt >= slowLinkTimeout }
 
 // FillHeartbeat sets the expert's fields of heartbeat.
 func (s *Sink) FillHeartbeat(now time.Duration, heartbeat *wire.Heartbeat) {

@@ -79,6 +79,13 @@ func TestLateAndFrozenFramesAreNotEvidence(t *testing.T) {
 	require.Equal(t, wire.Reason_CAPTURE_FROZEN, sender.ExplainVideo(start, wire.Reason_VIDEO_LATE))
 }
 
+func TestSlowLinkExplainsOnlyShortGaps(t *testing.T) {
+	var sink video.Sink
+	sink.FrameReceived(start)
+	require.False(t, sink.IsStarved(start+4*time.Second))
+	require.True(t, sink.IsStarved(start+10*time.Second))
+}
+
 func TestUndecodedFramesNameDecoder(t *testing.T) {
 	var sink video.Sink
 	sink.FrameReceived(start)
