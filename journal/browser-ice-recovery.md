@@ -37,7 +37,7 @@ round trip after a new address, but needs the same roles from Firefox and Go.
   during the outage and drops frames until the field peer has it: half a round trip more, or one once the expert's pairs
   have failed. The picture takes another half. That is 1.2 or 1.5 s at 600 ms, before encoding and decoding.
 - **New address.** Chromium reports it 1.5 to 2.0 s late, which alone exceeds the target at 60 ms.
-- **First picture.** Unchanged at 4.3-4.5 s at 600 ms in seven runs. TCP, TLS, the WebSocket upgrade, the join, ICE and
+- **First picture.** Unchanged at 4.3-4.5 s at 600 ms in six runs. TCP, TLS, the WebSocket upgrade, the join, ICE and
   DTLS take one round trip each and the picture half of one: 3.9 s. A join inside the upgrade request would save one, less
   the 0.27 s in which the dial now overlaps the module's loading, so it would not reach 3.5 s. It was not built.
 - **Traces.** Each gap was compared with the trace's capacity. On AT&T the picture froze for 11.1 and 11.6 s, and a plain
