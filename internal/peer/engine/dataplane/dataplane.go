@@ -143,6 +143,10 @@ func (p *Plane) Poll(now time.Duration) Output {
 		}
 		p.sendInventories(p.routes.GetBest())
 	}
+	if p.routes.GetDeadline(now) < now {
+		// What was just sent has made a probe due.
+		p.sendProbes()
+	}
 	p.sendDueFeedback()
 	output.Transmissions, output.StreamRequests = p.writer.transmissions, p.routes.TakeStreamRequests()
 	return output
