@@ -136,6 +136,7 @@ func (p *peer) replayArrivals(epoch uint64) {
 		}
 	}
 	paths, replayedKinds := p.paths.listAll(), map[packet.Kind][]byte{}
+	replays := map[*pathTap][][]byte{}
 	for index, old := range p.arrivals.listAll() {
 		if old.epoch >= epoch {
 			continue
@@ -143,9 +144,15 @@ func (p *peer) replayArrivals(epoch uint64) {
 		maps.Copy(replayedKinds, old.records)
 		for _, path := range paths {
 			if path == old.path || !path.closed.Load() {
-				path.injectBytes(old.encoded)
-				path.replayWithNewProbe(old, grants[index%len(grants)])
+				replays[path] = append(replays[path], p.adaptToPath(old, path))
+				replays[path] = path.appendWithNewProbe(replays[path], old, grants[index%len(grants)])
 			}
+		}
+	}
+	// Batches let the replay end within the step's deadline under the race detector.
+	for _, path := range paths {
+		for batch := range slices.Chunk(replays[path], 32) {
+			path.injectBytes(batch...)
 		}
 	}
 	expectedKinds := []packet.Kind{packet.KindSegment, packet.KindReport, packet.KindMessage}
@@ -157,16 +164,31 @@ func (p *peer) replayArrivals(epoch uint64) {
 	}
 }
 
-// replayWithNewProbe delivers an old heartbeat and grant with a probe that is not
+// adaptToPath returns old's datagram for a replay on path. On another path it names an unused route. Sequence
+// numbers belong to a path's keys, so a real route's would pass for the arrival of that route's own packets.
+func (p *peer) adaptToPath(old arrival, path *pathTap) []byte {
+	const unusedRoute = 1000
+	epoch, control, body, err := wire.ParseDatagram(old.encoded)
+	require.NoError(p.call.t, err)
+	header, records, err := packet.ParseHeader(body)
+	require.NoError(p.call.t, err)
+	if path != old.path {
+		header.Route = unusedRoute + uint32(slices.Index(p.paths.listAll(), old.path))
+	}
+	return append(header.AppendTo(wire.AppendDatagramHeader(nil, epoch, control)), records...)
+}
+
+// appendWithNewProbe appends an old heartbeat and grant with a probe that is not
 // a duplicate, so that only the epoch and the grant version can reject them.
-func (p *pathTap) replayWithNewProbe(old arrival, grant *wire.Grant) {
+func (p *pathTap) appendWithNewProbe(replays [][]byte, old arrival, grant *wire.Grant) [][]byte {
 	probe := p.newestProbe.Load().CloneVT()
 	if old.control == nil || probe == nil {
-		return
+		return replays
 	}
 	probe.SentAtUs++
 	p.newestProbe.Store(probe)
-	p.injectBytes(encodeControl(old.epoch, &wire.Control{Probe: probe, Heartbeat: old.control.Heartbeat, Grant: grant}))
+	control := &wire.Control{Probe: probe, Heartbeat: old.control.Heartbeat, Grant: grant}
+	return append(replays, encodeControl(old.epoch, control))
 }
 
 const lateDescription = "description of a closed path"

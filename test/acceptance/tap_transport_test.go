@@ -138,11 +138,15 @@ func (p *pathTap) DatagramsReceived(route transport.RouteID, datagrams []wire.Da
 	}
 }
 
-func (p *pathTap) deliverBytes(route client.RouteID, encoded []byte) {
-	p.handler.DatagramsReceived(route, []client.Datagram{{Bytes: slices.Clone(encoded)}})
+func (p *pathTap) deliverBytes(route client.RouteID, batch ...[]byte) {
+	datagrams := make([]client.Datagram, len(batch))
+	for index, encoded := range batch {
+		datagrams[index].Bytes = slices.Clone(encoded)
+	}
+	p.handler.DatagramsReceived(route, datagrams)
 }
 
-// injectBytes passes a datagram to the client as if the other peer had sent it.
-func (p *pathTap) injectBytes(encoded []byte) {
-	p.deliverBytes(client.RouteID(p.newestRoute.Load()), encoded)
+// injectBytes passes datagrams to the client as if the other peer had sent them.
+func (p *pathTap) injectBytes(batch ...[]byte) {
+	p.deliverBytes(client.RouteID(p.newestRoute.Load()), batch...)
 }
