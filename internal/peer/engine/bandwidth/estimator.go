@@ -56,6 +56,8 @@ const (
 	// drain, or one verdict of excessive loss, leaves decreaseGain of the rate before it.
 	sharedGain   = 0.9
 	decreaseGain = 0.65
+	// minDrainableQueue is the least standing queue whose overflow is left to a drain. A policer's is shorter.
+	minDrainableQueue = 50 * time.Millisecond
 )
 
 // Sample is the arrival of one packet.
@@ -117,6 +119,7 @@ type Estimator struct {
 	meter   capacityMeter
 	loss    lossClassifier
 	foreign foreignQueueDetector
+	pause   pauseDetector
 }
 
 // NewEstimator returns the estimator of a new route. If its roundTrip is 0,
@@ -218,21 +221,46 @@ func (e *Estimator) ReportReceived(now time.Duration, report *Report) {
 	if len(report.Samples) > 0 {
 		e.addSamples(now, report)
 	}
-	switch e.loss.addReport(now, elapsed, report, e.delay.getExcessQueue()) {
-	case lossExcessive:
-		e.setLimit(min(e.limit, e.deliveryRate) * decreaseGain)
-		e.calmLoopCount = 0
-	case lossRandom:
-		e.calmLoopCount = math.Inf(1)
-	case lossExpected:
+	if e.traffic != Files || !e.pause.affectsReport(report) {
+		e.respondToLoss(now, elapsed, report)
 	}
 	if !e.meter.hasSample() {
 		return
 	}
 	capacity := e.predictQueue(now, report)
-	target := e.respondToDelay(now, elapsed) + e.delay.getJitter()
+	target := e.respondToDelay(now, elapsed) + e.getJitterAllowance()
 	gain := max(1+divideDurations(target-e.queueDelay, e.getLoopDelay()), minDrainGain)
 	e.rate = min(max(capacity*gain, e.getLeastRate(now)), e.limit)
+}
+
+// isUnsharedFile reports whether the route carries only files, and its queue delays no other flow.
+func (e *Estimator) isUnsharedFile() bool { return e.traffic == Files && !e.meter.isShared() }
+
+func (e *Estimator) respondToLoss(now, elapsed time.Duration, report *Report) {
+	queue := e.delay.getExcessQueue()
+	switch e.loss.addReport(now, elapsed, report, queue) {
+	case lossExcessive:
+		gain := decreaseGain
+		if e.isUnsharedFile() && queue > visibleQueue && e.GetStandingQueue() > minDrainableQueue {
+			// The delivery rate behind the flow's own queue is the capacity, and respondToDelay drains that queue.
+			gain = 1
+		}
+		e.setLimit(min(e.limit, e.deliveryRate) * gain)
+		e.calmLoopCount = 0
+	case lossRandom:
+		e.calmLoopCount = math.Inf(1)
+	case lossExpected:
+	}
+}
+
+// getJitterAllowance returns the part of queueDelay that is attributed to jitter. On a fast route, jitter counts as
+// busy time and getJitter underestimates it, so with a lowered threshold the rate would stay below the capacity.
+func (e *Estimator) getJitterAllowance() time.Duration {
+	jitter := e.delay.getJitter()
+	if !e.isUnsharedFile() {
+		return jitter
+	}
+	return jitter + scaleDuration(min(2*jitter, standingPeriod), 1-e.loss.depthScale)
 }
 
 // getLeastRate lets a slow flow keep half of its frames while faster ones drain the queue that they have built.
@@ -257,7 +285,10 @@ func (e *Estimator) addSamples(now time.Duration, report *Report) {
 	e.meter.setRate(e.limit)
 	baseDelay, jitter := e.delay.base.getValue(), e.delay.getJitter()
 	for _, sample := range report.Samples {
-		e.meter.addSample(sample, sample.SentAt+baseDelay, jitter, e.capacity)
+		dueAt := sample.SentAt + baseDelay
+		sendTime := GetSendDuration(float64(sample.Size+sample.SkippedSize), e.capacity)
+		e.pause.addGap(sample.ArrivedAt-baseDelay, sample.ArrivedAt-max(dueAt, e.meter.arrivedAt)-sendTime)
+		e.meter.addSample(sample, dueAt, jitter, e.capacity)
 	}
 	e.deliveryRate, e.capacity = e.meter.getRates(0, e.limit)
 }
@@ -335,7 +366,7 @@ func (e *Estimator) getLoopDelay() time.Duration {
 func (e *Estimator) getThreshold() time.Duration {
 	threshold := minThreshold + GetSendDuration(packetSize, e.undrainedRate) +
 		scaleDuration(scaledThreshold, min(math.Sqrt(maxStartRate/e.undrainedRate), 2))
-	if e.traffic == Files && !e.meter.isShared() {
+	if e.isUnsharedFile() {
 		threshold += noiseGain * e.delay.noise
 	}
 	competing := min(scaleDuration(threshold, e.foreign.thresholdGain), maxCompetingThreshold)

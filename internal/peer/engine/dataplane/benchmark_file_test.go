@@ -2,10 +2,12 @@ package dataplane_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/galewright/galewright/internal/harness/loadtest/trace"
+	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
 	"github.com/galewright/galewright/internal/platform/percentile"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -64,6 +66,30 @@ func injectPauses(s *simulation, u *uplink) {
 	})
 }
 
+// injectHandovers pauses the link for 120 ms every 5 s.
+func injectHandovers(s *simulation, u *uplink) {
+	const period, pauseTime = 5 * time.Second, 120 * ms
+	var lines strings.Builder
+	interval := bandwidth.GetSendDuration(trace.OpportunityBytes, float64(u.up.GetProperties().Rate))
+	for instant := pauseTime; instant < period; instant += interval {
+		fmt.Fprintln(&lines, instant.Milliseconds())
+	}
+	recorded, err := trace.Parse(strings.NewReader(lines.String()))
+	s.requireNoError(err)
+	u.up.ChangeProperties(func(p *properties) { p.Trace = recorded })
+}
+
+// resizeCellularLink returns cellularLink with another rate and a queue of queueSize bytes.
+func resizeCellularLink(rate wire.Bitrate, queueSize int) properties {
+	link := cellularLink
+	link.Rate, link.QueueBytes = rate, queueSize
+	return link
+}
+
+func measureHandovers(s *simulation) metrics {
+	return measureBulk(resizeCellularLink(50*mbps, 500_000), injectHandovers)(s)
+}
+
 func BenchmarkFile(b *testing.B) {
 	jitteryLink := cellularLink
 	jitteryLink.Jitter = 100 * ms
@@ -79,6 +105,8 @@ func BenchmarkFile(b *testing.B) {
 		"policer":         measureBulk(properties{Rate: 10 * mbps, QueueBytes: 5000, Delay: 30 * ms}, injectRate(mbps)),
 		"delay-step":      measureBulk(cellularLink, injectChange(func(p *properties) { p.Delay += 150 * ms })),
 		"pauses":          measureBulk(properties{Rate: 50 * mbps, QueueBytes: 500_000, Delay: ms}, injectPauses),
+		"handovers":       measureHandovers,
+		"queue-20ms":      measureBulk(resizeCellularLink(10*mbps, 25_000), injectNothing),
 		"two-uplinks": func(s *simulation) metrics {
 			session := s.startUpload(s.newUplink(cellularLink), s.newUplink(leoLink))
 			return metrics{"%goodput": session.measureGoodput(30*time.Second, cellularLink.Rate+leoLink.Rate)}
@@ -104,23 +132,33 @@ func measureRise(s *simulation) metrics {
 	return metrics{"seconds": (s.Now() - start).Seconds()}
 }
 
-func BenchmarkRecordedFile(b *testing.B) {
+// measureRecorded uploads a file for two minutes, from a random offset of the trace recorded.
+func measureRecorded(link properties, recorded *trace.Trace) measurement {
 	const duration = 2 * time.Minute
-	cases := map[string]measurement{}
+	return func(s *simulation) metrics {
+		offset, link := recorded.GetOffset(s.Random.Float64()), link
+		link.Rate, link.Trace, link.TraceOffset = 0, recorded, offset
+		used := s.newUplink(link)
+		size := int(recorded.CountBefore(offset+duration)-recorded.CountBefore(offset)) * trace.OpportunityBytes
+		getQueue := s.sampleQueue(used)
+		goodput := s.startUpload(used).measureGoodput(duration, wire.Bitrate(computeRate(size, duration)))
+		return metrics{"%goodput": goodput, "queue-p50-ms": getQueue(50)}
+	}
+}
+
+// BenchmarkRecordedFile runs the "-lossy" cases with the delay, jitter, loss and queue that bench/bandwidth uses.
+func BenchmarkRecordedFile(b *testing.B) {
+	const starlinkName = "starlink-leocc.bw"
+	traces := trace.Library{"starlink": loadTraces(b, starlinkName)[starlinkName]}
 	for name, stem := range recordedLinks {
 		for _, direction := range []string{".up", ".down"} {
-			recorded := loadTraces(b, stem+direction)[stem+direction]
-			cases[name+direction] = func(s *simulation) metrics {
-				offset := recorded.GetOffset(s.Random.Float64())
-				link := s.newUplink(
-					properties{Trace: recorded, TraceOffset: offset, QueueBytes: 250_000, Delay: 30 * ms},
-				)
-				size := int(recorded.CountBefore(offset+duration)-recorded.CountBefore(offset)) * trace.OpportunityBytes
-				getQueue := s.sampleQueue(link)
-				goodput := s.startUpload(link).measureGoodput(duration, wire.Bitrate(computeRate(size, duration)))
-				return metrics{"%goodput": goodput, "queue-p50-ms": getQueue(50)}
-			}
+			traces[name+direction] = loadTraces(b, stem+direction)[stem+direction]
 		}
+	}
+	cases := map[string]measurement{}
+	for name, recorded := range traces {
+		cases[name] = measureRecorded(properties{QueueBytes: 250_000, Delay: 30 * ms}, recorded)
+		cases[name+"-lossy"] = measureRecorded(cellularLink, recorded)
 	}
 	runCases(b, cases)
 }
@@ -208,6 +246,7 @@ func measureCompetition(queueDelay time.Duration) measurement {
 
 func BenchmarkSharing(b *testing.B) {
 	cases := map[string]measurement{"cellular": measureFairness(cellularLink), "geo": measureFairness(geoLink)}
+	cases["queue-40ms"] = measureFairness(resizeCellularLink(10*mbps, 50_000))
 	for _, queueDelay := range []time.Duration{30 * ms, 100 * ms, 500 * ms} {
 		cases[fmt.Sprint("reno-", queueDelay)] = measureCompetition(queueDelay)
 	}

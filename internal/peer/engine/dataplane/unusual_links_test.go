@@ -67,3 +67,12 @@ func TestMTUBlackHoleIsNotCountedAsLoss(t *testing.T) {
 	require.LessOrEqual(t, statistics.Routes[0].MTU, 700)
 	require.Less(t, statistics.Routes[0].LossRatio, 0.02)
 }
+
+func TestFileKeepsItsRateOnAFastLinkWithHandovers(t *testing.T) {
+	const seedCount = 4
+	var meanGoodput float64
+	for seed := range uint64(seedCount) {
+		meanGoodput += measureHandovers(newSimulation(t, seed))["%goodput"] / seedCount
+	}
+	require.Greater(t, meanGoodput, 78.0)
+}
