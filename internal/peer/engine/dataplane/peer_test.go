@@ -62,6 +62,8 @@ type peer struct {
 	audio                                          []wire.AudioPacket
 	// messageReceived, if set, is called with each message.
 	messageReceived func(wire.Message)
+	// datagramSent, if set, is called with each datagram of the plane.
+	datagramSent func(dataplane.RouteKey, wire.Datagram)
 }
 
 func newPeer(session *session, role wire.Role) *peer {
@@ -165,6 +167,9 @@ func (p *peer) pollPlane() {
 		p.burstCount++
 		for _, datagram := range transmission.Datagrams {
 			p.sendDatagram(transmission.Route, datagram)
+			if p.datagramSent != nil {
+				p.datagramSent(transmission.Route, datagram)
+			}
 		}
 	}
 	for _, frame := range output.Frames {

@@ -10,7 +10,7 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-var seedCount = flag.Uint64("seeds", 30, "number of seeds for TestFilesAndVideoSurviveRandomFaults")
+var seedCount = flag.Uint64("seeds", 30, "number of seeds for each test with random faults")
 
 func TestFilesAndVideoSurviveRandomFaults(t *testing.T) {
 	for seed := range *seedCount {
