@@ -1,6 +1,6 @@
 # Draining before a relay's queue overflows
 
-This estimator has since been replaced; see [route-estimator.md](route-estimator.md).
+This estimator has since been replaced; see [route-estimator.md](route-estimator.md). The last section measures its replacement.
 
 ## Problem
 
@@ -60,3 +60,48 @@ reaches the queue at once, and at 44% load it exceeds 50 ms after a pause of 115
 
 Stopping one relay at about 30% load for 100, 200 and 400 ms dropped 0, 58 and 1,252 packets; the flap in that run dropped
 none. Pauses were not recorded in the large run. The limit stays: admitting such a backlog would lengthen the queue.
+
+## The route estimator on nearly full relays
+
+The route estimator misses the goal of no resident stall at p99, and no fix was adopted. A pass of f8f2e44 at scale 0.015
+suggested a later regression, but that commit misses too at scale 0.02. The p1 fresh ratio of 99.3% was measured with the
+earlier estimator. Each row is one run of the command above with seed 34, and a generator lag under 4 ms at p99.
+
+| Build | Scale | Resident stall p99, max, s | Fresh ratio p1 | Residents that stalled | Relayed video p50, kbit/s |
+|---|---|---|---|---|---|
+| f8f2e44 | 0.02 | 1.44, 2.1 | 93.8% | 8 of 203 | 983 |
+| | 0.02 | 1.12, 16.2 | 89.8% | 7 of 203 | 934 |
+| 2135a77 | 0.02 | 1.02, 2.3 | 91.2% | 5 of 203 | 963 |
+| | 0.02 | 1.02, 2.0 | 86.9% | 3 of 203 | 947 |
+| | 0.015 | 1.03, 1.1 | 96.9% | 2 of 143 | 914 |
+| 2135a77 with options A and B | 0.02 | 1.10, 12.1 | 92.4% | 6 of 203 | 952 |
+
+In the second run of 2135a77, the relays sent 97% of their limit before the move, and dropped packets in most seconds
+after it. All three stalled residents were satellite sessions. Two stalled within 2 s of the move, during the first
+drops, which is too early for any response to loss. The stalls of 12 s and 16 s were not examined.
+
+The likely cause is that of the first section. The route estimator has no lower threshold for relayed flows: about 40 ms
+plus the jitter allowance exceeds the relay's 50 ms queue until drops lower it. At a round trip of 600 ms, a loss that
+parity does not cover then takes most of the stall timeout to repair.
+
+The options apply to relayed routes only. They ran in a temporary variant of `BenchmarkRelay`: 107 sessions on 124 Mbit/s,
+with reports crossing the relay too. The last three columns describe its eight sessions on two shared GEO uplinks.
+
+| Option | Seeds | Dropped | Sessions that stalled | Fresh ratio | Video, kbit/s |
+|---|---|---|---|---|---|
+| Unchanged (chosen) | 14 | 0.84% | 8 of 112 | 97.1% | 384 |
+| A: the jitter allowance of a drain shrinks with `depthScale` | 14 | 0.70% | 7 of 112 | 96.7% | 383 |
+| B: parity of 30 times the loss that comes with a queue, up to 25% | 14 | 0.84% | 1 of 112 | 95.2% | 357 |
+| At least 20% parity from a round trip of 250 ms | 14 | 0.87% | 0 of 112 | 94.5% | 340 |
+| 100% parity for keyframes and resent fragments above 1% loss | 14 | 0.85% | 6 of 112 | 96.8% | 382 |
+| Parity of at least 0.3 times (1 - `depthScale`) | 6 | 0.84% | 3 of 48 | 96.8% | 383 |
+| Three times `overflowStep` | 6 | 0.75% | 2 of 48 | 89.7% | 342 |
+| Half the threshold | 6 | 0.75% | 0 of 48 | 95.0% | 308 |
+
+A and B together did not help in the real run. The two options without stalls also apply to idle relays, and had no real
+run. Half the threshold lowers the video of an unshared GEO uplink from 712 to 409 kbit/s. The 20% parity costs that
+session 3%, and shared ones 11-14%, so it is the next to try.
+
+`BenchmarkRelay/full` drops 1.21% at 2135a77, against a target of 1%, and 0.99% with A (12 seeds). On 36 seeds it drops 1.14%
+at f8f2e44, 0.91% before 07d78e5 and 1.28% at it. That commit stopped leaving 20% of the rate free beside video on shared
+routes. Reverting only that gives 1.04%, but full sites need it; see [route-estimator.md](route-estimator.md#what-failed).
