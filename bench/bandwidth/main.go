@@ -3,7 +3,7 @@
 //
 //	go run ./bench/bandwidth -traces DIR
 //
-// The shaped cases run at once, for about two minutes on four cores. The unshaped case follows alone.
+// The shaped cases run at once, for about three minutes on four cores. The unshaped case follows alone.
 package main
 
 import (
