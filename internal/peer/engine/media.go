@@ -72,7 +72,9 @@ func (e *Engine) FrameCaptured(now time.Duration, capture Capture) (FramePlan, b
 // FrameEncoded sends frame, whose header is that of its plan with what the encoder really did.
 // It returns false if the frame cannot be used; a later plan then asks for a keyframe.
 func (e *Engine) FrameEncoded(now time.Duration, frame wire.Frame) bool {
-	frame.Repeated = e.source.FrameEncoded(now, frame)
+	if frame.Repeated = e.source.FrameEncoded(now, frame); !frame.Repeated {
+		frame.CapturedAt = e.source.GetPictureTime(frame.CapturedAt)
+	}
 	frame.Number = e.source.GetNextNumber()
 	if !e.canSendVideo() {
 		e.plane.RestartVideo(now)

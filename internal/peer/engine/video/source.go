@@ -72,6 +72,12 @@ func (s *Source) FrameEncoded(now time.Duration, frame wire.Frame) (isRepeated b
 	return s.changedAt == s.sentChangeAt || frame.CapturedAt <= s.frozenUntil || now-s.changedAt >= s.getFaultTimeout()
 }
 
+// GetPictureTime returns when the camera first produced the picture of a frame that is not repeated.
+// That precedes capturedAt if the earlier copies of the picture were not sent.
+func (s *Source) GetPictureTime(capturedAt time.Duration) time.Duration {
+	return min(capturedAt, s.changedAt)
+}
+
 // isFiller reports whether all bytes of payload after the first are equal.
 // No codec produces that, so it identifies no picture.
 func isFiller(payload []byte) bool {

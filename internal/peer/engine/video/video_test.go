@@ -27,6 +27,19 @@ func TestFrozenPictureInsideEncoderStaysRepeated(t *testing.T) {
 	require.True(t, source.FrameEncoded(start+time.Second+frameInterval, newFrame(start+time.Second, 0)))
 }
 
+func TestFirstSentCopyHasTimeOfItsPicture(t *testing.T) {
+	source, copiedAt := video.NewSource(15), start+500*time.Millisecond
+	source.FrameCaptured(start, 1)
+	source.FrameSkipped(start)
+	source.FrameCaptured(copiedAt, 1)
+	require.False(t, source.FrameEncoded(copiedAt, newFrame(copiedAt, 0)))
+	require.Equal(t, start, source.GetPictureTime(copiedAt))
+	source.FrameSent(copiedAt)
+
+	source.FrameCaptured(copiedAt+2*frameInterval, 2)
+	require.Equal(t, copiedAt+frameInterval, source.GetPictureTime(copiedAt+frameInterval))
+}
+
 func TestSourceMeasuresProducedFrames(t *testing.T) {
 	source, now := video.NewSource(15), start
 	for index := range 30 {
