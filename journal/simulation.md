@@ -110,6 +110,17 @@ lost update that counts as known, at seed 161.
 | One offset range, with the stricter oracle (f419ba9) | 40,000 from 1,000,001 | 0 |
 | With the last election and estimator fixes (d58f12e) | 80,000 from 1,100,001 | 0 |
 | With overload shedding (e4289a3) | 110,000 from 1,200,001, 704 hours of virtual time | 0 |
+| With several uplinks and the data plane in the engine (2bf3d5a) | 112,000 | 0 |
+| 86a9c3f | 112,000 | 5 |
+| 35a0023 | 96,000 | 0 |
+
+## The five failures at 86a9c3f
+
+| Seed | Failure | Outcome |
+|---|---|---|
+| 1661328, 2032527 | Invariant 4. The camera hangs while the sender skips frames. The first copy that is sent has its own capture time, so a picture older than 1 s completes the attempt. The status stays `recovering` | Fixed in 1018c12: that copy has the time of its picture. Both timelines are equal up to that frame, and pass. Marking every copy as repeated was rejected, because a camera that duplicates pictures would lose its evidence whenever frames are skipped |
+| 1227173, 2035925 | Liveness. The field peer is on GEO, and the expert's terrestrial uplink changes its address on paths that cannot gather again. Video continues over the expert's GEO uplink, `degraded` with `video_late`, and no step reopens the faster route | Open, and listed as a limit in the guarantees. A step on late video would also be taken behind every standing queue |
+| 1144494 | Invariant 3. The expert adopts an epoch and is suspended for 1.7 s, both while a frame is inside its decoder. The checker sees a late decode under the old epoch | Open, and listed as a limit. The engine rejects the frame as evidence. The checker's rule is unchanged |
 
 ## The four failures at bf456ca
 
