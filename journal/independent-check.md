@@ -209,3 +209,52 @@ The checker itself was corrected after it failed, in these cases:
 | Finding 3, as a second outcome or as old progress without a partial file | Allowed only if the transfer ended before a restore |
 
 Not checked: power loss, clock steps, long round trips on production nodes, rotation, and one client's effect on others.
+
+## Repeated check, at 876bf64
+
+Another model that wrote none of the system ran the same 38 rules once, unchanged, with new seeds.
+**Verdict: 36 rules hold. Two have one violation each, both after the restore of a backup. No file or message was lost.**
+
+| Rule | Checked | Violations |
+|---|---|---|
+| A transfer ends identical, or explicitly and with no file | 1,278 | 1 |
+| Missing audio while unmuted is reported | 46 | 1 |
+| Saved chunks compared on disk; saves compared with later reads | 16,921; 232,860 | 0 |
+| Attempts; stalls; seconds shown healthy | 292; 109; 6,014 | 0 |
+| Reliable messages; user choices; recoveries of a session | 44,447; 517; 286 | 0 |
+| Syncs of chunks; Raft entries; peer state; renames | 84; 150; 45; 195 | 0 |
+| Browsers: stalls; recoveries; file checks | 10; 14; 24 | 0 |
+
+1. **A restore undid an unmute; not fixed.** An expert was muted in the backup, unmuted afterwards, and was stopped
+   during the restore. It returned muted, and the field peer had no audio for the remaining 23 s. This is the cost of
+   bda89d1, which repeats a lost pause, mute or cancellation, but not a lost resume or unmute.
+2. **A transfer was reported failed although its file was published; not fixed.** All nodes were killed while an empty
+   file was finalizing, and the restore ended its session. Both peers reported that the registry had not confirmed the
+   outcome. The file's SHA-256 was right. This fits the manual's limit on restores, but not the rule's exemption.
+
+### A reliable message that a test lost
+
+`TestOldEpochChangesNothing` once delivered 1 of 2 messages. It replayed a closed path's datagrams on a new path with
+their sequence numbers, which the paths' keys prevent outside the test. Six instrumented runs of the old test passed, but
+showed real message packets discarded as duplicates, and one of them acknowledged. An experiment in virtual time:
+
+| Replay of an old epoch's datagrams | Runs that lost a message |
+|---|---|
+| None; on the same path; on a new path under an unused route | 0 of 50 each |
+| On a new path under the real route | 50 of 50 |
+| The same, without heartbeats after the last old message | 0 of 50 |
+
+The corrected test (26cd895) fails without the epoch fence of the engine, of the data plane or of heartbeats. The new
+`TestReliableMessagesSurviveRandomFaults` lost no message in 500 seeds of loss, reordering, late duplicates, one-sided
+epoch changes and closed routes. All 30 default seeds fail if a rejected packet or a closed route's packet is not resent.
+
+### Browser tests that changed after they failed
+
+These were reviewed by reading.
+
+| Change | Verdict |
+|---|---|
+| The quota test evicts 3 MB instead of 1.5 MB | Accepted: it still needs the eviction, and compares both remaining files |
+| The device test's field peer is always Chromium | Accepted: a unit test covers the prompt state. This test no longer covers devices in Firefox |
+| The photo test uses the third camera; a transfer to an absent peer is `offered` | Right |
+| A rejoin is read from attributes; awkward names are delivered | Stricter: the first join no longer matches, and five digests are compared |
