@@ -113,6 +113,7 @@ lost update that counts as known, at seed 161.
 | With several uplinks and the data plane in the engine (2bf3d5a) | 112,000 | 0 |
 | 86a9c3f | 112,000 | 5 |
 | 35a0023 | 96,000 | 0 |
+| 1018c12 | 20,000 from 3,000,001 | 1: seed 3008763, the liveness failure below |
 
 ## The five failures at 86a9c3f
 

@@ -2,6 +2,7 @@ package acceptance
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -88,10 +89,16 @@ func TestSlowCameraIsHealthy(t *testing.T) {
 		i.devices.frameInterval.Store(int64(time.Second / 6))
 	}})
 	healthyAt := time.Now()
-	c.waitForFrames(90)
+	// The rate follows the last few frames, so a scheduling delay distorts a single sample.
+	frameRates := make([]float64, 9)
+	for index := range frameRates {
+		c.waitForFrames(10)
+		frameRates[index] = c.expert.GetStatistics().FrameRate
+	}
 	c.requireStatuses(healthyAt, client.Healthy)
 	require.Len(t, c.listAttemptsAfter(0), 1, "only the join is an attempt")
-	require.InDelta(t, 6, c.expert.GetStatistics().FrameRate, 1)
+	slices.Sort(frameRates)
+	require.InDelta(t, 6, frameRates[len(frameRates)/2], 1)
 }
 
 func TestFieldPeerReturnsWithoutVideo(t *testing.T) {
