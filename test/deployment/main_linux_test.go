@@ -7,12 +7,10 @@ package deployment
 import (
 	"errors"
 	"flag"
-	"fmt"
 	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"syscall"
 	"testing"
 	"time"
 
@@ -50,25 +48,11 @@ func TestMain(m *testing.M) {
 }
 
 func runInNamespace() error {
-	directory, err := os.MkdirTemp("", "galewright-deployment-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(directory)
-	binary := filepath.Join(directory, "galewright")
-	if output, err := exec.Command("go", "build", "-o", binary, "../../cmd/galewright").CombinedOutput(); err != nil {
-		return fmt.Errorf("go build: %w\n%s", err, output)
-	}
-	command := exec.Command("/proc/self/exe", os.Args[1:]...)
-	command.Env = append(os.Environ(), binaryVariable+"="+binary, "NO_PROXY=*")
-	command.Stdout, command.Stderr = os.Stdout, os.Stderr
-	command.SysProcAttr = &syscall.SysProcAttr{
-		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET,
-		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
-		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
-		Pdeathsig:   syscall.SIGKILL,
-	}
-	return command.Run()
+	return testsupport.RunInNamespaces(0, func(directory string) *exec.Cmd {
+		command := exec.Command("/proc/self/exe", os.Args[1:]...)
+		command.Env = append(os.Environ(), binaryVariable+"="+filepath.Join(directory, "galewright"), "NO_PROXY=*")
+		return command
+	})
 }
 
 // configureLoopback enables lo and adds 10.0.0.1 with its default prefix length, 8.

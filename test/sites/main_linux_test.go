@@ -10,7 +10,6 @@ package sites
 
 import (
 	"flag"
-	"fmt"
 	"log"
 	"os"
 	"os/exec"
@@ -54,30 +53,16 @@ func TestMain(m *testing.M) {
 }
 
 func runInNamespaces() error {
-	directory, err := os.MkdirTemp("", "galewright-sites-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(directory)
-	build := exec.Command("go", "build", "-o", directory, "../../cmd/galewright")
-	if output, err := build.CombinedOutput(); err != nil {
-		return fmt.Errorf("go build: %w\n%s", err, output)
-	}
 	executable, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	// The tests mostly wait, so more of them run at once than there are cores.
-	command := exec.Command(executable, append([]string{"-test.parallel=10"}, os.Args[1:]...)...)
-	command.Env = []string{"PATH=" + os.Getenv("PATH"), "TMPDIR=" + directory, directoryVariable + "=" + directory}
-	command.Stdout, command.Stderr = os.Stdout, os.Stderr
-	command.SysProcAttr = &syscall.SysProcAttr{
-		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET | syscall.CLONE_NEWNS | syscall.CLONE_NEWPID,
-		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
-		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
-		Pdeathsig:   syscall.SIGKILL,
-	}
-	return command.Run()
+	return testsupport.RunInNamespaces(syscall.CLONE_NEWNS|syscall.CLONE_NEWPID, func(directory string) *exec.Cmd {
+		// The tests mostly wait, so more of them run at once than there are cores.
+		command := exec.Command(executable, append([]string{"-test.parallel=10"}, os.Args[1:]...)...)
+		command.Env = []string{"PATH=" + os.Getenv("PATH"), "TMPDIR=" + directory, directoryVariable + "=" + directory}
+		return command
+	})
 }
 
 // runInParallel starts every test.
