@@ -151,3 +151,15 @@ Where the host reports no sleep total, a forward step of the wall clock counts a
 tried and reverted: a real sleep of 0.8 s then hid a queue of 1.3 s at the expert, and at the field peer it failed
 invariant 4 in about 1 of 15,000 seeds. The complete fix is to send the total of such steps in each probe, so that the
 other peer can widen its bound. It is not built.
+
+## Reruns after the picture-time fix
+
+One run each at 1018c12, side by side on separate cores. The load tests used the `udp` transport.
+
+| Run | Result |
+|---|---|
+| `regional-flap`, scale 0.02, byte scale 0.01 | p99 0.50 s; new address 0.56 s |
+| `degraded-uplink`, scale 1, byte scale 0.01 | 15 of 15 goals |
+| `fault-classes`, scale 1, byte scale 0.02 | Two misses: GEO at 9.5% loss 5.7 s, against 2.9-3.2 s before, and cellular collapse 1.9 s. The rise is not explained |
+| `recorded-uplinks`, scale 1, byte scale 0.01 | Invalid: the generator paused for 965 ms. It missed the same seven goals as before |
+| `bench/bandwidth`, WebRTC, full bytes | Saved goodput 92, 92 and 88%; AT&T 72%; Verizon 82-83%; T-Mobile 86-88%; Starlink 79%, against 85% before |
