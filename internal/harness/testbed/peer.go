@@ -7,15 +7,18 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"log"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/galewright/galewright/client"
 )
 
 const (
-	frameInterval = time.Second / 15
-	audioInterval = 20 * time.Millisecond
+	frameInterval      = time.Second / 15
+	statisticsInterval = 100 * time.Millisecond
+	audioInterval      = 20 * time.Millisecond
 )
 
 var (
@@ -25,8 +28,8 @@ var (
 )
 
 type peerOptions struct {
-	URLs                             []string
-	Token, Directory, File, ClipFile string
+	URLs                       []string
+	Token, Directory, ClipFile string
 	// IsH264 is the codec of the clip, which is otherwise VP8.
 	IsH264 bool
 }
@@ -45,10 +48,11 @@ func (tagChecker) Decode(frame client.Frame) error {
 		frame.Keyframe && !bytes.HasPrefix(payload[3:], vp8StartCode) {
 		return errNotVP8
 	}
-	printEvent("frame", "")
+	printEvent("frame", strconv.Itoa(len(payload)))
 	return nil
 }
 
+// startPeer joins a call. Each command is the path of a file to send.
 func startPeer(argument string) error {
 	var options peerOptions
 	var media clip
@@ -82,8 +86,19 @@ func startPeer(argument string) error {
 	}
 	go sendVideo(session, media.Video)
 	go sendAudio(session, media.Audio)
-	_, err = session.SendFile(options.File)
-	return err
+	handleCommand = func(path string) {
+		if _, err := session.SendFile(path); err != nil {
+			log.Fatal(err)
+		}
+	}
+	go printReceivedBytes(session)
+	return nil
+}
+
+func printReceivedBytes(session *client.Session) {
+	for range time.Tick(statisticsInterval) {
+		printEvent("receivedBytes", strconv.FormatUint(session.GetStatistics().ReceivedBytes, 10))
+	}
 }
 
 func sendVideo(session *client.Session, frames [][]byte) {

@@ -1,5 +1,7 @@
 import { resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import type { Role } from "../../src/index.js";
+import type { BrowserName } from "../support/browsers.js";
 import { CELLULAR, SATELLITE, type LinkProfile, type Network } from "../support/network.js";
 import type { System } from "./systems.js";
 
@@ -19,6 +21,24 @@ export interface BenchmarkCase {
   throttlingRate?: number;
   /** Confines the field peer's whole browser to one core: the capacity of four cores at a quarter of the speed. */
   usesOneCore?: boolean;
+  /** The default is Chromium. */
+  browsers?: Partial<Record<Role, BrowserName>>;
+  /** The role that the Go SDK takes in place of a browser. */
+  goRole?: Role;
+}
+
+export function supportsCase(system: System, { browsers, goRole }: BenchmarkCase): boolean {
+  return !system.environmentOptions.withoutNodes || !(browsers ?? goRole);
+}
+
+/** Returns the cases in which Firefox or the Go SDK takes one role of `base`. */
+function listPeerVariants(base: BenchmarkCase): BenchmarkCase[] {
+  const variants: BenchmarkCase[] = [];
+  for (const role of ["field", "expert"] as const) {
+    variants.push({ ...base, name: `firefox-${role}-${base.name}`, browsers: { [role]: "firefox" } });
+    if (base.sendsFile) variants.push({ ...base, name: `go-${role}-${base.name}`, goRole: role });
+  }
+  return variants;
 }
 
 function buildBlackout(seconds: number): NetworkAction {
@@ -72,6 +92,7 @@ export function listCases(traceDirectory: string | undefined): BenchmarkCase[] {
     }
   }
   cases.push(
+    ...cases.flatMap(listPeerVariants),
     { name: "file-narrow-60", links: [{ ...cellular, bitrate: 2e6 }], seconds: 45, sendsFile: true },
     { name: "cellular-and-satellite", links: [cellular, satellite], seconds: 30 },
     { name: "throttled-60", links: [cellular], seconds: 30, throttlingRate: 4 },

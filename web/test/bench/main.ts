@@ -1,7 +1,7 @@
 import { existsSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { parseArgs } from "node:util";
-import { listCases, type BenchmarkCase } from "./cases.js";
+import { listCases, supportsCase, type BenchmarkCase } from "./cases.js";
 import { transferLargeFile } from "./large-file.js";
 import { printReport } from "./report.js";
 import { parseSystem } from "./systems.js";
@@ -9,7 +9,7 @@ import { runTrial, type Trial } from "./trial.js";
 
 const USAGE = `usage: npm run bench -- COMMAND
   compare DIRECTORY --photo FILE [--system NAME[=DIRECTORY]]... [--cases REGEXP] [--traces DIRECTORY]
-                    [--rounds 3] [--parallel 1]
+                    [--rounds 3] [--parallel 1] [--warm-up 20]
   report DIRECTORY [--cases REGEXP]
   large-file [MIB]`;
 
@@ -21,6 +21,7 @@ const { values: flags, positionals } = parseArgs({
     cases: { type: "string", default: "" },
     traces: { type: "string" },
     rounds: { type: "string", default: "3" },
+    "warm-up": { type: "string", default: "20" },
     parallel: { type: "string", default: "1" },
   },
 });
@@ -30,10 +31,12 @@ const casePattern = new RegExp(flags.cases);
 function* generateTrials(photoPath: string): Generator<Trial> {
   const photoBase64 = readFileSync(photoPath, "base64");
   const systems = flags.system.map(parseSystem);
+  const warmUpMs = 1000 * Number(flags["warm-up"]);
   const cases = listCases(flags.traces).filter(({ name }: BenchmarkCase): boolean => casePattern.test(name));
   for (let round = 1; round <= Number(flags.rounds); round++) {
     for (const benchmarkCase of cases) {
-      for (const system of systems) yield { benchmarkCase, system, round, photoBase64 };
+      for (const system of systems)
+        if (supportsCase(system, benchmarkCase)) yield { benchmarkCase, system, round, photoBase64, warmUpMs };
     }
   }
 }

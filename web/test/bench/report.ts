@@ -34,18 +34,18 @@ const TABLES: Table[] = [
       ...STATUS_COLUMNS,
     ],
     getLabel: ({ caseName, routeTime }: TrialLog): string | false =>
-      routeTime === undefined && !caseName.startsWith("file") && caseName,
+      routeTime === undefined && !caseName.includes("file-") && caseName,
   },
   {
     title: "Files beside video",
     columns: ["File Mbit/s", ...VIDEO_COLUMNS, ...COST_COLUMNS, ...STATUS_COLUMNS],
-    getLabel: ({ caseName }: TrialLog): string | false => caseName.startsWith("file") && caseName,
+    getLabel: ({ caseName }: TrialLog): string | false => caseName.includes("file-") && caseName,
   },
   {
     title: "Start of the calls with faults, by round trip: least, median, most",
     columns: ["First picture, s", "First 720p, s"],
     getLabel: ({ caseName, routeTime }: TrialLog): string | false | undefined =>
-      routeTime !== undefined && caseName.split("-").at(-1),
+      routeTime !== undefined && caseName.replace(/\w+-(?=\d+$)/, ""),
     summarizeValues: (values: number[]): number[] =>
       [0, 0.5, 1].map((share: number): number => getQuantile(values, share)),
   },

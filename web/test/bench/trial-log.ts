@@ -13,6 +13,19 @@ export interface PageLog {
   fileBytes: Sample[];
 }
 
+export function createPageLog(): PageLog {
+  return {
+    connectTime: 0,
+    pictures: [],
+    qualities: [],
+    soundTimes: [],
+    toneDelays: [],
+    statuses: [],
+    videoBytes: [],
+    fileBytes: [],
+  };
+}
+
 export interface Sample {
   time: number;
   value: number;

@@ -1,11 +1,11 @@
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe, test } from "node:test";
 import type { Role, VideoCodec } from "../../src/index.js";
 import { CallPage, computeDigest, createRandomFile } from "../support/call.js";
-import { bundlePageScript, Environment, PARALLEL, TESTBED_PATH } from "../support/environment.js";
+import { bundlePageScript, Environment, PARALLEL } from "../support/environment.js";
 import { DIRECT_ROUTE_LOST, DISABLE_LANES_SCRIPT, NEW_ADDRESS, UDP_BLOCKED, type Fault } from "../support/faults.js";
+import { getReceivedDirectory, startGoPeer } from "../support/go-peer.js";
 import { waitUntil, type NamespaceProcess } from "../support/process.js";
 
 /** More audio packets than can be in flight when a fault begins: 2 s. */
@@ -25,18 +25,10 @@ async function checkCall(
 ): Promise<void> {
   const goRole = browserRole === "field" ? "expert" : "field";
   const browser = await CallPage.open(environment, browserRole);
-  const options = {
-    urls: environment.cluster.urls,
-    token: environment.issueToken(goRole),
-    directory: join(environment.directory, "received"),
-    file: createRandomFile(environment, "from-go.bin", 1_000_000),
-    clipFile: join(environment.directory, "clip.json"),
-    isH264: codec === "h264",
-  };
   await browser.page.evaluate(bundlePageScript("clip"));
-  writeFileSync(options.clipFile, JSON.stringify(await browser.page.evaluate(`encodeClip("${codec}")`)));
-  const command = ["env", `SSL_CERT_FILE=${environment.cluster.caPath}`, TESTBED_PATH, "peer", JSON.stringify(options)];
-  const goPeer = environment.network.startProcess(goRole, command);
+  const goPeer = startGoPeer(environment, goRole, codec, await browser.page.evaluate(`encodeClip("${codec}")`));
+  const goPath = createRandomFile(environment, "from-go.bin", 1_000_000);
+  goPeer.sendCommand(goPath);
   await Promise.all([browser.waitForStatus("healthy", "direct"), goPeer.waitForEvent("status", "HEALTHY DIRECT")]);
 
   const path = createRandomFile(environment, "from-browser.bin", 1_000_000);
@@ -49,8 +41,11 @@ async function checkCall(
     if (remainingPath) await goPeer.waitForEvent("status", `HEALTHY ${remainingPath.toUpperCase()}`);
   }
   await goPeer.waitForEvent("from-browser.bin", "TRANSFER_COMPLETED");
-  assert.equal(await computeDigest(join(options.directory, "from-browser.bin")), await computeDigest(path));
-  assert.equal(await browser.downloadDigest("from-go.bin"), await computeDigest(options.file));
+  assert.equal(
+    await computeDigest(join(getReceivedDirectory(environment), "from-browser.bin")),
+    await computeDigest(path),
+  );
+  assert.equal(await browser.downloadDigest("from-go.bin"), await computeDigest(goPath));
 }
 
 void describe("Go peers", PARALLEL, (): void => {

@@ -7,11 +7,15 @@ interface Clip {
   audio: string[];
 }
 
+type RenderPicture = (timeMs: number) => VideoFrame;
+
 declare global {
-  var encodeClip: (codec: VideoCodec) => Promise<Clip>;
+  var encodeClip: (codec: VideoCodec, renderPicture?: RenderPicture) => Promise<Clip>;
 }
 
 const FRAME_RATE = 15;
+/** The default limit of both SDKs. */
+const MAX_BITRATE = 1_500_000;
 const SAMPLE_RATE = 48_000;
 
 function collectBase64(packets: string[]): VideoEncoderInit & AudioEncoderInit {
@@ -23,15 +27,20 @@ function collectBase64(packets: string[]): VideoEncoderInit & AudioEncoderInit {
   return { output, error: reportError };
 }
 
-globalThis.encodeClip = async (codec: VideoCodec): Promise<Clip> => {
-  const clip: Clip = { video: [], audio: [] };
+function renderSquare(timeMs: number): VideoFrame {
   const canvas = new OffscreenCanvas(320, 180);
+  canvas.getContext("2d")?.fillRect(0.06 * timeMs, 0, 20, 20);
+  return new VideoFrame(canvas, { timestamp: 1000 * timeMs });
+}
+
+globalThis.encodeClip = async (codec: VideoCodec, renderPicture: RenderPicture = renderSquare): Promise<Clip> => {
+  const clip: Clip = { video: [], audio: [] };
   const video = new VideoEncoder(collectBase64(clip.video));
   const encoding = codec === "vp8" ? { codec } : ({ codec: "avc1.42e01f", avc: { format: "annexb" } } as const);
-  video.configure({ ...encoding, width: canvas.width, height: canvas.height });
   for (let index = 0; index < 3 * FRAME_RATE; index++) {
-    canvas.getContext("2d")?.fillRect(4 * index, 0, 20, 20);
-    const picture = new VideoFrame(canvas, { timestamp: (index * 1e6) / FRAME_RATE });
+    const picture = renderPicture((1000 * index) / FRAME_RATE);
+    const size = { width: picture.displayWidth, height: picture.displayHeight };
+    if (index === 0) video.configure({ ...encoding, ...size, bitrate: MAX_BITRATE, framerate: FRAME_RATE });
     video.encode(picture);
     picture.close();
   }

@@ -1,14 +1,16 @@
 // Runs one peer of a trial, and observes the call without the help of the system under test.
 
+import "../../pages/clip.js";
 import { transformPictures } from "../../pages/fake-devices.js";
-import { decodeTime, STAMP_HEIGHT_RATIO } from "../../pages/time-stamp.js";
-import type { PageLog } from "../trial-log.js";
+import { createCanvas, decodeTime, STAMP_HEIGHT_RATIO } from "../../pages/time-stamp.js";
+import { createPageLog, type PageLog } from "../trial-log.js";
 import type { Client, ClientOptions } from "./client.js";
 import { joinGalewright } from "./galewright.js";
 import { joinLiveKit } from "./livekit.js";
 import { joinPlain } from "./plain.js";
-import { HEIGHT, Scene, WIDTH } from "./scene.js";
+import { convertPixels, HEIGHT, LUMA_WEIGHTS, Scene, WIDTH } from "./scene.js";
 import { createVoice, observeSound } from "./sound.js";
+import { traceConnection } from "./trace.js";
 
 declare global {
   var trialPeer: TrialPeer;
@@ -17,34 +19,56 @@ declare global {
 const JOIN_FUNCTIONS = { galewright: joinGalewright, livekit: joinLiveKit, plain: joinPlain };
 const SAMPLE_INTERVAL_MS = 1000;
 
+function captureScene(scene: Scene, camera: MediaStreamTrack): MediaStreamTrack {
+  if ("MediaStreamTrackGenerator" in globalThis) {
+    return transformPictures(camera, ({ timestamp }: VideoFrame): VideoFrame =>
+      scene.renderPicture(Date.now(), timestamp),
+    );
+  }
+  const canvas = createCanvas(WIDTH, HEIGHT);
+  setInterval((): void => {
+    const picture = scene.renderPicture(Date.now(), 0);
+    canvas.drawImage(picture, 0, 0);
+    picture.close();
+  }, 1000 / 15);
+  return canvas.canvas.captureStream().getVideoTracks()[0] as MediaStreamTrack;
+}
+
+/** Returns the luma of the first `height` rows of `picture`. Firefox presents BGRX or BGRA. */
+async function readLuma(picture: VideoFrame, width: number, height: number): Promise<Uint8Array> {
+  const rect = { x: 0, y: 0, width, height };
+  const bytes = new Uint8Array(picture.allocationSize({ rect }));
+  await picture.copyTo(bytes, { rect });
+  if (picture.format === "I420" || picture.format === "NV12") return bytes;
+  if (!picture.format?.startsWith("BGR"))
+    throw new Error(`picture format ${String(picture.format)}, expected I420, NV12, BGRX or BGRA`);
+  const [offset, red, green, blue] = LUMA_WEIGHTS;
+  return convertPixels(new Uint32Array(bytes.buffer), [offset + 0.5, blue, green, red]);
+}
+
 class TrialPeer {
-  readonly log: PageLog = {
-    connectTime: 0,
-    pictures: [],
-    qualities: [],
-    soundTimes: [],
-    toneDelays: [],
-    statuses: [],
-    videoBytes: [],
-    fileBytes: [],
-  };
+  readonly log: PageLog = createPageLog();
   private readonly video = Object.assign(document.createElement("video"), { autoplay: true, width: 320, height: 180 });
   private readonly stream: MediaStream = createVoice();
   private readonly connections: RTCPeerConnection[] = [];
   /** The received bytes of each RTP stream, and of WebCodecs decoders. */
   private readonly videoBytes = new Map<string, number>();
+  private scene!: Scene;
   private client: Client | undefined;
 
   async prepareMedia({ role }: ClientOptions, photoBase64: string): Promise<void> {
     document.body.replaceChildren(this.video);
     globalThis.RTCPeerConnection = new Proxy(RTCPeerConnection, {
       construct: (Native: typeof RTCPeerConnection, [configuration]: RTCConfiguration[]): RTCPeerConnection =>
-        (this.connections[this.connections.length] = new Native(configuration)),
+        (this.connections[this.connections.length] = traceConnection(
+          new Native(configuration),
+          this.connections.length,
+        )),
     });
     new BroadcastChannel("decoded-bytes").onmessage = ({ data }: MessageEvent<number>): void =>
       void this.videoBytes.set("decoder", data);
     const photo = Uint8Array.from(atob(photoBase64), (character: string): number => character.charCodeAt(0));
-    const scene = new Scene(await createImageBitmap(new Blob([photo])));
+    const scene = (this.scene = new Scene(await createImageBitmap(new Blob([photo]))));
     if (role === "expert") {
       this.observePictures(scene);
       observeSound(this.video, this.log);
@@ -55,9 +79,7 @@ class TrialPeer {
       video: role === "field" && { width: 320, height: 180, frameRate: 15 },
     });
     for (const camera of devices.getVideoTracks()) {
-      const track = transformPictures(camera, ({ timestamp }: VideoFrame): VideoFrame =>
-        scene.renderPicture(Date.now(), timestamp),
-      );
+      const track = captureScene(scene, camera);
       track.getSettings = (): MediaTrackSettings => ({ width: WIDTH, height: HEIGHT, frameRate: 15 });
       this.stream.addTrack(track);
     }
@@ -74,9 +96,13 @@ class TrialPeer {
     setInterval((): void => void this.sampleCounters(), SAMPLE_INTERVAL_MS);
   }
 
-  sendFile(): void {
+  encodeScene(): Promise<unknown> {
+    return encodeClip("vp8", (timeMs: number): VideoFrame => this.scene.renderPicture(timeMs, 1000 * timeMs));
+  }
+
+  sendFile(size: number): void {
     const block = crypto.getRandomValues(new Uint8Array(65536));
-    this.client?.sendFile(new File(Array<BlobPart>(2000).fill(block), "scan.bin"));
+    this.client?.sendFile(new File(Array<BlobPart>(size / block.length).fill(block), "scan.bin"));
   }
 
   private async sampleCounters(): Promise<void> {
@@ -108,11 +134,7 @@ class TrialPeer {
     const { width, height } = picture.visibleRect as DOMRectReadOnly;
     const isQualityDue = time - (this.log.qualities.at(-1)?.time ?? 0) >= SAMPLE_INTERVAL_MS;
     const stampRow = 2 * Math.floor((height * STAMP_HEIGHT_RATIO) / 4);
-    const rect = { x: 0, y: 0, width, height: isQualityDue ? height : stampRow + 2 };
-    const luma = new Uint8Array(picture.allocationSize({ rect }));
-    if (picture.format !== "I420" && picture.format !== "NV12")
-      throw new Error(`picture format ${String(picture.format)}, expected I420 or NV12`);
-    await picture.copyTo(luma, { rect });
+    const luma = await readLuma(picture, width, isQualityDue ? height : stampRow + 2);
     picture.close();
     const captureTime = decodeTime(
       (position: number): number | undefined => luma[stampRow * width + Math.floor(position * width)],

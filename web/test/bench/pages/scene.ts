@@ -12,6 +12,10 @@ const NOISE_AMPLITUDE = 3;
 /** Quality is computed on every fifth row and column. */
 const SAMPLE_STEP = 5;
 
+/** The BT.601 offset, and the factors of a pixel's first three bytes. */
+type Weights = [number, number, number, number];
+export const LUMA_WEIGHTS: Weights = [16, 0.257, 0.504, 0.098];
+
 function getOrigin(time: number): { left: number; top: number } {
   const getWave = (periodMs: number): number => Math.sin((2 * Math.PI * time) / periodMs);
   return {
@@ -20,19 +24,22 @@ function getOrigin(time: number): { left: number; top: number } {
   };
 }
 
-/** Returns one plane of I420. `weights` are the BT.601 offset and the factors of red, green and blue. */
-function extractPlane(photo: ImageBitmap, scale: number, weights: [number, number, number, number]): Uint8Array {
-  const [width, height] = [PHOTO_WIDTH / scale, PHOTO_HEIGHT / scale];
-  const canvas = createCanvas(width, height);
-  canvas.drawImage(photo, 0, 0, width, height);
-  const pixels = new Uint32Array(canvas.getImageData(0, 0, width, height).data.buffer);
-  const [offset, red, green, blue] = weights;
+/** Returns one sample for each of `pixels`. */
+export function convertPixels(pixels: Uint32Array, [offset, first, second, third]: Weights): Uint8Array {
   return new Uint8Array(
     pixels.map(
       (pixel: number): number =>
-        offset + red * (pixel & 255) + green * ((pixel >> 8) & 255) + blue * ((pixel >> 16) & 255),
+        offset + first * (pixel & 255) + second * ((pixel >> 8) & 255) + third * ((pixel >> 16) & 255),
     ),
   );
+}
+
+/** Returns one plane of I420. */
+function extractPlane(photo: ImageBitmap, scale: number, weights: Weights): Uint8Array {
+  const [width, height] = [PHOTO_WIDTH / scale, PHOTO_HEIGHT / scale];
+  const canvas = createCanvas(width, height);
+  canvas.drawImage(photo, 0, 0, width, height);
+  return convertPixels(new Uint32Array(canvas.getImageData(0, 0, width, height).data.buffer), weights);
 }
 
 export class Scene {
@@ -44,7 +51,7 @@ export class Scene {
 
   constructor(photo: ImageBitmap) {
     this.planes = [
-      extractPlane(photo, 1, [16, 0.257, 0.504, 0.098]),
+      extractPlane(photo, 1, LUMA_WEIGHTS),
       extractPlane(photo, 2, [128, -0.148, -0.291, 0.439]),
       extractPlane(photo, 2, [128, 0.439, -0.368, -0.071]),
     ];
