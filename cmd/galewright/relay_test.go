@@ -13,7 +13,7 @@ import (
 
 // runRelayCommand runs a relay whose context has ended, so it drains as soon as it starts.
 func runRelayCommand(t *testing.T, arguments string) (log string, err error) {
-	signaling := testsupport.Listen(t, "127.0.0.1:0").Addr().String()
+	signaling := testsupport.Listen(t).Addr().String()
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	var output bytes.Buffer

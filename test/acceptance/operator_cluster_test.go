@@ -4,8 +4,6 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
-	mathrand "math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/harness/localcluster"
+	"github.com/galewright/galewright/internal/harness/testsupport"
 	"github.com/galewright/galewright/internal/server/admin/api"
 )
 
@@ -37,25 +35,12 @@ type operatorCluster struct {
 	processes map[int]*process
 }
 
-// reserveSlots picks free ports. Where possible they are on an address from which no other socket takes ephemeral
-// ports.
 func reserveSlots(t *testing.T) (slots []nodeAddresses) {
-	host := "127.0.0.1"
-	if localcluster.HasLoopbackNetwork() {
-		host = fmt.Sprint("127.0.254.", 1+mathrand.N(250))
-	}
-	var listeners []net.Listener
-	reserveAddress := func() string {
-		listener, err := net.Listen("tcp", host+":0")
-		require.NoError(t, err)
-		listeners = append(listeners, listener)
-		return listener.Addr().String()
-	}
 	for range operatorSlotCount {
-		slots = append(slots, nodeAddresses{reserveAddress(), reserveAddress(), reserveAddress(), reserveAddress()})
-	}
-	for _, listener := range listeners {
-		listener.Close()
+		slots = append(slots, nodeAddresses{
+			client: testsupport.ReserveAddress(t), mesh: testsupport.ReserveAddress(t),
+			relay: testsupport.ReserveAddress(t), admin: testsupport.ReserveAddress(t),
+		})
 	}
 	return slots
 }

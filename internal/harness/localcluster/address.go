@@ -1,31 +1,19 @@
 package localcluster
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/netip"
+
+	"github.com/galewright/galewright/internal/harness/portblock"
 )
 
-// All ports are below the ephemeral range of every operating system, so no
-// client socket can take a port while its node is down.
-const (
-	firstBlockPort = 10000
-	portBlockSize  = 8
-	portBlockCount = 750
-
-	firstRelayedPort = 16384
-	relayedPortCount = 12000
-)
-
-// portOffset selects a port in a node's block.
+// portOffset selects a port in a node's block. The node's supervisor holds offset 0, the lock, across restarts.
 type portOffset uint16
 
 const (
-	// lockPort is held by the node's supervisor, which reserves the block across restarts.
-	lockPort portOffset = iota
 	// clientPort serves WebSockets at a signaling node and TURN at a relay.
-	clientPort
+	clientPort portOffset = iota + 1
 	meshPort
 	relayControlPort
 	adminPort
@@ -52,7 +40,7 @@ func (e Endpoint) GetNetwork() netip.Prefix {
 func (e Endpoint) Contains(address netip.AddrPort) bool {
 	port := address.Port()
 	return address.Addr() == e.Base.Addr() &&
-		(port-e.Base.Port() < portBlockSize || e.MinRelayedPort <= port && port <= e.MaxRelayedPort)
+		(port-e.Base.Port() < portblock.Nodes.BlockSize || e.MinRelayedPort <= port && port <= e.MaxRelayedPort)
 }
 
 // HasLoopbackNetwork reports whether all of 127.0.0.0/8 is local. On macOS only 127.0.0.1 is.
@@ -79,45 +67,25 @@ func listLoopbackAddresses(count int) []netip.Addr {
 }
 
 // lockPortBlock listens on base or, if its port is 0, on the first port of a free block.
-func lockPortBlock(base netip.AddrPort) (lock net.Listener, err error) {
+func lockPortBlock(base netip.AddrPort) (net.Listener, error) {
 	if base.Port() != 0 {
 		return net.Listen("tcp", base.String())
 	}
-	for _, block := range rand.Perm(portBlockCount) {
-		candidate := Endpoint{Base: netip.AddrPortFrom(base.Addr(), uint16(firstBlockPort+block*portBlockSize))}
-		var listeners []net.Listener
-		if listeners, err = candidate.listenTCP(
-			lockPort,
-			clientPort,
-			meshPort,
-			relayControlPort,
-			adminPort,
-		); err == nil {
-			closeListeners(listeners[1:])
-			return listeners[0], nil
-		}
+	listeners, err := portblock.Nodes.Lock(base.Addr())
+	if err != nil {
+		return nil, err
 	}
-	return nil, fmt.Errorf("no free block of ports on %s: %w", base.Addr(), err)
+	portblock.CloseAll(listeners[1:])
+	return listeners[0], nil
 }
 
 // listenTCP opens a listener for each offset, or none.
 func (e Endpoint) listenTCP(offsets ...portOffset) ([]net.Listener, error) {
-	var listeners []net.Listener
+	var addresses []netip.AddrPort
 	for _, offset := range offsets {
-		listener, err := net.Listen("tcp", e.getAddress(offset).String())
-		if err != nil {
-			closeListeners(listeners)
-			return nil, err
-		}
-		listeners = append(listeners, listener)
+		addresses = append(addresses, e.getAddress(offset))
 	}
-	return listeners, nil
-}
-
-func closeListeners(listeners []net.Listener) {
-	for _, listener := range listeners {
-		listener.Close()
-	}
+	return portblock.ListenAll(addresses...)
 }
 
 // assignRelayedPorts divides the relayed ports of each IP address among the relays that share it.
@@ -127,9 +95,9 @@ func assignRelayedPorts(relays []Endpoint) {
 		byAddress[relay.Base.Addr()] = append(byAddress[relay.Base.Addr()], &relays[index])
 	}
 	for _, sharing := range byAddress {
-		portCount := relayedPortCount / len(sharing)
+		portCount := portblock.RelayedPortCount / len(sharing)
 		for index, relay := range sharing {
-			relay.MinRelayedPort = uint16(firstRelayedPort + index*portCount)
+			relay.MinRelayedPort = uint16(portblock.FirstRelayedPort + index*portCount)
 			relay.MaxRelayedPort = relay.MinRelayedPort + uint16(portCount-1)
 		}
 	}

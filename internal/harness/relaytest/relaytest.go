@@ -5,8 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
-	"io"
-	"net"
+	"errors"
 	"net/netip"
 	"sync/atomic"
 	"syscall"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/harness/portblock"
 	"github.com/galewright/galewright/internal/harness/testsupport"
 	"github.com/galewright/galewright/internal/server/relay"
 	"github.com/galewright/galewright/internal/server/relay/pool"
@@ -37,30 +37,30 @@ type Relay struct {
 // Each option may change the configuration.
 func Start(t testing.TB, options ...func(*relay.Config)) *Relay {
 	t.Helper()
-	controlListener := testsupport.Listen(t, "127.0.0.1:0")
+	controlListener, tcpListener := testsupport.Listen(t), testsupport.Listen(t)
 	r := &Relay{Pool: pool.New(pool.Config{Listener: controlListener})}
 	t.Cleanup(r.Pool.Close)
 	r.Shard = r.Pool.AcquireShard(pool.Leadership{Term: 1, Confirm: ConfirmAlways}, nil)
 	r.serverTLS, r.ClientTLS = testsupport.NewTLSConfigs(t)
 	r.Config = relay.Config{
 		ID:                 "relay-0",
-		Addresses:          []relay.Address{{Listen: netip.MustParseAddrPort("127.0.0.1:0")}},
-		TCPListener:        testsupport.Listen(t, "127.0.0.1:0"),
-		TLSListener:        tls.NewListener(testsupport.Listen(t, "127.0.0.1:0"), r.serverTLS),
+		Addresses:          []relay.Address{{Listen: netip.MustParseAddrPort(tcpListener.Addr().String())}},
+		TCPListener:        tcpListener,
+		TLSListener:        tls.NewListener(testsupport.Listen(t), r.serverTLS),
 		SignalingAddresses: []string{controlListener.Addr().String()},
 		TrustedNetworks:    relay.ListLoopbackNetworks(),
 	}
 	for _, option := range options {
 		option(&r.Config)
 	}
-	r.startServer(t)
+	server, err := relay.Start(r.Config)
+	require.NoError(t, err)
+	r.adoptServer(t, server)
 	return r
 }
 
-func (r *Relay) startServer(t testing.TB) {
+func (r *Relay) adoptServer(t testing.TB, server *relay.Server) {
 	t.Helper()
-	server, err := relay.Start(r.Config)
-	require.NoError(t, err)
 	t.Cleanup(server.Close)
 	r.Server = server
 	testsupport.WaitUntil(t, "the relay is connected", func() bool {
@@ -69,34 +69,37 @@ func (r *Relay) startServer(t testing.TB) {
 	})
 }
 
-// Restart replaces Server with a new one on the same addresses. Allocations are
+// Restart replaces Server with a new one of the same configuration. Allocations are
 // lost, and the pool pushes the reservations again.
 func (r *Relay) Restart(t testing.TB) {
 	t.Helper()
 	r.Server.Close()
-	for index, address := range r.Server.ListUDPAddresses() {
-		listen := &r.Config.Addresses[index].Listen
-		*listen = netip.AddrPortFrom(listen.Addr(), address.Port())
-		waitUntilBindable(t, func() (io.Closer, error) { return net.ListenPacket("udp", listen.String()) })
-	}
-	for _, listener := range []net.Listener{r.Config.TCPListener, r.Config.TLSListener} {
-		waitUntilBindable(t, func() (io.Closer, error) { return net.Listen("tcp", listener.Addr().String()) })
-	}
-	r.Config.TCPListener = testsupport.Listen(t, r.Config.TCPListener.Addr().String())
-	r.Config.TLSListener = tls.NewListener(testsupport.Listen(t, r.Config.TLSListener.Addr().String()), r.serverTLS)
-	r.startServer(t)
+	// A child process that a parallel test is starting holds this process's sockets until it executes its program.
+	testsupport.WaitUntil(t, "the relay's ports are closed", func() bool {
+		server, err := r.reopenServer()
+		if errors.Is(err, syscall.EADDRINUSE) {
+			return false
+		}
+		require.NoError(t, err)
+		r.adoptServer(t, server)
+		return true
+	})
 }
 
-// waitUntilBindable waits for a closed port. A child process that a parallel test is
-// starting holds all of this process's sockets until it executes its program.
-func waitUntilBindable(t testing.TB, bind func() (io.Closer, error)) {
-	t.Helper()
-	testsupport.WaitUntil(t, "the relay's port is free", func() bool {
-		syscall.ForkLock.RLock() // No new child may inherit the probing socket.
-		defer syscall.ForkLock.RUnlock()
-		socket, err := bind()
-		return err == nil && socket.Close() == nil
-	})
+func (r *Relay) reopenServer() (*relay.Server, error) {
+	listeners, err := portblock.ListenAll(
+		netip.MustParseAddrPort(r.Config.TCPListener.Addr().String()),
+		netip.MustParseAddrPort(r.Config.TLSListener.Addr().String()),
+	)
+	if err != nil {
+		return nil, err
+	}
+	r.Config.TCPListener, r.Config.TLSListener = listeners[0], tls.NewListener(listeners[1], r.serverTLS)
+	server, err := relay.Start(r.Config)
+	if err != nil {
+		portblock.CloseAll(listeners)
+	}
+	return server, err
 }
 
 // Reserve reserves a path with new credentials, in a session of its own whose ID is

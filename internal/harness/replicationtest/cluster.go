@@ -5,7 +5,6 @@ package replicationtest
 import (
 	"crypto/rand"
 	"fmt"
-	"net"
 	"slices"
 	"testing"
 	"time"
@@ -29,7 +28,7 @@ const (
 type Cluster struct {
 	t         testing.TB
 	configure func(*replication.Config)
-	// clusterID is random, because concurrent tests reuse each other's ports.
+	// clusterID is random, so that no node of another test can join.
 	clusterID string
 	// members and hosts are indexed by node ID minus one.
 	members      []replication.Member
@@ -50,11 +49,6 @@ type host struct {
 func Start(t testing.TB, nodeCount int, configure func(config *replication.Config)) *Cluster {
 	t.Helper()
 	c := &Cluster{t: t, configure: configure, clusterID: rand.Text(), initialCount: nodeCount}
-	t.Cleanup(func() {
-		for _, member := range c.members {
-			c.StopNode(member.ID)
-		}
-	})
 	for range nodeCount {
 		c.addHost()
 	}
@@ -74,9 +68,10 @@ func (c *Cluster) addHost() replication.NodeID {
 }
 
 func (c *Cluster) openMesh(id replication.NodeID) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(c.t, err)
+	listener := testsupport.Listen(c.t)
+	c.t.Cleanup(func() { c.StopNode(id) })
 	c.members[id-1].Address = listener.Addr().String()
+	var err error
 	c.hosts[id-1].mesh, err = mesh.New(mesh.Config{ID: id, ClusterID: c.clusterID, Listener: listener})
 	require.NoError(c.t, err)
 }

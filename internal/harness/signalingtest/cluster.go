@@ -61,7 +61,7 @@ func StartWith(t testing.TB, start StartFunc, nodeCount int, options ...func(*si
 		configs: make([]signaling.Config, nodeCount),
 		nodes:   make([]*signaling.Node, nodeCount),
 	}
-	// The cluster ID is random, because concurrent tests reuse each other's ports.
+	// The cluster ID is random, so that no node of another test can join.
 	clusterID, members := rand.Text(), make([]replication.Member, nodeCount)
 	for index := range c.configs {
 		config := &c.configs[index]
@@ -90,9 +90,9 @@ func StartWith(t testing.TB, start StartFunc, nodeCount int, options ...func(*si
 }
 
 func (c *Cluster) openListeners(config *signaling.Config) {
-	config.ClientListener = testsupport.Listen(c.t, loopback)
-	config.MeshListener = testsupport.Listen(c.t, loopback)
-	config.RelayListener = testsupport.Listen(c.t, loopback)
+	config.ClientListener = testsupport.Listen(c.t)
+	config.MeshListener = testsupport.Listen(c.t)
+	config.RelayListener = testsupport.Listen(c.t)
 	config.ClientURL = "ws://" + config.ClientListener.Addr().String() + wire.SocketPath
 	config.Members[config.ID-1] = replication.Member{ID: config.ID, Address: config.MeshListener.Addr().String()}
 }

@@ -4,20 +4,31 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"net"
+	"net/netip"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/harness/portblock"
 	"github.com/galewright/galewright/internal/server/keys"
 )
 
-// Listen returns a TCP listener that is closed when the test ends.
-func Listen(t testing.TB, address string) net.Listener {
+// Listen returns a TCP listener on 127.0.0.1. Its port, for TCP and UDP, stays reserved until the test ends, even if
+// the listener is closed: a server can restart on it, and a client of a stopped server cannot reach another test.
+func Listen(t testing.TB) net.Listener {
 	t.Helper()
-	listener, err := net.Listen("tcp", address)
+	listeners, err := portblock.Singles.Lock(netip.MustParseAddr("127.0.0.1"))
 	require.NoError(t, err)
-	t.Cleanup(func() { listener.Close() })
-	return listener
+	t.Cleanup(func() { portblock.CloseAll(listeners) })
+	return listeners[1]
+}
+
+// ReserveAddress returns an unbound address that is reserved as by [Listen].
+func ReserveAddress(t testing.TB) string {
+	t.Helper()
+	listener := Listen(t)
+	require.NoError(t, listener.Close())
+	return listener.Addr().String()
 }
 
 // NewTLSConfigs returns both sides of TLS under a new authority. The server's certificate

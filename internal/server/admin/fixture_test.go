@@ -49,7 +49,7 @@ func startFixture(t testing.TB, nodeCount int, config admin.Config, options ...f
 }
 
 func (f *fixture) newServer(config admin.Config) (server *admin.Server, url string) {
-	config.Listener = testsupport.Listen(f.t, loopback)
+	config.Listener = testsupport.Listen(f.t)
 	config.Secrets.APIKeys, config.Secrets.ReadOnlyKeys = []string{apiKey}, []string{readOnlyKey}
 	server, err := admin.NewServer(config)
 	require.NoError(f.t, err)

@@ -46,8 +46,8 @@ func TestSecondNodeWithOneIDIsNamed(t *testing.T) {
 	var config signaling.Config
 	f := startFixture(t, 3, admin.Config{}, func(node *signaling.Config) { config = *node })
 	config.FS, config.Directory = nil, t.TempDir()
-	config.ClientListener, config.RelayListener = testsupport.Listen(t, loopback), testsupport.Listen(t, loopback)
-	config.MeshListener = testsupport.Listen(t, loopback)
+	config.ClientListener, config.RelayListener = testsupport.Listen(t), testsupport.Listen(t)
+	config.MeshListener = testsupport.Listen(t)
 	config.Members = []replication.Member{
 		config.Members[0], config.Members[1], {ID: 3, Address: config.MeshListener.Addr().String()},
 	}

@@ -66,7 +66,7 @@ func TestInvalidConfigurationNamesItsCause(t *testing.T) {
 			WebhookURL: "/events", Secrets: admin.Secrets{WebhookSecrets: []string{webhook.GenerateSecret()}},
 		},
 	} {
-		config.Listener = testsupport.Listen(t, loopback)
+		config.Listener = testsupport.Listen(t)
 		_, err := admin.NewServer(config)
 		require.ErrorIs(t, err, admin.ErrInvalidConfig)
 		require.ErrorContains(t, err, expected)

@@ -35,9 +35,7 @@ type endpoint struct {
 func startPair(t *testing.T, configure func(*Config)) (sender, receiver endpoint) {
 	clusterID := rand.Text()
 	start := func(id NodeID) endpoint {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		config := Config{ID: id, ClusterID: clusterID, Listener: listener}
+		config := Config{ID: id, ClusterID: clusterID, Listener: testsupport.Listen(t)}
 		configure(&config)
 		m, err := New(config)
 		require.NoError(t, err)

@@ -77,7 +77,7 @@ func TestDeposedLeaderCannotReviveCredentialsAfterRelayRestart(t *testing.T) {
 
 func TestLeaderChangeKeepsAllocationsAndFencesOldLeader(t *testing.T) {
 	t.Parallel()
-	listener := testsupport.Listen(t, "127.0.0.1:0")
+	listener := testsupport.Listen(t)
 	successor := pool.New(pool.Config{Listener: listener})
 	t.Cleanup(successor.Close)
 	r := relaytest.Start(t, func(config *relay.Config) {

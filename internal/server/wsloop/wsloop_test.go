@@ -54,7 +54,7 @@ func runOnEachTransport(t *testing.T, test func(*fixture)) {
 			require.NoError(t, err)
 			f := &fixture{T: t, group: group, url: "ws://", opened: make(chan *recordedSocket, 4)}
 			config := ServerConfig{
-				Listener:           testsupport.Listen(t, "127.0.0.1:0"),
+				Listener:           testsupport.Listen(t),
 				Path:               "/path",
 				MaxConnectionCount: 2,
 				Open:               f.recordSocket,

@@ -27,7 +27,7 @@ type node struct {
 }
 
 func startNode(t *testing.T, tlsConfig *tls.Config) *node {
-	listener := testsupport.Listen(t, "127.0.0.1:0")
+	listener := testsupport.Listen(t)
 	n := &node{address: listener.Addr().String()}
 	n.pool = pool.New(pool.Config{Listener: listener, TLS: tlsConfig})
 	t.Cleanup(n.pool.Close)
