@@ -228,6 +228,12 @@ func TestFencing(t *testing.T) {
 			b.AddTraffic(11.89, 20, expert, history.Flow{Sent: true, Epoch: 2, Kind: history.Heartbeats})
 			b.AddTraffic(11.9, 20, expert, history.Flow{Epoch: 2, Kind: history.Frames})
 		}},
+		{"old frame in the decoder during a suspension", "", func(b *builder) {
+			decodeOldFrameLate(b)
+			b.AddEvent(10.53, expert, history.Suspended, 0)
+			b.AddEvent(11.85, expert, history.Resumed, 0)
+		}},
+		{"old frame as late without a suspension", "decoded a frame under epoch 1", decodeOldFrameLate},
 		{"old frame queued behind the one in the decoder", "decoded a frame under epoch 1", func(b *builder) {
 			recoverByWait(b)
 			b.AddTraffic(-1, 11.88, expert, history.Flow{Epoch: 1, Kind: history.Frames})
@@ -261,4 +267,13 @@ func TestFencing(t *testing.T) {
 			b.AddStoreOperation(13, expert, history.StoreOperation{Kind: history.ChunkWritten, Epoch: 1})
 		}},
 	})
+}
+
+// decodeOldFrameLate makes the expert decode one frame of epoch 1 over a second after it adopted epoch 2.
+func decodeOldFrameLate(b *builder) {
+	recoverByWait(b)
+	b.DropFrames(10.5, 11.85)
+	b.AddTraffic(-1, 10.5, expert, history.Flow{Epoch: 1, Kind: history.Frames})
+	b.AddTraffic(10.52, 20, expert, history.Flow{Sent: true, Epoch: 2, Kind: history.Heartbeats})
+	b.AddTraffic(11.9, 20, expert, history.Flow{Epoch: 2, Kind: history.Frames})
 }

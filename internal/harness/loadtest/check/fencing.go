@@ -98,11 +98,16 @@ func (c *checker) listDecodes(index int, delay time.Duration) []epochUse {
 	return uses
 }
 
-// findEarliestArrival returns the first instant, at most delay before frame was
+// findEarliestArrival returns the first instant, at most delay of running time before frame was
 // decoded, at which the instance was receiving frames of its epoch.
 func (c *checker) findEarliestArrival(instance int, frame history.DecodedFrame, delay time.Duration) time.Duration {
 	earliest := frame.GetDecodeTime()
 	limit := earliest - delay
+	// A process can be suspended inside its decoder.
+	running := c.Instances[instance].Running.Clip(c.Instances[instance].Measured.Start, earliest)
+	if recent := running.DropFirst(max(running.SumLengths()-delay, 0)); len(recent) > 0 {
+		limit = recent[0].Start
+	}
 	for _, traffic := range c.Traffic {
 		if traffic.Instance == instance && traffic.Kind == history.Frames && traffic.Epoch == frame.GetEpoch() &&
 			traffic.At+traffic.Length >= limit {
