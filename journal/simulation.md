@@ -120,8 +120,8 @@ lost update that counts as known, at seed 161.
 | Seed | Failure | Outcome |
 |---|---|---|
 | 1661328, 2032527 | Invariant 4. The camera hangs while the sender skips frames. The first copy that is sent has its own capture time, so a picture older than 1 s completes the attempt. The status stays `recovering` | Fixed in 1018c12: that copy has the time of its picture. Both timelines are equal up to that frame, and pass. Marking every copy as repeated was rejected, because a camera that duplicates pictures would lose its evidence whenever frames are skipped |
-| 1227173, 2035925 | Liveness. The field peer is on GEO, and the expert's terrestrial uplink changes its address on paths that cannot gather again. Video continues over the expert's GEO uplink, `degraded` with `video_late`, and no step reopens the faster route | Open, and listed as a limit in the guarantees. A step on late video would also be taken behind every standing queue |
-| 1144494 | Invariant 3. The expert adopts an epoch and is suspended for 1.7 s, both while a frame is inside its decoder. The checker sees a late decode under the old epoch | Open, and listed as a limit. The engine rejects the frame as evidence. The checker's rule is unchanged |
+| 1227173, 2035925 | Liveness. The field peer is on GEO, and the expert's terrestrial uplink changes its address on paths that cannot gather again. Video continues over the expert's GEO uplink, `degraded` with `video_late`, and no step reopens the faster route | The model was wrong: every real transport gathers again, which `fast-uplink-new-address.yaml` shows on WebRTC (16 sessions, no stall, no admission). Such sessions no longer draw fixed candidates. Replacing paths on late video was rejected, because it would spend admissions behind every standing queue |
+| 1144494 | Invariant 3. The expert adopts an epoch and is suspended for 1.7 s, both while a frame is inside its decoder. The checker sees a late decode under the old epoch | The checker was wrong: no program can prevent that, and the engine rejects the frame as evidence. Its allowance of 100 ms for that one frame now counts running time |
 
 ## The four failures at bf456ca
 
