@@ -147,10 +147,18 @@ the stall starts at the last new picture. The heartbeat only names the cause.
 
 ## A step of the wall clock
 
-Where the host reports no sleep total, a forward step of the wall clock counts as sleep. Ignoring steps under 2 s was
-tried and reverted: a real sleep of 0.8 s then hid a queue of 1.3 s at the expert, and at the field peer it failed
-invariant 4 in about 1 of 15,000 seeds. The complete fix is to send the total of such steps in each probe, so that the
-other peer can widen its bound. It is not built.
+Where the host reports no sleep total, as in browsers, a forward step of the wall clock may be sleep or a correction.
+
+| Option | Result |
+|---|---|
+| Add each step to the engine's clock | A correction of 0.8 s at the field peer understates ages by as much, and hides a queue of 1.3 s. A step of an hour expires every deadline |
+| Ignore steps under 2 s | A real sleep of 0.8 s hid a queue of 1.3 s at the expert, and at the field peer it failed invariant 4 in about 1 of 15,000 seeds |
+| Put a count of steps into each frame | Not built. Each 25 ms of drift between the two clocks would leave all frames unproved for a round trip |
+| Keep steps out of the clock, and send their total in each probe as *possible sleep* (chosen) | The age bound assumes whichever reading is worse. Steps of up to an hour change no status at a round trip of 90 ms |
+
+The cost: after real sleep, a browser's deadlines continue where they stopped, so it notices the frozen picture within 1 s of
+running time instead of at once. The simulation now steps peers' wall clocks as a random fault, and the load generator
+applies `clock_offset_s`, which it had parsed and ignored.
 
 ## Reruns after the picture-time fix
 

@@ -66,6 +66,8 @@ type Probe struct {
 	// sent_at_us of the newest probe received, and the time since it arrived.
 	EchoUs      uint64 `protobuf:"varint,2,opt,name=echo_us,json=echoUs,proto3" json:"echoUs,omitempty"`
 	EchoDelayUs uint64 `protobuf:"varint,3,opt,name=echo_delay_us,json=echoDelayUs,proto3" json:"echoDelayUs,omitempty"`
+	// The total time for which the sender's clock may have stopped. It cannot tell sleep from a step of its wall clock.
+	PossibleSleepUs uint64 `protobuf:"varint,7,opt,name=possible_sleep_us,json=possibleSleepUs,proto3" json:"possibleSleepUs,omitempty"`
 }
 
 func (x *Probe) Reset() {
@@ -91,6 +93,13 @@ func (x *Probe) GetEchoUs() uint64 {
 func (x *Probe) GetEchoDelayUs() uint64 {
 	if x != nil {
 		return x.EchoDelayUs
+	}
+	return 0
+}
+
+func (x *Probe) GetPossibleSleepUs() uint64 {
+	if x != nil {
+		return x.PossibleSleepUs
 	}
 	return 0
 }
@@ -213,6 +222,7 @@ func (m *Probe) CloneVT() *Probe {
 	r.SentAtUs = m.SentAtUs
 	r.EchoUs = m.EchoUs
 	r.EchoDelayUs = m.EchoDelayUs
+	r.PossibleSleepUs = m.PossibleSleepUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -288,6 +298,9 @@ func (this *Probe) EqualVT(that *Probe) bool {
 		return false
 	}
 	if this.EchoDelayUs != that.EchoDelayUs {
+		return false
+	}
+	if this.PossibleSleepUs != that.PossibleSleepUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -439,6 +452,11 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.PossibleSleepUs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PossibleSleepUs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.EchoDelayUs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EchoDelayUs))
 		i--
@@ -571,6 +589,7 @@ func (m *Probe) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.SentAtUs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EchoUs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EchoDelayUs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.PossibleSleepUs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -737,6 +756,15 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EchoDelayUs = 0
 			m.EchoDelayUs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PossibleSleepUs", wireType)
+			}
+			m.PossibleSleepUs = 0
+			m.PossibleSleepUs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

@@ -41,6 +41,7 @@ var faultKinds = []faultKind{
 	{"peer crash", crashPeer},
 	{"power loss inside a disk operation", crashPeerInOperation},
 	{"peer suspension", suspendPeer},
+	{"peer clock step", stepPeerClock},
 	{"second instance", func(_ *simulator, target *peer) func() { target.startInstance(); return nil }},
 	{"second device", func(_ *simulator, target *peer) func() { target.changeDevice(); return nil }},
 	{"late callbacks", func(sim *simulator, target *peer) func() {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"sync"
+	"time"
 
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
 )
@@ -91,6 +92,14 @@ func (i *instance) suspendInstance(stopClock bool) (undo func()) {
 		i.record.RecordEvent(history.Resumed)
 		i.resumeProcess()
 	}
+}
+
+func stepPeerClock(sim *simulator, target *peer) (undo func()) {
+	if running := target.getRunningInstance(); running != nil {
+		step := sim.drawLogUniform(30*time.Millisecond, time.Hour)
+		return setTemporarily(sim, running.name, &running.wallClockOffset, drawElement(sim, step, -step), 0)
+	}
+	return nil
 }
 
 func failMedia(sim *simulator, target *peer) (undo func()) {

@@ -37,3 +37,37 @@ func TestQueueDuringFirstProbesIsNotHealthy(t *testing.T) {
 		assert.Empty(t, result.Failures, "seed %d", seed)
 	}
 }
+
+func TestWallClockStepsDoNotChangeStatus(t *testing.T) {
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
+		field, expert := s.field.getNewestInstance(), s.expert.getNewestInstance()
+		for _, offset := range []time.Duration{800 * time.Millisecond, time.Hour, -time.Hour, 0} {
+			for _, stepped := range []*instance{field, expert} {
+				stepped.wallClockOffset = offset
+				assert.False(t, sim.RunUntil(3*time.Second, func() bool {
+					return field.status.Status != wire.Status_HEALTHY || expert.status.Status != wire.Status_HEALTHY
+				}), "offset %s at %s", offset, stepped.name)
+			}
+		}
+	})
+}
+
+func TestClockStepOrSleepDoesNotHideQueue(t *testing.T) {
+	const step = 800 * time.Millisecond
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
+		defer s.field.impairLinks(uplinkOnly, impairment{Traffic: allTraffic, Delay: 1300 * time.Millisecond})()
+		sim.RunFor(15 * time.Second)
+		field, expert := s.field.getNewestInstance(), s.expert.getNewestInstance()
+		isHealthy := func() bool { return expert.status.Status == wire.Status_HEALTHY }
+		for _, target := range []*instance{field, expert} {
+			target.wallClockOffset = step
+			assert.False(t, sim.RunUntil(6*time.Second, isHealthy), "step at %s", target.name)
+			resume := target.suspendInstance(true)
+			sim.RunFor(step)
+			resume()
+			assert.False(t, sim.RunUntil(6*time.Second, isHealthy), "sleep at %s", target.name)
+		}
+	})
+}

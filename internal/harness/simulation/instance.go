@@ -92,7 +92,7 @@ func (i *instance) startEngine() error {
 			Disabled: config.isVideoDisabled, FrameRate: int(math.Ceil(video.FPS)),
 			MinBitrate: wire.Bitrate(video.MinKbps * 1000), MaxBitrate: wire.Bitrate(video.MaxKbps * 1000),
 		},
-		Tuning: engine.Tuning{DisableStandby: config.isStandbyDisabled},
+		Tuning: engine.Tuning{DisableStandby: config.isStandbyDisabled}, GetPossibleSleep: i.sleepCounter.GetPossibleSleep,
 	}, i)
 	checkError(err)
 	i.advanceEngine()

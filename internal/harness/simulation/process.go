@@ -21,6 +21,7 @@ type process struct {
 	isClockStopped bool
 	// sleepDuration is the total time for which the monotonic clock has stopped, last until wokeAt.
 	sleepDuration, wokeAt time.Duration
+	wallClockOffset       time.Duration
 	sleepCounter          clock.SleepCounter
 	// stopsWallClock hides sleep from sleepCounter, as in a paused virtual machine.
 	stopsWallClock bool
@@ -34,7 +35,7 @@ func (p *process) readClocks() (monotonic, wall time.Duration) {
 	if monotonic = p.simulator.Now() - p.sleepDuration; p.stopsWallClock {
 		return monotonic, monotonic
 	}
-	return monotonic, p.simulator.Now()
+	return monotonic, p.simulator.Now() + p.wallClockOffset
 }
 
 // executeTask runs task now, after the suspension, or never.

@@ -28,7 +28,11 @@ func (r *siteRun) schedulePeerEvents(target *peer, planned scenario.Session, sid
 	for _, instant := range scenario.ListTransitions(r.Plan.ListPeerOccurrences(planned.Index, side)) {
 		r.scheduleAt(max(instant, planned.JoinAt+timerResolution), func() {
 			state := r.Plan.ResolvePeerState(planned.Index, side, r.Now()-r.timeZero)
-			switch running := target.getRunningInstance(); {
+			running := target.getRunningInstance()
+			if running != nil {
+				running.wallClockOffset = state.ClockOffset
+			}
+			switch {
 			case state.Crashed:
 				target.crashDevice(true)
 			case state.Paused && running != nil:

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/ladder"
 	"github.com/galewright/galewright/internal/wire"
@@ -29,6 +30,8 @@ type Config struct {
 	State  []byte
 	Video  VideoConfig
 	Tuning Tuning
+	// GetPossibleSleep returns clock.GetPossibleSleep of the driver's clock. It is nil if that clock never stops.
+	GetPossibleSleep func() time.Duration
 }
 
 // VideoConfig describes the field peer's video. Zero values select the defaults.
@@ -66,6 +69,9 @@ type Tuning struct {
 }
 
 func (c *Config) applyDefaults() error {
+	if c.GetPossibleSleep == nil {
+		c.GetPossibleSleep = func() time.Duration { return 0 }
+	}
 	video := &c.Video
 	video.FrameRate = cmp.Or(video.FrameRate, defaultFrameRate)
 	video.MaxBitrate = cmp.Or(video.MaxBitrate, max(defaultMaxBitrate, video.MinBitrate))

@@ -114,6 +114,7 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 			Instance: config.Instance, SessionKnown: state.SessionKnown,
 			UnfinishedTransfers: transfer.ListUnfinished(state),
 		}),
+		control:     control.NewExchange(config.GetPossibleSleep),
 		authority:   authority.New(config.Role),
 		intents:     intent.NewTracker(state, config.Video.Disabled),
 		paths:       paths.NewSet(output),

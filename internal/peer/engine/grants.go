@@ -56,7 +56,7 @@ func (e *Engine) adoptDueGrant() {
 
 // forgetRemoteInstance resets everything that belongs to one instance of the other peer.
 func (e *Engine) forgetRemoteInstance() {
-	e.control = control.Exchange{}
+	e.control = control.NewExchange(e.config.GetPossibleSleep)
 	e.remoteVideo = video.NewRemote(e.config.Video.FrameRate)
 	e.remoteAudio = health.AudioMonitor{}
 	e.plane.PeerRestarted(e.now)

@@ -11,6 +11,15 @@ type Clock interface {
 	AfterFunc(delay time.Duration, callback func()) Timer
 }
 
+// GetPossibleSleep returns the total time for which source may have stopped, as of its newest reading.
+// It is 0 unless source has a method of this name.
+func GetPossibleSleep(source Clock) time.Duration {
+	if counter, ok := source.(interface{ GetPossibleSleep() time.Duration }); ok {
+		return counter.GetPossibleSleep()
+	}
+	return 0
+}
+
 // Timer is a pending callback, with the semantics of [time.Timer].
 // It is an alias, so that package client can declare the same type.
 type Timer = interface {

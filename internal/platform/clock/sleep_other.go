@@ -4,5 +4,5 @@ package clock
 
 import "time"
 
-// newKernelSleepReader returns nil, so the wall clock measures sleep.
+// newKernelSleepReader returns nil, so the wall clock bounds sleep.
 func newKernelSleepReader() func() time.Duration { return nil }

@@ -11,12 +11,20 @@ func readAt(counter *SleepCounter, monotonic, wall time.Duration) time.Duration 
 	return counter.ReadTime(func() (time.Duration, time.Duration) { return monotonic, wall })
 }
 
-func TestTimeIncludesSleepAndNeverDecreases(t *testing.T) {
+func TestForwardWallClockStepsArePossibleSleepAndDoNotMoveTime(t *testing.T) {
 	var counter SleepCounter
-	require.Equal(t, time.Second, readAt(&counter, time.Second, time.Second+time.Millisecond), "rounding")
-	require.Equal(t, time.Minute, readAt(&counter, 2*time.Second, time.Minute), "sleep")
-	require.Equal(t, time.Minute, readAt(&counter, 2*time.Second, -time.Hour), "backward step")
-	require.Equal(t, 2*time.Minute, readAt(&counter, 2*time.Second, time.Minute-time.Hour), "sleep after the step")
+	for _, step := range []struct {
+		name                string
+		wall, expectedSleep time.Duration
+	}{
+		{"rounding", time.Millisecond, 0},
+		{"forward step", time.Minute, time.Minute},
+		{"backward step", -time.Hour, time.Minute},
+		{"second forward step", time.Minute - time.Hour, 2 * time.Minute},
+	} {
+		require.Equal(t, time.Second, readAt(&counter, time.Second, time.Second+step.wall), step.name)
+		require.Equal(t, step.expectedSleep, counter.GetPossibleSleep(), step.name)
+	}
 }
 
 func TestKernelDistinguishesWallClockStepFromSleep(t *testing.T) {
@@ -25,6 +33,7 @@ func TestKernelDistinguishesWallClockStepFromSleep(t *testing.T) {
 	require.Equal(t, time.Second, readAt(&counter, time.Second, time.Hour))
 	slept = time.Minute
 	require.Equal(t, time.Second+slept, readAt(&counter, time.Second, time.Hour+slept))
+	require.Zero(t, counter.GetPossibleSleep())
 }
 
 func TestPreemptionBetweenClockReadsIsNotSleep(t *testing.T) {
@@ -34,5 +43,5 @@ func TestPreemptionBetweenClockReadsIsNotSleep(t *testing.T) {
 		wall, wallTimes = wallTimes[0], wallTimes[1:]
 		return time.Second, wall
 	})
-	require.Equal(t, time.Second, readAt(&counter, time.Second, time.Second))
+	require.Zero(t, counter.GetPossibleSleep())
 }

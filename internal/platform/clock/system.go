@@ -2,8 +2,8 @@ package clock
 
 import "time"
 
-// NewSystem returns the host's monotonic clock plus the time for which the host
-// has slept, with its origin at the call. Its timers do not count that time.
+// NewSystem returns the host's monotonic clock, with its origin at the call. On Linux it includes
+// the time for which the host has slept; its timers do not.
 func NewSystem() Clock {
 	return &system{origin: time.Now(), sleep: SleepCounter{readKernelTotal: newKernelSleepReader()}}
 }
@@ -14,6 +14,8 @@ type system struct {
 }
 
 func (s *system) Now() time.Duration { return s.sleep.ReadTime(s.readClocks) }
+
+func (s *system) GetPossibleSleep() time.Duration { return s.sleep.GetPossibleSleep() }
 
 func (s *system) readClocks() (monotonic, wall time.Duration) {
 	now := time.Now()

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/galewright/galewright/internal/platform/clock"
@@ -11,11 +12,23 @@ import (
 // it is paused, and the timers that have expired fire when it resumes.
 type pausableClock struct {
 	clock.Clock
+	// wallOffset is the error of the device's wall clock. As in a browser, its steps cannot be told from sleep.
+	wallOffset atomic.Int64
+	sleep      clock.SleepCounter
 
 	// mutex protects the fields below.
 	mutex   sync.Mutex
 	paused  bool
 	expired []func()
+}
+
+func (c *pausableClock) Now() time.Duration { return c.sleep.ReadTime(c.readClocks) }
+
+func (c *pausableClock) GetPossibleSleep() time.Duration { return c.sleep.GetPossibleSleep() }
+
+func (c *pausableClock) readClocks() (monotonic, wall time.Duration) {
+	monotonic = c.Clock.Now()
+	return monotonic, monotonic + time.Duration(c.wallOffset.Load())
 }
 
 func (c *pausableClock) AfterFunc(delay time.Duration, callback func()) clock.Timer {

@@ -75,6 +75,7 @@ func (p *peer) updateState(change func()) {
 		p.startInstanceLocked()
 	}
 	for _, running := range p.instances {
+		running.clock.wallOffset.Store(int64(p.state.ClockOffset))
 		running.setPaused(p.state.Paused)
 	}
 	if p.lastRecord != nil && p.media.setWorking(p.state.Media) {

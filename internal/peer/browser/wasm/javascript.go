@@ -27,6 +27,8 @@ var (
 // getTime keeps instants positive, as the engine requires.
 func getTime() time.Duration { return systemClock.Now() + time.Hour }
 
+func getPossibleSleep() time.Duration { return clock.GetPossibleSleep(systemClock) }
+
 // call is one call from JavaScript.
 type call struct {
 	now       time.Duration

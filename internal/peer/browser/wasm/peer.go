@@ -50,11 +50,12 @@ func newPeer(config, host, storage js.Value) (*peer, error) {
 func importConfig(config js.Value) engine.Config {
 	video := config.Get("video")
 	return engine.Config{
-		Role:         wire.Role(wire.Role_value[strings.ToUpper(config.Get("role").String())]),
-		NodeURLs:     importStrings(config.Get("urls")),
-		FirstNodeURL: config.Get("firstUrl").String(),
-		Token:        config.Get("token").String(),
-		State:        importBytes(config.Get("state")),
+		Role:             wire.Role(wire.Role_value[strings.ToUpper(config.Get("role").String())]),
+		NodeURLs:         importStrings(config.Get("urls")),
+		FirstNodeURL:     config.Get("firstUrl").String(),
+		Token:            config.Get("token").String(),
+		State:            importBytes(config.Get("state")),
+		GetPossibleSleep: getPossibleSleep,
 		Instance: &wire.Instance{
 			Id: wire.GenerateID(), StoreId: config.Get("storeId").String(),
 			StartCount: uint64(config.Get("startCount").Int()),

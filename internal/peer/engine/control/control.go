@@ -18,14 +18,20 @@ const (
 	heartbeatSlack = 70 * time.Millisecond
 )
 
-// Exchange belongs to one instance of the other peer. The zero value is ready to use.
+// Exchange belongs to one instance of the other peer.
 type Exchange struct {
+	getPossibleSleep          func() time.Duration
 	routeProbes, signalProbes probe.Tracker
 	ages                      health.AgeMeter
 	minRoundTrip              time.Duration
 	newestAge                 time.Duration
 	heartbeatDueAt            time.Duration
 	buffer                    []byte
+}
+
+// NewExchange returns an Exchange whose clock may have stopped for the total that getPossibleSleep returns.
+func NewExchange(getPossibleSleep func() time.Duration) Exchange {
+	return Exchange{getPossibleSleep: getPossibleSleep}
 }
 
 // RequestHeartbeat makes a heartbeat due at once.
@@ -45,7 +51,7 @@ func (x *Exchange) GetDeadline() time.Duration { return x.heartbeatDueAt }
 
 // EncodeControl adds a probe to message and encodes it. The result is valid until the next call.
 func (x *Exchange) EncodeControl(now time.Duration, message *wire.Control) []byte {
-	message.Probe = x.routeProbes.BuildProbe(now)
+	message.Probe = x.routeProbes.BuildProbe(now, x.getPossibleSleep())
 	if message.SizeVT() > wire.MaxControlSize {
 		// An intent that lists many transfers travels through the registry alone.
 		message.Heartbeat.Intent = nil
@@ -77,7 +83,7 @@ func (x *Exchange) GetNewestAge() time.Duration {
 // FillSignal adds a probe to a signal about paths, so that the first frame's age can be bounded.
 func (x *Exchange) FillSignal(now time.Duration, signal *wire.Signal) {
 	if signal.GetDescriptions() != nil || signal.GetAcknowledgements() != nil {
-		signal.Probe = x.signalProbes.BuildProbe(now)
+		signal.Probe = x.signalProbes.BuildProbe(now, x.getPossibleSleep())
 	}
 }
 
@@ -88,14 +94,25 @@ func (x *Exchange) SignalReceived(now time.Duration, signal *wire.Signal) {
 
 func (x *Exchange) probeReceived(now time.Duration, tracker *probe.Tracker, message *wire.Probe) (bool, bool) {
 	sample, isNewest := tracker.ProbeReceived(now, message)
+	if x.ages.SetRemoteSleep(sample.SentAt, sample.PossibleSleep) {
+		x.RequestHeartbeat()
+	}
 	if sample.RoundTrip == 0 {
 		return isNewest, false
 	}
-	x.ages.RoundTripMeasured(now, sample.SentAt, sample.RoundTrip)
+	x.checkSleep(now)
+	x.ages.RoundTripMeasured(now, sample)
 	if x.minRoundTrip == 0 || sample.RoundTrip < x.minRoundTrip {
 		x.minRoundTrip = sample.RoundTrip
 	}
 	return true, true
+}
+
+// checkSleep hastens the probe whose answer bounds ages again after the local clock may have stopped.
+func (x *Exchange) checkSleep(now time.Duration) {
+	if x.ages.SetLocalSleep(now, x.getPossibleSleep()) {
+		x.RequestHeartbeat()
+	}
 }
 
 // GetMinRoundTrip returns the shortest round trip of any probe, or 0.
@@ -103,5 +120,6 @@ func (x *Exchange) GetMinRoundTrip() time.Duration { return x.minRoundTrip }
 
 // MeasureAge returns the greatest possible age of something that the other peer stamped remoteTime, or clock.Never.
 func (x *Exchange) MeasureAge(now, remoteTime time.Duration) time.Duration {
+	x.checkSleep(now)
 	return x.ages.MeasureAge(now, remoteTime)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/peer/engine/health"
+	"github.com/galewright/galewright/internal/peer/engine/probe"
 	"github.com/galewright/galewright/internal/platform/clock"
 )
 
@@ -19,7 +20,8 @@ type probedPath struct {
 
 func (p *probedPath) measureRoundTrip(forwardDelay, returnDelay time.Duration) {
 	p.remoteTime += 300 * ms
-	p.meter.RoundTripMeasured(start+p.offset+p.remoteTime+forwardDelay, p.remoteTime, forwardDelay+returnDelay)
+	p.meter.RoundTripMeasured(start+p.offset+p.remoteTime+forwardDelay,
+		probe.Sample{SentAt: p.remoteTime, RoundTrip: forwardDelay + returnDelay})
 }
 
 func (p *probedPath) measureAge(trueAge time.Duration) time.Duration {

@@ -15,18 +15,21 @@ type Tracker struct {
 
 // Sample is what one received probe shows.
 type Sample struct {
-	// SentAt is on the other peer's clock.
-	SentAt time.Duration
+	// SentAt is on the other peer's clock, which may have stopped for a total of PossibleSleep until then.
+	SentAt, PossibleSleep time.Duration
+	// EchoedAt is when this peer sent the probe that is echoed.
+	EchoedAt time.Duration
 	// RoundTrip is 0 unless the probe echoes one that no earlier probe has.
 	RoundTrip time.Duration
 }
 
 // BuildProbe returns the next probe to send.
-func (t *Tracker) BuildProbe(now time.Duration) *wire.Probe {
+func (t *Tracker) BuildProbe(now, possibleSleep time.Duration) *wire.Probe {
 	return &wire.Probe{
-		SentAtUs:    uint64(now.Microseconds()),
-		EchoUs:      uint64(t.remoteSentAt.Microseconds()),
-		EchoDelayUs: uint64((now - t.remoteReceivedAt).Microseconds()),
+		SentAtUs:        uint64(now.Microseconds()),
+		EchoUs:          uint64(t.remoteSentAt.Microseconds()),
+		EchoDelayUs:     uint64((now - t.remoteReceivedAt).Microseconds()),
+		PossibleSleepUs: uint64(possibleSleep.Microseconds()),
 	}
 }
 
@@ -38,6 +41,7 @@ func (t *Tracker) ProbeReceived(now time.Duration, probe *wire.Probe) (Sample, b
 	}
 	t.remoteSentAt, t.remoteReceivedAt = sample.SentAt, now
 	echo := convertMicroseconds(probe.EchoUs)
+	sample.EchoedAt, sample.PossibleSleep = echo, convertMicroseconds(probe.PossibleSleepUs)
 	// A coarse clock can measure a short round trip as 0.
 	if roundTrip := now - echo - convertMicroseconds(probe.EchoDelayUs); echo > t.newestEcho && roundTrip >= 0 {
 		t.newestEcho, sample.RoundTrip = echo, max(roundTrip, 1)
