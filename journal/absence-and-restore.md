@@ -32,3 +32,34 @@ included, because relays refuse a lower term until their 30 s lease ends. The su
 
 40,000 sessions without peers or history, 12 nodes in one process on memory disks, three runs: backup 282 to 339 ms,
 restore 461 to 550 ms. Shards near their size limit were not measured.
+
+## Choices after a restore
+
+The independent check found an unmute that a restore had undone. Suppose the backup has "muted", device A unmutes, and
+the registry is restored. A's store looks the same whether or not device B muted again before the failure.
+
+| Option | Why not, or why |
+|---|---|
+| Take the registry's intent | Undoes a mute or pause |
+| Repeat stored pauses, mutes and cancellations (bda89d1) | Undoes an unmute or resume |
+| Repeat the whole stored intent if its version was lost | Undoes B's later mute, and opens a microphone |
+| **Store the session version with the state, and end a session that has skipped it** | Chosen: no rule can be right in both cases. It is the rule that running peers already had |
+
+The version costs no write of its own, and lost attempts and chunks do not end a session. Only skipped versions count: a
+version that is merely too high may be from a deleted session with the same ID, which a store may still join.
+
+## Outcomes after a restore or an early end
+
+| Option | Why not, or why |
+|---|---|
+| Store every finished transfer | 8 bytes each in every state write, and any bound forgets some |
+| Count `finalizing` as completed when the session ends | False if the receiver never publishes |
+| Accept `completed` after the end | Gives the sender and webhooks two outcomes |
+| **The registry marks the failures that it only assumes** | Chosen |
+
+A store that knew the transfer and no longer lists it ignores such a record. Any other receiver opens, verifies and
+publishes the file. All three can be repeated, so the public store interface needs no new method, and a verified file is
+no longer deleted because its sender hung up. The Go SDK stores an outcome before it reports it.
+
+The first version failed 2 of 3,000 simulation seeds: a sender on a new store knew a transfer without listing it, ignored
+its end and showed `finalizing` for good. The store now lists every unfinished transfer.

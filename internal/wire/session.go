@@ -34,6 +34,9 @@ func (i *Intent) IsNewerThan(other *Intent) bool {
 	return i.GetSequence() > other.GetSequence()
 }
 
+// UnconfirmedFailureSuffix ends the failure of a transfer whose receiver may have published the file.
+const UnconfirmedFailureSuffix = "; the file is either complete or absent"
+
 // IsTerminal reports whether a transfer in state s can no longer change.
 func (s TransferState) IsTerminal() bool { return s >= TransferState_TRANSFER_COMPLETED }
 

@@ -975,6 +975,9 @@ type Transfer struct {
 	// The receiver's store, bound by its first change.
 	StoreId string `protobuf:"bytes,7,opt,name=store_id,json=storeId,proto3" json:"storeId,omitempty"`
 	Failure string `protobuf:"bytes,8,opt,name=failure,proto3" json:"failure,omitempty"`
+	// Not 0 if the transfer failed or was cancelled although the receiver may have published the file.
+	// It is then the version of the transfer's previous change.
+	UnconfirmedSince uint64 `protobuf:"varint,9,opt,name=unconfirmed_since,json=unconfirmedSince,proto3" json:"unconfirmedSince,omitempty"`
 }
 
 func (x *Transfer) Reset() {
@@ -1037,6 +1040,13 @@ func (x *Transfer) GetFailure() string {
 		return x.Failure
 	}
 	return ""
+}
+
+func (x *Transfer) GetUnconfirmedSince() uint64 {
+	if x != nil {
+		return x.UnconfirmedSince
+	}
+	return 0
 }
 
 // Every change to a session after base_version, up to version. Unchanged parts may be absent.
@@ -1394,6 +1404,7 @@ func (m *Transfer) CloneVT() *Transfer {
 	r.State = m.State
 	r.StoreId = m.StoreId
 	r.Failure = m.Failure
+	r.UnconfirmedSince = m.UnconfirmedSince
 	r.File = protobuf_go_lite.CloneVTValue(m.File)
 	r.Saved = protobuf_go_lite.CloneVTSlice(m.Saved)
 	if len(m.unknownFields) > 0 {
@@ -1771,6 +1782,9 @@ func (this *Transfer) EqualVT(that *Transfer) bool {
 		return false
 	}
 	if this.Failure != that.Failure {
+		return false
+	}
+	if this.UnconfirmedSince != that.UnconfirmedSince {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2437,6 +2451,11 @@ func (m *Transfer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.UnconfirmedSince != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UnconfirmedSince))
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.Failure) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Failure)
 		i--
@@ -2867,6 +2886,7 @@ func (m *Transfer) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.StoreId)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Failure)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.UnconfirmedSince)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3918,6 +3938,15 @@ func (m *Transfer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Failure = v
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedSince", wireType)
+			}
+			m.UnconfirmedSince = 0
+			m.UnconfirmedSince, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

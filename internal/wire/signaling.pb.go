@@ -272,6 +272,8 @@ type Hello struct {
 	// While known_version is 0: the transfers, in either direction, whose outcome this store lacks.
 	// At most twice MaxUnfinishedTransferCount.
 	UnfinishedTransfers []uint64 `protobuf:"fixed64,6,rep,packed,name=unfinished_transfers,json=unfinishedTransfers,proto3" json:"unfinishedTransfers,omitempty"`
+	// The session version that this store held when the instance started. If a restore has lost it, the session ends.
+	StoredVersion uint64 `protobuf:"varint,7,opt,name=stored_version,json=storedVersion,proto3" json:"storedVersion,omitempty"`
 }
 
 func (x *Hello) Reset() {
@@ -320,6 +322,13 @@ func (x *Hello) GetUnfinishedTransfers() []uint64 {
 		return x.UnfinishedTransfers
 	}
 	return nil
+}
+
+func (x *Hello) GetStoredVersion() uint64 {
+	if x != nil {
+		return x.StoredVersion
+	}
+	return 0
 }
 
 type Welcome struct {
@@ -992,6 +1001,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.Token = m.Token
 	r.SocketSequence = m.SocketSequence
 	r.SessionKnown = m.SessionKnown
+	r.StoredVersion = m.StoredVersion
 	r.Instance = protobuf_go_lite.CloneVTValue(m.Instance)
 	r.UnfinishedTransfers = protobuf_go_lite.CloneSlice(m.UnfinishedTransfers)
 	if len(m.unknownFields) > 0 {
@@ -1441,6 +1451,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualSlice(this.UnfinishedTransfers, that.UnfinishedTransfers) {
+		return false
+	}
+	if this.StoredVersion != that.StoredVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2132,6 +2145,11 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.StoredVersion != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StoredVersion))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.UnfinishedTransfers) > 0 {
 		for iNdEx := len(m.UnfinishedTransfers) - 1; iNdEx >= 0; iNdEx-- {
@@ -3114,6 +3132,7 @@ func (m *Hello) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.SocketSequence)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.SessionKnown)
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.UnfinishedTransfers)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.StoredVersion)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3779,6 +3798,15 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnfinishedTransfers", wireType)
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredVersion", wireType)
+			}
+			m.StoredVersion = 0
+			m.StoredVersion, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
 			}
 		default:
 			iNdEx = preIndex

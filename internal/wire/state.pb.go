@@ -71,8 +71,10 @@ type PeerState struct {
 	OutgoingFiles  []*OutgoingFile `protobuf:"bytes,5,rep,name=outgoing_files,json=outgoingFiles,proto3" json:"outgoingFiles,omitempty"`
 	// True once any instance has had a working session.
 	Established bool `protobuf:"varint,6,opt,name=established,proto3" json:"established,omitempty"`
-	// The incoming transfers whose outcome this store has not seen.
-	IncomingTransfers []uint64 `protobuf:"fixed64,7,rep,packed,name=incoming_transfers,json=incomingTransfers,proto3" json:"incomingTransfers,omitempty"`
+	// The transfers outside outgoing_files whose outcome this store has not seen.
+	OtherTransfers []uint64 `protobuf:"fixed64,7,rep,packed,name=other_transfers,json=otherTransfers,proto3" json:"otherTransfers,omitempty"`
+	// The newest session version that the other fields reflect.
+	SessionVersion uint64 `protobuf:"varint,8,opt,name=session_version,json=sessionVersion,proto3" json:"sessionVersion,omitempty"`
 }
 
 func (x *PeerState) Reset() {
@@ -123,11 +125,18 @@ func (x *PeerState) GetEstablished() bool {
 	return false
 }
 
-func (x *PeerState) GetIncomingTransfers() []uint64 {
+func (x *PeerState) GetOtherTransfers() []uint64 {
 	if x != nil {
-		return x.IncomingTransfers
+		return x.OtherTransfers
 	}
 	return nil
+}
+
+func (x *PeerState) GetSessionVersion() uint64 {
+	if x != nil {
+		return x.SessionVersion
+	}
+	return 0
 }
 
 // One user action: it sets or clears one setting.
@@ -218,10 +227,11 @@ func (m *PeerState) CloneVT() *PeerState {
 	r.FormatVersion = m.FormatVersion
 	r.SessionKnown = m.SessionKnown
 	r.Established = m.Established
+	r.SessionVersion = m.SessionVersion
 	r.CommittedIntent = protobuf_go_lite.CloneVTValue(m.CommittedIntent)
 	r.PendingActions = protobuf_go_lite.CloneVTSlice(m.PendingActions)
 	r.OutgoingFiles = protobuf_go_lite.CloneVTSlice(m.OutgoingFiles)
-	r.IncomingTransfers = protobuf_go_lite.CloneSlice(m.IncomingTransfers)
+	r.OtherTransfers = protobuf_go_lite.CloneSlice(m.OtherTransfers)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -293,7 +303,10 @@ func (this *PeerState) EqualVT(that *PeerState) bool {
 	if this.Established != that.Established {
 		return false
 	}
-	if !protobuf_go_lite.EqualSlice(this.IncomingTransfers, that.IncomingTransfers) {
+	if !protobuf_go_lite.EqualSlice(this.OtherTransfers, that.OtherTransfers) {
+		return false
+	}
+	if this.SessionVersion != that.SessionVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -388,11 +401,16 @@ func (m *PeerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
-	if len(m.IncomingTransfers) > 0 {
-		for iNdEx := len(m.IncomingTransfers) - 1; iNdEx >= 0; iNdEx-- {
-			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.IncomingTransfers[iNdEx]))
+	if m.SessionVersion != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SessionVersion))
+		i--
+		dAtA[i] = 0x40
+	}
+	if len(m.OtherTransfers) > 0 {
+		for iNdEx := len(m.OtherTransfers) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.OtherTransfers[iNdEx]))
 		}
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.IncomingTransfers)*8))
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.OtherTransfers)*8))
 		i--
 		dAtA[i] = 0x3a
 	}
@@ -573,7 +591,8 @@ func (m *PeerState) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Established)
-	n += protobuf_go_lite.SizeFixed64Packed(1, m.IncomingTransfers)
+	n += protobuf_go_lite.SizeFixed64Packed(1, m.OtherTransfers)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SessionVersion)
 	n += len(m.unknownFields)
 	return n
 }
@@ -707,7 +726,7 @@ func (m *PeerState) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				v = uint64(_v64)
-				m.IncomingTransfers = append(m.IncomingTransfers, v)
+				m.OtherTransfers = append(m.OtherTransfers, v)
 			} else if wireType == 2 {
 				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
 				if err != nil {
@@ -716,8 +735,8 @@ func (m *PeerState) UnmarshalVT(dAtA []byte) error {
 				iNdEx = packedStart
 				var elementCount int
 				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
-				if elementCount != 0 && len(m.IncomingTransfers) == 0 {
-					m.IncomingTransfers = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.OtherTransfers) == 0 {
+					m.OtherTransfers = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -727,10 +746,19 @@ func (m *PeerState) UnmarshalVT(dAtA []byte) error {
 						return err
 					}
 					v = uint64(_v64)
-					m.IncomingTransfers = append(m.IncomingTransfers, v)
+					m.OtherTransfers = append(m.OtherTransfers, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field IncomingTransfers", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherTransfers", wireType)
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionVersion", wireType)
+			}
+			m.SessionVersion = 0
+			m.SessionVersion, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
 			}
 		default:
 			iNdEx = preIndex

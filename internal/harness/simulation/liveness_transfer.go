@@ -21,14 +21,34 @@ func (s *session) checkTransfer(file *sourceFile) error {
 	}
 	record := state.Transfers[index]
 	for _, p := range s.listPeers() {
-		if shown := p.getNewestInstance().transfers[file.id].State; shown != record.State {
-			return fmt.Errorf("%s shows %v, and the registry has %v", p.name, shown, record.State)
+		if err := file.checkShownState(p, record); err != nil {
+			return err
 		}
 	}
 	if !s.hasCause(file, record.State) {
 		return fmt.Errorf("it is %v without a cause: %q", record.State, record.Failure)
 	}
 	return file.checkReceiverDisk(record)
+}
+
+// checkShownState compares a peer's report with the registry's record. If that is unconfirmed,
+// only one instance of each store reports the outcome, and the receiver's follows its disk.
+func (f *sourceFile) checkShownState(p *peer, record *wire.Transfer) error {
+	reporter, expected := p.getNewestInstance(), record.State
+	if record.UnconfirmedSince != 0 {
+		for _, i := range p.instances {
+			if i.diskNumber == reporter.diskNumber && i.transfers[f.id].State.IsTerminal() {
+				reporter = i
+			}
+		}
+		if _, isPublished := p.getDisk().ReadDurable(f.info.Name); isPublished && p != f.sender.peer {
+			expected = wire.TransferState_TRANSFER_COMPLETED
+		}
+	}
+	if shown := reporter.transfers[f.id].State; shown != expected {
+		return fmt.Errorf("%s shows %v, expected %v; the registry has %v", p.name, shown, expected, record.State)
+	}
+	return nil
 }
 
 // checkUnregistered accepts a promised transfer outside the registry only if the

@@ -112,7 +112,7 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 		channel: channel.New(output, random, config.NodeURLs, &wire.Hello{
 			ProtocolVersion: wire.ProtocolVersion, Token: config.Token,
 			Instance: config.Instance, SessionKnown: state.SessionKnown,
-			UnfinishedTransfers: transfer.ListUnfinished(state),
+			UnfinishedTransfers: transfer.ListUnfinished(state), StoredVersion: state.SessionVersion,
 		}),
 		control:     control.NewExchange(config.GetPossibleSleep),
 		authority:   authority.New(config.Role),

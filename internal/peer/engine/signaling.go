@@ -93,9 +93,8 @@ func (e *Engine) updateReceived(update *wire.Update) {
 	if len(update.PathConfigs) > 0 {
 		e.synchronizePaths()
 	}
-	for _, record := range update.Transfers {
-		e.plane.TransferChanged(record)
-	}
+	e.transfersChanged(update.Transfers)
+	e.state.updateApplied(update, e.channel.KnownVersion)
 	if update.EndReason != wire.Reason_NO_REASON {
 		e.end(sessionEnded, update.EndReason, "")
 	}
@@ -110,7 +109,6 @@ func (e *Engine) peerUpdated(peer *wire.Peer) {
 		e.authority.InstanceRegistered(peer)
 		e.intents.LocalPeerUpdated(peer)
 		e.state.SessionKnown, e.channel.Hello.SessionKnown = true, true
-		e.state.markChanged()
 	case generation != 0 && peer.Generation > generation:
 		e.end(stopped, wire.Reason_REPLACED, "")
 	}

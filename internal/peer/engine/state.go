@@ -3,7 +3,6 @@ package engine
 import (
 	"fmt"
 
-	"github.com/galewright/galewright/internal/peer/engine/intent"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -41,6 +40,14 @@ func (s *persistentState) markEstablished() {
 	}
 }
 
+// updateApplied stores the version with each change of the users' choices, so that a restore cannot undo one silently.
+func (s *persistentState) updateApplied(update *wire.Update, knownVersion uint64) {
+	s.SessionVersion = max(update.Version, knownVersion)
+	if len(update.Peers) > 0 || update.EndReason != wire.Reason_NO_REASON {
+		s.markChanged()
+	}
+}
+
 func (s *persistentState) addOutgoingFile(outgoing *wire.OutgoingFile) {
 	s.OutgoingFiles = append(s.OutgoingFiles, outgoing)
 	s.markChanged()
@@ -61,14 +68,14 @@ func (s *persistentState) transferProgressed(progress transfer.Progress) {
 	}
 }
 
-// takeChange returns the encoded state with the choices of intents, or nil if it has not changed.
-func (s *persistentState) takeChange(intents *intent.Tracker) []byte {
-	if !s.changed {
-		return nil
+// saveState gives the driver the state if it has changed.
+func (e *Engine) saveState() {
+	if !e.state.changed || e.endReason == wire.Reason_REPLACED {
+		return
 	}
-	s.changed = false
-	intents.CopyTo(s.PeerState)
+	e.state.changed = false
+	e.intents.CopyTo(e.state.PeerState)
 	// Marshaling into a new buffer cannot fail.
-	encoded, _ := s.MarshalVT()
-	return encoded
+	encoded, _ := e.state.MarshalVT()
+	e.output.SaveState(encoded)
 }

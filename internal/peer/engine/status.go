@@ -13,9 +13,7 @@ import (
 type Status = status.Status
 
 func (e *Engine) publishChanges() {
-	if encoded := e.state.takeChange(e.intents); encoded != nil && e.endReason != wire.Reason_REPLACED {
-		e.output.SaveState(encoded)
-	}
+	e.saveState()
 	if e.intents.TakeChange() {
 		e.output.SettingsChanged(Settings{Local: e.intents.GetLocal(), Remote: e.intents.GetRemote()})
 	}

@@ -25,12 +25,20 @@ func (e *Engine) FindOutgoingFile(id wire.TransferID) *wire.OutgoingFile {
 	return e.state.findOutgoingFile(id)
 }
 
+func (e *Engine) transfersChanged(records []*wire.Transfer) {
+	for _, record := range records {
+		if !transfer.IsSuperseded(record, e.state.PeerState) {
+			e.plane.TransferChanged(record)
+		}
+	}
+}
+
 // OperationCompleted answers Output.StartOperation.
 func (e *Engine) OperationCompleted(now time.Duration, result transfer.Result) {
 	e.now = now
 	e.operationCount--
 	if err := e.plane.OperationCompleted(now, result); e.lifecycle >= stopped {
-		// The partial file of a transfer that ended during this operation is still to be removed.
+		// The file of a transfer that has ended is still to be published or removed.
 		e.advanceDataPlane()
 		e.reportStopIfIdle()
 	} else if err != nil {
@@ -46,17 +54,14 @@ func (e *Engine) StoreReplaced(now time.Duration) {
 
 // advanceTransfers starts operations, reports progress and proposes what the registry should record.
 func (e *Engine) advanceTransfers(operations []transfer.Operation, progresses []transfer.Progress) {
+	e.storeProgress(progresses)
 	for _, operation := range operations {
-		if e.lifecycle < stopped || operation.Kind == transfer.RemoveFile {
+		if e.lifecycle != stopped || operation.Kind == transfer.RemoveFile {
 			e.operationCount++
 			e.output.StartOperation(operation)
 		}
 	}
 	for _, progress := range progresses {
-		if progress.State.IsTerminal() {
-			e.intents.TransferEnded(progress.ID)
-		}
-		e.state.transferProgressed(progress)
 		e.output.TransferProgressed(progress)
 	}
 	if e.isAdmitted() && e.channel.IsFree(e.now, slotTransfers) {
@@ -65,5 +70,20 @@ func (e *Engine) advanceTransfers(operations []transfer.Operation, progresses []
 				ChangeTransfers: &wire.ChangeTransfers{Changes: changes},
 			}})
 		}
+	}
+}
+
+// storeProgress saves an outcome at once, so that the driver can make it durable before anything depends on it.
+func (e *Engine) storeProgress(progresses []transfer.Progress) {
+	hasOutcome := false
+	for _, progress := range progresses {
+		if progress.State.IsTerminal() {
+			hasOutcome = true
+			e.intents.TransferEnded(progress.ID)
+		}
+		e.state.transferProgressed(progress)
+	}
+	if hasOutcome {
+		e.saveState()
 	}
 }

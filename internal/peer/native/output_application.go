@@ -84,6 +84,9 @@ func (a *applicationOutput) GrantAdopted(grant *wire.Grant) {
 }
 
 func (a *applicationOutput) TransferProgressed(progress transfer.Progress) {
+	if progress.State.IsTerminal() {
+		a.transfers.post(a.session.storage.flushOutcomes)
+	}
 	postEvent(&a.transfers, a.session.config.Events.TransferProgressed, progress)
 }
 

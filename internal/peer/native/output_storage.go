@@ -68,6 +68,9 @@ func (o *storageOutput) openSource(id wire.TransferID) (io.ReaderAt, error) {
 
 func (o *storageOutput) StartOperation(operation transfer.Operation) {
 	o.operations.Go(func() {
+		if operation.Kind == transfer.RemoveFile {
+			o.flushOutcomes()
+		}
 		o.semaphore <- struct{}{}
 		result := o.executor.Execute(operation)
 		<-o.semaphore
@@ -102,6 +105,10 @@ func (o *storageOutput) writeStateInBackground() {
 		o.session.config.Logger.Warn("state write failed", "error", err)
 	}
 }
+
+// flushOutcomes precedes the report of an outcome and the removal of its files, so that
+// no later instance contradicts it after a restore. A full disk must not hold back either.
+func (o *storageOutput) flushOutcomes() { _ = o.writeState() }
 
 // writeState returns nil once the newest state is stored.
 func (o *storageOutput) writeState() error {

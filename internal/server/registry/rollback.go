@@ -1,6 +1,10 @@
 package registry
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/galewright/galewright/internal/wire"
+)
 
 // markRollback makes every counter skip the values that lost commits may have used. The wall clock bounds
 // those, also if one backup is restored twice: a session takes under a version a millisecond and an epoch a second.
@@ -35,8 +39,16 @@ func findGap(gaps []*Gap, value uint64) *Gap {
 
 // HasLost reports whether this state lacks the commit that produced version or epoch, which a peer has seen.
 func (s *Session) HasLost(version, epoch uint64) bool {
-	return version > s.Version || findGap(s.VersionGaps, version) != nil ||
-		epoch > s.Grant.Epoch || findGap(s.EpochGaps, epoch) != nil
+	return version > s.Version || s.HasSkipped(version) || epoch > s.Grant.Epoch || findGap(s.EpochGaps, epoch) != nil
+}
+
+// HasSkipped reports whether only a commit that a declared rollback has lost can have produced version.
+func (s *Session) HasSkipped(version uint64) bool { return findGap(s.VersionGaps, version) != nil }
+
+// precedesRollback reports whether lost commits may have followed version.
+func (s *Session) precedesRollback(version uint64) bool {
+	return s.EndReason == wire.Reason_REGISTRY_ROLLED_BACK ||
+		slices.ContainsFunc(s.VersionGaps, func(gap *Gap) bool { return version < gap.First })
 }
 
 // skipLostEpochs precedes the increment of the epoch.

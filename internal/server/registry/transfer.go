@@ -139,11 +139,17 @@ func (m *mutation) abandonTransfersOfStore(role wire.Role) {
 
 // abandonTransfer fails a transfer, unless it is finished, without word from its receiver.
 func (m *mutation) abandonTransfer(transfer *wire.Transfer, cause string) {
-	switch transfer.State {
-	case wire.TransferState_TRANSFER_ACTIVE:
+	switch {
+	case transfer.State.IsTerminal():
+	case transfer.State == wire.TransferState_TRANSFER_FINALIZING:
+		if m.format > format1 {
+			transfer.UnconfirmedSince = transfer.Version
+		}
+		m.failTransfer(transfer, cause+" after the digest was verified"+wire.UnconfirmedFailureSuffix)
+	case m.session.precedesRollback(transfer.Version):
+		m.failTransfer(transfer, cause+" after the registry was restored"+wire.UnconfirmedFailureSuffix)
+	default:
 		m.failTransfer(transfer, cause)
-	case wire.TransferState_TRANSFER_FINALIZING:
-		m.failTransfer(transfer, cause+" after the digest was verified; the file is either complete or absent")
 	}
 }
 
@@ -153,6 +159,9 @@ func (m *mutation) failTransfer(transfer *wire.Transfer, failure string) {
 }
 
 func (m *mutation) setTransferState(transfer *wire.Transfer, state wire.TransferState) {
+	if state > wire.TransferState_TRANSFER_COMPLETED && m.session.precedesRollback(transfer.Version) {
+		transfer.UnconfirmedSince = transfer.Version
+	}
 	transfer.State = state
 	m.markChanged(&transfer.Version)
 	if state.IsTerminal() {

@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/galewright/galewright/internal/harness/loadtest/analysis"
@@ -89,6 +90,18 @@ func (c *checker) checkContent(file *analysis.File, digests []history.Digest) {
 	}
 }
 
+// isUnconfirmed reports whether failure leaves open that the receiver has the file.
+func isUnconfirmed(failure string) bool {
+	return strings.HasSuffix(failure, wire.UnconfirmedFailureSuffix)
+}
+
+// hasAccessedFile reports whether instance runs on the store that has received file.
+func hasAccessedFile(instance int, file *analysis.File) bool {
+	return slices.ContainsFunc(file.Operations, func(operation history.StoreOperation) bool {
+		return operation.Instance == instance && operation.Kind != history.FileRemoved
+	})
+}
+
 func (c *checker) checkSingleEnd(file *analysis.File) {
 	// firstSeen has the first instant of a completion (false) and of a failure (true).
 	firstSeen := map[bool]time.Duration{}
@@ -104,10 +117,19 @@ func (c *checker) checkSingleEnd(file *analysis.File) {
 				file.Transfer, c.FormatInstance(report.Instance), report.State, previous)
 		}
 		states[report.Instance] = report.State
-		observeState(report.At, report.State)
+		if !isUnconfirmed(report.Failure) || hasAccessedFile(report.Instance, file) {
+			observeState(report.At, report.State)
+		}
 	}
 	for _, record := range file.Records {
-		observeState(record.At, record.State)
+		if !isUnconfirmed(record.Failure) {
+			observeState(record.At, record.State)
+		}
+	}
+	for _, operation := range file.Operations {
+		if operation.Kind == history.FilePublished {
+			observeState(operation.At, wire.TransferState_TRANSFER_COMPLETED)
+		}
 	}
 	if len(firstSeen) > 1 {
 		c.reportf(max(firstSeen[false], firstSeen[true]), "transfer %d is completed at %s and failed or cancelled at %s",

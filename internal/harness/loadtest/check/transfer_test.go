@@ -109,6 +109,15 @@ func TestTransferEnds(t *testing.T) {
 			completeTransfer(b, "01")
 			b.AddProgress(18, field, history.Progress{State: failed})
 		}},
+		{"completed, and unconfirmed at the sender", "", func(b *builder) {
+			completeTransfer(b, "01")
+			b.AddProgress(18, field, history.Progress{State: failed, Failure: wire.UnconfirmedFailureSuffix})
+		}},
+		{"published, and unconfirmed at the receiver", "and failed or cancelled", func(b *builder) {
+			saveHalf(b)
+			b.AddStoreOperation(15, expert, history.StoreOperation{Kind: history.FilePublished})
+			b.AddProgress(18, expert, history.Progress{State: failed, Failure: wire.UnconfirmedFailureSuffix})
+		}},
 		{"active after failure", "TRANSFER_ACTIVE after TRANSFER_FAILED", func(b *builder) {
 			saveHalf(b)
 			b.AddProgress(12.5, field, history.Progress{State: failed})

@@ -81,30 +81,12 @@ func (t *Tracker) Apply(action *wire.Action) {
 // LocalPeerUpdated merges the registry's record of this instance.
 func (t *Tracker) LocalPeerUpdated(peer *wire.Peer) {
 	if t.generation == 0 {
-		if t.committed.IsNewerThan(peer.Intent) {
-			t.pending = append(listRestrictions(t.committed), t.pending...)
-		}
 		t.generation, t.committed = peer.Generation, peer.Intent
 		t.rebuild()
 	} else if !t.local.IsNewerThan(peer.Intent) {
 		t.committed, t.pending = peer.Intent, nil
 		t.ended = slices.DeleteFunc(t.ended, func(id uint64) bool { return !t.mentionsTransfer(id) })
 	}
-}
-
-// listRestrictions returns the actions that repeat the pauses, mute and cancellations of an intent which a
-// restored registry has lost. A lost resume is not repeated, because it could undo a pause on another machine.
-func listRestrictions(lost *wire.Intent) []*wire.Action {
-	actions := []*wire.Action{
-		{Setting: wire.Setting_PAUSE_VIDEO, Value: lost.VideoPaused}, {Setting: wire.Setting_MUTE, Value: lost.Muted},
-	}
-	for _, id := range lost.PausedTransfers {
-		actions = append(actions, &wire.Action{Setting: wire.Setting_PAUSE_TRANSFER, Value: true, Transfer: id})
-	}
-	for _, id := range lost.CancelledTransfers {
-		actions = append(actions, &wire.Action{Setting: wire.Setting_CANCEL_TRANSFER, Value: true, Transfer: id})
-	}
-	return slices.DeleteFunc(actions, func(action *wire.Action) bool { return !action.Value })
 }
 
 // RemotePeerUpdated merges the registry's record of the other peer. A new

@@ -61,20 +61,9 @@ func TestOlderRemoteIntentIsIgnored(t *testing.T) {
 	require.False(t, tracker.IsVideoEnabled())
 }
 
-func TestRestoredRegistryDoesNotUndoStoredChoices(t *testing.T) {
-	stored := &wire.Intent{
-		Generation: 3, Sequence: 7, Muted: true, VideoPaused: true,
-		PausedTransfers: []uint64{4}, CancelledTransfers: []uint64{5},
-	}
+func TestLaterChoiceOnAnotherDeviceApplies(t *testing.T) {
+	stored := &wire.Intent{Generation: 3, Sequence: 7, Muted: true}
 	tracker := intent.NewTracker(&wire.PeerState{CommittedIntent: stored}, false)
-	tracker.LocalPeerUpdated(&wire.Peer{Generation: 2, Intent: &wire.Intent{Generation: 1, Sequence: 9}})
-	merged := tracker.GetUncommitted()
-	require.True(t, merged.GetMuted())
-	require.True(t, merged.VideoPaused)
-	require.Equal(t, []uint64{4}, merged.PausedTransfers)
-	require.Equal(t, []uint64{5}, merged.CancelledTransfers)
-
-	tracker = intent.NewTracker(&wire.PeerState{CommittedIntent: stored}, false)
 	tracker.LocalPeerUpdated(&wire.Peer{Generation: 5, Intent: &wire.Intent{Generation: 4, Sequence: 1}})
-	require.False(t, tracker.GetLocal().Muted, "a later choice on another machine applies")
+	require.False(t, tracker.GetLocal().Muted)
 }

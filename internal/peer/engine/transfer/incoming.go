@@ -65,6 +65,19 @@ func (in *incoming) isFinalizing() bool {
 	return in.record.State == wire.TransferState_TRANSFER_FINALIZING
 }
 
+// mayPublish reports whether a transfer that ended unconfirmed can still turn out to be whole.
+func (in *incoming) mayPublish() bool {
+	// The last chunks are saved only after the verification, from which on the users' choices have no effect.
+	wasVerified := len(in.record.Saved) > 0 && in.coversFile(in.record.Saved)
+	isStopped := (in.paused || in.cancelled) && !wasVerified || in.failure != "" || in.diskFailing
+	return in.operationPending ||
+		!isStopped && (in.stage == stageClosed || in.stage < stagePublished && in.coversFile(in.durable))
+}
+
+// resolutionSteps holds the next operation of a resolving transfer. Each one
+// also succeeds on a file that an earlier instance has published.
+var resolutionSteps = [...]OperationKind{stageClosed: OpenFile, stageOpen: VerifyFile, stageVerified: PublishFile}
+
 // getRefusal returns why the transfer accepts no segments, or NO_REASON.
 func (in *incoming) getRefusal() wire.Reason {
 	switch {
@@ -102,6 +115,8 @@ func (in *incoming) planOperation(schedule *schedule, mayOpen bool) {
 		return
 	}
 	switch {
+	case in.isResolving:
+		schedule.startOperation(&in.state, resolutionSteps[in.stage], nil)
 	case in.isTerminal():
 		if in.stage != stageRemoved {
 			schedule.startOperation(&in.state, RemoveFile, nil)
@@ -170,5 +185,9 @@ func (in *incoming) buildChange() *wire.TransferChange {
 func (in *incoming) buildProgress() Progress {
 	progress := in.state.buildProgress()
 	progress.Location = in.location
+	if in.isTerminal() && in.stage == stagePublished {
+		// The disk outranks a record that ended without the receiver's confirmation.
+		progress.State, progress.Failure = wire.TransferState_TRANSFER_COMPLETED, ""
+	}
 	return progress
 }

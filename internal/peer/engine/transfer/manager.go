@@ -103,27 +103,32 @@ func (m *Manager) RecordChanged(record *wire.Transfer) {
 	if record.Sender != m.role && record.StoreId != "" && record.StoreId != m.storeID {
 		transfer.setFailure("the receiver restarted with another store, which lacks the saved chunks")
 	}
+	transfer.isResolving = record.Sender != m.role && record.UnconfirmedSince != 0
 	m.reportProgress(id)
 }
 
-// EndSession fails the transfers that the registry has not ended, such as those
-// that it never knew. Partial files are then removed, also without an epoch.
+// EndSession ends the transfers that the registry has not ended, such as those
+// that it never knew. Stored files are then published or removed, also without an epoch.
 func (m *Manager) EndSession() {
 	for _, transfer := range m.Sender.transfers {
 		m.failLocally(&transfer.state, sessionEndedFailure)
 	}
 	for _, transfer := range m.Receiver.transfers {
+		transfer.isResolving = transfer.isResolving || !transfer.isTerminal()
 		m.failLocally(&transfer.state, sessionEndedFailure)
 	}
 	m.sessionEnded, m.changed = true, true
 }
 
-const sessionEndedFailure = "the session ended before the registry confirmed the transfer's outcome"
+const sessionEndedFailure = "the session ended before the registry confirmed the transfer's outcome" +
+	wire.UnconfirmedFailureSuffix
 
 // failLocally ends an unfinished transfer without the registry.
 func (m *Manager) failLocally(transfer *state, failure string) {
 	if !transfer.isTerminal() {
-		transfer.record = &wire.Transfer{State: wire.TransferState_TRANSFER_FAILED, Failure: failure}
+		transfer.record = &wire.Transfer{
+			State: wire.TransferState_TRANSFER_FAILED, Failure: failure, Saved: transfer.record.GetSaved(),
+		}
 		m.reportProgress(transfer.id)
 	}
 }
@@ -151,6 +156,9 @@ func (m *Manager) OperationCompleted(now time.Duration, result Result) error {
 		m.Sender.operationCompleted(transfer, result)
 	} else {
 		m.Receiver.operationCompleted(m.Receiver.byID[result.Transfer], result)
+	}
+	if m.findState(result.Transfer).isResolving {
+		m.reportProgress(result.Transfer)
 	}
 	m.markChanged()
 	return nil
@@ -209,12 +217,13 @@ func (m *Manager) applyIntent(transfer *state) {
 	_, transfer.cancelled = slices.BinarySearch(m.cancelled, uint64(transfer.id))
 }
 
-// reportProgress follows the creation of a transfer and each change of its record.
+// reportProgress follows the creation of a transfer, each change of its record, and each step of its resolution.
 func (m *Manager) reportProgress(id wire.TransferID) {
 	if transfer := m.Sender.byID[id]; transfer != nil {
 		m.progress = append(m.progress, transfer.buildProgress())
-	} else {
-		m.progress = append(m.progress, m.Receiver.byID[id].buildProgress())
+	} else if transfer := m.Receiver.byID[id]; !transfer.isResolving || !transfer.mayPublish() {
+		transfer.isResolving = false
+		m.progress = append(m.progress, transfer.buildProgress())
 	}
 	m.markChanged()
 }

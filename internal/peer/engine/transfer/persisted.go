@@ -9,7 +9,7 @@ import (
 // ListUnfinished returns the transfers whose outcome state lacks, for Hello.UnfinishedTransfers.
 // The registry reports other transfers that ended before this instance started only if they are recent.
 func ListUnfinished(state *wire.PeerState) []uint64 {
-	ids := slices.Clone(state.IncomingTransfers)
+	ids := slices.Clone(state.OtherTransfers)
 	for _, outgoing := range state.OutgoingFiles {
 		ids = append(ids, outgoing.Id)
 	}
@@ -17,18 +17,24 @@ func ListUnfinished(state *wire.PeerState) []uint64 {
 	return ids[max(0, len(ids)-2*wire.MaxUnfinishedTransferCount):]
 }
 
+// IsSuperseded reports whether record is the registry's assumption about a transfer
+// whose actual outcome an instance of this store has reported.
+func IsSuperseded(record *wire.Transfer, state *wire.PeerState) bool {
+	return record.UnconfirmedSince != 0 && record.UnconfirmedSince <= state.SessionVersion &&
+		!slices.Contains(ListUnfinished(state), record.Id)
+}
+
 // UpdatePeerState keeps the unfinished transfers of state current, and reports whether it changed.
 func UpdatePeerState(state *wire.PeerState, progress Progress) (changed bool) {
-	id, previousCount := uint64(progress.ID), len(state.IncomingTransfers)+len(state.OutgoingFiles)
+	id, previousCount := uint64(progress.ID), len(state.OtherTransfers)+len(state.OutgoingFiles)
+	hasID := func(outgoing *wire.OutgoingFile) bool { return outgoing.Id == id }
 	if progress.State.IsTerminal() {
-		state.IncomingTransfers = slices.DeleteFunc(state.IncomingTransfers, func(other uint64) bool {
+		state.OtherTransfers = slices.DeleteFunc(state.OtherTransfers, func(other uint64) bool {
 			return other == id
 		})
-		state.OutgoingFiles = slices.DeleteFunc(state.OutgoingFiles, func(outgoing *wire.OutgoingFile) bool {
-			return outgoing.Id == id
-		})
-	} else if !progress.Outgoing && !slices.Contains(state.IncomingTransfers, id) {
-		state.IncomingTransfers = append(state.IncomingTransfers, id)
+		state.OutgoingFiles = slices.DeleteFunc(state.OutgoingFiles, hasID)
+	} else if !slices.Contains(state.OtherTransfers, id) && !slices.ContainsFunc(state.OutgoingFiles, hasID) {
+		state.OtherTransfers = append(state.OtherTransfers, id)
 	}
-	return len(state.IncomingTransfers)+len(state.OutgoingFiles) != previousCount
+	return len(state.OtherTransfers)+len(state.OutgoingFiles) != previousCount
 }

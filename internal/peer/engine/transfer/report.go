@@ -13,7 +13,7 @@ type Progress struct {
 	Outgoing bool
 	File     *wire.FileInfo
 	// State is the registry's, and NO_TRANSFER_STATE until the offer is committed.
-	// An offer that the registry refuses is TRANSFER_FAILED.
+	// An offer that the registry refuses is TRANSFER_FAILED, and a published file ends as TRANSFER_COMPLETED.
 	State      wire.TransferState
 	Saved      wire.Ranges
 	SavedBytes uint64

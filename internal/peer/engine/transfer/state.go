@@ -19,6 +19,8 @@ type state struct {
 	paused, cancelled bool
 	// failure is a local failure, which is proposed until the record is terminal.
 	failure string
+	// isResolving is true while the record is terminal, but the outcome to report depends on disk operations.
+	isResolving bool
 
 	// operationPending is true from the start of a disk operation to its result.
 	operationPending bool

@@ -150,7 +150,7 @@ func (s *Socket) acceptHello(hello *wire.Hello, now time.Time) bool {
 	s.identity = &nodewire.Socket{
 		Id: s.id, SessionId: claims.SessionID, Role: role, Instance: hello.Instance,
 		Sequence: hello.SocketSequence, SessionKnown: hello.SessionKnown, TokenIssuedAt: claims.IssuedAt.Unix(),
-		Subject: wire.TruncateText(claims.Subject, token.MaxSubjectBytes),
+		Subject: wire.TruncateText(claims.Subject, token.MaxSubjectBytes), StoredVersion: hello.StoredVersion,
 	}
 	if !hello.SessionKnown {
 		s.identity.Shedding = g.overload.getShedding(now)

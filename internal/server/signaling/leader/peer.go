@@ -100,12 +100,15 @@ func (s *shard) serveForward(socket socketAddress, forward *nodewire.Forward, re
 	}
 	isCurrent := session.state.IsCurrentInstance(identity.Role, identity.Instance.GetId())
 	isAhead := session.state.HasLost(forward.KnownVersion, forward.Report.GetEpoch())
+	// Any other version than the current instance's may belong to a deleted session of this ID, unless it was skipped.
+	isRolledBack := isCurrent && isAhead ||
+		session.state.HasSkipped(forward.KnownVersion) || session.state.HasSkipped(identity.StoredVersion)
 	// The end itself may have reused the version that the peer knows.
 	if isAhead && session.state.HasEnded() || session.state.EndReason == wire.Reason_REGISTRY_ROLLED_BACK {
-		forward.KnownVersion, isAhead = 0, false
+		forward.KnownVersion = 0
 	}
 	switch {
-	case isCurrent && isAhead:
+	case isRolledBack && !session.state.HasEnded():
 		s.endRolledBackSession(socket, forward, receivedAt)
 		return true
 	case isCurrent:

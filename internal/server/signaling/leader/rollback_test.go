@@ -90,3 +90,14 @@ func TestRestartedPeersReuseNoLostEpoch(t *testing.T) {
 	}
 	require.Len(t, f.inspectSession(field.sessionID).State.Attempts, 32)
 }
+
+func TestStoredVersionEndsOnlyASessionThatSkippedIt(t *testing.T) {
+	// Without a declared rollback, the version may be that of a deleted session with the same ID.
+	for isKnown, expected := range map[bool]wire.Reason{true: wire.Reason_REGISTRY_ROLLED_BACK, false: 0} {
+		f := newFixture(t, Policy{})
+		field, _ := f.joinSession()
+		f.loseCommits(isKnown, func() { field.changeTransfers(1, registrytest.NewOffer) })
+		field.hello.StoredVersion = field.knownVersion
+		require.Equal(t, expected, field.restart().endReason)
+	}
+}

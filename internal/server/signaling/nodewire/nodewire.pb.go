@@ -210,6 +210,8 @@ type Socket struct {
 	Shedding Shedding `protobuf:"varint,8,opt,name=shedding,proto3" json:"shedding,omitempty"`
 	// The token's "sub" claim.
 	Subject string `protobuf:"bytes,9,opt,name=subject,proto3" json:"subject,omitempty"`
+	// As in the hello.
+	StoredVersion uint64 `protobuf:"varint,10,opt,name=stored_version,json=storedVersion,proto3" json:"storedVersion,omitempty"`
 }
 
 func (x *Socket) Reset() {
@@ -279,6 +281,13 @@ func (x *Socket) GetSubject() string {
 		return x.Subject
 	}
 	return ""
+}
+
+func (x *Socket) GetStoredVersion() uint64 {
+	if x != nil {
+		return x.StoredVersion
+	}
+	return 0
 }
 
 // What a peer sent, or what its gateway repeats for it. Ages are relative, so clocks need not agree.
@@ -1297,6 +1306,7 @@ func (m *Socket) CloneVT() *Socket {
 	r.TokenIssuedAt = m.TokenIssuedAt
 	r.Shedding = m.Shedding
 	r.Subject = m.Subject
+	r.StoredVersion = m.StoredVersion
 	r.Instance = protobuf_go_lite.CloneVTValue(m.Instance)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -1744,6 +1754,9 @@ func (this *Socket) EqualVT(that *Socket) bool {
 		return false
 	}
 	if this.Subject != that.Subject {
+		return false
+	}
+	if this.StoredVersion != that.StoredVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2474,6 +2487,11 @@ func (m *Socket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.StoredVersion != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StoredVersion))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.Subject) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Subject)
@@ -3722,6 +3740,7 @@ func (m *Socket) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.TokenIssuedAt)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Shedding)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Subject)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.StoredVersion)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4361,6 +4380,15 @@ func (m *Socket) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Subject = v
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredVersion", wireType)
+			}
+			m.StoredVersion = 0
+			m.StoredVersion, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
