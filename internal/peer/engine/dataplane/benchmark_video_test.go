@@ -245,8 +245,6 @@ func measureFullRelay(s *simulation) metrics {
 	return result
 }
 
-func BenchmarkRelay(b *testing.B) { runCases(b, map[string]measurement{"full": measureFullRelay}) }
-
 // recordedLinks maps names to the stem of their trace files.
 var recordedLinks = map[string]string{
 	"att":     "ATT-LTE-driving-2016",

@@ -1,0 +1,99 @@
+package dataplane_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/galewright/galewright/internal/harness/linkmodel"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// sampleSaveGap returns a function that gives the longest time from now on in which a session has saved no chunk.
+func (s *simulation) sampleSaveGap(sessions []*session) func() time.Duration {
+	var longestGap time.Duration
+	for _, session := range sessions {
+		savedSize, savedAt := session.expert.savedSize, s.Now()
+		s.ScheduleEvery(100*ms, func() {
+			if longestGap = max(longestGap, s.Now()-savedAt); session.expert.savedSize > savedSize {
+				savedSize, savedAt = session.expert.savedSize, s.Now()
+			}
+		})
+	}
+	return func() time.Duration { return longestGap }
+}
+
+// measureSiteFiles measures the first minute of sessionCount calls on link, of which fileCount also upload a file.
+func measureSiteFiles(link properties, sessionCount, fileCount int) measurement {
+	return func(s *simulation) metrics {
+		shared, sessions := s.newUplink(link), make([]*session, sessionCount)
+		for index := range sessions {
+			sessions[index] = s.newSession(shared)
+			sessions[index].startCamera()
+			s.RunFor(s.DrawDuration(time.Second))
+		}
+		uploads := sessions[sessionCount-fileCount:]
+		for _, upload := range uploads {
+			upload.sendFile(upload.field, 1<<30, 4)
+		}
+		getSaveGap := s.sampleSaveGap(uploads)
+		result := s.measureCalls(sessions, func() { s.RunFor(time.Minute) })
+		result["file-kbps"] *= float64(sessionCount) / 4 / float64(fileCount)
+		result["save-gap-s"] = getSaveGap().Seconds()
+		return result
+	}
+}
+
+func BenchmarkSiteFiles(b *testing.B) {
+	runCases(b, map[string]measurement{
+		"geo-1-of-4":      measureSiteFiles(geoLink, 4, 1),
+		"geo-2-of-4":      measureSiteFiles(geoLink, 4, 2),
+		"geo-3-of-3":      measureSiteFiles(geoLink, 3, 3),
+		"geo-5-of-5":      measureSiteFiles(geoLink, 5, 5),
+		"cellular-2-of-4": measureSiteFiles(cellularLink, 4, 2),
+		"cellular-4-of-8": measureSiteFiles(cellularLink, 8, 4),
+		"500kbps":         measureSiteFiles(resizeCellularLink(500*kbps, 250_000), 1, 1),
+	})
+}
+
+// measureRelayedSites moves sites onto a relay that five eighths of sessionCount nearly fill, and measures the latter.
+func measureRelayedSites(sessionCount int, duration time.Duration) measurement {
+	rate := wire.Bitrate(sessionCount) * 1160 * kbps
+	links := []properties{cellularLink, leoLink, cellularLink, geoLink, cellularLink, leoLink, cellularLink}
+	siteSizes := []int{1, 1, 2, 1, 1, 3, 1, 1, 2, 1, 1, 4, 1}
+	return func(s *simulation) metrics {
+		relay := linkmodel.NewLink(s.Scheduler, properties{Rate: rate, QueueBytes: int(rate) / 8 / 20})
+		var residents []*session
+		for siteIndex, index := int(s.seed), 0; index < sessionCount; siteIndex++ {
+			access, isResident := s.newUplink(links[siteIndex%len(links)]), index < sessionCount*5/8
+			if access.relay = relay; isResident {
+				access.setBlocked(directTraffic)
+			} else {
+				s.Schedule(15*time.Second+s.DrawDuration(2*time.Second), func() { access.setBlocked(directTraffic) })
+			}
+			for end := min(index+siteSizes[siteIndex%len(siteSizes)], sessionCount); index < end; index++ {
+				if session := s.startCall(index, access); isResident {
+					residents = append(residents, session)
+				}
+			}
+		}
+		s.RunFor(15 * time.Second)
+		before := relay.GetCounters()
+		result := s.measureCalls(residents, func() { s.RunFor(duration) })
+		after := relay.GetCounters()
+		droppedCount, packetCount := after.OverflowCount-before.OverflowCount, after.PacketCount-before.PacketCount
+		result["%dropped"] = 100 * float64(droppedCount) / float64(packetCount)
+		return result
+	}
+}
+
+func BenchmarkRelay(b *testing.B) {
+	jitteryLink := cellularLink
+	jitteryLink.Jitter = 80 * ms
+	runCases(b, map[string]measurement{
+		"full":          measureFullRelay,
+		"full-sites":    measureRelayedSites(104, 30*time.Second),
+		"idle/cellular": measureBulk(cellularLink, injectBlock(directTraffic)),
+		"idle/geo":      measureBulk(geoLink, injectBlock(directTraffic)),
+		"idle/jitter":   measureBulk(jitteryLink, injectBlock(directTraffic)),
+	})
+}
