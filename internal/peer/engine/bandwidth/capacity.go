@@ -11,11 +11,6 @@ const (
 	periodPacketCount = 8
 	// idleWeight is the weight of idle time, which is weak evidence that the route would carry more.
 	idleWeight = 0.1
-	// A queue is shared if, among the last spacingCount packets, those inside a burst
-	// took under sharedRatio of the time of all. A pause of the link counts as maxSpacing.
-	spacingCount = 30
-	sharedRatio  = 0.7
-	maxSpacing   = 100 * time.Millisecond
 )
 
 // capacityMeter measures the bytes that pass a route, and the time in which the route had any to
@@ -24,9 +19,6 @@ type capacityMeter struct {
 	period             time.Duration
 	size               float64
 	busyTime, idleTime time.Duration
-	// burstSize bytes have arrived in burstTime seconds directly behind a packet of the same
-	// burst, so at the link's whole rate. allSize and allTime cover all packets.
-	burstSize, burstTime, allSize, allTime float64
 	// sentAt and arrivedAt are those of the newest sample.
 	sentAt, arrivedAt time.Duration
 }
@@ -39,7 +31,7 @@ func (m *capacityMeter) setRate(rate float64) {
 }
 
 // addSample takes a packet that would have arrived at dueAt on an empty route. capacity is the present estimate.
-func (m *capacityMeter) addSample(sample Sample, dueAt, jitter time.Duration, capacity float64) {
+func (m *capacityMeter) addSample(sample Sample, dueAt, jitter time.Duration, capacity float64) spacedPacket {
 	interval := max(sample.ArrivedAt-m.arrivedAt, 0)
 	if dueAt > m.arrivedAt {
 		dueAt += jitter
@@ -50,15 +42,13 @@ func (m *capacityMeter) addSample(sample Sample, dueAt, jitter time.Duration, ca
 	busyTime := min(max(sample.ArrivedAt-dueAt, 0)+GetSendDuration(float64(sample.SkippedSize), capacity), interval)
 	idleTime := m.forgetOver(interval - busyTime)
 	m.idleTime += idleTime
-	m.addBusyTime(busyTime, float64(sample.Size+sample.SkippedSize))
-	const decay = 1 - 1.0/spacingCount
-	waitTime := min(busyTime, maxSpacing).Seconds()
-	m.allSize, m.allTime = m.allSize*decay+float64(sample.Size+sample.SkippedSize), m.allTime*decay+waitTime
-	m.burstSize, m.burstTime = m.burstSize*decay, m.burstTime*decay
-	if sample.SentAt == m.sentAt && sample.SkippedSize == 0 {
-		m.burstSize, m.burstTime = m.burstSize+float64(sample.Size), m.burstTime+waitTime
+	packet := spacedPacket{
+		arrivedAt: sample.ArrivedAt, waitTime: busyTime, size: float64(sample.Size + sample.SkippedSize),
+		isInBurst: sample.SentAt == m.sentAt && sample.SkippedSize == 0, isBacklogged: dueAt <= m.arrivedAt,
 	}
+	m.addBusyTime(busyTime, packet.size)
 	m.sentAt, m.arrivedAt = sample.SentAt, sample.ArrivedAt
+	return packet
 }
 
 // addBusyTime records that size bytes took duration.
@@ -88,9 +78,4 @@ func (m capacityMeter) getRates(stallTime time.Duration, assumedRate float64) (d
 	assumedTime := scaleDuration(m.idleTime, idleWeight) + time.Microsecond
 	return m.size * 8 / (m.busyTime + m.idleTime + time.Microsecond).Seconds(),
 		max((m.size+GetSendSize(assumedTime, assumedRate))*8/(m.busyTime+assumedTime).Seconds(), minRate)
-}
-
-// isShared reports whether the packets wait for those of other flows.
-func (m *capacityMeter) isShared() bool {
-	return m.burstTime*m.allSize <= sharedRatio*m.allTime*m.burstSize
 }

@@ -18,6 +18,10 @@ const (
 	// maxStartRate carries video at a usual minimum bitrate and fits a link of 0.5 Mbit/s.
 	// A relay can only lower it, because its headroom says nothing about the site's link.
 	maxStartRate = 400_000
+	// ReservedFileRate completes a chunk in about 3 s. Video above its minimum bitrate leaves it to files.
+	ReservedFileRate = 180_000
+	// protectedRate carries video at a usual minimum bitrate, and ReservedFileRate.
+	protectedRate = 510_000
 	// maxStartSize bounds what the start rate sends before the first report can arrive.
 	maxStartSize = 33_000
 	// minRate keeps enough packets flowing to measure the route.
@@ -32,7 +36,7 @@ const (
 	minThreshold    = 10 * time.Millisecond
 	scaledThreshold = 40 * time.Millisecond
 	// noiseGain times the delay noise is added for a file that is alone on a fluctuating link.
-	noiseGain = 5
+	noiseGain = 6
 	// The rate aims at targetGain times the threshold, and during a drain at drainTargetGain times it.
 	targetGain      = 1.3
 	drainTargetGain = -0.5
@@ -49,6 +53,10 @@ const (
 	baseGrowth        = 0.03
 	additiveGrowth    = 8000
 	cautiousLoopCount = 3
+	// sharedGrowth replaces baseGrowth, and does not double, until the route has
+	// delivered probedGain times the rate at which it last met a shared queue.
+	sharedGrowth = 0.015
+	probedGain   = 1.1
 	// overshootBudget is the queue that growth may add before a report shows it. It allows at least minHeadroom.
 	overshootBudget = 200 * time.Millisecond
 	minHeadroom     = 0.25
@@ -56,6 +64,8 @@ const (
 	// drain, or one verdict of excessive loss, leaves decreaseGain of the rate before it.
 	sharedGain   = 0.9
 	decreaseGain = 0.65
+	// A flow with files keeps protectedGain of its rate up to protectedRate, so that faster flows yield instead.
+	protectedGain = 0.95
 	// minDrainableQueue is the least standing queue whose overflow is left to a drain. A policer's is shorter.
 	minDrainableQueue = 50 * time.Millisecond
 )
@@ -95,6 +105,8 @@ type Report struct {
 	InFlightSize  int
 	InFlightSince time.Duration
 	Traffic       Traffic
+	// HasFiles is true if the route carries files, alone or beside more urgent traffic.
+	HasFiles bool
 }
 
 // Estimator holds the congestion state of one route.
@@ -113,10 +125,12 @@ type Estimator struct {
 	// drainedAt is the start of the present drain.
 	drainedAt  time.Duration
 	traffic    Traffic
+	hasFiles   bool
 	reportedAt time.Duration
 
 	delay   delayFilter
 	meter   capacityMeter
+	sharing sharingDetector
 	loss    lossClassifier
 	foreign foreignQueueDetector
 	pause   pauseDetector
@@ -150,7 +164,7 @@ func (e *Estimator) Restart(keptShare float64) {
 	e.rate, e.capacity, e.undrainedRate = e.limit, e.limit, e.limit
 	e.queueDelay, e.isDraining = 0, false
 	e.calmLoopCount = math.Inf(1)
-	e.meter = capacityMeter{}
+	e.meter, e.sharing.recent, e.hasFiles = capacityMeter{}, spacingMeter{}, false
 }
 
 // ShareUplink lowers the rate to the capacity that another route has measured on the same uplink.
@@ -167,8 +181,8 @@ func (e *Estimator) GetRoundTrip() time.Duration {
 	return cmp.Or(e.delay.roundTrip.getValue(), e.assumedRoundTrip, 2*reactionTime)
 }
 
-// IsShared reports whether the route's packets wait for those of other flows.
-func (e *Estimator) IsShared() bool { return e.meter.isShared() }
+// IsShared reports whether the route's packets wait for those of other flows, or have at about this rate.
+func (e *Estimator) IsShared() bool { return e.sharing.isShared() || e.isNearShare() }
 
 // GetPacketTime returns how long a full packet takes at the measured capacity.
 func (e *Estimator) GetPacketTime() time.Duration { return GetSendDuration(packetSize, e.capacity) }
@@ -196,7 +210,7 @@ func (e *Estimator) GetLossRatio(assumedRatio float64) float64 {
 func (e *Estimator) GetBurstScale() float64 { return min(e.getQueueScale(), e.loss.burstScale) }
 
 func (e *Estimator) getQueueScale() float64 {
-	if e.traffic == Messages && !e.meter.isShared() {
+	if e.traffic == Messages && !e.sharing.isShared() {
 		return min(e.loss.depthScale, messageScale)
 	}
 	return e.loss.depthScale
@@ -217,7 +231,8 @@ func (e *Estimator) GetWindow() float64 {
 // ReportReceived updates the estimate. Reports must be passed in the order in which they were sent.
 func (e *Estimator) ReportReceived(now time.Duration, report *Report) {
 	elapsed := min(now-e.reportedAt, e.getLoopDelay())
-	e.reportedAt, e.traffic = now, report.Traffic
+	e.reportedAt = now
+	e.setTraffic(report)
 	if len(report.Samples) > 0 {
 		e.addSamples(now, report)
 	}
@@ -233,8 +248,19 @@ func (e *Estimator) ReportReceived(now time.Duration, report *Report) {
 	e.rate = min(max(capacity*gain, e.getLeastRate(now)), e.limit)
 }
 
+// setTraffic gives a file that starts or resumes its reserved rate, to which a shared link would take long to grow.
+func (e *Estimator) setTraffic(report *Report) {
+	if report.HasFiles && !e.hasFiles && report.Traffic != Files && e.limit >= maxStartRate*decreaseGain {
+		e.setLimit(max(e.limit, min(e.limit+ReservedFileRate, protectedRate)))
+		e.undrainedRate = max(e.undrainedRate, min(e.limit, protectedRate))
+	}
+	e.traffic, e.hasFiles = report.Traffic, report.HasFiles
+}
+
+func (e *Estimator) hasFileBesideMedia() bool { return e.hasFiles && e.traffic != Files }
+
 // isUnsharedFile reports whether the route carries only files, and its queue delays no other flow.
-func (e *Estimator) isUnsharedFile() bool { return e.traffic == Files && !e.meter.isShared() }
+func (e *Estimator) isUnsharedFile() bool { return e.traffic == Files && !e.sharing.isShared() }
 
 func (e *Estimator) respondToLoss(now, elapsed time.Duration, report *Report) {
 	queue := e.delay.getExcessQueue()
@@ -265,7 +291,7 @@ func (e *Estimator) getJitterAllowance() time.Duration {
 
 // getLeastRate lets a slow flow keep half of its frames while faster ones drain the queue that they have built.
 func (e *Estimator) getLeastRate(now time.Duration) float64 {
-	if e.meter.isShared() && now-e.drainedAt < cautiousLoopCount*e.getLoopDelay() &&
+	if e.sharing.isShared() && now-e.drainedAt < cautiousLoopCount*e.getLoopDelay() &&
 		max(e.queueDelay, e.GetStandingQueue()) < e.getLoopDelay() && !e.loss.isOverflowing() {
 		return maxStartRate * decreaseGain
 	}
@@ -288,7 +314,7 @@ func (e *Estimator) addSamples(now time.Duration, report *Report) {
 		dueAt := sample.SentAt + baseDelay
 		sendTime := GetSendDuration(float64(sample.Size+sample.SkippedSize), e.capacity)
 		e.pause.addGap(sample.ArrivedAt-baseDelay, sample.ArrivedAt-max(dueAt, e.meter.arrivedAt)-sendTime)
-		e.meter.addSample(sample, dueAt, jitter, e.capacity)
+		e.sharing.addPacket(e.meter.addSample(sample, dueAt, jitter, e.capacity), jitter)
 	}
 	e.deliveryRate, e.capacity = e.meter.getRates(0, e.limit)
 }
@@ -313,14 +339,20 @@ func (e *Estimator) respondToDelay(now, elapsed time.Duration) time.Duration {
 		e.drainedAt = now
 		// A flow that has only started, or has skipped frames, has delivered less than its share.
 		e.undrainedRate = max(e.deliveryRate, min(e.limit, maxStartRate))
+		if e.hasFileBesideMedia() {
+			e.undrainedRate = max(e.undrainedRate, min(e.limit, protectedRate))
+		}
 	}
 	e.isDraining = queue > threshold || e.isDraining && queue > threshold/2
-	isYielding := e.isDraining && e.meter.isShared()
+	isYielding := e.isDraining && e.sharing.isShared()
 	isFlat := e.foreign.observeQueue(now, elapsed, &e.delay, isYielding && !e.loss.isOverflowing())
 	switch {
 	case !e.isDraining:
 		e.raiseLimit(elapsed, queue < threshold/2)
 		return scaleDuration(threshold, targetGain)
+	case e.isUnsharedFile() && e.sharing.isIntermittent:
+		// Each rise of such a link's capacity empties the queue, and a drain would leave the link idle.
+		return threshold
 	case !isYielding:
 		return scaleDuration(threshold, drainTargetGain)
 	case isFlat && e.deliveryRate < e.undrainedRate*minDrainGain+minRate:
@@ -330,6 +362,9 @@ func (e *Estimator) respondToDelay(now, elapsed time.Duration) time.Duration {
 		return threshold
 	}
 	share := max(e.deliveryRate*sharedGain, e.undrainedRate*decreaseGain)
+	if e.hasFileBesideMedia() && queue < e.getLoopDelay() && !e.loss.isOverflowing() {
+		share = max(share, min(e.undrainedRate*protectedGain, protectedRate))
+	}
 	e.setLimit(e.limit - max(e.limit-share, 0)*min(divideDurations(elapsed, reactionTime), 1))
 	e.calmLoopCount, e.sharedLimit = 0, e.undrainedRate
 	return scaleDuration(threshold, drainTargetGain) - max(queue-e.queueDelay, 0)
@@ -341,16 +376,24 @@ func (e *Estimator) raiseLimit(elapsed time.Duration, isCalm bool) {
 	if isCalm {
 		e.calmLoopCount += loopCount
 	}
-	// A start ends where the flow has met others before, or begins to meet them.
-	isNearShare := e.sharedLimit > 0 && e.limit > e.sharedLimit*decreaseGain
-	if math.IsInf(e.calmLoopCount, 1) && isNearShare || !isCalm && e.meter.isShared() {
+	// Growth is slow where the flow has met others before, or begins to meet them.
+	if e.isNearShare() || !isCalm && e.sharing.isShared() {
 		e.calmLoopCount = min(e.calmLoopCount, cautiousLoopCount)
 	}
 	headroom := min(max(divideDurations(overshootBudget, e.getLoopDelay()), minHeadroom), 1) * e.loss.depthScale
 	growth := (baseGrowth + additiveGrowth/e.limit) * math.Exp2(max(e.calmLoopCount-cautiousLoopCount, 0))
+	if e.isNearShare() {
+		growth = sharedGrowth + additiveGrowth/e.limit
+	}
 	growth = min(growth, headroom*e.loss.depthScale, e.loss.burstScale)
 	ceiling := max(e.deliveryRate*(1+headroom), min(e.capacity, 2*e.deliveryRate), e.capacity/2)
 	e.setLimit(max(e.limit, min(e.limit*(1+growth*loopCount), ceiling)))
+}
+
+// isNearShare reports whether the flow is near the rate at which it last met a shared queue.
+// The capacity of an intermittent link has changed since then.
+func (e *Estimator) isNearShare() bool {
+	return !e.sharing.isIntermittent && e.limit > e.sharedLimit*decreaseGain && e.deliveryRate < e.sharedLimit*probedGain
 }
 
 func (e *Estimator) setLimit(limit float64) {

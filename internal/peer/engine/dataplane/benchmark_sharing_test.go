@@ -97,3 +97,33 @@ func BenchmarkRelay(b *testing.B) {
 		"idle/jitter":   measureBulk(jitteryLink, injectBlock(directTraffic)),
 	})
 }
+
+// BenchmarkRecordedSharing runs three uploads on one recorded link, and one upload beside another session's video.
+func BenchmarkRecordedSharing(b *testing.B) {
+	const duration = 2 * time.Minute
+	cases := map[string]measurement{}
+	for name := range recordedLinks {
+		buildUplink := loadLink(b, name)
+		cases[name+"/files"] = func(s *simulation) metrics {
+			shared := buildUplink(s)
+			uploads := []*session{s.startUpload(shared), s.startUpload(shared), s.startUpload(shared)}
+			getQueue := s.sampleQueue(shared)
+			s.RunFor(duration)
+			var sum, squareSum float64
+			for _, upload := range uploads {
+				rate := computeRate(upload.getReceivedSize(), duration) / 1000
+				sum, squareSum = sum+rate, squareSum+rate*rate
+			}
+			return metrics{"jain": sum * sum / squareSum / 3, "file-kbps": sum, "queue-p50-ms": getQueue(50)}
+		}
+		cases[name+"/video"] = func(s *simulation) metrics {
+			shared := buildUplink(s)
+			upload, call := s.startUpload(shared), s.newSession(shared)
+			call.startCamera()
+			result := s.measureCalls([]*session{call}, func() { s.RunFor(duration) })
+			result["file-kbps"] = computeRate(upload.getReceivedSize(), duration) / 1000
+			return result
+		}
+	}
+	runCases(b, cases)
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/route"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/video"
@@ -52,6 +53,7 @@ func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe boo
 	}
 	if p.transfers.Sender.GetHealth().Expected && slices.Contains(p.routes.GetFileRoutes(), best) {
 		priorityRate := min(rate, float64(p.config.MaxVideoBitrate)) * (1 - fileShare)
+		priorityRate = min(priorityRate, rate-bandwidth.ReservedFileRate)
 		rate = max(priorityRate, rate/2, min(minRate, rate*(1-route.MinFileShare)))
 	} else if !best.Estimator.IsShared() {
 		rate = max(rate*videoShare, min(minRate, rate))

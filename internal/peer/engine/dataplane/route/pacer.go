@@ -133,7 +133,9 @@ func (r *Route) SetFileWaiting(isWaiting bool) {
 func (r *Route) isWindowOpen(class Class) bool {
 	switch class {
 	case Files:
-		return r.IsConfirmed() && float64(r.history.inFlightSize) < max(r.Estimator.GetWindow(), minWindowSize)
+		// The least window needs no confirmation, because a route without media has no other packets to get one.
+		return !r.IsOverdue() && r.history.inFlightSize < minWindowSize ||
+			r.IsConfirmed() && float64(r.history.inFlightSize) < r.Estimator.GetWindow()
 	case MinFiles:
 		return r.IsConfirmed() && r.delay < outageTimeout
 	default:

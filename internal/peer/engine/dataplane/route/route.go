@@ -61,6 +61,7 @@ type Route struct {
 	revivedAt time.Duration
 	// The route counts as a carrier of audio or video until mediaUntil, and of messages until messagesUntil.
 	mediaUntil, messagesUntil time.Duration
+	filesUntil                time.Duration
 	isIdle                    bool
 	minRoundTrip              time.Duration
 	sentBytes, receivedBytes  uint64
@@ -141,6 +142,8 @@ func (r *Route) PacketSent(now time.Duration, mode packet.Mode, size int, payloa
 		r.messagesUntil = now + idleTimeout
 	case packet.KindAudio, packet.KindFragment:
 		r.mediaUntil = now + idleTimeout
+	case packet.KindSegment:
+		r.filesUntil = now + idleTimeout
 	default:
 	}
 	r.pacer.addPacket(payload.Kind, size)
@@ -180,6 +183,7 @@ func (r *Route) reportReceived(now time.Duration, report *packet.Report, isRound
 	} else if now < r.mediaUntil {
 		summary.Traffic = bandwidth.Media
 	}
+	summary.HasFiles = now < r.filesUntil
 	r.Estimator.ReportReceived(now, summary)
 	r.uplink.loss.AddCounts(now, summary.PacketCount, summary.LostCount)
 	if isRoundTrip && len(summary.Samples) > 0 {
