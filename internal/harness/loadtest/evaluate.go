@@ -56,7 +56,7 @@ func (c *coordinator) evaluateSessions(
 	return c.collectSessions(c.describeRun(), summary, func(e *evaluation) error {
 		e.relayFaults = relayFaults
 		return c.workers.visitWorkers(ctx, func(ctx context.Context, index int, client *rpc.Client) error {
-			for batch := range slices.Chunk(worker.ListSessions(c.plan, index, c.options.WorkerCount), evaluationBatchSize) {
+			for batch := range slices.Chunk(c.balancer.ListSessions(index), evaluationBatchSize) {
 				if err := e.evaluateBatch(ctx, client, batch); err != nil {
 					return err
 				}

@@ -92,6 +92,7 @@ func (c *ExistingCluster) scrapeNode(ctx context.Context, node *localcluster.Nod
 		AdmissionCount:     int64(sumMetric("galewright_admissions_total")),
 		ResumeCount:        int64(sumMetric("galewright_gateway_resumes_total")),
 		QueueDepth:         int64(sumMetric("galewright_admission_queue_depth")),
+		PathCount:          int64(sumMetric("galewright_relay_paths")),
 		AllocationCount:    int64(sumMetric("galewright_relay_allocations")),
 		DroppedPacketCount: int64(sumMetric("galewright_relay_dropped_packets_total", "egress_limit")),
 	}}, nil

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/galewright/galewright/internal/harness/loadtest/balance"
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
 	"github.com/galewright/galewright/internal/harness/loadtest/report"
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
@@ -25,8 +26,6 @@ import (
 )
 
 const (
-	// initialJoinTimeout is the scenario format's limit on the time before time 0.
-	initialJoinTimeout = 600 * time.Second
 	// startDelay lets every worker learn of time 0 before it comes.
 	startDelay = 100 * time.Millisecond
 	// maxSchedulingLag is the p99 lag of the slowest worker above which a run is
@@ -61,6 +60,7 @@ type coordinator struct {
 	// cluster is nil for an existing cluster.
 	cluster    *localcluster.Cluster
 	workers    *workerGroup
+	balancer   *balance.Balancer
 	assignment worker.Assignment
 	monitor    *monitor
 	timeZero   time.Time
@@ -89,6 +89,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 
 	c := &coordinator{
 		options: options, plan: plan, progress: newProgressPrinter(options.Progress), workers: &workerGroup{},
+		balancer: balance.New(plan, options.EstimateCosts(plan), options.WorkerCount),
 	}
 	result, err := c.runPhases(ctx)
 	if err != nil && ctx.Err() == nil && options.Remote == nil {
@@ -107,7 +108,7 @@ func (c *coordinator) runPhases(ctx context.Context) (*Result, error) {
 	if err := c.startProcesses(ctx); err != nil {
 		return nil, err
 	}
-	if err := c.waitForInitialSessions(ctx); err != nil {
+	if err := c.joinInitialSessions(ctx); err != nil {
 		return nil, err
 	}
 	if err := c.waitForStartTime(ctx); err != nil {
@@ -128,23 +129,6 @@ func (c *coordinator) runPhases(ctx context.Context) (*Result, error) {
 		}
 	}
 	return c.evaluateSessions(ctx, summary, injector.relayFaults)
-}
-
-func (c *coordinator) waitForInitialSessions(ctx context.Context) error {
-	initialCount := len(worker.ListInitialSessions(c.plan))
-	start := time.Now()
-	for elapsed := sampleInterval; ; elapsed += sampleInterval {
-		sample, err := c.takeSampleAt(ctx, start.Add(elapsed))
-		switch {
-		case err != nil || sample.joinedCount == initialCount:
-			return err
-		case elapsed >= initialJoinTimeout:
-			return fmt.Errorf("only %d of %d initial sessions decoded a frame within %s",
-				sample.joinedCount, initialCount, initialJoinTimeout)
-		case elapsed%joinProgressInterval == 0:
-			c.progress.Printf("joining: %d of %d sessions have decoded a frame", sample.joinedCount, initialCount)
-		}
-	}
 }
 
 // waitForStartTime returns startDelay before [Options.StartAt], or at once if that has passed.

@@ -119,6 +119,15 @@ func runToEnd(t *testing.T, options Options) *Result {
 	return result
 }
 
+func requireSeries(t *testing.T, result *Result, key seriesKey) {
+	t.Helper()
+	if !slices.ContainsFunc(result.Report.Series, func(series history.Series) bool {
+		return seriesKey{series.Chart, series.Name} == key && slices.Max(series.Values) > 0
+	}) {
+		t.Errorf("the report has no positive value in the series %v", key)
+	}
+}
+
 func newRemoteOptions(t *testing.T) *RemoteOptions {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -222,10 +231,8 @@ func TestRemoteWorkersOnExistingClusterRecordHistoriesAndEndSessions(t *testing.
 	if err := workers.Wait(); err != nil {
 		t.Error(err)
 	}
-	if !slices.ContainsFunc(result.Report.Series, func(series history.Series) bool {
-		return series.Chart == egressSeries.chart && slices.Max(series.Values) > 0
-	}) {
-		t.Error("the report has no relay egress")
+	for _, key := range []seriesKey{egressSeries, lagSeries} {
+		requireSeries(t, result, key)
 	}
 	histories := result.Histories
 	if coverage := result.Report.Coverage; coverage.RegistryStateCount != 2 || coverage.ReplyCount == 0 {

@@ -73,8 +73,9 @@ func (m *monitor) takeSample(ctx context.Context) (*sample, error) {
 		}
 		next := reading{localcluster.Stats{Usage: report.Usage}, takenAt}
 		if previous, found := m.replaceReading(formatWorkerName(index), next); found {
-			current.addUsage(HostWorker, previous, next)
+			current.workerCores = append(current.workerCores, current.addUsage(HostWorker, previous, next))
 		}
+		current.values[lagSeries] = max(current.values[lagSeries], report.RecentLag.Seconds()*1000)
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

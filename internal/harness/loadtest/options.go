@@ -70,7 +70,7 @@ func (o *Options) buildPlan() (*scenario.Plan, error) {
 		return nil, err
 	}
 	if o.WorkerCount == 0 && o.Remote == nil {
-		o.WorkerCount = chooseWorkerCount(len(plan.Sessions))
+		o.WorkerCount = chooseWorkerCount(o.EstimateCosts(plan))
 	}
 	if o.WorkerCount < 1 || o.WorkerCount > worker.MaxCount {
 		return nil, fmt.Errorf("worker count %d is outside the range 1 to %d", o.WorkerCount, worker.MaxCount)

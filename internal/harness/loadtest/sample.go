@@ -17,7 +17,9 @@ type sample struct {
 	joinedCount int
 	// sentBytes has the nodes that answered.
 	sentBytes map[*localcluster.Node]int64
-	values    map[seriesKey]float64
+	// workerCores is indexed by worker, and empty in the first sample.
+	workerCores []float64
+	values      map[seriesKey]float64
 }
 
 type seriesKey struct{ chart, name string }
@@ -27,6 +29,7 @@ var (
 	admissionSeries = seriesKey{"Admissions and resumes (per second)", "admissions"}
 	resumeSeries    = seriesKey{admissionSeries.chart, "resumes"}
 	queueSeries     = seriesKey{"Admission queue (sessions)", "depth"}
+	lagSeries       = seriesKey{"Longest scheduling lag (ms)", "all workers"}
 	egressSeries    = seriesKey{"Relay egress (nominal Mbit/s)", "all relays"}
 )
 
@@ -39,6 +42,11 @@ func (s *sample) addNode(node *localcluster.Node, previous, next reading) {
 	// A shorter interval would report the token bucket's burst as a rate.
 	seconds := max(sampleInterval, next.takenAt.Sub(previous.takenAt)).Seconds()
 	s.sentBytes[node] = next.SentBytes - previous.SentBytes
+	for group, totals := range next.Counters {
+		for name, total := range totals {
+			s.values[seriesKey{group + " (per second)", name}] += float64(total-previous.Counters[group][name]) / seconds
+		}
+	}
 	if !node.IsRelay {
 		s.addUsage(HostSignaling, previous, next)
 		s.values[admissionSeries] += float64(next.AdmissionCount-previous.AdmissionCount) / seconds
@@ -49,15 +57,19 @@ func (s *sample) addNode(node *localcluster.Node, previous, next reading) {
 	s.addUsage(HostRelay, previous, next)
 	s.addValue(egressSeries, "busiest relay", float64(s.sentBytes[node])*8/1e6/seconds)
 	s.addValue(seriesKey{"Relay allocations", "all relays"}, "busiest relay", float64(next.AllocationCount))
+	s.values[seriesKey{"Relay allocations", "reserved paths"}] += float64(next.PathCount)
 	s.values[seriesKey{"Relay drops at the egress limit (packets per second)", "all relays"}] +=
 		float64(next.DroppedPacketCount-previous.DroppedPacketCount) / seconds
 }
 
-func (s *sample) addUsage(role HostRole, previous, next reading) {
+func (s *sample) addUsage(role HostRole, previous, next reading) (cores float64) {
 	total, maximum := string(role)+" total", string(role)+" maximum"
-	s.addValue(seriesKey{cpuChart, total}, maximum,
-		float64(next.CPUTime-previous.CPUTime)/float64(next.takenAt.Sub(previous.takenAt)))
+	interval := float64(next.takenAt.Sub(previous.takenAt))
+	cores = float64(next.CPUTime-previous.CPUTime) / interval
+	s.addValue(seriesKey{cpuChart, total}, maximum, cores)
+	s.values[seriesKey{"CPU in the kernel (cores)", total}] += float64(next.SystemTime-previous.SystemTime) / interval
 	s.addValue(seriesKey{memoryChart, total}, maximum, float64(next.ResidentBytes)/1e6)
+	return cores
 }
 
 // addValue adds the value of one process to a sum, and to a maximum in the same chart.

@@ -18,7 +18,7 @@ import (
 	"github.com/galewright/galewright/internal/harness/subprocess"
 )
 
-// startProcesses starts or awaits the nodes and the workers, which then begin to join sessions.
+// startProcesses starts or awaits the nodes and the workers.
 func (c *coordinator) startProcesses(ctx context.Context) error {
 	hosts, err := c.waitForHosts(ctx)
 	if err != nil {
@@ -28,7 +28,7 @@ func (c *coordinator) startProcesses(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.assignment = worker.Assignment{Workload: c.options.Workload, Count: c.options.WorkerCount, SessionPrefix: "s"}
+	c.assignment = worker.Assignment{Workload: c.options.Workload, SessionPrefix: "s"}
 	if existing := c.options.Existing; existing != nil {
 		c.assignment.SessionPrefix = "load-" + strings.ToLower(cryptorand.Text()[:8]) + "-s"
 		c.assignment.Target = worker.Target{
@@ -51,8 +51,8 @@ func (c *coordinator) startProcesses(ctx context.Context) error {
 		len(c.plan.Sessions), c.plan.Cluster.AdmissionPerSecond, c.options.WorkerCount)
 	return c.workers.visitWorkers(ctx, func(ctx context.Context, index int, client *rpc.Client) error {
 		assignment := c.assignment
-		assignment.Index, assignment.PeerNetwork = index, peerNetworks[index]
-		_, err := subprocess.Call[subprocess.Empty](ctx, client, "Join", assignment)
+		assignment.PeerNetwork = peerNetworks[index]
+		_, err := subprocess.Call[subprocess.Empty](ctx, client, "Prepare", assignment)
 		return err
 	})
 }

@@ -3,28 +3,33 @@ package loadtest
 import (
 	"context"
 	"fmt"
+	"math"
 	"net/rpc"
 	"path/filepath"
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/galewright/galewright/internal/harness/loadtest/balance"
 	"github.com/galewright/galewright/internal/harness/loadtest/worker"
 	"github.com/galewright/galewright/internal/harness/subprocess"
 )
 
 const (
-	// minWorkerSessionCount is the load below which another process gains nothing.
-	minWorkerSessionCount = 32
+	// minWorkerCost is the load, in cores, below which another process gains nothing.
+	minWorkerCost = 0.15
 	// maxWorkerSessionCount keeps a worker within about 16,000 file descriptors.
 	maxWorkerSessionCount = 1000
 )
 
 // chooseWorkerCount leaves a quarter of the cores to the nodes.
-func chooseWorkerCount(sessionCount int) int {
-	divide := func(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
-	coreCount := divide(runtime.GOMAXPROCS(0)*3, 4)
-	return max(divide(sessionCount, maxWorkerSessionCount), min(coreCount, divide(sessionCount, minWorkerSessionCount)))
+func chooseWorkerCount(costs []balance.Cost) int {
+	var totalCost float64
+	for _, cost := range costs {
+		totalCost += cost.Running
+	}
+	usefulCount := min(float64(runtime.GOMAXPROCS(0))*3/4, totalCost/minWorkerCost)
+	return int(math.Ceil(max(float64(len(costs))/maxWorkerSessionCount, usefulCount)))
 }
 
 // workerGroup is the coordinator's connection to all workers.

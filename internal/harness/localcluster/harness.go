@@ -200,13 +200,15 @@ func (h *harness) GetStats(_ subprocess.Empty, stats *Stats) error {
 		current := h.relay.GetStats()
 		stats.Ready = current.ControlConnections == h.signalingCount
 		stats.SentBytes += int64(current.ForwardedBytes)
-		stats.AllocationCount = int64(current.AllocationCount)
+		stats.PathCount, stats.AllocationCount = int64(current.PathCount), int64(current.AllocationCount)
+		stats.Counters = listRelayCounters(current)
 		stats.DroppedPacketCount = int64(current.DroppedByEgressLimit)
 		return nil
 	}
 	current := h.signaling.GetStats()
 	stats.SentBytes += h.signaling.GetPeerSentByteCount()
 	stats.Ready, stats.ResumeCount = h.signaling.IsReady(), int64(current.GetGateway().GetResumes())
+	stats.Counters = h.listSignalingCounters(current.GetGateway())
 	stats.AdmissionCount = int64(current.GetLeader().GetAdmissions())
 	stats.QueueDepth = int64(current.GetLeader().GetQueueDepth())
 	return nil

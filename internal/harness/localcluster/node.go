@@ -38,11 +38,13 @@ type Stats struct {
 	Ready     bool
 	// SentBytes is nominal at a relay.
 	SentBytes int64
+	// Counters describes the work that the node has done.
+	Counters Counters
 
 	// Signaling nodes only.
 	AdmissionCount, ResumeCount, QueueDepth int64
 	// Relays only. DroppedPacketCount counts packets over the egress limit.
-	AllocationCount, DroppedPacketCount int64
+	PathCount, AllocationCount, DroppedPacketCount int64
 }
 
 func formatNodeName(isRelay bool, index int) string {

@@ -13,9 +13,9 @@ const (
 )
 
 type lagHistogram struct {
-	buckets     [lagBucketCount]int64
-	sampleCount int64
-	maximum     time.Duration
+	buckets                [lagBucketCount]int64
+	sampleCount            int64
+	maximum, recentMaximum time.Duration
 }
 
 func (h *lagHistogram) recordSample(lag time.Duration) {
@@ -23,7 +23,7 @@ func (h *lagHistogram) recordSample(lag time.Duration) {
 		h.buckets[index]++
 	}
 	h.sampleCount++
-	h.maximum = max(h.maximum, lag)
+	h.maximum, h.recentMaximum = max(h.maximum, lag), max(h.recentMaximum, lag)
 }
 
 func (h *lagHistogram) summarize() Lag {

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -165,6 +166,15 @@ func (s *Shaper) GetLag() Lag {
 	return Lag{P50: max(timers.P50, reads.P50), P99: max(timers.P99, reads.P99), Max: max(timers.Max, reads.Max)}
 }
 
+// TakeRecentLag returns the longest lag since the previous call.
+func (s *Shaper) TakeRecentLag() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	lag := max(s.scheduler.lag.recentMaximum, s.readLag.recentMaximum)
+	s.scheduler.lag.recentMaximum, s.readLag.recentMaximum = 0, 0
+	return lag
+}
+
 // Close crashes all hosts and closes all sockets. It returns the first failure of
 // the shaper itself, such as running out of descriptors, which invalidates the run.
 func (s *Shaper) Close() error {
@@ -193,6 +203,7 @@ func (s *Shaper) lock() (now time.Duration) {
 // runTimers is the scheduler goroutine. It acquires the mutex itself.
 func (s *Shaper) runTimers() {
 	var outputs []output
+	hasOneThread := runtime.GOMAXPROCS(0) == 1
 	for s.ctx.Err() == nil {
 		nextDue := s.scheduler.fireTimers(s.lock())
 		outputs, s.outputs = s.outputs, outputs[:0]
@@ -209,6 +220,10 @@ func (s *Shaper) runTimers() {
 			}
 		}
 		clear(outputs)
+		if hasOneThread {
+			// The goroutines that the batch has started run now, so that their time counts as lag.
+			runtime.Gosched()
+		}
 		if !s.factory.ReadSockets() {
 			s.scheduler.waitUntil(s.ctx, nextDue)
 		}

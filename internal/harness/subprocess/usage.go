@@ -10,8 +10,8 @@ import (
 // Usage is the resource consumption of one process.
 type Usage struct {
 	// CPUTime is user plus system time since the start.
-	CPUTime       time.Duration
-	ResidentBytes int64
+	CPUTime, SystemTime time.Duration
+	ResidentBytes       int64
 }
 
 // GetUsage returns the usage of the calling process, or zero on a system without /proc.
@@ -30,5 +30,11 @@ func ReadUsage(processID int) (Usage, error) {
 	if err != nil {
 		return Usage{}, err
 	}
-	return Usage{CPUTime: time.Duration(stat.CPUTime() * float64(time.Second)), ResidentBytes: int64(stat.ResidentMemory())}, nil
+	convertTicks := func(tickCount uint) time.Duration {
+		return time.Duration(procfs.ProcStat{UTime: tickCount}.CPUTime() * float64(time.Second))
+	}
+	return Usage{
+		CPUTime: convertTicks(stat.UTime + stat.STime), SystemTime: convertTicks(stat.STime),
+		ResidentBytes: int64(stat.ResidentMemory()),
+	}, nil
 }

@@ -12,22 +12,47 @@ import (
 type pathOutput struct {
 	session *Session
 	open    []*pathHandler
-	// calls wait for flushAndUnlock; spare is the previous batch's storage.
-	calls, spare []pathCall
+	// queued waits for flushAndUnlock; spare is the previous batch's storage.
+	queued, spare callBatch
 	// flushing is true while some goroutine is making calls.
 	flushing bool
 }
 
+type callBatch struct {
+	calls []pathCall
+	// datagrams is the storage of the calls' datagrams.
+	datagrams []wire.Datagram
+}
+
+// pathCall sends its datagrams, or else runs call, or else opens the path.
+// Datagrams have no closure, so that queueing them allocates nothing.
 type pathCall struct {
-	handler *pathHandler
-	// call is nil for the call that opens the path.
-	call func(transport.Path)
+	handler   *pathHandler
+	route     transport.RouteID
+	datagrams []wire.Datagram
+	call      func(transport.Path)
+}
+
+func (c *pathCall) perform() {
+	switch path := c.handler.path; {
+	case c.datagrams == nil && c.call == nil:
+		c.handler.openPath()
+	case path == nil:
+	case c.datagrams != nil:
+		path.SendDatagrams(c.route, c.datagrams)
+	default:
+		c.call(path)
+	}
 }
 
 func (o *pathOutput) callLater(id wire.PathID, call func(transport.Path)) {
-	for _, handler := range o.open {
-		if handler.id == id {
-			o.calls = append(o.calls, pathCall{handler, call})
+	o.enqueueCall(id, pathCall{call: call})
+}
+
+func (o *pathOutput) enqueueCall(id wire.PathID, call pathCall) {
+	for _, call.handler = range o.open {
+		if call.handler.id == id {
+			o.queued.calls = append(o.queued.calls, call)
 		}
 	}
 }
@@ -39,16 +64,17 @@ func (o *pathOutput) flushAndUnlock() {
 		return
 	}
 	o.flushing = true
-	for len(o.calls) > 0 {
-		batch := o.calls
-		o.calls = o.spare
+	for len(o.queued.calls) > 0 {
+		batch := o.queued
+		o.queued = o.spare
 		mutex.Unlock()
-		for _, queued := range batch {
-			queued.handler.perform(queued.call)
+		for index := range batch.calls {
+			batch.calls[index].perform()
 		}
-		clear(batch)
+		clear(batch.calls)
+		clear(batch.datagrams)
 		mutex.Lock()
-		o.spare = batch[:0]
+		o.spare = callBatch{batch.calls[:0], batch.datagrams[:0]}
 	}
 	o.flushing = false
 }
@@ -69,8 +95,10 @@ func (o *pathOutput) SetRemoteDescription(id wire.PathID, payload []byte) {
 }
 
 func (o *pathOutput) SendDatagrams(id wire.PathID, route transport.RouteID, datagrams []wire.Datagram) {
-	datagrams = slices.Clone(datagrams)
-	o.callLater(id, func(path transport.Path) { path.SendDatagrams(route, datagrams) })
+	if start := len(o.queued.datagrams); len(datagrams) > 0 {
+		o.queued.datagrams = append(o.queued.datagrams, datagrams...)
+		o.enqueueCall(id, pathCall{route: route, datagrams: slices.Clip(o.queued.datagrams[start:])})
+	}
 }
 
 func (o *pathOutput) CheckRoute(id wire.PathID, route transport.RouteID) {

@@ -17,13 +17,7 @@ type pathHandler struct {
 	path transport.Path
 }
 
-func (h *pathHandler) perform(call func(transport.Path)) {
-	if call != nil {
-		if h.path != nil {
-			call(h.path)
-		}
-		return
-	}
+func (h *pathHandler) openPath() {
 	path, err := h.session.config.Transport.OpenPath(h.session.role, h.config, h)
 	if err != nil {
 		h.PathFailed(err)

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"io"
 	"os"
+	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/galewright/galewright/internal/peer/storage/chunkstore/filesystem"
 	"github.com/galewright/galewright/internal/wire"
@@ -29,7 +31,7 @@ type dataChange struct {
 	start, end int64
 	isWrite    bool
 	oldSize    int64
-	// oldBytes is nil if the range held only zeros.
+	// oldBytes is nil if the range held only zeros. It ends at oldSize.
 	oldBytes []byte
 }
 
@@ -95,6 +97,17 @@ func (m mount) OpenFile(path string, flags int) (filesystem.File, error) {
 	return opened, nil
 }
 
+// YieldBeforeRead lets other goroutines run. Peers hash whole files, as real ones would on their own
+// processors. Without it, each such goroutine delays the link shaper's by a time slice of 10 to 20 ms.
+func YieldBeforeRead() { runtime.Gosched() }
+
+func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
+	YieldBeforeRead()
+	return f.File.ReadAt(buffer, offset)
+}
+
+var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // recordChange saves what is needed to undo a change of the bytes from start to end.
 func (f *file) recordChange(change dataChange) error {
 	status, err := f.Stat()
@@ -105,12 +118,15 @@ func (f *file) recordChange(change dataChange) error {
 	if !change.isWrite {
 		change.end = max(change.start, change.oldSize)
 	}
-	oldBytes := make([]byte, change.end-change.start)
-	if _, err := f.ReadAt(oldBytes, change.start); err != nil && !errors.Is(err, io.EOF) {
+	buffer := readBuffers.Get().(*[]byte)
+	defer readBuffers.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], int(change.end-change.start))[:change.end-change.start]
+	length, err := f.File.ReadAt(*buffer, change.start)
+	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	if bytes.Count(oldBytes, []byte{0}) < len(oldBytes) {
-		change.oldBytes = oldBytes
+	if oldBytes := (*buffer)[:length]; bytes.Count(oldBytes, []byte{0}) < length {
+		change.oldBytes = bytes.Clone(oldBytes)
 	}
 	f.inode.changes = append(f.inode.changes, change)
 	return nil

@@ -88,17 +88,42 @@ func (p *pathRecorder) recordEvent(kind EventKind, detail string) {
 
 func (p *pathRecorder) recordDatagrams(sent bool, datagrams []wire.Datagram) {
 	p.instance.updateSession(func(_ *Session, stamp Stamp) {
+		run := packetRun{recorder: p.instance.recorder, stamp: stamp}
 		for _, datagram := range datagrams {
-			p.recordDatagramLocked(stamp, sent, datagram)
+			p.recordDatagramLocked(&run, sent, datagram)
 		}
+		run.flushLocked()
 	})
 }
 
+// packetRun counts consecutive packets of one flow, such as the fragments of a frame, with one lookup.
+type packetRun struct {
+	recorder *Recorder
+	stamp    Stamp
+	flow     Flow
+	count    int
+}
+
+func (r *packetRun) addPacketLocked(flow Flow) {
+	if flow != r.flow {
+		r.flushLocked()
+	}
+	r.flow = flow
+	r.count++
+}
+
+func (r *packetRun) flushLocked() {
+	if r.count > 0 {
+		r.recorder.countPacketsLocked(r.stamp, r.flow, r.count)
+		r.count = 0
+	}
+}
+
 // recordDatagramLocked ignores parse errors, after which the remaining parts are empty.
-func (p *pathRecorder) recordDatagramLocked(stamp Stamp, sent bool, datagram wire.Datagram) {
+func (p *pathRecorder) recordDatagramLocked(run *packetRun, sent bool, datagram wire.Datagram) {
 	epoch, control, encoded, _ := wire.ParseDatagram(datagram.Bytes)
 	if hasHeartbeat(control) {
-		p.instance.recorder.countPacketLocked(stamp, Flow{Sent: sent, Path: p.path, Epoch: epoch, Kind: Heartbeats})
+		run.addPacketLocked(Flow{Sent: sent, Path: p.path, Epoch: epoch, Kind: Heartbeats})
 	}
 	header, records, _ := packet.ParseHeader(encoded)
 	for elidedSize := datagram.ElidedSize; len(records) > 0; {
@@ -122,7 +147,7 @@ func (p *pathRecorder) recordDatagramLocked(stamp Stamp, sent bool, datagram wir
 		default:
 			continue
 		}
-		p.instance.recorder.countPacketLocked(stamp, flow)
+		run.addPacketLocked(flow)
 	}
 }
 
@@ -150,16 +175,16 @@ func hasHeartbeat(control []byte) bool {
 	}
 }
 
-func (r *Recorder) countPacketLocked(stamp Stamp, flow Flow) {
+func (r *Recorder) countPacketsLocked(stamp Stamp, flow Flow, count int) {
 	traffic := r.session.Traffic
 	isExpired := func(index int) bool { return stamp.At-traffic[index].At-traffic[index].Length > MaxTrafficGap }
 	for _, index := range r.openTraffic {
 		if open := &traffic[index]; open.Instance == stamp.Instance && open.Flow == flow && !isExpired(index) {
 			open.Length = stamp.At - open.At
-			open.Count++
+			open.Count += count
 			return
 		}
 	}
 	r.openTraffic = append(slices.DeleteFunc(r.openTraffic, isExpired), len(traffic))
-	r.session.Traffic = append(r.session.Traffic, Traffic{Stamp: stamp, Flow: flow, Count: 1})
+	r.session.Traffic = append(r.session.Traffic, Traffic{Stamp: stamp, Flow: flow, Count: count})
 }

@@ -6,6 +6,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"io"
+
+	"github.com/galewright/galewright/internal/harness/loadtest/faultfs"
 )
 
 // content is one version of a pseudo-random file. It is an AES-CTR key stream,
@@ -49,6 +51,13 @@ func (c content) ReadAt(buffer []byte, offset int64) (int, error) {
 
 func computeDigest(reader io.Reader) ([]byte, error) {
 	hash := sha256.New()
-	_, err := io.Copy(hash, reader)
+	_, err := io.Copy(hash, yieldingReader{reader})
 	return hash.Sum(nil), err
+}
+
+type yieldingReader struct{ reader io.Reader }
+
+func (r yieldingReader) Read(buffer []byte) (int, error) {
+	faultfs.YieldBeforeRead()
+	return r.reader.Read(buffer)
 }

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/galewright/galewright/internal/harness/loadtest/faultfs"
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/peer/native"
@@ -138,5 +139,6 @@ func (f *sourceFile) getVersion(editCount int64) content {
 
 // ReadAt implements [io.ReaderAt] on the current version.
 func (f *sourceFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	faultfs.YieldBeforeRead()
 	return f.getVersion(f.editCount.Load()).ReadAt(buffer, offset)
 }

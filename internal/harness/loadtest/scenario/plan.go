@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -183,6 +184,12 @@ func (p *Plan) addSite(group *Group, sessionCount int) {
 		})
 	}
 	p.Sites = append(p.Sites, site)
+}
+
+// ListInitialSessions returns the sessions that join before time 0, in the order in which they do.
+func (p *Plan) ListInitialSessions() []int {
+	shuffled := p.NewRandom("join_order").Perm(len(p.Sessions))
+	return slices.DeleteFunc(shuffled, func(index int) bool { return !p.Sessions[index].Initial })
 }
 
 // GetSite returns the site of a session.

@@ -15,8 +15,6 @@ import (
 type Assignment struct {
 	Workload
 	Target Target
-	// Index is the worker's position among Count workers.
-	Index, Count int
 	// PeerNetwork holds the public addresses of the worker's peers.
 	PeerNetwork netip.Prefix
 	// SessionPrefix and a session's index form its ID.

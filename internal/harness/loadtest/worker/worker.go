@@ -1,6 +1,6 @@
 // Package worker is the process of a load test that runs simulated peers behind
 // a link shaper and evaluates their histories. The coordinator calls, by RPC:
-// Join, Start, Stop, then Evaluate; and GetProgress and SetNodeLosses in between.
+// Prepare, AddSessions, Start, Stop, then Evaluate; and GetProgress and SetNodeLosses in between.
 package worker
 
 import (
@@ -57,41 +57,45 @@ func Serve(conn io.ReadWriteCloser, directory string) {
 	}
 }
 
-// service is the RPC service of a worker. Join and Start set its fields before other calls read them.
+// service is the RPC service of a worker. Prepare, AddSessions and Start set its fields
+// before other calls read them.
 type service struct {
 	directory   string
 	assignment  Assignment
 	environment *peer.Environment
 	traces      trace.Library
-	labels      []history.Labels
+	profiles    []peer.Profile
 	sessions    map[int]*peer.Session
 	timeZero    time.Duration
+	// listLabels is first called after the run, which spares the garbage collector the labels of all sessions.
+	listLabels func() []history.Labels
 	// stopPeers returns the first failure of the generator itself.
 	stopPeers func() error
 }
 
-// Join starts the initial sessions at the cluster's admission rate, without waiting for them.
-func (s *service) Join(assignment Assignment, _ *subprocess.Empty) error {
-	debug.SetGCPercent(gcPercent)
-	if err := s.prepareEnvironment(assignment); err != nil {
-		return err
-	}
-	plan := s.environment.Plan
-	profiles := assignment.listProfiles(plan)
-	s.sessions, s.labels = map[int]*peer.Session{}, history.ListLabels(plan)
-	for _, index := range ListSessions(plan, assignment.Index, assignment.Count) {
-		s.sessions[index] = peer.NewSession(s.environment, index, assignment.FormatSessionID(index), profiles[index])
-		s.labels[index].Transport = string(profiles[index].Transport)
-	}
-	for rank, index := range ListInitialSessions(plan) {
-		if session := s.sessions[index]; session != nil {
-			session.JoinAfter(time.Duration(float64(rank) / plan.Cluster.AdmissionPerSecond * float64(time.Second)))
+// AddedSession is a session that the coordinator has assigned to a worker.
+type AddedSession struct {
+	Index int
+	// JoinDelay applies to an initial session.
+	JoinDelay time.Duration
+}
+
+// AddSessions schedules the joins of the initial sessions among added. It must not overlap another call.
+func (s *service) AddSessions(added []AddedSession, _ *subprocess.Empty) error {
+	for _, session := range added {
+		index := session.Index
+		s.sessions[index] = peer.NewSession(s.environment, index, s.assignment.FormatSessionID(index), s.profiles[index])
+		if s.environment.Plan.Sessions[index].Initial {
+			s.sessions[index].JoinAfter(session.JoinDelay)
 		}
 	}
 	return nil
 }
 
-func (s *service) prepareEnvironment(assignment Assignment) error {
+// Prepare expands the plan and starts the link shaper.
+func (s *service) Prepare(assignment Assignment, _ *subprocess.Empty) error {
+	debug.SetGCPercent(gcPercent)
+	enableHugePages()
 	plan, planErr := assignment.Expand()
 	traces, tracesErr := assignment.Traces.Parse()
 	keys, keysErr := token.NewKeySet(assignment.Target.TokenKey)
@@ -106,6 +110,8 @@ func (s *service) prepareEnvironment(assignment Assignment) error {
 		return err
 	}
 	s.assignment, s.traces = assignment, traces
+	s.sessions, s.profiles = map[int]*peer.Session{}, assignment.listProfiles(plan)
+	s.listLabels = sync.OnceValue(func() []history.Labels { return history.ListLabels(plan) })
 	s.environment = &peer.Environment{
 		Plan: plan, Shaper: shaper, Clock: clock.NewSystem(), URLs: assignment.Target.URLs, Keys: keys,
 		Directory: s.directory, SkipDeviceSync: assignment.SkipPeerSync,
@@ -129,6 +135,8 @@ func (s *service) visitSessions(visit func(*peer.Session)) {
 // Progress is the state of one worker.
 type Progress struct {
 	subprocess.Usage
+	// RecentLag is the longest scheduling lag since the previous call.
+	RecentLag time.Duration
 	// JoinedCount is the number of sessions that have decoded a frame.
 	JoinedCount int
 	// StatusCounts counts the sessions that have started, by the expert's status.
@@ -137,7 +145,10 @@ type Progress struct {
 
 // GetProgress fails if the generator itself has failed.
 func (s *service) GetProgress(_ subprocess.Empty, progress *Progress) error {
-	*progress = Progress{Usage: subprocess.GetUsage(), StatusCounts: map[wire.Status]int{}}
+	*progress = Progress{
+		Usage: subprocess.GetUsage(), RecentLag: s.environment.Shaper.TakeRecentLag(),
+		StatusCounts: map[wire.Status]int{},
+	}
 	for _, session := range s.sessions {
 		if session.HasDecoded() {
 			progress.JoinedCount++
@@ -203,8 +214,10 @@ func (s *service) Evaluate(request EvaluationRequest, reply *Evaluation) error {
 	*reply = Evaluation{Results: new(report.Results), Histories: map[int]*history.Session{}}
 	for _, selected := range request.Sessions {
 		index := selected.Index
+		labels := s.listLabels()[index]
+		labels.Transport = string(s.profiles[index].Transport)
 		session := s.sessions[index].Finish(history.Description{
-			ID: s.assignment.FormatSessionID(index), Labels: s.labels[index],
+			ID: s.assignment.FormatSessionID(index), Labels: labels,
 			Connections: connectivity.ListConnections(index), Registry: selected.Registry,
 		})
 		if err := reply.Results.AddSession(run, session); err != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/galewright/galewright/internal/harness/loadtest/balance"
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
 	"github.com/galewright/galewright/internal/harness/loadtest/peer"
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
@@ -110,18 +111,8 @@ func (w *Workload) listProfiles(plan *scenario.Plan) []peer.Profile {
 	return profiles
 }
 
-// ListSessions returns the sessions of one of workerCount workers. A worker has
-// whole sites, because the field peers of a site share their links.
-func ListSessions(plan *scenario.Plan, workerIndex, workerCount int) []int {
-	var sessions []int
-	for site := workerIndex; site < len(plan.Sites); site += workerCount {
-		sessions = append(sessions, plan.Sites[site].Sessions...)
-	}
-	return sessions
-}
-
-// ListInitialSessions returns the sessions that join before time 0, in the order in which they do.
-func ListInitialSessions(plan *scenario.Plan) []int {
-	shuffled := plan.NewRandom("join_order").Perm(len(plan.Sessions))
-	return slices.DeleteFunc(shuffled, func(index int) bool { return !plan.Sessions[index].Initial })
+// EstimateCosts returns the CPU time that each session of plan is expected to need.
+func (w *Workload) EstimateCosts(plan *scenario.Plan) []balance.Cost {
+	profiles := w.listProfiles(plan)
+	return balance.EstimateCosts(plan, func(session int) bool { return profiles[session].Transport == peer.WebRTC })
 }

@@ -64,9 +64,8 @@ func (f *Factory) Close() error {
 // whether there was any. It does not wait. epoll is level triggered, so no read
 // is spent on finding a socket empty.
 func (f *Factory) ReadSockets() bool {
-	// With a timeout of 0 and valid arguments, epoll_wait cannot fail.
-	readyCount, _ := unix.EpollWait(f.epoll, f.events[:], 0)
-	for _, event := range f.events[:max(0, readyCount)] {
+	readyCount := pollEvents(f.epoll, f.events[:])
+	for _, event := range f.events[:readyCount] {
 		f.mutex.Lock()
 		socket := f.sockets[int(event.Fd)]
 		f.mutex.Unlock()

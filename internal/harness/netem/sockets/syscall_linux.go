@@ -18,6 +18,13 @@ func swapPort(port uint16) uint16 {
 	return binary.NativeEndian.Uint16([]byte{byte(port >> 8), byte(port)})
 }
 
+// pollEvents fills events without waiting. With valid arguments, the call cannot fail.
+func pollEvents(epoll int, events []unix.EpollEvent) (readyCount int) {
+	count, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll),
+		uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	return max(0, int(count))
+}
+
 func sendDatagram(descriptor int, packet []byte, destination netip.AddrPort) error {
 	address := unix.RawSockaddrInet4{
 		Family: unix.AF_INET, Addr: destination.Addr().As4(), Port: swapPort(destination.Port()),

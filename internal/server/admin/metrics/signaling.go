@@ -74,6 +74,12 @@ func (w Writer) writeGatewayStats(stats *nodewire.GatewayStats) {
 	w.WriteBool("gateway_shedding", "Whether this node refuses new sessions because of overload.", stats.IsShedding)
 	w.WriteCounter("gateway_resumes_total", "Accepted hellos.", stats.Resumes)
 	w.WriteCounter("gateway_messages_total", "Messages received from peers.", stats.ReceivedMessages)
+	for kind, traffic := range stats.ReceivedParts {
+		w.WriteCounter("gateway_message_parts_total", "Hellos, reports, signals and requests received from peers.",
+			traffic.Count, "kind", kind)
+		w.WriteCounter("gateway_message_part_bytes_total", "Encoded size of the message parts received from peers.",
+			traffic.Bytes, "kind", kind)
+	}
 	w.WriteCounter(
 		"gateway_unavailable_replies_total", "Requests that no shard leader answered in time.",
 		stats.UnavailableReplies,

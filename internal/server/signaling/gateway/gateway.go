@@ -131,6 +131,7 @@ func New(config Config) *Gateway {
 		clients:       map[clientKey]*client{},
 		routes:        make([]route, config.ShardCount),
 		batches:       map[mesh.NodeID][]*nodewire.Forward{},
+		stats:         nodewire.GatewayStats{ReceivedParts: map[string]*nodewire.Traffic{}},
 	}
 	for index := range g.routes {
 		g.routes[index].sockets = map[uint64]*Socket{}

@@ -64,6 +64,7 @@ func (s *Socket) HandleMessage(payload []byte) {
 			fmt.Sprintf("the token exceeded %d messages and requests per second", messageRate))
 		return
 	}
+	s.gateway.countParts(message)
 	response := wire.ServerMessage{Pong: message.Ping, Welcome: s.takeUnsentWelcome()}
 	s.gateway.capacity.recordMessage(s)
 	if response.Welcome != nil || response.Pong != 0 {

@@ -1046,6 +1046,8 @@ type GatewayStats struct {
 	UnavailableReplies uint64 `protobuf:"varint,6,opt,name=unavailable_replies,json=unavailableReplies,proto3" json:"unavailableReplies,omitempty"`
 	// True while the node refuses new sessions because of overload.
 	IsShedding bool `protobuf:"varint,7,opt,name=is_shedding,json=isShedding,proto3" json:"isShedding,omitempty"`
+	// The parts of the received messages, by kind.
+	ReceivedParts map[string]*Traffic `protobuf:"bytes,8,rep,name=received_parts,json=receivedParts,proto3" json:"receivedParts,omitempty" protobuf_key:"bytes,1,opt,name=key,proto3" protobuf_val:"bytes,2,opt,name=value,proto3"`
 }
 
 func (x *GatewayStats) Reset() {
@@ -1101,6 +1103,39 @@ func (x *GatewayStats) GetIsShedding() bool {
 		return x.IsShedding
 	}
 	return false
+}
+
+func (x *GatewayStats) GetReceivedParts() map[string]*Traffic {
+	if x != nil {
+		return x.ReceivedParts
+	}
+	return nil
+}
+
+type Traffic struct {
+	unknownFields []byte
+	Count         uint64 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Bytes         uint64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+}
+
+func (x *Traffic) Reset() {
+	*x = Traffic{}
+}
+
+func (*Traffic) ProtoMessage() {}
+
+func (x *Traffic) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Traffic) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
 }
 
 type LeaderStats struct {
@@ -1253,6 +1288,32 @@ func (x *NodeMetadata) GetClientUrl() string {
 		return x.ClientUrl
 	}
 	return ""
+}
+
+type GatewayStats_ReceivedPartsEntry struct {
+	unknownFields []byte
+	Key           string   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         *Traffic `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+}
+
+func (x *GatewayStats_ReceivedPartsEntry) Reset() {
+	*x = GatewayStats_ReceivedPartsEntry{}
+}
+
+func (*GatewayStats_ReceivedPartsEntry) ProtoMessage() {}
+
+func (x *GatewayStats_ReceivedPartsEntry) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *GatewayStats_ReceivedPartsEntry) GetValue() *Traffic {
+	if x != nil {
+		return x.Value
+	}
+	return nil
 }
 
 func (m *LeaderMessage) CloneVT() *LeaderMessage {
@@ -1598,6 +1659,7 @@ func (m *GatewayStats) CloneVT() *GatewayStats {
 	r.ReceivedMessages = m.ReceivedMessages
 	r.UnavailableReplies = m.UnavailableReplies
 	r.IsShedding = m.IsShedding
+	r.ReceivedParts = protobuf_go_lite.CloneVTMap(m.ReceivedParts)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1605,6 +1667,23 @@ func (m *GatewayStats) CloneVT() *GatewayStats {
 }
 
 func (m *GatewayStats) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Traffic) CloneVT() *Traffic {
+	if m == nil {
+		return (*Traffic)(nil)
+	}
+	r := new(Traffic)
+	r.Count = m.Count
+	r.Bytes = m.Bytes
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Traffic) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -2223,11 +2302,36 @@ func (this *GatewayStats) EqualVT(that *GatewayStats) bool {
 	if this.IsShedding != that.IsShedding {
 		return false
 	}
+	if !protobuf_go_lite.EqualVTMapImplicit(this.ReceivedParts, that.ReceivedParts, func() *Traffic { return &Traffic{} }) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *GatewayStats) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*GatewayStats)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Traffic) EqualVT(that *Traffic) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Count != that.Count {
+		return false
+	}
+	if this.Bytes != that.Bytes {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Traffic) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*Traffic)
 	if !ok {
 		return false
 	}
@@ -3462,6 +3566,26 @@ func (m *GatewayStats) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.ReceivedParts) > 0 {
+		for k := range m.ReceivedParts {
+			v := m.ReceivedParts[k]
+			baseI := i
+			size, err := v.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
+			i = protobuf_go_lite.EncodeString(dAtA, i, k)
+			i--
+			dAtA[i] = 0xa
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(baseI-i))
+			i--
+			dAtA[i] = 0x42
+		}
+	}
 	if m.IsShedding {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsShedding)
 		i--
@@ -3494,6 +3618,48 @@ func (m *GatewayStats) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.OpenSockets != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.OpenSockets))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Traffic) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Traffic) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Traffic) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Bytes != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Bytes))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Count != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Count))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -4018,6 +4184,28 @@ func (m *GatewayStats) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReceivedMessages)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.UnavailableReplies)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsShedding)
+	for k, v := range m.ReceivedParts {
+		_ = k
+		_ = v
+		l = 0
+		if v != nil {
+			l = v.SizeVT()
+		}
+		mapEntrySize := protobuf_go_lite.SizeStringValue(1, k) + protobuf_go_lite.SizeMessage(1, l)
+		n += protobuf_go_lite.SizeMessage(1, mapEntrySize)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Traffic) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Count)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Bytes)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5912,6 +6100,113 @@ func (m *GatewayStats) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.IsShedding = bool(v)
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedParts", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			iNdEx = msgStart
+			if m.ReceivedParts == nil {
+				m.ReceivedParts = make(map[string]*Traffic)
+			}
+			var mapkey string
+			var mapvalue *Traffic
+			for iNdEx < postIndex {
+				entryPreIndex := iNdEx
+				var tag uint64
+				tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				fieldNum := int32(tag >> 3)
+				if fieldNum == 1 {
+					mapkey, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+				} else if fieldNum == 2 {
+					msgStartmapvalue, postmsgIndexmapvalue, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					mapvalue = &Traffic{}
+					if err := mapvalue.UnmarshalVT(dAtA[msgStartmapvalue:postmsgIndexmapvalue]); err != nil {
+						return err
+					}
+					iNdEx = postmsgIndexmapvalue
+				} else {
+					iNdEx = entryPreIndex
+					iNdEx, err = protobuf_go_lite.SkipWithin(dAtA, iNdEx, postIndex)
+					if err != nil {
+						return err
+					}
+				}
+			}
+			m.ReceivedParts[mapkey] = mapvalue
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Traffic) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Traffic: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Traffic: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Count", wireType)
+			}
+			m.Count = 0
+			m.Count, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bytes", wireType)
+			}
+			m.Bytes = 0
+			m.Bytes, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
