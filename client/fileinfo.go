@@ -23,6 +23,9 @@ type FileInfo struct {
 	Digest []byte
 	// ChunkSize is the unit in which a Store receives the file.
 	ChunkSize uint32
+	// Replaces is 0, or the transfer of an earlier version of the sender's file. A restart
+	// of the sender interrupted that transfer, and it fails because the file has changed since.
+	Replaces TransferID
 }
 
 // GetPath returns Directory and Name, joined by a slash.
@@ -53,6 +56,7 @@ func exportFileInfo(info *wire.FileInfo) *FileInfo {
 		Name: info.Name, Directory: info.Directory, OriginalName: info.OriginalName,
 		MIMEType: info.MimeType, Metadata: string(info.Metadata),
 		Size: info.Size, Digest: slices.Clone(info.Digest), ChunkSize: info.ChunkSize,
+		Replaces: TransferID(info.Replaces),
 	}
 }
 
@@ -60,7 +64,7 @@ func importFileInfo(info *FileInfo) *wire.FileInfo {
 	return &wire.FileInfo{
 		Name: info.Name, Directory: info.Directory, OriginalName: info.OriginalName,
 		MimeType: info.MIMEType, Metadata: []byte(info.Metadata),
-		Size: info.Size, Digest: info.Digest, ChunkSize: info.ChunkSize,
+		Size: info.Size, Digest: info.Digest, ChunkSize: info.ChunkSize, Replaces: uint64(info.Replaces),
 	}
 }
 

@@ -20,8 +20,8 @@ type Source struct {
 	Size int64
 	// Locator is stored and passed to Config.OpenSource.
 	Locator string
-	// Whole fails the transfer if the source grows beyond Size while it is read.
-	// Without it, the first Size bytes are sent.
+	// Whole fails the transfer if the source grows, or is a file that is modified, before the
+	// transfer is reported as completed. Without it, the first Size bytes are sent.
 	Whole bool
 	// MIMEType has at most 127 bytes, and Metadata 1,024. Like the name, and unlike
 	// the content, they pass through the registry and appear in webhooks.

@@ -897,6 +897,8 @@ type FileInfo struct {
 	Directory string `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`
 	// Opaque to the session layer.
 	Metadata []byte `protobuf:"bytes,8,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// The interrupted transfer of an earlier version of the same source, or 0.
+	Replaces uint64 `protobuf:"fixed64,9,opt,name=replaces,proto3" json:"replaces,omitempty"`
 }
 
 func (x *FileInfo) Reset() {
@@ -959,6 +961,13 @@ func (x *FileInfo) GetMetadata() []byte {
 		return x.Metadata
 	}
 	return nil
+}
+
+func (x *FileInfo) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
 }
 
 type Transfer struct {
@@ -1381,6 +1390,7 @@ func (m *FileInfo) CloneVT() *FileInfo {
 	r.OriginalName = m.OriginalName
 	r.MimeType = m.MimeType
 	r.Directory = m.Directory
+	r.Replaces = m.Replaces
 	r.Digest = protobuf_go_lite.CloneBytes(m.Digest)
 	r.Metadata = protobuf_go_lite.CloneBytes(m.Metadata)
 	if len(m.unknownFields) > 0 {
@@ -1742,6 +1752,9 @@ func (this *FileInfo) EqualVT(that *FileInfo) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualBytes(this.Metadata, that.Metadata) {
+		return false
+	}
+	if this.Replaces != that.Replaces {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2379,6 +2392,11 @@ func (m *FileInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Replaces != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Replaces))
+		i--
+		dAtA[i] = 0x49
+	}
 	if len(m.Metadata) > 0 {
 		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Metadata)
 		i--
@@ -2862,6 +2880,7 @@ func (m *FileInfo) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.MimeType)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Directory)
 	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Metadata)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Replaces)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3806,6 +3825,17 @@ func (m *FileInfo) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replaces", wireType)
+			}
+			m.Replaces = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Replaces = uint64(_v64)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

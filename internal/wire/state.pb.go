@@ -75,6 +75,8 @@ type PeerState struct {
 	OtherTransfers []uint64 `protobuf:"fixed64,7,rep,packed,name=other_transfers,json=otherTransfers,proto3" json:"otherTransfers,omitempty"`
 	// The newest session version that the other fields reflect.
 	SessionVersion uint64 `protobuf:"varint,8,opt,name=session_version,json=sessionVersion,proto3" json:"sessionVersion,omitempty"`
+	// The newest transfers that completed, but that this store reported as failed because their source had changed.
+	OutdatedTransfers []uint64 `protobuf:"fixed64,9,rep,packed,name=outdated_transfers,json=outdatedTransfers,proto3" json:"outdatedTransfers,omitempty"`
 }
 
 func (x *PeerState) Reset() {
@@ -139,6 +141,13 @@ func (x *PeerState) GetSessionVersion() uint64 {
 	return 0
 }
 
+func (x *PeerState) GetOutdatedTransfers() []uint64 {
+	if x != nil {
+		return x.OutdatedTransfers
+	}
+	return nil
+}
+
 // One user action: it sets or clears one setting.
 type Action struct {
 	unknownFields []byte
@@ -181,8 +190,10 @@ type OutgoingFile struct {
 	File          *FileInfo `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	// Lets the driver open the source again after a restart, such as a file path.
 	Source string `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
-	// The transfer fails if the source grows beyond the size of file.
+	// The transfer fails if the source differs from file before the sender reports the completion.
 	WholeSource bool `protobuf:"varint,4,opt,name=whole_source,json=wholeSource,proto3" json:"wholeSource,omitempty"`
+	// The source's modification time before it was hashed, as Unix time; 0 if unknown.
+	ModifiedAtNs int64 `protobuf:"varint,5,opt,name=modified_at_ns,json=modifiedAtNs,proto3" json:"modifiedAtNs,omitempty"`
 }
 
 func (x *OutgoingFile) Reset() {
@@ -219,6 +230,13 @@ func (x *OutgoingFile) GetWholeSource() bool {
 	return false
 }
 
+func (x *OutgoingFile) GetModifiedAtNs() int64 {
+	if x != nil {
+		return x.ModifiedAtNs
+	}
+	return 0
+}
+
 func (m *PeerState) CloneVT() *PeerState {
 	if m == nil {
 		return (*PeerState)(nil)
@@ -232,6 +250,7 @@ func (m *PeerState) CloneVT() *PeerState {
 	r.PendingActions = protobuf_go_lite.CloneVTSlice(m.PendingActions)
 	r.OutgoingFiles = protobuf_go_lite.CloneVTSlice(m.OutgoingFiles)
 	r.OtherTransfers = protobuf_go_lite.CloneSlice(m.OtherTransfers)
+	r.OutdatedTransfers = protobuf_go_lite.CloneSlice(m.OutdatedTransfers)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -268,6 +287,7 @@ func (m *OutgoingFile) CloneVT() *OutgoingFile {
 	r.Id = m.Id
 	r.Source = m.Source
 	r.WholeSource = m.WholeSource
+	r.ModifiedAtNs = m.ModifiedAtNs
 	r.File = protobuf_go_lite.CloneVTValue(m.File)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -307,6 +327,9 @@ func (this *PeerState) EqualVT(that *PeerState) bool {
 		return false
 	}
 	if this.SessionVersion != that.SessionVersion {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.OutdatedTransfers, that.OutdatedTransfers) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -362,6 +385,9 @@ func (this *OutgoingFile) EqualVT(that *OutgoingFile) bool {
 	if this.WholeSource != that.WholeSource {
 		return false
 	}
+	if this.ModifiedAtNs != that.ModifiedAtNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -400,6 +426,14 @@ func (m *PeerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.OutdatedTransfers) > 0 {
+		for iNdEx := len(m.OutdatedTransfers) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.OutdatedTransfers[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.OutdatedTransfers)*8))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.SessionVersion != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SessionVersion))
@@ -542,6 +576,11 @@ func (m *OutgoingFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.ModifiedAtNs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ModifiedAtNs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.WholeSource {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.WholeSource)
 		i--
@@ -593,6 +632,7 @@ func (m *PeerState) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Established)
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.OtherTransfers)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.SessionVersion)
+	n += protobuf_go_lite.SizeFixed64Packed(1, m.OutdatedTransfers)
 	n += len(m.unknownFields)
 	return n
 }
@@ -623,6 +663,7 @@ func (m *OutgoingFile) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Source)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.WholeSource)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ModifiedAtNs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -759,6 +800,40 @@ func (m *PeerState) UnmarshalVT(dAtA []byte) error {
 			m.SessionVersion, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
+			}
+		case 9:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.OutdatedTransfers = append(m.OutdatedTransfers, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.OutdatedTransfers) == 0 {
+					m.OutdatedTransfers = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.OutdatedTransfers = append(m.OutdatedTransfers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutdatedTransfers", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -922,6 +997,15 @@ func (m *OutgoingFile) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.WholeSource = bool(v)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ModifiedAtNs", wireType)
+			}
+			m.ModifiedAtNs = 0
+			m.ModifiedAtNs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -18,6 +18,7 @@ import (
 	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/harness/loadtest/faultfs"
 	models "github.com/galewright/galewright/internal/harness/loadtest/peer"
+	"github.com/galewright/galewright/internal/wire"
 	"github.com/galewright/galewright/internal/wire/token"
 )
 
@@ -85,6 +86,42 @@ func TestSendFailsForFileThatGrew(t *testing.T) {
 		sender.requireExit(1, expectedText)
 		require.NotContains(t, sender.readOutput(), "sent recording.bin")
 	}
+}
+
+func TestSenderChecksSourceAfterItsLastRead(t *testing.T) {
+	t.Parallel()
+	// The last case writes the same content again.
+	for laterContent, expected := range map[string]client.TransferState{
+		"first line, second": client.TransferFailed, "other line": client.TransferFailed, "first": client.TransferFailed,
+		"first line": client.TransferCompleted,
+	} {
+		c := startRestorableCall(t)
+		path := filepath.Join(t.TempDir(), "sensor.log")
+		require.NoError(t, os.WriteFile(path, []byte("first line"), 0o600))
+		require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
+		id := c.sendUntil(wire.TransferState_TRANSFER_FINALIZING, path)
+		require.NoError(t, os.WriteFile(path, []byte(laterContent), 0o600))
+		c.expert.stopInstance()
+		c.expert.startInstance()
+		waitUntil(t, "the transfer ends", func() bool { return c.field.listOutcomes(id) != nil })
+		require.NoError(t, c.field.Leave())
+		c.waitForLastingEnd(client.ReasonUserLeft)
+		require.Equal(t, []client.TransferState{expected}, c.field.listOutcomes(id), laterContent)
+	}
+}
+
+func TestSendKeepsInterruptedTransferOfAnotherFileWithTheSameName(t *testing.T) {
+	t.Parallel()
+	s := newCommandSession(t, sharedCluster)
+	require.NoError(t, os.Mkdir(filepath.Join(s.sourceDirectory, "other"), 0o700))
+	interrupted := s.connectPeer(token.RoleField, client.Config{Store: client.NewDirectoryStore(s.stateDirectory)})
+	id, err := interrupted.SendFile(s.writeSource("other/photo.jpg", 1000))
+	require.NoError(t, err)
+	require.NoError(t, interrupted.SetTransferPaused(id, true))
+	require.NoError(t, interrupted.Close())
+	receiver := s.startReceiver()
+	s.startSender(s.writeSource("photo.jpg", 2000), "--end-session").requireExit(0, "sent photo.jpg")
+	receiver.requireExit(1, "failed photo.jpg")
 }
 
 // offerMissingFile makes a transfer fail, as if the source had been deleted after its offer.

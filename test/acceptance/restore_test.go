@@ -3,7 +3,7 @@ package acceptance
 import (
 	"context"
 	"crypto/rand"
-	"io"
+	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -96,8 +96,7 @@ func (p *storedPeer) startInstance() {
 	session, err := client.Connect(t.Context(), client.Config{
 		URLs: []string{cluster.GetURL(1)}, Token: client.StaticToken(cluster.IssueToken(p.call.id, p.role, time.Now())),
 		Store: client.NewDirectoryStore(p.directory), Video: client.VideoConfig{Disabled: true}, Dialer: p.tap,
-		OpenSource: func(name string) (io.ReaderAt, error) { return models.NewContent(name, smallFileSize), nil },
-		Events:     client.Events{TransferProgressed: p.progresses.record},
+		Events: client.Events{TransferProgressed: p.progresses.record},
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, session.Close()) })
@@ -123,10 +122,8 @@ func (p *storedPeer) commitMuted(muted bool) {
 	})
 }
 
-func (p *storedPeer) sendFile(name string, size int64) client.TransferID {
-	id, err := p.SendSource(client.Source{Name: name, Locator: name, Size: size})
-	require.NoError(p.call.t, err)
-	return id
+func (c *restorableCall) writeSource(name string, size int64) string {
+	return (&commandSession{t: c.t, sourceDirectory: c.t.TempDir()}).writeSource(name, size)
 }
 
 // listOutcomes returns the distinct terminal states that the store's instances have reported for a transfer.
@@ -140,7 +137,7 @@ func (p *storedPeer) listOutcomes(id client.TransferID) (states []client.Transfe
 }
 
 // sendUntil starts a transfer, and returns once the receiver proposes state, which the registry does not get.
-func (c *restorableCall) sendUntil(state wire.TransferState, name string, size int64) client.TransferID {
+func (c *restorableCall) sendUntil(state wire.TransferState, path string) client.TransferID {
 	var isProposed atomic.Bool
 	c.expert.tap.requestFilter.setRule(func(request *wire.Request) bool {
 		matches := slices.ContainsFunc(request.GetChangeTransfers().GetChanges(),
@@ -148,7 +145,8 @@ func (c *restorableCall) sendUntil(state wire.TransferState, name string, size i
 		isProposed.CompareAndSwap(false, matches)
 		return matches
 	})
-	id := c.field.sendFile(name, size)
+	id, err := c.field.SendFile(path)
+	require.NoError(c.t, err)
 	waitUntil(c.t, "the receiver proposes "+state.String(), isProposed.Load)
 	return id
 }
@@ -215,7 +213,7 @@ func TestLostUnmuteDoesNotUndoLaterMuteOnAnotherDevice(t *testing.T) {
 func TestRestoreContinuesSessionOfPeersThatStoredNoLostCommit(t *testing.T) {
 	t.Parallel()
 	c := startRestorableCall(t)
-	id := c.sendUntil(wire.TransferState_TRANSFER_FINALIZING, "scan.bin", smallFileSize)
+	id := c.sendUntil(wire.TransferState_TRANSFER_FINALIZING, c.writeSource("scan.bin", smallFileSize))
 	c.restartPeersAround(func() { c.replaceCluster(c.takeBackup()) })
 	c.waitUntilHealthy()
 	waitUntil(t, "the transfer ends", func() bool { return c.field.listOutcomes(id) != nil })
@@ -225,7 +223,7 @@ func TestRestoreContinuesSessionOfPeersThatStoredNoLostCommit(t *testing.T) {
 func TestCompletedTransferStaysCompletedAfterRestore(t *testing.T) {
 	t.Parallel()
 	runOnRestarts(t, func(c *restorableCall, interruptPeers func(func())) {
-		id := c.sendUntil(wire.TransferState_TRANSFER_FINALIZING, "scan.bin", smallFileSize)
+		id := c.sendUntil(wire.TransferState_TRANSFER_FINALIZING, c.writeSource("scan.bin", smallFileSize))
 		backup := c.takeBackup()
 		c.expert.stopInstance()
 		c.expert.startInstance()
@@ -261,7 +259,7 @@ func TestPublishedFileIsCompletedWithoutTheLastCommit(t *testing.T) {
 			t.Run(reason.String()+"/"+name, func(t *testing.T) {
 				t.Parallel()
 				runOnRestarts(t, func(c *restorableCall, interruptPeers func(func())) {
-					id := c.sendUntil(wire.TransferState_TRANSFER_COMPLETED, name, size)
+					id := c.sendUntil(wire.TransferState_TRANSFER_COMPLETED, c.writeSource(name, size))
 					interruptPeers(func() { endSession(c) })
 					c.waitForLastingEnd(reason)
 					c.requireUnconfirmedDelivery(id, name, size)
@@ -274,7 +272,7 @@ func TestPublishedFileIsCompletedWithoutTheLastCommit(t *testing.T) {
 func TestVerifiedFileIsPublishedWhenRegistryIsLost(t *testing.T) {
 	t.Parallel()
 	c := startRestorableCall(t)
-	id := c.sendUntil(wire.TransferState_TRANSFER_FINALIZING, "scan.bin", smallFileSize)
+	id := c.sendUntil(wire.TransferState_TRANSFER_FINALIZING, c.writeSource("scan.bin", smallFileSize))
 	c.replaceCluster(nil)
 	c.waitForLastingEnd(client.ReasonExpired)
 	c.requireUnconfirmedDelivery(id, "scan.bin", smallFileSize)
@@ -283,7 +281,7 @@ func TestVerifiedFileIsPublishedWhenRegistryIsLost(t *testing.T) {
 func TestCancelledFileIsNotPublishedWhenRegistryIsLost(t *testing.T) {
 	t.Parallel()
 	c := startRestorableCall(t)
-	id := c.sendUntil(wire.TransferState_TRANSFER_FINALIZING, "scan.bin", smallFileSize)
+	id := c.sendUntil(wire.TransferState_TRANSFER_FINALIZING, c.writeSource("scan.bin", smallFileSize))
 	require.NoError(t, c.cluster.Load().GetNode(1).Close())
 	require.NoError(t, c.expert.CancelTransfer(id))
 	c.replaceCluster(nil)
@@ -296,7 +294,7 @@ func (c *restorableCall) requireUnconfirmedDelivery(id client.TransferID, name s
 	require.Equal(c.t, onlyCompleted, c.expert.listOutcomes(id))
 	location := filepath.Join(c.expert.directory, name)
 	require.Equal(c.t, location, c.expert.progresses.getLast().Location)
-	requireContent(c.t, models.NewContent(name, size), location)
+	requireContent(c.t, models.NewContent(fmt.Sprint(name, size), size), location)
 	require.Len(c.t, listVisibleFiles(c.t, c.expert.directory), 1)
 	require.Contains(c.t, c.field.progresses.getLast().Failure, "either complete or absent")
 }

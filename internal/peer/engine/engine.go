@@ -108,7 +108,7 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 	}
 	random := rand.New(rand.NewPCG(config.Instance.Id, config.Instance.StartCount))
 	engine := &Engine{
-		config: config, output: output, now: now, state: persistentState{PeerState: state},
+		config: config, output: output, now: now, state: newPersistentState(state),
 		channel: channel.New(output, random, config.NodeURLs, &wire.Hello{
 			ProtocolVersion: wire.ProtocolVersion, Token: config.Token,
 			Instance: config.Instance, SessionKnown: state.SessionKnown,
@@ -138,7 +138,7 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 	engine.channel.KeepSilentSocket = config.Tuning.DisableSocketReplacement
 	engine.applyIntents()
 	for _, outgoing := range state.OutgoingFiles {
-		if err := engine.plane.SendFile(wire.TransferID(outgoing.Id), outgoing.File); err != nil {
+		if err := engine.startOutgoing(outgoing); err != nil {
 			return nil, fmt.Errorf("%w: transfer %d: %w", ErrInvalidState, outgoing.Id, err)
 		}
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
@@ -15,6 +16,25 @@ type persistentState struct {
 	*wire.PeerState
 	// changed is true while the driver has not been given the newest value.
 	changed bool
+	// interrupted holds, by source, the newest outgoing transfer that an earlier instance left unfinished.
+	interrupted map[string]*wire.OutgoingFile
+}
+
+func newPersistentState(state *wire.PeerState) persistentState {
+	interrupted := map[string]*wire.OutgoingFile{}
+	for _, outgoing := range state.OutgoingFiles {
+		interrupted[outgoing.Source] = outgoing
+	}
+	return persistentState{PeerState: state, interrupted: interrupted}
+}
+
+// findReplaced returns the interrupted transfer that cannot complete because its source is now that of outgoing, or 0.
+func (s *persistentState) findReplaced(outgoing *wire.OutgoingFile) uint64 {
+	earlier := s.interrupted[outgoing.Source]
+	if earlier.GetWholeSource() && !bytes.Equal(earlier.File.Digest, outgoing.File.GetDigest()) {
+		return earlier.Id
+	}
+	return 0
 }
 
 func parseState(encoded []byte) (*wire.PeerState, error) {

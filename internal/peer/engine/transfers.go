@@ -13,11 +13,22 @@ func (e *Engine) SendFile(now time.Duration, outgoing *wire.OutgoingFile) error 
 		return ErrEnded
 	}
 	e.now = now
-	if err := e.plane.SendFile(wire.TransferID(outgoing.Id), outgoing.File); err != nil {
+	if outgoing.WholeSource {
+		outgoing.File.Replaces = e.state.findReplaced(outgoing)
+	}
+	if err := e.startOutgoing(outgoing); err != nil {
 		return err
 	}
 	e.state.addOutgoingFile(outgoing)
 	return nil
+}
+
+func (e *Engine) startOutgoing(outgoing *wire.OutgoingFile) error {
+	err := e.plane.SendFile(wire.TransferID(outgoing.Id), outgoing.File)
+	if err == nil && outgoing.WholeSource {
+		e.plane.RequireUnchangedSource(wire.TransferID(outgoing.Id))
+	}
+	return err
 }
 
 // FindOutgoingFile returns an unfinished outgoing transfer, or nil.

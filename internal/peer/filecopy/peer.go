@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,8 +27,6 @@ type peer struct {
 	display   *display
 	status    client.Status
 	transfers map[client.TransferID]client.Progress
-	// offerOrder lists the keys of transfers, oldest offer first.
-	offerOrder []client.TransferID
 	// wasActive holds the transfers that the registry has reported as active.
 	wasActive map[client.TransferID]bool
 	// registered is true once the registry has answered.
@@ -67,13 +66,10 @@ func callLocked[Event any](p *peer, handle func(Event)) func(Event) {
 	}
 }
 
-// transferProgressedLocked leaves outgoing results to Send, which first checks that the source is unchanged.
+// transferProgressedLocked leaves outgoing results to Send, which repeats a transfer that failed in an earlier run.
 func (p *peer) transferProgressedLocked(progress client.Progress) {
 	if !progress.Outgoing && progress.State.IsTerminal() && !p.transfers[progress.ID].State.IsTerminal() {
 		p.display.printResult(progress)
-	}
-	if _, isKnown := p.transfers[progress.ID]; !isKnown {
-		p.offerOrder = append(p.offerOrder, progress.ID)
 	}
 	p.transfers[progress.ID] = progress
 	if progress.State == client.TransferActive {
@@ -157,14 +153,10 @@ func (p *peer) hasEndedNormallyLocked() bool {
 	return p.hasStopped() && (p.status.Reason == client.ReasonUserLeft || p.status.Reason == client.ReasonOperatorEnded)
 }
 
-// listTransfers returns the transfers in the order of their offers.
-func (p *peer) listTransfers() (transfers []client.Progress) {
+func (p *peer) listTransfers() []client.Progress {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, id := range p.offerOrder {
-		transfers = append(transfers, p.transfers[id])
-	}
-	return transfers
+	return slices.Collect(maps.Values(p.transfers))
 }
 
 // runPeer connects, calls run and prints the totals.

@@ -22,22 +22,20 @@ func Receive(ctx context.Context, config Config) error {
 	})
 }
 
-// listMissingFiles returns the incoming transfers whose content has not arrived under their path. It omits a
-// cancelled one if a later offer of its path has completed: Send replaces an outdated version that way.
-// transfers is in the order of the offers.
+// listMissingFiles returns the incoming transfers whose content has not arrived under their path.
+// Of the versions of one source, only the last counts.
 func listMissingFiles(transfers []client.Progress) (missing []client.Progress) {
 	type content struct{ path, digest string }
-	hasArrived, lastCompletedIndex := map[content]bool{}, map[string]int{}
-	for index, transfer := range transfers {
-		if path := transfer.File.GetPath(); !transfer.Outgoing && isCompleted(transfer) {
-			hasArrived[content{path, string(transfer.File.Digest)}] = true
-			lastCompletedIndex[path] = index
+	hasArrived, isReplaced := map[content]bool{}, map[client.TransferID]bool{}
+	for _, transfer := range transfers {
+		isReplaced[transfer.File.Replaces] = true
+		if !transfer.Outgoing && isCompleted(transfer) {
+			hasArrived[content{transfer.File.GetPath(), string(transfer.File.Digest)}] = true
 		}
 	}
-	for index, transfer := range transfers {
-		path := transfer.File.GetPath()
-		isReplaced := transfer.State == client.TransferCancelled && lastCompletedIndex[path] > index
-		if !transfer.Outgoing && !isReplaced && !hasArrived[content{path, string(transfer.File.Digest)}] {
+	for _, transfer := range transfers {
+		if !transfer.Outgoing && !isReplaced[transfer.ID] &&
+			!hasArrived[content{transfer.File.GetPath(), string(transfer.File.Digest)}] {
 			missing = append(missing, transfer)
 		}
 	}

@@ -89,32 +89,11 @@ func (b *batch) offerFiles(ctx context.Context, sources []sourceFile) error {
 		}
 		b.unfinished = append(b.unfinished, started)
 	}
-	for path := range occurrences {
-		if err := b.cancelOutdated(earlierByPath[path]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// cancelOutdated cancels transfers whose source has changed. They could only fail, after sending every byte.
-func (b *batch) cancelOutdated(earlier []client.Progress) error {
-	for _, transfer := range earlier {
-		resumed := slices.ContainsFunc(b.unfinished, func(file *upload) bool { return file.id == transfer.ID })
-		if isUnfinished(transfer) && !resumed {
-			if err := b.CancelTransfer(transfer.ID); err != nil {
-				return err
-			}
-		}
-	}
 	return nil
 }
 
 // resumeOrOffer adopts the transfer in earlier that has the file's content, or starts one.
 func (b *batch) resumeOrOffer(file *upload, earlier []client.Progress) error {
-	if err := file.recordModificationTime(); err != nil {
-		return err
-	}
 	if len(earlier) > 0 {
 		digest, err := computeDigest(file.path)
 		if err != nil {
@@ -154,10 +133,6 @@ func (b *batch) collectResults(ctx context.Context) (results []client.Progress, 
 			if file.attempt++; b.offerFile(file) == nil {
 				continue
 			}
-		}
-		if isCompleted(result) && file.differsFrom(result.File) {
-			result.State = client.TransferFailed
-			result.Failure = "the file changed during the transfer, so the receiver has an earlier version"
 		}
 		callLocked(b.peer, b.display.printResult)(result)
 		results = append(results, result)

@@ -1,7 +1,6 @@
 package filecopy
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/wire"
@@ -19,8 +17,6 @@ import (
 type sourceFile struct {
 	// directory is the relative path at the receiver.
 	path, directory string
-	// modifiedAt is the modification time before the file was read for its digest.
-	modifiedAt time.Time
 }
 
 // listSources checks that every file can be read before any is sent.
@@ -84,24 +80,6 @@ func validateSource(path string) error {
 // getSentPath returns the file's directory and name, before they are made safe.
 func (f *sourceFile) getSentPath() string {
 	return wire.TruncateText(strings.TrimPrefix(f.directory+"/"+filepath.Base(f.path), "/"), wire.MaxOriginalNameSize)
-}
-
-func (f *sourceFile) recordModificationTime() error {
-	info, err := os.Stat(f.path)
-	if err == nil {
-		f.modifiedAt = info.ModTime()
-	}
-	return err
-}
-
-// differsFrom reports whether the file now has other content than was sent. A removed file has none.
-func (f *sourceFile) differsFrom(sent *client.FileInfo) bool {
-	info, err := os.Stat(f.path)
-	if err != nil || uint64(info.Size()) == sent.Size && info.ModTime().Equal(f.modifiedAt) {
-		return false
-	}
-	digest, err := computeDigest(f.path)
-	return err != nil || !bytes.Equal(digest, sent.Digest)
 }
 
 func computeDigest(path string) ([]byte, error) {

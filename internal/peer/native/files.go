@@ -1,12 +1,14 @@
 package native
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
@@ -19,7 +21,7 @@ type Source struct {
 	Size int64
 	// Locator is stored and passed to Config.OpenSource.
 	Locator string
-	// Whole fails the transfer if the source grows beyond Size.
+	// Whole fails the transfer if the source changes before its completion is reported.
 	Whole bool
 	// IdempotencyKey, if not empty, replaces the random transfer ID with a derived one.
 	IdempotencyKey string
@@ -35,13 +37,11 @@ func (s *Session) SendSource(source Source) (wire.TransferID, error) {
 		return 0, err
 	}
 	info.ChunkSize = cmp.Or(source.ChunkSize, info.ChunkSize)
-	if info.Digest, err = s.computeDigest(source); err != nil {
+	outgoing := &wire.OutgoingFile{File: info, Source: source.Locator, WholeSource: source.Whole}
+	if err := s.inspectSource(outgoing); err != nil {
 		return 0, fmt.Errorf("client: read %q: %w", source.Locator, err)
 	}
-	outgoing := &wire.OutgoingFile{
-		Id: s.selectTransferID(source.IdempotencyKey, info), File: info,
-		Source: source.Locator, WholeSource: source.Whole,
-	}
+	outgoing.Id = s.selectTransferID(source.IdempotencyKey, info)
 	id := wire.TransferID(outgoing.Id)
 	s.handleEvent(func(now time.Duration) {
 		if s.engine.FindOutgoingFile(id) == nil {
@@ -63,17 +63,32 @@ func (s *Session) selectTransferID(idempotencyKey string, info *wire.FileInfo) u
 	return binary.BigEndian.Uint64(digest[:]) | 1
 }
 
-func (s *Session) computeDigest(source Source) ([]byte, error) {
-	reader, err := s.config.OpenSource(source.Locator)
+// inspectSource sets the modification time and the digest of outgoing.
+func (s *Session) inspectSource(outgoing *wire.OutgoingFile) error {
+	source, err := s.config.OpenSource(outgoing.Source)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer func() { _ = closeSource(reader) }()
+	defer func() { _ = closeSource(source) }()
+	outgoing.ModifiedAtNs = getModificationTime(source)
+	outgoing.File.Digest, err = computeDigest(source, int64(outgoing.File.Size))
+	return err
+}
+
+func computeDigest(source io.ReaderAt, size int64) ([]byte, error) {
 	hash := sha256.New()
-	if _, err := io.CopyN(hash, io.NewSectionReader(reader, 0, source.Size), source.Size); err != nil {
-		return nil, err
+	_, err := io.CopyN(hash, io.NewSectionReader(source, 0, size), size)
+	return hash.Sum(nil), err
+}
+
+// getModificationTime returns Unix nanoseconds, or 0 if source is not a file.
+func getModificationTime(source io.ReaderAt) int64 {
+	if file, isFile := source.(fs.File); isFile {
+		if info, err := file.Stat(); err == nil {
+			return info.ModTime().UnixNano()
+		}
 	}
-	return hash.Sum(nil), nil
+	return 0
 }
 
 // wholeSource fails each read once the source has grown, because its first size bytes are then not the whole file.
@@ -82,9 +97,38 @@ type wholeSource struct {
 	size   int64
 }
 
-func (w wholeSource) ReadAt(buffer []byte, offset int64) (int, error) {
+// newWholeSource takes ownership of source. It fails if source is no longer the offered file.
+func newWholeSource(source io.ReaderAt, offered *wire.OutgoingFile) (io.ReaderAt, error) {
+	whole := wholeSource{source, int64(offered.File.Size)}
+	err := whole.checkGrowth()
+	if err == nil && getModificationTime(source) != offered.ModifiedAtNs {
+		err = whole.checkDigest(offered.File.Digest)
+	}
+	if err != nil {
+		_ = whole.Close()
+		return nil, err
+	}
+	return whole, nil
+}
+
+func (w wholeSource) checkGrowth() error {
 	if length, _ := w.source.ReadAt(make([]byte, 1), w.size); length > 0 {
-		return 0, fmt.Errorf("%w: it has more than %d bytes", transfer.ErrSourceChanged, w.size)
+		return fmt.Errorf("%w: it has more than %d bytes", transfer.ErrSourceChanged, w.size)
+	}
+	return nil
+}
+
+func (w wholeSource) checkDigest(expected []byte) error {
+	digest, err := computeDigest(w.source, w.size)
+	if errors.Is(err, io.EOF) || err == nil && !bytes.Equal(digest, expected) {
+		return transfer.ErrSourceChanged
+	}
+	return err
+}
+
+func (w wholeSource) ReadAt(buffer []byte, offset int64) (int, error) {
+	if err := w.checkGrowth(); err != nil {
+		return 0, err
 	}
 	return w.source.ReadAt(buffer, offset)
 }

@@ -63,7 +63,7 @@ func (o *storageOutput) openSource(id wire.TransferID) (io.ReaderAt, error) {
 	if err != nil || !outgoing.WholeSource {
 		return source, err
 	}
-	return wholeSource{source, int64(outgoing.File.Size)}, nil
+	return newWholeSource(source, outgoing)
 }
 
 func (o *storageOutput) StartOperation(operation transfer.Operation) {

@@ -26,6 +26,9 @@ func (p *Plane) SendFile(id wire.TransferID, file *wire.FileInfo) error {
 	return p.transfers.SendFile(id, file)
 }
 
+// RequireUnchangedSource calls [transfer.Manager.RequireUnchangedSource].
+func (p *Plane) RequireUnchangedSource(id wire.TransferID) { p.transfers.RequireUnchangedSource(id) }
+
 // TransferChanged passes a registry record, which must not be modified afterwards.
 func (p *Plane) TransferChanged(record *wire.Transfer) {
 	p.transfers.RecordChanged(record)

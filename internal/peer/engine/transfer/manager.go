@@ -81,6 +81,13 @@ func (m *Manager) SendFile(id wire.TransferID, file *wire.FileInfo) error {
 	return nil
 }
 
+// RequireUnchangedSource follows SendFile. A CheckSource then precedes the report of the transfer's completion.
+func (m *Manager) RequireUnchangedSource(id wire.TransferID) {
+	if transfer := m.Sender.byID[id]; transfer != nil {
+		transfer.checksSource = true
+	}
+}
+
 // RecordChanged takes a registry record. An unknown transfer starts, in either direction.
 func (m *Manager) RecordChanged(record *wire.Transfer) {
 	id := wire.TransferID(record.GetId())
@@ -98,12 +105,14 @@ func (m *Manager) RecordChanged(record *wire.Transfer) {
 	}
 	if record.Sender == m.role {
 		m.Sender.removeSaved(id, wire.Ranges(record.Saved).Subtract(transfer.record.GetSaved()))
+		transfer.isResolving = transfer.checksSource && record.State == wire.TransferState_TRANSFER_COMPLETED
+	} else {
+		transfer.isResolving = record.UnconfirmedSince != 0
 	}
 	transfer.record, m.batcher.recordChanged = record, true
 	if record.Sender != m.role && record.StoreId != "" && record.StoreId != m.storeID {
 		transfer.setFailure("the receiver restarted with another store, which lacks the saved chunks")
 	}
-	transfer.isResolving = record.Sender != m.role && record.UnconfirmedSince != 0
 	m.reportProgress(id)
 }
 
@@ -151,13 +160,15 @@ func (m *Manager) OperationCompleted(now time.Duration, result Result) error {
 		m.replaced = true
 		return store.ErrReplaced
 	}
-	m.findState(result.Transfer).operationEnded(now, result.Err)
+	common := m.findState(result.Transfer)
+	wasResolving := common.isResolving
+	common.operationEnded(now, result.Err)
 	if transfer := m.Sender.byID[result.Transfer]; transfer != nil {
 		m.Sender.operationCompleted(transfer, result)
 	} else {
 		m.Receiver.operationCompleted(m.Receiver.byID[result.Transfer], result)
 	}
-	if m.findState(result.Transfer).isResolving {
+	if wasResolving {
 		m.reportProgress(result.Transfer)
 	}
 	m.markChanged()
@@ -220,7 +231,9 @@ func (m *Manager) applyIntent(transfer *state) {
 // reportProgress follows the creation of a transfer, each change of its record, and each step of its resolution.
 func (m *Manager) reportProgress(id wire.TransferID) {
 	if transfer := m.Sender.byID[id]; transfer != nil {
-		m.progress = append(m.progress, transfer.buildProgress())
+		if !transfer.isResolving {
+			m.progress = append(m.progress, transfer.buildProgress())
+		}
 	} else if transfer := m.Receiver.byID[id]; !transfer.isResolving || !transfer.mayPublish() {
 		transfer.isResolving = false
 		m.progress = append(m.progress, transfer.buildProgress())
@@ -238,7 +251,7 @@ func (m *Manager) releaseFinished() {
 		return isFinished
 	}
 	m.Sender.transfers = slices.DeleteFunc(m.Sender.transfers, func(transfer *outgoing) bool {
-		return release(transfer.id, transfer.isTerminal() && !transfer.operationPending)
+		return release(transfer.id, transfer.isTerminal() && !transfer.operationPending && !transfer.isResolving)
 	})
 	m.Receiver.transfers = slices.DeleteFunc(m.Receiver.transfers, func(transfer *incoming) bool {
 		return release(transfer.id, transfer.stage == stageRemoved)

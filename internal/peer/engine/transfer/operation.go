@@ -35,6 +35,8 @@ const (
 	PublishFile
 	// RemoveFile closes the file and deletes what is stored, except a published file.
 	RemoveFile
+	// CheckSource opens the source anew, which fails with ErrSourceChanged if it has changed, and releases it.
+	CheckSource
 )
 
 // Chunk is one unit of hashing and saving.

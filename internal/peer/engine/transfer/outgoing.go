@@ -18,6 +18,8 @@ const (
 	inventoryCurrent
 )
 
+const outdatedFailure = "the file changed during the transfer, so the receiver has an earlier version"
+
 // outgoing is a transfer at its sender.
 type outgoing struct {
 	state
@@ -32,6 +34,8 @@ type outgoing struct {
 	// partialMasks holds the segments that the receiver has of unread chunks.
 	partialMasks map[uint32]segmentMask
 	sourceOpen   bool
+	// isOutdated is true if the source had changed when the transfer completed.
+	isOutdated bool
 }
 
 // outgoingChunk is a chunk in the send buffer. A segment in neither mask is in flight.
@@ -98,6 +102,19 @@ func (o *outgoing) claimChunks(buffer []*outgoingChunk, chunks []Chunk) []*outgo
 	return buffer
 }
 
+// planRelease checks the source of a completed transfer, and closes one that has been read.
+func (o *outgoing) planRelease(schedule *schedule) {
+	switch {
+	case o.operationPending:
+	case o.isResolving:
+		o.sourceOpen = false
+		schedule.startOperation(&o.state, CheckSource, nil)
+	case len(o.unread) == 0 && o.sourceOpen:
+		o.sourceOpen = false
+		schedule.startOperation(&o.state, CloseSource, nil)
+	}
+}
+
 // buildChange returns what the registry lacks, or nil. A transfer that is
 // cancelled before its offer is still offered, so that the registry ends it.
 func (o *outgoing) buildChange() *wire.TransferChange {
@@ -113,6 +130,9 @@ func (o *outgoing) buildChange() *wire.TransferChange {
 func (o *outgoing) buildProgress() Progress {
 	progress := o.state.buildProgress()
 	progress.Outgoing = true
+	if o.isOutdated {
+		progress.State, progress.Failure = wire.TransferState_TRANSFER_FAILED, outdatedFailure
+	}
 	return progress
 }
 

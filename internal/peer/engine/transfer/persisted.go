@@ -17,11 +17,11 @@ func ListUnfinished(state *wire.PeerState) []uint64 {
 	return ids[max(0, len(ids)-2*wire.MaxUnfinishedTransferCount):]
 }
 
-// IsSuperseded reports whether record is the registry's assumption about a transfer
-// whose actual outcome an instance of this store has reported.
+// IsSuperseded reports whether an instance of this store has reported an outcome that may differ from that of record.
 func IsSuperseded(record *wire.Transfer, state *wire.PeerState) bool {
-	return record.UnconfirmedSince != 0 && record.UnconfirmedSince <= state.SessionVersion &&
-		!slices.Contains(ListUnfinished(state), record.Id)
+	mayDiffer := record.UnconfirmedSince != 0 && record.UnconfirmedSince <= state.SessionVersion ||
+		slices.Contains(state.OutdatedTransfers, record.Id)
+	return mayDiffer && !slices.Contains(ListUnfinished(state), record.Id)
 }
 
 // UpdatePeerState keeps the unfinished transfers of state current, and reports whether it changed.
@@ -33,6 +33,11 @@ func UpdatePeerState(state *wire.PeerState, progress Progress) (changed bool) {
 			return other == id
 		})
 		state.OutgoingFiles = slices.DeleteFunc(state.OutgoingFiles, hasID)
+		if progress.Failure == outdatedFailure {
+			// The registry keeps no more finished transfers than this.
+			excessCount := max(0, len(state.OutdatedTransfers)+1-2*wire.MaxUnfinishedTransferCount)
+			state.OutdatedTransfers = append(state.OutdatedTransfers[excessCount:], id)
+		}
 	} else if !slices.Contains(state.OtherTransfers, id) && !slices.ContainsFunc(state.OutgoingFiles, hasID) {
 		state.OtherTransfers = append(state.OtherTransfers, id)
 	}

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"cmp"
+	"errors"
 	"math/bits"
 	"slices"
 	"sort"
@@ -165,7 +166,9 @@ func (s *Sender) epochChanged() {
 
 func (s *Sender) operationCompleted(transfer *outgoing, result Result) {
 	s.readingSize -= sumChunkSizes(transfer.file, result.Chunks)
-	if result.Err == nil {
+	if result.Kind == CheckSource {
+		transfer.isResolving, transfer.isOutdated = false, errors.Is(result.Err, ErrSourceChanged)
+	} else if result.Err == nil {
 		s.buffer, s.nextPosition = transfer.claimChunks(s.buffer, result.Chunks), 0
 	}
 }
@@ -178,10 +181,7 @@ func (s *Sender) planWork(schedule *schedule, rate wire.Bitrate) {
 	var awaitsInventory, awaitsCompletion bool
 	activeCount := 0
 	for _, transfer := range s.transfers {
-		if len(transfer.unread) == 0 && transfer.sourceOpen && !transfer.operationPending {
-			transfer.sourceOpen = false
-			schedule.startOperation(&transfer.state, CloseSource, nil)
-		}
+		transfer.planRelease(schedule)
 		if transfer.record == nil || transfer.failure != "" && !transfer.isTerminal() {
 			waitReason = wire.Reason_REGISTRY_UNAVAILABLE
 		}

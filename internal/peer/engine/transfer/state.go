@@ -21,6 +21,8 @@ type state struct {
 	failure string
 	// isResolving is true while the record is terminal, but the outcome to report depends on disk operations.
 	isResolving bool
+	// checksSource is set by Manager.RequireUnchangedSource.
+	checksSource bool
 
 	// operationPending is true from the start of a disk operation to its result.
 	operationPending bool

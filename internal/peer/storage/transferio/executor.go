@@ -16,7 +16,7 @@ import (
 
 // SourceOpener opens the source of an outgoing transfer. The executor closes a
 // source that is an io.Closer, and may open it again. An error that wraps
-// fs.ErrNotExist fails the transfer; any other is retried.
+// fs.ErrNotExist or transfer.ErrSourceChanged fails the transfer; any other is retried.
 type SourceOpener func(id wire.TransferID) (io.ReaderAt, error)
 
 // Store is the part of a [store.Session] that holds incoming files.
@@ -46,6 +46,10 @@ func (e *Executor) Execute(operation transfer.Operation) transfer.Result {
 	case transfer.ReadSource:
 		result.Err = e.readSource(operation)
 	case transfer.CloseSource:
+		e.sources.closeHandle(operation.Transfer)
+	case transfer.CheckSource:
+		e.sources.closeHandle(operation.Transfer)
+		_, result.Err = e.getSource(operation.Transfer)
 		e.sources.closeHandle(operation.Transfer)
 	case transfer.OpenFile:
 		result.Durable, result.Err = e.openFile(operation)
