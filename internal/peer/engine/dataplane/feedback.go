@@ -95,7 +95,7 @@ func (p *Plane) buildFeedback(carrier *route.Route, scope route.ReportScope, has
 		addRecord(packet.KindStatus, p.buildStatus().AppendTo(state.body[:0]))
 	}
 	for _, arrivals := range state.reporters {
-		addRecord(packet.KindReport, arrivals.AppendReport(state.body[:0], p.now))
+		addRecord(packet.KindReport, p.routes.AppendReport(state.body[:0], p.now, carrier, arrivals))
 	}
 	state.records = content.feedback
 	return content

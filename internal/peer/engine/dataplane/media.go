@@ -26,9 +26,8 @@ const (
 	parityLossGain = 5
 	minParityRatio = 0.05
 	maxParityRatio = 0.6
-	// urgentParityRatio protects the fragments that end a freeze, on any route with more than negligibleLossRatio.
-	urgentParityRatio   = 0.25
-	negligibleLossRatio = 1e-4
+	// urgentParityRatio protects the fragments that end a freeze, on any route that may lose them.
+	urgentParityRatio = 0.25
 	// lowRatePeriod is how long the rate must stay below the minimum bitrate to be reported.
 	lowRatePeriod = time.Second
 	// maxAudioSize exceeds an Opus packet of 60 ms at the highest bitrate.
@@ -96,14 +95,13 @@ func (p *Plane) isBelowMinBitrate() bool {
 
 // getProtection returns the parity that a fragment earns on carrier.
 func getProtection(carrier *route.Route) (protection video.Protection) {
-	lossRatio := carrier.GetLossRatio()
-	if lossRatio <= negligibleLossRatio && carrier.IsStream() {
+	if !carrier.MayLosePackets() && carrier.IsStream() {
 		return protection
 	}
 	if carrier.Estimator.GetRoundTrip() >= parityRoundTrip {
-		protection.Delta = min(max(parityLossGain*lossRatio, minParityRatio), maxParityRatio)
+		protection.Delta = min(max(parityLossGain*carrier.GetLossRatio(), minParityRatio), maxParityRatio)
 	}
-	if lossRatio > negligibleLossRatio || protection.Delta > 0 {
+	if carrier.MayLosePackets() || protection.Delta > 0 {
 		protection.Urgent = max(2*protection.Delta, urgentParityRatio)
 	}
 	return protection

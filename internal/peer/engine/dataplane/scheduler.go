@@ -72,7 +72,10 @@ func (p *Plane) sendVideo() {
 			record = p.writer.startRecord(payload.Kind)
 			record, elidedSize, payload.ID = sender.AppendFragment(record, getProtection(carrier))
 		}
-		p.sendRecord(carrier, selectMode(sender.HasRecord()), record, elidedSize, payload)
+		p.sendRecord(carrier, selectMode(sender.HasRecord() && !sender.HasResentFrame()), record, elidedSize, payload)
+		if sender.HasResentFrame() {
+			carrier.FrameResent()
+		}
 	}
 }
 

@@ -37,7 +37,7 @@ func TestReportRateIsBoundedUnlessPacketsAreMissing(t *testing.T) {
 			header := packet.Header{Mode: packet.ReportNow, Route: 1, Sequence: index * sequenceStep}
 			table.GetArrivals(carrier, header).AddPacket(now, header, false)
 			for _, arrivals := range table.AppendReporters(nil, now, carrier, route.DueReports) {
-				arrivals.AppendReport(nil, now)
+				table.AppendReport(nil, now, carrier, arrivals)
 				reportCount++
 			}
 		}

@@ -116,13 +116,10 @@ func (a *Arrivals) addNumber(number uint64) {
 	a.lowestNumbers[0] = min(a.lowestNumbers[0], number)
 }
 
-// AppendReport appends the encoded report to buffer.
-func (a *Arrivals) AppendReport(buffer []byte, now time.Duration) []byte {
+func (a *Arrivals) appendReport(buffer []byte, now time.Duration) []byte {
 	// The range before the oldest recent packet stays, because it bounds the loss between them.
 	oldest := max(a.findPosition(slices.Min(a.lowestNumbers[:]))-2, 0)
 	a.report.Ranges = slices.Delete(a.report.Ranges, 0, oldest)
 	a.report.SentAt = max(now, a.arrivedAt)
-	buffer = a.report.AppendTo(buffer)
-	a.dueAt, a.reportedAt, a.hasGap = clock.Never, now, false
-	return buffer
+	return a.report.AppendTo(buffer)
 }

@@ -67,6 +67,8 @@ type sendHistory struct {
 	lostEnd       uint64
 	lossRunCount  int
 	reorderWindow time.Duration
+	// arrivalRunCount packets have arrived since the last loss.
+	arrivalRunCount int
 	// arrivedSentAt is the departure of the newest packet that has arrived.
 	arrivedSentAt time.Duration
 	summary       bandwidth.Report
@@ -203,6 +205,9 @@ func (h *sendHistory) detectLosses(report *packet.Report, mtu *mtuSearch) {
 				h.summary.LostCount++
 				h.lostEnd = number + 1
 			}
+		}
+		if h.arrivalRunCount++; !sent.isResolved {
+			h.arrivalRunCount = 0
 		}
 		h.recallPayload(sent)
 		h.packets.DropOldest()

@@ -102,6 +102,8 @@ func (r *Route) startBursts(now time.Duration) {
 			r.pacer.buckets[class].LimitSize(wire.MaxDatagramSize + bandwidth.GetSendSize(overdueTimeout, rate))
 		case class == Video:
 			size = max(size, minVideoBurstSize-r.pacer.videoLead.GetSize())
+			// A burst that has arrived does not delay its repair.
+			r.pacer.buckets[class].LimitSize(float64(r.history.inFlightSize))
 		case class == Files && r.pacer.isFileWaiting:
 			slack = timerSlack
 		}
@@ -123,6 +125,11 @@ func (r *Route) GetSendTime(class Class) time.Duration {
 		return clock.Never
 	}
 	return r.pacer.buckets[class].GetEmptyTime(r.GetPacingRate(class))
+}
+
+// FrameResent ends a large burst, so that the first frames of other sessions on the uplink precede the next one.
+func (r *Route) FrameResent() {
+	r.pacer.burstLimits[Video] = min(r.pacer.burstLimits[Video], minVideoBurstSize/4)
 }
 
 // SetFileWaiting states whether segments wait for the route's next burst.

@@ -80,10 +80,14 @@ func (t *Table) getProbeTime(route *Route) time.Duration {
 		route.delay >= overdueTimeout && !route.IsOverdue() {
 		interval = uplinkProbeInterval
 	}
+	if t.best != nil && route.GetCost() < t.best.GetCost() && route.getRankedLossRatio() > maxInheritedLoss/2 {
+		// Only probes can show that the cheaper route has stopped losing packets.
+		interval = probeInterval
+	}
 	if t.best != nil && t.best.IsOverdue() {
 		interval = min(max(t.best.lateness/outageBackoffDivisor, probeInterval), uplinkProbeInterval)
 	}
-	probeAt := route.sentAt + interval
+	probeAt := min(route.sentAt, route.answeredAt) + interval
 	if dueAt := route.getReportDueTime(); dueAt != clock.Never {
 		interval = min(max((route.probedAt-dueAt)/probeBackoffDivisor, probeInterval), interval)
 		probeAt = max(dueAt+overdueTimeout, route.probedAt+interval)
@@ -128,6 +132,9 @@ func (t *Table) GetDeadline(now time.Duration) time.Duration {
 		if t.best != nil && t.best.IsOverdue() && t.best.lateness < outageTimeout && !route.IsOverdue() {
 			deadline = min(deadline, now+switchCost)
 		}
+		if dueAt := route.getReportDueTime(); !route.isIdle && dueAt != clock.Never && dueAt+overdueTimeout > now {
+			deadline = min(deadline, dueAt+overdueTimeout)
+		}
 	}
 	for _, arrivals := range t.arrivals {
 		deadline = min(deadline, arrivals.dueAt)
@@ -149,7 +156,6 @@ const (
 )
 
 // AppendReporters appends the arrivals that a packet on carrier reports to reporters.
-// A report returns on the route that it describes, unless that one has stopped answering.
 func (t *Table) AppendReporters(
 	reporters []*Arrivals,
 	now time.Duration,
@@ -160,16 +166,29 @@ func (t *Table) AppendReporters(
 		if scope == DueReports && now < arrivals.dueAt || len(arrivals.report.Ranges) == 0 {
 			continue
 		}
-		returnRoute := arrivals.route
-		if returnRoute.IsOverdue() && t.best != nil && !t.best.IsOverdue() {
-			returnRoute = t.best
-		}
-		if returnRoute == carrier && arrivals.dueAt != clock.Never ||
+		if t.getReturnRoute(arrivals) == carrier && arrivals.dueAt != clock.Never ||
 			scope == AllReports && (arrivals.route == carrier || now < arrivals.activeUntil) {
 			reporters = append(reporters, arrivals)
 		}
 	}
 	return reporters
+}
+
+// getReturnRoute returns the route that arrivals describes, unless that one has stopped answering.
+func (t *Table) getReturnRoute(arrivals *Arrivals) *Route {
+	if arrivals.route.IsOverdue() && t.best != nil && !t.best.IsOverdue() {
+		return t.best
+	}
+	return arrivals.route
+}
+
+// AppendReport appends the encoded report of arrivals for a packet on carrier to buffer.
+// A copy on another route, which may have failed, does not replace the report that is due.
+func (t *Table) AppendReport(buffer []byte, now time.Duration, carrier *Route, arrivals *Arrivals) []byte {
+	if carrier == t.getReturnRoute(arrivals) {
+		arrivals.dueAt, arrivals.reportedAt, arrivals.hasGap = clock.Never, now, false
+	}
+	return arrivals.appendReport(buffer, now)
 }
 
 // AcceptProbe reports whether the probe that arrivals has just recorded gets an answer of its own. While

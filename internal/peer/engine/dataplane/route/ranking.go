@@ -26,6 +26,8 @@ const (
 	referencePacketCount = 4
 	// maxLossRatio ranks a route behind every one that works, but before a long silence.
 	maxLossRatio = 0.6
+	// A run of arrivals refutes a loss ratio that predicts refutingLossCount losses in it.
+	refutingLossCount = 5
 	// An overdue report is expected to take latenessGain times as long as it has exceeded its timeout.
 	latenessGain = 5
 	// lateRoundTrip is the round trip above which a picture cannot be proved fresh.
@@ -138,16 +140,11 @@ func (t *Table) predictArrival(route *Route) time.Duration {
 	if leader := route.uplink.leader; leader != nil && leader != route && !route.hasBypassed(leader) {
 		waitTime = max(waitTime, leader.getWaitTime())
 	}
-	// Without a packet on the costlier route, which would bring the missing report, only reports may have been lost.
-	if t.best != nil && route.GetCost() > t.best.GetCost() && t.best.IsOverdue() &&
-		route.heardAt <= t.best.getReportDueTime() {
-		waitTime = max(waitTime, t.best.delay)
-	}
-	if route.progressAt < route.recalledAt && route.IsOverdue() {
-		waitTime += SilenceTimeout
+	if t.awaitsProof(route) {
+		waitTime = max(waitTime, t.best.getWaitTime())
 	}
 	roundTrip := route.Estimator.GetRoundTrip()
-	lossRatio := min(route.GetLossRatio(), maxLossRatio)
+	lossRatio := route.getRankedLossRatio()
 	if route.mtu.isBlocked {
 		lossRatio = maxLossRatio
 	}
@@ -157,8 +154,24 @@ func (t *Table) predictArrival(route *Route) time.Duration {
 	return roundTrip/2 + 2*max(roundTrip-lateRoundTrip, 0) + waitTime + time.Duration(repairTime)
 }
 
+// getRankedLossRatio returns the loss ratio, unless the newest run of arrivals is too long for that ratio.
+func (r *Route) getRankedLossRatio() float64 {
+	return min(r.GetLossRatio(), maxLossRatio, refutingLossCount/float64(r.history.arrivalRunCount+1))
+}
+
 func (r *Route) getWaitTime() time.Duration {
-	return r.delay + bandwidth.GetSendDuration(referenceFrameSize, r.Estimator.GetRate())
+	waitTime := r.delay + bandwidth.GetSendDuration(referenceFrameSize, r.Estimator.GetRate())
+	if r.progressAt < r.recalledAt && r.IsOverdue() {
+		waitTime += SilenceTimeout
+	}
+	return waitTime
+}
+
+// awaitsProof reports whether route must answer before it replaces an overdue best route. The answer shows that it has
+// not failed too, and brings the missing report. A route whose answer would take too long is trusted without it.
+func (t *Table) awaitsProof(route *Route) bool {
+	return t.best != nil && t.best.IsOverdue() && route.heardAt <= t.best.getReportDueTime() &&
+		route.Estimator.GetRoundTrip() < revivalTimeout
 }
 
 // hasBypassed reports whether r is free of what delays another route of its uplink. Either a

@@ -14,14 +14,17 @@ import (
 
 const (
 	// overdueTimeout is how late a report may be. It allows for jitter and for one lost report at 15 frames a second.
-	overdueTimeout = 145 * time.Millisecond
+	overdueTimeout = jitterTime + lostReportTime
+	jitterTime     = 75 * time.Millisecond
+	lostReportTime = 70 * time.Millisecond
 	// SilenceTimeout is the time without a due report after which a route carries only probes.
 	// Until then, only the direction of the reports may have failed.
 	SilenceTimeout = 1500 * time.Millisecond
 	// idleTimeout is the time without payload after which a route's estimate is outdated.
 	idleTimeout = 4 * time.Second
 	// maxInheritedLoss is the loss ratio above which the other routes of an uplink are worth a try.
-	maxInheritedLoss = 0.25
+	maxInheritedLoss    = 0.25
+	negligibleLossRatio = 1e-4
 	// restartShare is the part of an outdated estimate that is kept, because the sessions of a site resume together.
 	restartShare = 0.4
 )
@@ -53,6 +56,8 @@ type Route struct {
 	// progressAt is answeredAt less the time for which the other peer had held the arrival.
 	// peerProbedAt is the arrival of the other peer's newest probe with Header.IsSearching.
 	progressAt, peerProbedAt time.Duration
+	// arrivedAt is the newest reported arrival, on the other peer's clock.
+	arrivedAt time.Duration
 	// recalledAt is when a better route last took over the payload in flight.
 	recalledAt time.Duration
 	// activeSince is the departure of the first payload after the route was last idle.
@@ -62,9 +67,10 @@ type Route struct {
 	// The route counts as a carrier of audio or video until mediaUntil, and of messages until messagesUntil.
 	mediaUntil, messagesUntil time.Duration
 	filesUntil                time.Duration
-	isIdle                    bool
-	minRoundTrip              time.Duration
-	sentBytes, receivedBytes  uint64
+	// isStalled is true if the newest report proves that the packets in flight are late, and not only their reports.
+	isIdle, isStalled        bool
+	minRoundTrip             time.Duration
+	sentBytes, receivedBytes uint64
 
 	// Table.Rank sets these fields. lateness is the time since a report became due, delay the
 	// predicted wait of a packet, and score the predicted arrival time of a frame plus the route's cost.
@@ -88,6 +94,14 @@ func (r *Route) GetPayloadShare() float64 {
 // GetLossRatio returns the recent share of lost packets. A route that has carried few has that of its uplink.
 func (r *Route) GetLossRatio() float64 {
 	return r.Estimator.GetLossRatio(min(r.uplink.loss.GetRatio(0), maxInheritedLoss))
+}
+
+// MayLosePackets reports whether the route has lost packets, or has not been in use for long enough to tell.
+func (r *Route) MayLosePackets() bool {
+	if r.IsStream() {
+		return r.Estimator.GetLossRatio(0) > negligibleLossRatio
+	}
+	return r.GetLossRatio() > negligibleLossRatio || r.isIdle || r.history.arrivedSentAt < r.activeSince+outageTimeout
 }
 
 // GetDelays returns the least round trip ever measured, and the present delay above it.
@@ -163,7 +177,11 @@ func (r *Route) getReportDueTime() time.Duration {
 		return clock.Never
 	}
 	roundTrip := r.Estimator.GetRoundTrip() + r.Estimator.GetStandingQueue()
-	return max(r.history.inFlightSince+roundTrip, r.progressAt) + r.Estimator.GetPacketTime()
+	dueAt := max(r.history.inFlightSince+roundTrip, r.progressAt) + r.Estimator.GetPacketTime()
+	if r.isStalled {
+		return dueAt - lostReportTime
+	}
+	return dueAt
 }
 
 func (r *Route) reportReceived(now time.Duration, report *packet.Report, isRoundTrip bool) error {
@@ -175,7 +193,11 @@ func (r *Route) reportReceived(now time.Duration, report *packet.Report, isRound
 		r.answeredAt = now
 	}
 	if count := len(summary.Samples); count > 0 {
-		r.progressAt = now - (report.SentAt - summary.Samples[count-1].ArrivedAt)
+		r.arrivedAt = summary.Samples[count-1].ArrivedAt
+		r.progressAt = now - (report.SentAt - r.arrivedAt)
+		if !isRoundTrip && !r.isIdle {
+			r.progressAt = min(r.progressAt, r.Estimator.GetPassedTime(r.arrivedAt)+r.Estimator.GetRoundTrip())
+		}
 	}
 	summary.IsRoundTrip, summary.PrecedesPayload = isRoundTrip, r.history.arrivedSentAt < r.activeSince
 	if now < r.messagesUntil {
@@ -185,6 +207,8 @@ func (r *Route) reportReceived(now time.Duration, report *packet.Report, isRound
 	}
 	summary.HasFiles = now < r.filesUntil
 	r.Estimator.ReportReceived(now, summary)
+	stallTime := min(r.Estimator.GetPassedTime(report.SentAt)-summary.InFlightSince, report.SentAt-r.arrivedAt)
+	r.isStalled = !r.isIdle && summary.InFlightSize > 0 && stallTime >= jitterTime+r.Estimator.GetPacketTime()
 	r.uplink.loss.AddCounts(now, summary.PacketCount, summary.LostCount)
 	if isRoundTrip && len(summary.Samples) > 0 {
 		r.minRoundTrip = min(r.minRoundTrip, r.Estimator.GetRoundTrip())
@@ -218,7 +242,7 @@ func (r *Route) revive(now time.Duration) {
 	r.history.recallPayloads(AllPayloads)
 	r.history.forgetFlight()
 	r.Estimator.Restart(restartShare)
-	r.pacer = pacer{}
+	r.pacer, r.isStalled = pacer{}, false
 	r.revivedAt, r.peerProbedAt = now, now
 }
 

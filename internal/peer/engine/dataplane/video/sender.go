@@ -27,11 +27,11 @@ const (
 )
 
 type fragment struct {
-	symbol     []byte
-	createdAt  time.Duration
-	elidedSize int32
-	state      fragmentState
-	keyframe   bool
+	symbol           []byte
+	createdAt        time.Duration
+	elidedSize       int32
+	state            fragmentState
+	keyframe, isLast bool
 }
 
 func (f *fragment) getSize() int { return len(f.symbol) + int(f.elidedSize) }
@@ -45,8 +45,10 @@ type Sender struct {
 	// parityEnd follows the fragment that was sent last, and ends the window of the next parity.
 	parityEnd    uint64
 	parityCredit float64
-	paritySeed   uint64
-	encoded      []byte
+	// isAtResentEnd is true if that fragment was resent, and is the last of its frame.
+	isAtResentEnd bool
+	paritySeed    uint64
+	encoded       []byte
 }
 
 // AddFrame queues frame in fragments of equal size, whose records have at most maxRecordSize bytes.
@@ -59,7 +61,7 @@ func (s *Sender) AddFrame(now time.Duration, frame wire.Frame, maxRecordSize int
 		dataPart, elidedPart := len(data)/(count-position), elidedSize/(count-position)
 		buffer = symbolHeader{uint64(position), uint64(count), frame.Keyframe}.appendTo(buffer[len(buffer):])
 		buffer = append(buffer, data[:dataPart]...)
-		s.fragments.PushEntry(fragment{buffer, now, int32(elidedPart), fragmentQueued, frame.Keyframe})
+		s.fragments.PushEntry(fragment{buffer, now, int32(elidedPart), fragmentQueued, frame.Keyframe, position == count-1})
 		s.queuedSize += len(buffer) + elidedPart
 		data, elidedSize = data[dataPart:], elidedSize-elidedPart
 	}
@@ -70,9 +72,12 @@ func (s *Sender) HasRecord() bool { return s.queuedSize > 0 || s.HasParity() }
 
 // HasParity reports whether the next record is parity, which follows the queued fragments so that it covers them.
 func (s *Sender) HasParity() bool {
-	isDue := s.parityCredit >= 1 && s.queuedSize == 0 || s.parityCredit >= maxParityCredit
+	isDue := s.parityCredit >= 1 && (s.queuedSize == 0 || s.isAtResentEnd) || s.parityCredit >= maxParityCredit
 	return isDue && s.parityEnd > s.fragments.GetStart()
 }
+
+// HasResentFrame reports whether the newest record ended a resent frame, with its parity.
+func (s *Sender) HasResentFrame() bool { return s.isAtResentEnd && !s.HasParity() }
 
 // findOldestQueued returns the index of the oldest queued fragment, which must exist.
 func (s *Sender) findOldestQueued() uint64 {
@@ -89,7 +94,7 @@ func (s *Sender) AppendFragment(buffer []byte, protection Protection) (extended 
 	index = s.findOldestQueued()
 	next := s.fragments.FindEntry(index)
 	s.setState(next, fragmentInFlight)
-	s.nextIndex, s.parityEnd = index+1, index+1
+	s.nextIndex, s.parityEnd, s.isAtResentEnd = index+1, index+1, next.isLast && index < s.sentEnd
 	if next.keyframe || index < s.sentEnd {
 		s.parityCredit += protection.Urgent
 	} else {
