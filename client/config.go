@@ -19,6 +19,9 @@ type Config struct {
 	// URLs are signaling nodes, such as "wss://signaling-1.example.com". One is
 	// enough; the session learns the others.
 	URLs []string
+	// FetchURLs optionally returns the current signaling nodes, in case all that the session knows
+	// were replaced while it was offline. It is called every 12 to 40 s while no node answers.
+	FetchURLs func(ctx context.Context) ([]string, error)
 	// Token returns a token for this peer. It is called again when a node refuses
 	// the token, every 2 s until a call succeeds, so slow calls overlap.
 	Token func(ctx context.Context) (string, error)
@@ -94,7 +97,7 @@ func StaticToken(token string) func(context.Context) (string, error) {
 
 func (c *Config) buildDriverConfig() native.Config {
 	config := native.Config{
-		URLs: c.URLs, Token: c.Token, OpenSource: c.OpenSource, Logger: c.Logger,
+		URLs: c.URLs, FetchURLs: c.FetchURLs, Token: c.Token, OpenSource: c.OpenSource, Logger: c.Logger,
 		TLS: c.TLS, Dialer: c.Dialer, Clock: c.Clock,
 		Video: engine.VideoConfig{
 			Disabled: c.Video.Disabled, Codec: wire.Codec(c.Video.Codec), FrameRate: c.Video.FrameRate,

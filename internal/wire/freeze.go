@@ -7,6 +7,8 @@ const (
 	MinFreezeDuration = time.Second
 	// MaxFreezeCount limits the freezes that a peer queues, that a request holds, and that a session keeps.
 	MaxFreezeCount = 64
+	// MaxFreezeAgeMs limits the time from the start of a freeze to its report. It is 49 days, the longest duration.
+	MaxFreezeAgeMs int64 = 1 << 32
 	// MaxUplinkNameSize limits the bytes of an uplink's name in a [FreezeRoute]. It holds an IPv6 address.
 	MaxUplinkNameSize = 40
 )

@@ -1141,6 +1141,8 @@ type Freeze struct {
 	Unfinished bool `protobuf:"varint,6,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
 	// The registry derived the freeze from its own records, because the expert could not report it.
 	Estimated bool `protobuf:"varint,7,opt,name=estimated,proto3" json:"estimated,omitempty"`
+	// Only in a request. It rises with each freeze of the expert's store.
+	Sequence uint64 `protobuf:"varint,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
 }
 
 func (x *Freeze) Reset() {
@@ -1196,6 +1198,13 @@ func (x *Freeze) GetEstimated() bool {
 		return x.Estimated
 	}
 	return false
+}
+
+func (x *Freeze) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 // The route that carried a session. Unknown parts are empty.
@@ -1459,6 +1468,7 @@ func (m *Freeze) CloneVT() *Freeze {
 	r.Cause = m.Cause
 	r.Unfinished = m.Unfinished
 	r.Estimated = m.Estimated
+	r.Sequence = m.Sequence
 	r.RouteBefore = protobuf_go_lite.CloneVTValue(m.RouteBefore)
 	r.RouteAfter = protobuf_go_lite.CloneVTValue(m.RouteAfter)
 	if len(m.unknownFields) > 0 {
@@ -1872,6 +1882,9 @@ func (this *Freeze) EqualVT(that *Freeze) bool {
 		return false
 	}
 	if this.Estimated != that.Estimated {
+		return false
+	}
+	if this.Sequence != that.Sequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2651,6 +2664,11 @@ func (m *Freeze) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Sequence != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Sequence))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Estimated {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Estimated)
 		i--
@@ -2958,6 +2976,7 @@ func (m *Freeze) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Unfinished)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Estimated)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Sequence)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4223,6 +4242,15 @@ func (m *Freeze) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Estimated = bool(v)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			m.Sequence, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -744,7 +744,7 @@ func (x *TransferChange) GetFailure() string {
 // From the expert. It changes nothing that peers see, and also applies after the session's end.
 type RecordFreezes struct {
 	unknownFields []byte
-	// At most MaxFreezeCount, oldest first. Those that do not start after the instance's last recorded one are skipped.
+	// At most MaxFreezeCount, oldest first. Those with a sequence that the store has reported are skipped.
 	Freezes []*Freeze `protobuf:"bytes,1,rep,name=freezes,proto3" json:"freezes,omitempty"`
 	// The peer's clock at the proposal, which the server derives from ClientMessage.sent_at_ms.
 	PeerClockMs int64 `protobuf:"varint,2,opt,name=peer_clock_ms,json=peerClockMs,proto3" json:"peerClockMs,omitempty"`

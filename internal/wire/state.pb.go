@@ -77,6 +77,12 @@ type PeerState struct {
 	SessionVersion uint64 `protobuf:"varint,8,opt,name=session_version,json=sessionVersion,proto3" json:"sessionVersion,omitempty"`
 	// The newest transfers that completed, but that this store reported as failed because their source had changed.
 	OutdatedTransfers []uint64 `protobuf:"fixed64,9,rep,packed,name=outdated_transfers,json=outdatedTransfers,proto3" json:"outdatedTransfers,omitempty"`
+	// From the newest welcome.
+	NodeUrls []string `protobuf:"bytes,10,rep,name=node_urls,json=nodeUrls,proto3" json:"nodeUrls,omitempty"`
+	// The freezes that the registry may lack, on the clock of the instance that stored them.
+	UnreportedFreezes []*Freeze `protobuf:"bytes,11,rep,name=unreported_freezes,json=unreportedFreezes,proto3" json:"unreportedFreezes,omitempty"`
+	// The Unix time at which that clock read 0.
+	ClockOriginMs int64 `protobuf:"varint,12,opt,name=clock_origin_ms,json=clockOriginMs,proto3" json:"clockOriginMs,omitempty"`
 }
 
 func (x *PeerState) Reset() {
@@ -146,6 +152,27 @@ func (x *PeerState) GetOutdatedTransfers() []uint64 {
 		return x.OutdatedTransfers
 	}
 	return nil
+}
+
+func (x *PeerState) GetNodeUrls() []string {
+	if x != nil {
+		return x.NodeUrls
+	}
+	return nil
+}
+
+func (x *PeerState) GetUnreportedFreezes() []*Freeze {
+	if x != nil {
+		return x.UnreportedFreezes
+	}
+	return nil
+}
+
+func (x *PeerState) GetClockOriginMs() int64 {
+	if x != nil {
+		return x.ClockOriginMs
+	}
+	return 0
 }
 
 // One user action: it sets or clears one setting.
@@ -246,11 +273,14 @@ func (m *PeerState) CloneVT() *PeerState {
 	r.SessionKnown = m.SessionKnown
 	r.Established = m.Established
 	r.SessionVersion = m.SessionVersion
+	r.ClockOriginMs = m.ClockOriginMs
 	r.CommittedIntent = protobuf_go_lite.CloneVTValue(m.CommittedIntent)
 	r.PendingActions = protobuf_go_lite.CloneVTSlice(m.PendingActions)
 	r.OutgoingFiles = protobuf_go_lite.CloneVTSlice(m.OutgoingFiles)
 	r.OtherTransfers = protobuf_go_lite.CloneSlice(m.OtherTransfers)
 	r.OutdatedTransfers = protobuf_go_lite.CloneSlice(m.OutdatedTransfers)
+	r.NodeUrls = protobuf_go_lite.CloneSlice(m.NodeUrls)
+	r.UnreportedFreezes = protobuf_go_lite.CloneVTSlice(m.UnreportedFreezes)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -330,6 +360,15 @@ func (this *PeerState) EqualVT(that *PeerState) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualSlice(this.OutdatedTransfers, that.OutdatedTransfers) {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.NodeUrls, that.NodeUrls) {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.UnreportedFreezes, that.UnreportedFreezes, func() *Freeze { return &Freeze{} }) {
+		return false
+	}
+	if this.ClockOriginMs != that.ClockOriginMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -426,6 +465,30 @@ func (m *PeerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.ClockOriginMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ClockOriginMs))
+		i--
+		dAtA[i] = 0x60
+	}
+	if len(m.UnreportedFreezes) > 0 {
+		for iNdEx := len(m.UnreportedFreezes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UnreportedFreezes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5a
+		}
+	}
+	if len(m.NodeUrls) > 0 {
+		for iNdEx := len(m.NodeUrls) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeString(dAtA, i, m.NodeUrls[iNdEx])
+			i--
+			dAtA[i] = 0x52
+		}
 	}
 	if len(m.OutdatedTransfers) > 0 {
 		for iNdEx := len(m.OutdatedTransfers) - 1; iNdEx >= 0; iNdEx-- {
@@ -633,6 +696,12 @@ func (m *PeerState) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.OtherTransfers)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.SessionVersion)
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.OutdatedTransfers)
+	n += protobuf_go_lite.SizeStringSlice(1, m.NodeUrls)
+	for _, e := range m.UnreportedFreezes {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ClockOriginMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -834,6 +903,38 @@ func (m *PeerState) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OutdatedTransfers", wireType)
+			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeUrls", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.NodeUrls = append(m.NodeUrls, v)
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedFreezes", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.UnreportedFreezes = append(m.UnreportedFreezes, &Freeze{})
+			if err := m.UnreportedFreezes[len(m.UnreportedFreezes)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockOriginMs", wireType)
+			}
+			m.ClockOriginMs = 0
+			m.ClockOriginMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
 			}
 		default:
 			iNdEx = preIndex

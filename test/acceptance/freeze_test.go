@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -100,4 +101,25 @@ func TestFreezeIsRecordedAcrossExpertRestart(t *testing.T) {
 	t.Logf("actual: %d ms from %d; estimate: %v", end.Sub(blockedAt).Milliseconds(), blockedAt.UnixMilli(), freeze)
 	require.True(t, freeze.Estimated && !freeze.Unfinished)
 	require.InDelta(t, end.Sub(blockedAt).Milliseconds(), freeze.DurationMs, 2500)
+}
+
+func TestFreezeThatNoNodeHasTakenSurvivesExpertCrash(t *testing.T) {
+	t.Parallel()
+	c := startCall(t, callOptions{})
+	c.expert.requestFilter.setRule(func(request *wire.Request) bool { return request.GetRecordFreezes() != nil })
+	middle := time.Now().Add(1500 * time.Millisecond)
+	c.startBlackout()
+	time.Sleep(2 * time.Second)
+	c.blockPaths(0)
+	c.waitForStatus(client.Healthy)
+	c.waitForFrames(45)
+	// This returns once the state, with the freeze of 3 s ago, is on the disk.
+	require.NoError(t, c.expert.SetMuted(true))
+	start, end := c.findFrameGap(middle)
+	c.expert.restart()
+
+	freeze := c.waitForFreezeAt(middle)
+	require.False(t, freeze.Estimated)
+	require.InDelta(t, start.UnixMilli(), freeze.StartedAtMs, 1000)
+	require.InDelta(t, end.Sub(start).Milliseconds(), freeze.DurationMs, 1000)
 }

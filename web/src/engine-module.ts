@@ -84,6 +84,7 @@ export interface Engine {
   setMeteredFilesAllowed(allowed: boolean): void;
 
   tokenFetched(token: string): void;
+  urlsFetched(urls: string[]): void;
   socketOpened(socketId: number): void;
   socketClosed(socketId: number, cause: string): void;
   messageReceived(socketId: number, message: Uint8Array): void;
@@ -108,6 +109,7 @@ export interface Engine {
 export interface PageApi {
   paths: PathSet & ProxyMarked;
   fetchToken(): void;
+  fetchUrls(): void;
   statusChanged(status: Status): void;
   settingsChanged(settings: Settings): void;
   attemptChanged(attempt: Attempt): void;

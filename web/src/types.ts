@@ -154,6 +154,8 @@ export interface Message {
 export interface ConnectOptions {
   /** Signaling nodes, such as "wss://signaling-1.example.com". One is enough; the session learns the others. */
   urls: string[];
+  /** Returns the current nodes, in case all known ones were replaced. Called every 12 to 40 s while none answers. */
+  getUrls?: () => string[] | Promise<string[]>;
   /** Returns this peer's token. It is called again when the token has expired. */
   getToken: () => string | Promise<string>;
   video?: VideoOptions;

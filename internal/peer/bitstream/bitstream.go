@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/bits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
 	"github.com/galewright/galewright/internal/wire"
@@ -19,6 +20,8 @@ const (
 	vp8DimensionMask = 0x3fff
 	annexBStartCode  = "\x00\x00\x01"
 	unitTypeMask     = 0x1f
+	sliceTypeB       = 1
+	sliceTypeOnlyB   = 6
 )
 
 // Resolution is the size of a picture in pixels.
@@ -35,6 +38,8 @@ func ValidateFrame(frame wire.Frame) error {
 		}
 	case !isAnnexB(payload):
 		return errors.New("an H.264 frame does not begin with an Annex B start code")
+	case hasBidirectionalSlice(payload):
+		return errors.New("an H.264 frame is a B-frame; disable B-frames in the encoder")
 	case frame.Keyframe:
 		for _, unitType := range []h264.NALUType{h264.NALUTypeSPS, h264.NALUTypePPS, h264.NALUTypeIDR} {
 			if findUnit(payload, unitType) == nil {
@@ -68,6 +73,17 @@ func isVP8Keyframe(payload []byte) bool {
 func isAnnexB(payload []byte) bool {
 	rest := bytes.TrimLeft(payload, "\x00")
 	return len(payload)-len(rest) >= 2 && len(rest) > 0 && rest[0] == 1
+}
+
+// hasBidirectionalSlice reads slice_type, which follows first_mb_in_slice (ITU-T H.264, section 7.3.3).
+func hasBidirectionalSlice(accessUnit []byte) bool {
+	unit, bitOffset := findUnit(accessUnit, h264.NALUTypeNonIDR), 8
+	if unit == nil {
+		return false
+	}
+	_, addressErr := bits.ReadGolombUnsigned(unit, &bitOffset)
+	sliceType, typeErr := bits.ReadGolombUnsigned(unit, &bitOffset)
+	return addressErr == nil && typeErr == nil && (sliceType == sliceTypeB || sliceType == sliceTypeOnlyB)
 }
 
 // findUnit returns the first NAL unit of unitType, or nil. The library's parser

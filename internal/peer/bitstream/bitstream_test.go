@@ -44,6 +44,20 @@ func TestValidateFrameNamesTheCause(t *testing.T) {
 	}
 }
 
+func TestOnlyBidirectionalSlicesAreRefused(t *testing.T) {
+	// The starts of a P-frame and of B-frames with and without references to them, from x264, and a truncated unit.
+	for unit, isRefused := range map[string]bool{
+		"\x41\x9a\x24": false, "\x41\x9e\x42": true, "\x01\x9e\x61": true, "\x41": false,
+	} {
+		frame := newKeyframe(wire.CodecH264, annexBStartCode+unit)
+		if frame.Keyframe = false; isRefused {
+			require.ErrorContains(t, ValidateFrame(frame), "disable B-frames")
+		} else {
+			require.NoError(t, ValidateFrame(frame))
+		}
+	}
+}
+
 func FuzzParseResolution(f *testing.F) {
 	f.Add(h264Keyframe)
 	f.Add(vp8Keyframe[:8])

@@ -32,6 +32,11 @@ type Config struct {
 	Tuning Tuning
 	// GetPossibleSleep returns clock.GetPossibleSleep of the driver's clock. It is nil if that clock never stops.
 	GetPossibleSleep func() time.Duration
+	// ClockOriginMs is the Unix time at which the driver's clock read 0. It only dates an earlier instance's freezes.
+	ClockOriginMs int64
+	// FetchNodeURLs, if set, is called repeatedly while no node answers. It follows
+	// the rules of Output, and is answered by Engine.NodeURLsFetched.
+	FetchNodeURLs func()
 }
 
 // VideoConfig describes the field peer's video. Zero values select the defaults.

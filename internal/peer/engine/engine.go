@@ -124,6 +124,10 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 		remoteVideo: video.NewRemote(config.Video.FrameRate),
 		recovery:    recovery.NewMachine(now, config.Role, state.Established),
 	}
+	engine.freezes = recovery.NewFreezeMeter(
+		now, config.Instance.StartCount, state.UnreportedFreezes, state.ClockOriginMs-config.ClockOriginMs)
+	state.ClockOriginMs = config.ClockOriginMs
+	engine.channel.FindNodes = engine.findNodes
 	engine.signals = paths.NewExchange(engine.paths)
 	engine.plane = dataplane.New(dataplane.Config{
 		Role: config.Role, StoreID: config.Instance.StoreId, BuildControl: engine.buildControl,

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/galewright/galewright/internal/peer/engine/recovery"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -28,4 +30,13 @@ func (e *Engine) submitFreezes() {
 	e.submit(slotFreezes, &wire.Request{Operation: &wire.Request_RecordFreezes{
 		RecordFreezes: &wire.RecordFreezes{Freezes: freezes},
 	}})
+}
+
+// storeFreezes keeps the freezes that no node has taken for the next instance.
+func (e *Engine) storeFreezes() {
+	selected := e.freezes.SelectStored(e.now, e.state.UnreportedFreezes, e.lifecycle != running)
+	if !slices.Equal(selected, e.state.UnreportedFreezes) {
+		e.state.UnreportedFreezes = selected
+		e.state.markChanged()
+	}
 }

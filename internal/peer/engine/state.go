@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/wire"
@@ -68,6 +69,14 @@ func (s *persistentState) updateApplied(update *wire.Update, knownVersion uint64
 	}
 }
 
+func (s *persistentState) setNodeURLs(nodeURLs []string) {
+	if len(nodeURLs) > 0 && !slices.Equal(nodeURLs, s.NodeUrls) {
+		// The first list is stored with the registration that follows it.
+		s.changed = s.changed || s.NodeUrls != nil
+		s.NodeUrls = nodeURLs
+	}
+}
+
 func (s *persistentState) addOutgoingFile(outgoing *wire.OutgoingFile) {
 	s.OutgoingFiles = append(s.OutgoingFiles, outgoing)
 	s.markChanged()
@@ -90,6 +99,7 @@ func (s *persistentState) transferProgressed(progress transfer.Progress) {
 
 // saveState gives the driver the state if it has changed.
 func (e *Engine) saveState() {
+	e.storeFreezes()
 	if !e.state.changed || e.endReason == wire.Reason_REPLACED {
 		return
 	}

@@ -27,6 +27,8 @@ type Config struct {
 	Token func(ctx context.Context) (string, error)
 	Store store.Store
 
+	FetchURLs func(ctx context.Context) ([]string, error)
+
 	Video      engine.VideoConfig
 	Decoder    Decoder
 	Events     Events

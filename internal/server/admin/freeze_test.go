@@ -21,6 +21,7 @@ import (
 func reportFreeze(expert *signalingtest.Peer, age, duration time.Duration) time.Time {
 	startedAt := time.Now().Add(-age)
 	expert.Call(registrytest.NewFreezes(&wire.Freeze{
+		Sequence:    1,
 		StartedAtMs: startedAt.UnixMilli(),
 		DurationMs:  uint32(duration.Milliseconds()),
 		Cause:       wire.Reason_VIDEO_STALLED,

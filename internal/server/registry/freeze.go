@@ -20,9 +20,10 @@ func validateFreezes(report *wire.RecordFreezes) error {
 		if size := freeze.SizeVT(); size > maxFreezeSize {
 			return fmt.Errorf("a freeze has %d encoded bytes, limit %d", size, maxFreezeSize)
 		}
-		if freeze.StartedAtMs <= 0 || freeze.StartedAtMs > max(report.PeerClockMs, 0)-int64(freeze.DurationMs) {
-			return fmt.Errorf("a freeze of %d ms starts at %d, expected it between 1 and sent_at_ms, which is %d",
-				freeze.DurationMs, freeze.StartedAtMs, report.PeerClockMs)
+		sentAtMs := max(report.PeerClockMs, 0)
+		if freeze.StartedAtMs < sentAtMs-wire.MaxFreezeAgeMs || freeze.StartedAtMs > sentAtMs-int64(freeze.DurationMs) {
+			return fmt.Errorf("a freeze of %d ms starts at %d, expected it in the %d ms before sent_at_ms, which is %d",
+				freeze.DurationMs, freeze.StartedAtMs, wire.MaxFreezeAgeMs, report.PeerClockMs)
 		}
 		if freeze.Estimated {
 			return errors.New("a peer's freeze must not be marked as estimated")
@@ -70,10 +71,10 @@ func (m *mutation) loadFreezeLog() *FreezeLog {
 func (m *mutation) recordReportedFreezes(report *wire.RecordFreezes) {
 	log, expert := m.loadFreezeLog(), m.session.Expert
 	for _, freeze := range report.Freezes {
-		if freeze.StartedAtMs <= expert.LastFreezeStartMs {
+		if freeze.Sequence <= expert.LastFreezeSequence {
 			continue
 		}
-		expert.LastFreezeStartMs = freeze.StartedAtMs
+		expert.LastFreezeSequence, freeze.Sequence = freeze.Sequence, 0
 		freeze.StartedAtMs += m.timeMs - report.PeerClockMs
 		// A report that arrives after the end may describe the outage that the end has estimated.
 		overlapsEstimate := log.Latest.GetEstimated() &&

@@ -33,6 +33,8 @@ func (m *mutation) registerInstance(command *RegisterInstance) Result {
 		participant.Replaced = replaced[max(0, len(replaced)-maxReplacedCount):]
 		if previous.Peer.Instance.StoreId != instance.StoreId {
 			m.abandonTransfersOfStore(role)
+		} else {
+			participant.LastFreezeSequence = previous.LastFreezeSequence
 		}
 	}
 	if role == wire.Role_FIELD {

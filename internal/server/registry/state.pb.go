@@ -430,8 +430,8 @@ type Participant struct {
 	MinOfferRequestId uint64 `protobuf:"varint,6,opt,name=min_offer_request_id,json=minOfferRequestId,proto3" json:"minOfferRequestId,omitempty"`
 	// The "sub" claim of the token with which the current instance registered.
 	Subject string `protobuf:"bytes,7,opt,name=subject,proto3" json:"subject,omitempty"`
-	// The start, on its own clock, of the last freeze that the current instance reported.
-	LastFreezeStartMs int64 `protobuf:"varint,8,opt,name=last_freeze_start_ms,json=lastFreezeStartMs,proto3" json:"lastFreezeStartMs,omitempty"`
+	// That of the last freeze that an instance of the current store reported.
+	LastFreezeSequence uint64 `protobuf:"varint,8,opt,name=last_freeze_sequence,json=lastFreezeSequence,proto3" json:"lastFreezeSequence,omitempty"`
 }
 
 func (x *Participant) Reset() {
@@ -489,9 +489,9 @@ func (x *Participant) GetSubject() string {
 	return ""
 }
 
-func (x *Participant) GetLastFreezeStartMs() int64 {
+func (x *Participant) GetLastFreezeSequence() uint64 {
 	if x != nil {
-		return x.LastFreezeStartMs
+		return x.LastFreezeSequence
 	}
 	return 0
 }
@@ -926,7 +926,7 @@ func (m *Participant) CloneVT() *Participant {
 	r.RegisteredVersion = m.RegisteredVersion
 	r.MinOfferRequestId = m.MinOfferRequestId
 	r.Subject = m.Subject
-	r.LastFreezeStartMs = m.LastFreezeStartMs
+	r.LastFreezeSequence = m.LastFreezeSequence
 	r.Peer = protobuf_go_lite.CloneVTValue(m.Peer)
 	r.Replaced = protobuf_go_lite.CloneVTSlice(m.Replaced)
 	if len(m.unknownFields) > 0 {
@@ -1257,7 +1257,7 @@ func (this *Participant) EqualVT(that *Participant) bool {
 	if this.Subject != that.Subject {
 		return false
 	}
-	if this.LastFreezeStartMs != that.LastFreezeStartMs {
+	if this.LastFreezeSequence != that.LastFreezeSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1903,8 +1903,8 @@ func (m *Participant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
-	if m.LastFreezeStartMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LastFreezeStartMs))
+	if m.LastFreezeSequence != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LastFreezeSequence))
 		i--
 		dAtA[i] = 0x40
 	}
@@ -2448,7 +2448,7 @@ func (m *Participant) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.RegisteredVersion)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MinOfferRequestId)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Subject)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.LastFreezeStartMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.LastFreezeSequence)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3245,10 +3245,10 @@ func (m *Participant) UnmarshalVT(dAtA []byte) error {
 			m.Subject = v
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastFreezeStartMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LastFreezeSequence", wireType)
 			}
-			m.LastFreezeStartMs = 0
-			m.LastFreezeStartMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			m.LastFreezeSequence = 0
+			m.LastFreezeSequence, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

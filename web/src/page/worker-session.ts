@@ -217,6 +217,14 @@ export class WorkerSession implements Session {
     }
   }
 
+  private async fetchUrls(): Promise<void> {
+    try {
+      await this.driver.urlsFetched((await this.options.getUrls?.()) ?? []);
+    } catch (error: unknown) {
+      console.warn("galewright: getUrls failed:", error);
+    }
+  }
+
   private buildPageApi(): PageApi {
     const { state, camera, audio, display } = this;
     return {
@@ -230,6 +238,7 @@ export class WorkerSession implements Session {
       attemptChanged: state.setAttempt.bind(state),
       transferProgressed: state.setTransfer.bind(state),
       fetchToken: (): void => void this.fetchToken(),
+      fetchUrls: (): void => void this.fetchUrls(),
       pictureChanged: (): void => void (this.pictureDecodedAt = performance.now()),
       engineStopped: (): void => this.releaseResources("the session has ended"),
     };

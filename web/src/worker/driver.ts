@@ -110,6 +110,10 @@ export class EngineDriver {
     this.enterEngine().tokenFetched(token);
   }
 
+  urlsFetched(urls: string[]): void {
+    this.enterEngine().urlsFetched(urls);
+  }
+
   descriptionChanged(pathId: number, payload: string, iceUfrag: string, icePassword: string): void {
     this.enterEngine().descriptionChanged(pathId, payload, iceUfrag, icePassword);
   }

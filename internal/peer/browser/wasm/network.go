@@ -17,6 +17,7 @@ var routeOverheads = map[transport.Protocol]int{transport.UDP: 56, transport.TCP
 func (p *peer) listSignalingMethods() methodTable {
 	getSocket := func(c call) channel.SocketID { return channel.SocketID(c.arguments[0].Int()) }
 	return methodTable{
+		"urlsFetched":  func(c call) { p.engine.NodeURLsFetched(importStrings(c.arguments[0])) },
 		"tokenFetched": func(c call) { p.engine.TokenFetched(c.arguments[0].String()) },
 		"socketOpened": func(c call) { p.engine.SocketOpened(c.now, getSocket(c), "") },
 		"socketClosed": func(c call) { p.engine.SocketClosed(c.now, getSocket(c), c.arguments[1].String()) },

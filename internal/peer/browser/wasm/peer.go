@@ -35,7 +35,7 @@ func newPeer(config, host, storage js.Value) (*peer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if p.engine, err = engine.New(getTime(), importConfig(config), p); err != nil {
+	if p.engine, err = engine.New(getTime(), p.importConfig(config), p); err != nil {
 		return nil, err
 	}
 	p.executor = transferio.NewExecutor(p.files, p.files.OpenSource)
@@ -47,7 +47,7 @@ func newPeer(config, host, storage js.Value) (*peer, error) {
 	return p, nil
 }
 
-func importConfig(config js.Value) engine.Config {
+func (p *peer) importConfig(config js.Value) engine.Config {
 	video := config.Get("video")
 	return engine.Config{
 		Role:             wire.Role(wire.Role_value[strings.ToUpper(config.Get("role").String())]),
@@ -56,6 +56,8 @@ func importConfig(config js.Value) engine.Config {
 		Token:            config.Get("token").String(),
 		State:            importBytes(config.Get("state")),
 		GetPossibleSleep: getPossibleSleep,
+		ClockOriginMs:    time.Now().Add(-getTime()).UnixMilli(),
+		FetchNodeURLs:    func() { p.callPage("fetchUrls") },
 		Instance: &wire.Instance{
 			Id: wire.GenerateID(), StoreId: config.Get("storeId").String(),
 			StartCount: uint64(config.Get("startCount").Int()),

@@ -33,6 +33,8 @@ type Channel struct {
 	KnownVersion uint64
 	// KeepSilentSocket waits conventionalPongTimeout for a pong, to measure what replacement gains.
 	KeepSilentSocket bool
+	// FindNodes, if set, is called once in each discoveryDialCount unanswered dials. It may call AddNodeURLs.
+	FindNodes func()
 
 	output Output
 	random *rand.Rand

@@ -12,6 +12,8 @@ const (
 	// slowDialInterval applies while media flows, and after fastDialCount dials, which is about a minute.
 	slowDialInterval = 2 * time.Second
 	fastDialCount    = 100
+	// discoveryDialCount dials take about 12 s, so a short outage makes no request to the application.
+	discoveryDialCount = 20
 	// refusedDialDelay is the gap after a dial that failed outright, while other nodes are untried.
 	refusedDialDelay = 50 * time.Millisecond
 	// dialTimeout is extended by dialRoundTripCount round trips of the last socket:
@@ -55,7 +57,9 @@ func (c *Channel) dialIfDue(now time.Duration) time.Duration {
 	} else {
 		c.startDial(now, nodeURL, d.count, dialTimeout+dialRoundTripCount*c.socket.roundTrip)
 	}
-	d.count++
+	if d.count++; d.count%discoveryDialCount == 0 && c.FindNodes != nil {
+		c.FindNodes()
+	}
 	interval := dialInterval
 	if d.count > fastDialCount || c.media.state.isFlowing() {
 		interval = slowDialInterval

@@ -61,3 +61,8 @@ func (c *Channel) SetFirstNode(nodeURL string) {
 		c.nodes.index = (index + len(c.nodes.urls) - 1) % len(c.nodes.urls)
 	}
 }
+
+// AddNodeURLs adds nodes to dial, until a welcome lists the current ones.
+func (c *Channel) AddNodeURLs(nodeURLs []string) {
+	c.nodes.addURLs(nodeURLs[:min(len(nodeURLs), maxLearnedNodeCount)])
+}

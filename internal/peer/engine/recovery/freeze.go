@@ -13,6 +13,13 @@ import (
 // heartbeat that names the field peer's new uplink can arrive that long after the first frame.
 const routeDelay = 500 * time.Millisecond
 
+// storageDelay is the age at which an unreported freeze is stored. A reachable
+// registry has it by then, which saves two fsyncs.
+const storageDelay = 2 * time.Second
+
+// sequenceBitCount leaves 44 bits for the start count, which in a browser is a Unix time in milliseconds.
+const sequenceBitCount = 20
+
 // Route is what carries a session. Unknown parts are empty.
 type Route struct {
 	PathKind                  wire.PathKind
@@ -45,6 +52,23 @@ type FreezeMeter struct {
 	ended *wire.Freeze
 	// unreported is ordered by time. Requests share it, so it is replaced and never modified.
 	unreported []*wire.Freeze
+	// lastSequence holds the instance's start count above its sequenceBitCount low bits.
+	lastSequence uint64
+}
+
+// NewFreezeMeter takes over the freezes that an earlier instance has stored. shiftMs converts
+// that instance's clock to this one's. If wall clocks have made it implausible, the last freeze ends now.
+func NewFreezeMeter(now time.Duration, startCount uint64, stored []*wire.Freeze, shiftMs int64) FreezeMeter {
+	if len(stored) > 0 {
+		maxShiftMs := now.Milliseconds() - stored[len(stored)-1].GetEndedAtMs()
+		if shiftMs > maxShiftMs || shiftMs < maxShiftMs-wire.MaxFreezeAgeMs/2 {
+			shiftMs = maxShiftMs
+		}
+	}
+	for _, freeze := range stored {
+		freeze.StartedAtMs += shiftMs
+	}
+	return FreezeMeter{unreported: stored, lastSequence: startCount << sequenceBitCount}
 }
 
 // FreshFrameDecoded records a frame, which ends a freeze if it follows the previous one by timeout or more.
@@ -94,7 +118,9 @@ func (m *FreezeMeter) Finish(now time.Duration) {
 
 func (m *FreezeMeter) endFreeze(now time.Duration) {
 	m.enqueueEnded()
+	m.lastSequence++
 	m.ended = &wire.Freeze{
+		Sequence:    m.lastSequence,
 		StartedAtMs: m.evidenceAt.Milliseconds(),
 		DurationMs:  uint32(min((now - m.evidenceAt).Milliseconds(), math.MaxUint32)),
 		Cause:       cmp.Or(m.cause, wire.Reason_VIDEO_STALLED),
@@ -126,6 +152,18 @@ func (m *FreezeMeter) GetUnreported(outstanding *wire.RecordFreezes) []*wire.Fre
 		return nil
 	}
 	return m.unreported
+}
+
+// SelectStored returns the freezes that the store must hold, given that it holds stored.
+func (m *FreezeMeter) SelectStored(now time.Duration, stored []*wire.Freeze, isStopping bool) []*wire.Freeze {
+	if isStopping {
+		m.enqueueEnded()
+	}
+	if isStopping || len(stored) > 0 ||
+		len(m.unreported) > 0 && m.unreported[0].GetEndedAtMs() <= (now-storageDelay).Milliseconds() {
+		return m.unreported
+	}
+	return nil
 }
 
 // ReportAnswered forgets the freezes of report, which may be nil, unless a later request could still apply.

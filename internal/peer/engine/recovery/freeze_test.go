@@ -86,6 +86,7 @@ func TestFreezeHasLongestCauseAndBothRoutes(t *testing.T) {
 	f.advanceTime(time.Second, true)
 	require.Equal(t, []*wire.Freeze{{
 		StartedAtMs: (start + time.Second).Milliseconds(), DurationMs: 5000, Cause: wire.Reason_CAPTURE_STALLED,
+		Sequence:    1,
 		RouteBefore: &wire.FreezeRoute{PathKind: wire.PathKind_DIRECT, FieldUplink: "wwan0", ExpertUplink: "eth0"},
 		RouteAfter:  &wire.FreezeRoute{PathKind: wire.PathKind_RELAY, FieldUplink: "sat0", ExpertUplink: "eth0"},
 	}}, f.GetUnreported(nil))
@@ -139,4 +140,26 @@ func TestQueueKeepsLongestFreezesUntilTheyAreApplied(t *testing.T) {
 	require.NotNil(t, f.GetUnreported(report))
 	f.ReportAnswered(report, wire.Result_APPLIED)
 	require.Equal(t, []uint32{2000}, f.listDurationsMs())
+}
+
+func TestNextInstanceReportsStoredFreezesOnItsOwnClock(t *testing.T) {
+	const now = 5 * time.Hour
+	// The last two are wall clocks that were set back by a day, and forward by years.
+	for ageMs, expectedAgeMs := range map[int64]int64{7_200_000: 7_200_000, -86_400_000: 0, 1 << 40: 0} {
+		f := newMeterFixture()
+		f.advanceTime(time.Second, true)
+		f.addGap(3 * time.Second)
+		require.Empty(t, f.SelectStored(f.now, nil, false))
+		stored := f.SelectStored(f.now+2*time.Second, nil, false)
+		require.Len(t, stored, 1)
+
+		f.FreezeMeter = recovery.NewFreezeMeter(now, 2, stored, now.Milliseconds()-ageMs-stored[0].GetEndedAtMs())
+		f.now = now
+		f.advanceTime(time.Second, true)
+		f.addGap(2 * time.Second)
+		require.Equal(t, []uint32{3000, 2000}, f.listDurationsMs())
+		freezes := f.GetUnreported(nil)
+		require.Equal(t, now.Milliseconds()-expectedAgeMs, freezes[0].GetEndedAtMs())
+		require.Less(t, freezes[0].Sequence, freezes[1].Sequence)
+	}
 }

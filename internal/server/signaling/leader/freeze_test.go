@@ -17,6 +17,7 @@ func (p *fakePeer) newFreeze(duration time.Duration) *wire.Freeze {
 	return &wire.Freeze{
 		StartedAtMs: p.getClockMs() - duration.Milliseconds(),
 		DurationMs:  uint32(duration.Milliseconds()),
+		Sequence:    uint64(p.getClockMs()),
 	}
 }
 
@@ -76,7 +77,8 @@ func TestInvalidFreezeReportsAreRefused(t *testing.T) {
 	require.Equal(t, wire.Result_INVALID, field.reportFreezes(field.newFreeze(time.Second)))
 	require.Equal(t, wire.Result_INVALID, expert.reportFreezes())
 	for _, freeze := range []*wire.Freeze{
-		{StartedAtMs: expert.getClockMs(), DurationMs: 60_000}, {StartedAtMs: -1}, {StartedAtMs: 1, Estimated: true},
+		{StartedAtMs: expert.getClockMs(), DurationMs: 60_000}, {StartedAtMs: -wire.MaxFreezeAgeMs},
+		{StartedAtMs: 1, Estimated: true},
 		{StartedAtMs: 1, RouteAfter: &wire.FreezeRoute{FieldUplink: strings.Repeat("x", 300)}},
 	} {
 		require.Equal(t, wire.Result_INVALID, expert.reportFreezes(freeze))
@@ -127,4 +129,13 @@ func TestSignalingOutageOfWorkingCallIsNoFreeze(t *testing.T) {
 	f.advanceTime(time.Minute)
 	field.leaveSession()
 	require.Empty(t, field.listFreezes())
+}
+
+func TestFreezeThatTheNextInstanceRepeatsIsCountedOnce(t *testing.T) {
+	f := newFixture(t, Policy{})
+	_, expert := f.joinSession()
+	freeze := expert.newFreeze(time.Second)
+	expert.reportFreezes(freeze)
+	require.Equal(t, wire.Result_APPLIED, expert.restart().reportFreezes(freeze))
+	require.Len(t, expert.listFreezes(), 1)
 }
