@@ -55,7 +55,8 @@ var (
 		"join-wait", 0,
 		"time from the last session's start until the run continues with the admitted ones; default: wait for all",
 	)
-	fileShare     = flag.Float64("file-share", 0.25, "share of the sessions that save a range every second")
+	fileShare     = flag.Float64("file-share", 0.25, "share of the sessions that send files, one after another")
+	fileSize      = flag.Uint64("file-size", 0, "`BYTES` of each file; default: drawn as in regional-flap.yaml")
 	affectedShare = flag.Float64("affected-share", 0.2, "share of the sessions in the flap and in the storm")
 	steadyTime    = flag.Duration("steady", 20*time.Second, "duration of the steady phase")
 	steadyAt      = flag.Int64(

@@ -20,11 +20,10 @@ const (
 	healthyRedialDelay = 4 * time.Second / 3
 	// dialTimeout equals the SDK's.
 	dialTimeout = 6 * time.Second
-	transferID  = 1
 )
 
 // peer speaks the signaling protocol at the SDK's steady rates, without paths or media.
-// The field peer drives attempts and offers the file, and the expert saves it.
+// The field peer drives attempts and offers files, and the expert saves them.
 type peer struct {
 	// ctx ends the dials.
 	ctx      context.Context
@@ -40,12 +39,13 @@ type peer struct {
 	offlineUntil time.Time
 	knownVersion uint64
 	grant        *wire.Grant
-	isOffered    bool
-	savedCount   uint32
+	files        fileSequence
 	reportCount  uint64
 	// request is the one unanswered request, or nil.
-	request      *wire.Request
-	requestedAt  time.Time
+	request     *wire.Request
+	requestedAt time.Time
+	// changeMetric names the latency of request if that changes a transfer.
+	changeMetric string
 	requestCount uint64
 	// goal is nil while the session is healthy.
 	goal *goal
@@ -129,6 +129,7 @@ func (p *peer) handleMessageLocked(message *wire.ServerMessage) {
 		if update.Grant != nil && update.Grant.Version >= p.grant.GetVersion() {
 			p.grant = update.Grant
 		}
+		p.files.recordTransfers(update.Transfers)
 	}
 	if reply := message.Reply; reply != nil && reply.RequestId == p.request.GetId() {
 		p.handleReplyLocked(reply)
@@ -140,10 +141,7 @@ func (p *peer) handleReplyLocked(reply *wire.Reply) {
 	case wire.Result_QUEUED:
 	case wire.Result_APPLIED, wire.Result_STALE:
 		if p.request.GetChangeTransfers() != nil && reply.Result == wire.Result_APPLIED {
-			if p.isOffered = true; p.isExpert {
-				p.savedCount++
-				p.driver.results.recordSample("save", p.requestedAt)
-			}
+			p.driver.results.recordSample(p.changeMetric, p.requestedAt)
 		}
 		p.request = nil
 	default:
@@ -155,15 +153,20 @@ func (p *peer) handleReplyLocked(reply *wire.Reply) {
 	}
 }
 
-// updateState calls change with the mutex held, and then takes the next step toward the goal.
+// updateState calls change with the mutex held, and then takes the next step toward the goal or of a file.
 func (p *peer) updateState(change func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	change()
-	if p.goal == nil || p.request != nil || p.grant == nil || p.socket == nil {
+	if p.request != nil || p.grant == nil || p.socket == nil {
 		return
 	}
 	switch grant := p.grant; {
+	case p.goal == nil:
+		if change, metric := p.files.takeChange(p.isExpert); change != nil {
+			p.changeMetric = metric
+			p.submitLocked(registrytest.NewChanges(change))
+		}
 	case grant.Epoch == 0:
 		p.submitLocked(registrytest.NewJoin())
 	case grant.Epoch >= p.goal.minEpoch && grant.Outcome == wire.Outcome_RECOVERED:
@@ -225,19 +228,7 @@ func (p *peer) sendReport() {
 	})
 }
 
-func (p *peer) advanceTransfer() {
-	p.updateState(func() {
-		switch {
-		case p.goal != nil || p.request != nil:
-		case p.isExpert:
-			p.submitLocked(registrytest.NewChanges(registrytest.NewSave(transferID, p.savedCount, p.savedCount+1)))
-		case !p.isOffered:
-			offer := registrytest.NewOffer(transferID)
-			offer.Offer.Size = wire.MaxFileSize
-			p.submitLocked(registrytest.NewChanges(offer))
-		}
-	})
-}
+func (p *peer) advanceTransfer() { p.updateState(func() { p.files.isDue = true }) }
 
 func (p *peer) submitLocked(request *wire.Request) {
 	p.requestCount++

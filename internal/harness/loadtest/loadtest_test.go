@@ -146,6 +146,9 @@ func TestEventsReachPeers(t *testing.T) {
 	t.Parallel()
 	result := runToEnd(t, newOptions(t, faultScenario))
 
+	for _, kind := range []string{"hello", "report", "signal", "attempt", "intent", "transfer"} {
+		requireSeries(t, result, seriesKey{"Message parts from peers (per second)", kind})
+	}
 	for index, kind := range []history.EventKind{
 		history.Stopped, history.Suspended, history.MediaFailed, history.FilesEdited, history.Started,
 	} {
