@@ -131,6 +131,7 @@ type Estimator struct {
 	delay   delayFilter
 	meter   capacityMeter
 	sharing sharingDetector
+	depth   depthMeter
 	loss    lossClassifier
 	foreign foreignQueueDetector
 	pause   pauseDetector
@@ -139,7 +140,9 @@ type Estimator struct {
 // NewEstimator returns the estimator of a new route. If its roundTrip is 0,
 // assumedRoundTrip applies until the first measurement, and otherwise a default.
 func NewEstimator(now, roundTrip, assumedRoundTrip time.Duration) *Estimator {
-	estimator := &Estimator{loss: lossClassifier{depthScale: 1, burstScale: 1}, assumedRoundTrip: assumedRoundTrip}
+	estimator := &Estimator{
+		depth: depthMeter{scale: 1}, loss: lossClassifier{burstScale: 1}, assumedRoundTrip: assumedRoundTrip,
+	}
 	if roundTrip > 0 {
 		estimator.delay.roundTrip.addValue(now, basePeriod, roundTrip)
 	}
@@ -211,9 +214,9 @@ func (e *Estimator) GetBurstScale() float64 { return min(e.getQueueScale(), e.lo
 
 func (e *Estimator) getQueueScale() float64 {
 	if e.traffic == Messages && !e.sharing.isShared() {
-		return min(e.loss.depthScale, messageScale)
+		return min(e.depth.scale, messageScale)
 	}
-	return e.loss.depthScale
+	return e.depth.scale
 }
 
 // messageScale keeps a message within about 60 ms of the route's own delay.
@@ -264,6 +267,7 @@ func (e *Estimator) isUnsharedFile() bool { return e.traffic == Files && !e.shar
 
 func (e *Estimator) respondToLoss(now, elapsed time.Duration, report *Report) {
 	queue := e.delay.getExcessQueue()
+	e.depth.addReport(now, elapsed, report, &e.delay)
 	switch e.loss.addReport(now, elapsed, report, queue) {
 	case lossExcessive:
 		gain := decreaseGain
@@ -272,8 +276,10 @@ func (e *Estimator) respondToLoss(now, elapsed time.Duration, report *Report) {
 			gain = 1
 		}
 		e.setLimit(min(e.limit, e.deliveryRate) * gain)
+		e.depth.multiplyScale(decreaseGain, e.delay.getJitter())
 		e.calmLoopCount = 0
 	case lossRandom:
+		e.depth.multiplyScale(1/(decreaseGain*decreaseGain), e.delay.getJitter())
 		e.calmLoopCount = math.Inf(1)
 	case lossExpected:
 	}
@@ -286,7 +292,7 @@ func (e *Estimator) getJitterAllowance() time.Duration {
 	if !e.isUnsharedFile() {
 		return jitter
 	}
-	return jitter + scaleDuration(min(2*jitter, standingPeriod), 1-e.loss.depthScale)
+	return jitter + scaleDuration(min(2*jitter, standingPeriod), 1-e.depth.scale)
 }
 
 // getLeastRate lets a slow flow keep half of its frames while faster ones drain the queue that they have built.
@@ -345,7 +351,9 @@ func (e *Estimator) respondToDelay(now, elapsed time.Duration) time.Duration {
 	}
 	e.isDraining = queue > threshold || e.isDraining && queue > threshold/2
 	isYielding := e.isDraining && e.sharing.isShared()
-	isFlat := e.foreign.observeQueue(now, elapsed, &e.delay, isYielding && !e.loss.isOverflowing())
+	// A full relay, or a site's videos in a short queue, may be slow to drain, and must not be mistaken for competitors.
+	mayBeForeign := queue >= minForeignQueue || e.traffic == Files && !e.isRelayed()
+	isFlat := e.foreign.observeQueue(now, elapsed, &e.delay, isYielding && mayBeForeign && !e.loss.isOverflowing())
 	switch {
 	case !e.isDraining:
 		e.raiseLimit(elapsed, queue < threshold/2)
@@ -355,7 +363,8 @@ func (e *Estimator) respondToDelay(now, elapsed time.Duration) time.Duration {
 		return threshold
 	case !isYielding:
 		return scaleDuration(threshold, drainTargetGain)
-	case isFlat && e.deliveryRate < e.undrainedRate*minDrainGain+minRate:
+	case isFlat && e.deliveryRate < e.undrainedRate*minDrainGain+minRate,
+		isFlat && e.traffic == Files && e.deliveryRate < e.undrainedRate*fileDrainGain:
 		e.foreign.acceptQueue(&e.delay)
 		e.setLimit(e.undrainedRate)
 		e.Restart(1)
@@ -380,12 +389,15 @@ func (e *Estimator) raiseLimit(elapsed time.Duration, isCalm bool) {
 	if e.isNearShare() || !isCalm && e.sharing.isShared() {
 		e.calmLoopCount = min(e.calmLoopCount, cautiousLoopCount)
 	}
-	headroom := min(max(divideDurations(overshootBudget, e.getLoopDelay()), minHeadroom), 1) * e.loss.depthScale
+	headroom := min(max(divideDurations(overshootBudget, e.getLoopDelay()), minHeadroom), 1) * e.depth.scale
 	growth := (baseGrowth + additiveGrowth/e.limit) * math.Exp2(max(e.calmLoopCount-cautiousLoopCount, 0))
 	if e.isNearShare() {
 		growth = sharedGrowth + additiveGrowth/e.limit
 	}
-	growth = min(growth, headroom*e.loss.depthScale, e.loss.burstScale)
+	if e.traffic == Files && e.foreign.thresholdGain > 1 && e.sharing.backlogged.isShareBelow(competingShare*sharedGain) {
+		growth = max(growth, competingGrowth)
+	}
+	growth = min(growth, headroom*e.depth.scale, e.loss.burstScale)
 	ceiling := max(e.deliveryRate*(1+headroom), min(e.capacity, 2*e.deliveryRate), e.capacity/2)
 	e.setLimit(max(e.limit, min(e.limit*(1+growth*loopCount), ceiling)))
 }
@@ -405,13 +417,23 @@ func (e *Estimator) getLoopDelay() time.Duration {
 	return e.GetRoundTrip() + max(reactionTime, e.delay.getReturnQueue())
 }
 
-// getThreshold returns the queue that starts a drain.
+// isRelayed reports whether a relay has granted the route's rate.
+func (e *Estimator) isRelayed() bool { return !math.IsInf(e.maxRate, 1) }
+
+// getThreshold returns the queue that starts a drain. A relay's queue is too short for the
+// usual one, so its flows above protectedRate yield before they have seen it overflow.
 func (e *Estimator) getThreshold() time.Duration {
 	threshold := minThreshold + GetSendDuration(packetSize, e.undrainedRate) +
 		scaleDuration(scaledThreshold, min(math.Sqrt(maxStartRate/e.undrainedRate), 2))
 	if e.isUnsharedFile() {
 		threshold += noiseGain * e.delay.noise
 	}
-	competing := min(scaleDuration(threshold, e.foreign.thresholdGain), maxCompetingThreshold)
-	return scaleDuration(max(threshold, competing), e.getQueueScale())
+	if e.isRelayed() && e.sharing.isShared() {
+		slowness := protectedRate / e.undrainedRate
+		threshold = scaleDuration(threshold, min(max(slowness*slowness, minDepthScale), 1))
+	}
+	if e.sharing.backlogged.isShareBelow(competingShare) {
+		threshold = e.foreign.raiseThreshold(threshold, e.traffic)
+	}
+	return scaleDuration(threshold, e.getQueueScale())
 }

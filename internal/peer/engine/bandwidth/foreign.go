@@ -4,10 +4,17 @@ import "time"
 
 const (
 	// A queue is foreign if it stays within flatRange for flatTime and one round trip, although the flow
-	// is draining it. minForeignQueue excludes the queue of a full relay, which all its flows must drain.
+	// is draining it. Below minForeignQueue, it must stay within a third of its length.
 	flatRange       = 30 * time.Millisecond
 	flatTime        = 500 * time.Millisecond
 	minForeignQueue = 50 * time.Millisecond
+	// A flow with only files stops a drain without effect at fileDrainGain of its rate, and any other at minDrainGain.
+	fileDrainGain = 0.7
+	// A flow competes while it has less than competingShare of the link. With only files, it
+	// then grows by competingGrowth in each loop delay, and doubles fileThreshold instead of its own threshold.
+	competingShare  = 0.4
+	competingGrowth = 0.15
+	fileThreshold   = 70 * time.Millisecond
 	// Each foreign queue doubles the threshold, within these bounds. That fades in competitionTime.
 	maxThresholdGain      = 12
 	maxCompetingThreshold = 250 * time.Millisecond
@@ -27,10 +34,23 @@ func (d *foreignQueueDetector) observeQueue(now, elapsed time.Duration, delay *d
 	queue := delay.getExcessQueue()
 	d.thresholdGain /= 1 + divideDurations(elapsed, competitionTime)
 	d.minQueue, d.maxQueue = min(d.minQueue, queue), max(d.maxQueue, queue)
-	if !isDraining || queue < minForeignQueue || d.maxQueue-d.minQueue > flatRange+delay.getJitter() {
+	maxRange := flatRange + delay.getJitter()
+	if d.minQueue < minForeignQueue {
+		maxRange = d.minQueue / 3
+	}
+	if !isDraining || d.maxQueue-d.minQueue > maxRange {
 		d.observedAt, d.minQueue, d.maxQueue = now, queue, queue
 	}
 	return now-d.observedAt > flatTime+delay.roundTrip.getValue()
+}
+
+// raiseThreshold returns the threshold that competes with the recent foreign queues.
+func (d *foreignQueueDetector) raiseThreshold(threshold time.Duration, traffic Traffic) time.Duration {
+	competing := threshold
+	if traffic == Files {
+		competing = fileThreshold
+	}
+	return max(threshold, min(scaleDuration(competing, d.thresholdGain), maxCompetingThreshold))
 }
 
 // acceptQueue counts the present queue as part of the route.

@@ -1,9 +1,6 @@
 package bandwidth
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const (
 	// lossMemoryCount is the number of packets, and lossMemoryTime the time, over which a LossCounter forgets.
@@ -18,15 +15,7 @@ const (
 	excessLossCount    = 12
 	randomLossGain     = 1.5
 	toleratedLossRatio = 0.02
-	// Above visibleQueue, each packet that is lost beyond the loss without a queue lowers
-	// the depth scale by overflowStep, down to minDepthScale.
-	visibleQueue  = 10 * time.Millisecond
-	overflowStep  = 0.1
-	minDepthScale = 0.15
-	minBurstScale = 0.07
-	// The scale recovers in depthRecoveryTime, or at once if packets pass a queue of deepQueue.
-	depthRecoveryTime = time.Minute
-	deepQueue         = 150 * time.Millisecond
+	minBurstScale      = 0.07
 )
 
 // LossCounter averages the share of lost packets. The zero value has counted none.
@@ -59,9 +48,8 @@ const (
 // is the loss that remains without a queue and at a lower rate.
 type lossClassifier struct {
 	all, unqueued LossCounter
-	// depthScale is below 1 if the route's queue overflows before it reaches the usual threshold.
 	// burstScale is below 1 after excessive loss, because colliding bursts lose packets at any rate.
-	depthScale, burstScale, randomRatio float64
+	burstScale, randomRatio float64
 	// packetCount and lostCount run from the last time that loss was as expected, or from loweredAt during a test.
 	packetCount, lostCount float64
 	// testedRatio is the excessive loss that started the test in progress, or 0.
@@ -73,24 +61,14 @@ type lossClassifier struct {
 func (c *lossClassifier) addReport(now, elapsed time.Duration, report *Report, queue time.Duration) lossVerdict {
 	c.all.AddCounts(now, report.PacketCount, report.LostCount)
 	c.burstScale = min(c.burstScale+divideDurations(elapsed, depthRecoveryTime), 1)
-	c.depthScale += divideDurations(elapsed, depthRecoveryTime)
-	switch {
-	case queue < visibleQueue:
+	if queue < visibleQueue {
 		c.unqueued.AddCounts(now, report.PacketCount, report.LostCount)
-	case queue < deepQueue:
-		// A full relay spreads its drops over so many flows that none has excessive loss.
-		expectedCount := float64(report.PacketCount) * (randomLossGain*c.unqueued.GetRatio(0) + toleratedLossRatio/4)
-		c.depthScale *= math.Exp(overflowStep * (expectedCount - float64(report.LostCount)))
-	default:
-		c.depthScale = 1
 	}
 	c.randomRatio = min(c.randomRatio, 2*c.unqueued.GetRatio(0))
-	verdict := lossExpected
-	if len(report.Samples) > 0 && report.Samples[0].SentAt >= c.loweredAt {
-		verdict = c.testLoss(now, report)
+	if len(report.Samples) == 0 || report.Samples[0].SentAt < c.loweredAt {
+		return lossExpected
 	}
-	c.depthScale = min(max(c.depthScale, minDepthScale), 1)
-	return verdict
+	return c.testLoss(now, report)
 }
 
 // testLoss finds excessive loss, and then measures how much of it remains at a lower rate.
@@ -106,12 +84,10 @@ func (c *lossClassifier) testLoss(now time.Duration, report *Report) (verdict lo
 		congestionRatio := max(1-(1-c.testedRatio)/decreaseGain, 0)
 		if ratio-congestionRatio > max(c.testedRatio/5, toleratedLossRatio) && !c.isOverflowing() {
 			c.randomRatio, verdict = max(c.randomRatio, ratio-congestionRatio), lossRandom
-			c.depthScale /= decreaseGain * decreaseGain
 		}
 		c.testedRatio = 0
 	case excessCount > excessLossCount:
 		c.testedRatio, c.loweredAt, verdict = ratio, now, lossExcessive
-		c.depthScale *= decreaseGain
 		c.burstScale = max(c.burstScale/2, minBurstScale)
 	case excessCount > 0:
 		return lossExpected

@@ -191,9 +191,11 @@ func measureFairness(link properties) measurement {
 	}
 }
 
-// startRenoFlow models a bulk TCP Reno sender on a link without random loss. It returns the count of delivered bytes.
-func (s *simulation) startRenoFlow(shared *uplink) *int {
+// startRenoFlow models a bulk TCP Reno sender on a link without random loss, which ends after duration.
+// It returns the count of delivered bytes.
+func (s *simulation) startRenoFlow(shared *uplink, duration time.Duration) *int {
 	const packetSize = 1500
+	endsAt := s.Now() + duration
 	var deliveredSize, sentCount, resolvedCount, recoveryEnd, checkedSize int
 	window := 10.0
 	var fillWindow func()
@@ -207,7 +209,7 @@ func (s *simulation) startRenoFlow(shared *uplink) *int {
 		fillWindow()
 	}
 	fillWindow = func() {
-		for ; sentCount-resolvedCount < int(window); sentCount++ {
+		for ; sentCount-resolvedCount < int(window) && s.Now() < endsAt; sentCount++ {
 			number := sentCount
 			shared.up.SendPacket(
 				packetSize,
@@ -227,8 +229,8 @@ func (s *simulation) startRenoFlow(shared *uplink) *int {
 }
 
 // measureCompetition returns the shares of an upload and a Reno flow. Even seeds start the upload first.
-func measureCompetition(queueDelay time.Duration) measurement {
-	const rate, duration = 10 * mbps, time.Minute
+func measureCompetition(rate wire.Bitrate, queueDelay time.Duration) measurement {
+	const duration = time.Minute
 	return func(s *simulation) metrics {
 		shared := s.newUplink(
 			properties{Rate: rate, QueueBytes: int(float64(rate) / 8 * queueDelay.Seconds()), Delay: 30 * ms},
@@ -236,7 +238,7 @@ func measureCompetition(queueDelay time.Duration) measurement {
 		var renoSize *int
 		var upload *session
 		s.Schedule(time.Duration(s.seed%2)*5*time.Second, func() { upload = s.startUpload(shared) })
-		s.Schedule(time.Duration(1-s.seed%2)*5*time.Second, func() { renoSize = s.startRenoFlow(shared) })
+		s.Schedule(time.Duration(1-s.seed%2)*5*time.Second, func() { renoSize = s.startRenoFlow(shared, time.Hour) })
 		s.RunFor(10 * time.Second)
 		before := *renoSize
 		goodput := upload.measureGoodput(duration, rate)
@@ -244,12 +246,29 @@ func measureCompetition(queueDelay time.Duration) measurement {
 	}
 }
 
+// measureAfterCompetition returns the queue of three uploads and three calls, from 30 s after a Reno flow has ended.
+func measureAfterCompetition(s *simulation) metrics {
+	shared := s.newUplink(properties{Rate: 6 * mbps, QueueBytes: 375_000, Delay: 30 * ms})
+	for range 3 {
+		s.startUpload(shared)
+		s.newSession(shared).startCamera()
+		s.RunFor(s.DrawDuration(2 * time.Second))
+	}
+	s.startRenoFlow(shared, 30*time.Second)
+	s.RunFor(time.Minute)
+	getQueue := s.sampleQueue(shared)
+	s.RunFor(30 * time.Second)
+	return metrics{"queue-p5-ms": getQueue(5), "queue-p95-ms": getQueue(95)}
+}
+
 func BenchmarkSharing(b *testing.B) {
 	cases := map[string]measurement{"cellular": measureFairness(cellularLink), "geo": measureFairness(geoLink)}
 	cases["queue-40ms"] = measureFairness(resizeCellularLink(10*mbps, 50_000))
 	for _, queueDelay := range []time.Duration{30 * ms, 100 * ms, 500 * ms} {
-		cases[fmt.Sprint("reno-", queueDelay)] = measureCompetition(queueDelay)
+		cases[fmt.Sprint("reno-", queueDelay)] = measureCompetition(10*mbps, queueDelay)
+		cases[fmt.Sprint("reno-3Mbps-", 2*queueDelay)] = measureCompetition(3*mbps, 2*queueDelay)
 	}
+	cases["after-reno"] = measureAfterCompetition
 	runCases(b, cases)
 }
 

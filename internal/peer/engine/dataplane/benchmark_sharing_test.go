@@ -43,6 +43,23 @@ func measureSiteFiles(link properties, sessionCount, fileCount int) measurement 
 	}
 }
 
+// measureCallsBesideUpload measures callCount calls that share link with a session without video.
+func measureCallsBesideUpload(link properties, callCount int) measurement {
+	return func(s *simulation) metrics {
+		shared, calls := s.newUplink(link), make([]*session, callCount)
+		upload := s.startUpload(shared)
+		for index := range calls {
+			s.RunFor(s.DrawDuration(2 * time.Second))
+			calls[index] = s.newSession(shared)
+			calls[index].startCamera()
+		}
+		var goodput float64
+		result := s.measureCalls(calls, func() { goodput = upload.measureGoodput(time.Minute, link.Rate) })
+		result["file-kbps"] = goodput / 100 * float64(link.Rate/kbps)
+		return result
+	}
+}
+
 func BenchmarkSiteFiles(b *testing.B) {
 	runCases(b, map[string]measurement{
 		"geo-1-of-4":      measureSiteFiles(geoLink, 4, 1),
@@ -51,6 +68,9 @@ func BenchmarkSiteFiles(b *testing.B) {
 		"geo-5-of-5":      measureSiteFiles(geoLink, 5, 5),
 		"cellular-2-of-4": measureSiteFiles(cellularLink, 4, 2),
 		"cellular-4-of-8": measureSiteFiles(cellularLink, 8, 4),
+		"upload/geo":      measureCallsBesideUpload(geoLink, 3),
+		"upload/cellular": measureCallsBesideUpload(cellularLink, 6),
+		"upload/shallow":  measureCallsBesideUpload(resizeCellularLink(4*mbps, 35_000), 6),
 		"500kbps":         measureSiteFiles(resizeCellularLink(500*kbps, 250_000), 1, 1),
 	})
 }
@@ -94,6 +114,8 @@ func BenchmarkRelay(b *testing.B) {
 		"full-sites":    measureRelayedSites(104, 30*time.Second),
 		"idle/cellular": measureBulk(cellularLink, injectBlock(directTraffic)),
 		"idle/geo":      measureBulk(geoLink, injectBlock(directTraffic)),
+		"idle/video":    measureFault(1, injectBlock(directTraffic), jitteryLink),
+		"idle/fast":     measureBulk(resizeCellularLink(20*mbps, 500_000), injectBlock(directTraffic)),
 		"idle/jitter":   measureBulk(jitteryLink, injectBlock(directTraffic)),
 	})
 }

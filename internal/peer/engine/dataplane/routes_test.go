@@ -58,7 +58,7 @@ func TestMeasurementsHaveNoGrossFailure(t *testing.T) {
 		},
 		"a backup is idle until needed": {measureBackup, nil, metrics{"MB/h": 1, "gap-p90": 0.6}},
 		"a full relay drops little": {
-			measureFullRelay, metrics{"%fresh": 95}, metrics{"%dropped": 2.5},
+			measureFullRelay, metrics{"%fresh": 95}, metrics{"%dropped": 1},
 		},
 		"a full site with a short queue does not collapse": {
 			measureFault(12, injectNothing, properties{Rate: 5760 * kbps, QueueBytes: 50_000, Delay: 40 * ms}),
@@ -79,7 +79,17 @@ func TestMeasurementsHaveNoGrossFailure(t *testing.T) {
 			measureFairness(cellularLink), metrics{"jain": 0.9}, metrics{"queue-p5-ms": 20},
 		},
 		"a loss-based flow shares": {
-			measureCompetition(100 * ms), metrics{"%goodput": 15, "%reno": 25}, nil,
+			measureCompetition(10*mbps, 100*ms), metrics{"%goodput": 25, "%reno": 25}, nil,
+		},
+		"a loss-based flow shares a deep queue": {
+			measureCompetition(10*mbps, 500*ms), metrics{"%goodput": 25, "%reno": 25}, nil,
+		},
+		"files of a full satellite site are saved": {
+			measureSiteFiles(geoLink, 4, 2), metrics{"%fresh": 97}, metrics{"save-gap-s": 7.5},
+		},
+		"a policer does not starve a site": {
+			measureFault(4, injectNothing, properties{Rate: 4 * mbps, QueueBytes: 8000, Delay: 40 * ms}),
+			metrics{"%fresh": 95}, metrics{"overhead": 1.35},
 		},
 		"messages overtake a file": {
 			measureMessages(buildLink(3*mbps, 50*ms, 0)), nil, metrics{"delay-ms": 60},
