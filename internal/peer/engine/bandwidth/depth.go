@@ -11,11 +11,11 @@ const (
 	fullRatio    = 0.75
 	visibleQueue = 10 * time.Millisecond
 	// Each such packet that is lost beyond the loss ratio of the others lowers the scale by overflowStep.
-	overflowStep = 0.2
+	overflowStep = 0.5
 	// The scale is at least minDepthScale, and the ratio of the peak to deepQueue. All flows of a queue
 	// see about the same peak, so those that have lost more packets do not yield to the others.
 	minDepthScale = 0.15
-	deepQueue     = 220 * time.Millisecond
+	deepQueue     = 300 * time.Millisecond
 	// depthRecoveryTime is the time in which the scale returns to 1 without any evidence.
 	depthRecoveryTime = time.Minute
 )
@@ -40,8 +40,8 @@ func (m *depthMeter) addReport(now, elapsed time.Duration, report *Report, delay
 		if m.newestQueue > max(scaleDuration(m.getPeak(jitter), fullRatio), jitter+visibleQueue) {
 			class = &full
 		}
-		skippedCount := (sample.SkippedSize + packetSize - 1) / packetSize
-		lostCount := min(skippedCount, report.LostCount-full.lostCount-unfilled.lostCount)
+		// A run of losses counts once, because random loss comes in runs too.
+		lostCount := min(sample.SkippedSize, 1, report.LostCount-full.lostCount-unfilled.lostCount)
 		class.packetCount, class.lostCount = class.packetCount+lostCount+1, class.lostCount+lostCount
 		m.newestQueue = sample.ArrivedAt - sample.SentAt - delay.base.getValue()
 		m.negatedPeak.addValue(now, basePeriod, -m.newestQueue)

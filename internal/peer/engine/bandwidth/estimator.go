@@ -135,6 +135,8 @@ type Estimator struct {
 	loss    lossClassifier
 	foreign foreignQueueDetector
 	pause   pauseDetector
+	// retransmissions is nil unless the route is a stream.
+	retransmissions *retransmissionFilter
 }
 
 // NewEstimator returns the estimator of a new route. If its roundTrip is 0,
@@ -149,6 +151,9 @@ func NewEstimator(now, roundTrip, assumedRoundTrip time.Duration) *Estimator {
 	estimator.SetGrant(0, 0)
 	return estimator
 }
+
+// MarkStream states that TCP repairs the route's losses, which delays the packets behind them.
+func (e *Estimator) MarkStream() { e.retransmissions = &retransmissionFilter{} }
 
 // SetGrant applies the rates of a relay's grant. Each may be 0 for its default.
 func (e *Estimator) SetGrant(startRate, maxRate float64) {
@@ -305,6 +310,9 @@ func (e *Estimator) getLeastRate(now time.Duration) float64 {
 }
 
 func (e *Estimator) addSamples(now time.Duration, report *Report) {
+	if e.retransmissions != nil {
+		e.retransmissions.correctSamples(report.Samples, e.GetRoundTrip()+reactionTime)
+	}
 	for _, sample := range report.Samples {
 		e.delay.addDelay(sample.SentAt, sample.ArrivedAt-sample.SentAt)
 	}
@@ -320,7 +328,7 @@ func (e *Estimator) addSamples(now time.Duration, report *Report) {
 		dueAt := sample.SentAt + baseDelay
 		sendTime := GetSendDuration(float64(sample.Size+sample.SkippedSize), e.capacity)
 		e.pause.addGap(sample.ArrivedAt-baseDelay, sample.ArrivedAt-max(dueAt, e.meter.arrivedAt)-sendTime)
-		e.sharing.addPacket(e.meter.addSample(sample, dueAt, jitter, e.capacity), jitter)
+		e.sharing.addPacket(e.meter.addSample(sample, dueAt, jitter, e.capacity), jitter, e.deliveryRate)
 	}
 	e.deliveryRate, e.capacity = e.meter.getRates(0, e.limit)
 }
@@ -331,6 +339,10 @@ func (e *Estimator) predictQueue(now time.Duration, report *Report) float64 {
 	var stallTime time.Duration
 	if report.InFlightSize > 0 {
 		stallTime = min(min(passedAt, now)-report.InFlightSince, report.SentAt-e.meter.arrivedAt)
+	}
+	if e.retransmissions != nil {
+		heldTime := min(max(stallTime, 0), e.GetRoundTrip()+reactionTime)
+		stallTime, passedAt = stallTime-heldTime, passedAt-heldTime
 	}
 	_, capacity := e.meter.getRates(stallTime, e.limit)
 	e.queueDelay = max(GetSendDuration(float64(report.InFlightSize), capacity)-max(now-passedAt, 0), stallTime, 0)

@@ -3,8 +3,9 @@ package bandwidth
 import "time"
 
 const (
-	// A queue is shared if, among the last recentPacketCount packets, those inside a burst
-	// took under recentSharedRatio of the time of all. A pause of the link counts as maxSpacing.
+	// A queue is shared if, among the packets of the last reactionTime and at least recentPacketCount,
+	// those inside a burst took under recentSharedRatio of the time of all.
+	// A pause of the link counts as maxSpacing.
 	recentPacketCount = 30
 	recentSharedRatio = 0.7
 	maxSpacing        = 100 * time.Millisecond
@@ -56,13 +57,13 @@ type sharingDetector struct {
 	isIntermittent bool
 }
 
-func (d *sharingDetector) addPacket(packet spacedPacket, jitter time.Duration) {
+func (d *sharingDetector) addPacket(packet spacedPacket, jitter time.Duration, rate float64) {
 	gap := (packet.waitTime - jitter - minBurstGap).Seconds()
 	if packet.isInBurst && gap*d.recent.burstSize > 2*d.recent.burstTime*packetSize {
 		d.intermittentUntil = packet.arrivedAt + intermittentTime
 	}
 	d.isIntermittent = packet.arrivedAt < d.intermittentUntil
-	d.recent.addPacket(packet, recentPacketCount)
+	d.recent.addPacket(packet, max(recentPacketCount, GetSendSize(reactionTime, rate)/packetSize))
 	if packet.isInBurst || packet.isBacklogged {
 		d.backlogged.addPacket(packet, backloggedPacketCount)
 	}

@@ -131,6 +131,9 @@ func (p *peer) openRoutes() {
 			if p.role == wire.Role_FIELD {
 				route.Uplink, route.Cost = fmt.Sprint("uplink", index), uplink.cost
 			}
+			if p.role == wire.Role_FIELD && uplink.stream != nil {
+				route.Protocol = transport.TCP
+			}
 			p.plane.RouteOpened(p.getTime(), wire.PathID(path.Id), route)
 		}
 	}
@@ -234,6 +237,8 @@ func (p *peer) sendDatagram(key dataplane.RouteKey, datagram wire.Datagram) {
 		uplink.down.SendInClass(class, size, deliver)
 	case class == relayTraffic && uplink.relay != nil:
 		uplink.up.SendInClass(class, size, func() { uplink.relay.SendPacket(size, deliver) })
+	case uplink.stream != nil:
+		uplink.up.SendInClass(class, size, func() { uplink.stream.deliverInOrder(deliver) })
 	default:
 		uplink.up.SendInClass(class, size, deliver)
 	}

@@ -76,6 +76,8 @@ type uplink struct {
 	// relay, if set, is a further link that relayed packets of the field peer cross.
 	relay *linkmodel.Link
 	cost  wire.UplinkCost
+	// stream, if set, makes the routes TCP connections.
+	stream *streamModel
 }
 
 // newUplink returns an uplink whose reverse direction has the same delay and loss, and ample capacity.

@@ -43,8 +43,8 @@ const (
 const (
 	// messageGain leaves some of the rate to the other classes.
 	messageGain = 0.7
-	// MinFileShare completes a chunk in 7 s on a link of 0.5 Mbit/s.
-	MinFileShare = 0.15
+	// MinFileShare completes a chunk in 6 s on a link of 0.5 Mbit/s.
+	MinFileShare = 0.2
 	// videoGain lets a frame take less than its interval. The planner bounds the mean.
 	videoGain = 2.5
 )

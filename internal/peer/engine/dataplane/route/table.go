@@ -106,6 +106,9 @@ func (t *Table) AddRoute(now time.Duration, path wire.PathID, info transport.Rou
 	if t.FindRoute(route.Key) != nil || !t.attachPath(route) {
 		return
 	}
+	if route.IsStream() {
+		route.Estimator.MarkStream()
+	}
 	if !route.uplink.isCostSet {
 		route.uplink.cost = info.Cost
 	}
