@@ -35,10 +35,27 @@ func TestRestartedNodeStillListsDeadRelay(t *testing.T) {
 	f := startFixture(t, 3, admin.Config{})
 	f.StartRelay("relay-1").Close()
 	f.RestartNode(1)
+	f.waitForDeadRelay(t)
+}
+
+func (f *fixture) waitForDeadRelay(t *testing.T) {
 	testsupport.WaitUntil(t, "the relay is listed as down", func() bool {
 		cluster, err := f.newClient().InspectCluster(t.Context())
 		return err == nil && len(cluster.Relays) == 1 && cluster.Relays[0].State == api.RelayDown
 	})
+}
+
+func TestRestartOfAllNodesStillListsDeadRelay(t *testing.T) {
+	t.Parallel()
+	var config signaling.Config
+	f := startFixture(t, 1, admin.Config{}, func(node *signaling.Config) { config = *node })
+	f.StartRelay("relay-1").Close()
+	testsupport.WaitUntil(t, "the relay is stored", func() bool {
+		_, err := config.FS.Stat(config.FS.PathJoin(config.Directory, "relays.json"))
+		return err == nil
+	})
+	f.RestartNode(1)
+	f.waitForDeadRelay(t)
 }
 
 func TestSecondNodeWithOneIDIsNamed(t *testing.T) {

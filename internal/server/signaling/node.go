@@ -90,6 +90,7 @@ func Start(config Config) (*Node, error) {
 	n.mesh.Handle(nodewire.GatewayChannel, n.router.HandleGatewayMessage)
 	n.replication.Start()
 	n.workers.Go(n.servePeers)
+	n.workers.Go(n.maintainRelayList)
 	n.workers.Go(func() { n.runTicker(leader.TickInterval, n.tickLeader) })
 	n.workers.Go(func() { n.runTicker(gateway.TickInterval, n.tickGateway) })
 	return n, nil
