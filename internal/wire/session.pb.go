@@ -538,6 +538,8 @@ type PathConfig struct {
 	Username   string   `protobuf:"bytes,4,opt,name=username,proto3" json:"username,omitempty"`
 	Password   string   `protobuf:"bytes,5,opt,name=password,proto3" json:"password,omitempty"`
 	RelayId    string   `protobuf:"bytes,6,opt,name=relay_id,json=relayId,proto3" json:"relayId,omitempty"`
+	// Instance.is_browser of the other peer. Nodes leave it false, and the engine sets it for its transport.
+	IsRemoteBrowser bool `protobuf:"varint,15,opt,name=is_remote_browser,json=isRemoteBrowser,proto3" json:"isRemoteBrowser,omitempty"`
 }
 
 func (x *PathConfig) Reset() {
@@ -586,6 +588,13 @@ func (x *PathConfig) GetRelayId() string {
 		return x.RelayId
 	}
 	return ""
+}
+
+func (x *PathConfig) GetIsRemoteBrowser() bool {
+	if x != nil {
+		return x.IsRemoteBrowser
+	}
+	return false
 }
 
 // The newest attempt and the live paths. A path that a grant omits is closed for good.
@@ -784,6 +793,8 @@ type Instance struct {
 	StoreId string `protobuf:"bytes,2,opt,name=store_id,json=storeId,proto3" json:"storeId,omitempty"`
 	// Orders the instances that share store_id.
 	StartCount uint64 `protobuf:"varint,3,opt,name=start_count,json=startCount,proto3" json:"startCount,omitempty"`
+	// A browser cannot bind a socket to an interface, so it gets a TunnelKey.
+	IsBrowser bool `protobuf:"varint,4,opt,name=is_browser,json=isBrowser,proto3" json:"isBrowser,omitempty"`
 }
 
 func (x *Instance) Reset() {
@@ -811,6 +822,13 @@ func (x *Instance) GetStartCount() uint64 {
 		return x.StartCount
 	}
 	return 0
+}
+
+func (x *Instance) GetIsBrowser() bool {
+	if x != nil {
+		return x.IsBrowser
+	}
+	return false
 }
 
 type Peer struct {
@@ -1273,6 +1291,7 @@ func (m *PathConfig) CloneVT() *PathConfig {
 	r.Username = m.Username
 	r.Password = m.Password
 	r.RelayId = m.RelayId
+	r.IsRemoteBrowser = m.IsRemoteBrowser
 	r.ServerUrls = protobuf_go_lite.CloneSlice(m.ServerUrls)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -1342,6 +1361,7 @@ func (m *Instance) CloneVT() *Instance {
 	r.Id = m.Id
 	r.StoreId = m.StoreId
 	r.StartCount = m.StartCount
+	r.IsBrowser = m.IsBrowser
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1557,6 +1577,9 @@ func (this *PathConfig) EqualVT(that *PathConfig) bool {
 	if this.RelayId != that.RelayId {
 		return false
 	}
+	if this.IsRemoteBrowser != that.IsRemoteBrowser {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1672,6 +1695,9 @@ func (this *Instance) EqualVT(that *Instance) bool {
 		return false
 	}
 	if this.StartCount != that.StartCount {
+		return false
+	}
+	if this.IsBrowser != that.IsBrowser {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2013,6 +2039,11 @@ func (m *PathConfig) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.IsRemoteBrowser {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsRemoteBrowser)
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.RelayId) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.RelayId)
 		i--
@@ -2253,6 +2284,11 @@ func (m *Instance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.IsBrowser {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsBrowser)
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.StartCount != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StartCount))
@@ -2792,6 +2828,7 @@ func (m *PathConfig) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Username)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Password)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.RelayId)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsRemoteBrowser)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2848,6 +2885,7 @@ func (m *Instance) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Id)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.StoreId)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StartCount)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsBrowser)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3174,6 +3212,16 @@ func (m *PathConfig) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.RelayId = v
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRemoteBrowser", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsRemoteBrowser = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -3576,6 +3624,16 @@ func (m *Instance) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBrowser", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsBrowser = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

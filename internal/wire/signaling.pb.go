@@ -140,6 +140,8 @@ type ClientMessage struct {
 	Ping uint64 `protobuf:"varint,6,opt,name=ping,proto3" json:"ping,omitempty"`
 	// With requests: the peer's monotonic clock, by which the server dates freezes.
 	SentAtMs int64 `protobuf:"varint,7,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sentAtMs,omitempty"`
+	// From the other peer, whose tunnel this socket carries.
+	Tunnel *TunnelFrame `protobuf:"bytes,8,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
 }
 
 func (x *ClientMessage) Reset() {
@@ -197,6 +199,13 @@ func (x *ClientMessage) GetSentAtMs() int64 {
 	return 0
 }
 
+func (x *ClientMessage) GetTunnel() *TunnelFrame {
+	if x != nil {
+		return x.Tunnel
+	}
+	return nil
+}
+
 // Any combination of fields may be set. They are handled in field order.
 type ServerMessage struct {
 	unknownFields []byte
@@ -209,6 +218,10 @@ type ServerMessage struct {
 	Pong    uint64   `protobuf:"varint,5,opt,name=pong,proto3" json:"pong,omitempty"`
 	// The node closes the socket after an error.
 	Error *SocketError `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	// Answers a browser's hello.
+	TunnelKey *TunnelKey `protobuf:"bytes,7,opt,name=tunnel_key,json=tunnelKey,proto3" json:"tunnelKey,omitempty"`
+	// For the other peer, whose tunnel this socket carries.
+	Tunnel *TunnelFrame `protobuf:"bytes,8,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
 }
 
 func (x *ServerMessage) Reset() {
@@ -255,6 +268,20 @@ func (x *ServerMessage) GetPong() uint64 {
 func (x *ServerMessage) GetError() *SocketError {
 	if x != nil {
 		return x.Error
+	}
+	return nil
+}
+
+func (x *ServerMessage) GetTunnelKey() *TunnelKey {
+	if x != nil {
+		return x.TunnelKey
+	}
+	return nil
+}
+
+func (x *ServerMessage) GetTunnel() *TunnelFrame {
+	if x != nil {
+		return x.Tunnel
 	}
 	return nil
 }
@@ -329,6 +356,160 @@ func (x *Hello) GetStoredVersion() uint64 {
 		return x.StoredVersion
 	}
 	return 0
+}
+
+// Authenticates the tunnels of one instance. Every node can derive it from a token key.
+type TunnelKey struct {
+	unknownFields []byte
+	TokenKeyId    string `protobuf:"bytes,1,opt,name=token_key_id,json=tokenKeyId,proto3" json:"tokenKeyId,omitempty"`
+	Secret        []byte `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
+}
+
+func (x *TunnelKey) Reset() {
+	*x = TunnelKey{}
+}
+
+func (*TunnelKey) ProtoMessage() {}
+
+func (x *TunnelKey) GetTokenKeyId() string {
+	if x != nil {
+		return x.TokenKeyId
+	}
+	return ""
+}
+
+func (x *TunnelKey) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
+// A tunnel is a socket whose frames travel on a route to the other peer, and from there on that peer's socket.
+type TunnelFrame struct {
+	unknownFields []byte
+	// The tunnel's Hello.socket_sequence.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Set between the peers on a frame that travels from the node to the tunnel's peer.
+	IsFromNode bool `protobuf:"varint,2,opt,name=is_from_node,json=isFromNode,proto3" json:"isFromNode,omitempty"`
+	// Types that are assignable to Content:
+	//
+	//	*TunnelFrame_Open
+	//	*TunnelFrame_Nonce
+	//	*TunnelFrame_SignedMessage
+	//	*TunnelFrame_Closed
+	Content isTunnelFrame_Content `protobuf_oneof:"content"`
+}
+
+func (x *TunnelFrame) Reset() {
+	*x = TunnelFrame{}
+}
+
+func (*TunnelFrame) ProtoMessage() {}
+
+func (x *TunnelFrame) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *TunnelFrame) GetIsFromNode() bool {
+	if x != nil {
+		return x.IsFromNode
+	}
+	return false
+}
+
+func (m *TunnelFrame) GetContent() isTunnelFrame_Content {
+	if m != nil {
+		return m.Content
+	}
+	return nil
+}
+
+func (x *TunnelFrame) GetOpen() *TunnelOpen {
+	if x, ok := x.GetContent().(*TunnelFrame_Open); ok {
+		return x.Open
+	}
+	return nil
+}
+
+func (x *TunnelFrame) GetNonce() uint64 {
+	if x, ok := x.GetContent().(*TunnelFrame_Nonce); ok {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *TunnelFrame) GetSignedMessage() []byte {
+	if x, ok := x.GetContent().(*TunnelFrame_SignedMessage); ok {
+		return x.SignedMessage
+	}
+	return nil
+}
+
+func (x *TunnelFrame) GetClosed() bool {
+	if x, ok := x.GetContent().(*TunnelFrame_Closed); ok {
+		return x.Closed
+	}
+	return false
+}
+
+type isTunnelFrame_Content interface {
+	isTunnelFrame_Content()
+}
+
+type TunnelFrame_Open struct {
+	Open *TunnelOpen `protobuf:"bytes,3,opt,name=open,proto3,oneof"`
+}
+
+type TunnelFrame_Nonce struct {
+	// The node's answer to open. It is unique, so a recorded tunnel cannot be replayed.
+	Nonce uint64 `protobuf:"fixed64,4,opt,name=nonce,proto3,oneof"`
+}
+
+type TunnelFrame_SignedMessage struct {
+	// A ClientMessage or a ServerMessage, followed by its tag; see package tunnel. The hello has no token.
+	SignedMessage []byte `protobuf:"bytes,5,opt,name=signed_message,json=signedMessage,proto3,oneof"`
+}
+
+type TunnelFrame_Closed struct {
+	Closed bool `protobuf:"varint,6,opt,name=closed,proto3,oneof"`
+}
+
+func (*TunnelFrame_Open) isTunnelFrame_Content() {}
+
+func (*TunnelFrame_Nonce) isTunnelFrame_Content() {}
+
+func (*TunnelFrame_SignedMessage) isTunnelFrame_Content() {}
+
+func (*TunnelFrame_Closed) isTunnelFrame_Content() {}
+
+type TunnelOpen struct {
+	unknownFields []byte
+	InstanceId    uint64 `protobuf:"fixed64,1,opt,name=instance_id,json=instanceId,proto3" json:"instanceId,omitempty"`
+	TokenKeyId    string `protobuf:"bytes,2,opt,name=token_key_id,json=tokenKeyId,proto3" json:"tokenKeyId,omitempty"`
+}
+
+func (x *TunnelOpen) Reset() {
+	*x = TunnelOpen{}
+}
+
+func (*TunnelOpen) ProtoMessage() {}
+
+func (x *TunnelOpen) GetInstanceId() uint64 {
+	if x != nil {
+		return x.InstanceId
+	}
+	return 0
+}
+
+func (x *TunnelOpen) GetTokenKeyId() string {
+	if x != nil {
+		return x.TokenKeyId
+	}
+	return ""
 }
 
 type Welcome struct {
@@ -961,6 +1142,7 @@ func (m *ClientMessage) CloneVT() *ClientMessage {
 	r.Requests = protobuf_go_lite.CloneVTSlice(m.Requests)
 	r.Report = protobuf_go_lite.CloneVTValue(m.Report)
 	r.Signal = protobuf_go_lite.CloneVTValue(m.Signal)
+	r.Tunnel = protobuf_go_lite.CloneVTValue(m.Tunnel)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -982,6 +1164,8 @@ func (m *ServerMessage) CloneVT() *ServerMessage {
 	r.Reply = protobuf_go_lite.CloneVTValue(m.Reply)
 	r.Signal = protobuf_go_lite.CloneVTValue(m.Signal)
 	r.Error = protobuf_go_lite.CloneVTValue(m.Error)
+	r.TunnelKey = protobuf_go_lite.CloneVTValue(m.TunnelKey)
+	r.Tunnel = protobuf_go_lite.CloneVTValue(m.Tunnel)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1011,6 +1195,112 @@ func (m *Hello) CloneVT() *Hello {
 }
 
 func (m *Hello) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *TunnelKey) CloneVT() *TunnelKey {
+	if m == nil {
+		return (*TunnelKey)(nil)
+	}
+	r := new(TunnelKey)
+	r.TokenKeyId = m.TokenKeyId
+	r.Secret = protobuf_go_lite.CloneBytes(m.Secret)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *TunnelKey) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *TunnelFrame) CloneVT() *TunnelFrame {
+	if m == nil {
+		return (*TunnelFrame)(nil)
+	}
+	r := new(TunnelFrame)
+	r.Sequence = m.Sequence
+	r.IsFromNode = m.IsFromNode
+	if m.Content != nil {
+		r.Content = m.Content.(interface{ CloneOneofVT() isTunnelFrame_Content }).CloneOneofVT()
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *TunnelFrame) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *TunnelFrame_Open) CloneVT() *TunnelFrame_Open {
+	if m == nil {
+		return (*TunnelFrame_Open)(nil)
+	}
+	r := new(TunnelFrame_Open)
+	r.Open = protobuf_go_lite.CloneVTValue(m.Open)
+	return r
+}
+
+func (m *TunnelFrame_Open) CloneOneofVT() isTunnelFrame_Content {
+	return m.CloneVT()
+}
+
+func (m *TunnelFrame_Nonce) CloneVT() *TunnelFrame_Nonce {
+	if m == nil {
+		return (*TunnelFrame_Nonce)(nil)
+	}
+	r := new(TunnelFrame_Nonce)
+	r.Nonce = m.Nonce
+	return r
+}
+
+func (m *TunnelFrame_Nonce) CloneOneofVT() isTunnelFrame_Content {
+	return m.CloneVT()
+}
+
+func (m *TunnelFrame_SignedMessage) CloneVT() *TunnelFrame_SignedMessage {
+	if m == nil {
+		return (*TunnelFrame_SignedMessage)(nil)
+	}
+	r := new(TunnelFrame_SignedMessage)
+	r.SignedMessage = protobuf_go_lite.CloneBytes(m.SignedMessage)
+	return r
+}
+
+func (m *TunnelFrame_SignedMessage) CloneOneofVT() isTunnelFrame_Content {
+	return m.CloneVT()
+}
+
+func (m *TunnelFrame_Closed) CloneVT() *TunnelFrame_Closed {
+	if m == nil {
+		return (*TunnelFrame_Closed)(nil)
+	}
+	r := new(TunnelFrame_Closed)
+	r.Closed = m.Closed
+	return r
+}
+
+func (m *TunnelFrame_Closed) CloneOneofVT() isTunnelFrame_Content {
+	return m.CloneVT()
+}
+
+func (m *TunnelOpen) CloneVT() *TunnelOpen {
+	if m == nil {
+		return (*TunnelOpen)(nil)
+	}
+	r := new(TunnelOpen)
+	r.InstanceId = m.InstanceId
+	r.TokenKeyId = m.TokenKeyId
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *TunnelOpen) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -1385,6 +1675,9 @@ func (this *ClientMessage) EqualVT(that *ClientMessage) bool {
 	if this.SentAtMs != that.SentAtMs {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.Tunnel, that.Tunnel) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1417,6 +1710,12 @@ func (this *ServerMessage) EqualVT(that *ServerMessage) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.Error, that.Error) {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.TunnelKey, that.TunnelKey) {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Tunnel, that.Tunnel) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1461,6 +1760,152 @@ func (this *Hello) EqualVT(that *Hello) bool {
 
 func (this *Hello) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Hello)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *TunnelKey) EqualVT(that *TunnelKey) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.TokenKeyId != that.TokenKeyId {
+		return false
+	}
+	if !protobuf_go_lite.EqualBytes(this.Secret, that.Secret) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *TunnelKey) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*TunnelKey)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *TunnelFrame) EqualVT(that *TunnelFrame) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Content == nil && that.Content != nil {
+		return false
+	} else if this.Content != nil {
+		if that.Content == nil {
+			return false
+		}
+		if !this.Content.(interface {
+			EqualVT(isTunnelFrame_Content) bool
+		}).EqualVT(that.Content) {
+			return false
+		}
+	}
+	if this.Sequence != that.Sequence {
+		return false
+	}
+	if this.IsFromNode != that.IsFromNode {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *TunnelFrame) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*TunnelFrame)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *TunnelFrame_Open) EqualVT(thatIface isTunnelFrame_Content) bool {
+	that, ok := thatIface.(*TunnelFrame_Open)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTImplicit(this.Open, that.Open, func() *TunnelOpen { return &TunnelOpen{} }) {
+		return false
+	}
+	return true
+}
+
+func (this *TunnelFrame_Nonce) EqualVT(thatIface isTunnelFrame_Content) bool {
+	that, ok := thatIface.(*TunnelFrame_Nonce)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.Nonce != that.Nonce {
+		return false
+	}
+	return true
+}
+
+func (this *TunnelFrame_SignedMessage) EqualVT(thatIface isTunnelFrame_Content) bool {
+	that, ok := thatIface.(*TunnelFrame_SignedMessage)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if !protobuf_go_lite.EqualBytes(this.SignedMessage, that.SignedMessage) {
+		return false
+	}
+	return true
+}
+
+func (this *TunnelFrame_Closed) EqualVT(thatIface isTunnelFrame_Content) bool {
+	that, ok := thatIface.(*TunnelFrame_Closed)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.Closed != that.Closed {
+		return false
+	}
+	return true
+}
+
+func (this *TunnelOpen) EqualVT(that *TunnelOpen) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.InstanceId != that.InstanceId {
+		return false
+	}
+	if this.TokenKeyId != that.TokenKeyId {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *TunnelOpen) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*TunnelOpen)
 	if !ok {
 		return false
 	}
@@ -1970,6 +2415,16 @@ func (m *ClientMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Tunnel != nil {
+		size, err := m.Tunnel.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x42
+	}
 	if m.SentAtMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SentAtMs))
 		i--
@@ -2058,6 +2513,26 @@ func (m *ServerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Tunnel != nil {
+		size, err := m.Tunnel.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x42
+	}
+	if m.TunnelKey != nil {
+		size, err := m.TunnelKey.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.Error != nil {
 		size, err := m.Error.MarshalToSizedBufferVT(dAtA[:i])
@@ -2188,6 +2663,200 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ProtocolVersion))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *TunnelKey) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *TunnelKey) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TunnelKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Secret) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Secret)
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.TokenKeyId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.TokenKeyId)
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *TunnelFrame) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *TunnelFrame) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TunnelFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if vtmsg, ok := m.Content.(interface {
+		MarshalToSizedBufferVT([]byte) (int, error)
+	}); ok {
+		size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+	}
+	if m.IsFromNode {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsFromNode)
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Sequence != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Sequence))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *TunnelFrame_Open) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TunnelFrame_Open) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Open != nil {
+		size, err := m.Open.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
+	} else {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x1a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *TunnelFrame_Nonce) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TunnelFrame_Nonce) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Nonce))
+	i--
+	dAtA[i] = 0x21
+	return len(dAtA) - i, nil
+}
+func (m *TunnelFrame_SignedMessage) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TunnelFrame_SignedMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protobuf_go_lite.EncodeBytes(dAtA, i, m.SignedMessage)
+	i--
+	dAtA[i] = 0x2a
+	return len(dAtA) - i, nil
+}
+func (m *TunnelFrame_Closed) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TunnelFrame_Closed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protobuf_go_lite.EncodeBool(dAtA, i, m.Closed)
+	i--
+	dAtA[i] = 0x30
+	return len(dAtA) - i, nil
+}
+func (m *TunnelOpen) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *TunnelOpen) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TunnelOpen) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.TokenKeyId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.TokenKeyId)
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.InstanceId != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.InstanceId))
+		i--
+		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -3082,6 +3751,10 @@ func (m *ClientMessage) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Ping)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.SentAtMs)
+	if m.Tunnel != nil {
+		l = m.Tunnel.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3113,6 +3786,14 @@ func (m *ServerMessage) SizeVT() (n int) {
 		l = m.Error.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	if m.TunnelKey != nil {
+		l = m.TunnelKey.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	if m.Tunnel != nil {
+		l = m.Tunnel.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3133,6 +3814,86 @@ func (m *Hello) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.SessionKnown)
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.UnfinishedTransfers)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StoredVersion)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *TunnelKey) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.TokenKeyId)
+	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Secret)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *TunnelFrame) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Sequence)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsFromNode)
+	if vtmsg, ok := m.Content.(interface{ SizeVT() int }); ok {
+		n += vtmsg.SizeVT()
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *TunnelFrame_Open) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Open != nil {
+		l = m.Open.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	} else {
+		n += 2
+	}
+	return n
+}
+func (m *TunnelFrame_Nonce) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeFixed64Value(1)
+	return n
+}
+func (m *TunnelFrame_SignedMessage) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeBytesValue(1, len(m.SignedMessage))
+	return n
+}
+func (m *TunnelFrame_Closed) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeBoolValue(1)
+	return n
+}
+func (m *TunnelOpen) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.InstanceId)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.TokenKeyId)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3544,6 +4305,21 @@ func (m *ClientMessage) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tunnel", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Tunnel == nil {
+				m.Tunnel = &TunnelFrame{}
+			}
+			if err := m.Tunnel.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -3667,6 +4443,36 @@ func (m *ServerMessage) UnmarshalVT(dAtA []byte) error {
 				m.Error = &SocketError{}
 			}
 			if err := m.Error.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TunnelKey", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.TunnelKey == nil {
+				m.TunnelKey = &TunnelKey{}
+			}
+			if err := m.TunnelKey.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tunnel", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Tunnel == nil {
+				m.Tunnel = &TunnelFrame{}
+			}
+			if err := m.Tunnel.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3808,6 +4614,243 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *TunnelKey) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: TunnelKey: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: TunnelKey: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenKeyId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.TokenKeyId = v
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Secret", wireType)
+			}
+			m.Secret, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.Secret, dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *TunnelFrame) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: TunnelFrame: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: TunnelFrame: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			m.Sequence, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFromNode", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsFromNode = bool(v)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Open", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if oneof, ok := m.Content.(*TunnelFrame_Open); ok {
+				if err := oneof.Open.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &TunnelOpen{}
+				if err := v.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+					return err
+				}
+				m.Content = &TunnelFrame_Open{Open: v}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
+			}
+			var v uint64
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			v = uint64(_v64)
+			m.Content = &TunnelFrame_Nonce{Nonce: v}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignedMessage", wireType)
+			}
+			var v []byte
+			v, iNdEx, err = protobuf_go_lite.DecodeBytes(dAtA, iNdEx, true)
+			if err != nil {
+				return err
+			}
+			m.Content = &TunnelFrame_SignedMessage{SignedMessage: v}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Closed", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			b := bool(v)
+			m.Content = &TunnelFrame_Closed{Closed: b}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *TunnelOpen) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: TunnelOpen: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: TunnelOpen: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InstanceId", wireType)
+			}
+			m.InstanceId = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.InstanceId = uint64(_v64)
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenKeyId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.TokenKeyId = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -38,6 +38,7 @@ export interface PathConfig {
   serverUrls: string[];
   username: string;
   password: string;
+  isRemoteBrowser: boolean;
 }
 
 export interface RouteProperties {
@@ -142,7 +143,7 @@ export interface EngineHost {
 }
 
 export type CreateEngine = (
-  config: EngineConfig & InstanceRecord & { firstUrl: string },
+  config: EngineConfig & InstanceRecord & { firstUrl: string; instanceId: Uint8Array },
   host: EngineHost,
   store: Remote<SessionStore>,
 ) => Promise<Engine>;

@@ -25,6 +25,7 @@ func (e *Engine) DatagramReceived(
 	if isCurrent := e.acceptEpoch(epoch); e.paths.IsOpen(path) {
 		key := dataplane.RouteKey{Path: path, Route: route}
 		_ = e.plane.PacketReceived(now, key, packet, datagram.ElidedSize, isCurrent)
+		e.receiveTunnelFrames()
 	}
 }
 

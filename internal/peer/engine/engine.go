@@ -54,6 +54,8 @@ type Engine struct {
 	state     persistentState
 	control   control.Exchange
 	publisher status.Publisher
+	// remoteInstance is the newest that the other peer has registered, or nil.
+	remoteInstance *wire.Instance
 
 	plane *dataplane.Plane
 	// delivery is the plane's summary as of the newest Advance.

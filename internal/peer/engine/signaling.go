@@ -22,6 +22,17 @@ const (
 	slotFreezes
 )
 
+// BuildEarlyHello returns the hello that the upgrade request of the dial id may carry, or nil. Only the first dial
+// has one: a node sends to the highest socket sequence, and a later dial that is abandoned must not have that.
+func (e *Engine) BuildEarlyHello(id channel.SocketID) *wire.Hello {
+	if id != 1 || !e.channel.GetRequest(slotAdmittedBegin).EqualVT(wire.NewJoinRequest()) {
+		return nil
+	}
+	hello := e.channel.Hello.CloneVT()
+	hello.SocketSequence = uint64(id)
+	return hello
+}
+
 // SocketOpened reports that a dial completed. uplink is empty if it is unknown.
 func (e *Engine) SocketOpened(now time.Duration, id channel.SocketID, uplink string) {
 	e.channel.SocketOpened(now, id, uplink)
@@ -98,6 +109,9 @@ func (e *Engine) updateReceived(update *wire.Update) {
 	if !hasGap && e.authority.GetGeneration() != 0 {
 		e.channel.KnownVersion = max(e.channel.KnownVersion, update.Version)
 	}
+	for _, config := range update.PathConfigs {
+		config.IsRemoteBrowser = e.remoteInstance.GetIsBrowser()
+	}
 	e.paths.AddConfigs(update.PathConfigs)
 	if previous := e.authority.GetNewest(); e.authority.RegistryGrantReceived(update.Grant, e.getAdoptionTime()) {
 		e.newestGrantChanged(previous)
@@ -117,6 +131,7 @@ func (e *Engine) peerUpdated(peer *wire.Peer) {
 	case peer.Role != e.config.Role:
 		e.authority.InstanceRegistered(peer)
 		e.intents.RemotePeerUpdated(peer)
+		e.remoteInstance = peer.Instance
 	case peer.Instance.GetId() == e.config.Instance.Id:
 		e.authority.InstanceRegistered(peer)
 		e.intents.LocalPeerUpdated(peer)
@@ -137,7 +152,20 @@ func (e *Engine) advanceChannel() time.Duration {
 		signal = e.signals.TakeSignal(e.now, e.getRoundTrip(), isStalled)
 		e.control.FillSignal(e.now, signal)
 	}
-	return e.channel.Advance(e.now, signal)
+	deadline := e.channel.Advance(e.now, signal)
+	for _, frame := range e.channel.TakeFrames() {
+		e.plane.SendTunnelFrame(frame)
+		deadline = e.now + time.Millisecond
+	}
+	return deadline
+}
+
+func (e *Engine) receiveTunnelFrames() {
+	for _, frame := range e.plane.TakeTunnelFrames() {
+		if id, message := e.channel.FrameReceived(e.now, frame); message != nil {
+			e.MessageReceived(e.now, id, message)
+		}
+	}
 }
 
 func (e *Engine) getMediaState() channel.MediaState {

@@ -39,6 +39,9 @@ func NewWebSocketDialer(access *network.Access, tlsConfig *tls.Config) Dialer {
 	return webSocketDialer{access: access, tlsConfig: tlsConfig}
 }
 
+// subprotocolsKey is the context key by which an early hello reaches the default Dialer, also through a wrapper.
+type subprotocolsKey struct{}
+
 type webSocketDialer struct {
 	access    *network.Access
 	tlsConfig *tls.Config
@@ -48,7 +51,8 @@ func (d webSocketDialer) DialSocket(ctx context.Context, nodeURL string, local n
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	httpClient := httpclient.New(ctx, d.access, local, d.tlsConfig, nil)
-	connection, err := httpclient.DialWebSocket(ctx, httpClient, wire.FormatSocketURL(nodeURL))
+	subprotocols, _ := ctx.Value(subprotocolsKey{}).([]string)
+	connection, err := httpclient.DialWebSocket(ctx, httpClient, wire.FormatSocketURL(nodeURL), subprotocols...)
 	if err != nil {
 		return nil, err
 	}

@@ -40,7 +40,7 @@ func (o *socketOutput) DialSocket(id channel.SocketID, nodeURL, preferredUplink 
 	go func() {
 		origin := selectUplink(s.config.Access.ListInternetUplinks(), preferredUplink, turn)
 		uplink := origin.uplink.Name
-		socket, err := s.config.Dialer.DialSocket(ctx, nodeURL, origin.local)
+		socket, err := s.config.Dialer.DialSocket(o.attachEarlyHello(ctx, id), nodeURL, origin.local)
 		if err == nil {
 			s.config.Logger.Debug("signaling socket opened", "node", nodeURL, "uplink", uplink)
 			context.AfterFunc(ctx, func() { _ = socket.Close() })
@@ -58,6 +58,12 @@ func (o *socketOutput) DialSocket(id channel.SocketID, nodeURL, preferredUplink 
 			s.engine.SocketClosed(now, id, network.DescribeError(err))
 		})
 	}()
+}
+
+func (o *socketOutput) attachEarlyHello(ctx context.Context, id channel.SocketID) context.Context {
+	o.session.mutex.Lock()
+	defer o.session.mutex.Unlock()
+	return context.WithValue(ctx, subprotocolsKey{}, wire.FormatSubprotocols(o.session.engine.BuildEarlyHello(id)))
 }
 
 func (o *socketOutput) readMessages(id channel.SocketID, socket Socket) error {

@@ -24,6 +24,7 @@ func (n *Node) servePeers() {
 		Listener:           n.config.ClientListener,
 		TLS:                n.config.ClientTLS,
 		Path:               wire.SocketPath,
+		Subprotocol:        wire.Subprotocol,
 		Documents:          map[string]func(*http.Request) []byte{wire.EndpointsPath: n.encodeEndpoints},
 		MaxConnectionCount: cmp.Or(n.config.MaxConnectionCount, math.MaxInt),
 		Open:               n.openSocket,
@@ -72,6 +73,12 @@ func (n *Node) openSocket(conn *wsloop.Conn) wsloop.Handler {
 	h := &socketHandler{node: n}
 	h.postCall(func() { h.socket = n.gateway.OpenSocket(conn) })
 	return h
+}
+
+func (h *socketHandler) HandleSubprotocols(header string) {
+	if hello := wire.ParseEarlyHello(header); hello != nil {
+		h.postCall(func() { h.socket.HandleEarlyHello(hello) })
+	}
 }
 
 func (h *socketHandler) HandleMessage(payload []byte) {

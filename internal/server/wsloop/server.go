@@ -39,12 +39,19 @@ type ServerConfig struct {
 	TLS *tls.Config
 	// Path is the URL path of the WebSocket endpoint, which any origin may use.
 	Path string
+	// Subprotocol is selected if a client offers it.
+	Subprotocol string
 	// Documents maps further URL paths to functions that return public JSON.
 	Documents map[string]func(*http.Request) []byte
 	// MaxConnectionCount includes handshakes. Further connections wait in the kernel's backlog.
 	MaxConnectionCount int
 	Open               OpenFunc
 	Logger             *slog.Logger
+}
+
+// SubprotocolHandler is a Handler that gets the Sec-WebSocket-Protocol header, if there is one, before any message.
+type SubprotocolHandler interface {
+	HandleSubprotocols(header string)
 }
 
 type server struct {
@@ -86,37 +93,43 @@ func (s *server) upgradeConnection(ctx context.Context, conn net.Conn) (*Conn, e
 		defer throttled.releaseThread()
 		base.Conn, secured = throttled, tls.Server(base, s.TLS)
 	}
-	if err := s.answerRequest(secured); err != nil {
+	subprotocols, err := s.answerRequest(secured)
+	if err != nil {
 		return nil, err
 	}
 	if err := conn.SetDeadline(time.Time{}); err != nil {
 		return nil, err
 	}
 	base.Conn = conn
-	return s.group.adoptSocket(
-		base, secured, ws.StateServerSide, func(c *Conn) Handler { return countedHandler{s.Open(c), s.connections} },
-	)
+	return s.group.adoptSocket(base, secured, ws.StateServerSide, func(c *Conn) Handler {
+		handler := s.Open(c)
+		if receiver, isReceiver := handler.(SubprotocolHandler); isReceiver && subprotocols != "" {
+			receiver.HandleSubprotocols(subprotocols)
+		}
+		return countedHandler{handler, s.connections}
+	})
 }
 
 var errDocumentServed = errors.New("wsloop: the request was for a document")
 
-// answerRequest returns nil if it has upgraded conn to a WebSocket.
-func (s *server) answerRequest(conn net.Conn) error {
+// answerRequest returns the offered subprotocols if it has upgraded conn to a WebSocket.
+func (s *server) answerRequest(conn net.Conn) (string, error) {
 	// The upgrader parses the request again, because it cannot take a parsed one.
 	var raw bytes.Buffer
 	reader := bufio.NewReaderSize(io.TeeReader(io.LimitReader(conn, maxRequestSize), &raw), requestBufferSize)
 	request, err := http.ReadRequest(reader)
 	if err != nil {
-		return err
+		return "", err
 	}
 	if build := s.Documents[request.URL.Path]; build != nil {
-		return cmp.Or(writeDocument(conn, build(request)), errDocumentServed)
+		return "", cmp.Or(writeDocument(conn, build(request)), errDocumentServed)
 	}
-	_, err = ws.Upgrader{OnRequest: s.checkPath}.Upgrade(struct {
+	isSupported := func(offered []byte) bool { return string(offered) == s.Subprotocol }
+	_, err = ws.Upgrader{OnRequest: s.checkPath, Protocol: isSupported}.Upgrade(struct {
 		io.Reader
 		io.Writer
 	}{&raw, conn})
-	return err
+	return request.Header.Get("Sec-WebSocket-Protocol"), err
 }
 
 // writeDocument also answers a CORS preflight request.

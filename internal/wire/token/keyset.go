@@ -2,6 +2,8 @@ package token
 
 import (
 	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -123,6 +125,21 @@ func (s *KeySet) Verify(token string, now time.Time) (Claims, error) {
 			ErrNotYetValid, claimName, skew, maxClockSkew)
 	}
 	return claims, nil
+}
+
+// GetSigningKeyID returns the ID of the first key.
+func (s *KeySet) GetSigningKeyID() string { return s.current.Load().signingID }
+
+// DeriveTunnelSecret returns the secret of one instance's tunnels under the key keyID, or nil if that is unknown.
+func (s *KeySet) DeriveTunnelSecret(keyID, sessionID string, role Role, instanceID uint64) []byte {
+	secret := s.current.Load().secrets[keyID]
+	if secret == nil {
+		return nil
+	}
+	mac := hmac.New(sha256.New, secret)
+	// The signed part of a token has no space, so the result is no token's signature.
+	mac.Write(fmt.Appendf(nil, "tunnel %s %s %d", sessionID, role, instanceID))
+	return mac.Sum(nil)
 }
 
 func (s *KeySet) findSecret(token *jwt.Token) (any, error) {

@@ -8,9 +8,11 @@ import { PictureWriter } from "../media/picture-writer.js";
 import { VideoReceiver } from "../media/video-receiver.js";
 import { VideoSender } from "../media/video-sender.js";
 import type { Engine, EngineConfig, PageApi, RouteFailure, Setting } from "../engine-module.js";
+import type { InstanceRecord } from "../storage/instance.js";
 import type { SessionStore } from "../storage/session-store.js";
 import type { SendFileOptions } from "../storage/types.js";
 import type { Statistics, UplinkCost } from "../types.js";
+import { formatSubprotocols } from "./early-hello.js";
 import { EngineLoop, loadEngineModule } from "./engine-loop.js";
 import { WorkerHost } from "./host.js";
 import { StateWriter } from "./state-writer.js";
@@ -47,15 +49,18 @@ export class EngineDriver {
     this.videoSender = proxy(new VideoSender(enterEngine, options.config.video, page.sampleCamera));
     this.video = options.config.role === "field" ? this.videoSender : videoReceiver;
     const host = new WorkerHost(enterEngine, page, this.stateWriter, links, videoReceiver, audioReceiver);
-    const { urls } = options.config;
+    const { urls, token } = options.config;
     const firstUrl = urls[Math.floor(Math.random() * urls.length)] ?? "";
-    if (firstUrl) host.dialEarly(formatNodeUrl(firstUrl, "ws", "/v1/session"));
-    const [createEngine, record] = await Promise.all([
-      loadEngineModule(options.moduleUrl),
-      store.openSession(options.storageKey),
-    ]);
+    const instanceId = crypto.getRandomValues(new Uint8Array(8));
+    const beginJoin = async (): Promise<InstanceRecord> => {
+      const opened = await store.openSession(options.storageKey);
+      const subprotocols = formatSubprotocols(token, instanceId, opened);
+      if (firstUrl) host.dialEarly(formatNodeUrl(firstUrl, "ws", "/v1/session"), subprotocols);
+      return opened;
+    };
+    const [createEngine, record] = await Promise.all([loadEngineModule(options.moduleUrl), beginJoin()]);
     this.loop = new EngineLoop(
-      await createEngine({ ...options.config, ...record, firstUrl }, host, store),
+      await createEngine({ ...options.config, ...record, firstUrl, instanceId }, host, store),
       links.incoming,
     );
     const audioSender = new AudioSender(enterEngine, page.isMicrophoneLive);

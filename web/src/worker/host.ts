@@ -12,6 +12,7 @@ const MAX_UNDELIVERED_COUNT = 256;
 export class WorkerHost implements EngineHost {
   private readonly sockets = new Map<number, WebSocket>();
   private earlySocket: WebSocket | undefined;
+  private earlyMessages: MessageEvent<ArrayBuffer>[] = [];
   private undeliveredCount: number = 0;
   private readonly operations = new Set<Promise<void>>();
 
@@ -25,9 +26,11 @@ export class WorkerHost implements EngineHost {
   ) {}
 
   /** Begins the engine's first dial, so that its handshakes overlap the loading of the engine. */
-  dialEarly(url: string): void {
+  dialEarly(url: string, subprotocols: string[]): void {
     try {
-      this.earlySocket = new WebSocket(url);
+      this.earlySocket = new WebSocket(url, subprotocols);
+      this.earlySocket.binaryType = "arraybuffer";
+      this.earlySocket.onmessage = (event: MessageEvent<ArrayBuffer>): void => void this.earlyMessages.push(event);
     } catch (error: unknown) {
       // The engine's own dial reports it.
       if (!(error instanceof DOMException)) throw error;
@@ -40,15 +43,20 @@ export class WorkerHost implements EngineHost {
       this.enterEngine().socketClosed(socketId, cause);
     };
     try {
-      const { earlySocket } = this;
+      const { earlySocket, earlyMessages } = this;
+      this.earlyMessages = [];
       this.earlySocket = undefined;
       const socket = earlySocket && earlySocket.readyState <= WebSocket.OPEN ? earlySocket : new WebSocket(url);
-      const reportOpening = (): void => this.enterEngine().socketOpened(socketId);
+      const reportMessage = (event: MessageEvent<ArrayBuffer>): void =>
+        this.enterEngine().messageReceived(socketId, new Uint8Array(event.data));
+      const reportOpening = (): void => {
+        this.enterEngine().socketOpened(socketId);
+        if (socket === earlySocket) earlyMessages.forEach(reportMessage);
+      };
       if (socket.readyState === WebSocket.OPEN) queueMicrotask(reportOpening);
       socket.binaryType = "arraybuffer";
       socket.onopen = reportOpening;
-      socket.onmessage = (event: MessageEvent<ArrayBuffer>): void =>
-        this.enterEngine().messageReceived(socketId, new Uint8Array(event.data));
+      socket.onmessage = reportMessage;
       // A browser does not tell a script why a dial failed.
       socket.onclose = ({ code }: CloseEvent): void =>
         reportClosure(`the WebSocket to ${new URL(url).host} closed with code ${code}`);

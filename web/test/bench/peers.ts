@@ -65,6 +65,8 @@ export class BrowserPeer implements Peer {
   }
 
   async startCounters(): Promise<void> {
+    // Firefox cannot evaluate a script in a worker.
+    if ((await this.page.browser().version()).startsWith("firefox")) return;
     const script = `globalThis.VideoDecoder && (${countDecodedBytes.toString()})()`;
     for (const scope of [this.page, ...this.page.workers()]) await scope.evaluate(script);
   }

@@ -131,4 +131,24 @@ void describe("routes", PARALLEL, (): void => {
       },
       { links: [SATELLITE, CELLULAR], browsers: { field: "chromium" } },
     ));
+
+  test("Chromium recovers and saves a file while the interface of its default route is silent", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const { network } = environment;
+        const call = await startCall(environment);
+        await waitForFreshVideo(call.expert.page);
+        network.setLinkState("down", 0);
+        network.setLinkState("down", 1);
+        await Promise.all([call.field.waitForStatus("recovering"), call.expert.waitForStatus("recovering")]);
+        network.setLinkState("up", 1);
+        await waitUntilHealthy(call);
+        // The registry must record the field peer's saved ranges.
+        const path = createRandomFile(environment, "plan.bin", 1_000_000);
+        await call.expert.sendFile(path);
+        assert.equal(await call.field.downloadDigest("plan.bin"), await computeDigest(path));
+        await call.expert.waitForTransfer("plan.bin", "completed");
+      },
+      { links: [CELLULAR, CELLULAR], browsers: { field: "chromium" } },
+    ));
 });

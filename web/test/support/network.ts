@@ -132,13 +132,15 @@ export class Network extends Namespaces {
     return this.translateFieldAddresses();
   }
 
-  /** Replaces the address of the field peer's first interface, which invalidates its sockets. */
-  async replaceFieldAddress(): Promise<void> {
+  /** Replaces the address of the field peer's interface `linkIndex`, which invalidates its sockets. */
+  async replaceFieldAddress(linkIndex: number = 0): Promise<void> {
+    const subnet = `10.1.${linkIndex}`;
     await this.runScript(
       "field",
-      "ip address flush dev eth0",
-      `ip address add 10.1.0.${2 + ++this.addressChangeCount}/24 dev eth0`,
-      "ip route replace default via 10.1.0.1",
+      `ip address flush dev eth${linkIndex}`,
+      `ip address add ${subnet}.${2 + ++this.addressChangeCount}/24 dev eth${linkIndex}`,
+      `ip route replace default via ${subnet}.1 metric ${linkIndex}`,
+      ...(linkIndex > 0 ? [`ip route replace default via ${subnet}.1 table ${linkIndex}`] : []),
     );
   }
 
@@ -162,7 +164,7 @@ export class Network extends Namespaces {
     if (index > 0)
       await this.runScript(
         host,
-        `ip rule add from ${subnet}.2 table ${index}`,
+        `ip rule add from ${subnet}.0/24 table ${index}`,
         `ip route add default via ${subnet}.1 table ${index}`,
       );
   }

@@ -88,7 +88,7 @@ func (p *peer) getPaths() js.Value { return p.host.Get("page").Get("paths") }
 func (p *peer) OpenPath(config *wire.PathConfig) {
 	p.getPaths().Call("openPath", map[string]any{
 		"id": config.Id, "kind": exportEnum(config.Kind), "serverUrls": exportList(config.ServerUrls, strings.Clone),
-		"username": config.Username, "password": config.Password,
+		"username": config.Username, "password": config.Password, "isRemoteBrowser": config.IsRemoteBrowser,
 	})
 }
 

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"encoding/binary"
 	"strings"
 	"syscall/js"
 	"time"
@@ -59,7 +60,8 @@ func (p *peer) importConfig(config js.Value) engine.Config {
 		ClockOriginMs:    time.Now().Add(-getTime()).UnixMilli(),
 		FetchNodeURLs:    func() { p.callPage("fetchUrls") },
 		Instance: &wire.Instance{
-			Id: wire.GenerateID(), StoreId: config.Get("storeId").String(),
+			Id:      binary.LittleEndian.Uint64(importBytes(config.Get("instanceId"))),
+			StoreId: config.Get("storeId").String(), IsBrowser: true,
 			StartCount: uint64(config.Get("startCount").Int()),
 		},
 		Video: engine.VideoConfig{

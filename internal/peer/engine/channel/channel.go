@@ -1,6 +1,7 @@
 // Package channel keeps a peer attached to some signaling node. It replaces a
 // silent socket instead of waiting for TCP's backoff, follows the media to the
-// best uplink, and resends each request until the registry answers it.
+// best uplink, and resends each request until the registry answers it. A peer that
+// cannot choose the uplink of its WebSockets also tries a tunnel through the other peer.
 package channel
 
 import (
@@ -9,6 +10,7 @@ import (
 
 	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wire/tunnel"
 )
 
 // SocketID identifies one WebSocket. IDs start at 1 and rise.
@@ -49,6 +51,7 @@ type Channel struct {
 	media    mediaState
 	refusals refusalState
 	failures failureLog
+	tunnel   tunnelState
 
 	requests      []*request
 	lastRequestID uint64
@@ -71,20 +74,30 @@ func New(output Output, random *rand.Rand, nodeURLs []string, hello *wire.Hello)
 func (c *Channel) GetHeardAt() time.Duration { return c.heardAt }
 
 // GetFailure describes why no node serves the instance. It is empty from the moment that one does.
-func (c *Channel) GetFailure() string { return c.failures.text }
+func (c *Channel) GetFailure() string {
+	if c.isTunnelled() {
+		return ""
+	}
+	return c.failures.text
+}
 
 // SocketOpened makes the first dial that completes the current socket. uplink is empty if unknown.
 func (c *Channel) SocketOpened(now time.Duration, id SocketID, uplink string) {
+	c.adoptDial(now, id, uplink, nil)
+}
+
+func (c *Channel) adoptDial(now time.Duration, id SocketID, uplink string, authenticator *tunnel.Authenticator) {
 	opened, found := c.removeDial(id)
 	if !found {
 		return
 	}
 	c.Close()
 	c.socket = socket{
-		id:       id,
-		nodeURL:  opened.nodeURL,
-		uplink:   uplink,
-		openedAt: now,
+		id:            id,
+		nodeURL:       opened.nodeURL,
+		uplink:        uplink,
+		openedAt:      now,
+		authenticator: authenticator,
 		// TCP and the upgrade take one round trip each; the first pong corrects for TLS.
 		roundTrip: min((now-opened.startedAt)/2, maxInitialRoundTrip),
 	}
@@ -93,6 +106,9 @@ func (c *Channel) SocketOpened(now time.Duration, id SocketID, uplink string) {
 	c.scheduleResubmission(now)
 	hello := c.Hello.CloneVT()
 	hello.SocketSequence = uint64(id)
+	if c.isTunnelled() {
+		hello.Token = ""
+	}
 	if c.KnownVersion != 0 {
 		// Only the first update depends on them.
 		hello.UnfinishedTransfers = nil
@@ -123,6 +139,12 @@ func (c *Channel) MessageReceived(now time.Duration, id SocketID, message *wire.
 	if c.socket.pongPending && message.Pong == uint64(c.socket.pingSentAt) {
 		c.pongReceived(now)
 	}
+	if message.TunnelKey != nil {
+		c.tunnel.key = message.TunnelKey
+	}
+	if message.Tunnel != nil {
+		c.forwardToPeer(message.Tunnel)
+	}
 	if message.Error != nil {
 		c.socketRefused(now, message.Error)
 	} else {
@@ -135,7 +157,7 @@ func (c *Channel) MessageReceived(now time.Duration, id SocketID, message *wire.
 // Close closes the socket and cancels all dials.
 func (c *Channel) Close() {
 	if c.socket.id != 0 {
-		c.output.CloseSocket(c.socket.id)
+		c.closeSocket(c.socket.id, c.socket.nodeURL)
 		c.socket.id = 0
 	}
 	c.cancelDials(func(dial) bool { return true })
@@ -149,9 +171,16 @@ func (c *Channel) Advance(now time.Duration, signal *wire.Signal) time.Duration 
 		c.sendDue(now, nil, signal)
 		deadline = min(deadline, c.getSendDeadline())
 	}
-	if replacementTime := c.getReplacementTime(); now < replacementTime {
+	switch replacementTime := c.getReplacementTime(); {
+	case now >= replacementTime:
+		c.dialTunnelIfDue(now)
+		return min(deadline, c.dialIfDue(now))
+	case c.isTunnelled():
+		// A tunnel fails together with the media, when signaling is needed most.
+		c.cancelDials(dial.isTunnel)
+		return min(deadline, replacementTime, c.dialIfDue(now))
+	default:
 		c.cancelDials(func(pending dial) bool { return pending.id != c.media.migrationID || now >= pending.deadline })
 		return min(deadline, replacementTime, c.migrateIfDue(now))
 	}
-	return min(deadline, c.dialIfDue(now))
 }

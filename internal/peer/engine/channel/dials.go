@@ -55,7 +55,7 @@ func (c *Channel) dialIfDue(now time.Duration) time.Duration {
 	if c.isLongDialDue() {
 		d.longID = c.startDial(now, nodeURL, d.count, longDialTimeout<<min(d.count/fastDialCount, 1))
 	} else {
-		c.startDial(now, nodeURL, d.count, dialTimeout+dialRoundTripCount*c.socket.roundTrip)
+		c.startDial(now, nodeURL, d.count, c.getDialTimeout())
 	}
 	if d.count++; d.count%discoveryDialCount == 0 && c.FindNodes != nil {
 		c.FindNodes()
@@ -79,10 +79,19 @@ func (c *Channel) isLongDialDue() bool {
 }
 
 func (c *Channel) startDial(now time.Duration, nodeURL string, dialIndex int, timeout time.Duration) SocketID {
+	id := c.addDial(now, nodeURL, timeout)
+	c.output.DialSocket(id, nodeURL, c.media.uplink, dialIndex)
+	return id
+}
+
+func (c *Channel) getDialTimeout() time.Duration {
+	return dialTimeout + dialRoundTripCount*c.socket.roundTrip
+}
+
+func (c *Channel) addDial(now time.Duration, nodeURL string, timeout time.Duration) SocketID {
 	d := &c.dials
 	d.lastID++
 	d.pending = append(d.pending, dial{id: d.lastID, nodeURL: nodeURL, startedAt: now, deadline: now + timeout})
-	c.output.DialSocket(d.lastID, nodeURL, c.media.uplink, dialIndex)
 	return d.lastID
 }
 
@@ -111,7 +120,7 @@ func (c *Channel) cancelDials(shouldCancel func(dial) bool) {
 	kept := c.dials.pending[:0]
 	for _, pending := range c.dials.pending {
 		if shouldCancel(pending) {
-			c.output.CloseSocket(pending.id)
+			c.closeSocket(pending.id, pending.nodeURL)
 		} else {
 			kept = append(kept, pending)
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/wire/tunnel"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 	unprovenSocketLimit, maxBackoffDoublings = 3, 4
 )
 
-// socket is the newest WebSocket that opened.
+// socket is the newest WebSocket or tunnel that opened.
 type socket struct {
 	// id is 0 once the socket has closed.
 	id                  SocketID
@@ -39,6 +40,8 @@ type socket struct {
 	nodeUnavailable bool
 	// addressChangedAt is 0 once a later ping has been answered.
 	addressChangedAt time.Duration
+	// authenticator is nil unless the socket is a tunnel.
+	authenticator *tunnel.Authenticator
 }
 
 // IsResponsive reports whether a socket is open and not overdue with a pong.

@@ -145,7 +145,7 @@ func (c *Channel) sendDue(now time.Duration, hello *wire.Hello, signal *wire.Sig
 		c.socket.pingSentAt, c.socket.pongPending = now, true
 		message.Ping = uint64(now)
 	}
-	c.output.SendMessage(c.socket.id, message)
+	c.sendMessage(message)
 }
 
 func (c *Channel) getSendDeadline() time.Duration {

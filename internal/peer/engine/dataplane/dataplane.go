@@ -28,7 +28,7 @@ type Plane struct {
 
 	routes        *route.Table
 	transfers     *transfer.Manager
-	messages      message.Stream
+	messages      message.Multiplexer
 	videoSender   video.Sender
 	planner       *video.Planner
 	videoReceiver video.Receiver
@@ -119,11 +119,19 @@ func (p *Plane) RequestControl() { p.feedback.isControlDue = true }
 // SendMessage queues an application message. Its errors are those of message.Stream.Send.
 func (p *Plane) SendMessage(now time.Duration, sent wire.Message) error {
 	p.now = now
-	return p.messages.Send(sent)
+	return p.messages.Application.Send(sent)
 }
 
 // SetMessageBackpressure states whether the application is behind with the messages that it has received.
-func (p *Plane) SetMessageBackpressure(isBehind bool) { p.messages.SetBackpressure(isBehind) }
+func (p *Plane) SetMessageBackpressure(isBehind bool) {
+	p.messages.Application.SetBackpressure(isBehind)
+}
+
+// SendTunnelFrame queues a frame of a signaling tunnel.
+func (p *Plane) SendTunnelFrame(frame []byte) { p.messages.SendFrame(frame) }
+
+// TakeTunnelFrames returns the frames of signaling tunnels that have arrived since the last call.
+func (p *Plane) TakeTunnelFrames() [][]byte { return p.messages.TakeFrames() }
 
 // Poll returns the work that is due.
 func (p *Plane) Poll(now time.Duration) Output {
@@ -132,7 +140,7 @@ func (p *Plane) Poll(now time.Duration) Output {
 	output := p.received
 	p.received = Output{Frames: p.returned.Frames[:0], Audio: p.returned.Audio[:0]}
 	p.returned = output
-	output.Messages = p.messages.TakeMessages()
+	output.Messages = p.messages.Application.TakeMessages()
 
 	p.sendProbes()
 	p.sendPayloads()

@@ -9,8 +9,11 @@ import (
 )
 
 // DialWebSocket opens a WebSocket with client. The connection outlives ctx.
-func DialWebSocket(ctx context.Context, client *http.Client, socketURL string) (*websocket.Conn, error) {
-	connection, response, err := websocket.Dial(ctx, socketURL, &websocket.DialOptions{HTTPClient: client})
+func DialWebSocket(
+	ctx context.Context, client *http.Client, socketURL string, subprotocols ...string,
+) (*websocket.Conn, error) {
+	options := &websocket.DialOptions{HTTPClient: client, Subprotocols: subprotocols}
+	connection, response, err := websocket.Dial(ctx, socketURL, options)
 	if response != nil && response.Body != nil {
 		_ = response.Body.Close()
 	}

@@ -28,6 +28,8 @@ type Socket struct {
 	capacityEntry *list.Element
 	// isAttached is true once a leader has accepted the socket, and hasEnded once the session is over.
 	isAttached, hasEnded bool
+	// expectsRepeatedHello is true from an early hello until the first message.
+	expectsRepeatedHello bool
 
 	// attachment is not nil until the current leader has acknowledged the socket.
 	attachment *retry
@@ -40,6 +42,8 @@ type Socket struct {
 	pending    []*pendingRequest
 	report     *wire.Report
 	reportedAt time.Time
+	// carried is the other peer's open tunnel, or nil.
+	carried *tunnelConn
 }
 
 // HandleMessage handles one message from the peer. A caller that limits its reads
@@ -51,12 +55,12 @@ func (s *Socket) HandleMessage(payload []byte) {
 	now := s.gateway.config.Clock.Now()
 	s.heardAt = now
 	s.gateway.stats.ReceivedMessages++
-	message, socketError := parseMessage(payload, s.identity == nil)
+	message, socketError := parseMessage(payload, s.identity == nil || s.expectsRepeatedHello)
 	if socketError != nil {
 		s.closeWithError(socketError)
 		return
 	}
-	if message.Hello != nil && !s.acceptHello(message.Hello, now) {
+	if message.Hello != nil && !s.acceptHello(message, now) {
 		return
 	}
 	if !s.client.messages.AllowN(now, 1+len(message.Requests)+len(payload)/bytesPerCost) {
@@ -65,12 +69,15 @@ func (s *Socket) HandleMessage(payload []byte) {
 		return
 	}
 	s.gateway.countParts(message)
-	response := wire.ServerMessage{Pong: message.Ping, Welcome: s.takeUnsentWelcome()}
+	response := wire.ServerMessage{
+		Pong: message.Ping, Welcome: s.takeUnsentWelcome(), TunnelKey: s.buildTunnelKey(message.Hello),
+	}
 	s.gateway.capacity.recordMessage(s)
-	if response.Welcome != nil || response.Pong != 0 {
+	if response.Welcome != nil || response.Pong != 0 || response.TunnelKey != nil {
 		s.sendMessage(&response)
 	}
 	s.forwardMessage(message, now)
+	s.handleTunnelFrame(message.Tunnel)
 }
 
 func (s *Socket) takeUnsentWelcome() *wire.Welcome {
@@ -109,9 +116,12 @@ func (s *Socket) closeSocket(isClosedByPeer bool) {
 }
 
 // acceptHello authenticates the socket, or closes it and returns false.
-func (s *Socket) acceptHello(hello *wire.Hello, now time.Time) bool {
-	g := s.gateway
-	claims, err := g.config.Keys.Verify(hello.Token, g.config.Clock.GetWallTime())
+func (s *Socket) acceptHello(message *wire.ClientMessage, now time.Time) bool {
+	if s.expectsRepeatedHello {
+		return s.acceptRepeatedHello(message)
+	}
+	g, hello := s.gateway, message.Hello
+	claims, err := s.authenticateHello(message)
 	if err != nil {
 		code := wire.ErrorCode_TOKEN_INVALID
 		// This node's clock may be wrong, so an error that depends on it must let the peer retry.

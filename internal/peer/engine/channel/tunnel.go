@@ -1,0 +1,112 @@
+package channel
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wire/tunnel"
+)
+
+// tunnelURL takes the place of a node's URL for a tunnel, which ends at the node of the other peer's socket.
+const tunnelURL = "of the other peer"
+
+type tunnelState struct {
+	// key is nil unless a node has sent one.
+	key        *wire.TunnelKey
+	nextDialAt time.Duration
+	// outgoing holds the encoded frames for the other peer.
+	outgoing [][]byte
+}
+
+// TakeFrames returns the frames that the owner must send to the other peer, reliably and in order.
+func (c *Channel) TakeFrames() [][]byte {
+	frames := c.tunnel.outgoing
+	c.tunnel.outgoing = nil
+	return frames
+}
+
+// FrameReceived handles a frame from the other peer. It returns the message in it for MessageReceived, or nil.
+func (c *Channel) FrameReceived(now time.Duration, encoded []byte) (SocketID, *wire.ServerMessage) {
+	frame := new(wire.TunnelFrame)
+	if frame.UnmarshalVT(encoded) != nil {
+		return 0, nil
+	}
+	id := SocketID(frame.Sequence)
+	isDial := slices.ContainsFunc(c.dials.pending, func(d dial) bool { return d.id == id && d.isTunnel() })
+	switch {
+	case !frame.IsFromNode:
+		c.forwardToNode(frame)
+	case isDial && frame.GetClosed():
+		c.removeDial(id)
+	case isDial:
+		c.adoptDial(now, id, "", &tunnel.Authenticator{
+			Side: tunnel.PeerSide, Secret: c.tunnel.key.Secret, Sequence: frame.Sequence, Nonce: frame.GetNonce(),
+		})
+	case c.isTunnelled() && id == c.socket.id:
+		message := new(wire.ServerMessage)
+		payload, isValid := c.socket.authenticator.VerifyMessage(frame.GetSignedMessage())
+		if isValid && message.UnmarshalVT(payload) == nil {
+			return id, message
+		}
+		c.socket.id = 0
+	}
+	return 0, nil
+}
+
+func (c *Channel) isTunnelled() bool { return c.socket.id != 0 && c.socket.authenticator != nil }
+
+func (d dial) isTunnel() bool { return d.nodeURL == tunnelURL }
+
+// dialTunnelIfDue lets a tunnel compete with the WebSocket dials while the other peer is heard.
+func (c *Channel) dialTunnelIfDue(now time.Duration) {
+	t := &c.tunnel
+	isPeerHeard := c.media.uplink != "" && c.media.state != MediaSilent
+	if t.key == nil || !isPeerHeard || now < max(t.nextDialAt, c.refusals.retryAt) ||
+		slices.ContainsFunc(c.dials.pending, dial.isTunnel) {
+		return
+	}
+	t.nextDialAt = now + dialInterval
+	c.sendFrame(&wire.TunnelFrame{
+		Sequence: uint64(c.addDial(now, tunnelURL, c.getDialTimeout())),
+		Content: &wire.TunnelFrame_Open{
+			Open: &wire.TunnelOpen{InstanceId: c.Hello.Instance.Id, TokenKeyId: t.key.TokenKeyId},
+		},
+	})
+}
+
+func (c *Channel) forwardToNode(frame *wire.TunnelFrame) {
+	if c.socket.id != 0 && !c.isTunnelled() {
+		c.sendMessage(&wire.ClientMessage{KnownVersion: c.KnownVersion, Tunnel: frame})
+	} else if !frame.GetClosed() {
+		c.forwardToPeer(tunnel.NewClosedFrame(frame.Sequence))
+	}
+}
+
+func (c *Channel) forwardToPeer(frame *wire.TunnelFrame) {
+	frame.IsFromNode = true
+	c.sendFrame(frame)
+}
+
+func (c *Channel) sendFrame(frame *wire.TunnelFrame) {
+	encoded, _ := frame.MarshalVT() // Generated encoders have no failure case.
+	c.tunnel.outgoing = append(c.tunnel.outgoing, encoded)
+}
+
+// sendMessage sends on the current socket, which is a WebSocket or a tunnel.
+func (c *Channel) sendMessage(message *wire.ClientMessage) {
+	if !c.isTunnelled() {
+		c.output.SendMessage(c.socket.id, message)
+		return
+	}
+	encoded, _ := message.MarshalVT()
+	c.sendFrame(c.socket.authenticator.SignMessage(encoded))
+}
+
+func (c *Channel) closeSocket(id SocketID, nodeURL string) {
+	if nodeURL == tunnelURL {
+		c.sendFrame(tunnel.NewClosedFrame(uint64(id)))
+	} else {
+		c.output.CloseSocket(id)
+	}
+}

@@ -1,0 +1,107 @@
+package gateway
+
+import (
+	"errors"
+
+	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wire/token"
+	"github.com/galewright/galewright/internal/wire/tunnel"
+)
+
+var errTunnelHello = errors.New("a tunnel can only resume the instance of its key, with a known_version above 0")
+
+// tunnelConn is the Conn of a socket that the other peer's socket carries. If the
+// carrier closes, the socket is silent until idleTimeout.
+type tunnelConn struct {
+	carrier, socket *Socket
+	authenticator   tunnel.Authenticator
+	// claims and instanceID are what the authenticator's secret was derived from.
+	claims     token.Claims
+	instanceID uint64
+}
+
+func (t *tunnelConn) Send(payload []byte) {
+	t.carrier.sendTunnelFrame(t.authenticator.SignMessage(payload))
+}
+
+func (t *tunnelConn) Close() {
+	t.carrier.carried = nil
+	t.carrier.sendTunnelFrame(tunnel.NewClosedFrame(t.authenticator.Sequence))
+}
+
+func (s *Socket) sendTunnelFrame(frame *wire.TunnelFrame) {
+	if s.conn != nil {
+		s.sendMessage(&wire.ServerMessage{Tunnel: frame})
+	}
+}
+
+// authenticateHello returns the claims of the hello in message. A tunnel outlives the
+// token as an open socket does, so it must not register an instance.
+func (s *Socket) authenticateHello(message *wire.ClientMessage) (token.Claims, error) {
+	conn, isTunnel := s.conn.(*tunnelConn)
+	if !isTunnel {
+		return s.gateway.config.Keys.Verify(message.Hello.Token, s.gateway.config.Clock.GetWallTime())
+	}
+	if message.Hello.Instance.Id != conn.instanceID || message.KnownVersion == 0 {
+		return token.Claims{}, errTunnelHello
+	}
+	return conn.claims, nil
+}
+
+func (s *Socket) isTunnel() bool {
+	_, isTunnel := s.conn.(*tunnelConn)
+	return isTunnel
+}
+
+// buildTunnelKey returns the key for a browser's hello, or nil. In a tunnel, the carrier could read it.
+func (s *Socket) buildTunnelKey(hello *wire.Hello) *wire.TunnelKey {
+	if !hello.GetInstance().GetIsBrowser() || s.isTunnel() {
+		return nil
+	}
+	keys, owner := s.gateway.config.Keys, s.client.key
+	keyID := keys.GetSigningKeyID()
+	return &wire.TunnelKey{
+		TokenKeyId: keyID, Secret: keys.DeriveTunnelSecret(keyID, owner.sessionID, owner.role, hello.Instance.Id),
+	}
+}
+
+// handleTunnelFrame passes frame, which may be nil, to the socket that s carries.
+func (s *Socket) handleTunnelFrame(frame *wire.TunnelFrame) {
+	switch {
+	case frame == nil || s.isTunnel():
+	case frame.GetOpen() != nil:
+		s.openTunnel(frame.Sequence, frame.GetOpen())
+	case s.carried != nil && s.carried.authenticator.Sequence == frame.Sequence:
+		if payload, isValid := s.carried.authenticator.VerifyMessage(frame.GetSignedMessage()); isValid {
+			s.carried.socket.HandleMessage(payload)
+		} else {
+			s.carried.socket.Close()
+		}
+	case !frame.GetClosed():
+		s.sendTunnelFrame(tunnel.NewClosedFrame(frame.Sequence))
+	}
+}
+
+func (s *Socket) openTunnel(sequence uint64, open *wire.TunnelOpen) {
+	if s.carried != nil {
+		s.carried.socket.Close()
+	}
+	g := s.gateway
+	claims := token.Claims{SessionID: s.client.key.sessionID, Role: token.RoleField}
+	if s.client.key.role == token.RoleField {
+		claims.Role = token.RoleExpert
+	}
+	secret := g.config.Keys.DeriveTunnelSecret(open.TokenKeyId, claims.SessionID, claims.Role, open.InstanceId)
+	if secret == nil {
+		s.sendTunnelFrame(tunnel.NewClosedFrame(sequence))
+		return
+	}
+	nonce := g.nextSocketID
+	conn := &tunnelConn{
+		carrier: s, claims: claims, instanceID: open.InstanceId,
+		authenticator: tunnel.Authenticator{Side: tunnel.NodeSide, Secret: secret, Sequence: sequence, Nonce: nonce},
+	}
+	s.sendTunnelFrame(&wire.TunnelFrame{Sequence: sequence, Content: &wire.TunnelFrame_Nonce{Nonce: nonce}})
+	s.carried = conn
+	conn.socket = g.OpenSocket(conn)
+}

@@ -1,0 +1,94 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wire/token"
+	"github.com/galewright/galewright/internal/wire/tunnel"
+)
+
+func newBrowserInstance(id uint64) *wire.Instance {
+	return &wire.Instance{Id: id, StoreId: "store", IsBrowser: true}
+}
+
+func (f *fixture) newHello(sessionID string, role token.Role) *wire.Hello {
+	issued, err := f.config.Keys.Issue(sessionID, role, f.now, time.Second)
+	require.NoError(f.t, err)
+	return &wire.Hello{
+		ProtocolVersion: wire.ProtocolVersion, Token: issued, Instance: newBrowserInstance(1),
+	}
+}
+
+func (f *fixture) connectWithKey(sessionID string, role token.Role) (*fakePeer, *wire.TunnelKey) {
+	p := f.openSocket()
+	p.sendMessage(&wire.ClientMessage{Hello: f.newHello(sessionID, role)})
+	clear(f.forwards)
+	return p, p.received[0].TunnelKey
+}
+
+// exchangeFrame returns the newest frame that the carrier p has received after sending frame.
+func (p *fakePeer) exchangeFrame(frame *wire.TunnelFrame) *wire.TunnelFrame {
+	p.sendMessage(&wire.ClientMessage{Tunnel: frame})
+	return p.received[len(p.received)-1].Tunnel
+}
+
+func (p *fakePeer) openTunnel(key *wire.TunnelKey) *tunnel.Authenticator {
+	open := &wire.TunnelFrame_Open{Open: &wire.TunnelOpen{InstanceId: 1, TokenKeyId: key.TokenKeyId}}
+	nonce := p.exchangeFrame(&wire.TunnelFrame{Sequence: 2, Content: open}).GetNonce()
+	return &tunnel.Authenticator{Secret: key.Secret, Sequence: 2, Nonce: nonce}
+}
+
+func signHello(authenticator *tunnel.Authenticator, instanceID, knownVersion uint64) *wire.TunnelFrame {
+	encoded, _ := (&wire.ClientMessage{KnownVersion: knownVersion, Ping: 7, Hello: &wire.Hello{
+		ProtocolVersion: wire.ProtocolVersion, Instance: newBrowserInstance(instanceID),
+	}}).MarshalVT()
+	return authenticator.SignMessage(encoded)
+}
+
+func TestTunnelResumesInstanceAfterItsTokenHasExpired(t *testing.T) {
+	f := newFixture(t, Config{})
+	_, key := f.connectWithKey("session", token.RoleField)
+	carrier, _ := f.connectWithKey("session", token.RoleExpert)
+	f.now = f.now.Add(time.Minute)
+	authenticator := carrier.openTunnel(key)
+	hello := signHello(authenticator, 1, 1)
+	encoded, isValid := authenticator.VerifyMessage(carrier.exchangeFrame(hello).GetSignedMessage())
+	require.True(t, isValid)
+	var answer wire.ServerMessage
+	require.NoError(t, answer.UnmarshalVT(encoded))
+	require.EqualValues(t, 7, answer.Pong)
+	require.Nil(t, answer.TunnelKey, "the carrier must not see the key")
+	require.Equal(t, wire.Role_FIELD, f.forwards[firstLeader][0].Socket.Role)
+
+	carrier.openTunnel(key)
+	require.True(t, carrier.exchangeFrame(hello).GetClosed(), "the hello of an earlier tunnel")
+	carrier.openTunnel(key)
+	f.Shutdown()
+	require.Zero(t, f.GetStats().OpenSockets)
+}
+
+func TestTunnelRefusesOtherIdentities(t *testing.T) {
+	f := newFixture(t, Config{})
+	_, key := f.connectWithKey("session", token.RoleField)
+	_, otherSessionKey := f.connectWithKey("other", token.RoleField)
+	carrier, carrierKey := f.connectWithKey("session", token.RoleExpert)
+	for name, test := range map[string]struct {
+		key                      *wire.TunnelKey
+		instanceID, knownVersion uint64
+	}{
+		"the carrier's key":     {carrierKey, 1, 1},
+		"another session's key": {otherSessionKey, 1, 1},
+		"an unknown token key":  {&wire.TunnelKey{TokenKeyId: "unknown"}, 1, 1},
+		"another instance":      {key, 2, 1},
+		"a registration":        {key, 1, 0},
+	} {
+		hello := signHello(carrier.openTunnel(test.key), test.instanceID, test.knownVersion)
+		require.True(t, carrier.exchangeFrame(hello).GetClosed(), name)
+		require.Empty(t, f.forwards, name)
+		require.False(t, carrier.isClosed, name)
+	}
+}
