@@ -21,6 +21,7 @@ export interface TransformOptions {
 interface LinkOptions {
   linkId: number;
   pathId: number;
+  isUnbound: boolean;
   channel: RTCDataChannel;
   generator: WritableStream<AudioData> | undefined;
 }
@@ -41,6 +42,8 @@ export class LinkSet {
   private readonly routes = new Map<number, LinkState>();
   /** A transform and a message reach a worker in no defined order. These wait for `openLink`. */
   private readonly earlyTransformers: RTCRtpScriptTransformer[] = [];
+  /** The uplink of the default route, as far as the routes show it. An unbound socket does not name its uplink. */
+  private defaultUplink: string | undefined;
   private newestLinkId: number = 0;
   private nextRouteId: number = 1;
   /** When any link last delivered, and when one first did after the newest outage. */
@@ -80,10 +83,23 @@ export class LinkSet {
     }
   }
 
-  /** A new candidate pair on the same uplink and protocol keeps the route, and with it the engine's estimate. */
   setRoute(linkId: number, properties: RouteProperties): void {
     const state = this.links.get(linkId);
     if (!state) return;
+    if (state.isUnbound)
+      return this.updateRoute(state, { ...properties, uplink: this.defaultUplink ?? properties.uplink });
+    this.updateRoute(state, properties);
+    // TCP follows the default route.
+    if (this.defaultUplink && properties.protocol === "udp") return;
+    const uplink = (this.defaultUplink = properties.uplink);
+    for (const other of this.links.values()) {
+      if (other.isUnbound && other.route && other.route.uplink !== uplink)
+        this.updateRoute(other, { ...other.route, uplink });
+    }
+  }
+
+  /** A new candidate pair on the same uplink and protocol keeps the route, and with it the engine's estimate. */
+  private updateRoute(state: LinkState, properties: RouteProperties): void {
     const previous = state.route;
     if (previous?.uplink === properties.uplink && previous.protocol === properties.protocol) {
       return this.enterEngine().routeVerified(state.pathId, previous.id);

@@ -46,10 +46,15 @@ function getSelectedNetworkId(connection: RTCPeerConnection): string {
   return getNetworkId(transport?.getSelectedCandidatePair?.()?.local.candidate ?? "");
 }
 
-/** Counts only IPv4, because each IPv6 prefix of an interface has a network ID of its own. */
+/**
+ * Counts the interfaces that Chromium or Safari has bound sockets to. It counts only IPv4, because each IPv6
+ * prefix of an interface has a network ID of its own.
+ */
 export function countInterfaces(candidates: string[]): number {
   return new Set(
-    candidates.filter((candidate: string): boolean => /\.\d+ \d+ typ host/.test(candidate)).map(getNetworkId),
+    candidates
+      .filter((candidate: string): boolean => /\.\d+ \d+ typ host .*network-id/.test(candidate))
+      .map(getNetworkId),
   ).size;
 }
 
@@ -71,9 +76,8 @@ export function normalizeCandidate(candidate: string, generation: number): strin
     .join(" ");
 }
 
-/** Browsers give a type preference below 2 only to a candidate that was allocated over TCP or TLS. */
-export function isRelayedByStream(candidate: string): boolean {
-  return getPriority(candidate) >>> 24 < 2;
+export function isFromServer(candidate: string): boolean {
+  return !candidate.includes(" typ host");
 }
 
 export function replaceWithUnusedPort(candidate: string): string {

@@ -7,9 +7,10 @@ import type { Role, RouteProtocol } from "../types.js";
  *
  * - primary: the pair that ICE prefers.
  * - stream: TCP or TLS to the relay at both ends.
+ * - roaming: UDP from a socket of the field peer that follows the default route.
  * - alternate: UDP from another interface of the field peer than the one that ICE prefers.
  */
-export const CONNECTION_KINDS = ["primary", "stream", "alternate"] as const;
+export const CONNECTION_KINDS = ["primary", "stream", "roaming", "alternate"] as const;
 export type ConnectionKind = (typeof CONNECTION_KINDS)[number];
 
 export function getUrlProtocol(url: string): RouteProtocol {
@@ -21,24 +22,27 @@ function isStreamUrl(url: string): boolean {
   return getUrlProtocol(url) !== "udp";
 }
 
-function selectUrls(role: Role, path: PathConfig, kind: ConnectionKind, isOnlyConnection: boolean): string[] {
+function selectUrls(role: Role, path: PathConfig, kind: ConnectionKind, isStandby: boolean): string[] {
   const streamUrls = path.serverUrls.filter(isStreamUrl);
   const udpUrls = path.serverUrls.filter((url: string): boolean => !isStreamUrl(url));
-  if (kind !== "primary") return kind === "stream" ? streamUrls : udpUrls;
-  if (path.kind === "direct" || role === "expert") return path.serverUrls;
+  const tlsUrls = streamUrls.filter((url: string): boolean => getUrlProtocol(url) === "tls");
+  if (path.kind === "direct") return path.serverUrls;
+  if (kind === "stream") return isStandby && tlsUrls.length > 0 ? tlsUrls : streamUrls;
+  const fallbackUrls = path.isRemoteBrowser ? [] : streamUrls;
+  if (role === "expert" || kind === "alternate") return [...udpUrls, ...fallbackUrls];
   // The field peer sends to the expert's allocation from its own address, unless its network blocks UDP. It asks
   // the relay for that address, because Firefox pairs a relayed candidate with no private one.
-  const stunUrls = udpUrls.map((url: string): string => url.replace(/^turn:([^?]*).*/, "stun:$1"));
-  return isOnlyConnection ? [...stunUrls, ...streamUrls] : stunUrls;
+  return [...udpUrls.map((url: string): string => url.replace(/^turn:([^?]*).*/, "stun:$1")), ...fallbackUrls];
 }
 
+/** Each TURN URL costs an allocation, so a stream connection that `isStandby` for UDP uses TLS alone. */
 export function buildConfiguration(
   role: Role,
   path: PathConfig,
   kind: ConnectionKind,
-  isOnlyConnection: boolean,
+  isStandby: boolean,
 ): RTCConfiguration {
-  const urls = selectUrls(role, path, kind, isOnlyConnection);
+  const urls = selectUrls(role, path, kind, isStandby);
   return {
     bundlePolicy: "max-bundle",
     iceTransportPolicy: path.kind === "relay" && (role === "expert" || kind !== "primary") ? "relay" : "all",

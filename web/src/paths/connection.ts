@@ -6,6 +6,7 @@ import { buildUnreachableCandidate, describeFailure, describeRoute } from "./can
 import { buildRemoteSdp, parseLocalSdp, type Description } from "./description.js";
 import type { LaneSource } from "./lane-source.js";
 import { OUTAGE_POLICY, RestartSchedule, ROUTE_POLICIES, type RestartPolicy } from "./restart.js";
+import { getUnboundConnectionClass } from "./unbound-sockets.js";
 
 /** What all peer connections of a session share. */
 export interface ConnectionContext {
@@ -21,6 +22,8 @@ export interface ConnectionOptions {
   configuration: RTCConfiguration;
   /** Whether the expert learns new addresses of the field peer from checks alone, as its allocation allows. */
   isPeerReflexive: boolean;
+  /** Whether its sockets follow the default route. */
+  isUnbound: boolean;
   descriptionChanged(): void;
   replaceConnection(): void;
 }
@@ -41,6 +44,7 @@ let nextLinkId: number = 1;
 export class Connection {
   /** Names the worker's end of this connection. */
   readonly linkId: number = nextLinkId++;
+  readonly createdAt: number = performance.now();
   local: Omit<Description, "replacementCount" | "connectionCount"> | undefined;
   private hasConnected: boolean = false;
   /** A candidate of a newer remote generation would replace the working pair of the same address. */
@@ -58,9 +62,10 @@ export class Connection {
 
   constructor(
     private readonly context: ConnectionContext,
-    private readonly options: ConnectionOptions,
+    readonly options: ConnectionOptions,
   ) {
-    const connection = (this.connection = new RTCPeerConnection(options.configuration));
+    const PeerConnection = options.isUnbound ? getUnboundConnectionClass() : RTCPeerConnection;
+    const connection = (this.connection = new PeerConnection(options.configuration));
     const { generator } = (this.source = context.createLaneSource());
     // A channel is transferable only in the task that creates it.
     const channel = connection.createDataChannel("datagrams", {
@@ -69,7 +74,7 @@ export class Connection {
       ordered: false,
       maxRetransmits: 0,
     });
-    const link = { linkId: this.linkId, pathId: options.pathId, channel, generator };
+    const link = { linkId: this.linkId, pathId: options.pathId, isUnbound: options.isUnbound, channel, generator };
     void context.driver.links.openLink(transfer(link, generator ? [channel, generator] : [channel]));
     connection.onicecandidate = ({ candidate }: RTCPeerConnectionIceEvent): void => {
       if (candidate) this.enqueueCall((): void => this.addLocalCandidate(candidate));

@@ -8,10 +8,10 @@ const SETUP_CHECK_INTERVAL_MS = 1000;
 /** Performs the worker's commands on the peer connections, which exist only on the page's thread. */
 export class PathSet {
   private readonly paths = new Map<number, Path>();
-  private readonly timer: ReturnType<typeof setInterval> | undefined;
+  private readonly timer: ReturnType<typeof setInterval>;
 
   constructor(private readonly context: ConnectionContext) {
-    if (context.role === "field") this.timer = setInterval((): void => this.checkSetups(), SETUP_CHECK_INTERVAL_MS);
+    this.timer = setInterval((): void => this.checkSetups(), SETUP_CHECK_INTERVAL_MS);
   }
 
   openPath(config: PathConfig): void {
@@ -40,18 +40,18 @@ export class PathSet {
   }
 
   /**
-   * While every route is silent, only the field peer's primary connections restart. The expert keeps its
-   * addresses and credentials, so that the field peer reaches it from a new address without signaling.
+   * While every route is silent, only the field peer's primary and roaming connections restart. The expert
+   * keeps its addresses and credentials, so that the field peer reaches it from a new address without signaling.
    * `silenceMs` is 0 at the first check of a silence.
    */
   checkRoute(pathId: number, linkId: number, silenceMs: number, isSessionSilent: boolean): void {
     const { role } = this.context;
     const connection = this.findConnection(linkId);
-    const isPrimary = connection === this.paths.get(pathId)?.connections[0];
+    const restartsInOutage = connection?.options.isUnbound || connection === this.paths.get(pathId)?.connections[0];
     if (role === "expert" && silenceMs === 0) connection?.advanceRemoteGeneration();
     if (role === "expert") connection?.refreshMapping(silenceMs);
     if (!isSessionSilent) connection?.checkRoute(silenceMs, ROUTE_POLICIES[role]);
-    else if (isPrimary && role === "field") connection?.checkRoute(silenceMs, OUTAGE_POLICY);
+    else if (restartsInOutage && role === "field") connection?.checkRoute(silenceMs, OUTAGE_POLICY);
   }
 
   close(): void {
@@ -68,6 +68,6 @@ export class PathSet {
   }
 
   private checkSetups(): void {
-    for (const connection of this.listConnections()) connection.checkSetup();
+    for (const path of this.paths.values()) path.checkSetup();
   }
 }

@@ -1,7 +1,7 @@
 import type { PathConfig } from "../engine-module.js";
 import {
   countInterfaces,
-  isRelayedByStream,
+  isFromServer,
   normalizeCandidate,
   omitPreferredInterface,
   replaceWithUnusedPort,
@@ -10,12 +10,14 @@ import { buildConfiguration, CONNECTION_KINDS, type ConnectionKind } from "./con
 import { Connection, type ConnectionContext } from "./connection.js";
 import { formatDescriptions, parseDescriptions, type Description } from "./description.js";
 
+/** An allocation over TLS takes four round trips. */
+const ALLOCATION_TIMEOUT_MS = 4000;
+
 /** The peer connections of one granted path. The field peer states how many it needs, and the expert offers them. */
 export class Path {
   readonly connections: Connection[] = [];
   private readonly replacementCounts: number[] = [];
-  private hasSeveralInterfaces: boolean = false;
-  private isRemoteBrowser: boolean = false;
+  private interfaceCount: number = 0;
   private publishedPayload: string = "";
 
   constructor(
@@ -29,7 +31,6 @@ export class Path {
     const descriptions = parseDescriptions(payload);
     const requestedCount = descriptions[0]?.connectionCount ?? 0;
     const isField = this.context.role === "field";
-    this.isRemoteBrowser = requestedCount > 0;
     this.openConnections(isField ? descriptions.length : requestedCount);
     for (const [index, description] of descriptions.slice(0, this.connections.length).entries()) {
       if (description.replacementCount !== this.replacementCounts[index]) {
@@ -44,6 +45,19 @@ export class Path {
     }
   }
 
+  /** Repairs the connections that have never opened. */
+  checkSetup(): void {
+    if (this.context.role === "field") {
+      for (const connection of this.connections) connection.checkSetup();
+      return;
+    }
+    // The expert's network may intercept TLS and allow TCP, which a replacement also tries.
+    const index = CONNECTION_KINDS.indexOf("stream");
+    const stream = this.replacementCounts[index] === 0 ? this.connections[index] : undefined;
+    if (stream?.local?.candidates.length === 0 && performance.now() - stream.createdAt > ALLOCATION_TIMEOUT_MS)
+      stream.options.replaceConnection();
+  }
+
   close(): void {
     for (const connection of this.connections) connection.close();
   }
@@ -56,12 +70,14 @@ export class Path {
   private openConnection(index: number, replacementCount: number): void {
     const { context, config } = this;
     const kind = CONNECTION_KINDS[index] as ConnectionKind;
+    const hasUdp = this.connections[0]?.local?.candidates.some(isFromServer) ?? false;
     this.connections[index]?.close();
     this.replacementCounts[index] = replacementCount;
     this.connections[index] = new Connection(context, {
       pathId: config.id,
-      configuration: buildConfiguration(context.role, config, kind, !this.isRemoteBrowser),
-      isPeerReflexive: config.kind === "relay" && kind === "primary",
+      configuration: buildConfiguration(context.role, config, kind, hasUdp && replacementCount === 0),
+      isPeerReflexive: config.kind === "relay" && (kind === "primary" || kind === "roaming"),
+      isUnbound: context.role === "field" && kind === "roaming",
       descriptionChanged: (): void => this.publishDescriptions(),
       replaceConnection: (): void => this.openConnection(index, replacementCount + 1),
     });
@@ -71,16 +87,13 @@ export class Path {
   private adaptCandidates(kind: ConnectionKind | undefined, candidates: string[]): string[] {
     // A script cannot bind a peer connection to an interface. With the wrong port, the field peer's own checks only
     // create the TURN permission, and the expert's checks reach only the candidates that were published.
-    if (kind === "alternate") return candidates.map(replaceWithUnusedPort);
-    if (kind === "stream" || !this.isRemoteBrowser) return candidates;
-    // The stream connection covers these. After a restart, their checks would delay the one that matters.
-    return candidates.filter((candidate: string): boolean => !isRelayedByStream(candidate));
+    return kind === "alternate" ? candidates.map(replaceWithUnusedPort) : candidates;
   }
 
   private getRequiredConnectionCount(): number {
-    if (this.context.role === "expert" || this.config.kind === "direct" || !this.isRemoteBrowser) return 1;
-    this.hasSeveralInterfaces ||= countInterfaces(this.connections[0]?.local?.candidates ?? []) > 1;
-    const lastKind = this.hasSeveralInterfaces ? "alternate" : "stream";
+    if (this.context.role === "expert" || this.config.kind === "direct" || !this.config.isRemoteBrowser) return 1;
+    this.interfaceCount = Math.max(this.interfaceCount, countInterfaces(this.connections[0]?.local?.candidates ?? []));
+    const lastKind = (["stream", "roaming"] as const)[this.interfaceCount] ?? "alternate";
     return CONNECTION_KINDS.indexOf(lastKind) + 1;
   }
 

@@ -39,7 +39,12 @@ const TABLES: Table[] = [
   {
     title: "Files beside video",
     columns: ["File Mbit/s", ...VIDEO_COLUMNS, ...COST_COLUMNS, ...STATUS_COLUMNS],
-    getLabel: ({ caseName }: TrialLog): string | false => caseName.includes("file-") && caseName,
+    getLabel: ({ caseName }: TrialLog): string | false => /^(?!go-).*file-/.test(caseName) && caseName,
+  },
+  {
+    title: "Files beside video, with a Go peer",
+    columns: ["File Mbit/s", ...COST_COLUMNS],
+    getLabel: ({ caseName }: TrialLog): string | false => caseName.startsWith("go-") && caseName,
   },
   {
     title: "Start of the calls with faults, by round trip: least, median, most",

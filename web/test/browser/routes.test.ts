@@ -102,7 +102,7 @@ void describe("routes", PARALLEL, (): void => {
       { symmetricNat: true, browsers: { field: "chromium", expert: "chromium" } },
     ));
 
-  test("Chromium uses the faster of two interfaces, and the other when that one goes silent", (): Promise<void> =>
+  test("Chromium uses the faster of two interfaces, also at a new address, until that one goes silent", (): Promise<void> =>
     Environment.run(
       async (environment: Environment): Promise<void> => {
         // A page without permission to capture gets only the interface of the default route.
@@ -125,6 +125,12 @@ void describe("routes", PARALLEL, (): void => {
               return isSlow === isSatellite && ((await getUplink()) === satellite.uplink) === isSatellite;
             },
           );
+        await waitForUplink(false);
+        await environment.network.replaceFieldAddress(1);
+        await waitUntil(
+          "the status names the satellite",
+          async (): Promise<boolean> => (await getUplink()) === satellite.uplink,
+        );
         await waitForUplink(false);
         environment.network.setLinkState("down", 1);
         await waitForUplink(true);

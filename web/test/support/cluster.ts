@@ -6,6 +6,8 @@ import { PUBLIC_NETWORKS, SERVER_ADDRESSES, type Network } from "./network.js";
 import { waitUntil, type NamespaceProcess } from "./process.js";
 
 export const RELAY_HOST = "relay.example.test";
+const RELAY_HOSTS = [RELAY_HOST, "relay-2.example.test"] as const;
+type RelayHost = (typeof RELAY_HOSTS)[number];
 const SIGNALING_HOSTS = ["signaling-1.example.test", "signaling-2.example.test", "signaling-3.example.test"] as const;
 type SignalingHost = (typeof SIGNALING_HOSTS)[number];
 
@@ -22,14 +24,20 @@ export function signToken(keyId: string, secret: string, claims: object, ageSeco
 }
 
 /** Default settings, but for addresses, TLS on port 443 and fewer shards. The relay trusts no private network. */
-function buildClusterFile(directory: string): object {
-  const relayAddress = SERVER_ADDRESSES[RELAY_HOST];
-  const relaySettings = {
-    advertise: relayAddress,
-    "listen-tls": `${relayAddress}:443`,
-    "tls-hostname": RELAY_HOST,
-    "trusted-network": PUBLIC_NETWORKS,
-  };
+function buildClusterFile(directory: string, relayHosts: RelayHost[]): object {
+  const describeRelay = (host: RelayHost, index: number): object => ({
+    id: index + 1,
+    host: SERVER_ADDRESSES[host],
+    "public-host": host,
+    settings: {
+      advertise: SERVER_ADDRESSES[host],
+      listen: `${SERVER_ADDRESSES[host]}:3478`,
+      "listen-tcp": `${SERVER_ADDRESSES[host]}:3478`,
+      "listen-tls": `${SERVER_ADDRESSES[host]}:443`,
+      "tls-hostname": host,
+      "trusted-network": PUBLIC_NETWORKS,
+    },
+  });
   const describeNode = (host: SignalingHost, index: number): object => ({
     id: index + 1,
     host: SERVER_ADDRESSES[host],
@@ -43,11 +51,11 @@ function buildClusterFile(directory: string): object {
   return {
     "cluster-id": "test",
     signaling: { settings: { shards: 3 }, nodes: SIGNALING_HOSTS.map(describeNode) },
-    relay: { nodes: [{ id: 1, host: relayAddress, "public-host": RELAY_HOST, settings: relaySettings }] },
+    relay: { nodes: relayHosts.map(describeRelay) },
   };
 }
 
-/** Three signaling nodes and one relay, from `galewright generate` and run by the production commands. */
+/** Three signaling nodes and their relays, from `galewright generate` and run by the production commands. */
 export class Cluster {
   readonly urls: string[] = SIGNALING_HOSTS.map((host: string): string => `wss://${host}`);
   private readonly nodes = new Map<SignalingHost, NamespaceProcess>();
@@ -56,6 +64,7 @@ export class Cluster {
     private readonly network: Network,
     private readonly directory: string,
     private readonly programPath: string,
+    private readonly relayCount: number = 1,
   ) {}
 
   get caPath(): string {
@@ -64,7 +73,7 @@ export class Cluster {
 
   async generateConfiguration(): Promise<void> {
     const path = join(this.directory, "cluster.yaml");
-    writeFileSync(path, JSON.stringify(buildClusterFile(this.directory)));
+    writeFileSync(path, JSON.stringify(buildClusterFile(this.directory, RELAY_HOSTS.slice(0, this.relayCount))));
     await this.network.runScript("servers", `'${this.programPath}' generate '${path}'`);
   }
 
@@ -77,8 +86,10 @@ export class Cluster {
       ]);
     for (const [index, host] of SIGNALING_HOSTS.entries()) this.nodes.set(host, startNode("signaling", index + 1));
     await this.waitUntilReady(`${SERVER_ADDRESSES[SIGNALING_HOSTS[0]]}:7403`);
-    startNode("relay", 1);
-    await this.waitUntilReady(`${SERVER_ADDRESSES[RELAY_HOST]}:7404`);
+    for (const [index, host] of RELAY_HOSTS.slice(0, this.relayCount).entries()) {
+      startNode("relay", index + 1);
+      await this.waitUntilReady(`${SERVER_ADDRESSES[host]}:7404`);
+    }
   }
 
   /** Returns the SHA-256 of each node's public key, by which Chromium can be told to trust it. */

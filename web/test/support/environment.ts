@@ -35,6 +35,7 @@ export interface EnvironmentOptions extends NetworkOptions {
   binaryDirectory?: string;
   /** Generates the cluster's certificates, but starts no node. */
   withoutNodes?: boolean;
+  relayCount?: 1 | 2;
 }
 
 export function bundlePageScript(name: string): string {
@@ -64,7 +65,7 @@ export class Environment {
 
   private constructor(private readonly options: EnvironmentOptions) {
     this.network = new Network(this.directory, options);
-    this.cluster = new Cluster(this.network, this.directory, this.getProgramPath("galewright"));
+    this.cluster = new Cluster(this.network, this.directory, this.getProgramPath("galewright"), options.relayCount);
     openEnvironments.add(this);
   }
 

@@ -15,6 +15,7 @@ export const SERVER_ADDRESSES = {
   "signaling-2.example.test": "203.0.113.2",
   "signaling-3.example.test": "203.0.113.3",
   "relay.example.test": "203.0.113.4",
+  "relay-2.example.test": "203.0.113.5",
 } as const;
 
 /** Each value applies to each direction. See linkOptions in internal/harness/testbed. */
