@@ -111,6 +111,10 @@ export class LinkSet {
     for (const datagram of state.earlyDatagrams.splice(0)) this.receiveDatagram(state, datagram);
   }
 
+  setWritable(linkId: number, isWritable: boolean): void {
+    this.links.get(linkId)?.link.setWritable(isWritable);
+  }
+
   /** Sends the first `size` bytes of `outgoing`. */
   sendDatagrams(size: number): void {
     this.outgoing.readDatagrams(size, (routeId: number, datagram: ArrayBuffer): void =>

@@ -28,6 +28,8 @@ export class Link {
   /** Since when no lane has had a frame, as while an AudioContext is interrupted. */
   private starvedSince: number | undefined;
   private usesChannel: boolean = false;
+  private isWritable: boolean = true;
+  private heldDatagram: ArrayBuffer | undefined;
 
   constructor(
     private readonly channel: Channel,
@@ -52,7 +54,16 @@ export class Link {
     this.datagramReceived(datagram);
   }
 
+  /** Chromium queues every packet while ICE is not writable, so a link then keeps only its newest datagram. */
+  setWritable(isWritable: boolean): void {
+    const { heldDatagram } = this;
+    this.isWritable = isWritable;
+    this.heldDatagram = this.starvedSince = undefined;
+    if (heldDatagram) this.sendDatagram(heldDatagram);
+  }
+
   sendDatagram(datagram: ArrayBuffer): void {
+    if (!this.isWritable) return void (this.heldDatagram = datagram);
     if (this.usesChannel) return this.sendOnChannel(datagram);
     this.queue.push({ datagram, queuedAt: performance.now() });
     this.flushQueue();

@@ -22,6 +22,11 @@ function isStreamUrl(url: string): boolean {
   return getUrlProtocol(url) !== "udp";
 }
 
+/** Whether this end of a relay path uses no address but its allocations. */
+function allocatesOnly(role: Role, kind: ConnectionKind): boolean {
+  return role === "expert" || kind === "stream" || kind === "alternate";
+}
+
 function selectUrls(role: Role, path: PathConfig, kind: ConnectionKind, isStandby: boolean): string[] {
   const streamUrls = path.serverUrls.filter(isStreamUrl);
   const udpUrls = path.serverUrls.filter((url: string): boolean => !isStreamUrl(url));
@@ -29,7 +34,7 @@ function selectUrls(role: Role, path: PathConfig, kind: ConnectionKind, isStandb
   if (path.kind === "direct") return path.serverUrls;
   if (kind === "stream") return isStandby && tlsUrls.length > 0 ? tlsUrls : streamUrls;
   const fallbackUrls = path.isRemoteBrowser ? [] : streamUrls;
-  if (role === "expert" || kind === "alternate") return [...udpUrls, ...fallbackUrls];
+  if (allocatesOnly(role, kind)) return [...udpUrls, ...fallbackUrls];
   // The field peer sends to the expert's allocation from its own address, unless its network blocks UDP. It asks
   // the relay for that address, because Firefox pairs a relayed candidate with no private one.
   return [...udpUrls.map((url: string): string => url.replace(/^turn:([^?]*).*/, "stun:$1")), ...fallbackUrls];
@@ -45,7 +50,7 @@ export function buildConfiguration(
   const urls = selectUrls(role, path, kind, isStandby);
   return {
     bundlePolicy: "max-bundle",
-    iceTransportPolicy: path.kind === "relay" && (role === "expert" || kind !== "primary") ? "relay" : "all",
+    iceTransportPolicy: path.kind === "relay" && allocatesOnly(role, kind) ? "relay" : "all",
     iceServers: urls.length > 0 ? [{ urls, username: path.username, credential: path.password }] : [],
   };
 }

@@ -81,12 +81,22 @@ export class Connection {
     };
     connection.onicecandidateerror = (event: RTCPeerConnectionIceErrorEvent): void =>
       void context.driver.routeFailed(options.pathId, describeFailure(event));
-    connection.onconnectionstatechange = this.reportRoute;
+    connection.onconnectionstatechange = (): void => {
+      // Firefox keeps sending while it is disconnected.
+      if (this.local?.acceptsUnilateralRestart)
+        void context.driver.links.setWritable(this.linkId, connection.connectionState === "connected");
+      this.reportRoute();
+    };
     if (context.role === "expert") this.enqueueCall((): Promise<void> => this.createOffer(false));
   }
 
   setRemoteDescription(description: Description): void {
     this.enqueueCall((): Promise<void> => this.applyDescription(description));
+  }
+
+  /** Whether a restart reaches the other peer from the default route's current address, without signaling. */
+  canRoam(): boolean {
+    return this.options.isUnbound && this.hasConnected && this.remote !== undefined && this.canRegather(this.remote);
   }
 
   /** Restarts ICE, which opens sockets on the current addresses, if the schedule allows it after `silenceMs`. */

@@ -40,18 +40,21 @@ export class PathSet {
   }
 
   /**
-   * While every route is silent, only the field peer's primary and roaming connections restart. The expert
-   * keeps its addresses and credentials, so that the field peer reaches it from a new address without signaling.
-   * `silenceMs` is 0 at the first check of a silence.
+   * While every route is silent, the expert keeps its addresses and credentials, so that the field peer reaches it
+   * from a new address without signaling. The checks of each restart load a link that may only have paused, so a
+   * roaming connection spares the primary ones the early restarts. `silenceMs` is 0 at the first check of a silence.
    */
   checkRoute(pathId: number, linkId: number, silenceMs: number, isSessionSilent: boolean): void {
     const { role } = this.context;
     const connection = this.findConnection(linkId);
-    const restartsInOutage = connection?.options.isUnbound || connection === this.paths.get(pathId)?.connections[0];
-    if (role === "expert" && silenceMs === 0) connection?.advanceRemoteGeneration();
-    if (role === "expert") connection?.refreshMapping(silenceMs);
-    if (!isSessionSilent) connection?.checkRoute(silenceMs, ROUTE_POLICIES[role]);
-    else if (restartsInOutage && role === "field") connection?.checkRoute(silenceMs, OUTAGE_POLICY);
+    if (!connection) return;
+    if (role === "expert" && silenceMs === 0) connection.advanceRemoteGeneration();
+    if (role === "expert") connection.refreshMapping(silenceMs);
+    if (!isSessionSilent) return connection.checkRoute(silenceMs, ROUTE_POLICIES[role]);
+    if (connection.canRoam()) return connection.checkRoute(silenceMs, OUTAGE_POLICY);
+    if (role === "expert" || connection !== this.paths.get(pathId)?.connections[0]) return;
+    const hasRoaming = this.listConnections().some((other: Connection): boolean => other.canRoam());
+    connection.checkRoute(silenceMs, hasRoaming ? ROUTE_POLICIES.field : OUTAGE_POLICY);
   }
 
   close(): void {

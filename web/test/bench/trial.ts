@@ -1,3 +1,4 @@
+import { createHash } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Role } from "../../src/index.js";
 import { Environment } from "../support/environment.js";
@@ -16,7 +17,7 @@ const OBSERVATION_MS = 10_000;
 export interface Trial {
   benchmarkCase: BenchmarkCase;
   system: System;
-  /** Seeds the link's loss. */
+  /** With the case's name, it seeds the link's loss. */
   round: number;
   photoBase64: string;
   /** The time from the field peer's join to the start of the measurement. */
@@ -87,9 +88,10 @@ async function measureCall(environment: Environment, trial: Trial): Promise<Tria
 
 /** Runs one call with a new network, new servers and two new browsers. */
 export function runTrial(trial: Trial): Promise<TrialLog> {
+  const seed = createHash("sha256").update(`${trial.benchmarkCase.name}/${trial.round}`).digest().readUInt32BE();
   return Environment.run((environment: Environment): Promise<TrialLog> => measureCall(environment, trial), {
     ...trial.system.environmentOptions,
-    links: trial.benchmarkCase.links.map((link: LinkProfile): LinkProfile => ({ ...link, seed: trial.round })),
+    links: trial.benchmarkCase.links.map((link: LinkProfile): LinkProfile => ({ ...link, seed })),
     browsers: { field: "chromium", expert: "chromium", ...trial.benchmarkCase.browsers },
     initScript: "",
   });

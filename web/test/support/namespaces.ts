@@ -12,6 +12,10 @@ async function runIp(...words: string[]): Promise<string> {
   return (await promisify(execFile)("ip", words)).stdout;
 }
 
+function parseIds(text: string): number[] {
+  return (text.match(/\d+/g) ?? []).map(Number);
+}
+
 /** One network namespace for each host. None has a route to the machine's own network. */
 export class Namespaces {
   private readonly prefix: string = `galewright-${randomBytes(4).toString("hex")}`;
@@ -55,8 +59,15 @@ export class Namespaces {
     return runIp("netns", "exec", this.getNamespace(host), "sh", "-ec", lines.join("\n"));
   }
 
+  /** Includes descendants, because Firefox gives its content processes network namespaces of their own. */
   async listProcessIds(host: Host): Promise<number[]> {
-    return (await runIp("netns", "pids", this.getNamespace(host))).split("\n").filter(Boolean).map(Number);
+    const processIds = new Set(parseIds(await runIp("netns", "pids", this.getNamespace(host))));
+    const { stdout } = await promisify(execFile)("ps", ["-e", "-o", "pid=,ppid="]);
+    const processes = stdout.split("\n").map(parseIds);
+    for (const processId of processIds) {
+      for (const [childId = 0, parentId] of processes) if (parentId === processId) processIds.add(childId);
+    }
+    return [...processIds];
   }
 
   /** Kills every process in the namespaces and deletes them. */

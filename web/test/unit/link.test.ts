@@ -45,6 +45,15 @@ test("a link follows the other end to the channel, and drops what would queue th
   assert.deepEqual(channelLengths, [5]);
 });
 
+test("only the newest datagram waits while a link is not writable", (): void => {
+  const { link, laneLengths } = new Fixture();
+  link.setWritable(false);
+  for (const length of [1, 2, 3]) link.sendDatagram(new ArrayBuffer(length));
+  assert.deepEqual(laneLengths, []);
+  link.setWritable(true);
+  assert.deepEqual(laneLengths, [3]);
+});
+
 test("lanes that stop giving frames are replaced by the channel", (context: TestContext): void => {
   let now = 0;
   context.mock.method(performance, "now", (): number => now);

@@ -16,7 +16,7 @@ func TestEarlyHelloJoinsOnce(t *testing.T) {
 	require.Equal(t, wire.Step_REJOIN, f.forwards[firstLeader][0].Requests[0].Request.GetBeginAttempt().Step)
 
 	p.sendMessage(&wire.ClientMessage{Hello: hello, Requests: []*wire.Request{wire.NewJoinRequest()}, Ping: 7})
-	require.Empty(t, f.forwards[firstLeader][1].Requests)
+	require.Len(t, f.forwards[firstLeader], 1)
 	require.EqualValues(t, 7, p.received[len(p.received)-1].Pong)
 	p.sendMessage(&wire.ClientMessage{Hello: hello})
 	require.True(t, p.isClosed, "a third hello")

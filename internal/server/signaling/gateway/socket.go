@@ -60,6 +60,7 @@ func (s *Socket) HandleMessage(payload []byte) {
 		s.closeWithError(socketError)
 		return
 	}
+	isRepetition := s.expectsRepeatedHello
 	if message.Hello != nil && !s.acceptHello(message, now) {
 		return
 	}
@@ -75,6 +76,11 @@ func (s *Socket) HandleMessage(payload []byte) {
 	s.gateway.capacity.recordMessage(s)
 	if response.Welcome != nil || response.Pong != 0 || response.TunnelKey != nil {
 		s.sendMessage(&response)
+	}
+	if isRepetition && len(message.Requests) == 0 && message.Signal == nil {
+		// Another forward could overtake the first update, and fetch it again.
+		s.report, s.reportedAt = message.Report, now
+		return
 	}
 	s.forwardMessage(message, now)
 	s.handleTunnelFrame(message.Tunnel)

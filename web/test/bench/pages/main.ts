@@ -10,7 +10,7 @@ import { joinLiveKit } from "./livekit.js";
 import { joinPlain } from "./plain.js";
 import { convertPixels, HEIGHT, LUMA_WEIGHTS, Scene, WIDTH } from "./scene.js";
 import { createVoice, observeSound } from "./sound.js";
-import { traceConnection } from "./trace.js";
+import { observeConnections } from "./trace.js";
 
 declare global {
   var trialPeer: TrialPeer;
@@ -58,13 +58,7 @@ class TrialPeer {
 
   async prepareMedia({ role }: ClientOptions, photoBase64: string): Promise<void> {
     document.body.replaceChildren(this.video);
-    globalThis.RTCPeerConnection = new Proxy(RTCPeerConnection, {
-      construct: (Native: typeof RTCPeerConnection, [configuration]: RTCConfiguration[]): RTCPeerConnection =>
-        (this.connections[this.connections.length] = traceConnection(
-          new Native(configuration),
-          this.connections.length,
-        )),
-    });
+    observeConnections(this.connections);
     new BroadcastChannel("decoded-bytes").onmessage = ({ data }: MessageEvent<number>): void =>
       void this.videoBytes.set("decoder", data);
     const photo = Uint8Array.from(atob(photoBase64), (character: string): number => character.charCodeAt(0));

@@ -1,5 +1,5 @@
 /** Logs the ICE events of `connection`, so that a saved trial shows where its time went. */
-export function traceConnection(connection: RTCPeerConnection, index: number): RTCPeerConnection {
+function traceConnection(connection: RTCPeerConnection, index: number): RTCPeerConnection {
   const printEvent = (text: string): void => console.log(`connection ${index}: ${text}`);
   const printState = (): void => printEvent(`ICE ${connection.iceConnectionState}, ${connection.connectionState}`);
   const formatCandidate = (candidate?: RTCIceCandidate | null): string =>
@@ -17,4 +17,25 @@ export function traceConnection(connection: RTCPeerConnection, index: number): R
     connection.sctp?.transport.iceTransport.addEventListener("selectedcandidatepairchange", printPair);
   });
   return connection;
+}
+
+/** Traces each later peer connection of the page or one of its frames, and appends it to `connections`. */
+export function observeConnections(connections: RTCPeerConnection[]): void {
+  const observed = new WeakSet<object>();
+  const observeWindow = (scope: typeof globalThis): typeof globalThis => {
+    if (observed.has(scope)) return scope;
+    observed.add(scope);
+    scope.RTCPeerConnection = new Proxy(scope.RTCPeerConnection, {
+      construct: (Native: typeof RTCPeerConnection, [configuration]: RTCConfiguration[]): RTCPeerConnection =>
+        (connections[connections.length] = traceConnection(new Native(configuration), connections.length)),
+    });
+    return scope;
+  };
+  observeWindow(globalThis);
+  const property = Object.getOwnPropertyDescriptor(HTMLIFrameElement.prototype, "contentWindow");
+  Object.defineProperty(HTMLIFrameElement.prototype, "contentWindow", {
+    get(this: HTMLIFrameElement): typeof globalThis {
+      return observeWindow(property?.get?.call(this) as typeof globalThis);
+    },
+  });
 }
