@@ -21,8 +21,8 @@ export const BLANK_URL: string = `${PAGE_URL}NOTICE`;
 /** tsx wraps named functions in this helper, also those that a test passes to a page. */
 const NAME_HELPER_SCRIPT = "globalThis.__name = (target) => target;";
 
-/** Options of `describe` that run its tests side by side. Several test files also run at once. */
-export const PARALLEL = { concurrency: Math.ceil(availableParallelism() / 10) };
+/** Options of `describe` that run its tests side by side. With the other test files, each gets about 4 cores. */
+export const PARALLEL = { concurrency: Math.ceil(availableParallelism() / 16) };
 
 export interface EnvironmentOptions extends NetworkOptions {
   /** The default is $GALEWRIGHT_BROWSER, or Chromium. */
