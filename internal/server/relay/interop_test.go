@@ -133,7 +133,13 @@ func TestCoturnClient(t *testing.T) {
 	defer cancel()
 	// The client mostly sleeps, so all modes run at once whatever -parallel is.
 	var clients sync.WaitGroup
-	for _, mode := range [][]string{{udp}, {udp, "-s"}, {udp, "-D"}, {udp, "-y"}, {tcp, "-t"}, {secure, "-t", "-S"}} {
+	modes := [][]string{{udp}, {udp, "-s"}, {udp, "-D"}, {udp, "-y"}, {tcp, "-t"}}
+	// The client discards all but the first message of a TLS record, so each TLS message has a client of its own.
+	for _, mode := range append(modes, slices.Repeat([][]string{{secure, "-t", "-S", "-n", "1"}}, 10)...) {
+		countPattern := `tot_recv_msgs=[1-9]0\b`
+		if mode[0] == secure {
+			countPattern = `tot_recv_msgs=1\b`
+		}
 		host, port, err := net.SplitHostPort(mode[0])
 		require.NoError(t, err)
 		path := r.Reserve()
@@ -141,7 +147,7 @@ func TestCoturnClient(t *testing.T) {
 		clients.Go(func() {
 			output, err := exec.CommandContext(ctx, program, slices.Concat(arguments, mode[1:], []string{host})...).CombinedOutput()
 			assert.NoError(t, err, "mode %v: %s", mode, output)
-			assert.Regexp(t, `tot_recv_msgs=[1-9]0\b`, string(output), "mode %v", mode)
+			assert.Regexp(t, countPattern, string(output), "mode %v", mode)
 			assert.Contains(t, string(output), "Total lost packets 0 ", "mode %v", mode)
 		})
 	}
