@@ -69,8 +69,7 @@ func TestOldEpochChangesNothing(t *testing.T) {
 		c.waitForRecovery(epoch)
 		c.waitForStatus(client.Healthy)
 		files[0].waitForSave()
-		// The ladder starts at its first step only after some seconds without a stall.
-		c.waitForDuration(time.Now(), 3*time.Second)
+		c.waitForLadderReset()
 
 		epoch = c.getEpoch()
 		for _, p := range c.listPeers() {

@@ -31,6 +31,9 @@ func (c *call) injectFault(step wire.Step) {
 	}
 }
 
+// waitForLadderReset returns when the next stall of a healthy call would start at the first step.
+func (c *call) waitForLadderReset() { c.waitForDuration(time.Now(), 3*time.Second) }
+
 // recoverFrom runs fault during a transfer, and returns the steps that healed video and file.
 func (c *call) recoverFrom(fault func()) []wire.Step {
 	c.t.Helper()

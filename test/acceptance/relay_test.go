@@ -3,6 +3,7 @@ package acceptance
 import (
 	"net/netip"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/harness/localcluster"
+	"github.com/galewright/galewright/internal/harness/testsupport"
 	"github.com/galewright/galewright/internal/peer/transport/udp"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -59,8 +61,8 @@ func TestSmallProbesDoNotMoveSessionBackToDirect(t *testing.T) {
 	})
 }
 
+// The test runs alone, because its calls need as much CPU as all parallel tests together.
 func TestAllocationsReturnToZero(t *testing.T) {
-	t.Parallel()
 	// One session may not create paths at a higher rate.
 	const callCount, recoveriesPerCall = 34, 3
 	cluster := startCluster(t, localcluster.Settings{})
@@ -71,16 +73,21 @@ func TestAllocationsReturnToZero(t *testing.T) {
 			tuning: client.Tuning{DisableStandby: true}, prepareInstance: blockDirectRoute,
 		}))
 	}
-	for range recoveriesPerCall {
-		epochs := map[*call]uint64{}
+	for round := range recoveriesPerCall {
 		for _, c := range calls {
 			c.waitForHealthyPath(client.PathRelay)
+		}
+		calls[0].waitForLadderReset()
+		epochs := map[*call]uint64{}
+		for _, c := range calls {
+			if round == recoveriesPerCall-1 {
+				c.disableFallbacks()
+			}
 			epochs[c] = c.getEpoch()
 			c.silencePaths(client.PathRelay)
 		}
 		for c, epoch := range epochs {
-			// A rejoin allocates too.
-			require.GreaterOrEqual(t, slices.Max(c.waitForRecovery(epoch)), wire.Step_RELAY_FALLBACK)
+			require.Contains(t, c.waitForRecovery(epoch), wire.Step_RELAY_FALLBACK)
 		}
 	}
 	waitUntil(
@@ -93,6 +100,15 @@ func TestAllocationsReturnToZero(t *testing.T) {
 		require.NoError(t, c.field.Leave())
 	}
 	waitUntil(t, "no allocation is left", func() bool { return sumStats(t, cluster.Relays, getAllocationCount) == 0 })
+}
+
+// disableFallbacks leaves each new relay path only the expert's UDP allocation, however slowly it connects.
+func (c *call) disableFallbacks() {
+	closedURL := "turn:" + testsupport.ReserveAddress(c.t)
+	c.field.editServerURLs.Store(new(func([]string) []string { return []string{closedURL} }))
+	c.expert.editServerURLs.Store(new(func(urls []string) []string {
+		return slices.DeleteFunc(urls, func(url string) bool { return strings.HasPrefix(url, "turns:") })
+	}))
 }
 
 func blockDirectRoute(i *instance, _ *client.Config) {
