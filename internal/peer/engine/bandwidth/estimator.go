@@ -225,7 +225,7 @@ func (e *Estimator) getQueueScale() float64 {
 }
 
 // messageScale keeps a message within about 60 ms of the route's own delay.
-const messageScale = 0.4
+const messageScale = 0.2
 
 // GetWindow returns how many bytes may be in flight, which bounds the queue when reports stop.
 func (e *Estimator) GetWindow() float64 {

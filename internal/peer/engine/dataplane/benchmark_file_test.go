@@ -274,9 +274,16 @@ func BenchmarkSharing(b *testing.B) {
 
 // measureMessages returns the delay that messages have beside video and a file, above that of the link.
 func measureMessages(link properties) measurement {
-	return func(s *simulation) metrics {
-		session := s.startUpload(s.newUplink(link))
+	return measureMessagesIn(link, func(s *simulation, uplinks ...*uplink) *session {
+		session := s.startUpload(uplinks...)
 		session.startCamera()
+		return session
+	})
+}
+
+func measureMessagesIn(link properties, startSession func(*simulation, ...*uplink) *session) measurement {
+	return func(s *simulation) metrics {
+		session := startSession(s, s.newUplink(link))
 		var sendTimes, delays []time.Duration
 		session.expert.messageReceived = func(wire.Message) {
 			delays = append(delays, s.Now()-sendTimes[len(delays)]-link.Delay)
@@ -293,10 +300,14 @@ func measureMessages(link properties) measurement {
 }
 
 func BenchmarkMessages(b *testing.B) {
+	slowLink := properties{Rate: 800 * kbps, QueueBytes: 250_000, Delay: 30 * ms, Jitter: 5 * ms}
+	longLink := properties{Rate: 10 * mbps, QueueBytes: 250_000, Delay: 300 * ms, Jitter: 40 * ms}
 	runCases(b, map[string]measurement{
-		"3Mbps":   measureMessages(properties{Rate: 3 * mbps, QueueBytes: 250_000, Delay: 25 * ms}),
-		"800kbps": measureMessages(properties{Rate: 800 * kbps, QueueBytes: 250_000, Delay: 25 * ms}),
-		"600ms":   measureMessages(properties{Rate: 2 * mbps, QueueBytes: 250_000, Delay: 300 * ms}),
+		"800kbps-file": measureMessagesIn(slowLink, (*simulation).startUpload),
+		"600ms-alone":  measureMessagesIn(longLink, (*simulation).newSession),
+		"3Mbps":        measureMessages(properties{Rate: 3 * mbps, QueueBytes: 250_000, Delay: 25 * ms}),
+		"800kbps":      measureMessages(properties{Rate: 800 * kbps, QueueBytes: 250_000, Delay: 25 * ms}),
+		"600ms":        measureMessages(properties{Rate: 2 * mbps, QueueBytes: 250_000, Delay: 300 * ms}),
 	})
 }
 
@@ -343,4 +354,31 @@ func measureMove(roundTrip time.Duration) measurement {
 			"mean/capacity": computeRate(totals[len(totals)-1], 20*time.Second) / float64(rate),
 		}
 	}
+}
+
+// measureFileBesideVideo returns the p95 frame delay that a file adds, and then the stall when link falls to 500 kbit/s.
+func measureFileBesideVideo(link properties) measurement {
+	return func(s *simulation) metrics {
+		used := s.newUplink(link)
+		upload := s.startUpload(used)
+		alone, beside := s.newSession(s.newUplink(link)).startCamera(), upload.startCamera()
+		s.RunFor(10 * time.Second)
+		start := s.Now()
+		result := metrics{"%goodput": upload.measureGoodput(time.Minute, link.Rate)}
+		result["added-ms"] = float64((beside.summarizeSince(start).delay - alone.summarizeSince(start).delay) / ms)
+		start = s.Now()
+		used.setRate(500 * kbps)
+		s.RunFor(15 * time.Second)
+		result["stall-s"] = beside.summarizeSince(start).stallTime.Seconds()
+		result["stall-p90"] = result["stall-s"]
+		return result
+	}
+}
+
+func BenchmarkFileBesideVideo(b *testing.B) {
+	runCases(b, map[string]measurement{
+		"cellular": measureFileBesideVideo(cellularLink),
+		"leo":      measureFileBesideVideo(leoLink),
+		"geo":      measureFileBesideVideo(geoLink),
+	})
 }
