@@ -246,6 +246,11 @@ func measureCompetition(rate wire.Bitrate, queueDelay time.Duration) measurement
 	}
 }
 
+func measureCallBesideReno(queueDelay time.Duration) measurement {
+	link := properties{Rate: 4 * mbps, QueueBytes: int(bandwidth.GetSendSize(queueDelay, 4e6)), Delay: 30 * ms}
+	return measureFault(1, func(s *simulation, u *uplink) { s.startRenoFlow(u, time.Hour) }, link)
+}
+
 // measureAfterCompetition returns the queue of three uploads and three calls, from 30 s after a Reno flow has ended.
 func measureAfterCompetition(s *simulation) metrics {
 	shared := s.newUplink(properties{Rate: 6 * mbps, QueueBytes: 375_000, Delay: 30 * ms})
@@ -268,6 +273,8 @@ func BenchmarkSharing(b *testing.B) {
 		cases[fmt.Sprint("reno-", queueDelay)] = measureCompetition(10*mbps, queueDelay)
 		cases[fmt.Sprint("reno-3Mbps-", 2*queueDelay)] = measureCompetition(3*mbps, 2*queueDelay)
 	}
+	cases["call-reno-100ms"] = measureCallBesideReno(100 * ms)
+	cases["call-reno-500ms"] = measureCallBesideReno(500 * ms)
 	cases["after-reno"] = measureAfterCompetition
 	runCases(b, cases)
 }
@@ -301,10 +308,10 @@ func measureMessagesIn(link properties, startSession func(*simulation, ...*uplin
 
 func BenchmarkMessages(b *testing.B) {
 	slowLink := properties{Rate: 800 * kbps, QueueBytes: 250_000, Delay: 30 * ms, Jitter: 5 * ms}
-	longLink := properties{Rate: 10 * mbps, QueueBytes: 250_000, Delay: 300 * ms, Jitter: 40 * ms}
+	longLink := properties{Rate: 10 * mbps, QueueBytes: 250_000, Delay: 300 * ms, Loss: 0.005}
 	runCases(b, map[string]measurement{
 		"800kbps-file": measureMessagesIn(slowLink, (*simulation).startUpload),
-		"600ms-alone":  measureMessagesIn(longLink, (*simulation).newSession),
+		"600ms-lossy":  measureMessagesIn(longLink, (*simulation).newSession),
 		"3Mbps":        measureMessages(properties{Rate: 3 * mbps, QueueBytes: 250_000, Delay: 25 * ms}),
 		"800kbps":      measureMessages(properties{Rate: 800 * kbps, QueueBytes: 250_000, Delay: 25 * ms}),
 		"600ms":        measureMessages(properties{Rate: 2 * mbps, QueueBytes: 250_000, Delay: 300 * ms}),

@@ -91,6 +91,9 @@ func TestMeasurementsHaveNoGrossFailure(t *testing.T) {
 			measureFault(4, injectNothing, properties{Rate: 4 * mbps, QueueBytes: 8000, Delay: 40 * ms}),
 			metrics{"%fresh": 95}, metrics{"overhead": 1.35},
 		},
+		"a lost message does not wait for a satellite round trip": {
+			measureMessagesIn(buildLink(3*mbps, 600*ms, 0.02), (*simulation).newSession), nil, metrics{"delay-ms": 60},
+		},
 		"messages overtake a file": {
 			measureMessages(buildLink(3*mbps, 50*ms, 0)), nil, metrics{"delay-ms": 60},
 		},

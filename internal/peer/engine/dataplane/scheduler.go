@@ -1,10 +1,19 @@
 package dataplane
 
 import (
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/route"
 	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/wire"
+)
+
+// A message record may be sent twice up to this size and sending time.
+const (
+	maxMessageCopySize = 250
+	maxMessageCopyTime = 4 * time.Millisecond
 )
 
 // sendPayloads sends what the routes take now, in order of priority.
@@ -41,6 +50,12 @@ func (p *Plane) sendMessages(best *route.Route) {
 		record := append(p.writer.startRecord(packet.KindMessage), taken.Bytes...)
 		payload := route.Payload{Kind: packet.KindMessage, ID: taken.ID}
 		p.sendRecord(best, selectMode(p.messages.HasRecord()), record, 0, payload)
+		// Where video needs parity, one loss would hold up the ordered messages behind it for a round trip.
+		maxCopySize := min(bandwidth.GetSendSize(maxMessageCopyTime, best.Estimator.GetRate()), maxMessageCopySize)
+		if float64(len(record)) <= maxCopySize && getProtection(best).Delta > 0 {
+			payload.IsPartial = true
+			p.sendRecord(best, packet.ReportLater, record, 0, payload)
+		}
 	}
 }
 

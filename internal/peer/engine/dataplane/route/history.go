@@ -22,7 +22,7 @@ const (
 // Payload identifies what a packet carried. Its Kind is 0 for a packet without payload.
 type Payload struct {
 	Kind packet.Kind
-	// IsPartial marks a piece of a record other than the last, which alone resolves the payload.
+	// IsPartial marks a piece of a record other than the last, or a copy. Neither resolves the payload.
 	IsPartial bool
 	// ID is the index of a video fragment, or the ID of a message record.
 	ID      uint64
