@@ -23,7 +23,7 @@ func TestCallLeavesUDPThatAnswersButDeliversLittle(t *testing.T) {
 			c.expert.addUplink(uplinkOptions{roundTrip: 2 * time.Millisecond}).router.runScript(`nft "table inet inbound {
 				chain inbound { type filter hook forward priority 0; iifname lan accept; udp sport 53 accept; %s }
 			}"`, test.expertInbound)
-			t.Log("start:", c.connectPeers(recoveryTimeout))
+			checkGoal(t, "start", c.connectPeers(recoveryTimeout), getStartGoal(defaultRoundTrip))
 			// Over UDP, this file would take more than two minutes.
 			c.startFile(1_500_000)
 			checkGoal(t, "file", c.waitForFile(2*recoveryTimeout), 10*time.Second)

@@ -199,7 +199,7 @@ func (r *Route) getCostTime() time.Duration {
 	}
 	if r.IsStream() {
 		cost += 2 * switchCost
-	} else if r.uplink.trial.prefersStream {
+	} else if r.uplink.trial.prefersStreamTo(r) {
 		cost += throttlingCost
 	}
 	return cost

@@ -48,6 +48,8 @@ type Route struct {
 	history    sendHistory
 	mtu        mtuSearch
 
+	// openedAt is when the transport announced the route.
+	openedAt time.Duration
 	// heardAt is the arrival of the newest packet, and answeredAt of the newest report that showed progress.
 	heardAt, answeredAt time.Duration
 	// sentAt is the departure of the newest packet with a sequence number, probedAt that of

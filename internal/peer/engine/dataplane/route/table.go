@@ -100,7 +100,7 @@ func (t *Table) AddRoute(now time.Duration, path wire.PathID, info transport.Rou
 	route := &Route{
 		Key: Key{path, info.ID}, Estimator: bandwidth.NewEstimator(now, info.RoundTrip, bestRoundTrip), info: info,
 		uplink: t.getUplink(info.Uplink), history: sendHistory{path: path, resolve: t.config.Resolve},
-		mtu: newMTUSearch(info.Overhead), heardAt: now, peerProbedAt: now,
+		mtu: newMTUSearch(info.Overhead), openedAt: now, heardAt: now, peerProbedAt: now,
 		isIdle: true, minRoundTrip: cmp.Or(info.RoundTrip, clock.Never),
 	}
 	if t.FindRoute(route.Key) != nil || !t.attachPath(route) {
@@ -113,6 +113,7 @@ func (t *Table) AddRoute(now time.Duration, path wire.PathID, info transport.Rou
 		route.uplink.cost = info.Cost
 	}
 	t.routes = append(t.routes, route)
+	route.uplink.trial.routeAdded(now, route)
 }
 
 // RemoveRoute forgets a route. Its payloads in flight are lost.

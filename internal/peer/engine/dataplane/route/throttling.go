@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 const (
@@ -13,7 +14,7 @@ const (
 	throttledRate = 200_000
 	// throttlingTimeout outlasts the fades of a cellular link. It is also the period of requests for streams.
 	throttlingTimeout = 5 * time.Second
-	// blockedGain divides that timeout for a route that carries only small packets, which no fade explains.
+	// blockedGain divides that timeout for a route that is policed or drops large packets, which no fade explains.
 	blockedGain = 8
 	// The time for which streams are preferred doubles with each trial, between these bounds.
 	minTrialDuration, maxTrialDuration = 30 * time.Second, 16 * time.Minute
@@ -27,23 +28,46 @@ const (
 type streamTrial struct {
 	// throttledTime is the time in which the leader answered but was throttled, less all other time, as of updatedAt.
 	throttledTime, updatedAt time.Duration
+	// deliveredTime is the time in which the leader carried payload and was not throttled.
+	deliveredTime time.Duration
 	// The newest trial lasts for duration, until endsAt. It has failed if the stream was throttled too.
 	duration, endsAt time.Duration
 	hasFailed        bool
 	isRequestDue     bool
-	// prefersStream is true during a trial while a stream answers.
-	prefersStream bool
-	// incomingLoss counts the other peer's packets. It causes no request before nextRequestAt.
-	incomingLoss  bandwidth.LossCounter
+	// hasStream is true while a stream answers, and prefersStream if a trial is in progress too.
+	hasStream, prefersStream bool
+	// incomingLoss counts the other peer's packets.
+	incomingLoss bandwidth.LossCounter
+	// nextRequestAt limits the rate of requestWithoutTrial.
 	nextRequestAt time.Duration
+}
+
+// requestWithoutTrial opens streams and leaves their use to the rankings of both peers.
+func (s *streamTrial) requestWithoutTrial(now time.Duration) {
+	if now >= s.nextRequestAt {
+		s.isRequestDue, s.nextRequestAt = true, now+throttlingTimeout
+	}
+}
+
+// routeAdded repeats a current request for a new relay path, which may replace the one that has the streams.
+func (s *streamTrial) routeAdded(now time.Duration, route *Route) {
+	isRequested := now < s.endsAt && !s.hasFailed || now < s.nextRequestAt
+	if isRequested && route.path.Kind == wire.PathKind_RELAY && !route.IsStream() {
+		s.isRequestDue = true
+	}
+}
+
+// prefersStreamTo reports whether the UDP route ranks behind the streams of its uplink.
+func (s *streamTrial) prefersStreamTo(route *Route) bool {
+	return s.prefersStream || s.hasStream && route.answeredAt == 0
 }
 
 // countIncomingLoss takes an arrival that follows missingCount packets. If this uplink
 // drops them, only its streams give the other peer a route that delivers.
 func (s *streamTrial) countIncomingLoss(now time.Duration, missingCount int) {
 	s.incomingLoss.AddCounts(now, missingCount+1, missingCount)
-	if s.incomingLoss.GetRatio(0) > maxIncomingLoss && now >= s.nextRequestAt {
-		s.isRequestDue, s.nextRequestAt = true, now+throttlingTimeout
+	if s.incomingLoss.GetRatio(0) > maxIncomingLoss {
+		s.requestWithoutTrial(now)
 	}
 }
 
@@ -58,14 +82,26 @@ func (r *Route) isThrottled() bool {
 		(lossRatio > maxInheritedLoss || isGranted && r.Estimator.GetRate()*(1-lossRatio) < throttledRate)
 }
 
+// isPoliced reports whether the uplink of a UDP route has lost packets without a queue from its first
+// payload on. It uses the loss of the whole uplink, because the payload alternates among lossy routes.
+func (r *Route) isPoliced() bool {
+	trial := &r.uplink.trial
+	return trial.deliveredTime < throttlingTimeout && trial.duration == 0 && !r.IsStream() &&
+		r.uplink.loss.GetRatio(0) > maxInheritedLoss &&
+		r.Estimator.GetStandingQueue() < overdueTimeout && r.Estimator.GetRoundTrip() <= lateRoundTrip
+}
+
 // updateTrial precedes the ranking of the routes of uplink.
 func (t *Table) updateTrial(now time.Duration, uplink *uplink) {
 	trial, leader := &uplink.trial, uplink.leader
 	switch elapsed := now - trial.updatedAt; {
+	case leader != nil && !leader.IsSilent() && (leader.mtu.isBlocked || leader.isPoliced()):
+		trial.throttledTime += blockedGain * elapsed
 	case leader == nil || !leader.isThrottled() || leader.IsSilent():
 		trial.throttledTime = max(trial.throttledTime-elapsed, 0)
-	case leader.mtu.isBlocked:
-		trial.throttledTime += blockedGain * elapsed
+		if leader != nil && !leader.isIdle && !leader.IsOverdue() {
+			trial.deliveredTime += elapsed
+		}
 	default:
 		trial.throttledTime += elapsed
 	}
@@ -84,10 +120,23 @@ func (t *Table) updateTrial(now time.Duration, uplink *uplink) {
 		// The stream has lost the ranking, so throttlingCost would only keep the payload on a costlier uplink.
 		trial.hasFailed = true
 	}
-	trial.prefersStream = now < trial.endsAt && !trial.hasFailed &&
-		slices.ContainsFunc(t.routes, func(route *Route) bool {
-			return route.uplink == uplink && route.IsStream() && route.IsConfirmed() && t.isUsable(route)
-		})
+	if t.passesOnlyChecks(uplink) {
+		trial.requestWithoutTrial(now)
+	}
+	trial.hasStream = slices.ContainsFunc(t.routes, func(route *Route) bool {
+		return route.uplink == uplink && route.IsStream() && route.IsConfirmed() && t.isUsable(route)
+	})
+	trial.prefersStream = trial.hasStream && now < trial.endsAt && !trial.hasFailed
+}
+
+// passesOnlyChecks reports whether the transport's checks have opened a route of uplink,
+// but no packet of this Table has been answered since, on any route.
+func (t *Table) passesOnlyChecks(uplink *uplink) bool {
+	return slices.ContainsFunc(t.routes, func(route *Route) bool {
+		// The other peer may need another round trip to get the path's keys through signaling.
+		return route.uplink == uplink && t.answeredAt < route.openedAt &&
+			route.lateness >= outageTimeout+route.Estimator.GetRoundTrip()
+	})
 }
 
 // TakeStreamRequests returns the names of the uplinks on which the transport should open TCP or TLS routes.
