@@ -44,7 +44,7 @@ func newDoctorCommand() *cobra.Command {
 			return err
 		},
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			config.Access = network.NewAccess(network.Host{}, clock.NewSystem())
+			config.Access = network.NewAccess(&network.Host{}, clock.NewSystem())
 			report := doctor.Run(command.Context(), config)
 			if err := command.Context().Err(); err != nil {
 				return err

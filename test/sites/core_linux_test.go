@@ -1,6 +1,7 @@
 package sites
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -47,7 +48,7 @@ func startCore() error {
 		if err != nil {
 			return err
 		}
-		go serveDNS(socket, address == resolverDNS64)
+		go serveDNS(socket, lookupName, address == resolverDNS64)
 	}
 	listener, err := net.Listen("tcp", proxyHost+":3128")
 	if err == nil {
@@ -70,15 +71,18 @@ func lookupName(name string) []netip.Addr {
 	return addresses
 }
 
-func serveDNS(socket net.PacketConn, synthesizesIPv6 bool) {
+func serveDNS(socket net.PacketConn, lookupAddresses func(name string) []netip.Addr, synthesizesIPv6 bool) {
 	for buffer := make([]byte, 1500); ; {
 		length, source, err := socket.ReadFrom(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
 		var message dnsmessage.Message
 		if err != nil || message.Unpack(buffer[:length]) != nil || len(message.Questions) != 1 {
 			continue
 		}
 		question := message.Questions[0]
-		addresses := lookupName(question.Name.String())
+		addresses := lookupAddresses(question.Name.String())
 		message.Header = dnsmessage.Header{ID: message.ID, Response: true, RecursionAvailable: true}
 		if addresses == nil {
 			message.RCode = dnsmessage.RCodeNameError

@@ -48,6 +48,7 @@ func Run(ctx context.Context, config Config) *Report {
 	for index, uplink := range uplinks {
 		c := &checker{survey: survey, uplink: uplink, limiter: rate.NewLimiter(sendRate, handshakeSize)}
 		checkers[index] = c
+		ctx := network.WithUplinkName(ctx, uplink.Name)
 		discoveries.Go(func() {
 			if len(uplink.Addresses) > 0 && c.isRelevant(ctx) {
 				remaining.Go(func() { c.checkUplink(ctx) })

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pion/stun/v4"
 
+	"github.com/galewright/galewright/internal/platform/network"
 	"github.com/galewright/galewright/internal/wire/turnwire"
 )
 
@@ -74,6 +75,8 @@ func (c *checker) checkStream(ctx context.Context, server *stun.URI) {
 }
 
 func (c *checker) measureStream(ctx context.Context, server *stun.URI, stepCompleted func()) (time.Duration, error) {
+	// A call redials with this size if larger packets are dropped.
+	ctx = network.WithTCPPacketSize(ctx, network.SignalingPacketSize)
 	socket, err := c.Access.DialTCP(ctx, c.uplink.Addresses[0], formatAddress(server))
 	if err != nil {
 		return 0, err

@@ -68,7 +68,7 @@ func (c *checker) checkUDP(ctx context.Context, servers []*stun.URI) {
 
 func (b *bindingClient) checkServers(ctx context.Context, local netip.Addr, servers []netip.AddrPort) {
 	var err error
-	if b.socket, err = b.Access.ListenUDP(local, b.packetReceived); err != nil {
+	if b.socket, err = b.Access.ListenUDP(b.uplink.Name, local, b.packetReceived); err != nil {
 		b.recordCheck(Check{Kind: KindRelay, Target: servers[0].String(), Protocol: protocolUDP}, 0, err)
 		return
 	}

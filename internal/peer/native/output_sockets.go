@@ -40,7 +40,8 @@ func (o *socketOutput) DialSocket(id channel.SocketID, nodeURL, preferredUplink 
 	go func() {
 		origin := selectUplink(s.config.Access.ListInternetUplinks(), preferredUplink, turn)
 		uplink := origin.uplink.Name
-		socket, err := s.config.Dialer.DialSocket(o.attachEarlyHello(ctx, id), nodeURL, origin.local)
+		dialContext := network.WithUplinkName(o.attachEarlyHello(ctx, id), uplink)
+		socket, err := s.config.Dialer.DialSocket(dialContext, nodeURL, origin.local)
 		if err == nil {
 			s.config.Logger.Debug("signaling socket opened", "node", nodeURL, "uplink", uplink)
 			context.AfterFunc(ctx, func() { _ = socket.Close() })

@@ -34,7 +34,7 @@ type socketOrigin struct {
 func (o socketOrigin) isRoutable(uplinks []network.Uplink) bool {
 	index := slices.IndexFunc(uplinks, func(uplink network.Uplink) bool {
 		isGone := func(address netip.Addr) bool { return !slices.Contains(uplink.Addresses, address) }
-		return uplink.Name == o.uplink.Name && !slices.ContainsFunc(o.uplink.Addresses, isGone)
+		return uplink.IsSameDevice(o.uplink) && !slices.ContainsFunc(o.uplink.Addresses, isGone)
 	})
 	return o.uplink.Name == "" || index == 0 || index > 0 && o.local.IsValid()
 }

@@ -2,14 +2,11 @@ package network
 
 import (
 	"context"
-	"net"
 	"net/netip"
 	"net/url"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/net/http/httpproxy"
 
 	"github.com/galewright/galewright/internal/platform/clock"
 )
@@ -27,18 +24,19 @@ type Access struct {
 
 	// mutex guards names and its entries.
 	mutex sync.Mutex
-	names map[string]*nameEntry
+	names map[nameKey]*nameEntry
 }
 
 // NewAccess returns an Access that uses the proxy named by HTTPS_PROXY and NO_PROXY.
 func NewAccess(network Network, clock clock.Clock) *Access {
-	return &Access{
-		network:        network,
-		clock:          clock,
-		selectProxy:    httpproxy.FromEnvironment().ProxyFunc(),
-		lookupInSystem: net.DefaultResolver.LookupNetIP,
-		names:          map[string]*nameEntry{},
+	access := &Access{
+		network:     network,
+		clock:       clock,
+		selectProxy: readProxyEnvironment(),
+		names:       map[nameKey]*nameEntry{},
 	}
+	access.lookupInSystem = access.raceSystemServers
+	return access
 }
 
 // ListUplinks returns the uplinks, best first, or none if they cannot be listed. The result is read-only.
@@ -56,14 +54,14 @@ func (a *Access) ListInternetUplinks() []Uplink {
 	return slices.DeleteFunc(slices.Clone(a.ListUplinks()), func(u Uplink) bool { return !u.HasDefaultRoute() })
 }
 
-// FindUplink returns the uplink that has the address local.
-func (a *Access) FindUplink(local netip.Addr) (Uplink, bool) {
+// findUplink returns the uplink that has the address local. Among several, it prefers the one called name.
+func (a *Access) findUplink(local netip.Addr, name string) (selected Uplink, found bool) {
 	for _, uplink := range a.ListUplinks() {
-		if slices.Contains(uplink.Addresses, local) {
-			return uplink, true
+		if slices.Contains(uplink.Addresses, local) && (!found || uplink.Name == name) {
+			selected, found = uplink, true
 		}
 	}
-	return Uplink{}, false
+	return selected, found
 }
 
 // WatchUplinks calls changed, on another goroutine, after the result of ListUplinks has changed.
@@ -98,7 +96,10 @@ func (a *Access) WatchUplinks(changed func()) (stop func()) {
 	}
 }
 
-// ListenUDP binds an ephemeral port on the uplink that has the address local.
-func (a *Access) ListenUDP(local netip.Addr, receive Receiver) (Socket, error) {
+// ListenUDP binds an ephemeral port of the address local on the uplink called uplinkName.
+func (a *Access) ListenUDP(uplinkName string, local netip.Addr, receive Receiver) (Socket, error) {
+	if host, isHost := a.network.(*Host); isHost {
+		return host.listenOnUplink(uplinkName, local, receive)
+	}
 	return a.network.ListenUDP(local, receive)
 }

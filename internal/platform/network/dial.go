@@ -33,11 +33,14 @@ func (a *Access) DialWithoutProxy(ctx context.Context, local netip.Addr, address
 	if err != nil {
 		return nil, err
 	}
-	remotes, err := a.LookupHost(ctx, host)
+	uplink, isBound := a.findUplink(local, getUplinkName(ctx))
+	remotes, err := a.lookupForDial(ctx, uplink.Name, host)
+	if err != nil && len(a.ListInternetUplinks()) == 0 {
+		return nil, fmt.Errorf("no network interface has a default route (%s)", DescribeError(err))
+	}
 	if err != nil {
 		return nil, err
 	}
-	uplink, isBound := a.FindUplink(local)
 	var attempts []attempt[net.Conn]
 	for _, remote := range interleaveFamilies(remotes) {
 		source, isReachable := local, true

@@ -170,7 +170,7 @@ func (d device) buildUplink(defaultSources []netip.Addr) Uplink {
 	addresses := slices.DeleteFunc(slices.Clone(defaultSources), func(a netip.Addr) bool { return !d.hasAddress(a) })
 	// Without readable routes, the system's choice is the only sign of a default route.
 	isRestricted := !d.hasDefaultRoute() && (len(d.routes) > 0 || len(addresses) == 0)
-	uplink := Uplink{Name: d.Name}
+	uplink := Uplink{Name: d.Name, deviceIndex: d.Index}
 	for _, prefix := range d.addresses {
 		if prefix.Addr().IsGlobalUnicast() {
 			addresses = append(addresses, prefix.Addr())

@@ -7,10 +7,24 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"net/url"
 	"os"
 	"syscall"
 )
+
+// Errors of a proxy's configuration. They omit its URL, which may hold a password.
+var (
+	ErrMalformedProxyURL = errors.New(
+		"HTTPS_PROXY is malformed, expected [scheme://][user:password@]host[:port] with percent-encoded credentials")
+	ErrProxyAuthentication = errors.New("status 407 Proxy Authentication Required")
+)
+
+// IsPlaintextAnswer reports whether a TLS handshake was answered in another protocol.
+func IsPlaintextAnswer(err error) bool {
+	_, isBadRecord := errors.AsType[tls.RecordHeaderError](err)
+	return isBadRecord || errors.Is(err, http.ErrSchemeMismatch)
+}
 
 // ProxyError is a failure to reach a proxy or to obtain a tunnel from it.
 type ProxyError struct {
@@ -44,6 +58,8 @@ func DescribeError(err error) string {
 		return errno.Error()
 	}
 	switch {
+	case IsPlaintextAnswer(err):
+		return "the answer is not TLS, as from a captive portal or a port without TLS"
 	case errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded):
 		return "connection timed out"
 	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):

@@ -49,14 +49,14 @@ func (h Host) ListInterfaces() ([]netip.Addr, error) {
 
 // bindToUplink makes the packets of socket leave by the interface that has the address local.
 // A bound address alone does not: with two default routes, Linux and macOS still take the first.
-func (h Host) bindToUplink(socket syscall.RawConn, local netip.Addr) (err error) {
+func (h Host) bindToUplink(socket syscall.RawConn, local netip.Addr, uplinkName string) (err error) {
 	if !local.IsGlobalUnicast() {
 		return nil
 	}
 	controlErr := socket.Control(func(descriptor uintptr) {
 		if h.BindSocket != nil {
 			err = h.BindSocket(descriptor, local)
-		} else if device, found := findBoundDevice(local); found {
+		} else if device, found := findBoundDevice(local, uplinkName); found {
 			// If the system refuses, the socket still works on the first uplink and under source routing.
 			_ = bindToDevice(descriptor, device, local)
 		}
@@ -65,15 +65,16 @@ func (h Host) bindToUplink(socket syscall.RawConn, local netip.Addr) (err error)
 }
 
 // findBoundDevice skips devices without a default route, which the routing table selects by itself.
-func findBoundDevice(local netip.Addr) (net.Interface, bool) {
+// Among several devices with the address local, it prefers the one called name.
+func findBoundDevice(local netip.Addr, name string) (selected net.Interface, found bool) {
 	if local.IsGlobalUnicast() {
 		for _, device := range getSystemState().devices {
-			if device.hasAddress(local) && device.hasDefaultRoute() {
-				return device.Interface, true
+			if device.hasAddress(local) && device.hasDefaultRoute() && (!found || device.Name == name) {
+				selected, found = device.Interface, true
 			}
 		}
 	}
-	return net.Interface{}, false
+	return selected, found
 }
 
 // DialTCP implements [Dialer].
@@ -82,7 +83,8 @@ func (h Host) DialTCP(ctx context.Context, local netip.Addr, address string) (ne
 		local = h.selectSource(local, remote.Addr())
 	}
 	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
-		return errors.Join(limitPacketSize(socket, GetTCPPacketSize(ctx)), h.bindToUplink(socket, local))
+		return errors.Join(limitPacketSize(socket, GetTCPPacketSize(ctx)),
+			h.bindToUplink(socket, local, getUplinkName(ctx)))
 	}}
 	if local.IsValid() {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(local, 0))
@@ -99,7 +101,9 @@ func (h Host) dialResolver(
 	local = h.selectSource(local, server.Addr())
 	dialer := net.Dialer{
 		LocalAddr: net.UDPAddrFromAddrPort(netip.AddrPortFrom(local, 0)),
-		Control:   func(_, _ string, socket syscall.RawConn) error { return h.bindToUplink(socket, local) },
+		Control: func(_, _ string, socket syscall.RawConn) error {
+			return h.bindToUplink(socket, local, getUplinkName(ctx))
+		},
 	}
 	return dialer.DialContext(ctx, protocol, server.String())
 }
@@ -142,8 +146,12 @@ func listenWithPacketSize(networkName, address string, size int) (net.Listener, 
 
 // ListenUDP implements [Network]. Each socket has one reading goroutine.
 func (h Host) ListenUDP(local netip.Addr, receive Receiver) (Socket, error) {
+	return h.listenOnUplink("", local, receive)
+}
+
+func (h Host) listenOnUplink(uplinkName string, local netip.Addr, receive Receiver) (Socket, error) {
 	config := net.ListenConfig{
-		Control: func(_, _ string, socket syscall.RawConn) error { return h.bindToUplink(socket, local) },
+		Control: func(_, _ string, socket syscall.RawConn) error { return h.bindToUplink(socket, local, uplinkName) },
 	}
 	address := net.UDPAddrFromAddrPort(netip.AddrPortFrom(local, 0))
 	packetConn, err := config.ListenPacket(context.Background(), "udp", address.String())
@@ -154,7 +162,7 @@ func (h Host) ListenUDP(local netip.Addr, receive Receiver) (Socket, error) {
 	// The default buffers still work, with more loss in bursts.
 	_ = conn.SetReadBuffer(socketBufferSize)
 	_ = conn.SetWriteBuffer(socketBufferSize)
-	_, isBound := findBoundDevice(local)
+	_, isBound := findBoundDevice(local, uplinkName)
 	socket := hostSocket{conn: conn, isBound: isBound}
 	go socket.readPackets(receive)
 	return socket, nil

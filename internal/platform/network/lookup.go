@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -15,7 +16,12 @@ const (
 	lookupRetryInterval = 500 * time.Millisecond
 	// lookupRefreshInterval is the least gap between lookups of a name with known addresses.
 	lookupRefreshInterval = 5 * time.Second
+	// dialLookupTimeout is below the shortest timeout of a dial, so that its error names the lookup.
+	dialLookupTimeout = 5 * time.Second
 )
+
+// nameKey identifies a cached answer. uplink is empty for the answer that all uplinks share.
+type nameKey struct{ family, host, uplink string }
 
 type nameEntry struct {
 	// addresses is the newest answer. It never expires, since the resolver may fail with the link.
@@ -23,13 +29,15 @@ type nameEntry struct {
 	// resolved is closed once addresses is set.
 	resolved chan struct{}
 	newest   *lookup
+	// Until recheckUntil, the resolver has answered so recently that a dial waits for its next answer.
+	recheckUntil time.Duration
 }
 
 type lookup struct {
 	startedAt time.Duration
-	// failed is closed once err is set.
-	failed chan struct{}
-	err    error
+	// done is closed once err or the entry's addresses are set.
+	done chan struct{}
+	err  error
 }
 
 // LookupHost returns the read-only addresses of host, which may be an IP address. Known addresses are returned
@@ -46,10 +54,66 @@ func (a *Access) LookupHost(ctx context.Context, host string) ([]netip.Addr, err
 	return a.appendNAT64Addresses(ctx, addresses), nil
 }
 
+// lookupForDial returns the addresses of host for a dial on the uplink called uplinkName, which may be empty.
+//
+// A captive portal answers every query with its own address. So each uplink prefers an answer of its own, and a
+// dial that follows an answer closely, probably because an earlier dial has failed, waits briefly for a new one.
+func (a *Access) lookupForDial(ctx context.Context, uplinkName, host string) ([]netip.Addr, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialLookupTimeout)
+	defer cancel()
+	if _, err := netip.ParseAddr(host); err == nil {
+		return a.LookupHost(ctx, host)
+	}
+	key := nameKey{family: "ip", host: host}
+	a.mutex.Lock()
+	needsRecheck := a.names[key] != nil && a.clock.Now() < a.names[key].recheckUntil
+	a.mutex.Unlock()
+	shared, err := a.lookupCached(ctx, key.family, host)
+	if err != nil {
+		return nil, err
+	}
+	if len(a.ListInternetUplinks()) > 1 {
+		key.uplink = uplinkName
+	}
+	refreshInterval := lookupRefreshInterval
+	if needsRecheck {
+		refreshInterval = lookupRetryInterval
+	}
+	entry, pending := a.startLookupIfDue(key, refreshInterval)
+	if needsRecheck {
+		a.waitForLookup(ctx, pending)
+	}
+	a.mutex.Lock()
+	if entry.addresses == nil {
+		// The uplink keeps these addresses if it has no resolver, and a portal later replaces the shared ones.
+		entry.addresses = shared
+		close(entry.resolved)
+	}
+	addresses := slices.Clone(entry.addresses)
+	a.mutex.Unlock()
+	if key.uplink != "" {
+		for _, address := range shared {
+			addresses = appendUnique(addresses, address)
+		}
+	}
+	return a.appendNAT64Addresses(ctx, addresses), nil
+}
+
+// waitForLookup returns once pending has ended, or has run for lookupRetryInterval.
+func (a *Access) waitForLookup(ctx context.Context, pending *lookup) {
+	ctx, cancel := context.WithTimeout(ctx, pending.startedAt+lookupRetryInterval-a.clock.Now())
+	defer cancel()
+	select {
+	case <-pending.done:
+	case <-ctx.Done():
+	}
+}
+
 // PrefetchHost looks host up for a later DialTCP, unless its addresses are known or a proxy applies.
 func (a *Access) PrefetchHost(ctx context.Context, host string) {
 	a.mutex.Lock()
-	isKnown := a.names[host] != nil && a.names[host].addresses != nil
+	entry := a.names[nameKey{family: "ip", host: host}]
+	isKnown := entry != nil && entry.addresses != nil
 	a.mutex.Unlock()
 	if proxyURL, _ := a.FindProxy(host); proxyURL == nil && !isKnown && !a.hasOwnResolver() {
 		_, _ = a.LookupHost(ctx, host)
@@ -62,13 +126,13 @@ func (a *Access) hasOwnResolver() bool {
 	return !listsUplinks
 }
 
-// lookupCached returns known addresses even if ctx is done. Each host is always used with the same family.
+// lookupCached returns known addresses even if ctx is done.
 func (a *Access) lookupCached(ctx context.Context, family, host string) ([]netip.Addr, error) {
-	entry, pending := a.startLookupIfDue(family, host)
+	entry, pending := a.startLookupIfDue(nameKey{family: family, host: host}, lookupRefreshInterval)
 	var err error
 	select {
 	case <-entry.resolved:
-	case <-pending.failed:
+	case <-pending.done:
 		err = pending.err
 	case <-ctx.Done():
 		err = &net.DNSError{Name: host, Err: ctx.Err().Error(), UnwrapErr: ctx.Err(), IsTimeout: true}
@@ -81,45 +145,57 @@ func (a *Access) lookupCached(ctx context.Context, family, host string) ([]netip
 	return entry.addresses, nil
 }
 
-func (a *Access) startLookupIfDue(family, host string) (*nameEntry, *lookup) {
+func (a *Access) startLookupIfDue(key nameKey, refreshInterval time.Duration) (*nameEntry, *lookup) {
 	now := a.clock.Now()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	entry := a.names[host]
+	entry := a.names[key]
 	if entry == nil {
 		entry = &nameEntry{resolved: make(chan struct{})}
-		a.names[host] = entry
+		a.names[key] = entry
 	}
 	interval := lookupRetryInterval
 	if entry.addresses != nil {
-		interval = lookupRefreshInterval
+		interval = refreshInterval
 	}
 	if entry.newest == nil || now-entry.newest.startedAt >= interval {
-		entry.newest = &lookup{startedAt: now, failed: make(chan struct{})}
-		go a.runLookup(entry, entry.newest, family, host)
+		entry.newest = &lookup{startedAt: now, done: make(chan struct{})}
+		go a.runLookup(entry, entry.newest, key)
 	}
 	return entry, entry.newest
 }
 
-// runLookup asks the system's resolver first, and then the DNS servers through each uplink.
-func (a *Access) runLookup(entry *nameEntry, pending *lookup, family, host string) {
-	attempts := []attempt[[]netip.Addr]{func(ctx context.Context) ([]netip.Addr, error) {
-		return a.lookupInSystem(ctx, family, host)
-	}}
-	if uplinks := a.ListInternetUplinks(); len(uplinks) > 1 || len(uplinks) == 1 && uplinks[0].Resolvers != nil {
-		// The first uplink comes last, since the system's resolver has probably used it.
-		for _, uplink := range append(uplinks[1:], uplinks[0]) {
-			attempts = append(attempts, func(ctx context.Context) ([]netip.Addr, error) {
-				return a.LookupOnUplink(ctx, uplink, family, host)
-			})
+// listAttempts asks through the uplink of key. Without one, it asks the system's resolver and then through each uplink.
+func (a *Access) listAttempts(key nameKey) []attempt[[]netip.Addr] {
+	var attempts []attempt[[]netip.Addr]
+	uplinks := a.ListInternetUplinks()
+	index := slices.IndexFunc(uplinks, func(u Uplink) bool { return u.Name == key.uplink })
+	if key.uplink != "" && index >= 0 {
+		uplinks = uplinks[index : index+1]
+	} else {
+		attempts = append(attempts, func(ctx context.Context) ([]netip.Addr, error) {
+			return a.lookupInSystem(ctx, key.family, key.host)
+		})
+		if len(uplinks) == 0 || len(uplinks) == 1 && uplinks[0].Resolvers == nil {
+			return attempts
 		}
 	}
+	// The first uplink comes last, since the system's resolver has probably used it.
+	for _, uplink := range slices.Concat(uplinks[1:], uplinks[:1]) {
+		attempts = append(attempts, func(ctx context.Context) ([]netip.Addr, error) {
+			return a.LookupOnUplink(ctx, uplink, key.family, key.host)
+		})
+	}
+	return attempts
+}
+
+func (a *Access) runLookup(entry *nameEntry, pending *lookup, key nameKey) {
+	defer close(pending.done)
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
-	addresses, err := raceAttempts(ctx, a.clock, attempts, func([]netip.Addr) {})
+	addresses, err := raceAttempts(ctx, a.clock, a.listAttempts(key), func([]netip.Addr) {})
 	if err != nil {
 		pending.err = err
-		close(pending.failed)
 		return
 	}
 	for index, address := range addresses {
@@ -130,5 +206,5 @@ func (a *Access) runLookup(entry *nameEntry, pending *lookup, family, host strin
 	if entry.addresses == nil {
 		close(entry.resolved)
 	}
-	entry.addresses = addresses
+	entry.addresses, entry.recheckUntil = addresses, a.clock.Now()+lookupRefreshInterval
 }

@@ -12,7 +12,9 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"strings"
 
+	"golang.org/x/net/http/httpproxy"
 	"golang.org/x/net/proxy"
 )
 
@@ -20,6 +22,31 @@ import (
 const maxProxyResponseSize = 64 << 10
 
 var defaultProxyPorts = map[string]string{"http": "80", "https": "443", "socks5": "1080", "socks5h": "1080"}
+
+// readProxyEnvironment returns the selector of HTTPS_PROXY and NO_PROXY. It refuses
+// a malformed URL, which package httpproxy would ignore or take for another host.
+func readProxyEnvironment() func(*url.URL) (*url.URL, error) {
+	config := httpproxy.FromEnvironment()
+	if config.HTTPSProxy = strings.TrimSpace(config.HTTPSProxy); config.HTTPSProxy == "" {
+		return config.ProxyFunc()
+	}
+	if !strings.Contains(config.HTTPSProxy, "://") {
+		config.HTTPSProxy = "http://" + config.HTTPSProxy
+	}
+	parsed, err := url.Parse(config.HTTPSProxy)
+	if err == nil && parsed.Hostname() != "" && !strings.Contains(parsed.Path+parsed.RawQuery+parsed.Fragment, "@") {
+		return config.ProxyFunc()
+	}
+	config.HTTPSProxy = "malformed.invalid"
+	selectPlaceholder := config.ProxyFunc()
+	return func(target *url.URL) (*url.URL, error) {
+		placeholder, err := selectPlaceholder(target)
+		if placeholder != nil {
+			err = ErrMalformedProxyURL
+		}
+		return nil, err
+	}
+}
 
 // FindProxy returns the proxy through which DialTCP reaches address, or nil. The proxy looks up the name.
 func (a *Access) FindProxy(address string) (*url.URL, error) {
@@ -87,6 +114,9 @@ func requestConnect(conn net.Conn, user *url.Userinfo, address string) error {
 	response, err := http.ReadResponse(reader, request) //nolint:bodyclose // The body is the tunnel.
 	if err != nil {
 		return err
+	}
+	if response.StatusCode == http.StatusProxyAuthRequired {
+		return fmt.Errorf("CONNECT %s: %w", address, ErrProxyAuthentication)
 	}
 	if code := response.StatusCode; code/100 != 2 {
 		return fmt.Errorf("CONNECT %s: status %d %s", address, code, http.StatusText(code))

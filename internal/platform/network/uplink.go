@@ -1,6 +1,7 @@
 package network
 
 import (
+	"context"
 	"net/netip"
 	"slices"
 
@@ -18,6 +19,21 @@ type Uplink struct {
 	Prefixes []netip.Prefix
 	// Resolvers are DNS servers to ask through this uplink, besides those of the system.
 	Resolvers []netip.Addr
+	// deviceIndex is the system's index of a discovered interface, or 0.
+	deviceIndex int
+}
+
+type uplinkNameKey struct{}
+
+// WithUplinkName returns a context under which a dial selects the uplink called name among those
+// that have its local address. Two modems of one model often assign the same address.
+func WithUplinkName(ctx context.Context, name string) context.Context {
+	return context.WithValue(ctx, uplinkNameKey{}, name)
+}
+
+func getUplinkName(ctx context.Context) string {
+	name, _ := ctx.Value(uplinkNameKey{}).(string)
+	return name
 }
 
 // UplinkLister is implemented by a [Network] that knows the names and costs of its interfaces.
@@ -43,8 +59,13 @@ func (u Uplink) SelectAddress(remote netip.Addr) (netip.Addr, bool) {
 	return netip.Addr{}, false
 }
 
+// IsSameDevice is false for an interface that was created again under its name, which invalidates its sockets.
+func (u Uplink) IsSameDevice(other Uplink) bool {
+	return u.Name == other.Name && u.deviceIndex == other.deviceIndex
+}
+
 func (u Uplink) isEqual(other Uplink) bool {
-	return u.Name == other.Name && u.Cost == other.Cost &&
+	return u.IsSameDevice(other) && u.Cost == other.Cost &&
 		slices.Equal(u.Addresses, other.Addresses) && slices.Equal(u.Prefixes, other.Prefixes)
 }
 

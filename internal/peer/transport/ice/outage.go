@@ -129,6 +129,12 @@ func (a *Agent) verifyRoute(now time.Duration, p *pair) {
 	} else {
 		a.requestBinding(now, p.local.socket)
 	}
+	if p.local.getProtocol() != transport.UDP {
+		// The change that has blocked the stream may have opened UDP.
+		for _, s := range p.local.uplink.sockets {
+			a.requestBinding(now, s)
+		}
+	}
 	a.scheduleAdvance(now)
 }
 

@@ -40,7 +40,7 @@ func (s *stream) write(message []byte) {
 }
 
 func (a *Agent) dialStream(now time.Duration, client *relayClient, target dialTarget) *stream {
-	ctx, cancel := context.WithCancel(a.ctx)
+	ctx, cancel := context.WithCancel(network.WithUplinkName(a.ctx, client.uplink.Name))
 	if client.streams.current != nil || now > client.streams.schedule.PendingSince {
 		// A small MTU may have stalled the previous stream.
 		ctx = network.WithTCPPacketSize(ctx, network.SignalingPacketSize)

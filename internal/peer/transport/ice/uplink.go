@@ -133,7 +133,7 @@ func (a *Agent) updateUplinks(now time.Duration) {
 			continue
 		}
 		u := &uplink{}
-		if index := slices.IndexFunc(removed, func(u *uplink) bool { return u.Name == listed.Name }); index >= 0 {
+		if index := slices.IndexFunc(removed, func(u *uplink) bool { return u.IsSameDevice(listed) }); index >= 0 {
 			u = removed[index]
 			removed = slices.Delete(removed, index, index+1)
 		}
@@ -176,7 +176,7 @@ func (a *Agent) updateSockets(now time.Duration, u *uplink) {
 func (a *Agent) openSocket(u *uplink, address netip.Addr) {
 	s := &socket{binding: newBinding()}
 	var err error
-	s.conn, err = a.config.Access.ListenUDP(address, func(packet []byte, source netip.AddrPort) {
+	s.conn, err = a.config.Access.ListenUDP(u.Name, address, func(packet []byte, source netip.AddrPort) {
 		a.runLocked(func(now time.Duration) {
 			if slices.Contains(u.sockets, s) {
 				a.handleDatagram(now, s, packet, source)
