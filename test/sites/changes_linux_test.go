@@ -17,7 +17,7 @@ func TestCallFailsOverBetweenModemsWithTheSameAddress(t *testing.T) {
 		ip route add default via %s dev usb1 metric 700`, first.address, first.gateway)
 	c.connectPeers(recoveryTimeout)
 	c.waitForMedia(2 * time.Second)
-	first.setDown(true)
+	first.setFirewall("drop;")
 	// A transfer completes only if signaling has moved too.
 	c.startFile(200_000)
 	checkGoal(t, "file", c.waitForFile(2*recoveryTimeout), 10*time.Second)

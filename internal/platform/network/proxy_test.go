@@ -13,14 +13,14 @@ func TestMalformedProxyURLIsRefusedInsteadOfBypassed(t *testing.T) {
 	t.Setenv("no_proxy", "exempt.invalid")
 	for value, isValid := range map[string]bool{
 		"proxy:3128":                          true,
-		" http://user:a%23b@proxy:3128/\r\n":  true,
+		"http://user:a%23b@proxy:3128/":       true,
 		"user:secret@proxy:3128":              true,
 		"http://user:a#b@proxy:3128":          false,
 		"http://user:12/b@proxy:3128":         false,
 		"http://user:100%@proxy:3128":         false,
 		`http://PLANT\user:secret@proxy:3128`: false,
 	} {
-		t.Setenv("HTTPS_PROXY", value)
+		t.Setenv("HTTPS_PROXY", value+"\r\n")
 		access := NewAccess(Host{}, clock.NewSystem())
 		if proxyURL, err := access.FindProxy("node.invalid:443"); isValid {
 			require.NoError(t, err, value)

@@ -133,8 +133,10 @@ func (t *Table) updateTrial(now time.Duration, uplink *uplink) {
 // but no packet of this Table has been answered since, on any route.
 func (t *Table) passesOnlyChecks(uplink *uplink) bool {
 	return slices.ContainsFunc(t.routes, func(route *Route) bool {
+		// A route that the other peer's check has opened takes the round trip of an earlier one, or a default.
+		isMeasured := route.info.RoundTrip > 0 || t.answeredAt > 0
 		// The other peer may need another round trip to get the path's keys through signaling.
-		return route.uplink == uplink && t.answeredAt < route.openedAt &&
+		return route.uplink == uplink && t.answeredAt < route.openedAt && isMeasured &&
 			route.lateness >= outageTimeout+route.Estimator.GetRoundTrip()
 	})
 }

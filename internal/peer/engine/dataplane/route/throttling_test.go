@@ -88,6 +88,13 @@ func TestFadeOrOutageOfAWorkingUplinkRequestsNoStreams(t *testing.T) {
 	}
 }
 
+func TestFirstRouteWithAnUnknownRoundTripRequestsNoStreams(t *testing.T) {
+	s := newSender(t)
+	s.RemoveRoute(Key{Path: 1, Route: 1})
+	s.AddRoute(s.now, 1, transport.Route{ID: 2, Uplink: "eth0", Protocol: transport.UDP})
+	require.Equal(t, clock.Never, s.runUntilRequest(4*time.Second, 10))
+}
+
 func TestRequestForStreamsIsRepeatedForANewRelayPath(t *testing.T) {
 	for _, lostCount := range []uint64{5, 10} {
 		s := newSender(t)
