@@ -11,6 +11,8 @@ const (
 	periodPacketCount = 8
 	// idleWeight is the weight of idle time, which is weak evidence that the route would carry more.
 	idleWeight = 0.1
+	// At most maxIdleJitterRatio of the jitter is idle time between bursts. All of it would hide a full link.
+	maxIdleJitterRatio = 0.9
 )
 
 // capacityMeter measures the bytes that pass a route, and the time in which the route had any to
@@ -37,7 +39,7 @@ func (m *capacityMeter) addSample(sample Sample, dueAt, jitter time.Duration, ca
 		dueAt += jitter
 	} else if sample.SentAt != m.sentAt {
 		// Jitter above the gap between bursts hides that gap, and the capacity would equal the sending rate.
-		dueAt += max(jitter-standingPeriod/2, 0)
+		dueAt += min(max(2*jitter-standingPeriod, 0), scaleDuration(jitter, maxIdleJitterRatio))
 	}
 	busyTime := min(max(sample.ArrivedAt-dueAt, 0)+GetSendDuration(float64(sample.SkippedSize), capacity), interval)
 	idleTime := m.forgetOver(interval - busyTime)

@@ -36,7 +36,7 @@ const (
 	minThreshold    = 10 * time.Millisecond
 	scaledThreshold = 40 * time.Millisecond
 	// noiseGain times the delay noise is added for a file that is alone on a fluctuating link.
-	noiseGain = 6
+	noiseGain = 8
 	// The rate aims at targetGain times the threshold, and during a drain at drainTargetGain times it.
 	targetGain      = 1.3
 	drainTargetGain = -0.5
@@ -251,7 +251,7 @@ func (e *Estimator) ReportReceived(now time.Duration, report *Report) {
 		return
 	}
 	capacity := e.predictQueue(now, report)
-	target := e.respondToDelay(now, elapsed) + e.getJitterAllowance()
+	target := e.respondToDelay(now, elapsed, report) + e.getJitterAllowance()
 	gain := max(1+divideDurations(target-e.queueDelay, e.getLoopDelay()), minDrainGain)
 	e.rate = min(max(capacity*gain, e.getLeastRate(now)), e.limit)
 }
@@ -351,7 +351,7 @@ func (e *Estimator) predictQueue(now time.Duration, report *Report) float64 {
 
 // respondToDelay updates the limit, and returns the queue to aim at. All flows of a link drain
 // its queue together, so that each of them sees the route's own delay.
-func (e *Estimator) respondToDelay(now, elapsed time.Duration) time.Duration {
+func (e *Estimator) respondToDelay(now, elapsed time.Duration, report *Report) time.Duration {
 	queue, threshold := e.delay.getExcessQueue(), e.getThreshold()
 	if !e.isDraining {
 		e.drainedAt = now
@@ -365,7 +365,8 @@ func (e *Estimator) respondToDelay(now, elapsed time.Duration) time.Duration {
 	isYielding := e.isDraining && e.sharing.isShared()
 	// A full relay, or a site's videos in a short queue, may be slow to drain, and must not be mistaken for competitors.
 	mayBeForeign := queue >= minForeignQueue || e.traffic == Files && !e.isRelayed()
-	isFlat := e.foreign.observeQueue(now, elapsed, &e.delay, isYielding && mayBeForeign && !e.loss.isOverflowing())
+	isOverflowing := report.LostCount > 0 && e.loss.isOverflowing()
+	isFlat := e.foreign.observeQueue(now, elapsed, &e.delay, isYielding && mayBeForeign && !isOverflowing)
 	switch {
 	case !e.isDraining:
 		e.raiseLimit(elapsed, queue < threshold/2)
@@ -376,7 +377,7 @@ func (e *Estimator) respondToDelay(now, elapsed time.Duration) time.Duration {
 	case !isYielding:
 		return scaleDuration(threshold, drainTargetGain)
 	case isFlat && e.deliveryRate < e.undrainedRate*minDrainGain+minRate,
-		isFlat && e.traffic == Files && e.deliveryRate < e.undrainedRate*fileDrainGain:
+		isFlat && (e.traffic == Files || e.foreign.isCompeting()) && e.deliveryRate < e.undrainedRate*fileDrainGain:
 		e.foreign.acceptQueue(&e.delay)
 		e.setLimit(e.undrainedRate)
 		e.Restart(1)
@@ -406,7 +407,7 @@ func (e *Estimator) raiseLimit(elapsed time.Duration, isCalm bool) {
 	if e.isNearShare() {
 		growth = sharedGrowth + additiveGrowth/e.limit
 	}
-	if e.traffic == Files && e.foreign.thresholdGain > 1 && e.sharing.backlogged.isShareBelow(competingShare*sharedGain) {
+	if e.traffic == Files && e.foreign.isCompeting() && e.sharing.backlogged.isShareBelow(competingShare*sharedGain) {
 		growth = max(growth, competingGrowth)
 	}
 	growth = min(growth, headroom*e.depth.scale, e.loss.burstScale)

@@ -44,6 +44,9 @@ func (d *foreignQueueDetector) observeQueue(now, elapsed time.Duration, delay *d
 	return now-d.observedAt > flatTime+delay.roundTrip.getValue()
 }
 
+// isCompeting reports whether a foreign queue has been found recently.
+func (d *foreignQueueDetector) isCompeting() bool { return d.thresholdGain > 1 }
+
 // raiseThreshold returns the threshold that competes with the recent foreign queues.
 func (d *foreignQueueDetector) raiseThreshold(threshold time.Duration, traffic Traffic) time.Duration {
 	competing := threshold

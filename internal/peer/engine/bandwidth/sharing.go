@@ -12,6 +12,8 @@ const (
 	// On an intermittent link, one pause would decide that verdict, so it uses these values instead.
 	backloggedPacketCount = 600
 	backloggedSharedRatio = 0.85
+	// It omits packets below minSpacedSize bytes, which wait as long for such a link as large ones do.
+	minSpacedSize = 250
 	// A link is intermittent for intermittentTime after a gap inside a burst that
 	// exceeds the jitter, and twice the usual spacing, by minBurstGap.
 	minBurstGap      = 25 * time.Millisecond
@@ -64,7 +66,7 @@ func (d *sharingDetector) addPacket(packet spacedPacket, jitter time.Duration, r
 	}
 	d.isIntermittent = packet.arrivedAt < d.intermittentUntil
 	d.recent.addPacket(packet, max(recentPacketCount, GetSendSize(reactionTime, rate)/packetSize))
-	if packet.isInBurst || packet.isBacklogged {
+	if (packet.isInBurst || packet.isBacklogged) && packet.size >= minSpacedSize {
 		d.backlogged.addPacket(packet, backloggedPacketCount)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/galewright/galewright/internal/harness/loadtest/trace"
 	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
+	"github.com/galewright/galewright/internal/peer/engine/control"
 	"github.com/galewright/galewright/internal/platform/percentile"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -141,7 +142,12 @@ func measureRecorded(link properties, recorded *trace.Trace) measurement {
 		used := s.newUplink(link)
 		size := int(recorded.CountBefore(offset+duration)-recorded.CountBefore(offset)) * trace.OpportunityBytes
 		getQueue := s.sampleQueue(used)
-		goodput := s.startUpload(used).measureGoodput(duration, wire.Bitrate(computeRate(size, duration)))
+		upload := s.startUpload(used)
+		s.ScheduleEvery(control.HeartbeatInterval, func() {
+			upload.field.plane.RequestControl()
+			upload.field.pollPlane()
+		})
+		goodput := upload.measureGoodput(duration, wire.Bitrate(computeRate(size, duration)))
 		return metrics{"%goodput": goodput, "queue-p50-ms": getQueue(50)}
 	}
 }

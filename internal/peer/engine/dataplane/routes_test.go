@@ -94,6 +94,7 @@ func TestMeasurementsHaveNoGrossFailure(t *testing.T) {
 		"a lost message does not wait for a satellite round trip": {
 			measureMessagesIn(buildLink(3*mbps, 600*ms, 0.02), (*simulation).newSession), nil, metrics{"delay-ms": 60},
 		},
+		"a call survives a loss-based flow": {measureCallBesideReno(500 * ms), metrics{"%fresh": 75}, nil},
 		"messages overtake a file": {
 			measureMessages(buildLink(3*mbps, 50*ms, 0)), nil, metrics{"delay-ms": 60},
 		},
