@@ -84,7 +84,9 @@ func (e *Engine) advanceDataPlane() {
 		if transmission.Check {
 			e.output.CheckRoute(transmission.Route.Path, transmission.Route.Route)
 		}
-		e.output.SendDatagrams(transmission.Route.Path, transmission.Route.Route, transmission.Datagrams)
+		if len(transmission.Datagrams) > 0 {
+			e.output.SendDatagrams(transmission.Route.Path, transmission.Route.Route, transmission.Datagrams)
+		}
 	}
 	for _, uplink := range work.StreamRequests {
 		e.requestStreams(uplink)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/channel"
+	"github.com/galewright/galewright/internal/peer/engine/control"
 	"github.com/galewright/galewright/internal/peer/engine/ladder"
 	"github.com/galewright/galewright/internal/peer/engine/paths"
 	"github.com/galewright/galewright/internal/peer/engine/recovery"
@@ -38,7 +39,7 @@ func (e *Engine) advanceRecovery() time.Duration {
 		e.climbLadder(observed, open)
 		e.maintainPaths(observed, open)
 	}
-	if e.recovery.NeedsAttempt() {
+	if e.recovery.NeedsAttempt() && e.canReceiveGrant() {
 		wait := ladder.Decision{Step: wire.Step_WAIT, Evidence: wire.Evidence_STALL_DETECTED}
 		e.beginAttempt(wait, e.recovery.GetCause())
 	} else if path := e.recovery.GetRecoveredPath(); path != 0 {
@@ -47,6 +48,14 @@ func (e *Engine) advanceRecovery() time.Duration {
 		}})
 	}
 	return observed.Deadline
+}
+
+// canReceiveGrant is false while the downlink of a field peer delivers nothing that was sent during the stall.
+// The expert may still have a picture, which an epoch that this peer cannot adopt would freeze.
+func (e *Engine) canReceiveGrant() bool {
+	sentAt := max(e.delivery.ReceivedAt, e.channel.GetHeardAt()) - e.delivery.ReturnQueueDelay
+	return e.config.Role == wire.Role_EXPERT || !e.intents.IsVideoEnabled() ||
+		sentAt+control.HeartbeatInterval >= e.recovery.GetStallTime()
 }
 
 func (e *Engine) observeHealth() recovery.Observation {

@@ -23,6 +23,9 @@ type capacityMeter struct {
 	busyTime, idleTime time.Duration
 	// sentAt and arrivedAt are those of the newest sample.
 	sentAt, arrivedAt time.Duration
+	// ignoresPauses lets media resume at the capacity before a pause. unpausedSize bytes have arrived since the last.
+	ignoresPauses bool
+	unpausedSize  float64
 }
 
 func (m *capacityMeter) hasSample() bool { return m.period > 0 }
@@ -48,9 +51,22 @@ func (m *capacityMeter) addSample(sample Sample, dueAt, jitter time.Duration, ca
 		arrivedAt: sample.ArrivedAt, waitTime: busyTime, size: float64(sample.Size + sample.SkippedSize),
 		isInBurst: sample.SentAt == m.sentAt && sample.SkippedSize == 0, isBacklogged: dueAt <= m.arrivedAt,
 	}
-	m.addBusyTime(busyTime, packet.size)
+	m.addBusyTime(m.limitPause(packet, capacity), packet.size)
 	m.sentAt, m.arrivedAt = sample.SentAt, sample.ArrivedAt
 	return packet
+}
+
+// limitPause returns the busy time of packet. A single long wait is a pause; frequent ones are a low capacity.
+func (m *capacityMeter) limitPause(packet spacedPacket, capacity float64) time.Duration {
+	maxTime := max(maxSpacing, GetSendDuration(periodPacketCount*packetSize/2, capacity))
+	isSingle := m.unpausedSize >= periodPacketCount*packetSize
+	if m.unpausedSize += packet.size; packet.waitTime > maxTime {
+		m.unpausedSize = 0
+	}
+	if m.ignoresPauses && isSingle {
+		return min(packet.waitTime, maxTime)
+	}
+	return packet.waitTime
 }
 
 // addBusyTime records that size bytes took duration.

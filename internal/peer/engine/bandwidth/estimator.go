@@ -118,6 +118,8 @@ type Estimator struct {
 	deliveryRate, capacity, undrainedRate float64
 	queueDelay, assumedRoundTrip          time.Duration
 	isDraining                            bool
+	// stallTime is how long the newest report has waited for a packet that was due.
+	stallTime time.Duration
 	// calmLoopCount is the number of loop delays without a queue since the last congestion.
 	calmLoopCount float64
 	// sharedLimit is the rate at which the flow last met a shared queue, or 0.
@@ -191,6 +193,12 @@ func (e *Estimator) GetRoundTrip() time.Duration {
 
 // IsShared reports whether the route's packets wait for those of other flows, or have at about this rate.
 func (e *Estimator) IsShared() bool { return e.sharing.isShared() || e.isNearShare() }
+
+// IsIntermittent reports whether the link delivers in irregular batches, as a fading radio link does.
+func (e *Estimator) IsIntermittent() bool { return e.sharing.isIntermittent }
+
+// GetCapacity returns the rate at which packets have recently arrived while the route had any to carry.
+func (e *Estimator) GetCapacity() float64 { return e.capacity }
 
 // GetPacketTime returns how long a full packet takes at the measured capacity.
 func (e *Estimator) GetPacketTime() time.Duration { return GetSendDuration(packetSize, e.capacity) }
@@ -323,6 +331,7 @@ func (e *Estimator) addSamples(now time.Duration, report *Report) {
 		return
 	}
 	e.meter.setRate(e.limit)
+	e.meter.ignoresPauses = e.traffic != Files
 	baseDelay, jitter := e.delay.base.getValue(), e.delay.getJitter()
 	for _, sample := range report.Samples {
 		dueAt := sample.SentAt + baseDelay
@@ -344,6 +353,7 @@ func (e *Estimator) predictQueue(now time.Duration, report *Report) float64 {
 		heldTime := min(max(stallTime, 0), e.GetRoundTrip()+reactionTime)
 		stallTime, passedAt = stallTime-heldTime, passedAt-heldTime
 	}
+	e.stallTime = stallTime
 	_, capacity := e.meter.getRates(stallTime, e.limit)
 	e.queueDelay = max(GetSendDuration(float64(report.InFlightSize), capacity)-max(now-passedAt, 0), stallTime, 0)
 	return capacity
@@ -365,6 +375,8 @@ func (e *Estimator) respondToDelay(now, elapsed time.Duration, report *Report) t
 	isYielding := e.isDraining && e.sharing.isShared()
 	// A full relay, or a site's videos in a short queue, may be slow to drain, and must not be mistaken for competitors.
 	mayBeForeign := queue >= minForeignQueue || e.traffic == Files && !e.isRelayed()
+	// The queue of a link that has paused only looks flat, because no arrival updates it.
+	mayBeForeign = mayBeForeign && e.stallTime < flatTime
 	isOverflowing := report.LostCount > 0 && e.loss.isOverflowing()
 	isFlat := e.foreign.observeQueue(now, elapsed, &e.delay, isYielding && mayBeForeign && !isOverflowing)
 	switch {

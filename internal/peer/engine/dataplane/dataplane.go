@@ -53,7 +53,10 @@ type Plane struct {
 // New returns a Plane without an epoch or a route.
 func New(config Config) *Plane {
 	p := &Plane{config: config, transfers: transfer.NewManager(config.Role, config.StoreID), nextBurstAt: clock.Never}
-	p.routes = route.NewTable(route.Config{Resolve: p.resolvePayload, DisableStandbys: config.DisableStandbyRepair})
+	p.routes = route.NewTable(route.Config{
+		Resolve: p.resolvePayload, DisableStandbys: config.DisableStandbyRepair,
+		ChecksRelays: config.Role == wire.Role_FIELD,
+	})
 	p.planner = video.NewPlanner(&p.videoSender, config.MinVideoBitrate, config.MaxVideoBitrate, config.PreferSharpness)
 	return p
 }
@@ -174,6 +177,7 @@ func (p *Plane) GetDelivery(now time.Duration) Delivery {
 	if best := p.routes.GetBest(); best != nil {
 		delivery.Route, delivery.Uplink = best.Key, best.GetUplink()
 		delivery.RoundTrip, delivery.QueueDelay = best.GetDelays()
+		delivery.ReturnQueueDelay = best.Estimator.GetReturnQueue()
 	}
 	return delivery
 }

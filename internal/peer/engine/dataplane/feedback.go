@@ -31,9 +31,12 @@ type feedbackState struct {
 func (p *Plane) sendProbes() {
 	p.routes.StartProbes(p.now)
 	for _, carrier := range p.routes.GetRoutes() {
-		if isDue, needsCheck := p.routes.TakeProbe(p.now, carrier); isDue {
+		isDue, needsCheck := p.routes.TakeProbe(p.now, carrier)
+		if needsCheck {
+			p.writer.ensureTransmission(carrier.Key).Check = true
+		}
+		if isDue {
 			p.writePacket(carrier, packet.Probe, p.buildFeedback(carrier, route.AllReports, true))
-			p.writer.findTransmission(carrier.Key).Check = needsCheck
 		} else if slices.Contains(p.feedback.probedRoutes, carrier) {
 			p.writePacket(carrier, packet.Unreported, p.buildFeedback(carrier, route.AllReports, true))
 		}

@@ -25,7 +25,9 @@ const (
 	// Each fragment then earns parityLossGain times the loss ratio in parity, within these bounds.
 	parityLossGain = 5
 	minParityRatio = 0.05
-	maxParityRatio = 0.6
+	maxParityRatio = 0.9
+	// Heavy loss comes in longer runs, so the gain has doubled at doublingLossRatio.
+	doublingLossRatio = 0.15
 	// urgentParityRatio protects the fragments that end a freeze, on any route that may lose them.
 	urgentParityRatio = 0.25
 	// lowRatePeriod is how long the rate must stay below the minimum bitrate to be reported.
@@ -41,6 +43,10 @@ func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe boo
 		p.sufficientRateAt = now
 	}
 	if !p.canSend() {
+		// An intermittent link has probably only paused, and then the frames in flight may need no replacement.
+		if best := p.routes.GetBest(); p.epoch != 0 && best != nil && !best.Estimator.IsIntermittent() {
+			return p.planner.PlanStandbyKeyframe(now)
+		}
 		return 0, false
 	}
 	best, minRate := p.routes.GetBest(), float64(p.config.MinVideoBitrate)
@@ -57,8 +63,12 @@ func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe boo
 	} else if !best.Estimator.IsShared() {
 		rate = max(rate*videoShare, min(minRate, rate))
 	}
+	// The predicted queue rises steeply in each short pause, but frames of the minimum size drain quickly after it.
+	rate = max(rate, min(minRate, best.GetResumedRate()*best.GetPayloadShare()-float64(p.priorityRate.getRate(now))))
 	p.discardStaleVideo(best)
-	return p.planner.PlanFrame(now, video.Budget{Rate: rate, IsConfirmed: best.IsConfirmed()})
+	return p.planner.PlanFrame(now, video.Budget{
+		Rate: rate, IsConfirmed: best.IsConfirmed(), UnreportedTime: best.GetUnreportedTime(now),
+	})
 }
 
 // SendFrame queues the next encoded frame. If it reports false, the frame was not used and a keyframe is due.
@@ -99,7 +109,9 @@ func getProtection(carrier *route.Route) (protection video.Protection) {
 		return protection
 	}
 	if carrier.Estimator.GetRoundTrip() >= parityRoundTrip {
-		protection.Delta = min(max(parityLossGain*carrier.GetLossRatio(), minParityRatio), maxParityRatio)
+		lossRatio := carrier.GetLossRatio()
+		gain := parityLossGain * (1 + lossRatio/doublingLossRatio)
+		protection.Delta = min(max(gain*lossRatio, minParityRatio), maxParityRatio)
 	}
 	if carrier.MayLosePackets() || protection.Delta > 0 {
 		protection.Urgent = max(2*protection.Delta, urgentParityRatio)

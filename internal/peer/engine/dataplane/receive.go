@@ -41,6 +41,7 @@ func (p *Plane) PacketReceived(
 		if incoming.arrivals.Contains(header.Sequence) {
 			return nil
 		}
+		p.routes.SequenceReceived(now, incoming.arrivals, header)
 	}
 	if err := p.recordsReceived(&incoming, records); err != nil {
 		return err

@@ -30,7 +30,7 @@ type RouteKey = route.Key
 // Transmission is a burst of datagrams for one route.
 type Transmission struct {
 	Route RouteKey
-	// Check asks for a call of transport.Path.CheckRoute before the datagrams are sent.
+	// Check asks for a call of transport.Path.CheckRoute before the datagrams, if there are any, are sent.
 	Check     bool
 	Datagrams []wire.Datagram
 }
@@ -62,6 +62,8 @@ type Delivery struct {
 	Uplink string
 	// RoundTrip is the minimum of that route, and QueueDelay its present delay above the minimum.
 	RoundTrip, QueueDelay time.Duration
+	// ReturnQueueDelay is how long the newest report of that route has queued.
+	ReturnQueueDelay time.Duration
 	// ReceivedAt is the arrival of the newest packet, and AnsweredAt of the newest acknowledgement of any route.
 	ReceivedAt, AnsweredAt time.Duration
 	// BelowMinBitrate is true at the sender of video while the routes carry less than Config.MinVideoBitrate.

@@ -44,13 +44,18 @@ func (w *packetWriter) findTransmission(key RouteKey) *Transmission {
 	return nil
 }
 
-func (w *packetWriter) addDatagram(key RouteKey, datagram wire.Datagram) {
+func (w *packetWriter) ensureTransmission(key RouteKey) *Transmission {
 	transmission := w.findTransmission(key)
 	if transmission == nil {
 		w.transmissions = slices.Grow(w.transmissions, 1)[:len(w.transmissions)+1]
 		transmission = &w.transmissions[len(w.transmissions)-1]
 		*transmission = Transmission{Route: key, Datagrams: transmission.Datagrams[:0]}
 	}
+	return transmission
+}
+
+func (w *packetWriter) addDatagram(key RouteKey, datagram wire.Datagram) {
+	transmission := w.ensureTransmission(key)
 	transmission.Datagrams = append(transmission.Datagrams, datagram)
 }
 

@@ -78,6 +78,14 @@ func NewMachine(now time.Duration, role wire.Role, hasWorked bool) *Machine {
 // GetState returns the current state.
 func (m *Machine) GetState() State { return m.state }
 
+// GetStallTime returns when the state became Stalled, or 0 in another state.
+func (m *Machine) GetStallTime() time.Duration {
+	if m.state != Stalled {
+		return 0
+	}
+	return m.enteredAt
+}
+
 // PeerAwaited restarts the outage's deadline: waiting for the other user to arrive is no fault.
 func (m *Machine) PeerAwaited(now time.Duration) { m.since = now }
 

@@ -69,8 +69,9 @@ type sendHistory struct {
 	reorderWindow time.Duration
 	// arrivalRunCount packets have arrived since the last loss.
 	arrivalRunCount int
-	// arrivedSentAt is the departure of the newest packet that has arrived.
+	// arrivedSentAt is the departure of the newest packet that has arrived, and arrivedEnd follows its number.
 	arrivedSentAt time.Duration
+	arrivedEnd    uint64
 	summary       bandwidth.Report
 }
 
@@ -114,6 +115,14 @@ func (h *sendHistory) forgetFlight() {
 	h.flightStart, h.outageEnd, h.inFlightSize = h.packets.GetEnd(), h.packets.GetEnd(), 0
 }
 
+// restoreFlight waits again for all remembered packets behind the newest that has arrived.
+func (h *sendHistory) restoreFlight() {
+	h.flightStart, h.inFlightSize = max(h.packets.GetStart(), h.arrivedEnd), 0
+	for number := h.flightStart; number < h.packets.GetEnd(); number++ {
+		h.inFlightSize += int(h.packets.FindEntry(number).size)
+	}
+}
+
 // applyReport resolves packets. It returns a summary that is valid until the next call, or nil for a late report.
 func (h *sendHistory) applyReport(report *packet.Report, mtu *mtuSearch) (*bandwidth.Report, error) {
 	end := report.GetEnd()
@@ -127,6 +136,7 @@ func (h *sendHistory) applyReport(report *packet.Report, mtu *mtuSearch) (*bandw
 	if newest := h.packets.FindEntry(end - 1); newest != nil {
 		h.arrivedSentAt = newest.sentAt
 		h.collectSamples(report)
+		h.arrivedEnd = end
 		h.resolveArrivals(report, mtu)
 		h.detectLosses(report, mtu)
 		if mtu.detectBlackHole(h.packets.GetStart()) && !mtu.isBlocked {
@@ -142,10 +152,7 @@ func (h *sendHistory) applyReport(report *packet.Report, mtu *mtuSearch) (*bandw
 func (h *sendHistory) collectSamples(report *packet.Report) {
 	end, skippedSize := report.GetEnd(), 0
 	if h.flightStart < h.packets.GetStart() {
-		h.flightStart, h.inFlightSize = h.packets.GetStart(), 0
-		for number := h.flightStart; number < h.packets.GetEnd(); number++ {
-			h.inFlightSize += int(h.packets.FindEntry(number).size)
-		}
+		h.restoreFlight()
 	}
 	for ; h.flightStart < end; h.flightStart++ {
 		sent := h.packets.FindEntry(h.flightStart)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 const (
@@ -15,6 +16,9 @@ const (
 	probeInterval = 200 * time.Millisecond
 	// outageProbeInterval applies while the other peer is not heard. Half of it adds to the mean freeze.
 	outageProbeInterval = 70 * time.Millisecond
+	// relayCheckInterval applies instead to a peer with Config.ChecksRelays. The other peer's probes end its
+	// outage, but only after a check has shown the relay a new address.
+	relayCheckInterval = 35 * time.Millisecond
 	// The time between probes grows to 1/probeBackoffDivisor of a route's silence,
 	// and to 1/outageBackoffDivisor of an outage of all routes.
 	probeBackoffDivisor  = 4
@@ -105,20 +109,39 @@ func (t *Table) getSearchTime() time.Duration {
 		t.best.Estimator.GetRoundTrip()/10,
 		outageProbeInterval,
 	)
+	if t.config.ChecksRelays && t.best.IsSilent() {
+		interval = max(interval, probeInterval)
+	}
 	return max(t.getOutageTime(), t.searchedAt+min(max(interval, t.getProbeSpacing()), uplinkProbeInterval))
+}
+
+// getCheckTime returns when the relay routes are next checked between two searches, or clock.Never.
+func (t *Table) getCheckTime() time.Duration {
+	if !t.config.ChecksRelays || t.best == nil || !t.best.IsSilent() || t.searchedAt <= t.heardAt {
+		return clock.Never
+	}
+	interval := max((t.searchedAt-t.heardAt)/outageBackoffDivisor, relayCheckInterval, t.getProbeSpacing())
+	return max(t.checkedAt, t.searchedAt) + interval
 }
 
 // StartProbes precedes the calls of TakeProbe at one instant.
 func (t *Table) StartProbes(now time.Duration) {
 	if now >= t.getSearchTime() {
 		t.searchedAt = now
+	} else if now >= t.getCheckTime() {
+		t.checkedAt = now
 	}
 }
 
 // TakeProbe reports whether a probe of route is due, and whether the transport should verify the route first.
 func (t *Table) TakeProbe(now time.Duration, route *Route) (isDue, needsCheck bool) {
-	if route.probedAt >= t.searchedAt && now < t.getProbeTime(route) {
-		return false, false
+	searchedAt := t.searchedAt
+	if route != t.routes[0] && !t.config.ChecksRelays {
+		// A long outage most likely ends on the route that was in use, so the others skip every second search.
+		searchedAt -= min(max(searchedAt-t.heardAt, 0)*3/2/outageBackoffDivisor, uplinkProbeInterval/2)
+	}
+	if route.probedAt >= searchedAt && now < t.getProbeTime(route) {
+		return false, now == t.checkedAt && route.path.Kind == wire.PathKind_RELAY
 	}
 	route.probedAt = max(now, 1)
 	return true, t.IsSearching(now) || route.lateness >= 2*overdueTimeout
@@ -126,7 +149,7 @@ func (t *Table) TakeProbe(now time.Duration, route *Route) (isDue, needsCheck bo
 
 // GetDeadline returns when a probe, a report or a new ranking is next due.
 func (t *Table) GetDeadline(now time.Duration) time.Duration {
-	deadline := t.getSearchTime()
+	deadline := min(t.getSearchTime(), t.getCheckTime())
 	for _, route := range t.routes {
 		deadline = min(deadline, t.getProbeTime(route))
 		if t.best != nil && t.best.IsOverdue() && t.best.lateness < outageTimeout && !route.IsOverdue() {

@@ -177,12 +177,12 @@ func (t *Table) awaitsProof(route *Route) bool {
 // hasBypassed reports whether r is free of what delays another route of its uplink. Either a
 // packet on r has overtaken one on the other route, or only r still carries the other peer's packets.
 func (r *Route) hasBypassed(other *Route) bool {
-	if r.Estimator.GetStandingQueue() >= outageTimeout {
-		return other.IsSilent() && !r.IsOverdue()
-	}
 	isReported := other.history.summary.SentAt >= r.history.summary.SentAt || other.IsSilent()
 	hasOvertaken := other.history.inFlightSize > 0 &&
 		r.history.arrivedSentAt > other.history.inFlightSince+overdueTimeout
+	if r.Estimator.GetStandingQueue() >= outageTimeout {
+		return other.IsSilent() && !r.IsOverdue() && hasOvertaken
+	}
 	return isReported && hasOvertaken || other.IsOverdue() && r.peerProbedAt > other.heardAt+overdueTimeout
 }
 

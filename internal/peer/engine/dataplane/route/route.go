@@ -60,6 +60,8 @@ type Route struct {
 	progressAt, peerProbedAt time.Duration
 	// arrivedAt is the newest reported arrival, on the other peer's clock.
 	arrivedAt time.Duration
+	// lateReportAt is the arrival of the newest report that had queued for outageTimeout.
+	lateReportAt time.Duration
 	// recalledAt is when a better route last took over the payload in flight.
 	recalledAt time.Duration
 	// activeSince is the departure of the first payload after the route was last idle.
@@ -115,6 +117,31 @@ func (r *Route) GetDelays() (roundTrip, queueDelay time.Duration) {
 
 // IsOverdue reports whether a report was overdue at the last ranking.
 func (r *Route) IsOverdue() bool { return r.lateness >= overdueTimeout }
+
+// GetUnreportedTime returns for how long, beyond the round trip, no report has described the packets in flight.
+func (r *Route) GetUnreportedTime(now time.Duration) time.Duration {
+	if r.history.inFlightSize == 0 {
+		return 0
+	}
+	describedAt := max(r.history.inFlightSince, r.Estimator.GetPassedTime(r.history.summary.SentAt))
+	if !r.Estimator.IsIntermittent() && r.Estimator.GetStandingQueue() < outageTimeout {
+		// A late report of a steady link still describes it.
+		describedAt += r.Estimator.GetReturnQueue()
+	}
+	return now - describedAt - r.Estimator.GetRoundTrip()
+}
+
+// GetResumedRate returns the capacity that an intermittent link is expected to have after a short pause, or 0.
+func (r *Route) GetResumedRate() float64 {
+	capacity := r.Estimator.GetCapacity()
+	drainTime := bandwidth.GetSendDuration(float64(r.history.inFlightSize), capacity) - r.Estimator.GetRoundTrip()
+	heldTime := r.Estimator.GetPassedTime(r.history.summary.SentAt) - r.history.inFlightSince
+	if !r.Estimator.IsIntermittent() || max(drainTime, r.lateness) > outageTimeout ||
+		r.history.inFlightSize > 0 && heldTime > SilenceTimeout {
+		return 0
+	}
+	return capacity
+}
 
 // IsSilent reports whether the route had stopped answering at the last ranking.
 func (r *Route) IsSilent() bool { return r.lateness >= SilenceTimeout }
@@ -186,7 +213,11 @@ func (r *Route) getReportDueTime() time.Duration {
 	return dueAt
 }
 
-func (r *Route) reportReceived(now time.Duration, report *packet.Report, isRoundTrip bool) error {
+func (r *Route) reportReceived(now time.Duration, report *packet.Report, carrier *Route) error {
+	isRoundTrip := carrier == r
+	if r.refutesOutage(report) {
+		r.history.restoreFlight()
+	}
 	summary, err := r.history.applyReport(report, &r.mtu)
 	if summary == nil {
 		return err
@@ -197,7 +228,7 @@ func (r *Route) reportReceived(now time.Duration, report *packet.Report, isRound
 	if count := len(summary.Samples); count > 0 {
 		r.arrivedAt = summary.Samples[count-1].ArrivedAt
 		r.progressAt = now - (report.SentAt - r.arrivedAt)
-		if !isRoundTrip && !r.isIdle {
+		if carrier.uplink != r.uplink && !r.isIdle {
 			r.progressAt = min(r.progressAt, r.Estimator.GetPassedTime(r.arrivedAt)+r.Estimator.GetRoundTrip())
 		}
 	}
@@ -209,6 +240,9 @@ func (r *Route) reportReceived(now time.Duration, report *packet.Report, isRound
 	}
 	summary.HasFiles = now < r.filesUntil
 	r.Estimator.ReportReceived(now, summary)
+	if r.getReportDelay(now, report) >= outageTimeout && r.answeredAt > 0 {
+		r.lateReportAt = now
+	}
 	stallTime := min(r.Estimator.GetPassedTime(report.SentAt)-summary.InFlightSince, report.SentAt-r.arrivedAt)
 	r.isStalled = !r.isIdle && summary.InFlightSize > 0 && stallTime >= jitterTime+r.Estimator.GetPacketTime()
 	r.uplink.loss.AddCounts(now, summary.PacketCount, summary.LostCount)
@@ -223,11 +257,16 @@ func (r *Route) reportReceived(now time.Duration, report *packet.Report, isRound
 	return nil
 }
 
+// getReportDelay returns how much longer than usual report has taken.
+func (r *Route) getReportDelay(now time.Duration, report *packet.Report) time.Duration {
+	return now - r.Estimator.GetPassedTime(report.SentAt) - r.Estimator.GetRoundTrip()
+}
+
 // hasKeptPackets reports whether the first report after a silence shows that the packets in flight
 // have survived. Either the link has held the report in a queue, or it has lost only reports.
 func (r *Route) hasKeptPackets(now time.Duration, report *packet.Report) bool {
 	roundTrip, start, end := r.Estimator.GetRoundTrip(), r.history.flightStart, report.GetEnd()
-	if now-r.Estimator.GetPassedTime(report.SentAt) > roundTrip+overdueTimeout && r.answeredAt > 0 {
+	if r.getReportDelay(now, report) > overdueTimeout && r.answeredAt > 0 {
 		return true
 	}
 	var arrivedCount uint64
@@ -236,7 +275,16 @@ func (r *Route) hasKeptPackets(now time.Duration, report *packet.Report) bool {
 	}
 	newest := r.history.packets.FindEntry(end - 1)
 	silenceStart := r.heardAt - roundTrip/2 - 2*max(r.Estimator.GetStandingQueue()-revivalTimeout, 0)
-	return newest != nil && start+2*arrivedCount > end && newest.sentAt > silenceStart+overdueTimeout
+	return newest != nil && start+2*arrivedCount > end &&
+		newest.sentAt > max(silenceStart+overdueTimeout, now-roundTrip-SilenceTimeout)
+}
+
+// refutesOutage reports whether a packet that revive gave up has arrived after all, because the link had held it.
+func (r *Route) refutesOutage(report *packet.Report) bool {
+	end, count := report.GetEnd(), len(report.Arrivals)
+	newest := r.history.packets.FindEntry(end - 1)
+	return newest != nil && count > 0 && r.history.arrivedEnd < end && end <= r.history.flightStart &&
+		r.Estimator.GetPassedTime(report.Arrivals[count-1])-newest.sentAt >= revivalTimeout
 }
 
 // revive treats the route as working, and everything in flight as lost in an outage.

@@ -38,6 +38,8 @@ type Config struct {
 	Resolve Resolver
 	// DisableStandbys keeps payload off the paths that are not in use.
 	DisableStandbys bool
+	// ChecksRelays is true at the peer without the allocations, whose address a relay learns from its checks.
+	ChecksRelays bool
 }
 
 // Table holds the routes of one peer in both directions.
@@ -52,8 +54,8 @@ type Table struct {
 	best                 *Route
 	leaders, fileLeaders []*Route
 	// These times are the newest of all routes.
-	heardAt, answeredAt, outageAt, searchedAt time.Duration
-	stream                                    streamMonitor
+	heardAt, answeredAt, outageAt, searchedAt, checkedAt time.Duration
+	stream                                               streamMonitor
 }
 
 // NewTable returns a Table without paths.
@@ -204,6 +206,15 @@ func (t *Table) GetArrivals(route *Route, header packet.Header) *Arrivals {
 	return t.arrivals[len(t.arrivals)-1]
 }
 
+// SequenceReceived precedes the records of a packet. If none is missing before it, the link has at most paused.
+func (t *Table) SequenceReceived(now time.Duration, arrivals *Arrivals, header packet.Header) {
+	route := arrivals.route
+	isContiguous := len(arrivals.report.Ranges) > 0 && header.Sequence == arrivals.report.GetEnd()
+	if isContiguous && (header.Mode != packet.Probe || route.IsSilent()) {
+		route.heardAt = now
+	}
+}
+
 // ReportReceived applies a report that has arrived on carrier. It ignores one about an unknown route.
 func (t *Table) ReportReceived(now time.Duration, carrier *Route, report *packet.Report) error {
 	route := t.FindRoute(Key{report.Path, transport.RouteID(report.Route)})
@@ -218,7 +229,7 @@ func (t *Table) ReportReceived(now time.Duration, carrier *Route, report *packet
 		route.heardAt = now
 	}
 	t.applyGrant(route)
-	err := route.reportReceived(now, report, route == carrier)
+	err := route.reportReceived(now, report, carrier)
 	t.answeredAt = max(t.answeredAt, route.answeredAt)
 	return err
 }
@@ -231,10 +242,10 @@ func (t *Table) noteOutage(now time.Duration) {
 }
 
 // reviveAfterOutage trusts the first packet that route brings after an outage of all
-// routes. That saves the round trip of a probe.
+// routes. That saves the round trip of a probe. A long queue explains a silence without an outage.
 func (t *Table) reviveAfterOutage(now time.Duration, route *Route) {
 	t.noteOutage(now)
-	if now-t.outageAt < outageTimeout &&
+	if now-t.outageAt < outageTimeout && route.Estimator.GetStandingQueue() < 2*outageTimeout &&
 		now-route.heardAt >= revivalTimeout && now-route.getReportDueTime() >= revivalTimeout {
 		route.revive(now)
 	}
@@ -251,7 +262,8 @@ func (t *Table) RouteVerified(now time.Duration, key Key) {
 // PacketReceived records a datagram of size bytes, after its reports have been applied.
 func (t *Table) PacketReceived(now time.Duration, route *Route, header packet.Header, size int) {
 	t.reviveAfterOutage(now, route)
-	if header.IsSearching {
+	// A long queue separates the probes that were sent together, so their order proves nothing.
+	if header.IsSearching && route.lateReportAt != now {
 		route.peerProbedAt = now
 	}
 	route.heardAt, t.heardAt = now, now

@@ -17,6 +17,10 @@ const (
 	backlogHorizon = 500 * time.Millisecond
 	// maxRepairDelay is the age at which resent frames may arrive. Beyond it, a smaller keyframe replaces them.
 	maxRepairDelay = 800 * time.Millisecond
+	// After reportTimeout without a report, either direction may have paused. The frame interval then grows to
+	// maxUnreportedInterval, which adds little to a paused queue and still counts as moving video.
+	reportTimeout         = 250 * time.Millisecond
+	maxUnreportedInterval = 380 * time.Millisecond
 )
 
 // Budget is what the routes offer to video now.
@@ -26,6 +30,8 @@ type Budget struct {
 	Rate float64
 	// IsConfirmed is false while reports are overdue, and until the first one after an outage.
 	IsConfirmed bool
+	// UnreportedTime is how long the state of the best route has been unknown.
+	UnreportedTime time.Duration
 }
 
 // Planner decides the size and the type of each frame before it is encoded,
@@ -39,6 +45,8 @@ type Planner struct {
 	// chainIntact is false from a discard until the next keyframe.
 	chainIntact    bool
 	nextKeyframeAt time.Duration
+	// plannedAt is the time of the newest frame that was not skipped.
+	plannedAt time.Duration
 	// keyframeSize is the size of the newest keyframe, and keyframeEnd the index behind its last fragment.
 	keyframeSize int
 	keyframeEnd  uint64
@@ -60,9 +68,10 @@ func (p *Planner) PlanFrame(now time.Duration, budget Budget) (bitrate wire.Bitr
 	}
 	queuedSize, _ := p.sender.GetBacklog(now)
 	backlog := bandwidth.GetSendDuration(max(p.sent.Drain(now, budget.Rate, 0), float64(queuedSize)), budget.Rate)
-	switch {
-	case backlog > maxBacklog:
+	if backlog > maxBacklog || now-p.plannedAt < min(budget.UnreportedTime-reportTimeout, maxUnreportedInterval) {
 		return 0, false
+	}
+	switch p.plannedAt = now; {
 	case !p.chainIntact && now >= p.nextKeyframeAt:
 		p.nextKeyframeAt = now + keyframeInterval
 		return p.minBitrate, true
@@ -71,6 +80,17 @@ func (p *Planner) PlanFrame(now time.Duration, budget Budget) (bitrate wire.Bitr
 	}
 	bitrate = wire.Bitrate(budget.Rate * (1 - backlog.Seconds()/backlogHorizon.Seconds()))
 	return min(max(bitrate, p.minDeltaBitrate), p.maxBitrate), false
+}
+
+// PlanStandbyKeyframe replaces PlanFrame while no route answers. It keeps a recent keyframe
+// queued, so that the end of the outage waits for neither the camera nor the encoder.
+func (p *Planner) PlanStandbyKeyframe(now time.Duration) (bitrate wire.Bitrate, keyframe bool) {
+	if now < p.nextKeyframeAt {
+		return 0, false
+	}
+	p.Restart()
+	p.nextKeyframeAt, p.sent = now+keyframeInterval, bandwidth.Bucket{}
+	return p.minBitrate, true
 }
 
 // SendFrame queues frame in records of at most maxRecordSize bytes. It reports
