@@ -20,6 +20,7 @@ func (h *harness) listSignalingCounters(gateway *nodewire.GatewayStats) Counters
 		"Work of signaling nodes": {
 			"messages from peers":          gateway.GetReceivedMessages(),
 			"commands applied by replicas": log.AppliedCommands,
+			"sockets refused for overload": gateway.GetOverloadErrors(),
 			"log syncs":                    log.Syncs,
 		},
 		"Bytes written by signaling nodes": {

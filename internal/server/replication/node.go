@@ -180,9 +180,12 @@ func (n *Node) processInbox() (isClosed bool) {
 
 // runCore is the node goroutine. It returns ErrClosed or the failure that stopped the node.
 func (n *Node) runCore() error {
+	// Ticks and heartbeats follow the wall clock, so that the messages of all nodes arrive in one wake-up.
+	time.Sleep(wakeup.GetAlignedDelay(time.Now(), core.TickInterval))
 	ticker := time.NewTicker(core.TickInterval)
 	defer ticker.Stop()
 	start := time.Now()
+	start = start.Add(wakeup.GetAlignedDelay(start, time.Second) - time.Second)
 	var nextStatus time.Duration
 	for {
 		isTick := false

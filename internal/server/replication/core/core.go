@@ -159,7 +159,7 @@ func (c *Core) Tick(clock time.Duration) {
 	c.lastTick, c.hasRestoredState = clock, false
 	c.now += TickInterval
 	c.writer.tick()
-	isHeartbeat := (clock - c.lastHeartbeat).Round(TickInterval) >= heartbeatInterval
+	isHeartbeat := clock.Round(TickInterval)/heartbeatInterval > c.lastHeartbeat.Round(TickInterval)/heartbeatInterval
 	if isHeartbeat {
 		c.lastHeartbeat = clock
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/galewright/galewright/internal/server/replication/schema"
 )
@@ -121,6 +122,15 @@ func (l *leadership) submitBatch() {
 		l.batches, l.submittedAt = append(l.batches, l.queued[:count:count]), l.group.core.now
 		l.queued, l.queuedBytes = l.queued[count:], l.queuedBytes-batchBytes
 	}
+}
+
+// isCommitNotice reports whether message only tells a follower of a new commit index. Such messages and their
+// answers would be half of a round, and the next append or heartbeat has the index too. An empty append that
+// probes for lost entries differs: its follower is behind, or the index has not changed since the heartbeat.
+// l may be nil.
+func (l *leadership) isCommitNotice(message *raftpb.Message) bool {
+	return l != nil && !l.isChangePending && message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 &&
+		message.GetIndex() >= message.GetCommit() && message.GetCommit() > l.previousCommit
 }
 
 func (l *leadership) takeOldestBatch() []proposal {

@@ -227,7 +227,7 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 		r.step(message)
 		return
 	}
-	if g.leadership.suppressesMessage(message) {
+	if g.leadership.suppressesMessage(message) || g.leadership.isCommitNotice(message) {
 		return
 	}
 	encoded, err := proto.Marshal(message)

@@ -27,7 +27,7 @@ type pendingRequest struct {
 	plannedDelay time.Duration
 }
 
-func (p *pendingRequest) isUrgent() bool { return !nodewire.IsDeferrable(p.request) }
+func (p *pendingRequest) isUrgent() bool { return p.plannedDelay == 0 }
 
 func (s *Socket) scheduleResend(r *retry, at time.Time) {
 	r.resendAt = at
@@ -111,7 +111,7 @@ func (s *Socket) trackRequest(request *wire.Request, now time.Time) *pendingRequ
 	}
 	pending := &pendingRequest{retry: retry{deadline: now.Add(replyTimeout)}, request: request, receivedAt: now}
 	s.pending = append(s.pending, pending)
-	if pending.isUrgent() {
+	if !nodewire.IsDeferrable(request, len(s.gateway.sockets) >= nodewire.BusyPeerCount) {
 		return pending
 	}
 	delay := s.gateway.overload.getSaveDelay(now)

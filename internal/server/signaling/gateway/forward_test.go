@@ -6,8 +6,26 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/harness/registrytest"
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 	"github.com/galewright/galewright/internal/wire"
 )
+
+func TestBusyGatewayBatchesEveryTransferChangeButFailure(t *testing.T) {
+	f := newFixture(t, Config{})
+	for range nodewire.BusyPeerCount {
+		f.connectPeer()
+	}
+	failure := &wire.TransferChange{Id: 1, State: wire.TransferState_TRANSFER_FAILED}
+	for _, change := range []*wire.TransferChange{
+		failure, registrytest.NewOffer(1), {Id: 1, State: wire.TransferState_TRANSFER_COMPLETED},
+	} {
+		f.connectPeer().sendMessage(&wire.ClientMessage{Requests: []*wire.Request{registrytest.NewChanges(change)}})
+		require.Equal(t, change == failure, len(f.forwards[firstLeader]) == 1)
+		f.advanceTime(TickInterval)
+		require.Len(t, f.forwards[firstLeader], 1)
+	}
+	require.EqualValues(t, 3, f.GetStats().ReceivedParts["transfer"].Count)
+}
 
 func TestOnlySavedRangesWaitForTick(t *testing.T) {
 	save := registrytest.NewSave(1, 0, 1)

@@ -12,7 +12,7 @@ import (
 const (
 	// latencyWindow is the period over which commit latencies are evaluated.
 	latencyWindow = time.Second
-	// maxExcessLatency is how far a leader's p90 may exceed its baseline. The phase of a batch adds up to 50 ms.
+	// maxExcessLatency is how far a leader's p90 may exceed its baseline. Its batching adds up to 30 ms.
 	maxExcessLatency = 100 * time.Millisecond
 	// baselineDrift is the most that a baseline rises per window, so that it does not follow a growing
 	// queue. sheddingDrift replaces it while shedding: a delay that persists then is a longer route.

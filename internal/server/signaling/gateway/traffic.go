@@ -42,7 +42,7 @@ func getRequestKind(request *wire.Request) string {
 	case *wire.Request_RecordFreezes:
 		return "freeze"
 	case *wire.Request_ChangeTransfers:
-		if nodewire.IsDeferrable(request) {
+		if nodewire.IsDeferrable(request, false) {
 			return "save"
 		}
 		return "transfer"

@@ -5,16 +5,15 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/galewright/galewright/internal/platform/wakeup"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 )
 
 const (
 	// batchRate and batchBurst limit the Raft rounds that a shard starts per second. A round
-	// costs 16 messages and 5 syncs at any size, and a busy shard's command waits 20 ms at most.
+	// costs 8 messages and 5 syncs at any size, and a busy shard's command waits 20 ms at most.
 	batchRate, batchBurst = 50, 20
-	// batchArrivalDelay is how long after the gateways' common tick their batches have arrived.
-	batchArrivalDelay = 10 * time.Millisecond
+	// batchArrivalSpan is the time between the first and the last of the batches that gateways send on a common tick.
+	batchArrivalSpan = 12 * time.Millisecond
 )
 
 // proposalBatch collects one shard's proposals, in order, so that they share a Raft round.
@@ -35,7 +34,7 @@ func (b *proposalBatch) addProposal(propose func(), isDeferrable bool) {
 	now := b.clock.Now()
 	dueAt := now
 	if isDeferrable {
-		dueAt = now.Add(wakeup.GetAlignedDelay(b.clock.GetWallTime().Add(-batchArrivalDelay), nodewire.BatchInterval))
+		dueAt = now.Add(batchArrivalSpan)
 	}
 	if len(b.proposals) == 0 || dueAt.Before(b.dueAt) {
 		b.dueAt = dueAt

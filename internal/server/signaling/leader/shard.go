@@ -86,9 +86,9 @@ func (s *shard) proposeCommand(command *registry.Command, done func(registry.Res
 	command.TimeMs = s.config.Clock.GetWallTime().UnixMilli()
 	command.RecordEvents = s.config.RecordEvents
 	sessionID, encoded := command.SessionId, command.Encode()
-	s.batch.addProposal(
-		func() { s.appendToLog(sessionID, encoded, done) }, nodewire.IsDeferrable(command.Request.GetRequest()),
-	)
+	isBusy := len(roles)*len(s.sessions) >= nodewire.BusyPeerCount
+	isDeferrable := nodewire.IsDeferrable(command.Request.GetRequest(), isBusy)
+	s.batch.addProposal(func() { s.appendToLog(sessionID, encoded, done) }, isDeferrable)
 }
 
 func (s *shard) appendToLog(sessionID string, encoded []byte, done func(registry.Result, error)) {

@@ -7,19 +7,24 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// BatchInterval is the period at which gateways forward, and leaders propose, what is deferrable.
-// All nodes align it to the wall clock. Clock skew adds at most one interval of delay.
-const BatchInterval = 50 * time.Millisecond
+// BatchInterval is the period at which gateways forward what is deferrable. All nodes align it to the
+// wall clock, so that their batches share a Raft round. Clock skew costs rounds, not delay.
+const BatchInterval = 100 * time.Millisecond
 
-// IsDeferrable reports whether request, which may be nil, only adds saved ranges or finished freezes.
-// Those are most of a cluster's writes, and share Raft rounds by waiting for a batch.
-func IsDeferrable(request *wire.Request) bool {
+// BusyPeerCount peers make a gateway or a shard busy: it then has a batch in nearly every interval.
+const BusyPeerCount = 500
+
+// IsDeferrable reports whether request, which may be nil, waits for a batch in order to share its Raft round.
+// Saved ranges and finished freezes always do. The other steps of a successful transfer delay the next
+// file, so they wait only where isBusy.
+func IsDeferrable(request *wire.Request, isBusy bool) bool {
 	if freezes := request.GetRecordFreezes().GetFreezes(); freezes != nil {
 		// An unfinished freeze must stay ahead of the leave that follows it.
 		return !slices.ContainsFunc(freezes, (*wire.Freeze).GetUnfinished)
 	}
 	changes := request.GetChangeTransfers()
 	return changes != nil && !slices.ContainsFunc(changes.Changes, func(change *wire.TransferChange) bool {
-		return change.Offer != nil || change.State != 0
+		isSave := change.Offer == nil && change.State == 0
+		return !isSave && !isBusy || change.State == wire.TransferState_TRANSFER_FAILED
 	})
 }

@@ -31,8 +31,8 @@ type Network interface {
 type Clock interface {
 	// Now is monotonic; only differences between its results are meaningful.
 	Now() time.Time
-	// GetWallTime may step. It serves token checks, displayed times, the phase of
-	// batches, and the deadline that a new leader continues.
+	// GetWallTime may step. It serves token checks, displayed times,
+	// and the deadline that a new leader continues.
 	GetWallTime() time.Time
 }
 
