@@ -8,8 +8,8 @@ const (
 	flatRange       = 30 * time.Millisecond
 	flatTime        = 500 * time.Millisecond
 	minForeignQueue = 50 * time.Millisecond
-	// A flow with only files stops a drain without effect at fileDrainGain of its rate, and any other at minDrainGain.
-	fileDrainGain = 0.7
+	// A flow that competes, or has only files, stops a drain without effect at shortDrainGain of its rate.
+	shortDrainGain = 0.7
 	// A flow competes while it has less than competingShare of the link. With only files, it
 	// then grows by competingGrowth in each loop delay, and doubles fileThreshold instead of its own threshold.
 	competingShare  = 0.4
@@ -26,7 +26,9 @@ const (
 type foreignQueueDetector struct {
 	// minQueue and maxQueue bound the queue since observedAt.
 	observedAt, minQueue, maxQueue time.Duration
-	thresholdGain                  float64
+	// emptyDelay is the base delay before the first of the recent foreign queues.
+	emptyDelay    time.Duration
+	thresholdGain float64
 }
 
 // observeQueue reports whether the queue has been flat during a drain.
@@ -44,6 +46,14 @@ func (d *foreignQueueDetector) observeQueue(now, elapsed time.Duration, delay *d
 	return now-d.observedAt > flatTime+delay.roundTrip.getValue()
 }
 
+// detectEmptyQueue ends the competition once the queue has emptied, which a loss-based flow would prevent.
+// Otherwise the flows of a site would go on competing with each other.
+func (d *foreignQueueDetector) detectEmptyQueue(elapsed time.Duration, delay *delayFilter) {
+	if delay.standing.getValue() < d.emptyDelay+visibleQueue {
+		d.thresholdGain /= 1 + divideDurations(elapsed, reactionTime)
+	}
+}
+
 // isCompeting reports whether a foreign queue has been found recently.
 func (d *foreignQueueDetector) isCompeting() bool { return d.thresholdGain > 1 }
 
@@ -58,6 +68,9 @@ func (d *foreignQueueDetector) raiseThreshold(threshold time.Duration, traffic T
 
 // acceptQueue counts the present queue as part of the route.
 func (d *foreignQueueDetector) acceptQueue(delay *delayFilter) {
+	if !d.isCompeting() {
+		d.emptyDelay = delay.base.getValue()
+	}
 	delay.base.raiseTo(delay.standing.getValue())
 	delay.roundTrip.raiseTo(delay.newestRoundTrip)
 	d.thresholdGain = min(2*d.thresholdGain+2, maxThresholdGain)

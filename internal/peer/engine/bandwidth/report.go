@@ -1,0 +1,42 @@
+package bandwidth
+
+import "time"
+
+// Sample is the arrival of one packet.
+type Sample struct {
+	// SentAt is on the sender's clock, and ArrivedAt on the receiver's.
+	SentAt, ArrivedAt time.Duration
+	// SkippedSize is that of the packets since the previous sample, which were lost or have no arrival time.
+	Size, SkippedSize int
+}
+
+// Traffic is the most urgent kind of payload on a route. It selects how much queue is worth a higher rate.
+type Traffic uint8
+
+// Kinds of traffic.
+const (
+	Files Traffic = iota
+	Media
+	Messages
+)
+
+// Report is what one report adds to the knowledge about a route.
+type Report struct {
+	// SentAt is on the receiver's clock.
+	SentAt time.Duration
+	// Samples is in sending order. The Estimator may modify it.
+	Samples []Sample
+	// IsRoundTrip is true if the report came back on the route that it describes.
+	IsRoundTrip bool
+	// PrecedesPayload is true if Samples are the probes of a route that was idle.
+	// They may have waited behind the packets of another route, so they say nothing about the rate.
+	PrecedesPayload bool
+	// PacketCount is the number of packets newly known to be received or lost.
+	PacketCount, LostCount int
+	// InFlightSize counts the packets behind the newest that has arrived. The first of them left at InFlightSince.
+	InFlightSize  int
+	InFlightSince time.Duration
+	Traffic       Traffic
+	// HasFiles is true if the route carries files, alone or beside more urgent traffic.
+	HasFiles bool
+}
