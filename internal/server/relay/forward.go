@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -150,8 +151,10 @@ func (s *Server) isAuthenticatedCheck(a *allocation, peer netip.AddrPort, payloa
 	withDecodedMessage(payload, func(message *stun.Message) {
 		username, _ := message.Attributes.Get(stun.AttrUsername)
 		ufrag, _, hasSeparator := bytes.Cut(username.Value, []byte(":"))
-		isAuthentic = message.Type == stun.BindingRequest && hasSeparator && string(ufrag) == settings.IceUfrag &&
-			stun.NewShortTermIntegrity(settings.IcePassword).Check(message) == nil
+		passwords := strings.Fields(settings.IcePassword)
+		index := slices.Index(strings.Fields(settings.IceUfrag), string(ufrag))
+		isAuthentic = message.Type == stun.BindingRequest && hasSeparator && index >= 0 && index < len(passwords) &&
+			stun.NewShortTermIntegrity(passwords[index]).Check(message) == nil
 	})
 	return isAuthentic
 }

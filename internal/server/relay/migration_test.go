@@ -94,13 +94,14 @@ func TestMigrationPermitsOnlyAuthenticatedChecks(t *testing.T) {
 	sendPacket(t, peer, relayed, buildCheck(stun.BindingRequest, ":field", ""))
 	waitForStats(t, r, "a check is dropped without ICE credentials", func(s relay.Stats) bool { return s.DroppedNotPermitted == 1 })
 
-	path.ICEUfrag, path.ICEPassword = "expert", "secret"
+	path.ICEUfrag, path.ICEPassword = "first expert surplus", "incorrect secret"
 	r.Update(path)
 	newClient(t, r, r.Reserve()).allocate() // Updates arrive in order.
 	sendPacket(t, peer, relayed, "frame")
 	sendPacket(t, peer, relayed, buildCheck(stun.BindingRequest, "expert:field", "incorrect"))
 	sendPacket(t, peer, relayed, buildCheck(stun.BindingRequest, "expert2:field", "secret"))
 	sendPacket(t, peer, relayed, buildCheck(stun.BindingSuccess, "expert:field", "secret"))
+	sendPacket(t, peer, relayed, buildCheck(stun.BindingRequest, "surplus:field", ""))
 	check := buildCheck(stun.BindingRequest, "expert:field", "secret")
 	sendPacket(t, peer, relayed, check)
 	sendPacket(t, peer, relayed, "keyframe")

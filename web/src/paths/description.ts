@@ -3,7 +3,7 @@
 
 const LINE_END = "\r\n";
 /** Bounds the transceivers that the other peer can make this one create. */
-const MAX_LANE_COUNT = 16;
+const MAX_LANE_COUNT = 32;
 const MAX_CANDIDATE_COUNT = 24;
 /** The cheapest Opus that gives a frame every 10 ms. */
 const LANE_FORMAT = "minptime=10;ptime=10;maxptime=10;maxplaybackrate=8000;stereo=0;maxaveragebitrate=6000";

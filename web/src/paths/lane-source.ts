@@ -1,7 +1,7 @@
 import type { AudioGraph } from "../media/audio-graph.js";
 
-/** A real-time track gives each lane 100 datagrams a second, so these carry 10.7 Mbit/s. */
-const REAL_TIME_LANE_COUNT = 12;
+/** A real-time track gives each lane 100 datagrams a second, so these carry 21 Mbit/s. */
+const REAL_TIME_LANE_COUNT = 24;
 
 /** The silent audio whose encoded frames become the packets of one peer connection. */
 export interface LaneSource {

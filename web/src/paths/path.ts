@@ -117,11 +117,11 @@ export class Path {
     const payload = formatDescriptions(descriptions);
     if (!descriptions[0] || payload === this.publishedPayload) return;
     this.publishedPayload = payload;
-    void this.context.driver.descriptionChanged(
-      this.config.id,
-      payload,
-      descriptions[0].ufrag,
-      descriptions[0].password,
+    const migrating = descriptions.filter(
+      (_: Description, index: number): unknown => this.connections[index]?.options.isPeerReflexive,
     );
+    const joinValues = (name: "ufrag" | "password"): string =>
+      migrating.map((description: Description): string => description[name]).join(" ");
+    void this.context.driver.descriptionChanged(this.config.id, payload, joinValues("ufrag"), joinValues("password"));
   }
 }

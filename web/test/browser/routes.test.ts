@@ -3,7 +3,7 @@ import { describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "puppeteer-core";
 import type { RouteStatistics, Statistics } from "../../src/index.js";
-import { CallPage, computeDigest, createRandomFile, startCall, waitUntilHealthy } from "../support/call.js";
+import { CallPage, computeDigest, createRandomFile, startCall, waitUntilHealthy, type Call } from "../support/call.js";
 import { bundlePageScript, Environment, PARALLEL } from "../support/environment.js";
 import { DISABLE_LANES_SCRIPT, measureFreeze, UDP_BLOCKED, waitForFreshVideo } from "../support/faults.js";
 import { CELLULAR, SATELLITE } from "../support/network.js";
@@ -18,15 +18,14 @@ const PROXY_SCRIPT = `http.createServer().on("connect", ({ url }, client) => {
   stream.pipeline(client, server, client, () => {});
 }).listen(${PROXY_PORT}, () => console.log('{"name":"ready","value":""}'))`;
 
-/** Returns the expert's page. */
-async function joinThroughRelay(environment: Environment): Promise<CallPage> {
+async function joinThroughRelay(environment: Environment): Promise<Call> {
   const [field, expert] = await Promise.all([
     CallPage.open(environment, "field"),
     CallPage.open(environment, "expert"),
   ]);
   await waitUntilHealthy({ field, expert }, "relay");
   await waitForFreshVideo(expert.page);
-  return expert;
+  return { field, expert };
 }
 
 void describe("routes", PARALLEL, (): void => {
@@ -85,7 +84,8 @@ void describe("routes", PARALLEL, (): void => {
     Environment.run(
       async (environment: Environment): Promise<void> => {
         const { network } = environment;
-        const { page } = await joinThroughRelay(environment);
+        const { field, expert } = await joinThroughRelay(environment);
+        const { page } = expert;
         await network.dropPackets("meta l4proto tcp");
         for (let changeCount = 0; changeCount < 2; changeCount++) {
           await network.rebindNat();
@@ -97,6 +97,10 @@ void describe("routes", PARALLEL, (): void => {
         network.setLinkState("down");
         await sleep(23_000);
         network.setLinkState("up");
+        await waitForFreshVideo(page);
+        // Only the roaming connection, which belongs to a frame, can restart after this.
+        await field.page.evaluate("void (RTCPeerConnection.prototype.createOffer = () => new Promise(() => {}))");
+        await Promise.all([network.rebindNat(), network.replaceFieldAddress()]);
         await waitForFreshVideo(page);
       },
       { symmetricNat: true, browsers: { field: "chromium", expert: "chromium" } },
