@@ -62,8 +62,31 @@ It gained about 0.3 s, and two handshakes stopped by an outage would delay each 
 still needs five round trips until the first update: lookup, TCP, TLS, upgrade and hello. Sending the hello before the
 upgrade's response would save one, but RFC 6455 forbids it and a browser cannot.
 
+## A second set of sites
+
+About 40 further networks were tried, one run each. These failed:
+
+| Site | Before | Cause | After |
+|---|---|---|---|
+| A captive portal on Wi-Fi, beside a working modem | No start in 15 s | All uplinks shared the portal's DNS answer | 2.0 s |
+| Signing in to that portal | 6.7 s | Its answer was refreshed every 5 s, for the dial after | 1.4-1.6 s |
+| The first DNS server is silent | 6.4 s; `doctor` failed | The resolver waits 5 s for each server | 1.4-1.8 s |
+| Two modems with the same address | No failover in 10 s | Sockets found their device by address | Gap of 0.26 s |
+| An interface is recreated between two readings | Still on TLS after 15 s | Sockets stayed bound to the old index | Direct; gap of 0.3-0.5 s |
+| The firewall closes TLS and opens UDP | Gap of 4.2 s | The Binding request had backed off | 1.3-1.8 s |
+| `HTTPS_PROXY` with `#` or `%` in its password | Ignored without a message | Package `httpproxy` drops the error | Refused by name |
+| A proxy and MTU 1,000 | `doctor` failed although calls work | Only calls redialed with small packets | Passes |
+| Only STUN, and no TCP to the relays | Empty status detail | Incoming heartbeats cleared the failures | Named after 2 s |
+| 64 kbit/s and 3 s through a proxy | Not healthy at 75 s | The expert dialed too, and probed three routes through one stream | First healthy at 33 s |
+
+For the portal, the alternative was to keep only addresses that had passed a TLS handshake. It needs feedback from every
+caller, and a rule for a verified address that is later reassigned. Answers for each uplink need neither.
+
 ## Not solved
 
 - Strict reverse-path filtering drops the replies on a second uplink, and only root can change it. `doctor` names it.
   A lookup at that uplink's own gateway still succeeds, so a lookup does not count as proof that an uplink works.
 - `doctor` does not test the relays' port range, which would need an allocation and therefore a session.
+- At 64 kbit/s and 3 s over TLS, audio stalls for 1-3 s several times a minute. The cause was not isolated.
+- If a firewall blocks only the assigned relay, the call starts after 9.5 s, when the ladder asks for another.
+- A backup's direct route can outrank a TLS route on the unmetered uplink, since relay, standby and stream cost more together.

@@ -29,6 +29,44 @@ close. Now good time only subtracts from the timer, a size limit counts eight ti
 
 ## Cost
 
-The field peer's policer misses the start goal of 3.5 s, because the sender waits 5 s. A shorter wait would dial in the
-fades of cellular links; that was not measured. A link that is really slow pays two connections for each trial and relay
+A link that is really slow pays two connections for each trial and relay
 path. `regional-flap.yaml` at 400 sessions opened no stream route.
+
+## The start of a call
+
+The figures above missed the start goal of 3.5 s, as did a firewall that passes only STUN. The guess was that streams
+were dialed too late. A timeline showed that this was one cause of four:
+
+| Cause | Observation | Change |
+|---|---|---|
+| A policer got the 5 s of a fade | Streams opened at 6.9 s | 0.6 s if the uplink has never delivered well, and loses packets without a queue |
+| UDP routes that had never answered outranked a stream | Streams opened at 2.0 s; healthy at 4.5 s | They rank behind an answering stream |
+| The expert's new allocations gave the field peer new UDP routes, which counted as working | No stream at the field peer at 2.2 s | The engine, which knows that nothing was acknowledged, requests streams |
+| The ladder replaced the relay path 0.2 s after its streams opened | Not healthy at 8 s | A new relay path repeats the request |
+
+They were measured only together. At 60 ms, a policer of 96 kbit/s went from 6.1 s and over 8 s to 2.3-3.3 s, and the
+STUN-only firewall from 4.5 and 5.4 s to 2.7-3.0 s, with one run of 3.6 s on a loaded machine. When that firewall
+appears during a call, the frame gap fell from 11.6 to 4.6 s. Policers of 32 and 200 kbit/s and of 20 packets a second,
+inbound, outbound, both ways or at the expert, start in 1.1-3.0 s (one run each), except for 32 kbit/s in both
+directions: 6.6 s, and 4.1 s at the expert, because the reports of the loss are lost too.
+
+Peers that requested streams, in virtual time:
+
+| Scenario | Sessions | Before | After |
+|---|---|---|---|
+| `regional-flap`, `fault-classes` | 400, 216 | 0, 0 | 0, 0 |
+| `degraded-uplink` | 386 | 54 | 54 |
+| `heavy-loss`, `unusual-links` | 20, 20 | 10, 2 | 10, 2 |
+| `narrow-links` | 28 | 7 | 11 |
+| `recorded-uplinks`, both runs stopped early | 420 | 2 | 7 |
+
+What failed:
+
+- The leader's own loss ratio detected a policer late (healthy at 3.4-4.1 s, on a loaded machine), because the payload
+  alternates among lossy routes. The uplink's ratio is used.
+- An expert's first route has no measured round trip, so a slow link looked like a filter. Such a route is now exempt.
+  The table above precedes that exemption.
+
+At 650 ms the goal of 8.2 s is still missed: 9.4-10.2 s with only STUN, and 11.4-14.6 s behind a policer. A site without
+any UDP, which dials at once, already needs 8 s. Meeting the goal would take streams at every satellite join, which
+triples their allocations; that was not built.

@@ -1,8 +1,11 @@
 package sites
 
 import (
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestCallLeavesUDPThatAnswersButDeliversLittle(t *testing.T) {
@@ -30,4 +33,15 @@ func TestCallLeavesUDPThatAnswersButDeliversLittle(t *testing.T) {
 			c.waitForMedia(2 * time.Second)
 		})
 	}
+}
+
+func TestStatusAndDoctorNameAFirewallThatPassesOnlySTUN(t *testing.T) {
+	c := newCall(t, ipv4Cluster)
+	c.field.addUplink(uplinkOptions{firewall: allowSignaling + "meta l4proto udp @th,96,32 0x2112a442 accept; drop;"})
+	c.expert.startApplication("expert")
+	c.field.startApplication("field")
+	waitUntil(t, 2*recoveryTimeout, "the status names the firewall", func() bool {
+		return strings.Contains(c.field.getState().Status.Detail, "STUN is answered but data is not")
+	})
+	require.Contains(t, c.field.runDoctor(0), "allow outbound TCP to r1.c1.example.test:443")
 }

@@ -41,10 +41,14 @@ func listAdvice(checks []Check, isReversePathFiltered bool) []string {
 	if isReversePathFiltered && !hasPassed(checks, KindUplink) {
 		return []string{reversePathAdvice}
 	}
+	// An answer over UDP proves only that STUN passes, so a site needs TCP or TLS as well.
+	hasStream := slices.ContainsFunc(checks, func(check Check) bool {
+		return check.Kind == KindRelay && check.Protocol != protocolUDP && check.OK
+	})
 	var formats, advice []string
 	targetsByFormat := map[string][]string{}
 	for _, check := range checks {
-		if format, target := selectAdvice(check, hasPassed(checks, KindRelay)); format != "" {
+		if format, target := selectAdvice(check, hasStream); format != "" {
 			formats = append(formats, format)
 			targetsByFormat[format] = append(targetsByFormat[format], target)
 		}
@@ -61,7 +65,7 @@ func listAdvice(checks []Check, isReversePathFiltered bool) []string {
 	return advice
 }
 
-func selectAdvice(check Check, hasRelay bool) (format, target string) {
+func selectAdvice(check Check, hasStream bool) (format, target string) {
 	target = check.Target
 	if check.Kind == KindSignaling {
 		target = getNodeAddress(target)
@@ -72,7 +76,7 @@ func selectAdvice(check Check, hasRelay bool) (format, target string) {
 	switch {
 	case check.err == nil || check.Kind == KindMTU:
 		return "", ""
-	case check.Kind == KindRelay && check.Protocol != protocolUDP && hasRelay:
+	case check.Kind == KindRelay && check.Protocol != protocolUDP && hasStream:
 		return "", ""
 	case errors.Is(check.err, network.ErrMalformedProxyURL):
 		return proxyURLAdvice, target

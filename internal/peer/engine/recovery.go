@@ -29,6 +29,9 @@ func (e *Engine) advanceRecovery() time.Duration {
 	}
 	if observed.EvidencePath != 0 {
 		e.state.markEstablished()
+	}
+	// Evidence may arrive on a route that carries nothing in the other direction.
+	if observed.EvidencePath != 0 && e.delivery.AnsweredAt != 0 {
 		e.failures.Clear()
 	}
 	if observed.Grant != e.authority.GetGrant() {

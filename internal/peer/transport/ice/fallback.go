@@ -69,6 +69,24 @@ func (a *Agent) getUnansweredSince(u *uplink) time.Duration {
 	return since
 }
 
+// getSetupDeadline returns when u tries streams because it lacks a first route. The expert's wait starts with its
+// first check of an address that the relay has given the field peer, because until then the fault is at that end.
+func (a *Agent) getSetupDeadline(u *uplink) time.Duration {
+	if !a.isExpert() {
+		return a.describedAt + fieldSetupTimeout
+	}
+	since := a.describedAt
+	if client := u.findClient(transport.UDP); client != nil && client.isAllocated() {
+		since = clock.Never
+	}
+	for _, p := range a.pairs {
+		if p.local.uplink == u && p.remote.Type != Host {
+			since = min(since, p.schedule.PendingSince)
+		}
+	}
+	return since + expertSetupTimeout
+}
+
 // planFallback returns from when u needs an allocation over UDP, and from when over streams.
 //
 // While the relay answers over UDP and the other peer answers nothing, the fault is at the other end and
@@ -81,11 +99,7 @@ func (a *Agent) planFallback(now time.Duration, u *uplink) (udpAt, streamsAt tim
 	udpAt, streamsAt = now, a.getUnansweredSince(u)+state.responseTimeout
 	switch {
 	case !state.hasRoute:
-		setupTimeout := fieldSetupTimeout
-		if a.isExpert() {
-			setupTimeout = expertSetupTimeout
-		}
-		udpAt, streamsAt = a.describedAt, min(streamsAt, a.describedAt+setupTimeout)
+		udpAt, streamsAt = a.describedAt, min(streamsAt, a.getSetupDeadline(u))
 		if client := u.findClient(transport.UDP); client == nil || client.carrier == nil {
 			streamsAt = min(streamsAt, a.getUnansweredSince(u)+udpHeadStart)
 		}

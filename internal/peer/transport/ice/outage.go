@@ -96,6 +96,10 @@ func (a *Agent) CheckRoute(now time.Duration, route transport.RouteID) {
 	}
 	p.outage.addCall(now, p.getResponseTimeout())
 	a.scheduleAdvance(now)
+	if p.passesOnlyChecks(now) {
+		a.reportFailure(p.local.uplink, p.local.getProtocol(), p.remote.Address.String(),
+			"STUN is answered but data is not, as behind a filtering firewall")
+	}
 	switch {
 	case p.isFailing(now) && a.isSuperseded(now, p):
 		a.removePairs(func(other *pair) bool { return other == p })
