@@ -27,8 +27,8 @@ type depthMeter struct {
 	// negatedPeak follows the longest wait of any packet, and newestQueue is the wait of the newest.
 	negatedPeak windowedMinimum
 	newestQueue time.Duration
-	// unfilled counts the packets that have not found the queue full.
-	unfilled LossCounter
+	// full counts the packets that have found the queue full, and unfilled the others.
+	unfilled, full LossCounter
 }
 
 // addReport follows the report's calls of delay.addDelay.
@@ -46,10 +46,20 @@ func (m *depthMeter) addReport(now, elapsed time.Duration, report *Report, delay
 		m.newestQueue = sample.ArrivedAt - sample.SentAt - delay.base.getValue()
 		m.negatedPeak.addValue(now, basePeriod, -m.newestQueue)
 	}
+	m.full.AddCounts(now, full.packetCount, full.lostCount)
 	m.unfilled.AddCounts(now, unfilled.packetCount, unfilled.lostCount)
 	expectedCount := float64(full.packetCount) * (randomLossGain*m.unfilled.GetRatio(0) + toleratedLossRatio/4)
 	m.scale += divideDurations(elapsed, depthRecoveryTime)
 	m.multiplyScale(math.Exp(overflowStep*(expectedCount-float64(full.lostCount))), jitter)
+}
+
+// getMaxRandomRatio bounds the loss that may count as random. If loss is concentrated on the packets that found
+// the queue full, one flow's lower rate may leave it unchanged only because the other flows keep the queue full.
+func (m *depthMeter) getMaxRandomRatio() float64 {
+	if ratio := m.unfilled.GetRatio(0); m.full.GetRatio(ratio) > randomLossGain*(ratio+toleratedLossRatio) {
+		return 2 * ratio
+	}
+	return 1
 }
 
 func (m *depthMeter) multiplyScale(factor float64, jitter time.Duration) {

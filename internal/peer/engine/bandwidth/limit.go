@@ -41,6 +41,7 @@ func (e *Estimator) setTraffic(report *Report) {
 func (e *Estimator) respondToLoss(now, elapsed time.Duration, report *Report) {
 	queue := e.delay.getExcessQueue()
 	e.depth.addReport(now, elapsed, report, &e.delay)
+	e.loss.maxRandomRatio = e.depth.getMaxRandomRatio()
 	switch e.loss.addReport(now, elapsed, report, queue) {
 	case lossExcessive:
 		gain := decreaseGain

@@ -50,6 +50,8 @@ type lossClassifier struct {
 	all, unqueued LossCounter
 	// burstScale is below 1 after excessive loss, because colliding bursts lose packets at any rate.
 	burstScale, randomRatio float64
+	// maxRandomRatio bounds randomRatio. It is set before each report.
+	maxRandomRatio float64
 	// packetCount and lostCount run from the last time that loss was as expected, or from loweredAt during a test.
 	packetCount, lostCount float64
 	// testedRatio is the excessive loss that started the test in progress, or 0.
@@ -64,7 +66,7 @@ func (c *lossClassifier) addReport(now, elapsed time.Duration, report *Report, q
 	if queue < visibleQueue {
 		c.unqueued.AddCounts(now, report.PacketCount, report.LostCount)
 	}
-	c.randomRatio = min(c.randomRatio, 2*c.unqueued.GetRatio(0))
+	c.randomRatio = min(c.randomRatio, 2*c.unqueued.GetRatio(0), c.maxRandomRatio)
 	if len(report.Samples) == 0 || report.Samples[0].SentAt < c.loweredAt {
 		return lossExpected
 	}
@@ -82,8 +84,9 @@ func (c *lossClassifier) testLoss(now time.Duration, report *Report) (verdict lo
 		return lossExpected
 	case c.testedRatio > 0:
 		congestionRatio := max(1-(1-c.testedRatio)/decreaseGain, 0)
-		if ratio-congestionRatio > max(c.testedRatio/5, toleratedLossRatio) && !c.isOverflowing() {
-			c.randomRatio, verdict = max(c.randomRatio, ratio-congestionRatio), lossRandom
+		ratio -= congestionRatio
+		if ratio > max(c.testedRatio/5, toleratedLossRatio) && ratio <= c.maxRandomRatio && !c.isOverflowing() {
+			c.randomRatio, verdict = max(c.randomRatio, ratio), lossRandom
 		}
 		c.testedRatio = 0
 	case excessCount > excessLossCount:

@@ -94,7 +94,8 @@ func TestMeasurementsHaveNoGrossFailure(t *testing.T) {
 		"a lost message does not wait for a satellite round trip": {
 			measureMessagesIn(buildLink(3*mbps, 600*ms, 0.02), (*simulation).newSession), nil, metrics{"delay-ms": 60},
 		},
-		"a call survives a loss-based flow": {measureCallBesideReno(500 * ms), metrics{"%fresh": 75}, nil},
+		"a call survives a loss-based flow":              {measureCallBesideReno(500 * ms), metrics{"%fresh": 75}, nil},
+		"a site stops competing after a loss-based flow": {measureAfterCompetition, nil, metrics{"queue-p95-ms": 200}},
 		"messages overtake a file": {
 			measureMessages(buildLink(3*mbps, 50*ms, 0)), nil, metrics{"delay-ms": 60},
 		},
