@@ -1,7 +1,7 @@
 // The interface of the WebAssembly module. Its other half is internal/peer/browser/wasm.
 
 import type { ProxyMarked, Remote } from "comlink";
-import type { InstanceRecord } from "./storage/instance.js";
+import type { InstanceRecord, VersionedState } from "./storage/instance.js";
 import type { SessionStore } from "./storage/session-store.js";
 import type { SendFileOptions } from "./storage/types.js";
 import type { LinkSet } from "./carrier/link-set.js";
@@ -111,6 +111,7 @@ export interface PageApi {
   paths: PathSet & ProxyMarked;
   fetchToken(): void;
   fetchUrls(): void;
+  saveFallbackState(state: VersionedState): void;
   statusChanged(status: Status): void;
   settingsChanged(settings: Settings): void;
   attemptChanged(attempt: Attempt): void;
@@ -135,6 +136,8 @@ export interface EngineHost {
   sendMessage(socketId: number, message: Uint8Array): void;
   deliverMessage(topic: string, data: Uint8Array, latestValue: boolean): void;
   saveState(state: Uint8Array): void;
+  /** Reports the end of a transfer once the state holds it, so that no later instance contradicts it. */
+  reportOutcome(transfer: Transfer): void;
   /** Returns `data`, which a call to the store then moves instead of copying. */
   markForTransfer(data: Uint8Array<ArrayBuffer>): Uint8Array<ArrayBuffer>;
   /** Takes storage work whose end is an input of the engine. */

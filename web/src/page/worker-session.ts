@@ -1,5 +1,6 @@
 import { expose, proxy, transfer, wrap, type Remote } from "comlink";
 import type { EngineConfig, PageApi } from "../engine-module.js";
+import { loadFallbackState, saveFallbackState } from "../storage/fallback-state.js";
 import { SessionFiles } from "../storage/session-files.js";
 import type { SendFileOptions } from "../storage/types.js";
 import type {
@@ -76,7 +77,16 @@ export class WorkerSession implements Session {
     });
     const moduleUrl = new URL("./engine.wasm", import.meta.url).href;
     const display = this.display.writable;
-    const options = { config, moduleUrl, storageKey: this.storageKey, storagePort, workletPort, display };
+    const fallbackState = loadFallbackState(this.storageKey);
+    const options = {
+      config,
+      moduleUrl,
+      storageKey: this.storageKey,
+      fallbackState,
+      storagePort,
+      workletPort,
+      display,
+    };
     const transferred = [storagePort, workletPort, ...(display ? [display] : [])];
     try {
       await this.awaitCall(this.driver.startEngine(transfer(options, transferred)));
@@ -239,6 +249,7 @@ export class WorkerSession implements Session {
       transferProgressed: state.setTransfer.bind(state),
       fetchToken: (): void => void this.fetchToken(),
       fetchUrls: (): void => void this.fetchUrls(),
+      saveFallbackState: saveFallbackState.bind(undefined, this.storageKey),
       pictureChanged: (): void => void (this.pictureDecodedAt = performance.now()),
       engineStopped: (): void => this.releaseResources("the session has ended"),
     };

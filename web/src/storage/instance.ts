@@ -4,12 +4,17 @@ import { STORAGE_NAME } from "./layout.js";
 
 const TABLE = "instances";
 
+export interface VersionedState {
+  state: Uint8Array;
+  /** Rises with each state of a session and role. Version 0.1 did not store it. */
+  stateVersion?: number;
+}
+
 /** What IndexedDB holds for one session and role. */
-export interface InstanceRecord {
+export interface InstanceRecord extends VersionedState {
   storeId: string;
   /** Identifies the newest instance, which alone may write. */
   startCount: number;
-  state: Uint8Array;
   /** When the newest instance started, in milliseconds since 1970. Version 0.1 did not store it. */
   openedAt?: number;
 }
@@ -64,27 +69,27 @@ export class Instance {
    * Full storage must not prevent a call, so the claim may be stored later, before the first write. The count is at
    * least the time in milliseconds, so that it also exceeds an earlier claim that was never stored.
    */
-  static async takeOver(key: string): Promise<Instance> {
+  static async takeOver(key: string, fallback: VersionedState | undefined): Promise<Instance> {
     const database = await openDatabase();
-    const previous = (await database.get(TABLE, key)) ?? {
+    const previous: InstanceRecord = (await database.get(TABLE, key)) ?? {
       storeId: crypto.randomUUID(),
       startCount: 0,
       state: new Uint8Array(),
     };
     const openedAt = Date.now();
     const startCount = Math.max(previous.startCount + 1, openedAt);
-    const instance = new Instance(database, key, { ...previous, startCount, openedAt });
+    const newerState = (fallback?.stateVersion ?? 0) > (previous.stateVersion ?? 0) ? fallback : undefined;
+    const instance = new Instance(database, key, { ...previous, ...newerState, startCount, openedAt });
     await instance.checkOwnership().catch(ignoreQuotaError);
     return instance;
   }
 
   async checkOwnership(): Promise<void> {
     if (this.isClaimStored) this.compareRecord(await this.database.get(TABLE, this.key));
-    else await this.saveState(this.record.state);
+    else await this.saveRecord();
   }
 
-  async saveState(state: Uint8Array): Promise<void> {
-    this.record.state = state;
+  async saveRecord(): Promise<void> {
     const transaction = this.database.transaction(TABLE, "readwrite", { durability: "strict" });
     this.compareRecord(await transaction.store.get(this.key));
     await Promise.all([transaction.store.put(this.record, this.key), transaction.done]);

@@ -2,6 +2,7 @@ import type { SessionState } from "../page/session-state.js";
 import type { Reason, Status } from "../types.js";
 import { watchStorage } from "./changes.js";
 import { evictFiles } from "./eviction.js";
+import { removeFallbackState } from "./fallback-state.js";
 import { ImportLog } from "./import-log.js";
 import { parseKey } from "./layout.js";
 import { deleteSessionData, deleteUnfinishedTransfers } from "./reclamation.js";
@@ -10,7 +11,7 @@ import type { SendFileOptions, StorageChange } from "./types.js";
 
 const INTERRUPTED_FAILURE = "the page closed before the file was copied to browser storage";
 /** The reasons after which no instance can resume a transfer. */
-const FINAL_REASONS: Reason[] = ["user_left", "operator_ended", "expired"];
+const FINAL_REASONS: Reason[] = ["user_left", "operator_ended", "expired", "registry_rolled_back"];
 /** The engine repeats a failed write every second, and this much is freed for each repetition. */
 const EVICTION_STEP_SIZE = 4 << 20;
 
@@ -40,8 +41,9 @@ export class SessionFiles {
       if (status === "ended") stopWatching();
       if (status !== "ended" || !FINAL_REASONS.includes(reason)) return;
       this.importLog.removeAllImports();
-      deleteUnfinishedTransfers(parseKey(key)).catch((error: unknown): void =>
-        console.warn("galewright: cannot delete unfinished transfers:", error),
+      deleteUnfinishedTransfers(parseKey(key)).then(
+        (): void => removeFallbackState(key),
+        (error: unknown): void => console.warn("galewright: cannot delete unfinished transfers:", error),
       );
     });
   }

@@ -3,7 +3,7 @@ import { createSHA256 } from "hash-wasm";
 import { BLOCK_SIZE, readBlocks } from "./blob-reader.js";
 import { broadcastChange } from "./changes.js";
 import { ignoreMissing, ignoreQuotaError } from "./errors.js";
-import { Instance, type InstanceRecord } from "./instance.js";
+import { Instance, type InstanceRecord, type VersionedState } from "./instance.js";
 import { getLockName, getTakeoverLockName, openSessionDirectory } from "./layout.js";
 import { IDLE_RETENTION_MS, removeIdleSessions, writeWithReclamation } from "./reclamation.js";
 
@@ -25,12 +25,12 @@ export class SessionStore {
   private newestImport: Promise<unknown> = Promise.resolve();
 
   /** Must complete before any other method is called. */
-  async openSession(key: string): Promise<InstanceRecord> {
+  async openSession(key: string, fallback: VersionedState | undefined): Promise<InstanceRecord> {
     this.key = key;
     // The outer lock makes the order of start counts equal to the order of steals.
     await navigator.locks.request(getTakeoverLockName(key), async (): Promise<void> => {
       await this.stealLock(getLockName(key));
-      this.instance = await Instance.takeOver(key);
+      this.instance = await Instance.takeOver(key, fallback);
     });
     removeIdleSessions(IDLE_RETENTION_MS).catch((error: unknown): void =>
       console.warn("galewright: cannot remove idle sessions:", error),
@@ -43,11 +43,10 @@ export class SessionStore {
     return this.replacement.promise;
   }
 
-  saveState(state: Uint8Array): Promise<void> {
+  saveState(state: VersionedState): Promise<void> {
     // A repeated write must not overwrite a newer state.
-    const { record } = this.instance;
-    record.state = state;
-    return writeWithReclamation((): Promise<void> => this.instance.saveState(record.state));
+    Object.assign(this.instance.record, state);
+    return writeWithReclamation((): Promise<void> => this.instance.saveRecord());
   }
 
   /** Copies `blob` durably and returns its SHA-256. Imports run in order, one at a time, which bounds memory. */

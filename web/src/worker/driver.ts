@@ -8,7 +8,8 @@ import { PictureWriter } from "../media/picture-writer.js";
 import { VideoReceiver } from "../media/video-receiver.js";
 import { VideoSender } from "../media/video-sender.js";
 import type { Engine, EngineConfig, PageApi, RouteFailure, Setting } from "../engine-module.js";
-import type { InstanceRecord } from "../storage/instance.js";
+import { ignoreQuotaError } from "../storage/errors.js";
+import type { InstanceRecord, VersionedState } from "../storage/instance.js";
 import type { SessionStore } from "../storage/session-store.js";
 import type { SendFileOptions } from "../storage/types.js";
 import type { Statistics, UplinkCost } from "../types.js";
@@ -21,6 +22,7 @@ export interface DriverOptions {
   config: EngineConfig;
   moduleUrl: string;
   storageKey: string;
+  fallbackState: VersionedState | undefined;
   storagePort: MessagePort;
   workletPort: MessagePort;
   display: WritableStream<VideoFrame> | undefined;
@@ -42,7 +44,10 @@ export class EngineDriver {
 
   async startEngine(options: DriverOptions): Promise<void> {
     const store = wrap<SessionStore>(options.storagePort);
-    this.stateWriter = new StateWriter((state: Uint8Array): Promise<void> => store.saveState(state));
+    let stateVersion = 0;
+    this.stateWriter = new StateWriter((state: Uint8Array): Promise<void> =>
+      this.writeState(store, { state, stateVersion: ++stateVersion }),
+    );
     const { enterEngine, page, links } = this;
     const audioReceiver = new AudioReceiver(options.workletPort);
     const videoReceiver = this.createVideoReceiver(options.display?.getWriter(), audioReceiver);
@@ -53,7 +58,8 @@ export class EngineDriver {
     const firstUrl = urls[Math.floor(Math.random() * urls.length)] ?? "";
     const instanceId = crypto.getRandomValues(new Uint8Array(8));
     const beginJoin = async (): Promise<InstanceRecord> => {
-      const opened = await store.openSession(options.storageKey);
+      const opened = await store.openSession(options.storageKey, options.fallbackState);
+      stateVersion = opened.stateVersion ?? 0;
       const subprotocols = formatSubprotocols(token, instanceId, opened);
       if (firstUrl) host.dialEarly(formatNodeUrl(firstUrl, "ws", "/v1/session"), subprotocols);
       return opened;
@@ -129,6 +135,15 @@ export class EngineDriver {
 
   pathFailed(pathId: number, cause: string): void {
     this.enterEngine().pathFailed(pathId, cause);
+  }
+
+  private async writeState(store: Remote<SessionStore>, state: VersionedState): Promise<void> {
+    try {
+      await store.saveState(state);
+    } catch (error: unknown) {
+      ignoreQuotaError(error);
+      await this.page.saveFallbackState(state);
+    }
   }
 
   private storeChanges(): Promise<void> {

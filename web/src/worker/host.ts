@@ -3,6 +3,7 @@ import type { Engine, EngineHost, PageApi } from "../engine-module.js";
 import type { LinkSet } from "../carrier/link-set.js";
 import type { AudioReceiver } from "../media/audio-receiver.js";
 import type { VideoReceiver } from "../media/video-receiver.js";
+import type { Transfer } from "../types.js";
 import type { StateWriter } from "./state-writer.js";
 
 /** The other peer holds back its messages while this many wait for the application. */
@@ -85,6 +86,12 @@ export class WorkerHost implements EngineHost {
 
   saveState(state: Uint8Array): void {
     this.stateWriter.saveState(state);
+  }
+
+  reportOutcome(outcome: Transfer): void {
+    const notifyPage = (): void => void this.page.transferProgressed(outcome);
+    // The engine calls this before it stops, so the outcome precedes engineStopped.
+    this.stateWriter.waitUntilStored().then(notifyPage, notifyPage);
   }
 
   markForTransfer(data: Uint8Array<ArrayBuffer>): Uint8Array<ArrayBuffer> {

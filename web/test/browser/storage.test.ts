@@ -124,6 +124,27 @@ describe("browser storage", PARALLEL, (): void => {
       { browsers: { expert: "chromium" } },
     ));
 
+  test("an offline choice outlasts a reload although storage is full", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const devTools = await (await environment.openTab("field", BLANK_URL)).createCDPSession();
+        // The second choice reaches IndexedDB, and must outrank the first.
+        for (const [quotaSize, muted] of [
+          [1, true],
+          [1e9, false],
+        ] as const) {
+          await devTools.send("Storage.overrideQuotaForOrigin", { origin: new URL(PAGE_URL).origin, quotaSize });
+          const page = await connectSdkPage(environment, "field");
+          await page.evaluate((value: boolean): Promise<void> => session.setMuted(value), muted);
+          await page.close();
+          const reloaded = await connectSdkPage(environment, "field");
+          assert.equal(await reloaded.evaluate((): boolean => session.settings.local.muted), muted);
+          await reloaded.close();
+        }
+      },
+      { browsers: { field: "chromium" }, withoutNodes: true },
+    ));
+
   test("a reload while a file is prepared leaves a failed transfer, and the call's end frees copies", (): Promise<void> =>
     Environment.run(async (environment: Environment): Promise<void> => {
       const field = await CallPage.open(environment, "field");

@@ -87,5 +87,9 @@ func (p *peer) TransferProgressed(progress transfer.Progress) {
 	exported := exportFileInfo(progress.File)
 	exported["id"], exported["outgoing"] = progress.ID.String(), progress.Outgoing
 	exported["state"], exported["savedBytes"], exported["failure"] = state, progress.SavedBytes, progress.Failure
-	p.callPage("transferProgressed", exported)
+	if progress.State.IsTerminal() {
+		p.host.Call("reportOutcome", exported)
+	} else {
+		p.callPage("transferProgressed", exported)
+	}
 }
