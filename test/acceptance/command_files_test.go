@@ -3,6 +3,7 @@ package acceptance
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -124,18 +125,77 @@ func TestSendKeepsInterruptedTransferOfAnotherFileWithTheSameName(t *testing.T) 
 	receiver.requireExit(1, "failed photo.jpg")
 }
 
+// interruptOffer leaves a transfer of path in the registry, and in the store of the send command.
+func (s *commandSession) interruptOffer(path string) {
+	var progresses eventLog[client.Progress]
+	receiver := s.connectPeer(token.RoleExpert, client.Config{Store: client.NewDirectoryStore(s.outputDirectory)})
+	sender := s.connectPeer(token.RoleField, client.Config{
+		Store: client.NewDirectoryStore(s.stateDirectory), Events: client.Events{TransferProgressed: progresses.record},
+		OpenSource: openOnlyOnce(os.ErrPermission),
+	})
+	_, err := sender.SendFile(path)
+	require.NoError(s.t, err)
+	waitUntil(s.t, "the offer is committed", func() bool { return progresses.getLast().State == client.TransferActive })
+	require.NoError(s.t, errors.Join(sender.Close(), receiver.Close()))
+}
+
+// openOnlyOnce lets a source be hashed, and then fails with laterErr.
+func openOnlyOnce(laterErr error) func(string) (io.ReaderAt, error) {
+	var openCount atomic.Int32
+	return func(path string) (io.ReaderAt, error) {
+		if openCount.Add(1) > 1 {
+			return nil, laterErr
+		}
+		return os.Open(path)
+	}
+}
+
+func TestSendRepeatsInterruptedTransferThatCannotResume(t *testing.T) {
+	t.Parallel()
+	s := newCommandSession(t, sharedCluster)
+	original, moved := s.writeSource("photo.jpg", smallFileSize), filepath.Join(t.TempDir(), "photo.jpg")
+	s.interruptOffer(original)
+	require.NoError(t, os.Rename(original, moved))
+	receiver := s.startReceiver()
+	s.startSender(moved, "--end-session").requireExit(0, "sent photo.jpg")
+	receiver.requireExit(0, "received ")
+}
+
+func TestNewVersionReplacesInterruptedTransferThatHasAlreadyFailed(t *testing.T) {
+	t.Parallel()
+	s := newCommandSession(t, sharedCluster)
+	s.interruptOffer(s.writeSource("scan.bin", 2000))
+	path, receiver := s.writeSource("scan.bin", 1000), s.startReceiver()
+	var progresses eventLog[client.Progress]
+	sender := s.connectPeer(token.RoleField, client.Config{
+		Store: client.NewDirectoryStore(s.stateDirectory), Events: client.Events{TransferProgressed: progresses.record},
+	})
+	waitUntil(t, "the old version fails", func() bool { return progresses.getLast().State == client.TransferFailed })
+	_, err := sender.SendFile(path)
+	require.NoError(t, err)
+	waitUntil(t, "the new one completes", func() bool { return progresses.getLast().State == client.TransferCompleted })
+	require.NoError(t, sender.Leave())
+	receiver.requireExit(0, "received ")
+}
+
+func TestFileThatIsDeletedBeforeItsOfferStopsNoOther(t *testing.T) {
+	t.Parallel()
+	s := newCommandSession(t, sharedCluster)
+	deleted := s.writeSource("deleted.jpg", 1000)
+	sender := s.startSender(deleted, s.writeSource("kept.jpg", 1000))
+	waitUntil(t, "the sender waits", func() bool { return strings.Contains(sender.readOutput(), "peer absent") })
+	require.NoError(t, os.Remove(deleted))
+	s.startReceiver()
+	sender.requireExit(1, "failed deleted.jpg")
+	s.requireReceived("kept.jpg", 1000)
+}
+
 // offerMissingFile makes a transfer fail, as if the source had been deleted after its offer.
 func (s *commandSession) offerMissingFile(path string) {
 	var progresses eventLog[client.Progress]
-	var openCount atomic.Int32
 	sender := s.connectPeer(token.RoleField, client.Config{
-		Events: client.Events{TransferProgressed: progresses.record},
-		OpenSource: func(path string) (io.ReaderAt, error) {
-			if openCount.Add(1) > 1 {
-				return nil, os.ErrNotExist
-			}
-			return os.Open(path)
-		},
+		Events:     client.Events{TransferProgressed: progresses.record},
+		OpenSource: openOnlyOnce(os.ErrNotExist),
 	})
 	source, err := client.NewFileSource(path)
 	require.NoError(s.t, err)

@@ -143,7 +143,8 @@ func explainEnd(status client.Status) error {
 	case client.ReasonUnauthorized:
 		return fmt.Errorf("%w: the cluster refused the connection: %s", ErrInvalidInput, status.Detail)
 	case client.ReasonReplaced:
-		return errors.New("another program has opened the session in the same role; each side needs its own token")
+		return errors.New("another program has opened the session in the same role (each side needs its own token), " +
+			"or the directory .galewright was deleted")
 	default:
 		return fmt.Errorf("the session has ended: %s", formatEnum(status.Reason))
 	}

@@ -36,15 +36,15 @@ func Send(ctx context.Context, config Config, paths []string, options SendOption
 		return fmt.Errorf("%w: %w", ErrInvalidInput, err)
 	}
 	return runPeer(ctx, config, func(p *peer) error {
-		b := batch{peer: p, metadata: options.Metadata}
+		b := batch{peer: p, metadata: options.Metadata, isInherited: map[client.TransferID]bool{}}
 		if err := b.offerFiles(ctx, sources); err != nil {
 			return err
 		}
-		results, err := b.collectResults(ctx)
+		err := b.collectResults(ctx)
 		if err == nil && options.EndSession {
 			err = p.endSession(ctx)
 		}
-		return errors.Join(checkCompleted(results), err)
+		return errors.Join(checkCompleted(b.results), err)
 	})
 }
 
@@ -53,6 +53,9 @@ type batch struct {
 	*peer
 	metadata   string
 	unfinished []*upload
+	results    []client.Progress
+	// isInherited holds the transfers that an earlier run has offered.
+	isInherited map[client.TransferID]bool
 }
 
 // upload is one file with its newest transfer.
@@ -71,6 +74,7 @@ func (b *batch) offerFiles(ctx context.Context, sources []sourceFile) error {
 	}
 	earlierByPath := map[string][]client.Progress{}
 	for _, transfer := range b.listTransfers() {
+		b.isInherited[transfer.ID] = true
 		if transfer.Outgoing && (isCompleted(transfer) || isUnfinished(transfer)) {
 			path := cmp.Or(transfer.File.OriginalName, transfer.File.GetPath())
 			earlierByPath[path] = append(earlierByPath[path], transfer)
@@ -84,10 +88,18 @@ func (b *batch) offerFiles(ctx context.Context, sources []sourceFile) error {
 		path := source.getSentPath()
 		occurrences[path]++
 		started := &upload{sourceFile: source, occurrence: occurrences[path]}
-		if err := b.resumeOrOffer(started, earlierByPath[path]); err != nil {
+		switch err := b.resumeOrOffer(started, earlierByPath[path]); {
+		case errors.Is(err, client.ErrEnded):
 			return err
+		case started.id == 0:
+			// The file was readable when the command started.
+			b.addResult(client.Progress{
+				Outgoing: true, File: source.describeSafely(), State: client.TransferFailed, Failure: err.Error(),
+			})
+		default:
+			// A transfer that could not be stored continues too. If it is interrupted, the next run repeats it.
+			b.unfinished = append(b.unfinished, started)
 		}
-		b.unfinished = append(b.unfinished, started)
 	}
 	return nil
 }
@@ -122,23 +134,27 @@ func (b *batch) offerFile(file *upload) error {
 	return err
 }
 
-// collectResults prints and returns the outcome of every file.
-func (b *batch) collectResults(ctx context.Context) (results []client.Progress, err error) {
+// collectResults waits for the outcome of every file.
+func (b *batch) collectResults(ctx context.Context) error {
 	for len(b.unfinished) > 0 {
 		file, result, err := b.waitForResult(ctx)
 		if err != nil {
-			return results, err
+			return err
 		}
-		if b.hasFailedEarlier(result) && file.attempt < maxKeyedAttemptCount {
+		if b.needsNewAttempt(result) && file.attempt < maxKeyedAttemptCount {
 			if file.attempt++; b.offerFile(file) == nil {
 				continue
 			}
 		}
-		callLocked(b.peer, b.display.printResult)(result)
-		results = append(results, result)
+		b.addResult(result)
 		b.unfinished = slices.DeleteFunc(b.unfinished, func(other *upload) bool { return other == file })
 	}
-	return results, nil
+	return nil
+}
+
+func (b *batch) addResult(result client.Progress) {
+	callLocked(b.peer, b.display.printResult)(result)
+	b.results = append(b.results, result)
 }
 
 func (b *batch) waitForResult(ctx context.Context) (file *upload, result client.Progress, err error) {
@@ -151,11 +167,12 @@ func (b *batch) waitForResult(ctx context.Context) (file *upload, result client.
 	return file, result, err
 }
 
-// hasFailedEarlier reports whether a transfer failed or was cancelled without being active in this run.
-func (b *batch) hasFailedEarlier(result client.Progress) bool {
+// needsNewAttempt reports whether result belongs to an earlier run, unless a user has cancelled it during this one.
+func (b *batch) needsNewAttempt(result client.Progress) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return !isCompleted(result) && !b.wasActive[result.ID]
+	return !isCompleted(result) && !b.wasActive[result.ID] ||
+		result.State == client.TransferFailed && b.isInherited[result.ID]
 }
 
 // endSession returns once the registry has recorded the end.

@@ -82,6 +82,13 @@ func (f *sourceFile) getSentPath() string {
 	return wire.TruncateText(strings.TrimPrefix(f.directory+"/"+filepath.Base(f.path), "/"), wire.MaxOriginalNameSize)
 }
 
+// describeSafely returns the name and directory that the receiver would get.
+func (f *sourceFile) describeSafely() *client.FileInfo {
+	// Every name is accepted.
+	info, _ := wire.NewFileInfo(wire.FileDescription{Name: filepath.Base(f.path), Directory: f.directory}, 0)
+	return &client.FileInfo{Name: info.GetName(), Directory: info.GetDirectory()}
+}
+
 func computeDigest(path string) ([]byte, error) {
 	source, err := os.Open(path)
 	if err != nil {
