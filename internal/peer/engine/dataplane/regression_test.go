@@ -20,7 +20,7 @@ func TestPieceInsideAJoinedRecordIsMalformed(t *testing.T) {
 }
 
 func TestProbesQueuedBeforeTheFirstPayloadDoNotLowerTheRate(t *testing.T) {
-	table := route.NewTable(route.Config{Resolve: func(route.Payload, wire.PathID, bool) {}})
+	table := route.NewTable(route.Config{Resolve: func(route.Payload, wire.PathID, bool, time.Duration) {}})
 	table.SetPaths([]*wire.Path{{Id: 1}})
 	table.AddRoute(time.Second, 1, transport.Route{ID: 1, Overhead: headerSize, RoundTrip: 600 * ms})
 	standby := table.FindRoute(onlyRoute)

@@ -141,14 +141,14 @@ func (p *Plane) getFileRate() (rate wire.Bitrate) {
 }
 
 // resolvePayload is the route.Resolver of the routes.
-func (p *Plane) resolvePayload(payload route.Payload, path wire.PathID, isDelivered bool) {
+func (p *Plane) resolvePayload(payload route.Payload, path wire.PathID, isDelivered bool, holdTime time.Duration) {
 	switch kind := payload.Kind; {
 	case kind == packet.KindFragment && isDelivered:
 		p.videoSender.FragmentDelivered(payload.ID)
 	case kind == packet.KindFragment:
 		p.videoSender.FragmentLost(payload.ID)
 	case kind == packet.KindSegment && isDelivered:
-		p.transfers.Sender.SegmentAcknowledged(p.now, path, payload.Segment)
+		p.transfers.Sender.SegmentAcknowledged(p.now-holdTime, path, payload.Segment)
 	case kind == packet.KindSegment:
 		p.transfers.Sender.SegmentLost(payload.Segment)
 	case kind == packet.KindMessage && isDelivered:

@@ -38,6 +38,16 @@ type Report struct {
 // GetEnd returns one more than the highest sequence number that has arrived.
 func (r *Report) GetEnd() uint64 { return r.Ranges[len(r.Ranges)-1].End }
 
+// GetHoldTime returns the time from the arrival of packet number to the report, or a lower bound if it is not listed.
+func (r *Report) GetHoldTime(number uint64) time.Duration {
+	for _, arrivedAt := range r.Arrivals[max(len(r.Arrivals)-int(r.GetEnd()-number), 0):] {
+		if arrivedAt != NoArrival {
+			return r.SentAt - arrivedAt
+		}
+	}
+	return 0
+}
+
 // AppendTo appends the encoded report to buffer. Both lists are encoded as differences, newest first.
 func (r *Report) AppendTo(buffer []byte) []byte {
 	previousStart, previousTime := r.GetEnd(), r.SentAt/timeUnit

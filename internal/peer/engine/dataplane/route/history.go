@@ -30,7 +30,8 @@ type Payload struct {
 }
 
 // Resolver learns once whether a payload was delivered on path. Only a video fragment may be delivered after its loss.
-type Resolver func(payload Payload, path wire.PathID, isDelivered bool)
+// holdTime is the least time for which the receiver had held a delivered payload when it sent the report.
+type Resolver func(payload Payload, path wire.PathID, isDelivered bool, holdTime time.Duration)
 
 // Scope is a set of kinds of payload.
 type Scope uint8
@@ -106,7 +107,7 @@ func (h *sendHistory) recallPayloads(scope Scope) {
 func (h *sendHistory) recallPayload(sent *sentPacket) {
 	if !sent.isResolved && !sent.isRecalled && !sent.payload.IsPartial {
 		sent.isRecalled = true
-		h.resolve(sent.payload, h.path, false)
+		h.resolve(sent.payload, h.path, false, 0)
 	}
 }
 
@@ -185,7 +186,7 @@ func (h *sendHistory) resolveArrivals(report *packet.Report, mtu *mtuSearch) {
 			case number < report.RejectedEnd:
 				h.recallPayload(sent)
 			case !sent.payload.IsPartial && (!sent.isRecalled || sent.payload.Kind == packet.KindFragment):
-				h.resolve(sent.payload, h.path, true)
+				h.resolve(sent.payload, h.path, true, report.GetHoldTime(number))
 			}
 			sent.isResolved = true
 			h.summary.PacketCount++

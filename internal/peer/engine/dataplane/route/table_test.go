@@ -12,7 +12,8 @@ import (
 )
 
 func TestVerifiedRouteTakesVideoBeforeAnyPacketArrives(t *testing.T) {
-	table, key := NewTable(Config{Resolve: func(Payload, wire.PathID, bool) {}}), Key{Path: 1, Route: 1}
+	table := NewTable(Config{Resolve: func(Payload, wire.PathID, bool, time.Duration) {}})
+	key := Key{Path: 1, Route: 1}
 	table.SetPaths([]*wire.Path{{Id: 1, InUse: true, StartRate: 400_000}})
 	table.AddRoute(time.Second, key.Path, transport.Route{ID: key.Route, RoundTrip: 600 * time.Millisecond})
 	table.FindRoute(key).PacketSent(time.Second, packet.Probe, 50, Payload{})
