@@ -63,7 +63,7 @@ func (m *capacityMeter) limitPause(packet spacedPacket, capacity float64) time.D
 	if m.unpausedSize += packet.size; packet.waitTime > maxTime {
 		m.unpausedSize = 0
 	}
-	if m.ignoresPauses && isSingle {
+	if m.ignoresPauses && isSingle && packet.waitTime > 2*capacityPeriod {
 		return min(packet.waitTime, maxTime)
 	}
 	return packet.waitTime

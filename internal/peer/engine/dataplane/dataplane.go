@@ -54,8 +54,7 @@ type Plane struct {
 func New(config Config) *Plane {
 	p := &Plane{config: config, transfers: transfer.NewManager(config.Role, config.StoreID), nextBurstAt: clock.Never}
 	p.routes = route.NewTable(route.Config{
-		Resolve: p.resolvePayload, DisableStandbys: config.DisableStandbyRepair,
-		ChecksRelays: config.Role == wire.Role_FIELD,
+		Role: config.Role, Resolve: p.resolvePayload, DisableStandbys: config.DisableStandbyRepair,
 	})
 	p.planner = video.NewPlanner(&p.videoSender, config.MinVideoBitrate, config.MaxVideoBitrate, config.PreferSharpness)
 	return p

@@ -63,8 +63,8 @@ func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe boo
 	} else if !best.Estimator.IsShared() {
 		rate = max(rate*videoShare, min(minRate, rate))
 	}
-	// The predicted queue rises steeply in each short pause, but frames of the minimum size drain quickly after it.
-	rate = max(rate, min(minRate, best.GetResumedRate()*best.GetPayloadShare()-float64(p.priorityRate.getRate(now))))
+	// A link stays irregular after a pause. Skipping frames for each rise of its predicted queue would prolong the stall.
+	rate = max(rate, min(minRate, best.GetResumedRate(now)*best.GetPayloadShare()-float64(p.priorityRate.getRate(now))))
 	p.discardStaleVideo(best)
 	return p.planner.PlanFrame(now, video.Budget{
 		Rate: rate, IsConfirmed: best.IsConfirmed(), UnreportedTime: best.GetUnreportedTime(now),

@@ -73,7 +73,8 @@ func (p *Plane) sendMTUProbes(carrier *route.Route) {
 
 func (p *Plane) sendVideo() {
 	for sender := &p.videoSender; sender.HasRecord(); {
-		carrier := p.routes.SelectVideoRoute()
+		queuedSize, _ := sender.GetBacklog(p.now)
+		carrier := p.routes.SelectVideoRoute(queuedSize)
 		if !p.acquirePacer(carrier, route.Video) {
 			return
 		}
@@ -132,10 +133,10 @@ func selectMode(hasMore bool) packet.Mode {
 	return packet.ReportNow
 }
 
-// getFileRate returns the sum of the rates of all uplinks, which sizes the read-ahead.
+// getFileRate returns the sum of the rates of the routes that carry files, which sizes the read-ahead.
 func (p *Plane) getFileRate() (rate wire.Bitrate) {
-	for _, leader := range p.routes.GetLeaders() {
-		rate += wire.Bitrate(leader.Estimator.GetRate())
+	for _, carrier := range p.routes.GetFileRoutes() {
+		rate += wire.Bitrate(carrier.Estimator.GetRate())
 	}
 	return rate
 }

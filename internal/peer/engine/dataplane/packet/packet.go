@@ -13,6 +13,8 @@ import (
 const (
 	// MaxHeaderSize bounds a datagram's header without a control, the Header, and the kind of one record.
 	MaxHeaderSize = 16
+	// UplinkIndexCount bounds Header.UplinkIndex.
+	UplinkIndexCount = 8
 	// timeUnit is the resolution of times in reports. Intervals up to 32 ms then take one byte.
 	timeUnit = 250 * time.Microsecond
 	// maxValue bounds every number in a packet, so that sums and conversions to durations cannot overflow.
@@ -37,8 +39,9 @@ type Header struct {
 	Mode Mode
 	// IsSearching marks the probes of a peer that hears nothing, which it sends on all routes at once.
 	IsSearching bool
-	// Cost is that of the sender's uplink.
-	Cost wire.UplinkCost
+	// Cost is that of the sender's uplink, and UplinkIndex tells it from the sender's others.
+	Cost        wire.UplinkCost
+	UplinkIndex uint8
 	// Route is the sender's ID of the route, within the path.
 	Route uint32
 	// Sequence counts the reported packets of the route, from 0.
@@ -47,7 +50,7 @@ type Header struct {
 
 // AppendTo appends the encoded header to buffer.
 func (h Header) AppendTo(buffer []byte) []byte {
-	value := uint64(h.Route)<<5 | uint64(h.Cost)<<2 | uint64(h.Mode)
+	value := uint64(h.Route)<<8 | uint64(h.UplinkIndex)<<5 | uint64(h.Cost)<<2 | uint64(h.Mode)
 	if h.IsSearching {
 		value |= 1 << 4
 	}
@@ -62,8 +65,8 @@ func (h Header) AppendTo(buffer []byte) []byte {
 func ParseHeader(packet []byte) (header Header, records []byte, err error) {
 	reader := Reader{Rest: packet}
 	value := reader.ReadNumber()
-	header = Header{Mode: Mode(value & 3), Cost: wire.UplinkCost(value >> 2 & 3), Route: uint32(value >> 5)}
-	header.IsSearching = value>>4&1 != 0
+	header = Header{Mode: Mode(value & 3), Cost: wire.UplinkCost(value >> 2 & 3), Route: uint32(value >> 8)}
+	header.IsSearching, header.UplinkIndex = value>>4&1 != 0, uint8(value>>5%UplinkIndexCount)
 	if header.Mode != Unreported {
 		header.Sequence = reader.ReadNumber()
 	}

@@ -16,7 +16,7 @@ const (
 	probeInterval = 200 * time.Millisecond
 	// outageProbeInterval applies while the other peer is not heard. Half of it adds to the mean freeze.
 	outageProbeInterval = 70 * time.Millisecond
-	// relayCheckInterval applies instead to a peer with Config.ChecksRelays. The other peer's probes end its
+	// relayCheckInterval applies instead to the checks of a field peer. The expert's probes end its
 	// outage, but only after a check has shown the relay a new address.
 	relayCheckInterval = 35 * time.Millisecond
 	// The time between probes grows to 1/probeBackoffDivisor of a route's silence,
@@ -109,7 +109,7 @@ func (t *Table) getSearchTime() time.Duration {
 		t.best.Estimator.GetRoundTrip()/10,
 		outageProbeInterval,
 	)
-	if t.config.ChecksRelays && t.best.IsSilent() {
+	if t.config.Role == wire.Role_FIELD && t.best.IsSilent() {
 		interval = max(interval, probeInterval)
 	}
 	return max(t.getOutageTime(), t.searchedAt+min(max(interval, t.getProbeSpacing()), uplinkProbeInterval))
@@ -117,7 +117,7 @@ func (t *Table) getSearchTime() time.Duration {
 
 // getCheckTime returns when the relay routes are next checked between two searches, or clock.Never.
 func (t *Table) getCheckTime() time.Duration {
-	if !t.config.ChecksRelays || t.best == nil || !t.best.IsSilent() || t.searchedAt <= t.heardAt {
+	if t.config.Role != wire.Role_FIELD || t.best == nil || !t.best.IsSilent() || t.searchedAt <= t.heardAt {
 		return clock.Never
 	}
 	interval := max((t.searchedAt-t.heardAt)/outageBackoffDivisor, relayCheckInterval, t.getProbeSpacing())
@@ -136,7 +136,7 @@ func (t *Table) StartProbes(now time.Duration) {
 // TakeProbe reports whether a probe of route is due, and whether the transport should verify the route first.
 func (t *Table) TakeProbe(now time.Duration, route *Route) (isDue, needsCheck bool) {
 	searchedAt := t.searchedAt
-	if route != t.routes[0] && !t.config.ChecksRelays {
+	if route != t.routes[0] && t.config.Role != wire.Role_FIELD {
 		// A long outage most likely ends on the route that was in use, so the others skip every second search.
 		searchedAt -= min(max(searchedAt-t.heardAt, 0)*3/2/outageBackoffDivisor, uplinkProbeInterval/2)
 	}

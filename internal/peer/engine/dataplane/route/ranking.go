@@ -49,6 +49,9 @@ func (t *Table) Rank(now time.Duration) {
 			route.Estimator.Restart(restartShare)
 		}
 		route.lateness = now - route.getReportDueTime()
+		if route.lateness >= outageTimeout {
+			route.pausedAt = now
+		}
 		route.delay = max(route.Estimator.GetQueueDelay(), route.Estimator.GetStandingQueue())
 		if route.IsOverdue() {
 			route.delay = max(route.delay, latenessGain*route.lateness-overdueTimeout*(latenessGain-1))
@@ -60,6 +63,7 @@ func (t *Table) Rank(now time.Duration) {
 	for _, route := range t.routes {
 		route.score = t.predictArrival(route) + route.getCostTime()
 	}
+	t.requireProofs(now)
 	t.selectLeaders(now)
 	t.selectFileLeaders(now)
 	for _, route := range t.routes {
@@ -90,7 +94,7 @@ func (t *Table) selectLeaders(now time.Duration) {
 	t.best, t.leaders = nil, t.leaders[:0]
 	for _, uplink := range t.uplinks {
 		previous := uplink.leader
-		uplink.leader = t.findBest(uplink, wire.CostUnmetered, wire.CostMetered, previous)
+		uplink.leader = t.findBest(previous, func(route *Route) bool { return route.uplink == uplink })
 		if uplink.leader != nil {
 			if previous != nil && previous != uplink.leader && uplink.leader.isIdle && !previous.IsSilent() {
 				uplink.leader.Estimator.ShareUplink(previous.Estimator)
@@ -108,10 +112,10 @@ func (t *Table) selectLeaders(now time.Duration) {
 
 func (t *Table) isUsable(route *Route) bool { return route.path.InUse || !t.config.DisableStandbys }
 
-// findBest returns the best route of uplink whose cost is within the bounds, or nil.
-func (t *Table) findBest(uplink *uplink, minCost, maxCost wire.UplinkCost, incumbent *Route) (best *Route) {
+// findBest returns the best usable route for which isCandidate is true, or nil.
+func (t *Table) findBest(incumbent *Route, isCandidate func(*Route) bool) (best *Route) {
 	for _, route := range t.routes {
-		if route.uplink == uplink && minCost <= route.GetCost() && route.GetCost() <= maxCost && t.isUsable(route) {
+		if isCandidate(route) && t.isUsable(route) {
 			best = selectBetter(best, route, incumbent)
 		}
 	}
@@ -140,9 +144,6 @@ func (t *Table) predictArrival(route *Route) time.Duration {
 	if leader := route.uplink.leader; leader != nil && leader != route && !route.hasBypassed(leader) {
 		waitTime = max(waitTime, leader.getWaitTime())
 	}
-	if t.awaitsProof(route) {
-		waitTime = max(waitTime, t.best.getWaitTime())
-	}
 	roundTrip := route.Estimator.GetRoundTrip()
 	lossRatio := route.getRankedLossRatio()
 	if route.mtu.isBlocked {
@@ -167,11 +168,25 @@ func (r *Route) getWaitTime() time.Duration {
 	return waitTime
 }
 
-// awaitsProof reports whether route must answer before it replaces an overdue best route. The answer shows that it has
-// not failed too, and brings the missing report. A route whose answer would take too long is trusted without it.
-func (t *Table) awaitsProof(route *Route) bool {
-	return t.best != nil && t.best.IsOverdue() && route.heardAt <= t.best.getReportDueTime() &&
-		route.Estimator.GetRoundTrip() < revivalTimeout
+// requireProofs lets a route replace the best one only if it has been heard since a best route was last overdue. That
+// shows that it has not failed too, and brings the missing report. A route that would take too long is trusted.
+func (t *Table) requireProofs(now time.Duration) {
+	if t.best == nil {
+		return
+	}
+	if t.best.IsOverdue() {
+		t.failedAt = t.best.getReportDueTime()
+	}
+	for _, route := range t.routes {
+		isAwaited := route.history.inFlightSize > 0
+		if t.best.IsOverdue() {
+			isAwaited = route.Estimator.GetRoundTrip() < revivalTimeout
+		}
+		route.isProven = route.heardAt > max(t.failedAt, now-uplinkProbeInterval)
+		if isAwaited && route.heardAt <= t.failedAt {
+			route.score = max(route.score, t.best.score)
+		}
+	}
 }
 
 // hasBypassed reports whether r is free of what delays another route of its uplink. Either a
@@ -179,7 +194,7 @@ func (t *Table) awaitsProof(route *Route) bool {
 func (r *Route) hasBypassed(other *Route) bool {
 	isReported := other.history.summary.SentAt >= r.history.summary.SentAt || other.IsSilent()
 	hasOvertaken := other.history.inFlightSize > 0 &&
-		r.history.arrivedSentAt > other.history.inFlightSince+overdueTimeout
+		r.history.arrivedSentAt > other.history.inFlightSince+jitterTime
 	if r.Estimator.GetStandingQueue() >= outageTimeout {
 		return other.IsSilent() && !r.IsOverdue() && hasOvertaken
 	}
@@ -208,16 +223,17 @@ func (r *Route) getCostTime() time.Duration {
 // GetBest returns the best ranked route, or nil.
 func (t *Table) GetBest() *Route { return t.best }
 
-// GetLeaders returns the best route of each uplink. The caller must not modify the slice.
-func (t *Table) GetLeaders() []*Route { return t.leaders }
-
-// SelectVideoRoute returns the route on which the next video packet would arrive first. There must be a best route.
-func (t *Table) SelectVideoRoute() *Route {
+// SelectVideoRoute returns the route on which the next of queuedSize bytes of video would arrive first.
+// There must be a best route.
+func (t *Table) SelectVideoRoute(queuedSize int) *Route {
 	if len(t.leaders) == 1 {
 		return t.best
 	}
 	predictArrival := func(route *Route) time.Duration {
 		backlogSize := route.pacer.buckets[Video].GetSize()
+		if !route.CanSend(Video) {
+			backlogSize += float64(queuedSize) * route.Estimator.GetRate() / route.GetPacingRate(Video)
+		}
 		return route.getScore(t.best) + bandwidth.GetSendDuration(backlogSize, route.Estimator.GetRate())
 	}
 	selected := t.best
@@ -230,7 +246,7 @@ func (t *Table) SelectVideoRoute() *Route {
 }
 
 func (t *Table) carriesVideo(leader *Route) bool {
-	isDelivering := !leader.IsOverdue() && leader.progressAt >= leader.recalledAt
+	isDelivering := !leader.IsOverdue() && leader.isProven && leader.progressAt >= leader.recalledAt
 	return leader == t.best ||
 		isDelivering && leader.score <= t.best.score+splitDelay && leader.GetCost() <= t.best.GetCost()
 }
@@ -244,31 +260,4 @@ func (t *Table) GetVideoRate() (rate float64) {
 		}
 	}
 	return rate
-}
-
-// GetFileRoutes returns the best route of each uplink, among those
-// of the lowest cost that deliver. The caller must not modify the slice.
-func (t *Table) GetFileRoutes() []*Route { return t.fileLeaders }
-
-func (t *Table) selectFileLeaders(now time.Duration) {
-	if t.fileLeaders = t.fileLeaders[:0]; t.best == nil {
-		return
-	}
-	cost := t.best.GetCost()
-	for _, route := range t.routes {
-		isTimely := max(route.lateness, route.Estimator.GetStandingQueue()) < 2*outageTimeout
-		if isTimely && !route.mtu.isBlocked && t.isUsable(route) {
-			cost = min(cost, route.GetCost())
-		}
-	}
-	for _, leader := range t.leaders {
-		if leader.GetCost() != cost {
-			// Another route of the uplink may reach a cheaper uplink of the other peer.
-			if leader = t.findBest(leader.uplink, cost, cost, nil); leader == nil {
-				continue
-			}
-			leader.startBursts(now)
-		}
-		t.fileLeaders = append(t.fileLeaders, leader)
-	}
 }

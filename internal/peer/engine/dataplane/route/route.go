@@ -43,10 +43,11 @@ type Route struct {
 	info      transport.Route
 	path      *wire.Path
 	uplink    *uplink
-	// remoteCost is that of the other peer's uplink.
-	remoteCost wire.UplinkCost
-	history    sendHistory
-	mtu        mtuSearch
+	// remoteCost and remoteUplinkIndex are those of the other peer's uplink, once it has sent a packet.
+	remoteCost        wire.UplinkCost
+	remoteUplinkIndex uint8
+	history           sendHistory
+	mtu               mtuSearch
 
 	// openedAt is when the transport announced the route.
 	openedAt time.Duration
@@ -79,6 +80,10 @@ type Route struct {
 	// Table.Rank sets these fields. lateness is the time since a report became due, delay the
 	// predicted wait of a packet, and score the predicted arrival time of a frame plus the route's cost.
 	lateness, delay, score time.Duration
+	// pausedAt is the newest ranking at which lateness had reached outageTimeout.
+	pausedAt time.Duration
+	// isProven is true if the route was heard recently, and after the newest failure of a best route.
+	isProven bool
 }
 
 // GetCost returns the higher cost of the route's two uplinks.
@@ -131,12 +136,12 @@ func (r *Route) GetUnreportedTime(now time.Duration) time.Duration {
 	return now - describedAt - r.Estimator.GetRoundTrip()
 }
 
-// GetResumedRate returns the capacity that an intermittent link is expected to have after a short pause, or 0.
-func (r *Route) GetResumedRate() float64 {
+// GetResumedRate returns the capacity of a route that has recently resumed after a pause and has a short queue, or 0.
+func (r *Route) GetResumedRate(now time.Duration) float64 {
 	capacity := r.Estimator.GetCapacity()
 	drainTime := bandwidth.GetSendDuration(float64(r.history.inFlightSize), capacity) - r.Estimator.GetRoundTrip()
 	heldTime := r.Estimator.GetPassedTime(r.history.summary.SentAt) - r.history.inFlightSince
-	if !r.Estimator.IsIntermittent() || max(drainTime, r.lateness) > outageTimeout ||
+	if now-r.pausedAt > idleTimeout || max(drainTime, r.lateness) > outageTimeout ||
 		r.history.inFlightSize > 0 && heldTime > SilenceTimeout {
 		return 0
 	}
@@ -158,10 +163,11 @@ func (r *Route) BuildHeader(now time.Duration, mode packet.Mode) packet.Header {
 		mode = packet.ReportLater
 	}
 	return packet.Header{
-		Mode:     mode,
-		Cost:     r.uplink.cost,
-		Route:    uint32(r.Key.Route),
-		Sequence: r.history.packets.GetEnd(),
+		Mode:        mode,
+		Cost:        r.uplink.cost,
+		UplinkIndex: r.uplink.index,
+		Route:       uint32(r.Key.Route),
+		Sequence:    r.history.packets.GetEnd(),
 	}
 }
 

@@ -23,8 +23,9 @@ const (
 
 // uplink is a local network interface. Its routes share one bottleneck, so only one of them carries payload.
 type uplink struct {
-	name string
-	cost wire.UplinkCost
+	name  string
+	index uint8
+	cost  wire.UplinkCost
 	// isCostSet is true if cost is the application's.
 	isCostSet bool
 	loss      bandwidth.LossCounter
@@ -35,11 +36,10 @@ type uplink struct {
 
 // Config is fixed for the life of a Table.
 type Config struct {
+	Role    wire.Role
 	Resolve Resolver
 	// DisableStandbys keeps payload off the paths that are not in use.
 	DisableStandbys bool
-	// ChecksRelays is true at the peer without the allocations, whose address a relay learns from its checks.
-	ChecksRelays bool
 }
 
 // Table holds the routes of one peer in both directions.
@@ -55,7 +55,9 @@ type Table struct {
 	leaders, fileLeaders []*Route
 	// These times are the newest of all routes.
 	heardAt, answeredAt, outageAt, searchedAt, checkedAt time.Duration
-	stream                                               streamMonitor
+	// failedAt is the due time of the newest report that was overdue on the best route.
+	failedAt time.Duration
+	stream   streamMonitor
 }
 
 // NewTable returns a Table without paths.
@@ -159,7 +161,7 @@ func (t *Table) getUplink(name string) *uplink {
 	index := slices.IndexFunc(t.uplinks, func(other *uplink) bool { return other.name == name })
 	if index < 0 {
 		index = len(t.uplinks)
-		t.uplinks = append(t.uplinks, &uplink{name: name})
+		t.uplinks = append(t.uplinks, &uplink{name: name, index: uint8(index % packet.UplinkIndexCount)})
 	}
 	return t.uplinks[index]
 }
@@ -267,7 +269,7 @@ func (t *Table) PacketReceived(now time.Duration, route *Route, header packet.He
 		route.peerProbedAt = now
 	}
 	route.heardAt, t.heardAt = now, now
-	route.remoteCost = min(header.Cost, wire.CostMetered)
+	route.remoteCost, route.remoteUplinkIndex = min(header.Cost, wire.CostMetered), header.UplinkIndex
 	route.receivedBytes += uint64(size + route.info.Overhead)
 }
 

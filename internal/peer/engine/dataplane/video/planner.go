@@ -19,7 +19,7 @@ const (
 	maxRepairDelay = 800 * time.Millisecond
 	// After reportTimeout without a report, either direction may have paused. The frame interval then grows to
 	// maxUnreportedInterval, which adds little to a paused queue and still counts as moving video.
-	reportTimeout         = 250 * time.Millisecond
+	reportTimeout         = 600 * time.Millisecond
 	maxUnreportedInterval = 380 * time.Millisecond
 )
 
