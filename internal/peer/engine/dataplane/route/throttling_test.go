@@ -23,7 +23,7 @@ type sender struct {
 }
 
 func newSender(t *testing.T) *sender {
-	config := Config{Resolve: func(Payload, wire.PathID, bool) {}}
+	config := Config{Resolve: func(Payload, wire.PathID, bool, time.Duration) {}}
 	s := &sender{Table: NewTable(config), t: t, now: time.Second, remoteArrivals: map[*Route]*Arrivals{}}
 	s.SetPaths([]*wire.Path{
 		{Id: 1, Kind: wire.PathKind_RELAY, InUse: true, StartRate: 400_000},
