@@ -70,7 +70,7 @@ export function describeReason({ status, reason, detail }: Status, context: Call
     peer_absent: `The ${other} is not in the call. Keep this page open; it connects when they open their link.`,
     admission_queued: "The service is busy, and this call is in its queue. Keep this page open.",
     signaling_unreachable: "The service cannot be reached. Check Wi-Fi or mobile data, or press Check network.",
-    registry_unavailable: "The service cannot confirm files at the moment. They finish by themselves when it is back.",
+    registry_unavailable: "The service has a fault. Keep this page open; the call and files continue when it is back.",
     storage_backpressure: context.isStorageFull
       ? "This browser's storage is full, so files are waiting. Delete files kept here, or free space on this device."
       : `Files are waiting to be stored. If this lasts, the ${other}'s storage is full: ask them to free space.`,

@@ -51,8 +51,8 @@ func TestRestartedPeerDialsTheNodesThatItsStoreKnows(t *testing.T) {
 	}
 	first.advanceBy(time.Millisecond)
 	restarted := newDiscoveryDriver(t, first.state)
-	restarted.waitFor(20 * time.Second)
-	require.Contains(t, restarted.dialedURLs, "wss://added")
+	restarted.waitFor(time.Second)
+	require.Equal(t, []string{"wss://removed", "wss://added"}, restarted.dialedURLs[:2])
 }
 
 func TestApplicationIsAskedForNodesWhileNoneAnswers(t *testing.T) {
@@ -66,4 +66,12 @@ func TestApplicationIsAskedForNodesWhileNoneAnswers(t *testing.T) {
 	d.NodeURLsFetched([]string{"wss://added"})
 	d.waitFor(2 * time.Second)
 	require.Contains(t, d.dialedURLs, "wss://added")
+}
+
+func TestStatusNamesRegistryThatCannotAdmit(t *testing.T) {
+	d := newDiscoveryDriver(t, nil)
+	d.SocketOpened(d.now, 1, "")
+	d.MessageReceived(d.now, 1, &wire.ServerMessage{Reply: &wire.Reply{RequestId: 1, Result: wire.Result_UNAVAILABLE}})
+	d.waitFor(time.Second)
+	require.Equal(t, wire.Reason_REGISTRY_UNAVAILABLE, d.status.Reason)
 }

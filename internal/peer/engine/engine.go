@@ -129,7 +129,6 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 	engine.freezes = recovery.NewFreezeMeter(
 		now, config.Instance.StartCount, state.UnreportedFreezes, state.ClockOriginMs-config.ClockOriginMs)
 	state.ClockOriginMs = config.ClockOriginMs
-	engine.channel.FindNodes = engine.findNodes
 	engine.signals = paths.NewExchange(engine.paths)
 	engine.plane = dataplane.New(dataplane.Config{
 		Role: config.Role, StoreID: config.Instance.StoreId, BuildControl: engine.buildControl,
@@ -140,6 +139,8 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 		engine.config.Tuning.Policy = ladder.New()
 	}
 	engine.source.SetStillContent(config.Video.StillContent)
+	engine.channel.FetchNodeURLs = config.FetchNodeURLs
+	engine.channel.AddNodeURLs(state.NodeUrls)
 	engine.channel.SetFirstNode(config.FirstNodeURL)
 	engine.channel.KeepSilentSocket = config.Tuning.DisableSocketReplacement
 	engine.applyIntents()

@@ -49,14 +49,6 @@ func (e *Engine) TokenFetched(token string) { e.channel.TokenFetched(token) }
 // NodeURLsFetched answers Config.FetchNodeURLs.
 func (e *Engine) NodeURLsFetched(nodeURLs []string) { e.channel.AddNodeURLs(nodeURLs) }
 
-// findNodes assumes that all known nodes have been replaced, and consults the store and the application.
-func (e *Engine) findNodes() {
-	e.channel.AddNodeURLs(e.state.NodeUrls)
-	if e.config.FetchNodeURLs != nil {
-		e.config.FetchNodeURLs()
-	}
-}
-
 // MessageReceived handles a message from a signaling node and keeps parts of it.
 func (e *Engine) MessageReceived(now time.Duration, id channel.SocketID, message *wire.ServerMessage) {
 	e.now = now

@@ -53,6 +53,8 @@ func (e *Engine) findServerDelay() wire.Reason {
 		return wire.Reason_PEER_ABSENT
 	case admission == wire.Result_QUEUED || admission == wire.Result_RETRY_LATER || e.channel.IsJoinRefused():
 		return wire.Reason_ADMISSION_QUEUED
+	case admission == wire.Result_UNAVAILABLE:
+		return wire.Reason_REGISTRY_UNAVAILABLE
 	case e.authority.GetGeneration() == 0 && e.channel.GetFailure() != "":
 		return wire.Reason_SIGNALING_UNREACHABLE
 	default:

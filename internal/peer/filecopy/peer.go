@@ -118,7 +118,8 @@ func (p *peer) pollState(isDoneLocked func() bool) (done bool, err error) {
 	case stopped:
 		return false, explainEnd(p.status)
 	case !p.registered && timeout > 0 && time.Since(p.startedAt) > timeout:
-		return false, fmt.Errorf("the cluster did not answer within %s%s", timeout, formatDetail(p.status))
+		return false, fmt.Errorf(
+			"the cluster did not answer within %s (%s)%s", timeout, formatEnum(p.status.Reason), formatDetail(p.status))
 	}
 	if p.config.ShowRoutes {
 		p.display.printRoutes(time.Now(), statistics.Routes)

@@ -35,8 +35,8 @@ type Channel struct {
 	KnownVersion uint64
 	// KeepSilentSocket waits conventionalPongTimeout for a pong, to measure what replacement gains.
 	KeepSilentSocket bool
-	// FindNodes, if set, is called once in each discoveryDialCount unanswered dials. It may call AddNodeURLs.
-	FindNodes func()
+	// FetchNodeURLs, if set, is called once in each discoveryDialCount unanswered dials.
+	FetchNodeURLs func()
 
 	output Output
 	random *rand.Rand

@@ -57,8 +57,8 @@ func (c *Channel) dialIfDue(now time.Duration) time.Duration {
 	} else {
 		c.startDial(now, nodeURL, d.count, c.getDialTimeout())
 	}
-	if d.count++; d.count%discoveryDialCount == 0 && c.FindNodes != nil {
-		c.FindNodes()
+	if d.count++; d.count%discoveryDialCount == 0 && c.FetchNodeURLs != nil {
+		c.FetchNodeURLs()
 	}
 	interval := dialInterval
 	if d.count > fastDialCount || c.media.state.isFlowing() {

@@ -62,7 +62,9 @@ func (c *Channel) SetFirstNode(nodeURL string) {
 	}
 }
 
-// AddNodeURLs adds nodes to dial, until a welcome lists the current ones.
+// AddNodeURLs adds nodes to dial, until a welcome lists the current ones. The next dial keeps its node.
 func (c *Channel) AddNodeURLs(nodeURLs []string) {
+	next := c.nodes.selectNext()
 	c.nodes.addURLs(nodeURLs[:min(len(nodeURLs), maxLearnedNodeCount)])
+	c.SetFirstNode(next)
 }
