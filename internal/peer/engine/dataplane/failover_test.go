@@ -106,6 +106,7 @@ func TestLatePacketsDoNotRestartVideoIntoAFullQueue(t *testing.T) {
 func TestFramesThinOutWhileReportsAreMissing(t *testing.T) {
 	s := newSimulation(t, 1)
 	link := s.newUplink(removeLoss(cellularLink))
+	link.setRate(600 * kbps)
 	camera := s.newSession(link).startCamera()
 	s.RunFor(5 * time.Second)
 	link.down.SetDown(true)

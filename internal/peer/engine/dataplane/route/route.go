@@ -141,7 +141,7 @@ func (r *Route) GetResumedRate(now time.Duration) float64 {
 	capacity := r.Estimator.GetCapacity()
 	drainTime := bandwidth.GetSendDuration(float64(r.history.inFlightSize), capacity) - r.Estimator.GetRoundTrip()
 	heldTime := r.Estimator.GetPassedTime(r.history.summary.SentAt) - r.history.inFlightSince
-	if now-r.pausedAt > idleTimeout || max(drainTime, r.lateness) > outageTimeout ||
+	if now-r.pausedAt > idleTimeout || drainTime > outageTimeout || r.lateness > revivalTimeout ||
 		r.history.inFlightSize > 0 && heldTime > SilenceTimeout {
 		return 0
 	}

@@ -212,7 +212,8 @@ func (t *Table) GetArrivals(route *Route, header packet.Header) *Arrivals {
 func (t *Table) SequenceReceived(now time.Duration, arrivals *Arrivals, header packet.Header) {
 	route := arrivals.route
 	isContiguous := len(arrivals.report.Ranges) > 0 && header.Sequence == arrivals.report.GetEnd()
-	if isContiguous && (header.Mode != packet.Probe || route.IsSilent()) {
+	// The first probe after a short outage of a route in use may have no lost predecessor.
+	if isContiguous && (header.Mode != packet.Probe || route.IsSilent() || route.isIdle) {
 		route.heardAt = now
 	}
 }

@@ -21,6 +21,8 @@ const (
 	// maxUnreportedInterval, which adds little to a paused queue and still counts as moving video.
 	reportTimeout         = 600 * time.Millisecond
 	maxUnreportedInterval = 380 * time.Millisecond
+	// A link with fastRateGain times the minimum bitrate drains such a queue quickly, and has twice the timeout.
+	fastRateGain = 3
 )
 
 // Budget is what the routes offer to video now.
@@ -68,7 +70,7 @@ func (p *Planner) PlanFrame(now time.Duration, budget Budget) (bitrate wire.Bitr
 	}
 	queuedSize, _ := p.sender.GetBacklog(now)
 	backlog := bandwidth.GetSendDuration(max(p.sent.Drain(now, budget.Rate, 0), float64(queuedSize)), budget.Rate)
-	if backlog > maxBacklog || now-p.plannedAt < min(budget.UnreportedTime-reportTimeout, maxUnreportedInterval) {
+	if backlog > maxBacklog || now-p.plannedAt < p.getMinFrameInterval(budget) {
 		return 0, false
 	}
 	switch p.plannedAt = now; {
@@ -80,6 +82,14 @@ func (p *Planner) PlanFrame(now time.Duration, budget Budget) (bitrate wire.Bitr
 	}
 	bitrate = wire.Bitrate(budget.Rate * (1 - backlog.Seconds()/backlogHorizon.Seconds()))
 	return min(max(bitrate, p.minDeltaBitrate), p.maxBitrate), false
+}
+
+func (p *Planner) getMinFrameInterval(budget Budget) time.Duration {
+	timeout := reportTimeout
+	if budget.Rate >= fastRateGain*float64(p.minBitrate) {
+		timeout *= 2
+	}
+	return min(budget.UnreportedTime-timeout, maxUnreportedInterval)
 }
 
 // PlanStandbyKeyframe replaces PlanFrame while no route answers. It keeps a recent keyframe
