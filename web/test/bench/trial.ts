@@ -94,5 +94,6 @@ export function runTrial(trial: Trial): Promise<TrialLog> {
     links: trial.benchmarkCase.links.map((link: LinkProfile): LinkProfile => ({ ...link, seed })),
     browsers: { field: "chromium", expert: "chromium", ...trial.benchmarkCase.browsers },
     initScript: "",
+    usesPulseAudio: true,
   });
 }

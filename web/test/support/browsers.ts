@@ -2,7 +2,7 @@
 
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdirSync, writeFileSync } from "node:fs";
+import { existsSync, mkdirSync, writeFileSync } from "node:fs";
 import { createServer, type AddressInfo, type Socket } from "node:net";
 import { join } from "node:path";
 import { pipeline } from "node:stream/promises";
@@ -20,6 +20,7 @@ export interface LaunchOptions {
   downloadDirectory: string;
   chromiumFlags: string[];
   firefoxPreferences: Record<string, unknown>;
+  usesPulseAudio?: boolean;
 }
 
 const CHROMIUM_FLAGS: string[] = [
@@ -42,8 +43,6 @@ const CHROMIUM_FLAGS: string[] = [
 const FIREFOX_PREFERENCES: Record<string, unknown> = {
   "media.navigator.streams.fake": true,
   "media.navigator.permission.disabled": true,
-  // Without an audio device, an AudioContext never starts.
-  "media.cubeb.force_mock_context": true,
   "media.autoplay.default": 0,
   "media.autoplay.block-webaudio": false,
   "browser.download.folderList": 2,
@@ -78,6 +77,18 @@ function launchChromium({
   });
 }
 
+/** Starts a sound server whose only device discards its input, and returns its address. */
+async function startPulseAudio(network: Network, role: Role, directory: string): Promise<string> {
+  const socketPath = join(directory, "pulse.socket");
+  network.startProcess(role, [
+    ...["env", `HOME=${directory}`, `XDG_RUNTIME_DIR=${directory}`, "pulseaudio", "-n", "--exit-idle-time=-1"],
+    "--load=module-null-sink rate=48000 norewinds=1",
+    `--load=module-native-protocol-unix auth-anonymous=1 socket=${socketPath}`,
+  ]);
+  await waitUntil("PulseAudio listens", (): boolean => existsSync(socketPath));
+  return `unix:${socketPath}`;
+}
+
 /** Firefox is controlled only over TCP, so a loopback port is forwarded to the same port in its namespace. */
 async function launchFirefox({
   network,
@@ -85,9 +96,12 @@ async function launchFirefox({
   profileDirectory,
   downloadDirectory,
   firefoxPreferences,
+  usesPulseAudio,
 }: LaunchOptions): Promise<Browser> {
   const preferences = Object.entries({
     ...FIREFOX_PREFERENCES,
+    // Without an audio device, an AudioContext never starts.
+    "media.cubeb.force_mock_context": !usesPulseAudio,
     "browser.download.dir": downloadDirectory,
     ...firefoxPreferences,
   });
@@ -105,6 +119,7 @@ async function launchFirefox({
     void Promise.allSettled([pipeline(socket.setNoDelay(), bridge.stdin), pipeline(bridge.stdout, socket)]);
   });
   const firefox = network.startProcess(role, [
+    ...(usesPulseAudio ? ["env", `PULSE_SERVER=${await startPulseAudio(network, role, profileDirectory)}`] : []),
     process.env.FIREFOX ?? "firefox-esr",
     "--headless",
     "--no-remote",

@@ -29,6 +29,8 @@ export interface EnvironmentOptions extends NetworkOptions {
   browsers?: Partial<Record<Role, BrowserName>>;
   chromiumFlags?: Partial<Record<Role, string[]>>;
   firefoxPreferences?: Record<string, unknown>;
+  /** Replaces Firefox's mock audio device, whose clock runs slow in proportion to its work. */
+  usesPulseAudio?: boolean;
   /** Runs in each tab before the page's own scripts. The default is ../pages/probe.ts. */
   initScript?: string;
   /** Holds `galewright` and `testbed` of the build whose nodes and call page are used. */
@@ -128,7 +130,7 @@ export class Environment {
 
   private async startBrowser(role: Role): Promise<Browser> {
     await this.network.startProcess(role, [this.getProgramPath("testbed"), "page", PAGE_ADDRESS]).waitForEvent("ready");
-    const { browsers, chromiumFlags, firefoxPreferences = {} } = this.options;
+    const { browsers, chromiumFlags, firefoxPreferences = {}, usesPulseAudio } = this.options;
     return launchBrowser(browsers?.[role] ?? (process.env.GALEWRIGHT_BROWSER === "firefox" ? "firefox" : "chromium"), {
       network: this.network,
       role,
@@ -139,6 +141,7 @@ export class Environment {
         ...(chromiumFlags?.[role] ?? []),
       ],
       firefoxPreferences,
+      usesPulseAudio,
     });
   }
 }
