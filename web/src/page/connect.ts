@@ -1,4 +1,5 @@
 import { checkTakeover } from "../doctor/token.js";
+import { prepareDatabase } from "../storage/instance.js";
 import { formatKey } from "../storage/layout.js";
 import type { ConnectOptions, Role } from "../types.js";
 import type { Session } from "./session.js";
@@ -10,6 +11,7 @@ import { WorkerSession } from "./worker-session.js";
  */
 export async function connect(options: ConnectOptions): Promise<Session> {
   validateOptions(options);
+  prepareDatabase();
   const token = await options.getToken();
   const { sessionId, role } = parseToken(token);
   checkBrowserSupport();

@@ -46,7 +46,7 @@ export class Connection {
   readonly linkId: number = nextLinkId++;
   readonly createdAt: number = performance.now();
   local: Omit<Description, "replacementCount" | "connectionCount"> | undefined;
-  private hasConnected: boolean = false;
+  hasConnected: boolean = false;
   /** A candidate of a newer remote generation would replace the working pair of the same address. */
   private ignoresCandidates: boolean = false;
   private remote: Description | undefined;
@@ -319,7 +319,9 @@ export class Connection {
       this.checkFailure();
       const route = this.connection.connectionState === "connected" && (await describeRoute(this.connection));
       if (!route) return;
+      const isFirst = !this.hasConnected;
       this.hasConnected = true;
       void this.context.driver.links.setRoute(this.linkId, route);
+      if (isFirst) this.options.descriptionChanged();
     });
 }

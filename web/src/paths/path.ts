@@ -93,7 +93,9 @@ export class Path {
   private getRequiredConnectionCount(): number {
     if (this.context.role === "expert" || this.config.kind === "direct" || !this.config.isRemoteBrowser) return 1;
     this.interfaceCount = Math.max(this.interfaceCount, countInterfaces(this.connections[0]?.local?.candidates ?? []));
-    const lastKind = (["stream", "roaming"] as const)[this.interfaceCount] ?? "alternate";
+    // The further UDP connections wait for the first, so that their setup does not delay the first picture.
+    const usableCount = this.connections[0]?.hasConnected ? this.interfaceCount : 0;
+    const lastKind = (["stream", "roaming"] as const)[usableCount] ?? "alternate";
     return CONNECTION_KINDS.indexOf(lastKind) + 1;
   }
 

@@ -30,6 +30,11 @@ function openDatabase(): Promise<Database> {
   return openDB(STORAGE_NAME, 1, { upgrade: (database: Database): void => void database.createObjectStore(TABLE) });
 }
 
+/** Begins the slow first opening of the database. A failure recurs in the storage worker, which reports it. */
+export function prepareDatabase(): void {
+  void Promise.allSettled([(async (): Promise<void> => (await openDatabase()).close())()]);
+}
+
 export async function deleteInstanceRecord(key: string): Promise<void> {
   const database = await openDatabase();
   await database.delete(TABLE, key);
