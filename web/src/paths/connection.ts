@@ -56,6 +56,7 @@ export class Connection {
   private readonly restarts = new RestartSchedule();
   private mappingRefreshedAt: number = 0;
   private mappingRefreshCount: number = 0;
+  private iceConnectedAt: number | undefined;
   private negotiatedAt: number | undefined;
   /** Orders the asynchronous calls on the connection. */
   private newestCall: Promise<void> = Promise.resolve();
@@ -81,6 +82,9 @@ export class Connection {
     };
     connection.onicecandidateerror = (event: RTCPeerConnectionIceErrorEvent): void =>
       void context.driver.routeFailed(options.pathId, describeFailure(event));
+    connection.oniceconnectionstatechange = (): void => {
+      if (connection.iceConnectionState === "connected") this.iceConnectedAt ??= performance.now();
+    };
     connection.onconnectionstatechange = (): void => {
       // Firefox keeps sending while it is disconnected.
       if (this.local?.acceptsUnilateralRestart)
@@ -321,6 +325,8 @@ export class Connection {
       if (!route) return;
       const isFirst = !this.hasConnected;
       this.hasConnected = true;
+      // Firefox has measured no round trip yet. The DTLS handshake has taken about one.
+      if (isFirst && this.iceConnectedAt) route.roundTrip ||= performance.now() - this.iceConnectedAt;
       void this.context.driver.links.setRoute(this.linkId, route);
       if (isFirst) this.options.descriptionChanged();
     });
