@@ -3,6 +3,7 @@ import { join } from "node:path";
 import { parseArgs } from "node:util";
 import { listCases, supportsCase, type BenchmarkCase } from "./cases.js";
 import { transferLargeFile } from "./large-file.js";
+import { runLongCall } from "./long-call.js";
 import { printReport } from "./report.js";
 import { parseSystem } from "./systems.js";
 import { runTrial, type Trial } from "./trial.js";
@@ -11,7 +12,8 @@ const USAGE = `usage: npm run bench -- COMMAND
   compare DIRECTORY --photo FILE [--system NAME[=DIRECTORY]]... [--cases REGEXP] [--traces DIRECTORY]
                     [--rounds 3] [--parallel 1] [--warm-up 20]
   report DIRECTORY [--cases REGEXP]
-  large-file [MIB]`;
+  large-file [MIB]
+  long-call [MINUTES]`;
 
 const { values: flags, positionals } = parseArgs({
   allowPositionals: true,
@@ -65,6 +67,8 @@ if (command === "compare" && argument && flags.photo) {
   printReport(argument, casePattern);
 } else if (command === "large-file") {
   await transferLargeFile(argument);
+} else if (command === "long-call") {
+  await runLongCall(argument);
 } else {
   console.error(USAGE);
   process.exitCode = 2;
