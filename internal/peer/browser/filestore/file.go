@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"io/fs"
 
 	"github.com/galewright/galewright/internal/peer/storage/store"
 	"github.com/galewright/galewright/internal/wire"
@@ -22,7 +23,8 @@ type file struct {
 	durable, unsynced wire.Ranges
 }
 
-// OpenFile opens or creates an incoming file, and returns the chunks that match their stored digests.
+// OpenFile opens or creates an incoming file, and returns the chunks that match their stored digests:
+// all, for a published file.
 func (s Store) OpenFile(epoch wire.Epoch, id wire.TransferID, info *wire.FileInfo) (store.File, wire.Ranges, error) {
 	if err := info.Validate(); err != nil {
 		return nil, nil, err
@@ -39,6 +41,10 @@ func (s Store) OpenFile(epoch wire.Epoch, id wire.TransferID, info *wire.FileInf
 }
 
 func (f *file) findDurableChunks() error {
+	if _, err := f.marker.ReadAt(nil, 0); !errors.Is(err, fs.ErrNotExist) {
+		f.durable = f.durable.Add(0, f.info.GetChunkCount())
+		return errors.Join(err, f.marker.Close())
+	}
 	// After a crash of the tab, intact chunks may still be only in the page cache.
 	if err := errors.Join(f.data.writeDurably(nil, 0), f.digests.writeDurably(nil, 0)); err != nil {
 		return err

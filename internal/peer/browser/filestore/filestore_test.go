@@ -138,6 +138,11 @@ func TestRemoveFileKeepsOnlyAPublishedFile(t *testing.T) {
 	if !bytes.Equal(directory.files[location], content) {
 		t.Fatalf("published content = %q", directory.files[location])
 	}
+	opened, durable := openFile(t, s)
+	if durable.CountChunks() != 3 {
+		t.Fatalf("durable = %v after reopening a published file, expected all 3 chunks", durable)
+	}
+	expectError(t, opened.Verify(), nil)
 }
 
 func TestOnlyAPublishedFileWithoutDescriptionIsDescribedLater(t *testing.T) {
