@@ -1,41 +1,39 @@
 import assert from "node:assert/strict";
-import { computeDigest, createRandomFile, readProbe, selectTransfer, startCall } from "../support/call.js";
+import { setTimeout as sleep } from "node:timers/promises";
+import { computeDigest, createRandomFile, selectTransfer, startCall } from "../support/call.js";
 import { Environment } from "../support/environment.js";
 import type { LinkProfile } from "../support/network.js";
 import { waitUntil } from "../support/process.js";
-import { measureMemory } from "./usage.js";
+import { createMemoryPrinter, MEMORY_OPTIONS } from "./memory.js";
 
 const LOCAL_NETWORK: LinkProfile = { delayMs: 1, lossRatio: 0, bitrate: 500e6, queueMs: 50 };
 const TRANSFER_TIMEOUT_MS = 3_600_000;
 const FILE_NAME = "large.bin";
+const WARM_UP_MS = 30_000;
+const SAMPLE_INTERVAL_MS = 3000;
 
-/** Sends one file beside live video, checks the download's digest, and prints time and memory. */
+function readSavedBytes(): number {
+  return Number(document.querySelector("#transfers li")?.getAttribute("data-saved-bytes") ?? 0);
+}
+
+/** Sends one file beside live video, prints memory against the saved bytes, and checks the download's digest. */
 export function transferLargeFile(sizeMib: string = "2048"): Promise<void> {
   return Environment.run(
     async (environment: Environment): Promise<void> => {
       const path = createRandomFile(environment, FILE_NAME, Number(sizeMib) * 2 ** 20);
       const { field, expert } = await startCall(environment);
-      const peakMib = { field: 0, expert: 0 };
-      const sampleMemory = async (): Promise<void> => {
-        for (const role of ["field", "expert"] as const) {
-          peakMib[role] = Math.max(peakMib[role], await measureMemory(environment.network, role));
-        }
-      };
-      await sampleMemory();
-      console.log("memory before, MiB:", peakMib);
-      const startTime = Date.now();
+      const printMemory = await createMemoryPrinter(environment.network, { field, expert });
+      await sleep(WARM_UP_MS);
+      await printMemory({ savedMib: 0 });
       await field.sendFile(path);
-      for (const state of ["active", "completed"] as const) {
-        const hasState = async (): Promise<boolean> => {
-          await sampleMemory();
-          return (await expert.countElements(selectTransfer(FILE_NAME, state))) > 0;
-        };
-        await waitUntil(`the transfer is ${state}`, hasState, TRANSFER_TIMEOUT_MS);
-        console.log(`${state} after ${(Date.now() - startTime) / 1000} s; peak memory, MiB:`, peakMib);
-      }
+      const isCompleted = async (): Promise<boolean> => {
+        await sleep(SAMPLE_INTERVAL_MS);
+        await printMemory({ savedMib: Math.round((await expert.page.evaluate(readSavedBytes)) / 2 ** 20) });
+        return (await expert.countElements(selectTransfer(FILE_NAME, "completed"))) > 0;
+      };
+      await waitUntil("the transfer is completed", isCompleted, TRANSFER_TIMEOUT_MS);
       assert.equal(await expert.downloadDigest(FILE_NAME), await computeDigest(path));
-      console.log(`the download is identical; ${(await readProbe(expert.page)).statuses.length} status changes in all`);
     },
-    { links: [LOCAL_NETWORK] },
+    { ...MEMORY_OPTIONS, links: [LOCAL_NETWORK] },
   );
 }

@@ -5,7 +5,7 @@ import { Environment } from "../support/environment.js";
 import { buildBlackout, DIRECT_ROUTE_LOST, NEW_ADDRESS, UDP_BLOCKED } from "../support/faults.js";
 import type { Fault } from "../support/faults.js";
 import { CELLULAR } from "../support/network.js";
-import { createMemoryPrinter } from "./memory.js";
+import { createMemoryPrinter, MEMORY_OPTIONS } from "./memory.js";
 
 const SAMPLE_INTERVAL_MS = 30_000;
 /** Each cycle has one fault and one file. */
@@ -50,8 +50,6 @@ export function runLongCall(minutes: string = "60"): Promise<void> {
   const sampleCount = Math.round((60_000 * Number(minutes)) / SAMPLE_INTERVAL_MS);
   return Environment.run((environment: Environment): Promise<void> => sampleCall(environment, sampleCount), {
     links: [{ ...CELLULAR, lossRatio: 0.01 }],
-    browsers: { field: "chromium", expert: "chromium" },
-    // The probe's canvases would fill about 500 MiB of Chromium's discardable image cache.
-    initScript: "",
+    ...MEMORY_OPTIONS,
   });
 }

@@ -2,6 +2,7 @@ import { readFile } from "node:fs/promises";
 import type { CDPSession, JSHandle, Page, WebWorker } from "puppeteer-core";
 import type { Role } from "../../src/index.js";
 import type { Call } from "../support/call.js";
+import type { EnvironmentOptions } from "../support/environment.js";
 import type { Network } from "../support/network.js";
 
 const MIB = 2 ** 20;
@@ -11,6 +12,12 @@ const PROCESS_TYPES: Record<string, RegExp> = {
   network: /NetworkService/,
   utility: /--type=/,
   browser: /--user-data-dir=/,
+};
+
+/** The probe is omitted, because its canvases fill about 500 MiB of Chromium's shared memory. */
+export const MEMORY_OPTIONS: EnvironmentOptions = {
+  browsers: { field: "chromium", expert: "chromium" },
+  initScript: "",
 };
 
 type Sizes = Record<string, number>;

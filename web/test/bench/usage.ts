@@ -9,29 +9,17 @@ import type { Usage } from "./trial-log.js";
 const TICKS_PER_SECOND = 100;
 let confinedBrowserCount = 0;
 
-/** Sums a value from /proc/PID/`fileName` over the processes of `role`. */
-async function sumOverProcesses(
-  network: Network,
-  role: Role,
-  fileName: string,
-  parseValue: (content: string) => number,
-): Promise<number> {
-  let total = 0;
-  for (const processId of await network.listProcessIds(role)) {
-    total += await readFile(`/proc/${processId}/${fileName}`, "utf8").then(parseValue, (): number => 0);
-  }
-  return total;
-}
-
-/** Returns the anonymous resident memory, in MiB. */
-export async function measureMemory(network: Network, role: Role): Promise<number> {
-  const parseKib = (status: string): number => Number(/RssAnon:\s*(\d+)/.exec(status)?.[1] ?? 0);
-  return Math.round((await sumOverProcesses(network, role, "status", parseKib)) / 1024);
-}
-
 function parseCpuSeconds(stat: string): number {
   const [userTicks, systemTicks] = stat.slice(stat.lastIndexOf(")")).split(" ").slice(12);
   return (Number(userTicks) + Number(systemTicks)) / TICKS_PER_SECOND;
+}
+
+async function readCpuSeconds(network: Network, role: Role): Promise<number> {
+  let total = 0;
+  for (const processId of await network.listProcessIds(role)) {
+    total += await readFile(`/proc/${processId}/stat`, "utf8").then(parseCpuSeconds, (): number => 0);
+  }
+  return total;
 }
 
 async function readUsage(network: Network): Promise<Usage> {
@@ -41,8 +29,8 @@ async function readUsage(network: Network): Promise<Usage> {
     machineIdleMs += times.idle;
     machineTotalMs += times.idle + times.user + times.nice + times.sys + times.irq;
   }
-  const fieldCpuSeconds = await sumOverProcesses(network, "field", "stat", parseCpuSeconds);
-  const expertCpuSeconds = await sumOverProcesses(network, "expert", "stat", parseCpuSeconds);
+  const fieldCpuSeconds = await readCpuSeconds(network, "field");
+  const expertCpuSeconds = await readCpuSeconds(network, "expert");
   return { fieldCpuSeconds, expertCpuSeconds, firstLinkBytes, secondLinkBytes, machineIdleMs, machineTotalMs };
 }
 
