@@ -15,33 +15,28 @@ export async function loadEngineModule(url: string): Promise<CreateEngine> {
 export class EngineLoop {
   private timer: ReturnType<typeof setTimeout> | undefined;
   private advanceQueued: boolean = false;
-  /** Queues a task behind the events that already wait, without the 4 ms minimum of a nested timer. */
-  private readonly tasks = new MessageChannel();
+  private readonly timerFired = (): void => this.advanceEngine();
 
   constructor(
     private readonly engine: Engine,
     private readonly incoming: DatagramBatch,
-  ) {
-    this.tasks.port1.onmessage = (): void => {
-      this.advanceQueued = false;
-      this.advanceEngine();
-    };
-  }
+  ) {}
 
   /** Returns the engine for passing events in the current task, and queues an advance. */
   enterEngine(): Engine {
     if (!this.advanceQueued) {
       this.advanceQueued = true;
-      this.tasks.port2.postMessage(null);
+      clearTimeout(this.timer);
+      // It fires behind the events that already wait.
+      this.timer = setTimeout(this.timerFired);
     }
     return this.engine;
   }
 
   advanceEngine(): void {
+    this.advanceQueued = false;
     clearTimeout(this.timer);
     const delayMs = this.engine.advance(this.incoming.takeSize());
-    if (delayMs !== null) {
-      this.timer = setTimeout((): void => void this.enterEngine(), Math.ceil(delayMs));
-    }
+    if (delayMs !== null) this.timer = setTimeout(this.timerFired, Math.ceil(delayMs));
   }
 }
