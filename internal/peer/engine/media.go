@@ -6,6 +6,7 @@ import (
 
 	"github.com/galewright/galewright/internal/peer/engine/control"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane"
+	"github.com/galewright/galewright/internal/peer/engine/health"
 	"github.com/galewright/galewright/internal/peer/engine/video"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -103,6 +104,11 @@ func (e *Engine) FrameDecoded(now time.Duration, path wire.PathID, header wire.F
 	if now-previous.At > control.HeartbeatInterval || evidence.Sustained != previous.Sustained {
 		e.control.RequestHeartbeat()
 	}
+}
+
+// GetRemainingFreshness returns how much longer the received frame with header counts as fresh when it is decoded.
+func (e *Engine) GetRemainingFreshness(header wire.FrameHeader) time.Duration {
+	return max(health.MaxFrameAge-e.control.MeasureAge(e.now, header.CapturedAt), 0)
 }
 
 // DecodeFailed reports that the decoder needs a keyframe.

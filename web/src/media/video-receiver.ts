@@ -1,10 +1,13 @@
 import type { Engine, FrameHeader } from "../engine-module.js";
+import { FrameScheduler } from "./frame-scheduler.js";
 import type { FrameSize } from "./resolution.js";
 
 /** A decoder that holds a frame this long cannot keep up. Skipping to a keyframe then keeps the picture recent. */
 const DECODE_TIMEOUT_MS = 1000;
 /** A new decoder gets longer, because a browser may start a process for it. */
 const FIRST_DECODE_TIMEOUT_MS = 5000;
+/** A frame that waits for its sound enters the decoder at least this long before it is too old to prove health. */
+const FRESHNESS_MARGIN_MS = 150;
 const SEQUENCE_PARAMETER_SET_TYPE = 7;
 
 /** Returns the WebCodecs name of the profile and level in the sequence parameter set of an Annex B access unit. */
@@ -27,11 +30,13 @@ export class VideoReceiver {
   private readonly pending = new Map<number, { pathId: number; header: FrameHeader; submittedAt: number }>();
   private firstOutputAt: number | undefined;
   private size: FrameSize = { width: 0, height: 0 };
+  private readonly scheduler = new FrameScheduler();
 
-  /** `displayPicture` must close the picture. */
+  /** `displayPicture` must close the picture. `synchronizeFrame` returns the milliseconds that a frame should wait. */
   constructor(
     private readonly enterEngine: () => Pick<Engine, "frameDecoded" | "decodeFailed">,
     private readonly displayPicture: (picture: VideoFrame) => void,
+    private readonly synchronizeFrame: (capturedAt: number) => number,
   ) {}
 
   getSize(): FrameSize {
@@ -39,7 +44,17 @@ export class VideoReceiver {
   }
 
   /** The engine calls this, so it must not call the engine before it returns. */
-  decodeFrame(pathId: number, header: FrameHeader, payload: Uint8Array): void {
+  decodeFrame(pathId: number, header: FrameHeader, payload: Uint8Array, remainingFreshnessMs: number): void {
+    const delayMs = Math.min(this.synchronizeFrame(header.capturedAt), remainingFreshnessMs - FRESHNESS_MARGIN_MS);
+    this.scheduler.scheduleFrame((): void => this.submitFrame(pathId, header, payload), delayMs);
+  }
+
+  resetDecoder(): void {
+    this.scheduler.discardFrames();
+    this.closeDecoder();
+  }
+
+  private submitFrame(pathId: number, header: FrameHeader, payload: Uint8Array): void {
     try {
       if (header.keyframe) this.configureDecoder(header.codec === "vp8" ? "vp8" : findH264CodecString(payload));
       if (!this.decoder) return queueMicrotask((): void => this.enterEngine().decodeFailed());
@@ -52,7 +67,7 @@ export class VideoReceiver {
     }
   }
 
-  resetDecoder(): void {
+  private closeDecoder(): void {
     if (this.decoder?.state === "configured") this.decoder.close();
     this.decoder = this.codecString = this.firstOutputAt = undefined;
     this.pending.clear();
@@ -68,7 +83,7 @@ export class VideoReceiver {
 
   private configureDecoder(codec: string | undefined): void {
     if (codec === undefined || codec === this.codecString) return;
-    this.resetDecoder();
+    this.closeDecoder();
     this.codecString = codec;
     this.decoder = new VideoDecoder({
       output: (picture: VideoFrame): void => this.reportPicture(picture),

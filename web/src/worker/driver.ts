@@ -160,8 +160,6 @@ export class EngineDriver {
       await (display?.write(picture) ?? drawPicture(transfer(picture, [picture])));
       void pictureChanged();
     });
-    return new VideoReceiver(this.enterEngine, (picture: VideoFrame): void => {
-      writer.schedulePicture(picture, audio.synchronizePicture(picture.timestamp));
-    });
+    return new VideoReceiver(this.enterEngine, writer.writePicture.bind(writer), audio.synchronizePicture.bind(audio));
   }
 }

@@ -99,12 +99,14 @@ test("a decoder that falls a second behind is replaced", async (context: TestCon
   const receiver = new VideoReceiver(
     (): typeof engine => engine,
     (): void => undefined,
+    (): number => 0,
   );
   for (; now < 5000; now += 100) {
     receiver.decodeFrame(
       1,
       { capturedAt: 1000 * now, keyframe: now === 0, codec: "vp8" } as FrameHeader,
       new Uint8Array(),
+      0,
     );
     await Promise.resolve();
   }

@@ -67,7 +67,8 @@ func (p *peer) listMediaMethods() methodTable {
 
 func (p *peer) DecodeFrame(path wire.PathID, frame wire.Frame) {
 	header := exportFrameHeader(frame.FrameHeader)
-	p.host.Get("video").Call("decodeFrame", uint32(path), header, exportBytes(frame.Payload))
+	freshMs := p.engine.GetRemainingFreshness(frame.FrameHeader).Milliseconds()
+	p.host.Get("video").Call("decodeFrame", uint32(path), header, exportBytes(frame.Payload), freshMs)
 }
 
 func (p *peer) ResetDecoder() { p.host.Get("video").Call("resetDecoder") }
