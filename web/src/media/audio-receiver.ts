@@ -1,6 +1,5 @@
 import type { PlayoutBlock } from "./audio-blocks.js";
 import { JitterBuffer } from "./jitter-buffer.js";
-import { JitterHistory } from "./jitter-history.js";
 
 /** A larger step of the transit time means that the other peer has restarted with another clock, or an outage. */
 const MAX_TRANSIT_STEP_MS = 1000;
@@ -10,7 +9,6 @@ const RENDER_TIMEOUT_MS = 1000;
 /** Decodes the other peer's Opus packets and schedules them in the audio worklet. It runs in the worker. */
 export class AudioReceiver {
   private buffer: JitterBuffer | undefined;
-  private readonly history = new JitterHistory();
   private decoder: AudioDecoder | undefined;
   /** The playout times of the packets in the decoder. */
   private playoutTimes: number[] = [];
@@ -30,7 +28,7 @@ export class AudioReceiver {
     if (now - this.renderedAt > RENDER_TIMEOUT_MS) return;
     const transitMs = now - capturedAt / 1000;
     if (!this.buffer || Math.abs(transitMs - this.transitMs) > MAX_TRANSIT_STEP_MS) {
-      this.buffer = new JitterBuffer(this.history, this.decodePacket.bind(this));
+      this.buffer = new JitterBuffer(this.decodePacket.bind(this));
     }
     this.transitMs = transitMs;
     this.buffer.addPacket(now, { capturedAt: capturedAt / 1000, payload });

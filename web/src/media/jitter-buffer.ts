@@ -1,10 +1,10 @@
 // All times are in milliseconds. A transit time is a local time less a capture time, so it includes the unknown
 // offset between the peers' clocks.
 
-import { JITTER_WINDOW_MS, type JitterHistory } from "./jitter-history.js";
-
 /** How long before its playout a packet must enter the decoder. */
 const DECODE_MARGIN_MS = 30;
+/** The period over which transit times are remembered. */
+const WINDOW_MS = 3000;
 /** The share of packets that the playout delay waits for. */
 const ON_TIME_RATIO = 0.97;
 /** Added to that delay, so that the remaining packets are on time too while the jitter is small. */
@@ -39,7 +39,7 @@ class TransitWindow {
 
   /** Returns the transit times of the window that ends at `now`, in ascending order. */
   listTransits(now: number): readonly number[] {
-    while (now - (this.samples[0]?.time ?? now) > JITTER_WINDOW_MS) this.removeOldestSample();
+    while (now - (this.samples[0]?.time ?? now) > WINDOW_MS) this.removeOldestSample();
     return this.sorted;
   }
 
@@ -61,10 +61,7 @@ export class JitterBuffer {
   private newest: AudioPacket | undefined;
 
   /** `releasePacket` receives the packets in order, each with the local time at which it should play. */
-  constructor(
-    private readonly history: JitterHistory,
-    private readonly releasePacket: (payload: Uint8Array, playAt: number) => void,
-  ) {}
+  constructor(private readonly releasePacket: (payload: Uint8Array, playAt: number) => void) {}
 
   /** Records a received frame, and returns the time until its sound plays, or 0 if there is no sound. */
   synchronizePicture(now: number, capturedAt: number): number {
@@ -77,12 +74,9 @@ export class JitterBuffer {
     this.audioTransits.addSample(now, now - packet.capturedAt);
     const audio = this.audioTransits.listTransits(now);
     const video = this.videoTransits.listTransits(now);
-    const minTransit = audio[0] ?? 0;
-    const jitterMs = (audio[Math.floor(ON_TIME_RATIO * audio.length)] ?? 0) - minTransit;
-    this.history.addDelay(now, jitterMs);
-    const jitterTransit = minTransit + Math.max(jitterMs, this.history.recurringDelayMs) + JITTER_MARGIN_MS;
+    const jitterTransit = (audio[Math.floor(ON_TIME_RATIO * audio.length)] ?? 0) + JITTER_MARGIN_MS;
     const lipSyncTransit = (video[video.length >> 1] ?? -Infinity) - DECODE_MARGIN_MS;
-    this.deadlineTransit = Math.min(Math.max(jitterTransit, lipSyncTransit), minTransit + MAX_ADDED_DELAY_MS);
+    this.deadlineTransit = Math.min(Math.max(jitterTransit, lipSyncTransit), (audio[0] ?? 0) + MAX_ADDED_DELAY_MS);
     const index = this.packets.findLastIndex(({ capturedAt }: AudioPacket): boolean => capturedAt <= packet.capturedAt);
     if (this.packets.length < MAX_PACKET_COUNT) this.packets.splice(index + 1, 0, packet);
   }

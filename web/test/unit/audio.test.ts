@@ -1,7 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { getOpusDuration, JitterBuffer } from "../../src/media/jitter-buffer.js";
-import { JitterHistory } from "../../src/media/jitter-history.js";
 import { PlayoutQueue } from "../../src/media/playout-queue.js";
 
 /** The table of contents of one wideband frame of 20 ms. */
@@ -18,7 +17,7 @@ interface Playout {
 /** Sends a packet every 20 ms. A transit time of Infinity loses it. */
 function simulatePlayout(getTransitMs: (packetNumber: number) => number, videoTransitMs?: number): Playout {
   const playout: Playout = { numbers: [], delayMs: 0 };
-  const buffer = new JitterBuffer(new JitterHistory(), ([, packetNumber]: Uint8Array, playAt: number): void => {
+  const buffer = new JitterBuffer(([, packetNumber]: Uint8Array, playAt: number): void => {
     playout.numbers.push(packetNumber ?? -1);
     if (packetNumber !== undefined) playout.delayMs = playAt - 20 * packetNumber;
   });

@@ -112,3 +112,37 @@ test("a decoder that falls a second behind is replaced", async (context: TestCon
   }
   assert.ok(failedAt >= 2000 && failedAt <= 2300, `the decoder was replaced after ${failedAt} ms`);
 });
+
+/** Frames arrive every 100 ms, except from 500 to 1,400 ms, and their sound plays 400 ms later. */
+function listDecodeTimes(context: TestContext, remainingFreshnessMs: number, resetAt?: number): number[] {
+  let now = 0;
+  const times: number[] = [];
+  context.mock.method(performance, "now", (): number => now);
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  class RecordingDecoder {
+    readonly configure = (): void => undefined;
+    readonly decode = (): number => times.push(now);
+  }
+  Object.assign(globalThis, { VideoDecoder: RecordingDecoder, EncodedVideoChunk: Object });
+  const failTest = (): never => assert.fail("the decoder has no output");
+  const receiver = new VideoReceiver(failTest, failTest, (): number => 400);
+  for (; now < 3000; now += 100) {
+    context.mock.timers.tick(100);
+    if (now === resetAt) receiver.resetDecoder();
+    const header = { capturedAt: 1000 * now, keyframe: true, codec: "vp8" } as FrameHeader;
+    if (now % 1500 < 500) receiver.decodeFrame(1, header, new Uint8Array(), remainingFreshnessMs);
+  }
+  return times;
+}
+
+test("frames reach the delay of their sound gradually, and none waits after a freeze", (context: TestContext): void => {
+  assert.deepEqual(listDecodeTimes(context, 900).slice(0, 7), [0, 200, 400, 600, 800, 1500, 1700]);
+});
+
+test("a frame does not wait until it is too old to prove health", (context: TestContext): void => {
+  assert.deepEqual(listDecodeTimes(context, 250).slice(0, 5), [0, 200, 300, 400, 500]);
+});
+
+test("a reset of the decoder discards the waiting frames", (context: TestContext): void => {
+  assert.deepEqual(listDecodeTimes(context, 900, 500).slice(0, 4), [0, 200, 400, 1500]);
+});
