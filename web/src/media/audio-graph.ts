@@ -3,14 +3,18 @@ import { PROCESSOR_NAME } from "./audio-blocks.js";
 
 /** The events at which an autoplay policy lets a suspended AudioContext start. */
 const ACTIVATION_EVENTS: string[] = ["click", "keydown", "touchend"];
+/**
+ * At any rate but Opus's, Chromium's encoder resamples and holds each packet until the next block. Firefox cancels
+ * only the echo of audio that is rendered at the device's own rate.
+ */
+const CONTEXT_OPTIONS: AudioContextOptions = "MediaStreamTrackGenerator" in globalThis ? { sampleRate: 48_000 } : {};
 
 /**
  * Connects the microphone and the audio track of `remoteStream` to the audio worklet, which exchanges samples
  * with the worker directly. It runs on the page's thread.
  */
 export class AudioGraph {
-  // Firefox cancels only the echo of audio that is rendered at the device's own sample rate.
-  private readonly context = new AudioContext();
+  private readonly context = new AudioContext(CONTEXT_OPTIONS);
   private readonly output = new MediaStreamAudioDestinationNode(this.context, { channelCount: 1 });
   private readonly input = new GainNode(this.context, { channelCount: 1, channelCountMode: "explicit" });
   private worklet: AudioWorkletNode | undefined;

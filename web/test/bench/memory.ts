@@ -1,5 +1,5 @@
 import { readFile } from "node:fs/promises";
-import type { CDPSession, JSHandle, Page, WebWorker } from "puppeteer-core";
+import type { CDPSession, Page, WebWorker } from "puppeteer-core";
 import type { Role } from "../../src/index.js";
 import type { Call } from "../support/call.js";
 import type { EnvironmentOptions } from "../support/environment.js";
@@ -13,6 +13,16 @@ const PROCESS_TYPES: Record<string, RegExp> = {
   utility: /--type=/,
   browser: /--user-data-dir=/,
 };
+
+/** Resolves to the worker's instance of Go's wasm_exec.js at the next call into the engine. */
+const FIND_RUNTIME_SCRIPT = `new Promise((resolve) => {
+  const resume = Go.prototype._resume;
+  Go.prototype._resume = function () {
+    Go.prototype._resume = resume;
+    resolve(this);
+    this._resume();
+  };
+})`;
 
 /** The probe is omitted, because its canvases fill about 500 MiB of Chromium's shared memory. */
 export const MEMORY_OPTIONS: EnvironmentOptions = {
@@ -50,25 +60,16 @@ function findWorker(page: Page, name: string): WebWorker {
   return worker;
 }
 
-/** Forces one garbage collection in the worker. */
-async function findWasmMemory(worker: WebWorker): Promise<JSHandle<WebAssembly.Memory>> {
-  const { result } = await worker.client.send("Runtime.evaluate", { expression: "WebAssembly.Memory.prototype" });
-  const { objects } = await worker.client.send("Runtime.queryObjects", { prototypeObjectId: result.objectId ?? "" });
-  const functionDeclaration = "function () { globalThis.wasmMemory = this[0]; }";
-  await worker.client.send("Runtime.callFunctionOn", { objectId: objects.objectId ?? "", functionDeclaration });
-  return (await worker.evaluateHandle("wasmMemory")) as JSHandle<WebAssembly.Memory>;
-}
-
 async function createPeerMeter(network: Network, role: Role, page: Page): Promise<() => Promise<Sizes>> {
   const pageSession = await page.createCDPSession();
   const engineWorker = findWorker(page, "engine-worker");
-  const wasmMemory = await findWasmMemory(engineWorker);
+  const runtime = await engineWorker.evaluateHandle(FIND_RUNTIME_SCRIPT);
   return async (): Promise<Sizes> => ({
     ...(await measureProcesses(network, role)),
     pageHeap: await measureHeap(pageSession),
     engineHeap: await measureHeap(engineWorker.client),
     storageHeap: await measureHeap(findWorker(page, "storage-worker").client),
-    wasm: await wasmMemory.evaluate((memory: WebAssembly.Memory): number => memory.buffer.byteLength),
+    wasm: await runtime.evaluate((go: unknown): number => (go as { mem: DataView }).mem.byteLength),
   });
 }
 
