@@ -47,7 +47,8 @@ export class ResolutionSelector {
     const fitting = this.findScale(camera, bitrate);
     const larger = this.findScale(camera, bitrate * (isRampingUp ? RAMP_UP_FACTOR : 1 / INCREASE_MARGIN));
     let scale = Math.min(this.scale ?? fitting, this.findScale(camera, Infinity));
-    const elapsedMs = Math.min(now - this.selectedAt, MAX_FRAME_INTERVAL_MS);
+    // Throughout an outage the engine plans only keyframes.
+    const elapsedMs = isKeyframe ? 0 : Math.min(now - this.selectedAt, MAX_FRAME_INTERVAL_MS);
     this.selectedAt = now;
     this.surplusMs = larger > scale ? this.surplusMs + elapsedMs : 0;
     this.shortageMs = fitting < scale ? this.shortageMs + elapsedMs : 0;

@@ -35,7 +35,7 @@ test("the resolution rises within half a second, and survives an outage", (): vo
   assert.equal(camera.captureFrames(500, 1_000_000), 720);
   assert.equal(camera.captureFrames(500, 250_000), 720);
   camera.now += 20_000;
-  assert.equal(camera.captureFrames(100, 250_000, true), 720);
+  assert.equal(camera.captureFrames(20_000, 250_000, true), 720);
   assert.equal(camera.captureFrames(1000, 250_000), 720);
 });
 
