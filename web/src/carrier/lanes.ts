@@ -4,9 +4,9 @@
 import { consumeStream, ignoreClosure } from "../streams.js";
 
 /** The pool of a generated lane covers a burst of 140 kB. */
-const GENERATED_POOL_SIZE = 128;
-/** Frames of 10 ms in one write to the generator. */
-const BLOCK_FRAME_COUNT = 8;
+const GENERATED_POOL_SIZE = 160;
+/** Frames of 10 ms in one write to the generator, each of which passes through the page's thread. */
+const BLOCK_FRAME_COUNT = 32;
 const BLOCK_SAMPLES = new Int16Array(BLOCK_FRAME_COUNT * 80);
 /** Audio that is written before the connection sends gives no frames, so it is written again after this long. */
 const GENERATION_TIMEOUT_MS = 30;
