@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/peer/transport"
+	"github.com/galewright/galewright/internal/peer/transport/turnclient"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -19,4 +21,17 @@ func TestExpertDialsNoStreamsWhileTheFieldPeerHasNotReachedTheRelay(t *testing.T
 	f.setCandidates(relayedCandidate)
 	f.runFor(5 * time.Second)
 	require.InDelta(t, time.Minute+expertSetupTimeout, f.agent.getSetupDeadline(f.agent.uplinks[0]), float64(time.Second))
+}
+
+func TestSilentStreamCausesABindingRequestOverUDP(t *testing.T) {
+	f := newFixture(t, wire.PathKind_RELAY, 1, relayedCandidate)
+	f.answersCheck = answerAllChecks
+	f.runFor(time.Minute)
+	allocation := turnclient.New(f.now, turnclient.Config{Write: func([]byte) {}})
+	client := &relayClient{protocol: transport.TLS, allocation: allocation}
+	f.agent.findRoute(1).local = &endpoint{uplink: f.agent.uplinks[0], client: client}
+	sentCount := len(f.sent)
+	f.reportSilence(1, 100*time.Millisecond)
+	require.Len(t, f.sent, sentCount+1)
+	require.Equal(t, serverAddress, f.sent[sentCount].destination)
 }
