@@ -91,6 +91,12 @@ func (r *Route) isPoliced() bool {
 		r.Estimator.GetStandingQueue() < overdueTimeout && r.Estimator.GetRoundTrip() <= lateRoundTrip
 }
 
+// hasRecovered reports whether a UDP route carries payload, and is a factor of two from being throttled.
+func (r *Route) hasRecovered() bool {
+	return !r.IsStream() && !r.isIdle && !r.mtu.isBlocked && r.IsConfirmed() &&
+		r.GetLossRatio() < maxInheritedLoss/2 && r.Estimator.GetRate() >= 2*throttledRate
+}
+
 // updateTrial precedes the ranking of the routes of uplink.
 func (t *Table) updateTrial(now time.Duration, uplink *uplink) {
 	trial, leader := &uplink.trial, uplink.leader
@@ -119,6 +125,10 @@ func (t *Table) updateTrial(now time.Duration, uplink *uplink) {
 	if trial.prefersStream && leader != nil && t.best != nil && t.best.GetCost() > leader.GetCost() {
 		// The stream has lost the ranking, so throttlingCost would only keep the payload on a costlier uplink.
 		trial.hasFailed = true
+	}
+	if !trial.prefersStream && leader != nil && leader.hasRecovered() {
+		// The other peer's streams may have removed the cause before this peer's have answered.
+		trial.endsAt = min(trial.endsAt, now)
 	}
 	if t.passesOnlyChecks(uplink) {
 		trial.requestWithoutTrial(now)

@@ -95,6 +95,17 @@ func TestFirstRouteWithAnUnknownRoundTripRequestsNoStreams(t *testing.T) {
 	require.Equal(t, clock.Never, s.runUntilRequest(4*time.Second, 10))
 }
 
+func TestTrialIsCancelledIfUDPRecoversBeforeAStreamAnswers(t *testing.T) {
+	for lostCount, expected := range map[uint64]bool{0: false, 5: true} {
+		s := newSender(t)
+		s.runUntilRequest(time.Minute, 5)
+		s.runUntilRequest(3*time.Second, lostCount)
+		s.openRoute(Key{Path: 1, Route: 2}, transport.TCP)
+		s.runUntilRequest(time.Second, lostCount)
+		require.Equal(t, expected, s.GetBest().IsStream())
+	}
+}
+
 func TestRequestForStreamsIsRepeatedForANewRelayPath(t *testing.T) {
 	for _, lostCount := range []uint64{5, 10} {
 		s := newSender(t)
