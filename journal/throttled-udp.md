@@ -66,6 +66,9 @@ What failed:
   alternates among lossy routes. The uplink's ratio is used.
 - An expert's first route has no measured round trip, so a slow link looked like a filter. Such a route is now exempt.
   The table above precedes that exemption.
+- With a size limit at the expert, the early trial moved the field peer to TCP although the expert's streams had already
+  removed the loss. A file then took 8-15 s instead of 2-3 s in 5 of 16 runs. A trial is now cancelled if UDP recovers
+  before a stream answers: 0 of 16.
 
 At 650 ms the goal of 8.2 s is still missed: 9.4-10.2 s with only STUN, and 11.4-14.6 s behind a policer. A site without
 any UDP, which dials at once, already needs 8 s. Meeting the goal would take streams at every satellite join, which
