@@ -31,7 +31,8 @@ func TestSilentStreamCausesABindingRequestOverUDP(t *testing.T) {
 	client := &relayClient{protocol: transport.TLS, allocation: allocation}
 	f.agent.findRoute(1).local = &endpoint{uplink: f.agent.uplinks[0], client: client}
 	sentCount := len(f.sent)
-	f.reportSilence(1, 100*time.Millisecond)
+	f.agent.CheckRoute(f.now, 1)
+	f.runFor(100 * time.Millisecond)
 	require.Len(t, f.sent, sentCount+1)
 	require.Equal(t, serverAddress, f.sent[sentCount].destination)
 }

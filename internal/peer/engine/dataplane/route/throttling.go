@@ -97,21 +97,26 @@ func (r *Route) hasRecovered() bool {
 		r.GetLossRatio() < maxInheritedLoss/2 && r.Estimator.GetRate() >= 2*throttledRate
 }
 
+// addElapsedTime attributes the time since updatedAt to the state of leader, which may be nil.
+func (s *streamTrial) addElapsedTime(now time.Duration, leader *Route) {
+	switch elapsed := now - s.updatedAt; {
+	case leader != nil && !leader.IsSilent() && (leader.mtu.isBlocked || leader.isPoliced()):
+		s.throttledTime += blockedGain * elapsed
+	case leader == nil || !leader.isThrottled() || leader.IsSilent():
+		s.throttledTime = max(s.throttledTime-elapsed, 0)
+		if leader != nil && !leader.isIdle && !leader.IsOverdue() {
+			s.deliveredTime += elapsed
+		}
+	default:
+		s.throttledTime += elapsed
+	}
+	s.updatedAt = now
+}
+
 // updateTrial precedes the ranking of the routes of uplink.
 func (t *Table) updateTrial(now time.Duration, uplink *uplink) {
 	trial, leader := &uplink.trial, uplink.leader
-	switch elapsed := now - trial.updatedAt; {
-	case leader != nil && !leader.IsSilent() && (leader.mtu.isBlocked || leader.isPoliced()):
-		trial.throttledTime += blockedGain * elapsed
-	case leader == nil || !leader.isThrottled() || leader.IsSilent():
-		trial.throttledTime = max(trial.throttledTime-elapsed, 0)
-		if leader != nil && !leader.isIdle && !leader.IsOverdue() {
-			trial.deliveredTime += elapsed
-		}
-	default:
-		trial.throttledTime += elapsed
-	}
-	trial.updatedAt = now
+	trial.addElapsedTime(now, leader)
 	if trial.throttledTime >= throttlingTimeout {
 		trial.throttledTime = 0
 		if leader.IsStream() {
