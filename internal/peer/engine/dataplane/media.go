@@ -45,7 +45,7 @@ func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe boo
 	if !p.canSend() {
 		// An intermittent link has probably only paused, and then the frames in flight may need no replacement.
 		if best := p.routes.GetBest(); p.epoch != 0 && best != nil && !best.Estimator.IsIntermittent() {
-			return p.planner.PlanStandbyKeyframe(now)
+			return p.planner.PlanStandbyKeyframe(now, best.Estimator.GetRoundTrip())
 		}
 		return 0, false
 	}

@@ -94,12 +94,14 @@ func (p *Planner) getMinFrameInterval(budget Budget) time.Duration {
 
 // PlanStandbyKeyframe replaces PlanFrame while no route answers. It keeps a recent keyframe
 // queued, so that the end of the outage waits for neither the camera nor the encoder.
-func (p *Planner) PlanStandbyKeyframe(now time.Duration) (bitrate wire.Bitrate, keyframe bool) {
+func (p *Planner) PlanStandbyKeyframe(now, roundTrip time.Duration) (bitrate wire.Bitrate, keyframe bool) {
 	if now < p.nextKeyframeAt {
 		return 0, false
 	}
 	p.Restart()
-	p.nextKeyframeAt, p.sent = now+keyframeInterval, bandwidth.Bucket{}
+	// On a long route, the keyframe would be late after a shorter wait.
+	interval := min(max((maxRepairDelay-roundTrip)/2, keyframeInterval/3), keyframeInterval)
+	p.nextKeyframeAt, p.sent = now+interval, bandwidth.Bucket{}
 	return p.minBitrate, true
 }
 
