@@ -65,7 +65,7 @@ func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe boo
 	}
 	// A link stays irregular after a pause. Skipping frames for each rise of its predicted queue would prolong the stall.
 	rate = max(rate, min(minRate, best.GetResumedRate(now)*best.GetPayloadShare()-float64(p.priorityRate.getRate(now))))
-	p.discardStaleVideo(best)
+	p.planner.DiscardStale(now, best.Estimator.GetRoundTrip()/2, best.GetPacingRate(route.Video))
 	return p.planner.PlanFrame(now, video.Budget{
 		Rate: rate, IsConfirmed: best.IsConfirmed(), UnreportedTime: best.GetUnreportedTime(now),
 	})
@@ -93,10 +93,6 @@ func (p *Plane) SendAudio(now time.Duration, audio wire.AudioPacket) {
 	if p.now = now; len(audio.Payload) <= maxAudioSize {
 		p.audioQueue = append(p.audioQueue, audio)
 	}
-}
-
-func (p *Plane) discardStaleVideo(best *route.Route) {
-	p.planner.DiscardStale(p.now, best.Estimator.GetRoundTrip()/2, best.GetPacingRate(route.Video))
 }
 
 func (p *Plane) isBelowMinBitrate() bool {

@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"math"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
@@ -28,7 +29,8 @@ func (p *Plane) sendPayloads() {
 		for _, carrier := range p.routes.GetRoutes() {
 			p.sendMTUProbes(carrier)
 		}
-		p.discardStaleVideo(best)
+		// A keyframe must wait for the camera, so the oldest frame is worth sending even if the later ones are not.
+		p.planner.DiscardStale(p.now, best.Estimator.GetRoundTrip()/2, math.Inf(1))
 		p.sendVideo()
 		p.sendFiles()
 	}

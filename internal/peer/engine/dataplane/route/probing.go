@@ -24,7 +24,7 @@ const (
 	probeBackoffDivisor  = 4
 	outageBackoffDivisor = 256
 	// streamMargin is how much longer than its recent gaps a stream may pause before its receiver probes.
-	streamMargin = 100 * time.Millisecond
+	streamMargin = jitterTime
 )
 
 // streamMonitor notices the end of the payload that the other peer sends.
@@ -88,6 +88,10 @@ func (t *Table) getProbeTime(route *Route) time.Duration {
 		// Only probes can show that the cheaper route has stopped losing packets.
 		interval = probeInterval
 	}
+	if max(route.probedAt, route.heardAt) < t.failedAt {
+		// Another route has taken over before this one was probed.
+		interval = probeInterval
+	}
 	if t.best != nil && t.best.IsOverdue() {
 		interval = min(max(t.best.lateness/outageBackoffDivisor, probeInterval), uplinkProbeInterval)
 	}
@@ -121,6 +125,10 @@ func (t *Table) getCheckTime() time.Duration {
 		return clock.Never
 	}
 	interval := max((t.searchedAt-t.heardAt)/outageBackoffDivisor, relayCheckInterval, t.getProbeSpacing())
+	if interval > outageProbeInterval {
+		// They would save little, and fill a link that holds its packets.
+		return clock.Never
+	}
 	return max(t.checkedAt, t.searchedAt) + interval
 }
 
@@ -219,7 +227,7 @@ func (t *Table) AppendReport(buffer []byte, now time.Duration, carrier *Route, a
 func (t *Table) AcceptProbe(now time.Duration, arrivals *Arrivals) bool {
 	isOverdue := func(route *Route) bool { return route != nil && now-route.getReportDueTime() >= overdueTimeout }
 	if isOverdue(arrivals.route) && isOverdue(t.best) {
-		arrivals.dueAt = now + probeInterval
+		arrivals.dueAt = max(now, arrivals.reportedAt+probeInterval)
 		return false
 	}
 	// The probes that a queue has held arrive together, and need one answer.

@@ -14,9 +14,8 @@ import (
 
 const (
 	// overdueTimeout is how late a report may be. It allows for jitter and for one lost report at 15 frames a second.
-	overdueTimeout = jitterTime + lostReportTime
+	overdueTimeout = jitterTime + 70*time.Millisecond
 	jitterTime     = 75 * time.Millisecond
-	lostReportTime = 70 * time.Millisecond
 	// SilenceTimeout is the time without a due report after which a route carries only probes.
 	// Until then, only the direction of the reports may have failed.
 	SilenceTimeout = 1500 * time.Millisecond
@@ -214,9 +213,17 @@ func (r *Route) getReportDueTime() time.Duration {
 	roundTrip := r.Estimator.GetRoundTrip() + r.Estimator.GetStandingQueue()
 	dueAt := max(r.history.inFlightSince+roundTrip, r.progressAt) + r.Estimator.GetPacketTime()
 	if r.isStalled {
-		return dueAt - lostReportTime
+		return dueAt - overdueTimeout + r.getStallTimeout()
 	}
 	return dueAt
+}
+
+// getStallTimeout replaces overdueTimeout when a report proves that the packets are late.
+func (r *Route) getStallTimeout() time.Duration {
+	if r.Estimator.IsIntermittent() {
+		return jitterTime
+	}
+	return jitterTime * 2 / 3
 }
 
 func (r *Route) reportReceived(now time.Duration, report *packet.Report, carrier *Route) error {
@@ -250,7 +257,7 @@ func (r *Route) reportReceived(now time.Duration, report *packet.Report, carrier
 		r.lateReportAt = now
 	}
 	stallTime := min(r.Estimator.GetPassedTime(report.SentAt)-summary.InFlightSince, report.SentAt-r.arrivedAt)
-	r.isStalled = !r.isIdle && summary.InFlightSize > 0 && stallTime >= jitterTime+r.Estimator.GetPacketTime()
+	r.isStalled = !r.isIdle && summary.InFlightSize > 0 && stallTime >= r.getStallTimeout()+r.Estimator.GetPacketTime()
 	r.uplink.loss.AddCounts(now, summary.PacketCount, summary.LostCount)
 	if isRoundTrip && len(summary.Samples) > 0 {
 		r.minRoundTrip = min(r.minRoundTrip, r.Estimator.GetRoundTrip())
