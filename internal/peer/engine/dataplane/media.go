@@ -110,7 +110,7 @@ func getProtection(carrier *route.Route) (protection video.Protection) {
 		protection.Delta = min(max(gain*lossRatio, minParityRatio), maxParityRatio)
 	}
 	if carrier.MayLosePackets() || protection.Delta > 0 {
-		protection.Urgent = max(2*protection.Delta, urgentParityRatio)
+		protection.Urgent = max(min(2*protection.Delta, 1), urgentParityRatio)
 	}
 	return protection
 }

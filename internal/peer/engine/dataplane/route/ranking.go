@@ -146,6 +146,10 @@ func (t *Table) predictArrival(route *Route) time.Duration {
 	}
 	roundTrip := route.Estimator.GetRoundTrip()
 	lossRatio := route.getRankedLossRatio()
+	if leader := route.uplink.leader; leader != nil && lossRatio > leader.getRankedLossRatio()/2 {
+		// A smaller difference between the routes of one uplink is noise.
+		lossRatio = max(lossRatio, leader.getRankedLossRatio())
+	}
 	if route.mtu.isBlocked {
 		lossRatio = maxLossRatio
 	}
