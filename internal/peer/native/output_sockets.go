@@ -10,8 +10,13 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// tokenTimeout bounds one call of Config.Token after the first.
-const tokenTimeout = 30 * time.Second
+const (
+	// tokenTimeout bounds one call of Config.Token after the first.
+	tokenTimeout                   = 30 * time.Second
+	firstSocketID channel.SocketID = 1
+	// firstDialMargin covers the jitter between two handshakes that began together.
+	firstDialMargin = 50 * time.Millisecond
+)
 
 // socketOutput performs the engine's signaling I/O.
 type socketOutput struct {
@@ -37,6 +42,7 @@ func (o *socketOutput) DialSocket(id channel.SocketID, nodeURL, preferredUplink 
 	}
 	o.open[id] = state
 	turn := o.rotation.takeTurn(nodeURL, dialIndex)
+	followsFirstDial := id != firstSocketID && o.open[firstSocketID] != nil && o.open[firstSocketID].socket == nil
 	go func() {
 		origin := selectUplink(s.config.Access.ListInternetUplinks(), preferredUplink, turn)
 		uplink := origin.uplink.Name
@@ -45,6 +51,9 @@ func (o *socketOutput) DialSocket(id channel.SocketID, nodeURL, preferredUplink 
 		if err == nil {
 			s.config.Logger.Debug("signaling socket opened", "node", nodeURL, "uplink", uplink)
 			context.AfterFunc(ctx, func() { _ = socket.Close() })
+			if followsFirstDial {
+				o.yieldToFirstDial(ctx)
+			}
 			s.handleEvent(func(now time.Duration) {
 				state.socket, state.origin = socket, origin
 				s.engine.SocketOpened(now, id, uplink)
@@ -67,6 +76,13 @@ func (o *socketOutput) attachEarlyHello(ctx context.Context, id channel.SocketID
 	o.session.mutex.Lock()
 	defer o.session.mutex.Unlock()
 	return context.WithValue(ctx, subprotocolsKey{}, wire.FormatSubprotocols(o.session.engine.BuildEarlyHello(id)))
+}
+
+// yieldToFirstDial lets the dial with the early hello win a tie, as after a name lookup that both have waited for.
+func (o *socketOutput) yieldToFirstDial(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer o.session.config.Clock.AfterFunc(firstDialMargin, cancel).Stop()
+	<-ctx.Done()
 }
 
 func (o *socketOutput) readMessages(id channel.SocketID, socket Socket) error {
