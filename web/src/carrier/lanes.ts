@@ -67,6 +67,9 @@ export class RealTimeSupply implements FrameSupply {
   }
 }
 
+/** Streams that are written in one task take turns, which would reorder a burst that spans several lanes. */
+let newestWrite: Promise<void> = Promise.resolve();
+
 /** The sending half of one lane. */
 export class Lane {
   private readonly pool: RTCEncodedAudioFrame[] = [];
@@ -90,7 +93,9 @@ export class Lane {
     const frame = this.pool.shift();
     if (frame) {
       frame.data = datagram;
-      this.writer.write(frame).catch(ignoreClosure);
+      const writeFrame = (): Promise<void> => this.writer.write(frame).catch(ignoreClosure);
+      if (this.supply instanceof RealTimeSupply) newestWrite = newestWrite.then(writeFrame);
+      else void writeFrame();
     }
     this.supply.poolChanged(this.pool.length, false);
     return frame !== undefined;

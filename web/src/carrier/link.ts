@@ -77,7 +77,10 @@ export class Link {
   }
 
   private sendOnLane(datagram: ArrayBuffer): boolean {
-    const isSent = this.lanes.some((lane: Pick<Lane, "sendDatagram">): boolean => lane.sendDatagram(datagram));
+    const index = this.lanes.findIndex((lane: Pick<Lane, "sendDatagram">): boolean => lane.sendDatagram(datagram));
+    // Packets can overtake each other at a change of lane, so a lane stays in use until its pool is empty.
+    if (index > 0) this.lanes.push(...this.lanes.splice(0, index));
+    const isSent = index >= 0;
     const now = performance.now();
     this.starvedSince = isSent ? undefined : (this.starvedSince ?? now);
     this.usesChannel ||= now - (this.starvedSince ?? now) >= LANE_TIMEOUT_MS;

@@ -54,6 +54,16 @@ test("only the newest datagram waits while a link is not writable", (): void => 
   assert.deepEqual(laneLengths, [3]);
 });
 
+test("a link stays on a lane until its pool is empty", (): void => {
+  const fixture = new Fixture();
+  fixture.link.addLane({ sendDatagram: (): boolean => true });
+  for (const frameCount of [1, 1, 2]) {
+    fixture.frameCount = frameCount;
+    fixture.link.sendDatagram(new ArrayBuffer(frameCount));
+  }
+  assert.deepEqual(fixture.laneLengths, [1]);
+});
+
 test("lanes that stop giving frames are replaced by the channel", (context: TestContext): void => {
   let now = 0;
   context.mock.method(performance, "now", (): number => now);
