@@ -10,8 +10,9 @@ import { buildConfiguration, CONNECTION_KINDS, type ConnectionKind } from "./con
 import { Connection, type ConnectionContext } from "./connection.js";
 import { formatDescriptions, parseDescriptions, type Description } from "./description.js";
 
-/** An allocation over TLS takes four round trips. */
+/** An allocation over TLS takes four round trips, and a whole stream connection ten. */
 const ALLOCATION_TIMEOUT_MS = 4000;
+const STREAM_SETUP_TIMEOUT_MS = 15_000;
 
 /** The peer connections of one granted path. The field peer states how many it needs, and the expert offers them. */
 export class Path {
@@ -51,11 +52,12 @@ export class Path {
       for (const connection of this.connections) connection.checkSetup();
       return;
     }
-    // The expert's network may intercept TLS and allow TCP, which a replacement also tries.
+    // Either peer's network may intercept TLS and allow TCP, which a replacement also tries.
     const index = CONNECTION_KINDS.indexOf("stream");
     const stream = this.replacementCounts[index] === 0 ? this.connections[index] : undefined;
-    if (stream?.local?.candidates.length === 0 && performance.now() - stream.createdAt > ALLOCATION_TIMEOUT_MS)
-      stream.options.replaceConnection();
+    if (!stream || stream.hasConnected) return;
+    const timeoutMs = stream.local?.candidates.length ? STREAM_SETUP_TIMEOUT_MS : ALLOCATION_TIMEOUT_MS;
+    if (performance.now() - stream.createdAt > timeoutMs) stream.options.replaceConnection();
   }
 
   close(): void {

@@ -4,9 +4,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "puppeteer-core";
 import type { RouteStatistics, Statistics } from "../../src/index.js";
 import { CallPage, computeDigest, createRandomFile, startCall, waitUntilHealthy, type Call } from "../support/call.js";
+import { RELAY_HOST } from "../support/cluster.js";
 import { bundlePageScript, Environment, PARALLEL } from "../support/environment.js";
 import { DISABLE_LANES_SCRIPT, measureFreeze, UDP_BLOCKED, waitForFreshVideo } from "../support/faults.js";
-import { CELLULAR, SATELLITE } from "../support/network.js";
+import { CELLULAR, SATELLITE, SERVER_ADDRESSES } from "../support/network.js";
 import { waitUntil } from "../support/process.js";
 import { connectSdkPage, waitForReason } from "../support/sdk-page.js";
 
@@ -44,9 +45,14 @@ void describe("routes", PARALLEL, (): void => {
       assert.equal(await call.expert.downloadDigest("scan.bin"), await computeDigest(path));
     }));
 
-  test("a field peer whose network blocks UDP joins through the relay", (): Promise<void> =>
+  test("a field peer without UDP joins an expert that cannot reach the relay over TLS", (): Promise<void> =>
     Environment.run(async (environment: Environment): Promise<void> => {
       await UDP_BLOCKED.inject(environment);
+      const rule = `ip daddr ${SERVER_ADDRESSES[RELAY_HOST]} tcp dport 443 drop`;
+      await environment.network.runScript(
+        "office",
+        `nft 'table ip fault { chain forward { type filter hook forward priority 0; ${rule}; }; }'`,
+      );
       await joinThroughRelay(environment);
     }));
 
