@@ -63,8 +63,9 @@ const FAULTS: Record<string, NetworkAction> = {
   blackout8: buildBlackout(8),
   blackout20: buildBlackout(20),
   blackout180: buildBlackout(180),
-  address: async (network: Network): Promise<void> =>
-    void (await Promise.all([network.replaceFieldAddress(), network.rebindNat()])),
+  address: async (network: Network): Promise<void> => {
+    await Promise.all([network.replaceFieldAddress(), network.rebindNat()]);
+  },
   nat: (network: Network): Promise<void> => network.rebindNat(),
   route: (network: Network, system: System): Promise<void> => system.dropMediaPackets(network, ""),
   large: (network: Network, system: System): Promise<void> =>

@@ -37,7 +37,7 @@ test("the descriptions of several connections survive formatting", (): void => {
 test("a description's lanes and candidates are bounded, and a missing attribute is named", (): void => {
   const oversized = { ...DESCRIPTION, lanes: Array<number>(500).fill(1), candidates: Array<string>(500).fill("x") };
   const [parsed] = parseDescriptions(formatDescriptions([oversized]));
-  assert.deepEqual([parsed?.lanes.length, parsed?.candidates.length], [16, 24]);
+  assert.deepEqual([parsed?.lanes.length, parsed?.candidates.length], [32, 24]);
   assert.throws((): unknown => parseDescriptions("v=0\r\na=ice-ufrag:abcd\r\n"), /no attribute x-lanes/);
 });
 

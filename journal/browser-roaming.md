@@ -1,0 +1,45 @@
+# New addresses and relay allocations in Chromium
+
+Figures are from one to four runs on a busy machine, at 60 / 600 ms.
+
+## A new address
+
+Chromium's list of interfaces changes 1.5 to 2 s after the system's, so recovery took 2.1 / 3.4 s.
+
+| Option | Result |
+|---|---|
+| A new peer connection | Not built. It shares the document's list, and needs signaling and DTLS |
+| The primary connection on the wildcard address | Not built. It could not name its interface, or find one that appears during an outage |
+| A further connection on the wildcard address, from a frame without capture permission | Chosen: 0.47-0.95 / 2.3-2.9 s |
+
+That first result was too kind. The benchmark changed only the private address, so the relay's permission stayed valid. With a new
+public address the roaming connection was refused (2.4 s), because the relay knew only the primary connection's ICE
+credentials. It now gets a list, and the case changes both addresses. Eight NAT rebindings in one call then froze for 0.49 to
+0.95 s, but for one of 1.7 s that followed the previous restart within 2.5 s.
+
+Only the roaming connection now restarts 150 ms into a silence; the two primary ones did before, and now wait 3 s.
+
+## Blackouts
+
+Chromium queues what a lane writes while ICE is not writable. Dropping it, together with other changes to the data plane, took
+blackouts of 8 and 20 s at 600 ms from 1.29 and 1.38 s to 1.23 and 1.25 s. The floor is two round trips: one until both ends
+are writable, half of one for the new epoch, and half for the picture. Two ways to remove the middle half were rejected:
+
+- Showing frames of the previous epoch breaks the fence.
+- A relay that answers the expert's checks would keep it writable, but defeats ICE's consent and its choice of a new pair.
+
+## Allocations
+
+| Connection | Before | Now |
+|---|---|---|
+| Primary | 3: the expert could not know whether the field peer was a Go program, which has no stream connection | 1: the instance says so |
+| Stream | 4: TCP and TLS at both ends | 2: TLS. Both protocols where UDP does not work, or after a failure |
+| Roaming | | 1 |
+| Alternate, with a second interface | 3 | 3 |
+
+## UDP blocked at 600 ms
+
+The timeline showed three causes. The ranking tried the relay's dead UDP route for a round trip before TLS, and each TCP
+retransmission cut the estimate from 400 to 24 kbit/s; the data plane now does neither. The third remains: about 100 segments
+a second at 1% loss stop the stream for a round trip once a second. Sending everything on two streams would hide about half
+of that, at twice the bytes; it was not built.
