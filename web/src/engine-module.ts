@@ -103,6 +103,8 @@ export interface Engine {
   frameDecoded(pathId: number, header: FrameHeader): void;
   decodeFailed(): void;
   setStillContent(isStill: boolean): void;
+  /** Returns `Statistics.estimate`, at less cost than `getStatistics`. */
+  getEstimate(): number;
   sendAudio(ageMs: number, payload: Uint8Array): void;
 }
 

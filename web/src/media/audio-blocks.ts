@@ -1,7 +1,7 @@
 // The messages between the audio worklet and the worker. All audio is mono.
 
 export const PROCESSOR_NAME = "galewright-audio";
-/** The duration of each captured block and of each Opus packet that a browser sends. */
+/** The duration of each captured block. An Opus packet holds a whole number of them. */
 export const BLOCK_DURATION_MS = 20;
 
 export interface CapturedBlock {

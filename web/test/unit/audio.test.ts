@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { AudioFormatSelector } from "../../src/media/audio-format.js";
 import { getOpusDuration, JitterBuffer } from "../../src/media/jitter-buffer.js";
 import { PlayoutQueue } from "../../src/media/playout-queue.js";
 
@@ -58,6 +59,17 @@ test("the delay grows until reordered packets play in order", (): void => {
 test("audio waits for its picture, but not for very late video", (): void => {
   assert.equal(simulatePlayout((): number => 30, 200).delayMs, 200);
   assert.ok(simulatePlayout((): number => 30, 3000).delayMs < 500);
+});
+
+test("packets are long and small only while the route stays slow", (): void => {
+  const selector = new AudioFormatSelector();
+  const kilobitRates = [0, 0, 0, 400, 64, 400, 64, 64, 400, 400, 400, 400, 400];
+  assert.deepEqual(
+    kilobitRates.map(
+      (rate: number, second: number): number => selector.selectFormat(1000 * second, 1000 * rate).packetDurationMs,
+    ),
+    [20, 20, 20, 20, 20, 20, 20, 60, 60, 60, 60, 60, 20],
+  );
 });
 
 for (const clockRatio of [0.995, 1, 1.005]) {

@@ -58,6 +58,7 @@ func (p *peer) listMediaMethods() methodTable {
 		},
 		"decodeFailed":    func(c call) { p.engine.DecodeFailed(c.now) },
 		"setStillContent": func(c call) { p.engine.SetStillContent(c.arguments[0].Truthy()) },
+		"getEstimate":     func(c call) any { return int64(p.engine.GetStatistics(c.now).Estimate) },
 		"sendAudio": func(c call) {
 			packet := wire.AudioPacket{CapturedAt: getCaptureTime(c), Payload: importBytes(c.arguments[1])}
 			p.engine.SendAudio(c.now, packet)

@@ -1,0 +1,26 @@
+export interface AudioFormat {
+  bitrate: number;
+  packetDurationMs: number;
+}
+
+/** With the headers of each packet, these take about 50 and 21 kbit/s. */
+const NORMAL_FORMAT: AudioFormat = { bitrate: 24_000, packetDurationMs: 20 };
+const LOW_RATE_FORMAT: AudioFormat = { bitrate: 12_000, packetDurationMs: 60 };
+/** Below this estimate, in bits per second, the normal format takes over a third of the route. */
+const MIN_NORMAL_ESTIMATE = 150_000;
+/** A change of format loses up to one packet, so the estimate must call for it this long. */
+const DECREASE_DELAY_MS = 1500;
+const INCREASE_DELAY_MS = 5000;
+
+/** Chooses the Opus format from the estimate of the route in use. */
+export class AudioFormatSelector {
+  private sufficientAt: number | undefined;
+  private lowRateUntil: number = -Infinity;
+
+  /** `estimate` is 0 while there is no route. */
+  selectFormat(now: number, estimate: number): AudioFormat {
+    if (this.sufficientAt === undefined || estimate === 0 || estimate >= MIN_NORMAL_ESTIMATE) this.sufficientAt = now;
+    if (now - this.sufficientAt > DECREASE_DELAY_MS) this.lowRateUntil = now + INCREASE_DELAY_MS;
+    return now < this.lowRateUntil ? LOW_RATE_FORMAT : NORMAL_FORMAT;
+  }
+}
