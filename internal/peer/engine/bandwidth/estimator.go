@@ -45,9 +45,11 @@ type Estimator struct {
 	// sharedLimit is the rate at which the flow last met a shared queue, or 0.
 	sharedLimit float64
 	// drainedAt is the start of the present drain.
-	drainedAt  time.Duration
-	traffic    Traffic
-	hasFiles   bool
+	drainedAt time.Duration
+	traffic   Traffic
+	hasFiles  bool
+	// lostAt is the time of the newest report of a loss.
+	lostAt     time.Duration
 	reportedAt time.Duration
 
 	delay   delayFilter

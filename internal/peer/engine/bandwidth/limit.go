@@ -25,6 +25,9 @@ const (
 	decreaseGain = 0.65
 	// A flow with files keeps protectedGain of its rate up to protectedRate, so that faster flows yield instead.
 	protectedGain = 0.95
+	// After lossFreeTime without loss on an unshared link, the scales that loss has lowered recover faster.
+	lossFreeTime         = 2 * time.Second
+	lossFreeRecoveryGain = 20
 	// minDrainableQueue is the least standing queue whose overflow is left to a drain. A policer's is shorter.
 	minDrainableQueue = 50 * time.Millisecond
 )
@@ -40,6 +43,11 @@ func (e *Estimator) setTraffic(report *Report) {
 
 func (e *Estimator) respondToLoss(now, elapsed time.Duration, report *Report) {
 	queue := e.delay.getExcessQueue()
+	if report.LostCount > 0 {
+		e.lostAt = now
+	} else if now-e.lostAt > lossFreeTime && !e.IsShared() {
+		elapsed *= lossFreeRecoveryGain
+	}
 	e.depth.addReport(now, elapsed, report, &e.delay)
 	e.loss.maxRandomRatio = e.depth.getMaxRandomRatio()
 	switch e.loss.addReport(now, elapsed, report, queue) {
@@ -97,7 +105,7 @@ func (e *Estimator) raiseLimit(elapsed time.Duration, isCalm bool) {
 	if e.traffic == Files && e.foreign.isCompeting() && e.sharing.backlogged.isShareBelow(competingShare*sharedGain) {
 		growth = max(growth, competingGrowth)
 	}
-	growth = min(growth, headroom*e.depth.scale, e.loss.burstScale)
+	growth = min(growth, max(headroom*e.depth.scale, baseGrowth), e.loss.burstScale)
 	ceiling := max(e.deliveryRate*(1+headroom), min(e.capacity, 2*e.deliveryRate), e.capacity/2)
 	e.setLimit(max(e.limit, min(e.limit*(1+growth*loopCount), ceiling)))
 }

@@ -117,7 +117,18 @@ func BenchmarkFile(b *testing.B) {
 		"move-60ms":    measureMove(60 * ms),
 		"move-600ms":   measureMove(600 * ms),
 		"tenfold-rise": measureRise,
+		"early-loss":   measureEarlyLoss,
 	})
+}
+
+// measureEarlyLoss returns the goodput in the 30 s after a long link has stopped losing 15% of its packets.
+func measureEarlyLoss(s *simulation) metrics {
+	used := s.newUplink(buildLink(10*mbps, 600*ms, 0.15))
+	upload := s.startUpload(used)
+	upload.startCamera()
+	s.RunFor(3 * time.Second)
+	injectLoss(0, 0)(s, used)
+	return metrics{"%goodput": upload.measureGoodput(30*time.Second, 10*mbps)}
 }
 
 // measureRise returns the time until file data arrives at 80% of a capacity that has risen tenfold.

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/galewright/galewright/internal/harness/linkmodel"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -106,17 +108,55 @@ func measureRelayedSites(sessionCount int, duration time.Duration) measurement {
 	}
 }
 
+// batchModel delivers each burst together with its last packet, as Wi-Fi aggregation or receive offload does.
+type batchModel struct {
+	*simulation
+	sentAt     time.Duration
+	releasedAt *time.Duration
+}
+
+func (m *batchModel) sendPacket(link *linkmodel.Link, class linkmodel.Class, size int, deliver func()) {
+	if m.releasedAt == nil || m.sentAt != m.Now() {
+		m.sentAt, m.releasedAt = m.Now(), new(time.Duration)
+	}
+	releasedAt := m.releasedAt
+	link.SendInClass(class, size, func() { m.Schedule(max(*releasedAt-m.Now(), 0), deliver) })
+	*releasedAt = m.Now() + link.GetQueueDelay() + link.GetProperties().Delay + link.GetProperties().Jitter
+}
+
+// measureBatchedCall measures video and a file on a link that delivers in batches, with blocked in force.
+func measureBatchedCall(link properties, blocked linkmodel.Class) measurement {
+	return func(s *simulation) metrics {
+		used := s.newUplink(link)
+		used.batches = &batchModel{simulation: s}
+		used.setBlocked(blocked)
+		upload := s.startUpload(used)
+		upload.startCamera()
+		s.RunFor(15 * time.Second)
+		return metrics{"%goodput": upload.measureGoodput(30*time.Second, link.Rate)}
+	}
+}
+
+func TestIdleRelayDoesNotSlowAFileOnALinkThatDeliversInBatches(t *testing.T) {
+	directGoodput := measureBatchedCall(leoLink, 0)(newSimulation(t, 1))["%goodput"]
+	relayedGoodput := measureBatchedCall(leoLink, directTraffic)(newSimulation(t, 1))["%goodput"]
+	require.Greater(t, directGoodput, 55.0)
+	require.Greater(t, relayedGoodput, 0.9*directGoodput)
+}
+
 func BenchmarkRelay(b *testing.B) {
 	jitteryLink := cellularLink
 	jitteryLink.Jitter = 80 * ms
 	runCases(b, map[string]measurement{
-		"full":          measureFullRelay,
-		"full-sites":    measureRelayedSites(104, 30*time.Second),
-		"idle/cellular": measureBulk(cellularLink, injectBlock(directTraffic)),
-		"idle/geo":      measureBulk(geoLink, injectBlock(directTraffic)),
-		"idle/video":    measureFault(1, injectBlock(directTraffic), jitteryLink),
-		"idle/fast":     measureBulk(resizeCellularLink(20*mbps, 500_000), injectBlock(directTraffic)),
-		"idle/jitter":   measureBulk(jitteryLink, injectBlock(directTraffic)),
+		"full":            measureFullRelay,
+		"full-sites":      measureRelayedSites(104, 30*time.Second),
+		"idle/cellular":   measureBulk(cellularLink, injectBlock(directTraffic)),
+		"idle/geo":        measureBulk(geoLink, injectBlock(directTraffic)),
+		"idle/video":      measureFault(1, injectBlock(directTraffic), jitteryLink),
+		"idle/fast":       measureBulk(resizeCellularLink(20*mbps, 500_000), injectBlock(directTraffic)),
+		"batched/direct":  measureBatchedCall(cellularLink, 0),
+		"batched/relayed": measureBatchedCall(cellularLink, directTraffic),
+		"idle/jitter":     measureBulk(jitteryLink, injectBlock(directTraffic)),
 	})
 }
 

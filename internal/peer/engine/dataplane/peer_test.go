@@ -233,10 +233,14 @@ func (p *peer) sendDatagram(key dataplane.RouteKey, datagram wire.Datagram) {
 		receiver.pollPlane()
 	}
 	switch class := directTraffic << ((key.Path + 1) % 2); {
+	case p.role == wire.Role_EXPERT && class == relayTraffic && uplink.relay != nil:
+		uplink.relay.SendPacket(size, func() { uplink.down.SendInClass(class, size, deliver) })
 	case p.role == wire.Role_EXPERT:
 		uplink.down.SendInClass(class, size, deliver)
 	case class == relayTraffic && uplink.relay != nil:
 		uplink.up.SendInClass(class, size, func() { uplink.relay.SendPacket(size, deliver) })
+	case uplink.batches != nil:
+		uplink.batches.sendPacket(uplink.up, class, size, deliver)
 	case uplink.stream != nil:
 		uplink.up.SendInClass(class, size, func() { uplink.stream.deliverInOrder(deliver) })
 	default:

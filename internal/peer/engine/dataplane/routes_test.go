@@ -96,6 +96,7 @@ func TestMeasurementsHaveNoGrossFailure(t *testing.T) {
 		},
 		"a call survives a loss-based flow":              {measureCallBesideReno(500 * ms), metrics{"%fresh": 75}, nil},
 		"a site stops competing after a loss-based flow": {measureAfterCompetition, nil, metrics{"queue-p95-ms": 200}},
+		"growth resumes after a period of loss":          {measureEarlyLoss, metrics{"%goodput": 40}, nil},
 		"messages overtake a file": {
 			measureMessages(buildLink(3*mbps, 50*ms, 0)), nil, metrics{"delay-ms": 60},
 		},
