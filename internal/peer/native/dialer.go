@@ -39,8 +39,14 @@ func NewWebSocketDialer(access *network.Access, tlsConfig *tls.Config) Dialer {
 	return webSocketDialer{access: access, tlsConfig: tlsConfig}
 }
 
-// subprotocolsKey is the context key by which an early hello reaches the default Dialer, also through a wrapper.
-type subprotocolsKey struct{}
+// earlyHelloKey is the context key by which an early hello reaches the default Dialer, also through a wrapper.
+type earlyHelloKey struct{}
+
+// GetEarlyHello returns the hello that the default Dialer sends in the upgrade request of a dial with ctx, or nil.
+func GetEarlyHello(ctx context.Context) *wire.Hello {
+	hello, _ := ctx.Value(earlyHelloKey{}).(*wire.Hello)
+	return hello
+}
 
 type webSocketDialer struct {
 	access    *network.Access
@@ -51,7 +57,7 @@ func (d webSocketDialer) DialSocket(ctx context.Context, nodeURL string, local n
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	httpClient := httpclient.New(ctx, d.access, local, d.tlsConfig, nil)
-	subprotocols, _ := ctx.Value(subprotocolsKey{}).([]string)
+	subprotocols := wire.FormatSubprotocols(GetEarlyHello(ctx))
 	connection, err := httpclient.DialWebSocket(ctx, httpClient, wire.FormatSocketURL(nodeURL), subprotocols...)
 	if err != nil {
 		return nil, err

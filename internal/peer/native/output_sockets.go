@@ -75,7 +75,7 @@ func (o *socketOutput) DialSocket(id channel.SocketID, nodeURL, preferredUplink 
 func (o *socketOutput) attachEarlyHello(ctx context.Context, id channel.SocketID) context.Context {
 	o.session.mutex.Lock()
 	defer o.session.mutex.Unlock()
-	return context.WithValue(ctx, subprotocolsKey{}, wire.FormatSubprotocols(o.session.engine.BuildEarlyHello(id)))
+	return context.WithValue(ctx, earlyHelloKey{}, o.session.engine.BuildEarlyHello(id))
 }
 
 // yieldToFirstDial lets the dial with the early hello win a tie, as after a name lookup that both have waited for.

@@ -14,11 +14,22 @@ type Socket struct {
 	// is one are pings and all received messages recorded: they show that the request
 	// was delivered and that its node keeps running.
 	unanswered []uint64
+	// hasEarlyHello makes the join in the first message a repetition, which the node discards.
+	hasEarlyHello bool
 }
 
 // OpenSocket returns the recorder of a new signaling socket.
 func (i *Instance) OpenSocket() *Socket {
 	return &Socket{instance: i, number: int(i.recorder.socketCount.Add(1))}
+}
+
+// RecordEarlyHello records the hello of an upgrade request, and the join that it implies. Call it
+// before the dial, because the node may apply and answer that join before the peer writes any message.
+func (s *Socket) RecordEarlyHello(hello *wire.Hello) {
+	message := wire.ClientMessage{Hello: hello, Requests: []*wire.Request{wire.NewJoinRequest()}}
+	encoded, _ := message.MarshalVT() // Generated encoders have no failure case.
+	s.RecordSent(encoded)
+	s.hasEarlyHello = true
 }
 
 // RecordSent records an encoded wire.ClientMessage. Call it before the write.
@@ -31,6 +42,9 @@ func (s *Socket) RecordSent(encoded []byte) {
 	message.Signal, message.Report = nil, nil
 	if message.Hello != nil {
 		message.Hello.Token = ""
+		message.Requests = slices.DeleteFunc(message.Requests, func(request *wire.Request) bool {
+			return s.hasEarlyHello && request.Id == wire.JoinRequestID
+		})
 	}
 	s.instance.updateSession(func(session *Session, stamp Stamp) {
 		for _, request := range message.Requests {

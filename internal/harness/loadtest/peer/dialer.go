@@ -15,11 +15,15 @@ type dialerTap struct {
 }
 
 func (d dialerTap) DialSocket(ctx context.Context, nodeURL string, local netip.Addr) (native.Socket, error) {
+	record := d.record.OpenSocket()
+	if hello := native.GetEarlyHello(ctx); hello != nil {
+		record.RecordEarlyHello(hello)
+	}
 	socket, err := d.inner.DialSocket(ctx, nodeURL, local)
 	if err != nil {
 		return nil, err
 	}
-	return socketTap{socket, d.record.OpenSocket()}, nil
+	return socketTap{socket, record}, nil
 }
 
 type socketTap struct {
