@@ -3,12 +3,19 @@ package localcluster
 import (
 	"net"
 	"sync/atomic"
+
+	"github.com/galewright/galewright/internal/server/tcp"
 )
 
 // countingConn counts the bytes written to a connection.
 type countingConn struct {
 	net.Conn
 	sentBytes *atomic.Int64
+}
+
+// newCountingConn also applies the optimization that the mesh cannot apply through the wrapper.
+func newCountingConn(conn net.Conn, sentBytes *atomic.Int64) net.Conn {
+	return countingConn{tcp.UseRawCalls(conn), sentBytes}
 }
 
 func (c countingConn) Write(data []byte) (int, error) {
@@ -28,5 +35,5 @@ func (l countingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return countingConn{conn, l.sentBytes}, nil
+	return newCountingConn(conn, l.sentBytes), nil
 }

@@ -91,7 +91,7 @@ func (h *harness) newDialer(spec NodeSpec) (tcp.DialFunc, error) {
 		if err != nil {
 			return nil, err
 		}
-		return countingConn{conn, &h.sentBytes}, nil
+		return newCountingConn(conn, &h.sentBytes), nil
 	}, nil
 }
 

@@ -181,8 +181,7 @@ func (n *Node) processInbox() (isClosed bool) {
 // runCore is the node goroutine. It returns ErrClosed or the failure that stopped the node.
 func (n *Node) runCore() error {
 	// Ticks and heartbeats follow the wall clock, so that the messages of all nodes arrive in one wake-up.
-	time.Sleep(wakeup.GetAlignedDelay(time.Now(), core.TickInterval))
-	ticker := time.NewTicker(core.TickInterval)
+	ticker := time.NewTimer(0)
 	defer ticker.Stop()
 	start := time.Now()
 	start = start.Add(wakeup.GetAlignedDelay(start, time.Second) - time.Second)
@@ -210,6 +209,7 @@ func (n *Node) runCore() error {
 		default:
 		}
 		if isTick {
+			ticker.Reset(wakeup.GetAlignedDelay(time.Now(), core.TickInterval))
 			now := time.Since(start)
 			n.core.Tick(now)
 			if now >= nextStatus {

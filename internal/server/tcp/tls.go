@@ -9,7 +9,7 @@ import (
 // SecureClient adds TLS to conn, which was dialed to address, unless config is nil.
 // ServerName defaults to the host of address.
 func SecureClient(conn net.Conn, config *tls.Config, address string) net.Conn {
-	if config == nil {
+	if conn = UseRawCalls(conn); config == nil {
 		return conn
 	}
 	if host, _, err := net.SplitHostPort(address); err == nil && config.ServerName == "" {
@@ -22,7 +22,7 @@ func SecureClient(conn net.Conn, config *tls.Config, address string) net.Conn {
 // SecureServer adds mutual TLS to the accepted conn, unless config is nil. A client
 // certificate is always required, and ClientCAs defaults to RootCAs.
 func SecureServer(conn net.Conn, config *tls.Config) net.Conn {
-	if config == nil {
+	if conn = UseRawCalls(conn); config == nil {
 		return conn
 	}
 	config = config.Clone()

@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/galewright/galewright/internal/server/tcp"
 )
 
 // maxEventCount bounds the reads of one round, and so the delay of its writes. epoll
@@ -83,7 +85,7 @@ func (s *descriptorStream) registerEvents(operation int) error {
 }
 
 func (s *descriptorStream) read(buffer []byte) (int, error) {
-	length, errno := s.transferBytes(unix.SYS_RECVFROM, buffer)
+	length, errno := tcp.TransferBytes(unix.SYS_RECVFROM, uintptr(s.descriptor), buffer)
 	if length == 0 {
 		return 0, io.EOF
 	}
@@ -92,7 +94,7 @@ func (s *descriptorStream) read(buffer []byte) (int, error) {
 }
 
 func (s *descriptorStream) write(data []byte) (int, error) {
-	length, err := ignoreTemporaryError(s.transferBytes(unix.SYS_SENDTO, data))
+	length, err := ignoreTemporaryError(tcp.TransferBytes(unix.SYS_SENDTO, uintptr(s.descriptor), data))
 	if isBlocked := length < len(data); err == nil && isBlocked != s.isWriteBlocked {
 		s.isWriteBlocked = isBlocked
 		err = s.registerEvents(unix.EPOLL_CTL_MOD)
@@ -106,14 +108,6 @@ func (s *descriptorStream) close() {
 	delete(s.poller.owners, int32(s.descriptor))
 	_ = unix.Close(s.descriptor)
 	s.isClosed = true
-}
-
-// transferBytes makes a raw system call, which is safe because it never blocks.
-// An ordinary one wakes the runtime's monitor thread.
-func (s *descriptorStream) transferBytes(call uintptr, buffer []byte) (int, unix.Errno) {
-	length, _, errno := unix.RawSyscall6(call, uintptr(s.descriptor),
-		uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
-	return int(length), errno
 }
 
 func ignoreTemporaryError(length int, errno unix.Errno) (int, error) {
