@@ -194,8 +194,9 @@ func (c *coordinator) stopPeers(ctx context.Context, summary *history.Summary) e
 func (c *coordinator) recordLags(summary *history.Summary, lags []netem.Lag) {
 	for index, lag := range lags {
 		if lag.P99 > maxSchedulingLag || lag.Max > maxGeneratorPause {
-			c.progress.Printf("worker %d lagged: p50 %s, p99 %s (limit %s), longest pause %s (limit %s)",
-				index, lag.P50, lag.P99, maxSchedulingLag, lag.Max, maxGeneratorPause)
+			c.progress.Printf("%s at %s lagged: p50 %s, p99 %s (limit %s), longest pause %s (limit %s)",
+				formatWorkerName(index), c.workers.peerNetworks[index].Addr(),
+				lag.P50, lag.P99, maxSchedulingLag, lag.Max, maxGeneratorPause)
 			summary.GeneratorOverloaded = true
 		}
 		summary.SchedulingLagP99Ms = max(summary.SchedulingLagP99Ms, lag.P99.Seconds()*1000)

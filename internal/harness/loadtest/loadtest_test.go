@@ -277,7 +277,9 @@ func TestBadInputIsRejectedBeforeAnyProcessStarts(t *testing.T) {
 }
 
 func TestOnePauseOfOneWorkerInvalidatesRun(t *testing.T) {
-	c := &coordinator{progress: newProgressPrinter(t.Output())}
+	c := &coordinator{
+		progress: newProgressPrinter(t.Output()), workers: &workerGroup{peerNetworks: listLoopbackNetworks(2)},
+	}
 	for pause, expected := range map[time.Duration]bool{300 * time.Millisecond: false, 3 * time.Second: true} {
 		var summary history.Summary
 		c.recordLags(&summary, []netem.Lag{{P99: 3 * time.Millisecond, Max: pause}, {}})

@@ -24,8 +24,7 @@ func (c *coordinator) startProcesses(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	peerNetworks, err := c.connectWorkers(hosts[HostWorker])
-	if err != nil {
+	if err := c.connectWorkers(hosts[HostWorker]); err != nil {
 		return err
 	}
 	c.assignment = worker.Assignment{Workload: c.options.Workload, SessionPrefix: "s"}
@@ -44,14 +43,14 @@ func (c *coordinator) startProcesses(ctx context.Context) error {
 				return fmt.Errorf("check access to the API: %w", err)
 			}
 		}
-	} else if err := c.startCluster(ctx, hosts, peerNetworks); err != nil {
+	} else if err := c.startCluster(ctx, hosts); err != nil {
 		return err
 	}
 	c.progress.Printf("starting %d sessions at %g admissions/s, worker count %d",
 		len(c.plan.Sessions), c.plan.Cluster.AdmissionPerSecond, c.options.WorkerCount)
 	return c.workers.visitWorkers(ctx, func(ctx context.Context, index int, client *rpc.Client) error {
 		assignment := c.assignment
-		assignment.PeerNetwork = peerNetworks[index]
+		assignment.PeerNetwork = c.workers.peerNetworks[index]
 		_, err := subprocess.Call[subprocess.Empty](ctx, client, "Prepare", assignment)
 		return err
 	})
@@ -77,18 +76,17 @@ func (c *coordinator) waitForHosts(ctx context.Context) (map[HostRole][]remoteHo
 	return acceptHosts(ctx, c.options.Remote, expected)
 }
 
-// connectWorkers returns the network from which each worker's peers take their public addresses.
-func (c *coordinator) connectWorkers(hosts []remoteHost) (networks []netip.Prefix, err error) {
+func (c *coordinator) connectWorkers(hosts []remoteHost) (err error) {
 	if len(hosts) == 0 {
-		networks = listLoopbackNetworks(c.options.WorkerCount)
+		c.workers.peerNetworks = listLoopbackNetworks(c.options.WorkerCount)
 		err = c.workers.startProcesses(c.options.WorkerCount, c.options.DataDirectory, c.options.LogDirectory)
 	}
 	for _, host := range hosts {
-		networks = append(networks, netip.PrefixFrom(host.Address, host.Address.BitLen()))
+		c.workers.peerNetworks = append(c.workers.peerNetworks, netip.PrefixFrom(host.Address, host.Address.BitLen()))
 		c.workers.clients = append(c.workers.clients, subprocess.NewClient(host.conn))
 	}
 	c.monitor = &monitor{workers: c.workers, readNode: readNode, previous: map[string]reading{}}
-	return networks, err
+	return err
 }
 
 // listLoopbackNetworks returns count disjoint /18 networks above the nodes'
@@ -107,8 +105,7 @@ func listLoopbackNetworks(count int) []netip.Prefix {
 	return networks
 }
 
-func (c *coordinator) startCluster(ctx context.Context, hosts map[HostRole][]remoteHost,
-	peerNetworks []netip.Prefix) (err error) {
+func (c *coordinator) startCluster(ctx context.Context, hosts map[HostRole][]remoteHost) (err error) {
 	listConns := func(role HostRole) (conns []io.ReadWriteCloser) {
 		for _, host := range hosts[role] {
 			conns = append(conns, host.conn)
@@ -123,7 +120,7 @@ func (c *coordinator) startCluster(ctx context.Context, hosts map[HostRole][]rem
 		DataDirectory: c.options.DataDirectory, LogDirectory: c.options.LogDirectory,
 		Settings: localcluster.Settings{
 			AdmissionPerSecond: planned.AdmissionPerSecond, RelayMbps: planned.RelayMbps,
-			ChargeElidedBytes: true, PeerNetworks: peerNetworks, LogLevel: c.options.LogLevel,
+			ChargeElidedBytes: true, PeerNetworks: c.workers.peerNetworks, LogLevel: c.options.LogLevel,
 			EnableNodeLoss: slices.ContainsFunc(c.plan.Scenario.Events, func(event scenario.Event) bool {
 				return event.Kind == scenario.NodeLoss && !event.TowardPeers
 			}),

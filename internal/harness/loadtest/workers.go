@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"net/netip"
 	"net/rpc"
 	"path/filepath"
 	"runtime"
@@ -35,6 +36,8 @@ func chooseWorkerCount(costs []balance.Cost) int {
 // workerGroup is the coordinator's connection to all workers.
 type workerGroup struct {
 	clients []*rpc.Client
+	// peerNetworks has the network from which each worker's peers take their public addresses.
+	peerNetworks []netip.Prefix
 	// processes is empty if the workers are remote.
 	processes []*subprocess.Process
 }

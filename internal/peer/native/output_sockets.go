@@ -58,8 +58,6 @@ func (o *socketOutput) DialSocket(id channel.SocketID, nodeURL, preferredUplink 
 				state.socket, state.origin = socket, origin
 				s.engine.SocketOpened(now, id, uplink)
 			})
-			// Answers to an early hello may already wait. A Socket still sees the hello written before any is read.
-			state.writes.waitForTasks()
 			err = o.readMessages(id, socket)
 		}
 		if ctx.Err() == nil {

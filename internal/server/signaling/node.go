@@ -33,9 +33,9 @@ const (
 	maxQueuedSocketCalls = 512
 	// maxQueuedClusterCalls holds one reply for each socket of a full node.
 	maxQueuedClusterCalls = gateway.DefaultMaxSocketCount
-	// meshWriteInterval limits a node to 200 writes a second to each other node's gateway or leader,
-	// whatever the load. Raft's messages do not wait.
-	meshWriteInterval = 5 * time.Millisecond
+	// meshWriteInterval lets the messages of one poll of the sockets, or of one commit, share a write
+	// to each other node's gateway or leader. Raft's messages do not wait.
+	meshWriteInterval = 2 * time.Millisecond
 )
 
 // Node is one running signaling node. Its methods are safe for concurrent use.
