@@ -13,8 +13,12 @@ import (
 const maxFailureSize = 256
 
 func (m *mutation) changeTransfers(command *PeerRequest, changes []*wire.TransferChange) Result {
-	role, transfers := command.Role, m.session.indexTransfers()
-	if err := checkSavedRanges(transfers, changes); err != nil {
+	role, transfers := command.Role, map[uint64]*wire.Transfer{}
+	for _, change := range changes {
+		transfers[change.Id] = nil
+	}
+	m.session.resolveTransfers(transfers)
+	if err := m.session.checkSavedRanges(transfers, changes); err != nil {
 		return rejectAsInvalid(err)
 	}
 	sender := m.session.getParticipant(role)
@@ -58,9 +62,9 @@ func (m *mutation) enforceSenderLimits(created *wire.Transfer, unfinishedCount, 
 	}
 }
 
-func checkSavedRanges(transfers map[uint64]*wire.Transfer, changes []*wire.TransferChange) error {
+func (s *Session) checkSavedRanges(transfers map[uint64]*wire.Transfer, changes []*wire.TransferChange) error {
 	rangeCount := 0
-	for _, transfer := range transfers {
+	for _, transfer := range s.Transfers {
 		rangeCount += len(transfer.Saved)
 	}
 	for _, change := range changes {
@@ -114,9 +118,13 @@ func (m *mutation) recordProgress(transfer *wire.Transfer, change *wire.Transfer
 
 // cancelListedTransfers cancels the active transfers that either peer's intent lists.
 func (m *mutation) cancelListedTransfers() {
-	transfers := m.session.indexTransfers()
 	for _, role := range []wire.Role{wire.Role_FIELD, wire.Role_EXPERT} {
-		for _, id := range m.session.GetPeer(role).GetIntent().GetCancelledTransfers() {
+		ids, transfers := m.session.GetPeer(role).GetIntent().GetCancelledTransfers(), map[uint64]*wire.Transfer{}
+		for _, id := range ids {
+			transfers[id] = nil
+		}
+		m.session.resolveTransfers(transfers)
+		for _, id := range ids {
 			if transfer := transfers[id]; transfer.GetState() == wire.TransferState_TRANSFER_ACTIVE {
 				m.setTransferState(transfer, wire.TransferState_TRANSFER_CANCELLED)
 			}
@@ -194,12 +202,13 @@ func (m *mutation) pruneTransfers() {
 	m.session.Transfers = slices.DeleteFunc(m.session.Transfers, func(t *wire.Transfer) bool { return isPruned[t.Id] })
 }
 
-func (s *Session) indexTransfers() map[uint64]*wire.Transfer {
-	transfers := make(map[uint64]*wire.Transfer, len(s.Transfers))
+// resolveTransfers sets the value of each key of transfers that is the ID of a transfer.
+func (s *Session) resolveTransfers(transfers map[uint64]*wire.Transfer) {
 	for _, transfer := range s.Transfers {
-		transfers[transfer.Id] = transfer
+		if _, isNamed := transfers[transfer.Id]; isNamed {
+			transfers[transfer.Id] = transfer
+		}
 	}
-	return transfers
 }
 
 func (s *Session) measureUnfinishedTransfers(sender wire.Role) (count, offerSize int) {

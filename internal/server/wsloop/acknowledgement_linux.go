@@ -23,12 +23,19 @@ type recentRead struct {
 }
 
 func (d *acknowledgementDelayer) recordRead(stream *descriptorStream) {
-	d.reads = append(d.reads, recentRead{stream, d.now})
+	d.reads, stream.readAt = append(d.reads, recentRead{stream, d.now}), d.now
+}
+
+// recordWrite notes an answer in the round of its request. That ACK cannot time out.
+func (d *acknowledgementDelayer) recordWrite(stream *descriptorStream) {
+	if stream.readAt.Equal(d.now) {
+		stream.answeredAt = d.now
+	}
 }
 
 func (d *acknowledgementDelayer) advanceTime(now time.Time) {
 	for d.now = now; len(d.reads) > 0 && now.Sub(d.reads[0].readAt) >= maxAcknowledgementDelay; d.reads = d.reads[1:] {
-		if stream := d.reads[0].stream; !stream.isClosed {
+		if stream := d.reads[0].stream; !stream.isClosed && !stream.answeredAt.Equal(d.reads[0].readAt) {
 			_ = unix.SetsockoptInt(
 				stream.descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0,
 			) // A failure costs one packet.

@@ -69,6 +69,8 @@ type descriptorStream struct {
 	owner                    *Conn
 	descriptor               int
 	isWriteBlocked, isClosed bool
+	// readAt and answeredAt belong to poller.acknowledgements.
+	readAt, answeredAt time.Time
 }
 
 func (s *descriptorStream) start() error {
@@ -95,6 +97,7 @@ func (s *descriptorStream) read(buffer []byte) (int, error) {
 
 func (s *descriptorStream) write(data []byte) (int, error) {
 	length, err := ignoreTemporaryError(tcp.TransferBytes(unix.SYS_SENDTO, uintptr(s.descriptor), data))
+	s.poller.acknowledgements.recordWrite(s)
 	if isBlocked := length < len(data); err == nil && isBlocked != s.isWriteBlocked {
 		s.isWriteBlocked = isBlocked
 		err = s.registerEvents(unix.EPOLL_CTL_MOD)
