@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/galewright/galewright/internal/harness/loadtest/balance"
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/harness/loadtest/worker"
 	"github.com/galewright/galewright/internal/harness/localcluster"
@@ -46,8 +47,9 @@ func (c *coordinator) startProcesses(ctx context.Context) error {
 	} else if err := c.startCluster(ctx, hosts); err != nil {
 		return err
 	}
-	c.progress.Printf("starting %d sessions at %g admissions/s, worker count %d",
-		len(c.plan.Sessions), c.plan.Cluster.AdmissionPerSecond, c.options.WorkerCount)
+	c.progress.Printf("starting %d sessions at %g admissions/s, worker count %d, which need about %.1f cores",
+		len(c.plan.Sessions), c.plan.Cluster.AdmissionPerSecond, c.options.WorkerCount,
+		balance.SumCores(c.options.EstimateCosts(c.plan)))
 	return c.workers.visitWorkers(ctx, func(ctx context.Context, index int, client *rpc.Client) error {
 		assignment := c.assignment
 		assignment.PeerNetwork = c.workers.peerNetworks[index]

@@ -25,11 +25,7 @@ const (
 
 // chooseWorkerCount leaves a quarter of the cores to the nodes.
 func chooseWorkerCount(costs []balance.Cost) int {
-	var totalCost float64
-	for _, cost := range costs {
-		totalCost += cost.Running
-	}
-	usefulCount := min(float64(runtime.GOMAXPROCS(0))*3/4, totalCost/minWorkerCost)
+	usefulCount := min(float64(runtime.GOMAXPROCS(0))*3/4, balance.SumCores(costs)/minWorkerCost)
 	return int(math.Ceil(max(float64(len(costs))/maxWorkerSessionCount, usefulCount)))
 }
 

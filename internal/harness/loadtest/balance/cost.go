@@ -22,6 +22,14 @@ type Cost struct {
 	Joined, Running float64
 }
 
+// SumCores returns the cores that all of costs need after time 0.
+func SumCores(costs []Cost) (cores float64) {
+	for _, cost := range costs {
+		cores += cost.Running
+	}
+	return cores
+}
+
 // EstimateCosts returns the cost of each session of plan.
 func EstimateCosts(plan *scenario.Plan, usesWebRTC func(session int) bool) []Cost {
 	costs := make([]Cost, len(plan.Sessions))
