@@ -137,6 +137,22 @@ func TestOutageEndsWithoutWaitingForTheCamera(t *testing.T) {
 	}
 }
 
+func TestFieldPeerChecksItsRelayMoreOftenThanItProbes(t *testing.T) {
+	s := newSimulation(t, 1)
+	link := s.newUplink(geoLink)
+	session := s.newSession(link)
+	session.startCamera()
+	s.RunFor(5 * time.Second)
+	link.setBlocked(linkmodel.AllClasses)
+	s.RunFor(4 * time.Second)
+	probeCount := 0
+	session.field.checkCount = 0
+	session.field.datagramSent = func(dataplane.RouteKey, wire.Datagram) { probeCount++ }
+	s.RunFor(time.Second)
+	require.GreaterOrEqual(t, session.field.checkCount, 30)
+	require.LessOrEqual(t, probeCount, 12)
+}
+
 func TestFileReachesBothUplinksOfTheFieldPeer(t *testing.T) {
 	expectedRates := map[wire.UplinkCost]wire.Bitrate{wire.CostUnmetered: 10 * mbps, wire.CostBackup: 6 * mbps}
 	for cost, expectedRate := range expectedRates {

@@ -59,6 +59,7 @@ type peer struct {
 	// resentSavedCount counts segments of chunks that this peer had reported saved.
 	resentSavedCount                               int
 	segmentCount, burstCount, timerCount, sentSize int
+	checkCount                                     int
 	audio                                          []wire.AudioPacket
 	// messageReceived, if set, is called with each message.
 	messageReceived func(wire.Message)
@@ -168,6 +169,9 @@ func (p *peer) pollPlane() {
 	}
 	for _, transmission := range output.Transmissions {
 		p.burstCount++
+		if transmission.Check {
+			p.checkCount++
+		}
 		for _, datagram := range transmission.Datagrams {
 			p.sendDatagram(transmission.Route, datagram)
 			if p.datagramSent != nil {

@@ -122,31 +122,6 @@ func (r *Route) GetDelays() (roundTrip, queueDelay time.Duration) {
 // IsOverdue reports whether a report was overdue at the last ranking.
 func (r *Route) IsOverdue() bool { return r.lateness >= overdueTimeout }
 
-// GetUnreportedTime returns for how long, beyond the round trip, no report has described the packets in flight.
-func (r *Route) GetUnreportedTime(now time.Duration) time.Duration {
-	if r.history.inFlightSize == 0 {
-		return 0
-	}
-	describedAt := max(r.history.inFlightSince, r.Estimator.GetPassedTime(r.history.summary.SentAt))
-	if !r.Estimator.IsIntermittent() && r.Estimator.GetStandingQueue() < outageTimeout {
-		// A late report of a steady link still describes it.
-		describedAt += r.Estimator.GetReturnQueue()
-	}
-	return now - describedAt - r.Estimator.GetRoundTrip()
-}
-
-// GetResumedRate returns the capacity of a route that has recently resumed after a pause and has a short queue, or 0.
-func (r *Route) GetResumedRate(now time.Duration) float64 {
-	capacity := r.Estimator.GetCapacity()
-	drainTime := bandwidth.GetSendDuration(float64(r.history.inFlightSize), capacity) - r.Estimator.GetRoundTrip()
-	heldTime := r.Estimator.GetPassedTime(r.history.summary.SentAt) - r.history.inFlightSince
-	if now-r.pausedAt > idleTimeout || drainTime > outageTimeout || r.lateness > revivalTimeout ||
-		r.history.inFlightSize > 0 && heldTime > SilenceTimeout {
-		return 0
-	}
-	return capacity
-}
-
 // IsSilent reports whether the route had stopped answering at the last ranking.
 func (r *Route) IsSilent() bool { return r.lateness >= SilenceTimeout }
 
@@ -268,45 +243,6 @@ func (r *Route) reportReceived(now time.Duration, report *packet.Report, carrier
 		r.Estimator.Restart(1)
 	}
 	return nil
-}
-
-// getReportDelay returns how much longer than usual report has taken.
-func (r *Route) getReportDelay(now time.Duration, report *packet.Report) time.Duration {
-	return now - r.Estimator.GetPassedTime(report.SentAt) - r.Estimator.GetRoundTrip()
-}
-
-// hasKeptPackets reports whether the first report after a silence shows that the packets in flight
-// have survived. Either the link has held the report in a queue, or it has lost only reports.
-func (r *Route) hasKeptPackets(now time.Duration, report *packet.Report) bool {
-	roundTrip, start, end := r.Estimator.GetRoundTrip(), r.history.flightStart, report.GetEnd()
-	if r.getReportDelay(now, report) > overdueTimeout && r.answeredAt > 0 {
-		return true
-	}
-	var arrivedCount uint64
-	for _, span := range report.Ranges {
-		arrivedCount += max(span.End, start) - max(span.Start, start)
-	}
-	newest := r.history.packets.FindEntry(end - 1)
-	silenceStart := r.heardAt - roundTrip/2 - 2*max(r.Estimator.GetStandingQueue()-revivalTimeout, 0)
-	return newest != nil && start+2*arrivedCount > end &&
-		newest.sentAt > max(silenceStart+overdueTimeout, now-roundTrip-SilenceTimeout)
-}
-
-// refutesOutage reports whether a packet that revive gave up has arrived after all, because the link had held it.
-func (r *Route) refutesOutage(report *packet.Report) bool {
-	end, count := report.GetEnd(), len(report.Arrivals)
-	newest := r.history.packets.FindEntry(end - 1)
-	return newest != nil && count > 0 && r.history.arrivedEnd < end && end <= r.history.flightStart &&
-		r.Estimator.GetPassedTime(report.Arrivals[count-1])-newest.sentAt >= revivalTimeout
-}
-
-// revive treats the route as working, and everything in flight as lost in an outage.
-func (r *Route) revive(now time.Duration) {
-	r.history.recallPayloads(AllPayloads)
-	r.history.forgetFlight()
-	r.Estimator.Restart(restartShare)
-	r.pacer, r.isStalled = pacer{}, false
-	r.revivedAt, r.peerProbedAt = now, now
 }
 
 // GetBaseSize returns the size of the largest datagram that passes any MTU.

@@ -208,16 +208,6 @@ func (t *Table) GetArrivals(route *Route, header packet.Header) *Arrivals {
 	return t.arrivals[len(t.arrivals)-1]
 }
 
-// SequenceReceived precedes the records of a packet. If none is missing before it, the link has at most paused.
-func (t *Table) SequenceReceived(now time.Duration, arrivals *Arrivals, header packet.Header) {
-	route := arrivals.route
-	isContiguous := len(arrivals.report.Ranges) > 0 && header.Sequence == arrivals.report.GetEnd()
-	// The first probe after a short outage of a route in use may have no lost predecessor.
-	if isContiguous && (header.Mode != packet.Probe || route.IsSilent() || route.isIdle) {
-		route.heardAt = now
-	}
-}
-
 // ReportReceived applies a report that has arrived on carrier. It ignores one about an unknown route.
 func (t *Table) ReportReceived(now time.Duration, carrier *Route, report *packet.Report) error {
 	route := t.FindRoute(Key{report.Path, transport.RouteID(report.Route)})
@@ -235,31 +225,6 @@ func (t *Table) ReportReceived(now time.Duration, carrier *Route, report *packet
 	err := route.reportReceived(now, report, carrier)
 	t.answeredAt = max(t.answeredAt, route.answeredAt)
 	return err
-}
-
-// noteOutage precedes anything that may end an outage, so that every route can be revived shortly after it.
-func (t *Table) noteOutage(now time.Duration) {
-	if now-t.answeredAt >= revivalTimeout {
-		t.outageAt = now
-	}
-}
-
-// reviveAfterOutage trusts the first packet that route brings after an outage of all
-// routes. That saves the round trip of a probe. A long queue explains a silence without an outage.
-func (t *Table) reviveAfterOutage(now time.Duration, route *Route) {
-	t.noteOutage(now)
-	if now-t.outageAt < outageTimeout && route.Estimator.GetStandingQueue() < 2*outageTimeout &&
-		now-route.heardAt >= revivalTimeout && now-route.getReportDueTime() >= revivalTimeout {
-		route.revive(now)
-	}
-}
-
-// RouteVerified records a round trip of the transport's own, which ends an outage as a packet does.
-func (t *Table) RouteVerified(now time.Duration, key Key) {
-	if route := t.FindRoute(key); route != nil {
-		t.reviveAfterOutage(now, route)
-		route.heardAt = now
-	}
 }
 
 // PacketReceived records a datagram of size bytes, after its reports have been applied.

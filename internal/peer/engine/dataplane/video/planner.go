@@ -95,14 +95,15 @@ func (p *Planner) getMinFrameInterval(budget Budget) time.Duration {
 // PlanStandbyKeyframe replaces PlanFrame while no route answers. It keeps a recent keyframe
 // queued, so that the end of the outage waits for neither the camera nor the encoder.
 func (p *Planner) PlanStandbyKeyframe(now, roundTrip time.Duration) (bitrate wire.Bitrate, keyframe bool) {
-	if now < p.nextKeyframeAt {
-		return 0, false
+	if keyframe = now >= p.nextKeyframeAt; keyframe {
+		p.Restart()
+		// On a long route, the keyframe would be late after a shorter wait.
+		interval := min(max((maxRepairDelay-roundTrip)/2, keyframeInterval/3), keyframeInterval)
+		bitrate, p.nextKeyframeAt, p.sent = p.minBitrate, now+interval, bandwidth.Bucket{}
 	}
-	p.Restart()
-	// On a long route, the keyframe would be late after a shorter wait.
-	interval := min(max((maxRepairDelay-roundTrip)/2, keyframeInterval/3), keyframeInterval)
-	p.nextKeyframeAt, p.sent = now+interval, bandwidth.Bucket{}
-	return p.minBitrate, true
+	// The keyframe counts against the rate when it leaves, not while it waits.
+	p.sent.Drain(now, 0, 0)
+	return bitrate, keyframe
 }
 
 // SendFrame queues frame in records of at most maxRecordSize bytes. It reports

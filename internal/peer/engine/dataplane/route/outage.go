@@ -1,0 +1,109 @@
+package route
+
+// This file tells an outage, which loses the packets in flight, from a pause, which only holds them.
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
+)
+
+// SequenceReceived precedes the records of a packet. If none is missing before it, the link has at most paused.
+func (t *Table) SequenceReceived(now time.Duration, arrivals *Arrivals, header packet.Header) {
+	route := arrivals.route
+	isContiguous := len(arrivals.report.Ranges) > 0 && header.Sequence == arrivals.report.GetEnd()
+	// The first probe after a short outage of a route in use may have no lost predecessor.
+	if isContiguous && (header.Mode != packet.Probe || route.IsSilent() || route.isIdle) {
+		route.heardAt = now
+	}
+}
+
+// noteOutage precedes anything that may end an outage, so that every route can be revived shortly after it.
+func (t *Table) noteOutage(now time.Duration) {
+	if now-t.answeredAt >= revivalTimeout {
+		t.outageAt = now
+	}
+}
+
+// reviveAfterOutage trusts the first packet that route brings after an outage of all
+// routes. That saves the round trip of a probe. A long queue explains a silence without an outage.
+func (t *Table) reviveAfterOutage(now time.Duration, route *Route) {
+	t.noteOutage(now)
+	if now-t.outageAt < outageTimeout && route.Estimator.GetStandingQueue() < 2*outageTimeout &&
+		now-route.heardAt >= revivalTimeout && now-route.getReportDueTime() >= revivalTimeout {
+		route.revive(now)
+	}
+}
+
+// RouteVerified records a round trip of the transport's own, which ends an outage as a packet does.
+func (t *Table) RouteVerified(now time.Duration, key Key) {
+	if route := t.FindRoute(key); route != nil {
+		t.reviveAfterOutage(now, route)
+		route.heardAt = now
+	}
+}
+
+// getReportDelay returns how much longer than usual report has taken.
+func (r *Route) getReportDelay(now time.Duration, report *packet.Report) time.Duration {
+	return now - r.Estimator.GetPassedTime(report.SentAt) - r.Estimator.GetRoundTrip()
+}
+
+// hasKeptPackets reports whether the first report after a silence shows that the packets in flight
+// have survived. Either the link has held the report in a queue, or it has lost only reports.
+func (r *Route) hasKeptPackets(now time.Duration, report *packet.Report) bool {
+	roundTrip, start, end := r.Estimator.GetRoundTrip(), r.history.flightStart, report.GetEnd()
+	if r.getReportDelay(now, report) > overdueTimeout && r.answeredAt > 0 {
+		return true
+	}
+	var arrivedCount uint64
+	for _, span := range report.Ranges {
+		arrivedCount += max(span.End, start) - max(span.Start, start)
+	}
+	newest := r.history.packets.FindEntry(end - 1)
+	silenceStart := r.heardAt - roundTrip/2 - 2*max(r.Estimator.GetStandingQueue()-revivalTimeout, 0)
+	return newest != nil && start+2*arrivedCount > end &&
+		newest.sentAt > max(silenceStart+overdueTimeout, now-roundTrip-SilenceTimeout)
+}
+
+// refutesOutage reports whether a packet that revive gave up has arrived after all, because the link had held it.
+func (r *Route) refutesOutage(report *packet.Report) bool {
+	end, count := report.GetEnd(), len(report.Arrivals)
+	newest := r.history.packets.FindEntry(end - 1)
+	return newest != nil && count > 0 && r.history.arrivedEnd < end && end <= r.history.flightStart &&
+		r.Estimator.GetPassedTime(report.Arrivals[count-1])-newest.sentAt >= revivalTimeout
+}
+
+// revive treats the route as working, and everything in flight as lost in an outage.
+func (r *Route) revive(now time.Duration) {
+	r.history.recallPayloads(AllPayloads)
+	r.history.forgetFlight()
+	r.Estimator.Restart(restartShare)
+	r.pacer, r.isStalled = pacer{}, false
+	r.revivedAt, r.peerProbedAt = now, now
+}
+
+// GetUnreportedTime returns for how long, beyond the round trip, no report has described the packets in flight.
+func (r *Route) GetUnreportedTime(now time.Duration) time.Duration {
+	if r.history.inFlightSize == 0 {
+		return 0
+	}
+	describedAt := max(r.history.inFlightSince, r.Estimator.GetPassedTime(r.history.summary.SentAt))
+	if !r.Estimator.IsIntermittent() && r.Estimator.GetStandingQueue() < outageTimeout {
+		// A late report of a steady link still describes it.
+		describedAt += r.Estimator.GetReturnQueue()
+	}
+	return now - describedAt - r.Estimator.GetRoundTrip()
+}
+
+// GetResumedRate returns the capacity of a route that has recently resumed after a pause and has a short queue, or 0.
+func (r *Route) GetResumedRate(now time.Duration) float64 {
+	capacity := r.Estimator.GetCapacity()
+	drainTime := bandwidth.GetSendDuration(float64(r.history.inFlightSize), capacity) - r.Estimator.GetRoundTrip()
+	heldTime := r.Estimator.GetPassedTime(r.history.summary.SentAt) - r.history.inFlightSince
+	if now-r.pausedAt > idleTimeout || drainTime > outageTimeout || r.lateness > revivalTimeout ||
+		r.history.inFlightSize > 0 && heldTime > SilenceTimeout {
+		return 0
+	}
+	return capacity
+}
