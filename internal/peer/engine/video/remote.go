@@ -10,10 +10,11 @@ import (
 // reportTimeout is how long a heartbeat's content holds: the promised 2 s less a margin for late timers.
 const reportTimeout = 1950 * time.Millisecond
 
-// faultsByPriority lists causes before their effects.
+// faultsByPriority lists causes before their effects. A late picture is measured, and precedes
+// the sender's estimate of a low rate, which a rise of the delay causes on a link of any capacity.
 var faultsByPriority = []wire.Reason{
 	wire.Reason_CAPTURE_STALLED, wire.Reason_CAPTURE_FROZEN, wire.Reason_DECODER_STALLED,
-	wire.Reason_LOW_BANDWIDTH, wire.Reason_VIDEO_LATE,
+	wire.Reason_VIDEO_LATE, wire.Reason_LOW_BANDWIDTH,
 }
 
 // Remote is what the other peer's heartbeats say about its end of the video.
