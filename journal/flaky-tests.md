@@ -22,6 +22,39 @@ The first guess for all of these was starvation. It was right only for the last.
 The race detector reported no race. Under it, six acceptance tests failed at a p99 shaper lag of 80 to 385 ms with 12
 tests in parallel; all passed later with `-parallel 8`.
 
+## Ports
+
+A CI run failed with `address already in use` when a relay restarted on its ephemeral port. The test had probed the port
+and then bound it, and any socket of any process could take it in between. A related risk had not failed yet: the client
+of a stopped server keeps dialing, and another test may get that port.
+
+| Option | Result |
+|---|---|
+| Retry the bind | The other socket may stay open for the rest of its test |
+| A random address in 127.0.0.0/8 for each test | macOS has only 127.0.0.1, and a wildcard socket still takes the port |
+| Ports below the ephemeral range, each locked by a listener on its neighbour (chosen) | Local clusters already did this. The kernel releases the lock of a killed process |
+
+A restart still retries its bind, because a child that another test has forked holds every socket until it executes.
+
+## Second search
+
+The real-time packages ran about 850 times, half of them under the race detector, at idle priority and a load average
+of 40 to 260. To see thin margins without a failure, a temporary patch logged each wait that used over 40% of its limit.
+
+| Failure or margin | Rate | Cause | Fix |
+|---|---|---|---|
+| The sender showed a file stall after 1.88-1.94 s, limit 2 s | Typical | The rewritten data plane had lost the subtraction of the hold time, above | Restored, with a unit test: 1.84 s |
+| Media returned to a once lossy Wi-Fi after 25-28 s, limit 30 s | Every run | An idle route's loss ratio halved with each probe, which came every 10 s | The route is probed faster: under 12 s in 3 of 3 |
+| `low_bandwidth` instead of `video_late` after the round trip rose to 4 s | 1 of 6, later 7 of 8 | The rise lowers the rate estimate, whose reason came first and has no frame age | A late picture comes first: 0 of 30 |
+| coturn's client lost 1 of 10 messages over TLS | 1 of about 12 | It takes one TLS read for one message, and a delayed relay writes two frames in one record | Ten clients with one message each |
+| The allocations of 34 calls never numbered 34 | 1 of 6 | Each grant had one relay path. Probably a path that connected slowly kept a fallback allocation | The last paths cannot open fallbacks; the count stays exact |
+| `receive` exited 1 after a changed file had been replaced | 1 of 6 | The old transfer failed before `send` could cancel it | The new offer names the transfer that it replaces |
+
+All other failures were acceptance tests in runs with a p99 shaper lag of 55 ms to 4 s; the hypervisor took up to 38% of
+the CPU time. Repeating or skipping a starved test was rejected, because a busy loop in the product starves it too.
+Instead CI avoids saturation: the simulation runs alone, 8 browser tests run at once instead of up to 32, and the test
+with 34 calls runs before the parallel ones.
+
 ## Demo
 
 `demo` exited 3 whenever the p99 lag exceeded 50 ms, although every check still held at 260 ms. CPU time of a 55 s run,
