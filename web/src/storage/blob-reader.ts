@@ -4,31 +4,11 @@ export const BLOCK_SIZE = 1 << 20;
 const READ_TIMEOUT_MS = 10_000;
 const MAX_READ_COUNT = 3;
 
-type Block = Uint8Array<ArrayBuffer>;
-
-/** Consumes `buffer`. With a new buffer for each block, Chromium would collect garbage only every 100 MiB. */
-async function readSlice(slice: Blob, buffer: ArrayBuffer): Promise<Block> {
-  try {
-    const reader = slice.stream().getReader({ mode: "byob" });
-    let size = 0;
-    for (let isDone = false; !isDone && size < slice.size;) {
-      const { value = new Uint8Array(), done } = await reader.read(new Uint8Array(buffer, size));
-      [buffer, size, isDone] = [value.buffer, size + value.length, done];
-    }
-    await reader.cancel();
-    return new Uint8Array(buffer, 0, size);
-  } catch {
-    // Safari has no BYOB reader, and the error of a stream does not name its cause.
-    return new Uint8Array(await slice.arrayBuffer());
-  }
-}
-
 /** A read from a lost network drive can stay pending, which would block every later import. The first result counts. */
-async function readBlock(blob: Blob, offset: number, buffer: ArrayBuffer): Promise<Block> {
-  const reads: Promise<Block>[] = [];
+async function readBlock(blob: Blob, offset: number): Promise<ArrayBuffer> {
+  const reads: Promise<ArrayBuffer>[] = [];
   while (reads.length < MAX_READ_COUNT) {
-    const slice = blob.slice(offset, offset + BLOCK_SIZE);
-    reads.push(readSlice(slice, buffer.byteLength < slice.size ? new ArrayBuffer(slice.size) : buffer));
+    reads.push(blob.slice(offset, offset + BLOCK_SIZE).arrayBuffer());
     let timer: ReturnType<typeof setTimeout> | undefined;
     const timeout = new Promise<undefined>((resolve: (value: undefined) => void): void => {
       timer = setTimeout((): void => resolve(undefined), READ_TIMEOUT_MS);
@@ -42,14 +22,10 @@ async function readBlock(blob: Blob, offset: number, buffer: ArrayBuffer): Promi
   );
 }
 
-/**
- * Yields all of `blob`, at least one block, each valid until the next. It rejects if the file changes or does not
- * answer.
- */
-export async function* readBlocks(blob: Blob): AsyncGenerator<{ offset: number; data: Block }> {
-  let data = new Uint8Array();
+/** Yields all of `blob`, at least one block. It rejects if the file changes or does not answer. */
+export async function* readBlocks(blob: Blob): AsyncGenerator<{ offset: number; data: Uint8Array<ArrayBuffer> }> {
   for (let offset = 0; offset === 0 || offset < blob.size; offset += BLOCK_SIZE) {
-    data = await readBlock(blob, offset, data.buffer);
+    const data = new Uint8Array(await readBlock(blob, offset));
     if (data.length !== Math.min(BLOCK_SIZE, blob.size - offset)) {
       throw new DOMException(`the file ends after ${offset + data.length} of ${blob.size} bytes`, "NotReadableError");
     }
