@@ -36,8 +36,11 @@ func New(
 		transport := newTransport(access.DialWithoutProxy)
 		transport.Proxy = http.ProxyFromEnvironment
 		return transport.RoundTrip(request)
-	})}
+	}), CheckRedirect: refuseRedirect}
 }
+
+// refuseRedirect keeps the token in a WebSocket upgrade from reaching any host but the node.
+func refuseRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 
 type roundTripper func(*http.Request) (*http.Response, error)
 
