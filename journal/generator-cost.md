@@ -36,3 +36,48 @@ cost. The table therefore gives the median video rate too. **These pairs do not 
 - `Advance` after every event looked like the main cost, and is an eighth.
 - With `GOMAXPROCS=1` and real fsyncs, workers at 45% CPU had a p99 lag of 104 ms. The likely cause is that a blocked
   disk call keeps the only processor until the runtime retakes it. That was not reproduced.
+
+## Why a few workers lagged
+
+With two uplinks, 21 of 624 workers lagged in a full-scale flap, and so did eight WebRTC scenarios on 8 cores. That flap's
+report was not kept. One of 10,000 sessions was, in which 4 of 144 lagged. There were three causes.
+
+**Hashing.** The lagging workers had a median lag of 1.5 ms, so they were not saturated. An execution trace of
+`backup-bytes.yaml` showed the shaper's goroutine runnable for 100 to 180 ms at a time, behind peers that hashed whole
+files in time slices of 20 ms. Reads of a file now yield first. In that scenario's first 15 s on WebRTC, the p99 lag fell from
+324 to 3.5 ms and the longest from 1,153 to 13 ms (one run each). A limit on the read rate was rejected, because it would
+delay each transfer's start.
+
+**Placement.** Sites went to workers in turn, although sessions differ widely in cost:
+
+| Session with two uplinks, 12 Mbit/s together | `udp` | WebRTC |
+|---|---|---|
+| Video, ms of CPU a second | 3.3 | 11 |
+| Video and files | 13 | 63 |
+
+In the 10,000-session run the busiest worker used 0.58 to 0.84 core and the mean 0.42. Package `balance` now assigns sites
+during the joins, by estimated cost and measured speed. In its model of machines that differ by a factor of 2, loads end within
+25% of each other. Moving a running site was not built: its sockets and engines cannot change process.
+
+**Saturation.** The WebRTC flaps had 200 WebRTC sessions and 200 others, which need about 6 cores, beside six nodes on 8
+cores. Their median lag was 4 to 14 ms. They need more cores, and a run now prints its estimate.
+
+## A second pass over the cost
+
+The profile is still flat: 33% kernel, of which half is thread switches, and 25% `Engine.Advance`. Each pair ran at the same
+time: one worker with 100 sessions of `regional-flap-two-uplinks.yaml`, 5% on WebRTC. All runs were valid, at 1,500 kbit/s.
+
+| Change | ms per session-second | Kept |
+|---|---|---|
+| Huge pages for the heap | 5.87 to 5.37 | Yes. If the runtime stops reusing the range, only this gain is lost |
+| The same, with no allocation for queued datagrams or undo records, one history lookup for each frame, and a raw `epoll_wait` | 6.84 to 6.24 | Yes, although the additions show no gain of their own |
+| One thread instead of two | 5.99 to 4.90 | As advice for remote workers |
+| Peers' disks on tmpfs | 5.55 to 5.54 | Only because one thread needs it |
+| Profile-guided optimization | 4.93 to 4.85; 5.23 to 5.34 | No |
+| All of these | 6.45 to 4.98; 6.93 to 5.23 | |
+
+The flap's peak is about 15% above the steady cost. On two real 8-core machines, 14 workers carried 1,440 such sessions
+at 5.3 ms each, with a p99 lag of 10 ms.
+
+Two larger savings were not built, because they make the load less real. Passing direct traffic between a session's peers
+in memory would save about 12%. A 4 ms tick would add delay to every measured recovery.

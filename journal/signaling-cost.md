@@ -38,8 +38,6 @@ On an idle 32-core VM, with `maxLocalThreadCount` raised to 4 to match four-core
 | The same with `GOMAXPROCS=2`, the benchmark's default | 0.47 (0.46-0.48) | | |
 | Before, with a 100 ms tick (not adopted: save p50 rises from 33 to 60 ms) | 0.47 (0.46-0.48) | | |
 
-The steady target is still missed.
-
 Memory with 6,300 TLS sockets is 310 MB: 108 MB of live heap, 54 MB of stacks, and the collector's headroom on both. A
 replica also kept every entry since its previous snapshot, twice the snapshot's size. It now keeps 512 KiB of them. That
 saves an estimated 25 MB of live heap at 40,000 sessions; the benchmark is too short to show it.
@@ -50,3 +48,53 @@ The default of 50,000 sockets ignored `RLIMIT_NOFILE`, so peers could take the d
 need. The node now keeps two reserves: one for itself, and one for answering `NODE_OVERLOADED`. With one node of three
 limited to 400 descriptors, 600 sessions and 600 silent connections, that node held 336 descriptors, stayed ready and
 refused 350 sockets. Every session joined and none lost its socket.
+
+## Why real sessions cost twice the benchmark
+
+On 12 real machines, 40,000 full sessions cost a node 0.85 to 0.90 core. The benchmark showed 0.43 on one machine. Both count the
+process's user and system time, and neither used TLS toward peers. The tunnel's own processes are not counted.
+
+Counting message parts showed one difference in steady state. Per session-second, full sessions send 1.0 report, 0.22 saves, and
+0.02 to 0.10 offers and completions of files. The benchmark's one endless file had none of the last kind. They are few, but did not wait
+for a batch, so each shard ran at its limit of 50 Raft rounds a second. The benchmark now draws the scenario's file sizes.
+
+Production nodes on 12 four-core machines with 30 relays, 40,000 protocol-level sessions, 12 s of steady state, one run each.
+Cells are means over the nodes:
+
+| Code; files | Cores (range) | Thread wake-ups/s | Writes/s | Syncs/s | Commands applied/s |
+|---|---|---|---|---|---|
+| Before; one endless file | 0.63 (0.50-0.68) | 7,500 | 1,740 | 110 | 4,160 |
+| Before; the scenario's files | 0.91 (0.67-1.04) | 10,800 | 3,540 | 387 | 4,830 |
+| With the four changes below; the same | 0.57 (0.42-0.67) | 6,000 | 1,280 | 77 | 4,850 |
+| The same, with TLS toward peers | 0.67 (0.53-0.79) | 6,800 | 1,570 | 132 | 4,910 |
+
+So 0.28 core of the difference was the workload. The other 0.20 is the environment: four threads instead of two, cores that
+are idle between wake-ups, the tunnel's device and other processors. Those were not measured apart. TLS also adds 100 MB.
+
+1. A gateway with 500 sockets, and a shard with 250 sessions, batch offers and completions. A small cluster keeps its latency.
+2. Batches leave every 100 ms instead of 50. The median save takes about 90 ms instead of 50.
+3. A leader sends no append that only has a new commit index. The next heartbeat carries it, and a round is 8 messages, not 16.
+4. Ticks and heartbeats follow the wall clock, so all nodes' heartbeats arrive in one wake-up.
+
+Twelve nodes saturated the five cores on which these were tried one at a time, so the median save latency shows their effect: 739 ms
+before, 315 ms with the third, and 127 ms with the first too. The second then took a node from 0.32 to 0.30 core, and the fourth, at
+a lower load, from 0.26 to 0.25.
+
+**What failed.** With 100 ms batches, a cluster on busy cores refused new sessions for six minutes. A leader proposed 10 ms after each tick,
+so a batch that was slightly late waited another interval, which the overload detector took for a queue. A leader now waits 12 ms from
+the first arrival, whatever the phase.
+
+Later changes, with six nodes and 6,000 sessions on five shared cores. Pairs ran at the same time unless marked †; equal runs at
+different times differ by 15%.
+
+| Change | Cores a node | Kept |
+|---|---|---|
+| Raw system calls between nodes, and a tick timer that is aligned each time. Wake-ups fall from 1,900 to 1,370 a second | 0.195 to 0.180 | Yes |
+| No map of all transfers for each save, and no `setsockopt` after an answered message | 0.188 to 0.186 | Yes, although within the noise |
+| Gateway and leader channels write every 2 ms, not 5† | No change seen | Yes: the median committed recovery falls from 43 to 30 ms |
+| The same, and sockets polled every 10 ms, not 5† | 0.164 to 0.151 | No: that recovery takes 55 ms |
+| Huge pages for the heap, by `madvise` | 0.191 to 0.175 | No: such a page fault may compact memory, and stall a leader. A host with `transparent_hugepage=always` should gain the same without that |
+
+What remains is flat: 30% for the peers' sockets, 15% applying commands, 18% allocation and collection. Fewer reports or saves would
+lengthen the lease or the save gap. In a flap, a stalled session sends about 20 presence signals, 4 attempt requests and a
+freeze report, so presence is the next thing to reduce.
