@@ -41,7 +41,14 @@ export class ResolutionSelector {
     private readonly load: Pick<EncoderLoad, "maxPixelCount">,
   ) {}
 
-  selectSize(now: number, camera: FrameSize, bitrate: number, isKeyframe: boolean): FrameSize {
+  /** `isRestart` means that the change of `bitrate` costs a keyframe anyway, so a smaller size need not wait. */
+  selectSize(
+    now: number,
+    camera: FrameSize,
+    bitrate: number,
+    isKeyframe: boolean,
+    isRestart: boolean = false,
+  ): FrameSize {
     this.firstBitrate ??= bitrate;
     const isRampingUp = !this.hasDecreased && bitrate > INCREASE_MARGIN * this.firstBitrate;
     const fitting = this.findScale(camera, bitrate);
@@ -58,7 +65,9 @@ export class ResolutionSelector {
     } else if (this.shortageMs >= DECREASE_DELAY_MS) {
       scale = fitting;
       this.increaseDelayMs = REPEATED_INCREASE_DELAY_MS;
-    } else if (isKeyframe && this.findScale(camera, bitrate * KEYFRAME_TOLERANCE) < scale) {
+    } else if (
+      isRestart ? fitting < scale : isKeyframe && this.findScale(camera, bitrate * KEYFRAME_TOLERANCE) < scale
+    ) {
       scale = fitting;
     }
     if (scale !== this.scale) this.surplusMs = this.shortageMs = 0;

@@ -9,6 +9,8 @@ const RATE_TOLERANCE = 1.05;
 /** The same for an encoder that answers each configuration with a keyframe, as Firefox's does. */
 const COARSE_RATE_TOLERANCE = 1.4;
 const COARSE_INTERVAL_MS = 2000;
+/** Frames that are this many times too large would mostly be skipped, which costs more than a keyframe. */
+const URGENT_DECREASE_FACTOR = 3;
 /** An encoder that holds this many frames is not a real-time one. Firefox's H.264 encoder holds 42. */
 const MAX_PENDING_COUNT = 8;
 
@@ -43,6 +45,11 @@ export class FrameEncoder {
   /** A frame that waited for a busy encoder would only be late. */
   isBusy(): boolean {
     return this.pending.length > BEHIND_PENDING_COUNT && performance.now() - this.submittedAt < OUTPUT_TIMEOUT_MS;
+  }
+
+  /** Whether following `bitsPerFrame` now would make a keyframe. */
+  needsRestart(bitsPerFrame: number): boolean {
+    return this.restartsOnConfigure && this.isRateOutdated(bitsPerFrame);
   }
 
   getSize(): FrameSize {
@@ -97,7 +104,8 @@ export class FrameEncoder {
     const ratio = (bitsPerFrame * this.configuration.framerate) / this.configuration.bitrate;
     const change = Math.max(ratio, 1 / ratio);
     if (!this.restartsOnConfigure) return change > RATE_TOLERANCE;
-    return change > COARSE_RATE_TOLERANCE && performance.now() - this.configuredAt > COARSE_INTERVAL_MS;
+    const isUrgent = ratio < 1 / URGENT_DECREASE_FACTOR;
+    return change > COARSE_RATE_TOLERANCE && (isUrgent || performance.now() - this.configuredAt > COARSE_INTERVAL_MS);
   }
 
   private sendChunk(chunk: EncodedVideoChunk): void {

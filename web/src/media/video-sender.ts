@@ -87,8 +87,10 @@ export class VideoSender {
     if (plan) this.load.framePlanned(performance.now(), this.encoder.isBehind(), width * height);
     if (plan && !this.encoder.isBusy()) {
       const camera = { width: frame.displayWidth, height: frame.displayHeight };
-      const size = this.resolution.selectSize(performance.now(), camera, plan.bitrate, plan.keyframe);
-      this.encoder.encodeFrame(frame, plan, size, Math.max(Math.round(1000 / this.frameIntervalMs), 1));
+      const frameRate = Math.max(Math.round(1000 / this.frameIntervalMs), 1);
+      const isRestart = !plan.keyframe && this.encoder.needsRestart(plan.bitrate / frameRate);
+      const size = this.resolution.selectSize(performance.now(), camera, plan.bitrate, plan.keyframe, isRestart);
+      this.encoder.encodeFrame(frame, plan, size, frameRate);
     }
     frame.close();
   }

@@ -29,6 +29,14 @@ class Camera {
   }
 }
 
+test("an encoder that restarts for a lower bitrate gets the smaller size at once", (): void => {
+  const selector = new ResolutionSelector(false, { maxPixelCount: Infinity });
+  const camera = { width: 1280, height: 720 };
+  selector.selectSize(0, camera, 1_500_000, true);
+  assert.equal(selector.selectSize(100, camera, 250_000, false).height, 720);
+  assert.equal(selector.selectSize(200, camera, 250_000, false, true).height, 360);
+});
+
 test("the resolution rises within half a second, and survives an outage", (): void => {
   const camera = new Camera();
   assert.equal(camera.captureFrames(100, 250_000, true), 360);
