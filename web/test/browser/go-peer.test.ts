@@ -22,7 +22,7 @@ async function checkCall(
   browserRole: Role,
   codec: VideoCodec,
   faults: Fault[],
-): Promise<void> {
+): Promise<[CallPage, NamespaceProcess]> {
   const goRole = browserRole === "field" ? "expert" : "field";
   const browser = await CallPage.open(environment, browserRole);
   await browser.page.evaluate(bundlePageScript("clip"));
@@ -46,6 +46,7 @@ async function checkCall(
     await computeDigest(path),
   );
   assert.equal(await browser.downloadDigest("from-go.bin"), await computeDigest(goPath));
+  return [browser, goPeer];
 }
 
 void describe("Go peers", PARALLEL, (): void => {
@@ -57,14 +58,22 @@ void describe("Go peers", PARALLEL, (): void => {
   ] as const) {
     test(`${name} as ${role} exchanges ${codec}, audio and files with the Go SDK through faults`, (): Promise<void> =>
       Environment.run(
-        (environment: Environment): Promise<void> =>
+        (environment: Environment): Promise<unknown> =>
           checkCall(environment, role, codec, [DIRECT_ROUTE_LOST, NEW_ADDRESS, UDP_BLOCKED]),
         { browsers: { [role]: name } },
       ));
   }
 
+  test("the Go SDK carries the signaling of a browser whose TCP is blocked", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      const [browser, goPeer] = await checkCall(environment, "field", "vp8", []);
+      await environment.network.dropPackets("meta l4proto tcp");
+      await browser.sendFile(createRandomFile(environment, "later.bin", 1000));
+      await goPeer.waitForEvent("later.bin", "TRANSFER_COMPLETED");
+    }));
+
   test("the Go SDK follows a browser to the data channel", (): Promise<void> =>
-    Environment.run((environment: Environment): Promise<void> => checkCall(environment, "field", "vp8", []), {
+    Environment.run((environment: Environment): Promise<unknown> => checkCall(environment, "field", "vp8", []), {
       initScript: DISABLE_LANES_SCRIPT + bundlePageScript("probe"),
     }));
 });
