@@ -58,8 +58,9 @@ void describe("Go peers", PARALLEL, (): void => {
   ] as const) {
     test(`${name} as ${role} exchanges ${codec}, audio and files with the Go SDK through faults`, (): Promise<void> =>
       Environment.run(
-        (environment: Environment): Promise<unknown> =>
-          checkCall(environment, role, codec, [DIRECT_ROUTE_LOST, NEW_ADDRESS, UDP_BLOCKED]),
+        async (environment: Environment): Promise<void> => {
+          await checkCall(environment, role, codec, [DIRECT_ROUTE_LOST, NEW_ADDRESS, UDP_BLOCKED]);
+        },
         { browsers: { [role]: name } },
       ));
   }
@@ -73,7 +74,12 @@ void describe("Go peers", PARALLEL, (): void => {
     }));
 
   test("the Go SDK follows a browser to the data channel", (): Promise<void> =>
-    Environment.run((environment: Environment): Promise<unknown> => checkCall(environment, "field", "vp8", []), {
-      initScript: DISABLE_LANES_SCRIPT + bundlePageScript("probe"),
-    }));
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        await checkCall(environment, "field", "vp8", []);
+      },
+      {
+        initScript: DISABLE_LANES_SCRIPT + bundlePageScript("probe"),
+      },
+    ));
 });
