@@ -193,6 +193,8 @@ describe("browser storage", PARALLEL, (): void => {
             [ids[size], `${size}.jpg`, "blade/2", "image/jpeg", `Maß ${size}`],
           );
         }
+        // The blocks after a file's first are read from streams, which a collection must not stop either.
+        await field.evaluate((): Promise<string> => session.sendFile(new File([new Uint8Array(64 << 20)], "scan.bin")));
       },
       { browsers: { field: "chromium", expert: "chromium" }, chromiumFlags: { field: GC_FLAGS, expert: GC_FLAGS } },
     ));
