@@ -50,6 +50,7 @@ func (m *capacityMeter) addSample(sample Sample, dueAt, jitter time.Duration, ca
 	packet := spacedPacket{
 		arrivedAt: sample.ArrivedAt, waitTime: busyTime, size: float64(sample.Size + sample.SkippedSize),
 		isInBurst: sample.SentAt == m.sentAt && sample.SkippedSize == 0, isBacklogged: dueAt <= m.arrivedAt,
+		sendInterval: sample.SentAt - m.sentAt,
 	}
 	m.addBusyTime(m.limitPause(packet, capacity), packet.size)
 	m.sentAt, m.arrivedAt = sample.SentAt, sample.ArrivedAt

@@ -18,6 +18,8 @@ const (
 	// exceeds the jitter, and twice the usual spacing, by minBurstGap.
 	minBurstGap      = 25 * time.Millisecond
 	intermittentTime = 10 * time.Second
+	// Above minUnspacedRatio, bursts arrive whole. The gap must then lie between them, and be too long for other flows.
+	minUnspacedRatio = 0.7
 )
 
 // spacingMeter compares the link's whole rate with the part of it that this flow gets.
@@ -46,6 +48,8 @@ func (m *spacingMeter) isShareBelow(ratio float64) bool {
 type spacedPacket struct {
 	arrivedAt, waitTime time.Duration
 	size                float64
+	// sendInterval is the time between the departures of the packet before it and its own.
+	sendInterval time.Duration
 	// isInBurst is true if it left with the packet before it, and isBacklogged if it has waited for that packet.
 	isInBurst, isBacklogged bool
 }
@@ -54,14 +58,23 @@ type spacedPacket struct {
 type sharingDetector struct {
 	// backlogged omits the packets that found the route idle, because a pause would always delay one of them.
 	recent, backlogged spacingMeter
-	intermittentUntil  time.Duration
+	// unspacedRatio is the recent share of the packets inside a burst that arrived together with the one before.
+	unspacedRatio     float64
+	intermittentUntil time.Duration
 	// isIntermittent is true if the link delivers in irregular batches, as a fading radio link does.
 	isIntermittent bool
 }
 
 func (d *sharingDetector) addPacket(packet spacedPacket, jitter time.Duration, rate float64) {
+	if packet.isInBurst {
+		d.unspacedRatio -= d.unspacedRatio / recentPacketCount
+		if packet.waitTime == 0 {
+			d.unspacedRatio += 1.0 / recentPacketCount
+		}
+	}
+	isPause := d.unspacedRatio > minUnspacedRatio && packet.waitTime-jitter > maxSpacing+2*packet.sendInterval
 	gap := (packet.waitTime - jitter - minBurstGap).Seconds()
-	if packet.isInBurst && gap*d.recent.burstSize > 2*d.recent.burstTime*packetSize {
+	if packet.isInBurst && gap*d.recent.burstSize > 2*d.recent.burstTime*packetSize || isPause {
 		d.intermittentUntil = packet.arrivedAt + intermittentTime
 	}
 	d.isIntermittent = packet.arrivedAt < d.intermittentUntil

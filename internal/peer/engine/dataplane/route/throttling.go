@@ -16,6 +16,8 @@ const (
 	throttlingTimeout = 5 * time.Second
 	// blockedGain divides that timeout for a route that is policed or drops large packets, which no fade explains.
 	blockedGain = 8
+	// On a radio link that has worked before, a low rate is usually a fade, and counts 1/fadeDivisor.
+	fadeDivisor = 4
 	// The time for which streams are preferred doubles with each trial, between these bounds.
 	minTrialDuration, maxTrialDuration = 30 * time.Second, 16 * time.Minute
 	// maxIncomingLoss is the share of missing packets above which their receiver opens streams too.
@@ -107,6 +109,8 @@ func (s *streamTrial) addElapsedTime(now time.Duration, leader *Route) {
 		if leader != nil && !leader.isIdle && !leader.IsOverdue() {
 			s.deliveredTime += elapsed
 		}
+	case s.deliveredTime >= throttlingTimeout && leader.Estimator.IsIntermittent():
+		s.throttledTime += elapsed / fadeDivisor
 	default:
 		s.throttledTime += elapsed
 	}
