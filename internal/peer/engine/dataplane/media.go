@@ -26,8 +26,8 @@ const (
 	parityLossGain = 5
 	minParityRatio = 0.05
 	maxParityRatio = 0.9
-	// Heavy loss comes in longer runs, so the gain has doubled at doublingLossRatio.
-	doublingLossRatio = 0.15
+	// Heavy loss comes in longer runs, so the gain grows in proportion above heavyLossRatio.
+	heavyLossRatio = 0.06
 	// urgentParityRatio protects the fragments that end a freeze, on any route that may lose them.
 	urgentParityRatio = 0.25
 	// lowRatePeriod is how long the rate must stay below the minimum bitrate to be reported.
@@ -106,7 +106,7 @@ func getProtection(carrier *route.Route) (protection video.Protection) {
 	}
 	if carrier.Estimator.GetRoundTrip() >= parityRoundTrip {
 		lossRatio := carrier.GetLossRatio()
-		gain := parityLossGain * (1 + lossRatio/doublingLossRatio)
+		gain := parityLossGain * max(lossRatio/heavyLossRatio, 1)
 		protection.Delta = min(max(gain*lossRatio, minParityRatio), maxParityRatio)
 	}
 	if carrier.MayLosePackets() || protection.Delta > 0 {
