@@ -47,9 +47,7 @@ func (m *windowedMinimum) raiseTo(value time.Duration) {
 // delays include the unknown offset between the peers' clocks.
 type delayFilter struct {
 	base, standing, roundTrip windowedMinimum
-	// returnStanding is the least delay of the recent reports.
-	returnStanding          windowedMinimum
-	newest, newestRoundTrip time.Duration
+	newest, newestRoundTrip   time.Duration
 	// noise is the mean change of the standing queue between periods that does not continue the one before, change.
 	noise, change time.Duration
 	// returnNoise is the mean change of returnDelay, the delay of a report. The route's own traffic cannot cause it.
@@ -77,7 +75,6 @@ func (f *delayFilter) addRoundTrip(now, roundTrip time.Duration) {
 		f.returnNoise += (min(change.Abs(), standingPeriod) - f.returnNoise) / noiseSampleCount
 	}
 	f.returnDelay = roundTrip - f.newest
-	f.returnStanding.addValue(now, 2*standingPeriod, f.returnDelay)
 	f.base.raiseTo(f.newest - (roundTrip - f.roundTrip.getValue()) - standingPeriod)
 }
 
@@ -91,12 +88,6 @@ func (f *delayFilter) getReturnQueue() time.Duration {
 		return 0
 	}
 	return f.returnDelay - (f.roundTrip.getValue() - f.base.getValue())
-}
-
-// hasReturnQueue reports whether all recent reports have queued for longer than jitter explains.
-func (f *delayFilter) hasReturnQueue() bool {
-	queue := f.getReturnQueue() - (f.returnDelay - f.returnStanding.getValue())
-	return queue > visibleQueue+2*f.returnNoise
 }
 
 // getJitter returns the delay above the base that packets have without any queue.

@@ -58,6 +58,7 @@ type Estimator struct {
 	depth   depthMeter
 	loss    lossClassifier
 	foreign foreignQueueDetector
+	relay   fullRelayDetector
 	pause   pauseDetector
 	// retransmissions is nil unless the route is a stream.
 	retransmissions *retransmissionFilter
@@ -190,6 +191,7 @@ func (e *Estimator) addSamples(now time.Duration, report *Report) {
 	}
 	if newest := report.Samples[len(report.Samples)-1]; report.IsRoundTrip {
 		e.delay.addRoundTrip(now, max(now-newest.SentAt-(report.SentAt-newest.ArrivedAt), time.Microsecond))
+		e.relay.addRoundTrip(now, &e.delay)
 	}
 	if report.PrecedesPayload {
 		return

@@ -94,16 +94,15 @@ func (e *Estimator) detectForeignQueue(now, elapsed time.Duration, report *Repor
 	return isFlat && e.deliveryRate < drainedRate
 }
 
-// getThreshold returns the queue that starts a drain. A relay's queue is too short for the
+// getThreshold returns the queue that starts a drain. A full relay's queue is too short for the
 // usual one, so its flows above protectedRate yield before they have seen it overflow.
-// Unlike the queue of an uplink, it also delays the reports.
 func (e *Estimator) getThreshold() time.Duration {
 	threshold := minThreshold + GetSendDuration(packetSize, e.undrainedRate) +
 		scaleDuration(scaledThreshold, min(math.Sqrt(maxStartRate/e.undrainedRate), 2))
 	if e.isUnsharedFile() {
 		threshold += noiseGain * e.delay.noise
 	}
-	if e.isRelayed() && e.sharing.isShared() && e.delay.hasReturnQueue() {
+	if e.isRelayed() && e.reportedAt < e.relay.fullUntil && e.sharing.isShared() {
 		slowness := protectedRate / e.undrainedRate
 		threshold = scaleDuration(threshold, min(max(slowness*slowness, minDepthScale), 1))
 	}

@@ -148,15 +148,17 @@ func BenchmarkRelay(b *testing.B) {
 	jitteryLink := cellularLink
 	jitteryLink.Jitter = 80 * ms
 	runCases(b, map[string]measurement{
-		"full":            measureFullRelay,
-		"full-sites":      measureRelayedSites(104, 30*time.Second),
-		"idle/cellular":   measureBulk(cellularLink, injectBlock(directTraffic)),
-		"idle/geo":        measureBulk(geoLink, injectBlock(directTraffic)),
-		"idle/video":      measureFault(1, injectBlock(directTraffic), jitteryLink),
-		"idle/fast":       measureBulk(resizeCellularLink(20*mbps, 500_000), injectBlock(directTraffic)),
-		"batched/direct":  measureBatchedCall(cellularLink, 0),
-		"batched/relayed": measureBatchedCall(cellularLink, directTraffic),
-		"idle/jitter":     measureBulk(jitteryLink, injectBlock(directTraffic)),
+		"full":                   measureFullRelay,
+		"full-sites":             measureRelayedSites(104, 30*time.Second),
+		"idle/cellular":          measureBulk(cellularLink, injectBlock(directTraffic)),
+		"idle/geo":               measureBulk(geoLink, injectBlock(directTraffic)),
+		"idle/video":             measureFault(1, injectBlock(directTraffic), jitteryLink),
+		"idle/fast":              measureBulk(resizeCellularLink(20*mbps, 500_000), injectBlock(directTraffic)),
+		"batched/direct":         measureBatchedCall(cellularLink, 0),
+		"batched/relayed":        measureBatchedCall(cellularLink, directTraffic),
+		"batched/direct-jitter":  measureBatchedCall(jitteryLink, 0),
+		"batched/relayed-jitter": measureBatchedCall(jitteryLink, directTraffic),
+		"idle/jitter":            measureBulk(jitteryLink, injectBlock(directTraffic)),
 	})
 }
 

@@ -140,8 +140,8 @@ func (r *Route) SetFileWaiting(isWaiting bool) {
 func (r *Route) isWindowOpen(class Class) bool {
 	switch class {
 	case Files:
-		// The least window needs no confirmation, because a route without media has no other packets to get one.
-		return !r.IsOverdue() && r.history.inFlightSize < minWindowSize ||
+		// Without media, the least window needs no confirmation, because no other packets would bring one.
+		return r.mediaUntil <= r.payloadSentAt && !r.IsOverdue() && r.history.inFlightSize < minWindowSize ||
 			r.IsConfirmed() && float64(r.history.inFlightSize) < r.Estimator.GetWindow()
 	case MinFiles:
 		return r.IsConfirmed() && r.delay < outageTimeout
