@@ -87,7 +87,7 @@ func measureRelayedSites(sessionCount int, duration time.Duration) measurement {
 		var residents []*session
 		for siteIndex, index := int(s.seed), 0; index < sessionCount; siteIndex++ {
 			access, isResident := s.newUplink(links[siteIndex%len(links)]), index < sessionCount*5/8
-			if access.relay = relay; isResident {
+			if access.relay, access.returnRelay = relay, relay; isResident {
 				access.setBlocked(directTraffic)
 			} else {
 				s.Schedule(15*time.Second+s.DrawDuration(2*time.Second), func() { access.setBlocked(directTraffic) })

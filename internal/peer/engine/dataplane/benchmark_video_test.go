@@ -226,7 +226,7 @@ func measureFullRelay(s *simulation) metrics {
 		access := s.newUplink(
 			[]properties{cellularLink, leoLink, cellularLink, geoLink, cellularLink, leoLink, cellularLink}[index%7],
 		)
-		if access.relay = relay; index < 25 {
+		if access.relay, access.returnRelay = relay, relay; index < 25 {
 			access.setBlocked(directTraffic)
 		} else {
 			s.Schedule(15*time.Second+s.DrawDuration(2*time.Second), func() { access.setBlocked(directTraffic) })

@@ -237,8 +237,8 @@ func (p *peer) sendDatagram(key dataplane.RouteKey, datagram wire.Datagram) {
 		receiver.pollPlane()
 	}
 	switch class := directTraffic << ((key.Path + 1) % 2); {
-	case p.role == wire.Role_EXPERT && class == relayTraffic && uplink.relay != nil:
-		uplink.relay.SendPacket(size, func() { uplink.down.SendInClass(class, size, deliver) })
+	case p.role == wire.Role_EXPERT && class == relayTraffic && uplink.returnRelay != nil:
+		uplink.returnRelay.SendPacket(size, func() { uplink.down.SendInClass(class, size, deliver) })
 	case p.role == wire.Role_EXPERT:
 		uplink.down.SendInClass(class, size, deliver)
 	case class == relayTraffic && uplink.relay != nil:

@@ -73,9 +73,9 @@ func (s *simulation) requireNoError(err error) {
 // uplink joins a site to the experts. up leads away from the site.
 type uplink struct {
 	up, down *linkmodel.Link
-	// relay, if set, is a further link that relayed packets cross in both directions.
-	relay *linkmodel.Link
-	cost  wire.UplinkCost
+	// relay, if set, is a further link for the field peer's relayed packets, and returnRelay for the expert's.
+	relay, returnRelay *linkmodel.Link
+	cost               wire.UplinkCost
 	// batches, if set, makes each burst of the field peer arrive at once.
 	batches *batchModel
 	// stream, if set, makes the routes TCP connections.
