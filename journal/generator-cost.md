@@ -59,8 +59,8 @@ In the 10,000-session run the busiest worker used 0.58 to 0.84 core and the mean
 during the joins, by estimated cost and measured speed. In its model of machines that differ by a factor of 2, loads end within
 25% of each other. Moving a running site was not built: its sockets and engines cannot change process.
 
-**Saturation.** The WebRTC flaps had 200 WebRTC sessions and 200 others, which need about 6 cores, beside six nodes on 8
-cores. Their median lag was 4 to 14 ms. They need more cores, and a run now prints its estimate.
+**Saturation.** The WebRTC flaps had 200 WebRTC sessions and 200 others, which need 3 to 5 cores, beside six nodes on 8
+cores. Their median lag was 4 to 14 ms. A run now prints its estimate.
 
 ## A second pass over the cost
 

@@ -98,3 +98,6 @@ different times differ by 15%.
 What remains is flat: 30% for the peers' sockets, 15% applying commands, 18% allocation and collection. Fewer reports or saves would
 lengthen the lease or the save gap. In a flap, a stalled session sends about 20 presence signals, 4 attempt requests and a
 freeze report, so presence is the next thing to reduce.
+
+Failover did not change. `bench/registry -repeats 0 -kills 3 -pauses 3`, alternately on five shared cores, gave a longest write gap after a
+leader's pause of 481 and 359 ms before, and 370 and 358 ms after. After its exit they were 212 and 210, and 193 and 218 ms.
