@@ -14,6 +14,8 @@ one round trip each, and the picture half of one.
 | The engine builds a hello for the upgrade request | Used in Go. A browser would dial only after loading the module: 0.27 s from the cache, and many seconds over a satellite |
 | TypeScript builds it while the module loads | Chosen: 3.6-3.7 s without a lost packet, against a floor of 3.3. At 60 ms, 0.73-0.81 s |
 | Opening IndexedDB in `connect()`, and creating the roaming connection only after the primary has connected | 0.67-0.77 s at 60 ms, four runs alternated with the row above |
+| Encoding one discarded frame while connecting | No gain: 130-260 ms from DTLS to the picture, against 130-210 |
+| A queued keyframe before the first route opens | Not kept. 83-260 ms against 130-350 in seven alternated runs, but that picture is about 250 ms older |
 
 Only an instance's first dial has the hello. A node sends to the highest socket sequence, so an abandoned later dial would
 have taken the messages of the socket in use. With the module delayed by 17 s, the call still started without a second

@@ -1,6 +1,6 @@
 import { execFile } from "node:child_process";
 import { readFile } from "node:fs/promises";
-import { availableParallelism, cpus } from "node:os";
+import { cpus } from "node:os";
 import { promisify } from "node:util";
 import type { Role } from "../../src/index.js";
 import type { Network } from "../support/network.js";
@@ -44,8 +44,17 @@ export async function startUsageMeter(network: Network): Promise<() => Promise<U
   };
 }
 
+async function listAllowedCores(): Promise<number[]> {
+  const ranges = /Cpus_allowed_list:\s*(\S+)/.exec(await readFile("/proc/self/status", "utf8"))?.[1] ?? "0";
+  return ranges.split(",").flatMap((range: string): number[] => {
+    const [first = 0, last = first] = range.split("-").map(Number);
+    return Array.from({ length: last - first + 1 }, (_: unknown, index: number): number => first + index);
+  });
+}
+
 export async function confineToOneCore(network: Network, role: Role): Promise<void> {
-  const coreIndex = String(confinedBrowserCount++ % availableParallelism());
+  const cores = await listAllowedCores();
+  const coreIndex = String(cores[confinedBrowserCount++ % cores.length]);
   for (const processId of await network.listProcessIds(role)) {
     await promisify(execFile)("taskset", ["--all-tasks", "--pid", "--cpu-list", coreIndex, String(processId)]);
   }
