@@ -35,7 +35,12 @@ class AudioProcessor extends AudioWorkletProcessor {
       this.captured[this.capturedCount++] = input?.[index] ?? 0;
       if (this.capturedCount < this.captured.length) continue;
       const timestamp = 1000 * (currentTime + index / sampleRate) - BLOCK_DURATION_MS;
-      this.workerPort?.postMessage({ samples: this.captured, sampleRate, timestamp } satisfies CapturedBlock);
+      this.workerPort?.postMessage({
+        samples: this.captured,
+        sampleRate,
+        timestamp,
+        playoutLatenessMs: this.playout.latenessMs,
+      } satisfies CapturedBlock);
       this.capturedCount = 0;
     }
     return true;

@@ -9,6 +9,8 @@ export interface CapturedBlock {
   sampleRate: number;
   /** The AudioContext's time of the first sample, in milliseconds. */
   timestamp: number;
+  /** How much later than scheduled the newest PlayoutBlock plays. */
+  playoutLatenessMs: number;
 }
 
 export interface PlayoutBlock {

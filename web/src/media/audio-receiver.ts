@@ -14,11 +14,13 @@ export class AudioReceiver {
   private playoutTimes: number[] = [];
   private transitMs: number = 0;
   private renderedAt: number = -Infinity;
+  private playoutLatenessMs: number = 0;
   private timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(private readonly workletPort: MessagePort) {}
 
-  blockRendered(): void {
+  blockRendered(playoutLatenessMs: number): void {
+    this.playoutLatenessMs = playoutLatenessMs;
     this.renderedAt = performance.now();
   }
 
@@ -37,7 +39,8 @@ export class AudioReceiver {
 
   /** Takes the capture time of a received frame, and returns the milliseconds until its sound plays. */
   synchronizePicture(capturedAt: number): number {
-    return this.buffer?.synchronizePicture(performance.now(), capturedAt / 1000) ?? 0;
+    const delayMs = this.buffer?.synchronizePicture(performance.now(), capturedAt / 1000);
+    return delayMs === undefined ? 0 : delayMs + this.playoutLatenessMs;
   }
 
   private releasePackets(): void {

@@ -4,6 +4,8 @@ import { AudioFormatSelector, type AudioFormat } from "./audio-format.js";
 import { CaptureClock } from "./capture-clock.js";
 import { getOpusDuration } from "./jitter-buffer.js";
 
+/** Sound is this much older than its block: 10 ms in the track's buffer, and the 6.5 ms that Opus looks ahead. */
+const INPUT_LATENCY_MS = 16.5;
 /** An AudioContext's clock loses the time of each glitch, which this ratio lets the capture times regain. */
 const MAX_DRIFT_RATIO = 0.05;
 /** A block that seems older than this follows a suspension of the AudioContext, during which its clock stood still. */
@@ -73,7 +75,7 @@ export class AudioSender {
         chunk.copyTo(payload);
         const now = performance.now();
         const [capturedAt = now] = this.captureTimes.splice(0, getOpusDuration(payload) / BLOCK_DURATION_MS);
-        this.enterEngine().sendAudio(now - capturedAt, payload);
+        this.enterEngine().sendAudio(now - capturedAt + INPUT_LATENCY_MS, payload);
       },
       error: (error: DOMException): void => console.warn("galewright: the Opus encoder failed:", error),
     });

@@ -63,11 +63,11 @@ export class JitterBuffer {
   /** `releasePacket` receives the packets in order, each with the local time at which it should play. */
   constructor(private readonly releasePacket: (payload: Uint8Array, playAt: number) => void) {}
 
-  /** Records a received frame, and returns the time until its sound plays, or 0 if there is no sound. */
-  synchronizePicture(now: number, capturedAt: number): number {
+  /** Records a received frame, and returns the time until its sound is scheduled, if there is any. */
+  synchronizePicture(now: number, capturedAt: number): number | undefined {
     this.videoTransits.addSample(now, now - capturedAt);
     const hasSound = Math.abs(capturedAt - this.releasedUntil) < MAX_ADDED_DELAY_MS;
-    return hasSound ? capturedAt + this.deadlineTransit + DECODE_MARGIN_MS - now : 0;
+    return hasSound ? capturedAt + this.deadlineTransit + DECODE_MARGIN_MS - now : undefined;
   }
 
   addPacket(now: number, packet: AudioPacket): void {

@@ -11,6 +11,8 @@ const PAUSE_AMPLITUDE = 0.01;
 
 /** Plays decoded blocks back to back at the device's sample rate, and steers them towards their scheduled times. */
 export class PlayoutQueue {
+  /** How much later than scheduled the newest block plays. */
+  latenessMs: number = 0;
   private readonly blocks: Omit<PlayoutBlock, "delayMs">[] = [];
   /** The fractional index of the next sample in the first block. */
   private position: number = 0;
@@ -34,6 +36,7 @@ export class PlayoutQueue {
     } else if (Math.abs(earlyMs) > ERROR_TOLERANCE_MS) {
       this.speed -= Math.sign(earlyMs) * SPEED_CHANGE_RATIO;
     }
+    this.latenessMs = Math.min(this.getQueuedMs() - block.delayMs, MAX_ERROR_MS);
     this.blocks.push(block);
   }
 

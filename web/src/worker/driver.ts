@@ -71,7 +71,7 @@ export class EngineDriver {
     );
     const audioSender = new AudioSender(enterEngine, page.isMicrophoneLive);
     options.workletPort.onmessage = ({ data }: MessageEvent<CapturedBlock>): void => {
-      audioReceiver.blockRendered();
+      audioReceiver.blockRendered(data.playoutLatenessMs);
       audioSender.sendBlock(data);
     };
     self.addEventListener("rtctransform", (event: Event): void =>

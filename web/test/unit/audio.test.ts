@@ -72,6 +72,15 @@ test("packets are long and small only while the route stays slow", (): void => {
   );
 });
 
+test("speech that queues behind earlier speech reports its lateness", (): void => {
+  const queue = new PlayoutQueue(48_000);
+  const latenesses = [100, 40].map((delayMs: number): number => {
+    queue.addBlock({ samples: new Float32Array(960).fill(0.5), sampleRate: 48_000, delayMs });
+    return Math.round(queue.latenessMs);
+  });
+  assert.deepEqual(latenesses, [0, 80]);
+});
+
 for (const clockRatio of [0.995, 1, 1.005]) {
   test(`a tone plays without a discontinuity on a device whose clock runs at ${clockRatio}`, (): void => {
     const queue = new PlayoutQueue(44_100);
