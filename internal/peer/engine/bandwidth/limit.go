@@ -50,6 +50,10 @@ func (e *Estimator) respondToLoss(now, elapsed time.Duration, report *Report) {
 	}
 	e.depth.addReport(now, elapsed, report, &e.delay)
 	e.loss.maxRandomRatio = e.depth.getMaxRandomRatio()
+	if e.foreign.isCompeting() && e.sharing.backlogged.isShareBelow(backloggedSharedRatio) {
+		// The base delay includes a foreign queue, so its overflow looks like loss without a queue.
+		e.loss.maxRandomRatio = min(e.loss.maxRandomRatio, e.loss.randomRatio)
+	}
 	switch e.loss.addReport(now, elapsed, report, queue) {
 	case lossExcessive:
 		gain := decreaseGain
