@@ -1,6 +1,6 @@
 # Draining before a relay's queue overflows
 
-This estimator has since been replaced; see [route-estimator.md](route-estimator.md). The last section measures its replacement.
+This estimator has since been replaced; see [route-estimator.md](route-estimator.md). The last two sections measure its replacement.
 
 ## Problem
 
@@ -105,3 +105,26 @@ session 3%, and shared ones 11-14%, so it is the next to try.
 `BenchmarkRelay/full` drops 1.21% at 2135a77, against a target of 1%, and 0.99% with A (12 seeds). On 36 seeds it drops 1.14%
 at f8f2e44, 0.91% before 07d78e5 and 1.28% at it. That commit stopped leaving 20% of the rate free beside video on shared
 routes. Reverting only that gives 1.04%, but full sites need it; see [route-estimator.md](route-estimator.md#what-failed).
+
+## Fast flows yield to a full relay
+
+Half the threshold had failed because it also applied to slow flows and idle relays. A fast flow costs the relay most, and
+loses least by yielding. `BenchmarkRelay/full`, 12 seeds; each row includes the first two.
+
+| Option | Dropped | Video, kbit/s |
+|---|---|---|
+| Slow growth near the last shared rate ([file-share.md](file-share.md)); 1.22% and 911 before | 0.76% | 1,010 |
+| A threshold bounded by the peak delay ([route-estimator.md](route-estimator.md#short-queues)) | 1.00% | 993 |
+| A relayed flow that shares a queue scales its threshold by 500 kbit/s over its rate | 0.36% | 1,022 |
+| By the square of that (kept) | 0.18% | 1,036 |
+
+That met every goal of the scenario, but was wrong. A byte-scaled load test delivers each burst as one datagram, as Wi-Fi
+aggregation does, so every queue looks shared. A file on an *idle* relay fell from 5.6 to 1.6 Mbit/s. No virtual-time
+benchmark showed it; `Relay/batched` now does. The relay's queue has a better signature: it also delays the reports.
+Real runs of the scenario's 320 relayed and moved sessions:
+
+| The lower threshold applies | Resident stall p99, s | Dropped | File on an idle relay, of direct |
+|---|---|---|---|
+| To any shared queue; one seed | 0 | 0.01% | 31-46% |
+| While the reports queue too; two seeds | 1.01, 1.03 | 0.2% | 95-100% |
+| For 30 s after both directions have queued for at most 60 ms (chosen); three seeds | 0, 0, 0 | 0.04-0.07% | 97-100% |

@@ -83,3 +83,82 @@ All options apply only while a route carries nothing but files. The figures are 
 
 One real run on the traces gave 70% and 73% on AT&T, 89% and 86% on T-Mobile, 81% and 82% on Verizon, and 84.5% on Starlink.
 AT&T misses the target of 78%, and none of the options for pauses reached it on virtual time.
+
+## Fading links
+
+Timelines of a file on AT&T showed two faults. A revived route without media waited for a confirmation that no packet
+requested. And one pause before the first packet of a burst made the queue look shared, which cut the limit to 65%.
+Cells give the goodput of `RecordedFile/att.*-lossy`, then `RecordedSharing/att`. Rows after the second include it.
+
+| Option | Down, up | Three files, Jain | Fresh frames beside another session's file |
+|---|---|---|---|
+| Before | 68%, 70% | | |
+| Three packets leave without confirmation | 70%, 70% | 0.95 | 71% |
+| A link with gaps inside bursts is never shared | 77%, 76% | 0.81 | 52% |
+| It is shared below 70% of the link, over 200 backlogged packets | 77%, 76% | 0.86 | 66% |
+| Below 85%, over 600 (kept) | 76%, 76% | 0.99 | 71% |
+| And a file that is alone does not drain below its threshold (kept) | 79%, 81% | 0.99 | 76% |
+| And 8 instead of 5 times the noise in the threshold (kept) | 82%, 86% | | |
+
+The last row raises the median queue from 115 and 214 ms to 181 and 328 ms. A floor for the capacity at a share of its
+10 s mean gained nothing at the same queue. Judging sharing over at least 150 ms, instead of 30 packets, and counting a run
+of losses once, together took a relayed file on 20 Mbit/s from 77% to 84%.
+
+## Short queues
+
+Twelve calls in a queue of 70 ms ended between 130 and 1,500 kbit/s. Each flow lowered its threshold by its own losses, so
+the losers yielded for good. Loss is now attributed by the delay of the packet before it, and the peak delay, which all
+flows see alike, bounds the threshold from below.
+
+| Option | Fresh frames: 12 calls in 70 ms | 4 calls behind a policer |
+|---|---|---|
+| Before | 86% | 89% |
+| Each lost packet lowers the threshold by 10%, to at least the peak over 200 ms | 95% | 99% |
+| A run of losses counts once, by 25%, because random runs lowered it on deep queues | 91% | 100% |
+| By 50%, to at least the peak over 300 ms (chosen) | 94% | 99% |
+
+A temporary sweep of random sites (1 to 8 calls, 450 to 3,000 kbit/s each, queues of 30 to 1,000 ms, round trips of 30 to
+620 ms, up to 60 ms of jitter) found collapses with up to 50% loss. One flow's lower rate does not reduce a shared
+overflow, so each took it for random loss. That verdict is now refused if loss is concentrated on a full queue, which
+lowered the mean stall at 30 ms from 0.57 to 0.42 s, or while the base delay includes a foreign queue. Capping random loss at
+6% on any short shared queue did not help, and cost files 13% on lossy links. Nine of 900 sites still stall for over
+10 of 45 s, against 24 at 30ef961; all nine have queues of at most 14 kB.
+
+After 15% loss in its first seconds, a route of 600 ms grew by 2% a second. Recovering ten times faster after 1.5 s without
+loss raised its goodput from 47% to 56%, but lowered the twelve calls to 88%, so faster recovery applies only to unshared links.
+
+## Competing again
+
+A drain beside Reno lasted up to 8 s, because its queue stayed just below `minForeignQueue`, or because the loss of its slow
+start was remembered. Cells give our share of 10 Mbit/s, and the mean stall of six calls beside an upload in a queue of 70 ms.
+
+| Option | 30 ms | 100 ms | 500 ms | Stall, s |
+|---|---|---|---|---|
+| After the changes above | 12% | 46% | 17% | 0.05 |
+| Compete below 45% of the link, from a threshold of 100 ms | 12% | 31% | 19% | |
+| And end a drain without effect at 70% of the rate | 12% | 31% | 24% | |
+| And accept short queues too | 33% | 38% | 26% | 1.5 |
+| Only those within a third of their length; 40%, 140 ms, and growth of 15% (chosen, for files only) | 27% | 35% | 30% | 0.05 |
+
+Applied to media, the fourth row left twelve calls in a short queue with 72% fresh frames. Thresholds above 250 ms gained
+nothing at 500 ms. At 3 Mbit/s we keep 17%, 34% and 19% in queues of 60, 200 and 1,000 ms.
+A site's flows went on competing with each other after Reno had ended: 286 ms of queue at p95, against 104 ms now that an empty
+queue ends the competition. A call beside Reno in 500 ms has 87% fresh frames instead of 77% if only new loss interrupts the verdict.
+
+## Smaller changes
+
+| Change | Before | After | Cost |
+|---|---|---|---|
+| TCP retransmissions are removed from the arrival times: fresh frames on GEO (`BenchmarkStream`) | 84% | 99% | The longest gap after a fall to 500 kbit/s is 2.9 s, not 2.0 |
+| Up to 90% of the jitter is idle time between bursts: video on GEO with 100 ms, kbit/s | 1,170 | 1,670 | 179 ms of frame delay, not 127; 1.8 s of freeze after a fall to 600 kbit/s, not 0.6. With 80%: 1,520; with 100%: 1,720 and 258 ms |
+| `messageScale` of 0.2, not 0.4: p95 message delay at 800 kbit/s | 65 ms | 51 ms | None measured |
+
+A p95 message delay of 150-170 ms at a round trip of 600 ms was no queue. Each loss holds up the ordered messages of a round
+trip, so two losses in 20 s exceed 5%. Small messages are now sent twice on such routes.
+
+Three ideas were dropped:
+
+- When 4 Mbit/s fall to 0.5, a second capacity meter of 30 ms lowered the peak queue from 1.28 to 1.14 s, but not the stall.
+  0.95 s of that queue leave before any report can show the fall.
+- Half the queue for a file beside video lowered the added frame delay only on GEO, from 60 to 43 ms, and did not shorten that stall on cellular.
+- Ordinary growth up to 85% of the last shared rate gained 3% on a link that delivers in batches, and cost calls in a short queue 2 points of fresh frames.

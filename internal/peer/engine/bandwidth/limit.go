@@ -117,7 +117,8 @@ func (e *Estimator) raiseLimit(elapsed time.Duration, isCalm bool) {
 // isNearShare reports whether the flow is near the rate at which it last met a shared queue.
 // The capacity of an intermittent link has changed since then.
 func (e *Estimator) isNearShare() bool {
-	return !e.sharing.isIntermittent && e.limit > e.sharedLimit*decreaseGain && e.deliveryRate < e.sharedLimit*probedGain
+	return !e.sharing.isIntermittent &&
+		e.limit > e.sharedLimit*decreaseGain && e.deliveryRate < e.sharedLimit*probedGain
 }
 
 func (e *Estimator) setLimit(limit float64) {

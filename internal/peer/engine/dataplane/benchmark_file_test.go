@@ -380,7 +380,7 @@ func measureMove(roundTrip time.Duration) measurement {
 	}
 }
 
-// measureFileBesideVideo returns the p95 frame delay that a file adds, and then the stall when link falls to 500 kbit/s.
+// measureFileBesideVideo returns the p95 frame delay that a file adds, and the stall after a fall to 500 kbit/s.
 func measureFileBesideVideo(link properties) measurement {
 	return func(s *simulation) metrics {
 		used := s.newUplink(link)
