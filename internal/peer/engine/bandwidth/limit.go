@@ -79,6 +79,10 @@ func (e *Estimator) lowerLimit(elapsed, queue time.Duration) {
 	}
 	e.setLimit(e.limit - max(e.limit-share, 0)*min(divideDurations(elapsed, reactionTime), 1))
 	e.calmLoopCount, e.sharedLimit = 0, e.undrainedRate
+	if e.sharing.isIntermittent && e.sharing.unspacedRatio > minUnspacedRatio {
+		// Whole bursts cannot show other flows, and a fade is the likelier cause.
+		e.calmLoopCount = cautiousLoopCount
+	}
 }
 
 // restoreLimit undoes a drain without effect. Media beside other flows keep one decrease, in case those are calls too.

@@ -153,6 +153,20 @@ func TestFieldPeerChecksItsRelayMoreOftenThanItProbes(t *testing.T) {
 	require.LessOrEqual(t, probeCount, 12)
 }
 
+func TestParityCoversLossWhileReportsQueue(t *testing.T) {
+	var gapTime time.Duration
+	for seed := range uint64(10) {
+		s := newSimulation(t, seed)
+		link := s.newUplink(properties{Rate: 4 * mbps, QueueBytes: 500_000, Delay: 40 * ms, Loss: 0.005})
+		camera := s.newSession(link).startCamera()
+		s.RunFor(5 * time.Second)
+		link.down.ChangeProperties(func(p *properties) { p.Delay = 600 * ms })
+		s.RunFor(10 * time.Second)
+		gapTime += camera.summarizeSince(7 * time.Second).gapTime
+	}
+	require.Less(t, gapTime, 5*time.Second)
+}
+
 func TestFileReachesBothUplinksOfTheFieldPeer(t *testing.T) {
 	expectedRates := map[wire.UplinkCost]wire.Bitrate{wire.CostUnmetered: 10 * mbps, wire.CostBackup: 6 * mbps}
 	for cost, expectedRate := range expectedRates {

@@ -104,7 +104,11 @@ func getProtection(carrier *route.Route) (protection video.Protection) {
 	if !carrier.MayLosePackets() && carrier.IsStream() {
 		return protection
 	}
-	if carrier.Estimator.GetRoundTrip() >= parityRoundTrip {
+	repairTime := carrier.Estimator.GetRoundTrip()
+	if carrier.MayLosePackets() {
+		repairTime += max(carrier.Estimator.GetReturnQueue(), 0)
+	}
+	if repairTime >= parityRoundTrip {
 		lossRatio := carrier.GetLossRatio()
 		gain := parityLossGain * max(lossRatio/heavyLossRatio, 1)
 		protection.Delta = min(max(gain*lossRatio, minParityRatio), maxParityRatio)
