@@ -67,4 +67,4 @@ every keyframe had 25% parity. The traces lose nothing, so there it only lengthe
   and a later keyframe did not help.
 - When one of two uplinks dies, the p95 gap is about 420 ms, and 400-600 ms toward a backup, against a goal of 350.
   A new route starts at 400 kbit/s,
-  and its first burst often begins with a frame that had arrived but was not yet reported.
+  and its first burst often begins with a frame that had arrived but was not yet reported. [Later work](uplink-failover.md) shortened it.

@@ -17,6 +17,9 @@ The scenarios join sessions at the full budget, so the 2,500 second standbys nee
 | Under the join's own admission | Not built. It would make 500 allocations a second from a budget of 400 |
 | After joins (chosen) | A relay that dies 20 s after the last join finds about a tenth of the relayed sessions uncovered: p99 1.1 s |
 
+At scale 0.01 one relay is a third of all, so the p99 always meets those sessions: 1.8 s. The timelines of the two that we read
+show the second standby still queued at the crash. With the crash at 32 s instead of 20, the p99 is 0.
+
 Asking 3 s after any move to a relay also spent admissions on sessions that returned to their direct path seconds later:
 0.054 a session in `degraded-uplink.yaml`, against a goal of 0.05. A session whose direct path has ever worked now waits 15 s.
 
