@@ -40,13 +40,18 @@ cost. The table therefore gives the median video rate too. **These pairs do not 
 ## Why a few workers lagged
 
 With two uplinks, 21 of 624 workers lagged in a full-scale flap, and so did eight WebRTC scenarios on 8 cores. That flap's
-report was not kept. One of 10,000 sessions was, in which 4 of 144 lagged. There were three causes.
+report was not kept. One of 10,000 sessions was, in which 4 of 144 lagged. Four causes were found.
 
 **Hashing.** The lagging workers had a median lag of 1.5 ms, so they were not saturated. An execution trace of
 `backup-bytes.yaml` showed the shaper's goroutine runnable for 100 to 180 ms at a time, behind peers that hashed whole
 files in time slices of 20 ms. Reads of a file now yield first. In that scenario's first 15 s on WebRTC, the p99 lag fell from
 324 to 3.5 ms and the longest from 1,153 to 13 ms (one run each). A limit on the read rate was rejected, because it would
 delay each transfer's start.
+
+**Starved reads.** Between two batches of 128 timers, the shaper read one datagram from each socket. In a busy period that is a few
+hundred a second, and a WebRTC file sends 1,200, so a short delay grew into a long backlog on that one socket. It now drains the sockets.
+With 160 sessions on a worker at 0.8 core, three pairs gave a p99 lag of 119, 249 and 217 ms before, and 47, 56 and 33 ms after. The
+longest fell from 517, 1,035 and 415 to 183, 105 and 58 ms.
 
 **Placement.** Sites went to workers in turn, although sessions differ widely in cost:
 

@@ -224,10 +224,19 @@ func (s *Shaper) runTimers() {
 			// The goroutines that the batch has started run now, so that their time counts as lag.
 			runtime.Gosched()
 		}
-		if !s.factory.ReadSockets() {
+		if !s.drainSockets() {
 			s.scheduler.waitUntil(s.ctx, nextDue)
 		}
 	}
+}
+
+// drainSockets reads as many datagrams from each socket as a batch has timers, and reports whether there was any.
+// With fewer, a fast sender's backlog would grow for as long as the batches are full. It needs no mutex.
+func (s *Shaper) drainSockets() (hasRead bool) {
+	for count := 0; count < maxBatchSize && s.factory.ReadSockets(); count++ {
+		hasRead = true
+	}
+	return hasRead
 }
 
 func (s *Shaper) recordFailure(err error) { s.err = cmp.Or(s.err, fmt.Errorf("netem: %w", err)) }
