@@ -62,4 +62,5 @@ publishes the file. All three can be repeated, so the public store interface nee
 no longer deleted because its sender hung up. The Go SDK stores an outcome before it reports it.
 
 The first version failed 2 of 3,000 simulation seeds: a sender on a new store knew a transfer without listing it, ignored
-its end and showed `finalizing` for good. The store now lists every unfinished transfer.
+its end and showed `finalizing` for good. The store now lists every unfinished transfer, with its description, so
+that a restarted receiver can also end one that the registry has forgotten.

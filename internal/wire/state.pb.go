@@ -71,8 +71,8 @@ type PeerState struct {
 	OutgoingFiles  []*OutgoingFile `protobuf:"bytes,5,rep,name=outgoing_files,json=outgoingFiles,proto3" json:"outgoingFiles,omitempty"`
 	// True once any instance has had a working session.
 	Established bool `protobuf:"varint,6,opt,name=established,proto3" json:"established,omitempty"`
-	// The transfers outside outgoing_files whose outcome this store has not seen.
-	OtherTransfers []uint64 `protobuf:"fixed64,7,rep,packed,name=other_transfers,json=otherTransfers,proto3" json:"otherTransfers,omitempty"`
+	// The transfers outside outgoing_files whose outcome this store has not seen, with id, sender and file.
+	OtherTransfers []*Transfer `protobuf:"bytes,7,rep,name=other_transfers,json=otherTransfers,proto3" json:"otherTransfers,omitempty"`
 	// The newest session version that the other fields reflect.
 	SessionVersion uint64 `protobuf:"varint,8,opt,name=session_version,json=sessionVersion,proto3" json:"sessionVersion,omitempty"`
 	// The newest transfers that completed, but that this store reported as failed because their source had changed.
@@ -133,7 +133,7 @@ func (x *PeerState) GetEstablished() bool {
 	return false
 }
 
-func (x *PeerState) GetOtherTransfers() []uint64 {
+func (x *PeerState) GetOtherTransfers() []*Transfer {
 	if x != nil {
 		return x.OtherTransfers
 	}
@@ -277,7 +277,7 @@ func (m *PeerState) CloneVT() *PeerState {
 	r.CommittedIntent = protobuf_go_lite.CloneVTValue(m.CommittedIntent)
 	r.PendingActions = protobuf_go_lite.CloneVTSlice(m.PendingActions)
 	r.OutgoingFiles = protobuf_go_lite.CloneVTSlice(m.OutgoingFiles)
-	r.OtherTransfers = protobuf_go_lite.CloneSlice(m.OtherTransfers)
+	r.OtherTransfers = protobuf_go_lite.CloneVTSlice(m.OtherTransfers)
 	r.OutdatedTransfers = protobuf_go_lite.CloneSlice(m.OutdatedTransfers)
 	r.NodeUrls = protobuf_go_lite.CloneSlice(m.NodeUrls)
 	r.UnreportedFreezes = protobuf_go_lite.CloneVTSlice(m.UnreportedFreezes)
@@ -353,7 +353,7 @@ func (this *PeerState) EqualVT(that *PeerState) bool {
 	if this.Established != that.Established {
 		return false
 	}
-	if !protobuf_go_lite.EqualSlice(this.OtherTransfers, that.OtherTransfers) {
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.OtherTransfers, that.OtherTransfers, func() *Transfer { return &Transfer{} }) {
 		return false
 	}
 	if this.SessionVersion != that.SessionVersion {
@@ -505,11 +505,15 @@ func (m *PeerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.OtherTransfers) > 0 {
 		for iNdEx := len(m.OtherTransfers) - 1; iNdEx >= 0; iNdEx-- {
-			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.OtherTransfers[iNdEx]))
+			size, err := m.OtherTransfers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
 		}
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.OtherTransfers)*8))
-		i--
-		dAtA[i] = 0x3a
 	}
 	if m.Established {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Established)
@@ -693,7 +697,10 @@ func (m *PeerState) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Established)
-	n += protobuf_go_lite.SizeFixed64Packed(1, m.OtherTransfers)
+	for _, e := range m.OtherTransfers {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.SessionVersion)
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.OutdatedTransfers)
 	n += protobuf_go_lite.SizeStringSlice(1, m.NodeUrls)
@@ -828,39 +835,18 @@ func (m *PeerState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Established = bool(v)
 		case 7:
-			if wireType == 1 {
-				var v uint64
-				var _v64 uint64
-				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
-				if err != nil {
-					return err
-				}
-				v = uint64(_v64)
-				m.OtherTransfers = append(m.OtherTransfers, v)
-			} else if wireType == 2 {
-				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
-				if err != nil {
-					return err
-				}
-				iNdEx = packedStart
-				var elementCount int
-				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
-				if elementCount != 0 && len(m.OtherTransfers) == 0 {
-					m.OtherTransfers = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					var _v64 uint64
-					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
-					if err != nil {
-						return err
-					}
-					v = uint64(_v64)
-					m.OtherTransfers = append(m.OtherTransfers, v)
-				}
-			} else {
+			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OtherTransfers", wireType)
 			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.OtherTransfers = append(m.OtherTransfers, &Transfer{})
+			if err := m.OtherTransfers[len(m.OtherTransfers)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SessionVersion", wireType)

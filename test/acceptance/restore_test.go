@@ -271,23 +271,25 @@ func TestPublishedFileIsCompletedWithoutTheLastCommit(t *testing.T) {
 
 func TestVerifiedFileIsPublishedWhenRegistryIsLost(t *testing.T) {
 	t.Parallel()
-	c := startRestorableCall(t)
-	id := c.sendUntil(wire.TransferState_TRANSFER_FINALIZING, c.writeSource("scan.bin", smallFileSize))
-	c.replaceCluster(nil)
-	c.waitForLastingEnd(client.ReasonExpired)
-	c.requireUnconfirmedDelivery(id, "scan.bin", smallFileSize)
+	runOnRestarts(t, func(c *restorableCall, interruptPeers func(func())) {
+		id := c.sendUntil(wire.TransferState_TRANSFER_FINALIZING, c.writeSource("scan.bin", smallFileSize))
+		interruptPeers(func() { c.replaceCluster(nil) })
+		c.waitForLastingEnd(client.ReasonExpired)
+		c.requireUnconfirmedDelivery(id, "scan.bin", smallFileSize)
+	})
 }
 
 func TestCancelledFileIsNotPublishedWhenRegistryIsLost(t *testing.T) {
 	t.Parallel()
-	c := startRestorableCall(t)
-	id := c.sendUntil(wire.TransferState_TRANSFER_FINALIZING, c.writeSource("scan.bin", smallFileSize))
-	require.NoError(t, c.cluster.Load().GetNode(1).Close())
-	require.NoError(t, c.expert.CancelTransfer(id))
-	c.replaceCluster(nil)
-	c.waitForLastingEnd(client.ReasonExpired)
-	require.Equal(t, []client.TransferState{client.TransferFailed}, c.expert.listOutcomes(id))
-	require.Empty(t, listVisibleFiles(t, c.expert.directory))
+	runOnRestarts(t, func(c *restorableCall, interruptPeers func(func())) {
+		id := c.sendUntil(wire.TransferState_TRANSFER_FINALIZING, c.writeSource("scan.bin", smallFileSize))
+		require.NoError(c.t, c.cluster.Load().GetNode(1).Close())
+		require.NoError(c.t, c.expert.CancelTransfer(id))
+		interruptPeers(func() { c.replaceCluster(nil) })
+		c.waitForLastingEnd(client.ReasonExpired)
+		require.Equal(c.t, []client.TransferState{client.TransferFailed}, c.expert.listOutcomes(id))
+		require.Empty(c.t, listVisibleFiles(c.t, c.expert.directory))
+	})
 }
 
 func (c *restorableCall) requireUnconfirmedDelivery(id client.TransferID, name string, size int64) {

@@ -195,7 +195,7 @@ func (e *Engine) end(next lifecycle, reason wire.Reason, detail string) {
 	e.lifecycle = next
 	e.synchronizePaths()
 	if next == sessionEnded {
-		e.plane.EndSession()
+		e.endTransfers()
 	}
 	if next >= stopped {
 		e.channel.Close()

@@ -91,8 +91,8 @@ func (s *persistentState) findOutgoingFile(id wire.TransferID) *wire.OutgoingFil
 	return nil
 }
 
-func (s *persistentState) transferProgressed(progress transfer.Progress) {
-	if transfer.UpdatePeerState(s.PeerState, progress) {
+func (s *persistentState) transferProgressed(role wire.Role, progress transfer.Progress) {
+	if transfer.UpdatePeerState(s.PeerState, role, progress) {
 		s.markChanged()
 	}
 }

@@ -44,6 +44,14 @@ func (e *Engine) transfersChanged(records []*wire.Transfer) {
 	}
 }
 
+// endTransfers gives an outcome to every transfer that the ended session has left without one.
+func (e *Engine) endTransfers() {
+	for _, record := range transfer.ListFinalRecords(e.state.PeerState) {
+		e.plane.TransferChanged(record)
+	}
+	e.plane.EndSession()
+}
+
 // OperationCompleted answers Output.StartOperation.
 func (e *Engine) OperationCompleted(now time.Duration, result transfer.Result) {
 	e.now = now
@@ -92,7 +100,7 @@ func (e *Engine) storeProgress(progresses []transfer.Progress) {
 			hasOutcome = true
 			e.intents.TransferEnded(progress.ID)
 		}
-		e.state.transferProgressed(progress)
+		e.state.transferProgressed(e.config.Role, progress)
 	}
 	if hasOutcome {
 		e.saveState()

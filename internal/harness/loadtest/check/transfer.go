@@ -95,11 +95,14 @@ func isUnconfirmed(failure string) bool {
 	return strings.HasSuffix(failure, wire.UnconfirmedFailureSuffix)
 }
 
-// hasAccessedFile reports whether instance runs on the store that has received file.
-func hasAccessedFile(instance int, file *analysis.File) bool {
-	return slices.ContainsFunc(file.Operations, func(operation history.StoreOperation) bool {
-		return operation.Instance == instance && operation.Kind != history.FileRemoved
-	})
+// followsOwnPublication reports whether report comes from the store that had published file by then.
+func followsOwnPublication(report history.TransferReport, file *analysis.File) bool {
+	var isSameStore, isPublished bool
+	for _, operation := range file.Operations {
+		isSameStore = isSameStore || operation.Instance == report.Instance && operation.Kind != history.FileRemoved
+		isPublished = isPublished || operation.Kind == history.FilePublished && operation.At <= report.At
+	}
+	return isSameStore && isPublished
 }
 
 func (c *checker) checkSingleEnd(file *analysis.File) {
@@ -117,7 +120,7 @@ func (c *checker) checkSingleEnd(file *analysis.File) {
 				file.Transfer, c.FormatInstance(report.Instance), report.State, previous)
 		}
 		states[report.Instance] = report.State
-		if !isUnconfirmed(report.Failure) || hasAccessedFile(report.Instance, file) {
+		if !isUnconfirmed(report.Failure) || followsOwnPublication(report, file) {
 			observeState(report.At, report.State)
 		}
 	}
