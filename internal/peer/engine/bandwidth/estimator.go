@@ -117,6 +117,14 @@ func (e *Estimator) GetRoundTrip() time.Duration {
 // IsShared reports whether the route's packets wait for those of other flows, or have at about this rate.
 func (e *Estimator) IsShared() bool { return e.sharing.isShared() || e.isNearShare() }
 
+// ReturnTimeMeasured takes a report that left at sentAt and came back on the route itself. It corrects too short a
+// round trip, which ReportReceived cannot measure if copies on a faster route bring every arrival first.
+func (e *Estimator) ReturnTimeMeasured(now, sentAt time.Duration) {
+	if roundTrip := now - e.GetPassedTime(sentAt); roundTrip > e.GetRoundTrip() {
+		e.delay.roundTrip.addValue(now, basePeriod, roundTrip)
+	}
+}
+
 // IsIntermittent reports whether the link delivers in irregular batches, as a fading radio link does.
 func (e *Estimator) IsIntermittent() bool { return e.sharing.isIntermittent }
 

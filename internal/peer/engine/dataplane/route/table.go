@@ -221,6 +221,9 @@ func (t *Table) ReportReceived(now time.Duration, carrier *Route, report *packet
 		}
 		route.heardAt = now
 	}
+	if route == carrier && route != t.best && route.IsOverdue() && route.arrivedAt != 0 {
+		route.Estimator.ReturnTimeMeasured(now, report.SentAt)
+	}
 	t.applyGrant(route)
 	err := route.reportReceived(now, report, carrier)
 	t.answeredAt = max(t.answeredAt, route.answeredAt)
