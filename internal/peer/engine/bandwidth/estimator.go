@@ -197,9 +197,14 @@ func (e *Estimator) addSamples(now time.Duration, report *Report) {
 	for _, sample := range report.Samples {
 		e.delay.addDelay(sample.SentAt, sample.ArrivedAt-sample.SentAt)
 	}
-	if newest := report.Samples[len(report.Samples)-1]; report.IsRoundTrip {
-		e.delay.addRoundTrip(now, max(now-newest.SentAt-(report.SentAt-newest.ArrivedAt), time.Microsecond))
+	newest := report.Samples[len(report.Samples)-1]
+	roundTrip := max(now-newest.SentAt-(report.SentAt-newest.ArrivedAt), time.Microsecond)
+	if report.IsRoundTrip {
+		e.delay.addRoundTrip(now, roundTrip)
 		e.relay.addRoundTrip(now, &e.delay)
+	} else {
+		// Too low an assumption would keep the route overdue at both peers, so that no report ever returned on it.
+		e.assumedRoundTrip = max(e.assumedRoundTrip, roundTrip-(e.delay.newest-e.delay.base.getValue()))
 	}
 	if report.PrecedesPayload {
 		return

@@ -8,7 +8,7 @@ const (
 	flatRange       = 30 * time.Millisecond
 	flatTime        = 500 * time.Millisecond
 	minForeignQueue = 50 * time.Millisecond
-	// A flow that competes, or has only files, stops a drain without effect at shortDrainGain of its rate.
+	// A flow that competes, or a fast file, stops a drain without effect at shortDrainGain of its rate.
 	shortDrainGain = 0.7
 	// A flow competes while it has less than competingShare of the link. With only files, it
 	// then grows by competingGrowth in each loop delay, and doubles fileThreshold instead of its own threshold.

@@ -88,7 +88,8 @@ func (e *Estimator) detectForeignQueue(now, elapsed time.Duration, report *Repor
 		e.foreign.detectEmptyQueue(elapsed, &e.delay)
 	}
 	drainedRate := e.undrainedRate*minDrainGain + minRate
-	if e.traffic == Files || e.foreign.isCompeting() {
+	// The ordinary drains of a slow flow among many would pass this test.
+	if e.traffic == Files && e.undrainedRate > 2*protectedRate || e.foreign.isCompeting() {
 		drainedRate = max(drainedRate, e.undrainedRate*shortDrainGain)
 	}
 	return isFlat && e.deliveryRate < drainedRate

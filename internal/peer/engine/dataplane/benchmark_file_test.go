@@ -292,6 +292,9 @@ func BenchmarkSharing(b *testing.B) {
 	}
 	cases["call-reno-100ms"] = measureCallBesideReno(100 * ms)
 	cases["call-reno-500ms"] = measureCallBesideReno(500 * ms)
+	jitteryLink := cellularLink
+	jitteryLink.Jitter = 35 * ms
+	cases["jitter-35"] = measureFairness(jitteryLink)
 	cases["after-reno"] = measureAfterCompetition
 	runCases(b, cases)
 }
