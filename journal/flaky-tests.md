@@ -49,6 +49,7 @@ of 40 to 260. To see thin margins without a failure, a temporary patch logged ea
 | coturn's client lost 1 of 10 messages over TLS | 1 of about 12 | It takes one TLS read for one message, and a delayed relay writes two frames in one record | Ten clients with one message each |
 | The allocations of 34 calls never numbered 34 | 1 of 6 | Each grant had one relay path. Probably a path that connected slowly kept a fallback allocation | The last paths cannot open fallbacks; the count stays exact |
 | `receive` exited 1 after a changed file had been replaced | 1 of 6 | The old transfer failed before `send` could cancel it | The new offer names the transfer that it replaces |
+| `send` of 2 GiB peaked at 99-108 MB, limit 100 | 3 of 4 | While the CPU limits the rate, the 12 MiB send buffer also waits as packets for the socket, and the collector doubles both | `send` and `receive` collect at 40% growth: 82-87 MB, and no slower. Releasing each packet as soon as it is sent changed nothing (108 MB) |
 
 All other failures were acceptance tests in runs with a p99 shaper lag of 55 ms to 4 s; the hypervisor took up to 38% of
 the CPU time. Repeating or skipping a starved test was rejected, because a busy loop in the product starves it too.

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -10,6 +11,9 @@ import (
 
 	"github.com/galewright/galewright/internal/peer/filecopy"
 )
+
+// peerGCPercent keeps a transfer at full speed below 100 MB. Its buffers hold no pointers, so collections are cheap.
+const peerGCPercent = 40
 
 const peerCommandHelp = `
 
@@ -54,6 +58,7 @@ func configurePeerCommand(
 	command.Long += peerCommandHelp
 	command.PreRunE = func(*cobra.Command, []string) error { return values.resolveConfig(flags) }
 	command.RunE = func(_ *cobra.Command, args []string) error {
+		debug.SetGCPercent(peerGCPercent)
 		values.config.Results, values.config.Progress = command.OutOrStdout(), command.ErrOrStderr()
 		return run(values.config, args)
 	}
