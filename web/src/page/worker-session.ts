@@ -22,6 +22,7 @@ import { PathSet } from "../paths/path-set.js";
 import { detectUnilateralRestart } from "../paths/restart.js";
 import { SessionState, type Listener } from "./session-state.js";
 import type { Session } from "./session.js";
+import { WorkerWatchdog } from "./worker-watchdog.js";
 
 /** Implements Session with one worker for the engine and one for storage. */
 export class WorkerSession implements Session {
@@ -30,6 +31,7 @@ export class WorkerSession implements Session {
   private readonly storageWorker = new Worker(new URL("./storage-worker.js", import.meta.url), { type: "module" });
   private readonly driver: Remote<EngineDriver> = wrap(this.engineWorker);
   private readonly state = new SessionState();
+  private readonly watchdog = new WorkerWatchdog(this.driver.refreshStatus, this.state.setStatus.bind(this.state));
   private readonly files: SessionFiles;
   private readonly audio = new AudioGraph();
   private readonly camera = new Camera(this.driver.videoSender);
@@ -208,6 +210,7 @@ export class WorkerSession implements Session {
   private releaseResources(cause: string): void {
     this.closeError = new Error(`galewright: ${cause}`);
     for (const reject of this.pendingCalls) reject(this.closeError);
+    this.watchdog.close();
     this.paths.close();
     this.camera.setTrack(undefined);
     this.audio.close();
@@ -243,7 +246,7 @@ export class WorkerSession implements Session {
       isMicrophoneLive: audio.isMicrophoneLive.bind(audio),
       drawPicture: display.drawPicture.bind(display),
       deliverMessage: state.deliverMessage.bind(state),
-      statusChanged: state.setStatus.bind(state),
+      statusChanged: this.watchdog.statusChanged.bind(this.watchdog),
       settingsChanged: state.setSettings.bind(state),
       attemptChanged: state.setAttempt.bind(state),
       transferProgressed: state.setTransfer.bind(state),

@@ -81,6 +81,10 @@ export class EngineDriver {
     this.loop.advanceEngine();
   }
 
+  refreshStatus(): void {
+    this.loop.advanceEngine();
+  }
+
   closeEngine(): void {
     this.enterEngine().close();
   }

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import type { Page } from "puppeteer-core";
+import type { Page, WebWorker } from "puppeteer-core";
 import type { Statistics, VideoOptions } from "../../src/index.js";
 import { bundlePageScript, Environment, PARALLEL } from "../support/environment.js";
 import { waitUntil } from "../support/process.js";
@@ -65,6 +65,22 @@ void describe("media", PARALLEL, (): void => {
         }
       },
       { browsers: { field: "chromium" } },
+    ));
+
+  test("a blocked engine worker is not reported as healthy", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const [, expert] = await Promise.all([connectField(environment), connectSdkPage(environment, "expert")]);
+        await waitForReason(expert, "fresh_evidence");
+        const worker = expert.workers().find((other: WebWorker): boolean => other.url().endsWith("engine-worker.js"));
+        assert.ok(worker);
+        await worker.client.send("Debugger.enable");
+        await worker.client.send("Debugger.pause");
+        await waitForExpression(expert, "session.getPictureAge() > 1000 && session.status.status !== 'healthy'");
+        await worker.client.send("Debugger.disable");
+        await waitForReason(expert, "fresh_evidence");
+      },
+      { browsers: { expert: "chromium" } },
     ));
 
   test("messages arrive once and in order across an outage, and bad input is refused", (): Promise<void> =>
