@@ -64,3 +64,5 @@ no longer deleted because its sender hung up. The Go SDK stores an outcome befor
 The first version failed 2 of 3,000 simulation seeds: a sender on a new store knew a transfer without listing it, ignored
 its end and showed `finalizing` for good. The store now lists every unfinished transfer, with its description, so
 that a restarted receiver can also end one that the registry has forgotten.
+
+The added writes cost less than the noise of two busy cores: 2,000 tiny files took 7.8 to 9.4 s, and 7.1 to 11.1 s before.
