@@ -34,7 +34,7 @@ func TestFailoverGapIsBounded(t *testing.T) {
 		cost          wire.UplinkCost
 		maxGap        time.Duration
 	}{
-		"to a slower uplink":    {leoLink, cellularLink, wire.CostUnmetered, 360 * ms},
+		"to a slower uplink":    {leoLink, cellularLink, wire.CostUnmetered, 350 * ms},
 		"to a backup":           {cellularLink, leoLink, wire.CostBackup, 350 * ms},
 		"to a satellite backup": {leoLink, geoLink, wire.CostBackup, 850 * ms},
 	} {
