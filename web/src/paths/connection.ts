@@ -38,6 +38,11 @@ const REPLACEMENT_SILENCE_MS = 5000;
 /** Chromium checks a pair for 15 s. */
 const MAPPING_REFRESH_INTERVAL_MS = 14_000;
 
+/** Chromium keeps the sockets of every gathering until their connection closes. */
+const MAX_SOCKET_COUNT = 500;
+/** A path at that limit is replaced after this long without a restart, when other routes probably work. */
+const RENEWAL_DELAY_MS = 20_000;
+
 let nextLinkId: number = 1;
 
 /** One RTCPeerConnection. Its DTLS session outlives silence, ICE failure and ICE restarts. */
@@ -57,6 +62,8 @@ export class Connection {
   private mappingRefreshedAt: number = 0;
   private mappingRefreshCount: number = 0;
   private iceConnectedAt: number | undefined;
+  private socketCount: number = 0;
+  private gatheredAt: number = 0;
   private negotiatedAt: number | undefined;
   /** Orders the asynchronous calls on the connection. */
   private newestCall: Promise<void> = Promise.resolve();
@@ -164,6 +171,10 @@ export class Connection {
     if (!this.hasConnected && this.negotiatedAt !== undefined && hasStopped) {
       this.checkRoute(performance.now() - this.negotiatedAt, ROUTE_POLICIES.field);
     }
+  }
+
+  needsRenewal(): boolean {
+    return this.socketCount > MAX_SOCKET_COUNT && performance.now() - this.gatheredAt > RENEWAL_DELAY_MS;
   }
 
   setLaneEnabled(laneIndex: number, isEnabled: boolean): void {
@@ -301,6 +312,8 @@ export class Connection {
     const isCurrent = !usernameFragment || usernameFragment === this.local?.ufrag;
     if (!isCurrent || !/^\S+ 1 udp /i.test(candidate)) return;
     this.local?.candidates.push(candidate);
+    if (!candidate.includes(" typ srflx")) this.socketCount++;
+    this.gatheredAt = performance.now();
     this.options.descriptionChanged();
   }
 

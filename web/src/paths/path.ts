@@ -7,7 +7,7 @@ import {
   replaceWithUnusedPort,
 } from "./candidates.js";
 import { buildConfiguration, CONNECTION_KINDS, type ConnectionKind } from "./configuration.js";
-import { Connection, type ConnectionContext } from "./connection.js";
+import { Connection, reportPathFailure, type ConnectionContext } from "./connection.js";
 import { formatDescriptions, parseDescriptions, type Description } from "./description.js";
 
 /** An allocation over TLS takes four round trips, and a whole stream connection ten. */
@@ -46,8 +46,10 @@ export class Path {
     }
   }
 
-  /** Repairs the connections that have never opened. */
+  /** Repairs the connections that have never opened, and has the engine replace a path that holds too many sockets. */
   checkSetup(): void {
+    if (this.connections.some((connection: Connection): boolean => connection.needsRenewal()))
+      return reportPathFailure(this.context, this.config.id, "its ICE restarts have reached the socket limit");
     if (this.context.role === "field") {
       for (const connection of this.connections) connection.checkSetup();
       return;
