@@ -4,8 +4,9 @@ import type { Status } from "../types.js";
 const CHECK_INTERVAL_MS = 150;
 /** Checks are counted instead of time, so that a page that was itself blocked reads the waiting answer first. */
 const MAX_UNANSWERED_CHECK_COUNT = 5;
+/** Keeps the promise that a recovery ends or is "degraded" within 15 s, also with a hidden tab's slow timers. */
+const DEGRADED_TIMEOUT_MS = 12_000;
 const UNRESPONSIVE_STATUS: Partial<Status> = {
-  status: "recovering",
   reason: "heartbeat_stalled",
   detail: "the engine's worker on this device does not respond",
 };
@@ -14,7 +15,9 @@ const UNRESPONSIVE_STATUS: Partial<Status> = {
 export class WorkerWatchdog {
   private status: Status | undefined;
   private unansweredCheckCount: number = 0;
-  private isWithdrawn: boolean = false;
+  private requestedAt: number = 0;
+  /** What has been published instead of the engine's status. */
+  private substitute: Status["status"] | undefined;
   private readonly timer = setInterval((): void => this.checkWorker(), CHECK_INTERVAL_MS);
 
   /** `refreshStatus` resolves after the worker has reported any change of its status. */
@@ -24,7 +27,7 @@ export class WorkerWatchdog {
   ) {}
 
   statusChanged(status: Status): void {
-    this.isWithdrawn = false;
+    this.substitute = undefined;
     this.publishStatus((this.status = status));
   }
 
@@ -34,14 +37,19 @@ export class WorkerWatchdog {
   }
 
   private checkWorker(): void {
-    if (this.status?.status !== "healthy" || this.isWithdrawn) return;
-    if (this.unansweredCheckCount++ === 0) this.refreshStatus().then((): void => this.workerAnswered(), ignoreClosure);
-    this.isWithdrawn = this.unansweredCheckCount > MAX_UNANSWERED_CHECK_COUNT;
-    if (this.isWithdrawn) this.publishStatus({ ...this.status, ...UNRESPONSIVE_STATUS });
+    if (this.status?.status !== "healthy" && this.status?.status !== "recovering") return;
+    if (this.unansweredCheckCount++ === 0) {
+      this.requestedAt = performance.now();
+      this.refreshStatus().then((): void => this.workerAnswered(), ignoreClosure);
+    }
+    const substitute = performance.now() - this.requestedAt < DEGRADED_TIMEOUT_MS ? "recovering" : "degraded";
+    if (this.unansweredCheckCount <= MAX_UNANSWERED_CHECK_COUNT || substitute === this.substitute) return;
+    this.substitute = substitute;
+    this.publishStatus({ ...this.status, ...UNRESPONSIVE_STATUS, status: substitute });
   }
 
   private workerAnswered(): void {
     this.unansweredCheckCount = 0;
-    if (this.isWithdrawn && this.status) this.statusChanged(this.status);
+    if (this.substitute && this.status) this.statusChanged(this.status);
   }
 }

@@ -6,6 +6,8 @@ import { WorkerWatchdog } from "../../src/page/worker-watchdog.js";
 
 test("healthy is withdrawn within 0.9 s of a worker's last answer, until its next", async (context: TestContext): Promise<void> => {
   context.mock.timers.enable({ apis: ["setInterval"] });
+  let now = 0;
+  context.mock.method(performance, "now", (): number => now);
   const statuses: string[] = [];
   let answerCheck: (() => void) | undefined;
   const watchdog = new WorkerWatchdog(
@@ -17,8 +19,9 @@ test("healthy is withdrawn within 0.9 s of a worker's last answer, until its nex
     [750, ["healthy"]],
     [750, []],
     [900, ["recovering", "healthy"]],
+    [12_150, ["recovering", "degraded", "healthy"]],
   ] as const) {
-    for (let elapsedMs = 0; elapsedMs < silenceMs; elapsedMs += 50) context.mock.timers.tick(50);
+    for (const end = now + silenceMs; now < end; now += 50) context.mock.timers.tick(50);
     answerCheck?.();
     await yieldToTasks();
     assert.deepEqual(statuses.splice(0), expected);
