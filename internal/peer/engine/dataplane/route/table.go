@@ -221,7 +221,8 @@ func (t *Table) ReportReceived(now time.Duration, carrier *Route, report *packet
 		}
 		route.heardAt = now
 	}
-	if route == carrier && route != t.best && route.IsOverdue() && route.arrivedAt != 0 {
+	mayBeSlower := route.IsOverdue() || route.minRoundTrip == clock.Never
+	if route == carrier && route != t.best && mayBeSlower && route.arrivedAt != 0 {
 		route.Estimator.ReturnTimeMeasured(now, report.SentAt)
 	}
 	t.applyGrant(route)
