@@ -258,3 +258,71 @@ These were reviewed by reading.
 | The device test's field peer is always Chromium | Accepted: a unit test covers the prompt state. This test no longer covers devices in Firefox |
 | The photo test uses the third camera; a transfer to an absent peer is `offered` | Right |
 | A rejoin is read from attributes; awkward names are delivered | Stricter: the first join no longer matches, and five digests are compared |
+
+## Check of restores, early hellos and tunnels, at 808f56f
+
+Another model that wrote none of the system read the changes since 30ef961 to restores, signaling, batching, freeze
+reports and clocks, and extended the recorder and checker to 41 rules. It had 5 shared cores.
+**Verdict: 40 rules hold. One has two violations, after a crash followed by a restore. No file or message was lost.**
+
+| Run | Commit, seed | Plans | Result |
+|---|---|---|---|
+| 1 | 4ca6bb8, 1337 | The earlier ones; `galewright check` ran out of time | The unchanged rule on registry reads fired 182 times; see the rule changes. Findings 3 and 5 |
+| 2 | a26275c, 90210 | All, extended | One violation: finding 6. Its timeline led to finding 2 |
+| 3 | 8fbd449, 777 | Restore and browsers | One violation: the first fix of finding 2 never reported `degraded` |
+| 4 | 808f56f, 60624 | All, after the last fix | Two violations: finding 4 |
+
+| Run 4 | Checked | Violations |
+|---|---|---|
+| A transfer ends identical, or explicitly and with no file | 1,613 | 2 |
+| Saved chunks compared on disk; saves compared with later reads | 17,615; 252,413 | 0 |
+| Attempts; stalls; seconds shown healthy; recorded freezes | 360; 144; 7,620; 53 | 0 |
+| Reliable messages; user choices; recoveries of a session | 55,512; 632; 341 | 0 |
+| Syncs of chunks; Raft entries; peer state; renames | 301; 150; 92; 405 | 0 |
+| Browsers: stalls; recoveries; file checks | 13; 17; 30 | 0 |
+
+After the last fresh picture, `healthy` lasted at most 1.07 s at an expert and 1.94 s at a field peer.
+
+| Added promise | Fault or input |
+|---|---|
+| Batched offers and completions are durable | 7,560 idle sessions and 520 sockets a node, while nodes are paused and killed |
+| A bad early hello closes only its socket | 11 valid, malformed and oversized upgrade requests and tunnel frames |
+| A join outlasts a slow download of the engine | Delays of 35 and 52 s, once at 4ca6bb8: healthy within 2 s of the load |
+| Tokens stay secret | A search of Go peers' and nodes' logs, events, API answers, webhooks and disks; a redirecting URL |
+| A tunnel commits recoveries and saves | A browser without TCP goes through a blackout during a transfer |
+| A freeze is recorded once | Experts that reach no node freeze, and then crash two or three times |
+| A field peer without a downlink recovers | Only its direct downlink is cut, and then all of it |
+| Stored node URLs are used | Peers restart with only a removed node configured |
+
+Not checked: power loss, key rotation, and long round trips on production nodes. Wall-clock steps, and what a tunnel's
+carrier can read, were only reviewed in the code.
+
+### Findings
+
+1. **A redirect leaked the token; fixed in a26275c.** Go's HTTP client copied the early hello's header to the target of a
+   302, even from `wss://` to another host over `http://`.
+2. **A frozen picture stayed `healthy` while a browser's engine worker did not run; fixed in 5aa1002 and 808f56f.** A
+   starved Firefox showed it for 2.14 s, which the checker had excused as lag. Blocking the worker reproduced it for the
+   whole block of 8 s. The browser plan now blocks it for 17 s.
+3. **A restarted receiver reported no outcome for an offer that a restore had lost; fixed in 4b93250.** Run 1 had 6 cases.
+4. **The same remains if the receiver crashes around a state write; not fixed.** Two receivers were killed 0 and 0.17 s
+   after an offer that the restore then lost, and later reported only the session's end. One had published an identical
+   file, the other none, and both senders reported `failed`. By the code, the offer was not yet stored, or the outcome
+   was stored but not yet reported; the record does not say which. Nothing is partial, but a published file can lack its
+   `completed`. A fix must store an offer before reporting it, and keep an outcome until it has been reported.
+5. **A freeze was dated 1.38 s late** during a flap, which fits its report's time in transit. The manual now says so.
+6. **A Firefox expert that was short of CPU did not become healthy within 60 s.** Its pictures were up to 9.6 s old, and it
+   showed `degraded`. Four other plans shared its cores.
+7. **By the code, a browser's first packet after an unmute can hold earlier sound; not fixed.** The microphone is encoded
+   while muted, and a packet lasts 20 or 60 ms.
+
+### Changes to the rules
+
+| Change | Reason |
+|---|---|
+| Weaker: after lost commits, a receiver's `completed` needs no registry record, if the file is identical and no new save is claimed | The brief needs a majority for a saved chunk, and only identical bytes for a completion. Reporting `failed` would be the wrong answer |
+| Weaker: audio does not violate a mute if its `SendAudio` call was still running when the unmute was called | One packet was stamped 0.2 s before an unmute. No audio or message call of that starved peer is recorded as returning until after the unmute call, so the two overlapped. Slow calls are now recorded |
+| Weaker: during link faults, a freeze may be dated late if it keeps its length | Finding 5. The rule was new |
+| Browsers run after the other plans, not beside them | Finding 6. This eases the workload after a failure, so run 4 does not cover starved browsers |
+| Stricter: each peer keeps one outcome; a receiver that saw a transfer reports one, which is `completed` exactly if it has published; any `failed` of a published file says that it may be complete | The new promises. Findings 3 and 4 violate only this version |
+| New: tokens, early hellos and freeze records | The table above |
