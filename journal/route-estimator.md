@@ -162,3 +162,11 @@ Three ideas were dropped:
   0.95 s of that queue leave before any report can show the fall.
 - Half the queue for a file beside video lowered the added frame delay only on GEO, from 60 to 43 ms, and did not shorten that stall on cellular.
 - Ordinary growth up to 85% of the last shared rate gained 3% on a link that delivers in batches, and cost calls in a short queue 2 points of fresh frames.
+
+## Found late
+
+- Eight files on a cellular link reached a Jain's index of only 0.86 in one real run. Their ordinary drains can pass the
+  shortened test for a foreign queue, which therefore applies only above 1 Mbit/s. That lowered the model's p95 queue at 35 ms
+  of jitter from 187 to 113 ms, and three real runs then gave 0.98-0.99. The low run itself was not reproduced.
+- In two of 12,000 simulation seeds, a file nearly stopped. A satellite route had inherited a round trip of 20 ms, so both peers
+  found it overdue and returned its reports on another route. It was never measured. Such reports now raise the assumption.
