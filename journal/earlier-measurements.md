@@ -1,7 +1,25 @@
 # Earlier measurements
 
-[Performance](../docs/performance.md) has the current figures. All sections but the first predate the route redesign;
+[Performance](../docs/performance.md) has the current figures. All sections but the first two predate the route redesign;
 `git show c525ea2:docs/performance.md` prints the whole page that they come from.
+
+## The flap at 86a9c3f
+
+40,000 sessions on the machines that the current figures used, but with 624 workers on 104 generator machines.
+
+| `regional-flap.yaml`, 8,000 affected sessions | Three seeds | Target |
+|---|---|---|
+| **p99 excess freeze, ms** | **442** (440-442) | 400: **missed** |
+| Same address | 181 (174-184) | 200 |
+| New address | 506 (505-508) | 500: **missed** |
+| Direct route lost | 199 (192-225) | 400 |
+| Longest excess freeze, s | 0.66 (0.61-3.1) | 2: **missed** in one run |
+| p99 save gap, s | 10.0 (8.6-10.6) | 8: **missed** |
+| Median rate of video; of saved file data, kbit/s | 1,492; 1,904 (1,480-1,928) | |
+| Median overhead ratio, unaffected sessions | 1.086 | 1.2 |
+
+A signaling node used 0.85 to 0.90 core and at most 462 MB. The flap with two uplinks was invalid, because 21 workers lagged. It showed a p99
+excess freeze of 0.92 s and a p95 longest gap of 833 ms, as did a valid run at scale 0.02.
 
 ## Figures that the route redesign made worse
 

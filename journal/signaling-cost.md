@@ -101,3 +101,6 @@ freeze report, so presence is the next thing to reduce.
 
 Failover did not change. `bench/registry -repeats 0 -kills 3 -pauses 3`, alternately on five shared cores, gave a longest write gap after a
 leader's pause of 481 and 359 ms before, and 370 and 358 ms after. After its exit they were 212 and 210, and 193 and 218 ms.
+
+With all changes and 40,000 full sessions, a node used 0.66 core over the flap scenario and 0.56 in its last 40 s, down from 0.85 to 0.90.
+**The target is still missed.** The first 40 s cost more, because second standbys and recoveries do not wait for a batch.
