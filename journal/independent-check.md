@@ -313,8 +313,8 @@ carrier can read, were only reviewed in the code.
 5. **A freeze was dated 1.38 s late** during a flap, which fits its report's time in transit. The manual now says so.
 6. **A Firefox expert that was short of CPU did not become healthy within 60 s.** Its pictures were up to 9.6 s old, and it
    showed `degraded`. Four other plans shared its cores.
-7. **By the code, a browser's first packet after an unmute can hold earlier sound; not fixed.** The microphone is encoded
-   while muted, and a packet lasts 20 or 60 ms.
+7. **By the code, a browser's first packet after an unmute could hold earlier sound.** The microphone is encoded
+   while muted, and a packet lasts 20 or 60 ms. The engine now drops a packet whose capture began during the mute.
 
 ### Changes to the rules
 

@@ -48,6 +48,9 @@ type instance struct {
 	decodedAt time.Duration
 	arrival   arrival
 
+	// expectedAudioCount is the number of audio packets that may still be played. Only scripts send any.
+	expectedAudioCount int
+
 	// The newest values that the engine has reported.
 	status    engine.Status
 	settings  engine.Settings

@@ -67,5 +67,8 @@ func (p *peer) checkMessages() error {
 }
 
 func (i *instance) PlayAudio(wire.AudioPacket) {
+	if i.expectedAudioCount--; i.expectedAudioCount >= 0 {
+		return
+	}
 	i.simulator.reportf("%s plays audio that nobody sent", i.name)
 }

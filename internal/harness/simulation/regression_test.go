@@ -281,3 +281,27 @@ func TestReplacedInstanceDoesNotFailTransferThatItsSuccessorCompletes(t *testing
 		sim.RunFor(joinDuration)
 	})
 }
+
+func TestAudioCapturedDuringMuteIsNotSentAfterUnmute(t *testing.T) {
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
+		field := s.field.getNewestInstance()
+		field.applyAction(choiceKey{setting: wire.Setting_MUTE}, true)
+		sim.RunFor(time.Second)
+		field.applyAction(choiceKey{setting: wire.Setting_MUTE}, false)
+		unmutedAt := field.getTime()
+		sim.RunFor(time.Second)
+		sendPacket := func(capturedAt time.Duration) {
+			field.handleEvent(func(now time.Duration) {
+				field.engine.SendAudio(now, wire.AudioPacket{CapturedAt: capturedAt, Payload: []byte{0}})
+			})
+			sim.RunFor(time.Second)
+		}
+		sendPacket(unmutedAt - time.Millisecond)
+		expert := s.expert.getNewestInstance()
+		expert.expectedAudioCount = 1
+		sendPacket(unmutedAt)
+		assert.Zero(t, expert.expectedAudioCount)
+		field.applyAction(choiceKey{setting: wire.Setting_MUTE}, true)
+	})
+}

@@ -138,10 +138,10 @@ func (e *Engine) findVideoFault() wire.Reason {
 	return fault
 }
 
-// SendAudio sends packet, unless the user is muted.
+// SendAudio sends packet, unless the user is muted or was when its capture began.
 func (e *Engine) SendAudio(now time.Duration, packet wire.AudioPacket) {
 	e.localAudio.PacketPassed(now)
-	if e.isAdmitted() && !e.intents.GetLocal().Muted {
+	if e.isAdmitted() && !e.intents.GetLocal().Muted && !e.localAudio.WasMutedSince(packet.CapturedAt) {
 		e.plane.SendAudio(now, packet)
 	}
 }

@@ -18,6 +18,9 @@ func (e *Engine) ApplyAction(now time.Duration, action *wire.Action) error {
 		return ErrEnded
 	}
 	e.now = now
+	if e.intents.GetLocal().Muted {
+		e.localAudio.ResetTimeout(now)
+	}
 	e.intents.Apply(action)
 	e.state.markChanged()
 	e.applyIntents()

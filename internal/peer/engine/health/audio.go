@@ -9,6 +9,8 @@ const audioTimeout = 1500 * time.Millisecond
 type AudioMonitor struct {
 	// dueSince is the time of the newest packet or muted instant; 0 until the source is known to have audio.
 	dueSince time.Duration
+	// mutedAt is the newest muted instant, or 0.
+	mutedAt time.Duration
 }
 
 // PacketPassed records a packet.
@@ -26,10 +28,14 @@ func (m *AudioMonitor) HasSource() bool { return m.dueSince != 0 }
 
 // ResetTimeout records that no packet is expected at now.
 func (m *AudioMonitor) ResetTimeout(now time.Duration) {
+	m.mutedAt = now
 	if m.HasSource() {
 		m.dueSince = now
 	}
 }
+
+// WasMutedSince reports whether ResetTimeout was called for a time after instant.
+func (m *AudioMonitor) WasMutedSince(instant time.Duration) bool { return m.mutedAt > max(instant, 0) }
 
 // IsMissing reports whether audio is overdue.
 func (m *AudioMonitor) IsMissing(now time.Duration) bool {
