@@ -305,3 +305,18 @@ func TestAudioCapturedDuringMuteIsNotSentAfterUnmute(t *testing.T) {
 		field.applyAction(choiceKey{setting: wire.Setting_MUTE}, true)
 	})
 }
+
+func TestStepDeadlineIsBoundedAfterSuspensionDuringJoin(t *testing.T) {
+	runSession(t, func(sim *simulator, s *session) {
+		defer s.field.impairLinks(bothDirections, impairment{Traffic: directTraffic | relayTraffic, Loss: 1})()
+		require.True(t, sim.RunUntil(joinDuration, func() bool {
+			return s.field.getNewestInstance() != nil && s.field.getNewestInstance().grant.GetEpoch() == 1
+		}))
+		// The expert's first probe waits in the suspended peer's socket.
+		resume := s.field.getNewestInstance().suspendInstance(false)
+		sim.RunFor(20 * time.Second)
+		resume()
+		expert := s.expert.getNewestInstance()
+		assert.True(t, sim.RunUntil(20*time.Second, func() bool { return expert.grant.Step == wire.Step_PATH_RESTART }))
+	})
+}

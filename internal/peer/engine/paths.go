@@ -13,6 +13,10 @@ import (
 // assumedRoundTrip scales deadlines until one has been measured. It is that of a geostationary link.
 const assumedRoundTrip = 650 * time.Millisecond
 
+// maxSignaledRoundTrip bounds a round trip that no route has measured. Its only probe may have waited in the socket
+// of a suspended peer.
+const maxSignaledRoundTrip = 4 * time.Second
+
 // DescriptionChanged reports a new local description of a path.
 func (e *Engine) DescriptionChanged(path wire.PathID, description transport.LocalDescription) {
 	if e.config.Tuning.DisableRelayMigration {
@@ -82,7 +86,7 @@ func (e *Engine) synchronizePaths() {
 }
 
 func (e *Engine) getRoundTrip() time.Duration {
-	return cmp.Or(e.delivery.RoundTrip, e.control.GetMinRoundTrip(), assumedRoundTrip)
+	return cmp.Or(e.delivery.RoundTrip, min(e.control.GetMinRoundTrip(), maxSignaledRoundTrip), assumedRoundTrip)
 }
 
 // getQueueDelay returns what is now added to the round trip. The age of a control message
