@@ -88,4 +88,4 @@ Two larger savings were not built, because they make the load less real. Passing
 in memory would save about 12%. A 4 ms tick would add delay to every measured recovery.
 
 At full scale, 68 machines then carried the two-uplink flap validly, where 104 had not. Its 474 workers used 245 cores, or 6.1 ms a
-session-second, and the longest lag was 183 ms. In each second the busiest worker still used about 0.85 core, against a mean of 0.52.
+session-second, and the slowest had a p99 lag of 49 ms, just within the limit. In each second the busiest worker still used about 0.85 core, against a mean of 0.52.
