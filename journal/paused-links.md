@@ -56,6 +56,12 @@ The goal on AT&T, 2.5 s in 230 s, comes from a model without keyframes or epochs
 Each leaves 30-43 kB in the queue, sent before a report could show the pause. They drain in 0.2-0.3 s and are rejected,
 and the keyframe takes 0.1 s more, so the floor is near 4 s.
 
+Real runs gained less than virtual time: 4.9 s on AT&T, against 5.4. The `udp` transport of load tests delivers each burst
+whole, so its links always look shared. Finding their pauses between bursts raised AT&T video from 664 to 699 kbit/s.
+Treating such a link as unshared gave 803, but doubled the freeze. Skipping only the cautious growth gave 725.
+Verizon's excess freeze on `udp` was 0.38 s before that last change and 1.0-1.3 s in the final runs. Those had other
+seeds and a few later commits, so the cause is not isolated; that change is the first suspect.
+
 ## The end of an outage
 
 The tail of the regional flap is GEO with a new address. The check must reach the expert, whose answer brings the epoch,
