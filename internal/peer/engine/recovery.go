@@ -68,7 +68,7 @@ func (e *Engine) observeHealth() recovery.Observation {
 	e.monitor.FileProgressed(max(file.ExpectedSince, file.ProgressAt), file.ProgressPath)
 	observed := recovery.Observation{
 		Now: e.now, RoundTrip: e.getRoundTrip(), Grant: e.authority.GetNewest(),
-		Verdict: e.monitor.GetVerdict(e.now), VideoFault: e.findVideoFault(),
+		Verdict: e.monitor.GetVerdict(e.now), VideoFault: e.findVideoFault(), IsVideoOff: !e.intents.IsVideoEnabled(),
 	}
 	if observed.Stall == wire.Reason_VIDEO_STALLED {
 		observed.Stall = cmp.Or(observed.VideoFault, observed.Stall)

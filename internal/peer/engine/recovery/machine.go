@@ -42,6 +42,8 @@ type Observation struct {
 	health.Verdict
 	// VideoFault is what either peer knows to be wrong with the video, stalled or not.
 	VideoFault wire.Reason
+	// IsVideoOff is true if this peer expects no video.
+	IsVideoOff bool
 	// EvidencePath has proved the session alive under the epoch of Grant; 0 if none has.
 	EvidencePath wire.PathID
 	// Grant is the newest one.
@@ -178,7 +180,10 @@ func (m *Machine) GetRecoveredPath() wire.PathID {
 		observed.Now-m.evidenceSince < m.getConfirmationTimeout()
 	// Each occasional frame of a slow link would otherwise end one attempt, and the gap after it begin the next.
 	awaitsMotion := !observed.Sustained && (m.cause == wire.Reason_LOW_BANDWIDTH || m.cause == wire.Reason_VIDEO_LATE)
-	if observed.Grant.Outcome != wire.Outcome_OPEN || awaitsPreferred || awaitsMotion {
+	// A field peer that has missed the expert's resume would take a heartbeat for the end of a frozen picture.
+	awaitsExpert := m.role == wire.Role_FIELD && observed.IsVideoOff &&
+		(isVideoStall(observed.Grant.Reason) || observed.Grant.Reason == wire.Reason_DECODER_STALLED)
+	if observed.Grant.Outcome != wire.Outcome_OPEN || awaitsPreferred || awaitsMotion || awaitsExpert {
 		return 0
 	}
 	return wire.PathID(path.GetId())

@@ -103,3 +103,16 @@ func TestRelayThatConnectsLateDoesNotWaitForPreferredPath(t *testing.T) {
 	f.observeEvidence(2, true)
 	require.EqualValues(t, 2, f.GetRecoveredPath())
 }
+
+func TestOnlyExpertEndsVideoStallWithoutVideo(t *testing.T) {
+	for role, expectedPath := range map[wire.Role]wire.PathID{wire.Role_FIELD: 0, wire.Role_EXPERT: 1} {
+		machine := recovery.NewMachine(time.Second, role, true)
+		machine.Observe(recovery.Observation{
+			Now: time.Second, Verdict: health.Verdict{Sustained: true}, IsVideoOff: true, EvidencePath: 1,
+			Grant: &wire.Grant{
+				Epoch: 2, Outcome: wire.Outcome_OPEN, Reason: wire.Reason_VIDEO_STALLED, Paths: []*wire.Path{{Id: 1}},
+			},
+		})
+		require.Equal(t, expectedPath, machine.GetRecoveredPath(), role)
+	}
+}
