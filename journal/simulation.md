@@ -123,6 +123,14 @@ lost update that counts as known, at seed 161.
 | 1227173, 2035925 | Liveness. The field peer is on GEO, and the expert's terrestrial uplink changes its address on paths that cannot gather again. Video continues over the expert's GEO uplink, `degraded` with `video_late`, and no step reopens the faster route | The model was wrong: every real transport gathers again, which `fast-uplink-new-address.yaml` shows on WebRTC (16 sessions, no stall, no admission). Such sessions no longer draw fixed candidates. Replacing paths on late video was rejected, because it would spend admissions behind every standing queue |
 | 1144494 | Invariant 3. The expert adopts an epoch and is suspended for 1.7 s, both while a frame is inside its decoder. The checker sees a late decode under the old epoch | The checker was wrong: no program can prevent that, and the engine rejects the frame as evidence. Its allowance of 100 ms for that one frame now counts running time |
 
+## Three failures in 100,000 seeds at a61fec7
+
+| Seed | Failure | Outcome |
+|---|---|---|
+| 6074266 | Invariant 4. The field peer misses the expert's resume in an outage, learns the new epoch from a datagram, and completes the expert's attempt for a frozen picture on a heartbeat | Fixed: a field peer that expects no video leaves such an attempt to the expert |
+| 6025272 | Liveness. The field peer is suspended for 33 s during its join, and its relay dies. The only round-trip sample is 33 s, so the first step would wait for minutes | Fixed: a round trip that no route has measured counts as at most 4 s. A probe in every signal was tried first, and changed nothing, because only a signal that names an open path is known to come from the current instance |
+| 6003868 | Liveness. A second expert instance leaves before it has rejoined, while the first one, on the same disk, finalizes an empty file. The file is published, but the second reports `failed`, "either complete or absent" | Open. The reason is true, but the rule expects `completed` |
+
 ## The four failures at bf456ca
 
 | Seed | Failure | Fix |
