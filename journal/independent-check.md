@@ -326,3 +326,10 @@ carrier can read, were only reviewed in the code.
 | Browsers run after the other plans, not beside them | Finding 6. This eases the workload after a failure, so run 4 does not cover starved browsers |
 | Stricter: each peer keeps one outcome; a receiver that saw a transfer reports one, which is `completed` exactly if it has published; any `failed` of a published file says that it may be complete | The new promises. Findings 3 and 4 violate only this version |
 | New: tokens, early hellos and freeze records | The table above |
+
+### After the last fix
+
+At c906cbc with seed 71933, 40 of 41 rules hold, and the one for malformed early hellos had no data. This took two runs.
+In the first, a killed test peer left half a line in its record, which stopped the `nodes` plan and the judge. The script
+then deleted the received files, so a later judgement of that run reported every transfer as unpublished. Its fsync, browser and
+load-test rules hold. With a parser that skips such a fragment, the other four plans ran again with the same seed, and their 28 rules hold.
