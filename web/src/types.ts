@@ -1,9 +1,7 @@
+import type { Role } from "./role.js";
 import type { Transfer } from "./storage/types.js";
 
-/** The field peer sends video to the expert. Either sends audio and files. */
-export type Role = "field" | "expert";
-
-export type { Transfer };
+export type { Role, Transfer };
 
 export type PathKind = "direct" | "relay";
 

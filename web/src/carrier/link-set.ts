@@ -1,6 +1,5 @@
 import type { Remote } from "comlink";
-import type { Engine, RouteProperties } from "../engine-module.js";
-import type { PathSet } from "../paths/path-set.js";
+import type { LinkCommands, PathCommands, PathInputs, RouteProperties } from "../engine-api/paths.js";
 import { consumeStream } from "../streams.js";
 import { DatagramBatch } from "./datagram-batch.js";
 import { GeneratedSupply, Lane, RealTimeSupply } from "./lanes.js";
@@ -35,7 +34,7 @@ interface LinkState extends LinkOptions {
 }
 
 /** Presents the worker's end of each peer connection to the engine as a route. */
-export class LinkSet {
+export class LinkSet implements LinkCommands {
   readonly incoming = new DatagramBatch();
   readonly outgoing = new DatagramBatch();
   private readonly links = new Map<number, LinkState>();
@@ -51,8 +50,8 @@ export class LinkSet {
   private resumedAt: number = 0;
 
   constructor(
-    private readonly enterEngine: () => Engine,
-    private readonly paths: Remote<PathSet>,
+    private readonly enterEngine: () => PathInputs,
+    private readonly paths: Remote<PathCommands>,
   ) {}
 
   openLink(options: LinkOptions): void {

@@ -1,6 +1,6 @@
 // ICE candidates as SDP attribute values: "foundation component protocol priority address port typ type ...".
 
-import type { RouteFailure, RouteProperties } from "../engine-module.js";
+import type { RouteFailure, RouteProperties } from "../engine-api/paths.js";
 import type { RouteProtocol } from "../types.js";
 import { getUrlProtocol } from "./configuration.js";
 

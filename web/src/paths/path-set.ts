@@ -1,4 +1,4 @@
-import type { PathConfig } from "../engine-module.js";
+import type { PathCommands, PathConfig } from "../engine-api/paths.js";
 import { reportPathFailure, type Connection, type ConnectionContext } from "./connection.js";
 import { Path } from "./path.js";
 import { OUTAGE_POLICY, ROUTE_POLICIES } from "./restart.js";
@@ -6,7 +6,7 @@ import { OUTAGE_POLICY, ROUTE_POLICIES } from "./restart.js";
 const SETUP_CHECK_INTERVAL_MS = 1000;
 
 /** Performs the worker's commands on the peer connections, which exist only on the page's thread. */
-export class PathSet {
+export class PathSet implements PathCommands {
   private readonly paths = new Map<number, Path>();
   private readonly timer: ReturnType<typeof setInterval>;
 

@@ -1,4 +1,4 @@
-import type { PathConfig } from "../engine-module.js";
+import type { PathConfig } from "../engine-api/paths.js";
 import {
   countInterfaces,
   isFromServer,

@@ -1,4 +1,4 @@
-import type { Role } from "../types.js";
+import type { Role } from "../role.js";
 
 /** What the sender says about a file. Treat all of its text as untrusted. */
 export interface FileDescription {

@@ -1,0 +1,15 @@
+// The audio part of the WebAssembly module's interface.
+
+export interface AudioInputs {
+  sendAudio(ageMs: number, payload: Uint8Array): void;
+}
+
+/** The engine calls these as `EngineHost.audio`. */
+export interface AudioCommands {
+  /** `capturedAt` is in microseconds on the other peer's clock. */
+  playAudio(capturedAt: number, payload: Uint8Array): void;
+}
+
+export interface AudioPageApi {
+  isMicrophoneLive(): boolean;
+}

@@ -1,0 +1,53 @@
+// The part of the WebAssembly module's interface for paths, routes and datagrams.
+
+import type { PathKind, RouteProtocol, UplinkCost } from "../types.js";
+
+export interface PathConfig {
+  id: number;
+  kind: PathKind;
+  serverUrls: string[];
+  username: string;
+  password: string;
+  isRemoteBrowser: boolean;
+}
+
+export interface RouteProperties {
+  uplink: string;
+  protocol: RouteProtocol;
+  /** That of a connectivity check, in milliseconds; 0 if unknown. */
+  roundTrip: number;
+}
+
+export interface RouteFailure {
+  protocol: RouteProtocol;
+  remote: string;
+  cause: string;
+}
+
+export interface PathInputs {
+  descriptionChanged(pathId: number, sdp: string, iceUfrag: string, icePassword: string): void;
+  routeOpened(pathId: number, routeId: number, properties: RouteProperties): void;
+  routeVerified(pathId: number, routeId: number): void;
+  routeClosed(pathId: number, routeId: number): void;
+  routeFailed(pathId: number, failure: RouteFailure): void;
+  pathFailed(pathId: number, cause: string): void;
+  setUplinkCost(uplink: string, cost: UplinkCost): Error | null;
+}
+
+/** The engine calls these as `EngineHost.links`. */
+export interface LinkCommands {
+  readonly incoming: { readonly bytes: Uint8Array };
+  readonly outgoing: { readonly bytes: Uint8Array };
+  /** Sends the first `size` bytes of `outgoing`. */
+  sendDatagrams(size: number): void;
+  checkRoute(routeId: number): void;
+}
+
+/** The engine and its worker call these as `PageApi.paths`. Peer connections exist only on the page's thread. */
+export interface PathCommands {
+  openPath(config: PathConfig): void;
+  closePath(pathId: number): void;
+  setRemoteDescription(pathId: number, payload: string): void;
+  setLaneEnabled(linkId: number, laneIndex: number, isEnabled: boolean): void;
+  checkRoute(pathId: number, linkId: number, silenceMs: number, isSessionSilent: boolean): void;
+}
