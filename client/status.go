@@ -78,6 +78,8 @@ const (
 	ReasonSignalingUnreachable = Reason(wire.Reason_SIGNALING_UNREACHABLE)
 	ReasonRegistryRolledBack   = Reason(wire.Reason_REGISTRY_ROLLED_BACK)
 	ReasonMeteredUplink        = Reason(wire.Reason_METERED_UPLINK)
+	ReasonAudioLate            = Reason(wire.Reason_AUDIO_LATE)
+	ReasonAudioDropped         = Reason(wire.Reason_AUDIO_DROPPED)
 )
 
 func (r Reason) String() string { return wire.Reason(r).String() }

@@ -23,6 +23,8 @@ type Control struct {
 	Grant *Grant `protobuf:"bytes,3,opt,name=grant,proto3" json:"grant,omitempty"`
 	// Valid only under the datagram's epoch.
 	Heartbeat *Heartbeat `protobuf:"bytes,4,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	// The bits of Features that the sender's release understands. It carries no authority.
+	Features uint32 `protobuf:"varint,5,opt,name=features,proto3" json:"features,omitempty"`
 }
 
 func (x *Control) Reset() {
@@ -57,6 +59,13 @@ func (x *Control) GetHeartbeat() *Heartbeat {
 		return x.Heartbeat
 	}
 	return nil
+}
+
+func (x *Control) GetFeatures() uint32 {
+	if x != nil {
+		return x.Features
+	}
+	return 0
 }
 
 // Times are microseconds on the monotonic clock of the peer that took them.
@@ -201,6 +210,7 @@ func (m *Control) CloneVT() *Control {
 	}
 	r := new(Control)
 	r.GrantProgress = m.GrantProgress
+	r.Features = m.Features
 	r.Probe = protobuf_go_lite.CloneVTValue(m.Probe)
 	r.Grant = protobuf_go_lite.CloneVTValue(m.Grant)
 	r.Heartbeat = protobuf_go_lite.CloneVTValue(m.Heartbeat)
@@ -273,6 +283,9 @@ func (this *Control) EqualVT(that *Control) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.Heartbeat, that.Heartbeat) {
+		return false
+	}
+	if this.Features != that.Features {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -384,6 +397,11 @@ func (m *Control) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Features != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Features))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Heartbeat != nil {
 		size, err := m.Heartbeat.MarshalToSizedBufferVT(dAtA[:i])
@@ -576,6 +594,7 @@ func (m *Control) SizeVT() (n int) {
 		l = m.Heartbeat.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Features)
 	n += len(m.unknownFields)
 	return n
 }
@@ -690,6 +709,15 @@ func (m *Control) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Features", wireType)
+			}
+			m.Features = 0
+			m.Features, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

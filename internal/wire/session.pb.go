@@ -243,6 +243,10 @@ const (
 	Reason_REGISTRY_ROLLED_BACK Reason = 27
 	// Files wait because only a metered uplink works.
 	Reason_METERED_UPLINK Reason = 28
+	// The other peer's speech is heard over a second after it was spoken.
+	Reason_AUDIO_LATE Reason = 29
+	// Some of the other peer's speech has recently been dropped.
+	Reason_AUDIO_DROPPED Reason = 30
 )
 
 // Enum value maps for Reason.
@@ -277,6 +281,8 @@ var (
 		26: "SIGNALING_UNREACHABLE",
 		27: "REGISTRY_ROLLED_BACK",
 		28: "METERED_UPLINK",
+		29: "AUDIO_LATE",
+		30: "AUDIO_DROPPED",
 	}
 	Reason_value = map[string]int32{
 		"NO_REASON":             0,
@@ -308,6 +314,8 @@ var (
 		"SIGNALING_UNREACHABLE": 26,
 		"REGISTRY_ROLLED_BACK":  27,
 		"METERED_UPLINK":        28,
+		"AUDIO_LATE":            29,
+		"AUDIO_DROPPED":         30,
 	}
 )
 

@@ -64,6 +64,8 @@ export function describeReason({ status, reason, detail }: Status, context: Call
     audio_stalled: detail.includes("local microphone")
       ? `The ${other} cannot hear you. Check your microphone, or use the chat.`
       : `No sound arrives from the ${other}. Use the chat to ask them to check their microphone.`,
+    audio_late: `You hear the ${other} late. Confirm an instruction before you act on it.`,
+    audio_dropped: `Some of what the ${other} said was lost. Ask them to repeat it.`,
     video_disabled: `The ${other} has joined without video. Files still work.`,
     metered_uplink: "Files are waiting for a connection that is not metered, such as Wi-Fi.",
     path_switch: "Moving to a better connection.",

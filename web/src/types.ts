@@ -39,6 +39,8 @@ export type Reason =
   | "video_late"
   | "capture_frozen"
   | "audio_stalled"
+  | "audio_late"
+  | "audio_dropped"
   | "low_bandwidth"
   | "video_disabled"
   | "signaling_unreachable"

@@ -38,6 +38,9 @@ func (e *Engine) controlReceived(path wire.PathID, epoch wire.Epoch, encoded []b
 	if previous := e.authority.GetNewest(); e.authority.ControlReceived(&message, e.getAdoptionTime()) {
 		e.newestGrantChanged(previous)
 	}
+	if isNewest && e.paths.IsOpen(path) {
+		e.plane.SetRemoteFeatures(wire.Features(message.Features))
+	}
 	if !isNewest || message.Heartbeat == nil || !e.acceptEpoch(epoch) {
 		return
 	}
@@ -69,7 +72,7 @@ func (e *Engine) buildControl(now time.Duration) []byte {
 	} else {
 		e.sink.FillHeartbeat(now, &heartbeat)
 	}
-	message := wire.Control{Heartbeat: &heartbeat}
+	message := wire.Control{Heartbeat: &heartbeat, Features: uint32(wire.SupportedFeatures)}
 	e.authority.FillControl(&message)
 	return e.control.EncodeControl(now, &message)
 }

@@ -25,6 +25,8 @@ type Plane struct {
 	// now is the time of the newest event.
 	now   time.Duration
 	epoch wire.Epoch
+	// remoteFeatures is empty until the other peer's instance has announced its set.
+	remoteFeatures wire.Features
 
 	routes        *route.Table
 	transfers     *transfer.Manager
@@ -107,6 +109,7 @@ func (p *Plane) SetEpoch(now time.Duration, epoch wire.Epoch) {
 // PeerRestarted reports that the other peer is a new instance. SetEpoch follows.
 func (p *Plane) PeerRestarted(now time.Duration) {
 	p.now = now
+	p.remoteFeatures = 0
 	p.routes.RecallPayloads(route.AllPayloads)
 	p.messages.PeerRestarted()
 	p.planner.Restart()
@@ -114,6 +117,12 @@ func (p *Plane) PeerRestarted(now time.Duration) {
 	p.received.Frames = nil
 	p.feedback.receivedStatusNumber = 0
 }
+
+// SetRemoteFeatures records the features of the other peer's newest control.
+func (p *Plane) SetRemoteFeatures(features wire.Features) { p.remoteFeatures = features }
+
+// GetRemoteFeatures returns the features that the other peer's instance has announced.
+func (p *Plane) GetRemoteFeatures() wire.Features { return p.remoteFeatures }
 
 // RequestControl makes the next Poll send a control on the best route.
 func (p *Plane) RequestControl() { p.feedback.isControlDue = true }

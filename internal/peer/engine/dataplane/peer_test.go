@@ -223,6 +223,9 @@ func (p *peer) sendDatagram(key dataplane.RouteKey, datagram wire.Datagram) {
 	p.countSegments(body)
 	receiver, uplink := p.other, p.session.uplinks[key.Route-1]
 	deliver := func() {
+		if len(control) > 0 {
+			receiver.plane.SetRemoteFeatures(wire.SupportedFeatures)
+		}
 		if len(control) > 0 && epoch > receiver.epoch {
 			receiver.adoptEpoch(epoch)
 		}

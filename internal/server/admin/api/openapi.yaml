@@ -250,7 +250,8 @@ components:
       enum: [joining, video_stalled, file_stalled, heartbeat_stalled, decoder_stalled, capture_stalled, path_switch,
         peer_absent, admission_queued, registry_unavailable, storage_backpressure, user_paused, user_left, replaced,
         operator_ended, expired, unauthorized, lease_expired, fresh_evidence, closed, video_late, capture_frozen,
-        audio_stalled, low_bandwidth, video_disabled, signaling_unreachable, registry_rolled_back, metered_uplink]
+        audio_stalled, low_bandwidth, video_disabled, signaling_unreachable, registry_rolled_back, metered_uplink,
+        audio_late, audio_dropped]
     Evidence:
       type: string
       description: The observation that justified a step, and any step skipped before it

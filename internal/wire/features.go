@@ -1,0 +1,17 @@
+package wire
+
+// Features is a set of extensions of the protocol between peers. A peer announces its set in
+// every Control, and uses an extension only after the other peer has announced it.
+type Features uint32
+
+// Each feature keeps its bit in all releases.
+const (
+	// FeatureSpeechRepair is the numbered speech stream.
+	FeatureSpeechRepair Features = 1 << 0
+)
+
+// SupportedFeatures is the set of this release.
+const SupportedFeatures = FeatureSpeechRepair
+
+// Has reports whether f contains all of features.
+func (f Features) Has(features Features) bool { return f&features == features }
