@@ -6,7 +6,8 @@ import (
 )
 
 // format is the version of an encoded command or snapshot. A command applies by the rules of its own
-// format, so that a log of an earlier release replays to the state that it produced then.
+// format, so that a log of an earlier release replays to the state that it produced then, and so that
+// replicas of two releases compute the same state. A leader uses a format only once all nodes support it.
 type format uint32
 
 const (
@@ -14,18 +15,20 @@ const (
 	format1 format = 1 + iota
 	// format2 belongs to peer protocol 2.
 	format2
+	// format3 extends peer protocol 2.
+	format3
 )
 
-// FormatVersion is the format of new commands and snapshots. After a release, it must rise with any change
-// to how a command applies, together with formatVersion of package core, which keeps the releases apart.
-const FormatVersion = uint32(format2)
+// FormatVersion is the latest format. After a release, it must rise with any change to how a
+// command applies, together with MaxFormatVersion of package core.
+const FormatVersion = uint32(format3)
 
 // ErrUnsupportedFormat reports data written by a later release.
 var ErrUnsupportedFormat = errors.New("registry: unsupported format version")
 
-func checkFormat(version uint32) error {
-	if format(version) < format1 || version > FormatVersion {
-		return fmt.Errorf("%w: %d, expected %d to %d", ErrUnsupportedFormat, version, format1, FormatVersion)
+func checkFormat(version uint32, maxFormat format) error {
+	if format(version) < format1 || format(version) > maxFormat {
+		return fmt.Errorf("%w: %d, expected %d to %d", ErrUnsupportedFormat, version, format1, maxFormat)
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 // Commit c525ea2 wrote the test data with the chooser of the property test. Each of its logs is a snapshot,
@@ -45,4 +46,14 @@ func splitRecords(t *testing.T, encoded []byte) (records [][]byte) {
 		records, encoded = append(records, record), encoded[size:]
 	}
 	return records
+}
+
+func TestLaterFormatAppearsOnlyAfterACommandOfIt(t *testing.T) {
+	backup := newFixture(t).takeSnapshot()
+	f := fixture{registry.New(), t}
+	restore := &registry.RestoreChunk{Digest: []byte{1}, Data: backup, IsLast: true}
+	require.Equal(t, wire.Result_INVALID, f.applyCommand(&registry.Command{FormatVersion: 2, Restore: restore}).Code)
+	require.EqualValues(t, 2, f.takeSnapshot()[1])
+	require.Equal(t, wire.Result_APPLIED, f.applyCommand(&registry.Command{FormatVersion: 3, Restore: restore}).Code)
+	require.EqualValues(t, 3, f.takeSnapshot()[1])
 }

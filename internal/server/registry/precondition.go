@@ -16,8 +16,8 @@ var (
 
 // CheckRequest returns the result that command would have now, without executing
 // it. The changes inside a ChangeTransfers are checked on execution only.
-func (s *Session) CheckRequest(command *PeerRequest) Result {
-	return s.checkRequest(command, format(FormatVersion))
+func (s *Session) CheckRequest(command *PeerRequest, formatVersion uint32) Result {
+	return s.checkRequest(command, format(formatVersion))
 }
 
 func (s *Session) checkRequest(command *PeerRequest, version format) Result {

@@ -7,6 +7,7 @@
 package registry
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -66,7 +67,9 @@ func rejectAsInvalid(err error) Result {
 // Registry is one replica of one shard. It is not safe for concurrent use.
 type Registry struct {
 	// clockMs is the shard clock: the sum of the sweeps' elapsed times.
-	clockMs  uint64
+	clockMs uint64
+	// format is that of snapshots: the latest of any applied command, and at least format2.
+	format   format
 	sessions map[string]*Session
 	outbox   *outbox
 	// restoration is nil unless the shard has received part of a backup.
@@ -74,7 +77,9 @@ type Registry struct {
 }
 
 // New returns an empty registry.
-func New() *Registry { return &Registry{sessions: map[string]*Session{}, outbox: newOutbox(nil)} }
+func New() *Registry {
+	return &Registry{format: format2, sessions: map[string]*Session{}, outbox: newOutbox(nil)}
+}
 
 // GetSession returns the session with the given ID, or nil. The caller must not
 // modify it, and later commands do.
@@ -86,9 +91,9 @@ func (r *Registry) ListSessionIDs() []string { return slices.Sorted(maps.Keys(r.
 // GetClockMs returns the shard clock.
 func (r *Registry) GetClockMs() uint64 { return r.clockMs }
 
-// Encode sets the command's format version and returns its log entry.
+// Encode returns the command's log entry. Its format version defaults to the latest.
 func (c *Command) Encode() []byte {
-	c.FormatVersion = FormatVersion
+	c.FormatVersion = cmp.Or(c.FormatVersion, FormatVersion)
 	encoded, _ := c.MarshalVT() // Generated encoders have no failure case.
 	return encoded
 }
@@ -98,9 +103,10 @@ func (c *Command) Encode() []byte {
 func (r *Registry) Apply(encoded []byte) any {
 	command := new(Command)
 	err := command.UnmarshalVT(encoded)
-	if err = errors.Join(err, checkFormat(command.FormatVersion)); err != nil {
+	if err = errors.Join(err, checkFormat(command.FormatVersion, format(FormatVersion))); err != nil {
 		panic(fmt.Errorf("registry: decode committed command: %w", err))
 	}
+	r.format = max(r.format, format(command.FormatVersion))
 	result := r.executeCommand(command)
 	if result.Code == wire.Result_APPLIED && command.Sweep == nil {
 		return boxedApplied
@@ -177,7 +183,7 @@ func (r *Registry) sweep(command *Command) Result {
 // Snapshot serializes the whole state. Equal states give equal bytes.
 func (r *Registry) Snapshot() ([]byte, error) {
 	snapshot := &Snapshot{
-		FormatVersion: FormatVersion, ClockMs: r.clockMs, Outbox: r.outbox.Outbox, Restoration: r.restoration,
+		FormatVersion: uint32(r.format), ClockMs: r.clockMs, Outbox: r.outbox.Outbox, Restoration: r.restoration,
 	}
 	for _, id := range r.ListSessionIDs() {
 		snapshot.Sessions = append(snapshot.Sessions, r.sessions[id])
@@ -187,13 +193,18 @@ func (r *Registry) Snapshot() ([]byte, error) {
 
 // Restore replaces the whole state with a snapshot.
 func (r *Registry) Restore(encoded []byte) error {
+	return r.restoreSnapshot(encoded, format(FormatVersion))
+}
+
+func (r *Registry) restoreSnapshot(encoded []byte, maxFormat format) error {
 	snapshot := new(Snapshot)
 	if err := snapshot.UnmarshalVT(encoded); err != nil {
 		return fmt.Errorf("registry: decode snapshot: %w", err)
 	}
-	if err := checkFormat(snapshot.FormatVersion); err != nil {
+	if err := checkFormat(snapshot.FormatVersion, maxFormat); err != nil {
 		return err
 	}
+	r.format = max(r.format, format(snapshot.FormatVersion))
 	r.clockMs, r.outbox, r.restoration = snapshot.ClockMs, newOutbox(snapshot.Outbox), snapshot.Restoration
 	r.sessions = make(map[string]*Session, len(snapshot.Sessions))
 	for _, session := range snapshot.Sessions {

@@ -27,7 +27,8 @@ func (r *Registry) restoreChunk(chunk *RestoreChunk, timeMs uint64) Result {
 	if r.restoration.Received = append(r.restoration.Received, chunk.Data...); !chunk.IsLast {
 		return applied
 	}
-	err := r.Restore(r.restoration.Received)
+	// A replica of an earlier release would reject a later format, so all do.
+	err := r.restoreSnapshot(r.restoration.Received, r.format)
 	if r.restoration = nil; err != nil {
 		return rejectAsInvalid(err)
 	}

@@ -21,6 +21,8 @@ type peer struct {
 	nextTopologyPush  time.Duration
 	mismatchLogged    bool
 	duplicates        duplicateDetector
+	// maxFormatVersion is that of its latest envelope, or 0 before the first.
+	maxFormatVersion uint32
 }
 
 func (p *peer) hasJustExpired(now time.Duration) bool { return now == p.expiry }

@@ -81,6 +81,8 @@ type Options struct {
 	// SnapshotBytes is the minimum log growth between two snapshots of a shard.
 	// The default is 1 MiB.
 	SnapshotBytes int
+	// MaxFormatVersion defaults to the constant of that name. Tests lower it to model an earlier release.
+	MaxFormatVersion uint32
 
 	// NewStateMachine returns the empty state of shard. It is called whenever a
 	// replica starts on this node, and supersedes that shard's earlier instance.
@@ -91,6 +93,9 @@ type Options struct {
 	// OnLeaderChange, if set, reports the new leader of any shard, or zero while
 	// none is known. It is also called when the same node leads a new term.
 	OnLeaderChange func(shard ShardID, leader NodeID)
+	// OnFormat, if set, reports the format version that all nodes support: once while the node
+	// is created, and again when it rises. A command must not need a later one.
+	OnFormat func(version uint32)
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 }
@@ -142,6 +147,9 @@ type Status struct {
 	Unreachable []NodeID
 	// Duplicates lists the members whose ID two running processes use.
 	Duplicates []NodeID
-	Shards     []ShardStatus
+	// FormatVersion is the one in use. Outdated lists the members that keep it from rising, or that lack it.
+	FormatVersion uint32
+	Outdated      []NodeID
+	Shards        []ShardStatus
 	Counters
 }

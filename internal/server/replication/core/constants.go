@@ -84,9 +84,6 @@ const (
 )
 
 const (
-	// formatVersion covers messages, records and the meaning of commands. A node ignores nodes of
-	// another version, and opens disks of this and earlier versions.
-	formatVersion = 2
 	// genesisIndex is the index and term of the empty snapshot that starts a group.
 	genesisIndex = 1
 	// minResizableMemberCount is the smallest cluster that permits membership

@@ -90,11 +90,12 @@ func New(config Config) (*Core, error) {
 		return nil, fmt.Errorf("replication: ShardCount is %d, expected 1 to %d", config.ShardCount, MaxShardCount)
 	}
 	config.SnapshotBytes = cmp.Or(config.SnapshotBytes, defaultSnapshotBytes)
+	config.MaxFormatVersion = cmp.Or(config.MaxFormatVersion, MaxFormatVersion)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &Core{
 		config: config,
 		id:     uint64(config.ID),
-		format: &schema.Format{Version: formatVersion, ShardCount: uint32(config.ShardCount)},
+		format: &schema.Format{Version: MinFormatVersion, ShardCount: uint32(config.ShardCount)},
 		random: rand.New(rand.NewPCG(config.Seed, uint64(config.ID))),
 		peers:  map[uint64]*peer{},
 		writer: writer{disk: config.Disk},
@@ -110,41 +111,6 @@ func New(config Config) (*Core, error) {
 		c.groups = append(c.groups, newGroup(c, index))
 	}
 	return c, nil
-}
-
-func (c *Core) claimDisk() error {
-	switch stored, expected := c.config.Disk.GetIdentity(), c.buildIdentity(); {
-	case stored == nil:
-		c.config.Disk.SetIdentity(expected)
-	case stored.Format.GetVersion() > formatVersion:
-		return fmt.Errorf(
-			"replication: a later release wrote the data directory: its format is %d, expected at most %d",
-			stored.Format.Version, formatVersion,
-		)
-	case stored.Node != c.id || stored.Cluster != expected.Cluster ||
-		stored.Format.GetShardCount() != c.format.ShardCount:
-		return fmt.Errorf("replication: the data directory belongs to %s, but the configuration is %s",
-			describeIdentity(stored), describeIdentity(expected))
-	}
-	return nil
-}
-
-func (c *Core) buildIdentity() *schema.Identity {
-	return &schema.Identity{Format: c.format, Node: c.id, Cluster: c.config.ClusterID}
-}
-
-// upgradeDisk makes earlier releases refuse the disk. It precedes the start of a replica, so a
-// node that never found a quorum of its own version can still return to its previous release.
-func (c *Core) upgradeDisk() {
-	if c.config.Disk.GetIdentity().Format.GetVersion() < formatVersion {
-		c.config.Disk.SetIdentity(c.buildIdentity())
-		c.config.Logger.Info("data directory upgraded", "format", formatVersion)
-	}
-}
-
-func describeIdentity(identity *schema.Identity) string {
-	return fmt.Sprintf("node %d of cluster %q (%d shards, format %d)",
-		identity.Node, identity.Cluster, identity.Format.GetShardCount(), identity.Format.GetVersion())
 }
 
 // Tick advances all timeouts by one [TickInterval]. clock is the driver's
@@ -173,6 +139,7 @@ func (c *Core) Tick(clock time.Duration) {
 	}
 	if c.now%retryInterval == 0 {
 		c.maintainTopology()
+		c.maintainFormat()
 	}
 }
 
@@ -180,13 +147,13 @@ func (c *Core) Tick(clock time.Duration) {
 func (c *Core) Receive(from NodeID, payload []byte) {
 	sender := uint64(from)
 	var envelope schema.Envelope
-	if err := envelope.UnmarshalVT(payload); err != nil || !envelope.Format.EqualVT(c.format) {
+	if err := envelope.UnmarshalVT(payload); err != nil || !c.acceptFormat(c.getPeer(sender), &envelope) {
 		if p := c.getPeer(sender); !p.mismatchLogged {
 			p.mismatchLogged = true
-			c.config.Logger.Error("ignoring a node with another shard count or format; "+
-				"to change the format, stop all signaling nodes, then start them on one release",
+			c.config.Logger.Error("ignoring a node with another shard count, or without a common format; "+
+				"run the same release on it as on the other nodes",
 				"peer", from, "error", err, "shard_count", envelope.Format.GetShardCount(),
-				"format", envelope.Format.GetVersion(), "expected_format", formatVersion)
+				"format", envelope.Format.GetVersion(), "expected_format", c.format.Version)
 		}
 		return
 	}
@@ -232,7 +199,7 @@ func (c *Core) Flush() (Output, error) {
 		c.announcementDue = false
 		c.sendAnnouncements()
 	}
-	return Output{Packets: c.outbox.takePackets(c.format), Write: c.writer.startWrite()}, nil
+	return Output{Packets: c.outbox.takePackets(c.format, c.config.MaxFormatVersion), Write: c.writer.startWrite()}, nil
 }
 
 // Close ends all leaderships and fails pending requests with [ErrClosed].

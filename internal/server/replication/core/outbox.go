@@ -42,10 +42,10 @@ func (o *outbox) addBulkMessage(to uint64, message *schema.GroupMessage) {
 	o.pending = append(o.pending, pendingPacket{to, true, &schema.Envelope{Messages: []*schema.GroupMessage{message}}})
 }
 
-func (o *outbox) takePackets(format *schema.Format) []Packet {
+func (o *outbox) takePackets(format *schema.Format, maxFormatVersion uint32) []Packet {
 	packets := make([]Packet, len(o.pending))
 	for index, p := range o.pending {
-		p.envelope.Format = format
+		p.envelope.Format, p.envelope.MaxFormatVersion = format, maxFormatVersion
 		packets[index] = Packet{NodeID(p.to), p.isBulk, schema.Encode(p.envelope)}
 	}
 	clear(o.pending)

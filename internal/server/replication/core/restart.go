@@ -128,6 +128,7 @@ func (r *restart) evaluateReplies() {
 	case r.phase == phaseAlign:
 		r.beginRound(phaseFence)
 	case best.Last == nil:
+		g.core.raiseToCommonFormat()
 		r.installCopy(newGenesis(g.getPlacement()))
 	case source == g.core.id:
 		r.startReplica()

@@ -28,13 +28,15 @@ func (g *group) isRecovered() bool {
 // GetStatus returns the node's current view of the cluster.
 func (c *Core) GetStatus() Status {
 	status := Status{
-		Ready:       c.IsReady(),
-		Balanced:    !slices.ContainsFunc(c.groups, func(g *group) bool { return !g.isBalanced() }),
-		DiskSlow:    c.writer.isSlow(),
-		Members:     c.ListMembers(),
-		Unreachable: c.listUnreachable(),
-		Duplicates:  c.listDuplicates(),
-		Counters:    c.counters,
+		Ready:         c.IsReady(),
+		Balanced:      !slices.ContainsFunc(c.groups, func(g *group) bool { return !g.isBalanced() }),
+		DiskSlow:      c.writer.isSlow(),
+		Members:       c.ListMembers(),
+		Unreachable:   c.listUnreachable(),
+		Duplicates:    c.listDuplicates(),
+		FormatVersion: c.format.Version,
+		Outdated:      c.listOutdated(),
+		Counters:      c.counters,
 	}
 	status.WrittenBytes = c.writer.syncedOffset
 	for _, g := range c.groups[:c.config.ShardCount] {

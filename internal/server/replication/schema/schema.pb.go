@@ -20,6 +20,8 @@ type Envelope struct {
 	Topology      *Topology       `protobuf:"bytes,4,opt,name=topology,proto3" json:"topology,omitempty"`
 	// A topology that the sender asks the leader of the topology group to commit.
 	ProposedTopology *Topology `protobuf:"bytes,5,opt,name=proposed_topology,json=proposedTopology,proto3" json:"proposedTopology,omitempty"`
+	// The latest format version that the sender supports. 0 means that of format.
+	MaxFormatVersion uint32 `protobuf:"varint,6,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"maxFormatVersion,omitempty"`
 }
 
 func (x *Envelope) Reset() {
@@ -63,7 +65,14 @@ func (x *Envelope) GetProposedTopology() *Topology {
 	return nil
 }
 
-// Format must be equal on all nodes and disks of a cluster.
+func (x *Envelope) GetMaxFormatVersion() uint32 {
+	if x != nil {
+		return x.MaxFormatVersion
+	}
+	return 0
+}
+
+// Format has one shard count on all nodes and disks of a cluster. Its version only rises.
 type Format struct {
 	unknownFields []byte
 	Version       uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -858,6 +867,7 @@ func (m *Envelope) CloneVT() *Envelope {
 		return (*Envelope)(nil)
 	}
 	r := new(Envelope)
+	r.MaxFormatVersion = m.MaxFormatVersion
 	r.Format = protobuf_go_lite.CloneVTValue(m.Format)
 	r.Messages = protobuf_go_lite.CloneVTSlice(m.Messages)
 	r.Announcement = protobuf_go_lite.CloneVTValue(m.Announcement)
@@ -1248,6 +1258,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.ProposedTopology, that.ProposedTopology) {
+		return false
+	}
+	if this.MaxFormatVersion != that.MaxFormatVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1805,6 +1818,11 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.MaxFormatVersion != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MaxFormatVersion))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.ProposedTopology != nil {
 		size, err := m.ProposedTopology.MarshalToSizedBufferVT(dAtA[:i])
@@ -2973,6 +2991,7 @@ func (m *Envelope) SizeVT() (n int) {
 		l = m.ProposedTopology.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.MaxFormatVersion)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3397,6 +3416,15 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxFormatVersion", wireType)
+			}
+			m.MaxFormatVersion = 0
+			m.MaxFormatVersion, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -68,6 +68,7 @@ func newFixture(t *testing.T, policy Policy) *fixture {
 			OnEvent:    func(event Event) { f.events = append(f.events, event) },
 		})
 		require.NoError(t, err)
+		f.leaders[id].HandleFormat(core.MaxFormatVersion)
 		for shard := range core.ShardID(shardCount) {
 			f.leaders[id].NewStateMachine(shard)
 		}

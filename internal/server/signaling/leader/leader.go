@@ -34,6 +34,8 @@ type Leader struct {
 	// admitter is nil unless this node leads nodewire.AdmissionShard.
 	admitter *admitter
 	relays   relayMonitor
+	// formatVersion is the registry format that all nodes support, and that of this node's commands.
+	formatVersion uint32
 
 	attemptCounts                       [stepCount]uint64
 	admissionCount, refusalCount        uint64
@@ -66,7 +68,7 @@ func New(config Config) (*Leader, error) {
 	config.applyDefaults()
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	return &Leader{
-		config: config, replicas: make([]replica, config.ShardCount),
+		config: config, replicas: make([]replica, config.ShardCount), formatVersion: core.MinFormatVersion,
 		relays:           relayMonitor{isolatedAt: config.Clock.Now()},
 		recoveredFreezes: nodewire.NewFreezeHistogram(), unfinishedFreezes: nodewire.NewFreezeHistogram(),
 	}, nil
@@ -77,6 +79,9 @@ func (l *Leader) NewStateMachine(id core.ShardID) core.StateMachine {
 	l.replicas[id].registry = registry.New()
 	return l.replicas[id].registry
 }
+
+// HandleFormat is the value for [core.Options.OnFormat].
+func (l *Leader) HandleFormat(version uint32) { l.formatVersion = version }
 
 // HandleLeadership is the value for [core.Options.OnLeadership].
 func (l *Leader) HandleLeadership(id core.ShardID, term uint64, isLeader bool) {

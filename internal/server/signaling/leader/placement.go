@@ -28,7 +28,7 @@ func (s *session) placePaths(command *registry.PeerRequest) (failedRelayIDs []st
 		return nil
 	}
 	// The loser of a race must not count against the relay's headroom.
-	if begin.UsePath != 0 && s.state.CheckRequest(command).Code == wire.Result_APPLIED {
+	if begin.UsePath != 0 && s.checkRequest(command).Code == wire.Result_APPLIED {
 		// Without current rates the path keeps those of its placement; the relay still enforces its limit.
 		if placement, err := s.shard.config.Relays.Activate(
 			s.state.FindPlacement(begin.UsePath).Config.RelayId,

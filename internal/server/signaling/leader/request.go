@@ -75,11 +75,16 @@ func (s *session) handleRequest(received *request) {
 	received.command.RefusesOffers = s.refusesOffers()
 	s.requests = append(s.requests, received)
 	// Local state may be outdated, so only the log rejects a request that has just arrived.
-	if received.command.Request.NeedsAdmission() && s.state.CheckRequest(received.command).Code == wire.Result_QUEUED {
+	if received.command.Request.NeedsAdmission() && s.checkRequest(received.command).Code == wire.Result_QUEUED {
 		s.enqueueRequest(received)
 	} else {
 		s.proposeRequest(received)
 	}
+}
+
+// checkRequest returns the result that command would have if it were committed now.
+func (s *session) checkRequest(command *registry.PeerRequest) registry.Result {
+	return s.state.CheckRequest(command, s.shard.leader.formatVersion)
 }
 
 func (s *session) proposeRequest(r *request) {

@@ -84,7 +84,7 @@ func (s *shard) isLeading() bool { return s.leader.replicas[s.id].led == s }
 // done exactly once, perhaps at once, and then publishes a committed command's effects.
 func (s *shard) proposeCommand(command *registry.Command, done func(registry.Result, error)) {
 	command.TimeMs = s.config.Clock.GetWallTime().UnixMilli()
-	command.RecordEvents = s.config.RecordEvents
+	command.RecordEvents, command.FormatVersion = s.config.RecordEvents, s.leader.formatVersion
 	sessionID, encoded := command.SessionId, command.Encode()
 	isBusy := len(roles)*len(s.sessions) >= nodewire.BusyPeerCount
 	isDeferrable := nodewire.IsDeferrable(command.Request.GetRequest(), isBusy)

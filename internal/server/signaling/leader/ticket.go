@@ -59,7 +59,7 @@ func (s *session) reconcileAdmission(now time.Time) {
 	for _, r := range s.listWaitingRequests() {
 		s.rebindSparePath(r.command.Request)
 		// A precondition that held and then failed never holds again, so this needs no log entry.
-		if result := s.state.CheckRequest(r.command); result.Code != wire.Result_QUEUED {
+		if result := s.checkRequest(r.command); result.Code != wire.Result_QUEUED {
 			s.finishRequest(r, result.Code, 0, result.Message)
 		} else if s.hasRecoveredSince(r, now) {
 			// The precondition still holds, so only a log entry makes this refusal final.
