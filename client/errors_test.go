@@ -91,8 +91,12 @@ func TestStatusExplainsRefusedVideo(t *testing.T) {
 	require.False(t, field.SendFrame(client.FramePlan{}, h264Keyframe))
 	require.Contains(t, field.GetStatus().Detail, "the configured codec is VP8")
 
+	_, isPlanned := field.PlanCapturedFrame(client.Capture{})
+	require.False(t, isPlanned)
+	require.Contains(t, field.GetStatus().Detail, "Capture.Time is zero")
+
 	expert := connectOffline(newFileConfig(rand.Text(), "expert"))
-	_, encode := expert.PlanFrame()
+	_, encode := expert.PlanCapturedFrame(client.Capture{Time: time.Now()})
 	require.False(t, encode)
 	require.Contains(t, expert.GetStatus().Detail, "only the field peer sends video")
 }

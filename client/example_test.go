@@ -34,8 +34,8 @@ func Example() {
 	}
 	defer field.Close()
 
-	for captures := time.Tick(time.Second / 15); expert.GetStatus().Status != client.Healthy; <-captures {
-		if plan, encode := field.PlanFrame(); encode {
+	for captureTimes := time.Tick(time.Second / 15); expert.GetStatus().Status != client.Healthy; {
+		if plan, encode := field.PlanCapturedFrame(client.Capture{Time: <-captureTimes}); encode {
 			field.SendFrame(plan, encodeFrame(plan.Bitrate, plan.Keyframe))
 		}
 	}

@@ -103,7 +103,7 @@ func TestExpertAdoptsFrameRateOfFieldPeer(t *testing.T) {
 		field, expert := mustConnect(fieldConfig), mustConnect(expertConfig)
 		camera := testsupport.Poller{Timeout: 30 * time.Second, Interval: time.Second / time.Duration(frameRate)}
 		camera.WaitUntil(t, "both peers are healthy", func() bool {
-			if plan, encode := field.PlanFrame(); encode {
+			if plan, encode := field.PlanCapturedFrame(client.Capture{Time: time.Now()}); encode {
 				field.SendFrame(plan, encodeFrame(plan.Bitrate, plan.Keyframe))
 			}
 			return field.GetStatus().Status == client.Healthy && expert.GetStatus().Status == client.Healthy

@@ -68,8 +68,8 @@ type Decoder interface {
 
 // Capture describes one picture before it is encoded.
 type Capture struct {
-	// Time is when the camera took the picture. Derive it from time.Now, so
-	// that it has a monotonic reading. The zero value means now.
+	// Time is when the camera took the picture, before any queue. It is required, because it decides whether the
+	// picture is fresh and whether it belongs to a pause. Derive it from time.Now, so that it has a monotonic reading.
 	Time time.Time
 	// Fingerprint is the result of ComputeFingerprint, and reveals a camera that repeats one
 	// picture. If it is 0, encoded frames are compared, which may differ for equal pictures.
@@ -94,17 +94,15 @@ type EncodedFrame struct {
 
 // PlanCapturedFrame must be called by a field peer for every captured picture. It returns
 // false if the picture must be dropped before encoding. Several plans may be outstanding.
+// A picture that was taken while video was paused is always dropped.
 func (s *Session) PlanCapturedFrame(capture Capture) (FramePlan, bool) {
-	var age time.Duration
-	if !capture.Time.IsZero() {
-		age = time.Since(capture.Time)
+	if capture.Time.IsZero() {
+		s.driver.RefuseFrame("Capture.Time is zero, expected the time at which the camera took the picture")
+		return FramePlan{}, false
 	}
-	plan, encode := s.driver.PlanFrame(native.Capture{Age: age, Fingerprint: capture.Fingerprint})
+	plan, encode := s.driver.PlanFrame(native.Capture{Age: time.Since(capture.Time), Fingerprint: capture.Fingerprint})
 	return FramePlan{FrameHeader: exportFrameHeader(plan.FrameHeader), Bitrate: Bitrate(plan.Bitrate)}, encode
 }
-
-// PlanFrame is PlanCapturedFrame for a picture that was taken just now and has no fingerprint.
-func (s *Session) PlanFrame() (FramePlan, bool) { return s.PlanCapturedFrame(Capture{}) }
 
 // SendFrame sends the frame encoded for plan. Call it in the order of the plans. It returns
 // false if the frame cannot be used; the next plan then asks for a keyframe. If the frame is

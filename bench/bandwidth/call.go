@@ -115,7 +115,7 @@ func (c *call) captureFrames(video scenario.Video) {
 			return
 		case <-ticks:
 		}
-		if plan, encode := c.field.PlanFrame(); encode {
+		if plan, encode := c.field.PlanCapturedFrame(client.Capture{Time: time.Now()}); encode {
 			c.video.captureTimes.Store(plan.Number, time.Now())
 			c.field.SendFrame(plan, encodeFrame(plan))
 		}

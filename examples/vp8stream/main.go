@@ -83,7 +83,7 @@ func streamFile(ctx context.Context, inputPath, outputPath string, logger *log.L
 // session decides when to skip a frame and when it needs a keyframe.
 func sendFrames(ctx context.Context, field *client.Session, source *source, firstFrameSent func()) error {
 	for ticks := time.Tick(time.Second / time.Duration(source.frameRate)); ctx.Err() == nil; <-ticks {
-		plan, encode := field.PlanFrame()
+		plan, encode := field.PlanCapturedFrame(client.Capture{Time: time.Now()})
 		if !encode {
 			continue
 		}

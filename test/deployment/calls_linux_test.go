@@ -130,7 +130,7 @@ func (c *call) sendMedia() {
 			return
 		case <-ticks:
 		}
-		if plan, encode := c.field.PlanFrame(); encode {
+		if plan, encode := c.field.PlanCapturedFrame(client.Capture{Time: time.Now()}); encode {
 			c.field.SendFrame(plan, encodeFrame(plan))
 		}
 		if c.holdsFiles.Load() {

@@ -94,7 +94,7 @@ func (p *PeerService) sendMedia(hasCamera bool) {
 			if !hasCamera {
 				continue
 			}
-			if plan, encode := p.session.PlanFrame(); encode {
+			if plan, encode := p.session.PlanCapturedFrame(client.Capture{Time: time.Now()}); encode {
 				p.session.SendFrame(plan, encodeFrame(plan))
 			}
 		}

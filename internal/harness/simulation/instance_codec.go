@@ -22,6 +22,9 @@ type framePayload struct {
 	Reference time.Duration
 }
 
+// decodedPicture is a picture that the expert was shown. Its times are true ones.
+type decodedPicture struct{ takenAt, decodedAt time.Duration }
+
 func (i *instance) captureFrame(now time.Duration) {
 	sim, video := i.simulator, i.simulator.config.video
 	if i.isStopped {
@@ -37,11 +40,21 @@ func (i *instance) captureFrame(now time.Duration) {
 	if i == i.peer.getNewestInstance() {
 		i.record.RecordCapture(sim.Now())
 	}
-	plan, isPlanned := i.engine.FrameCaptured(now, engine.Capture{At: now, Fingerprint: uint64(i.pictureAt)})
+	capture := engine.Capture{At: now, Fingerprint: uint64(i.pictureAt)}
+	content := framePayload{PictureAt: i.pictureAt, CapturedAt: sim.Now()}
+	if i.peer.captureDelay == 0 {
+		i.planFrame(now, capture, content)
+	} else {
+		i.scheduleEvent(i.peer.captureDelay, func(now time.Duration) { i.planFrame(now, capture, content) })
+	}
+}
+
+func (i *instance) planFrame(now time.Duration, capture engine.Capture, content framePayload) {
+	sim := i.simulator
+	plan, isPlanned := i.engine.FrameCaptured(now, capture)
 	if !isPlanned {
 		return
 	}
-	content := framePayload{PictureAt: i.pictureAt, CapturedAt: sim.Now()}
 	i.encodedAt = max(i.encodedAt, sim.Now()+i.peer.encodeDelay)
 	i.scheduleEvent(i.encodedAt-sim.Now(), func(now time.Duration) { i.encodeFrame(now, plan, content) })
 }
@@ -77,6 +90,7 @@ func (i *instance) DecodeFrame(id wire.PathID, frame wire.Frame) {
 		// An older instance shows the picture until a newer one has taken over.
 		if i.number >= i.peer.connectedNumber {
 			i.peer.session.recordRoundTrip(i, arrival)
+			i.peer.session.pictures = append(i.peer.session.pictures, decodedPicture{content.PictureAt, i.simulator.Now()})
 			i.record.RecordDecode(content.PictureAt, len(frame.Payload)+frame.ElidedSize, frame.Epoch)
 		}
 		i.engine.FrameDecoded(now, id, frame.FrameHeader)

@@ -24,8 +24,9 @@ type peer struct {
 	// disks has one entry per device that the user has used, the current one last.
 	disks                          []*memoryfs.Disk
 	maxDiskDelay, maxCallbackDelay time.Duration
-	encodeDelay                    time.Duration
-	hasMediaFailed, isCameraHung   bool
+	// captureDelay is the time that a picture waits before the application plans it.
+	captureDelay, encodeDelay    time.Duration
+	hasMediaFailed, isCameraHung bool
 	// failsPaths makes the transport fail a path at its first large datagram.
 	failsPaths bool
 

@@ -77,6 +77,8 @@ type session struct {
 	instances []*instance
 	// roundTrips has the start and the RTT of each period between changes of the RTT.
 	roundTrips []oracle.Connection
+	// pictures is in the order of decoding.
+	pictures []decodedPicture
 	// requestedAt is when a peer last sent a registry request.
 	requestedAt time.Duration
 	// detail is the result of the last inspection, or nil if it failed.

@@ -104,7 +104,7 @@ func printReceivedBytes(session *client.Session) {
 func sendVideo(session *client.Session, frames [][]byte) {
 	index := 0
 	for range time.Tick(frameInterval) {
-		if plan, planned := session.PlanFrame(); planned {
+		if plan, planned := session.PlanCapturedFrame(client.Capture{Time: time.Now()}); planned {
 			if plan.Keyframe {
 				index = 0
 			}

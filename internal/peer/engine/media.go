@@ -50,8 +50,8 @@ func (e *Engine) getFrameAge() time.Duration {
 // SetStillContent replaces VideoConfig.StillContent.
 func (e *Engine) SetStillContent(still bool) { e.source.SetStillContent(still) }
 
-func (e *Engine) canSendVideo() bool {
-	return e.config.Role == wire.Role_FIELD && e.isAdmitted() && e.intents.IsVideoEnabled()
+func (e *Engine) canSendPicture(capturedAt time.Duration) bool {
+	return e.config.Role == wire.Role_FIELD && e.isAdmitted() && e.source.IsPermitted(capturedAt)
 }
 
 // FrameCaptured reports a camera frame. It returns false if the frame must be skipped.
@@ -61,7 +61,7 @@ func (e *Engine) FrameCaptured(now time.Duration, capture Capture) (FramePlan, b
 		Epoch: e.authority.GetEpoch(), Number: e.source.GetNextNumber(),
 		CapturedAt: min(cmp.Or(capture.At, now), now), Codec: e.config.Video.Codec,
 	}}
-	if e.canSendVideo() {
+	if e.canSendPicture(plan.CapturedAt) {
 		plan.Bitrate, plan.Keyframe = e.plane.PlanFrame(now)
 	}
 	if plan.Bitrate == 0 {
@@ -73,11 +73,12 @@ func (e *Engine) FrameCaptured(now time.Duration, capture Capture) (FramePlan, b
 // FrameEncoded sends frame, whose header is that of its plan with what the encoder really did.
 // It returns false if the frame cannot be used; a later plan then asks for a keyframe.
 func (e *Engine) FrameEncoded(now time.Duration, frame wire.Frame) bool {
+	isPermitted := e.canSendPicture(frame.CapturedAt)
 	if frame.Repeated = e.source.FrameEncoded(now, frame); !frame.Repeated {
 		frame.CapturedAt = e.source.GetPictureTime(frame.CapturedAt)
 	}
 	frame.Number = e.source.GetNextNumber()
-	if !e.canSendVideo() {
+	if !isPermitted {
 		e.plane.RestartVideo(now)
 		return false
 	}

@@ -34,6 +34,7 @@ func (e *Engine) applyIntents() {
 	e.plane.SetIntent(
 		slices.Concat(local.PausedTransfers, remote.GetPausedTransfers()),
 		slices.Concat(local.CancelledTransfers, remote.GetCancelledTransfers()))
+	e.source.SetPaused(e.now, !e.intents.IsVideoEnabled())
 	if !e.intents.IsVideoEnabled() {
 		e.sink.DiscardEvidence()
 		e.plane.RestartVideo(e.now)

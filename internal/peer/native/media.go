@@ -49,7 +49,7 @@ func (s *Session) PlanFrame(capture Capture) (engine.FramePlan, bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.role == wire.Role_EXPERT {
-		s.setFrameRefusalLocked("an expert called PlanFrame, but only the field peer sends video")
+		s.setFrameRefusalLocked("an expert called PlanCapturedFrame, but only the field peer sends video")
 		return engine.FramePlan{}, false
 	}
 	now := s.getTime()
@@ -75,6 +75,11 @@ func (s *Session) SendFrame(frame wire.Frame) (sent bool) {
 		}
 	})
 	return sent
+}
+
+// RefuseFrame reports, in the status and the log, why a frame of the application is unusable.
+func (s *Session) RefuseFrame(refusal string) {
+	s.handleEvent(func(time.Duration) { s.setFrameRefusalLocked(refusal) })
 }
 
 func (s *Session) setFrameRefusalLocked(refusal string) {

@@ -32,6 +32,9 @@ type Source struct {
 	// producedChangeAt and sentChangeAt are the values of changedAt at the newest produced and sent frames.
 	producedChangeAt, sentChangeAt time.Duration
 	nextNumber                     uint32
+	// resumedAt is when isPaused last became false; 0 if it has never been true.
+	isPaused  bool
+	resumedAt time.Duration
 }
 
 // NewSource returns a Source that assumes frameRate until it has measured the real one.
@@ -39,6 +42,20 @@ func NewSource(frameRate int) *Source { return &Source{produced: newIntervalMete
 
 // SetStillContent states whether a repeated picture is intended.
 func (s *Source) SetStillContent(still bool) { s.stillContent = still }
+
+// SetPaused states whether the users' choices forbid video at now.
+func (s *Source) SetPaused(now time.Duration, isPaused bool) {
+	if s.isPaused && !isPaused {
+		s.resumedAt = now
+	}
+	s.isPaused = isPaused
+}
+
+// IsPermitted reports whether the newest picture, or one with the time capturedAt, was taken after the last pause.
+// A camera that repeats one picture took it when it first produced it.
+func (s *Source) IsPermitted(capturedAt time.Duration) bool {
+	return !s.isPaused && capturedAt >= s.resumedAt && (s.fingerprint == 0 || s.changedAt >= s.resumedAt)
+}
 
 // FrameCaptured records the fingerprint of a picture; 0 if it is unknown.
 func (s *Source) FrameCaptured(now time.Duration, fingerprint uint64) {
