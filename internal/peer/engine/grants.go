@@ -70,7 +70,7 @@ func (e *Engine) enterEpoch(grant *wire.Grant) {
 	if grant.Step != wire.Step_REJOIN {
 		return
 	}
-	e.plane.RestartVideo(e.now)
+	e.plane.Rejoin(e.now)
 	if e.config.Role == wire.Role_EXPERT {
 		e.output.ResetDecoder()
 	}

@@ -73,6 +73,14 @@ func (c *camera) captureFrame() {
 // decodeFrame fails the test if frame is damaged or its reference is missing.
 func (c *camera) decodeFrame(frame wire.Frame) {
 	s := c.session
+	if s.hasCorruption {
+		isIntact := bytes.Equal(frame.Payload, buildPayload(frame.Number, (len(frame.Payload)+frame.ElidedSize)/c.byteDivisor))
+		if !isIntact || !frame.Keyframe && frame.Number != c.decodableNumber {
+			s.expert.plane.RestartVideo(s.expert.getTime())
+			return
+		}
+		c.decodableNumber = frame.Number
+	}
 	if !frame.Keyframe && frame.Number != c.decodableNumber || frame.Number < c.decodableNumber {
 		s.Fatalf("frame %d was released, expected frame %d or a later keyframe", frame.Number, c.decodableNumber)
 	}

@@ -123,6 +123,13 @@ func (p *Plane) SetRemoteFeatures(features wire.Features) { p.remoteFeatures = f
 
 // GetRemoteFeatures returns the features that the other peer's instance has announced.
 func (p *Plane) GetRemoteFeatures() wire.Features { return p.remoteFeatures }
+// Rejoin follows SetEpoch for an epoch that restarts the video at both peers.
+// It forgets every number that the other peer has sent about the video.
+func (p *Plane) Rejoin(now time.Duration) {
+	p.RestartVideo(now)
+	p.videoReceiver = video.Receiver{}
+	p.feedback.receivedStatusNumber = 0
+}
 
 // RequestControl makes the next Poll send a control on the best route.
 func (p *Plane) RequestControl() { p.feedback.isControlDue = true }
@@ -177,10 +184,9 @@ func (p *Plane) GetDeadline() (time.Duration, bool) {
 	return deadline, deadline != clock.Never
 }
 
-// GetDelivery summarizes what the routes deliver.
+// GetDelivery summarizes what the routes deliver, as ranked by the last Poll. It changes nothing.
 func (p *Plane) GetDelivery(now time.Duration) Delivery {
-	p.rankRoutes(now)
-	delivery := Delivery{BelowMinBitrate: p.isBelowMinBitrate()}
+	delivery := Delivery{BelowMinBitrate: p.isBelowMinBitrate(now)}
 	delivery.ReceivedAt, delivery.AnsweredAt = p.routes.GetTimes()
 	if best := p.routes.GetBest(); best != nil {
 		delivery.Route, delivery.Uplink = best.Key, best.GetUplink()
@@ -193,9 +199,8 @@ func (p *Plane) GetDelivery(now time.Duration) Delivery {
 // GetAnsweredAt returns the time of the newest acknowledgement of any route of path, or 0.
 func (p *Plane) GetAnsweredAt(path wire.PathID) time.Duration { return p.routes.GetAnsweredAt(path) }
 
-// GetStatistics returns the current rates and totals.
+// GetStatistics returns the current rates and totals, and the routes as ranked by the last Poll. It changes nothing.
 func (p *Plane) GetStatistics(now time.Duration) Statistics {
-	p.rankRoutes(now)
 	statistics := Statistics{
 		SendGoodput: p.sendGoodput.getRate(now), ReceiveGoodput: p.receiveGoodput.getRate(now),
 		AcknowledgedBytes: p.sendGoodput.total, ReceivedBytes: p.receiveGoodput.total,

@@ -21,6 +21,7 @@ type feedbackState struct {
 	needsStatus          bool
 	sentStatus           packet.Status
 	receivedStatusNumber uint64
+	statusReceivedAt     time.Duration
 	// These fields keep their memory between calls.
 	reporters     []*route.Arrivals
 	body, records []byte
@@ -114,14 +115,12 @@ func (p *Plane) buildStatus() packet.Status {
 
 func (p *Plane) statusReceived(body []byte) error {
 	status, err := packet.ParseStatus(body)
-	if err != nil || status.Number <= p.feedback.receivedStatusNumber {
+	if err != nil ||
+		status.Number <= p.feedback.receivedStatusNumber && p.now-p.feedback.statusReceivedAt < route.OrderTimeout {
 		return err
 	}
-	p.feedback.receivedStatusNumber = status.Number
-	p.videoSender.DiscardBefore(status.NextFragment)
-	if status.NeedsKeyframe {
-		p.planner.KeyframeRequested()
-	}
+	p.feedback.receivedStatusNumber, p.feedback.statusReceivedAt = status.Number, p.now
+	p.planner.HandleStatus(p.now, status.NextFragment, status.NeedsKeyframe)
 	p.transfers.Sender.SetWindow(min(status.FileWindow, transfer.MaxWindowSize))
 	p.transfers.Sender.SetReceiverWaitReason(status.WaitReason)
 	return nil

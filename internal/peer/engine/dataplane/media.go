@@ -95,8 +95,8 @@ func (p *Plane) SendAudio(now time.Duration, audio wire.AudioPacket) {
 	}
 }
 
-func (p *Plane) isBelowMinBitrate() bool {
-	return p.canSend() && p.plannedAt-p.sufficientRateAt >= lowRatePeriod && p.now-p.plannedAt <= 2*lowRatePeriod
+func (p *Plane) isBelowMinBitrate(now time.Duration) bool {
+	return p.canSend() && p.plannedAt-p.sufficientRateAt >= lowRatePeriod && now-p.plannedAt <= 2*lowRatePeriod
 }
 
 // getProtection returns the parity that a fragment earns on carrier.

@@ -2,6 +2,7 @@ package dataplane_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -65,6 +66,8 @@ type peer struct {
 	messageReceived func(wire.Message)
 	// datagramSent, if set, is called with each datagram of the plane.
 	datagramSent func(dataplane.RouteKey, wire.Datagram)
+	// corruptPacket, if set, replaces each packet that this peer sends.
+	corruptPacket func(body []byte) []byte
 }
 
 func newPeer(session *session, role wire.Role) *peer {
@@ -221,6 +224,9 @@ func (p *peer) sendDatagram(key dataplane.RouteKey, datagram wire.Datagram) {
 	size += headerSize
 	p.sentSize += size
 	p.countSegments(body)
+	if p.corruptPacket != nil {
+		body = p.corruptPacket(body)
+	}
 	receiver, uplink := p.other, p.session.uplinks[key.Route-1]
 	deliver := func() {
 		if len(control) > 0 {
@@ -236,7 +242,9 @@ func (p *peer) sendDatagram(key dataplane.RouteKey, datagram wire.Datagram) {
 			datagram.ElidedSize,
 			epoch == receiver.epoch,
 		)
-		p.session.requireNoError(err)
+		if !p.session.hasCorruption || !errors.Is(err, wire.ErrMalformed) {
+			p.session.requireNoError(err)
+		}
 		receiver.pollPlane()
 	}
 	switch class := directTraffic << ((key.Path + 1) % 2); {

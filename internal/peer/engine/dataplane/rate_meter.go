@@ -30,7 +30,8 @@ func (m *rateMeter) setTotal(now time.Duration, total uint64) {
 	m.bucketIndex, m.total = index, total
 }
 
-func (m *rateMeter) getRate(now time.Duration) wire.Bitrate {
+// getRate advances a copy of the meter.
+func (m rateMeter) getRate(now time.Duration) wire.Bitrate {
 	m.setTotal(now, m.total)
 	size := m.startTotals[meterBucketCount] - m.startTotals[0]
 	return wire.Bitrate(float64(size) * 8 / (meterBucketCount * meterBucketDuration).Seconds())

@@ -39,7 +39,7 @@ func (p *Plane) PacketReceived(
 	if header.Mode != packet.Unreported {
 		incoming.arrivals = p.routes.GetArrivals(incoming.carrier, header)
 		if incoming.arrivals.Contains(header.Sequence) {
-			return nil
+			return p.handleDuplicate(&incoming, records)
 		}
 		p.routes.SequenceReceived(now, incoming.arrivals, header)
 	}
@@ -57,6 +57,21 @@ func (p *Plane) PacketReceived(
 	if isRecorded && header.Mode == packet.Probe && p.routes.AcceptProbe(now, incoming.arrivals) &&
 		!slices.Contains(p.feedback.probedRoutes, incoming.carrier) {
 		p.feedback.probedRoutes = append(p.feedback.probedRoutes, incoming.carrier)
+	}
+	return nil
+}
+
+// handleDuplicate takes the reliable payload of a packet whose number has arrived before. If the earlier
+// packet had that number by mistake, the report acknowledges this payload, and nothing would resend it.
+func (p *Plane) handleDuplicate(incoming *incomingPacket, records []byte) error {
+	for len(records) > 0 && incoming.isCurrentEpoch {
+		kind, body, rest, err := packet.ParseRecord(records)
+		if err == nil && (kind == packet.KindMessage || kind == packet.KindFragment || kind == packet.KindSegment) {
+			err = p.recordReceived(incoming, kind, body)
+		}
+		if records = rest; err != nil {
+			return err
+		}
 	}
 	return nil
 }

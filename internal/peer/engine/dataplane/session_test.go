@@ -27,6 +27,8 @@ type session struct {
 	// baseDelay is the least one-way delay of the uplinks at the start.
 	baseDelay time.Duration
 	camera    *camera
+	// hasCorruption permits malformed packets and damaged frames.
+	hasCorruption bool
 
 	records           []*wire.Transfer
 	version           uint64

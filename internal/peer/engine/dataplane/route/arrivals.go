@@ -20,6 +20,8 @@ const (
 	maxReportSpacing = 100 * time.Millisecond
 	// repeatCount is the number of reports that cover each packet. At 30% loss, 0.2% then go unreported.
 	repeatCount = 5
+	// The highest range is discarded after staleRangeGain times as many consecutive packets have arrived below it.
+	staleRangeGain = 3
 )
 
 // Arrivals records the packets of one of the other peer's routes.
@@ -37,6 +39,8 @@ type Arrivals struct {
 	// Before nextRequestAt, packet.ReportNow is granted only if hasGap: a packet is missing since the newest report.
 	nextRequestAt time.Duration
 	hasGap        bool
+	// lowerCount is the number of packets since the last one above all ranges.
+	lowerCount uint64
 	// arrivedAt is the time of the newest packet, and activeUntil the end of the time in which more payload is likely.
 	arrivedAt, activeUntil time.Duration
 }
@@ -59,6 +63,7 @@ func (a *Arrivals) findPosition(number uint64) int {
 // AddPacket records the arrival of a packet with a sequence number.
 func (a *Arrivals) AddPacket(now time.Duration, header packet.Header, isRejected bool) {
 	number, report := header.Sequence, &a.report
+	a.discardStaleRanges(number)
 	if a.dueAt == clock.Never {
 		// Until now, each repetition of the last report has carried its arrival times.
 		report.Arrivals = report.Arrivals[:0]
@@ -84,6 +89,22 @@ func (a *Arrivals) AddPacket(now time.Duration, header packet.Header, isRejected
 	}
 	a.arrivedAt = max(now, a.arrivedAt)
 	a.scheduleReport(now, header.Mode)
+}
+
+// discardStaleRanges forgets the ranges above number if the sequence continues below them. The sender
+// rejects every report that lists a packet which it has not sent, so one wrong number would silence the route.
+func (a *Arrivals) discardStaleRanges(number uint64) {
+	report := &a.report
+	if len(report.Ranges) == 0 || number >= report.GetEnd() {
+		a.lowerCount = 0
+		return
+	}
+	a.lowerCount++
+	position, highest := a.findPosition(number), report.Ranges[len(report.Ranges)-1]
+	if position < len(report.Ranges) && a.lowerCount >= staleRangeGain*(highest.End-highest.Start) {
+		report.Ranges, report.Arrivals = report.Ranges[:position], report.Arrivals[:0]
+		report.RejectedEnd, a.lowerCount = min(report.RejectedEnd, number), 0
+	}
 }
 
 // scheduleReport follows each arrival. Reports do not become more frequent

@@ -17,6 +17,8 @@ const (
 	// A packet is lost once one that was sent a reorder window later has arrived. The window starts at 0,
 	// and grows by reorderStep, up to maxReportDelay, whenever a packet that was declared lost arrives.
 	reorderStep = 10 * time.Millisecond
+	// maxClockError covers the resolution of both clocks and of the times in a report.
+	maxClockError = 20 * time.Millisecond
 )
 
 // Payload identifies what a packet carried. Its Kind is 0 for a packet without payload.
@@ -124,15 +126,30 @@ func (h *sendHistory) restoreFlight() {
 	}
 }
 
-// applyReport resolves packets. It returns a summary that is valid until the next call, or nil for a late report.
-func (h *sendHistory) applyReport(report *packet.Report, mtu *mtuSearch) (*bandwidth.Report, error) {
+// validateReport returns an error if report lists a packet that was not sent.
+// It removes the arrival times if one of them precedes the departure of its packet.
+func (h *sendHistory) validateReport(now time.Duration, report *packet.Report) error {
 	end := report.GetEnd()
 	if end > h.packets.GetEnd() {
-		return nil, fmt.Errorf("%w: report of packet %d after %d packets", wire.ErrMalformed, end-1, h.packets.GetEnd())
+		return fmt.Errorf("%w: report of packet %d after %d packets", wire.ErrMalformed, end-1, h.packets.GetEnd())
 	}
-	if report.SentAt < h.summary.SentAt {
-		return nil, nil
+	for index, arrivedAt := range report.Arrivals {
+		number := end - uint64(len(report.Arrivals)-index)
+		if number < h.flightStart || arrivedAt == packet.NoArrival {
+			continue
+		}
+		if sent := h.packets.FindEntry(number); sent != nil && report.SentAt-arrivedAt > now-sent.sentAt+maxClockError {
+			// The arrivals are still valid, but their times would lower the round trip.
+			report.Arrivals = report.Arrivals[:0]
+			break
+		}
 	}
+	return nil
+}
+
+// applyReport resolves the packets of a valid report. The summary that it returns is valid until the next call.
+func (h *sendHistory) applyReport(report *packet.Report, mtu *mtuSearch) *bandwidth.Report {
+	end := report.GetEnd()
 	h.summary = bandwidth.Report{SentAt: report.SentAt, Samples: h.summary.Samples[:0]}
 	if newest := h.packets.FindEntry(end - 1); newest != nil {
 		h.arrivedSentAt = newest.sentAt
@@ -146,7 +163,7 @@ func (h *sendHistory) applyReport(report *packet.Report, mtu *mtuSearch) (*bandw
 		}
 	}
 	h.summary.InFlightSize, h.summary.InFlightSince = h.inFlightSize, h.inFlightSince
-	return &h.summary, nil
+	return &h.summary
 }
 
 // collectSamples ends the flight of the packets up to the newest that has arrived.

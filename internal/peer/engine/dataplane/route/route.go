@@ -46,6 +46,7 @@ type Route struct {
 	remoteCost        wire.UplinkCost
 	remoteUplinkIndex uint8
 	history           sendHistory
+	reports           reportFilter
 	mtu               mtuSearch
 
 	// openedAt is when the transport announced the route.
@@ -201,15 +202,12 @@ func (r *Route) getStallTimeout() time.Duration {
 	return jitterTime * 2 / 3
 }
 
-func (r *Route) reportReceived(now time.Duration, report *packet.Report, carrier *Route) error {
+func (r *Route) reportReceived(now time.Duration, report *packet.Report, carrier *Route) {
 	isRoundTrip := carrier == r
 	if r.refutesOutage(report) {
 		r.history.restoreFlight()
 	}
-	summary, err := r.history.applyReport(report, &r.mtu)
-	if summary == nil {
-		return err
-	}
+	summary := r.history.applyReport(report, &r.mtu)
 	if summary.PacketCount > summary.LostCount {
 		r.answeredAt = now
 	}
@@ -242,7 +240,6 @@ func (r *Route) reportReceived(now time.Duration, report *packet.Report, carrier
 	} else if r.isIdle {
 		r.Estimator.Restart(1)
 	}
-	return nil
 }
 
 // GetBaseSize returns the size of the largest datagram that passes any MTU.

@@ -21,19 +21,6 @@ const (
 	outageTimeout = 500 * time.Millisecond
 )
 
-// uplink is a local network interface. Its routes share one bottleneck, so only one of them carries payload.
-type uplink struct {
-	name  string
-	index uint8
-	cost  wire.UplinkCost
-	// isCostSet is true if cost is the application's.
-	isCostSet bool
-	loss      bandwidth.LossCounter
-	// leader is the best ranked route, or nil.
-	leader *Route
-	trial  streamTrial
-}
-
 // Config is fixed for the life of a Table.
 type Config struct {
 	Role    wire.Role
@@ -49,6 +36,8 @@ type Table struct {
 	routes   []*Route
 	uplinks  []*uplink
 	arrivals []*Arrivals
+	// uplinkCosts holds the costs that the application has set, by the name of the uplink.
+	uplinkCosts map[string]wire.UplinkCost
 	// best is the best ranked route, or nil. leaders holds the best one of each uplink,
 	// and fileLeaders those that carry files.
 	best                 *Route
@@ -61,7 +50,9 @@ type Table struct {
 }
 
 // NewTable returns a Table without paths.
-func NewTable(config Config) *Table { return &Table{config: config} }
+func NewTable(config Config) *Table {
+	return &Table{config: config, uplinkCosts: map[string]wire.UplinkCost{}}
+}
 
 // SetPaths replaces the open paths, and removes the routes of all others.
 func (t *Table) SetPaths(paths []*wire.Path) {
@@ -103,8 +94,8 @@ func (t *Table) AddRoute(now time.Duration, path wire.PathID, info transport.Rou
 	}
 	route := &Route{
 		Key: Key{path, info.ID}, Estimator: bandwidth.NewEstimator(now, info.RoundTrip, bestRoundTrip), info: info,
-		uplink: t.getUplink(info.Uplink), history: sendHistory{path: path, resolve: t.config.Resolve},
-		mtu: newMTUSearch(info.Overhead), openedAt: now, heardAt: now, peerProbedAt: now,
+		history: sendHistory{path: path, resolve: t.config.Resolve},
+		mtu:     newMTUSearch(info.Overhead), openedAt: now, heardAt: now, peerProbedAt: now,
 		isIdle: true, minRoundTrip: cmp.Or(info.RoundTrip, clock.Never),
 	}
 	if t.FindRoute(route.Key) != nil || !t.attachPath(route) {
@@ -113,9 +104,7 @@ func (t *Table) AddRoute(now time.Duration, path wire.PathID, info transport.Rou
 	if route.IsStream() {
 		route.Estimator.MarkStream()
 	}
-	if !route.uplink.isCostSet {
-		route.uplink.cost = info.Cost
-	}
+	route.uplink = t.acquireUplink(info.Uplink, info.Cost)
 	t.routes = append(t.routes, route)
 	route.uplink.trial.routeAdded(now, route)
 }
@@ -135,6 +124,7 @@ func (t *Table) RemoveRoute(key Key) {
 	if t.best == route {
 		t.best = nil
 	}
+	t.releaseUplink(route.uplink)
 }
 
 // FindRoute returns the route with key, or nil.
@@ -150,21 +140,6 @@ func (t *Table) FindRoute(key Key) *Route {
 // GetRoutes returns all routes. The caller must not modify the slice. The first
 // has brought the newest payload, so that its probe precedes those of the others.
 func (t *Table) GetRoutes() []*Route { return t.routes }
-
-// SetUplinkCost overrides the cost that the transport reports for an uplink.
-func (t *Table) SetUplinkCost(name string, cost wire.UplinkCost) {
-	uplink := t.getUplink(name)
-	uplink.cost, uplink.isCostSet = min(cost, wire.CostMetered), true
-}
-
-func (t *Table) getUplink(name string) *uplink {
-	index := slices.IndexFunc(t.uplinks, func(other *uplink) bool { return other.name == name })
-	if index < 0 {
-		index = len(t.uplinks)
-		t.uplinks = append(t.uplinks, &uplink{name: name, index: uint8(index % packet.UplinkIndexCount)})
-	}
-	return t.uplinks[index]
-}
 
 // RecallPayloads resolves the payloads of scope that are in flight as lost.
 func (t *Table) RecallPayloads(scope Scope) {
@@ -214,6 +189,9 @@ func (t *Table) ReportReceived(now time.Duration, carrier *Route, report *packet
 	if route == nil {
 		return nil
 	}
+	if err := route.history.validateReport(now, report); err != nil {
+		return err
+	}
 	t.noteOutage(now)
 	if route == carrier && now-route.heardAt >= revivalTimeout {
 		if !route.hasKeptPackets(now, report) {
@@ -221,14 +199,17 @@ func (t *Table) ReportReceived(now time.Duration, carrier *Route, report *packet
 		}
 		route.heardAt = now
 	}
+	if !route.reports.acceptReport(now, report) {
+		return nil
+	}
 	mayBeSlower := route.IsOverdue() || route.minRoundTrip == clock.Never
 	if route == carrier && route != t.best && mayBeSlower && route.arrivedAt != 0 {
 		route.Estimator.ReturnTimeMeasured(now, report.SentAt)
 	}
 	t.applyGrant(route)
-	err := route.reportReceived(now, report, carrier)
+	route.reportReceived(now, report, carrier)
 	t.answeredAt = max(t.answeredAt, route.answeredAt)
-	return err
+	return nil
 }
 
 // PacketReceived records a datagram of size bytes, after its reports have been applied.

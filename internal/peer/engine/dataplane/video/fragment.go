@@ -18,6 +18,10 @@ const (
 	maxRecordOverhead = 16
 	// maxFragmentCount exceeds the fragments of wire.MaxFrameSize under an MTU of 576 bytes.
 	maxFragmentCount = 1<<13 - 1
+	// maxIndexDistance bounds how far from the receiver's position a fragment of the same numbering can be.
+	maxIndexDistance = 2 * maxFragmentCount
+	// maxSkippedIndex bounds the index to which a sender follows its receiver, so that later indexes stay valid.
+	maxSkippedIndex = 1 << 41
 	// seedCount keeps a seed within two bytes.
 	seedCount = 1 << 14
 )

@@ -52,6 +52,9 @@ type Planner struct {
 	// keyframeSize is the size of the newest keyframe, and keyframeEnd the index behind its last fragment.
 	keyframeSize int
 	keyframeEnd  uint64
+	// The receiver has needed the fragment neededIndex, which the sender does not hold, since neededSince.
+	neededIndex uint64
+	neededSince time.Duration
 }
 
 // NewPlanner returns the Planner of the frames of sender.
@@ -146,9 +149,23 @@ func (p *Planner) Restart() {
 	p.chainIntact = false
 }
 
-// KeyframeRequested handles the receiver's request, unless a keyframe is on its way.
-func (p *Planner) KeyframeRequested() {
-	if p.sender.GetStart() >= p.keyframeEnd {
+// HandleStatus takes the lowest fragment that the receiver needs, and whether it is discarding delta frames.
+func (p *Planner) HandleStatus(now time.Duration, nextIndex uint64, needsKeyframe bool) {
+	// A receiver cannot continue if it waits for a fragment that is gone, or has skipped past those that exist.
+	isAhead := nextIndex > p.sender.GetEnd()
+	if nextIndex != p.neededIndex || !isAhead && nextIndex >= p.sender.GetStart() {
+		p.neededIndex, p.neededSince = nextIndex, now
+	}
+	isBlocked := now-p.neededSince >= keyframeInterval
+	if !isAhead {
+		p.sender.DiscardBefore(nextIndex)
+	} else if isBlocked && nextIndex < maxSkippedIndex {
 		p.Restart()
+		p.sender.fragments.DropBefore(nextIndex)
+	}
+	isKeyframeInFlight := p.sender.GetStart() < p.keyframeEnd
+	if (needsKeyframe || isBlocked) && !isKeyframeInFlight {
+		p.Restart()
+		p.neededSince = now
 	}
 }

@@ -18,10 +18,8 @@ type Receiver struct {
 	nextIndex, frameStart uint64
 	// chainIntact is true if the frame at frameStart may be a delta frame.
 	chainIntact bool
-	// keyframeCount fragments have arrived of the newest keyframe, which starts at keyframeStart.
-	keyframeStart, keyframeCount uint64
-	decoder                      parity.Decoder
-	frames                       []wire.Frame
+	decoder     parity.Decoder
+	frames      []wire.Frame
 }
 
 // FragmentReceived takes a fragment record, which it retains.
@@ -81,26 +79,36 @@ func (r *Receiver) addSymbol(index uint64, symbol []byte) error {
 	if err == nil && header.position > index {
 		err = fmt.Errorf("%w: video fragment %d at position %d", wire.ErrMalformed, index, header.position)
 	}
-	if err != nil || index < r.nextIndex || r.findSymbol(index) != nil {
+	if err != nil {
 		return err
 	}
-	if index > r.frameStart+2*maxFragmentCount {
-		r.skipTo(index - header.position)
+	start := index - header.position
+	if index > r.frameStart+maxIndexDistance || index+maxIndexDistance < r.nextIndex {
+		// Either this index or the one that has set the position is wrong, or the sender has discarded many frames.
+		*r = Receiver{frames: r.frames}
+		r.skipTo(start)
+	}
+	if index < r.nextIndex {
+		return nil
 	}
 	for r.symbols.GetEnd() <= index {
 		r.symbols.PushEntry(nil)
 	}
+	// The newer symbol wins, in case the older one had a wrong index.
 	*r.symbols.FindEntry(index) = symbol
 	r.decoder.AddSource(index, symbol)
-	if start := index - header.position; header.keyframe && start >= r.keyframeStart {
-		if start > r.keyframeStart {
-			r.keyframeStart, r.keyframeCount = start, 0
-		}
-		if r.keyframeCount++; r.keyframeCount == header.count && start > r.nextIndex {
-			r.skipTo(start)
-		}
+	if header.keyframe && start > r.nextIndex && r.hasSymbols(start, start+header.count) {
+		r.skipTo(start)
 	}
 	return r.releaseFrames()
+}
+
+// hasSymbols reports whether all fragments from start to end, exclusive, have arrived.
+func (r *Receiver) hasSymbols(start, end uint64) bool {
+	for end > start && r.findSymbol(end-1) != nil {
+		end--
+	}
+	return end == start
 }
 
 // skipTo gives up the frames before the one that starts at index.
@@ -113,11 +121,18 @@ func (r *Receiver) releaseFrames() (err error) {
 	for symbol := r.findSymbol(r.nextIndex); symbol != nil; symbol = r.findSymbol(r.nextIndex) {
 		r.nextIndex++
 		header, _, _ := parseSymbol(symbol)
+		if header.position != r.nextIndex-1-r.frameStart {
+			// The frame is incomplete. One that starts with this fragment may still be a keyframe.
+			r.frameStart, r.chainIntact = r.nextIndex-1, false
+			if header.position > 0 {
+				r.frameStart = r.nextIndex
+				continue
+			}
+		}
 		if header.position < header.count-1 {
 			continue
 		}
-		r.chainIntact = (r.chainIntact || header.keyframe) && r.nextIndex-r.frameStart == header.count
-		if r.chainIntact {
+		if r.chainIntact = r.chainIntact || header.keyframe; r.chainIntact {
 			err = errors.Join(err, r.releaseFrame(header.keyframe, int(header.count)*len(symbol)))
 		}
 		r.frameStart = r.nextIndex

@@ -1,0 +1,75 @@
+package route
+
+import (
+	"slices"
+
+	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// maxUnusedUplinkCount bounds the uplinks without a route, whose loss and trial apply to their next routes.
+const maxUnusedUplinkCount = 4
+
+// uplink is a local network interface. Its routes share one bottleneck, so only one of them carries payload.
+type uplink struct {
+	name string
+	// index differs among the uplinks that have routes, if there are at most packet.UplinkIndexCount.
+	index      uint8
+	routeCount int
+	cost       wire.UplinkCost
+	loss       bandwidth.LossCounter
+	// leader is the best ranked route, or nil.
+	leader *Route
+	trial  streamTrial
+}
+
+// SetUplinkCost overrides the cost that the transport reports for an uplink.
+func (t *Table) SetUplinkCost(name string, cost wire.UplinkCost) {
+	t.uplinkCosts[name] = min(cost, wire.CostMetered)
+	if found := t.findUplink(name); found != nil {
+		found.cost = t.uplinkCosts[name]
+	}
+}
+
+func (t *Table) findUplink(name string) *uplink {
+	if index := slices.IndexFunc(t.uplinks, func(other *uplink) bool { return other.name == name }); index >= 0 {
+		return t.uplinks[index]
+	}
+	return nil
+}
+
+// acquireUplink returns the uplink of a new route, for which the transport reports cost.
+func (t *Table) acquireUplink(name string, cost wire.UplinkCost) *uplink {
+	acquired := t.findUplink(name)
+	if acquired == nil {
+		acquired = &uplink{name: name}
+		t.uplinks = append(t.uplinks, acquired)
+	}
+	hasSameIndex := func(other *uplink) bool { return other.routeCount > 0 && other.index == acquired.index }
+	for range packet.UplinkIndexCount {
+		if acquired.routeCount == 0 && slices.ContainsFunc(t.uplinks, hasSameIndex) {
+			acquired.index = (acquired.index + 1) % packet.UplinkIndexCount
+		}
+	}
+	acquired.routeCount++
+	acquired.cost = cost
+	if override, isSet := t.uplinkCosts[name]; isSet {
+		acquired.cost = override
+	}
+	return acquired
+}
+
+// releaseUplink follows the removal of a route, and removes the oldest uplinks above maxUnusedUplinkCount.
+func (t *Table) releaseUplink(released *uplink) {
+	released.routeCount--
+	unusedCount := 0
+	for index, other := range slices.Backward(t.uplinks) {
+		if other.routeCount > 0 {
+			continue
+		}
+		if unusedCount++; unusedCount > maxUnusedUplinkCount {
+			t.uplinks = slices.Delete(t.uplinks, index, index+1)
+		}
+	}
+}

@@ -1,0 +1,27 @@
+package route
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/peer/transport"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+func TestUplinksThatComeAndGoKeepDistinctIndexesAndTheirCosts(t *testing.T) {
+	table := NewTable(Config{})
+	table.SetPaths([]*wire.Path{{Id: 1}})
+	table.SetUplinkCost("modem99", wire.CostMetered)
+	table.AddRoute(0, 1, transport.Route{ID: 1, Uplink: "ethernet"})
+	for index := range 100 {
+		key := Key{1, transport.RouteID(index + 2)}
+		table.AddRoute(0, 1, transport.Route{ID: key.Route, Uplink: fmt.Sprint("modem", index)})
+		added := table.FindRoute(key)
+		require.NotEqual(t, table.FindRoute(Key{1, 1}).uplink.index, added.uplink.index)
+		require.Equal(t, index == 99, added.GetCost() == wire.CostMetered)
+		table.RemoveRoute(key)
+	}
+	require.Len(t, table.uplinks, 1+maxUnusedUplinkCount)
+}
