@@ -40,6 +40,8 @@ type Pipe[Packet any] struct {
 	// emptyLevel is the service level at which the queue is empty.
 	emptyLevel  float64
 	inLossBurst bool
+	policer     policerState
+	codel       codelState
 	// The entries from head to tail form a FIFO, which keeps jitter from reordering them.
 	// unused starts the list of entries for reuse.
 	head, tail, unused *pipeEntry[Packet]
@@ -88,7 +90,7 @@ func (p *Pipe[Packet]) AdmitPacket(now time.Duration, size int, class Class) Ver
 	}
 	level := p.service.getLevel(now)
 	p.emptyLevel = max(p.emptyLevel, level)
-	if backlog := p.emptyLevel - level; backlog > 0 && backlog+float64(size) > float64(properties.QueueBytes) {
+	if !p.policer.admitPacket(now, size, properties.Policer) || !p.queueAdmitsPacket(now, size, p.emptyLevel-level) {
 		p.OverflowCount++
 		return Verdict{}
 	}
@@ -105,6 +107,24 @@ func (p *Pipe[Packet]) AdmitPacket(now time.Duration, size int, class Class) Ver
 		verdict.DelayedCount++
 	}
 	return verdict
+}
+
+// queueAdmitsPacket applies the queue discipline to a packet behind backlog bytes. The instant at which
+// it reaches the head is known, so CoDel decides now.
+func (p *Pipe[Packet]) queueAdmitsPacket(now time.Duration, size int, backlog float64) bool {
+	if backlog > 0 && backlog+float64(size) > float64(p.properties.QueueBytes) {
+		return false
+	}
+	if !p.properties.UsesCoDel {
+		return true
+	}
+	instant := p.getEmptyInstant(now)
+	return !p.codel.shouldDrop(instant, instant-now, int(backlog))
+}
+
+// countDrop counts a packet that a queue in front of the pipe has dropped.
+func (p *Pipe[Packet]) countDrop(size int) {
+	p.PacketCount, p.SentBytes, p.OverflowCount = p.PacketCount+1, p.SentBytes+size, p.OverflowCount+1
 }
 
 // DrawBernoulli returns true with the given probability, from the pipe's random source.

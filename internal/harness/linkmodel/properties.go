@@ -1,6 +1,6 @@
 // Package linkmodel is the model of one direction of a network link that all harnesses
-// share: a tail-drop queue, a rate or a trace, and then loss, delay, reordering and
-// duplication. It has no I/O and reads no clock.
+// share: a policer, a tail-drop or CoDel queue, a rate or a trace, and then loss, delay,
+// reordering and duplication. It has no I/O and reads no clock.
 package linkmodel
 
 import (
@@ -29,6 +29,10 @@ type Properties struct {
 	TraceOffset time.Duration
 	// QueueBytes limits the queue. An empty queue accepts any one packet.
 	QueueBytes int
+	// UsesCoDel also drops packets while the queue stays long, as RFC 8289 describes.
+	UsesCoDel bool
+	// Policer precedes the queue.
+	Policer Policer
 	// Delay is the one-way delay. A uniform share of Jitter is added, which preserves order.
 	Delay, Jitter time.Duration
 	// Loss is the long-run share of lost packets. LossBurst is the mean length of a
@@ -48,6 +52,6 @@ type Properties struct {
 type Counters struct {
 	// PacketCount and SentBytes include dropped packets.
 	PacketCount, SentBytes int
-	// OverflowCount is the number of packets that found the queue full.
+	// OverflowCount is the number of packets that the policer or the queue has dropped.
 	OverflowCount int
 }

@@ -49,7 +49,11 @@ type Link struct {
 	Duplicate              float64
 	ExtraDelayMilliseconds Distribution
 	QueueBytes             int
-	MTUBytes               int
+	UsesCoDel              bool
+	// PolicerKbps is 0 if the direction Up has no policer. A PolicerBurstBytes of 0 is one second of that rate.
+	PolicerKbps       float64
+	PolicerBurstBytes int
+	MTUBytes          int
 	// NATTimeout is 0 if the link does not filter incoming packets.
 	NATTimeout time.Duration
 	// Cost is what the peers behind the link are told of it. No event changes it.
@@ -87,6 +91,7 @@ func readLinkValues(o *object) override[Link] {
 	readBurst := func(v value) float64 { return v.readNumber(1, 1e6) }
 	readDelay := func(v value) Distribution { return v.readDistribution(0, maxSeconds*1000) }
 	readBytes := func(v value) int { return v.readInteger(0, 2e9) }
+	readRate := func(v value) float64 { return v.readNumber(0, maxRate) }
 	return slices.Concat(
 		readCapacity(o, Up),
 		readCapacity(o, Down),
@@ -100,6 +105,9 @@ func readLinkValues(o *object) override[Link] {
 			l.ExtraDelayMilliseconds = x
 		}),
 		readProperty(o.getOptional("queue_bytes"), readBytes, func(l *Link, x int) { l.QueueBytes = x }),
+		readProperty(o.getOptional("codel"), value.readBool, func(l *Link, x bool) { l.UsesCoDel = x }),
+		readProperty(o.getOptional("policer_kbps"), readRate, func(l *Link, x float64) { l.PolicerKbps = x }),
+		readProperty(o.getOptional("policer_burst_bytes"), readBytes, func(l *Link, x int) { l.PolicerBurstBytes = x }),
 		readProperty(o.getOptional("mtu_bytes"), readBytes, func(l *Link, x int) { l.MTUBytes = x }),
 		readProperty(o.getOptional("nat_timeout_s"), value.readSeconds, func(l *Link, x time.Duration) { l.NATTimeout = x }),
 	)

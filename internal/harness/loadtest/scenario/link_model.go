@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -19,6 +20,7 @@ func (s *LinkState) BuildProperties(
 		Rate:       wire.Bitrate(capacity.Kbps * 1000),
 		Trace:      traces[capacity.Trace],
 		QueueBytes: s.QueueBytes,
+		UsesCoDel:  s.UsesCoDel,
 		Delay:      s.RTT / 2,
 		Jitter:     s.Jitter,
 		Loss:       s.Loss,
@@ -30,6 +32,10 @@ func (s *LinkState) BuildProperties(
 		DrawExtraDelay: func(random *rand.Rand) time.Duration {
 			return time.Duration(extraDelay.Draw(random) * float64(time.Millisecond))
 		},
+	}
+	if direction == Up {
+		rate := wire.Bitrate(s.PolicerKbps * 1000)
+		properties.Policer = linkmodel.Policer{Rate: rate, BurstBytes: cmp.Or(s.PolicerBurstBytes, int(rate/8))}
 	}
 	if properties.Trace != nil {
 		properties.TraceOffset = properties.Trace.GetOffset(site.TraceOffset) - timeZero

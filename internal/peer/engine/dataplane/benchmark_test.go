@@ -2,6 +2,7 @@ package dataplane_test
 
 import (
 	"flag"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -19,6 +20,13 @@ var (
 
 // metrics maps units to values. A unit that ends in "-p90" is reported as that percentile, any other as the mean.
 type metrics map[string]float64
+
+func (m metrics) String() (text string) {
+	for _, unit := range slices.Sorted(maps.Keys(m)) {
+		text += fmt.Sprintf(" %s=%s", unit, formatValue(m[unit]))
+	}
+	return text
+}
 
 type measurement func(*simulation) metrics
 
@@ -53,7 +61,7 @@ func summarizeResults(results []metrics, unit string) float64 {
 }
 
 // loadTraces skips the benchmark unless -traces is set.
-func loadTraces(b *testing.B, names ...string) trace.Library {
+func loadTraces(b testing.TB, names ...string) trace.Library {
 	if *traceDirectory == "" {
 		b.Skip("-traces is not set")
 	}

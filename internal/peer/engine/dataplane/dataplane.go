@@ -123,6 +123,7 @@ func (p *Plane) SetRemoteFeatures(features wire.Features) { p.remoteFeatures = f
 
 // GetRemoteFeatures returns the features that the other peer's instance has announced.
 func (p *Plane) GetRemoteFeatures() wire.Features { return p.remoteFeatures }
+
 // Rejoin follows SetEpoch for an epoch that restarts the video at both peers.
 // It forgets every number that the other peer has sent about the video.
 func (p *Plane) Rejoin(now time.Duration) {

@@ -64,6 +64,8 @@ type peer struct {
 	audio                                          []wire.AudioPacket
 	// messageReceived, if set, is called with each message.
 	messageReceived func(wire.Message)
+	// audioReceived, if set, is called with each audio packet.
+	audioReceived func(wire.AudioPacket)
 	// datagramSent, if set, is called with each datagram of the plane.
 	datagramSent func(dataplane.RouteKey, wire.Datagram)
 	// corruptPacket, if set, replaces each packet that this peer sends.
@@ -94,7 +96,7 @@ func (p *peer) startInstance() {
 		executor.Close()
 		storage.Close()
 	})
-	config := dataplane.Config{Role: p.role, MinVideoBitrate: minVideoBitrate, MaxVideoBitrate: maxVideoBitrate}
+	config := dataplane.Config{Role: p.role, MinVideoBitrate: p.session.minBitrate, MaxVideoBitrate: p.session.maxBitrate}
 	config.BuildControl = func(time.Duration) []byte { return heartbeat }
 	started := &instance{plane: dataplane.New(config), executor: executor}
 	started.timer.Fire = func(time.Duration) {
@@ -188,7 +190,11 @@ func (p *peer) pollPlane() {
 	for _, message := range output.Messages {
 		p.messageReceived(message)
 	}
-	p.audio = append(p.audio, output.Audio...)
+	for _, audio := range output.Audio {
+		if p.audio = append(p.audio, audio); p.audioReceived != nil {
+			p.audioReceived(audio)
+		}
+	}
 	for _, operation := range output.Operations {
 		p.scheduleEvent(p.diskDelay, func() { p.executeOperation(operation) })
 	}
@@ -254,6 +260,8 @@ func (p *peer) sendDatagram(key dataplane.RouteKey, datagram wire.Datagram) {
 		uplink.down.SendInClass(class, size, deliver)
 	case class == relayTraffic && uplink.relay != nil:
 		uplink.up.SendInClass(class, size, func() { uplink.relay.SendPacket(size, deliver) })
+	case uplink.flowQueues != nil:
+		uplink.flowQueues.SendInFlow(p, class, size, deliver)
 	case uplink.batches != nil:
 		uplink.batches.sendPacket(uplink.up, class, size, deliver)
 	case uplink.stream != nil:

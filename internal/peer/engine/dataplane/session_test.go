@@ -27,6 +27,8 @@ type session struct {
 	// baseDelay is the least one-way delay of the uplinks at the start.
 	baseDelay time.Duration
 	camera    *camera
+	// timelySpeechTimes lists the arrivals of the timely packets of startMicrophones at the expert.
+	timelySpeechTimes []time.Duration
 	// hasCorruption permits malformed packets and damaged frames.
 	hasCorruption bool
 

@@ -57,10 +57,12 @@ type simulation struct {
 	testing.TB
 	*virtualtime.Scheduler
 	seed uint64
+	// minBitrate and maxBitrate bound the video of the sessions that start from now on.
+	minBitrate, maxBitrate wire.Bitrate
 }
 
 func newSimulation(tb testing.TB, seed uint64) *simulation {
-	return &simulation{tb, virtualtime.NewScheduler(seed), seed}
+	return &simulation{tb, virtualtime.NewScheduler(seed), seed, minVideoBitrate, maxVideoBitrate}
 }
 
 func (s *simulation) requireNoError(err error) {
@@ -80,11 +82,14 @@ type uplink struct {
 	batches *batchModel
 	// stream, if set, makes the routes TCP connections.
 	stream *streamModel
+	// flowQueues, if set, gives each session its own queue in front of up.
+	flowQueues *linkmodel.FlowQueues
 }
 
 // newUplink returns an uplink whose reverse direction has the same delay and loss, and ample capacity.
 func (s *simulation) newUplink(up properties) *uplink {
 	down := up
+	down.Policer = linkmodel.Policer{}
 	down.Trace, down.Rate, down.QueueBytes = nil, max(up.Rate, 15*mbps), 500_000
 	return &uplink{up: linkmodel.NewLink(s.Scheduler, up), down: linkmodel.NewLink(s.Scheduler, down)}
 }

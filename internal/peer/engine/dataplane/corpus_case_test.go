@@ -1,0 +1,196 @@
+package dataplane_test
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/galewright/galewright/internal/harness/bulkflow"
+	"github.com/galewright/galewright/internal/harness/linkmodel"
+	"github.com/galewright/galewright/internal/harness/loadtest/trace"
+	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
+	"github.com/galewright/galewright/internal/peer/engine/control"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// A case is measured for corpusDuration, from corpusWarmUpTime on. Its fault starts with the measurement.
+	corpusWarmUpTime = 15 * time.Second
+	corpusDuration   = 45 * time.Second
+	// payloadShare is the part of a full packet that is not headers.
+	payloadShare = 0.93
+)
+
+// corpusCase is a site: its uplinks, its sessions and one fault of the first uplink.
+type corpusCase struct {
+	links         []properties
+	downTrace     *trace.Trace
+	hasFlowQueues bool
+	competitor    bulkflow.Algorithm
+	// The first callCount sessions have video, and the first fileCount upload a file.
+	callCount, fileCount   int
+	hasSpeech              bool
+	minBitrate, maxBitrate wire.Bitrate
+	injectFault            func(*simulation, *uplink)
+	// outageTime is how long the fault blocks all packets.
+	outageTime time.Duration
+}
+
+func (c corpusCase) String() string {
+	link := c.links[0]
+	return fmt.Sprintf("%d calls of %d-%d kbit/s, %d files, speech %t; %d kbit/s, round trip %d ms, queue %d kB, "+
+		"jitter %d ms, loss %.3f in runs of %.1f, reordering %.3f, policer %v, CoDel %t %s",
+		c.callCount, c.minBitrate/kbps, c.maxBitrate/kbps, c.fileCount, c.hasSpeech, link.Rate/kbps, 2*link.Delay/ms,
+		link.QueueBytes/1000, link.Jitter/ms, link.Loss, link.LossBurst, link.Reorder, link.Policer, link.UsesCoDel, c.competitor)
+}
+
+func (c corpusCase) buildUplinks(s *simulation) (uplinks []*uplink) {
+	for _, link := range c.links {
+		uplinks = append(uplinks, s.newUplink(link))
+	}
+	if c.downTrace != nil {
+		uplinks[0].down.ChangeProperties(func(p *properties) { p.Trace = c.downTrace })
+	}
+	if c.hasFlowQueues {
+		uplinks[0].flowQueues = linkmodel.NewFlowQueues(uplinks[0].up)
+	}
+	return uplinks
+}
+
+func (c corpusCase) startSessions(s *simulation, uplinks []*uplink) []*session {
+	s.minBitrate, s.maxBitrate = c.minBitrate, c.maxBitrate
+	sessions := make([]*session, max(c.callCount, c.fileCount))
+	for index := range sessions {
+		s.RunFor(s.DrawDuration(6 * time.Second / time.Duration(len(sessions))))
+		started := s.newSession(uplinks...)
+		if index < c.fileCount {
+			started.sendFile(started.field, 1<<30, 4)
+		}
+		if index < c.callCount {
+			started.startCamera().getSize = func(plannedSize int) int {
+				return int(float64(plannedSize) * (0.8 + 0.4*s.Random.Float64()))
+			}
+		}
+		if c.hasSpeech {
+			started.startMicrophones()
+		}
+		s.ScheduleEvery(control.HeartbeatInterval, func() {
+			for _, peer := range started.listPeers() {
+				peer.plane.RequestControl()
+				peer.pollPlane()
+			}
+		})
+		sessions[index] = started
+	}
+	return sessions
+}
+
+// oracle knows the capacity of the uplinks. It sums what they can deliver, and the time in which they cannot.
+type oracle struct {
+	// linkSize is what the uplinks can carry, and usableSize the payload of it that the sessions have to send.
+	linkSize, usableSize float64
+	// stallTime sums the pauses of at least stallTimeout.
+	stallTime, pauseTime time.Duration
+}
+
+func (c corpusCase) startOracle(s *simulation, uplinks []*uplink) *oracle {
+	const step = 100 * ms
+	result, demand := &oracle{}, bandwidth.GetSendSize(step, float64(c.callCount)*float64(c.maxBitrate))
+	if c.fileCount > 0 {
+		demand = math.Inf(1)
+	}
+	s.ScheduleEvery(step, func() {
+		var size float64
+		for _, used := range uplinks {
+			size += getCapacity(used.up.GetProperties(), s.Now(), step)
+		}
+		payloadSize := size * payloadShare
+		if c.hasSpeech {
+			payloadSize -= bandwidth.GetSendSize(step, float64(c.callCount)*speechRate)
+		}
+		result.linkSize, result.usableSize = result.linkSize+size, result.usableSize+min(max(payloadSize, 0), demand)
+		if result.pauseTime += step; size > 0 {
+			if result.pauseTime > stallTimeout {
+				result.stallTime += result.pauseTime
+			}
+			result.pauseTime = 0
+		}
+	})
+	return result
+}
+
+// getCapacity returns the bytes that link can deliver in the duration before now.
+func getCapacity(link properties, now, duration time.Duration) float64 {
+	size := bandwidth.GetSendSize(duration, float64(link.Rate))
+	switch position := now + link.TraceOffset; {
+	case link.Blocked != 0:
+		return 0
+	case link.Trace != nil:
+		size = float64(link.Trace.CountBefore(position)-link.Trace.CountBefore(position-duration)) * trace.OpportunityBytes
+	case link.Policer.Rate > 0:
+		size = bandwidth.GetSendSize(duration, float64(link.Policer.Rate))
+	}
+	return size * (1 - link.Loss)
+}
+
+// measure returns the metrics that corpusMetrics describes.
+func (c corpusCase) measure(s *simulation) metrics {
+	uplinks := c.buildUplinks(s)
+	getCompetitorSize := func() int { return 0 }
+	if c.competitor != "" {
+		s.Schedule(s.DrawDuration(6*time.Second), func() { getCompetitorSize = s.startBulkFlow(uplinks[0], c.competitor).GetDeliveredSize })
+	}
+	sessions := c.startSessions(s, uplinks)
+	s.RunFor(corpusWarmUpTime - s.Now())
+	start, before, competitorSize := s.Now(), uplinks[0].up.GetCounters(), -getCompetitorSize()
+	sizes := make([]int, len(sessions))
+	for index, session := range sessions {
+		sizes[index] = -session.getReceivedSize()
+	}
+	if c.injectFault != nil {
+		c.injectFault(s, uplinks[0])
+	}
+	best, getSaveGap := c.startOracle(s, uplinks), s.sampleSaveGap(sessions[:c.fileCount])
+	s.RunFor(corpusDuration)
+
+	after, usedSize := uplinks[0].up.GetCounters(), 0
+	result := metrics{
+		"%dropped": 100 * float64(after.OverflowCount-before.OverflowCount) / float64(after.PacketCount-before.PacketCount+1),
+	}
+	for index, session := range sessions {
+		usedSize += sizes[index] + session.getReceivedSize()
+		if index < c.callCount {
+			video := session.camera.summarizeSince(start)
+			usedSize += video.size
+			result["%fresh"] += video.freshPercent / float64(c.callCount)
+			result["delay-ms"] += float64(video.delay/ms) / float64(c.callCount)
+			result["stall-s"] = max(result["stall-s"], (video.stallTime - best.stallTime).Seconds())
+			result["gap-s"] = max(result["gap-s"], (video.longestGap - c.outageTime).Seconds())
+		}
+		if c.hasSpeech {
+			result["%speech"] += session.getTimelySpeechPercent(start) / float64(c.callCount)
+		}
+	}
+	if c.callCount > 0 && c.fileCount > 0 {
+		result["save-gap-s"] = (getSaveGap() - c.outageTime).Seconds()
+	}
+	if c.competitor == "" {
+		result["%use"] = min(100*float64(usedSize)/best.usableSize, 100)
+		return result
+	}
+	// A share above half of the link is no gain.
+	result["%left"] = min(100*float64(competitorSize+getCompetitorSize())/best.linkSize, 50)
+	result["%kept"] = min(100*float64(usedSize)/min(best.linkSize*payloadShare, 2*best.usableSize), 50)
+	return result
+}
+
+// startBulkFlow starts a TCP upload on shared.
+func (s *simulation) startBulkFlow(shared *uplink, algorithm bulkflow.Algorithm) *bulkflow.Flow {
+	sendData := shared.up.SendPacket
+	if shared.flowQueues != nil {
+		sendData = func(size int, arrive func()) {
+			shared.flowQueues.SendInFlow(algorithm, linkmodel.AllClasses, size, arrive)
+		}
+	}
+	return bulkflow.Start(s.Scheduler, algorithm, sendData, shared.down.SendPacket)
+}
