@@ -16,10 +16,13 @@ type bottleneck struct {
 	queuedSize    int
 	queue         []queuedPacket
 
-	// schedule starts with the first packet. usedSize counts its bytes that were used or have expired.
-	schedule  *trace.Trace
-	startedAt time.Time
-	usedSize  int64
+	// startedAt is the origin of pauses and, less traceOffset, of schedule. The default is the first packet's time.
+	startedAt   time.Time
+	pauses      []interval
+	traceOffset time.Duration
+	// usedSize counts the bytes of schedule that were used or have expired.
+	schedule *trace.Trace
+	usedSize int64
 }
 
 type queuedPacket struct {
@@ -29,6 +32,7 @@ type queuedPacket struct {
 
 func newBottleneck(options linkOptions, direction int) (*bottleneck, error) {
 	b := &bottleneck{bitrate: options.Bitrate, maxQueuedSize: int(options.Bitrate * options.QueueMs / 8000)}
+	b.pauses, b.traceOffset = options.Pauses, time.Duration(options.TraceOffsetMs)*time.Millisecond
 	if options.TraceFiles[direction] == "" {
 		return b, nil
 	}
@@ -55,15 +59,17 @@ func (b *bottleneck) enqueuePacket(now time.Time, size int) (time.Time, bool) {
 }
 
 func (b *bottleneck) scheduleDeparture(now time.Time, size int) time.Time {
+	if b.startedAt.IsZero() {
+		b.startedAt = now
+	}
 	if b.schedule == nil {
 		if len(b.queue) > 0 {
 			now = b.queue[len(b.queue)-1].departure
 		}
+		now = now.Add(getRemainingTime(b.pauses, now.Sub(b.startedAt)))
 		return now.Add(time.Duration(float64(8*size) / b.bitrate * float64(time.Second)))
 	}
-	if b.startedAt.IsZero() {
-		b.startedAt = now
-	}
-	b.usedSize = max(b.usedSize, b.schedule.CountBefore(now.Sub(b.startedAt))*trace.OpportunityBytes) + int64(size)
-	return b.startedAt.Add(b.schedule.GetPosition((b.usedSize - 1) / trace.OpportunityBytes))
+	origin := b.startedAt.Add(-b.traceOffset)
+	b.usedSize = max(b.usedSize, b.schedule.CountBefore(now.Sub(origin))*trace.OpportunityBytes) + int64(size)
+	return origin.Add(b.schedule.GetPosition((b.usedSize - 1) / trace.OpportunityBytes))
 }

@@ -28,3 +28,18 @@ func TestTraceSharesOpportunitiesAndDiscardsUnusedOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestPauseHoldsTheQueueUntilItsEnd(t *testing.T) {
+	options := linkOptions{Bitrate: 8000, QueueMs: 1000, timetable: timetable{Pauses: []interval{{100, 600}}}}
+	queue, err := newBottleneck(options, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	start := time.Unix(1, 0)
+	for _, timesMs := range [][2]int64{{0, 10}, {200, 610}, {300, 620}, {700, 710}} {
+		departure, _ := queue.enqueuePacket(start.Add(time.Duration(timesMs[0])*time.Millisecond), 10)
+		if actual := departure.Sub(start).Milliseconds(); actual != timesMs[1] {
+			t.Errorf("a packet of %d ms left at %d ms, expected %d ms", timesMs[0], actual, timesMs[1])
+		}
+	}
+}

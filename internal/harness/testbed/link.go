@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,11 +30,14 @@ type linkOptions struct {
 	Bitrate, QueueMs float64
 	// TraceFiles are Mahimahi traces. In a direction that has one, Bitrate only sizes the queue.
 	TraceFiles [2]string
+	timetable
 }
 
 type link struct {
 	linkOptions
 	isDown atomic.Bool
+	// getStartTime returns the time of its first call, at which the timetable starts.
+	getStartTime func() time.Time
 }
 
 type delayedPacket struct {
@@ -42,7 +46,7 @@ type delayedPacket struct {
 }
 
 func startLink(argument string) (err error) {
-	var l link
+	l := link{getStartTime: sync.OnceValue(time.Now)}
 	if err := json.Unmarshal([]byte(argument), &l.linkOptions); err != nil {
 		return err
 	}
@@ -58,7 +62,7 @@ func startLink(argument string) (err error) {
 			return err
 		}
 		packets := make(chan delayedPacket, maxPacketCount)
-		go l.shapePackets(source, queue, rand.New(rand.NewPCG(l.Seed, uint64(direction))), packets)
+		go l.shapePackets(direction, source, queue, packets)
 		go deliverPackets(packets, devices[1-direction])
 	}
 	handleCommand = func(command string) { l.isDown.Store(command == "down") }
@@ -78,8 +82,9 @@ func createDevice(name string) (*os.File, error) {
 	return os.NewFile(uintptr(descriptor), name), unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request)
 }
 
-func (l *link) shapePackets(source *os.File, queue *bottleneck, random *rand.Rand, packets chan<- delayedPacket) {
+func (l *link) shapePackets(direction int, source *os.File, queue *bottleneck, packets chan<- delayedPacket) {
 	defer close(packets)
+	random := rand.New(rand.NewPCG(l.Seed, uint64(direction)))
 	for {
 		buffer := make([]byte, maxPacketSize)
 		length, err := source.Read(buffer)
@@ -89,8 +94,14 @@ func (l *link) shapePackets(source *os.File, queue *bottleneck, random *rand.Ran
 		if l.isDown.Load() || random.Float64() < l.LossRatio {
 			continue
 		}
+		queue.startedAt = l.getStartTime()
+		elapsed := time.Since(queue.startedAt)
+		if getRemainingTime(l.Outages[direction], elapsed) > 0 {
+			continue
+		}
+		delay := time.Duration(l.DelayMs)*time.Millisecond + l.getJitter(l.Seed+uint64(direction), elapsed)
 		if departure, accepted := queue.enqueuePacket(time.Now(), length); accepted {
-			packets <- delayedPacket{buffer[:length], departure.Add(time.Duration(l.DelayMs) * time.Millisecond)}
+			packets <- delayedPacket{buffer[:length], departure.Add(delay)}
 		}
 	}
 }

@@ -1,4 +1,3 @@
-import { resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Role } from "../../src/index.js";
 import type { BrowserName } from "../support/browsers.js";
@@ -15,6 +14,12 @@ export interface BenchmarkCase {
   /** The measured time of a case without a fault. */
   seconds?: number;
   sendsFile?: boolean;
+  /** Both users talk, and their words are scored. */
+  hasSpeech?: boolean;
+  /** They talk and listen through PulseAudio devices, not at the page's tracks. */
+  usesSoundCards?: boolean;
+  /** Replaces --warm-up in a case whose link has a timetable. */
+  warmUpMs?: number;
   /** Blocks the direct route from the start. */
   isRelayed?: boolean;
   /** Slows the field page's main thread by this factor, as DevTools does to stand for a phone. */
@@ -27,8 +32,8 @@ export interface BenchmarkCase {
   goRole?: Role;
 }
 
-export function supportsCase(system: System, { browsers, goRole }: BenchmarkCase): boolean {
-  return !system.environmentOptions.withoutNodes || !(browsers ?? goRole);
+export function supportsCase(system: System, { browsers, goRole, hasSpeech }: BenchmarkCase): boolean {
+  return !system.environmentOptions.withoutNodes || hasSpeech === true || !(browsers ?? goRole);
 }
 
 /** Returns the cases in which Firefox or the Go SDK takes one role of `base`. */
@@ -74,10 +79,8 @@ const FAULTS: Record<string, NetworkAction> = {
   interface: silenceBusiestLink,
 };
 
-const TRACE_NAMES: Record<string, string> = { att: "ATT-LTE-driving-2016", umts: "TMobile-UMTS-driving" };
-
 /** A name's suffix is the round trip in milliseconds. */
-export function listCases(traceDirectory: string | undefined): BenchmarkCase[] {
+export function listCases(): BenchmarkCase[] {
   const cellular = { ...CELLULAR, lossRatio: 0.01 };
   const satellite = { ...SATELLITE, lossRatio: 0.01 };
   const cases: BenchmarkCase[] = [];
@@ -100,14 +103,5 @@ export function listCases(traceDirectory: string | undefined): BenchmarkCase[] {
     { name: "throttled-60", links: [cellular], seconds: 30, throttlingRate: 4 },
     { name: "one-core-60", links: [cellular], seconds: 30, usesOneCore: true },
   );
-  for (const [name, fileName] of Object.entries(traceDirectory ? TRACE_NAMES : {})) {
-    const path = resolve(traceDirectory ?? "", fileName);
-    // The queue holds 150 kB.
-    cases.push({
-      name: `trace-${name}`,
-      links: [{ ...CELLULAR, queueMs: 120, traceFiles: [`${path}.up`, `${path}.down`] }],
-      seconds: 120,
-    });
-  }
   return cases;
 }

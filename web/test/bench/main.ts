@@ -5,12 +5,13 @@ import { listCases, supportsCase, type BenchmarkCase } from "./cases.js";
 import { transferLargeFile } from "./large-file.js";
 import { runLongCall } from "./long-call.js";
 import { printReport } from "./report.js";
+import { listSpeechCases } from "./speech/cases.js";
 import { parseSystem } from "./systems.js";
 import { runTrial, type Trial } from "./trial.js";
 
 const USAGE = `usage: npm run bench -- COMMAND
   compare DIRECTORY --photo FILE [--system NAME[=DIRECTORY]]... [--cases REGEXP] [--traces DIRECTORY]
-                    [--rounds 3] [--parallel 1] [--warm-up 20]
+                    [--rounds 3] [--parallel 1] [--warm-up 20] [--trace-start 20]...
   report DIRECTORY [--cases REGEXP]
   large-file [MIB]
   long-call [MINUTES]`;
@@ -22,6 +23,7 @@ const { values: flags, positionals } = parseArgs({
     system: { type: "string", multiple: true, default: ["galewright", "plain"] },
     cases: { type: "string", default: "" },
     traces: { type: "string" },
+    "trace-start": { type: "string", multiple: true, default: ["20"] },
     rounds: { type: "string", default: "3" },
     "warm-up": { type: "string", default: "20" },
     parallel: { type: "string", default: "1" },
@@ -34,9 +36,9 @@ function* generateTrials(photoPath: string): Generator<Trial> {
   const photoBase64 = readFileSync(photoPath, "base64");
   const systems = flags.system.map(parseSystem);
   const warmUpMs = 1000 * Number(flags["warm-up"]);
-  const cases = listCases(flags.traces).filter(({ name }: BenchmarkCase): boolean => casePattern.test(name));
   for (let round = 1; round <= Number(flags.rounds); round++) {
-    for (const benchmarkCase of cases) {
+    const cases = [...listCases(), ...listSpeechCases(round, flags.traces, flags["trace-start"].map(Number))];
+    for (const benchmarkCase of cases.filter(({ name }: BenchmarkCase): boolean => casePattern.test(name))) {
       for (const system of systems)
         if (supportsCase(system, benchmarkCase)) yield { benchmarkCase, system, round, photoBase64, warmUpMs };
     }

@@ -1,8 +1,9 @@
 // Computes a trial's metrics. docs/browser-benchmark.md defines them.
 
-import type { PageLog, Picture, Sample, StatusChange, TrialLog } from "./trial-log.js";
+import type { PageLog, Picture, Sample, ScoredWord, StatusChange, TrialLog } from "./trial-log.js";
 
 const STALE_AGE_MS = 2000;
+const LATE_MS = 1000;
 const FULL_HEIGHT = 720;
 /** A file's rate is measured from this long after its start. */
 const FILE_RAMP_MS = 15_000;
@@ -91,6 +92,30 @@ function listSoundOffsets(toneDelays: Sample[], { pictures }: PageLog): number[]
   });
 }
 
+/** Returns the time in which the picture on the screen was captured more than LATE_MS earlier. */
+function measureLateTime({ startTime, endTime, expert }: TrialLog): number {
+  let totalMs = 0;
+  for (let now = startTime; now < endTime; now += STATUS_STEP_MS) {
+    if (now - (findCurrent(expert.pictures, now)?.captureTime ?? 0) > LATE_MS) totalMs += STATUS_STEP_MS;
+  }
+  return totalMs;
+}
+
+function computeSpeechMetrics(direction: string, words: ScoredWord[]): Record<string, number> {
+  const delays = words.flatMap(({ delayMs }: ScoredWord): number[] => (delayMs === null ? [] : [delayMs]));
+  // The recognizer's word boundaries are inexact, so each delay is the median of five words.
+  const smoothed = delays
+    .slice(4)
+    .map((_: number, index: number): number => getQuantile(delays.slice(index, index + 5), 0.5));
+  return {
+    [`Words ${direction}, %`]: (100 * delays.length) / words.length,
+    [`Within 1 s ${direction}, %`]:
+      (100 * delays.filter((delayMs: number): boolean => delayMs < LATE_MS).length) / words.length,
+    [`Delay ${direction} p50, ms`]: getQuantile(smoothed, 0.5),
+    [`Delay ${direction} p95, ms`]: getQuantile(smoothed, 0.95),
+  };
+}
+
 /** The keys are the column titles. */
 export function computeMetrics(trial: TrialLog): Record<string, number> {
   const { startTime, endTime, routeTime = startTime, field, expert, usage } = trial;
@@ -107,6 +132,10 @@ export function computeMetrics(trial: TrialLog): Record<string, number> {
     "Frozen, s": sumGaps(pictures.map(getTime), afterOutage, 500) / 1000,
     "Silent, s": sumGaps(expert.soundTimes, afterOutage, 500) / 1000,
     "Gaps over 1 s, %": (100 * sumGaps(pictures.map(getTime), trial, 1000)) / durationMs,
+    "Gaps over 1 s, s": sumGaps(pictures.map(getTime), trial, 1000) / 1000,
+    "Over 1 s old, s": measureLateTime(trial) / 1000,
+    ...computeSpeechMetrics("up", selectInterval(trial.words?.field ?? [], startTime, endTime)),
+    ...computeSpeechMetrics("down", selectInterval(trial.words?.expert ?? [], startTime, endTime)),
     "Delay p50, ms": getQuantile(pictures.map(getAge), 0.5),
     "Delay p95, ms": getQuantile(pictures.map(getAge), 0.95),
     Height: getQuantile(

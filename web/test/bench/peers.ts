@@ -6,7 +6,7 @@ import { createRandomFile } from "../support/call.js";
 import { BLANK_URL, bundlePageScript, type Environment } from "../support/environment.js";
 import { startGoPeer } from "../support/go-peer.js";
 import type { NamespaceProcess } from "../support/process.js";
-import type { ClientOptions } from "./pages/client.js";
+import type { ClientOptions, SoundSource } from "./pages/client.js";
 import { createPageLog, type PageLog } from "./trial-log.js";
 
 /** More than any case sends in its time. */
@@ -43,15 +43,22 @@ export class BrowserPeer implements Peer {
     environment: Environment,
     options: ClientOptions,
     photoBase64: string,
+    soundSource: SoundSource,
     libraryScript: string = "",
   ): Promise<BrowserPeer> {
     const page = await environment.openTab(options.role, BLANK_URL);
+    if (soundSource === "script") {
+      // The recorder's worklet is a blob.
+      await page.setBypassCSP(true);
+      await page.reload();
+    }
     await page.setViewport({ width: 340, height: 200 });
     await page.evaluate(`${libraryScript}\n;${bundlePageScript("../bench/pages/main")}`);
     await page.evaluate(
-      (clientOptions: ClientOptions, photo: string): Promise<void> => trialPeer.prepareMedia(clientOptions, photo),
+      (...values: [ClientOptions, string, SoundSource]): Promise<void> => trialPeer.prepareMedia(...values),
       options,
       photoBase64,
+      soundSource,
     );
     return new BrowserPeer(page, options);
   }

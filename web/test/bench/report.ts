@@ -33,8 +33,32 @@ const TABLES: Table[] = [
       ...COST_COLUMNS,
       ...STATUS_COLUMNS,
     ],
-    getLabel: ({ caseName, routeTime }: TrialLog): string | false =>
-      routeTime === undefined && !caseName.includes("file-") && caseName,
+    getLabel: ({ caseName, routeTime, words }: TrialLog): string | false =>
+      routeTime === undefined && !words && !caseName.includes("file-") && caseName,
+  },
+  {
+    title: "Speech, up from the field and down from the expert",
+    columns: ["up", "down"].flatMap((direction: string): string[] => [
+      `Words ${direction}, %`,
+      `Within 1 s ${direction}, %`,
+      `Delay ${direction} p50, ms`,
+      `Delay ${direction} p95, ms`,
+    ]),
+    getLabel: ({ caseName, words }: TrialLog): string | undefined => words && caseName,
+  },
+  {
+    title: "The picture beside that speech",
+    columns: [
+      "Over 1 s old, s",
+      "Gaps over 1 s, s",
+      "Delay p50, ms",
+      "Height",
+      "Frames/s",
+      ...COST_COLUMNS,
+      "Stale but healthy, s",
+      "Machine busy, %",
+    ],
+    getLabel: ({ caseName, words }: TrialLog): string | undefined => words && caseName,
   },
   {
     title: "Files beside video",

@@ -1,3 +1,5 @@
+import type { Role } from "../../src/index.js";
+
 /** What one page observes. Times are in milliseconds since 1970; all pages share the machine's clock. */
 export interface PageLog {
   connectTime: number;
@@ -37,6 +39,14 @@ export interface Picture {
   height: number;
 }
 
+export interface ScoredWord {
+  text: string;
+  /** When it was said. */
+  time: number;
+  /** From mouth to ear, or null if the listener did not understand it. */
+  delayMs: number | null;
+}
+
 export interface StatusChange {
   time: number;
   isHealthy: boolean;
@@ -53,6 +63,8 @@ export interface TrialLog {
   routeTime?: number;
   field: PageLog;
   expert: PageLog;
+  /** The words that each user said, if the case has speech. */
+  words?: Record<Role, ScoredWord[]>;
   usage: Usage;
   consoleLines: string[];
 }

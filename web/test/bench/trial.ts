@@ -6,6 +6,7 @@ import type { LinkProfile } from "../support/network.js";
 import type { BenchmarkCase } from "./cases.js";
 import { findRecoveryTime } from "./metrics.js";
 import { BrowserPeer, GoPeer, type Peer } from "./peers.js";
+import { Conversation } from "./speech/conversation.js";
 import type { System } from "./systems.js";
 import type { TrialLog } from "./trial-log.js";
 import { confineToOneCore, startUsageMeter } from "./usage.js";
@@ -13,6 +14,9 @@ import { confineToOneCore, startUsageMeter } from "./usage.js";
 const RECOVERY_TIMEOUT_MS = 45_000;
 /** How long a trial continues after its recovery. */
 const OBSERVATION_MS = 10_000;
+/** The users talk for this long before the measured time, and are heard for this long after it. */
+const SPEECH_LEAD_MS = 8000;
+const SPEECH_TAIL_MS = 10_000;
 
 export interface Trial {
   benchmarkCase: BenchmarkCase;
@@ -29,7 +33,8 @@ async function openPeers(environment: Environment, trial: Trial): Promise<[Peer,
   const { system, benchmarkCase, photoBase64 } = trial;
   const openBrowser = async (role: Role): Promise<BrowserPeer> => {
     const options = system.getClientOptions(environment, role);
-    const peer = await BrowserPeer.open(environment, options, photoBase64, system.libraryScript);
+    const soundSource = benchmarkCase.usesSoundCards ? "device" : benchmarkCase.hasSpeech ? "script" : "voice";
+    const peer = await BrowserPeer.open(environment, options, photoBase64, soundSource, system.libraryScript);
     if (role === "field" && benchmarkCase.throttlingRate)
       await peer.page.emulateCPUThrottling(benchmarkCase.throttlingRate);
     return peer;
@@ -57,11 +62,20 @@ async function measureCall(environment: Environment, trial: Trial): Promise<Tria
   if (benchmarkCase.isRelayed) await network.dropDirectPackets();
   const [[field, expert]] = await Promise.all([openPeers(environment, trial), system.startServers?.(environment)]);
   if (benchmarkCase.usesOneCore) await confineToOneCore(network, "field");
+  const speechSeconds = (benchmarkCase.seconds ?? 0) + (SPEECH_LEAD_MS + SPEECH_TAIL_MS) / 1000;
+  const conversation = benchmarkCase.hasSpeech
+    ? await Conversation.prepare(environment, trial.round, speechSeconds)
+    : undefined;
   await expert.joinCall();
   await sleep(2000);
   network.setLinkState("up");
+  const warmUpEndTime = Date.now() + (benchmarkCase.warmUpMs ?? trial.warmUpMs);
   await field.joinCall();
-  await sleep(trial.warmUpMs - 2000);
+  if (conversation && field instanceof BrowserPeer && expert instanceof BrowserPeer) {
+    await sleep(warmUpEndTime - SPEECH_LEAD_MS - Date.now());
+    await conversation.startTalking({ field: field.page, expert: expert.page });
+  }
+  await sleep(warmUpEndTime - 2000 - Date.now());
   await Promise.all([sleep(2000), expert.startCounters()]);
 
   const getUsage = await startUsageMeter(network);
@@ -73,15 +87,18 @@ async function measureCall(environment: Environment, trial: Trial): Promise<Tria
     await waitForRecovery(expert, (routeTime = Date.now()));
   }
   await sleep(1000 * (benchmarkCase.seconds ?? 0));
+  const [endTime, usage] = [Date.now(), await getUsage()];
+  if (conversation) await sleep(SPEECH_TAIL_MS);
   return {
     caseName: benchmarkCase.name,
     systemName: system.name,
     startTime,
     routeTime,
-    endTime: Date.now(),
-    usage: await getUsage(),
+    endTime,
+    usage,
     field: await field.readLog(),
     expert: await expert.readLog(),
+    words: await conversation?.scoreSpeech(),
     consoleLines: environment.logLines,
   };
 }
@@ -95,5 +112,6 @@ export function runTrial(trial: Trial): Promise<TrialLog> {
     browsers: { field: "chromium", expert: "chromium", ...trial.benchmarkCase.browsers },
     initScript: "",
     usesPulseAudio: true,
+    soundCardRoles: trial.benchmarkCase.usesSoundCards ? ["field", "expert"] : [],
   });
 }

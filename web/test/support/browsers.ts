@@ -2,7 +2,7 @@
 
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdirSync, writeFileSync } from "node:fs";
+import { mkdirSync, writeFileSync } from "node:fs";
 import { createServer, type AddressInfo, type Socket } from "node:net";
 import { join } from "node:path";
 import { pipeline } from "node:stream/promises";
@@ -20,7 +20,10 @@ export interface LaunchOptions {
   downloadDirectory: string;
   chromiumFlags: string[];
   firefoxPreferences: Record<string, unknown>;
-  usesPulseAudio?: boolean;
+  /** The address of a PulseAudio server. */
+  soundServer?: string;
+  /** Uses the microphone of `soundServer`. Chromium then has no camera. */
+  usesRealMicrophone?: boolean;
 }
 
 const CHROMIUM_FLAGS: string[] = [
@@ -35,13 +38,11 @@ const CHROMIUM_FLAGS: string[] = [
   "--disable-extensions",
   "--disable-sync",
   "--password-store=basic",
-  "--use-fake-device-for-media-stream=device-count=3",
   "--use-fake-ui-for-media-stream",
   "--autoplay-policy=no-user-gesture-required",
 ];
 
 const FIREFOX_PREFERENCES: Record<string, unknown> = {
-  "media.navigator.streams.fake": true,
   "media.navigator.permission.disabled": true,
   "media.autoplay.default": 0,
   "media.autoplay.block-webaudio": false,
@@ -60,7 +61,10 @@ function launchChromium({
   profileDirectory,
   downloadDirectory,
   chromiumFlags,
+  soundServer,
+  usesRealMicrophone,
 }: LaunchOptions): Promise<Browser> {
+  const deviceFlags = usesRealMicrophone ? [] : ["--use-fake-device-for-media-stream=device-count=3"];
   const executablePath = `${profileDirectory}.sh`;
   const prefix = network.getCommandPrefix(role).map((word: string): string => `'${word}'`);
   writeFileSync(executablePath, `#!/bin/sh\nexec ${prefix.join(" ")} "\${CHROMIUM:-chromium}" "$@"\n`, { mode: 0o700 });
@@ -68,25 +72,14 @@ function launchChromium({
     executablePath,
     pipe: true,
     ignoreDefaultArgs: true,
-    args: [...CHROMIUM_FLAGS, `--user-data-dir=${profileDirectory}`, ...chromiumFlags, "about:blank"],
+    env: { ...process.env, PULSE_SERVER: soundServer },
+    args: [...CHROMIUM_FLAGS, ...deviceFlags, `--user-data-dir=${profileDirectory}`, ...chromiumFlags, "about:blank"],
     downloadBehavior: { policy: "allow", downloadPath: downloadDirectory },
     networkEnabled: false,
     timeout: WAIT_TIMEOUT_MS,
     handleSIGINT: false,
     handleSIGTERM: false,
   });
-}
-
-/** Starts a sound server whose only device discards its input, and returns its address. */
-async function startPulseAudio(network: Network, role: Role, directory: string): Promise<string> {
-  const socketPath = join(directory, "pulse.socket");
-  network.startProcess(role, [
-    ...["env", `HOME=${directory}`, `XDG_RUNTIME_DIR=${directory}`, "pulseaudio", "-n", "--exit-idle-time=-1"],
-    "--load=module-null-sink rate=48000 norewinds=1",
-    `--load=module-native-protocol-unix auth-anonymous=1 socket=${socketPath}`,
-  ]);
-  await waitUntil("PulseAudio listens", (): boolean => existsSync(socketPath));
-  return `unix:${socketPath}`;
 }
 
 /** Firefox is controlled only over TCP, so a loopback port is forwarded to the same port in its namespace. */
@@ -96,12 +89,14 @@ async function launchFirefox({
   profileDirectory,
   downloadDirectory,
   firefoxPreferences,
-  usesPulseAudio,
+  soundServer,
+  usesRealMicrophone,
 }: LaunchOptions): Promise<Browser> {
   const preferences = Object.entries({
     ...FIREFOX_PREFERENCES,
     // Without an audio device, an AudioContext never starts.
-    "media.cubeb.force_mock_context": !usesPulseAudio,
+    "media.cubeb.force_mock_context": !soundServer,
+    "media.navigator.streams.fake": !usesRealMicrophone,
     "browser.download.dir": downloadDirectory,
     ...firefoxPreferences,
   });
@@ -119,7 +114,7 @@ async function launchFirefox({
     void Promise.allSettled([pipeline(socket.setNoDelay(), bridge.stdin), pipeline(bridge.stdout, socket)]);
   });
   const firefox = network.startProcess(role, [
-    ...(usesPulseAudio ? ["env", `PULSE_SERVER=${await startPulseAudio(network, role, profileDirectory)}`] : []),
+    ...(soundServer ? ["env", `PULSE_SERVER=${soundServer}`] : []),
     process.env.FIREFOX ?? "firefox-esr",
     "--headless",
     "--no-remote",

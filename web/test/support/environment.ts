@@ -9,6 +9,7 @@ import type { Role } from "../../src/index.js";
 import { launchBrowser, type BrowserName } from "./browsers.js";
 import { Cluster } from "./cluster.js";
 import { Network, type NetworkOptions } from "./network.js";
+import { SoundCard } from "./sound-card.js";
 
 const BINARY_DIRECTORY: string = resolve("../bin");
 export const GALEWRIGHT_PATH: string = join(BINARY_DIRECTORY, "galewright");
@@ -31,6 +32,8 @@ export interface EnvironmentOptions extends NetworkOptions {
   firefoxPreferences?: Record<string, unknown>;
   /** Replaces Firefox's mock audio device, whose clock runs slow in proportion to its work. */
   usesPulseAudio?: boolean;
+  /** Gives the browsers of these roles the speaker and microphone of a SoundCard. Chromium then has no camera. */
+  soundCardRoles?: Role[];
   /** Runs in each tab before the page's own scripts. The default is ../pages/probe.ts. */
   initScript?: string;
   /** Holds `galewright` and `testbed` of the build whose nodes and call page are used. */
@@ -63,6 +66,8 @@ export class Environment {
   sessionId: string = randomUUID();
   /** The pages' console output. */
   readonly logLines: string[] = [];
+  /** Holds the card of each of `soundCardRoles` once its browser has started. */
+  readonly soundCards = new Map<Role, SoundCard>();
   private readonly browsers = new Map<Role, Promise<Browser>>();
 
   private constructor(private readonly options: EnvironmentOptions) {
@@ -130,8 +135,13 @@ export class Environment {
 
   private async startBrowser(role: Role): Promise<Browser> {
     await this.network.startProcess(role, [this.getProgramPath("testbed"), "page", PAGE_ADDRESS]).waitForEvent("ready");
-    const { browsers, chromiumFlags, firefoxPreferences = {}, usesPulseAudio } = this.options;
-    return launchBrowser(browsers?.[role] ?? (process.env.GALEWRIGHT_BROWSER === "firefox" ? "firefox" : "chromium"), {
+    const { browsers, chromiumFlags, firefoxPreferences = {}, usesPulseAudio, soundCardRoles } = this.options;
+    const name = browsers?.[role] ?? (process.env.GALEWRIGHT_BROWSER === "firefox" ? "firefox" : "chromium");
+    const usesRealMicrophone = soundCardRoles?.includes(role);
+    const hasCard = usesRealMicrophone === true || (usesPulseAudio === true && name === "firefox");
+    const card = hasCard ? await SoundCard.start(this.network, join(this.directory, `sound-${role}`)) : undefined;
+    if (card && usesRealMicrophone) this.soundCards.set(role, card);
+    return launchBrowser(name, {
       network: this.network,
       role,
       profileDirectory: join(this.directory, `profile-${role}`),
@@ -141,7 +151,8 @@ export class Environment {
         ...(chromiumFlags?.[role] ?? []),
       ],
       firefoxPreferences,
-      usesPulseAudio,
+      soundServer: card?.address,
+      usesRealMicrophone,
     });
   }
 }

@@ -18,6 +18,9 @@ export const SERVER_ADDRESSES = {
   "relay-2.example.test": "203.0.113.5",
 } as const;
 
+/** A start and an end, in milliseconds since the link's first packet. */
+export type Interval = [number, number];
+
 /** Each value applies to each direction. See linkOptions in internal/harness/testbed. */
 export interface LinkProfile {
   delayMs: number;
@@ -27,6 +30,10 @@ export interface LinkProfile {
   seed?: number;
   /** The uplink's trace and the downlink's. */
   traceFiles?: [string, string];
+  traceOffsetMs?: number;
+  outages?: [Interval[], Interval[]];
+  pauses?: Interval[];
+  jitterMs?: number;
 }
 
 export const CELLULAR: LinkProfile = { delayMs: 30, lossRatio: 0, bitrate: 10e6, queueMs: 100 };

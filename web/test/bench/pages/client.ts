@@ -9,6 +9,9 @@ export interface ClientOptions {
   iceServers?: RTCIceServer[];
 }
 
+/** What a page publishes as its microphone: a voice with marker tones, a script, or the device itself. */
+export type SoundSource = "voice" | "script" | "device";
+
 export interface JoinOptions extends ClientOptions {
   stream: MediaStream;
   video: HTMLVideoElement;

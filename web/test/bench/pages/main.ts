@@ -4,12 +4,13 @@ import "../../pages/clip.js";
 import { transformPictures } from "../../pages/fake-devices.js";
 import { createCanvas, decodeTime, STAMP_HEIGHT_RATIO } from "../../pages/time-stamp.js";
 import { createPageLog, type PageLog } from "../trial-log.js";
-import type { Client, ClientOptions } from "./client.js";
+import type { Client, ClientOptions, SoundSource } from "./client.js";
 import { joinGalewright } from "./galewright.js";
 import { joinLiveKit } from "./livekit.js";
 import { joinPlain } from "./plain.js";
 import { convertPixels, HEIGHT, LUMA_WEIGHTS, Scene, WIDTH } from "./scene.js";
 import { createVoice, observeSound } from "./sound.js";
+import { PageSpeech } from "./speech.js";
 import { observeConnections } from "./trace.js";
 
 declare global {
@@ -19,8 +20,8 @@ declare global {
 const JOIN_FUNCTIONS = { galewright: joinGalewright, livekit: joinLiveKit, plain: joinPlain };
 const SAMPLE_INTERVAL_MS = 1000;
 
-function captureScene(scene: Scene, camera: MediaStreamTrack): MediaStreamTrack {
-  if ("MediaStreamTrackGenerator" in globalThis) {
+function captureScene(scene: Scene, camera: MediaStreamTrack | undefined): MediaStreamTrack {
+  if (camera && "MediaStreamTrackGenerator" in globalThis) {
     return transformPictures(camera, ({ timestamp }: VideoFrame): VideoFrame =>
       scene.renderPicture(Date.now(), timestamp),
     );
@@ -49,31 +50,35 @@ async function readLuma(picture: VideoFrame, width: number, height: number): Pro
 class TrialPeer {
   readonly log: PageLog = createPageLog();
   private readonly video = Object.assign(document.createElement("video"), { autoplay: true, width: 320, height: 180 });
-  private readonly stream: MediaStream = createVoice();
+  speech!: PageSpeech;
+  private readonly stream = new MediaStream();
+  /** The comparison with the scene costs CPU, so trials with speech omit it. */
+  private measuresQuality: boolean = true;
   private readonly connections: RTCPeerConnection[] = [];
   /** The received bytes of each RTP stream, and of WebCodecs decoders. */
   private readonly videoBytes = new Map<string, number>();
   private scene!: Scene;
   private client: Client | undefined;
 
-  async prepareMedia({ role }: ClientOptions, photoBase64: string): Promise<void> {
+  async prepareMedia({ role }: ClientOptions, photoBase64: string, soundSource: SoundSource): Promise<void> {
     document.body.replaceChildren(this.video);
     observeConnections(this.connections);
     new BroadcastChannel("decoded-bytes").onmessage = ({ data }: MessageEvent<number>): void =>
       void this.videoBytes.set("decoder", data);
     const photo = Uint8Array.from(atob(photoBase64), (character: string): number => character.charCodeAt(0));
     const scene = (this.scene = new Scene(await createImageBitmap(new Blob([photo]))));
-    if (role === "expert") {
-      this.observePictures(scene);
-      observeSound(this.video, this.log);
-    }
     // A page that holds a device may use every interface, as in a real call. The camera gives the frame timing.
     const devices = await navigator.mediaDevices.getUserMedia({
       audio: { echoCancellation: false, noiseSuppression: false, autoGainControl: false },
-      video: role === "field" && { width: 320, height: 180, frameRate: 15 },
+      video: role === "field" && soundSource !== "device" && { width: 320, height: 180, frameRate: 15 },
     });
-    for (const camera of devices.getVideoTracks()) {
-      const track = captureScene(scene, camera);
+    this.measuresQuality = soundSource === "voice";
+    this.stream.addTrack(this.createMicrophone(soundSource, devices));
+    if (role === "expert") {
+      this.observePictures(scene);
+      if (soundSource === "voice") observeSound(this.video, this.log);
+    } else {
+      const track = captureScene(scene, devices.getVideoTracks()[0]);
       track.getSettings = (): MediaTrackSettings => ({ width: WIDTH, height: HEIGHT, frameRate: 15 });
       this.stream.addTrack(track);
     }
@@ -97,6 +102,11 @@ class TrialPeer {
   sendFile(size: number): void {
     const block = crypto.getRandomValues(new Uint8Array(65536));
     this.client?.sendFile(new File(Array<BlobPart>(size / block.length).fill(block), "scan.bin"));
+  }
+
+  private createMicrophone(soundSource: SoundSource, devices: MediaStream): MediaStreamTrack {
+    if (soundSource === "device") return devices.getAudioTracks()[0] as MediaStreamTrack;
+    return soundSource === "voice" ? createVoice() : (this.speech = new PageSpeech(this.video)).getTrack();
   }
 
   private async sampleCounters(): Promise<void> {
@@ -126,7 +136,7 @@ class TrialPeer {
     const time = Date.now();
     const picture = new VideoFrame(this.video);
     const { width, height } = picture.visibleRect as DOMRectReadOnly;
-    const isQualityDue = time - (this.log.qualities.at(-1)?.time ?? 0) >= SAMPLE_INTERVAL_MS;
+    const isQualityDue = this.measuresQuality && time - (this.log.qualities.at(-1)?.time ?? 0) >= SAMPLE_INTERVAL_MS;
     const stampRow = 2 * Math.floor((height * STAMP_HEIGHT_RATIO) / 4);
     const luma = await readLuma(picture, width, isQualityDue ? height : stampRow + 2);
     picture.close();

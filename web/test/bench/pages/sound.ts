@@ -6,7 +6,7 @@ const TONE_PERIOD_MS = 3000;
 const TONE_FREQUENCY = 3000;
 const POLL_INTERVAL_MS = 10;
 
-export function createVoice(): MediaStream {
+export function createVoice(): MediaStreamTrack {
   const context = new AudioContext({ sampleRate: 48_000 });
   const output = new MediaStreamAudioDestinationNode(context, { channelCount: 1 });
   const voice = new OscillatorNode(context, { type: "sawtooth", frequency: 160 });
@@ -28,7 +28,23 @@ export function createVoice(): MediaStream {
     tone.stop(context.currentTime + remainingMs / 1000 + 0.15);
   };
   setInterval(scheduleTone, 100);
-  return output.stream;
+  return output.stream.getTracks()[0] as MediaStreamTrack;
+}
+
+/** Calls `connectSource` for each audio track that `video` gets, after disconnecting the previous one. */
+export function followRemoteTrack(
+  video: HTMLVideoElement,
+  context: AudioContext,
+  connectSource: (source: AudioNode) => void,
+): void {
+  let observed: MediaStreamTrack | undefined;
+  let source: AudioNode | undefined;
+  setInterval((): void => {
+    const track = (video.srcObject as MediaStream | null)?.getAudioTracks()[0];
+    if (!track || track === observed) return;
+    source?.disconnect();
+    connectSource((source = context.createMediaStreamSource(new MediaStream([(observed = track)]))));
+  }, 100);
 }
 
 export function observeSound(video: HTMLVideoElement, log: PageLog): void {
@@ -43,17 +59,10 @@ export function observeSound(video: HTMLVideoElement, log: PageLog): void {
     meter.getFloatTimeDomainData(samples);
     return samples.some((sample: number): boolean => sample > 0.08);
   };
-  let observed: MediaStreamTrack | undefined;
-  let source: AudioNode | undefined;
+  followRemoteTrack(video, context, (source: AudioNode): void => void source.connect(voiceMeter));
   let toneTime = 0;
   setInterval((): void => {
     const time = Date.now();
-    const track = (video.srcObject as MediaStream | null)?.getAudioTracks()[0];
-    if (track && track !== observed) {
-      source?.disconnect();
-      source = context.createMediaStreamSource(new MediaStream([(observed = track)]));
-      source.connect(voiceMeter);
-    }
     if (time - (log.soundTimes.at(-1) ?? 0) > 50 && hasSignal(voiceMeter)) log.soundTimes.push(time);
     if (!hasSignal(toneMeter)) return;
     if (time - toneTime > 500) log.toneDelays.push({ time, value: time % TONE_PERIOD_MS });
