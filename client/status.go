@@ -77,6 +77,7 @@ const (
 	ReasonVideoDisabled        = Reason(wire.Reason_VIDEO_DISABLED)
 	ReasonSignalingUnreachable = Reason(wire.Reason_SIGNALING_UNREACHABLE)
 	ReasonRegistryRolledBack   = Reason(wire.Reason_REGISTRY_ROLLED_BACK)
+	ReasonPlayerStalled        = Reason(wire.Reason_PLAYER_STALLED)
 	ReasonMeteredUplink        = Reason(wire.Reason_METERED_UPLINK)
 	ReasonAudioLate            = Reason(wire.Reason_AUDIO_LATE)
 	ReasonAudioDropped         = Reason(wire.Reason_AUDIO_DROPPED)

@@ -243,6 +243,8 @@ const (
 	Reason_REGISTRY_ROLLED_BACK Reason = 27
 	// Files wait because only a metered uplink works.
 	Reason_METERED_UPLINK Reason = 28
+	// The expert's player does not present the decoded pictures.
+	Reason_PLAYER_STALLED Reason = 31
 	// The other peer's speech is heard over a second after it was spoken.
 	Reason_AUDIO_LATE Reason = 29
 	// Some of the other peer's speech has recently been dropped.
@@ -281,6 +283,7 @@ var (
 		26: "SIGNALING_UNREACHABLE",
 		27: "REGISTRY_ROLLED_BACK",
 		28: "METERED_UPLINK",
+		31: "PLAYER_STALLED",
 		29: "AUDIO_LATE",
 		30: "AUDIO_DROPPED",
 	}
@@ -314,6 +317,7 @@ var (
 		"SIGNALING_UNREACHABLE": 26,
 		"REGISTRY_ROLLED_BACK":  27,
 		"METERED_UPLINK":        28,
+		"PLAYER_STALLED":        31,
 		"AUDIO_LATE":            29,
 		"AUDIO_DROPPED":         30,
 	}

@@ -57,6 +57,7 @@ export function describeReason({ status, reason, detail }: Status, context: Call
     file_stalled: `Files are not getting through. ${reconnecting}`,
     heartbeat_stalled: `The connection to the ${other} is lost. ${reconnecting}`,
     decoder_stalled: "Video arrives, but the expert's device cannot show it. Restarting the video automatically.",
+    player_stalled: "Video arrives, but the expert's browser does not play it. The expert can click it, or reload.",
     capture_stalled: `${camera} gives no picture. ${cameraAdvice}`,
     capture_frozen: `${camera} is stuck on one picture. ${cameraAdvice}`,
     video_late: `The expert sees the picture late. ${signalAdvice}`,

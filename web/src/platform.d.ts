@@ -4,6 +4,12 @@ interface MediaStreamTrackProcessorInit {
   track: MediaStreamTrack;
 }
 
+/** Only Chromium has these. Its encoder ignores them, and refuses a frame in which they change. */
+interface VideoFrame {
+  readonly rotation?: number;
+  readonly flip?: boolean;
+}
+
 declare class MediaStreamTrackGenerator<Frame = VideoFrame> extends MediaStreamTrack {
   constructor(init: { kind: "audio" | "video" });
   readonly writable: WritableStream<Frame>;

@@ -23,6 +23,7 @@ export type Reason =
   | "file_stalled"
   | "heartbeat_stalled"
   | "decoder_stalled"
+  | "player_stalled"
   | "capture_stalled"
   | "path_switch"
   | "peer_absent"

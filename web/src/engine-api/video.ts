@@ -21,6 +21,7 @@ export interface VideoInputs {
   frameEncoded(header: FrameHeader, payload: Uint8Array): void;
   frameDecoded(pathId: number, header: FrameHeader): void;
   decodeFailed(): void;
+  setPlayerStalled(isStalled: boolean): void;
   setStillContent(isStill: boolean): void;
   /** Returns `Statistics.estimate`, at less cost than `getStatistics`. */
   getEstimate(): number;

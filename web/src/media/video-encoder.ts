@@ -1,5 +1,6 @@
-import type { Engine, FramePlan } from "../engine-module.js";
+import type { FramePlan, VideoInputs } from "../engine-api/video.js";
 import type { VideoCodec } from "../types.js";
+import { FrameConverter, isEncodable } from "./frame-converter.js";
 import type { FrameSize } from "./resolution.js";
 
 /** H.264 is Constrained Baseline at level 5.1, which covers every camera size. */
@@ -14,8 +15,11 @@ const URGENT_DECREASE_FACTOR = 3;
 /** An encoder that holds this many frames is not a real-time one. Firefox's H.264 encoder holds 42. */
 const MAX_PENDING_COUNT = 8;
 
-/** An encoder that still holds this many frames when the next is captured does not keep up. */
-const BEHIND_PENDING_COUNT = 2;
+/**
+ * An encoder that still holds this many frames when the next is captured does not keep up. VP8 is encoded in software.
+ * H.264 may be encoded in hardware, whose pipeline holds several frames at any load.
+ */
+const BEHIND_PENDING_COUNTS: Record<VideoCodec, number> = { vp8: 2, h264: 5 };
 /** A busy encoder gets another frame after this long, because it may have dropped those that are pending. */
 const OUTPUT_TIMEOUT_MS = 400;
 
@@ -28,23 +32,27 @@ export class FrameEncoder {
   private submittedAt: number = 0;
   private configuredAt: number = 0;
   private restartsOnConfigure: boolean = false;
-  /** Exists once a VP8 encoder has failed, as it does on the pixel format of a depth or infrared camera. */
-  private conversionCanvas: OffscreenCanvas | undefined;
+  private readonly converter = new FrameConverter();
+  /** Is set once a VP8 encoder has refused the camera's own frames. */
+  private convertsEveryFrame: boolean = false;
   /** The frames in the encoder, oldest first. */
   private pending: { plan: FramePlan; isReconfigured: boolean }[] = [];
 
   constructor(
-    private readonly enterEngine: () => Pick<Engine, "frameEncoded">,
+    private readonly enterEngine: () => Pick<VideoInputs, "frameEncoded">,
     private codec: VideoCodec,
   ) {}
 
   isBehind(): boolean {
-    return this.pending.length >= BEHIND_PENDING_COUNT;
+    return this.pending.length >= BEHIND_PENDING_COUNTS[this.codec];
   }
 
   /** A frame that waited for a busy encoder would only be late. */
   isBusy(): boolean {
-    return this.pending.length > BEHIND_PENDING_COUNT && performance.now() - this.submittedAt < OUTPUT_TIMEOUT_MS;
+    return (
+      this.pending.length > BEHIND_PENDING_COUNTS[this.codec] &&
+      performance.now() - this.submittedAt < OUTPUT_TIMEOUT_MS
+    );
   }
 
   /** Whether following `bitsPerFrame` now would make a keyframe. */
@@ -78,25 +86,17 @@ export class FrameEncoder {
         framerate: frameRate,
         bitrateMode: "constant",
         latencyMode: "realtime",
-        ...(this.codec === "h264" && { avc: { format: "annexb" } }),
+        ...(this.codec === "h264" ? { avc: { format: "annexb" } } : { hardwareAcceleration: "prefer-software" }),
       };
       encoder.configure(this.configuration);
     }
-    const stamped = new VideoFrame(this.convertFrame(frame, size), {
-      timestamp: plan.capturedAt,
-      duration: Math.round(1e6 / frameRate),
-    });
+    const timing = { timestamp: plan.capturedAt, duration: Math.round(1e6 / frameRate) };
+    const needsConversion = this.convertsEveryFrame || !isEncodable(frame);
+    const stamped = needsConversion ? this.converter.convertFrame(frame, size, timing) : new VideoFrame(frame, timing);
     this.pending.push({ plan, isReconfigured });
     this.submittedAt = performance.now();
     encoder.encode(stamped, { keyFrame });
     stamped.close();
-  }
-
-  private convertFrame(frame: VideoFrame, size: FrameSize): CanvasImageSource {
-    if (!this.conversionCanvas) return frame;
-    const context = Object.assign(this.conversionCanvas, size).getContext("2d", { alpha: false });
-    context?.drawImage(frame, 0, 0, size.width, size.height);
-    return this.conversionCanvas;
   }
 
   private isRateOutdated(bitsPerFrame: number): boolean {
@@ -123,7 +123,7 @@ export class FrameEncoder {
   /** Every browser encodes VP8 in software. */
   private handleFailure(error: Error): void {
     console.warn(`galewright: the ${this.codec} encoder failed; continuing with a new vp8 encoder:`, error);
-    if (this.codec === "vp8" && error instanceof DOMException) this.conversionCanvas ??= new OffscreenCanvas(1, 1);
+    if (this.codec === "vp8" && error instanceof DOMException) this.convertsEveryFrame = true;
     this.codec = "vp8";
     this.closeEncoder();
   }

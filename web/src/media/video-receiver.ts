@@ -1,4 +1,5 @@
-import type { Engine, FrameHeader } from "../engine-module.js";
+import type { FrameHeader, VideoInputs } from "../engine-api/video.js";
+import { WIRE_COLOR_SPACE } from "./frame-converter.js";
 import { FrameScheduler } from "./frame-scheduler.js";
 import type { FrameSize } from "./resolution.js";
 
@@ -34,8 +35,8 @@ export class VideoReceiver {
 
   /** `displayPicture` must close the picture. `synchronizeFrame` returns the milliseconds that a frame should wait. */
   constructor(
-    private readonly enterEngine: () => Pick<Engine, "frameDecoded" | "decodeFailed">,
-    private readonly displayPicture: (picture: VideoFrame) => void,
+    private readonly enterEngine: () => Pick<VideoInputs, "frameDecoded" | "decodeFailed">,
+    private readonly displayPicture: (picture: VideoFrame, onWritten: () => void) => void,
     private readonly synchronizeFrame: (capturedAt: number) => number,
   ) {}
 
@@ -89,7 +90,12 @@ export class VideoReceiver {
       output: (picture: VideoFrame): void => this.reportPicture(picture),
       error: (error: DOMException): void => this.handleFailure(error),
     });
-    this.decoder.configure({ codec, optimizeForLatency: true });
+    // An H.264 stream names its own colour space. For VP8, Chromium would assume BT.709.
+    this.decoder.configure({
+      codec,
+      optimizeForLatency: true,
+      ...(codec === "vp8" && { colorSpace: WIRE_COLOR_SPACE }),
+    });
   }
 
   private reportPicture(picture: VideoFrame): void {
@@ -101,8 +107,9 @@ export class VideoReceiver {
       if (capturedAt === picture.timestamp) break;
     }
     this.size = { width: picture.displayWidth, height: picture.displayHeight };
-    this.displayPicture(picture);
-    if (frame) this.enterEngine().frameDecoded(frame.pathId, frame.header);
+    this.displayPicture(picture, (): void => {
+      if (frame) this.enterEngine().frameDecoded(frame.pathId, frame.header);
+    });
   }
 
   private handleFailure(error: unknown): void {

@@ -1,4 +1,5 @@
-import type { Engine, EngineConfig } from "../engine-module.js";
+import type { VideoInputs } from "../engine-api/video.js";
+import type { EngineConfig } from "../engine-module.js";
 import { consumeStream, ignoreClosure } from "../streams.js";
 import { CaptureClock } from "./capture-clock.js";
 import { EncoderLoad } from "./encoder-load.js";
@@ -13,6 +14,13 @@ const MAX_CAMERA_DRIFT_RATIO = 0.001;
 const INTERVAL_GAIN = 0.1;
 /** A sampled camera is read this many times for each frame that it delivers. */
 const OVERSAMPLING_FACTOR = 2;
+/** A picture that has not changed is passed on again after this many frame intervals. */
+const REPEAT_INTERVAL_COUNT = 1.75;
+/**
+ * No browser exposes how long a picture takes from the sensor to the track, so it can be this much older than its
+ * capture time says. A picture that may have been taken during a pause is treated as if it was.
+ */
+const MAX_CAMERA_LATENCY_MS = 250;
 
 /** Passes the camera's frames to the engine, and encodes those that it plans. It runs in the worker. */
 export class VideoSender {
@@ -25,19 +33,37 @@ export class VideoSender {
   private capturedAt: number = 0;
   private fingerprint: number = 0;
   private stopSource: (() => void) | undefined;
+  private isStillContent: boolean;
+  private isTrackMuted: boolean = false;
+  /** Is Infinity during a pause. */
+  private resumedAt: number = -Infinity;
 
   constructor(
-    private readonly enterEngine: () => Engine,
+    private readonly enterEngine: () => VideoInputs,
     options: EngineConfig["video"],
     private readonly sampleCamera: () => Promise<VideoFrame | null>,
   ) {
     this.resolution = new ResolutionSelector(options.preferSharpness, this.load);
     this.encoder = new FrameEncoder(enterEngine, options.codec);
+    this.isStillContent = options.stillContent;
     this.frameIntervalMs = this.nominalIntervalMs = 1000 / (options.frameRate || DEFAULT_FRAME_RATE);
   }
 
   getSize(): FrameSize {
     return this.encoder.getSize();
+  }
+
+  setStillContent(isStill: boolean): void {
+    this.isStillContent = isStill;
+    this.enterEngine().setStillContent(isStill);
+  }
+
+  setTrackMuted(isMuted: boolean): void {
+    this.isTrackMuted = isMuted;
+  }
+
+  setPaused(isPaused: boolean): void {
+    this.resumedAt = isPaused ? Infinity : Math.min(this.resumedAt, performance.now());
   }
 
   stopCapture(): void {
@@ -48,11 +74,28 @@ export class VideoSender {
   startReading(frames: ReadableStream<VideoFrame>): void {
     const reader = frames.getReader();
     const clock = new CaptureClock(MAX_CAMERA_DRIFT_RATIO);
+    // A shared screen or a canvas delivers nothing while it is still, but a late or recovering expert needs a picture.
+    let newest: VideoFrame | undefined;
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const scheduleRepeat = (): void => {
+      timer = setTimeout((): void => {
+        if (newest && this.isStillContent && !this.isTrackMuted) {
+          this.sendFrame(newest, performance.now(), this.fingerprint);
+        }
+        scheduleRepeat();
+      }, REPEAT_INTERVAL_COUNT * this.nominalIntervalMs);
+    };
+    const releaseNewest = (): void => {
+      clearTimeout(timer);
+      newest?.close();
+    };
     this.stopSource = (): void => void reader.cancel().catch(ignoreClosure);
     void consumeStream(reader, async (frame: VideoFrame): Promise<void> => {
+      releaseNewest();
       const capturedAt = clock.convertTimestamp(frame.timestamp / 1000, performance.now());
-      this.sendFrame(frame, capturedAt, await this.hasher.computeFingerprint(frame));
-    });
+      this.sendFrame((newest = frame), capturedAt, await this.hasher.computeFingerprint(frame));
+      scheduleRepeat();
+    }).finally(releaseNewest);
   }
 
   /** Captures from the page's video element, by the worker's timer, which a hidden tab does not throttle. */
@@ -72,9 +115,11 @@ export class VideoSender {
     if (!frame) return;
     const fingerprint = await this.hasher.computeFingerprint(frame);
     // A video element does not say whether its picture is new. A repeated one is passed on at a lower rate.
-    const repeatIntervalMs = (fingerprint === 0 ? 0.75 : 1.75) * this.nominalIntervalMs;
-    if (fingerprint === this.fingerprint && sampledAt - this.capturedAt < repeatIntervalMs) frame.close();
-    else this.sendFrame(frame, sampledAt, fingerprint);
+    const repeatIntervalMs = (fingerprint === 0 ? 0.75 : REPEAT_INTERVAL_COUNT) * this.nominalIntervalMs;
+    if (fingerprint !== this.fingerprint || sampledAt - this.capturedAt >= repeatIntervalMs) {
+      this.sendFrame(frame, sampledAt, fingerprint);
+    }
+    frame.close();
   }
 
   private sendFrame(frame: VideoFrame, capturedAt: number, fingerprint: number): void {
@@ -82,7 +127,8 @@ export class VideoSender {
     this.frameIntervalMs += INTERVAL_GAIN * (intervalMs - this.frameIntervalMs);
     this.capturedAt = capturedAt;
     this.fingerprint = fingerprint;
-    const plan = this.enterEngine().frameCaptured(performance.now() - capturedAt, fingerprint);
+    const hiddenAgeMs = capturedAt - MAX_CAMERA_LATENCY_MS < this.resumedAt ? MAX_CAMERA_LATENCY_MS : 0;
+    const plan = this.enterEngine().frameCaptured(performance.now() - capturedAt + hiddenAgeMs, fingerprint);
     const { width, height } = this.getSize();
     if (plan) this.load.framePlanned(performance.now(), this.encoder.isBehind(), width * height);
     if (plan && !this.encoder.isBusy()) {
@@ -92,6 +138,5 @@ export class VideoSender {
       const size = this.resolution.selectSize(performance.now(), camera, plan.bitrate, plan.keyframe, isRestart);
       this.encoder.encodeFrame(frame, plan, size, frameRate);
     }
-    frame.close();
   }
 }

@@ -27,7 +27,14 @@ export interface Session {
   publishStream(stream: MediaStream): void;
   /** Replaces `VideoOptions.stillContent`, for example when the user starts to share a screen. */
   setStillContent(isStill: boolean): Promise<void>;
-  /** Returns the milliseconds since the picture in `remoteStream` was decoded, or null before the first one. */
+  /**
+   * Plays the other peer's sound and picture in `element`, and restarts it whenever the browser pauses or breaks it.
+   * While it is visible and presents no picture, both users get the reason "player_stalled". The result detaches it.
+   */
+  attachPlayer(element: HTMLMediaElement): () => void;
+  /** Selects the output of the players by its ID in `enumerateDevices`, or the default by "". */
+  setSpeaker(deviceId: string): Promise<void>;
+  /** Returns the milliseconds since the picture on the screen was decoded, or null before the first one. */
   getPictureAge(): number | null;
   getStatistics(): Promise<Statistics>;
 

@@ -15,8 +15,7 @@ import type {
 } from "../types.js";
 import type { EngineDriver } from "../worker/driver.js";
 import { AudioGraph } from "../media/audio-graph.js";
-import { Camera } from "../media/camera.js";
-import { Display } from "../media/display.js";
+import { PageVideo } from "../media/page-video.js";
 import { createLaneSource, type LaneSource } from "../paths/lane-source.js";
 import { PathSet } from "../paths/path-set.js";
 import { detectUnilateralRestart } from "../paths/restart.js";
@@ -34,15 +33,13 @@ export class WorkerSession implements Session {
   private readonly watchdog = new WorkerWatchdog(this.driver.refreshStatus, this.state.setStatus.bind(this.state));
   private readonly files: SessionFiles;
   private readonly audio = new AudioGraph();
-  private readonly camera = new Camera(this.driver.videoSender);
-  private readonly display = new Display();
   private readonly paths: PathSet;
   readonly remoteStream = new MediaStream([this.audio.getRemoteTrack()]);
+  private readonly video = new PageVideo(this.driver.video, this.remoteStream);
   private readonly closure: PromiseWithResolvers<void> = Promise.withResolvers();
   /** Rejects the calls that a terminated worker will never answer. */
   private readonly pendingCalls = new Set<(error: Error) => void>();
   private closeError: Error | undefined;
-  private pictureDecodedAt: number | undefined;
 
   constructor(
     readonly role: Role,
@@ -61,7 +58,7 @@ export class WorkerSession implements Session {
       acceptsUnilateralRestart: detectUnilateralRestart(),
       createLaneSource: (): LaneSource => createLaneSource(this.audio),
     });
-    if (role === "expert" && !options.video?.disabled) this.remoteStream.addTrack(this.display.track);
+    if (role === "expert" && !options.video?.disabled) this.remoteStream.addTrack(this.video.display.track);
     expose(this.buildPageApi(), this.engineWorker);
     this.engineWorker.onerror = this.storageWorker.onerror = (event: Event): void => {
       this.failSession(
@@ -78,7 +75,7 @@ export class WorkerSession implements Session {
       if (!this.closeError) this.failSession(`cannot load audio-worklet.js: ${String(error)}`);
     });
     const moduleUrl = new URL("./engine.wasm", import.meta.url).href;
-    const display = this.display.writable;
+    const display = this.video.display.writable;
     const fallbackState = loadFallbackState(this.storageKey);
     const options = {
       config,
@@ -96,6 +93,7 @@ export class WorkerSession implements Session {
       this.releaseResources("the engine did not start");
       throw error;
     }
+    this.state.addListener("settings", this.video.applySettings.bind(this.video));
     this.files.reportInterruptedImports();
   }
 
@@ -123,14 +121,24 @@ export class WorkerSession implements Session {
     const [videoTrack] = stream.getVideoTracks();
     if (this.closeError) return;
     this.audio.setMicrophone(stream.getAudioTracks()[0]);
+    // A page that captures may play sound.
+    this.video.players.retrySound();
     if (videoTrack && this.role === "expert") {
       throw new TypeError("galewright: an expert cannot send a video track; only the stream's audio track is sent");
     }
-    if (!this.options.video?.disabled) this.camera.setTrack(videoTrack);
+    if (!this.options.video?.disabled) this.video.camera.setTrack(videoTrack);
+  }
+
+  attachPlayer(element: HTMLMediaElement): () => void {
+    return this.video.players.attachPlayer(element);
+  }
+
+  setSpeaker(deviceId: string): Promise<void> {
+    return this.video.players.setSpeaker(deviceId);
   }
 
   setStillContent(isStill: boolean): Promise<void> {
-    return this.awaitCall(this.driver.setStillContent(isStill));
+    return this.awaitCall(this.driver.video.sender.setStillContent(isStill));
   }
 
   async sendMessage(topic: string, data: string | Uint8Array, options: MessageOptions = {}): Promise<void> {
@@ -150,7 +158,7 @@ export class WorkerSession implements Session {
   }
 
   getPictureAge(): number | null {
-    return this.pictureDecodedAt === undefined ? null : performance.now() - this.pictureDecodedAt;
+    return this.video.players.getPictureAge();
   }
 
   getStatistics(): Promise<Statistics> {
@@ -212,10 +220,9 @@ export class WorkerSession implements Session {
     for (const reject of this.pendingCalls) reject(this.closeError);
     this.watchdog.close();
     this.paths.close();
-    this.camera.setTrack(undefined);
+    this.video.close();
     this.audio.close();
     this.audio.getRemoteTrack().stop();
-    this.display.track.stop();
     this.engineWorker.terminate();
     this.storageWorker.terminate();
     this.closure.resolve();
@@ -239,12 +246,11 @@ export class WorkerSession implements Session {
   }
 
   private buildPageApi(): PageApi {
-    const { state, camera, audio, display } = this;
+    const { state, audio } = this;
     return {
       paths: proxy(this.paths),
-      sampleCamera: camera.sampleFrame.bind(camera),
+      ...this.video.buildPageApi(),
       isMicrophoneLive: audio.isMicrophoneLive.bind(audio),
-      drawPicture: display.drawPicture.bind(display),
       deliverMessage: state.deliverMessage.bind(state),
       statusChanged: this.watchdog.statusChanged.bind(this.watchdog),
       settingsChanged: state.setSettings.bind(state),
@@ -253,7 +259,6 @@ export class WorkerSession implements Session {
       fetchToken: (): void => void this.fetchToken(),
       fetchUrls: (): void => void this.fetchUrls(),
       saveFallbackState: saveFallbackState.bind(undefined, this.storageKey),
-      pictureChanged: (): void => void (this.pictureDecodedAt = performance.now()),
       engineStopped: (): void => this.releaseResources("the session has ended"),
     };
   }

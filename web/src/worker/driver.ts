@@ -1,12 +1,10 @@
-import { proxy, transfer, wrap, type ProxyMarked, type Remote } from "comlink";
+import { proxy, wrap, type ProxyMarked, type Remote } from "comlink";
 import { LinkSet } from "../carrier/link-set.js";
 import { formatNodeUrl } from "../doctor/endpoints.js";
 import type { CapturedBlock } from "../media/audio-blocks.js";
 import { AudioReceiver } from "../media/audio-receiver.js";
 import { AudioSender } from "../media/audio-sender.js";
-import { PictureWriter } from "../media/picture-writer.js";
-import { VideoReceiver } from "../media/video-receiver.js";
-import { VideoSender } from "../media/video-sender.js";
+import { WorkerVideo } from "../media/worker-video.js";
 import type { Engine, EngineConfig, PageApi, RouteFailure, Setting } from "../engine-module.js";
 import { ignoreQuotaError } from "../storage/errors.js";
 import type { InstanceRecord, VersionedState } from "../storage/instance.js";
@@ -32,9 +30,7 @@ export interface DriverOptions {
 export class EngineDriver {
   private loop!: EngineLoop;
   readonly links: LinkSet & ProxyMarked;
-  videoSender!: VideoSender & ProxyMarked;
-  /** The half of the video that this role uses. */
-  private video!: VideoSender | VideoReceiver;
+  video!: WorkerVideo & ProxyMarked;
   private stateWriter!: StateWriter;
   private readonly enterEngine = (): Engine => this.loop.enterEngine();
 
@@ -50,10 +46,9 @@ export class EngineDriver {
     );
     const { enterEngine, page, links } = this;
     const audioReceiver = new AudioReceiver(options.workletPort);
-    const videoReceiver = this.createVideoReceiver(options.display?.getWriter(), audioReceiver);
-    this.videoSender = proxy(new VideoSender(enterEngine, options.config.video, page.sampleCamera));
-    this.video = options.config.role === "field" ? this.videoSender : videoReceiver;
-    const host = new WorkerHost(enterEngine, page, this.stateWriter, links, videoReceiver, audioReceiver);
+    const synchronizePicture = audioReceiver.synchronizePicture.bind(audioReceiver);
+    this.video = proxy(new WorkerVideo(enterEngine, options.config, page, options.display, synchronizePicture));
+    const host = new WorkerHost(enterEngine, page, this.stateWriter, links, this.video.receiver, audioReceiver);
     const { urls, token } = options.config;
     const firstUrl = urls[Math.floor(Math.random() * urls.length)] ?? "";
     const instanceId = crypto.getRandomValues(new Uint8Array(8));
@@ -117,10 +112,6 @@ export class EngineDriver {
     this.enterEngine().setMeteredFilesAllowed(allowed);
   }
 
-  setStillContent(isStill: boolean): void {
-    this.enterEngine().setStillContent(isStill);
-  }
-
   tokenFetched(token: string): void {
     this.enterEngine().tokenFetched(token);
   }
@@ -153,17 +144,5 @@ export class EngineDriver {
   private storeChanges(): Promise<void> {
     this.loop.advanceEngine();
     return this.stateWriter.waitUntilStored();
-  }
-
-  private createVideoReceiver(
-    display: WritableStreamDefaultWriter<VideoFrame> | undefined,
-    audio: AudioReceiver,
-  ): VideoReceiver {
-    const { drawPicture, pictureChanged } = this.page;
-    const writer = new PictureWriter(async (picture: VideoFrame): Promise<void> => {
-      await (display?.write(picture) ?? drawPicture(transfer(picture, [picture])));
-      void pictureChanged();
-    });
-    return new VideoReceiver(this.enterEngine, writer.writePicture.bind(writer), audio.synchronizePicture.bind(audio));
   }
 }

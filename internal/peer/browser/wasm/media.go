@@ -56,9 +56,10 @@ func (p *peer) listMediaMethods() methodTable {
 		"frameDecoded": func(c call) {
 			p.engine.FrameDecoded(c.now, c.getPath(), importFrameHeader(c.arguments[1]))
 		},
-		"decodeFailed":    func(c call) { p.engine.DecodeFailed(c.now) },
-		"setStillContent": func(c call) { p.engine.SetStillContent(c.arguments[0].Truthy()) },
-		"getEstimate":     func(c call) any { return int64(p.engine.GetStatistics(c.now).Estimate) },
+		"decodeFailed":     func(c call) { p.engine.DecodeFailed(c.now) },
+		"setPlayerStalled": func(c call) { p.engine.SetPlayerStalled(c.arguments[0].Truthy()) },
+		"setStillContent":  func(c call) { p.engine.SetStillContent(c.arguments[0].Truthy()) },
+		"getEstimate":      func(c call) any { return int64(p.engine.GetStatistics(c.now).Estimate) },
 		"sendAudio": func(c call) {
 			packet := wire.AudioPacket{CapturedAt: getCaptureTime(c), Payload: importBytes(c.arguments[1])}
 			p.engine.SendAudio(c.now, packet)

@@ -14,6 +14,7 @@ const reportTimeout = 1950 * time.Millisecond
 // the sender's estimate of a low rate, which a rise of the delay causes on a link of any capacity.
 var faultsByPriority = []wire.Reason{
 	wire.Reason_CAPTURE_STALLED, wire.Reason_CAPTURE_FROZEN, wire.Reason_DECODER_STALLED,
+	wire.Reason_PLAYER_STALLED,
 	wire.Reason_VIDEO_LATE, wire.Reason_LOW_BANDWIDTH,
 }
 

@@ -25,6 +25,7 @@ type Sink struct {
 	freshCapturedAt time.Duration
 	// undecodedSince is the arrival of the oldest frame since the last decoded one, or 0.
 	undecodedSince, receivedAt time.Duration
+	isPlayerStalled            bool
 }
 
 // DecodedFrame is a frame whose picture the decoder has produced.
@@ -47,7 +48,7 @@ func (s *Sink) FrameReceived(now time.Duration) {
 func (s *Sink) FrameDecoded(now time.Duration, frame DecodedFrame, sender *Remote) (health.FrameEvidence, bool) {
 	s.undecodedSince, s.age = 0, frame.Age
 	s.decoded.addFrame(now)
-	if frame.Age > health.MaxFrameAge || frame.Repeated {
+	if frame.Age > health.MaxFrameAge || frame.Repeated || s.isPlayerStalled {
 		return health.FrameEvidence{}, false
 	}
 	s.cadence.FreshFrameDecoded(now, sender.frameInterval)
@@ -58,6 +59,9 @@ func (s *Sink) FrameDecoded(now time.Duration, frame DecodedFrame, sender *Remot
 	}
 	return s.fresh, true
 }
+
+// SetPlayerStalled states whether decoded pictures fail to reach the screen.
+func (s *Sink) SetPlayerStalled(isStalled bool) { s.isPlayerStalled = isStalled }
 
 // GetEvidence returns the newest fresh frame under this epoch, or the zero value.
 func (s *Sink) GetEvidence() health.FrameEvidence { return s.fresh }
@@ -77,12 +81,14 @@ func (s *Sink) GetFrameAge() time.Duration {
 // GetFrameRate returns the frames decoded per second.
 func (s *Sink) GetFrameRate(now time.Duration) float64 { return s.decoded.getRate(now) }
 
-// FindFault returns DECODER_STALLED, VIDEO_LATE or NO_REASON.
+// FindFault returns DECODER_STALLED, PLAYER_STALLED, VIDEO_LATE or NO_REASON.
 func (s *Sink) FindFault(now time.Duration) wire.Reason {
 	isUndecoded := s.undecodedSince > 0 && s.receivedAt-s.undecodedSince >= faultReportMargin
 	switch {
 	case isUndecoded && now-s.receivedAt < keyframeRetryTimeout:
 		return wire.Reason_DECODER_STALLED
+	case s.isPlayerStalled && !s.decoded.isInterrupted(now):
+		return wire.Reason_PLAYER_STALLED
 	case s.age > health.MaxFrameAge && !s.decoded.isInterrupted(now):
 		return wire.Reason_VIDEO_LATE
 	default:

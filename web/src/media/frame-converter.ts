@@ -1,0 +1,82 @@
+import type { FrameSize } from "./resolution.js";
+
+/**
+ * The colour space of every frame that is sent. VP8 cannot name another (RFC 6386, section 9.2), so a Go peer's
+ * decoder assumes this one too.
+ */
+export const WIRE_COLOR_SPACE: VideoColorSpaceInit = {
+  matrix: "smpte170m",
+  fullRange: false,
+  primaries: "bt709",
+  transfer: "bt709",
+};
+/** Both name the matrix of BT.601. A frame without a matrix is taken to have it. */
+const WIRE_MATRICES: (string | null)[] = ["smpte170m", "bt470bg", null];
+const WIRE_FORMATS: (string | null)[] = ["I420", "NV12"];
+
+/** Whether an encoder would turn `frame` into the picture that a video element shows for it. */
+export function isEncodable({ format, colorSpace, rotation, flip }: VideoFrame): boolean {
+  const hasWireColors = WIRE_MATRICES.includes(colorSpace.matrix) && !colorSpace.fullRange;
+  return WIRE_FORMATS.includes(format) && hasWireColors && !rotation && !flip;
+}
+
+/** Masks the red and the blue byte of a little-endian RGBA pixel, so that one multiplication weighs both. */
+const RED_BLUE_MASK = 0x00ff00ff;
+
+/** The weights are those of BT.601 with limited range, times 256. */
+function computeLuma(pixel: number): number {
+  return ((Math.imul(pixel & RED_BLUE_MASK, (66 << 16) | 25) >>> 16) + 129 * ((pixel >> 8) & 0xff) + 0x1080) >> 8;
+}
+
+/** Writes `pixels`, which are RGBA with an even width and height, to `planes` as I420 in WIRE_COLOR_SPACE. */
+export function convertToI420(pixels: Int32Array, { width, height }: FrameSize, planes: Uint8Array): void {
+  const lumaSize = width * height;
+  let chromaIndex = lumaSize;
+  for (let rowStart = 0; rowStart < lumaSize; rowStart += 2 * width) {
+    for (let top = rowStart, bottom = top + width; top < rowStart + width; top += 2, bottom += 2) {
+      const topLeft = pixels[top] as number;
+      const topRight = pixels[top + 1] as number;
+      const bottomLeft = pixels[bottom] as number;
+      const bottomRight = pixels[bottom + 1] as number;
+      planes[top] = computeLuma(topLeft);
+      planes[top + 1] = computeLuma(topRight);
+      planes[bottom] = computeLuma(bottomLeft);
+      planes[bottom + 1] = computeLuma(bottomRight);
+      const redBlue =
+        (topLeft & RED_BLUE_MASK) +
+        (topRight & RED_BLUE_MASK) +
+        (bottomLeft & RED_BLUE_MASK) +
+        (bottomRight & RED_BLUE_MASK);
+      const red = redBlue & 0xffff;
+      const blue = redBlue >> 16;
+      const green = ((topLeft & 0xff00) + (topRight & 0xff00) + (bottomLeft & 0xff00) + (bottomRight & 0xff00)) >> 8;
+      planes[chromaIndex + (lumaSize >> 2)] = (112 * red - 94 * green - 18 * blue + 0x20200) >> 10;
+      planes[chromaIndex++] = (112 * blue - 74 * green - 38 * red + 0x20200) >> 10;
+    }
+  }
+}
+
+/**
+ * Makes any frame upright and gives it WIRE_COLOR_SPACE, so that no receiver needs to know the camera. A canvas
+ * applies the rotation, mirroring and colours. Encoders disagree on the matrix for RGB, so that step is done here.
+ */
+export class FrameConverter {
+  private context: OffscreenCanvasRenderingContext2D | null = null;
+  private planes = new Uint8Array(0);
+
+  convertFrame(frame: VideoFrame, size: FrameSize, timing: { timestamp: number; duration: number }): VideoFrame {
+    const { width, height } = size;
+    if (this.context?.canvas.width !== width || this.context.canvas.height !== height) {
+      this.context = new OffscreenCanvas(width, height).getContext("2d", { alpha: false, willReadFrequently: true });
+      this.planes = new Uint8Array(1.5 * width * height);
+    }
+    if (!this.context) throw new Error(`galewright: cannot create a canvas of ${width}x${height} pixels`);
+    // Bilinear scaling skips pixels below half the size.
+    this.context.imageSmoothingQuality = 2 * width < frame.displayWidth ? "medium" : "low";
+    this.context.globalCompositeOperation = "copy";
+    this.context.drawImage(frame, 0, 0, width, height);
+    convertToI420(new Int32Array(this.context.getImageData(0, 0, width, height).data.buffer), size, this.planes);
+    const layout = { format: "I420", codedWidth: width, codedHeight: height, colorSpace: WIRE_COLOR_SPACE } as const;
+    return new VideoFrame(this.planes, { ...layout, ...timing });
+  }
+}

@@ -1,0 +1,174 @@
+import { ignoreClosure } from "../streams.js";
+import { Player, type PlayerListener } from "./player.js";
+
+const CHECK_INTERVAL_MS = 200;
+/** The events at which an autoplay policy allows sound. */
+const ACTIVATION_EVENTS: string[] = ["click", "keydown", "touchend"];
+
+/** What the players ask of the engine's worker. */
+export interface PictureSource {
+  setPlayerStalled(isStalled: boolean): Promise<void>;
+  repeatPicture(): Promise<void>;
+}
+
+/**
+ * The media elements that play the call: those that the application has attached, and those in the document to
+ * which it has given a track of `remoteStream` itself. It runs on the page's thread.
+ */
+export class PlayerSet implements PlayerListener {
+  private readonly players = new Map<HTMLMediaElement, Player>();
+  private pictureWrittenAt: number | undefined;
+  /** The value of pictureWrittenAt when a picture was last presented, or could not be seen anyway. */
+  private pictureShownAt: number | undefined;
+  private isStalled: boolean = false;
+  private renderCallbackId: number = 0;
+  private speakerId: string | undefined;
+  private readonly timer = setInterval((): void => this.checkPlayers(), CHECK_INTERVAL_MS);
+  private readonly closure = new AbortController();
+
+  constructor(
+    private readonly remoteStream: MediaStream,
+    private readonly source: PictureSource,
+  ) {
+    const { signal } = this.closure;
+    for (const name of ACTIVATION_EVENTS) {
+      addEventListener(name, (): void => this.retrySound(), { signal, capture: true });
+    }
+  }
+
+  attachPlayer(element: HTMLMediaElement): () => void {
+    if (!(element instanceof HTMLMediaElement)) {
+      throw new TypeError(`galewright: attachPlayer expects a <video> or <audio> element, got ${String(element)}`);
+    }
+    if (this.closure.signal.aborted) return ignoreClosure;
+    // Chromium plays no sound while a stream's video track has had no picture, so that track is added later.
+    const hasPicture = this.pictureWrittenAt !== undefined;
+    const stream = new MediaStream(hasPicture ? this.remoteStream.getTracks() : this.remoteStream.getAudioTracks());
+    if (element instanceof HTMLVideoElement) element.playsInline = true;
+    const player = this.addPlayer(element, stream, true);
+    player.keepPlaying(performance.now());
+    return (): void => {
+      if (this.players.get(element) === player) this.removePlayer(element);
+      if (element.srcObject === stream) element.srcObject = null;
+    };
+  }
+
+  isAttached(): boolean {
+    return this.listPlayers().some((player: Player): boolean => player.isAttached);
+  }
+
+  /** Whether the autoplay policy keeps an element silent until the user clicks. */
+  isSoundBlocked(): boolean {
+    return this.listPlayers().some((player: Player): boolean => player.isSoundBlocked());
+  }
+
+  /** Call it when the autoplay policy may have begun to allow sound: at a click, or when the page captures. */
+  retrySound(): void {
+    for (const player of this.players.values()) player.retrySound();
+  }
+
+  /** `deviceId` is "" for the system's default. It also applies to later players. */
+  async setSpeaker(deviceId: string): Promise<void> {
+    if (!("setSinkId" in HTMLMediaElement.prototype)) {
+      throw new DOMException("galewright: this browser cannot select a speaker", "NotSupportedError");
+    }
+    // The unused element checks deviceId also while there is no player.
+    for (const element of [new Audio(), ...this.players.keys()]) await element.setSinkId(deviceId);
+    this.speakerId = deviceId;
+  }
+
+  getPictureAge(): number | null {
+    return this.pictureShownAt === undefined ? null : performance.now() - this.pictureShownAt;
+  }
+
+  handlePictureWritten(): void {
+    const now = performance.now();
+    const isFirst = this.pictureWrittenAt === undefined;
+    this.pictureWrittenAt = now;
+    for (const player of this.players.values()) {
+      if (isFirst && player.isAttached)
+        for (const track of this.remoteStream.getTracks()) player.stream.addTrack(track);
+      player.handlePictureWritten(now);
+    }
+    if (this.listVisiblePlayers().length === 0) this.pictureShownAt = now;
+  }
+
+  handlePresentation(): void {
+    this.pictureShownAt = this.pictureWrittenAt;
+    this.setStalled(false);
+  }
+
+  handleInterruption(): void {
+    this.checkPlayers();
+  }
+
+  /** Each element keeps its last picture. */
+  close(): void {
+    clearInterval(this.timer);
+    cancelAnimationFrame(this.renderCallbackId);
+    this.closure.abort();
+    for (const element of this.players.keys()) this.removePlayer(element);
+  }
+
+  private listPlayers(): Player[] {
+    return [...this.players.values()];
+  }
+
+  private listVisiblePlayers(): Player[] {
+    return this.listPlayers().filter(
+      (player: Player): boolean => player.isVisible() && player.stream.getVideoTracks().length > 0,
+    );
+  }
+
+  private addPlayer(element: HTMLMediaElement, stream: MediaStream, isAttached: boolean): Player {
+    this.removePlayer(element);
+    const player = new Player(element, stream, isAttached, this);
+    this.players.set(element, player);
+    if (this.speakerId !== undefined) element.setSinkId(this.speakerId).catch(console.warn);
+    return player;
+  }
+
+  private removePlayer(element: HTMLMediaElement): void {
+    this.players.get(element)?.close();
+    this.players.delete(element);
+  }
+
+  private discoverPlayers(): void {
+    for (const { element, stream, isAttached } of this.players.values()) {
+      // An application that gives an attached element another stream has taken it back.
+      const isReleased = isAttached ? element.srcObject !== null : true;
+      if (element.srcObject === stream ? !isAttached && !element.isConnected : isReleased) this.removePlayer(element);
+    }
+    const isRemoteTrack = (track: MediaStreamTrack): boolean => this.remoteStream.getTrackById(track.id) !== null;
+    for (const element of document.querySelectorAll<HTMLMediaElement>("video, audio")) {
+      const { srcObject: stream } = element;
+      if (!this.players.has(element) && stream instanceof MediaStream && stream.getTracks().some(isRemoteTrack)) {
+        this.addPlayer(element, stream, false);
+      }
+    }
+  }
+
+  private checkPlayers(): void {
+    const now = performance.now();
+    this.discoverPlayers();
+    for (const player of this.players.values()) player.keepPlaying(now);
+    if (this.listPlayers().some((player: Player): boolean => player.needsPicture())) void this.source.repeatPicture();
+    if (this.listVisiblePlayers().length === 0) this.setStalled(false);
+    cancelAnimationFrame(this.renderCallbackId);
+    if (this.listPlayers().some((player: Player): boolean => player.isStalled(now))) {
+      this.renderCallbackId = requestAnimationFrame((): void => this.confirmStall());
+    }
+  }
+
+  /** It runs in a rendering step, after the elements' own callbacks, so a busy or covered page is not a stall. */
+  private confirmStall(): void {
+    const now = performance.now();
+    const visible = this.listVisiblePlayers();
+    this.setStalled(visible.length > 0 && visible.every((player: Player): boolean => player.isStalled(now)));
+    for (const player of visible) player.restartIfStalled(now);
+  }
+
+  private setStalled(isStalled: boolean): void {
+    if (isStalled !== this.isStalled) void this.source.setPlayerStalled((this.isStalled = isStalled));
+  }
+}
