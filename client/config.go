@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net/netip"
+	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/peer/native"
@@ -29,6 +30,9 @@ type Config struct {
 	Store Store
 
 	Video VideoConfig
+	// MaxAudioDelay bounds how late the other peer's speech is still delivered after a stall, from 200 ms to 30 s.
+	// The default is 15 s, which suits a player that catches up. One that cannot should set about 300 ms.
+	MaxAudioDelay time.Duration
 	// Decoder is required at an expert with video.
 	Decoder Decoder
 	Events  Events
@@ -84,7 +88,8 @@ type Events struct {
 	// MessageReceived delivers the other peer's messages. While it is slow, latest
 	// values are skipped and reliable messages wait at their sender.
 	MessageReceived func(Message)
-	// AudioReceived delivers one Opus packet. Packets are dropped while it is slow.
+	// AudioReceived delivers each Opus packet once and in order. After a stall, the backlog arrives
+	// faster than it was spoken. Packets are dropped, and reported so, once 1,500 wait for the callback.
 	AudioReceived func(packet []byte)
 	// AudioPacketReceived replaces AudioReceived, and also gives the capture time.
 	AudioPacketReceived func(AudioPacket)
@@ -98,7 +103,7 @@ func StaticToken(token string) func(context.Context) (string, error) {
 func (c *Config) buildDriverConfig() native.Config {
 	config := native.Config{
 		URLs: c.URLs, FetchURLs: c.FetchURLs, Token: c.Token, OpenSource: c.OpenSource, Logger: c.Logger,
-		TLS: c.TLS, Dialer: c.Dialer, Clock: c.Clock,
+		TLS: c.TLS, Dialer: c.Dialer, Clock: c.Clock, MaxAudioDelay: c.MaxAudioDelay,
 		Video: engine.VideoConfig{
 			Disabled: c.Video.Disabled, Codec: wire.Codec(c.Video.Codec), FrameRate: c.Video.FrameRate,
 			MinBitrate: wire.Bitrate(c.Video.MinBitrate), MaxBitrate: wire.Bitrate(c.Video.MaxBitrate),

@@ -16,6 +16,10 @@ type Status struct {
 	Uplink string
 	// FrameAge is the age of the picture. It is set with ReasonVideoLate.
 	FrameAge time.Duration
+	// AudioReason is ReasonAudioDropped, ReasonAudioLate or 0. Tell the listener, whatever the status is.
+	AudioReason Reason
+	// AudioDelay is how long after it was spoken the other peer's speech is heard. It is set while that exceeds 1 s.
+	AudioDelay time.Duration
 	// Detail names the cause, such as a dial error or the server's explanation, if one is known.
 	Detail string
 }
@@ -27,6 +31,7 @@ func exportStatus(status engine.Status) Status {
 	return Status{
 		Status: StatusCode(status.Status), Reason: Reason(status.Reason), Detail: status.Detail,
 		Path: PathKind(status.Path), Uplink: status.Uplink, FrameAge: status.FrameAge,
+		AudioReason: Reason(status.AudioReason), AudioDelay: status.AudioDelay,
 	}
 }
 

@@ -33,6 +33,13 @@ type Frame struct {
 	ElidedSize int
 }
 
+// Bounds on the delay that repair and an outage may add to speech. The listener chooses one.
+const (
+	MinAudioDelay     = 200 * time.Millisecond
+	DefaultAudioDelay = 15 * time.Second
+	MaxAudioDelay     = 30 * time.Second
+)
+
 // AudioPacket is one Opus packet.
 type AudioPacket struct {
 	// CapturedAt is the time of the first sample, on the clock of FrameHeader.CapturedAt. It advances during a mute.

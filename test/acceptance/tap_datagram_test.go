@@ -62,7 +62,9 @@ func (d datagram) findRecord(kind packet.Kind) []byte {
 func (d datagram) hasVideo() bool {
 	return d.findRecord(packet.KindFragment) != nil || d.findRecord(packet.KindParity) != nil
 }
-func (d datagram) hasAudio() bool   { return d.findRecord(packet.KindAudio) != nil }
+func (d datagram) hasAudio() bool {
+	return d.findRecord(packet.KindAudio) != nil || d.findRecord(packet.KindSpeech) != nil
+}
 func (d datagram) hasMessage() bool { return d.findRecord(packet.KindMessage) != nil }
 func (d datagram) hasSegment() bool { return d.findRecord(packet.KindSegment) != nil }
 

@@ -29,6 +29,8 @@ export interface EngineConfig {
   token: string;
   /** A number that is 0 selects the engine's default. */
   video: Required<VideoOptions>;
+  /** 0 selects the default. */
+  maxAudioDelay: number;
 }
 
 /** The engine's inputs. `advance` must follow each group of them. */

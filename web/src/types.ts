@@ -59,6 +59,10 @@ export interface Status {
   uplink: string;
   /** With the reason "video_late", the greatest possible age of the picture in milliseconds. */
   frameAge: number | null;
+  /** Tell the listener about late or dropped speech, whatever the status is. */
+  audioReason: "audio_late" | "audio_dropped" | null;
+  /** While speech is late, how many milliseconds after it was spoken it is heard. */
+  audioDelay: number | null;
   /** Names the cause of a problem or of the session's end, if it is known. */
   detail: string;
 }
@@ -160,6 +164,8 @@ export interface ConnectOptions {
   /** Returns this peer's token. It is called again when the token has expired. */
   getToken: () => string | Promise<string>;
   video?: VideoOptions;
+  /** How late the other user's speech is still played after a stall: 200 to 30,000 ms. The default is 15,000. */
+  maxAudioDelay?: number;
 }
 
 /** The events of a session and their values. */

@@ -293,7 +293,7 @@ func TestAudioCapturedDuringMuteIsNotSentAfterUnmute(t *testing.T) {
 		sim.RunFor(time.Second)
 		sendPacket := func(capturedAt time.Duration) {
 			field.handleEvent(func(now time.Duration) {
-				field.engine.SendAudio(now, wire.AudioPacket{CapturedAt: capturedAt, Payload: []byte{0}})
+				field.engine.SendAudio(now, wire.AudioPacket{CapturedAt: capturedAt, Payload: []byte{0}}, capturedAt)
 			})
 			sim.RunFor(time.Second)
 		}

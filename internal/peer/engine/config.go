@@ -30,6 +30,8 @@ type Config struct {
 	State  []byte
 	Video  VideoConfig
 	Tuning Tuning
+	// MaxAudioDelay bounds the delay that repair and outages add to the other peer's speech; 0 for the default.
+	MaxAudioDelay time.Duration
 	// GetPossibleSleep returns clock.GetPossibleSleep of the driver's clock. It is nil if that clock never stops.
 	GetPossibleSleep func() time.Duration
 	// ClockOriginMs is the Unix time at which the driver's clock read 0. It only dates an earlier instance's freezes.
@@ -81,7 +83,11 @@ func (c *Config) applyDefaults() error {
 	video.FrameRate = cmp.Or(video.FrameRate, defaultFrameRate)
 	video.MaxBitrate = cmp.Or(video.MaxBitrate, max(defaultMaxBitrate, video.MinBitrate))
 	video.MinBitrate = cmp.Or(video.MinBitrate, min(defaultMinBitrate, video.MaxBitrate))
+	c.MaxAudioDelay = cmp.Or(c.MaxAudioDelay, wire.DefaultAudioDelay)
 	switch {
+	case c.MaxAudioDelay < wire.MinAudioDelay || c.MaxAudioDelay > wire.MaxAudioDelay:
+		return fmt.Errorf("%w: maximum audio delay %v, expected %v to %v",
+			ErrInvalidConfig, c.MaxAudioDelay, wire.MinAudioDelay, wire.MaxAudioDelay)
 	case len(c.NodeURLs) == 0:
 		return fmt.Errorf("%w: no signaling URL", ErrInvalidConfig)
 	case video.FrameRate < minFrameRate || video.FrameRate > maxFrameRate:

@@ -71,6 +71,7 @@ type Engine struct {
 	sink                    video.Sink
 	remoteVideo             video.Remote
 	localAudio, remoteAudio health.AudioMonitor
+	playout                 health.PlayoutMonitor
 	monitor                 health.Monitor
 	recovery                *recovery.Machine
 	// freezes is used by the expert only.
@@ -133,6 +134,7 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 	engine.plane = dataplane.New(dataplane.Config{
 		Role: config.Role, StoreID: config.Instance.StoreId, BuildControl: engine.buildControl,
 		MinVideoBitrate: config.Video.MinBitrate, MaxVideoBitrate: config.Video.MaxBitrate,
+		MaxAudioDelay:   config.MaxAudioDelay,
 		PreferSharpness: config.Video.PreferSharpness, DisableStandbyRepair: config.Tuning.Policy != nil,
 	})
 	if config.Tuning.Policy == nil {

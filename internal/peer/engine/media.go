@@ -139,14 +139,6 @@ func (e *Engine) findVideoFault() wire.Reason {
 	return fault
 }
 
-// SendAudio sends packet, unless the user is muted or was when its capture began.
-func (e *Engine) SendAudio(now time.Duration, packet wire.AudioPacket) {
-	e.localAudio.PacketPassed(now)
-	if e.isAdmitted() && !e.intents.GetLocal().Muted && !e.localAudio.WasMutedSince(packet.CapturedAt) {
-		e.plane.SendAudio(now, packet)
-	}
-}
-
 // SendMessage queues an application's message for the other peer.
 func (e *Engine) SendMessage(now time.Duration, message wire.Message) error {
 	if e.lifecycle != running {
@@ -169,12 +161,7 @@ func (e *Engine) deliverMedia(work dataplane.Output) {
 		// A keyframe can overtake the resume that precedes it. The decoder then lacks the reference of later frames.
 		e.plane.RestartVideo(e.now)
 	}
-	if !e.intents.GetRemote().GetMuted() {
-		for _, packet := range work.Audio {
-			e.remoteAudio.PacketPassed(e.now)
-			e.output.PlayAudio(packet)
-		}
-	}
+	e.deliverAudio(work)
 	for _, message := range work.Messages {
 		e.output.DeliverMessage(message)
 	}

@@ -39,6 +39,9 @@ func (e *Engine) applyIntents() {
 		e.sink.DiscardEvidence()
 		e.plane.RestartVideo(e.now)
 	}
+	if local.Muted {
+		e.plane.DiscardAudio()
+	}
 	if local.Left {
 		e.end(leaving, wire.Reason_USER_LEFT, "")
 	}

@@ -62,13 +62,6 @@ func (e *Engine) findServerDelay() wire.Reason {
 	}
 }
 
-func (e *Engine) findAudioFault() wire.Reason {
-	if e.localAudio.IsMissing(e.now) || e.remoteAudio.IsMissing(e.now) {
-		return wire.Reason_AUDIO_STALLED
-	}
-	return wire.Reason_NO_REASON
-}
-
 func (e *Engine) describeStatus(code wire.Status, reason wire.Reason) Status {
 	described := Status{Status: code, Reason: reason, Uplink: e.delivery.Uplink}
 	if path := e.delivery.Route.Path; path != 0 {
@@ -76,6 +69,9 @@ func (e *Engine) describeStatus(code wire.Status, reason wire.Reason) Status {
 			path = evidencePath
 		}
 		described.Path = e.authority.GetGrant().FindPath(path).GetKind()
+	}
+	if code != wire.Status_ENDED {
+		described.AudioReason, described.AudioDelay = e.playout.FindFault(e.now), e.playout.GetExcessiveDelay(e.now)
 	}
 	switch {
 	case code == wire.Status_ENDED:

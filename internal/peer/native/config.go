@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
@@ -29,11 +30,12 @@ type Config struct {
 
 	FetchURLs func(ctx context.Context) ([]string, error)
 
-	Video      engine.VideoConfig
-	Decoder    Decoder
-	Events     Events
-	OpenSource func(locator string) (io.ReaderAt, error)
-	Logger     *slog.Logger
+	Video         engine.VideoConfig
+	MaxAudioDelay time.Duration
+	Decoder       Decoder
+	Events        Events
+	OpenSource    func(locator string) (io.ReaderAt, error)
+	Logger        *slog.Logger
 
 	UplinkCosts       map[string]wire.UplinkCost
 	AllowMeteredFiles bool

@@ -8,31 +8,18 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// maxAudioLag is how far the audio timestamps may fall behind the clock before the
-// difference counts as a gap in the capture. It exceeds the jitter of a sound device.
-const maxAudioLag = 100 * time.Millisecond
-
 // mediaState is protected by the session's mutex.
 type mediaState struct {
 	resolution bitstream.Resolution
 	// refusal explains why a frame was refused. Later frames refer to that one, so only a keyframe clears it.
 	refusal string
-	// nextAudioAt is the time of the sample after the last one passed to SendAudio.
-	nextAudioAt time.Duration
+	audio   audioClock
 }
 
 func (m *mediaState) updateResolution(frame wire.Frame) {
 	if resolution, found := bitstream.ParseResolution(frame); found {
 		m.resolution = resolution
 	}
-}
-
-// advanceAudioTime returns the time of the first sample of a packet that was completed at now.
-func (m *mediaState) advanceAudioTime(now, duration time.Duration) time.Duration {
-	if m.nextAudioAt += duration; m.nextAudioAt < now-maxAudioLag {
-		m.nextAudioAt = now
-	}
-	return m.nextAudioAt - duration
 }
 
 // Capture describes one picture before it is encoded.
@@ -95,11 +82,4 @@ func (s *Session) setFrameRefusalLocked(refusal string) {
 // SetStillContent replaces Config.Video.StillContent.
 func (s *Session) SetStillContent(still bool) {
 	s.handleEvent(func(time.Duration) { s.engine.SetStillContent(still) })
-}
-
-// SendAudio sends one Opus packet, which the session keeps. It is dropped while muted or disconnected.
-func (s *Session) SendAudio(packet []byte, duration time.Duration) {
-	s.handleEvent(func(now time.Duration) {
-		s.engine.SendAudio(now, wire.AudioPacket{CapturedAt: s.media.advanceAudioTime(now, duration), Payload: packet})
-	})
 }

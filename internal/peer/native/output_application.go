@@ -10,8 +10,11 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// maxQueuedMedia bounds the frames or audio packets that wait for a slow application.
-const maxQueuedMedia = 64
+// These bound the frames and the audio packets that wait for a slow application. A backlog of speech arrives at once.
+const (
+	maxQueuedMedia = 64
+	maxQueuedAudio = 1500
+)
 
 // applicationOutput calls the application. Each kind of payload has its own queue,
 // so a blocked callback or decoder cannot hold back the status.
@@ -91,8 +94,10 @@ func (a *applicationOutput) TransferProgressed(progress transfer.Progress) {
 }
 
 func (a *applicationOutput) PlayAudio(packet wire.AudioPacket) {
-	if a.audio.countTasks() < maxQueuedMedia {
+	if a.audio.countTasks() < maxQueuedAudio {
 		postEvent(&a.audio, a.session.config.Events.AudioReceived, packet)
+	} else {
+		a.session.engine.HandleAudioOverflow()
 	}
 }
 

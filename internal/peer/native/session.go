@@ -103,7 +103,7 @@ func (s *Session) start(startedAt time.Duration, peerToken string, stored store.
 	s.engine, err = engine.New(startedAt, engine.Config{
 		Role: s.role, NodeURLs: s.config.URLs, Token: peerToken, State: state,
 		Instance: &wire.Instance{Id: wire.GenerateID(), StoreId: storeID, StartCount: startCount},
-		Video:    s.config.Video, Tuning: s.config.Tuning,
+		Video:    s.config.Video, Tuning: s.config.Tuning, MaxAudioDelay: s.config.MaxAudioDelay,
 		ClockOriginMs: time.Now().Add(-s.getTime()).UnixMilli(), FetchNodeURLs: s.fetchNodeURLs,
 		GetPossibleSleep: func() time.Duration { return clock.GetPossibleSleep(s.config.Clock) },
 	}, output{&s.sockets, &s.paths, &s.storage, &s.application})

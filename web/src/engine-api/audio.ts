@@ -2,6 +2,8 @@
 
 export interface AudioInputs {
   sendAudio(ageMs: number, payload: Uint8Array): void;
+  /** Takes the audio that waits in the player, and what the player has dropped since the last call. */
+  reportPlayout(backlogMs: number, droppedMs: number): void;
 }
 
 /** The engine calls these as `EngineHost.audio`. */

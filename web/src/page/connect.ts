@@ -24,6 +24,7 @@ export async function connect(options: ConnectOptions): Promise<Session> {
     role,
     token,
     urls: [...options.urls],
+    maxAudioDelay: options.maxAudioDelay ?? 0,
     video: { disabled, frameRate, minBitrate, maxBitrate, codec, stillContent, preferSharpness },
   });
   return session;

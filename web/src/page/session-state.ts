@@ -4,7 +4,7 @@ export type Listener<Name extends keyof SessionEvents> = (value: SessionEvents[N
 
 /** The newest values that the engine has published, and their listeners. */
 export class SessionState {
-  status: Status = { status: "connecting", reason: "joining", path: null, uplink: "", frameAge: null, detail: "" };
+  status: Status = buildLocalStatus("connecting", "joining", "");
   settings: Settings = {
     local: { videoPaused: false, muted: false, pausedTransfers: [] },
     remote: { videoPaused: false, muted: false, pausedTransfers: [] },
@@ -63,4 +63,9 @@ export class SessionState {
   private emitEvent<Name extends keyof SessionEvents>(name: Name, detail: SessionEvents[Name]): void {
     this.events.dispatchEvent(new CustomEvent(name, { detail }));
   }
+}
+
+/** Returns a status that the page knows without the engine. */
+export function buildLocalStatus(status: Status["status"], reason: Status["reason"], detail: string): Status {
+  return { status, reason, detail, path: null, uplink: "", frameAge: null, audioReason: null, audioDelay: null };
 }

@@ -19,7 +19,7 @@ import { PageVideo } from "../media/page-video.js";
 import { createLaneSource, type LaneSource } from "../paths/lane-source.js";
 import { PathSet } from "../paths/path-set.js";
 import { detectUnilateralRestart } from "../paths/restart.js";
-import { SessionState, type Listener } from "./session-state.js";
+import { buildLocalStatus, SessionState, type Listener } from "./session-state.js";
 import type { Session } from "./session.js";
 import { WorkerWatchdog } from "./worker-watchdog.js";
 
@@ -211,7 +211,7 @@ export class WorkerSession implements Session {
   }
 
   private failSession(detail: string): void {
-    this.state.setStatus({ status: "ended", reason: "internal_error", path: null, uplink: "", frameAge: null, detail });
+    this.state.setStatus(buildLocalStatus("ended", "internal_error", detail));
     this.releaseResources(detail);
   }
 

@@ -62,7 +62,10 @@ func (p *peer) listMediaMethods() methodTable {
 		"getEstimate":      func(c call) any { return int64(p.engine.GetStatistics(c.now).Estimate) },
 		"sendAudio": func(c call) {
 			packet := wire.AudioPacket{CapturedAt: getCaptureTime(c), Payload: importBytes(c.arguments[1])}
-			p.engine.SendAudio(c.now, packet)
+			p.engine.SendAudio(c.now, packet, packet.CapturedAt)
+		},
+		"reportPlayout": func(c call) {
+			p.engine.ReportPlayout(c.now, importMilliseconds(c.arguments[0]), importMilliseconds(c.arguments[1]))
 		},
 	}
 }

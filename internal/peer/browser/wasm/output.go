@@ -29,9 +29,13 @@ func (p *peer) StatusChanged(status engine.Status) {
 	exported := map[string]any{
 		"status": exportEnum(status.Status), "reason": exportEnum(status.Reason), "path": nil,
 		"uplink": status.Uplink, "frameAge": exportMilliseconds(status.FrameAge), "detail": status.Detail,
+		"audioReason": nil, "audioDelay": exportMilliseconds(status.AudioDelay),
 	}
 	if status.Path != wire.PathKind_NO_PATH_KIND {
 		exported["path"] = exportEnum(status.Path)
+	}
+	if status.AudioReason != wire.Reason_NO_REASON {
+		exported["audioReason"] = exportEnum(status.AudioReason)
 	}
 	p.callPage("statusChanged", exported)
 }

@@ -56,6 +56,7 @@ func (p *peer) importConfig(config js.Value) engine.Config {
 		FirstNodeURL:     config.Get("firstUrl").String(),
 		Token:            config.Get("token").String(),
 		State:            importBytes(config.Get("state")),
+		MaxAudioDelay:    importMilliseconds(config.Get("maxAudioDelay")),
 		GetPossibleSleep: getPossibleSleep,
 		ClockOriginMs:    time.Now().Add(-getTime()).UnixMilli(),
 		FetchNodeURLs:    func() { p.callPage("fetchUrls") },

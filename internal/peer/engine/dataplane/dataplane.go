@@ -34,7 +34,7 @@ type Plane struct {
 	videoSender   video.Sender
 	planner       *video.Planner
 	videoReceiver video.Receiver
-	audioQueue    []wire.AudioPacket
+	speech        speechStreams
 
 	feedback feedbackState
 	writer   packetWriter
@@ -112,6 +112,7 @@ func (p *Plane) PeerRestarted(now time.Duration) {
 	p.remoteFeatures = 0
 	p.routes.RecallPayloads(route.AllPayloads)
 	p.messages.PeerRestarted()
+	p.speech = speechStreams{sender: p.speech.sender.Restart()}
 	p.planner.Restart()
 	p.videoReceiver = video.Receiver{}
 	p.received.Frames = nil

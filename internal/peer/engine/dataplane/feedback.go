@@ -98,6 +98,11 @@ func (p *Plane) buildFeedback(carrier *route.Route, scope route.ReportScope, has
 	if state.needsStatus && (len(state.reporters) > 0 || scope == route.AllReports) {
 		addRecord(packet.KindStatus, p.buildStatus().AppendTo(state.body[:0]))
 	}
+	if isForced := scope == route.AllReports; isForced || len(state.reporters) > 0 {
+		if status, isDue := p.takeSpeechStatus(isForced); isDue {
+			addRecord(packet.KindSpeechStatus, status.AppendTo(state.body[:0]))
+		}
+	}
 	for _, arrivals := range state.reporters {
 		addRecord(packet.KindReport, p.routes.AppendReport(state.body[:0], p.now, carrier, arrivals))
 	}

@@ -32,8 +32,6 @@ const (
 	urgentParityRatio = 0.25
 	// lowRatePeriod is how long the rate must stay below the minimum bitrate to be reported.
 	lowRatePeriod = time.Second
-	// maxAudioSize exceeds an Opus packet of 60 ms at the highest bitrate.
-	maxAudioSize = 4000
 )
 
 // PlanFrame returns how to encode a captured frame. A bitrate of 0 skips it. Several plans may be outstanding.
@@ -86,13 +84,6 @@ func (p *Plane) RestartVideo(now time.Duration) {
 	p.now = now
 	p.planner.Restart()
 	p.videoReceiver.RequireKeyframe()
-}
-
-// SendAudio sends an audio packet with the next Poll, once. Its payload must stay unchanged until then.
-func (p *Plane) SendAudio(now time.Duration, audio wire.AudioPacket) {
-	if p.now = now; len(audio.Payload) <= maxAudioSize {
-		p.audioQueue = append(p.audioQueue, audio)
-	}
 }
 
 func (p *Plane) isBelowMinBitrate(now time.Duration) bool {

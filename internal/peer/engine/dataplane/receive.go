@@ -81,14 +81,14 @@ func (p *Plane) recordsReceived(incoming *incomingPacket, records []byte) error 
 		kind, body, rest, err := packet.ParseRecord(records)
 		switch {
 		case err != nil:
-		case incoming.arrivals == nil && kind != packet.KindReport && kind != packet.KindStatus:
+		case incoming.arrivals == nil && !kind.IsFeedback():
 			err = fmt.Errorf("%w: record of kind %d without a sequence number", wire.ErrMalformed, kind)
 		case kind == packet.KindPiece && isLast:
 			err = fmt.Errorf("%w: piece inside a joined record", wire.ErrMalformed)
 		case kind == packet.KindPiece:
 			rest, _, isLast = incoming.arrivals.Joiner.AddPiece(incoming.header.Sequence, body, 0)
 			incoming.isIncomplete = isLast && rest == nil
-		case kind < packet.KindStatus || incoming.isCurrentEpoch:
+		case !kind.IsFenced() || incoming.isCurrentEpoch:
 			err = p.recordReceived(incoming, kind, body)
 		case kind != packet.KindStatus:
 			incoming.isRejected = true
@@ -102,18 +102,19 @@ func (p *Plane) recordsReceived(incoming *incomingPacket, records []byte) error 
 }
 
 func (p *Plane) recordReceived(incoming *incomingPacket, kind packet.Kind, body []byte) error {
-	if kind >= packet.KindFragment || kind == packet.KindAudio {
+	isBulk := kind >= packet.KindFragment && kind.IsFenced()
+	if isBulk || kind.IsAudio() {
 		p.routes.PayloadReceived(p.now, incoming.arrivals)
 	}
-	p.feedback.needsStatus = p.feedback.needsStatus || kind >= packet.KindFragment || kind == packet.KindQuery
+	p.feedback.needsStatus = p.feedback.needsStatus || isBulk || kind == packet.KindQuery
 	path := incoming.carrier.Key.Path
 	switch kind {
 	case packet.KindPadding:
 		return nil
 	case packet.KindReport:
 		return p.reportReceived(incoming.carrier, body)
-	case packet.KindAudio:
-		return p.audioReceived(body)
+	case packet.KindAudio, packet.KindSpeech, packet.KindSpeechStatus:
+		return p.handleSpeechRecord(kind, body)
 	case packet.KindStatus:
 		return p.statusReceived(body)
 	case packet.KindQuery:
@@ -145,15 +146,6 @@ func (p *Plane) reportReceived(carrier *route.Route, body []byte) error {
 	err := p.routes.ReportReceived(p.now, carrier, &p.report)
 	p.sendGoodput.setTotal(p.now, p.transfers.Sender.GetUniqueBytes())
 	return err
-}
-
-func (p *Plane) audioReceived(body []byte) error {
-	reader := packet.Reader{Rest: body}
-	capturedAt := reader.ReadMicroseconds()
-	if len(reader.Rest) > 0 {
-		p.received.Audio = append(p.received.Audio, wire.AudioPacket{CapturedAt: capturedAt, Payload: reader.Rest})
-	}
-	return reader.GetError("audio")
 }
 
 func (p *Plane) collectFrames(path wire.PathID) {

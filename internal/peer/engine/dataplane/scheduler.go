@@ -20,10 +20,13 @@ const (
 // sendPayloads sends what the routes take now, in order of priority.
 func (p *Plane) sendPayloads() {
 	p.nextBurstAt = clock.Never
+	best := p.routes.GetBest()
+	var sentBytes uint64
+	if best != nil {
+		sentBytes = best.GetSentBytes()
+	}
+	p.sendSpeech()
 	if p.canSend() {
-		best := p.routes.GetBest()
-		sentBytes := best.GetSentBytes()
-		p.sendAudio(best)
 		p.sendMessages(best)
 		p.priorityRate.setTotal(p.now, p.priorityRate.total+best.GetSentBytes()-sentBytes)
 		for _, carrier := range p.routes.GetRoutes() {
@@ -33,16 +36,6 @@ func (p *Plane) sendPayloads() {
 		p.planner.DiscardStale(p.now, best.Estimator.GetRoundTrip()/2, math.Inf(1))
 		p.sendVideo()
 		p.sendFiles()
-	}
-	clear(p.audioQueue)
-	p.audioQueue = p.audioQueue[:0]
-}
-
-func (p *Plane) sendAudio(best *route.Route) {
-	for _, audio := range p.audioQueue {
-		capturedAt := uint64(max(audio.CapturedAt.Microseconds(), 0))
-		record := append(packet.AppendNumbers(p.writer.startRecord(packet.KindAudio), capturedAt), audio.Payload...)
-		p.sendRecord(best, packet.ReportLater, record, 0, route.Payload{Kind: packet.KindAudio})
 	}
 }
 
@@ -154,6 +147,8 @@ func (p *Plane) resolvePayload(payload route.Payload, path wire.PathID, isDelive
 		p.transfers.Sender.SegmentAcknowledged(p.now-holdTime, path, payload.Segment)
 	case kind == packet.KindSegment:
 		p.transfers.Sender.SegmentLost(payload.Segment)
+	case kind == packet.KindSpeech:
+		p.speech.sender.ResolveRecord(payload.ID, isDelivered)
 	case kind == packet.KindMessage && isDelivered:
 		p.messages.RecordAcknowledged(payload.ID)
 	case kind == packet.KindMessage:

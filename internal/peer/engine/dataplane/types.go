@@ -17,6 +17,8 @@ type Config struct {
 	MinVideoBitrate, MaxVideoBitrate wire.Bitrate
 	// PreferSharpness makes a slow link lower the frame rate before the size of a frame.
 	PreferSharpness bool
+	// MaxAudioDelay bounds how long the other peer keeps speech for this one; 0 for wire.DefaultAudioDelay.
+	MaxAudioDelay time.Duration
 	// DisableStandbyRepair leaves only probes on the paths that are not in use. It is off because each loss of
 	// a direct route then causes a stall (journal/route-scheduling.md). Turn it on to model other products.
 	DisableStandbyRepair bool
@@ -51,6 +53,8 @@ type Output struct {
 	Messages      []wire.Message
 	Operations    []transfer.Operation
 	Progress      []transfer.Progress
+	// SkippedAudioCount is the number of audio packets that the other peer has given up.
+	SkippedAudioCount uint64
 	// StreamRequests names the uplinks whose UDP routes deliver so little that TCP or TLS is worth a trial.
 	StreamRequests []string
 }

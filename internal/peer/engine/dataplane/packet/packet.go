@@ -76,7 +76,7 @@ func ParseHeader(packet []byte) (header Header, records []byte, err error) {
 // Kind is the type of a record.
 type Kind uint8
 
-// Record kinds. Those from KindStatus on are valid only under the current epoch.
+// Record kinds.
 const (
 	// KindReport is a Report.
 	KindReport Kind = iota + 1
@@ -85,7 +85,7 @@ const (
 	// KindPiece is a part of a record that exceeds the route's MTU: a byte with the part's index
 	// and count, then its bytes. The parts have consecutive sequence numbers.
 	KindPiece
-	// KindAudio is a capture time in microseconds and an Opus packet.
+	// KindAudio is a capture time in microseconds and an Opus packet, for a peer without wire.FeatureSpeechRepair.
 	KindAudio
 	// KindStatus is a Status.
 	KindStatus
@@ -100,10 +100,22 @@ const (
 	KindParity
 	// KindSegment is a segment of package transfer.
 	KindSegment
+	// KindSpeech and KindSpeechStatus belong to package speech.
+	KindSpeech
+	KindSpeechStatus
 
 	// lastRecordFlag marks a record that extends to the end of the packet.
 	lastRecordFlag = 0x80
 )
+
+// IsFenced reports whether a record is valid only under the current epoch. The others are fenced by their path.
+func (k Kind) IsFenced() bool { return k >= KindStatus && k != KindSpeech && k != KindSpeechStatus }
+
+// IsFeedback reports whether a record may travel in a packet without a sequence number.
+func (k Kind) IsFeedback() bool { return k == KindReport || k == KindStatus || k == KindSpeechStatus }
+
+// IsAudio reports whether a record carries audio packets.
+func (k Kind) IsAudio() bool { return k == KindAudio || k == KindSpeech }
 
 // AppendRecord appends a record that others may follow.
 func AppendRecord(buffer []byte, kind Kind, body []byte) []byte {

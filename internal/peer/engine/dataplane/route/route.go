@@ -164,7 +164,7 @@ func (r *Route) PacketSent(now time.Duration, mode packet.Mode, size int, payloa
 	switch payload.Kind {
 	case packet.KindMessage:
 		r.messagesUntil = now + idleTimeout
-	case packet.KindAudio, packet.KindFragment:
+	case packet.KindAudio, packet.KindSpeech, packet.KindFragment:
 		r.mediaUntil = now + idleTimeout
 	case packet.KindSegment:
 		r.filesUntil = now + idleTimeout

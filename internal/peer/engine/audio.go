@@ -1,0 +1,55 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine/dataplane"
+	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// SendAudio sends packet, unless the user is muted or has been since earliestAt, the earliest start of its capture.
+func (e *Engine) SendAudio(now time.Duration, packet wire.AudioPacket, earliestAt time.Duration) {
+	e.localAudio.PacketPassed(now)
+	if e.isAdmitted() && !e.intents.GetLocal().Muted && !e.localAudio.WasMutedSince(earliestAt) {
+		e.plane.SendAudio(now, packet)
+	}
+}
+
+// ReportPlayout takes the duration of the audio that waits in the player, and of what it has dropped since the last call.
+func (e *Engine) ReportPlayout(now, backlog, dropped time.Duration) {
+	e.playout.HandlePlayerReport(now, backlog, dropped)
+}
+
+// HandleAudioOverflow records that the driver has dropped the packet of the Output.PlayAudio call in progress.
+func (e *Engine) HandleAudioOverflow() { e.playout.HandleDroppedPackets(e.now, 1) }
+
+// deliverAudio passes on the packets that the other user's choice and the local delay bound allow.
+func (e *Engine) deliverAudio(work dataplane.Output) {
+	if e.intents.GetRemote().GetMuted() {
+		return
+	}
+	droppedCount := work.SkippedAudioCount
+	for _, packet := range work.Audio {
+		e.remoteAudio.PacketPassed(e.now)
+		// The bound of an age includes the least delays of both directions.
+		age, roundTrip := e.control.MeasureAge(e.now, packet.CapturedAt), e.control.GetMinRoundTrip()
+		if age == clock.Never {
+			age = roundTrip
+		}
+		if age-roundTrip > e.config.MaxAudioDelay {
+			droppedCount++
+			continue
+		}
+		e.playout.HandlePacket(e.now, age-roundTrip/2)
+		e.output.PlayAudio(packet)
+	}
+	e.playout.HandleDroppedPackets(e.now, droppedCount)
+}
+
+func (e *Engine) findAudioFault() wire.Reason {
+	if e.localAudio.IsMissing(e.now) || e.remoteAudio.IsMissing(e.now) {
+		return wire.Reason_AUDIO_STALLED
+	}
+	return e.playout.FindFault(e.now)
+}

@@ -1,0 +1,137 @@
+package dataplane
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/route"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/speech"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// journal/speech-repair.md has the measurements behind these values.
+const (
+	// Packets share a datagram if the headers would take more than speechHeaderShare of the route's rate,
+	// or if the route does not answer. None waits longer than maxSpeechInterval for that.
+	speechHeaderSize  = 80
+	speechHeaderShare = 0.15
+	maxSpeechInterval = 120 * time.Millisecond
+	// A backlog leaves at speechBacklogShare of the route's rate, so that the picture returns beside it,
+	// but at least at minCatchUpGain times the rate of the source.
+	speechBacklogShare = 0.5
+	minCatchUpGain     = 2
+	// On a route that loses packets, each one earns speechParityGain times the loss ratio in
+	// parity, and at least minSpeechParity. Parity takes at most speechParityShare of the rate.
+	speechParityGain  = 50
+	minSpeechParity   = 0.5
+	speechParityShare = 0.1
+)
+
+// speechStreams holds the speech of both directions.
+type speechStreams struct {
+	sender   speech.Sender
+	receiver speech.Receiver
+	// sourceRate measures the payload that the application supplies.
+	sourceRate rateMeter
+	// sentAt and sentSize describe the newest record.
+	sentAt   time.Duration
+	sentSize int
+	// isStatusDue is true if a record has arrived since the receiver's newest status.
+	isStatusDue bool
+}
+
+// SendAudio queues a copy of an audio packet.
+func (p *Plane) SendAudio(now time.Duration, audio wire.AudioPacket) {
+	if p.now = now; len(audio.Payload) > 0 && len(audio.Payload) <= speech.MaxPayloadSize {
+		p.speech.sender.AddPacket(now, audio)
+		p.speech.sourceRate.setTotal(now, p.speech.sourceRate.total+uint64(len(audio.Payload)))
+	}
+}
+
+// DiscardAudio forgets the audio that has not arrived yet.
+func (p *Plane) DiscardAudio() { p.speech.sender.DiscardAll() }
+
+// sendSpeech also sends on a silent route, because the link may only hold its packets, or lose only the reports.
+func (p *Plane) sendSpeech() {
+	sender, best := &p.speech.sender, p.routes.GetBest()
+	if sender.DiscardExpired(p.now); !p.remoteFeatures.Has(wire.FeatureSpeechRepair) {
+		p.sendUnrepairedAudio(best)
+		return
+	}
+	for p.epoch != 0 && best != nil && sender.HasRecord() {
+		sourceRate := max(float64(p.speech.sourceRate.getRate(p.now)), 1)
+		if dueAt := p.speech.sentAt + getSpeechInterval(best, p.speech.sentSize, sourceRate); dueAt > p.now {
+			p.nextBurstAt = min(p.nextBurstAt, dueAt)
+			return
+		}
+		parityRatio, mode := getSpeechParity(best, sourceRate), packet.ReportLater
+		if parityRatio > 0 {
+			mode = packet.ReportNow
+		}
+		record := p.writer.startRecord(packet.KindSpeech)
+		record, id := sender.AppendRecord(record, best.GetMaxSize()-packet.MaxHeaderSize, parityRatio)
+		p.sendRecord(best, mode, record, 0, route.Payload{Kind: packet.KindSpeech, ID: id})
+		p.speech.sentAt, p.speech.sentSize = p.now, len(record)
+	}
+}
+
+// sendUnrepairedAudio sends each packet at most once, to a peer that has not announced wire.FeatureSpeechRepair.
+func (p *Plane) sendUnrepairedAudio(best *route.Route) {
+	for p.canSend() && p.speech.sender.HasRecord() {
+		record := append(p.writer.startRecord(packet.KindAudio), p.speech.sender.TakeSymbol()...)
+		p.sendRecord(best, packet.ReportLater, record, 0, route.Payload{Kind: packet.KindAudio})
+	}
+	p.speech.sender.DiscardAll()
+}
+
+// getSpeechInterval returns the time from a record of previousSize bytes to the next one on selected.
+func getSpeechInterval(selected *route.Route, previousSize int, sourceRate float64) time.Duration {
+	rate := selected.Estimator.GetRate()
+	interval := min(bandwidth.GetSendDuration(speechHeaderSize, speechHeaderShare*rate), maxSpeechInterval)
+	if selected.IsOverdue() {
+		interval = maxSpeechInterval
+	}
+	backlogRate := max(speechBacklogShare*rate, minCatchUpGain*sourceRate)
+	return max(interval, bandwidth.GetSendDuration(float64(previousSize), backlogRate))
+}
+
+// getSpeechParity returns the number of parity symbols that a packet earns on selected.
+func getSpeechParity(selected *route.Route, sourceRate float64) float64 {
+	if selected.IsStream() || selected.IsOverdue() || !selected.MayLosePackets() {
+		return 0
+	}
+	ratio := max(speechParityGain*selected.GetLossRatio(), minSpeechParity)
+	if ratio = min(ratio, speechParityShare*selected.Estimator.GetRate()/sourceRate); ratio < minSpeechParity {
+		return 0
+	}
+	return ratio
+}
+
+// takeSpeechStatus returns the receiver's status, if a record has arrived since the last one or isForced.
+func (p *Plane) takeSpeechStatus(isForced bool) (speech.Status, bool) {
+	next, isStarted := p.speech.receiver.GetNext()
+	isDue := isStarted && (isForced || p.speech.isStatusDue)
+	p.speech.isStatusDue = false
+	return speech.Status{Next: next, MaxDelay: cmp.Or(p.config.MaxAudioDelay, wire.DefaultAudioDelay)}, isDue
+}
+
+func (p *Plane) handleSpeechRecord(kind packet.Kind, body []byte) (err error) {
+	switch kind {
+	case packet.KindSpeech:
+		p.received.Audio, err = p.speech.receiver.HandleRecord(body, p.received.Audio)
+		p.received.SkippedAudioCount += p.speech.receiver.TakeSkippedCount()
+		p.speech.isStatusDue = true
+	case packet.KindSpeechStatus:
+		var status speech.Status
+		if status, err = speech.ParseStatus(body); err == nil {
+			p.speech.sender.HandleStatus(status)
+		}
+	default:
+		if audio := speech.ParseSymbol(body); len(audio.Payload) > 0 {
+			p.received.Audio = append(p.received.Audio, audio)
+		}
+	}
+	return err
+}

@@ -1,0 +1,103 @@
+package speech
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/parity"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/ring"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// Receiver restores the order of one sender instance's packets. The zero value is usable.
+type Receiver struct {
+	// symbols has nil for a missing packet. It keeps the maxWindowCount before next, which parity may cover.
+	symbols      ring.Ring[[]byte]
+	next         uint64
+	decoder      parity.Decoder
+	isStarted    bool
+	skippedCount uint64
+}
+
+// HandleRecord appends the packets that record releases to released. An error wraps wire.ErrMalformed.
+func (r *Receiver) HandleRecord(record []byte, released []wire.AudioPacket) ([]wire.AudioPacket, error) {
+	reader := packet.Reader{Rest: record}
+	header := readRecordHeader(&reader)
+	if err := reader.GetError("speech"); err != nil {
+		return released, err
+	}
+	if !r.isStarted {
+		r.isStarted, r.next = true, header.floor
+		r.symbols.DropBefore(header.floor)
+	}
+	if header.floor > r.next+maxNumberStep {
+		return released, fmt.Errorf("%w: speech packet %d after %d", wire.ErrMalformed, header.floor, r.next)
+	}
+	released = r.releasePackets(header.floor, released)
+	for number := header.first; number < header.end; number++ {
+		if symbol := reader.ReadBytes(); r.storeSymbol(number, symbol) {
+			r.decoder.AddSource(number, symbol)
+		}
+	}
+	for index := 0; index < MaxParityCount && len(reader.Rest) > 0 && header.end > r.next; index++ {
+		if sum := reader.ReadBytes(); len(sum) > 0 {
+			r.decoder.AddParity(header.getWindow(index), sum, r.findSymbol)
+		}
+	}
+	for number, symbol := r.decoder.TakeRestored(); symbol != nil; number, symbol = r.decoder.TakeRestored() {
+		r.storeSymbol(number, symbol)
+	}
+	return r.releasePackets(header.floor, released), reader.GetError("speech")
+}
+
+func (r *Receiver) findSymbol(number uint64) []byte {
+	if symbol := r.symbols.FindEntry(number); symbol != nil {
+		return *symbol
+	}
+	return nil
+}
+
+// storeSymbol reports whether the packet was missing.
+func (r *Receiver) storeSymbol(number uint64, symbol []byte) bool {
+	if len(symbol) == 0 || number < r.next || r.findSymbol(number) != nil {
+		return false
+	}
+	for r.symbols.GetEnd() <= number {
+		r.symbols.PushEntry(nil)
+	}
+	*r.symbols.FindEntry(number) = symbol
+	return true
+}
+
+// releasePackets appends the packets that wait for no earlier one. It skips those that are missing before floor.
+func (r *Receiver) releasePackets(floor uint64, released []wire.AudioPacket) []wire.AudioPacket {
+	for ; r.next < r.symbols.GetEnd(); r.next++ {
+		symbol := r.findSymbol(r.next)
+		if symbol == nil && r.next >= floor {
+			break
+		}
+		// The application owns the payload, and parity still needs the symbol.
+		if audio := ParseSymbol(slices.Clone(symbol)); len(audio.Payload) > 0 {
+			released = append(released, audio)
+		} else {
+			r.skippedCount++
+		}
+	}
+	if r.next < floor {
+		r.skippedCount += floor - r.next
+		r.next = floor
+	}
+	r.symbols.DropBefore(r.next - min(r.next, maxWindowCount))
+	r.decoder.DiscardBefore(r.next)
+	return released
+}
+
+// GetNext returns the lowest packet number that is still needed; false before the first record.
+func (r *Receiver) GetNext() (uint64, bool) { return r.next, r.isStarted }
+
+// TakeSkippedCount returns how many packets the sender has given up since the last call.
+func (r *Receiver) TakeSkippedCount() (count uint64) {
+	count, r.skippedCount = r.skippedCount, 0
+	return count
+}
