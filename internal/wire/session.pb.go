@@ -1014,8 +1014,8 @@ type Transfer struct {
 	// The receiver's store, bound by its first change.
 	StoreId string `protobuf:"bytes,7,opt,name=store_id,json=storeId,proto3" json:"storeId,omitempty"`
 	Failure string `protobuf:"bytes,8,opt,name=failure,proto3" json:"failure,omitempty"`
-	// Not 0 if the transfer failed or was cancelled although the receiver may have published the file.
-	// It is then the version of the transfer's previous change.
+	// Not 0 if the transfer or its session ended although the receiver may have published the file. It is then the
+	// version of the transfer's previous change. A state that is not terminal waits for ConfirmTransfers.
 	UnconfirmedSince uint64 `protobuf:"varint,9,opt,name=unconfirmed_since,json=unconfirmedSince,proto3" json:"unconfirmedSince,omitempty"`
 }
 

@@ -581,6 +581,7 @@ type Request struct {
 	//	*Request_SetIntent
 	//	*Request_ChangeTransfers
 	//	*Request_RecordFreezes
+	//	*Request_ConfirmTransfers
 	Operation isRequest_Operation `protobuf_oneof:"operation"`
 }
 
@@ -660,6 +661,13 @@ func (x *Request) GetRecordFreezes() *RecordFreezes {
 	return nil
 }
 
+func (x *Request) GetConfirmTransfers() *ConfirmTransfers {
+	if x, ok := x.GetOperation().(*Request_ConfirmTransfers); ok {
+		return x.ConfirmTransfers
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -694,6 +702,10 @@ type Request_RecordFreezes struct {
 	RecordFreezes *RecordFreezes `protobuf:"bytes,9,opt,name=record_freezes,json=recordFreezes,proto3,oneof"`
 }
 
+type Request_ConfirmTransfers struct {
+	ConfirmTransfers *ConfirmTransfers `protobuf:"bytes,10,opt,name=confirm_transfers,json=confirmTransfers,proto3,oneof"`
+}
+
 func (*Request_BeginAttempt) isRequest_Operation() {}
 
 func (*Request_CompleteAttempt) isRequest_Operation() {}
@@ -707,6 +719,8 @@ func (*Request_SetIntent) isRequest_Operation() {}
 func (*Request_ChangeTransfers) isRequest_Operation() {}
 
 func (*Request_RecordFreezes) isRequest_Operation() {}
+
+func (*Request_ConfirmTransfers) isRequest_Operation() {}
 
 // Ends an open attempt, increments the epoch and opens the next attempt.
 //
@@ -922,6 +936,44 @@ func (x *TransferChange) GetFailure() string {
 	return ""
 }
 
+// From a receiver: what its disk holds of transfers that have unconfirmed_since. It applies under any epoch,
+// from any instance of the role, and also after the session's end.
+type ConfirmTransfers struct {
+	unknownFields []byte
+	StoreId       string `protobuf:"bytes,1,opt,name=store_id,json=storeId,proto3" json:"storeId,omitempty"`
+	// The store has published these files. This replaces an unconfirmed failure or cancellation.
+	Completed []uint64 `protobuf:"fixed64,2,rep,packed,name=completed,proto3" json:"completed,omitempty"`
+	// These fail, and stay unconfirmed.
+	Incomplete []uint64 `protobuf:"fixed64,3,rep,packed,name=incomplete,proto3" json:"incomplete,omitempty"`
+}
+
+func (x *ConfirmTransfers) Reset() {
+	*x = ConfirmTransfers{}
+}
+
+func (*ConfirmTransfers) ProtoMessage() {}
+
+func (x *ConfirmTransfers) GetStoreId() string {
+	if x != nil {
+		return x.StoreId
+	}
+	return ""
+}
+
+func (x *ConfirmTransfers) GetCompleted() []uint64 {
+	if x != nil {
+		return x.Completed
+	}
+	return nil
+}
+
+func (x *ConfirmTransfers) GetIncomplete() []uint64 {
+	if x != nil {
+		return x.Incomplete
+	}
+	return nil
+}
+
 // From the expert. It changes nothing that peers see, and also applies after the session's end.
 type RecordFreezes struct {
 	unknownFields []byte
@@ -1085,6 +1137,7 @@ type Description struct {
 	Sequence uint32 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Payload  []byte `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
 	// The sender's ICE credentials. The leader gives the expert's to the path's relay for migration.
+	// A browser lists those of each peer connection that needs it, separated by spaces.
 	IceUfrag    string `protobuf:"bytes,4,opt,name=ice_ufrag,json=iceUfrag,proto3" json:"iceUfrag,omitempty"`
 	IcePassword string `protobuf:"bytes,5,opt,name=ice_password,json=icePassword,proto3" json:"icePassword,omitempty"`
 }
@@ -1449,6 +1502,19 @@ func (m *Request_RecordFreezes) CloneOneofVT() isRequest_Operation {
 	return m.CloneVT()
 }
 
+func (m *Request_ConfirmTransfers) CloneVT() *Request_ConfirmTransfers {
+	if m == nil {
+		return (*Request_ConfirmTransfers)(nil)
+	}
+	r := new(Request_ConfirmTransfers)
+	r.ConfirmTransfers = protobuf_go_lite.CloneVTValue(m.ConfirmTransfers)
+	return r
+}
+
+func (m *Request_ConfirmTransfers) CloneOneofVT() isRequest_Operation {
+	return m.CloneVT()
+}
+
 func (m *BeginAttempt) CloneVT() *BeginAttempt {
 	if m == nil {
 		return (*BeginAttempt)(nil)
@@ -1552,6 +1618,24 @@ func (m *TransferChange) CloneVT() *TransferChange {
 }
 
 func (m *TransferChange) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *ConfirmTransfers) CloneVT() *ConfirmTransfers {
+	if m == nil {
+		return (*ConfirmTransfers)(nil)
+	}
+	r := new(ConfirmTransfers)
+	r.StoreId = m.StoreId
+	r.Completed = protobuf_go_lite.CloneSlice(m.Completed)
+	r.Incomplete = protobuf_go_lite.CloneSlice(m.Incomplete)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *ConfirmTransfers) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -2108,6 +2192,23 @@ func (this *Request_RecordFreezes) EqualVT(thatIface isRequest_Operation) bool {
 	return true
 }
 
+func (this *Request_ConfirmTransfers) EqualVT(thatIface isRequest_Operation) bool {
+	that, ok := thatIface.(*Request_ConfirmTransfers)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTImplicit(this.ConfirmTransfers, that.ConfirmTransfers, func() *ConfirmTransfers { return &ConfirmTransfers{} }) {
+		return false
+	}
+	return true
+}
+
 func (this *BeginAttempt) EqualVT(that *BeginAttempt) bool {
 	if this == that {
 		return true
@@ -2247,6 +2348,31 @@ func (this *TransferChange) EqualVT(that *TransferChange) bool {
 
 func (this *TransferChange) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*TransferChange)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ConfirmTransfers) EqualVT(that *ConfirmTransfers) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.StoreId != that.StoreId {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.Completed, that.Completed) {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.Incomplete, that.Incomplete) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ConfirmTransfers) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*ConfirmTransfers)
 	if !ok {
 		return false
 	}
@@ -3159,6 +3285,29 @@ func (m *Request_RecordFreezes) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_ConfirmTransfers) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_ConfirmTransfers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ConfirmTransfers != nil {
+		size, err := m.ConfirmTransfers.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
+	} else {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x52
+	}
+	return len(dAtA) - i, nil
+}
 func (m *BeginAttempt) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3446,6 +3595,59 @@ func (m *TransferChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Id))
 		i--
 		dAtA[i] = 0x9
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ConfirmTransfers) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ConfirmTransfers) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ConfirmTransfers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Incomplete) > 0 {
+		for iNdEx := len(m.Incomplete) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Incomplete[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.Incomplete)*8))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.Completed) > 0 {
+		for iNdEx := len(m.Completed) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Completed[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.Completed)*8))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.StoreId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.StoreId)
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -4035,6 +4237,20 @@ func (m *Request_RecordFreezes) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_ConfirmTransfers) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ConfirmTransfers != nil {
+		l = m.ConfirmTransfers.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	} else {
+		n += 2
+	}
+	return n
+}
 func (m *BeginAttempt) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4116,6 +4332,19 @@ func (m *TransferChange) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.State)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Failure)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ConfirmTransfers) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.StoreId)
+	n += protobuf_go_lite.SizeFixed64Packed(1, m.Completed)
+	n += protobuf_go_lite.SizeFixed64Packed(1, m.Incomplete)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5175,6 +5404,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Request_RecordFreezes{RecordFreezes: v}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmTransfers", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if oneof, ok := m.Operation.(*Request_ConfirmTransfers); ok {
+				if err := oneof.ConfirmTransfers.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ConfirmTransfers{}
+				if err := v.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Request_ConfirmTransfers{ConfirmTransfers: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -5600,6 +5849,126 @@ func (m *TransferChange) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Failure = v
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ConfirmTransfers) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ConfirmTransfers: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ConfirmTransfers: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.StoreId = v
+		case 2:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.Completed = append(m.Completed, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.Completed) == 0 {
+					m.Completed = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.Completed = append(m.Completed, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Completed", wireType)
+			}
+		case 3:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.Incomplete = append(m.Incomplete, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.Incomplete) == 0 {
+					m.Incomplete = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.Incomplete = append(m.Incomplete, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incomplete", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

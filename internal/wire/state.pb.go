@@ -83,6 +83,10 @@ type PeerState struct {
 	UnreportedFreezes []*Freeze `protobuf:"bytes,11,rep,name=unreported_freezes,json=unreportedFreezes,proto3" json:"unreportedFreezes,omitempty"`
 	// The Unix time at which that clock read 0.
 	ClockOriginMs int64 `protobuf:"varint,12,opt,name=clock_origin_ms,json=clockOriginMs,proto3" json:"clockOriginMs,omitempty"`
+	// The outcomes that the application may not have received, or whose partial files may remain.
+	UnreleasedTransfers []*Transfer `protobuf:"bytes,20,rep,name=unreleased_transfers,json=unreleasedTransfers,proto3" json:"unreleasedTransfers,omitempty"`
+	// The newest incoming transfers whose files this store has published, oldest first.
+	ReceivedTransfers []uint64 `protobuf:"fixed64,21,rep,packed,name=received_transfers,json=receivedTransfers,proto3" json:"receivedTransfers,omitempty"`
 }
 
 func (x *PeerState) Reset() {
@@ -173,6 +177,20 @@ func (x *PeerState) GetClockOriginMs() int64 {
 		return x.ClockOriginMs
 	}
 	return 0
+}
+
+func (x *PeerState) GetUnreleasedTransfers() []*Transfer {
+	if x != nil {
+		return x.UnreleasedTransfers
+	}
+	return nil
+}
+
+func (x *PeerState) GetReceivedTransfers() []uint64 {
+	if x != nil {
+		return x.ReceivedTransfers
+	}
+	return nil
 }
 
 // One user action: it sets or clears one setting.
@@ -281,6 +299,8 @@ func (m *PeerState) CloneVT() *PeerState {
 	r.OutdatedTransfers = protobuf_go_lite.CloneSlice(m.OutdatedTransfers)
 	r.NodeUrls = protobuf_go_lite.CloneSlice(m.NodeUrls)
 	r.UnreportedFreezes = protobuf_go_lite.CloneVTSlice(m.UnreportedFreezes)
+	r.UnreleasedTransfers = protobuf_go_lite.CloneVTSlice(m.UnreleasedTransfers)
+	r.ReceivedTransfers = protobuf_go_lite.CloneSlice(m.ReceivedTransfers)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -369,6 +389,12 @@ func (this *PeerState) EqualVT(that *PeerState) bool {
 		return false
 	}
 	if this.ClockOriginMs != that.ClockOriginMs {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.UnreleasedTransfers, that.UnreleasedTransfers, func() *Transfer { return &Transfer{} }) {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.ReceivedTransfers, that.ReceivedTransfers) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -465,6 +491,30 @@ func (m *PeerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.ReceivedTransfers) > 0 {
+		for iNdEx := len(m.ReceivedTransfers) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.ReceivedTransfers[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.ReceivedTransfers)*8))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
+	if len(m.UnreleasedTransfers) > 0 {
+		for iNdEx := len(m.UnreleasedTransfers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UnreleasedTransfers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if m.ClockOriginMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ClockOriginMs))
@@ -709,6 +759,11 @@ func (m *PeerState) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ClockOriginMs)
+	for _, e := range m.UnreleasedTransfers {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += protobuf_go_lite.SizeFixed64Packed(2, m.ReceivedTransfers)
 	n += len(m.unknownFields)
 	return n
 }
@@ -921,6 +976,53 @@ func (m *PeerState) UnmarshalVT(dAtA []byte) error {
 			m.ClockOriginMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
 			if err != nil {
 				return err
+			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreleasedTransfers", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.UnreleasedTransfers = append(m.UnreleasedTransfers, &Transfer{})
+			if err := m.UnreleasedTransfers[len(m.UnreleasedTransfers)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 21:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.ReceivedTransfers = append(m.ReceivedTransfers, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.ReceivedTransfers) == 0 {
+					m.ReceivedTransfers = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.ReceivedTransfers = append(m.ReceivedTransfers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedTransfers", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -38,6 +37,8 @@ type storedPeer struct {
 	directory  string
 	tap        *dialerTap
 	progresses eventLog[client.Progress]
+	// handleProgress, if set, precedes the record of each report.
+	handleProgress func(client.Progress)
 }
 
 func startRestorableCall(t *testing.T) *restorableCall {
@@ -96,7 +97,12 @@ func (p *storedPeer) startInstance() {
 	session, err := client.Connect(t.Context(), client.Config{
 		URLs: []string{cluster.GetURL(1)}, Token: client.StaticToken(cluster.IssueToken(p.call.id, p.role, time.Now())),
 		Store: client.NewDirectoryStore(p.directory), Video: client.VideoConfig{Disabled: true}, Dialer: p.tap,
-		Events: client.Events{TransferProgressed: p.progresses.record},
+		Events: client.Events{TransferProgressed: func(progress client.Progress) {
+			if p.handleProgress != nil {
+				p.handleProgress(progress)
+			}
+			p.progresses.record(progress)
+		}},
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, session.Close()) })
@@ -113,12 +119,10 @@ func (p *storedPeer) waitForEnd(expected client.Reason) {
 func (p *storedPeer) commitMuted(muted bool) {
 	t := p.call.t
 	require.NoError(t, p.SetMuted(muted))
-	statePaths, err := filepath.Glob(filepath.Join(p.directory, ".galewright", "*", "*", "state"))
-	require.NoError(t, err)
 	waitUntil(t, "the store has the registry's confirmation", func() bool {
 		var state wire.PeerState
-		encoded, err := os.ReadFile(statePaths[0])
-		return err == nil && state.UnmarshalVT(encoded) == nil && len(state.PendingActions) == 0
+		_, encoded := p.readState()
+		return state.UnmarshalVT(encoded) == nil && len(state.PendingActions) == 0
 	})
 }
 
@@ -234,6 +238,7 @@ func TestCompletedTransferStaysCompletedAfterRestore(t *testing.T) {
 		c.waitForLastingEnd(client.ReasonRegistryRolledBack)
 		require.Equal(c.t, onlyCompleted, c.field.listOutcomes(id))
 		require.Equal(c.t, onlyCompleted, c.expert.listOutcomes(id))
+		c.requireRecordState(wire.TransferState_TRANSFER_COMPLETED)
 	})
 }
 
@@ -262,7 +267,12 @@ func TestPublishedFileIsCompletedWithoutTheLastCommit(t *testing.T) {
 					id := c.sendUntil(wire.TransferState_TRANSFER_COMPLETED, c.writeSource(name, size))
 					interruptPeers(func() { endSession(c) })
 					c.waitForLastingEnd(reason)
-					c.requireUnconfirmedDelivery(id, name, size)
+					c.requireDelivery(id, name, size)
+					c.requireRecordState(wire.TransferState_TRANSFER_COMPLETED)
+					// The sender's earlier instance has failed the transfer if the receiver was away for long.
+					c.field.startInstance()
+					c.field.waitForEnd(reason)
+					require.Equal(c.t, client.TransferCompleted, c.field.progresses.getLast().State)
 				})
 			})
 		}
@@ -275,7 +285,8 @@ func TestVerifiedFileIsPublishedWhenRegistryIsLost(t *testing.T) {
 		id := c.sendUntil(wire.TransferState_TRANSFER_FINALIZING, c.writeSource("scan.bin", smallFileSize))
 		interruptPeers(func() { c.replaceCluster(nil) })
 		c.waitForLastingEnd(client.ReasonExpired)
-		c.requireUnconfirmedDelivery(id, "scan.bin", smallFileSize)
+		c.requireDelivery(id, "scan.bin", smallFileSize)
+		require.Contains(c.t, c.field.progresses.getLast().Failure, "either complete or absent")
 	})
 }
 
@@ -292,11 +303,19 @@ func TestCancelledFileIsNotPublishedWhenRegistryIsLost(t *testing.T) {
 	})
 }
 
-func (c *restorableCall) requireUnconfirmedDelivery(id client.TransferID, name string, size int64) {
+func (c *restorableCall) requireRecordState(expected wire.TransferState) {
+	detail, err := c.cluster.Load().GetNode(1).InspectSession(c.t.Context(), c.id)
+	require.NoError(c.t, err)
+	require.Equal(c.t, expected, detail.State.Transfers[0].State)
+}
+
+func (c *restorableCall) requireDelivery(id client.TransferID, name string, size int64) {
 	require.Equal(c.t, onlyCompleted, c.expert.listOutcomes(id))
 	location := filepath.Join(c.expert.directory, name)
-	require.Equal(c.t, location, c.expert.progresses.getLast().Location)
+	// Only the instance that publishes a file reports its location.
+	reports := c.expert.progresses.listAll()
+	index := slices.IndexFunc(reports, func(report client.Progress) bool { return report.State.IsTerminal() })
+	require.Equal(c.t, location, reports[index].Location)
 	requireContent(c.t, models.NewContent(fmt.Sprint(name, size), size), location)
 	require.Len(c.t, listVisibleFiles(c.t, c.expert.directory), 1)
-	require.Contains(c.t, c.field.progresses.getLast().Failure, "either complete or absent")
 }

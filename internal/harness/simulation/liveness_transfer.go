@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/peer/storage/chunkstore"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -31,24 +32,29 @@ func (s *session) checkTransfer(file *sourceFile) error {
 	return file.checkReceiverDisk(record)
 }
 
-// checkShownState compares a peer's report with the registry's record. If that is unconfirmed,
-// only one instance of each store reports the outcome, and the receiver's follows its disk.
+// checkShownState requires a peer's report to equal the registry's record. Of an unconfirmed record, only one
+// instance of each store reports the outcome. The history's checker judges the reports of earlier instances.
 func (f *sourceFile) checkShownState(p *peer, record *wire.Transfer) error {
-	reporter, expected := p.getNewestInstance(), record.State
+	reporter := p.getNewestInstance()
 	if record.UnconfirmedSince != 0 {
 		for _, i := range p.instances {
 			if i.diskNumber == reporter.diskNumber && i.transfers[f.id].State.IsTerminal() {
 				reporter = i
 			}
 		}
-		if _, isPublished := p.getDisk().ReadDurable(f.info.Name); isPublished && p != f.sender.peer {
-			expected = wire.TransferState_TRANSFER_COMPLETED
-		}
 	}
-	if shown := reporter.transfers[f.id].State; shown != expected {
-		return fmt.Errorf("%s shows %v, expected %v; the registry has %v", p.name, shown, expected, record.State)
+	shown := reporter.transfers[f.id]
+	if shown.State == record.State || p == f.sender.peer && hasMissedConfirmation(shown, record) {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("%s shows %v, but the registry has %v", p.name, shown.State, record.State)
+}
+
+// hasMissedConfirmation reports whether a sender reported an unconfirmed failure before record completed the
+// transfer. The history's checker requires that either peer was then out of contact with the registry.
+func hasMissedConfirmation(shown transfer.Progress, record *wire.Transfer) bool {
+	return record.State == wire.TransferState_TRANSFER_COMPLETED &&
+		strings.HasSuffix(shown.Failure, wire.UnconfirmedFailureSuffix)
 }
 
 // checkUnregistered accepts a promised transfer outside the registry only if the
@@ -88,6 +94,10 @@ func (f *sourceFile) checkReceiverDisk(record *wire.Transfer) error {
 		return errors.New("it is cancelled, but the file is published")
 	}
 	receiver := f.sender.peer.getOtherPeer()
+	_, isPublished := receiver.getDisk().ReadDurable(f.info.Name)
+	if isPublished && record.State != wire.TransferState_TRANSFER_COMPLETED {
+		return fmt.Errorf("it is %v, but the file is on the disk of the receiver's current instance", record.State)
+	}
 	// An instance whose session has ended does not wait for a failing disk.
 	couldRemove := !receiver.session.detail.State.HasEnded() || !receiver.getNewestInstance().hasDiskFailed
 	for _, path := range receiver.getDisk().ListPaths() {

@@ -52,6 +52,7 @@ type Engine struct {
 	authority *authority.Authority
 	intents   *intent.Tracker
 	state     persistentState
+	outcomes  outcomeState
 	control   control.Exchange
 	publisher status.Publisher
 	// remoteInstance is the newest that the other peer has registered, or nil.
@@ -94,6 +95,8 @@ const (
 	running lifecycle = iota
 	// leaving has stopped media and recovery. Signaling continues, so that the leave can still be committed.
 	leaving
+	// confirming follows the registry's end of the session. Signaling continues until the transfers have their outcomes.
+	confirming
 	// stopped has released everything. Another instance can resume the session.
 	stopped
 	// sessionEnded is stopped because the registry has ended or deleted the session.
@@ -111,7 +114,7 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 	}
 	random := rand.New(rand.NewPCG(config.Instance.Id, config.Instance.StartCount))
 	engine := &Engine{
-		config: config, output: output, now: now, state: newPersistentState(state),
+		config: config, output: output, now: now, state: newPersistentState(state), outcomes: newOutcomeState(config, state),
 		channel: channel.New(output, random, config.NodeURLs, &wire.Hello{
 			ProtocolVersion: wire.ProtocolVersion, Token: config.Token,
 			Instance: config.Instance, SessionKnown: state.SessionKnown,
@@ -160,6 +163,9 @@ func (e *Engine) Advance(now time.Duration) time.Duration {
 		return clock.Never
 	}
 	e.now = now
+	if e.lifecycle == confirming {
+		return e.advanceConfirmation()
+	}
 	deadline := now + maxAdvanceInterval
 	e.adoptDueGrant()
 	e.advanceDataPlane()
@@ -180,7 +186,11 @@ func (e *Engine) Advance(now time.Duration) time.Duration {
 // Close stops this instance without ending the session.
 func (e *Engine) Close(now time.Duration) {
 	e.now = now
-	e.end(stopped, wire.Reason_CLOSED, "")
+	if e.lifecycle == confirming {
+		e.outcomes.deadline = min(e.outcomes.deadline, now+closingConfirmationTime)
+	} else {
+		e.end(stopped, wire.Reason_CLOSED, "")
+	}
 }
 
 // HasSessionEnded reports whether the registry has ended the session, so that no instance can resume it.
@@ -196,7 +206,7 @@ func (e *Engine) end(next lifecycle, reason wire.Reason, detail string) {
 	}
 	e.lifecycle = next
 	e.synchronizePaths()
-	if next == sessionEnded {
+	if next == confirming || next == sessionEnded {
 		e.endTransfers()
 	}
 	if next >= stopped {

@@ -20,6 +20,7 @@ const (
 	slotIntent
 	slotTransfers
 	slotFreezes
+	slotConfirmation
 )
 
 // BuildEarlyHello returns the hello that the upgrade request of the dial id may carry, or nil. Only the first dial
@@ -62,6 +63,7 @@ func (e *Engine) MessageReceived(now time.Duration, id channel.SocketID, message
 		e.updateReceived(message.Update)
 	}
 	e.freezes.ReportAnswered(answered.GetRecordFreezes(), message.Reply.GetResult())
+	e.outcomes.confirmer.HandleReply(answered.GetConfirmTransfers())
 	if answered.GetChangeTransfers() != nil {
 		e.plane.ChangesAnswered(now, message.Reply.Result, message.Reply.Message)
 	}
@@ -98,7 +100,7 @@ func (e *Engine) updateReceived(update *wire.Update) {
 		return
 	}
 	// An update that predates this instance's registration must not count as known.
-	if !hasGap && e.authority.GetGeneration() != 0 {
+	if !hasGap && (e.authority.GetGeneration() != 0 || update.EndReason != wire.Reason_NO_REASON) {
 		e.channel.KnownVersion = max(e.channel.KnownVersion, update.Version)
 	}
 	for _, config := range update.PathConfigs {
@@ -114,7 +116,7 @@ func (e *Engine) updateReceived(update *wire.Update) {
 	e.transfersChanged(update.Transfers)
 	e.state.updateApplied(update, e.channel.KnownVersion)
 	if update.EndReason != wire.Reason_NO_REASON {
-		e.end(sessionEnded, update.EndReason, "")
+		e.handleSessionEnd(update.EndReason)
 	}
 }
 

@@ -26,7 +26,7 @@ func (e *Engine) SendFile(now time.Duration, outgoing *wire.OutgoingFile) error 
 func (e *Engine) startOutgoing(outgoing *wire.OutgoingFile) error {
 	err := e.plane.SendFile(wire.TransferID(outgoing.Id), outgoing.File)
 	if err == nil && outgoing.WholeSource {
-		e.plane.RequireUnchangedSource(wire.TransferID(outgoing.Id))
+		e.plane.GetTransfers().RequireUnchangedSource(wire.TransferID(outgoing.Id))
 	}
 	return err
 }
@@ -38,27 +38,25 @@ func (e *Engine) FindOutgoingFile(id wire.TransferID) *wire.OutgoingFile {
 
 func (e *Engine) transfersChanged(records []*wire.Transfer) {
 	for _, record := range records {
+		e.outcomes.confirmer.HandleRecord(record, e.state.PeerState)
 		if !transfer.IsSuperseded(record, e.state.PeerState) {
 			e.plane.TransferChanged(record)
 		}
 	}
-}
-
-// endTransfers gives an outcome to every transfer that the ended session has left without one.
-func (e *Engine) endTransfers() {
-	for _, record := range transfer.ListFinalRecords(e.state.PeerState) {
-		e.plane.TransferChanged(record)
-	}
-	e.plane.EndSession()
+	e.repeatUnreleasedOutcomes()
 }
 
 // OperationCompleted answers Output.StartOperation.
 func (e *Engine) OperationCompleted(now time.Duration, result transfer.Result) {
 	e.now = now
 	e.operationCount--
+	if result.IsLast && result.Err == nil && transfer.ReleaseOutcome(e.state.PeerState, result.Transfer) {
+		e.state.markChanged()
+	}
 	if err := e.plane.OperationCompleted(now, result); e.lifecycle >= stopped {
 		// The file of a transfer that has ended is still to be published or removed.
 		e.advanceDataPlane()
+		e.saveState()
 		e.reportStopIfIdle()
 	} else if err != nil {
 		e.StoreReplaced(now)
@@ -74,16 +72,18 @@ func (e *Engine) StoreReplaced(now time.Duration) {
 // advanceTransfers starts operations, reports progress and proposes what the registry should record.
 func (e *Engine) advanceTransfers(operations []transfer.Operation, progresses []transfer.Progress) {
 	e.storeProgress(progresses)
+	for _, progress := range progresses {
+		e.output.TransferProgressed(progress)
+	}
 	for _, operation := range operations {
-		if e.lifecycle != stopped || operation.Kind == transfer.RemoveFile {
+		if e.lifecycle != stopped || operation.IsLast {
 			e.operationCount++
 			e.output.StartOperation(operation)
 		}
 	}
-	for _, progress := range progresses {
-		e.output.TransferProgressed(progress)
-	}
-	if e.isAdmitted() && e.channel.IsFree(e.now, slotTransfers) {
+	e.submitConfirmation()
+	// An offer does not wait for the other peer, whom its webhook may start.
+	if e.lifecycle == running && e.authority.GetGeneration() != 0 && e.channel.IsFree(e.now, slotTransfers) {
 		if changes := e.plane.TakeChanges(e.now); changes != nil {
 			e.submit(slotTransfers, &wire.Request{Operation: &wire.Request_ChangeTransfers{
 				ChangeTransfers: &wire.ChangeTransfers{Changes: changes},
@@ -92,17 +92,15 @@ func (e *Engine) advanceTransfers(operations []transfer.Operation, progresses []
 	}
 }
 
-// storeProgress saves an outcome at once, so that the driver can make it durable before anything depends on it.
+// storeProgress saves a new transfer or an outcome at once, so that the driver can make it durable before it reports it.
 func (e *Engine) storeProgress(progresses []transfer.Progress) {
-	hasOutcome := false
 	for _, progress := range progresses {
 		if progress.State.IsTerminal() {
-			hasOutcome = true
 			e.intents.TransferEnded(progress.ID)
 		}
 		e.state.transferProgressed(e.config.Role, progress)
 	}
-	if hasOutcome {
+	if len(progresses) > 0 {
 		e.saveState()
 	}
 }

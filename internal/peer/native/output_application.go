@@ -87,9 +87,7 @@ func (a *applicationOutput) GrantAdopted(grant *wire.Grant) {
 }
 
 func (a *applicationOutput) TransferProgressed(progress transfer.Progress) {
-	if progress.State.IsTerminal() {
-		a.transfers.post(a.session.storage.flushOutcomes)
-	}
+	a.transfers.post(a.session.storage.flushState)
 	postEvent(&a.transfers, a.session.config.Events.TransferProgressed, progress)
 }
 

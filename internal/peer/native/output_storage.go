@@ -68,8 +68,8 @@ func (o *storageOutput) openSource(id wire.TransferID) (io.ReaderAt, error) {
 
 func (o *storageOutput) StartOperation(operation transfer.Operation) {
 	o.operations.Go(func() {
-		if operation.Kind == transfer.RemoveFile {
-			o.flushOutcomes()
+		if operation.IsLast {
+			o.session.application.transfers.waitForTasks()
 		}
 		o.semaphore <- struct{}{}
 		result := o.executor.Execute(operation)
@@ -106,9 +106,9 @@ func (o *storageOutput) writeStateInBackground() {
 	}
 }
 
-// flushOutcomes precedes the report of an outcome and the removal of its files, so that
-// no later instance contradicts it after a restore. A full disk must not hold back either.
-func (o *storageOutput) flushOutcomes() { _ = o.writeState() }
+// flushState precedes each report of a transfer, so that no later instance omits or
+// contradicts it after a restore. A full disk must not hold back the report.
+func (o *storageOutput) flushState() { _ = o.writeState() }
 
 // writeState returns nil once the newest state is stored.
 func (o *storageOutput) writeState() error {

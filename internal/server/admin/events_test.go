@@ -109,25 +109,26 @@ func TestUndeliveredEventsSurviveLeaderFailoverUnchanged(t *testing.T) {
 	}
 	_, err := f.GetNode(1).EndSession(t.Context(), "s")
 	require.NoError(t, err)
-	testsupport.WaitUntil(t, "three events were refused", func() bool { return len(endpoint.copyBodies(500)) == 3 })
+	testsupport.WaitUntil(t, "five events were refused", func() bool { return len(endpoint.copyBodies(500)) == 5 })
 
 	leader := f.WaitForLeader(1, "s")
 	f.servers[leader].Close()
 	require.NoError(t, f.GetNode(leader).Close())
 	endpoint.isFailing.Store(false)
-	testsupport.WaitUntil(t, "three events were accepted", func() bool { return len(endpoint.copyBodies(200)) == 3 })
+	testsupport.WaitUntil(t, "five events were accepted", func() bool { return len(endpoint.copyBodies(200)) == 5 })
 	require.Equal(t, endpoint.copyBodies(500), endpoint.copyBodies(200))
 	events := endpoint.indexAcceptedEvents(t)
 	require.Equal(
-		t, api.EventData{SessionID: "s", Sequence: 3, Epoch: 4, Reason: "operator_ended"}, events["session.ended"],
+		t, api.EventData{SessionID: "s", Sequence: 5, Epoch: 4, Reason: "operator_ended"}, events["session.ended"],
 	)
+	require.Equal(t, "active", events["transfer.offered"].Transfer.State)
 	require.Equal(t, markupText, events["transfer.failed"].Transfer.Failure)
 	require.EqualValues(t, registrytest.ChunkCount*wire.ChunkSize, events["transfer.completed"].Transfer.SavedBytes)
 
 	testsupport.WaitUntil(t, "the new leader has emptied the outbox", func() bool {
 		outboxes, _ := f.GetNode(f.WaitForLeader(leader%3+1, "s")).ListOutboxes(t.Context())
 		for _, outbox := range outboxes {
-			if outbox.LastSequence == 3 {
+			if outbox.LastSequence == 5 {
 				return len(outbox.Events) == 0
 			}
 		}

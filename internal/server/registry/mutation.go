@@ -72,6 +72,9 @@ func (m *mutation) execute(command *Command) Result {
 }
 
 func (m *mutation) executeRequest(command *PeerRequest) Result {
+	if confirmation := command.Request.GetConfirmTransfers(); confirmation != nil {
+		return m.confirmTransfers(command.Role, confirmation)
+	}
 	result := m.session.checkRequest(command, m.format)
 	if result.Code == wire.Result_QUEUED && command.RecoveredWhileQueued {
 		m.session.getParticipant(command.Role).MinAttemptRequestId = command.Request.Id + 1
@@ -131,7 +134,7 @@ func (m *mutation) endSession(reason wire.Reason) {
 	m.endOpenAttempt(wire.Outcome_CANCELLED)
 	m.dropPaths(func(*wire.Path) bool { return true })
 	for _, transfer := range m.session.Transfers {
-		m.abandonTransfer(transfer, "the session ended")
+		m.endTransfer(transfer)
 	}
 	m.pruneTransfers()
 	m.recordEvent(&Event{Kind: EventKind_SESSION_ENDED, Reason: reason})

@@ -79,18 +79,14 @@ func (m *mutation) recordEvent(event *Event) {
 	outbox.addSize(event.SessionId, event.SizeVT())
 }
 
-func (m *mutation) recordTransferOutcome(transfer *wire.Transfer) {
-	m.recordEvent(&Event{
-		Kind:       EventKind_TRANSFER_FINISHED,
-		SavedBytes: wire.Ranges(transfer.Saved).CountBytes(transfer.File),
-		Transfer: &wire.Transfer{
-			Id:      transfer.Id,
-			Sender:  transfer.Sender,
-			File:    transfer.File,
-			State:   transfer.State,
-			Failure: transfer.Failure,
-		},
-	})
+func (m *mutation) recordTransferEvent(kind EventKind, transfer *wire.Transfer) {
+	recorded := &wire.Transfer{
+		Id: transfer.Id, Sender: transfer.Sender, File: transfer.File, State: transfer.State, Failure: transfer.Failure,
+	}
+	if m.format >= format3 {
+		recorded.UnconfirmedSince = transfer.UnconfirmedSince
+	}
+	m.recordEvent(&Event{Kind: kind, SavedBytes: wire.Ranges(transfer.Saved).CountBytes(transfer.File), Transfer: recorded})
 }
 
 func (o *outbox) deleteEvents(sortedSequences []uint64) Result {

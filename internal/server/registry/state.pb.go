@@ -26,6 +26,7 @@ const (
 	EventKind_SESSION_ENDED     EventKind = 3
 	EventKind_TRANSFER_FINISHED EventKind = 4
 	EventKind_FREEZE_RECORDED   EventKind = 5
+	EventKind_TRANSFER_OFFERED  EventKind = 6
 )
 
 // Enum value maps for EventKind.
@@ -37,6 +38,7 @@ var (
 		3: "SESSION_ENDED",
 		4: "TRANSFER_FINISHED",
 		5: "FREEZE_RECORDED",
+		6: "TRANSFER_OFFERED",
 	}
 	EventKind_value = map[string]int32{
 		"NO_EVENT_KIND":     0,
@@ -45,6 +47,7 @@ var (
 		"SESSION_ENDED":     3,
 		"TRANSFER_FINISHED": 4,
 		"FREEZE_RECORDED":   5,
+		"TRANSFER_OFFERED":  6,
 	}
 )
 
@@ -731,7 +734,7 @@ type Event struct {
 	Epoch     uint64    `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Why the session is degraded or has ended.
 	Reason wire.Reason `protobuf:"varint,6,opt,name=reason,proto3" json:"reason,omitempty"`
-	// The finished transfer, with saved_bytes in place of its ranges.
+	// The offered or finished transfer, with saved_bytes in place of its ranges.
 	Transfer   *wire.Transfer `protobuf:"bytes,7,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	SavedBytes uint64         `protobuf:"varint,8,opt,name=saved_bytes,json=savedBytes,proto3" json:"savedBytes,omitempty"`
 	Freeze     *wire.Freeze   `protobuf:"bytes,9,opt,name=freeze,proto3" json:"freeze,omitempty"`

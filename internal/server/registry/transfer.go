@@ -91,6 +91,9 @@ func (m *mutation) createTransfer(sender wire.Role, change *wire.TransferChange)
 	transfer := &wire.Transfer{Id: change.Id, Sender: sender, File: change.Offer}
 	m.session.Transfers = append(m.session.Transfers, transfer)
 	m.setTransferState(transfer, wire.TransferState_TRANSFER_ACTIVE)
+	if m.format >= format3 {
+		m.recordTransferEvent(EventKind_TRANSFER_OFFERED, transfer)
+	}
 	return transfer
 }
 
@@ -168,12 +171,12 @@ func (m *mutation) failTransfer(transfer *wire.Transfer, failure string) {
 
 func (m *mutation) setTransferState(transfer *wire.Transfer, state wire.TransferState) {
 	if state > wire.TransferState_TRANSFER_COMPLETED && m.session.precedesRollback(transfer.Version) {
-		transfer.UnconfirmedSince = transfer.Version
+		transfer.UnconfirmedSince = cmp.Or(transfer.UnconfirmedSince, transfer.Version)
 	}
 	transfer.State = state
 	m.markChanged(&transfer.Version)
 	if state.IsTerminal() {
-		m.recordTransferOutcome(transfer)
+		m.recordTransferEvent(EventKind_TRANSFER_FINISHED, transfer)
 	}
 }
 

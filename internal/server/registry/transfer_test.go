@@ -64,7 +64,7 @@ func TestTransferStates(t *testing.T) {
 		"receiver moves before it is bound": {[]action{offer, moveReceiver}, active},
 		"receiver moves after saving":       {[]action{offer, savePart, moveReceiver}, failed},
 		"receiver restarts":                 {[]action{offer, saveAll, restartReceiver, finalize}, finalizing},
-		"session ends after finalizing":     {[]action{offer, saveAll, finalize, endSession}, failed},
+		"session ends after finalizing":     {[]action{offer, saveAll, finalize, endSession}, finalizing},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

@@ -9,8 +9,10 @@ export interface FileInputs {
 }
 
 export interface FileCommands {
-  /** Reports the end of a transfer once the state holds it, so that no later instance contradicts it. */
-  reportOutcome(transfer: Transfer): void;
+  /** Reports a transfer once the state holds it, so that no later instance omits or contradicts it. */
+  reportTransfer(transfer: Transfer): void;
+  /** Resolves when the application has received all earlier reports. */
+  waitForTransferReports(): Promise<unknown>;
   /** Returns `data`, which a call to the store then moves instead of copying. */
   markForTransfer(data: Uint8Array<ArrayBuffer>): Uint8Array<ArrayBuffer>;
   /** Takes storage work whose end is an input of the engine. */

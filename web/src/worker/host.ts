@@ -15,6 +15,7 @@ export class WorkerHost implements EngineHost {
   private earlySocket: WebSocket | undefined;
   private earlyMessages: MessageEvent<ArrayBuffer>[] = [];
   private undeliveredCount: number = 0;
+  private newestReport: Promise<void> | undefined;
   private readonly operations = new Set<Promise<void>>();
 
   constructor(
@@ -88,10 +89,13 @@ export class WorkerHost implements EngineHost {
     this.stateWriter.saveState(state);
   }
 
-  reportOutcome(outcome: Transfer): void {
-    const notifyPage = (): void => void this.page.transferProgressed(outcome);
-    // The engine calls this before it stops, so the outcome precedes engineStopped.
-    this.stateWriter.waitUntilStored().then(notifyPage, notifyPage);
+  reportTransfer(reported: Transfer): void {
+    const notifyPage = (): Promise<void> => this.page.transferProgressed(reported);
+    this.newestReport = this.stateWriter.waitUntilStored().then(notifyPage, notifyPage);
+  }
+
+  waitForTransferReports(): Promise<unknown> {
+    return Promise.allSettled([this.newestReport]);
   }
 
   markForTransfer(data: Uint8Array<ArrayBuffer>): Uint8Array<ArrayBuffer> {

@@ -42,6 +42,9 @@ func FormatRequest(request *wire.Request) string {
 		text = fmt.Sprintf("set intent %d.%d", operation.SetIntent.GetGeneration(), operation.SetIntent.GetSequence())
 	case *wire.Request_ChangeTransfers:
 		text = fmt.Sprintf("change %d transfers", len(operation.ChangeTransfers.GetChanges()))
+	case *wire.Request_ConfirmTransfers:
+		text = fmt.Sprintf("confirm the transfers %v as completed and %v as incomplete",
+			operation.ConfirmTransfers.GetCompleted(), operation.ConfirmTransfers.GetIncomplete())
 	case *wire.Request_RecordFreezes:
 		text = "record freezes"
 	}

@@ -61,6 +61,8 @@ func (c *checker) listRequestOperations() []porcupine.Operation {
 		case result == wire.Result_INVALID && current.repliedAt < replacedAt:
 			// A refusal because of a replacement travels with an update that shows the replacement.
 			continue
+		case current.request.GetConfirmTransfers() != nil:
+			// A confirmation applies under any epoch, and changes no grant.
 		case result == wire.Result_APPLIED:
 			write.confirmed = true
 			operations = append(operations, newOperation(write, current.sentAt, current.repliedAt))

@@ -2,7 +2,6 @@ package check
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/galewright/galewright/internal/harness/loadtest/analysis"
@@ -90,21 +89,6 @@ func (c *checker) checkContent(file *analysis.File, digests []history.Digest) {
 	}
 }
 
-// isUnconfirmed reports whether failure leaves open that the receiver has the file.
-func isUnconfirmed(failure string) bool {
-	return strings.HasSuffix(failure, wire.UnconfirmedFailureSuffix)
-}
-
-// followsOwnPublication reports whether report comes from the store that had published file by then.
-func followsOwnPublication(report history.TransferReport, file *analysis.File) bool {
-	var isSameStore, isPublished bool
-	for _, operation := range file.Operations {
-		isSameStore = isSameStore || operation.Instance == report.Instance && operation.Kind != history.FileRemoved
-		isPublished = isPublished || operation.Kind == history.FilePublished && operation.At <= report.At
-	}
-	return isSameStore && isPublished
-}
-
 func (c *checker) checkSingleEnd(file *analysis.File) {
 	// firstSeen has the first instant of a completion (false) and of a failure (true).
 	firstSeen := map[bool]time.Duration{}
@@ -120,12 +104,12 @@ func (c *checker) checkSingleEnd(file *analysis.File) {
 				file.Transfer, c.FormatInstance(report.Instance), report.State, previous)
 		}
 		states[report.Instance] = report.State
-		if !isUnconfirmed(report.Failure) || followsOwnPublication(report, file) {
+		if !c.isReportExcused(report, file) {
 			observeState(report.At, report.State)
 		}
 	}
 	for _, record := range file.Records {
-		if !isUnconfirmed(record.Failure) {
+		if !c.isRecordExcused(record, file) {
 			observeState(record.At, record.State)
 		}
 	}
@@ -167,7 +151,7 @@ func (c *checker) checkEndsWithSession(file *analysis.File) {
 	for instance, state := range states {
 		if !state.IsTerminal() {
 			ended := c.FindStatusTimes(instance, wire.Status_ENDED).Intersect(c.Instances[instance].Running)
-			ended = ended.Subtract(c.findUnconfirmedLeaveTimes(instance))
+			ended = ended.Subtract(c.findUnconfirmedLeaveTimes(instance)).Subtract(c.findConfirmationTimes(instance, file))
 			c.reportTimesf(instance, ended.DropFirst(transferReportTimeout), "reports transfer %d as %v in an ended session",
 				file.Transfer, state)
 		}

@@ -53,6 +53,19 @@ func completeTransfer(b *builder, receivedDigest string) {
 	}
 }
 
+// failPublishedTransfer ends the session, whose receiver was last heard at 14 s, without the receiver's confirmation.
+func failPublishedTransfer(b *builder, at float64) {
+	saveHalf(b)
+	b.AddExchange(14, expert, &wire.Request{Epoch: 1, Operation: &wire.Request_ChangeTransfers{
+		ChangeTransfers: &wire.ChangeTransfers{},
+	}}, wire.Result_APPLIED, nil)
+	b.AddStoreOperation(15, expert, history.StoreOperation{Kind: history.FilePublished})
+	update := newTransferUpdate(uint64(at), failed, 2)
+	update.Transfers[0].Failure = "the session ended" + wire.UnconfirmedFailureSuffix
+	b.AddReceived(at, field, &wire.ServerMessage{Update: update})
+	b.AddProgress(at, field, history.Progress{State: failed, Failure: update.Transfers[0].Failure})
+}
+
 func TestSavedRanges(t *testing.T) {
 	runCases(t, 1, []historyCase{
 		{"durable, committed, then reported", "", saveHalf},
@@ -109,10 +122,18 @@ func TestTransferEnds(t *testing.T) {
 			completeTransfer(b, "01")
 			b.AddProgress(18, field, history.Progress{State: failed})
 		}},
-		{"completed, and unconfirmed at the sender", "", func(b *builder) {
+		{"unconfirmed at a sender in contact", "and failed or cancelled", func(b *builder) {
 			completeTransfer(b, "01")
 			b.AddProgress(18, field, history.Progress{State: failed, Failure: wire.UnconfirmedFailureSuffix})
 		}},
+		{"unconfirmed at a sender that is cut off", "", func(b *builder) {
+			completeTransfer(b, "01")
+			b.AddProgress(27, field, history.Progress{State: failed, Failure: wire.UnconfirmedFailureSuffix})
+		}},
+		{"unconfirmed while the receiver is in contact", "and failed or cancelled", func(b *builder) {
+			failPublishedTransfer(b, 16)
+		}},
+		{"unconfirmed after the receiver's silence", "", func(b *builder) { failPublishedTransfer(b, 29) }},
 		{"published, and unconfirmed at the receiver", "and failed or cancelled", func(b *builder) {
 			saveHalf(b)
 			b.AddStoreOperation(15, expert, history.StoreOperation{Kind: history.FilePublished})

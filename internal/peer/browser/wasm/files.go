@@ -87,9 +87,5 @@ func (p *peer) TransferProgressed(progress transfer.Progress) {
 	exported := exportFileInfo(progress.File)
 	exported["id"], exported["outgoing"] = progress.ID.String(), progress.Outgoing
 	exported["state"], exported["savedBytes"], exported["failure"] = state, progress.SavedBytes, progress.Failure
-	if progress.State.IsTerminal() {
-		p.host.Call("reportOutcome", exported)
-	} else {
-		p.callPage("transferProgressed", exported)
-	}
+	p.host.Call("reportTransfer", exported)
 }

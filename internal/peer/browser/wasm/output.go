@@ -17,6 +17,9 @@ func (p *peer) SaveState(state []byte) { p.host.Call("saveState", exportBytes(st
 
 func (p *peer) StartOperation(operation transfer.Operation) {
 	p.host.Call("trackOperation", startPromise(func() (any, error) {
+		if operation.IsLast {
+			_, _ = awaitPromise(p.host.Call("waitForTransferReports")) // It never rejects.
+		}
 		result := p.executor.Execute(operation)
 		engineMutex.Lock()
 		defer engineMutex.Unlock()

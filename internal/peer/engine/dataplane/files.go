@@ -26,16 +26,13 @@ func (p *Plane) SendFile(id wire.TransferID, file *wire.FileInfo) error {
 	return p.transfers.SendFile(id, file)
 }
 
-// RequireUnchangedSource calls [transfer.Manager.RequireUnchangedSource].
-func (p *Plane) RequireUnchangedSource(id wire.TransferID) { p.transfers.RequireUnchangedSource(id) }
+// GetTransfers returns the transfers, for the calls that do not concern the network.
+func (p *Plane) GetTransfers() *transfer.Manager { return p.transfers }
 
 // TransferChanged passes a registry record, which must not be modified afterwards.
 func (p *Plane) TransferChanged(record *wire.Transfer) {
 	p.transfers.RecordChanged(record)
 }
-
-// EndSession fails the unfinished transfers, after the last TransferChanged of a session.
-func (p *Plane) EndSession() { p.transfers.EndSession() }
 
 // SetIntent replaces the IDs of the transfers that either user has paused or cancelled.
 func (p *Plane) SetIntent(paused, cancelled []uint64) {

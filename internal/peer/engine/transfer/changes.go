@@ -26,9 +26,9 @@ func (b *changeBatcher) getDeadline() time.Duration {
 }
 
 // TakeChanges returns the next batch for the registry, which covers all
-// transfers. It returns nil if none is due or the previous one is unanswered.
+// transfers. It returns nil if none is due or the previous one is unanswered. Offers need no epoch.
 func (m *Manager) TakeChanges(now time.Duration) []*wire.TransferChange {
-	if !m.isEnabled() || now < m.batcher.getDeadline() {
+	if m.replaced || now < m.batcher.getDeadline() {
 		return nil
 	}
 	changes := appendChanges(appendChanges(batch{}, m.Receiver.transfers), m.Sender.transfers).changes

@@ -14,7 +14,6 @@ const (
 	stageOpen
 	stageVerified
 	stagePublished
-	stageRemoved
 )
 
 // incoming is a transfer at its receiver.
@@ -67,8 +66,9 @@ func (in *incoming) isFinalizing() bool {
 
 // mayPublish reports whether a transfer that ended unconfirmed can still turn out to be whole.
 func (in *incoming) mayPublish() bool {
-	// The last chunks are saved only after the verification, from which on the users' choices have no effect.
-	wasVerified := len(in.record.Saved) > 0 && in.coversFile(in.record.Saved)
+	// The last chunks are saved, and an empty file is bound to its store, only after the verification.
+	// From then on the users' choices have no effect.
+	wasVerified := in.record.StoreId != "" && in.coversFile(in.record.Saved)
 	isStopped := (in.paused || in.cancelled) && !wasVerified || in.failure != "" || in.diskFailing
 	return in.operationPending ||
 		!isStopped && (in.stage == stageClosed || in.stage < stagePublished && in.coversFile(in.durable))
@@ -117,10 +117,11 @@ func (in *incoming) planOperation(schedule *schedule, mayOpen bool) {
 	switch {
 	case in.isResolving:
 		schedule.startOperation(&in.state, resolutionSteps[in.stage], nil)
+	case in.isTerminal() && in.stage == stagePublished && schedule.sessionEnded:
+		// The store's record of the publication stays, in case neither the registry nor the state gets the outcome.
+		schedule.startLastOperation(&in.state, CloseFile)
 	case in.isTerminal():
-		if in.stage != stageRemoved {
-			schedule.startOperation(&in.state, RemoveFile, nil)
-		}
+		schedule.startLastOperation(&in.state, RemoveFile)
 	case in.failure != "":
 	case in.stage == stageClosed:
 		if in.isFinalizing() || in.isRunning() && (mayOpen || in.requested) {
@@ -154,8 +155,6 @@ func (in *incoming) operationSucceeded(result Result) {
 		in.stage = stageVerified
 	case PublishFile:
 		in.stage, in.location = stagePublished, result.Location
-	case RemoveFile:
-		in.stage = stageRemoved
 	}
 }
 

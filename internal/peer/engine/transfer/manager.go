@@ -100,14 +100,17 @@ func (m *Manager) RecordChanged(record *wire.Transfer) {
 		transfer = &m.Sender.addTransfer(m.buildState(id, record.File)).state
 	case transfer == nil:
 		transfer = &m.Receiver.addTransfer(m.buildState(id, record.File)).state
-	case transfer.record != nil && record.Version <= transfer.record.Version:
+	case transfer.record != nil && record.Version <= transfer.record.Version,
+		transfer.isTerminal() && !transfer.isResolving:
 		return
 	}
 	if record.Sender == m.role {
 		m.Sender.removeSaved(id, wire.Ranges(record.Saved).Subtract(transfer.record.GetSaved()))
 		transfer.isResolving = transfer.checksSource && record.State == wire.TransferState_TRANSFER_COMPLETED
-	} else {
-		transfer.isResolving = record.UnconfirmedSince != 0
+	} else if transfer.isResolving = record.UnconfirmedSince != 0; transfer.isResolving && !record.State.IsTerminal() {
+		// The session has ended, and the registry waits for what the disk holds.
+		record = record.CloneVT()
+		record.State, record.Failure = wire.TransferState_TRANSFER_FAILED, sessionEndedFailure
 	}
 	transfer.record, m.batcher.recordChanged = record, true
 	if record.Sender != m.role && record.StoreId != "" && record.StoreId != m.storeID {
@@ -118,9 +121,12 @@ func (m *Manager) RecordChanged(record *wire.Transfer) {
 
 // EndSession ends the transfers that the registry has not ended, such as those
 // that it never knew. Stored files are then published or removed, also without an epoch.
-func (m *Manager) EndSession() {
+// With awaitsReceiver, the outgoing transfers that their receiver can still confirm are left for a second call.
+func (m *Manager) EndSession(awaitsReceiver bool) {
 	for _, transfer := range m.Sender.transfers {
-		m.failLocally(&transfer.state, sessionEndedFailure)
+		if !awaitsReceiver || transfer.record.GetUnconfirmedSince() == 0 {
+			m.failLocally(&transfer.state, sessionEndedFailure)
+		}
 	}
 	for _, transfer := range m.Receiver.transfers {
 		transfer.isResolving = transfer.isResolving || !transfer.isTerminal()
@@ -136,7 +142,8 @@ const sessionEndedFailure = "the session ended before the registry confirmed the
 func (m *Manager) failLocally(transfer *state, failure string) {
 	if !transfer.isTerminal() {
 		transfer.record = &wire.Transfer{
-			State: wire.TransferState_TRANSFER_FAILED, Failure: failure, Saved: transfer.record.GetSaved(),
+			State: wire.TransferState_TRANSFER_FAILED, Failure: failure,
+			Saved: transfer.record.GetSaved(), StoreId: transfer.record.GetStoreId(),
 		}
 		m.reportProgress(transfer.id)
 	}
@@ -163,6 +170,7 @@ func (m *Manager) OperationCompleted(now time.Duration, result Result) error {
 	common := m.findState(result.Transfer)
 	wasResolving := common.isResolving
 	common.operationEnded(now, result.Err)
+	common.isReleased = result.IsLast && result.Err == nil
 	if transfer := m.Sender.byID[result.Transfer]; transfer != nil {
 		m.Sender.operationCompleted(transfer, result)
 	} else {
@@ -180,6 +188,7 @@ func (m *Manager) OperationCompleted(now time.Duration, result Result) error {
 func (m *Manager) Poll(now time.Duration, sendRate wire.Bitrate) ([]Operation, []Progress) {
 	clear(m.schedule.operations)
 	m.schedule.operations = m.schedule.operations[:0]
+	m.schedule.sessionEnded = m.sessionEnded
 	if m.isEnabled() && (m.changed || m.Sender.changed || m.Receiver.changed || now >= m.schedule.deadline) {
 		m.schedule.now, m.schedule.deadline, m.changed = now, clock.Never, false
 		m.Sender.planWork(&m.schedule, sendRate)
@@ -197,6 +206,13 @@ func (m *Manager) GetDeadline() time.Duration {
 		return clock.Never
 	}
 	return min(m.schedule.deadline, m.batcher.getDeadline())
+}
+
+// isUnreported reports whether Poll has yet to return the outcome of a known transfer.
+func (m *Manager) isUnreported(id wire.TransferID) bool {
+	transfer := m.findState(id)
+	return transfer != nil && (!transfer.isTerminal() || transfer.isResolving) ||
+		slices.ContainsFunc(m.progress, func(progress Progress) bool { return progress.ID == id })
 }
 
 func (m *Manager) isEnabled() bool { return (m.schedule.epoch != 0 || m.sessionEnded) && !m.replaced }
@@ -251,9 +267,9 @@ func (m *Manager) releaseFinished() {
 		return isFinished
 	}
 	m.Sender.transfers = slices.DeleteFunc(m.Sender.transfers, func(transfer *outgoing) bool {
-		return release(transfer.id, transfer.isTerminal() && !transfer.operationPending && !transfer.isResolving)
+		return release(transfer.id, transfer.isReleased)
 	})
 	m.Receiver.transfers = slices.DeleteFunc(m.Receiver.transfers, func(transfer *incoming) bool {
-		return release(transfer.id, transfer.stage == stageRemoved)
+		return release(transfer.id, transfer.isReleased)
 	})
 }

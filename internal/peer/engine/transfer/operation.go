@@ -37,6 +37,8 @@ const (
 	RemoveFile
 	// CheckSource opens the source anew, which fails with ErrSourceChanged if it has changed, and releases it.
 	CheckSource
+	// CloseFile closes an incoming file and deletes nothing.
+	CloseFile
 )
 
 // Chunk is one unit of hashing and saving.
@@ -54,6 +56,9 @@ type Operation struct {
 	Epoch    wire.Epoch
 	File     *wire.FileInfo
 	Chunks   []Chunk
+	// IsLast marks the operation that follows the transfer's outcome. The driver runs it once the application
+	// has received that outcome, because its success deletes the outcome from the persisted state.
+	IsLast bool
 }
 
 // Result is the outcome of an Operation. It states facts about the disk, so it

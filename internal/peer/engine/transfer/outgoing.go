@@ -109,6 +109,8 @@ func (o *outgoing) planRelease(schedule *schedule) {
 	case o.isResolving:
 		o.sourceOpen = false
 		schedule.startOperation(&o.state, CheckSource, nil)
+	case o.isTerminal():
+		schedule.startLastOperation(&o.state, CloseSource)
 	case len(o.unread) == 0 && o.sourceOpen:
 		o.sourceOpen = false
 		schedule.startOperation(&o.state, CloseSource, nil)

@@ -39,25 +39,48 @@ func IsSuperseded(record *wire.Transfer, state *wire.PeerState) bool {
 	return mayDiffer && !slices.Contains(ListUnfinished(state), record.Id)
 }
 
-// UpdatePeerState keeps the unfinished transfers of state current, and reports whether it changed.
-func UpdatePeerState(state *wire.PeerState, role wire.Role, progress Progress) (changed bool) {
-	id, previousCount := uint64(progress.ID), len(state.OtherTransfers)+len(state.OutgoingFiles)
-	hasID := func(outgoing *wire.OutgoingFile) bool { return outgoing.Id == id }
-	isListed := func(other *wire.Transfer) bool { return other.Id == id }
-	if progress.State.IsTerminal() {
-		state.OtherTransfers = slices.DeleteFunc(state.OtherTransfers, isListed)
-		state.OutgoingFiles = slices.DeleteFunc(state.OutgoingFiles, hasID)
-		if progress.Failure == outdatedFailure {
-			// The registry keeps no more finished transfers than this.
-			excessCount := max(0, len(state.OutdatedTransfers)+1-2*wire.MaxUnfinishedTransferCount)
-			state.OutdatedTransfers = append(state.OutdatedTransfers[excessCount:], id)
-		}
-	} else if !slices.ContainsFunc(state.OtherTransfers, isListed) && !slices.ContainsFunc(state.OutgoingFiles, hasID) {
-		other := &wire.Transfer{Id: id, Sender: role.Other(), File: progress.File}
-		if progress.Outgoing {
-			other.Sender = role
-		}
-		state.OtherTransfers = append(state.OtherTransfers, other)
+// maxListedOutcomeCount bounds each list of finished transfers. The registry keeps no more than this.
+const maxListedOutcomeCount = 2 * wire.MaxUnfinishedTransferCount
+
+func appendOutcome(ids []uint64, id uint64) []uint64 {
+	if slices.Contains(ids, id) {
+		return ids
 	}
-	return len(state.OtherTransfers)+len(state.OutgoingFiles) != previousCount
+	return append(ids[max(0, len(ids)+1-maxListedOutcomeCount):], id)
+}
+
+// ReleaseOutcome follows the success of the last operation of transfer id. It reports whether state changed.
+func ReleaseOutcome(state *wire.PeerState, id wire.TransferID) (changed bool) {
+	previousCount := len(state.UnreleasedTransfers)
+	state.UnreleasedTransfers = slices.DeleteFunc(state.UnreleasedTransfers, func(outcome *wire.Transfer) bool {
+		return outcome.Id == uint64(id)
+	})
+	return len(state.UnreleasedTransfers) != previousCount
+}
+
+// UpdatePeerState keeps the unfinished transfers and the outcomes of state current, and reports whether it changed.
+func UpdatePeerState(state *wire.PeerState, role wire.Role, progress Progress) (changed bool) {
+	record := &wire.Transfer{Id: uint64(progress.ID), Sender: role.Other(), File: progress.File}
+	if progress.Outgoing {
+		record.Sender = role
+	}
+	isOutgoing := func(outgoing *wire.OutgoingFile) bool { return outgoing.Id == record.Id }
+	isOther := func(other *wire.Transfer) bool { return other.Id == record.Id }
+	if !progress.State.IsTerminal() {
+		isNew := !slices.ContainsFunc(state.OtherTransfers, isOther) && !slices.ContainsFunc(state.OutgoingFiles, isOutgoing)
+		if isNew {
+			state.OtherTransfers = append(state.OtherTransfers, record)
+		}
+		return isNew
+	}
+	state.OtherTransfers = slices.DeleteFunc(state.OtherTransfers, isOther)
+	state.OutgoingFiles = slices.DeleteFunc(state.OutgoingFiles, isOutgoing)
+	record.State, record.Failure, record.Saved = progress.State, progress.Failure, progress.Saved
+	state.UnreleasedTransfers = append(slices.DeleteFunc(state.UnreleasedTransfers, isOther), record)
+	if progress.Failure == outdatedFailure {
+		state.OutdatedTransfers = appendOutcome(state.OutdatedTransfers, record.Id)
+	} else if !progress.Outgoing && progress.State == wire.TransferState_TRANSFER_COMPLETED {
+		state.ReceivedTransfers = appendOutcome(state.ReceivedTransfers, record.Id)
+	}
+	return true
 }

@@ -21,6 +21,8 @@ type state struct {
 	failure string
 	// isResolving is true while the record is terminal, but the outcome to report depends on disk operations.
 	isResolving bool
+	// isReleased is true once the transfer's last operation has succeeded.
+	isReleased bool
 	// checksSource is set by Manager.RequireUnchangedSource.
 	checksSource bool
 
@@ -84,6 +86,8 @@ type schedule struct {
 	epoch      wire.Epoch
 	operations []Operation
 	deadline   time.Duration
+	// sessionEnded is that of the Manager.
+	sessionEnded bool
 }
 
 // isDue reports whether dueAt has passed, and otherwise makes it a deadline.
@@ -104,4 +108,12 @@ func (s *schedule) startOperation(transfer *state, kind OperationKind, chunks []
 		s.operations,
 		Operation{Kind: kind, Transfer: transfer.id, Epoch: s.epoch, File: transfer.file, Chunks: chunks},
 	)
+}
+
+// startLastOperation releases a transfer whose outcome has been reported.
+func (s *schedule) startLastOperation(transfer *state, kind OperationKind) {
+	if !transfer.isReleased {
+		s.startOperation(transfer, kind, nil)
+		s.operations[len(s.operations)-1].IsLast = true
+	}
 }

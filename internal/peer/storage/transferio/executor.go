@@ -53,6 +53,8 @@ func (e *Executor) Execute(operation transfer.Operation) transfer.Result {
 		e.sources.closeHandle(operation.Transfer)
 	case transfer.OpenFile:
 		result.Durable, result.Err = e.openFile(operation)
+	case transfer.CloseFile:
+		e.files.closeHandle(operation.Transfer)
 	case transfer.RemoveFile:
 		e.files.closeHandle(operation.Transfer)
 		result.Err = e.session.RemoveFile(operation.Transfer)

@@ -415,6 +415,11 @@ components:
         state: {type: string, enum: [active, finalizing, completed, failed, cancelled]}
         paused: {type: boolean, description: True while either user has paused an active transfer}
         failure: {type: string, description: Untrusted text from either peer}
+        unconfirmed:
+          type: boolean
+          description: >-
+            True if the transfer failed or was cancelled although its receiver may have the file.
+            An outcome without this flag takes precedence, whichever came first
     Cluster:
       type: object
       required: [id, node, ready, balanced, nodes, shards, relays]
@@ -499,7 +504,7 @@ components:
         type:
           type: string
           enum: [session.degraded, session.recovered, session.ended, freeze.recorded,
-            transfer.completed, transfer.failed, transfer.cancelled]
+            transfer.offered, transfer.completed, transfer.failed, transfer.cancelled]
         timestamp: {type: string, format: date-time}
         data: {$ref: "#/components/schemas/EventData"}
     EventData:

@@ -118,6 +118,7 @@ type Transfer struct {
 	State        string `json:"state"`
 	Paused       bool   `json:"paused,omitempty"`
 	Failure      string `json:"failure,omitempty"`
+	Unconfirmed  bool   `json:"unconfirmed,omitempty"`
 }
 
 // ConvertTransfer returns the JSON form of transfer.
@@ -136,6 +137,7 @@ func ConvertTransfer(transfer *wire.Transfer) Transfer {
 		SHA256:       hex.EncodeToString(file.Digest),
 		State:        strings.TrimPrefix(FormatEnum(transfer.State), "transfer_"),
 		Failure:      transfer.Failure,
+		Unconfirmed:  transfer.UnconfirmedSince != 0 && transfer.State.IsTerminal(),
 	}
 }
 

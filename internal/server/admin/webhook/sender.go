@@ -87,7 +87,10 @@ func convertEvent(event *registry.Event) api.Event {
 	if event.Transfer != nil {
 		transfer := api.ConvertTransfer(event.Transfer)
 		transfer.SavedBytes = event.SavedBytes
-		converted.Type, converted.Data.Transfer = "transfer."+transfer.State, &transfer
+		converted.Data.Transfer = &transfer
+	}
+	if event.Kind == registry.EventKind_TRANSFER_FINISHED {
+		converted.Type = "transfer." + converted.Data.Transfer.State
 	}
 	if event.Freeze != nil {
 		converted.Data.Freeze = api.ConvertFreeze(event.Freeze)

@@ -46,6 +46,8 @@ func getRequestKind(request *wire.Request) string {
 			return "save"
 		}
 		return "transfer"
+	case *wire.Request_ConfirmTransfers:
+		return "transfer"
 	default:
 		return "unknown"
 	}

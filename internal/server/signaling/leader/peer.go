@@ -117,10 +117,9 @@ func (s *shard) serveForward(socket socketAddress, forward *nodewire.Forward, re
 		if forward.Closed || !session.sendMissingChanges(socket, forward) {
 			return true
 		}
+		session.getPeer(identity.Role).heardAt = receivedAt
 		for _, pending := range forward.Requests {
-			session.finishRequest(
-				newRequest(socket, forward, pending, receivedAt), wire.Result_STALE, 0, "the session has ended",
-			)
+			session.handleUnregisteredRequest(newRequest(socket, forward, pending, receivedAt))
 		}
 	default:
 		return false

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,7 +43,11 @@ func TestPeerAheadOfTheRegistryEndsItsSessionAndFailsItsFiles(t *testing.T) {
 			field, expert := f.joinSession()
 			field.changeTransfers(1, registrytest.NewOffer)
 			f.loseCommits(isKnown, func() { field.submitRequest(request) })
-			for _, p := range []*fakePeer{field.resume(), expert.resume()} {
+			field, expert = field.resume(), expert.resume()
+			// The receiver may have published the file after the lost commits, but it closes without a confirmation.
+			expert.Close()
+			f.advanceTime(confirmationTimeout + time.Second)
+			for _, p := range []*fakePeer{field, expert.resume()} {
 				require.Equal(t, wire.Reason_REGISTRY_ROLLED_BACK, p.endReason)
 				require.Equal(t, wire.TransferState_TRANSFER_FAILED, p.transfers[1].GetState())
 			}

@@ -149,7 +149,7 @@ func (s *session) selectMaintenance(now time.Time) *registry.Command {
 	if isAbsent != s.state.Absent {
 		return &registry.Command{SetAbsent: new(isAbsent), ExpertAgeMs: s.getObservationAgeMs(now)}
 	}
-	return nil
+	return s.selectConfirmationTimeout(now)
 }
 
 // proposeMaintenance proposes one of the leader's own commands, one at a time.

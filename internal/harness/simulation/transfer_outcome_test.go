@@ -1,0 +1,72 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+var leaveKey = choiceKey{setting: wire.Setting_LEAVE}
+
+// sendUntilVerified returns when the receiver has learned that the file is finalizing, and has not published it.
+func sendUntilVerified(sim *simulator, s *session, size int) wire.TransferID {
+	sim.RunFor(joinDuration)
+	s.field.getNewestInstance().sendFile(size)
+	id := s.files[0].id
+	for s.expert.getNewestInstance().transfers[id].State != wire.TransferState_TRANSFER_FINALIZING {
+		sim.RunFor(timerResolution / 2)
+	}
+	return id
+}
+
+func assertCompleted(t *testing.T, id wire.TransferID, peers ...*peer) {
+	for _, p := range peers {
+		assert.Equal(t, wire.TransferState_TRANSFER_COMPLETED, p.getNewestInstance().transfers[id].State, p.name)
+	}
+}
+
+func TestVerifiedFileCompletesWhenEitherUserLeaves(t *testing.T) {
+	// The longer delay exceeds the registry's timeout for a silent receiver.
+	for _, diskDelay := range []time.Duration{time.Second, 25 * time.Second} {
+		for index := range 2 {
+			runSession(t, func(sim *simulator, s *session) {
+				id := sendUntilVerified(sim, s, chunkSize)
+				s.expert.crashDevice(false)
+				s.expert.ensureInstance()
+				undo := setTemporarily(sim, s.expert.name, &s.expert.maxDiskDelay, diskDelay, healthyDiskDelay)
+				s.listPeers()[index].getNewestInstance().applyAction(leaveKey, true)
+				sim.RunFor(diskDelay)
+				undo()
+				sim.RunFor(2 * diskDelay)
+				assertCompleted(t, id, s.field, s.expert)
+			})
+		}
+	}
+}
+
+func TestReceiverThatReturnsLateCorrectsTheRegistry(t *testing.T) {
+	for _, size := range []int{0, chunkSize} {
+		for _, setting := range []wire.Setting{wire.Setting_PAUSE_TRANSFER, wire.Setting_CANCEL_TRANSFER} {
+			t.Run(fmt.Sprint(size, setting), func(t *testing.T) {
+				runSession(t, func(sim *simulator, s *session) {
+					id := sendUntilVerified(sim, s, size)
+					s.expert.crashDevice(false)
+					// A choice has no effect after the verification.
+					s.field.getNewestInstance().applyAction(choiceKey{setting, id}, true)
+					s.field.getNewestInstance().applyAction(leaveKey, true)
+					sim.RunFor(20 * time.Second)
+					assert.Contains(t, s.field.getNewestInstance().transfers[id].Failure, wire.UnconfirmedFailureSuffix)
+					s.expert.ensureInstance()
+					sim.RunFor(joinDuration)
+					s.field.startInstance()
+					sim.RunFor(joinDuration)
+					assertCompleted(t, id, s.field, s.expert)
+				})
+			})
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package transfer
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// Confirmer tracks the records whose outcome only the receiver's disk knows. A receiver owes the
+// registry a confirmation of each, and a sender waits for that. The zero value is not usable.
+type Confirmer struct {
+	role    wire.Role
+	storeID string
+	// awaited holds the outgoing transfers that are unfinished in an ended session.
+	awaited map[uint64]bool
+	// owed holds the incoming transfers to confirm. Its value is true if the record has already failed.
+	owed map[uint64]bool
+	// versions holds the version of the newest record of each transfer that has been awaited or owed.
+	versions map[uint64]uint64
+}
+
+// NewConfirmer returns the Confirmer of the peer that has role and the store storeID.
+func NewConfirmer(role wire.Role, storeID string) *Confirmer {
+	return &Confirmer{
+		role: role, storeID: storeID, awaited: map[uint64]bool{}, owed: map[uint64]bool{}, versions: map[uint64]uint64{},
+	}
+}
+
+// HandleRecord takes every record from the registry.
+func (c *Confirmer) HandleRecord(record *wire.Transfer, state *wire.PeerState) {
+	version, isKnown := c.versions[record.Id]
+	if isKnown && record.Version <= version || !isKnown && record.UnconfirmedSince == 0 {
+		return
+	}
+	c.versions[record.Id] = record.Version
+	delete(c.awaited, record.Id)
+	delete(c.owed, record.Id)
+	switch {
+	case record.UnconfirmedSince == 0:
+	case record.Sender != c.role && (record.StoreId == "" || record.StoreId == c.storeID):
+		c.owed[record.Id] = record.State.IsTerminal()
+	case record.Sender == c.role && !record.State.IsTerminal() && !IsSuperseded(record, state):
+		c.awaited[record.Id] = true
+	}
+}
+
+// BuildConfirmation returns the owed outcomes that manager has decided, or nil.
+func (c *Confirmer) BuildConfirmation(state *wire.PeerState, manager *Manager) *wire.ConfirmTransfers {
+	var completed, incomplete []uint64
+	for _, id := range slices.Sorted(maps.Keys(c.owed)) {
+		switch {
+		case manager.isUnreported(wire.TransferID(id)):
+		case slices.Contains(state.ReceivedTransfers, id):
+			completed = append(completed, id)
+		case c.owed[id]:
+			// The registry already has this outcome.
+			delete(c.owed, id)
+		default:
+			incomplete = append(incomplete, id)
+		}
+	}
+	if completed == nil && incomplete == nil {
+		return nil
+	}
+	return &wire.ConfirmTransfers{StoreId: c.storeID, Completed: completed, Incomplete: incomplete}
+}
+
+// HandleReply takes a confirmation that has a final reply, or nil. A node that lacks the operation refuses it for good.
+func (c *Confirmer) HandleReply(answered *wire.ConfirmTransfers) {
+	for _, id := range slices.Concat(answered.GetCompleted(), answered.GetIncomplete()) {
+		delete(c.owed, id)
+	}
+}
+
+// IsPending reports whether a confirmation is owed or awaited.
+func (c *Confirmer) IsPending() bool { return len(c.owed)+len(c.awaited) > 0 }

@@ -1,0 +1,63 @@
+package registry
+
+import (
+	"errors"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// Only a receiver's disk knows whether a verified file has been published. The end of a session therefore
+// leaves such a transfer unfinished until its receiver, or the shard leader's timeout, confirms an outcome.
+
+// endTransfer follows the end of the session.
+func (m *mutation) endTransfer(transfer *wire.Transfer) {
+	mayBePublished := transfer.State == wire.TransferState_TRANSFER_FINALIZING ||
+		!transfer.State.IsTerminal() && m.session.precedesRollback(transfer.Version)
+	// No receiver has been present for a long time before an expiry.
+	if m.format >= format3 && mayBePublished && m.session.EndReason != wire.Reason_EXPIRED {
+		transfer.UnconfirmedSince = transfer.Version
+		m.markChanged(&transfer.Version)
+	} else {
+		m.abandonTransfer(transfer, "the session ended")
+	}
+}
+
+// confirmTransfers skips the transfers that are confirmed, or that belong to another receiver or store.
+func (m *mutation) confirmTransfers(receiver wire.Role, confirmation *wire.ConfirmTransfers) Result {
+	if m.format < format3 {
+		return rejectAsInvalid(errors.New("the request has no known operation"))
+	}
+	isCompleted := map[uint64]bool{}
+	for _, id := range confirmation.Incomplete {
+		isCompleted[id] = false
+	}
+	for _, id := range confirmation.Completed {
+		isCompleted[id] = true
+	}
+	for _, transfer := range m.session.Transfers {
+		completed, isNamed := isCompleted[transfer.Id]
+		switch {
+		case !isNamed || transfer.UnconfirmedSince == 0 || transfer.Sender == receiver:
+		case completed && (transfer.StoreId == "" || transfer.StoreId == confirmation.StoreId):
+			transfer.Saved, transfer.Failure, transfer.UnconfirmedSince = transfer.File.ListChunks(), "", 0
+			m.setTransferState(transfer, wire.TransferState_TRANSFER_COMPLETED)
+		case !completed && !transfer.State.IsTerminal():
+			m.failTransfer(transfer, "the session ended before the receiver confirmed the file"+wire.UnconfirmedFailureSuffix)
+		}
+	}
+	m.pruneTransfers()
+	return applied
+}
+
+// ListAwaitedTransfers returns the transfers of an ended session that wait for a confirmation from receiver.
+func (s *Session) ListAwaitedTransfers(receiver wire.Role) (ids []uint64) {
+	if !s.HasEnded() {
+		return nil
+	}
+	for _, transfer := range s.Transfers {
+		if transfer.Sender != receiver && !transfer.State.IsTerminal() {
+			ids = append(ids, transfer.Id)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,35 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// confirmationTimeout is the silence of a receiver after which the transfers of an ended session fail without its
+// confirmation. It covers a reload or a change of node, and the sender waits for as long.
+const confirmationTimeout = 15 * time.Second
+
+// handleUnregisteredRequest serves an instance that started after the end of the session. Its store may hold a
+// file that its predecessor could not confirm.
+func (s *session) handleUnregisteredRequest(received *request) {
+	if received.command.Request.GetConfirmTransfers() != nil {
+		s.handleRequest(received)
+	} else {
+		s.finishRequest(received, wire.Result_STALE, 0, "the session has ended")
+	}
+}
+
+// selectConfirmationTimeout returns the command that fails the awaited transfers of a silent receiver, or nil.
+func (s *session) selectConfirmationTimeout(now time.Time) *registry.Command {
+	for _, role := range roles {
+		awaited := s.state.ListAwaitedTransfers(role)
+		if awaited != nil && s.hasPassed(selectLater(s.getPeer(role).heardAt, s.loadedAt).Add(confirmationTimeout), now) {
+			return &registry.Command{Request: &registry.PeerRequest{Role: role, Request: &wire.Request{
+				Operation: &wire.Request_ConfirmTransfers{ConfirmTransfers: &wire.ConfirmTransfers{Incomplete: awaited}},
+			}}}
+		}
+	}
+	return nil
+}
