@@ -73,6 +73,7 @@ func (f *loadtestFlags) addWorkloadFlags(flags *pflag.FlagSet) {
 		"replace the scenario's admission `rate`, before scaling")
 	flags.TimeVar(&o.StartAt, "start-at", time.Time{}, []string{time.RFC3339},
 		"delay time 0 of the scenario until this RFC 3339 `time`")
+	flags.BoolVar(&o.Speech, "speech", false, "let both users talk, if the scenario has no speech of its own")
 	flags.BoolVar(&o.SkipPeerSync, "skip-peer-sync", false,
 		"omit the peers' real fsync calls, when they would saturate a shared disk")
 }

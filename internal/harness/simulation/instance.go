@@ -48,7 +48,8 @@ type instance struct {
 	decodedAt time.Duration
 	arrival   arrival
 
-	// expectedAudioCount is the number of audio packets that may still be played. Only scripts send any.
+	speech speechState
+	// expectedAudioCount is the number of a script's audio packets that may still be played in a session without speech.
 	expectedAudioCount int
 
 	// The newest values that the engine has reported.
@@ -95,12 +96,16 @@ func (i *instance) startEngine() error {
 			Disabled: config.isVideoDisabled, FrameRate: int(math.Ceil(video.FPS)),
 			MinBitrate: wire.Bitrate(video.MinKbps * 1000), MaxBitrate: wire.Bitrate(video.MaxKbps * 1000),
 		},
-		Tuning: engine.Tuning{DisableStandby: config.isStandbyDisabled}, GetPossibleSleep: i.sleepCounter.GetPossibleSleep,
+		MaxAudioDelay: config.speech.MaxDelay,
+		Tuning:        engine.Tuning{DisableStandby: config.isStandbyDisabled}, GetPossibleSleep: i.sleepCounter.GetPossibleSleep,
 	}, i)
 	checkError(err)
 	i.advanceEngine()
 	if i.peer.role == wire.Role_FIELD && !config.isVideoDisabled {
 		i.scheduleEvent(0, i.captureFrame)
+	}
+	if config.speech.IsEnabled() {
+		i.startMicrophone(config.speech.Format)
 	}
 	return nil
 }

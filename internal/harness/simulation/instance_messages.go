@@ -65,10 +65,3 @@ func (p *peer) checkMessages() error {
 	}
 	return nil
 }
-
-func (i *instance) PlayAudio(wire.AudioPacket) {
-	if i.expectedAudioCount--; i.expectedAudioCount >= 0 {
-		return
-	}
-	i.simulator.reportf("%s plays audio that nobody sent", i.name)
-}

@@ -118,7 +118,7 @@ func (s *session) checkConvergence() error {
 		}
 	}
 	for _, p := range s.listPeers() {
-		if err := cmp.Or(p.checkStatus(), p.checkChoices(), p.checkResources(), p.checkMessages()); err != nil {
+		if err := cmp.Or(p.checkStatus(), p.checkChoices(), p.checkResources(), p.checkMessages(), p.checkSpeech()); err != nil {
 			return fmt.Errorf("%s: %w", p.name, err)
 		}
 	}

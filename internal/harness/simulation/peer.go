@@ -29,6 +29,8 @@ type peer struct {
 	hasMediaFailed, isCameraHung bool
 	// failsPaths makes the transport fail a path at its first large datagram.
 	failsPaths bool
+	// mutedPackets holds the capture time of each audio packet that overlaps a mute.
+	mutedPackets map[time.Duration]bool
 
 	instances []*instance
 	// connectedNumber is the number of the newest instance that has connected a path.
@@ -43,7 +45,7 @@ func newPeer(s *session, role wire.Role, uplinks []*uplink) *peer {
 		session: s, role: role, name: s.id + "/" + formatRole(role),
 		uplinks: uplinks, counters: byteCounters{byUplink: map[*uplink]int64{}},
 		disks: []*memoryfs.Disk{memoryfs.New(s.simulator.Random)}, maxDiskDelay: healthyDiskDelay,
-		choices: map[choiceKey]choice{},
+		choices: map[choiceKey]choice{}, mutedPackets: map[time.Duration]bool{},
 	}
 }
 

@@ -93,7 +93,7 @@ func (r *siteRun) applyLinkState(target *uplink, index int) {
 }
 
 func (r *siteRun) addPlannedSession(planned scenario.Session, fieldUplinks []*uplink) {
-	config := sessionConfig{isStandbyDisabled: r.DisablesStandby(planned.Index)}
+	config := sessionConfig{isStandbyDisabled: r.DisablesStandby(planned.Index), speech: r.Plan.Scenario.Speech}
 	s := r.addSession(fmt.Sprint("s", planned.Index), config, fieldUplinks, r.newPlannedUplinks(planned.ExpertLink))
 	if planned.Initial {
 		// The draw gives the frames and probes of each session their own phase.

@@ -23,6 +23,7 @@ type sessionConfig struct {
 	// hasFixedCandidates keeps a path from gathering again, so a new address needs a new path.
 	hasFixedCandidates                 bool
 	isVideoDisabled, isStandbyDisabled bool
+	speech                             scenario.Speech
 }
 
 func (sim *simulator) drawSessionConfig() sessionConfig {
@@ -34,6 +35,9 @@ func (sim *simulator) drawSessionConfig() sessionConfig {
 		hasFixedCandidates: sim.drawBool(0.3),
 		isVideoDisabled:    sim.drawBool(0.15),
 		isStandbyDisabled:  sim.drawBool(0.2),
+	}
+	if sim.drawBool(0.3) {
+		drawn.speech = scenario.Speech{Format: sparseSpeech, MaxDelay: drawElement(sim, 0, 0, time.Second)}
 	}
 	if slices.ContainsFunc(slices.Concat(drawn.fieldUplinks, drawn.expertUplinks), func(uplink uplinkConfig) bool {
 		return uplink.cost == wire.CostMetered

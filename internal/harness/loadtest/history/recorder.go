@@ -115,6 +115,12 @@ func (r *Recorder) Finish(timeZero time.Duration, description Description) *Sess
 			frames[index][1] += offsetMs
 		}
 	}
+	for _, words := range [][]Word{session.SpokenWords, session.HeardWords} {
+		for index := range words {
+			words[index][1] += offsetMs
+			words[index][2] += offsetMs
+		}
+	}
 	return &session
 }
 

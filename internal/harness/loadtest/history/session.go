@@ -33,6 +33,8 @@ type Session struct {
 	Decodes    []DecodedFrame `json:"decodes,omitempty"`
 	// UnmeasuredDecodes are those of an expert instance that runs beside a newer one.
 	UnmeasuredDecodes []DecodedFrame `json:"unmeasured_decodes,omitempty"`
+	SpokenWords       []Word         `json:"spoken_words,omitempty"`
+	HeardWords        []Word         `json:"heard_words,omitempty"`
 }
 
 // Description is what the generator adds to a session's records after the run.

@@ -49,6 +49,9 @@ var samplers = map[scenario.Metric]func(window) []Value{
 	scenario.SavedKbps:         window.sampleSavedRate,
 	scenario.SaveGap:           window.sampleSaveGap,
 	scenario.GoodputRatio:      window.sampleGoodputRatio,
+	scenario.WordsHeardRatio:   func(w window) []Value { return w.sampleHeardRatio(math.MaxInt64) },
+	scenario.WordsTimelyRatio:  func(w window) []Value { return w.sampleHeardRatio(timelyWordDelay) },
+	scenario.SpeechDelay:       window.sampleSpeechDelay,
 	scenario.Completed:         func(w window) []Value { return w.sampleEndStates(wire.TransferState_TRANSFER_COMPLETED) },
 	scenario.Failed: func(w window) []Value {
 		return w.sampleEndStates(wire.TransferState_TRANSFER_FAILED, wire.TransferState_TRANSFER_CANCELLED)

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/galewright/galewright/internal/harness/conversation"
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/harness/netem"
@@ -43,6 +44,7 @@ type instance struct {
 	mutex     sync.Mutex
 	epoch     wire.Epoch
 	settings  engine.Settings
+	player    conversation.Player
 	transfers map[wire.TransferID]history.Progress // unfinished ones only
 }
 
@@ -57,6 +59,7 @@ func newInstance(p *peer) *instance {
 		host:      s.environment.Shaper.NewHost(s.planned.Index, p.side),
 		clock:     &pausableClock{Clock: s.environment.Shaper.WrapClock(s.environment.Clock)},
 	}
+	i.player.Format = s.environment.Plan.Scenario.Speech.Format
 	i.ctx, i.cancel = context.WithCancel(context.Background())
 	return i
 }
@@ -84,6 +87,9 @@ func (i *instance) connect() bool {
 	if i.peer.side == scenario.Field {
 		startCamera(i)
 	}
+	if speech := i.peer.session.environment.Plan.Scenario.Speech; speech.IsEnabled() {
+		startMicrophone(i, speech.Format)
+	}
 	return true
 }
 
@@ -100,7 +106,9 @@ func (i *instance) buildConfig() native.Config {
 			FrameRate:  int(math.Ceil(video.FPS)),
 			MinBitrate: wire.Bitrate(video.MinKbps * 1000), MaxBitrate: wire.Bitrate(video.MaxKbps * 1000),
 		},
+		MaxAudioDelay: s.environment.Plan.Scenario.Speech.MaxDelay,
 		Events: native.Events{
+			AudioReceived:      wrapCallback(i, i.playAudioLocked),
 			StatusChanged:      wrapCallback(i, i.statusChangedLocked),
 			SettingsChanged:    wrapCallback(i, i.settingsChangedLocked),
 			TransferProgressed: wrapCallback(i, i.transferProgressedLocked),

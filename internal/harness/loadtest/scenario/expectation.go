@@ -28,6 +28,9 @@ const (
 	SavedKbps         Metric = "saved_kbps"
 	SaveGap           Metric = "save_gap_s"
 	GoodputRatio      Metric = "goodput_ratio"
+	WordsHeardRatio   Metric = "words_heard_ratio"
+	WordsTimelyRatio  Metric = "words_timely_ratio"
+	SpeechDelay       Metric = "speech_delay_ms"
 	Completed         Metric = "completed"
 	Failed            Metric = "failed"
 )
@@ -68,7 +71,8 @@ func (p *parser) readExpectation(v value) Expectation {
 	expectation := Expectation{
 		Metric: readEnum(o.getRequired("metric"), ExcessFreeze, Stall, FreshRatio, FrameDelay, VideoKbps,
 			HealthyRatio, DegradedRatio, Restarts, AdmissionRequests, JoinTime, RelayedRatio, OverheadRatio,
-			SavedKbps, SaveGap, GoodputRatio, Completed, Failed, GapTime, LongestGap, LinkBytes),
+			SavedKbps, SaveGap, GoodputRatio, Completed, Failed, GapTime, LongestGap, LinkBytes,
+			WordsHeardRatio, WordsTimelyRatio, SpeechDelay),
 		Target: p.readSetName(o.getOrDefault("target", AllSet)),
 		Window: p.readWindow(o.getOptional("window_s")),
 		Basis:  readEnum(o.getRequired("basis"), BasisPromise, BasisFloor, BasisGoal),

@@ -84,6 +84,7 @@ func (p *parser) readScenario(o *object) {
 	region, video := o.getRequired("region"), o.getRequired("video")
 	links, groups, sets := o.getRequired("links"), o.getRequired("groups"), o.getOptional("sets")
 	events, expectations := o.getRequired("events"), o.getRequired("expect")
+	speech := o.getOptional("speech")
 	readEnum(version, "1")
 	o.checkKeys()
 
@@ -96,6 +97,9 @@ func (p *parser) readScenario(o *object) {
 	s.Cluster = readCluster(cluster.readObject())
 	s.Region = region.readDistribution(0, maxRegion)
 	s.Video = readVideo(video.readObject())
+	if speech.isPresent() {
+		s.Speech = readSpeech(speech.readObject())
+	}
 	p.readLinks(links.readObject())
 	s.Groups = readNamedSets(p, groups.readObject(), p.readGroup)
 	if len(s.Groups) == 0 {

@@ -18,6 +18,7 @@ type Scenario struct {
 	Cluster  Cluster
 	Region   Distribution
 	Video    Video
+	Speech   Speech
 	Links    map[string]Link
 	// The slices below are in file order.
 	Groups       []Group

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/galewright/galewright/internal/harness/conversation"
 	"github.com/galewright/galewright/internal/harness/loadtest/balance"
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
 	"github.com/galewright/galewright/internal/harness/loadtest/peer"
@@ -37,6 +38,8 @@ type Workload struct {
 	ByteScale float64
 	// WebRTCShare of the sessions use the webrtc transport, at full bytes.
 	WebRTCShare float64
+	// Speech gives a scenario without speech that of the default format.
+	Speech bool
 	// SkipPeerSync has the meaning of faultfs.Options.SkipDeviceSync.
 	SkipPeerSync bool
 	// Variant applies to the sessions of the set VariantSet, by default to all.
@@ -60,6 +63,9 @@ func (w *Workload) Expand() (*scenario.Plan, error) {
 	}
 	if w.Seed != nil {
 		parsed.Seed = *w.Seed
+	}
+	if w.Speech && !parsed.Speech.IsEnabled() {
+		parsed.Speech = scenario.Speech{Format: conversation.DefaultFormat}
 	}
 	parsed.Cluster.AdmissionPerSecond = cmp.Or(w.AdmissionPerSecond, parsed.Cluster.AdmissionPerSecond)
 	plan, err := parsed.Expand(w.Scale)
@@ -90,6 +96,7 @@ func (w *Workload) DescribeRun(plan *scenario.Plan) *history.Run {
 	addDeviation(w.VariantSet != "", "the policy and the disabled mechanisms apply only to the set %s", w.VariantSet)
 	addDeviation(w.AdmissionPerSecond != 0, "admission_per_s is %g before scaling", w.AdmissionPerSecond)
 	addDeviation(w.WebRTCShare > 0, "%g%% of the sessions use WebRTC, at full bytes", 100*w.WebRTCShare)
+	addDeviation(w.Speech, "both users talk")
 	addDeviation(w.SkipPeerSync, "the syncs of peers do not reach the device")
 	return run
 }

@@ -1,0 +1,83 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/galewright/galewright/internal/harness/conversation"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// maxSpeechAge exceeds two satellite hops and the duration of two packets.
+const maxSpeechAge = 1500 * time.Millisecond
+
+// sparseSpeech has fewer packets than in production, because their count sets the cost of a run.
+var sparseSpeech = conversation.Format{Kbps: 8, PacketDuration: 120 * time.Millisecond}
+
+// speechState is the microphone and the player of one instance. Its times are true ones.
+type speechState struct {
+	talker *conversation.Talker
+	player conversation.Player
+	// mutedAt is the newest end of a packet at which the user was muted.
+	mutedAt time.Duration
+	// newestCapturedAt is the capture time of the newest packet that has arrived.
+	newestCapturedAt time.Duration
+}
+
+func (i *instance) startMicrophone(format conversation.Format) {
+	i.speech.talker, i.speech.player.Format = conversation.NewTalker(format, i.simulator.Random), format
+	i.scheduleEvent(format.PacketDuration, i.capturePacket)
+}
+
+// capturePacket supplies audio whatever the user has chosen, so that only the engine enforces a mute.
+func (i *instance) capturePacket(now time.Duration) {
+	sim, duration := i.simulator, i.speech.player.Format.PacketDuration
+	if i.isStopped {
+		return
+	}
+	i.scheduleEvent(duration, i.capturePacket)
+	capturedAt := sim.Now() - duration
+	if i.settings.Local.GetMuted() {
+		i.speech.mutedAt = sim.Now()
+	}
+	isMuted := capturedAt <= i.speech.mutedAt
+	payload, endsWord := i.speech.talker.TakePacket(capturedAt, isMuted)
+	if isMuted {
+		i.peer.mutedPackets[capturedAt] = true
+	} else if endsWord && i == i.peer.getNewestInstance() {
+		i.record.RecordSpokenWord(capturedAt)
+	}
+	i.engine.SendAudio(now, wire.AudioPacket{CapturedAt: now - duration, Payload: payload}, now-duration)
+	i.engine.ReportPlayout(now, i.speech.player.GetBacklog(sim.Now()), 0)
+}
+
+// PlayAudio requires that no packet was captured during a mute.
+func (i *instance) PlayAudio(audio wire.AudioPacket) {
+	sim := i.simulator
+	if i.speech.talker == nil {
+		if i.expectedAudioCount--; i.expectedAudioCount < 0 {
+			sim.reportf("%s plays audio that nobody sent", i.name)
+		}
+		return
+	}
+	packet := conversation.ParsePacket(audio.Payload)
+	if i.peer.getOtherPeer().mutedPackets[packet.CapturedAt] {
+		sim.reportf("%s plays audio that was captured during a mute, at %v", i.name, packet.CapturedAt)
+	}
+	i.speech.newestCapturedAt = packet.CapturedAt
+	if heardAt, endsWord := i.speech.player.PlayPacket(sim.Now(), packet); endsWord && i == i.peer.getNewestInstance() {
+		i.record.RecordHeardWord(packet.CapturedAt, heardAt)
+	}
+}
+
+// checkSpeech requires that the other user is heard without a backlog, unless muted.
+func (p *peer) checkSpeech() error {
+	listener, speaker := p.getNewestInstance(), p.getOtherPeer().getNewestInstance()
+	if listener.speech.talker == nil || speaker.settings.Local.GetMuted() || p.session.detail.State.HasEnded() {
+		return nil
+	}
+	if age := p.session.simulator.Now() - listener.speech.newestCapturedAt; age > maxSpeechAge {
+		return fmt.Errorf("its newest audio is %v old, expected at most %v", age, maxSpeechAge)
+	}
+	return nil
+}
