@@ -11,7 +11,21 @@ const (
 	MaxFreezeAgeMs int64 = 1 << 32
 	// MaxUplinkNameSize limits the bytes of an uplink's name in a [FreezeRoute]. It holds an IPv6 address.
 	MaxUplinkNameSize = 40
+	// MaxFreezeRelayIDSize limits the bytes of the relay's ID in a [FreezeRoute].
+	MaxFreezeRelayIDSize = 40
 )
 
 // GetEndedAtMs returns the end of the freeze, on the clock of its start, or 0 if f is nil.
 func (f *Freeze) GetEndedAtMs() int64 { return f.GetStartedAtMs() + int64(f.GetDurationMs()) }
+
+// GetUsualEnd returns what ends a freeze of s if neither the route nor an instance changes.
+func (s FreezeSource) GetUsualEnd() FreezeEnd {
+	switch s {
+	case FreezeSource_FIELD_CAMERA, FreezeSource_EXPERT_DISPLAY:
+		return FreezeEnd_DEVICE_RESUMED
+	case FreezeSource_EXPERT_AWAY:
+		return FreezeEnd_EXPERT_RETURNED
+	default:
+		return FreezeEnd_CONNECTION_RETURNED
+	}
+}

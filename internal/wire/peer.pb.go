@@ -131,6 +131,9 @@ type Heartbeat struct {
 	FrameIntervalMs uint32 `protobuf:"varint,7,opt,name=frame_interval_ms,json=frameIntervalMs,proto3" json:"frameIntervalMs,omitempty"`
 	// The sender's application has supplied audio.
 	HasAudio bool `protobuf:"varint,8,opt,name=has_audio,json=hasAudio,proto3" json:"hasAudio,omitempty"`
+	// From the expert: the time since its newest picture or, without video, other evidence. From the field
+	// peer, until the expert's instance has sent it: the same for the last instance that did.
+	PictureAgeMs *uint32 `protobuf:"varint,12,opt,name=picture_age_ms,json=pictureAgeMs,proto3,oneof" json:"pictureAgeMs,omitempty"`
 	// From the field peer: the local interface of its best route, for freeze reports.
 	Uplink string `protobuf:"bytes,15,opt,name=uplink,proto3" json:"uplink,omitempty"`
 }
@@ -197,6 +200,13 @@ func (x *Heartbeat) GetHasAudio() bool {
 	return false
 }
 
+func (x *Heartbeat) GetPictureAgeMs() uint32 {
+	if x != nil && x.PictureAgeMs != nil {
+		return *x.PictureAgeMs
+	}
+	return 0
+}
+
 func (x *Heartbeat) GetUplink() string {
 	if x != nil {
 		return x.Uplink
@@ -257,6 +267,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.HasAudio = m.HasAudio
 	r.Uplink = m.Uplink
 	r.Intent = protobuf_go_lite.CloneVTValue(m.Intent)
+	r.PictureAgeMs = protobuf_go_lite.ClonePtr(m.PictureAgeMs)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -354,6 +365,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.HasAudio != that.HasAudio {
+		return false
+	}
+	if !protobuf_go_lite.EqualPtr(this.PictureAgeMs, that.PictureAgeMs) {
 		return false
 	}
 	if this.Uplink != that.Uplink {
@@ -527,6 +541,11 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.PictureAgeMs != nil {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(*m.PictureAgeMs))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.HasAudio {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasAudio)
 		i--
@@ -630,6 +649,7 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FrameIntervalMs)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.HasAudio)
+	n += protobuf_go_lite.SizeVarintPtr(1, m.PictureAgeMs)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Uplink)
 	n += len(m.unknownFields)
 	return n
@@ -920,6 +940,16 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.HasAudio = bool(v)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PictureAgeMs", wireType)
+			}
+			var v uint32
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.PictureAgeMs = &v
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Uplink", wireType)

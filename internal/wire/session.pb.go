@@ -477,6 +477,125 @@ func (x TransferState) String() string {
 	return strconv.Itoa(int(x))
 }
 
+// What went away during a freeze.
+type FreezeSource int32
+
+const (
+	FreezeSource_NO_FREEZE_SOURCE FreezeSource = 0
+	// The field peer answered neither on a route nor through signaling.
+	FreezeSource_FIELD_OFFLINE FreezeSource = 1
+	FreezeSource_FIELD_CAMERA  FreezeSource = 2
+	// The expert reached neither the field peer nor a signaling node.
+	FreezeSource_EXPERT_OFFLINE FreezeSource = 3
+	// The expert's program was restarted or suspended.
+	FreezeSource_EXPERT_AWAY FreezeSource = 4
+	// The expert's decoder or player.
+	FreezeSource_EXPERT_DISPLAY FreezeSource = 5
+	// Both peers were online, but the relay or the direct route that had carried the session delivered nothing.
+	FreezeSource_RELAY_LOST        FreezeSource = 6
+	FreezeSource_DIRECT_ROUTE_LOST FreezeSource = 7
+	// Packets arrived, but too few for pictures.
+	FreezeSource_POOR_LINK FreezeSource = 8
+)
+
+// Enum value maps for FreezeSource.
+var (
+	FreezeSource_name = map[int32]string{
+		0: "NO_FREEZE_SOURCE",
+		1: "FIELD_OFFLINE",
+		2: "FIELD_CAMERA",
+		3: "EXPERT_OFFLINE",
+		4: "EXPERT_AWAY",
+		5: "EXPERT_DISPLAY",
+		6: "RELAY_LOST",
+		7: "DIRECT_ROUTE_LOST",
+		8: "POOR_LINK",
+	}
+	FreezeSource_value = map[string]int32{
+		"NO_FREEZE_SOURCE":  0,
+		"FIELD_OFFLINE":     1,
+		"FIELD_CAMERA":      2,
+		"EXPERT_OFFLINE":    3,
+		"EXPERT_AWAY":       4,
+		"EXPERT_DISPLAY":    5,
+		"RELAY_LOST":        6,
+		"DIRECT_ROUTE_LOST": 7,
+		"POOR_LINK":         8,
+	}
+)
+
+func (x FreezeSource) Enum() *FreezeSource {
+	p := new(FreezeSource)
+	*p = x
+	return p
+}
+
+func (x FreezeSource) String() string {
+	name, valid := FreezeSource_name[int32(x)]
+	if valid {
+		return name
+	}
+	return strconv.Itoa(int(x))
+}
+
+// What ended a freeze.
+type FreezeEnd int32
+
+const (
+	FreezeEnd_NO_FREEZE_END       FreezeEnd = 0
+	FreezeEnd_CONNECTION_RETURNED FreezeEnd = 1
+	// Another uplink or an existing path of another kind.
+	FreezeEnd_OTHER_ROUTE FreezeEnd = 2
+	// A step above the wait.
+	FreezeEnd_RECOVERY_STEP   FreezeEnd = 3
+	FreezeEnd_FIELD_RESTARTED FreezeEnd = 4
+	FreezeEnd_EXPERT_RETURNED FreezeEnd = 5
+	FreezeEnd_DEVICE_RESUMED  FreezeEnd = 6
+	// The last two leave the freeze unfinished.
+	FreezeEnd_CALL_ENDED  FreezeEnd = 7
+	FreezeEnd_EXPERT_LEFT FreezeEnd = 8
+)
+
+// Enum value maps for FreezeEnd.
+var (
+	FreezeEnd_name = map[int32]string{
+		0: "NO_FREEZE_END",
+		1: "CONNECTION_RETURNED",
+		2: "OTHER_ROUTE",
+		3: "RECOVERY_STEP",
+		4: "FIELD_RESTARTED",
+		5: "EXPERT_RETURNED",
+		6: "DEVICE_RESUMED",
+		7: "CALL_ENDED",
+		8: "EXPERT_LEFT",
+	}
+	FreezeEnd_value = map[string]int32{
+		"NO_FREEZE_END":       0,
+		"CONNECTION_RETURNED": 1,
+		"OTHER_ROUTE":         2,
+		"RECOVERY_STEP":       3,
+		"FIELD_RESTARTED":     4,
+		"EXPERT_RETURNED":     5,
+		"DEVICE_RESUMED":      6,
+		"CALL_ENDED":          7,
+		"EXPERT_LEFT":         8,
+	}
+)
+
+func (x FreezeEnd) Enum() *FreezeEnd {
+	p := new(FreezeEnd)
+	*p = x
+	return p
+}
+
+func (x FreezeEnd) String() string {
+	name, valid := FreezeEnd_name[int32(x)]
+	if valid {
+		return name
+	}
+	return strconv.Itoa(int(x))
+}
+
 // Keys and, for a relay, a reservation, with any number of routes. IDs start at 1 and are never reused in a session.
 type Path struct {
 	unknownFields []byte
@@ -1158,7 +1277,7 @@ func (x *Update) GetEndReason() Reason {
 	return Reason_NO_REASON
 }
 
-// A gap between the expert's fresh frames or, without video, a stall of its other evidence.
+// A gap between the new pictures that the expert is shown or, without video, a stall of its other evidence.
 type Freeze struct {
 	unknownFields []byte
 	// In a request, on the expert's monotonic clock. In the registry, Unix time.
@@ -1169,10 +1288,17 @@ type Freeze struct {
 	RouteAfter  *FreezeRoute `protobuf:"bytes,5,opt,name=route_after,json=routeAfter,proto3" json:"routeAfter,omitempty"`
 	// The call ended, or a peer became absent, before evidence returned.
 	Unfinished bool `protobuf:"varint,6,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
-	// The registry derived the freeze from its own records, because the expert could not report it.
+	// No single instance of the expert measured the whole freeze.
 	Estimated bool `protobuf:"varint,7,opt,name=estimated,proto3" json:"estimated,omitempty"`
 	// Only in a request. It rises with each freeze of the expert's store.
-	Sequence uint64 `protobuf:"varint,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64       `protobuf:"varint,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Source   FreezeSource `protobuf:"varint,9,opt,name=source,proto3" json:"source,omitempty"`
+	EndedBy  FreezeEnd    `protobuf:"varint,10,opt,name=ended_by,json=endedBy,proto3" json:"endedBy,omitempty"`
+	// The freeze lasted until the first picture of a new instance of the expert. It is also estimated, which
+	// registries before format 3 refuse, because they record such a freeze themselves.
+	SpansRestart bool `protobuf:"varint,11,opt,name=spans_restart,json=spansRestart,proto3" json:"spansRestart,omitempty"`
+	// Only before it is recorded: started_at_ms is the start of that instance, not its predecessor's last picture.
+	IsStartUnknown bool `protobuf:"varint,12,opt,name=is_start_unknown,json=isStartUnknown,proto3" json:"isStartUnknown,omitempty"`
 }
 
 func (x *Freeze) Reset() {
@@ -1237,12 +1363,42 @@ func (x *Freeze) GetSequence() uint64 {
 	return 0
 }
 
+func (x *Freeze) GetSource() FreezeSource {
+	if x != nil {
+		return x.Source
+	}
+	return FreezeSource_NO_FREEZE_SOURCE
+}
+
+func (x *Freeze) GetEndedBy() FreezeEnd {
+	if x != nil {
+		return x.EndedBy
+	}
+	return FreezeEnd_NO_FREEZE_END
+}
+
+func (x *Freeze) GetSpansRestart() bool {
+	if x != nil {
+		return x.SpansRestart
+	}
+	return false
+}
+
+func (x *Freeze) GetIsStartUnknown() bool {
+	if x != nil {
+		return x.IsStartUnknown
+	}
+	return false
+}
+
 // The route that carried a session. Unknown parts are empty.
 type FreezeRoute struct {
 	unknownFields []byte
 	PathKind      PathKind `protobuf:"varint,1,opt,name=path_kind,json=pathKind,proto3" json:"pathKind,omitempty"`
 	FieldUplink   string   `protobuf:"bytes,2,opt,name=field_uplink,json=fieldUplink,proto3" json:"fieldUplink,omitempty"`
 	ExpertUplink  string   `protobuf:"bytes,3,opt,name=expert_uplink,json=expertUplink,proto3" json:"expertUplink,omitempty"`
+	// Only before a freeze, on a relay path.
+	RelayId string `protobuf:"bytes,4,opt,name=relay_id,json=relayId,proto3" json:"relayId,omitempty"`
 }
 
 func (x *FreezeRoute) Reset() {
@@ -1268,6 +1424,13 @@ func (x *FreezeRoute) GetFieldUplink() string {
 func (x *FreezeRoute) GetExpertUplink() string {
 	if x != nil {
 		return x.ExpertUplink
+	}
+	return ""
+}
+
+func (x *FreezeRoute) GetRelayId() string {
+	if x != nil {
+		return x.RelayId
 	}
 	return ""
 }
@@ -1501,6 +1664,10 @@ func (m *Freeze) CloneVT() *Freeze {
 	r.Unfinished = m.Unfinished
 	r.Estimated = m.Estimated
 	r.Sequence = m.Sequence
+	r.Source = m.Source
+	r.EndedBy = m.EndedBy
+	r.SpansRestart = m.SpansRestart
+	r.IsStartUnknown = m.IsStartUnknown
 	r.RouteBefore = protobuf_go_lite.CloneVTValue(m.RouteBefore)
 	r.RouteAfter = protobuf_go_lite.CloneVTValue(m.RouteAfter)
 	if len(m.unknownFields) > 0 {
@@ -1521,6 +1688,7 @@ func (m *FreezeRoute) CloneVT() *FreezeRoute {
 	r.PathKind = m.PathKind
 	r.FieldUplink = m.FieldUplink
 	r.ExpertUplink = m.ExpertUplink
+	r.RelayId = m.RelayId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1925,6 +2093,18 @@ func (this *Freeze) EqualVT(that *Freeze) bool {
 	if this.Sequence != that.Sequence {
 		return false
 	}
+	if this.Source != that.Source {
+		return false
+	}
+	if this.EndedBy != that.EndedBy {
+		return false
+	}
+	if this.SpansRestart != that.SpansRestart {
+		return false
+	}
+	if this.IsStartUnknown != that.IsStartUnknown {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1948,6 +2128,9 @@ func (this *FreezeRoute) EqualVT(that *FreezeRoute) bool {
 		return false
 	}
 	if this.ExpertUplink != that.ExpertUplink {
+		return false
+	}
+	if this.RelayId != that.RelayId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2712,6 +2895,26 @@ func (m *Freeze) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.IsStartUnknown {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsStartUnknown)
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.SpansRestart {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.SpansRestart)
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.EndedBy != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EndedBy))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.Source != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Source))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Sequence != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Sequence))
 		i--
@@ -2793,6 +2996,11 @@ func (m *FreezeRoute) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.RelayId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.RelayId)
+		i--
+		dAtA[i] = 0x22
 	}
 	if len(m.ExpertUplink) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.ExpertUplink)
@@ -3027,6 +3235,10 @@ func (m *Freeze) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Unfinished)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Estimated)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Sequence)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Source)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.EndedBy)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.SpansRestart)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsStartUnknown)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3040,6 +3252,7 @@ func (m *FreezeRoute) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.PathKind)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.FieldUplink)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.ExpertUplink)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.RelayId)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4321,6 +4534,48 @@ func (m *Freeze) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Source", wireType)
+			}
+			m.Source = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.Source = FreezeSource(_v)
+			if err != nil {
+				return err
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedBy", wireType)
+			}
+			m.EndedBy = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.EndedBy = FreezeEnd(_v)
+			if err != nil {
+				return err
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpansRestart", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.SpansRestart = bool(v)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStartUnknown", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsStartUnknown = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -4394,6 +4649,16 @@ func (m *FreezeRoute) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.ExpertUplink = v
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.RelayId = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

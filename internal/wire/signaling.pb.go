@@ -1052,6 +1052,8 @@ type Report struct {
 	Epoch         uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Status        Status `protobuf:"varint,2,opt,name=status,proto3" json:"status,omitempty"`
 	Reason        Reason `protobuf:"varint,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// From the expert. It is empty while the picture moves.
+	Picture *PictureReport `protobuf:"bytes,12,opt,name=picture,proto3" json:"picture,omitempty"`
 }
 
 func (x *Report) Reset() {
@@ -1079,6 +1081,58 @@ func (x *Report) GetReason() Reason {
 		return x.Reason
 	}
 	return Reason_NO_REASON
+}
+
+func (x *Report) GetPicture() *PictureReport {
+	if x != nil {
+		return x.Picture
+	}
+	return nil
+}
+
+// Lets the shard leader show a freeze in progress, and record it if the expert cannot.
+type PictureReport struct {
+	unknownFields []byte
+	// The duration of the freeze in progress, or 0.
+	FrozenMs uint32       `protobuf:"varint,1,opt,name=frozen_ms,json=frozenMs,proto3" json:"frozenMs,omitempty"`
+	Cause    Reason       `protobuf:"varint,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	Source   FreezeSource `protobuf:"varint,3,opt,name=source,proto3" json:"source,omitempty"`
+	// The instance has had no picture yet, so any freeze of its predecessor continues.
+	AwaitsFirstPicture bool `protobuf:"varint,4,opt,name=awaits_first_picture,json=awaitsFirstPicture,proto3" json:"awaitsFirstPicture,omitempty"`
+}
+
+func (x *PictureReport) Reset() {
+	*x = PictureReport{}
+}
+
+func (*PictureReport) ProtoMessage() {}
+
+func (x *PictureReport) GetFrozenMs() uint32 {
+	if x != nil {
+		return x.FrozenMs
+	}
+	return 0
+}
+
+func (x *PictureReport) GetCause() Reason {
+	if x != nil {
+		return x.Cause
+	}
+	return Reason_NO_REASON
+}
+
+func (x *PictureReport) GetSource() FreezeSource {
+	if x != nil {
+		return x.Source
+	}
+	return FreezeSource_NO_FREEZE_SOURCE
+}
+
+func (x *PictureReport) GetAwaitsFirstPicture() bool {
+	if x != nil {
+		return x.AwaitsFirstPicture
+	}
+	return false
 }
 
 // Path-scoped, so it has no epoch: the leader forwards only between current instances, and
@@ -1683,6 +1737,7 @@ func (m *Report) CloneVT() *Report {
 	r.Epoch = m.Epoch
 	r.Status = m.Status
 	r.Reason = m.Reason
+	r.Picture = protobuf_go_lite.CloneVTValue(m.Picture)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1690,6 +1745,25 @@ func (m *Report) CloneVT() *Report {
 }
 
 func (m *Report) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *PictureReport) CloneVT() *PictureReport {
+	if m == nil {
+		return (*PictureReport)(nil)
+	}
+	r := new(PictureReport)
+	r.FrozenMs = m.FrozenMs
+	r.Cause = m.Cause
+	r.Source = m.Source
+	r.AwaitsFirstPicture = m.AwaitsFirstPicture
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *PictureReport) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -2443,11 +2517,42 @@ func (this *Report) EqualVT(that *Report) bool {
 	if this.Reason != that.Reason {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.Picture, that.Picture) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Report) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Report)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *PictureReport) EqualVT(that *PictureReport) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.FrozenMs != that.FrozenMs {
+		return false
+	}
+	if this.Cause != that.Cause {
+		return false
+	}
+	if this.Source != that.Source {
+		return false
+	}
+	if this.AwaitsFirstPicture != that.AwaitsFirstPicture {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *PictureReport) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*PictureReport)
 	if !ok {
 		return false
 	}
@@ -3782,6 +3887,16 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Picture != nil {
+		size, err := m.Picture.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x62
+	}
 	if m.Reason != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Reason))
 		i--
@@ -3794,6 +3909,58 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Epoch != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *PictureReport) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *PictureReport) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PictureReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.AwaitsFirstPicture {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.AwaitsFirstPicture)
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Source != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Source))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Cause != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Cause))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.FrozenMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FrozenMs))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -4387,6 +4554,24 @@ func (m *Report) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Epoch)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Status)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Reason)
+	if m.Picture != nil {
+		l = m.Picture.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *PictureReport) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.FrozenMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Cause)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Source)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.AwaitsFirstPicture)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6187,6 +6372,104 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Picture", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Picture == nil {
+				m.Picture = &PictureReport{}
+			}
+			if err := m.Picture.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *PictureReport) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: PictureReport: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: PictureReport: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrozenMs", wireType)
+			}
+			m.FrozenMs = 0
+			m.FrozenMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cause", wireType)
+			}
+			m.Cause = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.Cause = Reason(_v)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Source", wireType)
+			}
+			m.Source = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.Source = FreezeSource(_v)
+			if err != nil {
+				return err
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsFirstPicture", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.AwaitsFirstPicture = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

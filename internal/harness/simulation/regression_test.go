@@ -17,14 +17,22 @@ const joinDuration = 4 * time.Second
 
 // runSession runs script on one session, from before its peers start, and judges the run as for any seed.
 func runSession(t *testing.T, script func(sim *simulator, s *session)) {
+	runConfiguredSession(t, newSessionConfig(40*time.Millisecond, 5*time.Millisecond), script)
+}
+
+// newSessionConfig gives each peer one uplink of 1 Mbit/s with that one-way delay.
+func newSessionConfig(fieldDelay, expertDelay time.Duration) sessionConfig {
+	return sessionConfig{
+		fieldUplinks:  []uplinkConfig{{delay: fieldDelay, rate: 1_000_000}},
+		expertUplinks: []uplinkConfig{{delay: expertDelay, rate: 1_000_000}},
+	}
+}
+
+func runConfiguredSession(t *testing.T, chosen sessionConfig, script func(sim *simulator, s *session)) {
 	var timeline strings.Builder
 	sim := newSimulator(1, &timeline)
-	result := sim.runScript(config{nodeCount: 3, relayCount: 2, sessions: []sessionConfig{
-		{
-			fieldUplinks:  []uplinkConfig{{delay: 40 * time.Millisecond, rate: 1_000_000}},
-			expertUplinks: []uplinkConfig{{delay: 5 * time.Millisecond, rate: 1_000_000}},
-		},
-	}}, func() { script(sim, sim.sessions[0]) })
+	result := sim.runScript(
+		config{nodeCount: 3, relayCount: 2, sessions: []sessionConfig{chosen}}, func() { script(sim, sim.sessions[0]) })
 	if assert.Empty(t, result.Failures); t.Failed() {
 		t.Fatal(timeline.String())
 	}

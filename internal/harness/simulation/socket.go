@@ -123,7 +123,7 @@ func (s *socket) acceptSocket() {
 func (i *instance) CloseSocket(id channel.SocketID) {
 	if s := i.sockets[id]; s != nil {
 		delete(i.sockets, id)
-		s.sendToServer(0, func() { s.accepted.Close() })
+		s.sendToServer(0, func() { s.accepted.HandleClose() })
 	}
 }
 

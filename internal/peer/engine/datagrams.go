@@ -55,6 +55,7 @@ func (e *Engine) controlReceived(path wire.PathID, epoch wire.Epoch, encoded []b
 	if message.Heartbeat.HasAudio {
 		e.remoteAudio.SourceAnnounced(e.now)
 	}
+	e.handlePictureAge(message.Heartbeat)
 	evidence, isFresh := e.remoteVideo.HeartbeatReceived(e.now, message.Heartbeat)
 	if isFresh && e.config.Role == wire.Role_FIELD {
 		e.monitor.FreshFrameDecoded(evidence)
@@ -72,6 +73,7 @@ func (e *Engine) buildControl(now time.Duration) []byte {
 	} else {
 		e.sink.FillHeartbeat(now, &heartbeat)
 	}
+	e.fillPictureAge(now, &heartbeat)
 	message := wire.Control{Heartbeat: &heartbeat, Features: uint32(wire.SupportedFeatures)}
 	e.authority.FillControl(&message)
 	return e.control.EncodeControl(now, &message)

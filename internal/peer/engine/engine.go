@@ -77,6 +77,8 @@ type Engine struct {
 	recovery                *recovery.Machine
 	// freezes is used by the expert only.
 	freezes recovery.FreezeMeter
+	// expertPicture is used by the field peer only.
+	expertPicture pictureWitness
 	// policyInput keeps its memory between calls of the policy.
 	policyInput ladder.Input
 
@@ -130,8 +132,10 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 		remoteVideo: video.NewRemote(config.Video.FrameRate),
 		recovery:    recovery.NewMachine(now, config.Role, state.Established),
 	}
-	engine.freezes = recovery.NewFreezeMeter(
+	freezeQueue := recovery.NewFreezeQueue(
 		now, config.Instance.StartCount, state.UnreportedFreezes, state.ClockOriginMs-config.ClockOriginMs)
+	engine.freezes = recovery.NewFreezeMeter(now, freezeQueue, state.Established)
+	engine.channel.FillReport = engine.fillReport
 	state.ClockOriginMs = config.ClockOriginMs
 	engine.signals = paths.NewExchange(engine.paths)
 	engine.plane = dataplane.New(dataplane.Config{

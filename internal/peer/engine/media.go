@@ -97,11 +97,13 @@ func (e *Engine) FrameDecoded(now time.Duration, path wire.PathID, header wire.F
 	previous := e.sink.GetEvidence()
 	frame := video.DecodedFrame{Path: path, FrameHeader: header, Age: e.control.MeasureAge(now, header.CapturedAt)}
 	evidence, isFresh := e.sink.FrameDecoded(now, frame, &e.remoteVideo)
+	if shownAt, timeout := e.sink.GetNewestPicture(); shownAt == now {
+		e.freezes.HandlePicture(now, timeout, e.describeRoute(path), e.authority.GetGrant())
+	}
 	if !isFresh {
 		return
 	}
 	e.monitor.FreshFrameDecoded(evidence)
-	e.freezes.FreshFrameDecoded(now, evidence.Timeout, e.describeRoute(path))
 	if now-previous.At > control.HeartbeatInterval || evidence.Sustained != previous.Sustained {
 		e.control.RequestHeartbeat()
 	}

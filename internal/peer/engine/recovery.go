@@ -25,9 +25,9 @@ func (e *Engine) advanceRecovery() time.Duration {
 	observed := e.observeHealth()
 	e.recovery.Observe(observed)
 	if e.config.Role == wire.Role_EXPERT {
-		e.freezes.Observe(observed, e.intents.IsVideoEnabled(), e.describeRoute(observed.EvidencePath))
+		e.freezes.Observe(observed, e.describeRoute(observed.EvidencePath), e.getReachability())
 	}
-	if observed.EvidencePath != 0 {
+	if observed.EvidencePath != 0 || observed.Stall == wire.Reason_VIDEO_LATE {
 		e.state.markEstablished()
 	}
 	// Evidence may arrive on a route that carries nothing in the other direction.

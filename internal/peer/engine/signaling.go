@@ -62,7 +62,7 @@ func (e *Engine) MessageReceived(now time.Duration, id channel.SocketID, message
 	if message.Update != nil {
 		e.updateReceived(message.Update)
 	}
-	e.freezes.ReportAnswered(answered.GetRecordFreezes(), message.Reply.GetResult())
+	e.freezes.HandleReply(answered.GetRecordFreezes(), message.Reply.GetResult())
 	e.outcomes.confirmer.HandleReply(answered.GetConfirmTransfers())
 	if answered.GetChangeTransfers() != nil {
 		e.plane.ChangesAnswered(now, message.Reply.Result, message.Reply.Message)

@@ -24,7 +24,7 @@ type Command struct {
 	RecordEvents bool `protobuf:"varint,30,opt,name=record_events,json=recordEvents,proto3" json:"recordEvents,omitempty"`
 	// With set_degraded, the reason of the session's status.
 	StatusReason wire.Reason `protobuf:"varint,32,opt,name=status_reason,json=statusReason,proto3" json:"statusReason,omitempty"`
-	// With a command that may begin an outage: the time since the expert last reported health.
+	// Before format 3. With a command that may begin an outage: the time since the expert last reported health.
 	// With set_absent: the time since the expert was last known to see the outage.
 	ExpertAgeMs *uint32 `protobuf:"varint,34,opt,name=expert_age_ms,json=expertAgeMs,proto3,oneof" json:"expertAgeMs,omitempty"`
 	// Empty for a sweep, acknowledged_events, mark_rollback and restore.
@@ -51,6 +51,9 @@ type Command struct {
 	MarkRollback bool          `protobuf:"varint,33,opt,name=mark_rollback,json=markRollback,proto3" json:"markRollback,omitempty"`
 	SetAbsent    *bool         `protobuf:"varint,35,opt,name=set_absent,json=setAbsent,proto3,oneof" json:"setAbsent,omitempty"`
 	Restore      *RestoreChunk `protobuf:"bytes,36,opt,name=restore,proto3" json:"restore,omitempty"`
+	// Alone, it replaces FreezeLog.open, or is recorded if it has ended_by. With a command
+	// that ends the session, it is the freeze in progress, which is recorded.
+	FreezeEstimate *wire.Freeze `protobuf:"bytes,50,opt,name=freeze_estimate,json=freezeEstimate,proto3" json:"freezeEstimate,omitempty"`
 }
 
 func (x *Command) Reset() {
@@ -195,6 +198,13 @@ func (x *Command) GetSetAbsent() bool {
 func (x *Command) GetRestore() *RestoreChunk {
 	if x != nil {
 		return x.Restore
+	}
+	return nil
+}
+
+func (x *Command) GetFreezeEstimate() *wire.Freeze {
+	if x != nil {
+		return x.FreezeEstimate
 	}
 	return nil
 }
@@ -490,6 +500,7 @@ func (m *Command) CloneVT() *Command {
 	r.AcknowledgedEvents = protobuf_go_lite.CloneSlice(m.AcknowledgedEvents)
 	r.SetAbsent = protobuf_go_lite.ClonePtr(m.SetAbsent)
 	r.Restore = protobuf_go_lite.CloneVTValue(m.Restore)
+	r.FreezeEstimate = protobuf_go_lite.CloneVTValue(m.FreezeEstimate)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -664,6 +675,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.ReinstatePath != that.ReinstatePath {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.FreezeEstimate, that.FreezeEstimate) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -859,6 +873,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.FreezeEstimate != nil {
+		size, err := m.FreezeEstimate.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.ReinstatePath != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReinstatePath))
@@ -1356,6 +1382,10 @@ func (m *Command) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ReinstatePath)
+	if m.FreezeEstimate != nil {
+		l = m.FreezeEstimate.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1711,6 +1741,21 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreezeEstimate", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.FreezeEstimate == nil {
+				m.FreezeEstimate = &wire.Freeze{}
+			}
+			if err := m.FreezeEstimate.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -5,12 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// The expert measures freezes. For those that it cannot report, because it is replaced or the session ends,
-// the registry keeps an estimate of the outage in progress, and discards it if the expert outlasts the outage.
+// The expert measures freezes. The shard leader estimates those that the expert cannot report, because it
+// has left or the session ends, and stores the start of one that a new instance must complete.
+
+// freezeDatingToleranceMs is the error of a freeze's date, from the report's transit and the leaders' wall clocks.
+const freezeDatingToleranceMs = 2000
 
 func validateFreezes(report *wire.RecordFreezes) error {
 	if count := len(report.GetFreezes()); count == 0 || count > wire.MaxFreezeCount {
@@ -25,11 +29,21 @@ func validateFreezes(report *wire.RecordFreezes) error {
 			return fmt.Errorf("a freeze of %d ms starts at %d, expected it in the %d ms before sent_at_ms, which is %d",
 				freeze.DurationMs, freeze.StartedAtMs, wire.MaxFreezeAgeMs, report.PeerClockMs)
 		}
-		if freeze.Estimated {
-			return errors.New("a peer's freeze must not be marked as estimated")
+		if freeze.Estimated && !freeze.SpansRestart {
+			return errors.New("a peer's freeze must not be marked as estimated unless it spans a restart")
 		}
 	}
 	return nil
+}
+
+func checkFreezes(role wire.Role, report *wire.RecordFreezes, version format) Result {
+	if role != wire.Role_EXPERT {
+		return rejectAsInvalid(errors.New("only the expert reports freezes"))
+	}
+	if version < format3 && slices.ContainsFunc(report.Freezes, (*wire.Freeze).GetEstimated) {
+		return rejectAsInvalid(errors.New("a freeze that spans a restart needs registry format 3"))
+	}
+	return applied
 }
 
 // ListFreezes returns up to maxCount of the freezes that were recorded last, in that order.
@@ -46,19 +60,38 @@ func (s *Session) ListFreezes(maxCount int) []*wire.Freeze {
 	return freezes
 }
 
-// EstimateOpenFreeze returns the part of the current outage, up to timeMs, that no recorded freeze covers, or nil.
-func (s *Session) EstimateOpenFreeze(timeMs int64) *wire.Freeze {
-	open := s.Freezes.GetOpen()
-	if open.GetUnfinished() {
-		timeMs = open.GetEndedAtMs()
+// GetLongestFreezeMs returns the duration of the longest recorded freeze, or 0.
+func (s *Session) GetLongestFreezeMs() uint32 {
+	longestMs := s.Freezes.GetLongestMs()
+	if longestMs == 0 {
+		for _, freeze := range s.ListFreezes(wire.MaxFreezeCount) {
+			longestMs = max(longestMs, freeze.DurationMs)
+		}
 	}
-	startedAtMs := max(open.GetStartedAtMs(), s.Freezes.GetLatest().GetEndedAtMs())
-	if open == nil || timeMs-startedAtMs < wire.MinFreezeDuration.Milliseconds() {
-		return nil
+	return longestMs
+}
+
+// ExcludeRecorded shortens estimate to the part after the latest recorded freeze, and reports whether that is a freeze.
+func (s *Session) ExcludeRecorded(estimate *wire.Freeze) bool {
+	latest := s.Freezes.GetLatest()
+	if latest.GetStartedAtMs() <= estimate.GetEndedAtMs() {
+		excludeBefore(estimate, latest.GetEndedAtMs())
 	}
-	estimate := open.CloneVT()
-	estimate.StartedAtMs, estimate.DurationMs, estimate.Estimated = startedAtMs, clampDuration(timeMs-startedAtMs), true
-	return estimate
+	// An expert that reports an unfinished freeze has left the call.
+	hasExpertLeft := latest.GetUnfinished() && !latest.Estimated
+	return !hasExpertLeft && int64(estimate.DurationMs) >= wire.MinFreezeDuration.Milliseconds()
+}
+
+// excludeBefore moves the start of freeze to timeMs if that is later, and keeps its end.
+func excludeBefore(freeze *wire.Freeze, timeMs int64) {
+	if timeMs > freeze.StartedAtMs {
+		freeze.StartedAtMs, freeze.DurationMs = timeMs, clampDuration(freeze.GetEndedAtMs()-timeMs)
+	}
+}
+
+func overlapsEstimate(freeze, estimate *wire.Freeze) bool {
+	return estimate.GetEstimated() &&
+		freeze.GetEndedAtMs() > estimate.StartedAtMs && freeze.StartedAtMs < estimate.GetEndedAtMs()
 }
 
 func clampDuration(durationMs int64) uint32 { return uint32(min(max(durationMs, 0), math.MaxUint32)) }
@@ -69,27 +102,83 @@ func (m *mutation) loadFreezeLog() *FreezeLog {
 }
 
 func (m *mutation) recordReportedFreezes(report *wire.RecordFreezes) {
-	log, expert := m.loadFreezeLog(), m.session.Expert
+	m.loadFreezeLog()
+	expert := m.session.Expert
 	for _, freeze := range report.Freezes {
 		if freeze.Sequence <= expert.LastFreezeSequence {
 			continue
 		}
 		expert.LastFreezeSequence, freeze.Sequence = freeze.Sequence, 0
 		freeze.StartedAtMs += m.timeMs - report.PeerClockMs
-		// A report that arrives after the end may describe the outage that the end has estimated.
-		overlapsEstimate := log.Latest.GetEstimated() &&
-			freeze.GetEndedAtMs() > log.Latest.StartedAtMs && freeze.StartedAtMs < log.Latest.GetEndedAtMs()
-		if !overlapsEstimate || !m.session.HasEnded() {
-			m.recordFreeze(freeze)
+		if m.format >= format3 {
+			m.recordReportedFreeze(freeze)
+		} else {
+			m.recordReportedOutage(freeze)
 		}
-		if freeze.Unfinished {
-			log.Open = nil
+	}
+}
+
+func (m *mutation) recordReportedFreeze(freeze *wire.Freeze) {
+	log := m.session.Freezes
+	if open := log.Open; open != nil && freeze.GetEndedAtMs() > open.StartedAtMs {
+		if log.Open = nil; freeze.SpansRestart {
+			continueFreeze(freeze, open)
 		}
+	}
+	if (freeze.SpansRestart || overlapsEstimate(freeze, log.Latest)) && !m.session.ExcludeRecorded(freeze) {
+		return
+	}
+	m.recordPossiblePart(freeze)
+}
+
+// continueFreeze completes the first freeze of an instance with what the leader knew of its predecessor.
+func continueFreeze(freeze, open *wire.Freeze) {
+	// Both starts are times at which the picture still moved, so the later one is nearer to the truth.
+	if freeze.IsStartUnknown {
+		freeze.StartedAtMs, freeze.DurationMs = open.StartedAtMs, clampDuration(freeze.GetEndedAtMs()-open.StartedAtMs)
+	} else if !open.IsStartUnknown {
+		excludeBefore(freeze, open.StartedAtMs)
+	}
+	freeze.RouteBefore = open.RouteBefore
+	if open.Source == wire.FreezeSource_NO_FREEZE_SOURCE {
+		return
+	}
+	if freeze.EndedBy == freeze.Source.GetUsualEnd() {
+		freeze.EndedBy = open.Source.GetUsualEnd()
+	}
+	freeze.Cause, freeze.Source = open.Cause, open.Source
+}
+
+// recordPossiblePart records as much of freeze as the session's age allows, unless the wall clock has been set back.
+func (m *mutation) recordPossiblePart(freeze *wire.Freeze) {
+	freeze.IsStartUnknown = false
+	if ageMs := m.timeMs - m.session.CreatedAtMs; ageMs >= 0 {
+		maxDurationMs := ageMs + freezeDatingToleranceMs - int64(m.loadFreezeLog().TotalMs)
+		excludeBefore(freeze, max(m.session.CreatedAtMs-freezeDatingToleranceMs, freeze.GetEndedAtMs()-maxDurationMs))
+	}
+	if freeze.DurationMs > 0 {
+		m.recordFreeze(freeze)
+	}
+}
+
+// applyEstimate stores or records the leader's estimate, which is nil if the session ends without a freeze.
+func (m *mutation) applyEstimate(estimate *wire.Freeze) {
+	if estimate == nil && m.session.Freezes == nil {
+		return
+	}
+	log := m.loadFreezeLog()
+	if log.Open = nil; estimate.GetEndedBy() == wire.FreezeEnd_NO_FREEZE_END {
+		log.Open = estimate
+	} else if m.session.ExcludeRecorded(estimate) {
+		m.recordPossiblePart(estimate)
 	}
 }
 
 func (m *mutation) recordFreeze(freeze *wire.Freeze) {
 	log := m.loadFreezeLog()
+	if m.format >= format3 {
+		log.LongestMs = max(m.session.GetLongestFreezeMs(), freeze.DurationMs)
+	}
 	encoded, _ := freeze.MarshalVT() // Generated encoders have no failure case.
 	log.History = append(log.History[max(0, len(log.History)+1-wire.MaxFreezeCount):], encoded)
 	log.Count, log.TotalMs = log.Count+1, log.TotalMs+uint64(freeze.DurationMs)
@@ -97,47 +186,4 @@ func (m *mutation) recordFreeze(freeze *wire.Freeze) {
 		log.Latest = freeze
 	}
 	m.recordEvent(&Event{Kind: EventKind_FREEZE_RECORDED, Freeze: freeze})
-}
-
-// beginOutage opens the estimate, unless one is open or the session has never worked.
-func (m *mutation) beginOutage(cause wire.Reason) {
-	if m.expertAgeMs == nil || m.session.RecoveredEpoch == 0 || m.session.Freezes.GetOpen() != nil {
-		return
-	}
-	m.loadFreezeLog().Open = &wire.Freeze{
-		StartedAtMs: m.timeMs - int64(*m.expertAgeMs), Cause: cause,
-		RouteBefore: &wire.FreezeRoute{PathKind: m.grant.FindPath(wire.PathID(m.grant.ActivePath)).GetKind()},
-	}
-}
-
-// expertReplaced makes the registry record the outage, since the new instance measures only from its first evidence.
-func (m *mutation) expertReplaced() {
-	if m.beginOutage(wire.Reason_REPLACED); m.session.Freezes.GetOpen() != nil {
-		m.session.Freezes.Open.Estimated = true
-	}
-}
-
-// suspendOutage ends the estimate when the expert was last heard, so that an abandoned call is no freeze of a day.
-func (m *mutation) suspendOutage() {
-	if open := m.session.Freezes.GetOpen(); open != nil && !open.Unfinished && m.expertAgeMs != nil {
-		open.Unfinished, open.DurationMs = true, clampDuration(m.timeMs-int64(*m.expertAgeMs)-open.StartedAtMs)
-	}
-}
-
-// endOutage follows a recovery on a path of kind, or the end of the session.
-func (m *mutation) endOutage(kind wire.PathKind) {
-	log := m.session.Freezes
-	if log.GetOpen() == nil {
-		return
-	}
-	switch estimate := m.session.EstimateOpenFreeze(m.timeMs); {
-	case estimate == nil:
-	case m.session.HasEnded():
-		estimate.Unfinished = true
-		m.recordFreeze(estimate)
-	case log.Open.Estimated:
-		estimate.RouteAfter = &wire.FreezeRoute{PathKind: kind}
-		m.recordFreeze(estimate)
-	}
-	log.Open = nil
 }

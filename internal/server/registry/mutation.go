@@ -18,6 +18,8 @@ type mutation struct {
 	clockMs uint64
 	// expertAgeMs is that of the command.
 	expertAgeMs *uint32
+	// freezeEstimate is that of the command.
+	freezeEstimate *wire.Freeze
 	// outbox is nil unless the command records events.
 	outbox *outbox
 }
@@ -26,6 +28,7 @@ func (r *Registry) beginMutation(session *Session, command *Command) *mutation {
 	m := &mutation{
 		session: session, grant: session.Grant, format: format(command.FormatVersion),
 		version: session.Version + 1, timeMs: command.TimeMs, clockMs: r.clockMs, expertAgeMs: command.ExpertAgeMs,
+		freezeEstimate: command.FreezeEstimate,
 	}
 	if command.RecordEvents {
 		m.outbox = r.outbox
@@ -66,6 +69,9 @@ func (m *mutation) execute(command *Command) Result {
 		return applied
 	case command.End != wire.Reason_NO_REASON:
 		m.endSession(command.End)
+		return applied
+	case command.FreezeEstimate != nil:
+		m.applyEstimate(command.FreezeEstimate)
 		return applied
 	}
 	return rejectAsInvalid(errors.New("the command has no operation"))
@@ -130,7 +136,9 @@ func (m *mutation) setDegraded(isDegraded bool, reason wire.Reason) {
 func (m *mutation) endSession(reason wire.Reason) {
 	m.session.EndReason, m.session.EndedAtMs, m.session.ActiveClockMs = reason, m.timeMs, m.clockMs
 	m.session.Degraded, m.session.Absent = false, false
-	m.endOutage(wire.PathKind_NO_PATH_KIND)
+	if m.endOutage(wire.PathKind_NO_PATH_KIND); m.format >= format3 {
+		m.applyEstimate(m.freezeEstimate)
+	}
 	m.endOpenAttempt(wire.Outcome_CANCELLED)
 	m.dropPaths(func(*wire.Path) bool { return true })
 	for _, transfer := range m.session.Transfers {

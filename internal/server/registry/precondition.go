@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/galewright/galewright/internal/wire"
@@ -60,9 +59,7 @@ func (s *Session) checkPrecondition(role wire.Role, request *wire.Request, versi
 	case *wire.Request_SetIntent:
 		return checkIntent(s.GetPeer(role), operation.SetIntent)
 	case *wire.Request_RecordFreezes:
-		if role != wire.Role_EXPERT {
-			return rejectAsInvalid(errors.New("only the expert reports freezes"))
-		}
+		return checkFreezes(role, operation.RecordFreezes, version)
 	}
 	return applied
 }

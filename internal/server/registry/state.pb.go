@@ -345,8 +345,10 @@ type FreezeLog struct {
 	// Totals of all that were recorded.
 	Count   uint64 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
 	TotalMs uint64 `protobuf:"varint,4,opt,name=total_ms,json=totalMs,proto3" json:"totalMs,omitempty"`
-	// The outage in progress. It is recorded only once it is estimated; otherwise the expert reports it.
+	// The leader's estimate of a freeze in progress, up to the time at which the expert last saw it.
 	Open *wire.Freeze `protobuf:"bytes,5,opt,name=open,proto3" json:"open,omitempty"`
+	// The longest of all that were recorded. It is 0 until one is recorded in format 3.
+	LongestMs uint32 `protobuf:"varint,6,opt,name=longest_ms,json=longestMs,proto3" json:"longestMs,omitempty"`
 }
 
 func (x *FreezeLog) Reset() {
@@ -388,6 +390,13 @@ func (x *FreezeLog) GetOpen() *wire.Freeze {
 		return x.Open
 	}
 	return nil
+}
+
+func (x *FreezeLog) GetLongestMs() uint32 {
+	if x != nil {
+		return x.LongestMs
+	}
+	return 0
 }
 
 // The numbers from first to last, inclusive.
@@ -889,6 +898,7 @@ func (m *FreezeLog) CloneVT() *FreezeLog {
 	r := new(FreezeLog)
 	r.Count = m.Count
 	r.TotalMs = m.TotalMs
+	r.LongestMs = m.LongestMs
 	r.History = protobuf_go_lite.CloneBytesSlice(m.History)
 	r.Latest = protobuf_go_lite.CloneVTValue(m.Latest)
 	r.Open = protobuf_go_lite.CloneVTValue(m.Open)
@@ -1199,6 +1209,9 @@ func (this *FreezeLog) EqualVT(that *FreezeLog) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.Open, that.Open) {
+		return false
+	}
+	if this.LongestMs != that.LongestMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1794,6 +1807,11 @@ func (m *FreezeLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.LongestMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LongestMs))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Open != nil {
 		size, err := m.Open.MarshalToSizedBufferVT(dAtA[:i])
@@ -2416,6 +2434,7 @@ func (m *FreezeLog) SizeVT() (n int) {
 		l = m.Open.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.LongestMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3070,6 +3089,15 @@ func (m *FreezeLog) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongestMs", wireType)
+			}
+			m.LongestMs = 0
+			m.LongestMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

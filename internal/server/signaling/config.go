@@ -74,6 +74,8 @@ type Config struct {
 	OnEvent func(Event)
 	// Logger defaults to discarding.
 	Logger *slog.Logger
+	// LeaderClock dates the commands of the shards that the node leads. It defaults to the system clock.
+	LeaderClock nodewire.Clock
 }
 
 func (c *Config) validate() error {

@@ -127,7 +127,7 @@ func (n *Node) openComponents() (err error) {
 		Log:                dependencies,
 		Relays:             dependencies,
 		Network:            n.mesh,
-		Clock:              systemClock{},
+		Clock:              cmp.Or[nodewire.Clock](config.LeaderClock, systemClock{}),
 		Random:             cryptorand.Reader,
 		OnEvent:            config.OnEvent,
 		Logger:             config.Logger,

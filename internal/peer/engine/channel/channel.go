@@ -37,6 +37,8 @@ type Channel struct {
 	KeepSilentSocket bool
 	// FetchNodeURLs, if set, is called once in each discoveryDialCount unanswered dials.
 	FetchNodeURLs func()
+	// FillReport, if set, completes each report when it is sent.
+	FillReport func(now time.Duration, report *wire.Report)
 
 	output Output
 	random *rand.Rand

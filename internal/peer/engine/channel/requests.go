@@ -140,6 +140,10 @@ func (c *Channel) sendDue(now time.Duration, hello *wire.Hello, signal *wire.Sig
 	}
 	if now >= c.nextReportAt {
 		message.Report, c.nextReportAt = c.report, now+wire.ReportInterval
+		if c.report != nil && c.FillReport != nil {
+			message.Report = c.report.CloneVT()
+			c.FillReport(now, message.Report)
+		}
 	}
 	if !c.socket.pongPending && (urgent || now-c.socket.pingSentAt >= idlePingInterval) {
 		c.socket.pingSentAt, c.socket.pongPending = now, true

@@ -34,6 +34,7 @@ type openPath struct {
 	description                   *wire.Description
 	descriptionDueAt              time.Duration
 	localSequence, remoteSequence uint32
+	relayID                       string
 }
 
 // Set holds the open paths of one instance.
@@ -62,6 +63,14 @@ func (s *Set) find(id wire.PathID) *openPath {
 // IsOpen is the fence for transport callbacks.
 func (s *Set) IsOpen(id wire.PathID) bool { return s.find(id) != nil }
 
+// GetRelayID returns the relay of an open path, or "".
+func (s *Set) GetRelayID(id wire.PathID) string {
+	if path := s.find(id); path != nil {
+		return path.relayID
+	}
+	return ""
+}
+
 // AddConfigs keeps configs until Synchronize opens their paths.
 func (s *Set) AddConfigs(configs []*wire.PathConfig) { s.configs = append(s.configs, configs...) }
 
@@ -72,7 +81,7 @@ func (s *Set) Synchronize(now time.Duration, grant, newest *wire.Grant) (hasOpen
 		id := wire.PathID(config.Id)
 		granted := grant.FindPath(id)
 		if granted != nil && !s.IsOpen(id) && !slices.Contains(s.closed, id) {
-			s.open = append(s.open, &openPath{Path: Path{Path: granted, OpenedAt: now}})
+			s.open = append(s.open, &openPath{Path: Path{Path: granted, OpenedAt: now}, relayID: config.RelayId})
 			s.output.OpenPath(config)
 			hasOpened = true
 		}

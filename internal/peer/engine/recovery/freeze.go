@@ -3,7 +3,6 @@ package recovery
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/wire"
@@ -13,17 +12,13 @@ import (
 // heartbeat that names the field peer's new uplink can arrive that long after the first frame.
 const routeDelay = 500 * time.Millisecond
 
-// storageDelay is the age at which an unreported freeze is stored. A reachable
-// registry has it by then, which saves two fsyncs.
-const storageDelay = 2 * time.Second
-
-// sequenceBitCount leaves 44 bits for the start count, which in a browser is a Unix time in milliseconds.
-const sequenceBitCount = 20
+// suspensionTimeout is the time without an observation from which the process counts as suspended.
+const suspensionTimeout = time.Second
 
 // Route is what carries a session. Unknown parts are empty.
 type Route struct {
-	PathKind                  wire.PathKind
-	FieldUplink, ExpertUplink string
+	PathKind                           wire.PathKind
+	FieldUplink, ExpertUplink, RelayID string
 }
 
 func (r Route) encode() *wire.FreezeRoute {
@@ -31,146 +26,236 @@ func (r Route) encode() *wire.FreezeRoute {
 		PathKind:     r.PathKind,
 		FieldUplink:  wire.TruncateText(r.FieldUplink, wire.MaxUplinkNameSize),
 		ExpertUplink: wire.TruncateText(r.ExpertUplink, wire.MaxUplinkNameSize),
+		RelayId:      wire.TruncateText(r.RelayID, wire.MaxFreezeRelayIDSize),
 	}
 }
 
-// FreezeMeter measures the expert's freezes, from an instance's first evidence on, and holds them until the registry
-// has them. A freeze is a gap between fresh frames or, without video, any other stall. The zero value is ready to use.
+// Reachability is the farthest point from which the expert hears anything.
+type Reachability uint8
+
+// Values of Reachability.
+const (
+	HearsNothing Reachability = iota
+	HearsNode
+	HearsPeerOnSignaling
+	HearsPeerOnRoute
+)
+
+// FreezeMeter measures the expert's freezes. A freeze is a gap between new pictures, however late they
+// are, or without video any other stall. The wait for a call's first picture is none.
 type FreezeMeter struct {
-	// evidenceAt is the time of the newest evidence, which route carried; 0 before the first and after Finish.
+	FreezeQueue
+	phase freezePhase
+	// evidenceAt is the time of the newest picture or other evidence, which route carried under grant.
 	evidenceAt time.Duration
 	route      Route
-	// hasFrame is true if a fresh frame has been decoded since video was last enabled.
-	hasFrame bool
+	grant      *wire.Grant
+	// timeout is the gap after the newest picture that is a freeze; 0 if video has had none since it was enabled.
+	timeout time.Duration
 
-	// cause has explained the open freeze for longest. It is NO_REASON while no stall has been observed.
-	cause          wire.Reason
-	causeDurations map[wire.Reason]time.Duration
-	observedAt     time.Duration
+	// causes and sources explain the open freeze. They are empty while there is none.
+	causes  durationTally[wire.Reason]
+	sources durationTally[wire.FreezeSource]
+	// change is what has happened to the session during the open freeze that could end it.
+	change     wire.FreezeEnd
+	observedAt time.Duration
 
 	// ended is the newest freeze, during its routeDelay.
 	ended *wire.Freeze
-	// unreported is ordered by time. Requests share it, so it is replaced and never modified.
-	unreported []*wire.Freeze
-	// lastSequence holds the instance's start count above its sequenceBitCount low bits.
-	lastSequence uint64
 }
 
-// NewFreezeMeter takes over the freezes that an earlier instance has stored. shiftMs converts
-// that instance's clock to this one's. If wall clocks have made it implausible, the last freeze ends now.
-func NewFreezeMeter(now time.Duration, startCount uint64, stored []*wire.Freeze, shiftMs int64) FreezeMeter {
-	if len(stored) > 0 {
-		maxShiftMs := now.Milliseconds() - stored[len(stored)-1].GetEndedAtMs()
-		if shiftMs > maxShiftMs || shiftMs < maxShiftMs-wire.MaxFreezeAgeMs/2 {
-			shiftMs = maxShiftMs
-		}
-	}
-	for _, freeze := range stored {
-		freeze.StartedAtMs += shiftMs
-	}
-	return FreezeMeter{unreported: stored, lastSequence: startCount << sequenceBitCount}
+type freezePhase uint8
+
+const (
+	// awaitingFirst knows of no picture before this instance.
+	awaitingFirst freezePhase = iota
+	// resumedAtUnknownTime knows that there was one. evidenceAt is the start of the instance.
+	resumedAtUnknownTime
+	// resumed has its time in evidenceAt.
+	resumed
+	measuring
+	finished
+)
+
+// durationTally finds the value that has held for longest.
+type durationTally[Value comparable] struct {
+	longest   Value
+	durations map[Value]time.Duration
 }
 
-// FreshFrameDecoded records a frame, which ends a freeze if it follows the previous one by timeout or more.
-func (m *FreezeMeter) FreshFrameDecoded(now, timeout time.Duration, route Route) {
-	if m.cause != wire.Reason_NO_REASON || m.hasFrame && now-m.evidenceAt >= timeout {
+func (t *durationTally[Value]) addDuration(value Value, duration time.Duration) {
+	if t.durations == nil {
+		t.durations = map[Value]time.Duration{}
+	}
+	if t.durations[value] += duration; t.durations[value] >= t.durations[t.longest] {
+		t.longest = value
+	}
+}
+
+// NewFreezeMeter returns the meter of an instance that starts at now. hasWorked is true if an earlier one had evidence.
+func NewFreezeMeter(now time.Duration, queue FreezeQueue, hasWorked bool) FreezeMeter {
+	meter := FreezeMeter{FreezeQueue: queue, evidenceAt: now}
+	if hasWorked {
+		meter.phase = resumedAtUnknownTime
+	}
+	return meter
+}
+
+// SetEarlierPicture takes the field peer's word on when an earlier instance had its last picture.
+func (m *FreezeMeter) SetEarlierPicture(shownAt time.Duration) {
+	if m.phase < measuring {
+		m.phase, m.evidenceAt = resumed, shownAt
+	}
+}
+
+// GetPictureAge returns the time since the newest picture or other evidence of this instance; false if it has had none.
+func (m *FreezeMeter) GetPictureAge(now time.Duration) (time.Duration, bool) {
+	return now - m.evidenceAt, m.phase == measuring
+}
+
+func (m *FreezeMeter) isFrozen() bool { return m.causes.longest != wire.Reason_NO_REASON }
+
+// HandlePicture records a new picture, which ends a freeze if it follows the previous one by timeout or more.
+func (m *FreezeMeter) HandlePicture(now, timeout time.Duration, route Route, grant *wire.Grant) {
+	m.checkSuspension(now)
+	isOverdue := m.timeout != 0 && now-m.evidenceAt >= timeout
+	m.recordEvidence(now, isOverdue, route, grant)
+	m.evidenceAt, m.timeout = now, timeout
+}
+
+func (m *FreezeMeter) recordEvidence(now time.Duration, isOverdue bool, route Route, grant *wire.Grant) {
+	switch {
+	case m.phase == finished:
+		return
+	case m.phase == awaitingFirst && grant.GetExpertGeneration() > 1:
+		// Only the registry can know whether an earlier instance had a picture.
+		m.evidenceAt = now
+		m.endFreeze(now)
+	case m.phase != awaitingFirst && (m.phase != measuring || isOverdue || m.isFrozen()):
+		m.trackGrant(grant)
 		m.endFreeze(now)
 	}
-	m.evidenceAt, m.route, m.hasFrame = now, route, true
+	m.phase, m.route, m.grant, m.sources = measuring, route, grant, durationTally[wire.FreezeSource]{}
 }
 
 // Observe follows the session's health. route belongs to observed.EvidencePath.
-func (m *FreezeMeter) Observe(observed Observation, hasVideo bool, route Route) {
+func (m *FreezeMeter) Observe(observed Observation, route Route, reachability Reachability) {
 	now := observed.Now
-	m.hasFrame = m.hasFrame && hasVideo
-	isStalled := observed.Stall != wire.Reason_NO_REASON && (!hasVideo || observed.Stall != wire.Reason_FILE_STALLED)
-	if isStalled && m.evidenceAt != 0 {
-		m.addCause(observed.Stall, now-m.observedAt)
-	} else if !hasVideo && observed.EvidencePath != 0 {
-		if m.cause != wire.Reason_NO_REASON {
-			m.endFreeze(now)
-		}
-		m.evidenceAt, m.route = max(m.evidenceAt, observed.EvidenceAt), route
+	m.checkSuspension(now)
+	isStalled := observed.Stall != wire.Reason_NO_REASON
+	if observed.IsVideoOff {
+		m.timeout = 0
+	} else if observed.Stall == wire.Reason_FILE_STALLED || now-m.evidenceAt < m.timeout {
+		isStalled = false
+	}
+	if isStalled && m.phase == measuring {
+		m.causes.addDuration(observed.Stall, now-m.observedAt)
+		m.sources.addDuration(m.findSource(observed.Stall, reachability), now-m.observedAt)
+		m.trackGrant(observed.Grant)
+	} else if observed.IsVideoOff && observed.EvidencePath != 0 {
+		m.recordEvidence(now, false, route, observed.Grant)
+		m.evidenceAt = max(m.evidenceAt, observed.EvidenceAt)
 	}
 	if m.observedAt = now; (now - routeDelay).Milliseconds() >= m.ended.GetEndedAtMs() {
-		m.enqueueEnded()
+		m.Flush()
 	}
 }
 
-func (m *FreezeMeter) addCause(cause wire.Reason, duration time.Duration) {
-	if m.cause == wire.Reason_NO_REASON {
-		m.causeDurations = map[wire.Reason]time.Duration{}
+func (m *FreezeMeter) checkSuspension(now time.Duration) {
+	if gap := now - m.observedAt; m.observedAt != 0 && m.phase == measuring && gap > suspensionTimeout {
+		m.sources.addDuration(wire.FreezeSource_EXPERT_AWAY, gap)
+		m.observedAt = now
 	}
-	if m.causeDurations[cause] += duration; m.causeDurations[cause] >= m.causeDurations[m.cause] {
-		m.cause = cause
+}
+
+func (m *FreezeMeter) findSource(cause wire.Reason, reachability Reachability) wire.FreezeSource {
+	switch {
+	case cause == wire.Reason_CAPTURE_STALLED || cause == wire.Reason_CAPTURE_FROZEN:
+		return wire.FreezeSource_FIELD_CAMERA
+	case cause == wire.Reason_DECODER_STALLED || cause == wire.Reason_PLAYER_STALLED:
+		return wire.FreezeSource_EXPERT_DISPLAY
+	case reachability == HearsPeerOnRoute:
+		return wire.FreezeSource_POOR_LINK
+	case reachability == HearsNothing:
+		return wire.FreezeSource_EXPERT_OFFLINE
+	case reachability == HearsNode:
+		return wire.FreezeSource_FIELD_OFFLINE
+	case m.route.PathKind == wire.PathKind_RELAY:
+		return wire.FreezeSource_RELAY_LOST
+	default:
+		return wire.FreezeSource_DIRECT_ROUTE_LOST
+	}
+}
+
+func (m *FreezeMeter) trackGrant(grant *wire.Grant) {
+	switch {
+	case m.phase != measuring:
+	case grant.GetFieldGeneration() != m.grant.GetFieldGeneration():
+		m.change = wire.FreezeEnd_FIELD_RESTARTED
+	case grant.GetEpoch() != m.grant.GetEpoch() && grant.Step > wire.Step_WAIT && grant.Reason != wire.Reason_PATH_SWITCH:
+		m.change = wire.FreezeEnd_RECOVERY_STEP
 	}
 }
 
 // Finish ends the measurement when the user leaves. A freeze in progress is reported as unfinished.
+// The shard leader records one that began before this instance.
 func (m *FreezeMeter) Finish(now time.Duration) {
-	if m.cause != wire.Reason_NO_REASON {
+	if m.isFrozen() {
 		m.endFreeze(now)
-		m.ended.Unfinished = true
+		m.ended.Unfinished, m.ended.EndedBy = true, wire.FreezeEnd_CALL_ENDED
 	}
-	m.enqueueEnded()
-	m.evidenceAt, m.hasFrame = 0, false
+	m.Flush()
+	m.phase = finished
 }
 
 func (m *FreezeMeter) endFreeze(now time.Duration) {
-	m.enqueueEnded()
-	m.lastSequence++
-	m.ended = &wire.Freeze{
-		Sequence:    m.lastSequence,
-		StartedAtMs: m.evidenceAt.Milliseconds(),
-		DurationMs:  uint32(min((now - m.evidenceAt).Milliseconds(), math.MaxUint32)),
-		Cause:       cmp.Or(m.cause, wire.Reason_VIDEO_STALLED),
-		RouteBefore: m.route.encode(),
+	m.Flush()
+	freeze := &wire.Freeze{
+		StartedAtMs: m.evidenceAt.Milliseconds(), DurationMs: convertToMilliseconds(now - m.evidenceAt),
+		Cause: cmp.Or(m.causes.longest, wire.Reason_VIDEO_STALLED), RouteBefore: m.route.encode(),
+		Source: cmp.Or(m.sources.longest, wire.FreezeSource_POOR_LINK), EndedBy: m.change,
 	}
-	m.evidenceAt, m.cause = now, wire.Reason_NO_REASON
+	if m.phase != measuring {
+		freeze.Cause, freeze.Source = wire.Reason_REPLACED, wire.FreezeSource_EXPERT_AWAY
+		freeze.SpansRestart, freeze.Estimated, freeze.IsStartUnknown = true, true, m.phase != resumed
+	} else if m.change == wire.FreezeEnd_FIELD_RESTARTED && freeze.Source >= wire.FreezeSource_RELAY_LOST {
+		// A new instance answers through signaling before it has a route.
+		freeze.Source = wire.FreezeSource_FIELD_OFFLINE
+	}
+	m.ended, m.evidenceAt, m.change = freeze, now, wire.FreezeEnd_NO_FREEZE_END
+	m.causes, m.sources = durationTally[wire.Reason]{}, durationTally[wire.FreezeSource]{}
 }
 
-// enqueueEnded makes the newest freeze reportable. A full queue drops its shortest.
-func (m *FreezeMeter) enqueueEnded() {
-	if m.ended == nil {
+func convertToMilliseconds(duration time.Duration) uint32 {
+	return uint32(min(max(duration.Milliseconds(), 0), math.MaxUint32))
+}
+
+// Flush makes the newest freeze reportable without waiting for its routeDelay.
+func (m *FreezeMeter) Flush() {
+	freeze := m.ended
+	if freeze == nil {
 		return
 	}
-	if !m.ended.Unfinished {
-		m.ended.RouteAfter = m.route.encode()
+	if m.ended = nil; !freeze.Unfinished {
+		freeze.RouteAfter = m.route.encode()
+		usualEnd := freeze.Source.GetUsualEnd()
+		if usualEnd == wire.FreezeEnd_CONNECTION_RETURNED && !freeze.RouteAfter.EqualVT(freeze.RouteBefore) {
+			usualEnd = wire.FreezeEnd_OTHER_ROUTE
+		}
+		freeze.RouteAfter.RelayId, freeze.EndedBy = "", cmp.Or(freeze.EndedBy, usualEnd)
 	}
-	queue := slices.Clone(m.unreported)
-	if len(queue) == wire.MaxFreezeCount {
-		shortest := slices.MinFunc(queue, func(a, b *wire.Freeze) int { return cmp.Compare(a.DurationMs, b.DurationMs) })
-		queue = slices.DeleteFunc(queue, func(freeze *wire.Freeze) bool { return freeze == shortest })
-	}
-	queue = append(queue, m.ended)
-	m.unreported, m.ended = queue, nil
+	m.addFreeze(freeze)
 }
 
-// GetUnreported returns the freezes that the registry may lack, unless outstanding, which may be nil, holds them all.
-func (m *FreezeMeter) GetUnreported(outstanding *wire.RecordFreezes) []*wire.Freeze {
-	if len(m.unreported) == 0 || slices.Contains(outstanding.GetFreezes(), m.unreported[len(m.unreported)-1]) {
-		return nil
+// BuildReport describes the picture at now for the shard leader.
+func (m *FreezeMeter) BuildReport(now time.Duration) *wire.PictureReport {
+	report := &wire.PictureReport{AwaitsFirstPicture: m.phase < measuring}
+	if m.isFrozen() || m.phase == resumedAtUnknownTime || m.phase == resumed {
+		report.FrozenMs = convertToMilliseconds(now - m.evidenceAt)
+		report.Cause, report.Source = m.causes.longest, m.sources.longest
 	}
-	return m.unreported
+	return report
 }
 
-// SelectStored returns the freezes that the store must hold, given that it holds stored.
-func (m *FreezeMeter) SelectStored(now time.Duration, stored []*wire.Freeze, isStopping bool) []*wire.Freeze {
-	if isStopping {
-		m.enqueueEnded()
-	}
-	if isStopping || len(stored) > 0 ||
-		len(m.unreported) > 0 && m.unreported[0].GetEndedAtMs() <= (now-storageDelay).Milliseconds() {
-		return m.unreported
-	}
-	return nil
-}
-
-// ReportAnswered forgets the freezes of report, which may be nil, unless a later request could still apply.
-func (m *FreezeMeter) ReportAnswered(report *wire.RecordFreezes, result wire.Result) {
-	if report != nil && result != wire.Result_STALE {
-		m.unreported = slices.DeleteFunc(slices.Clone(m.unreported), func(freeze *wire.Freeze) bool {
-			return slices.Contains(report.Freezes, freeze)
-		})
-	}
-}
+// HasOpenFreeze reports whether the expert waits for a picture.
+func (m *FreezeMeter) HasOpenFreeze() bool { return m.isFrozen() || m.phase < measuring }

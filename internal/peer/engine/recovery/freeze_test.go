@@ -40,15 +40,16 @@ func (f *meterFixture) advanceTime(duration time.Duration, hasEvidence bool) {
 		}
 		if hasEvidence && f.hasVideo {
 			f.monitor.FreshFrameDecoded(health.FrameEvidence{Path: 1, At: f.now, Timeout: health.VideoTimeout})
-			f.FreshFrameDecoded(f.now, health.VideoTimeout, f.route)
+			f.HandlePicture(f.now, health.VideoTimeout, f.route, nil)
 		}
 		observed := recovery.Observation{
 			Now: f.now, Verdict: f.monitor.GetVerdict(f.now), EvidencePath: f.monitor.GetEvidencePath(0),
+			IsVideoOff: !f.hasVideo,
 		}
 		if observed.Stall == wire.Reason_VIDEO_STALLED && f.videoFault != 0 {
 			observed.Stall = f.videoFault
 		}
-		f.Observe(observed, f.hasVideo, f.route)
+		f.Observe(observed, f.route, recovery.HearsNode)
 	}
 }
 
@@ -86,7 +87,7 @@ func TestFreezeHasLongestCauseAndBothRoutes(t *testing.T) {
 	f.advanceTime(time.Second, true)
 	require.Equal(t, []*wire.Freeze{{
 		StartedAtMs: (start + time.Second).Milliseconds(), DurationMs: 5000, Cause: wire.Reason_CAPTURE_STALLED,
-		Sequence:    1,
+		Sequence: 1, Source: wire.FreezeSource_FIELD_CAMERA, EndedBy: wire.FreezeEnd_DEVICE_RESUMED,
 		RouteBefore: &wire.FreezeRoute{PathKind: wire.PathKind_DIRECT, FieldUplink: "wwan0", ExpertUplink: "eth0"},
 		RouteAfter:  &wire.FreezeRoute{PathKind: wire.PathKind_RELAY, FieldUplink: "sat0", ExpertUplink: "eth0"},
 	}}, f.GetUnreported(nil))
@@ -132,13 +133,13 @@ func TestQueueKeepsLongestFreezesUntilTheyAreApplied(t *testing.T) {
 	}
 	report := &wire.RecordFreezes{Freezes: f.GetUnreported(nil)}
 	require.Nil(t, f.GetUnreported(report))
-	f.ReportAnswered(report, wire.Result_STALE)
+	f.HandleReply(report, wire.Result_STALE)
 	require.Len(t, f.listDurationsMs(), wire.MaxFreezeCount)
 	require.EqualValues(t, 60_000, f.listDurationsMs()[0])
 
 	f.addGap(2 * time.Second)
 	require.NotNil(t, f.GetUnreported(report))
-	f.ReportAnswered(report, wire.Result_APPLIED)
+	f.HandleReply(report, wire.Result_APPLIED)
 	require.Equal(t, []uint32{2000}, f.listDurationsMs())
 }
 
@@ -153,7 +154,8 @@ func TestNextInstanceReportsStoredFreezesOnItsOwnClock(t *testing.T) {
 		stored := f.SelectStored(f.now+2*time.Second, nil, false)
 		require.Len(t, stored, 1)
 
-		f.FreezeMeter = recovery.NewFreezeMeter(now, 2, stored, now.Milliseconds()-ageMs-stored[0].GetEndedAtMs())
+		queue := recovery.NewFreezeQueue(now, 2, stored, now.Milliseconds()-ageMs-stored[0].GetEndedAtMs())
+		f.FreezeMeter = recovery.NewFreezeMeter(now, queue, false)
 		f.now = now
 		f.advanceTime(time.Second, true)
 		f.addGap(2 * time.Second)
@@ -162,4 +164,14 @@ func TestNextInstanceReportsStoredFreezesOnItsOwnClock(t *testing.T) {
 		require.Equal(t, now.Milliseconds()-expectedAgeMs, freezes[0].GetEndedAtMs())
 		require.Less(t, freezes[0].Sequence, freezes[1].Sequence)
 	}
+}
+
+func TestOnlyFreezeAcrossRestartIsDroppedWhenAnEarlierRegistryRefusesIt(t *testing.T) {
+	f := newMeterFixture()
+	f.FreezeMeter = recovery.NewFreezeMeter(f.now, recovery.FreezeQueue{}, true)
+	f.addGap(3 * time.Second)
+	f.addGap(2 * time.Second)
+	require.Equal(t, []uint32{3000, 2000}, f.listDurationsMs())
+	f.HandleReply(&wire.RecordFreezes{Freezes: f.GetUnreported(nil)}, wire.Result_INVALID)
+	require.Equal(t, []uint32{2000}, f.listDurationsMs())
 }

@@ -65,6 +65,8 @@ type Machine struct {
 	outcomeAt time.Duration
 	// evidenceSince is the start of the newest run of evidence under one epoch; 0 before the first.
 	evidenceSince time.Duration
+	// hasLatePicture is true once a late picture has moved. It is no evidence, but its loss ends Joining.
+	hasLatePicture bool
 }
 
 // NewMachine returns the Machine of an instance that starts at now.
@@ -100,6 +102,7 @@ func (m *Machine) Observe(observed Observation) {
 	if observed.EvidencePath != 0 && (m.previous.EvidencePath == 0 || isNewEpoch) {
 		m.evidenceSince = observed.Now
 	}
+	m.hasLatePicture = m.hasLatePicture || observed.Stall == wire.Reason_VIDEO_LATE
 	hasFailed := m.detectFailure(observed)
 	if hasFailed {
 		if m.requiredEpoch = observed.Grant.Epoch; observed.Grant.Outcome != wire.Outcome_OPEN {
@@ -124,10 +127,11 @@ func (m *Machine) Observe(observed Observation) {
 func (m *Machine) getNextState(observed Observation, hasFailed bool) State {
 	isStalled := observed.Stall != wire.Reason_NO_REASON
 	hasRecovered := m.isConfirmed(observed.Grant) && observed.Sustained && observed.EvidencePath != 0
+	hasWorked := m.evidenceSince != 0 || m.hasLatePicture && observed.Stall != wire.Reason_VIDEO_LATE
 	switch {
 	case m.state == Working && !hasFailed, hasRecovered:
 		return Working
-	case m.state == Joining && (!isStalled || m.evidenceSince == 0):
+	case m.state == Joining && (!isStalled || !hasWorked):
 		return Joining
 	case isStalled:
 		return Stalled

@@ -37,6 +37,7 @@ type Publisher struct {
 	// publishedAt is the time of the newest change, and reasonAt of the newest status or reason.
 	publishedAt, reasonAt time.Duration
 	reported              *wire.Report
+	wasFrozen             bool
 }
 
 // IsDue reports whether a Status with this status and reason should be built and passed to Publish.
@@ -57,12 +58,13 @@ func (p *Publisher) Publish(now time.Duration, current Status) bool {
 	return true
 }
 
-// TakeReport returns the report for the server, or nil if it has not changed.
-func (p *Publisher) TakeReport(epoch wire.Epoch) *wire.Report {
+// TakeReport returns the report for the server, or nil if neither it nor isFrozen has changed.
+func (p *Publisher) TakeReport(epoch wire.Epoch, isFrozen bool) *wire.Report {
 	isSameStatus := p.reported.GetStatus() == p.published.Status && p.reported.GetReason() == p.published.Reason
-	if isSameStatus && p.reported.GetEpoch() == uint64(epoch) {
+	if isSameStatus && p.reported.GetEpoch() == uint64(epoch) && isFrozen == p.wasFrozen {
 		return nil
 	}
+	p.wasFrozen = isFrozen
 	p.reported = &wire.Report{Epoch: uint64(epoch), Status: p.published.Status, Reason: p.published.Reason}
 	return p.reported
 }

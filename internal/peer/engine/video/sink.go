@@ -20,6 +20,8 @@ type Sink struct {
 	decoded intervalMeter
 	// age is the greatest possible age of the newest frame when it was decoded.
 	age time.Duration
+	// shownAt is the time of the newest new picture, fresh or late. The picture stands still timeout after it.
+	shownAt, timeout time.Duration
 	// fresh is the newest fresh frame under this epoch, which was captured at freshCapturedAt.
 	fresh           health.FrameEvidence
 	freshCapturedAt time.Duration
@@ -48,20 +50,24 @@ func (s *Sink) FrameReceived(now time.Duration) {
 func (s *Sink) FrameDecoded(now time.Duration, frame DecodedFrame, sender *Remote) (health.FrameEvidence, bool) {
 	s.undecodedSince, s.age = 0, frame.Age
 	s.decoded.addFrame(now)
-	if frame.Age > health.MaxFrameAge || frame.Repeated || s.isPlayerStalled {
+	if frame.Repeated || s.isPlayerStalled {
+		return health.FrameEvidence{}, false
+	}
+	s.shownAt, s.timeout = now, health.GetVideoTimeout(sender.frameInterval)
+	if frame.Age > health.MaxFrameAge {
 		return health.FrameEvidence{}, false
 	}
 	s.cadence.FreshFrameDecoded(now, sender.frameInterval)
 	s.freshCapturedAt = frame.CapturedAt
-	s.fresh = health.FrameEvidence{
-		Path: frame.Path, At: now, Timeout: health.GetVideoTimeout(sender.frameInterval),
-		Sustained: s.cadence.IsSustained(),
-	}
+	s.fresh = health.FrameEvidence{Path: frame.Path, At: now, Timeout: s.timeout, Sustained: s.cadence.IsSustained()}
 	return s.fresh, true
 }
 
 // SetPlayerStalled states whether decoded pictures fail to reach the screen.
 func (s *Sink) SetPlayerStalled(isStalled bool) { s.isPlayerStalled = isStalled }
+
+// GetNewestPicture returns when the newest new picture was shown, and the gap after it that is a freeze.
+func (s *Sink) GetNewestPicture() (shownAt, timeout time.Duration) { return s.shownAt, s.timeout }
 
 // GetEvidence returns the newest fresh frame under this epoch, or the zero value.
 func (s *Sink) GetEvidence() health.FrameEvidence { return s.fresh }
@@ -89,7 +95,7 @@ func (s *Sink) FindFault(now time.Duration) wire.Reason {
 		return wire.Reason_DECODER_STALLED
 	case s.isPlayerStalled && !s.decoded.isInterrupted(now):
 		return wire.Reason_PLAYER_STALLED
-	case s.age > health.MaxFrameAge && !s.decoded.isInterrupted(now):
+	case s.age > health.MaxFrameAge && now-s.shownAt < s.timeout:
 		return wire.Reason_VIDEO_LATE
 	default:
 		return wire.Reason_NO_REASON

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"strings"
 	"time"
 
 	"github.com/galewright/galewright/internal/wire"
@@ -11,11 +12,14 @@ type FreezeList struct {
 	Freezes []Freeze `json:"freezes"`
 }
 
-// Freeze is a gap between the expert's fresh frames or, without video, a stall of its other evidence.
+// Freeze is a gap between the new pictures that the expert is shown or, without video, a stall of its other evidence.
 type Freeze struct {
 	StartedAt   time.Time   `json:"started_at"`
 	DurationMs  uint32      `json:"duration_ms"`
 	Cause       string      `json:"cause,omitempty"`
+	Source      string      `json:"source,omitempty"`
+	EndedBy     string      `json:"ended_by,omitempty"`
+	Explanation string      `json:"explanation,omitempty"`
 	Outcome     string      `json:"outcome"`
 	Estimated   bool        `json:"estimated"`
 	RouteBefore FreezeRoute `json:"route_before,omitzero"`
@@ -34,6 +38,29 @@ type FreezeRoute struct {
 	PathKind     string `json:"path_kind,omitempty"`
 	FieldUplink  string `json:"field_uplink,omitempty"`
 	ExpertUplink string `json:"expert_uplink,omitempty"`
+	RelayID      string `json:"relay_id,omitempty"`
+}
+
+var freezeSourceTexts = map[wire.FreezeSource]string{
+	wire.FreezeSource_FIELD_OFFLINE:     "The technician was offline.",
+	wire.FreezeSource_FIELD_CAMERA:      "The technician's camera stopped.",
+	wire.FreezeSource_EXPERT_OFFLINE:    "The expert was offline.",
+	wire.FreezeSource_EXPERT_AWAY:       "The expert's app was reloaded or suspended.",
+	wire.FreezeSource_EXPERT_DISPLAY:    "The expert's device did not show the video that it received.",
+	wire.FreezeSource_RELAY_LOST:        "Both users were online, but the relay stopped delivering.",
+	wire.FreezeSource_DIRECT_ROUTE_LOST: "Both users were online, but their direct route stopped delivering.",
+	wire.FreezeSource_POOR_LINK:         "The link was too slow or lossy for video.",
+}
+
+var freezeEndTexts = map[wire.FreezeEnd]string{
+	wire.FreezeEnd_CONNECTION_RETURNED: "The connection came back.",
+	wire.FreezeEnd_OTHER_ROUTE:         "The call moved to another route.",
+	wire.FreezeEnd_RECOVERY_STEP:       "Automatic recovery reconnected the call.",
+	wire.FreezeEnd_FIELD_RESTARTED:     "The technician opened the call again.",
+	wire.FreezeEnd_EXPERT_RETURNED:     "The expert came back.",
+	wire.FreezeEnd_DEVICE_RESUMED:      "The device started again.",
+	wire.FreezeEnd_CALL_ENDED:          "The call ended before the picture returned.",
+	wire.FreezeEnd_EXPERT_LEFT:         "The expert left before the picture returned.",
 }
 
 // ConvertFreeze returns the JSON form of a freeze of the registry.
@@ -41,6 +68,8 @@ func ConvertFreeze(freeze *wire.Freeze) Freeze {
 	converted := Freeze{
 		StartedAt: time.UnixMilli(max(freeze.StartedAtMs, 0)).UTC(), DurationMs: freeze.DurationMs,
 		Cause: FormatEnum(freeze.Cause), Outcome: FreezeRecovered, Estimated: freeze.Estimated,
+		Source: FormatEnum(freeze.Source), EndedBy: FormatEnum(freeze.EndedBy),
+		Explanation: strings.TrimSpace(freezeSourceTexts[freeze.Source] + " " + freezeEndTexts[freeze.EndedBy]),
 		RouteBefore: convertRoute(freeze.RouteBefore), RouteAfter: convertRoute(freeze.RouteAfter),
 	}
 	if freeze.Unfinished {
@@ -50,5 +79,7 @@ func ConvertFreeze(freeze *wire.Freeze) Freeze {
 }
 
 func convertRoute(route *wire.FreezeRoute) FreezeRoute {
-	return FreezeRoute{FormatEnum(route.GetPathKind()), route.GetFieldUplink(), route.GetExpertUplink()}
+	return FreezeRoute{
+		FormatEnum(route.GetPathKind()), route.GetFieldUplink(), route.GetExpertUplink(), route.GetRelayId(),
+	}
 }

@@ -280,7 +280,7 @@ components:
         expert_token: {$ref: "#/components/schemas/Token"}
     SessionSummary:
       type: object
-      required: [id, status, epoch, created_at, freeze_count, frozen_ms]
+      required: [id, status, epoch, created_at, freeze_count, frozen_ms, longest_freeze_ms]
       properties:
         id: {$ref: "#/components/schemas/SessionID"}
         status: {$ref: "#/components/schemas/Status"}
@@ -293,6 +293,7 @@ components:
         expert_subject: {$ref: "#/components/schemas/Subject"}
         freeze_count: {type: integer, format: int64, description: All recorded freezes. One in progress is not recorded}
         frozen_ms: {type: integer, format: int64, description: The sum of their durations}
+        longest_freeze_ms: {type: integer, format: int64, description: The longest recorded or open freeze}
         latest_freeze: {$ref: "#/components/schemas/Freeze"}
     SessionPage:
       type: object
@@ -374,17 +375,25 @@ components:
         freezes: {type: array, items: {$ref: "#/components/schemas/Freeze"}}
     Freeze:
       type: object
-      description: A gap of 1 s or more between the expert's fresh frames or, without video, a stall of other evidence
+      description: A gap of 1 s or more between the expert's pictures or, without video, a stall of other evidence
       required: [started_at, duration_ms, outcome, estimated]
       properties:
         started_at: {type: string, format: date-time}
         duration_ms: {type: integer, format: int64}
         cause: {$ref: "#/components/schemas/Reason"}
+        source:
+          type: string
+          description: What went away
+          enum: [field_offline, field_camera, expert_offline, expert_away, expert_display, relay_lost, direct_route_lost, poor_link]
+        ended_by:
+          type: string
+          enum: [connection_returned, other_route, recovery_step, field_restarted, expert_returned, device_resumed, call_ended, expert_left]
+        explanation: {type: string, description: source and ended_by as English sentences}
         outcome:
           type: string
-          description: unfinished means that the call ended, or a peer became absent, before evidence returned
+          description: unfinished means that the call ended, or the expert left, before evidence returned
           enum: [open, recovered, unfinished]
-        estimated: {type: boolean, description: Whether the registry derived it because the expert could not report it}
+        estimated: {type: boolean, description: Whether no single instance of the expert measured all of it}
         route_before: {$ref: "#/components/schemas/FreezeRoute"}
         route_after: {$ref: "#/components/schemas/FreezeRoute"}
     FreezeRoute:
@@ -393,6 +402,7 @@ components:
         path_kind: {$ref: "#/components/schemas/PathKind"}
         field_uplink: {type: string, description: The field peer's network interface. Untrusted text}
         expert_uplink: {type: string, description: The expert's network interface. Untrusted text}
+        relay_id: {type: string, description: The relay that carried the call before the freeze. Untrusted text}
     TransferList:
       type: object
       required: [transfers]

@@ -21,11 +21,12 @@ type SessionSummary struct {
 	PathKind  string    `json:"path_kind,omitempty"`
 	CreatedAt time.Time `json:"created_at"`
 
-	FieldSubject  string `json:"field_subject,omitempty"`
-	ExpertSubject string `json:"expert_subject,omitempty"`
-	FreezeCount   uint64 `json:"freeze_count"`
-	FrozenMs      uint64 `json:"frozen_ms"`
-	LatestFreeze  Freeze `json:"latest_freeze,omitzero"`
+	FieldSubject    string `json:"field_subject,omitempty"`
+	ExpertSubject   string `json:"expert_subject,omitempty"`
+	FreezeCount     uint64 `json:"freeze_count"`
+	FrozenMs        uint64 `json:"frozen_ms"`
+	LongestFreezeMs uint32 `json:"longest_freeze_ms"`
+	LatestFreeze    Freeze `json:"latest_freeze,omitzero"`
 }
 
 // SessionPage is one page of sessions.

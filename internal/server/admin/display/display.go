@@ -91,10 +91,10 @@ func formatStep(epoch uint64, step string) string {
 }
 
 func (t *table) addFreezes(freezes []api.Freeze) {
-	t.addHeader("FREEZE_STARTED DURATION OUTCOME CAUSE ROUTE_BEFORE ROUTE_AFTER")
+	t.addHeader("FREEZE_STARTED DURATION OUTCOME CAUSE ROUTE_BEFORE ROUTE_AFTER EXPLANATION")
 	for _, freeze := range freezes {
 		t.addRow(freeze.StartedAt, formatFreezeDuration(freeze), freeze.Outcome, freeze.Cause,
-			formatRoute(freeze.RouteBefore), formatRoute(freeze.RouteAfter))
+			formatRoute(freeze.RouteBefore), formatRoute(freeze.RouteAfter), freeze.Explanation)
 	}
 }
 

@@ -13,17 +13,18 @@ import (
 
 func convertSummary(summary *signaling.SessionSummary) api.SessionSummary {
 	converted := api.SessionSummary{
-		ID:            summary.Id,
-		Status:        api.FormatEnum(summary.Status),
-		Reason:        api.FormatEnum(summary.Reason),
-		Epoch:         summary.Epoch,
-		Step:          api.FormatEnum(summary.Step),
-		PathKind:      api.FormatEnum(summary.ActivePathKind),
-		CreatedAt:     convertTime(summary.CreatedAtMs),
-		FieldSubject:  summary.FieldSubject,
-		ExpertSubject: summary.ExpertSubject,
-		FreezeCount:   summary.FreezeCount,
-		FrozenMs:      summary.FrozenMs,
+		ID:              summary.Id,
+		Status:          api.FormatEnum(summary.Status),
+		Reason:          api.FormatEnum(summary.Reason),
+		Epoch:           summary.Epoch,
+		Step:            api.FormatEnum(summary.Step),
+		PathKind:        api.FormatEnum(summary.ActivePathKind),
+		CreatedAt:       convertTime(summary.CreatedAtMs),
+		FieldSubject:    summary.FieldSubject,
+		ExpertSubject:   summary.ExpertSubject,
+		FreezeCount:     summary.FreezeCount,
+		FrozenMs:        summary.FrozenMs,
+		LongestFreezeMs: summary.LongestFreezeMs,
 	}
 	if summary.LatestFreeze != nil {
 		converted.LatestFreeze = api.ConvertFreeze(summary.LatestFreeze)

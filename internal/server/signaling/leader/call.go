@@ -68,13 +68,14 @@ func (s *shard) buildCallResult(call *nodewire.Call) *nodewire.CallResult {
 
 func (s *session) buildSummary() *nodewire.SessionSummary {
 	grant := s.state.Grant
-	latestFreeze, isFrozen := s.getLatestFreeze(s.shard.config.Clock.GetWallTime())
+	latestFreeze, isFrozen := s.getLatestFreeze()
 	return &nodewire.SessionSummary{
 		Id: s.state.Id, Status: s.status, Reason: s.reason, Epoch: grant.Epoch, Step: grant.Step,
 		ActivePathKind: grant.FindPath(wire.PathID(grant.ActivePath)).GetKind(), CreatedAtMs: s.state.CreatedAtMs,
 		FieldSubject: s.state.Field.GetSubject(), ExpertSubject: s.state.Expert.GetSubject(),
 		LatestFreeze: latestFreeze, IsFrozen: isFrozen,
 		FreezeCount: s.state.Freezes.GetCount(), FrozenMs: s.state.Freezes.GetTotalMs(),
+		LongestFreezeMs: s.getLongestFreezeMs(),
 	}
 }
 

@@ -65,6 +65,7 @@ func TestFreezeHistoryIsBoundedButTotalsAreNot(t *testing.T) {
 	f := newFixture(t, Policy{})
 	_, expert := f.joinSession()
 	for range 100 {
+		f.advanceTime(time.Second)
 		expert.reportFreezes(expert.newFreeze(time.Second))
 	}
 	require.Len(t, expert.listFreezes(), wire.MaxFreezeCount)
@@ -116,6 +117,7 @@ func TestFreezeSpansExpertRestartAndFailover(t *testing.T) {
 	restarted.submitRequest(registrytest.NewJoin())
 	f.waitForEpoch(restarted, 3)
 	restarted.submitRequest(registrytest.NewCompletion(restarted.grant.PreferredPath))
+	restarted.sendReport(wire.Status_HEALTHY)
 	freezes := field.listFreezes()
 	require.Len(t, freezes, 1)
 	require.InDelta(t, 30_000, freezes[0].DurationMs, 200)
@@ -138,4 +140,28 @@ func TestFreezeThatTheNextInstanceRepeatsIsCountedOnce(t *testing.T) {
 	expert.reportFreezes(freeze)
 	require.Equal(t, wire.Result_APPLIED, expert.restart().reportFreezes(freeze))
 	require.Len(t, expert.listFreezes(), 1)
+}
+
+func TestFreezesCannotExceedTheAgeOfTheirSession(t *testing.T) {
+	f := newFixture(t, Policy{})
+	_, expert := f.joinSession()
+	f.advanceTime(5 * time.Second)
+	for range 3 {
+		require.Equal(t, wire.Result_APPLIED, expert.reportFreezes(expert.newFreeze(49*24*time.Hour)))
+	}
+	summary := f.inspectSession(expert.sessionID).Summary
+	ageMs := f.now.UnixMilli() - summary.CreatedAtMs
+	require.InDelta(t, ageMs, summary.FrozenMs, 2000)
+	require.InDelta(t, ageMs, summary.LongestFreezeMs, 2000)
+}
+
+func TestLongestFreezeOutlastsTheHistory(t *testing.T) {
+	f := newFixture(t, Policy{})
+	_, expert := f.joinSession()
+	for index := range wire.MaxFreezeCount + 1 {
+		duration := map[bool]time.Duration{true: 78 * time.Second, false: time.Second}[index == 0]
+		f.advanceTime(duration)
+		expert.reportFreezes(expert.newFreeze(duration))
+	}
+	require.EqualValues(t, 78_000, f.inspectSession(expert.sessionID).Summary.LongestFreezeMs)
 }

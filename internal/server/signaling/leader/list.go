@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 )
@@ -16,9 +15,8 @@ func (s *shard) listSessions(query *nodewire.ListQuery) []*nodewire.SessionSumma
 		sortKey string
 	}
 	var matches []match
-	wallTime := s.config.Clock.GetWallTime()
 	for _, session := range s.sessions {
-		if key := session.getSortKey(query, wallTime); key > query.GetAfter() && session.matchesQuery(query, wallTime) {
+		if key := session.getSortKey(query); key > query.GetAfter() && session.matchesQuery(query) {
 			matches = append(matches, match{session, key})
 		}
 	}
@@ -32,11 +30,11 @@ func (s *shard) listSessions(query *nodewire.ListQuery) []*nodewire.SessionSumma
 }
 
 // getSortKey returns the session's position in the order of query, or "" if it has none.
-func (s *session) getSortKey(query *nodewire.ListQuery, wallTime time.Time) string {
+func (s *session) getSortKey(query *nodewire.ListQuery) string {
 	if !query.GetByLatestFreeze() {
 		return s.state.Id
 	}
-	freeze, _ := s.getLatestFreeze(wallTime)
+	freeze, _ := s.getLatestFreeze()
 	if freeze == nil {
 		return ""
 	}
@@ -44,7 +42,7 @@ func (s *session) getSortKey(query *nodewire.ListQuery, wallTime time.Time) stri
 	return strconv.FormatInt(math.MaxInt64-max(freeze.StartedAtMs, 0), 10) + "." + s.state.Id
 }
 
-func (s *session) matchesQuery(query *nodewire.ListQuery, wallTime time.Time) bool {
+func (s *session) matchesQuery(query *nodewire.ListQuery) bool {
 	field, expert := s.state.Field.GetSubject(), s.state.Expert.GetSubject()
 	search, subject := strings.ToLower(query.GetSearch()), query.GetSubject()
 	containsSearch := func(text string) bool { return strings.Contains(strings.ToLower(text), search) }
@@ -56,6 +54,6 @@ func (s *session) matchesQuery(query *nodewire.ListQuery, wallTime time.Time) bo
 	case query.GetMinFreezeMs() == 0 && query.GetFrozenAfterMs() == 0:
 		return true
 	}
-	freeze, _ := s.getLatestFreeze(wallTime)
+	freeze, _ := s.getLatestFreeze()
 	return freeze != nil && freeze.DurationMs >= query.MinFreezeMs && freeze.GetEndedAtMs() > query.FrozenAfterMs
 }

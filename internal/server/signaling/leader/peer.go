@@ -32,6 +32,8 @@ type peer struct {
 	reportedAt  time.Time
 	// hasClosedSocket is true if the instance closed its last socket itself, as when its tab or process ends.
 	hasClosedSocket bool
+	// closedAt is when its socket last closed.
+	closedAt time.Time
 }
 
 func (s *shard) deliver(socket socketAddress, delivery *nodewire.Delivery) {
@@ -66,7 +68,6 @@ func (s *shard) handleForward(gateway core.NodeID, forward *nodewire.Forward, re
 		Role: identity.Role, Instance: identity.Instance, SessionKnown: identity.SessionKnown,
 		TokenRecent: tokenAge < s.config.Retention, WasRegistered: forward.KnownVersion > 0, Subject: identity.Subject,
 	}}
-	command.ExpertAgeMs = s.sessions[identity.SessionId].getOutageAgeMs()
 	s.proposeCommand(command, func(result registry.Result, _ error) {
 		switch {
 		case result.Error == wire.ErrorCode_SESSION_NOT_FOUND && !identity.SessionKnown:
@@ -148,14 +149,14 @@ func (s *session) handleForward(socket socketAddress, forward *nodewire.Forward,
 	sender := s.getPeer(role)
 	if forward.Closed {
 		sender.hasClosedSocket = sender.hasClosedSocket || forward.ClosedByPeer && sender.socket == socket
+		if sender.socket == socket {
+			sender.closedAt = receivedAt
+		}
 		sender.socketClosed(socket)
 		return
 	}
 	previousSocket := sender.socket
 	sender.recordForward(socket, forward, receivedAt)
-	if role == wire.Role_EXPERT && isHealthyOrPaused(sender.report.GetStatus()) {
-		s.expertHealthyAt = sender.reportedAt
-	}
 	// A request's reply carries the update, and a signal is no occasion for one.
 	needsUpdate := forward.Attach || sender.socket != previousSocket ||
 		len(forward.Requests) == 0 && forward.Signal == nil

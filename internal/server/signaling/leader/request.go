@@ -91,9 +91,7 @@ func (s *session) proposeRequest(r *request) {
 	r.isProposed = true
 	failedRelayIDs := s.placePaths(r.command)
 	command := &registry.Command{SessionId: s.state.Id, Request: r.command}
-	if r.isAttempt() {
-		command.ExpertAgeMs = s.getOutageAgeMs()
-	} else if report := r.command.Request.GetRecordFreezes(); report != nil {
+	if report := r.command.Request.GetRecordFreezes(); report != nil {
 		report.PeerClockMs += s.shard.config.Clock.Now().Sub(r.since).Milliseconds()
 	}
 	s.shard.proposeCommand(command, func(result registry.Result, err error) {

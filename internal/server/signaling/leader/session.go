@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/galewright/galewright/internal/server/registry"
@@ -50,17 +51,17 @@ type session struct {
 	loadedAt time.Time
 	// healthyAt is the last time at which both peers were known to be healthy or paused.
 	healthyAt time.Time
-	// expertHealthyAt is the same for the expert alone, whichever its instance.
-	expertHealthyAt time.Time
+	picture   pictureState
 }
 
 func (s *shard) addSession(state *registry.Session, now time.Time) *session {
 	added := &session{
 		shard: s, state: state, publishedVersion: state.Version, publishedFreezeCount: state.Freezes.GetCount(),
-		loadedAt: now, healthyAt: now, expertHealthyAt: now,
+		loadedAt: now, healthyAt: now,
 	}
 	added.timer.Item = added
 	added.initializeStatus(now)
+	added.loadPicture(now)
 	added.indexRelays()
 	added.setSize(state.SizeVT())
 	s.sessions[state.Id] = added
@@ -89,6 +90,7 @@ func (s *session) reconcile() {
 			s.sendMessage(peer.socket, &wire.ServerMessage{Update: s.state.BuildUpdate(peer.sentVersion)})
 		}
 	}
+	s.trackPicture(now)
 	s.updateStatus(now)
 	if command := s.selectMaintenance(now); command != nil {
 		s.proposeMaintenance(command, now)
@@ -140,16 +142,12 @@ func (s *session) selectMaintenance(now time.Time) *registry.Command {
 	}
 	isAbsent := s.status == wire.Status_ABSENT
 	if isDegraded := isAbsent || s.status == wire.Status_DEGRADED; isDegraded != s.state.Degraded {
-		command := &registry.Command{SetDegraded: new(isDegraded), StatusReason: s.reason}
-		if !s.hasHealthyReport(now) {
-			command.ExpertAgeMs = s.getOutageAgeMs()
-		}
-		return command
+		return &registry.Command{SetDegraded: new(isDegraded), StatusReason: s.reason}
 	}
 	if isAbsent != s.state.Absent {
-		return &registry.Command{SetAbsent: new(isAbsent), ExpertAgeMs: s.getObservationAgeMs(now)}
+		return &registry.Command{SetAbsent: new(isAbsent)}
 	}
-	return s.selectConfirmationTimeout(now)
+	return cmp.Or(s.selectFreezeCommand(), s.selectConfirmationTimeout(now))
 }
 
 // proposeMaintenance proposes one of the leader's own commands, one at a time.
@@ -163,6 +161,8 @@ func (s *session) proposeMaintenance(command *registry.Command, now time.Time) {
 		if err != nil {
 			s.maintainAt = now.Add(proposalRetryInterval)
 			s.shard.timers.Schedule(&s.timer, s.maintainAt)
+		} else {
+			s.picture.confirmEstimate(command.FreezeEstimate)
 		}
 	})
 }

@@ -85,6 +85,7 @@ func (s *shard) isLeading() bool { return s.leader.replicas[s.id].led == s }
 func (s *shard) proposeCommand(command *registry.Command, done func(registry.Result, error)) {
 	command.TimeMs = s.config.Clock.GetWallTime().UnixMilli()
 	command.RecordEvents, command.FormatVersion = s.config.RecordEvents, s.leader.formatVersion
+	s.sessions[command.SessionId].attachFreezeEstimate(command)
 	sessionID, encoded := command.SessionId, command.Encode()
 	isBusy := len(roles)*len(s.sessions) >= nodewire.BusyPeerCount
 	isDeferrable := nodewire.IsDeferrable(command.Request.GetRequest(), isBusy)

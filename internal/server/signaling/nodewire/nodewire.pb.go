@@ -762,6 +762,8 @@ type SessionSummary struct {
 	FrozenMs    uint64 `protobuf:"varint,13,opt,name=frozen_ms,json=frozenMs,proto3" json:"frozenMs,omitempty"`
 	// Set in a list.
 	SortKey string `protobuf:"bytes,14,opt,name=sort_key,json=sortKey,proto3" json:"sortKey,omitempty"`
+	// That of the recorded freezes and the one in progress.
+	LongestFreezeMs uint32 `protobuf:"varint,15,opt,name=longest_freeze_ms,json=longestFreezeMs,proto3" json:"longestFreezeMs,omitempty"`
 }
 
 func (x *SessionSummary) Reset() {
@@ -866,6 +868,13 @@ func (x *SessionSummary) GetSortKey() string {
 		return x.SortKey
 	}
 	return ""
+}
+
+func (x *SessionSummary) GetLongestFreezeMs() uint32 {
+	if x != nil {
+		return x.LongestFreezeMs
+	}
+	return 0
 }
 
 type SessionDetail struct {
@@ -1561,6 +1570,7 @@ func (m *SessionSummary) CloneVT() *SessionSummary {
 	r.FreezeCount = m.FreezeCount
 	r.FrozenMs = m.FrozenMs
 	r.SortKey = m.SortKey
+	r.LongestFreezeMs = m.LongestFreezeMs
 	r.LatestFreeze = protobuf_go_lite.CloneVTValue(m.LatestFreeze)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -2154,6 +2164,9 @@ func (this *SessionSummary) EqualVT(that *SessionSummary) bool {
 		return false
 	}
 	if this.SortKey != that.SortKey {
+		return false
+	}
+	if this.LongestFreezeMs != that.LongestFreezeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3217,6 +3230,11 @@ func (m *SessionSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.LongestFreezeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LongestFreezeMs))
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.SortKey) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.SortKey)
 		i--
@@ -4091,6 +4109,7 @@ func (m *SessionSummary) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FreezeCount)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FrozenMs)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.SortKey)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.LongestFreezeMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5647,6 +5666,15 @@ func (m *SessionSummary) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.SortKey = v
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongestFreezeMs", wireType)
+			}
+			m.LongestFreezeMs = 0
+			m.LongestFreezeMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -1,0 +1,245 @@
+package leader
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// estimateStorageDelay is the age at which a freeze in progress is committed, in case the expert and this
+	// leader both fail. Shorter ones are not, because a regional flap would add a commit for each session.
+	estimateStorageDelay = 10 * time.Second
+	// estimateRefreshInterval bounds the part of a longer freeze that is then lost.
+	estimateRefreshInterval = 30 * time.Second
+	// maxStallDetectionDelay is the time after the last picture for which the field peer can still report health.
+	maxStallDetectionDelay = 2 * time.Second
+	// freezeEstimateFormat is the first registry format with Command.FreezeEstimate.
+	freezeEstimateFormat = 3
+)
+
+// pictureState is what the peers' reports show of the expert's picture. An instance of the expert reports its own
+// freezes when they end. The leader needs this state for a freeze in progress, and for one that outlasts the instance.
+type pictureState struct {
+	// movedAt is the last time at which the picture is known to have moved. It is zero if there is no
+	// such time, and after the expert has left.
+	movedAt time.Time
+	// frozenAt is the last time at which an expert is known to have waited since; zero if none is.
+	frozenAt time.Time
+	cause    wire.Reason
+	source   wire.FreezeSource
+	route    *wire.FreezeRoute
+	// generation is that of the expert. spansRestart is true from its change until the next picture.
+	generation   uint64
+	spansRestart bool
+	// isStartUnknown is true if movedAt is only the start of the expert's instance.
+	isStartUnknown bool
+	// committedDuration is that of this freeze in the registry. needsCommit is true while more than that is outdated.
+	committedDuration time.Duration
+	needsCommit       bool
+	// ended is an estimate that the leader must record, or nil.
+	ended *wire.Freeze
+}
+
+func (p *pictureState) isFrozen() bool { return !p.frozenAt.IsZero() }
+
+func (p *pictureState) setMovedAt(instant time.Time) {
+	*p = pictureState{movedAt: instant, generation: p.generation, ended: p.ended}
+}
+
+// loadPicture continues the estimate of the previous leader.
+func (s *session) loadPicture(now time.Time) {
+	p := &s.picture
+	p.generation = s.state.GetPeer(wire.Role_EXPERT).GetGeneration()
+	if open := s.state.Freezes.GetOpen(); open != nil && !s.state.HasEnded() {
+		p.movedAt = now.Add(-max(s.shard.config.Clock.GetWallTime().Sub(time.UnixMilli(open.StartedAtMs)), 0))
+		p.frozenAt = selectEarlier(p.movedAt.Add(nodewire.ToDuration(open.DurationMs)), now)
+		p.cause, p.source, p.route, p.spansRestart = open.Cause, open.Source, open.RouteBefore, open.SpansRestart
+		p.committedDuration, p.isStartUnknown = nodewire.ToDuration(open.DurationMs), open.IsStartUnknown
+	}
+}
+
+// trackPicture follows the expert's instances, the newest reports and the expert's presence.
+func (s *session) trackPicture(now time.Time) {
+	p, expert, field := &s.picture, s.getPeer(wire.Role_EXPERT), s.getPeer(wire.Role_FIELD)
+	if s.state.HasEnded() {
+		*p = pictureState{}
+		return
+	}
+	if generation := s.state.GetPeer(wire.Role_EXPERT).GetGeneration(); generation != p.generation {
+		p.generation = generation
+		s.beginRestartFreeze(now)
+	}
+	if expert.report != nil && !s.hasExpertLeft(now) {
+		s.handlePictureReport(expert.report, expert.reportedAt)
+	}
+	if expert.hasClosedSocket && p.isFrozen() && expert.closedAt.After(p.frozenAt) {
+		p.frozenAt, p.needsCommit = expert.closedAt, true
+	}
+	if !p.isFrozen() && !p.movedAt.IsZero() && isHealthyOrPaused(field.report.GetStatus()) {
+		p.movedAt = selectLater(p.movedAt, field.reportedAt.Add(-maxStallDetectionDelay))
+	}
+	if p.spansRestart && p.source == wire.FreezeSource_NO_FREEZE_SOURCE &&
+		s.hasPassed(selectLater(field.heardAt, s.loadedAt).Add(reachabilityTimeout), now) {
+		p.cause, p.source, p.needsCommit = wire.Reason_VIDEO_STALLED, wire.FreezeSource_FIELD_OFFLINE, true
+	}
+	if !p.movedAt.IsZero() && s.hasExpertLeft(now) {
+		if p.isFrozen() {
+			p.ended = s.buildEstimate(p.frozenAt, wire.FreezeEnd_EXPERT_LEFT)
+		}
+		p.setMovedAt(time.Time{})
+	}
+}
+
+// beginRestartFreeze makes the wait of a new instance part of the freeze. The time without any expert is not.
+func (s *session) beginRestartFreeze(now time.Time) {
+	p := &s.picture
+	if p.movedAt.IsZero() && s.state.Absent {
+		p.movedAt = now
+	}
+	if !p.movedAt.IsZero() {
+		s.markFrozen(now)
+		p.spansRestart, p.needsCommit = true, true
+	}
+}
+
+func (s *session) markFrozen(instant time.Time) {
+	if !s.picture.isFrozen() {
+		s.picture.route = s.describeActiveRoute()
+	}
+	s.picture.frozenAt = selectLater(s.picture.frozenAt, instant)
+}
+
+func (s *session) describeActiveRoute() *wire.FreezeRoute {
+	config := s.state.FindPlacement(s.state.Grant.ActivePath).GetConfig()
+	return &wire.FreezeRoute{
+		PathKind: config.GetKind(), RelayId: wire.TruncateText(config.GetRelayId(), wire.MaxFreezeRelayIDSize),
+	}
+}
+
+func (s *session) handlePictureReport(report *wire.Report, reportedAt time.Time) {
+	p, picture := &s.picture, report.GetPicture()
+	switch {
+	case picture.GetAwaitsFirstPicture() && !p.movedAt.IsZero():
+		s.markFrozen(reportedAt)
+	case picture.GetFrozenMs() > 0:
+		movedAt := reportedAt.Add(-nodewire.ToDuration(picture.FrozenMs))
+		if movedAt.Sub(p.movedAt) > maxStallDetectionDelay {
+			p.setMovedAt(movedAt)
+		}
+		s.markFrozen(reportedAt)
+		p.movedAt, p.spansRestart, p.isStartUnknown = movedAt, picture.AwaitsFirstPicture, picture.AwaitsFirstPicture
+		if !picture.AwaitsFirstPicture {
+			p.cause, p.source = picture.Cause, picture.Source
+		}
+	case picture.GetAwaitsFirstPicture():
+	case picture != nil:
+		p.setMovedAt(reportedAt)
+	// The remaining reports come from releases that send only their status.
+	case isHealthyOrPaused(report.Status):
+		if p.spansRestart {
+			p.ended = s.buildEstimate(reportedAt, p.source.GetUsualEnd())
+		}
+		p.setMovedAt(reportedAt)
+	case !p.movedAt.IsZero():
+		s.markFrozen(reportedAt)
+		p.cause = cmp.Or(p.cause, report.Reason)
+	}
+}
+
+// hasExpertLeft is false for the time that a reload may take.
+func (s *session) hasExpertLeft(now time.Time) bool {
+	expert := s.getPeer(wire.Role_EXPERT)
+	heardAt := selectLater(selectLater(expert.heardAt, expert.closedAt), selectLater(s.picture.frozenAt, s.loadedAt))
+	return (s.status == wire.Status_ABSENT || expert.hasClosedSocket) && s.hasPassed(heardAt.Add(degradedTimeout), now)
+}
+
+// buildEstimate returns the freeze from the last movement of the picture until end.
+func (s *session) buildEstimate(end time.Time, endedBy wire.FreezeEnd) *wire.Freeze {
+	p, clock := &s.picture, s.shard.config.Clock
+	estimate := &wire.Freeze{
+		StartedAtMs: clock.GetWallTime().Add(p.movedAt.Sub(clock.Now())).UnixMilli(),
+		DurationMs:  nodewire.ToMilliseconds(end.Sub(p.movedAt)),
+		Cause:       p.cause, Source: p.source, RouteBefore: p.route, EndedBy: endedBy,
+		Estimated: true, SpansRestart: p.spansRestart, IsStartUnknown: p.isStartUnknown,
+		Unfinished: endedBy == wire.FreezeEnd_CALL_ENDED || endedBy == wire.FreezeEnd_EXPERT_LEFT,
+	}
+	if endedBy != wire.FreezeEnd_NO_FREEZE_END {
+		explainRestart(estimate)
+	}
+	return estimate
+}
+
+// explainRestart names the restart as the cause of estimate if nothing else is.
+func explainRestart(estimate *wire.Freeze) {
+	if estimate.SpansRestart && estimate.Cause == wire.Reason_NO_REASON {
+		estimate.Cause, estimate.Source = wire.Reason_REPLACED, wire.FreezeSource_EXPERT_AWAY
+		if !estimate.Unfinished && estimate.EndedBy != wire.FreezeEnd_NO_FREEZE_END {
+			estimate.EndedBy = wire.FreezeEnd_EXPERT_RETURNED
+		}
+	}
+}
+
+// estimateOpenFreeze returns the freeze in progress, or nil. An expert that is silent,
+// but has not closed its socket, is presumed to wait unless the field peer reports health.
+func (s *session) estimateOpenFreeze() *wire.Freeze {
+	p, expert, now := &s.picture, s.getPeer(wire.Role_EXPERT), s.shard.config.Clock.Now()
+	var estimate *wire.Freeze
+	switch {
+	case p.isFrozen() && expert.hasClosedSocket:
+		estimate = s.buildEstimate(p.frozenAt, wire.FreezeEnd_NO_FREEZE_END)
+	case p.isFrozen():
+		estimate = s.buildEstimate(now, wire.FreezeEnd_NO_FREEZE_END)
+	case p.movedAt.IsZero() || expert.hasClosedSocket || s.getReport(wire.Role_EXPERT, now) != nil,
+		isHealthyOrPaused(s.getReport(wire.Role_FIELD, now).GetStatus()),
+		s.status != wire.Status_DEGRADED && !s.isStalled(now):
+		return nil
+	default:
+		estimate = s.buildEstimate(now, wire.FreezeEnd_NO_FREEZE_END)
+		estimate.Cause, estimate.Source = wire.Reason_LEASE_EXPIRED, wire.FreezeSource_EXPERT_OFFLINE
+		estimate.RouteBefore = s.describeActiveRoute()
+	}
+	explainRestart(estimate)
+	return estimate
+}
+
+// selectFreezeCommand returns the command that brings the registry's estimate up to date, or nil.
+func (s *session) selectFreezeCommand() *registry.Command {
+	p := &s.picture
+	switch duration := p.frozenAt.Sub(p.movedAt); {
+	case s.shard.leader.formatVersion < freezeEstimateFormat:
+		return nil
+	case p.ended != nil:
+		return &registry.Command{FreezeEstimate: p.ended}
+	case !p.isFrozen():
+		return nil
+	case p.needsCommit, duration >= p.committedDuration+estimateRefreshInterval,
+		duration >= estimateStorageDelay && p.committedDuration < estimateStorageDelay:
+		return &registry.Command{FreezeEstimate: s.buildEstimate(p.frozenAt, wire.FreezeEnd_NO_FREEZE_END)}
+	}
+	return nil
+}
+
+// confirmEstimate follows the commit of estimate, which may be nil.
+func (p *pictureState) confirmEstimate(estimate *wire.Freeze) {
+	if estimate == p.ended {
+		p.ended = nil
+	} else if estimate != nil && p.isFrozen() {
+		p.committedDuration = nodewire.ToDuration(estimate.DurationMs)
+		p.needsCommit = estimate.SpansRestart != p.spansRestart || p.spansRestart && estimate.Source != p.source
+	}
+}
+
+// attachFreezeEstimate adds the freeze in progress to a command that may end the session. s may be nil.
+func (s *session) attachFreezeEstimate(command *registry.Command) {
+	mayEnd := command.End != wire.Reason_NO_REASON || command.Request.GetRequest().GetSetIntent().GetLeft()
+	if s == nil || !mayEnd || command.FormatVersion < freezeEstimateFormat {
+		return
+	}
+	if command.FreezeEstimate = s.estimateOpenFreeze(); command.FreezeEstimate != nil {
+		command.FreezeEstimate.Unfinished, command.FreezeEstimate.EndedBy = true, wire.FreezeEnd_CALL_ENDED
+	}
+}
