@@ -137,6 +137,9 @@ func (p *path) SendDatagrams(id transport.RouteID, datagrams []wire.Datagram) {
 		if len(datagram.Bytes) > wire.MaxDatagramSize {
 			sim.reportf("%s sent a datagram of %d bytes, limit %d", p.instance.name, len(datagram.Bytes), wire.MaxDatagramSize)
 		}
+		if corrupt := p.instance.peer.corruptDatagram; corrupt != nil {
+			datagram.Bytes = corrupt(datagram.Bytes)
+		}
 		size := len(datagram.Bytes) + datagram.ElidedSize + packetOverhead
 		if p.instance.peer.failsPaths && size > largePacketSize {
 			p.failPath()

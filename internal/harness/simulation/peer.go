@@ -31,6 +31,8 @@ type peer struct {
 	failsPaths bool
 	// mutedPackets holds the capture time of each audio packet that overlaps a mute.
 	mutedPackets map[time.Duration]bool
+	// corruptDatagram, if set, replaces each datagram that the peer sends.
+	corruptDatagram func([]byte) []byte
 
 	instances []*instance
 	// connectedNumber is the number of the newest instance that has connected a path.

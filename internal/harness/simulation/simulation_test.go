@@ -29,32 +29,38 @@ var (
 // timelineTailLength is the number of lines printed for the first failing seed.
 const timelineTailLength = 200
 
-func TestSeeds(t *testing.T) {
+// forEachSeed calls run in parallel for the seeds that the flags select.
+func forEachSeed(t *testing.T, run func(seed uint64)) {
 	// A run keeps little memory alive, so the default setting collects too often.
 	defer debug.SetGCPercent(debug.SetGCPercent(1600))
 	var (
 		startedCount atomic.Uint64
 		workers      sync.WaitGroup
-		mutex        sync.Mutex // protects total
 	)
 	failsFast := flag.Lookup("test.failfast").Value.String() == "true"
-	total := Result{Coverage: map[string]int{}}
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for count := startedCount.Add(1); count <= *seedCount && (!failsFast || !t.Failed()); count = startedCount.Add(1) {
-				seed := *firstSeed + count - 1
-				result := Run(seed, nil)
-				mutex.Lock()
-				reportFailures(t, seed, result)
-				total.Duration += result.Duration
-				for name, count := range result.Coverage {
-					total.Coverage[name] += count
-				}
-				mutex.Unlock()
+				run(*firstSeed + count - 1)
 			}
 		})
 	}
 	workers.Wait()
+}
+
+func TestSeeds(t *testing.T) {
+	var mutex sync.Mutex // protects total
+	total := Result{Coverage: map[string]int{}}
+	forEachSeed(t, func(seed uint64) {
+		result := Run(seed, nil)
+		mutex.Lock()
+		defer mutex.Unlock()
+		reportFailures(t, seed, result)
+		total.Duration += result.Duration
+		for name, count := range result.Coverage {
+			total.Coverage[name] += count
+		}
+	})
 	t.Logf("%d seeds, %v of virtual time", *seedCount, total.Duration.Round(time.Second))
 	for _, name := range slices.Sorted(maps.Keys(total.Coverage)) {
 		t.Logf("%9d %s", total.Coverage[name], name)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/dataplane"
+	"github.com/galewright/galewright/internal/peer/engine/health"
 	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -35,7 +36,7 @@ func (e *Engine) controlReceived(path wire.PathID, epoch wire.Epoch, encoded []b
 		return
 	}
 	isNewest, isAnswer := e.control.ControlReceived(e.now, &message)
-	if previous := e.authority.GetNewest(); e.authority.ControlReceived(&message, e.getAdoptionTime()) {
+	if previous := e.authority.GetNewest(); e.authority.HandleControl(&message, e.getAdoptionTime()) {
 		e.newestGrantChanged(previous)
 	}
 	if isNewest && e.paths.IsOpen(path) {
@@ -48,12 +49,13 @@ func (e *Engine) controlReceived(path wire.PathID, epoch wire.Epoch, encoded []b
 		// Probes of idle routes carry heartbeats too, so the best route names the path.
 		e.monitor.HeartbeatAcknowledged(e.now, cmp.Or(e.delivery.Route.Path, path))
 	}
-	if message.Heartbeat.Intent != nil {
-		e.intents.RemoteIntentReceived(message.Heartbeat.Intent)
+	if e.intents.HandleAnnouncement(message.Heartbeat.Intent) {
 		e.applyIntents()
 	}
 	if message.Heartbeat.HasAudio {
 		e.remoteAudio.SourceAnnounced(e.now)
+	} else {
+		e.remoteAudio = health.AudioMonitor{}
 	}
 	e.handlePictureAge(message.Heartbeat)
 	evidence, isFresh := e.remoteVideo.HeartbeatReceived(e.now, message.Heartbeat)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/galewright/galewright/internal/peer/engine/control"
 	"github.com/galewright/galewright/internal/peer/engine/health"
+	"github.com/galewright/galewright/internal/peer/engine/ladder"
 	"github.com/galewright/galewright/internal/peer/engine/video"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -36,6 +37,17 @@ func (e *Engine) newestGrantChanged(previous *wire.Grant) {
 	e.cancelObsoleteAdmission(previous, newest)
 	e.control.RequestHeartbeat()
 	e.adoptDueGrant()
+}
+
+// confirmGrant makes the registry decide on a copy of a grant that it has not confirmed in time.
+func (e *Engine) confirmGrant() {
+	e.authority.SetNodeResponsive(e.now, e.channel.IsResponsive(e.now))
+	if base := e.authority.GetOverdueBase(e.now); base != nil && e.channel.IsFree(e.now, slotConfirmGrant) {
+		wait := ladder.Decision{Step: wire.Step_WAIT, Evidence: wire.Evidence_STALL_DETECTED}
+		request := buildAttemptRequest(base, wait, wire.Reason_HEARTBEAT_STALLED)
+		request.Epoch = base.Epoch
+		e.channel.Submit(slotConfirmGrant, request)
+	}
 }
 
 func (e *Engine) adoptDueGrant() {
@@ -71,6 +83,7 @@ func (e *Engine) enterEpoch(grant *wire.Grant) {
 		return
 	}
 	e.plane.Rejoin(e.now)
+	e.intents.RequireAnnouncement()
 	if e.config.Role == wire.Role_EXPERT {
 		e.output.ResetDecoder()
 	}

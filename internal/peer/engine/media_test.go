@@ -44,3 +44,31 @@ func TestKeyframeThatOvertakesResumeLeavesNoFrameWithoutItsReference(t *testing.
 	receiveFrame(3, true)
 	require.Equal(t, []uint32{0, 3}, d.decodedNumbers)
 }
+
+func (*driver) CheckRoute(wire.PathID, transport.RouteID) {}
+func (*driver) RequestStreams(wire.PathID, string)        {}
+
+func FuzzControl(f *testing.F) {
+	for _, control := range []*wire.Control{
+		{Probe: &wire.Probe{SentAtUs: 1 << 63, EchoUs: 1}, Heartbeat: &wire.Heartbeat{PictureAgeMs: new(uint32(1 << 31))}},
+		{Probe: &wire.Probe{SentAtUs: 1}, Heartbeat: &wire.Heartbeat{Intent: &wire.Intent{Generation: 1, Left: true}}},
+		{Grant: &wire.Grant{Epoch: 2, Step: wire.Step_WAIT, Outcome: wire.Outcome_OPEN, FieldGeneration: 1, ExpertGeneration: 1}},
+	} {
+		encoded, _ := control.MarshalVT()
+		f.Add(encoded)
+	}
+	f.Fuzz(func(t *testing.T, control []byte) {
+		d := newDriver(t)
+		d.joinSession()
+		d.RouteOpened(d.now, 1, transport.Route{ID: 1})
+		d.DatagramReceived(d.now, 1, 1, wire.Datagram{Bytes: wire.AppendDatagramHeader(nil, 1, control)})
+		for range 10 {
+			d.advanceBy(300 * time.Millisecond)
+		}
+		require.True(t, d.open[1], "only the registry closes a path")
+		require.NotEqual(t, wire.Status_ENDED, d.status.Status)
+		for _, message := range d.messages {
+			require.LessOrEqual(t, message.Report.GetEpoch(), uint64(1), "a node takes a higher epoch for a rollback")
+		}
+	})
+}

@@ -22,6 +22,7 @@ func (e *Engine) requestJoin() {
 
 // advanceRecovery judges the session, submits the requests that follow, and returns when evidence next expires.
 func (e *Engine) advanceRecovery() time.Duration {
+	e.confirmGrant()
 	observed := e.observeHealth()
 	e.recovery.Observe(observed)
 	if e.config.Role == wire.Role_EXPERT {
@@ -149,14 +150,17 @@ func (e *Engine) addPath(slot channel.Slot, kind wire.PathKind) {
 	}})
 }
 
-func (e *Engine) beginAttempt(decision ladder.Decision, reason wire.Reason) {
-	request := &wire.Request{Operation: &wire.Request_BeginAttempt{BeginAttempt: &wire.BeginAttempt{
-		ExpectedOutcome: e.authority.GetNewest().GetOutcome(),
+func buildAttemptRequest(grant *wire.Grant, decision ladder.Decision, reason wire.Reason) *wire.Request {
+	return &wire.Request{Operation: &wire.Request_BeginAttempt{BeginAttempt: &wire.BeginAttempt{
+		ExpectedOutcome: grant.GetOutcome(),
 		Step:            decision.Step, Reason: reason, Evidence: decision.Evidence, UsePath: uint32(decision.UsePath),
 		// Peers end a step on evidence. The registry's deadline covers absent peers.
 		TimeoutMs: uint32(wire.MaxAttemptTimeout.Milliseconds()),
 	}}}
-	slot := slotBegin
+}
+
+func (e *Engine) beginAttempt(decision ladder.Decision, reason wire.Reason) {
+	request, slot := buildAttemptRequest(e.authority.GetNewest(), decision, reason), slotBegin
 	if request.NeedsAdmission() {
 		slot = slotAdmittedBegin
 	}

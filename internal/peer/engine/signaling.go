@@ -20,6 +20,7 @@ const (
 	slotIntent
 	slotTransfers
 	slotFreezes
+	slotConfirmGrant
 	slotConfirmation
 )
 
@@ -107,7 +108,7 @@ func (e *Engine) updateReceived(update *wire.Update) {
 		config.IsRemoteBrowser = e.remoteInstance.GetIsBrowser()
 	}
 	e.paths.AddConfigs(update.PathConfigs)
-	if previous := e.authority.GetNewest(); e.authority.RegistryGrantReceived(update.Grant, e.getAdoptionTime()) {
+	if previous := e.authority.GetNewest(); e.authority.HandleRegistryGrant(update.Grant, e.getAdoptionTime()) {
 		e.newestGrantChanged(previous)
 	}
 	if len(update.PathConfigs) > 0 {

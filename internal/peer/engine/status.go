@@ -22,7 +22,7 @@ func (e *Engine) publishChanges() {
 			e.output.StatusChanged(current)
 		}
 	}
-	if report := e.publisher.TakeReport(e.authority.GetEpoch(), e.freezes.HasOpenFreeze()); report != nil {
+	if report := e.publisher.TakeReport(e.authority.GetConfirmedEpoch(), e.freezes.HasOpenFreeze()); report != nil {
 		e.channel.SetReport(report)
 	}
 }

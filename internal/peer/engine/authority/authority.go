@@ -14,8 +14,11 @@ type Authority struct {
 	role          wire.Role
 	grant, newest *wire.Grant
 	adoptBy       time.Duration
-	// registryVersion is that of the newest grant from signaling. A version from the other peer is never trusted.
-	registryVersion uint64
+	// confirmed is the newest grant from signaling. newest is that, unless unconfirmed is not nil.
+	confirmed   *wire.Grant
+	unconfirmed *unconfirmedGrant
+	// nodeSilence is the time for which no signaling node has been responsive, since respondedAt.
+	nodeSilence, respondedAt time.Duration
 	// generation and remoteGeneration identify the newest registered instances; 0 if unknown.
 	generation, remoteGeneration uint64
 	remoteProgress               uint64
@@ -66,28 +69,22 @@ func (a *Authority) IsSettled() bool {
 	return a.IsAdmitted() && a.grant == a.newest && a.grant.GetGeneration(a.role.Other()) >= a.remoteGeneration
 }
 
-// RegistryGrantReceived takes a grant from signaling, and reports whether it is now the newest.
-// If so, it must be adopted by adoptBy.
-func (a *Authority) RegistryGrantReceived(grant *wire.Grant, adoptBy time.Duration) bool {
-	if grant.GetVersion() <= a.registryVersion {
+// HandleRegistryGrant takes a grant from signaling, and reports whether the newest grant has changed.
+// If so, that must be adopted by adoptBy.
+func (a *Authority) HandleRegistryGrant(grant *wire.Grant, adoptBy time.Duration) bool {
+	if grant.GetVersion() <= a.confirmed.GetVersion() {
 		return false
 	}
-	a.registryVersion = grant.Version
-	if getProgress(grant) < getProgress(a.newest) || grant.EqualVT(a.newest) {
+	a.confirmed = grant
+	if a.unconfirmed == nil || getProgress(grant) >= getProgress(a.unconfirmed.attempt) {
+		a.unconfirmed = nil
+	} else {
+		grant = a.unconfirmed.mergeWith(grant)
+	}
+	if grant.EqualVT(a.newest) {
 		return false
 	}
 	a.setNewest(grant, adoptBy)
-	return true
-}
-
-// ControlReceived is RegistryGrantReceived for the other peer's copy of a grant, which
-// counts only if it shows a later attempt or outcome.
-func (a *Authority) ControlReceived(control *wire.Control, adoptBy time.Duration) bool {
-	a.remoteProgress = max(a.remoteProgress, control.GrantProgress)
-	if getProgress(control.Grant) <= getProgress(a.newest) {
-		return false
-	}
-	a.setNewest(control.Grant, adoptBy)
 	return true
 }
 
@@ -96,9 +93,7 @@ func (a *Authority) setNewest(grant *wire.Grant, adoptBy time.Duration) {
 		adoptBy = min(adoptBy, a.adoptBy)
 	}
 	a.newest, a.adoptBy = grant, adoptBy
-	hasNewInstance := grant.FieldGeneration != a.grant.GetFieldGeneration() ||
-		grant.ExpertGeneration != a.grant.GetExpertGeneration()
-	if grant.Epoch == a.grant.GetEpoch() || hasNewInstance {
+	if grant.Epoch == a.grant.GetEpoch() || !haveSameInstances(grant, a.grant) {
 		a.adoptBy = 0
 	}
 }
@@ -124,9 +119,9 @@ func (a *Authority) AdoptNewest() (previous *wire.Grant) {
 	return previous
 }
 
-// FillControl adds the newest grant to control, unless the other peer has shown it.
+// FillControl adds the registry's newest grant to control, unless the other peer has shown it.
 func (a *Authority) FillControl(control *wire.Control) {
-	if control.GrantProgress = getProgress(a.newest); control.GrantProgress > a.remoteProgress {
-		control.Grant = a.newest
+	if control.GrantProgress = getProgress(a.newest); getProgress(a.confirmed) > a.remoteProgress {
+		control.Grant = a.confirmed
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/galewright/galewright/internal/wire"
 	"github.com/galewright/galewright/internal/wire/tunnel"
 )
@@ -11,12 +13,22 @@ import (
 // tunnelURL takes the place of a node's URL for a tunnel, which ends at the node of the other peer's socket.
 const tunnelURL = "of the other peer"
 
+// A carrier forwards at most a third of what a node accepts from one client, so that the other peer can
+// exhaust neither its allowance nor the size limit of its socket. A cost unit is a frame or tunnelCostSize bytes.
+const (
+	maxForwardedSize                = wire.MaxClientMessageSize - 64
+	tunnelCostRate, tunnelCostBurst = 60, 200
+	tunnelCostSize                  = 4 << 10
+)
+
 type tunnelState struct {
 	// key is nil unless a node has sent one.
 	key        *wire.TunnelKey
 	nextDialAt time.Duration
 	// outgoing holds the encoded frames for the other peer.
 	outgoing [][]byte
+	// forwarded limits the cost of the frames that were forwarded to the node.
+	forwarded *rate.Limiter
 }
 
 // TakeFrames returns the frames that the owner must send to the other peer, reliably and in order.
@@ -36,7 +48,7 @@ func (c *Channel) FrameReceived(now time.Duration, encoded []byte) (SocketID, *w
 	isDial := slices.ContainsFunc(c.dials.pending, func(d dial) bool { return d.id == id && d.isTunnel() })
 	switch {
 	case !frame.IsFromNode:
-		c.forwardToNode(frame)
+		c.forwardToNode(now, frame)
 	case isDial && frame.GetClosed():
 		c.removeDial(id)
 	case isDial:
@@ -75,12 +87,22 @@ func (c *Channel) dialTunnelIfDue(now time.Duration) {
 	})
 }
 
-func (c *Channel) forwardToNode(frame *wire.TunnelFrame) {
-	if c.socket.id != 0 && !c.isTunnelled() {
+// forwardToNode closes the tunnel of a frame that it cannot forward. Its peer then dials again.
+func (c *Channel) forwardToNode(now time.Duration, frame *wire.TunnelFrame) {
+	size := frame.SizeVT()
+	if c.socket.id != 0 && !c.isTunnelled() && size <= maxForwardedSize && c.tunnel.chargeCost(now, 1+size/tunnelCostSize) {
 		c.sendMessage(&wire.ClientMessage{KnownVersion: c.KnownVersion, Tunnel: frame})
 	} else if !frame.GetClosed() {
 		c.forwardToPeer(tunnel.NewClosedFrame(frame.Sequence))
 	}
+}
+
+// chargeCost reports whether the rate limit allows cost at now.
+func (t *tunnelState) chargeCost(now time.Duration, cost int) bool {
+	if t.forwarded == nil {
+		t.forwarded = rate.NewLimiter(tunnelCostRate, tunnelCostBurst)
+	}
+	return t.forwarded.AllowN(time.Unix(0, int64(now)), cost)
 }
 
 func (c *Channel) forwardToPeer(frame *wire.TunnelFrame) {

@@ -2,6 +2,7 @@ package channel_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -65,4 +66,52 @@ func TestMessageWithWrongTagEndsTunnel(t *testing.T) {
 	carrier.MessageReceived(carrier.now, 1, &wire.ServerMessage{Tunnel: node.SignMessage(nil)})
 	require.Nil(t, passFrames(carrier, peer))
 	require.False(t, peer.IsResponsive(peer.now))
+}
+
+func TestCarrierLimitsWhatItForwards(t *testing.T) {
+	carrier := newFixture()
+	isForwarded := func(size int) bool {
+		frame := &wire.TunnelFrame{Sequence: 1, Content: &wire.TunnelFrame_SignedMessage{SignedMessage: make([]byte, size)}}
+		encoded, err := frame.MarshalVT()
+		require.NoError(t, err)
+		carrier.FrameReceived(carrier.now, encoded)
+		if answers := carrier.TakeFrames(); len(answers) > 0 {
+			require.NoError(t, frame.UnmarshalVT(answers[0]))
+			require.True(t, frame.GetClosed())
+			return false
+		}
+		require.Len(t, carrier.getLastSent().Tunnel.GetSignedMessage(), size)
+		require.LessOrEqual(t, carrier.getLastSent().SizeVT(), wire.MaxClientMessageSize)
+		return true
+	}
+	require.False(t, isForwarded(wire.MaxClientMessageSize))
+	require.True(t, isForwarded(wire.MaxClientMessageSize-100))
+	forwardedCount := 0
+	for range 10_000 {
+		if carrier.now += time.Millisecond; isForwarded(100) {
+			forwardedCount++
+		}
+	}
+	// A node accepts 200 messages a second from the carrier.
+	require.InDelta(t, 750, forwardedCount, 250)
+}
+
+func FuzzTunnelFrame(f *testing.F) {
+	for _, frame := range []*wire.TunnelFrame{
+		{Sequence: 3, Content: &wire.TunnelFrame_Open{Open: &wire.TunnelOpen{InstanceId: 1}}},
+		{Sequence: 3, IsFromNode: true, Content: &wire.TunnelFrame_Nonce{Nonce: 1}},
+		{Sequence: 2, IsFromNode: true, Content: &wire.TunnelFrame_SignedMessage{SignedMessage: make([]byte, 40)}},
+	} {
+		encoded, _ := frame.MarshalVT()
+		f.Add(encoded)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		peer, carrier, _ := openTunnel(t)
+		for _, receiver := range []*fixture{peer, carrier} {
+			_, message := receiver.FrameReceived(receiver.now, encoded)
+			require.Nil(t, message, "a frame without the tunnel's secret was accepted")
+			require.LessOrEqual(t, receiver.getLastSent().SizeVT(), wire.MaxClientMessageSize)
+		}
+		require.True(t, carrier.IsResponsive(carrier.now))
+	})
 }

@@ -20,8 +20,11 @@ type Tracker struct {
 	// ended lists finished transfers to leave out of the next intent.
 	ended []uint64
 
-	local, remote    *wire.Intent
-	remoteGeneration uint64
+	local, remote *wire.Intent
+	// remoteCommitted is the registry's record, which remote equals or is an announcement ahead of.
+	remoteCommitted   *wire.Intent
+	remoteGeneration  uint64
+	needsAnnouncement bool
 	// taken holds local and remote as of the last TakeChange.
 	taken [2]*wire.Intent
 }
@@ -93,22 +96,36 @@ func (t *Tracker) LocalPeerUpdated(peer *wire.Peer) {
 // instance voids whatever its predecessor announced but did not commit.
 func (t *Tracker) RemotePeerUpdated(peer *wire.Peer) {
 	if peer.Generation > t.remoteGeneration {
-		t.remoteGeneration, t.remote = peer.Generation, nil
+		t.remoteGeneration, t.remote, t.remoteCommitted = peer.Generation, nil, nil
 	}
-	t.mergeRemote(peer.Intent)
-}
-
-// RemoteIntentReceived merges an intent that the other peer announced. The registry
-// will never commit that of a replaced instance, so it is ignored.
-func (t *Tracker) RemoteIntentReceived(announced *wire.Intent) {
-	if announced.GetGeneration() >= t.remoteGeneration {
-		t.mergeRemote(announced)
+	if peer.Intent.IsNewerThan(t.remoteCommitted) {
+		t.remoteCommitted = peer.Intent
+	}
+	if !t.remote.IsNewerThan(t.remoteCommitted) {
+		t.setRemote(t.remoteCommitted)
 	}
 }
 
-func (t *Tracker) mergeRemote(received *wire.Intent) {
-	if received.IsNewerThan(t.remote) {
-		t.remote = received
+// HandleAnnouncement takes the intent of the other peer's newest heartbeat, which is nil once it is committed, and
+// reports whether GetRemote has changed. It replaces any earlier announcement, so that a wrong one does not last.
+// The registry will never commit that of a replaced instance, so it is ignored.
+func (t *Tracker) HandleAnnouncement(announced *wire.Intent) bool {
+	previous := t.remote
+	if announced.GetGeneration() == t.remoteGeneration && announced.IsNewerThan(t.remoteCommitted) {
+		t.setRemote(announced)
+	} else if t.needsAnnouncement {
+		t.setRemote(t.remoteCommitted)
+	}
+	t.needsAnnouncement = false
+	return t.remote != previous
+}
+
+// RequireAnnouncement returns to the registry's record of the other peer unless its next heartbeat has an intent.
+func (t *Tracker) RequireAnnouncement() { t.needsAnnouncement = true }
+
+func (t *Tracker) setRemote(remote *wire.Intent) {
+	if !remote.EqualVT(t.remote) {
+		t.remote = remote
 	}
 }
 

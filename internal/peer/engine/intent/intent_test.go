@@ -56,7 +56,7 @@ func TestCancellationLastsUntilTransferEnds(t *testing.T) {
 func TestOlderRemoteIntentIsIgnored(t *testing.T) {
 	tracker := intent.NewTracker(&wire.PeerState{}, false)
 	tracker.RemotePeerUpdated(&wire.Peer{Generation: 1})
-	tracker.RemoteIntentReceived(&wire.Intent{Generation: 1, Sequence: 3, VideoPaused: true})
+	tracker.HandleAnnouncement(&wire.Intent{Generation: 1, Sequence: 3, VideoPaused: true})
 	tracker.RemotePeerUpdated(&wire.Peer{Generation: 1, Intent: &wire.Intent{Generation: 1, Sequence: 2}})
 	require.False(t, tracker.IsVideoEnabled())
 }
@@ -66,4 +66,21 @@ func TestLaterChoiceOnAnotherDeviceApplies(t *testing.T) {
 	tracker := intent.NewTracker(&wire.PeerState{CommittedIntent: stored}, false)
 	tracker.LocalPeerUpdated(&wire.Peer{Generation: 5, Intent: &wire.Intent{Generation: 4, Sequence: 1}})
 	require.False(t, tracker.GetLocal().Muted)
+}
+
+func TestWrongAnnouncementDoesNotLast(t *testing.T) {
+	wrong, resumed := &wire.Intent{Generation: 1, Sequence: 1 << 60, VideoPaused: true}, &wire.Intent{Generation: 1, Sequence: 2}
+	tracker := intent.NewTracker(&wire.PeerState{}, false)
+	tracker.RemotePeerUpdated(&wire.Peer{Generation: 1})
+	require.False(t, tracker.HandleAnnouncement(&wire.Intent{Generation: 1 << 60, VideoPaused: true}))
+
+	require.True(t, tracker.HandleAnnouncement(wrong))
+	require.True(t, tracker.HandleAnnouncement(resumed))
+	require.True(t, tracker.IsVideoEnabled())
+
+	tracker.HandleAnnouncement(wrong)
+	require.False(t, tracker.HandleAnnouncement(nil), "the registry's update may be late")
+	tracker.RequireAnnouncement()
+	require.True(t, tracker.HandleAnnouncement(nil))
+	require.True(t, tracker.IsVideoEnabled())
 }

@@ -35,18 +35,25 @@ func (t *Tracker) BuildProbe(now, possibleSleep time.Duration) *wire.Probe {
 
 // ProbeReceived records a probe. It returns false for a duplicate, or a probe that a newer one overtook.
 func (t *Tracker) ProbeReceived(now time.Duration, probe *wire.Probe) (Sample, bool) {
-	sample := Sample{SentAt: convertMicroseconds(probe.GetSentAtUs())}
-	if sample.SentAt <= t.remoteSentAt {
+	sample := Sample{
+		SentAt: convertMicroseconds(probe.GetSentAtUs()), EchoedAt: convertMicroseconds(probe.GetEchoUs()),
+		PossibleSleep: convertMicroseconds(probe.GetPossibleSleepUs()),
+	}
+	roundTrip := now - sample.EchoedAt - convertMicroseconds(probe.GetEchoDelayUs())
+	// A new echo proves a probe to be the newest, even if a wrong timestamp before it was far ahead.
+	if sample.EchoedAt > t.newestEcho && roundTrip >= 0 {
+		// A coarse clock can measure a short round trip as 0.
+		t.newestEcho, sample.RoundTrip = sample.EchoedAt, max(roundTrip, 1)
+	} else if sample.SentAt <= t.remoteSentAt {
 		return Sample{}, false
 	}
 	t.remoteSentAt, t.remoteReceivedAt = sample.SentAt, now
-	echo := convertMicroseconds(probe.EchoUs)
-	sample.EchoedAt, sample.PossibleSleep = echo, convertMicroseconds(probe.PossibleSleepUs)
-	// A coarse clock can measure a short round trip as 0.
-	if roundTrip := now - echo - convertMicroseconds(probe.EchoDelayUs); echo > t.newestEcho && roundTrip >= 0 {
-		t.newestEcho, sample.RoundTrip = echo, max(roundTrip, 1)
-	}
 	return sample, true
 }
 
-func convertMicroseconds(count uint64) time.Duration { return time.Duration(count) * time.Microsecond }
+// maxTime exceeds every real clock reading, and lets a few times be added without overflow.
+const maxTime = time.Duration(1 << 61)
+
+func convertMicroseconds(count uint64) time.Duration {
+	return time.Duration(min(count, uint64(maxTime.Microseconds()))) * time.Microsecond
+}
