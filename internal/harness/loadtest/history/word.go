@@ -32,3 +32,10 @@ func (i *Instance) RecordHeardWord(capturedAt, heardAt time.Duration) {
 		s.HeardWords = append(s.HeardWords, Word{speaker, floorMilliseconds(capturedAt), floorMilliseconds(heardAt)})
 	})
 }
+
+// ListWords returns the words so far, with readings of the recorder's clock. The caller must not modify them.
+func (r *Recorder) ListWords() (spoken, heard []Word) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.session.SpokenWords, r.session.HeardWords
+}

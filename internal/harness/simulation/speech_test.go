@@ -1,0 +1,91 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/galewright/galewright/internal/harness/conversation"
+	"github.com/galewright/galewright/internal/harness/loadtest/history"
+	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// runConversation runs script on a healthy session whose users talk. It returns the
+// field user's words from then until 10 s before the script's end, and those that were heard.
+func runConversation(
+	t *testing.T, maxDelay time.Duration, script func(sim *simulator, s *session),
+) (spoken, heard []history.Word) {
+	chosen := newSessionConfig(40*time.Millisecond, 5*time.Millisecond)
+	chosen.speech = scenario.Speech{Format: conversation.DefaultFormat, MaxDelay: maxDelay}
+	runConfiguredSession(t, chosen, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
+		start := sim.Now()
+		script(sim, s)
+		selectWords := func(words []history.Word) (selected []history.Word) {
+			for _, word := range words {
+				spokenAt := word.GetCaptureTime()
+				if word.GetSpeaker() == wire.Role_FIELD && spokenAt >= start && spokenAt < sim.Now()-10*time.Second {
+					selected = append(selected, word)
+				}
+			}
+			return selected
+		}
+		spoken, heard = s.recorder.ListWords()
+		spoken, heard = selectWords(spoken), selectWords(heard)
+	})
+	return spoken, heard
+}
+
+// interruptField takes the field peer's links down for duration.
+func interruptField(s *session, duration time.Duration) {
+	restore := s.field.impairLinks(bothDirections, impairment{Traffic: allTraffic, Loss: 1})
+	s.simulator.RunFor(duration)
+	restore()
+}
+
+func TestSpeechOfAnOutageIsPlayedLateAndTheListenerIsTold(t *testing.T) {
+	spoken, heard := runConversation(t, 0, func(sim *simulator, s *session) {
+		interruptField(s, 6*time.Second)
+		sim.RunFor(2 * time.Second)
+		status := s.expert.getNewestInstance().status
+		assert.Equal(t, wire.Reason_AUDIO_LATE, status.AudioReason)
+		assert.InDelta(t, 5*time.Second, status.AudioDelay, float64(2*time.Second))
+		sim.RunFor(25 * time.Second)
+		assert.Equal(t, wire.Reason_NO_REASON, s.expert.getNewestInstance().status.AudioReason)
+	})
+	assert.NotEmpty(t, spoken)
+	assert.Len(t, heard, len(spoken))
+}
+
+func TestSpeechBeyondTheBoundIsDroppedAndTheListenerIsTold(t *testing.T) {
+	spoken, heard := runConversation(t, 500*time.Millisecond, func(sim *simulator, s *session) {
+		interruptField(s, 6*time.Second)
+		sim.RunFor(2 * time.Second)
+		assert.Equal(t, wire.Reason_AUDIO_DROPPED, s.expert.getNewestInstance().status.AudioReason)
+		sim.RunFor(15 * time.Second)
+		assert.Equal(t, wire.Reason_NO_REASON, s.expert.getNewestInstance().status.AudioReason)
+	})
+	assert.NotEmpty(t, heard)
+	assert.Less(t, len(heard), len(spoken))
+	for _, word := range heard {
+		assert.Less(t, word.GetDelay(), time.Second)
+	}
+}
+
+func TestMuteDiscardsSpeechThatHasNotArrived(t *testing.T) {
+	var downAt, unmutedAt time.Duration
+	_, heard := runConversation(t, 0, func(sim *simulator, s *session) {
+		field := s.field.getNewestInstance()
+		downAt, unmutedAt = sim.Now(), sim.Now()+4*time.Second
+		sim.Schedule(3*time.Second, func() { field.applyAction(choiceKey{setting: wire.Setting_MUTE}, true) })
+		sim.Schedule(4*time.Second, func() { field.applyAction(choiceKey{setting: wire.Setting_MUTE}, false) })
+		interruptField(s, 6*time.Second)
+		sim.RunFor(20 * time.Second)
+	})
+	assert.NotEmpty(t, heard)
+	for _, word := range heard {
+		assert.False(t, word.GetCaptureTime() > downAt && word.GetCaptureTime() < unmutedAt, "word %v", word)
+	}
+}
