@@ -86,6 +86,7 @@ const (
 	ReasonMeteredUplink        = Reason(wire.Reason_METERED_UPLINK)
 	ReasonAudioLate            = Reason(wire.Reason_AUDIO_LATE)
 	ReasonAudioDropped         = Reason(wire.Reason_AUDIO_DROPPED)
+	ReasonRelayUnavailable     = Reason(wire.Reason_RELAY_UNAVAILABLE)
 )
 
 func (r Reason) String() string { return wire.Reason(r).String() }

@@ -46,10 +46,14 @@ func newClusterCommand() *cobra.Command {
 		command.Flags().StringVar(&zone, "zone", "", "failure domain of the new node")
 	}
 	var isCancellation, isSignaling bool
-	drain := newChangeCommand("drain ID", "Move all sessions off a relay or a signaling node, and wait for that", 1,
+	var drain *cobra.Command
+	drain = newChangeCommand("drain ID", "Move all sessions off a relay or a signaling node, and wait for that", 1,
 		func(ctx context.Context, client *api.Client, args []string) (api.Cluster, error) {
 			if isSignaling {
 				return client.SetNodeDraining(ctx, args[0], !isCancellation)
+			}
+			if !isCancellation {
+				warnOfLastRelay(ctx, drain, client, args[0])
 			}
 			return client.SetDraining(ctx, args[0], !isCancellation)
 		})
@@ -76,4 +80,12 @@ func newChangeCommand(
 			return change(ctx, client, args)
 		},
 	)
+}
+
+// warnOfLastRelay leaves a failed request to the drain that follows.
+func warnOfLastRelay(ctx context.Context, command *cobra.Command, client *api.Client, id string) {
+	if cluster, err := client.InspectCluster(ctx); err == nil && cluster.IsLastUsableRelay(id) {
+		command.PrintErrf("warning: %s is the last usable relay, so its sessions have nowhere to move; "+
+			"new calls without a direct path fail, and so do its relayed calls when it stops\n", id)
+	}
 }

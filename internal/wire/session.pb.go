@@ -249,6 +249,8 @@ const (
 	Reason_AUDIO_LATE Reason = 29
 	// Some of the other peer's speech has recently been dropped.
 	Reason_AUDIO_DROPPED Reason = 30
+	// The session needs a relay, and every relay is down, draining or full.
+	Reason_RELAY_UNAVAILABLE Reason = 46
 )
 
 // Enum value maps for Reason.
@@ -286,6 +288,7 @@ var (
 		31: "PLAYER_STALLED",
 		29: "AUDIO_LATE",
 		30: "AUDIO_DROPPED",
+		46: "RELAY_UNAVAILABLE",
 	}
 	Reason_value = map[string]int32{
 		"NO_REASON":             0,
@@ -320,6 +323,7 @@ var (
 		"PLAYER_STALLED":        31,
 		"AUDIO_LATE":            29,
 		"AUDIO_DROPPED":         30,
+		"RELAY_UNAVAILABLE":     46,
 	}
 )
 

@@ -142,6 +142,8 @@ type ClientMessage struct {
 	SentAtMs int64 `protobuf:"varint,7,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sentAtMs,omitempty"`
 	// From the other peer, whose tunnel this socket carries.
 	Tunnel *TunnelFrame `protobuf:"bytes,8,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
+	// Sent with each hello and on each change, if the cluster has several regions.
+	Location *Location `protobuf:"bytes,9,opt,name=location,proto3" json:"location,omitempty"`
 }
 
 func (x *ClientMessage) Reset() {
@@ -202,6 +204,13 @@ func (x *ClientMessage) GetSentAtMs() int64 {
 func (x *ClientMessage) GetTunnel() *TunnelFrame {
 	if x != nil {
 		return x.Tunnel
+	}
+	return nil
+}
+
+func (x *ClientMessage) GetLocation() *Location {
+	if x != nil {
+		return x.Location
 	}
 	return nil
 }
@@ -301,6 +310,8 @@ type Hello struct {
 	UnfinishedTransfers []uint64 `protobuf:"fixed64,6,rep,packed,name=unfinished_transfers,json=unfinishedTransfers,proto3" json:"unfinishedTransfers,omitempty"`
 	// The session version that this store held when the instance started. If a restore has lost it, the session ends.
 	StoredVersion uint64 `protobuf:"varint,7,opt,name=stored_version,json=storedVersion,proto3" json:"storedVersion,omitempty"`
+	// The peer sends a location once it knows of several regions, so the leader may wait briefly for it.
+	MeasuresRegions bool `protobuf:"varint,8,opt,name=measures_regions,json=measuresRegions,proto3" json:"measuresRegions,omitempty"`
 }
 
 func (x *Hello) Reset() {
@@ -356,6 +367,13 @@ func (x *Hello) GetStoredVersion() uint64 {
 		return x.StoredVersion
 	}
 	return 0
+}
+
+func (x *Hello) GetMeasuresRegions() bool {
+	if x != nil {
+		return x.MeasuresRegions
+	}
+	return false
 }
 
 // Authenticates the tunnels of one instance. Every node can derive it from a token key.
@@ -516,6 +534,11 @@ type Welcome struct {
 	unknownFields []byte
 	// Client URLs of all current nodes, for later sockets.
 	NodeUrls []string `protobuf:"bytes,1,rep,name=node_urls,json=nodeUrls,proto3" json:"nodeUrls,omitempty"`
+	// The region of each of node_urls. It is empty unless they are in several regions. The nodes then
+	// also answer a few pings before a hello, by which a peer measures its round trip to each region.
+	NodeRegions []string `protobuf:"bytes,2,rep,name=node_regions,json=nodeRegions,proto3" json:"nodeRegions,omitempty"`
+	// With node_regions: this node reaches no registry majority, so a node of another region may serve better.
+	IsIsolated bool `protobuf:"varint,3,opt,name=is_isolated,json=isIsolated,proto3" json:"isIsolated,omitempty"`
 }
 
 func (x *Welcome) Reset() {
@@ -529,6 +552,66 @@ func (x *Welcome) GetNodeUrls() []string {
 		return x.NodeUrls
 	}
 	return nil
+}
+
+func (x *Welcome) GetNodeRegions() []string {
+	if x != nil {
+		return x.NodeRegions
+	}
+	return nil
+}
+
+func (x *Welcome) GetIsIsolated() bool {
+	if x != nil {
+		return x.IsIsolated
+	}
+	return false
+}
+
+// Where a peer is.
+type Location struct {
+	unknownFields []byte
+	// At most MaxRegionCount, nearest first. A region that has never answered is absent.
+	RoundTrips []*RegionRoundTrip `protobuf:"bytes,1,rep,name=round_trips,json=roundTrips,proto3" json:"roundTrips,omitempty"`
+}
+
+func (x *Location) Reset() {
+	*x = Location{}
+}
+
+func (*Location) ProtoMessage() {}
+
+func (x *Location) GetRoundTrips() []*RegionRoundTrip {
+	if x != nil {
+		return x.RoundTrips
+	}
+	return nil
+}
+
+type RegionRoundTrip struct {
+	unknownFields []byte
+	Region        string `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	RoundTripMs   uint32 `protobuf:"varint,2,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"roundTripMs,omitempty"`
+}
+
+func (x *RegionRoundTrip) Reset() {
+	*x = RegionRoundTrip{}
+}
+
+func (*RegionRoundTrip) ProtoMessage() {}
+
+func (x *RegionRoundTrip) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *RegionRoundTrip) GetRoundTripMs() uint32 {
+	if x != nil {
+		return x.RoundTripMs
+	}
+	return 0
 }
 
 type SocketError struct {
@@ -1010,6 +1093,8 @@ type Reply struct {
 	Result        Result `protobuf:"varint,2,opt,name=result,proto3" json:"result,omitempty"`
 	DelayMs       uint32 `protobuf:"varint,3,opt,name=delay_ms,json=delayMs,proto3" json:"delayMs,omitempty"`
 	Message       string `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
+	// With RETRY_LATER: RELAY_UNAVAILABLE if that is the cause, and not overload.
+	Reason Reason `protobuf:"varint,5,opt,name=reason,proto3" json:"reason,omitempty"`
 }
 
 func (x *Reply) Reset() {
@@ -1044,6 +1129,13 @@ func (x *Reply) GetMessage() string {
 		return x.Message
 	}
 	return ""
+}
+
+func (x *Reply) GetReason() Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return Reason_NO_REASON
 }
 
 // Renews the health lease. Sent every ReportInterval and on each status change.
@@ -1250,6 +1342,7 @@ func (m *ClientMessage) CloneVT() *ClientMessage {
 	r.Report = protobuf_go_lite.CloneVTValue(m.Report)
 	r.Signal = protobuf_go_lite.CloneVTValue(m.Signal)
 	r.Tunnel = protobuf_go_lite.CloneVTValue(m.Tunnel)
+	r.Location = protobuf_go_lite.CloneVTValue(m.Location)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1293,6 +1386,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.SocketSequence = m.SocketSequence
 	r.SessionKnown = m.SessionKnown
 	r.StoredVersion = m.StoredVersion
+	r.MeasuresRegions = m.MeasuresRegions
 	r.Instance = protobuf_go_lite.CloneVTValue(m.Instance)
 	r.UnfinishedTransfers = protobuf_go_lite.CloneSlice(m.UnfinishedTransfers)
 	if len(m.unknownFields) > 0 {
@@ -1416,7 +1510,9 @@ func (m *Welcome) CloneVT() *Welcome {
 		return (*Welcome)(nil)
 	}
 	r := new(Welcome)
+	r.IsIsolated = m.IsIsolated
 	r.NodeUrls = protobuf_go_lite.CloneSlice(m.NodeUrls)
+	r.NodeRegions = protobuf_go_lite.CloneSlice(m.NodeRegions)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1424,6 +1520,39 @@ func (m *Welcome) CloneVT() *Welcome {
 }
 
 func (m *Welcome) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Location) CloneVT() *Location {
+	if m == nil {
+		return (*Location)(nil)
+	}
+	r := new(Location)
+	r.RoundTrips = protobuf_go_lite.CloneVTSlice(m.RoundTrips)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Location) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *RegionRoundTrip) CloneVT() *RegionRoundTrip {
+	if m == nil {
+		return (*RegionRoundTrip)(nil)
+	}
+	r := new(RegionRoundTrip)
+	r.Region = m.Region
+	r.RoundTripMs = m.RoundTripMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *RegionRoundTrip) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -1719,6 +1848,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Result = m.Result
 	r.DelayMs = m.DelayMs
 	r.Message = m.Message
+	r.Reason = m.Reason
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1836,6 +1966,9 @@ func (this *ClientMessage) EqualVT(that *ClientMessage) bool {
 	if !protobuf_go_lite.IsEqualVT(this.Tunnel, that.Tunnel) {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.Location, that.Location) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1911,6 +2044,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.StoredVersion != that.StoredVersion {
+		return false
+	}
+	if this.MeasuresRegions != that.MeasuresRegions {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2078,11 +2214,58 @@ func (this *Welcome) EqualVT(that *Welcome) bool {
 	if !protobuf_go_lite.EqualSlice(this.NodeUrls, that.NodeUrls) {
 		return false
 	}
+	if !protobuf_go_lite.EqualSlice(this.NodeRegions, that.NodeRegions) {
+		return false
+	}
+	if this.IsIsolated != that.IsIsolated {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Welcome) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Welcome)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Location) EqualVT(that *Location) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.RoundTrips, that.RoundTrips, func() *RegionRoundTrip { return &RegionRoundTrip{} }) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Location) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*Location)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *RegionRoundTrip) EqualVT(that *RegionRoundTrip) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Region != that.Region {
+		return false
+	}
+	if this.RoundTripMs != that.RoundTripMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RegionRoundTrip) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*RegionRoundTrip)
 	if !ok {
 		return false
 	}
@@ -2492,6 +2675,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if this.Message != that.Message {
 		return false
 	}
+	if this.Reason != that.Reason {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2645,6 +2831,16 @@ func (m *ClientMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Location != nil {
+		size, err := m.Location.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.Tunnel != nil {
 		size, err := m.Tunnel.MarshalToSizedBufferVT(dAtA[:i])
@@ -2851,6 +3047,11 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.MeasuresRegions {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.MeasuresRegions)
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.StoredVersion != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StoredVersion))
@@ -3121,12 +3322,110 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.IsIsolated {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsIsolated)
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.NodeRegions) > 0 {
+		for iNdEx := len(m.NodeRegions) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeString(dAtA, i, m.NodeRegions[iNdEx])
+			i--
+			dAtA[i] = 0x12
+		}
+	}
 	if len(m.NodeUrls) > 0 {
 		for iNdEx := len(m.NodeUrls) - 1; iNdEx >= 0; iNdEx-- {
 			i = protobuf_go_lite.EncodeString(dAtA, i, m.NodeUrls[iNdEx])
 			i--
 			dAtA[i] = 0xa
 		}
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Location) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Location) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Location) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.RoundTrips) > 0 {
+		for iNdEx := len(m.RoundTrips) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RoundTrips[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+		}
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *RegionRoundTrip) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RegionRoundTrip) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RegionRoundTrip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.RoundTripMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.RoundTripMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Region) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Region)
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -3835,6 +4134,11 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Reason != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Reason))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Message) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Message)
 		i--
@@ -4124,6 +4428,10 @@ func (m *ClientMessage) SizeVT() (n int) {
 		l = m.Tunnel.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	if m.Location != nil {
+		l = m.Location.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4183,6 +4491,7 @@ func (m *Hello) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.SessionKnown)
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.UnfinishedTransfers)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StoredVersion)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.MeasuresRegions)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4274,6 +4583,34 @@ func (m *Welcome) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += protobuf_go_lite.SizeStringSlice(1, m.NodeUrls)
+	n += protobuf_go_lite.SizeStringSlice(1, m.NodeRegions)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsIsolated)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Location) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	for _, e := range m.RoundTrips {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RegionRoundTrip) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Region)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.RoundTripMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4541,6 +4878,7 @@ func (m *Reply) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Result)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.DelayMs)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Message)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Reason)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4731,6 +5069,21 @@ func (m *ClientMessage) UnmarshalVT(dAtA []byte) error {
 				m.Tunnel = &TunnelFrame{}
 			}
 			if err := m.Tunnel.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Location", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Location == nil {
+				m.Location = &Location{}
+			}
+			if err := m.Location.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5028,6 +5381,16 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeasuresRegions", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.MeasuresRegions = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -5317,6 +5680,142 @@ func (m *Welcome) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.NodeUrls = append(m.NodeUrls, v)
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeRegions", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.NodeRegions = append(m.NodeRegions, v)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIsolated", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsIsolated = bool(v)
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Location) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Location: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Location: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTrips", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.RoundTrips = append(m.RoundTrips, &RegionRoundTrip{})
+			if err := m.RoundTrips[len(m.RoundTrips)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RegionRoundTrip) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RegionRoundTrip: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RegionRoundTrip: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Region", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Region = v
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripMs", wireType)
+			}
+			m.RoundTripMs = 0
+			m.RoundTripMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -6299,6 +6798,17 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Message = v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reason", wireType)
+			}
+			m.Reason = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.Reason = Reason(_v)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -71,6 +71,7 @@ export function describeReason({ status, reason, detail }: Status, context: Call
     metered_uplink: "Files are waiting for a connection that is not metered, such as Wi-Fi.",
     path_switch: "Moving to a better connection.",
     peer_absent: `The ${other} is not in the call. Keep this page open; it connects when they open their link.`,
+    relay_unavailable: "This call needs a relay server, and none is available. It continues when one is.",
     admission_queued: "The service is busy, and this call is in its queue. Keep this page open.",
     signaling_unreachable: "The service cannot be reached. Check Wi-Fi or mobile data, or press Check network.",
     registry_unavailable: "The service has a fault. Keep this page open; the call and files continue when it is back.",

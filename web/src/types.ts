@@ -28,6 +28,7 @@ export type Reason =
   | "path_switch"
   | "peer_absent"
   | "admission_queued"
+  | "relay_unavailable"
   | "registry_unavailable"
   | "storage_backpressure"
   | "user_paused"

@@ -51,6 +51,8 @@ func (e *Engine) findServerDelay() wire.Reason {
 	switch {
 	case e.authority.IsPeerAbsent():
 		return wire.Reason_PEER_ABSENT
+	case e.channel.LacksRelay(slotAdmittedBegin):
+		return wire.Reason_RELAY_UNAVAILABLE
 	case admission == wire.Result_QUEUED || admission == wire.Result_RETRY_LATER || e.channel.IsJoinRefused():
 		return wire.Reason_ADMISSION_QUEUED
 	case admission == wire.Result_UNAVAILABLE:

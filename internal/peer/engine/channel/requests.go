@@ -28,6 +28,8 @@ type request struct {
 	dueAt time.Duration
 	// result is that of the newest reply.
 	result wire.Result
+	// refusalReason is that of the newest reply other than QUEUED, which precedes every retry's refusal.
+	refusalReason wire.Reason
 }
 
 func (c *Channel) findRequest(slot Slot) *request {
@@ -61,6 +63,12 @@ func (c *Channel) GetResult(slot Slot) wire.Result {
 	return wire.Result_NO_RESULT
 }
 
+// LacksRelay reports whether the request in slot was last refused because no relay could take its path.
+func (c *Channel) LacksRelay(slot Slot) bool {
+	pending := c.findRequest(slot)
+	return pending != nil && pending.refusalReason == wire.Reason_RELAY_UNAVAILABLE
+}
+
 // Submit assigns message an ID and replaces the request in slot with it.
 func (c *Channel) Submit(slot Slot, message *wire.Request) {
 	c.Cancel(slot)
@@ -86,7 +94,9 @@ func (c *Channel) ReplyReceived(now time.Duration, reply *wire.Reply) *wire.Requ
 	}
 	pending := c.requests[index]
 	message := pending.message
-	pending.result = reply.Result
+	if pending.result = reply.Result; reply.Result != wire.Result_QUEUED {
+		pending.refusalReason = reply.Reason
+	}
 	c.socket.nodeUnavailable = reply.Result == wire.Result_UNAVAILABLE
 	switch reply.Result {
 	case wire.Result_APPLIED:

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/server/admission"
@@ -75,6 +76,15 @@ const (
 	RelayDraining = "draining"
 	RelayDown     = "down"
 )
+
+// IsUsable reports whether the relay takes new paths.
+func (r Relay) IsUsable() bool { return r.State == RelayUp || r.State == RelaySuspect }
+
+// IsLastUsableRelay reports whether the relay id takes new paths, and no other does.
+func (c Cluster) IsLastUsableRelay(id string) bool {
+	usable := slices.DeleteFunc(slices.Clone(c.Relays), func(relay Relay) bool { return !relay.IsUsable() })
+	return len(usable) == 1 && usable[0].ID == id
+}
 
 // ConvertRelay returns the JSON form of status.
 func ConvertRelay(status pool.Status) Relay {

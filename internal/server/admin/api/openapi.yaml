@@ -249,6 +249,8 @@ components:
       description: Explains a status, or why an attempt began
       enum: [joining, video_stalled, file_stalled, heartbeat_stalled, decoder_stalled, capture_stalled, path_switch,
         player_stalled,
+      enum: [relay_unavailable,
+        joining, video_stalled, file_stalled, heartbeat_stalled, decoder_stalled, capture_stalled, path_switch,
         peer_absent, admission_queued, registry_unavailable, storage_backpressure, user_paused, user_left, replaced,
         operator_ended, expired, unauthorized, lease_expired, fresh_evidence, closed, video_late, capture_frozen,
         audio_stalled, low_bandwidth, video_disabled, signaling_unreachable, registry_rolled_back, metered_uplink,
@@ -348,6 +350,7 @@ components:
             in_use: {type: boolean, description: "False for a spare path, which carries only probes"}
             active: {type: boolean, description: Whether the path carried the most recent recovery}
             retired: {type: boolean, description: "Whether its relay is draining, dead or restarted"}
+            relay_down: {type: boolean, description: Whether the answering node receives no reports from its relay}
     AttemptList:
       type: object
       required: [attempts]

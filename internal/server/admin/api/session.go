@@ -77,6 +77,8 @@ type Path struct {
 	InUse   bool `json:"in_use"`
 	Active  bool `json:"active"`
 	Retired bool `json:"retired"`
+	// RelayDown does not depend on Retired: a leader that hears from no relay at all retires no path.
+	RelayDown bool `json:"relay_down,omitempty"`
 }
 
 // AttemptList holds a session's newest attempts, oldest first.

@@ -63,9 +63,9 @@ func WriteSession(output io.Writer, session api.Session) error {
 		for _, peer := range session.Peers {
 			t.addRow(peer.Role, peer.Reachable, peer.Status, peer.Reason, peer.VideoPaused, peer.Muted)
 		}
-		t.addHeader("PATH KIND RELAY IN_USE ACTIVE RETIRED")
+		t.addHeader("PATH KIND RELAY IN_USE ACTIVE RETIRED RELAY_DOWN")
 		for _, path := range session.Paths {
-			t.addRow(path.ID, path.Kind, path.Relay, path.InUse, path.Active, path.Retired)
+			t.addRow(path.ID, path.Kind, path.Relay, path.InUse, path.Active, path.Retired, path.RelayDown)
 		}
 		t.addFreezes(session.Freezes)
 		t.addAttempts(session.Attempts)

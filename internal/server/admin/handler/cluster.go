@@ -152,3 +152,12 @@ func (h *Handler) setDraining(request *http.Request) (any, error) {
 	}
 	return emptyResponse(http.StatusAccepted), relays.SetDraining(id, request.Method == http.MethodPut)
 }
+
+// markDownRelays sets RelayDown on the paths of session.
+func (h *Handler) markDownRelays(session api.Session) api.Session {
+	for index, path := range session.Paths {
+		status, _ := h.config.Node.GetRelayPool().GetStatus(path.Relay)
+		session.Paths[index].RelayDown = path.Relay != "" && !status.Alive
+	}
+	return session
+}

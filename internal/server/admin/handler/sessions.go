@@ -152,7 +152,7 @@ func (h *Handler) readSession(request *http.Request) (api.Session, error) {
 	if err != nil {
 		return api.Session{}, err
 	}
-	return convertSession(detail), nil
+	return h.markDownRelays(convertSession(detail)), nil
 }
 
 func (h *Handler) readRecord(request *http.Request) (any, error) {

@@ -13,6 +13,27 @@ import (
 // credentialSize, in random bytes, makes relay usernames unique and passwords unguessable.
 const credentialSize = 16
 
+// placementState is what the choice of a session's relays depends on.
+type placementState struct {
+	// hasFailed is true if the newest placement found no relay with capacity.
+	hasFailed bool
+}
+
+// awaitsRelay reports whether a stalled session, for which the peers report reason, waits for a relay. Each retry
+// passes through the admission queue, and peers of earlier releases take the refusal for a full queue.
+func (s *session) awaitsRelay(reason wire.Reason) bool {
+	return s.placement.hasFailed &&
+		(reason == wire.Reason_ADMISSION_QUEUED || s.ticket != nil && s.ticket.request.isAttempt())
+}
+
+// explainRefusal returns the reason of the reply to command.
+func explainRefusal(command *registry.PeerRequest, result wire.Result) wire.Reason {
+	if result == wire.Result_RETRY_LATER && command.Admitted && command.Relay == nil {
+		return wire.Reason_RELAY_UNAVAILABLE
+	}
+	return wire.Reason_NO_REASON
+}
+
 // placePaths adds to command the servers of the paths that it creates or activates.
 // It returns the relays that failed the session, if the command applies.
 func (s *session) placePaths(command *registry.PeerRequest) (failedRelayIDs []string) {
@@ -56,7 +77,7 @@ func (s *session) listRelaysInUse(exceptPathID uint32) []string {
 // placeRelayPath adds a relay and new credentials to command, unless no relay has capacity.
 func (s *session) placeRelayPath(command *registry.PeerRequest, request pool.Request) {
 	chosen, err := s.shard.config.Relays.Place(request)
-	if err != nil {
+	if s.placement.hasFailed = err != nil; s.placement.hasFailed {
 		return
 	}
 	command.RelayRates = convertRates(chosen)

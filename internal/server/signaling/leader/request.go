@@ -151,6 +151,7 @@ func (s *session) sendReply(r *request, result wire.Result, delay time.Duration,
 	message := &wire.ServerMessage{Reply: &wire.Reply{
 		RequestId: r.command.Request.GetId(), Result: result, DelayMs: nodewire.ToMilliseconds(delay), Message: text,
 	}}
+	message.Reply.Reason = explainRefusal(r.command, result)
 	message.Update = s.buildReplyUpdate(r, result)
 	s.sendMessage(r.socket, message)
 }

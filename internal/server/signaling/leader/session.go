@@ -42,6 +42,7 @@ type session struct {
 	isMaintaining bool
 	maintainAt    time.Time
 	relayKeys     []relayKey
+	placement     placementState
 
 	status wire.Status
 	reason wire.Reason

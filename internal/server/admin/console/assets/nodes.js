@@ -21,11 +21,19 @@ function getNodeState(node) {
   return node.ready ? "up" : "not_ready";
 }
 
-function createDrainButton(collection, id, name, isDraining) {
+const describeDrain = (name) => `Move all sessions off ${name}? Calls continue on the others.`;
+
+function describeRelayDrain(relay, relays) {
+  if (relays.some((other) => other !== relay && ["up", "suspect"].includes(other.state))) return describeDrain(relay.id);
+  return `Drain ${relay.id}? It is the last usable relay, so its sessions have nowhere to move. ` +
+    "New calls without a direct path fail, and so do its relayed calls when it stops.";
+}
+
+function createDrainButton(collection, id, name, isDraining, question = describeDrain(name)) {
   const path = `cluster/${collection}/${encodeURIComponent(id)}/drain`;
   return isDraining
     ? createActionButton("Cancel drain", "DELETE", path, `Let ${name} take sessions again?`)
-    : createActionButton("Drain", "PUT", path, `Move all sessions off ${name}? Calls continue on the others.`);
+    : createActionButton("Drain", "PUT", path, question);
 }
 
 export function createNodeTable(nodes) {
@@ -53,7 +61,8 @@ export function createRelayTable(relays) {
     Egress: unlessDown((relay) =>
       createBar(relay.egress_bps, relay.egress_limit_bps, formatQuantity(relay.egress_bps, "bit/s"))),
     Action: (relay) =>
-      relay.state !== "down" && createDrainButton("relays", relay.id, relay.id, relay.state === "draining"),
+      relay.state !== "down" &&
+      createDrainButton("relays", relay.id, relay.id, relay.state === "draining", describeRelayDrain(relay, relays)),
   });
 }
 

@@ -89,6 +89,7 @@ function createPeerTable(session) {
 }
 
 function getPathState(path) {
+  if (path.relay_down) return "relay_down";
   if (path.retired) return "retired";
   if (path.active) return "active";
   return path.in_use ? "in_use" : "spare";
