@@ -23,7 +23,7 @@ func newDemoCommand() *cobra.Command {
 				return err
 			}
 			if result.GeneratorOverloaded {
-				return withExitCode(exitOverloaded, fmt.Errorf(
+				return withExitCode(exitInvalid, fmt.Errorf(
 					"this machine was overloaded (timers ran up to %.0f ms late), so the failed checks are inconclusive: run the demo again with one CPU core idle",
 					result.SchedulingLagMaxMs))
 			}

@@ -12,8 +12,8 @@ import (
 	"github.com/galewright/galewright/internal/harness/localcluster"
 )
 
-// exitOverloaded is the exit code of a run that is invalid because the load generator lagged.
-const exitOverloaded = 3
+// exitInvalid is the exit code of a run that is invalid because the load generator lagged or lost a worker.
+const exitInvalid = 3
 
 func listHarnessCommands() []*cobra.Command {
 	return []*cobra.Command{newDemoCommand(), newDevCommand(), newLoadtestCommand(), newCheckCommand()}
@@ -31,7 +31,7 @@ func isHarnessInputError(err error) bool {
 func getVerdictError(result *report.Report) error {
 	switch {
 	case result.GeneratorOverloaded:
-		return withExitCode(exitOverloaded, errors.New("the generator was overloaded or paused, so the run is invalid: "+
+		return withExitCode(exitInvalid, errors.New("the generator was overloaded or paused, so the run is invalid: "+
 			"lower --byte-scale or --scale, or use more cores"))
 	case !result.Passed:
 		return withExitCode(exitFailed, errors.New("an invariant, a promise or a floor does not hold"))

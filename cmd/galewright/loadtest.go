@@ -3,6 +3,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -39,7 +40,7 @@ func newLoadtestCommand() *cobra.Command {
 		Short: "Run a scenario with simulated peers and check every promise",
 		Long: "Start a cluster, run the scenario in FILE against it, and report on every invariant and expectation.\n" +
 			"The exit code is 0 if every invariant and every promise and floor expectation holds, 1 if one does\n" +
-			"not, 2 on bad input, and 3 if the generator was overloaded. A missed goal is only reported.",
+			"not, 2 on bad input, and 3 if the generator was overloaded or lost a worker. A missed goal is only reported.",
 		Args: cobra.ExactArgs(1),
 		RunE: f.runLoadtest,
 	}
@@ -123,7 +124,9 @@ func (f *loadtestFlags) runLoadtest(command *cobra.Command, args []string) error
 		f.options.History = file
 	}
 	result, err := loadtest.Run(command.Context(), f.options)
-	if err != nil {
+	if errors.Is(err, loadtest.ErrWorkerLost) {
+		return withExitCode(exitInvalid, err)
+	} else if err != nil {
 		return err
 	}
 	if len(result.Histories) < len(f.timelineIDs) {

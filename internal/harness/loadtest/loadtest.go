@@ -102,10 +102,10 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 }
 
 func (c *coordinator) runPhases(ctx context.Context) (*Result, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	defer c.stopProcesses()
-	if err := c.startProcesses(ctx); err != nil {
+	if err := c.startProcesses(ctx, cancel); err != nil {
 		return nil, err
 	}
 	if err := c.joinInitialSessions(ctx); err != nil {

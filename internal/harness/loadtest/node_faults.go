@@ -21,6 +21,8 @@ type nodeState struct {
 	crashed, paused bool
 	// peerLoss is the share of packets lost to and from peers.
 	peerLoss float64
+	// disk is what a crashed node will start from.
+	disk scenario.Disk
 }
 
 // nodeFault is an occurrence that is in effect.
@@ -49,6 +51,9 @@ func listNodeOccurrences(plan *scenario.Plan) []*scenario.Occurrence {
 
 // injectFaults returns after the last transition before the end of the run.
 func (f *nodeFaultInjector) injectFaults(ctx context.Context) error {
+	if err := f.copyDisks(ctx); err != nil {
+		return err
+	}
 	pending := listNodeOccurrences(f.plan)
 	for _, instant := range scenario.ListTransitions(pending) {
 		if instant >= f.plan.Scenario.Duration {
@@ -70,11 +75,34 @@ func (f *nodeFaultInjector) injectFaults(ctx context.Context) error {
 	return nil
 }
 
-func (f *nodeFaultInjector) beginFault(ctx context.Context, occurrence *scenario.Occurrence) (err error) {
-	event, candidates := occurrence.Event, f.cluster.Signaling
-	if event.Role == scenario.RoleRelay {
-		candidates = f.cluster.Relays
+// listCandidates returns the nodes among which event picks.
+func (f *nodeFaultInjector) listCandidates(event *scenario.Event) []*localcluster.Node {
+	return slices.DeleteFunc(f.cluster.ListNodes(), func(node *localcluster.Node) bool {
+		hasRole := event.Role == scenario.RoleAll || node.IsRelay == (event.Role == scenario.RoleRelay)
+		return !hasRole || event.Region != 0 && event.Region != node.Endpoint.Region
+	})
+}
+
+// copyDisks saves the disks that a crash may put back.
+func (f *nodeFaultInjector) copyDisks(ctx context.Context) error {
+	for _, event := range f.plan.Scenario.Events {
+		if event.Disk != scenario.DiskOld {
+			continue
+		}
+		for _, node := range f.listCandidates(&event) {
+			if node.IsRelay {
+				continue
+			}
+			if err := node.CopyDisk(ctx); err != nil {
+				return err
+			}
+		}
 	}
+	return nil
+}
+
+func (f *nodeFaultInjector) beginFault(ctx context.Context, occurrence *scenario.Occurrence) (err error) {
+	event, candidates := occurrence.Event, f.listCandidates(occurrence.Event)
 	fault := nodeFault{Occurrence: occurrence}
 	var names []string
 	for _, index := range f.plan.PickNodes(occurrence, f.monitor.listRecentSentBytes(candidates)) {
@@ -107,6 +135,9 @@ func resolveNodeStates(faults []nodeFault) map[*localcluster.Node]nodeState {
 			state, event := states[node], fault.Event
 			state.crashed = state.crashed || event.Kind == scenario.NodeCrash
 			state.paused = state.paused || event.Kind == scenario.NodePause
+			if event.Kind == scenario.NodeCrash && event.Disk != scenario.DiskKept && !node.IsRelay {
+				state.disk = event.Disk
+			}
 			if state.crashed {
 				state.peerLoss = 1 // The kernel of a crashed machine answers nothing either.
 			} else if event.TowardPeers {
@@ -152,7 +183,11 @@ func (f *nodeFaultInjector) applyStates(ctx context.Context) error {
 func changeProcessState(ctx context.Context, node *localcluster.Node, previous, next nodeState) error {
 	stopped := previous.crashed || previous.paused
 	if previous.crashed && !next.crashed {
-		if err := errors.Join(node.Kill(ctx), node.Restart(ctx)); err != nil {
+		err := node.Kill(ctx)
+		if err == nil && previous.disk != "" {
+			err = node.ReplaceDisk(ctx, previous.disk)
+		}
+		if err := errors.Join(err, node.Restart(ctx)); err != nil {
 			return err
 		}
 		stopped = false

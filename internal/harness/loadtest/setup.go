@@ -19,8 +19,8 @@ import (
 	"github.com/galewright/galewright/internal/harness/subprocess"
 )
 
-// startProcesses starts or awaits the nodes and the workers.
-func (c *coordinator) startProcesses(ctx context.Context) error {
+// startProcesses starts or awaits the nodes and the workers. It calls abort if a worker becomes unreachable later.
+func (c *coordinator) startProcesses(ctx context.Context, abort context.CancelCauseFunc) error {
 	hosts, err := c.waitForHosts(ctx)
 	if err != nil {
 		return err
@@ -28,6 +28,7 @@ func (c *coordinator) startProcesses(ctx context.Context) error {
 	if err := c.connectWorkers(hosts[HostWorker]); err != nil {
 		return err
 	}
+	go func() { abort(c.workers.watchWorkers(ctx, workerTimeout)) }()
 	c.assignment = worker.Assignment{Workload: c.options.Workload, SessionPrefix: "s"}
 	if existing := c.options.Existing; existing != nil {
 		c.assignment.SessionPrefix = "load-" + strings.ToLower(cryptorand.Text()[:8]) + "-s"
@@ -122,6 +123,7 @@ func (c *coordinator) startCluster(ctx context.Context, hosts map[HostRole][]rem
 		DataDirectory: c.options.DataDirectory, LogDirectory: c.options.LogDirectory,
 		Settings: localcluster.Settings{
 			AdmissionPerSecond: planned.AdmissionPerSecond, RelayMbps: planned.RelayMbps,
+			Regions:           c.plan.Regions,
 			ChargeElidedBytes: true, PeerNetworks: c.workers.peerNetworks, LogLevel: c.options.LogLevel,
 			EnableNodeLoss: slices.ContainsFunc(c.plan.Scenario.Events, func(event scenario.Event) bool {
 				return event.Kind == scenario.NodeLoss && !event.TowardPeers
@@ -136,6 +138,9 @@ func (c *coordinator) startCluster(ctx context.Context, hosts map[HostRole][]rem
 	c.monitor.nodes = c.cluster.ListNodes()
 	for _, node := range c.monitor.nodes {
 		target.Networks = append(target.Networks, node.Endpoint.GetNetwork())
+		if node.Endpoint.Region != 0 {
+			target.Nodes = append(target.Nodes, node.Endpoint)
+		}
 		if node.IsRelay {
 			target.Relays = append(target.Relays, node.Endpoint)
 		}

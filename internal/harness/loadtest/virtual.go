@@ -56,6 +56,9 @@ func newSimulatedScenario(options Options, plan *scenario.Plan) (*simulation.Sce
 	if options.IsModel() || len(options.Disabled) > 0 && !disablesStandby {
 		return nil, errors.New("virtual time implements only the ladder policy, and can disable only the standby")
 	}
+	if len(plan.Regions) > 0 {
+		return nil, errors.New("virtual time does not implement regions")
+	}
 	traces, err := options.Traces.Parse()
 	variantSessions := plan.ListSessions(cmp.Or(options.VariantSet, scenario.AllSet))
 	simulated := &simulation.Scenario{Plan: plan, Traces: traces, DisablesStandby: func(session int) bool {

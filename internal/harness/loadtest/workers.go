@@ -2,12 +2,16 @@ package loadtest
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"math"
+	"net"
 	"net/netip"
 	"net/rpc"
 	"path/filepath"
 	"runtime"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,7 +25,15 @@ const (
 	minWorkerCost = 0.15
 	// maxWorkerSessionCount keeps a worker within about 16,000 file descriptors.
 	maxWorkerSessionCount = 1000
+	// workerTimeout is the silence after which a worker is unreachable. A pause of a thirtieth of it already
+	// makes a run invalid, but one of a few seconds during the joins or the evaluation does not.
+	workerTimeout = 15 * time.Second
 )
+
+// ErrWorkerLost is wrapped by the error of a run that is invalid because a worker exited or stopped answering.
+var ErrWorkerLost = errors.New("the run is invalid because a worker is unreachable")
+
+var errWorkerSilent = errors.New("no answer")
 
 // chooseWorkerCount leaves a quarter of the cores to the nodes.
 func chooseWorkerCount(costs []balance.Cost) int {
@@ -66,12 +78,41 @@ func (g *workerGroup) visitWorkers(ctx context.Context,
 	for index, client := range g.clients {
 		group.Go(func() error {
 			if err := visit(ctx, index, client); err != nil {
-				return fmt.Errorf("%s: %w", formatWorkerName(index), err)
+				return g.describeFailure(ctx, index, err)
 			}
 			return nil
 		})
 	}
 	return group.Wait()
+}
+
+// describeFailure tells a broken connection from an error that the worker has returned, and from a cancellation.
+func (g *workerGroup) describeFailure(ctx context.Context, index int, err error) error {
+	_, isNetworkError := errors.AsType[*net.OpError](err)
+	switch {
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	case isNetworkError || errors.Is(err, rpc.ErrShutdown) || errors.Is(err, io.ErrUnexpectedEOF) ||
+		errors.Is(err, errWorkerSilent):
+		return fmt.Errorf("%w: %s at %s: %w", ErrWorkerLost, formatWorkerName(index), g.peerNetworks[index].Addr(), err)
+	default:
+		return fmt.Errorf("%s: %w", formatWorkerName(index), err)
+	}
+}
+
+// watchWorkers returns when ctx ends or a worker has not answered for timeout. Other calls may take minutes,
+// so they have no timeout of their own.
+func (g *workerGroup) watchWorkers(ctx context.Context, timeout time.Duration) error {
+	return g.visitWorkers(ctx, func(ctx context.Context, _ int, client *rpc.Client) (err error) {
+		for err == nil {
+			pingCtx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("%w for %s", errWorkerSilent, timeout))
+			if _, err = subprocess.Call[subprocess.Empty](pingCtx, client, "Ping", subprocess.Empty{}); err == nil {
+				err = sleepUntil(ctx, time.Now().Add(sampleInterval))
+			}
+			cancel()
+		}
+		return err
+	})
 }
 
 // broadcast calls a method without a reply at every worker.

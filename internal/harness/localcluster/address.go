@@ -25,6 +25,8 @@ type Endpoint struct {
 	Base netip.AddrPort
 	// MinRelayedPort and MaxRelayedPort bound a relay's allocations, inclusively.
 	MinRelayedPort, MaxRelayedPort uint16
+	// Region is 0 in a cluster without regions.
+	Region int
 }
 
 func (e Endpoint) getAddress(offset portOffset) netip.AddrPort {

@@ -25,6 +25,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/harness/subprocess"
 )
 
@@ -49,6 +50,8 @@ type Settings struct {
 	// EnableNodeLoss permits [Cluster.AddNodeLoss]. It sends all traffic between
 	// nodes through a user-space TCP model, which distorts CPU measurements.
 	EnableNodeLoss bool
+	// Regions must match the node counts if it is set. Their delays use that TCP model too.
+	Regions scenario.Regions
 	// EnableRelayTLS makes relays serve TURN over TLS in place of TURN over TCP.
 	EnableRelayTLS bool
 	// PeerNetworks are the networks, besides loopback, to which relays may forward.
@@ -90,6 +93,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("localcluster: %w", err)
 	}
+	manifest.assignRegions(config.Regions)
 	c := &Cluster{settings: config.Settings, directory: config.DataDirectory, manifest: manifest}
 	c.connectSupervisors(config)
 	if err := c.startNodes(ctx); err != nil {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime/metrics"
 	"sync/atomic"
+	"time"
 
 	"github.com/galewright/galewright/internal/harness/netem"
 	"github.com/galewright/galewright/internal/harness/psktls"
@@ -72,13 +73,16 @@ func (h *harness) Start(spec NodeSpec, _ *subprocess.Empty) error {
 // newDialer returns the dialer of all connections between nodes. Only signaling nodes are dialed.
 func (h *harness) newDialer(spec NodeSpec) (tcp.DialFunc, error) {
 	dial := new(net.Dialer).DialContext
-	if spec.Settings.EnableNodeLoss {
+	if spec.Settings.EnableNodeLoss || len(spec.Settings.Regions) > 1 {
+		region := spec.Manifest.getEndpoint(spec.IsRelay, spec.Index).Region
+		getDelay := NewDelayFunc(spec.Settings.Regions, spec.Manifest.Signaling)
 		var networks []netip.Prefix
 		for _, endpoint := range spec.Manifest.Signaling {
 			networks = append(networks, endpoint.GetNetwork())
 		}
 		dialer, err := netem.NewLossyDialer(
 			func(remote netip.AddrPort) float64 { return FindLoss(*h.losses.Load(), remote) },
+			func(remote netip.AddrPort) time.Duration { return getDelay(region, remote) },
 			networks,
 		)
 		if err != nil {

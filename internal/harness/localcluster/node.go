@@ -11,6 +11,11 @@ import (
 	"github.com/galewright/galewright/internal/harness/subprocess"
 )
 
+// supervisorCallTimeout ends a call to a machine that has become unreachable.
+const supervisorCallTimeout = nodeCallTimeout + 10*time.Second
+
+var errSupervisorSilent = fmt.Errorf("its supervisor has not answered for %s", supervisorCallTimeout)
+
 // Node controls one node. Its methods are safe for concurrent use.
 type Node struct {
 	Name    string
@@ -130,6 +135,8 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 }
 
 func (n *Node) callSupervisor(ctx context.Context, method string, argument any) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, supervisorCallTimeout, errSupervisorSilent)
+	defer cancel()
 	_, err := subprocess.Call[subprocess.Empty](ctx, n.supervisor, method, argument)
 	return n.wrapError(err)
 }

@@ -51,7 +51,8 @@ func TestLossyDialerConnectionsImplementNetConn(t *testing.T) {
 	defer listener.Close()
 	var packetCount atomic.Int64
 	// The first SYN is lost.
-	dialer, err := NewLossyDialer(func(netip.AddrPort) float64 { return float64(max(0, 2-packetCount.Add(1))) }, nil)
+	dialer, err := NewLossyDialer(func(netip.AddrPort) float64 { return float64(max(0, 2-packetCount.Add(1))) },
+		func(netip.AddrPort) time.Duration { return 0 }, nil)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, dialer.Close()) }()
 	start := time.Now()

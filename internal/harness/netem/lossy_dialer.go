@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"time"
 
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 )
@@ -21,8 +22,11 @@ const coreScenario = `{
 type LossyDialer struct{ host *Host }
 
 // NewLossyDialer returns a dialer for loopback and allowedPrefixes. getLoss is called
-// for each packet, as in [Shaper.SetRemoteLoss].
-func NewLossyDialer(getLoss func(remote netip.AddrPort) float64, allowedPrefixes []netip.Prefix) (*LossyDialer, error) {
+// for each packet, as in [Shaper.SetRemoteLoss], and so is getDelay, which returns a one-way delay.
+func NewLossyDialer(
+	getLoss func(remote netip.AddrPort) float64, getDelay func(remote netip.AddrPort) time.Duration,
+	allowedPrefixes []netip.Prefix,
+) (*LossyDialer, error) {
 	plan, err := scenario.ParsePlan([]byte(coreScenario))
 	if err != nil {
 		return nil, err
@@ -32,6 +36,7 @@ func NewLossyDialer(getLoss func(remote netip.AddrPort) float64, allowedPrefixes
 		PublicPrefix:    netip.PrefixFrom(netip.IPv4Unspecified(), 32),
 		AllowedPrefixes: allowedPrefixes,
 		Classify:        func(netip.AddrPort) scenario.Path { return scenario.PathControl },
+		GetNodeDelay:    func(_ int, remote netip.AddrPort) time.Duration { return getDelay(remote) },
 	}, 0)
 	if err != nil {
 		return nil, err

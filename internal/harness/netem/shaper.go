@@ -49,6 +49,8 @@ type Config struct {
 	// Classify returns the one path that a remote UDP or TCP address belongs to.
 	// It must not block or call the shaper.
 	Classify func(remote netip.AddrPort) scenario.Path
+	// GetNodeDelay, if set, returns the one-way delay between a region and the node at remote, under the same rules.
+	GetNodeDelay func(region int, remote netip.AddrPort) time.Duration
 }
 
 // socketFactory opens the sockets toward the core network.
@@ -75,6 +77,7 @@ type Shaper struct {
 	// timeZero is time 0 of the plan on the scheduler's clock, or clock.Never before Start.
 	timeZero           time.Duration
 	links              map[int]*link
+	delayLines         map[time.Duration]*delayLine
 	lastPublicAddress  netip.Addr
 	lastVirtualAddress netip.Addr
 	getRemoteLoss      func(netip.AddrPort) float64
@@ -125,6 +128,7 @@ func newShaper(config Config) *Shaper {
 		scheduler:         newScheduler(),
 		timeZero:          clock.Never,
 		links:             map[int]*link{},
+		delayLines:        map[time.Duration]*delayLine{},
 		lastPublicAddress: config.PublicPrefix.Masked().Addr(),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())

@@ -96,12 +96,17 @@ func (f *tcpFlow) sendSegment(now time.Duration, direction scenario.Direction, s
 	case direction == scenario.Up && !f.host.crashed:
 		f.host.countSent(f.link, sent.size)
 		sent.deliver = f.handleArrivalAtCore
-	case direction == scenario.Down && !f.isReaddressed() && f.link.passesNAT(now, f.lastSentAt):
-		sent.deliver = f.handleArrivalAtHost
-	default:
-		return
+		f.link.pipes[scenario.Up].sendPacket(now, sent)
+	case direction == scenario.Down && !f.link.crossCore(now, sent, f.handleArrivalAtLink):
+		f.handleArrivalAtLink(now, sent)
 	}
-	f.link.pipes[direction].sendPacket(now, sent)
+}
+
+func (f *tcpFlow) handleArrivalAtLink(now time.Duration, sent packet) {
+	if !f.isReaddressed() && f.link.passesNAT(now, f.lastSentAt) {
+		sent.deliver = f.handleArrivalAtHost
+		f.link.pipes[scenario.Down].sendPacket(now, sent)
+	}
 }
 
 func (f *tcpFlow) handleArrivalAtHost(now time.Duration, arrived packet) {
@@ -112,6 +117,12 @@ func (f *tcpFlow) handleArrivalAtHost(now time.Duration, arrived packet) {
 }
 
 func (f *tcpFlow) handleArrivalAtCore(now time.Duration, arrived packet) {
+	if !f.link.crossCore(now, arrived, f.handleArrivalAtRemote) {
+		f.handleArrivalAtRemote(now, arrived)
+	}
+}
+
+func (f *tcpFlow) handleArrivalAtRemote(now time.Duration, arrived packet) {
 	if f.lastSentAt == neverSent && f.core.endpoint.Err() == nil {
 		f.readdressCount = f.link.state.ReaddressCount
 		publicAddress := f.link.publicAddress

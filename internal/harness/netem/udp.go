@@ -21,7 +21,7 @@ type udpSocket struct {
 	local   netip.AddrPort
 	receive network.Receiver
 	// The method values are kept because evaluating one allocates.
-	deliverToCore, deliverToHost func(time.Duration, packet)
+	deliverToCore, deliverToRemote, deliverToLink, deliverToHost func(time.Duration, packet)
 
 	// public is nil after release.
 	public network.Socket
@@ -44,6 +44,7 @@ func (h *Host) ListenUDP(local netip.Addr, receive network.Receiver) (network.So
 	}
 	s := &udpSocket{host: h, link: link, local: address, receive: receive}
 	s.deliverToCore, s.deliverToHost = s.handleArrivalAtCore, s.handleArrivalAtHost
+	s.deliverToRemote, s.deliverToLink = s.handleArrivalAtRemote, s.handleArrivalAtLink
 	if err := s.bindPublicAddress(); err != nil {
 		return nil, err
 	}
@@ -84,8 +85,16 @@ func (s *udpSocket) WriteTo(data []byte, destination netip.AddrPort) error {
 }
 
 func (s *udpSocket) handleArrivalAtCore(now time.Duration, arrived packet) {
-	if shaper := s.host.shaper; s.public != nil && shaper.isRoutable(arrived.remote.Addr()) {
+	if s.public != nil && s.host.shaper.isRoutable(arrived.remote.Addr()) {
 		s.lastSentAt[arrived.remote] = now
+		if !s.link.crossCore(now, arrived, s.deliverToRemote) {
+			s.handleArrivalAtRemote(now, arrived)
+		}
+	}
+}
+
+func (s *udpSocket) handleArrivalAtRemote(_ time.Duration, arrived packet) {
+	if shaper := s.host.shaper; s.public != nil {
 		shaper.outputs = append(shaper.outputs, output{socket: s.public, data: arrived.data, remote: arrived.remote})
 	}
 }
@@ -96,7 +105,13 @@ func (s *udpSocket) receiveFromCore(data []byte, source netip.AddrPort) {
 	sent := packet{data: data, remote: source, path: shaper.config.Classify(source), deliver: s.deliverToHost}
 	now := shaper.lock()
 	defer shaper.mutex.Unlock()
-	lastSentAt, found := s.lastSentAt[source]
+	if !s.link.crossCore(now, sent, s.deliverToLink) {
+		s.handleArrivalAtLink(now, sent)
+	}
+}
+
+func (s *udpSocket) handleArrivalAtLink(now time.Duration, sent packet) {
+	lastSentAt, found := s.lastSentAt[sent.remote]
 	if !found {
 		lastSentAt = neverSent
 	}

@@ -4,11 +4,13 @@
 package oracle
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/harness/loadtest/trace"
+	"github.com/galewright/galewright/internal/platform/clock"
 )
 
 const (
@@ -42,9 +44,10 @@ type Connection struct {
 type Oracle struct {
 	plan   *scenario.Plan
 	traces trace.Library
-	// The best relay loses relayLosses[i] from relayTransitions[i] on. The first transition is 0.
+	// From relayTransitions[i] on, the best relay of each region loses relayLosses[i]. The first
+	// transition is 0, and so is the region of all relays in a plan without regions.
 	relayTransitions []time.Duration
-	relayLosses      []float64
+	relayLosses      []map[int]float64
 }
 
 // New returns the oracle of a run. traces holds every trace that the plan uses.
@@ -56,8 +59,8 @@ func New(plan *scenario.Plan, traces trace.Library, relayFaults []RelayFault) *O
 	}
 	slices.Sort(instants)
 	for index, instant := range slices.Compact(instants) {
-		loss := computeBestRelayLoss(plan.Cluster.RelayCount, relayFaults, instant)
-		if index == 0 || loss != oracle.relayLosses[len(oracle.relayLosses)-1] {
+		loss := computeBestRelayLosses(plan, relayFaults, instant)
+		if index == 0 || !maps.Equal(loss, oracle.relayLosses[len(oracle.relayLosses)-1]) {
 			oracle.relayTransitions = append(oracle.relayTransitions, instant)
 			oracle.relayLosses = append(oracle.relayLosses, loss)
 		}
@@ -65,16 +68,22 @@ func New(plan *scenario.Plan, traces trace.Library, relayFaults []RelayFault) *O
 	return oracle
 }
 
-func computeBestRelayLoss(relayCount int, faults []RelayFault, instant time.Duration) float64 {
+func computeBestRelayLosses(plan *scenario.Plan, faults []RelayFault, instant time.Duration) map[int]float64 {
 	losses := map[int]float64{}
 	for _, fault := range faults {
 		if fault.Contains(instant) {
 			losses[fault.Relay] = combineLosses(losses[fault.Relay], fault.Loss)
 		}
 	}
-	best := 1.0
-	for relay := range relayCount {
-		best = min(best, losses[relay])
+	_, regions := plan.Regions.ListNodeRegions()
+	if regions == nil {
+		regions = make([]int, plan.Cluster.RelayCount)
+	}
+	best := map[int]float64{}
+	for relay, region := range regions {
+		if loss, found := best[region]; !found || losses[relay] < loss {
+			best[region] = losses[relay]
+		}
 	}
 	return best
 }
@@ -144,10 +153,11 @@ func (o *Oracle) findBestRoute(session int, interval scenario.Interval) (best Co
 		forwardKbps := min(upKbps, expert.Capacity[scenario.Down].Kbps)
 		reverseKbps := min(expert.Capacity[scenario.Up].Kbps, field.Capacity[scenario.Down].Kbps)
 		hasCapacity := upKbps >= requiredKbps*float64(len(site.Sessions)) && forwardKbps >= requiredKbps && reverseKbps > 0
-		if !hasCapacity || !o.passesPackets(field, expert, interval.Start) {
+		coreRoundTrip := o.findCoreRoundTrip(field, expert, interval.Start)
+		if !hasCapacity || coreRoundTrip == clock.Never {
 			continue
 		}
-		rtt := field.RTT + expert.RTT
+		rtt := field.RTT + coreRoundTrip + expert.RTT
 		floor := rtt + time.Duration((1/video.FPS+keyframeKilobits/forwardKbps)*float64(time.Second))
 		if !isConnected || floor < best.Floor {
 			best, isConnected = Connection{Interval: interval, RTT: rtt, Floor: floor}, true
@@ -156,18 +166,23 @@ func (o *Oracle) findBestRoute(session int, interval scenario.Interval) (best Co
 	return best, isConnected
 }
 
-// passesPackets reports whether two links pass packets both ways, directly or
-// through the best relay, with at most maxLoss.
-func (o *Oracle) passesPackets(field, expert scenario.LinkState, instant time.Duration) bool {
+// findCoreRoundTrip returns the shortest round trip between two links, directly or through a relay,
+// on which they pass packets both ways with at most maxLoss. It is clock.Never if there is none.
+func (o *Oracle) findCoreRoundTrip(field, expert scenario.LinkState, instant time.Duration) time.Duration {
 	blocked := field.Blocked[scenario.Up] | field.Blocked[scenario.Down] | expert.Blocked[scenario.Up] |
 		expert.Blocked[scenario.Down]
-	if blocked&scenario.PathDirect == 0 {
-		return combineLosses(field.Loss, expert.Loss) <= maxLoss
+	regions, shortest := o.plan.Regions, clock.Never
+	if blocked&scenario.PathDirect == 0 && combineLosses(field.Loss, expert.Loss) <= maxLoss {
+		shortest = regions.GetRoundTrip(field.Region, expert.Region)
 	}
 	next, _ := slices.BinarySearch(o.relayTransitions, instant+1)
-	// A relayed packet crosses the relay's lossy interface twice.
-	relayLoss := o.relayLosses[next-1]
-	return blocked&scenario.PathRelay == 0 && combineLosses(field.Loss, relayLoss, relayLoss, expert.Loss) <= maxLoss
+	for region, relayLoss := range o.relayLosses[next-1] {
+		// A relayed packet crosses the relay's lossy interface twice.
+		if blocked&scenario.PathRelay == 0 && combineLosses(field.Loss, relayLoss, relayLoss, expert.Loss) <= maxLoss {
+			shortest = min(shortest, regions.GetRoundTrip(field.Region, region)+regions.GetRoundTrip(region, expert.Region))
+		}
+	}
+	return shortest
 }
 
 // resolveLink returns a link's state, with Kbps of a traced direction set to the

@@ -14,6 +14,7 @@ const (
 	LinkDown      Kind = "link_down"
 	LinkSet       Kind = "link_set"
 	LinkReaddress Kind = "link_readdress"
+	LinkMove      Kind = "link_move"
 	PeerCrash     Kind = "peer_crash"
 	PeerPause     Kind = "peer_pause"
 	PeerSet       Kind = "peer_set"
@@ -70,6 +71,18 @@ const (
 	RoleSignaling Role = "signaling"
 	RoleRelay     Role = "relay"
 	RoleRegistry  Role = "registry"
+	RoleAll       Role = "all"
+)
+
+// Disk is what a signaling node finds when it starts after a [NodeCrash].
+type Disk string
+
+// The states of a disk.
+const (
+	DiskKept  Disk = "kept"
+	DiskEmpty Disk = "empty"
+	// DiskOld is a copy from time 0.
+	DiskOld Disk = "old"
 )
 
 // Event is one entry of the events list. Only the fields of its Kind are set.
@@ -92,6 +105,9 @@ type Event struct {
 	// Blocked holds, per [Direction], the paths that a [LinkDown] event drops.
 	Blocked [2]Path
 
+	// Region is the destination of a [LinkMove] event. If not 0, it limits the candidates of a node event.
+	Region int
+
 	Action    Action
 	SizeBytes Distribution
 
@@ -102,6 +118,7 @@ type Event struct {
 	// TowardPeers is false if a [NodeLoss] event acts toward the other nodes.
 	TowardPeers bool
 	Loss        float64
+	Disk        Disk
 
 	linkValues override[Link]
 	peerValues override[PeerState]
@@ -116,13 +133,13 @@ const (
 func (p *parser) readEvent(v value) Event {
 	o := v.readObject()
 	defer o.checkKeys()
-	event := Event{Kind: readEnum(o.getRequired("kind"), LinkDown, LinkSet, LinkReaddress,
+	event := Event{Kind: readEnum(o.getRequired("kind"), LinkDown, LinkSet, LinkReaddress, LinkMove,
 		PeerCrash, PeerPause, PeerSet, PeerFileEdit, PeerAction, NodeCrash, NodePause, NodeLoss)}
 	// Which other keys are known depends on the kind.
 	o.checkMissingKeys()
 	p.readTiming(o, &event)
 	if event.Kind.IsNodeEvent() {
-		readNodeKeys(o, &event)
+		p.readNodeKeys(o, &event)
 		return event
 	}
 	event.Target = p.readSetName(o.getRequired("target"))
@@ -135,6 +152,11 @@ func (p *parser) readEvent(v value) Event {
 		event.Blocked = readBlockedPaths(o)
 	case LinkSet:
 		event.linkValues = readLinkValues(o.getRequired("values").readObject())
+	case LinkMove:
+		event.Region = p.readRegionNumber(o.getRequired("region"))
+		if event.Side != Field {
+			v.failf("only a field link can move")
+		}
 	case PeerSet:
 		event.peerValues = readPeerValues(o.getRequired("values").readObject())
 	case PeerAction:
@@ -202,10 +224,14 @@ func readPeerValues(o *object) override[PeerState] {
 	)
 }
 
-func readNodeKeys(o *object, event *Event) {
-	event.Role = readEnum(o.getRequired("role"), RoleSignaling, RoleRelay, RoleRegistry)
+func (p *parser) readNodeKeys(o *object, event *Event) {
+	event.Role = readEnum(o.getRequired("role"), RoleSignaling, RoleRelay, RoleRegistry, RoleAll)
+	event.Region = p.readRegionNumber(o.getOptional("region"))
 	event.Share = o.getRequired("share").readShare()
 	event.PickBusiest = readEnum(o.getOrDefault("pick", "random"), "random", "busiest") == "busiest"
+	if event.Kind == NodeCrash {
+		event.Disk = readEnum(o.getOrDefault("disk", string(DiskKept)), DiskKept, DiskEmpty, DiskOld)
+	}
 	if event.Kind == NodeLoss {
 		event.TowardPeers = readEnum(o.getRequired("toward"), "peers", "nodes") == "peers"
 		event.Loss = o.getRequired("loss").readShare()

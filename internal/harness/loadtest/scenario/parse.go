@@ -85,6 +85,7 @@ func (p *parser) readScenario(o *object) {
 	links, groups, sets := o.getRequired("links"), o.getRequired("groups"), o.getOptional("sets")
 	events, expectations := o.getRequired("events"), o.getRequired("expect")
 	speech := o.getOptional("speech")
+	regions := o.getOptional("regions")
 	readEnum(version, "1")
 	o.checkKeys()
 
@@ -94,8 +95,9 @@ func (p *parser) readScenario(o *object) {
 		seed.failExpecting("a 64-bit integer")
 	}
 	s.Duration = convertSeconds(duration.readNumber(0.001, maxSeconds))
-	s.Cluster = readCluster(cluster.readObject())
-	s.Region = region.readDistribution(0, maxRegion)
+	s.Regions = readRegions(regions)
+	s.Cluster = readCluster(cluster.readObject(), s.Regions)
+	s.Region = p.readRegionDistribution(region)
 	s.Video = readVideo(video.readObject())
 	if speech.isPresent() {
 		s.Speech = readSpeech(speech.readObject())
@@ -113,14 +115,17 @@ func (p *parser) readScenario(o *object) {
 	s.Expectations = readList(expectations, p.readExpectation)
 }
 
-func readCluster(o *object) Cluster {
+func readCluster(o *object, regions Regions) (cluster Cluster) {
 	defer o.checkKeys()
-	return Cluster{
-		SignalingCount:     o.getRequired("signaling").readInteger(1, maxNodeCount),
-		RelayCount:         o.getRequired("relay").readInteger(1, maxNodeCount),
-		AdmissionPerSecond: o.getRequired("admission_per_s").readNumber(0.001, maxRate),
-		RelayMbps:          o.getRequired("relay_mbps").readNumber(0.001, maxRate),
+	if signaling, relays := regions.ListNodeRegions(); len(regions) > 0 {
+		cluster.SignalingCount, cluster.RelayCount = len(signaling), len(relays)
+	} else {
+		cluster.SignalingCount = o.getRequired("signaling").readInteger(1, maxNodeCount)
+		cluster.RelayCount = o.getRequired("relay").readInteger(1, maxNodeCount)
 	}
+	cluster.AdmissionPerSecond = o.getRequired("admission_per_s").readNumber(0.001, maxRate)
+	cluster.RelayMbps = o.getRequired("relay_mbps").readNumber(0.001, maxRate)
+	return cluster
 }
 
 func readVideo(o *object) Video {
@@ -164,6 +169,8 @@ func (p *parser) readGroup(name string, o *object) Group {
 		FieldLinks:     readList(fieldLinks, p.readLinkName),
 		ExpertLink:     p.readLinkName(o.getRequired("expert_link")),
 		RelayOnlyShare: o.getOptional("relay_only").readShare(),
+		Region:         p.readRegionDistribution(o.getOptional("region")),
+		ExpertRegion:   p.readRegionDistribution(o.getOptional("expert_region")),
 		JoinAtSeconds:  o.getOptional("join_at_s").readDistribution(0, maxSeconds),
 	}
 	if len(group.FieldLinks) == 0 || len(group.FieldLinks) > maxFieldLinkCount {

@@ -25,8 +25,9 @@ const minNodeCount = 3
 type Plan struct {
 	Scenario *Scenario
 	Scale    float64
-	// Cluster is the scaled cluster.
+	// Cluster and Regions are scaled.
 	Cluster Cluster
+	Regions Regions
 	// Sites, Sessions and Links refer to each other by index.
 	Sites    []Site
 	Sessions []Session
@@ -41,11 +42,11 @@ type Plan struct {
 
 // Site is a group of sessions whose field peers share their links.
 type Site struct {
-	Index     int
-	Group     *Group
-	Region    int
-	RelayOnly bool
-	Sessions  []int
+	Index                int
+	Group                *Group
+	Region, ExpertRegion int
+	RelayOnly            bool
+	Sessions             []int
 	// FieldLinks is in order of preference.
 	FieldLinks []int
 	// TraceOffset is the position in each trace at time 0, as a share of its length.
@@ -69,6 +70,7 @@ type LinkInstance struct {
 	// Name is a key of [Scenario.Links].
 	Name string
 	Site int
+	Side Side
 }
 
 // ParsePlan parses a scenario and expands it at scale factor 1.
@@ -85,7 +87,8 @@ func (s *Scenario) Expand(scale float64) (*Plan, error) {
 	if math.IsNaN(scale) || scale < minScale || scale > maxScale {
 		return nil, fmt.Errorf("scale factor %v is outside the range %v to %v", scale, minScale, maxScale)
 	}
-	plan := &Plan{Scenario: s, Scale: scale, Cluster: s.Cluster.applyScale(scale)}
+	regions := s.Regions.applyScale(scale)
+	plan := &Plan{Scenario: s, Scale: scale, Cluster: s.Cluster.applyScale(scale, regions), Regions: regions}
 	sessionCount := 0
 	for _, group := range s.Groups {
 		sessionCount += plan.countSessions(&group)
@@ -103,14 +106,20 @@ func (s *Scenario) Expand(scale float64) (*Plan, error) {
 	return plan, nil
 }
 
-func (c Cluster) applyScale(scale float64) Cluster {
-	scaleCount := func(count int) int {
-		// The tolerance keeps 100 x 0.07 = 7.000000000000001 from rounding up to 8.
-		return max(minNodeCount, int(math.Ceil(float64(count)*scale-1e-9)))
+func scaleUp(count int, scale float64) int {
+	// The tolerance keeps 100 x 0.07 = 7.000000000000001 from rounding up to 8.
+	return int(math.Ceil(float64(count)*scale - 1e-9))
+}
+
+// applyScale takes the node counts from regions, which are already scaled, if there are any.
+func (c Cluster) applyScale(scale float64, regions Regions) Cluster {
+	signalingCount := max(minNodeCount, scaleUp(c.SignalingCount, scale))
+	relayCount := max(minNodeCount, scaleUp(c.RelayCount, scale))
+	if signaling, relays := regions.ListNodeRegions(); len(regions) > 0 {
+		signalingCount, relayCount = len(signaling), len(relays)
 	}
-	relayCount := scaleCount(c.RelayCount)
 	return Cluster{
-		SignalingCount:     scaleCount(c.SignalingCount),
+		SignalingCount:     signalingCount,
 		RelayCount:         relayCount,
 		AdmissionPerSecond: c.AdmissionPerSecond * scale,
 		RelayMbps:          c.RelayMbps * float64(c.RelayCount) * scale / float64(relayCount),
@@ -147,8 +156,16 @@ func (p *Plan) addGroup(group *Group) {
 	sites, sessions := p.Sites[firstSite:], p.Sessions[firstSession:]
 
 	regions, offsets := p.NewRandom("region", group.Name), p.NewRandom("trace_offset", group.Name)
+	region, expertRegions := p.Scenario.Region, p.NewRandom("expert_region", group.Name)
+	if group.Region != nil {
+		region = group.Region
+	}
 	for index := range sites {
-		sites[index].Region = int(p.Scenario.Region.Draw(regions))
+		sites[index].Region = int(region.Draw(regions))
+		sites[index].ExpertRegion = sites[index].Region
+		if group.ExpertRegion != nil {
+			sites[index].ExpertRegion = int(group.ExpertRegion.Draw(expertRegions))
+		}
 		sites[index].TraceOffset = offsets.Float64()
 	}
 	for _, index := range pickShare(p.NewRandom("relay_only", group.Name), group.RelayOnlyShare, len(sites)) {
@@ -167,19 +184,19 @@ func (p *Plan) addGroup(group *Group) {
 
 func (p *Plan) addSite(group *Group, sessionCount int) {
 	site := Site{Index: len(p.Sites), Group: group}
-	addLink := func(name string) int {
-		p.Links = append(p.Links, LinkInstance{Name: name, Site: site.Index})
+	addLink := func(name string, side Side) int {
+		p.Links = append(p.Links, LinkInstance{Name: name, Site: site.Index, Side: side})
 		return len(p.Links) - 1
 	}
 	for _, name := range group.FieldLinks {
-		site.FieldLinks = append(site.FieldLinks, addLink(name))
+		site.FieldLinks = append(site.FieldLinks, addLink(name, Field))
 	}
 	for range sessionCount {
 		site.Sessions = append(site.Sessions, len(p.Sessions))
 		p.Sessions = append(p.Sessions, Session{
 			Index:      len(p.Sessions),
 			Site:       site.Index,
-			ExpertLink: addLink(group.ExpertLink),
+			ExpertLink: addLink(group.ExpertLink, Expert),
 			Initial:    group.JoinAtSeconds == nil,
 		})
 	}

@@ -16,6 +16,7 @@ type Scenario struct {
 	Seed     int64
 	Duration time.Duration
 	Cluster  Cluster
+	Regions  Regions
 	Region   Distribution
 	Video    Video
 	Speech   Speech
@@ -53,6 +54,8 @@ type Group struct {
 	FieldLinks     []string
 	ExpertLink     string
 	RelayOnlyShare float64
+	// Region is nil if the scenario's applies. ExpertRegion is nil if the experts are in the site's region.
+	Region, ExpertRegion Distribution
 	// JoinAtSeconds is nil if the sessions are initial.
 	JoinAtSeconds Distribution
 	FileShare     float64

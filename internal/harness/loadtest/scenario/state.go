@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ type LinkState struct {
 	Blocked [2]Path
 	// ReaddressCount is the number of [LinkReaddress] occurrences so far.
 	ReaddressCount int
+	// Region is where the link enters the core network.
+	Region int
 }
 
 // PeerState is the sum of the lasting effects on one peer at one instant.
@@ -32,7 +35,10 @@ type PeerState struct {
 // ResolveLinkState returns the state of a link instance at instant, which may be negative.
 func (p *Plan) ResolveLinkState(link int, instant time.Duration) LinkState {
 	instance := p.Links[link]
-	state := LinkState{Link: p.Scenario.Links[instance.Name]}
+	state := LinkState{Link: p.Scenario.Links[instance.Name], Region: p.Sites[instance.Site].Region}
+	if instance.Side == Expert {
+		state.Region = p.Sites[instance.Site].ExpertRegion
+	}
 	if p.Sites[instance.Site].RelayOnly {
 		state.Blocked = [2]Path{PathDirect, PathDirect}
 	}
@@ -43,6 +49,7 @@ func (p *Plan) ResolveLinkState(link int, instant time.Duration) LinkState {
 		}
 		if occurrence.Contains(instant) {
 			event.linkValues.apply(&state.Link)
+			state.Region = cmp.Or(event.Region, state.Region)
 			state.Blocked[Up] |= event.Blocked[Up]
 			state.Blocked[Down] |= event.Blocked[Down]
 		}

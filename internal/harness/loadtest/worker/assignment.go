@@ -32,6 +32,8 @@ type Target struct {
 	// Relays is set if the run has started the cluster, and otherwise RelayNetworks.
 	Relays        []localcluster.Endpoint
 	RelayNetworks []netip.Prefix
+	// Nodes has all nodes of a cluster with regions.
+	Nodes []localcluster.Endpoint
 }
 
 // FormatSessionID returns the ID of the plan's session with the given index.

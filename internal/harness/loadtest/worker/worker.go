@@ -104,6 +104,7 @@ func (s *service) Prepare(assignment Assignment, _ *subprocess.Empty) error {
 	}
 	shaper, err := netem.New(netem.Config{
 		Plan: plan, Traces: traces, Classify: assignment.newClassifier(),
+		GetNodeDelay: localcluster.NewDelayFunc(plan.Regions, assignment.Target.Nodes),
 		PublicPrefix: assignment.PeerNetwork, AllowedPrefixes: append(assignment.Target.Networks, assignment.PeerNetwork),
 	})
 	if err != nil {
@@ -131,6 +132,9 @@ func (s *service) visitSessions(visit func(*peer.Session)) {
 	}
 	group.Wait()
 }
+
+// Ping shows that the worker is reachable. It may overlap any call.
+func (s *service) Ping(subprocess.Empty, *subprocess.Empty) error { return nil }
 
 // Progress is the state of one worker.
 type Progress struct {
