@@ -70,8 +70,9 @@ var (
 	ErrUnsafeFileName = errors.New("wire: unsafe file name")
 )
 
-// FormatSocketURL returns the WebSocket endpoint of nodeURL, which may already end in SocketPath.
+// FormatSocketURL returns the WebSocket endpoint of nodeURL, which may already end in SocketPath or a region.
 func FormatSocketURL(nodeURL string) string {
+	nodeURL, _ = SplitNodeURL(nodeURL)
 	return strings.TrimSuffix(strings.TrimSuffix(nodeURL, "/"), SocketPath) + SocketPath
 }
 

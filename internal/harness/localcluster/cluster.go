@@ -27,6 +27,7 @@ import (
 
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/harness/subprocess"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 const (
@@ -145,6 +146,9 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	if err := c.visitNodes(ctx, (*Node).WaitUntilReady); err != nil {
 		return err
 	}
+	if err := c.visitNodes(ctx, (*Node).waitUntilBalanced); err != nil {
+		return err
+	}
 	c.manifest.Bootstrapped = true
 	return c.manifest.save(c.directory)
 }
@@ -182,11 +186,11 @@ func (c *Cluster) Close() {
 // ListNodes returns the signaling nodes, then the relays.
 func (c *Cluster) ListNodes() []*Node { return slices.Concat(c.Signaling, c.Relays) }
 
-// ListURLs returns the client URL of each signaling node.
+// ListURLs returns the client URL of each signaling node, with its region if it has one.
 func (c *Cluster) ListURLs() []string {
 	var urls []string
 	for _, node := range c.Signaling {
-		urls = append(urls, node.Endpoint.getClientURL())
+		urls = append(urls, wire.TagNodeURL(node.Endpoint.getClientURL(), FormatRegionName(node.Endpoint.Region)))
 	}
 	return urls
 }

@@ -128,6 +128,7 @@ func (h *harness) startSignaling(spec NodeSpec, nodeTLS *tls.Config, dial tcp.Di
 		ID:             members[spec.Index].ID,
 		ClusterID:      spec.Manifest.ClusterID,
 		Members:        members,
+		Region:         FormatRegionName(endpoint.Region),
 		Bootstrap:      !spec.Manifest.Bootstrapped,
 		ShardCount:     shardsPerNode * len(members),
 		Directory:      spec.Directory,
@@ -163,6 +164,7 @@ func (h *harness) startRelay(spec NodeSpec, nodeTLS *tls.Config, dial tcp.DialFu
 	}
 	config := relay.Config{
 		ID:        formatNodeName(true, spec.Index),
+		Region:    FormatRegionName(endpoint.Region),
 		Addresses: []relay.Address{{Listen: endpoint.getAddress(clientPort)}}, TCPListener: listeners[0],
 		MinPort: endpoint.MinRelayedPort, MaxPort: endpoint.MaxRelayedPort,
 		Dial: dial, ControlTLS: nodeTLS, Logger: slog.Default(),
@@ -212,6 +214,7 @@ func (h *harness) GetStats(_ subprocess.Empty, stats *Stats) error {
 	current := h.signaling.GetStats()
 	stats.SentBytes += h.signaling.GetPeerSentByteCount()
 	stats.Ready, stats.ResumeCount = h.signaling.IsReady(), int64(current.GetGateway().GetResumes())
+	stats.Balanced = h.signaling.GetReplication().GetStatus().Balanced
 	stats.Counters = h.listSignalingCounters(current.GetGateway())
 	stats.AdmissionCount = int64(current.GetLeader().GetAdmissions())
 	stats.QueueDepth = int64(current.GetLeader().GetQueueDepth())

@@ -47,6 +47,7 @@ type Stats struct {
 	Counters Counters
 
 	// Signaling nodes only.
+	Balanced                                bool
 	AdmissionCount, ResumeCount, QueueDepth int64
 	// Relays only. DroppedPacketCount counts packets over the egress limit.
 	PathCount, AllocationCount, DroppedPacketCount int64
@@ -124,10 +125,19 @@ func (n *Node) GetStats(ctx context.Context) (Stats, error) {
 // WaitUntilReady waits until a signaling node can serve sessions, or a relay is
 // connected to every signaling node.
 func (n *Node) WaitUntilReady(ctx context.Context) error {
+	return n.waitForStats(ctx, func(stats Stats) bool { return stats.Ready })
+}
+
+// waitUntilBalanced waits until the replicas of a new cluster have moved to span its regions.
+func (n *Node) waitUntilBalanced(ctx context.Context) error {
+	return n.waitForStats(ctx, func(stats Stats) bool { return n.IsRelay || n.Endpoint.Region == 0 || stats.Balanced })
+}
+
+func (n *Node) waitForStats(ctx context.Context, isReady func(Stats) bool) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, readyTimeout, fmt.Errorf("not ready after %s", readyTimeout))
 	defer cancel()
 	for {
-		if stats, err := n.GetStats(ctx); err != nil || stats.Ready {
+		if stats, err := n.GetStats(ctx); err != nil || isReady(stats) {
 			return err
 		}
 		time.Sleep(readyPollInterval)

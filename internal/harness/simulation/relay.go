@@ -88,8 +88,8 @@ func (p relayPool) placeOnMatch(matches func(*relay) bool) (pool.Placement, erro
 		RateCap: rates.limit}, nil
 }
 
-func (relayPool) ListSTUNURLs() []string { return nil }
-func (relayPool) ReportFailure(string)   {}
+func (relayPool) ListSTUNURLs([]string) []string { return nil }
+func (relayPool) ReportFailure(string)           {}
 
 func (p relayPool) ListRelays() []pool.Status {
 	statuses := make([]pool.Status, len(p.simulator.relays))

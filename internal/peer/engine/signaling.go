@@ -57,7 +57,7 @@ func (e *Engine) MessageReceived(now time.Duration, id channel.SocketID, message
 	if !e.channel.MessageReceived(now, id, message) {
 		return
 	}
-	e.state.setNodeURLs(message.Welcome.GetNodeUrls())
+	e.state.setNodeURLs(message.Welcome.ListTaggedURLs())
 	// The reply is taken first, because the update may cancel its request.
 	answered := e.channel.ReplyReceived(now, message.Reply)
 	if message.Update != nil {

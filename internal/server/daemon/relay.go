@@ -12,6 +12,7 @@ import (
 
 	"github.com/galewright/galewright/internal/server/relay"
 	"github.com/galewright/galewright/internal/server/settings"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 const bitsPerMegabit = 1_000_000
@@ -31,6 +32,8 @@ func (c *config) defineRelaySettings() {
 	settings.Add(set, &s.server.ID, "id", "", settings.ParseText,
 		"relay `ID`, unique in the cluster and stable across restarts").
 		MarkRequired()
+	settings.Add(set, &s.server.Region, "region", "", wire.ParseRegion,
+		"`NAME` of the region, as on the signaling nodes beside this relay")
 	settings.Add(set, &s.server.Zone, "zone", "", settings.ParseText,
 		"`NAME` of the failure domain; a relayed session's standby goes to another")
 	settings.AddList(set, &s.server.SignalingAddresses, "signaling", "", settings.ParseAddress,

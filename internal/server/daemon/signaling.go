@@ -17,6 +17,7 @@ import (
 	"github.com/galewright/galewright/internal/server/signaling"
 	"github.com/galewright/galewright/internal/server/signaling/gateway"
 	"github.com/galewright/galewright/internal/server/signaling/leader"
+	"github.com/galewright/galewright/internal/wire"
 	"github.com/galewright/galewright/internal/wire/token"
 )
 
@@ -98,6 +99,8 @@ func (s *signalingSettings) defineMembership(set *settings.Set) {
 		settings.NewURLParser("wss", "ws"),
 		"`URL` of this node that other nodes recommend to peers",
 	)
+	settings.Add(set, &s.node.Region, "region", "", wire.ParseRegion,
+		"`NAME` of this node's region; replicas span regions, and peers prefer a near one")
 	settings.AddList(set, &s.node.Members, "member", "", parseMember,
 		"`ID=HOST:PORT[@ZONE]` of each node's listen-mesh, including this node's").
 		MarkRequired()

@@ -50,6 +50,8 @@ type Config struct {
 	ID string
 	// Zone is the failure domain. A session's second relay path goes to another one.
 	Zone string
+	// Region is that of the signaling nodes beside the relay. Paths go to the region that suits their peers.
+	Region string
 	// Addresses has at most one IPv4 and one IPv6 entry.
 	Addresses []Address
 	// TCPListener, if not nil, accepts TURN over TCP. The server closes it.

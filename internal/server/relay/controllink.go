@@ -91,6 +91,7 @@ func (s *Server) writeReports(ctx context.Context, conn *control.Conn, link *con
 		ProtocolVersion: control.ProtocolVersion,
 		RelayId:         s.config.ID,
 		Zone:            s.config.Zone,
+		Region:          s.config.Region,
 		Incarnation:     s.incarnation,
 		TurnUrls:        s.ListTURNURLs(),
 		StunUrls:        s.ListSTUNURLs(),

@@ -47,6 +47,8 @@ type Config struct {
 	Bootstrap        bool
 	ShardCount       int
 	AssumeDiskIntact bool
+	// Region is as in [replication.Options]. Peers prefer the nodes and relays of a near one.
+	Region string
 	// Directory holds the log, on FS if that is set.
 	Directory string
 	FS        vfs.FS

@@ -144,7 +144,7 @@ func (n *Node) openComponents() (err error) {
 		Mesh: n.mesh, Directory: config.Directory, FS: config.FS,
 		Options: n.router.AddCallbacks(replication.Options{
 			Members: config.buildMembers(), Bootstrap: config.Bootstrap, ShardCount: config.ShardCount,
-			AssumeDiskIntact: config.AssumeDiskIntact, Logger: config.Logger,
+			AssumeDiskIntact: config.AssumeDiskIntact, Logger: config.Logger, Region: config.Region,
 		}),
 	})
 	if err != nil {
@@ -183,9 +183,10 @@ func (n *Node) tickLeader() { n.callLeader(n.leader.Tick) }
 func (n *Node) tickGateway() {
 	n.callLeader(func() { n.leaderStats.Store(n.leader.GetStats()) })
 	n.replication.SetImpaired(len(n.relays.SampleURLs(1)) == 0)
-	urls := n.listClientURLs()
+	urls, regions := n.listClientURLs(), n.describeRegions()
 	n.callGateway(func() {
 		n.gateway.SetNodeURLs(urls)
+		n.gateway.SetRegions(regions)
 		n.gateway.Tick()
 	})
 }

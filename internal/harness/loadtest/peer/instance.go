@@ -98,7 +98,7 @@ func (i *instance) buildConfig() native.Config {
 	video := s.environment.Plan.Scenario.Video
 	access := network.NewAccess(i.host, i.clock)
 	return native.Config{
-		URLs: s.environment.URLs,
+		URLs: s.profile.listURLs(s.environment.URLs),
 		Token: func(context.Context) (string, error) {
 			return s.environment.Keys.Issue(s.id, token.Role(i.peer.side), time.Now(), tokenLifetime)
 		},

@@ -15,6 +15,7 @@ import (
 	"github.com/galewright/galewright/internal/peer/transport/webrtc"
 	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/platform/network"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 // TransportKind selects the transport of both peers.
@@ -45,10 +46,14 @@ type Variant struct {
 	Disabled []string
 }
 
+// regionTagsMechanism is the application's, so [Variant.listURLs] disables it.
+const regionTagsMechanism = "region-tags"
+
 var mechanismSwitches = map[string]func(*engine.Tuning){
 	"standby":            func(t *engine.Tuning) { t.DisableStandby = true },
 	"relay-migration":    func(t *engine.Tuning) { t.DisableRelayMigration = true },
 	"socket-replacement": func(t *engine.Tuning) { t.DisableSocketReplacement = true },
+	regionTagsMechanism:  func(*engine.Tuning) {},
 }
 
 // ListMechanisms returns the names of the recovery mechanisms that can be disabled.
@@ -71,6 +76,13 @@ func (v Variant) Validate() error {
 		}
 	}
 	return nil
+}
+
+func (v Variant) listURLs(tagged []string) []string {
+	if !slices.Contains(v.Disabled, regionTagsMechanism) {
+		return tagged
+	}
+	return wire.RemoveRegionTags(tagged)
 }
 
 func (v Variant) newTuning(random *rand.Rand) (tuning engine.Tuning) {

@@ -49,6 +49,7 @@ type Channel struct {
 	unprovenCount int
 
 	nodes    nodeList
+	regions  regionState
 	dials    dialState
 	media    mediaState
 	refusals refusalState
@@ -85,7 +86,9 @@ func (c *Channel) GetFailure() string {
 
 // SocketOpened makes the first dial that completes the current socket. uplink is empty if unknown.
 func (c *Channel) SocketOpened(now time.Duration, id SocketID, uplink string) {
-	c.adoptDial(now, id, uplink, nil)
+	if !c.handleProbeOpened(now, id) {
+		c.adoptDial(now, id, uplink, nil)
+	}
 }
 
 func (c *Channel) adoptDial(now time.Duration, id SocketID, uplink string, authenticator *tunnel.Authenticator) {
@@ -105,6 +108,7 @@ func (c *Channel) adoptDial(now time.Duration, id SocketID, uplink string, authe
 	}
 	c.nextReportAt = 0
 	c.unprovenCount++
+	c.locateSocket(now)
 	c.scheduleResubmission(now)
 	hello := c.Hello.CloneVT()
 	hello.SocketSequence = uint64(id)
@@ -120,6 +124,9 @@ func (c *Channel) adoptDial(now time.Duration, id SocketID, uplink string, authe
 
 // SocketClosed reports a failed dial or a broken socket. cause is empty if unknown.
 func (c *Channel) SocketClosed(now time.Duration, id SocketID, cause string) {
+	if c.handleProbeClosed(id) {
+		return
+	}
 	if id != c.socket.id {
 		c.dialFailed(now, id, cause)
 		return
@@ -133,11 +140,11 @@ func (c *Channel) SocketClosed(now time.Duration, id SocketID, cause string) {
 // MessageReceived handles the channel's part of message. It returns false if
 // the message comes from a socket that has been replaced.
 func (c *Channel) MessageReceived(now time.Duration, id SocketID, message *wire.ServerMessage) bool {
-	if id != c.socket.id {
+	if c.handleProbeMessage(now, id, message) || id != c.socket.id {
 		return false
 	}
 	c.heardAt = now
-	c.nodes.replaceLearned(message.Welcome.GetNodeUrls())
+	c.handleWelcome(message.Welcome)
 	if c.socket.pongPending && message.Pong == uint64(c.socket.pingSentAt) {
 		c.pongReceived(now)
 	}
@@ -163,12 +170,13 @@ func (c *Channel) Close() {
 		c.socket.id = 0
 	}
 	c.cancelDials(func(dial) bool { return true })
+	c.cancelSurvey()
 }
 
 // Advance sends what is due together with signal, which may be nil, and dials if
 // necessary. It returns when it must be called again.
 func (c *Channel) Advance(now time.Duration, signal *wire.Signal) time.Duration {
-	deadline := c.fetchTokenIfDue(now)
+	deadline := min(c.fetchTokenIfDue(now), c.advanceSurvey(now))
 	if c.socket.id != 0 {
 		c.sendDue(now, nil, signal)
 		deadline = min(deadline, c.getSendDeadline())

@@ -51,12 +51,13 @@ func (c *Channel) dialIfDue(now time.Duration) time.Duration {
 		}
 		return now >= pending.deadline
 	})
-	nodeURL := c.nodes.selectNext()
+	nodeURL := c.selectNode()
 	if c.isLongDialDue() {
 		d.longID = c.startDial(now, nodeURL, d.count, longDialTimeout<<min(d.count/fastDialCount, 1))
 	} else {
 		c.startDial(now, nodeURL, d.count, c.getDialTimeout())
 	}
+	c.dialBackups(now, nodeURL)
 	if d.count++; d.count%discoveryDialCount == 0 && c.FetchNodeURLs != nil {
 		c.FetchNodeURLs()
 	}
@@ -101,7 +102,7 @@ func (c *Channel) dialFailed(now time.Duration, id SocketID, cause string) {
 		return
 	}
 	c.failures.addCause(now, failed.nodeURL, cause)
-	if c.dials.count < len(c.nodes.urls) {
+	if c.dials.count < len(c.nodes.urls) && !slices.Contains(c.regions.backupIDs, id) {
 		c.dials.nextAt = min(c.dials.nextAt, now+refusedDialDelay)
 	}
 }

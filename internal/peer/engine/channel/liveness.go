@@ -99,7 +99,7 @@ func (c *Channel) getReplacementBackoff() time.Duration {
 // getReplacementTime returns from when the channel looks for another socket.
 func (c *Channel) getReplacementTime() time.Duration {
 	switch s := &c.socket; {
-	case s.id == 0:
+	case s.id == 0, c.mustLeaveRegion():
 		return 0
 	case s.nodeUnavailable || c.KnownVersion == 0:
 		return min(c.getPongDeadline(), s.openedAt+nodeTrialPeriod+s.roundTrip+c.getReplacementBackoff())

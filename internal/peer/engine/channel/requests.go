@@ -140,11 +140,13 @@ func (c *Channel) sendDue(now time.Duration, hello *wire.Hello, signal *wire.Sig
 			due = append(due, pending.message)
 		}
 	}
-	urgent := hello != nil || signal != nil || due != nil || now >= c.getUplinkCheckTime()
+	urgent := hello != nil || signal != nil || due != nil || now >= c.getUplinkCheckTime() ||
+		c.regions.hasUnsentLocation
 	if !urgent && now < c.nextReportAt {
 		return
 	}
 	message := &wire.ClientMessage{Hello: hello, KnownVersion: c.KnownVersion, Requests: due, Signal: signal}
+	message.Location = c.regions.takeLocation()
 	if due != nil {
 		message.SentAtMs = now.Milliseconds()
 	}

@@ -79,6 +79,8 @@ type Hello struct {
 	MaxAllocations uint32   `protobuf:"varint,8,opt,name=max_allocations,json=maxAllocations,proto3" json:"maxAllocations,omitempty"`
 	// The relay's failure domain; empty if it has none.
 	Zone string `protobuf:"bytes,9,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Empty in a cluster without regions.
+	Region string `protobuf:"bytes,10,opt,name=region,proto3" json:"region,omitempty"`
 }
 
 func (x *Hello) Reset() {
@@ -146,6 +148,13 @@ func (x *Hello) GetMaxAllocations() uint32 {
 func (x *Hello) GetZone() string {
 	if x != nil {
 		return x.Zone
+	}
+	return ""
+}
+
+func (x *Hello) GetRegion() string {
+	if x != nil {
+		return x.Region
 	}
 	return ""
 }
@@ -435,6 +444,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.MaxPathRate = m.MaxPathRate
 	r.MaxAllocations = m.MaxAllocations
 	r.Zone = m.Zone
+	r.Region = m.Region
 	r.TurnUrls = protobuf_go_lite.CloneSlice(m.TurnUrls)
 	r.StunUrls = protobuf_go_lite.CloneSlice(m.StunUrls)
 	if len(m.unknownFields) > 0 {
@@ -608,6 +618,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.Zone != that.Zone {
+		return false
+	}
+	if this.Region != that.Region {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -867,6 +880,11 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Region) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Region)
+		i--
+		dAtA[i] = 0x52
 	}
 	if len(m.Zone) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Zone)
@@ -1257,6 +1275,7 @@ func (m *Hello) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MaxPathRate)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MaxAllocations)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Zone)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Region)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1572,6 +1591,16 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Zone = v
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Region", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Region = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

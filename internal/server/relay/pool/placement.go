@@ -32,17 +32,20 @@ const (
 	// placementDelay is how long a placement counts locally. By then it has been
 	// committed, pushed and included in a report, or abandoned.
 	placementDelay = 2 * control.LoadInterval
-	// stunRelayCount is the number of relays that ListSTUNURLs names. The second
-	// covers a relay whose failure has not been detected yet.
-	stunRelayCount = 2
+	// relocationShare is the share up to which a relay takes paths that already work elsewhere.
+	// The gap to standbyShare keeps paths that have spilled from a full region from moving back and forth.
+	relocationShare = 0.7
 )
 
 // Request describes a path to place.
 type Request struct {
 	// Standby is true for a path that carries only probes until it is activated.
 	Standby bool
-	// Avoid lists relays to use only if no other has capacity. The same then holds for their zones.
+	// Avoid lists relays to use only if no other has capacity. The same then holds for their
+	// zones and, for a standby path, their regions.
 	Avoid []string
+	// Regions is in order of preference. Those that it omits come last.
+	Regions []string
 }
 
 // Placement is the relay chosen for a path. Rates are in bits per second.
@@ -89,8 +92,9 @@ func (p *Pool) Activate(relayID string) (Placement, error) {
 	return r.addPath(now, false), nil
 }
 
-// ListSTUNURLs returns the STUN URLs (RFC 7064) of a few live relays, chosen at random.
-func (p *Pool) ListSTUNURLs() []string {
+// ListSTUNURLs returns the STUN URLs (RFC 7064) of two live relays. The second covers a failure that
+// has not been detected yet, so it is in another region if there is one. regions is as in [Request].
+func (p *Pool) ListSTUNURLs(regions []string) []string {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
@@ -98,8 +102,13 @@ func (p *Pool) ListSTUNURLs() []string {
 	typicalRatio := p.getTypicalFailureRatioLocked(now)
 	candidates = preferRelays(candidates, func(r *relay) bool { return !r.draining && !r.isSuspect(now, typicalRatio) })
 	var urls []string
-	for _, r := range p.sampleRelaysLocked(candidates, stunRelayCount) {
-		urls = append(urls, r.hello.StunUrls...)
+	for _, first := range p.sampleRelaysLocked(preferNearestRegion(candidates, regions), 1) {
+		urls = append(urls, first.hello.StunUrls...)
+		others := filterRelays(candidates, func(r *relay) bool { return r != first })
+		others = preferRelays(others, func(r *relay) bool { return !r.sharesRegion(first) })
+		for _, second := range p.sampleRelaysLocked(preferNearestRegion(others, regions), 1) {
+			urls = append(urls, second.hello.StunUrls...)
+		}
 	}
 	return urls
 }
@@ -109,18 +118,32 @@ func (p *Pool) listCandidatesLocked(now time.Time, request Request) []*relay {
 	if request.Standby {
 		maxShare = standbyShare
 	}
-	candidates := filterRelays(p.relays, func(r *relay) bool {
-		return r.isAvailable(now) && max(r.getGuaranteedShare(now), r.getAllocationShare(now)) <= maxShare
-	})
+	candidates := filterRelays(p.relays, func(r *relay) bool { return r.hasCapacity(now, maxShare) })
 	typicalRatio := p.getTypicalFailureRatioLocked(now)
 	candidates = preferRelays(candidates, func(r *relay) bool { return !r.isSuspect(now, typicalRatio) })
 	avoided := filterRelays(p.relays, func(r *relay) bool { return slices.Contains(request.Avoid, r.hello.RelayId) })
 	candidates = preferRelays(candidates, func(r *relay) bool { return !slices.Contains(avoided, r) })
+	if request.Standby {
+		candidates = preferRelays(candidates, func(r *relay) bool { return !slices.ContainsFunc(avoided, r.sharesRegion) })
+	}
+	candidates = preferNearestRegion(candidates, request.Regions)
 	return preferRelays(candidates, func(r *relay) bool { return !slices.ContainsFunc(avoided, r.sharesZone) })
 }
 
+func (r *relay) sharesRegion(other *relay) bool { return r.hello.Region == other.hello.Region }
+
 func (r *relay) sharesZone(other *relay) bool {
-	return r.hello.Zone != "" && r.hello.Zone == other.hello.Zone
+	return r.hello.Zone != "" && r.hello.Zone == other.hello.Zone && r.sharesRegion(other)
+}
+
+// preferNearestRegion returns the relays in the first of regions that has any, or else all of them.
+func preferNearestRegion(relays []*relay, regions []string) []*relay {
+	for _, region := range regions {
+		if near := filterRelays(relays, func(r *relay) bool { return r.hello.Region == region }); len(near) > 0 {
+			return near
+		}
+	}
+	return relays
 }
 
 // sampleRelaysLocked returns up to count random relays. It reorders its argument.
@@ -139,6 +162,10 @@ func preferRelays(relays []*relay, matches func(*relay) bool) []*relay {
 		return preferred
 	}
 	return relays
+}
+
+func (r *relay) hasCapacity(now time.Time, maxShare float64) bool {
+	return r.isAvailable(now) && max(r.getGuaranteedShare(now), r.getAllocationShare(now)) <= maxShare
 }
 
 func (r *relay) countActivePaths(now time.Time) int64 {

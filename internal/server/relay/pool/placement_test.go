@@ -120,7 +120,7 @@ func TestSilentAndDrainingRelaysGetNothing(t *testing.T) {
 		p.relays[1].reportedAt, p.relays[1].draining = time.Now(), true
 		p.relays[2].reportedAt = time.Now()
 		require.Equal(t, map[string]int{"02": 20}, countPlacements(p, Request{Avoid: []string{"02"}}, 20))
-		require.Equal(t, []string{"02"}, p.ListSTUNURLs())
+		require.Equal(t, []string{"02"}, p.ListSTUNURLs(nil))
 		for _, id := range []string{"00", "01", "unknown"} {
 			_, err := p.Activate(id)
 			require.ErrorIs(t, err, ErrRelayUnavailable)

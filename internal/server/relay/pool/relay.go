@@ -34,8 +34,8 @@ const (
 // second, and counts cover all signaling nodes.
 type Status struct {
 	RelayID string
-	// Zone is the relay's failure domain, if it has one.
-	Zone string
+	// Region and Zone are the relay's failure domains, if it has any.
+	Region, Zone string
 	// Incarnation changes when the relay restarts and so loses its allocations.
 	Incarnation uint64
 	// Alive is true while the relay is connected and its reports arrive. A relay
@@ -47,6 +47,8 @@ type Status struct {
 	Draining bool
 	// Suspect is true while sessions fail on this relay more than on the others.
 	Suspect bool
+	// AcceptsRelocation is true while the relay has ample capacity for paths that already work on a more distant one.
+	AcceptsRelocation bool
 	// DuplicateAddress is the host of a second running relay that is refused for having this ID, or empty.
 	DuplicateAddress string
 
@@ -93,6 +95,7 @@ func (r *relay) isSuspect(now time.Time, typicalRatio float64) bool {
 
 func (r *relay) getStatus(now time.Time, typicalRatio float64) Status {
 	status := Status{
+		Region:           r.hello.Region,
 		Zone:             r.hello.Zone,
 		RelayID:          r.hello.RelayId,
 		Incarnation:      r.hello.Incarnation,
@@ -106,6 +109,7 @@ func (r *relay) getStatus(now time.Time, typicalRatio float64) Status {
 		ActivePathCount:  int(r.load.GetActivePathCount()),
 		StandbyPathCount: int(r.load.GetStandbyPathCount()),
 	}
+	status.AcceptsRelocation = !status.Suspect && r.hasCapacity(now, relocationShare)
 	if now.Sub(r.duplicateAt) < duplicateTimeout {
 		status.DuplicateAddress = r.duplicateAddress
 	}

@@ -21,6 +21,7 @@ type peer struct {
 	nextTopologyPush  time.Duration
 	mismatchLogged    bool
 	duplicates        duplicateDetector
+	distance          distance
 	// maxFormatVersion is that of its latest envelope, or 0 before the first.
 	maxFormatVersion uint32
 }
@@ -103,6 +104,8 @@ func (c *Core) sendAnnouncements() {
 				AcceptsLeadership: accepts,
 				IsImpaired:        c.impairment.isImpaired,
 				Leaderships:       leaderships,
+				Region:            c.config.Region,
+				Timing:            c.buildTiming(member.Id),
 				Nonce:             c.nonce,
 			}
 		}
@@ -119,6 +122,7 @@ func (c *Core) announcementReceived(from uint64, announcement *schema.Announceme
 			"id", from, "addresses", []string{p.address, announcement.Address})
 	}
 	p.impairment.setState(announcement.IsImpaired, c.now)
+	c.updateDistance(&p.distance, announcement)
 	p.expiry = c.now + peerTimeout
 	p.address, p.metadata = announcement.Address, announcement.Metadata
 	p.hearsLocalNode, p.acceptsLeadership = announcement.HearsRecipient, announcement.AcceptsLeadership

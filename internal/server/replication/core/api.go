@@ -55,6 +55,8 @@ type Member struct {
 	Metadata []byte
 	// Leaving is set while a removed node's replicas move to other nodes.
 	Leaving bool
+	// Region is the node's [Options.Region], once it has announced that. It is ignored as an input.
+	Region string
 }
 
 // Options holds the settings that do not concern I/O.
@@ -67,6 +69,8 @@ type Options struct {
 	// the replicated member list takes precedence, and each node publishes the
 	// Address and Metadata of its own entry to that list.
 	Members []Member
+	// Region is optional. A shard's replicas spread evenly over regions, and then over zones.
+	Region string
 	// Bootstrap, on at least one node, permits creating the cluster once all
 	// Members have confirmed that they hold no data. It has no effect otherwise.
 	Bootstrap bool

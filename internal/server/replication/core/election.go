@@ -29,6 +29,8 @@ type electionTimer struct {
 	isCampaignDue bool
 	// backoff grows while votes take longer than the timeout, as on slow disks.
 	backoff time.Duration
+	// awaitsAnswer is false while the leader's heartbeats are all that the timer waits for.
+	awaitsAnswer bool
 
 	lastLeader, lastLeaderTerm uint64
 	// lease is the remainder of leaderLease.
@@ -45,7 +47,7 @@ type electionTimer struct {
 func (r *replica) resetElectionTimer() {
 	e := &r.election
 	e.elapsed, e.grace, e.isCampaignDue = 0, 0, false
-	e.heldGrants, e.quorumRoundTrip = nil, 0
+	e.heldGrants, e.quorumRoundTrip, e.awaitsAnswer = nil, 0, true
 	e.jitter = time.Duration(r.group.core.random.Int64N(int64(electionJitter)))
 }
 
@@ -54,6 +56,7 @@ func (r *replica) leaderHeard(leader, term uint64) {
 	e.lastLeader, e.lastLeaderTerm = leader, term
 	e.lease, e.budget, e.backoff = leaderLease, failoverBudget, 0
 	r.resetElectionTimer()
+	e.awaitsAnswer = false
 }
 
 func (r *replica) shortenLease(duration time.Duration) {
@@ -99,7 +102,7 @@ func (r *replica) preVoteRequested(request *raftpb.Message) {
 	}
 	order := (&schema.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}).Compare(g.log.GetLastPosition())
 	if order > 0 || order == 0 && (e.state != raft.StatePreCandidate || request.GetFrom() < g.core.id) {
-		e.grace = e.elapsed + r.getBudget() + campaignGrace
+		e.grace = e.elapsed + r.getBudget() + campaignGrace + r.getRegionRoundTrip()
 	}
 	e.isCampaignDue = order < 0 && e.state == raft.StateFollower && g.core.acceptsLeadership()
 }
@@ -157,6 +160,9 @@ func (r *replica) tickElectionTimer() {
 func (r *replica) hasTimedOut() bool {
 	e := &r.election
 	timeout := max(r.group.core.getElectionTimeout(), e.grace) + e.jitter + e.backoff
+	if e.awaitsAnswer {
+		timeout += r.getRegionRoundTrip()
+	}
 	// The first comparison spares healthy groups the computation of the rank.
 	return e.isCampaignDue ||
 		e.elapsed >= timeout && e.elapsed >= timeout+time.Duration(r.getElectionRank())*electionStagger
@@ -178,7 +184,7 @@ func (r *replica) getElectionRank() int {
 		if id == c.id {
 			break
 		}
-		if id != r.election.lastLeader && c.isHeard(id) {
+		if id != r.election.lastLeader && c.mayCampaignFirst(id) {
 			rank++
 		}
 	}

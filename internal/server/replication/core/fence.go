@@ -32,6 +32,7 @@ func (g *group) describeLog() *schema.FenceReply {
 		LogReplicas:        g.findLogReplicas(),
 		CommittedReplicas:  g.committedReplicas,
 		IsStarted:          g.replica != nil,
+		Region:             g.core.config.Region,
 		BootstrapDigest:    g.core.bootstrapDigest,
 		BootstrapPermitted: g.core.config.Bootstrap,
 	}

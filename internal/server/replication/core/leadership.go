@@ -34,6 +34,8 @@ type leadership struct {
 	isChangePending bool
 	// previousCommit is the commit index one heartbeat ago.
 	previousCommit uint64
+	// earlierCommits precede previousCommit.
+	earlierCommits commitHistory
 }
 
 type proposal struct {
@@ -92,7 +94,7 @@ func (l *leadership) enqueueProposal(p proposal) error {
 // submitRequests passes queued reads and proposals to Raft.
 func (l *leadership) submitRequests() {
 	canRead := len(l.queuedReads) > 0 && len(l.activeReads) == 0
-	canPropose := len(l.queued) > 0 && len(l.batches) < maxUncommittedBatches &&
+	canPropose := len(l.queued) > 0 && len(l.batches) < l.getBatchLimit() &&
 		(len(l.batches) < immediateBatchCount || l.submittedAt < l.group.core.now)
 	if !canRead && !canPropose {
 		return

@@ -12,7 +12,7 @@ import (
 func (c *Core) ListMembers() []Member {
 	if c.members == nil {
 		for _, m := range c.topology.Members {
-			c.members = append(c.members, Member{NodeID(m.Id), m.Address, m.Zone, m.Metadata, m.Leaving})
+			c.members = append(c.members, Member{NodeID(m.Id), m.Address, m.Zone, m.Metadata, m.Leaving, m.Region})
 		}
 	}
 	return c.members

@@ -17,10 +17,11 @@ func (l *leadership) maintainGroup() {
 	r := l.group.replica
 	var upToDate []uint64
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if progress.RecentActive && progress.State == tracker.StateReplicate && progress.Match >= l.previousCommit {
+		if progress.RecentActive && progress.State == tracker.StateReplicate && progress.Match >= l.getExpectedMatch(id) {
 			upToDate = append(upToDate, id)
 		}
 	})
+	l.earlierCommits.recordIndex(l.previousCommit)
 	l.previousCommit = l.group.log.GetCommitIndex()
 	status := r.raft.BasicStatus()
 	if l.isChangePending || status.LeadTransferee != raft.None || status.GetTerm() != l.term {

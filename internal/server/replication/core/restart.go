@@ -158,7 +158,7 @@ func (r *restart) intersectsMajorities(voters []uint64) bool {
 		if reply != nil || id == c.id {
 			replyCount++
 		}
-		if reply.GetLast() != nil {
+		if reply.GetLast() != nil && !c.sharesFailure(reply, voters) {
 			logCount++
 		}
 		if reply.GetIsStarted() {

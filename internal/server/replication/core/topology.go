@@ -40,12 +40,7 @@ func (c *Core) loadTopology() error {
 
 func updatePlacements(topology *schema.Topology) {
 	slices.SortFunc(topology.Members, func(a, b *schema.Member) int { return cmp.Compare(a.Id, b.Id) })
-	var nodes []placement.Node
-	for _, member := range topology.Members {
-		if !member.Leaving {
-			nodes = append(nodes, placement.Node{ID: member.Id, Zone: member.Zone})
-		}
-	}
+	nodes := listPlacementNodes(topology)
 	current := make([][]uint64, len(topology.Placements))
 	for index, assigned := range topology.Placements {
 		current[index] = assigned.GetNodes()
@@ -112,9 +107,9 @@ func (c *Core) maintainTopology() {
 	})
 	for _, member := range edited.Members {
 		if member.Id == c.id {
-			member.Address, member.Metadata = c.configured.Address, c.configured.Metadata
+			member.Address, member.Metadata, member.Region = c.configured.Address, c.configured.Metadata, c.config.Region
 		} else if p := c.getPeer(member.Id); c.isReachable(member.Id) {
-			member.Address, member.Metadata = p.address, p.metadata
+			member.Address, member.Metadata, member.Region = p.address, p.metadata, p.distance.region
 		}
 	}
 	if edited.Version == 0 || !edited.EqualVT(c.topology) {

@@ -11,22 +11,25 @@ const ReplicaCount = 5
 
 // Node is a candidate for replicas.
 type Node struct {
-	ID   uint64
-	Zone string
+	ID           uint64
+	Region, Zone string
 }
+
+// getZoneKey tells apart the equally named zones of two regions.
+func (n Node) getZoneKey() [2]string { return [2]string{n.Region, n.Zone} }
 
 // Rebalance returns an assignment of each group to min(ReplicaCount, len(nodes))
 // nodes that stays close to current. The first node of a group is its leader. An
-// even spread over zones takes precedence over an even load. nodes must not be empty.
+// even spread over regions, and then over zones, takes precedence over an even load. nodes must not be empty.
 func Rebalance(nodes []Node, current [][]uint64) [][]uint64 {
-	p := planner{nodes: nodes, zones: map[uint64]string{}, replicaCounts: map[uint64]int{}}
+	p := planner{nodes: nodes, nodesByID: map[uint64]Node{}, replicaCounts: map[uint64]int{}}
 	for _, node := range nodes {
-		p.zones[node.ID] = node.Zone
+		p.nodesByID[node.ID] = node
 	}
 	groups := make([][]uint64, len(current))
 	for index, group := range current {
 		for _, id := range group {
-			if _, exists := p.zones[id]; exists {
+			if _, exists := p.nodesByID[id]; exists {
 				groups[index] = append(groups[index], id)
 				p.replicaCounts[id]++
 			}
@@ -48,21 +51,26 @@ func Rebalance(nodes []Node, current [][]uint64) [][]uint64 {
 
 type planner struct {
 	nodes         []Node
-	zones         map[uint64]string
+	nodesByID     map[uint64]Node
 	replicaCounts map[uint64]int
 }
 
 // assignNode charges one replica to the best node outside others. Ties go to
 // incumbent, if nonzero, and then rotate with groupIndex.
 func (p *planner) assignNode(groupIndex int, others []uint64, incumbent uint64) uint64 {
-	zoneCounts := map[string]int{}
+	regionCounts, zoneCounts := map[string]int{}, map[[2]string]int{}
 	for _, id := range others {
-		zoneCounts[p.zones[id]]++
+		regionCounts[p.nodesByID[id].Region]++
+		zoneCounts[p.nodesByID[id].getZoneKey()]++
 	}
 	best := incumbent
 	for offset := range p.nodes {
 		node := p.nodes[(groupIndex+offset)%len(p.nodes)]
-		order := cmp.Or(zoneCounts[node.Zone]-zoneCounts[p.zones[best]], p.replicaCounts[node.ID]-p.replicaCounts[best])
+		order := cmp.Or(
+			regionCounts[node.Region]-regionCounts[p.nodesByID[best].Region],
+			zoneCounts[node.getZoneKey()]-zoneCounts[p.nodesByID[best].getZoneKey()],
+			p.replicaCounts[node.ID]-p.replicaCounts[best],
+		)
 		if !slices.Contains(others, node.ID) && (best == 0 || order < 0) {
 			best = node.ID
 		}

@@ -340,7 +340,8 @@ type FenceReply struct {
 	BootstrapDigest    []byte `protobuf:"bytes,7,opt,name=bootstrap_digest,json=bootstrapDigest,proto3" json:"bootstrapDigest,omitempty"`
 	BootstrapPermitted bool   `protobuf:"varint,8,opt,name=bootstrap_permitted,json=bootstrapPermitted,proto3" json:"bootstrapPermitted,omitempty"`
 	// True if the replica has completed its own restart protocol.
-	IsStarted bool `protobuf:"varint,9,opt,name=is_started,json=isStarted,proto3" json:"isStarted,omitempty"`
+	IsStarted bool   `protobuf:"varint,9,opt,name=is_started,json=isStarted,proto3" json:"isStarted,omitempty"`
+	Region    string `protobuf:"bytes,15,opt,name=region,proto3" json:"region,omitempty"`
 }
 
 func (x *FenceReply) Reset() {
@@ -410,6 +411,13 @@ func (x *FenceReply) GetIsStarted() bool {
 		return x.IsStarted
 	}
 	return false
+}
+
+func (x *FenceReply) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
 }
 
 // CopyRequest asks for the log after the requester's commit index.
@@ -636,7 +644,10 @@ type Announcement struct {
 	// See Core.SetImpaired.
 	IsImpaired bool `protobuf:"varint,7,opt,name=is_impaired,json=isImpaired,proto3" json:"isImpaired,omitempty"`
 	// Identifies the sender's process, as in Round.
-	Nonce uint64 `protobuf:"fixed64,8,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce  uint64 `protobuf:"fixed64,8,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Region string `protobuf:"bytes,14,opt,name=region,proto3" json:"region,omitempty"`
+	// Only between regions.
+	Timing *Timing `protobuf:"bytes,15,opt,name=timing,proto3" json:"timing,omitempty"`
 }
 
 func (x *Announcement) Reset() {
@@ -697,6 +708,48 @@ func (x *Announcement) GetIsImpaired() bool {
 func (x *Announcement) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Announcement) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *Announcement) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
+// Timing measures a round trip. Each time is in microseconds on the clock of the node that took it.
+type Timing struct {
+	unknownFields []byte
+	SentAtUs      int64 `protobuf:"varint,1,opt,name=sent_at_us,json=sentAtUs,proto3" json:"sentAtUs,omitempty"`
+	// The newest sent_at_us from the recipient, plus the time since it arrived; 0 if there is none.
+	EchoUs int64 `protobuf:"varint,2,opt,name=echo_us,json=echoUs,proto3" json:"echoUs,omitempty"`
+}
+
+func (x *Timing) Reset() {
+	*x = Timing{}
+}
+
+func (*Timing) ProtoMessage() {}
+
+func (x *Timing) GetSentAtUs() int64 {
+	if x != nil {
+		return x.SentAtUs
+	}
+	return 0
+}
+
+func (x *Timing) GetEchoUs() int64 {
+	if x != nil {
+		return x.EchoUs
 	}
 	return 0
 }
@@ -800,6 +853,7 @@ type Member struct {
 	Zone          string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	Metadata      []byte `protobuf:"bytes,4,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	Leaving       bool   `protobuf:"varint,5,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Region        string `protobuf:"bytes,15,opt,name=region,proto3" json:"region,omitempty"`
 }
 
 func (x *Member) Reset() {
@@ -841,6 +895,13 @@ func (x *Member) GetLeaving() bool {
 		return x.Leaving
 	}
 	return false
+}
+
+func (x *Member) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
 }
 
 // Placement lists the nodes assigned to one group, the preferred leader first.
@@ -1019,6 +1080,7 @@ func (m *FenceReply) CloneVT() *FenceReply {
 	r.Term = m.Term
 	r.BootstrapPermitted = m.BootstrapPermitted
 	r.IsStarted = m.IsStarted
+	r.Region = m.Region
 	r.Round = protobuf_go_lite.CloneVTValue(m.Round)
 	r.Last = protobuf_go_lite.CloneVTValue(m.Last)
 	r.LogReplicas = protobuf_go_lite.CloneVTValue(m.LogReplicas)
@@ -1153,8 +1215,10 @@ func (m *Announcement) CloneVT() *Announcement {
 	r.AcceptsLeadership = m.AcceptsLeadership
 	r.IsImpaired = m.IsImpaired
 	r.Nonce = m.Nonce
+	r.Region = m.Region
 	r.Leaderships = protobuf_go_lite.CloneVTSlice(m.Leaderships)
 	r.Metadata = protobuf_go_lite.CloneBytes(m.Metadata)
+	r.Timing = protobuf_go_lite.CloneVTValue(m.Timing)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1162,6 +1226,23 @@ func (m *Announcement) CloneVT() *Announcement {
 }
 
 func (m *Announcement) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Timing) CloneVT() *Timing {
+	if m == nil {
+		return (*Timing)(nil)
+	}
+	r := new(Timing)
+	r.SentAtUs = m.SentAtUs
+	r.EchoUs = m.EchoUs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Timing) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -1212,6 +1293,7 @@ func (m *Member) CloneVT() *Member {
 	r.Address = m.Address
 	r.Zone = m.Zone
 	r.Leaving = m.Leaving
+	r.Region = m.Region
 	r.Metadata = protobuf_go_lite.CloneBytes(m.Metadata)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -1484,6 +1566,9 @@ func (this *FenceReply) EqualVT(that *FenceReply) bool {
 	if this.IsStarted != that.IsStarted {
 		return false
 	}
+	if this.Region != that.Region {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1674,11 +1759,39 @@ func (this *Announcement) EqualVT(that *Announcement) bool {
 	if this.Nonce != that.Nonce {
 		return false
 	}
+	if this.Region != that.Region {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Timing, that.Timing) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Announcement) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Announcement)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Timing) EqualVT(that *Timing) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.SentAtUs != that.SentAtUs {
+		return false
+	}
+	if this.EchoUs != that.EchoUs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Timing) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*Timing)
 	if !ok {
 		return false
 	}
@@ -1759,6 +1872,9 @@ func (this *Member) EqualVT(that *Member) bool {
 		return false
 	}
 	if this.Leaving != that.Leaving {
+		return false
+	}
+	if this.Region != that.Region {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2282,6 +2398,11 @@ func (m *FenceReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.Region) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Region)
+		i--
+		dAtA[i] = 0x7a
+	}
 	if m.IsStarted {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsStarted)
 		i--
@@ -2695,6 +2816,21 @@ func (m *Announcement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Timing != nil {
+		size, err := m.Timing.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
+	}
+	if len(m.Region) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Region)
+		i--
+		dAtA[i] = 0x72
+	}
 	if m.Nonce != 0 {
 		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Nonce))
 		i--
@@ -2741,6 +2877,48 @@ func (m *Announcement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Address)
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Timing) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Timing) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Timing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.EchoUs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EchoUs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.SentAtUs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SentAtUs))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -2899,6 +3077,11 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Region) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Region)
+		i--
+		dAtA[i] = 0x7a
 	}
 	if m.Leaving {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Leaving)
@@ -3139,6 +3322,7 @@ func (m *FenceReply) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.BootstrapDigest)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.BootstrapPermitted)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsStarted)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Region)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3256,6 +3440,23 @@ func (m *Announcement) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Metadata)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsImpaired)
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Nonce)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Region)
+	if m.Timing != nil {
+		l = m.Timing.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Timing) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SentAtUs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.EchoUs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3308,6 +3509,7 @@ func (m *Member) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Zone)
 	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Metadata)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Leaving)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Region)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4180,6 +4382,16 @@ func (m *FenceReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.IsStarted = bool(v)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Region", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Region = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -4749,6 +4961,91 @@ func (m *Announcement) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Nonce = uint64(_v64)
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Region", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Region = v
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timing", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Timing == nil {
+				m.Timing = &Timing{}
+			}
+			if err := m.Timing.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Timing) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Timing: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Timing: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAtUs", wireType)
+			}
+			m.SentAtUs = 0
+			m.SentAtUs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoUs", wireType)
+			}
+			m.EchoUs = 0
+			m.EchoUs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -5034,6 +5331,16 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Leaving = bool(v)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Region", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Region = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

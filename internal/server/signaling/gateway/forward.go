@@ -133,7 +133,7 @@ func (s *Socket) buildForward(now time.Time, requests []*pendingRequest) *nodewi
 		forward.Report, forward.ReportAgeMs = s.report, nodewire.ToMilliseconds(now.Sub(s.reportedAt))
 	}
 	if s.attachment != nil {
-		forward.Attach = true
+		forward.Attach, forward.Location = true, s.describeLocation()
 		s.scheduleResend(s.attachment, now.Add(resendInterval))
 	}
 	for _, pending := range requests {

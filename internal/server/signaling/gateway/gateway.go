@@ -95,6 +95,7 @@ type Gateway struct {
 	config        Config
 	capacity      *capacity
 	overload      overloadDetector
+	regions       regionState
 	resumeLimiter *rate.Limiter
 	// welcome is replaced, never modified, when the list of nodes changes.
 	welcome      *wire.Welcome
@@ -185,6 +186,7 @@ func (g *Gateway) HandleDelivery(from mesh.NodeID, delivery *nodewire.Delivery) 
 func (g *Gateway) HandleLeaderChange(shard core.ShardID, leader mesh.NodeID) {
 	now := g.config.Clock.Now()
 	g.routes[shard].leader = leader
+	g.resetLatencyBaselines()
 	for _, s := range sortSockets(g.routes[shard].sockets) {
 		s.beginAttachment(now)
 		g.enqueueForward(leader, s.buildForward(now, s.pending))

@@ -43,13 +43,14 @@ type Socket struct {
 	report     *wire.Report
 	reportedAt time.Time
 	// carried is the other peer's open tunnel, or nil.
-	carried *tunnelConn
+	carried  *tunnelConn
+	location socketLocation
 }
 
 // HandleMessage handles one message from the peer. A caller that limits its reads
 // passes the first wire.MaxClientMessageSize+1 bytes of an oversized message.
 func (s *Socket) HandleMessage(payload []byte) {
-	if s.conn == nil {
+	if s.conn == nil || s.answerProbe(payload) {
 		return
 	}
 	now := s.gateway.config.Clock.Now()
@@ -77,6 +78,7 @@ func (s *Socket) HandleMessage(payload []byte) {
 	if response.Welcome != nil || response.Pong != 0 || response.TunnelKey != nil {
 		s.sendMessage(&response)
 	}
+	s.recordLocation(message, now)
 	if isRepetition && len(message.Requests) == 0 && message.Signal == nil {
 		// Another forward could overtake the first update, and fetch it again.
 		s.report, s.reportedAt = message.Report, now

@@ -21,9 +21,10 @@ const (
 
 // admitter is the admission leader for one term of nodewire.AdmissionShard.
 type admitter struct {
-	shard        *shard
-	queue        *admission.Queue
-	isConfirming bool
+	shard         *shard
+	queue         *admission.Queue
+	isConfirming  bool
+	confirmations confirmationHistory
 }
 
 func newAdmitter(led *shard) *admitter {
@@ -54,23 +55,35 @@ func (a *admitter) handleRequest(from core.NodeID, request *nodewire.AdmissionRe
 
 // grantIfDue grants one batch after a majority has confirmed this node's leadership.
 func (a *admitter) grantIfDue(startedAt time.Time) {
-	if readyAt, isWaiting := a.queue.NextAdmitTime(); !isWaiting || readyAt.After(startedAt) || a.isConfirming {
+	isDistant := a.confirmations.isDistant()
+	if isDistant {
+		a.grantBatch(startedAt)
+	}
+	readyAt, isWaiting := a.queue.NextAdmitTime()
+	if a.isConfirming || !isDistant && (!isWaiting || readyAt.After(startedAt)) {
 		return
 	}
 	a.isConfirming = true
 	a.shard.confirmLeadership(func(isConfirmed bool) {
-		a.isConfirming = false
-		now, leader := a.shard.config.Clock.Now(), a.shard.leader
-		if !isConfirmed || now.Sub(startedAt) > maxConfirmationAge {
-			return
-		}
-		for _, grant := range a.queue.Admit(now) {
-			leader.admissionCount++
-			a.sendDecision(
-				leader.replicas[leader.getShardID(grant.SessionID)].leaderID, grant.SessionID, wire.Result_APPLIED, 0,
-			)
+		if a.isConfirming = false; isConfirmed {
+			now := a.shard.config.Clock.Now()
+			a.confirmations.recordConfirmation(startedAt, now)
+			a.grantBatch(now)
 		}
 	})
+}
+
+func (a *admitter) grantBatch(now time.Time) {
+	if !a.confirmations.isValid(now) {
+		return
+	}
+	leader := a.shard.leader
+	for _, grant := range a.queue.Admit(now) {
+		leader.admissionCount++
+		a.sendDecision(
+			leader.replicas[leader.getShardID(grant.SessionID)].leaderID, grant.SessionID, wire.Result_APPLIED, 0,
+		)
+	}
 }
 
 func (a *admitter) sendDecision(to core.NodeID, sessionID string, result wire.Result, delay time.Duration) {

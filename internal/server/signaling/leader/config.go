@@ -48,7 +48,7 @@ type Log interface {
 type Relays interface {
 	Place(pool.Request) (pool.Placement, error)
 	Activate(relayID string) (pool.Placement, error)
-	ListSTUNURLs() []string
+	ListSTUNURLs(regions []string) []string
 	ListRelays() []pool.Status
 	ReportFailure(relayID string)
 	AcquireShard(shard core.ShardID, term uint64, reservations []pool.Reservation) Reservations

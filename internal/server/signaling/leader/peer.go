@@ -157,6 +157,7 @@ func (s *session) handleForward(socket socketAddress, forward *nodewire.Forward,
 	}
 	previousSocket := sender.socket
 	sender.recordForward(socket, forward, receivedAt)
+	s.recordLocation(socket, forward)
 	// A request's reply carries the update, and a signal is no occasion for one.
 	needsUpdate := forward.Attach || sender.socket != previousSocket ||
 		len(forward.Requests) == 0 && forward.Signal == nil

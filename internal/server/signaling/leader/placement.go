@@ -17,6 +17,7 @@ const credentialSize = 16
 type placementState struct {
 	// hasFailed is true if the newest placement found no relay with capacity.
 	hasFailed bool
+	location  *sessionLocation
 }
 
 // awaitsRelay reports whether a stalled session, for which the peers report reason, waits for a relay. Each retry
@@ -40,10 +41,10 @@ func (s *session) placePaths(command *registry.PeerRequest) (failedRelayIDs []st
 	begin, add := command.Request.GetBeginAttempt(), command.Request.GetAddPath()
 	if step := begin.GetStep(); step == wire.Step_PATH_RESTART || step == wire.Step_REJOIN ||
 		add.GetKind() == wire.PathKind_DIRECT {
-		command.StunUrls = s.shard.config.Relays.ListSTUNURLs()
+		command.StunUrls = s.shard.config.Relays.ListSTUNURLs(s.listRegions())
 	}
 	if command.Admitted {
-		s.placeRelayPath(command, pool.Request{Standby: add != nil, Avoid: s.listRelaysInUse(0)})
+		s.placeRelayPath(command, pool.Request{Standby: add != nil, Avoid: s.listRelaysInUse(0), Regions: s.listRegions()})
 	}
 	if begin.GetStep() != wire.Step_RELAY_FALLBACK {
 		return nil

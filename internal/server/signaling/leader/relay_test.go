@@ -48,10 +48,10 @@ func (r *fakeRelays) AcquireShard(shard core.ShardID, _ uint64, reservations []p
 	return r
 }
 
-func (r *fakeRelays) ListSTUNURLs() []string    { return nil }
-func (r *fakeRelays) ListRelays() []pool.Status { return r.statuses }
-func (r *fakeRelays) Release(sessionID string)  { delete(r.reservations, sessionID) }
-func (r *fakeRelays) Forget()                   {}
+func (r *fakeRelays) ListSTUNURLs([]string) []string { return nil }
+func (r *fakeRelays) ListRelays() []pool.Status      { return r.statuses }
+func (r *fakeRelays) Release(sessionID string)       { delete(r.reservations, sessionID) }
+func (r *fakeRelays) Forget()                        {}
 func (r *fakeRelays) ReportFailure(relayID string) {
 	r.failedRelayIDs = append(r.failedRelayIDs, relayID)
 }

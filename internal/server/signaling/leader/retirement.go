@@ -40,12 +40,16 @@ type relayMonitor struct {
 	relays   map[string]monitoredRelay
 	// isolatedAt is the node's start, or the last poll that found no recent report.
 	isolatedAt time.Time
+	// acceptingSince holds the regions that have ample capacity.
+	acceptingSince map[string]time.Time
 }
 
 type monitoredRelay struct {
-	incarnation uint64
-	isDraining  bool
-	isAlive     bool
+	incarnation       uint64
+	isDraining        bool
+	isAlive           bool
+	region            string
+	acceptsRelocation bool
 	// reportAge is the time for which this node has run since the relay's last report.
 	reportAge time.Duration
 }
@@ -59,10 +63,12 @@ func (m *relayMonitor) pollIfDue(relays Relays, now time.Time) bool {
 	isIsolated := true
 	for _, status := range relays.ListRelays() {
 		relay := monitoredRelay{
-			incarnation: status.Incarnation,
-			isDraining:  status.Draining,
-			isAlive:     status.Alive,
-			reportAge:   previous[status.RelayID].reportAge + elapsed,
+			incarnation:       status.Incarnation,
+			isDraining:        status.Draining,
+			isAlive:           status.Alive,
+			region:            status.Region,
+			acceptsRelocation: status.AcceptsRelocation,
+			reportAge:         previous[status.RelayID].reportAge + elapsed,
 		}
 		if status.Alive {
 			relay.reportAge = min(relay.reportAge, status.ReportAge)
@@ -70,6 +76,7 @@ func (m *relayMonitor) pollIfDue(relays Relays, now time.Time) bool {
 		}
 		m.relays[status.RelayID] = relay
 	}
+	m.updateRegions(now)
 	if isIsolated {
 		m.isolatedAt = now
 	}
@@ -97,6 +104,7 @@ func (m *relayMonitor) isOutdated(key relayKey, now time.Time) bool {
 
 // updateRetirements proposes a change to one path of each session that has an outdated one.
 func (s *shard) updateRetirements(now time.Time) {
+	s.relocatePaths(now)
 	affected := map[string]*session{}
 	for key, users := range s.relayUsers {
 		if s.leader.relays.isOutdated(key, now) {
@@ -106,7 +114,7 @@ func (s *shard) updateRetirements(now time.Time) {
 	for _, session := range sortSessions(affected) {
 		for pathID, key := range session.iterateRelayPaths {
 			switch {
-			case !s.leader.relays.isOutdated(key, now):
+			case !s.leader.relays.isOutdated(key, now), key.isRetired && session.isRelocated(pathID):
 			case key.isRetired:
 				session.proposeMaintenance(&registry.Command{ReinstatePath: pathID}, now)
 			default:
@@ -137,6 +145,7 @@ func (s *session) indexRelays() {
 			delete(users, key)
 		}
 	}
+	s.indexRelocation()
 	s.relayKeys = s.relayKeys[:0]
 	for _, key := range s.iterateRelayPaths {
 		if users[key] == nil {

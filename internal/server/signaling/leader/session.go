@@ -85,6 +85,7 @@ func (s *session) reconcile() {
 		s.publishChanges()
 	}
 	s.publishFreezes()
+	s.proposeDeferredRequest(now)
 	s.reconcileAdmission(now)
 	for _, role := range roles {
 		if peer := s.getPeer(role); peer.socket.isOpen() && peer.sentVersion < s.state.Version {

@@ -37,6 +37,7 @@ type shard struct {
 	submitted map[string]*session
 	// relayUsers holds, per relay, the sessions with a path on it that is not retired.
 	relayUsers   map[relayKey]map[string]*session
+	relocation   relocationState
 	timers       timerheap.Heap[*session]
 	statusCounts [statusCount]uint64
 	sweptAt      time.Time

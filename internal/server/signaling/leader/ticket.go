@@ -174,7 +174,7 @@ func (s *session) handleDecision(decision *nodewire.AdmissionDecision) {
 	s.sendAdmissionRequest(&nodewire.AdmissionRequest{Cancel: true})
 	if decision.Result == wire.Result_APPLIED {
 		decided.command.Admitted = true
-		s.proposeRequest(decided)
+		s.proposeAdmittedRequest(decided)
 	} else {
 		s.finishRequest(decided, wire.Result_RETRY_LATER, delay, "the admission queue is full")
 	}

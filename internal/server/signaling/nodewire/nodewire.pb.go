@@ -308,6 +308,8 @@ type Forward struct {
 	UnfinishedTransfers []uint64 `protobuf:"fixed64,10,rep,packed,name=unfinished_transfers,json=unfinishedTransfers,proto3" json:"unfinishedTransfers,omitempty"`
 	// With closed: the other end closed the socket soon after a message, so its network worked.
 	ClosedByPeer bool `protobuf:"varint,11,opt,name=closed_by_peer,json=closedByPeer,proto3" json:"closedByPeer,omitempty"`
+	// With attach, if the cluster has several regions.
+	Location *PeerLocation `protobuf:"bytes,15,opt,name=location,proto3" json:"location,omitempty"`
 }
 
 func (x *Forward) Reset() {
@@ -391,6 +393,50 @@ func (x *Forward) GetClosedByPeer() bool {
 		return x.ClosedByPeer
 	}
 	return false
+}
+
+func (x *Forward) GetLocation() *PeerLocation {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+// What a gateway knows of where a peer is.
+type PeerLocation struct {
+	unknownFields []byte
+	// Absent until the peer has sent one.
+	Measured *wire.Location `protobuf:"bytes,1,opt,name=measured,proto3" json:"measured,omitempty"`
+	// True if the peer will send one.
+	IsMeasuring   bool   `protobuf:"varint,2,opt,name=is_measuring,json=isMeasuring,proto3" json:"isMeasuring,omitempty"`
+	GatewayRegion string `protobuf:"bytes,3,opt,name=gateway_region,json=gatewayRegion,proto3" json:"gatewayRegion,omitempty"`
+}
+
+func (x *PeerLocation) Reset() {
+	*x = PeerLocation{}
+}
+
+func (*PeerLocation) ProtoMessage() {}
+
+func (x *PeerLocation) GetMeasured() *wire.Location {
+	if x != nil {
+		return x.Measured
+	}
+	return nil
+}
+
+func (x *PeerLocation) GetIsMeasuring() bool {
+	if x != nil {
+		return x.IsMeasuring
+	}
+	return false
+}
+
+func (x *PeerLocation) GetGatewayRegion() string {
+	if x != nil {
+		return x.GatewayRegion
+	}
+	return ""
 }
 
 type PendingRequest struct {
@@ -1404,6 +1450,7 @@ func (m *Forward) CloneVT() *Forward {
 	r.Report = protobuf_go_lite.CloneVTValue(m.Report)
 	r.Signal = protobuf_go_lite.CloneVTValue(m.Signal)
 	r.UnfinishedTransfers = protobuf_go_lite.CloneSlice(m.UnfinishedTransfers)
+	r.Location = protobuf_go_lite.CloneVTValue(m.Location)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1411,6 +1458,24 @@ func (m *Forward) CloneVT() *Forward {
 }
 
 func (m *Forward) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *PeerLocation) CloneVT() *PeerLocation {
+	if m == nil {
+		return (*PeerLocation)(nil)
+	}
+	r := new(PeerLocation)
+	r.IsMeasuring = m.IsMeasuring
+	r.GatewayRegion = m.GatewayRegion
+	r.Measured = protobuf_go_lite.CloneVTValue(m.Measured)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *PeerLocation) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -1897,11 +1962,39 @@ func (this *Forward) EqualVT(that *Forward) bool {
 	if this.ClosedByPeer != that.ClosedByPeer {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.Location, that.Location) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Forward) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Forward)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *PeerLocation) EqualVT(that *PeerLocation) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Measured, that.Measured) {
+		return false
+	}
+	if this.IsMeasuring != that.IsMeasuring {
+		return false
+	}
+	if this.GatewayRegion != that.GatewayRegion {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *PeerLocation) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*PeerLocation)
 	if !ok {
 		return false
 	}
@@ -2692,6 +2785,16 @@ func (m *Forward) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Location != nil {
+		size, err := m.Location.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
+	}
 	if m.ClosedByPeer {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ClosedByPeer)
 		i--
@@ -2764,6 +2867,58 @@ func (m *Forward) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Socket != nil {
 		size, err := m.Socket.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *PeerLocation) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *PeerLocation) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PeerLocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.GatewayRegion) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.GatewayRegion)
+		i--
+		dAtA[i] = 0x1a
+	}
+	if m.IsMeasuring {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsMeasuring)
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Measured != nil {
+		size, err := m.Measured.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -3958,6 +4113,26 @@ func (m *Forward) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Closed)
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.UnfinishedTransfers)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.ClosedByPeer)
+	if m.Location != nil {
+		l = m.Location.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *PeerLocation) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Measured != nil {
+		l = m.Measured.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsMeasuring)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.GatewayRegion)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4787,6 +4962,98 @@ func (m *Forward) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.ClosedByPeer = bool(v)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Location", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Location == nil {
+				m.Location = &PeerLocation{}
+			}
+			if err := m.Location.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *PeerLocation) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: PeerLocation: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: PeerLocation: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Measured", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Measured == nil {
+				m.Measured = &wire.Location{}
+			}
+			if err := m.Measured.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMeasuring", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsMeasuring = bool(v)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayRegion", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.GatewayRegion = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

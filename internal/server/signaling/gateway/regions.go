@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// isolationTimeout is how long most shards must lack a leader before peers are sent to another
+	// region. The elections after the loss of a region end sooner.
+	isolationTimeout = time.Second
+	// maxProbeCount limits the pings of a socket without a hello, and maxProbeSize the size of each.
+	maxProbeCount, maxProbeSize = 8, 16
+)
+
+// Regions describes a cluster in several regions. It is the zero value for any other.
+type Regions struct {
+	// Local is this node's region.
+	Local string
+	// OfNodes is [wire.Welcome.NodeRegions].
+	OfNodes []string
+}
+
+type regionState struct {
+	local string
+	// connectedAt is when most shards last had a leader.
+	connectedAt time.Time
+}
+
+// socketLocation is the part of a socket that concerns regions.
+type socketLocation struct {
+	measured    *wire.Location
+	isMeasuring bool
+	probeCount  uint8
+}
+
+// SetRegions must follow each [Gateway.SetNodeURLs].
+func (g *Gateway) SetRegions(regions Regions) {
+	g.regions.local = regions.Local
+	now, leaderlessCount := g.config.Clock.Now(), 0
+	for index := range g.routes {
+		if g.routes[index].leader == 0 {
+			leaderlessCount++
+		}
+	}
+	if 2*leaderlessCount <= len(g.routes) {
+		g.regions.connectedAt = now
+	}
+	isIsolated := regions.OfNodes != nil && now.Sub(g.regions.connectedAt) >= isolationTimeout
+	if !slices.Equal(regions.OfNodes, g.welcome.NodeRegions) || isIsolated != g.welcome.IsIsolated {
+		g.welcome = &wire.Welcome{NodeUrls: g.welcome.NodeUrls, NodeRegions: regions.OfNodes, IsIsolated: isIsolated}
+	}
+}
+
+// resetLatencyBaselines follows a leader change. After the loss of a region, commits need a more
+// distant majority, which must not be taken for overload.
+func (g *Gateway) resetLatencyBaselines() {
+	if g.regions.local != "" {
+		clear(g.overload.leaders)
+	}
+}
+
+// answerProbe returns false unless payload is a ping by which a peer measures its round trip before any hello.
+func (s *Socket) answerProbe(payload []byte) bool {
+	if s.identity != nil || s.gateway.regions.local == "" || len(payload) > maxProbeSize {
+		return false
+	}
+	var message wire.ClientMessage
+	if message.UnmarshalVT(payload) != nil || message.Ping == 0 {
+		return false
+	}
+	if s.location.probeCount++; s.location.probeCount > maxProbeCount || s.gateway.welcome.IsIsolated {
+		s.Close()
+	} else {
+		s.sendMessage(&wire.ServerMessage{Pong: message.Ping})
+	}
+	return true
+}
+
+// recordLocation passes a new location to the leader, and repeats it until that has acknowledged it.
+func (s *Socket) recordLocation(message *wire.ClientMessage, now time.Time) {
+	if message.Hello != nil {
+		s.location.isMeasuring = message.Hello.MeasuresRegions
+	}
+	if message.Location == nil || s.gateway.regions.local == "" {
+		return
+	}
+	s.location.measured = sanitizeLocation(message.Location)
+	s.beginAttachment(now)
+	s.knownVersion = max(s.knownVersion, message.KnownVersion)
+	if len(message.Requests) == 0 || message.Hello == nil {
+		s.gateway.enqueueForward(s.route.leader, s.buildForward(now, nil))
+		s.flushForwards()
+	}
+}
+
+// sanitizeLocation bounds what the gateway and the leader keep for a peer.
+func sanitizeLocation(location *wire.Location) *wire.Location {
+	sanitized := new(wire.Location)
+	for _, entry := range location.RoundTrips {
+		if len(entry.Region) <= wire.MaxRegionNameSize && len(sanitized.RoundTrips) < wire.MaxRegionCount {
+			sanitized.RoundTrips = append(
+				sanitized.RoundTrips, &wire.RegionRoundTrip{Region: entry.Region, RoundTripMs: entry.RoundTripMs},
+			)
+		}
+	}
+	return sanitized
+}
+
+// describeLocation returns nil in a cluster without several regions.
+func (s *Socket) describeLocation() *nodewire.PeerLocation {
+	g := s.gateway
+	if g.regions.local == "" {
+		return nil
+	}
+	return &nodewire.PeerLocation{
+		Measured: s.location.measured, GatewayRegion: g.regions.local,
+		IsMeasuring: s.location.isMeasuring && g.welcome.NodeRegions != nil,
+	}
+}
