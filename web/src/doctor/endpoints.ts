@@ -10,7 +10,8 @@ export interface Endpoints {
 
 /** Returns `nodeUrl` with the given scheme family and path. */
 export function formatNodeUrl(nodeUrl: string, scheme: "http" | "ws", path: string): string {
-  return nodeUrl.replace(/^(ws|http)/, scheme).replace(/(\/v1\/session)?\/?$/, path);
+  // A fragment names the node's region, which only the engine reads.
+  return nodeUrl.replace(/#.*/, "").replace(/^(ws|http)/, scheme).replace(/(\/v1\/session)?\/?$/, path);
 }
 
 export function formatEndpointsUrl(nodeUrl: string): string {
