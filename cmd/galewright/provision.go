@@ -26,6 +26,7 @@ func newGenerateCommand() *cobra.Command {
     nodes:
       - {id: 1, host: 10.0.1.1, public-host: 203.0.113.1}
 
+Nodes may also have a region. A layout in several regions must survive the loss of any one.
 A later run keeps the keys, applies changes of the file, and renews all certificates for a year.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {

@@ -47,6 +47,10 @@ spec:
             - name: HOST_IP
               valueFrom:
                 fieldRef: {fieldPath: status.hostIP}
+            # The ConfigMap exists only if the cluster spans regions; see docs/regions.md.
+            - name: GALEWRIGHT_REGION
+              valueFrom:
+                configMapKeyRef: {name: region, key: name, optional: true}
           ports:
             - {name: turn-udp, containerPort: 3478, protocol: UDP}
             - {name: turn-tcp, containerPort: 3478, protocol: TCP}

@@ -105,6 +105,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} signaling nodes are unreachable. Do not restart another"
+      - alert: GalewrightRegionUnreachable
+        expr: quantile by (region) (0.5, galewright_region_reachable_members) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Most signaling nodes reach none in the region {{ $labels.region }}"
+      - alert: GalewrightRegionLossNotSurvivable
+        expr: min(galewright_region_problems) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster would not survive the loss of some region. "galewright cluster status" says why
       - alert: GalewrightDiskSlow
         expr: avg_over_time(galewright_registry_disk_slow[5m]) > 0.2
         labels: {severity: warning}

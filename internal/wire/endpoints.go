@@ -7,7 +7,11 @@ const EndpointsPath = "/v1/endpoints"
 type Endpoints struct {
 	// NodeURLs holds the client URL of each signaling node that advertises one.
 	NodeURLs []string `json:"node_urls"`
-	// Relays holds a few of the live relays.
+	// NodeRegions holds the region of each of NodeURLs, if they are in several.
+	NodeRegions []string `json:"node_regions,omitempty"`
+	// LacksRegionRedundancy is true if such a cluster would not survive the loss of some region.
+	LacksRegionRedundancy bool `json:"lacks_region_redundancy,omitempty"`
+	// Relays holds a few of the live relays, and one of each region at least.
 	Relays []RelayEndpoint `json:"relays"`
 	// UnixMs is the node's wall clock.
 	UnixMs int64 `json:"unix_ms"`
@@ -17,5 +21,6 @@ type Endpoints struct {
 
 // RelayEndpoint holds the stun:, turn: and turns: URLs of one relay.
 type RelayEndpoint struct {
-	URLs []string `json:"urls"`
+	URLs   []string `json:"urls"`
+	Region string   `json:"region,omitempty"`
 }

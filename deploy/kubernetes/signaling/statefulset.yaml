@@ -40,6 +40,10 @@ spec:
             - name: GALEWRIGHT_ID
               valueFrom:
                 fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}
+            # The ConfigMap exists only if the cluster spans regions; see docs/regions.md.
+            - name: GALEWRIGHT_REGION
+              valueFrom:
+                configMapKeyRef: {name: region, key: name, optional: true}
           ports:
             - {name: peers, containerPort: 7400}
             - {name: mesh, containerPort: 7401}

@@ -137,11 +137,8 @@ func (c *checker) checkUplink(ctx context.Context) {
 		return
 	}
 	checks.Go(func() { c.checkRelays(ctx) })
-	learned := slices.DeleteFunc(slices.Clone(c.endpoints.NodeURLs), func(nodeURL string) bool {
-		return slices.Contains(c.URLs, nodeURL)
-	})
 	// One after another, so that the relay checks get their turns at the limiter.
-	for _, nodeURL := range learned[:min(len(learned), maxNodeCount)] {
+	for _, nodeURL := range listLearnedURLs(c.endpoints, c.URLs) {
 		_ = c.limiter.WaitN(ctx, handshakeSize)
 		checks.Go(func() { checkNode(nodeURL) })
 	}

@@ -22,6 +22,7 @@ const (
 	KindUplink    Kind = "uplink"
 	KindLookup    Kind = "lookup"
 	KindSignaling Kind = "signaling"
+	KindRegion    Kind = "region"
 	KindRelay     Kind = "relay"
 	KindMTU       Kind = "mtu"
 	KindNAT       Kind = "nat"
@@ -73,7 +74,8 @@ func buildReport(survey *survey, checkers []*checker) *Report {
 			return cmp.Or(slices.Index(kindOrder, a.Kind)-slices.Index(kindOrder, b.Kind),
 				cmp.Compare(b.Protocol, a.Protocol), cmp.Compare(a.Target, b.Target))
 		})
-		report.Checks = append(report.Checks, c.checks...)
+		regions, texts := checkRegions(survey.endpoints, c.uplink.Name, c.checks)
+		report.Checks, advice = slices.Concat(report.Checks, c.checks, regions), append(advice, texts...)
 		for _, text := range listAdvice(c.checks, index > 0 && hasStrictReversePathFilter(c.uplink.Name)) {
 			advice = append(advice, c.uplink.Name+": "+text)
 		}

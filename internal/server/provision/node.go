@@ -38,6 +38,9 @@ func newNode(kind daemon.Kind, groupName string, group *nodeGroup, entry nodeEnt
 		values: settings.Values{}, files: map[string]string{},
 	}
 	maps.Copy(n.values, group.Settings)
+	if entry.Region != "" {
+		n.values["region"] = yaml.Node{Kind: yaml.ScalarNode, Value: entry.Region}
+	}
 	maps.Copy(n.values, entry.Settings)
 	return n
 }

@@ -84,6 +84,9 @@ func writeCluster(clusterPath string, prepareKeyring func(keyringPath string) (*
 			return nil, err
 		}
 	}
+	if err := cluster.checkRegions(nodes); err != nil {
+		return nil, err
+	}
 	if err := ring.writeFile(keyringPath); err != nil {
 		return nil, err
 	}

@@ -8,7 +8,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/galewright/galewright/internal/server/layout"
 	"github.com/galewright/galewright/internal/server/settings"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 // topology is the content of a cluster file.
@@ -16,6 +18,8 @@ type topology struct {
 	ClusterID string    `yaml:"cluster-id"`
 	Signaling nodeGroup `yaml:"signaling"`
 	Relay     nodeGroup `yaml:"relay"`
+	// AllowRegionOutage accepts a layout in several regions that stops working when one of them is lost.
+	AllowRegionOutage bool `yaml:"allow-region-outage"`
 }
 
 type nodeGroup struct {
@@ -31,6 +35,7 @@ type nodeEntry struct {
 	Host string `yaml:"host"`
 	// PublicHost is where peers reach the node, if that is not Host.
 	PublicHost string          `yaml:"public-host"`
+	Region     string          `yaml:"region"`
 	Zone       string          `yaml:"zone"`
 	Settings   settings.Values `yaml:"settings"`
 }
@@ -67,12 +72,33 @@ func (g *nodeGroup) validate(groupName string) error {
 		case strings.Contains(entry.Zone, ","):
 			return fmt.Errorf("%s.zone is %q, expected a name without a comma", key, entry.Zone)
 		}
+		if _, err := wire.ParseRegion(entry.Region); err != nil && entry.Region != "" {
+			return fmt.Errorf("%s.region is %q, %w", key, entry.Region, err)
+		}
 		if _, err := settings.ParseHost(entry.Host); err != nil {
 			return fmt.Errorf("%s.host is %q, %w", key, entry.Host, err)
 		}
 		if _, err := settings.ParseHost(entry.getPublicHost()); err != nil {
 			return fmt.Errorf("%s.public-host is %q, %w", key, entry.PublicHost, err)
 		}
+	}
+	return nil
+}
+
+// checkRegions reads the nodes' final settings, since a region may also be set there.
+func (t *topology) checkRegions(nodes []*node) error {
+	regions := map[*nodeGroup][]string{}
+	for _, n := range nodes {
+		region, _ := wire.ParseRegion(n.values["region"].Value) // renderFiles has reported an invalid one.
+		regions[n.group] = append(regions[n.group], region)
+	}
+	judged := layout.New(regions[&t.Signaling], regions[&t.Relay])
+	problems := judged.ListMistakes()
+	if weaknesses := judged.ListWeaknesses(); problems == nil && weaknesses != nil && !t.AllowRegionOutage {
+		problems = append(weaknesses, "To accept that, set allow-region-outage: true.")
+	}
+	if problems != nil {
+		return fmt.Errorf("%w: %s", ErrInvalidInput, strings.Join(problems, "\n"))
 	}
 	return nil
 }

@@ -182,7 +182,7 @@ func (n *Node) tickLeader() { n.callLeader(n.leader.Tick) }
 
 func (n *Node) tickGateway() {
 	n.callLeader(func() { n.leaderStats.Store(n.leader.GetStats()) })
-	n.replication.SetImpaired(len(n.relays.SampleURLs(1)) == 0)
+	n.replication.SetImpaired(len(n.relays.SampleEndpoints(1)) == 0)
 	urls, regions := n.listClientURLs(), n.describeRegions()
 	n.callGateway(func() {
 		n.gateway.SetNodeURLs(urls)

@@ -1,9 +1,15 @@
 package signaling
 
 import (
+	"fmt"
 	"slices"
 
+	"github.com/galewright/galewright/internal/server/layout"
+	"github.com/galewright/galewright/internal/server/relay/pool"
+	"github.com/galewright/galewright/internal/server/replication"
 	"github.com/galewright/galewright/internal/server/signaling/gateway"
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 // describeRegions returns the regions of the nodes that listClientURLs names.
@@ -31,4 +37,87 @@ func (n *Node) describeRegions() (regions gateway.Regions) {
 		regions.OfNodes = nil
 	}
 	return regions
+}
+
+// ListTaggedURLs returns the client URLs of all nodes, each with its region if they are in several.
+func (n *Node) ListTaggedURLs() []string {
+	return (&wire.Welcome{NodeUrls: n.listClientURLs(), NodeRegions: n.describeRegions().OfNodes}).ListTaggedURLs()
+}
+
+// ListRegionProblems describes why the cluster, as it runs now, would not survive the loss of some region.
+// It is empty for a cluster that is not in several regions.
+func (n *Node) ListRegionProblems() []string {
+	var signaling, relayRegions []string
+	for _, member := range n.replication.ListMembers() {
+		if !member.Leaving {
+			signaling = append(signaling, member.Region)
+		}
+	}
+	relays := slices.DeleteFunc(n.relays.ListRelays(), func(relay pool.Status) bool { return !relay.Alive })
+	for _, relay := range relays {
+		relayRegions = append(relayRegions, relay.Region)
+	}
+	judged := layout.New(signaling, relayRegions)
+	if problems := append(judged.ListMistakes(), judged.ListWeaknesses()...); problems != nil || !judged.HasSeveralRegions() {
+		return problems
+	}
+	var problems []string
+	status := n.replication.GetStatus()
+	for _, region := range judged {
+		if count := countDependentShards(status, region.Name); count > 0 {
+			problems = append(problems, fmt.Sprintf("Without region %s, %d shards would lack a majority, because "+
+				"signaling nodes elsewhere are unreachable or replicas are still moving.", region.Name, count))
+		}
+		if rate, limit := sumEgress(relays, region.Name); rate > limit {
+			problems = append(problems, fmt.Sprintf("Without region %s, relays with %d Mbit/s would have to carry "+
+				"%d Mbit/s. Add relays in the other regions.", region.Name, limit/1e6, rate/1e6))
+		}
+	}
+	return problems
+}
+
+// countDependentShards returns the number of shards without a majority of reachable voters outside region.
+func countDependentShards(status replication.Status, region string) (count int) {
+	for _, shard := range status.Shards {
+		remainingCount := 0
+		for _, member := range status.Members {
+			if member.Region != region && slices.Contains(shard.Voters, member.ID) &&
+				!slices.Contains(status.Unreachable, member.ID) {
+				remainingCount++
+			}
+		}
+		if 2*remainingCount <= len(shard.Voters) {
+			count++
+		}
+	}
+	return count
+}
+
+// sumEgress returns the rate that the active paths of all relays are guaranteed, and the limit of those outside region.
+func sumEgress(relays []pool.Status, region string) (rate, limit int64) {
+	for _, relay := range relays {
+		if rate += int64(relay.ActivePathCount) * pool.MinPathRate; relay.Region != region {
+			limit += relay.EgressLimit
+		}
+	}
+	return rate, limit
+}
+
+// ChooseSessionID returns a result of generateID whose shard is now led in region, or else any result.
+// The second result is false if no node is in region.
+func (n *Node) ChooseSessionID(region string, generateID func() string) (string, bool) {
+	members := slices.DeleteFunc(slices.Clone(n.replication.ListMembers()), func(member replication.Member) bool {
+		return member.Region != region
+	})
+	isNear, hasNearShard := make([]bool, n.config.ShardCount), false
+	for shard := range isNear {
+		leader := n.replication.GetLeader(replication.ShardID(shard))
+		isNear[shard] = slices.ContainsFunc(members, func(member replication.Member) bool { return member.ID == leader })
+		hasNearShard = hasNearShard || isNear[shard]
+	}
+	for {
+		if id := generateID(); !hasNearShard || isNear[nodewire.GetShard(id, len(isNear))] {
+			return id, len(members) > 0
+		}
+	}
 }

@@ -36,8 +36,9 @@ func (n *Node) encodeEndpoints(request *http.Request) []byte {
 	endpoints := wire.Endpoints{
 		NodeURLs: n.listClientURLs(), Relays: []wire.RelayEndpoint{}, UnixMs: time.Now().UnixMilli(),
 	}
-	for _, urls := range n.relays.SampleURLs(endpointRelayCount) {
-		endpoints.Relays = append(endpoints.Relays, wire.RelayEndpoint{URLs: urls})
+	endpoints.Relays = append(endpoints.Relays, n.relays.SampleEndpoints(endpointRelayCount)...)
+	if endpoints.NodeRegions = n.describeRegions().OfNodes; endpoints.NodeRegions != nil {
+		endpoints.LacksRegionRedundancy = len(n.ListRegionProblems()) > 0
 	}
 	if bearer, hasToken := strings.CutPrefix(request.Header.Get("Authorization"), "Bearer "); hasToken {
 		endpoints.TokenStatus = n.getTokenStatus(bearer)

@@ -18,6 +18,8 @@ type Cluster struct {
 	Nodes    []SignalingNode `json:"nodes"`
 	Shards   []Shard         `json:"shards"`
 	Relays   []Relay         `json:"relays"`
+	// RegionProblems says why a cluster in several regions would not survive the loss of one.
+	RegionProblems []string `json:"region_problems,omitempty"`
 }
 
 // Member is the body of PUT /v1/cluster/nodes/{id}.
@@ -30,6 +32,7 @@ type Member struct {
 type SignalingNode struct {
 	ID uint64 `json:"id"`
 	Member
+	Region       string `json:"region,omitempty"`
 	URL          string `json:"url,omitempty"`
 	Reachable    bool   `json:"reachable"`
 	Ready        bool   `json:"ready"`
@@ -59,6 +62,7 @@ type ShardBackup struct {
 // Relay is a relay's state and load.
 type Relay struct {
 	ID               string `json:"id"`
+	Region           string `json:"region,omitempty"`
 	Zone             string `json:"zone,omitempty"`
 	State            string `json:"state"`
 	DuplicateAddress string `json:"duplicate_address,omitempty"`
@@ -99,6 +103,7 @@ func ConvertRelay(status pool.Status) Relay {
 	}
 	return Relay{
 		ID:               status.RelayID,
+		Region:           status.Region,
 		Zone:             status.Zone,
 		State:            state,
 		DuplicateAddress: status.DuplicateAddress,

@@ -24,6 +24,7 @@ paths:
                 token_lifetime_seconds: {$ref: "#/components/schemas/TokenLifetime"}
                 field_subject: {$ref: "#/components/schemas/Subject"}
                 expert_subject: {$ref: "#/components/schemas/Subject"}
+                region: {type: string, description: "Instead of id: generate an ID whose shard is led in this region"}
       responses:
         "200":
           description: The session and its tokens
@@ -278,6 +279,10 @@ components:
       properties:
         session: {$ref: "#/components/schemas/SessionSummary"}
         urls: {type: array, items: {type: string}, description: The WebSocket URLs that the signaling nodes advertise}
+        regional_urls:
+          type: array
+          items: {type: string}
+          description: The same, each with its region as the fragment if there are several. Peers then start at a near node
         field_token: {$ref: "#/components/schemas/Token"}
         expert_token: {$ref: "#/components/schemas/Token"}
     SessionSummary:
@@ -444,6 +449,10 @@ components:
         nodes: {type: array, items: {$ref: "#/components/schemas/SignalingNode"}}
         shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
         relays: {type: array, items: {$ref: "#/components/schemas/Relay"}}
+        region_problems:
+          type: array
+          items: {type: string}
+          description: Why a cluster in several regions would not survive the loss of one
     Member:
       type: object
       required: [address]
@@ -457,6 +466,7 @@ components:
           required: [id, reachable, ready, draining, duplicated, leaving, leader_count, replica_count, socket_count]
           properties:
             id: {type: integer, format: int64}
+            region: {type: string}
             url: {type: string}
             reachable: {type: boolean, description: Whether the node answered within 750 ms}
             ready: {type: boolean, description: Whether its /readyz succeeds}
@@ -486,6 +496,7 @@ components:
       required: [id, state, egress_bps, egress_limit_bps, allocation_count, active_path_count, standby_path_count]
       properties:
         id: {type: string}
+        region: {type: string}
         zone: {type: string}
         state: {type: string, enum: [up, suspect, draining, down]}
         duplicate_address: {type: string, description: The host of a second relay that is refused for having this ID}

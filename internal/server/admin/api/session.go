@@ -159,14 +159,18 @@ type CreateSessionRequest struct {
 	TokenLifetimeSeconds *int64 `json:"token_lifetime_seconds,omitempty"`
 	FieldSubject         string `json:"field_subject,omitempty"`
 	ExpertSubject        string `json:"expert_subject,omitempty"`
+	// Region, without ID, selects an ID whose shard is led there.
+	Region string `json:"region,omitempty"`
 }
 
 // CreatedSession holds all that both peers need to connect.
 type CreatedSession struct {
-	Session     SessionSummary `json:"session"`
-	URLs        []string       `json:"urls"`
-	FieldToken  Token          `json:"field_token"`
-	ExpertToken Token          `json:"expert_token"`
+	Session SessionSummary `json:"session"`
+	URLs    []string       `json:"urls"`
+	// RegionalURLs is URLs with regions as fragments, for peers that understand them.
+	RegionalURLs []string `json:"regional_urls"`
+	FieldToken   Token    `json:"field_token"`
+	ExpertToken  Token    `json:"expert_token"`
 }
 
 // TokenRequest is the body of POST /v1/sessions/{id}/tokens.

@@ -144,11 +144,11 @@ func WriteCluster(output io.Writer, cluster api.Cluster) error {
 	return writeTable(output, func(t *table) {
 		t.addHeader("CLUSTER ANSWERING_NODE READY BALANCED")
 		t.addRow(cluster.ID, cluster.Node, cluster.Ready, cluster.Balanced)
-		t.addHeader("NODE ADDRESS ZONE REACHABLE LEAVING LEADERS REPLICAS SOCKETS READY DRAINING DUPLICATED")
+		t.addHeader("NODE ADDRESS ZONE REACHABLE LEAVING LEADERS REPLICAS SOCKETS READY DRAINING DUPLICATED REGION")
 		for _, node := range cluster.Nodes {
 			t.addRow(
 				node.ID, node.Address, node.Zone, node.Reachable, node.Leaving, node.LeaderCount, node.ReplicaCount,
-				node.SocketCount, node.Ready, node.Draining, node.Duplicated,
+				node.SocketCount, node.Ready, node.Draining, node.Duplicated, node.Region,
 			)
 		}
 		t.addHeader("SHARD LEADER TERM VOTERS LEARNERS SESSIONS")
@@ -159,10 +159,17 @@ func WriteCluster(output io.Writer, cluster api.Cluster) error {
 			}
 			t.addRow(shard.ID, shard.Leader, shard.Term, shard.Voters, shard.Learners, sessionCount)
 		}
-		t.addHeader("RELAY STATE ACTIVE_PATHS STANDBY_PATHS ALLOCATIONS EGRESS EGRESS_LIMIT ZONE DUPLICATE_AT")
+		t.addHeader("RELAY STATE ACTIVE_PATHS STANDBY_PATHS ALLOCATIONS EGRESS EGRESS_LIMIT ZONE DUPLICATE_AT REGION")
 		for _, relay := range cluster.Relays {
 			t.addRow(relay.ID, relay.State, relay.ActivePathCount, relay.StandbyPathCount, relay.AllocationCount,
-				formatBitrate(relay.EgressBps), formatBitrate(relay.EgressLimitBps), relay.Zone, relay.DuplicateAddress)
+				formatBitrate(relay.EgressBps), formatBitrate(relay.EgressLimitBps), relay.Zone, relay.DuplicateAddress,
+				relay.Region)
+		}
+		if len(cluster.RegionProblems) > 0 {
+			t.addHeader("REGION_PROBLEM")
+		}
+		for _, problem := range cluster.RegionProblems {
+			t.addRow(problem)
 		}
 	})
 }

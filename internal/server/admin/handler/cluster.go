@@ -1,11 +1,13 @@
 package handler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -55,6 +57,8 @@ func (h *Handler) inspectCluster(request *http.Request) (any, error) {
 		),
 		Shards: fetchConcurrently(request.Context(), status.Shards, h.fetchShard),
 		Relays: mapSlice(h.config.Node.GetRelayPool().ListRelays(), api.ConvertRelay),
+
+		RegionProblems: h.config.Node.ListRegionProblems(),
 	}, nil
 }
 
@@ -62,6 +66,7 @@ func convertNode(member replication.Member, status replication.Status, stats *si
 	node := api.SignalingNode{
 		ID:          uint64(member.ID),
 		Member:      api.Member{Address: member.Address, Zone: member.Zone},
+		Region:      member.Region,
 		URL:         signaling.GetClientURL(member),
 		Reachable:   stats != nil,
 		Leaving:     member.Leaving,
@@ -160,4 +165,19 @@ func (h *Handler) markDownRelays(session api.Session) api.Session {
 		session.Paths[index].RelayDown = path.Relay != "" && !status.Alive
 	}
 	return session
+}
+
+// chooseSessionID returns the ID of the session that request creates.
+func (h *Handler) chooseSessionID(request api.CreateSessionRequest) (string, error) {
+	if request.Region == "" {
+		return cmp.Or(request.ID, api.GenerateSessionID()), nil
+	}
+	if request.ID != "" {
+		return "", api.NewError(api.CodeInvalidArgument, "id and region exclude each other: the ID decides the shard")
+	}
+	id, isKnown := h.config.Node.ChooseSessionID(strings.ToLower(request.Region), api.GenerateSessionID)
+	if !isKnown {
+		return "", api.NewError(api.CodeInvalidArgument, "no signaling node is in the region %q", request.Region)
+	}
+	return id, nil
 }

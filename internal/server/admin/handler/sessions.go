@@ -23,8 +23,12 @@ func (h *Handler) createSession(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	id := cmp.Or(body.ID, api.GenerateSessionID())
-	created := api.CreatedSession{URLs: []string{}}
+	id, err := h.chooseSessionID(body)
+	if err != nil {
+		return nil, err
+	}
+	created := api.CreatedSession{RegionalURLs: append([]string{}, h.config.Node.ListTaggedURLs()...)}
+	created.URLs = wire.RemoveRegionTags(created.RegionalURLs)
 	// Tokens come first, so that an invalid lifetime creates nothing.
 	lifetime := body.TokenLifetimeSeconds
 	if created.FieldToken, err = h.issueToken(id, token.RoleField, body.FieldSubject, lifetime); err != nil {
@@ -38,11 +42,6 @@ func (h *Handler) createSession(request *http.Request) (any, error) {
 		return nil, err
 	}
 	created.Session = convertSummary(detail.Summary)
-	for _, member := range h.config.Node.GetReplication().ListMembers() {
-		if clientURL := signaling.GetClientURL(member); clientURL != "" {
-			created.URLs = append(created.URLs, clientURL)
-		}
-	}
 	return created, nil
 }
 

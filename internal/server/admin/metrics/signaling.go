@@ -24,6 +24,7 @@ func NewSignalingCollector(node *signaling.Node) Collector {
 		w.WriteGauge("mesh_forwarded_links", "Members that this node reaches only through a third node.",
 			float64(node.CountForwardedLinks()))
 		w.WriteBool("signaling_draining", "Whether an operator has drained this node.", stats.IsDraining)
+		w.writeRegions(node)
 		w.writeRelayStates(node.GetRelayPool().ListRelays())
 	}
 }

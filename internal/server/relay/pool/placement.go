@@ -10,11 +10,11 @@ import (
 )
 
 const (
-	// minPathRate is the rate in bits per second that every active path is
+	// MinPathRate is the rate in bits per second that every active path is
 	// guaranteed: video at its minimum bitrate, with headers and repair. Admission
 	// compares this with the egress limit, not the measured rate, because file
 	// transfers fill any relay and yield when its queue grows.
-	minPathRate = 400_000
+	MinPathRate = 400_000
 	// maxStartRate is the highest rate at which a new path starts. The sender knows
 	// nothing about the route yet, however idle the relay is.
 	maxStartRate = 1_000_000
@@ -177,9 +177,9 @@ func (r *relay) countStandbyPaths(now time.Time) int64 {
 }
 
 // getGuaranteedShare returns the share of the egress limit that the active paths,
-// and one more, need at minPathRate.
+// and one more, need at MinPathRate.
 func (r *relay) getGuaranteedShare(now time.Time) float64 {
-	return float64((r.countActivePaths(now)+1)*minPathRate) / float64(r.hello.EgressLimit)
+	return float64((r.countActivePaths(now)+1)*MinPathRate) / float64(r.hello.EgressLimit)
 }
 
 // getAllocationShare returns the share of the allocation limit that the paths, and
@@ -214,7 +214,7 @@ func (r *relay) addPath(now time.Time, standby bool) Placement {
 		RelayID:     r.hello.RelayId,
 		Incarnation: r.hello.Incarnation,
 		URLs:        r.hello.TurnUrls,
-		StartRate:   min(max(headroom/startRateDivisor, minPathRate), maxStartRate, rateCap),
+		StartRate:   min(max(headroom/startRateDivisor, MinPathRate), maxStartRate, rateCap),
 		RateCap:     rateCap,
 	}
 }

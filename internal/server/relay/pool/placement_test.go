@@ -84,7 +84,7 @@ func TestPlacementCountsUnusedReservations(t *testing.T) {
 func TestFullRelayRefusesStandbyPathsFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, load := range []*control.Load{
-			{ActivePathCount: testEgressLimit/minPathRate - 10}, {StandbyPathCount: 9990},
+			{ActivePathCount: testEgressLimit/MinPathRate - 10}, {StandbyPathCount: 9990},
 		} {
 			p := newPoolWithLoads(1, load)
 			_, err := p.Place(Request{Standby: true})
@@ -107,7 +107,7 @@ func TestRatesFollowHeadroom(t *testing.T) {
 		require.Equal(t, Placement{RelayID: "00", StartRate: maxStartRate, RateCap: 200_000_000}, idle)
 		saturated, err := p.Activate("01")
 		require.NoError(t, err)
-		require.Equal(t, Placement{RelayID: "01", StartRate: minPathRate, RateCap: 2_000_000}, saturated)
+		require.Equal(t, Placement{RelayID: "01", StartRate: MinPathRate, RateCap: 2_000_000}, saturated)
 		_, err = p.Activate("02")
 		require.ErrorIs(t, err, ErrNoCapacity)
 	})

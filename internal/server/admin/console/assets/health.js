@@ -42,8 +42,22 @@ function listRelayProblems({ relays }) {
   ];
 }
 
+function listRegionProblems({ nodes, relays, region_problems: problems = [] }) {
+  const regions = [...new Set(nodes.map((node) => node.region).filter(Boolean))];
+  const isLost = (region) => nodes.every((node) => node.region !== region || !node.reachable) &&
+    relays.every((relay) => relay.region !== region || relay.state === "down");
+  return [
+    ...regions.filter(isLost).map((region) => ({
+      severity: "warning",
+      text: `Region ${region} is down, or cut off from this node.`,
+    })),
+    ...problems.map((text) => ({ severity: "warning", text })),
+  ];
+}
+
 export function createHealthSection(cluster) {
-  const problems = [...listNodeProblems(cluster), ...listRelayProblems(cluster)].filter(Boolean)
+  const problems = [listRegionProblems, listNodeProblems, listRelayProblems].flatMap((list) => list(cluster))
+    .filter(Boolean)
     .toSorted((a, b) => (b.severity === "critical") - (a.severity === "critical"));
   if (problems.length === 0) {
     const text = `All ${cluster.nodes.length} signaling nodes and ${cluster.relays.length} relays work.`;

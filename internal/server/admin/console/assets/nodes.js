@@ -13,6 +13,8 @@ function createLoadColumn(rows, getValue) {
   };
 }
 
+const createRegionColumn = (rows) => (rows.some((row) => row.region) ? { Region: (row) => row.region } : {});
+
 function getNodeState(node) {
   if (node.duplicated) return "duplicated";
   if (!node.reachable) return "unreachable";
@@ -41,6 +43,7 @@ export function createNodeTable(nodes) {
     Node: (node) => node.id,
     State: (node) => createBadge(getNodeState(node)),
     Address: (node) => node.address,
+    ...createRegionColumn(nodes),
     Zone: (node) => node.zone,
     Leaders: (node) => node.leader_count,
     Replicas: (node) => node.replica_count,
@@ -54,6 +57,7 @@ export function createRelayTable(relays) {
   return createTable(relays, {
     Relay: (relay) => relay.id,
     State: (relay) => createBadge(relay.duplicate_address ? "duplicated" : relay.state),
+    ...createRegionColumn(relays),
     Zone: (relay) => relay.zone,
     Active: unlessDown((relay) => formatNumber(relay.active_path_count)),
     Standby: unlessDown((relay) => formatNumber(relay.standby_path_count)),
