@@ -131,6 +131,7 @@ func (n *Node) openComponents() (err error) {
 		Random:             cryptorand.Reader,
 		OnEvent:            config.OnEvent,
 		Logger:             config.Logger,
+		HasRegion:          config.Region != "",
 		MayHaveLostCommits: config.AssumeDiskIntact,
 	})
 	if err != nil {

@@ -17,13 +17,15 @@ const (
 type confirmationHistory struct {
 	// startedAt is the start of the newest confirmation that succeeded.
 	startedAt time.Time
-	// durations are those of the latest ones. Their minimum ignores a pause of the process.
+	// durations are those of the latest ones, or 0 on a node without a region. Their minimum ignores a pause of the process.
 	durations [3]time.Duration
 }
 
-func (h *confirmationHistory) recordConfirmation(startedAt, now time.Time) {
-	copy(h.durations[1:], h.durations[:])
-	h.startedAt, h.durations[0] = startedAt, now.Sub(startedAt)
+func (h *confirmationHistory) recordConfirmation(startedAt, now time.Time, hasRegion bool) {
+	if h.startedAt = startedAt; hasRegion {
+		copy(h.durations[1:], h.durations[:])
+		h.durations[0] = now.Sub(startedAt)
+	}
 }
 
 // isDistant reports whether confirmations must run continuously.

@@ -67,7 +67,7 @@ func (a *admitter) grantIfDue(startedAt time.Time) {
 	a.shard.confirmLeadership(func(isConfirmed bool) {
 		if a.isConfirming = false; isConfirmed {
 			now := a.shard.config.Clock.Now()
-			a.confirmations.recordConfirmation(startedAt, now)
+			a.confirmations.recordConfirmation(startedAt, now, a.shard.config.HasRegion)
 			a.grantBatch(now)
 		}
 	})

@@ -111,6 +111,8 @@ type Config struct {
 	Clock      nodewire.Clock
 	// MayHaveLostCommits is set after a restore, and with [core.Options.AssumeDiskIntact].
 	MayHaveLostCommits bool
+	// HasRegion is true if a majority may be in another region.
+	HasRegion bool
 	// Random supplies relay credentials and must not fail.
 	Random io.Reader
 	// OnEvent, if set, receives the events of the led shards. It must not block.
