@@ -118,7 +118,7 @@ func TestInvalidClusterFileWritesNothing(t *testing.T) {
 		{"cluster-id: test", "", "cluster-id is required"},
 		{"id: 2", "id: 1", "signaling.nodes[1].id is 1"},
 		{"10.0.1.1", `"10.0.1.1:3478"`, "relay.nodes[0].host"},
-		{"zone:", "region:", "line 5: field region not found"},
+		{"zone:", "rack:", "line 5: field rack not found"},
 		{"max-sockets: 10", "max-socket: 10", "cluster.yaml:3: max-socket: unknown key"},
 		{`":9001"`, "9001", `cluster.yaml:6: listen-mesh: invalid value "9001"`},
 	} {
