@@ -8,6 +8,8 @@ type Features uint32
 const (
 	// FeatureSpeechRepair is the numbered speech stream.
 	FeatureSpeechRepair Features = 1 << 0
+	// FeatureColorSpace is announced by an expert whose decoder applies the color space that a frame names.
+	FeatureColorSpace Features = 1 << 1
 )
 
 // SupportedFeatures is the set of this release.

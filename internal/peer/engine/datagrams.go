@@ -76,7 +76,7 @@ func (e *Engine) buildControl(now time.Duration) []byte {
 		e.sink.FillHeartbeat(now, &heartbeat)
 	}
 	e.fillPictureAge(now, &heartbeat)
-	message := wire.Control{Heartbeat: &heartbeat, Features: uint32(wire.SupportedFeatures)}
+	message := wire.Control{Heartbeat: &heartbeat, Features: uint32(wire.SupportedFeatures | e.driverFeatures)}
 	e.authority.FillControl(&message)
 	return e.control.EncodeControl(now, &message)
 }

@@ -57,6 +57,7 @@ type Engine struct {
 	publisher status.Publisher
 	// remoteInstance is the newest that the other peer has registered, or nil.
 	remoteInstance *wire.Instance
+	driverFeatures wire.Features
 
 	plane *dataplane.Plane
 	// delivery is the plane's summary as of the newest Advance.
@@ -70,6 +71,7 @@ type Engine struct {
 
 	source                  *video.Source
 	sink                    video.Sink
+	forwarder               dataplane.Forwarder
 	remoteVideo             video.Remote
 	localAudio, remoteAudio health.AudioMonitor
 	playout                 health.PlayoutMonitor

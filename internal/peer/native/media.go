@@ -40,8 +40,7 @@ func (s *Session) PlanFrame(capture Capture) (engine.FramePlan, bool) {
 		return engine.FramePlan{}, false
 	}
 	now := s.getTime()
-	// Instants are positive, and a picture is not from the future.
-	capturedAt := max(1, now-max(0, capture.Age))
+	capturedAt := computeCaptureTime(now, capture.Age)
 	plan, encode := s.engine.FrameCaptured(now, engine.Capture{At: capturedAt, Fingerprint: capture.Fingerprint})
 	plan.Keyframe = plan.Keyframe || s.media.refusal != ""
 	return plan, encode
