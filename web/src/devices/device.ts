@@ -14,7 +14,7 @@ export class Device {
   state: DeviceState = "off";
   track: MediaStreamTrack | undefined;
   /** The user's choice of a device. If that one fails, any other is used. */
-  private selection: MediaTrackConstraints | undefined;
+  private selectedId: string | undefined;
   /** Identifies the newest request, whose result alone is used. */
   private requestCount: number = 0;
   private retryTimer: ReturnType<typeof setTimeout> | undefined;
@@ -26,9 +26,8 @@ export class Device {
   ) {}
 
   /** Releases the current track first, because a phone cannot run two cameras. It never rejects. */
-  async openTrack(selection: MediaTrackConstraints | undefined = this.selection): Promise<void> {
+  async openTrack(): Promise<void> {
     if (!this.constraints) return;
-    this.selection = selection;
     this.releaseTrack();
     const requestNumber = this.requestCount;
     if (this.state === "live" || this.state === "off") this.setState("opening");
@@ -50,6 +49,28 @@ export class Device {
     }
   }
 
+  getDeviceId(): string | undefined {
+    return this.track?.getSettings().deviceId;
+  }
+
+  /** Returns false, with the previous choice in force again, if the device cannot be opened. */
+  async selectDevice(deviceId: string): Promise<boolean> {
+    const previousId = this.selectedId;
+    this.selectedId = deviceId;
+    await this.openTrack();
+    if (this.getDeviceId() === deviceId) return true;
+    if (this.selectedId !== deviceId) return false;
+    this.selectedId = previousId;
+    if (previousId !== undefined) await this.openTrack();
+    return false;
+  }
+
+  /** Returns to the selected device if it has been plugged in again. */
+  restoreSelection(addedIds: string[]): void {
+    const { selectedId } = this;
+    if (selectedId && addedIds.includes(selectedId) && this.getDeviceId() !== selectedId) void this.openTrack();
+  }
+
   close(): void {
     this.constraints = false;
     this.releaseTrack();
@@ -59,8 +80,10 @@ export class Device {
   private async requestTrack(constraints: MediaTrackConstraints): Promise<MediaStreamTrack> {
     const openStream = (choice?: MediaTrackConstraints): Promise<MediaStream> =>
       navigator.mediaDevices.getUserMedia({ [this.kind]: { ...constraints, ...choice } });
-    const stream = await openStream(this.selection).catch((error: unknown): Promise<MediaStream> => {
-      if (!this.selection || classifyError(error) === "denied") throw error;
+    const selection =
+      this.selectedId === undefined ? undefined : { deviceId: { exact: this.selectedId }, facingMode: undefined };
+    const stream = await openStream(selection).catch((error: unknown): Promise<MediaStream> => {
+      if (!selection || classifyError(error) === "denied") throw error;
       return openStream();
     });
     return stream.getTracks()[0] as MediaStreamTrack;

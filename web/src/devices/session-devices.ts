@@ -2,13 +2,17 @@ import type { Session } from "../page/session.js";
 import type { Status } from "../types.js";
 import { Device } from "./device.js";
 import { takePhoto } from "./photo.js";
-import type { DeviceOptions, Devices, DeviceStates } from "./types.js";
+import type { DeviceChoice, DeviceList, DeviceOptions, Devices, DeviceStates } from "./types.js";
 
 const DEFAULT_CAMERA: MediaTrackConstraints = { width: 1280, height: 720, frameRate: 15, facingMode: "environment" };
 /** An open camera that delivers no new picture for this long is reopened. It exceeds a slow camera's start. */
 const HUNG_CAMERA_TIMEOUT_MS = 5000;
 
-type DeviceSession = Pick<Session, "role" | "on" | "publishStream">;
+type DeviceSession = Pick<Session, "role" | "on" | "publishStream" | "setSpeaker">;
+
+function buildSelectionError(kind: string, id: string): DOMException {
+  return new DOMException(`galewright: the ${kind} with ID "${id}" cannot be opened`, "NotFoundError");
+}
 
 /**
  * Opens the microphone and the field peer's camera, and publishes them on `session`. A device that is lost, busy,
@@ -24,16 +28,26 @@ class SessionDevices implements Devices {
   private readonly microphone: Device;
   private hungCameraTimer: ReturnType<typeof setInterval> | undefined;
   private newestPhoto: Promise<unknown> = Promise.resolve();
+  /** The user's choice, which is in use while that speaker is connected. "" is the system's default. */
+  private speakerId: string = "";
+  private connectedIds: string[] = [];
+  private readonly closure = new AbortController();
+  private readonly reportChange: () => void;
+  private readonly deviceListener = (): void => void this.handleDeviceChange().catch(console.warn);
 
-  constructor(session: DeviceSession, { camera = DEFAULT_CAMERA, microphone = {}, onChange }: DeviceOptions) {
+  constructor(
+    private readonly session: DeviceSession,
+    { camera = DEFAULT_CAMERA, microphone = {}, onChange }: DeviceOptions,
+  ) {
     let hasEnded = false;
+    // The listener may use the result of publishDevices.
+    this.reportChange = (): void => queueMicrotask((): void => onChange?.(this.states));
     const publishTracks = (): void => {
       const tracks = [this.camera.track ?? [], this.microphone.track ?? []].flat();
       for (const track of this.stream.getTracks()) if (!tracks.includes(track)) this.stream.removeTrack(track);
       for (const track of tracks) this.stream.addTrack(track);
       if (!hasEnded) session.publishStream(this.stream);
-      // The listener may use the result of publishDevices.
-      queueMicrotask((): void => onChange?.(this.states));
+      this.reportChange();
     };
     this.camera = new Device("video", session.role === "field" && camera, publishTracks);
     this.microphone = new Device("audio", microphone, publishTracks);
@@ -53,15 +67,48 @@ class SessionDevices implements Devices {
     for (const device of [this.camera, this.microphone]) if (device.state !== "live") void device.openTrack();
   }
 
+  async listDevices(): Promise<DeviceList> {
+    const devices = await this.enumerateDevices();
+    const listChoices = (kind: MediaDeviceKind, selectedId: string | undefined): DeviceChoice[] =>
+      devices
+        .filter((device: MediaDeviceInfo): boolean => device.kind === kind)
+        .map(({ deviceId: id, label }: MediaDeviceInfo): DeviceChoice => ({
+          id,
+          label,
+          isSelected: id === selectedId,
+        }));
+    // Browsers list the default speaker first.
+    const speakerId = this.findSpeakerId() || listChoices("audiooutput", undefined)[0]?.id;
+    return {
+      cameras: listChoices("videoinput", this.camera.getDeviceId()),
+      microphones: listChoices("audioinput", this.microphone.getDeviceId()),
+      speakers: "setSinkId" in HTMLMediaElement.prototype ? listChoices("audiooutput", speakerId) : [],
+    };
+  }
+
+  async selectCamera(id: string): Promise<void> {
+    await this.enumerateDevices();
+    if (!(await this.camera.selectDevice(id))) throw buildSelectionError("camera", id);
+  }
+
+  async selectMicrophone(id: string): Promise<void> {
+    await this.enumerateDevices();
+    if (!(await this.microphone.selectDevice(id))) throw buildSelectionError("microphone", id);
+  }
+
+  async selectSpeaker(id: string): Promise<void> {
+    await this.enumerateDevices();
+    await this.session.setSpeaker(id);
+    this.speakerId = id;
+    this.reportChange();
+  }
+
   async switchCamera(): Promise<void> {
-    const cameraIds = (await navigator.mediaDevices.enumerateDevices())
-      .filter(({ kind }: MediaDeviceInfo): boolean => kind === "videoinput")
-      .map(({ deviceId }: MediaDeviceInfo): string => deviceId);
-    const currentIndex = cameraIds.indexOf(this.camera.track?.getSettings().deviceId ?? "");
+    const cameraIds = (await this.listDevices()).cameras.map(({ id }: DeviceChoice): string => id);
+    const currentIndex = cameraIds.indexOf(this.camera.getDeviceId() ?? "");
     // A listed camera may not open, as an infrared one does not.
     for (const deviceId of [...cameraIds.slice(currentIndex + 1), ...cameraIds.slice(0, Math.max(currentIndex, 0))]) {
-      await this.camera.openTrack({ deviceId: { exact: deviceId }, facingMode: undefined });
-      if (this.camera.track?.getSettings().deviceId === deviceId) return;
+      if (await this.camera.selectDevice(deviceId)) return;
     }
     throw new DOMException("galewright: no other camera can be opened", "NotFoundError");
   }
@@ -75,9 +122,32 @@ class SessionDevices implements Devices {
   }
 
   close(): void {
+    this.closure.abort();
     this.setCameraHung(false);
     this.camera.close();
     this.microphone.close();
+  }
+
+  /** Before the user has permitted capture, a browser lists devices without an ID, which cannot be selected. */
+  private async enumerateDevices(): Promise<MediaDeviceInfo[]> {
+    // Changes matter only to an application that lists or selects devices.
+    navigator.mediaDevices.addEventListener("devicechange", this.deviceListener, { signal: this.closure.signal });
+    const devices = await navigator.mediaDevices.enumerateDevices();
+    this.connectedIds = devices.map(({ deviceId }: MediaDeviceInfo): string => deviceId);
+    return devices.filter(({ deviceId }: MediaDeviceInfo): boolean => deviceId !== "");
+  }
+
+  private findSpeakerId(): string {
+    return this.connectedIds.includes(this.speakerId) ? this.speakerId : "";
+  }
+
+  private async handleDeviceChange(): Promise<void> {
+    const previousIds = this.connectedIds;
+    await this.enumerateDevices();
+    const addedIds = this.connectedIds.filter((id: string): boolean => !previousIds.includes(id));
+    for (const device of [this.camera, this.microphone]) device.restoreSelection(addedIds);
+    this.reportChange();
+    if (this.speakerId) await this.session.setSpeaker(this.findSpeakerId());
   }
 
   private setCameraHung(isHung: boolean): void {

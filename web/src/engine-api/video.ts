@@ -13,6 +13,8 @@ export interface FrameHeader {
 
 export interface FramePlan extends FrameHeader {
   bitrate: number;
+  /** The expert has called `announceColorSpace`. */
+  keepsColorSpace: boolean;
 }
 
 export interface VideoInputs {
@@ -21,6 +23,8 @@ export interface VideoInputs {
   frameEncoded(header: FrameHeader, payload: Uint8Array): void;
   frameDecoded(pathId: number, header: FrameHeader): void;
   decodeFailed(): void;
+  /** States that this peer's decoder applies the colour space that a frame names. */
+  announceColorSpace(): void;
   setPlayerStalled(isStalled: boolean): void;
   setStillContent(isStill: boolean): void;
   /** Returns `Statistics.estimate`, at less cost than `getStatistics`. */

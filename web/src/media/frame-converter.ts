@@ -1,24 +1,5 @@
+import { DEFAULT_COLOR_SPACE_INDEX, getColorSpace } from "./color-space.js";
 import type { FrameSize } from "./resolution.js";
-
-/**
- * The colour space of every frame that is sent. VP8 cannot name another (RFC 6386, section 9.2), so a Go peer's
- * decoder assumes this one too.
- */
-export const WIRE_COLOR_SPACE: VideoColorSpaceInit = {
-  matrix: "smpte170m",
-  fullRange: false,
-  primaries: "bt709",
-  transfer: "bt709",
-};
-/** Both name the matrix of BT.601. A frame without a matrix is taken to have it. */
-const WIRE_MATRICES: (string | null)[] = ["smpte170m", "bt470bg", null];
-const WIRE_FORMATS: (string | null)[] = ["I420", "NV12"];
-
-/** Whether an encoder would turn `frame` into the picture that a video element shows for it. */
-export function isEncodable({ format, colorSpace, rotation, flip }: VideoFrame): boolean {
-  const hasWireColors = WIRE_MATRICES.includes(colorSpace.matrix) && !colorSpace.fullRange;
-  return WIRE_FORMATS.includes(format) && hasWireColors && !rotation && !flip;
-}
 
 /** Masks the red and the blue byte of a little-endian RGBA pixel, so that one multiplication weighs both. */
 const RED_BLUE_MASK = 0x00ff00ff;
@@ -28,7 +9,7 @@ function computeLuma(pixel: number): number {
   return ((Math.imul(pixel & RED_BLUE_MASK, (66 << 16) | 25) >>> 16) + 129 * ((pixel >> 8) & 0xff) + 0x1080) >> 8;
 }
 
-/** Writes `pixels`, which are RGBA with an even width and height, to `planes` as I420 in WIRE_COLOR_SPACE. */
+/** Writes `pixels`, which are RGBA with an even width and height, to `planes` as I420 in the default colour space. */
 export function convertToI420(pixels: Int32Array, { width, height }: FrameSize, planes: Uint8Array): void {
   const lumaSize = width * height;
   let chromaIndex = lumaSize;
@@ -57,7 +38,7 @@ export function convertToI420(pixels: Int32Array, { width, height }: FrameSize, 
 }
 
 /**
- * Makes any frame upright and gives it WIRE_COLOR_SPACE, so that no receiver needs to know the camera. A canvas
+ * Makes any frame upright and gives it the default colour space, so that no receiver needs to know the camera. A canvas
  * applies the rotation, mirroring and colours. Encoders disagree on the matrix for RGB, so that step is done here.
  */
 export class FrameConverter {
@@ -76,7 +57,12 @@ export class FrameConverter {
     this.context.globalCompositeOperation = "copy";
     this.context.drawImage(frame, 0, 0, width, height);
     convertToI420(new Int32Array(this.context.getImageData(0, 0, width, height).data.buffer), size, this.planes);
-    const layout = { format: "I420", codedWidth: width, codedHeight: height, colorSpace: WIRE_COLOR_SPACE } as const;
+    const layout = {
+      format: "I420",
+      codedWidth: width,
+      codedHeight: height,
+      colorSpace: getColorSpace(DEFAULT_COLOR_SPACE_INDEX),
+    } as const;
     return new VideoFrame(this.planes, { ...layout, ...timing });
   }
 }

@@ -4,17 +4,24 @@ import type { Settings } from "../types.js";
 import { Camera } from "./camera.js";
 import { Display } from "./display.js";
 import { PlayerSet } from "./player-set.js";
+import { Recording, type RecordingSources } from "./recording.js";
+import type { FrameSize } from "./resolution.js";
 import type { WorkerVideo } from "./worker-video.js";
 
 /** The video pipeline on the page's thread. Its other half is WorkerVideo. */
 export class PageVideo {
-  readonly camera: Camera;
   readonly display = new Display();
   readonly players: PlayerSet;
+  private readonly camera: Camera;
+  private readonly recordings = new Set<Recording>();
+  private localTracks: { video?: MediaStreamTrack; audio?: MediaStreamTrack } = {};
+  private isMuted: boolean = false;
+  private isPaused: boolean = false;
+  private isClosed: boolean = false;
 
   constructor(
     private readonly worker: Remote<WorkerVideo>,
-    remoteStream: MediaStream,
+    private readonly remoteStream: MediaStream,
   ) {
     this.camera = new Camera(worker.sender);
     this.players = new PlayerSet(remoteStream, worker);
@@ -29,13 +36,50 @@ export class PageVideo {
     };
   }
 
-  applySettings({ local, remote }: Settings): void {
-    void this.worker.sender.setPaused(local.videoPaused || remote.videoPaused);
+  /** `subscribeToSettings` calls its listener with the current settings, and then with each change. */
+  handleEngineStarted(subscribeToSettings: (listener: (settings: Settings) => void) => void): void {
+    // Only Chromium, which alone has this stream, is known to apply the colour space of a decoder's configuration.
+    if (this.display.writable) void this.worker.announceColorSpace();
+    subscribeToSettings(({ local, remote }: Settings): void => {
+      this.isMuted = local.muted;
+      this.isPaused = local.videoPaused || remote.videoPaused;
+      void this.worker.sender.setPaused(this.isPaused);
+      this.updateRecordings();
+    });
+  }
+
+  publishTracks(video: MediaStreamTrack | undefined, audio: MediaStreamTrack | undefined): void {
+    this.localTracks = { video, audio };
+    this.camera.setTrack(video);
+    // A page that captures may play sound.
+    this.players.retrySound();
+    this.updateRecordings();
+  }
+
+  createRecordingStream({ width = 1280, height = 720 }: Partial<FrameSize> = {}): MediaStream {
+    Recording.validateSize({ width, height });
+    const recording = new Recording({ width, height }, this.getRecordingSources.bind(this));
+    this.recordings.add(recording);
+    return recording.stream;
   }
 
   close(): void {
+    this.isClosed = true;
     this.players.close();
-    this.camera.setTrack(undefined);
+    this.publishTracks(undefined, undefined);
     this.display.track.stop();
+  }
+
+  private updateRecordings(): void {
+    for (const recording of this.recordings) if (!recording.updateSources()) this.recordings.delete(recording);
+  }
+
+  private getRecordingSources(): RecordingSources | undefined {
+    if (this.isClosed) return undefined;
+    const { video, audio } = this.localTracks;
+    return {
+      video: this.remoteStream.getVideoTracks()[0] ?? (this.isPaused ? undefined : video),
+      audio: [...this.remoteStream.getAudioTracks(), ...(audio && !this.isMuted ? [audio] : [])],
+    };
   }
 }

@@ -1,6 +1,7 @@
 import type { FramePlan, VideoInputs } from "../engine-api/video.js";
 import type { VideoCodec } from "../types.js";
-import { FrameConverter, isEncodable } from "./frame-converter.js";
+import { buildTrailer, DEFAULT_COLOR_SPACE_INDEX, findColorSpaceIndex } from "./color-space.js";
+import { FrameConverter } from "./frame-converter.js";
 import type { FrameSize } from "./resolution.js";
 
 /** H.264 is Constrained Baseline at level 5.1, which covers every camera size. */
@@ -35,6 +36,8 @@ export class FrameEncoder {
   private readonly converter = new FrameConverter();
   /** Is set once a VP8 encoder has refused the camera's own frames. */
   private convertsEveryFrame: boolean = false;
+  /** That of all frames since the newest keyframe. */
+  private colorSpaceIndex: number = DEFAULT_COLOR_SPACE_INDEX;
   /** The frames in the encoder, oldest first. */
   private pending: { plan: FramePlan; isReconfigured: boolean }[] = [];
 
@@ -71,7 +74,11 @@ export class FrameEncoder {
     const { width, height } = this.getSize();
     // A new encoder makes a smaller keyframe than a running one, and no oversized frame after it.
     if (plan.keyframe || size.width !== width || size.height !== height) this.closeEncoder();
+    const ownIndex = this.findUsableColorSpace(frame, plan);
+    // Converted frames continue a stream in the default colour space, so only a stream in another one must restart.
+    if (this.colorSpaceIndex !== DEFAULT_COLOR_SPACE_INDEX && this.colorSpaceIndex !== ownIndex) this.closeEncoder();
     const keyFrame = !this.encoder;
+    if (keyFrame) this.colorSpaceIndex = ownIndex ?? DEFAULT_COLOR_SPACE_INDEX;
     const encoder = (this.encoder ??= new VideoEncoder({
       output: (chunk: EncodedVideoChunk): void => this.sendChunk(chunk),
       error: (error: DOMException): void => this.handleFailure(error),
@@ -91,12 +98,19 @@ export class FrameEncoder {
       encoder.configure(this.configuration);
     }
     const timing = { timestamp: plan.capturedAt, duration: Math.round(1e6 / frameRate) };
-    const needsConversion = this.convertsEveryFrame || !isEncodable(frame);
+    const needsConversion = ownIndex !== this.colorSpaceIndex;
     const stamped = needsConversion ? this.converter.convertFrame(frame, size, timing) : new VideoFrame(frame, timing);
     this.pending.push({ plan, isReconfigured });
     this.submittedAt = performance.now();
     encoder.encode(stamped, { keyFrame });
     stamped.close();
+  }
+
+  /** Returns the colour space in which `frame` can be encoded as it is, or undefined if it must be converted. */
+  private findUsableColorSpace(frame: VideoFrame, plan: FramePlan): number | undefined {
+    if (this.convertsEveryFrame || frame.rotation || frame.flip) return undefined;
+    const index = findColorSpaceIndex(frame);
+    return index === DEFAULT_COLOR_SPACE_INDEX || plan.keepsColorSpace ? index : undefined;
   }
 
   private isRateOutdated(bitsPerFrame: number): boolean {
@@ -114,7 +128,9 @@ export class FrameEncoder {
     while (entry && entry.plan.capturedAt < chunk.timestamp) entry = this.pending.shift();
     const keyframe = chunk.type === "key";
     if (entry?.isReconfigured) this.restartsOnConfigure = keyframe;
-    const payload = new Uint8Array(chunk.byteLength);
+    const trailer = buildTrailer(keyframe && this.codec === "vp8" ? this.colorSpaceIndex : DEFAULT_COLOR_SPACE_INDEX);
+    const payload = new Uint8Array(chunk.byteLength + trailer.length);
+    payload.set(trailer, chunk.byteLength);
     chunk.copyTo(payload);
     if (entry) this.enterEngine().frameEncoded({ ...entry.plan, keyframe, codec: this.codec }, payload);
     else this.closeEncoder();

@@ -1,5 +1,5 @@
 import type { FrameHeader, VideoInputs } from "../engine-api/video.js";
-import { WIRE_COLOR_SPACE } from "./frame-converter.js";
+import { getColorSpace, parseTrailer } from "./color-space.js";
 import { FrameScheduler } from "./frame-scheduler.js";
 import type { FrameSize } from "./resolution.js";
 
@@ -26,7 +26,7 @@ export function findH264CodecString(payload: Uint8Array): string | undefined {
 /** Decodes the frames that the engine releases, and reports each picture back to it. It runs in the worker. */
 export class VideoReceiver {
   private decoder: VideoDecoder | undefined;
-  private codecString: string | undefined;
+  private configuration: VideoDecoderConfig | undefined;
   /** The frames in the decoder, by capture time. */
   private readonly pending = new Map<number, { pathId: number; header: FrameHeader; submittedAt: number }>();
   private firstOutputAt: number | undefined;
@@ -57,7 +57,7 @@ export class VideoReceiver {
 
   private submitFrame(pathId: number, header: FrameHeader, payload: Uint8Array): void {
     try {
-      if (header.keyframe) this.configureDecoder(header.codec === "vp8" ? "vp8" : findH264CodecString(payload));
+      if (header.keyframe) this.configureDecoder(header, payload);
       if (!this.decoder) return queueMicrotask((): void => this.enterEngine().decodeFailed());
       this.checkBacklog();
       this.pending.set(header.capturedAt, { pathId, header, submittedAt: performance.now() });
@@ -70,7 +70,7 @@ export class VideoReceiver {
 
   private closeDecoder(): void {
     if (this.decoder?.state === "configured") this.decoder.close();
-    this.decoder = this.codecString = this.firstOutputAt = undefined;
+    this.decoder = this.configuration = this.firstOutputAt = undefined;
     this.pending.clear();
   }
 
@@ -82,20 +82,18 @@ export class VideoReceiver {
     }
   }
 
-  private configureDecoder(codec: string | undefined): void {
-    if (codec === undefined || codec === this.codecString) return;
+  private configureDecoder(header: FrameHeader, keyframe: Uint8Array): void {
+    const codec = header.codec === "vp8" ? "vp8" : findH264CodecString(keyframe);
+    // An H.264 stream names its colour space to the decoder itself.
+    const colorSpace = codec === "vp8" ? getColorSpace(parseTrailer(keyframe)) : undefined;
+    if (!codec || (codec === this.configuration?.codec && colorSpace === this.configuration.colorSpace)) return;
     this.closeDecoder();
-    this.codecString = codec;
+    this.configuration = { codec, colorSpace, optimizeForLatency: true };
     this.decoder = new VideoDecoder({
       output: (picture: VideoFrame): void => this.reportPicture(picture),
       error: (error: DOMException): void => this.handleFailure(error),
     });
-    // An H.264 stream names its own colour space. For VP8, Chromium would assume BT.709.
-    this.decoder.configure({
-      codec,
-      optimizeForLatency: true,
-      ...(codec === "vp8" && { colorSpace: WIRE_COLOR_SPACE }),
-    });
+    this.decoder.configure(this.configuration);
   }
 
   private reportPicture(picture: VideoFrame): void {
@@ -113,7 +111,7 @@ export class VideoReceiver {
   }
 
   private handleFailure(error: unknown): void {
-    console.warn(`galewright: the decoder for ${this.codecString ?? "video"} failed:`, error);
+    console.warn(`galewright: the decoder for ${this.configuration?.codec ?? "video"} failed:`, error);
     this.resetDecoder();
     queueMicrotask((): void => this.enterEngine().decodeFailed());
   }

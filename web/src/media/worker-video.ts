@@ -36,6 +36,10 @@ export class WorkerVideo {
     return (this.config.role === "field" ? this.sender : this.receiver).getSize();
   }
 
+  announceColorSpace(): void {
+    this.enterEngine().announceColorSpace();
+  }
+
   setPlayerStalled(isStalled: boolean): void {
     this.enterEngine().setPlayerStalled(isStalled);
   }

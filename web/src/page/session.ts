@@ -32,6 +32,11 @@ export interface Session {
    * While it is visible and presents no picture, both users get the reason "player_stalled". The result detaches it.
    */
   attachPlayer(element: HTMLMediaElement): () => void;
+  /**
+   * Returns a stream for a `MediaRecorder`, with both voices and the picture in step, by default at 1280×720. It omits
+   * what a mute or a pause withholds, and ends with the session or when both of its tracks are stopped.
+   */
+  createRecordingStream(size?: { width: number; height: number }): MediaStream;
   /** Selects the output of the players by its ID in `enumerateDevices`, or the default by "". */
   setSpeaker(deviceId: string): Promise<void>;
   /** Returns the milliseconds since the picture on the screen was decoded, or null before the first one. */

@@ -93,7 +93,7 @@ export class WorkerSession implements Session {
       this.releaseResources("the engine did not start");
       throw error;
     }
-    this.state.addListener("settings", this.video.applySettings.bind(this.video));
+    this.video.handleEngineStarted((listener: Listener<"settings">): void => void this.on("settings", listener));
     this.files.reportInterruptedImports();
   }
 
@@ -121,16 +121,19 @@ export class WorkerSession implements Session {
     const [videoTrack] = stream.getVideoTracks();
     if (this.closeError) return;
     this.audio.setMicrophone(stream.getAudioTracks()[0]);
-    // A page that captures may play sound.
-    this.video.players.retrySound();
+    const isVideoSent = this.role === "field" && !this.options.video?.disabled;
+    this.video.publishTracks(isVideoSent ? videoTrack : undefined, stream.getAudioTracks()[0]);
     if (videoTrack && this.role === "expert") {
       throw new TypeError("galewright: an expert cannot send a video track; only the stream's audio track is sent");
     }
-    if (!this.options.video?.disabled) this.video.camera.setTrack(videoTrack);
   }
 
   attachPlayer(element: HTMLMediaElement): () => void {
     return this.video.players.attachPlayer(element);
+  }
+
+  createRecordingStream(size?: { width: number; height: number }): MediaStream {
+    return this.video.createRecordingStream(size);
   }
 
   setSpeaker(deviceId: string): Promise<void> {

@@ -36,7 +36,12 @@ class Fixture {
       this.setStatus = listener as Fixture["setStatus"];
       return context.mock.fn();
     };
-    publishDevices({ role: "field", on, publishStream: context.mock.fn() });
+    publishDevices({
+      role: "field",
+      on,
+      publishStream: context.mock.fn(),
+      setSpeaker: (): Promise<void> => Promise.resolve(),
+    });
   }
 
   async takeRequestsAfter(seconds: number): Promise<string[]> {

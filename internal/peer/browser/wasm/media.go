@@ -47,6 +47,7 @@ func (p *peer) listMediaMethods() methodTable {
 			}
 			exported := exportFrameHeader(plan.FrameHeader)
 			exported["bitrate"] = int64(plan.Bitrate)
+			exported["keepsColorSpace"] = p.engine.GetRemoteFeatures().Has(wire.FeatureColorSpace)
 			return exported
 		},
 		"frameEncoded": func(c call) {
@@ -56,10 +57,11 @@ func (p *peer) listMediaMethods() methodTable {
 		"frameDecoded": func(c call) {
 			p.engine.FrameDecoded(c.now, c.getPath(), importFrameHeader(c.arguments[1]))
 		},
-		"decodeFailed":     func(c call) { p.engine.DecodeFailed(c.now) },
-		"setPlayerStalled": func(c call) { p.engine.SetPlayerStalled(c.arguments[0].Truthy()) },
-		"setStillContent":  func(c call) { p.engine.SetStillContent(c.arguments[0].Truthy()) },
-		"getEstimate":      func(c call) any { return int64(p.engine.GetStatistics(c.now).Estimate) },
+		"decodeFailed":       func(c call) { p.engine.DecodeFailed(c.now) },
+		"setPlayerStalled":   func(c call) { p.engine.SetPlayerStalled(c.arguments[0].Truthy()) },
+		"announceColorSpace": func(call) { p.engine.AnnounceFeatures(wire.FeatureColorSpace) },
+		"setStillContent":    func(c call) { p.engine.SetStillContent(c.arguments[0].Truthy()) },
+		"getEstimate":        func(c call) any { return int64(p.engine.GetStatistics(c.now).Estimate) },
 		"sendAudio": func(c call) {
 			packet := wire.AudioPacket{CapturedAt: getCaptureTime(c), Payload: importBytes(c.arguments[1])}
 			p.engine.SendAudio(c.now, packet, packet.CapturedAt)
