@@ -3,17 +3,12 @@ import { describe, test } from "node:test";
 import type { Page, WebWorker } from "puppeteer-core";
 import type { Statistics, VideoOptions } from "../../src/index.js";
 import { bundlePageScript, Environment, PARALLEL } from "../support/environment.js";
-import { waitUntil } from "../support/process.js";
-import { connectSdkPage, waitForReason } from "../support/sdk-page.js";
+import { connectSdkPage, waitForExpression, waitForReason } from "../support/sdk-page.js";
 
 async function connectField(environment: Environment, video: VideoOptions = {}): Promise<Page> {
   const field = await connectSdkPage(environment, "field", { video });
   await field.evaluate((): Promise<void> => publishDevices({ audio: true, video: true }));
   return field;
-}
-
-async function waitForExpression(page: Page, expression: string): Promise<void> {
-  await waitUntil(expression, (): Promise<unknown> => page.evaluate(expression));
 }
 
 void describe("media", PARALLEL, (): void => {

@@ -9,6 +9,7 @@ import type { Role } from "../../src/index.js";
 import { launchBrowser, type BrowserName } from "./browsers.js";
 import { Cluster } from "./cluster.js";
 import { Network, type NetworkOptions } from "./network.js";
+import { restrictToSafariInterfaces } from "./safari-interfaces.js";
 import { SoundCard } from "./sound-card.js";
 
 const BINARY_DIRECTORY: string = resolve("../bin");
@@ -29,6 +30,8 @@ export interface EnvironmentOptions extends NetworkOptions {
   /** The default is $GALEWRIGHT_BROWSER, or Chromium. */
   browsers?: Partial<Record<Role, BrowserName>>;
   chromiumFlags?: Partial<Record<Role, string[]>>;
+  /** Applies to Chromium. The default is whether $GALEWRIGHT_BROWSER is "safari-interfaces". */
+  hasSafariInterfaces?: boolean;
   firefoxPreferences?: Record<string, unknown>;
   /** Replaces Firefox's mock audio device, whose clock runs slow in proportion to its work. */
   usesPulseAudio?: boolean;
@@ -115,6 +118,8 @@ export class Environment {
     const page = await (await browser).newPage();
     page.on("console", (message: ConsoleMessage): void => this.appendLog(role, message.text()));
     page.on("pageerror", (error: unknown): void => this.appendLog(role, `uncaught ${String(error)}`));
+    const { browsers, hasSafariInterfaces = process.env.GALEWRIGHT_BROWSER === "safari-interfaces" } = this.options;
+    if (hasSafariInterfaces && browsers?.[role] !== "firefox") await restrictToSafariInterfaces(page);
     await page.evaluateOnNewDocument(NAME_HELPER_SCRIPT + (this.options.initScript ?? bundlePageScript("probe")));
     await page.goto(url);
     return page;

@@ -20,6 +20,10 @@ export async function connectSdkPage(
   return page;
 }
 
+export async function waitForExpression(page: Page, expression: string): Promise<void> {
+  await waitUntil(expression, (): Promise<unknown> => page.evaluate(expression));
+}
+
 export async function waitForReason(page: Page, reason: Status["reason"]): Promise<void> {
   await waitUntil(
     `the reason is ${reason}`,
