@@ -144,6 +144,9 @@ func runPhases(ctx context.Context, urls []string, key token.Key, nodes []*local
 		{"flap", runFlap},
 		{"storm", func() error { return d.runIncident(*affectedShare, forceRejoin) }},
 	}
+	if *affectedShare == 0 {
+		phases = phases[:3]
+	}
 	if *excessCount > 0 {
 		offerExcess := func() error { return d.offerExcessSessions(ctx, *excessCount, *joinRate, *fileShare) }
 		phases = append(phases, phase{"overload", offerExcess}, phase{"overload-flap", runFlap})

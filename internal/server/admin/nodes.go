@@ -38,14 +38,10 @@ func (s *Server) StartSignaling(config signaling.Config) (*signaling.Node, error
 		},
 	)
 	s.startServing(func() error {
-		if err := node.Err(); err != nil || node.IsReady() {
-			return err
+		if cause := node.GetNotReadyCause(); cause != "" {
+			return errors.New(cause)
 		}
-		if node.IsDraining() {
-			return errors.New("the node is draining")
-		}
-		return errors.New("the node is not a member, has not caught up, knows no leader for a shard, " +
-			"or reaches no relay while other nodes do")
+		return node.Err()
 	})
 	return node, nil
 }

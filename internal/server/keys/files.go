@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -21,10 +22,19 @@ func ReadSecret(path string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	secret := strings.TrimSpace(string(content))
+	secret, err := ParseSecret(string(content))
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", path, err)
+	}
+	return secret, nil
+}
+
+// ParseSecret returns the only line of text, without surrounding white space.
+func ParseSecret(text string) (string, error) {
+	secret := strings.TrimSpace(text)
 	if secret == "" ||
 		strings.ContainsFunc(secret, func(character rune) bool { return character < ' ' || character > '~' }) {
-		return "", fmt.Errorf("%s: expected one line of printable ASCII", path)
+		return "", errors.New("expected one line of printable ASCII")
 	}
 	return secret, nil
 }

@@ -83,6 +83,9 @@ func readKeyring(path string) (*keyring, error) {
 			return nil, fmt.Errorf("%s: secrets.%s has %d entries, expected 1 or 2", path, kind, count)
 		}
 	}
+	if err := ring.validateSecrets(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	return &ring, nil
 }
 

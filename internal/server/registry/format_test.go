@@ -14,10 +14,15 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// Commit c525ea2 wrote the test data with the chooser of the property test. Each of its logs is a snapshot,
-// commands, and the digest of the result code and the snapshot after every command.
-func TestFormat1LogsReplayExactly(t *testing.T) {
-	file, err := os.Open("testdata/format1_logs.gz")
+func TestFormat1LogsReplayExactly(t *testing.T) { replayLogs(t, "testdata/format1_logs.gz", 1) }
+
+// Replicas of commit a457f88 apply these commands beside new ones during an upgrade.
+func TestFormat2LogsReplayExactly(t *testing.T) { replayLogs(t, "testdata/format2_logs.gz", 2) }
+
+// replayLogs checks random logs that commit c525ea2 (format 1) or a457f88 (format 2) wrote. Each is
+// a snapshot, commands, and the digest of the result code and the snapshot after every command.
+func replayLogs(t *testing.T, path string, formatVersion byte) {
+	file, err := os.Open(path)
 	require.NoError(t, err)
 	defer file.Close()
 	reader, err := gzip.NewReader(file)
@@ -32,7 +37,7 @@ func TestFormat1LogsReplayExactly(t *testing.T) {
 		for _, command := range records[1 : len(records)-1] {
 			digest.Write([]byte{byte(f.Apply(command).(registry.Result).Code)})
 			snapshot := f.takeSnapshot()
-			snapshot[1] = 1 // The value of format_version.
+			snapshot[1] = formatVersion // The value of format_version.
 			digest.Write(snapshot)
 		}
 		require.Equal(t, records[len(records)-1], digest.Sum(nil), "log at index %d", index)

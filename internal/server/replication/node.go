@@ -40,8 +40,9 @@ type Node struct {
 	// core belongs to the node goroutine.
 	core *core.Core
 
-	leaders []atomic.Uint64
-	status  atomic.Pointer[Status]
+	leaders    []atomic.Uint64
+	status     atomic.Pointer[Status]
+	isDiskFull atomic.Bool
 
 	wakeup wakeup.Signal
 	writes chan []raftlog.Operation
@@ -96,6 +97,7 @@ func Open(config Config) (*Node, error) {
 	}
 	n.leaders = make([]atomic.Uint64, config.ShardCount)
 	n.publishStatus()
+	go n.monitorDiskSpace(config.FS, config.Directory)
 	return n, nil
 }
 
@@ -247,7 +249,11 @@ func (n *Node) runWriter() {
 
 func (n *Node) publishStatus() {
 	status := n.core.GetStatus()
-	status.Ready = status.Ready && n.err == nil
+	if n.err != nil {
+		status.Ready, status.NotReadyCause = false, n.err.Error()
+	} else if n.isDiskFull.Load() {
+		status.Ready, status.NotReadyCause = false, "the disk of the data directory is full"
+	}
 	n.status.Store(&status)
 }
 

@@ -65,6 +65,9 @@ func (n *Node) GetStatus() Status { return *n.status.Load() }
 // IsReady returns [core.Status.Ready].
 func (n *Node) IsReady() bool { return n.status.Load().Ready }
 
+// GetClockError returns [core.Status.ClockError].
+func (n *Node) GetClockError() time.Duration { return n.status.Load().ClockError }
+
 // ListMembers returns the member list, sorted by ID, which must not be modified.
 func (n *Node) ListMembers() []Member { return n.status.Load().Members }
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -74,6 +75,8 @@ type Config struct {
 
 	// OnEvent, if set, receives the events of the shards that this node leads, in order. It must not block.
 	OnEvent func(Event)
+	// GetWallTime defaults to time.Now.
+	GetWallTime func() time.Time
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 	// LeaderClock dates the commands of the shards that the node leads. It defaults to the system clock.

@@ -9,10 +9,16 @@ import (
 	"github.com/galewright/galewright/internal/server/signaling/leader"
 )
 
-type systemClock struct{}
+// clusterClock implements [nodewire.Clock] with [Node.GetClusterTime].
+type clusterClock struct{ node *Node }
 
-func (systemClock) Now() time.Time         { return time.Now() }
-func (systemClock) GetWallTime() time.Time { return time.Now() }
+func (clusterClock) Now() time.Time           { return time.Now() }
+func (c clusterClock) GetWallTime() time.Time { return c.node.GetClusterTime() }
+
+// GetClusterTime returns the local wall time or, if a majority of the nodes contradicts that, theirs.
+func (n *Node) GetClusterTime() time.Time {
+	return n.config.GetWallTime().Add(-n.replication.GetClockError())
+}
 
 // leaderDependencies implements [leader.Log] and [leader.Relays].
 type leaderDependencies struct {

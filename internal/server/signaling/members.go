@@ -10,7 +10,8 @@ import (
 // GetStats returns this node's gauges and counters. The leader's
 // are up to gateway.TickInterval old.
 func (n *Node) GetStats() *Stats {
-	stats := &Stats{Leader: n.leaderStats.Load().CloneVT(), IsReady: n.IsReady(), IsDraining: n.IsDraining()}
+	stats := &Stats{Leader: n.leaderStats.Load().CloneVT(), NotReadyCause: n.GetNotReadyCause(), IsDraining: n.IsDraining()}
+	stats.IsReady = stats.NotReadyCause == ""
 	n.gatewayCalls.postAndWait(n.clusterSemaphore, func() { stats.Gateway = n.gateway.GetStats() })
 	for _, relay := range n.relays.ListRelays() {
 		if !relay.Alive {

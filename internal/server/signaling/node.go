@@ -68,6 +68,9 @@ type Node struct {
 // Start starts a node and returns without waiting for the cluster; see [Node.IsReady].
 func Start(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.GetWallTime == nil {
+		config.GetWallTime = time.Now
+	}
 	n := &Node{
 		config:           config,
 		socketSemaphore:  make(callSemaphore, maxQueuedSocketCalls),
@@ -127,7 +130,7 @@ func (n *Node) openComponents() (err error) {
 		Log:                dependencies,
 		Relays:             dependencies,
 		Network:            n.mesh,
-		Clock:              cmp.Or[nodewire.Clock](config.LeaderClock, systemClock{}),
+		Clock:              cmp.Or[nodewire.Clock](config.LeaderClock, clusterClock{n}),
 		Random:             cryptorand.Reader,
 		OnEvent:            config.OnEvent,
 		Logger:             config.Logger,
@@ -146,6 +149,7 @@ func (n *Node) openComponents() (err error) {
 		Options: n.router.AddCallbacks(replication.Options{
 			Members: config.buildMembers(), Bootstrap: config.Bootstrap, ShardCount: config.ShardCount,
 			AssumeDiskIntact: config.AssumeDiskIntact, Logger: config.Logger, Region: config.Region,
+			GetWallTime: config.GetWallTime,
 		}),
 	})
 	if err != nil {
@@ -155,7 +159,7 @@ func (n *Node) openComponents() (err error) {
 	dependencies.Log, dependencies.Pool, dependencies.confirmTerm = n.replication, n.relays, n.confirmTerm
 	n.leaderStats.Store(n.leader.GetStats())
 	n.gateway = gateway.New(gateway.Config{
-		ShardCount: config.ShardCount, Keys: config.Keys, Network: n.mesh, Clock: systemClock{},
+		ShardCount: config.ShardCount, Keys: config.Keys, Network: n.mesh, Clock: clusterClock{n},
 		FirstSocketID: rand.Uint64(), MaxSocketCount: config.MaxSocketCount, ResumeRate: config.ResumeRate,
 	})
 	n.router.Gateway = n.gateway
@@ -211,9 +215,17 @@ func GetClientURL(member replication.Member) string {
 	return metadata.ClientUrl
 }
 
-// IsReady reports whether the node has caught up, knows a leader for every shard,
-// reaches a relay if other nodes do, and is not draining.
-func (n *Node) IsReady() bool { return n.replication.IsReady() && !n.IsDraining() }
+// IsReady reports whether [Node.GetNotReadyCause] is empty.
+func (n *Node) IsReady() bool { return n.GetNotReadyCause() == "" }
+
+// GetNotReadyCause returns "" if the node has caught up, knows a leader for every shard,
+// has a working disk and clock, reaches a relay if other nodes do, and is not draining.
+func (n *Node) GetNotReadyCause() string {
+	if n.IsDraining() {
+		return "the node is draining"
+	}
+	return n.replication.GetStatus().NotReadyCause
+}
 
 // CountForwardedLinks returns the number of nodes that this one reaches only through a third.
 func (n *Node) CountForwardedLinks() int { return n.mesh.CountForwardedLinks() }

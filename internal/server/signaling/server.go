@@ -7,7 +7,6 @@ import (
 	"math"
 	"net/http"
 	"strings"
-	"time"
 
 	"github.com/galewright/galewright/internal/server/signaling/gateway"
 	"github.com/galewright/galewright/internal/server/wsloop"
@@ -34,7 +33,7 @@ func (n *Node) servePeers() {
 
 func (n *Node) encodeEndpoints(request *http.Request) []byte {
 	endpoints := wire.Endpoints{
-		NodeURLs: n.listClientURLs(), Relays: []wire.RelayEndpoint{}, UnixMs: time.Now().UnixMilli(),
+		NodeURLs: n.listClientURLs(), Relays: []wire.RelayEndpoint{}, UnixMs: n.GetClusterTime().UnixMilli(),
 	}
 	endpoints.Relays = append(endpoints.Relays, n.relays.SampleEndpoints(endpointRelayCount)...)
 	if endpoints.NodeRegions = n.describeRegions().OfNodes; endpoints.NodeRegions != nil {
@@ -48,7 +47,7 @@ func (n *Node) encodeEndpoints(request *http.Request) []byte {
 }
 
 func (n *Node) getTokenStatus(bearer string) string {
-	switch _, err := n.config.Keys.Verify(bearer, time.Now()); {
+	switch _, err := n.config.Keys.Verify(bearer, n.GetClusterTime()); {
 	case err == nil:
 		return "valid"
 	case errors.Is(err, token.ErrExpired):

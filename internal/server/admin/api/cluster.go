@@ -18,6 +18,8 @@ type Cluster struct {
 	Nodes    []SignalingNode `json:"nodes"`
 	Shards   []Shard         `json:"shards"`
 	Relays   []Relay         `json:"relays"`
+	// FormatVersion is the registry format in use. It rises once no node is Outdated.
+	FormatVersion uint32 `json:"format_version"`
 	// RegionProblems says why a cluster in several regions would not survive the loss of one.
 	RegionProblems []string `json:"region_problems,omitempty"`
 }
@@ -42,6 +44,9 @@ type SignalingNode struct {
 	LeaderCount  int    `json:"leader_count"`
 	ReplicaCount int    `json:"replica_count"`
 	SocketCount  uint64 `json:"socket_count"`
+
+	NotReadyCause string `json:"not_ready_cause,omitempty"`
+	Outdated      bool   `json:"outdated"`
 }
 
 // Shard is one Raft group. SessionCount is nil if its leader did not answer.

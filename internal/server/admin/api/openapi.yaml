@@ -440,12 +440,13 @@ components:
             An outcome without this flag takes precedence, whichever came first
     Cluster:
       type: object
-      required: [id, node, ready, balanced, nodes, shards, relays]
+      required: [id, node, ready, balanced, format_version, nodes, shards, relays]
       properties:
         id: {type: string}
         node: {type: integer, format: int64, description: The node that answered}
         ready: {type: boolean, description: Whether that node has caught up and knows every shard's leader}
         balanced: {type: boolean, description: Whether all replicas and leaders are on their assigned nodes}
+        format_version: {type: integer, description: The registry format in use. It rises once no node is outdated}
         nodes: {type: array, items: {$ref: "#/components/schemas/SignalingNode"}}
         shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
         relays: {type: array, items: {$ref: "#/components/schemas/Relay"}}
@@ -463,13 +464,15 @@ components:
       allOf:
         - $ref: "#/components/schemas/Member"
         - type: object
-          required: [id, reachable, ready, draining, duplicated, leaving, leader_count, replica_count, socket_count]
+          required: [id, reachable, ready, outdated, draining, duplicated, leaving, leader_count, replica_count, socket_count]
           properties:
             id: {type: integer, format: int64}
             region: {type: string}
             url: {type: string}
             reachable: {type: boolean, description: Whether the node answered within 750 ms}
             ready: {type: boolean, description: Whether its /readyz succeeds}
+            not_ready_cause: {type: string}
+            outdated: {type: boolean, description: Whether its release lacks a registry format that the answering node has}
             draining: {type: boolean}
             duplicated: {type: boolean, description: Whether two running nodes use this ID}
             leaving: {type: boolean}

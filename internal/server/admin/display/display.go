@@ -142,13 +142,14 @@ func (t *table) addTransfers(transfers []api.Transfer) {
 // WriteCluster prints the signaling nodes, the shards and the relays.
 func WriteCluster(output io.Writer, cluster api.Cluster) error {
 	return writeTable(output, func(t *table) {
-		t.addHeader("CLUSTER ANSWERING_NODE READY BALANCED")
-		t.addRow(cluster.ID, cluster.Node, cluster.Ready, cluster.Balanced)
-		t.addHeader("NODE ADDRESS ZONE REACHABLE LEAVING LEADERS REPLICAS SOCKETS READY DRAINING DUPLICATED REGION")
+		t.addHeader("CLUSTER ANSWERING_NODE READY BALANCED FORMAT")
+		t.addRow(cluster.ID, cluster.Node, cluster.Ready, cluster.Balanced, cluster.FormatVersion)
+		t.addHeader("NODE ADDRESS ZONE REACHABLE LEAVING LEADERS REPLICAS SOCKETS READY DRAINING DUPLICATED REGION " +
+			"OUTDATED CAUSE")
 		for _, node := range cluster.Nodes {
 			t.addRow(
 				node.ID, node.Address, node.Zone, node.Reachable, node.Leaving, node.LeaderCount, node.ReplicaCount,
-				node.SocketCount, node.Ready, node.Draining, node.Duplicated, node.Region,
+				node.SocketCount, node.Ready, node.Draining, node.Duplicated, node.Region, node.Outdated, node.NotReadyCause,
 			)
 		}
 		t.addHeader("SHARD LEADER TERM VOTERS LEARNERS SESSIONS")

@@ -44,10 +44,11 @@ func (h *Handler) fetchStats(ctx context.Context, member replication.Member) *si
 func (h *Handler) inspectCluster(request *http.Request) (any, error) {
 	status := h.config.Node.GetReplication().GetStatus()
 	return api.Cluster{
-		ID:       h.config.ClusterID,
-		Node:     uint64(h.config.NodeID),
-		Ready:    status.Ready,
-		Balanced: status.Balanced,
+		ID:            h.config.ClusterID,
+		Node:          uint64(h.config.NodeID),
+		Ready:         status.Ready,
+		Balanced:      status.Balanced,
+		FormatVersion: status.FormatVersion,
 		Nodes: fetchConcurrently(
 			request.Context(),
 			status.Members,
@@ -75,6 +76,7 @@ func convertNode(member replication.Member, status replication.Status, stats *si
 		Draining:    stats.GetIsDraining(),
 		Duplicated:  slices.Contains(status.Duplicates, member.ID),
 	}
+	node.NotReadyCause, node.Outdated = stats.GetNotReadyCause(), slices.Contains(status.Outdated, member.ID)
 	for _, shard := range status.Shards {
 		if shard.Leader == member.ID {
 			node.LeaderCount++

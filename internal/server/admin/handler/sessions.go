@@ -66,7 +66,7 @@ func (h *Handler) issueToken(id string, role token.Role, subject string, request
 		return api.Token{}, api.NewError(api.CodeInvalidArgument,
 			"the subject has %d bytes, limit %d", len(subject), token.MaxSubjectBytes)
 	}
-	now, lifetime := time.Now().UTC().Truncate(time.Second), time.Duration(seconds)*time.Second
+	now, lifetime := h.config.Node.GetClusterTime().UTC().Truncate(time.Second), time.Duration(seconds)*time.Second
 	issued, err := h.config.TokenKeys.SignClaims(token.Claims{
 		SessionID: id, Role: role, Subject: subject, IssuedAt: now, ExpiresAt: now.Add(lifetime),
 	})

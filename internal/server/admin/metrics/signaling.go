@@ -95,6 +95,9 @@ func (w Writer) writeReplicationStatus(status replication.Status) {
 	w.WriteBool(
 		"registry_disk_slow", "Whether this node declines leadership because its syncs are slow.", status.DiskSlow,
 	)
+	w.WriteGauge("clock_error_seconds", "How far the wall clock is ahead of most other nodes; 0 while they agree.",
+		status.ClockError.Seconds())
+	w.WriteGauge("registry_format_version", "The registry format in use.", float64(status.FormatVersion))
 	w.WriteGauge("registry_members", "Signaling nodes in the member list.", float64(len(status.Members)))
 	w.WriteGauge(
 		"registry_unreachable_members", "Members without two-way contact with this node.",

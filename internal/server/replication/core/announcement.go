@@ -24,6 +24,9 @@ type peer struct {
 	distance          distance
 	// maxFormatVersion is that of its latest envelope, or 0 before the first.
 	maxFormatVersion uint32
+	// clockLead is how far the local wall clock was ahead of that in its latest announcement.
+	clockLead    time.Duration
+	hasClockLead bool
 }
 
 func (p *peer) hasJustExpired(now time.Duration) bool { return now == p.expiry }
@@ -44,7 +47,8 @@ func (c *Core) isReachable(id uint64) bool {
 
 // acceptsLeadership reports whether other nodes should transfer leadership to this one.
 func (c *Core) acceptsLeadership() bool {
-	return !c.isDraining && !c.writer.isSlow() && 2*len(c.listUnreachable()) < len(c.topology.Members)
+	return !c.isDraining && !c.writer.isSlow() && c.clock.clockError == 0 &&
+		2*len(c.listUnreachable()) < len(c.topology.Members)
 }
 
 func (c *Core) listUnreachable() []NodeID {
@@ -93,7 +97,7 @@ func (c *Core) sendAnnouncements() {
 			)
 		}
 	}
-	accepts := c.acceptsLeadership()
+	accepts, wallClockMs := c.acceptsLeadership(), c.readWallClockMs()
 	for _, member := range c.topology.Members {
 		if member.Id != c.id {
 			c.outbox.getEnvelope(member.Id).Announcement = &schema.Announcement{
@@ -107,6 +111,7 @@ func (c *Core) sendAnnouncements() {
 				Region:            c.config.Region,
 				Timing:            c.buildTiming(member.Id),
 				Nonce:             c.nonce,
+				WallClockMs:       wallClockMs,
 			}
 		}
 	}
@@ -123,6 +128,7 @@ func (c *Core) announcementReceived(from uint64, announcement *schema.Announceme
 	}
 	p.impairment.setState(announcement.IsImpaired, c.now)
 	c.updateDistance(&p.distance, announcement)
+	p.clockLead, p.hasClockLead = c.measureClockLead(announcement.WallClockMs)
 	p.expiry = c.now + peerTimeout
 	p.address, p.metadata = announcement.Address, announcement.Metadata
 	p.hearsLocalNode, p.acceptsLeadership = announcement.HearsRecipient, announcement.AcceptsLeadership

@@ -3,6 +3,7 @@ package core
 import (
 	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/galewright/galewright/internal/server/mesh"
 )
@@ -100,6 +101,8 @@ type Options struct {
 	// OnFormat, if set, reports the format version that all nodes support: once while the node
 	// is created, and again when it rises. A command must not need a later one.
 	OnFormat func(version uint32)
+	// GetWallTime, if set, lets the nodes compare their wall clocks; see [Status.ClockError].
+	GetWallTime func() time.Time
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 }
@@ -139,9 +142,12 @@ type Counters struct {
 
 // Status is one node's view of the cluster.
 type Status struct {
-	// Ready means that the node is a member, its replicas have completed the
-	// restart protocol, and it knows a leader for every shard.
-	Ready bool
+	// Ready means that the node is a member, its replicas have completed the restart protocol, it knows a
+	// leader for every shard, and its disk and clock work. Otherwise NotReadyCause says what is missing.
+	Ready         bool
+	NotReadyCause string
+	// ClockError is how far the local wall clock is ahead of a majority's. It is 0 while they agree.
+	ClockError time.Duration
 	// Balanced means that all replicas and leaders are on their assigned nodes.
 	Balanced bool
 	// DiskSlow means that the node declines leadership because its syncs are slow.

@@ -81,6 +81,8 @@ const (
 	stallDeclineThreshold  = 250 * time.Millisecond
 	stallHandoverThreshold = time.Second
 	maxStallTime           = 2 * time.Second
+	// stalledWriteTimeout is the age of one write at which the node is not ready, since its replicas add no redundancy.
+	stalledWriteTimeout = 2 * time.Second
 )
 
 const (

@@ -78,6 +78,7 @@ type Core struct {
 	// announcementDue makes the next Flush announce to all members.
 	announcementDue bool
 	impairment      impairment
+	clock           clockMonitor
 	isDraining      bool
 	counters        Counters
 	// failure is the first unrecoverable error.
@@ -140,6 +141,7 @@ func (c *Core) Tick(clock time.Duration) {
 	if c.now%retryInterval == 0 {
 		c.maintainTopology()
 		c.maintainFormat()
+		c.updateClockError()
 	}
 }
 

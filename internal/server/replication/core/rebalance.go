@@ -44,7 +44,7 @@ func (l *leadership) chooseSuccessor(upToDate []uint64) uint64 {
 			slices.Contains(upToDate, id) && slices.Contains(g.replica.replicas.Voters, id)
 	}
 	switch preferred := placement[0]; {
-	case c.isDraining || c.writer.stallTime >= stallHandoverThreshold:
+	case c.isDraining || c.writer.stallTime >= stallHandoverThreshold || c.clock.clockError != 0:
 		return findNode(slices.Concat(placement, upToDate), canLead)
 	case c.now < g.nextBalance:
 		return 0

@@ -11,9 +11,25 @@ func (c *Core) GetLeader(shard ShardID) NodeID {
 }
 
 // IsReady returns [Status.Ready].
-func (c *Core) IsReady() bool {
-	return c.topology.Version > 0 && c.topology.FindMember(c.id) != nil && !c.hasBetterLeader() &&
-		!slices.ContainsFunc(c.groups, func(g *group) bool { return g.leader == 0 || !g.isRecovered() })
+func (c *Core) IsReady() bool { return c.findNotReadyCause() == "" }
+
+func (c *Core) findNotReadyCause() string {
+	switch {
+	case c.writer.writeAge >= stalledWriteTimeout:
+		return "the disk has not completed a write for " + stalledWriteTimeout.String() + "; it may be full"
+	case c.clock.clockError != 0:
+		return describeClockError(c.clock.clockError)
+	case c.topology.Version == 0 || c.topology.FindMember(c.id) == nil:
+		return "the node is not a member of a cluster"
+	case slices.ContainsFunc(c.groups, func(g *group) bool { return !g.isRecovered() }):
+		return "the node has not caught up"
+	case slices.ContainsFunc(c.groups, func(g *group) bool { return g.leader == 0 }):
+		return "the node knows no leader for a shard"
+	case c.hasBetterLeader():
+		return "the node reaches no relay, while other nodes do"
+	default:
+		return ""
+	}
 }
 
 // isRecovered reports that the disk holds what the group needs from this node.
@@ -28,7 +44,8 @@ func (g *group) isRecovered() bool {
 // GetStatus returns the node's current view of the cluster.
 func (c *Core) GetStatus() Status {
 	status := Status{
-		Ready:         c.IsReady(),
+		NotReadyCause: c.findNotReadyCause(),
+		ClockError:    c.clock.clockError,
 		Balanced:      !slices.ContainsFunc(c.groups, func(g *group) bool { return !g.isBalanced() }),
 		DiskSlow:      c.writer.isSlow(),
 		Members:       c.ListMembers(),
@@ -38,7 +55,7 @@ func (c *Core) GetStatus() Status {
 		Outdated:      c.listOutdated(),
 		Counters:      c.counters,
 	}
-	status.WrittenBytes = c.writer.syncedOffset
+	status.Ready, status.WrittenBytes = status.NotReadyCause == "", c.writer.syncedOffset
 	for _, g := range c.groups[:c.config.ShardCount] {
 		status.Shards = append(status.Shards, g.getStatus())
 	}

@@ -644,8 +644,10 @@ type Announcement struct {
 	// See Core.SetImpaired.
 	IsImpaired bool `protobuf:"varint,7,opt,name=is_impaired,json=isImpaired,proto3" json:"isImpaired,omitempty"`
 	// Identifies the sender's process, as in Round.
-	Nonce  uint64 `protobuf:"fixed64,8,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Region string `protobuf:"bytes,14,opt,name=region,proto3" json:"region,omitempty"`
+	Nonce uint64 `protobuf:"fixed64,8,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Its Unix time, or 0.
+	WallClockMs int64  `protobuf:"varint,9,opt,name=wall_clock_ms,json=wallClockMs,proto3" json:"wallClockMs,omitempty"`
+	Region      string `protobuf:"bytes,14,opt,name=region,proto3" json:"region,omitempty"`
 	// Only between regions.
 	Timing *Timing `protobuf:"bytes,15,opt,name=timing,proto3" json:"timing,omitempty"`
 }
@@ -708,6 +710,13 @@ func (x *Announcement) GetIsImpaired() bool {
 func (x *Announcement) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Announcement) GetWallClockMs() int64 {
+	if x != nil {
+		return x.WallClockMs
 	}
 	return 0
 }
@@ -1215,6 +1224,7 @@ func (m *Announcement) CloneVT() *Announcement {
 	r.AcceptsLeadership = m.AcceptsLeadership
 	r.IsImpaired = m.IsImpaired
 	r.Nonce = m.Nonce
+	r.WallClockMs = m.WallClockMs
 	r.Region = m.Region
 	r.Leaderships = protobuf_go_lite.CloneVTSlice(m.Leaderships)
 	r.Metadata = protobuf_go_lite.CloneBytes(m.Metadata)
@@ -1757,6 +1767,9 @@ func (this *Announcement) EqualVT(that *Announcement) bool {
 		return false
 	}
 	if this.Nonce != that.Nonce {
+		return false
+	}
+	if this.WallClockMs != that.WallClockMs {
 		return false
 	}
 	if this.Region != that.Region {
@@ -2831,6 +2844,11 @@ func (m *Announcement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x72
 	}
+	if m.WallClockMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.WallClockMs))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Nonce != 0 {
 		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Nonce))
 		i--
@@ -3440,6 +3458,7 @@ func (m *Announcement) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Metadata)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsImpaired)
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Nonce)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.WallClockMs)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Region)
 	if m.Timing != nil {
 		l = m.Timing.SizeVT()
@@ -4961,6 +4980,15 @@ func (m *Announcement) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Nonce = uint64(_v64)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallClockMs", wireType)
+			}
+			m.WallClockMs = 0
+			m.WallClockMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		case 14:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Region", wireType)

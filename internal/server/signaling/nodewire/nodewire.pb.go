@@ -1018,6 +1018,7 @@ type NodeStats struct {
 	IsReady       bool          `protobuf:"varint,3,opt,name=is_ready,json=isReady,proto3" json:"isReady,omitempty"`
 	IsDraining    bool          `protobuf:"varint,4,opt,name=is_draining,json=isDraining,proto3" json:"isDraining,omitempty"`
 	DeadRelays    []*DeadRelay  `protobuf:"bytes,5,rep,name=dead_relays,json=deadRelays,proto3" json:"deadRelays,omitempty"`
+	NotReadyCause string        `protobuf:"bytes,20,opt,name=not_ready_cause,json=notReadyCause,proto3" json:"notReadyCause,omitempty"`
 }
 
 func (x *NodeStats) Reset() {
@@ -1059,6 +1060,13 @@ func (x *NodeStats) GetDeadRelays() []*DeadRelay {
 		return x.DeadRelays
 	}
 	return nil
+}
+
+func (x *NodeStats) GetNotReadyCause() string {
+	if x != nil {
+		return x.NotReadyCause
+	}
+	return ""
 }
 
 type DeadRelay struct {
@@ -1692,6 +1700,7 @@ func (m *NodeStats) CloneVT() *NodeStats {
 	r := new(NodeStats)
 	r.IsReady = m.IsReady
 	r.IsDraining = m.IsDraining
+	r.NotReadyCause = m.NotReadyCause
 	r.Gateway = protobuf_go_lite.CloneVTValue(m.Gateway)
 	r.Leader = protobuf_go_lite.CloneVTValue(m.Leader)
 	r.DeadRelays = protobuf_go_lite.CloneVTSlice(m.DeadRelays)
@@ -2347,6 +2356,9 @@ func (this *NodeStats) EqualVT(that *NodeStats) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualVTSliceImplicit(this.DeadRelays, that.DeadRelays, func() *DeadRelay { return &DeadRelay{} }) {
+		return false
+	}
+	if this.NotReadyCause != that.NotReadyCause {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3623,6 +3635,13 @@ func (m *NodeStats) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.NotReadyCause) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.NotReadyCause)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.DeadRelays) > 0 {
 		for iNdEx := len(m.DeadRelays) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.DeadRelays[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4349,6 +4368,7 @@ func (m *NodeStats) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeStringNonEmpty(2, m.NotReadyCause)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6228,6 +6248,16 @@ func (m *NodeStats) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotReadyCause", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.NotReadyCause = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

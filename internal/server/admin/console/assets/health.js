@@ -20,7 +20,11 @@ function listNodeProblems({ nodes, shards }) {
       (ids) => `Two running signaling nodes have the ID ${ids}. Stop one; this node's log has their addresses.`),
     describeRows("warning", nodes.filter((node) => !node.reachable),
       (ids) => `Unreachable signaling nodes: ${ids}. Start or replace them.`),
-    describeRows("warning", unready, (ids) => `Signaling nodes that are not ready: ${ids}. Check their logs.`),
+    ...unready.map((node) => ({
+      severity: "warning", text: `Signaling node ${node.id} is not ready: ${node.not_ready_cause ?? "see its log"}.`,
+    })),
+    describeRows("warning", nodes.filter((node) => node.outdated),
+      (ids) => `Signaling nodes on an earlier release: ${ids}. New registry features start once they are upgraded.`),
     describeRows("warning", nodes.filter((node) => node.draining), (ids) => `Draining signaling nodes: ${ids}.`),
   ];
 }
