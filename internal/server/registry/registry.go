@@ -69,24 +69,31 @@ type Registry struct {
 	// clockMs is the shard clock: the sum of the sweeps' elapsed times.
 	clockMs uint64
 	// format is that of snapshots: the latest of any applied command, and at least format2.
-	format   format
-	sessions map[string]*Session
-	outbox   *outbox
+	format format
+	// Each session is either in sessions or in packed.
+	sessions        map[string]*Session
+	packed          packedSessions
+	isPackingManual bool
+	outbox          *outbox
 	// restoration is nil unless the shard has received part of a backup.
 	restoration *Restoration
 }
 
 // New returns an empty registry.
 func New() *Registry {
-	return &Registry{format: format2, sessions: map[string]*Session{}, outbox: newOutbox(nil)}
+	return &Registry{format: format2, sessions: map[string]*Session{}, packed: newPackedSessions(), outbox: newOutbox(nil)}
 }
 
-// GetSession returns the session with the given ID, or nil. The caller must not
-// modify it, and later commands do.
-func (r *Registry) GetSession(id string) *Session { return r.sessions[id] }
-
 // ListSessionIDs returns the IDs of all sessions, sorted.
-func (r *Registry) ListSessionIDs() []string { return slices.Sorted(maps.Keys(r.sessions)) }
+func (r *Registry) ListSessionIDs() []string {
+	ids := slices.AppendSeq(make([]string, 0, len(r.sessions)+len(r.packed.byID)), maps.Keys(r.sessions))
+	ids = slices.AppendSeq(ids, maps.Keys(r.packed.byID))
+	slices.Sort(ids)
+	return ids
+}
+
+// ListUnpackedSessionIDs returns the IDs of the sessions that are not packed, sorted.
+func (r *Registry) ListUnpackedSessionIDs() []string { return slices.Sorted(maps.Keys(r.sessions)) }
 
 // GetClockMs returns the shard clock.
 func (r *Registry) GetClockMs() uint64 { return r.clockMs }
@@ -130,7 +137,8 @@ func (r *Registry) executeCommand(command *Command) Result {
 	if len(command.AcknowledgedEvents) > 0 {
 		return r.outbox.deleteEvents(command.AcknowledgedEvents)
 	}
-	session := r.sessions[command.SessionId]
+	defer r.packUnlessManual(command.SessionId)
+	session := r.UnpackSession(command.SessionId)
 	if session == nil {
 		mayCreate := command.Create || command.Register.GetTokenRecent() && !command.Register.GetSessionKnown()
 		if !mayCreate {
@@ -168,47 +176,21 @@ func (r *Registry) sweep(command *Command) Result {
 			result.SweptSessionIDs = append(result.SweptSessionIDs, id)
 		}
 	}
+	for id, packed := range r.packed.byID {
+		if packed.activeClockMs+sweep.RetentionMs <= previousClockMs {
+			result.SweptSessionIDs = append(result.SweptSessionIDs, id)
+		}
+	}
 	// Sorting gives the events the same sequences on every replica.
 	slices.Sort(result.SweptSessionIDs)
 	for _, id := range result.SweptSessionIDs {
-		if session := r.sessions[id]; session.HasEnded() {
+		if session := r.sessions[id]; session == nil || session.HasEnded() {
 			delete(r.sessions, id)
+			r.packed.removeSession(id)
 		} else {
 			r.beginMutation(session, command).endSession(wire.Reason_EXPIRED)
+			r.packUnlessManual(id)
 		}
 	}
 	return result
-}
-
-// Snapshot serializes the whole state. Equal states give equal bytes.
-func (r *Registry) Snapshot() ([]byte, error) {
-	snapshot := &Snapshot{
-		FormatVersion: uint32(r.format), ClockMs: r.clockMs, Outbox: r.outbox.Outbox, Restoration: r.restoration,
-	}
-	for _, id := range r.ListSessionIDs() {
-		snapshot.Sessions = append(snapshot.Sessions, r.sessions[id])
-	}
-	return snapshot.MarshalVT()
-}
-
-// Restore replaces the whole state with a snapshot.
-func (r *Registry) Restore(encoded []byte) error {
-	return r.restoreSnapshot(encoded, format(FormatVersion))
-}
-
-func (r *Registry) restoreSnapshot(encoded []byte, maxFormat format) error {
-	snapshot := new(Snapshot)
-	if err := snapshot.UnmarshalVT(encoded); err != nil {
-		return fmt.Errorf("registry: decode snapshot: %w", err)
-	}
-	if err := checkFormat(snapshot.FormatVersion, maxFormat); err != nil {
-		return err
-	}
-	r.format = max(r.format, format(snapshot.FormatVersion))
-	r.clockMs, r.outbox, r.restoration = snapshot.ClockMs, newOutbox(snapshot.Outbox), snapshot.Restoration
-	r.sessions = make(map[string]*Session, len(snapshot.Sessions))
-	for _, session := range snapshot.Sessions {
-		r.sessions[session.Id] = session
-	}
-	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/server/replication"
@@ -97,24 +96,20 @@ func (n *Node) ListSessions(ctx context.Context, options ListOptions) (SessionPa
 			"%w: the limit is %d, expected 1 to %d", ErrInvalidArgument, limit, MaxPageSize,
 		)
 	}
-	// One extra session per shard shows whether another page follows.
 	query := &nodewire.ListQuery{
-		After: options.After, Limit: uint32(limit + 1), Statuses: options.Statuses,
+		After: options.After, Statuses: options.Statuses,
 		Search: options.Search, Subject: options.Subject,
 		ByLatestFreeze: options.ByLatestFreeze, MinFreezeMs: nodewire.ToMilliseconds(options.MinFreeze),
 	}
 	if !options.FrozenAfter.IsZero() {
 		query.FrozenAfterMs = options.FrozenAfter.UnixMilli()
 	}
-	results, err := n.callAllShards(ctx, &nodewire.Call{Operation: nodewire.Operation_LIST_SESSIONS, Query: query})
+	// One extra session shows whether another page follows.
+	sessions, err := n.mergeShardLists(ctx, query, limit+1)
 	if err != nil {
 		return SessionPage{}, err
 	}
-	var page SessionPage
-	for _, result := range results {
-		page.Sessions = append(page.Sessions, result.Summaries...)
-	}
-	slices.SortFunc(page.Sessions, func(a, b *SessionSummary) int { return cmp.Compare(a.SortKey, b.SortKey) })
+	page := SessionPage{Sessions: sessions}
 	if len(page.Sessions) > limit {
 		page.Sessions, page.Next = page.Sessions[:limit], page.Sessions[limit-1].SortKey
 	}

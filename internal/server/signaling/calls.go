@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/galewright/galewright/internal/server/replication"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 )
@@ -71,16 +69,4 @@ func (n *Node) callShard(
 		return nil, fmt.Errorf("shard %d: %w", shard, err)
 	}
 	return result, nil
-}
-
-func (n *Node) callAllShards(ctx context.Context, call *nodewire.Call) ([]*nodewire.CallResult, error) {
-	results := make([]*nodewire.CallResult, n.config.ShardCount)
-	group, ctx := errgroup.WithContext(ctx)
-	for shard := range results {
-		group.Go(func() (err error) {
-			results[shard], err = n.callShard(ctx, replication.ShardID(shard), call.CloneVT())
-			return err
-		})
-	}
-	return results, group.Wait()
 }

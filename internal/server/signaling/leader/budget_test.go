@@ -81,27 +81,27 @@ func TestFullShardRefusesLargeSessionsFirstAndKeepsCallsWorking(t *testing.T) {
 	led := f.leaders[1].replicas[sessionShard].led
 	snapshot, err := led.registry.Snapshot()
 	require.NoError(t, err)
-	require.InDelta(t, len(snapshot), led.size, 20)
+	require.InDelta(t, len(snapshot), led.getSize(), 20)
 	getFailure := func(p *fakePeer, id uint64) string {
 		p.submitRequest(registrytest.NewChanges(registrytest.NewOffer(id)))
 		return p.transfers[id].Failure
 	}
 
-	led.size = largeOfferLimit
+	led.loadedSize = largeOfferLimit
 	require.Equal(t, shardFullMessage, getFailure(large, 5000))
 	refusedID := large.lastRequestID
 	require.Empty(t, getFailure(small, 1))
-	led.size = shardSizeLimit
+	led.loadedSize = shardSizeLimit
 	require.Equal(t, shardFullMessage, getFailure(small, 2))
 	require.Equal(t, shardFullMessage, f.connectPeer(f.newSessionID(), token.RoleField).socketError.GetMessage())
 	largeReceiver.changeTransfers(1, func(id uint64) *wire.TransferChange { return registrytest.NewSave(id, 0, 1) })
-	led.size = growthLimit
+	led.loadedSize = growthLimit
 	id := largeReceiver.submitRequest(registrytest.NewChanges(registrytest.NewSave(1, 2, 3)))
 	f.advanceTime(TickInterval)
 	require.Equal(t, shardFullMessage, largeReceiver.getReply(id).GetMessage())
 	f.waitForEpoch(small.restart(), 2)
 
-	led.size, large.lastRequestID = 0, refusedID-1
+	led.loadedSize, large.lastRequestID = 0, refusedID-1
 	require.Equal(t, shardFullMessage, getFailure(large, 5000), "a delayed copy of a refused offer must not apply")
 	require.Empty(t, getFailure(large, 5001))
 }

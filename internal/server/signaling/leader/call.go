@@ -36,7 +36,7 @@ func (s *shard) restoreChunk(caller core.NodeID, call *nodewire.Call) {
 		if err != nil {
 			return
 		}
-		for _, id := range s.registry.ListSessionIDs() {
+		for _, id := range s.registry.ListUnpackedSessionIDs() {
 			if s.sessions[id] == nil {
 				s.loadSession(id).updateReservation()
 			}
@@ -52,9 +52,9 @@ func (s *shard) buildCallResult(call *nodewire.Call) *nodewire.CallResult {
 	result := &nodewire.CallResult{Id: call.Id}
 	switch call.Operation {
 	case nodewire.Operation_LIST_SESSIONS:
-		result.Summaries = s.listSessions(call.Query)
+		s.listSessions(call.Query, result)
 	case nodewire.Operation_COUNT_SESSIONS:
-		result.StatusCounts = s.statusCounts[:]
+		result.StatusCounts = s.countStatuses()
 	case nodewire.Operation_BACK_UP_SHARD:
 		result.Snapshot, _ = s.registry.Snapshot() // Generated encoders have no failure case.
 	default:

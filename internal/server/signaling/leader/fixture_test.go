@@ -26,7 +26,7 @@ const (
 // fixture runs two leaders and a gateway on virtual time. Its log commits on both
 // replicas, and its network delivers, as soon as the current event is handled.
 type fixture struct {
-	t          *testing.T
+	t          testing.TB
 	now        time.Time
 	wallOffset time.Duration
 	keys       *token.KeySet
@@ -49,7 +49,7 @@ type fixture struct {
 	callResult                *nodewire.CallResult
 }
 
-func newFixture(t *testing.T, policy Policy) *fixture {
+func newFixture(t testing.TB, policy Policy) *fixture {
 	keys, err := token.NewKeySet(token.Key{ID: "test", Secret: make([]byte, token.MinSecretBytes)})
 	require.NoError(t, err)
 	f := &fixture{t: t, now: time.Unix(1e9, 0), keys: keys, leaders: map[core.NodeID]*Leader{}, relays: newFakeRelays()}

@@ -88,6 +88,7 @@ func (l *Leader) HandleLeadership(id core.ShardID, term uint64, isLeader bool) {
 	replica := &l.replicas[id]
 	if replica.led != nil {
 		replica.led.reservations.Forget()
+		replica.led.registry.SetManualPacking(false)
 		replica.led = nil
 	}
 	if id == nodewire.AdmissionShard {
@@ -183,8 +184,8 @@ func (l *Leader) GetStats() *nodewire.LeaderStats {
 	}
 	for led := range l.iterateLedShards {
 		stats.LedShards = append(stats.LedShards, uint32(led.id))
-		stats.LargestShardSize = max(stats.LargestShardSize, uint64(led.size))
-		for status, count := range led.statusCounts {
+		stats.LargestShardSize = max(stats.LargestShardSize, uint64(led.getSize()))
+		for status, count := range led.countStatuses() {
 			stats.StatusCounts[status] += count
 		}
 	}

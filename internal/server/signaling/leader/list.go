@@ -1,59 +1,57 @@
 package leader
 
 import (
-	"math"
-	"slices"
-	"strconv"
-	"strings"
+	"time"
 
+	"github.com/galewright/galewright/internal/server/registry/sessionindex"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wire"
 )
 
-func (s *shard) listSessions(query *nodewire.ListQuery) []*nodewire.SessionSummary {
-	type match struct {
-		session *session
-		sortKey string
+// maxStartJitterMs is the change in the estimated start of a freeze that does not move its session in a listing.
+const maxStartJitterMs = 50
+
+// listSessions fills result with one page of the shard's sessions.
+func (s *shard) listSessions(request *nodewire.ListQuery, result *nodewire.CallResult) {
+	query := sessionindex.Query{
+		After: request.GetAfter(), Limit: int(request.GetLimit()), Statuses: request.GetStatuses(),
+		Search: request.GetSearch(), Subject: request.GetSubject(), ByLatestFreeze: request.GetByLatestFreeze(),
+		MinFreezeMs: request.GetMinFreezeMs(), FrozenAfterMs: request.GetFrozenAfterMs(),
+		NowMs: s.config.Clock.GetWallTime().UnixMilli(), MaxSkipCount: int(request.GetMaxSkipCount()),
 	}
-	var matches []match
-	for _, session := range s.sessions {
-		if key := session.getSortKey(query); key > query.GetAfter() && session.matchesQuery(query) {
-			matches = append(matches, match{session, key})
+	page := sessionindex.SelectPage(query, s.index, s.registry.GetPackedIndex())
+	for _, row := range page.Rows {
+		listed := s.sessions[row.ID]
+		if listed == nil {
+			state := s.registry.GetSessionWithoutTransfers(row.ID)
+			listed = &session{shard: s, state: state, status: wire.Status_ENDED, reason: state.EndReason}
+		}
+		summary := listed.buildSummary()
+		summary.SortKey = query.GetSortKey(row)
+		result.Summaries = append(result.Summaries, summary)
+	}
+	result.Next = page.Next
+}
+
+// updateRow keeps the session's entry in the shard's index current.
+func (s *session) updateRow(now time.Time) {
+	row := s.state.BuildRow(s.status)
+	freeze, isOpen := s.state.Freezes.GetLatest(), false
+	if open := s.estimateOpenFreeze(); open != nil {
+		isGrowing := !s.getPeer(wire.Role_EXPERT).hasClosedSocket
+		if s.state.ExcludeRecorded(open) {
+			freeze, isOpen = open, isGrowing
+		} else if isGrowing && open.DurationMs < nodewire.ToMilliseconds(wire.MinFreezeDuration) {
+			s.shard.timers.Schedule(&s.timer, now.Add(wire.MinFreezeDuration-nodewire.ToDuration(open.DurationMs)))
 		}
 	}
-	slices.SortFunc(matches, func(a, b match) int { return strings.Compare(a.sortKey, b.sortKey) })
-	summaries := make([]*nodewire.SessionSummary, min(len(matches), int(query.GetLimit())))
-	for index := range summaries {
-		summaries[index] = matches[index].session.buildSummary()
-		summaries[index].SortKey = matches[index].sortKey
+	row.SetFreeze(freeze, isOpen)
+	if isOpen && max(row.FreezeStartMs-s.row.FreezeStartMs, s.row.FreezeStartMs-row.FreezeStartMs) <= maxStartJitterMs {
+		row.FreezeStartMs = s.row.FreezeStartMs
 	}
-	return summaries
-}
-
-// getSortKey returns the session's position in the order of query, or "" if it has none.
-func (s *session) getSortKey(query *nodewire.ListQuery) string {
-	if !query.GetByLatestFreeze() {
-		return s.state.Id
+	if row != s.row {
+		s.shard.index.Remove(&s.row)
+		s.row = row
+		s.shard.index.Add(&s.row)
 	}
-	freeze, _ := s.getLatestFreeze()
-	if freeze == nil {
-		return ""
-	}
-	// The difference has 19 digits for any real time, so it sorts as text.
-	return strconv.FormatInt(math.MaxInt64-max(freeze.StartedAtMs, 0), 10) + "." + s.state.Id
-}
-
-func (s *session) matchesQuery(query *nodewire.ListQuery) bool {
-	field, expert := s.state.Field.GetSubject(), s.state.Expert.GetSubject()
-	search, subject := strings.ToLower(query.GetSearch()), query.GetSubject()
-	containsSearch := func(text string) bool { return strings.Contains(strings.ToLower(text), search) }
-	switch {
-	case len(query.GetStatuses()) > 0 && !slices.Contains(query.Statuses, s.status),
-		subject != "" && subject != field && subject != expert,
-		search != "" && !containsSearch(s.state.Id) && !containsSearch(field) && !containsSearch(expert):
-		return false
-	case query.GetMinFreezeMs() == 0 && query.GetFrozenAfterMs() == 0:
-		return true
-	}
-	freeze, _ := s.getLatestFreeze()
-	return freeze != nil && freeze.DurationMs >= query.MinFreezeMs && freeze.GetEndedAtMs() > query.FrozenAfterMs
 }

@@ -27,21 +27,21 @@ const (
 
 // setSize records the encoded size of the session's state.
 func (s *session) setSize(size int) {
-	s.shard.size += size - s.size
+	s.shard.loadedSize += size - s.size
 	s.size = size
 }
 
 // refusesSession reports whether the session id is new and the shard has no space for it.
 func (s *shard) refusesSession(id string) bool {
-	return s.size >= shardSizeLimit && s.registry.GetSession(id) == nil
+	return s.getSize() >= shardSizeLimit && !s.registry.HasSession(id)
 }
 
 func (s *session) refusesOffers() bool {
-	return s.shard.size >= shardSizeLimit || s.shard.size >= largeOfferLimit && s.size >= largeSessionSize
+	return s.shard.getSize() >= shardSizeLimit || s.shard.getSize() >= largeOfferLimit && s.size >= largeSessionSize
 }
 
 func (s *session) refusesGrowth(request *wire.Request) bool {
-	if s.shard.size < growthLimit || s.size+request.SizeVT() < largeSessionSize {
+	if s.shard.getSize() < growthLimit || s.size+request.SizeVT() < largeSessionSize {
 		return false
 	}
 	intent, hasRanges := request.GetSetIntent(), func(change *wire.TransferChange) bool { return len(change.Saved) > 0 }

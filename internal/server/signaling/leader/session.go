@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/server/registry/sessionindex"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 	"github.com/galewright/galewright/internal/server/signaling/timerheap"
 	"github.com/galewright/galewright/internal/wire"
@@ -44,6 +45,11 @@ type session struct {
 	relayKeys     []relayKey
 	placement     placementState
 
+	// row is the entry in the shard's index.
+	row sessionindex.Row
+	// isRemoved is true once the shard has discarded this soft state.
+	isRemoved bool
+
 	status wire.Status
 	reason wire.Reason
 	// announcedStatus is the status of the last event, or the one assumed at the election.
@@ -63,6 +69,7 @@ func (s *shard) addSession(state *registry.Session, now time.Time) *session {
 	added.timer.Item = added
 	added.initializeStatus(now)
 	added.loadPicture(now)
+	added.updateRow(now)
 	added.indexRelays()
 	added.setSize(state.SizeVT())
 	s.sessions[state.Id] = added
@@ -79,6 +86,9 @@ func (s *session) wasHeardAfter(instant time.Time) bool {
 // reconcile carries out whatever the registry state, the peers' state and the time
 // require. It follows every event, and repeating it has no effect.
 func (s *session) reconcile() {
+	if s.isRemoved {
+		return
+	}
 	now := s.shard.config.Clock.Now()
 	s.disconnectReplacedPeers()
 	if s.publishedVersion != s.state.Version {
@@ -94,6 +104,10 @@ func (s *session) reconcile() {
 	}
 	s.trackPicture(now)
 	s.updateStatus(now)
+	s.updateRow(now)
+	if s.state.HasEnded() {
+		s.shard.timers.Schedule(&s.timer, now.Add(unloadDelay))
+	}
 	if command := s.selectMaintenance(now); command != nil {
 		s.proposeMaintenance(command, now)
 	}

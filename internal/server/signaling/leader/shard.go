@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/server/registry/sessionindex"
 	"github.com/galewright/galewright/internal/server/relay/pool"
 	"github.com/galewright/galewright/internal/server/replication/core"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
@@ -31,8 +32,9 @@ type shard struct {
 	reservations Reservations
 	batch        *proposalBatch
 
-	// sessions has an entry for each session of the registry.
+	// sessions has an entry for each session of the registry that is not packed, and index has their rows.
 	sessions map[string]*session
+	index    *sessionindex.Index
 	// submitted holds the sessions that are in the admission queue.
 	submitted map[string]*session
 	// relayUsers holds, per relay, the sessions with a path on it that is not retired.
@@ -41,8 +43,8 @@ type shard struct {
 	timers       timerheap.Heap[*session]
 	statusCounts [statusCount]uint64
 	sweptAt      time.Time
-	// size is the sum of the sessions' sizes.
-	size int
+	// loadedSize is the sum of the sizes in sessions.
+	loadedSize int
 }
 
 func newShard(leader *Leader, id core.ShardID, term uint64, replica *registry.Registry) *shard {
@@ -56,11 +58,13 @@ func newShard(leader *Leader, id core.ShardID, term uint64, replica *registry.Re
 		sweptAt:    now,
 		batch:      newProposalBatch(leader.config.Clock),
 		sessions:   map[string]*session{},
+		index:      sessionindex.New(),
 		submitted:  map[string]*session{},
 		relayUsers: map[relayKey]map[string]*session{},
 	}
+	replica.SetManualPacking(true)
 	var reservations []pool.Reservation
-	for _, sessionID := range replica.ListSessionIDs() {
+	for _, sessionID := range replica.ListUnpackedSessionIDs() {
 		session := s.addSession(replica.GetSession(sessionID), now)
 		if reservation := session.buildReservation(); len(reservation.Paths) > 0 {
 			reservations = append(reservations, reservation)
@@ -126,14 +130,11 @@ func (s *shard) confirmLeadership(done func(isConfirmed bool)) {
 // loadSession returns the soft state of a session, or nil. It follows the
 // registry's creations and deletions.
 func (s *shard) loadSession(id string) *session {
-	state, session := s.registry.GetSession(id), s.sessions[id]
+	state, session := s.registry.UnpackSession(id), s.sessions[id]
 	if session != nil && session.state != state {
 		// Only an ended session is deleted, and reconciling one releases its resources.
 		session.reconcile()
-		s.timers.Cancel(&session.timer)
-		s.statusCounts[session.status]--
-		session.setSize(0)
-		delete(s.sessions, id)
+		s.removeSession(session)
 		session = nil
 	}
 	if session == nil && state != nil {
@@ -145,6 +146,7 @@ func (s *shard) loadSession(id string) *session {
 func (s *shard) reconcileDueSessions(now time.Time) {
 	for _, session := range s.timers.PopDue(now) {
 		session.reconcile()
+		session.unloadIfIdle(now)
 	}
 }
 
@@ -159,7 +161,7 @@ func (s *shard) handleTick(now time.Time) {
 func (s *shard) proposeSweep(now time.Time) {
 	previousSweepAt := s.sweptAt
 	s.sweptAt = now
-	if len(s.sessions) == 0 {
+	if packedCount, _ := s.registry.MeasurePackedSessions(); len(s.sessions)+packedCount == 0 {
 		return
 	}
 	// Presence is written only once per markInterval, so the timeout is that much longer.

@@ -655,6 +655,8 @@ type ListQuery struct {
 	// Limits on the latest freeze: its least duration, and a Unix time that precedes its end.
 	MinFreezeMs   uint32 `protobuf:"varint,7,opt,name=min_freeze_ms,json=minFreezeMs,proto3" json:"minFreezeMs,omitempty"`
 	FrozenAfterMs int64  `protobuf:"varint,8,opt,name=frozen_after_ms,json=frozenAfterMs,proto3" json:"frozenAfterMs,omitempty"`
+	// If not 0, the leader may end the page early after this many sessions that do not match.
+	MaxSkipCount uint32 `protobuf:"varint,9,opt,name=max_skip_count,json=maxSkipCount,proto3" json:"maxSkipCount,omitempty"`
 }
 
 func (x *ListQuery) Reset() {
@@ -719,6 +721,13 @@ func (x *ListQuery) GetFrozenAfterMs() int64 {
 	return 0
 }
 
+func (x *ListQuery) GetMaxSkipCount() uint32 {
+	if x != nil {
+		return x.MaxSkipCount
+	}
+	return 0
+}
+
 type CallResult struct {
 	unknownFields []byte
 	Id            uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -732,6 +741,8 @@ type CallResult struct {
 	Snapshot []byte `protobuf:"bytes,6,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// Why the registry rejected a chunk of a restore.
 	Rejection string `protobuf:"bytes,7,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// With summaries: the sort key after which further sessions may match, or empty.
+	Next string `protobuf:"bytes,8,opt,name=next,proto3" json:"next,omitempty"`
 }
 
 func (x *CallResult) Reset() {
@@ -785,6 +796,13 @@ func (x *CallResult) GetSnapshot() []byte {
 func (x *CallResult) GetRejection() string {
 	if x != nil {
 		return x.Rejection
+	}
+	return ""
+}
+
+func (x *CallResult) GetNext() string {
+	if x != nil {
+		return x.Next
 	}
 	return ""
 }
@@ -1592,6 +1610,7 @@ func (m *ListQuery) CloneVT() *ListQuery {
 	r.ByLatestFreeze = m.ByLatestFreeze
 	r.MinFreezeMs = m.MinFreezeMs
 	r.FrozenAfterMs = m.FrozenAfterMs
+	r.MaxSkipCount = m.MaxSkipCount
 	r.Statuses = protobuf_go_lite.CloneSlice(m.Statuses)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -1610,6 +1629,7 @@ func (m *CallResult) CloneVT() *CallResult {
 	r := new(CallResult)
 	r.Id = m.Id
 	r.Rejection = m.Rejection
+	r.Next = m.Next
 	r.Session = protobuf_go_lite.CloneVTValue(m.Session)
 	r.Summaries = protobuf_go_lite.CloneVTSlice(m.Summaries)
 	r.StatusCounts = protobuf_go_lite.CloneSlice(m.StatusCounts)
@@ -2173,6 +2193,9 @@ func (this *ListQuery) EqualVT(that *ListQuery) bool {
 	if this.FrozenAfterMs != that.FrozenAfterMs {
 		return false
 	}
+	if this.MaxSkipCount != that.MaxSkipCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2208,6 +2231,9 @@ func (this *CallResult) EqualVT(that *CallResult) bool {
 		return false
 	}
 	if this.Rejection != that.Rejection {
+		return false
+	}
+	if this.Next != that.Next {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3241,6 +3267,11 @@ func (m *ListQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.MaxSkipCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MaxSkipCount))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.FrozenAfterMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FrozenAfterMs))
 		i--
@@ -3312,6 +3343,11 @@ func (m *CallResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Next) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Next)
+		i--
+		dAtA[i] = 0x42
 	}
 	if len(m.Rejection) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Rejection)
@@ -4250,6 +4286,7 @@ func (m *ListQuery) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.ByLatestFreeze)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MinFreezeMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FrozenAfterMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.MaxSkipCount)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4276,6 +4313,7 @@ func (m *CallResult) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Snapshot)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Rejection)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Next)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5624,6 +5662,15 @@ func (m *ListQuery) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxSkipCount", wireType)
+			}
+			m.MaxSkipCount = 0
+			m.MaxSkipCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -5766,6 +5813,16 @@ func (m *CallResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Rejection = v
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Next", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Next = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
