@@ -49,7 +49,7 @@ type allocation struct {
 
 	peers                peerTable
 	fromClient, toClient ratelimit.Schedule
-	flow                 egressFlow
+	usage                usage
 }
 
 // allocationIndex is a concurrent map with lock-free reads.
@@ -101,7 +101,7 @@ func (s *Server) deleteAllocationLocked(a *allocation) {
 	s.detachClientLocked(a)
 	s.byRelayedAddress.delete(a.relayedAddress)
 	s.allocationCount--
-	s.collectUsageLocked(&a.flow.usage)
+	s.collectUsageLocked(&a.usage)
 }
 
 // deleteAbandonedAllocationLocked deletes the least recently used allocation of p, if it has carried nothing

@@ -73,7 +73,7 @@ type Config struct {
 	// defaults to the host of each signaling address.
 	ControlTLS *tls.Config
 
-	// EgressLimit limits all forwarded traffic, with a 50 ms tail-drop queue.
+	// EgressLimit limits all forwarded traffic, with a 50 ms queue that the paths share evenly.
 	EgressLimit int64
 	// MaxPathRate is the highest rate cap of a path.
 	MaxPathRate int64

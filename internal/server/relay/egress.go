@@ -14,12 +14,16 @@ import (
 )
 
 const (
-	// egressQueueDelay is the length of the tail-drop queue. Senders see it fill as
-	// rising delay, and slow down before packets are lost.
+	// egressQueueDelay is the length of the queue, at the egress limit. Senders above their share
+	// see it fill as rising delay, and slow down before packets are lost.
 	egressQueueDelay = 50 * time.Millisecond
+	// maxQueueTime drops a packet whose flow gets little of the egress, or that waits for the CPU.
+	maxQueueTime = 2 * egressQueueDelay
 	// egressBurst is how early a packet may leave. It is above the timer resolution,
 	// and lets a relay below its limit send without queueing.
 	egressBurst = 2 * time.Millisecond
+	// maxBatchSize bounds the time for which the sender holds the mutex.
+	maxBatchSize = 256
 )
 
 type transmitFunc func(writer packetio.Writer, destination endpoint, packet []byte)
@@ -30,99 +34,122 @@ type egress struct {
 	clock    clock.Clock
 	transmit transmitFunc
 	wakeup   wakeup.Signal
+	// schedule includes the queued packets. The order in which they leave does not change when the last one has.
 	schedule ratelimit.Schedule
 	// droppedCount counts nominal packets.
 	droppedCount atomic.Uint64
 
 	mutex sync.Mutex // protects queue
-	queue []queuedPacket
-}
-
-// egressFlow is one allocation's state in the egress.
-type egressFlow struct {
-	usage usage
-	// unsentCount counts packets from being queued until they are flushed. While it is
-	// not zero the flow's new packets are queued too, so that they do not overtake. One
-	// count for all flows would never return to zero on a busy relay.
-	unsentCount atomic.Int32
-}
-
-type queuedPacket struct {
-	flow        *egressFlow
-	cost        packetCost
-	destination endpoint
-	data        []byte
-	sendAt      time.Duration
+	queue fairQueue
 }
 
 func newEgress(rate int64, clock clock.Clock, transmit transmitFunc) *egress {
 	return &egress{rate: rate, clock: clock, transmit: transmit, wakeup: wakeup.NewSignal()}
 }
 
-// send transmits, queues or drops packet.
-func (e *egress) send(writer packetio.Writer, flow *egressFlow, destination endpoint, packet []byte, cost packetCost) {
-	now := e.clock.Now() // The arrival time would make a preemption look like a full queue.
-	delay, ok := e.schedule.Reserve(now, ratelimit.GetTransmissionTime(cost.byteCount, e.rate), egressQueueDelay)
-	if !ok {
-		e.countDrop(flow, cost)
+// send transmits, queues or drops a packet. It does not retain its data.
+func (e *egress) send(writer packetio.Writer, packet egressPacket) {
+	packet.queuedAt = e.clock.Now() // The arrival time would make a preemption look like a full queue.
+	delay, isReserved := e.reserveTime(packet)
+	if isReserved && delay <= egressBurst && packet.flow.unsentCount.Load() == 0 {
+		packet.usage.countForwarded(packet.cost)
+		e.transmit(writer, packet.destination, packet.data)
 		return
 	}
-	if delay <= egressBurst && flow.unsentCount.Load() == 0 {
-		flow.usage.countForwarded(cost)
-		e.transmit(writer, destination, packet)
+	if !isReserved && !e.makeRoom(packet) {
+		e.countDrop(packet)
 		return
 	}
-	writer.Flush() // Packets that writer has buffered precede this one.
-	flow.unsentCount.Add(1)
-	queued := queuedPacket{flow: flow, cost: cost, destination: destination, data: slices.Clone(packet), sendAt: now + delay}
+	if packet.flow.unsentCount.Add(1) == 1 {
+		writer.Flush() // Packets that writer has buffered precede this one.
+	}
+	packet.data = slices.Clone(packet.data)
 	e.mutex.Lock()
-	e.queue = append(e.queue, queued)
+	e.queue.pushPacket(packet)
 	e.mutex.Unlock()
 	e.wakeup.Notify()
 }
 
-// sendQueuedPackets transmits each queued packet at its time, until ctx ends.
+func (e *egress) reserveTime(packet egressPacket) (delay time.Duration, ok bool) {
+	duration := ratelimit.GetTransmissionTime(packet.cost.byteCount, e.rate)
+	return e.schedule.Reserve(packet.queuedAt, duration, egressQueueDelay)
+}
+
+// makeRoom reserves the time of packet in a full queue, at the expense of a flow that has more packets there.
+func (e *egress) makeRoom(packet egressPacket) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for {
+		evicted, found := e.queue.evictPacket(packet.flow.byteCount + packet.cost.byteCount)
+		if !found {
+			return false
+		}
+		e.dropQueuedPacket(evicted)
+		if _, isReserved := e.reserveTime(packet); isReserved {
+			return true
+		}
+	}
+}
+
+// sendQueuedPackets transmits the queued packets at the egress limit, until ctx ends.
 func (e *egress) sendQueuedPackets(ctx context.Context, writer packetio.Writer) {
-	var batch []queuedPacket
+	var batch []egressPacket
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-e.wakeup:
 		}
-		e.mutex.Lock()
-		batch, e.queue = e.queue, batch[:0]
-		e.mutex.Unlock()
-		e.sendBatch(writer, batch)
-		clear(batch)
+		for now, isEmpty := time.Duration(0), false; !isEmpty && ctx.Err() == nil; {
+			var delay time.Duration
+			now = max(now, e.clock.Now())
+			batch, delay, isEmpty = e.takeDuePackets(now, batch[:0])
+			e.sendBatch(writer, batch)
+			if delay > egressBurst {
+				now += delay - egressBurst/2
+				time.Sleep(min(delay, now-e.clock.Now()))
+			}
+		}
 	}
 }
 
-// sendBatch drops packets that are overdue by a whole queue length, which bounds the
-// queue when the CPU, not the rate, is the limit.
-func (e *egress) sendBatch(writer packetio.Writer, batch []queuedPacket) {
-	var now time.Duration
+// takeDuePackets appends to batch, and returns the delay after which the next packet is due.
+func (e *egress) takeDuePackets(now time.Duration, batch []egressPacket) ([]egressPacket, time.Duration, bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for len(e.queue.flows) > 0 {
+		delay := e.schedule.GetIdleTime() - ratelimit.GetTransmissionTime(e.queue.byteCount, e.rate) - now
+		if delay > egressBurst || len(batch) == maxBatchSize {
+			return batch, delay, false
+		}
+		if queued := e.queue.popPacket(); now-queued.queuedAt > maxQueueTime {
+			e.dropQueuedPacket(queued)
+		} else {
+			batch = append(batch, queued)
+		}
+	}
+	return batch, 0, true
+}
+
+func (e *egress) sendBatch(writer packetio.Writer, batch []egressPacket) {
 	for _, queued := range batch {
-		now = max(now, e.clock.Now())
-		if now-queued.sendAt > egressQueueDelay {
-			e.countDrop(queued.flow, queued.cost)
-			continue
-		}
-		if delay := queued.sendAt - now; delay > egressBurst {
-			writer.Flush()
-			now += delay - egressBurst/2
-			time.Sleep(min(delay, now-e.clock.Now()))
-		}
-		queued.flow.usage.countForwarded(queued.cost)
+		queued.usage.countForwarded(queued.cost)
 		e.transmit(writer, queued.destination, queued.data)
 	}
 	writer.Flush()
 	for _, queued := range batch {
 		queued.flow.unsentCount.Add(-1)
 	}
+	clear(batch)
 }
 
-func (e *egress) countDrop(flow *egressFlow, cost packetCost) {
-	flow.usage.droppedBytes.Add(uint64(cost.byteCount))
-	e.droppedCount.Add(uint64(cost.packetCount))
+func (e *egress) dropQueuedPacket(queued egressPacket) {
+	e.schedule.Release(ratelimit.GetTransmissionTime(queued.cost.byteCount, e.rate))
+	queued.flow.unsentCount.Add(-1)
+	e.countDrop(queued)
+}
+
+func (e *egress) countDrop(packet egressPacket) {
+	packet.usage.droppedBytes.Add(uint64(packet.cost.byteCount))
+	e.droppedCount.Add(uint64(packet.cost.packetCount))
 }

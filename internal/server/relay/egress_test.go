@@ -19,6 +19,11 @@ type egressFixture struct {
 	sentCount atomic.Int32
 }
 
+type countedFlow struct {
+	egressFlow
+	usage usage
+}
+
 func newEgressFixture() *egressFixture {
 	f := &egressFixture{}
 	f.egress = newEgress(8_000_000, clock.NewSystem(), func(packetio.Writer, endpoint, []byte) { f.sentCount.Add(1) })
@@ -27,9 +32,9 @@ func newEgressFixture() *egressFixture {
 
 func (*egressFixture) Flush() {}
 
-func (f *egressFixture) sendPackets(flow *egressFlow, count int) {
+func (f *egressFixture) sendPackets(flow *countedFlow, count int) {
 	for range count {
-		f.egress.send(f, flow, endpoint{}, nil, packetCost{byteCount: 1000, packetCount: 1})
+		f.egress.send(f, egressPacket{flow: &flow.egressFlow, usage: &flow.usage, cost: packetCost{1000, 1}})
 	}
 }
 
@@ -37,7 +42,7 @@ func TestEgressHoldsItsRateUnderOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newEgressFixture()
 		go f.egress.sendQueuedPackets(t.Context(), f)
-		var flow egressFlow
+		var flow countedFlow
 		for range 1000 {
 			f.sendPackets(&flow, 3)
 			time.Sleep(time.Millisecond)
@@ -52,7 +57,7 @@ func TestEgressHoldsItsRateUnderOverload(t *testing.T) {
 func TestStalledEgressQueueDelaysNoOtherFlowAndDropsOverduePackets(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newEgressFixture()
-		var queuedFlow, otherFlow egressFlow
+		var queuedFlow, otherFlow countedFlow
 		f.sendPackets(&queuedFlow, 10) // Three are within egressBurst.
 		time.Sleep(time.Second)
 		f.sendPackets(&otherFlow, 1)
@@ -62,5 +67,22 @@ func TestStalledEgressQueueDelaysNoOtherFlowAndDropsOverduePackets(t *testing.T)
 		synctest.Wait()
 		require.EqualValues(t, 7, f.egress.droppedCount.Load())
 		require.Zero(t, queuedFlow.unsentCount.Load())
+	})
+}
+
+func TestFullEgressGivesEqualSharesAndSparesASlowFlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newEgressFixture()
+		go f.egress.sendQueuedPackets(t.Context(), f)
+		var slow, fast, faster countedFlow
+		for round := range uint64(400) {
+			f.sendPackets(&faster, 20)
+			f.sendPackets(&fast, 4)
+			f.sendPackets(&slow, 1)
+			time.Sleep(5 * time.Millisecond)
+			require.Equal(t, round+1, slow.usage.packets.Load(), "the slow flow neither waits nor loses")
+		}
+		require.InDelta(t, 800, fast.usage.packets.Load(), 10)
+		require.InDelta(t, 800, faster.usage.packets.Load(), 10)
 	})
 }

@@ -109,7 +109,9 @@ func (s *Server) forwardToPeer(writer packetio.Writer, now time.Duration, a *all
 			return
 		}
 	}
-	s.egress.send(writer, &a.flow, endpoint{address: peer, socket: a.socket}, payload, cost)
+	s.egress.send(writer, egressPacket{
+		flow: &a.path.toPeers, usage: &a.usage, destination: endpoint{address: peer, socket: a.socket}, data: payload, cost: cost,
+	})
 }
 
 // forwardToClient handles a payload that peer sent to the relayed address of a.
@@ -135,7 +137,9 @@ func (s *Server) forwardToClient(writer packetio.Writer, now time.Duration, a *a
 	} else {
 		turnwire.BuildIndication(message, stun.MethodData, peer, payload)
 	}
-	s.egress.send(writer, &a.flow, *a.client.Load(), message.Raw, cost)
+	s.egress.send(writer, egressPacket{
+		flow: &a.path.toClients, usage: &a.usage, destination: *a.client.Load(), data: message.Raw, cost: cost,
+	})
 	messagePool.Put(message)
 }
 

@@ -44,7 +44,7 @@ func (s *Server) sweepPathsLocked(now time.Duration) {
 	for _, p := range s.paths {
 		var byteCount uint64
 		for _, a := range slices.Backward(p.allocations) { // Deletion shifts later elements.
-			if usedCount := s.collectUsageLocked(&a.flow.usage); usedCount > 0 {
+			if usedCount := s.collectUsageLocked(&a.usage); usedCount > 0 {
 				byteCount, a.usedAt = byteCount+usedCount, now
 			}
 			if now >= a.expiresAt {

@@ -31,9 +31,11 @@ type transactionID = [stun.TransactionIDSize]byte
 type path struct {
 	key stun.MessageIntegrity // immutable
 	// settings is read without a lock by forwarding.
-	settings    atomic.Pointer[control.Path]
-	allocations []*allocation
-	idleAt      time.Duration
+	settings atomic.Pointer[control.Path]
+	// toClients and toPeers each get one share of a full egress, however many allocations the path has.
+	toClients, toPeers egressFlow
+	allocations        []*allocation
+	idleAt             time.Duration
 	// abandonedAt is abandonedPathTimeout after the reservation or the last traffic.
 	abandonedAt time.Duration
 	// retired holds the transactions that created or deleted allocations that no

@@ -29,6 +29,12 @@ func (s *Schedule) Reserve(now, duration, maxDelay time.Duration) (delay time.Du
 	}
 }
 
+// Release returns the duration of a reservation whose packet has not been served.
+func (s *Schedule) Release(duration time.Duration) { s.idleAt.Add(-int64(duration)) }
+
+// GetIdleTime returns when all reserved packets have been served.
+func (s *Schedule) GetIdleTime() time.Duration { return time.Duration(s.idleAt.Load()) }
+
 // GetTransmissionTime returns the time that byteCount bytes take at bitsPerSecond.
 func GetTransmissionTime(byteCount int, bitsPerSecond int64) time.Duration {
 	return time.Duration(byteCount) * 8 * time.Second / time.Duration(bitsPerSecond)
