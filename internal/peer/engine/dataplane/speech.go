@@ -22,11 +22,11 @@ const (
 	// but at least at minCatchUpGain times the rate of the source.
 	speechBacklogShare = 0.5
 	minCatchUpGain     = 2
-	// On a route that loses packets, each one earns speechParityGain times the loss ratio in
-	// parity, and at least minSpeechParity. Parity takes at most speechParityShare of the rate.
-	speechParityGain  = 50
+	// On a route that loses packets, each one earns at least minSpeechParity parity symbols, and speechParityGain
+	// for each second of resending that it risks. Parity takes at most speechParityShare of the rate.
+	speechParityGain  = 150
 	minSpeechParity   = 0.5
-	speechParityShare = 0.1
+	speechParityShare = 0.25
 )
 
 // speechStreams holds the speech of both directions.
@@ -102,7 +102,7 @@ func getSpeechParity(selected *route.Route, sourceRate float64) float64 {
 	if selected.IsStream() || selected.IsOverdue() || !selected.MayLosePackets() {
 		return 0
 	}
-	ratio := max(speechParityGain*selected.GetLossRatio(), minSpeechParity)
+	ratio := max(speechParityGain*selected.GetLossRatio()*selected.Estimator.GetRoundTrip().Seconds(), minSpeechParity)
 	if ratio = min(ratio, speechParityShare*selected.Estimator.GetRate()/sourceRate); ratio < minSpeechParity {
 		return 0
 	}

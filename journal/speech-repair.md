@@ -1,0 +1,80 @@
+# Speech repair
+
+## Problem
+
+Audio was sent once, and not at all while a route was silent. A speech recognizer understood 43% of the words on a UMTS
+trace, against 82% with plain WebRTC, and 79% against 97% on a link that pauses for 1.5 s every 10 s. A model of those
+links showed that every word can arrive if speech goes first, is resent until it crosses, and catches up at 1.25x.
+
+## Method
+
+`scenarios/speech.yaml` on virtual time, with 4 to 16 sessions a group and one seed. Both users talk at 24 kbit/s in
+packets of 20 ms, silence included. A word is 15 packets and counts only if all were played. Values are those of the
+worse direction. Any change reshuffles the random draws, so differences under about 0.05 in the timely share, 30 ms at a
+round trip of 60 ms or 100 ms at 600 ms are noise. The estimator was that of a457f88.
+
+## Redundancy
+
+Repeating the last frames, as RED does, was rejected on paper. Ten repeated frames cover a burst of 200 ms at eleven times
+the bytes. The sliding-window code that video already uses restores a burst of any length with one parity symbol a packet,
+at twice the bytes, after the burst's length again. More parity shortens that wait.
+
+Mean of the sessions' p95 delay from capture to playout, in ms. Every row delivers the same words.
+
+| Parity for each packet; most of the route's rate | 10% loss, 60 ms | 5% loss, 600 ms |
+|---|---|---|
+| None: resending alone | 374 | 1,586 |
+| 20 x loss; 10% | 357 | 807 |
+| 50 x loss; 10% | 335 | 714 |
+| 50 x loss; 20% | 363 | 509 |
+| 50 x loss; 30% | 340 | 511 |
+| 100 x loss; 30% | 356 | 455 |
+| **150 x loss x round trip in seconds; 25%** | 378 | 458 |
+
+Parity gains nothing measurable on a short route, where the burst itself is the delay, so the chosen rule scales with the
+round trip. My first guess of 10% of the rate was too low: the expert sends only speech, so its estimate stays near the start
+rate, and 10% of that paid for under two symbols. Video lost no measurable rate in any row (1,350-1,390 and 1,090-1,160 kbit/s).
+
+## The bound of the backlog
+
+Share of words heard / heard within 1 s. The heard share is the worst session's for the first three links, and the mean for traces.
+
+| Listener's bound | Pause of 1.5 s every 10 s | Outage of 3 s every 20 s | Downlink out for 10 s | UMTS | AT&T |
+|---|---|---|---|---|---|
+| 0.7 s (timely) | 0.87 / 0.89 | 0.83 / 0.85 | 0.78 | 0.90 / 0.90 | 0.89 / 0.89 |
+| 3 s | 1 / 0.81 | 0.98 / 0.68 | 0.83 | 0.95 / 0.87 | 0.97 / 0.83 |
+| 6 s | 1 / 0.81 | 1 / 0.65 | 0.89 | 0.96 / 0.86 | 1 / 0.79 |
+| 10 s | 1 / 0.81 | 1 / 0.65 | 0.99 | 0.99 / 0.86 | 1 / 0.79 |
+| **15 s** | 1 / 0.81 | 1 / 0.65 | 1 | 1 / 0.86 | 1 / 0.79 |
+| 30 s | 1 / 0.79 | 1 / 0.65 | 1 | 1 / 0.85 | 1 / 0.80 |
+
+The timely policy buys 4 to 20 points within 1 s and loses 10 to 22 points for good. Beyond 6 s a longer bound costs
+nothing within 1 s, and 15 s is the shortest that lost no word. Both policies are the same code, so the bound is a setting of the
+listener, who knows whether its player can catch up. It travels in the receiver's status.
+
+## Sending while the route is silent
+
+| Option | UMTS: words heard; excess freeze, s | AT&T |
+|---|---|---|
+| Stop after 1.5 s without a report, as video does | 0.996; 2.17 | 1; 1.74 |
+| **Keep sending, in one datagram every 120 ms** | 1; 1.71 | 1; 1.74 |
+
+It costs about 30 kbit/s during an outage. I expected the held packets to delay the first picture, and they did not.
+
+## The rate of a backlog
+
+A quarter, half and nine tenths of the route's rate gave the same words and freezes within the noise (timely share after
+outages 0.71, 0.65, 0.71; excess freeze under 3 ms). Half stays, because it bounds what the backlog takes from the first frames.
+
+## Acknowledgement
+
+The routes' reports alone were not enough. At the end of an outage a route declares everything in flight lost, also when
+only the downlink had failed, and the sender would then have repeated up to 15 s of speech ahead of the new words. The
+receiver's status therefore carries the next number that it needs. It also heals a corrupt number: a sender that sees a
+receiver ahead of it continues from there.
+
+## Mute by capture time
+
+One muted packet left at each unmute if the application's first packet had been late, because timestamps were contiguous from that
+first call and so ran ahead of the capture. Correcting the timestamps would have made them overlap for recorders. The Go driver now
+keeps a second, earliest estimate for the mute alone.
