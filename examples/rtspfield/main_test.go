@@ -41,6 +41,8 @@ type cameraServer struct {
 	stream *gortsplib.ServerStream
 }
 
+var _ gortsplib.ServerHandlerOnPlay = (*cameraServer)(nil)
+
 func (c *cameraServer) getStream() (*base.Response, *gortsplib.ServerStream, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
