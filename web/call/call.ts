@@ -7,6 +7,7 @@ import { playRemoteStream, showControls } from "./controls-view.js";
 import { showDevices } from "./device-view.js";
 import { showNetworkCheck } from "./doctor-view.js";
 import { setText, showError } from "./dom.js";
+import { showLimitations } from "./limitations-view.js";
 import { findLinkProblem, parseLink, type Link } from "./link.js";
 import { showPointers } from "./pointer-view.js";
 import { describeStartError, LINK_PROBLEMS, ROLE_NAMES } from "./status-texts.js";
@@ -40,6 +41,7 @@ async function startCall(link: Link, storedView: StoredView): Promise<void> {
   onRefusal = (): void => void reportRefusedLink(session, link);
   setText("#role", ROLE_NAMES[session.role]);
   showStatus(session);
+  void showLimitations(session.role);
   showConnection(session);
   showControls(session);
   showDevices(session);

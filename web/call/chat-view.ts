@@ -2,6 +2,7 @@
 // so messages without a receipt are sent again in each new epoch, and the receiver drops duplicates.
 
 import type { Attempt, Message, Session, Status } from "../src/index.js";
+import { getKeyValueStore } from "../src/storage/key-value.js";
 import { createElement, findElement, setEnabled } from "./dom.js";
 
 const MESSAGE_TOPIC = "chat";
@@ -20,7 +21,7 @@ class ChatLog {
   private readonly list: HTMLElement = findElement("#messages");
 
   constructor(private readonly storageKey: string) {
-    this.entries = JSON.parse(sessionStorage.getItem(storageKey) ?? "[]") as ChatEntry[];
+    this.entries = JSON.parse(getKeyValueStore("sessionStorage").getItem(storageKey) ?? "[]") as ChatEntry[];
     for (const entry of this.entries) this.appendRow(entry);
   }
 
@@ -54,7 +55,7 @@ class ChatLog {
 
   private storeEntries(): void {
     try {
-      sessionStorage.setItem(this.storageKey, JSON.stringify(this.entries));
+      getKeyValueStore("sessionStorage").setItem(this.storageKey, JSON.stringify(this.entries));
     } catch (error: unknown) {
       console.warn("cannot store the chat:", error);
     }

@@ -20,3 +20,12 @@ export interface NetworkReport {
 
 /** "unknown" means that no node answered. */
 export type TokenStatus = "valid" | "expired" | "not_yet_valid" | "invalid" | "unknown";
+
+/** "camera" and "microphone" are the sending of video and audio; "picture" and "sound" are their reception. */
+export type BrowserFeature = "call" | "camera" | "picture" | "microphone" | "sound" | "files";
+
+export interface BrowserLimitation {
+  feature: BrowserFeature;
+  /** Names the missing or denied interface, in English. */
+  cause: string;
+}

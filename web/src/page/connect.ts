@@ -1,3 +1,4 @@
+import { findCallLimitation, findMissingInterface } from "../doctor/check-browser.js";
 import { checkTakeover } from "../doctor/token.js";
 import { prepareDatabase } from "../storage/instance.js";
 import { formatKey } from "../storage/layout.js";
@@ -10,16 +11,18 @@ import { WorkerSession } from "./worker-session.js";
  * node. It replaces any earlier instance of the same role, in this browser or another.
  */
 export async function connect(options: ConnectOptions): Promise<Session> {
+  const limitation = findCallLimitation();
+  if (limitation) throw new Error(`galewright: ${limitation}`);
   validateOptions(options);
-  prepareDatabase();
+  void prepareDatabase();
   const token = await options.getToken();
   const { sessionId, role } = parseToken(token);
-  checkBrowserSupport();
-  const { disabled = false, frameRate = 0, minBitrate = 0, maxBitrate = 0 } = options.video ?? {};
+  const disabled = Boolean(options.video?.disabled || findMissingInterface(role === "field" ? "camera" : "picture"));
+  const { frameRate = 0, minBitrate = 0, maxBitrate = 0 } = options.video ?? {};
   const { codec = "vp8", stillContent = false, preferSharpness = false } = options.video ?? {};
   const storageKey = formatKey({ sessionId, role });
   await checkTakeover(storageKey, options.urls, token);
-  const session = new WorkerSession(role, storageKey, options);
+  const session = new WorkerSession(role, storageKey, { ...options, video: { ...options.video, disabled } });
   await session.startEngine({
     role,
     token,
@@ -52,11 +55,4 @@ function parseToken(token: string): { sessionId: string; role: Role } {
     cause = error;
   }
   throw new TypeError('galewright: the token is not a JSON Web Token with the claims "sid" and "role"', { cause });
-}
-
-function checkBrowserSupport(): void {
-  if (!isSecureContext) throw new Error("galewright: the page must be served over HTTPS or from localhost");
-  const required = ["RTCRtpScriptTransform", "VideoEncoder", "AudioEncoder", "AudioWorkletNode"];
-  const missing = required.find((name: string): boolean => !(name in globalThis));
-  if (missing) throw new Error(`galewright: this browser lacks ${missing}; update it, or use Chrome or Firefox`);
 }

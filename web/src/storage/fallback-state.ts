@@ -2,6 +2,7 @@
 // It runs on the page's thread.
 
 import type { VersionedState } from "./instance.js";
+import { getKeyValueStore } from "./key-value.js";
 import { STORAGE_NAME } from "./layout.js";
 
 function formatItemKey(key: string): string {
@@ -9,16 +10,16 @@ function formatItemKey(key: string): string {
 }
 
 export function saveFallbackState(key: string, { state, stateVersion }: VersionedState): void {
-  localStorage.setItem(formatItemKey(key), JSON.stringify({ state: [...state], stateVersion }));
+  getKeyValueStore().setItem(formatItemKey(key), JSON.stringify({ state: [...state], stateVersion }));
 }
 
 export function loadFallbackState(key: string): VersionedState | undefined {
-  const text = localStorage.getItem(formatItemKey(key));
+  const text = getKeyValueStore().getItem(formatItemKey(key));
   if (text === null) return undefined;
   const { state, stateVersion } = JSON.parse(text) as { state: number[]; stateVersion: number };
   return { state: Uint8Array.from(state), stateVersion };
 }
 
 export function removeFallbackState(key: string): void {
-  localStorage.removeItem(formatItemKey(key));
+  getKeyValueStore().removeItem(formatItemKey(key));
 }

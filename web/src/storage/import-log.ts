@@ -1,3 +1,4 @@
+import { getKeyValueStore, listKeys } from "./key-value.js";
 import { STORAGE_NAME } from "./layout.js";
 
 /** A file that was passed to sendFile, but whose transfer is not yet stored. */
@@ -12,6 +13,7 @@ export interface PendingImport {
  * a reload in the same task finds them, and whose quota is separate from that of files.
  */
 export class ImportLog {
+  private readonly store = getKeyValueStore();
   private readonly prefix: string;
 
   constructor(key: string) {
@@ -19,21 +21,21 @@ export class ImportLog {
   }
 
   listImports(): PendingImport[] {
-    return Object.keys(localStorage)
-      .filter((itemKey: string): boolean => itemKey.startsWith(this.prefix))
-      .map((itemKey: string): PendingImport => JSON.parse(localStorage.getItem(itemKey) ?? "") as PendingImport);
+    return listKeys(this.store, this.prefix).map(
+      (itemKey: string): PendingImport => JSON.parse(this.store.getItem(itemKey) ?? "") as PendingImport,
+    );
   }
 
   addImport(pending: PendingImport): void {
     try {
-      localStorage.setItem(this.prefix + pending.id, JSON.stringify(pending));
+      this.store.setItem(this.prefix + pending.id, JSON.stringify(pending));
     } catch (error: unknown) {
       console.warn(`galewright: cannot record the import of "${pending.name}":`, error);
     }
   }
 
   removeImport(id: string): void {
-    localStorage.removeItem(this.prefix + id);
+    this.store.removeItem(this.prefix + id);
   }
 
   removeAllImports(): void {

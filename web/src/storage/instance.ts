@@ -1,4 +1,5 @@
 import { openDB, type IDBPDatabase } from "idb";
+import { describeDenial, StorageDeniedError } from "./availability.js";
 import { ignoreQuotaError } from "./errors.js";
 import { STORAGE_NAME } from "./layout.js";
 
@@ -26,17 +27,24 @@ class ReplacedError extends Error {
   override readonly name: string = "ReplacedError";
 }
 
-function openDatabase(): Promise<Database> {
-  return openDB(STORAGE_NAME, 1, { upgrade: (database: Database): void => void database.createObjectStore(TABLE) });
+async function openDatabase(): Promise<Database | StorageDeniedError> {
+  try {
+    const upgrade = (database: Database): void => void database.createObjectStore(TABLE);
+    return await openDB(STORAGE_NAME, 1, { upgrade });
+  } catch (cause: unknown) {
+    return describeDenial("IndexedDB", cause);
+  }
 }
 
-/** Begins the slow first opening of the database. A failure recurs in the storage worker, which reports it. */
-export function prepareDatabase(): void {
-  void Promise.allSettled([(async (): Promise<void> => (await openDatabase()).close())()]);
+/** Begins the slow first opening of the database. */
+export async function prepareDatabase(): Promise<void> {
+  const database = await openDatabase();
+  if (!(database instanceof StorageDeniedError)) database.close();
 }
 
 export async function deleteInstanceRecord(key: string): Promise<void> {
   const database = await openDatabase();
+  if (database instanceof StorageDeniedError) return;
   await database.delete(TABLE, key);
   database.close();
 }
@@ -44,8 +52,9 @@ export async function deleteInstanceRecord(key: string): Promise<void> {
 /** Returns `openedAt` for each key. A record without it gets the current time, from which its retention counts. */
 export async function listOpenTimes(): Promise<Map<string, number>> {
   const database = await openDatabase();
-  const transaction = database.transaction(TABLE, "readwrite");
   const times = new Map<string, number>();
+  if (database instanceof StorageDeniedError) return times;
+  const transaction = database.transaction(TABLE, "readwrite");
   const readRecords = async (): Promise<void> => {
     for await (const cursor of transaction.store) {
       const openedAt = cursor.value.openedAt ?? Date.now();
@@ -58,12 +67,12 @@ export async function listOpenTimes(): Promise<Map<string, number>> {
   return times;
 }
 
-/** One instance's claim on the stored data of a session and role. */
+/** One instance's claim on the stored data of a session and role. Without IndexedDB, its record is only in memory. */
 export class Instance {
   private isClaimStored: boolean = false;
 
   private constructor(
-    private readonly database: Database,
+    private readonly database: Database | StorageDeniedError,
     private readonly key: string,
     readonly record: InstanceRecord,
   ) {}
@@ -76,7 +85,8 @@ export class Instance {
    */
   static async takeOver(key: string, fallback: VersionedState | undefined): Promise<Instance> {
     const database = await openDatabase();
-    const previous: InstanceRecord = (await database.get(TABLE, key)) ?? {
+    const stored = database instanceof StorageDeniedError ? undefined : await database.get(TABLE, key);
+    const previous: InstanceRecord = stored ?? {
       storeId: crypto.randomUUID(),
       startCount: 0,
       state: new Uint8Array(),
@@ -89,12 +99,19 @@ export class Instance {
     return instance;
   }
 
+  /** Returns why the claim cannot be stored, if it cannot. The instance must then not touch any file. */
+  getDenial(): StorageDeniedError | undefined {
+    return this.database instanceof StorageDeniedError ? this.database : undefined;
+  }
+
   async checkOwnership(): Promise<void> {
+    if (this.database instanceof StorageDeniedError) return;
     if (this.isClaimStored) this.compareRecord(await this.database.get(TABLE, this.key));
     else await this.saveRecord();
   }
 
   async saveRecord(): Promise<void> {
+    if (this.database instanceof StorageDeniedError) return;
     const transaction = this.database.transaction(TABLE, "readwrite", { durability: "strict" });
     this.compareRecord(await transaction.store.get(this.key));
     await Promise.all([transaction.store.put(this.record, this.key), transaction.done]);

@@ -1,6 +1,7 @@
 // Each session and role has a key, which names its directory, its IndexedDB record and its Web Locks.
 
 import type { Role } from "../types.js";
+import { findFileDenial, findLockDenial } from "./availability.js";
 import { ignoreMissing } from "./errors.js";
 import type { StoredSessionId } from "./types.js";
 
@@ -30,11 +31,15 @@ export function getTakeoverLockName(key: string): string {
 }
 
 export async function isSessionOpen(key: string): Promise<boolean> {
+  if (await findLockDenial()) return false;
   const { held = [] } = await navigator.locks.query();
   return held.some(({ name }: LockInfo): boolean => name === getLockName(key));
 }
 
+/** Where the browser denies storage, the directory is missing and cannot be created. */
 async function openTopDirectory(create: boolean): Promise<FileSystemDirectoryHandle> {
+  const denial = await findFileDenial();
+  if (denial) throw create ? denial : denial.toNotFoundError();
   return (await navigator.storage.getDirectory()).getDirectoryHandle(STORAGE_NAME, { create });
 }
 

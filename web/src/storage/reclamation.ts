@@ -1,8 +1,10 @@
 // Frees the browser storage of sessions that are over.
 
+import { runUnderLock } from "./availability.js";
 import { broadcastChange } from "./changes.js";
 import { ignoreMissing, ignoreQuotaError, isQuotaError } from "./errors.js";
 import { deleteInstanceRecord, listOpenTimes } from "./instance.js";
+import { getKeyValueStore, listKeys } from "./key-value.js";
 import {
   classifyEntries,
   formatKey,
@@ -24,17 +26,16 @@ export const IDLE_RETENTION_MS = 7 * MIN_IDLE_RETENTION_MS;
 /** Waits until no tab runs the session, then deletes its partly received files and its copies of outgoing files. */
 export async function deleteUnfinishedTransfers(id: StoredSessionId): Promise<void> {
   const key = formatKey(id);
-  await navigator.locks.request(getLockName(key), (): void => undefined);
+  await runUnderLock(getLockName(key), (): void => undefined);
   await removeIfIdle(key, Infinity);
   broadcastChange("changed");
 }
 
 /** Waits until no instance runs, then deletes the files and the record of `key`. */
 export async function deleteSessionData(key: string): Promise<void> {
-  await navigator.locks.request(getLockName(key), (): Promise<void> => removeSession(key));
-  for (const itemKey of Object.keys(localStorage)) {
-    if (itemKey.startsWith(`${STORAGE_NAME}/${key}/`)) localStorage.removeItem(itemKey);
-  }
+  await runUnderLock(getLockName(key), (): Promise<void> => removeSession(key));
+  const store = getKeyValueStore();
+  for (const itemKey of listKeys(store, `${STORAGE_NAME}/${key}/`)) store.removeItem(itemKey);
   broadcastChange("changed");
 }
 
@@ -45,7 +46,7 @@ async function removeSession(key: string): Promise<void> {
 
 /** Removes the unfinished transfers of `key`, unless it is open or was written after `cutoffTime`. */
 async function removeIfIdle(key: string, cutoffTime: number, onEmpty?: (key: string) => Promise<void>): Promise<void> {
-  await navigator.locks.request(getTakeoverLockName(key), async (): Promise<void> => {
+  await runUnderLock(getTakeoverLockName(key), async (): Promise<void> => {
     if (await isSessionOpen(key)) return;
     const directory = await ignoreMissing(openSessionDirectory(key));
     if (!directory) return onEmpty?.(key);

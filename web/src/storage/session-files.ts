@@ -125,7 +125,8 @@ export class SessionFiles {
 
   /** Firefox asks the user, so the request waits for the first file. */
   private requestPersistence(): void {
-    if (!this.isPersistenceRequested) void navigator.storage.persist();
+    if (!this.isPersistenceRequested)
+      void Promise.allSettled([(navigator.storage as StorageManager | undefined)?.persist()]);
     this.isPersistenceRequested = true;
   }
 }

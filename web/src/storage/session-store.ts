@@ -1,5 +1,6 @@
 import { transfer } from "comlink";
 import { createSHA256 } from "hash-wasm";
+import { findLockDenial, runUnderLock } from "./availability.js";
 import { BLOCK_SIZE, readBlocks } from "./blob-reader.js";
 import { broadcastChange } from "./changes.js";
 import { ignoreMissing, ignoreQuotaError } from "./errors.js";
@@ -28,8 +29,8 @@ export class SessionStore {
   async openSession(key: string, fallback: VersionedState | undefined): Promise<InstanceRecord> {
     this.key = key;
     // The outer lock makes the order of start counts equal to the order of steals.
-    await navigator.locks.request(getTakeoverLockName(key), async (): Promise<void> => {
-      await this.stealLock(getLockName(key));
+    await runUnderLock(getTakeoverLockName(key), async (): Promise<void> => {
+      if (!(await findLockDenial())) await this.stealLock(getLockName(key));
       this.instance = await Instance.takeOver(key, fallback);
     });
     removeIdleSessions(IDLE_RETENTION_MS).catch((error: unknown): void =>
@@ -136,6 +137,8 @@ export class SessionStore {
   }
 
   private async openDirectory(create: boolean): Promise<FileSystemDirectoryHandle> {
+    const denial = this.instance.getDenial();
+    if (denial) throw create ? denial : denial.toNotFoundError();
     return (this.directory ??= await openSessionDirectory(this.key, create));
   }
 

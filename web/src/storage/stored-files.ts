@@ -2,6 +2,7 @@
 
 import { broadcastChange } from "./changes.js";
 import { ignoreMissing } from "./errors.js";
+import { getKeyValueStore } from "./key-value.js";
 import {
   classifyEntries,
   formatKey,
@@ -27,7 +28,7 @@ function getMarkKey(id: StoredFileId): string {
 
 /** Returns when the file was marked evictable, if it is. */
 export function getMarkTime(id: StoredFileId): number | null {
-  return Number(localStorage.getItem(getMarkKey(id))) || null;
+  return Number(getKeyValueStore().getItem(getMarkKey(id))) || null;
 }
 
 /** Version 0.1 wrote an empty marker, and a crash can leave a partial one. */
@@ -99,8 +100,8 @@ export async function openStoredFile(id: StoredFileId): Promise<File> {
 
 /** Allows or forbids the SDK to delete the file when storage is full. Allow it once a copy exists elsewhere. */
 export function setStoredFileEvictable(id: StoredFileId, evictable: boolean): void {
-  if (evictable) localStorage.setItem(getMarkKey(id), String(Date.now()));
-  else localStorage.removeItem(getMarkKey(id));
+  if (evictable) getKeyValueStore().setItem(getMarkKey(id), String(Date.now()));
+  else getKeyValueStore().removeItem(getMarkKey(id));
   broadcastChange("changed");
 }
 
@@ -111,6 +112,6 @@ export async function deleteStoredFile(id: StoredFileId): Promise<void> {
   for (const kind of ["data", "digests", "published"] as const) {
     await ignoreMissing(directory.removeEntry(getEntryName(id.transferId, kind)));
   }
-  localStorage.removeItem(getMarkKey(id));
+  getKeyValueStore().removeItem(getMarkKey(id));
   broadcastChange("changed");
 }

@@ -140,6 +140,8 @@ func importError(exception js.Value) error {
 		return fs.ErrNotExist
 	case "ReplacedError":
 		return store.ErrReplaced
+	case "StorageDeniedError":
+		return fmt.Errorf("%w: %s", store.ErrDenied, exception.Get("message").String())
 	default:
 		return errors.New(name + ": " + exception.Get("message").String())
 	}

@@ -13,6 +13,8 @@ import (
 var (
 	// ErrReplaced means that a newer instance has opened the session.
 	ErrReplaced = errors.New("store: a newer instance has opened the session")
+	// ErrDenied means that the platform allows this peer no storage for files.
+	ErrDenied = errors.New("store: files cannot be stored")
 	// ErrStaleEpoch means that the file has been written under a newer epoch.
 	ErrStaleEpoch = errors.New("store: stale epoch")
 	// ErrDigestMismatch means that the stored bytes are not the offered file.

@@ -1,0 +1,47 @@
+// A private window or a privacy setting can deny each kind of storage. A call needs none of them; files need all.
+
+import { ignoreQuotaError } from "./errors.js";
+
+/** internal/peer/browser/wasm recognizes this error by its name, and fails the transfer at once. */
+export class StorageDeniedError extends Error {
+  override readonly name: string = "StorageDeniedError";
+
+  /** To a reader, denied storage is empty. */
+  toNotFoundError(): DOMException {
+    return new DOMException(this.message, "NotFoundError");
+  }
+}
+
+/** Returns undefined if `access` succeeds, and otherwise an error that names `interfaceName`. */
+async function findDenial(
+  interfaceName: string,
+  access: () => Promise<unknown>,
+): Promise<StorageDeniedError | undefined> {
+  try {
+    await access();
+    return undefined;
+  } catch (cause: unknown) {
+    return describeDenial(interfaceName, cause);
+  }
+}
+
+export function describeDenial(interfaceName: string, cause: unknown): StorageDeniedError {
+  return new StorageDeniedError(
+    `the browser denies ${interfaceName}, as in a private window or with site data blocked (${String(cause)})`,
+  );
+}
+
+export function findLockDenial(): Promise<StorageDeniedError | undefined> {
+  return findDenial("Web Locks", (): Promise<unknown> => navigator.locks.query());
+}
+
+/** Returns why this browser cannot store files, if it cannot. */
+export async function findFileDenial(): Promise<StorageDeniedError | undefined> {
+  const accessFileSystem = (): Promise<unknown> => navigator.storage.getDirectory().catch(ignoreQuotaError);
+  return (await findDenial("the origin private file system", accessFileSystem)) ?? findLockDenial();
+}
+
+/** Runs `use` under the Web Lock `name`. Without Web Locks, tabs share no storage that it would protect. */
+export async function runUnderLock(name: string, use: () => Promise<void> | void): Promise<void> {
+  await ((await findLockDenial()) ? use() : navigator.locks.request(name, use));
+}

@@ -1,0 +1,85 @@
+// Calls from browsers whose settings or age take something away.
+
+import assert from "node:assert/strict";
+import { mkdirSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { describe, test } from "node:test";
+import { CallPage, createRandomFile, startCall, waitUntilHealthy, type Call } from "../support/call.js";
+import { bundlePageScript, Environment, PARALLEL } from "../support/environment.js";
+import { waitForFreshVideo } from "../support/faults.js";
+
+async function checkCallWithoutExpertStorage(environment: Environment): Promise<void> {
+  const { field, expert } = await startCall(environment);
+  await Promise.all([waitForFreshVideo(expert.page), expert.waitForSound(), field.waitForSound()]);
+  await expert.waitForText("This window cannot send or receive files");
+  await field.sendFile(createRandomFile(environment, "photo.jpg", 100_000));
+  await Promise.all([field.waitForTransfer("photo.jpg", "failed"), expert.waitForTransfer("photo.jpg", "failed")]);
+  await expert.page.reload();
+  await waitForFreshVideo(expert.page);
+  assert.deepEqual(
+    environment.logLines.filter((line: string): boolean => line.includes("uncaught")),
+    [],
+  );
+}
+
+async function openPages(environment: Environment): Promise<Call> {
+  const [field, expert] = await Promise.all([
+    CallPage.open(environment, "field"),
+    CallPage.open(environment, "expert"),
+  ]);
+  return { field, expert };
+}
+
+void describe("restricted browsers", PARALLEL, (): void => {
+  test("a private window of Firefox has picture and sound, and refuses a file", (): Promise<void> =>
+    Environment.run(checkCallWithoutExpertStorage, {
+      browsers: { field: "chromium", expert: "firefox" },
+      firefoxPreferences: { "browser.privatebrowsing.autostart": true },
+    }));
+
+  test("Chromium with site data blocked has picture and sound, and refuses a file", (): Promise<void> =>
+    Environment.run(
+      (environment: Environment): Promise<void> => {
+        const profileDirectory = join(environment.directory, "profile-expert/Default");
+        const preferences = { profile: { default_content_setting_values: { cookies: 2 } } };
+        mkdirSync(profileDirectory, { recursive: true });
+        writeFileSync(join(profileDirectory, "Preferences"), JSON.stringify(preferences));
+        return checkCallWithoutExpertStorage(environment);
+      },
+      { browsers: { expert: "chromium" } },
+    ));
+
+  for (const role of ["field", "expert"] as const) {
+    test(`Firefox that allows only relayed candidates joins as the ${role} peer`, (): Promise<void> =>
+      Environment.run(
+        async (environment: Environment): Promise<void> => {
+          const call = await openPages(environment);
+          await waitUntilHealthy(call, "relay");
+          await waitForFreshVideo(call.expert.page);
+        },
+        {
+          browsers: { field: "chromium", expert: "chromium", [role]: "firefox" },
+          firefoxPreferences: { "media.peerconnection.ice.relay_only": true },
+        },
+      ));
+  }
+
+  test("a browser without video codecs says so, and has sound", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const { field, expert } = await openPages(environment);
+        await Promise.all([field.waitForText("cannot send video"), expert.waitForText("cannot show video")]);
+        await Promise.all([expert.waitForSound(), field.waitForSound()]);
+      },
+      { initScript: `delete globalThis.VideoEncoder; delete globalThis.VideoDecoder; ${bundlePageScript("probe")}` },
+    ));
+
+  test("a browser without WebAssembly is told what it lacks", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const { page } = await CallPage.open(environment, "field");
+        await page.waitForFunction((): boolean => document.body.textContent.includes("lacks WebAssembly"));
+      },
+      { initScript: "delete globalThis.WebAssembly", withoutNodes: true },
+    ));
+});
