@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/dataplane"
+	"github.com/galewright/galewright/internal/peer/native"
 )
 
 // Statistics are the current rates and totals of one instance.
@@ -34,6 +35,8 @@ type RouteStatistics struct {
 	Cost     UplinkCost
 	Protocol Protocol
 	State    RouteState
+	// Detail says why the uplink is unusable, if State is RouteUnusable.
+	Detail string
 	// Estimate is the rate that the route can carry from this peer.
 	Estimate  Bitrate
 	RoundTrip time.Duration
@@ -58,6 +61,9 @@ const (
 	RouteImpaired = RouteState(dataplane.RouteImpaired)
 	// RouteSilent does not answer.
 	RouteSilent = RouteState(dataplane.RouteSilent)
+	// RouteUnusable stands for an uplink on which no route has opened, so that the call cannot move to it.
+	// Only Uplink, Cost and Detail are set.
+	RouteUnusable RouteState = "unusable"
 )
 
 // GetStatistics returns the current rates and totals.
@@ -68,8 +74,13 @@ func (s *Session) GetStatistics() Statistics {
 		Estimate: Bitrate(current.Estimate), RoundTrip: current.RoundTrip, LossRatio: current.LossRatio,
 		SendGoodput: Bitrate(current.SendGoodput), ReceiveGoodput: Bitrate(current.ReceiveGoodput),
 		AcknowledgedBytes: current.AcknowledgedBytes, ReceivedBytes: current.ReceivedBytes,
-		Routes: convertSlice(current.Routes, exportRouteStatistics),
+		Routes: append(convertSlice(current.Routes, exportRouteStatistics),
+			convertSlice(s.driver.ListUnusableUplinks(current.Routes), exportUnusableUplink)...),
 	}
+}
+
+func exportUnusableUplink(uplink native.UnusableUplink) RouteStatistics {
+	return RouteStatistics{Uplink: uplink.Name, Cost: UplinkCost(uplink.Cost), State: RouteUnusable, Detail: uplink.Detail}
 }
 
 func exportRouteStatistics(route dataplane.RouteStatistics) RouteStatistics {

@@ -3,6 +3,9 @@ package wire
 // EndpointsPath is the URL path at which a signaling node's client port serves [Endpoints] as JSON, without a token.
 const EndpointsPath = "/v1/endpoints"
 
+// BridgeScheme starts each of TunnelKey.BridgeUrls.
+const BridgeScheme = "webrtc:"
+
 // Endpoints lists the public addresses that a site's network must be able to reach.
 type Endpoints struct {
 	// NodeURLs holds the client URL of each signaling node that advertises one.
@@ -15,6 +18,8 @@ type Endpoints struct {
 	Relays []RelayEndpoint `json:"relays"`
 	// UnixMs is the node's wall clock.
 	UnixMs int64 `json:"unix_ms"`
+	// RegistryAvailable is whether the node knows a leader of every shard. An older node omits it.
+	RegistryAvailable *bool `json:"registry_available,omitempty"`
 	// TokenStatus is "valid", "expired", "not_yet_valid" or "invalid" if the request had a bearer token.
 	TokenStatus string `json:"token_status,omitempty"`
 }

@@ -231,6 +231,8 @@ type ServerMessage struct {
 	TunnelKey *TunnelKey `protobuf:"bytes,7,opt,name=tunnel_key,json=tunnelKey,proto3" json:"tunnelKey,omitempty"`
 	// For the other peer, whose tunnel this socket carries.
 	Tunnel *TunnelFrame `protobuf:"bytes,8,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
+	// Set when the other peer has closed its socket itself, as when its tab or process ends, and when it has returned.
+	IsPeerClosed *bool `protobuf:"varint,14,opt,name=is_peer_closed,json=isPeerClosed,proto3,oneof" json:"isPeerClosed,omitempty"`
 }
 
 func (x *ServerMessage) Reset() {
@@ -293,6 +295,13 @@ func (x *ServerMessage) GetTunnel() *TunnelFrame {
 		return x.Tunnel
 	}
 	return nil
+}
+
+func (x *ServerMessage) GetIsPeerClosed() bool {
+	if x != nil && x.IsPeerClosed != nil {
+		return *x.IsPeerClosed
+	}
+	return false
 }
 
 // Opens or resumes a session. Only an instance that the registry has not seen causes a write.
@@ -381,6 +390,8 @@ type TunnelKey struct {
 	unknownFields []byte
 	TokenKeyId    string `protobuf:"bytes,1,opt,name=token_key_id,json=tokenKeyId,proto3" json:"tokenKeyId,omitempty"`
 	Secret        []byte `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
+	// Relays through which the browser can reach a node while neither a WebSocket nor a tunnel opens.
+	BridgeUrls []string `protobuf:"bytes,3,rep,name=bridge_urls,json=bridgeUrls,proto3" json:"bridgeUrls,omitempty"`
 }
 
 func (x *TunnelKey) Reset() {
@@ -399,6 +410,13 @@ func (x *TunnelKey) GetTokenKeyId() string {
 func (x *TunnelKey) GetSecret() []byte {
 	if x != nil {
 		return x.Secret
+	}
+	return nil
+}
+
+func (x *TunnelKey) GetBridgeUrls() []string {
+	if x != nil {
+		return x.BridgeUrls
 	}
 	return nil
 }
@@ -1366,6 +1384,7 @@ func (m *ServerMessage) CloneVT() *ServerMessage {
 	r.Error = protobuf_go_lite.CloneVTValue(m.Error)
 	r.TunnelKey = protobuf_go_lite.CloneVTValue(m.TunnelKey)
 	r.Tunnel = protobuf_go_lite.CloneVTValue(m.Tunnel)
+	r.IsPeerClosed = protobuf_go_lite.ClonePtr(m.IsPeerClosed)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1406,6 +1425,7 @@ func (m *TunnelKey) CloneVT() *TunnelKey {
 	r := new(TunnelKey)
 	r.TokenKeyId = m.TokenKeyId
 	r.Secret = protobuf_go_lite.CloneBytes(m.Secret)
+	r.BridgeUrls = protobuf_go_lite.CloneSlice(m.BridgeUrls)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2009,6 +2029,9 @@ func (this *ServerMessage) EqualVT(that *ServerMessage) bool {
 	if !protobuf_go_lite.IsEqualVT(this.Tunnel, that.Tunnel) {
 		return false
 	}
+	if !protobuf_go_lite.EqualPtr(this.IsPeerClosed, that.IsPeerClosed) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2069,6 +2092,9 @@ func (this *TunnelKey) EqualVT(that *TunnelKey) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualBytes(this.Secret, that.Secret) {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.BridgeUrls, that.BridgeUrls) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2941,6 +2967,11 @@ func (m *ServerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.IsPeerClosed != nil {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, *m.IsPeerClosed)
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.Tunnel != nil {
 		size, err := m.Tunnel.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3127,6 +3158,13 @@ func (m *TunnelKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.BridgeUrls) > 0 {
+		for iNdEx := len(m.BridgeUrls) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeString(dAtA, i, m.BridgeUrls[iNdEx])
+			i--
+			dAtA[i] = 0x1a
+		}
 	}
 	if len(m.Secret) > 0 {
 		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Secret)
@@ -4471,6 +4509,7 @@ func (m *ServerMessage) SizeVT() (n int) {
 		l = m.Tunnel.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeBoolPtr(1, m.IsPeerClosed)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4504,6 +4543,7 @@ func (m *TunnelKey) SizeVT() (n int) {
 	_ = l
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.TokenKeyId)
 	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Secret)
+	n += protobuf_go_lite.SizeStringSlice(1, m.BridgeUrls)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5243,6 +5283,17 @@ func (m *ServerMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPeerClosed", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			b := bool(v)
+			m.IsPeerClosed = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -5451,6 +5502,16 @@ func (m *TunnelKey) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BridgeUrls", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.BridgeUrls = append(m.BridgeUrls, v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -10,6 +10,7 @@ const ROUTE_STATES: Record<RouteStatistics["state"], string> = {
   ready: "standing by",
   impaired: "poor",
   silent: "not answering",
+  unusable: "unusable, so the call cannot move to it; press Check network",
 };
 
 function describeRoute(path: PathKind, uplink: string): string {
@@ -20,12 +21,13 @@ function describeRoute(path: PathKind, uplink: string): string {
 
 function renderStatistics({ width, height, frameRate, routes }: Statistics): void {
   const lines = width > 0 ? [`${width}×${height} at ${Math.round(frameRate)} frames/s`] : [];
-  for (const { path, uplink, protocol, state, roundTrip, lossRatio, mtu } of routes) {
+  for (const { path, uplink, protocol, carrier, state, roundTrip, lossRatio, mtu } of routes) {
     const quality =
       roundTrip === null || state === "silent"
         ? ""
         : `, ${Math.round(roundTrip)} ms, ${Math.round(100 * lossRatio)}% loss, MTU ${mtu}`;
-    lines.push(`${describeRoute(path, uplink)} (${protocol.toUpperCase()}): ${ROUTE_STATES[state]}${quality}`);
+    const transport = protocol.toUpperCase() + (carrier === "channel" ? ", slower fallback" : "");
+    lines.push(`${describeRoute(path, uplink)} (${transport}): ${ROUTE_STATES[state]}${quality}`);
   }
   findElement("#statistics").replaceChildren(...lines.map((line: string): HTMLElement => createElement("li", line)));
 }

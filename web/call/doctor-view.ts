@@ -5,6 +5,7 @@ const KIND_NAMES: Record<NetworkCheck["kind"], string> = {
   uplink: "Network interface",
   lookup: "Name",
   signaling: "Server",
+  registry: "Call service",
   relay: "Relay",
   nat: "NAT",
 };
@@ -25,10 +26,18 @@ export function showNetworkCheck(urls: string[]): void {
       setEnabled("#check-network", true);
       output.replaceChildren();
     });
+    const hasRegistryFault = checks.some((check: NetworkCheck): boolean => check.kind === "registry" && !check.ok);
     const list = createElement("ul", "", "summary");
     list.append(...checks.map(createCheckRow));
     output.append(
-      createElement("strong", ok ? "Calls can work on this network." : "Calls may fail on this network."),
+      createElement(
+        "strong",
+        ok
+          ? "Calls can work on this network."
+          : hasRegistryFault
+            ? "Calls cannot start now."
+            : "Calls may fail on this network.",
+      ),
       ...advice.map((text: string): HTMLElement => createElement("p", text)),
       list,
     );

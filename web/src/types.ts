@@ -7,6 +7,9 @@ export type PathKind = "direct" | "relay";
 
 export type RouteProtocol = "udp" | "tcp" | "tls";
 
+/** The data channel is the standard fallback for lanes. On a long and lossy link it carries far less. */
+export type Carrier = "lanes" | "channel";
+
 export type VideoCodec = "vp8" | "h264";
 
 /**
@@ -94,7 +97,11 @@ export interface RouteStatistics {
   uplink: string;
   cost: UplinkCost;
   protocol: RouteProtocol;
-  state: "active" | "ready" | "impaired" | "silent";
+  /** What this end sends on. Null if `state` is "unusable". */
+  carrier: Carrier | null;
+  /** "unusable" stands for an interface on which no route can open. `detail` then says why. */
+  state: "active" | "ready" | "impaired" | "silent" | "unusable";
+  detail: string;
   roundTrip: number | null;
   lossRatio: number;
   /** The size of the largest IP packet that is sent. */
@@ -158,6 +165,11 @@ export interface Message {
 }
 
 export interface ConnectOptions {
+  /**
+   * Uses only browser behaviour that a specification promises. It is off because lanes carry far more on a lossy
+   * link; turn it on if a browser update breaks calls. See journal/lane-fallback.md.
+   */
+  standardsOnly?: boolean;
   /** Signaling nodes, such as "wss://signaling-1.example.com". One is enough; the session learns the others. */
   urls: string[];
   /** Returns the current nodes, in case all known ones were replaced. Called every 12 to 40 s while none answers. */

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -32,14 +30,12 @@ const (
 	streamAdvice = "Ask the firewall owner to allow outbound TCP to %s, without TLS inspection."
 	udpAdvice    = "Ask the firewall owner to allow outbound UDP to %s and its replies. " +
 		"Without UDP, calls need a relay over TCP or TLS and have more delay."
-	reversePathAdvice = "Strict reverse-path filtering drops the replies on a second uplink. " +
-		"Run: sysctl -w net.ipv4.conf.all.rp_filter=2"
 )
 
 // listAdvice returns one sentence for each kind of failure among the checks of one uplink.
 func listAdvice(checks []Check, isReversePathFiltered bool) []string {
 	if isReversePathFiltered && !hasPassed(checks, KindUplink) {
-		return []string{reversePathAdvice}
+		return []string{network.ReversePathAdvice}
 	}
 	// An answer over UDP proves only that STUN passes, so a site needs TCP or TLS as well.
 	hasStream := slices.ContainsFunc(checks, func(check Check) bool {
@@ -109,14 +105,4 @@ func selectAdvice(check Check, hasStream bool) (format, target string) {
 func isLookupError(err error) bool {
 	_, found := errors.AsType[*net.DNSError](err)
 	return found
-}
-
-// hasStrictReversePathFilter reads the setting of Linux, which applies the higher of two values.
-func hasStrictReversePathFilter(device string) bool {
-	var modes []string
-	for _, scope := range []string{"all", device} {
-		mode, _ := os.ReadFile(filepath.Join("/proc/sys/net/ipv4/conf", scope, "rp_filter"))
-		modes = append(modes, strings.TrimSpace(string(mode)))
-	}
-	return slices.Max(modes) == "1"
 }

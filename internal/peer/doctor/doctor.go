@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -70,9 +71,18 @@ type survey struct {
 	publishOnce sync.Once
 	endpoints   *wire.Endpoints
 	clockOffset time.Duration
+	// Each is true if a node has said so. One node that reaches the registry is enough for a call.
+	isRegistryAvailable, isRegistryMissing atomic.Bool
 }
 
 func (s *survey) publishEndpoints(endpoints *wire.Endpoints) {
+	if endpoints != nil && endpoints.RegistryAvailable != nil {
+		if *endpoints.RegistryAvailable {
+			s.isRegistryAvailable.Store(true)
+		} else {
+			s.isRegistryMissing.Store(true)
+		}
+	}
 	s.publishOnce.Do(func() {
 		if s.endpoints = endpoints; endpoints != nil {
 			s.clockOffset = time.Since(time.UnixMilli(endpoints.UnixMs))
@@ -141,6 +151,9 @@ func (c *checker) checkUplink(ctx context.Context) {
 	for _, nodeURL := range listLearnedURLs(c.endpoints, c.URLs) {
 		_ = c.limiter.WaitN(ctx, handshakeSize)
 		checks.Go(func() { checkNode(nodeURL) })
+		if c.isRegistryMissing.Load() && !c.isRegistryAvailable.Load() {
+			checks.Go(func() { c.fetchEndpoints(ctx, nodeURL) })
+		}
 	}
 }
 

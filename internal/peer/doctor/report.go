@@ -9,6 +9,8 @@ import (
 	"text/tabwriter"
 	"time"
 	"unicode"
+
+	"github.com/galewright/galewright/internal/platform/network"
 )
 
 // maxClockOffset is the error of the local clock that is worth a remark. It only affects certificates.
@@ -26,6 +28,7 @@ const (
 	KindRelay     Kind = "relay"
 	KindMTU       Kind = "mtu"
 	KindNAT       Kind = "nat"
+	KindRegistry  Kind = "registry"
 	KindClock     Kind = "clock"
 )
 
@@ -46,7 +49,7 @@ type Check struct {
 
 // Report is the result of Run.
 type Report struct {
-	// OK is true if a signaling node and a relay can be reached, which every call needs at most.
+	// OK is true if a signaling node and a relay can be reached, and no check of the registry has failed.
 	OK     bool     `json:"ok"`
 	Checks []Check  `json:"checks"`
 	Advice []string `json:"advice"`
@@ -76,11 +79,17 @@ func buildReport(survey *survey, checkers []*checker) *Report {
 		})
 		regions, texts := checkRegions(survey.endpoints, c.uplink.Name, c.checks)
 		report.Checks, advice = slices.Concat(report.Checks, c.checks, regions), append(advice, texts...)
-		for _, text := range listAdvice(c.checks, index > 0 && hasStrictReversePathFilter(c.uplink.Name)) {
+		for _, text := range listAdvice(c.checks, index > 0 && network.HasStrictReversePathFilter(c.uplink.Name)) {
 			advice = append(advice, c.uplink.Name+": "+text)
 		}
 	}
 	report.OK = hasPassed(report.Checks, KindSignaling) && hasPassed(report.Checks, KindRelay)
+	if isAvailable := survey.isRegistryAvailable.Load(); isAvailable || survey.isRegistryMissing.Load() {
+		report.Checks = append(report.Checks, Check{Kind: KindRegistry, OK: isAvailable})
+		if report.OK = report.OK && isAvailable; !isAvailable {
+			advice = append(advice, "The registry has no majority, so calls cannot start. Tell the cluster's operator.")
+		}
+	}
 	if len(report.Checks) == 0 {
 		advice = append(advice, "No interface has a route to the signaling nodes. Connect to a network.")
 	}

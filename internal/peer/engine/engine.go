@@ -58,6 +58,8 @@ type Engine struct {
 	// remoteInstance is the newest that the other peer has registered, or nil.
 	remoteInstance *wire.Instance
 	driverFeatures wire.Features
+	// peerClosedAt is when a node said that the other peer has closed, or 0.
+	peerClosedAt time.Duration
 
 	plane *dataplane.Plane
 	// delivery is the plane's summary as of the newest Advance.

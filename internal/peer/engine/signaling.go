@@ -71,6 +71,7 @@ func (e *Engine) MessageReceived(now time.Duration, id channel.SocketID, message
 	if message.Signal != nil && e.signals.SignalReceived(now, message.Signal) {
 		e.control.SignalReceived(now, message.Signal)
 	}
+	e.handlePeerClosure(message.IsPeerClosed)
 	if message.Error != nil {
 		e.socketRefused(message.Error)
 	}

@@ -49,7 +49,7 @@ func (e *Engine) deriveStatus() (wire.Status, wire.Reason) {
 func (e *Engine) findServerDelay() wire.Reason {
 	admission := e.channel.GetResult(slotAdmittedBegin)
 	switch {
-	case e.authority.IsPeerAbsent():
+	case e.authority.IsPeerAbsent() || e.isPeerClosed():
 		return wire.Reason_PEER_ABSENT
 	case e.channel.LacksRelay(slotAdmittedBegin):
 		return wire.Reason_RELAY_UNAVAILABLE

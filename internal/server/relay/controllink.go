@@ -95,6 +95,7 @@ func (s *Server) writeReports(ctx context.Context, conn *control.Conn, link *con
 		Incarnation:     s.incarnation,
 		TurnUrls:        s.ListTURNURLs(),
 		StunUrls:        s.ListSTUNURLs(),
+		BridgeUrls:      s.listBridgeURLs(),
 		EgressLimit:     s.config.EgressLimit,
 		MaxPathRate:     s.config.MaxPathRate,
 		MaxAllocations:  uint32(s.config.MaxAllocations),

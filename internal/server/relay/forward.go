@@ -50,13 +50,14 @@ func (s *Server) handleClientMessage(writer packetio.Writer, client endpoint, pa
 	}
 	isValid := withDecodedMessage(packet, func(message *stun.Message) {
 		switch {
+		case client.stream == nil && s.bridge.HandleCheck(client.address, message):
 		case message.Type.Class == stun.ClassRequest && slices.Contains(requestMethods, message.Type.Method):
 			s.handleRequest(writer, &request{message: message, client: client, now: now})
 		case message.Type == stun.NewType(stun.MethodSend, stun.ClassIndication):
 			s.handleSendIndication(writer, now, client, message)
 		}
 	})
-	if !isValid {
+	if !isValid && (client.stream != nil || !s.bridge.HandleRecord(client.address, packet)) {
 		s.counters.malformed.Add(1)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/server/relay/bridge"
 	"github.com/galewright/galewright/internal/server/relay/control"
 	"github.com/galewright/galewright/internal/server/relay/packetio"
 	"github.com/galewright/galewright/internal/server/relay/ratelimit"
@@ -39,6 +40,7 @@ type Server struct {
 	replyLimit  *ratelimit.SourceLimiter
 	promptLimit *ratelimit.SourceLimiter
 	egress      *egress
+	bridge      *bridge.Server
 	counters    counters
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
@@ -100,7 +102,10 @@ func Start(config Config) (*Server, error) {
 	}
 	s.reservations = reservation.NewTable(pathOwner{s})
 	s.egress = newEgress(config.EgressLimit, s.clock, s.transmit)
-	if err := s.listenUDP(); err != nil {
+	if err = s.startBridge(ctx); err == nil {
+		err = s.listenUDP()
+	}
+	if err != nil {
 		s.Close()
 		return nil, err
 	}

@@ -155,12 +155,15 @@ func (n *Node) openComponents() (err error) {
 	if err != nil {
 		return errors.Join(err, n.mesh.Close())
 	}
-	n.relays = pool.New(pool.Config{Listener: config.RelayListener, TLS: config.NodeTLS, Logger: config.Logger})
+	n.relays = pool.New(pool.Config{
+		Listener: config.RelayListener, TLS: config.NodeTLS, Logger: config.Logger, ServeBridge: n.serveBridge,
+	})
 	dependencies.Log, dependencies.Pool, dependencies.confirmTerm = n.replication, n.relays, n.confirmTerm
 	n.leaderStats.Store(n.leader.GetStats())
 	n.gateway = gateway.New(gateway.Config{
 		ShardCount: config.ShardCount, Keys: config.Keys, Network: n.mesh, Clock: clusterClock{n},
 		FirstSocketID: rand.Uint64(), MaxSocketCount: config.MaxSocketCount, ResumeRate: config.ResumeRate,
+		ListBridgeURLs: n.listBridgeURLs,
 	})
 	n.router.Gateway = n.gateway
 	return nil

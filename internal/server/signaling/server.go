@@ -6,8 +6,10 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 
+	"github.com/galewright/galewright/internal/server/replication/core"
 	"github.com/galewright/galewright/internal/server/signaling/gateway"
 	"github.com/galewright/galewright/internal/server/wsloop"
 	"github.com/galewright/galewright/internal/wire"
@@ -34,6 +36,7 @@ func (n *Node) servePeers() {
 func (n *Node) encodeEndpoints(request *http.Request) []byte {
 	endpoints := wire.Endpoints{
 		NodeURLs: n.listClientURLs(), Relays: []wire.RelayEndpoint{}, UnixMs: n.GetClusterTime().UnixMilli(),
+		RegistryAvailable: new(n.isRegistryAvailable()),
 	}
 	endpoints.Relays = append(endpoints.Relays, n.relays.SampleEndpoints(endpointRelayCount)...)
 	if endpoints.NodeRegions = n.describeRegions().OfNodes; endpoints.NodeRegions != nil {
@@ -44,6 +47,12 @@ func (n *Node) encodeEndpoints(request *http.Request) []byte {
 	}
 	encoded, _ := json.Marshal(endpoints) // Strings and integers have no failure case.
 	return encoded
+}
+
+// isRegistryAvailable relies on a leader stepping down when it loses its majority.
+func (n *Node) isRegistryAvailable() bool {
+	shards := n.replication.GetStatus().Shards
+	return len(shards) > 0 && !slices.ContainsFunc(shards, func(shard core.ShardStatus) bool { return shard.Leader == 0 })
 }
 
 func (n *Node) getTokenStatus(bearer string) string {

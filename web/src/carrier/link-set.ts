@@ -1,6 +1,7 @@
 import type { Remote } from "comlink";
 import type { LinkCommands, PathCommands, PathInputs, RouteProperties } from "../engine-api/paths.js";
 import { consumeStream } from "../streams.js";
+import type { Carrier } from "../types.js";
 import { DatagramBatch } from "./datagram-batch.js";
 import { GeneratedSupply, Lane, RealTimeSupply } from "./lanes.js";
 import { Link } from "./link.js";
@@ -21,6 +22,7 @@ interface LinkOptions {
   linkId: number;
   pathId: number;
   isUnbound: boolean;
+  hasLanes: boolean;
   channel: RTCDataChannel;
   generator: WritableStream<AudioData> | undefined;
 }
@@ -55,7 +57,8 @@ export class LinkSet implements LinkCommands {
   ) {}
 
   openLink(options: LinkOptions): void {
-    const link = new Link(options.channel, (datagram: ArrayBuffer): void => this.receiveDatagram(state, datagram));
+    const handleDatagram = (datagram: ArrayBuffer): void => this.receiveDatagram(state, datagram);
+    const link = new Link(options.channel, handleDatagram, options.hasLanes ? "lanes" : "channel");
     const state: LinkState = { ...options, link, earlyDatagrams: [] };
     this.links.set((this.newestLinkId = options.linkId), state);
     for (const transformer of this.earlyTransformers.splice(0)) this.attachTransformer(transformer);
@@ -78,7 +81,9 @@ export class LinkSet implements LinkCommands {
       link.addLane(new Lane(transformer, supply, (): void => link.flushQueue()));
     } else {
       const frames = transformer.readable as ReadableStream<RTCEncodedAudioFrame>;
-      void consumeStream(frames.getReader(), ({ data }: RTCEncodedAudioFrame): void => link.laneDelivered(data));
+      void consumeStream(frames.getReader(), ({ data }: RTCEncodedAudioFrame): void =>
+        link.receivePayload(data, "lanes"),
+      );
     }
   }
 
@@ -119,6 +124,10 @@ export class LinkSet implements LinkCommands {
     this.outgoing.readDatagrams(size, (routeId: number, datagram: ArrayBuffer): void =>
       this.routes.get(routeId)?.link.sendDatagram(datagram),
     );
+  }
+
+  getCarrier(routeId: number): Carrier | null {
+    return this.routes.get(routeId)?.link.carrier ?? null;
   }
 
   checkRoute(routeId: number): void {

@@ -23,7 +23,14 @@ export function listAdvice(checks: NetworkCheck[]): string[] {
   };
   const [names, nodes, udpRelays] = [listFailed("lookup"), listFailed("signaling"), listFailed("relay", true)];
   const streamRelays = hasRelay ? "" : listFailed("relay");
+  const uplinks = listFailed("uplink");
   return [
+    checks.some(({ kind, ok }: NetworkCheck): boolean => kind === "registry" && !ok)
+      ? "The service has a fault that keeps calls from starting. This network is not the cause. Tell its operator."
+      : "",
+    uplinks &&
+      `A call cannot move to the interface with the address ${uplinks}. If that is a second network, check its ` +
+        'connection. On Linux, also run "ip rule add from ADDRESS table 100" and "ip route add default via GATEWAY table 100".',
     names && `Check the spelling of ${names}, and ask the firewall owner to allow DNS lookups of it.`,
     nodes && !hasNode ? "Sign in to the site's captive portal if there is one, and check this device's clock." : "",
     nodes && `${FIREWALL_REQUEST} TCP to ${nodes}, with WebSocket upgrades and without TLS inspection.`,

@@ -11,6 +11,7 @@ const REQUIRED_INTERFACES: Record<Exclude<BrowserFeature, "files">, string[]> = 
     "Promise.withResolvers",
     "Array.fromAsync",
     "URL.canParse",
+    "AbortSignal.any",
   ],
   camera: ["VideoEncoder"],
   picture: ["VideoDecoder"],
@@ -30,32 +31,10 @@ export function findMissingInterface(feature: keyof typeof REQUIRED_INTERFACES):
   return missing.length > 0 ? `this browser lacks ${missing.join(", ")}` : undefined;
 }
 
-/** The engine's worker uses data channels that the page creates. */
-function canTransferChannel(): boolean {
-  const connection = new RTCPeerConnection();
-  try {
-    const channel = connection.createDataChannel("");
-    structuredClone(channel, { transfer: [channel] });
-    return true;
-  } catch {
-    return false;
-  } finally {
-    connection.close();
-  }
-}
-
-/** Returns why this browser cannot take part in any call, if it cannot. */
-export function findCallLimitation(): string | undefined {
-  return (
-    findMissingInterface("call") ??
-    (canTransferChannel() ? undefined : "this browser lacks a transferable RTCDataChannel")
-  );
-}
-
 /** Lists what this browser cannot do. Unless the list names "call", a call works without the listed features. */
 export async function checkBrowser(): Promise<BrowserLimitation[]> {
   const causes: Record<BrowserFeature, string | undefined> = {
-    call: findCallLimitation(),
+    call: findMissingInterface("call"),
     camera: findMissingInterface("camera"),
     picture: findMissingInterface("picture"),
     microphone: findMissingInterface("microphone"),

@@ -21,6 +21,18 @@ async function checkUplinks(signal: AbortSignal): Promise<NetworkCheck[]> {
   return [...addresses].map((target: string): NetworkCheck => ({ ...check, target }));
 }
 
+/** An interface is first listed as connected, and may later prove unusable. */
+function omitDisprovedUplinks(checks: NetworkCheck[]): NetworkCheck[] {
+  const hasFailed = (address: string): boolean =>
+    checks.some(({ kind, target, ok }: NetworkCheck): boolean => kind === "uplink" && target === address && !ok);
+  return checks.filter(({ kind, target, ok }: NetworkCheck): boolean => kind !== "uplink" || !ok || !hasFailed(target));
+}
+
+function describeRegistry(ok: boolean): NetworkCheck {
+  const detail = ok ? "" : "most of its servers are down or cut off";
+  return { kind: "registry", target: "", protocol: "", ok, roundTrip: null, detail };
+}
+
 /**
  * Finds out in about 10 s which signaling nodes and relay transports this browser can reach, and what to ask the
  * site's firewall owner for. It needs no token and does not disturb a running call.
@@ -34,7 +46,10 @@ export async function checkNetwork(urls: string[]): Promise<NetworkReport> {
       if (!pending.has(url)) pending.set(url, checkNode(url, signal, startLaterChecks));
     }
   };
-  const startLaterChecks = ({ node_urls: nodeUrls, relays }: Endpoints): void => {
+  // One node that reaches the registry is enough. An older node does not say.
+  let isRegistryAvailable: boolean | undefined;
+  const startLaterChecks = ({ node_urls: nodeUrls, relays, registry_available: isAvailable }: Endpoints): void => {
+    if (isAvailable !== undefined) isRegistryAvailable ||= isAvailable;
     const signal = AbortSignal.timeout(Math.round(BASE_TIMEOUT_MS + 2 * (performance.now() - startTime)));
     startNodeChecks(nodeUrls ?? [], signal);
     if (!relays?.length || pending.has("relays")) return;
@@ -47,8 +62,11 @@ export async function checkNetwork(urls: string[]): Promise<NetworkReport> {
     );
   };
   startNodeChecks(urls, firstSignal);
-  const checks: NetworkCheck[] = [];
+  let checks: NetworkCheck[] = [];
   // The iterator also visits the checks that start meanwhile.
   for (const result of pending.values()) checks.push(...[await result].flat());
-  return { ok: hasPassed(checks, "signaling") && hasPassed(checks, "relay"), checks, advice: listAdvice(checks) };
+  checks = omitDisprovedUplinks(checks);
+  if (isRegistryAvailable !== undefined) checks.push(describeRegistry(isRegistryAvailable));
+  const ok = hasPassed(checks, "signaling") && hasPassed(checks, "relay") && isRegistryAvailable !== false;
+  return { ok, checks, advice: listAdvice(checks) };
 }

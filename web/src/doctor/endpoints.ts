@@ -4,6 +4,7 @@ import type { TokenStatus } from "./types.js";
 export interface Endpoints {
   node_urls: string[] | null;
   relays: { urls: string[] }[] | null;
+  registry_available?: boolean;
   unix_ms: number;
   token_status?: TokenStatus;
 }
@@ -11,7 +12,10 @@ export interface Endpoints {
 /** Returns `nodeUrl` with the given scheme family and path. */
 export function formatNodeUrl(nodeUrl: string, scheme: "http" | "ws", path: string): string {
   // A fragment names the node's region, which only the engine reads.
-  return nodeUrl.replace(/#.*/, "").replace(/^(ws|http)/, scheme).replace(/(\/v1\/session)?\/?$/, path);
+  return nodeUrl
+    .replace(/#.*/, "")
+    .replace(/^(ws|http)/, scheme)
+    .replace(/(\/v1\/session)?\/?$/, path);
 }
 
 export function formatEndpointsUrl(nodeUrl: string): string {

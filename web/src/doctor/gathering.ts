@@ -1,6 +1,8 @@
 export interface Gathering {
   candidates: RTCIceCandidate[];
   errors: RTCPeerConnectionIceErrorEvent[];
+  /** The type of interface, such as "wifi", of each local address for which the browser names one. */
+  networkTypes: Map<string, string>;
   /** Milliseconds until the first server-reflexive candidate, which includes the browser's own setup. */
   roundTrip: number | null;
 }
@@ -18,7 +20,7 @@ export function isServerAnswer({ errorCode }: RTCPeerConnectionIceErrorEvent): b
 export async function gatherCandidates(urls: string[], signal: AbortSignal): Promise<Gathering> {
   const iceServers = urls.map((url: string): RTCIceServer => ({ urls: url, username: "doctor", credential: "doctor" }));
   const connection = new RTCPeerConnection({ iceServers });
-  const gathering: Gathering = { candidates: [], errors: [], roundTrip: null };
+  const gathering: Gathering = { candidates: [], errors: [], networkTypes: new Map(), roundTrip: null };
   const completion: PromiseWithResolvers<void> = Promise.withResolvers();
   const startTime = performance.now();
   connection.onicecandidateerror = (error: RTCPeerConnectionIceErrorEvent): void => {
@@ -36,6 +38,10 @@ export async function gatherCandidates(urls: string[], signal: AbortSignal): Pro
     connection.createDataChannel("doctor");
     await connection.setLocalDescription();
     if (!signal.aborted) await completion.promise;
+    const report = (await connection.getStats()) as ReadonlyMap<string, { address?: string; networkType?: string }>;
+    for (const { address, networkType } of report.values()) {
+      if (address && networkType && networkType !== "unknown") gathering.networkTypes.set(address, networkType);
+    }
     return gathering;
   } finally {
     connection.close();

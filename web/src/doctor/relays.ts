@@ -1,6 +1,10 @@
 import { getUrlProtocol } from "../paths/configuration.js";
+import { findUnusableUplinks, UNUSABLE_UPLINK_DETAIL, type UnusableUplink } from "../paths/uplink-probe.js";
 import { gatherCandidates, hasLookupError, isReflexive, isServerAnswer } from "./gathering.js";
 import type { NetworkCheck } from "./types.js";
+
+/** Allows for a second interface that is far slower than the first. */
+const UPLINK_TIMEOUT_MS = 3000;
 
 /** Over UDP a Binding response proves the transport; over TCP and TLS, the relay's refusal to allocate does. */
 async function checkRelay(turnUrl: string, signal: AbortSignal): Promise<NetworkCheck> {
@@ -42,16 +46,31 @@ async function checkNat(targets: string[], signal: AbortSignal): Promise<Network
   return [{ kind: "nat", target: [...addresses].join(", "), protocol: "udp", ok: true, roundTrip: null, detail }];
 }
 
+/** Returns a failed check for each interface from which none of `targets` answers. */
+async function checkOtherUplinks(targets: string[], signal: AbortSignal): Promise<NetworkCheck[]> {
+  const unusable = await findUnusableUplinks(
+    targets.map((target: string): string => `stun:${target}`),
+    signal,
+  );
+  return unusable.map(({ address: target }: UnusableUplink): NetworkCheck => ({
+    kind: "uplink",
+    target,
+    protocol: "",
+    ok: false,
+    roundTrip: null,
+    detail: UNUSABLE_UPLINK_DETAIL,
+  }));
+}
+
 export async function checkRelays(urls: string[], signal: AbortSignal): Promise<NetworkCheck[]> {
   const turnUrls = urls.filter((url: string): boolean => url.startsWith("turn"));
   const checks = await Promise.all(turnUrls.map((url: string): Promise<NetworkCheck> => checkRelay(url, signal)));
   const udpChecks = checks.filter(({ ok, protocol }: NetworkCheck): boolean => ok === true && protocol === "udp");
   const timeoutMs = 1000 + 2 * Math.max(0, ...udpChecks.map(({ roundTrip }: NetworkCheck): number => roundTrip ?? 0));
-  return [
-    ...checks,
-    ...(await checkNat(
-      udpChecks.map(({ target }: NetworkCheck): string => target),
-      AbortSignal.timeout(timeoutMs),
-    )),
-  ];
+  const targets = udpChecks.map(({ target }: NetworkCheck): string => target);
+  const laterChecks = await Promise.all([
+    checkNat(targets, AbortSignal.timeout(timeoutMs)),
+    checkOtherUplinks(targets, AbortSignal.timeout(timeoutMs + UPLINK_TIMEOUT_MS)),
+  ]);
+  return [...checks, ...laterChecks.flat()];
 }

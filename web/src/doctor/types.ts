@@ -1,5 +1,5 @@
 export interface NetworkCheck {
-  kind: "uplink" | "lookup" | "signaling" | "relay" | "nat";
+  kind: "uplink" | "lookup" | "signaling" | "registry" | "relay" | "nat";
   /** What was tried, such as a URL. */
   target: string;
   protocol: "" | "udp" | "tcp" | "tls";
@@ -11,7 +11,7 @@ export interface NetworkCheck {
 }
 
 export interface NetworkReport {
-  /** Whether a signaling node and a relay were reached, which is what a call needs. */
+  /** Whether a signaling node and a relay were reached and the registry works, which is what a call needs. */
   ok: boolean;
   checks: NetworkCheck[];
   /** What to do about the failed checks, in English. */

@@ -1,6 +1,6 @@
 // The part of the WebAssembly module's interface for paths, routes and datagrams.
 
-import type { PathKind, RouteProtocol, UplinkCost } from "../types.js";
+import type { Carrier, PathKind, RouteProtocol, UplinkCost } from "../types.js";
 
 export interface PathConfig {
   id: number;
@@ -41,11 +41,14 @@ export interface LinkCommands {
   /** Sends the first `size` bytes of `outgoing`. */
   sendDatagrams(size: number): void;
   checkRoute(routeId: number): void;
+  getCarrier(routeId: number): Carrier | null;
 }
 
 /** The engine and its worker call these as `PageApi.paths`. Peer connections exist only on the page's thread. */
 export interface PathCommands {
   openPath(config: PathConfig): void;
+  /** Opens a signaling socket through a relay, and exchanges its events on `port`. */
+  openBridge(url: string, port: MessagePort): void;
   closePath(pathId: number): void;
   setRemoteDescription(pathId: number, payload: string): void;
   setLaneEnabled(linkId: number, laneIndex: number, isEnabled: boolean): void;

@@ -1,4 +1,4 @@
-import { findCallLimitation, findMissingInterface } from "../doctor/check-browser.js";
+import { findMissingInterface } from "../doctor/check-browser.js";
 import { checkTakeover } from "../doctor/token.js";
 import { prepareDatabase } from "../storage/instance.js";
 import { formatKey } from "../storage/layout.js";
@@ -11,7 +11,7 @@ import { WorkerSession } from "./worker-session.js";
  * node. It replaces any earlier instance of the same role, in this browser or another.
  */
 export async function connect(options: ConnectOptions): Promise<Session> {
-  const limitation = findCallLimitation();
+  const limitation = findMissingInterface("call");
   if (limitation) throw new Error(`galewright: ${limitation}`);
   validateOptions(options);
   void prepareDatabase();

@@ -51,12 +51,14 @@ export class WorkerSession implements Session {
       this.state,
       (...offer: Parameters<EngineDriver["sendFile"]>): Promise<void> => this.awaitCall(this.driver.sendFile(...offer)),
     );
+    const isStandardsOnly = options.standardsOnly ?? false;
     this.paths = new PathSet({
       role,
       worker: this.engineWorker,
       driver: this.driver,
-      acceptsUnilateralRestart: detectUnilateralRestart(),
-      createLaneSource: (): LaneSource => createLaneSource(this.audio),
+      isStandardsOnly,
+      acceptsUnilateralRestart: isStandardsOnly ? Promise.resolve(false) : detectUnilateralRestart(),
+      createLaneSource: (): LaneSource => createLaneSource(this.audio, isStandardsOnly),
     });
     if (role === "expert" && !options.video?.disabled) this.remoteStream.addTrack(this.video.display.track);
     expose(this.buildPageApi(), this.engineWorker);
@@ -164,8 +166,10 @@ export class WorkerSession implements Session {
     return this.video.players.getPictureAge();
   }
 
-  getStatistics(): Promise<Statistics> {
-    return this.awaitCall(this.driver.getStatistics());
+  async getStatistics(): Promise<Statistics> {
+    const statistics = await this.awaitCall(this.driver.getStatistics());
+    statistics.routes.push(...this.paths.uplinks.listUnusableRoutes(statistics.routes));
+    return statistics;
   }
 
   setMuted(muted: boolean): Promise<void> {

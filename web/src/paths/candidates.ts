@@ -28,7 +28,7 @@ interface StatisticsEntry {
 }
 
 /** Returns Chromium's and Safari's number for the candidate's interface, or "0". */
-function getNetworkId(candidate: string): string {
+export function getNetworkId(candidate: string): string {
   return / network-id (\d+)/.exec(candidate)?.[1] ?? "0";
 }
 
@@ -47,15 +47,19 @@ function getSelectedNetworkId(connection: RTCPeerConnection): string {
 }
 
 /**
- * Counts the interfaces that Chromium or Safari has bound sockets to. It counts only IPv4, because each IPv6
+ * Returns the host candidates that name an interface, as those of Chromium and Safari do. It returns only IPv4, because each IPv6
  * prefix of an interface has a network ID of its own.
  */
+export function listInterfaceCandidates(candidates: string[]): string[] {
+  return candidates.filter((candidate: string): boolean => /\.\d+ \d+ typ host .*network-id/.test(candidate));
+}
+
+export function listNetworkIds(candidates: string[]): string[] {
+  return [...new Set(listInterfaceCandidates(candidates).map(getNetworkId))];
+}
+
 export function countInterfaces(candidates: string[]): number {
-  return new Set(
-    candidates
-      .filter((candidate: string): boolean => /\.\d+ \d+ typ host .*network-id/.test(candidate))
-      .map(getNetworkId),
-  ).size;
+  return listNetworkIds(candidates).length;
 }
 
 export function omitPreferredInterface(candidates: string[]): string[] {

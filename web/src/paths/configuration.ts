@@ -18,6 +18,10 @@ export function getUrlProtocol(url: string): RouteProtocol {
   return url.endsWith("transport=tcp") ? "tcp" : "udp";
 }
 
+export function convertToStunUrl(url: string): string {
+  return url.replace(/^turn:([^?]*).*/, "stun:$1");
+}
+
 function isStreamUrl(url: string): boolean {
   return getUrlProtocol(url) !== "udp";
 }
@@ -37,7 +41,7 @@ function selectUrls(role: Role, path: PathConfig, kind: ConnectionKind, isStandb
   if (allocatesOnly(role, kind)) return [...udpUrls, ...fallbackUrls];
   // The field peer sends to the expert's allocation from its own address, unless its network blocks UDP. It asks
   // the relay for that address, because Firefox pairs a relayed candidate with no private one.
-  return [...udpUrls.map((url: string): string => url.replace(/^turn:([^?]*).*/, "stun:$1")), ...fallbackUrls];
+  return [...udpUrls.map(convertToStunUrl), ...fallbackUrls];
 }
 
 /** Each TURN URL costs an allocation, so a stream connection that `isStandby` for UDP uses TLS alone. */

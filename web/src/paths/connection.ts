@@ -11,6 +11,7 @@ import { getUnboundConnectionClass } from "./unbound-sockets.js";
 /** What all peer connections of a session share. */
 export interface ConnectionContext {
   role: Role;
+  isStandardsOnly: boolean;
   worker: Worker;
   driver: Remote<EngineDriver>;
   acceptsUnilateralRestart: Promise<boolean>;
@@ -74,7 +75,7 @@ export class Connection {
   ) {
     const PeerConnection = options.isUnbound ? getUnboundConnectionClass() : RTCPeerConnection;
     const connection = (this.connection = new PeerConnection(options.configuration));
-    const { generator } = (this.source = context.createLaneSource());
+    const { track, generator } = (this.source = context.createLaneSource());
     // A channel is transferable only in the task that creates it.
     const channel = connection.createDataChannel("datagrams", {
       negotiated: true,
@@ -82,7 +83,8 @@ export class Connection {
       ordered: false,
       maxRetransmits: 0,
     });
-    const link = { linkId: this.linkId, pathId: options.pathId, isUnbound: options.isUnbound, channel, generator };
+    const { pathId, isUnbound } = options;
+    const link = { linkId: this.linkId, pathId, isUnbound, hasLanes: track !== undefined, channel, generator };
     void context.driver.links.openLink(transfer(link, generator ? [channel, generator] : [channel]));
     connection.onicecandidate = ({ candidate }: RTCPeerConnectionIceEvent): void => {
       if (candidate) this.enqueueCall((): void => this.addLocalCandidate(candidate));
@@ -179,13 +181,13 @@ export class Connection {
 
   setLaneEnabled(laneIndex: number, isEnabled: boolean): void {
     this.enqueueCall(async (): Promise<void> => {
-      await this.connection.getTransceivers()[laneIndex]?.sender.replaceTrack(isEnabled ? this.source.track : null);
+      await this.connection.getTransceivers()[laneIndex]?.sender.replaceTrack((isEnabled && this.source.track) || null);
     });
   }
 
   close(): void {
     this.connection.close();
-    this.source.track.stop();
+    this.source.track?.stop();
     void this.context.driver.links.closeLink(this.linkId);
   }
 
@@ -302,6 +304,7 @@ export class Connection {
         isSender,
       } satisfies TransformOptions);
     transceiver.direction = "sendrecv";
+    if (!this.source.track) return;
     transceiver.receiver.transform = createTransform(false);
     if (laneIndex >= this.source.laneCount) return;
     transceiver.sender.transform = createTransform(true);

@@ -1,13 +1,18 @@
 import type { PathCommands, PathConfig } from "../engine-api/paths.js";
+import { Bridge } from "./bridge.js";
+import { listNetworkIds } from "./candidates.js";
 import { reportPathFailure, type Connection, type ConnectionContext } from "./connection.js";
 import { Path } from "./path.js";
 import { OUTAGE_POLICY, ROUTE_POLICIES } from "./restart.js";
+import { UplinkMonitor } from "./uplink-probe.js";
 
 const SETUP_CHECK_INTERVAL_MS = 1000;
 
 /** Performs the worker's commands on the peer connections, which exist only on the page's thread. */
 export class PathSet implements PathCommands {
+  readonly uplinks = new UplinkMonitor();
   private readonly paths = new Map<number, Path>();
+  private readonly bridges = new Set<Bridge>();
   private readonly timer: ReturnType<typeof setInterval>;
 
   constructor(private readonly context: ConnectionContext) {
@@ -15,11 +20,17 @@ export class PathSet implements PathCommands {
   }
 
   openPath(config: PathConfig): void {
+    this.uplinks.setServers(config.serverUrls);
     try {
       this.paths.set(config.id, new Path(this.context, config));
     } catch (error: unknown) {
       reportPathFailure(this.context, config.id, error);
     }
+  }
+
+  openBridge(url: string, port: MessagePort): void {
+    const bridge: Bridge = new Bridge(url, port, (): void => void this.bridges.delete(bridge));
+    this.bridges.add(bridge);
   }
 
   closePath(pathId: number): void {
@@ -59,6 +70,8 @@ export class PathSet implements PathCommands {
 
   close(): void {
     clearInterval(this.timer);
+    this.uplinks.close();
+    for (const bridge of this.bridges) bridge.close();
     for (const pathId of this.paths.keys()) this.closePath(pathId);
   }
 
@@ -72,5 +85,7 @@ export class PathSet implements PathCommands {
 
   private checkSetups(): void {
     for (const path of this.paths.values()) path.checkSetup();
+    const candidates = this.listConnections().flatMap(({ local }: Connection): string[] => local?.candidates ?? []);
+    void this.uplinks.probeIfDue(listNetworkIds(candidates));
   }
 }

@@ -81,7 +81,7 @@ export class Path {
       pathId: config.id,
       configuration: buildConfiguration(context.role, config, kind, hasUdp && replacementCount === 0),
       isPeerReflexive: config.kind === "relay" && (kind === "primary" || kind === "roaming"),
-      isUnbound: context.role === "field" && kind === "roaming",
+      isUnbound: context.role === "field" && kind === "roaming" && !context.isStandardsOnly,
       descriptionChanged: (): void => this.publishDescriptions(),
       replaceConnection: (): void => this.openConnection(index, replacementCount + 1),
     });

@@ -5,6 +5,7 @@ declare const createGalewrightEngine: CreateEngine;
 
 /** Starts the WebAssembly module. If it exits, the worker reports an uncaught error to the page. */
 export async function loadEngineModule(url: string): Promise<CreateEngine> {
+  if (!("RTCDataChannel" in globalThis)) throw new Error("galewright: this browser lacks RTCDataChannel in workers");
   const runtime = new Go();
   const { instance } = await WebAssembly.instantiateStreaming(fetch(url), runtime.importObject);
   void runtime.run(instance).finally((): void => reportError(new Error("the engine's WebAssembly module exited")));

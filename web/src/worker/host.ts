@@ -4,6 +4,7 @@ import type { LinkSet } from "../carrier/link-set.js";
 import type { AudioReceiver } from "../media/audio-receiver.js";
 import type { VideoReceiver } from "../media/video-receiver.js";
 import type { Transfer } from "../types.js";
+import { createSignalingSocket, type SignalingSocket } from "./bridge-socket.js";
 import type { StateWriter } from "./state-writer.js";
 
 /** The other peer holds back its messages while this many wait for the application. */
@@ -11,7 +12,7 @@ const MAX_UNDELIVERED_COUNT = 256;
 
 /** Performs the engine's I/O on WebSockets and the stored state. */
 export class WorkerHost implements EngineHost {
-  private readonly sockets = new Map<number, WebSocket>();
+  private readonly sockets = new Map<number, SignalingSocket>();
   private earlySocket: WebSocket | undefined;
   private earlyMessages: MessageEvent<ArrayBuffer>[] = [];
   private undeliveredCount: number = 0;
@@ -48,7 +49,10 @@ export class WorkerHost implements EngineHost {
       const { earlySocket, earlyMessages } = this;
       this.earlyMessages = [];
       this.earlySocket = undefined;
-      const socket = earlySocket && earlySocket.readyState <= WebSocket.OPEN ? earlySocket : new WebSocket(url);
+      const socket: SignalingSocket =
+        earlySocket && earlySocket.readyState <= WebSocket.OPEN
+          ? earlySocket
+          : createSignalingSocket(url, this.page.paths);
       const reportMessage = (event: MessageEvent<ArrayBuffer>): void =>
         this.enterEngine().messageReceived(socketId, new Uint8Array(event.data));
       const reportOpening = (): void => {

@@ -145,7 +145,7 @@ void describe("routes", PARALLEL, (): void => {
         environment.network.setLinkState("down", 1);
         await waitForUplink(true);
       },
-      { links: [SATELLITE, CELLULAR], browsers: { field: "chromium" } },
+      { links: [SATELLITE, CELLULAR], sourceRouting: true, browsers: { field: "chromium" } },
     ));
 
   test("Chromium recovers and saves a file while the interface of its default route is silent", (): Promise<void> =>
@@ -165,6 +165,6 @@ void describe("routes", PARALLEL, (): void => {
         assert.equal(await call.field.downloadDigest("plan.bin"), await computeDigest(path));
         await call.expert.waitForTransfer("plan.bin", "completed");
       },
-      { links: [CELLULAR, CELLULAR], browsers: { field: "chromium" } },
+      { links: [CELLULAR, CELLULAR], sourceRouting: true, browsers: { field: "chromium" } },
     ));
 });

@@ -16,5 +16,5 @@ test("a browser that signals through the expert recovers from the expert's resta
       await waitForFreshVideo(call.expert.page);
       await waitUntilHealthy(call);
     },
-    { links: [CELLULAR, CELLULAR], browsers: { field: "chromium" } },
+    { links: [CELLULAR, CELLULAR], sourceRouting: true, browsers: { field: "chromium" } },
   ));

@@ -1,5 +1,6 @@
 // Wraps the browser's fake devices: the camera stamps the time into each picture, and a test can break either device.
 
+import { getKeyValueStore } from "../../src/storage/key-value.js";
 import { CELL_COUNT, createCanvas, encodeTime, STAMP_HEIGHT_RATIO } from "./time-stamp.js";
 
 type DeviceKind = "audio" | "video";
@@ -79,7 +80,7 @@ export function installFakeDevices(): void {
   const getUserMedia = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
   navigator.mediaDevices.getUserMedia = async (constraints: MediaStreamConstraints = {}): Promise<MediaStream> => {
     for (const kind of ["audio", "video"] as const) {
-      const errorName = sessionStorage.getItem(`${kind}-fault`);
+      const errorName = getKeyValueStore("sessionStorage").getItem(`${kind}-fault`);
       if (constraints[kind] && errorName) throw new DOMException("injected fault", errorName);
     }
     const stream = await getUserMedia({
@@ -96,7 +97,7 @@ export function installFakeDevices(): void {
     return new MediaStream(tracks);
   };
   globalThis.setDeviceFault = (kind: DeviceKind, errorName: string): void => {
-    sessionStorage.setItem(`${kind}-fault`, errorName);
+    getKeyValueStore("sessionStorage").setItem(`${kind}-fault`, errorName);
     for (const track of openedTracks) {
       if (!errorName || track.kind !== kind || track.readyState === "ended") continue;
       track.stop();

@@ -110,6 +110,10 @@ export class Cluster {
     return signToken(readKey("id"), readKey("secret"), { sid: sessionId, role }, ageSeconds);
   }
 
+  killMajority(): void {
+    for (const host of SIGNALING_HOSTS.slice(1)) this.nodes.get(host)?.kill();
+  }
+
   async killNodeOfFieldPeer(): Promise<void> {
     for (const [host, node] of this.nodes) {
       const query = `ss -Htn state established src ${SERVER_ADDRESSES[host]}:443 dst 198.18.1.0/24`;

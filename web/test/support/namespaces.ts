@@ -35,7 +35,8 @@ export class Namespaces {
       await this.runScript(
         host,
         "ip link set lo up",
-        "sysctl -qw net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.default.rp_filter=0",
+        // Loose filtering is the default of systemd. The carrier's router drops a source that is foreign to the link.
+        `sysctl -qw net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.default.rp_filter=${host === "carrier" ? 1 : 2}`,
       );
     }
   }

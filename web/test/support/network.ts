@@ -44,6 +44,8 @@ export interface NetworkOptions {
   links?: LinkProfile[];
   /** Gives every flow a random public port, so that no direct route exists. */
   symmetricNat?: boolean;
+  /** Adds the rule that docs/browser.md requires on Linux for a second interface. Phones need none. */
+  sourceRouting?: boolean;
 }
 
 export class Network extends Namespaces {
@@ -148,7 +150,9 @@ export class Network extends Namespaces {
       `ip address flush dev eth${linkIndex}`,
       `ip address add ${subnet}.${2 + ++this.addressChangeCount}/24 dev eth${linkIndex}`,
       `ip route replace default via ${subnet}.1 metric ${linkIndex}`,
-      ...(linkIndex > 0 ? [`ip route replace default via ${subnet}.1 table ${linkIndex}`] : []),
+      ...(linkIndex > 0 && this.options.sourceRouting
+        ? [`ip route replace default via ${subnet}.1 table ${linkIndex}`]
+        : []),
     );
   }
 
@@ -168,8 +172,7 @@ export class Network extends Namespaces {
       configureDevice(`eth${index}`, `${subnet}.2`),
       `ip route add default via ${subnet}.1 metric ${index}`,
     );
-    // As on a phone, a socket that is bound to a second interface's address uses that interface.
-    if (index > 0)
+    if (index > 0 && this.options.sourceRouting)
       await this.runScript(
         host,
         `ip rule add from ${subnet}.0/24 table ${index}`,

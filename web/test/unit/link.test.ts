@@ -3,6 +3,9 @@ import { test, type TestContext } from "node:test";
 import { DatagramBatch } from "../../src/carrier/datagram-batch.js";
 import { Link, type Channel } from "../../src/carrier/link.js";
 
+const PROBE: number[] = [0x80, 0, 1];
+const PROBE_ANSWER: number[] = [0x80, 0, 2];
+
 /** Each datagram is identified by its length. */
 class Fixture {
   readonly laneLengths: number[] = [];
@@ -14,12 +17,21 @@ class Fixture {
   });
   readonly link = new Link(this.channel as unknown as Channel, (): void => undefined);
   frameCount: number = Infinity;
+  probeCount: number = 0;
 
   constructor() {
     this.link.addLane({
-      sendDatagram: ({ byteLength }: ArrayBuffer): boolean =>
-        this.laneLengths.length < this.frameCount && this.laneLengths.push(byteLength) > 0,
+      sendDatagram: (payload: ArrayBuffer): boolean => {
+        if (this.laneLengths.length >= this.frameCount) return false;
+        if (new Uint8Array(payload).join() === PROBE.join()) this.probeCount++;
+        else this.laneLengths.push(payload.byteLength);
+        return true;
+      },
     });
+  }
+
+  receiveOnChannel(bytes: number[]): void {
+    this.channel.dispatchEvent(new MessageEvent("message", { data: Uint8Array.from(bytes).buffer }));
   }
 }
 
@@ -28,7 +40,7 @@ for (const hasLaneDelivered of [true, false]) {
     context.mock.timers.enable({ apis: ["setTimeout"] });
     const { link, channel, laneLengths, channelLengths } = new Fixture();
     channel.dispatchEvent(new Event("open"));
-    if (hasLaneDelivered) link.laneDelivered(new ArrayBuffer(1));
+    if (hasLaneDelivered) link.receivePayload(new ArrayBuffer(1), "lanes");
     link.sendDatagram(new ArrayBuffer(4));
     context.mock.timers.tick(2000);
     link.sendDatagram(new ArrayBuffer(5));
@@ -70,7 +82,38 @@ test("lanes that stop giving frames are replaced by the channel", (context: Test
   const fixture = new Fixture();
   fixture.frameCount = 1;
   for (let length = 1; length <= 5; length++, now += 1000) fixture.link.sendDatagram(new ArrayBuffer(length));
-  assert.deepEqual([fixture.laneLengths, fixture.channelLengths], [[1], [5]]);
+  assert.deepEqual([fixture.laneLengths, fixture.channelLengths], [[1], [3, 4, 5]]);
+});
+
+test("a link returns to its lanes once they have frames and a probe is answered", (context: TestContext): void => {
+  let now = 0;
+  context.mock.method(performance, "now", (): number => now);
+  const fixture = new Fixture();
+  const { link } = fixture;
+  const sendLater = (length: number): void => {
+    now += 1000;
+    link.sendDatagram(new ArrayBuffer(length));
+  };
+  link.receivePayload(new ArrayBuffer(1), "lanes");
+  fixture.frameCount = 0;
+  [4, 5].forEach(sendLater);
+  fixture.frameCount = Infinity;
+  sendLater(6);
+  assert.deepEqual([link.carrier, fixture.probeCount], ["channel", 1]);
+  fixture.receiveOnChannel(PROBE_ANSWER);
+  // The other end's own lanes may still fail.
+  fixture.receiveOnChannel([1]);
+  sendLater(7);
+  assert.deepEqual([link.carrier, fixture.channelLengths, fixture.laneLengths], ["lanes", [5, 6], [7]]);
+});
+
+test("a link that has received no datagram stays on the channel", (context: TestContext): void => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const fixture = new Fixture();
+  fixture.channel.dispatchEvent(new Event("open"));
+  context.mock.timers.tick(2000);
+  fixture.receiveOnChannel(PROBE_ANSWER);
+  assert.equal(fixture.link.carrier, "channel");
 });
 
 test("datagrams wait in order for frames, and old ones are dropped", (context: TestContext): void => {

@@ -35,7 +35,10 @@ func (p *peer) listSignalingMethods() methodTable {
 
 // DialSocket ignores the uplink, because a browser's WebSocket follows the system's routes.
 func (p *peer) DialSocket(id channel.SocketID, nodeURL, _ string, _ int) {
-	p.host.Call("dialSocket", uint64(id), wire.FormatSocketURL(nodeURL))
+	if !strings.HasPrefix(nodeURL, wire.BridgeScheme) {
+		nodeURL = wire.FormatSocketURL(nodeURL)
+	}
+	p.host.Call("dialSocket", uint64(id), nodeURL)
 }
 
 func (p *peer) CloseSocket(id channel.SocketID) { p.host.Call("closeSocket", uint64(id)) }

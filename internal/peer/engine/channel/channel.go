@@ -78,7 +78,7 @@ func (c *Channel) GetHeardAt() time.Duration { return c.heardAt }
 
 // GetFailure describes why no node serves the instance. It is empty from the moment that one does.
 func (c *Channel) GetFailure() string {
-	if c.isTunnelled() {
+	if c.isIndirect() {
 		return ""
 	}
 	return c.failures.text
@@ -184,10 +184,11 @@ func (c *Channel) Advance(now time.Duration, signal *wire.Signal) time.Duration 
 	switch replacementTime := c.getReplacementTime(); {
 	case now >= replacementTime:
 		c.dialTunnelIfDue(now)
+		c.dialBridgeIfDue(now)
 		return min(deadline, c.dialIfDue(now))
-	case c.isTunnelled():
+	case c.isIndirect():
 		// A tunnel fails together with the media, when signaling is needed most.
-		c.cancelDials(dial.isTunnel)
+		c.cancelDials(func(pending dial) bool { return pending.isTunnel() || pending.isBridge() })
 		return min(deadline, replacementTime, c.dialIfDue(now))
 	default:
 		c.cancelDials(func(pending dial) bool { return pending.id != c.media.migrationID || now >= pending.deadline })

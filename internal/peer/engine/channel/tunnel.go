@@ -70,11 +70,12 @@ func (c *Channel) isTunnelled() bool { return c.socket.id != 0 && c.socket.authe
 
 func (d dial) isTunnel() bool { return d.nodeURL == tunnelURL }
 
+func (c *Channel) isPeerHeard() bool { return c.media.uplink != "" && c.media.state != MediaSilent }
+
 // dialTunnelIfDue lets a tunnel compete with the WebSocket dials while the other peer is heard.
 func (c *Channel) dialTunnelIfDue(now time.Duration) {
 	t := &c.tunnel
-	isPeerHeard := c.media.uplink != "" && c.media.state != MediaSilent
-	if t.key == nil || !isPeerHeard || now < max(t.nextDialAt, c.refusals.retryAt) ||
+	if t.key == nil || !c.isPeerHeard() || now < max(t.nextDialAt, c.refusals.retryAt) ||
 		slices.ContainsFunc(c.dials.pending, dial.isTunnel) {
 		return
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/pion/srtp/v3"
 
 	"github.com/galewright/galewright/internal/peer/transport"
+	"github.com/galewright/galewright/internal/platform/network/recordsocket"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -28,6 +29,13 @@ const (
 	flightRetryInterval = 200 * time.Millisecond
 	// handshakeFragmentSize passes an MTU of 576 with the headers of DTLS, a Send indication, UDP and IPv6.
 	handshakeFragmentSize = 440
+)
+
+// Link messages, shared with web/src/carrier/link.ts. No engine datagram starts with their prefix.
+var (
+	linkMessagePrefix = []byte{0x80, 0}
+	laneProbe         = []byte{0x80, 0, 1}
+	laneProbeAnswer   = []byte{0x80, 0, 2}
 )
 
 // silentLoggers discards pion's log. Failures reach the engine as PathFailed.
@@ -50,7 +58,7 @@ type browserSession struct {
 	cancel context.CancelFunc
 	// start begins the handshake. Further calls do nothing.
 	start   func()
-	socket  *recordSocket
+	socket  *recordsocket.Socket
 	channel *dataChannel
 
 	// The core's lock protects these fields.
@@ -62,7 +70,7 @@ type browserSession struct {
 func newBrowserSession(p *protocol, remote remoteDescription) *browserSession {
 	b := &browserSession{protocol: p, remote: remote, channel: newDataChannel(), usesChannel: !remote.hasLanes}
 	b.ctx, b.cancel = context.WithCancel(context.Background())
-	b.socket = newRecordSocket(b.writeRecord)
+	b.socket = recordsocket.New(b.writeRecord)
 	b.start = sync.OnceFunc(func() {
 		go func() {
 			err := b.runConnection()
@@ -74,7 +82,7 @@ func newBrowserSession(p *protocol, remote remoteDescription) *browserSession {
 
 func (b *browserSession) recordReceived(route transport.RouteID, packet []byte) {
 	b.incomingRoute = route
-	b.socket.deliverPacket(packet)
+	b.socket.DeliverPacket(packet)
 }
 
 // writeRecord sends a datagram on the route that the engine named, and SCTP's own packets on the route that the
@@ -105,12 +113,12 @@ func (b *browserSession) runConnection() error {
 		return err
 	}
 	defer context.AfterFunc(b.ctx, func() { conn.Close() })()
-	if err := b.installCarrier(conn); err != nil {
+	if err := b.installSRTPSession(conn); err != nil {
 		return err
 	}
 	core := b.protocol.core
 	return b.channel.run(b.ctx, conn, func(datagram []byte) {
-		core.RunLocked(func() { b.channelDatagramReceived(datagram) })
+		core.RunLocked(func() { b.handlePayload(b.incomingRoute, datagram, true) })
 	})
 }
 
@@ -144,14 +152,14 @@ func (b *browserSession) verifyFingerprint(certificates [][]byte, _ [][]*x509.Ce
 	return nil
 }
 
-func (b *browserSession) installCarrier(conn *dtls.Conn) error {
+func (b *browserSession) installSRTPSession(conn *dtls.Conn) error {
 	p := b.protocol
 	state, hasState := conn.ConnectionState()
 	profile, hasProfile := conn.SelectedSRTPProtectionProfile()
 	if !hasState || !hasProfile {
 		return errors.New("no SRTP profile was negotiated")
 	}
-	created, err := newCarrier(carrierConfig{
+	created, err := newSRTPSession(srtpConfig{
 		exporter: &state, profile: srtp.ProtectionProfile(profile),
 		payloadType: b.remote.payloadType, isClient: p.isClient(),
 	})
@@ -159,7 +167,7 @@ func (b *browserSession) installCarrier(conn *dtls.Conn) error {
 		return err
 	}
 	p.core.RunLocked(func() {
-		p.carrier = created
+		p.srtp = created
 		if b.usesChannel {
 			p.core.KeysEstablished(channelOverhead)
 		} else {
@@ -169,10 +177,13 @@ func (b *browserSession) installCarrier(conn *dtls.Conn) error {
 	return nil
 }
 
-// channelDatagramReceived switches to the channel for good: the browser uses it only if SRTP does not work.
-func (b *browserSession) channelDatagramReceived(datagram []byte) {
-	if !bytes.HasPrefix(datagram, browserMessagePrefix) {
-		b.usesChannel = true
-		b.protocol.core.DatagramReceived(b.incomingRoute, wire.Datagram{Bytes: datagram})
+// handlePayload takes what arrived on the data channel or on a lane. This end sends on the carrier that the browser
+// last used. It answers a probe on a lane, so that the browser returns to lanes only if they work in both directions.
+func (b *browserSession) handlePayload(route transport.RouteID, payload []byte, isOnChannel bool) {
+	if bytes.Equal(payload, laneProbe) {
+		b.protocol.sendOnSRTP(route, laneProbeAnswer)
+	} else if !bytes.HasPrefix(payload, linkMessagePrefix) {
+		b.usesChannel = isOnChannel
+		b.protocol.core.DatagramReceived(route, wire.Datagram{Bytes: payload})
 	}
 }

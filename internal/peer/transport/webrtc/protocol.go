@@ -21,8 +21,8 @@ type protocol struct {
 	// privateKey belongs to the expert's offer, and is discarded when the answer arrives.
 	privateKey  hpke.PrivateKey
 	description string
-	// carrier is nil until the path has its keys.
-	carrier *carrier
+	// srtp is nil until the path has its keys.
+	srtp *srtpSession
 	// browser is nil unless the other peer is a browser.
 	browser *browserSession
 }
@@ -73,12 +73,12 @@ func (p *protocol) agreeOnKeys(remoteKey []byte) (err error) {
 	if err != nil {
 		return fmt.Errorf("%w: x-key: %w", ice.ErrInvalidDescription, err)
 	}
-	p.carrier, err = newCarrier(carrierConfig{
+	p.srtp, err = newSRTPSession(srtpConfig{
 		exporter: exporter, profile: srtp.ProtectionProfileAeadAes128Gcm,
 		payloadType: offeredPayloadType, isClient: p.isClient(), isNative: true,
 	})
 	if err == nil {
-		p.core.KeysEstablished(p.carrier.overhead)
+		p.core.KeysEstablished(p.srtp.overhead)
 	}
 	return err
 }
@@ -96,9 +96,13 @@ func (p *protocol) PacketReceived(route transport.RouteID, packet []byte) {
 		if p.browser != nil {
 			p.browser.recordReceived(route, packet)
 		}
-	} else if p.carrier != nil {
-		if datagram := p.carrier.decryptPacket(packet); len(datagram) > 0 {
-			p.core.DatagramReceived(route, wire.Datagram{Bytes: datagram})
+	} else if p.srtp != nil {
+		switch payload := p.srtp.decryptPacket(packet); {
+		case len(payload) == 0:
+		case p.browser != nil:
+			p.browser.handlePayload(route, payload, false)
+		default:
+			p.core.DatagramReceived(route, wire.Datagram{Bytes: payload})
 		}
 	}
 }
@@ -111,15 +115,21 @@ func (p *protocol) SendDatagrams(route transport.RouteID, datagrams []wire.Datag
 		}
 		if p.browser != nil && p.browser.usesChannel {
 			p.browser.channel.enqueueDatagram(route, datagram.Bytes)
-			continue
-		}
-		packet, err := p.carrier.encryptDatagram(route, datagram.Bytes)
-		if err != nil {
-			p.core.Fail(fmt.Errorf("webrtc: encrypt a datagram: %w", err))
+		} else if !p.sendOnSRTP(route, datagram.Bytes) {
 			return
 		}
-		p.core.WritePacket(route, packet)
 	}
+}
+
+// sendOnSRTP returns false if the path has failed.
+func (p *protocol) sendOnSRTP(route transport.RouteID, payload []byte) bool {
+	packet, err := p.srtp.encryptDatagram(route, payload)
+	if err != nil {
+		p.core.Fail(fmt.Errorf("webrtc: encrypt a datagram: %w", err))
+		return false
+	}
+	p.core.WritePacket(route, packet)
+	return true
 }
 
 func (p *protocol) Close() {

@@ -22,6 +22,8 @@ type Report struct {
 	FailureCount uint32 `protobuf:"varint,4,opt,name=failure_count,json=failureCount,proto3" json:"failureCount,omitempty"`
 	// Shards whose updates were ignored because another leader holds them.
 	RejectedShards []uint32 `protobuf:"varint,5,rep,packed,name=rejected_shards,json=rejectedShards,proto3" json:"rejectedShards,omitempty"`
+	// A browser's ClientMessage. A connection that starts with one carries only that browser's messages.
+	BridgedMessage []byte `protobuf:"bytes,20,opt,name=bridged_message,json=bridgedMessage,proto3" json:"bridgedMessage,omitempty"`
 }
 
 func (x *Report) Reset() {
@@ -65,6 +67,13 @@ func (x *Report) GetRejectedShards() []uint32 {
 	return nil
 }
 
+func (x *Report) GetBridgedMessage() []byte {
+	if x != nil {
+		return x.BridgedMessage
+	}
+	return nil
+}
+
 // Hello describes one run of a relay process. Rates are in bits per second.
 type Hello struct {
 	unknownFields   []byte
@@ -80,7 +89,8 @@ type Hello struct {
 	// The relay's failure domain; empty if it has none.
 	Zone string `protobuf:"bytes,9,opt,name=zone,proto3" json:"zone,omitempty"`
 	// Empty in a cluster without regions.
-	Region string `protobuf:"bytes,10,opt,name=region,proto3" json:"region,omitempty"`
+	Region     string   `protobuf:"bytes,10,opt,name=region,proto3" json:"region,omitempty"`
+	BridgeUrls []string `protobuf:"bytes,20,rep,name=bridge_urls,json=bridgeUrls,proto3" json:"bridgeUrls,omitempty"`
 }
 
 func (x *Hello) Reset() {
@@ -159,6 +169,13 @@ func (x *Hello) GetRegion() string {
 	return ""
 }
 
+func (x *Hello) GetBridgeUrls() []string {
+	if x != nil {
+		return x.BridgeUrls
+	}
+	return nil
+}
+
 // Load is a relay's use by all signaling nodes together.
 type Load struct {
 	unknownFields []byte
@@ -221,6 +238,8 @@ type Command struct {
 	Draining      *bool          `protobuf:"varint,3,opt,name=draining,proto3,oneof" json:"draining,omitempty"`
 	// Why the node refuses the hello. It then closes the connection.
 	Refusal string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// A ServerMessage for the browser of a bridged connection.
+	BridgedMessage []byte `protobuf:"bytes,20,opt,name=bridged_message,json=bridgedMessage,proto3" json:"bridgedMessage,omitempty"`
 }
 
 func (x *Command) Reset() {
@@ -255,6 +274,13 @@ func (x *Command) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *Command) GetBridgedMessage() []byte {
+	if x != nil {
+		return x.BridgedMessage
+	}
+	return nil
 }
 
 // ShardUpdate changes the reservations of one shard, and renews their lease.
@@ -422,6 +448,7 @@ func (m *Report) CloneVT() *Report {
 	r.Hello = protobuf_go_lite.CloneVTValue(m.Hello)
 	r.Load = protobuf_go_lite.CloneVTValue(m.Load)
 	r.RejectedShards = protobuf_go_lite.CloneSlice(m.RejectedShards)
+	r.BridgedMessage = protobuf_go_lite.CloneBytes(m.BridgedMessage)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -447,6 +474,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.Region = m.Region
 	r.TurnUrls = protobuf_go_lite.CloneSlice(m.TurnUrls)
 	r.StunUrls = protobuf_go_lite.CloneSlice(m.StunUrls)
+	r.BridgeUrls = protobuf_go_lite.CloneSlice(m.BridgeUrls)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -486,6 +514,7 @@ func (m *Command) CloneVT() *Command {
 	r.Refusal = m.Refusal
 	r.Updates = protobuf_go_lite.CloneVTSlice(m.Updates)
 	r.Draining = protobuf_go_lite.ClonePtr(m.Draining)
+	r.BridgedMessage = protobuf_go_lite.CloneBytes(m.BridgedMessage)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -577,6 +606,9 @@ func (this *Report) EqualVT(that *Report) bool {
 	if !protobuf_go_lite.EqualSlice(this.RejectedShards, that.RejectedShards) {
 		return false
 	}
+	if !protobuf_go_lite.EqualBytes(this.BridgedMessage, that.BridgedMessage) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -621,6 +653,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.Region != that.Region {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.BridgeUrls, that.BridgeUrls) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -680,6 +715,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.Refusal != that.Refusal {
+		return false
+	}
+	if !protobuf_go_lite.EqualBytes(this.BridgedMessage, that.BridgedMessage) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -814,6 +852,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.BridgedMessage) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.BridgedMessage)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.RejectedShards) > 0 {
 		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.RejectedShards)
 		i--
@@ -880,6 +925,15 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.BridgeUrls) > 0 {
+		for iNdEx := len(m.BridgeUrls) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeString(dAtA, i, m.BridgeUrls[iNdEx])
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if len(m.Region) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Region)
@@ -1023,6 +1077,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.BridgedMessage) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.BridgedMessage)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if len(m.Refusal) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Refusal)
@@ -1256,6 +1317,7 @@ func (m *Report) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Draining)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FailureCount)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.RejectedShards)
+	n += protobuf_go_lite.SizeBytesNonEmpty(2, m.BridgedMessage)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1276,6 +1338,7 @@ func (m *Hello) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MaxAllocations)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Zone)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Region)
+	n += protobuf_go_lite.SizeStringSlice(2, m.BridgeUrls)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1308,6 +1371,7 @@ func (m *Command) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FailureCount)
 	n += protobuf_go_lite.SizeBoolPtr(1, m.Draining)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Refusal)
+	n += protobuf_go_lite.SizeBytesNonEmpty(2, m.BridgedMessage)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1462,6 +1526,14 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RejectedShards", wireType)
 			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BridgedMessage", wireType)
+			}
+			m.BridgedMessage, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.BridgedMessage, dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -1601,6 +1673,16 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Region = v
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BridgeUrls", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.BridgeUrls = append(m.BridgeUrls, v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -1773,6 +1855,14 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Refusal = v
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BridgedMessage", wireType)
+			}
+			m.BridgedMessage, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.BridgedMessage, dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

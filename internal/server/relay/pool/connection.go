@@ -63,7 +63,7 @@ func (p *Pool) serveConnection(ctx context.Context, socket net.Conn) {
 	c.host, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
 	err := c.readReports(connectionContext, control.NewConn(stream))
 	// A duplicate redials without end, so runMaintenance logs it once.
-	if ctx.Err() == nil && !errors.Is(err, errDuplicateID) {
+	if err != nil && ctx.Err() == nil && !errors.Is(err, errDuplicateID) {
 		p.config.Logger.Warn(
 			"relay control connection ended", "relay", c.relayID, "address", socket.RemoteAddr(), "error", err,
 		)
@@ -75,6 +75,10 @@ func (c *connection) readReports(ctx context.Context, conn *control.Conn) error 
 	var first control.Report
 	if err := conn.Read(&first); err != nil {
 		return err
+	}
+	if first.BridgedMessage != nil && c.pool.config.ServeBridge != nil {
+		c.pool.config.ServeBridge(ctx, conn, first.BridgedMessage)
+		return nil
 	}
 	if err := validateHello(first.Hello); err != nil {
 		return err

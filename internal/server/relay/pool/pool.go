@@ -31,6 +31,8 @@ var (
 
 // Config configures a [Pool].
 type Config struct {
+	// ServeBridge, if not nil, serves a connection that carries a browser's signaling, until that ends.
+	ServeBridge func(ctx context.Context, conn *control.Conn, firstMessage []byte)
 	// Listener accepts the relays' control connections. The pool closes it.
 	Listener net.Listener
 	// TLS, if not nil, is the server side of mutual TLS. ClientCAs defaults to RootCAs.

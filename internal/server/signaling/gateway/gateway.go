@@ -88,6 +88,8 @@ type Config struct {
 	MaxSocketCount int
 	// ResumeRate is also the burst size. It defaults to DefaultResumeRate.
 	ResumeRate int
+	// ListBridgeURLs, if not nil, returns the wire.TunnelKey.BridgeUrls for a browser.
+	ListBridgeURLs func() []string
 }
 
 // Gateway holds the sockets of one node.

@@ -60,9 +60,13 @@ func (s *Socket) buildTunnelKey(hello *wire.Hello) *wire.TunnelKey {
 	}
 	keys, owner := s.gateway.config.Keys, s.client.key
 	keyID := keys.GetSigningKeyID()
-	return &wire.TunnelKey{
+	key := &wire.TunnelKey{
 		TokenKeyId: keyID, Secret: keys.DeriveTunnelSecret(keyID, owner.sessionID, owner.role, hello.Instance.Id),
 	}
+	if listURLs := s.gateway.config.ListBridgeURLs; listURLs != nil {
+		key.BridgeUrls = listURLs()
+	}
+	return key
 }
 
 // handleTunnelFrame passes frame, which may be nil, to the socket that s carries.

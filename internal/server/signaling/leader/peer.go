@@ -34,6 +34,8 @@ type peer struct {
 	hasClosedSocket bool
 	// closedAt is when its socket last closed.
 	closedAt time.Time
+	// closureSentTo is the socket that was told that the other peer has closed, until it is told of its return.
+	closureSentTo socketAddress
 }
 
 func (s *shard) deliver(socket socketAddress, delivery *nodewire.Delivery) {
@@ -144,6 +146,7 @@ func (s *shard) endRolledBackSession(socket socketAddress, forward *nodewire.For
 
 func (s *session) handleForward(socket socketAddress, forward *nodewire.Forward, receivedAt time.Time) {
 	defer s.reconcile()
+	defer s.announceClosures()
 	s.disconnectReplacedPeers()
 	role := forward.Socket.Role
 	sender := s.getPeer(role)

@@ -28,6 +28,7 @@ const (
 // Statistics describes one route.
 type Statistics struct {
 	Path      wire.PathID
+	Route     transport.RouteID
 	PathKind  wire.PathKind
 	Uplink    string
 	Cost      wire.UplinkCost
@@ -55,6 +56,7 @@ func (r *Route) GetStatistics(now time.Duration) Statistics {
 	}
 	return Statistics{
 		Path:          r.Key.Path,
+		Route:         r.Key.Route,
 		PathKind:      r.path.Kind,
 		Uplink:        r.uplink.name,
 		Cost:          r.uplink.cost,

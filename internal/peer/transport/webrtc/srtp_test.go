@@ -12,32 +12,32 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-func newCarriers(t testing.TB) (field, expert *carrier) {
+func newSRTPSessions(t testing.TB) (field, expert *srtpSession) {
 	privateKey, err := keyEncapsulation.GenerateKey()
 	require.NoError(t, err)
 	answerKey, fieldExporter, err := acceptOffer(privateKey.PublicKey().Bytes())
 	require.NoError(t, err)
 	expertExporter, err := acceptAnswer(privateKey, answerKey)
 	require.NoError(t, err)
-	createCarrier := func(exporter keyExporter, isClient bool) *carrier {
-		created, err := newCarrier(carrierConfig{
+	createSession := func(exporter keyExporter, isClient bool) *srtpSession {
+		created, err := newSRTPSession(srtpConfig{
 			exporter: exporter, profile: srtp.ProtectionProfileAeadAes128Gcm, isClient: isClient, isNative: true,
 		})
 		require.NoError(t, err)
 		return created
 	}
-	return createCarrier(fieldExporter, true), createCarrier(expertExporter, false)
+	return createSession(fieldExporter, true), createSession(expertExporter, false)
 }
 
-func encryptText(t testing.TB, sender *carrier, route transport.RouteID, text string) []byte {
+func encryptText(t testing.TB, sender *srtpSession, route transport.RouteID, text string) []byte {
 	packet, err := sender.encryptDatagram(route, []byte(text))
 	require.NoError(t, err)
 	return bytes.Clone(packet)
 }
 
 func TestPacketIsReadableOnceAndOnlyByTheOtherPeer(t *testing.T) {
-	field, expert := newCarriers(t)
-	_, otherPathExpert := newCarriers(t)
+	field, expert := newSRTPSessions(t)
+	_, otherPathExpert := newSRTPSessions(t)
 	packet := encryptText(t, field, 1, "confidential")
 	require.Len(t, packet, len("confidential")+field.overhead)
 	require.NotContains(t, string(packet), "confidential")
@@ -48,7 +48,7 @@ func TestPacketIsReadableOnceAndOnlyByTheOtherPeer(t *testing.T) {
 }
 
 func TestSlowRouteAndLongGapLoseNothing(t *testing.T) {
-	field, expert := newCarriers(t)
+	field, expert := newSRTPSessions(t)
 	delayed := encryptText(t, field, 2, "delayed")
 	require.NotEmpty(t, expert.decryptPacket(encryptText(t, field, 1, "first")))
 	for range 100_000 {
@@ -59,8 +59,8 @@ func TestSlowRouteAndLongGapLoseNothing(t *testing.T) {
 }
 
 func FuzzUnauthenticatedPacketsAreDropped(f *testing.F) {
-	_, expert := newCarriers(f)
-	otherPathField, _ := newCarriers(f)
+	_, expert := newSRTPSessions(f)
+	otherPathField, _ := newSRTPSessions(f)
 	f.Add(encryptText(f, otherPathField, 1, "data"))
 	f.Fuzz(func(t *testing.T, packet []byte) { require.Empty(t, expert.decryptPacket(bytes.Clone(packet))) })
 }
@@ -78,7 +78,7 @@ func FuzzDescription(f *testing.F) {
 }
 
 func BenchmarkEncryptAndDecrypt(b *testing.B) {
-	field, expert := newCarriers(b)
+	field, expert := newSRTPSessions(b)
 	datagram := make([]byte, wire.MaxDatagramSize)
 	b.SetBytes(int64(len(datagram)))
 	b.ReportAllocs()

@@ -1,7 +1,6 @@
 package webrtc
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 
@@ -26,11 +25,8 @@ const (
 	timestampStep = 480
 )
 
-// browserMessagePrefix starts a payload that only browsers exchange. No engine datagram starts with it.
-var browserMessagePrefix = []byte{0x80, 0x00}
-
-// carrier converts between datagrams and SRTP packets.
-type carrier struct {
+// srtpSession converts between datagrams and SRTP packets.
+type srtpSession struct {
 	outgoing, incoming *srtp.Context
 	payloadType        uint8
 	// packetCounts has an element for each outgoing SSRC.
@@ -41,8 +37,8 @@ type carrier struct {
 	plaintext, ciphertext []byte
 }
 
-// carrierConfig describes the SRTP session of a path.
-type carrierConfig struct {
+// srtpConfig describes the SRTP session of a path.
+type srtpConfig struct {
 	exporter    srtp.KeyingMaterialExporter
 	profile     srtp.ProtectionProfile
 	payloadType uint8
@@ -51,14 +47,14 @@ type carrierConfig struct {
 	isNative bool
 }
 
-func newCarrier(config carrierConfig) (*carrier, error) {
+func newSRTPSession(config srtpConfig) (*srtpSession, error) {
 	session := srtp.Config{Profile: config.profile}
 	if err := session.ExtractSessionKeysFromDTLS(config.exporter, config.isClient); err != nil {
 		return nil, err
 	}
 	tagSize, tagErr := config.profile.AuthTagRTPLen()
 	aeadTagSize, aeadErr := config.profile.AEADAuthTagLen()
-	c := &carrier{payloadType: config.payloadType, overhead: rtpHeaderSize + tagSize + aeadTagSize}
+	c := &srtpSession{payloadType: config.payloadType, overhead: rtpHeaderSize + tagSize + aeadTagSize}
 	streamCount, options := 1, []srtp.ContextOption{srtp.SRTPReplayProtection(browserReplayWindow)}
 	if config.isNative {
 		c.overhead += rolloverCounterSize
@@ -75,7 +71,7 @@ func newCarrier(config carrierConfig) (*carrier, error) {
 }
 
 // encryptDatagram returns a packet that is valid until the next call.
-func (c *carrier) encryptDatagram(route transport.RouteID, datagram []byte) (packet []byte, err error) {
+func (c *srtpSession) encryptDatagram(route transport.RouteID, datagram []byte) (packet []byte, err error) {
 	const version2 = 2 << 6
 	stream := uint32(route) % uint32(len(c.packetCounts))
 	c.packetCounts[stream]++
@@ -89,14 +85,14 @@ func (c *carrier) encryptDatagram(route transport.RouteID, datagram []byte) (pac
 }
 
 // decryptPacket decrypts in place. It returns nothing for RTCP, and for a forged or replayed packet.
-func (c *carrier) decryptPacket(packet []byte) (datagram []byte) {
+func (c *srtpSession) decryptPacket(packet []byte) (datagram []byte) {
 	const payloadTypeMask = 0x7f
 	if len(packet) < rtpHeaderSize || packet[1]&payloadTypeMask != c.payloadType {
 		return nil
 	}
 	plaintext, err := c.incoming.DecryptRTP(packet, packet, &c.header)
 	var parsed rtp.Packet
-	if err != nil || parsed.Unmarshal(plaintext) != nil || bytes.HasPrefix(parsed.Payload, browserMessagePrefix) {
+	if err != nil || parsed.Unmarshal(plaintext) != nil {
 		return nil
 	}
 	return parsed.Payload
