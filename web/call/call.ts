@@ -30,6 +30,12 @@ async function reportRefusedLink(session: Session, link: Link): Promise<void> {
   }
 }
 
+function showLoadProgress(ratio: number): void {
+  // The last part can be reported after the call has begun to show its status.
+  if (document.querySelector("#status[data-status]")) return;
+  setText("#status", ratio < 1 ? `Loading ${Math.floor(100 * ratio)}%` : "Connecting");
+}
+
 async function startCall(link: Link, storedView: StoredView): Promise<void> {
   let onRefusal = (): void => undefined;
   // The SDK asks again only after a node has refused the token.
@@ -37,7 +43,7 @@ async function startCall(link: Link, storedView: StoredView): Promise<void> {
     onRefusal();
     return link.token;
   };
-  const session = await connect({ urls: link.urls, getToken });
+  const session = await connect({ urls: link.urls, getToken, onLoadProgress: showLoadProgress });
   onRefusal = (): void => void reportRefusedLink(session, link);
   setText("#role", ROLE_NAMES[session.role]);
   showStatus(session);

@@ -1,11 +1,13 @@
 // Builds the npm package into dist/. With --embed, also regenerates the call page that the Go binary embeds.
+// --quick omits the Brotli file, which takes 15 s. --keep-symbols keeps the names and line numbers of tracebacks.
 
 import { execFileSync } from "node:child_process";
 import { copyFileSync, existsSync, mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { gunzipSync, gzipSync } from "node:zlib";
+import { brotliCompressSync, brotliDecompressSync, constants, gunzipSync, gzipSync } from "node:zlib";
 import { build, type BuildOptions, type OnResolveResult, type PluginBuild } from "esbuild";
+import { ASSET_DIRECTORY, ENTRY_NAMES } from "./layout.js";
+import { stripModule } from "./strip-module.js";
 
-const ASSET_DIRECTORY = "../internal/server/callpage/assets";
 const MAX_COMPRESSED_MODULE_SIZE = 1_500_000;
 /** Disabling inlining, except in SHA-256, saves 70 kB gzipped. See journal/browser-sdk.md. */
 const GO_FLAGS: string[] = [
@@ -15,7 +17,6 @@ const GO_FLAGS: string[] = [
   "-gcflags=all=-l",
   "-gcflags=crypto/internal/fips140/sha256=",
 ];
-const ENTRY_NAMES: string[] = ["index", "engine-worker", "storage-worker", "audio-worklet"];
 
 const goRoot: string = execFileSync("go", ["env", "GOROOT"], { encoding: "utf8" }).trim();
 const bundleOptions: BuildOptions = {
@@ -34,7 +35,11 @@ function buildModule(): Buffer {
     env: { ...process.env, GOOS: "js", GOARCH: "wasm" },
     stdio: "inherit",
   });
-  const compressed = gzipSync(readFileSync("dist/engine.wasm"), { level: 9 });
+  const linked = readFileSync("dist/engine.wasm");
+  const module = process.argv.includes("--keep-symbols") ? linked : stripModule(linked);
+  writeFileSync("dist/engine.wasm", module);
+  bundleOptions.define = { ENGINE_MODULE_SIZE: String(module.length) };
+  const compressed = gzipSync(module, { level: 9 });
   const summary = `engine.wasm has ${compressed.length} bytes gzipped, limit ${MAX_COMPRESSED_MODULE_SIZE}`;
   if (compressed.length > MAX_COMPRESSED_MODULE_SIZE) throw new Error(summary);
   console.error(summary);
@@ -44,9 +49,16 @@ function buildModule(): Buffer {
 async function embedCallPage(compressedModule: Buffer): Promise<void> {
   mkdirSync(ASSET_DIRECTORY, { recursive: true });
   const modulePath = `${ASSET_DIRECTORY}/engine.wasm.gz`;
+  const brotliPath = `${ASSET_DIRECTORY}/engine.wasm.br`;
+  const module = gunzipSync(compressedModule);
   // Versions of zlib compress differently, so an unchanged module is left alone.
-  if (!existsSync(modulePath) || !gunzipSync(readFileSync(modulePath)).equals(gunzipSync(compressedModule))) {
+  if (!existsSync(modulePath) || !gunzipSync(readFileSync(modulePath)).equals(module)) {
     writeFileSync(modulePath, compressedModule);
+  }
+  if (existsSync(brotliPath) && !brotliDecompressSync(readFileSync(brotliPath)).equals(module)) rmSync(brotliPath);
+  if (!existsSync(brotliPath) && !process.argv.includes("--quick")) {
+    const params = { [constants.BROTLI_PARAM_LGWIN]: constants.BROTLI_MAX_WINDOW_BITS };
+    writeFileSync(brotliPath, brotliCompressSync(module, { params }));
   }
   const setup = (plugin: PluginBuild): void =>
     plugin.onResolve({ filter: /\/src\/index\.js$/ }, (): OnResolveResult => ({ path: "./index.js", external: true }));

@@ -49,6 +49,7 @@ export interface Engine extends SignalingInputs, PathInputs, VideoInputs, AudioI
 /** Everything that the engine and its worker call on the page's thread. */
 export interface PageApi extends SignalingPageApi, VideoPageApi, AudioPageApi, FilePageApi, MessagePageApi {
   paths: PathCommands & ProxyMarked;
+  compileEngine(): Promise<WebAssembly.Module>;
   saveFallbackState(state: VersionedState): void;
   statusChanged(status: Status): void;
   settingsChanged(settings: Settings): void;

@@ -170,6 +170,8 @@ export interface ConnectOptions {
    * link; turn it on if a browser update breaks calls. See journal/lane-fallback.md.
    */
   standardsOnly?: boolean;
+  /** Called while the engine downloads, with the share that has arrived, from 0 to 1. */
+  onLoadProgress?: (ratio: number) => void;
   /** Signaling nodes, such as "wss://signaling-1.example.com". One is enough; the session learns the others. */
   urls: string[];
   /** Returns the current nodes, in case all known ones were replaced. Called every 12 to 40 s while none answers. */

@@ -32,13 +32,7 @@ func NewHandler() http.Handler {
 	// Sub fails only for an invalid name.
 	assets, _ := fs.Sub(embedded, "assets")
 	routes := http.NewServeMux()
-	routes.Handle("GET /", http.FileServerFS(assets))
-	routes.HandleFunc("GET /engine.wasm", func(response http.ResponseWriter, request *http.Request) {
-		// Every browser accepts gzip.
-		response.Header().Set("Content-Encoding", "gzip")
-		response.Header().Set("Content-Type", "application/wasm")
-		http.ServeFileFS(response, request, assets, "engine.wasm.gz")
-	})
+	routes.Handle("GET /", newAssetHandler(assets))
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		response.Header().Set("Content-Security-Policy", contentSecurityPolicy)
 		response.Header().Set("X-Content-Type-Options", "nosniff")

@@ -4,7 +4,7 @@ import type { BrowserFeature, BrowserLimitation } from "./types.js";
 /** The interfaces that each feature needs, as paths from the global object. */
 const REQUIRED_INTERFACES: Record<Exclude<BrowserFeature, "files">, string[]> = {
   call: [
-    "WebAssembly.instantiateStreaming",
+    "WebAssembly.compileStreaming",
     "RTCPeerConnection",
     "RTCSctpTransport",
     "AudioWorkletNode",

@@ -3,6 +3,7 @@ import { checkTakeover } from "../doctor/token.js";
 import { prepareDatabase } from "../storage/instance.js";
 import { formatKey } from "../storage/layout.js";
 import type { ConnectOptions, Role } from "../types.js";
+import { compileEngine } from "./engine-download.js";
 import type { Session } from "./session.js";
 import { WorkerSession } from "./worker-session.js";
 
@@ -14,6 +15,7 @@ export async function connect(options: ConnectOptions): Promise<Session> {
   const limitation = findMissingInterface("call");
   if (limitation) throw new Error(`galewright: ${limitation}`);
   validateOptions(options);
+  void compileEngine(options.onLoadProgress);
   void prepareDatabase();
   const token = await options.getToken();
   const { sessionId, role } = parseToken(token);

@@ -19,6 +19,7 @@ import { PageVideo } from "../media/page-video.js";
 import { createLaneSource, type LaneSource } from "../paths/lane-source.js";
 import { PathSet } from "../paths/path-set.js";
 import { detectUnilateralRestart } from "../paths/restart.js";
+import { compileEngine } from "./engine-download.js";
 import { buildLocalStatus, SessionState, type Listener } from "./session-state.js";
 import type { Session } from "./session.js";
 import { WorkerWatchdog } from "./worker-watchdog.js";
@@ -76,12 +77,10 @@ export class WorkerSession implements Session {
     this.audio.startWorklet(workerPort).catch((error: unknown): void => {
       if (!this.closeError) this.failSession(`cannot load audio-worklet.js: ${String(error)}`);
     });
-    const moduleUrl = new URL("./engine.wasm", import.meta.url).href;
     const display = this.video.display.writable;
     const fallbackState = loadFallbackState(this.storageKey);
     const options = {
       config,
-      moduleUrl,
       storageKey: this.storageKey,
       fallbackState,
       storagePort,
@@ -256,6 +255,7 @@ export class WorkerSession implements Session {
     const { state, audio } = this;
     return {
       paths: proxy(this.paths),
+      compileEngine: (): Promise<WebAssembly.Module> => compileEngine(this.options.onLoadProgress),
       ...this.video.buildPageApi(),
       isMicrophoneLive: audio.isMicrophoneLive.bind(audio),
       deliverMessage: state.deliverMessage.bind(state),

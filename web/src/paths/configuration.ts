@@ -26,9 +26,21 @@ function isStreamUrl(url: string): boolean {
   return getUrlProtocol(url) !== "udp";
 }
 
+let enforcedPolicy: RTCIceTransportPolicy | undefined;
+
+/** A privacy setting, such as Firefox's media.peerconnection.ice.relay_only, overrides the policy of every connection. */
+function isRelayEnforced(): boolean {
+  if (!enforcedPolicy && "RTCPeerConnection" in globalThis) {
+    const connection = new RTCPeerConnection({ iceTransportPolicy: "all" });
+    enforcedPolicy = connection.getConfiguration().iceTransportPolicy;
+    connection.close();
+  }
+  return enforcedPolicy === "relay";
+}
+
 /** Whether this end of a relay path uses no address but its allocations. */
 function allocatesOnly(role: Role, kind: ConnectionKind): boolean {
-  return role === "expert" || kind === "stream" || kind === "alternate";
+  return role === "expert" || kind === "stream" || kind === "alternate" || isRelayEnforced();
 }
 
 function selectUrls(role: Role, path: PathConfig, kind: ConnectionKind, isStandby: boolean): string[] {

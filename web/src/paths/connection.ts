@@ -234,7 +234,9 @@ export class Connection {
   /** Only a browser can follow a replacement, so with a Go peer the engine must replace the path. */
   private checkFailure(): void {
     const isFinal = this.remote?.connectionCount === 0 && !this.local?.acceptsUnilateralRestart;
-    if (this.connection.sctp?.transport.state === "failed") throw new Error("the DTLS handshake failed");
+    // Firefox also fails the DTLS transport of a connection that has found no candidate pair.
+    const hasHandshakeFailed = this.iceConnectedAt !== undefined && this.connection.sctp?.transport.state === "failed";
+    if (hasHandshakeFailed) throw new Error("the DTLS handshake failed");
     if (this.connection.connectionState === "failed" && isFinal) throw new Error("ICE failed");
   }
 

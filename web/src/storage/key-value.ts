@@ -32,7 +32,8 @@ const memoryStores = { localStorage: new MemoryStore(), sessionStorage: new Memo
 export function getKeyValueStore(name: keyof typeof memoryStores = "localStorage"): KeyValueStore {
   try {
     // Firefox gives null if its preference dom.storage.enabled is false.
-    return (globalThis[name] as Storage | null) ?? memoryStores[name];
+    const stores: Record<typeof name, Storage | null> = globalThis;
+    return stores[name] ?? memoryStores[name];
   } catch {
     return memoryStores[name];
   }

@@ -18,7 +18,6 @@ import { StateWriter } from "./state-writer.js";
 
 export interface DriverOptions {
   config: EngineConfig;
-  moduleUrl: string;
   storageKey: string;
   fallbackState: VersionedState | undefined;
   storagePort: MessagePort;
@@ -59,7 +58,7 @@ export class EngineDriver {
       if (firstUrl) host.dialEarly(formatNodeUrl(firstUrl, "ws", "/v1/session"), subprotocols);
       return opened;
     };
-    const [createEngine, record] = await Promise.all([loadEngineModule(options.moduleUrl), beginJoin()]);
+    const [createEngine, record] = await Promise.all([page.compileEngine().then(loadEngineModule), beginJoin()]);
     this.loop = new EngineLoop(
       await createEngine({ ...options.config, ...record, firstUrl, instanceId }, host, store),
       links.incoming,

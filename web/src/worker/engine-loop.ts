@@ -4,10 +4,10 @@ import type { CreateEngine, Engine } from "../engine-module.js";
 declare const createGalewrightEngine: CreateEngine;
 
 /** Starts the WebAssembly module. If it exits, the worker reports an uncaught error to the page. */
-export async function loadEngineModule(url: string): Promise<CreateEngine> {
+export async function loadEngineModule(module: WebAssembly.Module): Promise<CreateEngine> {
   if (!("RTCDataChannel" in globalThis)) throw new Error("galewright: this browser lacks RTCDataChannel in workers");
   const runtime = new Go();
-  const { instance } = await WebAssembly.instantiateStreaming(fetch(url), runtime.importObject);
+  const instance = await WebAssembly.instantiate(module, runtime.importObject);
   void runtime.run(instance).finally((): void => reportError(new Error("the engine's WebAssembly module exited")));
   return createGalewrightEngine;
 }

@@ -16,8 +16,9 @@ async function checkCallWithoutExpertStorage(environment: Environment): Promise<
   await Promise.all([field.waitForTransfer("photo.jpg", "failed"), expert.waitForTransfer("photo.jpg", "failed")]);
   await expert.page.reload();
   await waitForFreshVideo(expert.page);
+  // Firefox reports its own ICE diagnostics as page errors.
   assert.deepEqual(
-    environment.logLines.filter((line: string): boolean => line.includes("uncaught")),
+    environment.logLines.filter((line: string): boolean => /uncaught(?! Error: WebRTC)/.test(line)),
     [],
   );
 }

@@ -27,21 +27,28 @@ func New(write func(packet []byte)) *Socket {
 // DeliverPacket drops packet if the buffer is full or closed.
 func (s *Socket) DeliverPacket(packet []byte) { _, _ = s.inbound.Write(packet, nil) }
 
+// ReadFrom implements [net.PacketConn].
 func (s *Socket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	length, _, err := s.inbound.Read(buffer, nil)
 	return length, &net.UDPAddr{}, err
 }
 
+// WriteTo implements [net.PacketConn].
 func (s *Socket) WriteTo(packet []byte, _ net.Addr) (int, error) {
 	s.write(packet)
 	return len(packet), nil
 }
 
-func (s *Socket) Close() error      { return s.inbound.Close() }
+// Close implements [net.PacketConn].
+func (s *Socket) Close() error { return s.inbound.Close() }
+
+// LocalAddr implements [net.PacketConn].
 func (*Socket) LocalAddr() net.Addr { return &net.UDPAddr{} }
 
+// SetDeadline implements [net.PacketConn].
 func (s *Socket) SetDeadline(deadline time.Time) error { return s.SetReadDeadline(deadline) }
 
+// SetReadDeadline implements [net.PacketConn].
 func (s *Socket) SetReadDeadline(deadline time.Time) error {
 	return s.inbound.SetReadDeadline(deadline)
 }
