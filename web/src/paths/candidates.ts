@@ -10,7 +10,7 @@ const PRIORITY_INDEX = 3;
  * address then outranks the old one, and Chromium does not prune it. A slow second interface, which stays
  * peer-reflexive because Chromium stops gathering once it is connected, does not outrank the first.
  */
-const SERVER_REFLEXIVE_INCREMENT = (10 << 24) - 1;
+const RANKED_PRIORITY = (110 << 24) - 1;
 /** Among server-reflexive candidates a newer generation ranks higher, within the priority's lowest byte. */
 const MAX_RANKED_GENERATION = 254;
 const PORT_INDEX = 5;
@@ -69,10 +69,14 @@ export function omitPreferredInterface(candidates: string[]): string[] {
   return candidates.filter((candidate: string): boolean => getNetworkId(candidate) !== getNetworkId(preferred));
 }
 
-/** Returns a local candidate as published: without its prefix and its extensions, which name an ICE generation. */
-export function normalizeCandidate(candidate: string, generation: number): string {
-  const increment = SERVER_REFLEXIVE_INCREMENT - Math.max(MAX_RANKED_GENERATION - generation, 0);
-  const priority = getPriority(candidate) + (candidate.includes(" typ srflx") ? increment : 0);
+/**
+ * Returns a local candidate as published: without its prefix and its extensions, which name an ICE generation. If the
+ * other peer learns new addresses from checks alone, it `isReplaceable`, and a host address must rank below those too.
+ */
+export function normalizeCandidate(candidate: string, generation: number, isReplaceable: boolean = false): string {
+  const isRanked = candidate.includes(" typ srflx") || (isReplaceable && candidate.includes(" typ host"));
+  const rank = RANKED_PRIORITY - Math.max(MAX_RANKED_GENERATION - generation, 0);
+  const priority = isRanked ? (getPriority(candidate) % 2 ** 24) + rank : getPriority(candidate);
   return candidate
     .replace(/^candidate:| generation .*/g, "")
     .split(" ")

@@ -110,8 +110,9 @@ export class Path {
       if (!local) break;
       const index = descriptions.length;
       const isRestricted = this.context.role === "field" && CONNECTION_KINDS[index] === "alternate";
+      const isReplaceable = this.connections[index]?.options.isPeerReflexive;
       const candidates = (isRestricted ? omitPreferredInterface(local.candidates) : local.candidates).map(
-        (candidate: string): string => normalizeCandidate(candidate, local.generation),
+        (candidate: string): string => normalizeCandidate(candidate, local.generation, isReplaceable),
       );
       descriptions.push({
         ...local,

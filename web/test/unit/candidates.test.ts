@@ -15,6 +15,14 @@ test("a published address ranks below a newer one of its interface, and above th
   assert.ok(getPriority(1000) < computePriority(110, 2));
 });
 
+test("without a NAT, a host address on a relay path ranks below a newer one too", (): void => {
+  const candidate = `candidate:1 1 udp ${computePriority(126, 2)} 192.0.2.1 5000 typ host`;
+  const getPriority = (isReplaceable: boolean): number =>
+    Number(normalizeCandidate(candidate, 0, isReplaceable).split(" ")[3]);
+  assert.equal(getPriority(false), computePriority(126, 2));
+  assert.ok(computePriority(110, 1) < getPriority(true) && getPriority(true) < computePriority(110, 2));
+});
+
 test("the preferred interface is the cheapest, whatever its priority", (): void => {
   const wifi = "1 1 udp 100 192.0.2.1 5000 typ relay network-id 1 network-cost 10";
   const cellular = "2 1 udp 200 192.0.2.1 5001 typ relay network-id 2 network-cost 900";
