@@ -2,6 +2,7 @@ import { existsSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { parseArgs } from "node:util";
 import { listCases, supportsCase, type BenchmarkCase } from "./cases.js";
+import { measureFirstPicture } from "./first-picture.js";
 import { transferLargeFile } from "./large-file.js";
 import { runLongCall } from "./long-call.js";
 import { printReport } from "./report.js";
@@ -13,6 +14,7 @@ const USAGE = `usage: npm run bench -- COMMAND
   compare DIRECTORY --photo FILE [--system NAME[=DIRECTORY]]... [--cases REGEXP] [--traces DIRECTORY]
                     [--rounds 3] [--parallel 1] [--warm-up 20] [--trace-start 20]...
   report DIRECTORY [--cases REGEXP]
+  first-picture [KBIT_PER_SECOND]
   large-file [MIB]
   long-call [MINUTES]`;
 
@@ -67,6 +69,8 @@ if (command === "compare" && argument && flags.photo) {
   printReport(argument, casePattern);
 } else if (command === "report" && argument) {
   printReport(argument, casePattern);
+} else if (command === "first-picture") {
+  await measureFirstPicture(argument);
 } else if (command === "large-file") {
   await transferLargeFile(argument);
 } else if (command === "long-call") {
