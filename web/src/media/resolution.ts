@@ -1,10 +1,15 @@
 import type { EncoderLoad } from "./encoder-load.js";
 
 /** Fractions of the camera's width and height. */
-const SCALES: number[] = [1, 3 / 4, 1 / 2, 3 / 8, 1 / 4, 3 / 16, 1 / 8];
-const MIN_PIXEL_COUNT = 320 * 180;
+const SCALES: number[] = [1, 3 / 4, 1 / 2, 3 / 8, 1 / 4, 3 / 16, 1 / 8, 3 / 32, 1 / 16];
+/** A thumbnail, in which motion and the camera's direction can still be seen. */
+const MIN_PIXEL_COUNT = 160 * 90;
+/** A slow processor and a preference for sharpness never lower the size below this. */
+const MIN_DETAILED_PIXEL_COUNT = 320 * 180;
 /** Bits per second that each pixel needs: 550 kbit/s for 1280×720. */
 const BITRATE_PER_PIXEL = 0.6;
+/** Below this bitrate each pixel needs more, since a small picture has less redundancy and the same headers. */
+const SMALL_PICTURE_BITRATE = 250_000;
 /** A preference for sharpness keeps this many times as many pixels at one bitrate. */
 const SHARPNESS_FACTOR = 4;
 /** A larger size needs this much more than its bitrate. */
@@ -16,6 +21,8 @@ const KEYFRAME_TOLERANCE = 3;
 /** A change of size costs a keyframe, so the bitrate must call for it this long. */
 const INCREASE_DELAY_MS = 300;
 const DECREASE_DELAY_MS = 3000;
+/** An encoder cannot follow a bitrate that is this many times short. A deeper shortage lowers the size sooner. */
+const SEVERE_SHORTAGE_RATIO = 2.5;
 /** Replaces INCREASE_DELAY_MS after a sustained shortage. */
 const REPEATED_INCREASE_DELAY_MS = 3000;
 /** The most that one frame adds to those delays, so that an outage does not count. */
@@ -58,7 +65,8 @@ export class ResolutionSelector {
     const elapsedMs = isKeyframe ? 0 : Math.min(now - this.selectedAt, MAX_FRAME_INTERVAL_MS);
     this.selectedAt = now;
     this.surplusMs = larger > scale ? this.surplusMs + elapsedMs : 0;
-    this.shortageMs = fitting < scale ? this.shortageMs + elapsedMs : 0;
+    const severity = Math.max((scale / fitting) ** 2 / SEVERE_SHORTAGE_RATIO ** 2, 1);
+    this.shortageMs = fitting < scale ? this.shortageMs + severity * elapsedMs : 0;
     if (larger > scale && (isKeyframe || this.surplusMs >= this.increaseDelayMs)) {
       scale = larger;
       if (scale === 1) this.increaseDelayMs = INCREASE_DELAY_MS;
@@ -79,8 +87,10 @@ export class ResolutionSelector {
   }
 
   private findScale({ width, height }: FrameSize, bitrate: number): number {
-    const affordableCount = ((this.preferSharpness ? SHARPNESS_FACTOR : 1) * bitrate) / BITRATE_PER_PIXEL;
-    const maxPixelCount = Math.max(Math.min(affordableCount, this.load.maxPixelCount), MIN_PIXEL_COUNT);
+    const affordableCount = this.preferSharpness
+      ? Math.max((SHARPNESS_FACTOR * bitrate) / BITRATE_PER_PIXEL, MIN_DETAILED_PIXEL_COUNT)
+      : Math.max((bitrate / BITRATE_PER_PIXEL) * Math.min(bitrate / SMALL_PICTURE_BITRATE, 1) ** 0.25, MIN_PIXEL_COUNT);
+    const maxPixelCount = Math.min(affordableCount, Math.max(this.load.maxPixelCount, MIN_DETAILED_PIXEL_COUNT));
     return SCALES.find((scale: number): boolean => width * height * scale ** 2 <= maxPixelCount) ?? Math.min(...SCALES);
   }
 }

@@ -11,6 +11,8 @@ const RATE_TOLERANCE = 1.05;
 /** The same for an encoder that answers each configuration with a keyframe, as Firefox's does. */
 const COARSE_RATE_TOLERANCE = 1.4;
 const COARSE_INTERVAL_MS = 2000;
+/** On a narrow link that interval grows, so that those keyframes take at most this share of the time. */
+const MAX_KEYFRAME_SHARE = 0.04;
 /** Frames that are this many times too large would mostly be skipped, which costs more than a keyframe. */
 const URGENT_DECREASE_FACTOR = 3;
 /** An encoder that holds this many frames is not a real-time one. Firefox's H.264 encoder holds 42. */
@@ -32,6 +34,7 @@ export class FrameEncoder {
   private configuration: Configuration | undefined;
   private submittedAt: number = 0;
   private configuredAt: number = 0;
+  private keyframeSize: number = 0;
   private restartsOnConfigure: boolean = false;
   private readonly converter = new FrameConverter();
   /** Is set once a VP8 encoder has refused the camera's own frames. */
@@ -119,7 +122,9 @@ export class FrameEncoder {
     const change = Math.max(ratio, 1 / ratio);
     if (!this.restartsOnConfigure) return change > RATE_TOLERANCE;
     const isUrgent = ratio < 1 / URGENT_DECREASE_FACTOR;
-    return change > COARSE_RATE_TOLERANCE && (isUrgent || performance.now() - this.configuredAt > COARSE_INTERVAL_MS);
+    const keyframeMs = (8000 * this.keyframeSize) / (bitsPerFrame * this.configuration.framerate);
+    const intervalMs = Math.max(COARSE_INTERVAL_MS, keyframeMs / MAX_KEYFRAME_SHARE);
+    return change > COARSE_RATE_TOLERANCE && (isUrgent || performance.now() - this.configuredAt > intervalMs);
   }
 
   private sendChunk(chunk: EncodedVideoChunk): void {
@@ -127,6 +132,7 @@ export class FrameEncoder {
     let entry = this.pending.shift();
     while (entry && entry.plan.capturedAt < chunk.timestamp) entry = this.pending.shift();
     const keyframe = chunk.type === "key";
+    if (keyframe) this.keyframeSize = chunk.byteLength;
     if (entry?.isReconfigured) this.restartsOnConfigure = keyframe;
     const trailer = buildTrailer(keyframe && this.codec === "vp8" ? this.colorSpaceIndex : DEFAULT_COLOR_SPACE_INDEX);
     const payload = new Uint8Array(chunk.byteLength + trailer.length);

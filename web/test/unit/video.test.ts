@@ -63,7 +63,7 @@ test("a lasting shortage lowers the resolution, less so with a preference for sh
 test("a keyframe for a very slow link is small at once", (): void => {
   const camera = new Camera();
   camera.captureFrames(1000, 1_500_000);
-  assert.equal(camera.captureFrames(100, 50_000, true), 180);
+  assert.equal(camera.captureFrames(100, 50_000, true), 134);
 });
 
 test("a slow processor lowers the resolution only while it is slow", (): void => {
