@@ -84,6 +84,7 @@ const (
 	ReasonRegistryRolledBack   = Reason(wire.Reason_REGISTRY_ROLLED_BACK)
 	ReasonPlayerStalled        = Reason(wire.Reason_PLAYER_STALLED)
 	ReasonMeteredUplink        = Reason(wire.Reason_METERED_UPLINK)
+	ReasonSpeakerStalled       = Reason(wire.Reason_SPEAKER_STALLED)
 	ReasonAudioLate            = Reason(wire.Reason_AUDIO_LATE)
 	ReasonAudioDropped         = Reason(wire.Reason_AUDIO_DROPPED)
 	ReasonRelayUnavailable     = Reason(wire.Reason_RELAY_UNAVAILABLE)

@@ -134,6 +134,8 @@ type Heartbeat struct {
 	// From the expert: the time since its newest picture or, without video, other evidence. From the field
 	// peer, until the expert's instance has sent it: the same for the last instance that did.
 	PictureAgeMs *uint32 `protobuf:"varint,12,opt,name=picture_age_ms,json=pictureAgeMs,proto3,oneof" json:"pictureAgeMs,omitempty"`
+	// The sender cannot play the audio that it receives.
+	SpeakerStalled bool `protobuf:"varint,11,opt,name=speaker_stalled,json=speakerStalled,proto3" json:"speakerStalled,omitempty"`
 	// From the field peer: the local interface of its best route, for freeze reports.
 	Uplink string `protobuf:"bytes,15,opt,name=uplink,proto3" json:"uplink,omitempty"`
 }
@@ -207,6 +209,13 @@ func (x *Heartbeat) GetPictureAgeMs() uint32 {
 	return 0
 }
 
+func (x *Heartbeat) GetSpeakerStalled() bool {
+	if x != nil {
+		return x.SpeakerStalled
+	}
+	return false
+}
+
 func (x *Heartbeat) GetUplink() string {
 	if x != nil {
 		return x.Uplink
@@ -265,6 +274,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.FrameAgeMs = m.FrameAgeMs
 	r.FrameIntervalMs = m.FrameIntervalMs
 	r.HasAudio = m.HasAudio
+	r.SpeakerStalled = m.SpeakerStalled
 	r.Uplink = m.Uplink
 	r.Intent = protobuf_go_lite.CloneVTValue(m.Intent)
 	r.PictureAgeMs = protobuf_go_lite.ClonePtr(m.PictureAgeMs)
@@ -365,6 +375,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.HasAudio != that.HasAudio {
+		return false
+	}
+	if this.SpeakerStalled != that.SpeakerStalled {
 		return false
 	}
 	if !protobuf_go_lite.EqualPtr(this.PictureAgeMs, that.PictureAgeMs) {
@@ -546,6 +559,11 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x60
 	}
+	if m.SpeakerStalled {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.SpeakerStalled)
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.HasAudio {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasAudio)
 		i--
@@ -649,6 +667,7 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FrameIntervalMs)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.HasAudio)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.SpeakerStalled)
 	n += protobuf_go_lite.SizeVarintPtr(1, m.PictureAgeMs)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Uplink)
 	n += len(m.unknownFields)
@@ -940,6 +959,16 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.HasAudio = bool(v)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpeakerStalled", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.SpeakerStalled = bool(v)
 		case 12:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PictureAgeMs", wireType)

@@ -251,6 +251,8 @@ const (
 	Reason_AUDIO_DROPPED Reason = 30
 	// The session needs a relay, and every relay is down, draining or full.
 	Reason_RELAY_UNAVAILABLE Reason = 46
+	// One user's speaker does not play the audio that arrives.
+	Reason_SPEAKER_STALLED Reason = 34
 )
 
 // Enum value maps for Reason.
@@ -289,6 +291,7 @@ var (
 		29: "AUDIO_LATE",
 		30: "AUDIO_DROPPED",
 		46: "RELAY_UNAVAILABLE",
+		34: "SPEAKER_STALLED",
 	}
 	Reason_value = map[string]int32{
 		"NO_REASON":             0,
@@ -324,6 +327,7 @@ var (
 		"AUDIO_LATE":            29,
 		"AUDIO_DROPPED":         30,
 		"RELAY_UNAVAILABLE":     46,
+		"SPEAKER_STALLED":       34,
 	}
 )
 

@@ -54,7 +54,7 @@ async function startCall(link: Link, storedView: StoredView): Promise<void> {
   showPointers(session);
   showChat(session);
   showTransfers(session, storedView);
-  playRemoteStream(session).catch(console.warn);
+  playRemoteStream(session);
 }
 
 /** A page that was opened offline lacks the engine, so it loads again once its server answers. */

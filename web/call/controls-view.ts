@@ -26,26 +26,13 @@ export function showControls(session: Session): void {
     handleClick(findElement(selector), action, describeActionError);
 }
 
-/** A browser may refuse to play sound before the first click. The picture must not wait for that. */
-export async function playRemoteStream(session: Session): Promise<void> {
+/** A browser may refuse to play sound before the first click. The SDK then mutes the player, and retries at any click. */
+export function playRemoteStream(session: Session): void {
   const video = findElement("#remote") as HTMLVideoElement;
-  Object.assign(video, { srcObject: session.remoteStream, autoplay: true });
-  try {
-    await video.play();
-  } catch (error: unknown) {
-    if (!(error instanceof DOMException && error.name === "NotAllowedError")) return;
-    const button = findElement("#enable-sound");
-    button.hidden = false;
-    handleClick(
-      button,
-      (): Promise<void> => {
-        button.hidden = true;
-        video.muted = false;
-        return video.play();
-      },
-      describeActionError,
-    );
-    video.muted = true;
-    await video.play();
-  }
+  const updateButton = (): void => {
+    findElement("#enable-sound").hidden = !video.muted && !session.status.detail.includes("local speaker");
+  };
+  video.addEventListener("volumechange", updateButton);
+  session.on("status", updateButton);
+  session.attachPlayer(video);
 }

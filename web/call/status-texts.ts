@@ -65,6 +65,9 @@ export function describeReason({ status, reason, detail }: Status, context: Call
     audio_stalled: detail.includes("local microphone")
       ? `The ${other} cannot hear you. Check your microphone, or use the chat.`
       : `No sound arrives from the ${other}. Use the chat to ask them to check their microphone.`,
+    speaker_stalled: detail.includes("local speaker")
+      ? "Your browser plays no sound. Click the page, and check your speaker or headset."
+      : `The ${other}'s browser plays no sound, so they cannot hear you. Use the chat.`,
     audio_late: `You hear the ${other} late. Confirm an instruction before you act on it.`,
     audio_dropped: `Some of what the ${other} said was lost. Ask them to repeat it.`,
     video_disabled: `The ${other} has joined without video. Files still work.`,

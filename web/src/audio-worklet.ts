@@ -1,6 +1,13 @@
 // Entry point of the audio worklet. Its one message from the page is the port of the engine's worker.
 
-import { BLOCK_DURATION_MS, PROCESSOR_NAME, type CapturedBlock, type PlayoutBlock } from "./media/audio-blocks.js";
+import {
+  BLOCK_DURATION_MS,
+  PROCESSOR_NAME,
+  type CapturedBlock,
+  type PlayoutBlock,
+  type WorkletOptions,
+} from "./media/audio-blocks.js";
+import { Resampler } from "./media/audio-resampler.js";
 import { PlayoutQueue } from "./media/playout-queue.js";
 
 declare const sampleRate: number;
@@ -8,20 +15,23 @@ declare const currentTime: number;
 declare class AudioWorkletProcessor {
   readonly port: MessagePort;
 }
-declare function registerProcessor(name: string, processor: typeof AudioWorkletProcessor): void;
+declare function registerProcessor(name: string, processor: new (options: never) => AudioWorkletProcessor): void;
 
 /** Sends its input to the worker in blocks, and plays the worker's blocks on its output. */
 class AudioProcessor extends AudioWorkletProcessor {
-  private readonly playout = new PlayoutQueue(sampleRate);
+  private readonly playout: PlayoutQueue;
+  private readonly resampler = new Resampler(sampleRate);
   private readonly captured = new Float32Array(Math.round((sampleRate * BLOCK_DURATION_MS) / 1000));
   private capturedCount: number = 0;
   private workerPort: MessagePort | undefined;
 
-  constructor() {
+  constructor({ processorOptions }: { processorOptions: WorkletOptions }) {
     super();
+    this.playout = new PlayoutQueue(sampleRate, processorOptions.maxBacklogMs);
     this.port.onmessage = ({ data: port }: MessageEvent<MessagePort>): void => {
       this.workerPort = port;
-      port.onmessage = ({ data }: MessageEvent<PlayoutBlock>): void => this.playout.addBlock(data);
+      port.onmessage = ({ data }: MessageEvent<PlayoutBlock>): void =>
+        this.playout.addBlock({ ...data, samples: this.resampler.convertBlock(data.samples, data.sampleRate) });
     };
   }
 
@@ -39,7 +49,8 @@ class AudioProcessor extends AudioWorkletProcessor {
         samples: this.captured,
         sampleRate,
         timestamp,
-        playoutLatenessMs: this.playout.latenessMs,
+        wallTime: Date.now(),
+        playout: this.playout.getState(),
       } satisfies CapturedBlock);
       this.capturedCount = 0;
     }

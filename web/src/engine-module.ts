@@ -2,7 +2,7 @@
 // internal/peer/browser/wasm.
 
 import type { ProxyMarked, Remote } from "comlink";
-import type { AudioCommands, AudioInputs, AudioPageApi } from "./engine-api/audio.js";
+import type { AudioCommands, AudioInputs } from "./engine-api/audio.js";
 import type {
   FileCommands,
   FileInputs,
@@ -47,7 +47,7 @@ export interface Engine extends SignalingInputs, PathInputs, VideoInputs, AudioI
 }
 
 /** Everything that the engine and its worker call on the page's thread. */
-export interface PageApi extends SignalingPageApi, VideoPageApi, AudioPageApi, FilePageApi, MessagePageApi {
+export interface PageApi extends SignalingPageApi, VideoPageApi, FilePageApi, MessagePageApi {
   paths: PathCommands & ProxyMarked;
   compileEngine(): Promise<WebAssembly.Module>;
   saveFallbackState(state: VersionedState): void;

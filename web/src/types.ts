@@ -44,6 +44,7 @@ export type Reason =
   | "video_late"
   | "capture_frozen"
   | "audio_stalled"
+  | "speaker_stalled"
   | "audio_late"
   | "audio_dropped"
   | "low_bandwidth"
@@ -148,6 +149,11 @@ export interface VideoOptions {
   preferSharpness?: boolean;
   /** Declares that a repeated picture is intended, as in a shared screen. Otherwise it is reported as a hung camera. */
   stillContent?: boolean;
+}
+
+export interface PublishOptions {
+  /** A stream without an audio track is reported to both users as "audio_stalled". */
+  expectsAudio?: boolean;
 }
 
 export interface MessageOptions {

@@ -48,6 +48,9 @@ func (e *Engine) deliverAudio(work dataplane.Output) {
 }
 
 func (e *Engine) findAudioFault() wire.Reason {
+	if e.isLocalSpeakerStalled() || e.speakers.isRemoteStalled {
+		return wire.Reason_SPEAKER_STALLED
+	}
 	if e.localAudio.IsMissing(e.now) || e.remoteAudio.IsMissing(e.now) {
 		return wire.Reason_AUDIO_STALLED
 	}

@@ -52,6 +52,7 @@ func (e *Engine) controlReceived(path wire.PathID, epoch wire.Epoch, encoded []b
 	if e.intents.HandleAnnouncement(message.Heartbeat.Intent) {
 		e.applyIntents()
 	}
+	e.speakers.isRemoteStalled = message.Heartbeat.SpeakerStalled
 	if message.Heartbeat.HasAudio {
 		e.remoteAudio.SourceAnnounced(e.now)
 	} else {
@@ -68,6 +69,7 @@ func (e *Engine) controlReceived(path wire.PathID, epoch wire.Epoch, encoded []b
 func (e *Engine) buildControl(now time.Duration) []byte {
 	heartbeat := wire.Heartbeat{
 		Intent: e.intents.GetUncommitted(), VideoFault: e.findLocalVideoFault(), HasAudio: e.localAudio.HasSource(),
+		SpeakerStalled: e.isLocalSpeakerStalled(),
 	}
 	if e.config.Role == wire.Role_FIELD {
 		heartbeat.FrameIntervalMs = uint32(e.source.GetFrameInterval().Milliseconds())

@@ -76,6 +76,7 @@ type Engine struct {
 	forwarder               dataplane.Forwarder
 	remoteVideo             video.Remote
 	localAudio, remoteAudio health.AudioMonitor
+	speakers                speakerState
 	playout                 health.PlayoutMonitor
 	monitor                 health.Monitor
 	recovery                *recovery.Machine

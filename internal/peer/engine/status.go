@@ -80,6 +80,8 @@ func (e *Engine) describeStatus(code wire.Status, reason wire.Reason) Status {
 		described.Detail = e.endDetail
 	case reason == wire.Reason_VIDEO_LATE:
 		described.FrameAge = e.getFrameAge()
+	case reason == wire.Reason_SPEAKER_STALLED:
+		described.Detail = e.describeSpeakerFault()
 	case reason == wire.Reason_AUDIO_STALLED && e.localAudio.IsMissing(e.now):
 		described.Detail = "the local microphone supplies no audio"
 	case reason == wire.Reason_AUDIO_STALLED:

@@ -46,7 +46,7 @@ class SessionDevices implements Devices {
       const tracks = [this.camera.track ?? [], this.microphone.track ?? []].flat();
       for (const track of this.stream.getTracks()) if (!tracks.includes(track)) this.stream.removeTrack(track);
       for (const track of tracks) this.stream.addTrack(track);
-      if (!hasEnded) session.publishStream(this.stream);
+      if (!hasEnded) session.publishStream(this.stream, { expectsAudio: microphone !== false });
       this.reportChange();
     };
     this.camera = new Device("video", session.role === "field" && camera, publishTracks);

@@ -4,14 +4,14 @@ export interface AudioInputs {
   sendAudio(ageMs: number, payload: Uint8Array): void;
   /** Takes the audio that waits in the player, and what the player has dropped since the last call. */
   reportPlayout(backlogMs: number, droppedMs: number): void;
+  /** Once a microphone has been expected, its silence is reported for the rest of the instance. */
+  setAudioDevices(expectsMicrophone: boolean, isSpeakerStalled: boolean): void;
+  /** In milliseconds, or 0 until it has been measured. */
+  getMinRoundTrip(): number;
 }
 
 /** The engine calls these as `EngineHost.audio`. */
 export interface AudioCommands {
   /** `capturedAt` is in microseconds on the other peer's clock. */
   playAudio(capturedAt: number, payload: Uint8Array): void;
-}
-
-export interface AudioPageApi {
-  isMicrophoneLive(): boolean;
 }

@@ -1,55 +1,96 @@
 import { ignoreClosure } from "../streams.js";
-import { PROCESSOR_NAME } from "./audio-blocks.js";
+import type { Settings } from "../types.js";
+import { PROCESSOR_NAME, type AudioDeviceState, type WorkletOptions } from "./audio-blocks.js";
+import { createContext, DirectSpeaker } from "./audio-speaker.js";
 
 /** The events at which an autoplay policy lets a suspended AudioContext start. */
 const ACTIVATION_EVENTS: string[] = ["click", "keydown", "touchend"];
-/**
- * At any rate but Opus's, Chromium's encoder resamples and holds each packet until the next block. Firefox cancels
- * only the echo of audio that is rendered at the device's own rate.
- */
-const CONTEXT_OPTIONS: AudioContextOptions = "MediaStreamTrackGenerator" in globalThis ? { sampleRate: 48_000 } : {};
+/** Stopping a track fires no event, and neither does a context whose device no longer asks for samples. */
+const CHECK_INTERVAL_MS = 200;
+/** A speaker that has not played for this long is reported, and a context that claims to run is restarted. */
+const SPEAKER_TIMEOUT_MS = 1500;
+/** Exceeds what the buffers between a microphone and the graph hold beyond the latency that its track states. */
+const UNMUTE_MARGIN_MS = 80;
+/** That of ConnectOptions.maxAudioDelay. */
+const DEFAULT_MAX_AUDIO_DELAY_MS = 15_000;
+
+/** What the graph needs to know about the media elements. */
+export interface SoundPlayers {
+  listElements(): HTMLMediaElement[];
+  /** Whether an element that should play sound does not. */
+  isSoundBlocked(): boolean;
+}
 
 /**
  * Connects the microphone and the audio track of `remoteStream` to the audio worklet, which exchanges samples
- * with the worker directly. It runs on the page's thread.
+ * with the worker directly, and keeps them running. It runs on the page's thread.
  */
 export class AudioGraph {
-  private readonly context = new AudioContext(CONTEXT_OPTIONS);
+  private readonly context: AudioContext = createContext();
   private readonly output = new MediaStreamAudioDestinationNode(this.context, { channelCount: 1 });
   private readonly input = new GainNode(this.context, { channelCount: 1, channelCountMode: "explicit" });
-  private worklet: AudioWorkletNode | undefined;
+  private readonly speaker = new DirectSpeaker(this.context);
   private microphone: { track: MediaStreamTrack; node: AudioNode } | undefined;
+  private expectsMicrophone: boolean = false;
+  private isMuted: boolean = false;
   private silence: MediaStreamAudioDestinationNode | undefined;
-  private readonly resumeContext = (): void => void this.context.resume().catch(ignoreClosure);
+  /** The context's time at the last check, and the numbers of consecutive checks that have found a fault. */
+  private checkedTime: number = 0;
+  private stoppedCheckCount: number = 0;
+  private silentCheckCount: number = 0;
+  private timer: ReturnType<typeof setInterval> | undefined;
+  private readonly resumeContext = (): void => {
+    if (this.speaker.mayResumeContext()) this.context.resume().catch(ignoreClosure);
+  };
 
   constructor() {
     for (const name of ACTIVATION_EVENTS) addEventListener(name, this.resumeContext, true);
   }
 
-  /** `workerPort` leads to the worker's AudioSender and AudioReceiver. */
-  async startWorklet(workerPort: MessagePort): Promise<void> {
+  /** `workerPort` leads to the worker's WorkerAudio. */
+  async startWorklet(workerPort: MessagePort, maxAudioDelay: number): Promise<void> {
+    const processorOptions: WorkletOptions = { maxBacklogMs: maxAudioDelay || DEFAULT_MAX_AUDIO_DELAY_MS };
     await this.context.audioWorklet.addModule(new URL("./audio-worklet.js", import.meta.url));
-    this.worklet = new AudioWorkletNode(this.context, PROCESSOR_NAME, { outputChannelCount: [1] });
-    this.worklet.port.postMessage(workerPort, [workerPort]);
-    this.input.connect(this.worklet).connect(this.output);
+    const worklet = new AudioWorkletNode(this.context, PROCESSOR_NAME, { outputChannelCount: [1], processorOptions });
+    worklet.port.postMessage(workerPort, [workerPort]);
+    this.input.connect(worklet).connect(this.output);
+    worklet.connect(this.speaker.input);
+  }
+
+  /** Calls `reportState` with each change. */
+  startChecks(players: SoundPlayers, reportState: (state: AudioDeviceState) => unknown): void {
+    let reportedText = "";
+    this.timer = setInterval((): void => {
+      const state = this.checkDevices(players);
+      const text = JSON.stringify(state);
+      if (text !== reportedText) reportState(state);
+      reportedText = text;
+    }, CHECK_INTERVAL_MS);
   }
 
   getRemoteTrack(): MediaStreamTrack {
     return this.output.stream.getTracks()[0] as MediaStreamTrack;
   }
 
-  setMicrophone(track: MediaStreamTrack | undefined): void {
+  /** With `isExpected`, the lack of a track is reported like a dead microphone. */
+  setMicrophone(track: MediaStreamTrack | undefined, isExpected: boolean): void {
     // A page that captures may play.
     this.resumeContext();
+    this.expectsMicrophone = isExpected || track !== undefined;
     if (track === this.microphone?.track) return;
     this.microphone?.node.disconnect();
     this.microphone = track && { track, node: this.context.createMediaStreamSource(new MediaStream([track])) };
     this.microphone?.node.connect(this.input);
+    if (track) this.speaker.reopenDevice();
   }
 
-  /** The graph renders silence for a dead microphone, which must not be sent as if it were sound. */
-  isMicrophoneLive(): boolean {
-    return this.microphone?.track.readyState === "live" && !this.microphone.track.muted;
+  /** Keeps muted sound out of the encoder, whose state would carry it into the first packets after the mute. */
+  applySettings({ local: { muted } }: Settings): void {
+    if (muted === this.isMuted) return;
+    this.isMuted = muted;
+    const delayMs = muted ? 0 : this.getInputLatency() + 1000 * this.context.baseLatency + UNMUTE_MARGIN_MS;
+    this.input.gain.cancelScheduledValues(0).setValueAtTime(0, 0);
+    if (!muted) this.input.gain.setValueAtTime(1, this.context.currentTime + delayMs / 1000);
   }
 
   cloneSilentTrack(): MediaStreamTrack {
@@ -64,6 +105,40 @@ export class AudioGraph {
 
   close(): void {
     for (const name of ACTIVATION_EVENTS) removeEventListener(name, this.resumeContext, true);
+    clearInterval(this.timer);
+    this.speaker.close();
     this.context.close().catch(ignoreClosure);
+  }
+
+  private getInputLatency(): number {
+    const settings: MediaTrackSettings & { latency?: number } = this.microphone?.track.getSettings() ?? {};
+    return 1000 * (settings.latency ?? 0);
+  }
+
+  private checkDevices(players: SoundPlayers): AudioDeviceState {
+    const { context } = this;
+    const track = this.microphone?.track;
+    const maxCheckCount = Math.ceil(SPEAKER_TIMEOUT_MS / CHECK_INTERVAL_MS);
+    const isRendering = context.currentTime > this.checkedTime;
+    this.checkedTime = context.currentTime;
+    this.stoppedCheckCount = isRendering ? 0 : this.stoppedCheckCount + 1;
+    this.silentCheckCount =
+      isRendering && !players.isSoundBlocked() && !this.speaker.isStalled() ? 0 : this.silentCheckCount + 1;
+    if (context.state === "running" && this.stoppedCheckCount % maxCheckCount === maxCheckCount - 1) {
+      this.speaker.reopenDevice();
+      context.suspend().then(this.resumeContext, ignoreClosure);
+    }
+    // Each refusal by the autoplay policy prints a warning.
+    const mayPlay = context.currentTime > 0 || track !== undefined || navigator.userActivation.hasBeenActive;
+    if (context.state !== "running" && mayPlay) this.resumeContext();
+    this.speaker.followElements(players.listElements());
+    return {
+      expectsMicrophone: this.expectsMicrophone,
+      isMicrophoneLive: track?.readyState === "live" && !track.muted,
+      isSpeakerStalled: this.silentCheckCount >= maxCheckCount,
+      inputLatencyMs: Math.round(this.getInputLatency()),
+      // Rounded, because it changes with each callback of the device.
+      outputLatencyMs: 20 * Math.round((context.outputLatency || 0) * 50),
+    };
   }
 }

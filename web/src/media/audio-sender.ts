@@ -1,86 +1,107 @@
 import type { Engine } from "../engine-module.js";
-import { BLOCK_DURATION_MS, type CapturedBlock } from "./audio-blocks.js";
+import { BLOCK_DURATION_MS, type AudioDeviceState, type CapturedBlock } from "./audio-blocks.js";
 import { AudioFormatSelector, type AudioFormat } from "./audio-format.js";
+import { SilenceSuppressor } from "./audio-silence.js";
 import { CaptureClock } from "./capture-clock.js";
-import { getOpusDuration } from "./jitter-buffer.js";
 
 /** Sound is this much older than its block: 10 ms in the track's buffer, and the 6.5 ms that Opus looks ahead. */
-const INPUT_LATENCY_MS = 16.5;
+const PIPELINE_LATENCY_MS = 16.5;
 /** An AudioContext's clock loses the time of each glitch, which this ratio lets the capture times regain. */
 const MAX_DRIFT_RATIO = 0.05;
-/** A block that seems older than this follows a suspension of the AudioContext, during which its clock stood still. */
-const MAX_BLOCK_AGE_MS = 500;
-/** The period at which the page is asked for the microphone's state, because stopping a track fires no event. */
-const MICROPHONE_POLL_INTERVAL_MS = 200;
+/** No device renders so far ahead. A greater error follows a suspension, during which the context's clock stood still. */
+const MAX_CLOCK_ERROR_MS = 200;
 
 /** Encodes the microphone's blocks as Opus and passes them to the engine. It runs in the worker. */
 export class AudioSender {
-  private encoder: AudioEncoder | undefined;
+  microphone: Pick<AudioDeviceState, "isMicrophoneLive" | "inputLatencyMs"> = {
+    isMicrophoneLive: false,
+    inputLatencyMs: 0,
+  };
   private readonly formatSelector = new AudioFormatSelector();
-  private format: AudioFormat | undefined;
+  private format: AudioFormat = this.formatSelector.selectFormat(performance.now(), 0);
+  private encoder: BlockEncoder | undefined;
+  private readonly suppressor = new SilenceSuppressor();
   private clock = new CaptureClock(MAX_DRIFT_RATIO);
-  /** The capture times of the blocks in the encoder, whose own timestamps only count samples. */
-  private captureTimes: number[] = [];
-  private isMicrophoneLive: boolean = false;
-  private nextPollAt: number = 0;
+
+  constructor(private readonly enterEngine: () => Pick<Engine, "sendAudio">) {}
+
+  setEstimate(estimate: number): void {
+    this.format = this.formatSelector.selectFormat(performance.now(), estimate);
+  }
+
+  /** `renderedAt` is when the worklet completed the block. */
+  sendBlock(block: CapturedBlock, renderedAt: number): void {
+    const { samples, sampleRate, timestamp } = block;
+    const latestStart = renderedAt - BLOCK_DURATION_MS;
+    let capturedAt = this.clock.convertTimestamp(timestamp, latestStart);
+    if (latestStart - capturedAt > MAX_CLOCK_ERROR_MS) {
+      this.clock = new CaptureClock(MAX_DRIFT_RATIO);
+      capturedAt = this.clock.convertTimestamp(timestamp, latestStart);
+    }
+    // A dead microphone renders zeros, which must not count as sound. Samples show its return a second before its track does.
+    if (!this.microphone.isMicrophoneLive && samples.every((sample: number): boolean => sample === 0)) return;
+    this.suppressor.addBlock(capturedAt, samples);
+    if (!this.encoder?.canContinue(this.format)) {
+      this.encoder?.close();
+      this.encoder = new BlockEncoder(this.format, sampleRate, this.sendPacket.bind(this));
+    }
+    this.encoder.encodeBlock(block, capturedAt);
+  }
+
+  private sendPacket(capturedAt: number, payload: Uint8Array): void {
+    if (!this.suppressor.admitPacket(capturedAt)) return;
+    const latencyMs = PIPELINE_LATENCY_MS + this.microphone.inputLatencyMs;
+    this.enterEngine().sendAudio(performance.now() - capturedAt + latencyMs, payload);
+  }
+}
+
+/** An AudioEncoder whose packets have capture times. Its own timestamps only count samples. */
+class BlockEncoder {
+  private readonly encoder: AudioEncoder;
+  private readonly captureTimes: number[] = [];
+  private readonly blocksPerPacket: number;
+  private blockCount: number = 0;
 
   constructor(
-    private readonly enterEngine: () => Pick<Engine, "sendAudio" | "getEstimate">,
-    private readonly pollMicrophone: () => Promise<boolean>,
-  ) {}
+    private readonly format: AudioFormat,
+    sampleRate: number,
+    sendPacket: (capturedAt: number, payload: Uint8Array) => void,
+  ) {
+    this.blocksPerPacket = format.packetDurationMs / BLOCK_DURATION_MS;
+    this.encoder = new AudioEncoder({
+      output: (chunk: EncodedAudioChunk): void => {
+        const payload = new Uint8Array(chunk.byteLength);
+        chunk.copyTo(payload);
+        const [capturedAt] = this.captureTimes.splice(0, this.blocksPerPacket);
+        if (capturedAt !== undefined) sendPacket(capturedAt, payload);
+      },
+      error: (error: DOMException): void => console.warn("galewright: the Opus encoder failed:", error),
+    });
+    const opus = { application: "voip", complexity: 5, frameDuration: 1000 * format.packetDurationMs };
+    this.encoder.configure({ codec: "opus", sampleRate, numberOfChannels: 1, bitrate: format.bitrate, opus });
+  }
 
-  sendBlock({ samples, sampleRate, timestamp }: CapturedBlock): void {
-    const now = performance.now();
-    if (now >= this.nextPollAt) {
-      void this.updateMicrophoneState();
-      this.updateFormat(now);
-    }
-    const capturedAt = this.clock.convertTimestamp(timestamp, now - BLOCK_DURATION_MS);
-    if (now - capturedAt > MAX_BLOCK_AGE_MS) {
-      this.clock = new CaptureClock(MAX_DRIFT_RATIO);
-      return;
-    }
-    if (!this.isMicrophoneLive || !this.format) return;
-    if (this.encoder?.state !== "configured") this.encoder = this.createEncoder(sampleRate, this.format);
-    const block = new AudioData({
+  /** A format changes only between packets. */
+  canContinue(format: AudioFormat): boolean {
+    const isWithinPacket = this.blockCount % this.blocksPerPacket !== 0;
+    return this.encoder.state === "configured" && (format === this.format || isWithinPacket);
+  }
+
+  encodeBlock({ samples, sampleRate }: CapturedBlock, capturedAt: number): void {
+    const audio = new AudioData({
       format: "f32-planar",
       sampleRate,
       numberOfChannels: 1,
       numberOfFrames: samples.length,
-      timestamp: Math.round(1000 * timestamp),
+      timestamp: 1000 * BLOCK_DURATION_MS * this.blockCount++,
       data: samples,
     });
     this.captureTimes.push(capturedAt);
-    this.encoder.encode(block);
-    block.close();
+    this.encoder.encode(audio);
+    audio.close();
   }
 
-  private async updateMicrophoneState(): Promise<void> {
-    this.nextPollAt = Infinity;
-    this.isMicrophoneLive = await this.pollMicrophone();
-    this.nextPollAt = performance.now() + MICROPHONE_POLL_INTERVAL_MS;
-  }
-
-  private updateFormat(now: number): void {
-    const format = this.formatSelector.selectFormat(now, this.enterEngine().getEstimate());
-    if (format !== this.format && this.encoder?.state === "configured") this.encoder.close();
-    this.format = format;
-  }
-
-  private createEncoder(sampleRate: number, { bitrate, packetDurationMs }: AudioFormat): AudioEncoder {
-    this.captureTimes = [];
-    const encoder = new AudioEncoder({
-      output: (chunk: EncodedAudioChunk): void => {
-        const payload = new Uint8Array(chunk.byteLength);
-        chunk.copyTo(payload);
-        const now = performance.now();
-        const [capturedAt = now] = this.captureTimes.splice(0, getOpusDuration(payload) / BLOCK_DURATION_MS);
-        this.enterEngine().sendAudio(now - capturedAt + INPUT_LATENCY_MS, payload);
-      },
-      error: (error: DOMException): void => console.warn("galewright: the Opus encoder failed:", error),
-    });
-    const opus = { application: "voip", complexity: 5, frameDuration: 1000 * packetDurationMs };
-    encoder.configure({ codec: "opus", sampleRate, numberOfChannels: 1, bitrate, opus });
-    return encoder;
+  close(): void {
+    if (this.encoder.state === "configured") this.encoder.close();
   }
 }

@@ -53,6 +53,13 @@ export class PlayerSet implements PlayerListener {
     };
   }
 
+  /** Returns the elements that hold the remote audio track. */
+  listElements(): HTMLMediaElement[] {
+    return this.listPlayers()
+      .filter(({ stream }: Player): boolean => stream.getAudioTracks().length > 0)
+      .map(({ element }: Player): HTMLMediaElement => element);
+  }
+
   isAttached(): boolean {
     return this.listPlayers().some((player: Player): boolean => player.isAttached);
   }

@@ -1,5 +1,14 @@
 import type { SendFileOptions } from "../storage/types.js";
-import type { MessageOptions, Role, SessionEvents, Settings, Statistics, Status, UplinkCost } from "../types.js";
+import type {
+  MessageOptions,
+  PublishOptions,
+  Role,
+  SessionEvents,
+  Settings,
+  Statistics,
+  Status,
+  UplinkCost,
+} from "../types.js";
 
 /**
  * One instance of one peer. It recovers from stalls by itself.
@@ -24,7 +33,7 @@ export interface Session {
    * Sends the first audio track and the first video track; either may be absent. Call it again to change devices.
    * At the expert, which sends no video, a video track causes a TypeError.
    */
-  publishStream(stream: MediaStream): void;
+  publishStream(stream: MediaStream, options?: PublishOptions): void;
   /** Replaces `VideoOptions.stillContent`, for example when the user starts to share a screen. */
   setStillContent(isStill: boolean): Promise<void>;
   /**

@@ -6,6 +6,7 @@ import type { SendFileOptions } from "../storage/types.js";
 import type {
   ConnectOptions,
   MessageOptions,
+  PublishOptions,
   Role,
   SessionEvents,
   Settings,
@@ -74,7 +75,7 @@ export class WorkerSession implements Session {
     const { port1, port2: storagePort } = new MessageChannel();
     this.storageWorker.postMessage(port1, [port1]);
     const { port1: workerPort, port2: workletPort } = new MessageChannel();
-    this.audio.startWorklet(workerPort).catch((error: unknown): void => {
+    this.audio.startWorklet(workerPort, config.maxAudioDelay).catch((error: unknown): void => {
       if (!this.closeError) this.failSession(`cannot load audio-worklet.js: ${String(error)}`);
     });
     const display = this.video.display.writable;
@@ -95,6 +96,8 @@ export class WorkerSession implements Session {
       throw error;
     }
     this.video.handleEngineStarted((listener: Listener<"settings">): void => void this.on("settings", listener));
+    this.on("settings", this.audio.applySettings.bind(this.audio));
+    this.audio.startChecks(this.video.players, this.driver.audio.setDeviceState);
     this.files.reportInterruptedImports();
   }
 
@@ -118,10 +121,10 @@ export class WorkerSession implements Session {
     return this.state.addListener(name, listener);
   }
 
-  publishStream(stream: MediaStream): void {
+  publishStream(stream: MediaStream, { expectsAudio = false }: PublishOptions = {}): void {
     const [videoTrack] = stream.getVideoTracks();
     if (this.closeError) return;
-    this.audio.setMicrophone(stream.getAudioTracks()[0]);
+    this.audio.setMicrophone(stream.getAudioTracks()[0], expectsAudio);
     const isVideoSent = this.role === "field" && !this.options.video?.disabled;
     this.video.publishTracks(isVideoSent ? videoTrack : undefined, stream.getAudioTracks()[0]);
     if (videoTrack && this.role === "expert") {
@@ -252,12 +255,11 @@ export class WorkerSession implements Session {
   }
 
   private buildPageApi(): PageApi {
-    const { state, audio } = this;
+    const { state } = this;
     return {
       paths: proxy(this.paths),
       compileEngine: (): Promise<WebAssembly.Module> => compileEngine(this.options.onLoadProgress),
       ...this.video.buildPageApi(),
-      isMicrophoneLive: audio.isMicrophoneLive.bind(audio),
       deliverMessage: state.deliverMessage.bind(state),
       statusChanged: this.watchdog.statusChanged.bind(this.watchdog),
       settingsChanged: state.setSettings.bind(state),

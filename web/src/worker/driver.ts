@@ -1,9 +1,7 @@
 import { proxy, wrap, type ProxyMarked, type Remote } from "comlink";
 import { LinkSet } from "../carrier/link-set.js";
 import { formatNodeUrl } from "../doctor/endpoints.js";
-import type { CapturedBlock } from "../media/audio-blocks.js";
-import { AudioReceiver } from "../media/audio-receiver.js";
-import { AudioSender } from "../media/audio-sender.js";
+import { WorkerAudio } from "../media/audio-worker.js";
 import { WorkerVideo } from "../media/worker-video.js";
 import type { Engine, EngineConfig, PageApi, RouteFailure, Setting } from "../engine-module.js";
 import { ignoreQuotaError } from "../storage/errors.js";
@@ -30,6 +28,7 @@ export class EngineDriver {
   private loop!: EngineLoop;
   readonly links: LinkSet & ProxyMarked;
   video!: WorkerVideo & ProxyMarked;
+  audio!: WorkerAudio & ProxyMarked;
   private stateWriter!: StateWriter;
   private readonly enterEngine = (): Engine => this.loop.enterEngine();
 
@@ -44,7 +43,8 @@ export class EngineDriver {
       this.writeState(store, { state, stateVersion: ++stateVersion }),
     );
     const { enterEngine, page, links } = this;
-    const audioReceiver = new AudioReceiver(options.workletPort);
+    this.audio = proxy(new WorkerAudio(enterEngine, options.workletPort));
+    const audioReceiver = this.audio.receiver;
     const synchronizePicture = audioReceiver.synchronizePicture.bind(audioReceiver);
     this.video = proxy(new WorkerVideo(enterEngine, options.config, page, options.display, synchronizePicture));
     const host = new WorkerHost(enterEngine, page, this.stateWriter, links, this.video.receiver, audioReceiver);
@@ -63,11 +63,7 @@ export class EngineDriver {
       await createEngine({ ...options.config, ...record, firstUrl, instanceId }, host, store),
       links.incoming,
     );
-    const audioSender = new AudioSender(enterEngine, page.isMicrophoneLive);
-    options.workletPort.onmessage = ({ data }: MessageEvent<CapturedBlock>): void => {
-      audioReceiver.blockRendered(data.playoutLatenessMs);
-      audioSender.sendBlock(data);
-    };
+    this.audio.startReceivingBlocks();
     self.addEventListener("rtctransform", (event: Event): void =>
       links.attachTransformer((event as RTCTransformEvent).transformer),
     );

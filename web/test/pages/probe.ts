@@ -42,6 +42,8 @@ function observeSound(video: HTMLVideoElement): void {
     const track = (video.srcObject as MediaStream | null)?.getAudioTracks()[0];
     if (track && track !== observed)
       context.createMediaStreamSource(new MediaStream([(observed = track)])).connect(analyser);
+    // The autoplay policy lets the context start only once the page captures.
+    if (context.state === "suspended") void context.resume();
     analyser.getFloatTimeDomainData(samples);
     if (Math.max(...samples) > SOUND_THRESHOLD) probe.soundTimes.push(Date.now());
   }, 150);

@@ -39,13 +39,10 @@ const CHROMIUM_FLAGS: string[] = [
   "--disable-sync",
   "--password-store=basic",
   "--use-fake-ui-for-media-stream",
-  "--autoplay-policy=no-user-gesture-required",
 ];
 
 const FIREFOX_PREFERENCES: Record<string, unknown> = {
   "media.navigator.permission.disabled": true,
-  "media.autoplay.default": 0,
-  "media.autoplay.block-webaudio": false,
   "browser.download.folderList": 2,
   "browser.download.alwaysOpenPanel": false,
   "network.proxy.type": 0,

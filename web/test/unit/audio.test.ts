@@ -1,98 +1,207 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
+import type { BufferLimits, PlayoutState } from "../../src/media/audio-blocks.js";
 import { AudioFormatSelector } from "../../src/media/audio-format.js";
-import { getOpusDuration, JitterBuffer } from "../../src/media/jitter-buffer.js";
+import { AudioReceiver } from "../../src/media/audio-receiver.js";
+import { Resampler } from "../../src/media/audio-resampler.js";
+import { SilenceSuppressor } from "../../src/media/audio-silence.js";
 import { PlayoutQueue } from "../../src/media/playout-queue.js";
 
-/** The table of contents of one wideband frame of 20 ms. */
-const CONTENTS = 9 << 3;
-const PACKET_COUNT = 250;
+const SAMPLE_RATE = 16_000;
+const SAMPLES_PER_MS: number = SAMPLE_RATE / 1000;
+const PACKET_MS = 20;
+const RENDER_MS = 10;
+/** The source says a word of WORD_MS in each WORD_PERIOD_MS. A word is a tone whose amplitude is its number. */
+const WORD_MS = 300;
+const WORD_PERIOD_MS = 500;
+const WORD_COUNT = 40;
+const AMPLITUDE_STEP = 0.02;
+const FREQUENCY = 200;
 
-interface Playout {
-  /** The released packets' numbers, with -1 for concealment. */
-  numbers: number[];
-  /** From capture to playout, for the last packet. */
+interface HeardWord {
+  number: number;
+  durationMs: number;
+  /** From the end of its capture to the end of its playout. */
   delayMs: number;
+  frequency: number;
 }
 
-/** Sends a packet every 20 ms. A transit time of Infinity loses it. */
-function simulatePlayout(getTransitMs: (packetNumber: number) => number, videoTransitMs?: number): Playout {
-  const playout: Playout = { numbers: [], delayMs: 0 };
-  const buffer = new JitterBuffer(([, packetNumber]: Uint8Array, playAt: number): void => {
-    playout.numbers.push(packetNumber ?? -1);
-    if (packetNumber !== undefined) playout.delayMs = playAt - 20 * packetNumber;
-  });
-  for (let now = 0; now < 8000; now++) {
-    if (videoTransitMs !== undefined && now % 66 === 0) buffer.synchronizePicture(now, now - videoTransitMs);
-    for (let number = 0; number < PACKET_COUNT; number++) {
-      if (20 * number + getTransitMs(number) !== now) continue;
-      buffer.addPacket(now, { capturedAt: 20 * number, payload: Uint8Array.of(CONTENTS, number) });
+interface Simulation {
+  /** Returns when the packet that starts at `capturedAt` arrives. */
+  getArrivalTime: (capturedAt: number) => number;
+  getSample?: (timeMs: number) => number;
+  maxBacklogMs?: number;
+  limits?: BufferLimits;
+}
+
+function getToneSample(timeMs: number, frequency: number = FREQUENCY): number {
+  return Math.sin((2 * Math.PI * frequency * timeMs) / 1000);
+}
+
+function getSpeechSample(timeMs: number): number {
+  const amplitude = AMPLITUDE_STEP * (1 + Math.floor(timeMs / WORD_PERIOD_MS));
+  return timeMs % WORD_PERIOD_MS < WORD_MS ? amplitude * getToneSample(timeMs) : 0;
+}
+
+function simulatePlayout(simulation: Simulation): { output: Float32Array; states: PlayoutState[] } {
+  const {
+    getArrivalTime,
+    getSample = getSpeechSample,
+    maxBacklogMs = 15_000,
+    limits = { minMs: 0, maxMs: 300 },
+  } = simulation;
+  const queue = new PlayoutQueue(SAMPLE_RATE, maxBacklogMs);
+  const durationMs = WORD_COUNT * WORD_PERIOD_MS;
+  const [output, states]: [Float32Array, PlayoutState[]] = [new Float32Array((durationMs + 1000) * SAMPLES_PER_MS), []];
+  for (let now = 0, capturedAt = 0; now * SAMPLES_PER_MS < output.length; now += RENDER_MS) {
+    for (; capturedAt < durationMs && getArrivalTime(capturedAt) <= now; capturedAt += PACKET_MS) {
+      const samples = new Float32Array(PACKET_MS * SAMPLES_PER_MS).map((_: number, index: number): number =>
+        getSample(capturedAt + index / SAMPLES_PER_MS),
+      );
+      queue.addBlock({ samples, capturedAt, limits });
     }
-    buffer.releaseDuePackets(now);
+    queue.renderSamples(output.subarray(now * SAMPLES_PER_MS, (now + RENDER_MS) * SAMPLES_PER_MS));
+    states.push(queue.getState());
   }
-  return playout;
+  return { output, states };
 }
 
-test("Opus durations follow the table of contents", (): void => {
-  const packets = [[CONTENTS], [3 << 3], [(14 << 3) | 1], [(16 << 3) | 3, 4], [31 << 3]];
-  assert.deepEqual(
-    packets.map((bytes: number[]): number => getOpusDuration(Uint8Array.from(bytes))),
-    [20, 60, 20, 10, 20],
+function listWords(output: Float32Array): HeardWord[] {
+  const spans: { first: number; last: number; peak: number; cycleCount: number }[] = [];
+  for (const [index, sample] of output.entries()) {
+    let span = spans.at(-1);
+    if (sample <= AMPLITUDE_STEP / 4) continue;
+    if (!span || index - span.last > 40 * SAMPLES_PER_MS)
+      spans.push((span = { first: index, last: 0, peak: 0, cycleCount: 0 }));
+    if (index > span.last + 1) span.cycleCount++;
+    [span.last, span.peak] = [index, Math.max(span.peak, sample)];
+  }
+  return spans.map(({ first, last, peak, cycleCount }: (typeof spans)[number]): HeardWord => {
+    const [number, durationMs] = [Math.round(peak / AMPLITUDE_STEP) - 1, (last - first) / SAMPLES_PER_MS];
+    const delayMs = last / SAMPLES_PER_MS - number * WORD_PERIOD_MS - WORD_MS;
+    return { number, durationMs, delayMs, frequency: (1000 * (cycleCount - 0.5)) / durationMs };
+  });
+}
+
+/** The transit time is 50 ms, and what would arrive during the stall arrives at its end. */
+function buildStall(startMs: number, durationMs: number): Simulation["getArrivalTime"] {
+  return (capturedAt: number): number =>
+    Math.max(capturedAt + 50, capturedAt + 50 < startMs ? 0 : startMs + durationMs);
+}
+
+function listWholeWordNumbers(words: HeardWord[]): number[] {
+  const isWhole = ({ durationMs }: HeardWord): boolean => durationMs >= WORD_MS / 1.25 - 15;
+  return words.filter(isWhole).map(({ number }: HeardWord): number => number);
+}
+
+test("a steady route adds at most 15 ms", (): void => {
+  const words = listWords(simulatePlayout({ getArrivalTime: buildStall(0, 0) }).output);
+  assert.deepEqual(listWholeWordNumbers(words), [...Array(WORD_COUNT).keys()]);
+  for (const { delayMs } of words) assert.ok(delayMs <= 65, `the delay is ${delayMs} ms`);
+});
+
+test("after a stall every word is played whole and at its pitch, and the delay returns", (): void => {
+  const { output, states } = simulatePlayout({ getArrivalTime: buildStall(5180, 3000) });
+  const words = listWords(output);
+  assert.deepEqual(listWholeWordNumbers(words), [...Array(WORD_COUNT).keys()]);
+  for (const { frequency } of words) assert.ok(Math.abs(frequency / FREQUENCY - 1) < 0.02, `${frequency} Hz`);
+  assert.ok(Number(words.at(-1)?.delayMs) <= 65);
+  const backlogs = states.map(({ backlogMs }: PlayoutState): number => backlogMs);
+  assert.ok(Math.max(...backlogs) >= 3000 && Number(backlogs[15_000 / RENDER_MS]) < 50);
+  assert.equal(states.at(-1)?.droppedMs, 0);
+});
+
+test("sound beyond the bound of the backlog is dropped and counted", (): void => {
+  const { output, states } = simulatePlayout({ getArrivalTime: buildStall(5400, 3000), maxBacklogMs: 1000 });
+  for (const { delayMs } of listWords(output)) assert.ok(delayMs <= 1100, `the delay is ${delayMs} ms`);
+  assert.ok(Math.abs(Number(states.at(-1)?.droppedMs) - 2150) <= 150);
+});
+
+test("the delay rises to cover stalls that keep occurring, within its limits", (): void => {
+  const getArrivalTime = (capturedAt: number): number =>
+    buildStall(capturedAt - (capturedAt % 1000) + 100, 150)(capturedAt);
+  for (const [minMs, maxMs, expectedMs] of [
+    [0, 300, 235],
+    [280, 300, 330],
+    [0, 50, 100],
+  ] as const) {
+    const last = listWords(simulatePlayout({ getArrivalTime, limits: { minMs, maxMs } }).output).at(-1);
+    assert.ok(last && Math.abs(last.delayMs - expectedMs) <= 20, `${last?.delayMs} ms, expected ${expectedMs} ms`);
+  }
+});
+
+for (const clockRatio of [0.995, 1.005]) {
+  test(`a tone has no discontinuity and no growing backlog if the sender's clock runs at ${clockRatio}`, (): void => {
+    const getArrivalTime = (capturedAt: number): number => buildStall(5000, 40)(capturedAt / clockRatio);
+    const { output, states } = simulatePlayout({
+      getArrivalTime,
+      getSample: (timeMs: number): number => getToneSample(timeMs, 237),
+    });
+    const getStep = (maximum: number, sample: number, index: number): number =>
+      Math.max(maximum, Math.abs(sample - (output[index - 1] ?? 0)));
+    const maxStep = output.reduce(getStep, 0);
+    assert.ok(maxStep > 0.09 && maxStep < 0.12, `the largest step between samples is ${maxStep}`);
+    assert.ok(Number(states[19_000 / RENDER_MS]?.backlogMs) < 80);
+  });
+}
+
+test("a picture waits for the buffer of sound, but not for its backlog", (context: TestContext): void => {
+  context.mock.method(performance, "now", (): number => 1000);
+  class Decoder {
+    configure(): void {}
+    decode(): void {}
+  }
+  Object.assign(globalThis, { AudioDecoder: Decoder, EncodedAudioChunk: Object });
+  const reports: number[][] = [];
+  const reportPlayout = (...values: number[]): void => void reports.push(values);
+  const receiver = new AudioReceiver((): { reportPlayout: typeof reportPlayout } => ({ reportPlayout }), {
+    postMessage: (): void => undefined,
+  });
+  receiver.handlePlayoutState(
+    { dueCaptureTime: 6900, arrivingCaptureTime: 7000, backlogMs: 3000, droppedMs: 40 },
+    1000,
   );
+  receiver.playAudio(7_000_000, Uint8Array.of(0));
+  assert.deepEqual([receiver.synchronizePicture(7_000_000), receiver.synchronizePicture(9_000_000)], [70, 0]);
+  assert.deepEqual(reports, [[3000, 40]]);
 });
 
-test("a lost packet is concealed in its position, and a long gap only at its start", (): void => {
-  const { numbers, delayMs } = simulatePlayout((number: number): number =>
-    number === 2 || (number > 3 && number < 100) ? Infinity : 30,
-  );
-  assert.deepEqual(numbers.slice(0, 11), [0, 1, -1, 3, -1, -1, -1, -1, -1, 100, 101]);
-  assert.equal(delayMs, 70);
+for (const outputRate of [16_000, 44_100, 96_000]) {
+  test(`resampling to ${outputRate} Hz keeps a tone, and removes one that would alias`, (): void => {
+    const resampler = new Resampler(outputRate);
+    const getSample = (timeMs: number): number =>
+      getToneSample(timeMs, 1000) + (outputRate < 44_100 ? getToneSample(timeMs, 11_000) : 0);
+    const output = [...Array(50).keys()].flatMap((blockIndex: number): number[] => {
+      const block = new Float32Array(960).map((_: number, index: number): number =>
+        getSample(20 * blockIndex + index / 48),
+      );
+      return [...resampler.convertBlock(block, 48_000)];
+    });
+    assert.ok(Math.abs(output.length / outputRate - 1) < 0.001);
+    const errors = output.map((sample: number, index: number): number =>
+      Math.abs(sample - getToneSample((1000 * index) / outputRate, 1000)),
+    );
+    const maxError = errors.slice(50).reduce((first: number, second: number): number => Math.max(first, second));
+    assert.ok(maxError < 0.02, `the largest error is ${maxError}`);
+  });
+}
+
+test("silence is withheld after a hangover, apart from a packet every 200 ms", (): void => {
+  const suppressor = new SilenceSuppressor();
+  const admitted = [...Array(50).keys()].filter((index: number): boolean => {
+    suppressor.addBlock(PACKET_MS * index, new Float32Array(960).fill(index === 0 || index === 47 ? 0.002 : 0.001));
+    return suppressor.admitPacket(PACKET_MS * index);
+  });
+  assert.deepEqual(admitted, [...Array(11).keys(), 20, 30, 40, 47, 48, 49]);
 });
 
-test("the delay grows until reordered packets play in order", (): void => {
-  const { numbers, delayMs } = simulatePlayout((number: number): number => (number % 5 === 0 ? 130 : 30));
-  const start = numbers.indexOf(50);
-  assert.deepEqual(numbers.slice(start, start + 200), [...Array(PACKET_COUNT).keys()].slice(50));
-  assert.equal(delayMs, 170);
-});
-
-test("audio waits for its picture, but not for very late video", (): void => {
-  assert.equal(simulatePlayout((): number => 30, 200).delayMs, 200);
-  assert.ok(simulatePlayout((): number => 30, 3000).delayMs < 500);
-});
-
-test("packets are long and small only while the route stays slow", (): void => {
+test("packets are long and small only while the route stays slow, and never too long for Safari", (): void => {
   const selector = new AudioFormatSelector();
   const kilobitRates = [0, 0, 0, 400, 64, 400, 64, 64, 400, 400, 400, 400, 400];
   assert.deepEqual(
     kilobitRates.map(
       (rate: number, second: number): number => selector.selectFormat(1000 * second, 1000 * rate).packetDurationMs,
     ),
-    [20, 20, 20, 20, 20, 20, 20, 60, 60, 60, 60, 60, 20],
+    [20, 20, 20, 20, 20, 20, 20, 40, 40, 40, 40, 40, 20],
   );
 });
-
-test("speech that queues behind earlier speech reports its lateness", (): void => {
-  const queue = new PlayoutQueue(48_000);
-  const latenesses = [100, 40].map((delayMs: number): number => {
-    queue.addBlock({ samples: new Float32Array(960).fill(0.5), sampleRate: 48_000, delayMs });
-    return Math.round(queue.latenessMs);
-  });
-  assert.deepEqual(latenesses, [0, 80]);
-});
-
-for (const clockRatio of [0.995, 1, 1.005]) {
-  test(`a tone plays without a discontinuity on a device whose clock runs at ${clockRatio}`, (): void => {
-    const queue = new PlayoutQueue(44_100);
-    const output = new Float32Array(Math.round(882 * clockRatio));
-    let previous = 0;
-    let maxStep = 0;
-    for (let blockIndex = 0; blockIndex < 2000; blockIndex++) {
-      const getSample = (_: unknown, index: number): number => Math.sin((960 * blockIndex + index) / 50);
-      queue.addBlock({ samples: Float32Array.from({ length: 960 }, getSample), sampleRate: 48_000, delayMs: 40 });
-      queue.renderSamples(output);
-      for (const sample of output) maxStep = Math.max(maxStep, Math.abs(previous - (previous = sample)));
-    }
-    assert.ok(maxStep > 0.02 && maxStep < 0.025, `the largest step between samples is ${maxStep}`);
-  });
-}

@@ -15,7 +15,7 @@ func main() {
 			}
 			return exportMethods(
 				created.listSessionMethods(), created.listSignalingMethods(),
-				created.listPathMethods(), created.listMediaMethods(),
+				created.listPathMethods(), created.listMediaMethods(), created.listAudioDeviceMethods(),
 			), nil
 		})
 	}))

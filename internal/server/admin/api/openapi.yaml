@@ -252,6 +252,7 @@ components:
         player_stalled,
       enum: [relay_unavailable,
         joining, video_stalled, file_stalled, heartbeat_stalled, decoder_stalled, capture_stalled, path_switch,
+        player_stalled, speaker_stalled,
         peer_absent, admission_queued, registry_unavailable, storage_backpressure, user_paused, user_left, replaced,
         operator_ended, expired, unauthorized, lease_expired, fresh_evidence, closed, video_late, capture_frozen,
         audio_stalled, low_bandwidth, video_disabled, signaling_unreachable, registry_rolled_back, metered_uplink,

@@ -4,7 +4,9 @@ import type { Client, JoinOptions } from "./client.js";
 export async function joinGalewright({ urls, token, stream, video, reportStatus }: JoinOptions): Promise<Client> {
   const { connect } = (await import(new URL("index.js", location.href).href)) as typeof Sdk;
   const session = await connect({ urls, getToken: (): string => token });
-  video.srcObject = session.remoteStream;
+  // Earlier builds lack attachPlayer.
+  if (Reflect.has(session, "attachPlayer")) session.attachPlayer(video);
+  else video.srcObject = session.remoteStream;
   session.on("status", (status: Sdk.Status): void =>
     reportStatus(status.status === "healthy", Object.values(status).join(" ")),
   );
