@@ -49,6 +49,7 @@ func TestMain(m *testing.M) {
 
 func runInNamespace() error {
 	return testsupport.RunInNamespaces(0, func(directory string) *exec.Cmd {
+		buildUpgradePrograms(directory)
 		command := exec.Command("/proc/self/exe", os.Args[1:]...)
 		command.Env = append(os.Environ(), binaryVariable+"="+filepath.Join(directory, "galewright"), "NO_PROXY=*")
 		return command

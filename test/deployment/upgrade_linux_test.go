@@ -1,0 +1,227 @@
+package deployment
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	models "github.com/galewright/galewright/internal/harness/loadtest/peer"
+	"github.com/galewright/galewright/internal/server/admin/api"
+	"github.com/galewright/galewright/internal/server/registry"
+)
+
+const (
+	previousReleaseName   = "previous"
+	previousFormatVersion = 2
+	// buildFailureName holds the output of a failed build, so that only the upgrade test fails.
+	buildFailureName = "build-failure.txt"
+	// largeFileSize is that of upgradepeer.
+	largeFileSize = 4 << 20
+)
+
+// buildUpgradePrograms adds upgradepeer and the previous release to directory. It may need the network.
+func buildUpgradePrograms(directory string) {
+	for _, command := range []*exec.Cmd{
+		exec.Command("go", "build", "-o", directory, "./upgradepeer"),
+		exec.Command("../../scripts/build-previous-release.sh", filepath.Join(directory, previousReleaseName)),
+	} {
+		if output, err := command.CombinedOutput(); err != nil {
+			// Without this file, the test fails on the missing program.
+			_ = os.WriteFile(filepath.Join(directory, buildFailureName), fmt.Appendln(output, err), 0o600)
+		}
+	}
+}
+
+func TestUpgradeFromPreviousReleaseStallsNoCall(t *testing.T) {
+	current := filepath.Dir(os.Getenv(binaryVariable))
+	previous := filepath.Join(current, previousReleaseName)
+	if failure, err := os.ReadFile(filepath.Join(current, buildFailureName)); err == nil {
+		t.Fatalf("build the releases: %s", failure)
+	}
+	selectRelease := func(directory string) { t.Setenv(binaryVariable, filepath.Join(directory, "galewright")) }
+	selectRelease(previous)
+	c := startCluster(t)
+	var peers []*peerProcess
+	for index := range 8 {
+		releases, isRelayed := [2]string{previous, current}, index >= 4
+		peers = append(peers, c.startPeerProcess(index, "field", releases[index%2], isRelayed),
+			c.startPeerProcess(index, "expert", releases[index/2%2], isRelayed))
+	}
+	waitForPeerProgress(t, peers)
+
+	// A node can return to its previous release until the last one has been upgraded.
+	for _, release := range []string{current, previous} {
+		selectRelease(release)
+		c.nodes[0].restart()
+	}
+	selectRelease(current)
+	for index, n := range c.nodes {
+		if n.restart(); index == *signalingCount-2 {
+			waitForPeerProgress(t, peers)
+			status := c.inspectCluster()
+			require.EqualValues(t, previousFormatVersion, status.FormatVersion)
+			require.True(t, status.Nodes[index+1].Outdated)
+		}
+	}
+	waitUntil(t, "the format rises", func() bool { return c.inspectCluster().FormatVersion == registry.FormatVersion })
+	waitForPeerProgress(t, peers)
+	for _, p := range peers {
+		assert.Empty(t, p.getState().Faults, p.name)
+		assert.Less(t, p.getState().LongestFrameGap, stallThreshold, p.name)
+	}
+
+	// The peers of direct calls are upgraded on their stores. The others restart with the release that they had.
+	savedBytes := make([]uint64, len(peers))
+	for index, p := range peers {
+		savedBytes[index] = p.getState().LargeSavedBytes
+		require.False(t, p.getState().IsLargeCompleted, p.name)
+		p.killProcess()
+	}
+	for _, p := range peers {
+		if p.options["IsRestarted"] = true; p.expectedPath == "DIRECT" {
+			p.release = current
+		}
+		p.startProcess(t)
+	}
+	waitForPeerProgress(t, peers)
+	for index, p := range peers {
+		waitUntil(t, p.name+" completes the large file", func() bool { return p.getState().IsLargeCompleted })
+		assert.GreaterOrEqual(t, p.getState().LargeSavedBytes, savedBytes[index], p.name)
+		if p.isExpert {
+			p.verifyReceivedFiles(t)
+		}
+	}
+
+	c.nodes[0].killProcess()
+	selectRelease(previous)
+	c.nodes[0].start()
+	require.Error(t, c.nodes[0].process.Wait())
+	require.Contains(t, c.nodes[0].readLog(), "a later release wrote the data directory")
+}
+
+// inspectCluster asks the first node.
+func (c *cluster) inspectCluster() api.Cluster {
+	client, err := api.NewClient(
+		[]string{c.nodes[0].getAdminURL()}, c.readSecret("admin-key"), c.operator.Load().tls.Clone(),
+	)
+	require.NoError(c.t, err)
+	status, err := client.InspectCluster(c.t.Context())
+	require.NoError(c.t, err)
+	return status
+}
+
+// peerState is the output of upgradepeer.
+type peerState struct {
+	Status, Path                                         string
+	FrameCount, AudioCount, MessageCount, CompletedCount int
+	LargeSavedBytes                                      uint64
+	IsLargeCompleted                                     bool
+	Faults                                               []string
+	LongestFrameGap                                      time.Duration
+}
+
+// peerProcess runs the upgradepeer in the directory release.
+type peerProcess struct {
+	name, release, directory, caPath, expectedPath string
+	isExpert                                       bool
+	options                                        map[string]any
+	process                                        *exec.Cmd
+	state                                          *atomic.Pointer[peerState]
+}
+
+func (c *cluster) startPeerProcess(callIndex int, role, release string, isRelayed bool) *peerProcess {
+	id, local, remote := fmt.Sprint("call-", callIndex), "10.2.0.1", "10.3.0.1"
+	if role == "expert" {
+		local, remote = remote, local
+	}
+	issued, err := c.operator.Load().api.CreateToken(c.t.Context(), id, api.TokenRequest{Role: role})
+	require.NoError(c.t, err)
+	p := &peerProcess{
+		name: fmt.Sprint(id, " ", role, " of ", release), release: release, isExpert: role == "expert",
+		directory: c.t.TempDir(), caPath: filepath.Join(c.directory, "operator", "ca.pem"), expectedPath: "DIRECT",
+	}
+	p.options = map[string]any{
+		"URL": "wss://" + c.nodes[callIndex%*signalingCount].host + ":7400", "Token": issued.Token,
+		"Directory": p.directory, "LocalAddress": local,
+	}
+	if isRelayed {
+		p.options["BlockedAddress"], p.expectedPath = remote, "RELAY"
+	}
+	p.startProcess(c.t)
+	c.t.Cleanup(func() {
+		if p.killProcess(); c.t.Failed() {
+			c.t.Logf("%s: %+v", p.name, p.getState())
+		}
+	})
+	return p
+}
+
+func (p *peerProcess) startProcess(t *testing.T) {
+	options, err := json.Marshal(p.options)
+	require.NoError(t, err)
+	p.process = exec.Command(filepath.Join(p.release, "upgradepeer"), string(options))
+	p.process.Env, p.process.Stderr = append(os.Environ(), "SSL_CERT_FILE="+p.caPath, "GOMAXPROCS=2"), os.Stderr
+	p.process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	output, err := p.process.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, p.process.Start())
+	latest := new(atomic.Pointer[peerState])
+	latest.Store(new(peerState))
+	p.state = latest
+	go func() {
+		for decoder, next := json.NewDecoder(output), new(peerState); decoder.Decode(next) == nil; next = new(peerState) {
+			latest.Store(next)
+		}
+	}()
+}
+
+func (p *peerProcess) getState() *peerState { return p.state.Load() }
+
+func (p *peerProcess) killProcess() {
+	_, _ = p.process.Process.Kill(), p.process.Wait() // Both report only the expected exit.
+}
+
+// waitForPeerProgress waits until each peer is healthy on its path, and has had new media, messages and files.
+func waitForPeerProgress(t *testing.T, peers []*peerProcess) {
+	var earlierStates []*peerState
+	for _, p := range peers {
+		earlierStates = append(earlierStates, p.getState())
+	}
+	for index, p := range peers {
+		waitUntil(t, p.name+" has made progress", func() bool {
+			state, earlier := p.getState(), earlierStates[index]
+			return state.Status == "HEALTHY" && state.Path == p.expectedPath &&
+				state.AudioCount >= earlier.AudioCount+50 && state.MessageCount >= earlier.MessageCount+10 &&
+				state.CompletedCount >= earlier.CompletedCount+2 &&
+				(!p.isExpert || state.FrameCount >= earlier.FrameCount+15 && state.LargeSavedBytes > 0)
+		})
+	}
+}
+
+func (p *peerProcess) verifyReceivedFiles(t *testing.T) {
+	paths, err := filepath.Glob(filepath.Join(p.directory, "small-*"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	sizes := map[string]int64{filepath.Join(p.directory, "large"): largeFileSize}
+	for _, path := range paths {
+		sizes[path] = fileSize
+	}
+	for path, size := range sizes {
+		expected, err := io.ReadAll(models.NewContent(filepath.Base(path), size))
+		require.NoError(t, err)
+		received, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, received), "%s of %s differs", path, p.name)
+	}
+}
