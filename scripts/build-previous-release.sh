@@ -17,6 +17,5 @@ source_directory=$(mktemp -d)
 trap 'rm -rf "$source_directory"' EXIT
 git archive "$commit" | tar -x -C "$source_directory"
 cp -r test/deployment/upgradepeer "$source_directory/test/deployment/"
-# With -trimpath, the build cache serves every temporary directory.
-go build -C "$source_directory" -trimpath -buildvcs=false -o "$output_directory/" \
+go build -C "$source_directory" -buildvcs=false -o "$output_directory/" \
   ./cmd/galewright ./internal/harness/testbed ./test/deployment/upgradepeer

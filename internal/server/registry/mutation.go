@@ -9,8 +9,9 @@ import (
 // mutation is the execution of one command on one session. All its visible
 // changes share one new session version.
 type mutation struct {
-	session *Session
-	grant   *wire.Grant
+	registry *Registry
+	session  *Session
+	grant    *wire.Grant
 	// format selects the rules by which the command applies.
 	format  format
 	version uint64
@@ -26,7 +27,7 @@ type mutation struct {
 
 func (r *Registry) beginMutation(session *Session, command *Command) *mutation {
 	m := &mutation{
-		session: session, grant: session.Grant, format: format(command.FormatVersion),
+		registry: r, session: session, grant: session.Grant, format: format(command.FormatVersion),
 		version: session.Version + 1, timeMs: command.TimeMs, clockMs: r.clockMs, expertAgeMs: command.ExpertAgeMs,
 		freezeEstimate: command.FreezeEstimate,
 	}

@@ -106,6 +106,7 @@ func (r *Registry) PackSession(id string) {
 	if session := r.sessions[id]; session != nil && session.IsSettled() {
 		r.packed.addSession(session)
 		delete(r.sessions, id)
+		delete(r.transferIndexes, session)
 	}
 }
 

@@ -111,6 +111,7 @@ func checkCommandSequence(t *testing.T, choices []byte) {
 		checkAttempts(t, before.CloneWithHistory(), f.getSession().CloneWithHistory())
 		checkPaths(t, before, f.getSession())
 		checkTransfers(t, before, f.getSession())
+		checkTransferIndex(t, f, before.Version)
 	}
 }
 

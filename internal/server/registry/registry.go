@@ -71,8 +71,10 @@ type Registry struct {
 	// format is that of snapshots: the latest of any applied command, and at least format2.
 	format format
 	// Each session is either in sessions or in packed.
-	sessions        map[string]*Session
-	packed          packedSessions
+	sessions map[string]*Session
+	packed   packedSessions
+	// transferIndexes has the indexes that have been built, for members of sessions.
+	transferIndexes map[*Session]*transferIndex
 	isPackingManual bool
 	outbox          *outbox
 	// restoration is nil unless the shard has received part of a backup.
@@ -81,7 +83,10 @@ type Registry struct {
 
 // New returns an empty registry.
 func New() *Registry {
-	return &Registry{format: format2, sessions: map[string]*Session{}, packed: newPackedSessions(), outbox: newOutbox(nil)}
+	return &Registry{
+		format: format2, sessions: map[string]*Session{}, packed: newPackedSessions(), outbox: newOutbox(nil),
+		transferIndexes: map[*Session]*transferIndex{},
+	}
 }
 
 // ListSessionIDs returns the IDs of all sessions, sorted.
@@ -186,6 +191,7 @@ func (r *Registry) sweep(command *Command) Result {
 	for _, id := range result.SweptSessionIDs {
 		if session := r.sessions[id]; session == nil || session.HasEnded() {
 			delete(r.sessions, id)
+			delete(r.transferIndexes, session)
 			r.packed.removeSession(id)
 		} else {
 			r.beginMutation(session, command).endSession(wire.Reason_EXPIRED)

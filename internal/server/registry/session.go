@@ -33,6 +33,16 @@ func (s *Session) FindPlacement(pathID uint32) *Placement {
 // BuildUpdate returns every change after baseVersion. The update shares memory
 // with the session, so the caller must encode it before the next command.
 func (s *Session) BuildUpdate(baseVersion uint64) *wire.Update {
+	update := s.buildUpdateWithoutTransfers(baseVersion)
+	for _, transfer := range s.Transfers {
+		if transfer.Version > baseVersion {
+			update.Transfers = append(update.Transfers, transfer)
+		}
+	}
+	return update
+}
+
+func (s *Session) buildUpdateWithoutTransfers(baseVersion uint64) *wire.Update {
 	update := &wire.Update{BaseVersion: min(baseVersion, s.Version), Version: s.Version, EndReason: s.EndReason}
 	if s.Grant.Version > baseVersion {
 		update.Grant = s.Grant
@@ -45,11 +55,6 @@ func (s *Session) BuildUpdate(baseVersion uint64) *wire.Update {
 	for _, participant := range []*Participant{s.Field, s.Expert} {
 		if participant.GetVersion() > baseVersion {
 			update.Peers = append(update.Peers, participant.Peer)
-		}
-	}
-	for _, transfer := range s.Transfers {
-		if transfer.Version > baseVersion {
-			update.Transfers = append(update.Transfers, transfer)
 		}
 	}
 	return update

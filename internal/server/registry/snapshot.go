@@ -55,6 +55,7 @@ func (r *Registry) restoreSnapshot(encoded []byte, maxFormat format) error {
 	r.format = max(r.format, format(snapshot.FormatVersion))
 	r.clockMs, r.outbox, r.restoration = snapshot.ClockMs, newOutbox(snapshot.Outbox), snapshot.Restoration
 	r.sessions, r.packed = map[string]*Session{}, newPackedSessions()
+	clear(r.transferIndexes)
 	for _, session := range snapshot.Sessions {
 		r.packed.removeSession(session.Id) // Of two sessions with one ID, the later counts.
 		r.sessions[session.Id] = session

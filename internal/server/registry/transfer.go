@@ -3,7 +3,6 @@ package registry
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/galewright/galewright/internal/wire"
@@ -13,25 +12,20 @@ import (
 const maxFailureSize = 256
 
 func (m *mutation) changeTransfers(command *PeerRequest, changes []*wire.TransferChange) Result {
-	role, transfers := command.Role, map[uint64]*wire.Transfer{}
-	for _, change := range changes {
-		transfers[change.Id] = nil
-	}
-	m.session.resolveTransfers(transfers)
-	if err := m.session.checkSavedRanges(transfers, changes); err != nil {
+	role, index := command.Role, m.loadTransferIndex()
+	if err := index.checkSavedRanges(changes); err != nil {
 		return rejectAsInvalid(err)
 	}
 	sender := m.session.getParticipant(role)
 	if command.RefusesOffers {
 		sender.MinOfferRequestId = max(sender.MinOfferRequestId, command.Request.Id+1)
 	}
-	unfinishedCount, unfinishedSize := m.session.measureUnfinishedTransfers(role)
+	unfinishedCount, unfinishedSize := index.measureUnfinishedTransfers(role)
 	acceptsOffers, hasOffer := !command.RefusesOffers && command.Request.Id >= sender.MinOfferRequestId, false
 	for _, change := range changes {
-		transfer := transfers[change.Id]
+		transfer := index.findTransfer(change.Id)
 		if transfer == nil && change.Offer != nil && acceptsOffers {
-			transfer = m.createTransfer(role, change)
-			transfers[change.Id], hasOffer = transfer, true
+			transfer, hasOffer = m.createTransfer(role, change), true
 			unfinishedCount, unfinishedSize = unfinishedCount+1, unfinishedSize+change.Offer.SizeVT()
 			m.enforceSenderLimits(transfer, unfinishedCount, unfinishedSize)
 		}
@@ -62,13 +56,13 @@ func (m *mutation) enforceSenderLimits(created *wire.Transfer, unfinishedCount, 
 	}
 }
 
-func (s *Session) checkSavedRanges(transfers map[uint64]*wire.Transfer, changes []*wire.TransferChange) error {
-	rangeCount := 0
-	for _, transfer := range s.Transfers {
+func (x *transferIndex) checkSavedRanges(changes []*wire.TransferChange) error {
+	rangeCount := x.finishedRangeCount
+	for _, transfer := range x.unfinished {
 		rangeCount += len(transfer.Saved)
 	}
 	for _, change := range changes {
-		transfer := transfers[change.Id]
+		transfer := x.findTransfer(change.Id)
 		if transfer == nil {
 			continue
 		}
@@ -89,7 +83,9 @@ func (s *Session) checkSavedRanges(transfers map[uint64]*wire.Transfer, changes 
 
 func (m *mutation) createTransfer(sender wire.Role, change *wire.TransferChange) *wire.Transfer {
 	transfer := &wire.Transfer{Id: change.Id, Sender: sender, File: change.Offer}
-	m.session.Transfers = append(m.session.Transfers, transfer)
+	index := m.loadTransferIndex()
+	index.registerID(transfer)
+	m.session.Transfers, index.unfinished = append(m.session.Transfers, transfer), append(index.unfinished, transfer)
 	m.setTransferState(transfer, wire.TransferState_TRANSFER_ACTIVE)
 	if m.format >= format3 {
 		m.recordTransferEvent(EventKind_TRANSFER_OFFERED, transfer)
@@ -122,13 +118,8 @@ func (m *mutation) recordProgress(transfer *wire.Transfer, change *wire.Transfer
 // cancelListedTransfers cancels the active transfers that either peer's intent lists.
 func (m *mutation) cancelListedTransfers() {
 	for _, role := range []wire.Role{wire.Role_FIELD, wire.Role_EXPERT} {
-		ids, transfers := m.session.GetPeer(role).GetIntent().GetCancelledTransfers(), map[uint64]*wire.Transfer{}
-		for _, id := range ids {
-			transfers[id] = nil
-		}
-		m.session.resolveTransfers(transfers)
-		for _, id := range ids {
-			if transfer := transfers[id]; transfer.GetState() == wire.TransferState_TRANSFER_ACTIVE {
+		for _, id := range m.session.GetPeer(role).GetIntent().GetCancelledTransfers() {
+			if transfer := m.registry.FindTransfer(m.session, id); transfer.GetState() == wire.TransferState_TRANSFER_ACTIVE {
 				m.setTransferState(transfer, wire.TransferState_TRANSFER_CANCELLED)
 			}
 		}
@@ -173,8 +164,14 @@ func (m *mutation) setTransferState(transfer *wire.Transfer, state wire.Transfer
 	if state > wire.TransferState_TRANSFER_COMPLETED && m.session.precedesRollback(transfer.Version) {
 		transfer.UnconfirmedSince = cmp.Or(transfer.UnconfirmedSince, transfer.Version)
 	}
+	index, wasFinished := m.loadTransferIndex(), transfer.State.IsTerminal()
 	transfer.State = state
 	m.markChanged(&transfer.Version)
+	if wasFinished {
+		delete(m.registry.transferIndexes, m.session) // A late confirmation is rare, so the index is built again.
+	} else if state.IsTerminal() {
+		index.markFinished(transfer)
+	}
 	if state.IsTerminal() {
 		m.recordTransferEvent(EventKind_TRANSFER_FINISHED, transfer)
 	}
@@ -186,37 +183,17 @@ func (m *mutation) pruneTransfers() {
 	if len(m.session.Transfers) <= min(MaxFinishedTransferCount, maxFinishedOfferSize/maxOfferSize) {
 		return
 	}
-	finished := slices.DeleteFunc(
-		slices.Clone(m.session.Transfers), func(t *wire.Transfer) bool { return !t.State.IsTerminal() },
-	)
-	excessCount, excessSize := len(finished)-MaxFinishedTransferCount, -maxFinishedOfferSize
-	for _, transfer := range finished {
-		excessSize += transfer.File.SizeVT()
-	}
-	if excessCount <= 0 && excessSize <= 0 {
-		return
-	}
-	slices.SortStableFunc(finished, func(a, b *wire.Transfer) int { return cmp.Compare(a.Version, b.Version) })
-	isPruned := map[uint64]bool{}
-	for index := 0; index < excessCount || excessSize > 0; index++ {
-		isPruned[finished[index].Id] = true
-		excessSize -= finished[index].File.SizeVT()
-	}
-	m.session.Transfers = slices.DeleteFunc(m.session.Transfers, func(t *wire.Transfer) bool { return isPruned[t.Id] })
-}
-
-// resolveTransfers sets the value of each key of transfers that is the ID of a transfer.
-func (s *Session) resolveTransfers(transfers map[uint64]*wire.Transfer) {
-	for _, transfer := range s.Transfers {
-		if _, isNamed := transfers[transfer.Id]; isNamed {
-			transfers[transfer.Id] = transfer
-		}
+	index := m.loadTransferIndex()
+	for len(index.finished) > MaxFinishedTransferCount || index.finishedOfferSize > maxFinishedOfferSize {
+		m.session.Transfers = deleteNearStart(m.session.Transfers, index.takeOldestFinished())
 	}
 }
 
-func (s *Session) measureUnfinishedTransfers(sender wire.Role) (count, offerSize int) {
-	for _, transfer := range s.Transfers {
-		if transfer.Sender == sender && !transfer.State.IsTerminal() {
+func (m *mutation) loadTransferIndex() *transferIndex { return m.registry.loadTransferIndex(m.session) }
+
+func (x *transferIndex) measureUnfinishedTransfers(sender wire.Role) (count, offerSize int) {
+	for _, transfer := range x.unfinished {
+		if transfer.Sender == sender {
 			count, offerSize = count+1, offerSize+transfer.File.SizeVT()
 		}
 	}

@@ -109,7 +109,7 @@ func (s *session) chargePath(request *wire.Request) {
 
 // estimateWork includes the transfers that request names, which are merged and then sent whole.
 func (s *session) estimateWork(request *wire.Request) int {
-	work := commandWork + 2*request.SizeVT() + transferWork*len(s.state.Transfers)
+	work := commandWork + 2*request.SizeVT() + transferWork*s.shard.registry.CountUnfinishedTransfers(s.state)
 	work += changeWork * len(request.GetChangeTransfers().GetChanges())
 	for _, transfer := range s.listNamedTransfers(request) {
 		work += transfer.SizeVT() + rangeWork*len(transfer.Saved)

@@ -16,7 +16,7 @@ func (s *session) publishFreezes() {
 		histogram.AddFreeze(freeze.DurationMs)
 	}
 	s.publishedFreezeCount = count
-	s.setSize(s.state.SizeVT())
+	s.setSize(s.shard.registry.MeasureSession(s.state))
 }
 
 // getLatestFreeze returns the estimate of the freeze in progress, or else the latest recorded one, or nil.

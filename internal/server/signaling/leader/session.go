@@ -99,7 +99,7 @@ func (s *session) reconcile() {
 	s.reconcileAdmission(now)
 	for _, role := range roles {
 		if peer := s.getPeer(role); peer.socket.isOpen() && peer.sentVersion < s.state.Version {
-			s.sendMessage(peer.socket, &wire.ServerMessage{Update: s.state.BuildUpdate(peer.sentVersion)})
+			s.sendMessage(peer.socket, &wire.ServerMessage{Update: s.shard.registry.BuildUpdate(s.state, peer.sentVersion)})
 		}
 	}
 	s.trackPicture(now)
@@ -127,13 +127,13 @@ func (s *session) publishChanges() {
 		s.updateReservation()
 		s.indexRelays()
 	}
-	for _, transfer := range s.state.Transfers {
-		if transfer.Version > s.publishedVersion && transfer.State.IsTerminal() {
+	for _, transfer := range s.shard.registry.ListChangedTransfers(s.state, s.publishedVersion) {
+		if transfer.State.IsTerminal() {
 			s.emitEvent(s.status, transfer.CloneVT())
 		}
 	}
 	s.publishedVersion = s.state.Version
-	s.setSize(s.state.SizeVT())
+	s.setSize(s.shard.registry.MeasureSession(s.state))
 }
 
 // getRemainingAttemptTime lets a new leader continue the attempt's deadline, so that

@@ -27,7 +27,7 @@ func (s *session) sendMissingChanges(socket socketAddress, forward *nodewire.For
 		}})
 		return false
 	}
-	update := s.state.BuildUpdate(forward.KnownVersion)
+	update := s.shard.registry.BuildUpdate(s.state, forward.KnownVersion)
 	if forward.KnownVersion == 0 {
 		update.Transfers = s.omitEarlierOutcomes(update.Transfers, role, forward.UnfinishedTransfers)
 	}
@@ -73,7 +73,7 @@ func (s *session) buildReplyUpdate(r *request, result wire.Result) *wire.Update 
 	if !result.IsFinal() && baseVersion >= s.state.Version {
 		return nil
 	}
-	update := s.state.BuildUpdate(baseVersion)
+	update := s.shard.registry.BuildUpdate(s.state, baseVersion)
 	update.Grant = s.state.Grant
 	if result == wire.Result_APPLIED && r.command.Request.GetChangeTransfers() != nil {
 		update.Transfers = append(update.Transfers, s.listUnsentOutcomes(r)...)
@@ -102,13 +102,10 @@ func (s *session) listUnsentOutcomes(r *request) (outcomes []*wire.Transfer) {
 }
 
 func (s *session) listNamedTransfers(request *wire.Request) (named []*wire.Transfer) {
-	isNamed := map[uint64]bool{}
+	isListed := map[uint64]bool{}
 	for _, change := range request.GetChangeTransfers().GetChanges() {
-		isNamed[change.Id] = true
-	}
-	for _, transfer := range s.state.Transfers {
-		if isNamed[transfer.Id] {
-			named = append(named, transfer)
+		if transfer := s.shard.registry.FindTransfer(s.state, change.Id); transfer != nil && !isListed[change.Id] {
+			named, isListed[change.Id] = append(named, transfer), true
 		}
 	}
 	return named
