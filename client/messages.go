@@ -16,8 +16,8 @@ type Message struct {
 // SendMessage queues a copy of message, online or not, and returns at once.
 //
 // Messages are not stored, so those that have not arrived are lost when this instance stops.
-// If the other peer restarts, its new instance receives the last value of every topic, and
-// every reliable message that the previous instance had not acknowledged.
+// If the other peer restarts, its new instance receives the last value of every topic, and every
+// reliable message for which the previous instance's callback is not known to have returned.
 func (s *Session) SendMessage(message Message) error {
 	return s.driver.SendMessage(wire.Message(message))
 }

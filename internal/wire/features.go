@@ -10,10 +10,12 @@ const (
 	FeatureSpeechRepair Features = 1 << 0
 	// FeatureColorSpace is announced by an expert whose decoder applies the color space that a frame names.
 	FeatureColorSpace Features = 1 << 1
+	// FeatureMessageReceipts is the receipt for reliable messages that the application has consumed.
+	FeatureMessageReceipts Features = 1 << 2
 )
 
 // SupportedFeatures is the set of this release.
-const SupportedFeatures = FeatureSpeechRepair
+const SupportedFeatures = FeatureMessageReceipts | FeatureSpeechRepair
 
 // Has reports whether f contains all of features.
 func (f Features) Has(features Features) bool { return f&features == features }

@@ -128,6 +128,36 @@ func TestRestartedPeerMissesNoMessage(t *testing.T) {
 	require.Equal(t, greeting, c.expert.received.getLast())
 }
 
+func TestReceiverThatCrashesInASlowCallbackLosesNoMessage(t *testing.T) {
+	t.Parallel()
+	const sentCount, consumedCount = 155, 92
+	released, release := context.WithCancel(t.Context())
+	defer release()
+	var callCount atomic.Int32
+	c := startCall(t, callOptions{prepareInstance: func(i *instance, config *client.Config) {
+		config.Events.MessageReceived = func(message client.Message) {
+			if callCount.Add(1) == consumedCount+1 {
+				<-released.Done()
+			}
+			i.received.record(message)
+		}
+	}})
+	for number := range sentCount {
+		require.NoError(t, c.field.SendMessage(client.Message{Topic: "chat", Payload: fmt.Append(nil, number, 0)}))
+	}
+	waitUntil(t, "the callback blocks", func() bool { return callCount.Load() > consumedCount })
+	c.waitForFrames(5)
+	time.AfterFunc(time.Second, release)
+	c.expert.restart()
+	var numbers []int
+	waitUntil(t, "the last message arrives", func() bool {
+		numbers, _ = c.listMessages(c.expert.instance, "chat")
+		return slices.Contains(numbers, sentCount-1)
+	})
+	require.LessOrEqual(t, numbers[0], consumedCount, "a message reached neither instance")
+	require.Len(t, numbers, sentCount-numbers[0])
+}
+
 func TestSlowMessageCallbackHoldsBackSender(t *testing.T) {
 	t.Parallel()
 	released, release := context.WithCancel(t.Context())

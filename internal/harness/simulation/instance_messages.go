@@ -3,18 +3,24 @@ package simulation
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/wire"
 )
 
+// callbackTimes holds what an application takes for one message. The instances of a peer alternate.
+var callbackTimes = [...]time.Duration{0, 200 * time.Millisecond}
+
 // messageState numbers the reliable messages of one instance. Their topic is the sender's name.
 type messageState struct {
 	sentCount uint32
-	// addressee is the instance that ran and was admitted with the sender at the last message, or nil.
-	addressee *instance
 	// deliveredNumbers has the newest number from each sender.
 	deliveredNumbers map[string]uint32
+	// consumedCount is the highest number of this instance's messages that an application has consumed.
+	consumedCount uint32
+	// idleAt is when the application has consumed all delivered messages.
+	idleAt time.Duration
 }
 
 // sendMessages sends count reliable messages of random sizes.
@@ -28,40 +34,36 @@ func (i *instance) sendMessages(count int) {
 				return
 			}
 			m.sentCount++
-			m.addressee = i.findAdmittedPartner()
 			i.logf("USER sends message %d", m.sentCount)
 		}
 	})
-}
-
-func (i *instance) findAdmittedPartner() *instance {
-	other := i.peer.getOtherPeer().getNewestInstance()
-	if other == nil || len(i.paths) == 0 || len(other.paths) == 0 || !haveSameInstances(i.grant, other.grant) {
-		return nil
-	}
-	return other
 }
 
 func haveSameInstances(a, b *wire.Grant) bool {
 	return a.GetFieldGeneration() == b.GetFieldGeneration() && a.GetExpertGeneration() == b.GetExpertGeneration()
 }
 
-// DeliverMessage requires consecutive numbers. The first may follow those that an earlier instance was sent.
+// DeliverMessage requires consecutive numbers. The first may follow those that an earlier instance has consumed.
 func (i *instance) DeliverMessage(message wire.Message) {
-	number := binary.BigEndian.Uint32(message.Payload)
-	previous := i.messages.deliveredNumbers[message.Topic]
-	if number != previous+1 && (previous > 0 || i.number == 1) {
-		i.simulator.reportf("%s received message %d of %s after message %d", i.name, number, message.Topic, previous)
+	sim, m, number := i.simulator, &i.messages, binary.BigEndian.Uint32(message.Payload)
+	senders := i.peer.getOtherPeer().instances
+	sender := &senders[slices.IndexFunc(senders, func(other *instance) bool { return other.name == message.Topic })].messages
+	if previous := m.deliveredNumbers[message.Topic]; number != previous+1 && (previous > 0 || number > sender.consumedCount+1) {
+		sim.reportf("%s received message %d of %s after message %d, and %d are consumed",
+			i.name, number, message.Topic, previous, sender.consumedCount)
 	}
-	i.messages.deliveredNumbers[message.Topic] = number
+	m.deliveredNumbers[message.Topic] = number
+	m.idleAt = max(m.idleAt, sim.Now()) + callbackTimes[i.number%len(callbackTimes)]
+	i.scheduleEvent(m.idleAt-sim.Now(), func(time.Duration) {
+		sender.consumedCount = max(sender.consumedCount, number)
+		i.engine.MarkMessageConsumed()
+	})
 }
 
-// checkMessages requires the delivery of all messages whose addressee still runs.
+// checkMessages requires that some instance of the other peer has consumed each message of a sender that still runs.
 func (p *peer) checkMessages() error {
-	sender, receiver := p.getNewestInstance(), p.getOtherPeer().getNewestInstance()
-	sentCount, deliveredCount := sender.messages.sentCount, receiver.messages.deliveredNumbers[sender.name]
-	if sender.messages.addressee == receiver && deliveredCount != sentCount && !p.session.detail.State.HasEnded() {
-		return fmt.Errorf("%d of its %d messages were delivered", deliveredCount, sentCount)
+	if m := p.getNewestInstance().messages; m.consumedCount != m.sentCount && !p.session.detail.State.HasEnded() {
+		return fmt.Errorf("%d of its %d messages were consumed", m.consumedCount, m.sentCount)
 	}
 	return nil
 }

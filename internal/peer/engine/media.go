@@ -149,8 +149,9 @@ func (e *Engine) SendMessage(now time.Duration, message wire.Message) error {
 	return e.plane.SendMessage(now, message)
 }
 
-// SetMessageBackpressure makes the other peer hold back its messages while the application is behind.
-func (e *Engine) SetMessageBackpressure(isBehind bool) { e.plane.SetMessageBackpressure(isBehind) }
+// MarkMessageConsumed reports that the application has handled one more reliable message of Output.DeliverMessage.
+// The other peer keeps each until then, for the next instance.
+func (e *Engine) MarkMessageConsumed() { e.plane.MarkMessageConsumed() }
 
 // deliverMedia passes on what the users' choices allow.
 func (e *Engine) deliverMedia(work dataplane.Output) {

@@ -6,15 +6,11 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// maxQueuedMessageCount is the backlog of the message callback at which the other peer is asked to wait.
-const maxQueuedMessageCount = 256
-
 // messageQueue holds messages for the application. The session's mutex protects its fields.
 type messageQueue struct {
 	tasks taskQueue
 	// latestValues holds the undelivered value of each topic.
 	latestValues map[string]wire.Message
-	backpressure bool
 }
 
 // SendMessage queues a copy of message for the other peer.
@@ -25,11 +21,13 @@ func (s *Session) SendMessage(message wire.Message) (err error) {
 
 func (a *applicationOutput) DeliverMessage(message wire.Message) {
 	switch callback := a.session.config.Events.MessageReceived; {
-	case callback == nil:
-	case message.LatestValue:
-		a.postLatestValueLocked(callback, message)
-	default:
+	case !message.LatestValue:
 		postEvent(&a.messages.tasks, callback, message)
+		a.messages.tasks.post(func() {
+			a.session.handleEvent(func(time.Duration) { a.session.engine.MarkMessageConsumed() })
+		})
+	case callback != nil:
+		a.postLatestValueLocked(callback, message)
 	}
 }
 
@@ -49,12 +47,4 @@ func (a *applicationOutput) postLatestValueLocked(callback func(wire.Message), m
 		a.session.mutex.Unlock()
 		callback(newest)
 	})
-}
-
-// updateBackpressureLocked precedes each Advance, which the engine requests several times a second.
-func (a *applicationOutput) updateBackpressureLocked() {
-	if behind := a.messages.tasks.countTasks() >= maxQueuedMessageCount; behind != a.messages.backpressure {
-		a.messages.backpressure = behind
-		a.session.engine.SetMessageBackpressure(behind)
-	}
 }

@@ -160,7 +160,6 @@ func (s *Session) handleEvent(event func(now time.Duration)) {
 	s.mutex.Lock()
 	now := s.getTime()
 	event(now)
-	s.application.updateBackpressureLocked()
 	// Most deadlines move before they are reached. Moving the timer too costs less than a needless Advance.
 	if deadline := s.engine.Advance(now); deadline != s.timerDeadline && deadline != clock.Never {
 		s.timerDeadline = deadline

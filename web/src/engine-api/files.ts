@@ -25,7 +25,8 @@ export interface FilePageApi {
 
 export interface MessageInputs {
   sendMessage(topic: string, data: Uint8Array, latestValue: boolean): Error | null;
-  setMessageBackpressure(isBehind: boolean): void;
+  /** Follows each reliable message once the application has it. The other peer keeps the message until then. */
+  markMessageConsumed(): void;
 }
 
 export interface MessageCommands {

@@ -7,15 +7,11 @@ import type { Transfer } from "../types.js";
 import { createSignalingSocket, type SignalingSocket } from "./bridge-socket.js";
 import type { StateWriter } from "./state-writer.js";
 
-/** The other peer holds back its messages while this many wait for the application. */
-const MAX_UNDELIVERED_COUNT = 256;
-
 /** Performs the engine's I/O on WebSockets and the stored state. */
 export class WorkerHost implements EngineHost {
   private readonly sockets = new Map<number, SignalingSocket>();
   private earlySocket: WebSocket | undefined;
   private earlyMessages: MessageEvent<ArrayBuffer>[] = [];
-  private undeliveredCount: number = 0;
   private newestReport: Promise<void> | undefined;
   private readonly operations = new Set<Promise<void>>();
 
@@ -81,11 +77,8 @@ export class WorkerHost implements EngineHost {
   }
 
   deliverMessage(topic: string, data: Uint8Array, latestValue: boolean): void {
-    const updateBackpressure = (): void =>
-      this.enterEngine().setMessageBackpressure(this.undeliveredCount >= MAX_UNDELIVERED_COUNT);
-    if (++this.undeliveredCount === MAX_UNDELIVERED_COUNT) queueMicrotask(updateBackpressure);
     void this.page.deliverMessage(topic, data, latestValue).finally((): void => {
-      if (this.undeliveredCount-- === MAX_UNDELIVERED_COUNT) updateBackpressure();
+      if (!latestValue) this.enterEngine().markMessageConsumed();
     });
   }
 

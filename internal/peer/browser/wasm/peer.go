@@ -93,7 +93,7 @@ func (p *peer) listSessionMethods() methodTable {
 				LatestValue: c.arguments[2].Truthy(),
 			}))
 		},
-		"setMessageBackpressure": func(c call) { p.engine.SetMessageBackpressure(c.arguments[0].Truthy()) },
+		"markMessageConsumed":    func(call) { p.engine.MarkMessageConsumed() },
 		"setMeteredFilesAllowed": func(c call) { p.engine.SetMeteredFilesAllowed(c.arguments[0].Truthy()) },
 		"setUplinkCost": func(c call) any {
 			cost, err := wire.ParseUplinkCost(c.arguments[1].String())

@@ -104,6 +104,7 @@ func (p *Plane) SetEpoch(now time.Duration, epoch wire.Epoch) {
 	p.feedback.epochChangedAt = now
 	p.routes.RecallPayloads(route.Segments)
 	p.transfers.SetEpoch(epoch)
+	p.messages.HandleNewEpoch()
 }
 
 // PeerRestarted reports that the other peer is a new instance. SetEpoch follows.
@@ -120,7 +121,10 @@ func (p *Plane) PeerRestarted(now time.Duration) {
 }
 
 // SetRemoteFeatures records the features of the other peer's newest control.
-func (p *Plane) SetRemoteFeatures(features wire.Features) { p.remoteFeatures = features }
+func (p *Plane) SetRemoteFeatures(features wire.Features) {
+	p.remoteFeatures = features
+	p.messages.SetReceiptSupport(features.Has(wire.FeatureMessageReceipts))
+}
 
 // GetRemoteFeatures returns the features that the other peer's instance has announced.
 func (p *Plane) GetRemoteFeatures() wire.Features { return p.remoteFeatures }
@@ -142,10 +146,8 @@ func (p *Plane) SendMessage(now time.Duration, sent wire.Message) error {
 	return p.messages.Application.Send(sent)
 }
 
-// SetMessageBackpressure states whether the application is behind with the messages that it has received.
-func (p *Plane) SetMessageBackpressure(isBehind bool) {
-	p.messages.Application.SetBackpressure(isBehind)
-}
+// MarkMessageConsumed calls [message.Stream.MarkConsumed].
+func (p *Plane) MarkMessageConsumed() { p.messages.Application.MarkConsumed() }
 
 // SendTunnelFrame queues a frame of a signaling tunnel.
 func (p *Plane) SendTunnelFrame(frame []byte) { p.messages.SendFrame(frame) }
@@ -161,6 +163,7 @@ func (p *Plane) Poll(now time.Duration) Output {
 	p.received = Output{Frames: p.returned.Frames[:0], Audio: p.returned.Audio[:0]}
 	p.returned = output
 	output.Messages = p.messages.Application.TakeMessages()
+	p.messages.Poll(now)
 
 	p.sendProbes()
 	p.sendPayloads()

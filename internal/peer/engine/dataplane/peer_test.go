@@ -189,6 +189,9 @@ func (p *peer) pollPlane() {
 	}
 	for _, message := range output.Messages {
 		p.messageReceived(message)
+		if !message.LatestValue {
+			p.plane.MarkMessageConsumed()
+		}
 	}
 	for _, audio := range output.Audio {
 		if p.audio = append(p.audio, audio); p.audioReceived != nil {

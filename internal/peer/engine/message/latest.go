@@ -22,7 +22,7 @@ type latestSender struct {
 	due []*latestValue
 	// version is shared by all topics, so that it also identifies a record.
 	version uint64
-	// topicCount excludes backpressureTopic.
+	// topicCount excludes the Stream's own topics.
 	topicCount int
 }
 
@@ -53,6 +53,13 @@ func (s *latestSender) replaceValue(message wire.Message) {
 	}
 	s.values[index].encoded = encodeMessage(message)
 	s.assignVersion(s.values[index])
+}
+
+func (s *latestSender) removeValue(topic string) {
+	if index := s.findTopic(topic); index >= 0 {
+		s.setState(s.values[index], stateAcknowledged)
+		s.values = slices.Delete(s.values, index, index+1)
+	}
 }
 
 func (s *latestSender) assignVersion(value *latestValue) {
@@ -87,6 +94,15 @@ func (s *latestSender) valueAcknowledged(version uint64) {
 func (s *latestSender) valueLost(version uint64) {
 	if index := s.findVersion(version); index >= 0 && s.values[index].state == stateInFlight {
 		s.setState(s.values[index], stateDue)
+	}
+}
+
+// repeatValues keeps the versions, so that a receiver that has a value ignores it.
+func (s *latestSender) repeatValues() {
+	for _, value := range s.values {
+		if value.state == stateAcknowledged {
+			s.setState(value, stateDue)
+		}
 	}
 }
 

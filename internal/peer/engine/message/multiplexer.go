@@ -3,6 +3,7 @@ package message
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -46,18 +47,42 @@ func (m *Multiplexer) flushFrames() {
 // TakeFrames returns the frames completed since the last call.
 func (m *Multiplexer) TakeFrames() (frames [][]byte) {
 	for _, chunk := range m.tunnel.TakeMessages() {
+		m.tunnel.MarkConsumed()
 		if len(m.received) < frameHeaderSize+maxTunnelBufferSize {
 			m.received = append(m.received, chunk.Payload...)
 		}
-	}
-	for len(m.received) >= frameHeaderSize {
-		end := frameHeaderSize + uint64(binary.BigEndian.Uint32(m.received))
-		if end > uint64(len(m.received)) {
-			break
+		for len(m.received) >= frameHeaderSize {
+			end := frameHeaderSize + uint64(binary.BigEndian.Uint32(m.received))
+			if end > uint64(len(m.received)) {
+				break
+			}
+			frames, m.received = append(frames, m.received[frameHeaderSize:end]), m.received[end:]
 		}
-		frames, m.received = append(frames, m.received[frameHeaderSize:end]), m.received[end:]
+		if len(chunk.Payload) < wire.MaxMessageSize {
+			// A short chunk ends with a frame, so a remainder follows a wrong size.
+			m.received = nil
+		}
 	}
 	return frames
+}
+
+// SetReceiptSupport is Stream.SetReceiptSupport for both streams.
+func (m *Multiplexer) SetReceiptSupport(isSupported bool) {
+	m.Application.SetReceiptSupport(isSupported)
+	m.tunnel.SetReceiptSupport(isSupported)
+}
+
+// HandleNewEpoch is Stream.HandleNewEpoch for both streams.
+func (m *Multiplexer) HandleNewEpoch() {
+	m.Application.HandleNewEpoch()
+	m.tunnel.HandleNewEpoch()
+}
+
+// Poll is Stream.Poll for both streams.
+func (m *Multiplexer) Poll(now time.Duration) {
+	m.Application.Poll(now)
+	m.tunnel.Poll(now)
+	m.flushFrames()
 }
 
 // HasRecord reports whether either stream has a record.
@@ -84,7 +109,6 @@ func (m *Multiplexer) selectStream(id uint64) *Stream {
 // RecordAcknowledged is Stream.RecordAcknowledged for the stream of id.
 func (m *Multiplexer) RecordAcknowledged(id uint64) {
 	m.selectStream(id).RecordAcknowledged(id &^ tunnelIDFlag)
-	m.flushFrames()
 }
 
 // RecordLost is Stream.RecordLost for the stream of id.
@@ -103,6 +127,9 @@ func (m *Multiplexer) PeerRestarted() {
 	m.Application.PeerRestarted()
 	m.tunnel.PeerRestarted()
 	// Record IDs are never reused.
-	m.tunnel = Stream{reliable: reliableSender{firstIndex: m.tunnel.reliable.firstIndex}}
+	m.tunnel = Stream{
+		reliable: reliableSender{firstIndex: m.tunnel.reliable.firstIndex},
+		latest:   latestSender{version: m.tunnel.latest.version},
+	}
 	m.unsent, m.received = nil, nil
 }

@@ -2,6 +2,7 @@ package message
 
 import (
 	"fmt"
+	"maps"
 
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -17,16 +18,51 @@ type receiver struct {
 	nextSequence uint64
 	// early holds the fragments after nextSequence.
 	early map[uint64]fragment
-	// partial is the start of the message that nextSequence continues.
-	partial []byte
+	// partial is the start of the message that nextSequence continues, from the fragment partialSequence.
+	partial         []byte
+	partialSequence uint64
+	// unconsumed holds the first sequence number of each completed message that the application has not consumed.
+	// earlierCount such messages of earlier sending instances precede them.
+	unconsumed   []uint64
+	earlierCount int
+	isReceiptDue bool
 	// versions holds the newest version of each latest-value topic.
-	versions map[string]uint64
+	versions map[string]valueVersion
 	// backpressure is the other peer's request to hold reliable messages.
 	backpressure bool
 	completed    []wire.Message
 }
 
-func (r *receiver) fragmentReceived(sequence uint64, received fragment) error {
+type valueVersion struct {
+	number uint64
+	// isExpired is true if the version dates from an earlier epoch, so that any other version is newer.
+	isExpired bool
+}
+
+func (r *receiver) countUnconsumed() int { return r.earlierCount + len(r.unconsumed) }
+
+func (r *receiver) markConsumed() {
+	if r.earlierCount > 0 {
+		r.earlierCount--
+	} else if len(r.unconsumed) > 0 {
+		r.unconsumed, r.isReceiptDue = r.unconsumed[1:], true
+	}
+}
+
+func (r *receiver) takeReceipt() receipt {
+	r.isReceiptDue = false
+	if len(r.unconsumed) > 0 {
+		return receipt{r.nextSequence, r.unconsumed[0]}
+	}
+	return receipt{r.nextSequence, r.partialSequence}
+}
+
+func (r *receiver) handleFragment(sequence uint64, received fragment) error {
+	// A duplicate may mean that the last receipt is missing.
+	r.isReceiptDue = r.isReceiptDue || sequence <= r.nextSequence
+	if sequence == r.nextSequence && received.kind&resetFlag != 0 {
+		clear(r.early)
+	}
 	if sequence < r.nextSequence {
 		return nil
 	}
@@ -53,34 +89,43 @@ func (r *receiver) appendFragment(next fragment) error {
 	if len(r.partial) <= maxEncodedSize {
 		r.partial = append(r.partial, next.body...)
 	}
-	if next.kind != kindLastFragment {
+	if !next.kind.isLastFragment() {
 		return nil
 	}
 	message, err := parseMessage(r.partial)
-	r.partial = nil
-	if err != nil {
-		return err
+	if err == nil {
+		err = r.completeMessage(message)
 	}
-	return r.completeMessage(message)
+	if err == nil {
+		r.unconsumed = append(r.unconsumed, r.partialSequence)
+	}
+	r.partial, r.partialSequence = nil, r.nextSequence
+	return err
 }
 
-func (r *receiver) valueReceived(version uint64, encoded []byte) error {
-	message, err := parseMessage(encoded)
-	if err != nil {
-		return err
+func (r *receiver) expireVersions() {
+	for topic, version := range r.versions {
+		r.versions[topic] = valueVersion{version.number, true}
 	}
-	newestVersion, known := r.versions[message.Topic]
-	if version <= newestVersion {
+}
+
+func (r *receiver) handleValue(version uint64, message wire.Message) error {
+	newest, known := r.versions[message.Topic]
+	if version == newest.number || version < newest.number && !newest.isExpired {
+		if known {
+			r.versions[message.Topic] = valueVersion{number: newest.number}
+		}
 		return nil
 	}
 	// One entry beyond the limit is for backpressureTopic.
 	if !known && len(r.versions) > MaxTopicCount {
+		maps.DeleteFunc(r.versions, func(_ string, other valueVersion) bool { return other.isExpired })
 		return fmt.Errorf("%w: more than %d latest-value topics", wire.ErrMalformed, MaxTopicCount)
 	}
 	if r.versions == nil {
-		r.versions = map[string]uint64{}
+		r.versions = map[string]valueVersion{}
 	}
-	r.versions[message.Topic] = version
+	r.versions[message.Topic] = valueVersion{number: version}
 	if message.Topic == backpressureTopic {
 		r.backpressure = len(message.Payload) > 0
 		return nil

@@ -29,7 +29,14 @@ const (
 	kindFragment recordKind = iota
 	kindLastFragment
 	kindLatestValue
+	// resetFlag marks a fragment whose receipt was overdue. A receiver that really lacks it
+	// discards the later fragments, because one of them may have had a wrong sequence number.
+	resetFlag recordKind = 1 << 6
 )
+
+func (k recordKind) isLastFragment() bool { return k&^resetFlag == kindLastFragment }
+
+func (k recordKind) isValid() bool { return k == kindLatestValue || k&^resetFlag <= kindLastFragment }
 
 // recordState is what the sender knows of a record.
 type recordState uint8
@@ -52,7 +59,7 @@ func encodeRecord(kind recordKind, number uint64, body []byte) []byte {
 }
 
 func parseRecord(record []byte) (kind recordKind, number uint64, body []byte, err error) {
-	if len(record) > 0 && len(record) <= MaxRecordSize && recordKind(record[0]) <= kindLatestValue {
+	if len(record) > 0 && len(record) <= MaxRecordSize && recordKind(record[0]).isValid() {
 		if number, length := binary.Uvarint(record[1:]); length > 0 {
 			return recordKind(record[0]), number, record[1+length:], nil
 		}

@@ -3,6 +3,7 @@ package message
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -14,7 +15,7 @@ type fragment struct {
 	state recordState
 }
 
-// reliableSender keeps each reliable message until it and all earlier ones are acknowledged.
+// reliableSender keeps each reliable message until it and all earlier ones are acknowledged and consumed.
 type reliableSender struct {
 	// fragments starts at the beginning of a message.
 	fragments []fragment
@@ -24,12 +25,19 @@ type reliableSender struct {
 	// dueOffset is the offset in fragments of the first due fragment, or len(fragments).
 	dueOffset                   int
 	bufferedCount, bufferedSize int
+
+	receiptSupport receiptSupport
+	// receipt holds the highest counts so far.
+	receipt receipt
+	// isAwaitingReceipt is true while the first fragment without a receipt is acknowledged, since awaitedSince.
+	isAwaitingReceipt bool
+	awaitedSince      time.Duration
 }
 
 func (s *reliableSender) addMessage(message wire.Message) error {
 	encoded := encodeMessage(message)
 	if s.bufferedCount == MaxBufferedCount || s.bufferedSize+len(encoded) > MaxBufferedSize {
-		return fmt.Errorf("%w: %d messages with %d bytes are unacknowledged, limits %d and %d",
+		return fmt.Errorf("%w: %d messages with %d bytes are not consumed yet, limits %d and %d",
 			ErrBufferFull, s.bufferedCount, s.bufferedSize, MaxBufferedCount, MaxBufferedSize)
 	}
 	s.bufferedCount++
@@ -75,18 +83,60 @@ func (s *reliableSender) fragmentAcknowledged(index uint64) {
 	if offset, found := s.findOffset(index); found {
 		s.fragments[offset].state = stateAcknowledged
 		s.advanceDueOffset()
-		for s.releaseFirstMessage() {
-			s.bufferedCount--
-		}
+		s.releaseMessages()
 	}
 }
 
-// releaseFirstMessage removes the oldest message if all its fragments are acknowledged.
+// handleReceipt ignores the part of a receipt that exceeds what has been queued.
+func (s *reliableSender) handleReceipt(received receipt) {
+	queuedCount := s.firstSequence + uint64(len(s.fragments))
+	if count := min(received.receivedCount, queuedCount); count > s.receipt.receivedCount {
+		s.receipt.receivedCount, s.isAwaitingReceipt = count, false
+	}
+	s.receipt.consumedCount = max(s.receipt.consumedCount, min(received.consumedCount, s.receipt.receivedCount))
+	s.releaseMessages()
+}
+
+// resendOverdue makes the acknowledged fragments without a receipt due once the first has lacked it for receiptTimeout.
+func (s *reliableSender) resendOverdue(now time.Duration) {
+	switch first := s.findUnreceivedOffset(); {
+	case first == len(s.fragments) || s.fragments[first].state != stateAcknowledged:
+		s.isAwaitingReceipt = false
+	case !s.isAwaitingReceipt:
+		s.isAwaitingReceipt, s.awaitedSince = true, now
+	case now-s.awaitedSince >= receiptTimeout:
+		s.fragments[first].kind |= resetFlag
+		s.resendUnreceived()
+	}
+}
+
+// findUnreceivedOffset returns the offset of the first fragment that no receipt covers, or len(fragments).
+func (s *reliableSender) findUnreceivedOffset() int {
+	return int(max(s.receipt.receivedCount, s.firstSequence) - s.firstSequence)
+}
+
+func (s *reliableSender) resendUnreceived() {
+	for offset := s.findUnreceivedOffset(); offset < len(s.fragments); offset++ {
+		if s.fragments[offset].state == stateAcknowledged {
+			s.fragments[offset].state, s.dueOffset = stateDue, min(s.dueOffset, offset)
+		}
+	}
+	s.isAwaitingReceipt = false
+}
+
+func (s *reliableSender) releaseMessages() {
+	for s.releaseFirstMessage() {
+		s.bufferedCount--
+	}
+}
+
+// releaseFirstMessage removes the oldest message if all its fragments are acknowledged and, with receipts, consumed.
 func (s *reliableSender) releaseFirstMessage() bool {
 	count := 1 + slices.IndexFunc(s.fragments, func(candidate fragment) bool {
-		return candidate.state != stateAcknowledged || candidate.kind == kindLastFragment
+		return candidate.state != stateAcknowledged || candidate.kind.isLastFragment()
 	})
-	if count == 0 || s.fragments[count-1].state != stateAcknowledged {
+	if count == 0 || s.fragments[count-1].state != stateAcknowledged ||
+		s.receiptSupport != supportAbsent && s.firstSequence+uint64(count) > s.receipt.consumedCount {
 		return false
 	}
 	for _, released := range s.fragments[:count] {
@@ -100,10 +150,19 @@ func (s *reliableSender) releaseFirstMessage() bool {
 	return true
 }
 
+// restartSequence first drops the messages that are consumed, but whose acknowledgements were lost.
 func (s *reliableSender) restartSequence() {
 	for offset := range s.fragments {
-		s.fragments[offset].state = stateDue
+		if s.firstSequence+uint64(offset) < s.receipt.consumedCount {
+			s.fragments[offset].state = stateAcknowledged
+		}
 	}
+	s.releaseMessages()
+	for offset := range s.fragments {
+		s.fragments[offset].state = stateDue
+		s.fragments[offset].kind &^= resetFlag
+	}
+	s.receiptSupport, s.receipt, s.isAwaitingReceipt = supportUnknown, receipt{}, false
 	s.firstIndex += uint64(len(s.fragments))
 	s.firstSequence = 0
 	s.dueOffset = 0

@@ -2,30 +2,37 @@
 // carries, acknowledges and reports lost. It has no I/O, goroutines or clock.
 //
 // A Stream joins two peer instances, and outlives their epochs, paths and routes.
-// The receiving instance gets each reliable message once and in order. Of the
-// latest-value messages of one topic it gets the last, and never an older one
-// after a newer one.
+// The receiving instance gets each reliable message once and in order, and its successor
+// gets those that its application had not consumed. Of the latest-value messages of one
+// topic it gets the last, and never an older one after a newer one.
 package message
 
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/galewright/galewright/internal/wire"
 )
 
 // Limits of one direction of a Stream.
 const (
-	// MaxBufferedCount and MaxBufferedSize bound the unacknowledged reliable messages.
+	// MaxBufferedCount and MaxBufferedSize bound the reliable messages that the other application has not consumed.
 	MaxBufferedCount = 1024
 	MaxBufferedSize  = 1 << 20
 	// MaxTopicCount bounds the distinct topics of latest-value messages.
 	MaxTopicCount = 256
 )
 
-// backpressureTopic is the latest value that carries flow control; a payload that is not
-// empty asks the sender to wait. It is not UTF-8, so no application topic equals it.
-const backpressureTopic = "\xff"
+// These latest values belong to the Stream. Their topics are not UTF-8, so no application topic equals them.
+const (
+	receiptTopic = "\xfe"
+	// backpressureTopic is the flow control of a peer without receipts. A payload that is not empty asks it to wait.
+	backpressureTopic = "\xff"
+)
+
+// backpressureCount is the number of unconsumed messages at which a peer without receipts is asked to wait.
+const backpressureCount = 256
 
 // Errors of Stream.Send.
 var (
@@ -40,6 +47,8 @@ type Stream struct {
 	receiver receiver
 	// preferReliable alternates, so that neither kind of message starves the other.
 	preferReliable bool
+	// requestsBackpressure is the newest value of backpressureTopic.
+	requestsBackpressure bool
 }
 
 // Send queues a copy of message. After an error, nothing was queued.
@@ -53,20 +62,40 @@ func (s *Stream) Send(message wire.Message) error {
 	return s.reliable.addMessage(message)
 }
 
-// SetBackpressure asks the other peer to hold its reliable messages, or to continue.
-// A driver sets it while its application is behind.
-func (s *Stream) SetBackpressure(enabled bool) {
-	request := wire.Message{Topic: backpressureTopic}
-	if enabled {
-		request.Payload = []byte{1}
+// SetReceiptSupport states whether the other peer's instance has wire.FeatureMessageReceipts.
+func (s *Stream) SetReceiptSupport(isSupported bool) {
+	if s.reliable.receiptSupport = supportAbsent; isSupported {
+		s.reliable.receiptSupport = supportPresent
 	}
-	s.latest.replaceValue(request)
+	s.reliable.releaseMessages()
+}
+
+// MarkConsumed reports that the application has consumed the oldest reliable message that TakeMessages has returned.
+func (s *Stream) MarkConsumed() { s.receiver.markConsumed() }
+
+// Poll queues the due receipt or flow control, and the fragments whose receipt is overdue.
+func (s *Stream) Poll(now time.Duration) {
+	switch isBehind := s.receiver.countUnconsumed() >= backpressureCount; {
+	case s.reliable.receiptSupport == supportPresent:
+		if s.receiver.isReceiptDue {
+			s.latest.replaceValue(s.receiver.takeReceipt().encodeValue())
+		}
+		s.reliable.resendOverdue(now)
+	case s.reliable.receiptSupport == supportAbsent && isBehind != s.requestsBackpressure:
+		request := wire.Message{Topic: backpressureTopic}
+		if s.requestsBackpressure = isBehind; isBehind {
+			request.Payload = []byte{1}
+		}
+		s.latest.replaceValue(request)
+	}
 }
 
 // HasRecord reports whether TakeRecord has a record to return.
 func (s *Stream) HasRecord() bool { return s.latest.hasRecord() || s.hasReliableRecord() }
 
-func (s *Stream) hasReliableRecord() bool { return s.reliable.hasRecord() && !s.receiver.backpressure }
+func (s *Stream) hasReliableRecord() bool {
+	return s.reliable.hasRecord() && (!s.receiver.backpressure || s.reliable.receiptSupport == supportPresent)
+}
 
 // TakeRecord returns the next record to send. HasRecord must be true.
 func (s *Stream) TakeRecord() Record {
@@ -102,10 +131,20 @@ func (s *Stream) RecordReceived(record []byte) error {
 	if err != nil {
 		return err
 	}
-	if kind == kindLatestValue {
-		return s.receiver.valueReceived(number, slices.Clone(body))
+	if kind != kindLatestValue {
+		return s.receiver.handleFragment(number, fragment{body: slices.Clone(body), kind: kind})
 	}
-	return s.receiver.fragmentReceived(number, fragment{body: slices.Clone(body), kind: kind})
+	value, err := parseMessage(slices.Clone(body))
+	if err != nil {
+		return err
+	}
+	if value.Topic != receiptTopic {
+		return s.receiver.handleValue(number, value)
+	}
+	// Receipts only rise, so their versions play no part.
+	received, err := parseReceipt(value.Payload)
+	s.reliable.handleReceipt(received)
+	return err
 }
 
 // TakeMessages returns the messages completed since the last call. The caller owns them.
@@ -115,11 +154,25 @@ func (s *Stream) TakeMessages() []wire.Message {
 	return messages
 }
 
+// HandleNewEpoch undoes the effect of any wrong record: both ends repeat what has no receipt, and their last values.
+// No record of an earlier epoch may be passed to RecordReceived afterwards.
+func (s *Stream) HandleNewEpoch() {
+	s.latest.repeatValues()
+	s.receiver.expireVersions()
+	if s.reliable.receiptSupport == supportPresent {
+		s.reliable.resendUnreceived()
+		clear(s.receiver.early)
+	}
+}
+
 // PeerRestarted joins the stream to a new instance of the other peer. That instance
-// gets every reliable message that its predecessor had not acknowledged, and the last
+// gets every reliable message that its predecessor had not consumed, and the last
 // value of every topic. Records taken before this call must not be sent after it.
 func (s *Stream) PeerRestarted() {
 	s.reliable.restartSequence()
+	s.latest.removeValue(receiptTopic)
+	s.latest.removeValue(backpressureTopic)
 	s.latest.resendValues()
-	s.receiver = receiver{completed: s.receiver.completed}
+	s.requestsBackpressure = false
+	s.receiver = receiver{completed: s.receiver.completed, earlierCount: s.receiver.countUnconsumed()}
 }

@@ -2,11 +2,13 @@ package message
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,10 +34,35 @@ func deliverRecords(t *testing.T, sender, receiver *Stream) []wire.Message {
 	return receiver.TakeMessages()
 }
 
+// newStreams returns the two ends of a stream, which know whether the other supports receipts.
+func newStreams(hasReceipts bool) (sender, receiver *Stream) {
+	sender, receiver = new(Stream), new(Stream)
+	sender.SetReceiptSupport(hasReceipts)
+	receiver.SetReceiptSupport(hasReceipts)
+	return sender, receiver
+}
+
+// consumeMessages also delivers the resulting receipt or flow control.
+func consumeMessages(t *testing.T, sender, receiver *Stream, count int) {
+	for range count {
+		receiver.MarkConsumed()
+	}
+	receiver.Poll(0)
+	require.Empty(t, deliverRecords(t, receiver, sender))
+}
+
+func sendNumbers(t *testing.T, sender *Stream, count int) (sent []wire.Message) {
+	for number := range count {
+		sent = append(sent, newMessage(strconv.Itoa(number)))
+		require.NoError(t, sender.Send(sent[number]))
+	}
+	return sent
+}
+
 func TestMessagesSurviveLossDuplicationAndReordering(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		var sender, receiver Stream
+		sender, receiver := newStreams(seed%2 == 0)
 		var expected []wire.Message
 		var inFlight []Record
 		const messageCount = 40
@@ -80,12 +107,14 @@ func TestMessagesSurviveLossDuplicationAndReordering(t *testing.T) {
 		}
 		require.Equal(t, expected, reliable, "seed %d", seed)
 		require.Equal(t, messageCount-1, lastValue, "seed %d", seed)
+		consumeMessages(t, sender, receiver, messageCount)
 		require.Zero(t, sender.reliable.bufferedSize+sender.reliable.bufferedCount, "seed %d", seed)
 	}
 }
 
 func TestRestartedPeerGetsUnacknowledgedMessagesAndLastValues(t *testing.T) {
 	var local, previous, restarted Stream
+	local.SetReceiptSupport(false)
 	require.NoError(t, previous.Send(newMessage("from the previous instance")))
 	require.NoError(t, previous.Send(newValue("pointer", "previous")))
 	require.Len(t, deliverRecords(t, &previous, &local), 2)
@@ -97,7 +126,7 @@ func TestRestartedPeerGetsUnacknowledgedMessagesAndLastValues(t *testing.T) {
 	require.NoError(t, local.Send(interrupted))
 	local.RecordAcknowledged(local.TakeRecord().ID)
 	lateID := local.TakeRecord().ID
-	previous.SetBackpressure(true)
+	previous.latest.replaceValue(wire.Message{Topic: backpressureTopic, Payload: []byte{1}})
 	deliverRecords(t, &previous, &local)
 	local.PeerRestarted()
 	local.RecordAcknowledged(lateID)
@@ -128,24 +157,82 @@ func TestLatestValueOvertakesReliableBacklog(t *testing.T) {
 	require.True(t, reliable, "latest values starve reliable messages")
 }
 
-func TestBackpressureFillsSendBufferWithoutLoss(t *testing.T) {
-	for payloadSize, expectedCount := range map[int]int{0: MaxBufferedCount, wire.MaxMessageSize: 63} {
-		var sender, receiver Stream
-		receiver.SetBackpressure(true)
-		require.Empty(t, deliverRecords(t, &receiver, &sender))
-		message := wire.Message{Payload: make([]byte, payloadSize)}
-		for range expectedCount {
+func TestSlowApplicationFillsSendBufferWithoutLoss(t *testing.T) {
+	for _, hasReceipts := range []bool{false, true} {
+		for payloadSize, bufferedCount := range map[int]int{0: MaxBufferedCount, wire.MaxMessageSize: 63} {
+			sender, receiver := newStreams(hasReceipts)
+			message, sentCount, receivedCount := wire.Message{Payload: make([]byte, payloadSize)}, 0, 0
+			for ; sender.Send(message) == nil; sentCount++ {
+				receivedCount += len(deliverRecords(t, sender, receiver))
+				consumeMessages(t, sender, receiver, 0)
+			}
+			if !hasReceipts {
+				bufferedCount += backpressureCount
+			}
+			require.Equal(t, bufferedCount, sentCount)
+			require.ErrorIs(t, sender.Send(message), ErrBufferFull)
+			require.NoError(t, sender.Send(newValue("pointer", "1,2")))
+			require.Equal(t, []wire.Message{newValue("pointer", "1,2")}, deliverRecords(t, sender, receiver))
+
+			consumeMessages(t, sender, receiver, receivedCount)
+			require.Len(t, deliverRecords(t, sender, receiver), sentCount-receivedCount)
 			require.NoError(t, sender.Send(message))
 		}
-		require.ErrorIs(t, sender.Send(message), ErrBufferFull)
-		require.NoError(t, sender.Send(newValue("pointer", "1,2")))
-		require.Equal(t, []wire.Message{newValue("pointer", "1,2")}, deliverRecords(t, &sender, &receiver))
-
-		receiver.SetBackpressure(false)
-		deliverRecords(t, &receiver, &sender)
-		require.Len(t, deliverRecords(t, &sender, &receiver), expectedCount)
-		require.NoError(t, sender.Send(message))
 	}
+}
+
+func TestRestartedPeerGetsWhatItsApplicationHadNotConsumed(t *testing.T) {
+	sender, receiver := newStreams(true)
+	sent := sendNumbers(t, sender, 155)
+	require.Equal(t, sent, deliverRecords(t, sender, receiver))
+	consumeMessages(t, sender, receiver, 92)
+	sender.PeerRestarted()
+	require.Equal(t, sent[92:], deliverRecords(t, sender, new(Stream)))
+}
+
+func TestConsumingMessagesOfAnEarlierSenderReleasesNoneOfItsSuccessor(t *testing.T) {
+	previous, receiver := newStreams(true)
+	sendNumbers(t, previous, 3)
+	deliverRecords(t, previous, receiver)
+	receiver.PeerRestarted()
+	receiver.SetReceiptSupport(true)
+	sender, _ := newStreams(true)
+	sendNumbers(t, sender, 3)
+	deliverRecords(t, sender, receiver)
+	consumeMessages(t, sender, receiver, 4)
+	require.Equal(t, 2, sender.reliable.bufferedCount)
+}
+
+func TestWrongSequenceNumberIsRepaired(t *testing.T) {
+	for _, wrongSequence := range []uint64{0, 2, 3, 7} {
+		sender, receiver := newStreams(true)
+		sent := sendNumbers(t, sender, 2)
+		require.NoError(t, receiver.RecordReceived(sender.TakeRecord().Bytes))
+		kind, _, body, err := parseRecord(sender.TakeRecord().Bytes)
+		require.NoError(t, err)
+		require.NoError(t, receiver.RecordReceived(encodeRecord(kind, wrongSequence, body)))
+		sender.RecordAcknowledged(getFragmentID(0))
+		sender.RecordAcknowledged(getFragmentID(1))
+		var received []wire.Message
+		for now := time.Duration(0); now <= 2*receiptTimeout; now += time.Second {
+			sent = append(sent, sendNumbers(t, sender, 2)...)
+			sender.Poll(now)
+			received = append(received, deliverRecords(t, sender, receiver)...)
+			consumeMessages(t, sender, receiver, 0)
+		}
+		require.Equal(t, sent, received, "sequence number %d", wrongSequence)
+	}
+}
+
+func TestNewEpochRepairsWrongVersionAndRepeatsNoValue(t *testing.T) {
+	sender, receiver := newStreams(true)
+	require.NoError(t, receiver.RecordReceived(encodeRecord(kindLatestValue, 1<<40, encodeMessage(newValue("zoom", "1")))))
+	require.NoError(t, sender.Send(newValue("zoom", "2")))
+	require.NoError(t, sender.Send(newValue("pointer", "1,2")))
+	require.Equal(t, []wire.Message{newValue("zoom", "1"), newValue("pointer", "1,2")}, deliverRecords(t, sender, receiver))
+	sender.HandleNewEpoch()
+	receiver.HandleNewEpoch()
+	require.Equal(t, []wire.Message{newValue("zoom", "2")}, deliverRecords(t, sender, receiver))
 }
 
 func TestSendEnforcesLimits(t *testing.T) {
@@ -158,7 +245,7 @@ func TestSendEnforcesLimits(t *testing.T) {
 	} {
 		require.ErrorIs(t, sender.Send(invalid), wire.ErrInvalidMessage)
 	}
-	sender.SetBackpressure(false)
+	sender.latest.replaceValue(wire.Message{Topic: backpressureTopic})
 	for index := range MaxTopicCount {
 		topic := strings.Repeat("t", wire.MaxTopicSize-3) + strconv.Itoa(index)
 		require.NoError(t, sender.Send(newValue(topic, strings.Repeat("v", wire.MaxLatestValueSize))))
@@ -167,16 +254,47 @@ func TestSendEnforcesLimits(t *testing.T) {
 	require.Len(t, deliverRecords(t, &sender, &receiver), MaxTopicCount)
 }
 
+// FuzzRecordReceived gives two arbitrary records to each end of a stream. They may
+// damage the messages near them, but after a new epoch the stream must work again.
 func FuzzRecordReceived(f *testing.F) {
 	f.Add(encodeRecord(kindLastFragment, 0, encodeMessage(newMessage("text"))), []byte{})
 	f.Add(encodeRecord(kindLatestValue, 1, []byte{200}), encodeRecord(kindFragment, receiveWindow, nil))
-	f.Add(encodeRecord(kindLastFragment, 1, []byte{0xfe}), encodeRecord(kindFragment, 0, []byte{1}))
+	f.Add(encodeRecord(kindLastFragment, 1, []byte{0xfe}), encodeRecord(kindFragment|resetFlag, 0, []byte{1}))
+	f.Add(encodeRecord(kindFragment, 6, nil), encodeRecord(kindLastFragment, 7, nil))
+	f.Add(encodeRecord(kindLatestValue, 1<<60, encodeMessage(receipt{1 << 60, 1 << 60}.encodeValue())),
+		encodeRecord(kindLatestValue, 1<<60, encodeMessage(wire.Message{Topic: backpressureTopic, Payload: []byte{1}})))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		var receiver Stream
-		_ = receiver.RecordReceived(first)
-		_ = receiver.RecordReceived(second)
-		for _, message := range receiver.TakeMessages() {
-			require.NoError(t, message.Validate())
+		sender, receiver := newStreams(true)
+		streams := []*Stream{sender, receiver}
+		sendNumbers(t, sender, 5)
+		for _, stream := range streams {
+			_ = stream.RecordReceived(first)
+			_ = stream.RecordReceived(second)
+			stream.HandleNewEpoch()
 		}
+		expected := []wire.Message{newValue("pointer", "last"), newMessage("last")}
+		var received []wire.Message
+		for now := time.Duration(0); now < 5*receiptTimeout; now += time.Second {
+			switch now {
+			case 3 * receiptTimeout:
+				require.NoError(t, errors.Join(sender.Send(newValue("pointer", "first")), sender.Send(newMessage("first"))))
+			case 4 * receiptTimeout:
+				require.NoError(t, errors.Join(sender.Send(expected[0]), sender.Send(expected[1])))
+			}
+			for index, stream := range streams {
+				for stream.Poll(now); stream.HasRecord(); {
+					record := stream.TakeRecord()
+					_ = streams[1-index].RecordReceived(record.Bytes)
+					stream.RecordAcknowledged(record.ID)
+				}
+			}
+			for _, message := range receiver.TakeMessages() {
+				require.NoError(t, message.Validate())
+				if received = append(received, message); !message.LatestValue {
+					receiver.MarkConsumed()
+				}
+			}
+		}
+		require.Subset(t, received, expected)
 	})
 }

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/galewright/galewright/internal/wire"
@@ -32,6 +33,8 @@ type incoming struct {
 	// storeAt is the earliest time of the next write of less than storeBatchSize.
 	storeAt  time.Duration
 	location string
+	// corruptCount is the number of chunks that did not match their digests, and were requested again.
+	corruptCount uint32
 }
 
 // partialChunk is a chunk of which some segments have arrived.
@@ -150,7 +153,10 @@ func (in *incoming) operationSucceeded(result Result) {
 			in.setFailure("stored chunks were damaged after the file was verified")
 		}
 	case StoreChunks:
-		in.durable = result.Durable
+		in.durable, in.complete = result.Durable, in.complete.Subtract(result.Corrupt)
+		if in.corruptCount += result.Corrupt.CountChunks(); in.corruptCount > maxCorruptChunkCount {
+			in.setFailure(fmt.Sprintf("%d received chunks did not match their digests", in.corruptCount))
+		}
 	case VerifyFile:
 		in.stage = stageVerified
 	case PublishFile:

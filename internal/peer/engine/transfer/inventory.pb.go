@@ -13,7 +13,7 @@ import (
 
 // What a receiver holds of a file.
 
-// Within an epoch a receiver loses nothing, so a late or truncated inventory is still true.
+// Within an epoch a receiver loses only corrupt chunks, so a late or truncated inventory is still true.
 type Inventory struct {
 	unknownFields []byte
 	Transfer      uint64 `protobuf:"fixed64,1,opt,name=transfer,proto3" json:"transfer,omitempty"`

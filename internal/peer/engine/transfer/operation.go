@@ -12,7 +12,6 @@ import (
 var (
 	ErrSourceMissing = errors.New("transfer: the source is missing")
 	ErrSourceChanged = errors.New("transfer: the source changed during the transfer")
-	ErrChunkCorrupt  = errors.New("transfer: a received chunk does not match its digest")
 )
 
 // OperationKind selects what an Operation does.
@@ -26,8 +25,8 @@ const (
 	CloseSource
 	// OpenFile opens an incoming file and returns its durable chunks.
 	OpenFile
-	// StoreChunks checks the digests of Chunks, writes them, syncs the file and
-	// returns its durable chunks.
+	// StoreChunks writes those of Chunks that match their digests, syncs the file and
+	// returns its durable chunks and the corrupt ones.
 	StoreChunks
 	// VerifyFile compares the stored file with its digest.
 	VerifyFile
@@ -66,7 +65,7 @@ type Operation struct {
 type Result struct {
 	// Operation is the completed operation. After ReadSource, its Chunks hold data.
 	Operation
-	Durable  wire.Ranges
-	Location string
-	Err      error
+	Durable, Corrupt wire.Ranges
+	Location         string
+	Err              error
 }

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"slices"
+	"time"
 
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -34,6 +35,9 @@ type outgoing struct {
 	// partialMasks holds the segments that the receiver has of unread chunks.
 	partialMasks map[uint32]segmentMask
 	sourceOpen   bool
+	// isDrained is true while every segment is acknowledged and the record is still active, since drainedSince.
+	isDrained    bool
+	drainedSince time.Duration
 	// isOutdated is true if the source had changed when the transfer completed.
 	isOutdated bool
 }
@@ -100,6 +104,16 @@ func (o *outgoing) claimChunks(buffer []*outgoingChunk, chunks []Chunk) []*outgo
 	}
 	o.unread = o.unread.Subtract(o.claimed)
 	return buffer
+}
+
+// isCompletionOverdue reports whether the receiver may lack acknowledged chunks, because a segment,
+// an acknowledgement or an inventory was wrong. isBufferEmpty is that of the Sender.
+func (o *outgoing) isCompletionOverdue(schedule *schedule, isBufferEmpty bool) bool {
+	if !o.isDrained {
+		o.drainedSince = schedule.now
+	}
+	o.isDrained = isBufferEmpty && o.isRunning() && o.inventoryStatus == inventoryCurrent && len(o.unread) == 0
+	return o.isDrained && schedule.isDue(o.drainedSince+completionTimeout)
 }
 
 // planRelease checks the source of a completed transfer, and closes one that has been read.

@@ -186,13 +186,18 @@ func (s *Sender) planWork(schedule *schedule, rate wire.Bitrate) {
 			waitReason = wire.Reason_REGISTRY_UNAVAILABLE
 		}
 		awaitsCompletion = awaitsCompletion || !transfer.paused && !transfer.isTerminal()
+		if transfer.isCompletionOverdue(schedule, len(s.buffer) == 0) && len(s.queries) < maxActiveCount {
+			// The next inventory decides about every chunk that is not saved.
+			transfer.claimed = transfer.claimed.Subtract(transfer.claimed.Subtract(transfer.record.GetSaved()))
+			s.queries = append(s.queries, uint64(transfer.id))
+		}
 		needsInventory := transfer.isRunning() && transfer.record != nil && transfer.inventoryStatus != inventoryCurrent
 		if activeCount == maxActiveCount || !needsInventory && len(transfer.unread) == 0 {
 			continue
 		}
 		activeCount++
 		if needsInventory {
-			s.queries = append(s.queries, uint64(transfer.id))
+			s.queries = append(s.queries[:min(len(s.queries), maxActiveCount-1)], uint64(transfer.id))
 			awaitsInventory = awaitsInventory || transfer.refusal == wire.Reason_NO_REASON
 			waitReason = cmp.Or(waitReason, filterBackpressure(transfer.refusal))
 		}

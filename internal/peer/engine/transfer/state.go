@@ -60,8 +60,8 @@ func (s *state) operationEnded(now time.Duration, err error) {
 	}
 	s.retryAt = now + diskRetryInterval
 	switch {
-	case errors.Is(err, ErrSourceMissing), errors.Is(err, ErrSourceChanged), errors.Is(err, store.ErrDenied),
-		errors.Is(err, ErrChunkCorrupt), errors.Is(err, store.ErrDigestMismatch):
+	case errors.Is(err, ErrSourceMissing), errors.Is(err, ErrSourceChanged),
+		errors.Is(err, store.ErrDenied), errors.Is(err, store.ErrDigestMismatch):
 		s.setFailure(err.Error())
 	case now-s.diskFailingSince >= DiskTimeout:
 		s.setFailure(fmt.Sprintf("disk operations failed for %v: %v", DiskTimeout, err))

@@ -32,6 +32,9 @@ const (
 	backpressureDelay = 2 * time.Second
 	// silenceTimeout is the gap in progress beyond which a later short wait does not reset the stall timer.
 	silenceTimeout = time.Second
+	// completionTimeout is how long a sender whose segments are all acknowledged waits before it asks what the
+	// receiver really holds. It covers storeInterval and the commit that usually ends the wait.
+	completionTimeout = 3 * time.Second
 	// readAheadDuration is how much sending time the chunks read in advance cover.
 	readAheadDuration = 500 * time.Millisecond
 )
@@ -45,6 +48,8 @@ const (
 	maxBatchChangeCount = 256
 	maxBatchSize        = 16 << 10
 	maxFailureSize      = 200
+	// maxCorruptChunkCount ends a transfer whose sender keeps damaging its chunks.
+	maxCorruptChunkCount = 16
 
 	minReadAheadSize = 128 << 10
 	maxReadAheadSize = 4 << 20

@@ -123,7 +123,7 @@ func (e *Executor) executeOnOpenFile(result *transfer.Result) (err error) {
 	}
 	switch result.Kind {
 	case transfer.StoreChunks:
-		result.Durable, err = storeChunks(file, result.Epoch, result.Chunks)
+		err = storeChunks(file, result)
 	case transfer.VerifyFile:
 		err = file.Verify()
 	case transfer.PublishFile:
@@ -136,16 +136,16 @@ func (e *Executor) executeOnOpenFile(result *transfer.Result) (err error) {
 	return err
 }
 
-func storeChunks(file store.File, epoch wire.Epoch, chunks []transfer.Chunk) (wire.Ranges, error) {
-	for _, chunk := range chunks {
+func storeChunks(file store.File, result *transfer.Result) (err error) {
+	for _, chunk := range result.Chunks {
 		if sha256.Sum256(chunk.Data) != chunk.Digest {
-			return nil, fmt.Errorf("%w: index %d", transfer.ErrChunkCorrupt, chunk.Index)
-		}
-		if err := file.WriteChunk(epoch, chunk.Index, chunk.Data, chunk.Digest); err != nil {
-			return nil, err
+			result.Corrupt = result.Corrupt.Add(chunk.Index, chunk.Index+1)
+		} else if err := file.WriteChunk(result.Epoch, chunk.Index, chunk.Data, chunk.Digest); err != nil {
+			return err
 		}
 	}
-	return file.Sync()
+	result.Durable, err = file.Sync()
+	return err
 }
 
 // handleTable holds the open handle of each transfer.
