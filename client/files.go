@@ -23,6 +23,9 @@ type Source struct {
 	// Whole fails the transfer if the source grows, or is a file that is modified, before the
 	// transfer is reported as completed. Without it, the first Size bytes are sent.
 	Whole bool
+	// Urgent sends the file before all that are not urgent. While it moves, video keeps
+	// only a small share of the link, which is still enough for a moving picture.
+	Urgent bool
 	// MIMEType has at most 127 bytes, and Metadata 1,024. Like the name, and unlike
 	// the content, they pass through the registry and appear in webhooks.
 	MIMEType string
@@ -69,7 +72,8 @@ func (s *Session) SendSource(source Source) (TransferID, error) {
 			Name: source.Name, Directory: source.Directory,
 			MIMEType: source.MIMEType, Metadata: []byte(source.Metadata),
 		},
-		Size: source.Size, Locator: source.Locator, Whole: source.Whole, IdempotencyKey: source.IdempotencyKey,
+		Size: source.Size, Locator: source.Locator, Whole: source.Whole, Urgent: source.Urgent,
+		IdempotencyKey: source.IdempotencyKey,
 	})
 	return TransferID(id), err
 }

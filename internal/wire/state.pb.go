@@ -239,6 +239,8 @@ type OutgoingFile struct {
 	WholeSource bool `protobuf:"varint,4,opt,name=whole_source,json=wholeSource,proto3" json:"wholeSource,omitempty"`
 	// The source's modification time before it was hashed, as Unix time; 0 if unknown.
 	ModifiedAtNs int64 `protobuf:"varint,5,opt,name=modified_at_ns,json=modifiedAtNs,proto3" json:"modifiedAtNs,omitempty"`
+	// The file goes before the others, and video leaves it most of the link.
+	Urgent bool `protobuf:"varint,6,opt,name=urgent,proto3" json:"urgent,omitempty"`
 }
 
 func (x *OutgoingFile) Reset() {
@@ -280,6 +282,13 @@ func (x *OutgoingFile) GetModifiedAtNs() int64 {
 		return x.ModifiedAtNs
 	}
 	return 0
+}
+
+func (x *OutgoingFile) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
 }
 
 func (m *PeerState) CloneVT() *PeerState {
@@ -338,6 +347,7 @@ func (m *OutgoingFile) CloneVT() *OutgoingFile {
 	r.Source = m.Source
 	r.WholeSource = m.WholeSource
 	r.ModifiedAtNs = m.ModifiedAtNs
+	r.Urgent = m.Urgent
 	r.File = protobuf_go_lite.CloneVTValue(m.File)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -451,6 +461,9 @@ func (this *OutgoingFile) EqualVT(that *OutgoingFile) bool {
 		return false
 	}
 	if this.ModifiedAtNs != that.ModifiedAtNs {
+		return false
+	}
+	if this.Urgent != that.Urgent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -693,6 +706,11 @@ func (m *OutgoingFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Urgent {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Urgent)
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ModifiedAtNs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ModifiedAtNs))
 		i--
@@ -795,6 +813,7 @@ func (m *OutgoingFile) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Source)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.WholeSource)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ModifiedAtNs)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Urgent)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1195,6 +1214,16 @@ func (m *OutgoingFile) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Urgent", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Urgent = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -28,6 +28,9 @@ func (e *Engine) startOutgoing(outgoing *wire.OutgoingFile) error {
 	if err == nil && outgoing.WholeSource {
 		e.plane.GetTransfers().RequireUnchangedSource(wire.TransferID(outgoing.Id))
 	}
+	if err == nil && outgoing.Urgent {
+		e.plane.GetTransfers().MarkUrgent(wire.TransferID(outgoing.Id))
+	}
 	return err
 }
 

@@ -23,6 +23,8 @@ type Source struct {
 	Locator string
 	// Whole fails the transfer if the source changes before its completion is reported.
 	Whole bool
+	// Urgent is wire.OutgoingFile.Urgent.
+	Urgent bool
 	// IdempotencyKey, if not empty, replaces the random transfer ID with a derived one.
 	IdempotencyKey string
 	// ChunkSize below 64 KiB selects the byte scale of a load test.
@@ -37,7 +39,7 @@ func (s *Session) SendSource(source Source) (wire.TransferID, error) {
 		return 0, err
 	}
 	info.ChunkSize = cmp.Or(source.ChunkSize, info.ChunkSize)
-	outgoing := &wire.OutgoingFile{File: info, Source: source.Locator, WholeSource: source.Whole}
+	outgoing := &wire.OutgoingFile{File: info, Source: source.Locator, WholeSource: source.Whole, Urgent: source.Urgent}
 	if err := s.inspectSource(outgoing); err != nil {
 		return 0, fmt.Errorf("client: read %q: %w", source.Locator, err)
 	}

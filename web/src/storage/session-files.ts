@@ -83,7 +83,7 @@ export class SessionFiles {
         directory = file.webkitRelativePath.replace(/\/?[^/]*$/, ""),
         metadata = "",
       } = options;
-      await this.offerWithEviction(id, file, { mimeType, directory, metadata });
+      await this.offerWithEviction(id, file, { mimeType, directory, metadata, urgent: options.urgent });
     } finally {
       // The tab that took over reports what this one could not finish.
       if (this.state.status.reason !== "replaced") this.importLog.removeImport(id);

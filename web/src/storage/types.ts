@@ -21,6 +21,8 @@ export interface SendFileOptions {
   directory?: string;
   /** At most 1,024 bytes as UTF-8. */
   metadata?: string;
+  /** Sends the file before all that are not urgent. While it moves, video keeps only a small share of the link. */
+  urgent?: boolean;
 }
 
 export interface Transfer extends FileDescription {

@@ -60,7 +60,7 @@ func (p *peer) importAndOffer(transferID string, file, options js.Value) error {
 		return fmt.Errorf("copy %q to browser storage: %w", info.Name, err)
 	}
 	engineMutex.Lock()
-	err = p.engine.SendFile(getTime(), &wire.OutgoingFile{Id: uint64(id), File: info})
+	err = p.engine.SendFile(getTime(), &wire.OutgoingFile{Id: uint64(id), File: info, Urgent: options.Get("urgent").Truthy()})
 	engineMutex.Unlock()
 	if err != nil {
 		p.removeSource(id)

@@ -88,6 +88,14 @@ func (m *Manager) RequireUnchangedSource(id wire.TransferID) {
 	}
 }
 
+// MarkUrgent follows SendFile. The transfer's segments then go before those of transfers that are not urgent.
+func (m *Manager) MarkUrgent(id wire.TransferID) {
+	if transfer := m.Sender.byID[id]; transfer != nil {
+		transfer.isUrgent = true
+		slices.SortStableFunc(m.Sender.transfers, compareSendingOrder)
+	}
+}
+
 // RecordChanged takes a registry record. An unknown transfer starts, in either direction.
 func (m *Manager) RecordChanged(record *wire.Transfer) {
 	id := wire.TransferID(record.GetId())

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,8 +34,8 @@ type outgoing struct {
 	// buffer or was acknowledged under this epoch.
 	claimed wire.Ranges
 	// partialMasks holds the segments that the receiver has of unread chunks.
-	partialMasks map[uint32]segmentMask
-	sourceOpen   bool
+	partialMasks         map[uint32]segmentMask
+	sourceOpen, isUrgent bool
 	// isDrained is true while every segment is acknowledged and the record is still active, since drainedSince.
 	isDrained    bool
 	drainedSince time.Duration
@@ -48,6 +49,18 @@ type outgoingChunk struct {
 	transfer             *outgoing
 	layout               chunkLayout
 	unsent, acknowledged segmentMask
+}
+
+// compareSendingOrder puts urgent files first, and then the smallest,
+// so that a photo does not wait hours behind a recording.
+func compareSendingOrder(a, b *outgoing) int {
+	switch {
+	case a.isUrgent == b.isUrgent:
+		return cmp.Compare(a.file.Size, b.file.Size)
+	case a.isUrgent:
+		return -1
+	}
+	return 1
 }
 
 // applyInventory derives the chunks to send from what the receiver holds. The
@@ -84,8 +97,8 @@ func (o *outgoing) selectUnread(budget int) []Chunk {
 	return chunks
 }
 
-// claimChunks adds to buffer those of chunks that are still needed. A chunk that the
-// receiver partly holds goes first, because it can be saved soonest.
+// claimChunks adds to buffer those of chunks that are still needed. An urgent chunk goes first,
+// and then one that the receiver partly holds, because it can be saved soonest.
 func (o *outgoing) claimChunks(buffer []*outgoingChunk, chunks []Chunk) []*outgoingChunk {
 	for _, chunk := range chunks {
 		if !o.unread.Contains(chunk.Index) {
@@ -93,9 +106,15 @@ func (o *outgoing) claimChunks(buffer []*outgoingChunk, chunks []Chunk) []*outgo
 		}
 		layout, received := getChunkLayout(o.file, chunk.Index), o.partialMasks[chunk.Index]
 		position := len(buffer)
-		for position > 0 && received != 0 &&
-			buffer[position-1].acknowledged.countSegments() < received.countSegments() {
-			position--
+		for ; position > 0; position-- {
+			previous := buffer[position-1]
+			overtakes := o.isUrgent
+			if o.isUrgent == previous.transfer.isUrgent {
+				overtakes = previous.acknowledged.countSegments() < received.countSegments()
+			}
+			if !overtakes {
+				break
+			}
 		}
 		buffer = slices.Insert(buffer, position, &outgoingChunk{
 			Chunk: chunk, transfer: o, layout: layout, unsent: layout.getFullMask() &^ received, acknowledged: received,

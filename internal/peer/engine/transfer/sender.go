@@ -14,8 +14,7 @@ import (
 // Sender chooses the segments of the outgoing transfers.
 type Sender struct {
 	byID map[wire.TransferID]*outgoing
-	// transfers is in sending order: smallest file first, so that a photo does
-	// not wait hours behind a recording.
+	// transfers is sorted by compareSendingOrder.
 	transfers []*outgoing
 	// buffer holds chunks in the order read, which puts retransmissions first.
 	// No chunk before nextPosition has an unsent segment.
@@ -43,6 +42,9 @@ func (s *Sender) HasSegment() bool {
 	}
 	return s.nextPosition < len(s.buffer) && s.inFlightCount*segmentPayloadSize < s.windowSize
 }
+
+// HasUrgentChunk reports whether an urgent transfer has segments that are not acknowledged.
+func (s *Sender) HasUrgentChunk() bool { return len(s.buffer) > 0 && s.buffer[0].transfer.isUrgent }
 
 // TakeSegment returns the next segment to send. Within the epoch, the caller
 // passes it to SegmentAcknowledged or SegmentLost once.
@@ -124,7 +126,7 @@ func (s *Sender) GetUniqueBytes() uint64 { return s.health.uniqueBytes }
 
 func (s *Sender) addTransfer(common state) *outgoing {
 	transfer := &outgoing{state: common}
-	position := sort.Search(len(s.transfers), func(i int) bool { return s.transfers[i].file.Size > common.file.Size })
+	position := sort.Search(len(s.transfers), func(i int) bool { return compareSendingOrder(s.transfers[i], transfer) > 0 })
 	s.transfers = slices.Insert(s.transfers, position, transfer)
 	s.byID[transfer.id] = transfer
 	return transfer
@@ -176,7 +178,7 @@ func (s *Sender) operationCompleted(transfer *outgoing, result Result) {
 // planWork starts reads, lists the queries and updates the health.
 func (s *Sender) planWork(schedule *schedule, rate wire.Bitrate) {
 	s.queries = s.queries[:0]
-	budget := s.getReadBudget(rate)
+	budget, urgentBudget := s.getReadBudget(rate, false), s.getReadBudget(rate, true)
 	var waitReason wire.Reason
 	var awaitsInventory, awaitsCompletion bool
 	activeCount := 0
@@ -203,7 +205,11 @@ func (s *Sender) planWork(schedule *schedule, rate wire.Bitrate) {
 		}
 		if len(transfer.unread) > 0 {
 			waitReason = cmp.Or(waitReason, wire.Reason_STORAGE_BACKPRESSURE)
-			budget = s.planRead(schedule, transfer, budget)
+			if transfer.isUrgent {
+				urgentBudget, budget = s.planRead(schedule, transfer, urgentBudget), 0
+			} else {
+				budget = s.planRead(schedule, transfer, budget)
+			}
 		}
 	}
 	if len(s.buffer) > 0 {
@@ -220,12 +226,14 @@ func (s *Sender) planWork(schedule *schedule, rate wire.Bitrate) {
 	s.changed = false
 }
 
-// getReadBudget returns how many bytes to read now. It is 0 until half of the
-// read-ahead is used, so that one operation reads several chunks.
-func (s *Sender) getReadBudget(rate wire.Bitrate) int {
+// getReadBudget returns how many bytes to read now. It is 0 until half of the read-ahead is used, so
+// that one operation reads several chunks. For urgent transfers, the unsent chunks of others do not count.
+func (s *Sender) getReadBudget(rate wire.Bitrate, isUrgent bool) int {
 	unsentSize, bufferedSize := s.readingSize, s.readingSize
 	for _, chunk := range s.buffer {
-		unsentSize += chunk.unsent.countSegments() * segmentPayloadSize
+		if chunk.transfer.isUrgent || !isUrgent {
+			unsentSize += chunk.unsent.countSegments() * segmentPayloadSize
+		}
 		bufferedSize += chunk.layout.nominalSize
 	}
 	readAheadSize := int(min(max(float64(rate)/8*readAheadDuration.Seconds(), minReadAheadSize), maxReadAheadSize))
