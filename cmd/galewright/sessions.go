@@ -93,8 +93,9 @@ func newListSessionsCommand() *cobra.Command {
 		"only these `statuses`: connecting, healthy, recovering, degraded, absent, paused, ended")
 	search := flags.String("search", "", "only sessions with this `TEXT` in their ID or in a token's subject")
 	subject := flags.String("subject", "", "only sessions of the token subject `NAME`")
-	order := flags.String("order", "id", "id, or latest_freeze for the sessions that have frozen, newest first")
-	minFreeze := flags.Duration("min-freeze", 0, "only sessions whose latest freeze lasted this long")
+	order := flags.String("order", "id",
+		"id, or for the sessions that have frozen: latest_freeze, longest_freeze or total_freeze")
+	minFreeze := flags.Duration("min-freeze", 0, "only sessions whose longest freeze lasted this long")
 	frozenWithin := flags.Duration("frozen-within", 0, "only sessions that were frozen this recently")
 	listSessions := func(ctx context.Context, client *api.Client, _ []string) (api.SessionPage, error) {
 		filter := url.Values{

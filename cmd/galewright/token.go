@@ -18,12 +18,13 @@ func newTokenCommand() *cobra.Command {
 	}
 	lifetime := addLifetimeFlag(command)
 	subject := command.Flags().String("subject", "", "the user's `NAME`, by which operators can find the session")
+	site := command.Flags().String("site", "", "the `LABEL` of the technician's site, by which freezes are grouped")
 	return configureAPICommand(
 		command,
 		display.WriteToken,
 		func(ctx context.Context, client *api.Client, args []string) (api.Token, error) {
 			return client.CreateToken(ctx, args[0], api.TokenRequest{
-				Role: args[1], LifetimeSeconds: new(int64(lifetime.Seconds())), Subject: *subject,
+				Role: args[1], LifetimeSeconds: new(int64(lifetime.Seconds())), Subject: *subject, Site: *site,
 			})
 		},
 	)

@@ -22,6 +22,7 @@ func TestEveryOperationMatchesTheOpenAPIFile(t *testing.T) {
 	checkCreationAndTokens(t, f, client)
 	checkSessionHistory(t, f, client)
 	checkListing(t, client)
+	callOperation[api.FreezeSummary](client, "GET /v1/freezes?minutes=5", "", 200)
 	checkDrain(t, client, relayURL)
 	checkNodeDrain(t, f, client)
 	checkShardBackup(t, client)
@@ -160,7 +161,7 @@ func TestBadRequestsNameTheirCauseAndChangeNothing(t *testing.T) {
 		{"POST /v1/sessions/a/tokens", `{"role": "viewer"}`, 400, "invalid role"},
 		{"GET /v1/sessions?status=frozen", "", 400, `"frozen"`},
 		{"GET /v1/sessions?limit=1001", "", 400, "1 to 1000"},
-		{"GET /v1/sessions?order=size", "", 400, "id or latest_freeze"},
+		{"GET /v1/sessions?order=size", "", 400, "expected id, latest_freeze"},
 		{"GET /v1/sessions?min_freeze_ms=-1", "", 400, "min_freeze_ms"},
 		{"GET /v1/sessions?frozen_after=noon", "", 400, "RFC 3339"},
 		{"POST /v1/sessions", `{"field_subject": "` + strings.Repeat("x", 129) + `"}`, 400, "129 bytes"},

@@ -18,10 +18,14 @@ func clickElement(selector string) chromedp.Action[chromedp.Void] {
 
 func TestConsoleShowsFreezeAndEndsSession(t *testing.T) {
 	p := openPage(t)
-	f := startFixture(t, 1, admin.Config{})
+	var clock backdatingClock
+	f := startFixture(t, 1, admin.Config{}, clock.configureNode)
 	f.startRelay("relay-1")
 	f.JoinSession("joined", 1, 1)
+	// A session must be older than its freezes.
+	clock.lag.Store(int64(time.Hour))
 	_, expert := f.joinWithHistory("s")
+	clock.lag.Store(0)
 	reportFreeze(expert, 79*time.Second, 78*time.Second)
 	expert.Call(registrytest.NewIntent(&wire.Intent{Generation: 1, Sequence: 1, PausedTransfers: []uint64{7}}))
 

@@ -43,7 +43,7 @@ func (c *backdatingClock) joinOldSession(f *fixture, id string, expertNode mesh.
 func reportFreeze(expert *signalingtest.Peer, age, duration time.Duration) time.Time {
 	startedAt := time.Now().Add(-age)
 	expert.Call(registrytest.NewFreezes(&wire.Freeze{
-		Sequence:    1,
+		Sequence:    uint64(time.Now().UnixNano()),
 		StartedAtMs: startedAt.UnixMilli(),
 		DurationMs:  uint32(duration.Milliseconds()),
 		Cause:       wire.Reason_VIDEO_STALLED,
@@ -104,6 +104,7 @@ func TestSessionsAreFoundByIDSubjectAndLatestFreeze(t *testing.T) {
 		"subject=%C3%85sa@example.com": {"hull-2"},
 		"subject=example.com":          nil,
 		"order=latest_freeze":          {"hull-1", "blade-1", "blade-2"},
+		"order=longest_freeze":         {"blade-2", "blade-1", "hull-1"},
 		"min_freeze_ms=20000":          {"blade-1", "blade-2"},
 		"frozen_after=" + recently:     {"blade-1", "hull-1"},
 	} {

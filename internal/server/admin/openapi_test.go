@@ -103,7 +103,7 @@ func TestSchemasHaveExactlyTheFieldsOfTheGoTypes(t *testing.T) {
 		api.Record{}, api.Peer{}, api.Path{},
 		api.Attempt{}, api.Transfer{}, api.Cluster{}, api.SignalingNode{}, api.Shard{}, api.Relay{}, api.History{},
 		api.Sample{}, api.Event{}, api.EventData{},
-		api.Freeze{}, api.FreezeRoute{}, api.ShardBackup{},
+		api.Freeze{}, api.FreezeRoute{}, api.FreezeSummary{}, api.FreezeMinute{}, api.FreezeGroup{}, api.ShardBackup{},
 	} {
 		goType, fields := reflect.TypeOf(value), map[string]bool{}
 		for _, field := range reflect.VisibleFields(goType) {

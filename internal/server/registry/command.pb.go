@@ -264,6 +264,8 @@ type RegisterInstance struct {
 	// True if the instance has received an update, so that it cannot be a new one.
 	WasRegistered bool   `protobuf:"varint,5,opt,name=was_registered,json=wasRegistered,proto3" json:"wasRegistered,omitempty"`
 	Subject       string `protobuf:"bytes,6,opt,name=subject,proto3" json:"subject,omitempty"`
+	// Ignored before format 3.
+	Site string `protobuf:"bytes,7,opt,name=site,proto3" json:"site,omitempty"`
 }
 
 func (x *RegisterInstance) Reset() {
@@ -310,6 +312,13 @@ func (x *RegisterInstance) GetWasRegistered() bool {
 func (x *RegisterInstance) GetSubject() string {
 	if x != nil {
 		return x.Subject
+	}
+	return ""
+}
+
+func (x *RegisterInstance) GetSite() string {
+	if x != nil {
+		return x.Site
 	}
 	return ""
 }
@@ -540,6 +549,7 @@ func (m *RegisterInstance) CloneVT() *RegisterInstance {
 	r.TokenRecent = m.TokenRecent
 	r.WasRegistered = m.WasRegistered
 	r.Subject = m.Subject
+	r.Site = m.Site
 	r.Instance = protobuf_go_lite.CloneVTValue(m.Instance)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -740,6 +750,9 @@ func (this *RegisterInstance) EqualVT(that *RegisterInstance) bool {
 		return false
 	}
 	if this.Subject != that.Subject {
+		return false
+	}
+	if this.Site != that.Site {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1111,6 +1124,11 @@ func (m *RegisterInstance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.Site) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Site)
+		i--
+		dAtA[i] = 0x3a
+	}
 	if len(m.Subject) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Subject)
 		i--
@@ -1419,6 +1437,7 @@ func (m *RegisterInstance) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.TokenRecent)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.WasRegistered)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Subject)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Site)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1941,6 +1960,16 @@ func (m *RegisterInstance) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Subject = v
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Site", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Site = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -26,6 +26,9 @@ func (m *mutation) registerInstance(command *RegisterInstance) Result {
 	if m.format > format1 {
 		participant.RegisteredVersion = m.version
 	}
+	if m.format >= format3 {
+		participant.Site = command.Site
+	}
 	if previous != nil {
 		replaced := slices.DeleteFunc(
 			previous.listInstances(), func(old *wire.Instance) bool { return outranks(instance, old) },

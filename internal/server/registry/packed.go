@@ -2,6 +2,7 @@ package registry
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -42,6 +43,7 @@ func (s *Session) IsSettled() bool {
 func (s *Session) BuildRow(status wire.Status) sessionindex.Row {
 	return sessionindex.Row{
 		ID: s.Id, Status: uint8(status), FieldSubject: s.Field.GetSubject(), ExpertSubject: s.Expert.GetSubject(),
+		LongestFreezeMs: s.GetLongestFreezeMs(), FrozenMs: uint32(min(s.Freezes.GetTotalMs(), math.MaxUint32)),
 	}
 }
 

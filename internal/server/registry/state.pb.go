@@ -444,6 +444,8 @@ type Participant struct {
 	Subject string `protobuf:"bytes,7,opt,name=subject,proto3" json:"subject,omitempty"`
 	// That of the last freeze that an instance of the current store reported.
 	LastFreezeSequence uint64 `protobuf:"varint,8,opt,name=last_freeze_sequence,json=lastFreezeSequence,proto3" json:"lastFreezeSequence,omitempty"`
+	// The "site" claim of that token, from format 3 on.
+	Site string `protobuf:"bytes,12,opt,name=site,proto3" json:"site,omitempty"`
 }
 
 func (x *Participant) Reset() {
@@ -506,6 +508,13 @@ func (x *Participant) GetLastFreezeSequence() uint64 {
 		return x.LastFreezeSequence
 	}
 	return 0
+}
+
+func (x *Participant) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
 }
 
 // The servers and credentials of one path.
@@ -940,6 +949,7 @@ func (m *Participant) CloneVT() *Participant {
 	r.MinOfferRequestId = m.MinOfferRequestId
 	r.Subject = m.Subject
 	r.LastFreezeSequence = m.LastFreezeSequence
+	r.Site = m.Site
 	r.Peer = protobuf_go_lite.CloneVTValue(m.Peer)
 	r.Replaced = protobuf_go_lite.CloneVTSlice(m.Replaced)
 	if len(m.unknownFields) > 0 {
@@ -1274,6 +1284,9 @@ func (this *Participant) EqualVT(that *Participant) bool {
 		return false
 	}
 	if this.LastFreezeSequence != that.LastFreezeSequence {
+		return false
+	}
+	if this.Site != that.Site {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1924,6 +1937,11 @@ func (m *Participant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.Site) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Site)
+		i--
+		dAtA[i] = 0x62
+	}
 	if m.LastFreezeSequence != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LastFreezeSequence))
 		i--
@@ -2471,6 +2489,7 @@ func (m *Participant) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MinOfferRequestId)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Subject)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.LastFreezeSequence)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Site)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3283,6 +3302,16 @@ func (m *Participant) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Site", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Site = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

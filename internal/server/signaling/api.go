@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/galewright/galewright/internal/server/registry/sessionindex"
 	"github.com/galewright/galewright/internal/server/replication"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 	"github.com/galewright/galewright/internal/wire"
@@ -38,9 +39,8 @@ type ListOptions struct {
 	Statuses []wire.Status
 	// Search is part of the ID or of a peer's subject, in any letter case. Subject is a whole subject.
 	Search, Subject string
-	// ByLatestFreeze keeps only sessions that have frozen, and sorts them by their latest freeze, newest first.
-	ByLatestFreeze bool
-	// MinFreeze is the least duration of the latest freeze, and FrozenAfter a time that precedes its end.
+	Order           sessionindex.Order
+	// MinFreeze is the least duration of the longest freeze, and FrozenAfter a time that precedes the end of the latest.
 	MinFreeze   time.Duration
 	FrozenAfter time.Time
 }
@@ -99,7 +99,8 @@ func (n *Node) ListSessions(ctx context.Context, options ListOptions) (SessionPa
 	query := &nodewire.ListQuery{
 		After: options.After, Statuses: options.Statuses,
 		Search: options.Search, Subject: options.Subject,
-		ByLatestFreeze: options.ByLatestFreeze, MinFreezeMs: nodewire.ToMilliseconds(options.MinFreeze),
+		ByLatestFreeze: options.Order != sessionindex.ByID, FreezeOrder: uint32(options.Order),
+		MinFreezeMs: nodewire.ToMilliseconds(options.MinFreeze),
 	}
 	if !options.FrozenAfter.IsZero() {
 		query.FrozenAfterMs = options.FrozenAfter.UnixMilli()

@@ -82,7 +82,7 @@ func (s *KeySet) SignClaims(claims Claims) (string, error) {
 		return "", fmt.Errorf("token: lifetime %v is below the minimum of 1s", lifetime)
 	}
 	table := s.current.Load()
-	unsigned := jwt.NewWithClaims(jwt.SigningMethodHS256, payload{
+	content := payload{
 		SessionID: claims.SessionID,
 		Role:      claims.Role,
 		RegisteredClaims: jwt.RegisteredClaims{
@@ -90,7 +90,11 @@ func (s *KeySet) SignClaims(claims Claims) (string, error) {
 			IssuedAt:  jwt.NewNumericDate(claims.IssuedAt),
 			ExpiresAt: jwt.NewNumericDate(claims.ExpiresAt),
 		},
-	})
+	}
+	if claims.Site != "" {
+		content.Site = claims.Site
+	}
+	unsigned := jwt.NewWithClaims(jwt.SigningMethodHS256, content)
 	unsigned.Header["kid"] = table.signingID
 	return unsigned.SignedString(table.secrets[table.signingID])
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// MaxSessionIDBytes limits a session ID, which is repeated in every registry command.
 	MaxSessionIDBytes = 128
-	// MaxSubjectBytes is the part of a subject that the registry keeps.
+	// MaxSubjectBytes is the part of a subject or a site label that the registry keeps.
 	MaxSubjectBytes = 128
 	// MaxTokenBytes limits the input that is parsed before a signature is checked.
 	// A token with the longest session ID has about 400 bytes.
@@ -46,7 +46,9 @@ type Claims struct {
 	SessionID string
 	Role      Role
 	// Subject is the optional "sub" claim, by which operators find a user's sessions.
-	Subject   string
+	Subject string
+	// Site is the optional "site" claim, by which operators group freezes.
+	Site      string
 	IssuedAt  time.Time
 	ExpiresAt time.Time
 }
@@ -55,6 +57,8 @@ type Claims struct {
 type payload struct {
 	SessionID string `json:"sid"`
 	Role      Role   `json:"role"`
+	// Site has any type, because an application may use that claim for its own purposes.
+	Site any `json:"site,omitempty"`
 	jwt.RegisteredClaims
 }
 
@@ -108,8 +112,9 @@ func (p *payload) toClaims() (Claims, error) {
 	if p.IssuedAt == nil || p.ExpiresAt == nil {
 		return Claims{}, fmt.Errorf(`%w: the claims "iat" and "exp" are required`, ErrInvalid)
 	}
+	site, _ := p.Site.(string)
 	return Claims{
-		SessionID: p.SessionID, Role: p.Role, Subject: p.Subject,
+		SessionID: p.SessionID, Role: p.Role, Subject: p.Subject, Site: site,
 		IssuedAt: p.IssuedAt.Time, ExpiresAt: p.ExpiresAt.Time,
 	}, nil
 }

@@ -24,6 +24,7 @@ paths:
                 token_lifetime_seconds: {$ref: "#/components/schemas/TokenLifetime"}
                 field_subject: {$ref: "#/components/schemas/Subject"}
                 expert_subject: {$ref: "#/components/schemas/Subject"}
+                site: {$ref: "#/components/schemas/Site"}
                 region: {type: string, description: "Instead of id: generate an ID whose shard is led in this region"}
       responses:
         "200":
@@ -39,7 +40,7 @@ paths:
         - {name: subject, in: query, description: The whole subject of either peer, schema: {type: string}}
         - name: min_freeze_ms
           in: query
-          description: The least duration of the latest freeze
+          description: The least duration of the longest freeze
           schema: {type: integer, format: int64, minimum: 0}
         - name: frozen_after
           in: query
@@ -47,8 +48,10 @@ paths:
           schema: {type: string, format: date-time}
         - name: order
           in: query
-          description: latest_freeze lists only sessions that have frozen, by that freeze's start, newest first
-          schema: {type: string, enum: [id, latest_freeze], default: id}
+          description: >-
+            All but id list only sessions that have frozen. latest_freeze has the newest start first. The
+            others have the sessions that are frozen now first, and then the greatest recorded duration
+          schema: {type: string, enum: [id, latest_freeze, longest_freeze, total_freeze], default: id}
         - {name: after, in: query, description: The previous page's next, schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
       responses:
@@ -128,6 +131,7 @@ paths:
                 role: {$ref: "#/components/schemas/Role"}
                 lifetime_seconds: {$ref: "#/components/schemas/TokenLifetime"}
                 subject: {$ref: "#/components/schemas/Subject"}
+                site: {$ref: "#/components/schemas/Site"}
       responses:
         "200":
           description: The token
@@ -141,6 +145,17 @@ paths:
         "200":
           description: The cluster
           content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/freezes:
+    get:
+      operationId: summarizeFreezes
+      summary: Sum the recently recorded freezes by minute, region, relay, site and source
+      parameters:
+        - {name: minutes, in: query, schema: {type: integer, minimum: 1, maximum: 60, default: 60}}
+      responses:
+        "200":
+          description: The freezes that started in that period, from the memory of each node
+          content: {application/json: {schema: {$ref: "#/components/schemas/FreezeSummary"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/cluster/history:
     get:
@@ -238,6 +253,7 @@ components:
     TokenLifetime: {type: integer, minimum: 1, maximum: 2592000, default: 86400}
     Role: {type: string, enum: [field, expert]}
     Subject: {type: string, maxLength: 128, description: The "sub" claim of a token. The registry keeps 128 bytes}
+    Site: {type: string, maxLength: 128, description: The "site" claim of a token. Freezes are grouped by it}
     Status:
       type: string
       description: absent is degraded with a peer that is gone rather than cut off
@@ -248,15 +264,40 @@ components:
     Reason:
       type: string
       description: Explains a status, or why an attempt began
-      enum: [joining, video_stalled, file_stalled, heartbeat_stalled, decoder_stalled, capture_stalled, path_switch,
-        player_stalled,
-      enum: [relay_unavailable,
-        joining, video_stalled, file_stalled, heartbeat_stalled, decoder_stalled, capture_stalled, path_switch,
-        player_stalled, speaker_stalled,
-        peer_absent, admission_queued, registry_unavailable, storage_backpressure, user_paused, user_left, replaced,
-        operator_ended, expired, unauthorized, lease_expired, fresh_evidence, closed, video_late, capture_frozen,
-        audio_stalled, low_bandwidth, video_disabled, signaling_unreachable, registry_rolled_back, metered_uplink,
-        audio_late, audio_dropped]
+      enum:
+        - joining
+        - video_stalled
+        - file_stalled
+        - heartbeat_stalled
+        - decoder_stalled
+        - capture_stalled
+        - path_switch
+        - peer_absent
+        - admission_queued
+        - registry_unavailable
+        - storage_backpressure
+        - user_paused
+        - user_left
+        - replaced
+        - operator_ended
+        - expired
+        - unauthorized
+        - lease_expired
+        - fresh_evidence
+        - closed
+        - video_late
+        - capture_frozen
+        - audio_stalled
+        - low_bandwidth
+        - video_disabled
+        - signaling_unreachable
+        - registry_rolled_back
+        - metered_uplink
+        - player_stalled
+        - audio_late
+        - audio_dropped
+        - relay_unavailable
+        - speaker_stalled
     Evidence:
       type: string
       description: The observation that justified a step, and any step skipped before it
@@ -276,7 +317,7 @@ components:
         expires_at: {type: string, format: date-time}
     CreatedSession:
       type: object
-      required: [session, urls, field_token, expert_token]
+      required: [session, urls, regional_urls, field_token, expert_token]
       properties:
         session: {$ref: "#/components/schemas/SessionSummary"}
         urls: {type: array, items: {type: string}, description: The WebSocket URLs that the signaling nodes advertise}
@@ -299,10 +340,37 @@ components:
         created_at: {type: string, format: date-time}
         field_subject: {$ref: "#/components/schemas/Subject"}
         expert_subject: {$ref: "#/components/schemas/Subject"}
+        site: {$ref: "#/components/schemas/Site"}
         freeze_count: {type: integer, format: int64, description: All recorded freezes. One in progress is not recorded}
         frozen_ms: {type: integer, format: int64, description: The sum of their durations}
         longest_freeze_ms: {type: integer, format: int64, description: The longest recorded or open freeze}
         latest_freeze: {$ref: "#/components/schemas/Freeze"}
+    FreezeSummary:
+      type: object
+      description: Each list of groups has the 50 with the most frozen time, worst first
+      required: [minutes, regions, relays, sites, sources, missing_node_count]
+      properties:
+        minutes: {type: array, items: {$ref: "#/components/schemas/FreezeMinute"}}
+        regions: {type: array, items: {$ref: "#/components/schemas/FreezeGroup"}}
+        relays: {type: array, items: {$ref: "#/components/schemas/FreezeGroup"}}
+        sites: {type: array, items: {$ref: "#/components/schemas/FreezeGroup"}}
+        sources: {type: array, items: {$ref: "#/components/schemas/FreezeGroup"}}
+        missing_node_count: {type: integer, description: Signaling nodes whose freezes are not included}
+    FreezeMinute:
+      type: object
+      required: [time, regions]
+      properties:
+        time: {type: string, format: date-time}
+        regions: {type: array, items: {$ref: "#/components/schemas/FreezeGroup"}}
+    FreezeGroup:
+      type: object
+      required: [name, count, frozen_ms, longest_ms, longest_session_id]
+      properties:
+        name: {type: string, description: Empty for the freezes without one}
+        count: {type: integer, format: int64}
+        frozen_ms: {type: integer, format: int64}
+        longest_ms: {type: integer, format: int64}
+        longest_session_id: {$ref: "#/components/schemas/SessionID"}
     SessionPage:
       type: object
       required: [sessions]

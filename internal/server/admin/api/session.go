@@ -23,6 +23,7 @@ type SessionSummary struct {
 
 	FieldSubject    string `json:"field_subject,omitempty"`
 	ExpertSubject   string `json:"expert_subject,omitempty"`
+	Site            string `json:"site,omitempty"`
 	FreezeCount     uint64 `json:"freeze_count"`
 	FrozenMs        uint64 `json:"frozen_ms"`
 	LongestFreezeMs uint32 `json:"longest_freeze_ms"`
@@ -159,6 +160,7 @@ type CreateSessionRequest struct {
 	TokenLifetimeSeconds *int64 `json:"token_lifetime_seconds,omitempty"`
 	FieldSubject         string `json:"field_subject,omitempty"`
 	ExpertSubject        string `json:"expert_subject,omitempty"`
+	Site                 string `json:"site,omitempty"`
 	// Region, without ID, selects an ID whose shard is led there.
 	Region string `json:"region,omitempty"`
 }
@@ -178,6 +180,7 @@ type TokenRequest struct {
 	Role            string `json:"role"`
 	LifetimeSeconds *int64 `json:"lifetime_seconds,omitempty"`
 	Subject         string `json:"subject,omitempty"`
+	Site            string `json:"site,omitempty"`
 }
 
 // Token is a peer's credential for one session and role.

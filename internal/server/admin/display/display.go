@@ -74,11 +74,13 @@ func WriteSession(output io.Writer, session api.Session) error {
 }
 
 func (t *table) addSessions(sessions ...api.SessionSummary) {
-	t.addHeader("SESSION STATUS REASON EPOCH STEP PATH CREATED FREEZES LATEST_FREEZE FIELD_SUBJECT EXPERT_SUBJECT")
+	t.addHeader("SESSION STATUS REASON EPOCH STEP PATH CREATED FREEZES LATEST_FREEZE FIELD_SUBJECT EXPERT_SUBJECT " +
+		"LONGEST_FREEZE TOTAL_FREEZE SITE")
 	for _, session := range sessions {
 		t.addRow(session.ID, session.Status, session.Reason, session.Epoch, formatStep(session.Epoch, session.Step),
 			session.PathKind, session.CreatedAt, session.FreezeCount, formatFreezeDuration(session.LatestFreeze),
-			session.FieldSubject, session.ExpertSubject)
+			session.FieldSubject, session.ExpertSubject, time.Duration(session.LongestFreezeMs)*time.Millisecond,
+			time.Duration(session.FrozenMs)*time.Millisecond, session.Site)
 	}
 }
 

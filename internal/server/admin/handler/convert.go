@@ -22,6 +22,7 @@ func convertSummary(summary *signaling.SessionSummary) api.SessionSummary {
 		CreatedAt:       convertTime(summary.CreatedAtMs),
 		FieldSubject:    summary.FieldSubject,
 		ExpertSubject:   summary.ExpertSubject,
+		Site:            summary.Site,
 		FreezeCount:     summary.FreezeCount,
 		FrozenMs:        summary.FrozenMs,
 		LongestFreezeMs: summary.LongestFreezeMs,

@@ -58,6 +58,7 @@ var routes = map[string]operation{
 	"GET /v1/sessions/{id}/transfers":      (*Handler).listTransfers,
 	"GET /v1/sessions/{id}/record":         (*Handler).readRecord,
 	"POST /v1/sessions/{id}/tokens":        (*Handler).createToken,
+	"GET /v1/freezes":                      (*Handler).summarizeFreezes,
 	"GET /v1/cluster":                      (*Handler).inspectCluster,
 	"GET /v1/cluster/history":              (*Handler).listSamples,
 	"PUT /v1/cluster/nodes/{id}":           (*Handler).addNode,

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/server/admin/api"
+	"github.com/galewright/galewright/internal/server/registry/sessionindex"
 	"github.com/galewright/galewright/internal/server/signaling"
 	"github.com/galewright/galewright/internal/wire"
 	"github.com/galewright/galewright/internal/wire/token"
@@ -31,10 +32,12 @@ func (h *Handler) createSession(request *http.Request) (any, error) {
 	created.URLs = wire.RemoveRegionTags(created.RegionalURLs)
 	// Tokens come first, so that an invalid lifetime creates nothing.
 	lifetime := body.TokenLifetimeSeconds
-	if created.FieldToken, err = h.issueToken(id, token.RoleField, body.FieldSubject, lifetime); err != nil {
+	field := token.Claims{SessionID: id, Role: token.RoleField, Subject: body.FieldSubject, Site: body.Site}
+	if created.FieldToken, err = h.issueToken(field, lifetime); err != nil {
 		return nil, err
 	}
-	if created.ExpertToken, err = h.issueToken(id, token.RoleExpert, body.ExpertSubject, lifetime); err != nil {
+	expert := token.Claims{SessionID: id, Role: token.RoleExpert, Subject: body.ExpertSubject}
+	if created.ExpertToken, err = h.issueToken(expert, lifetime); err != nil {
 		return nil, err
 	}
 	detail, err := h.config.Node.CreateSession(request.Context(), id)
@@ -52,24 +55,26 @@ func (h *Handler) createToken(request *http.Request) (any, error) {
 		return nil, err
 	}
 	role := token.Role(strings.ToLower(body.Role))
-	return h.issueToken(request.PathValue("id"), role, body.Subject, body.LifetimeSeconds)
+	claims := token.Claims{SessionID: request.PathValue("id"), Role: role, Subject: body.Subject, Site: body.Site}
+	return h.issueToken(claims, body.LifetimeSeconds)
 }
 
-func (h *Handler) issueToken(id string, role token.Role, subject string, requestedSeconds *int64) (api.Token, error) {
+func (h *Handler) issueToken(claims token.Claims, requestedSeconds *int64) (api.Token, error) {
 	seconds := *cmp.Or(requestedSeconds, new(int64(api.DefaultTokenLifetimeSeconds)))
 	if seconds < 1 || seconds > maxTokenLifetimeSeconds {
 		return api.Token{}, api.NewError(
 			api.CodeInvalidArgument, "the token lifetime is %d s, expected 1 to %d", seconds, maxTokenLifetimeSeconds,
 		)
 	}
-	if len(subject) > token.MaxSubjectBytes {
-		return api.Token{}, api.NewError(api.CodeInvalidArgument,
-			"the subject has %d bytes, limit %d", len(subject), token.MaxSubjectBytes)
+	for name, value := range map[string]string{"subject": claims.Subject, "site": claims.Site} {
+		if len(value) > token.MaxSubjectBytes {
+			return api.Token{}, api.NewError(api.CodeInvalidArgument,
+				"the %s has %d bytes, limit %d", name, len(value), token.MaxSubjectBytes)
+		}
 	}
 	now, lifetime := h.config.Node.GetClusterTime().UTC().Truncate(time.Second), time.Duration(seconds)*time.Second
-	issued, err := h.config.TokenKeys.SignClaims(token.Claims{
-		SessionID: id, Role: role, Subject: subject, IssuedAt: now, ExpiresAt: now.Add(lifetime),
-	})
+	claims.IssuedAt, claims.ExpiresAt = now, now.Add(lifetime)
+	issued, err := h.config.TokenKeys.SignClaims(claims)
 	return api.Token{Token: issued, ExpiresAt: now.Add(lifetime)}, err
 }
 
@@ -104,10 +109,17 @@ func parseListOptions(query url.Values) (options signaling.ListOptions, err erro
 	return options, err
 }
 
+var sessionOrders = map[string]sessionindex.Order{
+	"id": sessionindex.ByID, "latest_freeze": sessionindex.ByLatestFreeze,
+	"longest_freeze": sessionindex.ByLongestFreeze, "total_freeze": sessionindex.ByTotalFreeze,
+}
+
 func parseFreezeOptions(query url.Values, options *signaling.ListOptions) error {
-	order := cmp.Or(query.Get("order"), "id")
-	if options.ByLatestFreeze = order == "latest_freeze"; !options.ByLatestFreeze && order != "id" {
-		return api.NewError(api.CodeInvalidArgument, "the order is %q, expected id or latest_freeze", order)
+	name := cmp.Or(query.Get("order"), "id")
+	order, isKnown := sessionOrders[name]
+	if options.Order = order; !isKnown {
+		return api.NewError(api.CodeInvalidArgument,
+			"the order is %q, expected id, latest_freeze, longest_freeze or total_freeze", name)
 	}
 	text := cmp.Or(query.Get("min_freeze_ms"), "0")
 	minFreezeMs, err := strconv.ParseUint(text, 10, 32)

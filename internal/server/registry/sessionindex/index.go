@@ -12,8 +12,12 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// treeDegree gives a node 31 to 63 rows.
-const treeDegree = 32
+const (
+	// treeDegree gives a node 31 to 63 rows.
+	treeDegree = 32
+	// maxRank exceeds any Unix time in milliseconds by more than any duration.
+	maxRank = 1 << 60
+)
 
 // freezeClassBoundsMs holds the least duration in each class of freezes. It includes the console's filters.
 var freezeClassBoundsMs = [...]uint32{0, 2000, 5000, 15_000, 60_000}
@@ -24,24 +28,64 @@ type Row struct {
 	// FreezeStartMs and FreezeMs describe the latest freeze, if HasFreeze.
 	FreezeStartMs int64
 	FreezeMs      uint32
-	Status        uint8
-	HasFreeze     bool
-	// IsFreezeGrowing means that the freeze lasts until the time of a query.
+	// LongestFreezeMs and FrozenMs cover the recorded freezes, and the latest one unless it grows.
+	LongestFreezeMs, FrozenMs uint32
+	Status                    uint8
+	HasFreeze                 bool
+	// IsFreezeGrowing means that the latest freeze lasts until the time of a query.
 	IsFreezeGrowing bool
 }
 
-// SetFreeze records the latest freeze, which may be nil.
+// SetFreeze records the latest freeze, which may be nil. It follows the setting of LongestFreezeMs and FrozenMs.
 func (r *Row) SetFreeze(freeze *wire.Freeze, isGrowing bool) {
 	r.HasFreeze, r.IsFreezeGrowing = freeze != nil, isGrowing
-	r.FreezeStartMs, r.FreezeMs = max(freeze.GetStartedAtMs(), 0), freeze.GetDurationMs()
-	if isGrowing {
-		r.FreezeMs = math.MaxUint32
+	r.FreezeStartMs, r.FreezeMs = max(freeze.GetStartedAtMs(), 0), 0
+	if !isGrowing {
+		r.FreezeMs = freeze.GetDurationMs()
+		r.LongestFreezeMs, r.FrozenMs = max(r.LongestFreezeMs, r.FreezeMs), max(r.FrozenMs, r.FreezeMs)
 	}
 }
 
-// getFreezeClass returns 0 without a freeze, and otherwise the number of bounds that its duration reaches.
+// Order is a sequence of rows. All but ByID have only the rows with a freeze.
+type Order uint8
+
+// In the orders by duration, the sessions that are frozen now come first, the earliest before the others.
+const (
+	ByID Order = iota
+	ByLatestFreeze
+	ByLongestFreeze
+	ByTotalFreeze
+	orderCount
+)
+
+// getRank returns a number that is not negative. Rows of a higher rank come first, and equal ones in the order of their IDs.
+func (r *Row) getRank(order Order) int64 {
+	switch {
+	case order == ByID:
+		return 0
+	case order == ByLatestFreeze:
+		return r.FreezeStartMs
+	case r.IsFreezeGrowing:
+		return maxRank - r.FreezeStartMs
+	case order == ByLongestFreeze:
+		return int64(r.LongestFreezeMs)
+	default:
+		return int64(r.FrozenMs)
+	}
+}
+
+// buildPosition returns a row with the given rank in order.
+func buildPosition(order Order, rank int64, id string) *Row {
+	if order != ByLatestFreeze && rank > math.MaxUint32 {
+		return &Row{ID: id, IsFreezeGrowing: true, FreezeStartMs: maxRank - rank}
+	}
+	return &Row{ID: id, FreezeStartMs: rank, LongestFreezeMs: uint32(rank), FrozenMs: uint32(rank)}
+}
+
+// getFreezeClass returns 0 without a freeze, and otherwise the number of bounds that its longest one reaches, or may.
 func (r *Row) getFreezeClass() (class int) {
-	for r.HasFreeze && class < len(freezeClassBoundsMs) && r.FreezeMs >= freezeClassBoundsMs[class] {
+	for r.HasFreeze && class < len(freezeClassBoundsMs) &&
+		(r.IsFreezeGrowing || r.LongestFreezeMs >= freezeClassBoundsMs[class]) {
 		class++
 	}
 	return class
@@ -51,9 +95,9 @@ type tree = btreemap.BTreeMap[*Row, struct{}]
 
 func compareIDs(a, b *Row) int { return strings.Compare(a.ID, b.ID) }
 
-func compareFreezes(a, b *Row) int {
-	if a.FreezeStartMs != b.FreezeStartMs {
-		return cmp.Compare(b.FreezeStartMs, a.FreezeStartMs)
+func (o Order) compareRows(a, b *Row) int {
+	if first, second := a.getRank(o), b.getRank(o); first != second {
+		return cmp.Compare(second, first)
 	}
 	return compareIDs(a, b)
 }
@@ -67,7 +111,7 @@ func compareExpertSubjects(a, b *Row) int {
 }
 
 // partition holds the rows of one status and freeze class, so that those filters select whole trees.
-type partition struct{ byID, byFreeze *tree }
+type partition [orderCount]*tree
 
 type partitionKey struct {
 	status      uint8
@@ -104,12 +148,15 @@ func (x *Index) visitTrees(row *Row, visit func(*tree)) {
 	key := partitionKey{row.Status, row.getFreezeClass()}
 	trees, exists := x.partitions[key]
 	if !exists {
-		trees = partition{newTree(compareIDs), newTree(compareFreezes)}
+		for order := range orderCount {
+			trees[order] = newTree(order.compareRows)
+		}
 		x.partitions[key] = trees
 	}
-	visit(trees.byID)
-	if row.HasFreeze {
-		visit(trees.byFreeze)
+	for order := range orderCount {
+		if order == ByID || row.HasFreeze {
+			visit(trees[order])
+		}
 	}
 	if row.FieldSubject != "" {
 		visit(x.byFieldSubject)

@@ -19,7 +19,7 @@ type Query struct {
 	Limit           int
 	Statuses        []wire.Status
 	Search, Subject string
-	ByLatestFreeze  bool
+	Order           Order
 	MinFreezeMs     uint32
 	FrozenAfterMs   int64
 	// NowMs is the Unix time at which growing freezes end.
@@ -40,21 +40,21 @@ type Page struct {
 
 // GetSortKey returns the position of row in the order of the query, as text that sorts in that order.
 func (q *Query) GetSortKey(row *Row) string {
-	if !q.ByLatestFreeze {
+	if q.Order == ByID {
 		return row.ID
 	}
 	// The difference has 19 digits for any real time.
-	return strconv.FormatInt(math.MaxInt64-row.FreezeStartMs, 10) + "." + row.ID
+	return strconv.FormatInt(math.MaxInt64-row.getRank(q.Order), 10) + "." + row.ID
 }
 
 // parseAfter returns a row at the position of After.
 func (q *Query) parseAfter() *Row {
-	if !q.ByLatestFreeze {
+	if q.Order == ByID {
 		return &Row{ID: q.After}
 	}
 	text, id, _ := strings.Cut(q.After, ".")
 	difference, _ := strconv.ParseInt(text, 10, 64) // Any other text selects the first page.
-	return &Row{ID: id, FreezeStartMs: math.MaxInt64 - max(difference, 0)}
+	return buildPosition(q.Order, math.MaxInt64-max(difference, 0), id)
 }
 
 func (q *Query) hasStatus(status uint8) bool {
@@ -62,7 +62,7 @@ func (q *Query) hasStatus(status uint8) bool {
 }
 
 func (q *Query) needsFreeze() bool {
-	return q.ByLatestFreeze || q.MinFreezeMs > 0 || q.FrozenAfterMs != 0
+	return q.Order != ByID || q.MinFreezeMs > 0 || q.FrozenAfterMs != 0
 }
 
 // matchesRow needs Search in lower case, and leaves Subject to the choice of trees.
@@ -71,8 +71,8 @@ func (q *Query) matchesRow(row *Row) bool {
 	if row.IsFreezeGrowing {
 		durationMs = q.NowMs - row.FreezeStartMs
 	}
-	if q.needsFreeze() &&
-		(!row.HasFreeze || durationMs < int64(q.MinFreezeMs) || row.FreezeStartMs+durationMs <= q.FrozenAfterMs) {
+	isLongEnough := max(durationMs, int64(row.LongestFreezeMs)) >= int64(q.MinFreezeMs)
+	if q.needsFreeze() && (!row.HasFreeze || !isLongEnough || row.FreezeStartMs+durationMs <= q.FrozenAfterMs) {
 		return false
 	}
 	containsSearch := func(text string) bool { return strings.Contains(strings.ToLower(text), q.Search) }
@@ -83,10 +83,8 @@ func (q *Query) matchesRow(row *Row) bool {
 // SelectPage returns the first rows of all indexes that match query.
 func SelectPage(query Query, indexes ...*Index) Page {
 	query.Search = strings.ToLower(query.Search)
-	s := selection{query: &query, after: query.parseAfter(), compare: compareIDs}
-	if query.ByLatestFreeze {
-		s.compare = compareFreezes
-	}
+	query.Order = min(query.Order, orderCount-1)
+	s := selection{query: &query, after: query.parseAfter(), compare: query.Order.compareRows}
 	for _, index := range indexes {
 		if query.Subject != "" {
 			s.mergeSubjectRows(index)
@@ -119,12 +117,12 @@ func (s *selection) mergePartition(key partitionKey, trees partition) {
 	q, start, stop := s.query, btreemap.GT(s.after), btreemap.Max[*Row]()
 	switch {
 	case !q.hasStatus(key.status) || q.needsFreeze() && maxFreezeMs < int64(q.MinFreezeMs):
-	case q.ByLatestFreeze:
+	case q.Order == ByLatestFreeze:
 		// A freeze of this class that started earlier has ended before FrozenAfterMs.
 		stop = btreemap.LT(&Row{FreezeStartMs: max(q.FrozenAfterMs, 0) - maxFreezeMs})
-		s.mergeRows(trees.byFreeze.Ascend(start, stop))
+		s.mergeRows(trees[q.Order].Ascend(start, stop))
 	default:
-		s.mergeRows(trees.byID.Ascend(start, stop))
+		s.mergeRows(trees[q.Order].Ascend(start, stop))
 	}
 }
 
@@ -134,13 +132,13 @@ func (s *selection) mergeSubjectRows(index *Index) {
 	first := &Row{FieldSubject: subject, ExpertSubject: subject}
 	stop := btreemap.LT(&Row{FieldSubject: subject + "\x00", ExpertSubject: subject + "\x00"})
 	for _, bySubject := range []*tree{index.byFieldSubject, index.byExpertSubject} {
-		if !s.query.ByLatestFreeze {
+		if s.query.Order == ByID {
 			first.ID = s.after.ID
 			s.mergeRows(bySubject.Ascend(btreemap.GT(first), stop))
 			continue
 		}
 		// One user has few sessions, so they are sorted here.
-		sorted := newTree(compareFreezes)
+		sorted := newTree(s.compare)
 		for row := range bySubject.Ascend(btreemap.GT(first), stop) {
 			if s.page.VisitCount++; row.HasFreeze {
 				sorted.ReplaceOrInsert(row, struct{}{})

@@ -16,8 +16,9 @@ import (
 const nowMs = 1_800_000_000_000
 
 type testSession struct {
-	row    sessionindex.Row
-	freeze *wire.Freeze
+	row             sessionindex.Row
+	freeze          *wire.Freeze
+	earlierFreezeMs uint32
 }
 
 func drawSessions(random *rand.Rand, count int) (sessions []*testSession, indexes []*sessionindex.Index) {
@@ -34,6 +35,8 @@ func drawSessions(random *rand.Rand, count int) (sessions []*testSession, indexe
 			if kind > 1 {
 				session.freeze.DurationMs = 1000 * (1 + random.Uint32N(1<<random.IntN(8)))
 			}
+			session.earlierFreezeMs = 1000 * random.Uint32N(1<<random.IntN(8))
+			session.row.LongestFreezeMs, session.row.FrozenMs = session.earlierFreezeMs, random.Uint32N(300_000)
 			session.row.SetFreeze(session.freeze, kind == 1)
 		}
 		if indexes[index%2].Add(&session.row); index%5 == 0 {
@@ -47,12 +50,13 @@ func drawSessions(random *rand.Rand, count int) (sessions []*testSession, indexe
 
 func (s *testSession) matchesQuery(query sessionindex.Query) bool {
 	texts := []string{s.row.ID, s.row.FieldSubject, s.row.ExpertSubject}
-	needsFreeze := query.ByLatestFreeze || query.MinFreezeMs > 0 || query.FrozenAfterMs > 0
+	needsFreeze := query.Order != sessionindex.ByID || query.MinFreezeMs > 0 || query.FrozenAfterMs > 0
 	return (query.Statuses == nil || slices.Contains(query.Statuses, wire.Status(s.row.Status))) &&
 		(query.Subject == "" || slices.Contains(texts[1:], query.Subject)) &&
 		strings.Contains(strings.ToLower(strings.Join(texts, " ")), strings.ToLower(query.Search)) &&
 		(!needsFreeze ||
-			s.freeze != nil && s.freeze.DurationMs >= query.MinFreezeMs && s.freeze.GetEndedAtMs() > query.FrozenAfterMs)
+			s.freeze != nil && max(s.freeze.DurationMs, s.earlierFreezeMs) >= query.MinFreezeMs &&
+				s.freeze.GetEndedAtMs() > query.FrozenAfterMs)
 }
 
 func TestPagesEqualASortedScan(t *testing.T) {
@@ -60,7 +64,7 @@ func TestPagesEqualASortedScan(t *testing.T) {
 	sessions, indexes := drawSessions(random, 600)
 	for range 500 {
 		query := sessionindex.Query{
-			Limit: 1 + random.IntN(40), MaxSkipCount: random.IntN(8), NowMs: nowMs, ByLatestFreeze: random.IntN(2) == 0,
+			Limit: 1 + random.IntN(40), MaxSkipCount: random.IntN(8), NowMs: nowMs, Order: sessionindex.Order(random.IntN(4)),
 			Statuses:      [][]wire.Status{nil, nil, {wire.Status_ENDED}, {1, 2}}[random.IntN(4)],
 			Search:        []string{"", "", "cALL-1", "åK"}[random.IntN(4)],
 			Subject:       []string{"", "", "Ann"}[random.IntN(3)],
@@ -95,7 +99,8 @@ func TestPageExaminesFewRows(t *testing.T) {
 	}
 	for _, query := range []sessionindex.Query{
 		{}, {After: "4"}, {Statuses: []wire.Status{wire.Status_DEGRADED}}, {Subject: "49999"}, {MinFreezeMs: 5000},
-		{ByLatestFreeze: true}, {ByLatestFreeze: true, MinFreezeMs: 15_000}, {ByLatestFreeze: true, FrozenAfterMs: nowMs},
+		{Order: sessionindex.ByLatestFreeze}, {Order: sessionindex.ByLatestFreeze, MinFreezeMs: 15_000}, {Order: sessionindex.ByLatestFreeze, FrozenAfterMs: nowMs},
+		{Order: sessionindex.ByLongestFreeze}, {Order: sessionindex.ByTotalFreeze},
 		{Search: "absent", MaxSkipCount: 20},
 	} {
 		query.Limit = 20

@@ -170,6 +170,7 @@ func (s *Socket) acceptHello(message *wire.ClientMessage, now time.Time) bool {
 		Id: s.id, SessionId: claims.SessionID, Role: role, Instance: hello.Instance,
 		Sequence: hello.SocketSequence, SessionKnown: hello.SessionKnown, TokenIssuedAt: claims.IssuedAt.Unix(),
 		Subject: wire.TruncateText(claims.Subject, token.MaxSubjectBytes), StoredVersion: hello.StoredVersion,
+		Site: wire.TruncateText(claims.Site, token.MaxSubjectBytes),
 	}
 	if !hello.SessionKnown {
 		s.identity.Shedding = g.overload.getShedding(now)

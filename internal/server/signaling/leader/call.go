@@ -75,7 +75,7 @@ func (s *session) buildSummary() *nodewire.SessionSummary {
 		FieldSubject: s.state.Field.GetSubject(), ExpertSubject: s.state.Expert.GetSubject(),
 		LatestFreeze: latestFreeze, IsFrozen: isFrozen,
 		FreezeCount: s.state.Freezes.GetCount(), FrozenMs: s.state.Freezes.GetTotalMs(),
-		LongestFreezeMs: s.getLongestFreezeMs(),
+		LongestFreezeMs: s.getLongestFreezeMs(), Site: s.getSite(),
 	}
 }
 

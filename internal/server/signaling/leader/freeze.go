@@ -1,6 +1,14 @@
 package leader
 
-import "github.com/galewright/galewright/internal/wire"
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"github.com/galewright/galewright/internal/server/signaling/freezetrend"
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wire"
+)
 
 // publishFreezes counts the freezes that have been recorded since the last call. They do not change the version.
 func (s *session) publishFreezes() {
@@ -14,6 +22,7 @@ func (s *session) publishFreezes() {
 			histogram = s.shard.leader.unfinishedFreezes
 		}
 		histogram.AddFreeze(freeze.DurationMs)
+		s.addToTrend(freeze)
 	}
 	s.publishedFreezeCount = count
 	s.setSize(s.shard.registry.MeasureSession(s.state))
@@ -32,3 +41,34 @@ func (s *session) getLongestFreezeMs() uint32 {
 	latest, _ := s.getLatestFreeze()
 	return max(s.state.GetLongestFreezeMs(), latest.GetDurationMs())
 }
+
+func (s *session) addToTrend(freeze *wire.Freeze) {
+	names := map[nodewire.FreezeDimension]string{
+		nodewire.FreezeDimension_BY_REGION: s.getFieldRegion(), nodewire.FreezeDimension_BY_SITE: s.getSite(),
+		nodewire.FreezeDimension_BY_RELAY: freeze.RouteBefore.GetRelayId(), nodewire.FreezeDimension_BY_SOURCE: "",
+	}
+	if freeze.Source != wire.FreezeSource_NO_FREEZE_SOURCE {
+		names[nodewire.FreezeDimension_BY_SOURCE] = strings.ToLower(freeze.Source.String())
+	}
+	s.shard.leader.freezeTrend.AddFreeze(s.shard.config.Clock.GetWallTime(), freezetrend.Freeze{
+		SessionID: s.state.Id, StartedAt: time.UnixMilli(freeze.StartedAtMs), DurationMs: freeze.DurationMs, Names: names,
+	})
+}
+
+// getSite returns the site label of the technician's token, or else of the expert's.
+func (s *session) getSite() string { return cmp.Or(s.state.Field.GetSite(), s.state.Expert.GetSite()) }
+
+// getFieldRegion returns the region that is nearest to the technician, or "" if it is unknown.
+func (s *session) getFieldRegion() string {
+	if s.placement.location == nil {
+		return ""
+	}
+	field := s.placement.location.peers[0]
+	if roundTrips := field.GetMeasured().GetRoundTrips(); len(roundTrips) > 0 {
+		return wire.TruncateText(roundTrips[0].Region, wire.MaxFreezeRelayIDSize)
+	}
+	return field.GetGatewayRegion()
+}
+
+// GetFreezeTrend returns the freezes that this node has recorded. Any goroutine may call it.
+func (l *Leader) GetFreezeTrend() *freezetrend.Trend { return &l.freezeTrend }

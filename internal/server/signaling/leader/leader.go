@@ -16,6 +16,7 @@ import (
 	"github.com/galewright/galewright/internal/server/admission"
 	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/replication/core"
+	"github.com/galewright/galewright/internal/server/signaling/freezetrend"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -40,6 +41,7 @@ type Leader struct {
 	attemptCounts                       [stepCount]uint64
 	admissionCount, refusalCount        uint64
 	recoveredFreezes, unfinishedFreezes *nodewire.FreezeHistogram
+	freezeTrend                         freezetrend.Trend
 }
 
 type replica struct {

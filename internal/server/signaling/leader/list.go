@@ -15,9 +15,12 @@ const maxStartJitterMs = 50
 func (s *shard) listSessions(request *nodewire.ListQuery, result *nodewire.CallResult) {
 	query := sessionindex.Query{
 		After: request.GetAfter(), Limit: int(request.GetLimit()), Statuses: request.GetStatuses(),
-		Search: request.GetSearch(), Subject: request.GetSubject(), ByLatestFreeze: request.GetByLatestFreeze(),
+		Search: request.GetSearch(), Subject: request.GetSubject(),
 		MinFreezeMs: request.GetMinFreezeMs(), FrozenAfterMs: request.GetFrozenAfterMs(),
 		NowMs: s.config.Clock.GetWallTime().UnixMilli(), MaxSkipCount: int(request.GetMaxSkipCount()),
+	}
+	if request.GetByLatestFreeze() {
+		query.Order = max(sessionindex.Order(request.FreezeOrder), sessionindex.ByLatestFreeze)
 	}
 	page := sessionindex.SelectPage(query, s.index, s.registry.GetPackedIndex())
 	for _, row := range page.Rows {

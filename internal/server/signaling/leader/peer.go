@@ -69,6 +69,7 @@ func (s *shard) handleForward(gateway core.NodeID, forward *nodewire.Forward, re
 	command := &registry.Command{SessionId: identity.SessionId, Register: &registry.RegisterInstance{
 		Role: identity.Role, Instance: identity.Instance, SessionKnown: identity.SessionKnown,
 		TokenRecent: tokenAge < s.config.Retention, WasRegistered: forward.KnownVersion > 0, Subject: identity.Subject,
+		Site: identity.Site,
 	}}
 	s.proposeCommand(command, func(result registry.Result, _ error) {
 		switch {

@@ -106,6 +106,45 @@ func (x Operation) String() string {
 	return strconv.Itoa(int(x))
 }
 
+type FreezeDimension int32
+
+const (
+	FreezeDimension_BY_REGION FreezeDimension = 0
+	FreezeDimension_BY_RELAY  FreezeDimension = 1
+	FreezeDimension_BY_SITE   FreezeDimension = 2
+	FreezeDimension_BY_SOURCE FreezeDimension = 3
+)
+
+// Enum value maps for FreezeDimension.
+var (
+	FreezeDimension_name = map[int32]string{
+		0: "BY_REGION",
+		1: "BY_RELAY",
+		2: "BY_SITE",
+		3: "BY_SOURCE",
+	}
+	FreezeDimension_value = map[string]int32{
+		"BY_REGION": 0,
+		"BY_RELAY":  1,
+		"BY_SITE":   2,
+		"BY_SOURCE": 3,
+	}
+)
+
+func (x FreezeDimension) Enum() *FreezeDimension {
+	p := new(FreezeDimension)
+	*p = x
+	return p
+}
+
+func (x FreezeDimension) String() string {
+	name, valid := FreezeDimension_name[int32(x)]
+	if valid {
+		return name
+	}
+	return strconv.Itoa(int(x))
+}
+
 // The payload of LeaderChannel.
 type LeaderMessage struct {
 	unknownFields     []byte
@@ -158,6 +197,8 @@ type GatewayMessage struct {
 	StatsCallId uint64 `protobuf:"varint,3,opt,name=stats_call_id,json=statsCallId,proto3" json:"statsCallId,omitempty"`
 	// With stats_call_id: first starts or ends the node's drain.
 	SetDraining *bool `protobuf:"varint,4,opt,name=set_draining,json=setDraining,proto3,oneof" json:"setDraining,omitempty"`
+	// With stats_call_id: asks for the freezes of this many minutes instead of the counters.
+	FreezeMinuteCount uint32 `protobuf:"varint,10,opt,name=freeze_minute_count,json=freezeMinuteCount,proto3" json:"freezeMinuteCount,omitempty"`
 }
 
 func (x *GatewayMessage) Reset() {
@@ -194,6 +235,13 @@ func (x *GatewayMessage) GetSetDraining() bool {
 	return false
 }
 
+func (x *GatewayMessage) GetFreezeMinuteCount() uint32 {
+	if x != nil {
+		return x.FreezeMinuteCount
+	}
+	return 0
+}
+
 // An authenticated socket. Every forward repeats it, so a new leader needs no handshake.
 type Socket struct {
 	unknownFields []byte
@@ -212,6 +260,8 @@ type Socket struct {
 	Subject string `protobuf:"bytes,9,opt,name=subject,proto3" json:"subject,omitempty"`
 	// As in the hello.
 	StoredVersion uint64 `protobuf:"varint,10,opt,name=stored_version,json=storedVersion,proto3" json:"storedVersion,omitempty"`
+	// The token's "site" claim.
+	Site string `protobuf:"bytes,15,opt,name=site,proto3" json:"site,omitempty"`
 }
 
 func (x *Socket) Reset() {
@@ -288,6 +338,13 @@ func (x *Socket) GetStoredVersion() uint64 {
 		return x.StoredVersion
 	}
 	return 0
+}
+
+func (x *Socket) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
 }
 
 // What a peer sent, or what its gateway repeats for it. Ages are relative, so clocks need not agree.
@@ -650,13 +707,15 @@ type ListQuery struct {
 	Search string `protobuf:"bytes,4,opt,name=search,proto3" json:"search,omitempty"`
 	// A whole subject.
 	Subject string `protobuf:"bytes,5,opt,name=subject,proto3" json:"subject,omitempty"`
-	// Only sessions that have frozen, sorted by the start of their latest freeze, newest first.
+	// Only sessions that have frozen, sorted by freeze_order. A leader of format 2 sorts by their latest freeze.
 	ByLatestFreeze bool `protobuf:"varint,6,opt,name=by_latest_freeze,json=byLatestFreeze,proto3" json:"byLatestFreeze,omitempty"`
-	// Limits on the latest freeze: its least duration, and a Unix time that precedes its end.
+	// The least duration of the longest freeze, and a Unix time that precedes the end of the latest.
 	MinFreezeMs   uint32 `protobuf:"varint,7,opt,name=min_freeze_ms,json=minFreezeMs,proto3" json:"minFreezeMs,omitempty"`
 	FrozenAfterMs int64  `protobuf:"varint,8,opt,name=frozen_after_ms,json=frozenAfterMs,proto3" json:"frozenAfterMs,omitempty"`
 	// If not 0, the leader may end the page early after this many sessions that do not match.
 	MaxSkipCount uint32 `protobuf:"varint,9,opt,name=max_skip_count,json=maxSkipCount,proto3" json:"maxSkipCount,omitempty"`
+	// A sessionindex.Order.
+	FreezeOrder uint32 `protobuf:"varint,10,opt,name=freeze_order,json=freezeOrder,proto3" json:"freezeOrder,omitempty"`
 }
 
 func (x *ListQuery) Reset() {
@@ -728,6 +787,13 @@ func (x *ListQuery) GetMaxSkipCount() uint32 {
 	return 0
 }
 
+func (x *ListQuery) GetFreezeOrder() uint32 {
+	if x != nil {
+		return x.FreezeOrder
+	}
+	return 0
+}
+
 type CallResult struct {
 	unknownFields []byte
 	Id            uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -742,7 +808,8 @@ type CallResult struct {
 	// Why the registry rejected a chunk of a restore.
 	Rejection string `protobuf:"bytes,7,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// With summaries: the sort key after which further sessions may match, or empty.
-	Next string `protobuf:"bytes,8,opt,name=next,proto3" json:"next,omitempty"`
+	Next    string         `protobuf:"bytes,8,opt,name=next,proto3" json:"next,omitempty"`
+	Freezes *FreezeSummary `protobuf:"bytes,15,opt,name=freezes,proto3" json:"freezes,omitempty"`
 }
 
 func (x *CallResult) Reset() {
@@ -807,6 +874,13 @@ func (x *CallResult) GetNext() string {
 	return ""
 }
 
+func (x *CallResult) GetFreezes() *FreezeSummary {
+	if x != nil {
+		return x.Freezes
+	}
+	return nil
+}
+
 type SessionSummary struct {
 	unknownFields []byte
 	Id            string      `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -828,6 +902,7 @@ type SessionSummary struct {
 	SortKey string `protobuf:"bytes,14,opt,name=sort_key,json=sortKey,proto3" json:"sortKey,omitempty"`
 	// That of the recorded freezes and the one in progress.
 	LongestFreezeMs uint32 `protobuf:"varint,15,opt,name=longest_freeze_ms,json=longestFreezeMs,proto3" json:"longestFreezeMs,omitempty"`
+	Site            string `protobuf:"bytes,16,opt,name=site,proto3" json:"site,omitempty"`
 }
 
 func (x *SessionSummary) Reset() {
@@ -939,6 +1014,125 @@ func (x *SessionSummary) GetLongestFreezeMs() uint32 {
 		return x.LongestFreezeMs
 	}
 	return 0
+}
+
+func (x *SessionSummary) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+// The freezes that one node has recorded recently.
+type FreezeSummary struct {
+	unknownFields []byte
+	Minutes       []*FreezeMinute `protobuf:"bytes,1,rep,name=minutes,proto3" json:"minutes,omitempty"`
+	Groups        []*FreezeGroup  `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+}
+
+func (x *FreezeSummary) Reset() {
+	*x = FreezeSummary{}
+}
+
+func (*FreezeSummary) ProtoMessage() {}
+
+func (x *FreezeSummary) GetMinutes() []*FreezeMinute {
+	if x != nil {
+		return x.Minutes
+	}
+	return nil
+}
+
+func (x *FreezeSummary) GetGroups() []*FreezeGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type FreezeMinute struct {
+	unknownFields []byte
+	// The Unix time divided by 60.
+	Minute  int64          `protobuf:"varint,1,opt,name=minute,proto3" json:"minute,omitempty"`
+	Regions []*FreezeGroup `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"`
+}
+
+func (x *FreezeMinute) Reset() {
+	*x = FreezeMinute{}
+}
+
+func (*FreezeMinute) ProtoMessage() {}
+
+func (x *FreezeMinute) GetMinute() int64 {
+	if x != nil {
+		return x.Minute
+	}
+	return 0
+}
+
+func (x *FreezeMinute) GetRegions() []*FreezeGroup {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+type FreezeGroup struct {
+	unknownFields    []byte
+	Dimension        FreezeDimension `protobuf:"varint,1,opt,name=dimension,proto3" json:"dimension,omitempty"`
+	Name             string          `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Count            uint64          `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	TotalMs          uint64          `protobuf:"varint,4,opt,name=total_ms,json=totalMs,proto3" json:"totalMs,omitempty"`
+	LongestMs        uint32          `protobuf:"varint,5,opt,name=longest_ms,json=longestMs,proto3" json:"longestMs,omitempty"`
+	LongestSessionId string          `protobuf:"bytes,6,opt,name=longest_session_id,json=longestSessionId,proto3" json:"longestSessionId,omitempty"`
+}
+
+func (x *FreezeGroup) Reset() {
+	*x = FreezeGroup{}
+}
+
+func (*FreezeGroup) ProtoMessage() {}
+
+func (x *FreezeGroup) GetDimension() FreezeDimension {
+	if x != nil {
+		return x.Dimension
+	}
+	return FreezeDimension_BY_REGION
+}
+
+func (x *FreezeGroup) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *FreezeGroup) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *FreezeGroup) GetTotalMs() uint64 {
+	if x != nil {
+		return x.TotalMs
+	}
+	return 0
+}
+
+func (x *FreezeGroup) GetLongestMs() uint32 {
+	if x != nil {
+		return x.LongestMs
+	}
+	return 0
+}
+
+func (x *FreezeGroup) GetLongestSessionId() string {
+	if x != nil {
+		return x.LongestSessionId
+	}
+	return ""
 }
 
 type SessionDetail struct {
@@ -1422,6 +1616,7 @@ func (m *GatewayMessage) CloneVT() *GatewayMessage {
 	}
 	r := new(GatewayMessage)
 	r.StatsCallId = m.StatsCallId
+	r.FreezeMinuteCount = m.FreezeMinuteCount
 	r.Delivery = protobuf_go_lite.CloneVTValue(m.Delivery)
 	r.CallResult = protobuf_go_lite.CloneVTValue(m.CallResult)
 	r.SetDraining = protobuf_go_lite.ClonePtr(m.SetDraining)
@@ -1449,6 +1644,7 @@ func (m *Socket) CloneVT() *Socket {
 	r.Shedding = m.Shedding
 	r.Subject = m.Subject
 	r.StoredVersion = m.StoredVersion
+	r.Site = m.Site
 	r.Instance = protobuf_go_lite.CloneVTValue(m.Instance)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -1611,6 +1807,7 @@ func (m *ListQuery) CloneVT() *ListQuery {
 	r.MinFreezeMs = m.MinFreezeMs
 	r.FrozenAfterMs = m.FrozenAfterMs
 	r.MaxSkipCount = m.MaxSkipCount
+	r.FreezeOrder = m.FreezeOrder
 	r.Statuses = protobuf_go_lite.CloneSlice(m.Statuses)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -1635,6 +1832,7 @@ func (m *CallResult) CloneVT() *CallResult {
 	r.StatusCounts = protobuf_go_lite.CloneSlice(m.StatusCounts)
 	r.Stats = protobuf_go_lite.CloneVTValue(m.Stats)
 	r.Snapshot = protobuf_go_lite.CloneBytes(m.Snapshot)
+	r.Freezes = protobuf_go_lite.CloneVTValue(m.Freezes)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1664,6 +1862,7 @@ func (m *SessionSummary) CloneVT() *SessionSummary {
 	r.FrozenMs = m.FrozenMs
 	r.SortKey = m.SortKey
 	r.LongestFreezeMs = m.LongestFreezeMs
+	r.Site = m.Site
 	r.LatestFreeze = protobuf_go_lite.CloneVTValue(m.LatestFreeze)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -1672,6 +1871,61 @@ func (m *SessionSummary) CloneVT() *SessionSummary {
 }
 
 func (m *SessionSummary) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *FreezeSummary) CloneVT() *FreezeSummary {
+	if m == nil {
+		return (*FreezeSummary)(nil)
+	}
+	r := new(FreezeSummary)
+	r.Minutes = protobuf_go_lite.CloneVTSlice(m.Minutes)
+	r.Groups = protobuf_go_lite.CloneVTSlice(m.Groups)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *FreezeSummary) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *FreezeMinute) CloneVT() *FreezeMinute {
+	if m == nil {
+		return (*FreezeMinute)(nil)
+	}
+	r := new(FreezeMinute)
+	r.Minute = m.Minute
+	r.Regions = protobuf_go_lite.CloneVTSlice(m.Regions)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *FreezeMinute) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *FreezeGroup) CloneVT() *FreezeGroup {
+	if m == nil {
+		return (*FreezeGroup)(nil)
+	}
+	r := new(FreezeGroup)
+	r.Dimension = m.Dimension
+	r.Name = m.Name
+	r.Count = m.Count
+	r.TotalMs = m.TotalMs
+	r.LongestMs = m.LongestMs
+	r.LongestSessionId = m.LongestSessionId
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *FreezeGroup) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -1896,6 +2150,9 @@ func (this *GatewayMessage) EqualVT(that *GatewayMessage) bool {
 	if !protobuf_go_lite.EqualPtr(this.SetDraining, that.SetDraining) {
 		return false
 	}
+	if this.FreezeMinuteCount != that.FreezeMinuteCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1940,6 +2197,9 @@ func (this *Socket) EqualVT(that *Socket) bool {
 		return false
 	}
 	if this.StoredVersion != that.StoredVersion {
+		return false
+	}
+	if this.Site != that.Site {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2196,6 +2456,9 @@ func (this *ListQuery) EqualVT(that *ListQuery) bool {
 	if this.MaxSkipCount != that.MaxSkipCount {
 		return false
 	}
+	if this.FreezeOrder != that.FreezeOrder {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2234,6 +2497,9 @@ func (this *CallResult) EqualVT(that *CallResult) bool {
 		return false
 	}
 	if this.Next != that.Next {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Freezes, that.Freezes) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2297,11 +2563,92 @@ func (this *SessionSummary) EqualVT(that *SessionSummary) bool {
 	if this.LongestFreezeMs != that.LongestFreezeMs {
 		return false
 	}
+	if this.Site != that.Site {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *SessionSummary) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*SessionSummary)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *FreezeSummary) EqualVT(that *FreezeSummary) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.Minutes, that.Minutes, func() *FreezeMinute { return &FreezeMinute{} }) {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.Groups, that.Groups, func() *FreezeGroup { return &FreezeGroup{} }) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *FreezeSummary) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*FreezeSummary)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *FreezeMinute) EqualVT(that *FreezeMinute) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Minute != that.Minute {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.Regions, that.Regions, func() *FreezeGroup { return &FreezeGroup{} }) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *FreezeMinute) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*FreezeMinute)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *FreezeGroup) EqualVT(that *FreezeGroup) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Dimension != that.Dimension {
+		return false
+	}
+	if this.Name != that.Name {
+		return false
+	}
+	if this.Count != that.Count {
+		return false
+	}
+	if this.TotalMs != that.TotalMs {
+		return false
+	}
+	if this.LongestMs != that.LongestMs {
+		return false
+	}
+	if this.LongestSessionId != that.LongestSessionId {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *FreezeGroup) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*FreezeGroup)
 	if !ok {
 		return false
 	}
@@ -2674,6 +3021,11 @@ func (m *GatewayMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.FreezeMinuteCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FreezeMinuteCount))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.SetDraining != nil {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, *m.SetDraining)
 		i--
@@ -2735,6 +3087,11 @@ func (m *Socket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Site) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Site)
+		i--
+		dAtA[i] = 0x7a
 	}
 	if m.StoredVersion != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StoredVersion))
@@ -3267,6 +3624,11 @@ func (m *ListQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.FreezeOrder != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FreezeOrder))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.MaxSkipCount != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MaxSkipCount))
 		i--
@@ -3343,6 +3705,16 @@ func (m *CallResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Freezes != nil {
+		size, err := m.Freezes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
 	}
 	if len(m.Next) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Next)
@@ -3433,6 +3805,13 @@ func (m *SessionSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.Site) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Site)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.LongestFreezeMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LongestFreezeMs))
 		i--
@@ -3512,6 +3891,173 @@ func (m *SessionSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Id)
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *FreezeSummary) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *FreezeSummary) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *FreezeSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Groups) > 0 {
+		for iNdEx := len(m.Groups) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Groups[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if len(m.Minutes) > 0 {
+		for iNdEx := len(m.Minutes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Minutes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+		}
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *FreezeMinute) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *FreezeMinute) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *FreezeMinute) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Regions) > 0 {
+		for iNdEx := len(m.Regions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Regions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if m.Minute != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Minute))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *FreezeGroup) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *FreezeGroup) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *FreezeGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.LongestSessionId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.LongestSessionId)
+		i--
+		dAtA[i] = 0x32
+	}
+	if m.LongestMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LongestMs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.TotalMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TotalMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Count != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Count))
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.Name) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Name)
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Dimension != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Dimension))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -4112,6 +4658,7 @@ func (m *GatewayMessage) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StatsCallId)
 	n += protobuf_go_lite.SizeBoolPtr(1, m.SetDraining)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.FreezeMinuteCount)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4135,6 +4682,7 @@ func (m *Socket) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Shedding)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Subject)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StoredVersion)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Site)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4287,6 +4835,7 @@ func (m *ListQuery) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MinFreezeMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FrozenAfterMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MaxSkipCount)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.FreezeOrder)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4314,6 +4863,10 @@ func (m *CallResult) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Snapshot)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Rejection)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Next)
+	if m.Freezes != nil {
+		l = m.Freezes.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4342,6 +4895,56 @@ func (m *SessionSummary) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FrozenMs)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.SortKey)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.LongestFreezeMs)
+	n += protobuf_go_lite.SizeStringNonEmpty(2, m.Site)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *FreezeSummary) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	for _, e := range m.Minutes {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	for _, e := range m.Groups {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *FreezeMinute) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Minute)
+	for _, e := range m.Regions {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *FreezeGroup) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Dimension)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Name)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Count)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.TotalMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.LongestMs)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.LongestSessionId)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4682,6 +5285,15 @@ func (m *GatewayMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v)
 			m.SetDraining = &b
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreezeMinuteCount", wireType)
+			}
+			m.FreezeMinuteCount = 0
+			m.FreezeMinuteCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -4829,6 +5441,16 @@ func (m *Socket) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Site", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Site = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -5671,6 +6293,15 @@ func (m *ListQuery) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreezeOrder", wireType)
+			}
+			m.FreezeOrder = 0
+			m.FreezeOrder, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -5823,6 +6454,21 @@ func (m *CallResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Next = v
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Freezes", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Freezes == nil {
+				m.Freezes = &FreezeSummary{}
+			}
+			if err := m.Freezes.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -6019,6 +6665,248 @@ func (m *SessionSummary) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Site", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Site = v
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *FreezeSummary) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: FreezeSummary: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: FreezeSummary: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Minutes", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Minutes = append(m.Minutes, &FreezeMinute{})
+			if err := m.Minutes[len(m.Minutes)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Groups", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Groups = append(m.Groups, &FreezeGroup{})
+			if err := m.Groups[len(m.Groups)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *FreezeMinute) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: FreezeMinute: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: FreezeMinute: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Minute", wireType)
+			}
+			m.Minute = 0
+			m.Minute, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Regions", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Regions = append(m.Regions, &FreezeGroup{})
+			if err := m.Regions[len(m.Regions)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *FreezeGroup) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: FreezeGroup: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: FreezeGroup: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dimension", wireType)
+			}
+			m.Dimension = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.Dimension = FreezeDimension(_v)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Name", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Name = v
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Count", wireType)
+			}
+			m.Count = 0
+			m.Count, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TotalMs", wireType)
+			}
+			m.TotalMs = 0
+			m.TotalMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongestMs", wireType)
+			}
+			m.LongestMs = 0
+			m.LongestMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongestSessionId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.LongestSessionId = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

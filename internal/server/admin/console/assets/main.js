@@ -4,6 +4,7 @@ import { confirmAction } from "./action.js";
 import { noAnswerMessage, storeAPIKey, UnauthenticatedError } from "./api.js";
 import { updateChildren } from "./dom.js";
 import { formatDuration } from "./format.js";
+import { renderFreezes } from "./freezes.js";
 import { renderOverview } from "./overview.js";
 import { renderSession } from "./session.js";
 import { renderSessionList } from "./session-list.js";
@@ -25,6 +26,7 @@ let refreshError;
 
 function renderRoute(route) {
   if (route.has("session")) return renderSession(route.get("session"));
+  if (route.get("view") === "freezes") return renderFreezes(route);
   return route.get("view") === "sessions" ? renderSessionList(route) : renderOverview();
 }
 

@@ -1,13 +1,15 @@
 import { fetchResource } from "./api.js";
 import { createBadge, createElement, createLink, createSection, createTable } from "./dom.js";
-import { formatDateTime, formatEnum, formatFreezeDuration, formatStep } from "./format.js";
+import { formatDateTime, formatDuration, formatEnum, formatFreezeDuration, formatStep } from "./format.js";
 
 export const statuses = ["healthy", "paused", "connecting", "recovering", "degraded", "absent", "ended"];
 
 const freezeFilters = {
   all: {},
   "newest freeze first": { order: "latest_freeze" },
-  "latest freeze of 5 s or more": { order: "latest_freeze", min_freeze_ms: "5000" },
+  "longest first": { order: "longest_freeze" },
+  "most frozen first": { order: "total_freeze" },
+  "a freeze of 5 s or more": { order: "latest_freeze", min_freeze_ms: "5000" },
   "of 15 s or more": { order: "latest_freeze", min_freeze_ms: "15000" },
 };
 const statusFilters = { all: {}, ...Object.fromEntries(statuses.map((status) => [status, { status }])) };
@@ -15,12 +17,32 @@ const statusFilters = { all: {}, ...Object.fromEntries(statuses.map((status) => 
 const omitKeys = (object, keys) => Object.fromEntries(Object.entries(object).filter(([key]) => !keys.includes(key)));
 
 /** `choices` maps each label to the parameters that it sets. They replace those of the other choices in `filter`. */
-function createFilterLinks(title, filter, choices) {
+export function createFilterLinks(title, filter, choices) {
   const keys = Object.values(choices).flatMap(Object.keys);
   const links = Object.entries(choices).map(([label, choice]) => (keys.every((key) => choice[key] === filter[key])
     ? createElement("strong", {}, label)
     : createLink({ ...omitKeys(filter, keys), ...choice }, label)));
   return createElement("nav", { "aria-label": title }, createElement("span", { class: "muted" }, title), links);
+}
+
+export function createSessionTable(sessions) {
+  return createTable(sessions, {
+    Session: (session) => createLink({ session: session.id }, session.id),
+    Status: (session) => createBadge(session.status),
+    Reason: (session) => formatEnum(session.reason),
+    Users: (session) =>
+      createElement("bdi", {}, [session.field_subject, session.expert_subject].filter(Boolean).join(", ")),
+    Site: (session) => createElement("bdi", {}, session.site),
+    Freezes: (session) => session.freeze_count,
+    Longest: (session) => session.longest_freeze_ms > 0 && formatDuration(session.longest_freeze_ms),
+    Total: (session) => session.frozen_ms > 0 && formatDuration(session.frozen_ms),
+    "Latest freeze": ({ latest_freeze: freeze }) =>
+      freeze && `${formatFreezeDuration(freeze)}, from ${formatDateTime(freeze.started_at)}`,
+    Epoch: (session) => session.epoch,
+    "Last step": formatStep,
+    Path: (session) => session.path_kind,
+    Created: (session) => formatDateTime(session.created_at),
+  });
 }
 
 /** Renders one page. The server filters and pages, so the page's size is independent of the session count. */
@@ -32,20 +54,7 @@ export async function renderSessionList(route) {
     createSection(filter.search ? `Sessions matching "${filter.search}"` : "Sessions",
       createFilterLinks("Status", filter, statusFilters),
       createFilterLinks("Freezes", filter, freezeFilters),
-      createTable(page.sessions, {
-        Session: (session) => createLink({ session: session.id }, session.id),
-        Status: (session) => createBadge(session.status),
-        Reason: (session) => formatEnum(session.reason),
-        Users: (session) =>
-          createElement("bdi", {}, [session.field_subject, session.expert_subject].filter(Boolean).join(", ")),
-        Freezes: (session) => session.freeze_count,
-        "Latest freeze": ({ latest_freeze: freeze }) =>
-          freeze && `${formatFreezeDuration(freeze)}, from ${formatDateTime(freeze.started_at)}`,
-        Epoch: (session) => session.epoch,
-        "Last step": formatStep,
-        Path: (session) => session.path_kind,
-        Created: (session) => formatDateTime(session.created_at),
-      }),
+      createSessionTable(page.sessions),
       createElement("nav", { "aria-label": "Pages" },
         route.has("after") && createLink(filter, "First page"),
         page.next && createLink({ ...filter, after: page.next }, "Next page"))),

@@ -59,7 +59,7 @@ function describeRoute(label, route) {
 function createFreezeEntry(freeze) {
   const heading = [createElement("strong", {}, `Freeze: ${formatFreezeDuration(freeze)}`), createBadge(freeze.outcome)];
   return createEntry(freeze.started_at, "freeze", heading,
-    createElement("p", {}, `Cause: ${formatEnum(freeze.cause ?? "unknown")}. `,
+    createElement("p", {}, `${freeze.explanation ?? `Cause: ${formatEnum(freeze.cause ?? "unknown")}.`} `,
       freeze.route_before && describeRoute("Before", freeze.route_before),
       freeze.route_after && describeRoute("After", freeze.route_after)),
     freeze.estimated && createNote("The server estimated this freeze; the expert has not reported it."));

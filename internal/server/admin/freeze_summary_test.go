@@ -1,0 +1,66 @@
+package admin_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/server/admin"
+	"github.com/galewright/galewright/internal/server/admin/api"
+	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wire/token"
+)
+
+// startFrozenCluster has a call at a labelled site with a long freeze and then a short one, and a call with three of 30 s.
+func startFrozenCluster(t *testing.T) *fixture {
+	var clock backdatingClock
+	f := startFixture(t, 2, admin.Config{}, clock.configureNode)
+	ship, blade := clock.joinOldSession(f, "ship", 2), clock.joinOldSession(f, "blade", 1)
+	issued, err := f.newClient().CreateToken(t.Context(), "ship", api.TokenRequest{Role: "field", Site: markupText})
+	require.NoError(t, err)
+	hello := f.NewHello("ship", token.RoleField)
+	hello.Token = issued.Token
+	f.Connect(1, hello).WaitForGrant(func(grant *wire.Grant) bool { return grant != nil })
+	reportFreeze(ship, 30*time.Minute, 78*time.Second)
+	reportFreeze(ship, 5*time.Minute, 1200*time.Millisecond)
+	for _, age := range []time.Duration{25, 20, 10} {
+		reportFreeze(blade, age*time.Minute, 30*time.Second)
+	}
+	return f
+}
+
+func TestWorstCallsAndGroupsShowALongFreezeBehindAShortOne(t *testing.T) {
+	t.Parallel()
+	client := newValidatingClient(t, startFrozenCluster(t).adminURLs[1])
+	for query, expected := range map[string][]string{
+		"min_freeze_ms=60000": {"ship"}, "order=longest_freeze": {"ship", "blade"}, "order=total_freeze": {"blade", "ship"},
+	} {
+		var ids []string
+		for _, session := range callOperation[api.SessionPage](client, "GET /v1/sessions?"+query, "", 200).Sessions {
+			ids = append(ids, session.ID)
+		}
+		require.Equal(t, expected, ids, query)
+	}
+
+	summary := callOperation[api.FreezeSummary](client, "GET /v1/freezes", "", 200)
+	require.Zero(t, summary.MissingNodeCount)
+	require.Equal(t, []api.FreezeGroup{
+		{Count: 3, FrozenMs: 90_000, LongestMs: 30_000, LongestSessionID: "blade"},
+		{Name: markupText, Count: 2, FrozenMs: 79_200, LongestMs: 78_000, LongestSessionID: "ship"},
+	}, summary.Sites)
+	require.Equal(t, "field_offline", summary.Sources[0].Name)
+	require.Len(t, summary.Minutes, 60)
+	require.EqualValues(t, 2, callOperation[api.FreezeSummary](client, "GET /v1/freezes?minutes=15", "", 200).Regions[0].Count)
+	callOperation[api.Error](client, "GET /v1/freezes?minutes=61", "", 400)
+}
+
+func TestConsoleShowsTheTrendAndLeadsToTheWorstCall(t *testing.T) {
+	p := openPage(t)
+	p.runUntilText("Worst calls", chromedp.Navigate(startFrozenCluster(t).adminURLs[1]+"/#view=freezes&key="+readOnlyKey))
+	p.runUntilText(markupText)
+	require.True(t, p.evaluateCondition("document.querySelector('path.series-0').getBBox().height > 0"))
+	p.saveScreenshot("freezes")
+	p.runUntilText("The technician was offline.", chromedp.Click(chromedp.CSS("[aria-label='By cause'] tbody a")))
+}
