@@ -35,11 +35,8 @@ export interface EngineConfig {
 
 /** The engine's inputs. `advance` must follow each group of them. */
 export interface Engine extends SignalingInputs, PathInputs, VideoInputs, AudioInputs, FileInputs, MessageInputs {
-  /**
-   * Receives the first `incomingSize` bytes of `EngineHost.links.incoming`. Returns the milliseconds until the next
-   * call, or null once the engine has stopped.
-   */
-  advance(incomingSize: number): number | null;
+  /** Receives a batch of datagrams. Returns the milliseconds until the next call, or Infinity once the engine has stopped. */
+  advance(incoming: Uint8Array): number;
   close(): void;
   storeReplaced(): void;
   applyAction(setting: Setting, value: boolean, transferId: string): Promise<void>;

@@ -1,4 +1,4 @@
-// A call into WebAssembly costs more than a datagram does, so datagrams cross in batches. The other half is
+// The engine advances once for a group of datagrams, so they cross in batches. The other half is
 // internal/peer/browser/wasm/datagrams.go. A record is a path ID, a route ID and a length, then the datagram.
 
 /** Three little-endian 32-bit integers. */
@@ -6,7 +6,7 @@ const HEADER_SIZE = 12;
 const BATCH_CAPACITY = 1 << 20;
 
 export class DatagramBatch {
-  readonly bytes = new Uint8Array(BATCH_CAPACITY);
+  private readonly bytes = new Uint8Array(BATCH_CAPACITY);
   private readonly view = new DataView(this.bytes.buffer);
   private size: number = 0;
 
@@ -21,19 +21,20 @@ export class DatagramBatch {
     this.size += HEADER_SIZE + datagram.length;
   }
 
-  /** Returns the size of the appended records, which the next append overwrites. */
-  takeSize(): number {
+  /** Returns the appended records, which the next append overwrites. */
+  takeRecords(): Uint8Array {
     const { size } = this;
     this.size = 0;
-    return size;
+    return this.bytes.subarray(0, size);
   }
+}
 
-  /** Passes a copy of each datagram in the first `size` bytes to `visit`. */
-  readDatagrams(size: number, visit: (routeId: number, datagram: ArrayBuffer) => void): void {
-    for (let offset = 0; offset < size;) {
-      const end = offset + HEADER_SIZE + this.view.getUint32(offset + 8, true);
-      visit(this.view.getUint32(offset + 4, true), this.bytes.buffer.slice(offset + HEADER_SIZE, end));
-      offset = end;
-    }
+/** Passes a copy of each datagram in `records` to `visit`. */
+export function readDatagrams(records: Uint8Array, visit: (routeId: number, datagram: ArrayBuffer) => void): void {
+  const view = new DataView(records.buffer, records.byteOffset, records.length);
+  for (let offset = 0; offset < records.length;) {
+    const end = offset + HEADER_SIZE + view.getUint32(offset + 8, true);
+    visit(view.getUint32(offset + 4, true), records.slice(offset + HEADER_SIZE, end).buffer);
+    offset = end;
   }
 }

@@ -2,7 +2,7 @@ import type { Remote } from "comlink";
 import type { LinkCommands, PathCommands, PathInputs, RouteProperties } from "../engine-api/paths.js";
 import { consumeStream } from "../streams.js";
 import type { Carrier } from "../types.js";
-import { DatagramBatch } from "./datagram-batch.js";
+import { DatagramBatch, readDatagrams } from "./datagram-batch.js";
 import { GeneratedSupply, Lane, RealTimeSupply } from "./lanes.js";
 import { Link } from "./link.js";
 
@@ -38,7 +38,6 @@ interface LinkState extends LinkOptions {
 /** Presents the worker's end of each peer connection to the engine as a route. */
 export class LinkSet implements LinkCommands {
   readonly incoming = new DatagramBatch();
-  readonly outgoing = new DatagramBatch();
   private readonly links = new Map<number, LinkState>();
   private readonly routes = new Map<number, LinkState>();
   /** A transform and a message reach a worker in no defined order. These wait for `openLink`. */
@@ -119,9 +118,8 @@ export class LinkSet implements LinkCommands {
     this.links.get(linkId)?.link.setWritable(isWritable);
   }
 
-  /** Sends the first `size` bytes of `outgoing`. */
-  sendDatagrams(size: number): void {
-    this.outgoing.readDatagrams(size, (routeId: number, datagram: ArrayBuffer): void =>
+  sendDatagrams(records: Uint8Array): void {
+    readDatagrams(records, (routeId: number, datagram: ArrayBuffer): void =>
       this.routes.get(routeId)?.link.sendDatagram(datagram),
     );
   }

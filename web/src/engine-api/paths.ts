@@ -36,10 +36,8 @@ export interface PathInputs {
 
 /** The engine calls these as `EngineHost.links`. */
 export interface LinkCommands {
-  readonly incoming: { readonly bytes: Uint8Array };
-  readonly outgoing: { readonly bytes: Uint8Array };
-  /** Sends the first `size` bytes of `outgoing`. */
-  sendDatagrams(size: number): void;
+  /** Sends a batch of the form that carrier/datagram-batch.ts describes. */
+  sendDatagrams(records: Uint8Array): void;
   checkRoute(routeId: number): void;
   getCarrier(routeId: number): Carrier | null;
 }

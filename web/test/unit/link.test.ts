@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { DatagramBatch } from "../../src/carrier/datagram-batch.js";
+import { DatagramBatch, readDatagrams } from "../../src/carrier/datagram-batch.js";
 import { Link, type Channel } from "../../src/carrier/link.js";
 
 const PROBE: number[] = [0x80, 0, 1];
@@ -133,10 +133,10 @@ test("datagrams wait in order for frames, and old ones are dropped", (context: T
 test("a batch returns its datagrams, and drops one that does not fit", (): void => {
   const batch = new DatagramBatch();
   batch.appendDatagram(1, 7, Uint8Array.of(1, 2));
-  batch.appendDatagram(1, 8, new Uint8Array(batch.bytes.length));
+  batch.appendDatagram(1, 8, new Uint8Array(1 << 20));
   batch.appendDatagram(2, 9, Uint8Array.of(3));
   const records: number[][] = [];
-  batch.readDatagrams(batch.takeSize(), (routeId: number, datagram: ArrayBuffer): void => {
+  readDatagrams(batch.takeRecords(), (routeId: number, datagram: ArrayBuffer): void => {
     records.push([routeId, ...new Uint8Array(datagram)]);
   });
   assert.deepEqual(records, [

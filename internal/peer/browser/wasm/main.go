@@ -13,6 +13,7 @@ func main() {
 			if err != nil {
 				return nil, err
 			}
+			runningPeer = created
 			return exportMethods(
 				created.listSessionMethods(), created.listSignalingMethods(),
 				created.listPathMethods(), created.listMediaMethods(), created.listAudioDeviceMethods(),

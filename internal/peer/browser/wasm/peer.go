@@ -11,7 +11,6 @@ import (
 	"github.com/galewright/galewright/internal/peer/browser/filestore"
 	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/peer/storage/transferio"
-	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -21,16 +20,12 @@ type peer struct {
 	host     js.Value
 	files    filestore.Store
 	executor *transferio.Executor
-	// links is the host's LinkSet, and the arrays are the bytes of its two batches.
-	links, incomingArray, outgoingArray js.Value
-	// outgoing is the batch of datagrams that the next advance sends.
-	outgoing []byte
+	// links is the host's LinkSet.
+	links js.Value
 }
 
 func newPeer(config, host, storage js.Value) (*peer, error) {
 	p := &peer{host: host, links: host.Get("links")}
-	p.incomingArray = p.links.Get("incoming").Get("bytes")
-	p.outgoingArray = p.links.Get("outgoing").Get("bytes")
 	p.files = newFileStore(host, storage)
 	sources, err := p.files.ListSources()
 	if err != nil {
@@ -77,7 +72,6 @@ func (p *peer) importConfig(config js.Value) engine.Config {
 
 func (p *peer) listSessionMethods() methodTable {
 	return methodTable{
-		"advance":       p.advanceEngine,
 		"close":         func(c call) { p.engine.Close(c.now) },
 		"storeReplaced": func(c call) { p.engine.StoreReplaced(c.now) },
 		"applyAction": func(c call) any {
@@ -103,19 +97,6 @@ func (p *peer) listSessionMethods() methodTable {
 			return exportError(err)
 		},
 	}
-}
-
-// advanceEngine returns the milliseconds until the next call, or nil once the engine has stopped.
-func (p *peer) advanceEngine(c call) any {
-	p.receiveBatch(c.now, p.incomingArray, c.arguments[0].Int())
-	deadline := p.engine.Advance(c.now)
-	if size := p.takeBatch(p.outgoingArray); size > 0 {
-		p.links.Call("sendDatagrams", size)
-	}
-	if deadline == clock.Never {
-		return nil
-	}
-	return float64(deadline-c.now) / float64(time.Millisecond)
 }
 
 func (p *peer) applyAction(setting string, value bool, transferID string) error {
