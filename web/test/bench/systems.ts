@@ -50,6 +50,7 @@ function createGalewright(name: string, binaryDirectory: string | undefined): Sy
       role,
       urls: environment.cluster.urls,
       token: environment.issueToken(role),
+      standardsOnly: name === "standards-only",
     }),
     dropMediaPackets: dropDirectPackets,
   };
@@ -124,7 +125,10 @@ const PLAIN: System = {
   dropMediaPackets: dropDirectPackets,
 };
 
-/** Parses NAME or NAME=DIRECTORY. Any name but "plain" and "livekit" is a build of Galewright. */
+/**
+ * Parses NAME or NAME=DIRECTORY. Any name but "plain" and "livekit" is a build of Galewright, and "standards-only"
+ * runs it in that mode.
+ */
 export function parseSystem(specification: string): System {
   const [name = "", directory] = specification.split("=");
   if (name === "plain") return PLAIN;

@@ -7,6 +7,7 @@ export interface ClientOptions {
   urls: string[];
   token: string;
   iceServers?: RTCIceServer[];
+  standardsOnly?: boolean;
 }
 
 /** What a page publishes as its microphone: a voice with marker tones, a script, or the device itself. */

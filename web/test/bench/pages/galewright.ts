@@ -1,9 +1,16 @@
 import type * as Sdk from "../../../src/index.js";
 import type { Client, JoinOptions } from "./client.js";
 
-export async function joinGalewright({ urls, token, stream, video, reportStatus }: JoinOptions): Promise<Client> {
+export async function joinGalewright({
+  urls,
+  token,
+  stream,
+  video,
+  reportStatus,
+  standardsOnly,
+}: JoinOptions): Promise<Client> {
   const { connect } = (await import(new URL("index.js", location.href).href)) as typeof Sdk;
-  const session = await connect({ urls, getToken: (): string => token });
+  const session = await connect({ urls, getToken: (): string => token, standardsOnly });
   // Earlier builds lack attachPlayer.
   if (Reflect.has(session, "attachPlayer")) session.attachPlayer(video);
   else video.srcObject = session.remoteStream;
