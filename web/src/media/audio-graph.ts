@@ -50,7 +50,8 @@ export class AudioGraph {
   /** `workerPort` leads to the worker's WorkerAudio. */
   async startWorklet(workerPort: MessagePort, maxAudioDelay: number): Promise<void> {
     const processorOptions: WorkletOptions = { maxBacklogMs: maxAudioDelay || DEFAULT_MAX_AUDIO_DELAY_MS };
-    await this.context.audioWorklet.addModule(new URL("./audio-worklet.js", import.meta.url));
+    // Without the query, Vite inlines a small file as a data: URL, which a content security policy blocks.
+    await this.context.audioWorklet.addModule(new URL("./audio-worklet.js?no-inline", import.meta.url));
     const worklet = new AudioWorkletNode(this.context, PROCESSOR_NAME, { outputChannelCount: [1], processorOptions });
     worklet.port.postMessage(workerPort, [workerPort]);
     this.input.connect(worklet).connect(this.output);
