@@ -2,8 +2,6 @@ package acceptance
 
 import (
 	"net/netip"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,7 +11,6 @@ import (
 	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/harness/localcluster"
-	"github.com/galewright/galewright/internal/harness/testsupport"
 	"github.com/galewright/galewright/internal/peer/transport/udp"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -73,16 +70,13 @@ func TestAllocationsReturnToZero(t *testing.T) {
 			tuning: client.Tuning{DisableStandby: true}, prepareInstance: blockDirectRoute,
 		}))
 	}
-	for round := range recoveriesPerCall {
+	for range recoveriesPerCall {
 		for _, c := range calls {
 			c.waitForHealthyPath(client.PathRelay)
 		}
 		calls[0].waitForLadderReset()
 		epochs := map[*call]uint64{}
 		for _, c := range calls {
-			if round == recoveriesPerCall-1 {
-				c.disableFallbacks()
-			}
 			epochs[c] = c.getEpoch()
 			c.silencePaths(client.PathRelay)
 		}
@@ -100,15 +94,6 @@ func TestAllocationsReturnToZero(t *testing.T) {
 		require.NoError(t, c.field.Leave())
 	}
 	waitUntil(t, "no allocation is left", func() bool { return sumStats(t, cluster.Relays, getAllocationCount) == 0 })
-}
-
-// disableFallbacks leaves each new relay path only the expert's UDP allocation, however slowly it connects.
-func (c *call) disableFallbacks() {
-	closedURL := "turn:" + testsupport.ReserveAddress(c.t)
-	c.field.editServerURLs.Store(new(func([]string) []string { return []string{closedURL} }))
-	c.expert.editServerURLs.Store(new(func(urls []string) []string {
-		return slices.DeleteFunc(urls, func(url string) bool { return strings.HasPrefix(url, "turns:") })
-	}))
 }
 
 func blockDirectRoute(i *instance, _ *client.Config) {

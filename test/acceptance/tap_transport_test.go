@@ -19,8 +19,6 @@ type transportTap struct {
 	arrivalFilter dropFilter[arrival]
 	// failureFilter selects the sent datagrams that fail their path.
 	failureFilter dropFilter[datagram]
-	// editServerURLs, if set, returns the server URLs of a new path.
-	editServerURLs atomic.Pointer[func([]string) []string]
 	// arrivals includes the dropped ones.
 	arrivals   eventLog[arrival]
 	departures eventLog[datagram]
@@ -36,14 +34,10 @@ func (t *transportTap) OpenPath(
 	}
 	path := &pathTap{handler: handler, owner: t, config: config}
 	t.paths.record(path)
-	urls := slices.Clone(config.ServerURLs)
-	if edit := t.editServerURLs.Load(); edit != nil {
-		urls = (*edit)(urls)
-	}
 	var err error
 	path.Path, err = t.transport.OpenPath(wire.Role(role), &wire.PathConfig{
 		Id: config.ID, Kind: wire.PathKind(config.Kind), Username: config.Username, Password: config.Password,
-		ServerUrls: urls,
+		ServerUrls: config.ServerURLs,
 	}, path)
 	return path, err
 }

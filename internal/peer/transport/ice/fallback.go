@@ -25,6 +25,9 @@ const (
 	// is more than probes need, while another route of its uplink works.
 	idleInterval  = 30 * time.Second
 	idleByteCount = 16_000
+	// setupRaceTimeout is how long a fallback that only a slow start has caused yields to a route over UDP at once.
+	// The engine would otherwise keep using whichever route opened first, and the allocation with it.
+	setupRaceTimeout = 15 * time.Second
 )
 
 // uplinkState summarizes the routes of one uplink.
@@ -146,6 +149,12 @@ func (a *Agent) advanceFallback(now time.Duration, u *uplink) {
 func (a *Agent) updateFallback(now time.Duration, u *uplink, protocol transport.Protocol, neededAt time.Duration) {
 	if now >= neededAt {
 		a.startClient(now, u, protocol)
+		if client := u.findClient(protocol); client != nil {
+			client.setupRaceEndsAt = 0
+			if now >= u.streamsRequestedUntil && !a.assessUplink(now, u).hasRoute {
+				client.setupRaceEndsAt = now + setupRaceTimeout
+			}
+		}
 		return
 	}
 	a.scheduleAdvance(neededAt)
@@ -154,7 +163,8 @@ func (a *Agent) updateFallback(now time.Duration, u *uplink, protocol transport.
 		return
 	}
 	isIntervalOver := now >= client.countedSince+idleInterval
-	if !client.isAllocated() || isIntervalOver && client.byteCount < idleByteCount && a.hasOtherRoute(now, client) {
+	isIdle := isIntervalOver && client.byteCount < idleByteCount && a.hasOtherRoute(now, client)
+	if !client.isAllocated() || isIdle || a.hasLostSetupRace(now, client) {
 		a.closeClient(now, client)
 		return
 	}
@@ -169,5 +179,13 @@ func (a *Agent) hasOtherRoute(now time.Duration, client *relayClient) bool {
 	return slices.ContainsFunc(a.pairs, func(p *pair) bool {
 		return p.local.uplink == client.uplink && p.local.client != client &&
 			p.isWorking(now) && p.lastReceivedAt > client.countedSince
+	})
+}
+
+// hasLostSetupRace reports whether the uplink of client, which lacked a first route, now has one over UDP without it.
+func (a *Agent) hasLostSetupRace(now time.Duration, client *relayClient) bool {
+	return now < client.setupRaceEndsAt && slices.ContainsFunc(a.pairs, func(p *pair) bool {
+		return p.local.uplink == client.uplink && p.local.client != client &&
+			p.local.getProtocol() == transport.UDP && p.roundTrip != 0 && p.isWorking(now)
 	})
 }

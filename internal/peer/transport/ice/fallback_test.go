@@ -36,3 +36,17 @@ func TestSilentStreamCausesABindingRequestOverUDP(t *testing.T) {
 	require.Len(t, f.sent, sentCount+1)
 	require.Equal(t, serverAddress, f.sent[sentCount].destination)
 }
+
+func TestAllocationThatASlowStartCausedYieldsToThePlainRoute(t *testing.T) {
+	f := newFixture(t, wire.PathKind_RELAY, 1, relayedCandidate)
+	f.answersCheck = func(isRelayed bool) bool { return isRelayed }
+	f.runFor(3 * time.Second)
+	uplink := f.agent.uplinks[0]
+	require.True(t, uplink.findClient(transport.UDP).isAllocated())
+	require.Len(t, f.routes, 1)
+
+	f.answersCheck = answerAllChecks
+	f.runFor(5 * time.Second)
+	require.Empty(t, uplink.clients)
+	require.Len(t, f.routes, 1)
+}

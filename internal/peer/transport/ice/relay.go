@@ -29,6 +29,8 @@ type relayClient struct {
 	// byteCount is the payload sent and received since countedSince.
 	byteCount    int
 	countedSince time.Duration
+	// setupRaceEndsAt is 0 unless the client is a fallback for the lack of a first route.
+	setupRaceEndsAt time.Duration
 }
 
 func (c *relayClient) isAllocated() bool { return c.address.IsValid() }
