@@ -12,10 +12,12 @@ const (
 	FeatureColorSpace Features = 1 << 1
 	// FeatureMessageReceipts is the receipt for reliable messages that the application has consumed.
 	FeatureMessageReceipts Features = 1 << 2
+	// FeatureBlindSending is video without acknowledgements on a long route, and the deferred wait that admits it.
+	FeatureBlindSending Features = 1 << 3
 )
 
 // SupportedFeatures is the set of this release.
-const SupportedFeatures = FeatureMessageReceipts | FeatureSpeechRepair
+const SupportedFeatures = FeatureBlindSending | FeatureMessageReceipts | FeatureSpeechRepair
 
 // Has reports whether f contains all of features.
 func (f Features) Has(features Features) bool { return f&features == features }

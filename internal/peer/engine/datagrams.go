@@ -36,7 +36,7 @@ func (e *Engine) controlReceived(path wire.PathID, epoch wire.Epoch, encoded []b
 		return
 	}
 	isNewest, isAnswer := e.control.ControlReceived(e.now, &message)
-	if previous := e.authority.GetNewest(); e.authority.HandleControl(&message, e.getAdoptionTime()) {
+	if previous := e.authority.GetNewest(); e.authority.HandleControl(&message, e.getAdoptionTime(message.Grant)) {
 		e.newestGrantChanged(previous)
 	}
 	if isNewest && e.paths.IsOpen(path) {

@@ -20,10 +20,11 @@ func (e *Engine) acceptEpoch(epoch wire.Epoch) bool {
 	return e.isAdmitted() && epoch == e.authority.GetEpoch()
 }
 
-// getAdoptionTime returns when a new epoch that is granted now must be in force. An expert
-// that receives packets lets the field peer adopt it first, or it would drop the frames in flight.
-func (e *Engine) getAdoptionTime() time.Duration {
-	if e.config.Role == wire.Role_EXPERT && e.isReceiving() {
+// getAdoptionTime returns when the epoch of grant, which arrives now, must be in force. An expert
+// that expects packets lets the field peer adopt it first, or it would drop the frames in flight.
+func (e *Engine) getAdoptionTime(grant *wire.Grant) time.Duration {
+	expectsPackets := e.isReceiving() || grant.GetStep() == wire.Step_WAIT && e.plane.UsesBlindSending()
+	if e.config.Role == wire.Role_EXPERT && expectsPackets {
 		return e.now + e.getRoundTrip() + control.HeartbeatInterval
 	}
 	return e.now

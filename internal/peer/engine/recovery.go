@@ -8,6 +8,7 @@ import (
 	"github.com/galewright/galewright/internal/peer/engine/control"
 	"github.com/galewright/galewright/internal/peer/engine/ladder"
 	"github.com/galewright/galewright/internal/peer/engine/paths"
+	"github.com/galewright/galewright/internal/peer/engine/probe"
 	"github.com/galewright/galewright/internal/peer/engine/recovery"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/wire"
@@ -43,7 +44,7 @@ func (e *Engine) advanceRecovery() time.Duration {
 		e.climbLadder(observed, open)
 		e.maintainPaths(observed, open)
 	}
-	if e.recovery.NeedsAttempt() && e.canReceiveGrant() {
+	if e.recovery.NeedsAttempt() && e.canFieldPeerReceiveGrant() {
 		wait := ladder.Decision{Step: wire.Step_WAIT, Evidence: wire.Evidence_STALL_DETECTED}
 		e.beginAttempt(wait, e.recovery.GetCause())
 	} else if path := e.recovery.GetRecoveredPath(); path != 0 {
@@ -54,12 +55,21 @@ func (e *Engine) advanceRecovery() time.Duration {
 	return observed.Deadline
 }
 
-// canReceiveGrant is false while the downlink of a field peer delivers nothing that was sent during the stall.
-// The expert may still have a picture, which an epoch that this peer cannot adopt would freeze.
-func (e *Engine) canReceiveGrant() bool {
-	sentAt := max(e.delivery.ReceivedAt, e.channel.GetHeardAt()) - e.delivery.ReturnQueueDelay
-	return e.config.Role == wire.Role_EXPERT || !e.intents.IsVideoEnabled() ||
-		sentAt+control.HeartbeatInterval >= e.recovery.GetStallTime()
+// canFieldPeerReceiveGrant reports whether a wait may begin. A new epoch that the field
+// peer cannot learn would fence off the frames that it still sends, and so prolong the freeze.
+func (e *Engine) canFieldPeerReceiveGrant() bool {
+	switch {
+	case !e.intents.IsVideoEnabled():
+		return true
+	case e.config.Role == wire.Role_FIELD:
+		sentAt := max(e.delivery.ReceivedAt, e.channel.GetHeardAt()) - e.delivery.ReturnQueueDelay
+		return sentAt+control.HeartbeatInterval >= e.recovery.GetStallTime()
+	default:
+		// Signaling may return first. The routes then get one round trip to follow.
+		signaling := e.signals.GetActivity()
+		return !e.plane.UsesBlindSending() || probe.IsRecent(e.now, e.delivery.AnsweredAt) ||
+			probe.IsRecent(e.now, signaling.LastAt) && e.now-signaling.FirstAt > e.getRoundTrip()
+	}
 }
 
 func (e *Engine) observeHealth() recovery.Observation {

@@ -109,7 +109,7 @@ func (e *Engine) updateReceived(update *wire.Update) {
 		config.IsRemoteBrowser = e.remoteInstance.GetIsBrowser()
 	}
 	e.paths.AddConfigs(update.PathConfigs)
-	if previous := e.authority.GetNewest(); e.authority.HandleRegistryGrant(update.Grant, e.getAdoptionTime()) {
+	if previous := e.authority.GetNewest(); e.authority.HandleRegistryGrant(update.Grant, e.getAdoptionTime(update.Grant)) {
 		e.newestGrantChanged(previous)
 	}
 	if len(update.PathConfigs) > 0 {

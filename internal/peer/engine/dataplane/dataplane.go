@@ -34,6 +34,7 @@ type Plane struct {
 	videoSender   video.Sender
 	planner       *video.Planner
 	videoReceiver video.Receiver
+	blind         blindState
 	speech        speechStreams
 
 	feedback feedbackState

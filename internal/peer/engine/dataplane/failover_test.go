@@ -139,7 +139,8 @@ func TestOutageEndsWithoutWaitingForTheCamera(t *testing.T) {
 
 func TestFieldPeerChecksItsRelayMoreOftenThanItProbes(t *testing.T) {
 	s := newSimulation(t, 1)
-	link := s.newUplink(geoLink)
+	// On a long route, blind keyframes replace half of the checks.
+	link := s.newUplink(cellularLink)
 	session := s.newSession(link)
 	session.startCamera()
 	s.RunFor(5 * time.Second)

@@ -43,7 +43,7 @@ func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe boo
 	if !p.canSend() {
 		// An intermittent link has probably only paused, and then the frames in flight may need no replacement.
 		if best := p.routes.GetBest(); p.epoch != 0 && best != nil && !best.Estimator.IsIntermittent() {
-			return p.planner.PlanStandbyKeyframe(now, best.Estimator.GetRoundTrip())
+			return p.planStandbyKeyframe(best)
 		}
 		return 0, false
 	}
@@ -66,6 +66,7 @@ func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe boo
 	p.planner.DiscardStale(now, best.Estimator.GetRoundTrip()/2, best.GetPacingRate(route.Video))
 	return p.planner.PlanFrame(now, video.Budget{
 		Rate: rate, IsConfirmed: best.IsConfirmed(), UnreportedTime: best.GetUnreportedTime(now),
+		PrecedesBlindSending: p.UsesBlindSending(),
 	})
 }
 
@@ -106,6 +107,10 @@ func getProtection(carrier *route.Route) (protection video.Protection) {
 	}
 	if carrier.MayLosePackets() || protection.Delta > 0 {
 		protection.Urgent = max(min(2*protection.Delta, 1), urgentParityRatio)
+	}
+	if protection.Delta > 0 && carrier.IsRestarting() {
+		// Frames have few fragments then, so the usual ratio would bring parity later than a resend.
+		protection.Delta = protection.Urgent
 	}
 	return protection
 }

@@ -25,6 +25,7 @@ func (p *Plane) sendPayloads() {
 	if best != nil {
 		sentBytes = best.GetSentBytes()
 	}
+	p.sendBlindKeyframe()
 	p.sendSpeech()
 	if p.canSend() {
 		p.sendMessages(best)

@@ -125,6 +125,9 @@ func (t *Table) getCheckTime() time.Duration {
 		return clock.Never
 	}
 	interval := max((t.searchedAt-t.heardAt)/outageBackoffDivisor, relayCheckInterval, t.getProbeSpacing())
+	if t.isSendingBlind {
+		interval = max(interval, outageProbeInterval)
+	}
 	if interval > outageProbeInterval {
 		// They would save little, and fill a link that holds its packets.
 		return clock.Never

@@ -45,8 +45,9 @@ type Table struct {
 	// These times are the newest of all routes.
 	heardAt, answeredAt, outageAt, searchedAt, checkedAt time.Duration
 	// failedAt is the due time of the newest report that was overdue on the best route.
-	failedAt time.Duration
-	stream   streamMonitor
+	failedAt       time.Duration
+	stream         streamMonitor
+	isSendingBlind bool
 }
 
 // NewTable returns a Table without paths.

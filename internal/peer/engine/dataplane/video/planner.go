@@ -34,6 +34,8 @@ type Budget struct {
 	IsConfirmed bool
 	// UnreportedTime is how long the state of the best route has been unknown.
 	UnreportedTime time.Duration
+	// PrecedesBlindSending is true if blind keyframes would join the unreported frames in the queue of a paused link.
+	PrecedesBlindSending bool
 }
 
 // Planner decides the size and the type of each frame before it is encoded,
@@ -89,7 +91,7 @@ func (p *Planner) PlanFrame(now time.Duration, budget Budget) (bitrate wire.Bitr
 
 func (p *Planner) getMinFrameInterval(budget Budget) time.Duration {
 	timeout := reportTimeout
-	if budget.Rate >= fastRateGain*float64(p.minBitrate) {
+	if budget.Rate >= fastRateGain*float64(p.minBitrate) && !budget.PrecedesBlindSending {
 		timeout *= 2
 	}
 	return min(budget.UnreportedTime-timeout, maxUnreportedInterval)
