@@ -57,7 +57,10 @@ func (e *Engine) adoptDueGrant() {
 	}
 	previous := e.authority.AdoptNewest()
 	grant := e.authority.GetGrant()
-	e.output.GrantAdopted(grant)
+	// The registry's confirmation of a copy is no news.
+	if grant.Version != previous.GetVersion() || grant.Epoch != previous.GetEpoch() {
+		e.output.GrantAdopted(e.authority.GetNewestAsReceived())
+	}
 	if remote := e.config.Role.Other(); grant.GetGeneration(remote) != previous.GetGeneration(remote) {
 		e.forgetRemoteInstance()
 	}

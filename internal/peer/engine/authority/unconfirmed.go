@@ -98,3 +98,11 @@ func (a *Authority) GetOverdueBase(now time.Duration) *wire.Grant {
 func (a *Authority) GetConfirmedEpoch() wire.Epoch {
 	return min(a.GetEpoch(), wire.Epoch(a.confirmed.GetEpoch()))
 }
+
+// GetNewestAsReceived is GetNewest, but returns a copy with the paths that it lists.
+func (a *Authority) GetNewestAsReceived() *wire.Grant {
+	if a.unconfirmed != nil {
+		return a.unconfirmed.attempt
+	}
+	return a.newest
+}
