@@ -18,14 +18,12 @@ export function getColorSpace(index: number): VideoColorSpaceInit | undefined {
   return COLOR_SPACES[index];
 }
 
-/** Returns undefined unless `frame` has 8-bit YUV 4:2:0 pixels in one of the listed colour spaces. */
-export function findColorSpaceIndex({ format, colorSpace }: VideoFrame): number | undefined {
-  const index = MATRIX_INDEXES[String(colorSpace.matrix)];
-  if (index === undefined || (format !== "I420" && format !== "NV12")) return undefined;
-  return index + Number(colorSpace.fullRange ?? false);
+export function findColorSpaceIndex({ matrix, fullRange }: VideoColorSpaceInit): number | undefined {
+  const index = MATRIX_INDEXES[String(matrix)];
+  return index === undefined ? undefined : index + Number(fullRange ?? false);
 }
 
-export function buildTrailer(colorSpaceIndex: number): Uint8Array {
+export function buildTrailer(colorSpaceIndex: number = DEFAULT_COLOR_SPACE_INDEX): Uint8Array {
   return colorSpaceIndex === DEFAULT_COLOR_SPACE_INDEX
     ? new Uint8Array()
     : Uint8Array.of(...TRAILER_PREFIX, colorSpaceIndex);

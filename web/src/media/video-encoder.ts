@@ -26,6 +26,11 @@ const BEHIND_PENDING_COUNTS: Record<VideoCodec, number> = { vp8: 2, h264: 5 };
 /** A busy encoder gets another frame after this long, because it may have dropped those that are pending. */
 const OUTPUT_TIMEOUT_MS = 400;
 
+const YUV_FORMATS: (VideoPixelFormat | null)[] = ["I420", "NV12"];
+const RGB_FORMATS: (VideoPixelFormat | null)[] = ["RGBA", "RGBX", "BGRA", "BGRX"];
+/** Stands for the colour space that the encoder chooses, and reports with its output. */
+const REPORTED_COLOR_SPACE_INDEX = -1;
+
 type Configuration = VideoEncoderConfig & { bitrate: number; framerate: number };
 
 /** Encodes frames as the engine planned them, and replaces a VideoEncoder that fails. */
@@ -41,6 +46,7 @@ export class FrameEncoder {
   private convertsEveryFrame: boolean = false;
   /** That of all frames since the newest keyframe. */
   private colorSpaceIndex: number = DEFAULT_COLOR_SPACE_INDEX;
+  private reportedColorSpace: VideoColorSpaceInit = {};
   /** The frames in the encoder, oldest first. */
   private pending: { plan: FramePlan; isReconfigured: boolean }[] = [];
 
@@ -83,7 +89,10 @@ export class FrameEncoder {
     const keyFrame = !this.encoder;
     if (keyFrame) this.colorSpaceIndex = ownIndex ?? DEFAULT_COLOR_SPACE_INDEX;
     const encoder = (this.encoder ??= new VideoEncoder({
-      output: (chunk: EncodedVideoChunk): void => this.sendChunk(chunk),
+      output: (chunk: EncodedVideoChunk, metadata?: EncodedVideoChunkMetadata): void => {
+        this.reportedColorSpace = metadata?.decoderConfig?.colorSpace ?? this.reportedColorSpace;
+        this.sendChunk(chunk);
+      },
       error: (error: DOMException): void => this.handleFailure(error),
     }));
     const isReconfigured = !keyFrame && this.isRateOutdated(plan.bitrate / frameRate);
@@ -112,7 +121,10 @@ export class FrameEncoder {
   /** Returns the colour space in which `frame` can be encoded as it is, or undefined if it must be converted. */
   private findUsableColorSpace(frame: VideoFrame, plan: FramePlan): number | undefined {
     if (this.convertsEveryFrame || frame.rotation || frame.flip) return undefined;
-    const index = findColorSpaceIndex(frame);
+    // Only Chromium, whose frames alone have a rotation, reports correctly into which colour space it turns RGB.
+    const isRgb = RGB_FORMATS.includes(frame.format) && frame.rotation === 0;
+    if (isRgb) return plan.keepsColorSpace ? REPORTED_COLOR_SPACE_INDEX : undefined;
+    const index = YUV_FORMATS.includes(frame.format) ? findColorSpaceIndex(frame.colorSpace) : undefined;
     return index === DEFAULT_COLOR_SPACE_INDEX || plan.keepsColorSpace ? index : undefined;
   }
 
@@ -134,7 +146,9 @@ export class FrameEncoder {
     const keyframe = chunk.type === "key";
     if (keyframe) this.keyframeSize = chunk.byteLength;
     if (entry?.isReconfigured) this.restartsOnConfigure = keyframe;
-    const trailer = buildTrailer(keyframe && this.codec === "vp8" ? this.colorSpaceIndex : DEFAULT_COLOR_SPACE_INDEX);
+    const isReported = this.colorSpaceIndex === REPORTED_COLOR_SPACE_INDEX;
+    const index = isReported ? findColorSpaceIndex(this.reportedColorSpace) : this.colorSpaceIndex;
+    const trailer = buildTrailer(keyframe && this.codec === "vp8" ? index : undefined);
     const payload = new Uint8Array(chunk.byteLength + trailer.length);
     payload.set(trailer, chunk.byteLength);
     chunk.copyTo(payload);

@@ -44,6 +44,7 @@ async function hideTab(call: DifferentialCall, page: Page): Promise<void> {
 const STEPS: Step[] = [
   { name: "landscape", card: {}, opensCamera: true },
   { name: "RGB of an odd portrait size", card: { width: 271, height: 481, colorSpace: undefined } },
+  { name: "RGB of another size", card: { width: 640, height: 360, colorSpace: undefined, firstColorIndex: 6 } },
   { name: "larger square", card: { width: 600, height: 600 } },
   { name: "another camera", card: { firstColorIndex: 3 }, opensCamera: true },
   { name: "still source", card: { firstColorIndex: 5, isStill: true } },
