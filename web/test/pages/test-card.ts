@@ -84,7 +84,10 @@ function convertToYuv(context: CanvasRenderingContext2D, options: CardOptions, t
 }
 
 /** Each frame shows the card that `getOptions` then returns. */
-export async function openCardCamera(getOptions: () => CardOptions): Promise<MediaStreamTrack> {
+export async function openCardCamera(
+  getOptions: () => CardOptions,
+  getUserMedia: MediaDevices["getUserMedia"] = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices),
+): Promise<MediaStreamTrack> {
   const streams: TrackStreams = globalThis.removedInterfaces ?? globalThis;
   const { MediaStreamTrackProcessor: Processor, MediaStreamTrackGenerator: Generator } = streams;
   const context = createCanvas(getOptions().width, getOptions().height);
@@ -106,7 +109,7 @@ export async function openCardCamera(getOptions: () => CardOptions): Promise<Med
   };
   if (Processor) {
     // The browser's fake camera serves as a timer that a hidden tab does not throttle.
-    const timer = await navigator.mediaDevices.getUserMedia({ video: { width: 160, frameRate: FRAME_RATE } });
+    const timer = await getUserMedia({ video: { width: 160, frameRate: FRAME_RATE } });
     const write = (tick: VideoFrame): void => {
       tick.close();
       captureFrame();

@@ -114,6 +114,14 @@ export class Cluster {
     for (const host of SIGNALING_HOSTS.slice(1)) this.nodes.get(host)?.kill();
   }
 
+  /** Returns the answer to a GET of `path` below /v1/ of the admin API. */
+  async requestApi<Answer>(path: string): Promise<Answer> {
+    const key = readFileSync(join(this.directory, "operator/admin-key.secret"), "utf8").trim();
+    const url = `https://${SERVER_ADDRESSES[SIGNALING_HOSTS[0]]}:7403/v1/${path}`;
+    const request = `curl -sf --noproxy '*' --cacert '${this.caPath}' -H 'Authorization: Bearer ${key}' ${url}`;
+    return JSON.parse(await this.network.runScript("servers", request)) as Answer;
+  }
+
   async killNodeOfFieldPeer(): Promise<void> {
     for (const [host, node] of this.nodes) {
       const query = `ss -Htn state established src ${SERVER_ADDRESSES[host]}:443 dst 198.18.1.0/24`;

@@ -1,0 +1,154 @@
+// The main job on real input: one call on a production cluster, through the faults of a day in the field.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { ScreenLog } from "../pages/screen-log.js";
+import type { CardPicture } from "../pages/test-card.js";
+import {
+  computeDigest,
+  createRandomFile,
+  startCall,
+  waitUntilHealthy,
+  type Call,
+  type CallPage,
+} from "../support/call.js";
+import { describeDifference, freezeTab } from "../support/differential.js";
+import { bundlePageScript, Environment } from "../support/environment.js";
+import { waitUntil } from "../support/process.js";
+import type { SoundCard } from "../support/sound-card.js";
+
+const UNPLUGGED_MS = 2000;
+const FROZEN_TAB_MS = 40_000;
+const OUTAGE_MS = 8000;
+/** A gap between pictures is a freeze from this length on. */
+const MIN_FREEZE_MS = 1000;
+/** How closely a freeze record must match the screen. */
+const RECORD_TOLERANCE_MS = 2000;
+/** A page that has just been thawed may take this long to redraw its status. */
+const REDRAW_TOLERANCE_MS = 500;
+const FILE_NAME = "scan.bin";
+
+/** Presses the button for leaving in the task in which the file's progress bar becomes full. */
+const HANG_UP_AT_FULL_PROGRESS = `{
+  self.confirm = () => true;
+  const observer = new MutationObserver(() => {
+    const bar = document.querySelector('#transfers li[data-state][data-name="${FILE_NAME}"] progress');
+    if (bar?.position !== 1) return;
+    observer.disconnect();
+    document.querySelector("#leave").click();
+  });
+  observer.observe(document.querySelector("#transfers"), { subtree: true, attributes: true });
+}`;
+
+interface Freeze {
+  startTime: number;
+  durationMs: number;
+}
+
+interface FreezeRecord {
+  started_at: string;
+  duration_ms: number;
+  source?: string;
+}
+
+function readScreenLog({ page }: CallPage): Promise<ScreenLog> {
+  return page.evaluate((): ScreenLog => screenLog);
+}
+
+function readElement({ page }: CallPage, selector: string): Promise<CardPicture | null> {
+  return page.evaluate((query: string): CardPicture | null => globalThis.readElement(query), selector);
+}
+
+/** Waits, without a click, for a moving and upright picture, the technician's sound, and "Live" on both pages. */
+async function waitUntilCallWorks(call: Call, speaker: SoundCard): Promise<void> {
+  const expectedCount = (await readScreenLog(call.expert)).pictureTimes.length + 30;
+  await waitUntil(
+    "the picture moves",
+    async (): Promise<boolean> => (await readScreenLog(call.expert)).pictureTimes.length >= expectedCount,
+  );
+  const [shown, preview] = [await readElement(call.expert, "#remote"), await readElement(call.field, "#preview")];
+  assert.ok(preview && preview.aspectRatio < 1);
+  assert.equal(describeDifference(shown, preview), "");
+  await waitUntil("the speaker plays", async (): Promise<number> => (await speaker.measureTone(1000)).soundRatio);
+  await waitUntilHealthy(call);
+}
+
+function listFreezes(pictureTimes: number[]): Freeze[] {
+  return pictureTimes
+    .map((startTime: number, index: number): Freeze => ({
+      startTime,
+      durationMs: (pictureTimes[index + 1] ?? startTime) - startTime,
+    }))
+    .filter(({ durationMs }: Freeze): boolean => durationMs >= MIN_FREEZE_MS);
+}
+
+/** Lists the freezes in `freezes` that `others` lacks. One that is shorter than the tolerance matches none as well. */
+function listUnmatched(freezes: Freeze[], others: Freeze[]): Freeze[] {
+  const isMatch = (first: Freeze, second: Freeze): boolean =>
+    Math.max(Math.abs(first.startTime - second.startTime), Math.abs(first.durationMs - second.durationMs)) <=
+    RECORD_TOLERANCE_MS;
+  return freezes.filter(
+    (freeze: Freeze): boolean =>
+      freeze.durationMs > RECORD_TOLERANCE_MS && !others.some((other: Freeze): boolean => isMatch(freeze, other)),
+  );
+}
+
+async function runInspection(environment: Environment): Promise<void> {
+  const { network, cluster, sessionId } = environment;
+  const call = await startCall(environment);
+  const { field, expert } = call;
+  const headset = environment.soundCards.get("expert") as SoundCard;
+  await waitUntilCallWorks(call, headset);
+
+  environment.appendLog("test", "the headset is replugged");
+  await headset.unplugHeadset();
+  await sleep(UNPLUGGED_MS);
+  await headset.plugHeadset();
+  await waitUntilCallWorks(call, headset);
+
+  environment.appendLog("test", "the expert's tab is frozen");
+  await Promise.all([freezeTab(expert.page, FROZEN_TAB_MS), field.waitForStatus("degraded")]);
+  await waitUntilCallWorks(call, headset);
+
+  environment.appendLog("test", "the technician's link is down");
+  network.setLinkState("down");
+  await Promise.all([sleep(OUTAGE_MS), expert.waitForText("Frozen picture")]);
+  network.setLinkState("up");
+  await waitUntilCallWorks(call, headset);
+
+  const path = createRandomFile(environment, FILE_NAME, 3_000_000);
+  await field.page.evaluate(HANG_UP_AT_FULL_PROGRESS);
+  await field.sendFile(path);
+  await Promise.all([field.waitForStatus("ended"), expert.waitForStatus("ended")]);
+  assert.equal(await expert.downloadDigest(FILE_NAME), await computeDigest(path));
+  await field.waitForTransfer(FILE_NAME, "completed");
+  const { transfers } = await cluster.requestApi<{ transfers: { state: string }[] }>(`sessions/${sessionId}/transfers`);
+  assert.deepEqual(
+    transfers.map(({ state }: { state: string }): string => state),
+    ["completed"],
+  );
+
+  const { pictureTimes, falselyLiveMs } = await readScreenLog(expert);
+  assert.ok(falselyLiveMs <= REDRAW_TOLERANCE_MS, `a stale picture was shown as live for ${falselyLiveMs} ms`);
+  const { freezes } = await cluster.requestApi<{ freezes: FreezeRecord[] }>(`sessions/${sessionId}/freezes`);
+  const seen = listFreezes(pictureTimes);
+  const recorded = freezes.map(({ started_at, duration_ms }: FreezeRecord): Freeze => ({
+    startTime: Date.parse(started_at),
+    durationMs: duration_ms,
+  }));
+  environment.appendLog("test", JSON.stringify({ seen, freezes }));
+  assert.deepEqual([listUnmatched(seen, recorded), listUnmatched(recorded, seen)], [[], []]);
+  const longFreezes = freezes.filter(({ duration_ms }: FreezeRecord): boolean => duration_ms >= OUTAGE_MS);
+  assert.deepEqual(longFreezes.map(({ source }: FreezeRecord): unknown => source).sort(), [
+    "expert_away",
+    "field_offline",
+  ]);
+}
+
+test("screen, status, outcome and freeze record agree through a headset, a frozen tab, an outage and a hang-up", (): Promise<void> =>
+  Environment.run(runInspection, {
+    browsers: { field: "chromium", expert: "chromium" },
+    soundCardRoles: ["expert"],
+    initScript: bundlePageScript("screen-log"),
+  }));
