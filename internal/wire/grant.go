@@ -30,3 +30,34 @@ func (s Step) GetPathKind() PathKind {
 	}
 	return PathKind_NO_PATH_KIND
 }
+
+// Proof is the evidence that completes an attempt.
+type Proof uint8
+
+// Values of Proof. Each except ProofAny is required only while its stream is expected.
+const (
+	// ProofAny is a fresh frame while video is on, and otherwise file progress or an answered heartbeat.
+	ProofAny Proof = iota
+	// ProofFileProgress needs newly acknowledged file bytes in addition.
+	ProofFileProgress
+	// ProofFreshFrame is one fresh frame. Only the expert may find that video is no longer expected.
+	ProofFreshFrame
+	// ProofMovingVideo is ProofFreshFrame at a sustained rate. Each occasional frame of a slow
+	// link would otherwise end one attempt, and the gap after it begin the next.
+	ProofMovingVideo
+)
+
+// GetRequiredProof returns what completes the attempt of g. It follows from the
+// attempt's reason, so both peers agree on it, whatever each has observed since.
+func (g *Grant) GetRequiredProof() Proof {
+	switch g.GetReason() {
+	case Reason_FILE_STALLED:
+		return ProofFileProgress
+	case Reason_VIDEO_STALLED, Reason_CAPTURE_FROZEN, Reason_DECODER_STALLED, Reason_PLAYER_STALLED:
+		return ProofFreshFrame
+	case Reason_VIDEO_LATE, Reason_LOW_BANDWIDTH:
+		return ProofMovingVideo
+	default:
+		return ProofAny
+	}
+}

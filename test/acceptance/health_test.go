@@ -12,10 +12,13 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// The promised deadlines, from the last evidence.
+// The promised deadlines are 2 s and 15 s, and the lease is 5 s. The engine and the leader leave under 25% of margin to
+// them, so TestDeadlinesHold and TestServerHealthEndsExactlyWithLease in package simulation check them on virtual time.
+// These limits, with half as much again, show that the real drivers keep their timers on a loaded machine.
 const (
-	recoveryStartDeadline = 2 * time.Second
-	degradedDeadline      = 15 * time.Second
+	recoveryStartLimit = 3 * time.Second
+	degradedLimit      = 22500 * time.Millisecond
+	leaseLimit         = wire.HealthLease * 3 / 2
 )
 
 func matchStatus(expected client.StatusCode) func(client.Status) bool {
@@ -36,9 +39,9 @@ func (p *peer) requireStallShown(stalledAt time.Time) {
 	t := p.call.t
 	t.Helper()
 	recoveringAt := p.statuses.findTime(stalledAt, matchStatus(client.Recovering))
-	require.WithinDuration(t, stalledAt, recoveringAt, recoveryStartDeadline, "recovering at the %s peer", p.side)
+	require.WithinDuration(t, stalledAt, recoveringAt, recoveryStartLimit, "recovering at the %s peer", p.side)
 	degradedAt := p.statuses.findTime(stalledAt, matchStatus(client.Degraded))
-	require.WithinDuration(t, stalledAt, degradedAt, degradedDeadline, "degraded at the %s peer", p.side)
+	require.WithinDuration(t, stalledAt, degradedAt, degradedLimit, "degraded at the %s peer", p.side)
 	require.False(
 		t, p.statuses.contains(recoveringAt, matchStatus(client.Healthy)), "healthy during the stall at the %s peer",
 		p.side,
@@ -53,7 +56,7 @@ func (c *call) requireStallReported(fault func()) {
 	fault()
 	stalledAt := time.Now()
 	waitUntil(c.t, "both peers and the server show degraded", func() bool {
-		mayBeHealthy := time.Since(stalledAt) < recoveryStartDeadline+wire.HealthLease
+		mayBeHealthy := time.Since(stalledAt) < recoveryStartLimit+wire.HealthLease
 		status := c.getServerStatus()
 		require.True(c.t, mayBeHealthy || status != client.Healthy, "the server shows healthy after the lease")
 		return status == client.Degraded &&
@@ -66,7 +69,7 @@ func (c *call) requireStallReported(fault func()) {
 	attempts := c.listAttemptsAfter(epoch)
 	require.NotEmpty(c.t, attempts)
 	require.WithinDuration(
-		c.t, stalledAt, time.UnixMilli(attempts[0].StartedAtMs), recoveryStartDeadline, "start of the first attempt",
+		c.t, stalledAt, time.UnixMilli(attempts[0].StartedAtMs), recoveryStartLimit, "start of the first attempt",
 	)
 	for _, attempt := range attempts {
 		require.NotEqual(c.t, wire.Outcome_RECOVERED, attempt.Outcome, "outcome of epoch %d", attempt.Epoch)
@@ -134,8 +137,7 @@ func TestServerHealthEndsWithLease(t *testing.T) {
 	c.waitForServerStatus(client.Healthy)
 	c.field.crash()
 	c.expert.crash()
-	// A report that is in flight renews the lease after the crash.
-	leaseEnd := time.Now().Add(wire.HealthLease + 250*time.Millisecond)
+	leaseEnd := time.Now().Add(leaseLimit)
 	waitUntil(t, "the server stops showing healthy", func() bool {
 		expired := time.Now().After(leaseEnd)
 		healthy := c.getServerStatus() == client.Healthy

@@ -22,7 +22,7 @@ func matchReason(expected client.Reason) func(client.Status) bool {
 	return func(status client.Status) bool { return status.Reason == expected }
 }
 
-// requireReasonInTime fails unless the peer's callback reports expected within the promised deadline.
+// requireReasonInTime fails unless the peer's callback reports expected within recoveryStartLimit.
 func (p *peer) requireReasonInTime(faultAt time.Time, expected client.Reason) {
 	t := p.call.t
 	t.Helper()
@@ -31,7 +31,7 @@ func (p *peer) requireReasonInTime(faultAt time.Time, expected client.Reason) {
 		func() bool { return p.statuses.contains(faultAt, matchReason(expected)) },
 	)
 	reportedAt := p.statuses.findTime(faultAt, matchReason(expected))
-	require.WithinDuration(t, faultAt, reportedAt, recoveryStartDeadline, "%s at the %s peer", expected, p.side)
+	require.WithinDuration(t, faultAt, reportedAt, recoveryStartLimit, "%s at the %s peer", expected, p.side)
 }
 
 // requireCameraFault checks that a fault is named at both peers, is never healthy, and creates no path.

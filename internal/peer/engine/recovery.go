@@ -85,7 +85,7 @@ func (e *Engine) observeHealth() recovery.Observation {
 		observed.Stall = cmp.Or(observed.VideoFault, observed.Stall)
 	}
 	if observed.Stall == wire.Reason_NO_REASON && observed.Grant == e.authority.GetGrant() {
-		observed.EvidencePath = e.monitor.GetEvidencePath(observed.Grant.Reason)
+		observed.EvidencePath = e.monitor.GetEvidencePath(observed.Grant.GetRequiredProof())
 	}
 	if e.intents.GetLocal().Muted {
 		e.localAudio.ResetTimeout(e.now)

@@ -67,7 +67,7 @@ func (e *Engine) findServerDelay() wire.Reason {
 func (e *Engine) describeStatus(code wire.Status, reason wire.Reason) Status {
 	described := Status{Status: code, Reason: reason, Uplink: e.delivery.Uplink}
 	if path := e.delivery.Route.Path; path != 0 {
-		if evidencePath := e.monitor.GetEvidencePath(wire.Reason_NO_REASON); e.paths.IsOpen(evidencePath) {
+		if evidencePath := e.monitor.GetEvidencePath(wire.ProofAny); e.paths.IsOpen(evidencePath) {
 			path = evidencePath
 		}
 		described.Path = e.authority.GetGrant().FindPath(path).GetKind()

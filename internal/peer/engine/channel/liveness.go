@@ -8,13 +8,16 @@ import (
 )
 
 const (
-	// pongMargin is added to two round trips before a socket counts as silent.
-	// It covers one TCP retransmission.
-	pongMargin = 350 * time.Millisecond
-	// suspectPongMargin covers jitter and a short queue.
-	suspectPongMargin = 200 * time.Millisecond
-	// slowNodeMargin is the least additional time that a node gets to answer while media flows.
-	slowNodeMargin = 2 * time.Second
+	// pongMargin is added to two round trips before a socket counts as silent. It covers one TCP
+	// retransmission, and doubles with each step of the backoff, up to maxMarginDoublings times.
+	pongMargin         = 300 * time.Millisecond
+	maxMarginDoublings = 6
+	// freeSocketCount sockets may be replaced before they have worked. Each further one is a step
+	// of the backoff, so that a large update on a slow link gets the time to arrive.
+	freeSocketCount = 3
+	// slowNodeStepCount steps are added while media flows: the node is then slow rather
+	// than unreachable, and reconnecting would add to its load.
+	slowNodeStepCount = 6
 	// conventionalPongTimeout is the ping timeout of common video SDKs.
 	conventionalPongTimeout = 15 * time.Second
 	// idlePingInterval finds a dead socket before a stall needs it, for one pong per two reports.
@@ -23,9 +26,6 @@ const (
 	maxInitialRoundTrip = 4 * time.Second
 	// nodeTrialPeriod is the least time on a node that answers pings but cannot reach the registry.
 	nodeTrialPeriod = 2 * time.Second
-	// unprovenSocketLimit is how many nodes are tried at full speed. After that the
-	// timeouts double up to maxBackoffDoublings times, starting from 1 s.
-	unprovenSocketLimit, maxBackoffDoublings = 3, 4
 )
 
 // socket is the newest WebSocket or tunnel that opened.
@@ -64,36 +64,29 @@ func (c *Channel) pongReceived(now time.Duration) {
 	}
 }
 
-func (c *Channel) getPongDeadline() time.Duration {
-	s := &c.socket
-	if !s.pongPending {
-		return clock.Never
-	}
-	timeout := 2*s.roundTrip + pongMargin
+// getMargin returns the time that a node gets to answer, beyond the round trips.
+func (c *Channel) getMargin() time.Duration {
 	if c.KeepSilentSocket {
-		timeout = conventionalPongTimeout
-	} else if c.media.state == MediaSilent {
-		timeout = s.roundTrip + suspectPongMargin
+		return conventionalPongTimeout
 	}
-	// Other messages do not extend the deadline, because the link may work in one direction only.
-	return s.pingSentAt + timeout + c.getReplacementBackoff()
+	stepCount := c.unprovenCount - freeSocketCount
+	if c.media.state.isFlowing() && c.getSuspectSince() == 0 {
+		stepCount += slowNodeStepCount
+	}
+	return pongMargin << min(max(stepCount, 0), maxMarginDoublings)
 }
 
-// getReplacementBackoff grows with each socket that is replaced before it has
-// worked, so that a large update on a slow link gets the time to arrive.
-func (c *Channel) getReplacementBackoff() time.Duration {
-	switch {
-	case c.media.state.isFlowing() && c.getSuspectSince() == 0:
-		backoff := slowNodeMargin << min(c.unprovenCount, maxBackoffDoublings-1)
-		if c.media.state == MediaTransferring {
-			backoff -= min(max(c.socket.pingSentAt-c.heardAt, 0), slowNodeMargin)
-		}
-		return backoff
-	case c.unprovenCount > unprovenSocketLimit:
-		return time.Second << min(c.unprovenCount-unprovenSocketLimit, maxBackoffDoublings)
-	default:
-		return 0
+func (c *Channel) getPongDeadline() time.Duration {
+	if !c.socket.pongPending {
+		return clock.Never
 	}
+	// Other messages do not extend the deadline, because the link may work in one direction only.
+	return c.socket.pingSentAt + 2*c.socket.roundTrip + c.getMargin()
+}
+
+// isPingDue reports whether a message that is sent anyway should carry a ping.
+func (c *Channel) isPingDue(now time.Duration) bool {
+	return c.media.state == MediaTransferring || now-c.socket.pingSentAt >= idlePingInterval
 }
 
 // getReplacementTime returns from when the channel looks for another socket.
@@ -102,7 +95,7 @@ func (c *Channel) getReplacementTime() time.Duration {
 	case s.id == 0, c.mustLeaveRegion():
 		return 0
 	case s.nodeUnavailable || c.KnownVersion == 0:
-		return min(c.getPongDeadline(), s.openedAt+nodeTrialPeriod+s.roundTrip+c.getReplacementBackoff())
+		return min(c.getPongDeadline(), s.openedAt+nodeTrialPeriod+s.roundTrip+c.getMargin())
 	default:
 		return c.getPongDeadline()
 	}

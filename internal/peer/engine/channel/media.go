@@ -9,7 +9,8 @@ import (
 const (
 	// migrationDelay is how long the media must stay on another uplink before the socket follows.
 	// It doubles with each migration, up to maxBackoffDoublings times, so that flapping costs few sockets.
-	migrationDelay = 3 * time.Second
+	migrationDelay      = 3 * time.Second
+	maxBackoffDoublings = 4
 	// migrationResetTime is the time without a migration after which the delay is migrationDelay again.
 	migrationResetTime = 2 * migrationDelay << maxBackoffDoublings
 	// uplinkCheckInterval limits the pings that changes of the media's uplink cause.
@@ -22,12 +23,11 @@ type MediaState int
 const (
 	// MediaAbsent shows nothing: there is no path, or the session is recovering.
 	MediaAbsent MediaState = iota
-	// MediaSilent makes the link suspect, so the channel does not wait for a TCP retransmission.
+	// MediaSilent shows that the other peer is not heard, so no tunnel or migration can help.
 	MediaSilent
 	// MediaFlowing gives a slow node more time, since reconnecting would add to its load.
 	MediaFlowing
-	// MediaTransferring is MediaFlowing while saved progress should arrive about
-	// every second. A node's silence before a ping then counts against it too.
+	// MediaTransferring is MediaFlowing while saved progress is expected, so every report carries a ping.
 	MediaTransferring
 )
 

@@ -157,7 +157,7 @@ func (c *Channel) sendDue(now time.Duration, hello *wire.Hello, signal *wire.Sig
 			c.FillReport(now, message.Report)
 		}
 	}
-	if !c.socket.pongPending && (urgent || now-c.socket.pingSentAt >= idlePingInterval) {
+	if !c.socket.pongPending && (urgent || c.isPingDue(now)) {
 		c.socket.pingSentAt, c.socket.pongPending = now, true
 		message.Ping = uint64(now)
 	}

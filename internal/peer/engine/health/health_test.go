@@ -86,10 +86,10 @@ func TestEvidenceCountsUnderOneEpoch(t *testing.T) {
 	var monitor health.Monitor
 	monitor.SetExpected(start, true, true)
 	monitor.FreshFrameDecoded(newEvidence(start))
-	require.EqualValues(t, 1, monitor.GetEvidencePath(wire.Reason_VIDEO_STALLED))
-	require.Zero(t, monitor.GetEvidencePath(wire.Reason_FILE_STALLED))
+	require.EqualValues(t, 1, monitor.GetEvidencePath(wire.ProofFreshFrame))
+	require.Zero(t, monitor.GetEvidencePath(wire.ProofFileProgress))
 	monitor.EpochChanged()
-	require.Zero(t, monitor.GetEvidencePath(wire.Reason_VIDEO_STALLED))
+	require.Zero(t, monitor.GetEvidencePath(wire.ProofFreshFrame))
 }
 
 func TestAudioIsMissingOnlyFromUnmutedSource(t *testing.T) {

@@ -119,10 +119,10 @@ func (m *Monitor) HeartbeatAcknowledged(now time.Duration, path wire.PathID) {
 func (m *Monitor) EpochChanged() { m.video.path, m.file.path, m.heartbeat.path = 0, 0, 0 }
 
 // GetEvidencePath returns the path that has proved the session alive under this
-// epoch, whose attempt began for attemptReason, or 0.
-func (m *Monitor) GetEvidencePath(attemptReason wire.Reason) wire.PathID {
+// epoch, whose attempt requires proof, or 0.
+func (m *Monitor) GetEvidencePath(proof wire.Proof) wire.PathID {
 	switch {
-	case attemptReason == wire.Reason_FILE_STALLED && m.file.expected && m.file.path == 0:
+	case proof == wire.ProofFileProgress && m.file.expected && m.file.path == 0:
 		// Frames do not end a file stall, also if only the other peer has noticed it yet.
 		return 0
 	case m.video.expected:

@@ -151,12 +151,8 @@ func (m *Machine) detectFailure(observed Observation) bool {
 	}
 	// The expert sees a frozen picture first. Its attempt is the field peer's too.
 	isReported := m.role == wire.Role_FIELD && observed.Grant.Outcome == wire.Outcome_OPEN &&
-		isVideoStall(observed.Grant.Reason)
+		observed.Grant.GetRequiredProof() >= wire.ProofFreshFrame
 	return m.state == Working && (observed.BelowMinFrameRate || isReported)
-}
-
-func isVideoStall(reason wire.Reason) bool {
-	return reason == wire.Reason_VIDEO_STALLED || reason == wire.Reason_VIDEO_LATE || reason == wire.Reason_CAPTURE_FROZEN
 }
 
 func (m *Machine) isConfirmed(grant *wire.Grant) bool {
@@ -182,15 +178,23 @@ func (m *Machine) GetRecoveredPath() wire.PathID {
 	isPreferredOverdue := observed.Sustained && observed.Now-m.outcomeAt >= 2*m.getConfirmationTimeout()
 	awaitsPreferred := path.GetInUse() && path.Id != observed.Grant.PreferredPath && !isPreferredOverdue &&
 		observed.Now-m.evidenceSince < m.getConfirmationTimeout()
-	// Each occasional frame of a slow link would otherwise end one attempt, and the gap after it begin the next.
-	awaitsMotion := !observed.Sustained && (m.cause == wire.Reason_LOW_BANDWIDTH || m.cause == wire.Reason_VIDEO_LATE)
-	// A field peer that has missed the expert's resume would take a heartbeat for the end of a frozen picture.
-	awaitsExpert := m.role == wire.Role_FIELD && observed.IsVideoOff &&
-		(isVideoStall(observed.Grant.Reason) || observed.Grant.Reason == wire.Reason_DECODER_STALLED)
-	if observed.Grant.Outcome != wire.Outcome_OPEN || awaitsPreferred || awaitsMotion || awaitsExpert {
+	if observed.Grant.Outcome != wire.Outcome_OPEN || awaitsPreferred || !m.hasRequiredProof() {
 		return 0
 	}
 	return wire.PathID(path.GetId())
+}
+
+// hasRequiredProof reports whether the newest observation's evidence is of the kind that its grant requires.
+func (m *Machine) hasRequiredProof() bool {
+	switch proof := m.previous.Grant.GetRequiredProof(); {
+	case proof < wire.ProofFreshFrame:
+		return true
+	case m.previous.IsVideoOff:
+		// A field peer may have missed the expert's resume.
+		return m.role == wire.Role_EXPERT
+	default:
+		return proof == wire.ProofFreshFrame || m.previous.Sustained
+	}
 }
 
 func (m *Machine) getConfirmationTimeout() time.Duration {

@@ -91,6 +91,7 @@ func TestPreferredPathGetsTimeToDeliver(t *testing.T) {
 func TestOccasionalFrameOfSlowLinkEndsNoAttempt(t *testing.T) {
 	f := newWorkingFixture(t, wire.Role_EXPERT)
 	f.setGrant(2, wire.Outcome_OPEN)
+	f.observed.Grant.Reason = wire.Reason_LOW_BANDWIDTH
 	f.observeStall(wire.Reason_LOW_BANDWIDTH)
 	f.observeEvidence(1, false)
 	require.Zero(t, f.GetRecoveredPath())
