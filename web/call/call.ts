@@ -1,6 +1,7 @@
 // The call page: the reference application of the browser SDK.
 
 import { connect, type Session } from "../src/index.js";
+import { deleteExpiredRecords } from "./call-records.js";
 import { showChat } from "./chat-view.js";
 import { showConnection } from "./connection-view.js";
 import { playRemoteStream, showControls } from "./controls-view.js";
@@ -9,11 +10,12 @@ import { showNetworkCheck } from "./doctor-view.js";
 import { setText, showError } from "./dom.js";
 import { showLimitations } from "./limitations-view.js";
 import { findLinkProblem, parseLink, type Link } from "./link.js";
+import { showPanel } from "./panel-view.js";
 import { showPointers } from "./pointer-view.js";
 import { describeStartError, LINK_PROBLEMS, ROLE_NAMES } from "./status-texts.js";
 import { showNoCall, showStatus } from "./status-view.js";
 import { StoredView } from "./stored-view.js";
-import { showTransfers } from "./transfer-view.js";
+import { TransferView } from "./transfer-view.js";
 
 const ONLINE_POLL_INTERVAL_MS = 2000;
 
@@ -50,10 +52,10 @@ async function startCall(link: Link, storedView: StoredView): Promise<void> {
   void showLimitations(session.role);
   showConnection(session);
   showControls(session);
-  showDevices(session);
+  storedView.setCurrentCall(session);
+  showDevices(session, new TransferView(session, storedView));
   showPointers(session);
   showChat(session);
-  showTransfers(session, storedView);
   playRemoteStream(session);
 }
 
@@ -71,6 +73,8 @@ async function reloadWhenOnline(wasOffline: boolean = false): Promise<void> {
 async function openLink(link: Link): Promise<void> {
   const storedView = new StoredView();
   storedView.scheduleRefresh();
+  deleteExpiredRecords();
+  showPanel();
   showNetworkCheck(link.urls);
   try {
     if (link.problem) showNoCall(...LINK_PROBLEMS[link.problem]);

@@ -1,90 +1,117 @@
-// Chat. A message is "ID TEXT" and its receipt is "ID". The SDK's queue does not outlast a reload of either page,
-// so messages without a receipt are sent again in each new epoch, and the receiver drops duplicates.
+// Chat. A message is "ID TEXT" and its receipt is "ID". The SDK's queue does not outlast a reload of its own page, so
+// messages without a receipt are sent again, in order, at the start and in each new epoch. The receiver drops duplicates.
 
 import type { Attempt, Message, Session, Status } from "../src/index.js";
-import { getKeyValueStore } from "../src/storage/key-value.js";
-import { createElement, findElement, setEnabled } from "./dom.js";
+import { ChatLog, type ChatEntry } from "./chat-log.js";
+import { createElement, findElement, setEnabled, setText } from "./dom.js";
 
 const MESSAGE_TOPIC = "chat";
 const RECEIPT_TOPIC = "chat-receipt";
-const MAX_ENTRY_COUNT = 500;
+/** In bytes of UTF-8. With its ID, a text of this size fits one message of the SDK. */
+const MAX_TEXT_SIZE = 16_000;
+/** How long a phone shows a new message over the picture. */
+const RECENT_DURATION_MS = 20_000;
+const RETRY_INTERVAL_MS = 1000;
 
-interface ChatEntry {
-  id: string;
-  text: string;
-  state: "received" | "pending" | "delivered";
-}
-
-/** The conversation, which sessionStorage keeps across reloads of this tab. */
-class ChatLog {
-  private readonly entries: ChatEntry[];
+class Chat {
+  private readonly log: ChatLog;
   private readonly list: HTMLElement = findElement("#messages");
+  private readonly rows = new Map<string, HTMLElement>();
+  /** The messages that the SDK has yet to accept. A later one never overtakes an earlier one. */
+  private readonly unqueued: ChatEntry[] = [];
+  private isQueueing: boolean = false;
 
-  constructor(private readonly storageKey: string) {
-    this.entries = JSON.parse(getKeyValueStore("sessionStorage").getItem(storageKey) ?? "[]") as ChatEntry[];
-    for (const entry of this.entries) this.appendRow(entry);
+  constructor(private readonly session: Session) {
+    this.log = new ChatLog(session);
+    for (const entry of this.log.entries.values()) this.renderEntry(entry);
+    this.resendPending();
   }
 
-  listPending(): ChatEntry[] {
-    return this.entries.filter(({ state }: ChatEntry): boolean => state === "pending");
+  sendText(text: string): void {
+    const entry: ChatEntry = { id: crypto.randomUUID(), text, state: "pending" };
+    this.setEntry(entry);
+    this.unqueued.push(entry);
+    void this.queueEntries();
   }
 
-  addEntry(entry: ChatEntry): void {
-    if (this.entries.some(({ id }: ChatEntry): boolean => id === entry.id)) return;
-    this.appendRow(entry);
-    if (this.entries.push(entry) > MAX_ENTRY_COUNT) {
-      this.entries.shift();
-      this.list.firstChild?.remove();
+  resendPending(): void {
+    this.unqueued.push(...this.log.listPending().filter((entry: ChatEntry): boolean => !this.unqueued.includes(entry)));
+    void this.queueEntries();
+  }
+
+  handleMessage({ topic, text }: Message): void {
+    const [id = ""] = text.split(" ", 1);
+    const known = this.log.entries.get(id);
+    if (topic === RECEIPT_TOPIC && known?.state === "pending") this.setEntry({ ...known, state: "delivered" });
+    if (topic !== MESSAGE_TOPIC) return;
+    if (!known) this.setEntry({ id, text: text.slice(id.length + 1), state: "received" });
+    this.session.sendMessage(RECEIPT_TOPIC, id).catch(console.warn);
+  }
+
+  private async queueEntries(): Promise<void> {
+    if (this.isQueueing) return;
+    this.isQueueing = true;
+    try {
+      for (let entry; (entry = this.unqueued[0]); this.unqueued.shift()) {
+        await this.session.sendMessage(MESSAGE_TOPIC, `${entry.id} ${entry.text}`);
+      }
+    } catch (error: unknown) {
+      console.warn(error);
+      if (this.session.status.status !== "ended") setTimeout((): void => void this.queueEntries(), RETRY_INTERVAL_MS);
     }
-    this.storeEntries();
+    this.isQueueing = false;
   }
 
-  markDelivered(deliveredId: string): void {
-    for (const [index, entry] of this.entries.entries()) {
-      if (entry.id !== deliveredId || entry.state !== "pending") continue;
-      entry.state = "delivered";
-      this.list.children[index]?.setAttribute("class", entry.state);
-      this.storeEntries();
-    }
-  }
-
-  private appendRow({ text, state }: ChatEntry): void {
-    this.list.append(createElement("li", text, state));
+  private setEntry(entry: ChatEntry): void {
+    const isStored = this.log.setEntry(entry);
+    if (!isStored) setText("#chat-notice", "This browser's storage is full, so closing the page loses new messages.");
+    const row = this.renderEntry(entry);
+    row.toggleAttribute("data-recent", true);
+    setTimeout((): void => row.removeAttribute("data-recent"), RECENT_DURATION_MS);
     this.list.scrollTop = this.list.scrollHeight;
   }
 
-  private storeEntries(): void {
-    try {
-      getKeyValueStore("sessionStorage").setItem(this.storageKey, JSON.stringify(this.entries));
-    } catch (error: unknown) {
-      console.warn("cannot store the chat:", error);
-    }
+  private renderEntry({ id, text, state }: ChatEntry): HTMLElement {
+    const row = this.rows.get(id) ?? this.list.appendChild(createElement("li", text));
+    this.rows.set(id, row);
+    row.className = state;
+    return row;
   }
 }
 
+function submitText(chat: Chat, input: HTMLTextAreaElement): void {
+  const text = input.value.trim();
+  const size = new TextEncoder().encode(text).length;
+  if (size > MAX_TEXT_SIZE) {
+    const excess = Math.ceil((text.length * (size - MAX_TEXT_SIZE)) / size);
+    setText("#chat-notice", `Not sent: the message is about ${excess} characters too long. Split it, or send a file.`);
+    return;
+  }
+  setText("#chat-notice", "");
+  input.value = "";
+  if (text) chat.sendText(text);
+}
+
 export function showChat(session: Session): void {
-  const log = new ChatLog(`galewright-chat/${session.role}.${session.sessionId}`);
-  const input = findElement("#chat-text") as HTMLInputElement;
-  const sendEntry = ({ id, text }: ChatEntry): void =>
-    void session.sendMessage(MESSAGE_TOPIC, `${id} ${text}`).catch(console.warn);
+  const chat = new Chat(session);
+  const input = findElement("#chat-text") as HTMLTextAreaElement;
+  const list = findElement("#messages");
+  const scrollToEnd = (): void => void (list.scrollTop = list.scrollHeight);
+  scrollToEnd();
+  input.onfocus = scrollToEnd;
+  input.onkeydown = (event: KeyboardEvent): void => {
+    if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+    event.preventDefault();
+    submitText(chat, input);
+  };
   findElement("#chat").onsubmit = (event: SubmitEvent): void => {
     event.preventDefault();
-    const entry: ChatEntry = { id: crypto.randomUUID(), text: input.value.trim(), state: "pending" };
-    input.value = "";
-    if (!entry.text) return;
-    log.addEntry(entry);
-    sendEntry(entry);
+    submitText(chat, input);
   };
-  session.on("message", ({ topic, text }: Message): void => {
-    const [id = ""] = text.split(" ", 1);
-    if (topic === RECEIPT_TOPIC) log.markDelivered(id);
-    if (topic !== MESSAGE_TOPIC) return;
-    log.addEntry({ id, text: text.slice(id.length + 1), state: "received" });
-    session.sendMessage(RECEIPT_TOPIC, id).catch(console.warn);
-  });
+  session.on("message", (message: Message): void => chat.handleMessage(message));
   let resentEpoch = 0;
   session.on("attempt", ({ epoch }: Attempt): void => {
-    if (epoch > resentEpoch) log.listPending().forEach(sendEntry);
+    if (epoch > resentEpoch) chat.resendPending();
     resentEpoch = epoch;
   });
   session.on("status", ({ status }: Status): void => setEnabled("#chat-controls", status !== "ended"));

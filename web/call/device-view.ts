@@ -1,7 +1,7 @@
-import { publishDevices, type Devices, type DeviceStates, type Session } from "../src/index.js";
-import { findElement, handleClick, setEnabled, setText } from "./dom.js";
+import { publishDevices, type DeviceChoice, type Devices, type DeviceStates, type Session } from "../src/index.js";
+import { findElement, handleClick, setEnabled, setText, showError } from "./dom.js";
 import { describeDevice } from "./status-texts.js";
-import { sendFile } from "./transfer-view.js";
+import type { TransferView } from "./transfer-view.js";
 
 function renderStates({ camera, microphone }: DeviceStates): void {
   const problems = `${describeDevice("camera", camera)} ${describeDevice("microphone", microphone)}`.trim();
@@ -11,20 +11,49 @@ function renderStates({ camera, microphone }: DeviceStates): void {
   setEnabled("#switch-camera", camera !== "opening");
 }
 
-async function sendPhoto(session: Session, devices: Devices): Promise<void> {
+/** A list with one device offers no choice, and is hidden. */
+function renderChoices(kind: string, choices: DeviceChoice[], selectDevice: (id: string) => Promise<void>): void {
+  const select = findElement(`#${kind}`) as HTMLSelectElement;
+  const options = choices.map(
+    ({ id, label, isSelected }: DeviceChoice, index: number): HTMLOptionElement =>
+      new Option(label || `${kind} ${index + 1}`, id, isSelected, isSelected),
+  );
+  select.replaceChildren(...options);
+  findElement(`label:has(#${kind})`).hidden = choices.length < 2;
+  select.onchange = (): void => {
+    findElement("#error").hidden = true;
+    selectDevice(select.value).catch((error: unknown): void => {
+      renderChoices(kind, choices, selectDevice);
+      showError(`That ${kind} cannot be used. Choose another.`, error);
+    });
+  };
+}
+
+async function renderDeviceLists(devices: Devices): Promise<void> {
+  const { cameras, microphones, speakers } = await devices.listDevices();
+  renderChoices("camera", cameras, devices.selectCamera.bind(devices));
+  renderChoices("microphone", microphones, devices.selectMicrophone.bind(devices));
+  renderChoices("speaker", speakers, devices.selectSpeaker.bind(devices));
+  findElement("#devices").hidden = Math.max(cameras.length, microphones.length, speakers.length) < 2;
+}
+
+async function takePhoto(devices: Devices): Promise<File> {
   const photo = await devices.takePhoto();
   // This locale formats local time in the order of ISO 8601.
   const time = new Date().toLocaleString("sv").replace(/\D/g, "-");
-  const extension = photo.type === "image/png" ? "png" : "jpg";
-  await sendFile(session, new File([photo], `photo-${time}.${extension}`, { type: photo.type }));
+  return new File([photo], `photo-${time}.${photo.type === "image/png" ? "png" : "jpg"}`, { type: photo.type });
 }
 
-export function showDevices(session: Session): void {
+export function showDevices(session: Session, transferView: TransferView): void {
   const preview = findElement("#preview") as HTMLVideoElement;
+  let previewTrack: MediaStreamTrack | undefined;
   const devices = publishDevices(session, {
     onChange: (states: DeviceStates): void => {
       renderStates(states);
-      preview.srcObject = new MediaStream(devices.stream.getVideoTracks());
+      renderDeviceLists(devices).catch(console.warn);
+      const [track] = devices.stream.getVideoTracks();
+      if (track !== previewTrack || !preview.srcObject) preview.srcObject = new MediaStream(track ? [track] : []);
+      previewTrack = track;
     },
   });
   for (const selector of ["#preview", "#switch-camera", "#take-photo"])
@@ -37,7 +66,7 @@ export function showDevices(session: Session): void {
   );
   handleClick(
     findElement("#take-photo"),
-    (): Promise<void> => sendPhoto(session, devices),
+    async (): Promise<void> => transferView.sendFiles([await takePhoto(devices)]),
     (): string => "The camera took no photo. Try again, or use your camera app and press Send files.",
   );
 }

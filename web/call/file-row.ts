@@ -4,12 +4,19 @@ import { createElement, findElement, handleClick, setText } from "./dom.js";
 /** Buttons by their text. */
 export type Actions = Record<string, () => unknown>;
 
-export function createFileRow({ name, directory, originalName }: Partial<FileDescription>): HTMLElement {
-  const template = findElement("#file-template") as HTMLTemplateElement;
-  const row = findElement("li", template.content).cloneNode(true) as HTMLElement;
+/** The newest actions of each row. */
+const rowActions = new WeakMap<HTMLElement, Actions>();
+
+export function setRowName(row: HTMLElement, { name, directory, originalName }: Partial<FileDescription>): void {
   const path = [directory, name].filter(Boolean).join("/");
   row.dataset.name = originalName ? originalName : path;
   setText(".name", originalName ? `${path} (sent as ${originalName})` : path, row);
+}
+
+export function createFileRow(description: Partial<FileDescription>): HTMLElement {
+  const template = findElement("#file-template") as HTMLTemplateElement;
+  const row = findElement("li", template.content).cloneNode(true) as HTMLElement;
+  setRowName(row, description);
   return row;
 }
 
@@ -21,10 +28,12 @@ export function renderFileRow(
   describeError: (error: unknown) => string,
 ): void {
   setText(".summary", summary, row);
+  rowActions.set(row, actions);
   const container = findElement(".actions", row);
   if (container.textContent === Object.keys(actions).join("")) return;
   container.replaceChildren();
-  for (const [text, action] of Object.entries(actions)) {
-    handleClick(container.appendChild(createElement("button", text)), action, describeError);
+  for (const text of Object.keys(actions)) {
+    const runAction = (): unknown => rowActions.get(row)?.[text]?.();
+    handleClick(container.appendChild(createElement("button", text)), runAction, describeError);
   }
 }

@@ -4,7 +4,8 @@ import type { Session, Transfer } from "../src/index.js";
 import { getOtherName } from "./status-texts.js";
 
 export function formatSize(size: number): string {
-  return size < 1e6 ? `${Math.ceil(size / 1e3)} kB` : `${(size / 1e6).toFixed(1)} MB`;
+  if (size < 1e6) return `${Math.ceil(size / 1e3)} kB`;
+  return size < 1e9 ? `${(size / 1e6).toFixed(1)} MB` : `${(size / 1e9).toFixed(1)} GB`;
 }
 
 function findText(cause: string, texts: [RegExp, string][]): string | undefined {
@@ -30,8 +31,12 @@ function describeFailure({ failure, outgoing }: Transfer, other: string): string
     [/Quota|no space/, `${outgoing ? `the ${other}'s` : "this browser's"} storage stayed full. ${advice}`],
     [/another store/, `${receiver} moved to another device or browser. ${advice}`],
     [/source is missing|sender.*store/, `the sending device no longer has it. ${advice}`],
-    [/source changed|digest$|damaged/, `it changed or was damaged on the way. ${advice}`],
-    [/session/, "the call ended before it was confirmed."],
+    [/source changed|digests?$|damaged/, `it changed or was damaged on the way. ${advice}`],
+    [
+      /either complete or absent/,
+      `the call ended before it was confirmed. ${outgoing ? `Ask the ${other} whether it arrived.` : advice}`,
+    ],
+    [/session/, "the call ended before it had arrived."],
   ]);
   return `Failed: ${text ?? `${failure}. ${advice}`}`;
 }
@@ -39,12 +44,12 @@ function describeFailure({ failure, outgoing }: Transfer, other: string): string
 export function describeTransfer({ role, settings }: Session, transfer: Transfer): string {
   const { id, state, size, savedBytes, outgoing } = transfer;
   const other = getOtherName(role);
-  let activity = outgoing ? "Sending" : "Receiving";
+  let activity = savedBytes === 0 ? "In the queue" : outgoing ? "Sending" : "Receiving";
   if (settings.remote.pausedTransfers.includes(id)) activity = `Paused by the ${other}`;
   if (settings.local.pausedTransfers.includes(id)) activity = "Paused";
   const summaries: Record<Transfer["state"], string> = {
-    offered: "Waiting to start",
-    active: `${activity}: ${formatSize(savedBytes)} of ${formatSize(size)} saved`,
+    offered: `${activity}: ${formatSize(size)}`,
+    active: `${activity}: ${savedBytes > 0 ? `${formatSize(savedBytes)} of ${formatSize(size)} saved` : formatSize(size)}`,
     finalizing: "Checking the file",
     completed: `${outgoing ? "Delivered" : "Received"} and verified, ${formatSize(size)}.`,
     failed: describeFailure(transfer, other),
@@ -54,7 +59,13 @@ export function describeTransfer({ role, settings }: Session, transfer: Transfer
 }
 
 export function describeStoredFileError(error: unknown): string {
-  return /NotFound|holds \d+ of/.test(String(error))
-    ? "This browser no longer holds the whole file. Ask for it again."
-    : "That did not work. Try again, or reload the page.";
+  const text = findText(String(error), [
+    [/NotFound|holds \d+ of/, "This browser no longer holds the whole file. Ask for it again."],
+    [
+      /is being downloaded/,
+      "Nothing was deleted, because a download is still running. Try again when it has finished.",
+    ],
+    [/InvalidStateError/, "This browser cannot show the photo. Download it instead."],
+  ]);
+  return text ?? "That did not work. Try again, or reload the page.";
 }

@@ -1,4 +1,8 @@
 // A service worker that keeps a copy of the page, so that it opens, and lists received files, without a network.
+// It also serves the page's downloads.
+
+import type { DownloadRequest } from "./download-request.js";
+import { prepareDownload, takeDownloadResponse } from "./download-service.js";
 
 const CACHE_NAME = "galewright-call-page";
 /** The engine is left out, because its 5 MB would count against the quota of files. */
@@ -37,12 +41,17 @@ async function loadAsset(event: FetchEvent, url: string): Promise<Response> {
 
 scope.oninstall = (event: ExtendableEvent): void => {
   void scope.skipWaiting();
-  event.waitUntil(caches.open(CACHE_NAME).then((cache: Cache): Promise<void> => cache.addAll(ASSET_PATHS)));
+  const storeAssets = (cache: Cache): Promise<void> => cache.addAll(ASSET_PATHS);
+  // Downloads must also work while storage is full.
+  event.waitUntil(caches.open(CACHE_NAME).then(storeAssets).catch(console.warn));
+};
+
+scope.onmessage = ({ data, ports: [port] }: ExtendableMessageEvent): void => {
+  if (port) void prepareDownload(data as DownloadRequest, port);
 };
 
 scope.onfetch = (event: FetchEvent): void => {
   const url = event.request.url.replace(/[?#].*/, "");
-  if (assetUrls.has(url)) event.respondWith(loadAsset(event, url));
+  const response = assetUrls.has(url) ? loadAsset(event, url) : takeDownloadResponse(url);
+  if (response) event.respondWith(response);
 };
-
-export {};

@@ -68,8 +68,9 @@ export function describeReason({ status, reason, detail }: Status, context: Call
     speaker_stalled: detail.includes("local speaker")
       ? "Your browser plays no sound. Click the page, and check your speaker or headset."
       : `The ${other}'s browser plays no sound, so they cannot hear you. Use the chat.`,
-    audio_late: `You hear the ${other} late. Confirm an instruction before you act on it.`,
-    audio_dropped: `Some of what the ${other} said was lost. Ask them to repeat it.`,
+    // describeSound has these two, because they also accompany other reasons.
+    audio_late: "",
+    audio_dropped: "",
     video_disabled: `The ${other} has joined without video. Files still work.`,
     metered_uplink: "Files are waiting for a connection that is not metered, such as Wi-Fi.",
     path_switch: "Moving to a better connection.",
@@ -94,6 +95,15 @@ export function describeReason({ status, reason, detail }: Status, context: Call
     internal_error: "This page has failed. Press Continue here; your files and settings are kept.",
   };
   return texts[reason];
+}
+
+export function describeSound({ status, audioReason, audioDelay }: Status, role: Role): string {
+  const other = getOtherName(role);
+  const delay = audioDelay === null ? "" : ` ${Math.max(Math.round(audioDelay / 1000), 1)} s`;
+  const late = `You hear the ${other}${delay} late. Confirm an instruction before you act on it.`;
+  const dropped = `Some of what the ${other} said was lost. Ask them to repeat it.`;
+  if (audioReason === null || status === "ended") return "";
+  return audioReason === "audio_late" ? late : audioDelay === null ? dropped : `${dropped} ${late}`;
 }
 
 export function describeDevice(name: "camera" | "microphone", state: DeviceState): string {

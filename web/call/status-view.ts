@@ -1,6 +1,6 @@
 import { watchStorage, type Reason, type Session, type Status, type StorageChange } from "../src/index.js";
 import { findElement, setText } from "./dom.js";
-import { describeReason, getOtherName, LINK_PROBLEMS, STATUS_NAMES } from "./status-texts.js";
+import { describeReason, describeSound, getOtherName, LINK_PROBLEMS, STATUS_NAMES } from "./status-texts.js";
 
 /** A picture of this age is marked frozen, whatever the status. It equals the engine's video timeout. */
 const FROZEN_AGE_MS = 1000;
@@ -74,6 +74,7 @@ export function showStatus(session: Session): void {
     if (change === "full") storageFullAt = performance.now();
   });
   session.on("status", ({ status, reason, path, detail }: Status): void => {
+    setText("#audio-notice", describeSound(session.status, session.role));
     changedAt = performance.now();
     Object.assign(findElement("#status").dataset, { status, reason, path: path ?? "" });
     Object.assign(findElement("#overlay").dataset, { status, reason });

@@ -1,47 +1,28 @@
 import {
-  deleteStoredFile,
   deleteUnfinishedTransfers,
   listStoredSessions,
-  openStoredFile,
-  setStoredFileEvictable,
   watchStorage,
   type FileDescription,
   type StorageChange,
   type StoredFile,
   type StoredSession,
+  type StoredSessionId,
 } from "../src/index.js";
-import { findElement, showError } from "./dom.js";
-import { createFileRow, renderFileRow, type Actions } from "./file-row.js";
+import { findElement, setText, showError } from "./dom.js";
+import { createFileRow, renderFileRow, setRowName } from "./file-row.js";
 import { describeStoredFileError, formatSize } from "./file-texts.js";
+import { StoredActions } from "./stored-actions.js";
 
 /** The least pause between two listings, which limits their cost while a batch of files arrives. */
 const REFRESH_INTERVAL_MS = 500;
-/** Safari reads an object URL only after its user has confirmed the download. */
-const OBJECT_URL_LIFETIME_MS = 60_000;
+/** The used space also changes while files are copied or partly received, which no event reports. */
+const SPACE_INTERVAL_MS = 2000;
 
-async function downloadFile(stored: StoredFile): Promise<void> {
-  const href = URL.createObjectURL(await openStoredFile(stored));
-  Object.assign(document.createElement("a"), { href, download: stored.name }).click();
-  setTimeout((): void => URL.revokeObjectURL(href), OBJECT_URL_LIFETIME_MS);
-  setStoredFileEvictable(stored, true);
-}
-
-function renderStoredFile(row: HTMLElement, file: StoredFile): void {
-  const actions: Actions = {
-    Download: (): Promise<void> => downloadFile(file),
-    Delete: async (): Promise<void> => {
-      if (file.evictable || confirm(`You have not saved ${file.name}. Delete it anyway?`)) await deleteStoredFile(file);
-    },
-  };
-  if (file.evictable) actions.Keep = (): void => setStoredFileEvictable(file, false);
-  const time = new Date(file.receivedAt).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
-  const note = file.evictable ? " You saved it, so this copy is deleted when space runs out." : "";
-  renderFileRow(
-    row,
-    `Received ${time} and verified, ${formatSize(file.size)}.${note}`,
-    actions,
-    describeStoredFileError,
-  );
+/** A browser that denies storage has no estimate. */
+async function renderSpace(): Promise<void> {
+  const { usage, quota } = await navigator.storage.estimate();
+  if (usage === undefined || quota === undefined) return;
+  setText("#space", `Browser storage: ${formatSize(usage)} used, ${formatSize(Math.max(quota - usage, 0))} left`);
 }
 
 function renderUnfinishedFiles(row: HTMLElement, session: StoredSession): void {
@@ -58,6 +39,8 @@ export class StoredView {
   private readonly adoptedRows = new Map<string, HTMLElement>();
   /** The other rows. They are reused, so that a refresh does not interrupt a click. */
   private ownRows = new Map<string, HTMLElement>();
+  private readonly actions = new StoredActions((): void => this.scheduleRefresh());
+  private currentCall: StoredSessionId | undefined;
   private isRefreshDue: boolean = false;
   private newestRefresh: Promise<unknown> = Promise.resolve();
 
@@ -65,6 +48,15 @@ export class StoredView {
     watchStorage((change: StorageChange): void => {
       if (change === "changed") this.scheduleRefresh();
     });
+    const timer = setInterval(
+      (): void => void renderSpace().catch((): void => clearInterval(timer)),
+      SPACE_INTERVAL_MS,
+    );
+  }
+
+  /** Puts the actions on all received files of `call` above the call's own list. */
+  setCurrentCall(call: StoredSessionId): void {
+    this.currentCall = call;
   }
 
   /** Renders a completed incoming transfer in `row`, and not a second time among the stored files. */
@@ -87,22 +79,44 @@ export class StoredView {
     });
   }
 
+  private renderReceivedFiles(row: HTMLElement, summary: string, files: StoredFile[]): void {
+    const text = `${summary} ${this.actions.describeDownload(files)}`.trim();
+    renderFileRow(row, text, this.actions.buildActions(files), describeStoredFileError);
+  }
+
   private async renderFiles(): Promise<void> {
     const unmatchedRows = new Map(this.adoptedRows);
     const rows = new Map<string, HTMLElement>();
-    const getRow = (key: string, description: Partial<FileDescription>): HTMLElement => {
-      const row = this.ownRows.get(key) ?? findElement("#stored-files").appendChild(createFileRow(description));
+    const getRow = (
+      key: string,
+      description: Partial<FileDescription>,
+      list: string = "#stored-files",
+    ): HTMLElement => {
+      const row = this.ownRows.get(key) ?? findElement(list).appendChild(createFileRow(description));
+      setRowName(row, description);
       rows.set(key, row);
       return row;
     };
-    for (const session of await listStoredSessions()) {
+    const sessions = await listStoredSessions();
+    if (sessions.length > 0 && (await this.actions.updateDownloads())) this.scheduleRefresh();
+    for (const session of sessions) {
       const { role, sessionId, isOpen, unfinishedBytes, files } = session;
+      const isCurrent = role === this.currentCall?.role && sessionId === this.currentCall.sessionId;
       if (!isOpen && unfinishedBytes > 0) {
         renderUnfinishedFiles(getRow(role + sessionId, { name: `Unfinished files of call ${sessionId}` }), session);
       }
+      if (files.length > 1) {
+        const row = isCurrent
+          ? getRow("current", { name: "All received files" }, "#batches")
+          : getRow(`all ${role}${sessionId}`, { name: `All files of call ${sessionId}` });
+        const size = files.reduce((sum: number, file: StoredFile): number => sum + file.size, 0);
+        this.renderReceivedFiles(row, `${files.length} files, ${formatSize(size)}.`, files);
+      }
       for (const file of files) {
         unmatchedRows.delete(file.transferId);
-        renderStoredFile(this.adoptedRows.get(file.transferId) ?? getRow(file.transferId, file), file);
+        const time = new Date(file.receivedAt).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+        const row = this.adoptedRows.get(file.transferId) ?? getRow(file.transferId, file);
+        this.renderReceivedFiles(row, `Received ${time} and verified, ${formatSize(file.size)}.`, [file]);
       }
     }
     const absence =
@@ -110,6 +124,6 @@ export class StoredView {
     for (const row of unmatchedRows.values()) renderFileRow(row, absence, {}, describeStoredFileError);
     for (const [key, row] of this.ownRows) if (!rows.has(key)) row.remove();
     this.ownRows = rows;
-    findElement("#stored").hidden = rows.size === 0;
+    findElement("#stored").hidden = findElement("#stored-files").childElementCount === 0;
   }
 }

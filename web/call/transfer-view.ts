@@ -1,61 +1,122 @@
 import type { Session, Transfer } from "../src/index.js";
+import { BatchView, PREPARING_PREFIX } from "./batch-view.js";
+import { isFinished, type BatchEntry } from "./batch.js";
 import { findElement, setText } from "./dom.js";
 import { createFileRow, renderFileRow, type Actions } from "./file-row.js";
 import { describeImportError, describeTransfer } from "./file-texts.js";
+import { isPhoto, showThumbnail } from "./photo-view.js";
 import { describeActionError } from "./status-texts.js";
 import type { StoredView } from "./stored-view.js";
 
-function isUnfinished({ state }: Transfer): boolean {
+/** The parts of the list, from the top. */
+const GROUP_NAMES = ["failed", "moving", "waiting", "finished"] as const;
+type GroupName = (typeof GROUP_NAMES)[number];
+
+function canBeStopped({ state }: Transfer): boolean {
   return state === "offered" || state === "active";
 }
 
-export function showTransfers(session: Session, storedView: StoredView): void {
-  const rows = new Map<string, { row: HTMLElement; transfer: Transfer }>();
-  session.on("transfer", (transfer: Transfer): void => {
-    const row = rows.get(transfer.id)?.row ?? createFileRow(transfer);
-    if (!row.isConnected) findElement("#transfers").prepend(row);
-    rows.set(transfer.id, { row, transfer });
-    renderTransfer(session, row, transfer);
-    if (transfer.state === "completed" && !transfer.outgoing) storedView.adoptRow(transfer.id, row);
-  });
-  session.on("settings", (): void => {
-    for (const { row, transfer } of rows.values()) if (isUnfinished(transfer)) renderTransfer(session, row, transfer);
-  });
-  const input = findElement("#files") as HTMLInputElement;
-  findElement("#choose-files").onclick = (): void => input.click();
-  input.onchange = (): void => {
-    for (const file of input.files ?? []) void sendFile(session, file);
-    input.value = "";
-  };
+function selectGroup(transfer: Transfer): GroupName {
+  if (isFinished(transfer)) return transfer.state === "failed" ? "failed" : "finished";
+  return canBeStopped(transfer) && transfer.savedBytes === 0 ? "waiting" : "moving";
 }
 
-/** A file that cannot be sent keeps a row that says why, and affects no other file. */
-export async function sendFile(session: Session, file: File): Promise<void> {
-  const row = createFileRow({ name: file.name });
-  findElement("#transfers").prepend(row);
-  setText(".summary", "Preparing. Keep this page open.", row);
-  try {
-    await session.sendFile(file);
-    row.remove();
-  } catch (error: unknown) {
-    console.warn(String(error));
-    row.dataset.state = "failed";
-    const sendAgain = (): Promise<void> => {
-      row.remove();
-      return sendFile(session, file);
+/** Shows the files of the call. */
+export class TransferView {
+  private readonly rows = new Map<string, { row: HTMLElement; transfer: Transfer }>();
+  /** Each group of the list follows one of these nodes. */
+  private readonly groupStarts: Comment[] = GROUP_NAMES.map((name: string): Comment => new Comment(name));
+  private readonly outgoingBatch: BatchView;
+  private readonly incomingBatch: BatchView;
+  private preparedCount: number = 0;
+
+  constructor(
+    private readonly session: Session,
+    private readonly storedView: StoredView,
+  ) {
+    this.outgoingBatch = new BatchView(session, true);
+    this.incomingBatch = new BatchView(session, false);
+    findElement("#transfers").append(...this.groupStarts);
+    session.on("transfer", (transfer: Transfer): void => this.handleTransfer(transfer));
+    session.on("settings", (): void => {
+      for (const { row, transfer } of this.rows.values()) if (canBeStopped(transfer)) this.renderRow(row, transfer);
+    });
+    const input = findElement("#files") as HTMLInputElement;
+    findElement("#choose-files").onclick = (): void => input.click();
+    input.onchange = (): void => {
+      this.sendFiles([...(input.files ?? [])]);
+      input.value = "";
     };
-    renderFileRow(row, describeImportError(error), { "Send again": sendAgain }, describeActionError);
   }
-}
 
-function renderTransfer(session: Session, row: HTMLElement, transfer: Transfer): void {
-  const { id, state, size, savedBytes } = transfer;
-  const isPaused = session.settings.local.pausedTransfers.includes(id);
-  const actions: Actions = {
-    [isPaused ? "Resume" : "Pause"]: (): Promise<void> => session.setTransferPaused(id, !isPaused),
-    Cancel: (): Promise<void> => session.cancelTransfer(id),
-  };
-  Object.assign(row.dataset, { state, savedBytes });
-  Object.assign(findElement("progress", row), { max: size || 1, value: savedBytes, hidden: !isUnfinished(transfer) });
-  renderFileRow(row, describeTransfer(session, transfer), isUnfinished(transfer) ? actions : {}, describeActionError);
+  /** A single photo is urgent, because the other user is probably waiting for it. */
+  sendFiles(files: File[]): void {
+    this.outgoingBatch.handleSelection();
+    for (const file of files) {
+      void this.sendFile(file, files.length === 1 && isPhoto({ mimeType: file.type, size: file.size }));
+    }
+  }
+
+  /** A file that cannot be sent keeps a row that says why, and affects no other file. */
+  private async sendFile(file: File, urgent: boolean): Promise<void> {
+    const { name, size } = file;
+    const id = PREPARING_PREFIX + String(this.preparedCount++);
+    const entry: BatchEntry = { id, name, size, savedBytes: 0, state: "offered" };
+    const row = createFileRow({ name });
+    this.moveRow(row, "waiting");
+    setText(".summary", "Preparing. Keep this page open.", row);
+    this.outgoingBatch.setEntry(entry);
+    try {
+      const transferId = await this.session.sendFile(file, { urgent });
+      row.remove();
+      this.outgoingBatch.replaceEntry(id, transferId).catch(console.warn);
+    } catch (error: unknown) {
+      console.warn(String(error));
+      row.dataset.state = "failed";
+      this.moveRow(row, "failed");
+      this.outgoingBatch.setEntry({ ...entry, state: "failed" });
+      const sendAgain = (): void => {
+        row.remove();
+        void this.outgoingBatch.replaceEntry(id);
+        this.sendFiles([file]);
+      };
+      renderFileRow(row, describeImportError(error), { "Send again": sendAgain }, describeActionError);
+    }
+  }
+
+  private handleTransfer(transfer: Transfer): void {
+    const { id, name, outgoing, state } = transfer;
+    const known = this.rows.get(id);
+    const row = known?.row ?? createFileRow(transfer);
+    this.rows.set(id, { row, transfer });
+    this.moveRow(row, selectGroup(transfer));
+    this.renderRow(row, transfer);
+    (outgoing ? this.outgoingBatch : this.incomingBatch).setEntry(transfer);
+    if (state !== "completed" || outgoing) return;
+    this.storedView.adoptRow(id, row);
+    const { role, sessionId } = this.session;
+    if (known && isPhoto(transfer)) showThumbnail({ role, sessionId, transferId: id, name });
+  }
+
+  /** Waiting files keep the order in which they were added. In the other groups, the newest is first. */
+  private moveRow(row: HTMLElement, group: GroupName): void {
+    if (row.dataset.group === group) return;
+    row.dataset.group = group;
+    if (group === "waiting") this.groupStarts[GROUP_NAMES.indexOf(group) + 1]?.before(row);
+    else this.groupStarts[GROUP_NAMES.indexOf(group)]?.after(row);
+  }
+
+  private renderRow(row: HTMLElement, transfer: Transfer): void {
+    const { session } = this;
+    const { id, state, size, savedBytes } = transfer;
+    const isPaused = session.settings.local.pausedTransfers.includes(id);
+    const actions: Actions = {
+      [isPaused ? "Resume" : "Pause"]: (): Promise<void> => session.setTransferPaused(id, !isPaused),
+      Cancel: (): Promise<void> => session.cancelTransfer(id),
+    };
+    Object.assign(row.dataset, { state, savedBytes });
+    const progress = { max: size || 1, value: savedBytes, hidden: selectGroup(transfer) !== "moving" };
+    Object.assign(findElement("progress", row), progress);
+    renderFileRow(row, describeTransfer(session, transfer), canBeStopped(transfer) ? actions : {}, describeActionError);
+  }
 }

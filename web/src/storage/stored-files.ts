@@ -32,27 +32,38 @@ export function getMarkTime(id: StoredFileId): number | null {
 }
 
 /** Version 0.1 wrote an empty marker, and a crash can leave a partial one. */
-async function parseMarker(marker: File): Promise<Partial<FileDescription>> {
+function parseMarker(text: string): FileDescription | undefined {
   try {
-    return JSON.parse(await marker.text()) as FileDescription;
+    return JSON.parse(text) as FileDescription;
   } catch {
-    return {};
+    return undefined;
   }
+}
+
+/** A read fails if the marker is written between its two steps, which happens at most once. */
+async function readMarker(directory: FileSystemDirectoryHandle, transferId: string): Promise<string | undefined> {
+  const readText = async (): Promise<string | undefined> =>
+    (await readEntry(directory, getEntryName(transferId, "published")))?.text();
+  return ignoreMissing(readText().catch(readText));
 }
 
 async function readStoredFile(
   directory: FileSystemDirectoryHandle,
   transferId: string,
 ): Promise<{ file: StoredFile; data: File } | undefined> {
+  // The marker is created empty and then written. The digests are deleted after that, so they are checked first.
+  const hasDigests = await ignoreMissing(directory.getFileHandle(getEntryName(transferId, "digests")));
   const [marker, data] = await Promise.all([
-    readEntry(directory, getEntryName(transferId, "published")),
+    readMarker(directory, transferId),
     readEntry(directory, getEntryName(transferId, "data")),
   ]);
-  if (!marker || !data) return undefined;
+  if (marker === undefined || !data) return undefined;
+  const description = parseMarker(marker);
+  if (!description && hasDigests && (await isSessionOpen(directory.name))) return undefined;
   const id = { ...parseKey(directory.name), transferId };
   const file = {
     ...buildDescription(`received-${transferId}`, data.size),
-    ...(await parseMarker(marker)),
+    ...description,
     ...id,
     receivedAt: data.lastModified,
     evictable: getMarkTime(id) !== null,

@@ -6,18 +6,8 @@ import { waitForFreshVideo } from "../support/faults.js";
 import { waitUntil } from "../support/process.js";
 import { connectSdkPage } from "../support/sdk-page.js";
 
+const PHONE = { width: 390, height: 700 };
 const PREVIEW_SETTINGS = 'document.querySelector("#preview").srcObject.getTracks()[0]?.getSettings()';
-
-async function sendChat({ page }: CallPage, text: string): Promise<void> {
-  await page.type("#chat-text", text);
-  await page.keyboard.press("Enter");
-}
-
-function listMessages({ page }: CallPage): Promise<string[]> {
-  return page.$$eval("#messages li", (rows: Element[]): string[] =>
-    rows.map((row: Element): string => row.textContent),
-  );
-}
 
 describe("the call page", PARALLEL, (): void => {
   test("chat arrives once across an outage and reloads, and a pointer marks the same point on a phone", (): Promise<void> =>
@@ -40,17 +30,79 @@ describe("the call page", PARALLEL, (): void => {
         `marker at ${marker.join()}`,
       );
 
-      await sendChat(expert, "<b>left</b>");
+      await expert.sendChat("<b>left</b>");
       await field.waitForText("<b>left</b>");
       environment.network.setLinkState("down");
-      await sendChat(field, "a crack");
+      await field.sendChat("a crack");
       await field.page.reload();
       await field.waitForElement("#messages .pending");
       await expert.page.reload();
       environment.network.setLinkState("up");
       await field.waitForElement("#messages .delivered");
-      for (const page of [field, expert]) assert.deepEqual(await listMessages(page), ["<b>left</b>", "a crack"]);
+      for (const page of [field, expert]) assert.deepEqual(await page.listMessages(), ["<b>left</b>", "a crack"]);
     }));
+
+  test("chat keeps its order and outlasts its tab, and a long message is whole or refused", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      const { field, expert } = await startCall(environment);
+      const expected = ["first", "second", "é".repeat(8000)];
+      environment.network.setLinkState("down");
+      await field.sendChat("first");
+      await field.page.close();
+      const reopened = await CallPage.open(environment, "field");
+      for (const text of [...expected.slice(1), "x".repeat(16_010)]) await reopened.sendChat(text);
+      await reopened.waitForText("the message is about 10 characters too long");
+      assert.equal(await reopened.page.evaluate('document.querySelector("#chat-text").value.length'), 16_010);
+      environment.network.setLinkState("up");
+      await reopened.waitForElement("#messages .delivered:nth-child(3)");
+      for (const page of [reopened, expert]) assert.deepEqual(await page.listMessages(), expected);
+    }));
+
+  test("a phone shows the picture, messages and a photo at once, and a click holds the pointer on a paused picture", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const { field, expert } = await startCall(environment);
+        for (const { page } of [field, expert]) await page.setViewport(PHONE);
+        await field.sendChat("a crack");
+        await field.clickButton("Take photo");
+        await expert.waitForText(/photo-[\d-]+\.\w+ was received/);
+        await expert.waitForElement("#thumbnail");
+        assert.deepEqual(await (await expert.page.$("#remote"))?.boundingBox(), { x: 0, y: 0, ...PHONE });
+        for (const selector of ["#messages li", "#toasts button:not([hidden])", "#thumbnail", "#leave", "#chat-text"]) {
+          assert.ok(await (await expert.page.$(selector))?.isIntersectingViewport({ threshold: 1 }), selector);
+        }
+        await expert.page.click("#open-thumbnail");
+        await expert.waitForElement("#photo canvas");
+        await expert.clickButton("Close", "#photo");
+
+        await expert.clickButton("Pause video");
+        await field.waitForText("The expert paused the video");
+        await field.waitForElement("body:has(#remote-pointer[hidden])");
+        const [x, y] = [PHONE.width / 4, PHONE.height / 2];
+        await expert.page.mouse.click(x, y);
+        await expert.page.mouse.move(2 * x, y);
+        await field.page.reload();
+        await field.waitForElement("#remote-pointer[data-held]");
+        assert.ok(
+          Math.abs(Number(await field.page.evaluate('document.querySelector("#remote-pointer").offsetLeft')) - x) < 2,
+        );
+        await expert.page.mouse.click(x, y);
+        await field.waitForElement("body:has(#remote-pointer[hidden])");
+
+        await expert.clickButton("More");
+        for (const kind of ["microphone", "speaker"]) await expert.waitForElement(`#${kind}`);
+        const selectSecond = async (kind: string): Promise<string> => {
+          const id = String(await expert.page.evaluate(`document.querySelector("#${kind}").options[1].value`));
+          await expert.page.select(`#${kind}`, id);
+          return id;
+        };
+        await expert.page.waitForFunction(
+          `document.querySelector("#remote").sinkId === "${await selectSecond("speaker")}"`,
+        );
+        await expert.page.waitForSelector(`#microphone [selected][value="${await selectSecond("microphone")}"]`);
+      },
+      { initScript: "", browsers: { field: "chromium", expert: "chromium" } },
+    ));
 
   test("each device is reopened alone, without overriding mute", (): Promise<void> =>
     Environment.run(

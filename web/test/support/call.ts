@@ -84,6 +84,18 @@ export class CallPage {
     await (button as ElementHandle).press("Enter");
   }
 
+  async sendChat(text: string): Promise<void> {
+    await (await this.page.waitForSelector("#chat-text:enabled"))?.focus();
+    await this.page.keyboard.sendCharacter(text);
+    await this.page.keyboard.press("Enter");
+  }
+
+  listMessages(): Promise<string[]> {
+    return this.page.$$eval("#messages li", (rows: Element[]): string[] =>
+      rows.map((row: Element): string => row.textContent),
+    );
+  }
+
   async hasSoundSince(time: number): Promise<boolean> {
     return ((await readProbe(this.page)).soundTimes.at(-1) ?? 0) > time;
   }
@@ -112,15 +124,20 @@ export class CallPage {
   /** Waits until the file `name` can be downloaded, downloads it and returns its SHA-256. */
   async downloadDigest(name: string): Promise<string> {
     await this.clickButton("Download", `li[data-name=${JSON.stringify(name)}]`);
+    const path = await this.waitForDownload();
+    return computeDigest(path).finally((): void => rmSync(path));
+  }
+
+  /** Returns the path of the only download, once it has finished. */
+  async waitForDownload(): Promise<string> {
     let previousNames = "";
     // Firefox creates an empty file under the final name just before its partial file.
-    const savedName = await waitUntil(`${name} is downloaded`, (): string | undefined => {
+    const savedName = await waitUntil("a download has finished", (): string | undefined => {
       const names = readdirSync(this.downloadDirectory);
       const isStable = previousNames === (previousNames = names.join());
       return isStable && names.length === 1 && !/^\.|\.(crdownload|part)$/.test(previousNames) ? names[0] : undefined;
     });
-    const path = join(this.downloadDirectory, savedName);
-    return computeDigest(path).finally((): void => rmSync(path));
+    return join(this.downloadDirectory, savedName);
   }
 }
 

@@ -1,0 +1,128 @@
+import type { Session } from "../src/index.js";
+import { Batch, type BatchEntry } from "./batch.js";
+import { loadRecord, saveRecord } from "./call-records.js";
+import { createElement, findElement } from "./dom.js";
+import { createFileRow, renderFileRow, type Actions } from "./file-row.js";
+import { openPanel } from "./panel-view.js";
+import { describeActionError } from "./status-texts.js";
+
+/** Limits the cost of a batch of thousands of files. */
+const RENDER_DELAY_MS = 200;
+/** How long a result stays over the picture. One with a failure stays until it is clicked. */
+const RESULT_DURATION_MS = 20_000;
+/** The prefix of the ID of a file that the SDK has not accepted yet. */
+export const PREPARING_PREFIX = "preparing-";
+
+function hasTransfer({ id }: BatchEntry): boolean {
+  return !id.startsWith(PREPARING_PREFIX);
+}
+
+/** Shows the progress of one direction's batch, above the list of files and over the picture. */
+export class BatchView {
+  /** Applies the user's last action on all files to one that the SDK accepts afterwards. */
+  private lateAction: ((id: string) => Promise<void>) | undefined;
+  private readonly batch: Batch;
+  private readonly recordName: string;
+  private readonly row: HTMLElement = createFileRow({});
+  private readonly toast: HTMLElement = createElement("button", "");
+  private isRenderDue: boolean = false;
+  private toastTimer: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(
+    private readonly session: Session,
+    private readonly isOutgoing: boolean,
+  ) {
+    this.recordName = isOutgoing ? "outgoing-batch" : "incoming-batch";
+    this.batch = new Batch(loadRecord(session, this.recordName) as BatchEntry[] | undefined);
+    this.row.hidden = this.toast.hidden = true;
+    findElement("#batches").append(this.row);
+    findElement("#toasts").append(this.toast);
+    this.toast.onclick = (): void => {
+      this.toast.hidden = this.batch.computeTotals().counts.unfinished === 0;
+      openPanel();
+    };
+    session.on("settings", (): void => {
+      if (!this.row.hidden) this.renderRow();
+    });
+    addEventListener("pagehide", (): void => {
+      if (this.isRenderDue) this.saveBatch();
+    });
+  }
+
+  setEntry(entry: BatchEntry): void {
+    if (!this.batch.setEntry(entry, performance.now()) || this.isRenderDue) return;
+    this.isRenderDue = true;
+    setTimeout((): void => {
+      this.isRenderDue = false;
+      this.saveBatch();
+      this.renderRow();
+      this.renderToast();
+    }, RENDER_DELAY_MS);
+  }
+
+  /** Removes the entry of a file that was being prepared. `transferId` is set if the SDK has accepted the file. */
+  async replaceEntry(preparingId: string, transferId?: string): Promise<void> {
+    this.batch.deleteEntry(preparingId);
+    if (transferId) await this.lateAction?.(transferId);
+  }
+
+  /** The user has chosen more files, to which no earlier action applies. */
+  handleSelection(): void {
+    this.lateAction = undefined;
+  }
+
+  private saveBatch(): void {
+    const entries = this.batch.listEntries().filter(hasTransfer);
+    // Only a batch of one file shows a name.
+    const omitName = (entry: BatchEntry): BatchEntry => ({ ...entry, name: entries.length > 1 ? "" : entry.name });
+    saveRecord(this.session, this.recordName, entries.map(omitName));
+  }
+
+  private listUnfinishedIds(): string[] {
+    return this.batch
+      .listEntries()
+      .filter((entry: BatchEntry): boolean => hasTransfer(entry) && ["offered", "active"].includes(entry.state))
+      .map(({ id }: BatchEntry): string => id);
+  }
+
+  private applyToAll(action: (id: string) => Promise<void>): Promise<unknown> {
+    this.lateAction = action;
+    return Promise.all(this.listUnfinishedIds().map(action));
+  }
+
+  private buildActions(): Actions {
+    const { session } = this;
+    const ids = this.listUnfinishedIds();
+    const pausedIds = new Set(session.settings.local.pausedTransfers);
+    const setPaused = (isPaused: boolean): Promise<unknown> =>
+      this.applyToAll((id: string): Promise<void> => session.setTransferPaused(id, isPaused));
+    const actions: Actions = {};
+    if (ids.some((id: string): boolean => !pausedIds.has(id))) actions["Pause all"] = setPaused.bind(undefined, true);
+    if (ids.some((id: string): boolean => pausedIds.has(id))) actions["Resume all"] = setPaused.bind(undefined, false);
+    if (ids.length === 0) return actions;
+    actions["Cancel all"] = async (): Promise<void> => {
+      const { unfinished } = this.batch.computeTotals().counts;
+      if (confirm(`Cancel ${unfinished} unfinished files?`))
+        await this.applyToAll(session.cancelTransfer.bind(session));
+    };
+    return actions;
+  }
+
+  private renderRow(): void {
+    const { counts, size, savedBytes } = this.batch.computeTotals();
+    this.row.hidden = counts.all < 2;
+    this.row.dataset.state = counts.failed > 0 ? "failed" : "";
+    const progress = { max: size || 1, value: savedBytes, hidden: counts.unfinished === 0 };
+    Object.assign(findElement("progress", this.row), progress);
+    renderFileRow(this.row, this.batch.describeProgress(this.isOutgoing), this.buildActions(), describeActionError);
+  }
+
+  private renderToast(): void {
+    const { all, failed, unfinished } = this.batch.computeTotals().counts;
+    const textContent = this.batch.describeProgress(this.isOutgoing);
+    Object.assign(this.toast, { textContent, hidden: all === 0, className: failed > 0 ? "danger" : "" });
+    clearTimeout(this.toastTimer);
+    if (failed + unfinished > 0) return;
+    this.toastTimer = setTimeout((): void => void (this.toast.hidden = true), RESULT_DURATION_MS);
+  }
+}

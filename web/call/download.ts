@@ -1,0 +1,84 @@
+// The page's half of a download.
+
+import { openStoredFile, setStoredFileEvictable, type StoredFile } from "../src/index.js";
+import {
+  makePathsUnique,
+  openContent,
+  runAsDownload,
+  type DownloadEntry,
+  type DownloadRequest,
+  type DownloadState,
+} from "./download-request.js";
+
+/** A service worker that is silent for this long has been stopped, or does not serve downloads. */
+const WORKER_TIMEOUT_MS = 15_000;
+/** Safari reads an object URL only after its user has confirmed the download. */
+const OBJECT_URL_LIFETIME_MS = 60_000;
+/** Removing its frame early can cancel a download whose last bytes the browser has yet to write. */
+const FRAME_LIFETIME_MS = 60_000;
+
+/** "started" is a download of a copy, whose end the page cannot observe. */
+export type DownloadOutcome = "finished" | "interrupted" | "started";
+
+/** Resolves with undefined if `worker` did not begin to serve the download. */
+function streamThroughWorker(worker: ServiceWorker, request: DownloadRequest): Promise<DownloadOutcome | undefined> {
+  const { promise, resolve } = Promise.withResolvers<DownloadOutcome | undefined>();
+  const { port1, port2 } = new MessageChannel();
+  const frame = Object.assign(document.createElement("iframe"), { hidden: true, src: request.url });
+  // A frame loads a document only if the browser has bypassed the worker.
+  frame.onload = (): void => resolve(undefined);
+  let timer = setTimeout(resolve, WORKER_TIMEOUT_MS, undefined);
+  port1.onmessage = ({ data: state }: MessageEvent<DownloadState>): void => {
+    if (state === "ready") return document.body.append(frame);
+    if (state !== "running") return resolve(state);
+    frame.onload = null;
+    clearTimeout(timer);
+    timer = setTimeout(resolve, WORKER_TIMEOUT_MS, "interrupted");
+    // A browser stops a worker that gets no events.
+    worker.postMessage(null);
+  };
+  worker.postMessage(request, [port2]);
+  return promise.finally((): void => {
+    clearTimeout(timer);
+    port1.close();
+    setTimeout((): void => frame.remove(), FRAME_LIFETIME_MS);
+  });
+}
+
+/** The copy is independent of browser storage, so deleting the stored files cannot damage its download. */
+async function downloadCopy(request: DownloadRequest): Promise<DownloadOutcome> {
+  const headers = { "Content-Type": "application/octet-stream" };
+  const href = URL.createObjectURL(await new Response(openContent(request).stream, { headers }).blob());
+  Object.assign(document.createElement("a"), { href, download: request.fileName }).click();
+  setTimeout((): void => URL.revokeObjectURL(href), OBJECT_URL_LIFETIME_MS);
+  return "started";
+}
+
+async function findWorker(): Promise<ServiceWorker | null | undefined> {
+  // A private window may have no service workers.
+  return "serviceWorker" in navigator ? (await navigator.serviceWorker.getRegistration())?.active : undefined;
+}
+
+async function buildRequest(files: StoredFile[]): Promise<DownloadRequest> {
+  const paths = makePathsUnique(
+    files.map(({ directory, name }: StoredFile): string => [directory, name].filter(Boolean).join("/")),
+  );
+  const entries: DownloadEntry[] = [];
+  for (const [index, file] of files.entries()) {
+    entries.push({ transferId: file.transferId, name: paths[index] ?? "", input: await openStoredFile(file) });
+  }
+  const fileName = files.length === 1 ? (entries[0]?.input.name ?? "") : `call-${files[0]?.sessionId ?? ""}.zip`;
+  return { url: new URL(`download-${crypto.randomUUID()}`, location.href).href, fileName, entries };
+}
+
+/** Downloads one file, or several as a ZIP archive. They become evictable only if the browser has taken every byte. */
+export function downloadFiles(files: StoredFile[]): Promise<DownloadOutcome> {
+  const transferIds = files.map(({ transferId }: StoredFile): string => transferId);
+  return runAsDownload(transferIds, async (): Promise<DownloadOutcome> => {
+    for (const file of files) setStoredFileEvictable(file, false);
+    const [request, worker] = await Promise.all([buildRequest(files), findWorker()]);
+    const outcome = (worker && (await streamThroughWorker(worker, request))) ?? (await downloadCopy(request));
+    if (outcome === "finished") for (const file of files) setStoredFileEvictable(file, true);
+    return outcome;
+  });
+}

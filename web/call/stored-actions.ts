@@ -1,0 +1,78 @@
+// What a user can do with received files, singly or all at once.
+
+import { deleteStoredFile, setStoredFileEvictable, type StoredFile } from "../src/index.js";
+import { listDownloadingIds } from "./download-request.js";
+import { downloadFiles, type DownloadOutcome } from "./download.js";
+import type { Actions } from "./file-row.js";
+import { isPhoto, openPhoto } from "./photo-view.js";
+
+const DOWNLOAD_NOTES: Record<DownloadOutcome | "running", string> = {
+  running: "Downloading.",
+  finished: "Downloaded, so this copy is deleted when space runs out.",
+  interrupted: "The download did not finish.",
+  started: "Its download has started. Check your downloads before you delete this copy.",
+};
+
+function isEvictable({ evictable }: StoredFile): boolean {
+  return evictable;
+}
+
+async function deleteFiles(files: StoredFile[]): Promise<void> {
+  const subject = files.length === 1 ? (files[0]?.name ?? "") : `${files.length} files`;
+  const unsavedCount = files.length - files.filter(isEvictable).length;
+  const warning = files.length === 1 ? "It is not known to be" : `${unsavedCount} of them are not known to be`;
+  if (!confirm(`Delete ${subject} from this browser?${unsavedCount > 0 ? ` ${warning} downloaded.` : ""}`)) return;
+  const downloadingIds = await listDownloadingIds();
+  const downloading = files.find(({ transferId }: StoredFile): boolean => downloadingIds.has(transferId));
+  if (downloading) throw new Error(`${downloading.name} is being downloaded`);
+  for (const file of files) await deleteStoredFile(file);
+}
+
+export class StoredActions {
+  private downloadingIds = new Set<string>();
+  /** The outcomes other than "finished" of this page's downloads, by transfer ID. */
+  private readonly outcomes = new Map<string, DownloadOutcome>();
+
+  constructor(private readonly handleChange: () => void) {}
+
+  /** Returns whether a tab or the service worker is downloading a file. */
+  async updateDownloads(): Promise<boolean> {
+    this.downloadingIds = await listDownloadingIds();
+    return this.downloadingIds.size > 0;
+  }
+
+  /** Returns what is known of the download of all of `files`, or "". */
+  describeDownload(files: StoredFile[]): string {
+    if (this.isDownloading(files)) return DOWNLOAD_NOTES.running;
+    if (files.every(isEvictable)) return DOWNLOAD_NOTES.finished;
+    const [outcome, ...others] = new Set(
+      files.map(({ transferId }: StoredFile): DownloadOutcome | undefined => this.outcomes.get(transferId)),
+    );
+    return outcome && others.length === 0 ? DOWNLOAD_NOTES[outcome] : "";
+  }
+
+  buildActions(files: StoredFile[]): Actions {
+    const suffix = files.length > 1 ? " all" : "";
+    const [first] = files;
+    const actions: Actions = {};
+    if (first && !suffix && isPhoto(first)) actions.View = (): Promise<void> => openPhoto(first);
+    actions[`Download${suffix}`] = (): Promise<void> => this.startDownload(files);
+    if (!this.isDownloading(files)) actions[`Delete${suffix}`] = (): Promise<void> => deleteFiles(files);
+    if (!files.some(isEvictable)) return actions;
+    actions[`Keep${suffix}`] = (): void =>
+      files.forEach((file: StoredFile): void => setStoredFileEvictable(file, false));
+    return actions;
+  }
+
+  private isDownloading(files: StoredFile[]): boolean {
+    return files.some(({ transferId }: StoredFile): boolean => this.downloadingIds.has(transferId));
+  }
+
+  private async startDownload(files: StoredFile[]): Promise<void> {
+    const outcome = await downloadFiles(files).finally(this.handleChange);
+    for (const { transferId } of files) {
+      if (outcome === "finished") this.outcomes.delete(transferId);
+      else this.outcomes.set(transferId, outcome);
+    }
+  }
+}

@@ -1,0 +1,134 @@
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { basename } from "node:path";
+import { describe, test } from "node:test";
+import { CallPage, computeDigest, createRandomFile, listStoredFiles, startCall } from "../support/call.js";
+import { BLANK_URL, Environment, PAGE_URL, PARALLEL } from "../support/environment.js";
+import { waitUntil } from "../support/process.js";
+import { connectSdkPage } from "../support/sdk-page.js";
+
+const STORED_SIZE = 100_000_000;
+
+/** Writes entries of transfer 1 as the SDK would. A number is that many zero bytes. */
+function writeEntries(
+  { page }: Pick<CallPage, "page">,
+  key: string,
+  entries: Record<string, string | number>,
+): Promise<void> {
+  const writeAll = async (directoryName: string, contents: typeof entries): Promise<void> => {
+    const options = { create: true };
+    const top = await (await navigator.storage.getDirectory()).getDirectoryHandle("galewright-v1", options);
+    const directory = await top.getDirectoryHandle(directoryName, options);
+    for (const [kind, content] of Object.entries(contents)) {
+      const writable = await (await directory.getFileHandle(`0000000000000001.${kind}`, options)).createWritable();
+      await (typeof content === "number" ? writable.truncate(content) : writable.write(content));
+      await writable.close();
+    }
+  };
+  return page.evaluate(writeAll, key, entries);
+}
+
+function listRowStates({ page }: CallPage): Promise<string[]> {
+  return page.$$eval("#transfers li", (rows: HTMLElement[]): string[] =>
+    rows.map(({ dataset }: HTMLElement): string => dataset.state ?? ""),
+  );
+}
+
+describe("the call page's files", PARALLEL, (): void => {
+  test("a batch has one progress, one download and actions on all, and keeps its count across a reload", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      const { field, expert } = await startCall(environment);
+      const createFiles = (prefix: string, count: number): string[] =>
+        Array.from({ length: count }, (_: unknown, index: number): string =>
+          createRandomFile(environment, `${prefix}-${index}.bin`, 1000 + index),
+        );
+      const paths = createFiles("scan", 30);
+      await field.sendFile(...paths, createRandomFile(environment, "large.bin", 100_000_000));
+      await Promise.all([field.waitForText("30 of 31 files delivered"), expert.waitForText("30 of 31 files received")]);
+      await field.clickButton("Pause all");
+      await expert.waitForText("Paused by the technician");
+      await expert.waitForText(/Browser storage: [\d.]+ .B used, [\d.]+ .B left/);
+
+      await field.page.reload();
+      await field.waitForText("30 of 31 files delivered");
+      await waitUntil("every file is listed", async (): Promise<boolean> => (await listRowStates(field)).length === 31);
+      assert.equal((await listRowStates(field))[0], "active");
+      await field.clickButton("Cancel all");
+      await expert.waitForText(/30 of 31 files received, \d+ kB, 1 cancelled/);
+
+      await expert.waitForText("30 files, 31 kB");
+      await expert.clickButton("Download all");
+      const archive = readFileSync(await expert.waitForDownload());
+      for (const path of paths) {
+        const entry = Buffer.concat([Buffer.from(basename(path)), readFileSync(path)]);
+        assert.ok(archive.includes(entry), `the archive lacks ${path}`);
+      }
+      await expert.clickButton("Delete all");
+      await waitUntil(
+        "the files are deleted",
+        async (): Promise<boolean> => (await listStoredFiles(expert)).length === 0,
+      );
+    }));
+
+  for (const [browser, hasWorker] of [
+    ["chromium", true],
+    ["firefox", true],
+    ["chromium", false],
+  ] as const) {
+    test(`${browser} ${hasWorker ? "with" : "without"} a service worker deletes no file under its download`, (): Promise<void> =>
+      Environment.run(
+        async (environment: Environment): Promise<void> => {
+          const expert = await CallPage.open(environment, "expert", BLANK_URL);
+          const published = JSON.stringify({ name: "Maß (1).bin", size: STORED_SIZE });
+          await writeEntries(expert, "expert.earlier", { data: STORED_SIZE, published });
+          if (!hasWorker) await expert.page.evaluateOnNewDocument("delete Navigator.prototype.serviceWorker");
+          await expert.page.goto(PAGE_URL);
+          if (hasWorker) await expert.page.evaluate("navigator.serviceWorker.ready.then(String)");
+          await expert.waitForText("Maß (1).bin");
+          await expert.page.$$eval("#stored-files button", (buttons: HTMLElement[]): void => {
+            window.confirm = (): boolean => true;
+            for (const button of buttons) button.click();
+          });
+          await expert.waitForText("Nothing was deleted, because a download is still running");
+          await expert.waitForText(hasWorker ? "Downloaded, so this copy" : "Its download has started");
+          await expert.clickButton("Delete");
+          await expert.waitForElement("aside:has(#stored[hidden])");
+          const path = await expert.waitForDownload();
+          assert.equal(basename(path), "Maß (1).bin");
+          assert.equal(await computeDigest(path), createHash("sha256").update(Buffer.alloc(STORED_SIZE)).digest("hex"));
+        },
+        { browsers: { expert: browser }, withoutNodes: true },
+      ));
+  }
+
+  test("a refused download is not called downloaded", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const expert = await CallPage.open(environment, "expert", BLANK_URL);
+        await writeEntries(expert, "expert.earlier", { data: STORED_SIZE, published: "" });
+        await expert.page.goto(PAGE_URL);
+        await expert.page.evaluate("navigator.serviceWorker.ready.then(String)");
+        await (await expert.page.createCDPSession()).send("Browser.setDownloadBehavior", { behavior: "deny" });
+        await expert.clickButton("Download");
+        await expert.waitForText("The download did not finish");
+      },
+      { browsers: { expert: "chromium" }, withoutNodes: true },
+    ));
+
+  test("a file is not listed before its name is stored", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const page = await connectSdkPage(environment, "expert");
+        const listNames = (): Promise<unknown> =>
+          page.evaluate(`import("./index.js").then((sdk) => sdk.listStoredSessions())
+            .then(([stored]) => stored.files.map(({ name }) => name))`);
+        const key = `expert.${environment.sessionId}`;
+        await writeEntries({ page }, key, { data: 10, digests: 32, published: "" });
+        assert.deepEqual(await listNames(), []);
+        await writeEntries({ page }, key, { published: JSON.stringify({ name: "scan.bin", size: 10 }) });
+        assert.deepEqual(await listNames(), ["scan.bin"]);
+      },
+      { withoutNodes: true },
+    ));
+});
