@@ -1,0 +1,79 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/galewright/galewright/client"
+)
+
+var errSessionNotFound = errors.New("the session has ended or no longer exists")
+
+// receiveFiles is the session's expert until the session ends, or it has had no unfinished transfer for idleTimeout.
+func (p *receiverPool) receiveFiles(ctx context.Context, sessionID string, offers <-chan struct{}) error {
+	// Only the callback uses unfinished.
+	unfinished := map[client.TransferID]bool{}
+	var hasUnfinished, hasProgressed atomic.Bool
+	session, err := client.Connect(ctx, client.Config{
+		URLs:  p.urls,
+		Token: func(ctx context.Context) (string, error) { return p.fetchToken(ctx, sessionID) },
+		Store: client.NewDirectoryStore(filepath.Join(p.outputDirectory, sessionID)),
+		Video: client.VideoConfig{Disabled: true},
+		Events: client.Events{TransferProgressed: func(progress client.Progress) {
+			if unfinished[progress.ID] = true; progress.State.IsTerminal() {
+				delete(unfinished, progress.ID)
+				log.Printf("%s: %s is %s %s", sessionID, progress.File.GetPath(), progress.State, progress.Failure)
+			}
+			hasUnfinished.Store(len(unfinished) > 0)
+			hasProgressed.Store(true)
+		}},
+	})
+	if err != nil {
+		return err
+	}
+	// An offer is always reported again to a new instance, so no report means that no node has answered yet.
+	for isActive, hasReport := true, false; isActive; {
+		select {
+		case <-offers:
+		case <-time.After(p.idleTimeout):
+			isRecent := hasProgressed.Swap(false)
+			hasReport = hasReport || isRecent
+			isActive = isRecent || !hasReport || hasUnfinished.Load()
+		case <-session.Done():
+			isActive = false
+		case <-ctx.Done():
+			return errors.Join(ctx.Err(), session.Close())
+		}
+	}
+	return session.Close()
+}
+
+func (p *receiverPool) fetchToken(ctx context.Context, sessionID string) (string, error) {
+	url, body := fmt.Sprintf("%s/v1/sessions/%s/tokens", p.adminURL, sessionID), strings.NewReader(`{"role": "expert"}`)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, body)
+	if err != nil {
+		return "", err
+	}
+	request.Header.Set("Authorization", "Bearer "+p.apiKey)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	var issued struct{ Token, Message string }
+	switch err := json.NewDecoder(response.Body).Decode(&issued); {
+	case response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusConflict:
+		return "", errSessionNotFound
+	case err != nil || response.StatusCode >= http.StatusMultipleChoices:
+		return "", errors.Join(fmt.Errorf("issue a token: %s %s", response.Status, issued.Message), err)
+	}
+	return issued.Token, nil
+}
