@@ -5,6 +5,18 @@ const CHECK_INTERVAL_MS = 200;
 /** The events at which an autoplay policy allows sound. */
 const ACTIVATION_EVENTS: string[] = ["click", "keydown", "touchend"];
 
+/** While no player is known, every this many checks also search shadow trees and frames, which visits every element. */
+const DEEP_SEARCH_CHECK_COUNT = 10;
+
+function listMediaElements(root: ParentNode, isDeep: boolean): HTMLMediaElement[] {
+  const elements = [...root.querySelectorAll<HTMLMediaElement>("video, audio")];
+  for (const host of isDeep ? root.querySelectorAll("*") : []) {
+    const inner = host.shadowRoot ?? (host as Partial<HTMLIFrameElement>).contentDocument;
+    if (inner) elements.push(...listMediaElements(inner, true));
+  }
+  return elements;
+}
+
 /** What the players ask of the engine's worker. */
 export interface PictureSource {
   setPlayerStalled(isStalled: boolean): Promise<void>;
@@ -22,6 +34,7 @@ export class PlayerSet implements PlayerListener {
   private pictureShownAt: number | undefined;
   private isStalled: boolean = false;
   private renderCallbackId: number = 0;
+  private searchCount: number = 0;
   private speakerId: string | undefined;
   private readonly timer = setInterval((): void => this.checkPlayers(), CHECK_INTERVAL_MS);
   private readonly closure = new AbortController();
@@ -37,14 +50,15 @@ export class PlayerSet implements PlayerListener {
   }
 
   attachPlayer(element: HTMLMediaElement): () => void {
-    if (!(element instanceof HTMLMediaElement)) {
-      throw new TypeError(`galewright: attachPlayer expects a <video> or <audio> element, got ${String(element)}`);
+    if (!("srcObject" in (Object(element) as object))) {
+      throw new TypeError(
+        `galewright: attachPlayer expects a <video> or <audio> element, got ${Object.prototype.toString.call(element)}`,
+      );
     }
     if (this.closure.signal.aborted) return ignoreClosure;
     // Chromium plays no sound while a stream's video track has had no picture, so that track is added later.
     const hasPicture = this.pictureWrittenAt !== undefined;
     const stream = new MediaStream(hasPicture ? this.remoteStream.getTracks() : this.remoteStream.getAudioTracks());
-    if (element instanceof HTMLVideoElement) element.playsInline = true;
     const player = this.addPlayer(element, stream, true);
     player.keepPlaying(performance.now());
     return (): void => {
@@ -142,14 +156,16 @@ export class PlayerSet implements PlayerListener {
 
   private discoverPlayers(): void {
     for (const { element, stream, isAttached } of this.players.values()) {
-      // An application that gives an attached element another stream has taken it back.
-      const isReleased = isAttached ? element.srcObject !== null : true;
-      if (element.srcObject === stream ? !isAttached && !element.isConnected : isReleased) this.removePlayer(element);
+      // An application takes an attached element back by giving it another stream.
+      const hasStream = element.srcObject === stream;
+      const isInUse = isAttached ? hasStream || element.srcObject === null : hasStream && element.isConnected;
+      if (!isInUse) this.removePlayer(element);
     }
     const isRemoteTrack = (track: MediaStreamTrack): boolean => this.remoteStream.getTrackById(track.id) !== null;
-    for (const element of document.querySelectorAll<HTMLMediaElement>("video, audio")) {
+    const isDeep = this.players.size === 0 && this.searchCount++ % DEEP_SEARCH_CHECK_COUNT === 0;
+    for (const element of listMediaElements(document, isDeep)) {
       const { srcObject: stream } = element;
-      if (!this.players.has(element) && stream instanceof MediaStream && stream.getTracks().some(isRemoteTrack)) {
+      if (!this.players.has(element) && stream && "getTracks" in stream && stream.getTracks().some(isRemoteTrack)) {
         this.addPlayer(element, stream, false);
       }
     }

@@ -9,6 +9,11 @@ const RESTART_INTERVAL_MS = 1000;
 /** The same for an element that is paused again and again. */
 const PLAY_INTERVAL_MS = 200;
 
+/** Unlike `instanceof`, it also holds for an element of another window. */
+function isVideoElement(element: HTMLMediaElement): element is HTMLVideoElement {
+  return "requestVideoFrameCallback" in element;
+}
+
 export interface PlayerListener {
   handlePresentation(): void;
   /** The element has been paused or has failed. */
@@ -46,12 +51,12 @@ export class Player {
     element.addEventListener("play", (): void => void (this.isPausedByUser = this.isPlayRefused = false), { signal });
     this.viewportObserver.observe(element);
     this.observePresentation();
-    if (isAttached) element.srcObject = stream;
+    if (isAttached) Object.assign(element, { srcObject: stream, playsInline: true });
   }
 
   /** Whether the user can see the element's picture. */
   isVisible(): boolean {
-    return this.element instanceof HTMLVideoElement && this.isInViewport && !document.hidden;
+    return isVideoElement(this.element) && this.isInViewport && !this.element.ownerDocument.hidden;
   }
 
   isStopped(): boolean {
@@ -111,12 +116,12 @@ export class Player {
   close(): void {
     this.closure.abort();
     this.viewportObserver.disconnect();
-    if (this.element instanceof HTMLVideoElement) this.element.cancelVideoFrameCallback(this.frameCallbackId);
+    if (isVideoElement(this.element)) this.element.cancelVideoFrameCallback(this.frameCallbackId);
   }
 
   private observePresentation(): void {
     const { element } = this;
-    if (!(element instanceof HTMLVideoElement)) return;
+    if (!isVideoElement(element)) return;
     element.cancelVideoFrameCallback(this.frameCallbackId);
     this.frameCallbackId = element.requestVideoFrameCallback((): void => {
       this.observePresentation();
@@ -139,9 +144,9 @@ export class Player {
     this.playRequestedAt = performance.now();
     element.play().catch((error: unknown): void => {
       // Every other failure leaves the element paused or in error, where keepPlaying finds it.
-      if (!(error instanceof DOMException && error.name === "NotAllowedError") || this.closure.signal.aborted) return;
+      if ((error as Error).name !== "NotAllowedError" || this.closure.signal.aborted) return;
       this.isPlayRefused = true;
-      if (element.muted || !(element instanceof HTMLVideoElement)) return;
+      if (element.muted || !isVideoElement(element)) return;
       element.muted = this.isMutedForAutoplay = true;
       element.play().catch(ignoreClosure);
     });

@@ -70,7 +70,7 @@ void describe("the player", PARALLEL, (): void => {
       async (environment: Environment): Promise<void> => {
         const field = await connectPage(environment, "field", { stillContent: true });
         const expert = await connectPage(environment, "expert");
-        for (const isAttached of [true, false]) {
+        for (const isAttached of [false, true]) {
           await expert.evaluate(`addPlayer(${String(isAttached)})`);
           await waitForExpression(expert, "player.currentTime > 0.2 && session.getPictureAge() === null");
         }

@@ -15,7 +15,10 @@ declare global {
 
 globalThis.addPlayer = (isAttached: boolean): void => {
   const video = (globalThis.player = document.createElement("video"));
-  document.body.replaceChildren(video);
+  const host = document.createElement("div");
+  // A component's shadow tree is the hardest place in which the SDK finds an element by itself.
+  (isAttached ? host : host.attachShadow({ mode: "open" })).append(video);
+  document.body.replaceChildren(host);
   globalThis.presentedColors = [];
   const recordPicture = (): void => {
     if (video === player && !video.paused) presentedColors.push(readCard(video)?.colors[0] ?? []);
