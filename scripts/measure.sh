@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Reruns the measurements and prints the freeze table and the goodput tables. Needs Go and jq.
+# Reruns the measurements and prints the freeze, speech and goodput tables. Needs Go and jq.
 # Usage: scripts/measure.sh TRACE_DIRECTORY [LOADTEST_FLAG...]
 #
 # With --virtual-time the scenarios are simulated, which needs no idle machine. The reports stay in bin/measurements.
@@ -11,7 +11,7 @@ cd "$(dirname "$0")/.."
 # Each entry is a scenario and the scale at which it fits 16 cores.
 scenarios=(
   regional-flap:0.04 regional-flap-two-uplinks:0.02 fault-classes:1 degraded-uplink:1 recorded-uplinks:1
-  server-loss:0.02 uplink-loss-gap:1 relay-return:1 backup-bytes:1 file-two-uplinks:1
+  server-loss:0.02 uplink-loss-gap:1 relay-return:1 backup-bytes:1 file-two-uplinks:1 speech:1
 )
 output_directory=bin/measurements
 rm -rf "$output_directory"
