@@ -33,7 +33,7 @@ sets:
   direct_lost: {from: [affected], slice: [0.8, 1]}
   unaffected: {from: [initial], except: [affected]}
   direct: {from: [unaffected], relay_only: false}
-  relayed: {from: [unaffected], relay_only: true}
+  relayed: {from: [initial], relay_only: true}
   relayed_terrestrial: {from: [relayed], except: [geo]}
 events:
   - {at_s: 20, kind: link_down, target: affected, spread_s: 2, for_s: {uniform: [3, 10]}}

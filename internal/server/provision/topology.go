@@ -95,7 +95,7 @@ func (t *topology) checkRegions(nodes []*node) error {
 	judged := layout.New(regions[&t.Signaling], regions[&t.Relay])
 	problems := judged.ListMistakes()
 	if weaknesses := judged.ListWeaknesses(); problems == nil && weaknesses != nil && !t.AllowRegionOutage {
-		problems = append(weaknesses, "To accept that, set allow-region-outage: true.")
+		problems = slices.Concat(weaknesses, []string{"To accept that, set allow-region-outage: true."})
 	}
 	if problems != nil {
 		return fmt.Errorf("%w: %s", ErrInvalidInput, strings.Join(problems, "\n"))

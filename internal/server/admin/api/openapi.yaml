@@ -538,7 +538,7 @@ components:
             id: {type: integer, format: int64}
             region: {type: string}
             url: {type: string}
-            reachable: {type: boolean, description: Whether the node answered within 750 ms}
+            reachable: {type: boolean, description: "Whether the node answered within 750 ms, or 2 s among regions"}
             ready: {type: boolean, description: Whether its /readyz succeeds}
             not_ready_cause: {type: string}
             outdated: {type: boolean, description: Whether its release lacks a registry format that the answering node has}

@@ -21,9 +21,15 @@ import (
 // allows two retransmissions and is shorter than sampleInterval.
 const fanOutTimeout = 750 * time.Millisecond
 
-// fetchConcurrently returns the result of fetch for each value, within fanOutTimeout.
-func fetchConcurrently[From, To any](ctx context.Context, values []From, fetch func(context.Context, From) To) []To {
-	ctx, cancel := context.WithTimeout(ctx, fanOutTimeout)
+// regionFanOutTimeout replaces it for an operator's view of several regions. The first request to a
+// distant node opens a connection each way, at three round trips each.
+const regionFanOutTimeout = 2 * time.Second
+
+// fetchConcurrently returns the result of fetch for each value, within timeout.
+func fetchConcurrently[From, To any](
+	ctx context.Context, timeout time.Duration, values []From, fetch func(context.Context, From) To,
+) []To {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	results := make([]To, len(values))
 	var group sync.WaitGroup
@@ -43,6 +49,12 @@ func (h *Handler) fetchStats(ctx context.Context, member replication.Member) *si
 // inspectCluster needs no quorum, so it also describes a cluster that has failed.
 func (h *Handler) inspectCluster(request *http.Request) (any, error) {
 	status := h.config.Node.GetReplication().GetStatus()
+	timeout := fanOutTimeout
+	if slices.ContainsFunc(status.Members, func(member replication.Member) bool {
+		return member.Region != status.Members[0].Region
+	}) {
+		timeout = regionFanOutTimeout
+	}
 	return api.Cluster{
 		ID:            h.config.ClusterID,
 		Node:          uint64(h.config.NodeID),
@@ -50,13 +62,13 @@ func (h *Handler) inspectCluster(request *http.Request) (any, error) {
 		Balanced:      status.Balanced,
 		FormatVersion: status.FormatVersion,
 		Nodes: fetchConcurrently(
-			request.Context(),
+			request.Context(), timeout,
 			status.Members,
 			func(ctx context.Context, member replication.Member) api.SignalingNode {
 				return convertNode(member, status, h.fetchStats(ctx, member))
 			},
 		),
-		Shards: fetchConcurrently(request.Context(), status.Shards, h.fetchShard),
+		Shards: fetchConcurrently(request.Context(), timeout, status.Shards, h.fetchShard),
 		Relays: mapSlice(h.config.Node.GetRelayPool().ListRelays(), api.ConvertRelay),
 
 		RegionProblems: h.config.Node.ListRegionProblems(),
@@ -144,7 +156,8 @@ func (h *Handler) setNodeDraining(request *http.Request) (any, error) {
 	if len(others) == len(members) {
 		return nil, api.NewError(api.CodeNotFound, "node %d is not a member", id)
 	}
-	if isDraining && !slices.ContainsFunc(fetchConcurrently(ctx, others, h.fetchStats), (*signaling.Stats).GetIsReady) {
+	if isDraining &&
+		!slices.ContainsFunc(fetchConcurrently(ctx, fanOutTimeout, others, h.fetchStats), (*signaling.Stats).GetIsReady) {
 		return nil, api.NewError(api.CodeConflict, "no other node is ready to take the sockets of node %d", id)
 	}
 	return emptyResponse(http.StatusAccepted), h.config.Node.SetDraining(ctx, target, isDraining)

@@ -21,7 +21,7 @@ func (h *Handler) summarizeFreezes(request *http.Request) (any, error) {
 		return nil, api.NewError(api.CodeInvalidArgument, "minutes is %q, expected 1 to %d", text, freezetrend.MaxMinuteCount)
 	}
 	members := h.config.Node.GetReplication().GetStatus().Members
-	parts := fetchConcurrently(request.Context(), members,
+	parts := fetchConcurrently(request.Context(), fanOutTimeout, members,
 		func(ctx context.Context, member replication.Member) *nodewire.FreezeSummary {
 			return h.config.Node.FetchFreezeSummary(ctx, member.ID, minuteCount)
 		})

@@ -37,7 +37,7 @@ func (h *Handler) RecordHistory(ctx context.Context) {
 			return
 		case <-ticks:
 			now, status := time.Now(), h.config.Node.GetReplication().GetStatus()
-			h.history.addSample(now, status, fetchConcurrently(ctx, status.Members, h.fetchStats))
+			h.history.addSample(now, status, fetchConcurrently(ctx, fanOutTimeout, status.Members, h.fetchStats))
 		}
 	}
 }

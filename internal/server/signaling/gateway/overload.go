@@ -41,6 +41,7 @@ type overloadDetector struct {
 	isOverloaded bool
 	overloadedAt time.Time
 	cooldown     time.Duration
+	spansRegions bool
 }
 
 type leaderLatency struct {
@@ -83,7 +84,7 @@ func (d *overloadDetector) evaluateLeaders(now time.Time) (sampledCount, slowCou
 		}
 		sampledCount++
 		leader.baseline = min(leader.baseline, percentile.Compute(leader.samples, 50))
-		if percentile.Compute(leader.samples, 90) > leader.baseline+maxExcessLatency {
+		if percentile.Compute(leader.samples, 90) > leader.baseline+maxExcessLatency+d.getRegionTolerance(leader.baseline) {
 			slowCount++
 		}
 		leader.samples = leader.samples[:0]

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galewright/galewright/internal/server/mesh"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -14,6 +15,9 @@ const (
 	isolationTimeout = time.Second
 	// maxProbeCount limits the pings of a socket without a hello, and maxProbeSize the size of each.
 	maxProbeCount, maxProbeSize = 8, 16
+	// shortcutLifetime covers the first descriptions of a path on a satellite link. It is short
+	// because only the leader knows whether an instance is still current.
+	shortcutLifetime = 4 * time.Second
 )
 
 // Regions describes a cluster in several regions. It is the zero value for any other.
@@ -35,11 +39,18 @@ type socketLocation struct {
 	measured    *wire.Location
 	isMeasuring bool
 	probeCount  uint8
+	// shortcut is nil unless the leader has named the other peer's socket.
+	shortcut *shortcut
+}
+
+type shortcut struct {
+	otherSocket *nodewire.SocketAddress
+	expiresAt   time.Time
 }
 
 // SetRegions must follow each [Gateway.SetNodeURLs].
 func (g *Gateway) SetRegions(regions Regions) {
-	g.regions.local = regions.Local
+	g.regions.local, g.overload.spansRegions = regions.Local, regions.Local != ""
 	now, leaderlessCount := g.config.Clock.Now(), 0
 	for index := range g.routes {
 		if g.routes[index].leader == 0 {
@@ -61,6 +72,15 @@ func (g *Gateway) resetLatencyBaselines() {
 	if g.regions.local != "" {
 		clear(g.overload.leaders)
 	}
+}
+
+// getRegionTolerance returns what a leader's latency may exceed its baseline by in addition. Between regions,
+// a burst beyond TCP's congestion window or one retransmission costs a whole round trip, without any overload.
+func (d *overloadDetector) getRegionTolerance(baseline time.Duration) time.Duration {
+	if d.spansRegions {
+		return baseline
+	}
+	return 0
 }
 
 // answerProbe returns false unless payload is a ping by which a peer measures its round trip before any hello.
@@ -119,5 +139,26 @@ func (s *Socket) describeLocation() *nodewire.PeerLocation {
 	return &nodewire.PeerLocation{
 		Measured: s.location.measured, GatewayRegion: g.regions.local,
 		IsMeasuring: s.location.isMeasuring && g.welcome.NodeRegions != nil,
+	}
+}
+
+func (s *Socket) recordShortcut(delivery *nodewire.Delivery) {
+	if delivery.OtherSocket != nil {
+		s.location.shortcut = &shortcut{delivery.OtherSocket, s.gateway.config.Clock.Now().Add(shortcutLifetime)}
+	}
+}
+
+// copyDescriptions sends the descriptions of new paths straight to the other peer's gateway, which saves
+// a join two round trips to a distant leader. The leader still forwards them, and peers ignore the later copy.
+func (s *Socket) copyDescriptions(signal *wire.Signal, now time.Time) {
+	known := s.location.shortcut
+	if known == nil || len(signal.GetDescriptions()) == 0 {
+		return
+	}
+	if now.After(known.expiresAt) {
+		s.location.shortcut = nil
+	} else {
+		delivery := &nodewire.Delivery{SocketId: known.otherSocket.Id, Message: &wire.ServerMessage{Signal: signal}}
+		(&nodewire.GatewayMessage{Delivery: delivery}).Send(s.gateway.config.Network, mesh.NodeID(known.otherSocket.Gateway))
 	}
 }

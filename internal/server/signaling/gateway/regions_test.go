@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -45,4 +47,20 @@ func TestGatewayWithoutLeadersSendsPeersToAnotherRegion(t *testing.T) {
 	require.Empty(t, probe.received)
 	f.HandleLeaderChange(0, secondLeader)
 	require.False(t, isIsolated())
+}
+
+func TestDistantMajorityIsNoOverload(t *testing.T) {
+	f, p := newLoadedFixture(t, minSheddingSocketCount)
+	f.SetRegions(twoRegions)
+	f.HandleLeaderChange(0, firstLeader)
+	for id := range f.sockets {
+		f.HandleDelivery(firstLeader, &nodewire.Delivery{SocketId: id, Attached: true})
+	}
+	runWindows := func(latency time.Duration) bool {
+		p.runWindows(overloadWindowCount+1, latency, latency, latency)
+		return f.GetStats().IsShedding
+	}
+	require.False(t, runWindows(300*time.Millisecond), "the loss of a region has moved the majority")
+	require.False(t, runWindows(600*time.Millisecond), "TCP has needed another round trip")
+	require.True(t, runWindows(900*time.Millisecond))
 }

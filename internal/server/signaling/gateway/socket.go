@@ -79,6 +79,7 @@ func (s *Socket) HandleMessage(payload []byte) {
 		s.sendMessage(&response)
 	}
 	s.recordLocation(message, now)
+	s.copyDescriptions(message.Signal, now)
 	if isRepetition && len(message.Requests) == 0 && message.Signal == nil {
 		// Another forward could overtake the first update, and fetch it again.
 		s.report, s.reportedAt = message.Report, now
@@ -185,6 +186,7 @@ func (s *Socket) handleDelivery(from mesh.NodeID, delivery *nodewire.Delivery) {
 	if delivery.Attached && from == s.route.leader {
 		s.attachment, s.isAttached = nil, true
 	}
+	s.recordShortcut(delivery)
 	message := delivery.Message
 	if message == nil {
 		return

@@ -231,5 +231,5 @@ func (s *session) sendMessage(socket socketAddress, message *wire.ServerMessage)
 			peer.sentVersion = message.Update.Version
 		}
 	}
-	s.shard.deliver(socket, &nodewire.Delivery{Message: message})
+	s.shard.deliver(socket, &nodewire.Delivery{Message: message, OtherSocket: s.findOtherSocket(socket, message)})
 }

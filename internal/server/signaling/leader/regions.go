@@ -148,6 +148,20 @@ func (s *session) proposeDeferredRequest(now time.Time) {
 	}
 }
 
+// findOtherSocket returns the socket to which the recipient's gateway may copy the descriptions of
+// the paths in message, or nil.
+func (s *session) findOtherSocket(recipient socketAddress, message *wire.ServerMessage) *nodewire.SocketAddress {
+	if s.placement.location == nil || len(message.Update.GetPathConfigs()) == 0 {
+		return nil
+	}
+	for _, role := range roles {
+		if other := s.getPeer(role.Other()).socket; s.getPeer(role).socket == recipient && other.isOpen() {
+			return &nodewire.SocketAddress{Gateway: uint64(other.gateway), Id: other.id}
+		}
+	}
+	return nil
+}
+
 // findDistantPath returns the next path to replace so that the session's best relay is in region, or nil. The
 // standby of a session that has a near relay is distant on purpose. Of two distant paths the standby goes first,
 // so that the media moves only once.

@@ -174,3 +174,16 @@ func TestAdmissionKeepsItsRateWithADistantMajority(t *testing.T) {
 	require.Equal(t, before, f.getAdmissionStats().Admissions, "a successor may be granting")
 	require.NotZero(t, f.getAdmissionStats().QueueDepth)
 }
+
+func TestFirstDescriptionsAlsoBypassTheLeader(t *testing.T) {
+	f, _ := newRegionalFixture(t)
+	field, expert := f.joinSession()
+	countCopies := func() int {
+		field.signals = nil
+		expert.sendMessage(&wire.ClientMessage{Signal: &wire.Signal{Descriptions: []*wire.Description{{Path: 1}}}})
+		return len(field.signals)
+	}
+	require.Equal(t, 2, countCopies())
+	f.advanceTime(5 * time.Second)
+	require.Equal(t, 1, countCopies())
+}

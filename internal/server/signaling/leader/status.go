@@ -74,11 +74,12 @@ func (s *session) computeStatus(now time.Time) (wire.Status, wire.Reason) {
 		s.healthyAt = selectEarlier(s.peers[0].reportedAt, s.peers[1].reportedAt)
 		return status, reason
 	}
-	if s.awaitsRelay(reason) {
+	switch {
+	case s.awaitsRelay(reason):
 		reason = wire.Reason_RELAY_UNAVAILABLE
-	} else if s.ticket != nil && s.ticket.request.isAttempt() {
+	case s.ticket != nil && s.ticket.request.isAttempt():
 		reason = wire.Reason_ADMISSION_QUEUED
-	} else if s.state.Grant.Epoch == 0 && reason == wire.Reason_LEASE_EXPIRED {
+	case s.state.Grant.Epoch == 0 && reason == wire.Reason_LEASE_EXPIRED:
 		reason = wire.Reason_PEER_ABSENT
 	}
 	switch {

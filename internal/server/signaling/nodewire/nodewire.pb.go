@@ -528,6 +528,8 @@ type Delivery struct {
 	SocketId      uint64              `protobuf:"fixed64,1,opt,name=socket_id,json=socketId,proto3" json:"socketId,omitempty"`
 	Message       *wire.ServerMessage `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	Attached      bool                `protobuf:"varint,3,opt,name=attached,proto3" json:"attached,omitempty"`
+	// With new paths, if the cluster has several regions: where the other peer's socket is.
+	OtherSocket *SocketAddress `protobuf:"bytes,15,opt,name=other_socket,json=otherSocket,proto3" json:"otherSocket,omitempty"`
 }
 
 func (x *Delivery) Reset() {
@@ -555,6 +557,39 @@ func (x *Delivery) GetAttached() bool {
 		return x.Attached
 	}
 	return false
+}
+
+func (x *Delivery) GetOtherSocket() *SocketAddress {
+	if x != nil {
+		return x.OtherSocket
+	}
+	return nil
+}
+
+type SocketAddress struct {
+	unknownFields []byte
+	Gateway       uint64 `protobuf:"varint,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Id            uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+}
+
+func (x *SocketAddress) Reset() {
+	*x = SocketAddress{}
+}
+
+func (*SocketAddress) ProtoMessage() {}
+
+func (x *SocketAddress) GetGateway() uint64 {
+	if x != nil {
+		return x.Gateway
+	}
+	return 0
+}
+
+func (x *SocketAddress) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 // From a shard leader to the admission leader.
@@ -1726,6 +1761,7 @@ func (m *Delivery) CloneVT() *Delivery {
 	r.SocketId = m.SocketId
 	r.Attached = m.Attached
 	r.Message = protobuf_go_lite.CloneVTValue(m.Message)
+	r.OtherSocket = protobuf_go_lite.CloneVTValue(m.OtherSocket)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1733,6 +1769,23 @@ func (m *Delivery) CloneVT() *Delivery {
 }
 
 func (m *Delivery) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *SocketAddress) CloneVT() *SocketAddress {
+	if m == nil {
+		return (*SocketAddress)(nil)
+	}
+	r := new(SocketAddress)
+	r.Gateway = m.Gateway
+	r.Id = m.Id
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *SocketAddress) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -2326,11 +2379,36 @@ func (this *Delivery) EqualVT(that *Delivery) bool {
 	if this.Attached != that.Attached {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.OtherSocket, that.OtherSocket) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Delivery) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Delivery)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SocketAddress) EqualVT(that *SocketAddress) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Gateway != that.Gateway {
+		return false
+	}
+	if this.Id != that.Id {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SocketAddress) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*SocketAddress)
 	if !ok {
 		return false
 	}
@@ -3401,6 +3479,16 @@ func (m *Delivery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.OtherSocket != nil {
+		size, err := m.OtherSocket.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
+	}
 	if m.Attached {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Attached)
 		i--
@@ -3420,6 +3508,48 @@ func (m *Delivery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.SocketId))
 		i--
 		dAtA[i] = 0x9
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SocketAddress) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SocketAddress) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SocketAddress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Id != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Id))
+		i--
+		dAtA[i] = 0x11
+	}
+	if m.Gateway != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Gateway))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -4767,6 +4897,22 @@ func (m *Delivery) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Attached)
+	if m.OtherSocket != nil {
+		l = m.OtherSocket.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SocketAddress) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Gateway)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Id)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5878,6 +6024,83 @@ func (m *Delivery) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Attached = bool(v)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherSocket", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.OtherSocket == nil {
+				m.OtherSocket = &SocketAddress{}
+			}
+			if err := m.OtherSocket.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SocketAddress) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SocketAddress: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SocketAddress: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Gateway", wireType)
+			}
+			m.Gateway = 0
+			m.Gateway, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+			}
+			m.Id = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Id = uint64(_v64)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
