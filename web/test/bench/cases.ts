@@ -18,6 +18,8 @@ export interface BenchmarkCase {
   hasSpeech?: boolean;
   /** They talk and listen through PulseAudio devices, not at the page's tracks. */
   usesSoundCards?: boolean;
+  /** The field user mutes and unmutes the microphone in the operating system. */
+  mutesMicrophone?: boolean;
   /** Replaces --warm-up in a case whose link has a timetable. */
   warmUpMs?: number;
   /** Blocks the direct route from the start. */
@@ -100,6 +102,7 @@ export function listCases(): BenchmarkCase[] {
     ...cases.flatMap(listPeerVariants),
     { name: "file-narrow-60", links: [{ ...cellular, bitrate: 2e6 }], seconds: 45, sendsFile: true },
     { name: "cellular-and-satellite", links: [cellular, satellite], seconds: 30 },
+    { name: "unmute-60", links: [CELLULAR], usesSoundCards: true, mutesMicrophone: true },
     { name: "throttled-60", links: [cellular], seconds: 30, throttlingRate: 4 },
     { name: "one-core-60", links: [cellular], seconds: 30, usesOneCore: true },
   );

@@ -145,6 +145,7 @@ export function computeMetrics(trial: TrialLog): Record<string, number> {
     "Frames/s": (1000 * pictures.length) / durationMs,
     "PSNR, dB": getQuantile(selectInterval(expert.qualities, routeTime, endTime).map(getValue), 0.5),
     "Sound behind picture, ms": getQuantile(listSoundOffsets(toneDelays, expert), 0.5),
+    "Sound after unmute, ms": getQuantile(trial.unmuteDelays ?? [], 0.5),
     "Video kbit/s": computeKilobitRate(selectInterval(expert.videoBytes, startTime, endTime)),
     "Uplink kbit/s": (8 * (usage.firstLinkBytes + usage.secondLinkBytes)) / durationMs,
     "Second link, %": (100 * usage.secondLinkBytes) / (usage.firstLinkBytes + usage.secondLinkBytes),

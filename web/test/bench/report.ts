@@ -29,6 +29,7 @@ const TABLES: Table[] = [
       "Gaps over 1 s, %",
       ...VIDEO_COLUMNS,
       "Sound behind picture, ms",
+      "Sound after unmute, ms",
       "Second link, %",
       ...COST_COLUMNS,
       ...STATUS_COLUMNS,

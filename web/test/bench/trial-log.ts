@@ -65,6 +65,8 @@ export interface TrialLog {
   expert: PageLog;
   /** The words that each user said, if the case has speech. */
   words?: Record<Role, ScoredWord[]>;
+  /** In milliseconds, if the case mutes the microphone. */
+  unmuteDelays?: number[];
   usage: Usage;
   consoleLines: string[];
 }

@@ -9,6 +9,7 @@ import { BrowserPeer, GoPeer, type Peer } from "./peers.js";
 import { Conversation } from "./speech/conversation.js";
 import type { System } from "./systems.js";
 import type { TrialLog } from "./trial-log.js";
+import { measureUnmuteDelays } from "./unmute.js";
 import { confineToOneCore, startUsageMeter } from "./usage.js";
 
 const RECOVERY_TIMEOUT_MS = 45_000;
@@ -86,6 +87,7 @@ async function measureCall(environment: Environment, trial: Trial): Promise<Tria
     await benchmarkCase.injectFault(network, system);
     await waitForRecovery(expert, (routeTime = Date.now()));
   }
+  const unmuteDelays = benchmarkCase.mutesMicrophone ? await measureUnmuteDelays(environment) : undefined;
   await sleep(1000 * (benchmarkCase.seconds ?? 0));
   const [endTime, usage] = [Date.now(), await getUsage()];
   if (conversation) await sleep(SPEECH_TAIL_MS);
@@ -99,6 +101,7 @@ async function measureCall(environment: Environment, trial: Trial): Promise<Tria
     field: await field.readLog(),
     expert: await expert.readLog(),
     words: await conversation?.scoreSpeech(),
+    unmuteDelays,
     consoleLines: environment.logLines,
   };
 }

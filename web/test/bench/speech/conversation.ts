@@ -7,8 +7,8 @@ import type { Recording } from "../../support/recording.js";
 import type { SoundCard } from "../../support/sound-card.js";
 import type { EncodedRecording } from "../pages/speech.js";
 import type { ScoredWord } from "../trial-log.js";
-import { recognizeWords, type TimedWord } from "./recognizer.js";
-import { scoreWords } from "./score.js";
+import { recognizeWords } from "./recognizer.js";
+import { scoreWords, selectStableWords } from "./score.js";
 import { buildScript, type Script } from "./script.js";
 
 /** Stops recording, and returns what the user said and heard. */
@@ -17,6 +17,8 @@ type FinishTalking = () => Promise<Recording[]>;
 export type Scores = Record<Role, ScoredWord[]>;
 
 const ROLES: Role[] = ["field", "expert"];
+/** Half of the recognizer's frame. */
+const SHIFT_SAMPLE_COUNT = 80;
 
 function talkIntoCard(card: SoundCard, { samples }: Script): FinishTalking {
   const [stopRoom, stopSpeaker] = [card.startRecording("room"), card.startRecording("speaker")];
@@ -62,14 +64,17 @@ export class Conversation {
     const recordings = await Promise.all(
       this.finishFunctions.map((finish: FinishTalking): Promise<Recording[]> => finish()),
     );
-    const recognize = (recording: Recording): Promise<TimedWord[]> =>
-      recognizeWords(recording, this.environment.directory);
-    const [fieldSaid = [], fieldHeard = [], expertSaid = [], expertHeard = []] = await Promise.all(
-      recordings.flat().map(recognize),
-    );
-    return {
-      field: scoreWords(this.scripts[0]?.words ?? [], fieldSaid, expertHeard),
-      expert: scoreWords(this.scripts[1]?.words ?? [], expertSaid, fieldHeard),
+    const { directory } = this.environment;
+    const scoreTalker = async (index: number): Promise<ScoredWord[]> => {
+      const [said, heard] = [recordings[index]?.[0], recordings[1 - index]?.[1]] as [Recording, Recording];
+      const [saidWords, shiftedWords, heardWords] = await Promise.all([
+        recognizeWords(said, directory),
+        recognizeWords({ ...said, samples: said.samples.subarray(SHIFT_SAMPLE_COUNT) }, directory),
+        recognizeWords(heard, directory),
+      ]);
+      return scoreWords(this.scripts[index]?.words ?? [], selectStableWords(saidWords, shiftedWords), heardWords);
     };
+    const [field, expert] = await Promise.all([scoreTalker(0), scoreTalker(1)]);
+    return { field, expert };
   }
 }

@@ -46,6 +46,13 @@ function selectCorrectWords(recognized: TimedWord[], scriptWords: string[]): Tim
   return recognized.filter((_: TimedWord, index: number): boolean => partners[index] !== undefined);
 }
 
+/** Keeps the words that two recognitions agree on. Any other word would be lost at random even on a perfect link. */
+export function selectStableWords(first: TimedWord[], second: TimedWord[]): TimedWord[] {
+  return first.filter(({ text, time }: TimedWord): boolean =>
+    second.some((other: TimedWord): boolean => other.text === text && Math.abs(other.time - time) < -MIN_DELAY_MS),
+  );
+}
+
 /** `spoken` was recognized at the talker's microphone, and `heard` at the listener. */
 export function scoreWords(scriptWords: string[], spoken: TimedWord[], heard: TimedWord[]): ScoredWord[] {
   const expected = selectCorrectWords(spoken, scriptWords);
