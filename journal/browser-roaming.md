@@ -43,3 +43,22 @@ The timeline showed three causes. The ranking tried the relay's dead UDP route f
 retransmission cut the estimate from 400 to 24 kbit/s; the data plane now does neither. The third remains: about 100 segments
 a second at 1% loss stop the stream for a round trip once a second. Sending everything on two streams would hide about half
 of that, at twice the bytes; it was not built.
+
+## Without a NAT
+
+Another rig measured 2.4 to 2.7 s for a new private address, against 0.8 s here. It had no NAT, which was the first
+suspect, but logs of the candidates showed two causes.
+
+1. It grants the camera through DevTools. That override precedes the frame's permissions policy, so the roaming
+   connection was bound to an address, and waited 1.5 s for Chromium's list of interfaces. A permission stored in the
+   profile, as a user's is, leaves it unbound. Sandboxed, credentialless and `srcdoc` frames were bound too.
+2. The old host candidate outranked the new peer-reflexive one, which cost 1.6 s more after the address had been gathered.
+   Host candidates of a relay path now rank just below, as server-reflexive ones did.
+
+| Three runs at 60 ms, on a machine at three times its cores in load | Freeze, s |
+|---|---|
+| With the override | 1.89, 2.15, 2.44 |
+| Without it | 0.53, 0.82, 1.82; in the last, the route was back after 0.8 s and the picture then paused again |
+
+A new frame should get a new list of interfaces at once, but its connection needs a new WebSocket, an answer and DTLS: an
+estimated 1.2 s at best. It was not built, since it would serve only under DevTools.

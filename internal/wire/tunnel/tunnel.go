@@ -1,5 +1,5 @@
 // Package tunnel authenticates the signaling messages that one peer carries for the other. The
-// carrier can read, delay or drop them, but cannot forge, reorder, reflect or replay one.
+// forwarder can read, delay or drop them, but cannot forge, reorder, reflect or replay one.
 package tunnel
 
 import (

@@ -50,7 +50,7 @@ function createGalewright(name: string, binaryDirectory: string | undefined): Sy
       role,
       urls: environment.cluster.urls,
       token: environment.issueToken(role),
-      standardsOnly: name === "standards-only",
+      standardsOnly: name.startsWith("standards-only"),
     }),
     dropMediaPackets: dropDirectPackets,
   };
@@ -126,8 +126,8 @@ const PLAIN: System = {
 };
 
 /**
- * Parses NAME or NAME=DIRECTORY. Any name but "plain" and "livekit" is a build of Galewright, and "standards-only"
- * runs it in that mode.
+ * Parses NAME or NAME=DIRECTORY. Any name but "plain" and "livekit" is a build of Galewright, and one that starts
+ * with "standards-only" runs it in that mode.
  */
 export function parseSystem(specification: string): System {
   const [name = "", directory] = specification.split("=");

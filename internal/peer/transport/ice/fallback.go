@@ -103,7 +103,7 @@ func (a *Agent) planFallback(now time.Duration, u *uplink) (udpAt, streamsAt tim
 	switch {
 	case !state.hasRoute:
 		udpAt, streamsAt = a.describedAt, min(streamsAt, a.getSetupDeadline(u))
-		if client := u.findClient(transport.UDP); client == nil || client.carrier == nil {
+		if client := u.findClient(transport.UDP); client == nil || client.udpSocket == nil {
 			streamsAt = min(streamsAt, a.getUnansweredSince(u)+udpHeadStart)
 		}
 		if state.hasPlainPair {

@@ -19,11 +19,11 @@ type relayClient struct {
 	endpoint
 	protocol   transport.Protocol
 	allocation *turnclient.Allocation
-	// server is the remote address of the carrier or stream.
+	// server is the remote address of the udpSocket or stream.
 	server netip.AddrPort
-	// carrier is the socket on which the server has answered a UDP client, or nil.
-	carrier *socket
-	// isOverdue is set if the server has stopped answering on carrier.
+	// udpSocket is the socket on which the server has answered a UDP client, or nil.
+	udpSocket *socket
+	// isOverdue is set if the server has stopped answering on udpSocket.
 	isOverdue bool
 	streams   streamSet
 	// byteCount is the payload sent and received since countedSince.
@@ -86,8 +86,8 @@ func (a *Agent) advanceClient(now time.Duration, client *relayClient) {
 
 // writeRelayDatagram sends requests in both families until the server answers in one, and again if that one fails.
 func (a *Agent) writeRelayDatagram(client *relayClient, message []byte) {
-	if client.carrier != nil && (!client.isOverdue || !turnwire.IsRequest(message)) {
-		client.carrier.writeTo(message, client.server)
+	if client.udpSocket != nil && (!client.isOverdue || !turnwire.IsRequest(message)) {
+		client.udpSocket.writeTo(message, client.server)
 		return
 	}
 	for _, s := range client.uplink.sockets {
@@ -100,10 +100,10 @@ func (a *Agent) handleRelayDatagram(now time.Duration, s *socket, packet []byte,
 	if client == nil {
 		return
 	}
-	if (client.carrier == nil || client.isOverdue) && turnwire.IsResponse(packet) {
-		client.carrier, client.server, client.isOverdue = s, server, false
+	if (client.udpSocket == nil || client.isOverdue) && turnwire.IsResponse(packet) {
+		client.udpSocket, client.server, client.isOverdue = s, server, false
 	}
-	if client.carrier == s && client.server == server {
+	if client.udpSocket == s && client.server == server {
 		a.handleRelayMessage(now, client, packet)
 	}
 }

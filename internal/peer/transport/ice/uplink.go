@@ -195,8 +195,8 @@ func (a *Agent) openSocket(u *uplink, address netip.Addr) {
 func (a *Agent) closeSocket(now time.Duration, s *socket) {
 	s.conn.Close()
 	a.removePairs(func(p *pair) bool { return p.local == &s.endpoint })
-	if client := s.uplink.findClient(transport.UDP); client != nil && client.carrier == s {
-		client.carrier = nil
+	if client := s.uplink.findClient(transport.UDP); client != nil && client.udpSocket == s {
+		client.udpSocket = nil
 		client.allocation.ConnectionChanged(now)
 	}
 }

@@ -42,9 +42,9 @@ type Socket struct {
 	pending    []*pendingRequest
 	report     *wire.Report
 	reportedAt time.Time
-	// carried is the other peer's open tunnel, or nil.
-	carried  *tunnelConn
-	location socketLocation
+	// forwarded is the other peer's open tunnel, or nil.
+	forwarded *tunnelConn
+	location  socketLocation
 }
 
 // HandleMessage handles one message from the peer. A caller that limits its reads

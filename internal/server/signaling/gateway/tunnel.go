@@ -11,22 +11,22 @@ import (
 var errTunnelHello = errors.New("a tunnel can only resume the instance of its key, with a known_version above 0")
 
 // tunnelConn is the Conn of a socket that the other peer's socket carries. If the
-// carrier closes, the socket is silent until idleTimeout.
+// forwarder closes, the socket is silent until idleTimeout.
 type tunnelConn struct {
-	carrier, socket *Socket
-	authenticator   tunnel.Authenticator
+	forwarder, socket *Socket
+	authenticator     tunnel.Authenticator
 	// claims and instanceID are what the authenticator's secret was derived from.
 	claims     token.Claims
 	instanceID uint64
 }
 
 func (t *tunnelConn) Send(payload []byte) {
-	t.carrier.sendTunnelFrame(t.authenticator.SignMessage(payload))
+	t.forwarder.sendTunnelFrame(t.authenticator.SignMessage(payload))
 }
 
 func (t *tunnelConn) Close() {
-	t.carrier.carried = nil
-	t.carrier.sendTunnelFrame(tunnel.NewClosedFrame(t.authenticator.Sequence))
+	t.forwarder.forwarded = nil
+	t.forwarder.sendTunnelFrame(tunnel.NewClosedFrame(t.authenticator.Sequence))
 }
 
 func (s *Socket) sendTunnelFrame(frame *wire.TunnelFrame) {
@@ -53,7 +53,7 @@ func (s *Socket) isTunnel() bool {
 	return isTunnel
 }
 
-// buildTunnelKey returns the key for a browser's hello, or nil. In a tunnel, the carrier could read it.
+// buildTunnelKey returns the key for a browser's hello, or nil. In a tunnel, the forwarder could read it.
 func (s *Socket) buildTunnelKey(hello *wire.Hello) *wire.TunnelKey {
 	if !hello.GetInstance().GetIsBrowser() || s.isTunnel() {
 		return nil
@@ -75,11 +75,11 @@ func (s *Socket) handleTunnelFrame(frame *wire.TunnelFrame) {
 	case frame == nil || s.isTunnel():
 	case frame.GetOpen() != nil:
 		s.openTunnel(frame.Sequence, frame.GetOpen())
-	case s.carried != nil && s.carried.authenticator.Sequence == frame.Sequence:
-		if payload, isValid := s.carried.authenticator.VerifyMessage(frame.GetSignedMessage()); isValid {
-			s.carried.socket.HandleMessage(payload)
+	case s.forwarded != nil && s.forwarded.authenticator.Sequence == frame.Sequence:
+		if payload, isValid := s.forwarded.authenticator.VerifyMessage(frame.GetSignedMessage()); isValid {
+			s.forwarded.socket.HandleMessage(payload)
 		} else {
-			s.carried.socket.Close()
+			s.forwarded.socket.Close()
 		}
 	case !frame.GetClosed():
 		s.sendTunnelFrame(tunnel.NewClosedFrame(frame.Sequence))
@@ -87,8 +87,8 @@ func (s *Socket) handleTunnelFrame(frame *wire.TunnelFrame) {
 }
 
 func (s *Socket) openTunnel(sequence uint64, open *wire.TunnelOpen) {
-	if s.carried != nil {
-		s.carried.socket.Close()
+	if s.forwarded != nil {
+		s.forwarded.socket.Close()
 	}
 	g := s.gateway
 	claims := token.Claims{SessionID: s.client.key.sessionID, Role: token.RoleField}
@@ -102,10 +102,10 @@ func (s *Socket) openTunnel(sequence uint64, open *wire.TunnelOpen) {
 	}
 	nonce := g.nextSocketID
 	conn := &tunnelConn{
-		carrier: s, claims: claims, instanceID: open.InstanceId,
+		forwarder: s, claims: claims, instanceID: open.InstanceId,
 		authenticator: tunnel.Authenticator{Side: tunnel.NodeSide, Secret: secret, Sequence: sequence, Nonce: nonce},
 	}
 	s.sendTunnelFrame(&wire.TunnelFrame{Sequence: sequence, Content: &wire.TunnelFrame_Nonce{Nonce: nonce}})
-	s.carried = conn
+	s.forwarded = conn
 	conn.socket = g.OpenSocket(conn)
 }

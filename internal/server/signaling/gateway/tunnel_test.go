@@ -30,7 +30,7 @@ func (f *fixture) connectWithKey(sessionID string, role token.Role) (*fakePeer, 
 	return p, p.received[0].TunnelKey
 }
 
-// exchangeFrame returns the newest frame that the carrier p has received after sending frame.
+// exchangeFrame returns the newest frame that the forwarder p has received after sending frame.
 func (p *fakePeer) exchangeFrame(frame *wire.TunnelFrame) *wire.TunnelFrame {
 	p.sendMessage(&wire.ClientMessage{Tunnel: frame})
 	return p.received[len(p.received)-1].Tunnel
@@ -52,21 +52,21 @@ func signHello(authenticator *tunnel.Authenticator, instanceID, knownVersion uin
 func TestTunnelResumesInstanceAfterItsTokenHasExpired(t *testing.T) {
 	f := newFixture(t, Config{})
 	_, key := f.connectWithKey("session", token.RoleField)
-	carrier, _ := f.connectWithKey("session", token.RoleExpert)
+	forwarder, _ := f.connectWithKey("session", token.RoleExpert)
 	f.now = f.now.Add(time.Minute)
-	authenticator := carrier.openTunnel(key)
+	authenticator := forwarder.openTunnel(key)
 	hello := signHello(authenticator, 1, 1)
-	encoded, isValid := authenticator.VerifyMessage(carrier.exchangeFrame(hello).GetSignedMessage())
+	encoded, isValid := authenticator.VerifyMessage(forwarder.exchangeFrame(hello).GetSignedMessage())
 	require.True(t, isValid)
 	var answer wire.ServerMessage
 	require.NoError(t, answer.UnmarshalVT(encoded))
 	require.EqualValues(t, 7, answer.Pong)
-	require.Nil(t, answer.TunnelKey, "the carrier must not see the key")
+	require.Nil(t, answer.TunnelKey, "the forwarder must not see the key")
 	require.Equal(t, wire.Role_FIELD, f.forwards[firstLeader][0].Socket.Role)
 
-	carrier.openTunnel(key)
-	require.True(t, carrier.exchangeFrame(hello).GetClosed(), "the hello of an earlier tunnel")
-	carrier.openTunnel(key)
+	forwarder.openTunnel(key)
+	require.True(t, forwarder.exchangeFrame(hello).GetClosed(), "the hello of an earlier tunnel")
+	forwarder.openTunnel(key)
 	f.Shutdown()
 	require.Zero(t, f.GetStats().OpenSockets)
 }
@@ -75,20 +75,20 @@ func TestTunnelRefusesOtherIdentities(t *testing.T) {
 	f := newFixture(t, Config{})
 	_, key := f.connectWithKey("session", token.RoleField)
 	_, otherSessionKey := f.connectWithKey("other", token.RoleField)
-	carrier, carrierKey := f.connectWithKey("session", token.RoleExpert)
+	forwarder, forwarderKey := f.connectWithKey("session", token.RoleExpert)
 	for name, test := range map[string]struct {
 		key                      *wire.TunnelKey
 		instanceID, knownVersion uint64
 	}{
-		"the carrier's key":     {carrierKey, 1, 1},
+		"the forwarder's key":   {forwarderKey, 1, 1},
 		"another session's key": {otherSessionKey, 1, 1},
 		"an unknown token key":  {&wire.TunnelKey{TokenKeyId: "unknown"}, 1, 1},
 		"another instance":      {key, 2, 1},
 		"a registration":        {key, 1, 0},
 	} {
-		hello := signHello(carrier.openTunnel(test.key), test.instanceID, test.knownVersion)
-		require.True(t, carrier.exchangeFrame(hello).GetClosed(), name)
+		hello := signHello(forwarder.openTunnel(test.key), test.instanceID, test.knownVersion)
+		require.True(t, forwarder.exchangeFrame(hello).GetClosed(), name)
 		require.Empty(t, f.forwards, name)
-		require.False(t, carrier.isClosed, name)
+		require.False(t, forwarder.isClosed, name)
 	}
 }

@@ -65,6 +65,7 @@ export function listSpeechCases(
   return [
     buildCase("clean", {}),
     buildCase("loss10", { outages: drawBursts(0.1) }),
+    buildCase("loss1-600", { ...SATELLITE, lossRatio: 0.01 }),
     buildCase("loss5-600", { ...SATELLITE, outages: drawBursts(0.05) }),
     buildCase("pause", { queueMs: 800, pauses: listPeriodicIntervals(4000, 1500, 10_000) }),
     buildCase("outage", { outages: [outages, outages] }),
