@@ -149,7 +149,7 @@ func (i *instance) issueToken() string {
 }
 
 func (i *instance) FetchToken() {
-	i.scheduleEvent(i.simulator.DrawDuration(maxTokenDelay), func(time.Duration) { i.engine.TokenFetched(i.issueToken()) })
+	i.scheduleEvent(i.simulator.DrawDuration(maxTokenDelay), func(time.Duration) { i.engine.SetToken(i.issueToken()) })
 }
 
 func (i *instance) StatusChanged(status engine.Status) {

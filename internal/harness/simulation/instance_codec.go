@@ -51,7 +51,7 @@ func (i *instance) captureFrame(now time.Duration) {
 
 func (i *instance) planFrame(now time.Duration, capture engine.Capture, content framePayload) {
 	sim := i.simulator
-	plan, isPlanned := i.engine.FrameCaptured(now, capture)
+	plan, isPlanned := i.engine.HandleCapture(now, capture)
 	if !isPlanned {
 		return
 	}
@@ -69,7 +69,7 @@ func (i *instance) encodeFrame(now time.Duration, plan engine.FramePlan, content
 	payload, err := binary.Append(nil, binary.BigEndian, content)
 	checkError(err)
 	elidedSize := max(int(size)-len(payload), 0)
-	i.engine.FrameEncoded(now, wire.Frame{FrameHeader: plan.FrameHeader, Payload: payload, ElidedSize: elidedSize})
+	i.engine.HandleEncodedFrame(now, wire.Frame{FrameHeader: plan.FrameHeader, Payload: payload, ElidedSize: elidedSize})
 }
 
 func (i *instance) DecodeFrame(id wire.PathID, frame wire.Frame) {
@@ -83,7 +83,7 @@ func (i *instance) DecodeFrame(id wire.PathID, frame wire.Frame) {
 		lacksReference := content.Reference != 0 && content.Reference != i.referenceFrame
 		// As in package native, a newer epoch discards the frames that wait behind another.
 		if i.peer.hasMediaFailed || lacksReference || !isAccepted && uint64(frame.Epoch) != i.grant.GetEpoch() {
-			i.engine.DecodeFailed(now)
+			i.engine.HandleDecodeFailure(now)
 			return
 		}
 		i.referenceFrame = content.CapturedAt
@@ -93,7 +93,7 @@ func (i *instance) DecodeFrame(id wire.PathID, frame wire.Frame) {
 			i.peer.session.pictures = append(i.peer.session.pictures, decodedPicture{content.PictureAt, i.simulator.Now()})
 			i.record.RecordDecode(content.PictureAt, len(frame.Payload)+frame.ElidedSize, frame.Epoch)
 		}
-		i.engine.FrameDecoded(now, id, frame.FrameHeader)
+		i.engine.HandleDecodedFrame(now, id, frame.FrameHeader)
 	})
 }
 

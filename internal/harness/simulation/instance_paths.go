@@ -38,23 +38,25 @@ type pathHandler struct {
 }
 
 func (h pathHandler) RouteOpened(route transport.Route) {
-	h.engine.RouteOpened(h.getTime(), h.id, route)
+	h.engine.HandleRouteOpen(h.getTime(), h.id, route)
 }
 func (h pathHandler) RouteClosed(route transport.RouteID) {
-	h.engine.RouteClosed(h.getTime(), h.id, route)
+	h.engine.HandleRouteClose(h.getTime(), h.id, route)
 }
-func (h pathHandler) PathFailed(err error) { h.engine.PathFailed(h.getTime(), h.id, err.Error()) }
+func (h pathHandler) PathFailed(err error) {
+	h.engine.HandlePathFailure(h.getTime(), h.id, err.Error())
+}
 
 func (h pathHandler) RouteFailed(failure transport.RouteFailure) {
-	h.engine.RouteFailed(h.getTime(), h.id, failure)
+	h.engine.HandleRouteFailure(h.getTime(), h.id, failure)
 }
 
 func (h pathHandler) DescriptionChanged(description transport.LocalDescription) {
-	h.engine.DescriptionChanged(h.id, description)
+	h.engine.SetLocalDescription(h.id, description)
 }
 
 func (h pathHandler) DatagramsReceived(route transport.RouteID, datagrams []wire.Datagram) {
 	for _, datagram := range datagrams {
-		h.engine.DatagramReceived(h.getTime(), h.id, route, datagram)
+		h.engine.HandleDatagram(h.getTime(), h.id, route, datagram)
 	}
 }

@@ -114,7 +114,7 @@ func (s *socket) acceptSocket() {
 		s.sendToClient(0, func(now time.Duration) {
 			i.logf("opened socket %d to %s", s.id, s.server.Address)
 			s.record = i.record.OpenSocket()
-			i.engine.SocketOpened(now, s.id, s.address.uplink.name)
+			i.engine.HandleSocketOpen(now, s.id, s.address.uplink.name)
 		})
 		s.accepted = s.process.Gateway.OpenSocket(s)
 	})
@@ -168,14 +168,14 @@ func (s *socket) Send(payload []byte) {
 			s.record.RecordReceived(payload)
 			i.observeMessage(message)
 		}
-		i.engine.MessageReceived(now, s.id, message)
+		i.engine.HandleMessage(now, s.id, message)
 	})
 }
 
 func (s *socket) Close() {
 	s.sendToClient(0, func(now time.Duration) {
 		delete(s.instance.sockets, s.id)
-		s.instance.engine.SocketClosed(now, s.id, "")
+		s.instance.engine.HandleSocketClose(now, s.id, "")
 	})
 }
 

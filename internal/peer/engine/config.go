@@ -37,7 +37,7 @@ type Config struct {
 	// ClockOriginMs is the Unix time at which the driver's clock read 0. It only dates an earlier instance's freezes.
 	ClockOriginMs int64
 	// FetchNodeURLs, if set, is called repeatedly while no node answers. It follows
-	// the rules of Output, and is answered by Engine.NodeURLsFetched.
+	// the rules of Output, and is answered by Engine.AddNodeURLs.
 	FetchNodeURLs func()
 }
 

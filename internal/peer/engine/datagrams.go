@@ -10,8 +10,8 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// DatagramReceived handles a datagram from the other peer. Malformed ones are dropped.
-func (e *Engine) DatagramReceived(
+// HandleDatagram handles a datagram from the other peer. Malformed ones are dropped.
+func (e *Engine) HandleDatagram(
 	now time.Duration, path wire.PathID, route transport.RouteID, datagram wire.Datagram,
 ) {
 	e.now = now
@@ -20,7 +20,7 @@ func (e *Engine) DatagramReceived(
 		return
 	}
 	if len(control) > 0 {
-		e.controlReceived(path, epoch, control)
+		e.handleControl(path, epoch, control)
 	}
 	// Adopting the epoch may close the path.
 	if isCurrent := e.acceptEpoch(epoch); e.paths.IsOpen(path) {
@@ -30,14 +30,14 @@ func (e *Engine) DatagramReceived(
 	}
 }
 
-func (e *Engine) controlReceived(path wire.PathID, epoch wire.Epoch, encoded []byte) {
+func (e *Engine) handleControl(path wire.PathID, epoch wire.Epoch, encoded []byte) {
 	var message wire.Control
 	if message.UnmarshalVT(encoded) != nil {
 		return
 	}
-	isNewest, isAnswer := e.control.ControlReceived(e.now, &message)
+	isNewest, isAnswer := e.control.HandleControl(e.now, &message)
 	if previous := e.authority.GetNewest(); e.authority.HandleControl(&message, e.getAdoptionTime(message.Grant)) {
-		e.newestGrantChanged(previous)
+		e.handleNewestGrant(previous)
 	}
 	if isNewest && e.paths.IsOpen(path) {
 		e.plane.SetRemoteFeatures(wire.Features(message.Features))
@@ -47,7 +47,7 @@ func (e *Engine) controlReceived(path wire.PathID, epoch wire.Epoch, encoded []b
 	}
 	if isAnswer {
 		// Probes of idle routes carry heartbeats too, so the best route names the path.
-		e.monitor.HeartbeatAcknowledged(e.now, cmp.Or(e.delivery.Route.Path, path))
+		e.monitor.RecordHeartbeatAnswer(e.now, cmp.Or(e.delivery.Route.Path, path))
 	}
 	if e.intents.HandleAnnouncement(message.Heartbeat.Intent) {
 		e.applyIntents()
@@ -59,9 +59,9 @@ func (e *Engine) controlReceived(path wire.PathID, epoch wire.Epoch, encoded []b
 		e.remoteAudio = health.AudioMonitor{}
 	}
 	e.handlePictureAge(message.Heartbeat)
-	evidence, isFresh := e.remoteVideo.HeartbeatReceived(e.now, message.Heartbeat)
+	evidence, isFresh := e.remoteVideo.HandleHeartbeat(e.now, message.Heartbeat)
 	if isFresh && e.config.Role == wire.Role_FIELD {
-		e.monitor.FreshFrameDecoded(evidence)
+		e.monitor.RecordFreshFrame(evidence)
 	}
 }
 

@@ -45,9 +45,9 @@ func (d *discoveryDriver) waitFor(duration time.Duration) {
 
 func TestRestartedPeerDialsTheNodesThatItsStoreKnows(t *testing.T) {
 	first := newDiscoveryDriver(t, nil)
-	first.SocketOpened(first.now, 1, "")
+	first.HandleSocketOpen(first.now, 1, "")
 	for _, nodeURL := range []string{"wss://removed", "wss://added"} {
-		first.MessageReceived(first.now, 1, &wire.ServerMessage{Welcome: &wire.Welcome{NodeUrls: []string{nodeURL}}})
+		first.HandleMessage(first.now, 1, &wire.ServerMessage{Welcome: &wire.Welcome{NodeUrls: []string{nodeURL}}})
 	}
 	first.advanceBy(time.Millisecond)
 	restarted := newDiscoveryDriver(t, first.state)
@@ -63,15 +63,15 @@ func TestApplicationIsAskedForNodesWhileNoneAnswers(t *testing.T) {
 	require.Equal(t, 2, d.fetchCount)
 	require.Equal(t, wire.Reason_SIGNALING_UNREACHABLE, d.status.Reason)
 	require.Contains(t, d.status.Detail, "wss://removed: connection timed out")
-	d.NodeURLsFetched([]string{"wss://added"})
+	d.AddNodeURLs([]string{"wss://added"})
 	d.waitFor(2 * time.Second)
 	require.Contains(t, d.dialedURLs, "wss://added")
 }
 
 func TestStatusNamesRegistryThatCannotAdmit(t *testing.T) {
 	d := newDiscoveryDriver(t, nil)
-	d.SocketOpened(d.now, 1, "")
-	d.MessageReceived(d.now, 1, &wire.ServerMessage{Reply: &wire.Reply{RequestId: 1, Result: wire.Result_UNAVAILABLE}})
+	d.HandleSocketOpen(d.now, 1, "")
+	d.HandleMessage(d.now, 1, &wire.ServerMessage{Reply: &wire.Reply{RequestId: 1, Result: wire.Result_UNAVAILABLE}})
 	d.waitFor(time.Second)
 	require.Equal(t, wire.Reason_REGISTRY_UNAVAILABLE, d.status.Reason)
 }

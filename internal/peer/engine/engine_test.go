@@ -54,8 +54,8 @@ func (d *driver) advanceBy(duration time.Duration) {
 
 // joinSession opens a socket and grants epoch 1 with the direct path 1.
 func (d *driver) joinSession() {
-	d.SocketOpened(d.now, 1, "")
-	d.MessageReceived(d.now, 1, &wire.ServerMessage{Update: &wire.Update{
+	d.HandleSocketOpen(d.now, 1, "")
+	d.HandleMessage(d.now, 1, &wire.ServerMessage{Update: &wire.Update{
 		Version: 3, PathConfigs: []*wire.PathConfig{{Id: 1}},
 		Peers: []*wire.Peer{
 			{Role: wire.Role_EXPERT, Instance: &wire.Instance{Id: 1}, Generation: 1}, {Role: wire.Role_FIELD, Generation: 1},
@@ -77,7 +77,7 @@ func TestHelloCarriesRejoin(t *testing.T) {
 
 func TestStatusNamesSignalingFailure(t *testing.T) {
 	d := newDriver(t)
-	d.SocketClosed(d.now, 1, "untrusted certificate")
+	d.HandleSocketClose(d.now, 1, "untrusted certificate")
 	d.advanceBy(500 * time.Millisecond)
 	require.Equal(t, wire.Reason_SIGNALING_UNREACHABLE, d.status.Reason)
 	require.Contains(t, d.status.Detail, "untrusted certificate")
@@ -86,10 +86,10 @@ func TestStatusNamesSignalingFailure(t *testing.T) {
 func TestPathOutlivesSilenceAndStatusNamesRouteFailures(t *testing.T) {
 	d := newDriver(t)
 	d.joinSession()
-	d.RouteFailed(d.now, 1, transport.RouteFailure{
+	d.HandleRouteFailure(d.now, 1, transport.RouteFailure{
 		Uplink: "eth0", Protocol: transport.TLS, Remote: "relay", Cause: "reset",
 	})
-	d.RouteFailed(d.now, 9, transport.RouteFailure{Cause: "a closed path's callback"})
+	d.HandleRouteFailure(d.now, 9, transport.RouteFailure{Cause: "a closed path's callback"})
 	d.advanceBy(time.Hour)
 	require.True(t, d.open[1])
 	require.Equal(t, wire.Status_DEGRADED, d.status.Status)
@@ -100,7 +100,7 @@ func TestPathOutlivesSilenceAndStatusNamesRouteFailures(t *testing.T) {
 func TestFailedPathIsClosedAndDropped(t *testing.T) {
 	d := newDriver(t)
 	d.joinSession()
-	d.PathFailed(d.now, 1, "invalid description")
+	d.HandlePathFailure(d.now, 1, "invalid description")
 	d.advanceBy(time.Millisecond)
 	require.Empty(t, d.open)
 	require.EqualValues(t, 1, d.messages[len(d.messages)-1].Requests[0].GetDropPath().GetPath())

@@ -12,24 +12,24 @@ func (e *Engine) ForwardFrame(now time.Duration, frame wire.Frame) bool {
 	if oldestAt, exists := e.forwarder.GetOldestCaptureTime(); exists && !e.source.IsPermitted(oldestAt) {
 		e.forwarder.DiscardFrames()
 	}
-	e.source.FrameCaptured(now, 0)
+	e.source.RecordCapture(now, 0)
 	if !e.source.IsPermitted(frame.CapturedAt) {
 		e.forwarder.DiscardFrames()
-		e.source.FrameSkipped(now)
+		e.source.RecordSkippedFrame(now)
 		return false
 	}
 	// Without a keyframe the source has no output, so the wait for one is reported as the camera's and starts no step.
 	if !frame.Keyframe && !e.forwarder.IsChainIntact() {
 		return false
 	}
-	frame.Repeated = e.source.FrameEncoded(now, frame)
+	frame.Repeated = e.source.RecordEncodedFrame(now, frame)
 	isUsed := e.forwarder.AddFrame(frame)
 	if e.canSendPicture(frame.CapturedAt) {
 		e.forwarder.SendFrames(now, e.plane, func(next wire.Frame) bool {
 			next.Epoch, next.Number = e.authority.GetEpoch(), e.source.GetNextNumber()
 			isSent := e.plane.SendFrame(now, next)
 			if isSent {
-				e.source.FrameSent(now)
+				e.source.RecordSentFrame(now)
 			}
 			return isSent
 		})

@@ -15,7 +15,7 @@ func (e *Engine) isAdmitted() bool { return e.lifecycle == running && e.authorit
 
 // acceptEpoch is the fence: every input that carries an epoch passes through it.
 func (e *Engine) acceptEpoch(epoch wire.Epoch) bool {
-	e.authority.EpochSeen(epoch)
+	e.authority.HandlePeerEpoch(epoch)
 	e.adoptDueGrant()
 	return e.isAdmitted() && epoch == e.authority.GetEpoch()
 }
@@ -30,7 +30,7 @@ func (e *Engine) getAdoptionTime(grant *wire.Grant) time.Duration {
 	return e.now
 }
 
-func (e *Engine) newestGrantChanged(previous *wire.Grant) {
+func (e *Engine) handleNewestGrant(previous *wire.Grant) {
 	newest := e.authority.GetNewest()
 	if newest.Epoch > previous.GetEpoch() {
 		e.cancelFencedRequests()
@@ -80,7 +80,7 @@ func (e *Engine) forgetRemoteInstance() {
 
 // enterEpoch resets everything that counts only under one epoch.
 func (e *Engine) enterEpoch(grant *wire.Grant) {
-	e.monitor.EpochChanged()
+	e.monitor.DiscardEvidencePaths()
 	e.sink.DiscardEvidence()
 	e.plane.SetEpoch(e.now, wire.Epoch(grant.Epoch))
 	if grant.Step != wire.Step_REJOIN {

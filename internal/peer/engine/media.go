@@ -54,9 +54,9 @@ func (e *Engine) canSendPicture(capturedAt time.Duration) bool {
 	return e.config.Role == wire.Role_FIELD && e.isAdmitted() && e.source.IsPermitted(capturedAt)
 }
 
-// FrameCaptured reports a camera frame. It returns false if the frame must be skipped.
-func (e *Engine) FrameCaptured(now time.Duration, capture Capture) (FramePlan, bool) {
-	e.source.FrameCaptured(now, capture.Fingerprint)
+// HandleCapture reports a camera frame. It returns false if the frame must be skipped.
+func (e *Engine) HandleCapture(now time.Duration, capture Capture) (FramePlan, bool) {
+	e.source.RecordCapture(now, capture.Fingerprint)
 	plan := FramePlan{FrameHeader: wire.FrameHeader{
 		Epoch: e.authority.GetEpoch(), Number: e.source.GetNextNumber(),
 		CapturedAt: min(cmp.Or(capture.At, now), now), Codec: e.config.Video.Codec,
@@ -65,16 +65,16 @@ func (e *Engine) FrameCaptured(now time.Duration, capture Capture) (FramePlan, b
 		plan.Bitrate, plan.Keyframe = e.plane.PlanFrame(now)
 	}
 	if plan.Bitrate == 0 {
-		e.source.FrameSkipped(now)
+		e.source.RecordSkippedFrame(now)
 	}
 	return plan, plan.Bitrate > 0
 }
 
-// FrameEncoded sends frame, whose header is that of its plan with what the encoder really did.
+// HandleEncodedFrame sends frame, whose header is that of its plan with what the encoder really did.
 // It returns false if the frame cannot be used; a later plan then asks for a keyframe.
-func (e *Engine) FrameEncoded(now time.Duration, frame wire.Frame) bool {
+func (e *Engine) HandleEncodedFrame(now time.Duration, frame wire.Frame) bool {
 	isPermitted := e.canSendPicture(frame.CapturedAt)
-	if frame.Repeated = e.source.FrameEncoded(now, frame); !frame.Repeated {
+	if frame.Repeated = e.source.RecordEncodedFrame(now, frame); !frame.Repeated {
 		frame.CapturedAt = e.source.GetPictureTime(frame.CapturedAt)
 	}
 	frame.Number = e.source.GetNextNumber()
@@ -84,26 +84,26 @@ func (e *Engine) FrameEncoded(now time.Duration, frame wire.Frame) bool {
 	}
 	isSent := e.plane.SendFrame(now, frame)
 	if isSent {
-		e.source.FrameSent(now)
+		e.source.RecordSentFrame(now)
 	}
 	return isSent
 }
 
-// FrameDecoded reports that the decoder produced the picture of a frame that arrived on path.
-func (e *Engine) FrameDecoded(now time.Duration, path wire.PathID, header wire.FrameHeader) {
+// HandleDecodedFrame reports that the decoder produced the picture of a frame that arrived on path.
+func (e *Engine) HandleDecodedFrame(now time.Duration, path wire.PathID, header wire.FrameHeader) {
 	if e.now = now; !e.acceptEpoch(header.Epoch) || !e.intents.IsVideoEnabled() {
 		return
 	}
 	previous := e.sink.GetEvidence()
 	frame := video.DecodedFrame{Path: path, FrameHeader: header, Age: e.control.MeasureAge(now, header.CapturedAt)}
-	evidence, isFresh := e.sink.FrameDecoded(now, frame, &e.remoteVideo)
+	evidence, isFresh := e.sink.RecordDecodedFrame(now, frame, &e.remoteVideo)
 	if shownAt, timeout := e.sink.GetNewestPicture(); shownAt == now {
 		e.freezes.HandlePicture(now, timeout, e.describeRoute(path), e.authority.GetGrant())
 	}
 	if !isFresh {
 		return
 	}
-	e.monitor.FreshFrameDecoded(evidence)
+	e.monitor.RecordFreshFrame(evidence)
 	if now-previous.At > control.HeartbeatInterval || evidence.Sustained != previous.Sustained {
 		e.control.RequestHeartbeat()
 	}
@@ -114,8 +114,8 @@ func (e *Engine) GetRemainingFreshness(header wire.FrameHeader) time.Duration {
 	return max(health.MaxFrameAge-e.control.MeasureAge(e.now, header.CapturedAt), 0)
 }
 
-// DecodeFailed reports that the decoder needs a keyframe.
-func (e *Engine) DecodeFailed(now time.Duration) { e.plane.RestartVideo(now) }
+// HandleDecodeFailure reports that the decoder needs a keyframe.
+func (e *Engine) HandleDecodeFailure(now time.Duration) { e.plane.RestartVideo(now) }
 
 // findLocalVideoFault returns what is wrong at this end of the video, or NO_REASON.
 func (e *Engine) findLocalVideoFault() wire.Reason {
@@ -157,7 +157,7 @@ func (e *Engine) MarkMessageConsumed() { e.plane.MarkMessageConsumed() }
 func (e *Engine) deliverMedia(work dataplane.Output) {
 	if e.config.Role == wire.Role_EXPERT && e.intents.IsVideoEnabled() {
 		for _, frame := range work.Frames {
-			e.sink.FrameReceived(e.now)
+			e.sink.RecordReceivedFrame(e.now)
 			e.output.DecodeFrame(frame.Path, frame.Frame)
 		}
 	} else if len(work.Frames) > 0 {

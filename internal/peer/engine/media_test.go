@@ -21,19 +21,19 @@ func (d *driver) DecodeFrame(_ wire.PathID, frame wire.Frame) {
 func TestKeyframeThatOvertakesResumeLeavesNoFrameWithoutItsReference(t *testing.T) {
 	d := newDriver(t)
 	d.joinSession()
-	d.RouteOpened(d.now, 1, transport.Route{ID: 1})
+	d.HandleRouteOpen(d.now, 1, transport.Route{ID: 1})
 	var sender video.Sender
 	receiveFrame := func(number uint32, keyframe bool) {
 		sender.AddFrame(0, wire.Frame{FrameHeader: wire.FrameHeader{Number: number, Keyframe: keyframe}}, 1000)
 		header := packet.Header{Mode: packet.ReportLater, Route: 1, Sequence: uint64(number)}
 		bytes := packet.StartLastRecord(header.AppendTo(wire.AppendDatagramHeader(nil, 1, nil)), packet.KindFragment)
 		bytes, _, _ = sender.AppendFragment(bytes, video.Protection{})
-		d.DatagramReceived(d.now, 1, 1, wire.Datagram{Bytes: bytes})
+		d.HandleDatagram(d.now, 1, 1, wire.Datagram{Bytes: bytes})
 		d.advanceBy(time.Millisecond)
 	}
 	receiveIntent := func(intent *wire.Intent) {
 		peers := []*wire.Peer{{Role: wire.Role_FIELD, Generation: 1, Intent: intent}}
-		d.MessageReceived(d.now, 1, &wire.ServerMessage{Update: &wire.Update{Peers: peers}})
+		d.HandleMessage(d.now, 1, &wire.ServerMessage{Update: &wire.Update{Peers: peers}})
 	}
 
 	receiveFrame(0, true)
@@ -60,8 +60,8 @@ func FuzzControl(f *testing.F) {
 	f.Fuzz(func(t *testing.T, control []byte) {
 		d := newDriver(t)
 		d.joinSession()
-		d.RouteOpened(d.now, 1, transport.Route{ID: 1})
-		d.DatagramReceived(d.now, 1, 1, wire.Datagram{Bytes: wire.AppendDatagramHeader(nil, 1, control)})
+		d.HandleRouteOpen(d.now, 1, transport.Route{ID: 1})
+		d.HandleDatagram(d.now, 1, 1, wire.Datagram{Bytes: wire.AppendDatagramHeader(nil, 1, control)})
 		for range 10 {
 			d.advanceBy(300 * time.Millisecond)
 		}

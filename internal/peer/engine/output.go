@@ -42,7 +42,7 @@ type ApplicationOutput interface {
 	// GrantAdopted reports each new epoch, attempt outcome and set of paths.
 	GrantAdopted(grant *wire.Grant)
 	TransferProgressed(progress transfer.Progress)
-	// DecodeFrame is answered by Engine.FrameDecoded or Engine.DecodeFailed.
+	// DecodeFrame is answered by Engine.HandleDecodedFrame or Engine.HandleDecodeFailure.
 	DecodeFrame(path wire.PathID, frame wire.Frame)
 	PlayAudio(packet wire.AudioPacket)
 	DeliverMessage(message wire.Message)

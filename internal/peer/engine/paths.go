@@ -17,49 +17,49 @@ const assumedRoundTrip = 650 * time.Millisecond
 // of a suspended peer.
 const maxSignaledRoundTrip = 4 * time.Second
 
-// DescriptionChanged reports a new local description of a path.
-func (e *Engine) DescriptionChanged(path wire.PathID, description transport.LocalDescription) {
+// SetLocalDescription reports a new local description of a path.
+func (e *Engine) SetLocalDescription(path wire.PathID, description transport.LocalDescription) {
 	if e.config.Tuning.DisableRelayMigration {
 		description.ICEUfrag, description.ICEPassword = "", ""
 	}
-	e.signals.DescriptionChanged(path, description)
+	e.signals.SetLocalDescription(path, description)
 	if e.plane.GetAnsweredAt(path) != 0 {
-		e.channel.AddressChanged(e.now)
+		e.channel.HandleAddressChange(e.now)
 	}
 }
 
-// RouteOpened reports that a route can carry datagrams.
-func (e *Engine) RouteOpened(now time.Duration, path wire.PathID, route transport.Route) {
+// HandleRouteOpen reports that a route can carry datagrams.
+func (e *Engine) HandleRouteOpen(now time.Duration, path wire.PathID, route transport.Route) {
 	if e.paths.IsOpen(path) {
 		e.plane.RouteOpened(now, path, route)
 	}
 }
 
-// RouteVerified reports that a connectivity check has succeeded on an open route. A transport that
+// HandleRouteCheck reports that a connectivity check has succeeded on an open route. A transport that
 // sends nothing until then calls it, so that video resumes without waiting for the other peer's datagram.
-func (e *Engine) RouteVerified(now time.Duration, path wire.PathID, route transport.RouteID) {
+func (e *Engine) HandleRouteCheck(now time.Duration, path wire.PathID, route transport.RouteID) {
 	e.now = now
 	e.plane.RouteVerified(now, dataplane.RouteKey{Path: path, Route: route})
 }
 
-// RouteClosed reports that a route is gone.
-func (e *Engine) RouteClosed(now time.Duration, path wire.PathID, route transport.RouteID) {
+// HandleRouteClose reports that a route is gone.
+func (e *Engine) HandleRouteClose(now time.Duration, path wire.PathID, route transport.RouteID) {
 	if e.paths.IsOpen(path) {
 		e.plane.RouteClosed(now, dataplane.RouteKey{Path: path, Route: route})
 	}
 }
 
-// RouteFailed reports why a route could not be opened.
-func (e *Engine) RouteFailed(_ time.Duration, path wire.PathID, failure transport.RouteFailure) {
+// HandleRouteFailure reports why a route could not be opened.
+func (e *Engine) HandleRouteFailure(_ time.Duration, path wire.PathID, failure transport.RouteFailure) {
 	if e.paths.IsOpen(path) {
-		e.failures.RouteFailed(failure)
+		e.failures.RecordRouteFailure(failure)
 	}
 }
 
-// PathFailed reports that a path can never have a route.
-func (e *Engine) PathFailed(now time.Duration, path wire.PathID, cause string) {
+// HandlePathFailure reports that a path can never have a route.
+func (e *Engine) HandlePathFailure(now time.Duration, path wire.PathID, cause string) {
 	if e.paths.IsOpen(path) {
-		e.failures.PathFailed(cause)
+		e.failures.RecordPathFailure(cause)
 		e.paths.Close(path)
 		e.plane.SetPaths(now, e.paths.ListGranted())
 	}
@@ -80,7 +80,7 @@ func (e *Engine) synchronizePaths() {
 		grant = e.authority.GetGrant()
 	}
 	if e.paths.Synchronize(e.now, grant, e.authority.GetNewest()) {
-		e.backoff.PathsCreated(e.now)
+		e.backoff.RecordCreation(e.now)
 	}
 	e.plane.SetPaths(e.now, e.paths.ListGranted())
 }

@@ -16,7 +16,7 @@ import (
 
 func (e *Engine) requestJoin() {
 	if e.authority.IsPeerAbsent() {
-		e.recovery.PeerAwaited(e.now)
+		e.recovery.RestartDeadline(e.now)
 	}
 	e.beginAttempt(ladder.Decision{Step: wire.Step_REJOIN, Evidence: wire.Evidence_NEW_INSTANCE}, wire.Reason_JOINING)
 }
@@ -76,7 +76,7 @@ func (e *Engine) observeHealth() recovery.Observation {
 	file := e.getFileHealth()
 	e.monitor.SetRoundTrip(e.getRoundTrip())
 	e.monitor.SetExpected(e.now, e.intents.IsVideoEnabled(), file.Expected)
-	e.monitor.FileProgressed(max(file.ExpectedSince, file.ProgressAt), file.ProgressPath)
+	e.monitor.RecordFileProgress(max(file.ExpectedSince, file.ProgressAt), file.ProgressPath)
 	observed := recovery.Observation{
 		Now: e.now, RoundTrip: e.getRoundTrip(), Grant: e.authority.GetNewest(),
 		Verdict: e.monitor.GetVerdict(e.now), VideoFault: e.findVideoFault(), IsVideoOff: !e.intents.IsVideoEnabled(),
@@ -129,12 +129,12 @@ func (e *Engine) maintainPaths(observed recovery.Observation, open []paths.Path)
 	grant := observed.Grant
 	var plan paths.Plan
 	if e.config.Role == wire.Role_EXPERT {
-		carrier := observed.EvidencePath
+		evidencePath := observed.EvidencePath
 		if observed.Stall != wire.Reason_NO_REASON && !ladder.IsCurable(observed.Stall) {
 			// The paths of a late picture or a dead camera work, and need the usual upkeep.
-			carrier = e.delivery.Route.Path
+			evidencePath = e.delivery.Route.Path
 		}
-		plan = e.planner.PlanPaths(e.now, observed.RoundTrip, grant, open, carrier)
+		plan = e.planner.PlanPaths(e.now, observed.RoundTrip, grant, open, evidencePath)
 	}
 	// Each request changes the grant that the next one would name, so they go one at a time.
 	switch dropped := cmp.Or(e.paths.FindClosed(grant), plan.Drop); {

@@ -35,49 +35,49 @@ func (e *Engine) BuildEarlyHello(id channel.SocketID) *wire.Hello {
 	return hello
 }
 
-// SocketOpened reports that a dial completed. uplink is empty if it is unknown.
-func (e *Engine) SocketOpened(now time.Duration, id channel.SocketID, uplink string) {
-	e.channel.SocketOpened(now, id, uplink)
+// HandleSocketOpen reports that a dial completed. uplink is empty if it is unknown.
+func (e *Engine) HandleSocketOpen(now time.Duration, id channel.SocketID, uplink string) {
+	e.channel.HandleSocketOpen(now, id, uplink)
 }
 
-// SocketClosed reports a failed dial or a broken socket. cause is empty if it is unknown.
-func (e *Engine) SocketClosed(now time.Duration, id channel.SocketID, cause string) {
-	e.channel.SocketClosed(now, id, cause)
+// HandleSocketClose reports a failed dial or a broken socket. cause is empty if it is unknown.
+func (e *Engine) HandleSocketClose(now time.Duration, id channel.SocketID, cause string) {
+	e.channel.HandleSocketClose(now, id, cause)
 }
 
-// TokenFetched answers Output.FetchToken. After a failure the engine asks again by itself.
-func (e *Engine) TokenFetched(token string) { e.channel.TokenFetched(token) }
+// SetToken answers Output.FetchToken. After a failure the engine asks again by itself.
+func (e *Engine) SetToken(token string) { e.channel.SetToken(token) }
 
-// NodeURLsFetched answers Config.FetchNodeURLs.
-func (e *Engine) NodeURLsFetched(nodeURLs []string) { e.channel.AddNodeURLs(nodeURLs) }
+// AddNodeURLs answers Config.FetchNodeURLs.
+func (e *Engine) AddNodeURLs(nodeURLs []string) { e.channel.AddNodeURLs(nodeURLs) }
 
-// MessageReceived handles a message from a signaling node and keeps parts of it.
-func (e *Engine) MessageReceived(now time.Duration, id channel.SocketID, message *wire.ServerMessage) {
+// HandleMessage handles a message from a signaling node and keeps parts of it.
+func (e *Engine) HandleMessage(now time.Duration, id channel.SocketID, message *wire.ServerMessage) {
 	e.now = now
-	if !e.channel.MessageReceived(now, id, message) {
+	if !e.channel.HandleMessage(now, id, message) {
 		return
 	}
 	e.state.setNodeURLs(message.Welcome.ListTaggedURLs())
 	// The reply is taken first, because the update may cancel its request.
-	answered := e.channel.ReplyReceived(now, message.Reply)
+	answered := e.channel.HandleReply(now, message.Reply)
 	if message.Update != nil {
-		e.updateReceived(message.Update)
+		e.handleUpdate(message.Update)
 	}
 	e.freezes.HandleReply(answered.GetRecordFreezes(), message.Reply.GetResult())
 	e.outcomes.confirmer.HandleReply(answered.GetConfirmTransfers())
 	if answered.GetChangeTransfers() != nil {
 		e.plane.ChangesAnswered(now, message.Reply.Result, message.Reply.Message)
 	}
-	if message.Signal != nil && e.signals.SignalReceived(now, message.Signal) {
-		e.control.SignalReceived(now, message.Signal)
+	if message.Signal != nil && e.signals.HandleSignal(now, message.Signal) {
+		e.control.HandleSignal(now, message.Signal)
 	}
 	e.handlePeerClosure(message.IsPeerClosed)
 	if message.Error != nil {
-		e.socketRefused(message.Error)
+		e.handleRefusal(message.Error)
 	}
 }
 
-func (e *Engine) socketRefused(refusal *wire.SocketError) {
+func (e *Engine) handleRefusal(refusal *wire.SocketError) {
 	switch refusal.Code {
 	case wire.ErrorCode_INSTANCE_REPLACED:
 		e.end(stopped, wire.Reason_REPLACED, refusal.Message)
@@ -91,9 +91,9 @@ func (e *Engine) socketRefused(refusal *wire.SocketError) {
 	}
 }
 
-func (e *Engine) updateReceived(update *wire.Update) {
+func (e *Engine) handleUpdate(update *wire.Update) {
 	for _, peer := range update.Peers {
-		e.peerUpdated(peer)
+		e.handlePeer(peer)
 	}
 	hasGap := update.BaseVersion > e.channel.KnownVersion
 	if hasGap && (e.authority.GetGeneration() == 0 || update.EndReason != wire.Reason_NO_REASON) {
@@ -110,27 +110,27 @@ func (e *Engine) updateReceived(update *wire.Update) {
 	}
 	e.paths.AddConfigs(update.PathConfigs)
 	if previous := e.authority.GetNewest(); e.authority.HandleRegistryGrant(update.Grant, e.getAdoptionTime(update.Grant)) {
-		e.newestGrantChanged(previous)
+		e.handleNewestGrant(previous)
 	}
 	if len(update.PathConfigs) > 0 {
 		e.synchronizePaths()
 	}
 	e.transfersChanged(update.Transfers)
-	e.state.updateApplied(update, e.channel.KnownVersion)
+	e.state.recordUpdate(update, e.channel.KnownVersion)
 	if update.EndReason != wire.Reason_NO_REASON {
 		e.handleSessionEnd(update.EndReason)
 	}
 }
 
-func (e *Engine) peerUpdated(peer *wire.Peer) {
+func (e *Engine) handlePeer(peer *wire.Peer) {
 	switch generation := e.authority.GetGeneration(); {
 	case peer.Role != e.config.Role:
-		e.authority.InstanceRegistered(peer)
-		e.intents.RemotePeerUpdated(peer)
+		e.authority.HandleRegistration(peer)
+		e.intents.HandleRemotePeer(peer)
 		e.remoteInstance = peer.Instance
 	case peer.Instance.GetId() == e.config.Instance.Id:
-		e.authority.InstanceRegistered(peer)
-		e.intents.LocalPeerUpdated(peer)
+		e.authority.HandleRegistration(peer)
+		e.intents.HandleLocalPeer(peer)
 		e.state.SessionKnown, e.channel.Hello.SessionKnown = true, true
 	case generation != 0 && peer.Generation > generation:
 		e.end(stopped, wire.Reason_REPLACED, "")
@@ -158,8 +158,8 @@ func (e *Engine) advanceChannel() time.Duration {
 
 func (e *Engine) receiveTunnelFrames() {
 	for _, frame := range e.plane.TakeTunnelFrames() {
-		if id, message := e.channel.FrameReceived(e.now, frame); message != nil {
-			e.MessageReceived(e.now, id, message)
+		if id, message := e.channel.HandleTunnelFrame(e.now, frame); message != nil {
+			e.HandleMessage(e.now, id, message)
 		}
 	}
 }

@@ -61,8 +61,8 @@ func (s *persistentState) markEstablished() {
 	}
 }
 
-// updateApplied stores the version with each change of the users' choices, so that a restore cannot undo one silently.
-func (s *persistentState) updateApplied(update *wire.Update, knownVersion uint64) {
+// recordUpdate stores the version with each change of the users' choices, so that a restore cannot undo one silently.
+func (s *persistentState) recordUpdate(update *wire.Update, knownVersion uint64) {
 	s.SessionVersion = max(update.Version, knownVersion)
 	if len(update.Peers) > 0 || update.EndReason != wire.Reason_NO_REASON {
 		s.markChanged()

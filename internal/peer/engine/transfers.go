@@ -99,7 +99,7 @@ func (e *Engine) advanceTransfers(operations []transfer.Operation, progresses []
 func (e *Engine) storeProgress(progresses []transfer.Progress) {
 	for _, progress := range progresses {
 		if progress.State.IsTerminal() {
-			e.intents.TransferEnded(progress.ID)
+			e.intents.ForgetTransfer(progress.ID)
 		}
 		e.state.transferProgressed(e.config.Role, progress)
 	}

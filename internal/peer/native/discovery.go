@@ -13,7 +13,7 @@ func (s *Session) fetchNodeURLs() {
 		ctx, cancel := context.WithTimeout(s.ctx, tokenTimeout)
 		defer cancel()
 		if nodeURLs, err := s.config.FetchURLs(ctx); err == nil {
-			s.handleEvent(func(time.Duration) { s.engine.NodeURLsFetched(nodeURLs) })
+			s.handleEvent(func(time.Duration) { s.engine.AddNodeURLs(nodeURLs) })
 		} else if s.ctx.Err() == nil {
 			s.config.Logger.Warn("URL refresh failed", "error", err)
 		}

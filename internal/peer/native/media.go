@@ -41,7 +41,7 @@ func (s *Session) PlanFrame(capture Capture) (engine.FramePlan, bool) {
 	}
 	now := s.getTime()
 	capturedAt := computeCaptureTime(now, capture.Age)
-	plan, encode := s.engine.FrameCaptured(now, engine.Capture{At: capturedAt, Fingerprint: capture.Fingerprint})
+	plan, encode := s.engine.HandleCapture(now, engine.Capture{At: capturedAt, Fingerprint: capture.Fingerprint})
 	plan.Keyframe = plan.Keyframe || s.media.refusal != ""
 	return plan, encode
 }
@@ -55,7 +55,7 @@ func (s *Session) SendFrame(frame wire.Frame) (sent bool) {
 			s.setFrameRefusalLocked(err.Error())
 			return
 		}
-		if sent = (frame.Keyframe || s.media.refusal == "") && s.engine.FrameEncoded(now, frame); sent {
+		if sent = (frame.Keyframe || s.media.refusal == "") && s.engine.HandleEncodedFrame(now, frame); sent {
 			s.setFrameRefusalLocked("")
 			s.media.updateResolution(frame)
 		}

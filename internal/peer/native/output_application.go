@@ -135,11 +135,11 @@ func (a *applicationOutput) runDecoder(decoder Decoder, path wire.PathID, frame 
 		s.config.Logger.Warn("decoding failed", "frame", frame.Number, "error", err)
 		a.requestKeyframe()
 	} else {
-		s.handleEvent(func(now time.Duration) { s.engine.FrameDecoded(now, path, frame.FrameHeader) })
+		s.handleEvent(func(now time.Duration) { s.engine.HandleDecodedFrame(now, path, frame.FrameHeader) })
 	}
 }
 
 func (a *applicationOutput) requestKeyframe() {
 	a.needsKeyframe = true
-	a.session.handleEvent(a.session.engine.DecodeFailed)
+	a.session.handleEvent(a.session.engine.HandleDecodeFailure)
 }

@@ -56,7 +56,7 @@ func (o *socketOutput) DialSocket(id channel.SocketID, nodeURL, preferredUplink 
 			}
 			s.handleEvent(func(now time.Duration) {
 				state.socket, state.origin = socket, origin
-				s.engine.SocketOpened(now, id, uplink)
+				s.engine.HandleSocketOpen(now, id, uplink)
 			})
 			err = o.readMessages(id, socket)
 		}
@@ -65,7 +65,7 @@ func (o *socketOutput) DialSocket(id channel.SocketID, nodeURL, preferredUplink 
 		}
 		s.handleEvent(func(now time.Duration) {
 			o.CloseSocket(id)
-			s.engine.SocketClosed(now, id, network.DescribeError(err))
+			s.engine.HandleSocketClose(now, id, network.DescribeError(err))
 		})
 	}()
 }
@@ -98,7 +98,7 @@ func (o *socketOutput) readMessages(id channel.SocketID, socket Socket) error {
 				go dialer.lookupNodes(o.session.ctx, nodeURLs)
 			}
 		}
-		o.session.handleEvent(func(now time.Duration) { o.session.engine.MessageReceived(now, id, message) })
+		o.session.handleEvent(func(now time.Duration) { o.session.engine.HandleMessage(now, id, message) })
 	}
 }
 
@@ -134,7 +134,7 @@ func (o *socketOutput) FetchToken() {
 		ctx, cancel := context.WithTimeout(s.ctx, tokenTimeout)
 		defer cancel()
 		if token, err := s.config.Token(ctx); err == nil {
-			s.handleEvent(func(time.Duration) { s.engine.TokenFetched(token) })
+			s.handleEvent(func(time.Duration) { s.engine.SetToken(token) })
 		} else if s.ctx.Err() == nil {
 			s.config.Logger.Warn("token refresh failed", "error", err)
 		}

@@ -27,35 +27,35 @@ func (h *pathHandler) openPath() {
 }
 
 func (h *pathHandler) DescriptionChanged(description transport.LocalDescription) {
-	h.session.handleEvent(func(time.Duration) { h.session.engine.DescriptionChanged(h.id, description) })
+	h.session.handleEvent(func(time.Duration) { h.session.engine.SetLocalDescription(h.id, description) })
 }
 
 func (h *pathHandler) RouteOpened(route transport.Route) {
 	h.session.config.Logger.Debug("route opened",
 		"path", h.id, "route", route.ID, "uplink", route.Uplink, "protocol", route.Protocol)
-	h.session.handleEvent(func(now time.Duration) { h.session.engine.RouteOpened(now, h.id, route) })
+	h.session.handleEvent(func(now time.Duration) { h.session.engine.HandleRouteOpen(now, h.id, route) })
 }
 
 func (h *pathHandler) RouteClosed(route transport.RouteID) {
 	h.session.config.Logger.Debug("route closed", "path", h.id, "route", route)
-	h.session.handleEvent(func(now time.Duration) { h.session.engine.RouteClosed(now, h.id, route) })
+	h.session.handleEvent(func(now time.Duration) { h.session.engine.HandleRouteClose(now, h.id, route) })
 }
 
 func (h *pathHandler) RouteFailed(failure transport.RouteFailure) {
 	h.session.config.Logger.Warn("route failed", "path", h.id,
 		"uplink", failure.Uplink, "protocol", failure.Protocol, "remote", failure.Remote, "error", failure.Cause)
-	h.session.handleEvent(func(now time.Duration) { h.session.engine.RouteFailed(now, h.id, failure) })
+	h.session.handleEvent(func(now time.Duration) { h.session.engine.HandleRouteFailure(now, h.id, failure) })
 }
 
 func (h *pathHandler) PathFailed(err error) {
 	h.session.config.Logger.Warn("path failed", "path", h.id, "error", err)
-	h.session.handleEvent(func(now time.Duration) { h.session.engine.PathFailed(now, h.id, fmt.Sprint(err)) })
+	h.session.handleEvent(func(now time.Duration) { h.session.engine.HandlePathFailure(now, h.id, fmt.Sprint(err)) })
 }
 
 func (h *pathHandler) DatagramsReceived(route transport.RouteID, datagrams []wire.Datagram) {
 	h.session.handleEvent(func(now time.Duration) {
 		for _, datagram := range datagrams {
-			h.session.engine.DatagramReceived(now, h.id, route, datagram)
+			h.session.engine.HandleDatagram(now, h.id, route, datagram)
 		}
 	})
 }

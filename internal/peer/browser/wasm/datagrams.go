@@ -72,7 +72,7 @@ func (p *peer) receiveBatch(now time.Duration, batch []byte) {
 		path := wire.PathID(binary.LittleEndian.Uint32(batch))
 		route := transport.RouteID(binary.LittleEndian.Uint32(batch[4:]))
 		end := batchHeaderSize + int(binary.LittleEndian.Uint32(batch[8:]))
-		p.engine.DatagramReceived(now, path, route, wire.Datagram{Bytes: batch[batchHeaderSize:end:end]})
+		p.engine.HandleDatagram(now, path, route, wire.Datagram{Bytes: batch[batchHeaderSize:end:end]})
 		batch = batch[end:]
 	}
 }

@@ -41,7 +41,7 @@ func (p *peer) listMediaMethods() methodTable {
 	return methodTable{
 		"frameCaptured": func(c call) any {
 			capture := engine.Capture{At: getCaptureTime(c), Fingerprint: uint64(c.arguments[1].Int())}
-			plan, isPlanned := p.engine.FrameCaptured(c.now, capture)
+			plan, isPlanned := p.engine.HandleCapture(c.now, capture)
 			if !isPlanned {
 				return nil
 			}
@@ -52,12 +52,12 @@ func (p *peer) listMediaMethods() methodTable {
 		},
 		"frameEncoded": func(c call) {
 			header := importFrameHeader(c.arguments[0])
-			p.engine.FrameEncoded(c.now, wire.Frame{FrameHeader: header, Payload: importBytes(c.arguments[1])})
+			p.engine.HandleEncodedFrame(c.now, wire.Frame{FrameHeader: header, Payload: importBytes(c.arguments[1])})
 		},
 		"frameDecoded": func(c call) {
-			p.engine.FrameDecoded(c.now, c.getPath(), importFrameHeader(c.arguments[1]))
+			p.engine.HandleDecodedFrame(c.now, c.getPath(), importFrameHeader(c.arguments[1]))
 		},
-		"decodeFailed":       func(c call) { p.engine.DecodeFailed(c.now) },
+		"decodeFailed":       func(c call) { p.engine.HandleDecodeFailure(c.now) },
 		"setPlayerStalled":   func(c call) { p.engine.SetPlayerStalled(c.arguments[0].Truthy()) },
 		"announceColorSpace": func(call) { p.engine.AnnounceFeatures(wire.FeatureColorSpace) },
 		"setStillContent":    func(c call) { p.engine.SetStillContent(c.arguments[0].Truthy()) },

@@ -17,18 +17,18 @@ var routeOverheads = map[transport.Protocol]int{transport.UDP: 56, transport.TCP
 func (p *peer) listSignalingMethods() methodTable {
 	getSocket := func(c call) channel.SocketID { return channel.SocketID(c.arguments[0].Int()) }
 	return methodTable{
-		"urlsFetched":  func(c call) { p.engine.NodeURLsFetched(importStrings(c.arguments[0])) },
-		"tokenFetched": func(c call) { p.engine.TokenFetched(c.arguments[0].String()) },
-		"socketOpened": func(c call) { p.engine.SocketOpened(c.now, getSocket(c), "") },
-		"socketClosed": func(c call) { p.engine.SocketClosed(c.now, getSocket(c), c.arguments[1].String()) },
+		"urlsFetched":  func(c call) { p.engine.AddNodeURLs(importStrings(c.arguments[0])) },
+		"tokenFetched": func(c call) { p.engine.SetToken(c.arguments[0].String()) },
+		"socketOpened": func(c call) { p.engine.HandleSocketOpen(c.now, getSocket(c), "") },
+		"socketClosed": func(c call) { p.engine.HandleSocketClose(c.now, getSocket(c), c.arguments[1].String()) },
 		"messageReceived": func(c call) {
 			message := new(wire.ServerMessage)
 			if err := message.UnmarshalVT(importBytes(c.arguments[1])); err != nil {
 				p.CloseSocket(getSocket(c))
-				p.engine.SocketClosed(c.now, getSocket(c), err.Error())
+				p.engine.HandleSocketClose(c.now, getSocket(c), err.Error())
 				return
 			}
-			p.engine.MessageReceived(c.now, getSocket(c), message)
+			p.engine.HandleMessage(c.now, getSocket(c), message)
 		},
 	}
 }
@@ -54,7 +54,7 @@ func (p *peer) FetchToken() { p.callPage("fetchToken") }
 func (p *peer) listPathMethods() methodTable {
 	return methodTable{
 		"descriptionChanged": func(c call) {
-			p.engine.DescriptionChanged(c.getPath(), transport.LocalDescription{
+			p.engine.SetLocalDescription(c.getPath(), transport.LocalDescription{
 				Payload:  []byte(c.arguments[1].String()),
 				ICEUfrag: c.arguments[2].String(), ICEPassword: c.arguments[3].String(),
 			})
@@ -62,26 +62,26 @@ func (p *peer) listPathMethods() methodTable {
 		"routeOpened": func(c call) {
 			properties := c.arguments[2]
 			protocol := transport.Protocol(properties.Get("protocol").String())
-			p.engine.RouteOpened(c.now, c.getPath(), transport.Route{
+			p.engine.HandleRouteOpen(c.now, c.getPath(), transport.Route{
 				ID: transport.RouteID(c.arguments[1].Int()), Uplink: properties.Get("uplink").String(),
 				Protocol: protocol, Overhead: routeOverheads[protocol],
 				RoundTrip: importMilliseconds(properties.Get("roundTrip")),
 			})
 		},
 		"routeVerified": func(c call) {
-			p.engine.RouteVerified(c.now, c.getPath(), transport.RouteID(c.arguments[1].Int()))
+			p.engine.HandleRouteCheck(c.now, c.getPath(), transport.RouteID(c.arguments[1].Int()))
 		},
 		"routeClosed": func(c call) {
-			p.engine.RouteClosed(c.now, c.getPath(), transport.RouteID(c.arguments[1].Int()))
+			p.engine.HandleRouteClose(c.now, c.getPath(), transport.RouteID(c.arguments[1].Int()))
 		},
 		"routeFailed": func(c call) {
 			failure := c.arguments[1]
-			p.engine.RouteFailed(c.now, c.getPath(), transport.RouteFailure{
+			p.engine.HandleRouteFailure(c.now, c.getPath(), transport.RouteFailure{
 				Protocol: transport.Protocol(failure.Get("protocol").String()),
 				Remote:   failure.Get("remote").String(), Cause: failure.Get("cause").String(),
 			})
 		},
-		"pathFailed": func(c call) { p.engine.PathFailed(c.now, c.getPath(), c.arguments[1].String()) },
+		"pathFailed": func(c call) { p.engine.HandlePathFailure(c.now, c.getPath(), c.arguments[1].String()) },
 	}
 }
 

@@ -47,8 +47,8 @@ func (a *Authority) GetEpoch() wire.Epoch { return wire.Epoch(a.grant.GetEpoch()
 // GetGeneration returns this instance's generation; 0 until it is registered.
 func (a *Authority) GetGeneration() uint64 { return a.generation }
 
-// InstanceRegistered records the generation of this instance or of the other peer's.
-func (a *Authority) InstanceRegistered(peer *wire.Peer) {
+// HandleRegistration records the generation of this instance or of the other peer's.
+func (a *Authority) HandleRegistration(peer *wire.Peer) {
 	if peer.Role == a.role {
 		a.generation = peer.Generation
 	} else {
@@ -98,8 +98,8 @@ func (a *Authority) setNewest(grant *wire.Grant, adoptBy time.Duration) {
 	}
 }
 
-// EpochSeen makes the newest grant due if the other peer already sends under its epoch.
-func (a *Authority) EpochSeen(epoch wire.Epoch) {
+// HandlePeerEpoch makes the newest grant due if the other peer already sends under its epoch.
+func (a *Authority) HandlePeerEpoch(epoch wire.Epoch) {
 	if uint64(epoch) == a.newest.GetEpoch() {
 		a.adoptBy = 0
 	}

@@ -20,7 +20,7 @@ func newGrant(version, epoch uint64, outcome wire.Outcome) *wire.Grant {
 
 func newAdmittedExpert() *authority.Authority {
 	expert := authority.New(wire.Role_EXPERT)
-	expert.InstanceRegistered(&wire.Peer{Role: wire.Role_EXPERT, Generation: 1})
+	expert.HandleRegistration(&wire.Peer{Role: wire.Role_EXPERT, Generation: 1})
 	expert.HandleRegistryGrant(newGrant(5, 1, wire.Outcome_RECOVERED), 0)
 	expert.AdoptNewest()
 	return expert
@@ -39,10 +39,10 @@ func TestNewEpochWaitsUntilSeenOrOverdue(t *testing.T) {
 	expert := newAdmittedExpert()
 	expert.HandleRegistryGrant(newGrant(6, 2, wire.Outcome_OPEN), time.Second)
 	expert.HandleRegistryGrant(newGrant(7, 3, wire.Outcome_OPEN), 2*time.Second)
-	expert.EpochSeen(1)
+	expert.HandlePeerEpoch(1)
 	require.Equal(t, time.Second, expert.GetAdoptionDeadline())
 	require.False(t, expert.IsSettled())
-	expert.EpochSeen(3)
+	expert.HandlePeerEpoch(3)
 	require.Zero(t, expert.GetAdoptionDeadline())
 	expert.AdoptNewest()
 	require.Equal(t, clock.Never, expert.GetAdoptionDeadline())

@@ -84,8 +84,8 @@ func (c *Channel) GetFailure() string {
 	return c.failures.text
 }
 
-// SocketOpened makes the first dial that completes the current socket. uplink is empty if unknown.
-func (c *Channel) SocketOpened(now time.Duration, id SocketID, uplink string) {
+// HandleSocketOpen makes the first dial that completes the current socket. uplink is empty if unknown.
+func (c *Channel) HandleSocketOpen(now time.Duration, id SocketID, uplink string) {
 	if !c.handleProbeOpened(now, id) {
 		c.adoptDial(now, id, uplink, nil)
 	}
@@ -122,13 +122,13 @@ func (c *Channel) adoptDial(now time.Duration, id SocketID, uplink string, authe
 	c.sendDue(now, hello, nil)
 }
 
-// SocketClosed reports a failed dial or a broken socket. cause is empty if unknown.
-func (c *Channel) SocketClosed(now time.Duration, id SocketID, cause string) {
+// HandleSocketClose reports a failed dial or a broken socket. cause is empty if unknown.
+func (c *Channel) HandleSocketClose(now time.Duration, id SocketID, cause string) {
 	if c.handleProbeClosed(id) {
 		return
 	}
 	if id != c.socket.id {
-		c.dialFailed(now, id, cause)
+		c.handleDialFailure(now, id, cause)
 		return
 	}
 	c.socket.id = 0
@@ -137,16 +137,16 @@ func (c *Channel) SocketClosed(now time.Duration, id SocketID, cause string) {
 	}
 }
 
-// MessageReceived handles the channel's part of message. It returns false if
+// HandleMessage handles the channel's part of message. It returns false if
 // the message comes from a socket that has been replaced.
-func (c *Channel) MessageReceived(now time.Duration, id SocketID, message *wire.ServerMessage) bool {
+func (c *Channel) HandleMessage(now time.Duration, id SocketID, message *wire.ServerMessage) bool {
 	if c.handleProbeMessage(now, id, message) || id != c.socket.id {
 		return false
 	}
 	c.heardAt = now
 	c.handleWelcome(message.Welcome)
 	if c.socket.pongPending && message.Pong == uint64(c.socket.pingSentAt) {
-		c.pongReceived(now)
+		c.handlePong(now)
 	}
 	if message.TunnelKey != nil {
 		c.tunnel.key = message.TunnelKey
@@ -155,7 +155,7 @@ func (c *Channel) MessageReceived(now time.Duration, id SocketID, message *wire.
 		c.forwardToPeer(message.Tunnel)
 	}
 	if message.Error != nil {
-		c.socketRefused(now, message.Error)
+		c.handleRefusal(now, message.Error)
 	} else {
 		c.refusals.count = 0
 		c.failures = failureLog{}

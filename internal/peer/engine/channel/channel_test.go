@@ -42,9 +42,9 @@ func newUnconnectedFixture(nodeURLs ...string) *fixture {
 func newFixture() *fixture {
 	f := newUnconnectedFixture("ws://a", "ws://b")
 	f.advanceBy(100 * time.Millisecond)
-	f.SocketOpened(f.now, 1, "wifi")
+	f.HandleSocketOpen(f.now, 1, "wifi")
 	f.advanceBy(50 * time.Millisecond)
-	f.MessageReceived(f.now, 1, &wire.ServerMessage{Pong: f.sent[0].Ping})
+	f.HandleMessage(f.now, 1, &wire.ServerMessage{Pong: f.sent[0].Ping})
 	f.KnownVersion = 1
 	f.advanceBy(time.Second)
 	return f
@@ -73,7 +73,7 @@ func (f *fixture) answerPingsFor(duration time.Duration, id channel.SocketID) {
 	for end := f.now + duration; f.now < end; f.sent = nil {
 		f.advanceBy(50 * time.Millisecond)
 		for _, message := range f.sent {
-			f.MessageReceived(f.now, id, &wire.ServerMessage{Pong: message.Ping})
+			f.HandleMessage(f.now, id, &wire.ServerMessage{Pong: message.Ping})
 		}
 	}
 }
@@ -85,18 +85,18 @@ func TestSilentSocketIsReplacedAndRequestResent(t *testing.T) {
 	require.ElementsMatch(t, []string{"ws://a", "ws://b"}, f.dialedURLs)
 	require.Empty(t, f.closed, "the old socket stays until another opens")
 
-	f.SocketOpened(f.now, 2, "wifi")
+	f.HandleSocketOpen(f.now, 2, "wifi")
 	require.Equal(t, []channel.SocketID{1}, f.closed)
 	require.EqualValues(t, 2, f.getLastSent().Hello.SocketSequence)
 	require.Equal(t, []*wire.Request{request}, f.getLastSent().Requests)
-	require.False(t, f.MessageReceived(f.now, 1, &wire.ServerMessage{}))
+	require.False(t, f.HandleMessage(f.now, 1, &wire.ServerMessage{}))
 }
 
 func TestAnswerOnOldSocketCancelsDials(t *testing.T) {
 	f := newFixture()
 	f.Submit(0, &wire.Request{})
 	f.advanceBy(500 * time.Millisecond)
-	f.MessageReceived(f.now, 1, &wire.ServerMessage{Pong: f.getLastSent().Ping})
+	f.HandleMessage(f.now, 1, &wire.ServerMessage{Pong: f.getLastSent().Ping})
 	f.advanceBy(time.Millisecond)
 	require.Equal(t, []channel.SocketID{2}, f.closed)
 }
@@ -106,10 +106,10 @@ func TestRetryAfterHoldsAcrossSockets(t *testing.T) {
 	f.Submit(0, request)
 	f.advanceBy(time.Millisecond)
 	reply := &wire.Reply{RequestId: request.Id, Result: wire.Result_RETRY_LATER, DelayMs: 1000}
-	require.Nil(t, f.ReplyReceived(f.now, reply))
-	f.SocketClosed(f.now, 1, "")
+	require.Nil(t, f.HandleReply(f.now, reply))
+	f.HandleSocketClose(f.now, 1, "")
 	f.advanceBy(999 * time.Millisecond)
-	f.SocketOpened(f.now, 2, "wifi")
+	f.HandleSocketOpen(f.now, 2, "wifi")
 	require.Empty(t, f.getLastSent().Requests)
 	f.advanceBy(2 * time.Millisecond)
 	require.Equal(t, []*wire.Request{request}, f.getLastSent().Requests)
@@ -117,12 +117,12 @@ func TestRetryAfterHoldsAcrossSockets(t *testing.T) {
 
 func TestExpiredTokenIsRefreshed(t *testing.T) {
 	f := newFixture()
-	f.MessageReceived(f.now, 1, &wire.ServerMessage{Error: &wire.SocketError{Code: wire.ErrorCode_TOKEN_EXPIRED}})
+	f.HandleMessage(f.now, 1, &wire.ServerMessage{Error: &wire.SocketError{Code: wire.ErrorCode_TOKEN_EXPIRED}})
 	f.advanceBy(time.Millisecond)
 	require.Equal(t, 1, f.fetchCount)
-	f.TokenFetched("second")
+	f.SetToken("second")
 	f.advanceBy(700 * time.Millisecond)
-	f.SocketOpened(f.now, 2, "wifi")
+	f.HandleSocketOpen(f.now, 2, "wifi")
 	require.Equal(t, "second", f.getLastSent().Hello.Token)
 }
 
@@ -131,7 +131,7 @@ func TestSocketThatOnlyDeliversIsReplaced(t *testing.T) {
 	f.Submit(0, &wire.Request{})
 	for range 5 {
 		f.advanceBy(100 * time.Millisecond)
-		f.MessageReceived(f.now, 1, &wire.ServerMessage{Signal: &wire.Signal{}})
+		f.HandleMessage(f.now, 1, &wire.ServerMessage{Signal: &wire.Signal{}})
 	}
 	require.Len(t, f.dialedURLs, 2)
 }
@@ -163,7 +163,7 @@ func TestJoinIsRefusedFromOverloadUntilFirstUpdate(t *testing.T) {
 	f := newFixture()
 	f.KnownVersion = 0
 	require.False(t, f.IsJoinRefused())
-	f.MessageReceived(f.now, 1, &wire.ServerMessage{Error: &wire.SocketError{Code: wire.ErrorCode_NODE_OVERLOADED}})
+	f.HandleMessage(f.now, 1, &wire.ServerMessage{Error: &wire.SocketError{Code: wire.ErrorCode_NODE_OVERLOADED}})
 	require.True(t, f.IsJoinRefused())
 	f.KnownVersion = 1
 	require.False(t, f.IsJoinRefused())

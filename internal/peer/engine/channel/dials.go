@@ -96,7 +96,7 @@ func (c *Channel) addDial(now time.Duration, nodeURL string, timeout time.Durati
 	return d.lastID
 }
 
-func (c *Channel) dialFailed(now time.Duration, id SocketID, cause string) {
+func (c *Channel) handleDialFailure(now time.Duration, id SocketID, cause string) {
 	failed, found := c.removeDial(id)
 	if !found || id == c.media.migrationID {
 		return

@@ -15,13 +15,13 @@ func TestDialsOutlastARoundTripOfThreeSeconds(t *testing.T) {
 	f := newUnconnectedFixture("ws://a")
 	f.advanceBy(5 * roundTrip)
 	require.NotContains(t, f.closed, channel.SocketID(1))
-	f.SocketOpened(f.now, 1, "")
+	f.HandleSocketOpen(f.now, 1, "")
 	dialCount := len(f.dialedURLs)
 	f.advanceBy(roundTrip)
-	f.MessageReceived(f.now, 1, &wire.ServerMessage{Pong: f.sent[0].Ping})
+	f.HandleMessage(f.now, 1, &wire.ServerMessage{Pong: f.sent[0].Ping})
 	require.Len(t, f.dialedURLs, dialCount)
 
-	f.SocketClosed(f.now, 1, "")
+	f.HandleSocketClose(f.now, 1, "")
 	f.advanceUntilDial()
 	redial := f.getLastDialID()
 	f.advanceBy(5 * roundTrip)
@@ -30,7 +30,7 @@ func TestDialsOutlastARoundTripOfThreeSeconds(t *testing.T) {
 
 func TestOneDialOutlastsAMoveToAMuchSlowerLink(t *testing.T) {
 	f := newFixture()
-	f.SocketClosed(f.now, 1, "")
+	f.HandleSocketClose(f.now, 1, "")
 	f.advanceBy(20 * time.Second)
 	require.NotContains(t, f.closed, channel.SocketID(2))
 	require.Less(t, len(f.dialedURLs)-len(f.closed), 20, "the other dials end")
@@ -39,9 +39,9 @@ func TestOneDialOutlastsAMoveToAMuchSlowerLink(t *testing.T) {
 func TestWelcomeReplacesLearnedNodesAndKeepsConfiguredOnes(t *testing.T) {
 	f := newFixture()
 	for _, nodeURLs := range [][]string{{"ws://old-1", "ws://old-2"}, {"ws://old-2", "ws://new"}, {"ws://new"}, {}} {
-		f.MessageReceived(f.now, 1, &wire.ServerMessage{Welcome: &wire.Welcome{NodeUrls: nodeURLs}})
+		f.HandleMessage(f.now, 1, &wire.ServerMessage{Welcome: &wire.Welcome{NodeUrls: nodeURLs}})
 	}
-	f.SocketClosed(f.now, 1, "")
+	f.HandleSocketClose(f.now, 1, "")
 	f.advanceBy(10 * time.Second)
 	expected := []string{"ws://a", "ws://b", "ws://new"}
 	require.ElementsMatch(t, expected, f.dialedURLs[1:4])
@@ -57,8 +57,8 @@ func TestRefusalIsFinalOnlyAfterEveryNodeRefused(t *testing.T) {
 			refusingURLs = append(refusingURLs, f.advanceUntilDial())
 			id := f.getLastDialID()
 			f.advanceBy(dialDuration)
-			f.SocketOpened(f.now, id, "")
-			f.MessageReceived(f.now, id, &wire.ServerMessage{
+			f.HandleSocketOpen(f.now, id, "")
+			f.HandleMessage(f.now, id, &wire.ServerMessage{
 				Welcome: &wire.Welcome{NodeUrls: nodeURLs},
 				Error:   &wire.SocketError{Code: wire.ErrorCode_TOKEN_INVALID, Message: "unknown key"},
 			})
@@ -74,7 +74,7 @@ func TestFailureNamesEachCauseOnceUntilANodeAnswers(t *testing.T) {
 	texts := map[string]bool{}
 	for range 80 {
 		if f.advanceUntilDial() == "ws://a" {
-			f.SocketClosed(f.now, f.getLastDialID(), "untrusted certificate")
+			f.HandleSocketClose(f.now, f.getLastDialID(), "untrusted certificate")
 		}
 		texts[f.GetFailure()] = true
 	}
@@ -83,7 +83,7 @@ func TestFailureNamesEachCauseOnceUntilANodeAnswers(t *testing.T) {
 	require.LessOrEqual(t, len(texts), 3)
 
 	f.advanceUntilDial()
-	f.SocketOpened(f.now, f.getLastDialID(), "")
-	f.MessageReceived(f.now, f.getLastDialID(), &wire.ServerMessage{Welcome: &wire.Welcome{}})
+	f.HandleSocketOpen(f.now, f.getLastDialID(), "")
+	f.HandleMessage(f.now, f.getLastDialID(), &wire.ServerMessage{Welcome: &wire.Welcome{}})
 	require.Empty(t, f.GetFailure())
 }

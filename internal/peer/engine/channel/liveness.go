@@ -49,7 +49,7 @@ func (c *Channel) IsResponsive(now time.Duration) bool {
 	return c.socket.id != 0 && now < c.getPongDeadline()
 }
 
-func (c *Channel) pongReceived(now time.Duration) {
+func (c *Channel) handlePong(now time.Duration) {
 	s := &c.socket
 	// A pong that waited out an outage says nothing about the round trip.
 	sample := min(now-s.pingSentAt, 2*s.roundTrip+pongMargin)

@@ -62,8 +62,8 @@ func (c *Channel) isOffMediaUplink() bool {
 	return c.socket.uplink != "" && c.media.uplink != "" && c.socket.uplink != c.media.uplink
 }
 
-// AddressChanged reports a sign that a NAT has given this peer another address, which silently ends the socket.
-func (c *Channel) AddressChanged(now time.Duration) { c.socket.addressChangedAt = now }
+// HandleAddressChange reports a sign that a NAT has given this peer another address, which silently ends the socket.
+func (c *Channel) HandleAddressChange(now time.Duration) { c.socket.addressChangedAt = now }
 
 // getSuspectSince returns when the media last gave a reason to doubt the socket rather than its node, or 0.
 func (c *Channel) getSuspectSince() time.Duration {

@@ -28,7 +28,7 @@ func TestWorkingSocketFollowsTheMediaToTheSameNode(t *testing.T) {
 	require.Equal(t, "ethernet", f.dialedUplink)
 	require.Empty(t, f.closed, "pongs on the old socket must not cancel the dial")
 
-	f.SocketOpened(f.now, 2, "ethernet")
+	f.HandleSocketOpen(f.now, 2, "ethernet")
 	f.answerPingsFor(time.Minute, 2)
 	require.Equal(t, []channel.SocketID{1}, f.closed)
 	require.Len(t, f.dialedURLs, 2)
@@ -40,7 +40,7 @@ func TestMediaUplinkWithoutAccessToNodesCostsFewDials(t *testing.T) {
 	for range 600 {
 		f.answerPingsFor(time.Second, 1)
 		if id := f.getLastDialID(); id > 1 {
-			f.SocketClosed(f.now, id, "no route")
+			f.HandleSocketClose(f.now, id, "no route")
 		}
 		require.Empty(t, f.GetFailure())
 	}
@@ -51,7 +51,7 @@ func TestMediaUplinkWithoutAccessToNodesCostsFewDials(t *testing.T) {
 func TestSocketOnAnUnknownUplinkDoesNotFollowTheMedia(t *testing.T) {
 	f := newUnconnectedFixture("ws://a")
 	f.advanceBy(100 * time.Millisecond)
-	f.SocketOpened(f.now, 1, "")
+	f.HandleSocketOpen(f.now, 1, "")
 	f.KnownVersion = 1
 	f.SetMedia(f.now, channel.MediaFlowing, "wifi")
 	f.answerPingsFor(time.Minute, 1)
@@ -61,7 +61,7 @@ func TestSocketOnAnUnknownUplinkDoesNotFollowTheMedia(t *testing.T) {
 func TestAddressChangeSuspendsTheMarginForASlowNodeUntilAPong(t *testing.T) {
 	f := newFixture()
 	f.SetMedia(f.now, channel.MediaFlowing, "wifi")
-	f.AddressChanged(f.now)
+	f.HandleAddressChange(f.now)
 	f.advanceBy(500 * time.Millisecond)
 	require.Len(t, f.dialedURLs, 2)
 

@@ -37,7 +37,7 @@ func (c *Channel) IsJoinRefused() bool {
 	return c.KnownVersion == 0 && c.refusals.code == wire.ErrorCode_NODE_OVERLOADED
 }
 
-func (c *Channel) socketRefused(now time.Duration, refusal *wire.SocketError) {
+func (c *Channel) handleRefusal(now time.Duration, refusal *wire.SocketError) {
 	c.Close()
 	c.failures.addCause(now, c.socket.nodeURL, refusal.Message)
 	r := &c.refusals
@@ -70,8 +70,8 @@ func (c *Channel) fetchTokenIfDue(now time.Duration) time.Duration {
 	return c.refusals.nextFetchAt
 }
 
-// TokenFetched supplies the token for later sockets.
-func (c *Channel) TokenFetched(token string) {
+// SetToken supplies the token for later sockets.
+func (c *Channel) SetToken(token string) {
 	if token != c.Hello.Token && c.refusals.code != wire.ErrorCode_NODE_OVERLOADED {
 		c.refusals.retryAt -= tokenRetryInterval - dialInterval
 	}

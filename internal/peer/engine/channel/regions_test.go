@@ -61,7 +61,7 @@ func (n *regionalNetwork) answerAfter(id channel.SocketID, roundTripCount int, a
 func (n *regionalNetwork) DialSocket(id channel.SocketID, nodeURL, _ string, _ int) {
 	n.regions[id] = nodeURL[len("ws://"):][:1]
 	n.dialCount++
-	n.answerAfter(id, 2, func() { n.SocketOpened(n.Now(), id, "") })
+	n.answerAfter(id, 2, func() { n.HandleSocketOpen(n.Now(), id, "") })
 }
 
 func (n *regionalNetwork) CloseSocket(id channel.SocketID) { delete(n.regions, id) }
@@ -80,9 +80,9 @@ func (n *regionalNetwork) SendMessage(id channel.SocketID, message *wire.ClientM
 	}
 	n.answerAfter(id, 1, func() {
 		if id != n.current && isIsolated {
-			n.SocketClosed(n.Now(), id, "")
+			n.HandleSocketClose(n.Now(), id, "")
 		} else {
-			n.MessageReceived(n.Now(), id, answer)
+			n.HandleMessage(n.Now(), id, answer)
 		}
 	})
 }

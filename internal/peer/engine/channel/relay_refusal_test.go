@@ -21,7 +21,7 @@ func TestLackOfRelayHoldsWhileTheRetryIsQueued(t *testing.T) {
 		{wire.Result_QUEUED, 0, true},
 		{wire.Result_RETRY_LATER, 0, false},
 	} {
-		f.ReplyReceived(f.now, &wire.Reply{RequestId: request.Id, Result: step.result, Reason: step.reason})
+		f.HandleReply(f.now, &wire.Reply{RequestId: request.Id, Result: step.result, Reason: step.reason})
 		require.Equal(t, step.lacksRelay, f.LacksRelay(0), step)
 	}
 }

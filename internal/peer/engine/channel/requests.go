@@ -84,8 +84,8 @@ func (c *Channel) Cancel(slots ...Slot) {
 	})
 }
 
-// ReplyReceived returns the request that reply ends, or nil if it ends none.
-func (c *Channel) ReplyReceived(now time.Duration, reply *wire.Reply) *wire.Request {
+// HandleReply returns the request that reply ends, or nil if it ends none.
+func (c *Channel) HandleReply(now time.Duration, reply *wire.Reply) *wire.Request {
 	index := slices.IndexFunc(c.requests, func(pending *request) bool {
 		return pending.message != nil && pending.message.Id == reply.GetRequestId()
 	})

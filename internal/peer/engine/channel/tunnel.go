@@ -13,7 +13,7 @@ import (
 // tunnelURL takes the place of a node's URL for a tunnel, which ends at the node of the other peer's socket.
 const tunnelURL = "of the other peer"
 
-// A carrier forwards at most a third of what a node accepts from one client, so that the other peer can
+// A forwarder forwards at most a third of what a node accepts from one client, so that the other peer can
 // exhaust neither its allowance nor the size limit of its socket. A cost unit is a frame or tunnelCostSize bytes.
 const (
 	maxForwardedSize                = wire.MaxClientMessageSize - 64
@@ -38,8 +38,8 @@ func (c *Channel) TakeFrames() [][]byte {
 	return frames
 }
 
-// FrameReceived handles a frame from the other peer. It returns the message in it for MessageReceived, or nil.
-func (c *Channel) FrameReceived(now time.Duration, encoded []byte) (SocketID, *wire.ServerMessage) {
+// HandleTunnelFrame handles a frame from the other peer. It returns the message in it for HandleMessage, or nil.
+func (c *Channel) HandleTunnelFrame(now time.Duration, encoded []byte) (SocketID, *wire.ServerMessage) {
 	frame := new(wire.TunnelFrame)
 	if frame.UnmarshalVT(encoded) != nil {
 		return 0, nil

@@ -62,10 +62,10 @@ func (x *Exchange) EncodeControl(now time.Duration, message *wire.Control) []byt
 	return x.buffer
 }
 
-// ControlReceived takes the probe of a control message. isNewest is false for a duplicate or an
+// HandleControl takes the probe of a control message. isNewest is false for a duplicate or an
 // overtaken message, and isAnswer is true if the message echoes a new probe of this peer.
-func (x *Exchange) ControlReceived(now time.Duration, message *wire.Control) (isNewest, isAnswer bool) {
-	isNewest, isAnswer = x.probeReceived(now, &x.routeProbes, message.Probe)
+func (x *Exchange) HandleControl(now time.Duration, message *wire.Control) (isNewest, isAnswer bool) {
+	isNewest, isAnswer = x.handleProbe(now, &x.routeProbes, message.Probe)
 	if isNewest {
 		x.newestAge = x.MeasureAge(now, time.Duration(message.Probe.SentAtUs)*time.Microsecond)
 	}
@@ -87,13 +87,13 @@ func (x *Exchange) FillSignal(now time.Duration, signal *wire.Signal) {
 	}
 }
 
-// SignalReceived takes the probe of a signal, if it has one.
-func (x *Exchange) SignalReceived(now time.Duration, signal *wire.Signal) {
-	x.probeReceived(now, &x.signalProbes, signal.Probe)
+// HandleSignal takes the probe of a signal, if it has one.
+func (x *Exchange) HandleSignal(now time.Duration, signal *wire.Signal) {
+	x.handleProbe(now, &x.signalProbes, signal.Probe)
 }
 
-func (x *Exchange) probeReceived(now time.Duration, tracker *probe.Tracker, message *wire.Probe) (bool, bool) {
-	sample, isNewest := tracker.ProbeReceived(now, message)
+func (x *Exchange) handleProbe(now time.Duration, tracker *probe.Tracker, message *wire.Probe) (bool, bool) {
+	sample, isNewest := tracker.HandleProbe(now, message)
 	if x.ages.SetRemoteSleep(sample.SentAt, sample.PossibleSleep) {
 		x.RequestHeartbeat()
 	}
@@ -101,7 +101,7 @@ func (x *Exchange) probeReceived(now time.Duration, tracker *probe.Tracker, mess
 		return isNewest, false
 	}
 	x.checkSleep(now)
-	x.ages.RoundTripMeasured(now, sample)
+	x.ages.RecordRoundTrip(now, sample)
 	if x.minRoundTrip == 0 || sample.RoundTrip < x.minRoundTrip {
 		x.minRoundTrip = sample.RoundTrip
 	}

@@ -52,13 +52,13 @@ func (m *AgeMeter) SetLocalSleep(now, total time.Duration) bool {
 	return increase > 0
 }
 
-// SetRemoteSleep is SetLocalSleep for the other peer's clock. It precedes RoundTripMeasured for the same probe.
+// SetRemoteSleep is SetLocalSleep for the other peer's clock. It precedes RecordRoundTrip for the same probe.
 func (m *AgeMeter) SetRemoteSleep(remoteTime, total time.Duration) bool {
 	return m.remoteSleep.setTotal(remoteTime, total) > 0
 }
 
-// RoundTripMeasured takes an answer that arrived at now.
-func (m *AgeMeter) RoundTripMeasured(now time.Duration, answer probe.Sample) {
+// RecordRoundTrip takes an answer that arrived at now.
+func (m *AgeMeter) RecordRoundTrip(now time.Duration, answer probe.Sample) {
 	roundTrip := answer.RoundTrip + m.localSleep.getSleepSince(answer.EchoedAt)
 	m.minOffset = now - answer.SentAt - min(roundTrip, m.MeasureAge(now, answer.SentAt))
 	m.sampledAt = now

@@ -20,7 +20,7 @@ type probedPath struct {
 
 func (p *probedPath) measureRoundTrip(forwardDelay, returnDelay time.Duration) {
 	p.remoteTime += 300 * ms
-	p.meter.RoundTripMeasured(start+p.offset+p.remoteTime+forwardDelay,
+	p.meter.RecordRoundTrip(start+p.offset+p.remoteTime+forwardDelay,
 		probe.Sample{SentAt: p.remoteTime, RoundTrip: forwardDelay + returnDelay})
 }
 

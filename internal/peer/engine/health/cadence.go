@@ -26,8 +26,8 @@ type Cadence struct {
 	sustained bool
 }
 
-// FreshFrameDecoded records a fresh frame from a sender that produces one every frameInterval.
-func (c *Cadence) FreshFrameDecoded(now, frameInterval time.Duration) {
+// RecordFreshFrame records a fresh frame from a sender that produces one every frameInterval.
+func (c *Cadence) RecordFreshFrame(now, frameInterval time.Duration) {
 	timeout := GetVideoTimeout(frameInterval)
 	if now-c.times[0] >= timeout {
 		c.count, c.sustained = 0, false

@@ -22,12 +22,12 @@ func newEvidence(decodedAt time.Duration) health.FrameEvidence {
 func TestAcknowledgementsDoNotClearVideoStall(t *testing.T) {
 	var monitor health.Monitor
 	monitor.SetExpected(start, true, true)
-	monitor.FreshFrameDecoded(newEvidence(start + time.Second))
+	monitor.RecordFreshFrame(newEvidence(start + time.Second))
 	require.True(t, monitor.GetVerdict(start+1500*ms).Sustained)
 
 	now := start + 2*time.Second
-	monitor.FileProgressed(now, 1)
-	monitor.HeartbeatAcknowledged(now, 1)
+	monitor.RecordFileProgress(now, 1)
+	monitor.RecordHeartbeatAnswer(now, 1)
 	verdict := monitor.GetVerdict(now)
 	require.Equal(t, wire.Reason_VIDEO_STALLED, verdict.Stall)
 	require.Equal(t, start+time.Second, verdict.EvidenceAt)
@@ -38,18 +38,18 @@ func TestFramesDoNotClearFileStall(t *testing.T) {
 	var monitor health.Monitor
 	monitor.SetExpected(start, true, true)
 	now := start + 2*time.Second
-	monitor.FreshFrameDecoded(newEvidence(now))
+	monitor.RecordFreshFrame(newEvidence(now))
 	require.Equal(t, wire.Reason_FILE_STALLED, monitor.GetVerdict(now).Stall)
 }
 
 func TestPausingVideoOfflineKeepsSessionStalled(t *testing.T) {
 	var monitor health.Monitor
 	monitor.SetExpected(start, true, false)
-	monitor.HeartbeatAcknowledged(start, 1)
+	monitor.RecordHeartbeatAnswer(start, 1)
 	now := start + 5*time.Second
 	monitor.SetExpected(now, false, false)
 	require.Equal(t, wire.Reason_HEARTBEAT_STALLED, monitor.GetVerdict(now).Stall)
-	monitor.HeartbeatAcknowledged(now, 1)
+	monitor.RecordHeartbeatAnswer(now, 1)
 	require.True(t, monitor.GetVerdict(now).Sustained)
 }
 
@@ -58,7 +58,7 @@ func TestOccasionalFramesAreNotSustained(t *testing.T) {
 	decodeFrames := func(count int, gap time.Duration) bool {
 		for range count {
 			now += gap
-			cadence.FreshFrameDecoded(now, 66*ms)
+			cadence.RecordFreshFrame(now, 66*ms)
 		}
 		return cadence.IsSustained()
 	}
@@ -75,7 +75,7 @@ func TestEveryProducedFrameRateIsSustained(t *testing.T) {
 		var cadence health.Cadence
 		interval := time.Second / frameRate
 		for now := start; now <= start+1100*ms; now += interval * 21 / 20 {
-			cadence.FreshFrameDecoded(now, interval)
+			cadence.RecordFreshFrame(now, interval)
 		}
 		require.True(t, cadence.IsSustained(), "frameRate %d", frameRate)
 		require.Less(t, health.GetVideoTimeout(interval), 1400*ms)
@@ -85,10 +85,10 @@ func TestEveryProducedFrameRateIsSustained(t *testing.T) {
 func TestEvidenceCountsUnderOneEpoch(t *testing.T) {
 	var monitor health.Monitor
 	monitor.SetExpected(start, true, true)
-	monitor.FreshFrameDecoded(newEvidence(start))
+	monitor.RecordFreshFrame(newEvidence(start))
 	require.EqualValues(t, 1, monitor.GetEvidencePath(wire.ProofFreshFrame))
 	require.Zero(t, monitor.GetEvidencePath(wire.ProofFileProgress))
-	monitor.EpochChanged()
+	monitor.DiscardEvidencePaths()
 	require.Zero(t, monitor.GetEvidencePath(wire.ProofFreshFrame))
 }
 

@@ -94,8 +94,8 @@ type FrameEvidence struct {
 	Sustained   bool
 }
 
-// FreshFrameDecoded records a fresh frame.
-func (m *Monitor) FreshFrameDecoded(frame FrameEvidence) {
+// RecordFreshFrame records a fresh frame.
+func (m *Monitor) RecordFreshFrame(frame FrameEvidence) {
 	m.video.record(frame.At, frame.Timeout)
 	m.video.path = frame.Path
 	if m.videoSustained = frame.Sustained; frame.Sustained {
@@ -103,20 +103,20 @@ func (m *Monitor) FreshFrameDecoded(frame FrameEvidence) {
 	}
 }
 
-// FileProgressed records newly acknowledged file bytes. path is 0 if there are none under this epoch.
-func (m *Monitor) FileProgressed(progressAt time.Duration, path wire.PathID) {
+// RecordFileProgress records newly acknowledged file bytes. path is 0 if there are none under this epoch.
+func (m *Monitor) RecordFileProgress(progressAt time.Duration, path wire.PathID) {
 	m.file.record(progressAt, m.getAcknowledgementTimeout())
 	m.file.path = path
 }
 
-// HeartbeatAcknowledged records a heartbeat that answers one of this peer's.
-func (m *Monitor) HeartbeatAcknowledged(now time.Duration, path wire.PathID) {
+// RecordHeartbeatAnswer records a heartbeat that answers one of this peer's.
+func (m *Monitor) RecordHeartbeatAnswer(now time.Duration, path wire.PathID) {
 	m.heartbeat.record(now, m.getAcknowledgementTimeout())
 	m.heartbeat.path = path
 }
 
-// EpochChanged discards the evidence paths. Stall deadlines stay.
-func (m *Monitor) EpochChanged() { m.video.path, m.file.path, m.heartbeat.path = 0, 0, 0 }
+// DiscardEvidencePaths discards the evidence paths. Stall deadlines stay.
+func (m *Monitor) DiscardEvidencePaths() { m.video.path, m.file.path, m.heartbeat.path = 0, 0, 0 }
 
 // GetEvidencePath returns the path that has proved the session alive under this
 // epoch, whose attempt requires proof, or 0.

@@ -81,8 +81,8 @@ func (t *Tracker) Apply(action *wire.Action) {
 	t.rebuild()
 }
 
-// LocalPeerUpdated merges the registry's record of this instance.
-func (t *Tracker) LocalPeerUpdated(peer *wire.Peer) {
+// HandleLocalPeer merges the registry's record of this instance.
+func (t *Tracker) HandleLocalPeer(peer *wire.Peer) {
 	if t.generation == 0 {
 		t.generation, t.committed = peer.Generation, peer.Intent
 		t.rebuild()
@@ -92,9 +92,9 @@ func (t *Tracker) LocalPeerUpdated(peer *wire.Peer) {
 	}
 }
 
-// RemotePeerUpdated merges the registry's record of the other peer. A new
+// HandleRemotePeer merges the registry's record of the other peer. A new
 // instance voids whatever its predecessor announced but did not commit.
-func (t *Tracker) RemotePeerUpdated(peer *wire.Peer) {
+func (t *Tracker) HandleRemotePeer(peer *wire.Peer) {
 	if peer.Generation > t.remoteGeneration {
 		t.remoteGeneration, t.remote, t.remoteCommitted = peer.Generation, nil, nil
 	}
@@ -129,8 +129,8 @@ func (t *Tracker) setRemote(remote *wire.Intent) {
 	}
 }
 
-// TransferEnded lets later intents omit a transfer that can no longer change.
-func (t *Tracker) TransferEnded(id wire.TransferID) {
+// ForgetTransfer lets later intents omit a transfer that can no longer change.
+func (t *Tracker) ForgetTransfer(id wire.TransferID) {
 	if t.mentionsTransfer(uint64(id)) {
 		t.ended = setMembership(t.ended, uint64(id), true)
 	}

@@ -17,28 +17,28 @@ func TestOfflineActionSurvivesRestartAndMergesWithRegistry(t *testing.T) {
 	crashed.CopyTo(state)
 
 	tracker := intent.NewTracker(state, false)
-	tracker.LocalPeerUpdated(&wire.Peer{Generation: 2, Intent: &wire.Intent{Generation: 1, Sequence: 9, VideoPaused: true}})
+	tracker.HandleLocalPeer(&wire.Peer{Generation: 2, Intent: &wire.Intent{Generation: 1, Sequence: 9, VideoPaused: true}})
 	merged := tracker.GetUncommitted()
 	require.True(t, merged.Muted)
 	require.True(t, merged.VideoPaused)
 
-	tracker.LocalPeerUpdated(&wire.Peer{Generation: 2, Intent: merged})
+	tracker.HandleLocalPeer(&wire.Peer{Generation: 2, Intent: merged})
 	require.Nil(t, tracker.GetUncommitted())
 }
 
 func TestReorderedUpdatesDoNotReverseAction(t *testing.T) {
 	tracker := intent.NewTracker(&wire.PeerState{}, false)
-	tracker.LocalPeerUpdated(&wire.Peer{Generation: 1})
+	tracker.HandleLocalPeer(&wire.Peer{Generation: 1})
 	tracker.Apply(&wire.Action{Setting: wire.Setting_MUTE})
 	unmuted := tracker.GetUncommitted()
 	tracker.Apply(&wire.Action{Setting: wire.Setting_MUTE, Value: true})
 
-	tracker.LocalPeerUpdated(&wire.Peer{Generation: 1, Intent: unmuted})
+	tracker.HandleLocalPeer(&wire.Peer{Generation: 1, Intent: unmuted})
 	muted := tracker.GetUncommitted()
 	require.True(t, muted.GetMuted())
 
-	tracker.LocalPeerUpdated(&wire.Peer{Generation: 1, Intent: muted})
-	tracker.LocalPeerUpdated(&wire.Peer{Generation: 1, Intent: unmuted})
+	tracker.HandleLocalPeer(&wire.Peer{Generation: 1, Intent: muted})
+	tracker.HandleLocalPeer(&wire.Peer{Generation: 1, Intent: unmuted})
 	tracker.Apply(&wire.Action{Setting: wire.Setting_PAUSE_VIDEO, Value: true})
 	require.True(t, tracker.GetLocal().Muted)
 }
@@ -48,30 +48,30 @@ func TestCancellationLastsUntilTransferEnds(t *testing.T) {
 	tracker.Apply(&wire.Action{Setting: wire.Setting_CANCEL_TRANSFER, Value: true, Transfer: 5})
 	tracker.Apply(&wire.Action{Setting: wire.Setting_CANCEL_TRANSFER, Transfer: 5})
 	require.Equal(t, []uint64{5}, tracker.GetLocal().CancelledTransfers)
-	tracker.TransferEnded(5)
+	tracker.ForgetTransfer(5)
 	tracker.Apply(&wire.Action{Setting: wire.Setting_MUTE, Value: true})
 	require.Empty(t, tracker.GetLocal().CancelledTransfers)
 }
 
 func TestOlderRemoteIntentIsIgnored(t *testing.T) {
 	tracker := intent.NewTracker(&wire.PeerState{}, false)
-	tracker.RemotePeerUpdated(&wire.Peer{Generation: 1})
+	tracker.HandleRemotePeer(&wire.Peer{Generation: 1})
 	tracker.HandleAnnouncement(&wire.Intent{Generation: 1, Sequence: 3, VideoPaused: true})
-	tracker.RemotePeerUpdated(&wire.Peer{Generation: 1, Intent: &wire.Intent{Generation: 1, Sequence: 2}})
+	tracker.HandleRemotePeer(&wire.Peer{Generation: 1, Intent: &wire.Intent{Generation: 1, Sequence: 2}})
 	require.False(t, tracker.IsVideoEnabled())
 }
 
 func TestLaterChoiceOnAnotherDeviceApplies(t *testing.T) {
 	stored := &wire.Intent{Generation: 3, Sequence: 7, Muted: true}
 	tracker := intent.NewTracker(&wire.PeerState{CommittedIntent: stored}, false)
-	tracker.LocalPeerUpdated(&wire.Peer{Generation: 5, Intent: &wire.Intent{Generation: 4, Sequence: 1}})
+	tracker.HandleLocalPeer(&wire.Peer{Generation: 5, Intent: &wire.Intent{Generation: 4, Sequence: 1}})
 	require.False(t, tracker.GetLocal().Muted)
 }
 
 func TestWrongAnnouncementDoesNotLast(t *testing.T) {
 	wrong, resumed := &wire.Intent{Generation: 1, Sequence: 1 << 60, VideoPaused: true}, &wire.Intent{Generation: 1, Sequence: 2}
 	tracker := intent.NewTracker(&wire.PeerState{}, false)
-	tracker.RemotePeerUpdated(&wire.Peer{Generation: 1})
+	tracker.HandleRemotePeer(&wire.Peer{Generation: 1})
 	require.False(t, tracker.HandleAnnouncement(&wire.Intent{Generation: 1 << 60, VideoPaused: true}))
 
 	require.True(t, tracker.HandleAnnouncement(wrong))

@@ -23,8 +23,8 @@ type Backoff struct {
 // NewBackoff returns a Backoff that draws its jitter from random.
 func NewBackoff(random *rand.Rand) *Backoff { return &Backoff{random: random} }
 
-// PathsCreated records a grant with new paths.
-func (b *Backoff) PathsCreated(now time.Duration) {
+// RecordCreation records a grant with new paths.
+func (b *Backoff) RecordCreation(now time.Duration) {
 	b.creationCount = max(b.creationCount-int(max(now-b.allowedAt, 0)/maxBackoff), 0) + 1
 	b.allowedAt = now
 	if excessCount := b.creationCount - freeCreationCount; excessCount > 0 {

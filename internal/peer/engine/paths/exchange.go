@@ -35,8 +35,8 @@ func NewExchange(paths *Set) *Exchange { return &Exchange{paths: paths} }
 // GetActivity returns the newest run of the other peer's signals.
 func (x *Exchange) GetActivity() probe.Activity { return x.remote }
 
-// DescriptionChanged sends a new local description of the path id, if that is open.
-func (x *Exchange) DescriptionChanged(id wire.PathID, local transport.LocalDescription) {
+// SetLocalDescription sends a new local description of the path id, if that is open.
+func (x *Exchange) SetLocalDescription(id wire.PathID, local transport.LocalDescription) {
 	path := x.paths.find(id)
 	if path == nil {
 		return
@@ -49,9 +49,9 @@ func (x *Exchange) DescriptionChanged(id wire.PathID, local transport.LocalDescr
 	path.descriptionDueAt = 0
 }
 
-// SignalReceived handles signal. It returns true if signal names an open path, which
+// HandleSignal handles signal. It returns true if signal names an open path, which
 // shows that it comes from the instance that this one is admitted with.
-func (x *Exchange) SignalReceived(now time.Duration, signal *wire.Signal) (hasOpenPath bool) {
+func (x *Exchange) HandleSignal(now time.Duration, signal *wire.Signal) (hasOpenPath bool) {
 	x.remote.Record(now)
 	x.unansweredCount = 0
 	x.replyDue = x.replyDue || signal.ReplyRequested

@@ -19,14 +19,14 @@ type Failures struct {
 
 type failure struct{ subject, cause string }
 
-// RouteFailed records why a route could not be opened.
-func (f *Failures) RouteFailed(route transport.RouteFailure) {
+// RecordRouteFailure records why a route could not be opened.
+func (f *Failures) RecordRouteFailure(route transport.RouteFailure) {
 	uplink := cmp.Or(route.Uplink, "the default uplink")
 	f.addFailure(failure{fmt.Sprintf("%s from %s to %s", route.Protocol, uplink, route.Remote), route.Cause})
 }
 
-// PathFailed records why a path ended.
-func (f *Failures) PathFailed(cause string) { f.addFailure(failure{"path", cause}) }
+// RecordPathFailure records why a path ended.
+func (f *Failures) RecordPathFailure(cause string) { f.addFailure(failure{"path", cause}) }
 
 func (f *Failures) addFailure(added failure) {
 	index := slices.IndexFunc(f.entries, func(entry failure) bool { return entry.subject == added.subject })

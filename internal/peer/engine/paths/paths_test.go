@@ -57,17 +57,17 @@ func TestDescriptionIsResentUntilAcknowledged(t *testing.T) {
 	expertPaths, _ := openPaths(newGrant(1))
 	fieldPaths, fieldOutput := openPaths(newGrant(1))
 	expert, field := paths.NewExchange(expertPaths), paths.NewExchange(fieldPaths)
-	expert.DescriptionChanged(1, transport.LocalDescription{})
+	expert.SetLocalDescription(1, transport.LocalDescription{})
 	require.Len(t, expert.TakeSignal(start, 0, false).Descriptions, 1)
 
 	now := start + time.Second
 	require.Empty(t, expert.TakeSignal(now, 0, false).Descriptions, "the field peer is absent")
-	expert.SignalReceived(now, &wire.Signal{})
+	expert.HandleSignal(now, &wire.Signal{})
 	resent := expert.TakeSignal(now, 0, false)
-	require.True(t, field.SignalReceived(now, resent))
-	require.True(t, field.SignalReceived(now, resent))
+	require.True(t, field.HandleSignal(now, resent))
+	require.True(t, field.HandleSignal(now, resent))
 	require.Equal(t, []wire.PathID{1}, fieldOutput.described)
-	expert.SignalReceived(now, field.TakeSignal(now, 0, false))
+	expert.HandleSignal(now, field.TakeSignal(now, 0, false))
 	require.Nil(t, expert.TakeSignal(now+time.Minute, 0, false))
 }
 
@@ -76,7 +76,7 @@ func TestBackoffLimitsCreationsAndThenResets(t *testing.T) {
 	countCreations := func(period time.Duration) (count int) {
 		for end := now + period; now < end; now += 100 * time.Millisecond {
 			if backoff.AllowsCreation(now) {
-				backoff.PathsCreated(now)
+				backoff.RecordCreation(now)
 				count++
 			}
 		}

@@ -28,9 +28,9 @@ type Plan struct {
 // Only the expert uses it.
 type Planner struct {
 	keepsStandby bool
-	// carrier has carried the session's evidence since carrierSince; 0 during an outage.
-	carrier      wire.PathID
-	carrierSince time.Duration
+	// evidencePath has carried the session's evidence since evidenceSince; 0 during an outage.
+	evidencePath  wire.PathID
+	evidenceSince time.Duration
 	// unconnected is the newest relay path that was dropped without an answer, and connectTimeout that of the next.
 	unconnected    wire.PathID
 	connectTimeout time.Duration
@@ -41,20 +41,20 @@ func NewPlanner(keepsStandby bool) *Planner {
 	return &Planner{keepsStandby: keepsStandby, connectTimeout: connectTimeout}
 }
 
-// PlanPaths returns the requests that are due. carrier is the path of the newest evidence, or 0 during an outage.
-func (p *Planner) PlanPaths(now, roundTrip time.Duration, grant *wire.Grant, open []Path, carrier wire.PathID) Plan {
-	if carrier != p.carrier || carrier == 0 {
-		p.carrier, p.carrierSince = carrier, now
+// PlanPaths returns the requests that are due. evidencePath is the path of the newest evidence, or 0 during an outage.
+func (p *Planner) PlanPaths(now, roundTrip time.Duration, grant *wire.Grant, open []Path, evidencePath wire.PathID) Plan {
+	if evidencePath != p.evidencePath || evidencePath == 0 {
+		p.evidencePath, p.evidenceSince = evidencePath, now
 	}
 	var plan Plan
-	carrying, isSteady := grant.FindPath(carrier), now-p.carrierSince >= promotionDelay+6*roundTrip
-	if isSteady && carrying != nil && (carrying.Id != grant.ActivePath || carrying.Id != grant.PreferredPath) {
-		plan.Promote = carrier
+	proven, isSteady := grant.FindPath(evidencePath), now-p.evidenceSince >= promotionDelay+6*roundTrip
+	if isSteady && proven != nil && (proven.Id != grant.ActivePath || proven.Id != grant.PreferredPath) {
+		plan.Promote = evidencePath
 	}
 	expectedRelayCount := 0
 	active := grant.FindPath(wire.PathID(grant.ActivePath))
 	switch {
-	case p.keepsStandby && active == carrying && active.GetKind() == wire.PathKind_RELAY && p.staysRelayed(now, open):
+	case p.keepsStandby && active == proven && active.GetKind() == wire.PathKind_RELAY && p.staysRelayed(now, open):
 		expectedRelayCount = 2
 	case p.keepsStandby || active.GetRetired():
 		expectedRelayCount = 1
@@ -64,11 +64,11 @@ func (p *Planner) PlanPaths(now, roundTrip time.Duration, grant *wire.Grant, ope
 		!grant.HasSparePath(wire.PathKind_RELAY)
 	for _, path := range open {
 		// A working session gives a relay that was only late the time to be reinstated.
-		isLost := path.Retired && (carrier == 0 || now-path.RetiredAt >= promotionDelay)
+		isLost := path.Retired && (evidencePath == 0 || now-path.RetiredAt >= promotionDelay)
 		isUnneeded := isLost || path.Kind == wire.PathKind_RELAY && expectedRelayCount == 0
 		id := wire.PathID(path.Id)
 		// While an attempt cannot complete, a path stays in use even if it never connects.
-		if id != carrier && (isUnneeded && !path.InUse || p.checkSilence(now, path, active)) {
+		if id != evidencePath && (isUnneeded && !path.InUse || p.trackSilence(now, path, active)) {
 			plan.Drop = id
 		}
 	}
@@ -80,12 +80,13 @@ func (p *Planner) staysRelayed(now time.Duration, open []Path) bool {
 	hadDirectRoute := slices.ContainsFunc(open, func(path Path) bool {
 		return path.Kind == wire.PathKind_DIRECT && path.AnsweredAt != 0
 	})
-	return now-p.carrierSince >= connectTimeout || now-p.carrierSince >= promotionDelay && !hadDirectRoute
+	return now-p.evidenceSince >= connectTimeout || now-p.evidenceSince >= promotionDelay && !hadDirectRoute
 }
 
-// checkSilence reports whether the spare path has been silent for long enough to be replaced.
-func (p *Planner) checkSilence(now time.Duration, path Path, active *wire.Path) bool {
-	silence := now - max(path.OpenedAt, path.AnsweredAt, p.carrierSince)
+// trackSilence reports whether the spare path has been silent for long enough to be replaced.
+// Each relay path that never connects doubles the timeout of the next.
+func (p *Planner) trackSilence(now time.Duration, path Path, active *wire.Path) bool {
+	silence := now - max(path.OpenedAt, path.AnsweredAt, p.evidenceSince)
 	if path.Kind != wire.PathKind_RELAY || path.AnsweredAt != 0 && !active.GetRetired() {
 		return silence >= replacementTimeout
 	}

@@ -33,8 +33,8 @@ func (t *Tracker) BuildProbe(now, possibleSleep time.Duration) *wire.Probe {
 	}
 }
 
-// ProbeReceived records a probe. It returns false for a duplicate, or a probe that a newer one overtook.
-func (t *Tracker) ProbeReceived(now time.Duration, probe *wire.Probe) (Sample, bool) {
+// HandleProbe records a probe. It returns false for a duplicate, or a probe that a newer one overtook.
+func (t *Tracker) HandleProbe(now time.Duration, probe *wire.Probe) (Sample, bool) {
 	sample := Sample{
 		SentAt: convertMicroseconds(probe.GetSentAtUs()), EchoedAt: convertMicroseconds(probe.GetEchoUs()),
 		PossibleSleep: convertMicroseconds(probe.GetPossibleSleepUs()),

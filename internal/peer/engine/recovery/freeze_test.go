@@ -36,10 +36,10 @@ func (f *meterFixture) advanceTime(duration time.Duration, hasEvidence bool) {
 		f.now += 100 * time.Millisecond
 		f.monitor.SetExpected(f.now, f.hasVideo, false)
 		if hasEvidence {
-			f.monitor.HeartbeatAcknowledged(f.now, 1)
+			f.monitor.RecordHeartbeatAnswer(f.now, 1)
 		}
 		if hasEvidence && f.hasVideo {
-			f.monitor.FreshFrameDecoded(health.FrameEvidence{Path: 1, At: f.now, Timeout: health.VideoTimeout})
+			f.monitor.RecordFreshFrame(health.FrameEvidence{Path: 1, At: f.now, Timeout: health.VideoTimeout})
 			f.HandlePicture(f.now, health.VideoTimeout, f.route, nil)
 		}
 		observed := recovery.Observation{

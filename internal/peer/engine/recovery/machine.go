@@ -90,8 +90,8 @@ func (m *Machine) GetStallTime() time.Duration {
 	return m.enteredAt
 }
 
-// PeerAwaited restarts the outage's deadline: waiting for the other user to arrive is no fault.
-func (m *Machine) PeerAwaited(now time.Duration) { m.since = now }
+// RestartDeadline restarts the outage's deadline: waiting for the other user to arrive is no fault.
+func (m *Machine) RestartDeadline(now time.Duration) { m.since = now }
 
 // Observe makes one transition.
 func (m *Machine) Observe(observed Observation) {

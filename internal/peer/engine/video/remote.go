@@ -31,8 +31,8 @@ func NewRemote(frameRate int) Remote {
 	return Remote{frameInterval: newIntervalMeter(frameRate).interval}
 }
 
-// HeartbeatReceived records heartbeat, and returns false unless it reports a fresh frame.
-func (r *Remote) HeartbeatReceived(now time.Duration, heartbeat *wire.Heartbeat) (health.FrameEvidence, bool) {
+// HandleHeartbeat records heartbeat, and returns false unless it reports a fresh frame.
+func (r *Remote) HandleHeartbeat(now time.Duration, heartbeat *wire.Heartbeat) (health.FrameEvidence, bool) {
 	r.reportedAt, r.fault, r.uplink = now, heartbeat.VideoFault, heartbeat.Uplink
 	r.frameAge = time.Duration(heartbeat.FrameAgeMs) * time.Millisecond
 	if heartbeat.FrameIntervalMs != 0 {

@@ -13,7 +13,7 @@ func TestLowRateEstimateDoesNotHideLatePicture(t *testing.T) {
 	const late, slow = wire.Reason_VIDEO_LATE, wire.Reason_LOW_BANDWIDTH
 	for localFault, remoteFault := range map[wire.Reason]wire.Reason{late: slow, slow: late} {
 		remote := NewRemote(15)
-		remote.HeartbeatReceived(time.Second, &wire.Heartbeat{VideoFault: remoteFault})
+		remote.HandleHeartbeat(time.Second, &wire.Heartbeat{VideoFault: remoteFault})
 		require.Equal(t, late, remote.ExplainVideo(time.Second, localFault))
 		require.Equal(t, remoteFault, remote.ExplainVideo(time.Second, wire.Reason_NO_REASON))
 	}

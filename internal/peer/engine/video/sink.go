@@ -38,16 +38,16 @@ type DecodedFrame struct {
 	Age time.Duration
 }
 
-// FrameReceived records a frame that goes to the decoder.
-func (s *Sink) FrameReceived(now time.Duration) {
+// RecordReceivedFrame records a frame that goes to the decoder.
+func (s *Sink) RecordReceivedFrame(now time.Duration) {
 	if s.undecodedSince == 0 || now-s.receivedAt >= keyframeRetryTimeout {
 		s.undecodedSince = now
 	}
 	s.receivedAt = now
 }
 
-// FrameDecoded records frame, and returns false unless it is evidence of health.
-func (s *Sink) FrameDecoded(now time.Duration, frame DecodedFrame, sender *Remote) (health.FrameEvidence, bool) {
+// RecordDecodedFrame records frame, and returns false unless it is evidence of health.
+func (s *Sink) RecordDecodedFrame(now time.Duration, frame DecodedFrame, sender *Remote) (health.FrameEvidence, bool) {
 	s.undecodedSince, s.age = 0, frame.Age
 	s.decoded.addFrame(now)
 	if frame.Repeated || s.isPlayerStalled {
@@ -57,7 +57,7 @@ func (s *Sink) FrameDecoded(now time.Duration, frame DecodedFrame, sender *Remot
 	if frame.Age > health.MaxFrameAge {
 		return health.FrameEvidence{}, false
 	}
-	s.cadence.FreshFrameDecoded(now, sender.frameInterval)
+	s.cadence.RecordFreshFrame(now, sender.frameInterval)
 	s.freshCapturedAt = frame.CapturedAt
 	s.fresh = health.FrameEvidence{Path: frame.Path, At: now, Timeout: s.timeout, Sustained: s.cadence.IsSustained()}
 	return s.fresh, true

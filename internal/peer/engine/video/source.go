@@ -57,8 +57,8 @@ func (s *Source) IsPermitted(capturedAt time.Duration) bool {
 	return !s.isPaused && capturedAt >= s.resumedAt && (s.fingerprint == 0 || s.changedAt >= s.resumedAt)
 }
 
-// FrameCaptured records the fingerprint of a picture; 0 if it is unknown.
-func (s *Source) FrameCaptured(now time.Duration, fingerprint uint64) {
+// RecordCapture records the fingerprint of a picture; 0 if it is unknown.
+func (s *Source) RecordCapture(now time.Duration, fingerprint uint64) {
 	if fingerprint != s.fingerprint || s.stillContent {
 		s.fingerprint, s.changedAt = fingerprint, now
 	} else if fingerprint != 0 && now-s.changedAt >= s.getFaultTimeout() {
@@ -66,8 +66,8 @@ func (s *Source) FrameCaptured(now time.Duration, fingerprint uint64) {
 	}
 }
 
-// FrameSkipped records a captured frame that the engine did not ask to encode.
-func (s *Source) FrameSkipped(now time.Duration) {
+// RecordSkippedFrame records a captured frame that the engine did not ask to encode.
+func (s *Source) RecordSkippedFrame(now time.Duration) {
 	s.outputAt = now
 	// Without a fingerprint or a payload, nothing shows that the picture is repeated.
 	if s.fingerprint == 0 {
@@ -77,8 +77,8 @@ func (s *Source) FrameSkipped(now time.Duration) {
 	}
 }
 
-// FrameEncoded records an encoder's output, and reports whether it repeats an earlier picture.
-func (s *Source) FrameEncoded(now time.Duration, frame wire.Frame) (isRepeated bool) {
+// RecordEncodedFrame records an encoder's output, and reports whether it repeats an earlier picture.
+func (s *Source) RecordEncodedFrame(now time.Duration, frame wire.Frame) (isRepeated bool) {
 	if s.fingerprint == 0 {
 		if hash := maphash.Bytes(payloadSeed, frame.Payload); hash != s.payloadHash || isFiller(frame.Payload) {
 			s.payloadHash, s.changedAt = hash, now
@@ -115,8 +115,8 @@ func (s *Source) getFaultTimeout() time.Duration {
 // GetNextNumber returns the number of the next frame that is sent.
 func (s *Source) GetNextNumber() uint32 { return s.nextNumber }
 
-// FrameSent uses up the next number.
-func (s *Source) FrameSent(now time.Duration) {
+// RecordSentFrame uses up the next number.
+func (s *Source) RecordSentFrame(now time.Duration) {
 	s.sentChangeAt = s.changedAt
 	s.nextNumber++
 	s.sent.addFrame(now)

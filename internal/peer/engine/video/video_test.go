@@ -21,22 +21,22 @@ func newFrame(capturedAt time.Duration, content int) wire.Frame {
 
 func TestFrozenPictureInsideEncoderStaysRepeated(t *testing.T) {
 	source := video.NewSource(15)
-	source.FrameCaptured(start, 1)
-	source.FrameCaptured(start+time.Second, 1)
-	source.FrameCaptured(start+time.Second+frameInterval, 2)
-	require.True(t, source.FrameEncoded(start+time.Second+frameInterval, newFrame(start+time.Second, 0)))
+	source.RecordCapture(start, 1)
+	source.RecordCapture(start+time.Second, 1)
+	source.RecordCapture(start+time.Second+frameInterval, 2)
+	require.True(t, source.RecordEncodedFrame(start+time.Second+frameInterval, newFrame(start+time.Second, 0)))
 }
 
 func TestFirstSentCopyHasTimeOfItsPicture(t *testing.T) {
 	source, copiedAt := video.NewSource(15), start+500*time.Millisecond
-	source.FrameCaptured(start, 1)
-	source.FrameSkipped(start)
-	source.FrameCaptured(copiedAt, 1)
-	require.False(t, source.FrameEncoded(copiedAt, newFrame(copiedAt, 0)))
+	source.RecordCapture(start, 1)
+	source.RecordSkippedFrame(start)
+	source.RecordCapture(copiedAt, 1)
+	require.False(t, source.RecordEncodedFrame(copiedAt, newFrame(copiedAt, 0)))
 	require.Equal(t, start, source.GetPictureTime(copiedAt))
-	source.FrameSent(copiedAt)
+	source.RecordSentFrame(copiedAt)
 
-	source.FrameCaptured(copiedAt+2*frameInterval, 2)
+	source.RecordCapture(copiedAt+2*frameInterval, 2)
 	require.Equal(t, copiedAt+frameInterval, source.GetPictureTime(copiedAt+frameInterval))
 }
 
@@ -44,7 +44,7 @@ func TestSourceMeasuresProducedFrames(t *testing.T) {
 	source, now := video.NewSource(15), start
 	for index := range 30 {
 		now += time.Second / 6
-		source.FrameEncoded(now, newFrame(now, index))
+		source.RecordEncodedFrame(now, newFrame(now, index))
 	}
 	require.InEpsilon(t, time.Second/6, source.GetFrameInterval(), 0.02)
 	require.Equal(t, wire.Reason_NO_REASON, source.FindFault(now))
@@ -66,10 +66,10 @@ func TestRepeatedPictureIsFrozenUnlessDeclaredStill(t *testing.T) {
 		source.SetStillContent(test.isStill)
 		for index := range 13 {
 			now += frameInterval
-			source.FrameCaptured(now, uint64(test.fingerprintBase+index*test.fingerprintStep))
-			isRepeated := source.FrameEncoded(now, newFrame(now, index*test.payloadStep))
+			source.RecordCapture(now, uint64(test.fingerprintBase+index*test.fingerprintStep))
+			isRepeated := source.RecordEncodedFrame(now, newFrame(now, index*test.payloadStep))
 			require.Equal(t, index > 0 && test.expected == wire.Reason_CAPTURE_FROZEN, isRepeated, name)
-			source.FrameSent(now)
+			source.RecordSentFrame(now)
 		}
 		require.Equal(t, test.expected, source.FindFault(now), name)
 	}
@@ -78,39 +78,39 @@ func TestRepeatedPictureIsFrozenUnlessDeclaredStill(t *testing.T) {
 func TestLateAndFrozenFramesAreNotEvidence(t *testing.T) {
 	var sink video.Sink
 	sender := video.NewRemote(15)
-	_, isFresh := sink.FrameDecoded(start, video.DecodedFrame{Path: 1, Age: time.Second}, &sender)
+	_, isFresh := sink.RecordDecodedFrame(start, video.DecodedFrame{Path: 1, Age: time.Second}, &sender)
 	require.False(t, isFresh)
 	require.Equal(t, wire.Reason_VIDEO_LATE, sink.FindFault(start))
 	require.Equal(t, wire.Reason_NO_REASON, sink.FindFault(start+2*time.Second), "the picture no longer moves")
 
-	_, isFresh = sink.FrameDecoded(start, video.DecodedFrame{Path: 1}, &sender)
+	_, isFresh = sink.RecordDecodedFrame(start, video.DecodedFrame{Path: 1}, &sender)
 	require.True(t, isFresh)
-	sender.HeartbeatReceived(start, &wire.Heartbeat{VideoFault: wire.Reason_CAPTURE_FROZEN})
+	sender.HandleHeartbeat(start, &wire.Heartbeat{VideoFault: wire.Reason_CAPTURE_FROZEN})
 	repeated := video.DecodedFrame{Path: 1, FrameHeader: wire.FrameHeader{Repeated: true}}
-	_, isFresh = sink.FrameDecoded(start, repeated, &sender)
+	_, isFresh = sink.RecordDecodedFrame(start, repeated, &sender)
 	require.False(t, isFresh)
 	require.Equal(t, wire.Reason_CAPTURE_FROZEN, sender.ExplainVideo(start, wire.Reason_VIDEO_LATE))
 }
 
 func TestSlowLinkExplainsOnlyShortGaps(t *testing.T) {
 	var sink video.Sink
-	sink.FrameReceived(start)
+	sink.RecordReceivedFrame(start)
 	require.False(t, sink.IsStarved(start+4*time.Second))
 	require.True(t, sink.IsStarved(start+10*time.Second))
 }
 
 func TestUndecodedFramesNameDecoder(t *testing.T) {
 	var sink video.Sink
-	sink.FrameReceived(start)
+	sink.RecordReceivedFrame(start)
 	require.Equal(t, wire.Reason_NO_REASON, sink.FindFault(start+time.Second))
-	sink.FrameReceived(start + time.Second)
+	sink.RecordReceivedFrame(start + time.Second)
 	require.Equal(t, wire.Reason_DECODER_STALLED, sink.FindFault(start+time.Second))
 }
 
 func TestDelayedHeartbeatDoesNotRenewEvidence(t *testing.T) {
 	expert := video.NewRemote(15)
 	heartbeat := &wire.Heartbeat{FreshPath: 1, FreshCapturedAtMs: uint64(start.Milliseconds())}
-	evidence, isFresh := expert.HeartbeatReceived(start+time.Minute, heartbeat)
+	evidence, isFresh := expert.HandleHeartbeat(start+time.Minute, heartbeat)
 	require.True(t, isFresh)
 	require.Less(t, evidence.At+evidence.Timeout, start+2*time.Second)
 }
