@@ -45,9 +45,15 @@ func haveSameInstances(a, b *wire.Grant) bool {
 
 // DeliverMessage requires consecutive numbers. The first may follow those that an earlier instance has consumed.
 func (i *instance) DeliverMessage(message wire.Message) {
-	sim, m, number := i.simulator, &i.messages, binary.BigEndian.Uint32(message.Payload)
-	senders := i.peer.getOtherPeer().instances
-	sender := &senders[slices.IndexFunc(senders, func(other *instance) bool { return other.name == message.Topic })].messages
+	sim, m, senders := i.simulator, &i.messages, i.peer.getOtherPeer().instances
+	index := slices.IndexFunc(senders, func(other *instance) bool { return other.name == message.Topic })
+	if index < 0 || len(message.Payload) < 4 {
+		sim.reportf("%s received a message of %d bytes that nobody sent, on the topic %q",
+			i.name, len(message.Payload), message.Topic)
+		i.scheduleEvent(0, func(time.Duration) { i.engine.MarkMessageConsumed() })
+		return
+	}
+	sender, number := &senders[index].messages, binary.BigEndian.Uint32(message.Payload)
 	if previous := m.deliveredNumbers[message.Topic]; number != previous+1 && (previous > 0 || number > sender.consumedCount+1) {
 		sim.reportf("%s received message %d of %s after message %d, and %d are consumed",
 			i.name, number, message.Topic, previous, sender.consumedCount)

@@ -17,7 +17,7 @@ const bridgeURL = "webrtc://192.0.2.1:3478"
 func newBrowserFixture(media channel.MediaState) *fixture {
 	f := newFixture()
 	f.Hello.Instance = &wire.Instance{Id: 1}
-	f.MessageReceived(f.now, 1, &wire.ServerMessage{TunnelKey: &wire.TunnelKey{BridgeUrls: []string{bridgeURL}}})
+	f.HandleMessage(f.now, 1, &wire.ServerMessage{TunnelKey: &wire.TunnelKey{BridgeUrls: []string{bridgeURL}}})
 	f.SetMedia(f.now, media, "wifi")
 	return f
 }
@@ -30,13 +30,13 @@ func TestBridgeServesUntilWebSocketOpens(t *testing.T) {
 	require.NotContains(t, f.dialedURLs[index+1:], bridgeURL, "one bridge is dialed at a time")
 
 	bridgeID := channel.SocketID(index + 1)
-	f.SocketOpened(f.now, bridgeID, "")
+	f.HandleSocketOpen(f.now, bridgeID, "")
 	require.Equal(t, "first", f.getLastSent().Hello.GetToken())
 	f.answerPingsFor(5*time.Second, bridgeID)
 	require.True(t, f.IsResponsive(f.now))
 	require.NotContains(t, f.closed, bridgeID)
 
-	f.SocketOpened(f.now, f.getLastDialID(), "")
+	f.HandleSocketOpen(f.now, f.getLastDialID(), "")
 	require.Contains(t, f.closed, bridgeID)
 }
 
