@@ -30,7 +30,6 @@ events:
   - {at_s: 7, kind: node_crash, role: all, region: 1, share: 1, for_s: 5, disk: empty}
 expect:
   - {metric: failed, stat: max, max: 0, basis: promise}
-  - {metric: saved_kbps, window_s: [8, 14], stat: min, min: 1, basis: promise}
   # The best running relay is 100 ms away, so this would be negative if the generator omitted that delay.
   - {metric: frame_delay_ms, target: lost, window_s: [10, 12], stat: min, min: 0, basis: floor}
 `

@@ -84,5 +84,6 @@ func TestFullEgressGivesEqualSharesAndSparesASlowFlow(t *testing.T) {
 		}
 		require.InDelta(t, 800, fast.usage.packets.Load(), 10)
 		require.InDelta(t, 800, faster.usage.packets.Load(), 10)
+		time.Sleep(maxQueueTime) // The sender must be idle when the test ends.
 	})
 }
