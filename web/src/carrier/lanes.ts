@@ -18,7 +18,7 @@ const MAX_POOL_SIZE = 256;
 
 /** Keeps the pool of one lane filled. */
 export interface FrameSupply {
-  poolChanged(poolSize: number, isFrameAdded: boolean): void;
+  handlePoolChange(poolSize: number, isFrameAdded: boolean): void;
 }
 
 /** Writes audio to a track generator as fast as frames are used. */
@@ -32,7 +32,7 @@ export class GeneratedSupply implements FrameSupply {
     this.writer = generator.getWriter();
   }
 
-  poolChanged(poolSize: number, isFrameAdded: boolean): void {
+  handlePoolChange(poolSize: number, isFrameAdded: boolean): void {
     const now = performance.now();
     if (isFrameAdded) this.requestedCount = Math.max(this.requestedCount - 1, 0);
     else if (now - this.progressAt > GENERATION_TIMEOUT_MS) this.requestedCount = 0;
@@ -60,7 +60,7 @@ export class RealTimeSupply implements FrameSupply {
 
   constructor(private readonly setEnabled: (isEnabled: boolean) => void) {}
 
-  poolChanged(poolSize: number): void {
+  handlePoolChange(poolSize: number): void {
     if (this.isEnabled ? poolSize >= MAX_REAL_TIME_POOL_SIZE : poolSize <= MIN_REAL_TIME_POOL_SIZE) {
       this.setEnabled((this.isEnabled = !this.isEnabled));
     }
@@ -78,13 +78,13 @@ export class Lane {
   constructor(
     transformer: ReadableWritablePair<RTCEncodedAudioFrame, RTCEncodedAudioFrame>,
     private readonly supply: FrameSupply,
-    frameAdded: () => void,
+    handleFrame: () => void,
   ) {
     this.writer = transformer.writable.getWriter();
     void consumeStream(transformer.readable.getReader(), (frame: RTCEncodedAudioFrame): void => {
       if (this.pool.push(frame) > MAX_POOL_SIZE) this.pool.shift();
-      supply.poolChanged(this.pool.length, true);
-      frameAdded();
+      supply.handlePoolChange(this.pool.length, true);
+      handleFrame();
     });
   }
 
@@ -97,7 +97,7 @@ export class Lane {
       if (this.supply instanceof RealTimeSupply) newestWrite = newestWrite.then(writeFrame);
       else void writeFrame();
     }
-    this.supply.poolChanged(this.pool.length, false);
+    this.supply.handlePoolChange(this.pool.length, false);
     return frame !== undefined;
   }
 }

@@ -25,7 +25,7 @@ export interface ConnectionOptions {
   isPeerReflexive: boolean;
   /** Whether its sockets follow the default route. */
   isUnbound: boolean;
-  descriptionChanged(): void;
+  publishDescription(): void;
   replaceConnection(): void;
 }
 
@@ -126,7 +126,7 @@ export class Connection {
       if (!isRequest) return this.restartIce(remote);
       // The request arrives only when signaling works, so both ends then gather on working networks.
       local.restartRequestCount++;
-      this.options.descriptionChanged();
+      this.options.publishDescription();
     });
   }
 
@@ -294,7 +294,7 @@ export class Connection {
     const generation = this.local ? this.local.generation + 1 : 0;
     this.local = { ...values, generation, candidates: [], restartRequestCount: 0, acceptsUnilateralRestart };
     // A unilateral restart needs no answer, so it is published only with its first candidate.
-    if (generation === 0 || !this.remote || !this.isUnilateral(this.remote)) this.options.descriptionChanged();
+    if (generation === 0 || !this.remote || !this.isUnilateral(this.remote)) this.options.publishDescription();
   }
 
   private async attachLane(transceiver: RTCRtpTransceiver, laneIndex: number): Promise<void> {
@@ -319,7 +319,7 @@ export class Connection {
     this.local?.candidates.push(candidate);
     if (!candidate.includes(" typ srflx")) this.socketCount++;
     this.gatheredAt = performance.now();
-    this.options.descriptionChanged();
+    this.options.publishDescription();
   }
 
   private async addRemoteCandidates({ candidates }: Description): Promise<void> {
@@ -346,6 +346,6 @@ export class Connection {
       // Firefox has measured no round trip yet. The DTLS handshake has taken about one.
       if (isFirst && this.iceConnectedAt) route.roundTrip ||= performance.now() - this.iceConnectedAt;
       void this.context.driver.links.setRoute(this.linkId, route);
-      if (isFirst) this.options.descriptionChanged();
+      if (isFirst) this.options.publishDescription();
     });
 }

@@ -82,7 +82,7 @@ export class Path {
       configuration: buildConfiguration(context.role, config, kind, hasUdp && replacementCount === 0),
       isPeerReflexive: config.kind === "relay" && (kind === "primary" || kind === "roaming"),
       isUnbound: context.role === "field" && kind === "roaming" && !context.isStandardsOnly,
-      descriptionChanged: (): void => this.publishDescriptions(),
+      publishDescription: (): void => this.publishDescriptions(),
       replaceConnection: (): void => this.openConnection(index, replacementCount + 1),
     });
   }

@@ -80,7 +80,7 @@ func newBrowserSession(p *protocol, remote remoteDescription) *browserSession {
 	return b
 }
 
-func (b *browserSession) recordReceived(route transport.RouteID, packet []byte) {
+func (b *browserSession) handleRecord(route transport.RouteID, packet []byte) {
 	b.incomingRoute = route
 	b.socket.DeliverPacket(packet)
 }

@@ -94,7 +94,7 @@ func (p *protocol) PacketReceived(route transport.RouteID, packet []byte) {
 	const firstRTPByte = 128
 	if packet[0] < firstRTPByte {
 		if p.browser != nil {
-			p.browser.recordReceived(route, packet)
+			p.browser.handleRecord(route, packet)
 		}
 	} else if p.srtp != nil {
 		switch payload := p.srtp.decryptPacket(packet); {
