@@ -9,7 +9,7 @@ import type { InstanceRecord, VersionedState } from "../storage/instance.js";
 import type { SessionStore } from "../storage/session-store.js";
 import type { SendFileOptions } from "../storage/types.js";
 import type { Statistics, UplinkCost } from "../types.js";
-import { formatSubprotocols } from "./early-hello.js";
+import { formatSubprotocols, selectEarlyUrl } from "./early-hello.js";
 import { EngineLoop, loadEngineModule } from "./engine-loop.js";
 import { WorkerHost } from "./host.js";
 import { StateWriter } from "./state-writer.js";
@@ -49,7 +49,7 @@ export class EngineDriver {
     this.video = proxy(new WorkerVideo(enterEngine, options.config, page, options.display, synchronizePicture));
     const host = new WorkerHost(enterEngine, page, this.stateWriter, links, this.video.receiver, audioReceiver);
     const { urls, token } = options.config;
-    const firstUrl = urls[Math.floor(Math.random() * urls.length)] ?? "";
+    const firstUrl = selectEarlyUrl(urls);
     const instanceId = crypto.getRandomValues(new Uint8Array(8));
     const beginJoin = async (): Promise<InstanceRecord> => {
       const opened = await store.openSession(options.storageKey, options.fallbackState);

@@ -24,7 +24,7 @@ function encodeBytes(fieldNumber: number, value: string | number[]): number[] {
 /** Returns the subprotocols of the first dial. With a stored state, only the engine can build the hello. */
 export function formatSubprotocols(token: string, instanceId: Uint8Array, record: InstanceRecord): string[] {
   if (record.state.length > 0) return [];
-  const [isBrowser, socketSequence] = [1, 1];
+  const [isBrowser, socketSequence, measuresRegions] = [1, 1, 1];
   const instance = [
     encodeFixed64(1, instanceId),
     encodeBytes(2, record.storeId),
@@ -36,7 +36,14 @@ export function formatSubprotocols(token: string, instanceId: Uint8Array, record
     encodeBytes(2, token),
     encodeBytes(3, instance),
     encodeInteger(4, socketSequence),
+    encodeInteger(8, measuresRegions),
   ].flat();
   const base64 = btoa(String.fromCharCode(...hello));
   return ["galewright", `hello.${base64.replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "")}`];
+}
+
+/** Returns the URL to dial early, or "" if `urls` name several regions. The engine then dials all to find the nearest. */
+export function selectEarlyUrl(urls: string[]): string {
+  const regions = new Set(urls.flatMap((url: string): string[] => url.toLowerCase().split("#").slice(1)));
+  return regions.size > 1 ? "" : (urls[Math.floor(Math.random() * urls.length)] ?? "");
 }

@@ -24,9 +24,10 @@ export function signToken(keyId: string, secret: string, claims: object, ageSeco
 }
 
 /** Default settings, but for addresses, TLS on port 443 and fewer shards. The relay trusts no private network. */
-function buildClusterFile(directory: string, relayHosts: RelayHost[]): object {
+function buildClusterFile(directory: string, relayHosts: RelayHost[], regions: string[]): object {
   const describeRelay = (host: RelayHost, index: number): object => ({
     id: index + 1,
+    region: regions[index],
     host: SERVER_ADDRESSES[host],
     "public-host": host,
     settings: {
@@ -40,6 +41,7 @@ function buildClusterFile(directory: string, relayHosts: RelayHost[]): object {
   });
   const describeNode = (host: SignalingHost, index: number): object => ({
     id: index + 1,
+    region: regions[index],
     host: SERVER_ADDRESSES[host],
     "public-host": host,
     settings: {
@@ -65,6 +67,7 @@ export class Cluster {
     private readonly directory: string,
     private readonly programPath: string,
     private readonly relayCount: number = 1,
+    private readonly regions: string[] = [],
   ) {}
 
   get caPath(): string {
@@ -73,7 +76,10 @@ export class Cluster {
 
   async generateConfiguration(): Promise<void> {
     const path = join(this.directory, "cluster.yaml");
-    writeFileSync(path, JSON.stringify(buildClusterFile(this.directory, RELAY_HOSTS.slice(0, this.relayCount))));
+    writeFileSync(
+      path,
+      JSON.stringify(buildClusterFile(this.directory, RELAY_HOSTS.slice(0, this.relayCount), this.regions)),
+    );
     await this.network.runScript("servers", `'${this.programPath}' generate '${path}'`);
   }
 

@@ -44,6 +44,8 @@ export interface EnvironmentOptions extends NetworkOptions {
   /** Generates the cluster's certificates, but starts no node. */
   withoutNodes?: boolean;
   relayCount?: 1 | 2;
+  /** The region of each signaling node, and of the relay with the same index. */
+  regions?: string[];
 }
 
 export function bundlePageScript(name: string): string {
@@ -75,7 +77,13 @@ export class Environment {
 
   private constructor(private readonly options: EnvironmentOptions) {
     this.network = new Network(this.directory, options);
-    this.cluster = new Cluster(this.network, this.directory, this.getProgramPath("galewright"), options.relayCount);
+    this.cluster = new Cluster(
+      this.network,
+      this.directory,
+      this.getProgramPath("galewright"),
+      options.relayCount,
+      options.regions,
+    );
     openEnvironments.add(this);
   }
 

@@ -408,6 +408,14 @@ components:
         reason: {$ref: "#/components/schemas/Reason"}
         video_paused: {type: boolean}
         muted: {type: boolean}
+        regions: {type: array, items: {$ref: "#/components/schemas/RegionRoundTrip"}, description: Nearest first}
+    RegionRoundTrip:
+      type: object
+      description: A peer's own measurement
+      required: [region, round_trip_ms]
+      properties:
+        region: {type: string}
+        round_trip_ms: {type: integer}
     PathReference:
       type: object
       required: [id, kind]

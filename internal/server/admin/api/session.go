@@ -63,6 +63,14 @@ type Peer struct {
 	Reason      string `json:"reason,omitempty"`
 	VideoPaused bool   `json:"video_paused"`
 	Muted       bool   `json:"muted"`
+	// Regions is nearest first.
+	Regions []RegionRoundTrip `json:"regions,omitempty"`
+}
+
+// RegionRoundTrip is a peer's own measurement.
+type RegionRoundTrip struct {
+	Region      string `json:"region"`
+	RoundTripMs uint32 `json:"round_trip_ms"`
 }
 
 // PathReference identifies a path, which may have been closed since.

@@ -85,6 +85,9 @@ func convertPeer(state *registry.Session, presence *nodewire.PeerPresence) api.P
 		VideoPaused: registered.GetIntent().GetVideoPaused(),
 		Muted:       registered.GetIntent().GetMuted(),
 	}
+	for _, entry := range presence.Location.GetRoundTrips() {
+		peer.Regions = append(peer.Regions, api.RegionRoundTrip{Region: entry.Region, RoundTripMs: entry.RoundTripMs})
+	}
 	if report := presence.Report; report != nil {
 		peer.Status, peer.Reason = api.FormatEnum(report.Status), api.FormatEnum(report.Reason)
 	}

@@ -32,8 +32,10 @@ const (
 	// placementDelay is how long a placement counts locally. By then it has been
 	// committed, pushed and included in a report, or abandoned.
 	placementDelay = 2 * control.LoadInterval
-	// relocationShare is the share up to which a relay takes paths that already work elsewhere.
-	// The gap to standbyShare keeps paths that have spilled from a full region from moving back and forth.
+	// congestedShare of the egress limit is about the least that senders use of a relay which limits them.
+	congestedShare = 0.8
+	// relocationShare is the share up to which a relay takes paths that already work elsewhere. The
+	// remainder keeps paths that have spilled from a congested region from moving back and forth.
 	relocationShare = 0.7
 )
 
@@ -46,6 +48,8 @@ type Request struct {
 	Avoid []string
 	// Regions is in order of preference. Those that it omits come last.
 	Regions []string
+	// NearRegionCount of them are near enough that a call is better off there than on a congested relay.
+	NearRegionCount int
 }
 
 // Placement is the relay chosen for a path. Rates are in bits per second.
@@ -126,6 +130,11 @@ func (p *Pool) listCandidatesLocked(now time.Time, request Request) []*relay {
 	if request.Standby {
 		candidates = preferRelays(candidates, func(r *relay) bool { return !slices.ContainsFunc(avoided, r.sharesRegion) })
 	}
+	if request.NearRegionCount > 1 {
+		candidates = preferRelays(candidates, func(r *relay) bool {
+			return slices.Contains(request.Regions[:request.NearRegionCount], r.hello.Region) && !r.isCongested(now)
+		})
+	}
 	candidates = preferNearestRegion(candidates, request.Regions)
 	return preferRelays(candidates, func(r *relay) bool { return !slices.ContainsFunc(avoided, r.sharesZone) })
 }
@@ -166,6 +175,17 @@ func preferRelays(relays []*relay, matches func(*relay) bool) []*relay {
 
 func (r *relay) hasCapacity(now time.Time, maxShare float64) bool {
 	return r.isAvailable(now) && max(r.getGuaranteedShare(now), r.getAllocationShare(now)) <= maxShare
+}
+
+// getStartRateShare returns the share of the egress limit that the active paths, and one more, need at maxStartRate.
+func (r *relay) getStartRateShare(now time.Time) float64 {
+	return r.getGuaranteedShare(now) * maxStartRate / MinPathRate
+}
+
+// isCongested reports whether the relay would hold a new path below maxStartRate. Neither condition shows that
+// alone: a few files fill any relay, and the relay path of a join is active for a while even if it stays unused.
+func (r *relay) isCongested(now time.Time) bool {
+	return r.getStartRateShare(now) > 1 && float64(r.load.GetEgressRate()) > congestedShare*float64(r.hello.EgressLimit)
 }
 
 func (r *relay) countActivePaths(now time.Time) int64 {

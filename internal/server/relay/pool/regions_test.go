@@ -26,7 +26,14 @@ func TestPathsGoToTheNearestRegionWithCapacity(t *testing.T) {
 		require.Equal(t, "03", urls[1])
 		require.Len(t, p.SampleEndpoints(1), 3, "one relay of each region")
 
-		p.relays[1].load.ActivePathCount, p.relays[2].draining = testEgressLimit/MinPathRate, true
+		p.relays[1].load.ActivePathCount, p.relays[2].draining = testEgressLimit/maxStartRate, true
+		tolerant := Request{Regions: regions, NearRegionCount: 2}
+		require.Equal(t, map[string]int{"01": 10}, countPlacements(p, tolerant, 10), "its paths send little")
+		p.relays[1].load.EgressRate = testEgressLimit
+		require.Equal(t, map[string]int{"03": 10}, countPlacements(p, tolerant, 10))
+		require.Equal(t, map[string]int{"01": 10}, countPlacements(p, Request{Regions: regions, NearRegionCount: 1}, 10))
+
+		p.relays[1].load.ActivePathCount = testEgressLimit / MinPathRate
 		require.Equal(t, map[string]int{"03": 10}, countPlacements(p, Request{Regions: regions}, 10))
 	})
 }

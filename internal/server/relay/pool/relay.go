@@ -109,7 +109,8 @@ func (r *relay) getStatus(now time.Time, typicalRatio float64) Status {
 		ActivePathCount:  int(r.load.GetActivePathCount()),
 		StandbyPathCount: int(r.load.GetStandbyPathCount()),
 	}
-	status.AcceptsRelocation = !status.Suspect && r.hasCapacity(now, relocationShare)
+	status.AcceptsRelocation = !status.Suspect && r.hasCapacity(now, relocationShare) &&
+		r.getStartRateShare(now) <= relocationShare
 	if now.Sub(r.duplicateAt) < duplicateTimeout {
 		status.DuplicateAddress = r.duplicateAddress
 	}

@@ -132,3 +132,17 @@ func TestRolledBackRegionWaitsForTheOnlyOtherCopy(t *testing.T) {
 	f.waitUntil("readiness", f.IsReady)
 	f.commitToAllShards()
 }
+
+func TestBusyShardReturnsToItsDistantLeader(t *testing.T) {
+	t.Parallel()
+	f := newRegionFixture(t, 1, 3, 3)
+	f.startWorkload(300 * time.Microsecond)
+	distant := f.Node(3)
+	f.waitUntil("the handover", func() (isDrained bool) {
+		distant.Execute(func() { isDrained = distant.Core.Drain() })
+		return isDrained
+	})
+	f.RunFor(time.Second)
+	distant.Execute(func() { distant.Core.SetDraining(false) })
+	require.True(t, f.RunUntil(8*time.Second, f.IsBalanced))
+}

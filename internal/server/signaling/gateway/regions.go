@@ -121,9 +121,10 @@ func (s *Socket) recordLocation(message *wire.ClientMessage, now time.Time) {
 func sanitizeLocation(location *wire.Location) *wire.Location {
 	sanitized := new(wire.Location)
 	for _, entry := range location.RoundTrips {
-		if len(entry.Region) <= wire.MaxRegionNameSize && len(sanitized.RoundTrips) < wire.MaxRegionCount {
+		region, err := wire.ParseRegion(entry.Region)
+		if err == nil && len(sanitized.RoundTrips) < wire.MaxRegionCount {
 			sanitized.RoundTrips = append(
-				sanitized.RoundTrips, &wire.RegionRoundTrip{Region: entry.Region, RoundTripMs: entry.RoundTripMs},
+				sanitized.RoundTrips, &wire.RegionRoundTrip{Region: region, RoundTripMs: entry.RoundTripMs},
 			)
 		}
 	}

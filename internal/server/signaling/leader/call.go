@@ -95,6 +95,7 @@ func (s *session) buildDetail() *nodewire.SessionDetail {
 			Reachable: s.isReachable(role, now),
 			Gateway:   uint64(s.getPeer(role).socket.gateway),
 			Report:    s.getReport(role, now),
+			Location:  s.getLocation(role),
 		})
 	}
 	return detail

@@ -44,7 +44,7 @@ func (s *session) placePaths(command *registry.PeerRequest) (failedRelayIDs []st
 		command.StunUrls = s.shard.config.Relays.ListSTUNURLs(s.listRegions())
 	}
 	if command.Admitted {
-		s.placeRelayPath(command, pool.Request{Standby: add != nil, Avoid: s.listRelaysInUse(0), Regions: s.listRegions()})
+		s.placeRelayPath(command, s.addRegions(pool.Request{Standby: add != nil, Avoid: s.listRelaysInUse(0)}))
 	}
 	if begin.GetStep() != wire.Step_RELAY_FALLBACK {
 		return nil

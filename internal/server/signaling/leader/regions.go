@@ -7,6 +7,7 @@ import (
 
 	"github.com/galewright/galewright/internal/server/admission"
 	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/server/relay/pool"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -21,6 +22,9 @@ const (
 	routeTolerance = 40 * time.Millisecond
 	// minRelocationGain is the least saving in round trip for which a working path is replaced.
 	minRelocationGain = 70 * time.Millisecond
+	// maxSpillRoundTrip is the longest route that a call takes to avoid a congested relay. On a longer one,
+	// a single retransmission would make a frame late.
+	maxSpillRoundTrip = 500 * time.Millisecond
 	// relocationDelay is how long the locations, and the capacity of the destination, must have been stable.
 	relocationDelay = 3 * time.Second
 	// relocationBudgetShare of the admission budget may go to relocations.
@@ -63,6 +67,14 @@ func (s *session) recordLocation(socket socketAddress, forward *nodewire.Forward
 		l.regions, l.changedAt = l.rankRegions(), s.shard.config.Clock.Now()
 	}
 	s.indexRelocation()
+}
+
+// getLocation returns nil unless the peer of role has measured its regions.
+func (s *session) getLocation(role wire.Role) *wire.Location {
+	if l := s.placement.location; l != nil {
+		return l.peers[role-wire.Role_FIELD].GetMeasured()
+	}
+	return nil
 }
 
 func getRoundTrip(location *wire.Location, region string) time.Duration {
@@ -123,6 +135,20 @@ func (s *session) listRegions() []string {
 	default:
 		return l.regions
 	}
+}
+
+// addRegions completes request with the session's preferences.
+func (s *session) addRegions(request pool.Request) pool.Request {
+	request.Regions = s.listRegions()
+	if l := s.placement.location; l != nil {
+		for _, region := range l.regions {
+			if l.getRouteRoundTrip(region) > maxSpillRoundTrip {
+				break
+			}
+			request.NearRegionCount++
+		}
+	}
+	return request
 }
 
 func (l *sessionLocation) awaitsMeasurement() bool {

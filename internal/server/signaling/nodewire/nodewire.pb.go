@@ -1220,7 +1220,8 @@ type PeerPresence struct {
 	// The node that holds the peer's socket, or 0.
 	Gateway uint64 `protobuf:"varint,3,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	// Absent once the lease has expired.
-	Report *wire.Report `protobuf:"bytes,4,opt,name=report,proto3" json:"report,omitempty"`
+	Report   *wire.Report   `protobuf:"bytes,4,opt,name=report,proto3" json:"report,omitempty"`
+	Location *wire.Location `protobuf:"bytes,15,opt,name=location,proto3" json:"location,omitempty"`
 }
 
 func (x *PeerPresence) Reset() {
@@ -1253,6 +1254,13 @@ func (x *PeerPresence) GetGateway() uint64 {
 func (x *PeerPresence) GetReport() *wire.Report {
 	if x != nil {
 		return x.Report
+	}
+	return nil
+}
+
+func (x *PeerPresence) GetLocation() *wire.Location {
+	if x != nil {
+		return x.Location
 	}
 	return nil
 }
@@ -2010,6 +2018,7 @@ func (m *PeerPresence) CloneVT() *PeerPresence {
 	r.Reachable = m.Reachable
 	r.Gateway = m.Gateway
 	r.Report = protobuf_go_lite.CloneVTValue(m.Report)
+	r.Location = protobuf_go_lite.CloneVTValue(m.Location)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2776,6 +2785,9 @@ func (this *PeerPresence) EqualVT(that *PeerPresence) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.Report, that.Report) {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Location, that.Location) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4290,6 +4302,16 @@ func (m *PeerPresence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Location != nil {
+		size, err := m.Location.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
+	}
 	if m.Report != nil {
 		size, err := m.Report.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5129,6 +5151,10 @@ func (m *PeerPresence) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Gateway)
 	if m.Report != nil {
 		l = m.Report.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	if m.Location != nil {
+		l = m.Location.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += len(m.unknownFields)
@@ -7308,6 +7334,21 @@ func (m *PeerPresence) UnmarshalVT(dAtA []byte) error {
 				m.Report = &wire.Report{}
 			}
 			if err := m.Report.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Location", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Location == nil {
+				m.Location = &wire.Location{}
+			}
+			if err := m.Location.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -76,12 +76,16 @@ function createTimeline(session) {
     session.ended_at && createEntry(session.ended_at, "ended", `Ended: ${formatEnum(session.reason)}`));
 }
 
+const describeRegions = ({ regions = [] }) =>
+  createElement("bdi", {}, regions.map((entry) => `${entry.region} ${entry.round_trip_ms} ms`).join(", "));
+
 function createPeerTable(session) {
   return createTable(session.peers, {
     Role: (peer) => peer.role,
     User: (peer) => createElement("bdi", {}, session[`${peer.role}_subject`]),
     Signaling: (peer) => createBadge(peer.reachable ? "reachable" : "unreachable"),
     Node: (peer) => peer.node,
+    ...(session.peers.some((peer) => peer.regions) && { Regions: describeRegions }),
     Report: (peer) =>
       (peer.status ? [createBadge(peer.status), peer.reason && ` (${formatEnum(peer.reason)})`] : "unknown"),
     Choices: (peer) => [peer.video_paused && "video paused", peer.muted && "muted"].filter(Boolean).join(", "),
