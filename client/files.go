@@ -77,3 +77,7 @@ func (s *Session) SendSource(source Source) (TransferID, error) {
 	})
 	return TransferID(id), err
 }
+
+// WaitForTransferEvents returns when Events.TransferProgressed has received every report so far, so that callback must
+// not call it. After the first Events.GrantAdopted, those reports include the transfers of earlier instances.
+func (s *Session) WaitForTransferEvents() { s.driver.WaitForTransferEvents() }

@@ -96,3 +96,15 @@ func TestOfferReachesTheRegistryWithoutAReceiver(t *testing.T) {
 	waitUntil(t, "the offer is committed", func() bool { return c.field.progresses.getLast().State == client.TransferActive })
 	c.requireRecordState(wire.TransferState_TRANSFER_ACTIVE)
 }
+
+func TestSendOffersItsFilesBeforeAReceiverExists(t *testing.T) {
+	t.Parallel()
+	s := newCommandSession(t, sharedCluster)
+	sender := s.startSender(s.writeSource("scan.bin", smallFileSize), "--end-session")
+	waitUntil(t, "the offer is committed", func() bool {
+		detail, err := s.cluster.Signaling[0].InspectSession(t.Context(), s.id)
+		return err == nil && len(detail.GetState().GetTransfers()) == 1
+	})
+	s.startReceiver().requireExit(0, "received ")
+	sender.requireExit(0, "sent scan.bin")
+}

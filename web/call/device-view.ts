@@ -29,12 +29,12 @@ function renderChoices(kind: string, choices: DeviceChoice[], selectDevice: (id:
   };
 }
 
-async function renderDeviceLists(devices: Devices): Promise<void> {
+async function renderDeviceLists(devices: Devices, hasCamera: boolean): Promise<void> {
   const { cameras, microphones, speakers } = await devices.listDevices();
-  renderChoices("camera", cameras, devices.selectCamera.bind(devices));
+  renderChoices("camera", hasCamera ? cameras : [], devices.selectCamera.bind(devices));
   renderChoices("microphone", microphones, devices.selectMicrophone.bind(devices));
   renderChoices("speaker", speakers, devices.selectSpeaker.bind(devices));
-  findElement("#devices").hidden = Math.max(cameras.length, microphones.length, speakers.length) < 2;
+  findElement("#devices").hidden = !document.querySelector("#devices label:not([hidden])");
 }
 
 async function takePhoto(devices: Devices): Promise<File> {
@@ -50,7 +50,7 @@ export function showDevices(session: Session, transferView: TransferView): void 
   const devices = publishDevices(session, {
     onChange: (states: DeviceStates): void => {
       renderStates(states);
-      renderDeviceLists(devices).catch(console.warn);
+      renderDeviceLists(devices, session.role === "field").catch(console.warn);
       const [track] = devices.stream.getVideoTracks();
       if (track !== previewTrack || !preview.srcObject) preview.srcObject = new MediaStream(track ? [track] : []);
       previewTrack = track;

@@ -22,7 +22,7 @@ const SPACE_INTERVAL_MS = 2000;
 async function renderSpace(): Promise<void> {
   const { usage, quota } = await navigator.storage.estimate();
   if (usage === undefined || quota === undefined) return;
-  setText("#space", `Browser storage: ${formatSize(usage)} used, ${formatSize(Math.max(quota - usage, 0))} left`);
+  setText("#space", `Storage: ${formatSize(usage)} used, ${formatSize(Math.max(quota - usage, 0))} left`);
 }
 
 function renderUnfinishedFiles(row: HTMLElement, session: StoredSession): void {

@@ -68,10 +68,12 @@ type upload struct {
 }
 
 func (b *batch) offerFiles(ctx context.Context, sources []sourceFile) error {
-	// A path connects only after the registry has reported the unfinished and the recent transfers.
-	if err := b.waitUntil(ctx, func() bool { return b.status.Path != 0 }); err != nil {
+	// The first grant travels with the unfinished and the recent transfers. The offers
+	// do not wait for the receiver, because their webhook may be what starts it.
+	if err := b.waitUntil(ctx, func() bool { return b.registered && b.GetStatus().Status != client.Ended }); err != nil {
 		return err
 	}
+	b.WaitForTransferEvents()
 	earlierByPath := map[string][]client.Progress{}
 	for _, transfer := range b.listTransfers() {
 		b.isInherited[transfer.ID] = true

@@ -56,6 +56,12 @@ func (s *Session) SendSource(source Source) (wire.TransferID, error) {
 	return id, s.storage.writeState()
 }
 
+// WaitForTransferEvents returns when Events.TransferProgressed has received every report so far.
+func (s *Session) WaitForTransferEvents() {
+	s.handleEvent(func(time.Duration) {})
+	s.application.transfers.waitForTasks()
+}
+
 func (s *Session) selectTransferID(idempotencyKey string, info *wire.FileInfo) uint64 {
 	if idempotencyKey == "" {
 		return wire.GenerateID()

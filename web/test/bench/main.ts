@@ -4,6 +4,7 @@ import { parseArgs } from "node:util";
 import { listCases, supportsCase, type BenchmarkCase } from "./cases.js";
 import { measureFirstPicture } from "./first-picture.js";
 import { transferLargeFile } from "./large-file.js";
+import { sendUrgentPhoto } from "./urgent-photo.js";
 import { runLongCall } from "./long-call.js";
 import { printReport } from "./report.js";
 import { listSpeechCases } from "./speech/cases.js";
@@ -16,6 +17,7 @@ const USAGE = `usage: npm run bench -- COMMAND
   report DIRECTORY [--cases REGEXP]
   first-picture [KBIT_PER_SECOND]
   large-file [MIB]
+  urgent-photo [ROUND_TRIP_MS] [NAME]
   long-call [MINUTES]`;
 
 const { values: flags, positionals } = parseArgs({
@@ -71,6 +73,8 @@ if (command === "compare" && argument && flags.photo) {
   printReport(argument, casePattern);
 } else if (command === "first-picture") {
   await measureFirstPicture(argument);
+} else if (command === "urgent-photo") {
+  await sendUrgentPhoto(argument, positionals[2]);
 } else if (command === "large-file") {
   await transferLargeFile(argument);
 } else if (command === "long-call") {

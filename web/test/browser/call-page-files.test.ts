@@ -48,7 +48,7 @@ describe("the call page's files", PARALLEL, (): void => {
       await Promise.all([field.waitForText("30 of 31 files delivered"), expert.waitForText("30 of 31 files received")]);
       await field.clickButton("Pause all");
       await expert.waitForText("Paused by the technician");
-      await expert.waitForText(/Browser storage: [\d.]+ .B used, [\d.]+ .B left/);
+      await expert.waitForText(/Storage: [\d.]+ .B used, [\d.]+ .B left/);
 
       await field.page.reload();
       await field.waitForText("30 of 31 files delivered");

@@ -90,6 +90,7 @@ describe("the call page", PARALLEL, (): void => {
         await field.waitForElement("body:has(#remote-pointer[hidden])");
 
         await expert.clickButton("More");
+        await expert.page.click("#devices summary");
         for (const kind of ["microphone", "speaker"]) await expert.waitForElement(`#${kind}`);
         const selectSecond = async (kind: string): Promise<string> => {
           const id = String(await expert.page.evaluate(`document.querySelector("#${kind}").options[1].value`));
