@@ -31,6 +31,27 @@ Latest values are state, so the new instance gets the last of each topic.
 Withholding acknowledgements would have looked like loss and lowered the video bitrate. The receiver instead sends a
 reserved latest value that holds the sender's reliable records. The sender's buffer then fills and refuses clearly.
 
+## Receipts
+
+Killing a receiver with a slow callback lost 63 of 155 reliable messages, because the sender released each one when its
+datagram was acknowledged. For the same reason, one record with a sequence number that was one too high stopped the stream
+for good: the receiver waited for a fragment that the sender had released. Both are now decided end to end. A receipt
+states what is in order and what the application has consumed, and it replaces the flow control above between new peers.
+
+| Option | Result |
+|---|---|
+| A checksum in each record | Not enough, since a wrong acknowledgement or packet number loses a record too. It was added later: with receipts alone no stream stopped in 1,019 runs with one wrong datagram, but 189 delivered a damaged or misordered message, or dropped one. With it, none of 1,330 did |
+| Reset both ends at a rejoin | Not enough: the session stays healthy, so no rejoin happens |
+| Resend when a receipt contradicts an acknowledgement | Rejected on paper. The acknowledgement precedes the receipt for every normal message |
+| Resend after 2 s without a receipt | Chosen. The first resent fragment makes the receiver drop the later ones, because the misnumbered copy would otherwise be delivered in place of a real message |
+
+The fuzzer then found, within a second, that an extra record far ahead leaves no gap and so outlived every repair. A new
+epoch now drops the fragments that wait, and the sender repeats what has no receipt.
+
+File segments had the same two faults. A wrong index failed the transfer on the chunk's digest, and a wrong
+acknowledgement left both peers waiting with the reason `registry_unavailable`. The receiver now discards such a chunk,
+and a sender that has had nothing to send for 3 s asks for an inventory.
+
 ## Delay
 
 `BenchmarkMessageDelay` in `test/acceptance` sends 20 messages a second of each kind beside video and a file, with 0.2%

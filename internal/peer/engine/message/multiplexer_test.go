@@ -28,6 +28,7 @@ func TestFramesOfAnySizePassAnApplicationThatIsBehind(t *testing.T) {
 	sender.SendFrame([]byte("for the previous instance"))
 	sender.PeerRestarted()
 	sender.SetReceiptSupport(false)
+	receiver.SetReceiptSupport(false)
 	receiver.Application.latest.replaceValue(wire.Message{Topic: backpressureTopic, Payload: []byte{1}})
 	transferRecords(t, &receiver, &sender)
 	require.NoError(t, sender.Application.Send(wire.Message{Topic: "chat"}))

@@ -3,6 +3,8 @@ package message
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/fnv"
+	"slices"
 
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -10,7 +12,9 @@ import (
 const (
 	// MaxRecordSize fits one datagram under an MTU of 576 bytes.
 	MaxRecordSize = 400
+	// maxHeaderSize also covers the checksum, because no number reaches 2^42.
 	maxHeaderSize = 1 + binary.MaxVarintLen64
+	checksumSize  = 4
 	maxBodySize   = MaxRecordSize - maxHeaderSize
 )
 
@@ -18,7 +22,7 @@ const (
 type Record struct {
 	// ID is not 0. A record that is sent again keeps its ID.
 	ID uint64
-	// Bytes is a recordKind, a number as a uvarint, and the body.
+	// Bytes is a recordKind, a number as a uvarint, and the body. Between peers with receipts, a checksum follows.
 	Bytes []byte
 }
 
@@ -32,6 +36,8 @@ const (
 	// resetFlag marks a fragment whose receipt was overdue. A receiver that really lacks it
 	// discards the later fragments, because one of them may have had a wrong sequence number.
 	resetFlag recordKind = 1 << 6
+	// checksumFlag marks a record that ends in the FNV-1a hash of its other bytes.
+	checksumFlag = 1 << 5
 )
 
 func (k recordKind) isLastFragment() bool { return k&^resetFlag == kindLastFragment }
@@ -56,6 +62,33 @@ func parseRecordID(id uint64) (number uint64, reliable bool) { return id >> 1, i
 func encodeRecord(kind recordKind, number uint64, body []byte) []byte {
 	record := append(make([]byte, 0, maxHeaderSize+len(body)), byte(kind))
 	return append(binary.AppendUvarint(record, number), body...)
+}
+
+func computeChecksum(content []byte) uint32 {
+	hash := fnv.New32a()
+	_, _ = hash.Write(content) // It never fails.
+	return hash.Sum32()
+}
+
+// appendChecksum modifies record. A damaged copy is then refused and resent, instead of being delivered.
+func appendChecksum(record []byte) []byte {
+	checksum := computeChecksum(record)
+	record[0] |= checksumFlag
+	return binary.BigEndian.AppendUint32(record, checksum)
+}
+
+// removeChecksum returns a copy of record without its checksum, which must be right if it is present or required.
+func removeChecksum(record []byte, isRequired bool) ([]byte, error) {
+	content := slices.Clone(record)
+	if len(record) > checksumSize && record[0]&checksumFlag != 0 {
+		content = content[:len(record)-checksumSize]
+		if content[0] &^= checksumFlag; computeChecksum(content) == binary.BigEndian.Uint32(record[len(content):]) {
+			return content, nil
+		}
+	} else if !isRequired {
+		return content, nil
+	}
+	return nil, fmt.Errorf("%w: message record of %d bytes lacks a valid checksum", wire.ErrMalformed, len(record))
 }
 
 func parseRecord(record []byte) (kind recordKind, number uint64, body []byte, err error) {

@@ -9,7 +9,6 @@ package message
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/wire"
@@ -90,8 +89,10 @@ func (s *Stream) Poll(now time.Duration) {
 	}
 }
 
-// HasRecord reports whether TakeRecord has a record to return.
-func (s *Stream) HasRecord() bool { return s.latest.hasRecord() || s.hasReliableRecord() }
+// HasRecord reports whether TakeRecord has a record to return. None has a format before SetReceiptSupport.
+func (s *Stream) HasRecord() bool {
+	return s.reliable.receiptSupport != supportUnknown && (s.latest.hasRecord() || s.hasReliableRecord())
+}
 
 func (s *Stream) hasReliableRecord() bool {
 	return s.reliable.hasRecord() && (!s.receiver.backpressure || s.reliable.receiptSupport == supportPresent)
@@ -101,10 +102,16 @@ func (s *Stream) hasReliableRecord() bool {
 func (s *Stream) TakeRecord() Record {
 	takeReliable := s.hasReliableRecord() && (s.preferReliable || !s.latest.hasRecord())
 	s.preferReliable = !takeReliable
+	var record Record
 	if takeReliable {
-		return s.reliable.takeRecord()
+		record = s.reliable.takeRecord()
+	} else {
+		record = s.latest.takeRecord()
 	}
-	return s.latest.takeRecord()
+	if s.reliable.receiptSupport == supportPresent {
+		record.Bytes = appendChecksum(record.Bytes)
+	}
+	return record
 }
 
 // RecordAcknowledged reports that the other peer has passed record id to RecordReceived.
@@ -127,14 +134,18 @@ func (s *Stream) RecordLost(id uint64) {
 
 // RecordReceived accepts the Bytes of a Record, which it does not retain.
 func (s *Stream) RecordReceived(record []byte) error {
-	kind, number, body, err := parseRecord(record)
+	content, err := removeChecksum(record, s.reliable.receiptSupport == supportPresent)
+	if err != nil {
+		return err
+	}
+	kind, number, body, err := parseRecord(content)
 	if err != nil {
 		return err
 	}
 	if kind != kindLatestValue {
-		return s.receiver.handleFragment(number, fragment{body: slices.Clone(body), kind: kind})
+		return s.receiver.handleFragment(number, fragment{body: body, kind: kind})
 	}
-	value, err := parseMessage(slices.Clone(body))
+	value, err := parseMessage(body)
 	if err != nil {
 		return err
 	}

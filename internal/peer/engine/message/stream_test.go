@@ -114,7 +114,9 @@ func TestMessagesSurviveLossDuplicationAndReordering(t *testing.T) {
 
 func TestRestartedPeerGetsUnacknowledgedMessagesAndLastValues(t *testing.T) {
 	var local, previous, restarted Stream
-	local.SetReceiptSupport(false)
+	for _, stream := range []*Stream{&local, &previous, &restarted} {
+		stream.SetReceiptSupport(false)
+	}
 	require.NoError(t, previous.Send(newMessage("from the previous instance")))
 	require.NoError(t, previous.Send(newValue("pointer", "previous")))
 	require.Len(t, deliverRecords(t, &previous, &local), 2)
@@ -129,6 +131,8 @@ func TestRestartedPeerGetsUnacknowledgedMessagesAndLastValues(t *testing.T) {
 	previous.latest.replaceValue(wire.Message{Topic: backpressureTopic, Payload: []byte{1}})
 	deliverRecords(t, &previous, &local)
 	local.PeerRestarted()
+	require.False(t, local.HasRecord())
+	local.SetReceiptSupport(false)
 	local.RecordAcknowledged(lateID)
 	require.ElementsMatch(
 		t,
@@ -187,6 +191,7 @@ func TestRestartedPeerGetsWhatItsApplicationHadNotConsumed(t *testing.T) {
 	require.Equal(t, sent, deliverRecords(t, sender, receiver))
 	consumeMessages(t, sender, receiver, 92)
 	sender.PeerRestarted()
+	sender.SetReceiptSupport(true)
 	require.Equal(t, sent[92:], deliverRecords(t, sender, new(Stream)))
 }
 
@@ -208,9 +213,9 @@ func TestWrongSequenceNumberIsRepaired(t *testing.T) {
 		sender, receiver := newStreams(true)
 		sent := sendNumbers(t, sender, 2)
 		require.NoError(t, receiver.RecordReceived(sender.TakeRecord().Bytes))
-		kind, _, body, err := parseRecord(sender.TakeRecord().Bytes)
-		require.NoError(t, err)
-		require.NoError(t, receiver.RecordReceived(encodeRecord(kind, wrongSequence, body)))
+		sender.TakeRecord()
+		wrong := encodeRecord(kindLastFragment, wrongSequence, encodeMessage(sent[1]))
+		require.NoError(t, receiver.RecordReceived(appendChecksum(wrong)))
 		sender.RecordAcknowledged(getFragmentID(0))
 		sender.RecordAcknowledged(getFragmentID(1))
 		var received []wire.Message
@@ -224,9 +229,22 @@ func TestWrongSequenceNumberIsRepaired(t *testing.T) {
 	}
 }
 
+func TestDamagedRecordIsRefused(t *testing.T) {
+	sender, receiver := newStreams(true)
+	sendNumbers(t, sender, 1)
+	record := sender.TakeRecord().Bytes
+	for bit := range 8 * len(record) {
+		damaged := slices.Clone(record)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		require.ErrorIs(t, receiver.RecordReceived(damaged), wire.ErrMalformed, "bit %d", bit)
+	}
+	require.Empty(t, receiver.TakeMessages())
+}
+
 func TestNewEpochRepairsWrongVersionAndRepeatsNoValue(t *testing.T) {
 	sender, receiver := newStreams(true)
-	require.NoError(t, receiver.RecordReceived(encodeRecord(kindLatestValue, 1<<40, encodeMessage(newValue("zoom", "1")))))
+	wrong := encodeRecord(kindLatestValue, 1<<40, encodeMessage(newValue("zoom", "1")))
+	require.NoError(t, receiver.RecordReceived(appendChecksum(wrong)))
 	require.NoError(t, sender.Send(newValue("zoom", "2")))
 	require.NoError(t, sender.Send(newValue("pointer", "1,2")))
 	require.Equal(t, []wire.Message{newValue("zoom", "1"), newValue("pointer", "1,2")}, deliverRecords(t, sender, receiver))
@@ -236,7 +254,7 @@ func TestNewEpochRepairsWrongVersionAndRepeatsNoValue(t *testing.T) {
 }
 
 func TestSendEnforcesLimits(t *testing.T) {
-	var sender, receiver Stream
+	sender, receiver := newStreams(true)
 	for _, invalid := range []wire.Message{
 		{Topic: strings.Repeat("t", wire.MaxTopicSize+1)},
 		{Topic: backpressureTopic, LatestValue: true},
@@ -251,7 +269,7 @@ func TestSendEnforcesLimits(t *testing.T) {
 		require.NoError(t, sender.Send(newValue(topic, strings.Repeat("v", wire.MaxLatestValueSize))))
 	}
 	require.ErrorIs(t, sender.Send(newValue("extra", "")), ErrTooManyTopics)
-	require.Len(t, deliverRecords(t, &sender, &receiver), MaxTopicCount)
+	require.Len(t, deliverRecords(t, sender, receiver), MaxTopicCount)
 }
 
 // FuzzRecordReceived gives two arbitrary records to each end of a stream. They may
@@ -268,8 +286,11 @@ func FuzzRecordReceived(f *testing.F) {
 		streams := []*Stream{sender, receiver}
 		sendNumbers(t, sender, 5)
 		for _, stream := range streams {
-			_ = stream.RecordReceived(first)
-			_ = stream.RecordReceived(second)
+			for _, record := range [][]byte{first, second} {
+				if stream.RecordReceived(record) != nil && len(record) > 0 {
+					_ = stream.RecordReceived(appendChecksum(slices.Clone(record)))
+				}
+			}
 			stream.HandleNewEpoch()
 		}
 		expected := []wire.Message{newValue("pointer", "last"), newMessage("last")}
