@@ -129,9 +129,9 @@ lost update that counts as known, at seed 161.
 |---|---|---|
 | 6074266 | Invariant 4. The field peer misses the expert's resume in an outage, learns the new epoch from a datagram, and completes the expert's attempt for a frozen picture on a heartbeat | Fixed: a field peer that expects no video leaves such an attempt to the expert |
 | 6025272 | Liveness. The field peer is suspended for 33 s during its join, and its relay dies. The only round-trip sample is 33 s, so the first step would wait for minutes | Fixed: a round trip that no route has measured counts as at most 4 s. A probe in every signal was tried first, and changed nothing, because only a signal that names an open path is known to come from the current instance |
-| 6003868 | Liveness. A second expert instance leaves before it has rejoined, while the first one, on the same disk, finalizes an empty file. The file is published, but the second reports `failed`, "either complete or absent" | Open. The reason is true, but the rule expects `completed` |
+| 6003868 | Liveness. A second expert instance leaves before it has rejoined, while the first one, on the same disk, finalizes an empty file. The file is published, but the second reports `failed`, "either complete or absent" | See `transfer-confirmation.md` |
 
-After those fixes, at c906cbc, seeds 8,000,000 to 8,099,999 violate no invariant, and three fail the liveness rules. All are open:
+After those fixes, at c906cbc, seeds 8,000,000 to 8,099,999 violate no invariant, and three fail the liveness rules. `transfer-confirmation.md` has their fixes:
 
 - 8084203 and 8090969 resemble 6003868: the session ends while one instance finalizes an empty file and a second one starts.
 - In 8040185 the session ends while the receiver's disk fails, and a partial file remains after its restart.

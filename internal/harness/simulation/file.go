@@ -36,7 +36,9 @@ type sourceFile struct {
 func (s *session) getFile(id wire.TransferID) *sourceFile { return s.files[id-1] }
 
 // sendFile offers a new file of size bytes.
-func (i *instance) sendFile(size int) {
+func (i *instance) sendFile(size int) { i.offerFile(size, false) }
+
+func (i *instance) offerFile(size int, isUrgent bool) {
 	s := i.peer.session
 	file := &sourceFile{id: wire.TransferID(len(s.files) + 1), sender: i, content: make([]byte, size)}
 	for index := range file.content {
@@ -48,7 +50,9 @@ func (i *instance) sendFile(size int) {
 	}
 	s.files = append(s.files, file)
 	err := i.changeDurably(func(now time.Duration) error {
-		return i.engine.SendFile(now, &wire.OutgoingFile{Id: uint64(file.id), File: file.info, Source: file.info.Name})
+		return i.engine.SendFile(now, &wire.OutgoingFile{
+			Id: uint64(file.id), File: file.info, Source: file.info.Name, Urgent: isUrgent,
+		})
 	})
 	i.logf("USER sends transfer %d, error %v", file.id, err)
 	if file.wasStored = err == nil; file.wasStored {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
@@ -18,6 +19,10 @@ const (
 	queryInterval = 200 * time.Millisecond
 	// transferIDSize is the size of a transfer's ID in a query.
 	transferIDSize = 8
+	// urgentVideoShare of the rate remains for video beside an urgent file.
+	urgentVideoShare = 0.12
+	// minUrgentFrameShare of the camera's frames still leave. Below a quarter, video counts as stalled.
+	minUrgentFrameShare = 0.34
 )
 
 // SendFile starts or resumes an outgoing transfer. A known id is ignored. A
@@ -63,6 +68,20 @@ func (p *Plane) SetMeteredFilesAllowed(allowed bool) { p.meteredFilesAllowed = a
 // GetFileHealth returns the health of each direction as of the last Poll.
 func (p *Plane) GetFileHealth() (sending, receiving transfer.Health) {
 	return p.transfers.Sender.GetHealth(), p.transfers.Receiver.GetHealth()
+}
+
+// getUrgentVideoLimit returns the most that video may take of best while an urgent file moves there, or infinity.
+func (p *Plane) getUrgentVideoLimit(best *route.Route) float64 {
+	sender := &p.transfers.Sender
+	if !sender.HasUrgentChunk() || !sender.GetHealth().Expected || !slices.Contains(p.routes.GetFileRoutes(), best) {
+		return math.Inf(1)
+	}
+	// Below this bitrate the planner skips frames.
+	floor := p.config.MinVideoBitrate
+	if p.config.PreferSharpness {
+		floor = p.config.MaxVideoBitrate
+	}
+	return max(best.Estimator.GetRate()*urgentVideoShare, float64(floor)*minUrgentFrameShare)
 }
 
 // getQueryTime returns when the next query is due, or clock.Never.

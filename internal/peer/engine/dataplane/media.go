@@ -61,6 +61,7 @@ func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe boo
 	} else if !best.Estimator.IsShared() {
 		rate = max(rate*videoShare, min(minRate, rate))
 	}
+	rate = min(rate, p.getUrgentVideoLimit(best))
 	// A link stays irregular after a pause. Skipping frames for each rise of its predicted queue would prolong the stall.
 	rate = max(rate, min(minRate, best.GetResumedRate(now)*best.GetPayloadShare()-float64(p.priorityRate.getRate(now))))
 	p.planner.DiscardStale(now, best.Estimator.GetRoundTrip()/2, best.GetPacingRate(route.Video))
