@@ -30,7 +30,8 @@ type VideoConfig struct {
 	Codec Codec
 	// FrameRate is the camera's, in frames per second. The default is 15.
 	FrameRate int
-	// MinBitrate and MaxBitrate default to 250 kbit/s and 1.5 Mbit/s.
+	// MinBitrate and MaxBitrate default to 250 kbit/s and 1.5 Mbit/s. During an outage of a satellite link,
+	// keyframes are planned below MinBitrate. An encoder that cannot make them so small only has fewer of them sent.
 	MinBitrate, MaxBitrate Bitrate
 	// StillContent declares that pictures may repeat, as on a shared screen.
 	// Otherwise a repeated picture is reported as ReasonCaptureFrozen.

@@ -1306,6 +1306,7 @@ type Freeze struct {
 	// registries before format 3 refuse, because they record such a freeze themselves.
 	SpansRestart bool `protobuf:"varint,11,opt,name=spans_restart,json=spansRestart,proto3" json:"spansRestart,omitempty"`
 	// Only before it is recorded: started_at_ms is the start of that instance, not its predecessor's last picture.
+	// The leader's estimate has it only if the session had no expert before, so that no freeze began earlier.
 	IsStartUnknown bool `protobuf:"varint,12,opt,name=is_start_unknown,json=isStartUnknown,proto3" json:"isStartUnknown,omitempty"`
 }
 

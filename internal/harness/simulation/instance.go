@@ -92,6 +92,7 @@ func (i *instance) startEngine() error {
 		Instance: &wire.Instance{
 			Id: i.simulator.Random.Uint64() | 1, StoreId: fmt.Sprint("disk-", i.diskNumber), StartCount: startCount,
 		},
+		ClockOriginMs: i.simulator.getWallTime().Add(i.wallClockOffset - i.getTime()).UnixMilli(),
 		Video: engine.VideoConfig{
 			Disabled: config.isVideoDisabled, FrameRate: int(math.Ceil(video.FPS)),
 			MinBitrate: wire.Bitrate(video.MinKbps * 1000), MaxBitrate: wire.Bitrate(video.MaxKbps * 1000),

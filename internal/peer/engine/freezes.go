@@ -37,13 +37,15 @@ func (e *Engine) handlePictureAge(heartbeat *wire.Heartbeat) {
 		return
 	}
 	age := min(time.Duration(*heartbeat.PictureAgeMs)*time.Millisecond, maxPictureAge)
-	// The heartbeat's greatest possible age includes the way back, which half a round trip estimates.
-	shownAt := e.now - age - max(e.control.GetNewestAge()-e.getRoundTrip()/2, 0)
-	if e.config.Role == wire.Role_FIELD {
-		e.expertPicture = pictureWitness{shownAt, e.authority.GetGrant().GetExpertGeneration()}
-	} else {
-		e.freezes.SetEarlierPicture(shownAt)
+	delay := e.getRoundTrip() / 2
+	if e.config.Role == wire.Role_EXPERT {
+		// A new instance's bound of the heartbeat's age may still be loose.
+		e.freezes.SetEarlierPicture(e.now - age - min(delay, time.Second))
+		return
 	}
+	// The heartbeat's greatest possible age includes the way back.
+	shownAt := e.now - age - max(e.control.GetNewestAge()-delay, 0)
+	e.expertPicture = pictureWitness{shownAt, e.authority.GetGrant().GetExpertGeneration()}
 }
 
 // fillReport implements channel.Channel.FillReport.
@@ -80,7 +82,8 @@ func (e *Engine) submitFreezes() {
 	}
 	outstanding := e.channel.GetRequest(slotFreezes)
 	freezes := e.freezes.GetUnreported(outstanding.GetRecordFreezes())
-	if freezes == nil {
+	// A report that waited in a stalled socket would be dated late.
+	if freezes == nil || e.lifecycle == running && !e.channel.IsPrompt(e.now) {
 		return
 	}
 	if outstanding != nil {

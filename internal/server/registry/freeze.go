@@ -133,10 +133,10 @@ func (m *mutation) recordReportedFreeze(freeze *wire.Freeze) {
 
 // continueFreeze completes the first freeze of an instance with what the leader knew of its predecessor.
 func continueFreeze(freeze, open *wire.Freeze) {
-	// Both starts are times at which the picture still moved, so the later one is nearer to the truth.
+	// A start from the field peer is more exact than the leader's, which depends on reports that may have been delayed.
 	if freeze.IsStartUnknown {
 		freeze.StartedAtMs, freeze.DurationMs = open.StartedAtMs, clampDuration(freeze.GetEndedAtMs()-open.StartedAtMs)
-	} else if !open.IsStartUnknown {
+	} else if open.IsStartUnknown {
 		excludeBefore(freeze, open.StartedAtMs)
 	}
 	freeze.RouteBefore = open.RouteBefore

@@ -49,6 +49,12 @@ func (c *Channel) IsResponsive(now time.Duration) bool {
 	return c.socket.id != 0 && now < c.getPongDeadline()
 }
 
+// IsPrompt is IsResponsive without the backoff: a message that is sent now will probably not wait in the socket.
+func (c *Channel) IsPrompt(now time.Duration) bool {
+	s := &c.socket
+	return s.id != 0 && (!s.pongPending || now-s.pingSentAt < 2*s.roundTrip+pongMargin)
+}
+
 func (c *Channel) handlePong(now time.Duration) {
 	s := &c.socket
 	// A pong that waited out an outage says nothing about the round trip.

@@ -103,7 +103,8 @@ func NewFreezeMeter(now time.Duration, queue FreezeQueue, hasWorked bool) Freeze
 
 // SetEarlierPicture takes the field peer's word on when an earlier instance had its last picture.
 func (m *FreezeMeter) SetEarlierPicture(shownAt time.Duration) {
-	if m.phase < measuring {
+	// A heartbeat that has waited makes the picture seem newer.
+	if m.phase < resumed || m.phase == resumed && shownAt < m.evidenceAt {
 		m.phase, m.evidenceAt = resumed, shownAt
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 // storageDelay is the age at which an unreported freeze is stored. A reachable
 // registry has it by then, which saves two fsyncs.
-const storageDelay = 2 * time.Second
+const storageDelay = time.Second
 
 // sequenceBitCount leaves 44 bits for the start count, which in a browser is a Unix time in milliseconds.
 const sequenceBitCount = 20

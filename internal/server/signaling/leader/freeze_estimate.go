@@ -35,8 +35,8 @@ type pictureState struct {
 	// generation is that of the expert. spansRestart is true from its change until the next picture.
 	generation   uint64
 	spansRestart bool
-	// isStartUnknown is true if movedAt is only the start of the expert's instance.
-	isStartUnknown bool
+	// followsAbsence is true if movedAt is the return of an expert that had left.
+	followsAbsence bool
 	// committedDuration is that of this freeze in the registry. needsCommit is true while more than that is outdated.
 	committedDuration time.Duration
 	needsCommit       bool
@@ -58,7 +58,7 @@ func (s *session) loadPicture(now time.Time) {
 		p.movedAt = now.Add(-max(s.shard.config.Clock.GetWallTime().Sub(time.UnixMilli(open.StartedAtMs)), 0))
 		p.frozenAt = selectEarlier(p.movedAt.Add(nodewire.ToDuration(open.DurationMs)), now)
 		p.cause, p.source, p.route, p.spansRestart = open.Cause, open.Source, open.RouteBefore, open.SpansRestart
-		p.committedDuration, p.isStartUnknown = nodewire.ToDuration(open.DurationMs), open.IsStartUnknown
+		p.committedDuration, p.followsAbsence = nodewire.ToDuration(open.DurationMs), open.IsStartUnknown
 	}
 }
 
@@ -98,7 +98,7 @@ func (s *session) trackPicture(now time.Time) {
 func (s *session) beginRestartFreeze(now time.Time) {
 	p := &s.picture
 	if p.movedAt.IsZero() && s.state.Absent {
-		p.movedAt = now
+		p.movedAt, p.followsAbsence = now, true
 	}
 	if !p.movedAt.IsZero() {
 		s.markFrozen(now)
@@ -131,7 +131,7 @@ func (s *session) handlePictureReport(report *wire.Report, reportedAt time.Time)
 			p.setMovedAt(movedAt)
 		}
 		s.markFrozen(reportedAt)
-		p.movedAt, p.spansRestart, p.isStartUnknown = movedAt, picture.AwaitsFirstPicture, picture.AwaitsFirstPicture
+		p.movedAt, p.spansRestart = movedAt, picture.AwaitsFirstPicture
 		if !picture.AwaitsFirstPicture {
 			p.cause, p.source = picture.Cause, picture.Source
 		}
@@ -164,7 +164,7 @@ func (s *session) buildEstimate(end time.Time, endedBy wire.FreezeEnd) *wire.Fre
 		StartedAtMs: clock.GetWallTime().Add(p.movedAt.Sub(clock.Now())).UnixMilli(),
 		DurationMs:  nodewire.ToMilliseconds(end.Sub(p.movedAt)),
 		Cause:       p.cause, Source: p.source, RouteBefore: p.route, EndedBy: endedBy,
-		Estimated: true, SpansRestart: p.spansRestart, IsStartUnknown: p.isStartUnknown,
+		Estimated: true, SpansRestart: p.spansRestart, IsStartUnknown: p.followsAbsence,
 		Unfinished: endedBy == wire.FreezeEnd_CALL_ENDED || endedBy == wire.FreezeEnd_EXPERT_LEFT,
 	}
 	if endedBy != wire.FreezeEnd_NO_FREEZE_END {

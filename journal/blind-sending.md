@@ -1,0 +1,58 @@
+# Blind sending and the deferred wait
+
+**Problem.** The flap's p99 excess freeze was 0.37 s, and its whole tail was GEO sessions with a new address. Their link
+returns at T. The relay sees a check at T + 0.3 s, the expert's answer brings the new epoch at T + 0.6 s, and the keyframe
+arrives at T + 1.07 s, against a floor of 0.73 s. Nothing can tell the sender earlier, so the picture must already be on
+its way, and the fence must not reject it.
+
+All runs use virtual time unless stated. "GEO" is 1,440 sessions with the flap's GEO link, sites and files. Of those, 1,040 lose
+the link for 3 to 10 s, 195 have it **hold** its packets for as long (capacity 0), and 96 lose only the downlink.
+Cells are excess freeze in seconds, one run each.
+
+| Option | New address: mean; p99 | Hold: mean; p99 | Stall, s: new address; downlink |
+|---|---|---|---|
+| Before | 0.337; 0.51 | 0.76; 2.15 | 7.18; 5.52 |
+| Blind keyframes of the usual size, no rate limit | 0.039; 0.50 | **1.70**; 2.28 | 6.81; 0.54 |
+| One eighth of that size, at most 64 kbit/s | 0.012; 0.29 | 0.85; 1.89 | 6.64; 0.21 |
+| And more parity while the route restarts | 0.006; 0.29 | 0.85; 1.83 | 6.63; 0.17 |
+| **And fewer unreported frames before the silence** | 0.007; 0.29 | 0.76; 1.87 | 6.63; 0.44 |
+
+Earlier, with a third of the sessions and 0.34 / 0.93 s as the means before:
+
+| Option | New address, mean | Hold, mean |
+|---|---|---|
+| The deferred wait with small standby keyframes, nothing sent blind | 0.269 | 0.83 |
+| A quarter of the size, every 267 ms | 0.004 | 1.18 |
+| The same without the relay checks between probes | 0.011 | 1.12 |
+| An eighth, every 267 ms | 0.005 | 0.90 |
+| An eighth, every 400 ms | 0.019 | 0.88 |
+
+A holding link queues every blind byte, and the sender cannot tell it from a dead one. So the bytes that blind sending
+adds had to be saved elsewhere: half of the relay checks (0.05 s), and the frames between 0.6 and 1.2 s without a report
+(0.09 s). The second costs a downlink outage its full frame rate 0.6 s sooner.
+
+**The keyframes are planned below `MinBitrate`**, also below a scenario's `min_kbps`: 1.6 kB instead of 12.5 kB, a
+thumbnail that the next frames refine. The second row is what the limit would cost. The byte rate is limited by what the
+encoder really produces, so one that ignores the plan sends fewer keyframes.
+
+**Short routes.** The flap at scale 0.15, 1,193 affected sessions, cut off at 35 s:
+
+| Option | Mean; p99 | Mean stall, s |
+|---|---|---|
+| Before (808 sessions, 38 s) | 0.035; 0.374 | 6.705 |
+| **Blind from a round trip of 250 ms** | 0.018; 0.131 | 6.639 |
+| The same with speech | 0.018; 0.127 | 6.638 |
+| Parity of keyframes 40% instead of 25% | 0.022; 0.126 | 6.645 |
+| Half-size standby keyframes on short routes | 0.008; 0.090 | 6.623 |
+| Blind on every route | 0.006; 0.079 | 6.606 |
+
+The rest of the tail is cellular: a lost probe or a burst of loss in the keyframe, and four calls of one site sending
+12.5 kB each. The last two rows remove most of it, but shorten a stall of 6.6 s by only 16 and 33 ms. For that, every
+outage would end in a blurred picture, and the last row would leave the registry without an attempt during any outage.
+Both were rejected.
+
+**What failed.** The expert first opened the wait as soon as it heard the field peer anywhere. Signaling sometimes
+returned before the routes, the expert adopted the epoch at once, and the fence dropped the keyframe: 0.4 to 0.5 s in
+about 1% of the sessions. Signaling must now have answered for a round trip, and a wait is adopted late on such a route.
+
+In real time, 20 sessions each on `udp` and WebRTC had at most 0.023 s.
