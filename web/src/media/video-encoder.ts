@@ -31,6 +31,12 @@ const RGB_FORMATS: (VideoPixelFormat | null)[] = ["RGBA", "RGBX", "BGRA", "BGRX"
 /** Stands for the colour space that the encoder chooses, and reports with its output. */
 const REPORTED_COLOR_SPACE_INDEX = -1;
 
+/**
+ * Chromium's VP8 encoder has four threads from this many pixels on, and two below. They spin while they wait for each
+ * other, so a picture that is 2 pixels narrower costs a third less. See journal/picture-size.md.
+ */
+const FOUR_THREAD_PIXEL_COUNT = 1280 * 720;
+
 type Configuration = VideoEncoderConfig & { bitrate: number; framerate: number };
 
 /** Encodes frames as the engine planned them, and replaces a VideoEncoder that fails. */
@@ -76,10 +82,13 @@ export class FrameEncoder {
     return { width: this.configuration?.width ?? 0, height: this.configuration?.height ?? 0 };
   }
 
-  encodeFrame(frame: VideoFrame, plan: FramePlan, size: FrameSize, frameRate: number): void {
+  encodeFrame(frame: VideoFrame, plan: FramePlan, selectedSize: FrameSize, frameRate: number): void {
     if (this.pending.length >= MAX_PENDING_COUNT) {
       this.handleFailure(new Error(`no output for ${MAX_PENDING_COUNT} frames`));
     }
+    const isChromiumVp8 = this.codec === "vp8" && frame.rotation !== undefined;
+    const savesThreads = isChromiumVp8 && selectedSize.width * selectedSize.height === FOUR_THREAD_PIXEL_COUNT;
+    const size = { width: selectedSize.width - (savesThreads ? 2 : 0), height: selectedSize.height };
     const { width, height } = this.getSize();
     // A new encoder makes a smaller keyframe than a running one, and no oversized frame after it.
     if (plan.keyframe || size.width !== width || size.height !== height) this.closeEncoder();

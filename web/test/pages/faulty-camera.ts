@@ -8,8 +8,7 @@ declare global {
 
 globalThis.cameraFault = { isHung: false, delayMs: 0 };
 const canvas: CanvasRenderingContext2D = createCanvas(320, 180);
-const Generator = globalThis.removedInterfaces?.MediaStreamTrackGenerator ?? MediaStreamTrackGenerator;
-const track = new Generator({ kind: "video" });
+const track = new MediaStreamTrackGenerator({ kind: "video" });
 const writer: WritableStreamDefaultWriter<VideoFrame> = track.writable.getWriter();
 const queue: VideoFrame[] = [];
 
