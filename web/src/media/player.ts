@@ -26,6 +26,8 @@ export class Player {
   /** When the oldest picture was written that the element has not presented. */
   private unpresentedSince: number = 0;
   private isInViewport: boolean = true;
+  /** Follows the events, which come a task after `paused` changes and alone tell who has paused. */
+  private isPlaying: boolean;
   private isPausedByUser: boolean = false;
   /** The SDK has muted the element, because the autoplay policy allows nothing else. */
   private isMutedForAutoplay: boolean = false;
@@ -48,7 +50,9 @@ export class Player {
     const { signal } = this.closure;
     element.addEventListener("pause", (): void => this.handlePause(), { signal });
     element.addEventListener("error", (): void => listener.handleInterruption(), { signal });
-    element.addEventListener("play", (): void => void (this.isPausedByUser = this.isPlayRefused = false), { signal });
+    element.addEventListener("play", (): void => this.handlePlay(), { signal });
+    element.addEventListener("emptied", (): void => void (this.isPlaying = !element.paused), { signal });
+    this.isPlaying = !element.paused && !isAttached;
     this.viewportObserver.observe(element);
     this.observePresentation();
     if (isAttached) Object.assign(element, { srcObject: stream, playsInline: true });
@@ -89,7 +93,7 @@ export class Player {
     const { element } = this;
     if (this.isPausedByUser) return;
     if (element.error || element.ended || element.srcObject !== this.stream) this.restartElement(now);
-    else if (element.paused && now - this.playRequestedAt >= PLAY_INTERVAL_MS) this.playElement();
+    else if (element.paused && !this.isPlaying && now - this.playRequestedAt >= PLAY_INTERVAL_MS) this.playElement();
   }
 
   restartIfStalled(now: number): void {
@@ -131,9 +135,15 @@ export class Player {
     });
   }
 
+  private handlePlay(): void {
+    this.isPlaying = !this.element.paused;
+    this.isPausedByUser = this.isPlayRefused = false;
+  }
+
   /** A pause that follows a click is the user's choice if the element has controls, or the application controls it. */
   private handlePause(): void {
     const { element } = this;
+    this.isPlaying = !element.paused;
     const canUserPause = (element.controls || !this.isAttached) && element.paused && !element.error;
     this.isPausedByUser = canUserPause && navigator.userActivation.isActive;
     this.listener.handleInterruption();

@@ -149,6 +149,8 @@ async function runInspection(environment: Environment): Promise<void> {
 test("screen, status, outcome and freeze record agree through a headset, a frozen tab, an outage and a hang-up", (): Promise<void> =>
   Environment.run(runInspection, {
     browsers: { field: "chromium", expert: "chromium" },
+    // Chromium recovers from the loss of its audio device only through an interface that Safari lacks.
+    hasSafariInterfaces: false,
     soundCardRoles: ["expert"],
     initScript: bundlePageScript("screen-log"),
   }));

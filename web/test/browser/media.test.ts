@@ -59,7 +59,8 @@ void describe("media", PARALLEL, (): void => {
           if (expectedReason === "video_late") await waitForExpression(expert, "session.status.frameAge >= 2500");
         }
       },
-      { browsers: { field: "chromium" } },
+      // Only a track processor exposes the timestamps that reveal a queue.
+      { browsers: { field: "chromium" }, hasSafariInterfaces: false },
     ));
 
   test("a blocked engine worker is not reported as healthy", (): Promise<void> =>

@@ -81,7 +81,8 @@ void describe("the player", PARALLEL, (): void => {
         await lateExpert.evaluate("addPlayer(true)");
         await waitForMotion(field, lateExpert);
         await field.evaluate("session.setStillContent(false)");
-        await waitForReason(lateExpert, "capture_stalled");
+        // A browser that samples the track cannot tell a repeated picture from none.
+        await waitForExpression(lateExpert, "/^capture_(stalled|frozen)$/.test(session.status.reason)");
       },
       { browsers: { field: "chromium", expert: "chromium" }, initScript: "" },
     ));
