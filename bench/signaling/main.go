@@ -62,7 +62,8 @@ var (
 	steadyAt      = flag.Int64(
 		"steady-at", 0, "Unix time at which the steady phase starts; default: after the last join",
 	)
-	soakDuration = flag.Duration("soak", 0, "duration of a run with session churn, in place of the phases")
+	printsSamples = flag.Bool("samples", false, "also print each latency's count, to merge the results of several processes")
+	soakDuration  = flag.Duration("soak", 0, "duration of a run with session churn, in place of the phases")
 )
 
 func main() {
@@ -146,6 +147,13 @@ func runPhases(ctx context.Context, urls []string, key token.Key, nodes []*local
 	}
 	if *affectedShare == 0 {
 		phases = phases[:3]
+	}
+	if *endedCount > 0 {
+		listingPhases, err := buildListingPhases(ctx, d)
+		if err != nil {
+			return err
+		}
+		phases = append(phases, listingPhases...)
 	}
 	if *excessCount > 0 {
 		offerExcess := func() error { return d.offerExcessSessions(ctx, *excessCount, *joinRate, *fileShare) }

@@ -14,10 +14,10 @@ import (
 const (
 	// saveInterval is how often the SDK commits the saved ranges of a running transfer.
 	saveInterval = time.Second
-	// retryDelay is the least wait before a failed dial or a refused request is repeated.
+	// retryDelay is the least wait before a refused request or socket is repeated.
 	retryDelay = 300 * time.Millisecond
-	// healthyRedialDelay replaces it for the dials of a healthy session. The mean wait is then the SDK's 2 s.
-	healthyRedialDelay = 4 * time.Second / 3
+	// refusedDialDelay is the SDK's wait between a failed dial and that to the next node.
+	refusedDialDelay = 50 * time.Millisecond
 	// dialTimeout equals the SDK's.
 	dialTimeout = 6 * time.Second
 )
@@ -87,15 +87,16 @@ func (p *peer) HandleClose() {
 		return
 	}
 	p.updateState(func() {
-		p.socket = nil
 		delay := time.Until(p.offlineUntil)
-		if delay <= 0 {
-			p.driver.results.recordSample("error: socket lost", p.dialedAt)
-			if delay = retryDelay; p.goal == nil {
-				delay = healthyRedialDelay
-			}
-			delay += rand.N(delay)
+		switch {
+		case delay > 0:
+		case p.socket == nil:
+			p.driver.results.recordSample("error: dial failed", p.dialedAt)
+			delay = refusedDialDelay
+		default:
+			p.driver.results.recordSample("error: socket lost", time.Now())
 		}
+		p.socket = nil
 		time.AfterFunc(delay, p.dialSocket)
 	})
 }

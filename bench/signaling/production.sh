@@ -3,7 +3,7 @@
 # and memory in the steady phase. Needs Linux and curl. Each node gets $THREADS threads, by default 4.
 # With $PROFILE set, it writes profiles of the first node to $PROFILE.cpu and $PROFILE.heap.
 #
-# Usage: production.sh GALEWRIGHT DRIVER NODE_COUNT SESSION_COUNT [DRIVER_FLAG...]
+# Usage: production.sh GALEWRIGHT DRIVER NODES SESSIONS [DRIVER_FLAG...]
 set -euo pipefail
 galewright=$(realpath "$1") driver=$(realpath "$2") node_count=$3 session_count=$4
 shift 4
@@ -23,7 +23,7 @@ signaling:
   nodes: [$(list_nodes 1 "$node_count")]
 relay: {nodes: [$(list_nodes 2 "$relay_count")]}
 END
-"$galewright" generate cluster.yaml > /dev/null
+"$galewright" generate cluster.yaml &> /dev/null
 for node in nodes/*; do
   kind=${node#nodes/}
   GOMAXPROCS=${THREADS:-4} "$galewright" "${kind%-*}" --config "$node/config.yaml" 2> "$node/log" &
@@ -44,7 +44,7 @@ for index in $(seq "$driver_count"); do
   "$driver" -cluster "$(seq -s, -f 'wss://127.77.1.%g:7400' "$node_count")" -ca-file operator/ca.pem \
     -token-key "$(cat operator/token-key.id)=operator/token-key.secret" -sessions $((session_count / driver_count)) \
     -join-rate $((admission_rate / 2 / driver_count)) -steady-at "$steady_at" -steady "$((steady_seconds + 3))s" \
-    "$@" > "driver-$index.log" 2>&1 &
+    -admin-url https://127.77.1.1:7403 -api-key-file operator/admin-key.secret "$@" > "driver-$index.log" 2>&1 &
   drivers+=($!)
 done
 

@@ -45,10 +45,26 @@ func (r *results) printAndReset(elapsed time.Duration) {
 			"  %-10s %7d  %7.0f/s  p50 %.1f ms  p99 %.1f ms  max %.1f ms\n", metric, len(latencies),
 			float64(len(latencies))/elapsed.Seconds(), getMilliseconds(50), getMilliseconds(99), getMilliseconds(100),
 		)
+		if *printsSamples {
+			printHistogram(latencies)
+		}
 		if metric == lagMetric && percentile.Compute(latencies, 99) > maxLag {
 			fmt.Printf("warning: the driver is overloaded; its p99 lag exceeds %v\n", maxLag)
 		}
 	}
+}
+
+// printHistogram prints MILLISECONDS:COUNT pairs, with each latency rounded up.
+func printHistogram(latencies []time.Duration) {
+	counts := map[int64]int{}
+	for _, latency := range latencies {
+		counts[latency.Milliseconds()+1]++
+	}
+	fmt.Print("    samples")
+	for _, milliseconds := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Printf(" %d:%d", milliseconds, counts[milliseconds])
+	}
+	fmt.Println()
 }
 
 // measurePhase runs a phase and prints its latencies, and the usage of nodes if there are any.

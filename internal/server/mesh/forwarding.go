@@ -26,6 +26,8 @@ const (
 type link struct {
 	// isBroken is true from the failure of a direct connection until one is answered again.
 	isBroken atomic.Bool
+	// pingedAt is the time of the latest ping on any channel, or nil.
+	pingedAt atomic.Pointer[time.Time]
 	// The mesh's mutex protects the remaining fields.
 	intermediary          NodeID
 	confirmedAt, probedAt time.Time

@@ -39,6 +39,8 @@ const (
 	redialInterval = 50 * time.Millisecond
 	// pingInterval is the minimum time between pings on a connection in use.
 	pingInterval = 250 * time.Millisecond
+	// idlePingInterval replaces it while the pings of other channels monitor the link.
+	idlePingInterval = time.Second
 	// responseTimeout bounds a handshake, a pong and the write of one buffer. It
 	// is far above any round trip inside a cluster.
 	responseTimeout = time.Second

@@ -157,10 +157,13 @@ type pingMonitor struct {
 }
 
 func (p *pingMonitor) writePingIfDue(writer *bufio.Writer) error {
-	if time.Since(p.lastPing) < pingInterval || p.awaitingPong.Swap(true) {
+	sinceLastPing, linkPingedAt := time.Since(p.lastPing), p.link.pingedAt.Load()
+	isLinkMonitored := !p.link.isBroken.Load() && linkPingedAt != nil && time.Since(*linkPingedAt) < pingInterval
+	if sinceLastPing < pingInterval || isLinkMonitored && sinceLastPing < idlePingInterval || p.awaitingPong.Swap(true) {
 		return nil
 	}
 	p.lastPing = time.Now()
+	p.link.pingedAt.Store(new(p.lastPing))
 	if err := p.conn.SetReadDeadline(p.lastPing.Add(responseTimeout)); err != nil {
 		return err
 	}

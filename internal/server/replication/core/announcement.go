@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/server/replication/schema"
@@ -82,6 +83,8 @@ func (c *Core) isEligibleSuccessor(id uint64) bool {
 	return id != c.id && c.isReachable(id) && c.getPeer(id).acceptsLeadership
 }
 
+// sendAnnouncements announces to all members if announcementDue is set. Otherwise it does so only where that
+// shares a packet with heartbeats, since packets to all members would be most of a large cluster's idle work.
 func (c *Core) sendAnnouncements() {
 	var leaderships []*schema.Leadership
 	for _, g := range c.groups {
@@ -99,7 +102,9 @@ func (c *Core) sendAnnouncements() {
 	}
 	accepts, wallClockMs := c.acceptsLeadership(), c.readWallClockMs()
 	for _, member := range c.topology.Members {
-		if member.Id != c.id {
+		isFollower := func(claim *schema.Leadership) bool { return claim.Replicas.Includes(member.Id) }
+		if member.Id != c.id && (c.announcementDue || c.needsFrequentAnnouncements(member.Id) ||
+			slices.ContainsFunc(leaderships, isFollower)) {
 			c.outbox.getEnvelope(member.Id).Announcement = &schema.Announcement{
 				Address:           c.configured.Address,
 				Metadata:          c.configured.Metadata,
@@ -117,8 +122,15 @@ func (c *Core) sendAnnouncements() {
 	}
 }
 
+// needsFrequentAnnouncements is true while contact with node id is being established, and if it
+// is in another region, whose failure the other replicas recognize by a silence of leaderLease.
+func (c *Core) needsFrequentAnnouncements(id uint64) bool {
+	return !c.isReachable(id) || c.getPeer(id).distance.region != c.config.Region
+}
+
 func (c *Core) announcementReceived(from uint64, announcement *schema.Announcement) {
 	p := c.getPeer(from)
+	c.announcementDue = c.announcementDue || !c.isHeard(from) && c.topology.FindMember(from) != nil
 	if !c.isEligibleSuccessor(from) {
 		p.acceptingSince = c.now
 	}

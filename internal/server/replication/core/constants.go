@@ -13,6 +13,9 @@ const (
 	// measured on the driver's clock: a busy leader drops ticks, so its running time
 	// advances more slowly than the election timers of its followers.
 	heartbeatInterval = 50 * time.Millisecond
+	// announcementInterval separates the announcements to nodes that get no heartbeat. With it,
+	// peerTimeout covers one TCP retransmission.
+	announcementInterval = 4 * heartbeatInterval
 	// leaderLease is how long a follower refuses votes after hearing its leader.
 	// It ends before any other follower's election timeout, even across sites. A
 	// leader that hears no majority for this long is isolated.

@@ -77,10 +77,12 @@ type Core struct {
 	outbox          outbox
 	// announcementDue makes the next Flush announce to all members.
 	announcementDue bool
-	impairment      impairment
-	clock           clockMonitor
-	isDraining      bool
-	counters        Counters
+	// isHeartbeatDue makes it announce to the followers of the led groups.
+	isHeartbeatDue bool
+	impairment     impairment
+	clock          clockMonitor
+	isDraining     bool
+	counters       Counters
 	// failure is the first unrecoverable error.
 	failure error
 }
@@ -128,9 +130,10 @@ func (c *Core) Tick(clock time.Duration) {
 	c.writer.tick()
 	isHeartbeat := clock.Round(TickInterval)/heartbeatInterval > c.lastHeartbeat.Round(TickInterval)/heartbeatInterval
 	if isHeartbeat {
-		c.lastHeartbeat = clock
+		c.announcementDue = c.announcementDue ||
+			clock.Round(TickInterval)/announcementInterval > c.lastHeartbeat.Round(TickInterval)/announcementInterval
+		c.lastHeartbeat, c.isHeartbeatDue = clock, true
 	}
-	c.announcementDue = c.announcementDue || isHeartbeat
 	for _, g := range c.groups {
 		g.tick(isHeartbeat)
 	}
@@ -197,9 +200,9 @@ func (c *Core) Flush() (Output, error) {
 	if c.failure != nil {
 		return Output{}, c.failure
 	}
-	if c.announcementDue {
-		c.announcementDue = false
+	if c.announcementDue || c.isHeartbeatDue {
 		c.sendAnnouncements()
+		c.announcementDue, c.isHeartbeatDue = false, false
 	}
 	return Output{Packets: c.outbox.takePackets(c.format, c.config.MaxFormatVersion), Write: c.writer.startWrite()}, nil
 }

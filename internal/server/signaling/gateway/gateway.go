@@ -27,7 +27,7 @@ import (
 const (
 	// DefaultMaxSocketCount is about the most that was measured, which a node served
 	// within its deadlines on two cores; see journal/signaling-limit.md.
-	DefaultMaxSocketCount = 18_000
+	DefaultMaxSocketCount = 18_700
 	// DefaultResumeRate, in hellos per second, lets the other nodes take over a
 	// failed node's sockets in about a second.
 	DefaultResumeRate = 2000
