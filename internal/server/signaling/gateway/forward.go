@@ -46,7 +46,14 @@ func (s *Socket) beginAttachment(now time.Time) {
 func (s *Socket) recordUpdate(update *wire.Update) {
 	if update.BaseVersion <= s.knownVersion {
 		s.knownVersion, s.unfinishedTransfers = max(s.knownVersion, update.Version), nil
-	} else if now := s.gateway.config.Clock.Now(); s.attachment == nil {
+	} else {
+		s.repeatAttachment()
+	}
+}
+
+// repeatAttachment sends the socket's whole state to the leader, unless that is in progress.
+func (s *Socket) repeatAttachment() {
+	if now := s.gateway.config.Clock.Now(); s.attachment == nil {
 		s.beginAttachment(now)
 		s.gateway.enqueueForward(s.route.leader, s.buildForward(now, nil))
 	}
@@ -65,10 +72,15 @@ func (s *Socket) forwardMessage(message *wire.ClientMessage, now time.Time) {
 	}
 	isUrgent := message.Hello != nil || slices.ContainsFunc(requests, (*pendingRequest).isUrgent) ||
 		message.Signal != nil
-	if message.Report != nil {
-		isUrgent = isUrgent || !message.Report.EqualVT(s.report)
-		s.report, s.reportedAt = message.Report, now
-	} else if !isUrgent && len(requests) == 0 {
+	if message.Report != nil && s.recordReport(message.Report, now) {
+		isUrgent = true
+	}
+	switch {
+	case isUrgent || len(requests) > 0:
+	case message.Report == nil:
+		return
+	case s.canRenew():
+		s.route.renewing = append(s.route.renewing, s)
 		return
 	}
 	forward := s.buildForward(now, requests)
@@ -79,12 +91,20 @@ func (s *Socket) forwardMessage(message *wire.ClientMessage, now time.Time) {
 	}
 }
 
+// recordReport reports whether report differs from the previous one.
+func (s *Socket) recordReport(report *wire.Report, now time.Time) (hasChanged bool) {
+	if s.reportedAt, hasChanged = now, !report.EqualVT(s.report); hasChanged {
+		s.report, s.reportNumber = report, s.reportNumber+1
+	}
+	return hasChanged
+}
+
 // flushForwards sends the socket's batched forwards, in order. Those of other sockets
 // stay in the batch, because each early save would cost its shard a Raft round.
 func (s *Socket) flushForwards() {
 	g, leader := s.gateway, s.route.leader
-	message := new(nodewire.LeaderMessage)
-	g.batches[leader] = slices.DeleteFunc(g.batches[leader], func(forward *nodewire.Forward) bool {
+	message, batch := new(nodewire.LeaderMessage), g.loadBatch(leader)
+	batch.Forwards = slices.DeleteFunc(batch.Forwards, func(forward *nodewire.Forward) bool {
 		if forward.Socket == s.identity {
 			message.Forwards = append(message.Forwards, forward)
 		}
@@ -127,7 +147,7 @@ func (s *Socket) trackRequest(request *wire.Request, now time.Time) *pendingRequ
 func (s *Socket) buildForward(now time.Time, requests []*pendingRequest) *nodewire.Forward {
 	forward := &nodewire.Forward{
 		Socket: s.identity, KnownVersion: s.knownVersion, SilenceMs: nodewire.ToMilliseconds(now.Sub(s.heardAt)),
-		UnfinishedTransfers: s.unfinishedTransfers,
+		UnfinishedTransfers: s.unfinishedTransfers, ReportNumber: s.reportNumber,
 	}
 	if s.report != nil {
 		forward.Report, forward.ReportAgeMs = s.report, nodewire.ToMilliseconds(now.Sub(s.reportedAt))

@@ -106,7 +106,7 @@ type Gateway struct {
 	sockets      map[uint64]*Socket
 	routes       []route // indexed by shard
 	// batches holds, per leader, the forwards that wait for the next tick.
-	batches      map[mesh.NodeID][]*nodewire.Forward
+	batches      map[mesh.NodeID]*nodewire.LeaderMessage
 	timers       timerheap.Heap[*Socket]
 	clients      map[clientKey]*client
 	clientTimers timerheap.Heap[*client]
@@ -117,6 +117,9 @@ type Gateway struct {
 type route struct {
 	leader  mesh.NodeID
 	sockets map[uint64]*Socket
+	// renewing holds the sockets whose renewals wait for the next tick, if the leader acceptsRenewals.
+	renewing        []*Socket
+	acceptsRenewals bool
 }
 
 // New returns a gateway without sockets that knows no leader.
@@ -133,7 +136,7 @@ func New(config Config) *Gateway {
 		welcome:       new(wire.Welcome),
 		clients:       map[clientKey]*client{},
 		routes:        make([]route, config.ShardCount),
-		batches:       map[mesh.NodeID][]*nodewire.Forward{},
+		batches:       map[mesh.NodeID]*nodewire.LeaderMessage{},
 		stats:         nodewire.GatewayStats{ReceivedParts: map[string]*nodewire.Traffic{}},
 	}
 	for index := range g.routes {
@@ -187,7 +190,7 @@ func (g *Gateway) HandleDelivery(from mesh.NodeID, delivery *nodewire.Delivery) 
 // which is 0 while none is known.
 func (g *Gateway) HandleLeaderChange(shard core.ShardID, leader mesh.NodeID) {
 	now := g.config.Clock.Now()
-	g.routes[shard].leader = leader
+	g.routes[shard].leader, g.routes[shard].acceptsRenewals = leader, false
 	g.resetLatencyBaselines()
 	for _, s := range sortSockets(g.routes[shard].sockets) {
 		s.beginAttachment(now)
@@ -203,6 +206,12 @@ func (g *Gateway) Tick() {
 	g.expireClients(now)
 	for _, s := range g.timers.PopDue(now) {
 		s.handleTimer(now)
+	}
+	for shard := range g.routes {
+		if renewals := g.routes[shard].takeRenewals(shard); renewals != nil {
+			batch := g.loadBatch(g.routes[shard].leader)
+			batch.Renewals = append(batch.Renewals, renewals)
+		}
 	}
 	for _, leader := range slices.Sorted(maps.Keys(g.batches)) {
 		g.flushBatch(leader)
@@ -220,14 +229,24 @@ func (g *Gateway) Shutdown() {
 // CancelShutdown accepts sockets again.
 func (g *Gateway) CancelShutdown() { g.isShutDown = false }
 
+func (g *Gateway) loadBatch(leader mesh.NodeID) *nodewire.LeaderMessage {
+	batch := g.batches[leader]
+	if batch == nil {
+		batch = new(nodewire.LeaderMessage)
+		g.batches[leader] = batch
+	}
+	return batch
+}
+
 func (g *Gateway) enqueueForward(leader mesh.NodeID, forward *nodewire.Forward) {
-	g.batches[leader] = append(g.batches[leader], forward)
+	batch := g.loadBatch(leader)
+	batch.Forwards = append(batch.Forwards, forward)
 }
 
 func (g *Gateway) flushBatch(leader mesh.NodeID) {
-	if forwards := g.batches[leader]; len(forwards) > 0 {
-		delete(g.batches, leader)
-		(&nodewire.LeaderMessage{Forwards: forwards}).Send(g.config.Network, leader)
+	batch := g.batches[leader]
+	if delete(g.batches, leader); len(batch.GetForwards())+len(batch.GetRenewals()) > 0 {
+		batch.Send(g.config.Network, leader)
 	}
 }
 

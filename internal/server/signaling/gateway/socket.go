@@ -42,6 +42,8 @@ type Socket struct {
 	pending    []*pendingRequest
 	report     *wire.Report
 	reportedAt time.Time
+	// reportNumber counts the changes of report.
+	reportNumber uint32
 	// forwarded is the other peer's open tunnel, or nil.
 	forwarded *tunnelConn
 	location  socketLocation
@@ -82,7 +84,7 @@ func (s *Socket) HandleMessage(payload []byte) {
 	s.copyDescriptions(message.Signal, now)
 	if isRepetition && len(message.Requests) == 0 && message.Signal == nil {
 		// Another forward could overtake the first update, and fetch it again.
-		s.report, s.reportedAt = message.Report, now
+		s.recordReport(message.Report, now)
 		return
 	}
 	s.forwardMessage(message, now)
@@ -184,7 +186,10 @@ func (s *Socket) acceptHello(message *wire.ClientMessage, now time.Time) bool {
 
 func (s *Socket) handleDelivery(from mesh.NodeID, delivery *nodewire.Delivery) {
 	if delivery.Attached && from == s.route.leader {
-		s.attachment, s.isAttached = nil, true
+		s.attachment, s.isAttached, s.route.acceptsRenewals = nil, true, delivery.AcceptsRenewals
+	}
+	if delivery.NeedsAttachment {
+		s.repeatAttachment()
 	}
 	s.recordShortcut(delivery)
 	message := delivery.Message

@@ -43,6 +43,9 @@ type fixture struct {
 	heldReads  []func()
 	// losesPushes drops the deliveries that have no reply.
 	losesPushes bool
+	// losesForwards drops every message to a leader. forwardCount counts the forwards of the others.
+	losesForwards bool
+	forwardCount  int
 
 	commitCount, sessionCount int
 	events                    []Event
@@ -172,7 +175,10 @@ func (n fakeNode) Send(to mesh.NodeID, channel mesh.Channel, payload []byte) boo
 	if channel == nodewire.LeaderChannel {
 		message := new(nodewire.LeaderMessage)
 		require.NoError(n.t, message.UnmarshalVT(payload))
-		n.tasks = append(n.tasks, func() { n.leaders[to].HandleMessage(n.id, message) })
+		if !n.losesForwards {
+			n.forwardCount += len(message.Forwards)
+			n.tasks = append(n.tasks, func() { n.leaders[to].HandleMessage(n.id, message) })
+		}
 		return true
 	}
 	message := new(nodewire.GatewayMessage)

@@ -133,6 +133,11 @@ func (l *Leader) HandleMessage(from core.NodeID, message *nodewire.LeaderMessage
 			l.getShardID(forward.Socket.GetSessionId()), now, func(s *shard) { s.handleForward(from, forward, now) },
 		)
 	}
+	for _, renewals := range message.Renewals {
+		if int(renewals.Shard) < len(l.replicas) {
+			l.dispatchMessage(core.ShardID(renewals.Shard), now, func(s *shard) { s.handleRenewals(from, renewals, now) })
+		}
+	}
 	if request := message.AdmissionRequest; request != nil {
 		l.dispatchMessage(nodewire.AdmissionShard, now, func(*shard) { l.admitter.handleRequest(from, request) })
 	}

@@ -30,6 +30,8 @@ type peer struct {
 	heardAt     time.Time
 	report      *wire.Report
 	reportedAt  time.Time
+	// reportNumber is that of report on socket.
+	reportNumber uint32
 	// hasClosedSocket is true if the instance closed its last socket itself, as when its tab or process ends.
 	hasClosedSocket bool
 	// closedAt is when its socket last closed.
@@ -129,7 +131,7 @@ func (s *shard) serveForward(socket socketAddress, forward *nodewire.Forward, re
 		return false
 	}
 	if forward.Attach {
-		s.deliver(socket, &nodewire.Delivery{Attached: true})
+		s.deliver(socket, &nodewire.Delivery{Attached: true, AcceptsRenewals: true})
 	}
 	return true
 }
@@ -156,17 +158,17 @@ func (s *session) handleForward(socket socketAddress, forward *nodewire.Forward,
 		if sender.socket == socket {
 			sender.closedAt = receivedAt
 		}
-		sender.socketClosed(socket)
+		s.closeSocket(sender, socket)
 		return
 	}
 	previousSocket := sender.socket
-	sender.recordForward(socket, forward, receivedAt)
+	s.recordForward(sender, socket, forward, receivedAt)
 	s.recordLocation(socket, forward)
 	// A request's reply carries the update, and a signal is no occasion for one.
 	needsUpdate := forward.Attach || sender.socket != previousSocket ||
 		len(forward.Requests) == 0 && forward.Signal == nil
 	if needsUpdate && !s.sendMissingChanges(socket, forward) {
-		sender.socketClosed(socket)
+		s.closeSocket(sender, socket)
 		return
 	}
 	for _, pending := range forward.Requests {
@@ -177,25 +179,28 @@ func (s *session) handleForward(socket socketAddress, forward *nodewire.Forward,
 	}
 }
 
-func (p *peer) socketClosed(socket socketAddress) {
+func (s *session) closeSocket(p *peer, socket socketAddress) {
 	if p.socket == socket {
-		p.socket, p.sequence = socketAddress{}, 0
+		s.setSocket(p, socketAddress{})
+		p.sequence = 0
 	}
 }
 
 // recordForward notes the socket, presence and report of forward, unless the
 // instance has a newer socket: then the forward may have been delayed for long.
-func (p *peer) recordForward(socket socketAddress, forward *nodewire.Forward, receivedAt time.Time) {
+func (s *session) recordForward(p *peer, socket socketAddress, forward *nodewire.Forward, receivedAt time.Time) {
 	if forward.Socket.Sequence < p.sequence {
 		return
 	}
 	if p.socket != socket {
-		p.instanceID, p.socket, p.sequence = forward.Socket.Instance.Id, socket, forward.Socket.Sequence
+		s.setSocket(p, socket)
+		p.instanceID, p.sequence, p.reportNumber = forward.Socket.Instance.Id, forward.Socket.Sequence, 0
 		p.sentVersion, p.hasClosedSocket = forward.KnownVersion, false
 	}
 	p.heardAt = receivedAt.Add(-nodewire.ToDuration(forward.SilenceMs))
 	if forward.Report != nil {
 		p.report, p.reportedAt = forward.Report, receivedAt.Add(-nodewire.ToDuration(forward.ReportAgeMs))
+		p.reportNumber = forward.ReportNumber
 	}
 }
 
@@ -203,6 +208,7 @@ func (s *session) disconnectReplacedPeers() {
 	for _, role := range roles {
 		if old := s.getPeer(role); old.instanceID != 0 && !s.state.IsCurrentInstance(role, old.instanceID) {
 			s.shard.sendError(old.socket, wire.ErrorCode_INSTANCE_REPLACED, "a newer instance has taken over")
+			s.setSocket(old, socketAddress{})
 			*old = peer{}
 		}
 	}

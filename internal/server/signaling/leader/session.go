@@ -19,8 +19,9 @@ type session struct {
 	shard *shard
 	// state belongs to the registry.
 	state *registry.Session
-	timer timerheap.Timer[*session]
-	peers [len(roles)]peer
+	// leaseTimer follows the peers' leases, and timer every other deadline.
+	timer, leaseTimer timerheap.Timer[*session]
+	peers             [len(roles)]peer
 	// publishedVersion is the session version whose effects have been carried out.
 	publishedVersion uint64
 	// publishedFreezeCount is the same for its freezes.
@@ -66,7 +67,7 @@ func (s *shard) addSession(state *registry.Session, now time.Time) *session {
 		shard: s, state: state, publishedVersion: state.Version, publishedFreezeCount: state.Freezes.GetCount(),
 		loadedAt: now, healthyAt: now,
 	}
-	added.timer.Item = added
+	added.timer.Item, added.leaseTimer.Item = added, added
 	added.initializeStatus(now)
 	added.loadPicture(now)
 	added.updateRow(now)

@@ -38,11 +38,13 @@ type shard struct {
 	// submitted holds the sessions that are in the admission queue.
 	submitted map[string]*session
 	// relayUsers holds, per relay, the sessions with a path on it that is not retired.
-	relayUsers   map[relayKey]map[string]*session
-	relocation   relocationState
-	timers       timerheap.Heap[*session]
-	statusCounts [statusCount]uint64
-	sweptAt      time.Time
+	relayUsers map[relayKey]map[string]*session
+	relocation relocationState
+	// sockets holds the session of each peer's open socket.
+	sockets             map[socketAddress]*session
+	timers, leaseTimers timerheap.Heap[*session]
+	statusCounts        [statusCount]uint64
+	sweptAt             time.Time
 	// loadedSize is the sum of the sizes in sessions.
 	loadedSize int
 }
@@ -59,6 +61,7 @@ func newShard(leader *Leader, id core.ShardID, term uint64, replica *registry.Re
 		batch:      newProposalBatch(leader.config.Clock),
 		sessions:   map[string]*session{},
 		index:      sessionindex.New(),
+		sockets:    map[socketAddress]*session{},
 		submitted:  map[string]*session{},
 		relayUsers: map[relayKey]map[string]*session{},
 	}
@@ -144,6 +147,7 @@ func (s *shard) loadSession(id string) *session {
 }
 
 func (s *shard) reconcileDueSessions(now time.Time) {
+	s.expireLeases(now)
 	for _, session := range s.timers.PopDue(now) {
 		session.reconcile()
 		session.unloadIfIdle(now)

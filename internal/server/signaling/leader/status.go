@@ -9,9 +9,11 @@ import (
 // getReport returns the report of role while its lease lasts, or nil.
 func (s *session) getReport(role wire.Role, now time.Time) *wire.Report {
 	peer := s.getPeer(role)
-	if peer.report == nil || s.hasPassed(peer.reportedAt.Add(wire.HealthLease), now) {
+	expiry := peer.reportedAt.Add(wire.HealthLease)
+	if peer.report == nil || !now.Before(expiry) {
 		return nil
 	}
+	s.shard.leaseTimers.Schedule(&s.leaseTimer, expiry)
 	return peer.report
 }
 

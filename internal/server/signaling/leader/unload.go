@@ -28,6 +28,10 @@ func (s *session) unloadIfIdle(now time.Time) {
 func (s *shard) removeSession(removed *session) {
 	removed.isRemoved = true
 	s.timers.Cancel(&removed.timer)
+	s.leaseTimers.Cancel(&removed.leaseTimer)
+	for index := range removed.peers {
+		delete(s.sockets, removed.peers[index].socket)
+	}
 	s.statusCounts[removed.status]--
 	s.index.Remove(&removed.row)
 	removed.setSize(0)

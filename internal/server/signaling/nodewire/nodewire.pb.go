@@ -152,6 +152,8 @@ type LeaderMessage struct {
 	AdmissionRequest  *AdmissionRequest  `protobuf:"bytes,2,opt,name=admission_request,json=admissionRequest,proto3" json:"admissionRequest,omitempty"`
 	AdmissionDecision *AdmissionDecision `protobuf:"bytes,3,opt,name=admission_decision,json=admissionDecision,proto3" json:"admissionDecision,omitempty"`
 	Call              *Call              `protobuf:"bytes,4,opt,name=call,proto3" json:"call,omitempty"`
+	// Handled after forwards.
+	Renewals []*Renewals `protobuf:"bytes,20,rep,name=renewals,proto3" json:"renewals,omitempty"`
 }
 
 func (x *LeaderMessage) Reset() {
@@ -184,6 +186,57 @@ func (x *LeaderMessage) GetAdmissionDecision() *AdmissionDecision {
 func (x *LeaderMessage) GetCall() *Call {
 	if x != nil {
 		return x.Call
+	}
+	return nil
+}
+
+func (x *LeaderMessage) GetRenewals() []*Renewals {
+	if x != nil {
+		return x.Renewals
+	}
+	return nil
+}
+
+// Sockets of one shard whose peers have repeated their last report. The lists have equal lengths.
+type Renewals struct {
+	unknownFields []byte
+	Shard         uint32   `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	SocketIds     []uint64 `protobuf:"fixed64,2,rep,packed,name=socket_ids,json=socketIds,proto3" json:"socketIds,omitempty"`
+	// As in Forward.
+	KnownVersions []uint64 `protobuf:"varint,3,rep,packed,name=known_versions,json=knownVersions,proto3" json:"knownVersions,omitempty"`
+	ReportNumbers []uint32 `protobuf:"varint,4,rep,packed,name=report_numbers,json=reportNumbers,proto3" json:"reportNumbers,omitempty"`
+}
+
+func (x *Renewals) Reset() {
+	*x = Renewals{}
+}
+
+func (*Renewals) ProtoMessage() {}
+
+func (x *Renewals) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Renewals) GetSocketIds() []uint64 {
+	if x != nil {
+		return x.SocketIds
+	}
+	return nil
+}
+
+func (x *Renewals) GetKnownVersions() []uint64 {
+	if x != nil {
+		return x.KnownVersions
+	}
+	return nil
+}
+
+func (x *Renewals) GetReportNumbers() []uint32 {
+	if x != nil {
+		return x.ReportNumbers
 	}
 	return nil
 }
@@ -365,6 +418,8 @@ type Forward struct {
 	UnfinishedTransfers []uint64 `protobuf:"fixed64,10,rep,packed,name=unfinished_transfers,json=unfinishedTransfers,proto3" json:"unfinishedTransfers,omitempty"`
 	// With closed: the other end closed the socket soon after a message, so its network worked.
 	ClosedByPeer bool `protobuf:"varint,11,opt,name=closed_by_peer,json=closedByPeer,proto3" json:"closedByPeer,omitempty"`
+	// Rises with each change of the report on this socket.
+	ReportNumber uint32 `protobuf:"varint,12,opt,name=report_number,json=reportNumber,proto3" json:"reportNumber,omitempty"`
 	// With attach, if the cluster has several regions.
 	Location *PeerLocation `protobuf:"bytes,15,opt,name=location,proto3" json:"location,omitempty"`
 }
@@ -452,6 +507,13 @@ func (x *Forward) GetClosedByPeer() bool {
 	return false
 }
 
+func (x *Forward) GetReportNumber() uint32 {
+	if x != nil {
+		return x.ReportNumber
+	}
+	return 0
+}
+
 func (x *Forward) GetLocation() *PeerLocation {
 	if x != nil {
 		return x.Location
@@ -528,6 +590,10 @@ type Delivery struct {
 	SocketId      uint64              `protobuf:"fixed64,1,opt,name=socket_id,json=socketId,proto3" json:"socketId,omitempty"`
 	Message       *wire.ServerMessage `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	Attached      bool                `protobuf:"varint,3,opt,name=attached,proto3" json:"attached,omitempty"`
+	// With attached: this leader handles Renewals, which one of format 2 does not.
+	AcceptsRenewals bool `protobuf:"varint,12,opt,name=accepts_renewals,json=acceptsRenewals,proto3" json:"acceptsRenewals,omitempty"`
+	// Answers a renewal that the leader cannot apply.
+	NeedsAttachment bool `protobuf:"varint,13,opt,name=needs_attachment,json=needsAttachment,proto3" json:"needsAttachment,omitempty"`
 	// With new paths, if the cluster has several regions: where the other peer's socket is.
 	OtherSocket *SocketAddress `protobuf:"bytes,15,opt,name=other_socket,json=otherSocket,proto3" json:"otherSocket,omitempty"`
 }
@@ -555,6 +621,20 @@ func (x *Delivery) GetMessage() *wire.ServerMessage {
 func (x *Delivery) GetAttached() bool {
 	if x != nil {
 		return x.Attached
+	}
+	return false
+}
+
+func (x *Delivery) GetAcceptsRenewals() bool {
+	if x != nil {
+		return x.AcceptsRenewals
+	}
+	return false
+}
+
+func (x *Delivery) GetNeedsAttachment() bool {
+	if x != nil {
+		return x.NeedsAttachment
 	}
 	return false
 }
@@ -1643,6 +1723,7 @@ func (m *LeaderMessage) CloneVT() *LeaderMessage {
 	r.AdmissionRequest = protobuf_go_lite.CloneVTValue(m.AdmissionRequest)
 	r.AdmissionDecision = protobuf_go_lite.CloneVTValue(m.AdmissionDecision)
 	r.Call = protobuf_go_lite.CloneVTValue(m.Call)
+	r.Renewals = protobuf_go_lite.CloneVTSlice(m.Renewals)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1650,6 +1731,25 @@ func (m *LeaderMessage) CloneVT() *LeaderMessage {
 }
 
 func (m *LeaderMessage) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Renewals) CloneVT() *Renewals {
+	if m == nil {
+		return (*Renewals)(nil)
+	}
+	r := new(Renewals)
+	r.Shard = m.Shard
+	r.SocketIds = protobuf_go_lite.CloneSlice(m.SocketIds)
+	r.KnownVersions = protobuf_go_lite.CloneSlice(m.KnownVersions)
+	r.ReportNumbers = protobuf_go_lite.CloneSlice(m.ReportNumbers)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Renewals) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -1710,6 +1810,7 @@ func (m *Forward) CloneVT() *Forward {
 	r.Attach = m.Attach
 	r.Closed = m.Closed
 	r.ClosedByPeer = m.ClosedByPeer
+	r.ReportNumber = m.ReportNumber
 	r.Socket = protobuf_go_lite.CloneVTValue(m.Socket)
 	r.Requests = protobuf_go_lite.CloneVTSlice(m.Requests)
 	r.Report = protobuf_go_lite.CloneVTValue(m.Report)
@@ -1768,6 +1869,8 @@ func (m *Delivery) CloneVT() *Delivery {
 	r := new(Delivery)
 	r.SocketId = m.SocketId
 	r.Attached = m.Attached
+	r.AcceptsRenewals = m.AcceptsRenewals
+	r.NeedsAttachment = m.NeedsAttachment
 	r.Message = protobuf_go_lite.CloneVTValue(m.Message)
 	r.OtherSocket = protobuf_go_lite.CloneVTValue(m.OtherSocket)
 	if len(m.unknownFields) > 0 {
@@ -2184,11 +2287,42 @@ func (this *LeaderMessage) EqualVT(that *LeaderMessage) bool {
 	if !protobuf_go_lite.IsEqualVT(this.Call, that.Call) {
 		return false
 	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.Renewals, that.Renewals, func() *Renewals { return &Renewals{} }) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *LeaderMessage) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*LeaderMessage)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Renewals) EqualVT(that *Renewals) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Shard != that.Shard {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.SocketIds, that.SocketIds) {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.KnownVersions, that.KnownVersions) {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.ReportNumbers, that.ReportNumbers) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Renewals) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*Renewals)
 	if !ok {
 		return false
 	}
@@ -2313,6 +2447,9 @@ func (this *Forward) EqualVT(that *Forward) bool {
 	if this.ClosedByPeer != that.ClosedByPeer {
 		return false
 	}
+	if this.ReportNumber != that.ReportNumber {
+		return false
+	}
 	if !protobuf_go_lite.IsEqualVT(this.Location, that.Location) {
 		return false
 	}
@@ -2386,6 +2523,12 @@ func (this *Delivery) EqualVT(that *Delivery) bool {
 		return false
 	}
 	if this.Attached != that.Attached {
+		return false
+	}
+	if this.AcceptsRenewals != that.AcceptsRenewals {
+		return false
+	}
+	if this.NeedsAttachment != that.NeedsAttachment {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.OtherSocket, that.OtherSocket) {
@@ -3037,6 +3180,20 @@ func (m *LeaderMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.Renewals) > 0 {
+		for iNdEx := len(m.Renewals) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Renewals[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.Call != nil {
 		size, err := m.Call.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3078,6 +3235,61 @@ func (m *LeaderMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa
 		}
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Renewals) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Renewals) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Renewals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.ReportNumbers) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.ReportNumbers)
+		i--
+		dAtA[i] = 0x22
+	}
+	if len(m.KnownVersions) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.KnownVersions)
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.SocketIds) > 0 {
+		for iNdEx := len(m.SocketIds) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.SocketIds[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.SocketIds)*8))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Shard != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Shard))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -3279,6 +3491,11 @@ func (m *Forward) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x7a
+	}
+	if m.ReportNumber != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReportNumber))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.ClosedByPeer {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ClosedByPeer)
@@ -3500,6 +3717,16 @@ func (m *Delivery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x7a
+	}
+	if m.NeedsAttachment {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.NeedsAttachment)
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.AcceptsRenewals {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.AcceptsRenewals)
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.Attached {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Attached)
@@ -4790,6 +5017,24 @@ func (m *LeaderMessage) SizeVT() (n int) {
 		l = m.Call.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	for _, e := range m.Renewals {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Renewals) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Shard)
+	n += protobuf_go_lite.SizeFixed64Packed(1, m.SocketIds)
+	n += protobuf_go_lite.SizeVarintPacked(1, m.KnownVersions)
+	n += protobuf_go_lite.SizeVarintPacked(1, m.ReportNumbers)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4868,6 +5113,7 @@ func (m *Forward) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Closed)
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.UnfinishedTransfers)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.ClosedByPeer)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReportNumber)
 	if m.Location != nil {
 		l = m.Location.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
@@ -4919,6 +5165,8 @@ func (m *Delivery) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Attached)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.AcceptsRenewals)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.NeedsAttachment)
 	if m.OtherSocket != nil {
 		l = m.OtherSocket.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
@@ -5365,6 +5613,164 @@ func (m *LeaderMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Renewals", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Renewals = append(m.Renewals, &Renewals{})
+			if err := m.Renewals[len(m.Renewals)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Renewals) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Renewals: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Renewals: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shard", wireType)
+			}
+			m.Shard = 0
+			m.Shard, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.SocketIds = append(m.SocketIds, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.SocketIds) == 0 {
+					m.SocketIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.SocketIds = append(m.SocketIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SocketIds", wireType)
+			}
+		case 3:
+			if wireType == 0 {
+				var v uint64
+				v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.KnownVersions = append(m.KnownVersions, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.KnownVersions) == 0 {
+					m.KnownVersions = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.KnownVersions = append(m.KnownVersions, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownVersions", wireType)
+			}
+		case 4:
+			if wireType == 0 {
+				var v uint32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.ReportNumbers = append(m.ReportNumbers, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.ReportNumbers) == 0 {
+					m.ReportNumbers = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.ReportNumbers = append(m.ReportNumbers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportNumbers", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -5814,6 +6220,15 @@ func (m *Forward) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.ClosedByPeer = bool(v)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportNumber", wireType)
+			}
+			m.ReportNumber = 0
+			m.ReportNumber, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Location", wireType)
@@ -6050,6 +6465,26 @@ func (m *Delivery) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Attached = bool(v)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsRenewals", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.AcceptsRenewals = bool(v)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsAttachment", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.NeedsAttachment = bool(v)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OtherSocket", wireType)

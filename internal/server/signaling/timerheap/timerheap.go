@@ -27,7 +27,7 @@ func (h *Heap[T]) Schedule(timer *Timer[T], at time.Time) {
 		timer.at = at
 		heap.Push(&h.timers, timer)
 	} else if at.Before(timer.at) {
-		timer.at = at
+		timer.at, h.timers[timer.position-1].at = at, at
 		heap.Fix(&h.timers, timer.position-1)
 	}
 }
@@ -48,26 +48,32 @@ func (h *Heap[T]) PopDue(now time.Time) []T {
 	return items
 }
 
-type timerList[T any] []*Timer[T]
+// entry repeats the timer's time, so that a comparison reads no item.
+type entry[T any] struct {
+	at    time.Time
+	timer *Timer[T]
+}
+
+type timerList[T any] []entry[T]
 
 func (l timerList[T]) Len() int           { return len(l) }
 func (l timerList[T]) Less(i, j int) bool { return l[i].at.Before(l[j].at) }
 
 func (l timerList[T]) Swap(i, j int) {
 	l[i], l[j] = l[j], l[i]
-	l[i].position, l[j].position = i+1, j+1
+	l[i].timer.position, l[j].timer.position = i+1, j+1
 }
 
 func (l *timerList[T]) Push(value any) {
 	timer := value.(*Timer[T])
-	*l = append(*l, timer)
+	*l = append(*l, entry[T]{timer.at, timer})
 	timer.position = len(*l)
 }
 
 func (l *timerList[T]) Pop() any {
 	last := len(*l) - 1
-	timer := (*l)[last]
-	(*l)[last], timer.position = nil, 0
+	timer := (*l)[last].timer
+	(*l)[last], timer.position = entry[T]{}, 0
 	*l = (*l)[:last]
 	return timer
 }

@@ -1,0 +1,82 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/server/replication/core"
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// A working session renews two leases and does nothing else. This file does that without a reconciliation,
+// whose cost is in the cache misses of the state that it visits; see journal/signaling-cost.md.
+
+// setSocket keeps the shard's index of sockets current.
+func (s *session) setSocket(p *peer, socket socketAddress) {
+	delete(s.shard.sockets, p.socket)
+	if p.socket = socket; socket.isOpen() {
+		s.shard.sockets[socket] = s
+	}
+}
+
+func (s *shard) handleRenewals(gateway core.NodeID, renewals *nodewire.Renewals, receivedAt time.Time) {
+	for index := range min(len(renewals.SocketIds), len(renewals.KnownVersions), len(renewals.ReportNumbers)) {
+		socket := socketAddress{gateway, renewals.SocketIds[index]}
+		session := s.sockets[socket]
+		if session == nil ||
+			!session.renewLease(socket, renewals.KnownVersions[index], renewals.ReportNumbers[index], receivedAt) {
+			s.deliver(socket, &nodewire.Delivery{NeedsAttachment: true})
+		}
+	}
+}
+
+// renewLease returns false if the renewal needs a whole forward, as after the loss of a changed report.
+func (s *session) renewLease(socket socketAddress, knownVersion uint64, reportNumber uint32, receivedAt time.Time) bool {
+	role := wire.Role_FIELD
+	if s.getPeer(role).socket != socket {
+		role = wire.Role_EXPERT
+	}
+	sender, isCurrent := s.getPeer(role), knownVersion == s.state.Version
+	if reportNumber != sender.reportNumber || !isCurrent && (knownVersion == 0 || s.state.HasLost(knownVersion, 0)) {
+		return false
+	}
+	sender.heardAt, sender.reportedAt = receivedAt, receivedAt
+	if isCurrent && s.isWorking() {
+		s.healthyAt = selectEarlier(s.peers[0].reportedAt, s.peers[1].reportedAt)
+		s.picture.renewMovement(role, receivedAt)
+		return true
+	}
+	forward := &nodewire.Forward{Socket: &nodewire.Socket{Role: role}, KnownVersion: knownVersion}
+	if !s.sendMissingChanges(socket, forward) {
+		s.closeSocket(sender, socket)
+	}
+	s.reconcile()
+	return true
+}
+
+// isWorking reports whether a repeated report changes nothing but times.
+func (s *session) isWorking() bool {
+	return isHealthyOrPaused(s.status) && len(s.requests) == 0 && !s.picture.isFrozen()
+}
+
+// renewMovement is the effect of [session.trackPicture] for a repeated report of health.
+func (p *pictureState) renewMovement(role wire.Role, reportedAt time.Time) {
+	if role == wire.Role_FIELD {
+		reportedAt = reportedAt.Add(-maxStallDetectionDelay)
+	}
+	if !p.movedAt.IsZero() {
+		p.movedAt = selectLater(p.movedAt, reportedAt)
+	}
+}
+
+// expireLeases reconciles the sessions whose lease has not been renewed.
+func (s *shard) expireLeases(now time.Time) {
+	for _, session := range s.leaseTimers.PopDue(now) {
+		expiry := selectEarlier(session.peers[0].reportedAt, session.peers[1].reportedAt).Add(wire.HealthLease)
+		if now.Before(expiry) {
+			s.leaseTimers.Schedule(&session.leaseTimer, expiry)
+		} else {
+			session.reconcile()
+		}
+	}
+}
