@@ -23,7 +23,7 @@ type pendingRequest struct {
 	retry
 	request    *wire.Request
 	receivedAt time.Time
-	// plannedDelay is the part of the latency that batching and overloadSaveDelay cause.
+	// plannedDelay is the part of the latency that the batches of gateway and leader, and overloadSaveDelay, may cause.
 	plannedDelay time.Duration
 }
 
@@ -135,7 +135,7 @@ func (s *Socket) trackRequest(request *wire.Request, now time.Time) *pendingRequ
 		return pending
 	}
 	delay := s.gateway.overload.getSaveDelay(now)
-	if pending.plannedDelay = nodewire.BatchInterval + delay; delay > 0 {
+	if pending.plannedDelay = 2*nodewire.BatchInterval + delay; delay > 0 {
 		pending.deadline = pending.deadline.Add(delay)
 		s.scheduleResend(&pending.retry, now.Add(delay))
 		return nil

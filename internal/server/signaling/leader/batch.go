@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/galewright/galewright/internal/platform/wakeup"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 )
 
@@ -14,6 +15,9 @@ const (
 	batchRate, batchBurst = 50, 20
 	// batchArrivalSpan is the time between the first and the last of the batches that gateways send on a common tick.
 	batchArrivalSpan = 12 * time.Millisecond
+	// busyBatchPhase is how long after the gateways' tick a busy shard proposes what is deferrable. Batches that
+	// load, distance or clock skew make later wait for the next interval, since each would cost a round.
+	busyBatchPhase = 30 * time.Millisecond
 )
 
 // proposalBatch collects one shard's proposals, in order, so that they share a Raft round.
@@ -29,12 +33,21 @@ func newProposalBatch(clock nodewire.Clock) *proposalBatch {
 	return &proposalBatch{clock: clock, limiter: rate.NewLimiter(batchRate, batchBurst)}
 }
 
-// addProposal calls propose now or in a later flushIfDue. A deferrable proposal waits for the batches of all gateways.
-func (b *proposalBatch) addProposal(propose func(), isDeferrable bool) {
+// getDeferral returns how long a deferrable proposal waits for the batches of all gateways.
+func (b *proposalBatch) getDeferral(isBusy bool) time.Duration {
+	if !isBusy {
+		return batchArrivalSpan
+	}
+	// Half a tick makes the leader's tick at that phase the first one after the deferral.
+	return wakeup.GetAlignedDelay(b.clock.GetWallTime().Add(TickInterval/2-busyBatchPhase), nodewire.BatchInterval)
+}
+
+// addProposal calls propose now or in a later flushIfDue.
+func (b *proposalBatch) addProposal(propose func(), isDeferrable, isBusy bool) {
 	now := b.clock.Now()
 	dueAt := now
 	if isDeferrable {
-		dueAt = now.Add(batchArrivalSpan)
+		dueAt = now.Add(b.getDeferral(isBusy))
 	}
 	if len(b.proposals) == 0 || dueAt.Before(b.dueAt) {
 		b.dueAt = dueAt

@@ -14,9 +14,9 @@ import (
 func TestUrgentProposalFlushesDeferredOnesInOrder(t *testing.T) {
 	batch := newProposalBatch(newFixture(t, Policy{}))
 	var order []string
-	batch.addProposal(func() { order = append(order, "save") }, true)
+	batch.addProposal(func() { order = append(order, "save") }, true, false)
 	require.Empty(t, order)
-	batch.addProposal(func() { order = append(order, "attempt") }, false)
+	batch.addProposal(func() { order = append(order, "attempt") }, false, false)
 	require.Equal(t, []string{"save", "attempt"}, order)
 }
 
@@ -24,7 +24,7 @@ func TestProposalsBeyondBurstShareOneRound(t *testing.T) {
 	f := newFixture(t, Policy{})
 	batch, proposedCount := newProposalBatch(f), 0
 	for range 3 * batchBurst {
-		batch.addProposal(func() { proposedCount++ }, false)
+		batch.addProposal(func() { proposedCount++ }, false, false)
 	}
 	require.Equal(t, batchBurst, proposedCount)
 	batch.flushIfDue(f.now.Add(time.Second / batchRate))
@@ -47,4 +47,19 @@ func TestDeferredSaveSurvivesClockStepAndFailover(t *testing.T) {
 		f.advanceTime(nodewire.BatchInterval)
 		require.Equal(t, wire.Result_APPLIED, expert.getReply(id).GetResult(), name)
 	}
+}
+
+func TestBusyShardStartsOneRoundAnIntervalWhateverTheArrivals(t *testing.T) {
+	f := newFixture(t, Policy{})
+	batch, roundTimes := newProposalBatch(f), map[time.Time]bool{}
+	for range time.Second / TickInterval {
+		proposedAt := f.now
+		batch.addProposal(func() {
+			roundTimes[f.now] = true
+			require.LessOrEqual(t, f.now.Sub(proposedAt), nodewire.BatchInterval)
+		}, true, true)
+		f.now = f.now.Add(TickInterval)
+		batch.flushIfDue(f.now)
+	}
+	require.Len(t, roundTimes, int(time.Second/nodewire.BatchInterval))
 }

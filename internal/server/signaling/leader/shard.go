@@ -97,7 +97,7 @@ func (s *shard) proposeCommand(command *registry.Command, done func(registry.Res
 	sessionID, encoded := command.SessionId, command.Encode()
 	isBusy := len(roles)*len(s.sessions) >= nodewire.BusyPeerCount
 	isDeferrable := nodewire.IsDeferrable(command.Request.GetRequest(), isBusy)
-	s.batch.addProposal(func() { s.appendToLog(sessionID, encoded, done) }, isDeferrable)
+	s.batch.addProposal(func() { s.appendToLog(sessionID, encoded, done) }, isDeferrable, isBusy)
 }
 
 func (s *shard) appendToLog(sessionID string, encoded []byte, done func(registry.Result, error)) {
