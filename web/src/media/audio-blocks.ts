@@ -27,7 +27,9 @@ export interface CapturedBlock {
 
 /** Bounds how much later than its earliest possible arrival sound is due. */
 export interface BufferLimits {
+  /** What lip sync needs. */
   minMs: number;
+  /** The most that occasional stalls and repairs may add. */
   maxMs: number;
 }
 

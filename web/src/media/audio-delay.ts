@@ -10,6 +10,11 @@ const PERIOD_COUNT = 20;
 const IGNORED_PERIOD_COUNT = 2;
 /** The next peak may exceed the remembered ones, so the jitter is scaled by this. */
 const JITTER_FACTOR = 1.25;
+/** Concealment hides an occasional gap of this length. */
+const HARMLESS_GAP_MS = 20;
+/** Jitter that occurs in this share of the periods would make speech stutter, so BufferLimits.maxMs does not apply. */
+const STEADY_RATIO = 0.75;
+const MAX_STEADY_JITTER_MS = 400;
 const MARGIN_MS = 5;
 
 interface Period {
@@ -39,7 +44,9 @@ export class PlayoutDelay {
     const peaks = this.periods
       .map(({ maxJitterMs }: Period): number => maxJitterMs)
       .sort((first: number, second: number): number => second - first);
-    const jitterMs = peaks[IGNORED_PERIOD_COUNT] ?? peaks.at(-1) ?? 0;
-    this.playoutTransit = this.arrivalTransit + Math.min(Math.max(JITTER_FACTOR * jitterMs + MARGIN_MS, minMs), maxMs);
+    const getPeak = (index: number): number => peaks[index] ?? peaks.at(-1) ?? 0;
+    const steadyMs = Math.min(getPeak(Math.floor(STEADY_RATIO * peaks.length)) + MARGIN_MS, MAX_STEADY_JITTER_MS);
+    const occasionalMs = Math.min(JITTER_FACTOR * getPeak(IGNORED_PERIOD_COUNT) - HARMLESS_GAP_MS, maxMs);
+    this.playoutTransit = this.arrivalTransit + Math.max(steadyMs, occasionalMs, minMs);
   }
 }

@@ -1,6 +1,7 @@
 import { ignoreClosure } from "../streams.js";
 import type { Settings } from "../types.js";
 import { PROCESSOR_NAME, type AudioDeviceState, type WorkletOptions } from "./audio-blocks.js";
+import { MicrophoneInput } from "./audio-microphone.js";
 import { createContext, DirectSpeaker } from "./audio-speaker.js";
 
 /** The events at which an autoplay policy lets a suspended AudioContext start. */
@@ -9,8 +10,6 @@ const ACTIVATION_EVENTS: string[] = ["click", "keydown", "touchend"];
 const CHECK_INTERVAL_MS = 200;
 /** A speaker that has not played for this long is reported, and a context that claims to run is restarted. */
 const SPEAKER_TIMEOUT_MS = 1500;
-/** Exceeds what the buffers between a microphone and the graph hold beyond the latency that its track states. */
-const UNMUTE_MARGIN_MS = 80;
 /** That of ConnectOptions.maxAudioDelay. */
 const DEFAULT_MAX_AUDIO_DELAY_MS = 15_000;
 
@@ -28,11 +27,9 @@ export interface SoundPlayers {
 export class AudioGraph {
   private readonly context: AudioContext = createContext();
   private readonly output = new MediaStreamAudioDestinationNode(this.context, { channelCount: 1 });
-  private readonly input = new GainNode(this.context, { channelCount: 1, channelCountMode: "explicit" });
   private readonly speaker = new DirectSpeaker(this.context);
-  private microphone: { track: MediaStreamTrack; node: AudioNode } | undefined;
+  private readonly microphone = new MicrophoneInput(this.context);
   private expectsMicrophone: boolean = false;
-  private isMuted: boolean = false;
   private silence: MediaStreamAudioDestinationNode | undefined;
   /** The context's time at the last check, and the numbers of consecutive checks that have found a fault. */
   private checkedTime: number = 0;
@@ -54,7 +51,7 @@ export class AudioGraph {
     await this.context.audioWorklet.addModule(new URL("./audio-worklet.js?no-inline", import.meta.url));
     const worklet = new AudioWorkletNode(this.context, PROCESSOR_NAME, { outputChannelCount: [1], processorOptions });
     worklet.port.postMessage(workerPort, [workerPort]);
-    this.input.connect(worklet).connect(this.output);
+    this.microphone.output.connect(worklet).connect(this.output);
     worklet.connect(this.speaker.input);
   }
 
@@ -78,20 +75,13 @@ export class AudioGraph {
     // A page that captures may play.
     this.resumeContext();
     this.expectsMicrophone = isExpected || track !== undefined;
-    if (track === this.microphone?.track) return;
-    this.microphone?.node.disconnect();
-    this.microphone = track && { track, node: this.context.createMediaStreamSource(new MediaStream([track])) };
-    this.microphone?.node.connect(this.input);
+    if (track === this.microphone.track) return;
+    this.microphone.setTrack(track);
     if (track) this.speaker.reopenDevice();
   }
 
-  /** Keeps muted sound out of the encoder, whose state would carry it into the first packets after the mute. */
-  applySettings({ local: { muted } }: Settings): void {
-    if (muted === this.isMuted) return;
-    this.isMuted = muted;
-    const delayMs = muted ? 0 : this.getInputLatency() + 1000 * this.context.baseLatency + UNMUTE_MARGIN_MS;
-    this.input.gain.cancelScheduledValues(0).setValueAtTime(0, 0);
-    if (!muted) this.input.gain.setValueAtTime(1, this.context.currentTime + delayMs / 1000);
+  applySettings({ local }: Settings): void {
+    this.microphone.setMuted(local.muted);
   }
 
   cloneSilentTrack(): MediaStreamTrack {
@@ -111,14 +101,9 @@ export class AudioGraph {
     this.context.close().catch(ignoreClosure);
   }
 
-  private getInputLatency(): number {
-    const settings: MediaTrackSettings & { latency?: number } = this.microphone?.track.getSettings() ?? {};
-    return 1000 * (settings.latency ?? 0);
-  }
-
   private checkDevices(players: SoundPlayers): AudioDeviceState {
     const { context } = this;
-    const track = this.microphone?.track;
+    const { track } = this.microphone;
     const maxCheckCount = Math.ceil(SPEAKER_TIMEOUT_MS / CHECK_INTERVAL_MS);
     const isRendering = context.currentTime > this.checkedTime;
     this.checkedTime = context.currentTime;
@@ -132,12 +117,13 @@ export class AudioGraph {
     // Each refusal by the autoplay policy prints a warning.
     const mayPlay = context.currentTime > 0 || track !== undefined || navigator.userActivation.hasBeenActive;
     if (context.state !== "running" && mayPlay) this.resumeContext();
+    if (isRendering) this.microphone.checkBuffer();
     this.speaker.followElements(players.listElements());
     return {
       expectsMicrophone: this.expectsMicrophone,
       isMicrophoneLive: track?.readyState === "live" && !track.muted,
       isSpeakerStalled: this.silentCheckCount >= maxCheckCount,
-      inputLatencyMs: Math.round(this.getInputLatency()),
+      inputLatencyMs: Math.round(this.microphone.getLatency()),
       // Rounded, because it changes with each callback of the device.
       outputLatencyMs: 20 * Math.round((context.outputLatency || 0) * 50),
     };

@@ -5,9 +5,9 @@ import type { BufferLimits, PlayoutBlock, PlayoutState } from "./audio-blocks.js
 const RENDER_TIMEOUT_MS = 1000;
 const REPORT_INTERVAL_MS = 250;
 /** The delay of the route and the buffer together stays below this if it can. Conversation suffers beyond it. */
-const DELAY_BUDGET_MS = 340;
+const DELAY_BUDGET_MS = 330;
 /** The buffer may be this long on any route. */
-const MIN_BUFFER_BUDGET_MS = 50;
+const MIN_BUFFER_BUDGET_MS = 30;
 /** Viewers do not notice sound that is this much earlier than its picture (ITU-R BT.1359). */
 const MAX_SOUND_LEAD_MS = 45;
 /** From the decoder's input to the screen. */
@@ -81,7 +81,7 @@ export class AudioReceiver {
     if (now - this.pictureArrivedAt > RENDER_TIMEOUT_MS) this.pictureLags = [];
     const lags = this.pictureLags.toSorted((first: number, second: number): number => first - second);
     const delayMs = (lags[lags.length >> 1] ?? 0) + PICTURE_LATENCY_MS - this.outputLatencyMs - MAX_SOUND_LEAD_MS;
-    return delayMs < this.limits.maxMs ? delayMs : 0;
+    return delayMs < DELAY_BUDGET_MS ? delayMs : 0;
   }
 
   private createDecoder(): AudioDecoder {

@@ -17,10 +17,10 @@ const SPEECH_TOLERANCE_MS = 25;
 const FULL_SPEED_LATENESS_MS = 100;
 const MAX_SPEED_INCREASE = 0.25;
 const MAX_SPEED_DECREASE = 0.1;
-/** Sound below this root mean square, -46 dBFS, is a pause. */
-const PAUSE_LEVEL = 0.005;
+/** Sound below this root mean square, -42 dBFS, is a pause. */
+const PAUSE_LEVEL = 0.008;
 /** This much of each pause is always played. A shorter one is part of a word, as before a "t". */
-const MIN_PAUSE_MS = 80;
+const MIN_PAUSE_MS = 70;
 /** So is this much of its end, in which a soft consonant may begin. */
 const ONSET_MS = 20;
 /** The last pitch period fades out over this time when the queue runs empty. */
@@ -28,8 +28,8 @@ const CONCEALMENT_MS = 60;
 /** A word that is interrupted for longer is unintelligible, so it is played again from its start. */
 const MAX_INTERRUPTION_MS = 150;
 /** The range in which that start is sought. */
-const MIN_REPLAY_MS = 150;
-const MAX_REPLAY_MS = 400;
+const MIN_REPLAY_MS = 100;
+const MAX_REPLAY_MS = 300;
 /** After an interruption, playing waits up to this long for as much sound, so that a trickle does not stutter. */
 const REFILL_MS = 200;
 

@@ -119,9 +119,9 @@ test("sound beyond the bound of the backlog is dropped and counted", (): void =>
 
 test("the delay rises to cover stalls that keep occurring, within its limits", (): void => {
   const getArrivalTime = (capturedAt: number): number =>
-    buildStall(capturedAt - (capturedAt % 1000) + 100, 150)(capturedAt);
+    buildStall(capturedAt - (capturedAt % 2000) + 100, 150)(capturedAt);
   for (const [minMs, maxMs, expectedMs] of [
-    [0, 300, 235],
+    [0, 300, 215],
     [280, 300, 330],
     [0, 50, 100],
   ] as const) {
