@@ -51,7 +51,9 @@ func TestSpeechOfAnOutageIsPlayedLateAndTheListenerIsTold(t *testing.T) {
 		sim.RunFor(2 * time.Second)
 		status := s.expert.getNewestInstance().status
 		assert.Equal(t, wire.Reason_AUDIO_LATE, status.AudioReason)
-		assert.InDelta(t, 5*time.Second, status.AudioDelay, float64(2*time.Second))
+		// The player skips the pauses of the backlog, whose lengths are random.
+		assert.Greater(t, status.AudioDelay, time.Second)
+		assert.Less(t, status.AudioDelay, 7*time.Second)
 		sim.RunFor(25 * time.Second)
 		assert.Equal(t, wire.Reason_NO_REASON, s.expert.getNewestInstance().status.AudioReason)
 	})

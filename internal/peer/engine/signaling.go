@@ -168,6 +168,9 @@ func (e *Engine) getMediaState() channel.MediaState {
 	switch {
 	case e.delivery.Route.Path == 0:
 		return channel.MediaAbsent
+	case ladder.IsCongested(e.now-e.delivery.ReceivedAt, e.getQueueDelay()):
+		// The queue delays the socket too, and the handshakes of a new one would add to it.
+		return channel.MediaFlowing
 	case !e.isReceiving():
 		return channel.MediaSilent
 	case !e.recovery.IsSustained() && ladder.IsCurable(e.recovery.GetCause()):

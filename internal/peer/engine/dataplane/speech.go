@@ -18,10 +18,11 @@ const (
 	speechHeaderSize  = 80
 	speechHeaderShare = 0.15
 	maxSpeechInterval = 120 * time.Millisecond
-	// A backlog leaves at speechBacklogShare of the route's rate, so that the picture returns beside it,
-	// but at least at minCatchUpGain times the rate of the source.
+	// A backlog leaves at speechBacklogShare of the route's rate, so that the picture returns beside it, but at
+	// least at minCatchUpGain times the rate of the source. It takes all of a route up to maxCatchUpGain times that.
 	speechBacklogShare = 0.5
 	minCatchUpGain     = 2
+	maxCatchUpGain     = 8
 	// On a route that loses packets, each one earns at least minSpeechParity parity symbols, and speechParityGain
 	// for each second of resending that it risks. Parity takes at most speechParityShare of the rate.
 	speechParityGain  = 150
@@ -93,7 +94,7 @@ func getSpeechInterval(selected *route.Route, previousSize int, sourceRate float
 	if selected.IsOverdue() {
 		interval = maxSpeechInterval
 	}
-	backlogRate := max(speechBacklogShare*rate, minCatchUpGain*sourceRate)
+	backlogRate := max(speechBacklogShare*rate, min(rate, maxCatchUpGain*sourceRate), minCatchUpGain*sourceRate)
 	return max(interval, bandwidth.GetSendDuration(float64(previousSize), backlogRate))
 }
 

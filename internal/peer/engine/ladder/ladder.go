@@ -90,9 +90,14 @@ func IsCurable(stall wire.Reason) bool {
 		stall == wire.Reason_HEARTBEAT_STALLED || stall == wire.Reason_DECODER_STALLED
 }
 
+// IsCongested reports whether a full queue explains a link whose newest packet arrived silence ago.
+func IsCongested(silence, queueDelay time.Duration) bool {
+	return silence < resetTimeout && queueDelay >= congestedDelay
+}
+
 // canStepHelp is false for an incurable stall, a full queue and an unreachable peer.
 func canStepHelp(input *Input) bool {
-	isCongested := input.Now-input.ReceivedAt < resetTimeout && input.QueueDelay >= congestedDelay
+	isCongested := IsCongested(input.Now-input.ReceivedAt, input.QueueDelay)
 	isReachable := probe.IsRecent(input.Now, max(input.ReceivedAt, input.Signaling.LastAt))
 	return IsCurable(input.Stall) && !isCongested && isReachable
 }

@@ -100,7 +100,7 @@ func (t *Table) getProbeTime(route *Route) time.Duration {
 		interval = min(max((route.probedAt-dueAt)/probeBackoffDivisor, probeInterval), interval)
 		probeAt = max(dueAt+overdueTimeout, route.probedAt+interval)
 	}
-	return max(probeAt, route.probedAt+t.getProbeSpacing())
+	return max(probeAt, route.probedAt+t.getProbeSpacing(), t.getHeldProbeTime(route))
 }
 
 // getSearchTime returns when all routes are next probed together.
@@ -128,7 +128,7 @@ func (t *Table) getCheckTime() time.Duration {
 	if t.isSendingBlind {
 		interval = max(interval, outageProbeInterval)
 	}
-	if interval > outageProbeInterval {
+	if interval > outageProbeInterval || t.isHolding(t.searchedAt, t.best) {
 		// They would save little, and fill a link that holds its packets.
 		return clock.Never
 	}
@@ -151,7 +151,7 @@ func (t *Table) TakeProbe(now time.Duration, route *Route) (isDue, needsCheck bo
 		// A long outage most likely ends on the route that was in use, so the others skip every second search.
 		searchedAt -= min(max(searchedAt-t.heardAt, 0)*3/2/outageBackoffDivisor, uplinkProbeInterval/2)
 	}
-	if route.probedAt >= searchedAt && now < t.getProbeTime(route) {
+	if (route.probedAt >= searchedAt || now < t.getHeldProbeTime(route)) && now < t.getProbeTime(route) {
 		return false, now == t.checkedAt && route.path.Kind == wire.PathKind_RELAY
 	}
 	route.probedAt = max(now, 1)

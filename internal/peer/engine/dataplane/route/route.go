@@ -63,6 +63,8 @@ type Route struct {
 	arrivedAt time.Duration
 	// lateReportAt is the arrival of the newest report that had queued for outageTimeout.
 	lateReportAt time.Duration
+	// heldAt is the arrival of the newest report that showed such a queue in either direction, unless TCP caused it.
+	heldAt time.Duration
 	// recalledAt is when a better route last took over the payload in flight.
 	recalledAt time.Duration
 	// activeSince is the departure of the first payload after the route was last idle.
@@ -228,6 +230,9 @@ func (r *Route) reportReceived(now time.Duration, report *packet.Report, carrier
 	r.Estimator.ReportReceived(now, summary)
 	if r.getReportDelay(now, report) >= outageTimeout && r.answeredAt > 0 {
 		r.lateReportAt = now
+	}
+	if isRoundTrip && !r.IsStream() && (r.lateReportAt == now || r.Estimator.GetStandingQueue() >= outageTimeout) {
+		r.heldAt = now
 	}
 	stallTime := min(r.Estimator.GetPassedTime(report.SentAt)-summary.InFlightSince, report.SentAt-r.arrivedAt)
 	r.isStalled = !r.isIdle && summary.InFlightSize > 0 && stallTime >= r.getStallTimeout()+r.Estimator.GetPacketTime()

@@ -1,0 +1,43 @@
+package route
+
+// This file spares a link that holds its packets instead of losing them. Every probe that enters
+// such a link during a fade arrives later, ahead of the speech and the picture that follow it.
+
+import "time"
+
+const (
+	// holdingMemory is how long a link counts as holding after it has delayed a packet by outageTimeout.
+	holdingMemory = 30 * time.Second
+	// On such a link, the time between the probes of the route in use grows with the silence, up to maxHeldProbeInterval.
+	// The other routes wait spareProbeGain times as long, and streams, whose probes cost the most, twice that again.
+	maxHeldProbeInterval = 500 * time.Millisecond
+	spareProbeGain       = 2
+)
+
+// isHolding reports whether a UDP route on the same pair of uplinks as route has recently held a packet.
+func (t *Table) isHolding(now time.Duration, route *Route) bool {
+	for _, other := range t.routes {
+		if other.heldAt > 0 && now-other.heldAt < holdingMemory && other.sharesUplinks(route) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Route) sharesUplinks(other *Route) bool {
+	return r.uplink == other.uplink && r.remoteUplinkIndex == other.remoteUplinkIndex
+}
+
+// getHeldProbeTime returns the earliest time for the next probe of route, which is 0 unless its link holds packets.
+func (t *Table) getHeldProbeTime(route *Route) time.Duration {
+	if route.probedAt == 0 || route.answeredAt == 0 || t.best == nil || !t.isHolding(route.probedAt, route) {
+		return 0
+	}
+	interval := min(max((route.probedAt-t.heardAt)/probeBackoffDivisor, probeInterval), maxHeldProbeInterval)
+	if route != t.best && route != t.routes[0] && route != route.uplink.leader {
+		if interval *= spareProbeGain; route.IsStream() {
+			interval *= spareProbeGain
+		}
+	}
+	return route.probedAt + interval
+}
