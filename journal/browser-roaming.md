@@ -62,3 +62,23 @@ suspect, but logs of the candidates showed two causes.
 
 A new frame should get a new list of interfaces at once, but its connection needs a new WebSocket, an answer and DTLS: an
 estimated 1.2 s at best. It was not built, since it would serve only under DevTools.
+
+## Connectivity checks on a link that fades
+
+On the UMTS trace the link holds packets for 20 s. Chromium checks each peer connection that has lost its link every 48 ms,
+about 21 kbit/s, and no interface slows that. With four connections the checks filled the queue ahead of the speech.
+Closing a connection is the only way to silence it, so a relay path now keeps only its roaming connection through a fault
+of over 5 s, and the expert reopens the others 4 s after it. The direct connection restarts after 12 s of silence, not 3 s.
+
+| One capture each, before the second change | Before | Spares closed |
+|---|---|---|
+| TLS to the relay in the 12 s after the fade, up and down | 64 and 68 kbit/s | 13 and 12 kbit/s |
+| Words understood within 1 s, up and down | 11 and 13% | 13 and 16% |
+| Picture over 1 s old, of 75 s | 54 s | 48 s |
+
+The gain in speech is within the noise. The roaming and direct connections still send about 45 kbit/s of checks in the
+fade, against 21 for one plain connection, and speech is already late in the 20 s before it.
+
+With two interfaces nothing is closed, because the roaming connection follows only the default route. Delaying the
+roaming restart on a link that has recently paused was not built: it would slow the recovery from a handover, which often
+follows a fade, and the checks of one connection have the same rate however many pairs it has.

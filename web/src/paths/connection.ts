@@ -25,7 +25,11 @@ export interface ConnectionOptions {
   isPeerReflexive: boolean;
   /** Whether its sockets follow the default route. */
   isUnbound: boolean;
+  /** Whether a stream connection stands by for UDP, and so tries only TLS. */
+  isStandby: boolean;
   publishDescription(): void;
+  /** Called when the connection has gained or lost its link. */
+  handleStateChange(): void;
   replaceConnection(): void;
 }
 
@@ -51,8 +55,12 @@ export class Connection {
   /** Names the worker's end of this connection. */
   readonly linkId: number = nextLinkId++;
   readonly createdAt: number = performance.now();
-  local: Omit<Description, "replacementCount" | "connectionCount"> | undefined;
+  local: Omit<Description, "replacementCount" | "connectionCount" | "suspendsSpares"> | undefined;
   hasConnected: boolean = false;
+  isConnected: boolean = false;
+  /** When `isConnected` last changed. */
+  changedAt: number = 0;
+  isClosed: boolean = false;
   /** A candidate of a newer remote generation would replace the working pair of the same address. */
   private ignoresCandidates: boolean = false;
   private remote: Description | undefined;
@@ -99,6 +107,9 @@ export class Connection {
       if (this.local?.acceptsUnilateralRestart)
         void context.driver.links.setWritable(this.linkId, connection.connectionState === "connected");
       this.reportRoute();
+      if (this.isConnected === (connection.connectionState === "connected")) return;
+      [this.isConnected, this.changedAt] = [!this.isConnected, performance.now()];
+      options.handleStateChange();
     };
     if (context.role === "expert") this.enqueueCall((): Promise<void> => this.createOffer(false));
   }
@@ -186,6 +197,7 @@ export class Connection {
   }
 
   close(): void {
+    this.isClosed = true;
     this.connection.close();
     this.source.track?.stop();
     void this.context.driver.links.closeLink(this.linkId);

@@ -21,6 +21,8 @@ export interface Description {
   candidates: string[];
   /** Whether this end accepts new remote ICE credentials and keeps its own. */
   acceptsUnilateralRestart: boolean;
+  /** Whether this end closes a spare connection that loses its link, and takes part in reopening it. */
+  suspendsSpares: boolean;
   /** Rises each time that the field peer asks the expert to restart ICE at both ends. */
   restartRequestCount: number;
   /** Rises each time that the expert replaces the peer connection. The field peer repeats it. */
@@ -63,6 +65,7 @@ function parseDescription(text: string): Description {
     lanes,
     candidates: listValues(text, "candidate").slice(0, MAX_CANDIDATE_COUNT),
     acceptsUnilateralRestart: text.includes("a=x-unilateral-restart"),
+    suspendsSpares: text.includes("a=x-suspends-spares"),
     restartRequestCount: getCount(text, "x-restart-requests"),
     replacementCount: getCount(text, "x-replacements"),
     connectionCount: getCount(text, "x-connection-count"),
@@ -86,6 +89,7 @@ function formatDescription(description: Description): string {
     `a=x-replacements:${description.replacementCount}`,
     `a=x-connection-count:${description.connectionCount}`,
     ...(description.acceptsUnilateralRestart ? ["a=x-unilateral-restart"] : []),
+    ...(description.suspendsSpares ? ["a=x-suspends-spares"] : []),
     ...description.candidates.map((candidate: string): string => `a=candidate:${candidate}`),
     "",
   ].join(LINE_END);

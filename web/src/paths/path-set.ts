@@ -3,7 +3,7 @@ import { Bridge } from "./bridge.js";
 import { listNetworkIds } from "./candidates.js";
 import { reportPathFailure, type Connection, type ConnectionContext } from "./connection.js";
 import { Path } from "./path.js";
-import { OUTAGE_POLICY, ROUTE_POLICIES } from "./restart.js";
+import { BESIDE_ROAMING_POLICY, OUTAGE_POLICY, ROUTE_POLICIES } from "./restart.js";
 import { UplinkMonitor } from "./uplink-probe.js";
 
 const SETUP_CHECK_INTERVAL_MS = 1000;
@@ -65,7 +65,7 @@ export class PathSet implements PathCommands {
     if (connection.canRoam()) return connection.checkRoute(silenceMs, OUTAGE_POLICY);
     if (role === "expert" || connection !== this.paths.get(pathId)?.connections[0]) return;
     const hasRoaming = this.listConnections().some((other: Connection): boolean => other.canRoam());
-    connection.checkRoute(silenceMs, hasRoaming ? ROUTE_POLICIES.field : OUTAGE_POLICY);
+    connection.checkRoute(silenceMs, hasRoaming ? BESIDE_ROAMING_POLICY : OUTAGE_POLICY);
   }
 
   close(): void {

@@ -14,11 +14,17 @@ import { formatDescriptions, parseDescriptions, type Description } from "./descr
 const ALLOCATION_TIMEOUT_MS = 4000;
 const STREAM_SETUP_TIMEOUT_MS = 15_000;
 
+/** Connections that lose their link within this time of each other have lost it to the same fault. */
+const COMMON_FAILURE_INTERVAL_MS = 3000;
+/** The handshakes of spare connections wait this long after a link's return, which first has a backlog to carry. */
+const REOPENING_DELAY_MS = 4000;
+
 /** The peer connections of one granted path. The field peer states how many it needs, and the expert offers them. */
 export class Path {
   readonly connections: Connection[] = [];
   private readonly replacementCounts: number[] = [];
   private interfaceCount: number = 0;
+  private suspendsSpares: boolean = false;
   private publishedPayload: string = "";
 
   constructor(
@@ -32,6 +38,7 @@ export class Path {
     const descriptions = parseDescriptions(payload);
     const requestedCount = descriptions[0]?.connectionCount ?? 0;
     const isField = this.context.role === "field";
+    this.suspendsSpares = descriptions[0]?.suspendsSpares ?? false;
     this.openConnections(isField ? descriptions.length : requestedCount);
     for (const [index, description] of descriptions.slice(0, this.connections.length).entries()) {
       if (description.replacementCount !== this.replacementCounts[index]) {
@@ -54,16 +61,48 @@ export class Path {
       for (const connection of this.connections) connection.checkSetup();
       return;
     }
+    this.reopenSpares();
     // Either peer's network may intercept TLS and allow TCP, which a replacement also tries.
     const index = CONNECTION_KINDS.indexOf("stream");
-    const stream = this.replacementCounts[index] === 0 ? this.connections[index] : undefined;
-    if (!stream || stream.hasConnected) return;
+    const stream = this.connections[index];
+    if (!stream || stream.hasConnected || (this.replacementCounts[index] !== 0 && !stream.options.isStandby)) return;
     const timeoutMs = stream.local?.candidates.length ? STREAM_SETUP_TIMEOUT_MS : ALLOCATION_TIMEOUT_MS;
     if (performance.now() - stream.createdAt > timeoutMs) stream.options.replaceConnection();
   }
 
   close(): void {
     for (const connection of this.connections) connection.close();
+  }
+
+  /** Returns the roaming connection if it can stand in for the others, as it can for a field peer with one interface. */
+  private findSubstitute(): Connection | undefined {
+    const last = this.connections.at(-1);
+    return this.suspendsSpares &&
+      last?.local?.acceptsUnilateralRestart &&
+      CONNECTION_KINDS[this.connections.length - 1] === "roaming"
+      ? last
+      : undefined;
+  }
+
+  /**
+   * Closes the spare connections that have lost their link. Chromium would check each of them 20 times a second, which
+   * fills the queue of a link that has only faded, ahead of the speech. The roaming connection alone finds its return.
+   */
+  private suspendSpares(): void {
+    const roaming = this.findSubstitute();
+    if (!roaming?.hasConnected) return;
+    // If UDP failed earlier, the stream connection has been the one that works.
+    const hasUdpWorked = roaming.isConnected || performance.now() - roaming.changedAt < COMMON_FAILURE_INTERVAL_MS;
+    for (const spare of this.connections) {
+      const isLost = spare.hasConnected && !spare.isConnected && !spare.isClosed;
+      if (spare !== roaming && isLost && (hasUdpWorked || spare.options.isPeerReflexive)) spare.close();
+    }
+  }
+
+  private reopenSpares(): void {
+    const roaming = this.connections[CONNECTION_KINDS.indexOf("roaming")];
+    if (!roaming?.isConnected || performance.now() - roaming.changedAt < REOPENING_DELAY_MS) return;
+    for (const spare of this.connections) if (spare.isClosed) spare.options.replaceConnection();
   }
 
   private openConnections(count: number): void {
@@ -75,14 +114,18 @@ export class Path {
     const { context, config } = this;
     const kind = CONNECTION_KINDS[index] as ConnectionKind;
     const hasUdp = this.connections[0]?.local?.candidates.some(isFromServer) ?? false;
-    this.connections[index]?.close();
+    const previous = this.connections[index];
+    const isStandby = previous ? previous.hasConnected && previous.options.isStandby : hasUdp;
+    previous?.close();
     this.replacementCounts[index] = replacementCount;
     this.connections[index] = new Connection(context, {
       pathId: config.id,
-      configuration: buildConfiguration(context.role, config, kind, hasUdp && replacementCount === 0),
+      configuration: buildConfiguration(context.role, config, kind, isStandby),
+      isStandby,
       isPeerReflexive: config.kind === "relay" && (kind === "primary" || kind === "roaming"),
       isUnbound: context.role === "field" && kind === "roaming" && !context.isStandardsOnly,
       publishDescription: (): void => this.publishDescriptions(),
+      handleStateChange: (): void => this.suspendSpares(),
       replaceConnection: (): void => this.openConnection(index, replacementCount + 1),
     });
   }
@@ -118,6 +161,8 @@ export class Path {
         ...local,
         candidates,
         connectionCount,
+        // Firefox replaces a lost connection in any case.
+        suspendsSpares: local.acceptsUnilateralRestart,
         replacementCount: this.replacementCounts[index] ?? 0,
       });
     }

@@ -14,6 +14,12 @@ export interface RestartPolicy {
  */
 export const OUTAGE_POLICY: RestartPolicy = { delayMs: 150, minIntervalMs: 2500, maxIntervalMs: 10_000 };
 
+/**
+ * Applies to a primary connection while every route is silent and a roaming connection searches. Each restart adds
+ * pairs whose checks fill the queue of a faded link, so it waits until Chromium is about to give up the old pairs.
+ */
+export const BESIDE_ROAMING_POLICY: RestartPolicy = { delayMs: 12_000, minIntervalMs: 8000, maxIntervalMs: 60_000 };
+
 /** Apply while another route works. The expert's restart allocates on the relay, so the field peer's comes first. */
 export const ROUTE_POLICIES: Record<Role, RestartPolicy> = {
   field: { delayMs: 3000, minIntervalMs: 8000, maxIntervalMs: 60_000 },

@@ -21,6 +21,7 @@ const DESCRIPTION: Description = {
   generation: 2,
   candidates: ["1 1 udp 100 192.0.2.1 5000 typ host"],
   acceptsUnilateralRestart: true,
+  suspendsSpares: true,
   restartRequestCount: 1,
   replacementCount: 3,
   connectionCount: 2,
