@@ -3,6 +3,7 @@ package main
 import (
 	"math"
 	"math/rand/v2"
+	"time"
 
 	"github.com/galewright/galewright/internal/harness/registrytest"
 	"github.com/galewright/galewright/internal/wire"
@@ -28,11 +29,19 @@ type fileSequence struct {
 	newest *wire.Transfer
 	// isDue is set in each saveInterval. The first one starts the sequence.
 	isDue bool
+	// receivedCount is the number of chunks of newest that the receiver has stored.
+	receivedCount uint32
+	// A save waits for requestedInterval, from the node's last reply, after the request of changedAt.
+	requestedInterval time.Duration
+	changedAt         time.Time
 }
 
 func (f *fileSequence) recordTransfers(transfers []*wire.Transfer) {
 	for _, transfer := range transfers {
 		if transfer.Version > f.newest.GetVersion() {
+			if transfer.Id != f.newest.GetId() {
+				f.receivedCount = 0
+			}
 			f.newest = transfer
 		}
 	}
@@ -48,11 +57,13 @@ func (f *fileSequence) takeChange(isReceiver bool) (change *wire.TransferChange,
 	case isReceiver && state == wire.TransferState_TRANSFER_FINALIZING:
 		return &wire.TransferChange{Id: f.newest.Id, State: wire.TransferState_TRANSFER_COMPLETED}, "completion"
 	case isReceiver && state == wire.TransferState_TRANSFER_ACTIVE && f.isDue:
-		f.isDue = false
 		start, chunkCount := wire.Ranges(f.newest.Saved).CountChunks(), f.newest.File.GetChunkCount()
-		change = registrytest.NewSave(f.newest.Id, start, min(start+savedChunkCount, chunkCount))
-		if start+savedChunkCount >= chunkCount {
+		f.isDue, f.receivedCount = false, min(f.receivedCount+savedChunkCount, chunkCount)
+		change = registrytest.NewSave(f.newest.Id, min(start, f.receivedCount-1), f.receivedCount)
+		if f.receivedCount == chunkCount {
 			change.State = wire.TransferState_TRANSFER_FINALIZING
+		} else if time.Since(f.changedAt)+saveInterval/2 < f.requestedInterval {
+			return nil, "" // The interval is rounded to a multiple of saveInterval.
 		}
 		return change, "save"
 	}

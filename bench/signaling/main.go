@@ -62,6 +62,8 @@ var (
 	steadyAt      = flag.Int64(
 		"steady-at", 0, "Unix time at which the steady phase starts; default: after the last join",
 	)
+	roundCount    = flag.Int("rounds", 1, "repetitions of the steady phase and the flap")
+	roundPeriod   = flag.Duration("round-period", 0, "time from the start of one steady phase to the next, with -steady-at")
 	printsSamples = flag.Bool("samples", false, "also print each latency's count, to merge the results of several processes")
 	soakDuration  = flag.Duration("soak", 0, "duration of a run with session churn, in place of the phases")
 )
@@ -138,15 +140,19 @@ func runPhases(ctx context.Context, urls []string, key token.Key, nodes []*local
 		return err
 	}
 	runFlap := func() error { return d.runIncident(*affectedShare, flapLink) }
-	phases := []phase{
-		{"join", func() error { return d.joinSessions(ctx, *sessionCount, *joinRate, *fileShare) }},
-		{"settle", func() error { time.Sleep(max(settleTime, time.Until(time.Unix(*steadyAt, 0)))); return nil }},
-		{"steady", func() error { time.Sleep(*steadyTime); return nil }},
-		{"flap", runFlap},
-		{"storm", func() error { return d.runIncident(*affectedShare, forceRejoin) }},
+	phases := []phase{{"join", func() error { return d.joinSessions(ctx, *sessionCount, *joinRate, *fileShare) }}}
+	for round := range *roundCount {
+		startAt := time.Unix(*steadyAt, 0).Add(time.Duration(round) * *roundPeriod)
+		phases = append(phases,
+			phase{"settle", func() error { time.Sleep(max(settleTime, time.Until(startAt))); return nil }},
+			phase{"steady", func() error { time.Sleep(*steadyTime); return nil }},
+		)
+		if *affectedShare > 0 {
+			phases = append(phases, phase{"flap", runFlap})
+		}
 	}
-	if *affectedShare == 0 {
-		phases = phases[:3]
+	if *affectedShare > 0 {
+		phases = append(phases, phase{"storm", func() error { return d.runIncident(*affectedShare, forceRejoin) }})
 	}
 	if *endedCount > 0 {
 		listingPhases, err := buildListingPhases(ctx, d)

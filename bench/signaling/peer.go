@@ -143,6 +143,7 @@ func (p *peer) handleReplyLocked(reply *wire.Reply) {
 	case wire.Result_APPLIED, wire.Result_STALE:
 		if p.request.GetChangeTransfers() != nil && reply.Result == wire.Result_APPLIED {
 			p.driver.results.recordSample(p.changeMetric, p.requestedAt)
+			p.files.requestedInterval = time.Duration(reply.DelayMs) * time.Millisecond
 		}
 		p.request = nil
 	default:
@@ -165,7 +166,7 @@ func (p *peer) updateState(change func()) {
 	switch grant := p.grant; {
 	case p.goal == nil:
 		if change, metric := p.files.takeChange(p.isExpert); change != nil {
-			p.changeMetric = metric
+			p.changeMetric, p.files.changedAt = metric, time.Now()
 			p.submitLocked(registrytest.NewChanges(change))
 		}
 	case grant.Epoch == 0:

@@ -1109,8 +1109,9 @@ type Reply struct {
 	unknownFields []byte
 	RequestId     uint64 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"requestId,omitempty"`
 	Result        Result `protobuf:"varint,2,opt,name=result,proto3" json:"result,omitempty"`
-	DelayMs       uint32 `protobuf:"varint,3,opt,name=delay_ms,json=delayMs,proto3" json:"delayMs,omitempty"`
-	Message       string `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
+	// With APPLIED for ChangeTransfers: the time that the node asks for between this request and one with only saved ranges.
+	DelayMs uint32 `protobuf:"varint,3,opt,name=delay_ms,json=delayMs,proto3" json:"delayMs,omitempty"`
+	Message string `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
 	// With RETRY_LATER: RELAY_UNAVAILABLE if that is the cause, and not overload.
 	Reason Reason `protobuf:"varint,5,opt,name=reason,proto3" json:"reason,omitempty"`
 }

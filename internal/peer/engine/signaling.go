@@ -66,6 +66,7 @@ func (e *Engine) HandleMessage(now time.Duration, id channel.SocketID, message *
 	e.freezes.HandleReply(answered.GetRecordFreezes(), message.Reply.GetResult())
 	e.outcomes.confirmer.HandleReply(answered.GetConfirmTransfers())
 	if answered.GetChangeTransfers() != nil {
+		e.plane.SetSaveInterval(time.Duration(message.Reply.DelayMs) * time.Millisecond)
 		e.plane.ChangesAnswered(now, message.Reply.Result, message.Reply.Message)
 	}
 	if message.Signal != nil && e.signals.HandleSignal(now, message.Signal) {

@@ -22,9 +22,9 @@ import (
 )
 
 const (
-	// defaultShardCount is two shards for each of 12 nodes. It does not follow the
+	// DefaultShardCount is two shards for each of 12 nodes. It does not follow the
 	// member list, because that list may change and the shard count must not.
-	defaultShardCount = 24
+	DefaultShardCount = 24
 	// handoverTimeout bounds a graceful shutdown, which normally takes a few round trips.
 	handoverTimeout = 5 * time.Second
 )
@@ -112,7 +112,7 @@ func (s *signalingSettings) defineMembership(set *settings.Set) {
 		set,
 		&s.node.ShardCount,
 		"shards",
-		fmt.Sprint(defaultShardCount),
+		fmt.Sprint(DefaultShardCount),
 		settings.NewIntegerParser(core.MaxShardCount),
 		"shard `COUNT`, equal on all nodes and fixed at bootstrap",
 	)

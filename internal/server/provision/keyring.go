@@ -52,6 +52,9 @@ type keyring struct {
 	Version int `yaml:"version"`
 	// Secrets has one entry per kind, or two during a rotation. The first is in use.
 	Secrets map[Kind][]secret `yaml:"secrets"`
+	// ShardCount is 0 for the default.
+	ShardCount int `yaml:"shards,omitempty"`
+	isNew      bool
 }
 
 type secret struct {
@@ -61,7 +64,7 @@ type secret struct {
 }
 
 func generateKeyring() (*keyring, error) {
-	ring := &keyring{Version: keyringVersion, Secrets: map[Kind][]secret{}}
+	ring := &keyring{Version: keyringVersion, Secrets: map[Kind][]secret{}, isNew: true}
 	for _, kind := range Kinds {
 		if err := ring.addSecret(kind, 1); err != nil {
 			return nil, err

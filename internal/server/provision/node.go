@@ -51,6 +51,7 @@ func (t *topology) buildNodes(ring *keyring) []*node {
 	for _, entry := range t.Signaling.Nodes {
 		n := newNode(daemon.Signaling, "signaling", &t.Signaling, entry, ring)
 		n.setSignalingDefaults(t.ClusterID)
+		n.setShardCount(ring)
 		member := fmt.Sprintf("%d=%s", entry.ID, n.joinListenerPort(entry.Host, "listen-mesh"))
 		if entry.Zone != "" {
 			member += "@" + entry.Zone

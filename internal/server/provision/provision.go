@@ -78,6 +78,7 @@ func writeCluster(clusterPath string, prepareKeyring func(keyringPath string) (*
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidInput, err)
 	}
+	cluster.chooseShardCount(ring)
 	nodes := cluster.buildNodes(ring)
 	for _, n := range nodes {
 		if err := n.renderFiles(clusterPath); err != nil {

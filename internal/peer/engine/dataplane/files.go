@@ -62,6 +62,9 @@ func (p *Plane) ChangesAnswered(now time.Duration, result wire.Result, message s
 	p.transfers.ChangesAnswered(now, result, message)
 }
 
+// SetSaveInterval sets the least time between two batches of saved ranges.
+func (p *Plane) SetSaveInterval(interval time.Duration) { p.transfers.SetSaveInterval(interval) }
+
 // SetMeteredFilesAllowed states whether files may use a metered uplink when no cheaper one works.
 func (p *Plane) SetMeteredFilesAllowed(allowed bool) { p.meteredFilesAllowed = allowed }
 

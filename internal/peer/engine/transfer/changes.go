@@ -16,9 +16,13 @@ type changeBatcher struct {
 	// recordChanged is true if any record has changed since the last batch was taken.
 	recordChanged bool
 	nextAt        time.Duration
+	spacing       saveSpacing
 }
 
 func (b *changeBatcher) getDeadline() time.Duration {
+	if b.inFlight == nil && !b.mayHaveChanges && b.spacing.isHolding {
+		return b.spacing.getDueTime()
+	}
 	if b.inFlight != nil || !b.mayHaveChanges {
 		return clock.Never
 	}
@@ -32,10 +36,12 @@ func (m *Manager) TakeChanges(now time.Duration) []*wire.TransferChange {
 		return nil
 	}
 	changes := appendChanges(appendChanges(batch{}, m.Receiver.transfers), m.Sender.transfers).changes
-	if changes == nil {
+	if changes = m.batcher.spacing.admitChanges(now, changes); changes == nil {
 		m.batcher.mayHaveChanges = false
 	} else {
-		m.batcher = changeBatcher{inFlight: changes, mayHaveChanges: true, nextAt: now + changeInterval}
+		m.batcher = changeBatcher{
+			inFlight: changes, mayHaveChanges: true, nextAt: now + changeInterval, spacing: m.batcher.spacing,
+		}
 	}
 	return changes
 }

@@ -48,7 +48,7 @@ func (w Writer) writeLeaderStats(stats *nodewire.LeaderStats) {
 			api.FormatClass(class),
 		)
 	}
-	w.WriteGauge("registry_largest_shard_bytes", "Encoded sessions of the largest shard that this node leads.",
+	w.WriteGauge("registry_largest_shard_bytes", "Size toward its limit of the largest shard that this node leads.",
 		float64(stats.LargestShardSize))
 	w.WriteCounter("admissions_total", "Admissions granted by this node.", stats.Admissions)
 	w.WriteCounter(

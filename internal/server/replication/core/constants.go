@@ -97,7 +97,7 @@ const (
 
 	defaultSnapshotBytes = 1 << 20
 	// maxLogBytes caps the log between two snapshots, so that both fit one mesh message.
-	maxLogBytes = 64 << 20
+	maxLogBytes = 48 << 20
 	// maxBatchBytes is the size at which an entry takes no further commands.
 	maxBatchBytes = 256 << 10
 	// maxUncommittedBatches makes commands accumulate into larger batches under load. Beyond

@@ -175,6 +175,9 @@ func (s *Socket) recordReply(from mesh.NodeID, reply *wire.Reply) {
 	if !pending.request.NeedsAdmission() {
 		s.gateway.overload.recordLatency(from, max(now.Sub(pending.receivedAt)-pending.plannedDelay, 0))
 	}
+	if reply.Result == wire.Result_APPLIED && pending.request.GetChangeTransfers() != nil {
+		reply.DelayMs = nodewire.ToMilliseconds(s.gateway.getSaveInterval())
+	}
 	if reply.Result != wire.Result_QUEUED {
 		s.pending = slices.Delete(s.pending, index, index+1)
 		return

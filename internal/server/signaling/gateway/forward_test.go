@@ -42,3 +42,21 @@ func TestOnlySavedRangesWaitForTick(t *testing.T) {
 		require.Len(t, f.forwards[firstLeader][0].Requests, 1)
 	}
 }
+
+func TestSaveIntervalGrowsWithTheSocketCount(t *testing.T) {
+	f := newFixture(t, Config{ResumeRate: 20_000})
+	for _, test := range []struct {
+		socketCount int
+		expectedMs  uint32
+	}{{1000, 0}, {5000, 1500}, {12_000, 3000}} {
+		for len(f.sockets) < test.socketCount-1 {
+			f.connectPeer()
+		}
+		p, request := f.connectPeer(), registrytest.NewChanges(registrytest.NewSave(1, 0, 1))
+		request.Id = 1
+		p.sendMessage(&wire.ClientMessage{Requests: []*wire.Request{request}})
+		reply := &wire.ServerMessage{Reply: &wire.Reply{RequestId: 1, Result: wire.Result_APPLIED}}
+		f.HandleDelivery(firstLeader, &nodewire.Delivery{SocketId: p.socket.id, Message: reply})
+		require.Equal(t, test.expectedMs, p.received[len(p.received)-1].Reply.DelayMs)
+	}
+}

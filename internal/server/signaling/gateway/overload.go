@@ -6,6 +6,7 @@ import (
 	"github.com/galewright/galewright/internal/platform/percentile"
 	"github.com/galewright/galewright/internal/server/mesh"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 // The values are explained in journal/signaling-overload.md.
@@ -25,6 +26,8 @@ const (
 	minCooldown, maxCooldown = 15 * time.Second, 2 * time.Minute
 	// overloadSaveDelay frees capacity for recoveries: a peer has one save in flight, so it sends fewer, larger ones.
 	overloadSaveDelay = 1500 * time.Millisecond
+	// saveIntervalPerSocket exceeds peerSaveInterval, which peers keep by themselves, from 3,300 sockets.
+	saveIntervalPerSocket, peerSaveInterval = 300 * time.Microsecond, time.Second
 	// fullLoadPeriod ends a cooldown without that delay, so that new sessions do not get the freed capacity.
 	fullLoadPeriod = 5 * time.Second
 	// minSheddingSocketCount needs about 0.05 core. With fewer sockets, they are not the cause of a high latency.
@@ -121,4 +124,13 @@ func (d *overloadDetector) getShedding(now time.Time) nodewire.Shedding {
 	default:
 		return nodewire.Shedding_NO_SHEDDING
 	}
+}
+
+// getSaveInterval returns the spacing of saves to ask of peers, or 0. Saves are over half of the work that a
+// session causes, so a node with many sockets takes fewer, larger ones; see journal/signaling-cost.md.
+func (g *Gateway) getSaveInterval() time.Duration {
+	if interval := time.Duration(len(g.sockets)) * saveIntervalPerSocket; interval > peerSaveInterval {
+		return min(interval, wire.MaxSaveInterval)
+	}
+	return 0
 }

@@ -18,6 +18,9 @@ const (
 	shardSizeLimit = 64 << 20
 	// growthLimit defers what else can enlarge a large session: saved ranges and long intents.
 	growthLimit = 96 << 20
+	// packedAllowance is the size of ended sessions that counts toward none of these. They do not grow, and a
+	// snapshot only copies them.
+	packedAllowance = 64 << 20
 	// longIntentSize is above any intent without lists of transfers, so that a user can always mute or leave.
 	longIntentSize = 1 << 10
 

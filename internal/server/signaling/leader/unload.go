@@ -46,8 +46,8 @@ func (s *shard) countStatuses() []uint64 {
 	return counts
 }
 
-// getSize returns the encoded size of all sessions.
+// getSize returns the encoded size of the sessions that counts toward the shard's limits.
 func (s *shard) getSize() int {
 	_, packedSize := s.registry.MeasurePackedSessions()
-	return s.loadedSize + packedSize
+	return s.loadedSize + max(packedSize-packedAllowance, 0)
 }

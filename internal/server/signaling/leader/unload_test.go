@@ -35,7 +35,8 @@ func TestEndedSessionIsServedTheSameOnceItIsPacked(t *testing.T) {
 	require.Empty(t, f.leaders[1].replicas[sessionShard].led.sessions)
 	require.Equal(t, listed, f.callShard(list).Summaries)
 	require.Equal(t, stats.StatusCounts, f.leaders[1].GetStats().StatusCounts)
-	require.Equal(t, stats.LargestShardSize, f.leaders[1].GetStats().LargestShardSize)
+	require.Positive(t, stats.LargestShardSize)
+	require.Zero(t, f.leaders[1].GetStats().LargestShardSize, "a packed session is within the allowance")
 	require.Equal(t, wire.Result_STALE, field.getReply(field.beginStep(wire.Step_WAIT, 0)).Result)
 	require.True(t, ended.State.EqualVT(f.inspectSession(field.sessionID).State))
 
@@ -43,7 +44,8 @@ func TestEndedSessionIsServedTheSameOnceItIsPacked(t *testing.T) {
 	require.Equal(t, listed, f.callShard(list).Summaries)
 	f.advanceTime(2 * time.Minute)
 	require.Empty(t, f.callShard(list).Summaries)
-	require.Zero(t, f.leaders[2].GetStats().LargestShardSize)
+	_, packedSize := f.leaders[2].replicas[sessionShard].registry.MeasurePackedSessions()
+	require.Zero(t, packedSize)
 }
 
 func measureLiveHeap() int {
@@ -69,7 +71,8 @@ func BenchmarkEndedSessionMemory(b *testing.B) {
 		}
 		f.advanceTime(2 * unloadDelay)
 		b.ReportMetric(float64(measureLiveHeap()-before)/sessionCount/2, "B/session")
-		b.ReportMetric(float64(led.getSize())/sessionCount, "encoded-B/session")
+		_, packedSize := led.registry.MeasurePackedSessions()
+		b.ReportMetric(float64(packedSize)/sessionCount, "encoded-B/session")
 		runtime.KeepAlive(f)
 	}
 }

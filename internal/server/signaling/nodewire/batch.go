@@ -24,7 +24,6 @@ func IsDeferrable(request *wire.Request, isBusy bool) bool {
 	}
 	changes := request.GetChangeTransfers()
 	return changes != nil && !slices.ContainsFunc(changes.Changes, func(change *wire.TransferChange) bool {
-		isSave := change.Offer == nil && change.State == 0
-		return !isSave && !isBusy || change.State == wire.TransferState_TRANSFER_FAILED
+		return !change.IsSave() && !isBusy || change.State == wire.TransferState_TRANSFER_FAILED
 	})
 }
