@@ -23,7 +23,7 @@ groups:
     site_size: {zipf: [4, 2]}
     field_links: [cellular]
     expert_link: office
-    relay_only: 0.25
+    relay_only: 0.33
     files: {share: 0.25, size_bytes: {pareto: [500000, 2000000000, 0.6]}}
   leo: {<<: *sites, sessions: 383, field_links: [leo]}
   geo: {<<: *sites, sessions: 212, field_links: [geo]}
