@@ -1,4 +1,4 @@
-import { watchStorage, type Reason, type Session, type Status, type StorageChange } from "../src/index.js";
+import { watchStorage, type Reason, type Session, type Status, type StorageChange, type Transfer } from "../src/index.js";
 import { findElement, setText } from "./dom.js";
 import { describeReason, describeSound, getOtherName, LINK_PROBLEMS, STATUS_NAMES } from "./status-texts.js";
 
@@ -7,7 +7,7 @@ const FROZEN_AGE_MS = 1000;
 const RENDER_INTERVAL_MS = 100;
 /** A write that fails for lack of quota is repeated every second. */
 const STORAGE_FULL_HOLD_MS = 5000;
-/** An ended session closes sooner than this, unless its own leave has yet to reach the registry. */
+/** An ended session closes sooner than this, unless a leave or the outcome of a file has yet to reach the registry. */
 const LEAVE_NOTICE_DELAY_MS = 1000;
 
 const ENDED_TITLES: Partial<Record<Reason, string>> = {
@@ -53,15 +53,18 @@ export function showStatus(session: Session): void {
   let storageFullAt = -Infinity;
   let changedAt = 0;
   let isClosed = false;
+  const finalizingIds = new Set<string>();
   const renderOverlay = (): void => {
     const { role, status, settings } = session;
     // The page closes a session only to show a problem of its link.
     if (status.reason === "closed") return;
-    const isLeavePending = status.reason === "user_left" && !isClosed;
+    const isEndPending = (status.reason === "user_left" || status.reason === "operator_ended") && !isClosed;
     const isStorageFull = performance.now() - storageFullAt < STORAGE_FULL_HOLD_MS;
-    setText("#status", isLeavePending ? "Ending" : STATUS_NAMES[status.status]);
-    if (isLeavePending) {
-      const advice = `Nothing more is sent, but the ${getOtherName(role)} has not been told yet. Keep this page open.`;
+    setText("#status", isEndPending ? "Ending" : STATUS_NAMES[status.status]);
+    if (isEndPending) {
+      const cause =
+        finalizingIds.size > 0 ? "the last file is not confirmed yet" : `the ${getOtherName(role)} has not been told yet`;
+      const advice = `Nothing more is sent, but ${cause}. Keep this page open.`;
       showOverlay("Ending the call", performance.now() - changedAt > LEAVE_NOTICE_DELAY_MS ? advice : "");
     } else {
       showOverlay(
@@ -81,6 +84,10 @@ export function showStatus(session: Session): void {
     findElement("#resume-here").hidden = reason !== "replaced" && reason !== "internal_error";
     setText("#detail", [`Call ${session.sessionId}`, status, reason, detail].filter(Boolean).join(" · "));
     renderOverlay();
+  });
+  session.on("transfer", ({ id, state }: Transfer): void => {
+    if (state === "finalizing") finalizingIds.add(id);
+    else finalizingIds.delete(id);
   });
   findElement("#resume-here").onclick = (): void => location.reload();
   void session.closed.then((): void => void (isClosed = true));

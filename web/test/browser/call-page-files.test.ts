@@ -102,6 +102,27 @@ describe("the call page's files", PARALLEL, (): void => {
       ));
   }
 
+  for (const role of ["field", "expert"] as const) {
+    test(`a file completes on both pages when the ${role} peer hangs up at its last byte`, (): Promise<void> =>
+      Environment.run(async (environment: Environment): Promise<void> => {
+        const call = await startCall(environment);
+        await call[role].page.evaluate((): void => {
+          window.confirm = (): boolean => true;
+          const hangUpIfFull = (): void => {
+            if (document.querySelector("#transfers [data-state=finalizing]")) document.getElementById("leave")?.click();
+          };
+          new MutationObserver(hangUpIfFull).observe(document.body, { subtree: true, attributeFilter: ["data-state"] });
+        });
+        const path = createRandomFile(environment, "scan.bin", 500_000);
+        await call.field.sendFile(path);
+        for (const page of [call.field, call.expert]) {
+          await page.waitForText("Call ended");
+          await page.waitForTransfer("scan.bin", "completed");
+        }
+        assert.equal(await call.expert.downloadDigest("scan.bin"), await computeDigest(path));
+      }));
+  }
+
   test("a refused download is not called downloaded", (): Promise<void> =>
     Environment.run(
       async (environment: Environment): Promise<void> => {
