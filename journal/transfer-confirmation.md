@@ -25,6 +25,17 @@ deleted would avoid a second webhook, but an integrator would wait a day for a d
 A receiver could also confirm that a file is certainly absent. That was dropped: a store whose state write had failed can
 have published the file and forgotten it, and the only gain was a shorter reason.
 
+## What random faults found
+
+Ordinary seeds rarely end a session in that gap: 6,000 of them passed the first version. With users who leave at 100% in
+two of five cases, 3 of 3,000 seeds found faults in it, and 3 of 6,000 more after those were fixed.
+
+| Fault | Fix |
+|---|---|
+| The receiver opened the link on a second device while the first was confirming, and reported a failure at once | An instance with another store waits as the sender does |
+| A restarted receiver confirmed a file without reporting it again | It reports the completion that it has stored |
+| A disk error in the publication was taken as a failure, although the rename had happened | The operation is repeated for as long as a confirmation is possible |
+
 ## Conflicting webhooks
 
 After restores, 19 transfers had both a `completed` and a `failed` webhook. `sequence` did order them, but the later one

@@ -1,4 +1,11 @@
-import { watchStorage, type Reason, type Session, type Status, type StorageChange, type Transfer } from "../src/index.js";
+import {
+  watchStorage,
+  type Reason,
+  type Session,
+  type Status,
+  type StorageChange,
+  type Transfer,
+} from "../src/index.js";
 import { findElement, setText } from "./dom.js";
 import { describeReason, describeSound, getOtherName, LINK_PROBLEMS, STATUS_NAMES } from "./status-texts.js";
 
@@ -63,7 +70,9 @@ export function showStatus(session: Session): void {
     setText("#status", isEndPending ? "Ending" : STATUS_NAMES[status.status]);
     if (isEndPending) {
       const cause =
-        finalizingIds.size > 0 ? "the last file is not confirmed yet" : `the ${getOtherName(role)} has not been told yet`;
+        finalizingIds.size > 0
+          ? "the last file is not confirmed yet"
+          : `the ${getOtherName(role)} has not been told yet`;
       const advice = `Nothing more is sent, but ${cause}. Keep this page open.`;
       showOverlay("Ending the call", performance.now() - changedAt > LEAVE_NOTICE_DELAY_MS ? advice : "");
     } else {

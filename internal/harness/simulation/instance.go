@@ -192,6 +192,9 @@ func (i *instance) TransferProgressed(progress transfer.Progress) {
 	if progress.State != i.transfers[progress.ID].State {
 		i.simulator.triggerFault(i.peer.session)
 	}
+	if progress.State == wire.TransferState_TRANSFER_FINALIZING {
+		i.considerLeaving()
+	}
 	i.transfers[progress.ID] = progress
 	i.recordProgress(i.peer.session.getFile(progress.ID))
 }

@@ -55,6 +55,8 @@ type config struct {
 	// relayRates defaults to busyRelayRates, and video to smallVideo.
 	relayRates relayRates
 	video      scenario.Video
+	// leavesAtLastByte makes a user who sees a file at 100% likely to leave.
+	leavesAtLastByte bool
 }
 
 // simulator is one run.

@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"fmt"
+	"io"
+	"os"
 	"testing"
 	"time"
 
@@ -68,5 +70,19 @@ func TestReceiverThatReturnsLateCorrectsTheRegistry(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestOutcomesAgreeWhenUsersLeaveAtTheLastByteUnderRandomFaults(t *testing.T) {
+	run := func(seed uint64, timeline io.Writer) {
+		sim := newSimulator(seed, timeline)
+		drawn := sim.drawConfig()
+		drawn.leavesAtLastByte = true
+		assert.Empty(t, sim.runScript(drawn, sim.injectRandomFaults).Failures, "seed %d", seed)
+	}
+	if *replaySeed != 0 {
+		run(*replaySeed, os.Stdout)
+	} else {
+		forEachSeed(t, func(seed uint64) { run(seed, nil) })
 	}
 }

@@ -84,6 +84,17 @@ func (i *instance) applyToRandomTransfer(act func(wire.TransferID)) {
 	}
 }
 
+// considerLeaving follows the report of a file at 100%.
+func (i *instance) considerLeaving() {
+	if sim := i.simulator; sim.config.leavesAtLastByte && sim.Now() < sim.faults.endAt && sim.drawBool(0.4) {
+		i.scheduleTask(0, func() {
+			if i == i.peer.getRunningInstance() {
+				i.applyAction(choiceKey{setting: wire.Setting_LEAVE}, true)
+			}
+		})
+	}
+}
+
 // performRandomAction acts as the user of a running instance.
 func (i *instance) performRandomAction() {
 	sim := i.simulator

@@ -42,8 +42,8 @@ func (e *Engine) FindOutgoingFile(id wire.TransferID) *wire.OutgoingFile {
 func (e *Engine) transfersChanged(records []*wire.Transfer) {
 	for _, record := range records {
 		e.outcomes.confirmer.HandleRecord(record, e.state.PeerState)
-		if !transfer.IsSuperseded(record, e.state.PeerState) {
-			e.plane.TransferChanged(record)
+		if reconciled := transfer.ReconcileRecord(record, e.state.PeerState); reconciled != nil {
+			e.plane.TransferChanged(reconciled)
 		}
 	}
 	e.repeatUnreleasedOutcomes()

@@ -82,17 +82,17 @@ func followsOwnPublication(report history.TransferReport, file *analysis.File) b
 	return isSameStore && isPublished
 }
 
-// findConfirmationTimes returns when instance, as the sender of file, may wait for the receiver's confirmation.
+// findConfirmationTimes returns when instance may wait for the receiver's store to confirm file.
 func (c *checker) findConfirmationTimes(instance int, file *analysis.File) analysis.Times {
 	var times analysis.Times
 	for _, message := range c.Signaling {
-		if message.Instance != instance || c.Roles[instance] != file.Sender {
+		if message.Instance != instance {
 			continue
 		}
 		for _, record := range message.Received.GetUpdate().GetTransfers() {
 			switch {
 			case record.GetId() != uint64(file.Transfer):
-			case record.State.IsTerminal():
+			case record.State.IsTerminal() && (record.UnconfirmedSince == 0 || c.Roles[instance] == file.Sender):
 				return times.Clip(-clock.Never, message.At)
 			case record.UnconfirmedSince != 0 && times == nil:
 				times = interval.New(message.At, message.At+maxConfirmationWait)

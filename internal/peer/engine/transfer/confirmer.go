@@ -12,7 +12,7 @@ import (
 type Confirmer struct {
 	role    wire.Role
 	storeID string
-	// awaited holds the outgoing transfers that are unfinished in an ended session.
+	// awaited holds the transfers that are unfinished in an ended session, and that another store will confirm.
 	awaited map[uint64]bool
 	// owed holds the incoming transfers to confirm. Its value is true if the record has already failed.
 	owed map[uint64]bool
@@ -38,9 +38,9 @@ func (c *Confirmer) HandleRecord(record *wire.Transfer, state *wire.PeerState) {
 	delete(c.owed, record.Id)
 	switch {
 	case record.UnconfirmedSince == 0:
-	case record.Sender != c.role && (record.StoreId == "" || record.StoreId == c.storeID):
+	case record.Sender != c.role && mayHoldFile(c.storeID, record):
 		c.owed[record.Id] = record.State.IsTerminal()
-	case record.Sender == c.role && !record.State.IsTerminal() && !IsSuperseded(record, state):
+	case !record.State.IsTerminal() && !isSuperseded(record, state):
 		c.awaited[record.Id] = true
 	}
 }

@@ -68,11 +68,12 @@ func (in *incoming) isFinalizing() bool {
 }
 
 // mayPublish reports whether a transfer that ended unconfirmed can still turn out to be whole.
-func (in *incoming) mayPublish() bool {
+// A failed operation is repeated unless isFinal, because it may have published the file.
+func (in *incoming) mayPublish(isFinal bool) bool {
 	// The last chunks are saved, and an empty file is bound to its store, only after the verification.
 	// From then on the users' choices have no effect.
 	wasVerified := in.record.StoreId != "" && in.coversFile(in.record.Saved)
-	isStopped := (in.paused || in.cancelled) && !wasVerified || in.failure != "" || in.diskFailing
+	isStopped := (in.paused || in.cancelled) && !wasVerified || in.failure != "" || in.diskFailing && isFinal
 	return in.operationPending ||
 		!isStopped && (in.stage == stageClosed || in.stage < stagePublished && in.coversFile(in.durable))
 }

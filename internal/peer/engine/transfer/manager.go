@@ -24,8 +24,9 @@ type Manager struct {
 	// paused and cancelled are sorted.
 	paused, cancelled []uint64
 	// replaced is true once the store has a newer instance. No more work starts.
-	replaced     bool
-	sessionEnded bool
+	replaced bool
+	// isFinal is true once the session has ended and no confirmation is possible any more.
+	sessionEnded, isFinal bool
 	// changed is true if an event since the last pass may have created work.
 	changed  bool
 	schedule schedule
@@ -112,35 +113,47 @@ func (m *Manager) RecordChanged(record *wire.Transfer) {
 		transfer.isTerminal() && !transfer.isResolving:
 		return
 	}
-	if record.Sender == m.role {
+	switch {
+	case record.Sender == m.role:
 		m.Sender.removeSaved(id, wire.Ranges(record.Saved).Subtract(transfer.record.GetSaved()))
 		transfer.isResolving = transfer.checksSource && record.State == wire.TransferState_TRANSFER_COMPLETED
-	} else if transfer.isResolving = record.UnconfirmedSince != 0; transfer.isResolving && !record.State.IsTerminal() {
+	case !mayHoldFile(m.storeID, record):
+		transfer.setFailure("the receiver restarted with another store, which lacks the saved chunks")
+	case record.UnconfirmedSince != 0 && !record.State.IsTerminal():
 		// The session has ended, and the registry waits for what the disk holds.
 		record = record.CloneVT()
 		record.State, record.Failure = wire.TransferState_TRANSFER_FAILED, sessionEndedFailure
+		fallthrough
+	default:
+		transfer.isResolving = record.UnconfirmedSince != 0
 	}
 	transfer.record, m.batcher.recordChanged = record, true
-	if record.Sender != m.role && record.StoreId != "" && record.StoreId != m.storeID {
-		transfer.setFailure("the receiver restarted with another store, which lacks the saved chunks")
-	}
 	m.reportProgress(id)
+}
+
+// mayHoldFile reports whether the receiver's store storeID can have chunks of the file of record.
+func mayHoldFile(storeID string, record *wire.Transfer) bool {
+	return record.StoreId == "" || record.StoreId == storeID
 }
 
 // EndSession ends the transfers that the registry has not ended, such as those
 // that it never knew. Stored files are then published or removed, also without an epoch.
-// With awaitsReceiver, the outgoing transfers that their receiver can still confirm are left for a second call.
+// With awaitsReceiver, the transfers that another store can still confirm are left for a second call.
 func (m *Manager) EndSession(awaitsReceiver bool) {
+	m.sessionEnded, m.isFinal, m.changed = true, !awaitsReceiver, true
 	for _, transfer := range m.Sender.transfers {
 		if !awaitsReceiver || transfer.record.GetUnconfirmedSince() == 0 {
 			m.failLocally(&transfer.state, sessionEndedFailure)
 		}
 	}
 	for _, transfer := range m.Receiver.transfers {
-		transfer.isResolving = transfer.isResolving || !transfer.isTerminal()
-		m.failLocally(&transfer.state, sessionEndedFailure)
+		if transfer.isResolving {
+			m.reportProgress(transfer.id)
+		} else if !awaitsReceiver || transfer.record.GetUnconfirmedSince() == 0 {
+			transfer.isResolving = !transfer.isTerminal()
+			m.failLocally(&transfer.state, sessionEndedFailure)
+		}
 	}
-	m.sessionEnded, m.changed = true, true
 }
 
 const sessionEndedFailure = "the session ended before the registry confirmed the transfer's outcome" +
@@ -258,7 +271,7 @@ func (m *Manager) reportProgress(id wire.TransferID) {
 		if !transfer.isResolving {
 			m.progress = append(m.progress, transfer.buildProgress())
 		}
-	} else if transfer := m.Receiver.byID[id]; !transfer.isResolving || !transfer.mayPublish() {
+	} else if transfer := m.Receiver.byID[id]; !transfer.isResolving || !transfer.mayPublish(m.isFinal) {
 		transfer.isResolving = false
 		m.progress = append(m.progress, transfer.buildProgress())
 	}

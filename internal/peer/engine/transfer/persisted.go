@@ -32,11 +32,25 @@ func ListFinalRecords(state *wire.PeerState) (records []*wire.Transfer) {
 	return records
 }
 
-// IsSuperseded reports whether an instance of this store has reported an outcome that may differ from that of record.
-func IsSuperseded(record *wire.Transfer, state *wire.PeerState) bool {
+// isSuperseded reports whether an instance of this store has reported an outcome that may differ from that of record.
+func isSuperseded(record *wire.Transfer, state *wire.PeerState) bool {
 	mayDiffer := record.UnconfirmedSince != 0 && record.UnconfirmedSince <= state.SessionVersion ||
 		slices.Contains(state.OutdatedTransfers, record.Id)
 	return mayDiffer && !slices.Contains(ListUnfinished(state), record.Id)
+}
+
+// ReconcileRecord returns the record that agrees with what this store has reported, or nil if that is unknown.
+func ReconcileRecord(record *wire.Transfer, state *wire.PeerState) *wire.Transfer {
+	if !isSuperseded(record, state) {
+		return record
+	}
+	if !slices.Contains(state.ReceivedTransfers, record.Id) {
+		return nil
+	}
+	return &wire.Transfer{
+		Id: record.Id, Version: record.Version, Sender: record.Sender, File: record.File,
+		State: wire.TransferState_TRANSFER_COMPLETED, Saved: record.File.ListChunks(),
+	}
 }
 
 // maxListedOutcomeCount bounds each list of finished transfers. The registry keeps no more than this.

@@ -4,12 +4,21 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 	"github.com/galewright/galewright/internal/wire"
 )
 
 // confirmationTimeout is the silence of a receiver after which the transfers of an ended session fail without its
 // confirmation. It covers a reload or a change of node, and the sender waits for as long.
 const confirmationTimeout = 15 * time.Second
+
+// recordUnregisteredPresence lets an instance that started after the end of the session take its time to confirm.
+// One with another store only waits for the confirmation.
+func (s *session) recordUnregisteredPresence(identity *nodewire.Socket, now time.Time) {
+	if identity.Instance.GetStoreId() == s.state.GetPeer(identity.Role).GetInstance().GetStoreId() {
+		s.getPeer(identity.Role).heardAt = now
+	}
+}
 
 // handleUnregisteredRequest serves an instance that started after the end of the session. Its store may hold a
 // file that its predecessor could not confirm.

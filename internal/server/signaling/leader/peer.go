@@ -123,7 +123,7 @@ func (s *shard) serveForward(socket socketAddress, forward *nodewire.Forward, re
 		if forward.Closed || !session.sendMissingChanges(socket, forward) {
 			return true
 		}
-		session.getPeer(identity.Role).heardAt = receivedAt
+		session.recordUnregisteredPresence(identity, receivedAt)
 		for _, pending := range forward.Requests {
 			session.handleUnregisteredRequest(newRequest(socket, forward, pending, receivedAt))
 		}
