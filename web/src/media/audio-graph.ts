@@ -124,8 +124,7 @@ export class AudioGraph {
       isMicrophoneLive: track?.readyState === "live" && !track.muted,
       isSpeakerStalled: this.silentCheckCount >= maxCheckCount,
       inputLatencyMs: Math.round(this.microphone.getLatency()),
-      // Rounded, because it changes with each callback of the device.
-      outputLatencyMs: 20 * Math.round((context.outputLatency || 0) * 50),
+      outputLatencyMs: this.speaker.getLatency(),
     };
   }
 }

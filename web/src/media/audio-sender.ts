@@ -77,7 +77,11 @@ class BlockEncoder {
       },
       error: (error: DOMException): void => console.warn("galewright: the Opus encoder failed:", error),
     });
-    const opus = { application: "voip", complexity: 5, frameDuration: 1000 * format.packetDurationMs };
+    const opus = {
+      application: format.application,
+      complexity: format.complexity,
+      frameDuration: 1000 * format.packetDurationMs,
+    };
     this.encoder.configure({ codec: "opus", sampleRate, numberOfChannels: 1, bitrate: format.bitrate, opus });
   }
 

@@ -6,6 +6,8 @@ const BYPASS_VOLUME = 1e-6;
 /** A context with this sink is clocked by a timer, so it needs no device. */
 const NO_SINK = { type: "none" } as const;
 const RETRY_INTERVAL_MS = 1000;
+/** The latency changes with each callback of the device, so it is rounded to this. */
+const LATENCY_STEP_MS = 20;
 
 type Sink = string | typeof NO_SINK;
 type SinkContext = AudioContext & { setSinkId(sink: Sink): Promise<void> };
@@ -55,6 +57,11 @@ export class DirectSpeaker {
     const [element] = audible.length === 1 ? audible.filter(canBypassElement) : [];
     if (element !== this.element) this.setElement(element);
     void this.updateSink();
+  }
+
+  /** In milliseconds, or 0 if unknown. In Firefox, reading `outputLatency` can deadlock the page with the audio thread. */
+  getLatency(): number {
+    return CAN_BYPASS ? LATENCY_STEP_MS * Math.round((1000 * this.context.outputLatency) / LATENCY_STEP_MS) : 0;
   }
 
   isStalled(): boolean {
