@@ -34,3 +34,26 @@ test found a case: the ending itself took the version that the peer knew, so the
 now always sends its whole state. When the operator declares the loss, each session also skips a range of versions and
 epochs, up to the wall clock, and a value in that range proves a lost commit. A fixed step would repeat if one backup
 were restored twice.
+
+## Rolling upgrades, from format 2 on
+
+The upgrade to format 2 stopped every node. Devices in the field cannot follow within a minute, so the option that was rejected
+above became necessary. It is cheaper now, because peer protocol 2 stays and only a few commands change.
+
+| Option | Result |
+|---|---|
+| Each shard's leader raises its format once its own replicas have it | Rejected. A replica can move to an old node afterwards, so membership changes would need the same check, and a leader could not assume anything of the gateways |
+| A version in the replicated topology, as etcd has | Rejected. A node can receive a command of the new format before it has applied the topology that announces it, and its disk must refuse the old release by then |
+| Every envelope carries the format in use and the latest that its sender has. The topology's leader raises the format when all members are heard with a later one, and it spreads with the envelopes | Chosen. The disk's mark is in the same write as the first entry that needs it. The old release already ignores envelopes of another format, so it never sees a command that it would panic on |
+
+The format is thus that of the cluster, not of a shard. Only the topology's leader and a bootstrap may raise it. A node that is being
+added lists itself and one member, and would otherwise raise the format on that evidence and cut off the rest. A member that is down
+blocks the raise, because it may come back with the old binary.
+
+Restoring a backup is a command too. A new replica would have accepted a backup of format 3 that an old one rejects, so a
+restore is limited to the format of its own command. `TestFormat2LogsReplayExactly` replays 24 random logs that a457f88 wrote, with
+freezes, sweeps and events, and compares the snapshot after each command.
+
+`TestUpgradeFromPreviousReleaseStallsNoCall` builds a457f88 from the history and rolls five nodes and three relays under eight calls,
+one for each pairing of releases and kind of path. A signaling node was gone for 8 to 90 ms and ready 0.2 s later. With `-trimpath` the old
+release shared no compiled package with the build cache, and its build took a minute.
