@@ -63,10 +63,12 @@ async function buildRequest(files: StoredFile[]): Promise<DownloadRequest> {
   const paths = makePathsUnique(
     files.map(({ directory, name }: StoredFile): string => [directory, name].filter(Boolean).join("/")),
   );
-  const entries: DownloadEntry[] = [];
-  for (const [index, file] of files.entries()) {
-    entries.push({ transferId: file.transferId, name: paths[index] ?? "", input: await openStoredFile(file) });
-  }
+  const openEntry = async (file: StoredFile, index: number): Promise<DownloadEntry> => ({
+    transferId: file.transferId,
+    name: paths[index] ?? "",
+    input: await openStoredFile(file),
+  });
+  const entries = await Promise.all(files.map(openEntry));
   const fileName = files.length === 1 ? (entries[0]?.input.name ?? "") : `call-${files[0]?.sessionId ?? ""}.zip`;
   return { url: new URL(`download-${crypto.randomUUID()}`, location.href).href, fileName, entries };
 }

@@ -109,7 +109,8 @@ describe("the call page's files", PARALLEL, (): void => {
         await call[role].page.evaluate((): void => {
           window.confirm = (): boolean => true;
           const hangUpIfFull = (): void => {
-            if (document.querySelector("#transfers :is([data-state=finalizing], [data-state=completed])")) document.getElementById("leave")?.click();
+            if (document.querySelector("#transfers :is([data-state=finalizing], [data-state=completed])"))
+              document.getElementById("leave")?.click();
           };
           new MutationObserver(hangUpIfFull).observe(document.body, { subtree: true, attributeFilter: ["data-state"] });
         });

@@ -36,7 +36,7 @@ func (p *Plane) GetTransfers() *transfer.Manager { return p.transfers }
 
 // TransferChanged passes a registry record, which must not be modified afterwards.
 func (p *Plane) TransferChanged(record *wire.Transfer) {
-	p.transfers.RecordChanged(record)
+	p.transfers.HandleRecord(record)
 }
 
 // SetIntent replaces the IDs of the transfers that either user has paused or cancelled.
@@ -47,7 +47,7 @@ func (p *Plane) SetIntent(paused, cancelled []uint64) {
 // OperationCompleted passes the result of every operation, whatever its epoch.
 // It returns store.ErrReplaced if the store has a newer instance, and otherwise nil.
 func (p *Plane) OperationCompleted(now time.Duration, result transfer.Result) error {
-	return p.transfers.OperationCompleted(now, result)
+	return p.transfers.HandleResult(now, result)
 }
 
 // TakeChanges returns the next batch for the registry. It returns nil if none
@@ -59,7 +59,7 @@ func (p *Plane) TakeChanges(now time.Duration) []*wire.TransferChange {
 // ChangesAnswered ends the batch in flight. Call it after TransferChanged for
 // the reply's update. For an abandoned batch, pass wire.Result_STALE.
 func (p *Plane) ChangesAnswered(now time.Duration, result wire.Result, message string) {
-	p.transfers.ChangesAnswered(now, result, message)
+	p.transfers.HandleChangesReply(now, result, message)
 }
 
 // SetSaveInterval sets the least time between two batches of saved ranges.
@@ -116,7 +116,7 @@ func (p *Plane) queryReceived(body []byte) error {
 	reader := packet.Reader{Rest: body}
 	p.transfers.Receiver.SetSenderWaitReason(wire.Reason(reader.ReadBounded(math.MaxInt32)))
 	for ids := reader.Rest; len(ids) >= transferIDSize; ids = ids[transferIDSize:] {
-		p.transfers.Receiver.QueryReceived(wire.TransferID(binary.BigEndian.Uint64(ids)))
+		p.transfers.Receiver.HandleQuery(wire.TransferID(binary.BigEndian.Uint64(ids)))
 	}
 	return reader.GetError("query")
 }
@@ -145,7 +145,7 @@ func (p *Plane) inventoriesReceived(body []byte) error {
 		if err := inventory.UnmarshalVT(reader.ReadBytes()); err != nil {
 			return fmt.Errorf("%w: inventory: %w", wire.ErrMalformed, err)
 		}
-		if err := p.transfers.Sender.InventoryReceived(&inventory); err != nil {
+		if err := p.transfers.Sender.HandleInventory(&inventory); err != nil {
 			return err
 		}
 	}

@@ -85,13 +85,13 @@ func (s *latestSender) takeRecord() Record {
 	return Record{ID: getValueID(value.version), Bytes: encodeRecord(kindLatestValue, value.version, value.encoded)}
 }
 
-func (s *latestSender) valueAcknowledged(version uint64) {
+func (s *latestSender) acknowledgeValue(version uint64) {
 	if index := s.findVersion(version); index >= 0 {
 		s.setState(s.values[index], stateAcknowledged)
 	}
 }
 
-func (s *latestSender) valueLost(version uint64) {
+func (s *latestSender) markValueLost(version uint64) {
 	if index := s.findVersion(version); index >= 0 && s.values[index].state == stateInFlight {
 		s.setState(s.values[index], stateDue)
 	}

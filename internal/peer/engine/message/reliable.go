@@ -72,14 +72,14 @@ func (s *reliableSender) findOffset(index uint64) (offset int, found bool) {
 	return int(index - s.firstIndex), index-s.firstIndex < uint64(len(s.fragments))
 }
 
-func (s *reliableSender) fragmentLost(index uint64) {
+func (s *reliableSender) markFragmentLost(index uint64) {
 	if offset, found := s.findOffset(index); found && s.fragments[offset].state == stateInFlight {
 		s.fragments[offset].state = stateDue
 		s.dueOffset = min(s.dueOffset, offset)
 	}
 }
 
-func (s *reliableSender) fragmentAcknowledged(index uint64) {
+func (s *reliableSender) acknowledgeFragment(index uint64) {
 	if offset, found := s.findOffset(index); found {
 		s.fragments[offset].state = stateAcknowledged
 		s.advanceDueOffset()

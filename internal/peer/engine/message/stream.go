@@ -117,18 +117,18 @@ func (s *Stream) TakeRecord() Record {
 // RecordAcknowledged reports that the other peer has passed record id to RecordReceived.
 func (s *Stream) RecordAcknowledged(id uint64) {
 	if number, reliable := parseRecordID(id); reliable {
-		s.reliable.fragmentAcknowledged(number)
+		s.reliable.acknowledgeFragment(number)
 	} else {
-		s.latest.valueAcknowledged(number)
+		s.latest.acknowledgeValue(number)
 	}
 }
 
 // RecordLost makes record id due again, unless it was acknowledged or replaced.
 func (s *Stream) RecordLost(id uint64) {
 	if number, reliable := parseRecordID(id); reliable {
-		s.reliable.fragmentLost(number)
+		s.reliable.markFragmentLost(number)
 	} else {
-		s.latest.valueLost(number)
+		s.latest.markValueLost(number)
 	}
 }
 

@@ -46,8 +46,8 @@ func (m *Manager) TakeChanges(now time.Duration) []*wire.TransferChange {
 	return changes
 }
 
-// ChangesAnswered ends the batch in flight, after RecordChanged for the reply's update.
-func (m *Manager) ChangesAnswered(now time.Duration, result wire.Result, message string) {
+// HandleChangesReply ends the batch in flight, after HandleRecord for the reply's update.
+func (m *Manager) HandleChangesReply(now time.Duration, result wire.Result, message string) {
 	if result != wire.Result_STALE && !m.batcher.recordChanged {
 		m.batcher.nextAt = now + changeRetryInterval
 	}

@@ -21,18 +21,18 @@ func FuzzSegmentReceived(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		manager := NewManager(wire.Role_EXPERT, "store")
 		manager.SetEpoch(1)
-		manager.RecordChanged(&wire.Transfer{
+		manager.HandleRecord(&wire.Transfer{
 			Id: 1, Sender: wire.Role_FIELD, File: fuzzedFile, State: wire.TransferState_TRANSFER_ACTIVE,
 		})
 		operations, _ := manager.Poll(0, 0)
-		require.NoError(t, manager.OperationCompleted(0, Result{Operation: operations[0]}))
+		require.NoError(t, manager.HandleResult(0, Result{Operation: operations[0]}))
 		for _, segment := range [][]byte{first, second} {
 			if _, err := manager.Receiver.SegmentReceived(0, 1, segment); err != nil {
 				require.ErrorIs(t, err, wire.ErrMalformed)
 			}
 		}
 		require.LessOrEqual(t, manager.Receiver.GetUniqueBytes(), uint64(len(first)+len(second)))
-		manager.Receiver.QueryReceived(1)
+		manager.Receiver.HandleQuery(1)
 		for _, inventory := range manager.Receiver.TakeInventories() {
 			_, _, err := parseInventory(inventory, fuzzedFile)
 			require.NoError(t, err)
@@ -40,8 +40,8 @@ func FuzzSegmentReceived(f *testing.F) {
 	})
 }
 
-// FuzzInventoryReceived requires that a true inventory under a new epoch undoes any other.
-func FuzzInventoryReceived(f *testing.F) {
+// FuzzHandleInventory requires that a true inventory under a new epoch undoes any other.
+func FuzzHandleInventory(f *testing.F) {
 	for _, inventory := range []*Inventory{
 		{Transfer: 1, RunLengths: []uint32{0, 3}},
 		{Transfer: 1, RunLengths: []uint32{1<<32 - 1, 2}},
@@ -54,14 +54,14 @@ func FuzzInventoryReceived(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		manager := NewManager(wire.Role_FIELD, "store")
 		manager.SetEpoch(1)
-		manager.RecordChanged(&wire.Transfer{
+		manager.HandleRecord(&wire.Transfer{
 			Id: 1, Sender: wire.Role_FIELD, File: fuzzedFile, State: wire.TransferState_TRANSFER_ACTIVE,
 		})
 		if inventory := new(Inventory); inventory.UnmarshalVT(encoded) == nil {
-			_ = manager.Sender.InventoryReceived(inventory)
+			_ = manager.Sender.HandleInventory(inventory)
 		}
 		manager.SetEpoch(2)
-		require.NoError(t, manager.Sender.InventoryReceived(&Inventory{Transfer: 1}))
+		require.NoError(t, manager.Sender.HandleInventory(&Inventory{Transfer: 1}))
 		operations, _ := manager.Poll(0, 100_000_000)
 		require.Len(t, operations[0].Chunks, 3)
 	})

@@ -146,7 +146,7 @@ func (in *incoming) planOperation(schedule *schedule, mayOpen bool) {
 	}
 }
 
-func (in *incoming) operationSucceeded(result Result) {
+func (in *incoming) handleSuccess(result Result) {
 	switch result.Kind {
 	case OpenFile:
 		in.stage, in.complete, in.durable, in.inventoryDue = stageOpen, result.Durable, result.Durable, true

@@ -49,8 +49,8 @@ func NewManager(role wire.Role, storeID string) *Manager {
 // SetEpoch adopts a newer epoch. The caller forgets every Segment in flight.
 func (m *Manager) SetEpoch(epoch wire.Epoch) {
 	m.schedule.epoch, m.changed, m.batcher.nextAt = epoch, true, 0
-	m.Sender.epochChanged()
-	m.Receiver.epochChanged()
+	m.Sender.handleNewEpoch()
+	m.Receiver.handleNewEpoch()
 }
 
 // SendFile starts an outgoing transfer. A known id is ignored, with ErrAlreadyEnded if its transfer has ended.
@@ -97,8 +97,8 @@ func (m *Manager) MarkUrgent(id wire.TransferID) {
 	}
 }
 
-// RecordChanged takes a registry record. An unknown transfer starts, in either direction.
-func (m *Manager) RecordChanged(record *wire.Transfer) {
+// HandleRecord takes a registry record. An unknown transfer starts, in either direction.
+func (m *Manager) HandleRecord(record *wire.Transfer) {
 	id := wire.TransferID(record.GetId())
 	if m.finished[id] || record.GetFile().Validate() != nil {
 		return
@@ -182,20 +182,20 @@ func (m *Manager) SetIntent(paused, cancelled []uint64) {
 	m.markChanged()
 }
 
-// OperationCompleted takes the result of an operation. It returns only store.ErrReplaced.
-func (m *Manager) OperationCompleted(now time.Duration, result Result) error {
+// HandleResult takes the result of an operation. It returns only store.ErrReplaced.
+func (m *Manager) HandleResult(now time.Duration, result Result) error {
 	if errors.Is(result.Err, store.ErrReplaced) {
 		m.replaced = true
 		return store.ErrReplaced
 	}
 	common := m.findState(result.Transfer)
 	wasResolving := common.isResolving
-	common.operationEnded(now, result.Err)
+	common.endOperation(now, result.Err)
 	common.isReleased = result.IsLast && result.Err == nil
 	if transfer := m.Sender.byID[result.Transfer]; transfer != nil {
-		m.Sender.operationCompleted(transfer, result)
+		m.Sender.handleResult(transfer, result)
 	} else {
-		m.Receiver.operationCompleted(m.Receiver.byID[result.Transfer], result)
+		m.Receiver.handleResult(m.Receiver.byID[result.Transfer], result)
 	}
 	if wasResolving {
 		m.reportProgress(result.Transfer)

@@ -32,7 +32,7 @@ func (r *Receiver) SegmentReceived(now time.Duration, path wire.PathID, encoded 
 	}
 	transfer := r.byID[segment.transfer]
 	if transfer == nil || transfer.getRefusal() != wire.Reason_NO_REASON {
-		r.QueryReceived(segment.transfer)
+		r.HandleQuery(segment.transfer)
 		return false, nil
 	}
 	if err := segment.validateBounds(transfer.file); err != nil {
@@ -56,9 +56,9 @@ func (r *Receiver) SegmentReceived(now time.Duration, path wire.PathID, encoded 
 	return true, nil
 }
 
-// QueryReceived makes the inventory of a transfer due. Queries beyond
+// HandleQuery makes the inventory of a transfer due. Queries beyond
 // maxActiveCount at once are ignored, and the sender repeats them.
-func (r *Receiver) QueryReceived(id wire.TransferID) {
+func (r *Receiver) HandleQuery(id wire.TransferID) {
 	if transfer := r.byID[id]; transfer != nil && !transfer.requested {
 		transfer.requested, r.changed = true, true
 	}
@@ -140,9 +140,9 @@ func (r *Receiver) discardPartials(transfer *incoming) {
 	clear(transfer.partials)
 }
 
-// epochChanged is the only point at which acknowledged segments may be
+// handleNewEpoch is the only point at which acknowledged segments may be
 // discarded. That happens if those of paused transfers leave a sender too little memory.
-func (r *Receiver) epochChanged() {
+func (r *Receiver) handleNewEpoch() {
 	r.health.ProgressPath = 0
 	for _, transfer := range r.transfers {
 		if transfer.paused && r.partialSize > maxPartialSize-sendBufferSize {
@@ -152,13 +152,13 @@ func (r *Receiver) epochChanged() {
 	}
 }
 
-func (r *Receiver) operationCompleted(transfer *incoming, result Result) {
+func (r *Receiver) handleResult(transfer *incoming, result Result) {
 	if result.Err != nil {
 		transfer.unstored = append(transfer.unstored, result.Chunks...)
 		return
 	}
 	r.unstoredSize -= sumChunkSizes(transfer.file, result.Chunks)
-	transfer.operationSucceeded(result)
+	transfer.handleSuccess(result)
 }
 
 // planWork starts disk operations, queues inventories and updates the health.

@@ -98,8 +98,8 @@ func (s *Sender) SetMetered(isMetered bool) {
 // GetQueries returns the IDs of the transfers that need an inventory, as of the last poll.
 func (s *Sender) GetQueries() []uint64 { return s.queries }
 
-// InventoryReceived handles an inventory of the current epoch.
-func (s *Sender) InventoryReceived(inventory *Inventory) error {
+// HandleInventory handles an inventory of the current epoch.
+func (s *Sender) HandleInventory(inventory *Inventory) error {
 	transfer := s.byID[wire.TransferID(inventory.GetTransfer())]
 	if transfer == nil || !transfer.isRunning() {
 		return nil
@@ -158,7 +158,7 @@ func (s *Sender) rewindStopped() {
 	}
 }
 
-func (s *Sender) epochChanged() {
+func (s *Sender) handleNewEpoch() {
 	s.buffer, s.nextPosition, s.windowSize, s.health.ProgressPath = nil, 0, MaxWindowSize, 0
 	s.inFlightCount = 0
 	for _, transfer := range s.transfers {
@@ -166,7 +166,7 @@ func (s *Sender) epochChanged() {
 	}
 }
 
-func (s *Sender) operationCompleted(transfer *outgoing, result Result) {
+func (s *Sender) handleResult(transfer *outgoing, result Result) {
 	s.readingSize -= sumChunkSizes(transfer.file, result.Chunks)
 	if result.Kind == CheckSource {
 		transfer.isResolving, transfer.isOutdated = false, errors.Is(result.Err, ErrSourceChanged)

@@ -48,9 +48,9 @@ func (s *state) setFailure(failure string) {
 	}
 }
 
-// operationEnded schedules a retry after a temporary error, and fails the
+// endOperation schedules a retry after a temporary error, and fails the
 // transfer after a permanent one or DiskTimeout.
-func (s *state) operationEnded(now time.Duration, err error) {
+func (s *state) endOperation(now time.Duration, err error) {
 	if !s.diskFailing {
 		s.diskFailingSince = now
 	}
