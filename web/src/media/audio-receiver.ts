@@ -52,7 +52,7 @@ export class AudioReceiver {
   /** `capturedAt` is in microseconds on the other peer's clock. */
   playAudio(capturedAt: number, payload: Uint8Array): void {
     const now = performance.now();
-    if (now - this.renderedAt > RENDER_TIMEOUT_MS) return;
+    if (now - this.renderedAt > RENDER_TIMEOUT_MS || typeof AudioDecoder === "undefined") return;
     this.packetArrivedAt = now;
     if (this.decoder?.state !== "configured") this.decoder = this.createDecoder();
     this.captureTimes.push(capturedAt / 1000);

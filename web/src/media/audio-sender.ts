@@ -31,6 +31,7 @@ export class AudioSender {
 
   /** `renderedAt` is when the worklet completed the block. */
   sendBlock(block: CapturedBlock, renderedAt: number): void {
+    if (typeof AudioEncoder === "undefined") return;
     const { samples, sampleRate, timestamp } = block;
     const latestStart = renderedAt - BLOCK_DURATION_MS;
     let capturedAt = this.clock.convertTimestamp(timestamp, latestStart);

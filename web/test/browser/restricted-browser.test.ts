@@ -7,6 +7,7 @@ import { describe, test } from "node:test";
 import { CallPage, createRandomFile, startCall, waitUntilHealthy, type Call } from "../support/call.js";
 import { bundlePageScript, Environment, PARALLEL } from "../support/environment.js";
 import { waitForFreshVideo } from "../support/faults.js";
+import { connectSdkPage } from "../support/sdk-page.js";
 
 async function checkCallWithoutExpertStorage(environment: Environment): Promise<void> {
   const { field, expert } = await startCall(environment);
@@ -73,6 +74,23 @@ void describe("restricted browsers", PARALLEL, (): void => {
         await Promise.all([expert.waitForSound(), field.waitForSound()]);
       },
       { initScript: `delete globalThis.VideoEncoder; delete globalThis.VideoDecoder; ${bundlePageScript("probe")}` },
+    ));
+
+  test("a browser without audio codecs names them, and has a picture", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const expert = await connectSdkPage(environment, "expert");
+        for (const scope of [expert, ...expert.workers()]) {
+          await scope.evaluate("delete globalThis.AudioEncoder; delete globalThis.AudioDecoder");
+        }
+        const features =
+          'import("/index.js").then(async (sdk) => (await sdk.checkBrowser()).map((item) => item.feature))';
+        assert.deepEqual(await expert.evaluate(features), ["microphone", "sound"]);
+        await expert.evaluate((): Promise<void> => publishDevices({ audio: true }));
+        await (await CallPage.open(environment, "field")).waitForStatus("healthy");
+        await expert.waitForFunction((): boolean => session.status.status === "healthy");
+      },
+      { browsers: { expert: "chromium" } },
     ));
 
   test("a browser without WebAssembly is told what it lacks", (): Promise<void> =>
