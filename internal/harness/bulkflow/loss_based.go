@@ -48,7 +48,8 @@ func (c *lossController) handleAcknowledgement(ack acknowledgement) {
 	case c.isCubic:
 		elapsed := (ack.now - c.decreasedAt + c.minRoundTrip).Seconds()
 		c.renoWindow += 3 * (1 - cubicDecrease) / (1 + cubicDecrease) / c.window
-		target := max(c.peakWindow+cubicScale*math.Pow(elapsed-c.returnTime, 3), c.renoWindow)
+		offset := elapsed - c.returnTime
+		target := max(c.peakWindow+cubicScale*offset*offset*offset, c.renoWindow)
 		c.window += min(max((target-c.window)/c.window, 0), 0.5)
 	default:
 		c.window += 1 / c.window

@@ -47,7 +47,8 @@ type VideoConfig struct {
 	Disabled bool
 	// FrameRate is in frames per second. The default is 15. It applies until the real rate has been measured.
 	FrameRate int
-	// MinBitrate and MaxBitrate default to 250 kbit/s and 1.5 Mbit/s.
+	// MinBitrate and MaxBitrate default to 250 kbit/s and 1.5 Mbit/s. A link below the default
+	// minimum gets a thumbnail. A MinBitrate that is set is a floor, below which frames are skipped.
 	MinBitrate, MaxBitrate wire.Bitrate
 	// Codec is that of each FramePlan.
 	Codec wire.Codec
@@ -55,6 +56,8 @@ type VideoConfig struct {
 	StillContent bool
 	// PreferSharpness makes a slow link lower the frame rate before the size of a frame.
 	PreferSharpness bool
+	// allowsThumbnail is true if MinBitrate has its default.
+	allowsThumbnail bool
 }
 
 // Tuning switches single recovery mechanisms off. The zero value recovers
@@ -82,6 +85,7 @@ func (c *Config) applyDefaults() error {
 	video := &c.Video
 	video.FrameRate = cmp.Or(video.FrameRate, defaultFrameRate)
 	video.MaxBitrate = cmp.Or(video.MaxBitrate, max(defaultMaxBitrate, video.MinBitrate))
+	video.allowsThumbnail = video.MinBitrate == 0
 	video.MinBitrate = cmp.Or(video.MinBitrate, min(defaultMinBitrate, video.MaxBitrate))
 	c.MaxAudioDelay = cmp.Or(c.MaxAudioDelay, wire.DefaultAudioDelay)
 	switch {

@@ -148,6 +148,7 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 		Role: config.Role, StoreID: config.Instance.StoreId, BuildControl: engine.buildControl,
 		MinVideoBitrate: config.Video.MinBitrate, MaxVideoBitrate: config.Video.MaxBitrate,
 		MaxAudioDelay:   config.MaxAudioDelay,
+		AllowThumbnail:  config.Video.allowsThumbnail,
 		PreferSharpness: config.Video.PreferSharpness, DisableStandbyRepair: config.Tuning.Policy != nil,
 	})
 	if config.Tuning.Policy == nil {

@@ -5,16 +5,6 @@ import (
 	"time"
 )
 
-const (
-	// A capacityMeter forgets with a time constant of capacityPeriod, or of periodPacketCount packets on a slow route.
-	capacityPeriod    = 250 * time.Millisecond
-	periodPacketCount = 8
-	// idleWeight is the weight of idle time, which is weak evidence that the route would carry more.
-	idleWeight = 0.1
-	// At most maxIdleJitterRatio of the jitter is idle time between bursts. All of it would hide a full link.
-	maxIdleJitterRatio = 0.9
-)
-
 // capacityMeter measures the bytes that pass a route, and the time in which the route had any to
 // carry. Lost bytes count, because random loss uses the link too. Times are on the receiver's clock.
 type capacityMeter struct {
@@ -23,16 +13,15 @@ type capacityMeter struct {
 	busyTime, idleTime time.Duration
 	// sentAt and arrivedAt are those of the newest sample.
 	sentAt, arrivedAt time.Duration
-	// ignoresPauses lets media resume at the capacity before a pause. unpausedSize bytes have arrived since the last.
-	ignoresPauses bool
-	unpausedSize  float64
+	// unpausedSize bytes have arrived since the last pause.
+	unpausedSize float64
 }
 
 func (m *capacityMeter) hasSample() bool { return m.period > 0 }
 
 // setRate precedes the samples of a report.
 func (m *capacityMeter) setRate(rate float64) {
-	m.period = max(capacityPeriod, GetSendDuration(periodPacketCount*packetSize, rate))
+	m.period = max(tuned.capacityPeriod, GetSendDuration(tuned.periodPacketCount*packetSize, rate))
 }
 
 // addSample takes a packet that would have arrived at dueAt on an empty route. capacity is the present estimate.
@@ -41,33 +30,29 @@ func (m *capacityMeter) addSample(sample Sample, dueAt, jitter time.Duration, ca
 	if dueAt > m.arrivedAt {
 		dueAt += jitter
 	} else if sample.SentAt != m.sentAt {
-		// Jitter above the gap between bursts hides that gap, and the capacity would equal the sending rate.
-		dueAt += min(max(2*jitter-standingPeriod, 0), scaleDuration(jitter, maxIdleJitterRatio))
+		// Jitter above the gap between bursts hides that gap, and the capacity would equal
+		// the sending rate. To count all of the jitter as idle time would hide a full link.
+		dueAt += min(max(2*jitter-tuned.standingPeriod, 0), scaleDuration(jitter, 1-tuned.idleWeight))
 	}
-	busyTime := min(max(sample.ArrivedAt-dueAt, 0)+GetSendDuration(float64(sample.SkippedSize), capacity), interval)
+	otherSize := float64(sample.SkippedSize + sample.UnreportedSize)
+	busyTime := min(max(sample.ArrivedAt-dueAt, 0)+GetSendDuration(otherSize, capacity), interval)
 	idleTime := m.forgetOver(interval - busyTime)
 	m.idleTime += idleTime
 	packet := spacedPacket{
-		arrivedAt: sample.ArrivedAt, waitTime: busyTime, size: float64(sample.Size + sample.SkippedSize),
+		waitTime: busyTime, size: float64(sample.Size) + otherSize,
 		isInBurst: sample.SentAt == m.sentAt && sample.SkippedSize == 0, isBacklogged: dueAt <= m.arrivedAt,
 		sendInterval: sample.SentAt - m.sentAt,
 	}
-	m.addBusyTime(m.limitPause(packet, capacity), packet.size)
-	m.sentAt, m.arrivedAt = sample.SentAt, sample.ArrivedAt
-	return packet
-}
-
-// limitPause returns the busy time of packet. A single long wait is a pause; frequent ones are a low capacity.
-func (m *capacityMeter) limitPause(packet spacedPacket, capacity float64) time.Duration {
-	maxTime := max(maxSpacing, GetSendDuration(periodPacketCount*packetSize/2, capacity))
-	isSingle := m.unpausedSize >= periodPacketCount*packetSize
-	if m.unpausedSize += packet.size; packet.waitTime > maxTime {
+	if m.unpausedSize += packet.size; busyTime > 2*tuned.capacityPeriod {
+		// A single long wait is a pause; frequent ones are a low capacity.
+		if m.unpausedSize >= tuned.periodPacketCount*packetSize {
+			busyTime = min(busyTime, m.period/2)
+		}
 		m.unpausedSize = 0
 	}
-	if m.ignoresPauses && isSingle && packet.waitTime > 2*capacityPeriod {
-		return min(packet.waitTime, maxTime)
-	}
-	return packet.waitTime
+	m.addBusyTime(busyTime, packet.size)
+	m.sentAt, m.arrivedAt = sample.SentAt, sample.ArrivedAt
+	return packet
 }
 
 // addBusyTime records that size bytes took duration.
@@ -94,7 +79,7 @@ func (m *capacityMeter) forgetOver(duration time.Duration) time.Duration {
 // for stallTime although it was due. Idle time counts toward assumedRate.
 func (m capacityMeter) getRates(stallTime time.Duration, assumedRate float64) (deliveryRate, capacity float64) {
 	m.addBusyTime(stallTime, 0)
-	assumedTime := scaleDuration(m.idleTime, idleWeight) + time.Microsecond
+	assumedTime := scaleDuration(m.idleTime, tuned.idleWeight) + time.Microsecond
 	return m.size * 8 / (m.busyTime + m.idleTime + time.Microsecond).Seconds(),
 		max((m.size+GetSendSize(assumedTime, assumedRate))*8/(m.busyTime+assumedTime).Seconds(), minRate)
 }

@@ -6,30 +6,26 @@ import (
 	"github.com/galewright/galewright/internal/platform/clock"
 )
 
-const (
-	// basePeriod is half the time after which a delay that never drained counts as the route's own.
-	basePeriod = 10 * time.Second
-	// standingPeriod is half the time over which the least delay is the standing queue.
-	// It spans the first packet of a burst, which waits for no other of its own.
-	standingPeriod = 50 * time.Millisecond
-	// Noise is the mean of about noiseSampleCount changes of a delay, each at most standingPeriod.
-	noiseSampleCount = 25
-	// jitterGain times the mean change of a uniformly distributed delay is its range.
-	jitterGain = 3
-)
+// jitterGain times the mean change of a uniformly distributed delay is its range.
+const jitterGain = 3
 
 // windowedMinimum is the least value of the current and the previous period. The zero value holds none.
 type windowedMinimum struct {
 	current, previous, addedAt, endsAt time.Duration
 }
 
-func (m *windowedMinimum) addValue(now, period, value time.Duration) {
-	if m.endsAt == 0 || period != basePeriod && now > m.endsAt+flatTime {
-		m.current = clock.Never
-	}
-	if period == basePeriod && m.endsAt != 0 {
-		// The rare probes of an idle route may all meet a queue, so the time between them counts little.
+// addLastingValue is addValue with a period of memoryTime. The rare probes of an idle
+// route may all meet a queue, so the time between them counts for at most a second.
+func (m *windowedMinimum) addLastingValue(now, value time.Duration) {
+	if m.endsAt != 0 {
 		m.endsAt += max(now-m.addedAt-time.Second, 0)
+	}
+	m.addValue(now, tuned.memoryTime, value)
+}
+
+func (m *windowedMinimum) addValue(now, period, value time.Duration) {
+	if m.endsAt == 0 || now > m.endsAt+max(period, 2*tuned.capacityPeriod) {
+		m.current = clock.Never
 	}
 	if m.addedAt = now; now >= m.endsAt {
 		m.previous, m.current, m.endsAt = m.current, value, now+period
@@ -55,13 +51,13 @@ type delayFilter struct {
 }
 
 func (f *delayFilter) addDelay(now, delay time.Duration) {
-	f.base.addValue(now, basePeriod, delay)
+	f.base.addLastingValue(now, delay)
 	if standing := &f.standing; now >= standing.endsAt && standing.endsAt != 0 && standing.previous != clock.Never {
 		change := standing.current - standing.previous
-		f.noise += (min(change.Abs(), (change-f.change).Abs(), standingPeriod) - f.noise) / noiseSampleCount
+		f.noise += (min(change.Abs(), (change-f.change).Abs(), tuned.standingPeriod) - f.noise) / time.Duration(tuned.sampleCount)
 		f.change = change
 	}
-	f.standing.addValue(now, standingPeriod, delay)
+	f.standing.addValue(now, tuned.standingPeriod, delay)
 	f.newest = delay
 }
 
@@ -69,13 +65,27 @@ func (f *delayFilter) addDelay(now, delay time.Duration) {
 // queue, but a step of one peer's clock.
 func (f *delayFilter) addRoundTrip(now, roundTrip time.Duration) {
 	f.newestRoundTrip = roundTrip
-	f.roundTrip.addValue(now, basePeriod, roundTrip)
+	f.roundTrip.addLastingValue(now, roundTrip)
 	if f.returnDelay != 0 {
 		change := roundTrip - f.newest - f.returnDelay
-		f.returnNoise += (min(change.Abs(), standingPeriod) - f.returnNoise) / noiseSampleCount
+		f.returnNoise += (min(change.Abs(), tuned.standingPeriod) - f.returnNoise) / time.Duration(tuned.sampleCount)
 	}
 	f.returnDelay = roundTrip - f.newest
-	f.base.raiseTo(f.newest - (roundTrip - f.roundTrip.getValue()) - standingPeriod)
+	f.base.raiseTo(f.newest - (roundTrip - f.roundTrip.getValue()) - tuned.standingPeriod)
+}
+
+// postponeAging keeps the base delay and the round trip for duration longer.
+func (f *delayFilter) postponeAging(duration time.Duration) {
+	f.base.endsAt += duration
+	if f.roundTrip.endsAt != 0 {
+		f.roundTrip.endsAt += duration
+	}
+}
+
+// acceptQueue counts the present queue as part of the route.
+func (f *delayFilter) acceptQueue() {
+	f.base.raiseTo(f.standing.getValue())
+	f.roundTrip.raiseTo(f.newestRoundTrip)
 }
 
 func (f *delayFilter) getStandingQueue() time.Duration {

@@ -8,17 +8,23 @@ type Sample struct {
 	SentAt, ArrivedAt time.Duration
 	// SkippedSize is that of the packets since the previous sample, which were lost or have no arrival time.
 	Size, SkippedSize int
+	// UnreportedSize is that of the packets without a sequence number that have left since the previous packet.
+	UnreportedSize int
 }
 
-// Traffic is the most urgent kind of payload on a route. It selects how much queue is worth a higher rate.
-type Traffic uint8
+// Outcome is the fate of one packet. The packets of a burst have the same SentAt.
+type Outcome struct {
+	SentAt time.Duration
+	IsLost bool
+}
 
-// Kinds of traffic.
-const (
-	Files Traffic = iota
-	Media
-	Messages
-)
+// Demand is what the traffic of a route needs.
+type Demand struct {
+	// MaxQueue is the longest queue that is worth a higher rate.
+	MaxQueue time.Duration
+	// MinRate is the rate below which the flow yields little, so that faster flows yield instead.
+	MinRate float64
+}
 
 // Report is what one report adds to the knowledge about a route.
 type Report struct {
@@ -36,7 +42,7 @@ type Report struct {
 	// InFlightSize counts the packets behind the newest that has arrived. The first of them left at InFlightSince.
 	InFlightSize  int
 	InFlightSince time.Duration
-	Traffic       Traffic
-	// HasFiles is true if the route carries files, alone or beside more urgent traffic.
-	HasFiles bool
+	// Outcomes holds the packets that have newly left the history, in sending order.
+	Outcomes []Outcome
+	Demand   Demand
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/galewright/galewright/internal/harness/bulkflow"
 	"github.com/galewright/galewright/internal/harness/loadtest/trace"
 	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
 	"github.com/galewright/galewright/internal/peer/engine/control"
@@ -208,43 +209,6 @@ func measureFairness(link properties) measurement {
 	}
 }
 
-// startRenoFlow models a bulk TCP Reno sender on a link without random loss, which ends after duration.
-// It returns the count of delivered bytes.
-func (s *simulation) startRenoFlow(shared *uplink, duration time.Duration) *int {
-	const packetSize = 1500
-	endsAt := s.Now() + duration
-	var deliveredSize, sentCount, resolvedCount, recoveryEnd, checkedSize int
-	window := 10.0
-	var fillWindow func()
-	acknowledge := func(number int) {
-		if number > resolvedCount && number >= recoveryEnd {
-			window, recoveryEnd = max(window/2, 4), sentCount
-		} else if recoveryEnd == 0 {
-			window++
-		}
-		window, resolvedCount, deliveredSize = window+1/window, number+1, deliveredSize+packetSize
-		fillWindow()
-	}
-	fillWindow = func() {
-		for ; sentCount-resolvedCount < int(window) && s.Now() < endsAt; sentCount++ {
-			number := sentCount
-			shared.up.SendPacket(
-				packetSize,
-				func() { shared.down.SendPacket(headerSize, func() { acknowledge(number) }) },
-			)
-		}
-	}
-	fillWindow()
-	s.ScheduleEvery(time.Second, func() {
-		if hasTimedOut := deliveredSize == checkedSize; hasTimedOut {
-			window, resolvedCount = 4, sentCount
-			fillWindow()
-		}
-		checkedSize = deliveredSize
-	})
-	return &deliveredSize
-}
-
 // measureCompetition returns the shares of an upload and a Reno flow. Even seeds start the upload first.
 func measureCompetition(rate wire.Bitrate, queueDelay time.Duration) measurement {
 	const duration = time.Minute
@@ -252,20 +216,20 @@ func measureCompetition(rate wire.Bitrate, queueDelay time.Duration) measurement
 		shared := s.newUplink(
 			properties{Rate: rate, QueueBytes: int(float64(rate) / 8 * queueDelay.Seconds()), Delay: 30 * ms},
 		)
-		var renoSize *int
+		var reno *bulkflow.Flow
 		var upload *session
 		s.Schedule(time.Duration(s.seed%2)*5*time.Second, func() { upload = s.startUpload(shared) })
-		s.Schedule(time.Duration(1-s.seed%2)*5*time.Second, func() { renoSize = s.startRenoFlow(shared, time.Hour) })
+		s.Schedule(time.Duration(1-s.seed%2)*5*time.Second, func() { reno = s.startBulkFlow(shared, bulkflow.Reno) })
 		s.RunFor(10 * time.Second)
-		before := *renoSize
+		before := reno.GetDeliveredSize()
 		goodput := upload.measureGoodput(duration, rate)
-		return metrics{"%goodput": goodput, "%reno": 100 * computeRate(*renoSize-before, duration) / float64(rate)}
+		return metrics{"%goodput": goodput, "%reno": 100 * computeRate(reno.GetDeliveredSize()-before, duration) / float64(rate)}
 	}
 }
 
 func measureCallBesideReno(queueDelay time.Duration) measurement {
 	link := properties{Rate: 4 * mbps, QueueBytes: int(bandwidth.GetSendSize(queueDelay, 4e6)), Delay: 30 * ms}
-	return measureFault(1, func(s *simulation, u *uplink) { s.startRenoFlow(u, time.Hour) }, link)
+	return measureFault(1, func(s *simulation, u *uplink) { s.startBulkFlow(u, bulkflow.Reno) }, link)
 }
 
 // measureAfterCompetition returns the queue of three uploads and three calls, from 30 s after a Reno flow has ended.
@@ -276,7 +240,7 @@ func measureAfterCompetition(s *simulation) metrics {
 		s.newSession(shared).startCamera()
 		s.RunFor(s.DrawDuration(2 * time.Second))
 	}
-	s.startRenoFlow(shared, 30*time.Second)
+	s.Schedule(30*time.Second, s.startBulkFlow(shared, bulkflow.Reno).Stop)
 	s.RunFor(time.Minute)
 	getQueue := s.sampleQueue(shared)
 	s.RunFor(30 * time.Second)

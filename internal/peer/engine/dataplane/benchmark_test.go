@@ -14,8 +14,9 @@ import (
 )
 
 var (
-	traceDirectory = flag.String("traces", "", "directory of link traces; without it, their benchmarks are skipped")
-	runCount       = flag.Uint64("runs", 12, "number of seeds for each benchmark")
+	traceDirectory   = flag.String("traces", "", "directory of link traces; without it, their benchmarks are skipped")
+	boundedSeedCount = flag.Uint64("bounded-seeds", 5, "number of seeds for each test that bounds a measurement")
+	runCount         = flag.Uint64("runs", 12, "number of seeds for each benchmark")
 )
 
 // metrics maps units to values. A unit that ends in "-p90" is reported as that percentile, any other as the mean.

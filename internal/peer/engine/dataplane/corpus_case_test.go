@@ -58,7 +58,8 @@ func (c corpusCase) buildUplinks(s *simulation) (uplinks []*uplink) {
 }
 
 func (c corpusCase) startSessions(s *simulation, uplinks []*uplink) []*session {
-	s.minBitrate, s.maxBitrate = c.minBitrate, c.maxBitrate
+	// Calls with speech stand for people, whose applications leave the minimum bitrate at its default.
+	s.minBitrate, s.maxBitrate, s.allowsThumbnail = c.minBitrate, c.maxBitrate, c.hasSpeech
 	sessions := make([]*session, max(c.callCount, c.fileCount))
 	for index := range sessions {
 		s.RunFor(s.DrawDuration(6 * time.Second / time.Duration(len(sessions))))
@@ -127,8 +128,9 @@ func getCapacity(link properties, now, duration time.Duration) float64 {
 		return 0
 	case link.Trace != nil:
 		size = float64(link.Trace.CountBefore(position)-link.Trace.CountBefore(position-duration)) * trace.OpportunityBytes
-	case link.Policer.Rate > 0:
-		size = bandwidth.GetSendSize(duration, float64(link.Policer.Rate))
+	}
+	if link.Policer.Rate > 0 {
+		size = min(size, bandwidth.GetSendSize(duration, float64(link.Policer.Rate)))
 	}
 	return size * (1 - link.Loss)
 }
@@ -138,7 +140,9 @@ func (c corpusCase) measure(s *simulation) metrics {
 	uplinks := c.buildUplinks(s)
 	getCompetitorSize := func() int { return 0 }
 	if c.competitor != "" {
-		s.Schedule(s.DrawDuration(6*time.Second), func() { getCompetitorSize = s.startBulkFlow(uplinks[0], c.competitor).GetDeliveredSize })
+		s.Schedule(s.DrawDuration(6*time.Second), func() {
+			getCompetitorSize = s.startBulkFlow(uplinks[0], c.competitor).GetDeliveredSize
+		})
 	}
 	sessions := c.startSessions(s, uplinks)
 	s.RunFor(corpusWarmUpTime - s.Now())

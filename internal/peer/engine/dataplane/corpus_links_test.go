@@ -82,6 +82,15 @@ var corpusFamilies = []struct {
 		drawn.injectFault = injectBlock(linkmodel.AllClasses)
 		return drawn
 	}},
+	{"large-site", func(g *generator) corpusCase {
+		callCount := 7 + g.IntN(8)
+		return g.drawCalls(callCount, wire.Bitrate(callCount)*g.drawRate(450*kbps, 900*kbps))
+	}},
+	{"fading-policer", func(g *generator) corpusCase {
+		drawn, rate := g.addFading(g.drawCalls(1, g.drawRate(3*mbps, 10*mbps))), g.drawRate(300*kbps, mbps)
+		drawn.links[0].Policer = linkmodel.Policer{Rate: rate, BurstBytes: int(g.drawLogUniform(10_000, 150_000))}
+		return drawn
+	}},
 }
 
 // The recorded links of each set, by the stem of their files. The sets share no recording.

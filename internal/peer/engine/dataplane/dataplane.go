@@ -49,7 +49,7 @@ type Plane struct {
 	nextBurstAt, nextQueryAt time.Duration
 	// sufficientRateAt is when the routes last offered the minimum bitrate, and plannedAt the time of the last plan.
 	sufficientRateAt, plannedAt time.Duration
-	// priorityRate measures the audio and the messages that are sent.
+	// priorityRate measures what the best route carries before video: speech, messages and feedback.
 	sendGoodput, receiveGoodput, priorityRate rateMeter
 }
 
@@ -58,8 +58,9 @@ func New(config Config) *Plane {
 	p := &Plane{config: config, transfers: transfer.NewManager(config.Role, config.StoreID), nextBurstAt: clock.Never}
 	p.routes = route.NewTable(route.Config{
 		Role: config.Role, Resolve: p.resolvePayload, DisableStandbys: config.DisableStandbyRepair,
+		MinVideoRate: float64(config.MinVideoBitrate),
 	})
-	p.planner = video.NewPlanner(&p.videoSender, config.MinVideoBitrate, config.MaxVideoBitrate, config.PreferSharpness)
+	p.planner = video.NewPlanner(&p.videoSender, config.getBitrates())
 	return p
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/route"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/video"
@@ -18,8 +17,8 @@ const (
 	// videoShare of the rate leaves room for a fall of the capacity, unless other flows would take that room.
 	// The minimum bitrate may take all of it.
 	videoShare = 0.8
-	// maxPriorityShare bounds what audio and messages take from the video's budget.
-	maxPriorityShare = 0.75
+	// maxPriorityShare bounds what speech, messages and feedback take from the video's budget.
+	maxPriorityShare = 0.9
 	// From parityRoundTrip on, a resent fragment leaves a visible gap, so parity accompanies video.
 	parityRoundTrip = 250 * time.Millisecond
 	// Each fragment then earns parityLossGain times the loss ratio in parity, within these bounds.
@@ -33,6 +32,22 @@ const (
 	// lowRatePeriod is how long the rate must stay below the minimum bitrate to be reported.
 	lowRatePeriod = time.Second
 )
+
+// ThumbnailBitrate still gives a moving picture of about 160 by 90 pixels.
+const ThumbnailBitrate wire.Bitrate = 40_000
+
+func (c *Config) getBitrates() video.Bitrates {
+	bitrates := video.Bitrates{
+		Min: c.MinVideoBitrate, Max: c.MaxVideoBitrate, DeltaFloor: c.MinVideoBitrate, KeyframeFloor: c.MinVideoBitrate,
+	}
+	if c.PreferSharpness {
+		bitrates.DeltaFloor = c.MaxVideoBitrate
+	} else if c.AllowThumbnail {
+		bitrates.DeltaFloor = min(ThumbnailBitrate, c.MinVideoBitrate)
+		bitrates.KeyframeFloor = bitrates.DeltaFloor
+	}
+	return bitrates
+}
 
 // PlanFrame returns how to encode a captured frame. A bitrate of 0 skips it. Several plans may be outstanding.
 func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe bool) {
@@ -56,7 +71,7 @@ func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe boo
 	}
 	if p.transfers.Sender.GetHealth().Expected && slices.Contains(p.routes.GetFileRoutes(), best) {
 		priorityRate := min(rate, float64(p.config.MaxVideoBitrate)) * (1 - fileShare)
-		priorityRate = min(priorityRate, rate-bandwidth.ReservedFileRate)
+		priorityRate = min(priorityRate, rate-route.ReservedFileRate)
 		rate = max(priorityRate, rate/2, min(minRate, rate*(1-route.MinFileShare)))
 	} else if !best.Estimator.IsShared() {
 		rate = max(rate*videoShare, min(minRate, rate))

@@ -18,6 +18,7 @@ const (
 // startMicrophones makes both peers speak without a pause.
 func (s *session) startMicrophones() {
 	for _, speaker := range s.listPeers() {
+		speaker.plane.SetRemoteFeatures(wire.FeatureSpeechRepair)
 		s.Schedule(s.DrawDuration(speechInterval), func() {
 			s.ScheduleEvery(speechInterval, func() {
 				now := speaker.getTime()

@@ -97,6 +97,7 @@ func (p *peer) startInstance() {
 		storage.Close()
 	})
 	config := dataplane.Config{Role: p.role, MinVideoBitrate: p.session.minBitrate, MaxVideoBitrate: p.session.maxBitrate}
+	config.AllowThumbnail = p.session.allowsThumbnail
 	config.BuildControl = func(time.Duration) []byte { return heartbeat }
 	started := &instance{plane: dataplane.New(config), executor: executor}
 	started.timer.Fire = func(time.Duration) {

@@ -3,6 +3,7 @@ package dataplane_test
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -111,18 +112,28 @@ func TestMeasurementsHaveNoGrossFailure(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result := test.measure(newSimulation(t, 1))
-			for unit, bound := range test.atLeast {
-				if result[unit] < bound {
-					t.Errorf("%s is %.2f, expected at least %v", unit, result[unit], bound)
-				}
-			}
-			for unit, bound := range test.atMost {
-				if value, isMeasured := result[unit]; !isMeasured || value > bound {
-					t.Errorf("%s is %.2f, expected at most %v", unit, value, bound)
-				}
-			}
+			requireBounds(t, test.measure, test.atLeast, test.atMost)
 		})
+	}
+}
+
+// requireBounds fails the test unless at least four fifths of the seeds meet each bound.
+func requireBounds(t *testing.T, measure measurement, atLeast, atMost metrics) {
+	t.Helper()
+	values := map[string][]float64{}
+	for seed := range *boundedSeedCount {
+		for unit, value := range measure(newSimulation(t, seed+1)) {
+			values[unit] = append(values[unit], value)
+		}
+	}
+	t.Log(values)
+	for sign, bounds := range map[float64]metrics{1: atLeast, -1: atMost} {
+		for unit, bound := range bounds {
+			passed := slices.DeleteFunc(slices.Clone(values[unit]), func(value float64) bool { return sign*(value-bound) < 0 })
+			if 5*len(passed) < 4*int(*boundedSeedCount) {
+				t.Errorf("%s is %.2f on the seeds from 1, expected four fifths within the bound %v", unit, values[unit], bound)
+			}
+		}
 	}
 }
 

@@ -21,15 +21,10 @@ const (
 func (p *Plane) sendPayloads() {
 	p.nextBurstAt = clock.Never
 	best := p.routes.GetBest()
-	var sentBytes uint64
-	if best != nil {
-		sentBytes = best.GetSentBytes()
-	}
 	p.sendBlindKeyframe()
 	p.sendSpeech()
 	if p.canSend() {
 		p.sendMessages(best)
-		p.priorityRate.setTotal(p.now, p.priorityRate.total+best.GetSentBytes()-sentBytes)
 		for _, carrier := range p.routes.GetRoutes() {
 			p.sendMTUProbes(carrier)
 		}

@@ -59,10 +59,11 @@ type simulation struct {
 	seed uint64
 	// minBitrate and maxBitrate bound the video of the sessions that start from now on.
 	minBitrate, maxBitrate wire.Bitrate
+	allowsThumbnail        bool
 }
 
 func newSimulation(tb testing.TB, seed uint64) *simulation {
-	return &simulation{tb, virtualtime.NewScheduler(seed), seed, minVideoBitrate, maxVideoBitrate}
+	return &simulation{tb, virtualtime.NewScheduler(seed), seed, minVideoBitrate, maxVideoBitrate, false}
 }
 
 func (s *simulation) requireNoError(err error) {

@@ -15,6 +15,8 @@ type Config struct {
 	StoreID string
 	// MinVideoBitrate and MaxVideoBitrate bound the result of PlanFrame.
 	MinVideoBitrate, MaxVideoBitrate wire.Bitrate
+	// AllowThumbnail lets PlanFrame go below MinVideoBitrate, down to ThumbnailBitrate, on a link that carries no more.
+	AllowThumbnail bool
 	// PreferSharpness makes a slow link lower the frame rate before the size of a frame.
 	PreferSharpness bool
 	// MaxAudioDelay bounds how long the other peer keeps speech for this one; 0 for wire.DefaultAudioDelay.

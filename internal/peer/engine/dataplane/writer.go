@@ -85,7 +85,13 @@ func (p *Plane) writePacket(carrier *route.Route, mode packet.Mode, content pack
 	size := max(len(bytes), content.paddedSize)
 	p.writer.free = bytes[size:size]
 	p.writer.addDatagram(carrier.Key, wire.Datagram{Bytes: bytes[:size:size], ElidedSize: content.elidedSize})
+	sentBytes := carrier.GetSentBytes()
 	carrier.PacketSent(p.now, header.Mode, size+content.elidedSize, content.payload)
+	isBulk := content.paddedSize > 0 ||
+		slices.Contains([]packet.Kind{packet.KindFragment, packet.KindParity, packet.KindSegment}, content.payload.Kind)
+	if !isBulk && carrier == p.routes.GetBest() {
+		p.priorityRate.setTotal(p.now, p.priorityRate.total+carrier.GetSentBytes()-sentBytes)
+	}
 }
 
 // sendRecord sends a record from startRecord. The first of a burst takes the route's feedback along.

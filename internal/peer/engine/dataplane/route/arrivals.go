@@ -118,7 +118,7 @@ func (a *Arrivals) scheduleReport(now time.Duration, mode packet.Mode) {
 		a.dueAt-now <= maxReportDelay-reportInterval {
 		a.dueAt = now
 	}
-	a.dueAt = max(min(a.dueAt, now+maxReportDelay), a.reportedAt+min(a.route.getReportQueue(), maxReportSpacing))
+	a.dueAt = max(min(a.dueAt, now+maxReportDelay), a.reportedAt+min(a.route.getReportSpacing(), maxReportSpacing))
 }
 
 func (a *Arrivals) addNumber(number uint64) {

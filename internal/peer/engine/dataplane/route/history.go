@@ -17,6 +17,8 @@ const (
 	// A packet is lost once one that was sent a reorder window later has arrived. The window starts at 0,
 	// and grows by reorderStep, up to maxReportDelay, whenever a packet that was declared lost arrives.
 	reorderStep = 10 * time.Millisecond
+	// maxUnreportedSize omits the reports of a long pause in the payload, which have left any queue.
+	maxUnreportedSize = 500
 	// maxClockError covers the resolution of both clocks and of the times in a report.
 	maxClockError = 20 * time.Millisecond
 )
@@ -48,7 +50,8 @@ const (
 type sentPacket struct {
 	payload Payload
 	sentAt  time.Duration
-	size    int32
+	// unreportedSize bytes without a sequence number have preceded the packet. They count as in flight with it.
+	size, unreportedSize int32
 	// isRecalled is true if the payload was resolved as lost while the packet was in flight.
 	isResolved, isRecalled bool
 }
@@ -59,9 +62,10 @@ type sendHistory struct {
 	resolve Resolver
 	packets ring.Ring[sentPacket]
 	// The packets from flightStart on are in flight. They have inFlightSize bytes, and the first left at inFlightSince.
-	flightStart   uint64
-	inFlightSize  int
-	inFlightSince time.Duration
+	flightStart    uint64
+	inFlightSize   int
+	inFlightSince  time.Duration
+	unreportedSize int
 	// No packet before outageEnd counts toward the loss ratio.
 	outageEnd uint64
 	// recalledEnds holds, by Scope, the number before which all payloads have been recalled.
@@ -87,8 +91,14 @@ func (h *sendHistory) addPacket(now time.Duration, size int, payload Payload) {
 	if h.inFlightSize == 0 {
 		h.inFlightSince = now
 	}
-	h.inFlightSize += size
-	h.packets.PushEntry(sentPacket{payload: payload, sentAt: now, size: int32(size)})
+	h.inFlightSize += size + h.unreportedSize
+	h.packets.PushEntry(sentPacket{payload: payload, sentAt: now, size: int32(size), unreportedSize: int32(h.unreportedSize)})
+	h.unreportedSize = 0
+}
+
+// addUnreported counts a packet without a sequence number. On a narrow link, reports take a large part of the capacity.
+func (h *sendHistory) addUnreported(size int) {
+	h.unreportedSize = min(h.unreportedSize+size, maxUnreportedSize)
 }
 
 // recallPayloads resolves the payloads of scope that are in flight as lost, so that they are sent again.
@@ -122,7 +132,8 @@ func (h *sendHistory) forgetFlight() {
 func (h *sendHistory) restoreFlight() {
 	h.flightStart, h.inFlightSize = max(h.packets.GetStart(), h.arrivedEnd), 0
 	for number := h.flightStart; number < h.packets.GetEnd(); number++ {
-		h.inFlightSize += int(h.packets.FindEntry(number).size)
+		sent := h.packets.FindEntry(number)
+		h.inFlightSize += int(sent.size + sent.unreportedSize)
 	}
 }
 
@@ -148,18 +159,23 @@ func (h *sendHistory) validateReport(now time.Duration, report *packet.Report) e
 }
 
 // applyReport resolves the packets of a valid report. The summary that it returns is valid until the next call.
-func (h *sendHistory) applyReport(report *packet.Report, mtu *mtuSearch) *bandwidth.Report {
+func (h *sendHistory) applyReport(report *packet.Report, mtu *mtuSearch, hasQueue bool) *bandwidth.Report {
 	end := report.GetEnd()
-	h.summary = bandwidth.Report{SentAt: report.SentAt, Samples: h.summary.Samples[:0]}
+	h.summary = bandwidth.Report{SentAt: report.SentAt, Samples: h.summary.Samples[:0], Outcomes: h.summary.Outcomes[:0]}
 	if newest := h.packets.FindEntry(end - 1); newest != nil {
 		h.arrivedSentAt = newest.sentAt
 		h.collectSamples(report)
 		h.arrivedEnd = end
 		h.resolveArrivals(report, mtu)
 		h.detectLosses(report, mtu)
+		if hasQueue {
+			// A full queue also drops large packets while small ones pass.
+			mtu.lostCount = 0
+		}
 		if mtu.detectBlackHole(h.packets.GetStart()) && !mtu.isBlocked {
 			// Smaller packets remove this loss, so it must not lower the rate or add parity.
 			h.summary.PacketCount, h.summary.LostCount = h.summary.PacketCount-h.summary.LostCount, 0
+			h.summary.Outcomes = h.summary.Outcomes[:0]
 		}
 	}
 	h.summary.InFlightSize, h.summary.InFlightSince = h.inFlightSize, h.inFlightSince
@@ -174,7 +190,7 @@ func (h *sendHistory) collectSamples(report *packet.Report) {
 	}
 	for ; h.flightStart < end; h.flightStart++ {
 		sent := h.packets.FindEntry(h.flightStart)
-		h.inFlightSize -= int(sent.size)
+		h.inFlightSize -= int(sent.size + sent.unreportedSize)
 		index := len(report.Arrivals) - int(end-h.flightStart)
 		if index < 0 || report.Arrivals[index] == packet.NoArrival {
 			skippedSize += int(sent.size)
@@ -182,6 +198,7 @@ func (h *sendHistory) collectSamples(report *packet.Report) {
 		}
 		h.summary.Samples = append(h.summary.Samples, bandwidth.Sample{
 			SentAt: sent.sentAt, ArrivedAt: report.Arrivals[index], Size: int(sent.size), SkippedSize: skippedSize,
+			UnreportedSize: int(sent.unreportedSize),
 		})
 		skippedSize = 0
 	}
@@ -219,12 +236,16 @@ func (h *sendHistory) detectLosses(report *packet.Report, mtu *mtuSearch) {
 		switch {
 		case sent.isResolved:
 			h.lossRunCount = 0
+			h.summary.Outcomes = append(h.summary.Outcomes, bandwidth.Outcome{SentAt: sent.sentAt})
 		case sent.sentAt > h.arrivedSentAt-h.reorderWindow:
 			return
 		case number >= h.outageEnd && sent.payload.Kind != packet.KindPadding:
 			mtu.packetLost(number, int(sent.size))
 			// A packet before the first range may have arrived, and only its reports were lost.
 			isCounted := number > report.Ranges[0].Start && sent.payload.Kind != 0 && mtu.allowsSize(int(sent.size))
+			if isCounted && h.lossRunCount < 2*bandwidth.MaxLossRunCount {
+				h.summary.Outcomes = append(h.summary.Outcomes, bandwidth.Outcome{SentAt: sent.sentAt, IsLost: true})
+			}
 			if h.lossRunCount++; h.lossRunCount <= bandwidth.MaxLossRunCount && isCounted {
 				h.summary.PacketCount++
 				h.summary.LostCount++

@@ -75,8 +75,12 @@ func (m *mtuSearch) detectBlackHole(end uint64) bool {
 	if m.lostCount = max(m.lostCount, 0); m.lostCount < blackHoleCount {
 		return false
 	}
+	previous := *m
 	*m = mtuSearch{
 		size: m.baseSize, baseSize: m.baseSize, overhead: m.overhead, startNumber: end, isBlocked: m.size == m.baseSize,
+	}
+	if previous.isBlocked {
+		m.searchAt, m.interval = previous.searchAt, previous.interval
 	}
 	return true
 }

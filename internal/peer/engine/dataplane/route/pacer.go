@@ -27,10 +27,14 @@ const (
 	burstInterval = 30 * time.Millisecond
 	// minVideoBurstSize lets a small keyframe, or two resent frames, leave at once on a new route.
 	minVideoBurstSize = 33_000
+	// maxSpeechWait is how long speech may have to wait in the link's queue for one burst of video.
+	maxSpeechWait = 60 * time.Millisecond
 	// maxVideoLead is how far video, with its repairs, may run ahead of the route's rate beyond one such burst.
 	maxVideoLead = 150 * time.Millisecond
-	// minBurstSize makes a burst of two packets, whose spacing shows the rate of the link.
+	// minBurstSize makes a burst of two packets, whose spacing shows the rate of the link, and whose losses an overflow.
 	minBurstSize = 1500
+	// messageScale keeps a message within about 60 ms of the route's own delay.
+	messageScale = 0.2
 	// maxBurstSize fits a default socket buffer and one segmentation offload call.
 	maxBurstSize = 56 << 10
 	// timerSlack is how late the timer of a burst may fire without a loss of rate, as on a starved CPU.
@@ -75,10 +79,26 @@ func (p *pacer) addPacket(kind packet.Kind, size int) {
 	}
 }
 
+// getVideoBurstSize returns how much video may leave at once. Speech cannot overtake it in the link's queue.
+func (r *Route) getVideoBurstSize() float64 {
+	if r.speechUntil > r.sentAt {
+		return min(minVideoBurstSize, bandwidth.GetSendSize(maxSpeechWait, r.Estimator.GetLinkRate()))
+	}
+	return minVideoBurstSize
+}
+
+// getMessageScale returns the share of the usual burst size that a message should have to wait for.
+func (r *Route) getMessageScale() float64 {
+	if r.messagesUntil > r.sentAt && !r.Estimator.IsShared() {
+		return messageScale
+	}
+	return 1
+}
+
 // GetPacingRate returns the rate at which class leaves.
 func (r *Route) GetPacingRate(class Class) float64 {
-	rate, scale := r.Estimator.GetRate(), r.Estimator.GetBurstScale()
-	maxLead := minVideoBurstSize*scale + bandwidth.GetSendSize(maxVideoLead, rate)
+	rate, scale := r.Estimator.GetRate(), min(r.Estimator.GetBurstScale(), r.getMessageScale())
+	maxLead := r.getVideoBurstSize()*scale + bandwidth.GetSendSize(maxVideoLead, rate)
 	switch {
 	case class == Messages:
 		return rate * messageGain
@@ -101,13 +121,14 @@ func (r *Route) startBursts(now time.Duration) {
 			size = 0
 			r.pacer.buckets[class].LimitSize(wire.MaxDatagramSize + bandwidth.GetSendSize(overdueTimeout, rate))
 		case class == Video:
-			size = max(size, minVideoBurstSize-r.pacer.videoLead.GetSize())
+			size = max(size, r.getVideoBurstSize()-r.pacer.videoLead.GetSize())
 			// A burst that has arrived does not delay its repair.
 			r.pacer.buckets[class].LimitSize(float64(r.history.inFlightSize))
 		case class == Files && r.pacer.isFileWaiting:
 			slack = timerSlack
 		}
-		r.pacer.burstLimits[class] = min(size, maxBurstSize) * r.Estimator.GetBurstScale()
+		size = max(min(size, maxBurstSize)*r.Estimator.GetBurstScale(), min(size, minBurstSize))
+		r.pacer.burstLimits[class] = size * r.getMessageScale()
 		if r.pacer.buckets[class].Drain(now, rate, slack) > 0 {
 			r.pacer.burstLimits[class] = -1
 		}

@@ -3,6 +3,7 @@ package route
 import (
 	"time"
 
+	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
 	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -23,6 +24,9 @@ const (
 	// and to 1/outageBackoffDivisor of an outage of all routes.
 	probeBackoffDivisor  = 4
 	outageBackoffDivisor = 256
+	// A link carries reportSpacingSize bytes between two reports. They then take a
+	// fifteenth of a narrow link, and more of them join its payload.
+	reportSpacingSize = 1500
 	// streamMargin is how much longer than its recent gaps a stream may pause before its receiver probes.
 	streamMargin = jitterTime
 )
@@ -39,10 +43,11 @@ func (m *streamMonitor) addArrival(now time.Duration) {
 
 func (m *streamMonitor) getTimeout() time.Duration { return m.longestGap + streamMargin }
 
-// getReportQueue returns the queue of a route that carries only reports and probes, less what jitter commonly causes.
-func (r *Route) getReportQueue() time.Duration {
+// getReportSpacing returns the least time between the reports and probes on the route.
+// If it carries nothing else, that is its queue, less what jitter commonly causes.
+func (r *Route) getReportSpacing() time.Duration {
 	if !r.isIdle {
-		return 0
+		return bandwidth.GetSendDuration(reportSpacingSize, r.Estimator.GetLinkRate())
 	}
 	return min(max(r.Estimator.GetStandingQueue()-reportInterval, 0), uplinkProbeInterval)
 }
@@ -54,7 +59,7 @@ func (t *Table) getProbeSpacing() time.Duration {
 		return 0
 	}
 	if t.best.isIdle {
-		return t.best.getReportQueue()
+		return t.best.getReportSpacing()
 	}
 	return min(t.best.Estimator.GetReturnQueue()-reportInterval, uplinkProbeInterval)
 }
@@ -234,7 +239,7 @@ func (t *Table) AcceptProbe(now time.Duration, arrivals *Arrivals) bool {
 		return false
 	}
 	// The probes that a queue has held arrive together, and need one answer.
-	spacing := max(arrivals.route.getReportQueue(), reportInterval)
+	spacing := max(arrivals.route.getReportSpacing(), reportInterval)
 	if arrivals.answeredAt > 0 && now < arrivals.answeredAt+spacing {
 		arrivals.dueAt = max(now, arrivals.reportedAt+maxReportSpacing)
 		return false

@@ -36,7 +36,7 @@ const (
 	splitDelay = 100 * time.Millisecond
 	// maxVideoDelay is the predicted queue above which a route takes no
 	// new frame. The error of the prediction adds an eighth of the round trip.
-	maxVideoDelay = 130 * time.Millisecond
+	maxVideoDelay = 150 * time.Millisecond
 )
 
 // Rank orders the routes as of now, and recalls the payloads that a better route would deliver sooner.
@@ -146,8 +146,13 @@ func (t *Table) predictArrival(route *Route) time.Duration {
 	}
 	roundTrip := route.Estimator.GetRoundTrip()
 	lossRatio := route.getRankedLossRatio()
-	if leader := route.uplink.leader; leader != nil && lossRatio > leader.getRankedLossRatio()/2 {
-		// A smaller difference between the routes of one uplink is noise.
+	if route.IsStream() {
+		// TCP hides the uplink's loss, but each retransmission costs as much time as a repair.
+		lossRatio = max(lossRatio, min(route.uplink.loss.GetRatio(0), maxInheritedLoss))
+	}
+	if leader := route.uplink.leader; leader != nil && (lossRatio > leader.getRankedLossRatio()/2 ||
+		leader.Estimator.GetStandingQueue() >= overdueTimeout && !route.hasBypassed(leader)) {
+		// A smaller difference between the routes of one uplink is noise, and they share the overflow of its queue.
 		lossRatio = max(lossRatio, leader.getRankedLossRatio())
 	}
 	if route.mtu.isBlocked {

@@ -73,7 +73,7 @@ type Route struct {
 	revivedAt time.Duration
 	// The route counts as a carrier of audio or video until mediaUntil, and of messages until messagesUntil.
 	mediaUntil, messagesUntil time.Duration
-	filesUntil                time.Duration
+	speechUntil, filesUntil   time.Duration
 	// isStalled is true if the newest report proves that the packets in flight are late, and not only their reports.
 	isIdle, isStalled        bool
 	minRoundTrip             time.Duration
@@ -153,6 +153,10 @@ func (r *Route) PacketSent(now time.Duration, mode packet.Mode, size int, payloa
 	size += r.info.Overhead
 	r.sentBytes += uint64(size)
 	if mode == packet.Unreported {
+		if !r.isIdle {
+			r.history.addUnreported(size)
+			r.pacer.addPacket(0, size)
+		}
 		return
 	}
 	r.sentAt = now
@@ -166,7 +170,9 @@ func (r *Route) PacketSent(now time.Duration, mode packet.Mode, size int, payloa
 	switch payload.Kind {
 	case packet.KindMessage:
 		r.messagesUntil = now + idleTimeout
-	case packet.KindAudio, packet.KindSpeech, packet.KindFragment:
+	case packet.KindAudio, packet.KindSpeech:
+		r.mediaUntil, r.speechUntil = now+idleTimeout, now+idleTimeout
+	case packet.KindFragment:
 		r.mediaUntil = now + idleTimeout
 	case packet.KindSegment:
 		r.filesUntil = now + idleTimeout
@@ -204,12 +210,13 @@ func (r *Route) getStallTimeout() time.Duration {
 	return jitterTime * 2 / 3
 }
 
-func (r *Route) reportReceived(now time.Duration, report *packet.Report, carrier *Route) {
+func (r *Route) reportReceived(now time.Duration, report *packet.Report, carrier *Route, minVideoRate float64) {
 	isRoundTrip := carrier == r
 	if r.refutesOutage(report) {
 		r.history.restoreFlight()
 	}
-	summary := r.history.applyReport(report, &r.mtu)
+	hasQueue := r.Estimator.GetStandingQueue() >= overdueTimeout
+	summary := r.history.applyReport(report, &r.mtu, hasQueue)
 	if summary.PacketCount > summary.LostCount {
 		r.answeredAt = now
 	}
@@ -221,12 +228,7 @@ func (r *Route) reportReceived(now time.Duration, report *packet.Report, carrier
 		}
 	}
 	summary.IsRoundTrip, summary.PrecedesPayload = isRoundTrip, r.history.arrivedSentAt < r.activeSince
-	if now < r.messagesUntil {
-		summary.Traffic = bandwidth.Messages
-	} else if now < r.mediaUntil {
-		summary.Traffic = bandwidth.Media
-	}
-	summary.HasFiles = now < r.filesUntil
+	summary.Demand = r.getDemand(now, minVideoRate)
 	r.Estimator.ReportReceived(now, summary)
 	if r.getReportDelay(now, report) >= outageTimeout && r.answeredAt > 0 {
 		r.lateReportAt = now
@@ -236,11 +238,13 @@ func (r *Route) reportReceived(now time.Duration, report *packet.Report, carrier
 	}
 	stallTime := min(r.Estimator.GetPassedTime(report.SentAt)-summary.InFlightSince, report.SentAt-r.arrivedAt)
 	r.isStalled = !r.isIdle && summary.InFlightSize > 0 && stallTime >= r.getStallTimeout()+r.Estimator.GetPacketTime()
-	r.uplink.loss.AddCounts(now, summary.PacketCount, summary.LostCount)
+	if !r.IsStream() {
+		r.uplink.loss.AddCounts(now, summary.PacketCount, summary.LostCount)
+	}
 	if isRoundTrip && len(summary.Samples) > 0 {
 		r.minRoundTrip = min(r.minRoundTrip, r.Estimator.GetRoundTrip())
 	}
-	if r.payloadSentAt == 0 || r.mtu.isBlocked {
+	if r.payloadSentAt == 0 || r.mtu.isBlocked && !hasQueue {
 		r.Estimator.Restart(0)
 	} else if r.isIdle {
 		r.Estimator.Restart(1)

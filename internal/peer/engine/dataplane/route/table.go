@@ -25,6 +25,8 @@ const (
 type Config struct {
 	Role    wire.Role
 	Resolve Resolver
+	// MinVideoRate is the minimum bitrate of the video that this peer sends.
+	MinVideoRate float64
 	// DisableStandbys keeps payload off the paths that are not in use.
 	DisableStandbys bool
 }
@@ -208,7 +210,7 @@ func (t *Table) ReportReceived(now time.Duration, carrier *Route, report *packet
 		route.Estimator.ReturnTimeMeasured(now, report.SentAt)
 	}
 	t.applyGrant(route)
-	route.reportReceived(now, report, carrier)
+	route.reportReceived(now, report, carrier, t.config.MinVideoRate)
 	t.answeredAt = max(t.answeredAt, route.answeredAt)
 	return nil
 }

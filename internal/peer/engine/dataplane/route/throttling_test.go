@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
 	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/platform/clock"
@@ -62,7 +63,7 @@ func (s *sender) runUntilRequest(duration time.Duration, lostCount uint64) time.
 // deliverPacket applies the other peer's report of the packet with header.
 func (s *sender) deliverPacket(route *Route, header packet.Header) {
 	if s.remoteArrivals[route] == nil {
-		remote := &Route{uplink: &uplink{}}
+		remote := &Route{uplink: &uplink{}, isIdle: true, Estimator: bandwidth.NewEstimator(0, 0, 0)}
 		report := packet.Report{Path: route.Key.Path, Route: header.Route}
 		s.remoteArrivals[route] = &Arrivals{route: remote, report: report}
 	}

@@ -38,12 +38,21 @@ type Budget struct {
 	PrecedesBlindSending bool
 }
 
+// Bitrates bound the plans.
+type Bitrates struct {
+	// Min is that of keyframes, unless the budget is lower.
+	Min, Max wire.Bitrate
+	// Frames are skipped instead of shrinking below DeltaFloor, and keyframes keep KeyframeFloor.
+	DeltaFloor, KeyframeFloor wire.Bitrate
+}
+
 // Planner decides the size and the type of each frame before it is encoded,
 // so that a slow link leaves no backlog and no broken reference chain.
 type Planner struct {
-	sender *Sender
-	// minBitrate is that of keyframes. Below minDeltaBitrate, frames are skipped instead of shrinking.
-	minBitrate, minDeltaBitrate, maxBitrate wire.Bitrate
+	sender   *Sender
+	bitrates Bitrates
+	// rate is that of the newest budget above 0.
+	rate float64
 	// sent drains the sizes of the frames at the budget's rate.
 	sent bandwidth.Bucket
 	// chainIntact is false from a discard until the next keyframe.
@@ -60,12 +69,15 @@ type Planner struct {
 }
 
 // NewPlanner returns the Planner of the frames of sender.
-func NewPlanner(sender *Sender, minBitrate, maxBitrate wire.Bitrate, preferSharpness bool) *Planner {
-	planner := &Planner{sender: sender, minBitrate: minBitrate, minDeltaBitrate: minBitrate, maxBitrate: maxBitrate}
-	if preferSharpness {
-		planner.minDeltaBitrate = maxBitrate
-	}
-	return planner
+func NewPlanner(sender *Sender, bitrates Bitrates) *Planner {
+	return &Planner{sender: sender, bitrates: bitrates, rate: float64(bitrates.Min)}
+}
+
+// getSafeBitrate returns the bitrate of keyframes, and of the frames for a route whose state is unknown.
+func (p *Planner) getSafeBitrate() wire.Bitrate {
+	// A keyframe is as large as several frames, so on a narrow link it must shrink faster than they do.
+	share := min(p.rate/float64(p.bitrates.Min), 1)
+	return max(wire.Bitrate(float64(p.bitrates.Min)*share*share), p.bitrates.KeyframeFloor)
 }
 
 // PlanFrame returns how to encode a captured frame. A bitrate of 0 skips it.
@@ -73,6 +85,7 @@ func (p *Planner) PlanFrame(now time.Duration, budget Budget) (bitrate wire.Bitr
 	if budget.Rate <= 0 {
 		return 0, false
 	}
+	p.rate = budget.Rate
 	queuedSize, _ := p.sender.GetBacklog(now)
 	backlog := bandwidth.GetSendDuration(max(p.sent.Drain(now, budget.Rate, 0), float64(queuedSize)), budget.Rate)
 	if backlog > maxBacklog || now-p.plannedAt < p.getMinFrameInterval(budget) {
@@ -81,17 +94,17 @@ func (p *Planner) PlanFrame(now time.Duration, budget Budget) (bitrate wire.Bitr
 	switch p.plannedAt = now; {
 	case !p.chainIntact && now >= p.nextKeyframeAt:
 		p.nextKeyframeAt = now + keyframeInterval
-		return p.minBitrate, true
+		return p.getSafeBitrate(), true
 	case !budget.IsConfirmed:
-		return p.minBitrate, false
+		return p.getSafeBitrate(), false
 	}
 	bitrate = wire.Bitrate(budget.Rate * (1 - backlog.Seconds()/backlogHorizon.Seconds()))
-	return min(max(bitrate, p.minDeltaBitrate), p.maxBitrate), false
+	return min(max(bitrate, p.bitrates.DeltaFloor), p.bitrates.Max), false
 }
 
 func (p *Planner) getMinFrameInterval(budget Budget) time.Duration {
 	timeout := reportTimeout
-	if budget.Rate >= fastRateGain*float64(p.minBitrate) && !budget.PrecedesBlindSending {
+	if budget.Rate >= fastRateGain*float64(p.bitrates.Min) && !budget.PrecedesBlindSending {
 		timeout *= 2
 	}
 	return min(budget.UnreportedTime-timeout, maxUnreportedInterval)
@@ -104,7 +117,7 @@ func (p *Planner) PlanStandbyKeyframe(now, roundTrip time.Duration) (bitrate wir
 		p.Restart()
 		// On a long route, the keyframe would be late after a shorter wait.
 		interval := min(max((maxRepairDelay-roundTrip)/2, keyframeInterval/3), keyframeInterval)
-		bitrate, p.nextKeyframeAt, p.sent = p.minBitrate, now+interval, bandwidth.Bucket{}
+		bitrate, p.nextKeyframeAt, p.sent = p.getSafeBitrate(), now+interval, bandwidth.Bucket{}
 	}
 	// The keyframe counts against the rate when it leaves, not while it waits.
 	p.sent.Drain(now, 0, 0)

@@ -12,9 +12,9 @@ import (
 
 func TestPreferSharpnessSkipsFramesInsteadOfShrinkingThem(t *testing.T) {
 	const maxBitrate, linkRate, frameRate, frameCount = 1_000_000, 250_000, 25, 500
-	encodeStream := func(preferSharpness bool) (sentCount, meanSize int) {
+	encodeStream := func(deltaFloor wire.Bitrate) (sentCount, meanSize int) {
 		var sender video.Sender
-		planner, totalSize := video.NewPlanner(&sender, 100_000, maxBitrate, preferSharpness), 0
+		planner, totalSize := video.NewPlanner(&sender, video.Bitrates{Min: 100_000, Max: maxBitrate, DeltaFloor: deltaFloor}), 0
 		for index := range frameCount {
 			now := time.Duration(index) * time.Second / frameRate
 			bitrate, keyframe := planner.PlanFrame(now, video.Budget{Rate: linkRate, IsConfirmed: true})
@@ -32,11 +32,11 @@ func TestPreferSharpnessSkipsFramesInsteadOfShrinkingThem(t *testing.T) {
 		return sentCount, totalSize / sentCount
 	}
 
-	sentCount, meanSize := encodeStream(false)
+	sentCount, meanSize := encodeStream(100_000)
 	require.Equal(t, frameCount, sentCount)
 	require.InEpsilon(t, linkRate/8/frameRate, meanSize, 0.05)
 
-	sentCount, meanSize = encodeStream(true)
+	sentCount, meanSize = encodeStream(maxBitrate)
 	require.InEpsilon(t, frameCount*linkRate/maxBitrate, sentCount, 0.05)
 	require.InEpsilon(t, maxBitrate/8/frameRate, meanSize, 0.05)
 }

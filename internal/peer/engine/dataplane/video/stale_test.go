@@ -12,7 +12,7 @@ import (
 func TestFragmentsInFlightOnADistantRouteDoNotMakeANewFrameStale(t *testing.T) {
 	const roundTrip, pacingRate, recordSize = 600 * time.Millisecond, 10e6, 1100
 	var sender Sender
-	planner := NewPlanner(&sender, 250_000, 1_500_000, false)
+	planner := NewPlanner(&sender, Bitrates{Min: 250_000, Max: 1_500_000})
 	keyframe := wire.Frame{FrameHeader: wire.FrameHeader{Keyframe: true}, Payload: make([]byte, 500)}
 	delta := wire.Frame{Payload: make([]byte, 12_000)}
 	require.True(t, planner.SendFrame(0, keyframe, recordSize))

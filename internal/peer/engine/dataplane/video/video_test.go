@@ -39,7 +39,7 @@ func TestShuffledFragmentsGiveEveryFrameInOrder(t *testing.T) {
 }
 
 func TestOutstandingPlansShareOneKeyframe(t *testing.T) {
-	planner, budget := video.NewPlanner(new(video.Sender), 100_000, 900_000, false), video.Budget{Rate: 1e6}
+	planner, budget := video.NewPlanner(new(video.Sender), video.Bitrates{Min: 100_000, Max: 900_000}), video.Budget{Rate: 1e6}
 	planKeyframe := func(now time.Duration) bool {
 		_, keyframe := planner.PlanFrame(now, budget)
 		return keyframe
