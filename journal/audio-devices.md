@@ -48,3 +48,17 @@ on a speaker, and the output can be opened after the microphone, as Android's ec
 Reading `AudioContext.outputLatency` every 200 ms, for lip sync, froze 4 of about 20 calls in Firefox at their start. The main thread
 waited for the audio server, the graph's thread for a mutex, and the server's callback for the graph. Without the read, 26 of 26 calls
 started, as did 40 of 40 before the change.
+
+## CPU
+
+One Chromium in a call without video, in percent of a core, on a busy virtual machine where each wake-up is expensive. One run of 15 s each.
+
+| Sound | Whole browser | Engine worker | Worklet | Codec threads | WebRTC and IPC threads |
+|---|---|---|---|---|---|
+| Both muted | 31 | 7 | 5 | 2 | 4 |
+| Silence | 35 | 9 | 6 | 3 | 5 |
+| A tone both ways | 64 | 22 | 8 | 7 | 12 |
+
+So the cost is in the 50 packets a second of each direction, each of which crosses the worker about three times. Withholding silence
+removes 29 of the 33 points while nobody talks. Packets of 40 ms should halve the rest, but add 20 ms, and the delay is already 30 ms
+above a plain page's. Opus in WebAssembly inside the worklet would save two crossings for 168 kB. Neither was built.

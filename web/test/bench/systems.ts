@@ -24,6 +24,7 @@ const SECRET: string = randomBytes(32).toString("hex");
 const RELAY_ADDRESS: string = SERVER_ADDRESSES[RELAY_HOST];
 const LIVEKIT_PORTS = { signaling: 7880, tcp: 7881, udp: 7882 } as const;
 const SERVER_START_MS = 3000;
+const TIMELY_AUDIO_DELAY_MS = 700;
 
 function dropDirectPackets(network: Network, expression: string): Promise<void> {
   return network.dropDirectPackets(expression);
@@ -51,6 +52,7 @@ function createGalewright(name: string, binaryDirectory: string | undefined): Sy
       urls: environment.cluster.urls,
       token: environment.issueToken(role),
       standardsOnly: name.startsWith("standards-only"),
+      maxAudioDelay: name.startsWith("timely") ? TIMELY_AUDIO_DELAY_MS : undefined,
     }),
     dropMediaPackets: dropDirectPackets,
   };
@@ -127,7 +129,7 @@ const PLAIN: System = {
 
 /**
  * Parses NAME or NAME=DIRECTORY. Any name but "plain" and "livekit" is a build of Galewright, and one that starts
- * with "standards-only" runs it in that mode.
+ * with "standards-only" runs it in that mode. One that starts with "timely" drops late speech.
  */
 export function parseSystem(specification: string): System {
   const [name = "", directory] = specification.split("=");

@@ -8,6 +8,7 @@ export interface ClientOptions {
   token: string;
   iceServers?: RTCIceServer[];
   standardsOnly?: boolean;
+  maxAudioDelay?: number;
 }
 
 /** What a page publishes as its microphone: a voice with marker tones, a script, or the device itself. */

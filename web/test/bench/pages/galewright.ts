@@ -8,9 +8,10 @@ export async function joinGalewright({
   video,
   reportStatus,
   standardsOnly,
+  maxAudioDelay,
 }: JoinOptions): Promise<Client> {
   const { connect } = (await import(new URL("index.js", location.href).href)) as typeof Sdk;
-  const session = await connect({ urls, getToken: (): string => token, standardsOnly });
+  const session = await connect({ urls, getToken: (): string => token, standardsOnly, maxAudioDelay });
   // Earlier builds lack attachPlayer.
   if (Reflect.has(session, "attachPlayer")) session.attachPlayer(video);
   else video.srcObject = session.remoteStream;
