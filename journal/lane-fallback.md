@@ -28,5 +28,8 @@ parameter on our side is how much may wait there. Two runs each of `speech-loss1
 | 16 kB, kept | 96, 98 | 91, 92 | 9, 12 | 4.0, 5.0 |
 | 64 kB | 93, 97 | 88, 87 | 16, 7 | 5.2, 6.4 |
 
-The mode is off by default because lanes carry the full picture on that link. Not built: a route of its own for speech,
-whose small window would then suffice, and a rate limit that all channels share.
+A shaper of 120 kbit/s that all channels share was expected to stop the moves, since the engine would see one narrow link.
+It was far worse: 49 and 34 s in gaps against 6 and 11 s beside it, and speech later by 0.6 to 1.1 s. The moves are how the
+call uses several SCTP windows. Not built: a route of its own for speech, whose small window would then suffice.
+
+The mode is off by default because lanes carry the full picture on that link.
