@@ -26,3 +26,4 @@ WebAssembly, and could not be compiled while it downloads.
 
 The scripts are now compressed too, the download starts before the token is fetched, and every file has an entity tag.
 Together, with a module that had meanwhile grown to 785 kB: 15.6 s with an empty cache, and 1.4 s after a reload.
+Clearing the tables that describe arguments to a traceback later saved 10 kB more.

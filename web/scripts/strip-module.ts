@@ -15,8 +15,14 @@ const FUNCTION_FIELDS = {
   pcdataCount: 28,
   unit: 32,
   startLine: 36,
+  funcdataCount: 43,
   pcdata: 44,
 };
+/** PCDATA_UnsafePoint, for a kind of preemption that WebAssembly lacks, and PCDATA_ArgLiveIndex. */
+const UNUSED_PCDATA_INDEXES: number[] = [0, 3];
+/** FUNCDATA_ArgInfo and FUNCDATA_ArgLiveInfo, with which a traceback prints arguments. */
+const UNUSED_FUNCDATA_INDEXES: number[] = [5, 6];
+const NO_FUNCDATA = 0xffff_ffff;
 /** The runtime compares with these names. It tells its own goroutines by a prefix, and parses a method's name. */
 const KEPT_NAMES: string[] = [
   "stripped.(*T).method",
@@ -121,6 +127,13 @@ function stripTables(memory: Buffer): void {
       { length: record.readUInt32LE(FUNCTION_FIELDS.pcdataCount) },
       (_: unknown, tableIndex: number): number => FUNCTION_FIELDS.pcdata + 4 * tableIndex,
     );
+    for (const [tableIndex, field] of pcdataFields.entries()) {
+      if (UNUSED_PCDATA_INDEXES.includes(tableIndex)) record.writeUInt32LE(0, field);
+    }
+    for (const dataIndex of UNUSED_FUNCDATA_INDEXES) {
+      const field = FUNCTION_FIELDS.pcdata + 4 * (pcdataFields.length + dataIndex);
+      if (dataIndex < record.readUInt8(FUNCTION_FIELDS.funcdataCount)) record.writeUInt32LE(NO_FUNCDATA, field);
+    }
     for (const field of [FUNCTION_FIELDS.pcsp, ...pcdataFields]) {
       const offset = record.readUInt32LE(field);
       if (!newOffsets.has(offset)) {
