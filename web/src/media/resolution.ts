@@ -28,6 +28,9 @@ const REPEATED_INCREASE_DELAY_MS = 3000;
 /** The most that one frame adds to those delays, so that an outage does not count. */
 const MAX_FRAME_INTERVAL_MS = 300;
 
+/** After a gap this long the scene has moved on, so the next frame costs as much as a keyframe. */
+const SCENE_CHANGE_GAP_MS = 500;
+
 export interface FrameSize {
   width: number;
   height: number;
@@ -63,6 +66,7 @@ export class ResolutionSelector {
     let scale = Math.min(this.scale ?? fitting, this.findScale(camera, Infinity));
     // Throughout an outage the engine plans only keyframes.
     const elapsedMs = isKeyframe ? 0 : Math.min(now - this.selectedAt, MAX_FRAME_INTERVAL_MS);
+    const isCostly = isKeyframe || now - this.selectedAt >= SCENE_CHANGE_GAP_MS;
     this.selectedAt = now;
     this.surplusMs = larger > scale ? this.surplusMs + elapsedMs : 0;
     const severity = Math.max((scale / fitting) ** 2 / SEVERE_SHORTAGE_RATIO ** 2, 1);
@@ -73,9 +77,7 @@ export class ResolutionSelector {
     } else if (this.shortageMs >= DECREASE_DELAY_MS) {
       scale = fitting;
       this.increaseDelayMs = REPEATED_INCREASE_DELAY_MS;
-    } else if (
-      isRestart ? fitting < scale : isKeyframe && this.findScale(camera, bitrate * KEYFRAME_TOLERANCE) < scale
-    ) {
+    } else if (isRestart ? fitting < scale : isCostly && this.findScale(camera, bitrate * KEYFRAME_TOLERANCE) < scale) {
       scale = fitting;
     }
     if (scale !== this.scale) this.surplusMs = this.shortageMs = 0;

@@ -1,20 +1,12 @@
 import type { FramePlan, VideoInputs } from "../engine-api/video.js";
 import type { VideoCodec } from "../types.js";
 import { buildTrailer, DEFAULT_COLOR_SPACE_INDEX, findColorSpaceIndex } from "./color-space.js";
+import { EncoderRate, type RateMode } from "./encoder-rate.js";
 import { FrameConverter } from "./frame-converter.js";
 import type { FrameSize } from "./resolution.js";
 
 /** H.264 is Constrained Baseline at level 5.1, which covers every camera size. */
 const CODEC_STRINGS: Record<VideoCodec, string> = { vp8: "vp8", h264: "avc1.42e033" };
-/** The factor by which the bits for each frame must change before the encoder is reconfigured. */
-const RATE_TOLERANCE = 1.05;
-/** The same for an encoder that answers each configuration with a keyframe, as Firefox's does. */
-const COARSE_RATE_TOLERANCE = 1.4;
-const COARSE_INTERVAL_MS = 2000;
-/** On a narrow link that interval grows, so that those keyframes take at most this share of the time. */
-const MAX_KEYFRAME_SHARE = 0.04;
-/** Frames that are this many times too large would mostly be skipped, which costs more than a keyframe. */
-const URGENT_DECREASE_FACTOR = 3;
 /** An encoder that holds this many frames is not a real-time one. Firefox's H.264 encoder holds 42. */
 const MAX_PENDING_COUNT = 8;
 
@@ -37,16 +29,18 @@ const REPORTED_COLOR_SPACE_INDEX = -1;
  */
 const FOUR_THREAD_PIXEL_COUNT = 1280 * 720;
 
-type Configuration = VideoEncoderConfig & { bitrate: number; framerate: number };
+/** An encoder that turns out to answer a configuration with a keyframe changes from "fine" to "coarse". */
+function selectRateMode(codec: VideoCodec): RateMode {
+  const { userAgent = "" } = (globalThis.navigator as Navigator | undefined) ?? {};
+  return codec === "vp8" && userAgent.includes("Firefox/") ? "timed" : "fine";
+}
 
 /** Encodes frames as the engine planned them, and replaces a VideoEncoder that fails. */
 export class FrameEncoder {
   private encoder: VideoEncoder | undefined;
-  private configuration: Configuration | undefined;
+  private size: FrameSize = { width: 0, height: 0 };
+  private readonly rate: EncoderRate;
   private submittedAt: number = 0;
-  private configuredAt: number = 0;
-  private keyframeSize: number = 0;
-  private restartsOnConfigure: boolean = false;
   private readonly converter = new FrameConverter();
   /** Is set once a VP8 encoder has refused the camera's own frames. */
   private convertsEveryFrame: boolean = false;
@@ -54,12 +48,14 @@ export class FrameEncoder {
   private colorSpaceIndex: number = DEFAULT_COLOR_SPACE_INDEX;
   private reportedColorSpace: VideoColorSpaceInit = {};
   /** The frames in the encoder, oldest first. */
-  private pending: { plan: FramePlan; isReconfigured: boolean }[] = [];
+  private pending: { plan: FramePlan; timestamp: number; isReconfigured: boolean }[] = [];
 
   constructor(
     private readonly enterEngine: () => Pick<VideoInputs, "frameEncoded">,
     private codec: VideoCodec,
-  ) {}
+  ) {
+    this.rate = new EncoderRate(selectRateMode(codec));
+  }
 
   isBehind(): boolean {
     return this.pending.length >= BEHIND_PENDING_COUNTS[this.codec];
@@ -75,11 +71,11 @@ export class FrameEncoder {
 
   /** Whether following `bitsPerFrame` now would make a keyframe. */
   needsRestart(bitsPerFrame: number): boolean {
-    return this.restartsOnConfigure && this.isRateOutdated(bitsPerFrame);
+    return this.rate.needsRestart(bitsPerFrame);
   }
 
   getSize(): FrameSize {
-    return { width: this.configuration?.width ?? 0, height: this.configuration?.height ?? 0 };
+    return this.size;
   }
 
   encodeFrame(frame: VideoFrame, plan: FramePlan, selectedSize: FrameSize, frameRate: number): void {
@@ -104,24 +100,22 @@ export class FrameEncoder {
       },
       error: (error: DOMException): void => this.handleFailure(error),
     }));
-    const isReconfigured = !keyFrame && this.isRateOutdated(plan.bitrate / frameRate);
-    if (keyFrame || isReconfigured) {
-      this.configuredAt = performance.now();
-      this.configuration = {
+    const rateSettings = this.rate.planFrame(plan.bitrate, frameRate, keyFrame);
+    if (rateSettings) {
+      this.size = size;
+      encoder.configure({
         ...size,
+        ...rateSettings,
         codec: CODEC_STRINGS[this.codec],
-        bitrate: plan.bitrate,
-        framerate: frameRate,
         bitrateMode: "constant",
         latencyMode: "realtime",
         ...(this.codec === "h264" ? { avc: { format: "annexb" } } : { hardwareAcceleration: "prefer-software" }),
-      };
-      encoder.configure(this.configuration);
+      });
     }
-    const timing = { timestamp: plan.capturedAt, duration: Math.round(1e6 / frameRate) };
+    const timing = this.rate.takeTiming();
     const needsConversion = ownIndex !== this.colorSpaceIndex;
     const stamped = needsConversion ? this.converter.convertFrame(frame, size, timing) : new VideoFrame(frame, timing);
-    this.pending.push({ plan, isReconfigured });
+    this.pending.push({ plan, timestamp: timing.timestamp, isReconfigured: !keyFrame && rateSettings !== undefined });
     this.submittedAt = performance.now();
     encoder.encode(stamped, { keyFrame });
     stamped.close();
@@ -137,24 +131,12 @@ export class FrameEncoder {
     return index === DEFAULT_COLOR_SPACE_INDEX || plan.keepsColorSpace ? index : undefined;
   }
 
-  private isRateOutdated(bitsPerFrame: number): boolean {
-    if (!this.configuration) return true;
-    const ratio = (bitsPerFrame * this.configuration.framerate) / this.configuration.bitrate;
-    const change = Math.max(ratio, 1 / ratio);
-    if (!this.restartsOnConfigure) return change > RATE_TOLERANCE;
-    const isUrgent = ratio < 1 / URGENT_DECREASE_FACTOR;
-    const keyframeMs = (8000 * this.keyframeSize) / (bitsPerFrame * this.configuration.framerate);
-    const intervalMs = Math.max(COARSE_INTERVAL_MS, keyframeMs / MAX_KEYFRAME_SHARE);
-    return change > COARSE_RATE_TOLERANCE && (isUrgent || performance.now() - this.configuredAt > intervalMs);
-  }
-
   private sendChunk(chunk: EncodedVideoChunk): void {
     // An encoder may drop frames.
     let entry = this.pending.shift();
-    while (entry && entry.plan.capturedAt < chunk.timestamp) entry = this.pending.shift();
+    while (entry && entry.timestamp < chunk.timestamp) entry = this.pending.shift();
     const keyframe = chunk.type === "key";
-    if (keyframe) this.keyframeSize = chunk.byteLength;
-    if (entry?.isReconfigured) this.restartsOnConfigure = keyframe;
+    if (entry?.isReconfigured && this.rate.mode !== "timed") this.rate.mode = keyframe ? "coarse" : "fine";
     const isReported = this.colorSpaceIndex === REPORTED_COLOR_SPACE_INDEX;
     const index = isReported ? findColorSpaceIndex(this.reportedColorSpace) : this.colorSpaceIndex;
     const trailer = buildTrailer(keyframe && this.codec === "vp8" ? index : undefined);
@@ -170,6 +152,7 @@ export class FrameEncoder {
     console.warn(`galewright: the ${this.codec} encoder failed; continuing with a new vp8 encoder:`, error);
     if (this.codec === "vp8" && error instanceof DOMException) this.convertsEveryFrame = true;
     this.codec = "vp8";
+    this.rate.mode = selectRateMode(this.codec);
     this.closeEncoder();
   }
 

@@ -154,3 +154,21 @@ test("a frame does not wait until it is too old to prove health", (context: Test
 test("a reset of the decoder discards the waiting frames", (context: TestContext): void => {
   assert.deepEqual(listDecodeTimes(context, 900, 500).slice(0, 4), [0, 200, 400, 1500]);
 });
+
+test("a deep fade shrinks the picture sooner, to a thumbnail unless sharpness is preferred", (): void => {
+  for (const [preferSharpness, expectedHeight] of [
+    [false, 90],
+    [true, 180],
+  ] as const) {
+    const camera = new Camera(preferSharpness);
+    camera.captureFrames(1000, 1_500_000);
+    assert.equal(camera.captureFrames(1500, 15_000), expectedHeight);
+  }
+});
+
+test("a frame after a gap is as small as a keyframe would be", (): void => {
+  const camera = new Camera();
+  camera.captureFrames(1000, 1_500_000);
+  camera.now += 1000;
+  assert.equal(camera.captureFrames(100, 100_000), 270);
+});
