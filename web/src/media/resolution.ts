@@ -60,7 +60,9 @@ export class ResolutionSelector {
     isRestart: boolean = false,
   ): FrameSize {
     this.firstBitrate ??= bitrate;
-    const isRampingUp = !this.hasDecreased && bitrate > INCREASE_MARGIN * this.firstBitrate;
+    // The estimate of a narrow link swings widely, and a keyframe takes long there.
+    const isNarrow = bitrate < SMALL_PICTURE_BITRATE;
+    const isRampingUp = !isNarrow && !this.hasDecreased && bitrate > INCREASE_MARGIN * this.firstBitrate;
     const fitting = this.findScale(camera, bitrate);
     const larger = this.findScale(camera, bitrate * (isRampingUp ? RAMP_UP_FACTOR : 1 / INCREASE_MARGIN));
     let scale = Math.min(this.scale ?? fitting, this.findScale(camera, Infinity));
@@ -71,7 +73,13 @@ export class ResolutionSelector {
     this.surplusMs = larger > scale ? this.surplusMs + elapsedMs : 0;
     const severity = Math.max((scale / fitting) ** 2 / SEVERE_SHORTAGE_RATIO ** 2, 1);
     this.shortageMs = fitting < scale ? this.shortageMs + severity * elapsedMs : 0;
-    if (larger > scale && (isKeyframe || this.surplusMs >= this.increaseDelayMs)) {
+    const isThumbnail = camera.width * camera.height * scale ** 2 < MIN_DETAILED_PIXEL_COUNT;
+    const increaseDelayMs = isNarrow
+      ? REPEATED_INCREASE_DELAY_MS
+      : isThumbnail
+        ? INCREASE_DELAY_MS
+        : this.increaseDelayMs;
+    if (larger > scale && (isKeyframe || this.surplusMs >= increaseDelayMs)) {
       scale = larger;
       if (scale === 1) this.increaseDelayMs = INCREASE_DELAY_MS;
     } else if (this.shortageMs >= DECREASE_DELAY_MS) {

@@ -172,3 +172,11 @@ test("a frame after a gap is as small as a keyframe would be", (): void => {
   camera.now += 1000;
   assert.equal(camera.captureFrames(100, 100_000), 270);
 });
+
+test("a thumbnail ignores the swings of a narrow link, and grows at once when the link recovers", (): void => {
+  const camera = new Camera();
+  assert.equal(camera.captureFrames(100, 40_000, true), 134);
+  assert.equal(camera.captureFrames(1000, 150_000), 134);
+  camera.captureFrames(100, 40_000);
+  assert.equal(camera.captureFrames(500, 400_000), 540);
+});
