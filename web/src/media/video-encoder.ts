@@ -29,10 +29,15 @@ const REPORTED_COLOR_SPACE_INDEX = -1;
  */
 const FOUR_THREAD_PIXEL_COUNT = 1280 * 720;
 
+/** No interface reveals how that encoder sets its rate, or that it turns RGB into the default colour space. */
+function isFirefoxVp8(codec: VideoCodec): boolean {
+  const { userAgent = "" } = (globalThis.navigator as Navigator | undefined) ?? {};
+  return codec === "vp8" && userAgent.includes("Firefox/");
+}
+
 /** An encoder that turns out to answer a configuration with a keyframe changes from "fine" to "coarse". */
 function selectRateMode(codec: VideoCodec): RateMode {
-  const { userAgent = "" } = (globalThis.navigator as Navigator | undefined) ?? {};
-  return codec === "vp8" && userAgent.includes("Firefox/") ? "timed" : "fine";
+  return isFirefoxVp8(codec) ? "timed" : "fine";
 }
 
 /** Encodes frames as the engine planned them, and replaces a VideoEncoder that fails. */
@@ -124,9 +129,11 @@ export class FrameEncoder {
   /** Returns the colour space in which `frame` can be encoded as it is, or undefined if it must be converted. */
   private findUsableColorSpace(frame: VideoFrame, plan: FramePlan): number | undefined {
     if (this.convertsEveryFrame || frame.rotation || frame.flip) return undefined;
-    // Only Chromium, whose frames alone have a rotation, reports correctly into which colour space it turns RGB.
-    const isRgb = RGB_FORMATS.includes(frame.format) && frame.rotation === 0;
-    if (isRgb) return plan.keepsColorSpace ? REPORTED_COLOR_SPACE_INDEX : undefined;
+    if (RGB_FORMATS.includes(frame.format)) {
+      if (isFirefoxVp8(this.codec)) return DEFAULT_COLOR_SPACE_INDEX;
+      // Chromium, whose frames alone have a rotation, reports correctly into which colour space it turns RGB.
+      return plan.keepsColorSpace && frame.rotation === 0 ? REPORTED_COLOR_SPACE_INDEX : undefined;
+    }
     const index = YUV_FORMATS.includes(frame.format) ? findColorSpaceIndex(frame.colorSpace) : undefined;
     return index === DEFAULT_COLOR_SPACE_INDEX || plan.keepsColorSpace ? index : undefined;
   }

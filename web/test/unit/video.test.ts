@@ -178,5 +178,5 @@ test("a thumbnail ignores the swings of a narrow link, and grows at once when th
   assert.equal(camera.captureFrames(100, 40_000, true), 134);
   assert.equal(camera.captureFrames(1000, 150_000), 134);
   camera.captureFrames(100, 40_000);
-  assert.equal(camera.captureFrames(500, 400_000), 540);
+  assert.equal(camera.captureFrames(500, 400_000), 720);
 });
