@@ -61,7 +61,7 @@ export class ResolutionSelector {
   ): FrameSize {
     this.firstBitrate ??= bitrate;
     // The estimate of a narrow link swings widely, and a keyframe takes long there.
-    const isNarrow = bitrate < SMALL_PICTURE_BITRATE;
+    const isNarrow = bitrate <= INCREASE_MARGIN * SMALL_PICTURE_BITRATE;
     const isRampingUp = !isNarrow && !this.hasDecreased && bitrate > INCREASE_MARGIN * this.firstBitrate;
     const fitting = this.findScale(camera, bitrate);
     const larger = this.findScale(camera, bitrate * (isRampingUp ? RAMP_UP_FACTOR : 1 / INCREASE_MARGIN));
@@ -79,7 +79,7 @@ export class ResolutionSelector {
       : isThumbnail
         ? INCREASE_DELAY_MS
         : this.increaseDelayMs;
-    if (larger > scale && (isKeyframe || this.surplusMs >= increaseDelayMs)) {
+    if (larger > scale && ((isKeyframe && !isNarrow) || this.surplusMs >= increaseDelayMs)) {
       scale = larger;
       if (scale === 1) this.increaseDelayMs = INCREASE_DELAY_MS;
     } else if (this.shortageMs >= DECREASE_DELAY_MS) {
@@ -99,7 +99,7 @@ export class ResolutionSelector {
   private findScale({ width, height }: FrameSize, bitrate: number): number {
     const affordableCount = this.preferSharpness
       ? Math.max((SHARPNESS_FACTOR * bitrate) / BITRATE_PER_PIXEL, MIN_DETAILED_PIXEL_COUNT)
-      : Math.max((bitrate / BITRATE_PER_PIXEL) * Math.min(bitrate / SMALL_PICTURE_BITRATE, 1) ** 0.25, MIN_PIXEL_COUNT);
+      : Math.max((bitrate / BITRATE_PER_PIXEL) * Math.min(bitrate / SMALL_PICTURE_BITRATE, 1) ** 0.5, MIN_PIXEL_COUNT);
     const maxPixelCount = Math.min(affordableCount, Math.max(this.load.maxPixelCount, MIN_DETAILED_PIXEL_COUNT));
     return SCALES.find((scale: number): boolean => width * height * scale ** 2 <= maxPixelCount) ?? Math.min(...SCALES);
   }

@@ -49,7 +49,7 @@ test("the resolution rises within half a second, and survives an outage", (): vo
 
 test("a lasting shortage lowers the resolution, less so with a preference for sharpness", (): void => {
   for (const [preferSharpness, expectedHeight] of [
-    [false, 270],
+    [false, 180],
     [true, 540],
   ] as const) {
     const camera = new Camera(preferSharpness);
@@ -170,13 +170,13 @@ test("a frame after a gap is as small as a keyframe would be", (): void => {
   const camera = new Camera();
   camera.captureFrames(1000, 1_500_000);
   camera.now += 1000;
-  assert.equal(camera.captureFrames(100, 100_000), 270);
+  assert.equal(camera.captureFrames(100, 100_000), 180);
 });
 
 test("a thumbnail ignores the swings of a narrow link, and grows at once when the link recovers", (): void => {
   const camera = new Camera();
-  assert.equal(camera.captureFrames(100, 40_000, true), 134);
-  assert.equal(camera.captureFrames(1000, 150_000), 134);
+  assert.equal(camera.captureFrames(100, 40_000, true), 90);
+  assert.equal(camera.captureFrames(1000, 250_000), 90);
   camera.captureFrames(100, 40_000);
   assert.equal(camera.captureFrames(500, 400_000), 720);
 });
