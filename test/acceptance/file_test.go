@@ -55,7 +55,11 @@ func (t *fileTable) openSource(name string) (io.ReaderAt, error) {
 }
 
 func (p *peer) sendFile(name string, size int64) *file {
-	c := p.call
+	return p.sendSource(client.Source{Name: name, Locator: name, Size: size})
+}
+
+func (p *peer) sendSource(source client.Source) *file {
+	c, name, size := p.call, source.Name, source.Size
 	f := &file{name: name, sender: p, receiver: c.expert, original: models.NewContent(c.id+name, size)}
 	if p == c.expert {
 		f.receiver = c.field
@@ -63,7 +67,7 @@ func (p *peer) sendFile(name string, size int64) *file {
 	f.current.Store(f.original)
 	c.files.byName.Store(name, f)
 	var err error
-	f.id, err = p.SendSource(client.Source{Name: name, Locator: name, Size: size})
+	f.id, err = p.SendSource(source)
 	require.NoError(c.t, err)
 	return f
 }

@@ -15,6 +15,7 @@ function findText(cause: string, texts: [RegExp, string][]): string | undefined 
 export function describeImportError(error: unknown): string {
   const text = findText(String(error), [
     [/QuotaExceededError/, "this browser's storage is full. Delete files kept here, and send it again."],
+    [/denie[sd]/, "this window cannot store files. Open the link in a normal window that allows site data."],
     [/NotReadableError|does not exist/, "it was moved, changed or cannot be read. Choose it again."],
     [/too large/, "it is larger than 2 GiB. Split it or compress it."],
     [/too many/, "too many files are waiting. Send it again when some have finished."],
@@ -29,6 +30,7 @@ function describeFailure({ failure, outgoing }: Transfer, other: string): string
   const text = findText(failure, [
     [/the page closed/, "the page was closed while it was being prepared. Choose it again."],
     [/Quota|no space/, `${outgoing ? `the ${other}'s` : "this browser's"} storage stayed full. ${advice}`],
+    [/denie[sd]/, `${outgoing ? `the ${other}'s` : "this"} window cannot store files. It needs site data allowed.`],
     [/another store/, `${receiver} moved to another device or browser. ${advice}`],
     [/source is missing|sender.*store/, `the sending device no longer has it. ${advice}`],
     [/source changed|digests?$|damaged/, `it changed or was damaged on the way. ${advice}`],

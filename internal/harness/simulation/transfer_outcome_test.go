@@ -86,3 +86,23 @@ func TestOutcomesAgreeWhenUsersLeaveAtTheLastByteUnderRandomFaults(t *testing.T)
 		forEachSeed(t, func(seed uint64) { run(seed, nil) })
 	}
 }
+
+func TestNextInstanceRemovesPartialFileThatAFailingDiskKept(t *testing.T) {
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
+		s.field.getNewestInstance().sendFile(100 * chunkSize)
+		sim.RunFor(3 * time.Second)
+		s.field.getNewestInstance().applyAction(leaveKey, true)
+		receiver := s.expert.getNewestInstance()
+		for !receiver.transfers[1].State.IsTerminal() {
+			sim.RunFor(timerResolution / 2)
+		}
+		// The outcome is stored, and the disk fails before the removal.
+		assert.NoError(t, receiver.writeState())
+		repairDisk := setTemporarily(sim, s.expert.name, &s.expert.getDisk().FailureRatio, 1, 0)
+		sim.RunFor(time.Second)
+		assert.True(t, receiver.hasDiskFailed)
+		repairDisk()
+		s.expert.startInstance()
+	})
+}

@@ -112,7 +112,8 @@ func (i *instance) performRandomAction() {
 	case percentile < 68:
 		i.sendMessages(drawElement(sim, 1, 8))
 	case len(i.peer.session.files) < maxFileCount:
-		i.sendFile(sim.Random.IntN(drawElement(sim, 2, chunkSize, 3*chunkSize, maxChunkCount*chunkSize)))
+		size := sim.Random.IntN(drawElement(sim, 2, chunkSize, 3*chunkSize, maxChunkCount*chunkSize))
+		i.offerFile(size, size%4 == 3)
 	}
 }
 

@@ -69,6 +69,8 @@ export class EngineDriver {
     );
     void store.waitForReplacement().then((): void => this.enterEngine().storeReplaced());
     this.loop.advanceEngine();
+    // The page takes an import that the engine has not reported for an interrupted one.
+    await host.waitForTransferReports();
   }
 
   refreshStatus(): void {
