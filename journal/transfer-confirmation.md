@@ -28,7 +28,7 @@ have published the file and forgotten it, and the only gain was a shorter reason
 ## What random faults found
 
 Ordinary seeds rarely end a session in that gap: 6,000 of them passed the first version. With users who leave at 100% in
-two of five cases, 3 of 3,000 seeds found faults in it, and 3 of 6,000 more after those were fixed.
+two of five cases, 3 of 3,000 seeds found faults in it, and 3 of 6,000 more after those were fixed. Then 20,000 passed.
 
 | Fault | Fix |
 |---|---|

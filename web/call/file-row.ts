@@ -20,7 +20,7 @@ export function createFileRow(description: Partial<FileDescription>): HTMLElemen
   return row;
 }
 
-/** Keeps the buttons while their texts are the same, so that progress does not interrupt a click. */
+/** Keeps each button whose text is still in `actions`, so that progress takes neither a click nor the focus from it. */
 export function renderFileRow(
   row: HTMLElement,
   summary: string,
@@ -30,10 +30,11 @@ export function renderFileRow(
   setText(".summary", summary, row);
   rowActions.set(row, actions);
   const container = findElement(".actions", row);
-  if (container.textContent === Object.keys(actions).join("")) return;
-  container.replaceChildren();
-  for (const text of Object.keys(actions)) {
+  for (const button of [...container.children]) if (!(button.textContent in actions)) button.remove();
+  for (const [index, text] of Object.keys(actions).entries()) {
+    const next = container.children[index] ?? null;
+    if (next?.textContent === text) continue;
     const runAction = (): unknown => rowActions.get(row)?.[text]?.();
-    handleClick(container.appendChild(createElement("button", text)), runAction, describeError);
+    handleClick(container.insertBefore(createElement("button", text), next), runAction, describeError);
   }
 }

@@ -64,6 +64,7 @@ describe("the call page's files", PARALLEL, (): void => {
         const entry = Buffer.concat([Buffer.from(basename(path)), readFileSync(path)]);
         assert.ok(archive.includes(entry), `the archive lacks ${path}`);
       }
+      await expert.waitForText("31 kB. Downloaded");
       await expert.clickButton("Delete all");
       await waitUntil(
         "the files are deleted",

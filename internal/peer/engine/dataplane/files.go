@@ -79,12 +79,9 @@ func (p *Plane) getUrgentVideoLimit(best *route.Route) float64 {
 	if !sender.HasUrgentChunk() || !sender.GetHealth().Expected || !slices.Contains(p.routes.GetFileRoutes(), best) {
 		return math.Inf(1)
 	}
-	// Below this bitrate the planner skips frames.
-	floor := p.config.MinVideoBitrate
-	if p.config.PreferSharpness {
-		floor = p.config.MaxVideoBitrate
-	}
-	return max(best.Estimator.GetRate()*urgentVideoShare, float64(floor)*minUrgentFrameShare)
+	// Below its floor the planner skips frames instead of shrinking them.
+	minRate := float64(p.config.getBitrates().DeltaFloor) * minUrgentFrameShare
+	return max(best.Estimator.GetRate()*urgentVideoShare, minRate, float64(ThumbnailBitrate))
 }
 
 // getQueryTime returns when the next query is due, or clock.Never.
