@@ -35,8 +35,8 @@ sets:
   direct_cellular: {from: [cellular], except: [affected], relay_only: false, slice: [0, 0.3]}
   idle: {except: [affected, direct_cellular], relay_only: false}
 events:
-  - {at_s: 0, kind: peer_action, target: idle, action: pause_video}
-  - {at_s: 1, kind: peer_action, target: idle, action: pause_transfer}
+  - {at_s: 0, kind: peer_action, target: idle, action: pause_video, spread_s: 2}
+  - {at_s: 2, kind: peer_action, target: idle, action: pause_transfer, spread_s: 2}
   - {at_s: 15, kind: link_down, target: affected, spread_s: 2, for_s: {uniform: [3, 10]}}
   - {at_s: 17.5, kind: link_readdress, target: new_address}
   - {at_s: 17.5, kind: link_down, target: direct_lost, path: direct}

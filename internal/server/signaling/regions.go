@@ -14,6 +14,7 @@ import (
 
 // describeRegions returns the regions of the nodes that listClientURLs names.
 func (n *Node) describeRegions() (regions gateway.Regions) {
+	regions.RoundTrips = n.replication.GetStatus().RegionRoundTrips
 	byURL := map[string]string{}
 	var urls []string
 	for _, member := range n.replication.ListMembers() {

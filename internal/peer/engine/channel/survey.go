@@ -22,6 +22,8 @@ const (
 	maxRoundTripDrift = 60 * time.Millisecond
 	// minMigrationGain is the least saving in round trip for which a working socket is replaced.
 	minMigrationGain = 30 * time.Millisecond
+	// joinPeriod is how long a new socket stays while no media flows. A change would lose the descriptions in flight.
+	joinPeriod = 5 * time.Second
 )
 
 // survey measures the round trip to every region, with a short-lived socket to each that sends only pings.
@@ -32,6 +34,8 @@ type survey struct {
 	// backoffCount is the number of surveys since one last found a nearer region, destination.
 	backoffCount int
 	destination  string
+	// nearerURL is the node that the socket is about to move to, or empty.
+	nearerURL string
 }
 
 type probe struct {
@@ -109,7 +113,7 @@ func (c *Channel) cancelSurvey() {
 	for index := range s.probes {
 		c.closeProbe(&s.probes[index])
 	}
-	s.probes = nil
+	s.probes, s.nearerURL = nil, ""
 }
 
 // advanceSurvey returns when it must be called again.
@@ -120,6 +124,10 @@ func (c *Channel) advanceSurvey(now time.Duration) time.Duration {
 			return s.deadline
 		}
 		c.finishSurvey(now)
+	}
+	if s.nearerURL != "" && len(c.dials.pending) == 0 && (c.media.state.isFlowing() || now-c.socket.openedAt >= joinPeriod) {
+		// The working socket stays until this dial completes.
+		c.media.migrationID, s.nearerURL = c.startDial(now, s.nearerURL, 0, c.getDialTimeout()), ""
 	}
 	isWorking := c.socket.id != 0 && !c.isTunnelled() && c.heardAt >= c.socket.openedAt && c.media.state != MediaSilent
 	if c.nodes.regions == nil || now < s.nextAt || !isWorking || !c.needsSurvey() {
@@ -147,7 +155,7 @@ func (c *Channel) needsSurvey() bool {
 		(c.socket.roundTrip-expected).Abs() >= maxRoundTripDrift
 }
 
-// finishSurvey records the results, and moves the socket if a region that has answered is nearer.
+// finishSurvey records the results, and chooses a new node if a region that has answered is nearer.
 func (c *Channel) finishSurvey(now time.Duration) {
 	r, s := &c.regions, &c.regions.survey
 	r.roundTrips = slices.DeleteFunc(r.roundTrips, func(entry regionRoundTrip) bool {
@@ -167,10 +175,8 @@ func (c *Channel) finishSurvey(now time.Duration) {
 	interval := surveyInterval << min(s.backoffCount, maxBackoffDoublings)
 	s.nextAt = now + interval/2 + time.Duration(c.random.Int64N(int64(interval)))
 	s.backoffCount++
-	isNearer := nearest.pongCount > 0 && nearest.roundTrip <= r.getRoundTrip(c.getSocketRegion())-minMigrationGain
-	if isNearer && len(c.dials.pending) == 0 {
-		// The working socket stays until this dial completes.
-		c.media.migrationID = c.startDial(now, nearest.nodeURL, 0, c.getDialTimeout())
+	if nearest.pongCount > 0 && nearest.roundTrip <= r.getRoundTrip(c.getSocketRegion())-minMigrationGain {
+		s.nearerURL = nearest.nodeURL
 		// A node that answers pings but refuses sockets must not attract them at the shortest interval.
 		if nearest.region != s.destination {
 			s.destination, s.backoffCount = nearest.region, 0

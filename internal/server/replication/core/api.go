@@ -155,6 +155,8 @@ type Status struct {
 	Members  []Member
 	// Unreachable lists the members without two-way contact with this node.
 	Unreachable []NodeID
+	// RegionRoundTrips has the round trip to each other region that has been heard.
+	RegionRoundTrips map[string]time.Duration
 	// Duplicates lists the members whose ID two running processes use.
 	Duplicates []NodeID
 	// FormatVersion is the one in use. Outdated lists the members that keep it from rising, or that lack it.

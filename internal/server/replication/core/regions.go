@@ -72,6 +72,19 @@ func (r *replica) getRegionRoundTrip() (longest time.Duration) {
 	return longest
 }
 
+// getRegionRoundTrips returns nil in a cluster with one region.
+func (c *Core) getRegionRoundTrips() (roundTrips map[string]time.Duration) {
+	for _, member := range c.topology.Members {
+		if p := c.peers[member.Id]; p != nil && p.distance.roundTrip > 0 && p.distance.region != "" {
+			if roundTrips == nil {
+				roundTrips = map[string]time.Duration{}
+			}
+			roundTrips[p.distance.region] = min(cmp.Or(roundTrips[p.distance.region], maxRegionRoundTrip), p.distance.roundTrip)
+		}
+	}
+	return roundTrips
+}
+
 // mayCampaignFirst reports whether node id has not fallen silent together with the leader,
 // as the other nodes of a failed region do.
 func (c *Core) mayCampaignFirst(id uint64) bool {

@@ -72,6 +72,10 @@ func TestReplicasSpanRegionsAndKeepTheirLeaders(t *testing.T) {
 		}
 		require.ElementsMatch(t, []int{1, 2, 2}, counts[:], "shard %d", shard.Shard)
 	}
+	for region, roundTrip := range f.Node(1).Core.GetStatus().RegionRoundTrips {
+		require.InDelta(t, regionRoundTrips[0][slices.Index(regionNames, region)], roundTrip.Milliseconds(), 20)
+	}
+	require.Len(t, f.Node(1).Core.GetStatus().RegionRoundTrips, 2)
 	electionCount := f.countElections()
 	f.RunFor(20 * time.Second)
 	require.Equal(t, electionCount, f.countElections())

@@ -44,16 +44,17 @@ func (g *group) isRecovered() bool {
 // GetStatus returns the node's current view of the cluster.
 func (c *Core) GetStatus() Status {
 	status := Status{
-		NotReadyCause: c.findNotReadyCause(),
-		ClockError:    c.clock.clockError,
-		Balanced:      !slices.ContainsFunc(c.groups, func(g *group) bool { return !g.isBalanced() }),
-		DiskSlow:      c.writer.isSlow(),
-		Members:       c.ListMembers(),
-		Unreachable:   c.listUnreachable(),
-		Duplicates:    c.listDuplicates(),
-		FormatVersion: c.format.Version,
-		Outdated:      c.listOutdated(),
-		Counters:      c.counters,
+		NotReadyCause:    c.findNotReadyCause(),
+		ClockError:       c.clock.clockError,
+		Balanced:         !slices.ContainsFunc(c.groups, func(g *group) bool { return !g.isBalanced() }),
+		DiskSlow:         c.writer.isSlow(),
+		Members:          c.ListMembers(),
+		Unreachable:      c.listUnreachable(),
+		Duplicates:       c.listDuplicates(),
+		RegionRoundTrips: c.getRegionRoundTrips(),
+		FormatVersion:    c.format.Version,
+		Outdated:         c.listOutdated(),
+		Counters:         c.counters,
 	}
 	status.Ready, status.WrittenBytes = status.NotReadyCause == "", c.writer.syncedOffset
 	for _, g := range c.groups[:c.config.ShardCount] {

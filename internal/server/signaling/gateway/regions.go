@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -26,10 +28,15 @@ type Regions struct {
 	Local string
 	// OfNodes is [wire.Welcome.NodeRegions].
 	OfNodes []string
+	// RoundTrips has this node's round trip to each other region.
+	RoundTrips map[string]time.Duration
 }
 
 type regionState struct {
 	local string
+	// neighbors has the keys of roundTrips, nearest first.
+	neighbors  []string
+	roundTrips map[string]time.Duration
 	// connectedAt is when most shards last had a leader.
 	connectedAt time.Time
 }
@@ -51,6 +58,10 @@ type shortcut struct {
 // SetRegions must follow each [Gateway.SetNodeURLs].
 func (g *Gateway) SetRegions(regions Regions) {
 	g.regions.local, g.overload.spansRegions = regions.Local, regions.Local != ""
+	g.regions.roundTrips = regions.RoundTrips
+	g.regions.neighbors = slices.SortedFunc(maps.Keys(regions.RoundTrips), func(a, b string) int {
+		return cmp.Or(cmp.Compare(regions.RoundTrips[a], regions.RoundTrips[b]), cmp.Compare(a, b))
+	})
 	now, leaderlessCount := g.config.Clock.Now(), 0
 	for index := range g.routes {
 		if g.routes[index].leader == 0 {
@@ -108,7 +119,7 @@ func (s *Socket) recordLocation(message *wire.ClientMessage, now time.Time) {
 	if message.Location == nil || s.gateway.regions.local == "" {
 		return
 	}
-	s.location.measured = sanitizeLocation(message.Location)
+	s.location.measured = s.gateway.regions.completeLocation(sanitizeLocation(message.Location))
 	s.beginAttachment(now)
 	s.knownVersion = max(s.knownVersion, message.KnownVersion)
 	if len(message.Requests) == 0 || message.Hello == nil {
@@ -131,6 +142,25 @@ func sanitizeLocation(location *wire.Location) *wire.Location {
 	return sanitized
 }
 
+// completeLocation adds the way through this node to each region that the peer has not measured. At
+// its join a peer knows only the nearest region, and a full one must spill into the next nearest.
+func (r *regionState) completeLocation(location *wire.Location) *wire.Location {
+	findRegion := func(region string) int {
+		return slices.IndexFunc(location.RoundTrips, func(entry *wire.RegionRoundTrip) bool { return entry.Region == region })
+	}
+	localIndex := findRegion(r.local)
+	for _, region := range r.neighbors {
+		if localIndex >= 0 && findRegion(region) < 0 {
+			roundTripMs := location.RoundTrips[localIndex].RoundTripMs + nodewire.ToMilliseconds(r.roundTrips[region])
+			location.RoundTrips = append(location.RoundTrips, &wire.RegionRoundTrip{Region: region, RoundTripMs: roundTripMs})
+		}
+	}
+	slices.SortStableFunc(location.RoundTrips, func(a, b *wire.RegionRoundTrip) int {
+		return cmp.Compare(a.RoundTripMs, b.RoundTripMs)
+	})
+	return location
+}
+
 // describeLocation returns nil in a cluster without several regions.
 func (s *Socket) describeLocation() *nodewire.PeerLocation {
 	g := s.gateway
@@ -138,7 +168,7 @@ func (s *Socket) describeLocation() *nodewire.PeerLocation {
 		return nil
 	}
 	return &nodewire.PeerLocation{
-		Measured: s.location.measured, GatewayRegion: g.regions.local,
+		Measured: s.location.measured, GatewayRegion: g.regions.local, GatewayNeighbors: g.regions.neighbors,
 		IsMeasuring: s.location.isMeasuring && g.welcome.NodeRegions != nil,
 	}
 }

@@ -131,7 +131,7 @@ func (s *session) listRegions() []string {
 	case l == nil:
 		return nil
 	case len(l.regions) == 0:
-		return []string{l.getExpert().GetGatewayRegion()}
+		return append([]string{l.getExpert().GetGatewayRegion()}, l.getExpert().GetGatewayNeighbors()...)
 	default:
 		return l.regions
 	}

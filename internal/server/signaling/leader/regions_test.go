@@ -44,7 +44,9 @@ func newRegionalFixture(t *testing.T) (*fixture, regionalRelays) {
 		leader.config.Relays = relays
 	}
 	f.gateway.SetNodeURLs([]string{"ws://a", "ws://b"})
-	f.gateway.SetRegions(gateway.Regions{Local: "b", OfNodes: []string{"a", "b"}})
+	f.gateway.SetRegions(gateway.Regions{Local: "b", OfNodes: []string{"a", "b"}, RoundTrips: map[string]time.Duration{
+		"a": 210 * time.Millisecond, "c": 90 * time.Millisecond,
+	}})
 	return f, relays
 }
 
@@ -186,4 +188,17 @@ func TestFirstDescriptionsAlsoBypassTheLeader(t *testing.T) {
 	require.Equal(t, 2, countCopies())
 	f.advanceTime(5 * time.Second)
 	require.Equal(t, 1, countCopies())
+}
+
+func TestJoinSpillsIntoTheNearestRegionBeforeItsPeersHaveMeasuredThat(t *testing.T) {
+	f, relays := newRegionalFixture(t)
+	relays.getStatus("b").Alive = false
+	_, expert := f.requestMeasuredJoin()
+	expert.sendMessage(&wire.ClientMessage{Location: &wire.Location{
+		RoundTrips: []*wire.RegionRoundTrip{{Region: "b", RoundTripMs: 15}},
+	}})
+	_, earlierRelease := f.requestJoin()
+	f.advanceTime(time.Second)
+	require.Equal(t, "c", expert.pathConfigs[2].GetRelayId())
+	require.Equal(t, "c", earlierRelease.pathConfigs[2].GetRelayId())
 }

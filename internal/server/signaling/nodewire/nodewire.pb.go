@@ -524,11 +524,13 @@ func (x *Forward) GetLocation() *PeerLocation {
 // What a gateway knows of where a peer is.
 type PeerLocation struct {
 	unknownFields []byte
-	// Absent until the peer has sent one.
+	// Absent until the peer has sent one. The gateway estimates the regions that it omits.
 	Measured *wire.Location `protobuf:"bytes,1,opt,name=measured,proto3" json:"measured,omitempty"`
 	// True if the peer will send one.
 	IsMeasuring   bool   `protobuf:"varint,2,opt,name=is_measuring,json=isMeasuring,proto3" json:"isMeasuring,omitempty"`
 	GatewayRegion string `protobuf:"bytes,3,opt,name=gateway_region,json=gatewayRegion,proto3" json:"gatewayRegion,omitempty"`
+	// The other regions, nearest to the gateway first.
+	GatewayNeighbors []string `protobuf:"bytes,4,rep,name=gateway_neighbors,json=gatewayNeighbors,proto3" json:"gatewayNeighbors,omitempty"`
 }
 
 func (x *PeerLocation) Reset() {
@@ -556,6 +558,13 @@ func (x *PeerLocation) GetGatewayRegion() string {
 		return x.GatewayRegion
 	}
 	return ""
+}
+
+func (x *PeerLocation) GetGatewayNeighbors() []string {
+	if x != nil {
+		return x.GatewayNeighbors
+	}
+	return nil
 }
 
 type PendingRequest struct {
@@ -1835,6 +1844,7 @@ func (m *PeerLocation) CloneVT() *PeerLocation {
 	r.IsMeasuring = m.IsMeasuring
 	r.GatewayRegion = m.GatewayRegion
 	r.Measured = protobuf_go_lite.CloneVTValue(m.Measured)
+	r.GatewayNeighbors = protobuf_go_lite.CloneSlice(m.GatewayNeighbors)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2476,6 +2486,9 @@ func (this *PeerLocation) EqualVT(that *PeerLocation) bool {
 		return false
 	}
 	if this.GatewayRegion != that.GatewayRegion {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.GatewayNeighbors, that.GatewayNeighbors) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3608,6 +3621,13 @@ func (m *PeerLocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.GatewayNeighbors) > 0 {
+		for iNdEx := len(m.GatewayNeighbors) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeString(dAtA, i, m.GatewayNeighbors[iNdEx])
+			i--
+			dAtA[i] = 0x22
+		}
 	}
 	if len(m.GatewayRegion) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.GatewayRegion)
@@ -5134,6 +5154,7 @@ func (m *PeerLocation) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsMeasuring)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.GatewayRegion)
+	n += protobuf_go_lite.SizeStringSlice(1, m.GatewayNeighbors)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6321,6 +6342,16 @@ func (m *PeerLocation) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.GatewayRegion = v
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayNeighbors", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.GatewayNeighbors = append(m.GatewayNeighbors, v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
