@@ -43,3 +43,26 @@ func TestPausesOfALinkAreNotOtherFlows(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, measureRecorded(cellularLink, recorded)(s)["%goodput"], 80.0)
 }
+
+// measureRepeatedFades returns the video of a call with a file, on an irregular link that fades to a tenth every 15 s.
+func measureRepeatedFades(s *simulation) metrics {
+	var lines strings.Builder
+	for instant := time.Duration(0); instant < 15*time.Second; instant += s.DrawDuration(3 * ms) {
+		if instant > 12*time.Second {
+			instant += 15 * ms
+		} else if s.Random.IntN(400) == 0 {
+			instant += 60 * ms
+		}
+		fmt.Fprintln(&lines, instant.Milliseconds())
+	}
+	recorded, err := trace.Parse(strings.NewReader(lines.String()))
+	s.requireNoError(err)
+	upload := s.startUpload(s.newUplink(properties{Trace: recorded, QueueBytes: 1_000_000, Delay: 30 * ms}))
+	upload.startCamera()
+	s.RunFor(20 * time.Second)
+	return s.measureCalls([]*session{upload}, func() { s.RunFor(45 * time.Second) })
+}
+
+func TestFileLeavesRoomForVideoOnALinkThatHasFaded(t *testing.T) {
+	requireBounds(t, measureRepeatedFades, nil, metrics{"stall-s": 0})
+}

@@ -19,16 +19,17 @@ const (
 	maxMessageQueue = 12 * time.Millisecond
 )
 
-// getDemand returns what the traffic that the route has recently carried needs.
-func (r *Route) getDemand(now time.Duration, minVideoRate float64) bandwidth.Demand {
+// getDemand returns what the traffic that route has recently carried needs.
+func (t *Table) getDemand(now time.Duration, route *Route) bandwidth.Demand {
 	demand := bandwidth.Demand{MaxQueue: maxFileQueue}
-	if now < r.mediaUntil {
+	// Media would wait behind the files of any route that takes them over.
+	if now < route.mediaUntil || t.best != nil && now < t.best.mediaUntil {
 		demand.MaxQueue = maxMediaQueue
-		if now < r.filesUntil {
-			demand.MinRate = (minVideoRate + ReservedFileRate) * minRateMargin
-		}
 	}
-	if now < r.messagesUntil {
+	if now < min(route.mediaUntil, route.filesUntil) {
+		demand.MinRate = (t.config.MinVideoRate + ReservedFileRate) * minRateMargin
+	}
+	if now < route.messagesUntil {
 		demand.MaxQueue = maxMessageQueue
 	}
 	return demand

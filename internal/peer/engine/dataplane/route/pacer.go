@@ -163,7 +163,7 @@ func (r *Route) isWindowOpen(class Class) bool {
 	case Files:
 		// Without media, the least window needs no confirmation, because no other packets would bring one.
 		return r.mediaUntil <= r.payloadSentAt && !r.IsOverdue() && r.history.inFlightSize < minWindowSize ||
-			r.IsConfirmed() && float64(r.history.inFlightSize) < r.Estimator.GetWindow()
+			r.IsConfirmed() && float64(r.history.inFlightSize) < r.getFileWindow()
 	case MinFiles:
 		return r.IsConfirmed() && r.delay < outageTimeout
 	default:

@@ -28,7 +28,8 @@ const (
 	// fifteenth of a narrow link, and more of them join its payload.
 	reportSpacingSize = 1500
 	// streamMargin is how much longer than its recent gaps a stream may pause before its receiver probes.
-	streamMargin = jitterTime
+	// The probe's report then just proves the stall.
+	streamMargin = minStallTimeout
 )
 
 // streamMonitor notices the end of the payload that the other peer sends.

@@ -16,6 +16,8 @@ const (
 	// overdueTimeout is how late a report may be. It allows for jitter and for one lost report at 15 frames a second.
 	overdueTimeout = jitterTime + 70*time.Millisecond
 	jitterTime     = 75 * time.Millisecond
+	// minStallTimeout is how late a report must show the packets of a steady link to be.
+	minStallTimeout = 50 * time.Millisecond
 	// SilenceTimeout is the time without a due report after which a route carries only probes.
 	// Until then, only the direction of the reports may have failed.
 	SilenceTimeout = 1500 * time.Millisecond
@@ -48,6 +50,7 @@ type Route struct {
 	history           sendHistory
 	reports           reportFilter
 	mtu               mtuSearch
+	fade              fadeMemory
 
 	// openedAt is when the transport announced the route.
 	openedAt time.Duration
@@ -207,10 +210,10 @@ func (r *Route) getStallTimeout() time.Duration {
 	if r.Estimator.IsIntermittent() {
 		return jitterTime
 	}
-	return jitterTime * 2 / 3
+	return minStallTimeout
 }
 
-func (r *Route) reportReceived(now time.Duration, report *packet.Report, carrier *Route, minVideoRate float64) {
+func (r *Route) reportReceived(now time.Duration, report *packet.Report, carrier *Route, demand bandwidth.Demand) {
 	isRoundTrip := carrier == r
 	if r.refutesOutage(report) {
 		r.history.restoreFlight()
@@ -228,8 +231,9 @@ func (r *Route) reportReceived(now time.Duration, report *packet.Report, carrier
 		}
 	}
 	summary.IsRoundTrip, summary.PrecedesPayload = isRoundTrip, r.history.arrivedSentAt < r.activeSince
-	summary.Demand = r.getDemand(now, minVideoRate)
+	summary.Demand = demand
 	r.Estimator.ReportReceived(now, summary)
+	r.observeFade(now)
 	if r.getReportDelay(now, report) >= outageTimeout && r.answeredAt > 0 {
 		r.lateReportAt = now
 	}

@@ -210,7 +210,7 @@ func (t *Table) ReportReceived(now time.Duration, carrier *Route, report *packet
 		route.Estimator.ReturnTimeMeasured(now, report.SentAt)
 	}
 	t.applyGrant(route)
-	route.reportReceived(now, report, carrier, t.config.MinVideoRate)
+	route.reportReceived(now, report, carrier, t.getDemand(now, route))
 	t.answeredAt = max(t.answeredAt, route.answeredAt)
 	return nil
 }
