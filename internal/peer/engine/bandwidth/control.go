@@ -33,7 +33,16 @@ func (e *Estimator) controlRate(now, elapsed time.Duration, capacity float64) {
 		target = threshold
 	}
 	gain := 1 + divideDurations(target+e.delay.getJitter()-e.queueDelay, e.getLoopDelay())
-	e.rate = min(max(capacity*max(gain, tuned.minDrainGain), minRate), e.limit)
+	e.rate = min(max(capacity*max(gain, tuned.minDrainGain), e.getLeastRate(now)), e.limit)
+}
+
+// getLeastRate lets a slow flow keep most of its frames while faster ones drain the queue that they have built.
+func (e *Estimator) getLeastRate(now time.Duration) float64 {
+	if !e.spacing.isShared() || max(e.queueDelay, e.GetStandingQueue()) >= e.getLoopDelay() ||
+		e.state == drain && now-e.drain.startedAt >= e.getTestTime()/2 {
+		return minRate
+	}
+	return max(min(tuned.startRate*tuned.decreaseGain, tuned.competingShare*e.GetLinkRate()), minRate)
 }
 
 // getThreshold returns the queue that starts a drain.

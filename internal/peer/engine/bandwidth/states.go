@@ -130,12 +130,16 @@ func (e *Estimator) startCompeting(now time.Duration) {
 func (c *competition) lowerTolerance(now, elapsed time.Duration, delay *delayFilter) {
 	baseDelay, decayTime := delay.base.getValue(), tuned.recoveryTime/4
 	c.recentUntil = now + tuned.memoryTime
-	// A flow that slows down only for loss never lets a deep queue empty for long, so it has then ended.
-	if c.isDeep && baseDelay+delay.getExcessQueue() < c.emptyDelay+3*tuned.visibleQueue {
+	// Flows that respond to delay empty their queue often. One that slows down only
+	// for loss empties a short queue at times, but a deep one only when it has ended.
+	switch queue := baseDelay + delay.getExcessQueue() - c.emptyDelay; {
+	case c.isDeep && queue < 3*tuned.visibleQueue:
 		decayTime = 2 * tuned.capacityPeriod
 		if c.toleratedDelay < c.emptyDelay+tuned.reactionTime {
 			c.recentUntil, c.toleratedDelay = now, baseDelay
 		}
+	case queue < tuned.visibleQueue:
+		decayTime = tuned.memoryTime / 3
 	}
 	c.toleratedDelay -= scaleDuration(c.toleratedDelay-baseDelay, min(divideDurations(elapsed, decayTime), 1))
 }
