@@ -127,8 +127,10 @@ func (p *Pool) listCandidatesLocked(now time.Time, request Request) []*relay {
 	candidates = preferRelays(candidates, func(r *relay) bool { return !r.isSuspect(now, typicalRatio) })
 	avoided := filterRelays(p.relays, func(r *relay) bool { return slices.Contains(request.Avoid, r.hello.RelayId) })
 	candidates = preferRelays(candidates, func(r *relay) bool { return !slices.Contains(avoided, r) })
-	if request.Standby {
+	if request.Standby && len(avoided) > 0 {
 		candidates = preferRelays(candidates, func(r *relay) bool { return !slices.ContainsFunc(avoided, r.sharesRegion) })
+		// Peers prefer the shorter route, so a call that has spilled would return through a standby in its own region.
+		candidates = preferRelays(candidates, func(r *relay) bool { return !r.isCongested(now) })
 	}
 	if request.NearRegionCount > 1 {
 		candidates = preferRelays(candidates, func(r *relay) bool {

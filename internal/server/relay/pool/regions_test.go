@@ -32,6 +32,8 @@ func TestPathsGoToTheNearestRegionWithCapacity(t *testing.T) {
 		p.relays[1].load.EgressRate = testEgressLimit
 		require.Equal(t, map[string]int{"03": 10}, countPlacements(p, tolerant, 10))
 		require.Equal(t, map[string]int{"01": 10}, countPlacements(p, Request{Regions: regions, NearRegionCount: 1}, 10))
+		tolerant.Standby, tolerant.Avoid = true, []string{"03"}
+		require.Equal(t, map[string]int{"00": 10}, countPlacements(p, tolerant, 10), "a spilled call must not return")
 
 		p.relays[1].load.ActivePathCount = testEgressLimit / MinPathRate
 		require.Equal(t, map[string]int{"03": 10}, countPlacements(p, Request{Regions: regions}, 10))
