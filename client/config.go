@@ -31,7 +31,7 @@ type Config struct {
 
 	Video VideoConfig
 	// MaxAudioDelay bounds how late the other peer's speech is still delivered after a stall, from 200 ms to 30 s.
-	// The default is 15 s, which suits a player that catches up. One that cannot should set about 300 ms.
+	// The default is 25 s, which suits a player that catches up. One that cannot should set about 300 ms.
 	MaxAudioDelay time.Duration
 	// Decoder is required at an expert with video.
 	Decoder Decoder

@@ -27,3 +27,20 @@ Verizon's result varied between 0.4 and 1.3 in earlier runs of one build, so tha
 
 A gain of five for spare routes was rejected on paper: a new address after a fade is found only through the relay, and would have
 waited up to 2.5 s. With two it waits up to 1 s, against 35 ms on a link that has not held packets.
+
+## A link of 64 kbit/s
+
+With a queue of 500 ms, a Chromium call collapsed from its start. The first two seconds at the start rate lost 45% of all packets,
+so the handshakes of the direct and the stream connection backed off. The engine then added and replaced paths, whose handshakes kept
+the queue full, and the estimator took that queue for the round trip. Runs of 75 s on a loaded machine; the outcome depends on whether the
+handshakes get through.
+
+| Cumulative change | Words within 1 s up, % | Down, % |
+|---|---|---|
+| None | 8 | 47 |
+| Video stops for 0.4 s after late speech; no parity without spare rate; catch-up floor of 1.5x | 23, 39 | 70, 82 |
+| 0.7 s, and no change of route between routes that share the narrow link | 0, 0 (the direct handshake failed in the run examined) | 22, 25 |
+| Slow probes, no second standby and no replacement of silent paths while narrow | 30, 2 | 83, 44 |
+
+The runs do not separate the last two steps from noise; each removed the traffic that it aimed at. What remained in the captures was
+Chromium's checks of a stream connection that had not connected, at 25 to 50 kbit/s. At 100 kbit/s the third step gave 97% within 1 s and no gap.

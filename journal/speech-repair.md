@@ -78,3 +78,10 @@ receiver ahead of it continues from there.
 One muted packet left at each unmute if the application's first packet had been late, because timestamps were contiguous from that
 first call and so ran ahead of the capture. Correcting the timestamps would have made them overlap for recorders. The Go driver now
 keeps a second, earliest estimate for the mute alone.
+
+## The default bound in a browser
+
+In Chromium, 15 s lost words on the UMTS trace: 75 to 89% were understood in four runs. The trace has a fade of 20 s, and a browser
+stays silent for about 10 s more, because it sends nothing until a connectivity check has crossed both queues. With 25 s, one run
+understood 97%, together with the changes of [holding-links.md](holding-links.md). The cost is that a listener may hear speech 25 s late after a long
+outage, and is told so. The default is 25 s.

@@ -36,7 +36,7 @@ type Frame struct {
 // Bounds on the delay that repair and an outage may add to speech. The listener chooses one.
 const (
 	MinAudioDelay     = 200 * time.Millisecond
-	DefaultAudioDelay = 15 * time.Second
+	DefaultAudioDelay = 25 * time.Second
 	MaxAudioDelay     = 30 * time.Second
 )
 

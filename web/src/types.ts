@@ -185,7 +185,7 @@ export interface ConnectOptions {
   /** Returns this peer's token. It is called again when the token has expired. */
   getToken: () => string | Promise<string>;
   video?: VideoOptions;
-  /** How late the other user's speech is still played after a stall: 200 to 30,000 ms. The default is 15,000. */
+  /** How late the other user's speech is still played after a stall: 200 to 30,000 ms. The default is 25,000. */
   maxAudioDelay?: number;
 }
 

@@ -134,6 +134,7 @@ func (e *Engine) maintainPaths(observed recovery.Observation, open []paths.Path)
 			// The paths of a late picture or a dead camera work, and need the usual upkeep.
 			evidencePath = e.delivery.Route.Path
 		}
+		e.planner.IsLinkNarrow = e.delivery.IsNarrow
 		plan = e.planner.PlanPaths(e.now, observed.RoundTrip, grant, open, evidencePath)
 	}
 	// Each request changes the grant that the next one would name, so they go one at a time.

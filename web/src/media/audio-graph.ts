@@ -11,7 +11,7 @@ const CHECK_INTERVAL_MS = 200;
 /** A speaker that has not played for this long is reported, and a context that claims to run is restarted. */
 const SPEAKER_TIMEOUT_MS = 1500;
 /** That of ConnectOptions.maxAudioDelay. */
-const DEFAULT_MAX_AUDIO_DELAY_MS = 15_000;
+const DEFAULT_MAX_AUDIO_DELAY_MS = 25_000;
 
 /** What the graph needs to know about the media elements. */
 export interface SoundPlayers {

@@ -198,6 +198,7 @@ func (p *Plane) GetDelivery(now time.Duration) Delivery {
 	if best := p.routes.GetBest(); best != nil {
 		delivery.Route, delivery.Uplink = best.Key, best.GetUplink()
 		delivery.RoundTrip, delivery.QueueDelay = best.GetDelays()
+		delivery.IsNarrow = best.IsNarrow(now)
 		delivery.ReturnQueueDelay = best.Estimator.GetReturnQueue()
 	}
 	return delivery

@@ -79,6 +79,9 @@ func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe boo
 	rate = min(rate, p.getUrgentVideoLimit(best))
 	// A link stays irregular after a pause. Skipping frames for each rise of its predicted queue would prolong the stall.
 	rate = max(rate, min(minRate, best.GetResumedRate(now)*best.GetPayloadShare()-float64(p.priorityRate.getRate(now))))
+	if now < p.speech.videoResumesAt {
+		rate = 0
+	}
 	p.planner.DiscardStale(now, best.Estimator.GetRoundTrip()/2, best.GetPacingRate(route.Video))
 	return p.planner.PlanFrame(now, video.Budget{
 		Rate: rate, IsConfirmed: best.IsConfirmed(), UnreportedTime: best.GetUnreportedTime(now),

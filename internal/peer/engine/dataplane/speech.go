@@ -21,13 +21,16 @@ const (
 	// A backlog leaves at speechBacklogShare of the route's rate, so that the picture returns beside it, but at
 	// least at minCatchUpGain times the rate of the source. It takes all of a route up to maxCatchUpGain times that.
 	speechBacklogShare = 0.5
-	minCatchUpGain     = 2
+	minCatchUpGain     = 1.5
 	maxCatchUpGain     = 8
+	// On a route that a backlog may fill, video stops for videoYieldTime after a packet has left lateSpeechAge late.
+	lateSpeechAge  = 400 * time.Millisecond
+	videoYieldTime = 700 * time.Millisecond
 	// On a route that loses packets, each one earns at least minSpeechParity parity symbols, and speechParityGain
-	// for each second of resending that it risks. Parity takes at most speechParityShare of the rate.
+	// for each second of resending that it risks. Speech and its parity take at most speechParityShare of the rate.
 	speechParityGain  = 150
 	minSpeechParity   = 0.5
-	speechParityShare = 0.25
+	speechParityShare = 0.3
 )
 
 // speechStreams holds the speech of both directions.
@@ -39,6 +42,8 @@ type speechStreams struct {
 	// sentAt and sentSize describe the newest record.
 	sentAt   time.Duration
 	sentSize int
+	// videoResumesAt follows the newest late packet on a narrow route.
+	videoResumesAt time.Duration
 	// isStatusDue is true if a record has arrived since the receiver's newest status.
 	isStatusDue bool
 }
@@ -66,6 +71,9 @@ func (p *Plane) sendSpeech() {
 		if dueAt := p.speech.sentAt + getSpeechInterval(best, p.speech.sentSize, sourceRate); dueAt > p.now {
 			p.nextBurstAt = min(p.nextBurstAt, dueAt)
 			return
+		}
+		if sender.GetQueuedAge(p.now) >= lateSpeechAge && best.Estimator.GetRate() < maxCatchUpGain*sourceRate {
+			p.speech.videoResumesAt = p.now + videoYieldTime
 		}
 		parityRatio, mode := getSpeechParity(best, sourceRate), packet.ReportLater
 		if parityRatio > 0 {
@@ -104,7 +112,7 @@ func getSpeechParity(selected *route.Route, sourceRate float64) float64 {
 		return 0
 	}
 	ratio := max(speechParityGain*selected.GetLossRatio()*selected.Estimator.GetRoundTrip().Seconds(), minSpeechParity)
-	if ratio = min(ratio, speechParityShare*selected.Estimator.GetRate()/sourceRate); ratio < minSpeechParity {
+	if ratio = min(ratio, speechParityShare*selected.Estimator.GetRate()/sourceRate-1); ratio < minSpeechParity {
 		return 0
 	}
 	return ratio

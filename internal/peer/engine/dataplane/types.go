@@ -72,6 +72,8 @@ type Delivery struct {
 	ReturnQueueDelay time.Duration
 	// ReceivedAt is the arrival of the newest packet, and AnsweredAt of the newest acknowledgement of any route.
 	ReceivedAt, AnsweredAt time.Duration
+	// IsNarrow is true while that route is so slow and full that the handshakes of a new path would displace speech.
+	IsNarrow bool
 	// BelowMinBitrate is true at the sender of video while the routes carry less than Config.MinVideoBitrate.
 	BelowMinBitrate bool
 }

@@ -27,6 +27,8 @@ type Plan struct {
 // Planner keeps one direct path, one relay path, and a second relay path for a relayed session.
 // Only the expert uses it.
 type Planner struct {
+	// IsLinkNarrow postpones the second standby and the replacement of a silent spare path.
+	IsLinkNarrow bool
 	keepsStandby bool
 	// evidencePath has carried the session's evidence since evidenceSince; 0 during an outage.
 	evidencePath  wire.PathID
@@ -61,14 +63,14 @@ func (p *Planner) PlanPaths(now, roundTrip time.Duration, grant *wire.Grant, ope
 	}
 	plan.AddDirect = grant.CountUsablePaths(wire.PathKind_DIRECT) == 0
 	plan.AddRelay = grant.CountUsablePaths(wire.PathKind_RELAY) < expectedRelayCount &&
-		!grant.HasSparePath(wire.PathKind_RELAY)
+		!grant.HasSparePath(wire.PathKind_RELAY) && (!p.IsLinkNarrow || grant.CountUsablePaths(wire.PathKind_RELAY) == 0)
 	for _, path := range open {
 		// A working session gives a relay that was only late the time to be reinstated.
 		isLost := path.Retired && (evidencePath == 0 || now-path.RetiredAt >= promotionDelay)
 		isUnneeded := isLost || path.Kind == wire.PathKind_RELAY && expectedRelayCount == 0
 		id := wire.PathID(path.Id)
 		// While an attempt cannot complete, a path stays in use even if it never connects.
-		if id != evidencePath && (isUnneeded && !path.InUse || p.trackSilence(now, path, active)) {
+		if id != evidencePath && (isUnneeded && !path.InUse || !p.IsLinkNarrow && p.trackSilence(now, path, active)) {
 			plan.Drop = id
 		}
 	}

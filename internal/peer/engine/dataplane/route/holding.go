@@ -14,10 +14,10 @@ const (
 	spareProbeGain       = 2
 )
 
-// isHolding reports whether a UDP route on the same pair of uplinks as route has recently held a packet.
+// isHolding reports whether a route on the same pair of uplinks as route is narrow, or has recently held a packet.
 func (t *Table) isHolding(now time.Duration, route *Route) bool {
 	for _, other := range t.routes {
-		if other.heldAt > 0 && now-other.heldAt < holdingMemory && other.sharesUplinks(route) {
+		if (other.heldAt > 0 && now-other.heldAt < holdingMemory || other.IsNarrow(now)) && other.sharesUplinks(route) {
 			return true
 		}
 	}

@@ -61,7 +61,11 @@ func (t *Table) Rank(now time.Duration) {
 		t.updateTrial(now, uplink)
 	}
 	for _, route := range t.routes {
-		route.score = t.predictArrival(route) + route.getCostTime()
+		arrivalTime := t.predictArrival(route)
+		if leader := route.uplink.leader; leader != nil && route.sharesNarrowLink(now, leader) {
+			arrivalTime = max(arrivalTime, t.predictArrival(leader))
+		}
+		route.score = arrivalTime + route.getCostTime()
 	}
 	t.requireProofs(now)
 	t.selectLeaders(now)

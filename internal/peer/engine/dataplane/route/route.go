@@ -68,6 +68,8 @@ type Route struct {
 	lateReportAt time.Duration
 	// heldAt is the arrival of the newest report that showed such a queue in either direction, unless TCP caused it.
 	heldAt time.Duration
+	// narrowAt is the arrival of the newest report that showed the route to be slow and full.
+	narrowAt time.Duration
 	// recalledAt is when a better route last took over the payload in flight.
 	recalledAt time.Duration
 	// activeSince is the departure of the first payload after the route was last idle.
@@ -237,6 +239,7 @@ func (r *Route) reportReceived(now time.Duration, report *packet.Report, carrier
 	if r.getReportDelay(now, report) >= outageTimeout && r.answeredAt > 0 {
 		r.lateReportAt = now
 	}
+	r.trackNarrowLink(now)
 	if isRoundTrip && !r.IsStream() && (r.lateReportAt == now || r.Estimator.GetStandingQueue() >= outageTimeout) {
 		r.heldAt = now
 	}

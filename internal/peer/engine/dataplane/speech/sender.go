@@ -71,6 +71,11 @@ func (s *Sender) HasRecord() bool {
 	return s.nextIndex < s.packets.GetEnd()
 }
 
+// GetQueuedAge returns for how long the oldest queued packet has been held. HasRecord precedes it.
+func (s *Sender) GetQueuedAge(now time.Duration) time.Duration {
+	return now - s.packets.FindEntry(s.nextIndex).addedAt
+}
+
 // TakeSymbol removes the oldest queued packet, and those before it, for a peer that cannot repair. HasRecord precedes it.
 func (s *Sender) TakeSymbol() []byte {
 	symbol := s.packets.FindEntry(s.nextIndex).symbol
