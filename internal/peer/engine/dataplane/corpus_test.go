@@ -191,7 +191,7 @@ func TestCorpus(t *testing.T) {
 // TestCorpusSampleHasNoGrossFailure bounds the median of the first cases of each family.
 func TestCorpusSampleHasNoGrossFailure(t *testing.T) {
 	t.Parallel()
-	bounds := metrics{"%use": 10, "%kept": 5, "%left": 5, "%fresh": 10, "stall-s": 45, "%speech": 50, "%dropped": 50}
+	bounds := metrics{"%use": 50, "%kept": 5, "%left": 8, "%fresh": 70, "stall-s": 1.5, "%speech": 80, "%dropped": 12}
 	for family, results := range runCorpus(t, 3, false) {
 		for _, metric := range corpusMetrics {
 			values := metric.listValues(results, results)
