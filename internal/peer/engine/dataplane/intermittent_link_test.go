@@ -66,3 +66,17 @@ func measureRepeatedFades(s *simulation) metrics {
 func TestFileLeavesRoomForVideoOnALinkThatHasFaded(t *testing.T) {
 	requireBounds(t, measureRepeatedFades, nil, metrics{"stall-s": 0})
 }
+
+func TestThumbnailMovesWhileOnlyTheDownlinkPauses(t *testing.T) {
+	requireBounds(t, func(s *simulation) metrics {
+		s.allowsThumbnail = true
+		used := s.newUplink(buildLink(2*mbps, 80*ms, 0))
+		used.up.ChangeProperties(func(p *properties) { p.QueueBytes = 200_000 })
+		injectPauses(s, used)
+		camera := s.newSession(used).startCamera()
+		s.RunFor(10 * time.Second)
+		used.down.ChangeProperties(func(p *properties) { p.Rate = 0 })
+		s.RunFor(6 * time.Second)
+		return metrics{"gap-s": camera.summarizeSince(10 * time.Second).longestGap.Seconds()}
+	}, nil, metrics{"gap-s": 1})
+}

@@ -55,6 +55,11 @@ func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe boo
 	if now-p.plannedAt > 2*lowRatePeriod {
 		p.sufficientRateAt = now
 	}
+	if p.continuesThumbnail() {
+		return p.planner.PlanFrame(now, video.Budget{
+			Rate: float64(ThumbnailBitrate), UnreportedTime: p.routes.GetBest().GetUnreportedTime(now),
+		})
+	}
 	if !p.canSend() {
 		// An intermittent link has probably only paused, and then the frames in flight may need no replacement.
 		if best := p.routes.GetBest(); p.epoch != 0 && best != nil && !best.Estimator.IsIntermittent() {
@@ -87,6 +92,13 @@ func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe boo
 		Rate: rate, IsConfirmed: best.IsConfirmed(), UnreportedTime: best.GetUnreportedTime(now),
 		PrecedesBlindSending: p.UsesBlindSending(),
 	})
+}
+
+// continuesThumbnail reports whether a few small frames leave although the best route is silent. They keep the
+// picture moving if only the reports have paused, and add little to the queue if the frames have paused too.
+func (p *Plane) continuesThumbnail() bool {
+	best := p.routes.GetBest()
+	return p.config.AllowThumbnail && !p.config.PreferSharpness && p.epoch != 0 && best != nil && best.MayLackOnlyReports()
 }
 
 // SendFrame queues the next encoded frame. If it reports false, the frame was not used and a keyframe is due.

@@ -32,6 +32,8 @@ func (p *Plane) sendPayloads() {
 		p.planner.DiscardStale(p.now, best.Estimator.GetRoundTrip()/2, math.Inf(1))
 		p.sendVideo()
 		p.sendFiles()
+	} else if p.continuesThumbnail() {
+		p.sendVideo()
 	}
 }
 

@@ -166,6 +166,8 @@ func (r *Route) isWindowOpen(class Class) bool {
 			r.IsConfirmed() && float64(r.history.inFlightSize) < r.getFileWindow()
 	case MinFiles:
 		return r.IsConfirmed() && r.delay < outageTimeout
+	case Video:
+		return !r.IsSilent() || r.mayLackOnlyReports
 	default:
 		return !r.IsSilent()
 	}

@@ -49,6 +49,8 @@ func (t *Table) Rank(now time.Duration) {
 			route.Estimator.Restart(restartShare)
 		}
 		route.lateness = now - route.getReportDueTime()
+		route.mayLackOnlyReports = route.IsSilent() && route.lateness < maxFlightTime &&
+			route.Estimator.IsIntermittent() && route.GetUnreportedTime(now) > SilenceTimeout/2
 		if route.lateness >= outageTimeout {
 			route.pausedAt = now
 		}

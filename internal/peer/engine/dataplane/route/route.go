@@ -90,7 +90,8 @@ type Route struct {
 	// pausedAt is the newest ranking at which lateness had reached outageTimeout.
 	pausedAt time.Duration
 	// isProven is true if the route was heard recently, and after the newest failure of a best route.
-	isProven bool
+	isProven           bool
+	mayLackOnlyReports bool
 }
 
 // GetCost returns the higher cost of the route's two uplinks.
