@@ -35,6 +35,9 @@ Converting every frame was then too expensive, since Chromium labels any untagge
 are BT.709: 9% of a core for a canvas of 640×360, on a loaded machine. A Chromium expert therefore announces that it applies
 colour spaces, and the sender then leaves the pixels alone and names the space after each VP8 keyframe.
 
+RGB frames are left to the encoder in the two cases where its result is known: Firefox's, and Chromium's when the expert
+applies the colour space that it reports.
+
 A trailer was chosen over bits in the frame header. If the expert is replaced by an earlier release while frames are in
 flight, a trailer is ignored by its decoder, whereas new header bits would be read as an unknown codec.
 

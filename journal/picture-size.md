@@ -1,0 +1,68 @@
+# The size of the picture, and what it costs
+
+Call figures are from the browser benchmark, on a machine that was 60 to 90% busy unless stated. Each is one run of 75 s.
+
+## A thumbnail at 100 kbit/s
+
+Chromium spent 76% of the time in gaps over 1 s, and Firefox 98%. The planner never asked for less than 250 kbit/s, and the
+size never fell below 320×180. First the encoders were measured alone, on the benchmark's scene at 15 frames/s, with a
+target of 20 kbit/s:
+
+| Size | Chromium: keyframe, rate | Firefox: keyframe, rate |
+|---|---|---|
+| 640×360 | 1.8 kB, 73 kbit/s | 5.5 kB, 125 kbit/s |
+| 320×180 | 0.7 kB, 33 kbit/s | 2.3 kB, 64 kbit/s |
+| 160×90 | 0.4 kB, 21 kbit/s | 2.3 kB, 53 kbit/s |
+
+So an encoder has a floor for each size, and Firefox's stays high at any size. There the frame rate must fall too.
+
+| Step | Chromium, in gaps | Firefox, in gaps |
+|---|---|---|
+| Before | 76% | 98% |
+| The planner goes down to 40 kbit/s, and the size to 240×134 | 2.9% | 81%, 92% |
+| Firefox is steered by timestamps, with the planner's old floor | 17% | 93% |
+| Both | | 3.8% |
+| Both, with the final rate controller | | 14% |
+| The same, down to 160×90, and no growth on brief rises of the estimate | 0%, 2.5% | 15%, 65% |
+
+The first guess for Firefox was its keyframe at each new bitrate, and spacing those out changed nothing. A log of frame
+sizes showed the cause: it gives a frame the bits for the time since the previous timestamp. After a skip of 1.5 s, a frame
+planned at 330 bytes had 7 kB, which caused the next skip. The encoder now sees a clock that omits skipped frames. The same
+behaviour is a way to set its rate: stretching that clock follows the plan within about 20%, for durations up to 0.8 s,
+without any keyframe. Configuring half the bitrate with twice the durations halves its keyframes; a quarter gained nothing
+more, and lost the upper range. Chromium ignores timestamps, and is reconfigured instead.
+
+Firefox misses the goal of 5% in most runs. In those the video takes only 5 to 15 kbit/s, yet the link's queue overflows
+from the join on, with 20 to 45% loss, while the peer sends 85 to 155 kbit/s. The excess is not video, and a smaller picture
+did not help. Once the queue drains, the call holds 12 frames/s.
+
+## Fading links
+
+A frame log on the UMTS trace showed two faults of the sender's own. After a step from 250 to 1,500 kbit/s, Chromium made
+one frame of 42 to 57 kB, four times its budget, so increases are now limited for each frame. And after a gap, a delta frame
+at the old size was four times as large as a keyframe at a fitting one, so the size now falls at once there. The two were
+not measured apart from each other.
+
+They did not bring that trace near its goal: the picture was over 1 s old for 47 s of 75. The largest part, 14 s, is a time
+in which the uplink works but the downlink is full, so that no report arrives and no video leaves. On the AT&T trace it
+was 6.2 s, with 5.5 s in gaps.
+
+## Processor time
+
+By threads, in percent of one core, for 720p on an idle machine: Chromium's VP8 encoder took 58, and the engine's worker 15.
+A profile of that worker gave all video code in script about 1.5, so only the encoder was worth attention.
+
+Chromium gives a WebCodecs encoder four threads from exactly 1280×720 pixels on, and libvpx's threads spin while they wait
+for each other. Encoding 1278×720 gets two. Six runs of each, side by side:
+
+| Field browser | 1280×720 | 1278×720 | Plain WebRTC |
+|---|---|---|---|
+| Idle machine | 97–103 | 77–84 | 60–63 |
+| Three calls on six cores | 100–132; 540p in three runs | 80–93; always 720p | 56–85 |
+| PSNR on the idle machine, dB | 45.5–46.0 | 46.0–46.4 | 45.5–45.8 |
+
+A benchmark of the encoder alone had hidden most of this gain in noise. `contentHint`, temporal layers and a variable
+bitrate saved nothing. H.264 took 24 against VP8's 37 to 55, but Go peers expect VP8 by default.
+
+The field browser is still a third above the plain page, and the expert about 60%. What remains is the engine's worker
+with 15 to 17, the audio worklet with 3, and at the expert a WebCodecs decoder that takes 12 where WebRTC's takes 6.
