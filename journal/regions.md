@@ -41,7 +41,8 @@ a random region. The first baseline on one machine was invalid: the generator la
   instead, and caused 0.022 restarts a session against 0.008.
 - A relay of a crowded region kept 59 of 80 relayed calls, and the congestion threshold was suspected. A trace of the placements showed that
   calls spilled correctly after the 20th. They then got their standby on the congested relay, and moved to it because its route was shorter.
-  A standby beside another relay path now avoids congested relays.
+  A standby beside another relay path now avoids congested relays. In one run each of `regions-uneven.yaml` at a third of its size, the relay's
+  allocations fell from 81 to 41. The p90 frame delay of relayed calls, 494 ms, still misses the scenario's 400 ms.
 - The long save gap of a ship (p99 9.4 s) was blamed on the move of its gateway. It is about the same without a move: the socket is silent
   after the address changes, and its replacement takes several satellite round trips.
 
