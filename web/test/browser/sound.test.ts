@@ -77,6 +77,8 @@ void describe("sound", PARALLEL, (): void => {
         },
         {
           browsers: { field: "chromium", expert: browser },
+          // Chromium recovers from the loss of its audio device only through an interface that Safari lacks.
+          hasSafariInterfaces: false,
           soundCardRoles: ["expert"],
           initScript: KEEP_CONTEXT_SCRIPT + bundlePageScript("probe"),
         },
