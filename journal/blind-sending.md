@@ -55,4 +55,19 @@ Both were rejected.
 returned before the routes, the expert adopted the epoch at once, and the fence dropped the keyframe: 0.4 to 0.5 s in
 about 1% of the sessions. Signaling must now have answered for a round trip, and a wait is adopted late on such a route.
 
-In real time, 20 sessions each on `udp` and WebRTC had at most 0.023 s.
+**After the rate controller was replaced**, 300 holding sessions had a mean of 0.945 s with blind sending and 0.958 s
+without (p99 1.79 and 2.12), and a downlink outage stalled 1.2 s instead of 5.5 s. On 2,000 cellular sessions no setting
+moved the p99 of 0.136 s by more than the noise: probes every 45 ms 0.136, 50% parity 0.141, standby keyframes of three
+quarters 0.116 and of half the size 0.131. What remains is a second loss, which costs a round trip.
+
+**Real time**, before that replacement: scale 0.04 with 10% WebRTC on 32 idle cores, alternating, seeds 201 to 203.
+
+| p99 excess freeze, s | a457f88 | Blind sending | With speech, scale 0.025 |
+|---|---|---|---|
+| Affected | 0.337, 0.413, 0.319 | 0.159, 0.140, 0.157 | 0.134, 0.151, 0.116 |
+| Same address | 0.206, 0.166, 0.150 | 0.224, 0.123, 0.158 | 0.066, 0.108, 0.113 |
+| New address | 0.384, 0.451, 0.350 | 0.159, 0.142, 0.273 | 0.156, 0.210, 0.168 |
+| Direct route lost | 0.124, 0.192, 0.221 | 0.151, 0.087, 0.157 | 0.134, 0.110, 0.060 |
+| Mean stall, s | 6.563, 6.599, 6.816 | 6.520, 6.533, 6.776 | 6.536, 6.482, 6.765 |
+
+A set has 40 to 170 sessions at this scale, so its p99 is its worst or second worst session.

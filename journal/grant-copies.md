@@ -34,3 +34,6 @@ one backoff; flowing media adds steps. The shorter timeout for silent media is g
 instead of shortening the timeout. In eleven scenarios on virtual time, no expectation changed its verdict. The largest
 changes of a p99 excess freeze, old against new and one run each: `short-outages` 0.40 to 0.21 s, `one-way-outage`
 0.30 to 0.39 s, `server-loss` 0.07 to 0.16 s.
+
+In real time, the p99 save gap of `signaling-failure` over four seeds was 5.8 to 7.9 s, against 7.1 to 9.2 s at a457f88. Its
+own seed gave 8.2 against 6.0 s, over four samples. One step less during a transfer gave 5.3 to 8.1 s, and was not kept.

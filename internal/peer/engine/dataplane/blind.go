@@ -16,7 +16,7 @@ import (
 const (
 	// minBlindRoundTrip is the round trip from which the gain is worth the bytes.
 	minBlindRoundTrip = 250 * time.Millisecond
-	// blindInterval is the least time between blind keyframes. They are planned at 1/blindBitrateDivisor of the usual size.
+	// blindInterval is the least time between blind keyframes. They are planned at 1/blindBitrateDivisor of the minimum bitrate.
 	blindInterval       = 250 * time.Millisecond
 	blindBitrateDivisor = 8
 	// maxBlindRate, in bits per second, and blindRateShare of the route's rate bound
@@ -65,7 +65,7 @@ func (p *Plane) findBlindRoute() *route.Route {
 func (p *Plane) planStandbyKeyframe(best *route.Route) (bitrate wire.Bitrate, keyframe bool) {
 	bitrate, keyframe = p.planner.PlanStandbyKeyframe(p.now, best.Estimator.GetRoundTrip())
 	if p.findBlindRoute() != nil {
-		bitrate /= blindBitrateDivisor
+		bitrate = min(bitrate, p.config.MinVideoBitrate/blindBitrateDivisor)
 	}
 	return bitrate, keyframe
 }
