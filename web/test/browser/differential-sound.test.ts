@@ -28,7 +28,8 @@ async function expectSameTone(expert: Page, frequency: number): Promise<void> {
   const isPure = (spectrum: Spectrum): boolean =>
     Math.abs(spectrum.frequency / frequency - 1) <= MAX_PITCH_ERROR && spectrum.distortionRatio <= MAX_DISTORTION_RATIO;
   const isEqual = async (): Promise<boolean> => {
-    const [sdk, reference] = (spectra = await Promise.all([read("sdk"), read("reference")]));
+    const [sdk, reference] = await Promise.all([read("sdk"), read("reference")]);
+    spectra = [sdk, reference];
     return isPure(sdk) && isPure(reference) && reference.levelDb - sdk.levelDb <= MAX_LEVEL_LOSS_DB;
   };
   await waitUntil("the tones are equal", isEqual).catch((cause: unknown): never => {
