@@ -1,5 +1,7 @@
 # The estimator of a route
 
+This estimator has since been replaced; see [small-controller.md](small-controller.md). Its measure of capacity remains.
+
 ## Problem
 
 The [earlier estimator](bandwidth-estimator.md) had 91 constants, saw one arrival for each frame, and needed the engine's

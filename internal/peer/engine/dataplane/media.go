@@ -128,6 +128,10 @@ func getProtection(carrier *route.Route) (protection video.Protection) {
 		return protection
 	}
 	repairTime := carrier.Estimator.GetRoundTrip()
+	if carrier.Estimator.GetStandingQueue() >= max(repairTime, parityRoundTrip) {
+		// Such a queue is the likely cause of any loss, and parity would only add to it.
+		return protection
+	}
 	if carrier.MayLosePackets() {
 		repairTime += max(carrier.Estimator.GetReturnQueue(), 0)
 	}

@@ -1,0 +1,103 @@
+# A small rate controller
+
+## Problem
+
+The [estimator of a457f88](route-estimator.md) had 73 constants, seven detectors, three traffic classes and no enumerated
+state. It sent 1 Mbit/s into a policer of 600 kbit/s, because its test for random loss accepted any loss that remained.
+Figures are from the [corpus](link-corpus.md) on virtual time: 30 to 100 cases of a family, or 4 to 20 seeds of a fixed test.
+
+## The two candidates
+
+The old estimator's last commit is 036adc6, and f896436 replaces it. Its 16 special rules were first disabled together. On 30
+held-out cases of each family that was clearly worse beside CUBIC and BBR, for files on fading links and on narrow links, so
+the rules could not simply be deleted. They were not ablated one by one, because the new controller was by then better than
+the old one with all of them. Cells are old, then new, on 100 held-out cases of each family.
+
+| Family | Mean | Worst 5% |
+|---|---|---|
+| File, % of the oracle | 97.3, 98.9 | 88.3, 95.9 |
+| One call, % of the oracle | 92.9, 96.0 | 78.0, 83.9 |
+| Sites of 7 to 14 calls, stall in s | 0.87, 0.01 | 1.34, 0 |
+| Policer, % dropped | 47.6, 2.5 | 94.1, 4.3 |
+| Under 350 kbit/s, % timely speech | 93.9, 98.9 | 63.6, 92.8 |
+| Beside CUBIC, % kept | 28.5, 37.5 | 11.9, 26.1 |
+| Beside CUBIC, p95 frame delay in ms | **263, 328** | 585, 735 |
+| Beside BBR, % kept | 16.5, 19.1 | 1.7, 1.6 |
+| Capacity collapse, longest gap in s | 0.60, 0.63 | 1.83, 2.43 |
+| Calls on recordings, % of the oracle | 90.3, 89.1 | 78.8, 73.0 |
+
+Only the bold cell is significantly worse. A flow that keeps its share keeps the other's queue fuller, and no longer skips the
+frames that meet it. The new controller has 30 values in one struct. Its code also uses small multiples of them, such as half
+a threshold, and the pacer and the planner keep their own constants.
+
+## Loss
+
+The idea that made the controller small: across the gap between two bursts, random loss is as likely to take the last packet
+before it as the first one after it, whatever its run length. An overflow takes the last. A CUSUM test of that asymmetry needs
+no change of rate and no estimate of the random loss. It took the policer family from 39% dropped to 3% in its first run.
+
+| Attempt | Result |
+|---|---|
+| Only that test | Head-drop queues invert the asymmetry, and CoDel has none. Per-flow queues lost 29% on average, and up to 99% |
+| Add a test at a lower rate, counting lost packets | Fixed that, but runs of random loss triggered it: 76% instead of 82% on lossy links |
+| Count runs instead | Lossy links recovered, but at 65% loss there are few runs, and per-flow queues collapsed again |
+| Count runs, and any loss above 38% (kept) | Both work |
+| Lower the rate in that test by a further 10% or 25% | CoDel drops 4.2% of the packets or under 3.5%, and lossy links reach 84.7% or 83.0%. 19% is kept |
+| Slow growth after any overflow | A call of 4 Mbit/s in a queue of 21 ms reached 50-70%. Only repeated overflows at one rate slow it now: 94% |
+| Scales recover quickly once the old rate is exceeded | A policer's bucket hides the excess, and 17% were dropped |
+| Single-packet bursts in short queues | They hide both the link rate and the asymmetry. Bursts keep at least two packets |
+| Bursts shrink with the square of the queue's scale | Four uploads in a satellite queue of 50 ms stalled for 0.4 s instead of 19. Cameras keep their phase, so one flow's frames always met another's |
+
+## Competition
+
+A drain that fails starts competing, as in Copa. The flow knows the link rate from its bursts, so it can simply take 42%.
+That gave 37% beside CUBIC at once. All further work was on sites whose own flows mistake each other for TCP.
+
+| Attempt | Result |
+|---|---|
+| Compete after any flat drain, for 30 s | Twelve calls in a short queue had 50% fresh frames, and a full relay dropped up to 18% |
+| Tolerate the loss that was present at the start | 33% beside BBR, and 12% at p10, but 21% loss at the worst sites. Dropped, so **BBR in a short queue is not solved** |
+| No growth while the queue is half full | No gain |
+| A tolerance that decays, and more proof for short or lossy queues (kept) | Large sites became better than with the old estimator |
+| Lower the share, or the rate, at each overflow | Sites still kept competing after Reno had left in 3-4 of 16 seeds, and CUBIC's p10 fell to 19-21% |
+| Restore the base delay at an overflow; hold the rate after it | 3-6 of 20 seeds |
+| End when a deep queue has emptied (kept) | 1-2 of 20 seeds |
+| Drain a shared queue that never empties, to a quarter of the threshold (kept) | Reno grows by only 3 ms a second in a deep queue. The base delay had absorbed that, and the share fell to 5%; now 26-38% |
+
+## Narrow links
+
+At 64 kbit/s with speech in both directions, four faults fed each other.
+
+1. Reports took a third of the link, had no sequence number, and so looked like another flow. They now count.
+2. A full queue drops large packets and passes small ones, which looked like an MTU black hole. That state restarted the
+   estimator at 400 kbit/s with each report, and sent 200 kbit/s of MTU probes.
+3. The base delay aged before the first keyframe's queue had drained.
+4. The route with the overflow's loss lost the ranking to its sibling, which started at 400 kbit/s.
+
+A window that held video in the sender while speech flowed made the collapse worse (34% timely words against 60%). Frames
+below the minimum bitrate raised the fresh frames of the narrow family from 45% to 79%. A minimum that the application
+sets stays a floor, because the scenario format and the released API say so.
+
+## Rules that were removed from the new controller
+
+Each made no family worse on the tuning set: an extra jitter allowance, separate gains for an overflow while competing or
+alone, a floor under the passed rate, and small frames behind a queue of up to 600 ms. A least rate during a drain was removed
+too, and came back when a satellite site fell to 95% fresh frames.
+
+## Files beside video
+
+On Verizon, a call alone has 0.3 s of excess freeze in 230 s, and one with a file 4 s. Each sudden fade leaves the file's
+flight in front of the video.
+
+| Bytes in flight beyond one round trip | Excess freeze, s | File, Mbit/s |
+|---|---|---|
+| The usual window | 4.0-4.4 | 3.7 |
+| Always 15 kB on a radio link | 1.6 | 3.3 |
+| Always 45 kB, with the round trip | 1.0 | 2.2 |
+| 15 kB after a fade, forgotten within minutes (kept) | 1.7-2.1 | 3.3-3.4 |
+
+The first collapse of a link cannot be helped this way. From 6 Mbit/s to 480 kbit/s, the bytes of one round trip, one report
+interval and the standing queue take over 3 s.
+
+When a satellite uplink died, the video waited behind the file on the cellular one. Giving that route the queue budget of
+media lowered the p95 gap from 365 to 351 ms, and probing 25 ms earlier to 349 ms (240 sessions).
