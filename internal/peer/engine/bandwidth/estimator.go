@@ -114,9 +114,9 @@ func (e *Estimator) GetRoundTrip() time.Duration {
 // IsShared reports whether the route's packets wait for those of other flows, or have at about this rate.
 func (e *Estimator) IsShared() bool { return e.spacing.isShared() || e.isNearCongestion() }
 
-// ReturnTimeMeasured takes a report that left at sentAt and came back on the route itself. It corrects too short a
-// round trip, which ReportReceived cannot measure if copies on a faster route bring every arrival first.
-func (e *Estimator) ReturnTimeMeasured(now, sentAt time.Duration) {
+// AddReturnTime takes a report that left at sentAt and came back on the route itself. It corrects too short a
+// round trip, which HandleReport cannot measure if copies on a faster route bring every arrival first.
+func (e *Estimator) AddReturnTime(now, sentAt time.Duration) {
 	if roundTrip := now - e.GetPassedTime(sentAt); roundTrip > e.GetRoundTrip() {
 		e.delay.roundTrip.addLastingValue(now, roundTrip)
 	}
@@ -179,8 +179,8 @@ func (e *Estimator) GetWindow() float64 {
 	return GetSendSize(e.GetRoundTrip()+margin+scaleDuration(e.getThreshold(), tuned.targetGain), e.rate)
 }
 
-// ReportReceived updates the estimate. Reports must be passed in the order in which they were sent.
-func (e *Estimator) ReportReceived(now time.Duration, report *Report) {
+// HandleReport updates the estimate. Reports must be passed in the order in which they were sent.
+func (e *Estimator) HandleReport(now time.Duration, report *Report) {
 	elapsed := min(now-e.reportedAt, e.getLoopDelay())
 	e.reportedAt = now
 	e.setDemand(report.Demand)

@@ -12,7 +12,7 @@ import (
 func TestReportOnAnotherRouteRaisesAnAssumedRoundTrip(t *testing.T) {
 	const sentAt, arrivedAt, reportDelay = time.Second, time.Hour, 310 * time.Millisecond
 	estimator := bandwidth.NewEstimator(sentAt, 0, 20*time.Millisecond)
-	estimator.ReportReceived(sentAt+reportDelay, &bandwidth.Report{
+	estimator.HandleReport(sentAt+reportDelay, &bandwidth.Report{
 		SentAt: arrivedAt, Samples: []bandwidth.Sample{{SentAt: sentAt, ArrivedAt: arrivedAt, Size: 100}},
 	})
 	require.Equal(t, reportDelay, estimator.GetRoundTrip())

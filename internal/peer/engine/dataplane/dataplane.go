@@ -104,7 +104,7 @@ func (p *Plane) SetEpoch(now time.Duration, epoch wire.Epoch) {
 	p.epoch = epoch
 	p.feedback.isEpochShared = false
 	p.feedback.epochChangedAt = now
-	p.routes.RecallPayloads(route.Segments)
+	p.routes.MarkPayloadsLost(route.Segments)
 	p.transfers.SetEpoch(epoch)
 	p.messages.HandleNewEpoch()
 }
@@ -113,7 +113,7 @@ func (p *Plane) SetEpoch(now time.Duration, epoch wire.Epoch) {
 func (p *Plane) PeerRestarted(now time.Duration) {
 	p.now = now
 	p.remoteFeatures = 0
-	p.routes.RecallPayloads(route.AllPayloads)
+	p.routes.MarkPayloadsLost(route.AllPayloads)
 	p.messages.PeerRestarted()
 	p.speech = speechStreams{sender: p.speech.sender.Restart()}
 	p.planner.Restart()

@@ -31,28 +31,28 @@ type feedbackState struct {
 // control, so that the first packet after an outage brings the newest epoch.
 func (p *Plane) sendProbes() {
 	p.routes.StartProbes(p.now)
-	for _, carrier := range p.routes.GetRoutes() {
-		isDue, needsCheck := p.routes.TakeProbe(p.now, carrier)
+	for _, via := range p.routes.GetRoutes() {
+		isDue, needsCheck := p.routes.TakeProbe(p.now, via)
 		if needsCheck {
-			p.writer.ensureTransmission(carrier.Key).Check = true
+			p.writer.ensureTransmission(via.Key).Check = true
 		}
 		if isDue {
-			p.writePacket(carrier, packet.Probe, p.buildFeedback(carrier, route.AllReports, true))
-		} else if slices.Contains(p.feedback.probedRoutes, carrier) {
-			p.writePacket(carrier, packet.Unreported, p.buildFeedback(carrier, route.AllReports, true))
+			p.writePacket(via, packet.Probe, p.buildFeedback(via, route.AllReports, true))
+		} else if slices.Contains(p.feedback.probedRoutes, via) {
+			p.writePacket(via, packet.Unreported, p.buildFeedback(via, route.AllReports, true))
 		}
 	}
 	p.feedback.probedRoutes = p.feedback.probedRoutes[:0]
 }
 
-// attachFeedback adds the waiting feedback of carrier to content, or sends it ahead if it does not fit.
-func (p *Plane) attachFeedback(carrier *route.Route, content *packetContent) {
-	hasControl := !p.feedback.isEpochShared || p.feedback.isControlDue && carrier == p.routes.GetBest()
-	ahead := p.buildFeedback(carrier, route.PendingReports, hasControl)
-	if size := len(ahead.control) + len(ahead.feedback); content.getMaxSize()+size <= carrier.GetMaxSize() {
+// attachFeedback adds the waiting feedback of via to content, or sends it ahead if it does not fit.
+func (p *Plane) attachFeedback(via *route.Route, content *packetContent) {
+	hasControl := !p.feedback.isEpochShared || p.feedback.isControlDue && via == p.routes.GetBest()
+	ahead := p.buildFeedback(via, route.PendingReports, hasControl)
+	if size := len(ahead.control) + len(ahead.feedback); content.getMaxSize()+size <= via.GetMaxSize() {
 		content.control, content.feedback = ahead.control, ahead.feedback
 	} else if size > 0 {
-		p.writePacket(carrier, packet.Unreported, ahead)
+		p.writePacket(via, packet.Unreported, ahead)
 	}
 }
 
@@ -68,33 +68,33 @@ func (p *Plane) sendDueFeedback() {
 		}
 		p.writePacket(best, packet.ReportLater, p.buildFeedback(best, scope, p.feedback.isControlDue))
 	}
-	for _, carrier := range p.routes.GetRoutes() {
-		p.feedback.reporters = p.routes.AppendReporters(p.feedback.reporters[:0], p.now, carrier, route.DueReports)
+	for _, via := range p.routes.GetRoutes() {
+		p.feedback.reporters = p.routes.AppendReporters(p.feedback.reporters[:0], p.now, via, route.DueReports)
 		if len(p.feedback.reporters) > 0 {
-			p.writePacket(carrier, packet.Unreported, p.buildFeedback(carrier, route.PendingReports, false))
+			p.writePacket(via, packet.Unreported, p.buildFeedback(via, route.PendingReports, false))
 		}
 	}
 }
 
 // buildFeedback returns a packet with the reports of scope, which is valid until
 // the next call. What exceeds the route's MTU is sent at once.
-func (p *Plane) buildFeedback(carrier *route.Route, scope route.ReportScope, hasControl bool) packetContent {
+func (p *Plane) buildFeedback(via *route.Route, scope route.ReportScope, hasControl bool) packetContent {
 	state := &p.feedback
 	content := packetContent{feedback: state.records[:0]}
 	if hasControl {
 		content.control = p.config.BuildControl(p.now)
-		state.isControlDue = state.isControlDue && carrier != p.routes.GetBest()
+		state.isControlDue = state.isControlDue && via != p.routes.GetBest()
 	}
 	addRecord := func(kind packet.Kind, body []byte) {
 		state.body = body
 		previous := content
 		content.feedback = packet.AppendRecord(content.feedback, kind, body)
-		if content.getMaxSize() > carrier.GetBaseSize() && len(previous.control)+len(previous.feedback) > 0 {
-			p.writePacket(carrier, packet.Unreported, previous)
+		if content.getMaxSize() > via.GetBaseSize() && len(previous.control)+len(previous.feedback) > 0 {
+			p.writePacket(via, packet.Unreported, previous)
 			content = packetContent{feedback: packet.AppendRecord(content.feedback[:0], kind, body)}
 		}
 	}
-	state.reporters = p.routes.AppendReporters(state.reporters[:0], p.now, carrier, scope)
+	state.reporters = p.routes.AppendReporters(state.reporters[:0], p.now, via, scope)
 	if state.needsStatus && (len(state.reporters) > 0 || scope == route.AllReports) {
 		addRecord(packet.KindStatus, p.buildStatus().AppendTo(state.body[:0]))
 	}
@@ -104,7 +104,7 @@ func (p *Plane) buildFeedback(carrier *route.Route, scope route.ReportScope, has
 		}
 	}
 	for _, arrivals := range state.reporters {
-		addRecord(packet.KindReport, p.routes.AppendReport(state.body[:0], p.now, carrier, arrivals))
+		addRecord(packet.KindReport, p.routes.AppendReport(state.body[:0], p.now, via, arrivals))
 	}
 	state.records = content.feedback
 	return content
@@ -118,7 +118,7 @@ func (p *Plane) buildStatus() packet.Status {
 	return *status
 }
 
-func (p *Plane) statusReceived(body []byte) error {
+func (p *Plane) handleStatus(body []byte) error {
 	status, err := packet.ParseStatus(body)
 	if err != nil ||
 		status.Number <= p.feedback.receivedStatusNumber && p.now-p.feedback.statusReceivedAt < route.OrderTimeout {
@@ -131,12 +131,12 @@ func (p *Plane) statusReceived(body []byte) error {
 	return nil
 }
 
-// epochShared follows the other peer's first packet under the current epoch. If that peer
+// handleSharedEpoch follows the other peer's first packet under the current epoch. If that peer
 // has adopted the epoch first, it rejects what is in flight, so that is sent again at once.
-func (p *Plane) epochShared(carrier *route.Route) {
+func (p *Plane) handleSharedEpoch(via *route.Route) {
 	p.feedback.isEpochShared = true
 	p.routes.Rank(p.now)
-	if p.now-p.feedback.epochChangedAt < carrier.Estimator.GetRoundTrip()/2 || carrier.IsOverdue() {
-		p.routes.RecallPayloads(route.Urgent)
+	if p.now-p.feedback.epochChangedAt < via.Estimator.GetRoundTrip()/2 || via.IsOverdue() {
+		p.routes.MarkPayloadsLost(route.Urgent)
 	}
 }

@@ -122,28 +122,28 @@ func (p *Plane) isBelowMinBitrate(now time.Duration) bool {
 	return p.canSend() && p.plannedAt-p.sufficientRateAt >= lowRatePeriod && now-p.plannedAt <= 2*lowRatePeriod
 }
 
-// getProtection returns the parity that a fragment earns on carrier.
-func getProtection(carrier *route.Route) (protection video.Protection) {
-	if !carrier.MayLosePackets() && carrier.IsStream() {
+// getProtection returns the parity that a fragment earns on via.
+func getProtection(via *route.Route) (protection video.Protection) {
+	if !via.MayLosePackets() && via.IsStream() {
 		return protection
 	}
-	repairTime := carrier.Estimator.GetRoundTrip()
-	if carrier.Estimator.GetStandingQueue() >= max(repairTime, parityRoundTrip) {
+	repairTime := via.Estimator.GetRoundTrip()
+	if via.Estimator.GetStandingQueue() >= max(repairTime, parityRoundTrip) {
 		// Such a queue is the likely cause of any loss, and parity would only add to it.
 		return protection
 	}
-	if carrier.MayLosePackets() {
-		repairTime += max(carrier.Estimator.GetReturnQueue(), 0)
+	if via.MayLosePackets() {
+		repairTime += max(via.Estimator.GetReturnQueue(), 0)
 	}
 	if repairTime >= parityRoundTrip {
-		lossRatio := carrier.GetLossRatio()
+		lossRatio := via.GetLossRatio()
 		gain := parityLossGain * max(lossRatio/heavyLossRatio, 1)
 		protection.Delta = min(max(gain*lossRatio, minParityRatio), maxParityRatio)
 	}
-	if carrier.MayLosePackets() || protection.Delta > 0 {
+	if via.MayLosePackets() || protection.Delta > 0 {
 		protection.Urgent = max(min(2*protection.Delta, 1), urgentParityRatio)
 	}
-	if protection.Delta > 0 && carrier.IsRestarting() {
+	if protection.Delta > 0 && via.IsRestarting() {
 		// Frames have few fragments then, so the usual ratio would bring parity later than a resend.
 		protection.Delta = protection.Urgent
 	}

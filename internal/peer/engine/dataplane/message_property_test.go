@@ -40,7 +40,7 @@ func runMessageFaults(s *simulation) {
 		session.injectMessageFault(session.listPeers()[s.Random.IntN(2)])
 		s.RunFor(s.DrawDuration(2 * time.Second >> s.Random.IntN(8)))
 	}
-	// Nothing recalls the packets in flight from here on, so a message that is stuck stays missing.
+	// Nothing resends the packets in flight from here on, so a message that is stuck stays missing.
 	session.clearFaults()
 	s.RunFor(2 * time.Minute)
 	for _, peer := range session.listPeers() {

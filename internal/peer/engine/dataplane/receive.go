@@ -12,8 +12,8 @@ import (
 
 // incomingPacket is the context of the records of one packet.
 type incomingPacket struct {
-	header  packet.Header
-	carrier *route.Route
+	header packet.Header
+	via    *route.Route
 	// arrivals is nil if the packet has no sequence number.
 	arrivals       *route.Arrivals
 	isCurrentEpoch bool
@@ -32,31 +32,31 @@ func (p *Plane) PacketReceived(
 ) error {
 	p.now = now
 	header, records, err := packet.ParseHeader(bytes)
-	incoming := incomingPacket{header: header, carrier: p.routes.FindRoute(key), isCurrentEpoch: isCurrentEpoch}
-	if err != nil || incoming.carrier == nil {
+	incoming := incomingPacket{header: header, via: p.routes.FindRoute(key), isCurrentEpoch: isCurrentEpoch}
+	if err != nil || incoming.via == nil {
 		return err
 	}
 	if header.Mode != packet.Unreported {
-		incoming.arrivals = p.routes.GetArrivals(incoming.carrier, header)
+		incoming.arrivals = p.routes.GetArrivals(incoming.via, header)
 		if incoming.arrivals.Contains(header.Sequence) {
 			return p.handleDuplicate(&incoming, records)
 		}
-		p.routes.SequenceReceived(now, incoming.arrivals, header)
+		p.routes.HandleSequence(now, incoming.arrivals, header)
 	}
-	if err := p.recordsReceived(&incoming, records); err != nil {
+	if err := p.handleRecords(&incoming, records); err != nil {
 		return err
 	}
 	if isCurrentEpoch && !p.feedback.isEpochShared {
-		p.epochShared(incoming.carrier)
+		p.handleSharedEpoch(incoming.via)
 	}
 	isRecorded := incoming.arrivals != nil && !incoming.isIncomplete
 	if isRecorded {
 		incoming.arrivals.AddPacket(now, header, incoming.isRejected)
 	}
-	p.routes.PacketReceived(now, incoming.carrier, header, len(bytes)+elidedSize)
+	p.routes.PacketReceived(now, incoming.via, header, len(bytes)+elidedSize)
 	if isRecorded && header.Mode == packet.Probe && p.routes.AcceptProbe(now, incoming.arrivals) &&
-		!slices.Contains(p.feedback.probedRoutes, incoming.carrier) {
-		p.feedback.probedRoutes = append(p.feedback.probedRoutes, incoming.carrier)
+		!slices.Contains(p.feedback.probedRoutes, incoming.via) {
+		p.feedback.probedRoutes = append(p.feedback.probedRoutes, incoming.via)
 	}
 	return nil
 }
@@ -67,7 +67,7 @@ func (p *Plane) handleDuplicate(incoming *incomingPacket, records []byte) error 
 	for len(records) > 0 && incoming.isCurrentEpoch {
 		kind, body, rest, err := packet.ParseRecord(records)
 		if err == nil && (kind == packet.KindMessage || kind == packet.KindFragment || kind == packet.KindSegment) {
-			err = p.recordReceived(incoming, kind, body)
+			err = p.handleRecord(incoming, kind, body)
 		}
 		if records = rest; err != nil {
 			return err
@@ -76,7 +76,7 @@ func (p *Plane) handleDuplicate(incoming *incomingPacket, records []byte) error 
 	return nil
 }
 
-func (p *Plane) recordsReceived(incoming *incomingPacket, records []byte) error {
+func (p *Plane) handleRecords(incoming *incomingPacket, records []byte) error {
 	for isLast := false; len(records) > 0; {
 		kind, body, rest, err := packet.ParseRecord(records)
 		switch {
@@ -89,7 +89,7 @@ func (p *Plane) recordsReceived(incoming *incomingPacket, records []byte) error 
 			rest, _, isLast = incoming.arrivals.Joiner.AddPiece(incoming.header.Sequence, body, 0)
 			incoming.isIncomplete = isLast && rest == nil
 		case !kind.IsFenced() || incoming.isCurrentEpoch:
-			err = p.recordReceived(incoming, kind, body)
+			err = p.handleRecord(incoming, kind, body)
 		case kind != packet.KindStatus:
 			incoming.isRejected = true
 		}
@@ -101,22 +101,22 @@ func (p *Plane) recordsReceived(incoming *incomingPacket, records []byte) error 
 	return nil
 }
 
-func (p *Plane) recordReceived(incoming *incomingPacket, kind packet.Kind, body []byte) error {
+func (p *Plane) handleRecord(incoming *incomingPacket, kind packet.Kind, body []byte) error {
 	isBulk := kind >= packet.KindFragment && kind.IsFenced()
 	if isBulk || kind.IsAudio() {
-		p.routes.PayloadReceived(p.now, incoming.arrivals)
+		p.routes.HandlePayload(p.now, incoming.arrivals)
 	}
 	p.feedback.needsStatus = p.feedback.needsStatus || isBulk || kind == packet.KindQuery
-	path := incoming.carrier.Key.Path
+	path := incoming.via.Key.Path
 	switch kind {
 	case packet.KindPadding:
 		return nil
 	case packet.KindReport:
-		return p.reportReceived(incoming.carrier, body)
+		return p.handleReport(incoming.via, body)
 	case packet.KindAudio, packet.KindSpeech, packet.KindSpeechStatus:
 		return p.handleSpeechRecord(kind, body)
 	case packet.KindStatus:
-		return p.statusReceived(body)
+		return p.handleStatus(body)
 	case packet.KindQuery:
 		return p.queryReceived(body)
 	case packet.KindInventories:
@@ -125,10 +125,10 @@ func (p *Plane) recordReceived(incoming *incomingPacket, kind packet.Kind, body 
 		return p.messages.RecordReceived(body)
 	case packet.KindFragment:
 		defer p.collectFrames(path)
-		return p.videoReceiver.FragmentReceived(body)
+		return p.videoReceiver.HandleFragment(body)
 	case packet.KindParity:
 		defer p.collectFrames(path)
-		return p.videoReceiver.ParityReceived(body)
+		return p.videoReceiver.HandleParity(body)
 	case packet.KindSegment:
 		isAccepted, err := p.transfers.Receiver.SegmentReceived(p.now, path, body)
 		incoming.isRejected = !isAccepted
@@ -139,11 +139,11 @@ func (p *Plane) recordReceived(incoming *incomingPacket, kind packet.Kind, body 
 	}
 }
 
-func (p *Plane) reportReceived(carrier *route.Route, body []byte) error {
+func (p *Plane) handleReport(via *route.Route, body []byte) error {
 	if err := p.report.Parse(body); err != nil {
 		return err
 	}
-	err := p.routes.ReportReceived(p.now, carrier, &p.report)
+	err := p.routes.HandleReport(p.now, via, &p.report)
 	p.sendGoodput.setTotal(p.now, p.transfers.Sender.GetUniqueBytes())
 	return err
 }

@@ -25,17 +25,17 @@ func TestProbesQueuedBeforeTheFirstPayloadDoNotLowerTheRate(t *testing.T) {
 	table.AddRoute(time.Second, 1, transport.Route{ID: 1, Overhead: headerSize, RoundTrip: 600 * ms})
 	standby := table.FindRoute(onlyRoute)
 	reportProbe := func(number uint64, arrivedAt time.Duration) {
-		require.NoError(t, table.ReportReceived(arrivedAt+300*ms, standby, &packet.Report{
+		require.NoError(t, table.HandleReport(arrivedAt+300*ms, standby, &packet.Report{
 			Path: 1, Route: 1, SentAt: arrivedAt, Ranges: []packet.Range{{End: number + 1}},
 			Arrivals: []time.Duration{arrivedAt},
 		}))
 	}
-	standby.PacketSent(time.Second, packet.Probe, 60, route.Payload{})
-	standby.PacketSent(1070*ms, packet.Probe, 60, route.Payload{})
+	standby.AddSentPacket(time.Second, packet.Probe, 60, route.Payload{})
+	standby.AddSentPacket(1070*ms, packet.Probe, 60, route.Payload{})
 	reportProbe(0, 1300*ms)
 	expectedRate := standby.Estimator.GetRate()
 	for range 20 {
-		standby.PacketSent(1600*ms, packet.ReportLater, 1100, route.Payload{Kind: packet.KindFragment})
+		standby.AddSentPacket(1600*ms, packet.ReportLater, 1100, route.Payload{Kind: packet.KindFragment})
 	}
 	reportProbe(1, 1430*ms)
 	require.Equal(t, expectedRate, standby.Estimator.GetRate())

@@ -25,8 +25,8 @@ func (p *Plane) sendPayloads() {
 	p.sendSpeech()
 	if p.canSend() {
 		p.sendMessages(best)
-		for _, carrier := range p.routes.GetRoutes() {
-			p.sendMTUProbes(carrier)
+		for _, via := range p.routes.GetRoutes() {
+			p.sendMTUProbes(via)
 		}
 		// A keyframe must wait for the camera, so the oldest frame is worth sending even if the later ones are not.
 		p.planner.DiscardStale(p.now, best.Estimator.GetRoundTrip()/2, math.Inf(1))
@@ -52,9 +52,9 @@ func (p *Plane) sendMessages(best *route.Route) {
 	}
 }
 
-func (p *Plane) sendMTUProbes(carrier *route.Route) {
-	for _, size := range carrier.TakeMTUProbes(p.now) {
-		p.writePacket(carrier, packet.ReportLater, packetContent{
+func (p *Plane) sendMTUProbes(via *route.Route) {
+	for _, size := range via.TakeMTUProbes(p.now) {
+		p.writePacket(via, packet.ReportLater, packetContent{
 			record: p.writer.startRecord(
 				packet.KindPadding,
 			),
@@ -67,8 +67,8 @@ func (p *Plane) sendMTUProbes(carrier *route.Route) {
 func (p *Plane) sendVideo() {
 	for sender := &p.videoSender; sender.HasRecord(); {
 		queuedSize, _ := sender.GetBacklog(p.now)
-		carrier := p.routes.SelectVideoRoute(queuedSize)
-		if !p.acquirePacer(carrier, route.Video) {
+		via := p.routes.SelectVideoRoute(queuedSize)
+		if !p.acquirePacer(via, route.Video) {
 			return
 		}
 		var record []byte
@@ -79,42 +79,42 @@ func (p *Plane) sendVideo() {
 		} else {
 			payload.Kind = packet.KindFragment
 			record = p.writer.startRecord(payload.Kind)
-			record, elidedSize, payload.ID = sender.AppendFragment(record, getProtection(carrier))
+			record, elidedSize, payload.ID = sender.AppendFragment(record, getProtection(via))
 		}
-		p.sendRecord(carrier, selectMode(sender.HasRecord() && !sender.HasResentFrame()), record, elidedSize, payload)
+		p.sendRecord(via, selectMode(sender.HasRecord() && !sender.HasResentFrame()), record, elidedSize, payload)
 		if sender.HasResentFrame() {
-			carrier.FrameResent()
+			via.HandleResentFrame()
 		}
 	}
 }
 
 func (p *Plane) sendFiles() {
-	carriers := p.routes.GetFileRoutes()
-	isForbidden := carriers[0].GetCost() == wire.CostMetered && !p.meteredFilesAllowed
+	fileRoutes := p.routes.GetFileRoutes()
+	isForbidden := fileRoutes[0].GetCost() == wire.CostMetered && !p.meteredFilesAllowed
 	if p.transfers.Sender.SetMetered(isForbidden); !isForbidden {
-		for _, carrier := range carriers {
-			p.sendSegments(carrier)
+		for _, via := range fileRoutes {
+			p.sendSegments(via)
 		}
 	}
 }
 
-func (p *Plane) sendSegments(carrier *route.Route) {
+func (p *Plane) sendSegments(via *route.Route) {
 	sender := &p.transfers.Sender
-	for sender.HasSegment() && (p.acquirePacer(carrier, route.Files) || p.acquirePacer(carrier, route.MinFiles)) {
+	for sender.HasSegment() && (p.acquirePacer(via, route.Files) || p.acquirePacer(via, route.MinFiles)) {
 		segment := sender.TakeSegment()
 		record, elidedSize := segment.AppendTo(p.writer.startRecord(packet.KindSegment))
 		payload := route.Payload{Kind: packet.KindSegment, Segment: segment}
-		p.sendRecord(carrier, packet.ReportLater, record, elidedSize, payload)
+		p.sendRecord(via, packet.ReportLater, record, elidedSize, payload)
 	}
-	carrier.SetFileWaiting(sender.HasSegment())
+	via.SetFileWaiting(sender.HasSegment())
 }
 
-// acquirePacer reports whether carrier takes a packet of class now. If not, it schedules the next burst.
-func (p *Plane) acquirePacer(carrier *route.Route, class route.Class) bool {
-	if carrier.CanSend(class) {
+// acquirePacer reports whether via takes a packet of class now. If not, it schedules the next burst.
+func (p *Plane) acquirePacer(via *route.Route, class route.Class) bool {
+	if via.CanSend(class) {
 		return true
 	}
-	p.nextBurstAt = min(p.nextBurstAt, carrier.GetSendTime(class))
+	p.nextBurstAt = min(p.nextBurstAt, via.GetSendTime(class))
 	return false
 }
 
@@ -128,8 +128,8 @@ func selectMode(hasMore bool) packet.Mode {
 
 // getFileRate returns the sum of the rates of the routes that carry files, which sizes the read-ahead.
 func (p *Plane) getFileRate() (rate wire.Bitrate) {
-	for _, carrier := range p.routes.GetFileRoutes() {
-		rate += wire.Bitrate(carrier.Estimator.GetRate())
+	for _, via := range p.routes.GetFileRoutes() {
+		rate += wire.Bitrate(via.Estimator.GetRate())
 	}
 	return rate
 }
@@ -138,9 +138,9 @@ func (p *Plane) getFileRate() (rate wire.Bitrate) {
 func (p *Plane) resolvePayload(payload route.Payload, path wire.PathID, isDelivered bool, holdTime time.Duration) {
 	switch kind := payload.Kind; {
 	case kind == packet.KindFragment && isDelivered:
-		p.videoSender.FragmentDelivered(payload.ID)
+		p.videoSender.MarkDelivered(payload.ID)
 	case kind == packet.KindFragment:
-		p.videoSender.FragmentLost(payload.ID)
+		p.videoSender.MarkLost(payload.ID)
 	case kind == packet.KindSegment && isDelivered:
 		p.transfers.Sender.SegmentAcknowledged(p.now-holdTime, path, payload.Segment)
 	case kind == packet.KindSegment:

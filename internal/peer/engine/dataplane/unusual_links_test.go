@@ -31,13 +31,13 @@ func TestReportRateIsBoundedUnlessPacketsAreMissing(t *testing.T) {
 		table := route.NewTable(route.Config{})
 		table.SetPaths([]*wire.Path{{Id: 1}})
 		table.AddRoute(time.Second, 1, transport.Route{ID: 1})
-		carrier := table.FindRoute(onlyRoute)
+		via := table.FindRoute(onlyRoute)
 		for index := range uint64(frameCount) {
 			now := time.Second + time.Duration(index)*time.Second/frameCount
 			header := packet.Header{Mode: packet.ReportNow, Route: 1, Sequence: index * sequenceStep}
-			table.GetArrivals(carrier, header).AddPacket(now, header, false)
-			for _, arrivals := range table.AppendReporters(nil, now, carrier, route.DueReports) {
-				table.AppendReport(nil, now, carrier, arrivals)
+			table.GetArrivals(via, header).AddPacket(now, header, false)
+			for _, arrivals := range table.AppendReporters(nil, now, via, route.DueReports) {
+				table.AppendReport(nil, now, via, arrivals)
 				reportCount++
 			}
 		}

@@ -74,50 +74,50 @@ func (c *packetContent) getMaxSize() int {
 }
 
 // writePacket adds one datagram to the output.
-func (p *Plane) writePacket(carrier *route.Route, mode packet.Mode, content packetContent) {
+func (p *Plane) writePacket(via *route.Route, mode packet.Mode, content packetContent) {
 	if size := content.getMaxSize() - content.elidedSize; cap(p.writer.free) < size {
 		p.writer.free = make([]byte, 0, sharedDatagramCount*size)
 	}
-	header := carrier.BuildHeader(p.now, mode)
+	header := via.BuildHeader(p.now, mode)
 	header.IsSearching = mode == packet.Probe && p.routes.IsSearching(p.now)
 	bytes := header.AppendTo(wire.AppendDatagramHeader(p.writer.free, p.epoch, content.control))
 	bytes = append(append(bytes, content.feedback...), content.record...)
 	size := max(len(bytes), content.paddedSize)
 	p.writer.free = bytes[size:size]
-	p.writer.addDatagram(carrier.Key, wire.Datagram{Bytes: bytes[:size:size], ElidedSize: content.elidedSize})
-	sentBytes := carrier.GetSentBytes()
-	carrier.PacketSent(p.now, header.Mode, size+content.elidedSize, content.payload)
+	p.writer.addDatagram(via.Key, wire.Datagram{Bytes: bytes[:size:size], ElidedSize: content.elidedSize})
+	sentBytes := via.GetSentBytes()
+	via.AddSentPacket(p.now, header.Mode, size+content.elidedSize, content.payload)
 	isBulk := content.paddedSize > 0 ||
 		slices.Contains([]packet.Kind{packet.KindFragment, packet.KindParity, packet.KindSegment}, content.payload.Kind)
-	if !isBulk && carrier == p.routes.GetBest() {
-		p.priorityRate.setTotal(p.now, p.priorityRate.total+carrier.GetSentBytes()-sentBytes)
+	if !isBulk && via == p.routes.GetBest() {
+		p.priorityRate.setTotal(p.now, p.priorityRate.total+via.GetSentBytes()-sentBytes)
 	}
 }
 
 // sendRecord sends a record from startRecord. The first of a burst takes the route's feedback along.
 func (p *Plane) sendRecord(
-	carrier *route.Route,
+	via *route.Route,
 	mode packet.Mode,
 	record []byte,
 	elidedSize int,
 	payload route.Payload,
 ) {
 	content := packetContent{record: record, elidedSize: elidedSize, payload: payload}
-	if p.writer.findTransmission(carrier.Key) == nil {
-		p.attachFeedback(carrier, &content)
+	if p.writer.findTransmission(via.Key) == nil {
+		p.attachFeedback(via, &content)
 	}
-	if content.getMaxSize() <= carrier.GetMaxSize() {
-		p.writePacket(carrier, mode, content)
+	if content.getMaxSize() <= via.GetMaxSize() {
+		p.writePacket(via, mode, content)
 		return
 	}
 	// The record is larger than any datagram, or was cut before the route's MTU fell.
-	count := (len(record)+elidedSize)/(carrier.GetMaxSize()-packet.MaxHeaderSize-packet.PieceOverhead) + 1
+	count := (len(record)+elidedSize)/(via.GetMaxSize()-packet.MaxHeaderSize-packet.PieceOverhead) + 1
 	for index := range count {
 		size, elidedPart := len(record)/(count-index), elidedSize/(count-index)
 		p.writer.piece = append(packet.StartPiece(p.writer.piece[:0], index, count), record[:size]...)
 		payload.IsPartial = index < count-1
 		piece := packetContent{record: p.writer.piece, elidedSize: elidedPart, payload: payload}
-		p.writePacket(carrier, min(mode, selectMode(payload.IsPartial)), piece)
+		p.writePacket(via, min(mode, selectMode(payload.IsPartial)), piece)
 		record, elidedSize = record[size:], elidedSize-elidedPart
 	}
 }

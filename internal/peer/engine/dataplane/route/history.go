@@ -52,8 +52,8 @@ type sentPacket struct {
 	sentAt  time.Duration
 	// unreportedSize bytes without a sequence number have preceded the packet. They count as in flight with it.
 	size, unreportedSize int32
-	// isRecalled is true if the payload was resolved as lost while the packet was in flight.
-	isResolved, isRecalled bool
+	// isMarkedLost is true if the payload was resolved as lost while the packet was in flight.
+	isResolved, isMarkedLost bool
 }
 
 // sendHistory remembers the packets of one route until they have arrived or are lost.
@@ -68,8 +68,8 @@ type sendHistory struct {
 	unreportedSize int
 	// No packet before outageEnd counts toward the loss ratio.
 	outageEnd uint64
-	// recalledEnds holds, by Scope, the number before which all payloads have been recalled.
-	recalledEnds [AllPayloads]uint64
+	// markedLostEnds holds, by Scope, the number before which all payloads have been marked as lost.
+	markedLostEnds [AllPayloads]uint64
 	// lostEnd is one more than the number of the last packet declared lost, or 0. It ended a run of lossRunCount.
 	lostEnd       uint64
 	lossRunCount  int
@@ -84,7 +84,7 @@ type sendHistory struct {
 
 func (h *sendHistory) addPacket(now time.Duration, size int, payload Payload) {
 	for oldest := h.packets.FindOldest(); oldest != nil && now-oldest.sentAt > maxFlightTime; {
-		h.recallPayload(oldest)
+		h.markPayloadLost(oldest)
 		h.packets.DropOldest()
 		oldest = h.packets.FindOldest()
 	}
@@ -101,24 +101,24 @@ func (h *sendHistory) addUnreported(size int) {
 	h.unreportedSize = min(h.unreportedSize+size, maxUnreportedSize)
 }
 
-// recallPayloads resolves the payloads of scope that are in flight as lost, so that they are sent again.
-func (h *sendHistory) recallPayloads(scope Scope) {
+// markPayloadsLost resolves the payloads of scope that are in flight as lost, so that they are sent again.
+func (h *sendHistory) markPayloadsLost(scope Scope) {
 	for _, part := range []Scope{Urgent, Segments} {
 		if scope&part == 0 {
 			continue
 		}
-		for number := max(h.recalledEnds[part], h.packets.GetStart()); number < h.packets.GetEnd(); number++ {
+		for number := max(h.markedLostEnds[part], h.packets.GetStart()); number < h.packets.GetEnd(); number++ {
 			if sent := h.packets.FindEntry(number); (sent.payload.Kind == packet.KindSegment) == (part == Segments) {
-				h.recallPayload(sent)
+				h.markPayloadLost(sent)
 			}
 		}
-		h.recalledEnds[part] = h.packets.GetEnd()
+		h.markedLostEnds[part] = h.packets.GetEnd()
 	}
 }
 
-func (h *sendHistory) recallPayload(sent *sentPacket) {
-	if !sent.isResolved && !sent.isRecalled && !sent.payload.IsPartial {
-		sent.isRecalled = true
+func (h *sendHistory) markPayloadLost(sent *sentPacket) {
+	if !sent.isResolved && !sent.isMarkedLost && !sent.payload.IsPartial {
+		sent.isMarkedLost = true
 		h.resolve(sent.payload, h.path, false, 0)
 	}
 }
@@ -218,13 +218,13 @@ func (h *sendHistory) resolveArrivals(report *packet.Report, mtu *mtuSearch) {
 			case sent.isResolved:
 				continue
 			case number < report.RejectedEnd:
-				h.recallPayload(sent)
-			case !sent.payload.IsPartial && (!sent.isRecalled || sent.payload.Kind == packet.KindFragment):
+				h.markPayloadLost(sent)
+			case !sent.payload.IsPartial && (!sent.isMarkedLost || sent.payload.Kind == packet.KindFragment):
 				h.resolve(sent.payload, h.path, true, report.GetHoldTime(number))
 			}
 			sent.isResolved = true
 			h.summary.PacketCount++
-			mtu.packetArrived(number, int(sent.size))
+			mtu.handleArrival(number, int(sent.size))
 		}
 	}
 }
@@ -240,7 +240,7 @@ func (h *sendHistory) detectLosses(report *packet.Report, mtu *mtuSearch) {
 		case sent.sentAt > h.arrivedSentAt-h.reorderWindow:
 			return
 		case number >= h.outageEnd && sent.payload.Kind != packet.KindPadding:
-			mtu.packetLost(number, int(sent.size))
+			mtu.handleLoss(number, int(sent.size))
 			// A packet before the first range may have arrived, and only its reports were lost.
 			isCounted := number > report.Ranges[0].Start && sent.payload.Kind != 0 && mtu.allowsSize(int(sent.size))
 			if isCounted && h.lossRunCount < 2*bandwidth.MaxLossRunCount {
@@ -255,7 +255,7 @@ func (h *sendHistory) detectLosses(report *packet.Report, mtu *mtuSearch) {
 		if h.arrivalRunCount++; !sent.isResolved {
 			h.arrivalRunCount = 0
 		}
-		h.recallPayload(sent)
+		h.markPayloadLost(sent)
 		h.packets.DropOldest()
 	}
 }

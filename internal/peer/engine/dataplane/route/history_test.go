@@ -22,9 +22,9 @@ func TestDeliveryStatesHowLongItsReportWasHeld(t *testing.T) {
 	table.AddRoute(time.Second, 1, transport.Route{ID: 1})
 	route := table.FindRoute(Key{Path: 1, Route: 1})
 	for range 4 {
-		route.PacketSent(time.Second, packet.ReportLater, 1000, Payload{Kind: packet.KindSegment})
+		route.AddSentPacket(time.Second, packet.ReportLater, 1000, Payload{Kind: packet.KindSegment})
 	}
-	require.NoError(t, table.ReportReceived(1200*ms, route, &packet.Report{
+	require.NoError(t, table.HandleReport(1200*ms, route, &packet.Report{
 		Path: 1, Route: 1, SentAt: 5100 * ms, Ranges: []packet.Range{{End: 4}},
 		Arrivals: []time.Duration{5000 * ms, packet.NoArrival, 5090 * ms},
 	}))

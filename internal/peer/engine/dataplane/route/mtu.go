@@ -44,7 +44,7 @@ func (m *mtuSearch) isLarge(size int) bool {
 	return size > m.baseSize || m.size == m.baseSize && size > m.baseSize/2
 }
 
-func (m *mtuSearch) packetArrived(number uint64, packetSize int) {
+func (m *mtuSearch) handleArrival(number uint64, packetSize int) {
 	size := packetSize - m.overhead
 	if !m.isLarge(size) || number < m.startNumber {
 		return
@@ -56,8 +56,8 @@ func (m *mtuSearch) packetArrived(number uint64, packetSize int) {
 	}
 }
 
-// packetLost follows the arrivals of the same report. A run of losses that includes small packets is an outage.
-func (m *mtuSearch) packetLost(number uint64, packetSize int) {
+// handleLoss follows the arrivals of the same report. A run of losses that includes small packets is an outage.
+func (m *mtuSearch) handleLoss(number uint64, packetSize int) {
 	if size := packetSize - m.overhead; !m.isLarge(size) {
 		m.lostCount -= blackHoleCount
 	} else if m.arrivedSize < size && size <= m.size && number >= m.startNumber {
@@ -92,7 +92,7 @@ func (m *mtuSearch) allowsSize(packetSize int) bool { return packetSize-m.overhe
 func (r *Route) takeOverMTU(previous *Route) {
 	m, other := &r.mtu, &previous.mtu
 	if m.size < other.size {
-		previous.history.recallPayloads(Urgent)
+		previous.history.markPayloadsLost(Urgent)
 	} else if other.size < m.size {
 		size := min(max(other.size+other.overhead-m.overhead, m.baseSize), m.size)
 		*m = mtuSearch{size: size, baseSize: m.baseSize, overhead: m.overhead, startNumber: r.history.packets.GetEnd()}

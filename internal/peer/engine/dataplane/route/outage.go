@@ -9,8 +9,8 @@ import (
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
 )
 
-// SequenceReceived precedes the records of a packet. If none is missing before it, the link has at most paused.
-func (t *Table) SequenceReceived(now time.Duration, arrivals *Arrivals, header packet.Header) {
+// HandleSequence precedes the records of a packet. If none is missing before it, the link has at most paused.
+func (t *Table) HandleSequence(now time.Duration, arrivals *Arrivals, header packet.Header) {
 	route := arrivals.route
 	isContiguous := len(arrivals.report.Ranges) > 0 && header.Sequence == arrivals.report.GetEnd()
 	// The first probe after a short outage of a route in use may have no lost predecessor.
@@ -19,27 +19,27 @@ func (t *Table) SequenceReceived(now time.Duration, arrivals *Arrivals, header p
 	}
 }
 
-// noteOutage precedes anything that may end an outage, so that every route can be revived shortly after it.
+// noteOutage precedes anything that may end an outage, so that every route can be reset shortly after it.
 func (t *Table) noteOutage(now time.Duration) {
-	if now-t.answeredAt >= revivalTimeout {
+	if now-t.answeredAt >= resetTimeout {
 		t.outageAt = now
 	}
 }
 
-// reviveAfterOutage trusts the first packet that route brings after an outage of all
+// detectOutageEnd trusts the first packet that route brings after an outage of all
 // routes. That saves the round trip of a probe. A long queue explains a silence without an outage.
-func (t *Table) reviveAfterOutage(now time.Duration, route *Route) {
+func (t *Table) detectOutageEnd(now time.Duration, route *Route) {
 	t.noteOutage(now)
 	if now-t.outageAt < outageTimeout && route.Estimator.GetStandingQueue() < 2*outageTimeout &&
-		now-route.heardAt >= revivalTimeout && now-route.getReportDueTime() >= revivalTimeout {
-		route.revive(now)
+		now-route.heardAt >= resetTimeout && now-route.getReportDueTime() >= resetTimeout {
+		route.resetAfterOutage(now)
 	}
 }
 
 // RouteVerified records a round trip of the transport's own, which ends an outage as a packet does.
 func (t *Table) RouteVerified(now time.Duration, key Key) {
 	if route := t.FindRoute(key); route != nil {
-		t.reviveAfterOutage(now, route)
+		t.detectOutageEnd(now, route)
 		route.heardAt = now
 	}
 }
@@ -61,22 +61,22 @@ func (r *Route) hasKeptPackets(now time.Duration, report *packet.Report) bool {
 		arrivedCount += max(span.End, start) - max(span.Start, start)
 	}
 	newest := r.history.packets.FindEntry(end - 1)
-	silenceStart := r.heardAt - roundTrip/2 - 2*max(r.Estimator.GetStandingQueue()-revivalTimeout, 0)
+	silenceStart := r.heardAt - roundTrip/2 - 2*max(r.Estimator.GetStandingQueue()-resetTimeout, 0)
 	return newest != nil && start+2*arrivedCount > end &&
 		newest.sentAt > max(silenceStart+overdueTimeout, now-roundTrip-SilenceTimeout)
 }
 
-// refutesOutage reports whether a packet that revive gave up has arrived after all, because the link had held it.
+// refutesOutage reports whether a packet that resetAfterOutage gave up has arrived after all, because the link had held it.
 func (r *Route) refutesOutage(report *packet.Report) bool {
 	end, count := report.GetEnd(), len(report.Arrivals)
 	newest := r.history.packets.FindEntry(end - 1)
 	return newest != nil && count > 0 && r.history.arrivedEnd < end && end <= r.history.flightStart &&
-		r.Estimator.GetPassedTime(report.Arrivals[count-1])-newest.sentAt >= revivalTimeout
+		r.Estimator.GetPassedTime(report.Arrivals[count-1])-newest.sentAt >= resetTimeout
 }
 
-// revive treats the route as working, and everything in flight as lost in an outage.
-func (r *Route) revive(now time.Duration) {
-	r.history.recallPayloads(AllPayloads)
+// resetAfterOutage treats the route as working, and everything in flight as lost in an outage.
+func (r *Route) resetAfterOutage(now time.Duration) {
+	r.history.markPayloadsLost(AllPayloads)
 	r.history.forgetFlight()
 	r.Estimator.Restart(restartShare)
 	r.pacer, r.isStalled = pacer{}, false
@@ -105,7 +105,7 @@ func (r *Route) GetResumedRate(now time.Duration) float64 {
 	capacity := r.Estimator.GetCapacity()
 	drainTime := bandwidth.GetSendDuration(float64(r.history.inFlightSize), capacity) - r.Estimator.GetRoundTrip()
 	heldTime := r.Estimator.GetPassedTime(r.history.summary.SentAt) - r.history.inFlightSince
-	if now-r.pausedAt > idleTimeout || drainTime > outageTimeout || r.lateness > revivalTimeout ||
+	if now-r.pausedAt > idleTimeout || drainTime > outageTimeout || r.lateness > resetTimeout ||
 		r.history.inFlightSize > 0 && heldTime > SilenceTimeout {
 		return 0
 	}

@@ -148,8 +148,8 @@ func (r *Route) GetSendTime(class Class) time.Duration {
 	return r.pacer.buckets[class].GetEmptyTime(r.GetPacingRate(class))
 }
 
-// FrameResent ends a large burst, so that the first frames of other sessions on the uplink precede the next one.
-func (r *Route) FrameResent() {
+// HandleResentFrame ends a large burst, so that the first frames of other sessions on the uplink precede the next one.
+func (r *Route) HandleResentFrame() {
 	r.pacer.burstLimits[Video] = min(r.pacer.burstLimits[Video], minVideoBurstSize/4)
 }
 

@@ -195,19 +195,19 @@ const (
 	AllReports
 )
 
-// AppendReporters appends the arrivals that a packet on carrier reports to reporters.
+// AppendReporters appends the arrivals that a packet on via reports to reporters.
 func (t *Table) AppendReporters(
 	reporters []*Arrivals,
 	now time.Duration,
-	carrier *Route,
+	via *Route,
 	scope ReportScope,
 ) []*Arrivals {
 	for _, arrivals := range t.arrivals {
 		if scope == DueReports && now < arrivals.dueAt || len(arrivals.report.Ranges) == 0 {
 			continue
 		}
-		if t.getReturnRoute(arrivals) == carrier && arrivals.dueAt != clock.Never ||
-			scope == AllReports && (arrivals.route == carrier || now < arrivals.activeUntil) {
+		if t.getReturnRoute(arrivals) == via && arrivals.dueAt != clock.Never ||
+			scope == AllReports && (arrivals.route == via || now < arrivals.activeUntil) {
 			reporters = append(reporters, arrivals)
 		}
 	}
@@ -222,10 +222,10 @@ func (t *Table) getReturnRoute(arrivals *Arrivals) *Route {
 	return arrivals.route
 }
 
-// AppendReport appends the encoded report of arrivals for a packet on carrier to buffer.
+// AppendReport appends the encoded report of arrivals for a packet on via to buffer.
 // A copy on another route, which may have failed, does not replace the report that is due.
-func (t *Table) AppendReport(buffer []byte, now time.Duration, carrier *Route, arrivals *Arrivals) []byte {
-	if carrier == t.getReturnRoute(arrivals) {
+func (t *Table) AppendReport(buffer []byte, now time.Duration, via *Route, arrivals *Arrivals) []byte {
+	if via == t.getReturnRoute(arrivals) {
 		arrivals.dueAt, arrivals.reportedAt, arrivals.hasGap = clock.Never, now, false
 	}
 	return arrivals.appendReport(buffer, now)

@@ -39,7 +39,7 @@ const (
 	maxVideoDelay = 150 * time.Millisecond
 )
 
-// Rank orders the routes as of now, and recalls the payloads that a better route would deliver sooner.
+// Rank orders the routes as of now, and resends the payloads that a better route would deliver sooner.
 // The methods that select or pace routes use its result.
 func (t *Table) Rank(now time.Duration) {
 	for _, route := range t.routes {
@@ -73,18 +73,18 @@ func (t *Table) Rank(now time.Duration) {
 	t.selectLeaders(now)
 	t.selectFileLeaders(now)
 	for _, route := range t.routes {
-		if t.isOutrun(route) {
-			route.history.recallPayloads(Urgent)
-			route.recalledAt = now
+		if t.shouldReinject(route) {
+			route.history.markPayloadsLost(Urgent)
+			route.reinjectedAt = now
 			if max(route.lateness, route.Estimator.GetQueueDelay()) >= outageTimeout {
-				route.history.recallPayloads(Segments)
+				route.history.markPayloadsLost(Segments)
 			}
 		}
 	}
 }
 
-// isOutrun reports whether the best route would deliver sooner what route has in flight.
-func (t *Table) isOutrun(route *Route) bool {
+// shouldReinject reports whether the best route would deliver sooner what route has in flight.
+func (t *Table) shouldReinject(route *Route) bool {
 	best := t.best
 	if route.delay < overdueTimeout || best == nil || route == best || best.IsOverdue() {
 		return false
@@ -177,7 +177,7 @@ func (r *Route) getRankedLossRatio() float64 {
 
 func (r *Route) getWaitTime() time.Duration {
 	waitTime := r.delay + bandwidth.GetSendDuration(referenceFrameSize, r.Estimator.GetRate())
-	if r.progressAt < r.recalledAt && r.IsOverdue() {
+	if r.progressAt < r.reinjectedAt && r.IsOverdue() {
 		waitTime += SilenceTimeout
 	}
 	return waitTime
@@ -195,7 +195,7 @@ func (t *Table) requireProofs(now time.Duration) {
 	for _, route := range t.routes {
 		isAwaited := route.history.inFlightSize > 0
 		if t.best.IsOverdue() {
-			isAwaited = route.Estimator.GetRoundTrip() < revivalTimeout
+			isAwaited = route.Estimator.GetRoundTrip() < resetTimeout
 		}
 		route.isProven = route.heardAt > max(t.failedAt, now-uplinkProbeInterval)
 		if isAwaited && route.heardAt <= t.failedAt {
@@ -261,7 +261,7 @@ func (t *Table) SelectVideoRoute(queuedSize int) *Route {
 }
 
 func (t *Table) carriesVideo(leader *Route) bool {
-	isDelivering := !leader.IsOverdue() && leader.isProven && leader.progressAt >= leader.recalledAt
+	isDelivering := !leader.IsOverdue() && leader.isProven && leader.progressAt >= leader.reinjectedAt
 	return leader == t.best ||
 		isDelivering && leader.score <= t.best.score+splitDelay && leader.GetCost() <= t.best.GetCost()
 }

@@ -70,13 +70,13 @@ type Route struct {
 	heldAt time.Duration
 	// narrowAt is the arrival of the newest report that showed the route to be slow and full.
 	narrowAt time.Duration
-	// recalledAt is when a better route last took over the payload in flight.
-	recalledAt time.Duration
+	// reinjectedAt is when a better route last took over the payload in flight.
+	reinjectedAt time.Duration
 	// activeSince is the departure of the first payload after the route was last idle.
 	activeSince time.Duration
 	// revivedAt is when a packet of the other peer ended the newest outage.
 	revivedAt time.Duration
-	// The route counts as a carrier of audio or video until mediaUntil, and of messages until messagesUntil.
+	// The route carries audio or video until mediaUntil, and likewise messages, speech and files.
 	mediaUntil, messagesUntil time.Duration
 	speechUntil, filesUntil   time.Duration
 	// isStalled is true if the newest report proves that the packets in flight are late, and not only their reports.
@@ -154,8 +154,8 @@ func (r *Route) BuildHeader(now time.Duration, mode packet.Mode) packet.Header {
 	}
 }
 
-// PacketSent records a datagram of size bytes with a header from BuildHeader.
-func (r *Route) PacketSent(now time.Duration, mode packet.Mode, size int, payload Payload) {
+// AddSentPacket records a datagram of size bytes with a header from BuildHeader.
+func (r *Route) AddSentPacket(now time.Duration, mode packet.Mode, size int, payload Payload) {
 	size += r.info.Overhead
 	r.sentBytes += uint64(size)
 	if mode == packet.Unreported {
@@ -216,8 +216,8 @@ func (r *Route) getStallTimeout() time.Duration {
 	return minStallTimeout
 }
 
-func (r *Route) reportReceived(now time.Duration, report *packet.Report, carrier *Route, demand bandwidth.Demand) {
-	isRoundTrip := carrier == r
+func (r *Route) handleReport(now time.Duration, report *packet.Report, via *Route, demand bandwidth.Demand) {
+	isRoundTrip := via == r
 	if r.refutesOutage(report) {
 		r.history.restoreFlight()
 	}
@@ -229,13 +229,13 @@ func (r *Route) reportReceived(now time.Duration, report *packet.Report, carrier
 	if count := len(summary.Samples); count > 0 {
 		r.arrivedAt = summary.Samples[count-1].ArrivedAt
 		r.progressAt = now - (report.SentAt - r.arrivedAt)
-		if carrier.uplink != r.uplink && !r.isIdle {
+		if via.uplink != r.uplink && !r.isIdle {
 			r.progressAt = min(r.progressAt, r.Estimator.GetPassedTime(r.arrivedAt)+r.Estimator.GetRoundTrip())
 		}
 	}
 	summary.IsRoundTrip, summary.PrecedesPayload = isRoundTrip, r.history.arrivedSentAt < r.activeSince
 	summary.Demand = demand
-	r.Estimator.ReportReceived(now, summary)
+	r.Estimator.HandleReport(now, summary)
 	r.observeFade(now)
 	if r.getReportDelay(now, report) >= outageTimeout && r.answeredAt > 0 {
 		r.lateReportAt = now

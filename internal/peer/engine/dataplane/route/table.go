@@ -15,8 +15,8 @@ import (
 const (
 	// maxArrivalsCount bounds the remembered routes of the other peer.
 	maxArrivalsCount = 64
-	// revivalTimeout is the time without any answer after which one packet of the other peer revives its route.
-	revivalTimeout = 300 * time.Millisecond
+	// resetTimeout is the time without any answer after which one packet of the other peer ends an outage.
+	resetTimeout = 300 * time.Millisecond
 	// outageTimeout is the delay or pause from which a route counts as failed rather than slow.
 	outageTimeout = 500 * time.Millisecond
 )
@@ -109,7 +109,7 @@ func (t *Table) AddRoute(now time.Duration, path wire.PathID, info transport.Rou
 	}
 	route.uplink = t.acquireUplink(info.Uplink, info.Cost)
 	t.routes = append(t.routes, route)
-	route.uplink.trial.routeAdded(now, route)
+	route.uplink.trial.handleNewRoute(now, route)
 }
 
 // RemoveRoute forgets a route. Its payloads in flight are lost.
@@ -118,7 +118,7 @@ func (t *Table) RemoveRoute(key Key) {
 	if route == nil {
 		return
 	}
-	route.history.recallPayloads(AllPayloads)
+	route.history.markPayloadsLost(AllPayloads)
 	t.routes = slices.DeleteFunc(t.routes, func(other *Route) bool { return other == route })
 	t.arrivals = slices.DeleteFunc(t.arrivals, func(arrivals *Arrivals) bool { return arrivals.route == route })
 	if route.uplink.leader == route {
@@ -144,10 +144,10 @@ func (t *Table) FindRoute(key Key) *Route {
 // has brought the newest payload, so that its probe precedes those of the others.
 func (t *Table) GetRoutes() []*Route { return t.routes }
 
-// RecallPayloads resolves the payloads of scope that are in flight as lost.
-func (t *Table) RecallPayloads(scope Scope) {
+// MarkPayloadsLost resolves the payloads of scope that are in flight as lost.
+func (t *Table) MarkPayloadsLost(scope Scope) {
 	for _, route := range t.routes {
-		route.history.recallPayloads(scope)
+		route.history.markPayloadsLost(scope)
 		if scope&Urgent != 0 {
 			route.pacer = pacer{}
 		}
@@ -186,8 +186,8 @@ func (t *Table) GetArrivals(route *Route, header packet.Header) *Arrivals {
 	return t.arrivals[len(t.arrivals)-1]
 }
 
-// ReportReceived applies a report that has arrived on carrier. It ignores one about an unknown route.
-func (t *Table) ReportReceived(now time.Duration, carrier *Route, report *packet.Report) error {
+// HandleReport applies a report that has arrived on via. It ignores one about an unknown route.
+func (t *Table) HandleReport(now time.Duration, via *Route, report *packet.Report) error {
 	route := t.FindRoute(Key{report.Path, transport.RouteID(report.Route)})
 	if route == nil {
 		return nil
@@ -196,9 +196,9 @@ func (t *Table) ReportReceived(now time.Duration, carrier *Route, report *packet
 		return err
 	}
 	t.noteOutage(now)
-	if route == carrier && now-route.heardAt >= revivalTimeout {
+	if route == via && now-route.heardAt >= resetTimeout {
 		if !route.hasKeptPackets(now, report) {
-			t.reviveAfterOutage(now, route)
+			t.detectOutageEnd(now, route)
 		}
 		route.heardAt = now
 	}
@@ -206,18 +206,18 @@ func (t *Table) ReportReceived(now time.Duration, carrier *Route, report *packet
 		return nil
 	}
 	mayBeSlower := route.IsOverdue() || route.minRoundTrip == clock.Never
-	if route == carrier && route != t.best && mayBeSlower && route.arrivedAt != 0 {
-		route.Estimator.ReturnTimeMeasured(now, report.SentAt)
+	if route == via && route != t.best && mayBeSlower && route.arrivedAt != 0 {
+		route.Estimator.AddReturnTime(now, report.SentAt)
 	}
 	t.applyGrant(route)
-	route.reportReceived(now, report, carrier, t.getDemand(now, route))
+	route.handleReport(now, report, via, t.getDemand(now, route))
 	t.answeredAt = max(t.answeredAt, route.answeredAt)
 	return nil
 }
 
 // PacketReceived records a datagram of size bytes, after its reports have been applied.
 func (t *Table) PacketReceived(now time.Duration, route *Route, header packet.Header, size int) {
-	t.reviveAfterOutage(now, route)
+	t.detectOutageEnd(now, route)
 	// A long queue separates the probes that were sent together, so their order proves nothing.
 	if header.IsSearching && route.lateReportAt != now {
 		route.peerProbedAt = now
@@ -227,8 +227,8 @@ func (t *Table) PacketReceived(now time.Duration, route *Route, header packet.He
 	route.receivedBytes += uint64(size + route.info.Overhead)
 }
 
-// PayloadReceived records that the newest packet of arrivals belongs to a stream, so that more are expected.
-func (t *Table) PayloadReceived(now time.Duration, arrivals *Arrivals) {
+// HandlePayload records that the newest packet of arrivals belongs to a stream, so that more are expected.
+func (t *Table) HandlePayload(now time.Duration, arrivals *Arrivals) {
 	arrivals.activeUntil = now + maxFlightTime
 	t.stream.addArrival(now)
 	if t.routes[0] != arrivals.route {

@@ -16,7 +16,7 @@ func TestVerifiedRouteTakesVideoBeforeAnyPacketArrives(t *testing.T) {
 	key := Key{Path: 1, Route: 1}
 	table.SetPaths([]*wire.Path{{Id: 1, InUse: true, StartRate: 400_000}})
 	table.AddRoute(time.Second, key.Path, transport.Route{ID: key.Route, RoundTrip: 600 * time.Millisecond})
-	table.FindRoute(key).PacketSent(time.Second, packet.Probe, 50, Payload{})
+	table.FindRoute(key).AddSentPacket(time.Second, packet.Probe, 50, Payload{})
 
 	const now = 10 * time.Second
 	table.Rank(now)

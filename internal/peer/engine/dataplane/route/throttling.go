@@ -51,8 +51,8 @@ func (s *streamTrial) requestWithoutTrial(now time.Duration) {
 	}
 }
 
-// routeAdded repeats a current request for a new relay path, which may replace the one that has the streams.
-func (s *streamTrial) routeAdded(now time.Duration, route *Route) {
+// handleNewRoute repeats a current request for a new relay path, which may replace the one that has the streams.
+func (s *streamTrial) handleNewRoute(now time.Duration, route *Route) {
 	isRequested := now < s.endsAt && !s.hasFailed || now < s.nextRequestAt
 	if isRequested && route.path.Kind == wire.PathKind_RELAY && !route.IsStream() {
 		s.isRequestDue = true

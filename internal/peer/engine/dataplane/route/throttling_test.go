@@ -51,7 +51,7 @@ func (s *sender) runUntilRequest(duration time.Duration, lostCount uint64) time.
 			if route == s.best {
 				payload.Kind = packet.KindAudio
 			}
-			route.PacketSent(s.now, header.Mode, 300, payload)
+			route.AddSentPacket(s.now, header.Mode, 300, payload)
 			if route.IsStream() || header.Sequence*3%10 >= lostCount {
 				s.deliverPacket(route, header)
 			}
@@ -70,7 +70,7 @@ func (s *sender) deliverPacket(route *Route, header packet.Header) {
 	arrivals := s.remoteArrivals[route]
 	arrivals.dueAt, arrivals.report.SentAt = clock.Never, s.now+senderRoundTrip/2
 	arrivals.AddPacket(arrivals.report.SentAt, header, false)
-	require.NoError(s.t, s.ReportReceived(s.now+senderRoundTrip, route, &arrivals.report))
+	require.NoError(s.t, s.HandleReport(s.now+senderRoundTrip, route, &arrivals.report))
 	s.PacketReceived(s.now+senderRoundTrip, route, packet.Header{}, 50)
 }
 

@@ -22,15 +22,15 @@ type Receiver struct {
 	frames      []wire.Frame
 }
 
-// FragmentReceived takes a fragment record, which it retains.
-func (r *Receiver) FragmentReceived(record []byte) error {
+// HandleFragment takes a fragment record, which it retains.
+func (r *Receiver) HandleFragment(record []byte) error {
 	reader := packet.Reader{Rest: record}
 	index := reader.ReadNumber()
 	return errors.Join(r.addSymbol(index, reader.Rest), r.addRestored())
 }
 
-// ParityReceived takes a parity record.
-func (r *Receiver) ParityReceived(record []byte) error {
+// HandleParity takes a parity record.
+func (r *Receiver) HandleParity(record []byte) error {
 	reader := packet.Reader{Rest: record}
 	start := reader.ReadNumber()
 	window := parity.Window{Start: start, End: start + reader.ReadBounded(parity.MaxWindowCount)}

@@ -89,7 +89,7 @@ func (s *Sender) findOldestQueued() uint64 {
 }
 
 // AppendFragment appends the record of the oldest queued fragment to buffer.
-// The caller passes index to FragmentDelivered or FragmentLost.
+// The caller passes index to MarkDelivered or MarkLost.
 func (s *Sender) AppendFragment(buffer []byte, protection Protection) (extended []byte, elidedSize int, index uint64) {
 	index = s.findOldestQueued()
 	next := s.fragments.FindEntry(index)
@@ -118,16 +118,16 @@ func (s *Sender) AppendParity(buffer []byte) (extended []byte, elidedSize int) {
 	return append(packet.AppendNumbers(buffer, window.Start, count, window.Seed), sum...), nominalSize - len(sum)
 }
 
-// FragmentDelivered records that the receiver holds a fragment. It may follow FragmentLost.
-func (s *Sender) FragmentDelivered(index uint64) {
+// MarkDelivered records that the receiver holds a fragment. It may follow MarkLost.
+func (s *Sender) MarkDelivered(index uint64) {
 	if delivered := s.fragments.FindEntry(index); delivered != nil {
 		s.setState(delivered, fragmentDelivered)
 		s.DiscardBefore(0)
 	}
 }
 
-// FragmentLost queues a fragment again, unless it has been delivered or discarded.
-func (s *Sender) FragmentLost(index uint64) {
+// MarkLost queues a fragment again, unless it has been delivered or discarded.
+func (s *Sender) MarkLost(index uint64) {
 	if lost := s.fragments.FindEntry(index); lost != nil && lost.state == fragmentInFlight {
 		s.setState(lost, fragmentQueued)
 		s.nextIndex = min(s.nextIndex, index)

@@ -28,7 +28,7 @@ func TestShuffledFragmentsGiveEveryFrameInOrder(t *testing.T) {
 	}
 	var receiver video.Receiver
 	for _, index := range rand.New(rand.NewPCG(1, 0)).Perm(len(records)) {
-		if err := receiver.FragmentReceived(records[index]); err != nil || len(records[index]) > maxRecordSize {
+		if err := receiver.HandleFragment(records[index]); err != nil || len(records[index]) > maxRecordSize {
 			t.Fatalf("record of %d bytes: %v", len(records[index]), err)
 		}
 		released = append(released, receiver.TakeFrames()...)
@@ -64,8 +64,8 @@ func FuzzReceiver(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, firstParity, secondParity, second []byte) {
 		var receiver video.Receiver
 		for _, err := range []error{
-			receiver.FragmentReceived(first), receiver.ParityReceived(firstParity),
-			receiver.ParityReceived(secondParity), receiver.FragmentReceived(second),
+			receiver.HandleFragment(first), receiver.HandleParity(firstParity),
+			receiver.HandleParity(secondParity), receiver.HandleFragment(second),
 		} {
 			if err != nil && !errors.Is(err, wire.ErrMalformed) {
 				t.Fatalf("error %v does not wrap ErrMalformed", err)
