@@ -152,7 +152,7 @@ func (q *Queue) Submit(request Request, now time.Time) Result {
 		}
 		current = q.replaceEntry(request, since)
 	case request.Class == current.class && since.Before(current.since):
-		current = q.replaceEntry(request, since)
+		q.advanceEntry(current, since)
 	}
 	position := q.countAhead(current.class, q.findIndex(current))
 	return Result{Queued: true, Position: position, Estimate: q.estimateWait(position, now)}
@@ -204,6 +204,17 @@ func (q *Queue) replaceEntry(request Request, since time.Time) *entry {
 	q.entries[added.sessionID] = added
 	q.lists[added.class] = slices.Insert(q.lists[added.class], q.findIndex(added), added)
 	return added
+}
+
+// advanceEntry moves an entry toward the front. It shifts only the entries that it passes, since the
+// delays of messages make about every second repetition of a request seem slightly older.
+func (q *Queue) advanceEntry(moved *entry, since time.Time) {
+	list, oldIndex := q.lists[moved.class], q.findIndex(moved)
+	q.sequence++
+	moved.since, moved.sequence = since, q.sequence
+	newIndex, _ := slices.BinarySearchFunc(list[:oldIndex], moved, compareEntries)
+	copy(list[newIndex+1:], list[newIndex:oldIndex])
+	list[newIndex] = moved
 }
 
 func (q *Queue) findIndex(target *entry) int {

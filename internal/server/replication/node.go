@@ -27,6 +27,11 @@ const (
 	maxInboxBytes = 64 << 20
 	// inputOverheadBytes is charged per input in addition to its payload.
 	inputOverheadBytes = 128
+	// maxTaskCount bounds the tasks of Execute that wait.
+	maxTaskCount = maxInboxBytes / 2 / inputOverheadBytes
+	// taskSlice is how long tasks may run before messages, commits and heartbeats get their turn. Otherwise
+	// a backlog of tasks would silence a leader, and the election would add to the backlog of its successor.
+	taskSlice = core.TickInterval / 2
 	// statusInterval is the largest age of the result of Status.
 	statusInterval = 50 * time.Millisecond
 	// closeTimeout bounds the wait for a stalled disk in Close.
@@ -58,6 +63,7 @@ type Node struct {
 	mutex      sync.Mutex // protects the fields below
 	inbox      []func()
 	inboxBytes int
+	tasks      []func()
 	isClosed   bool
 }
 
@@ -169,6 +175,42 @@ func (n *Node) enqueue(payloadBytes, limitBytes int, input func()) error {
 	return nil
 }
 
+func (n *Node) enqueueTask(task func()) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.isClosed {
+		return ErrClosed
+	}
+	if len(n.tasks) >= maxTaskCount {
+		return ErrOverloaded
+	}
+	n.tasks = append(n.tasks, task)
+	n.wakeup.Notify()
+	return nil
+}
+
+// takeTask returns nil if no task waits.
+func (n *Node) takeTask() (task func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if len(n.tasks) > 0 {
+		task, n.tasks[0], n.tasks = n.tasks[0], nil, n.tasks[1:]
+	}
+	return task
+}
+
+// runTasks runs waiting tasks for one taskSlice.
+func (n *Node) runTasks() {
+	for start := time.Now(); time.Since(start) < taskSlice; {
+		task := n.takeTask()
+		if task == nil {
+			return
+		}
+		task()
+	}
+	n.wakeup.Notify()
+}
+
 func (n *Node) processInbox() (isClosed bool) {
 	n.mutex.Lock()
 	inbox, isClosed := n.inbox, n.isClosed
@@ -200,6 +242,7 @@ func (n *Node) runCore() error {
 			}
 			n.core.WriteSynced()
 		}
+		n.runTasks()
 		// Waiting messages precede the tick, so that a delay here expires no timeout.
 		if n.processInbox() {
 			return ErrClosed
@@ -268,6 +311,9 @@ func (n *Node) failRemainingInput() {
 	n.refuseInput()
 	n.core.Close()
 	n.processInbox()
+	for task := n.takeTask(); task != nil; task = n.takeTask() {
+		task()
+	}
 	n.publishStatus()
 }
 

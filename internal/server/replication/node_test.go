@@ -3,6 +3,7 @@ package replication_test
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -129,4 +130,24 @@ func TestRequestsAreRefusedWithCause(t *testing.T) {
 	require.ErrorIs(t, node.Err(), replication.ErrClosed)
 	require.ErrorIs(t, node.Execute(func() {}), replication.ErrClosed)
 	require.False(t, node.IsReady())
+}
+
+func TestCommitOvertakesABacklogOfTasks(t *testing.T) {
+	cluster := replicationtest.Start(t, 1, configureText)
+	appendText(t, cluster, 0, "a")
+	const taskCount = 20_000
+	var completedCount atomic.Int64
+	var isCommitted atomic.Bool
+	for range taskCount {
+		require.NoError(t, cluster.Node(1).Execute(func() {
+			if completedCount.Add(1); !isCommitted.Load() {
+				time.Sleep(time.Millisecond)
+			}
+		}))
+	}
+	require.Equal(t, "ab", appendText(t, cluster, 0, "b"))
+	require.Less(t, completedCount.Load(), int64(taskCount))
+	isCommitted.Store(true)
+	cluster.StopNode(1)
+	require.EqualValues(t, taskCount, completedCount.Load())
 }

@@ -40,8 +40,9 @@ func (n *Node) enqueueRequest(shard ShardID, payloadBytes int, request func()) e
 	return n.enqueue(payloadBytes, maxInboxBytes/2, request)
 }
 
-// Execute queues task for the node goroutine. If it returns nil, task runs exactly once.
-func (n *Node) Execute(task func()) error { return n.enqueue(0, maxInboxBytes/2, task) }
+// Execute queues task for the node goroutine. If it returns nil, task runs exactly once, after
+// earlier tasks. Proposals and reads may overtake it.
+func (n *Node) Execute(task func()) error { return n.enqueueTask(task) }
 
 // SetImpaired is [core.Core.SetImpaired]. An overloaded node drops the call, so repeat it periodically.
 func (n *Node) SetImpaired(isImpaired bool) { _ = n.Execute(func() { n.core.SetImpaired(isImpaired) }) }

@@ -165,7 +165,7 @@ func (s *Socket) buildForward(now time.Time, requests []*pendingRequest) *nodewi
 }
 
 // recordReply ends a pending request. A queued one is sent again after
-// wire.QueuedReplyInterval, so each QUEUED reply proves that the entry still exists.
+// wire.QueuedReplyInterval, so each QUEUED reply proves that the shard leader still has it.
 func (s *Socket) recordReply(from mesh.NodeID, reply *wire.Reply) {
 	index := s.findPendingIndex(reply.RequestId)
 	if index < 0 {

@@ -126,8 +126,8 @@ func (d *overloadDetector) getShedding(now time.Time) nodewire.Shedding {
 	}
 }
 
-// getSaveInterval returns the spacing of saves to ask of peers, or 0. Saves are over half of the work that a
-// session causes, so a node with many sockets takes fewer, larger ones; see journal/signaling-cost.md.
+// getSaveInterval returns the spacing of saves to ask of peers, or 0. Each save costs five replicas
+// and two sockets, so a node with many sockets takes fewer, larger ones; see journal/signaling-cost.md.
 func (g *Gateway) getSaveInterval() time.Duration {
 	if interval := time.Duration(len(g.sockets)) * saveIntervalPerSocket; interval > peerSaveInterval {
 		return min(interval, wire.MaxSaveInterval)

@@ -200,3 +200,20 @@ func TestConfirmationFromBeforePauseCannotGrant(t *testing.T) {
 	f.heldReads[0]()
 	require.Zero(t, f.leaders[1].GetStats().Admissions)
 }
+
+func TestLongWaitIsConfirmedWithoutTheAdmissionLeader(t *testing.T) {
+	const sessionCount = 40
+	f := newFixture(t, Policy{Admission: admission.Config{RatePerSecond: 1}})
+	var expert *fakePeer
+	for range sessionCount {
+		_, expert = f.requestJoin()
+	}
+	f.advanceTime(time.Second)
+	replyCount, estimateMs := len(expert.replies[1]), expert.getReply(1).DelayMs
+	f.admissionRequestCount = 0
+	f.advanceTime(4 * wire.QueuedReplyInterval)
+	require.Len(t, expert.replies[1], replyCount+4)
+	require.InDelta(t, estimateMs-8000, expert.getReply(1).DelayMs, 100)
+	require.Less(t, f.admissionRequestCount, sessionCount)
+	f.waitForEpoch(expert, 1)
+}

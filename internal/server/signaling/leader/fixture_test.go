@@ -44,8 +44,8 @@ type fixture struct {
 	// losesPushes drops the deliveries that have no reply.
 	losesPushes bool
 	// losesForwards drops every message to a leader. forwardCount counts the forwards of the others.
-	losesForwards bool
-	forwardCount  int
+	losesForwards                       bool
+	forwardCount, admissionRequestCount int
 
 	commitCount, sessionCount int
 	events                    []Event
@@ -177,6 +177,9 @@ func (n fakeNode) Send(to mesh.NodeID, channel mesh.Channel, payload []byte) boo
 		require.NoError(n.t, message.UnmarshalVT(payload))
 		if !n.losesForwards {
 			n.forwardCount += len(message.Forwards)
+			if message.AdmissionRequest != nil {
+				n.admissionRequestCount++
+			}
 			n.tasks = append(n.tasks, func() { n.leaders[to].HandleMessage(n.id, message) })
 		}
 		return true

@@ -13,6 +13,10 @@ import (
 // It exceeds any real wait.
 const priorityAgeOffset = 24 * time.Hour
 
+// maxEstimateAge is how long a shard leader repeats the admission leader's estimate of a long wait. Asking for each
+// repetition would send that one node 40,000 requests a second for a queue of 80,000, and stop its grants.
+const maxEstimateAge = 10 * time.Second
+
 // ticket is a session's one entry in the admission queue.
 type ticket struct {
 	// request is the one that a grant admits.
@@ -20,6 +24,13 @@ type ticket struct {
 	class   admission.Class
 	since   time.Time
 	isSent  bool
+	// estimatedAt is the time of the last QUEUED decision, and expectedAt that of the grant by its estimate.
+	estimatedAt, expectedAt time.Time
+}
+
+// hasCurrentEstimate reports whether the grant is not due before the request's next repetition.
+func (t *ticket) hasCurrentEstimate(now time.Time) bool {
+	return t.expectedAt.Sub(now) > wire.QueuedReplyInterval && now.Sub(t.estimatedAt) < maxEstimateAge
 }
 
 // enqueueRequest makes added wait for admission. A peer has one waiting attempt and
@@ -79,8 +90,13 @@ func (s *session) reconcileAdmission(now time.Time) {
 	switch {
 	case current == nil:
 		s.sendQueuedReplies(0, "waiting for the other peer")
-	case previous != nil && previous.isSent && previous.class == current.class && !current.since.Before(previous.since):
-		current.isSent = true
+	case previous == nil || previous.class != current.class || current.since.Before(previous.since):
+		s.sendTicket(now)
+	case previous.isSent || previous.hasCurrentEstimate(now):
+		current.isSent, current.estimatedAt, current.expectedAt = true, previous.estimatedAt, previous.expectedAt
+		if !previous.isSent {
+			s.sendQueuedReplies(current.expectedAt.Sub(now), "waiting for admission")
+		}
 	default:
 		s.sendTicket(now)
 	}
@@ -149,7 +165,7 @@ func (s *session) setTicket(current *ticket) {
 }
 
 func (s *session) sendTicket(now time.Time) {
-	s.ticket.isSent = true
+	s.ticket.isSent, s.ticket.expectedAt = true, time.Time{}
 	ageMs := nodewire.ToMilliseconds(now.Sub(s.ticket.since))
 	s.sendAdmissionRequest(&nodewire.AdmissionRequest{Class: uint32(s.ticket.class), AgeMs: ageMs})
 }
@@ -165,6 +181,8 @@ func (s *session) sendAdmissionRequest(request *nodewire.AdmissionRequest) {
 func (s *session) handleDecision(decision *nodewire.AdmissionDecision) {
 	delay := nodewire.ToDuration(decision.DelayMs)
 	if decision.Result == wire.Result_QUEUED {
+		s.ticket.estimatedAt = s.shard.config.Clock.Now()
+		s.ticket.expectedAt = s.ticket.estimatedAt.Add(delay)
 		s.sendQueuedReplies(delay, "waiting for admission")
 		return
 	}
