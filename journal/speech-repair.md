@@ -85,3 +85,18 @@ In Chromium, 15 s lost words on the UMTS trace: 75 to 89% were understood in fou
 stays silent for about 10 s more, because it sends nothing until a connectivity check has crossed both queues. With 25 s, one run
 understood 97%, together with the changes of [holding-links.md](holding-links.md). The cost is that a listener may hear speech 25 s late after a long
 outage, and is told so. The default is 25 s.
+
+## A bound on speech in the link's queue
+
+`unusual-links.yaml --speech` showed what unbounded sending costs. Speech now waits at the sender while reports show 500 ms of
+queue, and after 6 s without a report. Median excess freeze in seconds, with the estimator of four states:
+
+| Link | No speech | Unbounded | Bounded |
+|---|---|---|---|
+| Holds its packets for 30 s | 2.6 | 5.4 | 3.2 |
+| The downlink falls to 24 kbit/s for 30 s | 0 | 19.6 | 16.5 |
+| Five calls share a downlink of 128 kbit/s | 0.06 | No recovery | No recovery |
+
+The last two links cannot carry 24 kbit/s of speech beside the reports, and the bound does not cure them. The probable cause is that the
+estimator comes to count their queue as part of the route. Ignoring that would silence speech beside any upload that fills a deep queue, so it was
+not tried. Words within 1 s on the traces fell by 2 to 3 points, which is within the noise.

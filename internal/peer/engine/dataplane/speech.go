@@ -23,6 +23,10 @@ const (
 	speechBacklogShare = 0.5
 	minCatchUpGain     = 1.5
 	maxCatchUpGain     = 8
+	// Speech waits at the sender while reports show maxSpeechQueue in the link, which would delay the reports of the
+	// other direction too, and after maxUnreportedSpeech without any report.
+	maxSpeechQueue      = 500 * time.Millisecond
+	maxUnreportedSpeech = 6 * time.Second
 	// On a route that a backlog may fill, video stops for videoYieldTime after a packet has left lateSpeechAge late.
 	lateSpeechAge  = 400 * time.Millisecond
 	videoYieldTime = 700 * time.Millisecond
@@ -66,7 +70,7 @@ func (p *Plane) sendSpeech() {
 		p.sendUnrepairedAudio(best)
 		return
 	}
-	for p.epoch != 0 && best != nil && sender.HasRecord() {
+	for p.epoch != 0 && best != nil && sender.HasRecord() && p.acceptsSpeech(best) {
 		sourceRate := max(float64(p.speech.sourceRate.getRate(p.now)), 1)
 		if dueAt := p.speech.sentAt + getSpeechInterval(best, p.speech.sentSize, sourceRate); dueAt > p.now {
 			p.nextBurstAt = min(p.nextBurstAt, dueAt)
@@ -84,6 +88,15 @@ func (p *Plane) sendSpeech() {
 		p.sendRecord(best, mode, record, 0, route.Payload{Kind: packet.KindSpeech, ID: id})
 		p.speech.sentAt, p.speech.sentSize = p.now, len(record)
 	}
+}
+
+// acceptsSpeech is false while only a report can show that selected has room.
+func (p *Plane) acceptsSpeech(selected *route.Route) bool {
+	unreportedTime := selected.GetUnreportedTime(p.now)
+	if unreportedTime < route.SilenceTimeout {
+		return selected.Estimator.GetQueueDelay() < maxSpeechQueue
+	}
+	return unreportedTime < maxUnreportedSpeech
 }
 
 // sendUnrepairedAudio sends each packet at most once, to a peer that has not announced wire.FeatureSpeechRepair.
