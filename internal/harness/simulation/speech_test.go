@@ -91,3 +91,18 @@ func TestMuteDiscardsSpeechThatHasNotArrived(t *testing.T) {
 		assert.False(t, word.GetCaptureTime() > downAt && word.GetCaptureTime() < unmutedAt, "word %v", word)
 	}
 }
+
+func TestAudioTimestampsAheadOfTheClockLeaveThePictureFresh(t *testing.T) {
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
+		field, expert := s.field.getNewestInstance(), s.expert.getNewestInstance()
+		expert.expectedAudioCount = 250
+		for range expert.expectedAudioCount {
+			field.handleEvent(func(now time.Duration) {
+				field.engine.SendAudio(now, wire.AudioPacket{CapturedAt: now + time.Second, Payload: []byte{0}}, now)
+			})
+			sim.RunFor(20 * time.Millisecond)
+		}
+		assert.Equal(t, wire.Status_HEALTHY, expert.status.Status)
+	})
+}

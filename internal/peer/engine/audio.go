@@ -33,7 +33,7 @@ func (e *Engine) deliverAudio(work dataplane.Output) {
 	for _, packet := range work.Audio {
 		e.remoteAudio.PacketPassed(e.now)
 		// The bound of an age includes the least delays of both directions.
-		age, roundTrip := e.control.MeasureAge(e.now, packet.CapturedAt), e.control.GetMinRoundTrip()
+		age, roundTrip := e.control.PeekAge(e.now, packet.CapturedAt), e.control.GetMinRoundTrip()
 		if age == clock.Never {
 			age = roundTrip
 		}

@@ -6,8 +6,8 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// maxAudioLag is how far the audio timestamps may fall behind the clock before the
-// difference counts as a gap in the capture. It exceeds the jitter of a sound device.
+// maxAudioLag is how far the audio timestamps may be from the clock. If they fall further
+// behind, that counts as a gap in the capture. It exceeds the jitter of a sound device.
 const maxAudioLag = 100 * time.Millisecond
 
 // audioClock infers capture times from the durations of packets and the times at which the application supplies them.
@@ -26,7 +26,8 @@ func (c *audioClock) advance(now, duration time.Duration) (capturedAt, earliestA
 		c.earliestNextAt = now
 	}
 	c.earliestNextAt, c.suppliedAt = min(c.earliestNextAt+duration, now), now
-	if c.nextAt += duration; c.nextAt < now-maxAudioLag {
+	// Packets that have queued would otherwise put all later timestamps ahead of the clock.
+	if c.nextAt = min(c.nextAt+duration, now+maxAudioLag); c.nextAt < now-maxAudioLag {
 		c.nextAt = now
 	}
 	return c.nextAt - duration, c.earliestNextAt - duration

@@ -22,7 +22,8 @@ func TestAudioClockNeverDatesAQueuedPacketLate(t *testing.T) {
 				now += time.Duration(random.IntN(1000)) * time.Millisecond
 			}
 			isCalibrated = isCalibrated || now == startedAt+duration
-			_, earliestAt := inferred.advance(now, duration)
+			capturedAt, earliestAt := inferred.advance(now, duration)
+			require.Less(t, capturedAt, now+maxAudioLag)
 			require.True(t, !isCalibrated || earliestAt <= startedAt, "seed %d, packet %d", seed, index)
 		}
 	}

@@ -118,6 +118,14 @@ func (x *Exchange) checkSleep(now time.Duration) {
 // GetMinRoundTrip returns the shortest round trip of any probe, or 0.
 func (x *Exchange) GetMinRoundTrip() time.Duration { return x.minRoundTrip }
 
+// PeekAge is MeasureAge for a timestamp that may run ahead of the other peer's clock, as a sound device's
+// does. It draws no conclusion about the clocks from it.
+func (x *Exchange) PeekAge(now, remoteTime time.Duration) time.Duration {
+	x.checkSleep(now)
+	ages := x.ages
+	return ages.MeasureAge(now, remoteTime)
+}
+
 // MeasureAge returns the greatest possible age of something that the other peer stamped remoteTime, or clock.Never.
 func (x *Exchange) MeasureAge(now, remoteTime time.Duration) time.Duration {
 	x.checkSleep(now)
