@@ -82,3 +82,12 @@ fade, against 21 for one plain connection, and speech is already late in the 20 
 With two interfaces nothing is closed, because the roaming connection follows only the default route. Delaying the
 roaming restart on a link that has recently paused was not built: it would slow the recovery from a handover, which often
 follows a fade, and the checks of one connection have the same rate however many pairs it has.
+
+## A stream connection on a narrow link
+
+At 64 kbit/s the setup of the TLS connection lost packets on the full link, and its checks then took 25 to 50 kbit/s for a
+minute. While UDP works and the estimate is under 150 kbit/s, the field peer now closes a stream connection that has not
+opened in 8 s, and leaves its replacement unanswered, which costs nothing and needs no change at the expert. It answers
+once the link is wider or UDP is lost, so a UDP block on such a link takes a TLS setup longer to heal.
+
+In two runs of `speech-64k` on a busy machine, the words understood within 1 s rose from 0 and 2% to 89 and 34%.

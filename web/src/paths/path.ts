@@ -1,4 +1,5 @@
 import type { PathConfig } from "../engine-api/paths.js";
+import { ignoreClosure } from "../streams.js";
 import {
   countInterfaces,
   isFromServer,
@@ -19,12 +20,21 @@ const COMMON_FAILURE_INTERVAL_MS = 3000;
 /** The handshakes of spare connections wait this long after a link's return, which first has a backlog to carry. */
 const REOPENING_DELAY_MS = 4000;
 
+/** Below this estimate, in bit/s, the checks of a stream connection that is slow to open leave no room for speech. */
+const NARROW_LINK_RATE = 150_000;
+/** On such a link, a stream connection that stands by for UDP gets this long to open. */
+const NARROW_SETUP_TIMEOUT_MS = 8000;
+
 /** The peer connections of one granted path. The field peer states how many it needs, and the expert offers them. */
 export class Path {
   readonly connections: Connection[] = [];
   private readonly replacementCounts: number[] = [];
+  private isClosed: boolean = false;
   private interfaceCount: number = 0;
   private suspendsSpares: boolean = false;
+  private remotePayload: string = "";
+  /** Whether the field peer leaves the expert's next stream connection unanswered, in which state it sends nothing. */
+  private isStreamPostponed: boolean = false;
   private publishedPayload: string = "";
 
   constructor(
@@ -36,6 +46,7 @@ export class Path {
 
   setRemoteDescription(payload: string): void {
     const descriptions = parseDescriptions(payload);
+    this.remotePayload = payload;
     const requestedCount = descriptions[0]?.connectionCount ?? 0;
     const isField = this.context.role === "field";
     this.suspendsSpares = descriptions[0]?.suspendsSpares ?? false;
@@ -43,7 +54,7 @@ export class Path {
     for (const [index, description] of descriptions.slice(0, this.connections.length).entries()) {
       if (description.replacementCount !== this.replacementCounts[index]) {
         // The expert waits for the answer to its newest connection.
-        if (!isField) continue;
+        if (!isField || (this.isStreamPostponed && CONNECTION_KINDS[index] === "stream")) continue;
         this.openConnection(index, description.replacementCount);
       }
       const candidates = isField
@@ -59,6 +70,7 @@ export class Path {
       return reportPathFailure(this.context, this.config.id, "its ICE restarts have reached the socket limit");
     if (this.context.role === "field") {
       for (const connection of this.connections) connection.checkSetup();
+      this.postponeStreamIfNarrow().catch(ignoreClosure);
       return;
     }
     this.reopenSpares();
@@ -71,7 +83,24 @@ export class Path {
   }
 
   close(): void {
+    this.isClosed = true;
     for (const connection of this.connections) connection.close();
+  }
+
+  /** Keeps the setup of a stream connection off a narrow link for as long as UDP works. */
+  private async postponeStreamIfNarrow(): Promise<void> {
+    const stream = this.connections[CONNECTION_KINDS.indexOf("stream")];
+    if (!stream || stream.isConnected) return;
+    const { estimate } = await this.context.driver.getStatistics();
+    if (this.isClosed || !this.connections.includes(stream)) return;
+    const hasUdp = this.connections.some((other: Connection): boolean => other !== stream && other.isConnected);
+    const wasPostponed = this.isStreamPostponed;
+    this.isStreamPostponed = hasUdp && estimate > 0 && estimate < NARROW_LINK_RATE;
+    if (wasPostponed && !this.isStreamPostponed) this.setRemoteDescription(this.remotePayload);
+    // The expert replaces only its first stream connection for being slow.
+    const isFirst = this.replacementCounts[CONNECTION_KINDS.indexOf("stream")] === 0;
+    const isSlow = !stream.hasConnected && performance.now() - stream.createdAt > NARROW_SETUP_TIMEOUT_MS;
+    if (this.isStreamPostponed && isFirst && isSlow && !stream.isClosed) stream.close();
   }
 
   /** Returns the roaming connection if it can stand in for the others, as it can for a field peer with one interface. */
