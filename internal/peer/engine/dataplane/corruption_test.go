@@ -2,6 +2,7 @@ package dataplane_test
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -85,9 +86,12 @@ func TestOneWrongNumberDoesNoLastingDamage(t *testing.T) {
 	fieldCounts := []int{2, 10, 4, 3, 3}
 	for index, kind := range corruptedKinds {
 		for fieldIndex := range fieldCounts[index] {
-			for _, difference := range []int64{-1 << 42, -1, 1, 2, 100, 8190, 20_000, 1 << 32, 1<<42 - 1<<26} {
-				requireRecoveryFromCorruption(t, kind, fieldIndex, difference)
-			}
+			t.Run(fmt.Sprintf("kind %d field %d", kind, fieldIndex), func(t *testing.T) {
+				t.Parallel()
+				for _, difference := range []int64{-1 << 42, -1, 1, 2, 100, 8190, 20_000, 1 << 32, 1<<42 - 1<<26} {
+					requireRecoveryFromCorruption(t, kind, fieldIndex, difference)
+				}
+			})
 		}
 	}
 }

@@ -120,9 +120,17 @@ func TestMeasurementsHaveNoGrossFailure(t *testing.T) {
 // requireBounds fails the test unless at least four fifths of the seeds meet each bound.
 func requireBounds(t *testing.T, measure measurement, atLeast, atMost metrics) {
 	t.Helper()
-	values := map[string][]float64{}
-	for seed := range *boundedSeedCount {
-		for unit, value := range measure(newSimulation(t, seed+1)) {
+	results, values := make([]metrics, *boundedSeedCount), map[string][]float64{}
+	t.Run("seeds", func(t *testing.T) {
+		for index := range results {
+			t.Run(strconv.Itoa(index+1), func(t *testing.T) {
+				t.Parallel()
+				results[index] = measure(newSimulation(t, uint64(index+1)))
+			})
+		}
+	})
+	for _, result := range results {
+		for unit, value := range result {
 			values[unit] = append(values[unit], value)
 		}
 	}
