@@ -100,8 +100,12 @@ func (e *Estimator) ShareUplink(other *Estimator) {
 	e.spacing.backlogged = other.spacing.backlogged
 }
 
-// InheritSharing makes the route as cautious as another one of its uplink, whose other flows it will meet.
-func (e *Estimator) InheritSharing(other *Estimator) { e.congestedRate = other.congestedRate }
+// InheritSharing makes the route as cautious as another one of its uplink, whose other flows and pauses it will meet.
+func (e *Estimator) InheritSharing(other *Estimator) {
+	e.congestedRate = other.congestedRate
+	e.spacing.intermittentUntil = max(e.spacing.intermittentUntil, other.spacing.intermittentUntil)
+	e.spacing.isIntermittent = e.spacing.isIntermittent || other.spacing.isIntermittent
+}
 
 // GetRate returns the rate at which the route may be used.
 func (e *Estimator) GetRate() float64 { return e.rate }

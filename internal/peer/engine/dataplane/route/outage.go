@@ -96,8 +96,8 @@ func (r *Route) GetUnreportedTime(now time.Duration) time.Duration {
 	return now - describedAt - r.Estimator.GetRoundTrip()
 }
 
-// MayLackOnlyReports reports whether the route was silent at the last ranking, on a link whose
-// directions pause separately, and no recent report has shown that its packets are held.
+// MayLackOnlyReports reports whether the route was silent at the last ranking, on a link whose directions
+// pause separately or whose reports queue, and no recent report has shown that its packets are held.
 func (r *Route) MayLackOnlyReports() bool { return r.mayLackOnlyReports }
 
 // GetResumedRate returns the capacity of a route that has recently resumed after a pause and has a short queue, or 0.

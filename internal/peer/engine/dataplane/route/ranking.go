@@ -50,7 +50,8 @@ func (t *Table) Rank(now time.Duration) {
 		}
 		route.lateness = now - route.getReportDueTime()
 		route.mayLackOnlyReports = route.IsSilent() && route.lateness < maxFlightTime &&
-			route.Estimator.IsIntermittent() && route.GetUnreportedTime(now) > SilenceTimeout/2
+			(route.Estimator.IsIntermittent() || route.Estimator.GetReturnQueue() >= outageTimeout) &&
+			route.GetUnreportedTime(now) > SilenceTimeout/2
 		if route.lateness >= outageTimeout {
 			route.pausedAt = now
 		}
