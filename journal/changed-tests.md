@@ -1,0 +1,67 @@
+# Review of the tests that changed since a457f88
+
+**Problem.** A test that is edited together with the code it checks can be made to pass by asking less. A model that wrote
+none of the changes therefore read every edit to an existing test, checker or scenario, and the history of the new tests.
+No person has repeated the review. Renames, moved helpers and added cases are not listed.
+
+The figures are single runs on virtual time at bb387b3, made by undoing the edit in question. The reviewer ran no test that
+uses real time or a browser. A narrowing that happened before a test's first commit shows only where a comment or a note admits it.
+
+## Tests that existed
+
+| Test | Change | Reason | Verdict |
+|---|---|---|---|
+| Deadlines in `test/acceptance` | 2 s, 15 s and 5.25 s became 3 s, 22.5 s and 7.5 s | They had under 25% of margin in real time | Weaker, and required. `TestDeadlinesHold`, `TestMissingAudioIsReportedWithinTheDeadline` and `TestServerHealthEndsExactlyWithLease` assert the exact bounds on virtual time, and the history checker keeps its 2 s and 15 s |
+| `TestMeasurementsHaveNoGrossFailure` | The same bounds, on four of five seeds instead of seed 1 | One seed said little: 7 of 20 others failed | Broader, but **weaker**: the fifth seed has no bound. See below |
+| `TestFieldPeerChecksItsRelayMoreOftenThanItProbes` | A cellular link instead of GEO | Blind keyframes replace checks on a long route | **Weaker**. GEO fails both bounds, with 22 checks a second (at least 30) and 16 datagrams (at most 12), and got none of its own |
+| The Reno competitor of the data plane's tests | The shared model in `bulkflow` | That one is checked against the kernel | As strict |
+| Checker: one outcome for each transfer | An unconfirmed failure is excused only after 10 s without contact, not always | The receiver now confirms after the end | Stricter |
+| Checker: transfers end with their session | A transfer that awaits confirmation has 5 minutes more | The product's documented timeout for a slow disk | Weaker, and required. The allowance ends with the registry's outcome. It exceeds most runs, so only the simulation's final check shows that such a transfer ends, and no test reaches the timeout |
+| Checker: linearizability | Confirmations are left out | They change no grant | As strict |
+| Simulation: final state of a transfer | A published file must be `completed` in the registry. A sender may keep an unconfirmed failure, which the checker judges | The same | Stricter |
+| Simulation: messages | Each must be consumed by some instance, not only delivered to a surviving one | A crash in a callback lost messages | Stricter |
+| `TestTransferStates` | A verified transfer stays `finalizing` when the session ends | It awaits confirmation | As strict. `TestEarlierFormatFailsVerifiedTransferAndRefusesConfirmation` keeps the old case |
+| `TestPeerAheadOfTheRegistryEndsItsSessionAndFailsItsFiles` | The file fails after the receiver has been silent for 15 s, not at once | The receiver may have published it | Weaker in time, and required |
+| `TestPublishedFileIsCompletedWithoutTheLastCommit` | The registry and a restarted sender must say `completed`; the sender had to report an unconfirmed failure | All parties must agree | Stricter |
+| `TestAllocationsReturnToZero` | Uses the default servers again | The override hid a leak | Stricter |
+| `TestOccasionalFrameOfSlowLinkEndsNoAttempt` | The grant carries the reason | An attempt's proof now follows from its grant | As strict |
+| Backpressure and `FuzzRecordReceived` in `message` | Cover receipts too; the fuzz target requires recovery | New protocol | Stricter |
+| Freezes and webhooks in `admin` and `leader` | Sessions are older than their freezes; five events instead of three | New limit and new event | As strict |
+| `recorded-uplinks.yaml`, `regional-flap.yaml` | AT&T alone may freeze for 4 s instead of 2.5; the flap's five freeze goals are tighter | The stated targets | One weaker and required, five stricter. All six reference scenarios equal the specification's in goals and workload |
+| Browser launch and network | No autoplay override; reverse path filtering is on; source routing only on request | Users' defaults | Stricter |
+| `web/test/unit/audio.test.ts` | Rewritten for the new playout queue | The jitter buffer is gone | As strict for delay and continuity. Order and loss are now tested in `dataplane/speech` |
+| `web/test/unit/video.test.ts`, `link.test.ts` | Smaller pictures, and an earlier move to the data channel | Intended behaviour | As strict: still exact values |
+
+The unbounded fifth seed hid these results:
+
+| Case | Seed | Result | Bound |
+|---|---|---|---|
+| Growth resumes after a period of loss | 2 | 3.75% goodput | 40% |
+| A site stops competing after a loss-based flow | 2 | 497 ms of queue | 200 ms |
+| `TestFileLeavesRoomForVideoOnALinkThatHasFaded` | 3 | 3.67 s of stall | 0 |
+| Files of a full satellite site are saved | 1, the old test's | 96.58% fresh | 97% |
+| Parity repairs a satellite link | 5 | An overhead just over 1.45 | 1.45 |
+
+## New tests that were narrowed
+
+| Test | Change | Reason | Verdict |
+|---|---|---|---|
+| `TestFreezeRecordsMatchUnderRandomFaults` | Draws 11 of the 35 kinds of fault, and crashes only one role | Documented limits of the estimate | Narrower than the promise of 2 s, but documented. With five more link faults, 1 of 150 seeds fails: a freeze is dated just over 2 s late |
+| `TestUrgentPhotoCrossesANarrowLinkWithoutAStall` | Half the ordinary time, about 37 s, instead of 25 s | It takes 24, 24.5 and 26 s with a minimum bitrate of 250 kbit/s | **Weaker** than needed. Only benchmarks measure the 25 s |
+| `TestSpeechOfAnOutageIsPlayedLateAndTheListenerIsTold` | A delay of 1 to 7 s instead of 3 to 7 s | The player skips pauses of random length | **Weaker**: it measures 3.3 s |
+| `TestSessionsUseTheirRegionAndSurviveItsLoss` | Lost its promise of a save within 7 s of the loss | None recorded | **Weaker**: nothing else in it requires a commit after the loss |
+| `regions-apart.yaml` | A p99 save gap of 10 s instead of 5 s | It measured 9.4 s | **Weaker**: the goal followed the result |
+| `regions-uneven.yaml` | 20 admissions a second instead of 100 | None recorded | **Weaker**: slower joins are easier to spill |
+| `bench/relay/full-share.yaml` | Idle sessions pause over 2 s | Set-up before the measured window | As strict, but the recorded figures predate it |
+| `region-loss.yaml` | Its relayed calls include those in the flap | The stated target | Stricter |
+| `TestDifficultLinksCarryTheirCalls` | Four uploads in a short satellite queue may stall for 1.5 s | None recorded | Looser than the target of no stall |
+| `restricted-browser.test.ts`, `player.test.ts` | Ignore Firefox's own ICE diagnostics; accept either reason for a dead camera | Browsers differ | Justified |
+
+## Other checks
+
+No new test is without an assertion. `TestSessionsUseTheirRegionAndSurviveItsLoss` skips its check of the relay when the
+generator lags, and its goals do not count then, so it shows little on a busy machine.
+
+Three browser tests and the browser benchmark add a source routing rule, which stock Linux lacks. `docs/browser.md` names
+the rule, and another test requires the warning without it. The remaining flags provide devices and answer permission
+prompts, and one storage test exposes the garbage collector.
