@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
 # Builds the previous release from the git history into DIRECTORY, for the upgrade tests: galewright,
 # the browser tests' testbed with that release's call page, and today's test peer on that release's SDK.
-# Usage: scripts/build-previous-release.sh DIRECTORY
+# Usage: scripts/build-previous-release.sh [DIRECTORY]
+#
+# Without DIRECTORY it only checks that the checkout has that release.
 set -euo pipefail
 commit=a457f88
-mkdir -p "$1"
-output_directory=$(realpath "$1")
+output_directory=${1:+$(realpath -m "$1")}
 cd "$(dirname "$0")/.."
 
 if ! git cat-file -e "$commit^{commit}" 2>/dev/null; then
@@ -13,6 +14,8 @@ if ! git cat-file -e "$commit^{commit}" 2>/dev/null; then
     "Use a git clone with its history; 'git fetch --unshallow' completes a shallow one." >&2
   exit 1
 fi
+[[ -n $output_directory ]] || exit 0
+mkdir -p "$output_directory"
 source_directory=$(mktemp -d)
 trap 'rm -rf "$source_directory"' EXIT
 git archive "$commit" | tar -x -C "$source_directory"

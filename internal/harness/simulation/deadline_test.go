@@ -62,7 +62,7 @@ func TestDeadlinesHold(t *testing.T) {
 		}, wire.Reason_NO_REASON},
 		"video is dropped": {func(_ *simulator, s *session) func() {
 			return s.field.dropRecords(packet.KindFragment, packet.KindParity, packet.KindPiece)
-		}, wire.Reason_NO_REASON},
+		}, wire.Reason_VIDEO_STALLED},
 		"decoder fails beside a file": {func(sim *simulator, s *session) func() {
 			s.field.getNewestInstance().sendFile(100 * chunkSize)
 			return failMedia(sim, s.expert)

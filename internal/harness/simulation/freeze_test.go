@@ -259,6 +259,7 @@ func TestLateCallDetectsHealsAndRecordsStall(t *testing.T) {
 var freezeFaultNames = []string{
 	"link outage", "address change", "camera or decoder failure", "hung camera",
 	"node crash", "cluster power loss", "mesh partition", "relay crash", "relay black hole",
+	"reordering and duplication",
 }
 
 // maxUnstoredAge is the time after a freeze in which a crash of the expert can lose it.

@@ -51,9 +51,7 @@ func TestSpeechOfAnOutageIsPlayedLateAndTheListenerIsTold(t *testing.T) {
 		sim.RunFor(2 * time.Second)
 		status := s.expert.getNewestInstance().status
 		assert.Equal(t, wire.Reason_AUDIO_LATE, status.AudioReason)
-		// The player skips the pauses of the backlog, whose lengths are random.
-		assert.Greater(t, status.AudioDelay, time.Second)
-		assert.Less(t, status.AudioDelay, 7*time.Second)
+		assert.InDelta(t, 5*time.Second, status.AudioDelay, float64(2*time.Second))
 		sim.RunFor(25 * time.Second)
 		assert.Equal(t, wire.Reason_NO_REASON, s.expert.getNewestInstance().status.AudioReason)
 	})
@@ -104,5 +102,7 @@ func TestAudioTimestampsAheadOfTheClockLeaveThePictureFresh(t *testing.T) {
 			sim.RunFor(20 * time.Millisecond)
 		}
 		assert.Equal(t, wire.Status_HEALTHY, expert.status.Status)
+		sim.RunFor(time.Second)
+		field.applyAction(choiceKey{setting: wire.Setting_MUTE}, true)
 	})
 }

@@ -38,9 +38,13 @@ func measurePhoto(t *testing.T, delay time.Duration, isUrgent bool) (duration ti
 }
 
 func TestUrgentPhotoCrossesANarrowLinkWithoutAStall(t *testing.T) {
-	for _, delay := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 300 * time.Millisecond} {
+	// The explicit minimum bitrate of a simulated session forbids a thumbnail, which a satellite link needs for 25 s.
+	for delay, limit := range map[time.Duration]time.Duration{
+		20 * time.Millisecond: 25 * time.Second, 100 * time.Millisecond: 25 * time.Second, 300 * time.Millisecond: 27 * time.Second,
+	} {
 		urgent, ordinary := measurePhoto(t, delay, true), measurePhoto(t, delay, false)
 		t.Logf("one-way delay %v: %v if urgent, otherwise %v", delay, urgent, ordinary)
 		assert.Less(t, urgent, ordinary/2)
+		assert.LessOrEqual(t, urgent, limit)
 	}
 }

@@ -62,8 +62,7 @@ func (p *Planner) PlanPaths(now, roundTrip time.Duration, grant *wire.Grant, ope
 		expectedRelayCount = 1
 	}
 	plan.AddDirect = grant.CountUsablePaths(wire.PathKind_DIRECT) == 0
-	plan.AddRelay = grant.CountUsablePaths(wire.PathKind_RELAY) < expectedRelayCount &&
-		!grant.HasSparePath(wire.PathKind_RELAY) && (!p.IsLinkNarrow || grant.CountUsablePaths(wire.PathKind_RELAY) == 0)
+	plan.AddRelay = p.needsRelay(grant, expectedRelayCount)
 	for _, path := range open {
 		// A working session gives a relay that was only late the time to be reinstated.
 		isLost := path.Retired && (evidencePath == 0 || now-path.RetiredAt >= promotionDelay)
@@ -75,6 +74,14 @@ func (p *Planner) PlanPaths(now, roundTrip time.Duration, grant *wire.Grant, ope
 		}
 	}
 	return plan
+}
+
+// needsRelay reports whether a relay path must be added to reach expectedCount.
+func (p *Planner) needsRelay(grant *wire.Grant, expectedCount int) bool {
+	if p.IsLinkNarrow {
+		expectedCount = min(expectedCount, 1)
+	}
+	return grant.CountUsablePaths(wire.PathKind_RELAY) < expectedCount && !grant.HasSparePath(wire.PathKind_RELAY)
 }
 
 // staysRelayed reports whether the direct path has never worked, or has had connectTimeout to return.
