@@ -106,3 +106,20 @@ func TestAudioTimestampsAheadOfTheClockLeaveThePictureFresh(t *testing.T) {
 		field.applyAction(choiceKey{setting: wire.Setting_MUTE}, true)
 	})
 }
+
+func TestSpeechThatOvertakesItsUnmuteIsHeard(t *testing.T) {
+	spoken, heard := runConversation(t, 0, func(sim *simulator, s *session) {
+		field := s.field.getNewestInstance()
+		field.applyAction(choiceKey{setting: wire.Setting_MUTE}, true)
+		sim.RunFor(2 * time.Second)
+		// The listener learns of the unmute only from the registry, and that takes longer than the speech.
+		defer s.expert.impairLinks(downlinkOnly, impairment{Traffic: signalingTraffic, Loss: 1})()
+		sim.Schedule(time.Second, func() { field.applyAction(choiceKey{setting: wire.Setting_MUTE}, false) })
+		restore := s.field.impairLinks(bothDirections, impairment{Traffic: directTraffic | relayTraffic, Loss: 1})
+		sim.RunFor(4 * time.Second)
+		restore()
+		sim.RunFor(20 * time.Second)
+	})
+	assert.NotEmpty(t, spoken)
+	assert.Len(t, heard, len(spoken))
+}

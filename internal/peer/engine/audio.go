@@ -26,7 +26,8 @@ func (e *Engine) HandleAudioOverflow() { e.playout.HandleDroppedPackets(e.now, 1
 
 // deliverAudio passes on the packets that the other user's choice and the local delay bound allow.
 func (e *Engine) deliverAudio(work dataplane.Output) {
-	if e.intents.GetRemote().GetMuted() {
+	// A repaired stream has nothing from a mute, and its backlog can overtake the unmute that preceded it.
+	if e.intents.GetRemote().GetMuted() && !e.plane.GetRemoteFeatures().Has(wire.FeatureSpeechRepair) {
 		return
 	}
 	droppedCount := work.SkippedAudioCount

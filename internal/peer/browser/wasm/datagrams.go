@@ -85,3 +85,6 @@ func (*peer) SendDatagrams(path wire.PathID, route transport.RouteID, datagrams 
 		outgoingBatch = append(outgoingBatch, datagram.Bytes...)
 	}
 }
+
+// Only JavaScript calls the exports, which the linter cannot see.
+var _ = []any{allocateIncomingBatch, advance, getOutgoingSize, takeOutgoingBatch}
