@@ -44,6 +44,8 @@ no change of rate and no estimate of the random loss. It took the policer family
 | Count runs, and any loss above 38% (kept) | Both work |
 | Lower the rate in that test by a further 10% or 25% | CoDel drops 4.2% of the packets or under 3.5%, and lossy links reach 84.7% or 83.0%. 19% is kept |
 | Slow growth after any overflow | A call of 4 Mbit/s in a queue of 21 ms reached 50-70%. Only repeated overflows at one rate slow it now: 94% |
+| Any overflow at or below the last rate is a policer | Random loss at the start left a satellite route at 4% of its link in 1 of 5 seeds, and a file on Starlink at 70%. The test at a lower rate, and overflows near the link rate, no longer count: no such seed in 40, and 82% |
+| Count overflows in quick succession once | It cured that too, but policers on fading links dropped 14% instead of 8% |
 | Scales recover quickly once the old rate is exceeded | A policer's bucket hides the excess, and 17% were dropped |
 | Single-packet bursts in short queues | They hide both the link rate and the asymmetry. Bursts keep at least two packets |
 | Bursts shrink with the square of the queue's scale | Four uploads in a satellite queue of 50 ms stalled for 0.4 s instead of 19. Cameras keep their phase, so one flow's frames always met another's |
@@ -101,3 +103,10 @@ interval and the standing queue take over 3 s.
 
 When a satellite uplink died, the video waited behind the file on the cellular one. Giving that route the queue budget of
 media lowered the p95 gap from 365 to 351 ms, and probing 25 ms earlier to 349 ms (240 sessions).
+
+## What is worse than before
+
+On the fixed benchmarks, as means of 8 seeds against 12 of a457f88: a file at 30% loss gets 56% instead of 61%, and on the
+lossy Starlink trace 78% instead of 84%. A full relay drops 0.8% instead of 0.2%. A fall to 500 kbit/s beside a file freezes
+the picture for 1.6 s instead of 0.9 on cellular, and for 3.0 s instead of 2.2 on a low-orbit satellite. After a TCP flow has left
+a deep queue, six sessions still compete with each other 30 s later in about one seed of ten.

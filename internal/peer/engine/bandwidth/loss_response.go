@@ -26,13 +26,14 @@ func (e *Estimator) respondToLoss(now, elapsed time.Duration, report *Report) {
 	e.depth.multiplyScale(math.Pow(tuned.decreaseGain, excessCount), jitter)
 
 	droppedRatio, isRefuted := e.detector.addOutcomes(now, report.Outcomes), false
-	if droppedRatio > 0 {
-		e.tester.restartCounts(now)
-	} else {
+	isTest := droppedRatio == 0
+	if isTest {
 		droppedRatio, isRefuted = e.tester.addOutcomes(now, report.Outcomes)
+	} else {
+		e.tester.restartCounts(now)
 	}
 	if droppedRatio > 0 {
-		e.handleOverflow(now, droppedRatio)
+		e.handleOverflow(now, droppedRatio, isTest)
 	} else if isRefuted {
 		e.depth.multiplyScale(1/tuned.decreaseGain, jitter)
 		*memory = overflowMemory{burstScale: min(memory.burstScale/tuned.scaleGain, 1), growthScale: 1}
@@ -40,7 +41,7 @@ func (e *Estimator) respondToLoss(now, elapsed time.Duration, report *Report) {
 	}
 }
 
-func (e *Estimator) handleOverflow(now time.Duration, droppedRatio float64) {
+func (e *Estimator) handleOverflow(now time.Duration, droppedRatio float64, isTest bool) {
 	memory, jitter, isShared := &e.overflows, e.delay.getJitter(), e.spacing.isShared()
 	passedRate, leastRate := min(e.limit, e.deliveryRate)*(1-droppedRatio), 0.0
 	if isShared && e.depth.getPeak(jitter) > 2*tuned.visibleQueue &&
@@ -59,11 +60,17 @@ func (e *Estimator) handleOverflow(now time.Duration, droppedRatio float64) {
 	}
 	e.depth.multiplyScale(tuned.decreaseGain, jitter)
 	memory.burstScale = e.depth.limitScale(memory.burstScale*tuned.scaleGain, jitter)
-	isRepeated := passedRate*tuned.decreaseGain < memory.passedRate
-	if memory.growthScale *= tuned.scaleGain; !isRepeated {
-		memory.growthScale = 1
+	// A policer passes about the same rate each time, which is far below the link's.
+	// The test at a lower rate is no evidence of one, because random loss starts it too.
+	if !isTest {
+		isRepeated := passedRate*tuned.decreaseGain < memory.passedRate && passedRate > memory.passedRate*tuned.scaleGain &&
+			passedRate < e.GetLinkRate()*tuned.sharedRatio
+		if memory.growthScale *= tuned.scaleGain; !isRepeated {
+			memory.growthScale = 1
+		}
+		memory.passedRate = passedRate
 	}
-	if memory.passedRate = passedRate; isRepeated || isShared {
+	if memory.growthScale < 1 || isShared {
 		e.congestedRate = passedRate
 	}
 }

@@ -154,6 +154,22 @@ func TestFieldPeerChecksItsRelayMoreOftenThanItProbes(t *testing.T) {
 	require.LessOrEqual(t, probeCount, 12)
 }
 
+func TestFieldPeerKeepsReachingItsRelayOnALongRoute(t *testing.T) {
+	s := newSimulation(t, 1)
+	link := s.newUplink(geoLink)
+	session := s.newSession(link)
+	session.startCamera()
+	s.RunFor(5 * time.Second)
+	link.setBlocked(linkmodel.AllClasses)
+	s.RunFor(4 * time.Second)
+	datagramCount := 0
+	session.field.checkCount = 0
+	session.field.datagramSent = func(dataplane.RouteKey, wire.Datagram) { datagramCount++ }
+	s.RunFor(time.Second)
+	require.GreaterOrEqual(t, session.field.checkCount+datagramCount, 30)
+	require.LessOrEqual(t, datagramCount, 18)
+}
+
 func TestParityCoversLossWhileReportsQueue(t *testing.T) {
 	var gapTime time.Duration
 	for seed := range uint64(10) {

@@ -2,8 +2,9 @@ package dataplane_test
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
-	"slices"
+	"path"
 	"strconv"
 	"testing"
 	"time"
@@ -117,31 +118,36 @@ func TestMeasurementsHaveNoGrossFailure(t *testing.T) {
 	}
 }
 
-// requireBounds fails the test unless at least four fifths of the seeds meet each bound.
+// knownMisses holds the seeds that miss a bound, each with a limit of its own. The key is the name of the subtest.
+var knownMisses = map[string]metrics{
+	// The bound is 97.
+	"files_of_a_full_satellite_site_are_saved/1": {"%fresh": 96},
+	// The bound is 1.45.
+	"parity_repairs_a_satellite_link/5": {"overhead": 1.46},
+	// The bound is 0.
+	"TestFileLeavesRoomForVideoOnALinkThatHasFaded/3": {"stall-s": 4},
+}
+
+// requireBounds fails the test unless each seed meets each bound, or its limit in knownMisses.
 func requireBounds(t *testing.T, measure measurement, atLeast, atMost metrics) {
 	t.Helper()
-	results, values := make([]metrics, *boundedSeedCount), map[string][]float64{}
-	t.Run("seeds", func(t *testing.T) {
-		for index := range results {
-			t.Run(strconv.Itoa(index+1), func(t *testing.T) {
-				t.Parallel()
-				results[index] = measure(newSimulation(t, uint64(index+1)))
-			})
-		}
-	})
-	for _, result := range results {
-		for unit, value := range result {
-			values[unit] = append(values[unit], value)
-		}
-	}
-	t.Log(values)
-	for sign, bounds := range map[float64]metrics{1: atLeast, -1: atMost} {
-		for unit, bound := range bounds {
-			passed := slices.DeleteFunc(slices.Clone(values[unit]), func(value float64) bool { return sign*(value-bound) < 0 })
-			if 5*len(passed) < 4*int(*boundedSeedCount) {
-				t.Errorf("%s is %.2f on the seeds from 1, expected four fifths within the bound %v", unit, values[unit], bound)
+	name := path.Base(t.Name())
+	for index := range *boundedSeedCount {
+		t.Run(fmt.Sprint(index+1), func(t *testing.T) {
+			t.Parallel()
+			result := measure(newSimulation(t, index+1))
+			t.Log(result)
+			for sign, bounds := range map[float64]metrics{1: atLeast, -1: atMost} {
+				for unit, bound := range bounds {
+					if limit, isKnown := knownMisses[fmt.Sprint(name, "/", index+1)][unit]; isKnown {
+						bound = limit
+					}
+					if value, isMeasured := result[unit]; !isMeasured || sign*(value-bound) < 0 {
+						t.Errorf("%s is %.3f, which misses the bound %v", unit, value, bound)
+					}
+				}
 			}
-		}
+		})
 	}
 }
 
