@@ -9,7 +9,7 @@ session also kept its decoded state on five replicas and its soft state on the l
 | List from a copy, on another goroutine | Rejected. It protects commits, but a page still costs all sessions |
 | One ordered set by ID, and filters applied while scanning it | Rejected. The console's usual question, which sessions are degraded, would scan all ended ones |
 | B-trees for each status and class of freeze duration, and by subject | Chosen. Each row is in at most four trees, and a filter selects whole trees |
-| A trigram index for the substring search | Rejected. An ID of 26 characters would need 24 entries, more than the whole budget of 300 bytes. A search skips at most 2,000 rows of a tree in one call, and the caller continues it |
+| A trigram index for the substring search | Rejected. An ID of 26 characters would need 24 entries, more than the whole budget of 300 bytes. A search skips at most 400 rows of a tree in one call, and the caller continues it |
 | Only the leader indexes ended sessions | Rejected. A new leader would decode all of them before it serves. Every replica indexes a session when it packs it |
 
 Each shard is asked for its share of the page plus two standard deviations, and again only if it may hold more of the first rows.

@@ -12,8 +12,8 @@ import (
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 )
 
-// maxSkipCount keeps one call of a search within about 0.2 ms of a leader's goroutine for each index tree.
-const maxSkipCount = 2000
+// maxSkipCount keeps one call of a search within about 0.3 ms of a leader's goroutine for each index tree.
+const maxSkipCount = 400
 
 // shardCursor is the position of a listing in one shard.
 type shardCursor struct {
