@@ -30,3 +30,12 @@ A shard's limit of 64 MiB follows from one mesh message for a copy, and from the
 Raising it for live sessions would need snapshots on another goroutine, which was not built. Ended sessions are only copied, so they
 got 64 MiB of their own. The rest was the default of 24 shards, which also leaves half of 48 nodes without a leadership; `generate` now gives a
 new cluster two for each node. A cluster that was created with 24 shards keeps them.
+
+## Measured
+
+Three four-core machines, 24 shards, 2,000 live and 200,000 ended sessions, 95 probe commits a second, one run each (`bench/signaling -ended-sessions`).
+Commit p99 was 18.4 ms without a listing, 17.3 ms while `sessions list` ran in a loop (17 s each), and 23.7 ms with four console views at 20 times the
+console's rate. A page took 13 to 15 ms, and a search without a match 263 ms. With 2,000 skipped rows a call, that search took 109 ms but raised commit p99 to 34 ms.
+
+The driver's own `listing` phase shows a p99 of 65 ms, with a warning that the driver is overloaded: it holds the whole list in the process that times the commits. So the figure above
+comes from the command line tool on another machine.

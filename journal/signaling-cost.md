@@ -104,3 +104,47 @@ leader's pause of 481 and 359 ms before, and 370 and 358 ms after. After its exi
 
 With all changes and 40,000 full sessions, a node used 0.66 core over the flap scenario and 0.56 in its last 40 s, down from 0.85 to 0.90.
 **The target is still missed.** The first 40 s cost more, because second standbys and recoveries do not wait for a batch.
+
+## Toward 40 µs for a session-second
+
+The target was 40 µs of CPU for each session-second with TLS, which is 0.13 core at a node's share of 40,000 sessions, with limits of 0.3 core and
+250 MB. **All three are missed.** The lease fixes the number of messages, so that gives the roofline: a session-second has 1.27 socket reads and about
+one write, which cost 14 µs in the kernel and 5 µs in TLS. That leaves 21 µs for everything else, including five replicas of each save. The
+rest of the profile is flat: 18% allocation and collection, 11% scheduling.
+
+Twelve four-core machines, 40,000 protocol-level sessions, TLS. Each row includes those above it and is one run. Equal code differed by 15% between clusters.
+
+| Change | Cores a node | Syncs/s |
+|---|---|---|
+| a457f88 | 0.58 | 140 |
+| Session and transfer indexes, fewer announcements between nodes | 0.55 | |
+| A repeated report is forwarded as a compact renewal. Handling forwards falls from 8% to 3.4% of the profile. With one thread | 0.48 | 160 |
+| A busy shard has one Raft round each 100 ms. The median save takes 127 ms instead of 93. With one thread | 0.40 | 57 |
+| The same with four threads, as shipped. Choosing the thread count by load was not built | 0.44 | |
+| Huge pages: 60 MB more. Not kept | No gain | |
+
+Then a loaded gateway asked its peers for up to 3 s between saves. That halved the saves, and I expected a large gain, but it cannot be told from the noise:
+the rounds had already been fixed in number. Three alternating runs on another cluster gave 0.49 to 0.54 core for a457f88 and 0.41 to 0.43 with all
+changes (75eff44). Memory rose from 334-346 MB to 363-366 MB. `GOGC=50` gave 293 MB and 0.42 core in one run; it is not the default.
+
+## 400,000 sessions
+
+48 nodes, 96 shards, 4,000 admissions/s. On one-core machines the network tunnel's own processes took the core and the joins never finished. So each node ran on a four-core
+machine, and was pinned to one core after the joins. The tunnel's 0.8 to 1.5 core is not counted. In a flap a fifth of the sessions lose their link. The second flap also kills four
+nodes of one zone. Then a fifth of the sessions rejoin at once. One run each:
+
+| Sessions, cores a node, commit | Steady cores | Recovery p50, p99 | With four killed | All rejoined |
+|---|---|---|---|---|
+| 400,000, 1, 75eff44 | 0.59 | 1.1 s, 6.7 s | 5.5 s, 19.3 s | No progress in 60 s |
+| 400,000, 2, 75eff44 | 0.63 | 0.26 s, 2.8 s | 0.85 s, 5.3 s | 24 s |
+| 400,000, 1, 88c424d | 0.59 | 0.61 s, 5.5 s | 5.1 s, 17.5 s | 31 s |
+| 200,000, 1, 88c424d | 0.44 | 0.24 s, 1.5 s | 0.48 s, 3.3 s | 10 s |
+
+The first run found two faults. A saturated leader ran its whole backlog of tasks before it handled Raft messages, so commits stopped; it now runs them in slices.
+And every waiting session asked the admission leader for its estimate, which starved the grants; a shard leader now confirms a long wait from a cached estimate.
+
+What remains:
+
+- Doubling the sessions adds only 0.15 core, or 35 µs for each further session-second. The other 0.3 core does not depend on the sessions; heartbeats and rounds among 48 nodes are the likely cost.
+- After a kill, each surviving node makes about 1,500 TLS handshakes of 0.7 to 0.9 ms at once. In the third run, the health lease of over 40% of the sessions lapsed meanwhile, on average over that phase.
+- A new leader builds its soft state on the Raft goroutine, about 200 ms at this size. With a saturated core that causes further elections: the third run had 120 between its joins and the kill.
