@@ -24,6 +24,7 @@ So an encoder has a floor for each size, and Firefox's stays high at any size. T
 | Both | | 3.8% |
 | Both, with the final rate controller | | 14% |
 | The same, down to 160×90, and no growth on brief rises of the estimate | 0%, 2.5% | 15%, 65% |
+| Speech sends no parity without spare rate, and a narrow link keeps its route | 0% | 1.9%, 8.8%, 13%; 15% and 25% with five runnable threads a core |
 
 The first guess for Firefox was its keyframe at each new bitrate, and spacing those out changed nothing. A log of frame
 sizes showed the cause: it gives a frame the bits for the time since the previous timestamp. After a skip of 1.5 s, a frame
@@ -32,9 +33,9 @@ behaviour is a way to set its rate: stretching that clock follows the plan withi
 without any keyframe. Configuring half the bitrate with twice the durations halves its keyframes; a quarter gained nothing
 more, and lost the upper range. Chromium ignores timestamps, and is reconfigured instead.
 
-Firefox misses the goal of 5% in most runs. In those the video takes only 5 to 15 kbit/s, yet the link's queue overflows
-from the join on, with 20 to 45% loss, while the peer sends 85 to 155 kbit/s. The excess is not video, and a smaller picture
-did not help. Once the queue drains, the call holds 12 frames/s.
+Firefox misses the goal of 5% in most runs. Before the last step, its video took only 5 to 15 kbit/s, yet the link's queue
+overflowed from the join on, with 20 to 45% loss, while the peer sent 85 to 155 kbit/s. A smaller picture did not help. The
+gaps that remain after the last step have not been analyzed.
 
 ## Fading links
 
@@ -45,7 +46,8 @@ not measured apart from each other.
 
 They did not bring that trace near its goal: the picture was over 1 s old for 47 s of 75. The largest part, 14 s, is a time
 in which the uplink works but the downlink is full, so that no report arrives and no video leaves. On the AT&T trace it
-was 6.2 s, with 5.5 s in gaps.
+was 6.2 s, with 5.5 s in gaps. After the last step above, on a machine that was 45% busy, the seconds over 1 s old and in gaps
+were 42.5 and 42.2 on UMTS, 6.2 and 5.4 on AT&T, and 1.7 and 2.3 on Verizon.
 
 ## Processor time
 
