@@ -100,6 +100,17 @@ func TestFreezeRecordsMatchWhatTheExpertSaw(t *testing.T) {
 		"expert reloads": {func(_ *simulator, s *session) {
 			s.expert.restartProgram(4*time.Second, false)
 		}, []explanation{expertRestart}},
+		"expert of a late call reloads": {func(sim *simulator, s *session) {
+			// The delay grows in steps, so that the picture never stands still for it.
+			for s.field.captureDelay < 1300*time.Millisecond {
+				s.field.captureDelay += 100 * time.Millisecond
+				sim.RunFor(time.Second)
+			}
+			sim.RunFor(40 * time.Second)
+			s.expert.restartProgram(6*time.Second, false)
+			sim.RunFor(10 * time.Second)
+			s.field.captureDelay = 0
+		}, []explanation{expertRestart}},
 		"expert reloads twice during an outage": {func(sim *simulator, s *session) {
 			defer s.field.impairLinks(bothDirections, blackout)()
 			for range 2 {

@@ -107,11 +107,17 @@ func (m *FreezeMeter) SetEarlierPicture(shownAt time.Duration) {
 	if m.phase < resumed || m.phase == resumed && shownAt < m.evidenceAt {
 		m.phase, m.evidenceAt = resumed, shownAt
 	}
+	// The first picture can overtake every heartbeat.
+	if freeze := m.ended; freeze.GetIsStartUnknown() && shownAt.Milliseconds() < freeze.StartedAtMs {
+		freeze.DurationMs = convertToMilliseconds(time.Duration(freeze.GetEndedAtMs())*time.Millisecond - shownAt)
+		freeze.StartedAtMs, freeze.IsStartUnknown = shownAt.Milliseconds(), false
+	}
 }
 
-// GetPictureAge returns the time since the newest picture or other evidence of this instance; false if it has had none.
+// GetPictureAge returns the time since the newest picture or other evidence of this instance; false if it has had none,
+// or if the field peer must still keep the time of an earlier instance's picture.
 func (m *FreezeMeter) GetPictureAge(now time.Duration) (time.Duration, bool) {
-	return now - m.evidenceAt, m.phase == measuring
+	return now - m.evidenceAt, m.phase == measuring && !m.ended.GetIsStartUnknown()
 }
 
 func (m *FreezeMeter) isFrozen() bool { return m.causes.longest != wire.Reason_NO_REASON }
