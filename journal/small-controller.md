@@ -110,3 +110,9 @@ On the fixed benchmarks, as means of 8 seeds against 12 of a457f88: a file at 30
 lossy Starlink trace 78% instead of 84%. A full relay drops 0.8% instead of 0.2%. A fall to 500 kbit/s beside a file freezes
 the picture for 1.6 s instead of 0.9 on cellular, and for 3.0 s instead of 2.2 on a low-orbit satellite. After a TCP flow has left
 a deep queue, six sessions still compete with each other 30 s later in about one seed of ten.
+
+## The policer in a browser
+
+Chromium behind an nftables policer of 600 kbit/s lost 32% of its bytes with the engine of a457f88, and 14% with the new one.
+The loss had moved the video to the relay, whose estimator had to find the policer again. With that memory passed between the
+routes of an uplink, it lost 3-5% (three runs, against one of each other build).

@@ -100,9 +100,13 @@ func (e *Estimator) ShareUplink(other *Estimator) {
 	e.spacing.backlogged = other.spacing.backlogged
 }
 
-// InheritSharing makes the route as cautious as another one of its uplink, whose other flows and pauses it will meet.
+// InheritSharing makes the route as cautious as another one of its uplink, whose other flows, pauses and policer it will meet.
 func (e *Estimator) InheritSharing(other *Estimator) {
 	e.congestedRate = other.congestedRate
+	// The overflows of a flow that has competed were those of a queue, not of a policer.
+	if other.overflows.growthScale < e.overflows.growthScale && other.competition.recentUntil == 0 {
+		e.overflows = other.overflows
+	}
 	e.spacing.intermittentUntil = max(e.spacing.intermittentUntil, other.spacing.intermittentUntil)
 	e.spacing.isIntermittent = e.spacing.isIntermittent || other.spacing.isIntermittent
 }
