@@ -100,14 +100,17 @@ func TestFreezeRecordsMatchWhatTheExpertSaw(t *testing.T) {
 		"expert reloads": {func(_ *simulator, s *session) {
 			s.expert.restartProgram(4*time.Second, false)
 		}, []explanation{expertRestart}},
-		"expert of a late call reloads": {func(sim *simulator, s *session) {
+		"expert of a late call reloads while the leader fails": {func(sim *simulator, s *session) {
 			// The delay grows in steps, so that the picture never stands still for it.
 			for s.field.captureDelay < 1300*time.Millisecond {
 				s.field.captureDelay += 100 * time.Millisecond
 				sim.RunFor(time.Second)
 			}
 			sim.RunFor(40 * time.Second)
-			s.expert.restartProgram(6*time.Second, false)
+			s.expert.crashDevice(false)
+			sim.RunFor(3 * time.Second)
+			s.restartShardLeader()
+			s.expert.startInstance()
 			sim.RunFor(10 * time.Second)
 			s.field.captureDelay = 0
 		}, []explanation{expertRestart}},

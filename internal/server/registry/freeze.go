@@ -16,6 +16,9 @@ import (
 // freezeDatingToleranceMs is the error of a freeze's date, from the report's transit and the leaders' wall clocks.
 const freezeDatingToleranceMs = 2000
 
+// maxReloadMs is the longest time without an expert that is part of a freeze. A degraded session is absent sooner.
+const maxReloadMs = 15_000
+
 func validateFreezes(report *wire.RecordFreezes) error {
 	if count := len(report.GetFreezes()); count == 0 || count > wire.MaxFreezeCount {
 		return fmt.Errorf("the request has %d freezes, expected 1 to %d", count, wire.MaxFreezeCount)
@@ -136,7 +139,7 @@ func continueFreeze(freeze, open *wire.Freeze) {
 	// A start from the field peer is more exact than the leader's, which depends on reports that may have been delayed.
 	if freeze.IsStartUnknown {
 		freeze.StartedAtMs, freeze.DurationMs = open.StartedAtMs, clampDuration(freeze.GetEndedAtMs()-open.StartedAtMs)
-	} else if open.IsStartUnknown {
+	} else if open.IsStartUnknown && open.StartedAtMs-freeze.StartedAtMs > maxReloadMs {
 		excludeBefore(freeze, open.StartedAtMs)
 	}
 	freeze.RouteBefore = open.RouteBefore
