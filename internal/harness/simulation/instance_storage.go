@@ -64,7 +64,7 @@ func (i *instance) StartOperation(operation transfer.Operation) {
 			i.hasDiskFailed = true
 			i.logf("disk operation %d of transfer %d failed: %v", operation.Kind, operation.Transfer, result.Err)
 		}
-		i.scheduleEvent(i.drawDiskDelay(), func(now time.Duration) { i.engine.OperationCompleted(now, result) })
+		i.scheduleEvent(i.drawDiskDelay(), func(now time.Duration) { i.engine.HandleOperationResult(now, result) })
 	})
 }
 

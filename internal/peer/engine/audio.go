@@ -10,7 +10,7 @@ import (
 
 // SendAudio sends packet, unless the user is muted or has been since earliestAt, the earliest start of its capture.
 func (e *Engine) SendAudio(now time.Duration, packet wire.AudioPacket, earliestAt time.Duration) {
-	e.localAudio.PacketPassed(now)
+	e.localAudio.RecordPacket(now)
 	if e.isAdmitted() && !e.intents.GetLocal().Muted && !e.localAudio.WasMutedSince(earliestAt) {
 		e.plane.SendAudio(now, packet)
 	}
@@ -32,7 +32,7 @@ func (e *Engine) deliverAudio(work dataplane.Output) {
 	}
 	droppedCount := work.SkippedAudioCount
 	for _, packet := range work.Audio {
-		e.remoteAudio.PacketPassed(e.now)
+		e.remoteAudio.RecordPacket(e.now)
 		// The bound of an age includes the least delays of both directions.
 		age, roundTrip := e.control.PeekAge(e.now, packet.CapturedAt), e.control.GetMinRoundTrip()
 		if age == clock.Never {

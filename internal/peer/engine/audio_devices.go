@@ -8,7 +8,7 @@ type speakerState struct {
 }
 
 // ExpectAudio states that the application has a microphone, so that one which never supplies audio is reported.
-func (e *Engine) ExpectAudio(now time.Duration) { e.localAudio.SourceAnnounced(now) }
+func (e *Engine) ExpectAudio(now time.Duration) { e.localAudio.RecordSource(now) }
 
 // SetSpeakerStalled states whether the local speaker fails to play. While it does and the other peer has audio,
 // both peers report SPEAKER_STALLED.

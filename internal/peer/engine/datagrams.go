@@ -25,7 +25,7 @@ func (e *Engine) HandleDatagram(
 	// Adopting the epoch may close the path.
 	if isCurrent := e.acceptEpoch(epoch); e.paths.IsOpen(path) {
 		key := dataplane.RouteKey{Path: path, Route: route}
-		_ = e.plane.PacketReceived(now, key, packet, datagram.ElidedSize, isCurrent)
+		_ = e.plane.HandlePacket(now, key, packet, datagram.ElidedSize, isCurrent)
 		e.receiveTunnelFrames()
 	}
 }
@@ -54,7 +54,7 @@ func (e *Engine) handleControl(path wire.PathID, epoch wire.Epoch, encoded []byt
 	}
 	e.speakers.isRemoteStalled = message.Heartbeat.SpeakerStalled
 	if message.Heartbeat.HasAudio {
-		e.remoteAudio.SourceAnnounced(e.now)
+		e.remoteAudio.RecordSource(e.now)
 	} else {
 		e.remoteAudio = health.AudioMonitor{}
 	}

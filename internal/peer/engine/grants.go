@@ -75,7 +75,7 @@ func (e *Engine) forgetRemoteInstance() {
 	e.control = control.NewExchange(e.config.GetPossibleSleep)
 	e.remoteVideo = video.NewRemote(e.config.Video.FrameRate)
 	e.remoteAudio = health.AudioMonitor{}
-	e.plane.PeerRestarted(e.now)
+	e.plane.HandlePeerRestart(e.now)
 }
 
 // enterEpoch resets everything that counts only under one epoch.

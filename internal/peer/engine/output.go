@@ -31,7 +31,7 @@ type PathOutput interface {
 type StorageOutput interface {
 	// SaveState persists state for Config.State. Only the newest value matters.
 	SaveState(state []byte)
-	// StartOperation is answered by Engine.OperationCompleted.
+	// StartOperation is answered by Engine.HandleOperationResult.
 	StartOperation(operation transfer.Operation)
 }
 

@@ -31,7 +31,7 @@ func (e *Engine) SetLocalDescription(path wire.PathID, description transport.Loc
 // HandleRouteOpen reports that a route can carry datagrams.
 func (e *Engine) HandleRouteOpen(now time.Duration, path wire.PathID, route transport.Route) {
 	if e.paths.IsOpen(path) {
-		e.plane.RouteOpened(now, path, route)
+		e.plane.HandleRouteOpen(now, path, route)
 	}
 }
 
@@ -39,13 +39,13 @@ func (e *Engine) HandleRouteOpen(now time.Duration, path wire.PathID, route tran
 // sends nothing until then calls it, so that video resumes without waiting for the other peer's datagram.
 func (e *Engine) HandleRouteCheck(now time.Duration, path wire.PathID, route transport.RouteID) {
 	e.now = now
-	e.plane.RouteVerified(now, dataplane.RouteKey{Path: path, Route: route})
+	e.plane.HandleRouteCheck(now, dataplane.RouteKey{Path: path, Route: route})
 }
 
 // HandleRouteClose reports that a route is gone.
 func (e *Engine) HandleRouteClose(now time.Duration, path wire.PathID, route transport.RouteID) {
 	if e.paths.IsOpen(path) {
-		e.plane.RouteClosed(now, dataplane.RouteKey{Path: path, Route: route})
+		e.plane.HandleRouteClose(now, dataplane.RouteKey{Path: path, Route: route})
 	}
 }
 

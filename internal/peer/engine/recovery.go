@@ -130,7 +130,7 @@ func (e *Engine) maintainPaths(observed recovery.Observation, open []paths.Path)
 	var plan paths.Plan
 	if e.config.Role == wire.Role_EXPERT {
 		evidencePath := observed.EvidencePath
-		if observed.Stall != wire.Reason_NO_REASON && !ladder.IsCurable(observed.Stall) {
+		if observed.Stall != wire.Reason_NO_REASON && !ladder.IsRecoverable(observed.Stall) {
 			// The paths of a late picture or a dead camera work, and need the usual upkeep.
 			evidencePath = e.delivery.Route.Path
 		}

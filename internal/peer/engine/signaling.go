@@ -67,7 +67,7 @@ func (e *Engine) HandleMessage(now time.Duration, id channel.SocketID, message *
 	e.outcomes.confirmer.HandleReply(answered.GetConfirmTransfers())
 	if answered.GetChangeTransfers() != nil {
 		e.plane.SetSaveInterval(time.Duration(message.Reply.DelayMs) * time.Millisecond)
-		e.plane.ChangesAnswered(now, message.Reply.Result, message.Reply.Message)
+		e.plane.HandleChangesReply(now, message.Reply.Result, message.Reply.Message)
 	}
 	if message.Signal != nil && e.signals.HandleSignal(now, message.Signal) {
 		e.control.HandleSignal(now, message.Signal)
@@ -116,7 +116,7 @@ func (e *Engine) handleUpdate(update *wire.Update) {
 	if len(update.PathConfigs) > 0 {
 		e.synchronizePaths()
 	}
-	e.transfersChanged(update.Transfers)
+	e.handleTransferChanges(update.Transfers)
 	e.state.recordUpdate(update, e.channel.KnownVersion)
 	if update.EndReason != wire.Reason_NO_REASON {
 		e.handleSessionEnd(update.EndReason)
@@ -174,7 +174,7 @@ func (e *Engine) getMediaState() channel.MediaState {
 		return channel.MediaFlowing
 	case !e.isReceiving():
 		return channel.MediaSilent
-	case !e.recovery.IsSustained() && ladder.IsCurable(e.recovery.GetCause()):
+	case !e.recovery.IsSustained() && ladder.IsRecoverable(e.recovery.GetCause()):
 		return channel.MediaAbsent
 	case e.getFileHealth().Expected:
 		return channel.MediaTransferring
@@ -194,7 +194,7 @@ func (e *Engine) submit(slot channel.Slot, request *wire.Request) {
 // cancelFencedRequests drops the requests that a new epoch has made stale.
 func (e *Engine) cancelFencedRequests() {
 	if e.channel.GetRequest(slotTransfers) != nil {
-		e.plane.ChangesAnswered(e.now, wire.Result_STALE, "")
+		e.plane.HandleChangesReply(e.now, wire.Result_STALE, "")
 	}
 	e.channel.Cancel(
 		slotBegin, slotComplete, slotAddDirect, slotAddRelay, slotDropPath, slotIntent, slotTransfers, slotFreezes)

@@ -91,7 +91,7 @@ func (s *persistentState) findOutgoingFile(id wire.TransferID) *wire.OutgoingFil
 	return nil
 }
 
-func (s *persistentState) transferProgressed(role wire.Role, progress transfer.Progress) {
+func (s *persistentState) handleTransferProgress(role wire.Role, progress transfer.Progress) {
 	if transfer.UpdatePeerState(s.PeerState, role, progress) {
 		s.markChanged()
 	}

@@ -38,7 +38,7 @@ func newOutcomeState(config Config, state *wire.PeerState) outcomeState {
 // repeatUnreleasedOutcomes follows the registry's first records, which take precedence.
 func (e *Engine) repeatUnreleasedOutcomes() {
 	for _, record := range e.outcomes.unreleased {
-		e.plane.TransferChanged(record)
+		e.plane.HandleTransferChange(record)
 	}
 	e.outcomes.unreleased = nil
 }
@@ -48,7 +48,7 @@ func (e *Engine) repeatUnreleasedOutcomes() {
 func (e *Engine) endTransfers() {
 	e.repeatUnreleasedOutcomes()
 	for _, record := range transfer.ListFinalRecords(e.state.PeerState) {
-		e.plane.TransferChanged(record)
+		e.plane.HandleTransferChange(record)
 	}
 	e.plane.GetTransfers().EndSession(e.lifecycle == confirming)
 }

@@ -39,24 +39,24 @@ func (e *Engine) FindOutgoingFile(id wire.TransferID) *wire.OutgoingFile {
 	return e.state.findOutgoingFile(id)
 }
 
-func (e *Engine) transfersChanged(records []*wire.Transfer) {
+func (e *Engine) handleTransferChanges(records []*wire.Transfer) {
 	for _, record := range records {
 		e.outcomes.confirmer.HandleRecord(record, e.state.PeerState)
 		if reconciled := transfer.ReconcileRecord(record, e.state.PeerState); reconciled != nil {
-			e.plane.TransferChanged(reconciled)
+			e.plane.HandleTransferChange(reconciled)
 		}
 	}
 	e.repeatUnreleasedOutcomes()
 }
 
-// OperationCompleted answers Output.StartOperation.
-func (e *Engine) OperationCompleted(now time.Duration, result transfer.Result) {
+// HandleOperationResult answers Output.StartOperation.
+func (e *Engine) HandleOperationResult(now time.Duration, result transfer.Result) {
 	e.now = now
 	e.operationCount--
 	if result.IsLast && result.Err == nil && transfer.ReleaseOutcome(e.state.PeerState, result.Transfer) {
 		e.state.markChanged()
 	}
-	if err := e.plane.OperationCompleted(now, result); e.lifecycle >= stopped {
+	if err := e.plane.HandleOperationResult(now, result); e.lifecycle >= stopped {
 		// The file of a transfer that has ended is still to be published or removed.
 		e.advanceDataPlane()
 		e.saveState()
@@ -101,7 +101,7 @@ func (e *Engine) storeProgress(progresses []transfer.Progress) {
 		if progress.State.IsTerminal() {
 			e.intents.ForgetTransfer(progress.ID)
 		}
-		e.state.transferProgressed(e.config.Role, progress)
+		e.state.handleTransferProgress(e.config.Role, progress)
 	}
 	if len(progresses) > 0 {
 		e.saveState()

@@ -79,7 +79,7 @@ func (o *storageOutput) StartOperation(operation transfer.Operation) {
 		}
 		o.session.handleEvent(func(now time.Duration) {
 			o.recordOutcomeLocked(result)
-			o.session.engine.OperationCompleted(now, result)
+			o.session.engine.HandleOperationResult(now, result)
 		})
 	})
 }

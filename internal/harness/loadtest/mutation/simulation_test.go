@@ -17,7 +17,7 @@ var deepMutations = []mutation{
 	{name: "a lost update counts as known", edits: []edit{{"internal/peer/engine/signaling.go",
 		"if !hasGap && ", "if "}}},
 	{name: "a stale batch of transfer changes is never repeated", edits: []edit{{"internal/peer/engine/signaling.go",
-		`e.plane.ChangesAnswered(e.now, wire.Result_STALE, "")`, ""}}},
+		`e.plane.HandleChangesReply(e.now, wire.Result_STALE, "")`, ""}}},
 	{name: "a replaced instance can register again", edits: []edit{{"internal/server/registry/instance.go",
 		"previous.hasReplaced(command):", "false:"}}},
 	{name: "a cancellation overrides a verified file", edits: []edit{{"internal/server/registry/transfer.go",

@@ -23,7 +23,7 @@ func (p *peer) StartOperation(operation transfer.Operation) {
 		result := p.executor.Execute(operation)
 		engineMutex.Lock()
 		defer engineMutex.Unlock()
-		p.engine.OperationCompleted(getTime(), result)
+		p.engine.HandleOperationResult(getTime(), result)
 		return nil, nil
 	}))
 }

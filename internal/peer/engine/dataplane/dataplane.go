@@ -70,20 +70,20 @@ func (p *Plane) SetPaths(now time.Duration, paths []*wire.Path) {
 	p.routes.SetPaths(paths)
 }
 
-// RouteOpened adds a route of an open path.
-func (p *Plane) RouteOpened(now time.Duration, path wire.PathID, opened transport.Route) {
+// HandleRouteOpen adds a route of an open path.
+func (p *Plane) HandleRouteOpen(now time.Duration, path wire.PathID, opened transport.Route) {
 	p.now = now
 	p.routes.AddRoute(now, path, opened)
 }
 
-// RouteVerified handles a round trip that the transport has completed on an open route.
-func (p *Plane) RouteVerified(now time.Duration, key RouteKey) {
+// HandleRouteCheck handles a round trip that the transport has completed on an open route.
+func (p *Plane) HandleRouteCheck(now time.Duration, key RouteKey) {
 	p.now = now
-	p.routes.RouteVerified(now, key)
+	p.routes.HandleRouteCheck(now, key)
 }
 
-// RouteClosed drops a route. What it had in flight is sent again.
-func (p *Plane) RouteClosed(now time.Duration, key RouteKey) {
+// HandleRouteClose drops a route. What it had in flight is sent again.
+func (p *Plane) HandleRouteClose(now time.Duration, key RouteKey) {
 	p.now = now
 	p.routes.RemoveRoute(key)
 }
@@ -109,12 +109,12 @@ func (p *Plane) SetEpoch(now time.Duration, epoch wire.Epoch) {
 	p.messages.HandleNewEpoch()
 }
 
-// PeerRestarted reports that the other peer is a new instance. SetEpoch follows.
-func (p *Plane) PeerRestarted(now time.Duration) {
+// HandlePeerRestart reports that the other peer is a new instance. SetEpoch follows.
+func (p *Plane) HandlePeerRestart(now time.Duration) {
 	p.now = now
 	p.remoteFeatures = 0
 	p.routes.MarkPayloadsLost(route.AllPayloads)
-	p.messages.PeerRestarted()
+	p.messages.HandlePeerRestart()
 	p.speech = speechStreams{sender: p.speech.sender.Restart()}
 	p.planner.Restart()
 	p.videoReceiver = video.Receiver{}

@@ -34,8 +34,8 @@ func (p *Plane) SendFile(id wire.TransferID, file *wire.FileInfo) error {
 // GetTransfers returns the transfers, for the calls that do not concern the network.
 func (p *Plane) GetTransfers() *transfer.Manager { return p.transfers }
 
-// TransferChanged passes a registry record, which must not be modified afterwards.
-func (p *Plane) TransferChanged(record *wire.Transfer) {
+// HandleTransferChange passes a registry record, which must not be modified afterwards.
+func (p *Plane) HandleTransferChange(record *wire.Transfer) {
 	p.transfers.HandleRecord(record)
 }
 
@@ -44,9 +44,9 @@ func (p *Plane) SetIntent(paused, cancelled []uint64) {
 	p.transfers.SetIntent(paused, cancelled)
 }
 
-// OperationCompleted passes the result of every operation, whatever its epoch.
+// HandleOperationResult passes the result of every operation, whatever its epoch.
 // It returns store.ErrReplaced if the store has a newer instance, and otherwise nil.
-func (p *Plane) OperationCompleted(now time.Duration, result transfer.Result) error {
+func (p *Plane) HandleOperationResult(now time.Duration, result transfer.Result) error {
 	return p.transfers.HandleResult(now, result)
 }
 
@@ -56,9 +56,9 @@ func (p *Plane) TakeChanges(now time.Duration) []*wire.TransferChange {
 	return p.transfers.TakeChanges(now)
 }
 
-// ChangesAnswered ends the batch in flight. Call it after TransferChanged for
+// HandleChangesReply ends the batch in flight. Call it after HandleTransferChange for
 // the reply's update. For an abandoned batch, pass wire.Result_STALE.
-func (p *Plane) ChangesAnswered(now time.Duration, result wire.Result, message string) {
+func (p *Plane) HandleChangesReply(now time.Duration, result wire.Result, message string) {
 	p.transfers.HandleChangesReply(now, result, message)
 }
 
@@ -109,7 +109,7 @@ func (p *Plane) sendQuery(best *route.Route) {
 	p.nextQueryAt = p.now + queryInterval
 }
 
-func (p *Plane) queryReceived(body []byte) error {
+func (p *Plane) handleQuery(body []byte) error {
 	reader := packet.Reader{Rest: body}
 	p.transfers.Receiver.SetSenderWaitReason(wire.Reason(reader.ReadBounded(math.MaxInt32)))
 	for ids := reader.Rest; len(ids) >= transferIDSize; ids = ids[transferIDSize:] {
@@ -135,7 +135,7 @@ func (p *Plane) sendInventories(best *route.Route) {
 	}
 }
 
-func (p *Plane) inventoriesReceived(body []byte) error {
+func (p *Plane) handleInventories(body []byte) error {
 	reader := packet.Reader{Rest: body}
 	for len(reader.Rest) > 0 {
 		var inventory transfer.Inventory

@@ -31,11 +31,11 @@ func newActivePlane(role wire.Role, upload, download *wire.FileInfo) *dataplane.
 	plane := dataplane.New(dataplane.Config{Role: role, StoreID: "local", BuildControl: buildLargestControl})
 	plane.SetEpoch(0, 1)
 	plane.SetPaths(0, []*wire.Path{{Id: 1}})
-	plane.RouteOpened(0, 1, transport.Route{ID: 1, Overhead: headerSize})
-	plane.TransferChanged(
+	plane.HandleRouteOpen(0, 1, transport.Route{ID: 1, Overhead: headerSize})
+	plane.HandleTransferChange(
 		&wire.Transfer{Id: uploadID, Sender: wire.Role_FIELD, File: upload, State: wire.TransferState_TRANSFER_ACTIVE},
 	)
-	plane.TransferChanged(
+	plane.HandleTransferChange(
 		&wire.Transfer{
 			Id:     downloadID,
 			Sender: wire.Role_EXPERT,
@@ -55,7 +55,7 @@ func pollWithoutDisk(tb testing.TB, plane *dataplane.Plane, now time.Duration, d
 		for i, chunk := range operation.Chunks {
 			operation.Chunks[i].Data = zeroChunk[:operation.File.GetChunkLength(chunk.Index)]
 		}
-		if err := plane.OperationCompleted(now, transfer.Result{Operation: operation}); err != nil {
+		if err := plane.HandleOperationResult(now, transfer.Result{Operation: operation}); err != nil {
 			tb.Fatal(err)
 		}
 	}
@@ -104,7 +104,7 @@ func FuzzPacketReceived(f *testing.F) {
 			if deadline, _ := plane.GetDeadline(); deadline <= now {
 				t.Fatalf("the deadline is %v directly after a Poll at %v", deadline, now)
 			}
-			err := plane.PacketReceived(now, onlyRoute, body, 0, true)
+			err := plane.HandlePacket(now, onlyRoute, body, 0, true)
 			if err != nil && !errors.Is(err, wire.ErrMalformed) {
 				t.Fatalf("error %v does not wrap ErrMalformed", err)
 			}
@@ -124,7 +124,7 @@ func TestSegmentOutsideItsFileIsMalformed(t *testing.T) {
 		nil, {0, 1}, buildSegment(0, 2, 0, 33), buildSegment(0, 1, 1, 0),
 		buildSegment(0, 1, 0, 34), buildSegment(0, 0, 60, 1093),
 	} {
-		if err := plane.PacketReceived(0, onlyRoute, body, 0, true); !errors.Is(err, wire.ErrMalformed) {
+		if err := plane.HandlePacket(0, onlyRoute, body, 0, true); !errors.Is(err, wire.ErrMalformed) {
 			t.Errorf("segment %.12x: error %v, expected ErrMalformed", body, err)
 		}
 	}
@@ -143,7 +143,7 @@ func TestFeedbackFitsADatagramUnderScatteredLoss(t *testing.T) {
 			size = 1081
 		}
 		body := buildSegment(1<<34+number*60, chunkIndex, segmentIndex, size)
-		if err := plane.PacketReceived(time.Duration(number)*ms, onlyRoute, body, 0, true); err != nil {
+		if err := plane.HandlePacket(time.Duration(number)*ms, onlyRoute, body, 0, true); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -155,7 +155,7 @@ func TestFeedbackFitsADatagramUnderScatteredLoss(t *testing.T) {
 func TestReplacedStoreStopsWorkAndFailsNothing(t *testing.T) {
 	plane := newActivePlane(wire.Role_FIELD, buildFileInfo(1), buildFileInfo(1))
 	result := transfer.Result{Operation: plane.Poll(0).Operations[0], Err: fmt.Errorf("open: %w", store.ErrReplaced)}
-	if err := plane.OperationCompleted(0, result); !errors.Is(err, store.ErrReplaced) {
+	if err := plane.HandleOperationResult(0, result); !errors.Is(err, store.ErrReplaced) {
 		t.Errorf("error %v, expected ErrReplaced", err)
 	}
 	if later := 2 * transfer.DiskTimeout; len(plane.Poll(later).Operations) > 0 || plane.TakeChanges(later) != nil {
@@ -165,7 +165,7 @@ func TestReplacedStoreStopsWorkAndFailsNothing(t *testing.T) {
 
 func TestTransferOfAnotherStoreFails(t *testing.T) {
 	plane := newActivePlane(wire.Role_FIELD, buildFileInfo(1), buildFileInfo(1))
-	plane.TransferChanged(&wire.Transfer{
+	plane.HandleTransferChange(&wire.Transfer{
 		Id:      downloadID,
 		Version: 1,
 		Sender:  wire.Role_EXPERT,
@@ -189,7 +189,7 @@ func TestOffersAreLimitedAndARefusedOneFails(t *testing.T) {
 	}
 	plane.Poll(0)
 	changes := plane.TakeChanges(0)
-	plane.ChangesAnswered(0, wire.Result_INVALID, "quota")
+	plane.HandleChangesReply(0, wire.Result_INVALID, "quota")
 	progress := plane.Poll(0).Progress
 	if len(progress) != len(changes) || progress[0].State != wire.TransferState_TRANSFER_FAILED {
 		t.Errorf("%d progress events for %d refused offers, expected a failure for each", len(progress), len(changes))
@@ -209,7 +209,7 @@ func BenchmarkSegmentCost(b *testing.B) {
 		for now := time.Duration(0); planes[1].GetStatistics(now).ReceivedBytes < file.Size; now += time.Millisecond {
 			for index, plane := range planes {
 				pollWithoutDisk(b, plane, now, func(body []byte) error {
-					return planes[1-index].PacketReceived(now, onlyRoute, body, 0, true)
+					return planes[1-index].HandlePacket(now, onlyRoute, body, 0, true)
 				})
 			}
 		}

@@ -67,7 +67,7 @@ func (s *session) injectMessageFault(peer *peer) {
 	case 3:
 		// Route 1 stays open, so that the peers remain connected.
 		path := s.paths[s.Random.IntN(len(s.paths))]
-		peer.plane.RouteClosed(peer.getTime(), dataplane.RouteKey{Path: wire.PathID(path.Id), Route: 2})
+		peer.plane.HandleRouteClose(peer.getTime(), dataplane.RouteKey{Path: wire.PathID(path.Id), Route: 2})
 		peer.pollPlane()
 	case 4:
 		uplink.up.SetDown(peer == s.field)

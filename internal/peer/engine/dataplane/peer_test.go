@@ -112,7 +112,7 @@ func (p *peer) startInstance() {
 		p.session.requireNoError(p.plane.SendFile(id, p.sources[id].file))
 	}
 	for _, record := range p.session.records {
-		p.plane.TransferChanged(record)
+		p.plane.HandleTransferChange(record)
 	}
 }
 
@@ -141,7 +141,7 @@ func (p *peer) openRoutes() {
 			if p.role == wire.Role_FIELD && uplink.stream != nil {
 				route.Protocol = transport.TCP
 			}
-			p.plane.RouteOpened(p.getTime(), wire.PathID(path.Id), route)
+			p.plane.HandleRouteOpen(p.getTime(), wire.PathID(path.Id), route)
 		}
 	}
 }
@@ -214,7 +214,7 @@ func (p *peer) executeOperation(operation transfer.Operation) {
 	if result.Location != "" {
 		p.locations[result.Transfer] = result.Location
 	}
-	p.session.requireNoError(p.plane.OperationCompleted(p.getTime(), result))
+	p.session.requireNoError(p.plane.HandleOperationResult(p.getTime(), result))
 }
 
 func (p *peer) armTimer() {
@@ -245,7 +245,7 @@ func (p *peer) sendDatagram(key dataplane.RouteKey, datagram wire.Datagram) {
 		if len(control) > 0 && epoch > receiver.epoch {
 			receiver.adoptEpoch(epoch)
 		}
-		err := receiver.plane.PacketReceived(
+		err := receiver.plane.HandlePacket(
 			receiver.getTime(),
 			key,
 			body,

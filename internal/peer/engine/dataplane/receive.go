@@ -21,9 +21,9 @@ type incomingPacket struct {
 	isRejected, isIncomplete bool
 }
 
-// PacketReceived handles the packet of a datagram, and retains its bytes. Of another epoch,
+// HandlePacket handles the packet of a datagram, and retains its bytes. Of another epoch,
 // only reports, probes and audio count. An error wraps wire.ErrMalformed.
-func (p *Plane) PacketReceived(
+func (p *Plane) HandlePacket(
 	now time.Duration,
 	key RouteKey,
 	bytes []byte,
@@ -53,7 +53,7 @@ func (p *Plane) PacketReceived(
 	if isRecorded {
 		incoming.arrivals.AddPacket(now, header, incoming.isRejected)
 	}
-	p.routes.PacketReceived(now, incoming.via, header, len(bytes)+elidedSize)
+	p.routes.HandlePacket(now, incoming.via, header, len(bytes)+elidedSize)
 	if isRecorded && header.Mode == packet.Probe && p.routes.AcceptProbe(now, incoming.arrivals) &&
 		!slices.Contains(p.feedback.probedRoutes, incoming.via) {
 		p.feedback.probedRoutes = append(p.feedback.probedRoutes, incoming.via)
@@ -118,9 +118,9 @@ func (p *Plane) handleRecord(incoming *incomingPacket, kind packet.Kind, body []
 	case packet.KindStatus:
 		return p.handleStatus(body)
 	case packet.KindQuery:
-		return p.queryReceived(body)
+		return p.handleQuery(body)
 	case packet.KindInventories:
-		return p.inventoriesReceived(body)
+		return p.handleInventories(body)
 	case packet.KindMessage:
 		return p.messages.RecordReceived(body)
 	case packet.KindFragment:
@@ -130,7 +130,7 @@ func (p *Plane) handleRecord(incoming *incomingPacket, kind packet.Kind, body []
 		defer p.collectFrames(path)
 		return p.videoReceiver.HandleParity(body)
 	case packet.KindSegment:
-		isAccepted, err := p.transfers.Receiver.SegmentReceived(p.now, path, body)
+		isAccepted, err := p.transfers.Receiver.HandleSegment(p.now, path, body)
 		incoming.isRejected = !isAccepted
 		p.receiveGoodput.setTotal(p.now, p.transfers.Receiver.GetUniqueBytes())
 		return err

@@ -142,9 +142,9 @@ func (p *Plane) resolvePayload(payload route.Payload, path wire.PathID, isDelive
 	case kind == packet.KindFragment:
 		p.videoSender.MarkLost(payload.ID)
 	case kind == packet.KindSegment && isDelivered:
-		p.transfers.Sender.SegmentAcknowledged(p.now-holdTime, path, payload.Segment)
+		p.transfers.Sender.HandleSegmentAcknowledgement(p.now-holdTime, path, payload.Segment)
 	case kind == packet.KindSegment:
-		p.transfers.Sender.SegmentLost(payload.Segment)
+		p.transfers.Sender.HandleSegmentLoss(payload.Segment)
 	case kind == packet.KindSpeech:
 		p.speech.sender.ResolveRecord(payload.ID, isDelivered)
 	case kind == packet.KindMessage && isDelivered:

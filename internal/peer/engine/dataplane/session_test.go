@@ -77,7 +77,7 @@ func (s *session) advanceEpoch() {
 func (s *session) crashPeer(peer *peer) {
 	s.requireNoError(peer.disk.Crash())
 	peer.startInstance()
-	peer.other.plane.PeerRestarted(peer.other.getTime())
+	peer.other.plane.HandlePeerRestart(peer.other.getTime())
 	s.restartPaths()
 }
 
@@ -126,7 +126,7 @@ func (s *session) commitChanges(from *peer, instance *instance, epoch wire.Epoch
 		}
 	}
 	if instance == from.instance {
-		from.scheduleEvent(from.getSignalingDelay(), func() { from.plane.ChangesAnswered(from.getTime(), result, "") })
+		from.scheduleEvent(from.getSignalingDelay(), func() { from.plane.HandleChangesReply(from.getTime(), result, "") })
 	}
 }
 
@@ -162,7 +162,7 @@ func (s *session) applyChange(from *peer, change *wire.TransferChange) {
 	}
 	s.records[index] = record
 	for _, peer := range s.listPeers() {
-		peer.scheduleEvent(peer.getSignalingDelay(), func() { peer.plane.TransferChanged(record) })
+		peer.scheduleEvent(peer.getSignalingDelay(), func() { peer.plane.HandleTransferChange(record) })
 	}
 }
 

@@ -13,11 +13,11 @@ type AudioMonitor struct {
 	mutedAt time.Duration
 }
 
-// PacketPassed records a packet.
-func (m *AudioMonitor) PacketPassed(now time.Duration) { m.dueSince = now }
+// RecordPacket records a packet.
+func (m *AudioMonitor) RecordPacket(now time.Duration) { m.dueSince = now }
 
-// SourceAnnounced records that the source has audio, even if none has arrived.
-func (m *AudioMonitor) SourceAnnounced(now time.Duration) {
+// RecordSource records that the source has audio, even if none has arrived.
+func (m *AudioMonitor) RecordSource(now time.Duration) {
 	if !m.HasSource() {
 		m.dueSince = now
 	}

@@ -96,8 +96,8 @@ func TestAudioIsMissingOnlyFromUnmutedSource(t *testing.T) {
 	var audio health.AudioMonitor
 	audio.ResetTimeout(start)
 	require.False(t, audio.IsMissing(start+time.Hour))
-	audio.SourceAnnounced(start)
-	audio.SourceAnnounced(start + time.Second)
+	audio.RecordSource(start)
+	audio.RecordSource(start + time.Second)
 	require.True(t, audio.IsMissing(start+1700*ms))
 	audio.ResetTimeout(start + 2*time.Second)
 	require.False(t, audio.IsMissing(start+3*time.Second))

@@ -84,8 +84,8 @@ func (l *Ladder) getNextStep(grant *wire.Grant) wire.Step {
 	}
 }
 
-// IsCurable reports whether a step can end a stall. None helps a faulty camera, a late picture or a slow link.
-func IsCurable(stall wire.Reason) bool {
+// IsRecoverable reports whether a step can end a stall. None helps a faulty camera, a late picture or a slow link.
+func IsRecoverable(stall wire.Reason) bool {
 	return stall == wire.Reason_VIDEO_STALLED || stall == wire.Reason_FILE_STALLED ||
 		stall == wire.Reason_HEARTBEAT_STALLED || stall == wire.Reason_DECODER_STALLED
 }
@@ -95,11 +95,11 @@ func IsCongested(silence, queueDelay time.Duration) bool {
 	return silence < resetTimeout && queueDelay >= congestedDelay
 }
 
-// canStepHelp is false for an incurable stall, a full queue and an unreachable peer.
+// canStepHelp is false for an unrecoverable stall, a full queue and an unreachable peer.
 func canStepHelp(input *Input) bool {
 	isCongested := IsCongested(input.Now-input.ReceivedAt, input.QueueDelay)
 	isReachable := probe.IsRecent(input.Now, max(input.ReceivedAt, input.Signaling.LastAt))
-	return IsCurable(input.Stall) && !isCongested && isReachable
+	return IsRecoverable(input.Stall) && !isCongested && isReachable
 }
 
 // hasConnectingPath reports whether a path, perhaps added outside the ladder, has not had the time to connect.

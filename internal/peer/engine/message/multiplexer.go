@@ -122,10 +122,10 @@ func (m *Multiplexer) RecordReceived(record []byte) error {
 	return m.tunnel.RecordReceived(append([]byte{record[0] &^ tunnelKindFlag}, record[1:]...))
 }
 
-// PeerRestarted is Stream.PeerRestarted for the application's stream. It discards the frames of tunnels.
-func (m *Multiplexer) PeerRestarted() {
-	m.Application.PeerRestarted()
-	m.tunnel.PeerRestarted()
+// HandlePeerRestart is Stream.HandlePeerRestart for the application's stream. It discards the frames of tunnels.
+func (m *Multiplexer) HandlePeerRestart() {
+	m.Application.HandlePeerRestart()
+	m.tunnel.HandlePeerRestart()
 	// Record IDs are never reused.
 	m.tunnel = Stream{
 		reliable: reliableSender{firstIndex: m.tunnel.reliable.firstIndex},

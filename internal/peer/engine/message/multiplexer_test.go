@@ -26,7 +26,7 @@ func transferRecords(t *testing.T, sender, receiver *Multiplexer) {
 func TestFramesOfAnySizePassAnApplicationThatIsBehind(t *testing.T) {
 	var sender, receiver Multiplexer
 	sender.SendFrame([]byte("for the previous instance"))
-	sender.PeerRestarted()
+	sender.HandlePeerRestart()
 	sender.SetReceiptSupport(false)
 	receiver.SetReceiptSupport(false)
 	receiver.Application.latest.replaceValue(wire.Message{Topic: backpressureTopic, Payload: []byte{1}})

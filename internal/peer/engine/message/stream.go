@@ -176,10 +176,10 @@ func (s *Stream) HandleNewEpoch() {
 	}
 }
 
-// PeerRestarted joins the stream to a new instance of the other peer. That instance
+// HandlePeerRestart joins the stream to a new instance of the other peer. That instance
 // gets every reliable message that its predecessor had not consumed, and the last
 // value of every topic. Records taken before this call must not be sent after it.
-func (s *Stream) PeerRestarted() {
+func (s *Stream) HandlePeerRestart() {
 	s.reliable.restartSequence()
 	s.latest.removeValue(receiptTopic)
 	s.latest.removeValue(backpressureTopic)

@@ -130,7 +130,7 @@ func TestRestartedPeerGetsUnacknowledgedMessagesAndLastValues(t *testing.T) {
 	lateID := local.TakeRecord().ID
 	previous.latest.replaceValue(wire.Message{Topic: backpressureTopic, Payload: []byte{1}})
 	deliverRecords(t, &previous, &local)
-	local.PeerRestarted()
+	local.HandlePeerRestart()
 	require.False(t, local.HasRecord())
 	local.SetReceiptSupport(false)
 	local.RecordAcknowledged(lateID)
@@ -190,7 +190,7 @@ func TestRestartedPeerGetsWhatItsApplicationHadNotConsumed(t *testing.T) {
 	sent := sendNumbers(t, sender, 155)
 	require.Equal(t, sent, deliverRecords(t, sender, receiver))
 	consumeMessages(t, sender, receiver, 92)
-	sender.PeerRestarted()
+	sender.HandlePeerRestart()
 	sender.SetReceiptSupport(true)
 	require.Equal(t, sent[92:], deliverRecords(t, sender, new(Stream)))
 }
@@ -199,7 +199,7 @@ func TestConsumingMessagesOfAnEarlierSenderReleasesNoneOfItsSuccessor(t *testing
 	previous, receiver := newStreams(true)
 	sendNumbers(t, previous, 3)
 	deliverRecords(t, previous, receiver)
-	receiver.PeerRestarted()
+	receiver.HandlePeerRestart()
 	receiver.SetReceiptSupport(true)
 	sender, _ := newStreams(true)
 	sendNumbers(t, sender, 3)

@@ -27,7 +27,7 @@ func FuzzSegmentReceived(f *testing.F) {
 		operations, _ := manager.Poll(0, 0)
 		require.NoError(t, manager.HandleResult(0, Result{Operation: operations[0]}))
 		for _, segment := range [][]byte{first, second} {
-			if _, err := manager.Receiver.SegmentReceived(0, 1, segment); err != nil {
+			if _, err := manager.Receiver.HandleSegment(0, 1, segment); err != nil {
 				require.ErrorIs(t, err, wire.ErrMalformed)
 			}
 		}

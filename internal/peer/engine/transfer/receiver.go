@@ -23,9 +23,9 @@ type Receiver struct {
 	changed bool
 }
 
-// SegmentReceived handles an encoded segment of the current epoch. Only an
+// HandleSegment handles an encoded segment of the current epoch. Only an
 // accepted segment may be acknowledged: the receiver keeps it from then on.
-func (r *Receiver) SegmentReceived(now time.Duration, path wire.PathID, encoded []byte) (accepted bool, err error) {
+func (r *Receiver) HandleSegment(now time.Duration, path wire.PathID, encoded []byte) (accepted bool, err error) {
 	segment, err := parseSegment(encoded)
 	if err != nil {
 		return false, err

@@ -47,7 +47,7 @@ func (s *Sender) HasSegment() bool {
 func (s *Sender) HasUrgentChunk() bool { return len(s.buffer) > 0 && s.buffer[0].transfer.isUrgent }
 
 // TakeSegment returns the next segment to send. Within the epoch, the caller
-// passes it to SegmentAcknowledged or SegmentLost once.
+// passes it to HandleSegmentAcknowledgement or HandleSegmentLoss once.
 func (s *Sender) TakeSegment() Segment {
 	chunk := s.buffer[s.nextPosition]
 	index := uint8(bits.TrailingZeros64(uint64(chunk.unsent)))
@@ -57,8 +57,8 @@ func (s *Sender) TakeSegment() Segment {
 	return Segment{chunk, index}
 }
 
-// SegmentAcknowledged records that the receiver has held segment since progressAt.
-func (s *Sender) SegmentAcknowledged(progressAt time.Duration, path wire.PathID, segment Segment) {
+// HandleSegmentAcknowledgement records that the receiver has held segment since progressAt.
+func (s *Sender) HandleSegmentAcknowledgement(progressAt time.Duration, path wire.PathID, segment Segment) {
 	chunk := segment.chunk
 	s.inFlightCount--
 	_, _, size := chunk.layout.locateSegment(segment.index)
@@ -69,8 +69,8 @@ func (s *Sender) SegmentAcknowledged(progressAt time.Duration, path wire.PathID,
 	}
 }
 
-// SegmentLost queues segment for retransmission.
-func (s *Sender) SegmentLost(segment Segment) {
+// HandleSegmentLoss queues segment for retransmission.
+func (s *Sender) HandleSegmentLoss(segment Segment) {
 	segment.chunk.unsent |= 1 << segment.index
 	s.inFlightCount--
 	s.nextPosition = 0

@@ -19,5 +19,5 @@ func (t *Table) SetSendingBlind(isSendingBlind bool) { t.isSendingBlind = isSend
 
 // IsRestarting reports whether the route has carried payload for only a short time since an outage or since it was idle.
 func (r *Route) IsRestarting() bool {
-	return r.isIdle || r.history.arrivedSentAt < max(r.revivedAt, r.activeSince)+outageTimeout
+	return r.isIdle || r.history.arrivedSentAt < max(r.resumedAt, r.activeSince)+outageTimeout
 }

@@ -36,8 +36,8 @@ func (t *Table) detectOutageEnd(now time.Duration, route *Route) {
 	}
 }
 
-// RouteVerified records a round trip of the transport's own, which ends an outage as a packet does.
-func (t *Table) RouteVerified(now time.Duration, key Key) {
+// HandleRouteCheck records a round trip of the transport's own, which ends an outage as a packet does.
+func (t *Table) HandleRouteCheck(now time.Duration, key Key) {
 	if route := t.FindRoute(key); route != nil {
 		t.detectOutageEnd(now, route)
 		route.heardAt = now
@@ -80,7 +80,7 @@ func (r *Route) resetAfterOutage(now time.Duration) {
 	r.history.forgetFlight()
 	r.Estimator.Restart(restartShare)
 	r.pacer, r.isStalled = pacer{}, false
-	r.revivedAt, r.peerProbedAt = now, now
+	r.resumedAt, r.peerProbedAt = now, now
 }
 
 // GetUnreportedTime returns for how long, beyond the round trip, no report has described the packets in flight.

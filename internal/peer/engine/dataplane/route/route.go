@@ -74,8 +74,8 @@ type Route struct {
 	reinjectedAt time.Duration
 	// activeSince is the departure of the first payload after the route was last idle.
 	activeSince time.Duration
-	// revivedAt is when a packet of the other peer ended the newest outage.
-	revivedAt time.Duration
+	// resumedAt is when a packet of the other peer ended the newest outage.
+	resumedAt time.Duration
 	// The route carries audio or video until mediaUntil, and likewise messages, speech and files.
 	mediaUntil, messagesUntil time.Duration
 	speechUntil, filesUntil   time.Duration
@@ -136,7 +136,7 @@ func (r *Route) IsSilent() bool { return r.lateness >= SilenceTimeout }
 
 // IsConfirmed reports whether the route answers, and has answered since its last outage.
 func (r *Route) IsConfirmed() bool {
-	return !r.IsOverdue() && r.history.arrivedSentAt >= max(r.revivedAt, 1)
+	return !r.IsOverdue() && r.history.arrivedSentAt >= max(r.resumedAt, 1)
 }
 
 // BuildHeader returns the header of the route's next packet. A route that carries only

@@ -215,8 +215,8 @@ func (t *Table) HandleReport(now time.Duration, via *Route, report *packet.Repor
 	return nil
 }
 
-// PacketReceived records a datagram of size bytes, after its reports have been applied.
-func (t *Table) PacketReceived(now time.Duration, route *Route, header packet.Header, size int) {
+// HandlePacket records a datagram of size bytes, after its reports have been applied.
+func (t *Table) HandlePacket(now time.Duration, route *Route, header packet.Header, size int) {
 	t.detectOutageEnd(now, route)
 	// A long queue separates the probes that were sent together, so their order proves nothing.
 	if header.IsSearching && route.lateReportAt != now {

@@ -21,7 +21,7 @@ func TestVerifiedRouteTakesVideoBeforeAnyPacketArrives(t *testing.T) {
 	const now = 10 * time.Second
 	table.Rank(now)
 	require.Zero(t, table.GetVideoRate())
-	table.RouteVerified(now, key)
+	table.HandleRouteCheck(now, key)
 	table.Rank(now)
 	require.Positive(t, table.GetVideoRate())
 }

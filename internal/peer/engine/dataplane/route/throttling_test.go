@@ -71,7 +71,7 @@ func (s *sender) deliverPacket(route *Route, header packet.Header) {
 	arrivals.dueAt, arrivals.report.SentAt = clock.Never, s.now+senderRoundTrip/2
 	arrivals.AddPacket(arrivals.report.SentAt, header, false)
 	require.NoError(s.t, s.HandleReport(s.now+senderRoundTrip, route, &arrivals.report))
-	s.PacketReceived(s.now+senderRoundTrip, route, packet.Header{}, 50)
+	s.HandlePacket(s.now+senderRoundTrip, route, packet.Header{}, 50)
 }
 
 func TestStreamsAreRequestedEarlyOnlyIfUDPIsFilteredFromTheStart(t *testing.T) {
