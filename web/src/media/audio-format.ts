@@ -1,13 +1,11 @@
 export interface AudioFormat {
   bitrate: number;
   packetDurationMs: number;
-  application: "audio" | "voip";
-  complexity: number;
 }
 
 /** With the headers of each packet, these take about 50 and 29 kbit/s. Safari decodes at most 42 ms of a packet. */
-const NORMAL_FORMAT: AudioFormat = { bitrate: 24_000, packetDurationMs: 20, application: "audio", complexity: 5 };
-const LOW_RATE_FORMAT: AudioFormat = { bitrate: 16_000, packetDurationMs: 40, application: "voip", complexity: 9 };
+const NORMAL_FORMAT: AudioFormat = { bitrate: 24_000, packetDurationMs: 20 };
+const LOW_RATE_FORMAT: AudioFormat = { bitrate: 16_000, packetDurationMs: 40 };
 /** Below this estimate, in bits per second, the normal format takes over a third of the route. */
 const MIN_NORMAL_ESTIMATE = 150_000;
 /** A change of format restarts the encoder, which is audible, so the estimate must call for it this long. */

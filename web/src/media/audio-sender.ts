@@ -79,8 +79,8 @@ class BlockEncoder {
       error: (error: DOMException): void => console.warn("galewright: the Opus encoder failed:", error),
     });
     const opus = {
-      application: format.application,
-      complexity: format.complexity,
+      application: "voip",
+      complexity: 9,
       frameDuration: 1000 * format.packetDurationMs,
     };
     this.encoder.configure({ codec: "opus", sampleRate, numberOfChannels: 1, bitrate: format.bitrate, opus });
