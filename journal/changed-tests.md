@@ -57,6 +57,21 @@ The unbounded fifth seed hid these results:
 | `TestDifficultLinksCarryTheirCalls` | Four uploads in a short satellite queue may stall for 1.5 s | None recorded | Looser than the target of no stall |
 | `restricted-browser.test.ts`, `player.test.ts` | Ignore Firefox's own ICE diagnostics; accept either reason for a dead camera | Browsers differ | Justified |
 
+## What followed
+
+The tables above describe bb387b3. The same model then read these corrections, without running them.
+
+| Finding | Now |
+|---|---|
+| The unbounded fifth seed | Every seed has a bound. The collapse to 3.75% and the queue of 497 ms are no longer excused. The other three results are listed in `knownMisses`, each with a limit just beyond it |
+| Relay checks on GEO | `TestFieldPeerKeepsReachingItsRelayOnALongRoute` requires 30 packets a second, of which at most 18 are datagrams |
+| The urgent photo | At most 25 s, and 27 s on a satellite link |
+| The speech of an outage | 3 to 7 s again |
+| A save after the loss of a region | Required again, within 17 s instead of 7 |
+| `regions-apart.yaml` | The goal is 8 s, which the measured 9.4 s misses |
+| Freezes under random faults | Reordering is drawn too, and the promise links to its limits |
+| `regions-uneven.yaml` | **Open**: still 20 admissions a second |
+
 ## Other checks
 
 No new test is without an assertion. `TestSessionsUseTheirRegionAndSurviveItsLoss` skips its check of the relay when the
@@ -65,3 +80,6 @@ generator lags, and its goals do not count then, so it shows little on a busy ma
 Three browser tests and the browser benchmark add a source routing rule, which stock Linux lacks. `docs/browser.md` names
 the rule, and another test requires the warning without it. The remaining flags provide devices and answer permission
 prompts, and one storage test exposes the garbage collector.
+
+The upgrade tests are skipped in a checkout without the history of a457f88. CI does not repeat the browser suite with
+only Safari's interfaces.
