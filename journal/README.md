@@ -129,6 +129,7 @@ their time, and a later entry may replace an earlier design. [Performance](../do
 - [A paused generator makes a run invalid](generator-pause.md)
 - [Judging a run from its history](history-checker.md)
 - [Independent check](independent-check.md)
+- [Independent check of speech, freezes and file outcomes](independent-check-speech-and-outcomes.md)
 - [Link shaper](link-shaper.md)
 - [The load generator](load-generator.md)
 - [Faults on separate machines](machine-faults.md)
