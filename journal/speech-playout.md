@@ -32,7 +32,7 @@ the second, so one point is noise. A perfect link gave 100 and 96.4.
 
 - **Late speech is the default.** The timely policy gains 7 to 20 points within 1 s and loses 8 to 13 points of words, which
   the listener can never get back. It remains available as a small `maxAudioDelay`. The UMTS rows used a bound of 10 s, and
-  their p95 delay was 12 s with the link's own share, so the default is 15 s.
+  their p95 delay was 12 s with the link's own share, so the default must be longer.
 - **A cut word is replayed,** from the quietest moment of its last 300 ms. That gains about two points on the pausing link, and
   costs two within 1 s after an outage. It can repeat a short word, as a person who was interrupted does.
 - **Speed matters more than expected.** Shrinking pauses alone left 11 to 14 points fewer within 1 s, and 1.25 times cost no words.
@@ -62,8 +62,8 @@ Chromium's encoder and decoder, offline, on 573 words of the female voice:
 |---|---|---|---|---|
 | 24 | 20 | voip, 5 | No | 95.6 |
 | 24 | 20 | voip, 5 | Yes | 95.6 |
-| 24 | 20 | voip, 9 | Yes | 96.7 |
-| 24 | 20 | audio, 5 (chosen) | Yes | 97.2 |
+| 24 | 20 | voip, 9 (chosen) | Yes | 96.7 |
+| 24 | 20 | audio, 5 | Yes | 97.2 |
 | 32 | 20 | voip, 5 | Yes | 96.3 |
 | 32 | 20 | voip, 9 | No | 97.0 |
 | 16 | 40 | voip, 5 | Yes | 95.6 |
@@ -72,3 +72,12 @@ Chromium's encoder and decoder, offline, on 573 words of the female voice:
 The differences are close to the noise. Withholding silence costs no word and saves 21% of the packets of a user who talks
 all the time, and 90% of a listener's. With libopus in FFmpeg the male voice lost 2.6% at 12 kbit/s and 0.9% at 16, so the
 slow format rose from 12. Its packets shrank from 60 to 40 ms, because WebKit's decoder returns at most 2,048 samples.
+
+Choosing the audio mode from that table was a mistake, since it had one voice. In calls, the means of three runs were:
+
+| Mode | Male voice: clean, burst loss, pause, outage | Female voice: the same |
+|---|---|---|
+| audio, 5 | 96.4, 97.2, 96.0, 96.6 | 95.9, 96.9, 96.5, 96.5 |
+| voip, 9 (chosen) | 98.7, 97.8, 98.6, 99.0 | 97.3, 95.4, 92.2, 95.7 |
+
+With a bound of 700 ms, real calls understood 87% with pauses, 86% with outages and 47% on UMTS, in one run each.
