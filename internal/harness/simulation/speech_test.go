@@ -123,3 +123,11 @@ func TestSpeechThatOvertakesItsUnmuteIsHeard(t *testing.T) {
 	assert.NotEmpty(t, spoken)
 	assert.Len(t, heard, len(spoken))
 }
+
+func TestTimelyListenerHearsSpeechAfterTheRouteBecomesSlow(t *testing.T) {
+	spoken, heard := runConversation(t, 300*time.Millisecond, func(sim *simulator, s *session) {
+		defer s.field.impairLinks(bothDirections, impairment{Traffic: allTraffic, Delay: 300 * time.Millisecond})()
+		sim.RunFor(70 * time.Second)
+	})
+	assert.Greater(t, len(heard), len(spoken)*3/4)
+}

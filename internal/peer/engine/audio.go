@@ -34,11 +34,12 @@ func (e *Engine) deliverAudio(work dataplane.Output) {
 	for _, packet := range work.Audio {
 		e.remoteAudio.RecordPacket(e.now)
 		// The bound of an age includes the least delays of both directions.
-		age, roundTrip := e.control.PeekAge(e.now, packet.CapturedAt), e.control.GetMinRoundTrip()
+		age, roundTrip := e.control.PeekAge(e.now, packet.CapturedAt), e.getRoundTrip()
 		if age == clock.Never {
 			age = roundTrip
 		}
-		if age-roundTrip > e.config.MaxAudioDelay {
+		// A lasting delay counts as distance, or a slower route would drop all speech.
+		if age-roundTrip-e.delivery.QueueDelay > e.config.MaxAudioDelay {
 			droppedCount++
 			continue
 		}
