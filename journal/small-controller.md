@@ -116,3 +116,20 @@ a deep queue, six sessions still compete with each other 30 s later in about one
 Chromium behind an nftables policer of 600 kbit/s lost 32% of its bytes with the engine of a457f88, and 14% with the new one.
 The loss had moved the video to the relay, whose estimator had to find the policer again. With that memory passed between the
 routes of an uplink, it lost 3-5% (three runs, against one of each other build).
+
+## The queue beside a file
+
+`bench/bandwidth` showed a regression that the corpus's tolerance had hidden: a file added 103 to 187 ms to the p95 frame delay, against 42 to 49 ms
+before. Virtual time reproduced it on the same cellular and LEO links, with 8 calls each.
+
+| Change | Added delay, ms: cellular; LEO | File, kbit/s |
+|---|---|---|
+| The old controller | 48; 30 | 2,159; 5,775 |
+| This one | 98; 82 | 2,191; 5,865 |
+| No jitter in the queue's target | 71; 95 | 2,187; 5,876 |
+| Never competing; the same threshold when shared | No change | No change |
+| A queue limit of 15 instead of 35 ms for all media | 41; 35 | 2,167; 5,861 |
+| **18 ms, only beside a file and while the flow is alone** | 44; 51 | 2,177; 5,863 |
+
+The same limit for shared flows too narrowed their window, and a full satellite site fell to 95% of fresh frames. With the chosen rule, no family of
+200 held-out cases was worse.

@@ -14,9 +14,11 @@ const minRateMargin = 1.15
 
 // The longest queue that each kind of traffic accepts for a higher rate.
 const (
-	maxFileQueue    = 500 * time.Millisecond
-	maxMediaQueue   = 35 * time.Millisecond
-	maxMessageQueue = 12 * time.Millisecond
+	maxFileQueue  = 500 * time.Millisecond
+	maxMediaQueue = 35 * time.Millisecond
+	// A file keeps the queue at its limit all the time, and each repair of a frame waits in it again.
+	maxMediaQueueWithFile = 18 * time.Millisecond
+	maxMessageQueue       = 12 * time.Millisecond
 )
 
 // getDemand returns what the traffic that route has recently carried needs.
@@ -27,6 +29,10 @@ func (t *Table) getDemand(now time.Duration, route *Route) bandwidth.Demand {
 		demand.MaxQueue = maxMediaQueue
 	}
 	if now < min(route.mediaUntil, route.filesUntil) {
+		// Beside other flows, a shorter queue would only lower this one's share.
+		if !route.Estimator.IsShared() {
+			demand.MaxQueue = maxMediaQueueWithFile
+		}
 		demand.MinRate = (t.config.MinVideoRate + ReservedFileRate) * minRateMargin
 	}
 	if now < route.messagesUntil {
