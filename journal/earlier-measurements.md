@@ -1,11 +1,48 @@
 # Earlier measurements
 
-[Performance](../docs/performance.md) has the current figures. All sections but the first two predate the route redesign;
+[Performance](../docs/performance.md) has the current figures. All sections but the first three predate the route redesign;
 `git show c525ea2:docs/performance.md` prints the whole page that they come from.
+
+## a61fec7 against c525ea2
+
+a61fec7 alternated with the release c525ea2 over loopback on a 32-core AMD EPYC machine, on the `udp` transport with seeds 201 to 203: 1,600 sessions on 18
+cores for the flap, and 386 for the degraded uplinks. Every run was valid, and none violated an invariant.
+A cell is the median (range) of three runs, and the targets are those of that time.
+
+    galewright loadtest scenarios/regional-flap.yaml --scale 0.04 --byte-scale 0.01 --skip-peer-sync --admission-per-s 4000
+
+| Measure | c525ea2 | a61fec7 | Target |
+|---|---|---|---|
+| p99 excess freeze, ms | 685 (668-750) | 335 (320-390) | 400 |
+| Same address | 185 (178-204) | 149 (124-187) | 200 |
+| New address | 704 (685-755) | 409 (340-452) | 500 |
+| Direct route lost | 776 (668-805) | 191 (120-199) | 400 |
+| p99 join over GEO, s | 6.3 (5.9-6.7) | 3.7 (3.6-4.9) | 4: **missed** in one run |
+| p99 save gap of affected sessions from the fault on, s | 6.3 (5.6-6.7) | 4.4 (4.3-5.2) | 8 |
+| The same, all sessions and the whole run | 6.1 (5.7-6.1) | 4.8 (4.7-5.2) | |
+| Median overhead ratio, unaffected sessions | 1.066 | 1.086 | 1.2 |
+
+One run with 400 WebRTC sessions **missed** the first and third targets with 520 ms. Its p99 is its worst session.
+
+In the second scenario, each session has two uplinks, and the first one is impaired.
+
+    galewright loadtest scenarios/degraded-uplink.yaml --byte-scale 0.01 --skip-peer-sync
+
+| p95 excess freeze, s, when the first uplink | c525ea2 | a61fec7 | Target |
+|---|---|---|---|
+| Goes silent; in one direction | 0; 2.6 | 0; 0 | 0.5 |
+| Goes silent, and the second is GEO | 1.7 | 0 | 0.5 |
+| Flaps | 1.1 | 0 | 0.5 |
+| Falls to 100 kbit/s | 12 | 0 | 0.5 |
+| Loses 40% of its packets | 42 | 0 | 0.5 |
+| Has an MTU of 600 | 61 | 0 | 0.5 |
+| Has a round trip of 3 s | 58 | 0 | 0.5 |
+| Fails on a ship, whose 12 sessions share a GEO link | No recovery | 0.45 (0.37-0.74) | 3 |
+| Goals met, of 15 | 4 | 15 | 15 |
 
 ## The flap at 86a9c3f
 
-40,000 sessions on the machines that the current figures used, but with 624 workers on 104 generator machines.
+40,000 sessions on the machines that the run of a61fec7 used, but with 624 workers on 104 generator machines.
 
 | `regional-flap.yaml`, 8,000 affected sessions | Three seeds | Target |
 |---|---|---|
