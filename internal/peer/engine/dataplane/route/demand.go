@@ -31,7 +31,8 @@ func (t *Table) getDemand(now time.Duration, route *Route) bandwidth.Demand {
 	if now < min(route.mediaUntil, route.filesUntil) {
 		// Beside other flows, a shorter queue would only lower this one's share.
 		if !route.Estimator.IsShared() {
-			demand.MaxQueue = maxMediaQueueWithFile
+			// A narrow link would be idle between packets unless two of them fit.
+			demand.MaxQueue = min(max(maxMediaQueueWithFile, 2*route.Estimator.GetPacketTime()), maxMediaQueue)
 		}
 		demand.MinRate = (t.config.MinVideoRate + ReservedFileRate) * minRateMargin
 	}
