@@ -133,3 +133,12 @@ before. Virtual time reproduced it on the same cellular and LEO links, with 8 ca
 
 The same limit for shared flows too narrowed their window, and a full satellite site fell to 95% of fresh frames. With the chosen rule, no family of
 200 held-out cases was worse.
+
+At 500 kbit/s, 18 ms is less than one packet, and the urgent photo of the simulation took 25.2 to 27 s instead of 24 to 26. The limit is
+therefore at least the time of two packets.
+
+## A longer route through a relay
+
+In simulation seed 8138429 of 7071047, the delay of a relayed route rose by just under 50 ms. A relayed flow never competes for so short a queue, and
+each drain postponed the aging of the base delay by up to 30 s, so the rate sank to 24-130 kbit/s. Such a drain no longer postpones it. With
+this change and the one above, 200 held-out cases of each family stayed within the corpus's tolerance; the mean stall of a fading call rose from 0.71 to 0.77 s.

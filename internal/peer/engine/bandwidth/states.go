@@ -81,8 +81,8 @@ func (e *Estimator) startDrain(now, queue time.Duration) {
 
 func (e *Estimator) observeDrain(now, elapsed, queue time.Duration) {
 	e.drain.rate = min(e.drain.rate, e.GetLinkRate())
-	if now-e.drain.startedAt < tuned.recoveryTime/4 {
-		// Speech may leave a narrow link too little to drain its queue within memoryTime.
+	// Speech may leave a narrow link too little to drain its queue within memoryTime.
+	if now-e.drain.startedAt < tuned.recoveryTime/4 && !e.isShortRelayQueue(queue) {
 		e.delay.postponeAging(elapsed)
 	}
 	step := 3 * tuned.visibleQueue
@@ -101,11 +101,17 @@ func (e *Estimator) hasDrainFailed(now, queue time.Duration) bool {
 		return false
 	}
 	depth, runRatio := divideDurations(queue, tuned.standingPeriod), e.tester.runs.GetRatio(0)
-	if isRelayed := !math.IsInf(e.maxRate, 1); depth < 1 && (isRelayed || runRatio > tuned.toleratedRunRatio/2) {
+	if e.isShortRelayQueue(queue) || depth < 1 && runRatio > tuned.toleratedRunRatio/2 {
 		return false
 	}
 	return runRatio < e.tester.randomRatio+tuned.toleratedRunRatio*(2+depth/2) &&
 		(now < e.competition.recentUntil || now-e.drain.startedAt > scaleDuration(e.getTestTime(), min(2/depth, 1)))
+}
+
+// isShortRelayQueue reports whether queue is too short to compete for on a relayed route.
+// If it is really a longer route, only the aging of the base delay ends its drain.
+func (e *Estimator) isShortRelayQueue(queue time.Duration) bool {
+	return queue < tuned.standingPeriod && !math.IsInf(e.maxRate, 1)
 }
 
 // startCompeting counts the present queue as part of the route, which it is after a change of the route.
