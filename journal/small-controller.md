@@ -142,3 +142,12 @@ therefore at least the time of two packets.
 In simulation seed 8138429 of 7071047, the delay of a relayed route rose by just under 50 ms. A relayed flow never competes for so short a queue, and
 each drain postponed the aging of the base delay by up to 30 s, so the rate sank to 24-130 kbit/s. Such a drain no longer postpones it. With
 this change and the one above, 200 held-out cases of each family stayed within the corpus's tolerance; the mean stall of a fading call rose from 0.71 to 0.77 s.
+
+## Open: sessions of one site compete with each other
+
+In 7 of 16 regional flaps of 7071047, sessions outside the fault froze for up to 5 s, and none did with a457f88. In the runs inspected, they were mostly
+three or four sessions of one site, in the first 20 s. The four seeds that were repeated on virtual time had no stall, so the corpus cannot be relied on to show it.
+
+The probable cause is a wrong entry into `compete`. With 240 sessions of f59e37b in sites of four, on the flap's cellular and GEO links and without any other
+traffic, 19 to 31 flows entered that state in each of three real-time runs of 20 s, against 2 on virtual time. Most of the first entries had a queue of 50 to 100 ms.
+Those three runs had no stall, so the link to the freezes is not proved, and neither is the reason why real time differs. No fix has been tried.
