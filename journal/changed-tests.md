@@ -70,7 +70,7 @@ The tables above describe bb387b3. The same model then read these corrections, w
 | A save after the loss of a region | Required again, within 17 s instead of 7 |
 | `regions-apart.yaml` | The goal is 8 s, which the measured 9.4 s misses |
 | Freezes under random faults | Reordering is drawn too, and the promise links to its limits |
-| `regions-uneven.yaml` | **Open**: still 20 admissions a second |
+| `regions-uneven.yaml` | 100 admissions a second again. At full size, one run of f59e37b at each rate missed the same three goals; the p10 of relayed video was 830 kbit/s at 20, and 400 at 100 |
 
 ## Other checks
 

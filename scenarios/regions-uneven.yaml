@@ -3,7 +3,7 @@ version: 1
 name: regions-uneven
 seed: 1
 duration_s: 45
-cluster: {admission_per_s: 20, relay_mbps: 60}
+cluster: {admission_per_s: 100, relay_mbps: 60}
 regions:
   - {signaling: 2, relay: 4}
   - {signaling: 2, relay: 4, rtt_ms: [90]}
