@@ -20,8 +20,8 @@ type Source struct {
 	Size int64
 	// Locator is stored and passed to Config.OpenSource.
 	Locator string
-	// Whole fails the transfer if the source grows, or is a file that is modified, before the
-	// transfer is reported as completed. Without it, the first Size bytes are sent.
+	// Whole fails the transfer if the source grows, or is a file that is modified, before its last
+	// read. A later change sets Progress.SourceChanged. Without Whole, the first Size bytes are sent.
 	Whole bool
 	// Urgent sends the file before all that are not urgent. While it moves, video keeps
 	// only a small share of the link, which is still enough for a moving picture.

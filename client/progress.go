@@ -24,13 +24,16 @@ type Progress struct {
 	Location string
 	// Failure explains TransferFailed. It may be the other peer's text.
 	Failure string
+	// SourceChanged is set at the sender, with TransferCompleted, if a Whole source changed after its last read. The
+	// receiver has the version that was offered, so send the file again before deleting it.
+	SourceChanged bool
 }
 
 func exportProgress(progress transfer.Progress) Progress {
 	return Progress{
 		ID: TransferID(progress.ID), Outgoing: progress.Outgoing, File: exportFileInfo(progress.File),
 		State: TransferState(progress.State), Saved: exportRanges(progress.Saved), SavedBytes: progress.SavedBytes,
-		Location: progress.Location, Failure: progress.Failure,
+		Location: progress.Location, Failure: progress.Failure, SourceChanged: progress.SourceChanged,
 	}
 }
 

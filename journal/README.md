@@ -16,6 +16,7 @@ their time, and a later entry may replace an earlier design. [Performance](../do
 - [Satellite sites: the tail of the regional flap](satellite-sites.md)
 - [A standby that takes over by satellite](standby-takeover.md)
 - [A second standby, and relays that are only late](second-standby.md)
+- [A retired standby that still works](retired-standbys.md)
 - [Keys without a handshake](path-keys.md)
 - [Round trips before the first picture](early-hello.md)
 - [Signaling from a browser whose default interface is silent](signaling-tunnel.md)
@@ -28,6 +29,9 @@ their time, and a later entry may replace an earlier design. [Performance](../do
 
 - [A corpus of links](link-corpus.md)
 - [A small rate controller](small-controller.md)
+- [Calls that compete with each other](mutual-competition.md)
+- [Congestion collapse after a fall to 64 kbit/s](narrow-link-collapse.md)
+- [Fades, runs of loss and speech at 64 kbit/s](fades-and-loss-runs.md)
 - [The estimator of a route](route-estimator.md)
 - [Bandwidth estimator](bandwidth-estimator.md)
 - [Congestion collapse on a barely sufficient link](congestion-collapse.md)
@@ -45,6 +49,7 @@ their time, and a later entry may replace an earlier design. [Performance](../do
 ## Speech
 
 - [Speech repair](speech-repair.md)
+- [Order and reports of speech](speech-reports.md)
 - [Playing late speech and catching up](speech-playout.md)
 - [The way from the audio worklet to the speaker](audio-devices.md)
 
@@ -96,6 +101,8 @@ their time, and a later entry may replace an earlier design. [Performance](../do
 - [A node that cannot do its work must say so](node-readiness.md)
 - [The signaling node](signaling-node.md)
 - [A signaling node's CPU](signaling-cost.md)
+- [A signaling node that is short of CPU](signaling-saturation.md)
+- [The memory of sockets, and bursts of handshakes](signaling-gateway.md)
 - [The most sessions that a signaling node carries](signaling-limit.md)
 - [The bottleneck at 8,330 sessions a node](signaling-sockets.md)
 - [Overload below the socket limit](signaling-overload.md)
@@ -130,8 +137,10 @@ their time, and a later entry may replace an earlier design. [Performance](../do
 - [Judging a run from its history](history-checker.md)
 - [Independent check](independent-check.md)
 - [Independent check of speech, freezes and file outcomes](independent-check-speech-and-outcomes.md)
+- [Independent check with browsers](independent-check-browsers.md)
 - [Link shaper](link-shaper.md)
 - [The load generator](load-generator.md)
 - [Faults on separate machines](machine-faults.md)
 - [One link model, and scenarios on virtual time](shared-link-model.md)
 - [Whole-system simulation](simulation.md)
+- [Measuring e8733bb at full scale, and 5d81efa at a tenth](full-scale-runs.md)

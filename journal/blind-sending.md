@@ -71,3 +71,51 @@ quarters 0.116 and of half the size 0.131. What remains is a second loss, which 
 | Mean stall, s | 6.563, 6.599, 6.816 | 6.520, 6.533, 6.776 | 6.536, 6.482, 6.765 |
 
 A set has 40 to 170 sessions at this scale, so its p99 is its worst or second worst session.
+
+## Continuing from the blind keyframe
+
+**Problem.** A new address without an outage still froze a GEO call for 0.8 s, and the flap's tail was longer with speech.
+The sender repeated its standby keyframe at the end of an outage, behind the blind copy and a backlog of speech.
+
+**Decision.** The blind keyframe is no copy. If it left while the packet that ended the outage was on its way, it has probably
+arrived, and delta frames follow it. Blind sending starts sooner. The expert adopts the wait later, because a link may hold
+keyframes. Late speech takes at most three times its source rate until reports confirm the link's rate.
+
+One run on virtual time for each cell, at byte scale 0.02, in seconds of excess freeze. The flap has 160 GEO sessions, all affected, and
+half get a new address. The other two cases have 50 GEO sessions each. These cases were also used to choose among the options.
+
+| Option | Flap: mean; p99 | With speech | New address only: mean; p90 | Hold: mean; p90 |
+|---|---|---|---|---|
+| a457f88 | 0.183; 0.50 | | 0.83; 0.89 | 0.80; 1.23 |
+| Before | 0.002; 0.03 | 0.004; 0.22 | 0.80; 0.87 | 0.80; 1.64 |
+| Before, with keyframes of `min_kbps` at 64 kbit/s | 0.186; 0.49 | | | |
+| **The decision** | | 0.001; 0.06 | 0.46; 0.50 | 0.51; 0.92 |
+| And a relay check at the first late report | | 0; 0 | 0.44; 0.49 | 0.52; 0.95 |
+| And a new epoch waits 40 ms for the decoder | | 0; 0 | 0.44; 0.49 | 0.50; 0.91 |
+| And keyframes of `min_kbps`, at 1.2 times that rate | 0.019; 0.58 | 0.022; 0.29 | 0.49; 0.54 | **1.09**; 1.52 |
+
+The parts of the decision were not measured singly. On 160 cellular sessions with speech, which send nothing blind, the p99 fell from
+0.183 to 0.118 s. The early check and the wait for the decoder gain too little for their code. On short routes, the check also
+stalled a corpus case with a fading policer for 3.5 s.
+
+**The last row obeys `min_kbps`** and keeps nine tenths of the mean gain over a457f88. It was rejected because it sends up to five times
+the blind bytes, and a link that holds them freezes 0.3 s longer than with a457f88. With the present byte rate, an encoder
+that cannot go below `min_kbps` should expect the third row: no gain in the flap.
+
+**Other seeds**, before and after 048d8b0. On virtual time, the flap with speech had a p99 of 0.179 and 0.143 s on cellular links, and 0.048 and 0 s
+on GEO. In real time, with a tenth of the sessions on WebRTC at byte scale 0.01, the p90 of a new address was 0.88 and 0.50 s,
+and that of a holding link 1.72 and 0.91 s.
+
+## The blind keyframe is always resent
+
+The decision above skipped the second copy if the keyframe had left within 4/9 of the signaling round trip before the outage ended, which is
+the one-way time with a margin. Measured by itself, that rule gains nothing, so it is removed. The gain comes from the delta frames that follow
+the keyframe, which has only 1.6 kB. Cells are the mean and the p99 of the excess freeze in seconds, from one run on virtual time with 120 to 300 GEO sessions.
+
+| Share of the round trip | Flap | With speech | New address only | Hold |
+|---|---|---|---|---|
+| 4/9 | 0.001; 0 | 0.012; 0.13 | 0.487; 0.91 | 0.559; 1.01 |
+| 1/2 | 0.001; 0 | 0.012; 0.13 | 0.487; 0.91 | 0.559; 1.01 |
+| **0: always resent** | 0; 0 | 0.001; 0 | 0.485; 0.91 | 0.559; 1.01 |
+
+On another seed, the flap with speech had a p99 of 0.03 s with the rule and 0 without.

@@ -23,3 +23,7 @@ its cores in load. The calls were at 640×360 with sound in both directions.
 The rest is spread thin: 5.6% is the engine's own logic, about 2.4% the remaining calls through `syscall/js`, and about
 1% each the lane's writes, the Opus decoder's calls, messages to the worklet and timers. The plain page does all of that
 in native code, so no single further change reaches it.
+
+A later profile, at ab42866 on a saturated machine, was as flat. By thread, the engine's worker took 22 to 23% of a core and the audio worklet
+5 to 6% at each peer, and the plain page has neither. In the worker, the module took 9 to 12%, and no function more than 1.4%. The expert would
+miss the target of 20% above the plain page even if the module cost nothing, so nothing was changed.

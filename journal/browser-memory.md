@@ -3,7 +3,7 @@
 ## Problem
 
 Only peaks were known for a 2 GiB file, 355 to 544 MiB at the sender and 331 to 618 at the receiver, and no call had
-lasted an hour. `docs/browser-benchmark.md` has the current curves. They use PSS, which is not comparable with those sums
+lasted an hour. `journal/browser-benchmark.md` has the latest curves. They use PSS, which is not comparable with those sums
 of RSS.
 
 ## Importing a file

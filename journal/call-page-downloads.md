@@ -16,7 +16,10 @@ URL lazily from the origin's storage, so Delete broke a 1 GB download that was s
 
 The worker holds a Web Lock that names the files, so every tab refuses Delete, also after a reload. Waiting for that lock
 instead of refusing was rejected, because a download that then fails would lose the file. The worker still cannot see a
-"Save as" dialog that is cancelled after a small file has been read, so Delete always asks, and Keep remains.
+"Save as" dialog that is cancelled after a small file has been read, so Delete always asks.
+
+At first a finished download made the stored file evictable, and the manual told users to press Keep after cancelling
+that dialog. That left a loss behind a warning. A file is now evictable only after "Mark as saved", at the cost of a click.
 
 ## One file in 150 was named received-ID
 

@@ -16,6 +16,11 @@ Web Locks and Web Storage. `connect` failed in both.
 Without IndexedDB, files are refused even if the file system works, because the start count in IndexedDB is what keeps
 two tabs from writing one file.
 
+State in memory had a fault: a user who muted offline and reloaded was heard again, and an undelivered message vanished.
+The state of the tab's history entry outlasts a reload and works under both denials, so it has replaced the memory. It
+ends with the tab, and the call page says so. An application whose own history state is not a plain object keeps that
+state, and gets memory as before.
+
 ## Wrong guesses
 
 - A probe with `structuredClone` for transferable data channels refused Firefox, which transfers them only to a worker.

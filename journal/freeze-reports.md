@@ -60,3 +60,84 @@ most of them because a device slept with its clock stopped, which is no freeze. 
 
 **Left.** If both programs and the leader fail, the freeze counts from the new instance's start. Heavy loss on the
 expert's link can still delay a report, and so its date, by seconds.
+
+## Dates, crashes and sleep
+
+**Problem.** Of 1,654 records in the [independent check](independent-check-speech-and-outcomes.md), 8 were dated 2.8 to 5.2 s late,
+7 were lost to a crash of the expert, 6 absences had no record, about 10 pairs were merged and 2 were shorter than 1 s.
+
+| Fault | Change |
+|---|---|
+| Dated late | Pongs carry the cluster's time, so a report's transit no longer counts |
+| Lost in a crash | The expert stores a freeze while it lasts, and its heartbeats name the newest unreported one |
+| No expert for over 15 s | The time is listed as an absence |
+| Merged | A picture of an older epoch is no evidence, but it ends a freeze |
+| Over 64 pending | 1,024 are kept and sent in batches. Beyond that the nearest are merged, which keeps the total |
+
+The seeded test now draws every link fault, and crashes of both roles. It omits only steps of a node's clock, which defines the
+dates, source edits, and sleep of the expert's device. Its 150 default seeds pass, but 19 of 6,000 failed.
+
+In 7 of those the technician's device had slept with its clock stopped, so it understated the age of the last picture. Three such
+freezes, of 6 to 11 s, had no record.
+
+| Option | Result |
+|---|---|
+| Add the possible sleep to the age | Not built. A browser cannot tell sleep from a step of its wall clock, which would invent a freeze |
+| **The field peer states no age after a possible sleep of 1 s** | Chosen. The 7 pass. Approximate records rose from 36 to 42 |
+
+12 of 6,000 seeds still failed, and none of their wrong records was marked.
+
+## The last picture before a restart
+
+**Problem.** The timelines of those 12 seeds show five causes.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 2035, 2538, 5396, 5813 | Both programs crashed. The leader knew only when a healthy report had arrived, and forgot the field peer's when that restarted | Both peers' reports date the newest picture. The leader keeps the latest date, and the range in which later pictures are possible |
+| 2949, 3416, 5695 | The field peer had missed heartbeats, but its time always won | A dated time of the leader wins if it is 1 s later |
+| 2939, 5767 | A late picture sent no heartbeat, and one of an older epoch was ignored | The end of a freeze sends one, and its picture counts under any epoch |
+| 1208, 4720 | A frame was judged by the camera's newest picture, so those inside the encoder counted as repeated once the camera stopped | Each frame is judged by its own capture |
+| 5385 | Only the leader's memory held the start of an absence | It is committed |
+
+| Option for the date | Result |
+|---|---|
+| The expert stores the time every second | Not built. Every working call would write, and a second device gains nothing |
+| The date is part of the report | Not built. Every report would differ from the last, and so lose the cheap renewal |
+| The gateway forwards only a date that is late | Not built. An overloaded gateway would make more work for itself |
+| **The gateway takes the date out of the report, and renewals carry it** | Chosen. It adds 6 bytes to a renewal and 7 to a report. Its CPU cost was not measured |
+
+Marking every start that the leader could not bound gave an approximate record in 17 of the first 1,146 seeds, above the test's 1%. Three changes
+together brought that to 19 of 2,720: a closed field peer also ends the range, the field peer's attempt commits its date, and a new leader accepts that date.
+The same attempt now commits the expert's open freeze, which was lost if the expert and the leader failed in its first 10 s.
+
+Two runs on fresh seeds then found further kinds, each now a scripted test:
+
+| Fault | Change |
+|---|---|
+| The new instance dated the field peer's picture 2 s late, by a delayed heartbeat | That heartbeat has the cluster's time |
+| Behind a queue of seconds, the last heartbeats never arrived | The record is approximate |
+| The leader had missed the end of a freeze, and its old start was used | The start lies after that end, and is approximate if the range is long |
+| After two reloads, the first instance's start passed for a picture. A second device knew of no earlier picture at all | Approximate, since the registry knows that the session has worked |
+| A freeze before an absence was lost if the returning instance crashed too | That instance stores it |
+| A replaced device had announced a freeze, but not its end | It is recorded as approximate |
+
+**What failed.** Preferring the leader's later time erased a freeze that this very picture had ended (seed 100891). Letting the leader
+split a freeze at a picture in a frozen report helped only when a status change happened to send one, and was removed. A report at every end of a
+freeze would close that gap, but adds an urgent message for each session to a regional recovery, so it was not built.
+
+| Seeds | Code | Failed | Approximate records |
+|---|---|---|---|
+| 1 to 6,000 | Before | 12 | 42 |
+| 200,001 to 212,000 | Without most of the second table | 7 | 70 |
+| 1 to 6,000 | Final | 1 | 41 |
+| 300,001 to 312,000, not used for any change | Final | 3 | 104 |
+| 1 to 6,000 | 3ed3d2b, whose other changes give seed 1194 another timeline | 0 | 40 |
+
+**Left.** In all four of the last failures the expert changes devices, and only the replaced one knows what it showed. In 1194 it showed pictures for 0.4 s after its
+replacement. In 301513 the registry was down and both peers changed devices, so 5 s of moving pictures are recorded as a freeze. In 302496 and
+306998 a freeze that it could not report is missing. Accepting records from a replaced instance would recover some, but breaks the fence.
+
+Earlier runs had three other kinds. A power loss milliseconds after a single picture merges two freezes if the heartbeat is lost too (101166, 205773). In 101640 the test does not count
+the first picture of a restarted, hung camera. In 103746 it ends before the last freeze is reported.
+
+    go test ./internal/harness/simulation -run FreezeRecordsMatchUnderRandom -v -seeds 6000

@@ -89,3 +89,18 @@ in memory would save about 12%. A 4 ms tick would add delay to every measured re
 
 At full scale, 68 machines then carried the two-uplink flap validly, where 104 had not. Its 474 workers used 245 cores, or 6.1 ms a
 session-second, and the slowest had a p99 lag of 49 ms, just within the limit. In each second the busiest worker still used about 0.85 core, against a mean of 0.52.
+
+## How few machines suffice
+
+A 40,000-session flap had used 67 generators of 8 cores, with 597 sessions each. The guess was that more workers than cores would let the
+kernel even out the load, so that 40 machines would do. One machine ran the flap at 0f6d80f, with TLS and 5% WebRTC, against nodes on other machines:
+
+| Sessions | Workers | Cores: workers; whole machine | p99 lag of the slowest worker, ms | Median video, kbit/s |
+|---|---|---|---|---|
+| 1,000 | 8 | 5.9; 7.4 | 52 | 1,358 |
+| 1,000 | 12 | 5.9; 7.3 | 65 | 1,340 |
+| 1,320 | 15 | 6.0; 7.7 | 169 | 608 |
+
+All three runs were invalid. Further workers only add lag, and the network tunnel takes 1.4 cores. Video falls before the lag limit is reached, so
+a run near that limit understates the product. The profile was still flat, with `sendto` the largest item at 15 to 20%, and nothing was changed.
+A relay with a quarter of its share used 0.13 core and its tunnel 0.29, which ruled out relays of 2 cores for `server-loss.yaml`.

@@ -31,6 +31,11 @@ with it. The ladder took the relay, and returned 5 s later.
 The margin is one lost handshake packet. More would need a smaller share for video, which we did not trade for one
 scenario. The cost is one round trip for a session that loses its direct route during an outage of over 15 s.
 
+The same goal was missed again at e8733bb, on WebRTC. A copy of the scenario with 90 sending sessions in the longest outage ran for 40 s more. All 318 files completed, and
+no session's saved progress paused for more than 4.2 s after its link had returned. (The generator's lag of 80 ms made that run formally invalid.) On GEO, files of over 1.5 MB got
+550 to 720 kbit/s, which is about 3.2 MB in the scenario's last 40 s, while up to 4.5 MB can be left. Six of 55 such sessions needed up to 9 s more. So the
+goal depends on which file is in progress when the link fails, and nothing was changed.
+
 ## A dead signaling node during a transfer
 
 A peer whose video flows waits 2 s longer for a pong, to spare a slow node. With the idle ping interval and dials to a

@@ -136,6 +136,23 @@ After those fixes, at c906cbc, seeds 8,000,000 to 8,099,999 violate no invariant
 - 8084203 and 8090969 resemble 6003868: the session ends while one instance finalizes an empty file and a second one starts.
 - In 8040185 the session ends while the receiver's disk fails, and a partial file remains after its restart.
 
+## Four failures in 100,000 seeds at e8733bb
+
+All four broke a liveness rule, and each had its own cause. With the fixes applied to that commit, all four seeds pass.
+
+| Seed | Failure | Outcome |
+|---|---|---|
+| 9009080 | The expert's clock stops for 0.7 s inside a round trip of 1.2 s. The route keeps 0.5 s as its least round trip, so the true one looks like a queue, and speech looks late for good | Fixed: a report or check that spans a possible sleep is no round-trip sample. A virtual machine that stops all its clocks can still cause it |
+| 9046502 | `audio_late` was true. A relayed session had lost its relay path with the backoff at 32 s, and spent the next creation on a direct path. It recovered 50 s after the fault, with 25 s of speech to play | Fixed: after a rejoin, the ladder repeats the kind of path that has worked |
+| 9031982 | The only round-trip sample of a failed route is 6.5 s, from a queue. The wait's deadline is then 28 s. But each new wait took 7.8 s to adopt, in which the engine did not call the ladder, so its timer restarted every 30 s | Fixed: the ladder runs during an adoption, and any round trip counts as at most 4 s |
+| 9017969 | The sender reports an unconfirmed failure, restarts, and stops again before the receiver confirms the file | The rule was wrong: a sender learns of a correction only if it connects again. The earlier instance's report now counts if the newest one stopped without that version of the record |
+
+A script with the fault of 9031982 had 28 variants: queues of 1 to 12 s, with and without video and a direct route. Six did not converge in 90 s. Running the
+ladder during an adoption left two, and the limit of 4 s then none; the slowest took 66 s. The limit alone took up to 84 s.
+
+The next 70,000 seeds, from 10,000,001 and 10,100,001, found one more fault. In seed 10134155 at 0618e89 an unmute reaches the registry but not the disk. The next instance starts muted, learns
+of the unmute, and sends a packet that was captured just before. Only a user's action had recorded the end of a mute. Now every change of the choices does.
+
 ## The four failures at bf456ca
 
 | Seed | Failure | Fix |

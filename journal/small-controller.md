@@ -108,8 +108,7 @@ media lowered the p95 gap from 365 to 351 ms, and probing 25 ms earlier to 349 m
 
 On the fixed benchmarks, as means of 8 seeds against 12 of a457f88: a file at 30% loss gets 56% instead of 61%, and on the
 lossy Starlink trace 78% instead of 84%. A full relay drops 0.8% instead of 0.2%. A fall to 500 kbit/s beside a file freezes
-the picture for 1.6 s instead of 0.9 on cellular, and for 3.0 s instead of 2.2 on a low-orbit satellite. After a TCP flow has left
-a deep queue, six sessions still compete with each other 30 s later in about one seed of ten.
+the picture for 1.6 s instead of 0.9 on cellular, and for 3.0 s instead of 2.2 on a low-orbit satellite.
 
 ## The policer in a browser
 
@@ -143,11 +142,47 @@ In simulation seed 8138429 of 7071047, the delay of a relayed route rose by just
 each drain postponed the aging of the base delay by up to 30 s, so the rate sank to 24-130 kbit/s. Such a drain no longer postpones it. With
 this change and the one above, 200 held-out cases of each family stayed within the corpus's tolerance; the mean stall of a fading call rose from 0.71 to 0.77 s.
 
-## Open: sessions of one site compete with each other
+## Why the sessions of one site competed with each other
 
 In 7 of 16 regional flaps of 7071047, sessions outside the fault froze for up to 5 s, and none did with a457f88. In the runs inspected, they were mostly
 three or four sessions of one site, in the first 20 s. The four seeds that were repeated on virtual time had no stall, so the corpus cannot be relied on to show it.
 
 The probable cause is a wrong entry into `compete`. With 240 sessions of f59e37b in sites of four, on the flap's cellular and GEO links and without any other
 traffic, 19 to 31 flows entered that state in each of three real-time runs of 20 s, against 2 on virtual time. Most of the first entries had a queue of 50 to 100 ms.
-Those three runs had no stall, so the link to the freezes is not proved, and neither is the reason why real time differs. No fix has been tried.
+
+Real time differed because of the load generator. It sends each burst of a byte-scaled session as one bundle, and the shaper delivered that at
+one instant. That hides the link's rate, so every queue looked shared. The bundle now carries the gaps between its packets (a6d0835). With 280 sessions in
+sites of four, the longest excess freeze of a GEO site fell from 3.8 s to none, and one cellular site still froze for 2.5 s, on a busy machine. There, flows spent
+2.6% of their time in `compete`. A later run of 300 such sessions on a quiet machine had 0.02%, and no stall. Real links can deliver whole bursts and real hosts
+pause, so the corpus gained the families `batches`, `batches-satellite`, `batches-cubic`, `busy-host`, `satellite-site` and `cellular-site`.
+
+In the cellular site, a flow yielded at a queue of 50 to 100 ms, the others took its rate, and its drain seemed to have failed. Three flows that each claim 42% then
+raised each other's base delay. No rule was found that tells this from TCP:
+
+| Option | Result |
+|---|---|
+| Keep yielding instead of competing below a queue of 100 ms | No wrong entries, but the share beside TCP fell from 36% to 32%, and from 25% to 13.5% with whole bursts. Rejected |
+| A drain keeps 1/16 of the link | The mean stall of `cellular-site` fell from 0.02 s to 0, within the noise. Not kept |
+
+Both options tried to prevent the wrong entry, and [at full scale](full-scale-runs.md) sessions outside the flap still froze for up to 28 s.
+[The fix](mutual-competition.md) makes a wrong entry harmless instead.
+
+## A starved flow
+
+Beside BBR in a queue of about 50 ms, a flow sank to 35 kbit/s of 3 Mbit/s. An overflow left it a reserved rate (14% of the link, at most the start rate), but
+each drain took a little more, and nothing gave it back. In 3136cbc, the limit returns to that rate while the queue is short. The figures are the mean and the worst 5% of
+100 tuning cases.
+
+| Returns to | Fresh frames of a call beside TCP, % | Stall beside BBR, s | Stall in `narrow`, s |
+|---|---|---|---|
+| Nothing (before) | 91.5; 46 | 1.71; 15.4 | 1.19; 6.8 |
+| 65% of the reserved rate | 94.5; 63 | 1.38; 6.4 | 1.19; 6.8 |
+| The same, only below 75 ms of queue and 15% loss | 94.2; 62 | 1.20; 4.4 | 1.19; 6.8 |
+| The reserved rate | 96.0; 73 | 1.00; 3.3 | 1.27; 8.5 |
+
+The worst shares beside BBR rose only from 2.4% to 3.5%. BBR overflows such a queue whatever the other flow does, so 25% probably means
+ignoring 10-25% loss. That was not tried.
+
+No family of 100 held-out cases was worse, and the worst fresh share beside TCP rose from 60% to 80%. The change is reverted all the same: the test of four uploads in
+a short satellite queue then fails on seed 1, with 78.7% of fresh frames against 80%. It fails on 5 of 40 seeds with the change, and on 3 without.
+[A reserved rate in each drain](mutual-competition.md) replaced it.

@@ -99,4 +99,37 @@ queue, and after 6 s without a report. Median excess freeze in seconds, with the
 
 The last two links cannot carry 24 kbit/s of speech beside the reports, and the bound does not cure them. The probable cause is that the
 estimator comes to count their queue as part of the route. Ignoring that would silence speech beside any upload that fills a deep queue, so it was
-not tried. Words within 1 s on the traces fell by 2 to 3 points, which is within the noise.
+not tried then. Words within 1 s on the traces fell by 2 to 3 points, which is within the noise.
+
+## Speech beside reports on a narrow downlink
+
+A trace of the expert's packets confirmed that cause, and showed another. On 48 kbit/s, 15 to 21 datagrams a second held only reports or a heartbeat,
+and took 14 to 19 kbit/s. Speech then fell behind and left in full datagrams. The estimator accepted 310 ms of that queue as distance, and later 670 ms, and
+the bound allowed 500 ms more. From about 800 ms, each lost video packet is repaired too late.
+
+The scenario has four calls for each rate, 0.5% of loss, a queue of 300 kB and the narrow downlink for 60 s. Each row adds to the one above, on one seed. Values are
+the mean stall in seconds, and in parentheses the share of words heard within 1 s.
+
+| Change | 24 kbit/s | 32 | 40 | 48 | Five calls on 128 | Five on 256 |
+|---|---|---|---|---|---|---|
+| None | 14.6 | 7.8 | 8.9 | 5.8 (0.07) | 83 | 53 (0) |
+| Due feedback takes waiting speech along | 18.3 | 5.4 | 16.2 | 2.6 (0.25) | 74 | 44 (0.01) |
+| With speech, reports are spaced by the capacity | 14.6 | 6.5 | 3.8 | 0 (0.79) | 81 | 0 (1) |
+| Speech that is 0.4 s late (1 s in the end) waits at 300 ms above the route's least round trip | 14.7 | 1.4 | 0 | 0 (0.43) | 79 | 0 (1) |
+| Its records take at most 150 ms, and the queue is predicted | 12.0 | 1.7 | 0 | 0 (0.76) | 33 | 0 (1) |
+| A heartbeat waits for the next report | 12.1 | 0.6 | 0.4 | 0 (0.94) | 1.6 | 0 (1) |
+| Held speech keeps the route active, and a falling queue is not foreign | 1.7 | 0.6 | 0 | 0 (0.92) | 0 | 0 (1) |
+| **Final, mean of three seeds: before; after** | 14.3; 3.5 | 3.9; 0.2 | 6.8; 0 | 9.5; 0 (0.05; 0.98) | 78; 5.4 | 47; 0 (0; 1) |
+
+The record limit alone raised the video from about 800 to 950 kbit/s, because a full datagram made the reports behind it overdue. Neither half of the
+last change helped alone: after 4 s without speech the route was idle, and the backlog left at the start rate.
+
+A queue of other flows must not silence speech. It counts as foreign when it has not fallen for 1 s without speech. Without that rule, speech stayed silent behind a
+steady queue of 1.2 s. With it, the onset of a queue of 0.8 s delays speech by at most 3.2 s instead of 1.7 s, and the mean of a minute is 1.1 s instead of 0.9 s. Only speech that
+has waited for 1 s yields, so a shorter foreign queue costs nothing. Remembering a foreign queue for 20 s brought back 56 to 75 s of stall at 128 kbit/s.
+
+What remains:
+
+- Below about 40 kbit/s a call, speech of 24 kbit/s falls behind. Five calls on 128 kbit/s now have a picture, but hear 2% of the words instead of 15%.
+- At 16 kbit/s the reports alone fill the link: 33 s of stall, and 31 s without speech before these changes.
+- A foreign queue that swings between 0.5 and 1.2 s every 4 s holds speech until the listener's bound, before and after. 29 words of a minute were heard, and 96 before.

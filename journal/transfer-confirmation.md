@@ -59,3 +59,12 @@ An unconfirmed failure beside a published file is again a violation, unless the 
 between the registry and the receiver, or the reporting sender. Deciding "the receiver could reach the registry" from the
 link model was tried on paper first. It cannot see faults of the nodes, so the rule uses the requests that were answered.
 The simulation also requires that the registry ends with `completed` for every file on the disk of a running receiver.
+
+## A source that changes after its last read
+
+A Go sender reported `failed` for such a file, while the receiver, the API and the webhook said `completed`.
+
+| Option | Result |
+|---|---|
+| The receiver waits for the sender's check before it publishes | Rejected on paper. It costs a round trip, a dead sender would block a whole file, and the source can change a moment later anyway |
+| **The transfer is that of the offered digest, and completes everywhere** | Chosen. The sender's progress has `SourceChanged`, and `send` still exits with 1, so nobody deletes a file whose present content has not arrived |

@@ -58,3 +58,58 @@ The higher gain applies only above 6% loss. At 5%, a gain of 6.7 took the overhe
 
 Treating each pair of a local and a remote uplink as an uplink of the ranking was rejected unbuilt. Toward an expert with
 two uplinks, it would count the field peer's one bottleneck twice.
+
+## A report on the other uplink
+
+A report that arrives on another uplink, while the route's own reports are overdue, proves a stall without the usual timeout.
+In one run of `uplink-loss-gap.yaml` on virtual time, with the changes to [blind sending](blind-sending.md), the p95 gap after LEO
+fails fell from 395 to 356 ms, against a target of 350. The other two cases stayed at 278 and 349 ms.
+
+## A ship whose fast uplink returns
+
+In `degraded-uplink.yaml`, 12 calls share a GEO link for 50 s, below their minimum bitrate. The dead uplink was probed once a second, and its new address
+needed two rounds, so the stall outlasted the fault by up to 1.3 s. A silent uplink is now probed every 200 ms while the video is below its minimum.
+Cells are the p95 excess freeze of 144 sessions on four seeds.
+
+| a457f88 | Before, one seed | The same without the state `compete` | With the probes |
+|---|---|---|---|
+| 0.24, 0.30, 0.25, 0.34 s | 0.71 s | 0.44 s | 0, 0.19, 0.20, 0.14 s |
+
+The other cause was that the ship's calls [competed with each other](small-controller.md) 30 s after the return.
+
+## What remains of the gap
+
+On 337 sessions of the flap, the p95 gap is 370 ms, and 285 ms in as long a window without a fault. About half of the longer gaps are new addresses beside a dead
+uplink: a frame interval, the report's round trip, the timeout of 145 ms, the check's round trip and the frame's way up. The others are second losses and full sites.
+
+| Option | Flap: p90; p95, ms | `uplink-loss-gap`, 120 sessions on two seeds: LEO fails; onto a backup |
+|---|---|---|
+| None (kept) | 356; 370 | 353, 374; 328, 331 |
+| A steady link searches after 120 ms instead of 145 | 346; 373 | 348; 340 |
+| That, and parity for all frames of a restarting route | 338; 360 | 369; 340 |
+| That search, and 50% parity for resent fragments and keyframes | 346; 376 | 329, 390; 306, 303 |
+
+None meets the target, and a search can restart ICE in a browser, so an earlier one has a cost. Not built: resending the frames through the relay right behind the
+check, which would save its round trip of about 70 ms.
+
+## An idle route beside a competing leader
+
+A leader that competes counts the other flow's queue as part of its round trip, so the uplink's idle relay route looks faster. Adding that queue to the other routes
+also added any lasting rise of the leader's round trip, which kept a session on its relay for good. Adding it only to costlier routes (d7aa62d) lowered the mean stall of a site
+beside TCP from 2.21 to 1.80 s on 240 held-out cases. It is reverted: TCP's share fell from 25.7 to 23.8%, and the stall after TCP had left rose from 0.08 to 0.16 s.
+
+## Reserved rates on an overloaded site
+
+The ship then showed a regression of db3c62d: its video fell from 116 to 58 kbit/s. Each flow kept 7% of the link in a drain, and a limit of 14%, so a dozen flows
+never emptied their queue. No corpus family has less than 450 kbit/s for each call. Cells are the use of the link in percent, on 10 to 12 seeds.
+
+| Option | 12 calls on GEO | 12 on 2 Mbit/s | 16 on 4 Mbit/s | Cost on held-out cases |
+|---|---|---|---|---|
+| None | 27 | 22 | 14 | |
+| A floor of 3.5% | 75 | 77 | 41 | `site-beside-tcp`: stall 3.0 s instead of 2.3, which the corpus counts as worse |
+| A floor that shrinks with the loop delay | 80 | 45 | 18 | None in that family |
+| 3.5%, and no reserved limit | 84 | 75 | 90 | Also `bbr`: 86% fresh frames instead of 88% |
+| 3.5%, and a reserved limit only in a queue under 150 ms (kept) | Over 60 | 79 | 75 | That of the floor |
+
+`TestCallsOfOneSiteStopCompetingWithoutStalls` passes with the kept option, and fails with the floor alone and with queues of 50 or 100 ms (0.30 to 0.44 s against 0.3).
+One or two of its 24 seeds decide it.

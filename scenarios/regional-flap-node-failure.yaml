@@ -40,6 +40,7 @@ sets:
   new_address: {from: [affected], slice: [0.5, 0.8]}
   direct_lost: {from: [affected], slice: [0.8, 1]}
   unaffected: {except: [affected]}
+  unaffected_direct: {from: [unaffected], relay_only: false}
 events:
   - {at_s: 20, kind: link_down, target: affected, spread_s: 2, for_s: {uniform: [3, 10]}}
   - {at_s: 22.5, kind: link_readdress, target: new_address}
@@ -60,3 +61,5 @@ expect:
   - {metric: failed, stat: max, max: 0, basis: goal}
   - {metric: fresh_ratio, target: unaffected, window_s: [10, 90], stat: p1, min: 0.9, basis: goal}
   - {metric: overhead_ratio, target: unaffected, window_s: [10, 90], stat: p50, max: 1.2, basis: goal}
+  - {metric: stall_s, target: unaffected_direct, stat: p99.99, max: 0, basis: goal}
+  - {metric: excess_freeze_s, target: unaffected_direct, stat: max, max: 1.5, basis: goal}

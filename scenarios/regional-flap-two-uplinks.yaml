@@ -49,3 +49,5 @@ expect:
   - {metric: failed, stat: max, max: 0, basis: goal}
   - {metric: restarts, target: unaffected, stat: mean, max: 0.01, basis: goal}
   - {metric: overhead_ratio, target: unaffected, window_s: [10, 90], stat: p50, max: 1.2, basis: goal}
+  - {metric: stall_s, target: unaffected, stat: p99.99, max: 0, basis: goal}
+  - {metric: excess_freeze_s, target: unaffected, stat: max, max: 1.5, basis: goal}

@@ -29,3 +29,5 @@ expect:
   - {metric: saved_kbps, target: affected, window_s: [50, 80], stat: p1, min: 1000, basis: goal}
   - {metric: failed, stat: max, max: 0, basis: goal}
   - {metric: fresh_ratio, target: unaffected, window_s: [10, 80], stat: p1, min: 0.9, basis: goal}
+  - {metric: stall_s, target: unaffected, stat: p99.99, max: 0, basis: goal}
+  - {metric: excess_freeze_s, target: unaffected, stat: max, max: 1.5, basis: goal}

@@ -45,3 +45,5 @@ expect:
   - {metric: healthy_ratio, target: affected, window_s: [45, 70], stat: p1, min: 0.9, basis: goal}
   - {metric: restarts, target: unaffected, stat: mean, max: 0.01, basis: goal}
   - {metric: failed, stat: max, max: 0, basis: goal}
+  - {metric: stall_s, target: unaffected, stat: p99.99, max: 0, basis: goal}
+  - {metric: excess_freeze_s, target: unaffected, stat: max, max: 1.5, basis: goal}

@@ -48,3 +48,5 @@ expect:
   - {metric: join_s, target: joining, stat: p99, max: 2, basis: goal}
   - {metric: save_gap_s, target: geo, window_s: [19, 60], stat: p99, max: 8, basis: goal}
   - {metric: failed, stat: max, max: 0, basis: goal}
+  - {metric: stall_s, target: unaffected, stat: p99.99, max: 0, basis: goal}
+  - {metric: excess_freeze_s, target: unaffected, stat: max, max: 1.5, basis: goal}

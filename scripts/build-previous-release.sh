@@ -1,11 +1,13 @@
 #!/usr/bin/env bash
-# Builds the previous release from the git history into DIRECTORY, for the upgrade tests: galewright,
-# the browser tests' testbed with that release's call page, and today's test peer on that release's SDK.
-# Usage: scripts/build-previous-release.sh [DIRECTORY]
+# Builds an earlier release from the git history into DIRECTORY, for the upgrade tests: galewright and its scenarios.
+# By default that is the previous release, which also gets the browser tests' testbed with that release's call page,
+# and today's test peer on that release's SDK.
+# Usage: scripts/build-previous-release.sh [DIRECTORY [COMMIT]]
 #
-# Without DIRECTORY it only checks that the checkout has that release.
+# Without DIRECTORY it only checks that the checkout has the history.
 set -euo pipefail
-commit=a457f88
+previous_commit=a457f88
+commit=${2:-$previous_commit}
 output_directory=${1:+$(realpath -m "$1")}
 cd "$(dirname "$0")/.."
 
@@ -19,6 +21,11 @@ mkdir -p "$output_directory"
 source_directory=$(mktemp -d)
 trap 'rm -rf "$source_directory"' EXIT
 git archive "$commit" | tar -x -C "$source_directory"
-cp -r test/deployment/upgradepeer "$source_directory/test/deployment/"
-go build -C "$source_directory" -buildvcs=false -o "$output_directory/" \
-  ./cmd/galewright ./internal/harness/testbed ./test/deployment/upgradepeer
+cp -r "$source_directory/scenarios" "$output_directory/"
+packages=(./cmd/galewright)
+if [[ $commit == "$previous_commit" ]]; then
+  cp -r test/deployment/upgradepeer "$source_directory/test/deployment/"
+  packages+=(./internal/harness/testbed ./test/deployment/upgradepeer)
+fi
+# -trimpath lets the build cache serve a new source directory.
+go build -C "$source_directory" -buildvcs=false -trimpath -o "$output_directory/" "${packages[@]}"

@@ -10,8 +10,8 @@ cd "$(dirname "$0")/.."
 
 # Each entry is a scenario and the scale at which it fits 16 cores.
 scenarios=(
-  regional-flap:0.04 regional-flap-two-uplinks:0.02 fault-classes:1 degraded-uplink:1 recorded-uplinks:1
-  server-loss:0.02 uplink-loss-gap:1 relay-return:1 backup-bytes:1 file-two-uplinks:1 speech:1
+  regional-flap:0.04 regional-flap-two-uplinks:0.02 fault-classes:1 harsh-links:1 degraded-uplink:1
+  recorded-uplinks:1 server-loss:0.02 uplink-loss-gap:1 relay-return:1 backup-bytes:1 file-two-uplinks:1 speech:1
 )
 output_directory=bin/measurements
 rm -rf "$output_directory"

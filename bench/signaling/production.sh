@@ -1,13 +1,15 @@
 #!/usr/bin/env bash
 # Runs the driver against production nodes with TLS on loopback addresses, and prints the nodes' CPU
-# and memory in the steady phase. Needs Linux and curl. Each node gets $THREADS threads, by default 4.
+# and memory in the steady phase, and their elections from then on. Needs Linux and curl.
+# Each node gets $THREADS threads, by default 4. With $PIN_FROM set, each is instead pinned to one
+# CPU after the joins, from that number up; run the script under taskset on the other CPUs.
 # With $PROFILE set, it writes profiles of the first node to $PROFILE.cpu and $PROFILE.heap.
 #
 # Usage: production.sh GALEWRIGHT DRIVER NODES SESSIONS [DRIVER_FLAG...]
 set -euo pipefail
 galewright=$(realpath "$1") driver=$(realpath "$2") node_count=$3 session_count=$4
 shift 4
-admission_rate=2000 steady_seconds=20 relay_count=$((session_count / 5000 + 2))
+admission_rate=2000 settle_seconds=30 steady_seconds=20 relay_count=$((session_count / 5000 + 2))
 # A process has two descriptors for each of its sessions.
 driver_count=$(((session_count + 8999) / 9000))
 
@@ -24,9 +26,12 @@ signaling:
 relay: {nodes: [$(list_nodes 2 "$relay_count")]}
 END
 "$galewright" generate cluster.yaml &> /dev/null
+[[ ${PIN_FROM:-} ]] || threads=${THREADS:-4}
+signaling_pids=()
 for node in nodes/*; do
   kind=${node#nodes/}
-  GOMAXPROCS=${THREADS:-4} "$galewright" "${kind%-*}" --config "$node/config.yaml" 2> "$node/log" &
+  GOMAXPROCS=${threads:-} "$galewright" "${kind%-*}" --config "$node/config.yaml" 2> "$node/log" &
+  [[ $kind == relay-* ]] || signaling_pids+=($!)
 done
 
 fetch_admin() {
@@ -39,7 +44,7 @@ sum_metric() {
 }
 for id in $(seq "$node_count"); do fetch_admin "$id" /readyz --retry 30 --retry-delay 1 --retry-all-errors; done > /dev/null
 
-steady_at=$(($(date +%s) + session_count / (admission_rate / 2) + 12)) drivers=()
+steady_at=$(($(date +%s) + session_count / (admission_rate / 2) + settle_seconds)) drivers=()
 for index in $(seq "$driver_count"); do
   "$driver" -cluster "$(seq -s, -f 'wss://127.77.1.%g:7400' "$node_count")" -ca-file operator/ca.pem \
     -token-key "$(cat operator/token-key.id)=operator/token-key.secret" -sessions $((session_count / driver_count)) \
@@ -48,7 +53,14 @@ for index in $(seq "$driver_count"); do
   drivers+=($!)
 done
 
+if [[ ${PIN_FROM:-} ]]; then
+  sleep $((steady_at - $(date +%s) - 5))
+  for index in "${!signaling_pids[@]}"; do
+    taskset --all-tasks --pid --cpu-list $((PIN_FROM + index)) "${signaling_pids[index]}" > /dev/null
+  done
+fi
 sleep $((steady_at - $(date +%s)))
+start_elections=$(sum_metric galewright_registry_elections_total)
 started_at=$(date +%s.%N) start_cpu=$(sum_metric process_cpu_seconds_total)
 if [[ ${PROFILE:-} ]]; then
   fetch_admin 1 "/debug/pprof/profile?seconds=$steady_seconds" > "$PROFILE.cpu"
@@ -59,9 +71,11 @@ fi
 ended_at=$(date +%s.%N) end_cpu=$(sum_metric process_cpu_seconds_total)
 resident_bytes=$(sum_metric process_resident_memory_bytes)
 wait "${drivers[@]}" || echo "a driver failed"
+end_elections=$(sum_metric galewright_registry_elections_total)
 cat driver-1.log
 awk "BEGIN {
   cores = ($end_cpu - $start_cpu) / ($ended_at - $started_at)
   printf \"steady, per node: %.3f core, %.0f MB; %.1f us per session-second\n\",
     cores / $node_count, $resident_bytes / $node_count / 1e6, cores * 1e6 / $session_count
+  printf \"elections: %d\n\", $end_elections - $start_elections
 }"

@@ -51,7 +51,7 @@ func newLoadtestCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&f.timelineIDs, "timeline", nil,
 		"print the detailed timeline of these session `IDs`, such as s17")
 	command.MarkFlagsRequiredTogether("cluster", "token-key", "relay-network")
-	for _, name := range []string{"cluster", "listen", "webrtc-share", "start-at"} {
+	for _, name := range []string{"cluster", "listen", "webrtc-share", "start-at", "tls"} {
 		command.MarkFlagsMutuallyExclusive("virtual-time", name)
 	}
 	command.AddCommand(newJoinCommand())
@@ -75,6 +75,7 @@ func (f *loadtestFlags) addWorkloadFlags(flags *pflag.FlagSet) {
 	flags.TimeVar(&o.StartAt, "start-at", time.Time{}, []string{time.RFC3339},
 		"delay time 0 of the scenario until this RFC 3339 `time`")
 	flags.BoolVar(&o.Speech, "speech", false, "let both users talk, if the scenario has no speech of its own")
+	flags.BoolVar(&o.TLS, "tls", false, "secure the peers' sockets to the signaling nodes with TLS")
 	flags.BoolVar(&o.SkipPeerSync, "skip-peer-sync", false,
 		"omit the peers' real fsync calls, when they would saturate a shared disk")
 }

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 )
 
 // MaxControlSize bounds an encoded Control, so that its datagram passes an MTU of 576 bytes.
@@ -15,6 +16,8 @@ type Datagram struct {
 	// ElidedSize is the number of payload bytes that a byte-scaled load test
 	// leaves out. Links and estimators charge them. It is 0 in production.
 	ElidedSize int
+	// Age is how long a received datagram has waited for later ones, with which its transport delivers it.
+	Age time.Duration
 }
 
 // AppendDatagramHeader appends the sender's epoch and an encoded Control, which may be empty, to buffer.

@@ -5,7 +5,9 @@ import "time"
 const (
 	// MinFreezeDuration is the shortest gap that is a freeze.
 	MinFreezeDuration = time.Second
-	// MaxFreezeCount limits the freezes that a peer queues, that a request holds, and that a session keeps.
+	// MaxReloadDuration is the longest time without an expert that is part of a freeze. A longer one is an absence.
+	MaxReloadDuration = 15 * time.Second
+	// MaxFreezeCount limits the freezes that a request holds, and that a session keeps.
 	MaxFreezeCount = 64
 	// MaxFreezeAgeMs limits the time from the start of a freeze to its report. It is 49 days, the longest duration.
 	MaxFreezeAgeMs int64 = 1 << 32

@@ -20,6 +20,18 @@ func (g *Grant) HasSparePath(kind PathKind) bool {
 	return false
 }
 
+// AcceptsSparePath reports whether a spare path of kind may be added: there is none,
+// or a retired one is the only path of that kind besides the active path.
+func (g *Grant) AcceptsSparePath(kind PathKind) bool {
+	inactiveCount, isRetired := 0, false
+	for _, path := range g.GetPaths() {
+		if path.GetKind() == kind && path.Id != g.ActivePath {
+			inactiveCount, isRetired = inactiveCount+1, path.Retired
+		}
+	}
+	return !g.HasSparePath(kind) || inactiveCount == 1 && isRetired
+}
+
 // GetPathKind returns the kind of the single path that s puts in use, if there is one.
 func (s Step) GetPathKind() PathKind {
 	switch s {

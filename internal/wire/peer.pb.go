@@ -134,6 +134,12 @@ type Heartbeat struct {
 	// From the expert: the time since its newest picture or, without video, other evidence. From the field
 	// peer, until the expert's instance has sent it: the same for the last instance that did.
 	PictureAgeMs *uint32 `protobuf:"varint,12,opt,name=picture_age_ms,json=pictureAgeMs,proto3,oneof" json:"pictureAgeMs,omitempty"`
+	// With picture_age_ms: that instance's newest freeze while the registry may lack it, on a clock that read 0 at that picture.
+	UnreportedFreeze *Freeze `protobuf:"bytes,13,opt,name=unreported_freeze,json=unreportedFreeze,proto3" json:"unreportedFreeze,omitempty"`
+	// With picture_age_ms from the field peer: the cluster's Unix time of that picture, or 0.
+	PictureShownAtMs int64 `protobuf:"varint,16,opt,name=picture_shown_at_ms,json=pictureShownAtMs,proto3" json:"pictureShownAtMs,omitempty"`
+	// With picture_age_ms from the field peer: the heartbeat that named that picture was so late that others may have followed.
+	IsPictureAgeLate bool `protobuf:"varint,17,opt,name=is_picture_age_late,json=isPictureAgeLate,proto3" json:"isPictureAgeLate,omitempty"`
 	// The sender cannot play the audio that it receives.
 	SpeakerStalled bool `protobuf:"varint,11,opt,name=speaker_stalled,json=speakerStalled,proto3" json:"speakerStalled,omitempty"`
 	// From the field peer: the local interface of its best route, for freeze reports.
@@ -209,6 +215,27 @@ func (x *Heartbeat) GetPictureAgeMs() uint32 {
 	return 0
 }
 
+func (x *Heartbeat) GetUnreportedFreeze() *Freeze {
+	if x != nil {
+		return x.UnreportedFreeze
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetPictureShownAtMs() int64 {
+	if x != nil {
+		return x.PictureShownAtMs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetIsPictureAgeLate() bool {
+	if x != nil {
+		return x.IsPictureAgeLate
+	}
+	return false
+}
+
 func (x *Heartbeat) GetSpeakerStalled() bool {
 	if x != nil {
 		return x.SpeakerStalled
@@ -274,10 +301,13 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.FrameAgeMs = m.FrameAgeMs
 	r.FrameIntervalMs = m.FrameIntervalMs
 	r.HasAudio = m.HasAudio
+	r.PictureShownAtMs = m.PictureShownAtMs
+	r.IsPictureAgeLate = m.IsPictureAgeLate
 	r.SpeakerStalled = m.SpeakerStalled
 	r.Uplink = m.Uplink
 	r.Intent = protobuf_go_lite.CloneVTValue(m.Intent)
 	r.PictureAgeMs = protobuf_go_lite.ClonePtr(m.PictureAgeMs)
+	r.UnreportedFreeze = protobuf_go_lite.CloneVTValue(m.UnreportedFreeze)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -383,7 +413,16 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 	if !protobuf_go_lite.EqualPtr(this.PictureAgeMs, that.PictureAgeMs) {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.UnreportedFreeze, that.UnreportedFreeze) {
+		return false
+	}
 	if this.Uplink != that.Uplink {
+		return false
+	}
+	if this.PictureShownAtMs != that.PictureShownAtMs {
+		return false
+	}
+	if this.IsPictureAgeLate != that.IsPictureAgeLate {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -549,10 +588,34 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.IsPictureAgeLate {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsPictureAgeLate)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.PictureShownAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PictureShownAtMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Uplink) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Uplink)
 		i--
 		dAtA[i] = 0x7a
+	}
+	if m.UnreportedFreeze != nil {
+		size, err := m.UnreportedFreeze.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6a
 	}
 	if m.PictureAgeMs != nil {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(*m.PictureAgeMs))
@@ -669,7 +732,13 @@ func (m *Heartbeat) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.HasAudio)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.SpeakerStalled)
 	n += protobuf_go_lite.SizeVarintPtr(1, m.PictureAgeMs)
+	if m.UnreportedFreeze != nil {
+		l = m.UnreportedFreeze.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Uplink)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.PictureShownAtMs)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.IsPictureAgeLate)
 	n += len(m.unknownFields)
 	return n
 }
@@ -979,6 +1048,21 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.PictureAgeMs = &v
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedFreeze", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.UnreportedFreeze == nil {
+				m.UnreportedFreeze = &Freeze{}
+			}
+			if err := m.UnreportedFreeze.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Uplink", wireType)
@@ -989,6 +1073,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Uplink = v
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PictureShownAtMs", wireType)
+			}
+			m.PictureShownAtMs = 0
+			m.PictureShownAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPictureAgeLate", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsPictureAgeLate = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -1308,6 +1308,14 @@ type Freeze struct {
 	// Only before it is recorded: started_at_ms is the start of that instance, not its predecessor's last picture.
 	// The leader's estimate has it only if the session had no expert before, so that no freeze began earlier.
 	IsStartUnknown bool `protobuf:"varint,12,opt,name=is_start_unknown,json=isStartUnknown,proto3" json:"isStartUnknown,omitempty"`
+	// Nobody observed the start or the end, so either may be wrong by more than 2 s.
+	IsApproximate bool `protobuf:"varint,13,opt,name=is_approximate,json=isApproximate,proto3" json:"isApproximate,omitempty"`
+	// Only before a restart's freeze is recorded, and if it is known: the time just before its start in
+	// which no program of the expert ran. It is 0 for a reload, which is part of the freeze.
+	AbsenceMs *uint32 `protobuf:"varint,14,opt,name=absence_ms,json=absenceMs,proto3,oneof" json:"absenceMs,omitempty"`
+	// Only in the leader's estimate, if a peer has dated the picture before the freeze or its absence: the longest
+	// time for which later pictures may have followed that one.
+	StartErrorMs *uint32 `protobuf:"varint,15,opt,name=start_error_ms,json=startErrorMs,proto3,oneof" json:"startErrorMs,omitempty"`
 }
 
 func (x *Freeze) Reset() {
@@ -1398,6 +1406,27 @@ func (x *Freeze) GetIsStartUnknown() bool {
 		return x.IsStartUnknown
 	}
 	return false
+}
+
+func (x *Freeze) GetIsApproximate() bool {
+	if x != nil {
+		return x.IsApproximate
+	}
+	return false
+}
+
+func (x *Freeze) GetAbsenceMs() uint32 {
+	if x != nil && x.AbsenceMs != nil {
+		return *x.AbsenceMs
+	}
+	return 0
+}
+
+func (x *Freeze) GetStartErrorMs() uint32 {
+	if x != nil && x.StartErrorMs != nil {
+		return *x.StartErrorMs
+	}
+	return 0
 }
 
 // The route that carried a session. Unknown parts are empty.
@@ -1677,8 +1706,11 @@ func (m *Freeze) CloneVT() *Freeze {
 	r.EndedBy = m.EndedBy
 	r.SpansRestart = m.SpansRestart
 	r.IsStartUnknown = m.IsStartUnknown
+	r.IsApproximate = m.IsApproximate
 	r.RouteBefore = protobuf_go_lite.CloneVTValue(m.RouteBefore)
 	r.RouteAfter = protobuf_go_lite.CloneVTValue(m.RouteAfter)
+	r.AbsenceMs = protobuf_go_lite.ClonePtr(m.AbsenceMs)
+	r.StartErrorMs = protobuf_go_lite.ClonePtr(m.StartErrorMs)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2112,6 +2144,15 @@ func (this *Freeze) EqualVT(that *Freeze) bool {
 		return false
 	}
 	if this.IsStartUnknown != that.IsStartUnknown {
+		return false
+	}
+	if this.IsApproximate != that.IsApproximate {
+		return false
+	}
+	if !protobuf_go_lite.EqualPtr(this.AbsenceMs, that.AbsenceMs) {
+		return false
+	}
+	if !protobuf_go_lite.EqualPtr(this.StartErrorMs, that.StartErrorMs) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2904,6 +2945,21 @@ func (m *Freeze) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.StartErrorMs != nil {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(*m.StartErrorMs))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.AbsenceMs != nil {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(*m.AbsenceMs))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.IsApproximate {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsApproximate)
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.IsStartUnknown {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsStartUnknown)
 		i--
@@ -3248,6 +3304,9 @@ func (m *Freeze) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EndedBy)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.SpansRestart)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsStartUnknown)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsApproximate)
+	n += protobuf_go_lite.SizeVarintPtr(1, m.AbsenceMs)
+	n += protobuf_go_lite.SizeVarintPtr(1, m.StartErrorMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4585,6 +4644,36 @@ func (m *Freeze) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.IsStartUnknown = bool(v)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsApproximate", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsApproximate = bool(v)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbsenceMs", wireType)
+			}
+			var v uint32
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.AbsenceMs = &v
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartErrorMs", wireType)
+			}
+			var v uint32
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.StartErrorMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -233,6 +233,8 @@ type ServerMessage struct {
 	Tunnel *TunnelFrame `protobuf:"bytes,8,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
 	// Set when the other peer has closed its socket itself, as when its tab or process ends, and when it has returned.
 	IsPeerClosed *bool `protobuf:"varint,14,opt,name=is_peer_closed,json=isPeerClosed,proto3,oneof" json:"isPeerClosed,omitempty"`
+	// With a pong: the cluster's Unix time, by which the peer dates pictures and freezes.
+	PongTimeMs int64 `protobuf:"varint,13,opt,name=pong_time_ms,json=pongTimeMs,proto3" json:"pongTimeMs,omitempty"`
 }
 
 func (x *ServerMessage) Reset() {
@@ -302,6 +304,13 @@ func (x *ServerMessage) GetIsPeerClosed() bool {
 		return *x.IsPeerClosed
 	}
 	return false
+}
+
+func (x *ServerMessage) GetPongTimeMs() int64 {
+	if x != nil {
+		return x.PongTimeMs
+	}
+	return 0
 }
 
 // Opens or resumes a session. Only an instance that the registry has not seen causes a write.
@@ -1082,6 +1091,8 @@ type RecordFreezes struct {
 	Freezes []*Freeze `protobuf:"bytes,1,rep,name=freezes,proto3" json:"freezes,omitempty"`
 	// The peer's clock at the proposal, which the server derives from ClientMessage.sent_at_ms.
 	PeerClockMs int64 `protobuf:"varint,2,opt,name=peer_clock_ms,json=peerClockMs,proto3" json:"peerClockMs,omitempty"`
+	// The cluster's Unix time at which the peer's clock read 0. It lets the leader correct for the request's transit.
+	ClockOriginMs int64 `protobuf:"varint,3,opt,name=clock_origin_ms,json=clockOriginMs,proto3" json:"clockOriginMs,omitempty"`
 }
 
 func (x *RecordFreezes) Reset() {
@@ -1100,6 +1111,13 @@ func (x *RecordFreezes) GetFreezes() []*Freeze {
 func (x *RecordFreezes) GetPeerClockMs() int64 {
 	if x != nil {
 		return x.PeerClockMs
+	}
+	return 0
+}
+
+func (x *RecordFreezes) GetClockOriginMs() int64 {
+	if x != nil {
+		return x.ClockOriginMs
 	}
 	return 0
 }
@@ -1165,6 +1183,8 @@ type Report struct {
 	Reason        Reason `protobuf:"varint,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// From the expert. It is empty while the picture moves.
 	Picture *PictureReport `protobuf:"bytes,12,opt,name=picture,proto3" json:"picture,omitempty"`
+	// The cluster's Unix time of the expert's newest picture that the sender knows of; 0 if it knows of none.
+	PictureShownAtMs int64 `protobuf:"varint,13,opt,name=picture_shown_at_ms,json=pictureShownAtMs,proto3" json:"pictureShownAtMs,omitempty"`
 }
 
 func (x *Report) Reset() {
@@ -1201,6 +1221,13 @@ func (x *Report) GetPicture() *PictureReport {
 	return nil
 }
 
+func (x *Report) GetPictureShownAtMs() int64 {
+	if x != nil {
+		return x.PictureShownAtMs
+	}
+	return 0
+}
+
 // Lets the shard leader show a freeze in progress, and record it if the expert cannot.
 type PictureReport struct {
 	unknownFields []byte
@@ -1210,6 +1237,8 @@ type PictureReport struct {
 	Source   FreezeSource `protobuf:"varint,3,opt,name=source,proto3" json:"source,omitempty"`
 	// The instance has had no picture yet, so any freeze of its predecessor continues.
 	AwaitsFirstPicture bool `protobuf:"varint,4,opt,name=awaits_first_picture,json=awaitsFirstPicture,proto3" json:"awaitsFirstPicture,omitempty"`
+	// During a freeze: the cluster's Unix time at which the report was sent.
+	SentAtMs int64 `protobuf:"varint,5,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sentAtMs,omitempty"`
 }
 
 func (x *PictureReport) Reset() {
@@ -1244,6 +1273,13 @@ func (x *PictureReport) GetAwaitsFirstPicture() bool {
 		return x.AwaitsFirstPicture
 	}
 	return false
+}
+
+func (x *PictureReport) GetSentAtMs() int64 {
+	if x != nil {
+		return x.SentAtMs
+	}
+	return 0
 }
 
 // Path-scoped, so it has no epoch: the leader forwards only between current instances, and
@@ -1378,6 +1414,7 @@ func (m *ServerMessage) CloneVT() *ServerMessage {
 	}
 	r := new(ServerMessage)
 	r.Pong = m.Pong
+	r.PongTimeMs = m.PongTimeMs
 	r.Welcome = protobuf_go_lite.CloneVTValue(m.Welcome)
 	r.Update = protobuf_go_lite.CloneVTValue(m.Update)
 	r.Reply = protobuf_go_lite.CloneVTValue(m.Reply)
@@ -1849,6 +1886,7 @@ func (m *RecordFreezes) CloneVT() *RecordFreezes {
 	}
 	r := new(RecordFreezes)
 	r.PeerClockMs = m.PeerClockMs
+	r.ClockOriginMs = m.ClockOriginMs
 	r.Freezes = protobuf_go_lite.CloneVTSlice(m.Freezes)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -1888,6 +1926,7 @@ func (m *Report) CloneVT() *Report {
 	r.Epoch = m.Epoch
 	r.Status = m.Status
 	r.Reason = m.Reason
+	r.PictureShownAtMs = m.PictureShownAtMs
 	r.Picture = protobuf_go_lite.CloneVTValue(m.Picture)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -1908,6 +1947,7 @@ func (m *PictureReport) CloneVT() *PictureReport {
 	r.Cause = m.Cause
 	r.Source = m.Source
 	r.AwaitsFirstPicture = m.AwaitsFirstPicture
+	r.SentAtMs = m.SentAtMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2028,6 +2068,9 @@ func (this *ServerMessage) EqualVT(that *ServerMessage) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.Tunnel, that.Tunnel) {
+		return false
+	}
+	if this.PongTimeMs != that.PongTimeMs {
 		return false
 	}
 	if !protobuf_go_lite.EqualPtr(this.IsPeerClosed, that.IsPeerClosed) {
@@ -2674,6 +2717,9 @@ func (this *RecordFreezes) EqualVT(that *RecordFreezes) bool {
 	if this.PeerClockMs != that.PeerClockMs {
 		return false
 	}
+	if this.ClockOriginMs != that.ClockOriginMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2733,6 +2779,9 @@ func (this *Report) EqualVT(that *Report) bool {
 	if !protobuf_go_lite.IsEqualVT(this.Picture, that.Picture) {
 		return false
 	}
+	if this.PictureShownAtMs != that.PictureShownAtMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2759,6 +2808,9 @@ func (this *PictureReport) EqualVT(that *PictureReport) bool {
 		return false
 	}
 	if this.AwaitsFirstPicture != that.AwaitsFirstPicture {
+		return false
+	}
+	if this.SentAtMs != that.SentAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2972,6 +3024,11 @@ func (m *ServerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, *m.IsPeerClosed)
 		i--
 		dAtA[i] = 0x70
+	}
+	if m.PongTimeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PongTimeMs))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.Tunnel != nil {
 		size, err := m.Tunnel.MarshalToSizedBufferVT(dAtA[:i])
@@ -4124,6 +4181,11 @@ func (m *RecordFreezes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.ClockOriginMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ClockOriginMs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.PeerClockMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PeerClockMs))
 		i--
@@ -4230,6 +4292,11 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.PictureShownAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PictureShownAtMs))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.Picture != nil {
 		size, err := m.Picture.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4286,6 +4353,11 @@ func (m *PictureReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.SentAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SentAtMs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.AwaitsFirstPicture {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.AwaitsFirstPicture)
@@ -4510,6 +4582,7 @@ func (m *ServerMessage) SizeVT() (n int) {
 		l = m.Tunnel.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.PongTimeMs)
 	n += protobuf_go_lite.SizeBoolPtr(1, m.IsPeerClosed)
 	n += len(m.unknownFields)
 	return n
@@ -4905,6 +4978,7 @@ func (m *RecordFreezes) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.PeerClockMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ClockOriginMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4937,6 +5011,7 @@ func (m *Report) SizeVT() (n int) {
 		l = m.Picture.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.PictureShownAtMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4951,6 +5026,7 @@ func (m *PictureReport) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Cause)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Source)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.AwaitsFirstPicture)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SentAtMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5284,6 +5360,15 @@ func (m *ServerMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PongTimeMs", wireType)
+			}
+			m.PongTimeMs = 0
+			m.PongTimeMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsPeerClosed", wireType)
@@ -6779,6 +6864,15 @@ func (m *RecordFreezes) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockOriginMs", wireType)
+			}
+			m.ClockOriginMs = 0
+			m.ClockOriginMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -6959,6 +7053,15 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PictureShownAtMs", wireType)
+			}
+			m.PictureShownAtMs = 0
+			m.PictureShownAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -7042,6 +7145,15 @@ func (m *PictureReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.AwaitsFirstPicture = bool(v)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAtMs", wireType)
+			}
+			m.SentAtMs = 0
+			m.SentAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

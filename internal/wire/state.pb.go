@@ -75,7 +75,7 @@ type PeerState struct {
 	OtherTransfers []*Transfer `protobuf:"bytes,7,rep,name=other_transfers,json=otherTransfers,proto3" json:"otherTransfers,omitempty"`
 	// The newest session version that the other fields reflect.
 	SessionVersion uint64 `protobuf:"varint,8,opt,name=session_version,json=sessionVersion,proto3" json:"sessionVersion,omitempty"`
-	// The newest transfers that completed, but that this store reported as failed because their source had changed.
+	// The newest transfers whose source had changed when they completed.
 	OutdatedTransfers []uint64 `protobuf:"fixed64,9,rep,packed,name=outdated_transfers,json=outdatedTransfers,proto3" json:"outdatedTransfers,omitempty"`
 	// From the newest welcome.
 	NodeUrls []string `protobuf:"bytes,10,rep,name=node_urls,json=nodeUrls,proto3" json:"nodeUrls,omitempty"`
@@ -83,6 +83,13 @@ type PeerState struct {
 	UnreportedFreezes []*Freeze `protobuf:"bytes,11,rep,name=unreported_freezes,json=unreportedFreezes,proto3" json:"unreportedFreezes,omitempty"`
 	// The Unix time at which that clock read 0.
 	ClockOriginMs int64 `protobuf:"varint,12,opt,name=clock_origin_ms,json=clockOriginMs,proto3" json:"clockOriginMs,omitempty"`
+	// From the expert's last picture until the last time at which it waited, on the same clock. It is
+	// absent while the picture moves and the field peer knows that.
+	PictureGap *Freeze `protobuf:"bytes,13,opt,name=picture_gap,json=pictureGap,proto3" json:"pictureGap,omitempty"`
+	// The generation of the expert's newest registered instance on this store.
+	PictureGeneration uint64 `protobuf:"varint,14,opt,name=picture_generation,json=pictureGeneration,proto3" json:"pictureGeneration,omitempty"`
+	// The cluster's time less this device's wall clock.
+	ClockCorrectionMs int64 `protobuf:"varint,15,opt,name=clock_correction_ms,json=clockCorrectionMs,proto3" json:"clockCorrectionMs,omitempty"`
 	// The outcomes that the application may not have received, or whose partial files may remain.
 	UnreleasedTransfers []*Transfer `protobuf:"bytes,20,rep,name=unreleased_transfers,json=unreleasedTransfers,proto3" json:"unreleasedTransfers,omitempty"`
 	// The newest incoming transfers whose files this store has published, oldest first.
@@ -175,6 +182,27 @@ func (x *PeerState) GetUnreportedFreezes() []*Freeze {
 func (x *PeerState) GetClockOriginMs() int64 {
 	if x != nil {
 		return x.ClockOriginMs
+	}
+	return 0
+}
+
+func (x *PeerState) GetPictureGap() *Freeze {
+	if x != nil {
+		return x.PictureGap
+	}
+	return nil
+}
+
+func (x *PeerState) GetPictureGeneration() uint64 {
+	if x != nil {
+		return x.PictureGeneration
+	}
+	return 0
+}
+
+func (x *PeerState) GetClockCorrectionMs() int64 {
+	if x != nil {
+		return x.ClockCorrectionMs
 	}
 	return 0
 }
@@ -301,6 +329,8 @@ func (m *PeerState) CloneVT() *PeerState {
 	r.Established = m.Established
 	r.SessionVersion = m.SessionVersion
 	r.ClockOriginMs = m.ClockOriginMs
+	r.PictureGeneration = m.PictureGeneration
+	r.ClockCorrectionMs = m.ClockCorrectionMs
 	r.CommittedIntent = protobuf_go_lite.CloneVTValue(m.CommittedIntent)
 	r.PendingActions = protobuf_go_lite.CloneVTSlice(m.PendingActions)
 	r.OutgoingFiles = protobuf_go_lite.CloneVTSlice(m.OutgoingFiles)
@@ -308,6 +338,7 @@ func (m *PeerState) CloneVT() *PeerState {
 	r.OutdatedTransfers = protobuf_go_lite.CloneSlice(m.OutdatedTransfers)
 	r.NodeUrls = protobuf_go_lite.CloneSlice(m.NodeUrls)
 	r.UnreportedFreezes = protobuf_go_lite.CloneVTSlice(m.UnreportedFreezes)
+	r.PictureGap = protobuf_go_lite.CloneVTValue(m.PictureGap)
 	r.UnreleasedTransfers = protobuf_go_lite.CloneVTSlice(m.UnreleasedTransfers)
 	r.ReceivedTransfers = protobuf_go_lite.CloneSlice(m.ReceivedTransfers)
 	if len(m.unknownFields) > 0 {
@@ -399,6 +430,15 @@ func (this *PeerState) EqualVT(that *PeerState) bool {
 		return false
 	}
 	if this.ClockOriginMs != that.ClockOriginMs {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.PictureGap, that.PictureGap) {
+		return false
+	}
+	if this.PictureGeneration != that.PictureGeneration {
+		return false
+	}
+	if this.ClockCorrectionMs != that.ClockCorrectionMs {
 		return false
 	}
 	if !protobuf_go_lite.EqualVTSliceImplicit(this.UnreleasedTransfers, that.UnreleasedTransfers, func() *Transfer { return &Transfer{} }) {
@@ -528,6 +568,26 @@ func (m *PeerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa2
 		}
+	}
+	if m.ClockCorrectionMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ClockCorrectionMs))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.PictureGeneration != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PictureGeneration))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.PictureGap != nil {
+		size, err := m.PictureGap.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6a
 	}
 	if m.ClockOriginMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ClockOriginMs))
@@ -777,6 +837,12 @@ func (m *PeerState) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ClockOriginMs)
+	if m.PictureGap != nil {
+		l = m.PictureGap.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.PictureGeneration)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ClockCorrectionMs)
 	for _, e := range m.UnreleasedTransfers {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
@@ -993,6 +1059,39 @@ func (m *PeerState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClockOriginMs = 0
 			m.ClockOriginMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PictureGap", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.PictureGap == nil {
+				m.PictureGap = &Freeze{}
+			}
+			if err := m.PictureGap.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PictureGeneration", wireType)
+			}
+			m.PictureGeneration = 0
+			m.PictureGeneration, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockCorrectionMs", wireType)
+			}
+			m.ClockCorrectionMs = 0
+			m.ClockCorrectionMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

@@ -92,10 +92,7 @@ func TestSendFailsForFileThatGrew(t *testing.T) {
 func TestSenderChecksSourceAfterItsLastRead(t *testing.T) {
 	t.Parallel()
 	// The last case writes the same content again.
-	for laterContent, expected := range map[string]client.TransferState{
-		"first line, second": client.TransferFailed, "other line": client.TransferFailed, "first": client.TransferFailed,
-		"first line": client.TransferCompleted,
-	} {
+	for _, laterContent := range []string{"first line, second", "other line", "first", "first line"} {
 		c := startRestorableCall(t)
 		path := filepath.Join(t.TempDir(), "sensor.log")
 		require.NoError(t, os.WriteFile(path, []byte("first line"), 0o600))
@@ -105,9 +102,16 @@ func TestSenderChecksSourceAfterItsLastRead(t *testing.T) {
 		c.expert.stopInstance()
 		c.expert.startInstance()
 		waitUntil(t, "the transfer ends", func() bool { return c.field.listOutcomes(id) != nil })
+		c.field.stopInstance()
+		c.field.startInstance()
 		require.NoError(t, c.field.Leave())
 		c.waitForLastingEnd(client.ReasonUserLeft)
-		require.Equal(t, []client.TransferState{expected}, c.field.listOutcomes(id), laterContent)
+		require.Equal(t, onlyCompleted, c.field.listOutcomes(id), laterContent)
+		require.Equal(t, onlyCompleted, c.expert.listOutcomes(id), laterContent)
+		c.requireRecordState(wire.TransferState_TRANSFER_COMPLETED)
+		for _, progress := range c.field.progresses.listAll() {
+			require.Equal(t, progress.State.IsTerminal() && laterContent != "first line", progress.SourceChanged, laterContent)
+		}
 	}
 }
 

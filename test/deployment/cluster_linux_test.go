@@ -45,10 +45,14 @@ type node struct {
 
 func startCluster(t *testing.T) *cluster { return startClusterBehindProxy(t, "") }
 
-func startClusterBehindProxy(t *testing.T, proxyURL string) *cluster {
+func skipUnlessEnabled(t *testing.T) {
 	if os.Getenv(enableVariable) == "" {
 		t.Skip("set", enableVariable+"=1 to run the production commands in a network namespace")
 	}
+}
+
+func startClusterBehindProxy(t *testing.T, proxyURL string) *cluster {
+	skipUnlessEnabled(t)
 	c := &cluster{t: t, directory: t.TempDir(), proxyURL: proxyURL}
 	for index := range *signalingCount {
 		c.addNode("signaling", index+1)

@@ -4,20 +4,17 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/client"
-	"github.com/galewright/galewright/internal/server/admin/api"
 )
 
 // These tests follow "A lost majority" in docs/backup.md.
 
 func TestMinorityOfDisksRestartsCluster(t *testing.T) {
 	c := startCluster(t)
-	_, err := c.operator.Load().api.CreateSession(t.Context(), "kept", time.Hour)
-	require.NoError(t, err)
+	c.createSession("kept")
 	c.startCalls("before", 2)
 	nodes := c.nodes[:*signalingCount]
 	for index, n := range nodes {
@@ -29,8 +26,7 @@ func TestMinorityOfDisksRestartsCluster(t *testing.T) {
 	for _, n := range nodes {
 		n.restart()
 	}
-	_, err = api.CallSession[api.Session](t.Context(), c.operator.Load().api, "GET", "kept", "", nil)
-	require.NoError(t, err)
+	c.requireSession("kept")
 	verifyUninterrupted(t, c.startCalls("after", 2))
 }
 
@@ -43,12 +39,26 @@ func startTogether(nodes []*node, flags ...string) {
 	}
 }
 
+func (c *cluster) runBackupCommand(name string) {
+	c.runCommand("cluster", name, "backup.zip", "--admin-url", c.nodes[0].getAdminURL(),
+		"--ca-file", "operator/ca.pem", "--api-key-file", "operator/admin-key.secret")
+}
+
+func (c *cluster) restoreOnEmptyDisks() {
+	nodes := c.nodes[:*signalingCount]
+	for _, n := range nodes {
+		n.killProcess()
+		require.NoError(c.t, os.RemoveAll(filepath.Join(n.directory, "data")))
+	}
+	startTogether(nodes, "--listen", "127.0.0.1:0", "--listen-relay", "127.0.0.1:0")
+	c.runBackupCommand("restore")
+	for _, n := range nodes {
+		n.restart()
+	}
+}
+
 func TestRestoreAfterAllDisksAreLost(t *testing.T) {
 	c := startCluster(t)
-	runClusterCommand := func(name string) {
-		c.runCommand("cluster", name, "backup.zip", "--admin-url", c.nodes[0].getAdminURL(),
-			"--ca-file", "operator/ca.pem", "--api-key-file", "operator/admin-key.secret")
-	}
 	calls := c.startCalls("before", 4)
 	unchanged, changed := calls[:2], calls[2:]
 	for _, quiet := range unchanged {
@@ -58,23 +68,13 @@ func TestRestoreAfterAllDisksAreLost(t *testing.T) {
 	for range 3 {
 		waitForProgress(t, changed)
 	}
-	runClusterCommand("backup")
+	c.runBackupCommand("backup")
 	info, err := os.Stat(filepath.Join(c.directory, "backup.zip"))
 	require.NoError(t, err)
 	require.EqualValues(t, 0o600, info.Mode())
 	waitForProgress(t, changed)
 
-	nodes := c.nodes[:*signalingCount]
-	for _, n := range nodes {
-		n.killProcess()
-		require.NoError(t, os.RemoveAll(filepath.Join(n.directory, "data")))
-	}
-	startTogether(nodes, "--listen", "127.0.0.1:0", "--listen-relay", "127.0.0.1:0")
-	runClusterCommand("restore")
-	for _, n := range nodes {
-		n.restart()
-	}
-
+	c.restoreOnEmptyDisks()
 	for _, ended := range changed {
 		waitUntil(t, ended.id+" has ended", func() bool {
 			return ended.field.GetStatus().Reason == client.ReasonRegistryRolledBack &&

@@ -22,50 +22,28 @@ import (
 )
 
 const (
-	previousReleaseName   = "previous"
 	previousFormatVersion = 2
-	// buildFailureName holds the output of a failed build, so that only the upgrade test fails.
-	buildFailureName = "build-failure.txt"
 	// largeFileSize is that of upgradepeer.
 	largeFileSize = 4 << 20
 )
 
-// buildUpgradePrograms adds upgradepeer and the previous release to directory. It may need the network.
-func buildUpgradePrograms(directory string) {
-	for _, command := range []*exec.Cmd{
-		exec.Command("go", "build", "-o", directory, "./upgradepeer"),
-		exec.Command("../../scripts/build-previous-release.sh", filepath.Join(directory, previousReleaseName)),
-	} {
-		if output, err := command.CombinedOutput(); err != nil {
-			// Without this file, the test fails on the missing program.
-			_ = os.WriteFile(filepath.Join(directory, buildFailureName), fmt.Appendln(output, err), 0o600)
-		}
-	}
-}
-
 func TestUpgradeFromPreviousReleaseStallsNoCall(t *testing.T) {
-	current := filepath.Dir(os.Getenv(binaryVariable))
-	previous := filepath.Join(current, previousReleaseName)
-	if failure, err := os.ReadFile(filepath.Join(current, buildFailureName)); err == nil {
-		t.Fatalf("build the releases: %s", failure)
-	}
-	selectRelease := func(directory string) { t.Setenv(binaryVariable, filepath.Join(directory, "galewright")) }
-	selectRelease(previous)
+	selectRelease(t, previousRelease)
 	c := startCluster(t)
 	var peers []*peerProcess
 	for index := range 8 {
-		releases, isRelayed := [2]string{previous, current}, index >= 4
+		releases, isRelayed := [2]release{previousRelease, currentRelease}, index >= 4
 		peers = append(peers, c.startPeerProcess(index, "field", releases[index%2], isRelayed),
 			c.startPeerProcess(index, "expert", releases[index/2%2], isRelayed))
 	}
 	waitForPeerProgress(t, peers)
 
 	// A node can return to its previous release until the last one has been upgraded.
-	for _, release := range []string{current, previous} {
-		selectRelease(release)
+	for _, r := range []release{currentRelease, previousRelease} {
+		selectRelease(t, r)
 		c.nodes[0].restart()
 	}
-	selectRelease(current)
+	selectRelease(t, currentRelease)
 	for index, n := range c.nodes {
 		if n.restart(); index == *signalingCount-2 {
 			waitForPeerProgress(t, peers)
@@ -90,7 +68,7 @@ func TestUpgradeFromPreviousReleaseStallsNoCall(t *testing.T) {
 	}
 	for _, p := range peers {
 		if p.options["IsRestarted"] = true; p.expectedPath == "DIRECT" {
-			p.release = current
+			p.release = currentRelease
 		}
 		p.startProcess(t)
 	}
@@ -104,7 +82,7 @@ func TestUpgradeFromPreviousReleaseStallsNoCall(t *testing.T) {
 	}
 
 	c.nodes[0].killProcess()
-	selectRelease(previous)
+	selectRelease(t, previousRelease)
 	c.nodes[0].start()
 	require.Error(t, c.nodes[0].process.Wait())
 	require.Contains(t, c.nodes[0].readLog(), "a later release wrote the data directory")
@@ -131,16 +109,17 @@ type peerState struct {
 	LongestFrameGap                                      time.Duration
 }
 
-// peerProcess runs the upgradepeer in the directory release.
+// peerProcess runs the upgradepeer of one release.
 type peerProcess struct {
-	name, release, directory, caPath, expectedPath string
-	isExpert                                       bool
-	options                                        map[string]any
-	process                                        *exec.Cmd
-	state                                          *atomic.Pointer[peerState]
+	release                               release
+	name, directory, caPath, expectedPath string
+	isExpert                              bool
+	options                               map[string]any
+	process                               *exec.Cmd
+	state                                 *atomic.Pointer[peerState]
 }
 
-func (c *cluster) startPeerProcess(callIndex int, role, release string, isRelayed bool) *peerProcess {
+func (c *cluster) startPeerProcess(callIndex int, role string, r release, isRelayed bool) *peerProcess {
 	id, local, remote := fmt.Sprint("call-", callIndex), "10.2.0.1", "10.3.0.1"
 	if role == "expert" {
 		local, remote = remote, local
@@ -148,7 +127,7 @@ func (c *cluster) startPeerProcess(callIndex int, role, release string, isRelaye
 	issued, err := c.operator.Load().api.CreateToken(c.t.Context(), id, api.TokenRequest{Role: role})
 	require.NoError(c.t, err)
 	p := &peerProcess{
-		name: fmt.Sprint(id, " ", role, " of ", release), release: release, isExpert: role == "expert",
+		name: fmt.Sprint(id, " ", role, " of ", r), release: r, isExpert: role == "expert",
 		directory: c.t.TempDir(), caPath: filepath.Join(c.directory, "operator", "ca.pem"), expectedPath: "DIRECT",
 	}
 	p.options = map[string]any{
@@ -170,7 +149,7 @@ func (c *cluster) startPeerProcess(callIndex int, role, release string, isRelaye
 func (p *peerProcess) startProcess(t *testing.T) {
 	options, err := json.Marshal(p.options)
 	require.NoError(t, err)
-	p.process = exec.Command(filepath.Join(p.release, "upgradepeer"), string(options))
+	p.process = exec.Command(p.release.getPath("upgradepeer"), string(options))
 	p.process.Env, p.process.Stderr = append(os.Environ(), "SSL_CERT_FILE="+p.caPath, "GOMAXPROCS=2"), os.Stderr
 	p.process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	output, err := p.process.StdoutPipe()

@@ -15,6 +15,7 @@ import { showPointers } from "./pointer-view.js";
 import { describeStartError, LINK_PROBLEMS, ROLE_NAMES } from "./status-texts.js";
 import { showNoCall, showStatus } from "./status-view.js";
 import { StoredView } from "./stored-view.js";
+import { announceRefusal, waitUntilOpenedByUser, watchRefusals } from "./tab-takeover.js";
 import { TransferView } from "./transfer-view.js";
 
 const ONLINE_POLL_INTERVAL_MS = 2000;
@@ -27,6 +28,7 @@ async function reportRefusedLink(session: Session, link: Link): Promise<void> {
   if (session.status.status === "connecting" || session.status.reason === "signaling_unreachable") {
     await session.close();
     showNoCall(title, advice);
+    announceRefusal(session);
   } else {
     setText("#link-notice", `${title}, so files cannot finish and the call may drop. A new link continues both.`);
   }
@@ -45,10 +47,12 @@ async function startCall(link: Link, storedView: StoredView): Promise<void> {
     onRefusal();
     return link.token;
   };
+  await waitUntilOpenedByUser();
   const session = await connect({ urls: link.urls, getToken, onLoadProgress: showLoadProgress });
   onRefusal = (): void => void reportRefusedLink(session, link);
   setText("#role", ROLE_NAMES[session.role]);
   showStatus(session);
+  watchRefusals(session);
   void showLimitations(session.role);
   showConnection(session);
   showControls(session);

@@ -1,5 +1,5 @@
 // The service worker's half of a download. A page cannot observe the download of a link, but the worker sees the
-// browser read its response, and so knows when the stored files are no longer needed.
+// browser read its response, and so knows when the stored files are no longer being read.
 
 import {
   openContent,

@@ -73,14 +73,12 @@ async function buildRequest(files: StoredFile[]): Promise<DownloadRequest> {
   return { url: new URL(`download-${crypto.randomUUID()}`, location.href).href, fileName, entries };
 }
 
-/** Downloads one file, or several as a ZIP archive. They become evictable only if the browser has taken every byte. */
+/** Downloads one file, or several as a ZIP archive. Even the outcome "finished" does not prove that they were saved. */
 export function downloadFiles(files: StoredFile[]): Promise<DownloadOutcome> {
   const transferIds = files.map(({ transferId }: StoredFile): string => transferId);
   return runAsDownload(transferIds, async (): Promise<DownloadOutcome> => {
     for (const file of files) setStoredFileEvictable(file, false);
     const [request, worker] = await Promise.all([buildRequest(files), findWorker()]);
-    const outcome = (worker && (await streamThroughWorker(worker, request))) ?? (await downloadCopy(request));
-    if (outcome === "finished") for (const file of files) setStoredFileEvictable(file, true);
-    return outcome;
+    return (worker && (await streamThroughWorker(worker, request))) ?? downloadCopy(request);
   });
 }

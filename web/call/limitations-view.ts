@@ -11,7 +11,7 @@ function describeLimitation(feature: BrowserFeature, role: Role): string {
     microphone: `This browser cannot send your voice. ${UPDATE_ADVICE}`,
     sound: `This browser cannot play the other side's voice. ${UPDATE_ADVICE}`,
     files:
-      "This window cannot send or receive files. For that, open the link in a normal window that allows site data.",
+      "This window cannot send or receive files, and closing it loses the chat. For both, open the link in a normal window that allows site data.",
   };
   return texts[feature];
 }

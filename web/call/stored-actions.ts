@@ -6,9 +6,11 @@ import { downloadFiles, type DownloadOutcome } from "./download.js";
 import type { Actions } from "./file-row.js";
 import { isPhoto, openPhoto } from "./photo-view.js";
 
-const DOWNLOAD_NOTES: Record<DownloadOutcome | "running", string> = {
+const DOWNLOAD_NOTES: Record<DownloadOutcome | "running" | "evictable", string> = {
   running: "Downloading.",
-  finished: "Downloaded, so this copy is deleted when space runs out.",
+  finished:
+    "Downloaded, unless you cancelled the browser's dialog. Press Mark as saved once you see it in your downloads.",
+  evictable: "Marked as saved, so this copy is deleted when space runs out.",
   interrupted: "The download did not finish.",
   started: "Its download has started. Check your downloads before you delete this copy.",
 };
@@ -21,7 +23,7 @@ async function deleteFiles(files: StoredFile[]): Promise<void> {
   const subject = files.length === 1 ? (files[0]?.name ?? "") : `${files.length} files`;
   const unsavedCount = files.length - files.filter(isEvictable).length;
   const warning = files.length === 1 ? "It is not known to be" : `${unsavedCount} of them are not known to be`;
-  if (!confirm(`Delete ${subject} from this browser?${unsavedCount > 0 ? ` ${warning} downloaded.` : ""}`)) return;
+  if (!confirm(`Delete ${subject} from this browser?${unsavedCount > 0 ? ` ${warning} saved elsewhere.` : ""}`)) return;
   const downloadingIds = await listDownloadingIds();
   const downloading = files.find(({ transferId }: StoredFile): boolean => downloadingIds.has(transferId));
   if (downloading) throw new Error(`${downloading.name} is being downloaded`);
@@ -30,7 +32,7 @@ async function deleteFiles(files: StoredFile[]): Promise<void> {
 
 export class StoredActions {
   private downloadingIds = new Set<string>();
-  /** The outcomes other than "finished" of this page's downloads, by transfer ID. */
+  /** The outcomes of this page's downloads, by transfer ID. */
   private readonly outcomes = new Map<string, DownloadOutcome>();
 
   constructor(private readonly handleChange: () => void) {}
@@ -44,7 +46,7 @@ export class StoredActions {
   /** Returns what is known of the download of all of `files`, or "". */
   describeDownload(files: StoredFile[]): string {
     if (this.isDownloading(files)) return DOWNLOAD_NOTES.running;
-    if (files.every(isEvictable)) return DOWNLOAD_NOTES.finished;
+    if (files.every(isEvictable)) return DOWNLOAD_NOTES.evictable;
     const [outcome, ...others] = new Set(
       files.map(({ transferId }: StoredFile): DownloadOutcome | undefined => this.outcomes.get(transferId)),
     );
@@ -58,10 +60,18 @@ export class StoredActions {
     if (first && !suffix && isPhoto(first)) actions.View = (): Promise<void> => openPhoto(first);
     actions[`Download${suffix}`] = (): Promise<void> => this.startDownload(files);
     if (!this.isDownloading(files)) actions[`Delete${suffix}`] = (): Promise<void> => deleteFiles(files);
-    if (!files.some(isEvictable)) return actions;
-    actions[`Keep${suffix}`] = (): void =>
-      files.forEach((file: StoredFile): void => setStoredFileEvictable(file, false));
+    const setEvictable = (isAllowed: boolean): void =>
+      files.forEach((file: StoredFile): void => setStoredFileEvictable(file, isAllowed));
+    // Only the user knows whether a download was saved: a browser reads a small file before its dialog is answered.
+    if (this.isDownloaded(files) && !files.every(isEvictable))
+      actions["Mark as saved"] = (): void => setEvictable(true);
+    if (files.some(isEvictable)) actions[`Keep${suffix}`] = (): void => setEvictable(false);
     return actions;
+  }
+
+  private isDownloaded(files: StoredFile[]): boolean {
+    const isFinished = ({ transferId }: StoredFile): boolean => this.outcomes.get(transferId) === "finished";
+    return files.every(isFinished) && !this.isDownloading(files);
   }
 
   private isDownloading(files: StoredFile[]): boolean {
@@ -70,9 +80,6 @@ export class StoredActions {
 
   private async startDownload(files: StoredFile[]): Promise<void> {
     const outcome = await downloadFiles(files).finally(this.handleChange);
-    for (const { transferId } of files) {
-      if (outcome === "finished") this.outcomes.delete(transferId);
-      else this.outcomes.set(transferId, outcome);
-    }
+    for (const { transferId } of files) this.outcomes.set(transferId, outcome);
   }
 }

@@ -13,15 +13,28 @@ type Timers interface {
 	SetTimer(timer *virtualtime.Timer, due time.Duration)
 }
 
+// Timing is the passage of one packet through a pipe.
+type Timing struct {
+	// departure is when the pipe's service level reaches departureLevel.
+	departureLevel   float64
+	departure, delay time.Duration
+}
+
+// GetArrival returns when the packet arrives, unless it waits for an earlier one or the properties change.
+func (t Timing) GetArrival() time.Duration { return t.departure + t.delay }
+
+// PostponeTo lengthens the delay, so that the packet does not arrive before instant.
+func (t Timing) PostponeTo(instant time.Duration) Timing {
+	t.delay = max(t.delay, instant-t.departure)
+	return t
+}
+
 // pipeEntry is a packet that is queued, or has departed and is propagating.
 type pipeEntry[Packet any] struct {
 	packet Packet
 	class  Class
 	next   *pipeEntry[Packet]
-	// departure is when the pipe's service level reaches departureLevel.
-	departureLevel float64
-	departure      time.Duration
-	delay          time.Duration
+	Timing
 	// extraDelay is spent outside the FIFO, so later packets overtake.
 	extraDelay time.Duration
 	isDropped  bool
@@ -158,21 +171,33 @@ func (p *Pipe[Packet]) DrawExtraDelay() time.Duration {
 	return p.properties.DrawExtraDelay(p.random)
 }
 
+// DrawTiming returns the timing of a packet that departs with the last admitted byte.
+func (p *Pipe[Packet]) DrawTiming(now time.Duration) Timing {
+	delay := p.properties.Delay + time.Duration(p.random.Float64()*float64(p.properties.Jitter))
+	return Timing{p.emptyLevel, p.getEmptyInstant(now), delay}
+}
+
+// GetTailArrival returns the arrival of the newest packet in the pipe, or 0.
+func (p *Pipe[Packet]) GetTailArrival() time.Duration {
+	if p.head == nil {
+		return 0
+	}
+	return p.tail.GetArrival()
+}
+
 // EnqueuePacket appends a packet that departs with the last admitted byte.
 func (p *Pipe[Packet]) EnqueuePacket(now time.Duration, packet Packet, class Class, extraDelay time.Duration) {
+	p.EnqueueWithTiming(packet, class, p.DrawTiming(now), extraDelay)
+}
+
+// EnqueueWithTiming appends a packet with a timing from [Pipe.DrawTiming].
+func (p *Pipe[Packet]) EnqueueWithTiming(packet Packet, class Class, timing Timing, extraDelay time.Duration) {
 	entry := p.unused
 	if entry == nil {
 		entry = new(pipeEntry[Packet])
 	}
 	p.unused = entry.next
-	*entry = pipeEntry[Packet]{
-		packet:         packet,
-		class:          class,
-		departureLevel: p.emptyLevel,
-		departure:      p.getEmptyInstant(now),
-		delay:          p.properties.Delay + time.Duration(p.random.Float64()*float64(p.properties.Jitter)),
-		extraDelay:     extraDelay,
-	}
+	*entry = pipeEntry[Packet]{packet: packet, class: class, Timing: timing, extraDelay: extraDelay}
 	if p.head == nil {
 		p.head = entry
 		p.scheduleHead()
@@ -205,7 +230,7 @@ func (p *Pipe[Packet]) getNextArrival() time.Duration {
 	if p.head == nil {
 		return clock.Never
 	}
-	return p.head.departure + p.head.delay
+	return p.head.GetArrival()
 }
 
 func (p *Pipe[Packet]) scheduleHead() { p.timers.SetTimer(&p.timer, p.getNextArrival()) }

@@ -168,7 +168,7 @@ func TestEventsReachPeers(t *testing.T) {
 func TestRemoteHostsNeedSecretAndEndWithRun(t *testing.T) {
 	t.Parallel()
 	options := newOptions(t, relayedScenario)
-	options.Remote = newRemoteOptions(t)
+	options.Remote, options.TLS = newRemoteOptions(t), true
 	var hosts errgroup.Group
 	hosts.Go(func() error {
 		if _, refused := errors.AsType[*InputError](joinRun(t, options.Remote, HostWorker, rand.Text())); !refused {

@@ -99,6 +99,9 @@ func (o *Options) checkExistingCluster(plan *scenario.Plan) error {
 	if o.AdmissionPerSecond != 0 {
 		return errors.New("the admission rate of an existing cluster cannot be set")
 	}
+	if o.TLS {
+		return errors.New("the URLs of an existing cluster decide whether peers use TLS")
+	}
 	_, err := token.NewKeySet(o.Existing.TokenKey)
 	return err
 }

@@ -123,7 +123,7 @@ func (c *coordinator) startCluster(ctx context.Context, hosts map[HostRole][]rem
 		DataDirectory: c.options.DataDirectory, LogDirectory: c.options.LogDirectory,
 		Settings: localcluster.Settings{
 			AdmissionPerSecond: planned.AdmissionPerSecond, RelayMbps: planned.RelayMbps,
-			Regions:           c.plan.Regions,
+			Regions: c.plan.Regions, EnableClientTLS: c.options.TLS,
 			ChargeElidedBytes: true, PeerNetworks: c.workers.peerNetworks, LogLevel: c.options.LogLevel,
 			EnableNodeLoss: slices.ContainsFunc(c.plan.Scenario.Events, func(event scenario.Event) bool {
 				return event.Kind == scenario.NodeLoss && !event.TowardPeers
@@ -135,6 +135,7 @@ func (c *coordinator) startCluster(ctx context.Context, hosts map[HostRole][]rem
 	}
 	target := &c.assignment.Target
 	target.URLs, target.TokenKey = c.cluster.ListURLs(), c.cluster.GetTokenKey()
+	target.TLSSecret = c.cluster.GetPeerTLSSecret()
 	c.monitor.nodes = c.cluster.ListNodes()
 	for _, node := range c.monitor.nodes {
 		target.Networks = append(target.Networks, node.Endpoint.GetNetwork())

@@ -55,6 +55,8 @@ type Settings struct {
 	Regions scenario.Regions
 	// EnableRelayTLS makes relays serve TURN over TLS in place of TURN over TCP.
 	EnableRelayTLS bool
+	// EnableClientTLS makes signaling nodes serve peers over TLS.
+	EnableClientTLS bool
 	// PeerNetworks are the networks, besides loopback, to which relays may forward.
 	PeerNetworks []netip.Prefix
 	LogLevel     slog.Level
@@ -190,11 +192,14 @@ func (c *Cluster) ListNodes() []*Node { return slices.Concat(c.Signaling, c.Rela
 func (c *Cluster) ListURLs() []string {
 	var urls []string
 	for _, node := range c.Signaling {
-		urls = append(urls, wire.TagNodeURL(node.Endpoint.getClientURL(), FormatRegionName(node.Endpoint.Region)))
+		urls = append(urls, wire.TagNodeURL(node.Endpoint.getClientURL(c.settings), FormatRegionName(node.Endpoint.Region)))
 	}
 	return urls
 }
 
-func (e Endpoint) getClientURL() string {
+func (e Endpoint) getClientURL(settings Settings) string {
+	if settings.EnableClientTLS {
+		return "wss://" + e.getAddress(clientPort).String()
+	}
 	return "ws://" + e.getAddress(clientPort).String()
 }

@@ -14,8 +14,10 @@ import (
 // GetAPIKey returns a key with full access to every admin listener.
 func (c *Cluster) GetAPIKey() string { return c.manifest.deriveAPIKey() }
 
-func (m *Manifest) deriveAPIKey() string {
-	digest := sha256.Sum256([]byte("api-key:" + m.NodeSecret))
+func (m *Manifest) deriveAPIKey() string { return m.deriveSecret("api-key:") }
+
+func (m *Manifest) deriveSecret(label string) string {
+	digest := sha256.Sum256([]byte(label + m.NodeSecret))
 	return hex.EncodeToString(digest[:16])
 }
 
@@ -36,11 +38,17 @@ func (c *Cluster) IssueToken(sessionID string, role token.Role, lifetime time.Du
 	return keys.Issue(sessionID, role, time.Now(), lifetime)
 }
 
-// NewRelayTLS returns the configuration with which peers verify relays under [Settings.EnableRelayTLS].
-func (c *Cluster) NewRelayTLS() (*tls.Config, error) { return c.manifest.newRelayTLS() }
+// GetPeerTLSSecret returns the argument of [NewPeerTLS] for this cluster.
+func (c *Cluster) GetPeerTLSSecret() string { return c.manifest.derivePeerTLSSecret() }
 
-func (m *Manifest) newRelayTLS() (*tls.Config, error) {
-	config, err := psktls.NewConfig("turns:" + m.NodeSecret)
+// NewRelayTLS returns the configuration with which peers verify relays under [Settings.EnableRelayTLS].
+func (c *Cluster) NewRelayTLS() (*tls.Config, error) { return NewPeerTLS(c.GetPeerTLSSecret()) }
+
+func (m *Manifest) derivePeerTLSSecret() string { return m.deriveSecret("peer-tls:") }
+
+// NewPeerTLS returns the configuration of both ends of a TLS connection from a peer to a node.
+func NewPeerTLS(secret string) (*tls.Config, error) {
+	config, err := psktls.NewConfig(secret)
 	if err == nil {
 		config.ClientAuth = tls.NoClientCert
 	}

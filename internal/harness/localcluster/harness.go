@@ -18,6 +18,7 @@ import (
 	"github.com/galewright/galewright/internal/platform/network/bundle"
 	"github.com/galewright/galewright/internal/server/admin"
 	"github.com/galewright/galewright/internal/server/admission"
+	"github.com/galewright/galewright/internal/server/gctuning"
 	"github.com/galewright/galewright/internal/server/mesh"
 	"github.com/galewright/galewright/internal/server/relay"
 	"github.com/galewright/galewright/internal/server/replication"
@@ -108,6 +109,12 @@ func (h *harness) startSignaling(spec NodeSpec, nodeTLS *tls.Config, dial tcp.Di
 	if err != nil {
 		return err
 	}
+	var clientTLS *tls.Config
+	if spec.Settings.EnableClientTLS {
+		if clientTLS, err = NewPeerTLS(spec.Manifest.derivePeerTLSSecret()); err != nil {
+			return err
+		}
+	}
 	endpoint := spec.Manifest.Signaling[spec.Index]
 	listeners, err := endpoint.listenTCP(clientPort, meshPort, relayControlPort)
 	if err != nil {
@@ -136,7 +143,8 @@ func (h *harness) startSignaling(spec NodeSpec, nodeTLS *tls.Config, dial tcp.Di
 		ClientListener: listeners[0],
 		MeshListener:   countingListener{listeners[1], &h.sentBytes},
 		RelayListener:  countingListener{listeners[2], &h.sentBytes},
-		ClientURL:      endpoint.getClientURL(),
+		ClientURL:      endpoint.getClientURL(spec.Settings),
+		ClientTLS:      clientTLS,
 		Keys:           keys,
 		Dial:           dial,
 		NodeTLS:        nodeTLS,
@@ -147,6 +155,7 @@ func (h *harness) startSignaling(spec NodeSpec, nodeTLS *tls.Config, dial tcp.Di
 		},
 	})
 	if err == nil {
+		go gctuning.TuneCollector(context.Background())
 		go func() {
 			<-h.signaling.Done()
 			slog.Error("the node has failed", "error", h.signaling.Err())
@@ -175,7 +184,7 @@ func (h *harness) startRelay(spec NodeSpec, nodeTLS *tls.Config, dial tcp.DialFu
 		config.SignalingAddresses = append(config.SignalingAddresses, node.getAddress(relayControlPort).String())
 	}
 	if spec.Settings.EnableRelayTLS {
-		relayTLS, err := spec.Manifest.newRelayTLS()
+		relayTLS, err := NewPeerTLS(spec.Manifest.derivePeerTLSSecret())
 		if err != nil {
 			return err
 		}

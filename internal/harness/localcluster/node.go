@@ -65,7 +65,7 @@ func (n *Node) GetURL() string {
 	if n.IsRelay {
 		return "turn:" + n.Endpoint.getAddress(clientPort).String()
 	}
-	return n.Endpoint.getClientURL()
+	return n.Endpoint.getClientURL(n.cluster.settings)
 }
 
 // GetAdminURL returns the root of the node's admin listener.

@@ -1,8 +1,10 @@
 package netem
 
 import (
+	"bytes"
 	"time"
 
+	"github.com/galewright/galewright/internal/harness/linkmodel"
 	"github.com/galewright/galewright/internal/platform/network/bundle"
 )
 
@@ -17,9 +19,29 @@ const (
 	maxDatagramSize = 1500 - udpHeaderSize
 )
 
+// recordGroup holds consecutive records of a bundle, which travel as one datagram with the timing of the last.
+type recordGroup struct {
+	records []byte
+	// size is their nominal size with IP headers.
+	size         int
+	timing       linkmodel.Timing
+	firstArrival time.Duration
+}
+
+// addRecord notes the gap before record, unless an earlier link has caused a longer one.
+func (g *recordGroup) addRecord(record bundle.Record, size int, timing linkmodel.Timing) {
+	arrival := timing.GetArrival().Round(bundle.GapResolution)
+	if len(g.records) == 0 {
+		g.firstArrival = arrival
+	} else {
+		record.Gap = max(record.Gap, arrival-g.timing.GetArrival().Round(bundle.GapResolution))
+	}
+	g.records, g.size, g.timing = bundle.Append(g.records, record), g.size+size, timing
+}
+
 // sendDatagram passes a UDP datagram through the pipe and returns its nominal size.
-// Each record of a bundle is admitted as a packet of its own; those that arrive in
-// order travel as one datagram. The pipe owns sent.data afterwards.
+// Each record of a bundle is admitted and timed as a packet of its own; those that arrive in
+// order and within bundle.MaxGap travel as one datagram. The pipe owns sent.data afterwards.
 func (p pipe) sendDatagram(now time.Duration, sent packet) (nominalSize int) {
 	sent.sentAt = now
 	wrapper, payload := unwrapDatagram(sent.data)
@@ -29,28 +51,38 @@ func (p pipe) sendDatagram(now time.Duration, sent packet) (nominalSize int) {
 		return sent.size
 	}
 	headerSize := udpHeaderSize + len(sent.data) - len(payload)
-	survivors := bundle.Filter(payload, func(record bundle.Record) bool {
+	// Each group overwrites only records that have been read.
+	group, droppedGap := recordGroup{records: payload[:0]}, time.Duration(0)
+	for record := range bundle.Records(payload) {
 		single := sent
 		single.size = headerSize + record.NominalSize
 		nominalSize += single.size
 		result := p.admitPacket(now, &single)
 		if result.DelayedCount > 0 {
-			single.data = wrapper.wrapPayload(bundle.Append(nil, record.NominalSize, record.Payload))
+			single.data = wrapper.wrapPayload(bundle.Append(nil, record))
 			p.enqueueDelayed(now, single, result.DelayedCount)
 		}
-		if result.InOrder {
-			sent.size += single.size
+		if droppedGap += record.Gap; !result.InOrder {
+			continue
 		}
-		return result.InOrder
-	})
-	merge := func(tail *packet) bool { return tail.appendRecords(&sent, wrapper, survivors) }
-	if len(survivors) == 0 || p.MergeIntoTail(now, merge) {
+		timing := p.DrawTiming(now).PostponeTo(max(p.GetTailArrival(), group.timing.GetArrival()))
+		if len(group.records) > 0 && timing.GetArrival()-group.firstArrival > bundle.MaxGap {
+			single.data, single.size = wrapper.wrapPayload(bytes.Clone(group.records)), group.size
+			p.EnqueueWithTiming(single, linkmodel.Class(sent.path), group.timing, 0)
+			group = recordGroup{records: payload[:0]}
+		}
+		record.Gap, droppedGap = droppedGap, 0
+		group.addRecord(record, headerSize+record.NominalSize, timing)
+	}
+	sent.size = group.size
+	merge := func(tail *packet) bool { return tail.appendRecords(&sent, wrapper, group.records) }
+	if len(group.records) == 0 || p.MergeIntoTail(now, merge) {
 		return nominalSize
 	}
-	if len(survivors) < len(payload) {
-		sent.data = wrapper.wrapPayload(survivors)
+	if len(group.records) < len(payload) || wrapper.indication != nil {
+		sent.data = wrapper.wrapPayload(group.records)
 	}
-	p.enqueue(now, sent, 0)
+	p.EnqueueWithTiming(sent, linkmodel.Class(sent.path), group.timing, 0)
 	return nominalSize
 }
 

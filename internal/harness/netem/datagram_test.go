@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/pion/stun/v4"
 	"github.com/stretchr/testify/require"
@@ -13,9 +14,19 @@ import (
 
 func newBundle(nominalSizes ...int) (packet []byte) {
 	for _, size := range nominalSizes {
-		packet = bundle.Append(packet, size, []byte("data"))
+		packet = bundle.Append(packet, bundle.Record{NominalSize: size, Payload: []byte("data")})
 	}
 	return packet
+}
+
+func removeGaps(datagram []byte) []byte {
+	wrapper, payload := unwrapDatagram(datagram)
+	var records []byte
+	for record := range bundle.Records(payload) {
+		record.Gap = 0
+		records = bundle.Append(records, record)
+	}
+	return wrapper.wrapPayload(records)
 }
 
 func newIndication(method stun.Method, payload []byte) []byte {
@@ -43,9 +54,35 @@ func TestEachRecordIsChargedAndDroppedSeparately(t *testing.T) {
 
 			headerSize := udpHeaderSize + len(wrap(payload)) - len(payload)
 			require.Len(f, relay.listArrivals(), 1, name)
-			require.Equal(f, wrap(newBundle(1000, 1001, 100)), relay.listArrivals()[0].data, name)
+			require.Equal(f, wrap(newBundle(1000, 1001, 100)), removeGaps(relay.listArrivals()[0].data), name)
 			require.InDelta(f, 50+float64(2101+3*headerSize)/1000, relay.listArrivalTimes()[0], 1e-6, name)
 			require.EqualValues(f, 4293+5*headerSize, f.host.GetCounters().SentBytes, name)
+		})
+	}
+}
+
+func TestRecordsKeepTheArrivalTimesOfSeparatePackets(t *testing.T) {
+	for name, wrap := range framings {
+		runShaper(t, "up_kbps: 1000", "", func(f *fixture) {
+			peer, relay := f.openSocketPair()
+			payload := newBundle(slices.Repeat([]int{1000}, 10)...)
+			require.NoError(f, peer.WriteTo(wrap(payload), relay.LocalAddr()))
+			f.sleepUntil(200)
+
+			var actualTimes, expectedTimes []float64
+			packetTime := float64(1000+udpHeaderSize+len(wrap(payload))-len(payload)) * 8 / 1000
+			for index, received := range relay.listArrivals() {
+				_, records := unwrapDatagram(received.data)
+				age := bundle.GetSpan(records)
+				require.LessOrEqual(f, age, bundle.MaxGap, name)
+				for record := range bundle.Records(records) {
+					age -= record.Gap
+					actualTimes = append(actualTimes, relay.listArrivalTimes()[index]-float64(age)/float64(time.Millisecond))
+					expectedTimes = append(expectedTimes, 50+packetTime*float64(len(actualTimes)))
+				}
+			}
+			require.Len(f, actualTimes, 10, name)
+			require.InDeltaSlice(f, expectedTimes, actualTimes, 0.1, name)
 		})
 	}
 }
@@ -57,7 +94,9 @@ func TestDuplicatedRecordsTravelAlone(t *testing.T) {
 			require.NoError(f, peer.WriteTo(wrap(newBundle(500, 600)), relay.LocalAddr()))
 			f.sleepUntil(100)
 			expected := [][]byte{newBundle(500, 600), newBundle(500), newBundle(600)}
-			isEqual := func(received arrival, payload []byte) bool { return bytes.Equal(received.data, wrap(payload)) }
+			isEqual := func(received arrival, payload []byte) bool {
+				return bytes.Equal(removeGaps(received.data), wrap(payload))
+			}
 			require.True(f, slices.EqualFunc(relay.listArrivals(), expected, isEqual), "%s: %v", name, relay.listArrivals())
 		})
 	}

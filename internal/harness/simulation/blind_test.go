@@ -86,3 +86,15 @@ func TestBlindBytesOfAnOutageAreBounded(t *testing.T) {
 		assert.Len(t, s.pictures, pictureCount)
 	})
 }
+
+func TestBlindKeyframeEndsTheGapOfANewAddress(t *testing.T) {
+	runSatelliteSession(t, func(sim *simulator, s *session) {
+		changeAddress(sim, s.field)
+		changedAt := sim.Now()
+		// The frames in flight still arrive.
+		sim.RunFor(2 * satelliteDelay)
+		pictureCount := len(s.pictures)
+		sim.RunUntil(5*time.Second, func() bool { return len(s.pictures) > pictureCount })
+		assert.Less(t, sim.Now()-changedAt, 3*satelliteDelay+450*time.Millisecond)
+	})
+}

@@ -15,7 +15,7 @@ func TestFieldPeerThatHearsNothingLeavesTheAttemptToTheExpert(t *testing.T) {
 		field, expert := s.field.getNewestInstance(), s.expert.getNewestInstance()
 		epoch := expert.grant.Epoch
 		// The expert's requests are lost, so a new epoch could only come from the field peer.
-		defer s.expert.impairLinks(uplinkOnly, impairment{Traffic: signalingTraffic, Loss: 1})()
+		defer s.expert.impairLinks(uplinkOnly, signalingBlackout)()
 		defer s.field.impairLinks(downlinkOnly, impairment{Traffic: allTraffic, Loss: 1})()
 		sim.RunFor(2500 * time.Millisecond)
 		assert.Equal(t, wire.Status_RECOVERING, field.status.Status)

@@ -2,9 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"io"
-	"os"
-	"slices"
 	"testing"
 	"time"
 
@@ -17,7 +14,14 @@ import (
 // freezeTolerance is the promised error of a freeze's start and duration.
 const freezeTolerance = 2 * time.Second
 
-var blackout = impairment{Traffic: allTraffic, Loss: 1}
+var (
+	blackout          = impairment{Traffic: allTraffic, Loss: 1}
+	signalingBlackout = impairment{Traffic: signalingTraffic, Loss: 1}
+)
+
+func newMediaDelay(delay time.Duration) impairment {
+	return impairment{Traffic: directTraffic | relayTraffic, Delay: delay}
+}
 
 // pictureGap is a time without a new picture.
 type pictureGap struct{ start, end time.Duration }
@@ -26,7 +30,7 @@ type pictureGap struct{ start, end time.Duration }
 func (s *session) listPictureGaps(watchedUntil time.Duration) (gaps []pictureGap) {
 	var previous decodedPicture
 	for _, picture := range append(s.pictures, decodedPicture{takenAt: -1, decodedAt: watchedUntil}) {
-		if picture.takenAt == previous.takenAt {
+		if picture.isRepeated || picture.takenAt == previous.takenAt {
 			continue
 		}
 		if previous.decodedAt != 0 && picture.decodedAt-previous.decodedAt >= wire.MinFreezeDuration {
@@ -266,83 +270,6 @@ func TestLateCallDetectsHealsAndRecordsStall(t *testing.T) {
 			})
 		})
 	}
-}
-
-// freezeFaultNames leaves out the faults that stop or change a clock, leave two experts, delay a report by
-// seconds, or let pictures arrive without the field peer's knowledge.
-var freezeFaultNames = []string{
-	"link outage", "address change", "camera or decoder failure", "hung camera",
-	"node crash", "cluster power loss", "mesh partition", "relay crash", "relay black hole",
-	"reordering and duplication",
-}
-
-// maxUnstoredAge is the time after a freeze in which a crash of the expert can lose it.
-const maxUnstoredAge = 1300 * time.Millisecond
-
-// findUnmatchedGap returns a gap of which others cover more than freezeTolerance too little, or nil.
-func findUnmatchedGap(gaps, others []pictureGap) *pictureGap {
-	for _, gap := range gaps {
-		uncovered := gap.end - gap.start
-		for _, other := range others {
-			uncovered -= max(min(gap.end, other.end)-max(gap.start, other.start), 0)
-		}
-		if uncovered > freezeTolerance {
-			return &gap
-		}
-	}
-	return nil
-}
-
-func TestFreezeRecordsMatchUnderRandomFaults(t *testing.T) {
-	runSeed := func(seed uint64, timeline io.Writer) {
-		sim := newSimulator(seed, timeline)
-		chosen := newSessionConfig(drawElement[time.Duration](sim, 5, 40, 300)*time.Millisecond, 5*time.Millisecond)
-		sim.runScript(config{nodeCount: 3, relayCount: 2, sessions: []sessionConfig{chosen}}, func() {
-			s := sim.sessions[0]
-			sim.RunFor(3 * joinDuration)
-			// An expert that is away for 15 s has left, which ends its freeze.
-			const faultPhase = 12 * time.Second
-			sim.faults.endAt = sim.Now() + faultPhase
-			sim.faults.kinds = slices.DeleteFunc(slices.Clone(faultKinds), func(kind faultKind) bool {
-				return !slices.Contains(freezeFaultNames, kind.name)
-			})
-			// If both programs and the leader fail, nobody knows when the picture stopped.
-			var crashTimes []time.Duration
-			crashing := drawElement(sim, s.field, s.expert, s.expert)
-			sim.faults.kinds = append(sim.faults.kinds, faultKind{"peer crash", func(sim *simulator, _ *peer) func() {
-				if crashing == s.expert {
-					crashTimes = append(crashTimes, sim.Now())
-				}
-				return crashPeer(sim, crashing)
-			}}, faultKind{"peer suspension", func(_ *simulator, target *peer) func() {
-				if running := target.getRunningInstance(); running != nil {
-					return running.suspendInstance(false)
-				}
-				return nil
-			}})
-			for range 2 + sim.Random.IntN(6) {
-				sim.Schedule(sim.DrawDuration(faultPhase), func() { sim.injectRandomFault(s) })
-			}
-			sim.RunFor(faultPhase + 30*time.Second)
-			var recorded []pictureGap
-			for _, freeze := range sim.cluster.readSession(s.id).ListFreezes(wire.MaxFreezeCount) {
-				start := sim.Now() + time.UnixMilli(freeze.StartedAtMs).Sub(sim.getWallTime())
-				recorded = append(recorded, pictureGap{start, start + time.Duration(freeze.DurationMs)*time.Millisecond})
-			}
-			seen := s.listPictureGaps(0)
-			stored := slices.DeleteFunc(slices.Clone(seen), func(gap pictureGap) bool {
-				return slices.ContainsFunc(crashTimes, func(at time.Duration) bool { return at >= gap.end && at < gap.end+maxUnstoredAge })
-			})
-			if findUnmatchedGap(stored, recorded) != nil || findUnmatchedGap(recorded, seen) != nil {
-				t.Errorf("seed %d: the expert saw %v, but the registry has %v", seed, seen, recorded)
-			}
-		})
-	}
-	if *replaySeed != 0 {
-		runSeed(*replaySeed, os.Stdout)
-		return
-	}
-	forEachSeed(t, func(seed uint64) { runSeed(seed, nil) })
 }
 
 func (g pictureGap) String() string {

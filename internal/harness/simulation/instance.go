@@ -37,7 +37,9 @@ type instance struct {
 	loops              loopDetector
 
 	sockets map[channel.SocketID]*socket
-	paths   map[wire.PathID]transport.Path
+	// receivedVersion is that of the newest update from the registry.
+	receivedVersion uint64
+	paths           map[wire.PathID]transport.Path
 	storage
 	messages messageState
 	// referenceFrame is the capture time of the last frame that was encoded or decoded, or 0.

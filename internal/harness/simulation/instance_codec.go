@@ -23,7 +23,11 @@ type framePayload struct {
 }
 
 // decodedPicture is a picture that the expert was shown. Its times are true ones.
-type decodedPicture struct{ takenAt, decodedAt time.Duration }
+type decodedPicture struct {
+	takenAt, decodedAt time.Duration
+	// isRepeated is true for the output of a camera that hangs.
+	isRepeated bool
+}
 
 func (i *instance) captureFrame(now time.Duration) {
 	sim, video := i.simulator, i.simulator.config.video
@@ -78,8 +82,12 @@ func (i *instance) DecodeFrame(id wire.PathID, frame wire.Frame) {
 	i.decodedAt = i.simulator.Now() + decodeDelay
 	i.scheduleEvent(decodeDelay, func(now time.Duration) {
 		var content framePayload
-		_, err := binary.Decode(frame.Payload, binary.BigEndian, &content)
-		checkError(err)
+		if _, err := binary.Decode(frame.Payload, binary.BigEndian, &content); err != nil {
+			// Only a corrupt datagram may cause this. The call must then continue, as after a real decoder's error.
+			i.simulator.reportf("%s received a truncated frame of %d bytes", i.name, len(frame.Payload))
+			i.engine.HandleDecodeFailure(now)
+			return
+		}
 		lacksReference := content.Reference != 0 && content.Reference != i.referenceFrame
 		// As in package native, a newer epoch discards the frames that wait behind another.
 		if i.peer.hasMediaFailed || lacksReference || !isAccepted && uint64(frame.Epoch) != i.grant.GetEpoch() {
@@ -90,7 +98,10 @@ func (i *instance) DecodeFrame(id wire.PathID, frame wire.Frame) {
 		// An older instance shows the picture until a newer one has taken over.
 		if i.number >= i.peer.connectedNumber {
 			i.peer.session.recordRoundTrip(i, arrival)
-			i.peer.session.pictures = append(i.peer.session.pictures, decodedPicture{content.PictureAt, i.simulator.Now()})
+			shown := decodedPicture{content.PictureAt, i.simulator.Now(), content.PictureAt != content.CapturedAt}
+			if !i.isStopped {
+				i.peer.session.pictures = append(i.peer.session.pictures, shown)
+			}
 			i.record.RecordDecode(content.PictureAt, len(frame.Payload)+frame.ElidedSize, frame.Epoch)
 		}
 		i.engine.HandleDecodedFrame(now, id, frame.FrameHeader)

@@ -51,7 +51,7 @@ func (i *instance) capturePacket(now time.Duration) {
 	i.engine.ReportPlayout(now, i.speech.player.GetBacklog(sim.Now()), 0)
 }
 
-// PlayAudio requires that no packet was captured during a mute.
+// PlayAudio requires that no packet was captured during a mute, and that those of a sole instance are in order.
 func (i *instance) PlayAudio(audio wire.AudioPacket) {
 	sim := i.simulator
 	if i.speech.talker == nil {
@@ -63,6 +63,9 @@ func (i *instance) PlayAudio(audio wire.AudioPacket) {
 	packet := conversation.ParsePacket(audio.Payload)
 	if i.peer.getOtherPeer().mutedPackets[packet.CapturedAt] {
 		sim.reportf("%s plays audio that was captured during a mute, at %v", i.name, packet.CapturedAt)
+	}
+	if packet.CapturedAt <= i.speech.newestCapturedAt && i.peer.getOtherPeer().getNewestInstance().number == 1 {
+		sim.reportf("%s plays the audio of %v after that of %v", i.name, packet.CapturedAt, i.speech.newestCapturedAt)
 	}
 	i.speech.newestCapturedAt = packet.CapturedAt
 	if heardAt, endsWord := i.speech.player.PlayPacket(sim.Now(), packet); endsWord && i == i.peer.getNewestInstance() {

@@ -36,7 +36,9 @@ func (s *session) checkTransfer(file *sourceFile) error {
 // instance of each store reports the outcome. The history's checker judges the reports of earlier instances.
 func (f *sourceFile) checkShownState(p *peer, record *wire.Transfer) error {
 	reporter := p.getNewestInstance()
-	if record.UnconfirmedSince != 0 {
+	// A sender that has stopped before the receiver's confirmation knows only the unconfirmed record.
+	hasStoppedEarlier := p == f.sender.peer && reporter.isStopped && reporter.receivedVersion < record.Version
+	if record.UnconfirmedSince != 0 || hasStoppedEarlier && reporter.transfers[f.id].ID == 0 {
 		for _, i := range p.instances {
 			if i.diskNumber == reporter.diskNumber && i.transfers[f.id].State.IsTerminal() {
 				reporter = i

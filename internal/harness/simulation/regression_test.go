@@ -184,7 +184,7 @@ func TestFieldPeerCountsQueueThatPrecedesFirstHeartbeat(t *testing.T) {
 	runSession(t, func(sim *simulator, s *session) {
 		// The expert's first probe escapes the queue, so only the field peer never measures the empty path.
 		require.True(t, sim.RunUntil(joinDuration, func() bool { return s.expert.connectedNumber > 0 }))
-		defer s.expert.impairLinks(uplinkOnly, impairment{Traffic: directTraffic | relayTraffic, Delay: 3 * time.Second})()
+		defer s.expert.impairLinks(uplinkOnly, newMediaDelay(3*time.Second))()
 		sim.RunFor(10 * time.Second)
 		defer failMedia(sim, s.expert)()
 		sim.RunFor(6 * time.Second)
@@ -222,9 +222,7 @@ func TestSleepDoesNotHideQueue(t *testing.T) {
 	runSession(t, func(sim *simulator, s *session) {
 		sim.RunFor(joinDuration)
 		resume := s.expert.getNewestInstance().suspendInstance(true)
-		defer s.field.impairLinks(uplinkOnly, impairment{
-			Traffic: directTraffic | relayTraffic, Delay: 1300 * time.Millisecond,
-		})()
+		defer s.field.impairLinks(uplinkOnly, newMediaDelay(1300*time.Millisecond))()
 		sim.RunFor(800 * time.Millisecond)
 		resume()
 		sim.RunFor(10 * time.Second)

@@ -182,6 +182,7 @@ func (s *socket) Close() {
 func (i *instance) observeMessage(message *wire.ServerMessage) {
 	if update := message.Update; update != nil {
 		i.logf("received the update from version %d to %d", update.BaseVersion, update.Version)
+		i.receivedVersion = max(i.receivedVersion, update.Version)
 	}
 	if reply := message.Reply; reply != nil {
 		i.logf("request %d is %v %s", reply.RequestId, reply.Result, reply.Message)

@@ -113,7 +113,7 @@ func TestSpeechThatOvertakesItsUnmuteIsHeard(t *testing.T) {
 		field.applyAction(choiceKey{setting: wire.Setting_MUTE}, true)
 		sim.RunFor(2 * time.Second)
 		// The listener learns of the unmute only from the registry, and that takes longer than the speech.
-		defer s.expert.impairLinks(downlinkOnly, impairment{Traffic: signalingTraffic, Loss: 1})()
+		defer s.expert.impairLinks(downlinkOnly, signalingBlackout)()
 		sim.Schedule(time.Second, func() { field.applyAction(choiceKey{setting: wire.Setting_MUTE}, false) })
 		restore := s.field.impairLinks(bothDirections, impairment{Traffic: directTraffic | relayTraffic, Loss: 1})
 		sim.RunFor(4 * time.Second)
@@ -130,4 +130,32 @@ func TestTimelyListenerHearsSpeechAfterTheRouteBecomesSlow(t *testing.T) {
 		sim.RunFor(70 * time.Second)
 	})
 	assert.Greater(t, len(heard), len(spoken)*3/4)
+}
+
+func TestListenerIsToldTheDelayOfABacklogAfterItsProcessWasPaused(t *testing.T) {
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
+		field, expert := s.field.getNewestInstance(), s.expert.getNewestInstance()
+		var maxDelay time.Duration
+		sendPackets := func(count int) {
+			expert.expectedAudioCount += count
+			for range count {
+				field.handleEvent(func(now time.Duration) {
+					field.engine.SendAudio(now, wire.AudioPacket{CapturedAt: now, Payload: []byte{0}}, now)
+				})
+				sim.RunFor(20 * time.Millisecond)
+				maxDelay = max(maxDelay, expert.status.AudioDelay)
+			}
+		}
+		sendPackets(50)
+		resume := expert.suspendInstance(false)
+		sendPackets(200)
+		resume()
+		sendPackets(25)
+		assert.Equal(t, wire.Reason_AUDIO_LATE, expert.status.AudioReason)
+		assert.InDelta(t, 4*time.Second, maxDelay, float64(500*time.Millisecond))
+		sendPackets(250)
+		assert.Equal(t, wire.Reason_NO_REASON, expert.status.AudioReason)
+		field.applyAction(choiceKey{setting: wire.Setting_MUTE}, true)
+	})
 }

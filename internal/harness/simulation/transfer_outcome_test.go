@@ -73,6 +73,23 @@ func TestReceiverThatReturnsLateCorrectsTheRegistry(t *testing.T) {
 	}
 }
 
+func TestSenderThatRestartsBeforeTheConfirmationKeepsItsReportedFailure(t *testing.T) {
+	runSession(t, func(sim *simulator, s *session) {
+		id := sendUntilVerified(sim, s, chunkSize)
+		s.expert.crashDevice(false)
+		first := s.field.getNewestInstance()
+		first.applyAction(leaveKey, true)
+		sim.RunFor(20 * time.Second)
+		assert.Contains(t, first.transfers[id].Failure, wire.UnconfirmedFailureSuffix)
+		s.field.startInstance()
+		sim.RunFor(joinDuration)
+		assert.NotContains(t, s.field.getNewestInstance().transfers, id)
+		s.expert.ensureInstance()
+		sim.RunFor(joinDuration)
+		assertCompleted(t, id, s.expert)
+	})
+}
+
 func TestOutcomesAgreeWhenUsersLeaveAtTheLastByteUnderRandomFaults(t *testing.T) {
 	run := func(seed uint64, timeline io.Writer) {
 		sim := newSimulator(seed, timeline)

@@ -20,6 +20,19 @@ func newPayload(size int) wire.Datagram {
 // transferPayloads sends the call's first payloads on a route of the field peer, and returns the first count to arrive.
 func (c *call) transferPayloads(route transport.RouteID, payloads []wire.Datagram, count int) []wire.Datagram {
 	c.t.Helper()
+	return removeAges(c.transferWithAges(route, payloads, count))
+}
+
+func removeAges(datagrams []wire.Datagram) []wire.Datagram {
+	datagrams = slices.Clone(datagrams)
+	for index := range datagrams {
+		datagrams[index].Age = 0
+	}
+	return datagrams
+}
+
+func (c *call) transferWithAges(route transport.RouteID, payloads []wire.Datagram, count int) []wire.Datagram {
+	c.t.Helper()
 	c.field.actions <- func(path transport.Path) { path.SendDatagrams(route, payloads) }
 	var arrived []wire.Datagram
 	c.expert.waitUntil(c.t, "the payloads arrive on one route", func(observed observations) bool {
@@ -64,11 +77,14 @@ func testRejectsInvalidInput(t *testing.T, factory Factory) {
 }
 
 // CheckElidedBytes tests a transport that supports byte-scaled payloads: their
-// sizes must arrive unchanged, and the link must be charged for all of them.
+// sizes must arrive unchanged, and the link must be charged for all of them and space them apart.
 func CheckElidedBytes(t *testing.T, factory Factory) {
 	const count, elidedSize = 20, 1000
 	c := startCall(t, factory, callOptions{kind: wire.PathKind_RELAY})
 	sent := slices.Repeat([]wire.Datagram{{Bytes: newPayload(100).Bytes, ElidedSize: elidedSize}}, count)
-	require.Equal(t, sent, c.transferPayloads(c.field.waitForRoute(t, usesUDP).ID, sent, count))
+	arrived := c.transferWithAges(c.field.waitForRoute(t, usesUDP).ID, sent, count)
+	require.Equal(t, sent, removeAges(arrived))
+	require.Greater(t, arrived[0].Age, arrived[1].Age)
+	require.Zero(t, arrived[count-1].Age)
 	require.Greater(t, c.expert.host.GetCounters().ReceivedRelayBytes, int64(count*elidedSize))
 }

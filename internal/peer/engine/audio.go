@@ -21,6 +21,11 @@ func (e *Engine) ReportPlayout(now, backlog, dropped time.Duration) {
 	e.playout.HandlePlayerReport(now, backlog, dropped)
 }
 
+// HandleAudioCallbackDelay takes the time for which the driver has queued a packet of Output.PlayAudio.
+func (e *Engine) HandleAudioCallbackDelay(now, delay time.Duration) {
+	e.playout.HandleCallbackDelay(now, delay)
+}
+
 // HandleAudioOverflow records that the driver has dropped the packet of the Output.PlayAudio call in progress.
 func (e *Engine) HandleAudioOverflow() { e.playout.HandleDroppedPackets(e.now, 1) }
 

@@ -34,7 +34,7 @@ type Config struct {
 	MaxAudioDelay time.Duration
 	// GetPossibleSleep returns clock.GetPossibleSleep of the driver's clock. It is nil if that clock never stops.
 	GetPossibleSleep func() time.Duration
-	// ClockOriginMs is the Unix time at which the driver's clock read 0. It only dates an earlier instance's freezes.
+	// ClockOriginMs is the Unix time at which the driver's clock read 0. It dates freezes until a node has answered.
 	ClockOriginMs int64
 	// FetchNodeURLs, if set, is called repeatedly while no node answers. It follows
 	// the rules of Output, and is answered by Engine.AddNodeURLs.

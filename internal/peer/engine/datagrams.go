@@ -25,7 +25,8 @@ func (e *Engine) HandleDatagram(
 	// Adopting the epoch may close the path.
 	if isCurrent := e.acceptEpoch(epoch); e.paths.IsOpen(path) {
 		key := dataplane.RouteKey{Path: path, Route: route}
-		_ = e.plane.HandlePacket(now, key, packet, datagram.ElidedSize, isCurrent)
+		datagram.Bytes = packet
+		_ = e.plane.HandlePacket(now, key, datagram, isCurrent)
 		e.receiveTunnelFrames()
 	}
 }
@@ -41,6 +42,8 @@ func (e *Engine) handleControl(path wire.PathID, epoch wire.Epoch, encoded []byt
 	}
 	if isNewest && e.paths.IsOpen(path) {
 		e.plane.SetRemoteFeatures(wire.Features(message.Features))
+		// The time of a picture is no evidence, and holds under any epoch.
+		e.handlePictureAge(message.Heartbeat)
 	}
 	if !isNewest || message.Heartbeat == nil || !e.acceptEpoch(epoch) {
 		return
@@ -58,7 +61,6 @@ func (e *Engine) handleControl(path wire.PathID, epoch wire.Epoch, encoded []byt
 	} else {
 		e.remoteAudio = health.AudioMonitor{}
 	}
-	e.handlePictureAge(message.Heartbeat)
 	evidence, isFresh := e.remoteVideo.HandleHeartbeat(e.now, message.Heartbeat)
 	if isFresh && e.config.Role == wire.Role_FIELD {
 		e.monitor.RecordFreshFrame(evidence)

@@ -18,6 +18,7 @@ import (
 	"github.com/galewright/galewright/internal/peer/engine/channel"
 	"github.com/galewright/galewright/internal/peer/engine/control"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane"
+	"github.com/galewright/galewright/internal/peer/engine/freezes"
 	"github.com/galewright/galewright/internal/peer/engine/health"
 	"github.com/galewright/galewright/internal/peer/engine/intent"
 	"github.com/galewright/galewright/internal/peer/engine/ladder"
@@ -81,7 +82,7 @@ type Engine struct {
 	monitor                 health.Monitor
 	recovery                *recovery.Machine
 	// freezes is used by the expert only.
-	freezes recovery.FreezeMeter
+	freezes freezes.Meter
 	// expertPicture is used by the field peer only.
 	expertPicture pictureWitness
 	// policyInput keeps its memory between calls of the policy.
@@ -138,16 +139,13 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 		remoteVideo: video.NewRemote(config.Video.FrameRate),
 		recovery:    recovery.NewMachine(now, config.Role, state.Established),
 	}
-	freezeQueue := recovery.NewFreezeQueue(
-		now, config.Instance.StartCount, state.UnreportedFreezes, state.ClockOriginMs-config.ClockOriginMs)
-	engine.freezes = recovery.NewFreezeMeter(now, freezeQueue, state.Established)
+	engine.freezes = freezes.NewMeter(now, config.ClockOriginMs, config.Instance.StartCount, state)
 	engine.channel.FillReport = engine.fillReport
-	state.ClockOriginMs = config.ClockOriginMs
 	engine.signals = paths.NewExchange(engine.paths)
 	engine.plane = dataplane.New(dataplane.Config{
 		Role: config.Role, StoreID: config.Instance.StoreId, BuildControl: engine.buildControl,
 		MinVideoBitrate: config.Video.MinBitrate, MaxVideoBitrate: config.Video.MaxBitrate,
-		MaxAudioDelay:   config.MaxAudioDelay,
+		MaxAudioDelay: config.MaxAudioDelay, GetPossibleSleep: config.GetPossibleSleep,
 		AllowThumbnail:  config.Video.allowsThumbnail,
 		PreferSharpness: config.Video.PreferSharpness, DisableStandbyRepair: config.Tuning.Policy != nil,
 	})

@@ -12,7 +12,7 @@ func (e *Engine) ForwardFrame(now time.Duration, frame wire.Frame) bool {
 	if oldestAt, exists := e.forwarder.GetOldestCaptureTime(); exists && !e.source.IsPermitted(oldestAt) {
 		e.forwarder.DiscardFrames()
 	}
-	e.source.RecordCapture(now, 0)
+	e.source.RecordCapture(now, frame.CapturedAt, 0)
 	if !e.source.IsPermitted(frame.CapturedAt) {
 		e.forwarder.DiscardFrames()
 		e.source.RecordSkippedFrame(now)

@@ -1,16 +1,22 @@
 package engine
 
 import (
-	"slices"
 	"time"
 
+	"github.com/galewright/galewright/internal/peer/engine/freezes"
 	"github.com/galewright/galewright/internal/peer/engine/probe"
-	"github.com/galewright/galewright/internal/peer/engine/recovery"
 	"github.com/galewright/galewright/internal/wire"
 )
 
 // maxPictureAge bounds the age of a picture in a heartbeat. A session expires after that long without its peers.
 const maxPictureAge = 24 * time.Hour
+
+// maxUnreportedFreezeSize bounds what the field peer repeats in its heartbeats. It holds the times, cause and source.
+const maxUnreportedFreezeSize = 24
+
+// maxWitnessDelay is the age of a heartbeat from which the heartbeats and frames that are still on their way can hold
+// pictures for longer than the tolerance of a record.
+const maxWitnessDelay = time.Second
 
 // pictureWitness is the field peer's record of the expert's last picture. It outlives the expert's
 // instances, so that a new one can measure the freeze that its restart has caused or interrupted.
@@ -18,14 +24,31 @@ type pictureWitness struct {
 	shownAt time.Duration
 	// generation is that of the expert's instance that reported shownAt; 0 if none has.
 	generation uint64
+	unreported *wire.Freeze
+	// possibleSleep is the total of clock.GetPossibleSleep when shownAt was reported.
+	possibleSleep time.Duration
+	// isLate is wire.Heartbeat.IsPictureAgeLate.
+	isLate bool
+}
+
+// isDatable is false if no picture has been reported, or if the clock may have stopped since.
+func (w *pictureWitness) isDatable(possibleSleep time.Duration) bool {
+	return w.generation != 0 && possibleSleep-w.possibleSleep < wire.MinFreezeDuration
 }
 
 // fillPictureAge sets Heartbeat.PictureAgeMs, if the other peer can use it.
 func (e *Engine) fillPictureAge(now time.Duration, heartbeat *wire.Heartbeat) {
-	age, isDue := e.freezes.GetPictureAge(now)
-	if witness := e.expertPicture; e.config.Role == wire.Role_FIELD {
-		age = now - witness.shownAt
-		isDue = witness.generation != 0 && witness.generation != e.authority.GetGrant().GetExpertGeneration()
+	var age time.Duration
+	var isDue bool
+	switch witness := e.expertPicture; {
+	case e.config.Role == wire.Role_EXPERT:
+		if age, isDue = e.freezes.GetPictureAge(now); isDue {
+			heartbeat.UnreportedFreeze = e.freezes.DescribeUnreported()
+		}
+	case witness.generation != e.authority.GetGrant().GetExpertGeneration() && witness.isDatable(e.config.GetPossibleSleep()):
+		age, isDue = now-witness.shownAt, true
+		heartbeat.UnreportedFreeze, heartbeat.IsPictureAgeLate = witness.unreported, witness.isLate
+		heartbeat.PictureShownAtMs = e.freezes.ConvertToUnixMs(witness.shownAt)
 	}
 	if isDue {
 		heartbeat.PictureAgeMs = new(uint32(min(max(age, 0), maxPictureAge).Milliseconds()))
@@ -33,43 +56,59 @@ func (e *Engine) fillPictureAge(now time.Duration, heartbeat *wire.Heartbeat) {
 }
 
 func (e *Engine) handlePictureAge(heartbeat *wire.Heartbeat) {
-	if heartbeat.PictureAgeMs == nil {
+	if heartbeat == nil || heartbeat.PictureAgeMs == nil {
 		return
 	}
 	age := min(time.Duration(*heartbeat.PictureAgeMs)*time.Millisecond, maxPictureAge)
-	delay := e.getRoundTrip() / 2
+	delay, unreported := e.getRoundTrip()/2, heartbeat.UnreportedFreeze
+	if unreported.SizeVT() > maxUnreportedFreezeSize {
+		unreported = nil
+	}
 	if e.config.Role == wire.Role_EXPERT {
-		// A new instance's bound of the heartbeat's age may still be loose.
-		e.freezes.SetEarlierPicture(e.now - age - min(delay, time.Second))
+		// A new instance's bound of the heartbeat's age may still be loose, so it only limits the effect of a wrong date.
+		shownAt := e.now - age - min(delay, time.Second)
+		if nowMs := e.freezes.ConvertToUnixMs(e.now); nowMs != 0 && heartbeat.PictureShownAtMs != 0 {
+			datedAge := time.Duration(nowMs-heartbeat.PictureShownAtMs) * time.Millisecond
+			shownAt = min(shownAt, e.now-min(datedAge, age+e.control.GetNewestAge()))
+		}
+		e.freezes.SetEarlierPicture(shownAt, unreported, heartbeat.IsPictureAgeLate)
 		return
 	}
 	// The heartbeat's greatest possible age includes the way back.
 	shownAt := e.now - age - max(e.control.GetNewestAge()-delay, 0)
-	e.expertPicture = pictureWitness{shownAt, e.authority.GetGrant().GetExpertGeneration()}
+	// That bound is loose after a step of a wall clock, but the newest picture never gets older.
+	if e.expertPicture.generation == 0 || shownAt > e.expertPicture.shownAt-wire.MinFreezeDuration/2 {
+		e.expertPicture = pictureWitness{
+			shownAt, e.authority.GetGrant().GetExpertGeneration(), unreported, e.config.GetPossibleSleep(),
+			e.control.GetNewestAge() > maxWitnessDelay,
+		}
+	}
 }
 
 // fillReport implements channel.Channel.FillReport.
 func (e *Engine) fillReport(now time.Duration, report *wire.Report) {
 	if e.config.Role == wire.Role_EXPERT {
-		report.Picture = e.freezes.BuildReport(now)
+		report.Picture, report.PictureShownAtMs = e.freezes.BuildReport(now), e.freezes.GetPictureTimeMs()
+	} else if e.expertPicture.isDatable(e.config.GetPossibleSleep()) {
+		report.PictureShownAtMs = e.freezes.ConvertToUnixMs(e.expertPicture.shownAt)
 	}
 }
 
-func (e *Engine) getReachability() recovery.Reachability {
+func (e *Engine) getReachability() freezes.Reachability {
 	switch {
 	case e.isReceiving():
-		return recovery.HearsPeerOnRoute
+		return freezes.HearsPeerOnRoute
 	case probe.IsRecent(e.now, e.signals.GetActivity().LastAt):
-		return recovery.HearsPeerOnSignaling
+		return freezes.HearsPeerOnSignaling
 	case e.channel.IsResponsive(e.now):
-		return recovery.HearsNode
+		return freezes.HearsNode
 	default:
-		return recovery.HearsNothing
+		return freezes.HearsNothing
 	}
 }
 
-func (e *Engine) describeRoute(path wire.PathID) recovery.Route {
-	return recovery.Route{
+func (e *Engine) describeRoute(path wire.PathID) freezes.Route {
+	return freezes.Route{
 		PathKind: e.authority.GetGrant().FindPath(path).GetKind(), RelayID: e.paths.GetRelayID(path),
 		FieldUplink: e.remoteVideo.GetUplink(), ExpertUplink: e.delivery.Uplink,
 	}
@@ -81,27 +120,28 @@ func (e *Engine) submitFreezes() {
 		e.freezes.Finish(e.now)
 	}
 	outstanding := e.channel.GetRequest(slotFreezes)
-	freezes := e.freezes.GetUnreported(outstanding.GetRecordFreezes())
-	// A report that waited in a stalled socket would be dated late.
-	if freezes == nil || e.lifecycle == running && !e.channel.IsPrompt(e.now) {
+	if outstanding == nil && !e.channel.IsFree(e.now, slotFreezes) {
 		return
 	}
-	if outstanding != nil {
+	if report := e.freezes.BuildRequest(e.now, outstanding.GetRecordFreezes()); report != nil {
 		e.channel.Cancel(slotFreezes)
+		e.submit(slotFreezes, &wire.Request{Operation: &wire.Request_RecordFreezes{RecordFreezes: report}})
 	}
-	e.submit(slotFreezes, &wire.Request{Operation: &wire.Request_RecordFreezes{
-		RecordFreezes: &wire.RecordFreezes{Freezes: freezes},
-	}})
 }
 
-// storeFreezes keeps the freezes that no node has taken for the next instance.
+// storeFreezes keeps for the next instance what neither the registry nor the field peer may know.
 func (e *Engine) storeFreezes() {
+	if e.config.Role != wire.Role_EXPERT {
+		return
+	}
 	if e.lifecycle != running {
 		e.freezes.Flush()
 	}
-	selected := e.freezes.SelectStored(e.now, e.state.UnreportedFreezes, e.lifecycle != running)
-	if !slices.Equal(selected, e.state.UnreportedFreezes) {
-		e.state.UnreportedFreezes = selected
+	progress := freezes.Progress{
+		Now: e.now, AnsweredAt: e.delivery.AnsweredAt, Generation: e.authority.GetGeneration(),
+		IsStopping: e.lifecycle == stopped,
+	}
+	if e.freezes.UpdateState(e.state.PeerState, progress) {
 		e.state.markChanged()
 	}
 }

@@ -23,11 +23,18 @@ func (e *Engine) acceptEpoch(epoch wire.Epoch) bool {
 // getAdoptionTime returns when the epoch of grant, which arrives now, must be in force. An expert
 // that expects packets lets the field peer adopt it first, or it would drop the frames in flight.
 func (e *Engine) getAdoptionTime(grant *wire.Grant) time.Duration {
-	expectsPackets := e.isReceiving() || grant.GetStep() == wire.Step_WAIT && e.plane.UsesBlindSending()
-	if e.config.Role == wire.Role_EXPERT && expectsPackets {
-		return e.now + e.getRoundTrip() + control.HeartbeatInterval
+	exchangeTime := e.getRoundTrip() + control.HeartbeatInterval
+	switch {
+	case e.config.Role != wire.Role_EXPERT:
+		return e.now
+	case grant.GetStep() == wire.Step_WAIT && e.plane.UsesBlindSending():
+		// The first fresh keyframe may wait behind blind ones that the link has held.
+		return e.now + exchangeTime + health.MaxFrameAge
+	case e.isReceiving():
+		return e.now + exchangeTime
+	default:
+		return e.now
 	}
-	return e.now
 }
 
 func (e *Engine) handleNewestGrant(previous *wire.Grant) {

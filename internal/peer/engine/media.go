@@ -56,11 +56,11 @@ func (e *Engine) canSendPicture(capturedAt time.Duration) bool {
 
 // HandleCapture reports a camera frame. It returns false if the frame must be skipped.
 func (e *Engine) HandleCapture(now time.Duration, capture Capture) (FramePlan, bool) {
-	e.source.RecordCapture(now, capture.Fingerprint)
 	plan := FramePlan{FrameHeader: wire.FrameHeader{
 		Epoch: e.authority.GetEpoch(), Number: e.source.GetNextNumber(),
 		CapturedAt: min(cmp.Or(capture.At, now), now), Codec: e.config.Video.Codec,
 	}}
+	e.source.RecordCapture(now, plan.CapturedAt, capture.Fingerprint)
 	if e.canSendPicture(plan.CapturedAt) {
 		plan.Bitrate, plan.Keyframe = e.plane.PlanFrame(now)
 	}
@@ -91,15 +91,23 @@ func (e *Engine) HandleEncodedFrame(now time.Duration, frame wire.Frame) bool {
 
 // HandleDecodedFrame reports that the decoder produced the picture of a frame that arrived on path.
 func (e *Engine) HandleDecodedFrame(now time.Duration, path wire.PathID, header wire.FrameHeader) {
-	if e.now = now; !e.acceptEpoch(header.Epoch) || !e.intents.IsVideoEnabled() {
+	e.now = now
+	isCurrent := e.acceptEpoch(header.Epoch)
+	if !e.intents.IsVideoEnabled() {
+		return
+	}
+	// A picture of an older epoch is no evidence, but the expert sees it.
+	timeout, isNew := e.sink.JudgePicture(header, &e.remoteVideo)
+	if isNew && e.freezes.HandlePicture(now, timeout, e.describeRoute(path), e.authority.GetGrant()) {
+		// The field peer then knows of the freeze even if this instance dies before it has stored it.
+		e.control.RequestHeartbeat()
+	}
+	if !isCurrent {
 		return
 	}
 	previous := e.sink.GetEvidence()
 	frame := video.DecodedFrame{Path: path, FrameHeader: header, Age: e.control.MeasureAge(now, header.CapturedAt)}
 	evidence, isFresh := e.sink.RecordDecodedFrame(now, frame, &e.remoteVideo)
-	if shownAt, timeout := e.sink.GetNewestPicture(); shownAt == now {
-		e.freezes.HandlePicture(now, timeout, e.describeRoute(path), e.authority.GetGrant())
-	}
 	if !isFresh {
 		return
 	}

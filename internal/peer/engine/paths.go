@@ -13,9 +13,9 @@ import (
 // assumedRoundTrip scales deadlines until one has been measured. It is that of a geostationary link.
 const assumedRoundTrip = 650 * time.Millisecond
 
-// maxSignaledRoundTrip bounds a round trip that no route has measured. Its only probe may have waited in the socket
-// of a suspended peer.
-const maxSignaledRoundTrip = 4 * time.Second
+// maxRoundTrip bounds the round trip that scales deadlines. A longer sample has waited in a queue or in the socket of a
+// suspended peer, and a route that has failed since gives no better one.
+const maxRoundTrip = 4 * time.Second
 
 // SetLocalDescription reports a new local description of a path.
 func (e *Engine) SetLocalDescription(path wire.PathID, description transport.LocalDescription) {
@@ -86,7 +86,7 @@ func (e *Engine) synchronizePaths() {
 }
 
 func (e *Engine) getRoundTrip() time.Duration {
-	return cmp.Or(e.delivery.RoundTrip, min(e.control.GetMinRoundTrip(), maxSignaledRoundTrip), assumedRoundTrip)
+	return min(cmp.Or(e.delivery.RoundTrip, e.control.GetMinRoundTrip(), assumedRoundTrip), maxRoundTrip)
 }
 
 // getQueueDelay returns what is now added to the round trip. The age of a control message

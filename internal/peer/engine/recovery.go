@@ -36,12 +36,16 @@ func (e *Engine) advanceRecovery() time.Duration {
 	if observed.EvidencePath != 0 && e.delivery.AnsweredAt != 0 {
 		e.failures.Clear()
 	}
+	// The policy's deadlines also run while a grant waits for its adoption, which takes seconds on a long route.
+	open := e.paths.ListPaths(e.plane.GetAnsweredAt)
+	decision := e.chooseStep(observed, open)
 	if observed.Grant != e.authority.GetGrant() {
 		return observed.Deadline
 	}
 	if e.authority.IsSettled() {
-		open := e.paths.ListPaths(e.plane.GetAnsweredAt)
-		e.climbLadder(observed, open)
+		if decision.Step > wire.Step_WAIT && (decision.UsePath != 0 || e.canCreatePath(decision.Step.GetPathKind())) {
+			e.beginAttempt(decision, e.recovery.GetCause())
+		}
 		e.maintainPaths(observed, open)
 	}
 	if e.recovery.NeedsAttempt() && e.canFieldPeerReceiveGrant() {
@@ -67,7 +71,9 @@ func (e *Engine) canFieldPeerReceiveGrant() bool {
 	default:
 		// Signaling may return first. The routes then get one round trip to follow.
 		signaling := e.signals.GetActivity()
-		return !e.plane.UsesBlindSending() || probe.IsRecent(e.now, e.delivery.AnsweredAt) ||
+		isAnswering := probe.IsRecent(e.now, e.delivery.AnsweredAt) &&
+			e.delivery.AnsweredAt+control.HeartbeatInterval >= e.recovery.GetStallTime()
+		return !e.plane.UsesBlindSending() || isAnswering ||
 			probe.IsRecent(e.now, signaling.LastAt) && e.now-signaling.FirstAt > e.getRoundTrip()
 	}
 }
@@ -113,16 +119,13 @@ func (e *Engine) canCreatePath(kind wire.PathKind) bool {
 	return e.backoff.AllowsCreation(e.now) && (kind != wire.PathKind_RELAY || !awaitsAdmission)
 }
 
-func (e *Engine) climbLadder(observed recovery.Observation, open []paths.Path) {
+func (e *Engine) chooseStep(observed recovery.Observation, open []paths.Path) ladder.Decision {
 	e.policyInput = ladder.Input{
-		Now: e.now, Role: e.config.Role, Grant: observed.Grant, Stall: observed.Stall, Paths: open,
+		Now: e.now, Role: e.config.Role, Grant: e.authority.GetGrant(), Stall: observed.Stall, Paths: open,
 		RoundTrip: observed.RoundTrip, QueueDelay: e.getQueueDelay(), ReceivedAt: e.delivery.ReceivedAt,
 		NodeHeardAt: e.channel.GetHeardAt(), Signaling: e.signals.GetActivity(),
 	}
-	decision := e.config.Tuning.Policy.ChooseStep(&e.policyInput)
-	if decision.Step > wire.Step_WAIT && (decision.UsePath != 0 || e.canCreatePath(decision.Step.GetPathKind())) {
-		e.beginAttempt(decision, e.recovery.GetCause())
-	}
+	return e.config.Tuning.Policy.ChooseStep(&e.policyInput)
 }
 
 func (e *Engine) maintainPaths(observed recovery.Observation, open []paths.Path) {

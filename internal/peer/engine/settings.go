@@ -18,9 +18,6 @@ func (e *Engine) ApplyAction(now time.Duration, action *wire.Action) error {
 		return ErrEnded
 	}
 	e.now = now
-	if e.intents.GetLocal().Muted {
-		e.localAudio.ResetTimeout(now)
-	}
 	e.intents.Apply(action)
 	e.state.markChanged()
 	e.applyIntents()
@@ -39,7 +36,7 @@ func (e *Engine) applyIntents() {
 		e.sink.DiscardEvidence()
 		e.plane.RestartVideo(e.now)
 	}
-	if local.Muted {
+	if e.localAudio.SetMuted(e.now, local.Muted); local.Muted {
 		e.plane.DiscardAudio()
 	}
 	if local.Left {

@@ -63,8 +63,12 @@ func (e *Engine) HandleMessage(now time.Duration, id channel.SocketID, message *
 	if message.Update != nil {
 		e.handleUpdate(message.Update)
 	}
+	e.freezes.HandlePong(now, message)
 	e.freezes.HandleReply(answered.GetRecordFreezes(), message.Reply.GetResult())
 	e.outcomes.confirmer.HandleReply(answered.GetConfirmTransfers())
+	if message.Reply.GetResult() == wire.Result_STALE {
+		e.planner.HandleRefusal(answered.GetAddPath())
+	}
 	if answered.GetChangeTransfers() != nil {
 		e.plane.SetSaveInterval(time.Duration(message.Reply.DelayMs) * time.Millisecond)
 		e.plane.HandleChangesReply(now, message.Reply.Result, message.Reply.Message)

@@ -17,7 +17,7 @@ func (e *Engine) publishChanges() {
 	if e.intents.TakeChange() {
 		e.output.SettingsChanged(Settings{Local: e.intents.GetLocal(), Remote: e.intents.GetRemote()})
 	}
-	if code, reason := e.deriveStatus(); e.publisher.IsDue(e.now, code, reason) {
+	if code, reason := e.deriveStatus(); e.publisher.IsDue(e.now, code, reason, e.playout.FindFault(e.now)) {
 		if current := e.describeStatus(code, reason); e.publisher.Publish(e.now, current) {
 			e.output.StatusChanged(current)
 		}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
@@ -76,6 +77,8 @@ func (e *Engine) StoreReplaced(now time.Duration) {
 func (e *Engine) advanceTransfers(operations []transfer.Operation, progresses []transfer.Progress) {
 	e.storeProgress(progresses)
 	for _, progress := range progresses {
+		// A later instance repeats the outcome without checking the source.
+		progress.SourceChanged = slices.Contains(e.state.OutdatedTransfers, uint64(progress.ID))
 		e.output.TransferProgressed(progress)
 	}
 	for _, operation := range operations {

@@ -90,6 +90,9 @@ func (d *display) printResult(transfer client.Progress) {
 		fmt.Fprintf(d.results, "failed %s: %q\n", file.GetPath(), transfer.Failure)
 	case transfer.State == client.TransferCancelled:
 		fmt.Fprintf(d.results, "cancelled %s\n", file.GetPath())
+	case transfer.SourceChanged:
+		fmt.Fprintf(d.results, "changed %s: the transfer completed with an earlier version, %d bytes, SHA-256 %x\n",
+			file.GetPath(), file.Size, file.Digest)
 	case transfer.Outgoing:
 		fmt.Fprintf(d.results, "sent %s, %d bytes, SHA-256 %x\n", file.GetPath(), file.Size, file.Digest)
 	default:

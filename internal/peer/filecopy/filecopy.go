@@ -39,8 +39,9 @@ type Config struct {
 	Results, Progress io.Writer
 }
 
+// isCompleted reports whether the receiver has the file as it was at the end of transfer.
 func isCompleted(transfer client.Progress) bool {
-	return transfer.State == client.TransferCompleted
+	return transfer.State == client.TransferCompleted && !transfer.SourceChanged
 }
 
 func isUnfinished(transfer client.Progress) bool { return !transfer.State.IsTerminal() }
@@ -49,7 +50,9 @@ func isUnfinished(transfer client.Progress) bool { return !transfer.State.IsTerm
 func checkCompleted(transfers []client.Progress) error {
 	var failures []error
 	for _, transfer := range transfers {
-		if !isCompleted(transfer) {
+		if transfer.SourceChanged {
+			failures = append(failures, fmt.Errorf("%q changed while it was sent", transfer.File.GetPath()))
+		} else if !isCompleted(transfer) {
 			failures = append(failures, fmt.Errorf("the transfer of %q did not complete", transfer.File.GetPath()))
 		}
 	}

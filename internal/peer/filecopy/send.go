@@ -174,7 +174,7 @@ func (b *batch) needsNewAttempt(result client.Progress) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return !isCompleted(result) && !b.wasActive[result.ID] ||
-		result.State == client.TransferFailed && b.isInherited[result.ID]
+		(result.State == client.TransferFailed || result.SourceChanged) && b.isInherited[result.ID]
 }
 
 // endSession returns once the registry has recorded the end.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/wire"
 )
 
 func TestAudioClockNeverDatesAQueuedPacketLate(t *testing.T) {
@@ -37,4 +39,39 @@ func TestAudioClockFollowsAGapFromTheSecondPacket(t *testing.T) {
 	require.Equal(t, time.Minute-duration, capturedAt)
 	capturedAt, earliestAt := inferred.advance(time.Minute+duration, duration)
 	require.Equal(t, [2]time.Duration{time.Minute, time.Minute}, [2]time.Duration{capturedAt, earliestAt})
+}
+
+func TestPacketsAfterAGapAreDatedByTheEndOfTheirBurst(t *testing.T) {
+	const duration, pausedAt = 20 * time.Millisecond, time.Hour
+	for name, test := range map[string]struct {
+		gap        time.Duration
+		burstCount int
+		// interruption follows half of the burst. maxHold bounds the wait after the burst.
+		interruption, expectedAge, maxHold time.Duration
+	}{
+		"silence":                  {4 * time.Second, 1, 0, duration, duration / 2},
+		"paused process":           {4 * time.Second, 200, 0, 4 * time.Second, 0},
+		"interrupted burst":        {4 * time.Second, 200, 60 * time.Millisecond, 4 * time.Second, maxAudioLag},
+		"device that dropped half": {4 * time.Second, 100, 0, 2 * time.Second, maxAudioLag},
+		"pause beyond every bound": {time.Minute, 3000, 0, wire.MaxAudioDelay, 0},
+	} {
+		var queue audioQueue
+		var timestamps []time.Duration
+		send := func(_ time.Duration, packet wire.AudioPacket, _ time.Duration) {
+			timestamps = append(timestamps, packet.CapturedAt)
+		}
+		require.True(t, queue.addPacket(pausedAt, nil, duration, send), name)
+		now := pausedAt + test.gap
+		for index := range test.burstCount {
+			if index == test.burstCount/2 {
+				now += test.interruption
+			}
+			queue.addPacket(now, nil, duration, send)
+		}
+		queue.releaseIfDue(now+test.maxHold, send)
+		require.Len(t, timestamps, 1+int(test.expectedAge/duration), name)
+		for index, capturedAt := range timestamps[1:] {
+			require.Equal(t, pausedAt+test.gap-test.expectedAge+time.Duration(index)*duration, capturedAt, name)
+		}
+	}
 }

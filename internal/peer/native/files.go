@@ -21,7 +21,7 @@ type Source struct {
 	Size int64
 	// Locator is stored and passed to Config.OpenSource.
 	Locator string
-	// Whole fails the transfer if the source changes before its completion is reported.
+	// Whole fails the transfer if the source changes before its last read, and reports a later change with the completion.
 	Whole bool
 	// Urgent is wire.OutgoingFile.Urgent.
 	Urgent bool

@@ -13,7 +13,7 @@ type mediaState struct {
 	resolution bitstream.Resolution
 	// refusal explains why a frame was refused. Later frames refer to that one, so only a keyframe clears it.
 	refusal string
-	audio   audioClock
+	audio   audioQueue
 }
 
 func (m *mediaState) updateResolution(frame wire.Frame) {

@@ -92,10 +92,17 @@ func (a *applicationOutput) TransferProgressed(progress transfer.Progress) {
 }
 
 func (a *applicationOutput) PlayAudio(packet wire.AudioPacket) {
-	if a.audio.countTasks() < maxQueuedAudio {
-		postEvent(&a.audio, a.session.config.Events.AudioReceived, packet)
-	} else {
-		a.session.engine.HandleAudioOverflow()
+	s := a.session
+	if a.audio.countTasks() >= maxQueuedAudio {
+		s.engine.HandleAudioOverflow()
+	} else if callback := s.config.Events.AudioReceived; callback != nil {
+		postedAt := s.getTime()
+		a.audio.post(func() {
+			if s.getTime()-postedAt > maxAudioLag {
+				s.handleEvent(func(now time.Duration) { s.engine.HandleAudioCallbackDelay(now, now-postedAt) })
+			}
+			callback(packet)
+		})
 	}
 }
 

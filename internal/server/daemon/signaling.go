@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/server/admission"
+	"github.com/galewright/galewright/internal/server/gctuning"
 	"github.com/galewright/galewright/internal/server/keys"
 	"github.com/galewright/galewright/internal/server/replication"
 	"github.com/galewright/galewright/internal/server/replication/core"
@@ -215,6 +216,9 @@ func (p *process) runSignaling(ctx context.Context) error {
 	p.logger.Info(
 		"signaling node started", "address", p.initial.signaling.listen, "fingerprint", p.initial.computeFingerprint(),
 	)
+	tuningContext, stopTuning := context.WithCancel(ctx)
+	defer stopTuning()
+	go gctuning.TuneCollector(tuningContext)
 	p.reloadUntilStopped(
 		ctx, node.Done(), func(next *config) error { return tokenKeys.ReplaceKeys(next.credentials.tokenKeys...) },
 	)

@@ -70,7 +70,7 @@ func (m *Mesh) selectCandidates(to NodeID, now time.Time) (intermediary NodeID, 
 func (m *Mesh) sendThrough(intermediary NodeID, r route, payload []byte) bool {
 	message := binary.BigEndian.AppendUint64(make([]byte, 0, forwardedHeaderSize+len(payload)), uint64(m.config.ID))
 	message = append(binary.BigEndian.AppendUint64(message, uint64(r.to)), payload...)
-	return m.enqueue(m.getSender(route{intermediary, r.channel | forwardedFlag}), message)
+	return m.enqueue(m.getSender(route{intermediary, r.channel | forwardedFlag}), queuedMessage{payload: message})
 }
 
 // forwardedMessageReceived handles a message at its intermediary or at its destination.
@@ -81,7 +81,7 @@ func (m *Mesh) forwardedMessageReceived(from NodeID, channel Channel, message []
 	origin, destination := NodeID(binary.BigEndian.Uint64(message)), NodeID(binary.BigEndian.Uint64(message[8:]))
 	switch payload := message[forwardedHeaderSize:]; {
 	case destination != m.config.ID:
-		m.enqueue(m.getSender(route{destination, channel | forwardedFlag}), message)
+		m.enqueue(m.getSender(route{destination, channel | forwardedFlag}), queuedMessage{payload: message})
 	case channel != probeChannel:
 		m.deliver(origin, channel, payload)
 	case string(payload) == probeRequest:

@@ -2,7 +2,7 @@
 // cluster over TCP, optionally with mutual TLS.
 //
 // Each (destination, channel) pair has its own queue and its own connection,
-// opened on first use, so a large message delays no other channel. A message
+// opened on first use, so a large message delays no other channel, except among those that share one. A message
 // may be lost, and may overtake older ones across a reconnection, but is never
 // duplicated or truncated. A third node forwards messages around a broken link.
 package mesh
@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// maxMessageBytes is the largest payload. It bounds the snapshot of one shard.
+	// maxMessageBytes is the largest frame. It bounds the snapshot of one shard.
 	maxMessageBytes = 256 << 20
 	// maxQueueBytes is the backlog of one queue at which Send refuses messages.
 	maxQueueBytes = 16 << 20
@@ -49,7 +49,7 @@ const (
 // NodeID identifies a node. Zero is not a valid ID.
 type NodeID uint64
 
-// Channel selects the handler at the destination. It is below 127; package replication uses 0 and 1.
+// Channel selects the handler at the destination. It is below 126; package replication uses 0 and 1.
 type Channel uint8
 
 // Handler receives one message and owns payload afterwards. Calls may be
@@ -68,9 +68,8 @@ type Config struct {
 	// TLS, if set, serves both directions, and client certificates are required.
 	// ClientCAs defaults to RootCAs, and ServerName to the dialed host.
 	TLS *tls.Config
-	// WriteIntervals makes the listed channels write only at multiples of an interval
-	// on the wall clock, so that messages share packets and wake-ups.
-	WriteIntervals map[Channel]time.Duration
+	// BatchedChannels are subject to [Mesh.SetSchedule] and [Mesh.ShareConnections].
+	BatchedChannels []Channel
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 }
@@ -91,6 +90,9 @@ type Mesh struct {
 	disconnectHandlers [256]atomic.Pointer[func(from NodeID)]
 
 	sentMessages, droppedMessages, openedConnections atomic.Uint64
+
+	schedule          atomic.Pointer[Schedule]
+	sharesConnections atomic.Bool
 
 	// mutex protects the maps and orders the start of a sender before Close.
 	mutex     sync.Mutex
@@ -149,21 +151,21 @@ func (m *Mesh) getAddress(id NodeID) string {
 
 // Send queues payload, which the caller must not modify afterwards. It never
 // blocks and never calls a handler, even if to is the local node. It returns
-// false if to has no address, the queue is full, payload exceeds
+// false if to has no address, the queue is full, payload reaches
 // maxMessageBytes or the mesh is closed.
 func (m *Mesh) Send(to NodeID, channel Channel, payload []byte) bool {
-	s := m.getSender(route{to, channel})
+	s := m.getSender(m.selectConnection(route{to, channel}))
 	if s != nil && s.link.isBroken.Load() {
 		if intermediary := m.findIntermediary(to); intermediary != 0 {
 			s.wakeup.Notify() // The sender keeps trying the direct link.
-			return m.sendThrough(intermediary, s.route, payload)
+			return m.sendThrough(intermediary, route{to, channel}, payload)
 		}
 	}
-	return m.enqueue(s, payload)
+	return m.enqueue(s, queuedMessage{channel, payload})
 }
 
-func (m *Mesh) enqueue(s *sender, payload []byte) bool {
-	if s == nil || len(payload) > maxMessageBytes || !s.enqueue(payload) {
+func (m *Mesh) enqueue(s *sender, message queuedMessage) bool {
+	if s == nil || len(message.payload) >= maxMessageBytes || !s.enqueue(message) {
 		m.droppedMessages.Add(1)
 		return false
 	}
@@ -189,6 +191,8 @@ func (m *Mesh) getSender(r route) *sender {
 func (m *Mesh) deliver(from NodeID, channel Channel, payload []byte) {
 	if channel&forwardedFlag != 0 {
 		m.forwardedMessageReceived(from, channel&^forwardedFlag, payload)
+	} else if channel == sharedChannel {
+		m.deliverSharedMessage(from, payload)
 	} else if handler := m.handlers[channel].Load(); handler != nil {
 		(*handler)(from, payload)
 	}

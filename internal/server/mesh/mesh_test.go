@@ -168,7 +168,7 @@ func FuzzReadFrame(f *testing.F) {
 		}
 		var encoded bytes.Buffer
 		writer := bufio.NewWriter(&encoded)
-		require.NoError(t, writeFrame(writer, payload))
+		require.NoError(t, writeFrame(writer, nil, payload))
 		require.NoError(t, writer.Flush())
 		decoded, _, err := readFrame(bufio.NewReader(&encoded))
 		require.NoError(t, err)

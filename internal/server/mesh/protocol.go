@@ -66,8 +66,9 @@ func (m *Mesh) checkHello(remote hello) handshakeStatus {
 	}
 }
 
-func writeFrame(writer *bufio.Writer, payload []byte) error {
-	if _, err := writer.Write(binary.AppendUvarint(writer.AvailableBuffer(), uint64(len(payload))+1)); err != nil {
+func writeFrame(writer *bufio.Writer, prefix, payload []byte) error {
+	header := binary.AppendUvarint(writer.AvailableBuffer(), uint64(len(prefix)+len(payload))+1)
+	if _, err := writer.Write(append(header, prefix...)); err != nil {
 		return err
 	}
 	_, err := writer.Write(payload)

@@ -16,7 +16,13 @@ import (
 )
 
 // queueEntryBytes is charged per queued message, so that empty ones are bounded too.
-const queueEntryBytes = 24
+const queueEntryBytes = 32
+
+type queuedMessage struct {
+	// channel matters only on a shared connection.
+	channel Channel
+	payload []byte
+}
 
 // sender owns the queue and the outbound connection of one route.
 type sender struct {
@@ -28,27 +34,32 @@ type sender struct {
 	failureLogged bool
 
 	mutex      sync.Mutex // protects queue and queueBytes
-	queue      [][]byte
+	queue      []queuedMessage
 	queueBytes int
 }
 
-func (s *sender) enqueue(payload []byte) bool {
+func (s *sender) enqueue(message queuedMessage) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.queueBytes >= maxQueueBytes {
 		return false
 	}
-	s.queue = append(s.queue, payload)
-	s.queueBytes += len(payload) + queueEntryBytes
+	s.queue = append(s.queue, message)
+	s.queueBytes += len(message.payload) + queueEntryBytes
 	s.wakeup.Notify()
 	return true
 }
 
-func (s *sender) takeQueue() [][]byte {
+func (s *sender) takeQueue() []queuedMessage {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	queue := s.queue
 	s.queue, s.queueBytes = nil, 0
+	// A notification for these messages would cause a round without any.
+	select {
+	case <-s.wakeup:
+	default:
+	}
 	return queue
 }
 
@@ -61,8 +72,8 @@ func (s *sender) run() {
 		case <-s.wakeup:
 		}
 		if s.route.to == m.config.ID {
-			for _, payload := range s.takeQueue() {
-				m.deliver(m.config.ID, s.route.channel, bytes.Clone(payload))
+			for _, message := range s.takeQueue() {
+				m.deliver(m.config.ID, s.route.channel, bytes.Clone(message.payload))
 			}
 			continue
 		}
@@ -128,8 +139,12 @@ func (s *sender) sendMessages(conn net.Conn) error {
 		if err := monitor.writePingIfDue(writer); err != nil {
 			return err
 		}
-		for _, payload := range s.takeQueue() {
-			if err := writeFrame(writer, payload); err != nil {
+		for _, message := range s.takeQueue() {
+			var prefix []byte
+			if s.route.channel == sharedChannel {
+				prefix = []byte{byte(message.channel)}
+			}
+			if err := writeFrame(writer, prefix, message.payload); err != nil {
 				return err
 			}
 			s.mesh.sentMessages.Add(1)
@@ -142,9 +157,7 @@ func (s *sender) sendMessages(conn net.Conn) error {
 			return err
 		case <-s.wakeup:
 		}
-		if interval := s.mesh.config.WriteIntervals[s.route.channel]; interval > 0 {
-			time.Sleep(wakeup.GetAlignedDelay(time.Now(), interval))
-		}
+		s.waitForSchedule()
 	}
 }
 

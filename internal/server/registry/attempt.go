@@ -95,11 +95,12 @@ func (m *mutation) completeAttempt(pathID uint32) {
 	m.session.RecoveredEpoch = m.grant.Epoch
 	m.endOutage(m.grant.FindPath(wire.PathID(pathID)).Kind)
 	// Only an attempt's beginning puts a path in use, so evidence on a spare path confirms the preferred one.
+	activeID := pathID
 	if !m.grant.FindPath(wire.PathID(pathID)).InUse {
-		pathID = m.grant.PreferredPath
+		activeID = m.grant.PreferredPath
 	}
-	if pathID != 0 {
-		m.activatePath(pathID)
+	if activeID != 0 {
+		m.activatePath(activeID, pathID)
 	}
 }
 

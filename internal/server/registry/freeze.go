@@ -16,8 +16,15 @@ import (
 // freezeDatingToleranceMs is the error of a freeze's date, from the report's transit and the leaders' wall clocks.
 const freezeDatingToleranceMs = 2000
 
-// maxReloadMs is the longest time without an expert that is part of a freeze. A degraded session is absent sooner.
-const maxReloadMs = 15_000
+// sameStartToleranceMs is the difference between two dates of one instant, if a peer has stated both.
+const sameStartToleranceMs = 250
+
+// maxStartErrorMs is the longest range of possible starts whose middle is within freezeDatingToleranceMs of each,
+// with a margin for the error of a peer's date.
+const maxStartErrorMs = 2 * (freezeDatingToleranceMs - sameStartToleranceMs)
+
+// maxAbsenceCount limits the absences that a session keeps.
+const maxAbsenceCount = 16
 
 func validateFreezes(report *wire.RecordFreezes) error {
 	if count := len(report.GetFreezes()); count == 0 || count > wire.MaxFreezeCount {
@@ -111,7 +118,7 @@ func (m *mutation) recordReportedFreezes(report *wire.RecordFreezes) {
 		if freeze.Sequence <= expert.LastFreezeSequence {
 			continue
 		}
-		expert.LastFreezeSequence, freeze.Sequence = freeze.Sequence, 0
+		expert.LastFreezeSequence, freeze.Sequence, freeze.StartErrorMs = freeze.Sequence, 0, nil
 		freeze.StartedAtMs += m.timeMs - report.PeerClockMs
 		if m.format >= format3 {
 			m.recordReportedFreeze(freeze)
@@ -123,23 +130,78 @@ func (m *mutation) recordReportedFreezes(report *wire.RecordFreezes) {
 
 func (m *mutation) recordReportedFreeze(freeze *wire.Freeze) {
 	log := m.session.Freezes
-	if open := log.Open; open != nil && freeze.GetEndedAtMs() > open.StartedAtMs {
-		if log.Open = nil; freeze.SpansRestart {
-			continueFreeze(freeze, open)
+	isFirstPicture := freeze.DurationMs == 0 && !log.HasEarlierPicture
+	switch open := log.Open; {
+	case open == nil || freeze.GetEndedAtMs() <= open.StartedAtMs:
+	case isFirstPicture && open.StartErrorMs == nil:
+		log.Open = nil
+	case freeze.SpansRestart:
+		log.Open = nil
+		if !freeze.IsStartUnknown {
+			m.recordLostFreeze(open, getLastPictureMs(freeze))
 		}
+		continueFreeze(freeze, skipRecorded(open, log.Latest, freeze.StartedAtMs))
+	case open.SpansRestart && freeze.GetEndedAtMs() < open.GetEndedAtMs():
+		// The earlier instance stored this freeze. The restart followed it.
+		excludeBefore(open, freeze.GetEndedAtMs())
+		open.Cause, open.Source = wire.Reason_NO_REASON, wire.FreezeSource_NO_FREEZE_SOURCE
+	default:
+		log.Open = nil
 	}
+	if freeze.IsStartUnknown && !isFirstPicture {
+		markUnknownStart(freeze)
+	}
+	m.recordStart(freeze)
 	if (freeze.SpansRestart || overlapsEstimate(freeze, log.Latest)) && !m.session.ExcludeRecorded(freeze) {
 		return
 	}
 	m.recordPossiblePart(freeze)
 }
 
+// markUnknownStart makes an instance's first freeze approximate, because its predecessor's last picture has no known time.
+func markUnknownStart(freeze *wire.Freeze) {
+	durationMs := max(freeze.DurationMs, clampDuration(wire.MinFreezeDuration.Milliseconds()))
+	freeze.StartedAtMs, freeze.DurationMs = freeze.GetEndedAtMs()-int64(durationMs), durationMs
+	freeze.IsApproximate = true
+}
+
+// recordLostFreeze records open if an expert has announced it, but has had a picture at shownAtMs without reporting its end.
+func (m *mutation) recordLostFreeze(open *wire.Freeze, shownAtMs int64) {
+	isRecorded := m.session.Freezes.Latest.GetEndedAtMs()-open.StartedAtMs >= wire.MinFreezeDuration.Milliseconds()
+	isAnnounced := open.StartErrorMs != nil && *open.StartErrorMs == 0 && open.Cause != wire.Reason_NO_REASON
+	if isAnnounced && !isRecorded && shownAtMs-open.StartedAtMs > freezeDatingToleranceMs {
+		lost := open.CloneVT()
+		lost.DurationMs, lost.EndedBy = clampDuration(shownAtMs-open.StartedAtMs), open.Source.GetUsualEnd()
+		lost.SpansRestart, lost.IsApproximate = false, true
+		m.recordPossiblePart(lost)
+	}
+}
+
+// skipRecorded returns open, unless latest shows that the leader has missed the end of a freeze. The last
+// picture then came between that end and limitMs.
+func skipRecorded(open, latest *wire.Freeze, limitMs int64) *wire.Freeze {
+	endedAtMs := latest.GetEndedAtMs()
+	if latest.GetUnfinished() || endedAtMs-open.StartedAtMs < wire.MinFreezeDuration.Milliseconds() || endedAtMs > limitMs {
+		return open
+	}
+	return &wire.Freeze{StartedAtMs: endedAtMs, StartErrorMs: new(clampDuration(limitMs - endedAtMs))}
+}
+
 // continueFreeze completes the first freeze of an instance with what the leader knew of its predecessor.
 func continueFreeze(freeze, open *wire.Freeze) {
-	// A start from the field peer is more exact than the leader's, which depends on reports that may have been delayed.
-	if freeze.IsStartUnknown {
+	// Each source can miss pictures, so the later one is nearer. A time that no peer has dated includes a report's delay.
+	missedMs := getLastPictureMs(open) - getLastPictureMs(freeze)
+	hasMissedPictures := open.StartErrorMs != nil && missedMs >= wire.MinFreezeDuration.Milliseconds() &&
+		// Otherwise the leader's picture is the one that ended freeze.
+		freeze.GetEndedAtMs()-open.StartedAtMs > sameStartToleranceMs
+	switch leadMs := freeze.StartedAtMs - open.StartedAtMs; {
+	case freeze.IsStartUnknown, hasMissedPictures:
 		freeze.StartedAtMs, freeze.DurationMs = open.StartedAtMs, clampDuration(freeze.GetEndedAtMs()-open.StartedAtMs)
-	} else if open.IsStartUnknown && open.StartedAtMs-freeze.StartedAtMs > maxReloadMs {
+		freeze.AbsenceMs, freeze.StartErrorMs = open.AbsenceMs, open.StartErrorMs
+		// The leader may know only when an instance started.
+		freeze.IsStartUnknown = open.StartErrorMs == nil && open.AbsenceMs == nil
+	case open.IsStartUnknown && freeze.AbsenceMs == nil && -leadMs > wire.MaxReloadDuration.Milliseconds():
+		freeze.AbsenceMs = new(clampDuration(-leadMs))
 		excludeBefore(freeze, open.StartedAtMs)
 	}
 	freeze.RouteBefore = open.RouteBefore
@@ -152,9 +214,41 @@ func continueFreeze(freeze, open *wire.Freeze) {
 	freeze.Cause, freeze.Source = open.Cause, open.Source
 }
 
+// getLastPictureMs returns the start of freeze, or of the absence before it.
+func getLastPictureMs(freeze *wire.Freeze) int64 {
+	return freeze.StartedAtMs - int64(freeze.GetAbsenceMs())
+}
+
+// recordStart records any absence before freeze. Whichever comes first starts in the middle of its possible starts. If those
+// are too far apart it is approximate, and starts as if the expert's reports had continued until its last picture.
+func (m *mutation) recordStart(freeze *wire.Freeze) {
+	first, errorMs := freeze, int64(freeze.GetStartErrorMs())
+	if freeze.GetAbsenceMs() > 0 {
+		first = &wire.Freeze{StartedAtMs: getLastPictureMs(freeze), DurationMs: freeze.GetAbsenceMs()}
+	}
+	if errorMs > maxStartErrorMs {
+		first.IsApproximate, errorMs = true, wire.ReportInterval.Milliseconds()
+	}
+	if excludeBefore(first, first.StartedAtMs+errorMs/2); first != freeze {
+		m.recordAbsence(first)
+	}
+}
+
+// recordAbsence lists the part of absence that follows all earlier records.
+func (m *mutation) recordAbsence(absence *wire.Freeze) {
+	log := m.session.Freezes
+	excludeBefore(absence, max(m.session.CreatedAtMs, log.Latest.GetEndedAtMs()))
+	if count := len(log.Absences); count > 0 {
+		excludeBefore(absence, log.Absences[count-1].GetEndedAtMs())
+	}
+	if int64(absence.DurationMs) >= wire.MinFreezeDuration.Milliseconds() {
+		log.Absences = append(log.Absences[max(0, len(log.Absences)+1-maxAbsenceCount):], absence)
+	}
+}
+
 // recordPossiblePart records as much of freeze as the session's age allows, unless the wall clock has been set back.
 func (m *mutation) recordPossiblePart(freeze *wire.Freeze) {
-	freeze.IsStartUnknown = false
+	freeze.IsStartUnknown, freeze.AbsenceMs, freeze.StartErrorMs = false, nil, nil
 	if ageMs := m.timeMs - m.session.CreatedAtMs; ageMs >= 0 {
 		maxDurationMs := ageMs + freezeDatingToleranceMs - int64(m.loadFreezeLog().TotalMs)
 		excludeBefore(freeze, max(m.session.CreatedAtMs-freezeDatingToleranceMs, freeze.GetEndedAtMs()-maxDurationMs))
@@ -170,10 +264,32 @@ func (m *mutation) applyEstimate(estimate *wire.Freeze) {
 		return
 	}
 	log := m.loadFreezeLog()
-	if log.Open = nil; estimate.GetEndedBy() == wire.FreezeEnd_NO_FREEZE_END {
+	log.Open, log.LastPicture = nil, nil
+	switch endedBy := estimate.GetEndedBy(); {
+	case estimate == nil:
+		return
+	case endedBy == wire.FreezeEnd_NO_FREEZE_END && estimate.DurationMs == 0 && !estimate.SpansRestart:
+		log.LastPicture = estimate
+		return
+	case endedBy == wire.FreezeEnd_NO_FREEZE_END:
 		log.Open = estimate
-	} else if m.session.ExcludeRecorded(estimate) {
+		return
+	case endedBy == wire.FreezeEnd_EXPERT_LEFT:
+		log.LastPicture = &wire.Freeze{StartedAtMs: estimate.GetEndedAtMs(), EndedBy: endedBy}
+		if estimate.DurationMs == 0 && estimate.AbsenceMs == nil {
+			log.LastPicture.StartErrorMs = estimate.StartErrorMs
+		}
+	}
+	m.recordStart(estimate)
+	if m.session.ExcludeRecorded(estimate) {
 		m.recordPossiblePart(estimate)
+	}
+}
+
+// discardLastPicture follows evidence that the session works.
+func (m *mutation) discardLastPicture() {
+	if log := m.session.Freezes; log != nil {
+		log.LastPicture = nil
 	}
 }
 

@@ -44,7 +44,9 @@ func (m *mutation) registerInstance(command *RegisterInstance) Result {
 		m.session.Field = participant
 	} else {
 		m.session.Expert = participant
-		m.expertReplaced()
+		if m.expertReplaced(); m.format >= format3 && m.session.RecoveredEpoch != 0 {
+			m.loadFreezeLog().HasEarlierPicture = true
+		}
 	}
 	m.session.ActiveClockMs = m.clockMs
 	m.markChanged(&participant.Version)

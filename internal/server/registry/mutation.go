@@ -94,9 +94,12 @@ func (m *mutation) executeRequest(command *PeerRequest) Result {
 	switch operation := command.Request.Operation.(type) {
 	case *wire.Request_BeginAttempt:
 		m.skipLostEpochs()
-		m.beginAttempt(operation.BeginAttempt, command)
+		if m.beginAttempt(operation.BeginAttempt, command); m.freezeEstimate != nil {
+			m.applyEstimate(m.freezeEstimate)
+		}
 	case *wire.Request_CompleteAttempt:
 		m.completeAttempt(operation.CompleteAttempt.Path)
+		m.discardLastPicture()
 	case *wire.Request_AddPath:
 		m.createPath(operation.AddPath.Kind, command)
 	case *wire.Request_DropPath:
@@ -130,6 +133,7 @@ func (m *mutation) setDegraded(isDegraded bool, reason wire.Reason) {
 		m.recordEvent(&Event{Kind: EventKind_SESSION_RECOVERED})
 		m.endOutage(m.grant.FindPath(wire.PathID(m.grant.ActivePath)).GetKind())
 		m.session.Absent = false
+		m.discardLastPicture()
 	}
 	m.session.Degraded = isDegraded
 }

@@ -78,7 +78,7 @@ func decodeSession(parts ...[]byte) *Session {
 func (r *Registry) GetSessionWithoutTransfers(id string) *Session {
 	packed := r.packed.byID[id]
 	if packed == nil {
-		return r.sessions[id]
+		return r.GetSession(id)
 	}
 	// The encoder writes the transfers one after another.
 	var start, end int
@@ -96,28 +96,31 @@ func (r *Registry) GetSessionWithoutTransfers(id string) *Session {
 
 // UnpackSession returns the session with the given ID, or nil. Later commands modify the result, until it is packed.
 func (r *Registry) UnpackSession(id string) *Session {
+	if session := r.sessions[id]; session != nil {
+		return session
+	}
 	if packed := r.packed.byID[id]; packed != nil {
 		r.sessions[id] = decodeSession(packed.encoded)
 		r.packed.removeSession(id)
 	}
-	return r.sessions[id]
+	return r.decodeUnlessPacked(id)
 }
 
 // PackSession packs the session with the given ID if it is settled.
 func (r *Registry) PackSession(id string) {
 	if session := r.sessions[id]; session != nil && session.IsSettled() {
 		r.packed.addSession(session)
-		delete(r.sessions, id)
-		delete(r.transferIndexes, session)
+		r.removeDecodedSession(session)
 	}
 }
 
 // SetManualPacking decides whether ended sessions stay unpacked until [Registry.PackSession], as a
-// shard leader needs. Otherwise each command packs the sessions that it ends or changes.
+// shard leader needs. Otherwise each command packs the sessions that it ends or changes, and encodes idle ones.
 func (r *Registry) SetManualPacking(isManual bool) {
-	if r.isPackingManual = isManual; !isManual {
-		for id := range r.sessions {
+	if r.isPackingManual, r.idleChecks = isManual, nil; !isManual {
+		for id, session := range r.sessions {
 			r.PackSession(id)
+			r.scheduleIdleCheck(session)
 		}
 	}
 }
@@ -138,14 +141,14 @@ func (r *Registry) MeasurePackedSessions() (count, size int) {
 
 // HasSession reports whether a session with the given ID exists.
 func (r *Registry) HasSession(id string) bool {
-	return r.sessions[id] != nil || r.packed.byID[id] != nil
+	return r.sessions[id] != nil || r.findEncodedSession(id) != nil
 }
 
 // GetSession returns the session with the given ID, or nil. The caller must not modify it.
-// Later commands do, unless it is packed, in which case the result is a copy.
+// Later commands do, unless it is packed or idle, in which case the result is a copy.
 func (r *Registry) GetSession(id string) *Session {
-	if packed := r.packed.byID[id]; packed != nil {
-		return decodeSession(packed.encoded)
+	if encoded := r.findEncodedSession(id); encoded != nil {
+		return decodeSession(encoded)
 	}
 	return r.sessions[id]
 }

@@ -62,8 +62,8 @@ func (m *mutation) rebuildPaths(command *PeerRequest, admitsInstance bool) {
 }
 
 // activatePath keeps the path pathID. The newest other relay path stays as a
-// spare, and so does the newest direct path of a relayed session.
-func (m *mutation) activatePath(pathID uint32) {
+// spare, and so do the newest direct path of a relayed session and a relay path evidenceID, which carries the session.
+func (m *mutation) activatePath(pathID, evidenceID uint32) {
 	active := m.grant.FindPath(wire.PathID(pathID))
 	m.grant.ActivePath, m.grant.PreferredPath = pathID, pathID
 	spares := map[wire.PathKind]*wire.Path{}
@@ -73,7 +73,10 @@ func (m *mutation) activatePath(pathID uint32) {
 			spares[path.Kind], path.InUse = path, false
 		}
 	}
-	m.dropPaths(func(path *wire.Path) bool { return path != active && path != spares[path.Kind] })
+	m.dropPaths(func(path *wire.Path) bool {
+		carriesSession := m.format >= format3 && path.Id == evidenceID && path.Kind == wire.PathKind_RELAY
+		return path != active && path != spares[path.Kind] && !carriesSession
+	})
 }
 
 // dropPaths closes the matching paths. If the preferred path is among them, the

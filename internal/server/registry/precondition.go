@@ -53,7 +53,7 @@ func (s *Session) checkPrecondition(role wire.Role, request *wire.Request, versi
 	case *wire.Request_CompleteAttempt:
 		return s.checkCompleteAttempt(role, operation.CompleteAttempt.GetPath(), version)
 	case *wire.Request_AddPath:
-		return s.checkAddPath(operation.AddPath)
+		return s.checkAddPath(operation.AddPath, version)
 	case *wire.Request_DropPath:
 		return s.checkPathAccess(role, operation.DropPath.GetPath())
 	case *wire.Request_SetIntent:
@@ -117,14 +117,14 @@ func (s *Session) checkPathAccess(role wire.Role, pathID uint32) Result {
 	return applied
 }
 
-func (s *Session) checkAddPath(add *wire.AddPath) Result {
+func (s *Session) checkAddPath(add *wire.AddPath, version format) Result {
 	if add.GrantVersion != s.Grant.Version {
 		return rejectAsStale("grant_version is not the version of the current grant")
 	}
 	if !s.areBothAdmitted() {
 		return notAdmitted
 	}
-	if s.Grant.HasSparePath(add.Kind) {
+	if !s.Grant.AcceptsSparePath(add.Kind) || version < format3 && s.Grant.HasSparePath(add.Kind) {
 		return rejectAsStale("the session has a spare path of that kind")
 	}
 	return applied

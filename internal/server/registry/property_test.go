@@ -166,7 +166,8 @@ func checkTransfers(t *testing.T, before, after *registry.Session) {
 			require.Equal(t, []*wire.ChunkRange{{End: registrytest.ChunkCount}}, transfer.Saved)
 		}
 		if !transfer.State.IsTerminal() {
-			require.False(t, after.HasEnded())
+			awaitsConfirmation := transfer.State == finalizing && transfer.UnconfirmedSince != 0
+			require.Equal(t, after.HasEnded(), awaitsConfirmation)
 			require.Contains(t, []string{"", after.GetPeer(transfer.Sender.Other()).Instance.StoreId}, transfer.StoreId)
 		}
 	}

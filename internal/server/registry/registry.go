@@ -70,35 +70,51 @@ type Registry struct {
 	clockMs uint64
 	// format is that of snapshots: the latest of any applied command, and at least format2.
 	format format
-	// Each session is either in sessions or in packed.
+	// Each session is in one of sessions, idle and packed.
 	sessions map[string]*Session
+	idle     map[string]idleSession
 	packed   packedSessions
+	// idleChecks is a queue with an entry for each live member of sessions, unless isPackingManual.
+	idleChecks []idleCheck
+	// commandTimeMs is the time of the latest command.
+	commandTimeMs int64
 	// transferIndexes has the indexes that have been built, for members of sessions.
 	transferIndexes map[*Session]*transferIndex
 	isPackingManual bool
 	outbox          *outbox
 	// restoration is nil unless the shard has received part of a backup.
 	restoration *Restoration
+	preparation snapshotPreparation
 }
 
 // New returns an empty registry.
 func New() *Registry {
 	return &Registry{
 		format: format2, sessions: map[string]*Session{}, packed: newPackedSessions(), outbox: newOutbox(nil),
-		transferIndexes: map[*Session]*transferIndex{},
+		transferIndexes: map[*Session]*transferIndex{}, idle: map[string]idleSession{},
 	}
 }
 
 // ListSessionIDs returns the IDs of all sessions, sorted.
 func (r *Registry) ListSessionIDs() []string {
-	ids := slices.AppendSeq(make([]string, 0, len(r.sessions)+len(r.packed.byID)), maps.Keys(r.sessions))
-	ids = slices.AppendSeq(ids, maps.Keys(r.packed.byID))
+	ids := slices.AppendSeq(r.collectUnpackedIDs(), maps.Keys(r.packed.byID))
 	slices.Sort(ids)
 	return ids
 }
 
 // ListUnpackedSessionIDs returns the IDs of the sessions that are not packed, sorted.
-func (r *Registry) ListUnpackedSessionIDs() []string { return slices.Sorted(maps.Keys(r.sessions)) }
+func (r *Registry) ListUnpackedSessionIDs() []string {
+	ids := r.collectUnpackedIDs()
+	slices.Sort(ids)
+	return ids
+}
+
+func (r *Registry) collectUnpackedIDs() []string {
+	ids := slices.AppendSeq(make([]string, 0, r.countSessions()), maps.Keys(r.sessions))
+	return slices.AppendSeq(ids, maps.Keys(r.idle))
+}
+
+func (r *Registry) countSessions() int { return len(r.sessions) + len(r.idle) + len(r.packed.byID) }
 
 // GetClockMs returns the shard clock.
 func (r *Registry) GetClockMs() uint64 { return r.clockMs }
@@ -118,8 +134,10 @@ func (r *Registry) Apply(encoded []byte) any {
 	if err = errors.Join(err, checkFormat(command.FormatVersion, format(FormatVersion))); err != nil {
 		panic(fmt.Errorf("registry: decode committed command: %w", err))
 	}
-	r.format = max(r.format, format(command.FormatVersion))
+	r.format, r.commandTimeMs = max(r.format, format(command.FormatVersion)), command.TimeMs
+	r.preparation.invalidateEncodings(command)
 	result := r.executeCommand(command)
+	r.encodeIdleSessions(idleChecksPerCommand)
 	if result.Code == wire.Result_APPLIED && command.Sweep == nil {
 		return boxedApplied
 	}
@@ -153,7 +171,7 @@ func (r *Registry) executeCommand(command *Command) Result {
 			Id: command.SessionId, Version: 1, Grant: &wire.Grant{Version: 1},
 			CreatedAtMs: command.TimeMs, ActiveClockMs: r.clockMs,
 		}
-		r.sessions[session.Id] = session
+		r.addSession(session)
 	} else if command.Create {
 		return rejectAsStale("the session exists")
 	}
@@ -167,7 +185,7 @@ func (r *Registry) sweep(command *Command) Result {
 	previousClockMs := r.clockMs
 	r.clockMs += sweep.ElapsedMs
 	for _, id := range sweep.ActiveSessionIds {
-		if session := r.sessions[id]; session != nil && !session.HasEnded() {
+		if session := r.decodeUnlessPacked(id); session != nil && !session.HasEnded() {
 			session.ActiveClockMs = r.clockMs
 		}
 	}
@@ -181,6 +199,11 @@ func (r *Registry) sweep(command *Command) Result {
 			result.SweptSessionIDs = append(result.SweptSessionIDs, id)
 		}
 	}
+	for id, idle := range r.idle {
+		if idle.activeClockMs+sweep.IdleTimeoutMs <= previousClockMs {
+			result.SweptSessionIDs = append(result.SweptSessionIDs, id)
+		}
+	}
 	for id, packed := range r.packed.byID {
 		if packed.activeClockMs+sweep.RetentionMs <= previousClockMs {
 			result.SweptSessionIDs = append(result.SweptSessionIDs, id)
@@ -189,7 +212,7 @@ func (r *Registry) sweep(command *Command) Result {
 	// Sorting gives the events the same sequences on every replica.
 	slices.Sort(result.SweptSessionIDs)
 	for _, id := range result.SweptSessionIDs {
-		if session := r.sessions[id]; session == nil || session.HasEnded() {
+		if session := r.decodeUnlessPacked(id); session == nil || session.HasEnded() {
 			delete(r.sessions, id)
 			delete(r.transferIndexes, session)
 			r.packed.removeSession(id)
@@ -198,5 +221,6 @@ func (r *Registry) sweep(command *Command) Result {
 			r.packUnlessManual(id)
 		}
 	}
+	r.encodeIdleSessions(idleChecksPerSweep)
 	return result
 }

@@ -8,7 +8,7 @@ import (
 // restoreChunk collects a backup in an empty shard. Repeating the chunks of a complete restore changes nothing.
 func (r *Registry) restoreChunk(chunk *RestoreChunk, timeMs uint64) Result {
 	isSameBackup := r.restoration != nil && bytes.Equal(r.restoration.Digest, chunk.Digest)
-	if len(r.sessions)+len(r.packed.byID) > 0 || len(r.outbox.Events) > 0 {
+	if r.countSessions() > 0 || len(r.outbox.Events) > 0 {
 		if isSameBackup && len(r.restoration.Received) == 0 {
 			return applied
 		}

@@ -10,8 +10,8 @@ import (
 // those, also if one backup is restored twice: a session takes under a version a millisecond and an epoch a second.
 func (r *Registry) markRollback(timeMs uint64) Result {
 	r.outbox.LastSequence = max(r.outbox.LastSequence, timeMs)
-	for _, session := range r.sessions {
-		if !session.HasEnded() {
+	for _, id := range r.ListUnpackedSessionIDs() {
+		if session := r.decodeUnlessPacked(id); !session.HasEnded() {
 			session.EpochGaps = appendGap(session.EpochGaps, session.Grant.Epoch+1, timeMs/1000)
 			session.VersionGaps = appendGap(session.VersionGaps, session.Version+1, timeMs)
 			session.Version = session.VersionGaps[len(session.VersionGaps)-1].Last + 1

@@ -11,32 +11,37 @@ import (
 const sessionsField = 3
 
 // Snapshot serializes the whole state as a [Snapshot] message. Equal states give equal bytes.
+// The caller must not modify the result: idle sessions share its memory, which the log holds anyway.
 func (r *Registry) Snapshot() ([]byte, error) {
 	// Generated encoders have no failure case.
 	prefix, _ := (&Snapshot{FormatVersion: uint32(r.format), ClockMs: r.clockMs}).MarshalVT()
 	suffix, _ := (&Snapshot{Outbox: r.outbox.Outbox, Restoration: r.restoration}).MarshalVT()
 	ids := r.ListSessionIDs()
-	sizes, totalSize := make([]int, len(ids)), len(suffix)
+	sessions, totalSize := make([][]byte, len(ids)), len(suffix)
 	for index, id := range ids {
-		if packed := r.packed.byID[id]; packed != nil {
-			sizes[index] = len(packed.encoded)
-		} else {
-			sizes[index] = r.sessions[id].SizeVT()
-		}
-		totalSize += protowire.SizeTag(sessionsField) + protowire.SizeBytes(sizes[index])
+		sessions[index] = r.encodeSession(id)
+		totalSize += protowire.SizeTag(sessionsField) + protowire.SizeBytes(len(sessions[index]))
 	}
+	r.preparation = snapshotPreparation{}
 	encoded := slices.Grow(prefix, totalSize)
 	for index, id := range ids {
-		encoded = protowire.AppendTag(encoded, sessionsField, protowire.BytesType)
-		encoded = protowire.AppendVarint(encoded, uint64(sizes[index]))
-		if packed := r.packed.byID[id]; packed != nil {
-			encoded = append(encoded, packed.encoded...)
-		} else {
-			encoded = encoded[:len(encoded)+sizes[index]]
-			_, _ = r.sessions[id].MarshalToSizedBufferVT(encoded) // It fills the end of the buffer.
+		encoded = protowire.AppendBytes(protowire.AppendTag(encoded, sessionsField, protowire.BytesType), sessions[index])
+		if idle, isIdle := r.idle[id]; isIdle {
+			r.idle[id] = idleSession{encoded[len(encoded)-len(idle.encoded):], idle.activeClockMs}
 		}
 	}
 	return append(encoded, suffix...), nil
+}
+
+func (r *Registry) encodeSession(id string) []byte {
+	encoded := r.findEncodedSession(id)
+	if encoded == nil {
+		encoded = r.preparation.encoded[id]
+	}
+	if encoded == nil {
+		encoded, _ = r.sessions[id].MarshalVT() // Generated encoders have no failure case.
+	}
+	return encoded
 }
 
 // Restore replaces the whole state with a snapshot.
@@ -55,10 +60,11 @@ func (r *Registry) restoreSnapshot(encoded []byte, maxFormat format) error {
 	r.format = max(r.format, format(snapshot.FormatVersion))
 	r.clockMs, r.outbox, r.restoration = snapshot.ClockMs, newOutbox(snapshot.Outbox), snapshot.Restoration
 	r.sessions, r.packed = map[string]*Session{}, newPackedSessions()
+	r.idle, r.idleChecks, r.preparation = map[string]idleSession{}, nil, snapshotPreparation{}
 	clear(r.transferIndexes)
 	for _, session := range snapshot.Sessions {
 		r.packed.removeSession(session.Id) // Of two sessions with one ID, the later counts.
-		r.sessions[session.Id] = session
+		r.addSession(session)
 		r.PackSession(session.Id)
 	}
 	return nil

@@ -349,6 +349,12 @@ type FreezeLog struct {
 	Open *wire.Freeze `protobuf:"bytes,5,opt,name=open,proto3" json:"open,omitempty"`
 	// The longest of all that were recorded. It is 0 until one is recorded in format 3.
 	LongestMs uint32 `protobuf:"varint,6,opt,name=longest_ms,json=longestMs,proto3" json:"longestMs,omitempty"`
+	// The expert's newest absences, oldest first. They are part of no total.
+	Absences []*wire.Freeze `protobuf:"bytes,7,rep,name=absences,proto3" json:"absences,omitempty"`
+	// For the next leader: the start of a stall that the expert has not reported or, with ended_by, of an absence.
+	LastPicture *wire.Freeze `protobuf:"bytes,8,opt,name=last_picture,json=lastPicture,proto3" json:"lastPicture,omitempty"`
+	// The session had worked before the expert's current instance, which may not know that.
+	HasEarlierPicture bool `protobuf:"varint,9,opt,name=has_earlier_picture,json=hasEarlierPicture,proto3" json:"hasEarlierPicture,omitempty"`
 }
 
 func (x *FreezeLog) Reset() {
@@ -397,6 +403,27 @@ func (x *FreezeLog) GetLongestMs() uint32 {
 		return x.LongestMs
 	}
 	return 0
+}
+
+func (x *FreezeLog) GetAbsences() []*wire.Freeze {
+	if x != nil {
+		return x.Absences
+	}
+	return nil
+}
+
+func (x *FreezeLog) GetLastPicture() *wire.Freeze {
+	if x != nil {
+		return x.LastPicture
+	}
+	return nil
+}
+
+func (x *FreezeLog) GetHasEarlierPicture() bool {
+	if x != nil {
+		return x.HasEarlierPicture
+	}
+	return false
 }
 
 // The numbers from first to last, inclusive.
@@ -908,9 +935,12 @@ func (m *FreezeLog) CloneVT() *FreezeLog {
 	r.Count = m.Count
 	r.TotalMs = m.TotalMs
 	r.LongestMs = m.LongestMs
+	r.HasEarlierPicture = m.HasEarlierPicture
 	r.History = protobuf_go_lite.CloneBytesSlice(m.History)
 	r.Latest = protobuf_go_lite.CloneVTValue(m.Latest)
 	r.Open = protobuf_go_lite.CloneVTValue(m.Open)
+	r.Absences = protobuf_go_lite.CloneVTSlice(m.Absences)
+	r.LastPicture = protobuf_go_lite.CloneVTValue(m.LastPicture)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1222,6 +1252,15 @@ func (this *FreezeLog) EqualVT(that *FreezeLog) bool {
 		return false
 	}
 	if this.LongestMs != that.LongestMs {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.Absences, that.Absences, func() *wire.Freeze { return &wire.Freeze{} }) {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.LastPicture, that.LastPicture) {
+		return false
+	}
+	if this.HasEarlierPicture != that.HasEarlierPicture {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1820,6 +1859,33 @@ func (m *FreezeLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.HasEarlierPicture {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasEarlierPicture)
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.LastPicture != nil {
+		size, err := m.LastPicture.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x42
+	}
+	if len(m.Absences) > 0 {
+		for iNdEx := len(m.Absences) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Absences[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
+		}
 	}
 	if m.LongestMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LongestMs))
@@ -2453,6 +2519,15 @@ func (m *FreezeLog) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.LongestMs)
+	for _, e := range m.Absences {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	if m.LastPicture != nil {
+		l = m.LastPicture.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.HasEarlierPicture)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3117,6 +3192,44 @@ func (m *FreezeLog) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Absences", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Absences = append(m.Absences, &wire.Freeze{})
+			if err := m.Absences[len(m.Absences)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastPicture", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.LastPicture == nil {
+				m.LastPicture = &wire.Freeze{}
+			}
+			if err := m.LastPicture.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasEarlierPicture", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.HasEarlierPicture = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

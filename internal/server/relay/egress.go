@@ -122,7 +122,7 @@ func (e *egress) takeDuePackets(now time.Duration, batch []egressPacket) ([]egre
 		if delay > egressBurst || len(batch) == maxBatchSize {
 			return batch, delay, false
 		}
-		if queued := e.queue.popPacket(); now-queued.queuedAt > maxQueueTime {
+		if queued, isExpired := e.queue.popPacket(now - maxQueueTime); isExpired {
 			e.dropQueuedPacket(queued)
 		} else {
 			batch = append(batch, queued)

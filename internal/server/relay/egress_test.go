@@ -87,3 +87,24 @@ func TestFullEgressGivesEqualSharesAndSparesASlowFlow(t *testing.T) {
 		time.Sleep(maxQueueTime) // The sender must be idle when the test ends.
 	})
 }
+
+func TestFlowAboveItsShareAmongManyLosesOnlyTheExcess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newEgressFixture()
+		go f.egress.sendQueuedPackets(t.Context(), f)
+		var fast countedFlow
+		others := make([]countedFlow, 9)
+		for round := range 2000 {
+			if round%5 == 0 {
+				f.sendPackets(&fast, 1)
+			}
+			// The other flows use their shares with short queues, so the fast flow's packets expire before any is evicted.
+			for index := range others {
+				f.sendPackets(&others[index], 2-int(others[index].unsentCount.Load()))
+			}
+			time.Sleep(time.Millisecond)
+		}
+		require.InDelta(t, 200, fast.usage.packets.Load(), 10)
+		time.Sleep(2 * maxQueueTime) // The sender must be idle when the test ends.
+	})
+}

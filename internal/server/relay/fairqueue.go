@@ -55,14 +55,17 @@ func (q *fairQueue) pushPacket(queued egressPacket) {
 	}
 }
 
-// popPacket requires a queue that is not empty.
-func (q *fairQueue) popPacket() egressPacket {
+// popPacket requires a queue that is not empty. A packet that was queued before minQueuedAt has expired, and
+// is not charged to its flow: otherwise every later packet of a flow above its share would expire too.
+func (q *fairQueue) popPacket(minQueuedAt time.Duration) (queued egressPacket, isExpired bool) {
 	flow := q.flows[0]
-	queued := flow.packets[0]
+	queued = flow.packets[0]
 	flow.packets[0], flow.packets = egressPacket{}, flow.packets[1:]
-	q.position, flow.position = flow.position, flow.position+int64(queued.cost.byteCount)
+	if isExpired = queued.queuedAt < minQueuedAt; !isExpired {
+		q.position, flow.position = flow.position, flow.position+int64(queued.cost.byteCount)
+	}
 	q.updateFlow(queued)
-	return queued
+	return queued, isExpired
 }
 
 // evictPacket removes the newest packet of the longest flow, if that has more than byteCount bytes.

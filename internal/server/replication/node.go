@@ -227,6 +227,8 @@ func (n *Node) runCore() error {
 	// Ticks and heartbeats follow the wall clock, so that the messages of all nodes arrive in one wake-up.
 	ticker := time.NewTimer(0)
 	defer ticker.Stop()
+	keepalives := newKeepaliveSender(n.mesh)
+	defer keepalives.stopSending()
 	start := time.Now()
 	start = start.Add(wakeup.GetAlignedDelay(start, time.Second) - time.Second)
 	var nextStatus time.Duration
@@ -255,6 +257,7 @@ func (n *Node) runCore() error {
 		}
 		if isTick {
 			ticker.Reset(wakeup.GetAlignedDelay(time.Now(), core.TickInterval))
+			keepalives.recordTick()
 			now := time.Since(start)
 			n.core.Tick(now)
 			if now >= nextStatus {
@@ -262,14 +265,15 @@ func (n *Node) runCore() error {
 				n.publishStatus()
 			}
 		}
-		if err := n.flushOutput(); err != nil {
+		if err := n.flushOutput(keepalives); err != nil {
 			return err
 		}
 	}
 }
 
-func (n *Node) flushOutput() error {
+func (n *Node) flushOutput(keepalives *keepaliveSender) error {
 	output, err := n.core.Flush()
+	keepalives.replaceKeepalives(output)
 	if len(output.Write) > 0 {
 		n.writes <- output.Write
 	}

@@ -151,3 +151,20 @@ func TestCommitOvertakesABacklogOfTasks(t *testing.T) {
 	cluster.StopNode(1)
 	require.EqualValues(t, taskCount, completedCount.Load())
 }
+
+func TestBlockedNodeGoroutineKeepsItsLeadershipForOneSecond(t *testing.T) {
+	cluster := replicationtest.Start(t, 3, configureText)
+	cluster.WaitUntilBalanced()
+	leader := cluster.WaitForLeader(0)
+	follower := cluster.Node(leader%3 + 1)
+	blockedAt, unblock := make(chan time.Time, 1), make(chan struct{})
+	defer close(unblock)
+	require.NoError(t, cluster.Node(leader).Execute(func() {
+		blockedAt <- time.Now()
+		<-unblock
+	}))
+	start := <-blockedAt
+	require.Eventually(t, func() bool { return follower.GetLeader(0) != leader }, time.Minute, time.Millisecond)
+	require.Greater(t, time.Since(start), time.Second)
+	require.Eventually(t, func() bool { return follower.GetLeader(0) != 0 }, time.Minute, time.Millisecond)
+}

@@ -33,9 +33,6 @@ const (
 	maxQueuedSocketCalls = 512
 	// maxQueuedClusterCalls holds one reply for each socket of a full node.
 	maxQueuedClusterCalls = gateway.DefaultMaxSocketCount
-	// meshWriteInterval lets the messages of one poll of the sockets, or of one commit, share a write
-	// to each other node's gateway or leader. Raft's messages do not wait.
-	meshWriteInterval = 2 * time.Millisecond
 )
 
 // Node is one running signaling node. Its methods are safe for concurrent use.
@@ -48,6 +45,7 @@ type Node struct {
 	calls       callTable
 	router      router.Router
 	isDraining  atomic.Bool
+	isSaturated atomic.Bool
 
 	// leader belongs to the replication node's goroutine.
 	leader      *leader.Leader
@@ -57,6 +55,7 @@ type Node struct {
 	gatewayCalls                      serializer
 	socketSemaphore, clusterSemaphore callSemaphore
 	gateway                           *gateway.Gateway
+	saturation                        saturationMonitor
 
 	// ctx ends when the node closes.
 	ctx       context.Context
@@ -114,14 +113,13 @@ func (n *Node) openComponents() (err error) {
 		Dial:      config.Dial,
 		TLS:       config.NodeTLS,
 		Logger:    config.Logger,
-		WriteIntervals: map[mesh.Channel]time.Duration{
-			nodewire.LeaderChannel:  meshWriteInterval,
-			nodewire.GatewayChannel: meshWriteInterval,
-		},
+		// Raft's messages do not wait.
+		BatchedChannels: []mesh.Channel{nodewire.LeaderChannel, nodewire.GatewayChannel},
 	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
+	n.mesh.SetSchedule(normalSchedule)
 	// The leader and the log refer to each other; neither calls the other before Start.
 	dependencies := new(leaderDependencies)
 	n.leader, err = leader.New(leader.Config{
@@ -134,6 +132,7 @@ func (n *Node) openComponents() (err error) {
 		Random:             cryptorand.Reader,
 		OnEvent:            config.OnEvent,
 		Logger:             config.Logger,
+		IsSaturated:        n.isSaturated.Load,
 		HasRegion:          config.Region != "",
 		MayHaveLostCommits: config.AssumeDiskIntact,
 	})
@@ -144,13 +143,14 @@ func (n *Node) openComponents() (err error) {
 		Leader: n.leader, CallLeader: n.callLeader, CallGateway: n.callGateway,
 		HandleOperatorMessage: n.handleOperatorMessage, Logger: config.Logger,
 	}
+	options := n.router.AddCallbacks(replication.Options{
+		Members: config.buildMembers(), Bootstrap: config.Bootstrap, ShardCount: config.ShardCount,
+		AssumeDiskIntact: config.AssumeDiskIntact, Logger: config.Logger, Region: config.Region,
+		GetWallTime: config.GetWallTime,
+	})
+	options.OnFormat = n.handleFormat
 	n.replication, err = replication.Open(replication.Config{
-		Mesh: n.mesh, Directory: config.Directory, FS: config.FS,
-		Options: n.router.AddCallbacks(replication.Options{
-			Members: config.buildMembers(), Bootstrap: config.Bootstrap, ShardCount: config.ShardCount,
-			AssumeDiskIntact: config.AssumeDiskIntact, Logger: config.Logger, Region: config.Region,
-			GetWallTime: config.GetWallTime,
-		}),
+		Mesh: n.mesh, Directory: config.Directory, FS: config.FS, Options: options,
 	})
 	if err != nil {
 		return errors.Join(err, n.mesh.Close())
@@ -196,6 +196,7 @@ func (n *Node) tickGateway() {
 		n.gateway.SetNodeURLs(urls)
 		n.gateway.SetRegions(regions)
 		n.gateway.Tick()
+		n.updateSaturation()
 	})
 }
 

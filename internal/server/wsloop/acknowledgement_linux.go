@@ -2,6 +2,7 @@ package wsloop
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,33 +13,39 @@ const maxAcknowledgementDelay = 250 * time.Millisecond
 // acknowledgementDelayer keeps delayed ACKs on, so that an answer carries its request's ACK.
 // Linux turns them off whenever one times out, which is after every message without an answer.
 type acknowledgementDelayer struct {
-	now time.Time
-	// reads is ordered by time.
-	reads []recentRead
-}
-
-type recentRead struct {
-	stream *descriptorStream
-	readAt time.Time
+	// roundReads holds the streams that were read in the current round.
+	roundReads []*descriptorStream
+	// recent holds those that got no answer in their round since rotatedAt, and earlier those of the period before.
+	recent, earlier []*descriptorStream
+	rotatedAt       time.Time
 }
 
 func (d *acknowledgementDelayer) recordRead(stream *descriptorStream) {
-	d.reads, stream.readAt = append(d.reads, recentRead{stream, d.now}), d.now
+	d.roundReads, stream.isUnanswered = append(d.roundReads, stream), true
 }
 
-// recordWrite notes an answer in the round of its request. That ACK cannot time out.
-func (d *acknowledgementDelayer) recordWrite(stream *descriptorStream) {
-	if stream.readAt.Equal(d.now) {
-		stream.answeredAt = d.now
-	}
-}
-
-func (d *acknowledgementDelayer) advanceTime(now time.Time) {
-	for d.now = now; len(d.reads) > 0 && now.Sub(d.reads[0].readAt) >= maxAcknowledgementDelay; d.reads = d.reads[1:] {
-		if stream := d.reads[0].stream; !stream.isClosed && !stream.answeredAt.Equal(d.reads[0].readAt) {
-			_ = unix.SetsockoptInt(
-				stream.descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0,
-			) // A failure costs one packet.
+func (d *acknowledgementDelayer) beginRound(now time.Time) {
+	for _, stream := range d.roundReads {
+		if stream.isUnanswered {
+			d.recent = append(d.recent, stream)
 		}
 	}
+	clear(d.roundReads)
+	if d.roundReads = d.roundReads[:0]; now.Sub(d.rotatedAt) < maxAcknowledgementDelay {
+		return
+	}
+	for _, stream := range d.earlier {
+		if !stream.isClosed {
+			enableDelayedAcknowledgements(stream.descriptor)
+		}
+	}
+	clear(d.earlier)
+	d.earlier, d.recent, d.rotatedAt = d.recent, d.earlier[:0], now
+}
+
+// enableDelayedAcknowledgements makes a raw call, like tcp.TransferBytes. A failure costs one packet.
+func enableDelayedAcknowledgements(descriptor int) {
+	var isQuick int32
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK,
+		uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
 }

@@ -1,6 +1,7 @@
 package wsloop
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"time"
@@ -30,6 +31,7 @@ type Conn struct {
 	transport *transport
 	// secured converts between frames and the bytes in transport.
 	secured io.ReadWriter
+	buffers tlsBuffers
 	decoder decoder
 	open    OpenFunc
 	handler Handler
@@ -108,13 +110,14 @@ func (c *Conn) handleReadiness() {
 	}
 	length, err := c.stream.read(c.loop.input[:])
 	c.transport.input = c.loop.input[:length]
-	backlogSize := len(c.transport.output)
+	backlogSize, isBorrowed := len(c.transport.output), c.buffers.borrowMemory(c.loop.records[:])
 	for err == nil {
 		length, err = c.secured.Read(c.loop.plaintext[:])
 		if err := c.decoder.decodeFrames(c.loop.plaintext[:length], c.handleFrame); err != nil {
 			c.appendCloseFrame(ws.StatusProtocolError, err.Error())
 		}
 	}
+	c.buffers.releaseMemory(isBorrowed)
 	// TLS answers key updates by itself, which the check in appendFrame does not cover.
 	hasOverflowed := len(c.transport.output) > max(backlogSize, maxBacklogSize)
 	c.flushFrames()
@@ -165,12 +168,19 @@ func (c *Conn) appendFrame(frame ws.Frame) {
 
 func (c *Conn) flushFrames() {
 	defer c.loop.frames.Reset()
-	if c.isReleased {
+	if c.isReleased || c.loop.frames.Len()+len(c.transport.output) == 0 {
 		return
 	}
+	isBorrowed := len(c.transport.output) == 0
+	if isBorrowed {
+		c.transport.output = c.loop.output[:0]
+	}
 	_, err := c.loop.frames.WriteTo(c.secured)
-	if err == nil && len(c.transport.output) > 0 {
+	if err == nil {
 		err = c.writeOutput()
+	}
+	if isBorrowed {
+		c.transport.output = bytes.Clone(c.transport.output)
 	}
 	if err != nil {
 		c.release()

@@ -16,6 +16,8 @@ type decoder struct {
 	partialFrame, message []byte
 	// isDiscarding is true after a protocol error or an oversized message.
 	isDiscarding bool
+	// headerReader is a field only to save an allocation for each frame.
+	headerReader bytes.Reader
 }
 
 // frameHandler receives a control frame or a whole message, and owns payload.
@@ -46,8 +48,10 @@ func (d *decoder) decodeFrames(input []byte, handle frameHandler) error {
 
 // decodeFrame returns the length of the first frame of input, or an EOF error if it is incomplete.
 func (d *decoder) decodeFrame(input []byte, handle frameHandler) (int, error) {
-	reader := bytes.NewReader(input)
-	header, err := ws.ReadHeader(reader)
+	d.headerReader.Reset(input)
+	header, err := ws.ReadHeader(&d.headerReader)
+	start := len(input) - d.headerReader.Len()
+	d.headerReader.Reset(nil)
 	if err == nil {
 		err = ws.CheckHeader(header, d.state)
 	}
@@ -58,7 +62,6 @@ func (d *decoder) decodeFrame(input []byte, handle frameHandler) (int, error) {
 	if header.OpCode.IsData() {
 		payload, header.Length = d.message, min(header.Length, int64(d.maxMessageSize+1-len(d.message)))
 	}
-	start := len(input) - reader.Len()
 	end := start + int(header.Length)
 	if end > len(input) {
 		return 0, io.ErrUnexpectedEOF

@@ -96,6 +96,7 @@ func (g *Group) adoptSocket(base *transport, secured net.Conn, side ws.State, op
 		loop:      l,
 		transport: base,
 		secured:   secured,
+		buffers:   findTLSBuffers(secured),
 		open:      open,
 		decoder:   decoder{state: side, maxMessageSize: g.maxMessageSize},
 	}

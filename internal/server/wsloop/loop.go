@@ -27,8 +27,10 @@ type loop struct {
 	// drainedAt is the start of the last round that read every ready socket, or nil without sockets.
 	drainedAt atomic.Pointer[time.Time]
 	// The buffers are reused for every socket.
-	input, plaintext [readSize]byte
-	frames           bytes.Buffer
+	input, records, plaintext, output [readSize]byte
+	frames                            bytes.Buffer
+	// served is the previous value of scheduled, whose memory is reused.
+	served []*Conn
 
 	mutex sync.Mutex // protects scheduled and each Conn's outbox
 	// scheduled holds the sockets that the next round serves, whether or not they are ready.
@@ -65,12 +67,12 @@ func (l *loop) run(ctx context.Context) {
 
 func (l *loop) serveScheduled() {
 	l.mutex.Lock()
-	scheduled := l.scheduled
-	l.scheduled = make([]*Conn, 0, len(scheduled))
+	l.served, l.scheduled = l.scheduled, l.served[:0]
 	l.mutex.Unlock()
-	for _, c := range scheduled {
+	for _, c := range l.served {
 		c.serveOutbox()
 	}
+	clear(l.served)
 }
 
 func (l *loop) abortSockets() {

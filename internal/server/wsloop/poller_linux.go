@@ -31,7 +31,7 @@ func newPoller() (*poller, error) {
 }
 
 func (p *poller) visitReady(visit func(*Conn)) (isDrained bool) {
-	p.acknowledgements.advanceTime(time.Now())
+	p.acknowledgements.beginRound(time.Now())
 	// After an error, count is -1 and the next round retries.
 	count, _, _ := unix.RawSyscall6(
 		unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)), maxEventCount, 0, 0, 0,
@@ -69,8 +69,8 @@ type descriptorStream struct {
 	owner                    *Conn
 	descriptor               int
 	isWriteBlocked, isClosed bool
-	// readAt and answeredAt belong to poller.acknowledgements.
-	readAt, answeredAt time.Time
+	// isUnanswered is true from a read until the next write.
+	isUnanswered bool
 }
 
 func (s *descriptorStream) start() error {
@@ -97,7 +97,7 @@ func (s *descriptorStream) read(buffer []byte) (int, error) {
 
 func (s *descriptorStream) write(data []byte) (int, error) {
 	length, err := ignoreTemporaryError(tcp.TransferBytes(unix.SYS_SENDTO, uintptr(s.descriptor), data))
-	s.poller.acknowledgements.recordWrite(s)
+	s.isUnanswered = false
 	if isBlocked := length < len(data); err == nil && isBlocked != s.isWriteBlocked {
 		s.isWriteBlocked = isBlocked
 		err = s.registerEvents(unix.EPOLL_CTL_MOD)

@@ -12,7 +12,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -57,8 +56,9 @@ type SubprotocolHandler interface {
 type server struct {
 	ServerConfig
 	group *Group
-	// connections has a unit for each connection, and keyExchanges for each thread that may compute one.
-	connections, keyExchanges *semaphore.Weighted
+	// connections has a unit for each connection.
+	connections  *semaphore.Weighted
+	keyExchanges *keyExchangeThreads
 }
 
 // Serve accepts sockets until the listener is closed or ctx ends.
@@ -66,10 +66,11 @@ func (g *Group) Serve(ctx context.Context, config ServerConfig) {
 	s := &server{
 		ServerConfig: config, group: g,
 		connections:  semaphore.NewWeighted(int64(config.MaxConnectionCount)),
-		keyExchanges: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
+		keyExchanges: newKeyExchangeThreads(),
 	}
+	listener := &limitedListener{Listener: config.Listener, ctx: ctx, connections: s.connections}
 	const unlimited = -1
-	tcp.Serve(ctx, limitedListener{config.Listener, ctx, s.connections}, unlimited, s.serveConnection)
+	tcp.Serve(ctx, listener, unlimited, s.serveConnection)
 }
 
 func (s *server) serveConnection(ctx context.Context, conn net.Conn) {
@@ -153,9 +154,11 @@ type limitedListener struct {
 	net.Listener
 	ctx         context.Context
 	connections *semaphore.Weighted
+	slice       timeSlice
 }
 
-func (l limitedListener) Accept() (net.Conn, error) {
+func (l *limitedListener) Accept() (net.Conn, error) {
+	l.slice.yieldIfExpired()
 	if err := l.connections.Acquire(l.ctx, 1); err != nil {
 		return nil, err
 	}

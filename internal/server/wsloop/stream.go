@@ -13,7 +13,7 @@ type stream interface {
 	start() error
 	// read returns 0 and nil if there is no input.
 	read(buffer []byte) (int, error)
-	// write returns how much of data it took, which the caller must not modify.
+	// write returns how much of data it took, and does not retain data.
 	write(data []byte) (int, error)
 	close()
 }
@@ -97,12 +97,11 @@ func (s *portableStream) read(buffer []byte) (int, error) {
 }
 
 func (s *portableStream) write(data []byte) (int, error) {
-	select {
-	case s.output <- data:
-		return len(data), nil
-	default:
+	if len(s.output) == cap(s.output) {
 		return 0, nil
 	}
+	s.output <- bytes.Clone(data)
+	return len(data), nil
 }
 
 func (s *portableStream) close() {

@@ -1,5 +1,6 @@
 import { ignoreClosure } from "../streams.js";
 import { Player, type PlayerListener } from "./player.js";
+import { listAssignedElements, observeStreamAssignments } from "./stream-assignments.js";
 
 const CHECK_INTERVAL_MS = 200;
 /** The events at which an autoplay policy allows sound. */
@@ -7,6 +8,8 @@ const ACTIVATION_EVENTS: string[] = ["click", "keydown", "touchend"];
 
 /** While no player is known, every this many checks also search shadow trees and frames, which visits every element. */
 const DEEP_SEARCH_CHECK_COUNT = 10;
+/** An application that has no known player after this many pictures is warned. */
+const UNOBSERVED_PICTURE_COUNT = 75;
 
 function listMediaElements(root: ParentNode, isDeep: boolean): HTMLMediaElement[] {
   const elements = [...root.querySelectorAll<HTMLMediaElement>("video, audio")];
@@ -35,6 +38,7 @@ export class PlayerSet implements PlayerListener {
   private isStalled: boolean = false;
   private renderCallbackId: number = 0;
   private searchCount: number = 0;
+  private unobservedPictureCount: number = 0;
   private speakerId: string | undefined;
   private readonly timer = setInterval((): void => this.checkPlayers(), CHECK_INTERVAL_MS);
   private readonly closure = new AbortController();
@@ -44,6 +48,7 @@ export class PlayerSet implements PlayerListener {
     private readonly source: PictureSource,
   ) {
     const { signal } = this.closure;
+    observeStreamAssignments();
     for (const name of ACTIVATION_EVENTS) {
       addEventListener(name, (): void => this.retrySound(), { signal, capture: true });
     }
@@ -112,6 +117,11 @@ export class PlayerSet implements PlayerListener {
       player.handlePictureWritten(now);
     }
     if (this.listVisiblePlayers().length === 0) this.pictureShownAt = now;
+    if (this.players.size === 0 && ++this.unobservedPictureCount === UNOBSERVED_PICTURE_COUNT) {
+      console.warn(
+        "galewright: no element is known to play the call, so its status describes only decoding; call attachPlayer",
+      );
+    }
   }
 
   handlePresentation(): void {
@@ -163,9 +173,15 @@ export class PlayerSet implements PlayerListener {
     }
     const isRemoteTrack = (track: MediaStreamTrack): boolean => this.remoteStream.getTrackById(track.id) !== null;
     const isDeep = this.players.size === 0 && this.searchCount++ % DEEP_SEARCH_CHECK_COUNT === 0;
-    for (const element of listMediaElements(document, isDeep)) {
-      const { srcObject: stream } = element;
-      if (!this.players.has(element) && stream && "getTracks" in stream && stream.getTracks().some(isRemoteTrack)) {
+    for (const element of [...listAssignedElements(), ...listMediaElements(document, isDeep)]) {
+      const { srcObject: stream, isConnected } = element;
+      if (
+        isConnected &&
+        !this.players.has(element) &&
+        stream &&
+        "getTracks" in stream &&
+        stream.getTracks().some(isRemoteTrack)
+      ) {
         this.addPlayer(element, stream, false);
       }
     }

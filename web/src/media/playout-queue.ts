@@ -260,11 +260,22 @@ export class PlayoutQueue {
     this.concealment = undefined;
   }
 
+  /** Returns the index after the newest gap in the capture times that has been played, or 0. No word spans a gap. */
+  private findGapEnd(): number {
+    const followsGap = ({ startIndex, capturedAt }: Segment): boolean =>
+      startIndex <= this.readIndex && Math.abs(capturedAt - this.getCaptureTime(startIndex - 1)) >= CONCEALMENT_MS;
+    return this.segments.findLast(followsGap)?.startIndex ?? 0;
+  }
+
   /** Returns the index of the quietest moment in the range of a replay. */
   private findWordStart(): number {
     const { waveform, readIndex } = this;
     const count = waveform.countSamples(4 * STEP_MS);
-    const firstIndex = Math.max(this.replayLimitIndex, readIndex - waveform.countSamples(MAX_REPLAY_MS));
+    const firstIndex = Math.max(
+      this.replayLimitIndex,
+      this.findGapEnd(),
+      readIndex - waveform.countSamples(MAX_REPLAY_MS),
+    );
     let [bestIndex, bestLevel] = [firstIndex, Infinity];
     for (let index = readIndex - waveform.countSamples(MIN_REPLAY_MS); index >= firstIndex; index -= count / 2) {
       const level = Math.max(waveform.computeLevel(index, count), PAUSE_LEVEL);

@@ -21,6 +21,8 @@ const REPEAT_INTERVAL_COUNT = 1.75;
  * capture time says. A picture that may have been taken during a pause is treated as if it was.
  */
 const MAX_CAMERA_LATENCY_MS = 250;
+/** A source whose frames are this old has a long queue or a slow clock, which the SDK cannot tell apart. */
+const SUSPECT_FRAME_AGE_MS = 5000;
 
 /** Passes the camera's frames to the engine, and encodes those that it plans. It runs in the worker. */
 export class VideoSender {
@@ -85,6 +87,7 @@ export class VideoSender {
         scheduleRepeat();
       }, REPEAT_INTERVAL_COUNT * this.nominalIntervalMs);
     };
+    let oldFrameCount = 0;
     const releaseNewest = (): void => {
       clearTimeout(timer);
       newest?.close();
@@ -93,6 +96,13 @@ export class VideoSender {
     void consumeStream(reader, async (frame: VideoFrame): Promise<void> => {
       releaseNewest();
       const capturedAt = clock.convertTimestamp(frame.timestamp / 1000, performance.now());
+      // One old frame also follows a frozen tab.
+      oldFrameCount = performance.now() - capturedAt > SUSPECT_FRAME_AGE_MS ? oldFrameCount + 1 : 0;
+      if (oldFrameCount === DEFAULT_FRAME_RATE) {
+        console.warn(
+          `galewright: the video track's timestamps are over ${SUSPECT_FRAME_AGE_MS} ms behind; expected microseconds of real time`,
+        );
+      }
       this.sendFrame((newest = frame), capturedAt, await this.hasher.computeFingerprint(frame));
       scheduleRepeat();
     }).finally(releaseNewest);

@@ -11,6 +11,7 @@ export class WorkerVideo {
   readonly sender: VideoSender & ProxyMarked;
   readonly receiver: VideoReceiver;
   private readonly writer: PictureWriter;
+  private hasPicture: boolean = false;
 
   /** `synchronizeFrame` returns the milliseconds that a received frame should wait for its sound. */
   constructor(
@@ -25,7 +26,10 @@ export class WorkerVideo {
       (picture: VideoFrame): Promise<void> => track?.write(picture) ?? page.drawPicture(transfer(picture, [picture])),
     );
     const displayPicture = (picture: VideoFrame, onWritten: () => void): void => {
-      void page.pictureChanged();
+      const notification = page.pictureChanged();
+      // An attached element gets the track only now, and has missed this picture.
+      if (!this.hasPicture) void notification.then((): void => this.repeatPicture());
+      this.hasPicture = true;
       this.writer.writePicture(picture, onWritten);
     };
     this.receiver = new VideoReceiver(enterEngine, displayPicture, synchronizeFrame);

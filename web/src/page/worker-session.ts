@@ -125,6 +125,7 @@ export class WorkerSession implements Session {
     const [videoTrack] = stream.getVideoTracks();
     if (this.closeError) return;
     this.audio.setMicrophone(stream.getAudioTracks()[0], expectsAudio);
+    this.paths.uplinks.requestProbe();
     const isVideoSent = this.role === "field" && !this.options.video?.disabled;
     this.video.publishTracks(isVideoSent ? videoTrack : undefined, stream.getAudioTracks()[0]);
     if (videoTrack && this.role === "expert") {

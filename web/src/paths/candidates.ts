@@ -50,16 +50,21 @@ function getSelectedNetworkId(connection: RTCPeerConnection): string {
  * Returns the host candidates that name an interface, as those of Chromium and Safari do. It returns only IPv4, because each IPv6
  * prefix of an interface has a network ID of its own.
  */
-export function listInterfaceCandidates(candidates: string[]): string[] {
+function listInterfaceCandidates(candidates: string[]): string[] {
   return candidates.filter((candidate: string): boolean => /\.\d+ \d+ typ host .*network-id/.test(candidate));
 }
 
-export function listNetworkIds(candidates: string[]): string[] {
-  return [...new Set(listInterfaceCandidates(candidates).map(getNetworkId))];
+/** Returns the IPv4 addresses of the host candidates. A page that may not capture gets names instead, and so none. */
+export function listHostAddresses(candidates: string[]): string[] {
+  return [
+    ...new Set(
+      candidates.flatMap((candidate: string): string[] => /[\d.]+\.\d+(?= \d+ typ host)/.exec(candidate) ?? []),
+    ),
+  ];
 }
 
 export function countInterfaces(candidates: string[]): number {
-  return listNetworkIds(candidates).length;
+  return new Set(listInterfaceCandidates(candidates).map(getNetworkId)).size;
 }
 
 export function omitPreferredInterface(candidates: string[]): string[] {

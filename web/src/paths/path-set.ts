@@ -1,6 +1,6 @@
 import type { PathCommands, PathConfig } from "../engine-api/paths.js";
 import { Bridge } from "./bridge.js";
-import { listNetworkIds } from "./candidates.js";
+import { listHostAddresses } from "./candidates.js";
 import { reportPathFailure, type Connection, type ConnectionContext } from "./connection.js";
 import { Path } from "./path.js";
 import { BESIDE_ROAMING_POLICY, OUTAGE_POLICY, ROUTE_POLICIES } from "./restart.js";
@@ -86,6 +86,6 @@ export class PathSet implements PathCommands {
   private checkSetups(): void {
     for (const path of this.paths.values()) path.checkSetup();
     const candidates = this.listConnections().flatMap(({ local }: Connection): string[] => local?.candidates ?? []);
-    void this.uplinks.probeIfDue(listNetworkIds(candidates));
+    void this.uplinks.probeIfDue(listHostAddresses(candidates));
   }
 }

@@ -41,7 +41,8 @@ export class Path {
     private readonly context: ConnectionContext,
     private readonly config: PathConfig,
   ) {
-    if (context.role === "expert") this.openConnections(1);
+    // The field peer's connection then has its certificate when the offer arrives.
+    this.openConnections(1);
   }
 
   setRemoteDescription(payload: string): void {

@@ -1,8 +1,8 @@
 // Finds the interfaces from which this browser cannot reach the Internet, so that nobody counts on them for a failover.
 
-import { gatherCandidates, isReflexive } from "../doctor/gathering.js";
+import { gatherCandidates, isReflexive, type Gathering } from "../doctor/gathering.js";
 import type { RouteStatistics } from "../types.js";
-import { getNetworkId, listInterfaceCandidates } from "./candidates.js";
+import { getNetworkId, listHostAddresses } from "./candidates.js";
 import { convertToStunUrl } from "./configuration.js";
 
 /** Allows for a STUN exchange and its retransmissions on a satellite link. */
@@ -19,19 +19,25 @@ export interface UnusableUplink {
   address: string;
 }
 
+function getHostAddresses({ candidates }: Pick<Gathering, "candidates">): string[] {
+  return listHostAddresses(candidates.map(({ candidate }: RTCIceCandidate): string => candidate));
+}
+
 /** Returns the interfaces on which no STUN server answers, provided that one answers on another. */
 export async function findUnusableUplinks(stunUrls: string[], signal: AbortSignal): Promise<UnusableUplink[]> {
   const { candidates, networkTypes } = await gatherCandidates(stunUrls, signal);
-  const getId = ({ candidate }: RTCIceCandidate): string => getNetworkId(candidate);
-  const answeredIds = new Set(candidates.filter(isReflexive).map(getId));
-  if (answeredIds.size === 0) return [];
-  const lines = listInterfaceCandidates(candidates.map(({ candidate }: RTCIceCandidate): string => candidate));
-  return candidates
-    .filter((host: RTCIceCandidate): boolean => lines.includes(host.candidate) && !answeredIds.has(getId(host)))
-    .map((host: RTCIceCandidate): UnusableUplink => {
-      const address = host.address ?? "";
-      return { name: `${networkTypes.get(address) ?? "network"}-${getId(host)}`, address };
-    });
+  const answeredAddresses = new Set(
+    candidates.filter(isReflexive).map(({ relatedAddress }: RTCIceCandidate): string | null => relatedAddress),
+  );
+  const hostAddresses = getHostAddresses({ candidates });
+  const silentAddresses = hostAddresses.filter((address: string): boolean => !answeredAddresses.has(address));
+  if (silentAddresses.length === hostAddresses.length) return [];
+  return silentAddresses.map((address: string): UnusableUplink => {
+    const host = candidates.find((candidate: RTCIceCandidate): boolean => candidate.address === address);
+    // Firefox numbers no interface.
+    const networkId = getNetworkId(host?.candidate ?? "");
+    return { name: `${networkTypes.get(address) ?? "network"}-${networkId === "0" ? address : networkId}`, address };
+  });
 }
 
 /** Probes the interfaces during a call. A browser with one interface sends nothing for it. */
@@ -40,6 +46,7 @@ export class UplinkMonitor {
   private unusable: UnusableUplink[] = [];
   private interfaces: string = "";
   private nextProbeAt: number = 0;
+  private isProbing: boolean = false;
   private readonly closure = new AbortController();
 
   /** Takes the server URLs of a path. A relay's TURN port also answers STUN. */
@@ -48,16 +55,19 @@ export class UplinkMonitor {
     if (udpUrls.length > 0) this.stunUrls = udpUrls.map(convertToStunUrl);
   }
 
-  /** Takes the network IDs of the interfaces that the peer connections currently have. */
-  async probeIfDue(networkIds: string[]): Promise<void> {
-    const interfaces = networkIds.toSorted().join();
-    if (networkIds.length < 2) this.unusable = [];
+  /** Call it when the page begins to capture, which reveals the interfaces. */
+  requestProbe(): void {
+    this.nextProbeAt = 0;
+  }
+
+  /** Takes the host addresses of the peer connections. Those opened before the page could capture have none. */
+  async probeIfDue(addresses: string[]): Promise<void> {
+    const interfaces = addresses.toSorted().join();
     const isDue = interfaces !== this.interfaces || performance.now() >= this.nextProbeAt;
-    if (networkIds.length < 2 || !isDue || this.nextProbeAt === Infinity) return;
-    [this.interfaces, this.nextProbeAt] = [interfaces, Infinity];
-    const signal = AbortSignal.any([this.closure.signal, AbortSignal.timeout(PROBE_TIMEOUT_MS)]);
-    this.unusable = await findUnusableUplinks(this.stunUrls, signal).catch((): UnusableUplink[] => []);
-    this.nextProbeAt = performance.now() + PROBE_INTERVAL_MS;
+    if (!isDue || this.isProbing || this.stunUrls.length === 0) return;
+    [this.interfaces, this.isProbing, this.nextProbeAt] = [interfaces, true, performance.now() + PROBE_INTERVAL_MS];
+    this.unusable = await this.probeUplinks(addresses).catch((): UnusableUplink[] => []);
+    this.isProbing = false;
   }
 
   /** Returns an entry for each unusable interface that has none among `routes`. */
@@ -75,5 +85,11 @@ export class UplinkMonitor {
 
   close(): void {
     this.closure.abort();
+  }
+
+  private async probeUplinks(knownAddresses: string[]): Promise<UnusableUplink[]> {
+    const signal = AbortSignal.any([this.closure.signal, AbortSignal.timeout(PROBE_TIMEOUT_MS)]);
+    const addresses = knownAddresses.length > 0 ? knownAddresses : getHostAddresses(await gatherCandidates([], signal));
+    return addresses.length < 2 ? [] : findUnusableUplinks(this.stunUrls, signal);
   }
 }

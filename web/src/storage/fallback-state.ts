@@ -1,5 +1,5 @@
-// Keeps the engine's state in localStorage, which has its own quota, while files have used up that of IndexedDB.
-// It runs on the page's thread.
+// Keeps the engine's state in localStorage, which has its own quota, while files have used up that of IndexedDB,
+// or while the browser denies IndexedDB. It runs on the page's thread.
 
 import type { VersionedState } from "./instance.js";
 import { getKeyValueStore } from "./key-value.js";

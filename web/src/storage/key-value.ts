@@ -2,8 +2,14 @@
 
 export type KeyValueStore = Pick<Storage, "getItem" | "setItem" | "removeItem" | "key" | "length">;
 
-class MemoryStore implements KeyValueStore {
-  private readonly items = new Map<string, string>();
+/** Keeps its items in the state of the tab's history entry, which outlasts a reload and which no setting denies. */
+class HistoryStore implements KeyValueStore {
+  private readonly items: Map<string, string>;
+
+  /** `stateKey` is the only property of the application's history state that this store changes. */
+  constructor(private readonly stateKey: string) {
+    this.items = this.loadItems();
+  }
 
   get length(): number {
     return this.items.size;
@@ -19,23 +25,47 @@ class MemoryStore implements KeyValueStore {
 
   setItem(key: string, value: string): void {
     this.items.set(key, value);
+    this.saveItem(key);
   }
 
   removeItem(key: string): void {
-    this.items.delete(key);
+    if (this.items.delete(key)) this.saveItem(key);
+  }
+
+  private loadItems(): Map<string, string> {
+    return new Map(readHistoryState()?.[this.stateKey] as [string, string][] | undefined);
+  }
+
+  /** Keeps the other saved items, which another bundle's copy of this class may have written. */
+  private saveItem(key: string): void {
+    const [state, saved, value] = [readHistoryState(), this.loadItems(), this.items.get(key)];
+    if (value === undefined) saved.delete(key);
+    else saved.set(key, value);
+    if (state) history.replaceState({ ...state, [this.stateKey]: [...saved] }, "");
   }
 }
 
-const memoryStores = { localStorage: new MemoryStore(), sessionStorage: new MemoryStore() };
+/** Returns undefined in a worker, and if the application's own state is not a plain object. */
+function readHistoryState(): Record<string, unknown> | undefined {
+  const state: unknown = "history" in globalThis && (history.state ?? {});
+  return Object.getPrototypeOf(state) === Object.prototype ? (state as Record<string, unknown>) : undefined;
+}
 
-/** Returns the browser's store, or one that lasts as long as the page if the browser denies it. */
-export function getKeyValueStore(name: keyof typeof memoryStores = "localStorage"): KeyValueStore {
+type StoreName = "localStorage" | "sessionStorage";
+const substitutes: Partial<Record<StoreName, KeyValueStore>> = {};
+
+function getSubstitute(name: StoreName): KeyValueStore {
+  return (substitutes[name] ??= new HistoryStore(`galewright-${name}`));
+}
+
+/** Returns the browser's store, or one that lasts as long as the tab if the browser denies it. */
+export function getKeyValueStore(name: StoreName = "localStorage"): KeyValueStore {
   try {
     // Firefox gives null if its preference dom.storage.enabled is false.
     const stores: Record<typeof name, Storage | null> = globalThis;
-    return stores[name] ?? memoryStores[name];
+    return stores[name] ?? getSubstitute(name);
   } catch {
-    return memoryStores[name];
+    return getSubstitute(name);
   }
 }
 

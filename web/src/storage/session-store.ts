@@ -44,10 +44,12 @@ export class SessionStore {
     return this.replacement.promise;
   }
 
-  saveState(state: VersionedState): Promise<void> {
+  /** Returns false if the browser denies IndexedDB, so that nothing was stored. */
+  async saveState(state: VersionedState): Promise<boolean> {
     // A repeated write must not overwrite a newer state.
     Object.assign(this.instance.record, state);
-    return writeWithReclamation((): Promise<void> => this.instance.saveRecord());
+    await writeWithReclamation((): Promise<void> => this.instance.saveRecord());
+    return this.instance.getDenial() === undefined;
   }
 
   /** Copies `blob` durably and returns its SHA-256. Imports run in order, one at a time, which bounds memory. */

@@ -29,6 +29,7 @@ export interface Transfer extends FileDescription {
   /** A decimal number, as in the API and in webhooks. */
   id: string;
   outgoing: boolean;
+  /** "offered" lasts until the registry has recorded the offer. "active" follows even if the other peer is absent. */
   state: "offered" | "active" | "finalizing" | "completed" | "failed" | "cancelled";
   /** Bytes that the receiver has flushed and a majority of the registry has recorded. */
   savedBytes: number;

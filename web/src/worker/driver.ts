@@ -130,12 +130,8 @@ export class EngineDriver {
   }
 
   private async writeState(store: Remote<SessionStore>, state: VersionedState): Promise<void> {
-    try {
-      await store.saveState(state);
-    } catch (error: unknown) {
-      ignoreQuotaError(error);
-      await this.page.saveFallbackState(state);
-    }
+    const isStored = await store.saveState(state).catch(ignoreQuotaError);
+    if (!isStored) await this.page.saveFallbackState(state);
   }
 
   private storeChanges(): Promise<void> {

@@ -9,6 +9,8 @@ type NetworkAction = (network: Network, system: System) => Promise<void>;
 export interface BenchmarkCase {
   name: string;
   links: LinkProfile[];
+  /** Lets a browser use its second interface at any time, as on a phone. All other cases have stock Linux's routes. */
+  hasSourceRouting?: boolean;
   /** When it resolves, a working route exists. */
   injectFault?: NetworkAction;
   /** The measured time of a case without a fault. */
@@ -65,6 +67,11 @@ async function silenceBusiestLink(network: Network): Promise<void> {
   network.setLinkState("down", growths.indexOf(Math.max(...growths)));
 }
 
+function disconnectFirstInterface(network: Network): Promise<void> {
+  network.setLinkState("down", 0);
+  return network.disconnectFieldInterface(0);
+}
+
 const FAULTS: Record<string, NetworkAction> = {
   blackout3: buildBlackout(3),
   blackout8: buildBlackout(8),
@@ -78,7 +85,6 @@ const FAULTS: Record<string, NetworkAction> = {
   large: (network: Network, system: System): Promise<void> =>
     system.dropMediaPackets(network, "meta l4proto udp meta length > 1000"),
   udp: (network: Network): Promise<void> => network.dropPackets("meta l4proto udp"),
-  interface: silenceBusiestLink,
 };
 
 /** A name's suffix is the round trip in milliseconds. */
@@ -90,18 +96,28 @@ export function listCases(): BenchmarkCase[] {
     const roundTripMs = 2 * link.delayMs;
     const upload = { links: [link === cellular ? { ...link, bitrate: 20e6 } : link], seconds: 45, sendsFile: true };
     cases.push(
+      { name: `join-${roundTripMs}`, links: [link], seconds: 1, warmUpMs: 3000 + 10 * roundTripMs },
       { name: `steady-${roundTripMs}`, links: [link], seconds: 30 },
       { name: `file-direct-${roundTripMs}`, ...upload },
       { name: `file-relay-${roundTripMs}`, ...upload, isRelayed: true },
     );
     for (const [name, injectFault] of Object.entries(FAULTS)) {
-      cases.push({ name: `${name}-${roundTripMs}`, links: name === "interface" ? [link, link] : [link], injectFault });
+      cases.push({ name: `${name}-${roundTripMs}`, links: [link], injectFault });
     }
+    cases.push(
+      { name: `unplug-${roundTripMs}`, links: [link, link], injectFault: disconnectFirstInterface },
+      {
+        name: `interface-${roundTripMs}`,
+        links: [link, link],
+        injectFault: silenceBusiestLink,
+        hasSourceRouting: true,
+      },
+    );
   }
   cases.push(
     ...cases.flatMap(listPeerVariants),
     { name: "file-narrow-60", links: [{ ...cellular, bitrate: 2e6 }], seconds: 45, sendsFile: true },
-    { name: "cellular-and-satellite", links: [cellular, satellite], seconds: 30 },
+    { name: "cellular-and-satellite", links: [cellular, satellite], seconds: 30, hasSourceRouting: true },
     { name: "unmute-60", links: [CELLULAR], usesSoundCards: true, mutesMicrophone: true },
     { name: "throttled-60", links: [cellular], seconds: 30, throttlingRate: 4 },
     { name: "one-core-60", links: [cellular], seconds: 30, usesOneCore: true },

@@ -72,10 +72,10 @@ const TABLES: Table[] = [
     getLabel: ({ caseName }: TrialLog): string | false => caseName.startsWith("go-") && caseName,
   },
   {
-    title: "Start of the calls with faults, by round trip: least, median, most",
+    title: "Start of the calls with faults and of the join cases, by round trip: least, median, most",
     columns: ["First picture, s", "First 720p, s"],
     getLabel: ({ caseName, routeTime }: TrialLog): string | false | undefined =>
-      routeTime !== undefined && caseName.replace(/\w+-(?=\d+$)/, ""),
+      (routeTime !== undefined || caseName.includes("join-")) && caseName.replace(/\w+-(?=\d+$)/, ""),
     summarizeValues: (values: number[]): number[] =>
       [0, 0.5, 1].map((share: number): number => getQuantile(values, share)),
   },

@@ -111,7 +111,7 @@ export function runTrial(trial: Trial): Promise<TrialLog> {
   const seed = createHash("sha256").update(`${trial.benchmarkCase.name}/${trial.round}`).digest().readUInt32BE();
   return Environment.run((environment: Environment): Promise<TrialLog> => measureCall(environment, trial), {
     ...trial.system.environmentOptions,
-    sourceRouting: true,
+    sourceRouting: trial.benchmarkCase.hasSourceRouting,
     links: trial.benchmarkCase.links.map((link: LinkProfile): LinkProfile => ({ ...link, seed })),
     browsers: { field: "chromium", expert: "chromium", ...trial.benchmarkCase.browsers },
     initScript: "",

@@ -92,7 +92,7 @@ describe("the call page's files", PARALLEL, (): void => {
             for (const button of buttons) button.click();
           });
           await expert.waitForText("Nothing was deleted, because a download is still running");
-          await expert.waitForText(hasWorker ? "Downloaded, so this copy" : "Its download has started");
+          await expert.waitForText(hasWorker ? "Downloaded, unless" : "Its download has started");
           await expert.clickButton("Delete");
           await expert.waitForElement("aside:has(#stored[hidden])");
           const path = await expert.waitForDownload();

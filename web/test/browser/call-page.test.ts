@@ -3,7 +3,7 @@ import { describe, test } from "node:test";
 import { CallPage, createRandomFile, formatLink, startCall } from "../support/call.js";
 import { BLANK_URL, Environment, PAGE_URL, PARALLEL } from "../support/environment.js";
 import { waitForFreshVideo } from "../support/faults.js";
-import { waitUntil } from "../support/process.js";
+import { WAIT_TIMEOUT_MS, waitUntil } from "../support/process.js";
 import { connectSdkPage } from "../support/sdk-page.js";
 
 const PHONE = { width: 390, height: 700 };
@@ -190,6 +190,14 @@ describe("the call page", PARALLEL, (): void => {
       const secondTab = await CallPage.open(environment, "field");
       await field.clickButton("Continue here");
       await secondTab.waitForText("continues in another tab");
+      await field.waitForText("The expert is not in the call");
+
+      environment.network.setLinkState("down");
+      await CallPage.open(environment, "field", forgedLink);
+      await field.waitForText("continues in another tab");
+      const reload = field.page.waitForNavigation({ timeout: WAIT_TIMEOUT_MS });
+      environment.network.setLinkState("up");
+      await reload;
       await field.waitForText("The expert is not in the call");
     }));
 

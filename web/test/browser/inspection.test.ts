@@ -1,6 +1,9 @@
 // The main job on real input: one call on a production cluster, through the faults of a day in the field.
 
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { ScreenLog } from "../pages/screen-log.js";
@@ -15,7 +18,7 @@ import {
 } from "../support/call.js";
 import { describeDifference, freezeTab } from "../support/differential.js";
 import { bundlePageScript, Environment } from "../support/environment.js";
-import { waitUntil } from "../support/process.js";
+import { waitUntil, type NamespaceProcess } from "../support/process.js";
 import type { SoundCard } from "../support/sound-card.js";
 
 const UNPLUGGED_MS = 2000;
@@ -28,6 +31,13 @@ const RECORD_TOLERANCE_MS = 2000;
 /** A page that has just been thawed may take this long to redraw its status. */
 const REDRAW_TOLERANCE_MS = 500;
 const FILE_NAME = "scan.bin";
+const WEBHOOK_PORT = 8090;
+/** Prints the type of each webhook as an event. */
+const WEBHOOK_SCRIPT = `http.createServer(async (request, response) => {
+  const { type } = JSON.parse(Buffer.concat(await request.toArray()));
+  console.log(JSON.stringify({ name: "webhook", value: type }));
+  response.end();
+}).listen(${WEBHOOK_PORT}, "127.0.0.1")`;
 
 /** Presses the button for leaving in the task in which the file's progress bar becomes full. */
 const HANG_UP_AT_FULL_PROGRESS = `{
@@ -94,8 +104,18 @@ function listUnmatched(freezes: Freeze[], others: Freeze[]): Freeze[] {
   );
 }
 
+/** Returns the process that receives the webhooks. */
+async function startNodesWithWebhook({ network, cluster, directory }: Environment): Promise<NamespaceProcess> {
+  const secretPath = join(directory, "webhook.secret");
+  writeFileSync(secretPath, `whsec_${randomBytes(32).toString("base64")}`, { mode: 0o600 });
+  const receiver = network.startProcess("servers", [process.execPath, "-e", WEBHOOK_SCRIPT]);
+  await cluster.startNodes([`--webhook-url=http://127.0.0.1:${WEBHOOK_PORT}`, `--webhook-secret=${secretPath}`]);
+  return receiver;
+}
+
 async function runInspection(environment: Environment): Promise<void> {
   const { network, cluster, sessionId } = environment;
+  const webhookReceiver = await startNodesWithWebhook(environment);
   const call = await startCall(environment);
   const { field, expert } = call;
   const headset = environment.soundCards.get("expert") as SoundCard;
@@ -113,7 +133,7 @@ async function runInspection(environment: Environment): Promise<void> {
 
   environment.appendLog("test", "the technician's link is down");
   network.setLinkState("down");
-  await Promise.all([sleep(OUTAGE_MS), expert.waitForText("Frozen picture")]);
+  await Promise.all([sleep(OUTAGE_MS), expert.waitForText("Frozen picture"), field.waitForText("Not live")]);
   network.setLinkState("up");
   await waitUntilCallWorks(call, headset);
 
@@ -128,6 +148,10 @@ async function runInspection(environment: Environment): Promise<void> {
     transfers.map(({ state }: { state: string }): string => state),
     ["completed"],
   );
+  const listOutcomeEvents = (): string[] =>
+    webhookReceiver.listEvents("webhook").filter((type: string): boolean => /^transfer\.(?!offered)/.test(type));
+  await waitUntil("a webhook has the file's outcome", (): number => listOutcomeEvents().length);
+  assert.deepEqual(new Set(listOutcomeEvents()), new Set(["transfer.completed"]));
 
   const { pictureTimes, falselyLiveMs } = await readScreenLog(expert);
   assert.ok(falselyLiveMs <= REDRAW_TOLERANCE_MS, `a stale picture was shown as live for ${falselyLiveMs} ms`);
@@ -152,5 +176,6 @@ test("screen, status, outcome and freeze record agree through a headset, a froze
     // Chromium recovers from the loss of its audio device only through an interface that Safari lacks.
     hasSafariInterfaces: false,
     soundCardRoles: ["expert"],
+    withoutNodes: true,
     initScript: bundlePageScript("screen-log"),
   }));

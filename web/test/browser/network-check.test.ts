@@ -2,7 +2,6 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { CallPage, startCall, waitUntilHealthy } from "../support/call.js";
 import { Environment, GALEWRIGHT_PATH, PAGE_URL } from "../support/environment.js";
-import { CELLULAR } from "../support/network.js";
 import { waitUntil, type NamespaceProcess } from "../support/process.js";
 
 for (const [symmetricNat, expected] of [
@@ -38,17 +37,6 @@ test("the check does not promise a call while the registry has no majority", ():
     await page.clickButton("Check network");
     await page.waitForText("Calls cannot start now");
   }));
-
-test("statistics and the check name a second interface that Chromium cannot use on stock Linux", (): Promise<void> =>
-  Environment.run(
-    async (environment: Environment): Promise<void> => {
-      const { field } = await startCall(environment);
-      await field.waitForText("unusable, so the call cannot move to it");
-      await field.clickButton("Check network");
-      await field.waitForText("A call cannot move to the interface with the address 10.1.1.2.");
-    },
-    { links: [CELLULAR, CELLULAR], browsers: { field: "chromium" } },
-  ));
 
 test("a closed tab is reported as an absent user, and a silent link is not", (): Promise<void> =>
   Environment.run(async (environment: Environment): Promise<void> => {

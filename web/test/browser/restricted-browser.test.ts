@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { mkdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { CallPage, createRandomFile, startCall, waitUntilHealthy, type Call } from "../support/call.js";
 import { bundlePageScript, Environment, PARALLEL } from "../support/environment.js";
 import { waitForFreshVideo } from "../support/faults.js";
@@ -15,11 +16,21 @@ async function checkCallWithoutExpertStorage(environment: Environment): Promise<
   await expert.waitForText("This window cannot send or receive files");
   await field.sendFile(createRandomFile(environment, "photo.jpg", 100_000));
   await Promise.all([field.waitForTransfer("photo.jpg", "failed"), expert.waitForTransfer("photo.jpg", "failed")]);
+  await environment.network.runScript("expert", "ip route delete default");
+  await expert.page.type("#chat-text", "written offline\n");
+  await expert.clickButton("Mute");
+  await expert.waitForText("Unmute");
+  // The button changes before the choice is stored.
+  await sleep(1000);
   await expert.page.reload();
+  await environment.network.runScript("expert", "ip route add default via 10.2.0.1");
   await waitForFreshVideo(expert.page);
-  // Firefox reports its own ICE diagnostics as page errors.
+  for (const text of ["The expert is muted", "written offline"]) await field.waitForText(text);
+  // Firefox reports its own diagnostics of ICE and of a failed or abandoned dial as page errors.
   assert.deepEqual(
-    environment.logLines.filter((line: string): boolean => /uncaught(?! Error: WebRTC)/.test(line)),
+    environment.logLines.filter((line: string): boolean =>
+      /uncaught(?! Error: (WebRTC|Firefox can.t establish|The connection to wss:\S+ was interrupted))/.test(line),
+    ),
     [],
   );
 }
@@ -33,13 +44,13 @@ async function openPages(environment: Environment): Promise<Call> {
 }
 
 void describe("restricted browsers", PARALLEL, (): void => {
-  test("a private window of Firefox has picture and sound, and refuses a file", (): Promise<void> =>
+  test("a private window of Firefox has picture and sound, refuses a file, and keeps offline choices", (): Promise<void> =>
     Environment.run(checkCallWithoutExpertStorage, {
       browsers: { field: "chromium", expert: "firefox" },
       firefoxPreferences: { "browser.privatebrowsing.autostart": true },
     }));
 
-  test("Chromium with site data blocked has picture and sound, and refuses a file", (): Promise<void> =>
+  test("Chromium with site data blocked has picture and sound, refuses a file, and keeps offline choices", (): Promise<void> =>
     Environment.run(
       (environment: Environment): Promise<void> => {
         const profileDirectory = join(environment.directory, "profile-expert/Default");

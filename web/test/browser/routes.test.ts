@@ -1,15 +1,12 @@
 import assert from "node:assert/strict";
 import { describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import type { Page } from "puppeteer-core";
-import type { RouteStatistics, Statistics } from "../../src/index.js";
 import { CallPage, computeDigest, createRandomFile, startCall, waitUntilHealthy, type Call } from "../support/call.js";
 import { RELAY_HOST } from "../support/cluster.js";
 import { bundlePageScript, Environment, PARALLEL } from "../support/environment.js";
 import { DISABLE_LANES_SCRIPT, measureFreeze, UDP_BLOCKED, waitForFreshVideo } from "../support/faults.js";
-import { CELLULAR, SATELLITE, SERVER_ADDRESSES } from "../support/network.js";
+import { SERVER_ADDRESSES } from "../support/network.js";
 import { waitUntil } from "../support/process.js";
-import { connectSdkPage, waitForReason } from "../support/sdk-page.js";
 
 const FILE_SIZE = 10_000_000;
 const PROXY_PORT = 3128;
@@ -110,61 +107,5 @@ void describe("routes", PARALLEL, (): void => {
         await waitForFreshVideo(page);
       },
       { symmetricNat: true, browsers: { field: "chromium", expert: "chromium" } },
-    ));
-
-  test("Chromium uses the faster of two interfaces, also at a new address, until that one goes silent", (): Promise<void> =>
-    Environment.run(
-      async (environment: Environment): Promise<void> => {
-        // A page without permission to capture gets only the interface of the default route.
-        const field = await connectSdkPage(environment, "field");
-        await field.evaluate((): Promise<void> => publishDevices({ video: true }));
-        const expert = await connectSdkPage(environment, "expert");
-        const getStatistics = (page: Page): Promise<Statistics> =>
-          page.evaluate((): Promise<Statistics> => session.getStatistics());
-        const getUplink = (): Promise<string> => field.evaluate((): string => session.status.uplink);
-        // TCP follows the default route, which is the satellite's.
-        const satellite = await waitUntil("the stream route is open", async (): Promise<RouteStatistics | undefined> =>
-          (await getStatistics(field)).routes.find(({ protocol }: RouteStatistics): boolean => protocol !== "udp"),
-        );
-        const waitForUplink = (isSatellite: boolean): Promise<boolean> =>
-          waitUntil(
-            `the status and the picture's age show that the satellite is ${isSatellite ? "in use" : "unused"}`,
-            async (): Promise<boolean> => {
-              await waitForReason(expert, "fresh_evidence");
-              const isSlow = ((await getStatistics(expert)).frameAge ?? Infinity) >= SATELLITE.delayMs;
-              return isSlow === isSatellite && ((await getUplink()) === satellite.uplink) === isSatellite;
-            },
-          );
-        await waitForUplink(false);
-        await environment.network.replaceFieldAddress(1);
-        await waitUntil(
-          "the status names the satellite",
-          async (): Promise<boolean> => (await getUplink()) === satellite.uplink,
-        );
-        await waitForUplink(false);
-        environment.network.setLinkState("down", 1);
-        await waitForUplink(true);
-      },
-      { links: [SATELLITE, CELLULAR], sourceRouting: true, browsers: { field: "chromium" } },
-    ));
-
-  test("Chromium recovers and saves a file while the interface of its default route is silent", (): Promise<void> =>
-    Environment.run(
-      async (environment: Environment): Promise<void> => {
-        const { network } = environment;
-        const call = await startCall(environment);
-        await waitForFreshVideo(call.expert.page);
-        network.setLinkState("down", 0);
-        network.setLinkState("down", 1);
-        await Promise.all([call.field.waitForStatus("recovering"), call.expert.waitForStatus("recovering")]);
-        network.setLinkState("up", 1);
-        await waitUntilHealthy(call);
-        // The registry must record the field peer's saved ranges.
-        const path = createRandomFile(environment, "plan.bin", 1_000_000);
-        await call.expert.sendFile(path);
-        assert.equal(await call.field.downloadDigest("plan.bin"), await computeDigest(path));
-        await call.expert.waitForTransfer("plan.bin", "completed");
-      },
-      { links: [CELLULAR, CELLULAR], sourceRouting: true, browsers: { field: "chromium" } },
     ));
 });

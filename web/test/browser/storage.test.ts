@@ -95,7 +95,7 @@ describe("browser storage", PARALLEL, (): void => {
       ));
   }
 
-  test("full storage names its owner, blocks no call, and evicts only a downloaded file", (): Promise<void> =>
+  test("full storage names its owner, blocks no call, and evicts only a file that is marked as saved", (): Promise<void> =>
     Environment.run(
       async (environment: Environment): Promise<void> => {
         const first = await startCall(environment);
@@ -116,7 +116,9 @@ describe("browser storage", PARALLEL, (): void => {
         await expert.waitForText("This browser's storage is full");
         await field.waitForText("the expert's storage is full");
         await devTools.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: usage });
+        await expert.downloadDigest("kept.bin");
         await expert.downloadDigest("downloaded.bin");
+        await expert.clickButton("Mark as saved", 'li[data-name="downloaded.bin"]');
         assert.equal(await expert.downloadDigest("later.bin"), await computeDigest(laterPath));
         assert.equal(await expert.downloadDigest("kept.bin"), await computeDigest(keptPath));
         assert.doesNotMatch(await expert.readText(), /downloaded\.bin/);
@@ -149,7 +151,7 @@ describe("browser storage", PARALLEL, (): void => {
     Environment.run(async (environment: Environment): Promise<void> => {
       const field = await CallPage.open(environment, "field");
       await field.sendFile(createRandomFile(environment, "waiting.bin", 1000));
-      await field.waitForTransfer("waiting.bin", "offered");
+      await field.waitForTransfer("waiting.bin", "active");
       await field.page.evaluate((): void => {
         const chosen = new DataTransfer();
         chosen.items.add(new File(Array<Blob>(1000).fill(new Blob([new Uint8Array(1e6)])), "large.bin"));
@@ -160,7 +162,7 @@ describe("browser storage", PARALLEL, (): void => {
       await field.page.reload();
       await field.waitForTransfer("large.bin", "failed");
       await field.waitForText("closed while it was being prepared");
-      await field.waitForTransfer("waiting.bin", "offered");
+      await field.waitForTransfer("waiting.bin", "active");
       await field.clickButton("End call");
       await waitUntil(
         "the copies are deleted",

@@ -91,6 +91,8 @@ export function installFakeDevices(): void {
         height: HEIGHT,
         frameRate: FRAME_RATE,
       },
+      // This nonstandard member gives Firefox a fake camera beside a real microphone.
+      ...(constraints.video && { fake: true }),
     });
     const tracks = [...stream.getAudioTracks(), ...stream.getVideoTracks().map(wrapCamera)];
     openedTracks.push(...tracks);

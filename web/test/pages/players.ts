@@ -16,8 +16,8 @@ declare global {
 globalThis.addPlayer = (isAttached: boolean): void => {
   const video = (globalThis.player = document.createElement("video"));
   const host = document.createElement("div");
-  // A component's shadow tree is the hardest place in which the SDK finds an element by itself.
-  (isAttached ? host : host.attachShadow({ mode: "open" })).append(video);
+  // No query reaches an element in a closed shadow tree.
+  (isAttached ? host : host.attachShadow({ mode: "closed" })).append(video);
   document.body.replaceChildren(host);
   globalThis.presentedColors = [];
   const recordPicture = (): void => {

@@ -83,12 +83,13 @@ export class Cluster {
     await this.network.runScript("servers", `'${this.programPath}' generate '${path}'`);
   }
 
-  async startNodes(): Promise<void> {
+  async startNodes(signalingFlags: string[] = []): Promise<void> {
     const startNode = (kind: string, nodeId: number): NamespaceProcess =>
       this.network.startProcess("servers", [
         this.programPath,
         kind,
         `--config=${this.directory}/nodes/${kind}-${nodeId}/config.yaml`,
+        ...(kind === "signaling" ? signalingFlags : []),
       ]);
     for (const [index, host] of SIGNALING_HOSTS.entries()) this.nodes.set(host, startNode("signaling", index + 1));
     await this.waitUntilReady(`${SERVER_ADDRESSES[SIGNALING_HOSTS[0]]}:7403`);

@@ -102,6 +102,11 @@ export class Network extends Namespaces {
     this.links[linkIndex]?.sendCommand(state);
   }
 
+  /** Removes the address and the routes of the field peer's interface `linkIndex`, as the system does when it loses its network. */
+  async disconnectFieldInterface(linkIndex: number): Promise<void> {
+    await this.runScript("field", `ip address flush dev eth${linkIndex}`);
+  }
+
   /** Returns the bytes that each link has delivered from the field peer. */
   async readUplinkBytes(): Promise<number[]> {
     return (await this.runScript("carrier", "cat /sys/class/net/lan*/statistics/rx_bytes"))

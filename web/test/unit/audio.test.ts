@@ -111,6 +111,27 @@ test("after a stall every word is played whole and at its pitch, and the delay r
   assert.equal(states.at(-1)?.droppedMs, 0);
 });
 
+test("the replay of an interrupted word does not repeat sound from before a gap in the capture times", (): void => {
+  const queue = new PlayoutQueue(SAMPLE_RATE, 15_000);
+  const playTone = (amplitude: number, capturedAt: number, toneMs: number, renderMs: number): Float32Array => {
+    const samples = new Float32Array(toneMs * SAMPLES_PER_MS).map(
+      (_: number, index: number): number => amplitude * getToneSample(index / SAMPLES_PER_MS),
+    );
+    queue.addBlock({ samples, capturedAt, limits: { minMs: 0, maxMs: 0 } });
+    const output = new Float32Array(renderMs * SAMPLES_PER_MS);
+    queue.renderSamples(output);
+    return output;
+  };
+  playTone(0.02, 0, 100, 0);
+  playTone(0.1, 100, 100, 5000);
+  playTone(0.5, 5000, 120, 400);
+  const resumed = playTone(0.5, 5120, 300, 100);
+  for (let startMs = 10; startMs < 100; startMs += 10) {
+    const peak = Math.max(...resumed.subarray(startMs * SAMPLES_PER_MS, (startMs + 10) * SAMPLES_PER_MS));
+    assert.ok(peak > 0.4, `the amplitude at ${startMs} ms is ${peak}, expected 0.5`);
+  }
+});
+
 test("sound beyond the bound of the backlog is dropped and counted", (): void => {
   const { output, states } = simulatePlayout({ getArrivalTime: buildStall(5400, 3000), maxBacklogMs: 1000 });
   for (const { delayMs } of listWords(output)) assert.ok(delayMs <= 1100, `the delay is ${delayMs} ms`);

@@ -118,7 +118,7 @@ func (i *instance) buildConfig() native.Config {
 		OpenSource: s.files.openSource,
 		Decoder:    &decoder{device: &i.peer.media, frameDecoded: i.frameDecoded},
 		Transport:  i.record.TapTransport(s.profile.newTransport(access, i.clock)),
-		Dialer:     dialerTap{native.NewWebSocketDialer(access, nil), i.record},
+		Dialer:     dialerTap{native.NewWebSocketDialer(access, s.environment.TLS), i.record},
 		Access:     access,
 		Clock:      i.clock,
 		Tuning:     s.profile.newTuning(s.environment.Plan.NewRandom("policy", s.planned.Index, string(i.peer.side))),

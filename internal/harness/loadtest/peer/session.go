@@ -6,6 +6,7 @@ package peer
 
 import (
 	"context"
+	"crypto/tls"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -32,7 +33,9 @@ type Environment struct {
 	// Clock is the generator's clock, on which everything is measured.
 	Clock clock.Clock
 	URLs  []string
-	Keys  *token.KeySet
+	// TLS verifies the signaling nodes. If it is nil, the system's roots do.
+	TLS  *tls.Config
+	Keys *token.KeySet
 	// Directory gets one subdirectory per peer.
 	Directory string
 	// SkipDeviceSync has the meaning of faultfs.Options.SkipDeviceSync.

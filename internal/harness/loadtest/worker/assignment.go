@@ -27,6 +27,8 @@ type Assignment struct {
 type Target struct {
 	URLs     []string
 	TokenKey token.Key
+	// TLSSecret is the argument of [localcluster.NewPeerTLS] under [Workload.TLS].
+	TLSSecret string
 	// Networks holds the addresses of all nodes.
 	Networks []netip.Prefix
 	// Relays is set if the run has started the cluster, and otherwise RelayNetworks.

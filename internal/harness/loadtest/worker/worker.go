@@ -5,6 +5,7 @@ package worker
 
 import (
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net/netip"
@@ -102,6 +103,13 @@ func (s *service) Prepare(assignment Assignment, _ *subprocess.Empty) error {
 	if err := errors.Join(planErr, tracesErr, keysErr); err != nil {
 		return err
 	}
+	var tlsConfig *tls.Config
+	if assignment.TLS {
+		var err error
+		if tlsConfig, err = localcluster.NewPeerTLS(assignment.Target.TLSSecret); err != nil {
+			return err
+		}
+	}
 	shaper, err := netem.New(netem.Config{
 		Plan: plan, Traces: traces, Classify: assignment.newClassifier(),
 		GetNodeDelay: localcluster.NewDelayFunc(plan.Regions, assignment.Target.Nodes),
@@ -114,7 +122,7 @@ func (s *service) Prepare(assignment Assignment, _ *subprocess.Empty) error {
 	s.sessions, s.profiles = map[int]*peer.Session{}, assignment.listProfiles(plan)
 	s.listLabels = sync.OnceValue(func() []history.Labels { return history.ListLabels(plan) })
 	s.environment = &peer.Environment{
-		Plan: plan, Shaper: shaper, Clock: clock.NewSystem(), URLs: assignment.Target.URLs, Keys: keys,
+		Plan: plan, Shaper: shaper, Clock: clock.NewSystem(), URLs: assignment.Target.URLs, TLS: tlsConfig, Keys: keys,
 		Directory: s.directory, SkipDeviceSync: assignment.SkipPeerSync,
 	}
 	s.stopPeers = sync.OnceValue(func() error {

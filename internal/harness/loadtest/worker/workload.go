@@ -40,6 +40,8 @@ type Workload struct {
 	WebRTCShare float64
 	// Speech gives a scenario without speech that of the default format.
 	Speech bool
+	// TLS secures the peers' sockets to the signaling nodes that the run starts.
+	TLS bool
 	// SkipPeerSync has the meaning of faultfs.Options.SkipDeviceSync.
 	SkipPeerSync bool
 	// Variant applies to the sessions of the set VariantSet, by default to all.
@@ -97,6 +99,7 @@ func (w *Workload) DescribeRun(plan *scenario.Plan) *history.Run {
 	addDeviation(w.AdmissionPerSecond != 0, "admission_per_s is %g before scaling", w.AdmissionPerSecond)
 	addDeviation(w.WebRTCShare > 0, "%g%% of the sessions use WebRTC, at full bytes", 100*w.WebRTCShare)
 	addDeviation(w.Speech, "both users talk")
+	addDeviation(w.TLS, "the peers' signaling sockets use TLS")
 	addDeviation(w.SkipPeerSync, "the syncs of peers do not reach the device")
 	return run
 }

@@ -24,8 +24,8 @@ func (m *capacityMeter) setRate(rate float64) {
 	m.period = max(tuned.capacityPeriod, GetSendDuration(tuned.periodPacketCount*packetSize, rate))
 }
 
-// addSample takes a packet that would have arrived at dueAt on an empty route. capacity is the present estimate.
-func (m *capacityMeter) addSample(sample Sample, dueAt, jitter time.Duration, capacity float64) spacedPacket {
+// addSample takes a packet that would have arrived at dueAt on an empty route. capacity and linkRate are the present estimates.
+func (m *capacityMeter) addSample(sample Sample, dueAt, jitter time.Duration, capacity, linkRate float64) spacedPacket {
 	interval := max(sample.ArrivedAt-m.arrivedAt, 0)
 	if dueAt > m.arrivedAt {
 		dueAt += jitter
@@ -34,7 +34,13 @@ func (m *capacityMeter) addSample(sample Sample, dueAt, jitter time.Duration, ca
 		// the sending rate. To count all of the jitter as idle time would hide a full link.
 		dueAt += min(max(2*jitter-tuned.standingPeriod, 0), scaleDuration(jitter, 1-tuned.idleWeight))
 	}
-	otherSize := float64(sample.SkippedSize + sample.UnreportedSize)
+	otherSize := float64(sample.UnreportedSize)
+	// A long queue that is full passes small packets and drops large ones, which then have not used the link.
+	if sample.ArrivedAt-dueAt-jitter <= tuned.overshootBudget || sample.Size >= packetSize/2 {
+		// Neither have lost bytes that do not fit in the gap between the arrivals.
+		gapSize := GetSendSize(max(interval+jitter, time.Microsecond), linkRate) - float64(sample.Size)
+		otherSize += min(float64(sample.SkippedSize), max(gapSize, 0))
+	}
 	busyTime := min(max(sample.ArrivedAt-dueAt, 0)+GetSendDuration(otherSize, capacity), interval)
 	idleTime := m.forgetOver(interval - busyTime)
 	m.idleTime += idleTime

@@ -3,6 +3,8 @@ package bandwidth
 import (
 	"math"
 	"time"
+
+	"github.com/galewright/galewright/internal/wire"
 )
 
 // controlRate applies the control law: the rate is the capacity, plus what moves
@@ -38,11 +40,35 @@ func (e *Estimator) controlRate(now, elapsed time.Duration, capacity float64) {
 
 // getLeastRate lets a slow flow keep most of its frames while faster ones drain the queue that they have built.
 func (e *Estimator) getLeastRate(now time.Duration) float64 {
-	if !e.spacing.isShared() || max(e.queueDelay, e.GetStandingQueue()) >= e.getLoopDelay() ||
-		e.state == drain && now-e.drain.startedAt >= e.getTestTime()/2 {
+	if !e.spacing.isShared() {
 		return minRate
 	}
+	if max(e.queueDelay, e.GetStandingQueue()) >= e.getLoopDelay() ||
+		e.state == drain && now-e.drain.startedAt >= e.getTestTime()/2 {
+		return max(e.getDrainFloor(), minRate)
+	}
 	return max(min(tuned.startRate*tuned.decreaseGain, tuned.competingShare*e.GetLinkRate()), minRate)
+}
+
+// getReservedRate returns the rate that the flow claims in a shared queue, however the other flows behave.
+func (e *Estimator) getReservedRate() float64 {
+	return min(tuned.startRate, tuned.competingShare/3*e.GetLinkRate())
+}
+
+// getDrainFloor returns the rate below which the flow would add nothing to the drain of a shared queue.
+// The floors of all flows of a large site must fit in its link. It is 0 while the link's rate is unknown,
+// and in a queue so long that the frames which the floor allows would not be fresh.
+func (e *Estimator) getDrainFloor() float64 {
+	if math.IsInf(e.GetLinkRate(), 1) || e.GetStandingQueue() > wire.MinFreezeDuration {
+		return 0
+	}
+	return e.getReservedRate() / 4
+}
+
+// hasYielded reports whether the flow is near its floor in a drain, so that the remaining queue belongs to other flows.
+func (e *Estimator) hasYielded() bool {
+	floor := e.getDrainFloor()
+	return e.state == drain && e.spacing.isShared() && floor > minRate && e.deliveryRate*tuned.decreaseGain < floor
 }
 
 // getThreshold returns the queue that starts a drain.
@@ -84,6 +110,10 @@ func (e *Estimator) raiseLimit(elapsed time.Duration, isUncongested bool) {
 // lowerLimit yields to the other flows of a queue that is draining.
 func (e *Estimator) lowerLimit(elapsed, queue time.Duration) {
 	share := max(e.deliveryRate*tuned.yieldGain, e.drain.rate*tuned.decreaseGain)
+	if queue < tuned.reactionTime {
+		// A longer queue may come from so many flows that their reserved rates exceed the link's.
+		share = max(share, e.getReservedRate())
+	}
 	if queue < e.getLoopDelay() {
 		// Faster flows yield instead.
 		share = max(share, min(e.drain.rate*math.Sqrt(tuned.yieldGain), e.demand.MinRate))
@@ -97,14 +127,19 @@ func (e *Estimator) lowerLimit(elapsed, queue time.Duration) {
 }
 
 // approachShare moves the limit toward the flow's share of the link, from either side.
-// If bursts hide the link's rate, the flow keeps what it had.
+// If bursts hide the link's rate, the flow keeps what it had. A queue that falls may be the drain of
+// another flow, which would fail if this one took its rate. The flow joins it, so that both find the queue empty.
 func (e *Estimator) approachShare(elapsed time.Duration) {
 	share := tuned.competingShare * e.spacing.backlogged.getLinkRate()
-	if e.spacing.isUnspaced() {
+	if e.spacing.hidesLinkRate() {
 		share = e.drain.rate
 	}
 	share = min(share, max(e.limit, e.deliveryRate/tuned.decreaseGain))
-	gain := math.Pow(tuned.yieldGain, -divideDurations(elapsed, e.getLoopDelay()))
+	roundCount, change := divideDurations(elapsed, e.getLoopDelay()), e.delay.standing.getValue()-e.competition.meanDelay
+	if e.competition.meanDelay += scaleDuration(change, min(roundCount, 1)); change < -2*tuned.visibleQueue {
+		share = 0
+	}
+	gain := math.Pow(tuned.yieldGain, -roundCount)
 	e.setLimit(min(max(share, e.limit/gain), e.limit*gain))
 	e.uncongestedRoundCount = 0
 }

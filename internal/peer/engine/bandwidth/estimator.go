@@ -154,11 +154,11 @@ func (e *Estimator) GetPassedTime(arrivedAt time.Duration) time.Duration {
 }
 
 // GetQueueDelay returns how long a packet that was sent with the newest report is expected
-// to queue. It omits the queue of the flows with which the route competes.
+// to queue. It omits the queue of the flows with which the route competes, or to which it has yielded.
 func (e *Estimator) GetQueueDelay() time.Duration { return max(e.queueDelay-e.getCompetingQueue(), 0) }
 
 func (e *Estimator) getCompetingQueue() time.Duration {
-	if e.state != compete {
+	if e.state != compete && !e.hasYielded() {
 		return 0
 	}
 	return e.GetStandingQueue()
@@ -251,7 +251,7 @@ func (e *Estimator) addSamples(now time.Duration, report *Report) {
 	e.meter.setRate(e.limit)
 	baseDelay, jitter := e.delay.base.getValue(), e.delay.getJitter()
 	for _, sample := range report.Samples {
-		packet := e.meter.addSample(sample, sample.SentAt+baseDelay, jitter, e.capacity)
+		packet := e.meter.addSample(sample, sample.SentAt+baseDelay, jitter, e.capacity, e.spacing.recent.getLinkRate())
 		e.spacing.addPacket(now, packet, jitter, e.deliveryRate)
 	}
 	e.deliveryRate, e.capacity = e.meter.getRates(0, e.limit)

@@ -47,7 +47,7 @@ func (e *Estimator) handleOverflow(now time.Duration, droppedRatio float64, isTe
 	if isShared && e.depth.getPeak(jitter) > 2*tuned.visibleQueue &&
 		e.GetLossRatio(0) < tuned.maxRandomLoss*tuned.decreaseGain {
 		// A flow that ignores loss may cause the overflow, and would take everything.
-		leastRate = min(e.limit, tuned.startRate, tuned.competingShare/3*e.GetLinkRate())
+		leastRate = min(e.limit, e.getReservedRate())
 	}
 	e.setLimit(max(passedRate*tuned.yieldGain, leastRate))
 	e.uncongestedRoundCount, e.detector.ignoredUntil = 0, now

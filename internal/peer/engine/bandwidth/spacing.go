@@ -83,6 +83,10 @@ func (m *spacingMeter) addPacket(now time.Duration, packet spacedPacket, jitter 
 // isUnspaced reports whether the link delivers each burst at once, which hides its rate.
 func (m *spacingMeter) isUnspaced() bool { return m.unspacedRatio > tuned.sharedRatio }
 
+// hidesLinkRate is a stricter isUnspaced. On a fast link, jitter alone joins
+// most packets of a burst, and the others still give the right mean spacing.
+func (m *spacingMeter) hidesLinkRate() bool { return m.unspacedRatio > (1+tuned.sharedRatio)/2 }
+
 // isShared reports whether the packets wait for those of other flows.
 func (m *spacingMeter) isShared() bool {
 	if m.isIntermittent {

@@ -31,6 +31,8 @@ type drainProgress struct {
 type competition struct {
 	// emptyDelay is the base delay without the other flows' queue. A delay above toleratedDelay starts another drain.
 	emptyDelay, toleratedDelay time.Duration
+	// meanDelay is the mean of the standing delay over the last loop delay.
+	meanDelay time.Duration
 	// recentUntil is when it no longer explains a queue.
 	recentUntil time.Duration
 	// isDeep is true if the queue has exceeded reactionTime.
@@ -96,8 +98,12 @@ func (e *Estimator) observeDrain(now, elapsed, queue time.Duration) {
 // hasDrainFailed reports whether the flow has lowered its rate without an effect on the queue. Many calls in one
 // short queue can look like that, and would collapse if they competed. A short or lossy queue needs more proof.
 func (e *Estimator) hasDrainFailed(now, queue time.Duration) bool {
-	if now-e.drain.changedAt < 2*tuned.capacityPeriod+e.GetRoundTrip() ||
+	if now-e.drain.changedAt < 2*tuned.capacityPeriod+e.GetRoundTrip() || e.meter.sentAt <= e.drain.changedAt ||
 		e.deliveryRate > e.drain.rate*tuned.decreaseGain+minRate {
+		return false
+	}
+	// The long mean of an intermittent link keeps the link's rate from before a lasting fall.
+	if !e.spacing.recent.isShareBelow(tuned.sharedRatio) {
 		return false
 	}
 	depth, runRatio := divideDurations(queue, tuned.standingPeriod), e.tester.runs.GetRatio(0)
@@ -121,9 +127,11 @@ func (e *Estimator) startCompeting(now time.Duration) {
 		e.competition.emptyDelay = baseDelay
 	}
 	e.competition.emptyDelay = min(e.competition.emptyDelay, baseDelay)
-	// A flow with a fixed window yields a share of the link only if its round trip grows in proportion.
-	addedQueue := scaleDuration(e.delay.newestRoundTrip, tuned.competingShare/(1-tuned.competingShare))
-	e.competition.toleratedDelay = baseDelay + scaleDuration(e.depth.getPeak(0), tuned.targetGain) + addedQueue
+	// A flow with a fixed window yields a share of the link only if its round trip grows. Any
+	// further margin would let flows that compete only with each other build a queue in large steps.
+	addedQueue := scaleDuration(e.delay.newestRoundTrip, tuned.competingShare)
+	e.competition.toleratedDelay = baseDelay + e.depth.getPeak(0) + addedQueue
+	e.competition.meanDelay = e.delay.standing.getValue()
 	e.competition.isDeep = baseDelay+e.depth.getPeak(0) > e.competition.emptyDelay+tuned.reactionTime
 	e.state = compete
 	e.delay.acceptQueue()

@@ -12,6 +12,9 @@ const (
 	// slowDialInterval applies while media flows, and after fastDialCount dials, which is about a minute.
 	slowDialInterval = 2 * time.Second
 	fastDialCount    = 100
+	// idleDialFactor stretches the gaps of a peer that a node has shed and that needs none. Without a
+	// registry, nodes shed every socket, and each dial that succeeds is one more TLS handshake for them.
+	idleDialFactor = 4
 	// discoveryDialCount dials take about 12 s, so a short outage makes no request to the application.
 	discoveryDialCount = 20
 	// refusedDialDelay is the gap after a dial that failed outright, while other nodes are untried.
@@ -35,14 +38,19 @@ type dialState struct {
 	// longID is the newest dial that was given longDialTimeout.
 	lastID, longID SocketID
 	// count is the number of dials since a socket last worked.
-	count  int
-	nextAt time.Duration
+	count int
+	// idleNextAt postpones nextAt while isIdleAfterShedding.
+	nextAt, idleNextAt time.Duration
 }
 
 // dialIfDue returns when the next dial is due.
 func (c *Channel) dialIfDue(now time.Duration) time.Duration {
 	d := &c.dials
-	if dueAt := max(d.nextAt, c.refusals.retryAt); now < dueAt {
+	dueAt := max(d.nextAt, c.refusals.retryAt)
+	if c.isIdleAfterShedding() {
+		dueAt = max(dueAt, d.idleNextAt)
+	}
+	if now < dueAt {
 		return dueAt
 	}
 	c.cancelDials(func(pending dial) bool {
@@ -65,8 +73,14 @@ func (c *Channel) dialIfDue(now time.Duration) time.Duration {
 	if d.count > fastDialCount || c.media.state.isFlowing() {
 		interval = slowDialInterval
 	}
-	d.nextAt = now + interval/2 + time.Duration(c.random.Int64N(int64(interval)))
+	gap := interval/2 + time.Duration(c.random.Int64N(int64(interval)))
+	d.nextAt, d.idleNextAt = now+gap, now+idleDialFactor*gap
 	return d.nextAt
+}
+
+// isIdleAfterShedding reports whether the last socket ended with NODE_OVERLOADED, and nothing waits for the next.
+func (c *Channel) isIdleAfterShedding() bool {
+	return c.socket.wasShed && c.media.state.isFlowing() && len(c.requests) == 0
 }
 
 // isLongDialDue spares a sole URL that has worked for the first half minute: a browser connects to one

@@ -87,3 +87,33 @@ func TestFailureNamesEachCauseOnceUntilANodeAnswers(t *testing.T) {
 	f.HandleMessage(f.now, f.getLastDialID(), &wire.ServerMessage{Welcome: &wire.Welcome{}})
 	require.Empty(t, f.GetFailure())
 }
+
+// newShedFixture returns a channel with flowing media whose node has just closed the socket for overload.
+func newShedFixture() *fixture {
+	f := newFixture()
+	f.SetMedia(f.now, channel.MediaFlowing, "wifi")
+	f.HandleMessage(f.now, 1, &wire.ServerMessage{Error: &wire.SocketError{Code: wire.ErrorCode_NODE_OVERLOADED}})
+	return f
+}
+
+func TestShedPeerDialsRarelyWhileItNeedsNoNode(t *testing.T) {
+	f := newShedFixture()
+	f.advanceBy(80 * time.Second)
+	require.InDelta(t, 11, len(f.dialedURLs), 3)
+}
+
+func TestShedPeerDialsAsUsualOnceItNeedsANode(t *testing.T) {
+	for name, createNeed := range map[string]func(*fixture){
+		"request": func(f *fixture) { f.Submit(0, &wire.Request{}) },
+		"stall":   func(f *fixture) { f.SetMedia(f.now, channel.MediaSilent, "wifi") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newShedFixture()
+			f.advanceUntilDial()
+			dialCount := len(f.dialedURLs)
+			createNeed(f)
+			f.advanceBy(3 * time.Second)
+			require.Greater(t, len(f.dialedURLs), dialCount)
+		})
+	}
+}

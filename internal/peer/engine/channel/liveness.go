@@ -38,6 +38,8 @@ type socket struct {
 	pingSentAt      time.Duration
 	pongPending     bool
 	nodeUnavailable bool
+	// wasShed is true if the node closed the socket with NODE_OVERLOADED.
+	wasShed bool
 	// addressChangedAt is 0 once a later ping has been answered.
 	addressChangedAt time.Duration
 	// authenticator is nil unless the socket is a tunnel.
@@ -47,12 +49,6 @@ type socket struct {
 // IsResponsive reports whether a socket is open and not overdue with a pong.
 func (c *Channel) IsResponsive(now time.Duration) bool {
 	return c.socket.id != 0 && now < c.getPongDeadline()
-}
-
-// IsPrompt is IsResponsive without the backoff: a message that is sent now will probably not wait in the socket.
-func (c *Channel) IsPrompt(now time.Duration) bool {
-	s := &c.socket
-	return s.id != 0 && (!s.pongPending || now-s.pingSentAt < 2*s.roundTrip+pongMargin)
 }
 
 func (c *Channel) handlePong(now time.Duration) {

@@ -44,6 +44,8 @@ func (c *Channel) handleRefusal(now time.Duration, refusal *wire.SocketError) {
 	r.code = refusal.Code
 	r.retryAt = now + time.Duration(refusal.RetryAfterMs)*time.Millisecond
 	switch refusal.Code {
+	case wire.ErrorCode_NODE_OVERLOADED:
+		c.socket.wasShed = true
 	case wire.ErrorCode_TOKEN_EXPIRED:
 		r.nextFetchAt, r.retryAt = now, now+tokenRetryInterval
 	case wire.ErrorCode_TOKEN_INVALID, wire.ErrorCode_VERSION_UNSUPPORTED:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/harness/bulkflow"
+	"github.com/galewright/galewright/internal/harness/linkmodel"
 	"github.com/galewright/galewright/internal/harness/loadtest/trace"
 	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
 	"github.com/galewright/galewright/internal/peer/engine/control"
@@ -332,7 +333,7 @@ func measureMove(roundTrip time.Duration) measurement {
 		session.startCamera()
 		s.RunFor(15 * time.Second)
 		relay := s.newUplink(properties{Rate: rate, QueueBytes: 250_000}).up
-		session.uplinks[0].relay = relay
+		session.uplinks[0].relay = linkmodel.NewFlowQueues(relay)
 		session.uplinks[0].setBlocked(directTraffic)
 		totals, peakSize := make([]int, 10), 0
 		for range 200 {

@@ -84,10 +84,11 @@ func measureRelayedSites(sessionCount int, duration time.Duration) measurement {
 	siteSizes := []int{1, 1, 2, 1, 1, 3, 1, 1, 2, 1, 1, 4, 1}
 	return func(s *simulation) metrics {
 		relay := linkmodel.NewLink(s.Scheduler, properties{Rate: rate, QueueBytes: int(rate) / 8 / 20})
+		queues := linkmodel.NewFlowQueues(relay)
 		var residents []*session
 		for siteIndex, index := int(s.seed), 0; index < sessionCount; siteIndex++ {
 			access, isResident := s.newUplink(links[siteIndex%len(links)]), index < sessionCount*5/8
-			if access.relay, access.returnRelay = relay, relay; isResident {
+			if access.relay, access.returnRelay = queues, queues; isResident {
 				access.setBlocked(directTraffic)
 			} else {
 				s.Schedule(15*time.Second+s.DrawDuration(2*time.Second), func() { access.setBlocked(directTraffic) })

@@ -221,12 +221,13 @@ func BenchmarkOutage(b *testing.B) {
 func measureFullRelay(s *simulation) metrics {
 	const rate = 46 * mbps
 	relay := linkmodel.NewLink(s.Scheduler, properties{Rate: rate, QueueBytes: int(rate) / 8 / 20})
+	queues := linkmodel.NewFlowQueues(relay)
 	var sessions []*session
 	for index := range 40 {
 		access := s.newUplink(
 			[]properties{cellularLink, leoLink, cellularLink, geoLink, cellularLink, leoLink, cellularLink}[index%7],
 		)
-		if access.relay, access.returnRelay = relay, relay; index < 25 {
+		if access.relay, access.returnRelay = queues, queues; index < 25 {
 			access.setBlocked(directTraffic)
 		} else {
 			s.Schedule(15*time.Second+s.DrawDuration(2*time.Second), func() { access.setBlocked(directTraffic) })

@@ -6,6 +6,7 @@ import (
 	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/route"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/video"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -16,22 +17,28 @@ import (
 const (
 	// minBlindRoundTrip is the round trip from which the gain is worth the bytes.
 	minBlindRoundTrip = 250 * time.Millisecond
-	// blindInterval is the least time between blind keyframes. They are planned at 1/blindBitrateDivisor of the minimum bitrate.
-	blindInterval       = 250 * time.Millisecond
+	// blindInterval is the least time between blind keyframes.
+	blindInterval = 250 * time.Millisecond
+	// maxBlindKeyframeAge is how long one of them also serves as the standby keyframe.
+	maxBlindKeyframeAge = 450 * time.Millisecond
+	// They are planned at 1/blindBitrateDivisor of the minimum bitrate, and take at most maxBlindRate bits per second.
 	blindBitrateDivisor = 8
-	// maxBlindRate, in bits per second, and blindRateShare of the route's rate bound
-	// what they add to the queue of a link that holds its packets, whatever the encoder makes of the plan.
-	maxBlindRate   = 64_000
-	blindRateShare = 0.25
+	maxBlindRate        = 64_000
+	// blindLinkShare of the link's rate bounds what they add to the queue of a link that holds its packets.
+	blindLinkShare = 0.2
+	// blindParityRatio keeps one lost packet from wasting a whole keyframe.
+	blindParityRatio = 0.15
 	// maxBlindSize bounds the bytes of one outage, which is about a minute, and maxMeteredBlindSize those on a metered route.
 	maxBlindSize        = 500_000
 	maxMeteredBlindSize = 100_000
 )
 
 type blindState struct {
-	// nextAt is when the next keyframe may leave, and sentEnd follows the last fragment that was considered.
-	nextAt  time.Duration
-	sentEnd uint64
+	// The newest keyframe left at sentAt. Its fragments from start to end have not been queued again.
+	start, end uint64
+	sentAt     time.Duration
+	// nextAt is when the next one may leave.
+	nextAt time.Duration
 	// sentSize counts the bytes of the present outage.
 	sentSize int
 }
@@ -63,32 +70,70 @@ func (p *Plane) findBlindRoute() *route.Route {
 
 // planStandbyKeyframe plans a frame while no route answers.
 func (p *Plane) planStandbyKeyframe(best *route.Route) (bitrate wire.Bitrate, keyframe bool) {
-	bitrate, keyframe = p.planner.PlanStandbyKeyframe(p.now, best.Estimator.GetRoundTrip())
-	if p.findBlindRoute() != nil {
-		bitrate = min(bitrate, p.config.MinVideoBitrate/blindBitrateDivisor)
+	if p.findBlindRoute() == nil {
+		return p.planner.PlanStandbyKeyframe(p.now, best.Estimator.GetRoundTrip())
 	}
-	return bitrate, keyframe
+	if p.now < min(p.blind.nextAt, p.blind.sentAt+maxBlindKeyframeAge) {
+		// Delta frames can follow the newest blind keyframe only while it is the encoder's reference.
+		return 0, false
+	}
+	bitrate, keyframe = p.planner.PlanStandbyKeyframe(p.now, best.Estimator.GetRoundTrip())
+	return min(bitrate, p.config.MinVideoBitrate/blindBitrateDivisor), keyframe
 }
 
-// sendBlindKeyframe sends a copy of a new standby keyframe. The original stays queued for the end of the outage.
-func (p *Plane) sendBlindKeyframe() {
+// getBlindRate returns the rate that blind keyframes may take, whatever the encoder makes of their plan.
+func (p *Plane) getBlindRate() float64 {
+	best := p.routes.GetBest()
+	return min(best.Estimator.GetRate(), blindLinkShare*best.Estimator.GetLinkRate(), maxBlindRate)
+}
+
+// advanceBlindSending follows each ranking.
+func (p *Plane) advanceBlindSending() {
 	blind, sender, selected := &p.blind, &p.videoSender, p.findBlindRoute()
-	start := max(blind.sentEnd, sender.GetStart())
-	if blind.sentEnd = sender.GetEnd(); p.canSend() {
+	if p.canSend() {
 		blind.sentSize = 0
+		p.requeueBlindKeyframe()
 	}
-	p.routes.SetSendingBlind(selected != nil && blind.sentSize > 0)
-	if selected == nil || start == blind.sentEnd || p.now < blind.nextAt || !sender.StartsKeyframe(start) {
-		return
+	best := p.routes.GetBest()
+	canSendBlind := p.UsesBlindSending() && p.plannedAt > 0 && p.now-p.plannedAt < route.SilenceTimeout &&
+		!best.Estimator.IsIntermittent() && !p.routes.HasHeldPackets(p.now, best)
+	p.routes.SetBlindSending(canSendBlind, selected != nil && blind.sentSize > 0)
+	start := sender.GetStart()
+	if selected != nil && p.now >= blind.nextAt && blind.end <= start && start < sender.GetEnd() && sender.StartsKeyframe(start) {
+		p.sendBlindKeyframe(selected)
 	}
+}
+
+// requeueBlindKeyframe follows the end of an outage. Delta frames follow the newest blind keyframe, so it is sent again
+// unless the receiver's status has confirmed it. The receiver ignores the fragments that it already has.
+func (p *Plane) requeueBlindKeyframe() {
+	for ; p.blind.start < p.blind.end; p.blind.start++ {
+		p.videoSender.MarkLost(p.blind.start)
+	}
+}
+
+// sendBlindKeyframe sends the queued standby keyframe in one burst. The route does not track its fragments.
+func (p *Plane) sendBlindKeyframe(via *route.Route) {
+	blind, sender := &p.blind, &p.videoSender
 	// A relay forwards nothing from a new address before a check.
-	p.writer.ensureTransmission(selected.Key).Check = true
-	sentBytes := selected.GetSentBytes()
-	for index := start; index < blind.sentEnd; index++ {
-		record, elidedSize := sender.AppendCopy(p.writer.startRecord(packet.KindFragment), index)
-		p.sendRecord(selected, selectMode(index+1 < blind.sentEnd), record, elidedSize, route.Payload{})
+	p.writer.ensureTransmission(via.Key).Check = true
+	sentBytes, priorityRate := via.GetSentBytes(), p.priorityRate
+	for sender.HasRecord() {
+		var record []byte
+		var elidedSize int
+		if sender.HasParity() {
+			record, elidedSize = sender.AppendParity(p.writer.startRecord(packet.KindParity))
+		} else {
+			protection := video.Protection{Urgent: blindParityRatio}
+			record, elidedSize, _ = sender.AppendFragment(p.writer.startRecord(packet.KindFragment), protection)
+		}
+		p.sendRecord(via, selectMode(sender.HasRecord()), record, elidedSize, route.Payload{})
 	}
-	size, rate := selected.GetSentBytes()-sentBytes, min(blindRateShare*p.routes.GetBest().Estimator.GetRate(), maxBlindRate)
+	// These packets take nothing from the budget of the video that follows the outage.
+	p.priorityRate = priorityRate
+	p.planner.HandleBlindKeyframe()
+	size := via.GetSentBytes() - sentBytes
+	blind.start, blind.end, blind.sentAt = sender.GetStart(), sender.GetEnd(), p.now
 	blind.sentSize += int(size)
-	blind.nextAt = p.now + max(blindInterval, bandwidth.GetSendDuration(float64(size), rate))
+	blind.nextAt = p.now + max(blindInterval, bandwidth.GetSendDuration(float64(size), p.getBlindRate()))
 }

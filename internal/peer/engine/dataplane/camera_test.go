@@ -36,7 +36,8 @@ type camera struct {
 
 func (s *session) startCamera() *camera {
 	s.camera = &camera{session: s, byteDivisor: 100, getSize: func(plannedSize int) int { return plannedSize }}
-	s.Schedule(s.DrawDuration(frameInterval), func() { s.ScheduleEvery(frameInterval, s.camera.captureFrame) })
+	captureFrame := s.field.host.wrapHandler(s.camera.captureFrame)
+	s.Schedule(s.DrawDuration(frameInterval), func() { s.ScheduleEvery(frameInterval, captureFrame) })
 	return s.camera
 }
 

@@ -26,7 +26,10 @@ type corpusCase struct {
 	links         []properties
 	downTrace     *trace.Trace
 	hasFlowQueues bool
+	hasBatches    bool
 	competitor    bulkflow.Algorithm
+	// If competitorLeaves is true, the competitor stops when the measurement starts.
+	competitorLeaves bool
 	// The first callCount sessions have video, and the first fileCount upload a file.
 	callCount, fileCount   int
 	hasSpeech              bool
@@ -34,14 +37,18 @@ type corpusCase struct {
 	injectFault            func(*simulation, *uplink)
 	// outageTime is how long the fault blocks all packets.
 	outageTime time.Duration
+	hostLoad   hostLoad
+	// sharesHost is true if all peers pause together. startsFilesLate starts each upload during the measurement.
+	sharesHost, startsFilesLate bool
 }
 
 func (c corpusCase) String() string {
 	link := c.links[0]
 	return fmt.Sprintf("%d calls of %d-%d kbit/s, %d files, speech %t; %d kbit/s, round trip %d ms, queue %d kB, "+
-		"jitter %d ms, loss %.3f in runs of %.1f, reordering %.3f, policer %v, CoDel %t %s",
+		"jitter %d ms, loss %.3f in runs of %.1f, reordering %.3f, policer %v, CoDel %t, host %v %s",
 		c.callCount, c.minBitrate/kbps, c.maxBitrate/kbps, c.fileCount, c.hasSpeech, link.Rate/kbps, 2*link.Delay/ms,
-		link.QueueBytes/1000, link.Jitter/ms, link.Loss, link.LossBurst, link.Reorder, link.Policer, link.UsesCoDel, c.competitor)
+		link.QueueBytes/1000, link.Jitter/ms, link.Loss, link.LossBurst, link.Reorder, link.Policer, link.UsesCoDel,
+		c.hostLoad, c.competitor)
 }
 
 func (c corpusCase) buildUplinks(s *simulation) (uplinks []*uplink) {
@@ -50,6 +57,9 @@ func (c corpusCase) buildUplinks(s *simulation) (uplinks []*uplink) {
 	}
 	if c.downTrace != nil {
 		uplinks[0].down.ChangeProperties(func(p *properties) { p.Trace = c.downTrace })
+	}
+	if c.hasBatches {
+		uplinks[0].batches = &batchModel{simulation: s}
 	}
 	if c.hasFlowQueues {
 		uplinks[0].flowQueues = linkmodel.NewFlowQueues(uplinks[0].up)
@@ -61,11 +71,19 @@ func (c corpusCase) startSessions(s *simulation, uplinks []*uplink) []*session {
 	// Calls with speech stand for people, whose applications leave the minimum bitrate at its default.
 	s.minBitrate, s.maxBitrate, s.allowsThumbnail = c.minBitrate, c.maxBitrate, c.hasSpeech
 	sessions := make([]*session, max(c.callCount, c.fileCount))
+	host := s.startBusyHost(c.hostLoad)
 	for index := range sessions {
 		s.RunFor(s.DrawDuration(6 * time.Second / time.Duration(len(sessions))))
 		started := s.newSession(uplinks...)
-		if index < c.fileCount {
-			started.sendFile(started.field, 1<<30, 4)
+		for _, peer := range started.listPeers() {
+			if peer.host = host; !c.sharesHost {
+				peer.host = s.startBusyHost(c.hostLoad)
+			}
+		}
+		if sendFile := func() { started.sendFile(started.field, 1<<30, 4) }; index < c.fileCount && c.startsFilesLate {
+			s.Schedule(corpusWarmUpTime+s.DrawDuration(corpusDuration/2), sendFile)
+		} else if index < c.fileCount {
+			sendFile()
 		}
 		if index < c.callCount {
 			started.startCamera().getSize = func(plannedSize int) int {
@@ -141,7 +159,10 @@ func (c corpusCase) measure(s *simulation) metrics {
 	getCompetitorSize := func() int { return 0 }
 	if c.competitor != "" {
 		s.Schedule(s.DrawDuration(6*time.Second), func() {
-			getCompetitorSize = s.startBulkFlow(uplinks[0], c.competitor).GetDeliveredSize
+			flow := s.startBulkFlow(uplinks[0], c.competitor)
+			if getCompetitorSize = flow.GetDeliveredSize; c.competitorLeaves {
+				s.Schedule(corpusWarmUpTime-s.Now(), flow.Stop)
+			}
 		})
 	}
 	sessions := c.startSessions(s, uplinks)
@@ -175,10 +196,10 @@ func (c corpusCase) measure(s *simulation) metrics {
 			result["%speech"] += session.getTimelySpeechPercent(start) / float64(c.callCount)
 		}
 	}
-	if c.callCount > 0 && c.fileCount > 0 {
+	if c.callCount > 0 && c.fileCount > 0 && !c.startsFilesLate {
 		result["save-gap-s"] = (getSaveGap() - c.outageTime).Seconds()
 	}
-	if c.competitor == "" {
+	if c.competitor == "" || c.competitorLeaves {
 		result["%use"] = min(100*float64(usedSize)/best.usableSize, 100)
 		return result
 	}

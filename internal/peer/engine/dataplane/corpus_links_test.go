@@ -91,6 +91,18 @@ var corpusFamilies = []struct {
 		drawn.links[0].Policer = linkmodel.Policer{Rate: rate, BurstBytes: int(g.drawLogUniform(10_000, 150_000))}
 		return drawn
 	}},
+	{"busy-host", func(g *generator) corpusCase { return g.addHostLoad(g.drawAnyLoad()) }},
+	{"satellite-site", func(g *generator) corpusCase { return g.addHostLoad(g.drawSatelliteSite()) }},
+	{"batches", func(g *generator) corpusCase { return addBatches(g.drawAnyLoad()) }},
+	{"batches-satellite", func(g *generator) corpusCase { return addBatches(g.drawSatelliteSite()) }},
+	{"batches-cubic", func(g *generator) corpusCase { return addBatches(g.drawCompetition(bulkflow.CUBIC)) }},
+	{"cellular-site", (*generator).drawCellularSite},
+	{"site-beside-tcp", (*generator).drawSiteBesideTCP},
+	{"site-after-tcp", func(g *generator) corpusCase {
+		drawn := g.drawSiteBesideTCP()
+		drawn.competitorLeaves = true
+		return drawn
+	}},
 }
 
 // The recorded links of each set, by the stem of their files. The sets share no recording.
@@ -161,6 +173,36 @@ func (g *generator) drawSite() corpusCase {
 	return g.drawCalls(callCount, wire.Bitrate(callCount)*g.drawRate(500*kbps, 1800*kbps))
 }
 
+// drawSatelliteSite returns calls that fill a link with a long round trip and a deep queue.
+func (g *generator) drawSatelliteSite() corpusCase {
+	callCount := 3 + g.IntN(3)
+	drawn := g.drawCalls(callCount, wire.Bitrate(callCount)*g.drawRate(450*kbps, 700*kbps))
+	link := &drawn.links[0]
+	link.Delay, link.Jitter, link.Loss = g.drawTime(270*ms, 350*ms), min(link.Jitter, 30*ms), min(link.Loss, 0.015)
+	link.QueueBytes = int(bandwidth.GetSendSize(g.drawTime(600*ms, 2*time.Second), float64(link.Rate)))
+	drawn.startsFilesLate = g.IntN(2) == 0
+	return drawn
+}
+
+// drawCellularSite returns calls that fill a link with jitter, random loss and a deep queue.
+func (g *generator) drawCellularSite() corpusCase {
+	callCount := 3 + g.IntN(3)
+	drawn := g.drawCalls(callCount, wire.Bitrate(callCount)*g.drawRate(700*kbps, 1400*kbps))
+	link := &drawn.links[0]
+	link.Delay, link.Jitter, link.Loss = g.drawTime(25*ms, 70*ms), g.drawTime(10*ms, 30*ms), g.drawLogUniform(0.003, 0.02)
+	link.QueueBytes = int(bandwidth.GetSendSize(g.drawTime(600*ms, 2*time.Second), float64(link.Rate)))
+	drawn.startsFilesLate = g.IntN(2) == 0
+	return g.addHostLoad(drawn)
+}
+
+func (g *generator) drawSiteBesideTCP() corpusCase {
+	drawn := g.drawCellularSite()
+	link := &drawn.links[0]
+	link.Loss, link.QueueBytes = 0, int(bandwidth.GetSendSize(g.drawTime(150*ms, 800*ms), float64(link.Rate)))
+	drawn.competitor = bulkflow.CUBIC
+	return drawn
+}
+
 func (g *generator) drawAnyLoad() corpusCase {
 	if g.IntN(2) == 0 {
 		return g.drawSite()
@@ -185,6 +227,19 @@ func (g *generator) drawCompetition(competitor bulkflow.Algorithm) corpusCase {
 	link.Loss, link.Reorder, link.Delay, link.Jitter = 0, 0, g.drawTime(10*ms, 150*ms), min(link.Jitter, 20*ms)
 	link.QueueBytes = int(bandwidth.GetSendSize(g.drawTime(40*ms, 600*ms), float64(link.Rate)))
 	drawn.competitor, drawn.callCount = competitor, g.IntN(2)
+	return drawn
+}
+
+func (g *generator) addHostLoad(drawn corpusCase) corpusCase {
+	pauseTime := g.drawTime(2*ms, 30*ms)
+	drawn.hostLoad = hostLoad{pauseTime: pauseTime, runTime: g.drawTime(pauseTime, 20*pauseTime)}
+	drawn.sharesHost = g.IntN(2) == 0
+	return drawn
+}
+
+// addBatches makes each burst arrive at once, which hides the link's rate.
+func addBatches(drawn corpusCase) corpusCase {
+	drawn.hasBatches = true
 	return drawn
 }
 

@@ -58,7 +58,7 @@ func New(config Config) *Plane {
 	p := &Plane{config: config, transfers: transfer.NewManager(config.Role, config.StoreID), nextBurstAt: clock.Never}
 	p.routes = route.NewTable(route.Config{
 		Role: config.Role, Resolve: p.resolvePayload, DisableStandbys: config.DisableStandbyRepair,
-		MinVideoRate: float64(config.MinVideoBitrate),
+		MinVideoRate: float64(config.MinVideoBitrate), GetPossibleSleep: config.GetPossibleSleep,
 	})
 	p.planner = video.NewPlanner(&p.videoSender, config.getBitrates())
 	return p
@@ -115,7 +115,7 @@ func (p *Plane) HandlePeerRestart(now time.Duration) {
 	p.remoteFeatures = 0
 	p.routes.MarkPayloadsLost(route.AllPayloads)
 	p.messages.HandlePeerRestart()
-	p.speech = speechStreams{sender: p.speech.sender.Restart()}
+	p.speech = speechStreams{sender: p.speech.sender.Restart(), hasConnected: p.speech.hasConnected}
 	p.planner.Restart()
 	p.videoReceiver = video.Receiver{}
 	p.received.Frames = nil
@@ -125,6 +125,7 @@ func (p *Plane) HandlePeerRestart(now time.Duration) {
 // SetRemoteFeatures records the features of the other peer's newest control.
 func (p *Plane) SetRemoteFeatures(features wire.Features) {
 	p.remoteFeatures = features
+	p.speech.setFeatures(features)
 	p.messages.SetReceiptSupport(features.Has(wire.FeatureMessageReceipts))
 }
 

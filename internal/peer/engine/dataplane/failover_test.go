@@ -165,9 +165,11 @@ func TestFieldPeerKeepsReachingItsRelayOnALongRoute(t *testing.T) {
 	datagramCount := 0
 	session.field.checkCount = 0
 	session.field.datagramSent = func(dataplane.RouteKey, wire.Datagram) { datagramCount++ }
-	s.RunFor(time.Second)
-	require.GreaterOrEqual(t, session.field.checkCount+datagramCount, 30)
-	require.LessOrEqual(t, datagramCount, 18)
+	// The window is a multiple of the keyframe interval of 400 ms, so that the counts do not depend on its phase.
+	const secondCount = 2
+	s.RunFor(secondCount * time.Second)
+	require.GreaterOrEqual(t, session.field.checkCount+datagramCount, 30*secondCount)
+	require.LessOrEqual(t, datagramCount, 18*secondCount)
 }
 
 func TestParityCoversLossWhileReportsQueue(t *testing.T) {

@@ -61,7 +61,7 @@ func (p *Plane) sendDueFeedback() {
 	// The sender of files may be waiting for a window that has opened.
 	isWindowDue := p.feedback.sentStatus.Number > 0 &&
 		p.transfers.Receiver.GetWindow() > 2*p.feedback.sentStatus.FileWindow
-	if best := p.routes.GetBest(); best != nil && (p.feedback.isControlDue || isWindowDue) && !best.IsSilent() {
+	if best := p.routes.GetBest(); best != nil && (p.isControlDue(best) || isWindowDue && !best.IsSilent()) {
 		scope := route.PendingReports
 		if isWindowDue {
 			scope = route.AllReports
@@ -69,11 +69,21 @@ func (p *Plane) sendDueFeedback() {
 		p.writePacket(best, packet.ReportLater, p.buildFeedback(best, scope, p.feedback.isControlDue))
 	}
 	for _, via := range p.routes.GetRoutes() {
-		p.feedback.reporters = p.routes.AppendReporters(p.feedback.reporters[:0], p.now, via, route.DueReports)
-		if len(p.feedback.reporters) > 0 {
+		if p.hasReports(via, route.DueReports) {
 			p.writePacket(via, packet.Unreported, p.buildFeedback(via, route.PendingReports, false))
 		}
 	}
+}
+
+// isControlDue reports whether a control must leave on best now. On a narrow route it waits for a pending report.
+func (p *Plane) isControlDue(best *route.Route) bool {
+	return p.feedback.isControlDue && !best.IsSilent() &&
+		(!best.IsNarrow(p.now) || !p.hasReports(best, route.PendingReports) || p.hasReports(best, route.DueReports))
+}
+
+func (p *Plane) hasReports(via *route.Route, scope route.ReportScope) bool {
+	p.feedback.reporters = p.routes.AppendReporters(p.feedback.reporters[:0], p.now, via, scope)
+	return len(p.feedback.reporters) > 0
 }
 
 // buildFeedback returns a packet with the reports of scope, which is valid until

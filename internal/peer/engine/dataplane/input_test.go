@@ -104,7 +104,7 @@ func FuzzPacketReceived(f *testing.F) {
 			if deadline, _ := plane.GetDeadline(); deadline <= now {
 				t.Fatalf("the deadline is %v directly after a Poll at %v", deadline, now)
 			}
-			err := plane.HandlePacket(now, onlyRoute, body, 0, true)
+			err := plane.HandlePacket(now, onlyRoute, wire.Datagram{Bytes: body}, true)
 			if err != nil && !errors.Is(err, wire.ErrMalformed) {
 				t.Fatalf("error %v does not wrap ErrMalformed", err)
 			}
@@ -124,7 +124,7 @@ func TestSegmentOutsideItsFileIsMalformed(t *testing.T) {
 		nil, {0, 1}, buildSegment(0, 2, 0, 33), buildSegment(0, 1, 1, 0),
 		buildSegment(0, 1, 0, 34), buildSegment(0, 0, 60, 1093),
 	} {
-		if err := plane.HandlePacket(0, onlyRoute, body, 0, true); !errors.Is(err, wire.ErrMalformed) {
+		if err := plane.HandlePacket(0, onlyRoute, wire.Datagram{Bytes: body}, true); !errors.Is(err, wire.ErrMalformed) {
 			t.Errorf("segment %.12x: error %v, expected ErrMalformed", body, err)
 		}
 	}
@@ -143,7 +143,7 @@ func TestFeedbackFitsADatagramUnderScatteredLoss(t *testing.T) {
 			size = 1081
 		}
 		body := buildSegment(1<<34+number*60, chunkIndex, segmentIndex, size)
-		if err := plane.HandlePacket(time.Duration(number)*ms, onlyRoute, body, 0, true); err != nil {
+		if err := plane.HandlePacket(time.Duration(number)*ms, onlyRoute, wire.Datagram{Bytes: body}, true); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -209,7 +209,7 @@ func BenchmarkSegmentCost(b *testing.B) {
 		for now := time.Duration(0); planes[1].GetStatistics(now).ReceivedBytes < file.Size; now += time.Millisecond {
 			for index, plane := range planes {
 				pollWithoutDisk(b, plane, now, func(body []byte) error {
-					return planes[1-index].HandlePacket(now, onlyRoute, body, 0, true)
+					return planes[1-index].HandlePacket(now, onlyRoute, wire.Datagram{Bytes: body}, true)
 				})
 			}
 		}

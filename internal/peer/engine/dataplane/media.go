@@ -25,8 +25,9 @@ const (
 	parityLossGain = 5
 	minParityRatio = 0.05
 	maxParityRatio = 0.9
-	// Heavy loss comes in longer runs, so the gain grows in proportion above heavyLossRatio.
-	heavyLossRatio = 0.06
+	// Heavy loss comes in longer runs, so the gain grows in proportion above a mean of heavyLossRatio.
+	// A shorter peak is one run or an overflow, and more parity would only displace frames.
+	heavyLossRatio = 0.075
 	// urgentParityRatio protects the fragments that end a freeze, on any route that may lose them.
 	urgentParityRatio = 0.25
 	// lowRatePeriod is how long the rate must stay below the minimum bitrate to be reported.
@@ -90,7 +91,7 @@ func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe boo
 	p.planner.DiscardStale(now, best.Estimator.GetRoundTrip()/2, best.GetPacingRate(route.Video))
 	return p.planner.PlanFrame(now, video.Budget{
 		Rate: rate, IsConfirmed: best.IsConfirmed(), UnreportedTime: best.GetUnreportedTime(now),
-		PrecedesBlindSending: p.UsesBlindSending(),
+		PrecedesBlindSending: p.UsesBlindSending(), ExceedsWindow: p.routes.ExceedsWindow(),
 	})
 }
 
@@ -136,9 +137,8 @@ func getProtection(via *route.Route) (protection video.Protection) {
 		repairTime += max(via.Estimator.GetReturnQueue(), 0)
 	}
 	if repairTime >= parityRoundTrip {
-		lossRatio := via.GetLossRatio()
-		gain := parityLossGain * max(lossRatio/heavyLossRatio, 1)
-		protection.Delta = min(max(gain*lossRatio, minParityRatio), maxParityRatio)
+		gain := parityLossGain * max(via.GetMeanLossRatio()/heavyLossRatio, 1)
+		protection.Delta = min(max(gain*via.GetExpectedLossRatio(), minParityRatio), maxParityRatio)
 	}
 	if via.MayLosePackets() || protection.Delta > 0 {
 		protection.Urgent = max(min(2*protection.Delta, 1), urgentParityRatio)

@@ -30,7 +30,7 @@ func TestDifficultLinksCarryTheirCalls(t *testing.T) {
 		"a policer": {buildCalls(1, 0, policed), metrics{"%fresh": 95, "%use": 70}, metrics{"%dropped": 10, "gap-s": 1}},
 		"four uploads in a short satellite queue": {
 			buildCalls(4, 4, properties{Rate: 2 * mbps, QueueBytes: 12_500, Delay: 260 * ms, Jitter: 58 * ms, Reorder: 0.02}),
-			metrics{"%fresh": 80}, metrics{"stall-s": 1.5},
+			metrics{"%fresh": 80}, metrics{"stall-s": 0},
 		},
 		"large frames in a short satellite queue": {fastCall, metrics{"%use": 80}, metrics{"stall-s": 0}},
 		"speech at 64 kbit/s":                     {narrowCall, metrics{"%speech": 95}, metrics{"%dropped": 2}},

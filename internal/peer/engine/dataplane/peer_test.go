@@ -47,6 +47,7 @@ type peer struct {
 	session     *session
 	role        wire.Role
 	other       *peer
+	host        *busyHost
 	clockOffset time.Duration
 	directory   string
 	disk        *faultfs.Disk
@@ -100,12 +101,13 @@ func (p *peer) startInstance() {
 	config.AllowThumbnail = p.session.allowsThumbnail
 	config.BuildControl = func(time.Duration) []byte { return heartbeat }
 	started := &instance{plane: dataplane.New(config), executor: executor}
-	started.timer.Fire = func(time.Duration) {
+	handleTimer := func() {
 		if p.instance == started {
 			p.timerCount++
 			p.pollPlane()
 		}
 	}
+	started.timer.Fire = func(time.Duration) { p.host.wrapHandler(handleTimer)() }
 	p.instance = started
 	p.plane.SetIntent(p.session.paused, p.session.cancelled)
 	for _, id := range slices.Sorted(maps.Keys(p.sources)) {
@@ -238,32 +240,27 @@ func (p *peer) sendDatagram(key dataplane.RouteKey, datagram wire.Datagram) {
 		body = p.corruptPacket(body)
 	}
 	receiver, uplink := p.other, p.session.uplinks[key.Route-1]
-	deliver := func() {
+	deliver := receiver.host.wrapHandler(func() {
 		if len(control) > 0 {
 			receiver.plane.SetRemoteFeatures(wire.SupportedFeatures)
 		}
 		if len(control) > 0 && epoch > receiver.epoch {
 			receiver.adoptEpoch(epoch)
 		}
-		err := receiver.plane.HandlePacket(
-			receiver.getTime(),
-			key,
-			body,
-			datagram.ElidedSize,
-			epoch == receiver.epoch,
-		)
+		received := wire.Datagram{Bytes: body, ElidedSize: datagram.ElidedSize}
+		err := receiver.plane.HandlePacket(receiver.getTime(), key, received, epoch == receiver.epoch)
 		if !p.session.hasCorruption || !errors.Is(err, wire.ErrMalformed) {
 			p.session.requireNoError(err)
 		}
 		receiver.pollPlane()
-	}
+	})
 	switch class := directTraffic << ((key.Path + 1) % 2); {
 	case p.role == wire.Role_EXPERT && class == relayTraffic && uplink.returnRelay != nil:
-		uplink.returnRelay.SendPacket(size, func() { uplink.down.SendInClass(class, size, deliver) })
+		uplink.returnRelay.SendInFlow(p, class, size, func() { uplink.down.SendInClass(class, size, deliver) })
 	case p.role == wire.Role_EXPERT:
 		uplink.down.SendInClass(class, size, deliver)
 	case class == relayTraffic && uplink.relay != nil:
-		uplink.up.SendInClass(class, size, func() { uplink.relay.SendPacket(size, deliver) })
+		uplink.up.SendInClass(class, size, func() { uplink.relay.SendInFlow(p, class, size, deliver) })
 	case uplink.flowQueues != nil:
 		uplink.flowQueues.SendInFlow(p, class, size, deliver)
 	case uplink.batches != nil:

@@ -21,17 +21,11 @@ type incomingPacket struct {
 	isRejected, isIncomplete bool
 }
 
-// HandlePacket handles the packet of a datagram, and retains its bytes. Of another epoch,
+// HandlePacket handles a datagram without its header, and retains its bytes. Of another epoch,
 // only reports, probes and audio count. An error wraps wire.ErrMalformed.
-func (p *Plane) HandlePacket(
-	now time.Duration,
-	key RouteKey,
-	bytes []byte,
-	elidedSize int,
-	isCurrentEpoch bool,
-) error {
+func (p *Plane) HandlePacket(now time.Duration, key RouteKey, received wire.Datagram, isCurrentEpoch bool) error {
 	p.now = now
-	header, records, err := packet.ParseHeader(bytes)
+	header, records, err := packet.ParseHeader(received.Bytes)
 	incoming := incomingPacket{header: header, via: p.routes.FindRoute(key), isCurrentEpoch: isCurrentEpoch}
 	if err != nil || incoming.via == nil {
 		return err
@@ -51,9 +45,9 @@ func (p *Plane) HandlePacket(
 	}
 	isRecorded := incoming.arrivals != nil && !incoming.isIncomplete
 	if isRecorded {
-		incoming.arrivals.AddPacket(now, header, incoming.isRejected)
+		incoming.arrivals.AddPacket(now-received.Age, header, incoming.isRejected)
 	}
-	p.routes.HandlePacket(now, incoming.via, header, len(bytes)+elidedSize)
+	p.routes.HandlePacket(now, incoming.via, header, len(received.Bytes)+received.ElidedSize)
 	if isRecorded && header.Mode == packet.Probe && p.routes.AcceptProbe(now, incoming.arrivals) &&
 		!slices.Contains(p.feedback.probedRoutes, incoming.via) {
 		p.feedback.probedRoutes = append(p.feedback.probedRoutes, incoming.via)

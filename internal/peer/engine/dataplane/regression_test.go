@@ -16,7 +16,7 @@ func TestPieceInsideAJoinedRecordIsMalformed(t *testing.T) {
 	plane := newActivePlane(wire.Role_FIELD, buildFileInfo(1), buildFileInfo(1))
 	header := packet.Header{Mode: packet.ReportLater, Route: 1}.AppendTo(nil)
 	body := append(packet.StartPiece(packet.StartPiece(header, 0, 1), 0, 15), "retained"...)
-	require.ErrorIs(t, plane.HandlePacket(0, onlyRoute, body, 0, true), wire.ErrMalformed)
+	require.ErrorIs(t, plane.HandlePacket(0, onlyRoute, wire.Datagram{Bytes: body}, true), wire.ErrMalformed)
 }
 
 func TestProbesQueuedBeforeTheFirstPayloadDoNotLowerTheRate(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
-	"path"
 	"strconv"
 	"testing"
 	"time"
@@ -60,7 +59,7 @@ func TestMeasurementsHaveNoGrossFailure(t *testing.T) {
 		},
 		"a backup is idle until needed": {measureBackup, nil, metrics{"MB/h": 1, "gap-p90": 0.6}},
 		"a full relay drops little": {
-			measureFullRelay, metrics{"%fresh": 95}, metrics{"%dropped": 1},
+			measureFullRelay, metrics{"%fresh": 95}, metrics{"%dropped": 0.35},
 		},
 		"a full site with a short queue does not collapse": {
 			measureFault(12, injectNothing, properties{Rate: 5760 * kbps, QueueBytes: 50_000, Delay: 40 * ms}),
@@ -118,20 +117,9 @@ func TestMeasurementsHaveNoGrossFailure(t *testing.T) {
 	}
 }
 
-// knownMisses holds the seeds that miss a bound, each with a limit of its own. The key is the name of the subtest.
-var knownMisses = map[string]metrics{
-	// The bound is 97.
-	"files_of_a_full_satellite_site_are_saved/1": {"%fresh": 96},
-	// The bound is 1.45.
-	"parity_repairs_a_satellite_link/5": {"overhead": 1.46},
-	// The bound is 0.
-	"TestFileLeavesRoomForVideoOnALinkThatHasFaded/3": {"stall-s": 4},
-}
-
-// requireBounds fails the test unless each seed meets each bound, or its limit in knownMisses.
+// requireBounds fails the test unless each seed meets each bound.
 func requireBounds(t *testing.T, measure measurement, atLeast, atMost metrics) {
 	t.Helper()
-	name := path.Base(t.Name())
 	for index := range *boundedSeedCount {
 		t.Run(fmt.Sprint(index+1), func(t *testing.T) {
 			t.Parallel()
@@ -139,9 +127,6 @@ func requireBounds(t *testing.T, measure measurement, atLeast, atMost metrics) {
 			t.Log(result)
 			for sign, bounds := range map[float64]metrics{1: atLeast, -1: atMost} {
 				for unit, bound := range bounds {
-					if limit, isKnown := knownMisses[fmt.Sprint(name, "/", index+1)][unit]; isKnown {
-						bound = limit
-					}
 					if value, isMeasured := result[unit]; !isMeasured || sign*(value-bound) < 0 {
 						t.Errorf("%s is %.3f, which misses the bound %v", unit, value, bound)
 					}

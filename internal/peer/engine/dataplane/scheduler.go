@@ -21,7 +21,7 @@ const (
 func (p *Plane) sendPayloads() {
 	p.nextBurstAt = clock.Never
 	best := p.routes.GetBest()
-	p.sendBlindKeyframe()
+	p.advanceBlindSending()
 	p.sendSpeech()
 	if p.canSend() {
 		p.sendMessages(best)

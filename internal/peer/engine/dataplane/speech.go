@@ -23,10 +23,16 @@ const (
 	speechBacklogShare = 0.5
 	minCatchUpGain     = 1.5
 	maxCatchUpGain     = 8
+	// Until reports confirm the rate after an outage, restartCatchUpGain leaves room for the pictures of a whole site.
+	restartCatchUpGain = 3
 	// Speech waits at the sender while reports show maxSpeechQueue in the link, which would delay the reports of the
 	// other direction too, and after maxUnreportedSpeech without any report.
 	maxSpeechQueue      = 500 * time.Millisecond
 	maxUnreportedSpeech = 6 * time.Second
+	// Speech that has waited for yieldingSpeechAge lets reports pass: it keeps their queue short, and
+	// each of its records takes at most maxYieldingRecordTime of the link.
+	yieldingSpeechAge     = time.Second
+	maxYieldingRecordTime = 150 * time.Millisecond
 	// On a route that a backlog may fill, video stops for videoYieldTime after a packet has left lateSpeechAge late.
 	lateSpeechAge  = 400 * time.Millisecond
 	videoYieldTime = 700 * time.Millisecond
@@ -50,6 +56,10 @@ type speechStreams struct {
 	videoResumesAt time.Duration
 	// isStatusDue is true if a record has arrived since the receiver's newest status.
 	isStatusDue bool
+	// hasConnected is true once a route to any instance of the other peer has worked. Earlier audio precedes the call.
+	hasConnected bool
+	// hasFeatures is true once the other peer's instance has announced its features, even none.
+	hasFeatures bool
 }
 
 // SendAudio queues a copy of an audio packet.
@@ -63,20 +73,35 @@ func (p *Plane) SendAudio(now time.Duration, audio wire.AudioPacket) {
 // DiscardAudio forgets the audio that has not arrived yet.
 func (p *Plane) DiscardAudio() { p.speech.sender.DiscardAll() }
 
+// setFeatures discards the waiting packets if the listener's release cannot play a backlog.
+func (s *speechStreams) setFeatures(features wire.Features) {
+	if !s.hasFeatures && !features.Has(wire.FeatureSpeechRepair) {
+		s.sender.DiscardAll()
+	}
+	s.hasFeatures = true
+}
+
 // sendSpeech also sends on a silent route, because the link may only hold its packets, or lose only the reports.
 func (p *Plane) sendSpeech() {
 	sender, best := &p.speech.sender, p.routes.GetBest()
-	if sender.DiscardExpired(p.now); !p.remoteFeatures.Has(wire.FeatureSpeechRepair) {
-		p.sendUnrepairedAudio(best)
+	sender.DiscardExpired(p.now)
+	p.speech.hasConnected = p.speech.hasConnected || p.speech.hasFeatures || p.canSend()
+	if !p.remoteFeatures.Has(wire.FeatureSpeechRepair) {
+		// In a call, packets wait until the listener's features are known.
+		if p.speech.hasFeatures || !p.speech.hasConnected {
+			p.sendUnrepairedAudio(best)
+		}
 		return
 	}
 	for p.epoch != 0 && best != nil && sender.HasRecord() && p.acceptsSpeech(best) {
 		sourceRate := max(float64(p.speech.sourceRate.getRate(p.now)), 1)
-		if dueAt := p.speech.sentAt + getSpeechInterval(best, p.speech.sentSize, sourceRate); dueAt > p.now {
+		if dueAt := p.speech.sentAt + p.getSpeechInterval(best, sourceRate); dueAt > p.now {
 			p.nextBurstAt = min(p.nextBurstAt, dueAt)
 			return
 		}
-		if sender.GetQueuedAge(p.now) >= lateSpeechAge && best.Estimator.GetRate() < maxCatchUpGain*sourceRate {
+		// During an outage and just after it, the rate says nothing about the link.
+		isNarrow := best.Estimator.GetRate() < maxCatchUpGain*sourceRate && !best.IsSilent() && !best.IsRestarting()
+		if isNarrow && sender.GetQueuedAge(p.now) >= lateSpeechAge {
 			p.speech.videoResumesAt = p.now + videoYieldTime
 		}
 		parityRatio, mode := getSpeechParity(best, sourceRate), packet.ReportLater
@@ -84,7 +109,7 @@ func (p *Plane) sendSpeech() {
 			mode = packet.ReportNow
 		}
 		record := p.writer.startRecord(packet.KindSpeech)
-		record, id := sender.AppendRecord(record, best.GetMaxSize()-packet.MaxHeaderSize, parityRatio)
+		record, id := sender.AppendRecord(record, p.getMaxSpeechSize(best), parityRatio)
 		p.sendRecord(best, mode, record, 0, route.Payload{Kind: packet.KindSpeech, ID: id})
 		p.speech.sentAt, p.speech.sentSize = p.now, len(record)
 	}
@@ -94,9 +119,27 @@ func (p *Plane) sendSpeech() {
 func (p *Plane) acceptsSpeech(selected *route.Route) bool {
 	unreportedTime := selected.GetUnreportedTime(p.now)
 	if unreportedTime < route.SilenceTimeout {
+		if selected.MeasureSpeechQueue(p.now, p.speech.sentAt) && p.speechYieldsToReports() {
+			selected.HandleHeldSpeech(p.now)
+			return false
+		}
 		return selected.Estimator.GetQueueDelay() < maxSpeechQueue
 	}
 	return unreportedTime < maxUnreportedSpeech
+}
+
+// speechYieldsToReports reports whether the waiting speech is late already, and the other peer's video or files need reports.
+func (p *Plane) speechYieldsToReports() bool {
+	return p.feedback.needsStatus && p.speech.sender.GetQueuedAge(p.now) >= yieldingSpeechAge
+}
+
+// getMaxSpeechSize returns the size limit of the next record on selected.
+func (p *Plane) getMaxSpeechSize(selected *route.Route) int {
+	maxSize := selected.GetMaxSize() - packet.MaxHeaderSize
+	if p.speechYieldsToReports() {
+		return min(maxSize, int(bandwidth.GetSendSize(maxYieldingRecordTime, selected.Estimator.GetCapacity())))
+	}
+	return maxSize
 }
 
 // sendUnrepairedAudio sends each packet at most once, to a peer that has not announced wire.FeatureSpeechRepair.
@@ -108,15 +151,26 @@ func (p *Plane) sendUnrepairedAudio(best *route.Route) {
 	p.speech.sender.DiscardAll()
 }
 
-// getSpeechInterval returns the time from a record of previousSize bytes to the next one on selected.
-func getSpeechInterval(selected *route.Route, previousSize int, sourceRate float64) time.Duration {
+// getSpeechInterval returns the time from the newest record to the next one on selected.
+func (p *Plane) getSpeechInterval(selected *route.Route, sourceRate float64) time.Duration {
 	rate := selected.Estimator.GetRate()
 	interval := min(bandwidth.GetSendDuration(speechHeaderSize, speechHeaderShare*rate), maxSpeechInterval)
 	if selected.IsOverdue() {
 		interval = maxSpeechInterval
+	} else if p.videoSender.HasRecord() && selected.CanSend(route.Video) {
+		// Speech would otherwise queue behind that video. On a narrow link, the
+		// two packets are also the only burst from which the estimator learns the link's rate.
+		interval = 0
+	}
+	if p.isControlDue(selected) || p.hasReports(selected, route.DueReports) {
+		// The feedback needs a datagram anyway.
+		interval = 0
 	}
 	backlogRate := max(speechBacklogShare*rate, min(rate, maxCatchUpGain*sourceRate), minCatchUpGain*sourceRate)
-	return max(interval, bandwidth.GetSendDuration(float64(previousSize), backlogRate))
+	if selected.IsRestarting() {
+		backlogRate = min(backlogRate, restartCatchUpGain*sourceRate)
+	}
+	return max(interval, bandwidth.GetSendDuration(float64(p.speech.sentSize), backlogRate))
 }
 
 // getSpeechParity returns the number of parity symbols that a packet earns on selected.
@@ -143,17 +197,19 @@ func (p *Plane) handleSpeechRecord(kind packet.Kind, body []byte) (err error) {
 	switch kind {
 	case packet.KindSpeech:
 		p.received.Audio, err = p.speech.receiver.HandleRecord(body, p.received.Audio)
-		p.received.SkippedAudioCount += p.speech.receiver.TakeSkippedCount()
 		p.speech.isStatusDue = true
+		// The record can overtake the announcement of its feature.
+		if !p.speech.hasFeatures {
+			p.remoteFeatures |= wire.FeatureSpeechRepair
+		}
 	case packet.KindSpeechStatus:
 		var status speech.Status
 		if status, err = speech.ParseStatus(body); err == nil {
 			p.speech.sender.HandleStatus(status)
 		}
 	default:
-		if audio := speech.ParseSymbol(body); len(audio.Payload) > 0 {
-			p.received.Audio = append(p.received.Audio, audio)
-		}
+		p.received.Audio = p.speech.receiver.HandleUnnumbered(body, p.received.Audio)
 	}
+	p.received.SkippedAudioCount += p.speech.receiver.TakeSkippedCount()
 	return err
 }

@@ -24,6 +24,8 @@ type Config struct {
 	// DisableStandbyRepair leaves only probes on the paths that are not in use. It is off because each loss of
 	// a direct route then causes a stall (journal/route-scheduling.md). Turn it on to model other products.
 	DisableStandbyRepair bool
+	// GetPossibleSleep returns the total time for which the clock may have stopped. It may be nil.
+	GetPossibleSleep func() time.Duration
 	// BuildControl returns an encoded wire.Control of at most wire.MaxControlSize bytes. The Plane copies it.
 	BuildControl func(now time.Duration) []byte
 }

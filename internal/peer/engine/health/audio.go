@@ -11,6 +11,7 @@ type AudioMonitor struct {
 	dueSince time.Duration
 	// mutedAt is the newest muted instant, or 0.
 	mutedAt time.Duration
+	isMuted bool
 }
 
 // RecordPacket records a packet.
@@ -32,6 +33,14 @@ func (m *AudioMonitor) ResetTimeout(now time.Duration) {
 	if m.HasSource() {
 		m.dueSince = now
 	}
+}
+
+// SetMuted records the user's choice. A mute lasts until the call that ends it.
+func (m *AudioMonitor) SetMuted(now time.Duration, isMuted bool) {
+	if m.isMuted {
+		m.ResetTimeout(now)
+	}
+	m.isMuted = isMuted
 }
 
 // WasMutedSince reports whether ResetTimeout was called for a time after instant.

@@ -24,8 +24,11 @@ type PlayoutMonitor struct {
 	// transitDelay is the age of the newest packet at its delivery, and backlog the audio that waits in the player.
 	transitDelay, deliveredAt time.Duration
 	backlog, reportedAt       time.Duration
-	// excessiveDelay is the newest delay above maxSpeechDelay, as of lateAt.
-	excessiveDelay, lateAt time.Duration
+	// callbackDelay is the time for which a packet waited for the application's callback, as of calledAt.
+	callbackDelay, calledAt time.Duration
+	// lateAt is the newest time with a delay above maxSpeechDelay. excessiveDelay is the greatest since peakAt,
+	// because a backlog arrives in a burst whose last packet is the least late.
+	excessiveDelay, peakAt, lateAt time.Duration
 	// droppedDuration sums the drops that have followed each other within dropNoticeDuration, the last at droppedAt.
 	droppedDuration, droppedAt time.Duration
 }
@@ -33,6 +36,12 @@ type PlayoutMonitor struct {
 // HandlePacket records a packet that reaches the player age after its capture.
 func (m *PlayoutMonitor) HandlePacket(now, age time.Duration) {
 	m.transitDelay, m.deliveredAt = age, now
+	m.measureDelay(now)
+}
+
+// HandleCallbackDelay records that a packet has waited for delay between its delivery and the application's callback.
+func (m *PlayoutMonitor) HandleCallbackDelay(now, delay time.Duration) {
+	m.callbackDelay, m.calledAt = delay, now
 	m.measureDelay(now)
 }
 
@@ -69,8 +78,14 @@ func (m *PlayoutMonitor) measureDelay(now time.Duration) {
 	} else if delay > measurementLifetime/2 {
 		delay += m.transitDelay + now - m.deliveredAt
 	}
-	if delay > maxSpeechDelay {
-		m.excessiveDelay, m.lateAt = delay, now
+	if now-m.calledAt < measurementLifetime {
+		delay += m.callbackDelay
+	}
+	if delay <= maxSpeechDelay {
+		return
+	}
+	if m.lateAt = now; delay >= m.excessiveDelay || now-m.peakAt >= measurementLifetime {
+		m.excessiveDelay, m.peakAt = delay, now
 	}
 }
 

@@ -1,6 +1,7 @@
 package ladder
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/paths"
@@ -32,6 +33,8 @@ type Ladder struct {
 	timedSince time.Duration
 	// helpfulAt is when a step could last have helped.
 	helpfulAt time.Duration
+	// activeKind is that of the newest active path. It outlasts a rejoin, after which no path is active.
+	activeKind wire.PathKind
 }
 
 // New returns a ladder at the wait step.
@@ -64,7 +67,9 @@ func (l *Ladder) trackPosition(input *Input) {
 	if input.Now-l.helpfulAt > resetTimeout {
 		l.position, l.timedSince = wire.Step_WAIT, input.Now
 	}
-	if grant := input.Grant; grant.GetEpoch() != l.epoch {
+	grant := input.Grant
+	l.activeKind = cmp.Or(grant.FindPath(wire.PathID(grant.ActivePath)).GetKind(), l.activeKind)
+	if grant.GetEpoch() != l.epoch {
 		l.epoch = grant.GetEpoch()
 		if grant.Step > wire.Step_WAIT && grant.Reason != wire.Reason_PATH_SWITCH {
 			l.position, l.timedSince, l.helpfulAt = min(grant.Step, wire.Step_REJOIN), input.Now, input.Now
@@ -75,7 +80,8 @@ func (l *Ladder) trackPosition(input *Input) {
 func (l *Ladder) getNextStep(grant *wire.Grant) wire.Step {
 	switch {
 	case l.position == wire.Step_REJOIN:
-		return wire.Step_PATH_RESTART
+		// The backoff of new paths is long by now, so the next one is of the kind that has worked.
+		return GetStep(l.activeKind)
 	case grant.FindPath(wire.PathID(grant.ActivePath)).GetKind() == wire.PathKind_RELAY:
 		// The session has had a direct path all along, and it has not worked.
 		return max(l.position+1, wire.Step_RELAY_FALLBACK)

@@ -63,6 +63,15 @@ func TestRelayedSessionSkipsPathRestart(t *testing.T) {
 	require.Equal(t, wire.Step_RELAY_FALLBACK, steps[0])
 }
 
+func TestRelayedSessionFollowsARejoinWithARelayPath(t *testing.T) {
+	steps := listSteps(func(input *ladder.Input) {
+		if input.Grant.Paths[0].Kind = wire.PathKind_RELAY; input.Grant.Step == wire.Step_REJOIN {
+			input.Grant.ActivePath = 0
+		}
+	})
+	require.Equal(t, []wire.Step{wire.Step_RELAY_FALLBACK, wire.Step_REJOIN, wire.Step_RELAY_FALLBACK}, steps)
+}
+
 func TestStalledDecoderGoesToRejoin(t *testing.T) {
 	steps := listSteps(func(input *ladder.Input) { input.Stall = wire.Reason_DECODER_STALLED })
 	require.Equal(t, wire.Step_REJOIN, steps[0])

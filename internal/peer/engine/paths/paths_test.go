@@ -28,7 +28,7 @@ func (o *recordedOutput) SetRemoteDescription(id wire.PathID, _ []byte) {
 
 // newGrant has the direct path 1 and the relay path 2.
 func newGrant(activePath uint32) *wire.Grant {
-	return &wire.Grant{ActivePath: activePath, PreferredPath: activePath, Paths: []*wire.Path{
+	return &wire.Grant{Version: 1, ActivePath: activePath, PreferredPath: activePath, Paths: []*wire.Path{
 		{Id: 1, Kind: wire.PathKind_DIRECT, InUse: activePath == 1},
 		{Id: 2, Kind: wire.PathKind_RELAY, InUse: activePath == 2},
 	}}
@@ -108,9 +108,41 @@ func TestPlans(t *testing.T) {
 	abandoned := newGrant(1)
 	abandoned.PreferredPath, abandoned.Paths[1].InUse = 2, true
 	require.Equal(t, paths.Plan{Promote: 1}, planAfter(abandoned, 1, 4*time.Second), "a switch that timed out")
-	for activePath, expected := range map[uint32]paths.Plan{1: {Drop: 2}, 2: {AddRelay: true}} {
+	for _, activePath := range []uint32{1, 2} {
 		grant := newGrant(activePath)
 		grant.Paths[1].Retired = true
-		require.Equal(t, expected, planAfter(grant, 0, 0))
+		require.Equal(t, paths.Plan{AddRelay: true}, planAfter(grant, 0, 0))
 	}
+}
+
+// listOpenPaths returns the paths of grant as opened, retired and last answered at start.
+func listOpenPaths(grant *wire.Grant) (open []paths.Path) {
+	for _, path := range grant.Paths {
+		open = append(open, paths.Path{Path: path, OpenedAt: start, RetiredAt: start, AnsweredAt: start})
+	}
+	return open
+}
+
+func TestSilentRetiredStandbyIsDroppedIfTheRegistryAddsNoneBesideIt(t *testing.T) {
+	grant, planner := newGrant(1), paths.NewPlanner(true)
+	grant.Paths[1].Retired = true
+	open := listOpenPaths(grant)
+	planner.HandleRefusal(&wire.AddPath{Kind: wire.PathKind_RELAY, GrantVersion: grant.Version})
+	require.Zero(t, planner.PlanPaths(start+500*time.Millisecond, 0, grant, open, 0))
+	require.Equal(t, paths.Plan{Drop: 2}, planner.PlanPaths(start+time.Second, 0, grant, open, 0))
+}
+
+func TestStandbyOutlivesItsReplacementOnlyWhileItMayBeNeeded(t *testing.T) {
+	grant := newGrant(1)
+	grant.Paths[1].Retired = true
+	grant.Paths = append(grant.Paths, &wire.Path{Id: 3, Kind: wire.PathKind_RELAY})
+	planAt := func(elapsed time.Duration, evidencePath wire.PathID) paths.Plan {
+		return paths.NewPlanner(true).PlanPaths(start+elapsed, 0, grant, listOpenPaths(grant), evidencePath)
+	}
+	require.Zero(t, planAt(10*time.Second, 0), "an outage")
+	require.Zero(t, planAt(10*time.Second, 2), "it carries the session")
+	require.Equal(t, paths.Plan{Drop: 2}, planAt(10*time.Second, 3))
+	require.Equal(t, paths.Plan{Drop: 2}, planAt(20*time.Second, 0), "a long outage must not hold a drain")
+	grant.Paths[1].Retired = false
+	require.Equal(t, paths.Plan{Drop: 2}, planAt(0, 1), "it was reinstated")
 }

@@ -15,6 +15,8 @@ const (
 	// For a relay path that has never answered, or must replace a retired one, it starts at connectTimeout
 	// and doubles with each replacement.
 	connectTimeout, replacementTimeout = 15 * time.Second, 4 * time.Minute
+	// answerTimeout spans three heartbeats. A dead relay has been silent for as long when its paths are retired.
+	answerTimeout = time.Second
 )
 
 // Plan lists the requests that would give a session the paths that it should have.
@@ -36,11 +38,21 @@ type Planner struct {
 	// unconnected is the newest relay path that was dropped without an answer, and connectTimeout that of the next.
 	unconnected    wire.PathID
 	connectTimeout time.Duration
+	// refusedVersion is that of the newest grant to which the registry would not add a path.
+	refusedVersion uint64
 }
 
 // NewPlanner returns a Planner. Unless keepsStandby is true, it keeps no idle relay path.
 func NewPlanner(keepsStandby bool) *Planner {
 	return &Planner{keepsStandby: keepsStandby, connectTimeout: connectTimeout}
+}
+
+// HandleRefusal records that request, which may be nil, was stale.
+// A registry of an earlier release adds no spare path beside a retired one.
+func (p *Planner) HandleRefusal(request *wire.AddPath) {
+	if request.GetKind() == wire.PathKind_RELAY {
+		p.refusedVersion = request.GrantVersion
+	}
 }
 
 // PlanPaths returns the requests that are due. evidencePath is the path of the newest evidence, or 0 during an outage.
@@ -53,20 +65,18 @@ func (p *Planner) PlanPaths(now, roundTrip time.Duration, grant *wire.Grant, ope
 	if isSteady && proven != nil && (proven.Id != grant.ActivePath || proven.Id != grant.PreferredPath) {
 		plan.Promote = evidencePath
 	}
-	expectedRelayCount := 0
 	active := grant.FindPath(wire.PathID(grant.ActivePath))
-	switch {
-	case p.keepsStandby && active == proven && active.GetKind() == wire.PathKind_RELAY && p.staysRelayed(now, open):
-		expectedRelayCount = 2
-	case p.keepsStandby || active.GetRetired():
-		expectedRelayCount = 1
-	}
+	expectedRelayCount := p.countExpectedRelays(now, open, active, proven)
 	plan.AddDirect = grant.CountUsablePaths(wire.PathKind_DIRECT) == 0
-	plan.AddRelay = p.needsRelay(grant, expectedRelayCount)
-	for _, path := range open {
-		// A working session gives a relay that was only late the time to be reinstated.
-		isLost := path.Retired && (evidencePath == 0 || now-path.RetiredAt >= promotionDelay)
-		isUnneeded := isLost || path.Kind == wire.PathKind_RELAY && expectedRelayCount == 0
+	// A retired relay may only be cut off from the registry, so in an outage its path stays beside the replacement.
+	canAddRelay := !grant.HasSparePath(wire.PathKind_RELAY) ||
+		evidencePath == 0 && grant.AcceptsSparePath(wire.PathKind_RELAY) && grant.Version != p.refusedVersion
+	needsRelay := p.needsRelay(grant, expectedRelayCount)
+	plan.AddRelay = needsRelay && canAddRelay
+	for index, path := range open {
+		isUnneeded := path.Kind == wire.PathKind_RELAY && expectedRelayCount == 0 ||
+			evidencePath == 0 && isLostInOutage(now, path, needsRelay && !canAddRelay) ||
+			evidencePath != 0 && isReplaced(now, path, open[index+1:])
 		id := wire.PathID(path.Id)
 		// While an attempt cannot complete, a path stays in use even if it never connects.
 		if id != evidencePath && (isUnneeded && !path.InUse || !p.IsLinkNarrow && p.trackSilence(now, path, active)) {
@@ -76,12 +86,42 @@ func (p *Planner) PlanPaths(now, roundTrip time.Duration, grant *wire.Grant, ope
 	return plan
 }
 
+// countExpectedRelays returns the number of relay paths to keep. proven is the path of the newest evidence, or nil.
+func (p *Planner) countExpectedRelays(now time.Duration, open []Path, active, proven *wire.Path) int {
+	switch {
+	case p.keepsStandby && active == proven && active.GetKind() == wire.PathKind_RELAY && p.staysRelayed(now, open):
+		return 2
+	case p.keepsStandby || active.GetRetired():
+		return 1
+	default:
+		return 0
+	}
+}
+
+// isLostInOutage reports whether path is retired and silent, and either blocksReplacement or has delayed a drain for
+// long. Each new epoch begins without evidence, even if the path still carries the session.
+func isLostInOutage(now time.Duration, path Path, blocksReplacement bool) bool {
+	isSilent := path.AnsweredAt == 0 || now-path.AnsweredAt >= answerTimeout
+	return path.Retired && isSilent && (blocksReplacement || now-path.RetiredAt >= connectTimeout)
+}
+
+// isReplaced reports whether a working session should give up path, if that is spare.
+func isReplaced(now time.Duration, path Path, newer []Path) bool {
+	if path.Retired {
+		// A relay that was only late gets the time to be reinstated.
+		return now-path.RetiredAt >= promotionDelay
+	}
+	return slices.ContainsFunc(newer, func(other Path) bool {
+		return other.Kind == path.Kind && !other.InUse && !other.Retired
+	})
+}
+
 // needsRelay reports whether a relay path must be added to reach expectedCount.
 func (p *Planner) needsRelay(grant *wire.Grant, expectedCount int) bool {
 	if p.IsLinkNarrow {
 		expectedCount = min(expectedCount, 1)
 	}
-	return grant.CountUsablePaths(wire.PathKind_RELAY) < expectedCount && !grant.HasSparePath(wire.PathKind_RELAY)
+	return grant.CountUsablePaths(wire.PathKind_RELAY) < expectedCount
 }
 
 // staysRelayed reports whether the direct path has never worked, or has had connectTimeout to return.

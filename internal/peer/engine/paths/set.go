@@ -81,7 +81,8 @@ func (s *Set) Synchronize(now time.Duration, grant, newest *wire.Grant) (hasOpen
 		id := wire.PathID(config.Id)
 		granted := grant.FindPath(id)
 		if granted != nil && !s.IsOpen(id) && !slices.Contains(s.closed, id) {
-			s.open = append(s.open, &openPath{Path: Path{Path: granted, OpenedAt: now}, relayID: config.RelayId})
+			opened := Path{Path: granted, OpenedAt: now, RetiredAt: now}
+			s.open = append(s.open, &openPath{Path: opened, relayID: config.RelayId})
 			s.output.OpenPath(config)
 			hasOpened = true
 		}

@@ -40,10 +40,14 @@ type Publisher struct {
 	wasFrozen             bool
 }
 
-// IsDue reports whether a Status with this status and reason should be built and passed to Publish.
-func (p *Publisher) IsDue(now time.Duration, status wire.Status, reason wire.Reason) bool {
-	isReasonDue := reason != p.published.Reason && now-p.reasonAt >= reasonInterval
+// IsDue reports whether a Status with this status and these reasons should be built and passed to Publish.
+func (p *Publisher) IsDue(now time.Duration, status wire.Status, reason, audioReason wire.Reason) bool {
+	isReasonDue := p.hasOtherReasons(reason, audioReason) && now-p.reasonAt >= reasonInterval
 	return status != p.published.Status || isReasonDue || now-p.publishedAt >= detailInterval
+}
+
+func (p *Publisher) hasOtherReasons(reason, audioReason wire.Reason) bool {
+	return reason != p.published.Reason || audioReason != p.published.AudioReason
 }
 
 // Publish reports whether current differs from the last status.
@@ -51,7 +55,7 @@ func (p *Publisher) Publish(now time.Duration, current Status) bool {
 	if current == p.published {
 		return false
 	}
-	if current.Status != p.published.Status || current.Reason != p.published.Reason {
+	if current.Status != p.published.Status || p.hasOtherReasons(current.Reason, current.AudioReason) {
 		p.reasonAt = now
 	}
 	p.published, p.publishedAt = current, now

@@ -20,8 +20,6 @@ const (
 	inventoryCurrent
 )
 
-const outdatedFailure = "the file changed during the transfer, so the receiver has an earlier version"
-
 // outgoing is a transfer at its sender.
 type outgoing struct {
 	state
@@ -164,10 +162,7 @@ func (o *outgoing) buildChange() *wire.TransferChange {
 
 func (o *outgoing) buildProgress() Progress {
 	progress := o.state.buildProgress()
-	progress.Outgoing = true
-	if o.isOutdated {
-		progress.State, progress.Failure = wire.TransferState_TRANSFER_FAILED, outdatedFailure
-	}
+	progress.Outgoing, progress.SourceChanged = true, o.isOutdated
 	return progress
 }
 

@@ -34,8 +34,7 @@ func ListFinalRecords(state *wire.PeerState) (records []*wire.Transfer) {
 
 // isSuperseded reports whether an instance of this store has reported an outcome that may differ from that of record.
 func isSuperseded(record *wire.Transfer, state *wire.PeerState) bool {
-	mayDiffer := record.UnconfirmedSince != 0 && record.UnconfirmedSince <= state.SessionVersion ||
-		slices.Contains(state.OutdatedTransfers, record.Id)
+	mayDiffer := record.UnconfirmedSince != 0 && record.UnconfirmedSince <= state.SessionVersion
 	return mayDiffer && !slices.Contains(ListUnfinished(state), record.Id)
 }
 
@@ -91,7 +90,7 @@ func UpdatePeerState(state *wire.PeerState, role wire.Role, progress Progress) (
 	state.OutgoingFiles = slices.DeleteFunc(state.OutgoingFiles, isOutgoing)
 	record.State, record.Failure, record.Saved = progress.State, progress.Failure, progress.Saved
 	state.UnreleasedTransfers = append(slices.DeleteFunc(state.UnreleasedTransfers, isOther), record)
-	if progress.Failure == outdatedFailure {
+	if progress.SourceChanged {
 		state.OutdatedTransfers = appendOutcome(state.OutdatedTransfers, record.Id)
 	} else if !progress.Outgoing && progress.State == wire.TransferState_TRANSFER_COMPLETED {
 		state.ReceivedTransfers = appendOutcome(state.ReceivedTransfers, record.Id)

@@ -20,6 +20,8 @@ type Progress struct {
 	// Location is set at the receiver once it has published the file.
 	Location string
 	Failure  string
+	// SourceChanged is true at the sender if the transfer has completed, but the source is no longer the offered file.
+	SourceChanged bool
 }
 
 // Health is the evidence about the files that move in one direction.

@@ -50,10 +50,11 @@ func (s *Sink) RecordReceivedFrame(now time.Duration) {
 func (s *Sink) RecordDecodedFrame(now time.Duration, frame DecodedFrame, sender *Remote) (health.FrameEvidence, bool) {
 	s.undecodedSince, s.age = 0, frame.Age
 	s.decoded.addFrame(now)
-	if frame.Repeated || s.isPlayerStalled {
+	timeout, isNew := s.JudgePicture(frame.FrameHeader, sender)
+	if !isNew {
 		return health.FrameEvidence{}, false
 	}
-	s.shownAt, s.timeout = now, health.GetVideoTimeout(sender.frameInterval)
+	s.shownAt, s.timeout = now, timeout
 	if frame.Age > health.MaxFrameAge {
 		return health.FrameEvidence{}, false
 	}
@@ -66,8 +67,10 @@ func (s *Sink) RecordDecodedFrame(now time.Duration, frame DecodedFrame, sender 
 // SetPlayerStalled states whether decoded pictures fail to reach the screen.
 func (s *Sink) SetPlayerStalled(isStalled bool) { s.isPlayerStalled = isStalled }
 
-// GetNewestPicture returns when the newest new picture was shown, and the gap after it that is a freeze.
-func (s *Sink) GetNewestPicture() (shownAt, timeout time.Duration) { return s.shownAt, s.timeout }
+// JudgePicture reports whether a decoded frame shows a new picture, and returns the gap after it that is a freeze.
+func (s *Sink) JudgePicture(header wire.FrameHeader, sender *Remote) (timeout time.Duration, isNew bool) {
+	return health.GetVideoTimeout(sender.frameInterval), !header.Repeated && !s.isPlayerStalled
+}
 
 // GetEvidence returns the newest fresh frame under this epoch, or the zero value.
 func (s *Sink) GetEvidence() health.FrameEvidence { return s.fresh }

@@ -5,6 +5,7 @@ package video
 import (
 	"bytes"
 	"hash/maphash"
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/health"
@@ -14,7 +15,16 @@ import (
 // faultReportMargin is how long before a stall its cause is declared, so that the other peer knows the cause in time.
 const faultReportMargin = 300 * time.Millisecond
 
+// maxPendingPictureCount covers an encoder that holds 8 s of pictures at 30 a second.
+const maxPendingPictureCount = 240
+
 var payloadSeed = maphash.MakeSeed()
+
+// picture is one distinct image of the camera.
+type picture struct {
+	// capturedAt is that of its first frame, and changedAt the value of Source.changedAt that identifies it.
+	capturedAt, changedAt time.Duration
+}
 
 // Source watches the field peer's camera and encoder.
 type Source struct {
@@ -27,8 +37,9 @@ type Source struct {
 	fingerprint, payloadHash uint64
 	// changedAt is when the camera first produced the newest picture.
 	changedAt time.Duration
-	// frozenUntil is the newest capture of a picture that had been repeated for the fault timeout.
-	frozenUntil time.Duration
+	// encoded is the picture of the newest encoded frame. pending holds the later ones, which may be in the encoder.
+	encoded picture
+	pending []picture
 	// producedChangeAt and sentChangeAt are the values of changedAt at the newest produced and sent frames.
 	producedChangeAt, sentChangeAt time.Duration
 	nextNumber                     uint32
@@ -58,11 +69,25 @@ func (s *Source) IsPermitted(capturedAt time.Duration) bool {
 }
 
 // RecordCapture records the fingerprint of a picture; 0 if it is unknown.
-func (s *Source) RecordCapture(now time.Duration, fingerprint uint64) {
+func (s *Source) RecordCapture(now, capturedAt time.Duration, fingerprint uint64) {
 	if fingerprint != s.fingerprint || s.stillContent {
-		s.fingerprint, s.changedAt = fingerprint, now
-	} else if fingerprint != 0 && now-s.changedAt >= s.getFaultTimeout() {
-		s.frozenUntil = now
+		s.fingerprint = fingerprint
+		s.addPicture(now, capturedAt)
+	}
+}
+
+func (s *Source) addPicture(now, capturedAt time.Duration) {
+	// A browser returns capturedAt with the encoded frame in whole microseconds.
+	added := picture{capturedAt.Truncate(time.Microsecond), now}
+	s.changedAt, s.pending = now, append(s.pending, added)
+	s.takePictures(len(s.pending) - maxPendingPictureCount)
+}
+
+// takePictures makes the last of the count oldest pending pictures the encoded one.
+func (s *Source) takePictures(count int) {
+	if count > 0 {
+		s.encoded = s.pending[count-1]
+		s.pending = slices.Delete(s.pending, 0, count)
 	}
 }
 
@@ -81,12 +106,18 @@ func (s *Source) RecordSkippedFrame(now time.Duration) {
 func (s *Source) RecordEncodedFrame(now time.Duration, frame wire.Frame) (isRepeated bool) {
 	if s.fingerprint == 0 {
 		if hash := maphash.Bytes(payloadSeed, frame.Payload); hash != s.payloadHash || isFiller(frame.Payload) {
-			s.payloadHash, s.changedAt = hash, now
+			s.payloadHash = hash
+			s.addPicture(now, frame.CapturedAt)
 		}
 	}
 	s.outputAt = now
 	s.countNewPicture(now)
-	return s.changedAt == s.sentChangeAt || frame.CapturedAt <= s.frozenUntil || now-s.changedAt >= s.getFaultTimeout()
+	count := len(s.pending)
+	for count > 0 && s.pending[count-1].capturedAt > frame.CapturedAt {
+		count--
+	}
+	s.takePictures(count)
+	return s.encoded.changedAt == s.sentChangeAt || frame.CapturedAt-s.encoded.capturedAt >= s.getFaultTimeout()
 }
 
 // GetPictureTime returns when the camera first produced the picture of a frame that is not repeated.
@@ -117,7 +148,7 @@ func (s *Source) GetNextNumber() uint32 { return s.nextNumber }
 
 // RecordSentFrame uses up the next number.
 func (s *Source) RecordSentFrame(now time.Duration) {
-	s.sentChangeAt = s.changedAt
+	s.sentChangeAt = s.encoded.changedAt
 	s.nextNumber++
 	s.sent.addFrame(now)
 }

@@ -21,22 +21,22 @@ func newFrame(capturedAt time.Duration, content int) wire.Frame {
 
 func TestFrozenPictureInsideEncoderStaysRepeated(t *testing.T) {
 	source := video.NewSource(15)
-	source.RecordCapture(start, 1)
-	source.RecordCapture(start+time.Second, 1)
-	source.RecordCapture(start+time.Second+frameInterval, 2)
+	source.RecordCapture(start, start, 1)
+	source.RecordCapture(start+time.Second, start+time.Second, 1)
+	source.RecordCapture(start+time.Second+frameInterval, start+time.Second+frameInterval, 2)
 	require.True(t, source.RecordEncodedFrame(start+time.Second+frameInterval, newFrame(start+time.Second, 0)))
 }
 
 func TestFirstSentCopyHasTimeOfItsPicture(t *testing.T) {
 	source, copiedAt := video.NewSource(15), start+500*time.Millisecond
-	source.RecordCapture(start, 1)
+	source.RecordCapture(start, start, 1)
 	source.RecordSkippedFrame(start)
-	source.RecordCapture(copiedAt, 1)
+	source.RecordCapture(copiedAt, copiedAt, 1)
 	require.False(t, source.RecordEncodedFrame(copiedAt, newFrame(copiedAt, 0)))
 	require.Equal(t, start, source.GetPictureTime(copiedAt))
 	source.RecordSentFrame(copiedAt)
 
-	source.RecordCapture(copiedAt+2*frameInterval, 2)
+	source.RecordCapture(copiedAt+2*frameInterval, copiedAt+2*frameInterval, 2)
 	require.Equal(t, copiedAt+frameInterval, source.GetPictureTime(copiedAt+frameInterval))
 }
 
@@ -66,7 +66,7 @@ func TestRepeatedPictureIsFrozenUnlessDeclaredStill(t *testing.T) {
 		source.SetStillContent(test.isStill)
 		for index := range 13 {
 			now += frameInterval
-			source.RecordCapture(now, uint64(test.fingerprintBase+index*test.fingerprintStep))
+			source.RecordCapture(now, now, uint64(test.fingerprintBase+index*test.fingerprintStep))
 			isRepeated := source.RecordEncodedFrame(now, newFrame(now, index*test.payloadStep))
 			require.Equal(t, index > 0 && test.expected == wire.Reason_CAPTURE_FROZEN, isRepeated, name)
 			source.RecordSentFrame(now)
@@ -113,4 +113,18 @@ func TestDelayedHeartbeatDoesNotRenewEvidence(t *testing.T) {
 	evidence, isFresh := expert.HandleHeartbeat(start+time.Minute, heartbeat)
 	require.True(t, isFresh)
 	require.Less(t, evidence.At+evidence.Timeout, start+2*time.Second)
+}
+
+func TestPicturesInsideEncoderStayNewWhenTheCameraStops(t *testing.T) {
+	source, encodedAt := video.NewSource(15), start+3*time.Second
+	for index := range 3 {
+		capturedAt := start + time.Duration(index)*frameInterval
+		source.RecordCapture(capturedAt, capturedAt, uint64(min(index+1, 2)))
+	}
+	for index, expected := range []bool{false, false, true} {
+		// A browser rounds the time down to microseconds.
+		capturedAt := (start + time.Duration(index)*frameInterval).Truncate(time.Microsecond)
+		require.Equal(t, expected, source.RecordEncodedFrame(encodedAt, newFrame(capturedAt, index)), "frame %d", index)
+		source.RecordSentFrame(encodedAt)
+	}
 }

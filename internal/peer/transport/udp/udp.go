@@ -64,7 +64,7 @@ func (p *protocol) SendDatagrams(route transport.RouteID, datagrams []wire.Datag
 			p.flushBundle(route)
 		}
 		nominalSize := min(datagramOverhead+len(datagram.Bytes)+datagram.ElidedSize, bundle.MaxNominalSize)
-		p.pending = bundle.Append(p.pending, nominalSize, datagram.Bytes)
+		p.pending = bundle.Append(p.pending, bundle.Record{NominalSize: nominalSize, Payload: datagram.Bytes})
 	}
 	p.flushBundle(route)
 }
@@ -77,8 +77,10 @@ func (p *protocol) flushBundle(route transport.RouteID) {
 }
 
 func (p *protocol) PacketReceived(route transport.RouteID, packet []byte) {
+	age := bundle.GetSpan(packet)
 	for record := range bundle.Records(packet) {
+		age -= record.Gap
 		elidedSize := max(0, record.NominalSize-datagramOverhead-len(record.Payload))
-		p.core.DatagramReceived(route, wire.Datagram{Bytes: record.Payload, ElidedSize: elidedSize})
+		p.core.DatagramReceived(route, wire.Datagram{Bytes: record.Payload, ElidedSize: elidedSize, Age: age})
 	}
 }

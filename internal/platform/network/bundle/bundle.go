@@ -2,13 +2,14 @@
 //
 // A bundle is the byte [Magic] followed by one or more records:
 //
-//	nominal size (uint16, big endian) | payload length (uint16, big endian) | payload
+//	nominal size (uint16, big endian) | payload length (uint16, big endian) | gap (uint8) | payload
 //
 // Each record stands for one nominal packet. Its nominal size is the UDP payload
 // size of the datagram that would carry the record alone with none of its bytes
 // omitted, so it is at least [Overhead] plus the payload length. Links and relays
 // charge nominal sizes, which lets a load test send a whole frame in one small
-// datagram and still lose, queue and rate-limit it packet by packet.
+// datagram and still lose, queue and rate-limit it packet by packet. A link
+// also notes the gaps with which those packets would have arrived, because they show its rate.
 //
 // No function in this package allocates, except to grow the buffer of [Append].
 package bundle
@@ -17,6 +18,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
+	"time"
 )
 
 const (
@@ -24,11 +26,15 @@ const (
 	// STUN (0-3), DTLS (20-63), TURN ChannelData (64-79) and RTP (128-191).
 	Magic = 0xE5
 	// RecordHeaderSize is the number of bytes that precede each record's payload.
-	RecordHeaderSize = 4
+	RecordHeaderSize = 5
 	// Overhead is the size of a bundle that holds one record with an empty payload.
 	Overhead = 1 + RecordHeaderSize
 	// MaxNominalSize is the largest nominal size of one record.
 	MaxNominalSize = math.MaxUint16
+	// GapResolution is the unit of a record's gap, and MaxGap its largest value.
+	GapResolution = 100 * time.Microsecond
+	// MaxGap is the longest time between two packets that a bundle can state.
+	MaxGap = math.MaxUint8 * GapResolution
 )
 
 // Record is one nominal packet.
@@ -37,22 +43,18 @@ type Record struct {
 	NominalSize int
 	// Payload holds the bytes that were really sent. It aliases the bundle.
 	Payload []byte
+	// Gap is the time from the arrival of the previous record's packet to that of this one.
+	Gap time.Duration
 }
 
 // hasMagic reports whether packet starts with [Magic].
 func hasMagic(packet []byte) bool { return len(packet) > 0 && packet[0] == Magic }
 
-// Append appends a record to bundle, and starts a new bundle if it is empty.
-// A nominalSize below Overhead+len(payload) is raised to that value, so 0 means
+// Append appends record to bundle, and starts a new bundle if it is empty.
+// A nominal size below Overhead plus the payload's length is raised to that value, so 0 means
 // that no bytes were omitted. It panics if the size exceeds [MaxNominalSize].
-func Append(bundle []byte, nominalSize int, payload []byte) []byte {
-	return append(AppendHeader(bundle, nominalSize, len(payload)), payload...)
-}
-
-// AppendHeader is [Append] for a caller that appends the payloadLength bytes of
-// the payload itself.
-func AppendHeader(bundle []byte, nominalSize, payloadLength int) []byte {
-	nominalSize = max(nominalSize, Overhead+payloadLength)
+func Append(bundle []byte, record Record) []byte {
+	nominalSize := max(record.NominalSize, Overhead+len(record.Payload))
 	if nominalSize > MaxNominalSize {
 		panic("bundle: nominalSize exceeds MaxNominalSize")
 	}
@@ -60,7 +62,8 @@ func AppendHeader(bundle []byte, nominalSize, payloadLength int) []byte {
 		bundle = append(bundle, Magic)
 	}
 	bundle = binary.BigEndian.AppendUint16(bundle, uint16(nominalSize))
-	return binary.BigEndian.AppendUint16(bundle, uint16(payloadLength))
+	bundle = binary.BigEndian.AppendUint16(bundle, uint16(len(record.Payload)))
+	return append(append(bundle, byte(min(record.Gap, MaxGap)/GapResolution)), record.Payload...)
 }
 
 // Records iterates over the records of packet. It stops at the first malformed
@@ -77,7 +80,7 @@ func Records(packet []byte) iter.Seq[Record] {
 			if end > len(rest) || nominalSize < Overhead+payloadLength {
 				return
 			}
-			if !yield(Record{NominalSize: nominalSize, Payload: rest[RecordHeaderSize:end:end]}) {
+			if !yield(Record{nominalSize, rest[RecordHeaderSize:end:end], time.Duration(rest[4]) * GapResolution}) {
 				return
 			}
 			rest = rest[end:]
@@ -112,14 +115,10 @@ func scan(packet []byte) (nominalSize, recordCount int, valid bool) {
 	return nominalSize, recordCount, recordCount > 0 && length == len(packet)
 }
 
-// Filter removes, in place, the records for which keep returns false, and returns
-// the shortened bundle. The result is empty if no record is kept.
-func Filter(bundle []byte, keep func(Record) bool) []byte {
-	kept := bundle[:0]
-	for record := range Records(bundle) {
-		if keep(record) {
-			kept = Append(kept, record.NominalSize, record.Payload)
-		}
+// GetSpan returns the time from the arrival of the packet before the first record to that of the last record.
+func GetSpan(packet []byte) (span time.Duration) {
+	for record := range Records(packet) {
+		span += record.Gap
 	}
-	return kept
+	return span
 }

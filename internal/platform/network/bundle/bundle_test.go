@@ -5,22 +5,25 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 )
 
 func newExampleBundle() []byte {
-	packet := Append(nil, 1200, []byte("first"))
-	packet = Append(packet, 0, []byte("second"))
-	return Append(packet, 300, nil)
+	packet := Append(nil, Record{1200, []byte("first"), 0})
+	packet = Append(packet, Record{0, []byte("second"), time.Millisecond})
+	return Append(packet, Record{300, nil, time.Hour})
 }
 
 func TestRecordsRoundTrip(t *testing.T) {
 	packet := newExampleBundle()
-	expected := []Record{{1200, []byte("first")}, {Overhead + 6, []byte("second")}, {300, []byte{}}}
+	expected := []Record{
+		{1200, []byte("first"), 0}, {Overhead + 6, []byte("second"), time.Millisecond}, {300, []byte{}, MaxGap},
+	}
 	if actual := slices.Collect(Records(packet)); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("records = %v, expected %v", actual, expected)
 	}
-	if size, count := Measure(packet); size != 1511 || count != 3 {
-		t.Errorf("Measure = %d, %d, expected 1511, 3", size, count)
+	if size, count := Measure(packet); size != 1512 || count != 3 {
+		t.Errorf("Measure = %d, %d, expected 1512, 3", size, count)
 	}
 }
 
@@ -28,10 +31,10 @@ func TestMalformedPacketsAreChargedTheirRealSize(t *testing.T) {
 	for name, packet := range map[string][]byte{
 		"empty":                   {},
 		"no record":               {Magic},
-		"other first byte":        {0x80, 0, 9, 0, 0},
-		"truncated payload":       {Magic, 1, 0, 0, 2, 'x'},
+		"other first byte":        {0x80, 0, 9, 0, 0, 0},
+		"truncated payload":       {Magic, 1, 0, 0, 2, 0, 'x'},
 		"trailing byte":           append(newExampleBundle(), 0),
-		"nominal below real size": {Magic, 0, 5, 0, 1, 'x'},
+		"nominal below real size": {Magic, 0, 6, 0, 1, 0, 'x'},
 	} {
 		if size, count := Measure(packet); IsValid(packet) || size != len(packet) || count != 1 {
 			t.Errorf("%s: IsValid = %t, Measure = %d, %d", name, IsValid(packet), size, count)
@@ -42,9 +45,9 @@ func TestMalformedPacketsAreChargedTheirRealSize(t *testing.T) {
 func TestHotPathDoesNotAllocate(t *testing.T) {
 	buffer, payload := make([]byte, 0, 1500), make([]byte, 100)
 	allocationCount := testing.AllocsPerRun(100, func() {
-		packet := Append(Append(buffer, 1200, payload), 600, payload)
-		if size, _ := Measure(Filter(packet, func(record Record) bool { return record.NominalSize < 1000 })); size != 600 {
-			t.Errorf("nominal size = %d, expected 600", size)
+		packet := Append(Append(buffer, Record{1200, payload, 0}), Record{600, payload, time.Millisecond})
+		if size, _ := Measure(packet); size != 1800 || GetSpan(packet) != time.Millisecond {
+			t.Errorf("nominal size = %d and span = %v, expected 1800 and 1ms", size, GetSpan(packet))
 		}
 	})
 	if allocationCount != 0 {
@@ -52,27 +55,18 @@ func TestHotPathDoesNotAllocate(t *testing.T) {
 	}
 }
 
-func FuzzFilter(f *testing.F) {
-	for mask := range uint8(8) {
-		f.Add(newExampleBundle(), mask)
-	}
-	f.Fuzz(func(t *testing.T, packet []byte, mask uint8) {
+func FuzzRecords(f *testing.F) {
+	f.Add(newExampleBundle())
+	f.Fuzz(func(t *testing.T, packet []byte) {
 		if size, _ := Measure(packet); size < len(packet) {
 			t.Fatalf("nominal size %d is below the real size %d", size, len(packet))
 		}
-		var expected []byte
-		for index, record := range slices.Collect(Records(packet)) {
-			if mask>>(index%8)&1 == 1 {
-				expected = Append(expected, record.NominalSize, record.Payload)
-			}
+		var encoded []byte
+		for record := range Records(packet) {
+			encoded = Append(encoded, record)
 		}
-		index := -1
-		actual := Filter(bytes.Clone(packet), func(Record) bool {
-			index++
-			return mask>>(index%8)&1 == 1
-		})
-		if !bytes.Equal(actual, expected) {
-			t.Fatalf("Filter = %x, expected %x", actual, expected)
+		if !bytes.HasPrefix(packet, encoded) || IsValid(packet) && len(encoded) != len(packet) {
+			t.Fatalf("the records of %x encode as %x", packet, encoded)
 		}
 	})
 }

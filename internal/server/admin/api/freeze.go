@@ -10,6 +10,20 @@ import (
 // FreezeList holds a session's newest freezes, oldest first.
 type FreezeList struct {
 	Freezes []Freeze `json:"freezes"`
+	// Absences are the other gaps between the expert's pictures.
+	Absences []Absence `json:"absences,omitempty"`
+}
+
+// Absence is a time in which no program of the expert ran, and that is too long for a reload.
+type Absence struct {
+	StartedAt   time.Time `json:"started_at"`
+	DurationMs  uint32    `json:"duration_ms"`
+	Approximate bool      `json:"approximate,omitempty"`
+}
+
+// ConvertAbsence returns the JSON form of an absence of the registry.
+func ConvertAbsence(absence *wire.Freeze) Absence {
+	return Absence{time.UnixMilli(absence.StartedAtMs).UTC(), absence.DurationMs, absence.IsApproximate}
 }
 
 // Freeze is a gap between the new pictures that the expert is shown or, without video, a stall of its other evidence.
@@ -22,6 +36,7 @@ type Freeze struct {
 	Explanation string      `json:"explanation,omitempty"`
 	Outcome     string      `json:"outcome"`
 	Estimated   bool        `json:"estimated"`
+	Approximate bool        `json:"approximate,omitempty"`
 	RouteBefore FreezeRoute `json:"route_before,omitzero"`
 	RouteAfter  FreezeRoute `json:"route_after,omitzero"`
 }
@@ -71,6 +86,9 @@ func ConvertFreeze(freeze *wire.Freeze) Freeze {
 		Source: FormatEnum(freeze.Source), EndedBy: FormatEnum(freeze.EndedBy),
 		Explanation: strings.TrimSpace(freezeSourceTexts[freeze.Source] + " " + freezeEndTexts[freeze.EndedBy]),
 		RouteBefore: convertRoute(freeze.RouteBefore), RouteAfter: convertRoute(freeze.RouteAfter),
+	}
+	if converted.Approximate = freeze.IsApproximate; converted.Approximate {
+		converted.Explanation = strings.TrimSpace(converted.Explanation + " Its start or its end was not observed.")
 	}
 	if freeze.Unfinished {
 		converted.Outcome = FreezeUnfinished

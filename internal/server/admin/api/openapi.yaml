@@ -458,6 +458,15 @@ components:
       required: [freezes]
       properties:
         freezes: {type: array, items: {$ref: "#/components/schemas/Freeze"}}
+        absences: {type: array, items: {$ref: "#/components/schemas/Absence"}}
+    Absence:
+      type: object
+      description: Over 15 s in which no program of the expert ran. It is no freeze, and is listed once the expert has a picture again
+      required: [started_at, duration_ms]
+      properties:
+        started_at: {type: string, format: date-time}
+        duration_ms: {type: integer, format: int64}
+        approximate: {type: boolean, description: Its start may be wrong by more than 2 s}
     Freeze:
       type: object
       description: A gap of 1 s or more between the expert's pictures or, without video, a stall of other evidence
@@ -479,6 +488,7 @@ components:
           description: unfinished means that the call ended, or the expert left, before evidence returned
           enum: [open, recovered, unfinished]
         estimated: {type: boolean, description: Whether no single instance of the expert measured all of it}
+        approximate: {type: boolean, description: Whether the start or the end may be wrong by more than 2 s}
         route_before: {$ref: "#/components/schemas/FreezeRoute"}
         route_after: {$ref: "#/components/schemas/FreezeRoute"}
     FreezeRoute:

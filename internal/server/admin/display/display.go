@@ -39,7 +39,7 @@ func WriteAttempts(output io.Writer, list api.AttemptList) error {
 
 // WriteFreezes prints one row per freeze.
 func WriteFreezes(output io.Writer, list api.FreezeList) error {
-	return writeTable(output, func(t *table) { t.addFreezes(list.Freezes) })
+	return writeTable(output, func(t *table) { t.addFreezes(list) })
 }
 
 // WriteBackupManifest describes a backup.
@@ -67,7 +67,7 @@ func WriteSession(output io.Writer, session api.Session) error {
 		for _, path := range session.Paths {
 			t.addRow(path.ID, path.Kind, path.Relay, path.InUse, path.Active, path.Retired, path.RelayDown)
 		}
-		t.addFreezes(session.Freezes)
+		t.addFreezes(session.FreezeList)
 		t.addAttempts(session.Attempts)
 		t.addTransfers(session.Transfers)
 	})
@@ -92,11 +92,17 @@ func formatStep(epoch uint64, step string) string {
 	return step
 }
 
-func (t *table) addFreezes(freezes []api.Freeze) {
+func (t *table) addFreezes(list api.FreezeList) {
 	t.addHeader("FREEZE_STARTED DURATION OUTCOME CAUSE ROUTE_BEFORE ROUTE_AFTER EXPLANATION")
-	for _, freeze := range freezes {
+	for _, freeze := range list.Freezes {
 		t.addRow(freeze.StartedAt, formatFreezeDuration(freeze), freeze.Outcome, freeze.Cause,
 			formatRoute(freeze.RouteBefore), formatRoute(freeze.RouteAfter), freeze.Explanation)
+	}
+	if len(list.Absences) > 0 {
+		t.addHeader("EXPERT_ABSENT_FROM DURATION")
+	}
+	for _, absence := range list.Absences {
+		t.addRow(absence.StartedAt, time.Duration(absence.DurationMs)*time.Millisecond)
 	}
 }
 
@@ -104,7 +110,7 @@ func formatFreezeDuration(freeze api.Freeze) string {
 	switch text := (time.Duration(freeze.DurationMs) * time.Millisecond).String(); {
 	case freeze.StartedAt.IsZero():
 		return ""
-	case freeze.Estimated:
+	case freeze.Estimated || freeze.Approximate:
 		return "~" + text
 	default:
 		return text

@@ -36,13 +36,13 @@ func convertSummary(summary *signaling.SessionSummary) api.SessionSummary {
 	return converted
 }
 
-func convertFreezes(detail *signaling.SessionDetail) []api.Freeze {
+func convertFreezes(detail *signaling.SessionDetail) api.FreezeList {
 	freezes := mapSlice(detail.State.ListFreezes(wire.MaxFreezeCount), api.ConvertFreeze)
 	slices.SortStableFunc(freezes, func(a, b api.Freeze) int { return a.StartedAt.Compare(b.StartedAt) })
 	if detail.Summary.IsFrozen {
 		freezes = append(freezes, convertSummary(detail.Summary).LatestFreeze)
 	}
-	return freezes
+	return api.FreezeList{Freezes: freezes, Absences: mapSlice(detail.State.Freezes.GetAbsences(), api.ConvertAbsence)}
 }
 
 func convertTransfers(state *registry.Session) []api.Transfer {
@@ -67,7 +67,7 @@ func convertSession(detail *signaling.SessionDetail) api.Session {
 		Shard:          detail.Shard,
 		AttemptList:    api.AttemptList{Attempts: mapSlice(state.Attempts, convertAttempt)},
 		TransferList:   api.TransferList{Transfers: convertTransfers(state)},
-		FreezeList:     api.FreezeList{Freezes: convertFreezes(detail)},
+		FreezeList:     convertFreezes(detail),
 		Peers: mapSlice(
 			detail.Peers, func(presence *nodewire.PeerPresence) api.Peer { return convertPeer(state, presence) },
 		),

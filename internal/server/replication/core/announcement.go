@@ -85,7 +85,7 @@ func (c *Core) isEligibleSuccessor(id uint64) bool {
 
 // sendAnnouncements announces to all members if announcementDue is set. Otherwise it does so only where that
 // shares a packet with heartbeats, since packets to all members would be most of a large cluster's idle work.
-func (c *Core) sendAnnouncements() {
+func (c *Core) sendAnnouncements() (keepalives []Keepalive) {
 	var leaderships []*schema.Leadership
 	for _, g := range c.groups {
 		if l := g.leadership; l != nil {
@@ -105,7 +105,7 @@ func (c *Core) sendAnnouncements() {
 		isFollower := func(claim *schema.Leadership) bool { return claim.Replicas.Includes(member.Id) }
 		if member.Id != c.id && (c.announcementDue || c.needsFrequentAnnouncements(member.Id) ||
 			slices.ContainsFunc(leaderships, isFollower)) {
-			c.outbox.getEnvelope(member.Id).Announcement = &schema.Announcement{
+			announcement := &schema.Announcement{
 				Address:           c.configured.Address,
 				Metadata:          c.configured.Metadata,
 				TopologyVersion:   c.topology.Version,
@@ -118,8 +118,13 @@ func (c *Core) sendAnnouncements() {
 				Nonce:             c.nonce,
 				WallClockMs:       wallClockMs,
 			}
+			c.outbox.getEnvelope(member.Id).Announcement = announcement
+			keepalives = append(
+				keepalives, Keepalive{NodeID(member.Id), c.id, c.format, c.config.MaxFormatVersion, announcement},
+			)
 		}
 	}
+	return keepalives
 }
 
 // needsFrequentAnnouncements is true while contact with node id is being established, and if it

@@ -39,10 +39,16 @@ type StateMachine interface {
 	// Apply executes a committed command deterministically and must not modify
 	// it. The result goes to the proposer's callback, on the leader only.
 	Apply(command []byte) any
-	// Snapshot serializes the whole state.
+	// Snapshot serializes the whole state. The log keeps the result, so nothing may modify it.
 	Snapshot() ([]byte, error)
-	// Restore replaces the whole state with a snapshot.
+	// Restore replaces the whole state with a snapshot, and must not modify it.
 	Restore(snapshot []byte) error
+}
+
+// SnapshotPreparer is a [StateMachine] that can spread the work of a snapshot over several ticks.
+type SnapshotPreparer interface {
+	// PrepareSnapshot is called once a tick until it returns true, and then Snapshot. It changes no result.
+	PrepareSnapshot() (isPrepared bool)
 }
 
 // Member describes one node of the cluster.

@@ -72,19 +72,36 @@ func (r *replica) applyConfChange(entry *raftpb.Entry) error {
 	return nil
 }
 
-// compactLargestLog takes a snapshot of the replica whose log is furthest beyond its limit, if any.
-func (c *Core) compactLargestLog() {
-	var largest *replica
+// findLargestLog returns the group whose log is furthest beyond its limit, or nil.
+func (c *Core) findLargestLog() (largest *group) {
 	maxExcessBytes := 0
 	for _, g := range c.groups {
-		limit := max(c.config.SnapshotBytes, min(snapshotGrowthFactor*len(g.log.GetEncodedSnapshot()), maxLogBytes))
-		if g.replica != nil && g.replica.bytesSinceSnapshot-limit > maxExcessBytes {
-			largest, maxExcessBytes = g.replica, g.replica.bytesSinceSnapshot-limit
+		if excessBytes := g.getExcessLogBytes(); excessBytes > maxExcessBytes {
+			largest, maxExcessBytes = g, excessBytes
 		}
 	}
-	if largest != nil {
-		c.recordFailure(largest.takeSnapshot())
+	return largest
+}
+
+// getExcessLogBytes is positive if a snapshot is due.
+func (g *group) getExcessLogBytes() int {
+	if g.replica == nil {
+		return 0
 	}
+	limit := max(g.core.config.SnapshotBytes, min(snapshotGrowthFactor*len(g.log.GetSnapshot().GetState()), maxLogBytes))
+	return g.replica.bytesSinceSnapshot - limit
+}
+
+// advanceCompaction does one tick's work on the group's snapshot, and reports whether none is due any longer.
+func (g *group) advanceCompaction() (isDone bool) {
+	if g.getExcessLogBytes() <= 0 {
+		return true
+	}
+	if preparer, isPreparer := g.replica.machine.(SnapshotPreparer); isPreparer && !preparer.PrepareSnapshot() {
+		return false
+	}
+	g.core.recordFailure(g.replica.takeSnapshot())
+	return true
 }
 
 func (r *replica) takeSnapshot() error {
@@ -99,13 +116,11 @@ func (r *replica) takeSnapshot() error {
 
 // restoreSnapshot resets the state machine to the snapshot of the log.
 func (r *replica) restoreSnapshot() error {
-	var snapshot schema.Snapshot
-	err := snapshot.UnmarshalVT(r.group.log.GetEncodedSnapshot())
-	if err == nil && snapshot.Position.Index > genesisIndex {
-		err = r.machine.Restore(snapshot.State)
-	}
-	if err != nil {
-		return fmt.Errorf("restore snapshot: %w", err)
+	snapshot := r.group.log.GetSnapshot()
+	if snapshot.Position.Index > genesisIndex {
+		if err := r.machine.Restore(snapshot.State); err != nil {
+			return fmt.Errorf("restore snapshot: %w", err)
+		}
 	}
 	r.appliedIndex, r.appliedTerm = snapshot.Position.Index, snapshot.Position.Term
 	r.replicas, r.bytesSinceSnapshot = snapshot.Replicas, 0

@@ -38,6 +38,9 @@ type Output struct {
 	// Write, if not empty, must be stored atomically and synced, and then reported
 	// by [Core.WriteSynced]. No further write is issued before that.
 	Write []raftlog.Operation
+	// Keepalives replace the earlier ones for the same nodes, or all earlier ones if HasAllKeepalives is set.
+	Keepalives       []Keepalive
+	HasAllKeepalives bool
 }
 
 // Core is one node. It is not safe for concurrent use.
@@ -59,6 +62,8 @@ type Core struct {
 	lastHeartbeat time.Duration
 	// nextSnapshot is the earliest running time of the next log compaction.
 	nextSnapshot time.Duration
+	// compactingGroup is the group whose snapshot is being prepared, or nil.
+	compactingGroup *group
 	// schedulingLag is the decaying maximum delay of a tick.
 	schedulingLag time.Duration
 	// hasRestoredState exempts the next tick, whose delay says nothing about other nodes.
@@ -137,9 +142,12 @@ func (c *Core) Tick(clock time.Duration) {
 	for _, g := range c.groups {
 		g.tick(isHeartbeat)
 	}
-	if followsHeartbeat && c.now >= c.nextSnapshot { // This tick is the furthest from the next heartbeat.
-		c.nextSnapshot = c.now + snapshotInterval
-		c.compactLargestLog()
+	// This tick is the furthest from the next heartbeat.
+	if followsHeartbeat && c.now >= c.nextSnapshot && c.compactingGroup == nil {
+		c.nextSnapshot, c.compactingGroup = c.now+snapshotInterval, c.findLargestLog()
+	}
+	if c.compactingGroup != nil && c.compactingGroup.advanceCompaction() {
+		c.compactingGroup = nil
 	}
 	if c.now%retryInterval == 0 {
 		c.maintainTopology()
@@ -200,11 +208,13 @@ func (c *Core) Flush() (Output, error) {
 	if c.failure != nil {
 		return Output{}, c.failure
 	}
+	output := Output{HasAllKeepalives: c.announcementDue}
 	if c.announcementDue || c.isHeartbeatDue {
-		c.sendAnnouncements()
+		output.Keepalives = c.sendAnnouncements()
 		c.announcementDue, c.isHeartbeatDue = false, false
 	}
-	return Output{Packets: c.outbox.takePackets(c.format, c.config.MaxFormatVersion), Write: c.writer.startWrite()}, nil
+	output.Packets, output.Write = c.outbox.takePackets(c.format, c.config.MaxFormatVersion), c.writer.startWrite()
+	return output, nil
 }
 
 // Close ends all leaderships and fails pending requests with [ErrClosed].

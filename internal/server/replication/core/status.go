@@ -55,6 +55,7 @@ func (c *Core) GetStatus() Status {
 		FormatVersion:    c.format.Version,
 		Outdated:         c.listOutdated(),
 		Counters:         c.counters,
+		Shards:           make([]ShardStatus, 0, c.config.ShardCount),
 	}
 	status.Ready, status.WrittenBytes = status.NotReadyCause == "", c.writer.syncedOffset
 	for _, g := range c.groups[:c.config.ShardCount] {
@@ -66,7 +67,8 @@ func (c *Core) GetStatus() Status {
 func (g *group) isBalanced() bool {
 	placement, replicas := g.getPlacement(), g.committedReplicas
 	return g.leader == placement[0] && len(replicas.GetLearners())+len(replicas.GetPreviousVoters()) == 0 &&
-		slices.Equal(slices.Sorted(slices.Values(placement)), slices.Sorted(slices.Values(replicas.GetVoters())))
+		len(placement) == len(replicas.GetVoters()) &&
+		!slices.ContainsFunc(placement, func(id uint64) bool { return !replicas.Includes(id) })
 }
 
 func (g *group) getStatus() ShardStatus {
@@ -99,7 +101,7 @@ func (g *group) getRole() Role {
 }
 
 func convertIDs(ids []uint64) []NodeID {
-	var converted []NodeID
+	converted := slices.Grow([]NodeID(nil), len(ids))
 	for _, id := range ids {
 		converted = append(converted, NodeID(id))
 	}

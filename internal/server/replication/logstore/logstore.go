@@ -19,8 +19,13 @@ import (
 const (
 	databaseName   = "log"
 	quarantineName = "log.corrupt"
-	// memTableBytes lets most entries be compacted away before they reach a table file.
-	memTableBytes = 16 << 20
+	// memTableBytes is small because two memtables stay allocated, without cgo in the Go heap.
+	memTableBytes = 4 << 20
+	// maxMemTableCount is how many may wait for a flush before writes do.
+	maxMemTableCount = 8
+	// Only Open reads the database, so level 0 may be deep. Pebble compacts it, which rewrites every
+	// snapshot, at half of compactionDepth sublevels. Writes wait at maxDepth.
+	compactionDepth, maxDepth = 16, 48
 )
 
 var errLocked = errors.New("replication: cannot lock the data directory; another node may be using it")
@@ -53,15 +58,20 @@ func Open(fs vfs.FS, directory string, hasPeers bool, logger *slog.Logger) (*Sto
 
 func load(fs vfs.FS, path string, logger *slog.Logger) (*Store, *raftlog.Disk, error) {
 	options := &pebble.Options{
-		FS:                 fs,
-		FormatMajorVersion: pebble.FormatWALSyncChunks,
-		MemTableSize:       memTableBytes,
-		Logger:             pebbleLogger{logger},
+		FS:                          fs,
+		FormatMajorVersion:          pebble.FormatWALSyncChunks,
+		MemTableSize:                memTableBytes,
+		MemTableStopWritesThreshold: maxMemTableCount,
+		L0CompactionThreshold:       compactionDepth,
+		L0StopWritesThreshold:       maxDepth,
+		Logger:                      pebbleLogger{logger},
 		// The default exits the process, before Open could quarantine the database.
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 			logger.Error("a log file is corrupt; a restart copies the log from peers", "path", info.Path)
 		}},
 	}
+	// Compression would cost CPU time and buffers of a snapshot's size, for data that is soon replaced.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	database, err := pebble.Open(path, options)
 	if err != nil {
 		return nil, nil, classifyError(path, err)

@@ -13,7 +13,7 @@ import (
 func (l *Log) ExportCopy(index uint64) *schema.LogCopy {
 	logCopy := &schema.LogCopy{Base: l.findPosition(index), Commit: l.commit}
 	if logCopy.Base == nil {
-		logCopy.Base, logCopy.Snapshot = l.snapshot.GetPosition(), l.encodedSnapshot
+		logCopy.Base, logCopy.Snapshot = l.snapshot.GetPosition(), schema.Encode(l.snapshot)
 	}
 	for _, entry := range l.entries[logCopy.Base.GetIndex()-l.base.GetIndex():] {
 		logCopy.Entries = append(logCopy.Entries, exportEntry(entry))

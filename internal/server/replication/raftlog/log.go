@@ -26,9 +26,8 @@ type Log struct {
 	// offset is the disk's offset after this log's latest change.
 	offset             uint64
 	term, vote, commit uint64
-	// snapshot is nil while the log is empty. Its State is kept in encodedSnapshot only.
-	snapshot        *schema.Snapshot
-	encodedSnapshot []byte
+	// snapshot is nil while the log is empty.
+	snapshot *schema.Snapshot
 	// entries follow base without gaps. base is at or before the snapshot.
 	base    *schema.Position
 	entries []*raftpb.Entry
@@ -82,8 +81,8 @@ func (l *Log) GetCommitIndex() uint64 { return l.commit }
 // GetEntryCount returns the number of entries in memory.
 func (l *Log) GetEntryCount() int { return len(l.entries) }
 
-// GetEncodedSnapshot returns the latest schema.Snapshot, which must not be modified.
-func (l *Log) GetEncodedSnapshot() []byte { return l.encodedSnapshot }
+// GetSnapshot returns the latest snapshot, which must not be modified, or nil if the log is empty.
+func (l *Log) GetSnapshot() *schema.Snapshot { return l.snapshot }
 
 func (l *Log) getLastIndex() uint64 { return l.base.GetIndex() + uint64(len(l.entries)) }
 
@@ -158,8 +157,7 @@ func (l *Log) resetToSnapshot(encoded []byte) error {
 	if snapshot.Position.GetIndex() < max(l.commit, 1) || len(snapshot.Replicas.GetVoters()) == 0 {
 		return errors.New("the snapshot precedes the commit index or has no voters")
 	}
-	snapshot.State = nil
-	l.snapshot, l.encodedSnapshot = snapshot, encoded
+	l.snapshot = snapshot
 	l.base, l.entries, l.commit = snapshot.Position, nil, snapshot.Position.Index
 	return nil
 }
@@ -170,8 +168,7 @@ func (l *Log) resetToSnapshot(encoded []byte) error {
 func (l *Log) Compact(index uint64, state []byte) {
 	previous := l.snapshot.Position
 	l.snapshot = &schema.Snapshot{Position: l.findPosition(index), Replicas: l.FindLastReplicas(index), State: state}
-	l.encodedSnapshot, l.snapshot.State = schema.Encode(l.snapshot), nil
-	l.write(snapshotKind, 0, l.encodedSnapshot)
+	l.write(snapshotKind, 0, schema.Encode(l.snapshot))
 	l.deleteEntries(previous.Index, index)
 	baseIndex := index
 	for retainedBytes := 0; baseIndex > previous.Index && retainedBytes < maxRetainedBytes; baseIndex-- {

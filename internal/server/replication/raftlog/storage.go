@@ -6,6 +6,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/galewright/galewright/internal/server/replication/schema"
 )
 
 // InitialState implements [raft.Storage].
@@ -56,7 +58,7 @@ func (l *Log) FirstIndex() (uint64, error) { return l.base.GetIndex() + 1, nil }
 // Snapshot implements [raft.Storage].
 func (l *Log) Snapshot() (*raftpb.Snapshot, error) {
 	position := l.snapshot.GetPosition()
-	return &raftpb.Snapshot{Data: l.encodedSnapshot, Metadata: &raftpb.SnapshotMetadata{
+	return &raftpb.Snapshot{Data: schema.Encode(l.snapshot), Metadata: &raftpb.SnapshotMetadata{
 		ConfState: l.newConfState(), Index: new(position.GetIndex()), Term: new(position.GetTerm()),
 	}}, nil
 }

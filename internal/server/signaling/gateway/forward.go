@@ -93,6 +93,9 @@ func (s *Socket) forwardMessage(message *wire.ClientMessage, now time.Time) {
 
 // recordReport reports whether report differs from the previous one.
 func (s *Socket) recordReport(report *wire.Report, now time.Time) (hasChanged bool) {
+	if s.pictureTimeMs = report.GetPictureShownAtMs(); report != nil {
+		report.PictureShownAtMs = 0
+	}
 	if s.reportedAt, hasChanged = now, !report.EqualVT(s.report); hasChanged {
 		s.report, s.reportNumber = report, s.reportNumber+1
 	}
@@ -147,7 +150,7 @@ func (s *Socket) trackRequest(request *wire.Request, now time.Time) *pendingRequ
 func (s *Socket) buildForward(now time.Time, requests []*pendingRequest) *nodewire.Forward {
 	forward := &nodewire.Forward{
 		Socket: s.identity, KnownVersion: s.knownVersion, SilenceMs: nodewire.ToMilliseconds(now.Sub(s.heardAt)),
-		UnfinishedTransfers: s.unfinishedTransfers, ReportNumber: s.reportNumber,
+		UnfinishedTransfers: s.unfinishedTransfers, ReportNumber: s.reportNumber, PictureTimeMs: s.pictureTimeMs,
 	}
 	if s.report != nil {
 		forward.Report, forward.ReportAgeMs = s.report, nodewire.ToMilliseconds(now.Sub(s.reportedAt))

@@ -4,7 +4,7 @@ import (
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 )
 
-// Most messages repeat the peer's last report. The leader then gets only a renewal: three numbers instead of a forward.
+// Most messages repeat the peer's last report. The leader then gets only a renewal: four numbers instead of a forward.
 
 // canRenew reports whether the current leader knows the socket and accepts renewals.
 func (s *Socket) canRenew() bool { return s.attachment == nil && s.route.acceptsRenewals }
@@ -19,12 +19,14 @@ func (r *route) takeRenewals(shard int) *nodewire.Renewals {
 	renewals := &nodewire.Renewals{
 		Shard: uint32(shard), SocketIds: make([]uint64, 0, count),
 		KnownVersions: make([]uint64, 0, count), ReportNumbers: make([]uint32, 0, count),
+		PictureTimesMs: make([]int64, 0, count),
 	}
 	for _, s := range r.renewing {
 		if s.conn != nil && s.canRenew() {
 			renewals.SocketIds = append(renewals.SocketIds, s.id)
 			renewals.KnownVersions = append(renewals.KnownVersions, s.knownVersion)
 			renewals.ReportNumbers = append(renewals.ReportNumbers, s.reportNumber)
+			renewals.PictureTimesMs = append(renewals.PictureTimesMs, s.pictureTimeMs)
 		}
 	}
 	clear(r.renewing)

@@ -44,6 +44,8 @@ type Socket struct {
 	reportedAt time.Time
 	// reportNumber counts the changes of report.
 	reportNumber uint32
+	// pictureTimeMs is the PictureShownAtMs that report arrived with.
+	pictureTimeMs int64
 	// forwarded is the other peer's open tunnel, or nil.
 	forwarded *tunnelConn
 	location  socketLocation
@@ -75,6 +77,9 @@ func (s *Socket) HandleMessage(payload []byte) {
 	s.gateway.countParts(message)
 	response := wire.ServerMessage{
 		Pong: message.Ping, Welcome: s.takeUnsentWelcome(), TunnelKey: s.buildTunnelKey(message.Hello),
+	}
+	if response.Pong != 0 {
+		response.PongTimeMs = s.gateway.config.Clock.GetWallTime().UnixMilli()
 	}
 	s.gateway.capacity.recordMessage(s)
 	if response.Welcome != nil || response.Pong != 0 || response.TunnelKey != nil {

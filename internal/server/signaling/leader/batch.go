@@ -27,6 +27,8 @@ type proposalBatch struct {
 	proposals []func()
 	// dueAt is the earliest time at which one of the proposals is due.
 	dueAt time.Time
+	// isSaturated is [Config.IsSaturated].
+	isSaturated func() bool
 }
 
 func newProposalBatch(clock nodewire.Clock) *proposalBatch {
@@ -38,8 +40,13 @@ func (b *proposalBatch) getDeferral(isBusy bool) time.Duration {
 	if !isBusy {
 		return batchArrivalSpan
 	}
-	// Half a tick makes the leader's tick at that phase the first one after the deferral.
-	return wakeup.GetAlignedDelay(b.clock.GetWallTime().Add(TickInterval/2-busyBatchPhase), nodewire.BatchInterval)
+	return b.getPhaseDelay(nodewire.BatchInterval)
+}
+
+// getPhaseDelay returns the time until busyBatchPhase after a multiple of interval. All shards share those times, and so their syncs.
+func (b *proposalBatch) getPhaseDelay(interval time.Duration) time.Duration {
+	// Half a tick makes the leader's tick at that phase the first one after the delay.
+	return wakeup.GetAlignedDelay(b.clock.GetWallTime().Add(TickInterval/2-busyBatchPhase), interval)
 }
 
 // addProposal calls propose now or in a later flushIfDue.
@@ -48,6 +55,8 @@ func (b *proposalBatch) addProposal(propose func(), isDeferrable, isBusy bool) {
 	dueAt := now
 	if isDeferrable {
 		dueAt = now.Add(b.getDeferral(isBusy))
+	} else if b.isSaturated != nil && b.isSaturated() {
+		dueAt = now.Add(b.getPhaseDelay(nodewire.SaturatedInterval))
 	}
 	if len(b.proposals) == 0 || dueAt.Before(b.dueAt) {
 		b.dueAt = dueAt

@@ -63,3 +63,19 @@ func TestBusyShardStartsOneRoundAnIntervalWhateverTheArrivals(t *testing.T) {
 	}
 	require.Len(t, roundTimes, int(time.Second/nodewire.BatchInterval))
 }
+
+func TestSaturatedShardStartsOneRoundInEachSaturatedInterval(t *testing.T) {
+	f := newFixture(t, Policy{})
+	batch, roundTimes := newProposalBatch(f), map[time.Time]bool{}
+	batch.isSaturated = func() bool { return true }
+	for range time.Second / TickInterval {
+		proposedAt := f.now
+		batch.addProposal(func() {
+			roundTimes[f.now] = true
+			require.LessOrEqual(t, f.now.Sub(proposedAt), nodewire.SaturatedInterval)
+		}, false, true)
+		f.now = f.now.Add(TickInterval)
+		batch.flushIfDue(f.now)
+	}
+	require.Len(t, roundTimes, int(time.Second/nodewire.SaturatedInterval))
+}

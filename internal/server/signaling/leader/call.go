@@ -10,6 +10,10 @@ import (
 // handleCall answers an operator's call through the log or after confirming the
 // leadership. On any failure it stays silent, and the caller repeats the call.
 func (s *shard) handleCall(caller core.NodeID, call *nodewire.Call) {
+	if s.loader != nil {
+		s.loader.calls = append(s.loader.calls, func() { s.handleCall(caller, call) })
+		return
+	}
 	sendResult := func(isConfirmed bool) {
 		if isConfirmed {
 			(&nodewire.GatewayMessage{CallResult: s.buildCallResult(call)}).Send(s.config.Network, caller)

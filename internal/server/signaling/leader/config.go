@@ -113,6 +113,8 @@ type Config struct {
 	MayHaveLostCommits bool
 	// HasRegion is true if a majority may be in another region.
 	HasRegion bool
+	// IsSaturated, if set, reports whether the node is short of CPU. Its shards then start fewer Raft rounds.
+	IsSaturated func() bool
 	// Random supplies relay credentials and must not fail.
 	Random io.Reader
 	// OnEvent, if set, receives the events of the led shards. It must not block.

@@ -10,6 +10,33 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
+// maxTransit bounds the time that a message can have waited in a socket or in a paused node, because its
+// sender would have replaced the socket by then. A greater difference between the clocks is an error of one.
+const maxTransit = time.Minute
+
+// convertPeerTime returns the instant of timeMs, a Unix time in a message that arrived at arrivedAt.
+// It is zero if timeMs is 0, or if it is too far from arrivedAt for clocks that agree.
+func (s *session) convertPeerTime(timeMs int64, arrivedAt time.Time) time.Time {
+	clock := s.shard.config.Clock
+	age := clock.GetWallTime().Add(arrivedAt.Sub(clock.Now())).Sub(time.UnixMilli(timeMs))
+	if age < -wire.MinFreezeDuration || age > maxTransit {
+		return time.Time{}
+	}
+	return arrivedAt.Add(-max(age, 0))
+}
+
+// findDeparture returns when a peer sent a message that it dated sentAtMs, or arrivedAt if that is unknown.
+func (s *session) findDeparture(sentAtMs int64, arrivedAt time.Time) time.Time {
+	return cmp.Or(s.convertPeerTime(sentAtMs, arrivedAt), arrivedAt)
+}
+
+// advancePeerClock moves the peer's clock in report, which reached a gateway at arrivedAt, from its departure to now.
+func (s *session) advancePeerClock(report *wire.RecordFreezes, arrivedAt time.Time) {
+	sentAt := s.findDeparture(report.ClockOriginMs+report.PeerClockMs, arrivedAt)
+	report.PeerClockMs += s.shard.config.Clock.Now().Sub(sentAt).Milliseconds()
+	report.ClockOriginMs = 0
+}
+
 // publishFreezes counts the freezes that have been recorded since the last call. They do not change the version.
 func (s *session) publishFreezes() {
 	count := s.state.Freezes.GetCount()

@@ -10,10 +10,12 @@ import (
 )
 
 const (
-	// estimateStorageDelay is the age at which a freeze in progress is committed, in case the expert and this
-	// leader both fail. Shorter ones are not, because a regional flap would add a commit for each session.
+	// A freeze in progress is committed in case the expert and this leader both fail. Its first attempt carries it, because
+	// a regional flap would otherwise add a commit for each session. Without one, it is committed at firstEstimateDelay.
+	firstEstimateDelay = 2 * time.Second
+	// estimateStorageDelay is the age at which it is committed again.
 	estimateStorageDelay = 10 * time.Second
-	// estimateRefreshInterval bounds the part of a longer freeze that is then lost.
+	// estimateRefreshInterval bounds the error of a longer freeze, whose record is then marked as approximate.
 	estimateRefreshInterval = 30 * time.Second
 	// maxStallDetectionDelay is the time after the last picture for which the field peer can still report health.
 	maxStallDetectionDelay = 2 * time.Second
@@ -27,6 +29,7 @@ type pictureState struct {
 	// movedAt is the last time at which the picture is known to have moved. It is zero if there is no
 	// such time, and after the expert has left.
 	movedAt time.Time
+	last    lastPicture
 	// frozenAt is the last time at which an expert is known to have waited since; zero if none is.
 	frozenAt time.Time
 	cause    wire.Reason
@@ -37,6 +40,8 @@ type pictureState struct {
 	spansRestart bool
 	// followsAbsence is true if movedAt is the return of an expert that had left.
 	followsAbsence bool
+	// leftAt is when that expert was last known to be there; zero if unknown.
+	leftAt time.Time
 	// committedDuration is that of this freeze in the registry. needsCommit is true while more than that is outdated.
 	committedDuration time.Duration
 	needsCommit       bool
@@ -54,11 +59,24 @@ func (p *pictureState) setMovedAt(instant time.Time) {
 func (s *session) loadPicture(now time.Time) {
 	p := &s.picture
 	p.generation = s.state.GetPeer(wire.Role_EXPERT).GetGeneration()
+	convertStart := func(stored *wire.Freeze) time.Time {
+		return now.Add(-max(s.shard.config.Clock.GetWallTime().Sub(time.UnixMilli(stored.StartedAtMs)), 0))
+	}
+	if stored := s.state.Freezes.GetLastPicture(); stored != nil {
+		p.movedAt = convertStart(stored)
+		if p.last = loadLastPicture(p.movedAt, stored.StartErrorMs); stored.EndedBy == wire.FreezeEnd_EXPERT_LEFT {
+			p.movedAt, p.leftAt = time.Time{}, p.movedAt
+		}
+	}
 	if open := s.state.Freezes.GetOpen(); open != nil && !s.state.HasEnded() {
-		p.movedAt = now.Add(-max(s.shard.config.Clock.GetWallTime().Sub(time.UnixMilli(open.StartedAtMs)), 0))
+		p.movedAt = convertStart(open)
 		p.frozenAt = selectEarlier(p.movedAt.Add(nodewire.ToDuration(open.DurationMs)), now)
 		p.cause, p.source, p.route, p.spansRestart = open.Cause, open.Source, open.RouteBefore, open.SpansRestart
 		p.committedDuration, p.followsAbsence = nodewire.ToDuration(open.DurationMs), open.IsStartUnknown
+		if open.AbsenceMs != nil {
+			p.leftAt = p.movedAt.Add(-nodewire.ToDuration(*open.AbsenceMs))
+		}
+		p.last = loadLastPicture(cmp.Or(p.leftAt, p.movedAt), open.StartErrorMs)
 	}
 }
 
@@ -74,35 +92,59 @@ func (s *session) trackPicture(now time.Time) {
 		s.beginRestartFreeze(now)
 	}
 	if expert.report != nil && !s.hasExpertLeft(now) {
-		s.handlePictureReport(expert.report, expert.reportedAt)
+		s.handlePictureReport(expert)
+	}
+	// The next leader could not learn from a silent expert for how long it has waited.
+	if p.frozenAt.After(p.movedAt.Add(p.committedDuration+wire.MinFreezeDuration)) && s.isExpertSilent(now) {
+		p.needsCommit = true
 	}
 	if expert.hasClosedSocket && p.isFrozen() && expert.closedAt.After(p.frozenAt) {
 		p.frozenAt, p.needsCommit = expert.closedAt, true
 	}
-	if !p.isFrozen() && !p.movedAt.IsZero() && isHealthyOrPaused(field.report.GetStatus()) {
-		p.movedAt = selectLater(p.movedAt, field.reportedAt.Add(-maxStallDetectionDelay))
+	// A new leader may hear only the field peer.
+	if p.movedAt.IsZero() && p.leftAt.IsZero() && !s.state.Absent && now.Sub(field.pictureShownAt) < wire.MaxReloadDuration {
+		p.movedAt = field.pictureShownAt
+	}
+	p.trackMovement(wire.Role_FIELD, field)
+	for _, closed := range [...]*peer{expert, field} {
+		if closed.hasClosedSocket && !p.movedAt.IsZero() {
+			p.last.stoppedAt = selectEarlier(cmp.Or(p.last.stoppedAt, now), closed.closedAt)
+		}
 	}
 	if p.spansRestart && p.source == wire.FreezeSource_NO_FREEZE_SOURCE &&
 		s.hasPassed(selectLater(field.heardAt, s.loadedAt).Add(reachabilityTimeout), now) {
 		p.cause, p.source, p.needsCommit = wire.Reason_VIDEO_STALLED, wire.FreezeSource_FIELD_OFFLINE, true
 	}
 	if !p.movedAt.IsZero() && s.hasExpertLeft(now) {
-		if p.isFrozen() {
-			p.ended = s.buildEstimate(p.frozenAt, wire.FreezeEnd_EXPERT_LEFT)
-		}
-		p.setMovedAt(time.Time{})
+		s.beginAbsence()
 	}
+}
+
+// beginAbsence ends any freeze. Without one the estimate has no duration, and only dates the absence.
+func (s *session) beginAbsence() {
+	p := &s.picture
+	leftAt, last := selectLater(p.movedAt, p.frozenAt), p.last
+	p.ended = s.buildEstimate(leftAt, wire.FreezeEnd_EXPERT_LEFT)
+	if p.isFrozen() {
+		p.ended.IsApproximate, last = !s.getPeer(wire.Role_EXPERT).hasClosedSocket, lastPicture{}
+	}
+	p.setMovedAt(time.Time{})
+	p.leftAt, p.last = leftAt, last
 }
 
 // beginRestartFreeze makes the wait of a new instance part of the freeze. The time without any expert is not.
 func (s *session) beginRestartFreeze(now time.Time) {
 	p := &s.picture
-	if p.movedAt.IsZero() && s.state.Absent {
+	if p.isFrozen() && cmp.Or(p.last.stoppedAt, now).Sub(p.frozenAt) > wire.HealthLease {
+		// The picture may have moved while the expert was silent.
+		p.last.confirmedAt = time.Time{}
+	}
+	if p.movedAt.IsZero() && (s.state.Absent || !p.leftAt.IsZero()) {
 		p.movedAt, p.followsAbsence = now, true
 	}
 	if !p.movedAt.IsZero() {
 		s.markFrozen(now)
-		p.spansRestart, p.needsCommit = true, true
+		p.spansRestart, p.needsCommit, p.last.stoppedAt = true, true, cmp.Or(p.last.stoppedAt, now)
 	}
 }
 
@@ -120,11 +162,13 @@ func (s *session) describeActiveRoute() *wire.FreezeRoute {
 	}
 }
 
-func (s *session) handlePictureReport(report *wire.Report, reportedAt time.Time) {
-	p, picture := &s.picture, report.GetPicture()
+func (s *session) handlePictureReport(expert *peer) {
+	p, report, picture := &s.picture, expert.report, expert.report.Picture
+	reportedAt := s.findDeparture(picture.GetSentAtMs(), expert.reportedAt)
 	switch {
 	case picture.GetAwaitsFirstPicture() && !p.movedAt.IsZero():
 		s.markFrozen(reportedAt)
+		p.spansRestart = true
 	case picture.GetFrozenMs() > 0:
 		movedAt := reportedAt.Add(-nodewire.ToDuration(picture.FrozenMs))
 		if movedAt.Sub(p.movedAt) > maxStallDetectionDelay {
@@ -134,10 +178,14 @@ func (s *session) handlePictureReport(report *wire.Report, reportedAt time.Time)
 		p.movedAt, p.spansRestart = movedAt, picture.AwaitsFirstPicture
 		if !picture.AwaitsFirstPicture {
 			p.cause, p.source = picture.Cause, picture.Source
+			p.last = lastPicture{isDated: picture.SentAtMs != 0, confirmedAt: movedAt}
 		}
 	case picture.GetAwaitsFirstPicture():
 	case picture != nil:
-		p.setMovedAt(reportedAt)
+		if p.isFrozen() || p.movedAt.IsZero() {
+			p.setMovedAt(cmp.Or(expert.pictureShownAt, reportedAt))
+		}
+		p.trackMovement(wire.Role_EXPERT, expert)
 	// The remaining reports come from releases that send only their status.
 	case isHealthyOrPaused(report.Status):
 		if p.spansRestart {
@@ -148,6 +196,11 @@ func (s *session) handlePictureReport(report *wire.Report, reportedAt time.Time)
 		s.markFrozen(reportedAt)
 		p.cause = cmp.Or(p.cause, report.Reason)
 	}
+}
+
+// isExpertSilent reports whether the expert may be waiting offline, or may have lost power.
+func (s *session) isExpertSilent(now time.Time) bool {
+	return !s.getPeer(wire.Role_EXPERT).hasClosedSocket && s.getReport(wire.Role_EXPERT, now) == nil
 }
 
 // hasExpertLeft is false for the time that a reload may take.
@@ -167,6 +220,10 @@ func (s *session) buildEstimate(end time.Time, endedBy wire.FreezeEnd) *wire.Fre
 		Estimated: true, SpansRestart: p.spansRestart, IsStartUnknown: p.followsAbsence,
 		Unfinished: endedBy == wire.FreezeEnd_CALL_ENDED || endedBy == wire.FreezeEnd_EXPERT_LEFT,
 	}
+	if p.followsAbsence && !p.leftAt.IsZero() {
+		estimate.AbsenceMs = new(nodewire.ToMilliseconds(p.movedAt.Sub(p.leftAt)))
+	}
+	estimate.StartErrorMs = p.last.measureError(cmp.Or(p.leftAt, p.movedAt), clock.Now())
 	if endedBy != wire.FreezeEnd_NO_FREEZE_END {
 		explainRestart(estimate)
 	}
@@ -203,6 +260,7 @@ func (s *session) estimateOpenFreeze() *wire.Freeze {
 		estimate.RouteBefore = s.describeActiveRoute()
 	}
 	explainRestart(estimate)
+	estimate.IsApproximate = s.isExpertSilent(now)
 	return estimate
 }
 
@@ -217,6 +275,7 @@ func (s *session) selectFreezeCommand() *registry.Command {
 	case !p.isFrozen():
 		return nil
 	case p.needsCommit, duration >= p.committedDuration+estimateRefreshInterval,
+		duration >= firstEstimateDelay && p.committedDuration == 0,
 		duration >= estimateStorageDelay && p.committedDuration < estimateStorageDelay:
 		return &registry.Command{FreezeEstimate: s.buildEstimate(p.frozenAt, wire.FreezeEnd_NO_FREEZE_END)}
 	}
@@ -233,13 +292,20 @@ func (p *pictureState) confirmEstimate(estimate *wire.Freeze) {
 	}
 }
 
-// attachFreezeEstimate adds the freeze in progress to a command that may end the session. s may be nil.
+// attachFreezeEstimate adds the freeze in progress to a command that may end the session, and to its first attempt. If
+// only the field peer has reported the stall, that estimate has no duration. s may be nil.
 func (s *session) attachFreezeEstimate(command *registry.Command) {
-	mayEnd := command.End != wire.Reason_NO_REASON || command.Request.GetRequest().GetSetIntent().GetLeft()
-	if s == nil || !mayEnd || command.FormatVersion < freezeEstimateFormat {
-		return
-	}
-	if command.FreezeEstimate = s.estimateOpenFreeze(); command.FreezeEstimate != nil {
-		command.FreezeEstimate.Unfinished, command.FreezeEstimate.EndedBy = true, wire.FreezeEnd_CALL_ENDED
+	switch request := command.Request.GetRequest(); {
+	case s == nil || command.FormatVersion < freezeEstimateFormat:
+	case command.End != wire.Reason_NO_REASON || request.GetSetIntent().GetLeft():
+		if command.FreezeEstimate = s.estimateOpenFreeze(); command.FreezeEstimate != nil {
+			command.FreezeEstimate.Unfinished, command.FreezeEstimate.EndedBy = true, wire.FreezeEnd_CALL_ENDED
+		}
+	case request.GetBeginAttempt() != nil:
+		// The report of the freeze arrives together with the request.
+		s.trackPicture(s.shard.config.Clock.Now())
+		if p := &s.picture; p.last.isConfirmed(p.movedAt) && !p.spansRestart && p.committedDuration == 0 {
+			command.FreezeEstimate = s.buildEstimate(selectLater(p.movedAt, p.frozenAt), wire.FreezeEnd_NO_FREEZE_END)
+		}
 	}
 }

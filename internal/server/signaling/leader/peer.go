@@ -30,6 +30,8 @@ type peer struct {
 	heardAt     time.Time
 	report      *wire.Report
 	reportedAt  time.Time
+	// pictureShownAt is the newest picture that report knows of; zero if it has no date.
+	pictureShownAt time.Time
 	// reportNumber is that of report on socket.
 	reportNumber uint32
 	// hasClosedSocket is true if the instance closed its last socket itself, as when its tab or process ends.
@@ -200,7 +202,7 @@ func (s *session) recordForward(p *peer, socket socketAddress, forward *nodewire
 	p.heardAt = receivedAt.Add(-nodewire.ToDuration(forward.SilenceMs))
 	if forward.Report != nil {
 		p.report, p.reportedAt = forward.Report, receivedAt.Add(-nodewire.ToDuration(forward.ReportAgeMs))
-		p.reportNumber = forward.ReportNumber
+		p.reportNumber, p.pictureShownAt = forward.ReportNumber, s.convertPeerTime(forward.PictureTimeMs, p.reportedAt)
 	}
 }
 

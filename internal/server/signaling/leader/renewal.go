@@ -23,16 +23,15 @@ func (s *shard) handleRenewals(gateway core.NodeID, renewals *nodewire.Renewals,
 	for index := range min(len(renewals.SocketIds), len(renewals.KnownVersions), len(renewals.ReportNumbers)) {
 		socket := socketAddress{gateway, renewals.SocketIds[index]}
 		session := s.sockets[socket]
-		if session == nil ||
-			!session.renewLease(socket, renewals.KnownVersions[index], renewals.ReportNumbers[index], receivedAt) {
+		if session == nil || !session.renewLease(socket, renewals, index, receivedAt) {
 			s.deliver(socket, &nodewire.Delivery{NeedsAttachment: true})
 		}
 	}
 }
 
-// renewLease returns false if the renewal needs a whole forward, as after the loss of a changed report.
-func (s *session) renewLease(socket socketAddress, knownVersion uint64, reportNumber uint32, receivedAt time.Time) bool {
-	role := wire.Role_FIELD
+// renewLease returns false if the renewal at index needs a whole forward, as after the loss of a changed report.
+func (s *session) renewLease(socket socketAddress, renewals *nodewire.Renewals, index int, receivedAt time.Time) bool {
+	role, knownVersion, reportNumber := wire.Role_FIELD, renewals.KnownVersions[index], renewals.ReportNumbers[index]
 	if s.getPeer(role).socket != socket {
 		role = wire.Role_EXPERT
 	}
@@ -40,10 +39,13 @@ func (s *session) renewLease(socket socketAddress, knownVersion uint64, reportNu
 	if reportNumber != sender.reportNumber || !isCurrent && (knownVersion == 0 || s.state.HasLost(knownVersion, 0)) {
 		return false
 	}
-	sender.heardAt, sender.reportedAt = receivedAt, receivedAt
+	sender.heardAt, sender.reportedAt, sender.pictureShownAt = receivedAt, receivedAt, time.Time{}
+	if index < len(renewals.PictureTimesMs) {
+		sender.pictureShownAt = s.convertPeerTime(renewals.PictureTimesMs[index], receivedAt)
+	}
 	if isCurrent && s.isWorking() {
 		s.healthyAt = selectEarlier(s.peers[0].reportedAt, s.peers[1].reportedAt)
-		s.picture.renewMovement(role, receivedAt)
+		s.picture.trackMovement(role, sender)
 		return true
 	}
 	forward := &nodewire.Forward{Socket: &nodewire.Socket{Role: role}, KnownVersion: knownVersion}
@@ -57,16 +59,6 @@ func (s *session) renewLease(socket socketAddress, knownVersion uint64, reportNu
 // isWorking reports whether a repeated report changes nothing but times.
 func (s *session) isWorking() bool {
 	return isHealthyOrPaused(s.status) && len(s.requests) == 0 && !s.picture.isFrozen()
-}
-
-// renewMovement is the effect of [session.trackPicture] for a repeated report of health.
-func (p *pictureState) renewMovement(role wire.Role, reportedAt time.Time) {
-	if role == wire.Role_FIELD {
-		reportedAt = reportedAt.Add(-maxStallDetectionDelay)
-	}
-	if !p.movedAt.IsZero() {
-		p.movedAt = selectLater(p.movedAt, reportedAt)
-	}
 }
 
 // expireLeases reconciles the sessions whose lease has not been renewed.

@@ -92,7 +92,7 @@ func (s *session) proposeRequest(r *request) {
 	failedRelayIDs := s.placePaths(r.command)
 	command := &registry.Command{SessionId: s.state.Id, Request: r.command}
 	if report := r.command.Request.GetRecordFreezes(); report != nil {
-		report.PeerClockMs += s.shard.config.Clock.Now().Sub(r.since).Milliseconds()
+		s.advancePeerClock(report, r.since)
 	}
 	s.shard.proposeCommand(command, func(result registry.Result, err error) {
 		if result.Code == wire.Result_APPLIED || r.command.Admitted {
@@ -117,6 +117,7 @@ func (s *session) proposeRequest(r *request) {
 		default:
 			if result.Code == wire.Result_APPLIED && r.isAttempt() {
 				s.recordAttempt(r.command, failedRelayIDs)
+				s.picture.confirmEstimate(command.FreezeEstimate)
 			}
 			s.finishRequest(r, result.Code, 0, result.Message)
 		}

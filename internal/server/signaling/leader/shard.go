@@ -8,7 +8,6 @@ import (
 
 	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/registry/sessionindex"
-	"github.com/galewright/galewright/internal/server/relay/pool"
 	"github.com/galewright/galewright/internal/server/replication/core"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 	"github.com/galewright/galewright/internal/server/signaling/timerheap"
@@ -31,6 +30,8 @@ type shard struct {
 	registry     *registry.Registry
 	reservations Reservations
 	batch        *proposalBatch
+	// loader is nil once sessions is complete.
+	loader *shardLoader
 
 	// sessions has an entry for each session of the registry that is not packed, and index has their rows.
 	sessions map[string]*session
@@ -65,15 +66,10 @@ func newShard(leader *Leader, id core.ShardID, term uint64, replica *registry.Re
 		submitted:  map[string]*session{},
 		relayUsers: map[relayKey]map[string]*session{},
 	}
+	s.batch.isSaturated = leader.config.IsSaturated
 	replica.SetManualPacking(true)
-	var reservations []pool.Reservation
-	for _, sessionID := range replica.ListUnpackedSessionIDs() {
-		session := s.addSession(replica.GetSession(sessionID), now)
-		if reservation := session.buildReservation(); len(reservation.Paths) > 0 {
-			reservations = append(reservations, reservation)
-		}
-	}
-	s.reservations = s.config.Relays.AcquireShard(id, term, reservations)
+	s.loader, s.reservations = &shardLoader{sessionIDs: replica.ListUnpackedSessionIDs()}, unacquiredReservations{}
+	s.loadSlice()
 	return s
 }
 
@@ -156,8 +152,9 @@ func (s *shard) reconcileDueSessions(now time.Time) {
 
 func (s *shard) handleTick(now time.Time) {
 	s.batch.flushIfDue(now)
+	s.loadSlice()
 	s.reconcileDueSessions(now)
-	if now.Sub(s.sweptAt) >= min(maxSweepInterval, s.config.Retention/4, s.config.IdleTimeout/4) {
+	if s.loader == nil && now.Sub(s.sweptAt) >= min(maxSweepInterval, s.config.Retention/4, s.config.IdleTimeout/4) {
 		s.proposeSweep(now)
 	}
 }

@@ -105,7 +105,7 @@ func (s *session) reconcileAdmission(now time.Time) {
 // rebindSparePath keeps a waiting AddPath valid while the session lacks a spare
 // relay path, so that other changes of the grant do not cost it its position.
 func (s *session) rebindSparePath(request *wire.Request) {
-	if add := request.GetAddPath(); add != nil && !s.state.Grant.HasSparePath(wire.PathKind_RELAY) {
+	if add := request.GetAddPath(); add != nil && s.state.Grant.AcceptsSparePath(wire.PathKind_RELAY) {
 		request.Epoch, add.GrantVersion = s.state.Grant.Epoch, s.state.Grant.Version
 	}
 }

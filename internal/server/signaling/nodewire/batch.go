@@ -11,6 +11,9 @@ import (
 // wall clock, so that their batches share a Raft round. Clock skew costs rounds, not delay.
 const BatchInterval = 100 * time.Millisecond
 
+// SaturatedInterval is the period of the mesh writes and the Raft rounds of a node that is short of CPU.
+const SaturatedInterval = BatchInterval / 2
+
 // BusyPeerCount peers make a gateway or a shard busy: it then has a batch in nearly every interval.
 const BusyPeerCount = 500
 

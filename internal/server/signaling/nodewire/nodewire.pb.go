@@ -203,8 +203,9 @@ type Renewals struct {
 	Shard         uint32   `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	SocketIds     []uint64 `protobuf:"fixed64,2,rep,packed,name=socket_ids,json=socketIds,proto3" json:"socketIds,omitempty"`
 	// As in Forward.
-	KnownVersions []uint64 `protobuf:"varint,3,rep,packed,name=known_versions,json=knownVersions,proto3" json:"knownVersions,omitempty"`
-	ReportNumbers []uint32 `protobuf:"varint,4,rep,packed,name=report_numbers,json=reportNumbers,proto3" json:"reportNumbers,omitempty"`
+	KnownVersions  []uint64 `protobuf:"varint,3,rep,packed,name=known_versions,json=knownVersions,proto3" json:"knownVersions,omitempty"`
+	ReportNumbers  []uint32 `protobuf:"varint,4,rep,packed,name=report_numbers,json=reportNumbers,proto3" json:"reportNumbers,omitempty"`
+	PictureTimesMs []int64  `protobuf:"varint,5,rep,packed,name=picture_times_ms,json=pictureTimesMs,proto3" json:"pictureTimesMs,omitempty"`
 }
 
 func (x *Renewals) Reset() {
@@ -237,6 +238,13 @@ func (x *Renewals) GetKnownVersions() []uint64 {
 func (x *Renewals) GetReportNumbers() []uint32 {
 	if x != nil {
 		return x.ReportNumbers
+	}
+	return nil
+}
+
+func (x *Renewals) GetPictureTimesMs() []int64 {
+	if x != nil {
+		return x.PictureTimesMs
 	}
 	return nil
 }
@@ -422,6 +430,8 @@ type Forward struct {
 	ReportNumber uint32 `protobuf:"varint,12,opt,name=report_number,json=reportNumber,proto3" json:"reportNumber,omitempty"`
 	// With attach, if the cluster has several regions.
 	Location *PeerLocation `protobuf:"bytes,15,opt,name=location,proto3" json:"location,omitempty"`
+	// Report.picture_shown_at_ms, which the gateway removes from report because it is no change of the status.
+	PictureTimeMs int64 `protobuf:"varint,16,opt,name=picture_time_ms,json=pictureTimeMs,proto3" json:"pictureTimeMs,omitempty"`
 }
 
 func (x *Forward) Reset() {
@@ -519,6 +529,13 @@ func (x *Forward) GetLocation() *PeerLocation {
 		return x.Location
 	}
 	return nil
+}
+
+func (x *Forward) GetPictureTimeMs() int64 {
+	if x != nil {
+		return x.PictureTimeMs
+	}
+	return 0
 }
 
 // What a gateway knows of where a peer is.
@@ -1752,6 +1769,7 @@ func (m *Renewals) CloneVT() *Renewals {
 	r.SocketIds = protobuf_go_lite.CloneSlice(m.SocketIds)
 	r.KnownVersions = protobuf_go_lite.CloneSlice(m.KnownVersions)
 	r.ReportNumbers = protobuf_go_lite.CloneSlice(m.ReportNumbers)
+	r.PictureTimesMs = protobuf_go_lite.CloneSlice(m.PictureTimesMs)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1820,6 +1838,7 @@ func (m *Forward) CloneVT() *Forward {
 	r.Closed = m.Closed
 	r.ClosedByPeer = m.ClosedByPeer
 	r.ReportNumber = m.ReportNumber
+	r.PictureTimeMs = m.PictureTimeMs
 	r.Socket = protobuf_go_lite.CloneVTValue(m.Socket)
 	r.Requests = protobuf_go_lite.CloneVTSlice(m.Requests)
 	r.Report = protobuf_go_lite.CloneVTValue(m.Report)
@@ -2328,6 +2347,9 @@ func (this *Renewals) EqualVT(that *Renewals) bool {
 	if !protobuf_go_lite.EqualSlice(this.ReportNumbers, that.ReportNumbers) {
 		return false
 	}
+	if !protobuf_go_lite.EqualSlice(this.PictureTimesMs, that.PictureTimesMs) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2461,6 +2483,9 @@ func (this *Forward) EqualVT(that *Forward) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.Location, that.Location) {
+		return false
+	}
+	if this.PictureTimeMs != that.PictureTimeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3281,6 +3306,11 @@ func (m *Renewals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.PictureTimesMs) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.PictureTimesMs)
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.ReportNumbers) > 0 {
 		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.ReportNumbers)
 		i--
@@ -3494,6 +3524,13 @@ func (m *Forward) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.PictureTimeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PictureTimeMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Location != nil {
 		size, err := m.Location.MarshalToSizedBufferVT(dAtA[:i])
@@ -5055,6 +5092,7 @@ func (m *Renewals) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.SocketIds)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.KnownVersions)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.ReportNumbers)
+	n += protobuf_go_lite.SizeVarintPacked(1, m.PictureTimesMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5138,6 +5176,7 @@ func (m *Forward) SizeVT() (n int) {
 		l = m.Location.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.PictureTimeMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5792,6 +5831,36 @@ func (m *Renewals) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReportNumbers", wireType)
 			}
+		case 5:
+			if wireType == 0 {
+				var v int64
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.PictureTimesMs = append(m.PictureTimesMs, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.PictureTimesMs) == 0 {
+					m.PictureTimesMs = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.PictureTimesMs = append(m.PictureTimesMs, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PictureTimesMs", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -6265,6 +6334,15 @@ func (m *Forward) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PictureTimeMs", wireType)
+			}
+			m.PictureTimeMs = 0
+			m.PictureTimeMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

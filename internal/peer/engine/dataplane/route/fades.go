@@ -16,6 +16,8 @@ const (
 	// Beyond one round trip, files may have in flight what that rate carries in fadeDrainTime, or minFadeSize bytes.
 	fadeDrainTime = 200 * time.Millisecond
 	minFadeSize   = 15_000
+	// Files may fill the window, so video has a larger one.
+	videoWindowGain = 1.1
 )
 
 // fadeMemory holds the capacity of the deepest recent fade, as of fadedAt. The zero value has seen none.
@@ -48,4 +50,12 @@ func (r *Route) getFileWindow() float64 {
 	}
 	margin := max(bandwidth.GetSendSize(fadeDrainTime, r.fade.getRate(r.sentAt)), minFadeSize)
 	return min(window, bandwidth.GetSendSize(r.Estimator.GetRoundTrip(), r.Estimator.GetRate())+margin)
+}
+
+// ExceedsWindow reports whether video and a file have more in flight on the only uplink than its rate explains. In a fade
+// that happens within two frames, before the measured capacity has fallen. A second uplink would resend the late frames.
+func (t *Table) ExceedsWindow() bool {
+	best := t.best
+	return len(t.leaders) == 1 && best.filesUntil > best.sentAt &&
+		float64(best.history.inFlightSize) > videoWindowGain*best.Estimator.GetWindow()
 }

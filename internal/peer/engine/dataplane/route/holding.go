@@ -14,8 +14,8 @@ const (
 	spareProbeGain       = 2
 )
 
-// isHolding reports whether a route on the same pair of uplinks as route is narrow, or has recently held a packet.
-func (t *Table) isHolding(now time.Duration, route *Route) bool {
+// HasHeldPackets reports whether a route on the same pair of uplinks as route is narrow, or has recently held a packet.
+func (t *Table) HasHeldPackets(now time.Duration, route *Route) bool {
 	for _, other := range t.routes {
 		if (other.heldAt > 0 && now-other.heldAt < holdingMemory || other.IsNarrow(now)) && other.sharesUplinks(route) {
 			return true
@@ -30,7 +30,7 @@ func (r *Route) sharesUplinks(other *Route) bool {
 
 // getHeldProbeTime returns the earliest time for the next probe of route, which is 0 unless its link holds packets.
 func (t *Table) getHeldProbeTime(route *Route) time.Duration {
-	if route.probedAt == 0 || route.answeredAt == 0 || t.best == nil || !t.isHolding(route.probedAt, route) {
+	if route.probedAt == 0 || route.answeredAt == 0 || t.best == nil || !t.HasHeldPackets(route.probedAt, route) {
 		return 0
 	}
 	interval := min(max((route.probedAt-t.heardAt)/probeBackoffDivisor, probeInterval), maxHeldProbeInterval)

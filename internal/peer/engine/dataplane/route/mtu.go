@@ -25,7 +25,7 @@ const (
 type mtuSearch struct {
 	// size and baseSize are datagram sizes, which exclude overhead.
 	size, baseSize, overhead int
-	// isBlocked is true while the route loses even packets of baseSize, and carries only small ones.
+	// isBlocked is true while the route loses even packets of baseSize, and carries only those below lostSize.
 	isBlocked bool
 	// lostCount packets of at least lostSize have been lost since one of that size
 	// arrived. arrivedSize is the largest arrival of the current report.
@@ -50,9 +50,8 @@ func (m *mtuSearch) handleArrival(number uint64, packetSize int) {
 		return
 	}
 	m.size, m.arrivedSize = max(m.size, size), max(m.arrivedSize, size)
-	m.isBlocked = m.isBlocked && size < m.baseSize
 	if size >= m.lostSize {
-		m.lostCount = 0
+		m.lostCount, m.isBlocked = 0, false
 	}
 }
 
@@ -78,6 +77,7 @@ func (m *mtuSearch) detectBlackHole(end uint64) bool {
 	previous := *m
 	*m = mtuSearch{
 		size: m.baseSize, baseSize: m.baseSize, overhead: m.overhead, startNumber: end, isBlocked: m.size == m.baseSize,
+		lostSize: m.lostSize,
 	}
 	if previous.isBlocked {
 		m.searchAt, m.interval = previous.searchAt, previous.interval

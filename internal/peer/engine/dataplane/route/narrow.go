@@ -14,7 +14,7 @@ func (r *Route) getLoadedRoundTrip() time.Duration {
 	return r.Estimator.GetRoundTrip() + r.Estimator.GetStandingQueue()
 }
 
-// trackNarrowLink follows each report.
+// trackNarrowLink follows each report of new arrivals. A route that delivers nothing has failed, and is not narrow.
 func (r *Route) trackNarrowLink(now time.Duration) {
 	if !r.isIdle && r.Estimator.GetRate() < narrowRate && r.getLoadedRoundTrip() > narrowDelay {
 		r.narrowAt = now

@@ -12,6 +12,10 @@ import (
 // HandleSequence precedes the records of a packet. If none is missing before it, the link has at most paused.
 func (t *Table) HandleSequence(now time.Duration, arrivals *Arrivals, header packet.Header) {
 	route := arrivals.route
+	if len(arrivals.report.Ranges) == 0 && route.IsOverdue() {
+		// The other peer has opened a route to a new address of this one. That explains the missing packets.
+		route.history.outageEnd = route.history.packets.GetEnd()
+	}
 	isContiguous := len(arrivals.report.Ranges) > 0 && header.Sequence == arrivals.report.GetEnd()
 	// The first probe after a short outage of a route in use may have no lost predecessor.
 	if isContiguous && (header.Mode != packet.Probe || route.IsSilent() || route.isIdle) {
@@ -31,8 +35,11 @@ func (t *Table) noteOutage(now time.Duration) {
 func (t *Table) detectOutageEnd(now time.Duration, route *Route) {
 	t.noteOutage(now)
 	if now-t.outageAt < outageTimeout && route.Estimator.GetStandingQueue() < 2*outageTimeout &&
-		now-route.heardAt >= resetTimeout && now-route.getReportDueTime() >= resetTimeout {
+		now-route.heardAt >= route.getOutageSilence() && now-route.getReportDueTime() >= resetTimeout {
 		route.resetAfterOutage(now)
+		if t.isSendingBlind {
+			route.measuredSince = now + resetTimeout
+		}
 	}
 }
 

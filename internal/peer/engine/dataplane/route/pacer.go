@@ -29,6 +29,8 @@ const (
 	minVideoBurstSize = 33_000
 	// maxSpeechWait is how long speech may have to wait in the link's queue for one burst of video.
 	maxSpeechWait = 60 * time.Millisecond
+	// Where one packet takes longer than that, video enters a queue of at most maxNarrowQueue.
+	maxNarrowQueue = 150 * time.Millisecond
 	// maxVideoLead is how far video, with its repairs, may run ahead of the route's rate beyond one such burst.
 	maxVideoLead = 150 * time.Millisecond
 	// minBurstSize makes a burst of two packets, whose spacing shows the rate of the link, and whose losses an overflow.
@@ -85,6 +87,13 @@ func (r *Route) getVideoBurstSize() float64 {
 		return min(minVideoBurstSize, bandwidth.GetSendSize(maxSpeechWait, r.Estimator.GetLinkRate()))
 	}
 	return minVideoBurstSize
+}
+
+// wouldDelaySpeech reports whether video must wait in the sender, where speech can still overtake it.
+func (r *Route) wouldDelaySpeech() bool {
+	estimator := r.Estimator
+	return r.speechUntil > r.sentAt && estimator.GetPacketTime() > maxSpeechWait &&
+		float64(r.history.inFlightSize) > bandwidth.GetSendSize(estimator.GetRoundTrip()+maxNarrowQueue, estimator.GetCapacity())
 }
 
 // getMessageScale returns the share of the usual burst size that a message should have to wait for.
@@ -167,7 +176,7 @@ func (r *Route) isWindowOpen(class Class) bool {
 	case MinFiles:
 		return r.IsConfirmed() && r.delay < outageTimeout
 	case Video:
-		return !r.IsSilent() || r.mayLackOnlyReports
+		return (!r.IsSilent() || r.mayLackOnlyReports) && !r.wouldDelaySpeech()
 	default:
 		return !r.IsSilent()
 	}

@@ -47,6 +47,10 @@ func (m *streamMonitor) getTimeout() time.Duration { return m.longestGap + strea
 // getReportSpacing returns the least time between the reports and probes on the route.
 // If it carries nothing else, that is its queue, less what jitter commonly causes.
 func (r *Route) getReportSpacing() time.Duration {
+	if r.speechUntil > r.sentAt {
+		// Speech has no bursts that would show the link's rate.
+		return bandwidth.GetSendDuration(reportSpacingSize, r.Estimator.GetCapacity())
+	}
 	if !r.isIdle {
 		return bandwidth.GetSendDuration(reportSpacingSize, r.Estimator.GetLinkRate())
 	}
@@ -101,12 +105,23 @@ func (t *Table) getProbeTime(route *Route) time.Duration {
 	if t.best != nil && t.best.IsOverdue() {
 		interval = min(max(t.best.lateness/outageBackoffDivisor, probeInterval), uplinkProbeInterval)
 	}
+	if t.needsUplink(route) {
+		interval = min(max(route.lateness/outageBackoffDivisor, probeInterval), interval)
+	}
 	probeAt := min(route.sentAt, route.answeredAt) + interval
 	if dueAt := route.getReportDueTime(); dueAt != clock.Never {
 		interval = min(max((route.probedAt-dueAt)/probeBackoffDivisor, probeInterval), interval)
 		probeAt = max(dueAt+overdueTimeout, route.probedAt+interval)
 	}
 	return max(probeAt, route.probedAt+t.getProbeSpacing(), t.getHeldProbeTime(route))
+}
+
+// needsUplink reports whether route is silent on another uplink than the best route, which carries less than
+// Config.MinVideoRate. The picture then stalls until a probe shows that route has returned.
+func (t *Table) needsUplink(route *Route) bool {
+	best := t.best
+	return route.IsSilent() && best != nil && route.uplink != best.uplink &&
+		best.mediaUntil > best.sentAt && best.Estimator.GetRate() < t.config.MinVideoRate
 }
 
 // getSearchTime returns when all routes are next probed together.
@@ -134,7 +149,7 @@ func (t *Table) getCheckTime() time.Duration {
 	if t.isSendingBlind {
 		interval = max(interval, outageProbeInterval)
 	}
-	if interval > outageProbeInterval || t.isHolding(t.searchedAt, t.best) {
+	if interval > outageProbeInterval || t.HasHeldPackets(t.searchedAt, t.best) {
 		// They would save little, and fill a link that holds its packets.
 		return clock.Never
 	}

@@ -49,6 +49,7 @@ func (t *Table) Rank(now time.Duration) {
 			route.Estimator.Restart(restartShare)
 		}
 		route.lateness = now - route.getReportDueTime()
+		route.isSilent = route.lateness >= t.getSilenceTimeout(now)
 		route.mayLackOnlyReports = route.IsSilent() && route.lateness < maxFlightTime &&
 			(route.Estimator.IsIntermittent() || route.Estimator.GetReturnQueue() >= outageTimeout) &&
 			route.GetUnreportedTime(now) > SilenceTimeout/2
@@ -270,7 +271,9 @@ func (t *Table) carriesVideo(leader *Route) bool {
 // GetVideoRate returns the sum of the rates of the routes that would deliver a new frame in time.
 func (t *Table) GetVideoRate() (rate float64) {
 	for _, route := range t.leaders {
-		maxDelay := maxVideoDelay + route.Estimator.GetRoundTrip()/8
+		// The error of the prediction grows with the round trip. A competing flow's queue in it counts half.
+		roundTrip, _ := route.GetDelays()
+		maxDelay := maxVideoDelay + (roundTrip+route.Estimator.GetRoundTrip())/8
 		if t.carriesVideo(route) && !route.IsSilent() && route.Estimator.GetQueueDelay() <= maxDelay {
 			rate += route.Estimator.GetRate()
 		}

@@ -51,6 +51,8 @@ type Route struct {
 	reports           reportFilter
 	mtu               mtuSearch
 	fade              fadeMemory
+	speechDrain       speechDrain
+	meanLoss          lossMean
 
 	// openedAt is when the transport announced the route.
 	openedAt time.Duration
@@ -76,6 +78,8 @@ type Route struct {
 	activeSince time.Duration
 	// resumedAt is when a packet of the other peer ended the newest outage.
 	resumedAt time.Duration
+	// Packets that left before measuredSince may have waited for blind keyframes, and show nothing about the capacity.
+	measuredSince time.Duration
 	// The route carries audio or video until mediaUntil, and likewise messages, speech and files.
 	mediaUntil, messagesUntil time.Duration
 	speechUntil, filesUntil   time.Duration
@@ -91,6 +95,7 @@ type Route struct {
 	pausedAt time.Duration
 	// isProven is true if the route was heard recently, and after the newest failure of a best route.
 	isProven           bool
+	isSilent           bool
 	mayLackOnlyReports bool
 }
 
@@ -132,7 +137,7 @@ func (r *Route) GetDelays() (roundTrip, queueDelay time.Duration) {
 func (r *Route) IsOverdue() bool { return r.lateness >= overdueTimeout }
 
 // IsSilent reports whether the route had stopped answering at the last ranking.
-func (r *Route) IsSilent() bool { return r.lateness >= SilenceTimeout }
+func (r *Route) IsSilent() bool { return r.isSilent }
 
 // IsConfirmed reports whether the route answers, and has answered since its last outage.
 func (r *Route) IsConfirmed() bool {
@@ -216,13 +221,13 @@ func (r *Route) getStallTimeout() time.Duration {
 	return minStallTimeout
 }
 
-func (r *Route) handleReport(now time.Duration, report *packet.Report, via *Route, demand bandwidth.Demand) {
-	isRoundTrip := via == r
+func (r *Route) handleReport(now time.Duration, report *packet.Report, via *Route, demand bandwidth.Demand, sleep *sleepMonitor) {
 	if r.refutesOutage(report) {
 		r.history.restoreFlight()
 	}
 	hasQueue := r.Estimator.GetStandingQueue() >= overdueTimeout
 	summary := r.history.applyReport(report, &r.mtu, hasQueue)
+	isRoundTrip := via == r && !sleep.hasSleptSince(now, r.history.arrivedSentAt)
 	if summary.PacketCount > summary.LostCount {
 		r.answeredAt = now
 	}
@@ -233,19 +238,22 @@ func (r *Route) handleReport(now time.Duration, report *packet.Report, via *Rout
 			r.progressAt = min(r.progressAt, r.Estimator.GetPassedTime(r.arrivedAt)+r.Estimator.GetRoundTrip())
 		}
 	}
-	summary.IsRoundTrip, summary.PrecedesPayload = isRoundTrip, r.history.arrivedSentAt < r.activeSince
+	summary.IsRoundTrip, summary.PrecedesPayload = isRoundTrip, r.history.arrivedSentAt < max(r.activeSince, r.measuredSince)
 	summary.Demand = demand
 	r.Estimator.HandleReport(now, summary)
 	r.observeFade(now)
-	if r.getReportDelay(now, report) >= outageTimeout && r.answeredAt > 0 {
+	r.meanLoss.addRatio(now, r.GetLossRatio())
+	// The delay of a report is unknown until an arrival time has related the two clocks.
+	if r.getReportDelay(now, report) >= outageTimeout && r.arrivedAt != 0 {
 		r.lateReportAt = now
 	}
-	r.trackNarrowLink(now)
+	if len(summary.Samples) > 0 {
+		r.trackNarrowLink(now)
+	}
 	if isRoundTrip && !r.IsStream() && (r.lateReportAt == now || r.Estimator.GetStandingQueue() >= outageTimeout) {
 		r.heldAt = now
 	}
-	stallTime := min(r.Estimator.GetPassedTime(report.SentAt)-summary.InFlightSince, report.SentAt-r.arrivedAt)
-	r.isStalled = !r.isIdle && summary.InFlightSize > 0 && stallTime >= r.getStallTimeout()+r.Estimator.GetPacketTime()
+	r.isStalled = !r.isIdle && summary.InFlightSize > 0 && r.provesStall(now, report, via, summary.InFlightSince)
 	if !r.IsStream() {
 		r.uplink.loss.AddCounts(now, summary.PacketCount, summary.LostCount)
 	}
@@ -268,4 +276,14 @@ func (r *Route) GetSentBytes() uint64 { return r.sentBytes }
 // IsStream reports whether TCP repairs the losses on this peer's uplink.
 func (r *Route) IsStream() bool {
 	return r.info.Protocol == transport.TCP || r.info.Protocol == transport.TLS
+}
+
+// provesStall reports whether report, which arrived on via, should have described the packets sent from inFlightSince on.
+func (r *Route) provesStall(now time.Duration, report *packet.Report, via *Route, inFlightSince time.Duration) bool {
+	if via.uplink != r.uplink && now-r.heardAt >= overdueTimeout && !r.Estimator.IsIntermittent() {
+		// The reports that the route itself should have brought are missing too.
+		return true
+	}
+	stallTime := min(r.Estimator.GetPassedTime(report.SentAt)-inFlightSince, report.SentAt-r.arrivedAt)
+	return stallTime >= r.getStallTimeout()+r.Estimator.GetPacketTime()
 }

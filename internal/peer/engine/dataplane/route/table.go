@@ -29,6 +29,8 @@ type Config struct {
 	MinVideoRate float64
 	// DisableStandbys keeps payload off the paths that are not in use.
 	DisableStandbys bool
+	// GetPossibleSleep returns the total time for which the clock may have stopped. It may be nil.
+	GetPossibleSleep func() time.Duration
 }
 
 // Table holds the routes of one peer in both directions.
@@ -47,14 +49,17 @@ type Table struct {
 	// These times are the newest of all routes.
 	heardAt, answeredAt, outageAt, searchedAt, checkedAt time.Duration
 	// failedAt is the due time of the newest report that was overdue on the best route.
-	failedAt       time.Duration
-	stream         streamMonitor
-	isSendingBlind bool
+	failedAt                     time.Duration
+	stream                       streamMonitor
+	sleep                        sleepMonitor
+	canSendBlind, isSendingBlind bool
 }
 
 // NewTable returns a Table without paths.
 func NewTable(config Config) *Table {
-	return &Table{config: config, uplinkCosts: map[string]wire.UplinkCost{}}
+	return &Table{
+		config: config, uplinkCosts: map[string]wire.UplinkCost{}, sleep: sleepMonitor{getPossibleSleep: config.GetPossibleSleep},
+	}
 }
 
 // SetPaths replaces the open paths, and removes the routes of all others.
@@ -91,6 +96,9 @@ func (t *Table) applyGrant(route *Route) {
 
 // AddRoute adds a route of an open path. The transport has just heard the other peer on it.
 func (t *Table) AddRoute(now time.Duration, path wire.PathID, info transport.Route) {
+	if t.sleep.hasSleptSince(now, now-info.RoundTrip) {
+		info.RoundTrip = 0
+	}
 	var bestRoundTrip time.Duration
 	if t.best != nil {
 		bestRoundTrip = t.best.Estimator.GetRoundTrip()
@@ -210,7 +218,7 @@ func (t *Table) HandleReport(now time.Duration, via *Route, report *packet.Repor
 		route.Estimator.AddReturnTime(now, report.SentAt)
 	}
 	t.applyGrant(route)
-	route.handleReport(now, report, via, t.getDemand(now, route))
+	route.handleReport(now, report, via, t.getDemand(now, route), &t.sleep)
 	t.answeredAt = max(t.answeredAt, route.answeredAt)
 	return nil
 }

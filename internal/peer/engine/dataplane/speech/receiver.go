@@ -3,6 +3,7 @@ package speech
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/parity"
@@ -18,6 +19,20 @@ type Receiver struct {
 	decoder      parity.Decoder
 	isStarted    bool
 	skippedCount uint64
+	// unnumberedAt is the capture time of the newest packet that HandleUnnumbered has released.
+	unnumberedAt time.Duration
+}
+
+// HandleUnnumbered appends the packet of a packet.KindAudio record to released, or skips it if a later one has overtaken it.
+func (r *Receiver) HandleUnnumbered(symbol []byte, released []wire.AudioPacket) []wire.AudioPacket {
+	audio := ParseSymbol(symbol)
+	// A lag above wire.MaxAudioDelay means that unnumberedAt was corrupt.
+	if lag := r.unnumberedAt - audio.CapturedAt; len(audio.Payload) == 0 || lag > 0 && lag <= wire.MaxAudioDelay {
+		r.skippedCount++
+		return released
+	}
+	r.unnumberedAt = audio.CapturedAt
+	return append(released, audio)
 }
 
 // HandleRecord appends the packets that record releases to released. An error wraps wire.ErrMalformed.
@@ -96,7 +111,7 @@ func (r *Receiver) releasePackets(floor uint64, released []wire.AudioPacket) []w
 // GetNext returns the lowest packet number that is still needed; false before the first record.
 func (r *Receiver) GetNext() (uint64, bool) { return r.next, r.isStarted }
 
-// TakeSkippedCount returns how many packets the sender has given up since the last call.
+// TakeSkippedCount returns how many packets have been given up since the last call.
 func (r *Receiver) TakeSkippedCount() (count uint64) {
 	count, r.skippedCount = r.skippedCount, 0
 	return count

@@ -176,3 +176,12 @@ func FuzzHandleRecord(f *testing.F) {
 		require.Equal(t, buildPacket(s.addedCount-1), s.played[len(s.played)-1])
 	})
 }
+
+func TestOvertakenUnnumberedPacketIsSkippedAndCounted(t *testing.T) {
+	s := &stream{T: t}
+	for _, index := range []int{0, 2, 1, 3} {
+		s.played = s.receiver.HandleUnnumbered(speech.AppendSymbol(nil, buildPacket(index)), s.played)
+	}
+	require.Equal(t, []wire.AudioPacket{buildPacket(0), buildPacket(2), buildPacket(3)}, s.played)
+	require.EqualValues(t, 1, s.receiver.TakeSkippedCount())
+}

@@ -32,6 +32,8 @@ type Budget struct {
 	Rate float64
 	// IsConfirmed is false while reports are overdue, and until the first one after an outage.
 	IsConfirmed bool
+	// ExceedsWindow is true if more is in flight than Rate explains, which is the first sign of a fade.
+	ExceedsWindow bool
 	// UnreportedTime is how long the state of the best route has been unknown.
 	UnreportedTime time.Duration
 	// PrecedesBlindSending is true if blind keyframes would join the unreported frames in the queue of a paused link.
@@ -99,6 +101,9 @@ func (p *Planner) PlanFrame(now time.Duration, budget Budget) (bitrate wire.Bitr
 		return p.getSafeBitrate(), false
 	}
 	bitrate = wire.Bitrate(budget.Rate * (1 - backlog.Seconds()/backlogHorizon.Seconds()))
+	if budget.ExceedsWindow {
+		bitrate = min(bitrate, p.bitrates.Min)
+	}
 	return min(max(bitrate, p.bitrates.DeltaFloor), p.bitrates.Max), false
 }
 

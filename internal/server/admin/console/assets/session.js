@@ -62,14 +62,22 @@ function createFreezeEntry(freeze) {
     createElement("p", {}, `${freeze.explanation ?? `Cause: ${formatEnum(freeze.cause ?? "unknown")}.`} `,
       freeze.route_before && describeRoute("Before", freeze.route_before),
       freeze.route_after && describeRoute("After", freeze.route_after)),
-    freeze.estimated && createNote("The server estimated this freeze; the expert has not reported it."));
+    freeze.estimated && createNote("This freeze is an estimate, because no single run of the expert's app measured all of it."));
+}
+
+const createAbsenceEntry = (absence) =>
+  createEntry(absence.started_at, "", `The expert was absent for ${formatDuration(absence.duration_ms)}`);
+
+function createTimelineEntry(entry) {
+  if ("epoch" in entry) return createAttemptEntry(entry);
+  return "outcome" in entry ? createFreezeEntry(entry) : createAbsenceEntry(entry);
 }
 
 function createTimeline(session) {
   const isTruncated = session.attempts[0]?.epoch > 1 || session.freeze_count > session.freezes.length;
-  const entries = [...session.freezes, ...session.attempts]
+  const entries = [...session.freezes, ...(session.absences ?? []), ...session.attempts]
     .toSorted((a, b) => Date.parse(a.started_at) - Date.parse(b.started_at))
-    .map((entry) => ("epoch" in entry ? createAttemptEntry(entry) : createFreezeEntry(entry)));
+    .map(createTimelineEntry);
   return createElement("ol", { class: "timeline" },
     createEntry(session.created_at, "", "Created", isTruncated && createNote("Older entries are no longer stored.")),
     entries,

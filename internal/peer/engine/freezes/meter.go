@@ -1,10 +1,12 @@
-package recovery
+// Package freezes measures the gaps between the expert's pictures, and keeps them until the registry has them.
+package freezes
 
 import (
 	"cmp"
 	"math"
 	"time"
 
+	"github.com/galewright/galewright/internal/peer/engine/recovery"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -41,11 +43,13 @@ const (
 	HearsPeerOnRoute
 )
 
-// FreezeMeter measures the expert's freezes. A freeze is a gap between new pictures, however late they
+// Meter measures the expert's freezes. A freeze is a gap between new pictures, however late they
 // are, or without video any other stall. The wait for a call's first picture is none.
-type FreezeMeter struct {
-	FreezeQueue
-	phase freezePhase
+type Meter struct {
+	queue
+	earlier predecessor
+	stored  storedState
+	phase   meterPhase
 	// evidenceAt is the time of the newest picture or other evidence, which route carried under grant.
 	evidenceAt time.Duration
 	route      Route
@@ -64,15 +68,11 @@ type FreezeMeter struct {
 	ended *wire.Freeze
 }
 
-type freezePhase uint8
+type meterPhase uint8
 
 const (
-	// awaitingFirst knows of no picture before this instance.
-	awaitingFirst freezePhase = iota
-	// resumedAtUnknownTime knows that there was one. evidenceAt is the start of the instance.
-	resumedAtUnknownTime
-	// resumed has its time in evidenceAt.
-	resumed
+	// awaitingFirst lasts until the instance's first picture. evidenceAt is then the start of the instance.
+	awaitingFirst meterPhase = iota
 	measuring
 	finished
 )
@@ -92,53 +92,49 @@ func (t *durationTally[Value]) addDuration(value Value, duration time.Duration) 
 	}
 }
 
-// NewFreezeMeter returns the meter of an instance that starts at now. hasWorked is true if an earlier one had evidence.
-func NewFreezeMeter(now time.Duration, queue FreezeQueue, hasWorked bool) FreezeMeter {
-	meter := FreezeMeter{FreezeQueue: queue, evidenceAt: now}
-	if hasWorked {
-		meter.phase = resumedAtUnknownTime
-	}
-	return meter
-}
-
-// SetEarlierPicture takes the field peer's word on when an earlier instance had its last picture.
-func (m *FreezeMeter) SetEarlierPicture(shownAt time.Duration) {
-	// A heartbeat that has waited makes the picture seem newer.
-	if m.phase < resumed || m.phase == resumed && shownAt < m.evidenceAt {
-		m.phase, m.evidenceAt = resumed, shownAt
-	}
-	// The first picture can overtake every heartbeat.
-	if freeze := m.ended; freeze.GetIsStartUnknown() && shownAt.Milliseconds() < freeze.StartedAtMs {
-		freeze.DurationMs = convertToMilliseconds(time.Duration(freeze.GetEndedAtMs())*time.Millisecond - shownAt)
-		freeze.StartedAtMs, freeze.IsStartUnknown = shownAt.Milliseconds(), false
+// NewMeter returns the meter of an instance that starts at now. wallOriginMs is the device's
+// Unix time at which the clock read 0, and state is what earlier instances have stored.
+func NewMeter(now time.Duration, wallOriginMs int64, startCount uint64, state *wire.PeerState) Meter {
+	return Meter{
+		queue: newQueue(wallOriginMs, startCount, state), earlier: newPredecessor(now, state), evidenceAt: now,
 	}
 }
 
 // GetPictureAge returns the time since the newest picture or other evidence of this instance; false if it has had none,
 // or if the field peer must still keep the time of an earlier instance's picture.
-func (m *FreezeMeter) GetPictureAge(now time.Duration) (time.Duration, bool) {
-	return now - m.evidenceAt, m.phase == measuring && !m.ended.GetIsStartUnknown()
+func (m *Meter) GetPictureAge(now time.Duration) (time.Duration, bool) {
+	return now - m.evidenceAt, m.phase == measuring && (m.earlier.isWitnessed || !m.ended.GetSpansRestart())
 }
 
-func (m *FreezeMeter) isFrozen() bool { return m.causes.longest != wire.Reason_NO_REASON }
+// GetPictureTimeMs returns the cluster's time of the newest picture or other evidence of this instance, or 0.
+func (m *Meter) GetPictureTimeMs() int64 {
+	if m.phase != measuring {
+		return 0
+	}
+	return m.ConvertToUnixMs(m.evidenceAt)
+}
 
-// HandlePicture records a new picture, which ends a freeze if it follows the previous one by timeout or more.
-func (m *FreezeMeter) HandlePicture(now, timeout time.Duration, route Route, grant *wire.Grant) {
+func (m *Meter) isFrozen() bool { return m.causes.longest != wire.Reason_NO_REASON }
+
+// HandlePicture records a new picture, and reports whether it ends a freeze. The next one is due within timeout.
+func (m *Meter) HandlePicture(now, timeout time.Duration, route Route, grant *wire.Grant) (endsFreeze bool) {
 	m.checkSuspension(now)
 	isOverdue := m.timeout != 0 && now-m.evidenceAt >= timeout
+	previous := m.ended
 	m.recordEvidence(now, isOverdue, route, grant)
 	m.evidenceAt, m.timeout = now, timeout
+	return m.ended != previous
 }
 
-func (m *FreezeMeter) recordEvidence(now time.Duration, isOverdue bool, route Route, grant *wire.Grant) {
+func (m *Meter) recordEvidence(now time.Duration, isOverdue bool, route Route, grant *wire.Grant) {
 	switch {
 	case m.phase == finished:
 		return
-	case m.phase == awaitingFirst && grant.GetExpertGeneration() > 1:
-		// Only the registry can know whether an earlier instance had a picture.
-		m.evidenceAt = now
-		m.endFreeze(now)
-	case m.phase != awaitingFirst && (m.phase != measuring || isOverdue || m.isFrozen()):
+	case m.phase == awaitingFirst:
+		if m.earlier.hadPicture || grant.GetExpertGeneration() > 1 {
+			m.endFreeze(now)
+		}
+	case isOverdue || m.isFrozen():
 		m.trackGrant(grant)
 		m.endFreeze(now)
 	}
@@ -146,10 +142,11 @@ func (m *FreezeMeter) recordEvidence(now time.Duration, isOverdue bool, route Ro
 }
 
 // Observe follows the session's health. route belongs to observed.EvidencePath.
-func (m *FreezeMeter) Observe(observed Observation, route Route, reachability Reachability) {
+func (m *Meter) Observe(observed recovery.Observation, route Route, reachability Reachability) {
 	now := observed.Now
 	m.checkSuspension(now)
-	isStalled := observed.Stall != wire.Reason_NO_REASON
+	// After a pause or a resume, the stream that is now expected may have been overdue for long.
+	isStalled := observed.Stall != wire.Reason_NO_REASON && now-m.evidenceAt >= wire.MinFreezeDuration
 	if observed.IsVideoOff {
 		m.timeout = 0
 	} else if observed.Stall == wire.Reason_FILE_STALLED || now-m.evidenceAt < m.timeout {
@@ -168,14 +165,14 @@ func (m *FreezeMeter) Observe(observed Observation, route Route, reachability Re
 	}
 }
 
-func (m *FreezeMeter) checkSuspension(now time.Duration) {
+func (m *Meter) checkSuspension(now time.Duration) {
 	if gap := now - m.observedAt; m.observedAt != 0 && m.phase == measuring && gap > suspensionTimeout {
 		m.sources.addDuration(wire.FreezeSource_EXPERT_AWAY, gap)
 		m.observedAt = now
 	}
 }
 
-func (m *FreezeMeter) findSource(cause wire.Reason, reachability Reachability) wire.FreezeSource {
+func (m *Meter) findSource(cause wire.Reason, reachability Reachability) wire.FreezeSource {
 	switch {
 	case cause == wire.Reason_CAPTURE_STALLED || cause == wire.Reason_CAPTURE_FROZEN:
 		return wire.FreezeSource_FIELD_CAMERA
@@ -194,7 +191,7 @@ func (m *FreezeMeter) findSource(cause wire.Reason, reachability Reachability) w
 	}
 }
 
-func (m *FreezeMeter) trackGrant(grant *wire.Grant) {
+func (m *Meter) trackGrant(grant *wire.Grant) {
 	switch {
 	case m.phase != measuring:
 	case grant.GetFieldGeneration() != m.grant.GetFieldGeneration():
@@ -206,7 +203,7 @@ func (m *FreezeMeter) trackGrant(grant *wire.Grant) {
 
 // Finish ends the measurement when the user leaves. A freeze in progress is reported as unfinished.
 // The shard leader records one that began before this instance.
-func (m *FreezeMeter) Finish(now time.Duration) {
+func (m *Meter) Finish(now time.Duration) {
 	if m.isFrozen() {
 		m.endFreeze(now)
 		m.ended.Unfinished, m.ended.EndedBy = true, wire.FreezeEnd_CALL_ENDED
@@ -215,7 +212,7 @@ func (m *FreezeMeter) Finish(now time.Duration) {
 	m.phase = finished
 }
 
-func (m *FreezeMeter) endFreeze(now time.Duration) {
+func (m *Meter) endFreeze(now time.Duration) {
 	m.Flush()
 	freeze := &wire.Freeze{
 		StartedAtMs: m.evidenceAt.Milliseconds(), DurationMs: convertToMilliseconds(now - m.evidenceAt),
@@ -223,13 +220,13 @@ func (m *FreezeMeter) endFreeze(now time.Duration) {
 		Source: cmp.Or(m.sources.longest, wire.FreezeSource_POOR_LINK), EndedBy: m.change,
 	}
 	if m.phase != measuring {
-		freeze.Cause, freeze.Source = wire.Reason_REPLACED, wire.FreezeSource_EXPERT_AWAY
-		freeze.SpansRestart, freeze.Estimated, freeze.IsStartUnknown = true, true, m.phase != resumed
+		freeze.SpansRestart = true
 	} else if m.change == wire.FreezeEnd_FIELD_RESTARTED && freeze.Source >= wire.FreezeSource_RELAY_LOST {
 		// A new instance answers through signaling before it has a route.
 		freeze.Source = wire.FreezeSource_FIELD_OFFLINE
 	}
 	m.ended, m.evidenceAt, m.change = freeze, now, wire.FreezeEnd_NO_FREEZE_END
+	m.isStoreOutdated = true
 	m.causes, m.sources = durationTally[wire.Reason]{}, durationTally[wire.FreezeSource]{}
 }
 
@@ -238,12 +235,20 @@ func convertToMilliseconds(duration time.Duration) uint32 {
 }
 
 // Flush makes the newest freeze reportable without waiting for its routeDelay.
-func (m *FreezeMeter) Flush() {
-	freeze := m.ended
-	if freeze == nil {
-		return
+func (m *Meter) Flush() {
+	for _, record := range m.buildEndedRecords() {
+		m.addFreeze(record)
 	}
-	if m.ended = nil; !freeze.Unfinished {
+	m.ended = nil
+}
+
+// buildEndedRecords returns the records of the newest freeze, by what is known now.
+func (m *Meter) buildEndedRecords() []*wire.Freeze {
+	if m.ended == nil {
+		return nil
+	}
+	freeze := m.ended.CloneVT()
+	if !freeze.Unfinished {
 		freeze.RouteAfter = m.route.encode()
 		usualEnd := freeze.Source.GetUsualEnd()
 		if usualEnd == wire.FreezeEnd_CONNECTION_RETURNED && !freeze.RouteAfter.EqualVT(freeze.RouteBefore) {
@@ -251,18 +256,38 @@ func (m *FreezeMeter) Flush() {
 		}
 		freeze.RouteAfter.RelayId, freeze.EndedBy = "", cmp.Or(freeze.EndedBy, usualEnd)
 	}
-	m.addFreeze(freeze)
+	if !freeze.SpansRestart {
+		return []*wire.Freeze{freeze}
+	}
+	restart := m.earlier.buildRestartFreeze(toDuration(freeze.GetEndedAtMs()), m.clock.originMs)
+	restart.RouteAfter = freeze.RouteAfter
+	return append(m.earlier.listUnrecorded(m.clock.originMs), restart)
 }
 
-// BuildReport describes the picture at now for the shard leader.
-func (m *FreezeMeter) BuildReport(now time.Duration) *wire.PictureReport {
-	report := &wire.PictureReport{AwaitsFirstPicture: m.phase < measuring}
-	if m.isFrozen() || m.phase == resumedAtUnknownTime || m.phase == resumed {
-		report.FrozenMs = convertToMilliseconds(now - m.evidenceAt)
+// BuildReport describes the picture at now for the shard leader. A freeze stays open in it until
+// its record is sent, so that the leader has one or the other if this instance dies.
+func (m *Meter) BuildReport(now time.Duration) *wire.PictureReport {
+	report := &wire.PictureReport{AwaitsFirstPicture: m.phase == awaitingFirst || m.ended.GetSpansRestart()}
+	startedAt := m.evidenceAt
+	switch {
+	case report.AwaitsFirstPicture && !m.earlier.hadPicture, !m.HasOpenFreeze():
+		return report
+	case report.AwaitsFirstPicture:
+		startedAt = m.earlier.findFreezeStart(m.clock.originMs)
+	case m.ended != nil:
+		startedAt, report.Cause, report.Source = toDuration(m.ended.StartedAtMs), m.ended.Cause, m.ended.Source
+	default:
 		report.Cause, report.Source = m.causes.longest, m.sources.longest
 	}
+	report.FrozenMs, report.SentAtMs = convertToMilliseconds(now-startedAt), m.ConvertToUnixMs(now)
 	return report
 }
 
-// HasOpenFreeze reports whether the expert waits for a picture.
-func (m *FreezeMeter) HasOpenFreeze() bool { return m.isFrozen() || m.phase < measuring }
+// HasOpenFreeze reports whether BuildReport describes a freeze.
+func (m *Meter) HasOpenFreeze() bool {
+	return m.isFrozen() || m.phase == awaitingFirst || m.ended != nil
+}
+
+func toDuration(milliseconds int64) time.Duration {
+	return time.Duration(milliseconds) * time.Millisecond
+}

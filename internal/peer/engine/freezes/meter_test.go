@@ -1,4 +1,4 @@
-package recovery_test
+package freezes_test
 
 import (
 	"testing"
@@ -6,30 +6,53 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/peer/engine/freezes"
 	"github.com/galewright/galewright/internal/peer/engine/health"
 	"github.com/galewright/galewright/internal/peer/engine/recovery"
 	"github.com/galewright/galewright/internal/wire"
 )
 
-var (
-	cellularRoute  = recovery.Route{PathKind: wire.PathKind_DIRECT, FieldUplink: "wwan0", ExpertUplink: "eth0"}
-	satelliteRoute = recovery.Route{PathKind: wire.PathKind_RELAY, FieldUplink: "sat0", ExpertUplink: "eth0"}
+const (
+	start = time.Hour
+	// clusterOriginMs is the cluster's Unix time at which the fixture's clock read 0.
+	clusterOriginMs = 1_800_000_000_000
 )
 
-// meterFixture drives a FreezeMeter from a real health.Monitor, in steps of 100 ms.
+var (
+	cellularRoute  = freezes.Route{PathKind: wire.PathKind_DIRECT, FieldUplink: "wwan0", ExpertUplink: "eth0"}
+	satelliteRoute = freezes.Route{PathKind: wire.PathKind_RELAY, FieldUplink: "sat0", ExpertUplink: "eth0"}
+)
+
+// meterFixture drives a Meter from a real health.Monitor, in steps of 100 ms.
 type meterFixture struct {
-	recovery.FreezeMeter
+	freezes.Meter
 	monitor  health.Monitor
 	now      time.Duration
 	hasVideo bool
-	route    recovery.Route
+	route    freezes.Route
 	// videoFault, if set, explains video stalls.
 	videoFault wire.Reason
+	// state is the expert's store, and writeCount the number of its changes.
+	state      *wire.PeerState
+	writeCount int
+	generation uint64
 }
 
 func newMeterFixture() *meterFixture {
-	return &meterFixture{now: start, hasVideo: true, route: cellularRoute}
+	f := &meterFixture{now: start, hasVideo: true, route: cellularRoute, state: new(wire.PeerState)}
+	f.startInstance(0)
+	return f
 }
+
+// startInstance replaces the meter with that of an instance whose device's clock is wallErrorMs ahead.
+func (f *meterFixture) startInstance(wallErrorMs int64) {
+	f.state.Established = f.generation > 0
+	f.generation++
+	f.Meter, f.monitor = freezes.NewMeter(f.now, clusterOriginMs+wallErrorMs, f.generation-1, f.state), health.Monitor{}
+	f.HandlePong(f.now, &wire.ServerMessage{Pong: uint64(f.now), PongTimeMs: clusterOriginMs + f.now.Milliseconds()})
+}
+
+func (f *meterFixture) listFreezes() []*wire.Freeze { return f.BuildRequest(f.now, nil).GetFreezes() }
 
 func (f *meterFixture) advanceTime(duration time.Duration, hasEvidence bool) {
 	for end := f.now + duration; f.now < end; {
@@ -49,7 +72,10 @@ func (f *meterFixture) advanceTime(duration time.Duration, hasEvidence bool) {
 		if observed.Stall == wire.Reason_VIDEO_STALLED && f.videoFault != 0 {
 			observed.Stall = f.videoFault
 		}
-		f.Observe(observed, f.route, recovery.HearsNode)
+		f.Observe(observed, f.route, freezes.HearsNode)
+		if f.UpdateState(f.state, freezes.Progress{Now: f.now, AnsweredAt: f.now, Generation: f.generation}) {
+			f.writeCount++
+		}
 	}
 }
 
@@ -60,7 +86,7 @@ func (f *meterFixture) addGap(gap time.Duration) {
 }
 
 func (f *meterFixture) listDurationsMs() (durations []uint32) {
-	for _, freeze := range f.GetUnreported(nil) {
+	for _, freeze := range f.listFreezes() {
 		durations = append(durations, freeze.DurationMs)
 	}
 	return durations
@@ -90,7 +116,7 @@ func TestFreezeHasLongestCauseAndBothRoutes(t *testing.T) {
 		Sequence: 1, Source: wire.FreezeSource_FIELD_CAMERA, EndedBy: wire.FreezeEnd_DEVICE_RESUMED,
 		RouteBefore: &wire.FreezeRoute{PathKind: wire.PathKind_DIRECT, FieldUplink: "wwan0", ExpertUplink: "eth0"},
 		RouteAfter:  &wire.FreezeRoute{PathKind: wire.PathKind_RELAY, FieldUplink: "sat0", ExpertUplink: "eth0"},
-	}}, f.GetUnreported(nil))
+	}}, f.listFreezes())
 }
 
 func TestPauseIsNoFreezeButOutageWithoutVideoIs(t *testing.T) {
@@ -121,57 +147,58 @@ func TestLeavingReportsOpenFreezeOnce(t *testing.T) {
 	f.Finish(f.now)
 	f.Finish(f.now + time.Minute)
 	require.Equal(t, []uint32{7000}, f.listDurationsMs())
-	require.True(t, f.GetUnreported(nil)[0].Unfinished)
+	require.True(t, f.listFreezes()[0].Unfinished)
 }
 
-func TestQueueKeepsLongestFreezesUntilTheyAreApplied(t *testing.T) {
+func TestStallThatPrecedesAPauseIsNoFreezeOfUnderASecond(t *testing.T) {
 	f := newMeterFixture()
 	f.advanceTime(time.Second, true)
-	f.addGap(time.Minute)
-	for range 2 * wire.MaxFreezeCount {
-		f.addGap(time.Second)
-	}
-	report := &wire.RecordFreezes{Freezes: f.GetUnreported(nil)}
-	require.Nil(t, f.GetUnreported(report))
-	f.HandleReply(report, wire.Result_STALE)
-	require.Len(t, f.listDurationsMs(), wire.MaxFreezeCount)
-	require.EqualValues(t, 60_000, f.listDurationsMs()[0])
-
-	f.addGap(2 * time.Second)
-	require.NotNil(t, f.GetUnreported(report))
-	f.HandleReply(report, wire.Result_APPLIED)
-	require.Equal(t, []uint32{2000}, f.listDurationsMs())
+	f.advanceTime(5*time.Second, false)
+	// One picture arrives before the news of a pause, and an answered heartbeat only after it.
+	f.HandlePicture(f.now, health.VideoTimeout, f.route, nil)
+	f.hasVideo = false
+	f.addGap(300 * time.Millisecond)
+	require.Equal(t, []uint32{5000}, f.listDurationsMs())
 }
 
-func TestNextInstanceReportsStoredFreezesOnItsOwnClock(t *testing.T) {
-	const now = 5 * time.Hour
-	// The last two are wall clocks that were set back by a day, and forward by years.
-	for ageMs, expectedAgeMs := range map[int64]int64{7_200_000: 7_200_000, -86_400_000: 0, 1 << 40: 0} {
+func TestQueueLosesNoFrozenTime(t *testing.T) {
+	for freezeCount, isExact := range map[int]bool{1000: true, 1100: false} {
 		f := newMeterFixture()
 		f.advanceTime(time.Second, true)
-		f.addGap(3 * time.Second)
-		require.Empty(t, f.SelectStored(f.now, nil, false))
-		stored := f.SelectStored(f.now+2*time.Second, nil, false)
-		require.Len(t, stored, 1)
-
-		queue := recovery.NewFreezeQueue(now, 2, stored, now.Milliseconds()-ageMs-stored[0].GetEndedAtMs())
-		f.FreezeMeter = recovery.NewFreezeMeter(now, queue, false)
-		f.now = now
-		f.advanceTime(time.Second, true)
-		f.addGap(2 * time.Second)
-		require.Equal(t, []uint32{3000, 2000}, f.listDurationsMs())
-		freezes := f.GetUnreported(nil)
-		require.Equal(t, now.Milliseconds()-expectedAgeMs, freezes[0].GetEndedAtMs())
-		require.Less(t, freezes[0].Sequence, freezes[1].Sequence)
+		for range freezeCount {
+			f.addGap(time.Second)
+		}
+		var reported []*wire.Freeze
+		for request := f.BuildRequest(f.now, nil); request != nil; request = f.BuildRequest(f.now, nil) {
+			require.LessOrEqual(t, len(request.Freezes), wire.MaxFreezeCount)
+			require.Nil(t, f.BuildRequest(f.now, request))
+			f.HandleReply(request, wire.Result_STALE)
+			require.Equal(t, request, f.BuildRequest(f.now, nil))
+			f.HandleReply(request, wire.Result_APPLIED)
+			reported = append(reported, request.Freezes...)
+		}
+		totalMs := 0
+		for _, freeze := range reported {
+			totalMs += int(freeze.DurationMs)
+			require.Equal(t, freeze.DurationMs > 1000, freeze.IsApproximate)
+		}
+		require.Equal(t, freezeCount*1000, totalMs)
+		require.Equal(t, isExact, len(reported) == freezeCount)
 	}
 }
 
-func TestOnlyFreezeAcrossRestartIsDroppedWhenAnEarlierRegistryRefusesIt(t *testing.T) {
+func TestSlowPongDoesNotMoveTheClusterClock(t *testing.T) {
 	f := newMeterFixture()
-	f.FreezeMeter = recovery.NewFreezeMeter(f.now, recovery.FreezeQueue{}, true)
-	f.addGap(3 * time.Second)
-	f.addGap(2 * time.Second)
-	require.Equal(t, []uint32{3000, 2000}, f.listDurationsMs())
-	f.HandleReply(&wire.RecordFreezes{Freezes: f.GetUnreported(nil)}, wire.Result_INVALID)
-	require.Equal(t, []uint32{2000}, f.listDurationsMs())
+	f.advanceTime(time.Second, true)
+	f.addGap(5 * time.Second)
+	for _, answeredAt := range []time.Duration{start, f.now} {
+		f.HandlePong(f.now, &wire.ServerMessage{Pong: uint64(start), PongTimeMs: clusterOriginMs + answeredAt.Milliseconds()})
+		require.EqualValues(t, clusterOriginMs, f.BuildRequest(f.now, nil).ClockOriginMs)
+	}
+}
+
+func TestWorkingCallWritesNothing(t *testing.T) {
+	f := newMeterFixture()
+	f.advanceTime(time.Minute, true)
+	require.Equal(t, 1, f.writeCount, "only the registration is stored")
 }

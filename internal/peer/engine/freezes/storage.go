@@ -1,0 +1,90 @@
+package freezes
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// A freeze in progress is stored every minRefreshInterval, which with the delay of a write stays within the tolerance
+// of a record. After a minute the interval grows, because an expert may wait for hours.
+const (
+	minRefreshInterval, maxRefreshInterval = 1500 * time.Millisecond, 10 * time.Second
+	refreshDivisor                         = 40
+)
+
+// getRefreshInterval returns the time until gap, which may be nil, is stored again.
+func getRefreshInterval(gap *wire.Freeze) time.Duration {
+	return min(max(toDuration(int64(gap.GetDurationMs()))/refreshDivisor, minRefreshInterval), maxRefreshInterval)
+}
+
+// Progress is the state of the instance that decides what must be stored.
+type Progress struct {
+	// AnsweredAt is when the field peer last acknowledged a packet.
+	Now, AnsweredAt time.Duration
+	// Generation is 0 until the instance is registered.
+	Generation uint64
+	IsStopping bool
+}
+
+// storedState describes the newest wire.PeerState.PictureGap of this instance.
+type storedState struct {
+	// gapEnd is 0 if the state has no gap.
+	gapEnd   time.Duration
+	isFrozen bool
+}
+
+// UpdateState brings the meter's fields of state up to date, and reports whether they have changed.
+// A working call changes nothing.
+func (m *Meter) UpdateState(state *wire.PeerState, progress Progress) bool {
+	m.earlier.checkGeneration(progress.Generation)
+	var current storedState
+	switch isWaiting := m.phase == awaitingFirst && m.earlier.hadPicture; {
+	case isWaiting || m.isFrozen():
+		current = storedState{progress.Now, true}
+	case m.phase == measuring && (progress.IsStopping || m.evidenceAt-progress.AnsweredAt >= wire.MinFreezeDuration):
+		current.gapEnd = m.evidenceAt
+	}
+	isGapOutdated := current.isFrozen != m.stored.isFrozen || (current.gapEnd == 0) != (m.stored.gapEnd == 0) ||
+		current.gapEnd-m.stored.gapEnd >= getRefreshInterval(state.PictureGap) ||
+		progress.IsStopping && current != m.stored
+	isNewGeneration := progress.Generation > state.PictureGeneration
+	if !m.isStoreOutdated && !isGapOutdated && !isNewGeneration {
+		return false
+	}
+	m.stored, m.isStoreOutdated = current, false
+	state.PictureGeneration = max(state.PictureGeneration, progress.Generation)
+	state.ClockOriginMs, state.ClockCorrectionMs = m.clock.originMs, m.clock.originMs-m.clock.wallOriginMs
+	state.UnreportedFreezes, state.PictureGap = m.listUnreported(), m.buildGap(current.gapEnd)
+	return true
+}
+
+// listUnreported returns every freeze that the registry may lack, on this instance's clock.
+func (m *Meter) listUnreported() (freezes []*wire.Freeze) {
+	for _, freeze := range m.inherited {
+		freezes = append(freezes, shiftFreeze(freeze, -m.clock.originMs))
+	}
+	ended := m.buildEndedRecords()
+	if m.phase == awaitingFirst {
+		ended = m.earlier.listUnrecorded(m.clock.originMs)
+	}
+	for index, record := range ended {
+		record.Sequence = m.lastSequence + 1 + uint64(index)
+	}
+	return slices.Concat(freezes, m.measured, ended)
+}
+
+// buildGap returns the time from the last picture until end, or nil if end is 0.
+func (m *Meter) buildGap(end time.Duration) *wire.Freeze {
+	switch {
+	case end == 0:
+		return nil
+	case m.phase == awaitingFirst:
+		return m.earlier.buildRestartFreeze(end, m.clock.originMs)
+	}
+	return &wire.Freeze{
+		StartedAtMs: m.evidenceAt.Milliseconds(), DurationMs: convertToMilliseconds(end - m.evidenceAt),
+		Cause: m.causes.longest, Source: m.sources.longest, RouteBefore: m.route.encode(),
+	}
+}

@@ -1,0 +1,80 @@
+# Measuring e8733bb at full scale, and 5d81efa at a tenth
+
+The published figures for 40,000 sessions were those of a61fec7, before the small controller, blind sending and TLS in load tests.
+Runs of 800 sessions stood in for them. This entry records the repeat, and two defects that the small runs had understated or missed.
+[performance.md](../docs/performance.md) has the commands and machines; its version at bfc521f has the figures that these replace,
+among them three regions on separate machines and single cases of the rate controller, which were not repeated.
+
+## Runs of 40,000 sessions
+
+They ran in this order. All were valid and violated no invariant. Scenario copies had further `expect` lines for stalls and percentiles, which do not affect a run.
+
+| Scenario, seed | Commit | Workers; p99 lag, ms | p99 excess freeze, s | Unaffected sessions that stalled; largest excess freeze, s |
+|---|---|---|---|---|
+| Flap, 201 | e8733bb | 469; 22 | 0.173 | 34; 28.1 |
+| Flap, 201 | a457f88, no TLS | 469; 13 | 0.393 | 1; 0 |
+| Flap, 202 | e8733bb | 469; 26 | 0.182 | 40; 15.1, and one was stalled at the end |
+| Flap, 203 | e8733bb | 469; 14 | 0.162 | 42; 9.7 |
+| Two uplinks, 201 | e8733bb | 469; 38 | 0.092 | 3; 1.4 |
+| Rejoin storm, 201 | e8733bb | 427; 17 | 19.2 | 50; 1.7 |
+| Server loss, 201 | e8733bb | 427; 43 | 0; 4.2; 17.8 | |
+
+One flap costs about 38 core-hours, so a457f88 ran once at this scale and speech not at all. Both ran 16 times at a small scale
+instead, without TLS, with old and new alternating on each machine:
+
+| Flap, seeds 201 to 216 | Pooled p99, ms: all; same address; new address; direct lost | Mean stall, s | Runs with a freeze outside the fault; largest, s |
+|---|---|---|---|
+| a457f88, 800 sessions | 339; 163; 400; 186 | 6.70 | 0 |
+| e8733bb, 800 sessions | 145; 145; 155; 110 | 6.66 | 3; 4.9 |
+| e8733bb, 400 with speech | 180; 144; 215; 150 | 6.71 | 9; 5.0 |
+
+## Defects of e8733bb
+
+- **Freezes outside the fault** remain, in about one session of a thousand. The cause is not established.
+- **A new address without a registry majority** takes 17.8 s at p99. It took 0.46 s at 86a9c3f, and takes 0.15 s with 400 sessions, both without TLS.
+  The nodes refused up to 14,800 sockets a second for overload, and the generator was near its lag limit. No run separates TLS from the code changes.
+- **Four of the simulation seeds 9,000,000 to 9,099,999 fail a liveness rule.** In 9009080 and 9046502 the reason `AUDIO_LATE` never clears. In 9017969 the expert
+  shows no state for a completed transfer. In 9031982 the field peer stays `DEGRADED (JOINING)`.
+
+## The scenario library
+
+Every scenario ran on WebRTC, scaled to fit 8 cores; those of 40,000 sessions had 400, of which 30% used WebRTC. None violated an invariant.
+Beyond the misses in performance.md, `degraded-uplink.yaml` at scale 0.3 made 0.06 admission requests a session (goal 0.05).
+`rejoin-storm.yaml` and `rejoin-storm-node-failure.yaml` failed their floor of 18 s through an error in the command: `--admission-per-s 4000` removes the queue that the floor assumes.
+Some small runs shared a machine. One `udp` run each of `three-regions.yaml` and `uplink-loss-gap.yaml` was invalid and is omitted.
+
+## The repeat on 5d81efa
+
+That build has the fixes for those defects. It has no result at full scale: a repeat was started, but its output was lost, and no machine time remained for another.
+The largest runs are flaps of 4,000 sessions on one machine, which also ran `degraded-uplink.yaml` meanwhile.
+
+| Seed | p99 excess freeze, ms: a457f88; 5d81efa | Unaffected sessions that stalled (largest excess freeze, s): a457f88; 5d81efa |
+|---|---|---|
+| 201 | 386; 156 | 0; 0 |
+| 202 | 376; 151 | 0; 1 (0.29) |
+| 203 | 381; 159 | 2 (1.94); 1 (0.64) |
+| 204 | 368; 156 | 1 (0); 0 |
+
+At the rate of e8733bb, about 15 of these 12,800 unaffected sessions would have stalled. The recovery without a majority took 0.18 s with 2,000 sessions,
+which proves little, because e8733bb was also fast in small runs.
+
+- **Simulation.** Seeds 12,000,000 to 12,099,999 all pass.
+- **The library on WebRTC.** Each of the 53 scenarios has a valid run, with the shares of WebRTC given above. All promises and floors held, and the first valid run met every goal in 41.
+  Beyond the misses in performance.md, the mixed flap of 400 sessions had a p99 of 0.33 s and the one with two uplinks 1.16 s; at that size the p99 is the worst session, and the
+  generators lagged by 18 and 33 ms. `silent-direct-loss.yaml` had a stall of 1.15 s outside the fault, and `degraded-uplink.yaml` made 0.07 admission requests a session (0.05).
+- **Invalid runs.** 14 runs exceeded the generator's lag limit, all on 8-core machines, and most were repeated with later seeds. One of them, of `three-regions.yaml`, reported five violations of invariant 5:
+  field peers stayed `healthy` up to 0.35 s too long, while their processes ran up to 0.96 s late.
+- **Speech was measured twice.** The first series was valid but lagged by up to 36 ms, and gave 188-233 ms on the clean link, 415-461 ms with loss and 535-605 ms at 600 ms.
+  In one of its runs, the worst session of several links missed 0.5% of its words. performance.md has the repeat with the same seeds on a faster machine.
+
+## Rejected: spilling earlier in `regions-uneven.yaml`
+
+The guess was that a burst of joins overfills the near relay before its egress rate shows it. Two other definitions of a congested relay ran at `--scale 0.4`, with seeds 1; 2.
+
+| Congested by | p1 of healthy time, % | p90 frame delay of relayed calls, ms | Of other regions, ms |
+|---|---|---|---|
+| Path count and measured egress (kept) | 92; 94 | 481; 432 | 183; 183 |
+| Path count and headroom, which counts starting paths | 86; 92 | 563; 421 | 230; 184 |
+| Path count alone | 90 | 535 | 241 |
+
+With seed 1, both raised the p10 of relayed video from 483 to about 820 kbit/s, but neither met another goal. The busiest relay stayed at its limit in every run.
