@@ -17,11 +17,13 @@ const (
 	format2
 	// format3 extends peer protocol 2.
 	format3
+	// format4 extends peer protocol 2 again.
+	format4
 )
 
 // FormatVersion is the latest format. After a release, it must rise with any change to how a
 // command applies, together with MaxFormatVersion of package core.
-const FormatVersion = uint32(format3)
+const FormatVersion = uint32(format4)
 
 // ErrUnsupportedFormat reports data written by a later release.
 var ErrUnsupportedFormat = errors.New("registry: unsupported format version")

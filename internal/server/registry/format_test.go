@@ -57,8 +57,10 @@ func TestLaterFormatAppearsOnlyAfterACommandOfIt(t *testing.T) {
 	backup := newFixture(t).takeSnapshot()
 	f := fixture{registry.New(), t}
 	restore := &registry.RestoreChunk{Digest: []byte{1}, Data: backup, IsLast: true}
-	require.Equal(t, wire.Result_INVALID, f.applyCommand(&registry.Command{FormatVersion: 2, Restore: restore}).Code)
-	require.EqualValues(t, 2, f.takeSnapshot()[1])
-	require.Equal(t, wire.Result_APPLIED, f.applyCommand(&registry.Command{FormatVersion: 3, Restore: restore}).Code)
-	require.EqualValues(t, 3, f.takeSnapshot()[1])
+	for version := uint32(2); version < registry.FormatVersion; version++ {
+		require.Equal(t, wire.Result_INVALID, f.applyCommand(&registry.Command{FormatVersion: version, Restore: restore}).Code)
+		require.EqualValues(t, version, f.takeSnapshot()[1])
+	}
+	require.Equal(t, wire.Result_APPLIED, f.applyCommand(&registry.Command{Restore: restore}).Code)
+	require.EqualValues(t, registry.FormatVersion, f.takeSnapshot()[1])
 }

@@ -38,7 +38,7 @@ func summarizeRecord(freeze *wire.Freeze) recordSummary {
 
 // combineFreezes commits the leader's estimate, unless that is nil, and then the expert's report.
 func (f fixture) combineFreezes(estimate, reported *wire.Freeze) {
-	const nowMs, format = 100_000, 3
+	const nowMs, format = 100_000, registry.FormatVersion
 	if estimate != nil {
 		f.applyCommand(&registry.Command{TimeMs: nowMs, FormatVersion: format, FreezeEstimate: estimate})
 	}

@@ -44,7 +44,7 @@ func (m *mutation) registerInstance(command *RegisterInstance) Result {
 		m.session.Field = participant
 	} else {
 		m.session.Expert = participant
-		if m.expertReplaced(); m.format >= format3 && m.session.RecoveredEpoch != 0 {
+		if m.expertReplaced(); m.format >= format4 && m.session.RecoveredEpoch != 0 {
 			m.loadFreezeLog().HasEarlierPicture = true
 		}
 	}

@@ -74,7 +74,7 @@ func (m *mutation) activatePath(pathID, evidenceID uint32) {
 		}
 	}
 	m.dropPaths(func(path *wire.Path) bool {
-		carriesSession := m.format >= format3 && path.Id == evidenceID && path.Kind == wire.PathKind_RELAY
+		carriesSession := m.format >= format4 && path.Id == evidenceID && path.Kind == wire.PathKind_RELAY
 		return path != active && path != spares[path.Kind] && !carriesSession
 	})
 }

@@ -124,7 +124,7 @@ func (s *Session) checkAddPath(add *wire.AddPath, version format) Result {
 	if !s.areBothAdmitted() {
 		return notAdmitted
 	}
-	if !s.Grant.AcceptsSparePath(add.Kind) || version < format3 && s.Grant.HasSparePath(add.Kind) {
+	if !s.Grant.AcceptsSparePath(add.Kind) || version < format4 && s.Grant.HasSparePath(add.Kind) {
 		return rejectAsStale("the session has a spare path of that kind")
 	}
 	return applied

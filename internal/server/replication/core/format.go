@@ -14,7 +14,7 @@ const (
 	// MinFormatVersion is the earliest version in which this release takes part. It opens earlier disks too.
 	MinFormatVersion = 2
 	// MaxFormatVersion is the latest version that this release supports.
-	MaxFormatVersion = 3
+	MaxFormatVersion = 4
 )
 
 // claimDisk checks the disk's identity or writes it, and continues at the disk's format version.
