@@ -144,6 +144,11 @@ type ClientMessage struct {
 	Tunnel *TunnelFrame `protobuf:"bytes,8,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
 	// Sent with each hello and on each change, if the cluster has several regions.
 	Location *Location `protobuf:"bytes,9,opt,name=location,proto3" json:"location,omitempty"`
+	// With a report: the socket's clock when the message was sent, as derived from ServerMessage.socket_clock_ms.
+	// The lease counts from that time. With 0, it counts from the message's arrival.
+	SocketClockMs int64 `protobuf:"varint,10,opt,name=socket_clock_ms,json=socketClockMs,proto3" json:"socketClockMs,omitempty"`
+	// With Hello.accepts_pages: the number of transfer records that the peer has received on this socket.
+	ReceivedRecordCount uint64 `protobuf:"varint,11,opt,name=received_record_count,json=receivedRecordCount,proto3" json:"receivedRecordCount,omitempty"`
 }
 
 func (x *ClientMessage) Reset() {
@@ -215,6 +220,20 @@ func (x *ClientMessage) GetLocation() *Location {
 	return nil
 }
 
+func (x *ClientMessage) GetSocketClockMs() int64 {
+	if x != nil {
+		return x.SocketClockMs
+	}
+	return 0
+}
+
+func (x *ClientMessage) GetReceivedRecordCount() uint64 {
+	if x != nil {
+		return x.ReceivedRecordCount
+	}
+	return 0
+}
+
 // Any combination of fields may be set. They are handled in field order.
 type ServerMessage struct {
 	unknownFields []byte
@@ -235,6 +254,10 @@ type ServerMessage struct {
 	IsPeerClosed *bool `protobuf:"varint,14,opt,name=is_peer_closed,json=isPeerClosed,proto3,oneof" json:"isPeerClosed,omitempty"`
 	// With a pong: the cluster's Unix time, by which the peer dates pictures and freezes.
 	PongTimeMs int64 `protobuf:"varint,13,opt,name=pong_time_ms,json=pongTimeMs,proto3" json:"pongTimeMs,omitempty"`
+	// With a pong: the socket's clock, which is the monotonic time since the node accepted the socket, plus 1.
+	SocketClockMs int64 `protobuf:"varint,9,opt,name=socket_clock_ms,json=socketClockMs,proto3" json:"socketClockMs,omitempty"`
+	// Set if update lacks transfer records, which later messages have. The next update without it completes the list.
+	Page *TransferPage `protobuf:"bytes,10,opt,name=page,proto3" json:"page,omitempty"`
 }
 
 func (x *ServerMessage) Reset() {
@@ -313,6 +336,85 @@ func (x *ServerMessage) GetPongTimeMs() int64 {
 	return 0
 }
 
+func (x *ServerMessage) GetSocketClockMs() int64 {
+	if x != nil {
+		return x.SocketClockMs
+	}
+	return 0
+}
+
+func (x *ServerMessage) GetPage() *TransferPage {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+// Marks an update whose version the peer must not yet count as known.
+type TransferPage struct {
+	unknownFields []byte
+	// If set, it replaces the peer's Hello.transfer_cursor.
+	Cursor *TransferCursor `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Announces the Update.end_reason that follows with the last record.
+	EndReason Reason `protobuf:"varint,2,opt,name=end_reason,json=endReason,proto3" json:"endReason,omitempty"`
+}
+
+func (x *TransferPage) Reset() {
+	*x = TransferPage{}
+}
+
+func (*TransferPage) ProtoMessage() {}
+
+func (x *TransferPage) GetCursor() *TransferCursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *TransferPage) GetEndReason() Reason {
+	if x != nil {
+		return x.EndReason
+	}
+	return Reason_NO_REASON
+}
+
+// The last record of an incomplete list. Records are sent in order of their versions, and then of their offers.
+type TransferCursor struct {
+	unknownFields []byte
+	Version       uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	TransferId    uint64 `protobuf:"fixed64,2,opt,name=transfer_id,json=transferId,proto3" json:"transferId,omitempty"`
+	// The session's version when the record was sent.
+	SessionVersion uint64 `protobuf:"varint,3,opt,name=session_version,json=sessionVersion,proto3" json:"sessionVersion,omitempty"`
+}
+
+func (x *TransferCursor) Reset() {
+	*x = TransferCursor{}
+}
+
+func (*TransferCursor) ProtoMessage() {}
+
+func (x *TransferCursor) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *TransferCursor) GetTransferId() uint64 {
+	if x != nil {
+		return x.TransferId
+	}
+	return 0
+}
+
+func (x *TransferCursor) GetSessionVersion() uint64 {
+	if x != nil {
+		return x.SessionVersion
+	}
+	return 0
+}
+
 // Opens or resumes a session. Only an instance that the registry has not seen causes a write.
 type Hello struct {
 	unknownFields   []byte
@@ -330,6 +432,10 @@ type Hello struct {
 	StoredVersion uint64 `protobuf:"varint,7,opt,name=stored_version,json=storedVersion,proto3" json:"storedVersion,omitempty"`
 	// The peer sends a location once it knows of several regions, so the leader may wait briefly for it.
 	MeasuresRegions bool `protobuf:"varint,8,opt,name=measures_regions,json=measuresRegions,proto3" json:"measuresRegions,omitempty"`
+	// The peer handles ServerMessage.page, and sends ClientMessage.received_record_count at once for each page.
+	AcceptsPages bool `protobuf:"varint,14,opt,name=accepts_pages,json=acceptsPages,proto3" json:"acceptsPages,omitempty"`
+	// Continues the incomplete list of an earlier socket.
+	TransferCursor *TransferCursor `protobuf:"bytes,15,opt,name=transfer_cursor,json=transferCursor,proto3" json:"transferCursor,omitempty"`
 }
 
 func (x *Hello) Reset() {
@@ -392,6 +498,20 @@ func (x *Hello) GetMeasuresRegions() bool {
 		return x.MeasuresRegions
 	}
 	return false
+}
+
+func (x *Hello) GetAcceptsPages() bool {
+	if x != nil {
+		return x.AcceptsPages
+	}
+	return false
+}
+
+func (x *Hello) GetTransferCursor() *TransferCursor {
+	if x != nil {
+		return x.TransferCursor
+	}
+	return nil
 }
 
 // Authenticates the tunnels of one instance. Every node can derive it from a token key.
@@ -1392,6 +1512,8 @@ func (m *ClientMessage) CloneVT() *ClientMessage {
 	r.KnownVersion = m.KnownVersion
 	r.Ping = m.Ping
 	r.SentAtMs = m.SentAtMs
+	r.SocketClockMs = m.SocketClockMs
+	r.ReceivedRecordCount = m.ReceivedRecordCount
 	r.Hello = protobuf_go_lite.CloneVTValue(m.Hello)
 	r.Requests = protobuf_go_lite.CloneVTSlice(m.Requests)
 	r.Report = protobuf_go_lite.CloneVTValue(m.Report)
@@ -1415,6 +1537,7 @@ func (m *ServerMessage) CloneVT() *ServerMessage {
 	r := new(ServerMessage)
 	r.Pong = m.Pong
 	r.PongTimeMs = m.PongTimeMs
+	r.SocketClockMs = m.SocketClockMs
 	r.Welcome = protobuf_go_lite.CloneVTValue(m.Welcome)
 	r.Update = protobuf_go_lite.CloneVTValue(m.Update)
 	r.Reply = protobuf_go_lite.CloneVTValue(m.Reply)
@@ -1423,6 +1546,7 @@ func (m *ServerMessage) CloneVT() *ServerMessage {
 	r.TunnelKey = protobuf_go_lite.CloneVTValue(m.TunnelKey)
 	r.Tunnel = protobuf_go_lite.CloneVTValue(m.Tunnel)
 	r.IsPeerClosed = protobuf_go_lite.ClonePtr(m.IsPeerClosed)
+	r.Page = protobuf_go_lite.CloneVTValue(m.Page)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1430,6 +1554,41 @@ func (m *ServerMessage) CloneVT() *ServerMessage {
 }
 
 func (m *ServerMessage) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *TransferPage) CloneVT() *TransferPage {
+	if m == nil {
+		return (*TransferPage)(nil)
+	}
+	r := new(TransferPage)
+	r.EndReason = m.EndReason
+	r.Cursor = protobuf_go_lite.CloneVTValue(m.Cursor)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *TransferPage) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *TransferCursor) CloneVT() *TransferCursor {
+	if m == nil {
+		return (*TransferCursor)(nil)
+	}
+	r := new(TransferCursor)
+	r.Version = m.Version
+	r.TransferId = m.TransferId
+	r.SessionVersion = m.SessionVersion
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *TransferCursor) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -1444,8 +1603,10 @@ func (m *Hello) CloneVT() *Hello {
 	r.SessionKnown = m.SessionKnown
 	r.StoredVersion = m.StoredVersion
 	r.MeasuresRegions = m.MeasuresRegions
+	r.AcceptsPages = m.AcceptsPages
 	r.Instance = protobuf_go_lite.CloneVTValue(m.Instance)
 	r.UnfinishedTransfers = protobuf_go_lite.CloneSlice(m.UnfinishedTransfers)
+	r.TransferCursor = protobuf_go_lite.CloneVTValue(m.TransferCursor)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2030,6 +2191,12 @@ func (this *ClientMessage) EqualVT(that *ClientMessage) bool {
 	if !protobuf_go_lite.IsEqualVT(this.Location, that.Location) {
 		return false
 	}
+	if this.SocketClockMs != that.SocketClockMs {
+		return false
+	}
+	if this.ReceivedRecordCount != that.ReceivedRecordCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2070,6 +2237,12 @@ func (this *ServerMessage) EqualVT(that *ServerMessage) bool {
 	if !protobuf_go_lite.IsEqualVT(this.Tunnel, that.Tunnel) {
 		return false
 	}
+	if this.SocketClockMs != that.SocketClockMs {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Page, that.Page) {
+		return false
+	}
 	if this.PongTimeMs != that.PongTimeMs {
 		return false
 	}
@@ -2081,6 +2254,53 @@ func (this *ServerMessage) EqualVT(that *ServerMessage) bool {
 
 func (this *ServerMessage) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*ServerMessage)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *TransferPage) EqualVT(that *TransferPage) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Cursor, that.Cursor) {
+		return false
+	}
+	if this.EndReason != that.EndReason {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *TransferPage) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*TransferPage)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *TransferCursor) EqualVT(that *TransferCursor) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Version != that.Version {
+		return false
+	}
+	if this.TransferId != that.TransferId {
+		return false
+	}
+	if this.SessionVersion != that.SessionVersion {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *TransferCursor) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*TransferCursor)
 	if !ok {
 		return false
 	}
@@ -2114,6 +2334,12 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.MeasuresRegions != that.MeasuresRegions {
+		return false
+	}
+	if this.AcceptsPages != that.AcceptsPages {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.TransferCursor, that.TransferCursor) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2911,6 +3137,16 @@ func (m *ClientMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.ReceivedRecordCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReceivedRecordCount))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.SocketClockMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SocketClockMs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Location != nil {
 		size, err := m.Location.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3030,6 +3266,21 @@ func (m *ServerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x68
 	}
+	if m.Page != nil {
+		size, err := m.Page.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
+	}
+	if m.SocketClockMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SocketClockMs))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Tunnel != nil {
 		size, err := m.Tunnel.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3108,6 +3359,100 @@ func (m *ServerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *TransferPage) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *TransferPage) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TransferPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.EndReason != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EndReason))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Cursor != nil {
+		size, err := m.Cursor.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *TransferCursor) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *TransferCursor) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TransferCursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.SessionVersion != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SessionVersion))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.TransferId != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.TransferId))
+		i--
+		dAtA[i] = 0x11
+	}
+	if m.Version != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Version))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Hello) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3136,6 +3481,21 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.TransferCursor != nil {
+		size, err := m.TransferCursor.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
+	}
+	if m.AcceptsPages {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.AcceptsPages)
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.MeasuresRegions {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.MeasuresRegions)
@@ -4543,6 +4903,8 @@ func (m *ClientMessage) SizeVT() (n int) {
 		l = m.Location.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SocketClockMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReceivedRecordCount)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4582,8 +4944,41 @@ func (m *ServerMessage) SizeVT() (n int) {
 		l = m.Tunnel.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SocketClockMs)
+	if m.Page != nil {
+		l = m.Page.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.PongTimeMs)
 	n += protobuf_go_lite.SizeBoolPtr(1, m.IsPeerClosed)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *TransferPage) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Cursor != nil {
+		l = m.Cursor.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.EndReason)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *TransferCursor) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Version)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.TransferId)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SessionVersion)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4605,6 +5000,11 @@ func (m *Hello) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.UnfinishedTransfers)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StoredVersion)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.MeasuresRegions)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.AcceptsPages)
+	if m.TransferCursor != nil {
+		l = m.TransferCursor.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5204,6 +5604,24 @@ func (m *ClientMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SocketClockMs", wireType)
+			}
+			m.SocketClockMs = 0
+			m.SocketClockMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedRecordCount", wireType)
+			}
+			m.ReceivedRecordCount = 0
+			m.ReceivedRecordCount, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -5360,6 +5778,30 @@ func (m *ServerMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SocketClockMs", wireType)
+			}
+			m.SocketClockMs = 0
+			m.SocketClockMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Page", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Page == nil {
+				m.Page = &TransferPage{}
+			}
+			if err := m.Page.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PongTimeMs", wireType)
@@ -5380,6 +5822,145 @@ func (m *ServerMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v)
 			m.IsPeerClosed = &b
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *TransferPage) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: TransferPage: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: TransferPage: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cursor", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Cursor == nil {
+				m.Cursor = &TransferCursor{}
+			}
+			if err := m.Cursor.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndReason", wireType)
+			}
+			m.EndReason = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.EndReason = Reason(_v)
+			if err != nil {
+				return err
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *TransferCursor) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: TransferCursor: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: TransferCursor: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			m.Version, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransferId", wireType)
+			}
+			m.TransferId = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.TransferId = uint64(_v64)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionVersion", wireType)
+			}
+			m.SessionVersion = 0
+			m.SessionVersion, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -5528,6 +6109,31 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.MeasuresRegions = bool(v)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPages", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.AcceptsPages = bool(v)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransferCursor", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.TransferCursor == nil {
+				m.TransferCursor = &TransferCursor{}
+			}
+			if err := m.TransferCursor.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
