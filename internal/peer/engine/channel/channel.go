@@ -106,6 +106,7 @@ func (c *Channel) adoptDial(now time.Duration, id SocketID, uplink string, authe
 		// TCP and the upgrade take one round trip each; the first pong corrects for TLS.
 		roundTrip: min((now-opened.startedAt)/2, maxInitialRoundTrip),
 	}
+	c.socket.clockOffset = c.socket.roundTrip - now
 	c.nextReportAt = 0
 	c.unprovenCount++
 	c.locateSocket(now)
@@ -147,6 +148,7 @@ func (c *Channel) HandleMessage(now time.Duration, id SocketID, message *wire.Se
 	c.handleWelcome(message.Welcome)
 	if c.socket.pongPending && message.Pong == uint64(c.socket.pingSentAt) {
 		c.handlePong(now)
+		c.correctSocketClock(now, message)
 	}
 	if message.TunnelKey != nil {
 		c.tunnel.key = message.TunnelKey

@@ -34,6 +34,8 @@ type socket struct {
 	id                  SocketID
 	nodeURL, uplink     string
 	openedAt, roundTrip time.Duration
+	// clockOffset is the clock that the node keeps for the socket, minus this peer's.
+	clockOffset time.Duration
 	// pingSentAt is also the ping's value; pongPending is true until it is answered.
 	pingSentAt      time.Duration
 	pongPending     bool

@@ -72,7 +72,7 @@ func (s *Socket) forwardMessage(message *wire.ClientMessage, now time.Time) {
 	}
 	isUrgent := message.Hello != nil || slices.ContainsFunc(requests, (*pendingRequest).isUrgent) ||
 		message.Signal != nil
-	if message.Report != nil && s.recordReport(message.Report, now) {
+	if message.Report != nil && s.recordReport(message, now) {
 		isUrgent = true
 	}
 	switch {
@@ -91,12 +91,13 @@ func (s *Socket) forwardMessage(message *wire.ClientMessage, now time.Time) {
 	}
 }
 
-// recordReport reports whether report differs from the previous one.
-func (s *Socket) recordReport(report *wire.Report, now time.Time) (hasChanged bool) {
+// recordReport reports whether the report of message differs from the previous one.
+func (s *Socket) recordReport(message *wire.ClientMessage, now time.Time) (hasChanged bool) {
+	report := message.Report
 	if s.pictureTimeMs = report.GetPictureShownAtMs(); report != nil {
 		report.PictureShownAtMs = 0
 	}
-	if s.reportedAt, hasChanged = now, !report.EqualVT(s.report); hasChanged {
+	if s.reportedAt, hasChanged = s.estimateSendTime(message, now), !report.EqualVT(s.report); hasChanged {
 		s.report, s.reportNumber = report, s.reportNumber+1
 	}
 	return hasChanged
@@ -113,7 +114,7 @@ func (s *Socket) flushForwards() {
 		}
 		return forward.Socket == s.identity
 	})
-	message.Send(g.config.Network, leader)
+	g.sendToLeader(leader, message)
 }
 
 // trackRequest returns the pending entry of request, or answers or delays it and returns nil.

@@ -98,6 +98,7 @@ type Gateway struct {
 	capacity      *capacity
 	overload      overloadDetector
 	regions       regionState
+	clocks        clockState
 	resumeLimiter *rate.Limiter
 	// welcome is replaced, never modified, when the list of nodes changes.
 	welcome      *wire.Welcome
@@ -128,6 +129,7 @@ func New(config Config) *Gateway {
 	config.ResumeRate = cmp.Or(config.ResumeRate, DefaultResumeRate)
 	g := &Gateway{
 		config:        config,
+		clocks:        newClockState(config.Clock),
 		capacity:      newCapacity(config.MaxSocketCount),
 		overload:      overloadDetector{leaders: map[mesh.NodeID]*leaderLatency{}},
 		resumeLimiter: rate.NewLimiter(rate.Limit(config.ResumeRate), config.ResumeRate),
@@ -162,8 +164,8 @@ func (g *Gateway) GetStats() *nodewire.GatewayStats {
 // OpenSocket registers an accepted connection. If it refuses, it sends an
 // error and returns a closed socket.
 func (g *Gateway) OpenSocket(conn Conn) *Socket {
-	now := g.config.Clock.Now()
-	s := &Socket{gateway: g, conn: conn, id: g.nextSocketID, heardAt: now}
+	now := g.readClock()
+	s := &Socket{gateway: g, conn: conn, id: g.nextSocketID, openedAt: now, heardAt: now}
 	s.timer.Item = s
 	g.nextSocketID++
 	g.sockets[s.id] = s
@@ -181,7 +183,9 @@ func (g *Gateway) OpenSocket(conn Conn) *Socket {
 
 // HandleDelivery passes a shard leader's message to its socket.
 func (g *Gateway) HandleDelivery(from mesh.NodeID, delivery *nodewire.Delivery) {
-	if s := g.sockets[delivery.SocketId]; s != nil && s.identity != nil {
+	if delivery.ClockCorrection != nil {
+		g.clocks.correctOffset(from, delivery.ClockCorrection, g.readClock())
+	} else if s := g.sockets[delivery.SocketId]; s != nil && s.identity != nil {
 		s.handleDelivery(from, delivery)
 	}
 }
@@ -189,7 +193,7 @@ func (g *Gateway) HandleDelivery(from mesh.NodeID, delivery *nodewire.Delivery) 
 // HandleLeaderChange sends the state of every socket of shard to its new leader,
 // which is 0 while none is known.
 func (g *Gateway) HandleLeaderChange(shard core.ShardID, leader mesh.NodeID) {
-	now := g.config.Clock.Now()
+	now := g.readClock()
 	g.routes[shard].leader, g.routes[shard].acceptsRenewals = leader, false
 	g.resetLatencyBaselines()
 	for _, s := range sortSockets(g.routes[shard].sockets) {
@@ -201,14 +205,14 @@ func (g *Gateway) HandleLeaderChange(shard core.ShardID, leader mesh.NodeID) {
 
 // Tick handles due timers and sends batched forwards. Call it every TickInterval.
 func (g *Gateway) Tick() {
-	now := g.config.Clock.Now()
+	now := g.readClock()
 	g.overload.evaluateWindowIfDue(now, g.capacity.sockets.Len())
 	g.expireClients(now)
 	for _, s := range g.timers.PopDue(now) {
 		s.handleTimer(now)
 	}
 	for shard := range g.routes {
-		if renewals := g.routes[shard].takeRenewals(shard); renewals != nil {
+		if renewals := g.routes[shard].takeRenewals(shard, now); renewals != nil {
 			batch := g.loadBatch(g.routes[shard].leader)
 			batch.Renewals = append(batch.Renewals, renewals)
 		}
@@ -246,7 +250,7 @@ func (g *Gateway) enqueueForward(leader mesh.NodeID, forward *nodewire.Forward) 
 func (g *Gateway) flushBatch(leader mesh.NodeID) {
 	batch := g.batches[leader]
 	if delete(g.batches, leader); len(batch.GetForwards())+len(batch.GetRenewals()) > 0 {
-		batch.Send(g.config.Network, leader)
+		g.sendToLeader(leader, batch)
 	}
 }
 

@@ -15,11 +15,11 @@ import (
 
 // Socket is the gateway's state for one connection.
 type Socket struct {
-	gateway *Gateway
-	conn    Conn // nil once closed
-	id      uint64
-	timer   timerheap.Timer[*Socket]
-	heardAt time.Time
+	gateway           *Gateway
+	conn              Conn // nil once closed
+	id                uint64
+	timer             timerheap.Timer[*Socket]
+	openedAt, heardAt time.Time
 
 	// client, identity, route and capacityEntry are nil until the hello is accepted.
 	client        *client
@@ -57,7 +57,7 @@ func (s *Socket) HandleMessage(payload []byte) {
 	if s.conn == nil || s.answerProbe(payload) {
 		return
 	}
-	now := s.gateway.config.Clock.Now()
+	now := s.gateway.readClock()
 	s.heardAt = now
 	s.gateway.stats.ReceivedMessages++
 	message, socketError := parseMessage(payload, s.identity == nil || s.expectsRepeatedHello)
@@ -80,6 +80,7 @@ func (s *Socket) HandleMessage(payload []byte) {
 	}
 	if response.Pong != 0 {
 		response.PongTimeMs = s.gateway.config.Clock.GetWallTime().UnixMilli()
+		response.SocketClockMs = s.getClockMs(now)
 	}
 	s.gateway.capacity.recordMessage(s)
 	if response.Welcome != nil || response.Pong != 0 || response.TunnelKey != nil {
@@ -89,7 +90,7 @@ func (s *Socket) HandleMessage(payload []byte) {
 	s.copyDescriptions(message.Signal, now)
 	if isRepetition && len(message.Requests) == 0 && message.Signal == nil {
 		// Another forward could overtake the first update, and fetch it again.
-		s.recordReport(message.Report, now)
+		s.recordReport(message, now)
 		return
 	}
 	s.forwardMessage(message, now)

@@ -37,6 +37,9 @@ type Leader struct {
 	relays   relayMonitor
 	// formatVersion is the registry format that all nodes support, and that of this node's commands.
 	formatVersion uint32
+	steadyClock   nodewire.SteadyClock
+	// clockCorrectedAt holds when each gateway was last sent a reading of steadyClock.
+	clockCorrectedAt map[core.NodeID]time.Time
 
 	attemptCounts                       [stepCount]uint64
 	admissionCount, refusalCount        uint64
@@ -71,6 +74,7 @@ func New(config Config) (*Leader, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	return &Leader{
 		config: config, replicas: make([]replica, config.ShardCount), formatVersion: core.MinFormatVersion,
+		steadyClock: nodewire.NewSteadyClock(config.Clock), clockCorrectedAt: map[core.NodeID]time.Time{},
 		relays:           relayMonitor{isolatedAt: config.Clock.Now()},
 		recoveredFreezes: nodewire.NewFreezeHistogram(), unfinishedFreezes: nodewire.NewFreezeHistogram(),
 	}, nil
@@ -128,6 +132,8 @@ func (l *Leader) HandleLeaderChange(id core.ShardID, node core.NodeID) {
 // HandleMessage handles a message of [nodewire.LeaderChannel].
 func (l *Leader) HandleMessage(from core.NodeID, message *nodewire.LeaderMessage) {
 	now := l.config.Clock.Now()
+	delay := l.measureTransit(from, message.SentAt, now)
+	message.AddForwardDelay(delay)
 	for _, forward := range message.Forwards {
 		l.dispatchMessage(
 			l.getShardID(forward.Socket.GetSessionId()), now, func(s *shard) { s.handleForward(from, forward, now) },
@@ -135,7 +141,9 @@ func (l *Leader) HandleMessage(from core.NodeID, message *nodewire.LeaderMessage
 	}
 	for _, renewals := range message.Renewals {
 		if int(renewals.Shard) < len(l.replicas) {
-			l.dispatchMessage(core.ShardID(renewals.Shard), now, func(s *shard) { s.handleRenewals(from, renewals, now) })
+			l.dispatchMessage(
+				core.ShardID(renewals.Shard), now, func(s *shard) { s.handleRenewals(from, renewals, now.Add(-delay)) },
+			)
 		}
 	}
 	if request := message.AdmissionRequest; request != nil {

@@ -199,8 +199,9 @@ func (s *session) recordForward(p *peer, socket socketAddress, forward *nodewire
 		p.instanceID, p.sequence, p.reportNumber = forward.Socket.Instance.Id, forward.Socket.Sequence, 0
 		p.sentVersion, p.hasClosedSocket = forward.KnownVersion, false
 	}
-	p.heardAt = receivedAt.Add(-nodewire.ToDuration(forward.SilenceMs))
-	if forward.Report != nil {
+	// The mesh can deliver a forward after a later one.
+	p.heardAt = selectLater(p.heardAt, receivedAt.Add(-nodewire.ToDuration(forward.SilenceMs)))
+	if forward.Report != nil && forward.ReportNumber >= p.reportNumber {
 		p.report, p.reportedAt = forward.Report, receivedAt.Add(-nodewire.ToDuration(forward.ReportAgeMs))
 		p.reportNumber, p.pictureShownAt = forward.ReportNumber, s.convertPeerTime(forward.PictureTimeMs, p.reportedAt)
 	}

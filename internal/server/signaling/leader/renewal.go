@@ -19,18 +19,18 @@ func (s *session) setSocket(p *peer, socket socketAddress) {
 	}
 }
 
-func (s *shard) handleRenewals(gateway core.NodeID, renewals *nodewire.Renewals, receivedAt time.Time) {
+func (s *shard) handleRenewals(gateway core.NodeID, renewals *nodewire.Renewals, sentAt time.Time) {
 	for index := range min(len(renewals.SocketIds), len(renewals.KnownVersions), len(renewals.ReportNumbers)) {
 		socket := socketAddress{gateway, renewals.SocketIds[index]}
 		session := s.sockets[socket]
-		if session == nil || !session.renewLease(socket, renewals, index, receivedAt) {
+		if session == nil || !session.renewLease(socket, renewals, index, sentAt) {
 			s.deliver(socket, &nodewire.Delivery{NeedsAttachment: true})
 		}
 	}
 }
 
 // renewLease returns false if the renewal at index needs a whole forward, as after the loss of a changed report.
-func (s *session) renewLease(socket socketAddress, renewals *nodewire.Renewals, index int, receivedAt time.Time) bool {
+func (s *session) renewLease(socket socketAddress, renewals *nodewire.Renewals, index int, sentAt time.Time) bool {
 	role, knownVersion, reportNumber := wire.Role_FIELD, renewals.KnownVersions[index], renewals.ReportNumbers[index]
 	if s.getPeer(role).socket != socket {
 		role = wire.Role_EXPERT
@@ -39,9 +39,16 @@ func (s *session) renewLease(socket socketAddress, renewals *nodewire.Renewals, 
 	if reportNumber != sender.reportNumber || !isCurrent && (knownVersion == 0 || s.state.HasLost(knownVersion, 0)) {
 		return false
 	}
-	sender.heardAt, sender.reportedAt, sender.pictureShownAt = receivedAt, receivedAt, time.Time{}
+	reportedAt := sentAt
+	if index < len(renewals.ReportAgesMs) {
+		reportedAt = sentAt.Add(-nodewire.ToDuration(renewals.ReportAgesMs[index]))
+	}
+	if sender.heardAt = selectLater(sender.heardAt, sentAt); reportedAt.Before(sender.reportedAt) {
+		return true // A later renewal has overtaken this one.
+	}
+	sender.reportedAt, sender.pictureShownAt = reportedAt, time.Time{}
 	if index < len(renewals.PictureTimesMs) {
-		sender.pictureShownAt = s.convertPeerTime(renewals.PictureTimesMs[index], receivedAt)
+		sender.pictureShownAt = s.convertPeerTime(renewals.PictureTimesMs[index], reportedAt)
 	}
 	if isCurrent && s.isWorking() {
 		s.healthyAt = selectEarlier(s.peers[0].reportedAt, s.peers[1].reportedAt)

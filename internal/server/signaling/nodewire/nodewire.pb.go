@@ -154,6 +154,8 @@ type LeaderMessage struct {
 	Call              *Call              `protobuf:"bytes,4,opt,name=call,proto3" json:"call,omitempty"`
 	// Handled after forwards.
 	Renewals []*Renewals `protobuf:"bytes,20,rep,name=renewals,proto3" json:"renewals,omitempty"`
+	// With forwards or renewals: when they were sent. The leader's time is the gateway's estimate.
+	SentAt *ClockReadings `protobuf:"bytes,21,opt,name=sent_at,json=sentAt,proto3" json:"sentAt,omitempty"`
 }
 
 func (x *LeaderMessage) Reset() {
@@ -197,6 +199,40 @@ func (x *LeaderMessage) GetRenewals() []*Renewals {
 	return nil
 }
 
+func (x *LeaderMessage) GetSentAt() *ClockReadings {
+	if x != nil {
+		return x.SentAt
+	}
+	return nil
+}
+
+// Values of two nodes' SteadyClock.
+type ClockReadings struct {
+	unknownFields []byte
+	GatewayMs     int64 `protobuf:"varint,1,opt,name=gateway_ms,json=gatewayMs,proto3" json:"gatewayMs,omitempty"`
+	LeaderMs      int64 `protobuf:"varint,2,opt,name=leader_ms,json=leaderMs,proto3" json:"leaderMs,omitempty"`
+}
+
+func (x *ClockReadings) Reset() {
+	*x = ClockReadings{}
+}
+
+func (*ClockReadings) ProtoMessage() {}
+
+func (x *ClockReadings) GetGatewayMs() int64 {
+	if x != nil {
+		return x.GatewayMs
+	}
+	return 0
+}
+
+func (x *ClockReadings) GetLeaderMs() int64 {
+	if x != nil {
+		return x.LeaderMs
+	}
+	return 0
+}
+
 // Sockets of one shard whose peers have repeated their last report. The lists have equal lengths.
 type Renewals struct {
 	unknownFields []byte
@@ -206,6 +242,7 @@ type Renewals struct {
 	KnownVersions  []uint64 `protobuf:"varint,3,rep,packed,name=known_versions,json=knownVersions,proto3" json:"knownVersions,omitempty"`
 	ReportNumbers  []uint32 `protobuf:"varint,4,rep,packed,name=report_numbers,json=reportNumbers,proto3" json:"reportNumbers,omitempty"`
 	PictureTimesMs []int64  `protobuf:"varint,5,rep,packed,name=picture_times_ms,json=pictureTimesMs,proto3" json:"pictureTimesMs,omitempty"`
+	ReportAgesMs   []uint32 `protobuf:"varint,6,rep,packed,name=report_ages_ms,json=reportAgesMs,proto3" json:"reportAgesMs,omitempty"`
 }
 
 func (x *Renewals) Reset() {
@@ -245,6 +282,13 @@ func (x *Renewals) GetReportNumbers() []uint32 {
 func (x *Renewals) GetPictureTimesMs() []int64 {
 	if x != nil {
 		return x.PictureTimesMs
+	}
+	return nil
+}
+
+func (x *Renewals) GetReportAgesMs() []uint32 {
+	if x != nil {
+		return x.ReportAgesMs
 	}
 	return nil
 }
@@ -622,6 +666,8 @@ type Delivery struct {
 	NeedsAttachment bool `protobuf:"varint,13,opt,name=needs_attachment,json=needsAttachment,proto3" json:"needsAttachment,omitempty"`
 	// With new paths, if the cluster has several regions: where the other peer's socket is.
 	OtherSocket *SocketAddress `protobuf:"bytes,15,opt,name=other_socket,json=otherSocket,proto3" json:"otherSocket,omitempty"`
+	// For the gateway itself: the send and arrival times of a LeaderMessage whose sent_at was far from the leader's clock.
+	ClockCorrection *ClockReadings `protobuf:"bytes,16,opt,name=clock_correction,json=clockCorrection,proto3" json:"clockCorrection,omitempty"`
 }
 
 func (x *Delivery) Reset() {
@@ -668,6 +714,13 @@ func (x *Delivery) GetNeedsAttachment() bool {
 func (x *Delivery) GetOtherSocket() *SocketAddress {
 	if x != nil {
 		return x.OtherSocket
+	}
+	return nil
+}
+
+func (x *Delivery) GetClockCorrection() *ClockReadings {
+	if x != nil {
+		return x.ClockCorrection
 	}
 	return nil
 }
@@ -1750,6 +1803,7 @@ func (m *LeaderMessage) CloneVT() *LeaderMessage {
 	r.AdmissionDecision = protobuf_go_lite.CloneVTValue(m.AdmissionDecision)
 	r.Call = protobuf_go_lite.CloneVTValue(m.Call)
 	r.Renewals = protobuf_go_lite.CloneVTSlice(m.Renewals)
+	r.SentAt = protobuf_go_lite.CloneVTValue(m.SentAt)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1757,6 +1811,23 @@ func (m *LeaderMessage) CloneVT() *LeaderMessage {
 }
 
 func (m *LeaderMessage) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *ClockReadings) CloneVT() *ClockReadings {
+	if m == nil {
+		return (*ClockReadings)(nil)
+	}
+	r := new(ClockReadings)
+	r.GatewayMs = m.GatewayMs
+	r.LeaderMs = m.LeaderMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *ClockReadings) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -1770,6 +1841,7 @@ func (m *Renewals) CloneVT() *Renewals {
 	r.KnownVersions = protobuf_go_lite.CloneSlice(m.KnownVersions)
 	r.ReportNumbers = protobuf_go_lite.CloneSlice(m.ReportNumbers)
 	r.PictureTimesMs = protobuf_go_lite.CloneSlice(m.PictureTimesMs)
+	r.ReportAgesMs = protobuf_go_lite.CloneSlice(m.ReportAgesMs)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1902,6 +1974,7 @@ func (m *Delivery) CloneVT() *Delivery {
 	r.NeedsAttachment = m.NeedsAttachment
 	r.Message = protobuf_go_lite.CloneVTValue(m.Message)
 	r.OtherSocket = protobuf_go_lite.CloneVTValue(m.OtherSocket)
+	r.ClockCorrection = protobuf_go_lite.CloneVTValue(m.ClockCorrection)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2319,11 +2392,36 @@ func (this *LeaderMessage) EqualVT(that *LeaderMessage) bool {
 	if !protobuf_go_lite.EqualVTSliceImplicit(this.Renewals, that.Renewals, func() *Renewals { return &Renewals{} }) {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.SentAt, that.SentAt) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *LeaderMessage) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*LeaderMessage)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ClockReadings) EqualVT(that *ClockReadings) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.GatewayMs != that.GatewayMs {
+		return false
+	}
+	if this.LeaderMs != that.LeaderMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ClockReadings) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*ClockReadings)
 	if !ok {
 		return false
 	}
@@ -2348,6 +2446,9 @@ func (this *Renewals) EqualVT(that *Renewals) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualSlice(this.PictureTimesMs, that.PictureTimesMs) {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.ReportAgesMs, that.ReportAgesMs) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2570,6 +2671,9 @@ func (this *Delivery) EqualVT(that *Delivery) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.OtherSocket, that.OtherSocket) {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.ClockCorrection, that.ClockCorrection) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3218,6 +3322,18 @@ func (m *LeaderMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.SentAt != nil {
+		size, err := m.SentAt.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
 	if len(m.Renewals) > 0 {
 		for iNdEx := len(m.Renewals) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Renewals[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3277,6 +3393,48 @@ func (m *LeaderMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *ClockReadings) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ClockReadings) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ClockReadings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.LeaderMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LeaderMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.GatewayMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.GatewayMs))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Renewals) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3305,6 +3463,11 @@ func (m *Renewals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.ReportAgesMs) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.ReportAgesMs)
+		i--
+		dAtA[i] = 0x32
 	}
 	if len(m.PictureTimesMs) > 0 {
 		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.PictureTimesMs)
@@ -3764,6 +3927,18 @@ func (m *Delivery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.ClockCorrection != nil {
+		size, err := m.ClockCorrection.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.OtherSocket != nil {
 		size, err := m.OtherSocket.MarshalToSizedBufferVT(dAtA[:i])
@@ -5078,6 +5253,22 @@ func (m *LeaderMessage) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	if m.SentAt != nil {
+		l = m.SentAt.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ClockReadings) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.GatewayMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.LeaderMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5093,6 +5284,7 @@ func (m *Renewals) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintPacked(1, m.KnownVersions)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.ReportNumbers)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.PictureTimesMs)
+	n += protobuf_go_lite.SizeVarintPacked(1, m.ReportAgesMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5230,6 +5422,10 @@ func (m *Delivery) SizeVT() (n int) {
 	if m.OtherSocket != nil {
 		l = m.OtherSocket.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	if m.ClockCorrection != nil {
+		l = m.ClockCorrection.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5686,6 +5882,81 @@ func (m *LeaderMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAt", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.SentAt == nil {
+				m.SentAt = &ClockReadings{}
+			}
+			if err := m.SentAt.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ClockReadings) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ClockReadings: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ClockReadings: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayMs", wireType)
+			}
+			m.GatewayMs = 0
+			m.GatewayMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderMs", wireType)
+			}
+			m.LeaderMs = 0
+			m.LeaderMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -5860,6 +6131,36 @@ func (m *Renewals) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PictureTimesMs", wireType)
+			}
+		case 6:
+			if wireType == 0 {
+				var v uint32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.ReportAgesMs = append(m.ReportAgesMs, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.ReportAgesMs) == 0 {
+					m.ReportAgesMs = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.ReportAgesMs = append(m.ReportAgesMs, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportAgesMs", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -6606,6 +6907,21 @@ func (m *Delivery) UnmarshalVT(dAtA []byte) error {
 				m.OtherSocket = &SocketAddress{}
 			}
 			if err := m.OtherSocket.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockCorrection", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.ClockCorrection == nil {
+				m.ClockCorrection = &ClockReadings{}
+			}
+			if err := m.ClockCorrection.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
