@@ -61,6 +61,8 @@ type Verdict struct {
 	Sustained bool
 	// BelowMinFrameRate is true if expected video is not moving although it has had time to start.
 	BelowMinFrameRate bool
+	// AwaitsFile is true if an expected file has made no progress under this epoch, stalled or not.
+	AwaitsFile bool
 	// EvidenceAt is the time of the newest evidence of the stream that has been silent longest.
 	EvidenceAt time.Duration
 	// Deadline is when another stream stalls unless evidence arrives.
@@ -122,7 +124,7 @@ func (m *Monitor) DiscardEvidencePaths() { m.video.path, m.file.path, m.heartbea
 // epoch, whose attempt requires proof, or 0.
 func (m *Monitor) GetEvidencePath(proof wire.Proof) wire.PathID {
 	switch {
-	case proof == wire.ProofFileProgress && m.file.expected && m.file.path == 0:
+	case proof == wire.ProofFileProgress && m.awaitsFile():
 		// Frames do not end a file stall, also if only the other peer has noticed it yet.
 		return 0
 	case m.video.expected:
@@ -134,9 +136,11 @@ func (m *Monitor) GetEvidencePath(proof wire.Proof) wire.PathID {
 	}
 }
 
+func (m *Monitor) awaitsFile() bool { return m.file.expected && m.file.path == 0 }
+
 // GetVerdict returns the health at now.
 func (m *Monitor) GetVerdict(now time.Duration) Verdict {
-	verdict := Verdict{EvidenceAt: now, Deadline: clock.Never}
+	verdict := Verdict{EvidenceAt: now, Deadline: clock.Never, AwaitsFile: m.awaitsFile()}
 	verdict.include(now, m.file, wire.Reason_FILE_STALLED)
 	verdict.include(now, m.heartbeat, wire.Reason_HEARTBEAT_STALLED)
 	verdict.include(now, m.video, wire.Reason_VIDEO_STALLED)

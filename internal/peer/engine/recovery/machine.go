@@ -126,7 +126,8 @@ func (m *Machine) Observe(observed Observation) {
 // getNextState is the transition function.
 func (m *Machine) getNextState(observed Observation, hasFailed bool) State {
 	isStalled := observed.Stall != wire.Reason_NO_REASON
-	hasRecovered := m.isConfirmed(observed.Grant) && observed.Sustained && observed.EvidencePath != 0
+	hasRecovered := m.isConfirmed(observed.Grant) && observed.Sustained && observed.EvidencePath != 0 &&
+		!m.isFileInterrupted(observed)
 	hasWorked := m.evidenceSince != 0 || m.hasLatePicture && observed.Stall != wire.Reason_VIDEO_LATE
 	switch {
 	case m.state == Working && !hasFailed, hasRecovered:
@@ -147,12 +148,19 @@ func (m *Machine) detectFailure(observed Observation) bool {
 	if observed.Stall != wire.Reason_NO_REASON {
 		// The other peer can mark the attempt recovered before this one sees the evidence.
 		outlastsRecovery := observed.Now-m.outcomeAt > health.VideoTimeout+observed.RoundTrip
-		return m.previous.Stall == wire.Reason_NO_REASON || outlastsRecovery
+		// A file resumes two round trips after the video, so its timeout can expire once the outage has healed.
+		isSameOutage := observed.Stall == wire.Reason_FILE_STALLED && m.isFileInterrupted(observed)
+		return m.previous.Stall == wire.Reason_NO_REASON && !isSameOutage || outlastsRecovery
 	}
 	// The expert sees a frozen picture first. Its attempt is the field peer's too.
 	isReported := m.role == wire.Role_FIELD && observed.Grant.Outcome == wire.Outcome_OPEN &&
 		observed.Grant.GetRequiredProof() >= wire.ProofFreshFrame
 	return m.state == Working && (observed.BelowMinFrameRate || isReported)
+}
+
+// isFileInterrupted reports whether an outage that began with a stall still lacks the evidence of a file.
+func (m *Machine) isFileInterrupted(observed Observation) bool {
+	return observed.AwaitsFile && m.state != Joining && m.state != Working
 }
 
 func (m *Machine) isConfirmed(grant *wire.Grant) bool {
@@ -212,7 +220,7 @@ func (m *Machine) GetDegradedTime() time.Duration {
 // GetStatus returns the status of the state, and the reason for it that recovery knows.
 func (m *Machine) GetStatus(now time.Duration) (wire.Status, wire.Reason) {
 	reason := m.cause
-	if m.previous.Sustained && now-m.enteredAt >= 2*m.getConfirmationTimeout() {
+	if m.previous.Sustained && !m.isFileInterrupted(m.previous) && now-m.enteredAt >= 2*m.getConfirmationTimeout() {
 		reason = wire.Reason_REGISTRY_UNAVAILABLE
 	} else if m.state == Joining && (reason == wire.Reason_HEARTBEAT_STALLED || reason == wire.Reason_VIDEO_STALLED) {
 		reason = wire.Reason_JOINING
