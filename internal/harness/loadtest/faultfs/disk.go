@@ -26,6 +26,12 @@ type Faults struct {
 	Full bool
 	// SyncDelay is added to each sync of a file or a directory.
 	SyncDelay time.Duration
+	// SyncFails makes each sync of a file fail with EIO. As on Linux, the writes that
+	// it covers stay readable until a crash, and no later sync makes them durable.
+	SyncFails bool
+	// TornBlockSize, if not 0, makes a crash tear each unsynced truncation, as on ext4
+	// and XFS: the file keeps its old size, but the rest of its new last block is zero.
+	TornBlockSize int64
 }
 
 // Options configures a [Disk].
@@ -103,7 +109,7 @@ func (d *Disk) Crash() error {
 	}
 	clear(d.openFiles)
 	for _, node := range d.inodes {
-		errs = append(errs, node.undoChanges())
+		errs = append(errs, node.undoChanges(d.faults.TornBlockSize))
 	}
 	return errors.Join(append(errs, d.undoNameChanges())...)
 }

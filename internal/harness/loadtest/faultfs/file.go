@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"maps"
 	"os"
 	"runtime"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/galewright/galewright/internal/peer/storage/chunkstore/filesystem"
 	"github.com/galewright/galewright/internal/wire"
@@ -24,6 +26,8 @@ type inode struct {
 	syncedCount int
 	// syncedBytes holds the byte offsets that were written and then synced.
 	syncedBytes wire.Ranges
+	// deviceBytes holds, by offset, what the device has in place of the bytes that a failed sync dropped.
+	deviceBytes map[int64]byte
 }
 
 // dataChange is the undo record of a write or a truncation of [start, end).
@@ -33,6 +37,8 @@ type dataChange struct {
 	oldSize    int64
 	// oldBytes is nil if the range held only zeros. It ends at oldSize.
 	oldBytes []byte
+	// isDropped is true for a write that a failed sync has covered.
+	isDropped bool
 }
 
 // applyTo returns the written byte offsets after the change, given those before it.
@@ -45,13 +51,39 @@ func (c dataChange) applyTo(written wire.Ranges) wire.Ranges {
 
 func (n *inode) commitChanges(count int) error {
 	for ; n.syncedCount < count; n.syncedCount++ {
-		n.syncedBytes, n.changes = n.changes[0].applyTo(n.syncedBytes), n.changes[1:]
+		change := n.changes[0]
+		if n.changes = n.changes[1:]; change.isDropped {
+			n.recordDeviceBytes(change)
+			continue
+		}
+		n.syncedBytes = change.applyTo(n.syncedBytes)
+		maps.DeleteFunc(n.deviceBytes, func(offset int64, _ byte) bool { return change.start <= offset && offset < change.end })
 	}
 	return nil
 }
 
-func (n *inode) undoChanges() error {
-	if len(n.changes) == 0 {
+func (n *inode) recordDeviceBytes(dropped dataChange) {
+	if n.deviceBytes == nil {
+		n.deviceBytes = map[int64]byte{}
+	}
+	oldBytes := make([]byte, dropped.end-dropped.start)
+	copy(oldBytes, dropped.oldBytes)
+	for offset := dropped.start; offset < dropped.end; offset++ {
+		if _, isRecorded := n.deviceBytes[offset]; !isRecorded {
+			n.deviceBytes[offset] = oldBytes[offset-dropped.start]
+		}
+	}
+}
+
+// dropWrites marks the unsynced writes among the first count changes.
+func (n *inode) dropWrites(count int) {
+	for index := range count - n.syncedCount {
+		n.changes[index].isDropped = n.changes[index].isWrite
+	}
+}
+
+func (n *inode) undoChanges(tornBlockSize int64) error {
+	if len(n.changes) == 0 && len(n.deviceBytes) == 0 {
 		return nil
 	}
 	target, err := os.OpenFile(n.path, os.O_WRONLY, 0)
@@ -62,10 +94,18 @@ func (n *inode) undoChanges() error {
 		if change.oldBytes == nil {
 			change.oldBytes = make([]byte, change.end-change.start)
 		}
+		if !change.isWrite && tornBlockSize != 0 {
+			tailSize := (tornBlockSize - change.start%tornBlockSize) % tornBlockSize
+			clear(change.oldBytes[:min(int(tailSize), len(change.oldBytes))])
+		}
 		_, writeErr := target.WriteAt(change.oldBytes, change.start)
 		err = errors.Join(err, writeErr, target.Truncate(change.oldSize))
 	}
-	n.changes = nil
+	for offset, value := range n.deviceBytes {
+		_, writeErr := target.WriteAt([]byte{value}, offset)
+		err = errors.Join(err, writeErr)
+	}
+	n.changes, n.deviceBytes = nil, nil
 	return errors.Join(err, target.Close())
 }
 
@@ -165,7 +205,13 @@ func (f *file) Truncate(size int64) error {
 
 func (f *file) Sync() error {
 	countChanges := func() int { return f.inode.syncedCount + len(f.inode.changes) }
-	return f.mount.runSync(countChanges, f.File.Sync, f.inode.commitChanges)
+	return f.mount.runSync(countChanges, f.File.Sync, func(count int) error {
+		if f.mount.disk.faults.SyncFails {
+			f.inode.dropWrites(count)
+			return syscall.EIO
+		}
+		return f.inode.commitChanges(count)
+	})
 }
 
 func (f *file) Close() error {

@@ -21,6 +21,7 @@ func (f file) WriteAt(data []byte, offset int64) (length int, err error) {
 	err = f.disk.applyChange(func() {
 		f.extendTo(int(offset) + len(data))
 		length = copy(f.data[offset:], data)
+		f.dirty = f.dirty.Add(uint32(offset), uint32(offset)+uint32(length))
 	})
 	return length, err
 }
@@ -32,9 +33,40 @@ func (f file) Truncate(size int64) error {
 	})
 }
 
-func (f file) extendTo(size int) { f.data = append(f.data, make([]byte, max(0, size-len(f.data)))...) }
+func (f file) extendTo(size int) {
+	if size > len(f.data) {
+		f.dirty = f.dirty.Add(uint32(len(f.data)), uint32(size))
+		f.data = append(f.data, make([]byte, size-len(f.data))...)
+	}
+}
 
-func (f file) Sync() error { return f.disk.applyChange(func() { f.synced = slices.Clone(f.data) }) }
+// Sync marks the data clean even if it fails, as Linux does, so that no later Sync writes it.
+func (f file) Sync() error {
+	dirty := f.dirty
+	f.dirty = nil
+	return f.disk.applyChange(func() {
+		synced := make([]byte, len(f.data))
+		copy(synced, f.synced)
+		for _, span := range dirty {
+			if start := int(span.Start); start < len(synced) {
+				copy(synced[start:], f.data[start:min(int(span.End), len(synced))])
+			}
+		}
+		f.synced = synced
+	})
+}
+
+// blockSize is scaled down like the simulation's chunks.
+const blockSize = 64
+
+// discardUnsyncedData tears an unsynced truncation, as ext4 and XFS can:
+// the file keeps its old size, but the rest of its new last block is zero.
+func (n *inode) discardUnsyncedData() {
+	for offset := len(n.data); offset < len(n.synced) && offset%blockSize != 0; offset++ {
+		n.synced[offset] = 0
+	}
+	n.data, n.dirty = slices.Clone(n.synced), nil
+}
 
 func (f file) Stat() (fs.FileInfo, error) { return fileInfo{inode: f.inode}, nil }
 func (file) TryLock() (bool, error)       { return true, nil }

@@ -15,6 +15,7 @@ import (
 	"syscall"
 
 	"github.com/galewright/galewright/internal/peer/storage/chunkstore/filesystem"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 // errInjected is the error of an operation that fails because of a fault.
@@ -36,6 +37,8 @@ type Disk struct {
 type inode struct {
 	isDirectory  bool
 	data, synced []byte
+	// dirty holds the offsets that the next sync writes.
+	dirty wire.Ranges
 }
 
 // New returns an empty disk.
@@ -57,7 +60,7 @@ func (d *Disk) Crash() {
 	d.durableNames, d.onPowerLoss = maps.Clone(d.names), nil
 	for _, path := range d.ListPaths() {
 		if node := d.names[path]; d.random.IntN(2) == 0 {
-			node.data = slices.Clone(node.synced)
+			node.discardUnsyncedData()
 		}
 	}
 }

@@ -34,7 +34,8 @@ type file struct {
 
 	durable, unsynced wire.Ranges
 	nameIsDurable     bool
-	lastSyncFailed    bool
+	// needsRewrite is true if a sync of the unsynced chunks may have failed.
+	needsRewrite bool
 }
 
 func (f *file) getDigestOffset(index uint32) int64 {
@@ -57,27 +58,11 @@ func (f *file) loadFromDisk() (err error) {
 	if err := f.excludeEarlierWriters(); err != nil {
 		return err
 	}
-	if f.unsynced, err = f.findIntactChunks(); err != nil {
+	if err := f.recoverChunks(); err != nil {
 		return err
 	}
-	// After a process crash, intact chunks may still be only in the page cache.
 	_, err = f.Sync()
 	return err
-}
-
-func (f *file) findIntactChunks() (intact wire.Ranges, err error) {
-	status, err := f.partial.Stat()
-	if err != nil {
-		return nil, err
-	}
-	if status.Size() == int64(f.info.Size) {
-		// An interrupted Publish has removed the chunk digests.
-		if err = f.verifyDigest(); errors.Is(err, store.ErrDigestMismatch) {
-			return nil, nil
-		}
-		return f.info.ListChunks(), err
-	}
-	return f.filterIntactChunks(f.info.ListChunks(), func(uint32, []byte, [sha256.Size]byte) error { return nil })
 }
 
 // filterIntactChunks returns, and passes to visit, the candidates that match their stored digest.
@@ -143,16 +128,16 @@ func (f *file) Sync() (wire.Ranges, error) {
 }
 
 func (f *file) syncChunks() error {
-	if len(f.unsynced) == 0 {
+	if f.location != "" {
 		return nil
 	}
-	if f.lastSyncFailed {
+	if f.needsRewrite && len(f.unsynced) > 0 {
 		if err := f.modifyFenced(f.epoch, f.rewriteUnsyncedChunks); err != nil {
 			return err
 		}
 	}
 	if err := f.partial.Sync(); err != nil {
-		f.lastSyncFailed = true
+		f.needsRewrite = true
 		return err
 	}
 	if !f.nameIsDurable {
@@ -160,8 +145,11 @@ func (f *file) syncChunks() error {
 			return err
 		}
 	}
-	f.durable, f.unsynced = f.durable.Union(f.unsynced), nil
-	f.nameIsDurable, f.lastSyncFailed = true, false
+	f.nameIsDurable, f.needsRewrite = true, false
+	if len(f.unsynced) > 0 {
+		f.durable, f.unsynced = f.durable.Union(f.unsynced), nil
+		_ = f.writeSyncBitmap() // After a failure, the next handle only writes these chunks again.
+	}
 	return nil
 }
 

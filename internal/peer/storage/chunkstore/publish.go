@@ -44,8 +44,10 @@ func (f *file) Publish(epoch wire.Epoch) (string, error) {
 }
 
 func (f *file) moveToOutputDirectory() error {
-	if err := f.syncChunks(); err != nil {
-		return err
+	if len(f.unsynced) > 0 {
+		if err := f.syncChunks(); err != nil {
+			return err
+		}
 	}
 	if err := store.CheckComplete(f.info, f.durable); err != nil {
 		return err
