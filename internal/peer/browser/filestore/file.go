@@ -45,11 +45,11 @@ func (f *file) findDurableChunks() error {
 		f.durable = f.durable.Add(0, f.info.GetChunkCount())
 		return errors.Join(err, f.marker.Close())
 	}
-	// After a crash of the tab, intact chunks may still be only in the page cache.
-	if err := errors.Join(f.data.writeDurably(nil, 0), f.digests.writeDurably(nil, 0)); err != nil {
+	if err := errors.Join(f.data.writeDurably(nil, 0), f.store.Directory.WriteAt(f.digests.name, nil, 0)); err != nil {
 		return err
 	}
-	if _, err := f.digests.ReadAt(f.chunkDigests, 0); err != nil && !errors.Is(err, io.EOF) {
+	digestsSize, err := f.digests.ReadAt(f.chunkDigests, 0)
+	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
 	buffer := make([]byte, f.info.ChunkSize)
@@ -64,9 +64,12 @@ func (f *file) findDurableChunks() error {
 		}
 		if sha256.Sum256(buffer[:length]) == digest {
 			f.durable = f.durable.Add(index, index+1)
+		} else {
+			clear(f.chunkDigests[index*sha256.Size:][:sha256.Size])
 		}
 	}
-	return nil
+	// After a failed flush the digests are only in the page cache, until they are written again.
+	return f.digests.writeDurably(f.chunkDigests[:digestsSize], 0)
 }
 
 func (f *file) WriteChunk(epoch wire.Epoch, index uint32, data []byte, digest [sha256.Size]byte) error {
@@ -93,9 +96,15 @@ func (f *file) Sync() (wire.Ranges, error) {
 	}
 	f.unsynced = nil
 	start, end := written[0].Start*sha256.Size, written[len(written)-1].End*sha256.Size
-	dataErr := f.data.writeDurably(nil, 0)
+	// A stored digest proves that its chunk was flushed. Reading the chunk cannot: the page cache outlasts a failed flush.
+	if err := f.data.writeDurably(nil, 0); err != nil {
+		for _, span := range written {
+			clear(f.chunkDigests[span.Start*sha256.Size : span.End*sha256.Size])
+		}
+		return nil, err
+	}
 	digestsErr := f.digests.writeDurably(f.chunkDigests[start:end], int64(start))
-	if err := errors.Join(dataErr, digestsErr, f.digests.Close()); err != nil {
+	if err := errors.Join(digestsErr, f.digests.Close()); err != nil {
 		return nil, err
 	}
 	f.durable = f.durable.Union(written)
