@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// endedDirectoryName holds one empty marker file, named v1-HASH.STORE_ID, per ended session.
+	// endedDirectoryName holds one empty marker file, named v1-HASH.STORE_ID.START_COUNT, per ended session.
 	endedDirectoryName = "ended"
 	// endedRetention is how long the state of an ended session is kept. Until then, an
 	// application that restarts with a new token cannot create the session again.
@@ -37,7 +37,7 @@ func (s *session) MarkEnded() error {
 		return err
 	}
 	metadataDirectory, sessionName := filepath.Split(filepath.Dir(s.instanceDirectory))
-	markerPath := filepath.Join(metadataDirectory, endedDirectoryName, sessionName+"."+s.identity.storeID)
+	markerPath := filepath.Join(metadataDirectory, endedDirectoryName, sessionName+"."+s.identity.String())
 	if err := s.files.MkdirAll(filepath.Dir(markerPath), 0o700); err != nil {
 		return err
 	}
@@ -45,11 +45,12 @@ func (s *session) MarkEnded() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(marker.Close(), removeExpiredData(s.files, metadataDirectory))
+	return errors.Join(
+		marker.Close(), removeAbandonedData(s.files, metadataDirectory), removeExpiredSessions(s.files, metadataDirectory))
 }
 
-// removeExpiredData runs whenever a session opens or ends.
-func removeExpiredData(files filesystem.FileSystem, metadataDirectory string) error {
+// removeAbandonedData runs whenever a session opens or ends.
+func removeAbandonedData(files filesystem.FileSystem, metadataDirectory string) error {
 	entries, err := files.ReadDir(metadataDirectory)
 	for _, entry := range entries {
 		// Each takeover modifies the session's directory.
@@ -57,7 +58,7 @@ func removeExpiredData(files filesystem.FileSystem, metadataDirectory string) er
 			err = errors.Join(err, removeAbandonedFiles(files, filepath.Join(metadataDirectory, entry.Name())))
 		}
 	}
-	return errors.Join(err, removeExpiredSessions(files, metadataDirectory))
+	return err
 }
 
 func isRecentlyUsed(entry fs.DirEntry) bool {
@@ -141,26 +142,38 @@ func removeExpiredSessions(files filesystem.FileSystem, metadataDirectory string
 	for _, marker := range markers {
 		// Info fails if another process has removed the marker.
 		if status, infoErr := marker.Info(); infoErr == nil && time.Since(status.ModTime()) > endedRetention {
-			err = errors.Join(err, removeMarkedSession(files, metadataDirectory, marker.Name()))
+			err = errors.Join(err, removeMarkedSession(files, metadataDirectory, status))
 		}
 	}
 	return err
 }
 
-// removeMarkedSession cannot affect a later session with the same ID, however long
-// it is paused: that one has another store ID, and its directory is never empty.
-func removeMarkedSession(files filesystem.FileSystem, metadataDirectory, markerName string) error {
-	sessionName, storeID, _ := strings.Cut(markerName, ".")
+// removeMarkedSession cannot affect a later session with the same ID, however long it is
+// paused: that one has renamed the instance directory, and its directory is never empty.
+func removeMarkedSession(files filesystem.FileSystem, metadataDirectory string, marker fs.FileInfo) error {
+	sessionName, instanceName, _ := strings.Cut(marker.Name(), ".")
 	directory := filepath.Join(metadataDirectory, sessionName)
+	removedPath := filepath.Join(metadataDirectory, marker.Name()+temporarySuffix)
 	instance, err := findInstance(files, directory)
-	if err == nil && instance.storeID == storeID {
-		err = files.RemoveAll(filepath.Join(directory, instance.String()))
+	// The markers of earlier releases have no start count.
+	if err == nil && (instanceName == instance.String() ||
+		instanceName == instance.storeID && !isModifiedAfter(files, directory, marker.ModTime())) {
+		// Like a takeover, this rename is a compare-and-swap.
+		err = files.Rename(filepath.Join(directory, instance.String()), removedPath)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	if err := files.RemoveAll(removedPath); err != nil {
+		return err
+	}
 	removeDirectoryIfEmpty(files, directory)
-	return files.RemoveAll(filepath.Join(metadataDirectory, endedDirectoryName, markerName))
+	return files.RemoveAll(filepath.Join(metadataDirectory, endedDirectoryName, marker.Name()))
+}
+
+func isModifiedAfter(files filesystem.FileSystem, path string, instant time.Time) bool {
+	status, err := files.Lstat(path)
+	return err != nil || status.ModTime().After(instant)
 }
 
 func removeDirectoryIfEmpty(files filesystem.FileSystem, directory string) {

@@ -4,7 +4,7 @@
 //	DIRECTORY/.galewright/v1-HASH/      one session and role, in format version 1
 //	    STORE_ID.START_COUNT/           the instance directory
 //	        state                       the saved state
-//	        TRANSFER_ID.part            the file's bytes, then one SHA-256 per chunk
+//	        TRANSFER_ID.part            the file's bytes, one SHA-256 per chunk, and the sync bitmap; see recovery.go
 //	        TRANSFER_ID.name            the relative path under which the file is published
 //	        START_COUNT.lock            locked while the instance has a file open
 //	DIRECTORY/.galewright/ended/        markers of ended sessions; see retention.go
@@ -66,6 +66,8 @@ func (s *Store) OpenSession(sessionID string, role wire.Role) (store.Session, er
 	// Hashing makes any session ID a safe name, also where names ignore letter case.
 	digest := sha256.Sum256(fmt.Appendf(nil, "%d %s", role, sessionID))
 	directory := filepath.Join(s.directory, metadataDirectoryName, fmt.Sprintf("v1-%x", digest[:16]))
+	// This precedes the takeover, which would keep the expired state of this session. A failure only leaves old data.
+	_ = removeExpiredSessions(s.files, filepath.Dir(directory))
 	for attemptCount := 1; ; attemptCount++ {
 		if err := s.createSessionDirectory(directory); err != nil {
 			return nil, fmt.Errorf("chunkstore: create session %q: %w", sessionID, err)
@@ -73,7 +75,7 @@ func (s *Store) OpenSession(sessionID string, role wire.Role) (store.Session, er
 		instance, err := s.takeOverSession(directory)
 		if err == nil {
 			// A failure only leaves old data on the disk.
-			_ = removeExpiredData(s.files, filepath.Dir(directory))
+			_ = removeAbandonedData(s.files, filepath.Dir(directory))
 			return newSession(s, filepath.Join(directory, instance.String()), instance), nil
 		}
 		if !errors.Is(err, fs.ErrNotExist) || attemptCount == maxTakeoverAttemptCount {
