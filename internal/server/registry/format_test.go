@@ -19,7 +19,10 @@ func TestFormat1LogsReplayExactly(t *testing.T) { replayLogs(t, "testdata/format
 // Replicas of commit a457f88 apply these commands beside new ones during an upgrade.
 func TestFormat2LogsReplayExactly(t *testing.T) { replayLogs(t, "testdata/format2_logs.gz", 2) }
 
-// replayLogs checks random logs that commit c525ea2 (format 1) or a457f88 (format 2) wrote. Each is
+// So do replicas of commit bfc521f.
+func TestFormat3LogsReplayExactly(t *testing.T) { replayLogs(t, "testdata/format3_logs.gz", 3) }
+
+// replayLogs checks random logs that commit c525ea2 (format 1), a457f88 (format 2) or bfc521f (format 3) wrote. Each is
 // a snapshot, commands, and the digest of the result code and the snapshot after every command.
 func replayLogs(t *testing.T, path string, formatVersion byte) {
 	file, err := os.Open(path)

@@ -118,11 +118,14 @@ func (m *mutation) recordReportedFreezes(report *wire.RecordFreezes) {
 		if freeze.Sequence <= expert.LastFreezeSequence {
 			continue
 		}
-		expert.LastFreezeSequence, freeze.Sequence, freeze.StartErrorMs = freeze.Sequence, 0, nil
+		expert.LastFreezeSequence, freeze.Sequence = freeze.Sequence, 0
 		freeze.StartedAtMs += m.timeMs - report.PeerClockMs
-		if m.format >= format3 {
+		switch {
+		case m.format >= format4:
 			m.recordReportedFreeze(freeze)
-		} else {
+		case m.format == format3:
+			m.recordFormat3Freeze(freeze)
+		default:
 			m.recordReportedOutage(freeze)
 		}
 	}
@@ -130,6 +133,7 @@ func (m *mutation) recordReportedFreezes(report *wire.RecordFreezes) {
 
 func (m *mutation) recordReportedFreeze(freeze *wire.Freeze) {
 	log := m.session.Freezes
+	freeze.StartErrorMs = nil
 	isFirstPicture := freeze.DurationMs == 0 && !log.HasEarlierPicture
 	switch open := log.Open; {
 	case open == nil || freeze.GetEndedAtMs() <= open.StartedAtMs:
@@ -152,7 +156,11 @@ func (m *mutation) recordReportedFreeze(freeze *wire.Freeze) {
 		markUnknownStart(freeze)
 	}
 	m.recordStart(freeze)
-	if (freeze.SpansRestart || overlapsEstimate(freeze, log.Latest)) && !m.session.ExcludeRecorded(freeze) {
+	m.recordUnrecordedPart(freeze)
+}
+
+func (m *mutation) recordUnrecordedPart(freeze *wire.Freeze) {
+	if (freeze.SpansRestart || overlapsEstimate(freeze, m.session.Freezes.Latest)) && !m.session.ExcludeRecorded(freeze) {
 		return
 	}
 	m.recordPossiblePart(freeze)
@@ -204,6 +212,10 @@ func continueFreeze(freeze, open *wire.Freeze) {
 		freeze.AbsenceMs = new(clampDuration(-leadMs))
 		excludeBefore(freeze, open.StartedAtMs)
 	}
+	inheritCause(freeze, open)
+}
+
+func inheritCause(freeze, open *wire.Freeze) {
 	freeze.RouteBefore = open.RouteBefore
 	if open.Source == wire.FreezeSource_NO_FREEZE_SOURCE {
 		return
@@ -248,7 +260,9 @@ func (m *mutation) recordAbsence(absence *wire.Freeze) {
 
 // recordPossiblePart records as much of freeze as the session's age allows, unless the wall clock has been set back.
 func (m *mutation) recordPossiblePart(freeze *wire.Freeze) {
-	freeze.IsStartUnknown, freeze.AbsenceMs, freeze.StartErrorMs = false, nil, nil
+	if freeze.IsStartUnknown = false; m.format >= format4 {
+		freeze.AbsenceMs, freeze.StartErrorMs = nil, nil
+	}
 	if ageMs := m.timeMs - m.session.CreatedAtMs; ageMs >= 0 {
 		maxDurationMs := ageMs + freezeDatingToleranceMs - int64(m.loadFreezeLog().TotalMs)
 		excludeBefore(freeze, max(m.session.CreatedAtMs-freezeDatingToleranceMs, freeze.GetEndedAtMs()-maxDurationMs))
@@ -267,6 +281,9 @@ func (m *mutation) applyEstimate(estimate *wire.Freeze) {
 	log.Open, log.LastPicture = nil, nil
 	switch endedBy := estimate.GetEndedBy(); {
 	case estimate == nil:
+		return
+	case m.format < format4:
+		m.applyFormat3Estimate(estimate)
 		return
 	case endedBy == wire.FreezeEnd_NO_FREEZE_END && estimate.DurationMs == 0 && !estimate.SpansRestart:
 		log.LastPicture = estimate

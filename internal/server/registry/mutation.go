@@ -94,7 +94,7 @@ func (m *mutation) executeRequest(command *PeerRequest) Result {
 	switch operation := command.Request.Operation.(type) {
 	case *wire.Request_BeginAttempt:
 		m.skipLostEpochs()
-		if m.beginAttempt(operation.BeginAttempt, command); m.freezeEstimate != nil {
+		if m.beginAttempt(operation.BeginAttempt, command); m.freezeEstimate != nil && m.format >= format4 {
 			m.applyEstimate(m.freezeEstimate)
 		}
 	case *wire.Request_CompleteAttempt:

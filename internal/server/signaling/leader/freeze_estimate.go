@@ -21,6 +21,8 @@ const (
 	maxStallDetectionDelay = 2 * time.Second
 	// freezeEstimateFormat is the first registry format with Command.FreezeEstimate.
 	freezeEstimateFormat = 3
+	// attemptEstimateFormat is the first one that applies it together with an attempt.
+	attemptEstimateFormat = 4
 )
 
 // pictureState is what the peers' reports show of the expert's picture. An instance of the expert reports its own
@@ -301,7 +303,7 @@ func (s *session) attachFreezeEstimate(command *registry.Command) {
 		if command.FreezeEstimate = s.estimateOpenFreeze(); command.FreezeEstimate != nil {
 			command.FreezeEstimate.Unfinished, command.FreezeEstimate.EndedBy = true, wire.FreezeEnd_CALL_ENDED
 		}
-	case request.GetBeginAttempt() != nil:
+	case request.GetBeginAttempt() != nil && command.FormatVersion >= attemptEstimateFormat:
 		// The report of the freeze arrives together with the request.
 		s.trackPicture(s.shard.config.Clock.Now())
 		if p := &s.picture; p.last.isConfirmed(p.movedAt) && !p.spansRestart && p.committedDuration == 0 {
