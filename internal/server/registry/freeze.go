@@ -23,6 +23,9 @@ const sameStartToleranceMs = 250
 // with a margin for the error of a peer's date.
 const maxStartErrorMs = 2 * (freezeDatingToleranceMs - sameStartToleranceMs)
 
+// maxPeerClockMs keeps the arithmetic on a peer's clock from overflowing. It is over 8,000 years.
+const maxPeerClockMs int64 = 1 << 48
+
 // maxAbsenceCount limits the absences that a session keeps.
 const maxAbsenceCount = 16
 

@@ -24,7 +24,7 @@ func (s *Session) checkRequest(command *PeerRequest, version format) Result {
 	if !s.IsCurrentInstance(command.Role, command.InstanceId) {
 		return instanceReplaced
 	}
-	if err := ValidateRequest(request); err != nil {
+	if err := validateOperation(request); err != nil {
 		return rejectAsInvalid(err)
 	}
 	if s.HasEnded() && request.GetRecordFreezes() == nil {

@@ -20,6 +20,14 @@ const (
 
 // ValidateRequest returns an error if request cannot apply to any session.
 func ValidateRequest(request *wire.Request) error {
+	// Logs of format 3 hold such requests as applied, so the state machine omits this check.
+	if clockMs := request.GetRecordFreezes().GetPeerClockMs(); clockMs < 0 || clockMs > maxPeerClockMs {
+		return fmt.Errorf("sent_at_ms is %d, expected 0 to %d", clockMs, maxPeerClockMs)
+	}
+	return validateOperation(request)
+}
+
+func validateOperation(request *wire.Request) error {
 	switch operation := request.GetOperation().(type) {
 	case nil:
 		return errors.New("the request has no known operation")

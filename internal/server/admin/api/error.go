@@ -56,11 +56,16 @@ func (e *Error) WriteResponse(writer http.ResponseWriter) {
 	WriteJSON(writer, httpStatuses[e.Code], e)
 }
 
-// WriteJSON sends a response that must not be cached.
+// WriteJSON sends a response that must not be cached, or an error if body cannot be encoded.
 func WriteJSON(writer http.ResponseWriter, status int, body any) {
+	encoded, err := json.Marshal(body)
+	if err != nil {
+		NewError(CodeUnavailable, "encode the response: %v", err).WriteResponse(writer)
+		return
+	}
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Cache-Control", "no-store")
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.WriteHeader(status)
-	_ = json.NewEncoder(writer).Encode(body) // It fails only if the client has disconnected.
+	_, _ = writer.Write(append(encoded, '\n')) // It fails only if the client has disconnected.
 }

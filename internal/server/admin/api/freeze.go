@@ -23,7 +23,7 @@ type Absence struct {
 
 // ConvertAbsence returns the JSON form of an absence of the registry.
 func ConvertAbsence(absence *wire.Freeze) Absence {
-	return Absence{time.UnixMilli(absence.StartedAtMs).UTC(), absence.DurationMs, absence.IsApproximate}
+	return Absence{convertStart(absence), absence.DurationMs, absence.IsApproximate}
 }
 
 // Freeze is a gap between the new pictures that the expert is shown or, without video, a stall of its other evidence.
@@ -81,7 +81,7 @@ var freezeEndTexts = map[wire.FreezeEnd]string{
 // ConvertFreeze returns the JSON form of a freeze of the registry.
 func ConvertFreeze(freeze *wire.Freeze) Freeze {
 	converted := Freeze{
-		StartedAt: time.UnixMilli(max(freeze.StartedAtMs, 0)).UTC(), DurationMs: freeze.DurationMs,
+		StartedAt: convertStart(freeze), DurationMs: freeze.DurationMs,
 		Cause: FormatEnum(freeze.Cause), Outcome: FreezeRecovered, Estimated: freeze.Estimated,
 		Source: FormatEnum(freeze.Source), EndedBy: FormatEnum(freeze.EndedBy),
 		Explanation: strings.TrimSpace(freezeSourceTexts[freeze.Source] + " " + freezeEndTexts[freeze.EndedBy]),
@@ -94,6 +94,13 @@ func ConvertFreeze(freeze *wire.Freeze) Freeze {
 		converted.Outcome = FreezeUnfinished
 	}
 	return converted
+}
+
+// maxJSONTimeMs is the last Unix time that RFC 3339 can express. Registries of format 3 can hold later ones.
+const maxJSONTimeMs = 253_402_300_799_999
+
+func convertStart(freeze *wire.Freeze) time.Time {
+	return time.UnixMilli(min(max(freeze.StartedAtMs, 0), maxJSONTimeMs)).UTC()
 }
 
 func convertRoute(route *wire.FreezeRoute) FreezeRoute {
