@@ -3,9 +3,12 @@
 package token
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -60,6 +63,24 @@ type payload struct {
 	// Site has any type, because an application may use that claim for its own purposes.
 	Site any `json:"site,omitempty"`
 	jwt.RegisteredClaims
+}
+
+// claimNames are the JSON names of the fields of payload.
+var claimNames = []string{"sid", "role", "site", "iss", "sub", "aud", "exp", "nbf", "iat", "jti"}
+
+// UnmarshalJSON matches claim names exactly (RFC 7519, section 10.1.1). Package json would ignore their case.
+func (p *payload) UnmarshalJSON(encoded []byte) error {
+	var claims map[string]json.RawMessage
+	if err := json.Unmarshal(encoded, &claims); err != nil {
+		return err
+	}
+	maps.DeleteFunc(claims, func(name string, _ json.RawMessage) bool { return !slices.Contains(claimNames, name) })
+	knownClaims, err := json.Marshal(claims)
+	if err != nil {
+		return err
+	}
+	type plainPayload payload
+	return json.Unmarshal(knownClaims, (*plainPayload)(p))
 }
 
 // The character set is safe in URLs, file names, logs and TURN user names.
