@@ -37,6 +37,14 @@ type Relay struct {
 // Each option may change the configuration.
 func Start(t testing.TB, options ...func(*relay.Config)) *Relay {
 	t.Helper()
+	r := StartWithoutWaiting(t, options...)
+	r.waitUntilConnected(t)
+	return r
+}
+
+// StartWithoutWaiting is [Start] for a relay that a signaling node may refuse.
+func StartWithoutWaiting(t testing.TB, options ...func(*relay.Config)) *Relay {
+	t.Helper()
 	controlListener, tcpListener := testsupport.Listen(t), testsupport.Listen(t)
 	r := &Relay{Pool: pool.New(pool.Config{Listener: controlListener})}
 	t.Cleanup(r.Pool.Close)
@@ -63,9 +71,13 @@ func (r *Relay) adoptServer(t testing.TB, server *relay.Server) {
 	t.Helper()
 	t.Cleanup(server.Close)
 	r.Server = server
+}
+
+func (r *Relay) waitUntilConnected(t testing.TB) {
+	t.Helper()
 	testsupport.WaitUntil(t, "the relay is connected", func() bool {
 		status, _ := r.Pool.GetStatus(r.Config.ID)
-		return status.Alive && server.GetStats().ControlConnections == len(r.Config.SignalingAddresses)
+		return status.Alive && r.Server.GetStats().ControlConnections == len(r.Config.SignalingAddresses)
 	})
 }
 
@@ -84,6 +96,7 @@ func (r *Relay) Restart(t testing.TB) {
 		r.adoptServer(t, server)
 		return true
 	})
+	r.waitUntilConnected(t)
 }
 
 func (r *Relay) reopenServer() (*relay.Server, error) {

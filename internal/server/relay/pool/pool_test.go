@@ -154,7 +154,7 @@ func TestSecondRelayWithOneIDIsNamedAndWaitsForTheFirstToStop(t *testing.T) {
 	first := relaytest.Start(t, n.addToConfig)
 	n.waitForStatus(t, "alive", func(s pool.Status) bool { return s.Alive })
 	incarnation := n.pool.ListRelays()[0].Incarnation
-	relaytest.Start(t, n.addToConfig)
+	relaytest.StartWithoutWaiting(t, n.addToConfig)
 	n.waitForStatus(t, "duplicated", func(s pool.Status) bool {
 		return s.DuplicateAddress == "127.0.0.1" && s.Incarnation == incarnation
 	})
