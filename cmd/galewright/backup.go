@@ -6,9 +6,9 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/natefinch/atomic"
 	"github.com/spf13/cobra"
 
+	"github.com/galewright/galewright/internal/platform/durablefile"
 	"github.com/galewright/galewright/internal/server/admin/api"
 	"github.com/galewright/galewright/internal/server/admin/display"
 )
@@ -27,7 +27,7 @@ func writeBackupFile(ctx context.Context, client *api.Client, args []string) (ap
 	if err != nil {
 		return manifest, err
 	}
-	return manifest, atomic.WriteFile(args[0], &archive)
+	return manifest, durablefile.ReplaceFile(args[0], archive.Bytes(), 0o600)
 }
 
 func newRestoreCommand() *cobra.Command {

@@ -8,9 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
-	"github.com/natefinch/atomic"
+	"github.com/galewright/galewright/internal/platform/durablefile"
 )
 
 // ErrInvalidInput is wrapped by errors about the cluster file, the keyring or an argument.
@@ -100,7 +99,11 @@ func writeCluster(clusterPath string, prepareKeyring func(keyringPath string) (*
 		paths = append(paths, path)
 	}
 	path := filepath.Join(root, operatorDirectory)
-	return append(paths, path), writeOperatorDirectory(path, ring)
+	if err := writeOperatorDirectory(path, ring); err != nil {
+		return nil, err
+	}
+	return append(paths, path),
+		errors.Join(durablefile.SyncDirectory(filepath.Join(root, nodesDirectory)), durablefile.SyncDirectory(root))
 }
 
 // writeOperatorDirectory writes what operators and application servers need: the
@@ -152,10 +155,14 @@ func removeRetiredSecrets(path string, currentFiles map[string]string) error {
 			}
 		}
 	}
-	return errors.Join(errs...)
+	return errors.Join(append(errs, durablefile.SyncDirectory(path))...)
 }
 
-// replaceFile is atomic. A new file gets the mode 0600, and an existing one keeps its mode.
+// replaceFile is atomic and durable. A new file gets the mode 0600, and an existing one keeps its mode.
 func replaceFile(path, content string) error {
-	return atomic.WriteFile(path, strings.NewReader(content))
+	mode := fs.FileMode(0o600)
+	if info, err := os.Stat(path); err == nil {
+		mode = info.Mode()
+	}
+	return durablefile.ReplaceFile(path, []byte(content), mode)
 }

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/galewright/galewright/internal/platform/durablefile"
 )
 
 // FileSystem has the semantics of the functions of package os with the same names.
@@ -85,11 +87,4 @@ func (Host) RenameExclusive(oldPath, newPath string) error {
 }
 
 // SyncDirectory implements [FileSystem].
-func (Host) SyncDirectory(path string) error {
-	directory, err := os.OpenFile(path, directorySyncFlags, 0)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
-}
+func (Host) SyncDirectory(path string) error { return durablefile.SyncDirectory(path) }

@@ -11,8 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const directorySyncFlags = os.O_RDONLY
-
 func (f hostFile) TryLock() (bool, error) {
 	err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB)
 	if errors.Is(err, unix.EWOULDBLOCK) {

@@ -8,9 +8,6 @@ import (
 	"golang.org/x/sys/windows"
 )
 
-// Windows flushes a directory only through a handle with write access.
-const directorySyncFlags = os.O_RDWR | windows.O_FILE_FLAG_BACKUP_SEMANTICS
-
 // newLockRegion returns an offset beyond all data, because Windows locks are mandatory.
 func newLockRegion() *windows.Overlapped { return &windows.Overlapped{OffsetHigh: math.MaxInt32} }
 

@@ -1,0 +1,7 @@
+//go:build !windows
+
+package durablefile
+
+import "os"
+
+const directorySyncFlags = os.O_RDONLY
