@@ -4,9 +4,11 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -22,21 +24,29 @@ import (
 	"github.com/galewright/galewright/internal/wire/token"
 )
 
-func TestOfferStartsAReceiverThatDisconnectsWhenIdle(t *testing.T) {
-	const apiKey, sessionID = "full-0123456789abcdef0123456789abcdef", "blade-17.upload"
+const sessionID = "blade-17.upload"
+
+// fixture is a cluster whose webhooks reach a pool.
+type fixture struct {
+	pool        *receiverPool
+	cluster     *signalingtest.Cluster
+	endpointURL string
+	fieldStore  client.Store
+}
+
+func startFixture(t *testing.T, idleTimeout time.Duration, dialer client.Dialer) fixture {
+	const apiKey = "full-0123456789abcdef0123456789abcdef"
 	secret, adminListener := webhook.GenerateSecret(), testsupport.Listen(t)
 	verifier, err := standardwebhooks.NewWebhook(secret)
 	require.NoError(t, err)
 	pool := &receiverPool{
 		adminURL: "http://" + adminListener.Addr().String(), apiKey: apiKey,
-		outputDirectory: t.TempDir(), idleTimeout: 200 * time.Millisecond,
+		outputDirectory: t.TempDir(), idleTimeout: idleTimeout, dialer: dialer,
 	}
-	ctx, cancel := context.WithCancel(t.Context())
-	defer pool.receivers.Wait()
-	defer cancel()
-	require.NoError(t, pool.resumeReceivers(ctx))
-	endpoint := httptest.NewUnstartedServer(newWebhookHandler(ctx, verifier, ".upload", pool))
-	defer endpoint.Close()
+	t.Cleanup(pool.receivers.Wait)
+	require.NoError(t, pool.resumeReceivers(t.Context()))
+	endpoint := httptest.NewUnstartedServer(newWebhookHandler(t.Context(), verifier, ".upload", pool))
+	t.Cleanup(endpoint.Close)
 	server, err := admin.NewServer(admin.Config{
 		Listener: adminListener, WebhookURL: "http://" + endpoint.Listener.Addr().String(),
 		Secrets: admin.Secrets{APIKeys: []string{apiKey}, WebhookSecrets: []string{secret}},
@@ -49,29 +59,82 @@ func TestOfferStartsAReceiverThatDisconnectsWhenIdle(t *testing.T) {
 	cluster.StartRelay("relay")
 	pool.urls = []string{cluster.GetURL(1)}
 	endpoint.Start()
+	return fixture{pool, cluster, endpoint.URL, client.NewDirectoryStore(t.TempDir())}
+}
 
-	unsigned, err := http.Post(endpoint.URL, "application/json", strings.NewReader(`{"type": "transfer.offered"}`))
+// sendFile starts a field peer that offers a file with name as its name and content.
+func (f fixture) sendFile(t *testing.T, name string) *client.Session {
+	field, err := client.Connect(t.Context(), client.Config{
+		URLs: f.pool.urls, Token: client.StaticToken(f.cluster.IssueToken(sessionID, token.RoleField, time.Now())),
+		Store: f.fieldStore, Video: client.VideoConfig{Disabled: true},
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { field.Close() })
+	path := filepath.Join(t.TempDir(), name)
+	require.NoError(t, os.WriteFile(path, []byte(name), 0o600))
+	_, err = field.SendFile(path)
+	require.NoError(t, err)
+	return field
+}
+
+func (f fixture) hasFile(name string) bool {
+	content, _ := os.ReadFile(filepath.Join(f.pool.outputDirectory, sessionID, name))
+	return string(content) == name
+}
+
+func TestOfferStartsAReceiverThatDisconnectsWhenIdle(t *testing.T) {
+	f := startFixture(t, 200*time.Millisecond, nil)
+	unsigned, err := http.Post(f.endpointURL, "application/json", strings.NewReader(`{"type": "transfer.offered"}`))
 	require.NoError(t, err)
 	require.NoError(t, unsigned.Body.Close())
 	require.Equal(t, http.StatusUnauthorized, unsigned.StatusCode)
 
-	store := client.NewDirectoryStore(t.TempDir())
 	// The second upload finds a session whose expert has been there and gone.
 	for _, name := range []string{"first.txt", "second.txt"} {
-		field, err := client.Connect(ctx, client.Config{
-			URLs: pool.urls, Token: client.StaticToken(cluster.IssueToken(sessionID, token.RoleField, time.Now())),
-			Store: store, Video: client.VideoConfig{Disabled: true},
-		})
-		require.NoError(t, err)
-		path := filepath.Join(t.TempDir(), name)
-		require.NoError(t, os.WriteFile(path, []byte(name), 0o600))
-		_, err = field.SendFile(path)
-		require.NoError(t, err)
+		field := f.sendFile(t, name)
 		testsupport.WaitUntil(t, "the file has arrived and its receiver has disconnected", func() bool {
-			content, _ := os.ReadFile(filepath.Join(pool.outputDirectory, sessionID, name))
-			_, err := os.Stat(pool.getPendingPath(sessionID))
-			return string(content) == name && os.IsNotExist(err)
+			_, err := os.Stat(f.pool.getPendingPath(sessionID))
+			return f.hasFile(name) && os.IsNotExist(err)
 		})
 		require.NoError(t, field.Close())
 	}
+}
+
+// blockingDialer opens sockets that receive nothing while outage is locked.
+type blockingDialer struct{ outage sync.RWMutex }
+
+func (d *blockingDialer) DialSocket(ctx context.Context, nodeURL string, local netip.Addr) (client.Socket, error) {
+	socket, err := client.NewWebSocketDialer(nil, nil).DialSocket(ctx, nodeURL, local)
+	if err != nil {
+		return nil, err
+	}
+	return blockingSocket{socket, &d.outage}, nil
+}
+
+type blockingSocket struct {
+	client.Socket
+	outage *sync.RWMutex
+}
+
+func (s blockingSocket) ReadMessage() ([]byte, error) {
+	message, err := s.Socket.ReadMessage()
+	s.outage.RLock()
+	defer s.outage.RUnlock()
+	return message, err
+}
+
+func TestOfferDuringASignalingOutageIsReceivedAfterIt(t *testing.T) {
+	const idleTimeout = time.Second
+	var dialer blockingDialer
+	f := startFixture(t, idleTimeout, &dialer)
+	field := f.sendFile(t, "first.txt")
+	testsupport.WaitUntil(t, "the first file has arrived", func() bool { return f.hasFile("first.txt") })
+	// The receiver learns of the completion meanwhile, and is still connected.
+	time.Sleep(idleTimeout / 2)
+	require.NoError(t, field.Close())
+
+	dialer.outage.Lock()
+	time.AfterFunc(3*idleTimeout, dialer.outage.Unlock)
+	f.sendFile(t, "second.txt")
+	testsupport.WaitUntil(t, "the second file has arrived", func() bool { return f.hasFile("second.txt") })
 }

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	"github.com/galewright/galewright/client"
 )
 
 const (
@@ -22,11 +24,13 @@ type receiverPool struct {
 	adminURL, apiKey, outputDirectory string
 	urls                              []string
 	idleTimeout                       time.Duration
+	// dialer is that of client.Config.
+	dialer client.Dialer
 
 	receivers sync.WaitGroup
 	// mutex protects offers and the pending directory.
 	mutex sync.Mutex
-	// offers has a channel for each running receiver. It holds a value after an offer that the receiver has not noticed.
+	// offers has a channel for each running receiver. It holds a value after an offer that followed its connection's start.
 	offers map[string]chan struct{}
 }
 
@@ -34,7 +38,7 @@ type receiverPool struct {
 func (p *receiverPool) resumeReceivers(ctx context.Context) error {
 	p.offers = map[string]chan struct{}{}
 	directory := filepath.Join(p.outputDirectory, pendingDirectoryName)
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := createDirectory(directory); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(directory)
@@ -58,7 +62,7 @@ func (p *receiverPool) startReceiver(ctx context.Context, sessionID string) erro
 		}
 		return nil
 	}
-	if err := os.WriteFile(p.getPendingPath(sessionID), nil, 0o600); err != nil {
+	if err := createMarker(p.getPendingPath(sessionID)); err != nil {
 		return err
 	}
 	offers := make(chan struct{}, 1)
@@ -69,6 +73,8 @@ func (p *receiverPool) startReceiver(ctx context.Context, sessionID string) erro
 
 func (p *receiverPool) runReceiver(ctx context.Context, sessionID string, offers chan struct{}) {
 	for ctx.Err() == nil {
+		// A new connection learns of all earlier offers.
+		discardOffer(offers)
 		err := p.receiveFiles(ctx, sessionID, offers)
 		if (err == nil || errors.Is(err, errSessionNotFound)) && p.removeIfIdle(sessionID) {
 			return
@@ -83,7 +89,14 @@ func (p *receiverPool) runReceiver(ctx context.Context, sessionID string, offers
 	}
 }
 
-// removeIfIdle keeps the receiver of a session whose next offer arrived while it was disconnecting.
+func discardOffer(offers <-chan struct{}) {
+	select {
+	case <-offers:
+	default:
+	}
+}
+
+// removeIfIdle keeps a receiver if an offer arrived during its last connection, which may have been without signaling.
 func (p *receiverPool) removeIfIdle(sessionID string) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

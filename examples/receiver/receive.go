@@ -21,9 +21,9 @@ var errSessionNotFound = errors.New("the session has ended or no longer exists")
 func (p *receiverPool) receiveFiles(ctx context.Context, sessionID string, offers <-chan struct{}) error {
 	// Only the callback uses unfinished.
 	unfinished := map[client.TransferID]bool{}
-	var hasUnfinished, hasProgressed atomic.Bool
+	var hasUnfinished, hasProgressed, hasGrant atomic.Bool
 	session, err := client.Connect(ctx, client.Config{
-		URLs:  p.urls,
+		URLs: p.urls, Dialer: p.dialer,
 		Token: func(ctx context.Context) (string, error) { return p.fetchToken(ctx, sessionID) },
 		Store: client.NewDirectoryStore(filepath.Join(p.outputDirectory, sessionID)),
 		Video: client.VideoConfig{Disabled: true},
@@ -34,20 +34,25 @@ func (p *receiverPool) receiveFiles(ctx context.Context, sessionID string, offer
 			}
 			hasUnfinished.Store(len(unfinished) > 0)
 			hasProgressed.Store(true)
-		}},
+		}, GrantAdopted: func(*client.Grant) { hasGrant.Store(true) }},
 	})
 	if err != nil {
 		return err
 	}
 	// An offer is always reported again to a new instance, so no report means that no node has answered yet.
+	// A report without a grant comes from the store.
 	for isActive, hasReport := true, false; isActive; {
 		select {
-		case <-offers:
 		case <-time.After(p.idleTimeout):
 			isRecent := hasProgressed.Swap(false)
 			hasReport = hasReport || isRecent
-			isActive = isRecent || !hasReport || hasUnfinished.Load()
+			isActive = isRecent || !hasReport || !hasGrant.Load() || hasUnfinished.Load()
 		case <-session.Done():
+			if status := session.GetStatus(); status.Reason == client.ReasonUnauthorized {
+				return errors.Join(fmt.Errorf("the cluster refused the token: %s", status.Detail), session.Close())
+			}
+			// The session has ended, or another expert receives its files.
+			discardOffer(offers)
 			isActive = false
 		case <-ctx.Done():
 			return errors.Join(ctx.Err(), session.Close())
