@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/galewright/galewright/internal/peer/native"
+	"github.com/galewright/galewright/internal/platform/hostpath"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -38,7 +39,7 @@ type Source struct {
 
 // NewFileSource describes the whole file at path. The MIME type follows from its extension.
 func NewFileSource(path string) (Source, error) {
-	absolutePath, err := filepath.Abs(path)
+	absolutePath, err := hostpath.MakeAbsolute(path)
 	if err != nil {
 		return Source{}, err
 	}

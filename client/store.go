@@ -4,12 +4,19 @@ import (
 	"crypto/sha256"
 
 	"github.com/galewright/galewright/internal/peer/storage/chunkstore"
+	"github.com/galewright/galewright/internal/platform/hostpath"
 )
 
 // NewDirectoryStore returns a Store that publishes received files in directory
 // and keeps its own data in the subdirectory .galewright. docs/transfers.md
 // states when that data is deleted.
-func NewDirectoryStore(directory string) Store { return exportedStore{chunkstore.New(directory)} }
+func NewDirectoryStore(directory string) Store {
+	// A directory before ".." that does not exist is no link, so the store may clean the path.
+	if resolved, err := hostpath.ResolveParents(directory); err == nil {
+		directory = resolved
+	}
+	return exportedStore{chunkstore.New(directory)}
+}
 
 // Store holds the state and incoming files of a peer. All methods may block.
 type Store interface {

@@ -29,6 +29,8 @@ type peer struct {
 	transfers map[client.TransferID]client.Progress
 	// wasActive holds the transfers that the registry has reported as active.
 	wasActive map[client.TransferID]bool
+	// wasUnfinished also holds those that this run has offered, or has found unfinished in its store.
+	wasUnfinished map[client.TransferID]bool
 	// registered is true once the registry has answered.
 	registered bool
 	// previousToken is the last result of Config.ReadToken.
@@ -36,11 +38,16 @@ type peer struct {
 	tokenErr      error
 }
 
-func connectPeer(ctx context.Context, config Config) (*peer, error) {
-	p := &peer{
-		config: config, startedAt: time.Now(), wasActive: map[client.TransferID]bool{},
+func newPeer(config Config) *peer {
+	return &peer{
+		config: config, startedAt: time.Now(),
+		wasActive: map[client.TransferID]bool{}, wasUnfinished: map[client.TransferID]bool{},
 		display: newDisplay(config.Results, config.Progress), transfers: map[client.TransferID]client.Progress{},
 	}
+}
+
+func connectPeer(ctx context.Context, config Config) (*peer, error) {
+	p := newPeer(config)
 	var err error
 	p.Session, err = client.Connect(ctx, client.Config{
 		URLs: config.URLs, Token: p.readToken, Store: client.NewDirectoryStore(config.Directory),
@@ -72,6 +79,9 @@ func (p *peer) transferProgressedLocked(progress client.Progress) {
 		p.display.printResult(progress)
 	}
 	p.transfers[progress.ID] = progress
+	if isUnfinished(progress) {
+		p.wasUnfinished[progress.ID] = true
+	}
 	if progress.State == client.TransferActive {
 		p.wasActive[progress.ID] = true
 	}

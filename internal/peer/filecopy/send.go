@@ -77,7 +77,7 @@ func (b *batch) offerFiles(ctx context.Context, sources []sourceFile) error {
 	earlierByPath := map[string][]client.Progress{}
 	for _, transfer := range b.listTransfers() {
 		b.isInherited[transfer.ID] = true
-		if transfer.Outgoing && (isCompleted(transfer) || isUnfinished(transfer)) {
+		if transfer.Outgoing && (isCompleted(transfer) || isUnfinished(transfer) || b.isNewlyCancelled(transfer)) {
 			path := cmp.Or(transfer.File.OriginalName, transfer.File.GetPath())
 			earlierByPath[path] = append(earlierByPath[path], transfer)
 		}
@@ -169,8 +169,18 @@ func (b *batch) waitForResult(ctx context.Context) (file *upload, result client.
 	return file, result, err
 }
 
-// needsNewAttempt reports whether result belongs to an earlier run, unless a user has cancelled it during this one.
+// isNewlyCancelled reports whether a user has cancelled transfer, and no earlier run has learned of that.
+func (b *batch) isNewlyCancelled(transfer client.Progress) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return transfer.State == client.TransferCancelled && b.wasUnfinished[transfer.ID]
+}
+
+// needsNewAttempt reports whether result is the unsuccessful outcome of an earlier run.
 func (b *batch) needsNewAttempt(result client.Progress) bool {
+	if b.isNewlyCancelled(result) {
+		return false
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return !isCompleted(result) && !b.wasActive[result.ID] ||

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/galewright/galewright/client"
+	"github.com/galewright/galewright/internal/platform/hostpath"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -43,7 +44,7 @@ func listSources(paths []string, recursive bool) (sources []sourceFile, err erro
 
 // listDirectory returns the files below root, in directories that start with the name of root.
 func listDirectory(root string) (sources []sourceFile, err error) {
-	if root, err = filepath.Abs(root); err != nil {
+	if root, err = hostpath.MakeAbsolute(root); err != nil {
 		return nil, err
 	}
 	var visit func(path, directory string) error
