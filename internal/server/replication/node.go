@@ -76,7 +76,11 @@ func Open(config Config) (*Node, error) {
 		config.FS = vfs.Default
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	store, disk, err := logstore.Open(config.FS, config.Directory, len(config.Members) > 1, config.Logger)
+	openStore := logstore.Open
+	if config.AssumeDiskIntact {
+		openStore = logstore.OpenRolledBack
+	}
+	store, disk, err := openStore(config.FS, config.Directory, len(config.Members) > 1, config.Logger)
 	if err != nil {
 		return nil, err
 	}

@@ -28,6 +28,10 @@ type peer struct {
 	// clockLead is how far the local wall clock was ahead of that in its latest announcement.
 	clockLead    time.Duration
 	hasClockLead bool
+	// isUnassigned is that of its latest accepted envelope.
+	isUnassigned bool
+	// foreignExpiry is peerTimeout after its latest envelope of another incarnation, or 0.
+	foreignExpiry time.Duration
 }
 
 func (p *peer) hasJustExpired(now time.Duration) bool { return now == p.expiry }
@@ -119,9 +123,7 @@ func (c *Core) sendAnnouncements() (keepalives []Keepalive) {
 				WallClockMs:       wallClockMs,
 			}
 			c.outbox.getEnvelope(member.Id).Announcement = announcement
-			keepalives = append(
-				keepalives, Keepalive{NodeID(member.Id), c.id, c.format, c.config.MaxFormatVersion, announcement},
-			)
+			keepalives = append(keepalives, Keepalive{NodeID(member.Id), c.id, c.getHeader(), announcement})
 		}
 	}
 	return keepalives

@@ -84,10 +84,10 @@ type Options struct {
 	// ShardCount is fixed at bootstrap and equal on all nodes. Two shards per
 	// node balance well.
 	ShardCount int
-	// AssumeDiskIntact lets a replica start from the best log of a bare majority,
-	// counting itself and empty disks. It is an operator's override for a permanent
-	// loss of nodes or disks, off by default because it can lose commits. See
-	// journal/restart-protocol.md.
+	// AssumeDiskIntact lets a replica start from the best log once all members have
+	// answered, or a bare majority of voters that hold a log, counting itself. It is an
+	// operator's override for a permanent loss of nodes or disks, off by default because
+	// it can lose commits. See journal/restart-protocol.md.
 	AssumeDiskIntact bool
 	// SnapshotBytes is the minimum log growth between two snapshots of a shard.
 	// The default is 1 MiB.

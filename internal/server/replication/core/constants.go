@@ -62,6 +62,9 @@ const (
 	peerTimeout = 500 * time.Millisecond
 	// nodeDownTimeout is the silence after which the removal of another member stops waiting for a node.
 	nodeDownTimeout = 3 * time.Second
+	// bareMajorityDelay is how long a forced start waits for further logs once it has a majority's. Those
+	// hold every commit unless they were rolled back, in which case a later one may be newer.
+	bareMajorityDelay = 10 * time.Second
 	// retryInterval separates repetitions of fences and topology messages.
 	retryInterval = 100 * time.Millisecond
 	// snapshotInterval separates the snapshots of a node. Evenly loaded shards fall

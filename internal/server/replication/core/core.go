@@ -73,6 +73,8 @@ type Core struct {
 	topology *schema.Topology
 	// topologyAdoptedAt is the running time of its last change.
 	topologyAdoptedAt time.Duration
+	// affiliation follows each change of the topology, and each heartbeat. It is never modified.
+	affiliation *schema.Affiliation
 	// members caches the result of Members for this topology.
 	members []Member
 	// bootstrapDigest identifies the initial topology. It is nil once a committed one is known.
@@ -118,6 +120,7 @@ func New(config Config) (*Core, error) {
 	for index := range uint32(config.ShardCount + 1) {
 		c.groups = append(c.groups, newGroup(c, index))
 	}
+	c.affiliation = c.buildAffiliation()
 	return c, nil
 }
 
@@ -137,7 +140,7 @@ func (c *Core) Tick(clock time.Duration) {
 	if isHeartbeat {
 		c.announcementDue = c.announcementDue ||
 			clock.Round(TickInterval)/announcementInterval > c.lastHeartbeat.Round(TickInterval)/announcementInterval
-		c.lastHeartbeat, c.isHeartbeatDue = clock, true
+		c.lastHeartbeat, c.isHeartbeatDue, c.affiliation = clock, true, c.buildAffiliation()
 	}
 	for _, g := range c.groups {
 		g.tick(isHeartbeat)
@@ -170,6 +173,10 @@ func (c *Core) Receive(from NodeID, payload []byte) {
 		}
 		return
 	}
+	if !c.acceptAffiliation(sender, envelope.Affiliation) {
+		return
+	}
+	c.raiseFormat(envelope.Format.Version)
 	c.getPeer(sender).lastReceived = c.now
 	if envelope.Topology != nil {
 		c.adoptTopology(envelope.Topology)
@@ -213,7 +220,7 @@ func (c *Core) Flush() (Output, error) {
 		output.Keepalives = c.sendAnnouncements()
 		c.announcementDue, c.isHeartbeatDue = false, false
 	}
-	output.Packets, output.Write = c.outbox.takePackets(c.format, c.config.MaxFormatVersion), c.writer.startWrite()
+	output.Packets, output.Write = c.outbox.takePackets(c.getHeader()), c.writer.startWrite()
 	return output, nil
 }
 

@@ -92,17 +92,12 @@ func (c *Core) maintainFormat() {
 	}
 }
 
-// acceptFormat reports whether this node and the sender of envelope each support the other's
-// version. If so, this node adopts the later one.
+// acceptFormat reports whether this node and the sender of envelope each support the other's version.
 func (c *Core) acceptFormat(sender *peer, envelope *schema.Envelope) bool {
 	version := envelope.Format.GetVersion()
 	sender.maxFormatVersion = max(version, envelope.MaxFormatVersion)
-	if envelope.Format.GetShardCount() != c.format.ShardCount || version < MinFormatVersion ||
-		version > c.config.MaxFormatVersion || sender.maxFormatVersion < c.format.Version {
-		return false
-	}
-	c.raiseFormat(version)
-	return true
+	return envelope.Format.GetShardCount() == c.format.ShardCount && version >= MinFormatVersion &&
+		version <= c.config.MaxFormatVersion && sender.maxFormatVersion >= c.format.Version
 }
 
 // listOutdated returns the members whose latest process lacks a format version that this node supports.

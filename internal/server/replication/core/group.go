@@ -23,6 +23,8 @@ type group struct {
 	restart    *restart
 	replica    *replica
 	leadership *leadership
+	// isDiverged is set while the log has commits that are not in the group's history.
+	isDiverged bool
 
 	// leader is the node that last claimed to lead, in leaderTerm, or zero.
 	leader, leaderTerm uint64
@@ -107,7 +109,7 @@ func (g *group) learnCommittedReplicas(replicas *schema.ReplicaSet) {
 		g.logger.Info("replica removed")
 	}
 	g.endLeadership(ErrNotLeader, ErrLeadershipLost)
-	g.replica, g.restart = nil, nil
+	g.replica, g.restart, g.isDiverged = nil, nil, false
 	g.log.Delete(replicas)
 }
 

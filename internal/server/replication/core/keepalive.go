@@ -13,17 +13,16 @@ import (
 type Keepalive struct {
 	To NodeID
 
-	from             uint64
-	format           *schema.Format
-	maxFormatVersion uint32
-	announcement     *schema.Announcement
+	from         uint64
+	header       envelopeHeader
+	announcement *schema.Announcement
 }
 
 // Encode returns the payload of a [Packet] with the announcement, and a
 // heartbeat for each announced leadership that has a replica at To.
 func (k Keepalive) Encode() []byte {
 	to := uint64(k.To)
-	envelope := &schema.Envelope{Format: k.format, MaxFormatVersion: k.maxFormatVersion, Announcement: k.announcement}
+	envelope := &schema.Envelope{Announcement: k.announcement}
 	for _, claim := range k.announcement.Leaderships {
 		if claim.Replicas.Includes(to) && !claim.IsIsolated {
 			// Marshal fails only for invalid strings and missing required fields, and a heartbeat has neither.
@@ -33,5 +32,5 @@ func (k Keepalive) Encode() []byte {
 			envelope.Messages = append(envelope.Messages, &schema.GroupMessage{Group: claim.Group, Raft: heartbeat})
 		}
 	}
-	return schema.Encode(envelope)
+	return k.header.encodeEnvelope(envelope)
 }

@@ -10,6 +10,22 @@ type Packet struct {
 	Payload []byte
 }
 
+// envelopeHeader holds the fields that describe the sender of an envelope.
+type envelopeHeader struct {
+	format           *schema.Format
+	maxFormatVersion uint32
+	affiliation      *schema.Affiliation
+}
+
+func (c *Core) getHeader() envelopeHeader {
+	return envelopeHeader{c.format, c.config.MaxFormatVersion, c.affiliation}
+}
+
+func (h envelopeHeader) encodeEnvelope(envelope *schema.Envelope) []byte {
+	envelope.Format, envelope.MaxFormatVersion, envelope.Affiliation = h.format, h.maxFormatVersion, h.affiliation
+	return schema.Encode(envelope)
+}
+
 // outbox coalesces the messages of one Flush into one envelope per destination.
 type outbox struct {
 	// pending is in order of creation, which keeps the output deterministic.
@@ -42,11 +58,10 @@ func (o *outbox) addBulkMessage(to uint64, message *schema.GroupMessage) {
 	o.pending = append(o.pending, pendingPacket{to, true, &schema.Envelope{Messages: []*schema.GroupMessage{message}}})
 }
 
-func (o *outbox) takePackets(format *schema.Format, maxFormatVersion uint32) []Packet {
+func (o *outbox) takePackets(header envelopeHeader) []Packet {
 	packets := make([]Packet, len(o.pending))
 	for index, p := range o.pending {
-		p.envelope.Format, p.envelope.MaxFormatVersion = format, maxFormatVersion
-		packets[index] = Packet{NodeID(p.to), p.isBulk, schema.Encode(p.envelope)}
+		packets[index] = Packet{NodeID(p.to), p.isBulk, header.encodeEnvelope(p.envelope)}
 	}
 	clear(o.pending)
 	o.pending = o.pending[:0]

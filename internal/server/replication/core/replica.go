@@ -117,9 +117,14 @@ func (r *replica) messageReceived(from uint64, encoded []byte) {
 	case raftpb.MsgAppResp:
 		r.raiseTerm(message.GetTerm())
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
-		if message.GetTerm() >= r.group.log.GetCurrentTerm() {
-			r.leaderHeard(from, message.GetTerm())
+		if message.GetTerm() < r.group.log.GetCurrentTerm() {
+			break
 		}
+		if r.contradictsCommits(message) {
+			r.group.stopDivergedReplica(from)
+			return
+		}
+		r.leaderHeard(from, message.GetTerm())
 	}
 	r.step(message)
 }

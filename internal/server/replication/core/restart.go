@@ -2,10 +2,12 @@ package core
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/galewright/galewright/internal/server/replication/raftlog"
 	"github.com/galewright/galewright/internal/server/replication/schema"
 )
 
@@ -18,7 +20,7 @@ type restart struct {
 	group *group
 	phase restartPhase
 	round *schema.Round
-	// maxTerm is the highest term found by phasePoll.
+	// maxTerm is at least the highest term found by phasePoll.
 	maxTerm uint64
 	// replies holds the latest valid reply of each peer in this round.
 	replies map[uint64]*schema.FenceReply
@@ -57,20 +59,33 @@ func (r *restart) beginRound(phase restartPhase) {
 	r.evaluateReplies()
 }
 
-// sendFences asks all members, because the local log may not know the current replicas.
-func (r *restart) sendFences() {
+// listRecipients returns all other members, because the local log may not know the current replicas.
+// In a forced start the stored topology may be outdated too, so the configured members are included.
+func (r *restart) listRecipients() []uint64 {
 	g, c := r.group, r.group.core
-	terms := [...]uint64{phasePoll: 0, phaseAlign: r.maxTerm, phaseFence: r.maxTerm + 1}
-	fence := &schema.Fence{Round: r.round, Term: terms[r.phase], CommittedReplicas: g.committedReplicas}
 	recipients := slices.Concat(g.committedReplicas.GetVoters(), g.committedReplicas.GetPreviousVoters())
 	for _, member := range c.topology.Members {
 		recipients = append(recipients, member.Id)
 	}
-	slices.Sort(recipients)
-	for _, id := range slices.Compact(recipients) {
-		if id != c.id {
-			c.outbox.addMessage(id, &schema.GroupMessage{Group: g.index, Fence: fence})
+	if c.config.AssumeDiskIntact {
+		for _, member := range c.config.Members {
+			recipients = append(recipients, uint64(member.ID))
 		}
+	}
+	slices.Sort(recipients)
+	return slices.DeleteFunc(slices.Compact(recipients), func(id uint64) bool { return id == c.id })
+}
+
+func (r *restart) listUnanswered() []uint64 {
+	return slices.DeleteFunc(r.listRecipients(), func(id uint64) bool { return r.replies[id] != nil })
+}
+
+func (r *restart) sendFences() {
+	g, c := r.group, r.group.core
+	terms := [...]uint64{phasePoll: 0, phaseAlign: r.maxTerm, phaseFence: r.maxTerm + 1}
+	fence := &schema.Fence{Round: r.round, Term: terms[r.phase], CommittedReplicas: g.committedReplicas}
+	for _, id := range r.listRecipients() {
+		c.outbox.addMessage(id, &schema.GroupMessage{Group: g.index, Fence: fence})
 	}
 	r.retryTime = c.now + retryInterval
 }
@@ -79,7 +94,8 @@ func (r *restart) tick() {
 	c := r.group.core
 	if (c.now-r.startTime)%blockedLogInterval == 0 {
 		r.group.logger.Warn("replica cannot start until more of its peers answer, or until the cluster is bootstrapped",
-			"answered", slices.Sorted(maps.Keys(r.replies)), "voters", r.group.committedReplicas.GetVoters())
+			"answered", slices.Sorted(maps.Keys(r.replies)), "unanswered", r.listUnanswered(),
+			"voters", r.group.committedReplicas.GetVoters())
 	}
 	switch {
 	case r.phase == phaseCopy && c.getPeer(r.source).hasJustExpired(c.now):
@@ -123,7 +139,7 @@ func (r *restart) evaluateReplies() {
 	switch {
 	case !g.needsReplica(), !r.hasQuorum(best.LogReplicas) && !r.mayBootstrap(best.Last):
 	case r.phase == phasePoll:
-		r.maxTerm = maxTerm
+		r.maxTerm = g.core.skipLostTerms(maxTerm)
 		r.beginRound(phaseAlign)
 	case r.phase == phaseAlign:
 		r.beginRound(phaseFence)
@@ -152,11 +168,11 @@ func (r *restart) hasQuorum(replicas *schema.ReplicaSet) bool {
 // without a log is known to have forgotten everything, and does not count.
 func (r *restart) intersectsMajorities(voters []uint64) bool {
 	c := r.group.core
-	replyCount, logCount, startedCount := 0, 0, 0
+	anyLogCount, logCount, startedCount := 0, 0, 0
 	for _, id := range voters {
 		reply := r.replies[id]
-		if reply != nil || id == c.id {
-			replyCount++
+		if reply.GetLast() != nil || id == c.id && !r.group.log.IsEmpty() {
+			anyLogCount++
 		}
 		if reply.GetLast() != nil && !c.sharesFailure(reply, voters) {
 			logCount++
@@ -167,7 +183,9 @@ func (r *restart) intersectsMajorities(voters []uint64) bool {
 	}
 	switch intersectingCount := len(voters) - len(voters)/2; {
 	case c.config.AssumeDiskIntact:
-		return replyCount >= intersectingCount
+		// A node that has not answered may hold the only copy of a commit, however many empty ones have.
+		return len(r.listUnanswered()) == 0 || len(voters) == 0 ||
+			anyLogCount >= intersectingCount && (startedCount > 0 || c.now-r.startTime >= bareMajorityDelay)
 	case slices.Contains(voters, c.id):
 		return logCount >= min(intersectingCount, len(voters)-1)
 	default:
@@ -207,6 +225,9 @@ func (r *restart) requestCopy(source uint64, floor *schema.Position) {
 	r.copyTimeout = doubleBulkTimeout(r.copyTimeout)
 	r.retryTime = c.now + r.copyTimeout
 	request := &schema.CopyRequest{Round: r.round, Commit: g.log.GetCommitIndex()}
+	if g.isDiverged {
+		request.Commit = 0
+	}
 	c.outbox.addMessage(source, &schema.GroupMessage{Group: g.index, CopyRequest: request})
 }
 
@@ -221,12 +242,19 @@ func (r *restart) logCopyReceived(logCopy *schema.LogCopy) {
 }
 
 func (r *restart) installCopy(logCopy *schema.LogCopy) {
-	if err := r.group.log.InstallCopy(logCopy, r.floor); err != nil {
-		r.group.logger.Warn("log copy rejected", "source", r.source, "error", err)
-		r.retryTime = r.group.core.now + retryInterval
-		return
+	g, install := r.group, r.group.log.InstallCopy
+	if g.isDiverged {
+		install = g.log.OverwriteWithCopy
 	}
-	r.startReplica()
+	switch err := install(logCopy, r.floor); {
+	case err == nil:
+		r.startReplica()
+	case errors.Is(err, raftlog.ErrDiverged):
+		g.stopDivergedReplica(r.source)
+	default:
+		g.logger.Warn("log copy rejected", "source", r.source, "error", err)
+		r.retryTime = g.core.now + retryInterval
+	}
 }
 
 // startReplica ends the protocol. Its changes and the copy go into one atomic
@@ -240,6 +268,6 @@ func (r *restart) startReplica() {
 	}
 	g.logger.Debug("replica started", "term", g.log.GetCurrentTerm(), "duration", g.core.now-r.startTime)
 	replica, err := newReplica(g)
-	g.restart, g.replica = nil, replica
+	g.restart, g.replica, g.isDiverged = nil, replica, false
 	g.core.recordFailure(err)
 }

@@ -19,6 +19,8 @@ func (c *Core) findNotReadyCause() string {
 		return "the disk has not completed a write for " + stalledWriteTimeout.String() + "; it may be full"
 	case c.clock.clockError != 0:
 		return describeClockError(c.clock.clockError)
+	case c.hasForeignDisk():
+		return foreignDiskCause
 	case c.topology.Version == 0 || c.topology.FindMember(c.id) == nil:
 		return "the node is not a member of a cluster"
 	case slices.ContainsFunc(c.groups, func(g *group) bool { return !g.isRecovered() }):
@@ -38,7 +40,8 @@ func (g *group) isRecovered() bool {
 	if g.replica != nil {
 		return g.replica.startOffset <= syncedOffset
 	}
-	return !slices.Contains(g.committedReplicas.GetVoters(), g.core.id) && g.log.GetOffset() <= syncedOffset
+	return !g.isDiverged && !slices.Contains(g.committedReplicas.GetVoters(), g.core.id) &&
+		g.log.GetOffset() <= syncedOffset
 }
 
 // GetStatus returns the node's current view of the cluster.

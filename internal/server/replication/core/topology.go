@@ -63,7 +63,7 @@ func (c *Core) adoptTopology(topology *schema.Topology) {
 		}
 	}
 	c.topology, c.bootstrapDigest, c.members = topology, nil, nil
-	c.topologyAdoptedAt = c.now
+	c.topologyAdoptedAt, c.affiliation = c.now, c.buildAffiliation()
 	c.config.Disk.SetTopology(topology)
 	c.announcementDue = true
 	c.config.Logger.Info("topology changed", "version", topology.Version, "member_count", len(topology.Members))
@@ -111,6 +111,9 @@ func (c *Core) maintainTopology() {
 		} else if p := c.getPeer(member.Id); c.isReachable(member.Id) {
 			member.Address, member.Metadata, member.Region = p.address, p.metadata, p.distance.region
 		}
+	}
+	if edited.Version == 0 {
+		edited.Incarnation = c.drawIncarnation()
 	}
 	if edited.Version == 0 || !edited.EqualVT(c.topology) {
 		c.submitTopology(edited)

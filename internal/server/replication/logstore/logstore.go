@@ -32,16 +32,39 @@ var errLocked = errors.New("replication: cannot lock the data directory; another
 
 // Store is an open database.
 type Store struct {
+	fs       retryingFS
+	hasPeers bool
 	database *pebble.DB
+	// writeCount is the number of writes in the database. countFile repeats it.
+	writeCount uint64
+	countFile  vfs.File
 }
 
 // Open opens or creates the database under directory and loads its content. If the
 // database is corrupt and hasPeers is set, Open renames it to "log.corrupt",
 // replacing an earlier one, and continues with an empty database.
 func Open(fs vfs.FS, directory string, hasPeers bool, logger *slog.Logger) (*Store, *raftlog.Disk, error) {
-	fs = retryingFS{lockReportingFS{privateFS{fs}}, logger}
+	return openStore(fs, directory, hasPeers, false, logger)
+}
+
+// OpenRolledBack is [Open] for an operator who accepts lost commits: a database without its latest writes is not corrupt.
+func OpenRolledBack(fs vfs.FS, directory string, hasPeers bool, logger *slog.Logger) (*Store, *raftlog.Disk, error) {
+	return openStore(fs, directory, hasPeers, true, logger)
+}
+
+func openStore(
+	fs vfs.FS, directory string, hasPeers, mayLackWrites bool, logger *slog.Logger,
+) (*Store, *raftlog.Disk, error) {
 	path := fs.PathJoin(directory, databaseName)
-	store, disk, err := load(fs, path, logger)
+	load := func() (*Store, *raftlog.Disk, error) {
+		store := &Store{fs: retryingFS{lockReportingFS{privateFS{fs}}, logger}, hasPeers: hasPeers}
+		disk, err := store.openDatabase(path, mayLackWrites)
+		if err != nil {
+			return nil, nil, classifyError(path, err)
+		}
+		return store, disk, nil
+	}
+	store, disk, err := load()
 	if !hasPeers || !errors.Is(err, raftlog.ErrCorrupt) {
 		return store, disk, err
 	}
@@ -53,10 +76,10 @@ func Open(fs vfs.FS, directory string, hasPeers bool, logger *slog.Logger) (*Sto
 	if err := fs.Rename(path, quarantine); err != nil {
 		return nil, nil, err
 	}
-	return load(fs, path, logger)
+	return load()
 }
 
-func load(fs vfs.FS, path string, logger *slog.Logger) (*Store, *raftlog.Disk, error) {
+func buildOptions(fs vfs.FS, logger *slog.Logger) *pebble.Options {
 	options := &pebble.Options{
 		FS:                          fs,
 		FormatMajorVersion:          pebble.FormatWALSyncChunks,
@@ -72,16 +95,28 @@ func load(fs vfs.FS, path string, logger *slog.Logger) (*Store, *raftlog.Disk, e
 	}
 	// Compression would cost CPU time and buffers of a snapshot's size, for data that is soon replaced.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	database, err := pebble.Open(path, options)
-	if err != nil {
-		return nil, nil, classifyError(path, err)
+	return options
+}
+
+func (s *Store) openDatabase(path string, mayLackWrites bool) (disk *raftlog.Disk, err error) {
+	if !mayLackWrites {
+		if err := verifyWriteCount(path, buildOptions(s.fs, s.fs.logger)); err != nil {
+			return nil, err
+		}
 	}
-	store := &Store{database}
-	disk, err := store.readDisk()
-	if err != nil {
-		return nil, nil, errors.Join(classifyError(path, err), store.Close())
+	if s.database, err = pebble.Open(path, buildOptions(s.fs, s.fs.logger)); err != nil {
+		return nil, err
 	}
-	return store, disk, nil
+	if disk, err = s.readDisk(); err == nil {
+		s.writeCount, err = readStoredCount(s.database)
+	}
+	if err == nil {
+		s.countFile, err = createCountFile(s.fs, path, s.writeCount)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.database.Close())
+	}
+	return disk, nil
 }
 
 // classifyError marks err as corruption unless the operating system or the lock
@@ -145,11 +180,21 @@ func (s *Store) Write(operations []raftlog.Operation) error {
 			return err
 		}
 	}
-	return batch.Commit(pebble.Sync)
+	s.writeCount++
+	count := raftlog.EncodeWriteCount(s.writeCount)
+	if err := batch.Set(count.Key, count.Value, nil); err != nil {
+		return err
+	}
+	if err := batch.Commit(pebble.Sync); err != nil {
+		return err
+	}
+	return s.updateCountFile()
 }
 
 // Close closes the database.
-func (s *Store) Close() error { return s.database.Close() }
+func (s *Store) Close() error {
+	return errors.Join(s.countFile.SyncData(), s.countFile.Close(), s.database.Close())
+}
 
 type pebbleLogger struct{ logger *slog.Logger }
 

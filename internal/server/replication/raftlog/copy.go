@@ -2,11 +2,27 @@ package raftlog
 
 import (
 	"errors"
+	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/galewright/galewright/internal/server/replication/schema"
 )
+
+// ErrDiverged means that a peer's log lacks an entry that is committed in this one.
+var ErrDiverged = errors.New("replication: the logs have diverged")
+
+// ContradictsCommit reports whether a log with an entry of term at index lacks a committed entry of this one.
+func (l *Log) ContradictsCommit(term, index uint64) bool {
+	switch {
+	case index > l.commit:
+		return false
+	case index < l.base.GetIndex():
+		return term > l.base.GetTerm()
+	default:
+		return term != l.findPosition(index).GetTerm()
+	}
+}
 
 // ExportCopy returns what a replica that has committed up to index needs to
 // obtain this log. It includes the snapshot only if the entry at index is not in memory.
@@ -40,11 +56,23 @@ func (l *Log) InstallCopy(logCopy *schema.LogCopy, floor *schema.Position) error
 			return err
 		}
 	case l.IsEmpty() || logCopy.Base.Compare(l.findPosition(l.commit)) != 0:
-		return errors.New("the copy does not start at the last committed entry")
+		return fmt.Errorf("%w: the copy does not start at the last committed entry", ErrDiverged)
 	}
 	l.Append(entries, logCopy.Commit)
 	if last.GetTerm() > l.term {
 		l.SetTerm(last.GetTerm(), 0)
 	}
+	return nil
+}
+
+// OverwriteWithCopy is [Log.InstallCopy] that also discards committed entries. The copy needs a snapshot.
+func (l *Log) OverwriteWithCopy(logCopy *schema.LogCopy, floor *schema.Position) error {
+	commit := l.commit
+	l.commit = 0
+	if err := l.InstallCopy(logCopy, floor); err != nil {
+		l.commit = commit
+		return err
+	}
+	l.writeHardState()
 	return nil
 }

@@ -4,6 +4,7 @@ package raftlog
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -154,8 +155,11 @@ func (l *Log) resetToSnapshot(encoded []byte) error {
 	if err := snapshot.UnmarshalVT(encoded); err != nil {
 		return err
 	}
-	if snapshot.Position.GetIndex() < max(l.commit, 1) || len(snapshot.Replicas.GetVoters()) == 0 {
-		return errors.New("the snapshot precedes the commit index or has no voters")
+	if snapshot.Position.GetIndex() == 0 || len(snapshot.Replicas.GetVoters()) == 0 {
+		return errors.New("the snapshot has no position or no voters")
+	}
+	if snapshot.Position.Index < l.commit {
+		return fmt.Errorf("%w: the snapshot precedes the commit index", ErrDiverged)
 	}
 	l.snapshot = snapshot
 	l.base, l.entries, l.commit = snapshot.Position, nil, snapshot.Position.Index

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/galewright/galewright/internal/server/replication/schema"
 )
@@ -33,6 +34,19 @@ const (
 func makeKey(kind byte, group uint32, index uint64) []byte {
 	key := append(make([]byte, 0, keyBytes), kind)
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(key, group), index)
+}
+
+// EncodeWriteCount returns the record in which a store counts its writes. It has the form of
+// the hard state of a group that cannot exist, so that every release loads and keeps it.
+func EncodeWriteCount(count uint64) Record {
+	return Record{makeKey(hardStateKind, math.MaxUint32, 0), schema.Encode(&schema.HardState{Term: count})}
+}
+
+// DecodeWriteCount decodes the value of a record from [EncodeWriteCount].
+func DecodeWriteCount(value []byte) (uint64, error) {
+	var state schema.HardState
+	err := state.UnmarshalVT(value)
+	return state.Term, err
 }
 
 // Disk is the in-memory image of one node's durable state. Every change takes

@@ -21,7 +21,8 @@ type Envelope struct {
 	// A topology that the sender asks the leader of the topology group to commit.
 	ProposedTopology *Topology `protobuf:"bytes,5,opt,name=proposed_topology,json=proposedTopology,proto3" json:"proposedTopology,omitempty"`
 	// The latest format version that the sender supports. 0 means that of format.
-	MaxFormatVersion uint32 `protobuf:"varint,6,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"maxFormatVersion,omitempty"`
+	MaxFormatVersion uint32       `protobuf:"varint,6,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"maxFormatVersion,omitempty"`
+	Affiliation      *Affiliation `protobuf:"bytes,7,opt,name=affiliation,proto3" json:"affiliation,omitempty"`
 }
 
 func (x *Envelope) Reset() {
@@ -70,6 +71,50 @@ func (x *Envelope) GetMaxFormatVersion() uint32 {
 		return x.MaxFormatVersion
 	}
 	return 0
+}
+
+func (x *Envelope) GetAffiliation() *Affiliation {
+	if x != nil {
+		return x.Affiliation
+	}
+	return nil
+}
+
+// Affiliation says to which incarnation of the cluster the sender belongs. Releases before format 4 omit it.
+type Affiliation struct {
+	unknownFields []byte
+	Incarnation   uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// True until the sender knows a committed topology.
+	IsUnassigned bool `protobuf:"varint,2,opt,name=is_unassigned,json=isUnassigned,proto3" json:"isUnassigned,omitempty"`
+	// True if the sender hears too few nodes of its incarnation for any group to work.
+	LacksQuorum bool `protobuf:"varint,3,opt,name=lacks_quorum,json=lacksQuorum,proto3" json:"lacksQuorum,omitempty"`
+}
+
+func (x *Affiliation) Reset() {
+	*x = Affiliation{}
+}
+
+func (*Affiliation) ProtoMessage() {}
+
+func (x *Affiliation) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Affiliation) GetIsUnassigned() bool {
+	if x != nil {
+		return x.IsUnassigned
+	}
+	return false
+}
+
+func (x *Affiliation) GetLacksQuorum() bool {
+	if x != nil {
+		return x.LacksQuorum
+	}
+	return false
 }
 
 // Format has one shard count on all nodes and disks of a cluster. Its version only rises.
@@ -818,6 +863,8 @@ type Topology struct {
 	Placements []*Placement `protobuf:"bytes,3,rep,name=placements,proto3" json:"placements,omitempty"`
 	// The IDs of the latest membership changes, oldest first.
 	ChangeIds []uint64 `protobuf:"fixed64,4,rep,packed,name=change_ids,json=changeIds,proto3" json:"changeIds,omitempty"`
+	// Random, and constant from version 1 onward. It is 0 in a cluster that was created before format 4.
+	Incarnation uint64 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 }
 
 func (x *Topology) Reset() {
@@ -852,6 +899,13 @@ func (x *Topology) GetChangeIds() []uint64 {
 		return x.ChangeIds
 	}
 	return nil
+}
+
+func (x *Topology) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
 // Member is the stored form of core.Member.
@@ -943,6 +997,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Announcement = protobuf_go_lite.CloneVTValue(m.Announcement)
 	r.Topology = protobuf_go_lite.CloneVTValue(m.Topology)
 	r.ProposedTopology = protobuf_go_lite.CloneVTValue(m.ProposedTopology)
+	r.Affiliation = protobuf_go_lite.CloneVTValue(m.Affiliation)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -950,6 +1005,24 @@ func (m *Envelope) CloneVT() *Envelope {
 }
 
 func (m *Envelope) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Affiliation) CloneVT() *Affiliation {
+	if m == nil {
+		return (*Affiliation)(nil)
+	}
+	r := new(Affiliation)
+	r.Incarnation = m.Incarnation
+	r.IsUnassigned = m.IsUnassigned
+	r.LacksQuorum = m.LacksQuorum
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Affiliation) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -1281,6 +1354,7 @@ func (m *Topology) CloneVT() *Topology {
 	}
 	r := new(Topology)
 	r.Version = m.Version
+	r.Incarnation = m.Incarnation
 	r.Members = protobuf_go_lite.CloneVTSlice(m.Members)
 	r.Placements = protobuf_go_lite.CloneVTSlice(m.Placements)
 	r.ChangeIds = protobuf_go_lite.CloneSlice(m.ChangeIds)
@@ -1355,11 +1429,39 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 	if this.MaxFormatVersion != that.MaxFormatVersion {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.Affiliation, that.Affiliation) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Envelope) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Envelope)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Affiliation) EqualVT(that *Affiliation) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Incarnation != that.Incarnation {
+		return false
+	}
+	if this.IsUnassigned != that.IsUnassigned {
+		return false
+	}
+	if this.LacksQuorum != that.LacksQuorum {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Affiliation) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*Affiliation)
 	if !ok {
 		return false
 	}
@@ -1856,6 +1958,9 @@ func (this *Topology) EqualVT(that *Topology) bool {
 	if !protobuf_go_lite.EqualSlice(this.ChangeIds, that.ChangeIds) {
 		return false
 	}
+	if this.Incarnation != that.Incarnation {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1948,6 +2053,16 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Affiliation != nil {
+		size, err := m.Affiliation.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.MaxFormatVersion != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MaxFormatVersion))
 		i--
@@ -2004,6 +2119,53 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Affiliation) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Affiliation) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Affiliation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.LacksQuorum {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.LacksQuorum)
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.IsUnassigned {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsUnassigned)
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Incarnation != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Incarnation))
+		i--
+		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -3027,6 +3189,11 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Incarnation != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Incarnation))
+		i--
+		dAtA[i] = 0x29
+	}
 	if len(m.ChangeIds) > 0 {
 		for iNdEx := len(m.ChangeIds) - 1; iNdEx >= 0; iNdEx-- {
 			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.ChangeIds[iNdEx]))
@@ -3193,6 +3360,23 @@ func (m *Envelope) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MaxFormatVersion)
+	if m.Affiliation != nil {
+		l = m.Affiliation.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Affiliation) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Incarnation)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsUnassigned)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.LacksQuorum)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3513,6 +3697,7 @@ func (m *Topology) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.ChangeIds)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Incarnation)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3646,6 +3831,94 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Affiliation", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Affiliation == nil {
+				m.Affiliation = &Affiliation{}
+			}
+			if err := m.Affiliation.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Affiliation) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Affiliation: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Affiliation: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Incarnation = uint64(_v64)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnassigned", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsUnassigned = bool(v)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksQuorum", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.LacksQuorum = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -5270,6 +5543,17 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChangeIds", wireType)
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Incarnation = uint64(_v64)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

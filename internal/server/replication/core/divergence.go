@@ -1,0 +1,45 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A group that restarts without some of its commits begins a second history, and a disk of the first may return.
+// Raft takes entries with equal term and index to be equal, so the second history must use other terms. They are
+// higher, so that a replica of the first wins no election, finds the conflict, and replaces its log.
+
+// forcedTermStep exceeds the terms that a lost history can have used since its last restart.
+const forcedTermStep = 1 << 20
+
+// skipLostTerms returns a term of at least polledTerm that no lost history has exceeded. A loss may be undeclared,
+// so every restart advances to the Unix time in milliseconds, rounded so that concurrent ones share an election.
+func (c *Core) skipLostTerms(polledTerm uint64) uint64 {
+	if c.config.AssumeDiskIntact {
+		polledTerm += forcedTermStep
+	}
+	clockMs := max(c.readWallClockMs()-c.clock.clockError.Milliseconds(), 0)
+	return max(polledTerm, uint64(clockMs-clockMs%time.Second.Milliseconds()))
+}
+
+// contradictsCommits reports whether a leader's append or snapshot conflicts with a committed entry.
+// Raft would answer it with the commit index, and so acknowledge entries that it does not hold.
+func (r *replica) contradictsCommits(message *raftpb.Message) bool {
+	log, snapshot := r.group.log, message.GetSnapshot().GetMetadata()
+	return log.ContradictsCommit(message.GetLogTerm(), message.GetIndex()) ||
+		log.ContradictsCommit(snapshot.GetTerm(), snapshot.GetIndex()) ||
+		slices.ContainsFunc(message.Entries, func(entry *raftpb.Entry) bool {
+			return log.ContradictsCommit(entry.GetTerm(), entry.GetIndex())
+		})
+}
+
+// stopDivergedReplica makes the next restart protocol replace the whole log.
+func (g *group) stopDivergedReplica(peer uint64) {
+	g.logger.Error("the group has continued without commits that this replica holds, because other disks were "+
+		"lost or rolled back; the replica discards its log and copies the group's",
+		"peer", peer, "commit_index", g.log.GetCommitIndex())
+	g.endLeadership(ErrNotLeader, ErrLeadershipLost)
+	g.replica, g.restart, g.isDiverged = nil, nil, true
+}

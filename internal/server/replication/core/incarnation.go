@@ -1,0 +1,95 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/galewright/galewright/internal/server/replication/schema"
+)
+
+// A restore creates a cluster with the cluster ID, and often the node IDs, of its predecessor. The incarnation
+// in the topology tells the two apart. A node belongs to none until it knows a committed topology, and from then
+// on ignores every other. Ignoring equals message loss, so it cannot affect Raft's safety.
+
+// incarnationFormatVersion is the first format whose envelopes carry the incarnation.
+// A cluster that was created with an earlier one keeps incarnation 0.
+const incarnationFormatVersion = 4
+
+const foreignDiskCause = "the data directory belongs to another cluster with the same ID, such as the one before a " +
+	"restore; stop the node, move the directory away and start it again"
+
+// drawIncarnation returns the incarnation of a new cluster.
+func (c *Core) drawIncarnation() uint64 {
+	if c.format.Version < incarnationFormatVersion {
+		return 0
+	}
+	return c.nonce | 1
+}
+
+func (c *Core) buildAffiliation() *schema.Affiliation {
+	return &schema.Affiliation{
+		Incarnation:  c.topology.Incarnation,
+		IsUnassigned: c.topology.Version == 0,
+		LacksQuorum:  !slices.ContainsFunc(c.groups, (*group).hasRunningQuorum),
+	}
+}
+
+// hasRunningQuorum reports whether enough voters of the local incarnation run for an empty replica to start.
+func (g *group) hasRunningQuorum() bool {
+	if g.leader != 0 {
+		return true
+	}
+	voters, runningCount := g.committedReplicas.GetVoters(), 0
+	if voters == nil {
+		voters = g.getPlacement()
+	}
+	for _, id := range voters {
+		if g.core.isHeard(id) && !g.core.getPeer(id).isUnassigned {
+			runningCount++
+		}
+	}
+	return 2*runningCount >= len(voters)
+}
+
+// acceptAffiliation reports whether the envelope of node sender may be processed.
+func (c *Core) acceptAffiliation(sender uint64, affiliation *schema.Affiliation) bool {
+	p := c.getPeer(sender)
+	switch {
+	case affiliation.GetIsUnassigned():
+	case c.topology.Version == 0:
+		if !c.mayJoinThrough(sender, affiliation) {
+			return false
+		}
+	case affiliation.GetIncarnation() != c.topology.Incarnation:
+		if p.foreignExpiry == 0 {
+			c.config.Logger.Error("ignoring a node whose data directory belongs to another cluster with the same ID; "+
+				"move away the directory that precedes the restore", "peer", sender)
+		}
+		p.foreignExpiry = c.now + peerTimeout
+		return false
+	}
+	p.isUnassigned = affiliation.GetIsUnassigned()
+	return true
+}
+
+// mayJoinThrough keeps an unassigned node from joining the remains of an earlier cluster. It follows
+// a node that is not configured only while no configured one answers, as with outdated Options.Members.
+func (c *Core) mayJoinThrough(sender uint64, affiliation *schema.Affiliation) bool {
+	if slices.ContainsFunc(c.config.Members, func(member Member) bool { return uint64(member.ID) == sender }) {
+		hasLog := func(g *group) bool { return !g.log.IsEmpty() }
+		return !affiliation.GetLacksQuorum() || c.config.AssumeDiskIntact || slices.ContainsFunc(c.groups, hasLog)
+	}
+	return !affiliation.GetLacksQuorum() && !slices.ContainsFunc(c.config.Members, func(member Member) bool {
+		return member.ID != c.config.ID && c.now < c.getPeer(uint64(member.ID)).lastReceived+nodeDownTimeout
+	})
+}
+
+// hasForeignDisk reports whether most configured members run in another incarnation.
+func (c *Core) hasForeignDisk() bool {
+	foreignCount := 0
+	for _, member := range c.config.Members {
+		if id := uint64(member.ID); c.now < c.getPeer(id).foreignExpiry && !c.isHeard(id) {
+			foreignCount++
+		}
+	}
+	return 2*foreignCount > len(c.config.Members)
+}
