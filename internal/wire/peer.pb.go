@@ -125,8 +125,12 @@ type Heartbeat struct {
 	VideoFault Reason `protobuf:"varint,4,opt,name=video_fault,json=videoFault,proto3" json:"videoFault,omitempty"`
 	// From the expert, with VIDEO_LATE: the greatest possible age of the newest frame.
 	FrameAgeMs uint32 `protobuf:"varint,5,opt,name=frame_age_ms,json=frameAgeMs,proto3" json:"frameAgeMs,omitempty"`
-	// The sender's intent while it is not committed, so that it binds without the registry.
+	// The sender's intent until it is committed and the receiver has it, so that it binds without the registry.
 	Intent *Intent `protobuf:"bytes,6,opt,name=intent,proto3" json:"intent,omitempty"`
+	// Replaces an intent that does not fit.
+	IntentPart *IntentPart `protobuf:"bytes,18,opt,name=intent_part,json=intentPart,proto3" json:"intentPart,omitempty"`
+	// Answers the intent or the part in the other peer's newest heartbeat.
+	IntentReceipt *IntentReceipt `protobuf:"bytes,19,opt,name=intent_receipt,json=intentReceipt,proto3" json:"intentReceipt,omitempty"`
 	// From the field peer: the measured time between the frames that it produces.
 	FrameIntervalMs uint32 `protobuf:"varint,7,opt,name=frame_interval_ms,json=frameIntervalMs,proto3" json:"frameIntervalMs,omitempty"`
 	// The sender's application has supplied audio.
@@ -194,6 +198,20 @@ func (x *Heartbeat) GetIntent() *Intent {
 	return nil
 }
 
+func (x *Heartbeat) GetIntentPart() *IntentPart {
+	if x != nil {
+		return x.IntentPart
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetIntentReceipt() *IntentReceipt {
+	if x != nil {
+		return x.IntentReceipt
+	}
+	return nil
+}
+
 func (x *Heartbeat) GetFrameIntervalMs() uint32 {
 	if x != nil {
 		return x.FrameIntervalMs
@@ -248,6 +266,68 @@ func (x *Heartbeat) GetUplink() string {
 		return x.Uplink
 	}
 	return ""
+}
+
+// An intent whose lists have only the transfers with IDs from first_transfer to last_transfer, inclusive.
+type IntentPart struct {
+	unknownFields []byte
+	Intent        *Intent `protobuf:"bytes,1,opt,name=intent,proto3" json:"intent,omitempty"`
+	FirstTransfer uint64  `protobuf:"fixed64,2,opt,name=first_transfer,json=firstTransfer,proto3" json:"firstTransfer,omitempty"`
+	LastTransfer  uint64  `protobuf:"fixed64,3,opt,name=last_transfer,json=lastTransfer,proto3" json:"lastTransfer,omitempty"`
+}
+
+func (x *IntentPart) Reset() {
+	*x = IntentPart{}
+}
+
+func (*IntentPart) ProtoMessage() {}
+
+func (x *IntentPart) GetIntent() *Intent {
+	if x != nil {
+		return x.Intent
+	}
+	return nil
+}
+
+func (x *IntentPart) GetFirstTransfer() uint64 {
+	if x != nil {
+		return x.FirstTransfer
+	}
+	return 0
+}
+
+func (x *IntentPart) GetLastTransfer() uint64 {
+	if x != nil {
+		return x.LastTransfer
+	}
+	return 0
+}
+
+type IntentReceipt struct {
+	unknownFields []byte
+	Sequence      uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The first_transfer of the part that is needed next, or 0 if the whole intent is known.
+	NextTransfer uint64 `protobuf:"fixed64,2,opt,name=next_transfer,json=nextTransfer,proto3" json:"nextTransfer,omitempty"`
+}
+
+func (x *IntentReceipt) Reset() {
+	*x = IntentReceipt{}
+}
+
+func (*IntentReceipt) ProtoMessage() {}
+
+func (x *IntentReceipt) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *IntentReceipt) GetNextTransfer() uint64 {
+	if x != nil {
+		return x.NextTransfer
+	}
+	return 0
 }
 
 func (m *Control) CloneVT() *Control {
@@ -306,6 +386,8 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.SpeakerStalled = m.SpeakerStalled
 	r.Uplink = m.Uplink
 	r.Intent = protobuf_go_lite.CloneVTValue(m.Intent)
+	r.IntentPart = protobuf_go_lite.CloneVTValue(m.IntentPart)
+	r.IntentReceipt = protobuf_go_lite.CloneVTValue(m.IntentReceipt)
 	r.PictureAgeMs = protobuf_go_lite.ClonePtr(m.PictureAgeMs)
 	r.UnreportedFreeze = protobuf_go_lite.CloneVTValue(m.UnreportedFreeze)
 	if len(m.unknownFields) > 0 {
@@ -315,6 +397,41 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 }
 
 func (m *Heartbeat) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *IntentPart) CloneVT() *IntentPart {
+	if m == nil {
+		return (*IntentPart)(nil)
+	}
+	r := new(IntentPart)
+	r.FirstTransfer = m.FirstTransfer
+	r.LastTransfer = m.LastTransfer
+	r.Intent = protobuf_go_lite.CloneVTValue(m.Intent)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *IntentPart) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *IntentReceipt) CloneVT() *IntentReceipt {
+	if m == nil {
+		return (*IntentReceipt)(nil)
+	}
+	r := new(IntentReceipt)
+	r.Sequence = m.Sequence
+	r.NextTransfer = m.NextTransfer
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *IntentReceipt) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -425,11 +542,64 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 	if this.IsPictureAgeLate != that.IsPictureAgeLate {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.IntentPart, that.IntentPart) {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.IntentReceipt, that.IntentReceipt) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Heartbeat) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Heartbeat)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *IntentPart) EqualVT(that *IntentPart) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Intent, that.Intent) {
+		return false
+	}
+	if this.FirstTransfer != that.FirstTransfer {
+		return false
+	}
+	if this.LastTransfer != that.LastTransfer {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *IntentPart) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*IntentPart)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *IntentReceipt) EqualVT(that *IntentReceipt) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Sequence != that.Sequence {
+		return false
+	}
+	if this.NextTransfer != that.NextTransfer {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *IntentReceipt) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*IntentReceipt)
 	if !ok {
 		return false
 	}
@@ -588,6 +758,30 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.IntentReceipt != nil {
+		size, err := m.IntentReceipt.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x9a
+	}
+	if m.IntentPart != nil {
+		size, err := m.IntentPart.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.IsPictureAgeLate {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsPictureAgeLate)
 		i--
@@ -675,6 +869,100 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *IntentPart) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *IntentPart) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *IntentPart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.LastTransfer != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.LastTransfer))
+		i--
+		dAtA[i] = 0x19
+	}
+	if m.FirstTransfer != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.FirstTransfer))
+		i--
+		dAtA[i] = 0x11
+	}
+	if m.Intent != nil {
+		size, err := m.Intent.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *IntentReceipt) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *IntentReceipt) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *IntentReceipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.NextTransfer != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.NextTransfer))
+		i--
+		dAtA[i] = 0x11
+	}
+	if m.Sequence != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Sequence))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Control) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -739,6 +1027,42 @@ func (m *Heartbeat) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Uplink)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.PictureShownAtMs)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.IsPictureAgeLate)
+	if m.IntentPart != nil {
+		l = m.IntentPart.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	if m.IntentReceipt != nil {
+		l = m.IntentReceipt.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *IntentPart) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Intent != nil {
+		l = m.Intent.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.FirstTransfer)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.LastTransfer)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *IntentReceipt) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Sequence)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.NextTransfer)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1092,6 +1416,177 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.IsPictureAgeLate = bool(v)
+		case 18:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntentPart", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.IntentPart == nil {
+				m.IntentPart = &IntentPart{}
+			}
+			if err := m.IntentPart.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 19:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntentReceipt", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.IntentReceipt == nil {
+				m.IntentReceipt = &IntentReceipt{}
+			}
+			if err := m.IntentReceipt.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *IntentPart) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: IntentPart: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: IntentPart: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Intent", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Intent == nil {
+				m.Intent = &Intent{}
+			}
+			if err := m.Intent.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstTransfer", wireType)
+			}
+			m.FirstTransfer = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.FirstTransfer = uint64(_v64)
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTransfer", wireType)
+			}
+			m.LastTransfer = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.LastTransfer = uint64(_v64)
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *IntentReceipt) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: IntentReceipt: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: IntentReceipt: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			m.Sequence, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextTransfer", wireType)
+			}
+			m.NextTransfer = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.NextTransfer = uint64(_v64)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -860,6 +860,8 @@ type Intent struct {
 	CancelledTransfers []uint64 `protobuf:"fixed64,7,rep,packed,name=cancelled_transfers,json=cancelledTransfers,proto3" json:"cancelledTransfers,omitempty"`
 	// The instance has no camera or display.
 	VideoDisabled bool `protobuf:"varint,8,opt,name=video_disabled,json=videoDisabled,proto3" json:"videoDisabled,omitempty"`
+	// The cluster's Unix time at which the instance sent this intent to the registry, or 0 if it is unknown.
+	SubmittedAtMs int64 `protobuf:"varint,9,opt,name=submitted_at_ms,json=submittedAtMs,proto3" json:"submittedAtMs,omitempty"`
 }
 
 func (x *Intent) Reset() {
@@ -922,6 +924,13 @@ func (x *Intent) GetVideoDisabled() bool {
 		return x.VideoDisabled
 	}
 	return false
+}
+
+func (x *Intent) GetSubmittedAtMs() int64 {
+	if x != nil {
+		return x.SubmittedAtMs
+	}
+	return 0
 }
 
 // One run of a peer's program.
@@ -1554,6 +1563,7 @@ func (m *Intent) CloneVT() *Intent {
 	r.Muted = m.Muted
 	r.Left = m.Left
 	r.VideoDisabled = m.VideoDisabled
+	r.SubmittedAtMs = m.SubmittedAtMs
 	r.PausedTransfers = protobuf_go_lite.CloneSlice(m.PausedTransfers)
 	r.CancelledTransfers = protobuf_go_lite.CloneSlice(m.CancelledTransfers)
 	if len(m.unknownFields) > 0 {
@@ -1891,6 +1901,9 @@ func (this *Intent) EqualVT(that *Intent) bool {
 		return false
 	}
 	if this.VideoDisabled != that.VideoDisabled {
+		return false
+	}
+	if this.SubmittedAtMs != that.SubmittedAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2451,6 +2464,11 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.SubmittedAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SubmittedAtMs))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.VideoDisabled {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.VideoDisabled)
@@ -3157,6 +3175,7 @@ func (m *Intent) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.PausedTransfers)
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.CancelledTransfers)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.VideoDisabled)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SubmittedAtMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3845,6 +3864,15 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.VideoDisabled = bool(v)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubmittedAtMs", wireType)
+			}
+			m.SubmittedAtMs = 0
+			m.SubmittedAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -227,6 +227,10 @@ type Action struct {
 	Setting       Setting `protobuf:"varint,1,opt,name=setting,proto3" json:"setting,omitempty"`
 	Value         bool    `protobuf:"varint,2,opt,name=value,proto3" json:"value,omitempty"`
 	Transfer      uint64  `protobuf:"fixed64,3,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	// The newest generation of this store as of the action or its merge. The action is later than all intents up to it.
+	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The device's Unix time of an action that no registered instance has merged yet; otherwise 0.
+	ChosenAtMs int64 `protobuf:"varint,5,opt,name=chosen_at_ms,json=chosenAtMs,proto3" json:"chosenAtMs,omitempty"`
 }
 
 func (x *Action) Reset() {
@@ -252,6 +256,20 @@ func (x *Action) GetValue() bool {
 func (x *Action) GetTransfer() uint64 {
 	if x != nil {
 		return x.Transfer
+	}
+	return 0
+}
+
+func (x *Action) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Action) GetChosenAtMs() int64 {
+	if x != nil {
+		return x.ChosenAtMs
 	}
 	return 0
 }
@@ -359,6 +377,8 @@ func (m *Action) CloneVT() *Action {
 	r.Setting = m.Setting
 	r.Value = m.Value
 	r.Transfer = m.Transfer
+	r.Generation = m.Generation
+	r.ChosenAtMs = m.ChosenAtMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -470,6 +490,12 @@ func (this *Action) EqualVT(that *Action) bool {
 		return false
 	}
 	if this.Transfer != that.Transfer {
+		return false
+	}
+	if this.Generation != that.Generation {
+		return false
+	}
+	if this.ChosenAtMs != that.ChosenAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -719,6 +745,16 @@ func (m *Action) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.ChosenAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ChosenAtMs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.Generation != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Generation))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Transfer != 0 {
 		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Transfer))
 		i--
@@ -861,6 +897,8 @@ func (m *Action) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Setting)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Value)
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Transfer)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Generation)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ChosenAtMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1216,6 +1254,24 @@ func (m *Action) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Transfer = uint64(_v64)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+			}
+			m.Generation = 0
+			m.Generation, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChosenAtMs", wireType)
+			}
+			m.ChosenAtMs = 0
+			m.ChosenAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
