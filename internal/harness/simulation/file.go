@@ -47,6 +47,7 @@ func (i *instance) offerFile(size int, isUrgent bool) {
 	digest := sha256.Sum256(file.content)
 	file.info = &wire.FileInfo{
 		Name: fmt.Sprintf("file-%d.bin", file.id), Size: uint64(size), Digest: digest[:], ChunkSize: chunkSize,
+		Metadata: make([]byte, s.config.metadataSize),
 	}
 	s.files = append(s.files, file)
 	err := i.changeDurably(func(now time.Duration) error {

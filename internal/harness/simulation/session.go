@@ -15,6 +15,8 @@ import (
 
 // sessionConfig holds the choices that are fixed for one session.
 type sessionConfig struct {
+	// metadataSize is that of each file.
+	metadataSize                int
 	fieldUplinks, expertUplinks []uplinkConfig
 	// maxJoinDelay bounds the time until each peer first starts.
 	maxJoinDelay time.Duration

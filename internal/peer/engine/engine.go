@@ -101,7 +101,8 @@ type lifecycle uint8
 
 const (
 	running lifecycle = iota
-	// leaving has stopped media and recovery. Signaling continues, so that the leave can still be committed.
+	// leaving has stopped media and recovery. Signaling continues, so that the leave can still be committed
+	// and the outcomes of the transfers can arrive.
 	leaving
 	// confirming follows the registry's end of the session. Signaling continues until the transfers have their outcomes.
 	confirming
@@ -127,7 +128,7 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 			ProtocolVersion: wire.ProtocolVersion, Token: config.Token,
 			Instance: config.Instance, SessionKnown: state.SessionKnown,
 			UnfinishedTransfers: transfer.ListUnfinished(state), StoredVersion: state.SessionVersion,
-			MeasuresRegions: true,
+			MeasuresRegions: true, AcceptsPages: true,
 		}),
 		control:     control.NewExchange(config.GetPossibleSleep),
 		authority:   authority.New(config.Role),
@@ -175,6 +176,9 @@ func (e *Engine) Advance(now time.Duration) time.Duration {
 	if e.lifecycle == confirming {
 		return e.advanceConfirmation()
 	}
+	if e.awaitsFinalList() {
+		return e.advanceFinalList()
+	}
 	deadline := now + maxAdvanceInterval
 	e.adoptDueGrant()
 	e.advanceDataPlane()
@@ -195,7 +199,7 @@ func (e *Engine) Advance(now time.Duration) time.Duration {
 // Close stops this instance without ending the session.
 func (e *Engine) Close(now time.Duration) {
 	e.now = now
-	if e.lifecycle == confirming {
+	if e.lifecycle == confirming || e.awaitsFinalList() {
 		e.outcomes.deadline = min(e.outcomes.deadline, now+closingConfirmationTime)
 	} else {
 		e.end(stopped, wire.Reason_CLOSED, "")

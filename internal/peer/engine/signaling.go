@@ -63,6 +63,7 @@ func (e *Engine) HandleMessage(now time.Duration, id channel.SocketID, message *
 	if message.Update != nil {
 		e.handleUpdate(message.Update)
 	}
+	e.handleEndAnnouncement(message.Page.GetEndReason())
 	e.freezes.HandlePong(now, message)
 	e.freezes.HandleReply(answered.GetRecordFreezes(), message.Reply.GetResult())
 	e.outcomes.confirmer.HandleReply(answered.GetConfirmTransfers())
@@ -107,7 +108,8 @@ func (e *Engine) handleUpdate(update *wire.Update) {
 		return
 	}
 	// An update that predates this instance's registration must not count as known.
-	if !hasGap && (e.authority.GetGeneration() != 0 || update.EndReason != wire.Reason_NO_REASON) {
+	if !hasGap && !e.channel.IsListIncomplete() &&
+		(e.authority.GetGeneration() != 0 || update.EndReason != wire.Reason_NO_REASON) {
 		e.channel.KnownVersion = max(e.channel.KnownVersion, update.Version)
 	}
 	for _, config := range update.PathConfigs {
@@ -119,6 +121,9 @@ func (e *Engine) handleUpdate(update *wire.Update) {
 	}
 	if len(update.PathConfigs) > 0 {
 		e.synchronizePaths()
+	}
+	if e.channel.IsListIncomplete() {
+		return
 	}
 	e.handleTransferChanges(update.Transfers)
 	e.state.recordUpdate(update, e.channel.KnownVersion)

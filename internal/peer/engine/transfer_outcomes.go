@@ -24,7 +24,7 @@ type outcomeState struct {
 	confirmer *transfer.Confirmer
 	// unreleased holds the outcomes of earlier instances until they have been reported again.
 	unreleased []*wire.Transfer
-	// deadline ends the lifecycle confirming.
+	// deadline ends the lifecycle confirming, or the wait for the final list. It is 0 before the session's end.
 	deadline time.Duration
 }
 

@@ -89,7 +89,8 @@ func (e *Engine) advanceTransfers(operations []transfer.Operation, progresses []
 	}
 	e.submitConfirmation()
 	// An offer does not wait for the other peer, whom its webhook may start.
-	if e.lifecycle == running && e.authority.GetGeneration() != 0 && e.channel.IsFree(e.now, slotTransfers) {
+	if e.lifecycle == running && e.authority.GetGeneration() != 0 && !e.channel.IsListIncomplete() &&
+		e.channel.IsFree(e.now, slotTransfers) {
 		if changes := e.plane.TakeChanges(e.now); changes != nil {
 			e.submit(slotTransfers, &wire.Request{Operation: &wire.Request_ChangeTransfers{
 				ChangeTransfers: &wire.ChangeTransfers{Changes: changes},

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/wire"
@@ -68,12 +69,19 @@ type upload struct {
 }
 
 func (b *batch) offerFiles(ctx context.Context, sources []sourceFile) error {
-	// The first grant travels with the unfinished and the recent transfers. The offers
+	// The unfinished and the recent transfers follow the first grant. The offers
 	// do not wait for the receiver, because their webhook may be what starts it.
 	if err := b.waitUntil(ctx, func() bool { return b.registered && b.GetStatus().Status != client.Ended }); err != nil {
 		return err
 	}
-	b.WaitForTransferEvents()
+	var isLoaded atomic.Bool
+	go func() {
+		b.WaitForTransferEvents() // It returns at the latest when the session is closed.
+		isLoaded.Store(true)
+	}()
+	if err := b.waitUntil(ctx, isLoaded.Load); err != nil {
+		return err
+	}
 	earlierByPath := map[string][]client.Progress{}
 	for _, transfer := range b.listTransfers() {
 		b.isInherited[transfer.ID] = true

@@ -57,8 +57,11 @@ func (s *Session) SendSource(source Source) (wire.TransferID, error) {
 }
 
 // WaitForTransferEvents returns when Events.TransferProgressed has received every report so far.
+// After the first grant, it first waits for the transfers of earlier instances.
 func (s *Session) WaitForTransferEvents() {
-	s.handleEvent(func(time.Duration) {})
+	loaded := make(chan struct{})
+	s.handleEvent(func(time.Duration) { s.transferWaiters = append(s.transferWaiters, loaded) })
+	<-loaded
 	s.application.transfers.waitForTasks()
 }
 
@@ -148,4 +151,14 @@ func closeSource(source io.ReaderAt) error {
 		return closer.Close()
 	}
 	return nil
+}
+
+func (s *Session) releaseTransferWaitersLocked() {
+	if s.engine.IsLoadingTransfers() {
+		return
+	}
+	for _, loaded := range s.transferWaiters {
+		close(loaded)
+	}
+	s.transferWaiters = nil
 }

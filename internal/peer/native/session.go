@@ -40,6 +40,8 @@ type Session struct {
 	timerDeadline time.Duration
 	// uplinkCosts holds the costs that the application has set.
 	uplinkCosts map[string]wire.UplinkCost
+	// transferWaiters are closed once the engine is not loading transfers.
+	transferWaiters []chan struct{}
 }
 
 // output joins the parts of engine.Output.
@@ -165,6 +167,7 @@ func (s *Session) handleEvent(event func(now time.Duration)) {
 		s.timerDeadline = deadline
 		s.timer.Reset(deadline - now)
 	}
+	s.releaseTransferWaitersLocked()
 	s.paths.flushAndUnlock()
 }
 

@@ -152,6 +152,7 @@ func (c *checker) checkEndsWithSession(file *analysis.File) {
 		if !state.IsTerminal() {
 			ended := c.FindStatusTimes(instance, wire.Status_ENDED).Intersect(c.Instances[instance].Running)
 			ended = ended.Subtract(c.findUnconfirmedLeaveTimes(instance)).Subtract(c.findConfirmationTimes(instance, file))
+			ended = ended.Subtract(c.findFinalListTimes(instance))
 			c.reportTimesf(instance, ended.DropFirst(transferReportTimeout), "reports transfer %d as %v in an ended session",
 				file.Transfer, state)
 		}
@@ -171,6 +172,20 @@ func (c *checker) findUnconfirmedLeaveTimes(instance int) analysis.Times {
 		}
 	}
 	return left
+}
+
+// findFinalListTimes returns the time from the announcement of the session's end to instance until the last page of outcomes.
+func (c *checker) findFinalListTimes(instance int) (times analysis.Times) {
+	for _, message := range c.Signaling {
+		switch {
+		case message.Instance != instance:
+		case message.Received.GetUpdate().GetEndReason() != wire.Reason_NO_REASON:
+			return times.Clip(-clock.Never, message.At)
+		case message.Received.GetPage().GetEndReason() != wire.Reason_NO_REASON && times == nil:
+			times = c.Instances[instance].Running.Clip(message.At, clock.Never)
+		}
+	}
+	return times
 }
 
 func (c *checker) checkRegistryKeepsTransfer(file *analysis.File) {

@@ -55,6 +55,8 @@ type Channel struct {
 	refusals refusalState
 	failures failureLog
 	tunnel   tunnelState
+	// list is nil unless a list of transfers is incomplete.
+	list *partialList
 
 	requests      []*request
 	lastRequestID uint64
@@ -112,7 +114,7 @@ func (c *Channel) adoptDial(now time.Duration, id SocketID, uplink string, authe
 	c.locateSocket(now)
 	c.scheduleResubmission(now)
 	hello := c.Hello.CloneVT()
-	hello.SocketSequence = uint64(id)
+	hello.SocketSequence, hello.TransferCursor = uint64(id), c.resumeList()
 	if c.isTunnelled() {
 		hello.Token = ""
 	}
@@ -121,6 +123,7 @@ func (c *Channel) adoptDial(now time.Duration, id SocketID, uplink string, authe
 		hello.UnfinishedTransfers = nil
 	}
 	c.sendDue(now, hello, nil)
+	c.socket.helloDelay = c.socket.pingDelay
 }
 
 // HandleSocketClose reports a failed dial or a broken socket. cause is empty if unknown.
@@ -138,14 +141,15 @@ func (c *Channel) HandleSocketClose(now time.Duration, id SocketID, cause string
 	}
 }
 
-// HandleMessage handles the channel's part of message. It returns false if
-// the message comes from a socket that has been replaced.
+// HandleMessage handles the channel's part of message, and may move records and a reply to a later one.
+// It returns false if the message comes from a socket that has been replaced.
 func (c *Channel) HandleMessage(now time.Duration, id SocketID, message *wire.ServerMessage) bool {
 	if c.handleProbeMessage(now, id, message) || id != c.socket.id {
 		return false
 	}
 	c.heardAt = now
 	c.handleWelcome(message.Welcome)
+	c.collectPage(now, message)
 	if c.socket.pongPending && message.Pong == uint64(c.socket.pingSentAt) {
 		c.handlePong(now)
 		c.correctSocketClock(now, message)

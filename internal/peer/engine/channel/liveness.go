@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/wire"
 	"github.com/galewright/galewright/internal/wire/tunnel"
 )
 
@@ -26,6 +27,10 @@ const (
 	maxInitialRoundTrip = 4 * time.Second
 	// nodeTrialPeriod is the least time on a node that answers pings but cannot reach the registry.
 	nodeTrialPeriod = 2 * time.Second
+	// minByteRate, in bytes per second, is signaling's half of a 64 kbit/s link. The margin covers marginSize bytes.
+	minByteRate, marginSize = 4000, 1 << 10
+	// pageTimeout is what the largest page of transfers takes at that rate.
+	pageTimeout = 4 * time.Second
 )
 
 // socket is the newest WebSocket or tunnel that opened.
@@ -46,6 +51,17 @@ type socket struct {
 	addressChangedAt time.Duration
 	// authenticator is nil unless the socket is a tunnel.
 	authenticator *tunnel.Authenticator
+
+	// sentSize counts the bytes of the hello and the requests since the last ping, and pingDelay is the time of those before it.
+	sentSize  int
+	pingDelay time.Duration
+	// helloDelay is the first pingDelay.
+	helloDelay time.Duration
+	// pageAt is when a page of transfers last arrived or was announced, or 0.
+	pageAt              time.Duration
+	receivedRecordCount uint64
+	owesAcknowledgement bool
+	heldReply           *wire.Reply
 }
 
 // IsResponsive reports whether a socket is open and not overdue with a pong.
@@ -85,7 +101,17 @@ func (c *Channel) getPongDeadline() time.Duration {
 		return clock.Never
 	}
 	// Other messages do not extend the deadline, because the link may work in one direction only.
-	return c.socket.pingSentAt + 2*c.socket.roundTrip + c.getMargin()
+	// Pages do, since each follows an acknowledgement.
+	startAt := c.socket.pingSentAt + c.socket.pingDelay
+	if c.socket.pageAt != 0 {
+		startAt = max(startAt, c.socket.pageAt+pageTimeout)
+	}
+	return startAt + 2*c.socket.roundTrip + c.getMargin()
+}
+
+// getTransmissionTime returns the time that size bytes may take beyond the margin.
+func getTransmissionTime(size int) time.Duration {
+	return time.Duration(max(size-marginSize, 0)) * time.Second / minByteRate
 }
 
 // isPingDue reports whether a message that is sent anyway should carry a ping.
@@ -98,8 +124,8 @@ func (c *Channel) getReplacementTime() time.Duration {
 	switch s := &c.socket; {
 	case s.id == 0, c.mustLeaveRegion():
 		return 0
-	case s.nodeUnavailable || c.KnownVersion == 0:
-		return min(c.getPongDeadline(), s.openedAt+nodeTrialPeriod+s.roundTrip+c.getMargin())
+	case s.nodeUnavailable || c.KnownVersion == 0 && s.pageAt == 0:
+		return min(c.getPongDeadline(), s.openedAt+nodeTrialPeriod+s.helloDelay+s.roundTrip+c.getMargin())
 	default:
 		return c.getPongDeadline()
 	}

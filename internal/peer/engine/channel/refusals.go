@@ -34,7 +34,7 @@ func (c *Channel) IsRefusalFinal() bool {
 
 // IsJoinRefused reports whether an overloaded node has refused the instance, until the first update arrives.
 func (c *Channel) IsJoinRefused() bool {
-	return c.KnownVersion == 0 && c.refusals.code == wire.ErrorCode_NODE_OVERLOADED
+	return c.KnownVersion == 0 && c.list == nil && c.refusals.code == wire.ErrorCode_NODE_OVERLOADED
 }
 
 func (c *Channel) handleRefusal(now time.Duration, refusal *wire.SocketError) {

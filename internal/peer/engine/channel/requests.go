@@ -131,22 +131,26 @@ func (c *Channel) scheduleResubmission(now time.Duration) {
 
 func (c *Channel) sendDue(now time.Duration, hello *wire.Hello, signal *wire.Signal) {
 	var due []*wire.Request
+	s := &c.socket
+	s.sentSize += hello.SizeVT()
 	c.requests = slices.DeleteFunc(c.requests, func(pending *request) bool {
 		return pending.message == nil && now >= pending.dueAt
 	})
 	for _, pending := range c.requests {
 		if pending.message != nil && now >= pending.dueAt {
-			pending.dueAt = now + replyTimeout + c.socket.roundTrip
+			s.sentSize += pending.message.SizeVT()
+			pending.dueAt = now + replyTimeout + s.roundTrip + getTransmissionTime(s.sentSize)
 			due = append(due, pending.message)
 		}
 	}
 	urgent := hello != nil || signal != nil || due != nil || now >= c.getUplinkCheckTime() ||
 		c.regions.hasUnsentLocation
-	if !urgent && now < c.nextReportAt {
+	if !urgent && now < c.nextReportAt && !s.owesAcknowledgement {
 		return
 	}
 	message := &wire.ClientMessage{Hello: hello, KnownVersion: c.KnownVersion, Requests: due, Signal: signal}
 	message.Location = c.regions.takeLocation()
+	message.ReceivedRecordCount, s.owesAcknowledgement = s.receivedRecordCount, false
 	if due != nil {
 		message.SentAtMs = now.Milliseconds()
 	}
@@ -160,6 +164,7 @@ func (c *Channel) sendDue(now time.Duration, hello *wire.Hello, signal *wire.Sig
 	}
 	if !c.socket.pongPending && (urgent || c.isPingDue(now)) {
 		c.socket.pingSentAt, c.socket.pongPending = now, true
+		s.pingDelay, s.sentSize = getTransmissionTime(s.sentSize), 0
 		message.Ping = uint64(now)
 	}
 	c.sendMessage(message)

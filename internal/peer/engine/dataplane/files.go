@@ -102,7 +102,7 @@ func (p *Plane) getQueryTime() time.Duration {
 func (p *Plane) sendQuery(best *route.Route) {
 	waitReason, _ := p.transfers.Sender.GetWaitReason()
 	record := packet.AppendNumbers(p.writer.startRecord(packet.KindQuery), uint64(waitReason))
-	for _, id := range p.transfers.Sender.GetQueries() {
+	for _, id := range p.transfers.Sender.SelectQueries(p.now, int(p.now/queryInterval)) {
 		record = binary.BigEndian.AppendUint64(record, id)
 	}
 	p.sendRecord(best, packet.ReportNow, record, 0, route.Payload{})

@@ -37,6 +37,8 @@ type Socket struct {
 	knownVersion uint64
 	// unfinishedTransfers is from the hello, and kept while knownVersion is 0.
 	unfinishedTransfers []uint64
+	// pager is nil unless the peer accepts pages.
+	pager *pager
 	// welcome is the one sent last.
 	welcome    *wire.Welcome
 	pending    []*pendingRequest
@@ -86,6 +88,7 @@ func (s *Socket) HandleMessage(payload []byte) {
 	if response.Welcome != nil || response.Pong != 0 || response.TunnelKey != nil {
 		s.sendMessage(&response)
 	}
+	s.acknowledgeRecords(message.ReceivedRecordCount, now)
 	s.recordLocation(message, now)
 	s.copyDescriptions(message.Signal, now)
 	if isRepetition && len(message.Requests) == 0 && message.Signal == nil {
@@ -170,6 +173,9 @@ func (s *Socket) acceptHello(message *wire.ClientMessage, now time.Time) bool {
 		owner.reservedUntil = now // The resume has used a reservation.
 	}
 	s.unfinishedTransfers = hello.UnfinishedTransfers
+	if hello.AcceptsPages {
+		s.pager = &pager{resumeCursor: hello.TransferCursor}
+	}
 	g.stats.Resumes++
 	role := wire.Role_EXPERT
 	if claims.Role == token.RoleField {
@@ -210,6 +216,7 @@ func (s *Socket) handleDelivery(from mesh.NodeID, delivery *nodewire.Delivery) {
 		s.closeWithError(message.Error)
 		return
 	}
+	hasGap := message.Update.GetBaseVersion() > s.knownVersion
 	if message.Update != nil {
 		s.recordUpdate(message.Update)
 		s.identity.SessionKnown = true
@@ -218,14 +225,18 @@ func (s *Socket) handleDelivery(from mesh.NodeID, delivery *nodewire.Delivery) {
 	if message.Reply != nil {
 		s.recordReply(from, message.Reply)
 	}
-	s.sendMessage(message)
+	if message.Update != nil {
+		s.sendUpdate(message, hasGap)
+	} else {
+		s.sendMessage(message)
+	}
 }
 
 func (s *Socket) handleTimer(now time.Time) {
 	switch {
 	case s.identity == nil:
 		s.closeWithError(newMalformedError("no hello arrived within %v", helloTimeout))
-	case now.Sub(s.heardAt) >= idleTimeout:
+	case now.Sub(s.heardAt) >= idleTimeout, s.pager.isStalled(now):
 		s.Close()
 	case s.attachment != nil && s.attachment.hasExpired(now) && !s.gateway.overload.isOverloaded:
 		s.refuseService(
