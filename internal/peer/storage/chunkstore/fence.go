@@ -106,6 +106,9 @@ func (f *file) modifyFenced(epoch wire.Epoch, modify func() error) error {
 	if err := f.checkWriter(epoch); err != nil {
 		return err
 	}
+	if err := f.openPartial(); err != nil {
+		return err
+	}
 	if locked, err := f.acquireLock(); !locked {
 		return cmp.Or(err, errLocked)
 	}

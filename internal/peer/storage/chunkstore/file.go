@@ -27,7 +27,8 @@ type file struct {
 	writer uint64
 	epoch  wire.Epoch
 
-	// partial is nil if the file was already published when it was opened.
+	// partial is nil between calls, unless chunks are unsynced. Thousands of files can wait for
+	// the network or the registry, and must leave the descriptors that are needed to finish one.
 	partial filesystem.File
 	// location is empty until the file has its final name.
 	location string
@@ -42,15 +43,32 @@ func (f *file) getDigestOffset(index uint32) int64 {
 	return int64(f.info.Size) + int64(index)*sha256.Size
 }
 
+func (f *file) openPartial() (err error) {
+	if f.partial == nil {
+		f.partial, err = f.session.files.OpenFile(f.session.getPartialPath(f.id), os.O_RDWR)
+	}
+	if err != nil {
+		return cmp.Or(f.checkWriter(f.epoch), err)
+	}
+	return nil
+}
+
+// releasePartial keeps the descriptor of unsynced chunks, because only its sync is certain to report their errors.
+func (f *file) releasePartial() {
+	if f.partial != nil && len(f.unsynced) == 0 {
+		_ = f.partial.Close() // Durability rests on Sync alone.
+		f.partial = nil
+	}
+}
+
 // loadFromDisk opens or creates the partial file and finds the durable chunks.
 func (f *file) loadFromDisk() (err error) {
-	files, path := f.session.files, f.session.getPartialPath(f.id)
-	f.partial, err = files.OpenFile(path, os.O_RDWR)
-	if errors.Is(err, fs.ErrNotExist) {
-		if err := f.loadLocation(); err != nil || f.location != "" {
-			return err
-		}
-		f.partial, err = files.OpenFile(path, os.O_RDWR|os.O_CREATE)
+	defer f.releasePartial()
+	if err := f.loadLocation(); err != nil || f.location != "" {
+		return err
+	}
+	if err = f.openPartial(); errors.Is(err, fs.ErrNotExist) {
+		f.partial, err = f.session.files.OpenFile(f.session.getPartialPath(f.id), os.O_RDWR|os.O_CREATE)
 		return err
 	} else if err != nil {
 		return err
@@ -120,6 +138,7 @@ func (f *file) storeChunk(index uint32, data []byte, digest [sha256.Size]byte) e
 }
 
 func (f *file) Sync() (wire.Ranges, error) {
+	defer f.releasePartial()
 	err := f.syncChunks()
 	if err = cmp.Or(f.checkWriter(f.epoch), err); err != nil {
 		return nil, err
@@ -130,6 +149,9 @@ func (f *file) Sync() (wire.Ranges, error) {
 func (f *file) syncChunks() error {
 	if f.location != "" {
 		return nil
+	}
+	if err := f.openPartial(); err != nil {
+		return err
 	}
 	if f.needsRewrite && len(f.unsynced) > 0 {
 		if err := f.modifyFenced(f.epoch, f.rewriteUnsyncedChunks); err != nil {
@@ -168,12 +190,19 @@ func (f *file) Verify() error {
 		// Publish verified the file. Since then the user may have moved or edited it.
 		return nil
 	}
-	return f.verifyDigest()
+	if err := f.openPartial(); err != nil {
+		return err
+	}
+	err := f.verifyDigest(f.partial)
+	if f.releasePartial(); err == nil {
+		f.markVerified()
+	}
+	return err
 }
 
-func (f *file) verifyDigest() error {
+func (f *file) verifyDigest(content io.ReaderAt) error {
 	hash := sha256.New()
-	if _, err := io.Copy(hash, io.NewSectionReader(f.partial, 0, int64(f.info.Size))); err != nil {
+	if _, err := io.Copy(hash, io.NewSectionReader(content, 0, int64(f.info.Size))); err != nil {
 		return err
 	}
 	if !bytes.Equal(hash.Sum(nil), f.info.Digest) {

@@ -15,16 +15,6 @@ import (
 // maxNameSuffix limits the search for a free name of the form "name (N).ext".
 const maxNameSuffix = 100_000
 
-// loadLocation is called if there is no partial file. A name record then proves
-// that the file was published: the record is durable before the rename.
-func (f *file) loadLocation() error {
-	name, err := readFileIfExists(f.session.files, f.session.getNameRecordPath(f.id))
-	if len(name) > 0 {
-		f.location, f.durable = filepath.Join(f.session.outputDirectory, string(name)), f.info.ListChunks()
-	}
-	return err
-}
-
 // Publish fails with [store.ErrDigestMismatch] if the bytes have changed since Verify.
 func (f *file) Publish(epoch wire.Epoch) (string, error) {
 	f.fence.namesMutex.Lock()
@@ -32,13 +22,20 @@ func (f *file) Publish(epoch wire.Epoch) (string, error) {
 	if err := f.checkWriter(epoch); err != nil {
 		return "", err
 	}
+	defer f.releasePartial()
+	var err error
 	if f.location == "" {
-		if err := f.moveToOutputDirectory(); err != nil {
-			return "", cmp.Or(f.session.checkOwner(), err)
-		}
+		// An earlier call may have failed after the file got its final name.
+		err = f.loadLocation()
 	}
-	if err := f.session.files.SyncDirectory(filepath.Dir(f.location)); err != nil {
-		return "", err
+	if err == nil && f.location == "" {
+		err = f.moveToOutputDirectory()
+	}
+	if err == nil {
+		err = f.commitLocation()
+	}
+	if err != nil {
+		return "", cmp.Or(f.session.checkOwner(), err)
 	}
 	return f.location, nil
 }
@@ -69,10 +66,6 @@ func (f *file) moveToOutputDirectory() error {
 
 func (f *file) renameToFreeName() error {
 	files := f.session.files
-	// If the partial file has been deleted, a name record would claim that it was published.
-	if _, err := files.Lstat(f.session.getPartialPath(f.id)); err != nil {
-		return err
-	}
 	directory, err := f.session.createSubdirectory(f.info.Directory)
 	if err != nil {
 		return err
@@ -82,7 +75,7 @@ func (f *file) renameToFreeName() error {
 		return err
 	}
 	location := filepath.Join(f.session.outputDirectory, relativePath)
-	if err := replaceFile(files, f.session.getNameRecordPath(f.id), strings.NewReader(relativePath)); err != nil {
+	if err := replaceFile(files, f.session.getPendingRecordPath(f.id), strings.NewReader(relativePath)); err != nil {
 		return err
 	}
 	if err := f.verifyUnchanged(); err != nil {
@@ -102,7 +95,7 @@ func (f *file) verifyUnchanged() error {
 	if err != nil {
 		return err
 	}
-	if err := f.verifyDigest(); err != nil {
+	if err := f.verifyDigest(f.partial); err != nil {
 		return err
 	}
 	after, err := f.partial.Stat()

@@ -74,7 +74,7 @@ func (f *file) findIntactChunks() (intact wire.Ranges, lacksDigests bool, err er
 	}
 	// Publish truncates the chunk digests. A power loss can leave the old size and zero
 	// any number of their bytes, but always from the start of the first digest.
-	if err = f.verifyDigest(); errors.Is(err, store.ErrDigestMismatch) {
+	if err = f.verifyDigest(f.partial); errors.Is(err, store.ErrDigestMismatch) {
 		return intact, false, nil
 	}
 	return f.info.ListChunks(), true, err

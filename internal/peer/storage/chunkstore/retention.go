@@ -20,7 +20,7 @@ const (
 	// endedRetention is how long the state of an ended session is kept. Until then, an
 	// application that restarts with a new token cannot create the session again.
 	endedRetention = 24 * time.Hour
-	// abandonedRetention is how long partial files outlast the last use of their session. It is seven
+	// abandonedRetention is how long unverified files outlast the last use of their session. It is seven
 	// times the registry's default idle timeout. If the session still exists, the files are sent again.
 	abandonedRetention = 7 * 24 * time.Hour
 )
@@ -33,7 +33,7 @@ func (s *session) MarkEnded() error {
 		return err
 	}
 	// This comes first, because a full disk has no room for the marker.
-	if err := removePartialFiles(s.files, s.instanceDirectory); err != nil {
+	if err := removePartialFiles(s.files, s.instanceDirectory, false); err != nil {
 		return err
 	}
 	metadataDirectory, sessionName := filepath.Split(filepath.Dir(s.instanceDirectory))
@@ -85,16 +85,18 @@ func removeAbandonedFiles(files filesystem.FileSystem, sessionDirectory string) 
 		return err
 	}
 	defer lock.Close()
-	return removePartialFiles(files, instanceDirectory)
+	return removePartialFiles(files, instanceDirectory, true)
 }
 
 func isPartialFile(entry fs.DirEntry) bool { return filepath.Ext(entry.Name()) == partialSuffix }
 
-func removePartialFiles(files filesystem.FileSystem, instanceDirectory string) error {
+// removePartialFiles can keep the verified files, which no sender sends again.
+func removePartialFiles(files filesystem.FileSystem, instanceDirectory string, keepsVerified bool) error {
 	entries, err := files.ReadDir(instanceDirectory)
 	for _, entry := range entries {
-		if isPartialFile(entry) {
-			err = errors.Join(err, removeTransferFiles(files, filepath.Join(instanceDirectory, entry.Name())))
+		path := filepath.Join(instanceDirectory, entry.Name())
+		if isPartialFile(entry) && (!keepsVerified || !isVerified(files, path)) {
+			err = errors.Join(err, removeTransferFiles(files, path))
 		}
 	}
 	return err

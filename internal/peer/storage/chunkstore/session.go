@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	stateFileName    = "state"
-	partialSuffix    = ".part"
-	nameRecordSuffix = ".name"
+	stateFileName       = "state"
+	partialSuffix       = ".part"
+	pendingRecordSuffix = ".pending"
+	nameRecordSuffix    = ".name"
 )
 
 // FormatPartialName returns the base name of the file that holds an unfinished
@@ -62,6 +63,15 @@ func (s *session) getPartialPath(id wire.TransferID) string {
 
 func (s *session) getNameRecordPath(id wire.TransferID) string {
 	return filepath.Join(s.instanceDirectory, fmt.Sprintf("%016x%s", uint64(id), nameRecordSuffix))
+}
+
+func (s *session) getPendingRecordPath(id wire.TransferID) string {
+	return replaceSuffix(s.getPartialPath(id), pendingRecordSuffix)
+}
+
+// replaceSuffix returns the path of another file of the transfer whose partial file is partialPath.
+func replaceSuffix(partialPath, suffix string) string {
+	return strings.TrimSuffix(partialPath, partialSuffix) + suffix
 }
 
 func (s *session) GetIdentity() (storeID string, startCount uint64) {
@@ -115,7 +125,8 @@ func (s *session) RemoveFile(id wire.TransferID) error {
 
 func removeTransferFiles(files filesystem.FileSystem, partialPath string) error {
 	// A name record without a partial file would mean published, hence the order.
-	for _, path := range []string{strings.TrimSuffix(partialPath, partialSuffix) + nameRecordSuffix, partialPath} {
+	for _, suffix := range []string{nameRecordSuffix, pendingRecordSuffix, partialSuffix} {
+		path := replaceSuffix(partialPath, suffix)
 		if err := errors.Join(files.RemoveAll(path), files.RemoveAll(path+temporarySuffix)); err != nil {
 			return err
 		}

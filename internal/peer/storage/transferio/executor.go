@@ -17,7 +17,14 @@ import (
 // SourceOpener opens the source of an outgoing transfer. The executor closes a
 // source that is an io.Closer, and may open it again. An error that wraps
 // fs.ErrNotExist or transfer.ErrSourceChanged fails the transfer; any other is retried.
+// So is fs.ErrNotExist after a failed read, because a failed disk is unmounted before it returns.
 type SourceOpener func(id wire.TransferID) (io.ReaderAt, error)
+
+// DigestChecker is a source that can change while it is sent.
+type DigestChecker interface {
+	// CheckDigest fails with transfer.ErrSourceChanged if the source is no longer the offered file.
+	CheckDigest() error
+}
 
 // Store is the part of a [store.Session] that holds incoming files.
 type Store interface {
@@ -32,6 +39,8 @@ type Executor struct {
 	openSource SourceOpener
 	sources    handleTable[io.ReaderAt]
 	files      handleTable[store.File]
+	// unreadable holds the transfers whose last read failed.
+	unreadable handleTable[struct{}]
 }
 
 // NewExecutor returns an Executor that stores incoming files in session.
@@ -46,11 +55,11 @@ func (e *Executor) Execute(operation transfer.Operation) transfer.Result {
 	case transfer.ReadSource:
 		result.Err = e.readSource(operation)
 	case transfer.CloseSource:
-		e.sources.closeHandle(operation.Transfer)
+		if e.sources.closeHandle(operation.Transfer); operation.IsLast {
+			e.unreadable.closeHandle(operation.Transfer)
+		}
 	case transfer.CheckSource:
-		e.sources.closeHandle(operation.Transfer)
-		_, result.Err = e.getSource(operation.Transfer)
-		e.sources.closeHandle(operation.Transfer)
+		result.Err = e.checkSource(operation.Transfer)
 	case transfer.OpenFile:
 		result.Durable, result.Err = e.openFile(operation)
 	case transfer.CloseFile:
@@ -86,10 +95,24 @@ func (e *Executor) readSource(operation transfer.Operation) error {
 		case errors.Is(err, io.EOF):
 			return fmt.Errorf("%w: it has fewer than %d bytes", transfer.ErrSourceChanged, operation.File.Size)
 		default:
+			// The descriptor stays invalid if its disk is reconnected.
+			e.sources.closeHandle(operation.Transfer)
+			e.unreadable.putHandle(operation.Transfer, struct{}{})
 			return fmt.Errorf("read chunk %d: %w", chunk.Index, err)
 		}
 	}
+	e.unreadable.closeHandle(operation.Transfer)
 	return nil
+}
+
+func (e *Executor) checkSource(id wire.TransferID) error {
+	e.sources.closeHandle(id)
+	defer e.sources.closeHandle(id)
+	source, err := e.getSource(id)
+	if checker, isChecker := source.(DigestChecker); isChecker {
+		return checker.CheckDigest()
+	}
+	return err
 }
 
 func (e *Executor) getSource(id wire.TransferID) (io.ReaderAt, error) {
@@ -97,7 +120,7 @@ func (e *Executor) getSource(id wire.TransferID) (io.ReaderAt, error) {
 		return source, nil
 	}
 	source, err := e.openSource(id)
-	if errors.Is(err, fs.ErrNotExist) {
+	if _, isUnreadable := e.unreadable.getHandle(id); errors.Is(err, fs.ErrNotExist) && !isUnreadable {
 		return nil, transfer.ErrSourceMissing
 	}
 	if err != nil {

@@ -1,0 +1,12 @@
+# A published file failed after its directory was renamed
+
+**Found by** an independent model tester.
+
+**Symptom.** The receiver stopped between publishing and recording that, and the user renamed the directory. The next run waited 10
+minutes and reported `failed`.
+
+**Cause.** The repeated `Publish` synced the recorded directory, and took its absence for a disk failure.
+
+**Fix.** An absent directory is accepted once the name record proves the publication.
+
+**Test.** `TestPublishCanBeRepeatedAfterTheDirectoryWasMoved`.

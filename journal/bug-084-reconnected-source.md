@@ -1,0 +1,12 @@
+# A sender never reopened a source whose disk was reconnected
+
+**Found by** an independent model tester.
+
+**Symptom.** The transfer stayed in `storage_backpressure` although the path was readable again.
+
+**Cause.** Every retry read the descriptor of the disconnected disk.
+
+**Fix.** A failed read closes the source. That alone would fail the transfer at once, because the path is absent while the disk is
+unmounted. So until the next successful read, a missing source is retried like an unreadable one.
+
+**Test.** `TestSourceIsReopenedAfterItsDiskIsReconnected`.
