@@ -17,7 +17,9 @@ func (e *Engine) publishChanges() {
 	if e.intents.TakeChange() {
 		e.output.SettingsChanged(Settings{Local: e.intents.GetLocal(), Remote: e.intents.GetRemote()})
 	}
-	if code, reason := e.deriveStatus(); e.publisher.IsDue(e.now, code, reason, e.playout.FindFault(e.now)) {
+	code, reason := e.deriveStatus()
+	e.plane.GetTransfers().SetDiskTimeoutSuspended(code != wire.Status_HEALTHY && code != wire.Status_PAUSED)
+	if e.publisher.IsDue(e.now, code, reason, e.playout.FindFault(e.now)) {
 		if current := e.describeStatus(code, reason); e.publisher.Publish(e.now, current) {
 			e.output.StatusChanged(current)
 		}
@@ -35,14 +37,22 @@ func (e *Engine) deriveStatus() (wire.Status, wire.Reason) {
 	case code != wire.Status_HEALTHY:
 		return code, cmp.Or(e.findServerDelay(), reason)
 	case e.intents.GetRemote().GetVideoDisabled() && !e.config.Video.Disabled:
-		return wire.Status_PAUSED, cmp.Or(e.findAudioFault(), wire.Reason_VIDEO_DISABLED)
+		return wire.Status_PAUSED, cmp.Or(e.findAudioOrFileFault(), wire.Reason_VIDEO_DISABLED)
 	case e.intents.IsVideoPaused() || !e.recovery.IsSustained():
 		// Resumed video stays paused until it moves, or until it stalls.
-		return wire.Status_PAUSED, cmp.Or(e.findAudioFault(), wire.Reason_USER_PAUSED)
+		return wire.Status_PAUSED, cmp.Or(e.findAudioOrFileFault(), wire.Reason_USER_PAUSED)
 	case e.findVideoFault() == wire.Reason_LOW_BANDWIDTH:
 		reason = wire.Reason_LOW_BANDWIDTH
 	}
-	return code, cmp.Or(e.findAudioFault(), e.getFileHealth().Backpressure, reason)
+	return code, cmp.Or(e.findAudioOrFileFault(), reason)
+}
+
+// findAudioOrFileFault puts a blocked local disk first, because its user must act within transfer.DiskTimeout.
+func (e *Engine) findAudioOrFileFault() wire.Reason {
+	if sending, receiving := e.plane.GetFileHealth(); sending.IsDiskBlocked || receiving.IsDiskBlocked {
+		return wire.Reason_STORAGE_BACKPRESSURE
+	}
+	return cmp.Or(e.findAudioFault(), e.getFileHealth().Backpressure)
 }
 
 // findServerDelay returns why the session waits for the server or the other user, or NO_REASON.

@@ -26,7 +26,8 @@ type Manager struct {
 	// replaced is true once the store has a newer instance. No more work starts.
 	replaced bool
 	// isFinal is true once the session has ended and no confirmation is possible any more.
-	sessionEnded, isFinal bool
+	sessionEnded, isFinal  bool
+	isDiskTimeoutSuspended bool
 	// changed is true if an event since the last pass may have created work.
 	changed  bool
 	schedule schedule
@@ -63,12 +64,14 @@ func (m *Manager) SendFile(id wire.TransferID, file *wire.FileInfo) error {
 	if err := file.Validate(); err != nil {
 		return err
 	}
-	if len(m.Sender.transfers) >= wire.MaxUnfinishedTransferCount {
-		return fmt.Errorf("%w: limit %d", ErrTooManyTransfers, wire.MaxUnfinishedTransferCount)
-	}
-	offerSize := file.SizeVT()
+	unfinishedCount, offerSize := 0, file.SizeVT()
 	for _, transfer := range m.Sender.transfers {
-		offerSize += transfer.file.SizeVT()
+		if !transfer.isTerminal() {
+			unfinishedCount, offerSize = unfinishedCount+1, offerSize+transfer.file.SizeVT()
+		}
+	}
+	if unfinishedCount >= wire.MaxUnfinishedTransferCount {
+		return fmt.Errorf("%w: limit %d", ErrTooManyTransfers, wire.MaxUnfinishedTransferCount)
 	}
 	if offerSize > wire.MaxUnfinishedOfferSize {
 		return fmt.Errorf(
@@ -137,7 +140,7 @@ func mayHoldFile(storeID string, record *wire.Transfer) bool {
 }
 
 // EndSession ends the transfers that the registry has not ended, such as those
-// that it never knew. Stored files are then published or removed, also without an epoch.
+// that it never knew. Stored files are then published or removed.
 // With awaitsReceiver, the transfers that another store can still confirm are left for a second call.
 func (m *Manager) EndSession(awaitsReceiver bool) {
 	m.sessionEnded, m.isFinal, m.changed = true, !awaitsReceiver, true
@@ -150,7 +153,8 @@ func (m *Manager) EndSession(awaitsReceiver bool) {
 		if transfer.isResolving {
 			m.reportProgress(transfer.id)
 		} else if !awaitsReceiver || transfer.record.GetUnconfirmedSince() == 0 {
-			transfer.isResolving = !transfer.isTerminal()
+			// A transfer that was last seen active may have been cancelled since.
+			transfer.isResolving = transfer.isFinalizing()
 			m.failLocally(&transfer.state, sessionEndedFailure)
 		}
 	}
@@ -182,15 +186,22 @@ func (m *Manager) SetIntent(paused, cancelled []uint64) {
 	m.markChanged()
 }
 
+// SetDiskTimeoutSuspended stops DiskTimeout while the status cannot tell the user of a failing disk.
+func (m *Manager) SetDiskTimeoutSuspended(isSuspended bool) { m.isDiskTimeoutSuspended = isSuspended }
+
 // HandleResult takes the result of an operation. It returns only store.ErrReplaced.
 func (m *Manager) HandleResult(now time.Duration, result Result) error {
 	if errors.Is(result.Err, store.ErrReplaced) {
 		m.replaced = true
 		return store.ErrReplaced
 	}
+	if m.Receiver.obsolete.handleResult(now, result) {
+		m.changed = true
+		return nil
+	}
 	common := m.findState(result.Transfer)
 	wasResolving := common.isResolving
-	common.endOperation(now, result.Err)
+	common.endOperation(now, result.Err, m.isDiskTimeoutSuspended)
 	common.isReleased = result.IsLast && result.Err == nil
 	if transfer := m.Sender.byID[result.Transfer]; transfer != nil {
 		m.Sender.handleResult(transfer, result)
@@ -206,11 +217,12 @@ func (m *Manager) HandleResult(now time.Duration, result Result) error {
 
 // Poll returns the disk operations that are due, valid until the next call, and
 // the progress since the last call. sendRate sizes the read-ahead.
+// Operations need no epoch, which an instance gets only while the other peer is online.
 func (m *Manager) Poll(now time.Duration, sendRate wire.Bitrate) ([]Operation, []Progress) {
 	clear(m.schedule.operations)
 	m.schedule.operations = m.schedule.operations[:0]
 	m.schedule.sessionEnded = m.sessionEnded
-	if m.isEnabled() && (m.changed || m.Sender.changed || m.Receiver.changed || now >= m.schedule.deadline) {
+	if !m.replaced && (m.changed || m.Sender.changed || m.Receiver.changed || now >= m.schedule.deadline) {
 		m.schedule.now, m.schedule.deadline, m.changed = now, clock.Never, false
 		m.Sender.planWork(&m.schedule, sendRate)
 		m.Receiver.planWork(&m.schedule)
@@ -223,7 +235,7 @@ func (m *Manager) Poll(now time.Duration, sendRate wire.Bitrate) ([]Operation, [
 
 // GetDeadline returns when Poll and TakeChanges are next needed, or clock.Never.
 func (m *Manager) GetDeadline() time.Duration {
-	if !m.isEnabled() {
+	if m.replaced {
 		return clock.Never
 	}
 	return min(m.schedule.deadline, m.batcher.getDeadline())
@@ -235,8 +247,6 @@ func (m *Manager) isUnreported(id wire.TransferID) bool {
 	return transfer != nil && (!transfer.isTerminal() || transfer.isResolving) ||
 		slices.ContainsFunc(m.progress, func(progress Progress) bool { return progress.ID == id })
 }
-
-func (m *Manager) isEnabled() bool { return (m.schedule.epoch != 0 || m.sessionEnded) && !m.replaced }
 
 // markChanged follows an event that may stop a transfer or change what the registry lacks.
 func (m *Manager) markChanged() {

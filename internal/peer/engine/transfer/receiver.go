@@ -12,6 +12,7 @@ import (
 type Receiver struct {
 	byID      map[wire.TransferID]*incoming
 	transfers []*incoming
+	obsolete  obsoleteFiles
 	// partialSize counts incomplete chunks, and unstoredSize complete ones that are not durable.
 	partialSize, unstoredSize int
 	// inventoryIDs lists the transfers, known or not, for TakeInventories.
@@ -94,8 +95,13 @@ func (r *Receiver) SetSenderWaitReason(reason wire.Reason) {
 // GetWindow returns how many bytes the sender may have in flight.
 func (r *Receiver) GetWindow() int { return max(MaxWindowSize-r.unstoredSize, 0) }
 
-// GetWaitReason returns the backpressure that stops all receiving now, if any.
-func (r *Receiver) GetWaitReason() wire.Reason { return r.health.waitReason }
+// GetWaitReason returns the backpressure that stops all receiving now, or that of a blocked disk, if any.
+func (r *Receiver) GetWaitReason() wire.Reason {
+	if r.health.hasDiskFault {
+		return wire.Reason_STORAGE_BACKPRESSURE
+	}
+	return r.health.waitReason
+}
 
 // GetHealth returns the health of the incoming transfers as of the last poll.
 func (r *Receiver) GetHealth() Health { return r.health.Health }
@@ -164,15 +170,18 @@ func (r *Receiver) handleResult(transfer *incoming, result Result) {
 // planWork starts disk operations, queues inventories and updates the health.
 func (r *Receiver) planWork(schedule *schedule) {
 	var waitReason wire.Reason
-	var needsSegments bool
+	var needsSegments, isDiskBlocked bool
 	activeCount := 0
+	r.obsolete.planRemovals(schedule)
 	for _, transfer := range r.transfers {
 		if transfer.isTerminal() || transfer.failure != "" {
 			r.discardPartials(transfer)
 			r.unstoredSize -= sumChunkSizes(transfer.file, transfer.unstored)
 			transfer.unstored = nil
 		}
-		transfer.planOperation(schedule, activeCount < maxActiveCount)
+		if r.obsolete.findState(transfer.id) == nil {
+			transfer.planOperation(schedule, activeCount < maxActiveCount)
+		}
 		if transfer.inventoryDue {
 			transfer.inventoryDue = false
 			r.queueInventory(transfer.id)
@@ -184,6 +193,9 @@ func (r *Receiver) planWork(schedule *schedule) {
 			activeCount++
 		}
 		waitReason = cmp.Or(waitReason, transfer.getWaitReason())
+		// A closed file is not retried while it is paused.
+		isRetried := !transfer.paused || transfer.stage != stageClosed || transfer.isFinalizing()
+		isDiskBlocked = isDiskBlocked || isRetried && schedule.isDiskBlocked(&transfer.state)
 	}
 	if needsSegments {
 		waitReason = r.senderWaitReason
@@ -192,5 +204,6 @@ func (r *Receiver) planWork(schedule *schedule) {
 		}
 	}
 	r.health.setDemand(schedule, needsSegments && waitReason == wire.Reason_NO_REASON, waitReason)
+	r.health.setDiskFault(schedule, isDiskBlocked, false)
 	r.changed = false
 }

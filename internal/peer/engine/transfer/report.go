@@ -38,6 +38,8 @@ type Health struct {
 	// Backpressure is STORAGE_BACKPRESSURE, REGISTRY_UNAVAILABLE or METERED_UPLINK while a disk,
 	// the registry or a cost holds up transfers at either peer, and otherwise NO_REASON.
 	Backpressure wire.Reason
+	// IsDiskBlocked is true while this peer's own disk causes STORAGE_BACKPRESSURE, because it fails or hangs.
+	IsDiskBlocked bool
 }
 
 // healthTracker maintains the Health and the byte count of one direction.
@@ -48,6 +50,9 @@ type healthTracker struct {
 	// Health shows it after backpressureDelay.
 	waitReason   wire.Reason
 	waitingSince time.Duration
+	// hasDiskFault is true while the disk of either peer blocks a transfer, since diskFaultSince.
+	hasDiskFault   bool
+	diskFaultSince time.Duration
 }
 
 func (h *healthTracker) recordProgress(progressAt time.Duration, path wire.PathID, size int) {
@@ -57,6 +62,10 @@ func (h *healthTracker) recordProgress(progressAt time.Duration, path wire.PathI
 
 // setDemand takes whether any transfer waits for the network, and what else a transfer waits for.
 func (h *healthTracker) setDemand(schedule *schedule, expected bool, waitReason wire.Reason) {
+	if schedule.epoch == 0 {
+		// No segment can flow yet, so the stall timer must not start.
+		return
+	}
 	if expected {
 		waitReason = wire.Reason_NO_REASON
 	}
@@ -76,6 +85,18 @@ func (h *healthTracker) setDemand(schedule *schedule, expected bool, waitReason 
 		h.ExpectedSince = schedule.now
 	}
 	h.Expected = expected
+}
+
+// setDiskFault follows setDemand. A blocked disk is reported even while segments flow, because
+// they only fill the receiver's memory or belong to other transfers, and DiskTimeout is running.
+func (h *healthTracker) setDiskFault(schedule *schedule, isLocal, isRemote bool) {
+	if !h.hasDiskFault {
+		h.diskFaultSince = schedule.now
+	}
+	h.hasDiskFault, h.IsDiskBlocked = isLocal || isRemote, false
+	if h.hasDiskFault && schedule.epoch != 0 && schedule.isDue(h.diskFaultSince+backpressureDelay) {
+		h.Backpressure, h.IsDiskBlocked = wire.Reason_STORAGE_BACKPRESSURE, isLocal
+	}
 }
 
 // filterBackpressure returns a reason from the other peer if it is a kind of backpressure.

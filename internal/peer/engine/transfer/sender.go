@@ -180,7 +180,7 @@ func (s *Sender) planWork(schedule *schedule, rate wire.Bitrate) {
 	s.queries = s.queries[:0]
 	budget, urgentBudget := s.getReadBudget(rate, false), s.getReadBudget(rate, true)
 	var waitReason wire.Reason
-	var awaitsInventory, awaitsCompletion bool
+	var awaitsInventory, awaitsCompletion, isDiskBlocked bool
 	activeCount := 0
 	for _, transfer := range s.transfers {
 		transfer.planRelease(schedule)
@@ -210,8 +210,16 @@ func (s *Sender) planWork(schedule *schedule, rate wire.Bitrate) {
 			} else {
 				budget = s.planRead(schedule, transfer, budget)
 			}
+			isDiskBlocked = isDiskBlocked || schedule.isDiskBlocked(&transfer.state)
 		}
 	}
+	s.updateHealth(schedule, waitReason, awaitsInventory, awaitsCompletion, isDiskBlocked)
+	s.changed = false
+}
+
+func (s *Sender) updateHealth(
+	schedule *schedule, waitReason wire.Reason, awaitsInventory, awaitsCompletion, isDiskBlocked bool,
+) {
 	if len(s.buffer) > 0 {
 		waitReason = wire.Reason_STORAGE_BACKPRESSURE
 	} else if awaitsCompletion {
@@ -223,7 +231,8 @@ func (s *Sender) planWork(schedule *schedule, rate wire.Bitrate) {
 		isExpected, waitReason = false, wire.Reason_METERED_UPLINK
 	}
 	s.health.setDemand(schedule, isExpected, waitReason)
-	s.changed = false
+	isReceiverBlocked := awaitsCompletion && s.receiverWaitReason == wire.Reason_STORAGE_BACKPRESSURE
+	s.health.setDiskFault(schedule, isDiskBlocked, isReceiverBlocked)
 }
 
 // getReadBudget returns how many bytes to read now. It is 0 until half of the read-ahead is used, so

@@ -26,12 +26,13 @@ type state struct {
 	// checksSource is set by Manager.RequireUnchangedSource.
 	checksSource bool
 
-	// operationPending is true from the start of a disk operation to its result.
-	operationPending bool
-	// diskFailing is true if the last operation failed. The series of failures
-	// began at diskFailingSince, and no operation starts before retryAt.
+	// operationPending is true from the start of a disk operation, at operationStartedAt, to its result.
+	operationPending   bool
+	operationStartedAt time.Duration
+	// diskFailing is true if the last operation failed, at failedAt.
+	// failingDuration is the part of the series of failures that counts toward DiskTimeout.
 	diskFailing               bool
-	diskFailingSince, retryAt time.Duration
+	failedAt, failingDuration time.Duration
 }
 
 // isRunning reports whether segments of the transfer may flow.
@@ -50,20 +51,22 @@ func (s *state) setFailure(failure string) {
 
 // endOperation schedules a retry after a temporary error, and fails the
 // transfer after a permanent one or DiskTimeout.
-func (s *state) endOperation(now time.Duration, err error) {
+func (s *state) endOperation(now time.Duration, err error, isTimeoutSuspended bool) {
 	if !s.diskFailing {
-		s.diskFailingSince = now
+		s.failingDuration = 0
+	} else if !isTimeoutSuspended {
+		s.failingDuration += now - s.failedAt
 	}
 	s.operationPending, s.diskFailing = false, err != nil
 	if err == nil {
 		return
 	}
-	s.retryAt = now + diskRetryInterval
+	s.failedAt = now
 	switch {
 	case errors.Is(err, ErrSourceMissing), errors.Is(err, ErrSourceChanged),
 		errors.Is(err, store.ErrDenied), errors.Is(err, store.ErrDigestMismatch):
 		s.setFailure(err.Error())
-	case now-s.diskFailingSince >= DiskTimeout:
+	case s.failingDuration >= DiskTimeout:
 		s.setFailure(fmt.Sprintf("disk operations failed for %v: %v", DiskTimeout, err))
 	}
 }
@@ -99,11 +102,17 @@ func (s *schedule) isDue(dueAt time.Duration) bool {
 }
 
 func (s *schedule) canStartOperation(transfer *state) bool {
-	return !transfer.operationPending && (!transfer.diskFailing || s.isDue(transfer.retryAt))
+	return !transfer.operationPending && (!transfer.diskFailing || s.isDue(transfer.failedAt+diskRetryInterval))
+}
+
+// isDiskBlocked reports whether the operations of an unfinished transfer fail or do not return.
+func (s *schedule) isDiskBlocked(transfer *state) bool {
+	return !transfer.isTerminal() && transfer.failure == "" &&
+		(transfer.diskFailing || transfer.operationPending && s.isDue(transfer.operationStartedAt+diskStallTimeout))
 }
 
 func (s *schedule) startOperation(transfer *state, kind OperationKind, chunks []Chunk) {
-	transfer.operationPending = true
+	transfer.operationPending, transfer.operationStartedAt = true, s.now
 	s.operations = append(
 		s.operations,
 		Operation{Kind: kind, Transfer: transfer.id, Epoch: s.epoch, File: transfer.file, Chunks: chunks},

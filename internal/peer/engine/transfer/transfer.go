@@ -16,6 +16,8 @@ const (
 	// DiskTimeout is how long a transfer's disk operations may keep failing before
 	// the transfer fails. It leaves a user time to free space or reattach a drive.
 	DiskTimeout = 10 * time.Minute
+	// diskStallTimeout is how long an operation may run before its disk is reported, although segments still flow.
+	diskStallTimeout = 10 * time.Second
 	// diskRetryInterval separates the repetitions of a failed operation.
 	diskRetryInterval = time.Second
 	// storeInterval is how long complete chunks collect for one fsync and one

@@ -1,0 +1,58 @@
+package transfer
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// EndEarlierSession precedes the first record if state belongs to an earlier session with the same ID. It fails
+// the outgoing transfers offerIDs, and removes the outcomes from state and from the store, because their IDs can recur.
+func (m *Manager) EndEarlierSession(state *wire.PeerState, offerIDs []uint64) {
+	for _, id := range offerIDs {
+		if transfer := m.findState(wire.TransferID(id)); transfer != nil {
+			m.failLocally(transfer, sessionEndedFailure)
+		}
+	}
+	m.Receiver.obsolete, m.changed = newObsoleteFiles(state.ReceivedTransfers), true
+	state.UnreleasedTransfers, state.OutdatedTransfers, state.ReceivedTransfers = nil, nil, nil
+}
+
+// obsoleteFiles holds the transfers of an earlier session whose publication the store may still record.
+// A new transfer with such an ID starts no operation until that record is removed.
+type obsoleteFiles map[wire.TransferID]*state
+
+func newObsoleteFiles(ids []uint64) obsoleteFiles {
+	files := obsoleteFiles{}
+	for _, id := range ids {
+		files[wire.TransferID(id)] = &state{id: wire.TransferID(id)}
+	}
+	return files
+}
+
+func (o obsoleteFiles) findState(id wire.TransferID) *state { return o[id] }
+
+func (o obsoleteFiles) planRemovals(schedule *schedule) {
+	if len(o) == 0 {
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(o)) {
+		if !schedule.sessionEnded && schedule.canStartOperation(o[id]) {
+			schedule.startOperation(o[id], RemoveFile, nil)
+		}
+	}
+}
+
+// handleResult reports whether result is that of a removal from planRemovals.
+func (o obsoleteFiles) handleResult(now time.Duration, result Result) bool {
+	removed := o[result.Transfer]
+	if removed == nil {
+		return false
+	}
+	if removed.endOperation(now, result.Err, true); result.Err == nil || removed.failure != "" {
+		delete(o, result.Transfer)
+	}
+	return true
+}
