@@ -1237,6 +1237,8 @@ type Update struct {
 	Transfers   []*Transfer   `protobuf:"bytes,6,rep,name=transfers,proto3" json:"transfers,omitempty"`
 	// Not NO_REASON once the session has ended.
 	EndReason Reason `protobuf:"varint,7,opt,name=end_reason,json=endReason,proto3" json:"endReason,omitempty"`
+	// Distinguishes the sessions that have had one ID. It accompanies peers, except from earlier releases.
+	CreatedAtMs int64 `protobuf:"varint,15,opt,name=created_at_ms,json=createdAtMs,proto3" json:"createdAtMs,omitempty"`
 }
 
 func (x *Update) Reset() {
@@ -1292,6 +1294,13 @@ func (x *Update) GetEndReason() Reason {
 		return x.EndReason
 	}
 	return Reason_NO_REASON
+}
+
+func (x *Update) GetCreatedAtMs() int64 {
+	if x != nil {
+		return x.CreatedAtMs
+	}
+	return 0
 }
 
 // A gap between the new pictures that the expert is shown or, without video, a stall of its other evidence.
@@ -1687,6 +1696,7 @@ func (m *Update) CloneVT() *Update {
 	r.BaseVersion = m.BaseVersion
 	r.Version = m.Version
 	r.EndReason = m.EndReason
+	r.CreatedAtMs = m.CreatedAtMs
 	r.Grant = protobuf_go_lite.CloneVTValue(m.Grant)
 	r.PathConfigs = protobuf_go_lite.CloneVTSlice(m.PathConfigs)
 	r.Peers = protobuf_go_lite.CloneVTSlice(m.Peers)
@@ -2105,6 +2115,9 @@ func (this *Update) EqualVT(that *Update) bool {
 		return false
 	}
 	if this.EndReason != that.EndReason {
+		return false
+	}
+	if this.CreatedAtMs != that.CreatedAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2870,6 +2883,11 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.CreatedAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.CreatedAtMs))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.EndReason != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EndReason))
 		i--
@@ -3295,6 +3313,7 @@ func (m *Update) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EndReason)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.CreatedAtMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4497,6 +4516,15 @@ func (m *Update) UnmarshalVT(dAtA []byte) error {
 			var _v uint64
 			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			m.EndReason = Reason(_v)
+			if err != nil {
+				return err
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedAtMs", wireType)
+			}
+			m.CreatedAtMs = 0
+			m.CreatedAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

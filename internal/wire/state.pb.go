@@ -72,6 +72,7 @@ type PeerState struct {
 	// True once any instance has had a working session.
 	Established bool `protobuf:"varint,6,opt,name=established,proto3" json:"established,omitempty"`
 	// The transfers outside outgoing_files whose outcome this store has not seen, with id, sender and file.
+	// They also have the newest known state, unless an earlier release stored them.
 	OtherTransfers []*Transfer `protobuf:"bytes,7,rep,name=other_transfers,json=otherTransfers,proto3" json:"otherTransfers,omitempty"`
 	// The newest session version that the other fields reflect.
 	SessionVersion uint64 `protobuf:"varint,8,opt,name=session_version,json=sessionVersion,proto3" json:"sessionVersion,omitempty"`
@@ -94,6 +95,11 @@ type PeerState struct {
 	UnreleasedTransfers []*Transfer `protobuf:"bytes,20,rep,name=unreleased_transfers,json=unreleasedTransfers,proto3" json:"unreleasedTransfers,omitempty"`
 	// The newest incoming transfers whose files this store has published, oldest first.
 	ReceivedTransfers []uint64 `protobuf:"fixed64,21,rep,packed,name=received_transfers,json=receivedTransfers,proto3" json:"receivedTransfers,omitempty"`
+	// The newest outgoing transfers that this store has reported as completed, and as cancelled; oldest first.
+	SentTransfers              []uint64 `protobuf:"fixed64,30,rep,packed,name=sent_transfers,json=sentTransfers,proto3" json:"sentTransfers,omitempty"`
+	CancelledOutgoingTransfers []uint64 `protobuf:"fixed64,31,rep,packed,name=cancelled_outgoing_transfers,json=cancelledOutgoingTransfers,proto3" json:"cancelledOutgoingTransfers,omitempty"`
+	// Update.created_at_ms of the session that the other fields reflect; 0 if unknown.
+	SessionCreatedAtMs int64 `protobuf:"varint,32,opt,name=session_created_at_ms,json=sessionCreatedAtMs,proto3" json:"sessionCreatedAtMs,omitempty"`
 }
 
 func (x *PeerState) Reset() {
@@ -219,6 +225,27 @@ func (x *PeerState) GetReceivedTransfers() []uint64 {
 		return x.ReceivedTransfers
 	}
 	return nil
+}
+
+func (x *PeerState) GetSentTransfers() []uint64 {
+	if x != nil {
+		return x.SentTransfers
+	}
+	return nil
+}
+
+func (x *PeerState) GetCancelledOutgoingTransfers() []uint64 {
+	if x != nil {
+		return x.CancelledOutgoingTransfers
+	}
+	return nil
+}
+
+func (x *PeerState) GetSessionCreatedAtMs() int64 {
+	if x != nil {
+		return x.SessionCreatedAtMs
+	}
+	return 0
 }
 
 // One user action: it sets or clears one setting.
@@ -349,6 +376,7 @@ func (m *PeerState) CloneVT() *PeerState {
 	r.ClockOriginMs = m.ClockOriginMs
 	r.PictureGeneration = m.PictureGeneration
 	r.ClockCorrectionMs = m.ClockCorrectionMs
+	r.SessionCreatedAtMs = m.SessionCreatedAtMs
 	r.CommittedIntent = protobuf_go_lite.CloneVTValue(m.CommittedIntent)
 	r.PendingActions = protobuf_go_lite.CloneVTSlice(m.PendingActions)
 	r.OutgoingFiles = protobuf_go_lite.CloneVTSlice(m.OutgoingFiles)
@@ -359,6 +387,8 @@ func (m *PeerState) CloneVT() *PeerState {
 	r.PictureGap = protobuf_go_lite.CloneVTValue(m.PictureGap)
 	r.UnreleasedTransfers = protobuf_go_lite.CloneVTSlice(m.UnreleasedTransfers)
 	r.ReceivedTransfers = protobuf_go_lite.CloneSlice(m.ReceivedTransfers)
+	r.SentTransfers = protobuf_go_lite.CloneSlice(m.SentTransfers)
+	r.CancelledOutgoingTransfers = protobuf_go_lite.CloneSlice(m.CancelledOutgoingTransfers)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -467,6 +497,15 @@ func (this *PeerState) EqualVT(that *PeerState) bool {
 	if !protobuf_go_lite.EqualSlice(this.ReceivedTransfers, that.ReceivedTransfers) {
 		return false
 	}
+	if !protobuf_go_lite.EqualSlice(this.SentTransfers, that.SentTransfers) {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.CancelledOutgoingTransfers, that.CancelledOutgoingTransfers) {
+		return false
+	}
+	if this.SessionCreatedAtMs != that.SessionCreatedAtMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -570,6 +609,33 @@ func (m *PeerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.SessionCreatedAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SessionCreatedAtMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if len(m.CancelledOutgoingTransfers) > 0 {
+		for iNdEx := len(m.CancelledOutgoingTransfers) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.CancelledOutgoingTransfers[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.CancelledOutgoingTransfers)*8))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+	}
+	if len(m.SentTransfers) > 0 {
+		for iNdEx := len(m.SentTransfers) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.SentTransfers[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.SentTransfers)*8))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if len(m.ReceivedTransfers) > 0 {
 		for iNdEx := len(m.ReceivedTransfers) - 1; iNdEx >= 0; iNdEx-- {
@@ -884,6 +950,9 @@ func (m *PeerState) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += protobuf_go_lite.SizeFixed64Packed(2, m.ReceivedTransfers)
+	n += protobuf_go_lite.SizeFixed64Packed(2, m.SentTransfers)
+	n += protobuf_go_lite.SizeFixed64Packed(2, m.CancelledOutgoingTransfers)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.SessionCreatedAtMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1179,6 +1248,83 @@ func (m *PeerState) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedTransfers", wireType)
+			}
+		case 30:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.SentTransfers = append(m.SentTransfers, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.SentTransfers) == 0 {
+					m.SentTransfers = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.SentTransfers = append(m.SentTransfers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentTransfers", wireType)
+			}
+		case 31:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.CancelledOutgoingTransfers = append(m.CancelledOutgoingTransfers, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.CancelledOutgoingTransfers) == 0 {
+					m.CancelledOutgoingTransfers = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.CancelledOutgoingTransfers = append(m.CancelledOutgoingTransfers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field CancelledOutgoingTransfers", wireType)
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionCreatedAtMs", wireType)
+			}
+			m.SessionCreatedAtMs = 0
+			m.SessionCreatedAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
 			}
 		default:
 			iNdEx = preIndex
