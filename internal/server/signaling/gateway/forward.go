@@ -12,6 +12,9 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
+// transferIDSize is that of a fixed64.
+const transferIDSize = 8
+
 // retry is the schedule of a message that awaits the leader's answer. The deadline
 // is checked when a resend is due.
 type retry struct{ resendAt, deadline time.Time }
@@ -25,6 +28,7 @@ type pendingRequest struct {
 	receivedAt time.Time
 	// plannedDelay is the part of the latency that the batches of gateway and leader, and overloadSaveDelay, may cause.
 	plannedDelay time.Duration
+	wasForwarded bool
 }
 
 func (p *pendingRequest) isUrgent() bool { return p.plannedDelay == 0 }
@@ -117,12 +121,13 @@ func (s *Socket) flushForwards() {
 	g.sendToLeader(leader, message)
 }
 
-// trackRequest returns the pending entry of request, or answers or delays it and returns nil.
+// trackRequest returns the pending entry of request, or answers or delays it and returns nil. It also returns
+// nil for a request that is already pending, which its own timer repeats.
 func (s *Socket) trackRequest(request *wire.Request, now time.Time) *pendingRequest {
-	if index := s.findPendingIndex(request.Id); index >= 0 {
-		return s.pending[index]
+	if s.findPendingIndex(request.Id) >= 0 {
+		return nil
 	}
-	if err := cmp.Or(registry.ValidateRequest(request), checkRepeatedChanges(request)); err != nil {
+	if err := cmp.Or(registry.ValidateRequest(request), checkRepeatedChanges(request), checkRequestSize(request)); err != nil {
 		s.sendReply(request, wire.Result_INVALID, 0, err.Error())
 		return nil
 	}
@@ -160,11 +165,18 @@ func (s *Socket) buildForward(now time.Time, requests []*pendingRequest) *nodewi
 		forward.Attach, forward.Location = true, s.describeLocation()
 		s.scheduleResend(s.attachment, now.Add(resendInterval))
 	}
+	repeatedSize := transferIDSize * len(s.unfinishedTransfers)
 	for _, pending := range requests {
+		if pending.wasForwarded {
+			repeatedSize += pending.request.SizeVT()
+		}
+		pending.wasForwarded = true
 		ageMs := nodewire.ToMilliseconds(now.Sub(pending.receivedAt))
 		forward.Requests = append(forward.Requests, &nodewire.PendingRequest{Request: pending.request, AgeMs: ageMs})
 		s.scheduleResend(&pending.retry, now.Add(resendInterval))
 	}
+	// The client pays for what is repeated on its behalf, so that a small message cannot cause a large one for free.
+	s.client.messages.ReserveN(now, min(repeatedSize/bytesPerCost, messageBurst))
 	return forward
 }
 

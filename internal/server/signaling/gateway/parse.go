@@ -11,6 +11,9 @@ const (
 	maxStoreIDSize = 128
 	// maxInstanceSize limits encoded bytes, because the registry also stores unknown fields.
 	maxInstanceSize = 2 * maxStoreIDSize
+	// maxFixedPartSize limits the encoded bytes, with unknown fields, of a report or of a request without lists. The
+	// gateway repeats those to the leader for as long as the socket lasts. Real ones have under 64 bytes.
+	maxFixedPartSize = 256
 	// maxCredentialSize is the limit of RFC 8839 for ice-ufrag and ice-pwd.
 	maxCredentialSize = 256
 	// maxDescriptionCount limits the descriptions and acknowledgements of one
@@ -44,6 +47,9 @@ func parseMessage(payload []byte, isFirst bool) (*wire.ClientMessage, *wire.Sock
 			"the message has %d requests, limit %d", len(message.Requests), maxPendingRequestCount,
 		)
 	}
+	if size := message.Report.SizeVT(); size > maxFixedPartSize {
+		return nil, newMalformedError("report has %d encoded bytes, limit %d", size, maxFixedPartSize)
+	}
 	if isFirst {
 		if socketError := validateHello(message.Hello); socketError != nil {
 			return nil, socketError
@@ -71,6 +77,17 @@ func validateHello(hello *wire.Hello) *wire.SocketError {
 	}
 	if count, limit := len(hello.UnfinishedTransfers), 2*wire.MaxUnfinishedTransferCount; count > limit {
 		return newMalformedError("unfinished_transfers has %d IDs, limit %d", count, limit)
+	}
+	return nil
+}
+
+// checkRequestSize limits the requests that have no lists.
+func checkRequestSize(request *wire.Request) error {
+	switch request.Operation.(type) {
+	case *wire.Request_BeginAttempt, *wire.Request_CompleteAttempt, *wire.Request_AddPath, *wire.Request_DropPath:
+		if size := request.SizeVT(); size > maxFixedPartSize {
+			return fmt.Errorf("the request has %d encoded bytes, limit %d", size, maxFixedPartSize)
+		}
 	}
 	return nil
 }
