@@ -104,6 +104,17 @@ func (s *Server) deleteAllocationLocked(a *allocation) {
 	s.collectUsageLocked(&a.usage)
 }
 
+// deleteDormantAllocationLocked deletes one allocation of a dormant path, such as a closed tab leaves behind.
+func (s *Server) deleteDormantAllocationLocked(now time.Duration) (isDeleted bool) {
+	for ; len(s.dormantPaths) > 0; s.dormantPaths = s.dormantPaths[1:] {
+		if p := s.dormantPaths[0]; len(p.allocations) > 0 && p.isDormant(now) {
+			s.deleteAllocationLocked(p.allocations[0])
+			return true
+		}
+	}
+	return false
+}
+
 // deleteAbandonedAllocationLocked deletes the least recently used allocation of p, if it has carried nothing
 // for abandonedPathTimeout. A browser cannot delete the allocations of an address that it has lost.
 func (s *Server) deleteAbandonedAllocationLocked(now time.Duration, p *path) (isDeleted bool) {

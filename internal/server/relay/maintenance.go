@@ -41,6 +41,7 @@ func (s *Server) runMaintenance(ctx context.Context) {
 func (s *Server) sweepPathsLocked(now time.Duration) {
 	elapsed := max(now-s.measuredAt, control.LoadInterval)
 	load := &control.Load{}
+	s.dormantPaths = nil
 	for _, p := range s.paths {
 		var byteCount uint64
 		for _, a := range slices.Backward(p.allocations) { // Deletion shifts later elements.
@@ -56,10 +57,17 @@ func (s *Server) sweepPathsLocked(now time.Duration) {
 		} else if s.draining && now >= p.abandonedAt {
 			continue
 		}
+		if p.isDormant(now) {
+			if len(p.allocations) > 0 {
+				load.DormantAllocationCount += uint32(len(p.allocations))
+				s.dormantPaths = append(s.dormantPaths, p)
+			}
+			continue
+		}
 		rate := int64(float64(8*byteCount) / elapsed.Seconds())
 		load.EgressRate += rate
 		// A standby carries media before its promotion, and then needs the capacity of an active path.
-		if p.settings.Load().Standby && rate < startedPathRate {
+		if settings := p.settings.Load(); (settings.Standby || settings.PeerAbsent) && rate < startedPathRate {
 			load.StandbyPathCount++
 			continue
 		}

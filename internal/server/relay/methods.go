@@ -79,8 +79,9 @@ func (s *Server) handleAllocateLocked(r *request, existing *allocation) stun.Err
 		s.stats.AllocationsRefused++
 		return stun.CodeAllocQuotaReached
 	}
-	if s.allocationCount < s.config.MaxAllocations {
+	if s.allocationCount < s.config.MaxAllocations || s.deleteDormantAllocationLocked(r.now) {
 		if a := s.createAllocationLocked(r, options); a != nil {
+			r.path.abandonedAt = r.now + abandonedPathTimeout
 			r.addAllocationToResponse(a)
 			return codeSuccess
 		}

@@ -17,6 +17,8 @@ const (
 	// abandonedPathTimeout is the time without traffic after which a path no longer holds a drain.
 	// Peers probe even a standby path every 10 s.
 	abandonedPathTimeout = 15 * time.Second
+	// dormantPathTimeout is the time without traffic after which a path holds no capacity. It outlasts a lost probe.
+	dormantPathTimeout = 30 * time.Second
 	// maxPathAllocations is the quota of one credential: two peers with two
 	// interfaces and three transports each, and slack for restarts.
 	maxPathAllocations = 16
@@ -36,11 +38,19 @@ type path struct {
 	toClients, toPeers egressFlow
 	allocations        []*allocation
 	idleAt             time.Duration
-	// abandonedAt is abandonedPathTimeout after the reservation or the last traffic.
+	// abandonedAt is abandonedPathTimeout after the reservation, the last allocation or the last traffic.
 	abandonedAt time.Duration
 	// retired holds the transactions that created or deleted allocations that no
 	// longer exist, so that a late duplicate of one changes nothing.
 	retired []transactionID
+}
+
+// isDormant reports whether no peer uses the path. It stays reserved, so a peer that returns needs no admission.
+func (p *path) isDormant(now time.Duration) bool {
+	if p.settings.Load().PeerAbsent {
+		return now >= p.abandonedAt || len(p.allocations) == 0
+	}
+	return now >= p.abandonedAt-abandonedPathTimeout+dormantPathTimeout
 }
 
 func (p *path) retireTransaction(id transactionID) {

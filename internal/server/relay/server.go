@@ -62,6 +62,8 @@ type Server struct {
 	load            *control.Load                 // replaced, never modified
 	measuredAt      time.Duration
 	draining        bool
+	// dormantPaths had allocations at the last sweep.
+	dormantPaths []*path
 	// stats holds the counters that change only while mutex is held.
 	stats Stats
 }

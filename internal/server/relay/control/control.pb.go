@@ -186,6 +186,8 @@ type Load struct {
 	ActivePathCount  uint32 `protobuf:"varint,4,opt,name=active_path_count,json=activePathCount,proto3" json:"activePathCount,omitempty"`
 	// Active paths whose traffic is not yet part of egress_rate.
 	StartingPathCount uint32 `protobuf:"varint,5,opt,name=starting_path_count,json=startingPathCount,proto3" json:"startingPathCount,omitempty"`
+	// The part of allocation_count that yields to new allocations. The path counts omit their paths.
+	DormantAllocationCount uint32 `protobuf:"varint,6,opt,name=dormant_allocation_count,json=dormantAllocationCount,proto3" json:"dormantAllocationCount,omitempty"`
 }
 
 func (x *Load) Reset() {
@@ -225,6 +227,13 @@ func (x *Load) GetActivePathCount() uint32 {
 func (x *Load) GetStartingPathCount() uint32 {
 	if x != nil {
 		return x.StartingPathCount
+	}
+	return 0
+}
+
+func (x *Load) GetDormantAllocationCount() uint32 {
+	if x != nil {
+		return x.DormantAllocationCount
 	}
 	return 0
 }
@@ -381,6 +390,8 @@ type Path struct {
 	RateCap     int64  `protobuf:"varint,5,opt,name=rate_cap,json=rateCap,proto3" json:"rateCap,omitempty"`
 	IceUfrag    string `protobuf:"bytes,6,opt,name=ice_ufrag,json=iceUfrag,proto3" json:"iceUfrag,omitempty"`
 	IcePassword string `protobuf:"bytes,7,opt,name=ice_password,json=icePassword,proto3" json:"icePassword,omitempty"`
+	// A peer of the session has gone, so the path needs capacity only for the traffic that it has.
+	PeerAbsent bool `protobuf:"varint,8,opt,name=peer_absent,json=peerAbsent,proto3" json:"peerAbsent,omitempty"`
 }
 
 func (x *Path) Reset() {
@@ -436,6 +447,13 @@ func (x *Path) GetIcePassword() string {
 		return x.IcePassword
 	}
 	return ""
+}
+
+func (x *Path) GetPeerAbsent() bool {
+	if x != nil {
+		return x.PeerAbsent
+	}
+	return false
 }
 
 func (m *Report) CloneVT() *Report {
@@ -495,6 +513,7 @@ func (m *Load) CloneVT() *Load {
 	r.StandbyPathCount = m.StandbyPathCount
 	r.ActivePathCount = m.ActivePathCount
 	r.StartingPathCount = m.StartingPathCount
+	r.DormantAllocationCount = m.DormantAllocationCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -574,6 +593,7 @@ func (m *Path) CloneVT() *Path {
 	r.RateCap = m.RateCap
 	r.IceUfrag = m.IceUfrag
 	r.IcePassword = m.IcePassword
+	r.PeerAbsent = m.PeerAbsent
 	r.Key = protobuf_go_lite.CloneBytes(m.Key)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -687,6 +707,9 @@ func (this *Load) EqualVT(that *Load) bool {
 		return false
 	}
 	if this.StartingPathCount != that.StartingPathCount {
+		return false
+	}
+	if this.DormantAllocationCount != that.DormantAllocationCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -811,6 +834,9 @@ func (this *Path) EqualVT(that *Path) bool {
 		return false
 	}
 	if this.IcePassword != that.IcePassword {
+		return false
+	}
+	if this.PeerAbsent != that.PeerAbsent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1020,6 +1046,11 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.DormantAllocationCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.DormantAllocationCount))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.StartingPathCount != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StartingPathCount))
@@ -1262,6 +1293,11 @@ func (m *Path) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.PeerAbsent {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.PeerAbsent)
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.IcePassword) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.IcePassword)
 		i--
@@ -1354,6 +1390,7 @@ func (m *Load) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StandbyPathCount)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ActivePathCount)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StartingPathCount)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.DormantAllocationCount)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1423,6 +1460,7 @@ func (m *Path) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.RateCap)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.IceUfrag)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.IcePassword)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.PeerAbsent)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1767,6 +1805,15 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StartingPathCount = 0
 			m.StartingPathCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DormantAllocationCount", wireType)
+			}
+			m.DormantAllocationCount = 0
+			m.DormantAllocationCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
@@ -2137,6 +2184,16 @@ func (m *Path) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.IcePassword = v
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerAbsent", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.PeerAbsent = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

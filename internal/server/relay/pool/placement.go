@@ -207,7 +207,8 @@ func (r *relay) getGuaranteedShare(now time.Time) float64 {
 // getAllocationShare returns the share of the allocation limit that the paths, and
 // one more, need. A path has at least one allocation once it is used.
 func (r *relay) getAllocationShare(now time.Time) float64 {
-	count := max(r.countActivePaths(now)+r.countStandbyPaths(now), int64(r.load.GetAllocationCount()))
+	allocationCount := int64(r.load.GetAllocationCount()) - int64(r.load.GetDormantAllocationCount())
+	count := max(r.countActivePaths(now)+r.countStandbyPaths(now), allocationCount)
 	return float64(count+1) / float64(r.hello.MaxAllocations)
 }
 

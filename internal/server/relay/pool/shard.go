@@ -38,6 +38,8 @@ type Path struct {
 	Username string
 	Password string
 	Standby  bool
+	// PeerAbsent releases the capacity of a path whose session has lost a peer. Its credential stays valid.
+	PeerAbsent bool
 	// RateCap is [Placement.RateCap]. 0 selects the relay's maximum.
 	RateCap int64
 	// ICEUfrag and ICEPassword are optional, and belong to the peer that holds the
@@ -141,6 +143,7 @@ func (s *Shard) encodeReservationLocked(sessionID, relayID string) *control.Rese
 				Username:    path.Username,
 				Key:         stun.NewLongTermIntegrity(path.Username, control.Realm, path.Password),
 				Standby:     path.Standby,
+				PeerAbsent:  path.PeerAbsent,
 				RateCap:     path.RateCap,
 				IceUfrag:    path.ICEUfrag,
 				IcePassword: path.ICEPassword,

@@ -145,6 +145,7 @@ func (s *session) buildReservation() pool.Reservation {
 			Username:    config.Username,
 			Password:    config.Password,
 			Standby:     !path.InUse,
+			PeerAbsent:  s.status == wire.Status_ABSENT,
 			RateCap:     int64(path.MaxRate),
 			ICEUfrag:    placement.IceUfrag,
 			ICEPassword: placement.IcePassword,

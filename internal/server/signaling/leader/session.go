@@ -104,7 +104,10 @@ func (s *session) reconcile() {
 		}
 	}
 	s.trackPicture(now)
-	s.updateStatus(now)
+	wasAbsent := s.status == wire.Status_ABSENT
+	if s.updateStatus(now); wasAbsent != (s.status == wire.Status_ABSENT) {
+		s.updateReservation()
+	}
 	s.updateRow(now)
 	if s.state.HasEnded() {
 		s.shard.timers.Schedule(&s.timer, now.Add(unloadDelay))
