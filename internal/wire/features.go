@@ -14,10 +14,12 @@ const (
 	FeatureMessageReceipts Features = 1 << 2
 	// FeatureBlindSending is video without acknowledgements on a long route, and the deferred wait that admits it.
 	FeatureBlindSending Features = 1 << 3
+	// FeatureIntentReceipts is the receipt for an intent in a heartbeat, and the parts of a large intent.
+	FeatureIntentReceipts Features = 1 << 4
 )
 
 // SupportedFeatures is the set of this release.
-const SupportedFeatures = FeatureBlindSending | FeatureMessageReceipts | FeatureSpeechRepair
+const SupportedFeatures = FeatureBlindSending | FeatureIntentReceipts | FeatureMessageReceipts | FeatureSpeechRepair
 
 // Has reports whether f contains all of features.
 func (f Features) Has(features Features) bool { return f&features == features }

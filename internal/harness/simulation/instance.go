@@ -89,11 +89,10 @@ func (i *instance) startEngine() error {
 	config, video := i.peer.session.config, i.simulator.config.video
 	// The chunk store's own ID is not seeded, so the disk's name replaces it.
 	_, startCount := i.stored.GetIdentity()
+	storeID := fmt.Sprint("disk-", slices.Index(i.peer.disks, i.peer.getDisk())+1)
 	i.engine, err = engine.New(i.getTime(), engine.Config{
 		Role: i.peer.role, NodeURLs: i.simulator.cluster.listURLs(), Token: i.issueToken(), State: state,
-		Instance: &wire.Instance{
-			Id: i.simulator.Random.Uint64() | 1, StoreId: fmt.Sprint("disk-", i.diskNumber), StartCount: startCount,
-		},
+		Instance:      &wire.Instance{Id: i.simulator.Random.Uint64() | 1, StoreId: storeID, StartCount: startCount},
 		ClockOriginMs: i.simulator.getWallTime().Add(i.wallClockOffset - i.getTime()).UnixMilli(),
 		Video: engine.VideoConfig{
 			Disabled: config.isVideoDisabled, FrameRate: int(math.Ceil(video.FPS)),
@@ -146,7 +145,7 @@ func (i *instance) logf(format string, arguments ...any) {
 
 func (i *instance) issueToken() string {
 	issued, err := i.simulator.cluster.keys.Issue(i.peer.session.id, token.Role(formatRole(i.peer.role)),
-		i.simulator.getWallTime(), tokenLifetime)
+		i.simulator.getWallTime().Add(-i.peer.tokenAge), tokenLifetime)
 	checkError(err)
 	return issued
 }

@@ -11,7 +11,8 @@ import (
 // SendAudio sends packet, unless the user is muted or has been since earliestAt, the earliest start of its capture.
 func (e *Engine) SendAudio(now time.Duration, packet wire.AudioPacket, earliestAt time.Duration) {
 	e.localAudio.RecordPacket(now)
-	if e.isAdmitted() && !e.intents.GetLocal().Muted && !e.localAudio.WasMutedSince(earliestAt) {
+	isMuted := e.intents.GetLocal().Muted || e.localAudio.WasMutedSince(earliestAt)
+	if e.isAdmitted() && !isMuted && !e.intents.GetRemote().GetLeft() {
 		e.plane.SendAudio(now, packet)
 	}
 }
@@ -32,7 +33,8 @@ func (e *Engine) HandleAudioOverflow() { e.playout.HandleDroppedPackets(e.now, 1
 // deliverAudio passes on the packets that the other user's choice and the local delay bound allow.
 func (e *Engine) deliverAudio(work dataplane.Output) {
 	// A repaired stream has nothing from a mute, and its backlog can overtake the unmute that preceded it.
-	if e.intents.GetRemote().GetMuted() && !e.plane.GetRemoteFeatures().Has(wire.FeatureSpeechRepair) {
+	isMuted := e.intents.GetRemote().GetMuted() && !e.plane.GetRemoteFeatures().Has(wire.FeatureSpeechRepair)
+	if isMuted || e.lifecycle != running {
 		return
 	}
 	droppedCount := work.SkippedAudioCount
@@ -41,14 +43,15 @@ func (e *Engine) deliverAudio(work dataplane.Output) {
 		// The bound of an age includes the least delays of both directions.
 		age, roundTrip := e.control.PeekAge(e.now, packet.CapturedAt), e.getRoundTrip()
 		if age == clock.Never {
-			age = roundTrip
+			age = min(roundTrip, assumedRoundTrip)
 		}
 		// A lasting delay counts as distance, or a slower route would drop all speech.
 		if age-roundTrip-e.delivery.QueueDelay > e.config.MaxAudioDelay {
 			droppedCount++
 			continue
 		}
-		e.playout.HandlePacket(e.now, age-roundTrip/2)
+		// The only sample of a new route may have been held by the link, together with this packet.
+		e.playout.HandlePacket(e.now, age-min(roundTrip, e.control.GetRecentRoundTrip())/2)
 		e.output.PlayAudio(packet)
 	}
 	e.playout.HandleDroppedPackets(e.now, droppedCount)

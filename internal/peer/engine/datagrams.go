@@ -45,15 +45,19 @@ func (e *Engine) handleControl(path wire.PathID, epoch wire.Epoch, encoded []byt
 		// The time of a picture is no evidence, and holds under any epoch.
 		e.handlePictureAge(message.Heartbeat)
 	}
-	if !isNewest || message.Heartbeat == nil || !e.acceptEpoch(epoch) {
+	if !isNewest || message.Heartbeat == nil {
+		return
+	}
+	isCurrent := e.acceptEpoch(epoch)
+	if isCurrent || e.isAnnouncingLeave() && epoch == e.authority.GetEpoch() {
+		e.handleAnnouncement(message.Heartbeat)
+	}
+	if !isCurrent {
 		return
 	}
 	if isAnswer {
 		// Probes of idle routes carry heartbeats too, so the best route names the path.
 		e.monitor.RecordHeartbeatAnswer(e.now, cmp.Or(e.delivery.Route.Path, path))
-	}
-	if e.intents.HandleAnnouncement(message.Heartbeat.Intent) {
-		e.applyIntents()
 	}
 	e.speakers.isRemoteStalled = message.Heartbeat.SpeakerStalled
 	if message.Heartbeat.HasAudio {
@@ -67,11 +71,20 @@ func (e *Engine) handleControl(path wire.PathID, epoch wire.Epoch, encoded []byt
 	}
 }
 
+func (e *Engine) handleAnnouncement(heartbeat *wire.Heartbeat) {
+	hasChanged, needsAnswer := e.intents.HandleHeartbeat(heartbeat)
+	if hasChanged {
+		e.applyIntents()
+	}
+	if needsAnswer {
+		e.control.RequestHeartbeat()
+	}
+}
+
 // buildControl implements dataplane.Config.BuildControl.
 func (e *Engine) buildControl(now time.Duration) []byte {
 	heartbeat := wire.Heartbeat{
-		Intent: e.intents.GetUncommitted(), VideoFault: e.findLocalVideoFault(), HasAudio: e.localAudio.HasSource(),
-		SpeakerStalled: e.isLocalSpeakerStalled(),
+		VideoFault: e.findLocalVideoFault(), HasAudio: e.localAudio.HasSource(), SpeakerStalled: e.isLocalSpeakerStalled(),
 	}
 	if e.config.Role == wire.Role_FIELD {
 		heartbeat.FrameIntervalMs = uint32(e.source.GetFrameInterval().Milliseconds())
@@ -82,7 +95,9 @@ func (e *Engine) buildControl(now time.Duration) []byte {
 	e.fillPictureAge(now, &heartbeat)
 	message := wire.Control{Heartbeat: &heartbeat, Features: uint32(wire.SupportedFeatures | e.driverFeatures)}
 	e.authority.FillControl(&message)
-	return e.control.EncodeControl(now, &message)
+	message.Probe = e.control.BuildProbe(now)
+	e.intents.FillHeartbeat(&heartbeat, wire.MaxControlSize-message.SizeVT(), e.plane.GetRemoteFeatures())
+	return e.control.EncodeControl(&message)
 }
 
 // advanceDataPlane passes the plane's due work to the driver.

@@ -46,8 +46,8 @@ var (
 type Engine struct {
 	config Config
 	output Output
-	// now is the time of the call in progress.
-	now time.Duration
+	// now is the time of the call in progress, and startedAt that of New.
+	now, startedAt time.Duration
 
 	channel   *channel.Channel
 	authority *authority.Authority
@@ -92,6 +92,8 @@ type Engine struct {
 	// endReason and endDetail explain why lifecycle left running.
 	endReason wire.Reason
 	endDetail string
+	// leaveDeadline ends the announcement of a leave in the lifecycle confirming.
+	leaveDeadline time.Duration
 	// operationCount is the number of outstanding disk operations. EngineStopped follows the last one.
 	operationCount int
 }
@@ -104,7 +106,8 @@ const (
 	// leaving has stopped media and recovery. Signaling continues, so that the leave can still be committed
 	// and the outcomes of the transfers can arrive.
 	leaving
-	// confirming follows the registry's end of the session. Signaling continues until the transfers have their outcomes.
+	// confirming follows the registry's end of the session. It lasts until the transfers have their outcomes,
+	// and while a leave is announced.
 	confirming
 	// stopped has released everything. Another instance can resume the session.
 	stopped
@@ -123,7 +126,8 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 	}
 	random := rand.New(rand.NewPCG(config.Instance.Id, config.Instance.StartCount))
 	engine := &Engine{
-		config: config, output: output, now: now, state: newPersistentState(state), outcomes: newOutcomeState(config, state),
+		config: config, output: output, now: now, startedAt: now,
+		state: newPersistentState(state), outcomes: newOutcomeState(config, state),
 		channel: channel.New(output, random, config.NodeURLs, &wire.Hello{
 			ProtocolVersion: wire.ProtocolVersion, Token: config.Token,
 			Instance: config.Instance, SessionKnown: state.SessionKnown,
@@ -182,10 +186,13 @@ func (e *Engine) Advance(now time.Duration) time.Duration {
 	deadline := now + maxAdvanceInterval
 	e.adoptDueGrant()
 	e.advanceDataPlane()
-	if e.isAdmitted() {
+	switch {
+	case e.isAdmitted():
 		deadline = min(deadline, e.advanceRecovery(), e.control.GetDeadline(), e.getDataPlaneDeadline())
-	} else if e.lifecycle == running {
+	case e.lifecycle == running:
 		e.requestJoin()
+	default:
+		deadline = min(deadline, e.advanceLeave())
 	}
 	e.submitFreezes()
 	e.submitIntent()

@@ -72,7 +72,7 @@ func (e *Engine) adoptDueGrant() {
 		e.forgetRemoteInstance()
 	}
 	e.synchronizePaths()
-	if grant.Epoch != previous.GetEpoch() && e.isAdmitted() {
+	if grant.Epoch != previous.GetEpoch() && e.usesPaths() {
 		e.enterEpoch(grant)
 	}
 }

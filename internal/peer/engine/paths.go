@@ -76,7 +76,7 @@ func (e *Engine) SetMeteredFilesAllowed(allowed bool) { e.plane.SetMeteredFilesA
 // synchronizePaths makes the open paths those of the grant in force.
 func (e *Engine) synchronizePaths() {
 	var grant *wire.Grant
-	if e.isAdmitted() {
+	if e.usesPaths() {
 		grant = e.authority.GetGrant()
 	}
 	if e.paths.Synchronize(e.now, grant, e.authority.GetNewest()) {

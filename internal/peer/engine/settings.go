@@ -17,7 +17,9 @@ func (e *Engine) ApplyAction(now time.Duration, action *wire.Action) error {
 	if e.lifecycle != running {
 		return ErrEnded
 	}
-	e.now = now
+	if e.now = now; e.authority.GetGeneration() == 0 {
+		action.ChosenAtMs = e.getDeviceTimeMs(now)
+	}
 	e.intents.Apply(action)
 	e.state.markChanged()
 	e.applyIntents()
@@ -31,21 +33,41 @@ func (e *Engine) applyIntents() {
 	e.plane.SetIntent(
 		slices.Concat(local.PausedTransfers, remote.GetPausedTransfers()),
 		slices.Concat(local.CancelledTransfers, remote.GetCancelledTransfers()))
-	e.source.SetPaused(e.now, !e.intents.IsVideoEnabled())
-	if !e.intents.IsVideoEnabled() {
+	// The other peer's leave only stops the media: the registry alone ends the session.
+	isVideoStopped := !e.intents.IsVideoEnabled() || remote.GetLeft()
+	if e.source.SetPaused(e.now, isVideoStopped); isVideoStopped {
 		e.sink.DiscardEvidence()
 		e.plane.RestartVideo(e.now)
 	}
-	if e.localAudio.SetMuted(e.now, local.Muted); local.Muted {
+	if e.localAudio.SetMuted(e.now, local.Muted); local.Muted || remote.GetLeft() {
 		e.plane.DiscardAudio()
 	}
 	if local.Left {
+		e.plane.StopPayloads()
 		e.end(leaving, wire.Reason_USER_LEFT, "")
 	}
 }
 
 func (e *Engine) submitIntent() {
-	if uncommitted := e.intents.GetUncommitted(); uncommitted != nil {
-		e.submit(slotIntent, &wire.Request{Operation: &wire.Request_SetIntent{SetIntent: uncommitted}})
+	if uncommitted := e.intents.GetUncommitted(); uncommitted != nil && e.channel.IsFree(e.now, slotIntent) {
+		submitted := uncommitted.CloneVT()
+		submitted.SubmittedAtMs = e.freezes.ConvertToUnixMs(e.now)
+		e.submit(slotIntent, &wire.Request{Operation: &wire.Request_SetIntent{SetIntent: submitted}})
 	}
+}
+
+// discardOverriddenActions takes the intent that the registry holds at this instance's registration. Only the intent's
+// age is used, so the device's clock need not be right. If that is unknown, only this instance's actions count as later.
+func (e *Engine) discardOverriddenActions(committed *wire.Intent) {
+	submittedAtMs, nowMs := e.getDeviceTimeMs(e.startedAt), e.getDeviceTimeMs(e.now)
+	ageMs := e.freezes.ConvertToUnixMs(e.now) - committed.GetSubmittedAtMs()
+	if committed.GetSubmittedAtMs() != 0 && ageMs >= 0 {
+		submittedAtMs = nowMs - ageMs
+	}
+	e.intents.DiscardOverridden(committed, submittedAtMs, nowMs)
+}
+
+// getDeviceTimeMs returns the Unix time of instant on this device's wall clock.
+func (e *Engine) getDeviceTimeMs(instant time.Duration) int64 {
+	return e.config.ClockOriginMs + instant.Milliseconds()
 }

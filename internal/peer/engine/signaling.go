@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/channel"
@@ -116,7 +117,12 @@ func (e *Engine) handleUpdate(update *wire.Update) {
 		config.IsRemoteBrowser = e.remoteInstance.GetIsBrowser()
 	}
 	e.paths.AddConfigs(update.PathConfigs)
-	if previous := e.authority.GetNewest(); e.authority.HandleRegistryGrant(update.Grant, e.getAdoptionTime(update.Grant)) {
+	grant := update.Grant
+	if update.EndReason != wire.Reason_NO_REASON && e.isAnnouncingLeave() {
+		// The final grant would close the paths.
+		grant, e.leaveDeadline = nil, cmp.Or(e.leaveDeadline, e.now+leaveAnnouncementTimeout)
+	}
+	if previous := e.authority.GetNewest(); e.authority.HandleRegistryGrant(grant, e.getAdoptionTime(grant)) {
 		e.handleNewestGrant(previous)
 	}
 	if len(update.PathConfigs) > 0 {
@@ -139,6 +145,9 @@ func (e *Engine) handlePeer(peer *wire.Peer) {
 		e.intents.HandleRemotePeer(peer)
 		e.remoteInstance = peer.Instance
 	case peer.Instance.GetId() == e.config.Instance.Id:
+		if generation == 0 {
+			e.discardOverriddenActions(peer.Intent)
+		}
 		e.authority.HandleRegistration(peer)
 		e.intents.HandleLocalPeer(peer)
 		e.state.SessionKnown, e.channel.Hello.SessionKnown = true, true
@@ -153,7 +162,7 @@ func (e *Engine) advanceChannel() time.Duration {
 	media := e.getMediaState()
 	e.channel.SetMedia(e.now, media, e.delivery.Uplink)
 	var signal *wire.Signal
-	if e.isAdmitted() && e.channel.IsResponsive(e.now) {
+	if e.usesPaths() && e.lifecycle < confirming && e.channel.IsResponsive(e.now) {
 		isStalled := e.authority.IsSettled() && (media == channel.MediaAbsent || media == channel.MediaSilent)
 		signal = e.signals.TakeSignal(e.now, e.getRoundTrip(), isStalled)
 		e.control.FillSignal(e.now, signal)

@@ -59,7 +59,7 @@ func (e *Engine) findAudioOrFileFault() wire.Reason {
 func (e *Engine) findServerDelay() wire.Reason {
 	admission := e.channel.GetResult(slotAdmittedBegin)
 	switch {
-	case e.authority.IsPeerAbsent() || e.isPeerClosed():
+	case e.authority.IsPeerAbsent() || e.isPeerClosed() || e.intents.GetRemote().GetLeft():
 		return wire.Reason_PEER_ABSENT
 	case e.channel.LacksRelay(slotAdmittedBegin):
 		return wire.Reason_RELAY_UNAVAILABLE

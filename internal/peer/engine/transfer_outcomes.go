@@ -55,7 +55,7 @@ func (e *Engine) endTransfers() {
 
 // handleSessionEnd follows each update of a session that has ended.
 func (e *Engine) handleSessionEnd(reason wire.Reason) {
-	if !e.outcomes.confirmer.IsPending() {
+	if !e.outcomes.confirmer.IsPending() && !e.isAnnouncingLeave() {
 		e.end(sessionEnded, reason, "")
 	} else if e.lifecycle < confirming {
 		e.outcomes.deadline = e.now + maxConfirmationTime
@@ -78,10 +78,10 @@ func (e *Engine) submitConfirmation() {
 func (e *Engine) advanceConfirmation() time.Duration {
 	e.advanceDataPlane()
 	deadline := min(e.outcomes.deadline, e.channel.GetHeardAt()+confirmationSilenceTimeout)
-	if e.now >= deadline || !e.outcomes.confirmer.IsPending() {
+	if e.now >= deadline || !e.outcomes.confirmer.IsPending() && !e.isAnnouncingLeave() {
 		e.end(sessionEnded, e.endReason, "")
 		return clock.Never
 	}
 	e.publishChanges()
-	return min(deadline, e.now+maxAdvanceInterval, e.advanceChannel())
+	return min(deadline, e.now+maxAdvanceInterval, e.advanceLeave(), e.advanceChannel())
 }

@@ -2,6 +2,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/health"
@@ -16,6 +17,8 @@ const (
 	// heartbeatSlack is how early a heartbeat may leave together with other work, which
 	// saves a packet and a wake-up. It exceeds the gap between frames at 15 a second.
 	heartbeatSlack = 70 * time.Millisecond
+	// recentProbeCount is more answers than a link can hold during one outage, and about 10 s without one.
+	recentProbeCount = 32
 )
 
 // Exchange belongs to one instance of the other peer.
@@ -27,6 +30,8 @@ type Exchange struct {
 	newestAge                 time.Duration
 	heartbeatDueAt            time.Duration
 	buffer                    []byte
+	// recentRoundTrips holds the newest recentProbeCount samples.
+	recentRoundTrips []time.Duration
 }
 
 // NewExchange returns an Exchange whose clock may have stopped for the total that getPossibleSleep returns.
@@ -49,13 +54,13 @@ func (x *Exchange) TakeHeartbeat(now time.Duration) bool {
 // GetDeadline returns when the next heartbeat is due.
 func (x *Exchange) GetDeadline() time.Duration { return x.heartbeatDueAt }
 
-// EncodeControl adds a probe to message and encodes it. The result is valid until the next call.
-func (x *Exchange) EncodeControl(now time.Duration, message *wire.Control) []byte {
-	message.Probe = x.routeProbes.BuildProbe(now, x.getPossibleSleep())
-	if message.SizeVT() > wire.MaxControlSize {
-		// An intent that lists many transfers travels through the registry alone.
-		message.Heartbeat.Intent = nil
-	}
+// BuildProbe returns the probe of a control message that leaves at now.
+func (x *Exchange) BuildProbe(now time.Duration) *wire.Probe {
+	return x.routeProbes.BuildProbe(now, x.getPossibleSleep())
+}
+
+// EncodeControl encodes message. The result is valid until the next call.
+func (x *Exchange) EncodeControl(message *wire.Control) []byte {
 	x.buffer = append(x.buffer[:0], make([]byte, message.SizeVT())...)
 	// Marshaling fails only if the buffer is too small.
 	_, _ = message.MarshalToSizedBufferVT(x.buffer)
@@ -105,6 +110,8 @@ func (x *Exchange) handleProbe(now time.Duration, tracker *probe.Tracker, messag
 	if x.minRoundTrip == 0 || sample.RoundTrip < x.minRoundTrip {
 		x.minRoundTrip = sample.RoundTrip
 	}
+	x.recentRoundTrips = append(x.recentRoundTrips, sample.RoundTrip)
+	x.recentRoundTrips = slices.Delete(x.recentRoundTrips, 0, max(len(x.recentRoundTrips)-recentProbeCount, 0))
 	return true, true
 }
 
@@ -117,6 +124,14 @@ func (x *Exchange) checkSleep(now time.Duration) {
 
 // GetMinRoundTrip returns the shortest round trip of any probe, or 0.
 func (x *Exchange) GetMinRoundTrip() time.Duration { return x.minRoundTrip }
+
+// GetRecentRoundTrip returns the shortest round trip of the newest probes, or clock.Never.
+func (x *Exchange) GetRecentRoundTrip() time.Duration {
+	if len(x.recentRoundTrips) == 0 {
+		return clock.Never
+	}
+	return slices.Min(x.recentRoundTrips)
+}
 
 // PeekAge is MeasureAge for a timestamp that may run ahead of the other peer's clock, as a sound device's
 // does. It draws no conclusion about the clocks from it.

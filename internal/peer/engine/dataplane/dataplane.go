@@ -44,7 +44,7 @@ type Plane struct {
 	// report keeps its memory between packets.
 	report packet.Report
 
-	meteredFilesAllowed bool
+	meteredFilesAllowed, isPayloadStopped bool
 	// nextBurstAt is when waiting payload may leave, as of the last Poll.
 	nextBurstAt, nextQueryAt time.Duration
 	// sufficientRateAt is when the routes last offered the minimum bitrate, and plannedAt the time of the last plan.
@@ -139,6 +139,9 @@ func (p *Plane) Rejoin(now time.Duration) {
 	p.videoReceiver = video.Receiver{}
 	p.feedback.receivedStatusNumber = 0
 }
+
+// StopPayloads leaves only controls, probes and reports to be sent, for good.
+func (p *Plane) StopPayloads() { p.isPayloadStopped = true }
 
 // RequestControl makes the next Poll send a control on the best route.
 func (p *Plane) RequestControl() { p.feedback.isControlDue = true }
@@ -237,5 +240,5 @@ func (p *Plane) rankRoutes(now time.Duration) {
 // canSend reports whether payload may leave, as of the last ranking.
 func (p *Plane) canSend() bool {
 	best := p.routes.GetBest()
-	return p.epoch != 0 && best != nil && !best.IsSilent()
+	return p.epoch != 0 && best != nil && !best.IsSilent() && !p.isPayloadStopped
 }

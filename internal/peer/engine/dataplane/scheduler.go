@@ -19,7 +19,9 @@ const (
 
 // sendPayloads sends what the routes take now, in order of priority.
 func (p *Plane) sendPayloads() {
-	p.nextBurstAt = clock.Never
+	if p.nextBurstAt = clock.Never; p.isPayloadStopped {
+		return
+	}
 	best := p.routes.GetBest()
 	p.advanceBlindSending()
 	p.sendSpeech()

@@ -72,20 +72,21 @@ type Verdict struct {
 // SetRoundTrip states the round trip between the peers, without queueing.
 func (m *Monitor) SetRoundTrip(roundTrip time.Duration) { m.roundTrip = roundTrip }
 
-// getAcknowledgementTimeout grows beyond one satellite hop, because a new transfer or epoch
-// needs two round trips for its first acknowledgement.
+// getAcknowledgementTimeout is that of files. It grows beyond one satellite hop, because a new transfer or epoch
+// needs two round trips for its first acknowledgement. Frames or heartbeats still show a dead link in time.
 func (m *Monitor) getAcknowledgementTimeout() time.Duration {
 	return max(acknowledgementTimeout, m.roundTrip*5/2)
 }
 
-// SetExpected declares the active streams. Heartbeats count only without video.
+// SetExpected declares the active streams. Heartbeats count without video, and
+// until the first frame of resumed video, because the resume itself is no evidence.
 func (m *Monitor) SetExpected(now time.Duration, video, file bool) {
 	if video && !m.video.expected {
 		m.videoSustained, m.videoStartsBy = false, now+cadenceTimeout
 	}
 	m.video.setExpected(now, video, videoStartTimeout)
 	m.file.setExpected(now, file, m.getAcknowledgementTimeout())
-	m.heartbeat.expected = !video
+	m.heartbeat.expected = m.heartbeat.expected || !video
 }
 
 // FrameEvidence is a fresh decoded frame.
@@ -99,7 +100,7 @@ type FrameEvidence struct {
 // RecordFreshFrame records a fresh frame.
 func (m *Monitor) RecordFreshFrame(frame FrameEvidence) {
 	m.video.record(frame.At, frame.Timeout)
-	m.video.path = frame.Path
+	m.video.path, m.heartbeat.expected = frame.Path, m.heartbeat.expected && !m.video.expected
 	if m.videoSustained = frame.Sustained; frame.Sustained {
 		m.videoStartsBy = 0
 	}
@@ -107,13 +108,15 @@ func (m *Monitor) RecordFreshFrame(frame FrameEvidence) {
 
 // RecordFileProgress records newly acknowledged file bytes. path is 0 if there are none under this epoch.
 func (m *Monitor) RecordFileProgress(progressAt time.Duration, path wire.PathID) {
-	m.file.record(progressAt, m.getAcknowledgementTimeout())
-	m.file.path = path
+	m.file.evidenceAt = max(m.file.evidenceAt, progressAt)
+	// The deadline falls with the round trip, whose first sample may have been held by the link.
+	m.file.stallsAt, m.file.path = m.file.evidenceAt+m.getAcknowledgementTimeout(), path
 }
 
-// RecordHeartbeatAnswer records a heartbeat that answers one of this peer's.
+// RecordHeartbeatAnswer records a heartbeat that answers one of this peer's. Heartbeats
+// do not wait for each other, so the gap between answers is independent of the round trip.
 func (m *Monitor) RecordHeartbeatAnswer(now time.Duration, path wire.PathID) {
-	m.heartbeat.record(now, m.getAcknowledgementTimeout())
+	m.heartbeat.record(now, acknowledgementTimeout)
 	m.heartbeat.path = path
 }
 

@@ -25,6 +25,7 @@ type Tracker struct {
 	remoteCommitted   *wire.Intent
 	remoteGeneration  uint64
 	needsAnnouncement bool
+	receipts          receiptState
 	// taken holds local and remote as of the last TakeChange.
 	taken [2]*wire.Intent
 }
@@ -75,16 +76,35 @@ func (t *Tracker) Apply(action *wire.Action) {
 	if !action.Value && (action.Setting == wire.Setting_LEAVE || action.Setting == wire.Setting_CANCEL_TRANSFER) {
 		return
 	}
+	action.Generation = max(t.generation, t.committed.GetGeneration())
+	for _, earlier := range t.pending {
+		action.Generation = max(action.Generation, earlier.Generation)
+	}
 	t.pending = append(slices.DeleteFunc(t.pending, func(earlier *wire.Action) bool {
 		return earlier.Setting == action.Setting && earlier.Transfer == action.Transfer
 	}), action)
 	t.rebuild()
 }
 
+// DiscardOverridden precedes the first HandleLocalPeer. It drops each pending unmute and resume that is not known to be
+// later than committed, the registry's intent, which was submitted at submittedAtMs on the clock of Action.ChosenAtMs.
+// Actions that stop something stay: the other device never showed them, so its user has not chosen against them.
+func (t *Tracker) DiscardOverridden(committed *wire.Intent, submittedAtMs, nowMs int64) {
+	t.pending = slices.DeleteFunc(t.pending, func(action *wire.Action) bool {
+		isOtherDevice := committed.GetGeneration() > max(action.Generation, t.committed.GetGeneration())
+		// A time after nowMs shows that the device's clock has stepped back.
+		isLater := action.ChosenAtMs != 0 && submittedAtMs <= action.ChosenAtMs && action.ChosenAtMs <= nowMs
+		return !action.Value && isOtherDevice && !isLater
+	})
+}
+
 // HandleLocalPeer merges the registry's record of this instance.
 func (t *Tracker) HandleLocalPeer(peer *wire.Peer) {
 	if t.generation == 0 {
 		t.generation, t.committed = peer.Generation, peer.Intent
+		for _, action := range t.pending {
+			action.Generation, action.ChosenAtMs = t.generation, 0
+		}
 		t.rebuild()
 	} else if !t.local.IsNewerThan(peer.Intent) {
 		t.committed, t.pending = peer.Intent, nil
@@ -99,14 +119,16 @@ func (t *Tracker) HandleRemotePeer(peer *wire.Peer) {
 		t.remoteGeneration, t.remote, t.remoteCommitted = peer.Generation, nil, nil
 	}
 	if peer.Intent.IsNewerThan(t.remoteCommitted) {
-		t.remoteCommitted = peer.Intent
+		// Without its time, the record equals the announcement that preceded it.
+		t.remoteCommitted = peer.Intent.CloneVT()
+		t.remoteCommitted.SubmittedAtMs = 0
 	}
 	if !t.remote.IsNewerThan(t.remoteCommitted) {
 		t.setRemote(t.remoteCommitted)
 	}
 }
 
-// HandleAnnouncement takes the intent of the other peer's newest heartbeat, which is nil once it is committed, and
+// HandleAnnouncement takes the intent of the other peer's newest heartbeat, which may be nil, and
 // reports whether GetRemote has changed. It replaces any earlier announcement, so that a wrong one does not last.
 // The registry will never commit that of a replaced instance, so it is ignored.
 func (t *Tracker) HandleAnnouncement(announced *wire.Intent) bool {
@@ -121,7 +143,8 @@ func (t *Tracker) HandleAnnouncement(announced *wire.Intent) bool {
 }
 
 // RequireAnnouncement returns to the registry's record of the other peer unless its next heartbeat has an intent.
-func (t *Tracker) RequireAnnouncement() { t.needsAnnouncement = true }
+// The other peer does the same, so its receipts no longer hold.
+func (t *Tracker) RequireAnnouncement() { t.needsAnnouncement, t.receipts = true, receiptState{} }
 
 func (t *Tracker) setRemote(remote *wire.Intent) {
 	if !remote.EqualVT(t.remote) {
@@ -144,6 +167,7 @@ func (t *Tracker) rebuild() {
 	local := &wire.Intent{}
 	if t.committed != nil {
 		local = t.committed.CloneVT()
+		local.SubmittedAtMs = 0
 	}
 	t.sequence++
 	local.Generation, local.Sequence, local.VideoDisabled = t.generation, t.sequence, t.videoDisabled

@@ -1,0 +1,25 @@
+# Bug 20: an old unmute overrode a newer mute
+
+**Found by** independent model testers, in the Go SDK and in a browser.
+
+**How it showed.** A user unmuted and resumed on an offline device, continued on a second one, muted and paused there, and later opened the
+first again. Camera and microphone went live.
+
+**Cause.** A new instance applied its store's pending actions over the registry's intent, whatever their order.
+
+**Fix.** An action now records the newest generation of its store. If the registry's intent has a higher one, another device has written it, and
+the first merge drops the pending unmutes and resumes, those of transfers too.
+
+Generations alone would also drop a choice that really is the newest: the user opens the old device while it is offline, and unmutes there.
+Such an action of an unregistered instance records the device's time, and each intent records the cluster's time of its submission. The merge
+compares the two ages, so the clocks need not agree. If the intent has no time, because a peer or node is of an earlier release,
+only the running instance's actions count as later.
+
+A pending mute, pause, cancel or leave is always kept. A replaced device that is cut off still accepts actions, so its mute may be the
+newest choice, and a needless mute is visible and harms nobody's privacy.
+
+**Cost.** `Action` and `Intent` have new fields, which earlier releases ignore. An unmute on a device that was already replaced, and did not know, must
+be repeated if the other device has made any choice.
+
+**Tests.** `TestOfflineUnmuteDoesNotUndoALaterMuteOnAnotherDevice` in `internal/harness/simulation`.
+`TestOfflineUnmuteUndoesAnEarlierMuteOnAnotherDevice` guards the opposite order.
