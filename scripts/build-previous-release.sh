@@ -1,12 +1,13 @@
 #!/usr/bin/env bash
 # Builds an earlier release from the git history into DIRECTORY, for the upgrade tests: galewright and its scenarios.
-# By default that is the previous release, which also gets the browser tests' testbed with that release's call page,
-# and today's test peer on that release's SDK.
+# By default that is the previous release. Each but the first also gets the browser tests' testbed with that release's
+# call page, and today's test peer on that release's SDK.
 # Usage: scripts/build-previous-release.sh [DIRECTORY [COMMIT]]
 #
 # Without DIRECTORY it only checks that the checkout has the history.
 set -euo pipefail
-previous_commit=a457f88
+first_commit=c525ea2
+previous_commit=bfc521f
 commit=${2:-$previous_commit}
 output_directory=${1:+$(realpath -m "$1")}
 cd "$(dirname "$0")/.."
@@ -23,7 +24,7 @@ trap 'rm -rf "$source_directory"' EXIT
 git archive "$commit" | tar -x -C "$source_directory"
 cp -r "$source_directory/scenarios" "$output_directory/"
 packages=(./cmd/galewright)
-if [[ $commit == "$previous_commit" ]]; then
+if [[ $commit != "$first_commit" ]]; then
   cp -r test/deployment/upgradepeer "$source_directory/test/deployment/"
   packages+=(./internal/harness/testbed ./test/deployment/upgradepeer)
 fi

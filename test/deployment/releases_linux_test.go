@@ -21,7 +21,8 @@ type release string
 
 const (
 	currentRelease  release = "."
-	previousRelease release = "previous"
+	previousRelease release = "bfc521f"
+	secondRelease   release = "a457f88"
 	firstRelease    release = "c525ea2"
 	// buildFailureName holds the output of a failed build, so that only the upgrade tests fail.
 	buildFailureName = "build-failure.txt"
@@ -34,7 +35,8 @@ func buildUpgradePrograms(directory string) {
 	const script = "../../scripts/build-previous-release.sh"
 	for _, command := range []*exec.Cmd{
 		exec.Command("go", "build", "-o", directory, "./upgradepeer"),
-		exec.Command(script, filepath.Join(directory, string(previousRelease))),
+		exec.Command(script, filepath.Join(directory, string(previousRelease)), string(previousRelease)),
+		exec.Command(script, filepath.Join(directory, string(secondRelease)), string(secondRelease)),
 		exec.Command(script, filepath.Join(directory, string(firstRelease)), string(firstRelease)),
 	} {
 		if output, err := command.CombinedOutput(); err != nil {
@@ -109,8 +111,12 @@ func TestUpgradeFromFirstReleaseIsRefusedUntilAllNodesStop(t *testing.T) {
 	require.Contains(t, string(output), "protocol_version is 1")
 }
 
-func TestUpgradeRestoresBackupOfPreviousRelease(t *testing.T) {
-	selectRelease(t, previousRelease)
+func TestUpgradeRestoresBackupOfPreviousRelease(t *testing.T) { checkRestore(t, previousRelease) }
+
+func TestUpgradeRestoresBackupOfSecondRelease(t *testing.T) { checkRestore(t, secondRelease) }
+
+func checkRestore(t *testing.T, earlier release) {
+	selectRelease(t, earlier)
 	c := startCluster(t)
 	c.createSession("idle")
 	calls := c.startCalls("before", 2)
@@ -129,7 +135,7 @@ func TestUpgradeRestoresBackupOfPreviousRelease(t *testing.T) {
 
 func TestUpgradeKeepsScenariosOfEarlierReleases(t *testing.T) {
 	selectRelease(t, currentRelease)
-	for _, r := range []release{firstRelease, previousRelease} {
+	for _, r := range []release{firstRelease, secondRelease, previousRelease} {
 		paths, err := filepath.Glob(r.getPath("scenarios/*.yaml"))
 		require.NoError(t, err)
 		require.NotEmpty(t, paths)

@@ -21,25 +21,28 @@ import (
 	"github.com/galewright/galewright/internal/server/registry"
 )
 
-const (
-	previousFormatVersion = 2
-	// largeFileSize is that of upgradepeer.
-	largeFileSize = 4 << 20
-)
+// largeFileSize is that of upgradepeer.
+const largeFileSize = 4 << 20
 
 func TestUpgradeFromPreviousReleaseStallsNoCall(t *testing.T) {
-	selectRelease(t, previousRelease)
+	checkRollingUpgrade(t, previousRelease, 3)
+}
+
+func TestUpgradeFromSecondReleaseStallsNoCall(t *testing.T) { checkRollingUpgrade(t, secondRelease, 2) }
+
+func checkRollingUpgrade(t *testing.T, earlier release, previousFormatVersion int) {
+	selectRelease(t, earlier)
 	c := startCluster(t)
 	var peers []*peerProcess
 	for index := range 8 {
-		releases, isRelayed := [2]release{previousRelease, currentRelease}, index >= 4
+		releases, isRelayed := [2]release{earlier, currentRelease}, index >= 4
 		peers = append(peers, c.startPeerProcess(index, "field", releases[index%2], isRelayed),
 			c.startPeerProcess(index, "expert", releases[index/2%2], isRelayed))
 	}
 	waitForPeerProgress(t, peers)
 
 	// A node can return to its previous release until the last one has been upgraded.
-	for _, r := range []release{currentRelease, previousRelease} {
+	for _, r := range []release{currentRelease, earlier} {
 		selectRelease(t, r)
 		c.nodes[0].restart()
 	}
@@ -82,7 +85,7 @@ func TestUpgradeFromPreviousReleaseStallsNoCall(t *testing.T) {
 	}
 
 	c.nodes[0].killProcess()
-	selectRelease(t, previousRelease)
+	selectRelease(t, earlier)
 	c.nodes[0].start()
 	require.Error(t, c.nodes[0].process.Wait())
 	require.Contains(t, c.nodes[0].readLog(), "a later release wrote the data directory")

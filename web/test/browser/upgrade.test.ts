@@ -18,7 +18,7 @@ async function listPreviousProcesses(environment: Environment, host: Role | "ser
   for (const id of await environment.network.listProcessIds(host)) {
     const path = `/proc/${id}/cmdline`;
     const [program = "", ...flags] = existsSync(path) ? readFileSync(path, "utf8").split("\0").slice(0, -1) : [];
-    if (dirname(program) === PREVIOUS_DIRECTORY) processes.set(id, flags);
+    if (dirname(dirname(program)) === PREVIOUS_DIRECTORY) processes.set(id, flags);
   }
   return processes;
 }
@@ -93,17 +93,23 @@ async function checkUpgrade(environment: Environment, order: Role[]): Promise<vo
 const BUILD_SCRIPT = "../scripts/build-previous-release.sh";
 const skip = spawnSync(BUILD_SCRIPT).status !== 0 && "this checkout lacks the git history of the previous release";
 
-void describe("an upgrade from the previous release", { ...PARALLEL, skip }, (): void => {
-  before((): void => void execFileSync(BUILD_SCRIPT, [PREVIOUS_DIRECTORY]));
+const RELEASES: string[] = ["bfc521f", "a457f88"];
+
+void describe("an upgrade", { ...PARALLEL, skip }, (): void => {
+  before((): void => {
+    for (const release of RELEASES) execFileSync(BUILD_SCRIPT, [join(PREVIOUS_DIRECTORY, release), release]);
+  });
   after((): void => rmSync(PREVIOUS_DIRECTORY, { recursive: true }));
 
-  for (const order of [
-    ["field", "expert"],
-    ["expert", "field"],
-  ] satisfies Role[][]) {
-    test(`keeps the call and its stored files through new nodes, then a new ${order.join(" and ")} page`, (): Promise<void> =>
-      Environment.run((environment: Environment): Promise<void> => checkUpgrade(environment, order), {
-        binaryDirectory: PREVIOUS_DIRECTORY,
-      }));
+  for (const release of RELEASES) {
+    for (const order of [
+      ["field", "expert"],
+      ["expert", "field"],
+    ] satisfies Role[][]) {
+      test(`from ${release} keeps the call and its stored files through new nodes, then a new ${order.join(" and ")} page`, (): Promise<void> =>
+        Environment.run((environment: Environment): Promise<void> => checkUpgrade(environment, order), {
+          binaryDirectory: join(PREVIOUS_DIRECTORY, release),
+        }));
+    }
   }
 });
