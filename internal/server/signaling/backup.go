@@ -24,7 +24,8 @@ func (n *Node) BackUpShard(ctx context.Context, shard replication.ShardID) ([]by
 }
 
 // RestoreShard commits a result of [Node.BackUpShard] to an empty shard, or returns [ErrRestoreRejected].
-// Its sessions skip every version and epoch that they may have used since. Repeating the call changes nothing.
+// Its sessions skip every version and epoch that they may have used since. Repeating the call continues
+// an interrupted restore, and changes nothing after a complete one.
 func (n *Node) RestoreShard(ctx context.Context, shard replication.ShardID, snapshot []byte) error {
 	if err := n.validateShard(shard); err != nil {
 		return err
@@ -33,7 +34,7 @@ func (n *Node) RestoreShard(ctx context.Context, shard replication.ShardID, snap
 		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
 	digest := sha256.Sum256(snapshot)
-	for offset := 0; offset < len(snapshot); offset += restoreChunkSize {
+	for offset := 0; offset < len(snapshot); {
 		end := min(offset+restoreChunkSize, len(snapshot))
 		call := &nodewire.Call{Operation: nodewire.Operation_RESTORE_SHARD, Restore: &registry.RestoreChunk{
 			Digest: digest[:], Offset: uint64(offset), Data: snapshot[offset:end], IsLast: end == len(snapshot),
@@ -45,6 +46,7 @@ func (n *Node) RestoreShard(ctx context.Context, shard replication.ShardID, snap
 		if result.Rejection != "" {
 			return fmt.Errorf("%w: shard %d: %s", ErrRestoreRejected, shard, result.Rejection)
 		}
+		offset = max(end, int(result.RestoredSize))
 	}
 	return nil
 }

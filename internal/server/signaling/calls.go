@@ -17,6 +17,7 @@ const (
 	// callTimeout ends a call whose context lasts longer. It spans many elections.
 	callTimeout = 5 * time.Second
 	// backupRetryInterval lets the largest shard arrive at 200 Mbit/s before its leader encodes it again.
+	// It also keeps copies of a restore's chunks from filling a slow link.
 	backupRetryInterval = 5 * time.Second
 	// minSendCount extends callTimeout for such a call.
 	minSendCount = 4
@@ -48,6 +49,25 @@ func (t *callTable) awaitResult(
 	}
 }
 
+// awaitGuardedResult is awaitResult for a call that changes state; see [nodewire.CallGuard].
+func (t *callTable) awaitGuardedResult(
+	ctx context.Context, send func(callID uint64, guard *nodewire.CallGuard),
+) (*nodewire.CallResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	deadline, _ := ctx.Deadline()
+	guard := &nodewire.CallGuard{OperationId: rand.Uint64()}
+	for {
+		result, err := t.awaitResult(ctx, callRetryInterval, func(callID uint64) {
+			guard.TimeoutMs = nodewire.ToMilliseconds(time.Until(deadline))
+			send(callID, guard)
+		})
+		if guard.Nonce = result.GetNonce(); guard.Nonce == 0 {
+			return result, err
+		}
+	}
+}
+
 func (t *callTable) deliverResult(result *nodewire.CallResult) {
 	if waiter, isWaiting := t.waiters.LoadAndDelete(result.Id); isWaiting {
 		waiter.(chan *nodewire.CallResult) <- result
@@ -56,15 +76,20 @@ func (t *callTable) deliverResult(result *nodewire.CallResult) {
 
 func (n *Node) callShard(
 	ctx context.Context, shard replication.ShardID, call *nodewire.Call,
-) (*nodewire.CallResult, error) {
-	retryInterval := callRetryInterval
-	if call.Operation == nodewire.Operation_BACK_UP_SHARD {
-		retryInterval = backupRetryInterval
-	}
-	result, err := n.calls.awaitResult(ctx, retryInterval, func(callID uint64) {
-		call.Id, call.Shard = callID, uint32(shard)
+) (result *nodewire.CallResult, err error) {
+	sendGuardedCall := func(callID uint64, guard *nodewire.CallGuard) {
+		call.Id, call.Shard, call.Guard = callID, uint32(shard), guard
 		(&nodewire.LeaderMessage{Call: call}).Send(n.mesh, n.replication.GetLeader(shard))
-	})
+	}
+	sendCall := func(callID uint64) { sendGuardedCall(callID, nil) }
+	switch call.Operation {
+	case nodewire.Operation_CREATE_SESSION, nodewire.Operation_END_SESSION:
+		result, err = n.calls.awaitGuardedResult(ctx, sendGuardedCall)
+	case nodewire.Operation_BACK_UP_SHARD, nodewire.Operation_RESTORE_SHARD:
+		result, err = n.calls.awaitResult(ctx, backupRetryInterval, sendCall)
+	default:
+		result, err = n.calls.awaitResult(ctx, callRetryInterval, sendCall)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("shard %d: %w", shard, err)
 	}

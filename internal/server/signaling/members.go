@@ -2,6 +2,8 @@ package signaling
 
 import (
 	"context"
+	"crypto/rand"
+	"time"
 
 	"github.com/galewright/galewright/internal/server/mesh"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
@@ -25,7 +27,10 @@ func (n *Node) GetStats() *Stats {
 // FetchStats returns the result of [Node.GetStats] on any member. This node
 // then lists that member's dead relays too, so that a restart does not forget them.
 func (n *Node) FetchStats(ctx context.Context, member mesh.NodeID) (*Stats, error) {
-	stats, err := n.callMember(ctx, member, nil)
+	result, err := n.calls.awaitResult(ctx, callRetryInterval, func(callID uint64) {
+		(&nodewire.GatewayMessage{StatsCallId: callID}).Send(n.mesh, member)
+	})
+	stats := result.GetStats()
 	for _, dead := range stats.GetDeadRelays() {
 		n.relays.AddDeadRelay(dead.Id, nodewire.ToDuration(dead.ReportAgeMs))
 	}
@@ -43,26 +48,22 @@ func (n *Node) FetchFreezeSummary(ctx context.Context, member mesh.NodeID, minut
 // SetDraining makes any member hand over its shards and sockets, or take them again.
 // It keeps its replicas. A restart ends the drain.
 func (n *Node) SetDraining(ctx context.Context, member mesh.NodeID, isDraining bool) error {
-	_, err := n.callMember(ctx, member, &isDraining)
+	_, err := n.calls.awaitGuardedResult(ctx, func(callID uint64, guard *nodewire.CallGuard) {
+		(&nodewire.GatewayMessage{StatsCallId: callID, SetDraining: &isDraining, Guard: guard}).Send(n.mesh, member)
+	})
 	return err
 }
 
 // IsDraining reports whether [Node.SetDraining] has drained this node.
 func (n *Node) IsDraining() bool { return n.isDraining.Load() }
 
-func (n *Node) callMember(ctx context.Context, member mesh.NodeID, setDraining *bool) (*Stats, error) {
-	result, err := n.calls.awaitResult(ctx, callRetryInterval, func(callID uint64) {
-		(&nodewire.GatewayMessage{StatsCallId: callID, SetDraining: setDraining}).Send(n.mesh, member)
-	})
-	return result.GetStats(), err
-}
-
 // handleOperatorMessage stays silent on a failure, and the caller repeats the call.
 func (n *Node) handleOperatorMessage(from mesh.NodeID, message *nodewire.GatewayMessage) {
 	switch {
 	case message.CallResult != nil:
 		n.calls.deliverResult(message.CallResult)
-	case message.SetDraining != nil && n.applyDraining(*message.SetDraining) != nil:
+	case message.SetDraining != nil:
+		n.handleDrainCall(from, message)
 	case message.FreezeMinuteCount != 0:
 		summary := n.leader.GetFreezeTrend().Summarize(n.GetClusterTime(), int(message.FreezeMinuteCount))
 		(&nodewire.GatewayMessage{CallResult: &nodewire.CallResult{Id: message.StatsCallId, Freezes: summary}}).Send(n.mesh, from)
@@ -70,6 +71,21 @@ func (n *Node) handleOperatorMessage(from mesh.NodeID, message *nodewire.Gateway
 		result := &nodewire.CallResult{Id: message.StatsCallId, Stats: n.GetStats()}
 		(&nodewire.GatewayMessage{CallResult: result}).Send(n.mesh, from)
 	}
+}
+
+func (n *Node) handleDrainCall(from mesh.NodeID, message *nodewire.GatewayMessage) {
+	n.drainMutex.Lock()
+	defer n.drainMutex.Unlock()
+	result := &nodewire.CallResult{Id: message.StatsCallId}
+	if isAdmitted, nonce := n.drainGuards.AdmitCall(message.Guard, time.Now(), rand.Reader); isAdmitted {
+		n.drainGuards.FinishCall(message.Guard)
+		if n.applyDraining(*message.SetDraining) != nil {
+			return
+		}
+	} else {
+		result.Nonce = nonce
+	}
+	(&nodewire.GatewayMessage{CallResult: result}).Send(n.mesh, from)
 }
 
 func (n *Node) applyDraining(isDraining bool) error {

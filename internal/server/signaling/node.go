@@ -47,6 +47,9 @@ type Node struct {
 	isDraining  atomic.Bool
 	isSaturated atomic.Bool
 
+	drainMutex  sync.Mutex // protects drainGuards, and orders changes of isDraining
+	drainGuards nodewire.GuardTable
+
 	// leader belongs to the replication node's goroutine.
 	leader      *leader.Leader
 	leaderStats atomic.Pointer[nodewire.LeaderStats]

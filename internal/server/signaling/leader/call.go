@@ -32,7 +32,30 @@ func (s *shard) handleCall(caller core.NodeID, call *nodewire.Call) {
 		s.confirmLeadership(sendResult)
 		return
 	}
-	s.proposeCommand(command, func(_ registry.Result, err error) { sendResult(err == nil) })
+	if isAdmitted, nonce := s.callGuards.AdmitCall(call.Guard, s.config.Clock.Now(), s.config.Random); isAdmitted {
+		s.proposeCommand(command, func(_ registry.Result, err error) {
+			s.callGuards.FinishCall(call.Guard)
+			sendResult(err == nil)
+		})
+	} else if nonce != 0 {
+		(&nodewire.GatewayMessage{CallResult: &nodewire.CallResult{Id: call.Id, Nonce: nonce}}).Send(s.config.Network, caller)
+	}
+}
+
+// restoreProgress is how much of an unfinished restore has been committed, as far as this term has seen.
+type restoreProgress struct {
+	digest string
+	size   uint64
+}
+
+func (p *restoreProgress) recordChunk(chunk *registry.RestoreChunk, isRejected bool) {
+	if p.digest != string(chunk.GetDigest()) {
+		*p = restoreProgress{digest: string(chunk.GetDigest())}
+	}
+	p.size = max(p.size, chunk.GetOffset()+uint64(len(chunk.GetData())))
+	if isRejected || chunk.GetIsLast() {
+		p.size = 0
+	}
 }
 
 func (s *shard) restoreChunk(caller core.NodeID, call *nodewire.Call) {
@@ -45,7 +68,8 @@ func (s *shard) restoreChunk(caller core.NodeID, call *nodewire.Call) {
 				s.loadSession(id).updateReservation()
 			}
 		}
-		answer := &nodewire.CallResult{Id: call.Id, Rejection: result.Message}
+		s.restore.recordChunk(call.Restore, result.Message != "")
+		answer := &nodewire.CallResult{Id: call.Id, Rejection: result.Message, RestoredSize: s.restore.size}
 		(&nodewire.GatewayMessage{CallResult: answer}).Send(s.config.Network, caller)
 	})
 }

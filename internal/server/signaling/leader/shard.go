@@ -48,6 +48,8 @@ type shard struct {
 	sweptAt             time.Time
 	// loadedSize is the sum of the sizes in sessions.
 	loadedSize int
+	callGuards nodewire.GuardTable
+	restore    restoreProgress
 }
 
 func newShard(leader *Leader, id core.ShardID, term uint64, replica *registry.Registry) *shard {

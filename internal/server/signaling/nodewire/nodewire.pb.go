@@ -302,6 +302,8 @@ type GatewayMessage struct {
 	StatsCallId uint64 `protobuf:"varint,3,opt,name=stats_call_id,json=statsCallId,proto3" json:"statsCallId,omitempty"`
 	// With stats_call_id: first starts or ends the node's drain.
 	SetDraining *bool `protobuf:"varint,4,opt,name=set_draining,json=setDraining,proto3,oneof" json:"setDraining,omitempty"`
+	// With set_draining.
+	Guard *CallGuard `protobuf:"bytes,5,opt,name=guard,proto3" json:"guard,omitempty"`
 	// With stats_call_id: asks for the freezes of this many minutes instead of the counters.
 	FreezeMinuteCount uint32 `protobuf:"varint,10,opt,name=freeze_minute_count,json=freezeMinuteCount,proto3" json:"freezeMinuteCount,omitempty"`
 }
@@ -338,6 +340,13 @@ func (x *GatewayMessage) GetSetDraining() bool {
 		return *x.SetDraining
 	}
 	return false
+}
+
+func (x *GatewayMessage) GetGuard() *CallGuard {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
 }
 
 func (x *GatewayMessage) GetFreezeMinuteCount() uint32 {
@@ -840,6 +849,7 @@ type Call struct {
 	SessionId     string                 `protobuf:"bytes,4,opt,name=session_id,json=sessionId,proto3" json:"sessionId,omitempty"`
 	Query         *ListQuery             `protobuf:"bytes,5,opt,name=query,proto3" json:"query,omitempty"`
 	Restore       *registry.RestoreChunk `protobuf:"bytes,6,opt,name=restore,proto3" json:"restore,omitempty"`
+	Guard         *CallGuard             `protobuf:"bytes,7,opt,name=guard,proto3" json:"guard,omitempty"`
 }
 
 func (x *Call) Reset() {
@@ -888,6 +898,52 @@ func (x *Call) GetRestore() *registry.RestoreChunk {
 		return x.Restore
 	}
 	return nil
+}
+
+func (x *Call) GetGuard() *CallGuard {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
+}
+
+// Keeps a delayed copy of a call from taking effect after its caller has a result or has given up. The call executes
+// only with the nonce that its recipient last issued for the operation, and only once. Earlier releases ignore it.
+type CallGuard struct {
+	unknownFields []byte
+	// Constant while the caller repeats the call with new nonces.
+	OperationId uint64 `protobuf:"fixed64,1,opt,name=operation_id,json=operationId,proto3" json:"operationId,omitempty"`
+	// The latest CallResult.nonce, or 0.
+	Nonce uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// How much longer the caller waits.
+	TimeoutMs uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeoutMs,omitempty"`
+}
+
+func (x *CallGuard) Reset() {
+	*x = CallGuard{}
+}
+
+func (*CallGuard) ProtoMessage() {}
+
+func (x *CallGuard) GetOperationId() uint64 {
+	if x != nil {
+		return x.OperationId
+	}
+	return 0
+}
+
+func (x *CallGuard) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *CallGuard) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
 }
 
 type ListQuery struct {
@@ -1002,8 +1058,12 @@ type CallResult struct {
 	// Why the registry rejected a chunk of a restore.
 	Rejection string `protobuf:"bytes,7,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// With summaries: the sort key after which further sessions may match, or empty.
-	Next    string         `protobuf:"bytes,8,opt,name=next,proto3" json:"next,omitempty"`
-	Freezes *FreezeSummary `protobuf:"bytes,15,opt,name=freezes,proto3" json:"freezes,omitempty"`
+	Next string `protobuf:"bytes,8,opt,name=next,proto3" json:"next,omitempty"`
+	// If not 0, the call was not executed. The caller repeats it under a new ID, with this nonce in its guard.
+	Nonce uint64 `protobuf:"fixed64,9,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// For a chunk of a restore: the bytes of the backup that the leader knows to be committed, or 0.
+	RestoredSize uint64         `protobuf:"varint,10,opt,name=restored_size,json=restoredSize,proto3" json:"restoredSize,omitempty"`
+	Freezes      *FreezeSummary `protobuf:"bytes,15,opt,name=freezes,proto3" json:"freezes,omitempty"`
 }
 
 func (x *CallResult) Reset() {
@@ -1066,6 +1126,20 @@ func (x *CallResult) GetNext() string {
 		return x.Next
 	}
 	return ""
+}
+
+func (x *CallResult) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *CallResult) GetRestoredSize() uint64 {
+	if x != nil {
+		return x.RestoredSize
+	}
+	return 0
 }
 
 func (x *CallResult) GetFreezes() *FreezeSummary {
@@ -1862,6 +1936,7 @@ func (m *GatewayMessage) CloneVT() *GatewayMessage {
 	r.Delivery = protobuf_go_lite.CloneVTValue(m.Delivery)
 	r.CallResult = protobuf_go_lite.CloneVTValue(m.CallResult)
 	r.SetDraining = protobuf_go_lite.ClonePtr(m.SetDraining)
+	r.Guard = protobuf_go_lite.CloneVTValue(m.Guard)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2050,6 +2125,7 @@ func (m *Call) CloneVT() *Call {
 	r.SessionId = m.SessionId
 	r.Query = protobuf_go_lite.CloneVTValue(m.Query)
 	r.Restore = protobuf_go_lite.CloneVTValue(m.Restore)
+	r.Guard = protobuf_go_lite.CloneVTValue(m.Guard)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2057,6 +2133,24 @@ func (m *Call) CloneVT() *Call {
 }
 
 func (m *Call) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *CallGuard) CloneVT() *CallGuard {
+	if m == nil {
+		return (*CallGuard)(nil)
+	}
+	r := new(CallGuard)
+	r.OperationId = m.OperationId
+	r.Nonce = m.Nonce
+	r.TimeoutMs = m.TimeoutMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *CallGuard) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -2093,6 +2187,8 @@ func (m *CallResult) CloneVT() *CallResult {
 	r.Id = m.Id
 	r.Rejection = m.Rejection
 	r.Next = m.Next
+	r.Nonce = m.Nonce
+	r.RestoredSize = m.RestoredSize
 	r.Session = protobuf_go_lite.CloneVTValue(m.Session)
 	r.Summaries = protobuf_go_lite.CloneVTSlice(m.Summaries)
 	r.StatusCounts = protobuf_go_lite.CloneSlice(m.StatusCounts)
@@ -2479,6 +2575,9 @@ func (this *GatewayMessage) EqualVT(that *GatewayMessage) bool {
 	if !protobuf_go_lite.EqualPtr(this.SetDraining, that.SetDraining) {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.Guard, that.Guard) {
+		return false
+	}
 	if this.FreezeMinuteCount != that.FreezeMinuteCount {
 		return false
 	}
@@ -2785,11 +2884,39 @@ func (this *Call) EqualVT(that *Call) bool {
 	if !protobuf_go_lite.IsEqualVT(this.Restore, that.Restore) {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.Guard, that.Guard) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Call) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Call)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *CallGuard) EqualVT(that *CallGuard) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.OperationId != that.OperationId {
+		return false
+	}
+	if this.Nonce != that.Nonce {
+		return false
+	}
+	if this.TimeoutMs != that.TimeoutMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *CallGuard) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*CallGuard)
 	if !ok {
 		return false
 	}
@@ -2869,6 +2996,12 @@ func (this *CallResult) EqualVT(that *CallResult) bool {
 		return false
 	}
 	if this.Next != that.Next {
+		return false
+	}
+	if this.Nonce != that.Nonce {
+		return false
+	}
+	if this.RestoredSize != that.RestoredSize {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.Freezes, that.Freezes) {
@@ -3534,6 +3667,16 @@ func (m *GatewayMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x50
 	}
+	if m.Guard != nil {
+		size, err := m.Guard.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.SetDraining != nil {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, *m.SetDraining)
 		i--
@@ -4153,6 +4296,16 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Guard != nil {
+		size, err := m.Guard.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.Restore != nil {
 		size, err := m.Restore.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4192,6 +4345,53 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Id))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *CallGuard) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *CallGuard) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *CallGuard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.TimeoutMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TimeoutMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Nonce != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Nonce))
+		i--
+		dAtA[i] = 0x11
+	}
+	if m.OperationId != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.OperationId))
+		i--
+		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -4316,6 +4516,16 @@ func (m *CallResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x7a
+	}
+	if m.RestoredSize != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.RestoredSize))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.Nonce != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Nonce))
+		i--
+		dAtA[i] = 0x49
 	}
 	if len(m.Next) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Next)
@@ -5305,6 +5515,10 @@ func (m *GatewayMessage) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StatsCallId)
 	n += protobuf_go_lite.SizeBoolPtr(1, m.SetDraining)
+	if m.Guard != nil {
+		l = m.Guard.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FreezeMinuteCount)
 	n += len(m.unknownFields)
 	return n
@@ -5488,6 +5702,23 @@ func (m *Call) SizeVT() (n int) {
 		l = m.Restore.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	if m.Guard != nil {
+		l = m.Guard.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *CallGuard) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.OperationId)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Nonce)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.TimeoutMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5535,6 +5766,8 @@ func (m *CallResult) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Snapshot)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Rejection)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Next)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Nonce)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.RestoredSize)
 	if m.Freezes != nil {
 		l = m.Freezes.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
@@ -6254,6 +6487,21 @@ func (m *GatewayMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v)
 			m.SetDraining = &b
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Guard", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Guard == nil {
+				m.Guard = &CallGuard{}
+			}
+			if err := m.Guard.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FreezeMinuteCount", wireType)
@@ -7250,6 +7498,94 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Guard", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Guard == nil {
+				m.Guard = &CallGuard{}
+			}
+			if err := m.Guard.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *CallGuard) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: CallGuard: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: CallGuard: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OperationId", wireType)
+			}
+			m.OperationId = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.OperationId = uint64(_v64)
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
+			}
+			m.Nonce = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Nonce = uint64(_v64)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeoutMs", wireType)
+			}
+			m.TimeoutMs = 0
+			m.TimeoutMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -7563,6 +7899,26 @@ func (m *CallResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Next = v
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
+			}
+			m.Nonce = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Nonce = uint64(_v64)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredSize", wireType)
+			}
+			m.RestoredSize = 0
+			m.RestoredSize, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Freezes", wireType)
