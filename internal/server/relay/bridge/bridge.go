@@ -49,10 +49,11 @@ type Server struct {
 	ctx        context.Context
 	goroutines sync.WaitGroup
 
-	// mutex protects the maps, and the addresses of each connection.
-	mutex      sync.Mutex
-	byUsername map[string]*connection
-	byAddress  map[netip.AddrPort]*connection
+	// mutex protects the fields below, and the addresses of each connection.
+	mutex        sync.Mutex
+	byUsername   map[string]*connection
+	byAddress    map[netip.AddrPort]*connection
+	lastSequence uint64
 }
 
 // New returns a Server whose connections end with ctx.
@@ -114,15 +115,20 @@ func (s *Server) registerAddress(username string, source netip.AddrPort) bool {
 		return owner == c
 	}
 	if c == nil {
-		if len(s.byUsername) == maxConnectionCount || s.ctx.Err() != nil {
+		if s.ctx.Err() != nil || len(s.byUsername) == maxConnectionCount && !s.evictConnectionLocked(getNetwork(source)) {
 			return false
 		}
+		ctx, cancel := context.WithCancel(s.ctx)
+		s.lastSequence++
 		c = newConnection(s)
+		c.username, c.network, c.sequence, c.cancel = username, getNetwork(source), s.lastSequence, cancel
 		s.byUsername[username] = c
 		s.goroutines.Go(func() {
 			// The browser learns of a failure by the closed channel, and dials again.
-			_ = c.forwardMessages(s.ctx)
-			s.removeConnection(username, c)
+			_ = c.forwardMessages(ctx)
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.removeConnectionLocked(c)
 		})
 	}
 	if len(c.addresses) == maxAddressCount {
@@ -132,13 +138,15 @@ func (s *Server) registerAddress(username string, source netip.AddrPort) bool {
 	return true
 }
 
-func (s *Server) removeConnection(username string, c *connection) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.byUsername, username)
+// removeConnectionLocked ends c. It may be called repeatedly.
+func (s *Server) removeConnectionLocked(c *connection) {
+	if c.cancel(); s.byUsername[c.username] == c {
+		delete(s.byUsername, c.username)
+	}
 	for _, address := range c.addresses {
 		delete(s.byAddress, address)
 	}
+	c.addresses = nil
 }
 
 // HandleRecord takes packet if it is DTLS (RFC 7983) from an address that has passed a check, and reports whether it is.

@@ -65,5 +65,8 @@ func TestConnectionsAndTheirAddressesAreLimited(t *testing.T) {
 	for index := range 2 * maxConnectionCount {
 		f.sendCheck(1000+index, fmt.Sprint("bridge:", index), f.password)
 	}
-	require.EqualValues(t, maxConnectionCount-1, f.sentCount.Load())
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	require.Len(t, f.byUsername, maxConnectionCount)
+	require.Len(t, f.byAddress, maxConnectionCount)
 }

@@ -33,8 +33,15 @@ var silentLoggers = &logging.DefaultLoggerFactory{Writer: io.Discard, DefaultLog
 
 // connection is one browser's peer connection to the bridge.
 type connection struct {
-	server *Server
-	socket *recordsocket.Socket
+	server   *Server
+	socket   *recordsocket.Socket
+	cancel   context.CancelFunc
+	username string
+	// network is the source of the first check, and sequence rises with each connection.
+	network  netip.Prefix
+	sequence uint64
+	// isEstablished is true once the handshakes have completed.
+	isEstablished atomic.Bool
 	// addresses have passed a check.
 	addresses []netip.AddrPort
 	// selected is the source of the newest record, and so the candidate pair that the browser has selected.
@@ -91,6 +98,7 @@ func (c *connection) forwardMessages(ctx context.Context) error {
 	defer socket.Close()
 	// From here on, control.IdleTimeout ends a silent connection.
 	setupTimer.Stop()
+	c.isEstablished.Store(true)
 	node := control.NewConn(socket)
 	var group errgroup.Group
 	group.Go(func() error {

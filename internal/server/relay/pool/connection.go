@@ -17,6 +17,8 @@ import (
 const (
 	// maxConnections limits control connections; ten times the target has 300 relays.
 	maxConnections = 2048
+	// maxBridgeCount of them may carry browsers, so that those cannot keep a restarted relay out.
+	maxBridgeCount = maxConnections - 512
 	// confirmTimeout bounds one Leadership.Confirm call, so that a lost ReadIndex
 	// message delays a relay's reservations by no more than this.
 	confirmTimeout = time.Second
@@ -70,6 +72,14 @@ func (p *Pool) serveConnection(ctx context.Context, socket net.Conn) {
 	}
 }
 
+// serveBridge returns at once at the limit. The browser then dials again, and the relay selects a random node.
+func (p *Pool) serveBridge(ctx context.Context, conn *control.Conn, firstMessage []byte) {
+	defer p.bridgeCount.Add(-1)
+	if p.bridgeCount.Add(1) <= maxBridgeCount {
+		p.config.ServeBridge(ctx, conn, firstMessage)
+	}
+}
+
 // readReports runs the connection until it fails.
 func (c *connection) readReports(ctx context.Context, conn *control.Conn) error {
 	var first control.Report
@@ -77,7 +87,7 @@ func (c *connection) readReports(ctx context.Context, conn *control.Conn) error 
 		return err
 	}
 	if first.BridgedMessage != nil && c.pool.config.ServeBridge != nil {
-		c.pool.config.ServeBridge(ctx, conn, first.BridgedMessage)
+		c.pool.serveBridge(ctx, conn, first.BridgedMessage)
 		return nil
 	}
 	if err := validateHello(first.Hello); err != nil {

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/galewright/galewright/internal/server/relay/control"
@@ -45,9 +46,10 @@ type Config struct {
 
 // Pool tracks the relays that are connected to one signaling node.
 type Pool struct {
-	config     Config
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
+	config      Config
+	cancel      context.CancelFunc
+	goroutines  sync.WaitGroup
+	bridgeCount atomic.Int32
 
 	// mutex protects the fields below, config.Random, and all mutable fields of
 	// every relay, connection and Shard.
