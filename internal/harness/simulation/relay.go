@@ -25,6 +25,10 @@ type relay struct {
 	// paths holds the reserved paths by username.
 	paths      map[string]*control.Path
 	isDraining bool
+	// isNearlyFull leaves only the capacity that is kept for stalled sessions, and isFull none.
+	isNearlyFull, isFull bool
+	// ignoresUrgency places a spare path as the leaders of earlier releases do.
+	ignoresUrgency bool
 	// dropsPackets makes the relay forward nothing although it reports to the signaling nodes.
 	dropsPackets bool
 	// disconnectedNodes has one bit for each node ID without a control connection.
@@ -65,9 +69,12 @@ type relayPool struct {
 }
 
 func (p relayPool) Place(request pool.Request) (pool.Placement, error) {
-	placement, err := p.placeOnMatch(func(r *relay) bool { return !slices.Contains(request.Avoid, r.id) })
+	hasCapacity := func(r *relay) bool {
+		return !r.isFull && (!r.isNearlyFull || !request.Standby || request.IsUrgent && !r.ignoresUrgency)
+	}
+	placement, err := p.placeOnMatch(func(r *relay) bool { return hasCapacity(r) && !slices.Contains(request.Avoid, r.id) })
 	if err != nil {
-		return p.placeOnMatch(func(*relay) bool { return true })
+		return p.placeOnMatch(hasCapacity)
 	}
 	return placement, nil
 }

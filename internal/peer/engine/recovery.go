@@ -114,8 +114,10 @@ func (e *Engine) getFileHealth() transfer.Health {
 }
 
 // canCreatePath is the one limit on requests that create a path. Only one of them waits for admission at a time.
+// A standby that no relay has taken is not in the queue.
 func (e *Engine) canCreatePath(kind wire.PathKind) bool {
-	awaitsAdmission := e.channel.GetRequest(slotAdmittedBegin) != nil || e.channel.GetRequest(slotAddRelay) != nil
+	awaitsAdmission := e.channel.GetRequest(slotAdmittedBegin) != nil ||
+		e.channel.GetRequest(slotAddRelay) != nil && !e.channel.LacksRelay(slotAddRelay)
 	return e.backoff.AllowsCreation(e.now) && (kind != wire.PathKind_RELAY || !awaitsAdmission)
 }
 
@@ -177,6 +179,9 @@ func (e *Engine) beginAttempt(decision ladder.Decision, reason wire.Reason) {
 	request, slot := buildAttemptRequest(e.authority.GetNewest(), decision, reason), slotBegin
 	if request.NeedsAdmission() {
 		slot = slotAdmittedBegin
+		if e.channel.LacksRelay(slotAddRelay) {
+			e.channel.Cancel(slotAddRelay) // Each of its retries would spend another admission.
+		}
 	}
 	e.submit(slot, request)
 }

@@ -68,22 +68,43 @@ func (p *Planner) PlanPaths(now, roundTrip time.Duration, grant *wire.Grant, ope
 	active := grant.FindPath(wire.PathID(grant.ActivePath))
 	expectedRelayCount := p.countExpectedRelays(now, open, active, proven)
 	plan.AddDirect = grant.CountUsablePaths(wire.PathKind_DIRECT) == 0
-	// A retired relay may only be cut off from the registry, so in an outage its path stays beside the replacement.
-	canAddRelay := !grant.HasSparePath(wire.PathKind_RELAY) ||
-		evidencePath == 0 && grant.AcceptsSparePath(wire.PathKind_RELAY) && grant.Version != p.refusedVersion
+	canAddRelay := p.canAddRelay(grant, evidencePath)
 	needsRelay := p.needsRelay(grant, expectedRelayCount)
 	plan.AddRelay = needsRelay && canAddRelay
 	for index, path := range open {
-		isUnneeded := path.Kind == wire.PathKind_RELAY && expectedRelayCount == 0 ||
+		isUnneeded := path.Kind == wire.PathKind_RELAY && expectedRelayCount == 0 && !isUnrecovered(grant) ||
 			evidencePath == 0 && isLostInOutage(now, path, needsRelay && !canAddRelay) ||
 			evidencePath != 0 && isReplaced(now, path, open[index+1:])
 		id := wire.PathID(path.Id)
 		// While an attempt cannot complete, a path stays in use even if it never connects.
-		if id != evidencePath && (isUnneeded && !path.InUse || !p.IsLinkNarrow && p.trackSilence(now, path, active)) {
+		if id != evidencePath && (isUnneeded && canDrop(path, grant, proven, isSteady) ||
+			!p.IsLinkNarrow && p.trackSilence(now, path, active)) {
 			plan.Drop = id
 		}
 	}
 	return plan
+}
+
+// canAddRelay reports whether grant has room for a spare relay path. A retired relay may only be cut off from
+// the registry, so its path stays beside the replacement in an outage, and while it carries the session.
+func (p *Planner) canAddRelay(grant *wire.Grant, evidencePath wire.PathID) bool {
+	keepsRetired := evidencePath == 0 || grant.FindPath(evidencePath).GetRetired()
+	return !grant.HasSparePath(wire.PathKind_RELAY) ||
+		keepsRetired && grant.AcceptsSparePath(wire.PathKind_RELAY) && grant.Version != p.refusedVersion
+}
+
+// isUnrecovered is always true for a late call, which completes no attempt. A spare path may then carry it for good.
+func isUnrecovered(grant *wire.Grant) bool {
+	return grant.Outcome == wire.Outcome_OPEN || grant.Outcome == wire.Outcome_TIMED_OUT
+}
+
+// canDrop reports whether an unneeded path may go now. No promotion takes a retired path of an unrecovered
+// session out of use, so it goes once the path proven, which may be nil, isSteady.
+func canDrop(path Path, grant *wire.Grant, proven *wire.Path, isSteady bool) bool {
+	if isUnrecovered(grant) && path.Retired && proven != nil && !proven.Retired {
+		return isSteady
+	}
+	return !path.InUse
 }
 
 // countExpectedRelays returns the number of relay paths to keep. proven is the path of the newest evidence, or nil.
@@ -91,7 +112,7 @@ func (p *Planner) countExpectedRelays(now time.Duration, open []Path, active, pr
 	switch {
 	case p.keepsStandby && active == proven && active.GetKind() == wire.PathKind_RELAY && p.staysRelayed(now, open):
 		return 2
-	case p.keepsStandby || active.GetRetired():
+	case p.keepsStandby || active.GetRetired() || proven.GetRetired():
 		return 1
 	default:
 		return 0

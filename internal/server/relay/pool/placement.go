@@ -43,6 +43,8 @@ const (
 type Request struct {
 	// Standby is true for a path that carries only probes until it is activated.
 	Standby bool
+	// IsUrgent lets a standby path take the capacity that is kept for stalled sessions.
+	IsUrgent bool
 	// Avoid lists relays to use only if no other has capacity. The same then holds for their
 	// zones and, for a standby path, their regions.
 	Avoid []string
@@ -119,7 +121,7 @@ func (p *Pool) ListSTUNURLs(regions []string) []string {
 
 func (p *Pool) listCandidatesLocked(now time.Time, request Request) []*relay {
 	maxShare := 1.0
-	if request.Standby {
+	if request.Standby && !request.IsUrgent {
 		maxShare = standbyShare
 	}
 	candidates := filterRelays(p.relays, func(r *relay) bool { return r.hasCapacity(now, maxShare) })

@@ -92,6 +92,9 @@ func TestFullRelayRefusesStandbyPathsFirst(t *testing.T) {
 			require.Equal(t, 10, countPlacements(p, Request{}, 20)["00"])
 			p.advanceWithReports(2 * placementDelay)
 			require.Equal(t, 10, countPlacements(p, Request{}, 20)["00"], "abandoned placements stop counting")
+			p.advanceWithReports(2 * placementDelay)
+			_, err = p.Place(Request{Standby: true, IsUrgent: true})
+			require.NoError(t, err)
 		}
 	})
 }

@@ -44,7 +44,9 @@ func (s *session) placePaths(command *registry.PeerRequest) (failedRelayIDs []st
 		command.StunUrls = s.shard.config.Relays.ListSTUNURLs(s.listRegions())
 	}
 	if command.Admitted {
-		s.placeRelayPath(command, s.addRegions(pool.Request{Standby: add != nil, Avoid: s.listRelaysInUse(0)}))
+		s.placeRelayPath(command, s.addRegions(pool.Request{
+			Standby: add != nil, IsUrgent: s.needsSpareNow(), Avoid: s.listRelaysInUse(0),
+		}))
 	}
 	if begin.GetStep() != wire.Step_RELAY_FALLBACK {
 		return nil
@@ -62,6 +64,12 @@ func (s *session) placePaths(command *registry.PeerRequest) (failedRelayIDs []st
 		return nil
 	}
 	return s.listRelaysInUse(begin.UsePath)
+}
+
+// needsSpareNow reports whether a new spare path would carry the session at once.
+func (s *session) needsSpareNow() bool {
+	now, grant := s.shard.config.Clock.Now(), s.state.Grant
+	return s.isReachable(wire.Role_FIELD, now) && (s.isStalled(now) || grant.FindPath(wire.PathID(grant.ActivePath)).GetRetired())
 }
 
 // listRelaysInUse returns the relays of the paths in use, except that of exceptPathID.

@@ -110,7 +110,7 @@ func (s *session) proposeRequest(r *request) {
 			s.shard.sendError(r.socket, result.Error, result.Message)
 		case result.Code == wire.Result_QUEUED:
 			s.enqueueRequest(r)
-		case result.Code == wire.Result_RETRY_LATER && r.isAttempt():
+		case result.Code == wire.Result_RETRY_LATER && (r.isAttempt() || s.needsSpareNow()):
 			s.finishRequest(r, result.Code, fallbackRetryAfter, result.Message)
 		case result.Code == wire.Result_RETRY_LATER:
 			s.finishRequest(r, result.Code, standbyRetryAfter, result.Message)
