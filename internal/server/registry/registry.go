@@ -68,6 +68,8 @@ func rejectAsInvalid(err error) Result {
 type Registry struct {
 	// clockMs is the shard clock: the sum of the sweeps' elapsed times.
 	clockMs uint64
+	// idleTimeoutMs is that of the newest sweep. No session counts as idle from before idleLoweredClockMs.
+	idleTimeoutMs, idleLoweredClockMs uint64
 	// format is that of snapshots: the latest of any applied command, and at least format2.
 	format format
 	// Each session is in one of sessions, idle and packed.
@@ -178,11 +180,27 @@ func (r *Registry) executeCommand(command *Command) Result {
 	return r.beginMutation(session, command).execute(command)
 }
 
+// recordIdleTimeout restarts all idle times if the timeout of a sweep is lower than the last, or if that is unknown.
+// Presence is written once in a fraction of the timeout, so the earlier marks are too coarse for the new one.
+func (r *Registry) recordIdleTimeout(command *Command) {
+	if format(command.FormatVersion) < format4 {
+		return
+	}
+	if r.idleTimeoutMs == 0 || command.Sweep.IdleTimeoutMs < r.idleTimeoutMs {
+		r.idleLoweredClockMs = r.clockMs
+	}
+	r.idleTimeoutMs = command.Sweep.IdleTimeoutMs
+}
+
 func (r *Registry) sweep(command *Command) Result {
 	sweep := command.Sweep
 	// A change between two sweeps carries the earlier one's clock reading. Measuring
 	// ages before advancing the clock keeps them from exceeding the real age.
 	previousClockMs := r.clockMs
+	r.recordIdleTimeout(command)
+	hasExpired := func(activeClockMs uint64) bool {
+		return max(activeClockMs, r.idleLoweredClockMs)+sweep.IdleTimeoutMs <= previousClockMs
+	}
 	r.clockMs += sweep.ElapsedMs
 	for _, id := range sweep.ActiveSessionIds {
 		if session := r.decodeUnlessPacked(id); session != nil && !session.HasEnded() {
@@ -191,16 +209,16 @@ func (r *Registry) sweep(command *Command) Result {
 	}
 	result := applied
 	for id, session := range r.sessions {
-		timeoutMs := sweep.IdleTimeoutMs
+		isDue := hasExpired(session.ActiveClockMs)
 		if session.HasEnded() {
-			timeoutMs = sweep.RetentionMs
+			isDue = session.ActiveClockMs+sweep.RetentionMs <= previousClockMs
 		}
-		if session.ActiveClockMs+timeoutMs <= previousClockMs {
+		if isDue {
 			result.SweptSessionIDs = append(result.SweptSessionIDs, id)
 		}
 	}
 	for id, idle := range r.idle {
-		if idle.activeClockMs+sweep.IdleTimeoutMs <= previousClockMs {
+		if hasExpired(idle.activeClockMs) {
 			result.SweptSessionIDs = append(result.SweptSessionIDs, id)
 		}
 	}

@@ -15,7 +15,9 @@ const sessionsField = 3
 func (r *Registry) Snapshot() ([]byte, error) {
 	// Generated encoders have no failure case.
 	prefix, _ := (&Snapshot{FormatVersion: uint32(r.format), ClockMs: r.clockMs}).MarshalVT()
-	suffix, _ := (&Snapshot{Outbox: r.outbox.Outbox, Restoration: r.restoration}).MarshalVT()
+	suffix, _ := (&Snapshot{
+		Outbox: r.outbox.Outbox, Restoration: r.restoration, IdleTimeoutMs: r.idleTimeoutMs, IdleLoweredClockMs: r.idleLoweredClockMs,
+	}).MarshalVT()
 	ids := r.ListSessionIDs()
 	sessions, totalSize := make([][]byte, len(ids)), len(suffix)
 	for index, id := range ids {
@@ -59,6 +61,7 @@ func (r *Registry) restoreSnapshot(encoded []byte, maxFormat format) error {
 	}
 	r.format = max(r.format, format(snapshot.FormatVersion))
 	r.clockMs, r.outbox, r.restoration = snapshot.ClockMs, newOutbox(snapshot.Outbox), snapshot.Restoration
+	r.idleTimeoutMs, r.idleLoweredClockMs = snapshot.IdleTimeoutMs, snapshot.IdleLoweredClockMs
 	r.sessions, r.packed = map[string]*Session{}, newPackedSessions()
 	r.idle, r.idleChecks, r.preparation = map[string]idleSession{}, nil, snapshotPreparation{}
 	clear(r.transferIndexes)

@@ -73,6 +73,9 @@ type Snapshot struct {
 	Sessions    []*Session   `protobuf:"bytes,3,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	Outbox      *Outbox      `protobuf:"bytes,10,opt,name=outbox,proto3" json:"outbox,omitempty"`
 	Restoration *Restoration `protobuf:"bytes,11,opt,name=restoration,proto3" json:"restoration,omitempty"`
+	// From format 4: that of the newest sweep, and the shard clock at which it was last lowered.
+	IdleTimeoutMs      uint64 `protobuf:"varint,14,opt,name=idle_timeout_ms,json=idleTimeoutMs,proto3" json:"idleTimeoutMs,omitempty"`
+	IdleLoweredClockMs uint64 `protobuf:"varint,15,opt,name=idle_lowered_clock_ms,json=idleLoweredClockMs,proto3" json:"idleLoweredClockMs,omitempty"`
 }
 
 func (x *Snapshot) Reset() {
@@ -114,6 +117,20 @@ func (x *Snapshot) GetRestoration() *Restoration {
 		return x.Restoration
 	}
 	return nil
+}
+
+func (x *Snapshot) GetIdleTimeoutMs() uint64 {
+	if x != nil {
+		return x.IdleTimeoutMs
+	}
+	return 0
+}
+
+func (x *Snapshot) GetIdleLoweredClockMs() uint64 {
+	if x != nil {
+		return x.IdleLoweredClockMs
+	}
+	return 0
 }
 
 // The backup that the shard is receiving, or that it was last restored from.
@@ -861,6 +878,8 @@ func (m *Snapshot) CloneVT() *Snapshot {
 	r := new(Snapshot)
 	r.FormatVersion = m.FormatVersion
 	r.ClockMs = m.ClockMs
+	r.IdleTimeoutMs = m.IdleTimeoutMs
+	r.IdleLoweredClockMs = m.IdleLoweredClockMs
 	r.Sessions = protobuf_go_lite.CloneVTSlice(m.Sessions)
 	r.Outbox = protobuf_go_lite.CloneVTValue(m.Outbox)
 	r.Restoration = protobuf_go_lite.CloneVTValue(m.Restoration)
@@ -1117,6 +1136,12 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.Restoration, that.Restoration) {
+		return false
+	}
+	if this.IdleTimeoutMs != that.IdleTimeoutMs {
+		return false
+	}
+	if this.IdleLoweredClockMs != that.IdleLoweredClockMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1539,6 +1564,16 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.IdleLoweredClockMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.IdleLoweredClockMs))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.IdleTimeoutMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.IdleTimeoutMs))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.Restoration != nil {
 		size, err := m.Restoration.MarshalToSizedBufferVT(dAtA[:i])
@@ -2427,6 +2462,8 @@ func (m *Snapshot) SizeVT() (n int) {
 		l = m.Restoration.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.IdleTimeoutMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.IdleLoweredClockMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2746,6 +2783,24 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdleTimeoutMs", wireType)
+			}
+			m.IdleTimeoutMs = 0
+			m.IdleTimeoutMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdleLoweredClockMs", wireType)
+			}
+			m.IdleLoweredClockMs = 0
+			m.IdleLoweredClockMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
