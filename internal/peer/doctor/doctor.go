@@ -3,6 +3,7 @@
 package doctor
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -32,7 +33,7 @@ const (
 
 // Config configures Run.
 type Config struct {
-	// URLs are signaling nodes. The first that answers names the other nodes and some relays.
+	// URLs are signaling nodes. The first that answers names the other nodes, and the first that has relays names some.
 	URLs   []string
 	TLS    *tls.Config
 	Access *network.Access
@@ -54,11 +55,12 @@ func Run(ctx context.Context, config Config) *Report {
 			if len(uplink.Addresses) > 0 && c.isRelevant(ctx) {
 				remaining.Go(func() { c.checkUplink(ctx) })
 				runConcurrently(config.URLs, func(nodeURL string) { c.fetchEndpoints(ctx, nodeURL) })
+				c.searchRelays(ctx)
 			}
 		})
 	}
 	discoveries.Wait()
-	survey.publishEndpoints(nil)
+	survey.publishAnswer(cmp.Or(survey.firstAnswer.Load(), new(endpointsAnswer)))
 	remaining.Wait()
 	return buildReport(survey, checkers)
 }
@@ -69,26 +71,48 @@ type survey struct {
 	// discovered is closed once endpoints and clockOffset are final. endpoints is nil if no node gave them.
 	discovered  chan struct{}
 	publishOnce sync.Once
-	endpoints   *wire.Endpoints
-	clockOffset time.Duration
+	endpointsAnswer
+	// firstAnswer is used if no node has a relay.
+	firstAnswer atomic.Pointer[endpointsAnswer]
 	// Each is true if a node has said so. One node that reaches the registry is enough for a call.
 	isRegistryAvailable, isRegistryMissing atomic.Bool
 }
 
+type endpointsAnswer struct {
+	endpoints   *wire.Endpoints
+	clockOffset time.Duration
+}
+
 func (s *survey) publishEndpoints(endpoints *wire.Endpoints) {
-	if endpoints != nil && endpoints.RegistryAvailable != nil {
+	if endpoints.RegistryAvailable != nil {
 		if *endpoints.RegistryAvailable {
 			s.isRegistryAvailable.Store(true)
 		} else {
 			s.isRegistryMissing.Store(true)
 		}
 	}
+	answer := &endpointsAnswer{endpoints, time.Since(time.UnixMilli(endpoints.UnixMs))}
+	if len(endpoints.Relays) > 0 {
+		s.publishAnswer(answer)
+	}
+	s.firstAnswer.CompareAndSwap(nil, answer)
+}
+
+func (s *survey) publishAnswer(answer *endpointsAnswer) {
 	s.publishOnce.Do(func() {
-		if s.endpoints = endpoints; endpoints != nil {
-			s.clockOffset = time.Since(time.UnixMilli(endpoints.UnixMs))
-		}
+		s.endpointsAnswer = *answer
 		close(s.discovered)
 	})
+}
+
+// searchRelays asks the other nodes if the first has no relay, because the relays may be cut off from that one only.
+func (c *checker) searchRelays(ctx context.Context) {
+	if first := c.firstAnswer.Load(); first != nil && len(first.endpoints.Relays) == 0 {
+		runConcurrently(listLearnedURLs(first.endpoints, c.URLs), func(nodeURL string) {
+			_ = c.limiter.WaitN(ctx, handshakeSize)
+			c.fetchEndpoints(ctx, nodeURL)
+		})
+	}
 }
 
 // listHosts returns the names or addresses that a peer dials first: those of the URLs, or of their proxy.

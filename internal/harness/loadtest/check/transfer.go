@@ -69,6 +69,11 @@ func (c *checker) checkContent(file *analysis.File, digests []history.Digest) {
 		}
 	}
 	received := slices.IndexFunc(digests, func(digest history.Digest) bool { return digest.Received })
+	if received >= 0 && !slices.Contains(digests, history.Digest{Transfer: file.Transfer, Hex: digests[received].Hex}) {
+		c.reportf(min(publishedAt, c.Run.Duration), "transfer %d: no version of the source has the received file's digest %s",
+			file.Transfer, digests[received].Hex)
+		return
+	}
 	for _, report := range file.Reports {
 		var problem string
 		switch {
@@ -76,8 +81,6 @@ func (c *checker) checkContent(file *analysis.File, digests []history.Digest) {
 			continue
 		case report.At < publishedAt:
 			problem = "the receiver has not published the file"
-		case received >= 0 && !slices.Contains(digests, history.Digest{Transfer: file.Transfer, Hex: digests[received].Hex}):
-			problem = "no version of the source has the received file's digest " + digests[received].Hex
 		case received < 0 && c.Roles[report.Instance] != file.Sender && report.At <= c.Run.Duration:
 			problem = "the history has no digest of the received file"
 		default:

@@ -109,6 +109,10 @@ func TestTransferEnds(t *testing.T) {
 	runCases(t, 2, []historyCase{
 		{"equals the second source version", "", func(b *builder) { completeTransfer(b, "02") }},
 		{"equals no source version", "no version of the source", func(b *builder) { completeTransfer(b, "03") }},
+		{"corrupt, and completed only in the registry", "no version of the source", func(b *builder) {
+			completeTransfer(b, "03")
+			b.Transfers = b.Transfers[:len(b.Transfers)-2]
+		}},
 		{"data of an unknown transfer", "unknown transfer", func(b *builder) { sendFromField(b, history.Segments, 1, 2) }},
 		{"never compared", "no digest", func(b *builder) {
 			completeTransfer(b, "01")

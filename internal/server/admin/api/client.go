@@ -20,6 +20,8 @@ const (
 	RequestTimeout = 25 * time.Second
 	// dialTimeout allows two retransmissions before the next node is tried.
 	dialTimeout = 4 * time.Second
+	// maxRedirectCount is the default of package http.
+	maxRedirectCount = 10
 )
 
 // Client calls the API of a cluster. It is safe for concurrent use.
@@ -35,13 +37,13 @@ type Client struct {
 
 // NewClient returns a client of at least one node. A nil tlsConfig trusts the system's certificate authorities.
 func NewClient(urls []string, apiKey string, tlsConfig *tls.Config) (*Client, error) {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport := NewTransport(2 * RequestTimeout)
 	transport.TLSClientConfig, transport.DialContext = tlsConfig, (&net.Dialer{Timeout: dialTimeout}).DialContext
 	// Many concurrent calls share connections and stay below a node's request limit.
 	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = transport.MaxIdleConns, transport.MaxIdleConns
 	client := &Client{
 		apiKey:     apiKey,
-		HTTPClient: &http.Client{Transport: transport, Timeout: dialTimeout + RequestTimeout},
+		HTTPClient: &http.Client{Transport: transport, Timeout: dialTimeout + RequestTimeout, CheckRedirect: checkRedirect},
 	}
 	for _, text := range urls {
 		if !IsHTTPURL(text) {
@@ -50,6 +52,22 @@ func NewClient(urls []string, apiKey string, tlsConfig *tls.Config) (*Client, er
 		client.URLs = append(client.URLs, strings.TrimSuffix(text, "/"))
 	}
 	return client, nil
+}
+
+// NewTransport returns the default transport with HTTP/2 pings. Without them, a request that times
+// out resets only its stream, and all later ones use the same dead connection. It closes a connection that is silent for silenceTimeout.
+func NewTransport(silenceTimeout time.Duration) *http.Transport {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: silenceTimeout / 2, PingTimeout: silenceTimeout / 2}
+	return transport
+}
+
+// checkRedirect refuses a redirect that would turn a write into a GET, whose success would hide that nothing changed.
+func checkRedirect(request *http.Request, earlier []*http.Request) error {
+	if request.Method != earlier[0].Method || len(earlier) > maxRedirectCount {
+		return fmt.Errorf("the admin URL redirects to %s; use the final address as the admin URL", request.URL.Redacted())
+	}
+	return nil
 }
 
 // IsHTTPURL reports whether text is an absolute http or https URL.

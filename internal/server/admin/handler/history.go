@@ -76,6 +76,8 @@ func (h *history) addSample(now time.Time, cluster replication.Status, stats []*
 	}
 	sample.MissingShardCount = len(cluster.Shards) - len(countedShards)
 	h.admissionCounts, h.sampledAt = admissionCounts, now
+	// Later samples are from before the clock was set back.
+	h.samples = slices.DeleteFunc(h.samples, func(earlier api.Sample) bool { return !earlier.Time.Before(sample.Time) })
 	h.samples = append(h.samples[max(0, len(h.samples)+1-maxSampleCount):], sample)
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/galewright/galewright/internal/server/admin/api"
 	"github.com/galewright/galewright/internal/server/admin/metrics"
 	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/replication"
@@ -92,7 +93,8 @@ type requestResult struct {
 
 // NewDispatcher returns a dispatcher that sends nothing before [Dispatcher.Run].
 func NewDispatcher(config Config) *Dispatcher {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
+	// A dead connection is closed before the retry of the request that found it.
+	transport := api.NewTransport(requestTimeout - time.Second)
 	transport.MaxIdleConnsPerHost = maxConcurrentRequestCount
 	client := &http.Client{
 		Transport: transport, Timeout: requestTimeout,

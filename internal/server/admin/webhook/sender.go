@@ -117,7 +117,10 @@ func (d *Dispatcher) postEvent(ctx context.Context, event api.Event) error {
 		return errors.Unwrap(err) // The *url.Error repeats the URL, which may hold a credential.
 	}
 	defer response.Body.Close()
-	_, _ = io.CopyN(io.Discard, response.Body, maxResponseBytes) // The status alone decides.
+	// After a switch of protocols, the body is the connection, which no timeout interrupts.
+	if response.StatusCode != http.StatusSwitchingProtocols {
+		_, _ = io.CopyN(io.Discard, response.Body, maxResponseBytes) // The status alone decides.
+	}
 	if response.StatusCode/100 != 2 {
 		return fmt.Errorf("the response status is %d, expected 2xx", response.StatusCode)
 	}

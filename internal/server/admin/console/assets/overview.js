@@ -10,11 +10,13 @@ import { statuses } from "./session-list.js";
 const maxSampleCount = 1800;
 let cachedSamples = [];
 
-/** Fetches only the samples that the cache lacks. */
-async function fetchSamples() {
-  const known = cachedSamples;
-  const { samples } = await fetchResource("cluster/history", known.length ? { after: known.at(-1).time } : {});
-  cachedSamples = [...known, ...samples].slice(-maxSampleCount);
+/** Fetches only the samples that the cache lacks, or all if the node no longer has the cache's newest, as after a clock step. */
+async function fetchSamples(known = cachedSamples) {
+  const newest = known.at(-1);
+  const query = newest ? { after: new Date(Date.parse(newest.time) - 1).toISOString() } : {};
+  const { samples } = await fetchResource("cluster/history", query);
+  if (newest && samples[0]?.time !== newest.time) return fetchSamples([]);
+  cachedSamples = [...known.slice(0, -1), ...samples].slice(-maxSampleCount);
   return cachedSamples;
 }
 
