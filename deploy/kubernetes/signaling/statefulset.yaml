@@ -55,7 +55,7 @@ spec:
             httpGet: {scheme: HTTPS, port: admin, path: /readyz}
             periodSeconds: 2
             failureThreshold: 43200
-          # Not /readyz: it fails on all pods while one shard has no leader, which would empty the Services.
+          # Not /readyz: it fails on all pods while most of them are down, which would empty the Services.
           readinessProbe:
             httpGet: {scheme: HTTPS, port: admin, path: /livez}
             periodSeconds: 2

@@ -41,6 +41,8 @@ type Cluster struct {
 	Nodes []*Node
 	// GetLink, if set, gives the current conditions of each link. Otherwise all are healthy.
 	GetLink func(from, to core.NodeID) Link
+	// BulkDelay is the additional time that a snapshot or a log copy takes.
+	BulkDelay time.Duration
 
 	config Config
 	trace  hash.Hash32

@@ -126,7 +126,12 @@ func (n *Node) flushOutput() {
 	n.checkError(err)
 	for _, packet := range output.Packets {
 		c.trace.Write(packet.Payload)
-		c.Transmit(n.ID, packet.To, func() { c.Node(packet.To).Core.Receive(n.ID, packet.Payload) })
+		transmit := func() { c.Transmit(n.ID, packet.To, func() { c.Node(packet.To).Core.Receive(n.ID, packet.Payload) }) }
+		if packet.IsBulk && c.BulkDelay > 0 {
+			c.Schedule(c.BulkDelay, transmit)
+		} else {
+			transmit()
+		}
 	}
 	if len(output.Write) > 0 {
 		n.pendingWrite = output.Write

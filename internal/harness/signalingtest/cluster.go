@@ -107,10 +107,15 @@ func (c *Cluster) startNode(config signaling.Config) {
 // RestartNode closes node id if it runs, starts it from its disk on new ports, and
 // waits until it is ready. Relays that were started earlier do not find it.
 func (c *Cluster) RestartNode(id mesh.NodeID) {
+	c.BeginRestart(id)
+	testsupport.WaitUntil(c.t, "the node is ready", c.GetNode(id).IsReady)
+}
+
+// BeginRestart is [Cluster.RestartNode] without the wait.
+func (c *Cluster) BeginRestart(id mesh.NodeID) {
 	require.NoError(c.t, c.GetNode(id).Close())
 	c.openListeners(&c.configs[id-1])
 	c.startNode(c.configs[id-1])
-	testsupport.WaitUntil(c.t, "the node is ready", c.GetNode(id).IsReady)
 }
 
 // StartRelay starts a relay and waits until every node, all of which must run, sees it.

@@ -89,7 +89,9 @@ func (k Kind) Run(ctx context.Context, flags *pflag.FlagSet, logOutput io.Writer
 		return err
 	}
 	p := &process{initial: initial, loadConfig: func() (*config, error) { return k.loadConfig(flags) }}
-	p.logger = slog.New(slog.NewJSONHandler(logOutput, &slog.HandlerOptions{Level: &p.logLevel}))
+	p.logQueue = newLogQueue(logOutput)
+	defer p.logQueue.flushAndClose()
+	p.logger = slog.New(slog.NewJSONHandler(p.logQueue, &slog.HandlerOptions{Level: &p.logLevel}))
 	p.setCurrentConfig(initial)
 	p.hangups = make(chan os.Signal, 1)
 	signal.Notify(p.hangups, syscall.SIGHUP)
@@ -110,6 +112,9 @@ type process struct {
 
 	logger   *slog.Logger
 	logLevel slog.LevelVar
+	logQueue *logQueue
+	// signalingNode is nil in a relay, and until the node has started.
+	signalingNode atomic.Pointer[signaling.Node]
 	// admin is nil without listen-admin.
 	admin     *admin.Server
 	listeners []net.Listener
@@ -193,5 +198,11 @@ func (p *process) buildNodeTLS() *tls.Config {
 	if p.initial.insecureNodes {
 		return nil
 	}
-	return keys.NewMutualTLS(func() *keys.Identity { return &p.current.Load().credentials.identity })
+	return keys.NewMutualTLS(func() *keys.Identity {
+		identity := p.current.Load().credentials.identity
+		if node := p.signalingNode.Load(); node != nil {
+			identity.CurrentTime = node.GetClusterTime()
+		}
+		return &identity
+	})
 }

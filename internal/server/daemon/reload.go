@@ -73,6 +73,10 @@ func (p *process) reloadConfig(apply func(*config) error) error {
 
 func (p *process) writeMetrics(writer metrics.Writer) {
 	writer.WriteReloadResult(!p.hasReloadFailed.Load())
+	writer.WriteCounter(
+		"log_dropped_lines_total", "Log lines that were lost because the output blocked or failed.",
+		p.logQueue.droppedCount.Load(),
+	)
 	for settingName, certificate := range p.current.Load().credentials.getCertificates() {
 		writer.WriteCertificateExpiry(settingName, certificate.Leaf.NotAfter)
 	}

@@ -213,6 +213,7 @@ func (p *process) runSignaling(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	p.signalingNode.Store(node)
 	p.logger.Info(
 		"signaling node started", "address", p.initial.signaling.listen, "fingerprint", p.initial.computeFingerprint(),
 	)

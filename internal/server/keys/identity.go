@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"net"
+	"time"
 )
 
 // Role is the DNS name by which a certificate identifies a kind of node. Nodes verify
@@ -21,6 +22,8 @@ const (
 type Identity struct {
 	Certificate *tls.Certificate
 	Authorities Authorities
+	// CurrentTime is the time at which certificates must be valid. Zero means the local clock's.
+	CurrentTime time.Time
 }
 
 // VerifyRole returns an error unless a node with the same authorities would accept this one in role.
@@ -41,7 +44,7 @@ func (i *Identity) VerifyRole(role Role) error {
 
 func (i *Identity) verifyChain(chain []*x509.Certificate, role Role, usage x509.ExtKeyUsage) error {
 	_, err := chain[0].Verify(x509.VerifyOptions{
-		DNSName: string(role), KeyUsages: []x509.ExtKeyUsage{usage},
+		DNSName: string(role), KeyUsages: []x509.ExtKeyUsage{usage}, CurrentTime: i.CurrentTime,
 		Roots: i.Authorities.BuildPool(), Intermediates: Authorities(chain[1:]).BuildPool(),
 	})
 	return err

@@ -32,11 +32,20 @@ const (
 	// taskSlice is how long tasks may run before messages, commits and heartbeats get their turn. Otherwise
 	// a backlog of tasks would silence a leader, and the election would add to the backlog of its successor.
 	taskSlice = core.TickInterval / 2
-	// statusInterval is the largest age of the result of Status.
+	// statusInterval separates the updates of the result of GetStatus.
 	statusInterval = 50 * time.Millisecond
+	// maxStatusAge is the age at which the node is not ready. It has then lost its leaderships; see maxKeepaliveDuration.
+	maxStatusAge = 2 * time.Second
 	// closeTimeout bounds the wait for a stalled disk in Close.
 	closeTimeout = 10 * time.Second
 )
+
+type publishedStatus struct {
+	Status
+	publishedAt time.Time
+	// wasReady is set once any status of this process has been ready.
+	wasReady bool
+}
 
 // Node is one running node. Its methods are safe for concurrent use.
 type Node struct {
@@ -46,7 +55,7 @@ type Node struct {
 	core *core.Core
 
 	leaders    []atomic.Uint64
-	status     atomic.Pointer[Status]
+	status     atomic.Pointer[publishedStatus]
 	isDiskFull atomic.Bool
 
 	wakeup wakeup.Signal
@@ -305,7 +314,11 @@ func (n *Node) publishStatus() {
 	} else if n.isDiskFull.Load() {
 		status.Ready, status.NotReadyCause = false, "the disk of the data directory is full"
 	}
-	n.status.Store(&status)
+	previous := n.status.Load()
+	wasReady := status.Ready || previous != nil && previous.wasReady
+	// A starting node must see every leader first, since its readiness paces rolling restarts.
+	status.ServesOtherShards = status.ServesOtherShards && wasReady && n.err == nil && !n.isDiskFull.Load()
+	n.status.Store(&publishedStatus{status, time.Now(), wasReady})
 }
 
 func (n *Node) refuseInput() {

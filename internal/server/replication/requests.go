@@ -61,10 +61,18 @@ func (n *Node) GetLeader(shard ShardID) NodeID {
 }
 
 // GetStatus returns a recent view of the cluster, whose slices must not be modified.
-func (n *Node) GetStatus() Status { return *n.status.Load() }
+func (n *Node) GetStatus() Status {
+	published := n.status.Load()
+	status := published.Status
+	if time.Since(published.publishedAt) >= maxStatusAge {
+		status.Ready, status.NotReadyCause = false, "the registry has not run for "+maxStatusAge.String()
+		status.ServesOtherShards = false
+	}
+	return status
+}
 
 // IsReady returns [core.Status.Ready].
-func (n *Node) IsReady() bool { return n.status.Load().Ready }
+func (n *Node) IsReady() bool { return n.GetStatus().Ready }
 
 // GetClockError returns [core.Status.ClockError].
 func (n *Node) GetClockError() time.Duration { return n.status.Load().ClockError }

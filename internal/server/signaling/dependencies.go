@@ -2,10 +2,12 @@ package signaling
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/galewright/galewright/internal/server/relay/pool"
 	"github.com/galewright/galewright/internal/server/replication"
+	"github.com/galewright/galewright/internal/server/replication/core"
 	"github.com/galewright/galewright/internal/server/signaling/leader"
 )
 
@@ -18,6 +20,21 @@ func (c clusterClock) GetWallTime() time.Time { return c.node.GetClusterTime() }
 // GetClusterTime returns the local wall time or, if a majority of the nodes contradicts that, theirs.
 func (n *Node) GetClusterTime() time.Time {
 	return n.config.GetWallTime().Add(-n.replication.GetClockError())
+}
+
+// WaitForClusterTime is [Node.GetClusterTime] for a time that leaves the node, as in a token.
+// It returns [ErrUnavailable] if the node cannot compare its clock with another node's.
+func (n *Node) WaitForClusterTime(ctx context.Context) (time.Time, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for !n.replication.GetStatus().IsClockCompared {
+		select {
+		case <-ctx.Done():
+			return time.Time{}, fmt.Errorf("%w: no other node has confirmed this node's wall clock", ErrUnavailable)
+		case <-time.After(core.TickInterval):
+		}
+	}
+	return n.GetClusterTime(), nil
 }
 
 // leaderDependencies implements [leader.Log] and [leader.Relays].

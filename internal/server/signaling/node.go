@@ -226,12 +226,16 @@ func GetClientURL(member replication.Member) string {
 func (n *Node) IsReady() bool { return n.GetNotReadyCause() == "" }
 
 // GetNotReadyCause returns "" if the node has caught up, knows a leader for every shard,
-// has a working disk and clock, reaches a relay if other nodes do, and is not draining.
+// has a working disk and clock, reaches a relay if other nodes do, and is not draining. A shard
+// that loses its leader later does not count, or a load balancer would drop every node.
 func (n *Node) GetNotReadyCause() string {
 	if n.IsDraining() {
 		return "the node is draining"
 	}
-	return n.replication.GetStatus().NotReadyCause
+	if status := n.replication.GetStatus(); !status.ServesOtherShards {
+		return status.NotReadyCause
+	}
+	return ""
 }
 
 // CountForwardedLinks returns the number of nodes that this one reaches only through a third.

@@ -532,7 +532,7 @@ components:
         id: {type: string}
         node: {type: integer, format: int64, description: The node that answered}
         ready: {type: boolean, description: Whether that node has caught up and knows every shard's leader}
-        balanced: {type: boolean, description: Whether all replicas and leaders are on their assigned nodes}
+        balanced: {type: boolean, description: Whether all replicas and leaders are on their assigned nodes. Others may lead for a running node that cannot}
         format_version: {type: integer, description: The registry format in use. It rises once no node is outdated}
         nodes: {type: array, items: {$ref: "#/components/schemas/SignalingNode"}}
         shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}

@@ -2,6 +2,7 @@ package handler
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"net/http"
 	"net/url"
@@ -33,11 +34,11 @@ func (h *Handler) createSession(request *http.Request) (any, error) {
 	// Tokens come first, so that an invalid lifetime creates nothing.
 	lifetime := body.TokenLifetimeSeconds
 	field := token.Claims{SessionID: id, Role: token.RoleField, Subject: body.FieldSubject, Site: body.Site}
-	if created.FieldToken, err = h.issueToken(field, lifetime); err != nil {
+	if created.FieldToken, err = h.issueToken(request.Context(), field, lifetime); err != nil {
 		return nil, err
 	}
 	expert := token.Claims{SessionID: id, Role: token.RoleExpert, Subject: body.ExpertSubject}
-	if created.ExpertToken, err = h.issueToken(expert, lifetime); err != nil {
+	if created.ExpertToken, err = h.issueToken(request.Context(), expert, lifetime); err != nil {
 		return nil, err
 	}
 	detail, err := h.config.Node.CreateSession(request.Context(), id)
@@ -56,10 +57,10 @@ func (h *Handler) createToken(request *http.Request) (any, error) {
 	}
 	role := token.Role(strings.ToLower(body.Role))
 	claims := token.Claims{SessionID: request.PathValue("id"), Role: role, Subject: body.Subject, Site: body.Site}
-	return h.issueToken(claims, body.LifetimeSeconds)
+	return h.issueToken(request.Context(), claims, body.LifetimeSeconds)
 }
 
-func (h *Handler) issueToken(claims token.Claims, requestedSeconds *int64) (api.Token, error) {
+func (h *Handler) issueToken(ctx context.Context, claims token.Claims, requestedSeconds *int64) (api.Token, error) {
 	seconds := *cmp.Or(requestedSeconds, new(int64(api.DefaultTokenLifetimeSeconds)))
 	if seconds < 1 || seconds > maxTokenLifetimeSeconds {
 		return api.Token{}, api.NewError(
@@ -72,7 +73,11 @@ func (h *Handler) issueToken(claims token.Claims, requestedSeconds *int64) (api.
 				"the %s has %d bytes, limit %d", name, len(value), token.MaxSubjectBytes)
 		}
 	}
-	now, lifetime := h.config.Node.GetClusterTime().UTC().Truncate(time.Second), time.Duration(seconds)*time.Second
+	clusterTime, err := h.config.Node.WaitForClusterTime(ctx)
+	if err != nil {
+		return api.Token{}, err
+	}
+	now, lifetime := clusterTime.UTC().Truncate(time.Second), time.Duration(seconds)*time.Second
 	claims.IssuedAt, claims.ExpiresAt = now, now.Add(lifetime)
 	issued, err := h.config.TokenKeys.SignClaims(claims)
 	return api.Token{Token: issued, ExpiresAt: now.Add(lifetime)}, err

@@ -13,7 +13,7 @@ type peer struct {
 	lastReceived time.Duration
 	// expiry is peerTimeout after its latest announcement.
 	expiry            time.Duration
-	address           string
+	address, zone     string
 	metadata          []byte
 	hearsLocalNode    bool
 	acceptsLeadership bool
@@ -32,6 +32,11 @@ type peer struct {
 	isUnassigned bool
 	// foreignExpiry is peerTimeout after its latest envelope of another incarnation, or 0.
 	foreignExpiry time.Duration
+	// startedAtMs is that of its latest accepted envelope.
+	startedAtMs int64
+	// ableToLeadAt is the last running time at which it was not known to be unable to lead. The local node has one too.
+	ableToLeadAt     time.Duration
+	slowSyncDuration time.Duration
 }
 
 func (p *peer) hasJustExpired(now time.Duration) bool { return now == p.expiry }
@@ -112,6 +117,8 @@ func (c *Core) sendAnnouncements() (keepalives []Keepalive) {
 			announcement := &schema.Announcement{
 				Address:           c.configured.Address,
 				Metadata:          c.configured.Metadata,
+				Zone:              c.configured.Zone,
+				SlowSyncMs:        uint32(c.writer.getSlowSyncDuration().Milliseconds()),
 				TopologyVersion:   c.topology.Version,
 				HearsRecipient:    c.isHeard(member.Id),
 				AcceptsLeadership: accepts,
@@ -141,15 +148,12 @@ func (c *Core) announcementReceived(from uint64, announcement *schema.Announceme
 	if !c.isEligibleSuccessor(from) {
 		p.acceptingSince = c.now
 	}
-	if p.duplicates.nonceReceived(announcement.Nonce, c.now) {
-		c.config.Logger.Error("two running signaling nodes have one ID; stop one and give it an ID of its own",
-			"id", from, "addresses", []string{p.address, announcement.Address})
-	}
 	p.impairment.setState(announcement.IsImpaired, c.now)
 	c.updateDistance(&p.distance, announcement)
 	p.clockLead, p.hasClockLead = c.measureClockLead(announcement.WallClockMs)
 	p.expiry = c.now + peerTimeout
-	p.address, p.metadata = announcement.Address, announcement.Metadata
+	p.slowSyncDuration = time.Duration(announcement.SlowSyncMs) * time.Millisecond
+	p.address, p.metadata, p.zone = announcement.Address, announcement.Metadata, announcement.Zone
 	p.hearsLocalNode, p.acceptsLeadership = announcement.HearsRecipient, announcement.AcceptsLeadership
 	c.publishAddress(from, announcement.Address)
 	if announcement.TopologyVersion < c.topology.Version && c.now >= p.nextTopologyPush {

@@ -74,7 +74,7 @@ type Options struct {
 	// Members lists the local node and the nodes to contact first. At bootstrap
 	// it is the whole cluster, with equal IDs and zones on every node. Afterwards
 	// the replicated member list takes precedence, and each node publishes the
-	// Address and Metadata of its own entry to that list.
+	// Address, Zone and Metadata of its own entry to that list.
 	Members []Member
 	// Region is optional. A shard's replicas spread evenly over regions, and then over zones.
 	Region string
@@ -152,9 +152,15 @@ type Status struct {
 	// leader for every shard, and its disk and clock work. Otherwise NotReadyCause says what is missing.
 	Ready         bool
 	NotReadyCause string
+	// ServesOtherShards means that only some leaders are missing for Ready, and that the node reaches most members.
+	ServesOtherShards bool
 	// ClockError is how far the local wall clock is ahead of a majority's. It is 0 while they agree.
 	ClockError time.Duration
-	// Balanced means that all replicas and leaders are on their assigned nodes.
+	// IsClockCompared is false while ClockError is unknown: from the start until other
+	// nodes have confirmed or corrected the wall clock, and while a correction is pending.
+	IsClockCompared bool
+	// Balanced means that all replicas and leaders are on their assigned nodes, except that
+	// any replica may stand in for a running node that cannot lead, such as a drained one.
 	Balanced bool
 	// DiskSlow means that the node declines leadership because its syncs are slow.
 	DiskSlow bool

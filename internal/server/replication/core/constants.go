@@ -49,6 +49,10 @@ const (
 	campaignGrace = 100 * time.Millisecond
 	// maxElectionBackoff caps the extension after votes that did not arrive in time.
 	maxElectionBackoff = 5 * time.Second
+	// voteSyncCount covers a vote's sync, the one before it, and one more for disks of unequal speed.
+	voteSyncCount = 3
+	// maxVoteDuration caps the wait for those syncs, whose estimate may come from a stall that has ended.
+	maxVoteDuration = 15 * time.Second
 	// maxSchedulingLag caps the measured tick delay that extends election timeouts.
 	maxSchedulingLag = 500 * time.Millisecond
 	// schedulingLagFactor is how many times that delay a leader may stay silent.

@@ -53,6 +53,8 @@ type Core struct {
 	random     *rand.Rand
 	// nonce identifies this process in the restart protocol; roundCount numbers its rounds.
 	nonce, roundCount uint64
+	// startedAtMs is the wall clock at the start, or 0.
+	startedAtMs int64
 
 	// now is the running time. lastTick is the driver's clock at the latest tick.
 	now, lastTick time.Duration
@@ -110,7 +112,7 @@ func New(config Config) (*Core, error) {
 		peers:  map[uint64]*peer{},
 		writer: writer{disk: config.Disk},
 	}
-	c.nonce = c.random.Uint64()
+	c.nonce, c.startedAtMs = c.random.Uint64(), c.readWallClockMs()
 	if err := c.claimDisk(); err != nil {
 		return nil, err
 	}
@@ -156,6 +158,7 @@ func (c *Core) Tick(clock time.Duration) {
 		c.maintainTopology()
 		c.maintainFormat()
 		c.updateClockError()
+		c.updateAbilityToLead()
 	}
 }
 
@@ -173,7 +176,7 @@ func (c *Core) Receive(from NodeID, payload []byte) {
 		}
 		return
 	}
-	if !c.acceptAffiliation(sender, envelope.Affiliation) {
+	if !c.acceptAffiliation(sender, envelope.Affiliation) || !c.acceptProcess(sender, &envelope) {
 		return
 	}
 	c.raiseFormat(envelope.Format.Version)

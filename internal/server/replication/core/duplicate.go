@@ -1,6 +1,10 @@
 package core
 
-import "time"
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/server/replication/schema"
+)
 
 const (
 	// duplicateSwitchCount is the number of returns to the previous process that show two to be running.
@@ -15,6 +19,8 @@ type duplicateDetector struct {
 	nonce, previousNonce uint64
 	switchCount          int
 	switchedAt           time.Duration
+	// address is that of the latest announcement.
+	address string
 }
 
 // nonceReceived reports whether this announcement is the first to prove a duplicate.
@@ -27,6 +33,24 @@ func (d *duplicateDetector) nonceReceived(nonce uint64, now time.Duration) bool 
 	}
 	d.nonce, d.previousNonce, d.switchedAt = nonce, d.nonce, now
 	return d.switchCount == duplicateSwitchCount
+}
+
+// acceptProcess reports whether envelope may be processed. Of two running processes with one ID, all nodes use the one
+// that started later. The other is ignored only while that one is heard, so a clock that stepped back costs peerTimeout.
+func (c *Core) acceptProcess(sender uint64, envelope *schema.Envelope) bool {
+	p := c.getPeer(sender)
+	if announcement := envelope.Announcement; announcement != nil {
+		if p.duplicates.nonceReceived(announcement.Nonce, c.now) {
+			c.config.Logger.Error("two running signaling nodes have one ID; stop one and give it an ID of its own",
+				"id", sender, "addresses", []string{p.duplicates.address, announcement.Address})
+		}
+		p.duplicates.address = announcement.Address
+	}
+	if envelope.StartedAtMs < p.startedAtMs && c.now < p.lastReceived+peerTimeout {
+		return false
+	}
+	p.startedAtMs = envelope.StartedAtMs
+	return true
 }
 
 func (c *Core) listDuplicates() []NodeID {

@@ -31,6 +31,9 @@ type electionTimer struct {
 	backoff time.Duration
 	// awaitsAnswer is false while the leader's heartbeats are all that the timer waits for.
 	awaitsAnswer bool
+	// votedAt is the running time of the latest vote, which was in votedTerm.
+	votedAt   time.Duration
+	votedTerm uint64
 
 	lastLeader, lastLeaderTerm uint64
 	// lease is the remainder of leaderLease.
@@ -83,6 +86,39 @@ func (r *replica) getBudget() time.Duration {
 		return 0
 	}
 	return r.election.budget
+}
+
+// responseQueued records a vote, for this replica or another, that waits for the disk.
+func (r *replica) responseQueued(response *raftpb.Message) {
+	if response.GetType() == raftpb.MsgVoteResp && !response.GetReject() {
+		r.election.votedAt, r.election.votedTerm = r.group.core.now, response.GetTerm()
+	}
+}
+
+// isVotePending reports that the election in which this replica voted may still be waiting for slow disks.
+// The replica then neither starts nor supports another, which would depose the winner before it is heard.
+func (r *replica) isVotePending() bool {
+	c, e := r.group.core, &r.election
+	return e.votedTerm > e.lastLeaderTerm && e.votedTerm == r.group.log.GetCurrentTerm() &&
+		c.now < e.votedAt+min(voteSyncCount*r.getQuorumSyncDuration(), maxVoteDuration)
+}
+
+// getQuorumSyncDuration returns the time in which a majority of voters can sync. It is 0 if that many are healthy or unheard.
+func (r *replica) getQuorumSyncDuration() time.Duration {
+	c := r.group.core
+	var durations []time.Duration
+	for _, id := range r.replicas.Voters {
+		if id == c.id {
+			durations = append(durations, c.writer.getSlowSyncDuration())
+		} else if c.isHeard(id) {
+			durations = append(durations, c.getPeer(id).slowSyncDuration)
+		}
+	}
+	if !r.isMajority(len(durations)) {
+		return 0
+	}
+	slices.Sort(durations)
+	return durations[len(r.replicas.Voters)/2]
 }
 
 // responseReleased postpones the local campaign if response is a vote for another one.
@@ -147,6 +183,9 @@ func (r *replica) tickElectionTimer() {
 	r.spendBudget()
 	r.shortenLease(c.tickDuration)
 	r.startVoteIfDue()
+	if r.isVotePending() {
+		e.elapsed, e.isCampaignDue = 0, false
+	}
 	if !r.hasTimedOut() || !slices.Contains(r.replicas.Voters, c.id) || c.writer.isBacklogged() {
 		return
 	}

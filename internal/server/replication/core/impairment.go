@@ -47,3 +47,29 @@ func (c *Core) hasBetterLeader() bool {
 		c.topology.Members, func(member *schema.Member) bool { return c.isBetterLeader(member.Id) },
 	)
 }
+
+// updateAbilityToLead follows which running members decline leadership or would hand it over.
+func (c *Core) updateAbilityToLead() {
+	isImpaired := func(member *schema.Member) bool {
+		if member.Id == c.id {
+			return c.impairment.isImpaired
+		}
+		return c.getPeer(member.Id).impairment.isImpaired
+	}
+	isAccepting := func(member *schema.Member) bool {
+		return c.isEligibleSuccessor(member.Id) || member.Id == c.id && c.acceptsLeadership()
+	}
+	hasUnimpairedMember := slices.ContainsFunc(c.topology.Members, func(member *schema.Member) bool {
+		return isAccepting(member) && !isImpaired(member)
+	})
+	for _, member := range c.topology.Members {
+		if !c.isReachable(member.Id) || isAccepting(member) && (!isImpaired(member) || !hasUnimpairedMember) {
+			c.getPeer(member.Id).ableToLeadAt = c.now
+		}
+	}
+}
+
+// isUnableToLead reports that node id runs, but has long been unable to take its groups, as in a drain.
+func (c *Core) isUnableToLead(id uint64) bool {
+	return c.now >= max(c.getPeer(id).ableToLeadAt, c.topologyAdoptedAt)+balanceRetryInterval
+}

@@ -15,14 +15,16 @@ type envelopeHeader struct {
 	format           *schema.Format
 	maxFormatVersion uint32
 	affiliation      *schema.Affiliation
+	startedAtMs      int64
 }
 
 func (c *Core) getHeader() envelopeHeader {
-	return envelopeHeader{c.format, c.config.MaxFormatVersion, c.affiliation}
+	return envelopeHeader{c.format, c.config.MaxFormatVersion, c.affiliation, c.startedAtMs}
 }
 
 func (h envelopeHeader) encodeEnvelope(envelope *schema.Envelope) []byte {
 	envelope.Format, envelope.MaxFormatVersion, envelope.Affiliation = h.format, h.maxFormatVersion, h.affiliation
+	envelope.StartedAtMs = h.startedAtMs
 	return schema.Encode(envelope)
 }
 

@@ -111,10 +111,15 @@ func (l *leadership) findBlockedRemoval(upToDate []uint64) uint64 {
 			return 0
 		}
 	}
-	if 2*workingCount <= max(len(placement), len(voters)-1) || len(voters) <= minResizableMemberCount {
+	leaving := findNode(voters, func(id uint64) bool { return id != c.id && c.topology.FindMember(id).GetLeaving() })
+	// Unassigned voters stay while another is down, and count toward the majority of those that remain.
+	working := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool {
+		return id == leaving || !slices.Contains(upToDate, id)
+	})
+	if 2*workingCount <= len(placement) || 2*len(working) <= len(voters)-1 || len(voters) <= minResizableMemberCount {
 		return 0
 	}
-	return findNode(voters, func(id uint64) bool { return id != c.id && c.topology.FindMember(id).GetLeaving() })
+	return leaving
 }
 
 func newChange(current *schema.ReplicaSet, kind raftpb.ConfChangeType, node uint64) *raftpb.ConfChange {

@@ -13,13 +13,22 @@ import (
 // timeouts that wait for a periodic message stay, since delay does not change the period.
 
 const (
-	// maxRegionRoundTrip caps the measurement. It is below quorumTimeout, which must cover one round trip.
+	// maxRegionRoundTrip caps the measurement.
 	maxRegionRoundTrip = 380 * time.Millisecond
 	// roundTripRise is the most that one announcement adds to an estimate, so that a stall barely moves it.
 	roundTripRise = time.Millisecond
 	// commitHistoryLength heartbeats span maxRegionRoundTrip.
 	commitHistoryLength = int(maxRegionRoundTrip/heartbeatInterval) + 2
 )
+
+// getQuorumTimeout covers a round trip between regions. Raft counts it in heartbeats, the first
+// of which may follow an election at once, and one more allows for the followers' work.
+func (c *Core) getQuorumTimeout() time.Duration {
+	if c.config.Region == "" {
+		return quorumTimeout
+	}
+	return maxRegionRoundTrip.Round(heartbeatInterval) + 2*heartbeatInterval
+}
 
 // distance is what a node knows of another node's location.
 type distance struct {

@@ -52,7 +52,7 @@ func newReplica(g *group) (*replica, error) {
 		// Only leaders are ticked, once per heartbeat. electionTimer replaces the
 		// library's election timeout, whose randomness cannot be seeded.
 		HeartbeatTick:             1,
-		ElectionTick:              int(quorumTimeout / heartbeatInterval),
+		ElectionTick:              int(c.getQuorumTimeout() / heartbeatInterval),
 		Storage:                   g.log,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxBatchBytes,
@@ -106,6 +106,9 @@ func (r *replica) messageReceived(from uint64, encoded []byte) {
 	}
 	switch kind {
 	case raftpb.MsgPreVote:
+		if r.isVotePending() {
+			return
+		}
 		// A candidate's term is then at most one above a majority's, which the fence relies on.
 		r.raiseTerm(message.GetTerm() - 1)
 		r.preVoteRequested(message)
@@ -218,6 +221,7 @@ func (r *replica) appendToLog(message *raftpb.Message) error {
 			r.step(response)
 			continue
 		}
+		r.responseQueued(response)
 		r.group.core.writer.runWhenDurable(log, func() {
 			r.responseReleased(response)
 			r.sendMessage(response)

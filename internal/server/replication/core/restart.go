@@ -26,8 +26,10 @@ type restart struct {
 	replies map[uint64]*schema.FenceReply
 	// nonces holds each peer's latest nonce, and priorNonces those from before this round.
 	nonces, priorNonces map[uint64]uint64
-	// floor is the position that the copy from source must reach.
-	floor  *schema.Position
+	// floors holds, by round number, the position that the copy requested in that round must reach. A round
+	// that has completed its fence stays valid, so a copy that outlasts its timeout is still installed.
+	floors map[uint64]*schema.Position
+	// source is the peer of the latest request.
 	source uint64
 
 	startTime, retryTime, copyTimeout time.Duration
@@ -46,7 +48,9 @@ const (
 const blockedLogInterval = 30 * time.Second
 
 func (g *group) beginRestart() {
-	g.restart = &restart{group: g, nonces: map[uint64]uint64{}, startTime: g.core.now}
+	g.restart = &restart{
+		group: g, nonces: map[uint64]uint64{}, floors: map[uint64]*schema.Position{}, startTime: g.core.now,
+	}
 	g.restart.beginRound(phasePoll)
 }
 
@@ -145,7 +149,7 @@ func (r *restart) evaluateReplies() {
 		r.beginRound(phaseFence)
 	case best.Last == nil:
 		g.core.raiseToCommonFormat()
-		r.installCopy(newGenesis(g.getPlacement()))
+		r.installCopy(newGenesis(g.getPlacement()), nil)
 	case source == g.core.id:
 		r.startReplica()
 	default:
@@ -221,7 +225,7 @@ func newGenesis(voters []uint64) *schema.LogCopy {
 
 func (r *restart) requestCopy(source uint64, floor *schema.Position) {
 	g, c := r.group, r.group.core
-	r.phase, r.source, r.floor = phaseCopy, source, floor
+	r.phase, r.source, r.floors[r.round.Number] = phaseCopy, source, floor
 	r.copyTimeout = doubleBulkTimeout(r.copyTimeout)
 	r.retryTime = c.now + r.copyTimeout
 	request := &schema.CopyRequest{Round: r.round, Commit: g.log.GetCommitIndex()}
@@ -236,17 +240,17 @@ func doubleBulkTimeout(previous time.Duration) time.Duration {
 }
 
 func (r *restart) logCopyReceived(logCopy *schema.LogCopy) {
-	if r.phase == phaseCopy && logCopy.Round.EqualVT(r.round) {
-		r.installCopy(logCopy)
+	if floor := r.floors[logCopy.Round.GetNumber()]; floor != nil && logCopy.Round.Nonce == r.round.Nonce {
+		r.installCopy(logCopy, floor)
 	}
 }
 
-func (r *restart) installCopy(logCopy *schema.LogCopy) {
+func (r *restart) installCopy(logCopy *schema.LogCopy, floor *schema.Position) {
 	g, install := r.group, r.group.log.InstallCopy
 	if g.isDiverged {
 		install = g.log.OverwriteWithCopy
 	}
-	switch err := install(logCopy, r.floor); {
+	switch err := install(logCopy, floor); {
 	case err == nil:
 		r.startReplica()
 	case errors.Is(err, raftlog.ErrDiverged):

@@ -2,6 +2,8 @@ package core
 
 import "slices"
 
+const noLeaderCause = "the node knows no leader for a shard"
+
 // GetLeader returns the node that is believed to lead shard, or zero.
 func (c *Core) GetLeader(shard ShardID) NodeID {
 	if int(shard) >= c.config.ShardCount {
@@ -26,7 +28,7 @@ func (c *Core) findNotReadyCause() string {
 	case slices.ContainsFunc(c.groups, func(g *group) bool { return !g.isRecovered() }):
 		return "the node has not caught up"
 	case slices.ContainsFunc(c.groups, func(g *group) bool { return g.leader == 0 }):
-		return "the node knows no leader for a shard"
+		return noLeaderCause
 	case c.hasBetterLeader():
 		return "the node reaches no relay, while other nodes do"
 	default:
@@ -49,6 +51,7 @@ func (c *Core) GetStatus() Status {
 	status := Status{
 		NotReadyCause:    c.findNotReadyCause(),
 		ClockError:       c.clock.clockError,
+		IsClockCompared:  c.isClockCompared(),
 		Balanced:         !slices.ContainsFunc(c.groups, func(g *group) bool { return !g.isBalanced() }),
 		DiskSlow:         c.writer.isSlow(),
 		Members:          c.ListMembers(),
@@ -64,12 +67,16 @@ func (c *Core) GetStatus() Status {
 	for _, g := range c.groups[:c.config.ShardCount] {
 		status.Shards = append(status.Shards, g.getStatus())
 	}
+	status.ServesOtherShards = status.NotReadyCause == noLeaderCause && !c.hasBetterLeader() &&
+		2*len(status.Unreachable) < len(status.Members) &&
+		slices.ContainsFunc(status.Shards, func(shard ShardStatus) bool { return shard.Leader != 0 })
 	return status
 }
 
 func (g *group) isBalanced() bool {
 	placement, replicas := g.getPlacement(), g.committedReplicas
-	return g.leader == placement[0] && len(replicas.GetLearners())+len(replicas.GetPreviousVoters()) == 0 &&
+	isLeaderPlaced := g.leader == placement[0] || g.leader != 0 && g.core.isUnableToLead(placement[0])
+	return isLeaderPlaced && len(replicas.GetLearners())+len(replicas.GetPreviousVoters()) == 0 &&
 		len(placement) == len(replicas.GetVoters()) &&
 		!slices.ContainsFunc(placement, func(id uint64) bool { return !replicas.Includes(id) })
 }

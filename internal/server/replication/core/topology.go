@@ -92,7 +92,7 @@ func (c *Core) proposeTopology(topology *schema.Topology) {
 }
 
 // maintainTopology runs on the topology leader. It commits the first topology,
-// records the address and metadata that each node announces, and deletes leaving
+// records the address, metadata and location that each node announces, and deletes leaving
 // members that hold no replica.
 func (c *Core) maintainTopology() {
 	// A committed topology forbids bootstrapping, so it waits until all groups exist.
@@ -112,11 +112,34 @@ func (c *Core) maintainTopology() {
 			member.Address, member.Metadata, member.Region = p.address, p.metadata, p.distance.region
 		}
 	}
+	c.applyAnnouncedZones(edited)
 	if edited.Version == 0 {
 		edited.Incarnation = c.drawIncarnation()
 	}
 	if edited.Version == 0 || !edited.EqualVT(c.topology) {
 		c.submitTopology(edited)
+	}
+}
+
+// applyAnnouncedZones keeps the zone of a node that announces none, since it may have been added with one. The first
+// zones apply once most members have one, or else the first node to be given one would get a replica of every shard.
+func (c *Core) applyAnnouncedZones(topology *schema.Topology) {
+	zones := map[*schema.Member]string{}
+	for _, member := range topology.Members {
+		zone := member.Zone
+		if member.Id == c.id {
+			zone = cmp.Or(c.configured.Zone, zone)
+		} else if c.isReachable(member.Id) {
+			zone = cmp.Or(c.getPeer(member.Id).zone, zone)
+		}
+		if zone != "" {
+			zones[member] = zone
+		}
+	}
+	if 2*len(zones) > len(topology.Members) {
+		for member, zone := range zones {
+			member.Zone = zone
+		}
 	}
 }
 

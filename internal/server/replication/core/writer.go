@@ -15,6 +15,8 @@ type writer struct {
 	deferred                      []deferredAction
 	// writeAge is the age of the write in progress.
 	writeAge time.Duration
+	// lastWriteDuration is the age that the previous write reached.
+	lastWriteDuration time.Duration
 	// stallTime grows while a write is older than slowSyncThreshold, and otherwise
 	// shrinks at a quarter of that rate.
 	stallTime time.Duration
@@ -45,7 +47,7 @@ func (w *writer) startWrite() []raftlog.Operation {
 }
 
 func (w *writer) writeSynced() {
-	w.syncedOffset, w.writeAge = w.submittedOffset, 0
+	w.syncedOffset, w.writeAge, w.lastWriteDuration = w.submittedOffset, 0, w.writeAge
 	actions := w.deferred
 	w.deferred = nil
 	for _, action := range actions {
@@ -66,6 +68,14 @@ func (w *writer) tick() {
 	} else {
 		w.stallTime = max(w.stallTime-TickInterval/4, 0)
 	}
+}
+
+// getSlowSyncDuration estimates the time of one sync. It is 0 on a healthy disk.
+func (w *writer) getSlowSyncDuration() time.Duration {
+	if duration := max(w.writeAge, w.lastWriteDuration); duration > slowSyncThreshold {
+		return duration
+	}
+	return 0
 }
 
 func (w *writer) isSlow() bool { return w.stallTime >= stallDeclineThreshold }

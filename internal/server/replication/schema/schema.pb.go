@@ -23,6 +23,8 @@ type Envelope struct {
 	// The latest format version that the sender supports. 0 means that of format.
 	MaxFormatVersion uint32       `protobuf:"varint,6,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"maxFormatVersion,omitempty"`
 	Affiliation      *Affiliation `protobuf:"bytes,7,opt,name=affiliation,proto3" json:"affiliation,omitempty"`
+	// The Unix time at which the sender's process started, or 0.
+	StartedAtMs int64 `protobuf:"varint,8,opt,name=started_at_ms,json=startedAtMs,proto3" json:"startedAtMs,omitempty"`
 }
 
 func (x *Envelope) Reset() {
@@ -78,6 +80,13 @@ func (x *Envelope) GetAffiliation() *Affiliation {
 		return x.Affiliation
 	}
 	return nil
+}
+
+func (x *Envelope) GetStartedAtMs() int64 {
+	if x != nil {
+		return x.StartedAtMs
+	}
+	return 0
 }
 
 // Affiliation says to which incarnation of the cluster the sender belongs. Releases before format 4 omit it.
@@ -691,8 +700,12 @@ type Announcement struct {
 	// Identifies the sender's process, as in Round.
 	Nonce uint64 `protobuf:"fixed64,8,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Its Unix time, or 0.
-	WallClockMs int64  `protobuf:"varint,9,opt,name=wall_clock_ms,json=wallClockMs,proto3" json:"wallClockMs,omitempty"`
-	Region      string `protobuf:"bytes,14,opt,name=region,proto3" json:"region,omitempty"`
+	WallClockMs int64 `protobuf:"varint,9,opt,name=wall_clock_ms,json=wallClockMs,proto3" json:"wallClockMs,omitempty"`
+	// That of the sender's own entry in its configuration.
+	Zone string `protobuf:"bytes,10,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The time of one sync, or 0 while the disk is healthy.
+	SlowSyncMs uint32 `protobuf:"varint,11,opt,name=slow_sync_ms,json=slowSyncMs,proto3" json:"slowSyncMs,omitempty"`
+	Region     string `protobuf:"bytes,14,opt,name=region,proto3" json:"region,omitempty"`
 	// Only between regions.
 	Timing *Timing `protobuf:"bytes,15,opt,name=timing,proto3" json:"timing,omitempty"`
 }
@@ -762,6 +775,20 @@ func (x *Announcement) GetNonce() uint64 {
 func (x *Announcement) GetWallClockMs() int64 {
 	if x != nil {
 		return x.WallClockMs
+	}
+	return 0
+}
+
+func (x *Announcement) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Announcement) GetSlowSyncMs() uint32 {
+	if x != nil {
+		return x.SlowSyncMs
 	}
 	return 0
 }
@@ -992,6 +1019,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	}
 	r := new(Envelope)
 	r.MaxFormatVersion = m.MaxFormatVersion
+	r.StartedAtMs = m.StartedAtMs
 	r.Format = protobuf_go_lite.CloneVTValue(m.Format)
 	r.Messages = protobuf_go_lite.CloneVTSlice(m.Messages)
 	r.Announcement = protobuf_go_lite.CloneVTValue(m.Announcement)
@@ -1298,6 +1326,8 @@ func (m *Announcement) CloneVT() *Announcement {
 	r.IsImpaired = m.IsImpaired
 	r.Nonce = m.Nonce
 	r.WallClockMs = m.WallClockMs
+	r.Zone = m.Zone
+	r.SlowSyncMs = m.SlowSyncMs
 	r.Region = m.Region
 	r.Leaderships = protobuf_go_lite.CloneVTSlice(m.Leaderships)
 	r.Metadata = protobuf_go_lite.CloneBytes(m.Metadata)
@@ -1430,6 +1460,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.Affiliation, that.Affiliation) {
+		return false
+	}
+	if this.StartedAtMs != that.StartedAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1874,6 +1907,12 @@ func (this *Announcement) EqualVT(that *Announcement) bool {
 	if this.WallClockMs != that.WallClockMs {
 		return false
 	}
+	if this.Zone != that.Zone {
+		return false
+	}
+	if this.SlowSyncMs != that.SlowSyncMs {
+		return false
+	}
 	if this.Region != that.Region {
 		return false
 	}
@@ -2052,6 +2091,11 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.StartedAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StartedAtMs))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Affiliation != nil {
 		size, err := m.Affiliation.MarshalToSizedBufferVT(dAtA[:i])
@@ -3006,6 +3050,16 @@ func (m *Announcement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x72
 	}
+	if m.SlowSyncMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SlowSyncMs))
+		i--
+		dAtA[i] = 0x58
+	}
+	if len(m.Zone) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Zone)
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.WallClockMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.WallClockMs))
 		i--
@@ -3364,6 +3418,7 @@ func (m *Envelope) SizeVT() (n int) {
 		l = m.Affiliation.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.StartedAtMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3643,6 +3698,8 @@ func (m *Announcement) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsImpaired)
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Nonce)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.WallClockMs)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Zone)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SlowSyncMs)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Region)
 	if m.Timing != nil {
 		l = m.Timing.SizeVT()
@@ -3846,6 +3903,15 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedAtMs", wireType)
+			}
+			m.StartedAtMs = 0
+			m.StartedAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -5259,6 +5325,25 @@ func (m *Announcement) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WallClockMs = 0
 			m.WallClockMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Zone = v
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowSyncMs", wireType)
+			}
+			m.SlowSyncMs = 0
+			m.SlowSyncMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

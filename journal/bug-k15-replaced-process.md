@@ -1,0 +1,15 @@
+# A replaced process disturbed its successor
+
+**Found by** a review of the documents by a model, from an earlier observation that docs/operations.md only warned of.
+
+**Symptom.** A paused node was replaced under its ID, and then resumed. Calls stayed degraded.
+
+**Cause.** The other nodes took each announcement as the node's current state, so its address and its leaderships alternated between the two
+processes.
+
+**Fix.** Every envelope has the start time of its process. While two are heard, all nodes use the later one, and still report the duplicate.
+Preferring the process that a node heard first needs no clock, but nodes would disagree after a restart.
+
+**Cost.** A node that restarts with an earlier clock, or on the previous release, is ignored for 500 ms.
+
+**Test.** `TestReplacedProcessIsIgnoredWhileItsSuccessorRuns`.
