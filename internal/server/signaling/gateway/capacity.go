@@ -38,21 +38,28 @@ type capacity struct {
 	sockets list.List
 	// reservations holds, in order, the expiry time for each lost socket that no resume has replaced.
 	reservations []time.Time
-	fastRetries  *rate.Limiter
+	// lostSockets holds the reservations of silent peers instead, and was last checked at checkedAt.
+	lostSockets map[clientKey]*lostSocket
+	checkedAt   time.Time
+	fastRetries *rate.Limiter
 	// retryBacklogEnd advances by newRetryInterval for each refused new session.
 	retryBacklogEnd time.Time
 }
 
 func newCapacity(maxSocketCount int) *capacity {
-	return &capacity{maxSocketCount: maxSocketCount, fastRetries: rate.NewLimiter(fastRetryRate, fastRetryRate)}
+	return &capacity{
+		maxSocketCount: maxSocketCount, fastRetries: rate.NewLimiter(fastRetryRate, fastRetryRate),
+		lostSockets: map[clientKey]*lostSocket{},
+	}
 }
 
 // admitSocket counts s, or closes it and returns false. isResume is the peer's
 // own claim, but a socket with that claim cannot create a session.
-func (c *capacity) admitSocket(s *Socket, isResume bool, now time.Time) bool {
+func (c *capacity) admitSocket(s *Socket, key clientKey, isResume bool, now time.Time) bool {
 	c.expireReservations(now)
+	isReserved := c.lostSockets[key] != nil
 	switch limit := c.maxSocketCount - c.maxSocketCount/resumeReserveDivisor; {
-	case !isResume && c.sockets.Len()+len(c.reservations) >= limit:
+	case !isResume && !isReserved && c.sockets.Len()+len(c.reservations)+len(c.lostSockets) >= limit:
 		c.refuseNewSession(s, now, fmt.Sprintf("the node is at its limit of %d sockets for new sessions", limit))
 		return false
 	case c.sockets.Len() >= c.maxSocketCount && !c.evictSilentSocket(now):
@@ -62,6 +69,8 @@ func (c *capacity) admitSocket(s *Socket, isResume bool, now time.Time) bool {
 		}
 		s.refuseService(retryAfter, fmt.Sprintf("the node is at its limit of %d sockets", c.maxSocketCount))
 		return false
+	case isReserved:
+		delete(c.lostSockets, key)
 	case isResume && len(c.reservations) > 0:
 		c.reservations = c.reservations[1:]
 	}
@@ -91,7 +100,11 @@ func (c *capacity) recordMessage(s *Socket) { c.sockets.MoveToBack(s.capacityEnt
 func (c *capacity) releaseSocket(s *Socket, now time.Time) {
 	c.sockets.Remove(s.capacityEntry)
 	// A client has one reservation at a time, or its reconnections could reserve the whole node.
-	if s.isAttached && !s.hasEnded && !now.Before(s.client.reservedUntil) {
+	switch {
+	case !s.isAttached || s.hasEnded || c.lostSockets[s.client.key] != nil:
+	case now.Sub(s.heardAt) >= evictionTimeout && len(s.client.sockets) == 0:
+		c.lostSockets[s.client.key] = &lostSocket{identity: s.identity, expiresAt: now.Add(reservationTimeout)}
+	case !now.Before(s.client.reservedUntil):
 		s.client.reservedUntil = now.Add(reservationTimeout)
 		c.reservations = append(c.reservations, s.client.reservedUntil)
 	}

@@ -185,6 +185,8 @@ func (g *Gateway) OpenSocket(conn Conn) *Socket {
 func (g *Gateway) HandleDelivery(from mesh.NodeID, delivery *nodewire.Delivery) {
 	if delivery.ClockCorrection != nil {
 		g.clocks.correctOffset(from, delivery.ClockCorrection, g.readClock())
+	} else if delivery.AwaitedSocket != nil {
+		g.capacity.extendReservation(delivery.AwaitedSocket, g.readClock())
 	} else if s := g.sockets[delivery.SocketId]; s != nil && s.identity != nil {
 		s.handleDelivery(from, delivery)
 	}
@@ -208,6 +210,7 @@ func (g *Gateway) Tick() {
 	now := g.readClock()
 	g.overload.evaluateWindowIfDue(now, g.capacity.sockets.Len())
 	g.expireClients(now)
+	g.checkLostSockets(now)
 	for _, s := range g.timers.PopDue(now) {
 		s.handleTimer(now)
 	}
@@ -249,7 +252,7 @@ func (g *Gateway) enqueueForward(leader mesh.NodeID, forward *nodewire.Forward) 
 
 func (g *Gateway) flushBatch(leader mesh.NodeID) {
 	batch := g.batches[leader]
-	if delete(g.batches, leader); len(batch.GetForwards())+len(batch.GetRenewals()) > 0 {
+	if delete(g.batches, leader); len(batch.GetForwards())+len(batch.GetRenewals())+len(batch.GetLostSockets()) > 0 {
 		g.sendToLeader(leader, batch)
 	}
 }

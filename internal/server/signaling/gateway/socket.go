@@ -165,7 +165,7 @@ func (s *Socket) acceptHello(message *wire.ClientMessage, now time.Time) bool {
 		return false
 	}
 	owner.evictExcessSocket()
-	if !g.capacity.admitSocket(s, hello.SessionKnown, now) {
+	if !g.capacity.admitSocket(s, owner.key, hello.SessionKnown, now) {
 		return false
 	}
 	g.addClientSocket(owner, s)

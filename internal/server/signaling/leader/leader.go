@@ -146,6 +146,9 @@ func (l *Leader) HandleMessage(from core.NodeID, message *nodewire.LeaderMessage
 			)
 		}
 	}
+	for _, identity := range message.LostSockets {
+		l.dispatchMessage(l.getShardID(identity.SessionId), now, func(s *shard) { s.confirmLostSocket(from, identity) })
+	}
 	if request := message.AdmissionRequest; request != nil {
 		l.dispatchMessage(nodewire.AdmissionShard, now, func(*shard) { l.admitter.handleRequest(from, request) })
 	}

@@ -25,6 +25,8 @@ type peer struct {
 	// socket is the instance's open socket with the highest sequence.
 	socket   socketAddress
 	sequence uint64
+	// awaitedSequence is that of the newest closed socket whose gateway keeps its capacity.
+	awaitedSequence uint64
 	// sentVersion is the session version of the last update sent to socket.
 	sentVersion uint64
 	heardAt     time.Time

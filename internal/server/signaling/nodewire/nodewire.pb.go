@@ -156,6 +156,8 @@ type LeaderMessage struct {
 	Renewals []*Renewals `protobuf:"bytes,20,rep,name=renewals,proto3" json:"renewals,omitempty"`
 	// With forwards or renewals: when they were sent. The leader's time is the gateway's estimate.
 	SentAt *ClockReadings `protobuf:"bytes,21,opt,name=sent_at,json=sentAt,proto3" json:"sentAt,omitempty"`
+	// Sockets that were closed after silence, and whose capacity the gateway still reserves.
+	LostSockets []*Socket `protobuf:"bytes,22,rep,name=lost_sockets,json=lostSockets,proto3" json:"lostSockets,omitempty"`
 }
 
 func (x *LeaderMessage) Reset() {
@@ -202,6 +204,13 @@ func (x *LeaderMessage) GetRenewals() []*Renewals {
 func (x *LeaderMessage) GetSentAt() *ClockReadings {
 	if x != nil {
 		return x.SentAt
+	}
+	return nil
+}
+
+func (x *LeaderMessage) GetLostSockets() []*Socket {
+	if x != nil {
+		return x.LostSockets
 	}
 	return nil
 }
@@ -677,6 +686,8 @@ type Delivery struct {
 	OtherSocket *SocketAddress `protobuf:"bytes,15,opt,name=other_socket,json=otherSocket,proto3" json:"otherSocket,omitempty"`
 	// For the gateway itself: the send and arrival times of a LeaderMessage whose sent_at was far from the leader's clock.
 	ClockCorrection *ClockReadings `protobuf:"bytes,16,opt,name=clock_correction,json=clockCorrection,proto3" json:"clockCorrection,omitempty"`
+	// For the gateway itself: one of its lost_sockets whose session still waits for that peer.
+	AwaitedSocket *Socket `protobuf:"bytes,17,opt,name=awaited_socket,json=awaitedSocket,proto3" json:"awaitedSocket,omitempty"`
 }
 
 func (x *Delivery) Reset() {
@@ -730,6 +741,13 @@ func (x *Delivery) GetOtherSocket() *SocketAddress {
 func (x *Delivery) GetClockCorrection() *ClockReadings {
 	if x != nil {
 		return x.ClockCorrection
+	}
+	return nil
+}
+
+func (x *Delivery) GetAwaitedSocket() *Socket {
+	if x != nil {
+		return x.AwaitedSocket
 	}
 	return nil
 }
@@ -1878,6 +1896,7 @@ func (m *LeaderMessage) CloneVT() *LeaderMessage {
 	r.Call = protobuf_go_lite.CloneVTValue(m.Call)
 	r.Renewals = protobuf_go_lite.CloneVTSlice(m.Renewals)
 	r.SentAt = protobuf_go_lite.CloneVTValue(m.SentAt)
+	r.LostSockets = protobuf_go_lite.CloneVTSlice(m.LostSockets)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2050,6 +2069,7 @@ func (m *Delivery) CloneVT() *Delivery {
 	r.Message = protobuf_go_lite.CloneVTValue(m.Message)
 	r.OtherSocket = protobuf_go_lite.CloneVTValue(m.OtherSocket)
 	r.ClockCorrection = protobuf_go_lite.CloneVTValue(m.ClockCorrection)
+	r.AwaitedSocket = protobuf_go_lite.CloneVTValue(m.AwaitedSocket)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2491,6 +2511,9 @@ func (this *LeaderMessage) EqualVT(that *LeaderMessage) bool {
 	if !protobuf_go_lite.IsEqualVT(this.SentAt, that.SentAt) {
 		return false
 	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.LostSockets, that.LostSockets, func() *Socket { return &Socket{} }) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2773,6 +2796,9 @@ func (this *Delivery) EqualVT(that *Delivery) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.ClockCorrection, that.ClockCorrection) {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.AwaitedSocket, that.AwaitedSocket) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3455,6 +3481,20 @@ func (m *LeaderMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.LostSockets) > 0 {
+		for iNdEx := len(m.LostSockets) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LostSockets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
 	if m.SentAt != nil {
 		size, err := m.SentAt.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4070,6 +4110,18 @@ func (m *Delivery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.AwaitedSocket != nil {
+		size, err := m.AwaitedSocket.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8a
 	}
 	if m.ClockCorrection != nil {
 		size, err := m.ClockCorrection.MarshalToSizedBufferVT(dAtA[:i])
@@ -5467,6 +5519,10 @@ func (m *LeaderMessage) SizeVT() (n int) {
 		l = m.SentAt.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	for _, e := range m.LostSockets {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5639,6 +5695,10 @@ func (m *Delivery) SizeVT() (n int) {
 	}
 	if m.ClockCorrection != nil {
 		l = m.ClockCorrection.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	if m.AwaitedSocket != nil {
+		l = m.AwaitedSocket.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += len(m.unknownFields)
@@ -6127,6 +6187,19 @@ func (m *LeaderMessage) UnmarshalVT(dAtA []byte) error {
 				m.SentAt = &ClockReadings{}
 			}
 			if err := m.SentAt.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostSockets", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.LostSockets = append(m.LostSockets, &Socket{})
+			if err := m.LostSockets[len(m.LostSockets)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7170,6 +7243,21 @@ func (m *Delivery) UnmarshalVT(dAtA []byte) error {
 				m.ClockCorrection = &ClockReadings{}
 			}
 			if err := m.ClockCorrection.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedSocket", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.AwaitedSocket == nil {
+				m.AwaitedSocket = &Socket{}
+			}
+			if err := m.AwaitedSocket.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
