@@ -34,7 +34,7 @@ func (m *mutation) changeTransfers(command *PeerRequest, changes []*wire.Transfe
 		case change.State == wire.TransferState_TRANSFER_FAILED:
 			// Once the digest is verified, only the receiver knows whether the file was published.
 			if role != transfer.Sender || transfer.State == wire.TransferState_TRANSFER_ACTIVE {
-				m.failTransfer(transfer, cmp.Or(change.Failure, "the peer gave no reason"))
+				m.recordPeerFailure(transfer, change.Failure)
 			}
 		case role != transfer.Sender:
 			m.recordProgress(transfer, change)
@@ -153,6 +153,15 @@ func (m *mutation) abandonTransfer(transfer *wire.Transfer, cause string) {
 	default:
 		m.failTransfer(transfer, cause)
 	}
+}
+
+// recordPeerFailure leaves the outcome unconfirmed if the receiver of a verified file cannot tell whether it was published.
+func (m *mutation) recordPeerFailure(transfer *wire.Transfer, failure string) {
+	if m.format >= format4 && transfer.State == wire.TransferState_TRANSFER_FINALIZING &&
+		strings.HasSuffix(failure, wire.UnconfirmedFailureSuffix) {
+		transfer.UnconfirmedSince = transfer.Version
+	}
+	m.failTransfer(transfer, cmp.Or(failure, "the peer gave no reason"))
 }
 
 func (m *mutation) failTransfer(transfer *wire.Transfer, failure string) {
