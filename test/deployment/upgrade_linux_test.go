@@ -48,7 +48,16 @@ func checkRollingUpgrade(t *testing.T, earlier release, previousFormatVersion in
 	}
 	selectRelease(t, currentRelease)
 	for index, n := range c.nodes {
-		if n.restart(); index == *signalingCount-2 {
+		n.restart()
+		// Requests now pass between nodes of both releases, in both directions.
+		for _, entry := range c.nodes {
+			client := c.newNodeClient(entry)
+			for number := range 8 {
+				_, err := client.CreateSession(t.Context(), fmt.Sprintf("mixed-%d-%s-%d", index, entry.host, number), time.Hour)
+				require.NoError(t, err)
+			}
+		}
+		if index == *signalingCount-2 {
 			waitForPeerProgress(t, peers)
 			status := c.inspectCluster()
 			require.EqualValues(t, previousFormatVersion, status.FormatVersion)
@@ -91,13 +100,15 @@ func checkRollingUpgrade(t *testing.T, earlier release, previousFormatVersion in
 	require.Contains(t, c.nodes[0].readLog(), "a later release wrote the data directory")
 }
 
+func (c *cluster) newNodeClient(n *node) *api.Client {
+	client, err := api.NewClient([]string{n.getAdminURL()}, c.readSecret("admin-key"), c.operator.Load().tls.Clone())
+	require.NoError(c.t, err)
+	return client
+}
+
 // inspectCluster asks the first node.
 func (c *cluster) inspectCluster() api.Cluster {
-	client, err := api.NewClient(
-		[]string{c.nodes[0].getAdminURL()}, c.readSecret("admin-key"), c.operator.Load().tls.Clone(),
-	)
-	require.NoError(c.t, err)
-	status, err := client.InspectCluster(c.t.Context())
+	status, err := c.newNodeClient(c.nodes[0]).InspectCluster(c.t.Context())
 	require.NoError(c.t, err)
 	return status
 }

@@ -20,7 +20,7 @@ const (
 	// saturationHold keeps the batching from ending through its own gain.
 	saturationHold = 2 * time.Second
 	// sharedConnectionFormat is the first registry format whose nodes all accept shared mesh connections.
-	sharedConnectionFormat = 3
+	sharedConnectionFormat = 4
 )
 
 var (
