@@ -1,39 +1,27 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"iter"
-	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // The format of a picture: planar YUV 4:2:0.
 const (
 	width, height = 640, 360
-	pictureSize   = width * height * 3 / 2
 	frameRate     = 15
 )
 
 type picture struct {
 	pixels     []byte
 	capturedAt time.Time
-}
-
-func newFFmpeg(ctx context.Context, options ...[]string) *exec.Cmd {
-	arguments := slices.Concat([]string{"-nostdin", "-v", "error"}, slices.Concat(options...))
-	command := exec.CommandContext(ctx, "ffmpeg", arguments...)
-	command.Stderr = os.Stderr
-	return command
-}
-
-func listPictureOptions() []string {
-	return strings.Fields(fmt.Sprintf("-f rawvideo -pix_fmt yuv420p -s %dx%d -r %d", width, height, frameRate))
 }
 
 // capturePictures yields the camera's pictures. Like a camera driver, it drops those that the caller is too slow for.
@@ -45,7 +33,7 @@ func capturePictures(ctx context.Context, inputOptions []string) iter.Seq2[pictu
 		var err error
 		go func() {
 			defer close(pictures)
-			err = readPictures(newFFmpeg(ctx, inputOptions, listPictureOptions(), []string{"pipe:1"}), pictures)
+			err = readPictures(ctx, inputOptions, pictures)
 		}()
 		for captured := range pictures {
 			if !yield(captured, nil) {
@@ -56,7 +44,16 @@ func capturePictures(ctx context.Context, inputOptions []string) iter.Seq2[pictu
 	}
 }
 
-func readPictures(command *exec.Cmd, pictures chan<- picture) error {
+// readPictures dates each picture by when ffmpeg read it from the camera. After the queues of its
+// decoder, a picture from the end of a pause would appear to follow the resume, and be sent.
+func readPictures(ctx context.Context, inputOptions []string, pictures chan<- picture) error {
+	// These options pace a file or a test pattern by its own timestamps.
+	isCamera := !slices.Contains(inputOptions, "-re") && !slices.Contains(inputOptions, "-readrate")
+	if isCamera {
+		inputOptions = append(strings.Fields("-copyts -use_wallclock_as_timestamps 1"), inputOptions...)
+	}
+	timing := strings.Fields("-map 0:v:0 -fps_mode passthrough -enc_time_base 1:1000000")
+	command := newFFmpeg(ctx, inputOptions, timing, listPictureOptions(), listOutputOptions("rawvideo"))
 	output, err := command.StdoutPipe()
 	if err != nil {
 		return err
@@ -64,14 +61,22 @@ func readPictures(command *exec.Cmd, pictures chan<- picture) error {
 	if err := command.Start(); err != nil {
 		return err
 	}
+	reader, limiter := bufio.NewReader(output), rate.NewLimiter(frameRate, 2)
 	for {
-		pixels := make([]byte, pictureSize)
-		if _, err := io.ReadFull(output, pixels); err != nil {
+		pixels, timestamp, err := readFrame(reader)
+		if err != nil {
 			return errors.Join(err, command.Wait())
 		}
-		select {
-		case pictures <- picture{pixels, time.Now()}:
-		default:
+		capturedAt := time.Now()
+		if isCamera {
+			// ffmpeg may round a timestamp to the camera's frame interval.
+			capturedAt = capturedAt.Add(-max(capturedAt.Sub(time.UnixMicro(timestamp)), 0) - time.Second/frameRate/2)
+		}
+		if limiter.Allow() {
+			select {
+			case pictures <- picture{pixels, capturedAt}:
+			default:
+			}
 		}
 	}
 }

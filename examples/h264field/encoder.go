@@ -13,12 +13,12 @@ import (
 )
 
 const (
+	// Far below minBitrate, x264 makes a flat grey picture of this size.
+	minBitrate = 250_000
 	// The encoder restarts when the planned bitrate leaves this range around its own.
 	minBitrateRatio, maxBitrateRatio = 0.85, 1.3
 	// maxPendingPlanCount exceeds the number of pictures that ffmpeg buffers.
 	maxPendingPlanCount = 16
-	// outputFormat makes ffmpeg write a line that has each frame's size, and then the frame.
-	outputFormat = "[f=framecrc:flush_packets=1]pipe:1|[f=h264:flush_packets=1]pipe:1"
 	// idrPrefix is the start code and the header of a slice of a keyframe.
 	idrPrefix = "\x00\x00\x01\x65"
 )
@@ -50,10 +50,10 @@ func (e *encoder) encodePicture(plan client.FramePlan, pixels []byte) error {
 
 func (e *encoder) startProcess(bitrate client.Bitrate) error {
 	// The buffer size limits a keyframe to a quarter of a second at bitrate.
-	options := fmt.Sprintf("-probesize 32 -i pipe:0 -map 0 -threads 1 -c:v libx264 -preset veryfast -tune zerolatency "+
-		"-profile:v baseline -x264-params keyint=infinite:scenecut=0 -b:v %d -maxrate %[1]d -bufsize %d -f tee %s",
-		bitrate, bitrate/4, outputFormat)
-	command := newFFmpeg(context.Background(), listPictureOptions(), strings.Fields(options))
+	options := fmt.Sprintf("-f rawvideo -r %d -probesize 32 -i pipe:0 -map 0 -threads 1 -c:v libx264 -preset veryfast -tune zerolatency "+
+		"-profile:v baseline -x264-params keyint=infinite:scenecut=0 -b:v %d -maxrate %[2]d -bufsize %d",
+		frameRate, bitrate, bitrate/4)
+	command := newFFmpeg(context.Background(), listPictureOptions(), strings.Fields(options), listOutputOptions("h264"))
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
 	if err := errors.Join(inputErr, outputErr); err != nil {
@@ -82,16 +82,8 @@ func (e *encoder) stopProcess() {
 
 func (e *encoder) forwardFrames(output *bufio.Reader) {
 	for {
-		line, err := output.ReadString('\n')
+		payload, _, err := readFrame(output)
 		if err != nil {
-			return
-		}
-		var ignored, size int
-		if _, err := fmt.Sscanf(line, "%d, %d, %d, %d, %d", &ignored, &ignored, &ignored, &ignored, &size); err != nil {
-			continue // a header line
-		}
-		payload := make([]byte, size)
-		if _, err := io.ReadFull(output, payload); err != nil {
 			return
 		}
 		keyframe := bytes.Contains(payload, []byte(idrPrefix))

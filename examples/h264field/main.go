@@ -1,5 +1,5 @@
 // H264field is a field unit that encodes a live camera to H.264, at the bitrate and with the
-// keyframes that the session asks for. Its arguments are ffmpeg's options for the camera.
+// keyframes that the session asks for. Its arguments are ffmpeg's options for the camera. It needs ffmpeg 5.1 or later.
 //
 //	export GALEWRIGHT_URL=ws://ADDRESS GALEWRIGHT_TOKEN=FIELD_TOKEN   # printed by galewright dev
 //	go run ./examples/h264field -f v4l2 -i /dev/video0
@@ -44,6 +44,8 @@ func main() {
 func streamCamera(ctx context.Context, inputOptions []string, config client.Config) error {
 	config.Video.Codec = client.CodecH264
 	config.Video.FrameRate = frameRate
+	// This encoder has one picture size, so a narrow link must lower the frame rate instead of asking for thumbnails.
+	config.Video.MinBitrate = max(config.Video.MinBitrate, minBitrate)
 	session, err := client.Connect(ctx, config)
 	if err != nil {
 		return err

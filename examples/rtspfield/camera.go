@@ -1,15 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/bluenviron/gortsplib/v5"
 	"github.com/bluenviron/gortsplib/v5/pkg/base"
 	"github.com/bluenviron/gortsplib/v5/pkg/format"
-	"github.com/bluenviron/gortsplib/v5/pkg/format/rtph264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/pion/rtp"
 
@@ -22,8 +23,12 @@ const (
 	maxDriftDivisor = 1000
 )
 
-// readCamera passes each frame of the camera to handleFrame, until ctx ends or the stream fails.
-func readCamera(ctx context.Context, url *base.URL, handleFrame func(time.Time, client.EncodedFrame)) error {
+// readCamera passes each frame of the camera to handleFrame, until ctx ends, or the stream fails or has no picture for timeout.
+func readCamera(
+	ctx context.Context, url *base.URL, timeout time.Duration, handleFrame func(time.Time, client.EncodedFrame),
+) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	// Over UDP, one lost packet would spoil the picture until the next keyframe.
 	camera := gortsplib.Client{Scheme: url.Scheme, Host: url.Host, Protocol: new(gortsplib.ProtocolTCP)}
 	if err := camera.Start(); err != nil {
@@ -48,18 +53,30 @@ func readCamera(ctx context.Context, url *base.URL, handleFrame func(time.Time, 
 		return err
 	}
 	builder, clock := frameBuilder{sps: videoFormat.SPS, pps: videoFormat.PPS}, captureClock{}
+	watchdog := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("the camera has sent no picture for %v", timeout)) })
+	defer watchdog.Stop()
+	assembler := unitAssembler{depacketizer: depacketizer, handleUnits: func(timestamp uint32, units [][]byte) {
+		if slices.ContainsFunc(units, isPictureUnit) {
+			watchdog.Reset(timeout)
+		}
+		if frame, isUsable := builder.buildFrame(units); isUsable {
+			handleFrame(clock.convertTimestamp(time.Now(), timestamp), frame)
+		}
+	}}
 	camera.OnPacketRTP(media, videoFormat, func(packet *rtp.Packet) {
-		units, err := depacketizer.Decode(packet)
-		if err != nil {
-			builder.isChainIntact = builder.isChainIntact && errors.Is(err, rtph264.ErrMorePacketsNeeded)
-		} else if frame, isUsable := builder.buildFrame(units); isUsable {
-			handleFrame(clock.convertTimestamp(time.Now(), packet.Timestamp), frame)
+		if !assembler.addPacket(*packet) {
+			builder.isChainIntact = false
 		}
 	})
-	if _, err := camera.Play(nil); err != nil {
-		return err
+	if _, err = camera.Play(nil); err == nil {
+		err = camera.Wait()
 	}
-	return camera.Wait()
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+func isPictureUnit(unit []byte) bool {
+	unitType := h264.NALUType(unit[0] & 0x1f)
+	return unitType == h264.NALUTypeIDR || unitType == h264.NALUTypeNonIDR
 }
 
 // frameBuilder puts the parameter sets before each keyframe, because a camera may send them only once.

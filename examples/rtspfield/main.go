@@ -21,7 +21,11 @@ import (
 	"github.com/galewright/galewright/client"
 )
 
-const reconnectInterval = time.Second
+const (
+	reconnectInterval = time.Second
+	// frameTimeout ends a stream that has only reports or metadata. It equals the library's timeout for a silent one.
+	frameTimeout = 10 * time.Second
+)
 
 func main() {
 	if len(os.Args) != 2 {
@@ -64,7 +68,7 @@ func forwardCamera(ctx context.Context, cameraURL *base.URL, config client.Confi
 		cancel()
 	}()
 	for {
-		err := readCamera(ctx, cameraURL, func(capturedAt time.Time, frame client.EncodedFrame) {
+		err := readCamera(ctx, cameraURL, frameTimeout, func(capturedAt time.Time, frame client.EncodedFrame) {
 			session.ForwardFrame(capturedAt, frame)
 		})
 		if ctx.Err() == nil {

@@ -86,10 +86,7 @@ func (c *cameraServer) OnRecord(request *gortsplib.ServerHandlerOnRecordCtx) (*b
 	return response, err
 }
 
-func startCamera(t *testing.T) *base.URL {
-	if _, err := exec.LookPath("ffmpeg"); err != nil {
-		t.Skip("ffmpeg is not installed")
-	}
+func startCameraServer(t *testing.T) (*cameraServer, *base.URL) {
 	listener, err := (&net.ListenConfig{}).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	camera := &cameraServer{}
@@ -97,7 +94,14 @@ func startCamera(t *testing.T) *base.URL {
 	camera.server.Listen = func(string, string) (net.Listener, error) { return listener, nil }
 	require.NoError(t, camera.server.Start())
 	t.Cleanup(camera.server.Close)
-	url := &base.URL{Scheme: "rtsp", Host: camera.server.RTSPAddress, Path: "/stream"}
+	return camera, &base.URL{Scheme: "rtsp", Host: camera.server.RTSPAddress, Path: "/stream"}
+}
+
+func startCamera(t *testing.T) *base.URL {
+	if _, err := exec.LookPath("ffmpeg"); err != nil {
+		t.Skip("ffmpeg is not installed")
+	}
+	_, url := startCameraServer(t)
 	publisher := exec.CommandContext(t.Context(), "ffmpeg", append(strings.Fields(publisherOptions), url.String())...)
 	require.NoError(t, publisher.Start())
 	t.Cleanup(func() { require.Error(t, publisher.Wait(), "ffmpeg ended before it was killed") })

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"errors"
+
+	"github.com/bluenviron/gortsplib/v5/pkg/format/rtph264"
+	"github.com/pion/rtp"
+)
+
+// maxFrameSize is the limit of client.EncodedFrame.
+const maxFrameSize = 2 << 20
+
+// unitAssembler collects the NAL units of each access unit. The depacketizer would refuse more than
+// 50, which a camera exceeds if it sends one slice in each packet.
+type unitAssembler struct {
+	depacketizer *rtph264.Decoder
+	handleUnits  func(timestamp uint32, units [][]byte)
+
+	// The fields below describe the current access unit.
+	timestamp uint32
+	units     [][]byte
+	size      int
+	isDamaged bool
+}
+
+// addPacket returns false if the packet's access unit is lost.
+func (a *unitAssembler) addPacket(packet rtp.Packet) bool {
+	// Some cameras never set the marker.
+	if packet.Timestamp != a.timestamp {
+		a.flushUnits()
+		a.timestamp = packet.Timestamp
+	}
+	if packet.Marker {
+		defer a.flushUnits()
+	}
+	// With a marker, the depacketizer returns each unit as soon as it is complete.
+	packet.Marker = true
+	units, err := a.depacketizer.Decode(&packet)
+	a.size += len(packet.Payload)
+	a.isDamaged = a.isDamaged || a.size > maxFrameSize || err != nil && !errors.Is(err, rtph264.ErrMorePacketsNeeded)
+	if !a.isDamaged {
+		a.units = append(a.units, units...)
+	}
+	return !a.isDamaged
+}
+
+func (a *unitAssembler) flushUnits() {
+	if len(a.units) > 0 && !a.isDamaged {
+		a.handleUnits(a.timestamp, a.units)
+	}
+	a.units, a.size, a.isDamaged = nil, 0, false
+}
