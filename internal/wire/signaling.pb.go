@@ -149,6 +149,8 @@ type ClientMessage struct {
 	SocketClockMs int64 `protobuf:"varint,10,opt,name=socket_clock_ms,json=socketClockMs,proto3" json:"socketClockMs,omitempty"`
 	// With Hello.accepts_pages: the number of transfer records that the peer has received on this socket.
 	ReceivedRecordCount uint64 `protobuf:"varint,11,opt,name=received_record_count,json=receivedRecordCount,proto3" json:"receivedRecordCount,omitempty"`
+	// For each of requests: the time since it was first queued for admission, or 0. It keeps the position on a new socket.
+	QueuedMs []uint32 `protobuf:"varint,15,rep,packed,name=queued_ms,json=queuedMs,proto3" json:"queuedMs,omitempty"`
 }
 
 func (x *ClientMessage) Reset() {
@@ -232,6 +234,13 @@ func (x *ClientMessage) GetReceivedRecordCount() uint64 {
 		return x.ReceivedRecordCount
 	}
 	return 0
+}
+
+func (x *ClientMessage) GetQueuedMs() []uint32 {
+	if x != nil {
+		return x.QueuedMs
+	}
+	return nil
 }
 
 // Any combination of fields may be set. They are handled in field order.
@@ -1529,6 +1538,7 @@ func (m *ClientMessage) CloneVT() *ClientMessage {
 	r.Signal = protobuf_go_lite.CloneVTValue(m.Signal)
 	r.Tunnel = protobuf_go_lite.CloneVTValue(m.Tunnel)
 	r.Location = protobuf_go_lite.CloneVTValue(m.Location)
+	r.QueuedMs = protobuf_go_lite.CloneSlice(m.QueuedMs)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2205,6 +2215,9 @@ func (this *ClientMessage) EqualVT(that *ClientMessage) bool {
 		return false
 	}
 	if this.ReceivedRecordCount != that.ReceivedRecordCount {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.QueuedMs, that.QueuedMs) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3149,6 +3162,11 @@ func (m *ClientMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.QueuedMs) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.QueuedMs)
+		i--
+		dAtA[i] = 0x7a
 	}
 	if m.ReceivedRecordCount != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReceivedRecordCount))
@@ -4923,6 +4941,7 @@ func (m *ClientMessage) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.SocketClockMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReceivedRecordCount)
+	n += protobuf_go_lite.SizeVarintPacked(1, m.QueuedMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5640,6 +5659,36 @@ func (m *ClientMessage) UnmarshalVT(dAtA []byte) error {
 			m.ReceivedRecordCount, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
+			}
+		case 15:
+			if wireType == 0 {
+				var v uint32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.QueuedMs = append(m.QueuedMs, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.QueuedMs) == 0 {
+					m.QueuedMs = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.QueuedMs = append(m.QueuedMs, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedMs", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -54,6 +54,8 @@ type Command struct {
 	// Alone, it replaces FreezeLog.open, or is recorded if it has ended_by. With a command
 	// that ends the session, it is the freeze in progress, which is recorded.
 	FreezeEstimate *wire.Freeze `protobuf:"bytes,50,opt,name=freeze_estimate,json=freezeEstimate,proto3" json:"freezeEstimate,omitempty"`
+	// From format 4.
+	SetClosure *SetClosure `protobuf:"bytes,45,opt,name=set_closure,json=setClosure,proto3" json:"setClosure,omitempty"`
 }
 
 func (x *Command) Reset() {
@@ -207,6 +209,48 @@ func (x *Command) GetFreezeEstimate() *wire.Freeze {
 		return x.FreezeEstimate
 	}
 	return nil
+}
+
+func (x *Command) GetSetClosure() *SetClosure {
+	if x != nil {
+		return x.SetClosure
+	}
+	return nil
+}
+
+// Sets Participant.closed_at_ms, if the instance is current.
+type SetClosure struct {
+	unknownFields []byte
+	Role          wire.Role `protobuf:"varint,1,opt,name=role,proto3" json:"role,omitempty"`
+	InstanceId    uint64    `protobuf:"fixed64,2,opt,name=instance_id,json=instanceId,proto3" json:"instanceId,omitempty"`
+	ClosedAtMs    int64     `protobuf:"varint,3,opt,name=closed_at_ms,json=closedAtMs,proto3" json:"closedAtMs,omitempty"`
+}
+
+func (x *SetClosure) Reset() {
+	*x = SetClosure{}
+}
+
+func (*SetClosure) ProtoMessage() {}
+
+func (x *SetClosure) GetRole() wire.Role {
+	if x != nil {
+		return x.Role
+	}
+	return wire.Role(0)
+}
+
+func (x *SetClosure) GetInstanceId() uint64 {
+	if x != nil {
+		return x.InstanceId
+	}
+	return 0
+}
+
+func (x *SetClosure) GetClosedAtMs() int64 {
+	if x != nil {
+		return x.ClosedAtMs
+	}
+	return 0
 }
 
 // Part of an encoded Snapshot. The last part replaces the state of an empty shard and marks a rollback.
@@ -510,6 +554,7 @@ func (m *Command) CloneVT() *Command {
 	r.SetAbsent = protobuf_go_lite.ClonePtr(m.SetAbsent)
 	r.Restore = protobuf_go_lite.CloneVTValue(m.Restore)
 	r.FreezeEstimate = protobuf_go_lite.CloneVTValue(m.FreezeEstimate)
+	r.SetClosure = protobuf_go_lite.CloneVTValue(m.SetClosure)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -517,6 +562,24 @@ func (m *Command) CloneVT() *Command {
 }
 
 func (m *Command) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *SetClosure) CloneVT() *SetClosure {
+	if m == nil {
+		return (*SetClosure)(nil)
+	}
+	r := new(SetClosure)
+	r.Role = m.Role
+	r.InstanceId = m.InstanceId
+	r.ClosedAtMs = m.ClosedAtMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *SetClosure) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -687,6 +750,9 @@ func (this *Command) EqualVT(that *Command) bool {
 	if this.ReinstatePath != that.ReinstatePath {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.SetClosure, that.SetClosure) {
+		return false
+	}
 	if !protobuf_go_lite.IsEqualVT(this.FreezeEstimate, that.FreezeEstimate) {
 		return false
 	}
@@ -695,6 +761,31 @@ func (this *Command) EqualVT(that *Command) bool {
 
 func (this *Command) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Command)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SetClosure) EqualVT(that *SetClosure) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Role != that.Role {
+		return false
+	}
+	if this.InstanceId != that.InstanceId {
+		return false
+	}
+	if this.ClosedAtMs != that.ClosedAtMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SetClosure) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*SetClosure)
 	if !ok {
 		return false
 	}
@@ -899,6 +990,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.SetClosure != nil {
+		size, err := m.SetClosure.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.ReinstatePath != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReinstatePath))
 		i--
@@ -1037,6 +1140,53 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.FormatVersion != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SetClosure) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SetClosure) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SetClosure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.ClosedAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ClosedAtMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.InstanceId != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.InstanceId))
+		i--
+		dAtA[i] = 0x11
+	}
+	if m.Role != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Role))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1400,10 +1550,27 @@ func (m *Command) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ReinstatePath)
+	if m.SetClosure != nil {
+		l = m.SetClosure.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	if m.FreezeEstimate != nil {
 		l = m.FreezeEstimate.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SetClosure) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Role)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.InstanceId)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ClosedAtMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1760,6 +1927,21 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 45:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetClosure", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.SetClosure == nil {
+				m.SetClosure = &SetClosure{}
+			}
+			if err := m.SetClosure.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FreezeEstimate", wireType)
@@ -1775,6 +1957,79 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SetClosure) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SetClosure: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SetClosure: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Role", wireType)
+			}
+			m.Role = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.Role = wire.Role(_v)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InstanceId", wireType)
+			}
+			m.InstanceId = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.InstanceId = uint64(_v64)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosedAtMs", wireType)
+			}
+			m.ClosedAtMs = 0
+			m.ClosedAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

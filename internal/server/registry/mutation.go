@@ -63,6 +63,8 @@ func (m *mutation) execute(command *Command) Result {
 	case command.SetDegraded != nil:
 		m.setDegraded(*command.SetDegraded, command.StatusReason)
 		return applied
+	case command.SetClosure != nil && m.format >= format4:
+		return m.setClosure(command.SetClosure)
 	case command.SetAbsent != nil:
 		if m.session.Absent = *command.SetAbsent && m.session.Degraded; m.session.Absent {
 			m.suspendOutage()

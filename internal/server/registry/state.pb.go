@@ -490,6 +490,8 @@ type Participant struct {
 	LastFreezeSequence uint64 `protobuf:"varint,8,opt,name=last_freeze_sequence,json=lastFreezeSequence,proto3" json:"lastFreezeSequence,omitempty"`
 	// The "site" claim of that token, from format 3 on.
 	Site string `protobuf:"bytes,12,opt,name=site,proto3" json:"site,omitempty"`
+	// The Unix time at which the current instance closed its last socket itself, or 0. From format 4.
+	ClosedAtMs int64 `protobuf:"varint,20,opt,name=closed_at_ms,json=closedAtMs,proto3" json:"closedAtMs,omitempty"`
 }
 
 func (x *Participant) Reset() {
@@ -559,6 +561,13 @@ func (x *Participant) GetSite() string {
 		return x.Site
 	}
 	return ""
+}
+
+func (x *Participant) GetClosedAtMs() int64 {
+	if x != nil {
+		return x.ClosedAtMs
+	}
+	return 0
 }
 
 // The servers and credentials of one path.
@@ -999,6 +1008,7 @@ func (m *Participant) CloneVT() *Participant {
 	r.Subject = m.Subject
 	r.LastFreezeSequence = m.LastFreezeSequence
 	r.Site = m.Site
+	r.ClosedAtMs = m.ClosedAtMs
 	r.Peer = protobuf_go_lite.CloneVTValue(m.Peer)
 	r.Replaced = protobuf_go_lite.CloneVTSlice(m.Replaced)
 	if len(m.unknownFields) > 0 {
@@ -1351,6 +1361,9 @@ func (this *Participant) EqualVT(that *Participant) bool {
 		return false
 	}
 	if this.Site != that.Site {
+		return false
+	}
+	if this.ClosedAtMs != that.ClosedAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2038,6 +2051,13 @@ func (m *Participant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.ClosedAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ClosedAtMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Site) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Site)
 		i--
@@ -2602,6 +2622,7 @@ func (m *Participant) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Subject)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.LastFreezeSequence)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Site)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.ClosedAtMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3480,6 +3501,15 @@ func (m *Participant) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Site = v
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosedAtMs", wireType)
+			}
+			m.ClosedAtMs = 0
+			m.ClosedAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
