@@ -54,6 +54,7 @@ type Engine struct {
 	intents   *intent.Tracker
 	state     persistentState
 	outcomes  outcomeState
+	inherited inheritedState
 	control   control.Exchange
 	publisher status.Publisher
 	// remoteInstance is the newest that the other peer has registered, or nil.
@@ -124,6 +125,7 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
+	inherited := newInheritedState(state)
 	random := rand.New(rand.NewPCG(config.Instance.Id, config.Instance.StartCount))
 	engine := &Engine{
 		config: config, output: output, now: now, startedAt: now,
@@ -142,7 +144,8 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 		backoff:     paths.NewBackoff(random),
 		source:      video.NewSource(config.Video.FrameRate),
 		remoteVideo: video.NewRemote(config.Video.FrameRate),
-		recovery:    recovery.NewMachine(now, config.Role, state.Established),
+		recovery:    recovery.NewMachine(now, config.Role, state.Established && !inherited.defersLeave),
+		inherited:   inherited,
 	}
 	engine.freezes = freezes.NewMeter(now, config.ClockOriginMs, config.Instance.StartCount, state)
 	engine.channel.FillReport = engine.fillReport
@@ -184,12 +187,13 @@ func (e *Engine) Advance(now time.Duration) time.Duration {
 		return e.advanceFinalList()
 	}
 	deadline := now + maxAdvanceInterval
+	e.applyOverdueLeave()
 	e.adoptDueGrant()
 	e.advanceDataPlane()
 	switch {
 	case e.isAdmitted():
 		deadline = min(deadline, e.advanceRecovery(), e.control.GetDeadline(), e.getDataPlaneDeadline())
-	case e.lifecycle == running:
+	case e.lifecycle == running && !e.inherited.defersLeave:
 		e.requestJoin()
 	default:
 		deadline = min(deadline, e.advanceLeave())

@@ -21,6 +21,10 @@ func (e *Engine) ApplyAction(now time.Duration, action *wire.Action) error {
 		action.ChosenAtMs = e.getDeviceTimeMs(now)
 	}
 	e.intents.Apply(action)
+	if action.Setting == wire.Setting_LEAVE && action.Value {
+		// This leave applies to whichever session now has the ID.
+		e.inherited.defersLeave = false
+	}
 	e.state.markChanged()
 	e.applyIntents()
 	e.control.RequestHeartbeat()
@@ -42,7 +46,7 @@ func (e *Engine) applyIntents() {
 	if e.localAudio.SetMuted(e.now, local.Muted); local.Muted || remote.GetLeft() {
 		e.plane.DiscardAudio()
 	}
-	if local.Left {
+	if local.Left && !e.inherited.defersLeave {
 		e.plane.StopPayloads()
 		e.end(leaving, wire.Reason_USER_LEFT, "")
 	}

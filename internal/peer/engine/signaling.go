@@ -89,7 +89,8 @@ func (e *Engine) handleRefusal(refusal *wire.SocketError) {
 	case wire.ErrorCode_INSTANCE_REPLACED:
 		e.end(stopped, wire.Reason_REPLACED, refusal.Message)
 	case wire.ErrorCode_SESSION_NOT_FOUND:
-		e.end(sessionEnded, wire.Reason_EXPIRED, refusal.Message)
+		e.plane.GetTransfers().SetRegistryLost(refusal.IsRegistryNew)
+		e.handleSessionDeletion(refusal.Message)
 	case wire.ErrorCode_TOKEN_INVALID, wire.ErrorCode_VERSION_UNSUPPORTED:
 		// An instance that was accepted once keeps trying, through a key rotation or an upgrade.
 		if e.authority.GetGeneration() == 0 && e.channel.IsRefusalFinal() {
@@ -99,6 +100,9 @@ func (e *Engine) handleRefusal(refusal *wire.SocketError) {
 }
 
 func (e *Engine) handleUpdate(update *wire.Update) {
+	if !e.checkSessionIdentity(update) {
+		return
+	}
 	for _, peer := range update.Peers {
 		e.handlePeer(peer)
 	}

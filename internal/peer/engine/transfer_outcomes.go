@@ -47,7 +47,7 @@ func (e *Engine) repeatUnreleasedOutcomes() {
 // except those that the lifecycle confirming waits for.
 func (e *Engine) endTransfers() {
 	e.repeatUnreleasedOutcomes()
-	for _, record := range transfer.ListFinalRecords(e.state.PeerState) {
+	for _, record := range e.plane.GetTransfers().ListFinalRecords(e.state.PeerState) {
 		e.plane.HandleTransferChange(record)
 	}
 	e.plane.GetTransfers().EndSession(e.lifecycle == confirming)

@@ -101,7 +101,7 @@ func (i *storedInstance) receiveRegistration(update *wire.Update, generation uin
 
 // receiveRecords registers the instance in the session of its predecessors.
 func (i *storedInstance) receiveRecords(records ...*wire.Transfer) {
-	i.receiveRegistration(&wire.Update{Transfers: records}, i.instance.StartCount, nil)
+	i.receiveRegistration(&wire.Update{CreatedAtMs: 1, Transfers: records}, i.instance.StartCount, nil)
 }
 
 func (i *storedInstance) buildRecord(sender wire.Role, state wire.TransferState) *wire.Transfer {

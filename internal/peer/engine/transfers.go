@@ -8,12 +8,16 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// SendFile starts an outgoing transfer, which later instances resume.
+// SendFile starts an outgoing transfer, which later instances resume. An unfinished transfer with its ID continues.
 func (e *Engine) SendFile(now time.Duration, outgoing *wire.OutgoingFile) error {
 	if e.lifecycle != running {
 		return ErrEnded
 	}
 	e.now = now
+	if e.FindOutgoingFile(wire.TransferID(outgoing.Id)) != nil {
+		e.inherited.adoptOffer(outgoing.Id)
+		return nil
+	}
 	if outgoing.WholeSource {
 		outgoing.File.Replaces = e.state.findReplaced(outgoing)
 	}
@@ -33,6 +37,11 @@ func (e *Engine) startOutgoing(outgoing *wire.OutgoingFile) error {
 		e.plane.GetTransfers().MarkUrgent(wire.TransferID(outgoing.Id))
 	}
 	return err
+}
+
+// SetOfferHeld lets the driver delay an offer until the state with its source is stored.
+func (e *Engine) SetOfferHeld(id wire.TransferID, isHeld bool) {
+	e.plane.GetTransfers().SetOfferHeld(id, isHeld)
 }
 
 // FindOutgoingFile returns an unfinished outgoing transfer, or nil.
@@ -77,6 +86,11 @@ func (e *Engine) StoreReplaced(now time.Duration) {
 func (e *Engine) advanceTransfers(operations []transfer.Operation, progresses []transfer.Progress) {
 	e.storeProgress(progresses)
 	for _, progress := range progresses {
+		if progress.State == wire.TransferState_NO_TRANSFER_STATE &&
+			transfer.FindSentOutcome(e.state.PeerState, uint64(progress.ID)).IsTerminal() {
+			// A repeated offer does not take back a reported outcome.
+			continue
+		}
 		// A later instance repeats the outcome without checking the source.
 		progress.SourceChanged = slices.Contains(e.state.OutdatedTransfers, uint64(progress.ID))
 		e.output.TransferProgressed(progress)

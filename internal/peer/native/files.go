@@ -46,13 +46,14 @@ func (s *Session) SendSource(source Source) (wire.TransferID, error) {
 	outgoing.Id = s.selectTransferID(source.IdempotencyKey, info)
 	id := wire.TransferID(outgoing.Id)
 	s.handleEvent(func(now time.Duration) {
-		if s.engine.FindOutgoingFile(id) == nil {
-			err = s.engine.SendFile(now, outgoing)
-		}
+		err = s.engine.SendFile(now, outgoing)
+		// After a crash, an offer whose locator was not stored would bind the idempotency key to a failure.
+		s.engine.SetOfferHeld(id, err == nil)
 	})
 	if err != nil && !errors.Is(err, transfer.ErrAlreadyEnded) {
 		return 0, err
 	}
+	defer s.handleEvent(func(time.Duration) { s.engine.SetOfferHeld(id, false) })
 	return id, s.storage.writeState()
 }
 
@@ -106,14 +107,15 @@ func getModificationTime(source io.ReaderAt) int64 {
 type wholeSource struct {
 	source io.ReaderAt
 	size   int64
+	digest []byte
 }
 
 // newWholeSource takes ownership of source. It fails if source is no longer the offered file.
 func newWholeSource(source io.ReaderAt, offered *wire.OutgoingFile) (io.ReaderAt, error) {
-	whole := wholeSource{source, int64(offered.File.Size)}
+	whole := wholeSource{source, int64(offered.File.Size), offered.File.Digest}
 	err := whole.checkGrowth()
 	if err == nil && getModificationTime(source) != offered.ModifiedAtNs {
-		err = whole.checkDigest(offered.File.Digest)
+		err = whole.CheckDigest()
 	}
 	if err != nil {
 		_ = whole.Close()
@@ -129,9 +131,10 @@ func (w wholeSource) checkGrowth() error {
 	return nil
 }
 
-func (w wholeSource) checkDigest(expected []byte) error {
+// CheckDigest implements transferio.DigestChecker. A write through a shared mapping can leave the modification time.
+func (w wholeSource) CheckDigest() error {
 	digest, err := computeDigest(w.source, w.size)
-	if errors.Is(err, io.EOF) || err == nil && !bytes.Equal(digest, expected) {
+	if errors.Is(err, io.EOF) || err == nil && !bytes.Equal(digest, w.digest) {
 		return transfer.ErrSourceChanged
 	}
 	return err

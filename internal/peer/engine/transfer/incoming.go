@@ -151,7 +151,8 @@ func (in *incoming) handleSuccess(result Result) {
 	case OpenFile:
 		in.stage, in.complete, in.durable, in.inventoryDue = stageOpen, result.Durable, result.Durable, true
 		if in.isFinalizing() && !in.coversFile(in.durable) {
-			in.setFailure("stored chunks were damaged after the file was verified")
+			// An older copy of the store also lacks the record of a publication.
+			in.setUncertainFailure("stored chunks were damaged or lost after the file was verified")
 		}
 	case StoreChunks:
 		in.durable, in.complete = result.Durable, in.complete.Subtract(result.Corrupt)

@@ -28,6 +28,7 @@ type Manager struct {
 	// isFinal is true once the session has ended and no confirmation is possible any more.
 	sessionEnded, isFinal  bool
 	isDiskTimeoutSuspended bool
+	isRegistryLost         bool
 	// changed is true if an event since the last pass may have created work.
 	changed  bool
 	schedule schedule
@@ -92,6 +93,13 @@ func (m *Manager) RequireUnchangedSource(id wire.TransferID) {
 	}
 }
 
+// SetOfferHeld keeps the offer of an outgoing transfer from the registry, or releases it.
+func (m *Manager) SetOfferHeld(id wire.TransferID, isHeld bool) {
+	if transfer := m.Sender.byID[id]; transfer != nil {
+		transfer.isOfferHeld, m.batcher.mayHaveChanges = isHeld, true
+	}
+}
+
 // MarkUrgent follows SendFile. The transfer's segments then go before those of transfers that are not urgent.
 func (m *Manager) MarkUrgent(id wire.TransferID) {
 	if transfer := m.Sender.byID[id]; transfer != nil {
@@ -139,6 +147,10 @@ func mayHoldFile(storeID string, record *wire.Transfer) bool {
 	return record.StoreId == "" || record.StoreId == storeID
 }
 
+// SetRegistryLost precedes EndSession if the session was lost with its registry, so that no end of the session
+// has given its transfers an outcome. Each whole file is then published, unless this peer knows of a pause or cancellation.
+func (m *Manager) SetRegistryLost(isLost bool) { m.isRegistryLost = isLost }
+
 // EndSession ends the transfers that the registry has not ended, such as those
 // that it never knew. Stored files are then published or removed.
 // With awaitsReceiver, the transfers that another store can still confirm are left for a second call.
@@ -154,7 +166,7 @@ func (m *Manager) EndSession(awaitsReceiver bool) {
 			m.reportProgress(transfer.id)
 		} else if !awaitsReceiver || transfer.record.GetUnconfirmedSince() == 0 {
 			// A transfer that was last seen active may have been cancelled since.
-			transfer.isResolving = transfer.isFinalizing()
+			transfer.isResolving = transfer.isFinalizing() || m.isRegistryLost && !transfer.isTerminal()
 			m.failLocally(&transfer.state, sessionEndedFailure)
 		}
 	}

@@ -39,6 +39,8 @@ type outgoing struct {
 	drainedSince time.Duration
 	// isOutdated is true if the source had changed when the transfer completed.
 	isOutdated bool
+	// isOfferHeld is set by Manager.SetOfferHeld.
+	isOfferHeld bool
 }
 
 // outgoingChunk is a chunk in the send buffer. A segment in neither mask is in flight.
@@ -152,6 +154,7 @@ func (o *outgoing) planRelease(schedule *schedule) {
 // cancelled before its offer is still offered, so that the registry ends it.
 func (o *outgoing) buildChange() *wire.TransferChange {
 	switch {
+	case o.record == nil && o.isOfferHeld:
 	case o.record == nil:
 		return &wire.TransferChange{Id: uint64(o.id), Offer: o.file}
 	case o.failure != "" && o.record.State == wire.TransferState_TRANSFER_ACTIVE:

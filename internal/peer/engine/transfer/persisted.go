@@ -20,16 +20,45 @@ func ListUnfinished(state *wire.PeerState) []uint64 {
 	return ids[max(0, len(ids)-2*wire.MaxUnfinishedTransferCount):]
 }
 
-// ListFinalRecords returns a failure for each transfer of state that only a record can make known to a Manager.
+// ListFinalRecords returns an outcome for each transfer of state that only a record can make known to a Manager.
 // It is for the end of a session, whose registry may have forgotten them. Any real record outranks these.
-func ListFinalRecords(state *wire.PeerState) (records []*wire.Transfer) {
+func (m *Manager) ListFinalRecords(state *wire.PeerState) (records []*wire.Transfer) {
 	for _, other := range state.OtherTransfers {
-		records = append(records, &wire.Transfer{
+		record := &wire.Transfer{
 			Id: other.Id, Sender: other.Sender, File: other.File,
 			State: wire.TransferState_TRANSFER_FAILED, Failure: sessionEndedFailure, UnconfirmedSince: 1,
-		})
+		}
+		switch {
+		case other.State == wire.TransferState_TRANSFER_ACTIVE && !m.isRegistryLost:
+			// A user may have cancelled the transfer since, so its file must not be published.
+			record.UnconfirmedSince = 0
+		case other.State == wire.TransferState_TRANSFER_FINALIZING:
+			record.StoreId, record.Saved = m.storeID, other.File.ListChunks()
+		}
+		records = append(records, record)
+	}
+	for _, outgoing := range state.OutgoingFiles {
+		record := &wire.Transfer{Id: outgoing.Id, Sender: m.role, File: outgoing.File}
+		if record.State = FindSentOutcome(state, outgoing.Id); record.State == wire.TransferState_TRANSFER_COMPLETED {
+			record.Saved = outgoing.File.ListChunks()
+		}
+		if record.State.IsTerminal() {
+			records = append(records, record)
+		}
 	}
 	return records
+}
+
+// FindSentOutcome returns the completion or cancellation that this store
+// has reported for the outgoing transfer id, or NO_TRANSFER_STATE.
+func FindSentOutcome(state *wire.PeerState, id uint64) wire.TransferState {
+	switch {
+	case slices.Contains(state.SentTransfers, id):
+		return wire.TransferState_TRANSFER_COMPLETED
+	case slices.Contains(state.CancelledOutgoingTransfers, id):
+		return wire.TransferState_TRANSFER_CANCELLED
+	}
+	return wire.TransferState_NO_TRANSFER_STATE
 }
 
 // isSuperseded reports whether an instance of this store has reported an outcome that may differ from that of record.
@@ -73,14 +102,18 @@ func ReleaseOutcome(state *wire.PeerState, id wire.TransferID) (changed bool) {
 
 // UpdatePeerState keeps the unfinished transfers and the outcomes of state current, and reports whether it changed.
 func UpdatePeerState(state *wire.PeerState, role wire.Role, progress Progress) (changed bool) {
-	record := &wire.Transfer{Id: uint64(progress.ID), Sender: role.Other(), File: progress.File}
+	record := &wire.Transfer{Id: uint64(progress.ID), Sender: role.Other(), File: progress.File, State: progress.State}
 	if progress.Outgoing {
 		record.Sender = role
 	}
 	isOutgoing := func(outgoing *wire.OutgoingFile) bool { return outgoing.Id == record.Id }
 	isOther := func(other *wire.Transfer) bool { return other.Id == record.Id }
 	if !progress.State.IsTerminal() {
-		isNew := !slices.ContainsFunc(state.OtherTransfers, isOther) && !slices.ContainsFunc(state.OutgoingFiles, isOutgoing)
+		if index := slices.IndexFunc(state.OtherTransfers, isOther); index >= 0 {
+			changed, state.OtherTransfers[index] = state.OtherTransfers[index].State != record.State, record
+			return changed
+		}
+		isNew := !slices.ContainsFunc(state.OutgoingFiles, isOutgoing)
 		if isNew {
 			state.OtherTransfers = append(state.OtherTransfers, record)
 		}
@@ -88,12 +121,18 @@ func UpdatePeerState(state *wire.PeerState, role wire.Role, progress Progress) (
 	}
 	state.OtherTransfers = slices.DeleteFunc(state.OtherTransfers, isOther)
 	state.OutgoingFiles = slices.DeleteFunc(state.OutgoingFiles, isOutgoing)
-	record.State, record.Failure, record.Saved = progress.State, progress.Failure, progress.Saved
+	record.Failure, record.Saved = progress.Failure, progress.Saved
 	state.UnreleasedTransfers = append(slices.DeleteFunc(state.UnreleasedTransfers, isOther), record)
 	if progress.SourceChanged {
 		state.OutdatedTransfers = appendOutcome(state.OutdatedTransfers, record.Id)
-	} else if !progress.Outgoing && progress.State == wire.TransferState_TRANSFER_COMPLETED {
+	}
+	switch isCompleted := progress.State == wire.TransferState_TRANSFER_COMPLETED; {
+	case isCompleted && progress.Outgoing:
+		state.SentTransfers = appendOutcome(state.SentTransfers, record.Id)
+	case isCompleted:
 		state.ReceivedTransfers = appendOutcome(state.ReceivedTransfers, record.Id)
+	case progress.Outgoing && progress.State == wire.TransferState_TRANSFER_CANCELLED:
+		state.CancelledOutgoingTransfers = appendOutcome(state.CancelledOutgoingTransfers, record.Id)
 	}
 	return true
 }

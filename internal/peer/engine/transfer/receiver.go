@@ -48,7 +48,7 @@ func (r *Receiver) HandleSegment(now time.Duration, path wire.PathID, encoded []
 		chunk = r.addPartial(transfer, segment.chunkIndex)
 	}
 	if size := chunk.addSegment(segment); size > 0 {
-		r.health.recordProgress(now, path, size)
+		r.health.recordProgress(now, path, transfer.countSegment(chunk.Index, segment.index, size))
 		r.SetSenderWaitReason(wire.Reason_NO_REASON)
 	}
 	if chunk.received == chunk.layout.getFullMask() {

@@ -62,7 +62,7 @@ func (s *Sender) HandleSegmentAcknowledgement(progressAt time.Duration, path wir
 	chunk := segment.chunk
 	s.inFlightCount--
 	_, _, size := chunk.layout.locateSegment(segment.index)
-	s.health.recordProgress(progressAt, path, size)
+	s.health.recordProgress(progressAt, path, chunk.transfer.countSegment(chunk.Index, segment.index, size))
 	chunk.acknowledged |= 1 << segment.index
 	if chunk.acknowledged == chunk.layout.getFullMask() {
 		s.removeChunks(func(other *outgoingChunk) bool { return other == chunk })

@@ -25,6 +25,8 @@ type state struct {
 	isReleased bool
 	// checksSource is set by Manager.RequireUnchangedSource.
 	checksSource bool
+	// counted holds, by chunk index, the segments that the byte count includes.
+	counted []segmentMask
 
 	// operationPending is true from the start of a disk operation, at operationStartedAt, to its result.
 	operationPending   bool
@@ -41,6 +43,26 @@ func (s *state) isRunning() bool {
 }
 
 func (s *state) isTerminal() bool { return s.record.GetState().IsTerminal() }
+
+// countSegment returns size, or 0 if the segment was counted before, as one that a crashed receiver had acknowledged.
+func (s *state) countSegment(chunkIndex uint32, segmentIndex uint8, size int) int {
+	if s.counted == nil {
+		s.counted = make([]segmentMask, s.file.GetChunkCount())
+	}
+	if s.counted[chunkIndex]&(1<<segmentIndex) != 0 {
+		return 0
+	}
+	s.counted[chunkIndex] |= 1 << segmentIndex
+	return size
+}
+
+// setUncertainFailure is setFailure for a cause that does not show whether a verified file has been published.
+func (s *state) setUncertainFailure(failure string) {
+	if s.record.GetState() == wire.TransferState_TRANSFER_FINALIZING {
+		failure = wire.TruncateText(failure, maxFailureSize-len(wire.UnconfirmedFailureSuffix)) + wire.UnconfirmedFailureSuffix
+	}
+	s.setFailure(failure)
+}
 
 // setFailure keeps the first failure, cut to maxFailureSize.
 func (s *state) setFailure(failure string) {
@@ -67,7 +89,7 @@ func (s *state) endOperation(now time.Duration, err error, isTimeoutSuspended bo
 		errors.Is(err, store.ErrDenied), errors.Is(err, store.ErrDigestMismatch):
 		s.setFailure(err.Error())
 	case s.failingDuration >= DiskTimeout:
-		s.setFailure(fmt.Sprintf("disk operations failed for %v: %v", DiskTimeout, err))
+		s.setUncertainFailure(fmt.Sprintf("disk operations failed for %v: %v", DiskTimeout, err))
 	}
 }
 

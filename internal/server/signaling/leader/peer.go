@@ -50,10 +50,11 @@ func (s *shard) deliver(socket socketAddress, delivery *nodewire.Delivery) {
 }
 
 func (s *shard) sendError(socket socketAddress, code wire.ErrorCode, message string) {
-	s.deliver(
-		socket,
-		&nodewire.Delivery{Message: &wire.ServerMessage{Error: &wire.SocketError{Code: code, Message: message}}},
-	)
+	refusal := &wire.SocketError{Code: code, Message: message}
+	if code == wire.ErrorCode_SESSION_NOT_FOUND {
+		refusal.IsRegistryNew = s.registry.GetClockMs() < uint64(s.config.Retention.Milliseconds())
+	}
+	s.deliver(socket, &nodewire.Delivery{Message: &wire.ServerMessage{Error: refusal}})
 }
 
 // handleForward serves a current instance from memory, and registers any other first.

@@ -1,0 +1,120 @@
+package client_test
+
+import (
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/client"
+	"github.com/galewright/galewright/internal/wire/token"
+)
+
+const progressTimeout = 30 * time.Second
+
+// connectWithProgress returns a session and its progress events.
+func connectWithProgress(t *testing.T, config client.Config) (*client.Session, <-chan client.Progress) {
+	events := make(chan client.Progress, 100)
+	config.Events.TransferProgressed = func(progress client.Progress) { events <- progress }
+	session := mustConnect(config)
+	t.Cleanup(func() { require.NoError(t, session.Close()) })
+	return session, events
+}
+
+func waitForOutcome(t *testing.T, events <-chan client.Progress) client.Progress {
+	t.Helper()
+	for {
+		select {
+		case progress := <-events:
+			if progress.State.IsTerminal() {
+				return progress
+			}
+		case <-time.After(progressTimeout):
+			t.Fatalf("no progress in %v", progressTimeout)
+		}
+	}
+}
+
+func createSourceFile(t *testing.T) string {
+	path := filepath.Join(t.TempDir(), "scan.bin")
+	require.NoError(t, os.WriteFile(path, []byte("first"), 0o600))
+	return path
+}
+
+// gatedStore blocks SaveState while stateGate is locked, and calls beforePublish, if set, before each Publish.
+type gatedStore struct {
+	client.Store
+	client.StoreSession
+	stateGate     sync.Mutex
+	beforePublish func()
+}
+
+func (s *gatedStore) OpenSession(sessionID string, role client.Role) (_ client.StoreSession, err error) {
+	s.StoreSession, err = s.Store.OpenSession(sessionID, role)
+	return s, err
+}
+
+func (s *gatedStore) SaveState(state []byte) error {
+	s.stateGate.Lock()
+	defer s.stateGate.Unlock()
+	return s.StoreSession.SaveState(state)
+}
+
+func (s *gatedStore) OpenFile(
+	epoch client.Epoch, id client.TransferID, info *client.FileInfo,
+) (client.StoreFile, client.ChunkRanges, error) {
+	file, durable, err := s.StoreSession.OpenFile(epoch, id, info)
+	return gatedFile{file, s.beforePublish}, durable, err
+}
+
+type gatedFile struct {
+	client.StoreFile
+	beforePublish func()
+}
+
+func (f gatedFile) Publish(epoch client.Epoch) (string, error) {
+	if f.beforePublish != nil {
+		f.beforePublish()
+	}
+	return f.StoreFile.Publish(epoch)
+}
+
+// A write through a shared mapping, or within the file system's time resolution, leaves the modification time.
+func TestSourceChangeWithoutANewModificationTimeIsReported(t *testing.T) {
+	sessionID, path := rand.Text(), createSourceFile(t)
+	modifiedAt := mustSucceed(os.Stat(path)).ModTime()
+	receiverConfig := newFileConfig(sessionID, token.RoleExpert)
+	receiverConfig.Store = &gatedStore{Store: client.NewDirectoryStore(t.TempDir()), beforePublish: func() {
+		assert.NoError(t, os.WriteFile(path, []byte("later"), 0o600))
+		assert.NoError(t, os.Chtimes(path, modifiedAt, modifiedAt))
+	}}
+	connectWithProgress(t, receiverConfig)
+	sender, events := connectWithProgress(t, newFileConfig(sessionID, token.RoleField))
+	mustSucceed(sender.SendSource(mustSucceed(client.NewFileSource(path))))
+	require.True(t, waitForOutcome(t, events).SourceChanged)
+}
+
+// After a crash, an offer whose source was not stored could only fail.
+func TestOfferWaitsUntilItsSourceIsStored(t *testing.T) {
+	sessionID, source := rand.Text(), mustSucceed(client.NewFileSource(createSourceFile(t)))
+	receiverConfig, senderConfig := newFileConfig(sessionID, token.RoleExpert), newFileConfig(sessionID, token.RoleField)
+	gated := &gatedStore{Store: senderConfig.Store}
+	receiverConfig.Store, senderConfig.Store = client.NewDirectoryStore(t.TempDir()), gated
+	_, received := connectWithProgress(t, receiverConfig)
+	sender, _ := connectWithProgress(t, senderConfig)
+	require.Eventually(t, func() bool { return sender.GetStatus().Status == client.Healthy }, progressTimeout, time.Millisecond)
+
+	gated.stateGate.Lock()
+	var calls sync.WaitGroup
+	calls.Go(func() { mustSucceed(sender.SendSource(source)) })
+	time.Sleep(500 * time.Millisecond)
+	assert.Empty(t, received, "the offer left before the state was stored")
+	gated.stateGate.Unlock()
+	calls.Wait()
+	require.Equal(t, client.TransferCompleted, waitForOutcome(t, received).State)
+}
