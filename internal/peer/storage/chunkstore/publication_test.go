@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/peer/storage/chunkstore"
 	"github.com/galewright/galewright/internal/peer/storage/chunkstore/filesystem"
 	"github.com/galewright/galewright/internal/peer/storage/store"
@@ -149,4 +150,12 @@ func TestVerifiedFileIsNeverRemovedAsAbandoned(t *testing.T) {
 	writeAndSync(t, file, 1, 0, 1, 2, 3)
 	require.NoError(t, file.Verify())
 	require.Equal(t, allChunks, reopenAfterEightDays(t, directory, file))
+}
+
+func TestSavedChunksOutlastAnAbsenceOfEightDays(t *testing.T) {
+	knownissue.ExpectFailure(t, "saved chunks of a session that has not ended were deleted")
+	directory := t.TempDir()
+	file, _ := openFile(t, openSession(t, chunkstore.New(directory)), 1)
+	saved := writeAndSync(t, file, 1, 0, 1)
+	require.Equal(t, saved, reopenAfterEightDays(t, directory, file), "saved chunks of a session that has not ended were deleted")
 }
