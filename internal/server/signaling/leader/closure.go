@@ -1,6 +1,46 @@
 package leader
 
-import "github.com/galewright/galewright/internal/wire"
+import (
+	"time"
+
+	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// closureFormat is the first registry format with Command.SetClosure.
+	closureFormat = 4
+	// closureCommitDelay spares the commits for a peer that only replaces its socket.
+	closureCommitDelay = 500 * time.Millisecond
+)
+
+// selectClosureCommand returns the command that lets the next leader know which peers have closed, or nil.
+func (s *session) selectClosureCommand(now time.Time) *registry.Command {
+	if s.state.HasEnded() || s.shard.leader.formatVersion < closureFormat {
+		return nil
+	}
+	for index, stored := range [...]*registry.Participant{s.state.Field, s.state.Expert} {
+		p := &s.peers[index]
+		if p.hasClosedSocket == (stored.GetClosedAtMs() != 0) || p.hasClosedSocket && !s.hasPassed(p.closedAt.Add(closureCommitDelay), now) {
+			continue
+		}
+		closure := &registry.SetClosure{Role: roles[index], InstanceId: stored.Peer.Instance.Id}
+		if p.hasClosedSocket {
+			closure.ClosedAtMs = max(s.shard.config.Clock.GetWallTime().Add(p.closedAt.Sub(now)).UnixMilli(), 1)
+		}
+		return &registry.Command{SetClosure: closure}
+	}
+	return nil
+}
+
+func (s *session) loadClosures(now time.Time) {
+	for index, stored := range [...]*registry.Participant{s.state.Field, s.state.Expert} {
+		if stored.GetClosedAtMs() != 0 {
+			age := max(s.shard.config.Clock.GetWallTime().Sub(time.UnixMilli(stored.ClosedAtMs)), 0)
+			s.peers[index] = peer{instanceID: stored.Peer.Instance.Id, hasClosedSocket: true, closedAt: now.Add(-age)}
+		}
+	}
+}
 
 // announceClosures tells each peer when the other has closed its socket or has returned. Without that, a closed tab
 // would look like a failed link.

@@ -68,6 +68,7 @@ func (s *shard) addSession(state *registry.Session, now time.Time) *session {
 		loadedAt: now, healthyAt: now,
 	}
 	added.timer.Item, added.leaseTimer.Item = added, added
+	added.loadClosures(now)
 	added.initializeStatus(now)
 	added.loadPicture(now)
 	added.updateRow(now)
@@ -167,7 +168,7 @@ func (s *session) selectMaintenance(now time.Time) *registry.Command {
 	if isAbsent != s.state.Absent {
 		return &registry.Command{SetAbsent: new(isAbsent)}
 	}
-	return cmp.Or(s.selectFreezeCommand(), s.selectConfirmationTimeout(now))
+	return cmp.Or(s.selectFreezeCommand(), s.selectClosureCommand(now), s.selectConfirmationTimeout(now))
 }
 
 // proposeMaintenance proposes one of the leader's own commands, one at a time.
