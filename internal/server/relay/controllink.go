@@ -126,7 +126,9 @@ func (s *Server) writeReports(ctx context.Context, conn *control.Conn, link *con
 func (s *Server) buildReport(link *controlLink) *control.Report {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	report := &control.Report{Load: s.load, Draining: s.draining, FailureCount: link.failureCount, RejectedShards: link.rejectedShards}
+	report := &control.Report{
+		Load: s.load, Draining: s.draining, Stopping: s.isStopping, FailureCount: link.failureCount, RejectedShards: link.rejectedShards,
+	}
 	link.failureCount, link.rejectedShards = 0, nil
 	return report
 }
@@ -165,7 +167,7 @@ func (s *Server) applyCommand(command *control.Command, link *controlLink) {
 }
 
 func (s *Server) setDrainingLocked(draining bool) {
-	s.draining = draining
+	s.draining = draining || s.isStopping
 	s.sendReportsLocked()
 }
 

@@ -52,7 +52,10 @@ func (s *Server) sweepPathsLocked(now time.Duration) {
 				s.deleteAllocationLocked(a)
 			}
 		}
-		if byteCount > 0 {
+		rate := int64(float64(8*byteCount) / elapsed.Seconds())
+		// The probes of a peer that waits alone do not hold a drain.
+		isProbing := s.draining && p.settings.Load().PeerAbsent && rate < startedPathRate
+		if byteCount > 0 && !isProbing {
 			p.idleAt, p.abandonedAt = now+pathIdleTimeout, now+abandonedPathTimeout
 		} else if s.draining && now >= p.abandonedAt {
 			continue
@@ -64,7 +67,6 @@ func (s *Server) sweepPathsLocked(now time.Duration) {
 			}
 			continue
 		}
-		rate := int64(float64(8*byteCount) / elapsed.Seconds())
 		load.EgressRate += rate
 		// A standby carries media before its promotion, and then needs the capacity of an active path.
 		if settings := p.settings.Load(); (settings.Standby || settings.PeerAbsent) && rate < startedPathRate {

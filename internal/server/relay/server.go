@@ -62,6 +62,8 @@ type Server struct {
 	load            *control.Load                 // replaced, never modified
 	measuredAt      time.Duration
 	draining        bool
+	// isStopping is true once Drain has been called.
+	isStopping bool
 	// dormantPaths had allocations at the last sweep.
 	dormantPaths []*path
 	// stats holds the counters that change only while mutex is held.
@@ -155,6 +157,7 @@ func (s *Server) findListener(family turnwire.Family) *udpListener {
 // until every path is released or abandoned, or ctx ends. The relay keeps forwarding meanwhile.
 func (s *Server) Drain(ctx context.Context) error {
 	s.mutex.Lock()
+	s.isStopping = true
 	s.setDrainingLocked(true)
 	s.mutex.Unlock()
 	ticker := time.NewTicker(drainPollInterval)

@@ -22,6 +22,8 @@ type Report struct {
 	FailureCount uint32 `protobuf:"varint,4,opt,name=failure_count,json=failureCount,proto3" json:"failureCount,omitempty"`
 	// Shards whose updates were ignored because another leader holds them.
 	RejectedShards []uint32 `protobuf:"varint,5,rep,packed,name=rejected_shards,json=rejectedShards,proto3" json:"rejectedShards,omitempty"`
+	// The relay exits after this drain, so that cannot be cancelled.
+	Stopping bool `protobuf:"varint,6,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	// A browser's ClientMessage. A connection that starts with one carries only that browser's messages.
 	BridgedMessage []byte `protobuf:"bytes,20,opt,name=bridged_message,json=bridgedMessage,proto3" json:"bridgedMessage,omitempty"`
 }
@@ -65,6 +67,13 @@ func (x *Report) GetRejectedShards() []uint32 {
 		return x.RejectedShards
 	}
 	return nil
+}
+
+func (x *Report) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
+	}
+	return false
 }
 
 func (x *Report) GetBridgedMessage() []byte {
@@ -463,6 +472,7 @@ func (m *Report) CloneVT() *Report {
 	r := new(Report)
 	r.Draining = m.Draining
 	r.FailureCount = m.FailureCount
+	r.Stopping = m.Stopping
 	r.Hello = protobuf_go_lite.CloneVTValue(m.Hello)
 	r.Load = protobuf_go_lite.CloneVTValue(m.Load)
 	r.RejectedShards = protobuf_go_lite.CloneSlice(m.RejectedShards)
@@ -624,6 +634,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualSlice(this.RejectedShards, that.RejectedShards) {
+		return false
+	}
+	if this.Stopping != that.Stopping {
 		return false
 	}
 	if !protobuf_go_lite.EqualBytes(this.BridgedMessage, that.BridgedMessage) {
@@ -884,6 +897,11 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.Stopping {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Stopping)
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.RejectedShards) > 0 {
 		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.RejectedShards)
@@ -1353,6 +1371,7 @@ func (m *Report) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Draining)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FailureCount)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.RejectedShards)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Stopping)
 	n += protobuf_go_lite.SizeBytesNonEmpty(2, m.BridgedMessage)
 	n += len(m.unknownFields)
 	return n
@@ -1564,6 +1583,16 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RejectedShards", wireType)
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stopping", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Stopping = bool(v)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BridgedMessage", wireType)

@@ -159,7 +159,7 @@ func (c *connection) applyReportLocked(r *relay, report *control.Report) {
 		return
 	}
 	now := time.Now()
-	r.load, r.draining, r.reportedAt = report.Load, report.Draining, now
+	r.load, r.draining, r.isStopping, r.reportedAt = report.Load, report.Draining, report.Stopping, now
 	r.failures.add(now, report.FailureCount)
 	for shard := range c.syncs {
 		if slices.Contains(report.RejectedShards, shard.leadership.Shard) {

@@ -123,6 +123,9 @@ func (p *Pool) SetDraining(relayID string, draining bool) error {
 	if r == nil || r.connection == nil {
 		return fmt.Errorf("%w: %q is not connected", ErrRelayUnavailable, relayID)
 	}
+	if r.isStopping && !draining {
+		return fmt.Errorf("%w: %q is shutting down, so its drain cannot be cancelled", ErrRelayUnavailable, relayID)
+	}
 	r.connection.draining = &draining
 	r.connection.wakeup.Notify()
 	return nil

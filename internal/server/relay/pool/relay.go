@@ -65,6 +65,7 @@ type relay struct {
 	connection *connection // nil while disconnected
 	load       *control.Load
 	draining   bool
+	isStopping bool
 	reportedAt time.Time
 	failures   decayingCounter
 	// recentActive and recentStandby are this node's placements that load may not
