@@ -119,6 +119,8 @@ func (c *Config) buildDriverConfig() native.Config {
 	}
 	if c.Clock == nil {
 		config.Clock = clock.NewSystem()
+	} else if now := c.Clock.Now(); now < 0 || now > maxFirstClockReading {
+		config.Clock = rebasedClock{c.Clock, now}
 	}
 	config.Access = network.NewAccess(c.selectNetwork(), config.Clock)
 	if c.Store != nil {

@@ -20,6 +20,17 @@ type Clock interface {
 	AfterFunc(delay time.Duration, callback func()) Timer
 }
 
+// maxFirstClockReading leaves room below the greatest time that a packet can carry, which is 34 years.
+const maxFirstClockReading = 10 * 365 * 24 * time.Hour
+
+// rebasedClock counts from origin. It replaces a Clock whose first reading is negative or above maxFirstClockReading.
+type rebasedClock struct {
+	Clock
+	origin time.Duration
+}
+
+func (c rebasedClock) Now() time.Duration { return c.Clock.Now() - c.origin }
+
 // Timer is a pending callback of a Clock, with the semantics of [time.Timer].
 type Timer = interface {
 	Reset(delay time.Duration) bool

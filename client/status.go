@@ -16,7 +16,7 @@ type Status struct {
 	Uplink string
 	// FrameAge is the age of the picture. It is set with ReasonVideoLate.
 	FrameAge time.Duration
-	// AudioReason is ReasonAudioDropped, ReasonAudioLate or 0. Tell the listener, whatever the status is.
+	// AudioReason is ReasonAudioDropped, ReasonAudioLate, ReasonAudioStalled or 0. Tell the listener, whatever the status is.
 	AudioReason Reason
 	// AudioDelay is how long after it was spoken the other peer's speech is heard. It is set while that exceeds 1 s.
 	AudioDelay time.Duration

@@ -97,12 +97,15 @@ export function describeReason({ status, reason, detail }: Status, context: Call
   return texts[reason];
 }
 
-export function describeSound({ status, audioReason, audioDelay }: Status, role: Role): string {
+export function describeSound({ status, reason, audioReason, audioDelay }: Status, role: Role): string {
   const other = getOtherName(role);
   const delay = audioDelay === null ? "" : ` ${Math.max(Math.round(audioDelay / 1000), 1)} s`;
   const late = `You hear the ${other}${delay} late. Confirm an instruction before you act on it.`;
   const dropped = `Some of what the ${other} said was lost. Ask them to repeat it.`;
   if (audioReason === null || status === "ended") return "";
+  if (audioReason === "audio_stalled") {
+    return reason === audioReason ? "" : "The sound has stopped. Check both microphones.";
+  }
   return audioReason === "audio_late" ? late : audioDelay === null ? dropped : `${dropped} ${late}`;
 }
 

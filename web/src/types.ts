@@ -64,8 +64,8 @@ export interface Status {
   uplink: string;
   /** With the reason "video_late", the greatest possible age of the picture in milliseconds. */
   frameAge: number | null;
-  /** Tell the listener about late or dropped speech, whatever the status is. */
-  audioReason: "audio_late" | "audio_dropped" | null;
+  /** Tell the listener about late, dropped or missing speech, whatever the status is. */
+  audioReason: "audio_late" | "audio_dropped" | "audio_stalled" | null;
   /** While speech is late, how many milliseconds after it was spoken it is heard. */
   audioDelay: number | null;
   /** Names the cause of a problem or of the session's end, if it is known. */

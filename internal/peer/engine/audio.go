@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/dataplane"
@@ -12,7 +13,9 @@ import (
 func (e *Engine) SendAudio(now time.Duration, packet wire.AudioPacket, earliestAt time.Duration) {
 	e.localAudio.RecordPacket(now)
 	isMuted := e.intents.GetLocal().Muted || e.localAudio.WasMutedSince(earliestAt)
-	if e.isAdmitted() && !isMuted && !e.intents.GetRemote().GetLeft() {
+	// In a call that has worked, the listener is there while a new instance waits for its rejoin.
+	isInCall := e.isAdmitted() || e.lifecycle == running && e.state.Established
+	if isInCall && !isMuted && !e.intents.GetRemote().GetLeft() {
 		e.plane.SendAudio(now, packet)
 	}
 }
@@ -40,6 +43,7 @@ func (e *Engine) deliverAudio(work dataplane.Output) {
 	droppedCount := work.SkippedAudioCount
 	for _, packet := range work.Audio {
 		e.remoteAudio.RecordPacket(e.now)
+		e.playout.HandleTimestamp(packet.CapturedAt)
 		// The bound of an age includes the least delays of both directions.
 		age, roundTrip := e.control.PeekAge(e.now, packet.CapturedAt), e.getRoundTrip()
 		if age == clock.Never {
@@ -61,8 +65,17 @@ func (e *Engine) findAudioFault() wire.Reason {
 	if e.isLocalSpeakerStalled() || e.speakers.isRemoteStalled {
 		return wire.Reason_SPEAKER_STALLED
 	}
-	if e.localAudio.IsMissing(e.now) || e.remoteAudio.IsMissing(e.now) {
+	return cmp.Or(e.findAudioStall(), e.playout.FindFault(e.now))
+}
+
+// findAudioReason returns Status.AudioReason.
+func (e *Engine) findAudioReason() wire.Reason {
+	return cmp.Or(e.playout.FindFault(e.now), e.findAudioStall())
+}
+
+func (e *Engine) findAudioStall() wire.Reason {
+	if e.isAdmitted() && (e.localAudio.IsMissing(e.now) || e.remoteAudio.IsMissing(e.now)) {
 		return wire.Reason_AUDIO_STALLED
 	}
-	return e.playout.FindFault(e.now)
+	return wire.Reason_NO_REASON
 }

@@ -49,7 +49,7 @@ func (e *Engine) handleNewestGrant(previous *wire.Grant) {
 
 // confirmGrant makes the registry decide on a copy of a grant that it has not confirmed in time.
 func (e *Engine) confirmGrant() {
-	e.authority.SetNodeResponsive(e.now, e.channel.IsResponsive(e.now))
+	e.authority.SetNodeResponsive(e.now, e.channel.IsServed(e.now))
 	if base := e.authority.GetOverdueBase(e.now); base != nil && e.channel.IsFree(e.now, slotConfirmGrant) {
 		wait := ladder.Decision{Step: wire.Step_WAIT, Evidence: wire.Evidence_STALL_DETECTED}
 		request := buildAttemptRequest(base, wait, wire.Reason_HEARTBEAT_STALLED)
@@ -59,7 +59,7 @@ func (e *Engine) confirmGrant() {
 }
 
 func (e *Engine) adoptDueGrant() {
-	if e.now < e.authority.GetAdoptionDeadline() {
+	if e.now < e.authority.GetAdoptionDeadline() || e.lifecycle >= stopped {
 		return
 	}
 	previous := e.authority.AdoptNewest()
@@ -82,6 +82,7 @@ func (e *Engine) forgetRemoteInstance() {
 	e.control = control.NewExchange(e.config.GetPossibleSleep)
 	e.remoteVideo = video.NewRemote(e.config.Video.FrameRate)
 	e.remoteAudio = health.AudioMonitor{}
+	e.backoff.Reset()
 	e.plane.HandlePeerRestart(e.now)
 }
 

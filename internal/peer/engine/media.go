@@ -161,6 +161,13 @@ func (e *Engine) SendMessage(now time.Duration, message wire.Message) error {
 // The other peer keeps each until then, for the next instance.
 func (e *Engine) MarkMessageConsumed() { e.plane.MarkMessageConsumed() }
 
+// LeavesMessagesToNextInstance reports whether the driver must drop the reliable messages that the application has
+// not begun to handle. No receipt can leave any more, so the other peer will send them to the next instance.
+func (e *Engine) LeavesMessagesToNextInstance() bool {
+	return e.lifecycle == stopped && e.endReason != wire.Reason_USER_LEFT && !e.isPeerClosed() &&
+		e.plane.GetRemoteFeatures().Has(wire.FeatureMessageReceipts)
+}
+
 // deliverMedia passes on what the users' choices allow.
 func (e *Engine) deliverMedia(work dataplane.Output) {
 	if e.config.Role == wire.Role_EXPERT && e.intents.IsVideoEnabled() {

@@ -96,7 +96,8 @@ func (e *Engine) observeHealth() recovery.Observation {
 	if e.intents.GetLocal().Muted {
 		e.localAudio.ResetTimeout(e.now)
 	}
-	if e.intents.GetRemote().GetMuted() || observed.Stall != wire.Reason_NO_REASON {
+	// While nothing arrives, the stall already says that no audio does.
+	if e.intents.GetRemote().GetMuted() || observed.Stall != wire.Reason_NO_REASON && !e.isReceiving() {
 		e.remoteAudio.ResetTimeout(e.now)
 	}
 	return observed

@@ -19,7 +19,7 @@ func (e *Engine) publishChanges() {
 	}
 	code, reason := e.deriveStatus()
 	e.plane.GetTransfers().SetDiskTimeoutSuspended(code != wire.Status_HEALTHY && code != wire.Status_PAUSED)
-	if e.publisher.IsDue(e.now, code, reason, e.playout.FindFault(e.now)) {
+	if e.publisher.IsDue(e.now, code, reason, e.findAudioReason()) {
 		if current := e.describeStatus(code, reason); e.publisher.Publish(e.now, current) {
 			e.output.StatusChanged(current)
 		}
@@ -83,7 +83,7 @@ func (e *Engine) describeStatus(code wire.Status, reason wire.Reason) Status {
 		described.Path = e.authority.GetGrant().FindPath(path).GetKind()
 	}
 	if code != wire.Status_ENDED {
-		described.AudioReason, described.AudioDelay = e.playout.FindFault(e.now), e.playout.GetExcessiveDelay(e.now)
+		described.AudioReason, described.AudioDelay = e.findAudioReason(), e.playout.GetExcessiveDelay(e.now)
 	}
 	switch {
 	case code == wire.Status_ENDED:

@@ -17,15 +17,25 @@ type audioClock struct {
 	nextAt time.Duration
 	// earliestNextAt is the earliest time at which that sample may have been captured, and suppliedAt the newest call.
 	earliestNextAt, suppliedAt time.Duration
+	// burstDuration sums the packets that were supplied together with the newest one, as from one capture buffer.
+	burstDuration time.Duration
 }
 
 // advance returns the timestamp of a packet that is supplied at now, and the earliest time at which it may have begun.
 func (c *audioClock) advance(now, duration time.Duration) (capturedAt, earliestAt time.Duration) {
-	// Late packets may have queued. They follow a gap only if the next one comes at the pace of the capture.
-	isPaced := now-c.suppliedAt >= duration/2 && now-c.suppliedAt <= duration+maxAudioLag
-	if c.suppliedAt == 0 || isPaced && c.earliestNextAt+duration < now-maxAudioLag {
+	// Late packets may have queued. They follow a gap only if the next packet or burst comes at the pace of the capture.
+	interval := now - c.suppliedAt
+	isPaced := interval >= duration/2 && (interval <= duration+maxAudioLag ||
+		interval >= c.burstDuration/2 && interval <= c.burstDuration+maxAudioLag)
+	if c.suppliedAt == 0 {
 		c.earliestNextAt = now
+	} else if isPaced && c.earliestNextAt < c.suppliedAt-maxAudioLag {
+		c.earliestNextAt = c.suppliedAt
 	}
+	if interval >= duration/2 {
+		c.burstDuration = 0
+	}
+	c.burstDuration += duration
 	c.earliestNextAt, c.suppliedAt = min(c.earliestNextAt+duration, now), now
 	// Packets that have queued would otherwise put all later timestamps ahead of the clock.
 	if c.nextAt = min(c.nextAt+duration, now+maxAudioLag); c.nextAt < now-maxAudioLag {

@@ -22,13 +22,21 @@ func (s *Session) SendMessage(message wire.Message) (err error) {
 func (a *applicationOutput) DeliverMessage(message wire.Message) {
 	switch callback := a.session.config.Events.MessageReceived; {
 	case !message.LatestValue:
-		postEvent(&a.messages.tasks, callback, message)
 		a.messages.tasks.post(func() {
+			if callback != nil && !a.session.leavesMessagesToNextInstance() {
+				callback(message)
+			}
 			a.session.handleEvent(func(time.Duration) { a.session.engine.MarkMessageConsumed() })
 		})
 	case callback != nil:
 		a.postLatestValueLocked(callback, message)
 	}
+}
+
+func (s *Session) leavesMessagesToNextInstance() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.engine.LeavesMessagesToNextInstance()
 }
 
 func (a *applicationOutput) postLatestValueLocked(callback func(wire.Message), message wire.Message) {

@@ -69,6 +69,11 @@ func (c *Channel) IsResponsive(now time.Duration) bool {
 	return c.socket.id != 0 && now < c.getPongDeadline()
 }
 
+// IsServed reports whether the socket is responsive, and its node has answered without refusing it.
+func (c *Channel) IsServed(now time.Duration) bool {
+	return c.IsResponsive(now) && c.heardAt >= c.socket.openedAt && c.failures.text == ""
+}
+
 func (c *Channel) handlePong(now time.Duration) {
 	s := &c.socket
 	// A pong that waited out an outage says nothing about the round trip.

@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/galewright/galewright/internal/platform/clock"
@@ -11,8 +12,12 @@ const (
 	// tokenRetryInterval limits calls to the application's token callback.
 	tokenRetryInterval = 2 * time.Second
 	// extraRefusalCount is how many refusals beyond one for each URL make a refusal final.
-	// Behind a load balancer, one URL leads to several nodes.
 	extraRefusalCount = 2
+	// Fewer URLs than minNodeCount belong to load balancers. Those may choose the same node for several
+	// dials in a row, so only balancedRefusalCount refusals are final.
+	minNodeCount, balancedRefusalCount = 3, 12
+	// tokenRenewalTimeout is how long the application may take to replace its first refused token.
+	tokenRenewalTimeout = 30 * time.Second
 )
 
 type refusalState struct {
@@ -24,12 +29,24 @@ type refusalState struct {
 	retryAt time.Duration
 	// nextFetchAt is clock.Never unless the token has been refused.
 	nextFetchAt time.Duration
+	// firstFetchedAt is the time of the first FetchToken, or 0. hasFetched is true once any has been answered.
+	firstFetchedAt time.Duration
+	hasFetched     bool
 }
 
 // IsRefusalFinal reports whether every reachable node has refused the token or the protocol
 // version. A single node may only lack a new key, have a wrong clock, or await its upgrade.
 func (c *Channel) IsRefusalFinal() bool {
+	if len(c.nodes.urls) < minNodeCount {
+		return c.refusals.count >= balancedRefusalCount
+	}
 	return c.refusals.count >= len(c.nodes.urls)+extraRefusalCount
+}
+
+// AwaitsToken reports whether the application may still replace its first refused token.
+func (c *Channel) AwaitsToken(now time.Duration) bool {
+	r := &c.refusals
+	return !r.hasFetched && r.firstFetchedAt != 0 && now-r.firstFetchedAt < tokenRenewalTimeout
 }
 
 // IsJoinRefused reports whether an overloaded node has refused the instance, until the first update arrives.
@@ -67,6 +84,7 @@ func (c *Channel) handleRefusal(now time.Duration, refusal *wire.SocketError) {
 func (c *Channel) fetchTokenIfDue(now time.Duration) time.Duration {
 	if now >= c.refusals.nextFetchAt {
 		c.refusals.nextFetchAt = now + tokenRetryInterval
+		c.refusals.firstFetchedAt = cmp.Or(c.refusals.firstFetchedAt, now)
 		c.output.FetchToken()
 	}
 	return c.refusals.nextFetchAt
@@ -77,6 +95,10 @@ func (c *Channel) SetToken(token string) {
 	if token != c.Hello.Token && c.refusals.code != wire.ErrorCode_NODE_OVERLOADED {
 		c.refusals.retryAt -= tokenRetryInterval - dialInterval
 	}
-	c.Hello.Token = token
+	// Only the first replacement restarts the count, because a backend with a wrong key issues new tokens without end.
+	if token != c.Hello.Token && !c.refusals.hasFetched {
+		c.refusals.count = 0
+	}
+	c.Hello.Token, c.refusals.hasFetched = token, true
 	c.refusals.nextFetchAt = clock.Never
 }

@@ -115,7 +115,11 @@ func (p *Plane) HandlePeerRestart(now time.Duration) {
 	p.remoteFeatures = 0
 	p.routes.MarkPayloadsLost(route.AllPayloads)
 	p.messages.HandlePeerRestart()
-	p.speech = speechStreams{sender: p.speech.sender.Restart(), hasConnected: p.speech.hasConnected}
+	// Before the first epoch, it is this instance that is new. Its speech is meant for the present listener.
+	if p.epoch != 0 {
+		p.speech = speechStreams{sender: p.speech.sender.Restart()}
+		p.speech.receiver.ExpectNewSender()
+	}
 	p.planner.Restart()
 	p.videoReceiver = video.Receiver{}
 	p.received.Frames = nil

@@ -25,6 +25,8 @@ const (
 	maxCatchUpGain     = 8
 	// Until reports confirm the rate after an outage, restartCatchUpGain leaves room for the pictures of a whole site.
 	restartCatchUpGain = 3
+	// minSourceRate then stands in for a measured rate that is low only because speech has just begun.
+	minSourceRate = 12_000
 	// Speech waits at the sender while reports show maxSpeechQueue in the link, which would delay the reports of the
 	// other direction too, and after maxUnreportedSpeech without any report.
 	maxSpeechQueue      = 500 * time.Millisecond
@@ -56,8 +58,6 @@ type speechStreams struct {
 	videoResumesAt time.Duration
 	// isStatusDue is true if a record has arrived since the receiver's newest status.
 	isStatusDue bool
-	// hasConnected is true once a route to any instance of the other peer has worked. Earlier audio precedes the call.
-	hasConnected bool
 	// hasFeatures is true once the other peer's instance has announced its features, even none.
 	hasFeatures bool
 }
@@ -85,10 +85,9 @@ func (s *speechStreams) setFeatures(features wire.Features) {
 func (p *Plane) sendSpeech() {
 	sender, best := &p.speech.sender, p.routes.GetBest()
 	sender.DiscardExpired(p.now)
-	p.speech.hasConnected = p.speech.hasConnected || p.speech.hasFeatures || p.canSend()
 	if !p.remoteFeatures.Has(wire.FeatureSpeechRepair) {
-		// In a call, packets wait until the listener's features are known.
-		if p.speech.hasFeatures || !p.speech.hasConnected {
+		// Packets wait until the listener's features are known.
+		if p.speech.hasFeatures {
 			p.sendUnrepairedAudio(best)
 		}
 		return
@@ -168,7 +167,7 @@ func (p *Plane) getSpeechInterval(selected *route.Route, sourceRate float64) tim
 	}
 	backlogRate := max(speechBacklogShare*rate, min(rate, maxCatchUpGain*sourceRate), minCatchUpGain*sourceRate)
 	if selected.IsRestarting() {
-		backlogRate = min(backlogRate, restartCatchUpGain*sourceRate)
+		backlogRate = min(backlogRate, restartCatchUpGain*max(sourceRate, minSourceRate))
 	}
 	return max(interval, bandwidth.GetSendDuration(float64(p.speech.sentSize), backlogRate))
 }

@@ -1,6 +1,8 @@
 package health
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/wire"
@@ -15,8 +17,9 @@ const (
 	dropNoticeDuration = 6 * time.Second
 	// A drop is reported from the length of a syllable. A shorter one, as at the start of a mute, loses no word.
 	minReportedDrop = 100 * time.Millisecond
-	// typicalPacketDuration stands for that of a packet that has not arrived.
+	// typicalPacketDuration applies until the timestamps have shown the real one, which Opus limits to maxPacketDuration.
 	typicalPacketDuration = 20 * time.Millisecond
+	maxPacketDuration     = 120 * time.Millisecond
 )
 
 // PlayoutMonitor judges how late and how complete the other peer's speech is heard. The zero value is usable.
@@ -31,6 +34,24 @@ type PlayoutMonitor struct {
 	excessiveDelay, peakAt, lateAt time.Duration
 	// droppedDuration sums the drops that have followed each other within dropNoticeDuration, the last at droppedAt.
 	droppedDuration, droppedAt time.Duration
+	// capturedAt is the newest timestamp, and steps holds the newest differences of timestamps that a packet can explain.
+	capturedAt time.Duration
+	steps      [3]time.Duration
+}
+
+// HandleTimestamp takes the capture time of each packet that arrives, from which the duration of dropped ones follows.
+func (m *PlayoutMonitor) HandleTimestamp(capturedAt time.Duration) {
+	if step := (capturedAt - m.capturedAt).Round(typicalPacketDuration / 2); step > 0 && step <= maxPacketDuration {
+		m.steps = [...]time.Duration{step, m.steps[0], m.steps[1]}
+	}
+	m.capturedAt = capturedAt
+}
+
+// getPacketDuration returns the median step, because one may span a gap.
+func (m *PlayoutMonitor) getPacketDuration() time.Duration {
+	sorted := m.steps
+	slices.Sort(sorted[:])
+	return cmp.Or(sorted[1], typicalPacketDuration)
 }
 
 // HandlePacket records a packet that reaches the player age after its capture.
@@ -54,7 +75,7 @@ func (m *PlayoutMonitor) HandlePlayerReport(now, backlog, dropped time.Duration)
 
 // HandleDroppedPackets records packets that will never reach the player.
 func (m *PlayoutMonitor) HandleDroppedPackets(now time.Duration, count uint64) {
-	m.addDrop(now, time.Duration(min(count, uint64(minReportedDrop/typicalPacketDuration)))*typicalPacketDuration)
+	m.addDrop(now, time.Duration(min(count, uint64(minReportedDrop/time.Millisecond)))*m.getPacketDuration())
 }
 
 func (m *PlayoutMonitor) addDrop(now, duration time.Duration) {

@@ -36,5 +36,8 @@ func (b *Backoff) RecordCreation(now time.Duration) {
 	}
 }
 
+// Reset forgets the creations so far.
+func (b *Backoff) Reset() { *b = Backoff{random: b.random} }
+
 // AllowsCreation reports whether a request that creates a path may be sent.
 func (b *Backoff) AllowsCreation(now time.Duration) bool { return now >= b.allowedAt }

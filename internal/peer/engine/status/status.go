@@ -23,7 +23,7 @@ type Status struct {
 	Uplink string
 	// FrameAge is the greatest possible age of the picture while Reason is VIDEO_LATE; 0 if no bound is known.
 	FrameAge time.Duration
-	// AudioReason is AUDIO_DROPPED, AUDIO_LATE or NO_REASON, whatever the status.
+	// AudioReason is AUDIO_DROPPED, AUDIO_LATE, AUDIO_STALLED or NO_REASON, whatever the status.
 	AudioReason wire.Reason
 	// AudioDelay is the delay of the other peer's speech while it is late; otherwise 0.
 	AudioDelay time.Duration

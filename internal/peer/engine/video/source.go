@@ -18,6 +18,9 @@ const faultReportMargin = 300 * time.Millisecond
 // maxPendingPictureCount covers an encoder that holds 8 s of pictures at 30 a second.
 const maxPendingPictureCount = 240
 
+// recentFingerprintCount is the most capture buffers of a V4L2 driver, which may return them in turn when it hangs.
+const recentFingerprintCount = 32
+
 var payloadSeed = maphash.MakeSeed()
 
 // picture is one distinct image of the camera.
@@ -35,6 +38,8 @@ type Source struct {
 	outputAt time.Duration
 	// fingerprint is that of the newest picture. payloadHash stands in for it while it is 0.
 	fingerprint, payloadHash uint64
+	// recentFingerprints holds those of the newest distinct pictures.
+	recentFingerprints []uint64
 	// changedAt is when the camera first produced the newest picture.
 	changedAt time.Duration
 	// encoded is the picture of the newest encoded frame. pending holds the later ones, which may be in the encoder.
@@ -70,8 +75,12 @@ func (s *Source) IsPermitted(capturedAt time.Duration) bool {
 
 // RecordCapture records the fingerprint of a picture; 0 if it is unknown.
 func (s *Source) RecordCapture(now, capturedAt time.Duration, fingerprint uint64) {
-	if fingerprint != s.fingerprint || s.stillContent {
-		s.fingerprint = fingerprint
+	isNew := fingerprint != s.fingerprint && !slices.Contains(s.recentFingerprints, fingerprint)
+	if isNew && fingerprint != 0 {
+		excessCount := max(len(s.recentFingerprints)+1-recentFingerprintCount, 0)
+		s.recentFingerprints = append(slices.Delete(s.recentFingerprints, 0, excessCount), fingerprint)
+	}
+	if s.fingerprint = fingerprint; isNew || s.stillContent {
 		s.addPicture(now, capturedAt)
 	}
 }

@@ -9,6 +9,7 @@ const (
 	// maxReportQueue lets the other peer repair a frame while it is still fresh.
 	maxReportQueue = 300 * time.Millisecond
 	// A queue is that of other flows if it has not fallen by minDrainStep in drainTimeout without speech.
+	// The queue itself is added, because reports show a fall only that much later.
 	minDrainStep = 30 * time.Millisecond
 	drainTimeout = time.Second
 )
@@ -27,7 +28,7 @@ func (r *Route) MeasureSpeechQueue(now, sentAt time.Duration) (isExcessive bool)
 	if r.history.arrivedSentAt <= sentAt || drain.changedAt <= sentAt || queue < drain.queue-minDrainStep {
 		drain.queue, drain.changedAt = queue, now
 	}
-	if queue < drain.foreignQueue || now-drain.changedAt >= drainTimeout {
+	if queue < drain.foreignQueue || now-drain.changedAt >= drainTimeout+queue {
 		drain.foreignQueue = queue
 	}
 	// The prediction includes the packets in flight, which the measured queue shows only after that queue.

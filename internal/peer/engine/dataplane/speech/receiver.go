@@ -19,9 +19,14 @@ type Receiver struct {
 	decoder      parity.Decoder
 	isStarted    bool
 	skippedCount uint64
+	// isSenderNew is true if every packet of the sender, from number 0, is meant for this receiver.
+	isSenderNew bool
 	// unnumberedAt is the capture time of the newest packet that HandleUnnumbered has released.
 	unnumberedAt time.Duration
 }
+
+// ExpectNewSender states that the sender has started after this listener, so that the packets before its first record count as skipped.
+func (r *Receiver) ExpectNewSender() { r.isSenderNew = true }
 
 // HandleUnnumbered appends the packet of a packet.KindAudio record to released, or skips it if a later one has overtaken it.
 func (r *Receiver) HandleUnnumbered(symbol []byte, released []wire.AudioPacket) []wire.AudioPacket {
@@ -45,6 +50,9 @@ func (r *Receiver) HandleRecord(record []byte, released []wire.AudioPacket) ([]w
 	if !r.isStarted {
 		r.isStarted, r.next = true, header.floor
 		r.symbols.DropBefore(header.floor)
+		if r.isSenderNew {
+			r.skippedCount += header.floor
+		}
 	}
 	if header.floor > r.next+maxNumberStep {
 		return released, fmt.Errorf("%w: speech packet %d after %d", wire.ErrMalformed, header.floor, r.next)

@@ -29,6 +29,8 @@ type Sender struct {
 	// No packet before nextIndex is queued, and none from sentEnd on has been sent.
 	nextIndex, sentEnd uint64
 	parityCredit       float64
+	// receiverNext is the newest Status.Next, or the first number that is meant for the listener.
+	receiverNext uint64
 	// maxDelay is the listener's bound, or 0 until it is known.
 	maxDelay time.Duration
 }
@@ -48,6 +50,7 @@ func (s *Sender) DiscardAll() { s.packets.DropBefore(s.packets.GetEnd()) }
 // Restart returns an empty Sender for a new listener. It continues the numbers, which records in flight still name.
 func (s *Sender) Restart() (restarted Sender) {
 	restarted.packets.DropBefore(s.packets.GetEnd())
+	restarted.receiverNext = s.packets.GetEnd()
 	return restarted
 }
 
@@ -137,6 +140,6 @@ func (s *Sender) ResolveRecord(id uint64, isDelivered bool) {
 func (s *Sender) HandleStatus(status Status) {
 	if status.Next <= s.packets.GetEnd()+maxNumberStep {
 		s.packets.DropBefore(status.Next)
-		s.maxDelay = max(status.MaxDelay, wire.MinAudioDelay)
+		s.receiverNext, s.maxDelay = status.Next, max(status.MaxDelay, wire.MinAudioDelay)
 	}
 }

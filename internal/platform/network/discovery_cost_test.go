@@ -1,0 +1,24 @@
+package network
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/harness/knownissue"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+func TestNoUplinkBypassesAFullVPN(t *testing.T) {
+	knownissue.ExpectFailure(t, "reaches the Internet outside the VPN")
+	devices := []device{buildDevice("wlan0", "10.5.0.2/24", "0.0.0.0/0", 100), buildDevice("tun0", "10.8.0.2/32", "0.0.0.0/1 128.0.0.0/1", 0)}
+	for _, uplink := range rankUplinks(devices, parseAddresses("10.8.0.2")) {
+		require.False(t, uplink.Name != "tun0" && uplink.HasDefaultRoute(), "%s reaches the Internet outside the VPN", uplink.Name)
+	}
+}
+
+func TestModemIsNotUnmeteredWithoutWiFi(t *testing.T) {
+	knownissue.ExpectFailure(t, "the modem counts as unmetered")
+	uplinks := rankUplinks([]device{buildDevice("wwan0", "10.1.0.2/24", "0.0.0.0/0", 700)}, parseAddresses("10.1.0.2"))
+	require.NotEqual(t, wire.CostUnmetered, uplinks[0].Cost, "the modem counts as unmetered")
+}
