@@ -58,6 +58,7 @@ type replica struct {
 	// before its winner has applied the log and can serve them.
 	backlog          []deferredMessage
 	isRollbackMarked bool
+	unswept          unsweptTime
 }
 
 type deferredMessage struct {
@@ -171,6 +172,7 @@ func (l *Leader) Tick() {
 	hasPolledRelays := l.relays.pollIfDue(l.config.Relays, now)
 	for index := range l.replicas {
 		replica := &l.replicas[index]
+		replica.updateUnsweptTime(now)
 		replica.backlog = slices.DeleteFunc(replica.backlog, func(message deferredMessage) bool {
 			return now.Sub(message.receivedAt) >= backlogTimeout
 		})

@@ -60,7 +60,6 @@ func newShard(leader *Leader, id core.ShardID, term uint64, replica *registry.Re
 		id:         id,
 		term:       term,
 		registry:   replica,
-		sweptAt:    now,
 		batch:      newProposalBatch(leader.config.Clock),
 		sessions:   map[string]*session{},
 		index:      sessionindex.New(),
@@ -69,6 +68,7 @@ func newShard(leader *Leader, id core.ShardID, term uint64, replica *registry.Re
 		relayUsers: map[relayKey]map[string]*session{},
 	}
 	s.batch.isSaturated = leader.config.IsSaturated
+	s.resumeSweeps(now)
 	replica.SetManualPacking(true)
 	s.loader, s.reservations = &shardLoader{sessionIDs: replica.ListUnpackedSessionIDs()}, unacquiredReservations{}
 	s.loadSlice()
@@ -156,7 +156,7 @@ func (s *shard) handleTick(now time.Time) {
 	s.batch.flushIfDue(now)
 	s.loadSlice()
 	s.reconcileDueSessions(now)
-	if s.loader == nil && now.Sub(s.sweptAt) >= min(maxSweepInterval, s.config.Retention/4, s.config.IdleTimeout/4) {
+	if s.loader == nil && now.Sub(s.sweptAt) >= s.getSweepInterval() {
 		s.proposeSweep(now)
 	}
 }
