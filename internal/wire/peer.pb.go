@@ -135,6 +135,8 @@ type Heartbeat struct {
 	FrameIntervalMs uint32 `protobuf:"varint,7,opt,name=frame_interval_ms,json=frameIntervalMs,proto3" json:"frameIntervalMs,omitempty"`
 	// The sender's application has supplied audio.
 	HasAudio bool `protobuf:"varint,8,opt,name=has_audio,json=hasAudio,proto3" json:"hasAudio,omitempty"`
+	// While the sender holds no speech that would say so: it has given up the missing packets below this number.
+	SpeechFloor uint64 `protobuf:"varint,20,opt,name=speech_floor,json=speechFloor,proto3" json:"speechFloor,omitempty"`
 	// From the expert: the time since its newest picture or, without video, other evidence. From the field
 	// peer, until the expert's instance has sent it: the same for the last instance that did.
 	PictureAgeMs *uint32 `protobuf:"varint,12,opt,name=picture_age_ms,json=pictureAgeMs,proto3,oneof" json:"pictureAgeMs,omitempty"`
@@ -224,6 +226,13 @@ func (x *Heartbeat) GetHasAudio() bool {
 		return x.HasAudio
 	}
 	return false
+}
+
+func (x *Heartbeat) GetSpeechFloor() uint64 {
+	if x != nil {
+		return x.SpeechFloor
+	}
+	return 0
 }
 
 func (x *Heartbeat) GetPictureAgeMs() uint32 {
@@ -381,6 +390,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.FrameAgeMs = m.FrameAgeMs
 	r.FrameIntervalMs = m.FrameIntervalMs
 	r.HasAudio = m.HasAudio
+	r.SpeechFloor = m.SpeechFloor
 	r.PictureShownAtMs = m.PictureShownAtMs
 	r.IsPictureAgeLate = m.IsPictureAgeLate
 	r.SpeakerStalled = m.SpeakerStalled
@@ -546,6 +556,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.IntentReceipt, that.IntentReceipt) {
+		return false
+	}
+	if this.SpeechFloor != that.SpeechFloor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -757,6 +770,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.SpeechFloor != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SpeechFloor))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.IntentReceipt != nil {
 		size, err := m.IntentReceipt.MarshalToSizedBufferVT(dAtA[:i])
@@ -1035,6 +1055,7 @@ func (m *Heartbeat) SizeVT() (n int) {
 		l = m.IntentReceipt.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.SpeechFloor)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1446,6 +1467,15 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpeechFloor", wireType)
+			}
+			m.SpeechFloor = 0
+			m.SpeechFloor, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -67,8 +67,10 @@ type PeerState struct {
 	// The newest intent seen in the registry.
 	CommittedIntent *Intent `protobuf:"bytes,3,opt,name=committed_intent,json=committedIntent,proto3" json:"committedIntent,omitempty"`
 	// Actions that the registry has not confirmed, at most one per setting and transfer.
-	PendingActions []*Action       `protobuf:"bytes,4,rep,name=pending_actions,json=pendingActions,proto3" json:"pendingActions,omitempty"`
-	OutgoingFiles  []*OutgoingFile `protobuf:"bytes,5,rep,name=outgoing_files,json=outgoingFiles,proto3" json:"outgoingFiles,omitempty"`
+	PendingActions []*Action `protobuf:"bytes,4,rep,name=pending_actions,json=pendingActions,proto3" json:"pendingActions,omitempty"`
+	// The other peer's intent, with its store's ID, while it is known only from a heartbeat.
+	AnnouncedPeer *Peer           `protobuf:"bytes,22,opt,name=announced_peer,json=announcedPeer,proto3" json:"announcedPeer,omitempty"`
+	OutgoingFiles []*OutgoingFile `protobuf:"bytes,5,rep,name=outgoing_files,json=outgoingFiles,proto3" json:"outgoingFiles,omitempty"`
 	// True once any instance has had a working session.
 	Established bool `protobuf:"varint,6,opt,name=established,proto3" json:"established,omitempty"`
 	// The transfers outside outgoing_files whose outcome this store has not seen, with id, sender and file.
@@ -132,6 +134,13 @@ func (x *PeerState) GetCommittedIntent() *Intent {
 func (x *PeerState) GetPendingActions() []*Action {
 	if x != nil {
 		return x.PendingActions
+	}
+	return nil
+}
+
+func (x *PeerState) GetAnnouncedPeer() *Peer {
+	if x != nil {
+		return x.AnnouncedPeer
 	}
 	return nil
 }
@@ -379,6 +388,7 @@ func (m *PeerState) CloneVT() *PeerState {
 	r.SessionCreatedAtMs = m.SessionCreatedAtMs
 	r.CommittedIntent = protobuf_go_lite.CloneVTValue(m.CommittedIntent)
 	r.PendingActions = protobuf_go_lite.CloneVTSlice(m.PendingActions)
+	r.AnnouncedPeer = protobuf_go_lite.CloneVTValue(m.AnnouncedPeer)
 	r.OutgoingFiles = protobuf_go_lite.CloneVTSlice(m.OutgoingFiles)
 	r.OtherTransfers = protobuf_go_lite.CloneVTSlice(m.OtherTransfers)
 	r.OutdatedTransfers = protobuf_go_lite.CloneSlice(m.OutdatedTransfers)
@@ -495,6 +505,9 @@ func (this *PeerState) EqualVT(that *PeerState) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualSlice(this.ReceivedTransfers, that.ReceivedTransfers) {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.AnnouncedPeer, that.AnnouncedPeer) {
 		return false
 	}
 	if !protobuf_go_lite.EqualSlice(this.SentTransfers, that.SentTransfers) {
@@ -636,6 +649,18 @@ func (m *PeerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.AnnouncedPeer != nil {
+		size, err := m.AnnouncedPeer.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb2
 	}
 	if len(m.ReceivedTransfers) > 0 {
 		for iNdEx := len(m.ReceivedTransfers) - 1; iNdEx >= 0; iNdEx-- {
@@ -950,6 +975,10 @@ func (m *PeerState) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += protobuf_go_lite.SizeFixed64Packed(2, m.ReceivedTransfers)
+	if m.AnnouncedPeer != nil {
+		l = m.AnnouncedPeer.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	n += protobuf_go_lite.SizeFixed64Packed(2, m.SentTransfers)
 	n += protobuf_go_lite.SizeFixed64Packed(2, m.CancelledOutgoingTransfers)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.SessionCreatedAtMs)
@@ -1249,6 +1278,21 @@ func (m *PeerState) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedTransfers", wireType)
 			}
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnnouncedPeer", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.AnnouncedPeer == nil {
+				m.AnnouncedPeer = &Peer{}
+			}
+			if err := m.AnnouncedPeer.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType == 1 {
 				var v uint64
