@@ -1,10 +1,13 @@
 package client_test
 
 import (
+	"bytes"
 	"crypto/rand"
+	"io"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -117,4 +120,49 @@ func TestOfferWaitsUntilItsSourceIsStored(t *testing.T) {
 	gated.stateGate.Unlock()
 	calls.Wait()
 	require.Equal(t, client.TransferCompleted, waitForOutcome(t, received).State)
+}
+
+// blockingSource reports each read on started, and returns from it once released is closed.
+type blockingSource struct {
+	started  chan<- struct{}
+	released <-chan struct{}
+}
+
+func (s blockingSource) ReadAt([]byte, int64) (int, error) {
+	select {
+	case s.started <- struct{}{}:
+	case <-s.released:
+	}
+	<-s.released
+	return 0, io.ErrClosedPipe
+}
+
+func TestBlockedSourceHoldsBackNeitherOtherFilesNorDone(t *testing.T) {
+	const blockedLocator, blockedSize = "blocked", 8 << 20
+	sessionID, started := rand.Text(), make(chan struct{})
+	receiverConfig, senderConfig := newFileConfig(sessionID, token.RoleExpert), newFileConfig(sessionID, token.RoleField)
+	var isHashed atomic.Bool
+	senderConfig.OpenSource = func(locator string) (io.ReaderAt, error) {
+		switch {
+		case locator != blockedLocator:
+			return os.Open(locator)
+		case isHashed.Swap(true):
+			return blockingSource{started, t.Context().Done()}, nil
+		}
+		return bytes.NewReader(make([]byte, blockedSize)), nil
+	}
+	receiverConfig.Store = client.NewDirectoryStore(t.TempDir())
+	connectWithProgress(t, receiverConfig)
+	sender, events := connectWithProgress(t, senderConfig)
+	mustSucceed(sender.SendSource(client.Source{Name: "video.bin", Size: blockedSize, Locator: blockedLocator}))
+	<-started
+
+	mustSucceed(sender.SendFile(createSourceFile(t)))
+	require.Equal(t, client.TransferCompleted, waitForOutcome(t, events).State)
+	require.NoError(t, sender.Leave())
+	select {
+	case <-sender.Done():
+	case <-time.After(progressTimeout):
+		t.Fatalf("Done is open %v after Leave", progressTimeout)
+	}
 }

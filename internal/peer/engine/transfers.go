@@ -76,6 +76,9 @@ func (e *Engine) HandleOperationResult(now time.Duration, result transfer.Result
 	}
 }
 
+// NeedsSourceReads is false once the engine has stopped. A driver may then answer a blocked read with an error.
+func (e *Engine) NeedsSourceReads() bool { return e.lifecycle < stopped }
+
 // StoreReplaced reports that a newer instance has opened the store.
 func (e *Engine) StoreReplaced(now time.Duration) {
 	e.now = now

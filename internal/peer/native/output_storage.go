@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,8 @@ import (
 const (
 	// maxConcurrentOperations lets the fsyncs of small files overlap.
 	maxConcurrentOperations = 8
+	// blockedReadInterval separates the checks of whether a read that has not returned is still needed.
+	blockedReadInterval = time.Second
 	// stateRetryInterval is the pause before a failed write of the state is repeated.
 	stateRetryInterval = time.Second
 )
@@ -71,9 +74,7 @@ func (o *storageOutput) StartOperation(operation transfer.Operation) {
 		if operation.IsLast {
 			o.session.application.transfers.waitForTasks()
 		}
-		o.semaphore <- struct{}{}
-		result := o.executor.Execute(operation)
-		<-o.semaphore
+		result := o.executeOperation(operation)
 		if result.Err != nil {
 			o.session.config.Logger.Warn("disk operation failed", "transfer", operation.Transfer, "error", result.Err)
 		}
@@ -82,6 +83,35 @@ func (o *storageOutput) StartOperation(operation transfer.Operation) {
 			o.session.engine.HandleOperationResult(now, result)
 		})
 	})
+}
+
+// executeOperation keeps a blocked source, such as a dead network share, from holding back other files or the session's end.
+func (o *storageOutput) executeOperation(operation transfer.Operation) transfer.Result {
+	o.semaphore <- struct{}{}
+	releaseSlot := sync.OnceFunc(func() { <-o.semaphore })
+	defer releaseSlot()
+	if operation.Kind != transfer.ReadSource {
+		return o.executor.Execute(operation)
+	}
+	// An abandoned read still writes to its chunks.
+	read, results := operation, make(chan transfer.Result, 1)
+	read.Chunks = slices.Clone(operation.Chunks)
+	go func() { results <- o.executor.Execute(read) }()
+	for isNeeded := true; isNeeded; {
+		select {
+		case result := <-results:
+			return result
+		case <-time.After(blockedReadInterval):
+			releaseSlot()
+			o.session.handleEvent(func(time.Duration) { isNeeded = o.session.engine.NeedsSourceReads() })
+		}
+	}
+	releaseSource := o.executor.AbandonSource(operation.Transfer)
+	go func() {
+		<-results
+		releaseSource()
+	}()
+	return transfer.Result{Operation: operation, Err: fmt.Errorf("a read of the source has not returned: %w", engine.ErrEnded)}
 }
 
 func (o *storageOutput) recordOutcomeLocked(result transfer.Result) {

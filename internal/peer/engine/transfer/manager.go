@@ -199,7 +199,10 @@ func (m *Manager) SetIntent(paused, cancelled []uint64) {
 }
 
 // SetDiskTimeoutSuspended stops DiskTimeout while the status cannot tell the user of a failing disk.
-func (m *Manager) SetDiskTimeoutSuspended(isSuspended bool) { m.isDiskTimeoutSuspended = isSuspended }
+func (m *Manager) SetDiskTimeoutSuspended(isSuspended bool) {
+	m.changed = m.changed || isSuspended != m.isDiskTimeoutSuspended
+	m.isDiskTimeoutSuspended = isSuspended
+}
 
 // HandleResult takes the result of an operation. It returns only store.ErrReplaced.
 func (m *Manager) HandleResult(now time.Duration, result Result) error {
@@ -236,6 +239,9 @@ func (m *Manager) Poll(now time.Duration, sendRate wire.Bitrate) ([]Operation, [
 	m.schedule.sessionEnded = m.sessionEnded
 	if !m.replaced && (m.changed || m.Sender.changed || m.Receiver.changed || now >= m.schedule.deadline) {
 		m.schedule.now, m.schedule.deadline, m.changed = now, clock.Never, false
+		if !m.isDiskTimeoutSuspended && m.Sender.failBlockedReads(&m.schedule) {
+			m.markChanged()
+		}
 		m.Sender.planWork(&m.schedule, sendRate)
 		m.Receiver.planWork(&m.schedule)
 		m.releaseFinished()

@@ -41,6 +41,8 @@ type outgoing struct {
 	isOutdated bool
 	// isOfferHeld is set by Manager.SetOfferHeld.
 	isOfferHeld bool
+	// readingSize is the size of the chunks in the outstanding read.
+	readingSize int
 }
 
 // outgoingChunk is a chunk in the send buffer. A segment in neither mask is in flight.

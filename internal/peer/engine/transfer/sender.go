@@ -3,6 +3,7 @@ package transfer
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math/bits"
 	"slices"
 	"sort"
@@ -20,8 +21,6 @@ type Sender struct {
 	// No chunk before nextPosition has an unsent segment.
 	buffer       []*outgoingChunk
 	nextPosition int
-	// readingSize is the size of the chunks in outstanding reads.
-	readingSize int
 	// inFlightCount segments have been taken, and are neither acknowledged nor lost.
 	inFlightCount int
 	// windowSize is the receiver's newest limit on the bytes in flight.
@@ -167,7 +166,7 @@ func (s *Sender) handleNewEpoch() {
 }
 
 func (s *Sender) handleResult(transfer *outgoing, result Result) {
-	s.readingSize -= sumChunkSizes(transfer.file, result.Chunks)
+	transfer.readingSize = 0
 	if result.Kind == CheckSource {
 		transfer.isResolving, transfer.isOutdated = false, errors.Is(result.Err, ErrSourceChanged)
 	} else if result.Err == nil {
@@ -175,10 +174,21 @@ func (s *Sender) handleResult(transfer *outgoing, result Result) {
 	}
 }
 
+// failBlockedReads fails each transfer whose read has lasted DiskTimeout, and reports whether there was one.
+func (s *Sender) failBlockedReads(schedule *schedule) (hasFailed bool) {
+	for _, transfer := range s.transfers {
+		if transfer.readingSize > 0 && transfer.isRunning() && schedule.isDue(transfer.operationStartedAt+DiskTimeout) {
+			transfer.setFailure(fmt.Sprintf("a read of the source has not returned for %v", DiskTimeout))
+			hasFailed = true
+		}
+	}
+	return hasFailed
+}
+
 // planWork starts reads, lists the queries and updates the health.
 func (s *Sender) planWork(schedule *schedule, rate wire.Bitrate) {
 	s.queries = s.queries[:0]
-	budget, urgentBudget := s.getReadBudget(rate, false), s.getReadBudget(rate, true)
+	budget, urgentBudget := s.getReadBudget(schedule, rate, false), s.getReadBudget(schedule, rate, true)
 	var waitReason wire.Reason
 	var awaitsInventory, awaitsCompletion, isDiskBlocked bool
 	activeCount := 0
@@ -237,8 +247,16 @@ func (s *Sender) updateHealth(
 
 // getReadBudget returns how many bytes to read now. It is 0 until half of the read-ahead is used, so
 // that one operation reads several chunks. For urgent transfers, the unsent chunks of others do not count.
-func (s *Sender) getReadBudget(rate wire.Bitrate, isUrgent bool) int {
-	unsentSize, bufferedSize := s.readingSize, s.readingSize
+func (s *Sender) getReadBudget(schedule *schedule, rate wire.Bitrate, isUrgent bool) int {
+	unsentSize, bufferedSize := 0, 0
+	for _, transfer := range s.transfers {
+		if transfer.readingSize == 0 || !transfer.isRunning() {
+			continue
+		}
+		if bufferedSize += transfer.readingSize; !schedule.isDue(transfer.operationStartedAt + readStallTimeout) {
+			unsentSize += transfer.readingSize
+		}
+	}
 	for _, chunk := range s.buffer {
 		if chunk.transfer.isUrgent || !isUrgent {
 			unsentSize += chunk.unsent.countSegments() * segmentPayloadSize
@@ -263,7 +281,7 @@ func (s *Sender) planRead(schedule *schedule, transfer *outgoing, budget int) in
 	}
 	chunks := transfer.selectUnread(budget)
 	size := sumChunkSizes(transfer.file, chunks)
-	s.readingSize += size
+	transfer.readingSize = size
 	transfer.sourceOpen = true
 	schedule.startOperation(&transfer.state, ReadSource, chunks)
 	return budget - size

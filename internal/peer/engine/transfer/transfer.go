@@ -18,6 +18,8 @@ const (
 	DiskTimeout = 10 * time.Minute
 	// diskStallTimeout is how long an operation may run before its disk is reported, although segments still flow.
 	diskStallTimeout = 10 * time.Second
+	// readStallTimeout is how long a read of one source may use the read-ahead of all.
+	readStallTimeout = 2 * time.Second
 	// diskRetryInterval separates the repetitions of a failed operation.
 	diskRetryInterval = time.Second
 	// storeInterval is how long complete chunks collect for one fsync and one

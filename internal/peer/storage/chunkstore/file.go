@@ -99,7 +99,9 @@ func (f *file) filterIntactChunks(
 			continue
 		}
 		data := buffer[:f.info.GetChunkLength(index)]
-		if _, err := f.partial.ReadAt(data, f.info.GetChunkOffset(index)); err != nil {
+		if _, err := f.partial.ReadAt(data, f.info.GetChunkOffset(index)); f.isReplaceableDamage(err) {
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		if sha256.Sum256(data) != digest {

@@ -67,7 +67,7 @@ func (f *file) findLocation() (string, error) {
 	}
 	var isPublished bool
 	if hasPartial {
-		isPublished, err = f.finishLinking(location, partialStatus)
+		isPublished, err = f.finishMove(location, partialStatus)
 	} else {
 		isPublished, err = f.isStoredAt(location)
 	}
@@ -86,16 +86,30 @@ func (f *file) readLocation(recordPath string) (string, error) {
 	return filepath.Join(f.session.outputDirectory, string(name)), nil
 }
 
-// finishLinking removes the partial file if location is a link to it. RenameExclusive may link and then unlink.
-func (f *file) finishLinking(location string, partialStatus fs.FileInfo) (isLinked bool, err error) {
-	files := f.session.files
-	if status, err := files.Lstat(location); err != nil || !os.SameFile(status, partialStatus) {
+// finishMove removes the partial file if location is a link to it, or its copy on another device.
+// RenameExclusive may link and then unlink.
+func (f *file) finishMove(location string, partialStatus fs.FileInfo) (isMoved bool, err error) {
+	status, err := f.session.files.Lstat(location)
+	if err != nil {
 		return false, err
 	}
-	if err := files.SyncDirectory(filepath.Dir(location)); err != nil {
-		return true, err
+	if !os.SameFile(status, partialStatus) {
+		isCopied, err := checkExists(f.session.files, replaceSuffix(f.session.getPartialPath(f.id), copyMarkerSuffix))
+		if isCopied {
+			isCopied, err = f.isStoredAt(location)
+		}
+		if !isCopied {
+			return false, err
+		}
 	}
-	return true, files.Remove(f.session.getPartialPath(f.id))
+	return true, f.removePublishedPartial(location)
+}
+
+func (f *file) removePublishedPartial(location string) error {
+	if err := f.session.files.SyncDirectory(filepath.Dir(location)); err != nil {
+		return err
+	}
+	return f.session.files.Remove(f.session.getPartialPath(f.id))
 }
 
 func (f *file) isStoredAt(location string) (bool, error) {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/galewright/galewright/internal/peer/storage/store"
 	"github.com/galewright/galewright/internal/wire"
@@ -81,11 +82,39 @@ func (f *file) renameToFreeName() error {
 	if err := f.verifyUnchanged(); err != nil {
 		return err
 	}
-	if err := files.RenameExclusive(f.session.getPartialPath(f.id), location); err != nil {
+	if err = files.RenameExclusive(f.session.getPartialPath(f.id), location); errors.Is(err, syscall.EXDEV) {
+		err = f.moveToOtherDevice(location)
+	}
+	if err == nil {
+		f.location = location
+	}
+	return err
+}
+
+// moveToOtherDevice publishes a copy below a mount point, which no rename can cross.
+func (f *file) moveToOtherDevice(location string) error {
+	files, partialPath := f.session.files, f.session.getPartialPath(f.id)
+	if err := replaceFile(files, replaceSuffix(partialPath, copyMarkerSuffix), strings.NewReader("")); err != nil {
 		return err
 	}
-	f.location = location
-	return nil
+	// Each instance has its own name, because a replaced one may still write. It cannot rename a removed copy.
+	var copyPath string
+	for startCount := range f.session.identity.startCount {
+		instance := identity{f.session.identity.storeID, startCount + 1}
+		copyPath = filepath.Join(filepath.Dir(location), fmt.Sprintf("%s.%s.%s", metadataDirectoryName, instance, f.id))
+		if err := files.RemoveAll(copyPath); err != nil {
+			return err
+		}
+	}
+	err := cmp.Or(writeAndSync(files, copyPath, newFileReader(f.partial)), f.session.checkOwner())
+	if err == nil {
+		err = files.RenameExclusive(copyPath, location)
+	}
+	if err != nil {
+		_ = files.RemoveAll(copyPath)
+		return err
+	}
+	return f.removePublishedPartial(location)
 }
 
 // verifyUnchanged verifies the digest again, directly before the rename: in an

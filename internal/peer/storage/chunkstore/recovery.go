@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"syscall"
 
 	"github.com/galewright/galewright/internal/peer/storage/store"
 	"github.com/galewright/galewright/internal/wire"
@@ -74,10 +75,15 @@ func (f *file) findIntactChunks() (intact wire.Ranges, lacksDigests bool, err er
 	}
 	// Publish truncates the chunk digests. A power loss can leave the old size and zero
 	// any number of their bytes, but always from the start of the first digest.
-	if err = f.verifyDigest(f.partial); errors.Is(err, store.ErrDigestMismatch) {
+	if err = f.verifyDigest(f.partial); errors.Is(err, store.ErrDigestMismatch) || f.isReplaceableDamage(err) {
 		return intact, false, nil
 	}
 	return f.info.ListChunks(), true, err
+}
+
+// isReplaceableDamage reports whether readErr is that of a bad block, in a file whose chunks can still be sent again.
+func (f *file) isReplaceableDamage(readErr error) bool {
+	return errors.Is(readErr, syscall.EIO) && !isVerified(f.session.files, f.session.getPartialPath(f.id))
 }
 
 // rewriteContent restores no chunk digest, because after an interruption an

@@ -19,6 +19,7 @@ const (
 	partialSuffix       = ".part"
 	pendingRecordSuffix = ".pending"
 	nameRecordSuffix    = ".name"
+	copyMarkerSuffix    = ".copy"
 )
 
 // FormatPartialName returns the base name of the file that holds an unfinished
@@ -125,7 +126,7 @@ func (s *session) RemoveFile(id wire.TransferID) error {
 
 func removeTransferFiles(files filesystem.FileSystem, partialPath string) error {
 	// A name record without a partial file would mean published, hence the order.
-	for _, suffix := range []string{nameRecordSuffix, pendingRecordSuffix, partialSuffix} {
+	for _, suffix := range []string{nameRecordSuffix, pendingRecordSuffix, copyMarkerSuffix, partialSuffix} {
 		path := replaceSuffix(partialPath, suffix)
 		if err := errors.Join(files.RemoveAll(path), files.RemoveAll(path+temporarySuffix)); err != nil {
 			return err

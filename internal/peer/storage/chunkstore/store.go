@@ -7,6 +7,7 @@
 //	        TRANSFER_ID.part            the file's bytes, one SHA-256 per chunk, and the sync bitmap; see recovery.go
 //	        TRANSFER_ID.pending         the relative path that a verified file is about to get; see location.go
 //	        TRANSFER_ID.name            the same record, once the file is published
+//	        TRANSFER_ID.copy            exists if the file is published by copying it to another device
 //	        START_COUNT.lock            locked while the instance has a file open
 //	DIRECTORY/.galewright/ended/        markers of ended sessions; see retention.go
 //

@@ -80,6 +80,17 @@ func (e *Executor) Close() {
 	e.files.closeAll()
 }
 
+// AbandonSource lets other calls overlap a blocked operation on the source of transfer id.
+// The caller calls release when that operation returns.
+func (e *Executor) AbandonSource(id wire.TransferID) (release func()) {
+	source, _ := e.sources.handles.LoadAndDelete(id)
+	return func() {
+		closeIfCloser(source)
+		// The operation may have been opening the source.
+		e.sources.closeHandle(id)
+	}
+}
+
 func (e *Executor) readSource(operation transfer.Operation) error {
 	source, err := e.getSource(operation.Transfer)
 	if err != nil {
@@ -187,6 +198,10 @@ func (t *handleTable[Handle]) putHandle(id wire.TransferID, handle Handle) {
 // closeHandle ignores the error of Close, because durability rests on Sync alone.
 func (t *handleTable[Handle]) closeHandle(id wire.TransferID) {
 	value, _ := t.handles.LoadAndDelete(id)
+	closeIfCloser(value)
+}
+
+func closeIfCloser(value any) {
 	if closer, isCloser := value.(io.Closer); isCloser {
 		closer.Close()
 	}

@@ -1,0 +1,17 @@
+# One blocked read stopped every outgoing file
+
+**Found by** an independent model tester.
+
+**Symptom.** A read of one source never returned. Other files did not move, even after its cancellation, the transfer never failed, and
+`Done` stayed open.
+
+**Cause.** The read used the read-ahead of all files. The disk timeout was checked only when an operation returned, and the engine stops only
+after every operation.
+
+**Fix.** A read stops counting toward the read-ahead after 2 s, or when its transfer stops, and fails its transfer after 10 minutes. The Go
+driver frees its slot after 1 s, and abandons it once the engine has stopped. A short timeout with a retry would never finish a slow source.
+
+**Still open.** The check of a source at completion, and the operations of the store, have no timeout. They can rightly take minutes, and the
+driver cannot see their progress.
+
+**Tests.** `TestBlockedSourceHoldsBackNeitherOtherFilesNorDone`, `TestReadThatNeverReturnsFailsTheTransfer`.
