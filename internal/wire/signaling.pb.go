@@ -151,6 +151,8 @@ type ClientMessage struct {
 	ReceivedRecordCount uint64 `protobuf:"varint,11,opt,name=received_record_count,json=receivedRecordCount,proto3" json:"receivedRecordCount,omitempty"`
 	// For each of requests: the time since it was first queued for admission, or 0. It keeps the position on a new socket.
 	QueuedMs []uint32 `protobuf:"varint,15,rep,packed,name=queued_ms,json=queuedMs,proto3" json:"queuedMs,omitempty"`
+	// With Hello.dates_start, once after the first pong: the socket's clock at which the instance started.
+	InstanceStartedAtMs *int64 `protobuf:"zigzag64,20,opt,name=instance_started_at_ms,json=instanceStartedAtMs,proto3,oneof" json:"instanceStartedAtMs,omitempty"`
 }
 
 func (x *ClientMessage) Reset() {
@@ -241,6 +243,13 @@ func (x *ClientMessage) GetQueuedMs() []uint32 {
 		return x.QueuedMs
 	}
 	return nil
+}
+
+func (x *ClientMessage) GetInstanceStartedAtMs() int64 {
+	if x != nil && x.InstanceStartedAtMs != nil {
+		return *x.InstanceStartedAtMs
+	}
+	return 0
 }
 
 // Any combination of fields may be set. They are handled in field order.
@@ -445,6 +454,8 @@ type Hello struct {
 	AcceptsPages bool `protobuf:"varint,14,opt,name=accepts_pages,json=acceptsPages,proto3" json:"acceptsPages,omitempty"`
 	// Continues the incomplete list of an earlier socket.
 	TransferCursor *TransferCursor `protobuf:"bytes,15,opt,name=transfer_cursor,json=transferCursor,proto3" json:"transferCursor,omitempty"`
+	// The peer sends ClientMessage.instance_started_at_ms. Until then it replaces no instance of another store.
+	DatesStart bool `protobuf:"varint,20,opt,name=dates_start,json=datesStart,proto3" json:"datesStart,omitempty"`
 }
 
 func (x *Hello) Reset() {
@@ -521,6 +532,13 @@ func (x *Hello) GetTransferCursor() *TransferCursor {
 		return x.TransferCursor
 	}
 	return nil
+}
+
+func (x *Hello) GetDatesStart() bool {
+	if x != nil {
+		return x.DatesStart
+	}
+	return false
 }
 
 // Authenticates the tunnels of one instance. Every node can derive it from a token key.
@@ -1539,6 +1557,7 @@ func (m *ClientMessage) CloneVT() *ClientMessage {
 	r.Tunnel = protobuf_go_lite.CloneVTValue(m.Tunnel)
 	r.Location = protobuf_go_lite.CloneVTValue(m.Location)
 	r.QueuedMs = protobuf_go_lite.CloneSlice(m.QueuedMs)
+	r.InstanceStartedAtMs = protobuf_go_lite.ClonePtr(m.InstanceStartedAtMs)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1623,6 +1642,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.StoredVersion = m.StoredVersion
 	r.MeasuresRegions = m.MeasuresRegions
 	r.AcceptsPages = m.AcceptsPages
+	r.DatesStart = m.DatesStart
 	r.Instance = protobuf_go_lite.CloneVTValue(m.Instance)
 	r.UnfinishedTransfers = protobuf_go_lite.CloneSlice(m.UnfinishedTransfers)
 	r.TransferCursor = protobuf_go_lite.CloneVTValue(m.TransferCursor)
@@ -2220,6 +2240,9 @@ func (this *ClientMessage) EqualVT(that *ClientMessage) bool {
 	if !protobuf_go_lite.EqualSlice(this.QueuedMs, that.QueuedMs) {
 		return false
 	}
+	if !protobuf_go_lite.EqualPtr(this.InstanceStartedAtMs, that.InstanceStartedAtMs) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2363,6 +2386,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.TransferCursor, that.TransferCursor) {
+		return false
+	}
+	if this.DatesStart != that.DatesStart {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3163,6 +3189,13 @@ func (m *ClientMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.InstanceStartedAtMs != nil {
+		i = protobuf_go_lite.EncodeZigzag64(dAtA, i, *m.InstanceStartedAtMs)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.QueuedMs) > 0 {
 		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.QueuedMs)
 		i--
@@ -3512,6 +3545,13 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.DatesStart {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.DatesStart)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.TransferCursor != nil {
 		size, err := m.TransferCursor.MarshalToSizedBufferVT(dAtA[:i])
@@ -4942,6 +4982,7 @@ func (m *ClientMessage) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.SocketClockMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReceivedRecordCount)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.QueuedMs)
+	n += protobuf_go_lite.SizeZigzagPtr(2, m.InstanceStartedAtMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5042,6 +5083,7 @@ func (m *Hello) SizeVT() (n int) {
 		l = m.TransferCursor.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.DatesStart)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5690,6 +5732,18 @@ func (m *ClientMessage) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field QueuedMs", wireType)
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InstanceStartedAtMs", wireType)
+			}
+			var v int64
+			var _v64 int64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeSint64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			v = int64(_v64)
+			m.InstanceStartedAtMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -6202,6 +6256,16 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DatesStart", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.DatesStart = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -134,7 +134,7 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 			ProtocolVersion: wire.ProtocolVersion, Token: config.Token,
 			Instance: config.Instance, SessionKnown: state.SessionKnown,
 			UnfinishedTransfers: transfer.ListUnfinished(state), StoredVersion: state.SessionVersion,
-			MeasuresRegions: true, AcceptsPages: true,
+			MeasuresRegions: true, AcceptsPages: true, DatesStart: true,
 		}),
 		control:     control.NewExchange(config.GetPossibleSleep),
 		authority:   authority.New(config.Role),
@@ -150,6 +150,7 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 	engine.freezes = freezes.NewMeter(now, config.ClockOriginMs, config.Instance.StartCount, state)
 	engine.channel.FillReport = engine.fillReport
 	engine.signals = paths.NewExchange(engine.paths)
+	engine.channel.Start = channel.NewStartTime(now, config.ClockOriginMs, config.GetPossibleSleep)
 	engine.plane = dataplane.New(dataplane.Config{
 		Role: config.Role, StoreID: config.Instance.StoreId, BuildControl: engine.buildControl,
 		MinVideoBitrate: config.Video.MinBitrate, MaxVideoBitrate: config.Video.MaxBitrate,

@@ -310,6 +310,10 @@ type RegisterInstance struct {
 	Subject       string `protobuf:"bytes,6,opt,name=subject,proto3" json:"subject,omitempty"`
 	// Ignored before format 3.
 	Site string `protobuf:"bytes,7,opt,name=site,proto3" json:"site,omitempty"`
+	// As in the peer's hello. It and age_ms are ignored before format 4.
+	DatesStart bool `protobuf:"varint,8,opt,name=dates_start,json=datesStart,proto3" json:"datesStart,omitempty"`
+	// The time since the instance started, if it is known yet.
+	AgeMs *int64 `protobuf:"varint,9,opt,name=age_ms,json=ageMs,proto3,oneof" json:"ageMs,omitempty"`
 }
 
 func (x *RegisterInstance) Reset() {
@@ -365,6 +369,20 @@ func (x *RegisterInstance) GetSite() string {
 		return x.Site
 	}
 	return ""
+}
+
+func (x *RegisterInstance) GetDatesStart() bool {
+	if x != nil {
+		return x.DatesStart
+	}
+	return false
+}
+
+func (x *RegisterInstance) GetAgeMs() int64 {
+	if x != nil && x.AgeMs != nil {
+		return *x.AgeMs
+	}
+	return 0
 }
 
 type PeerRequest struct {
@@ -613,7 +631,9 @@ func (m *RegisterInstance) CloneVT() *RegisterInstance {
 	r.WasRegistered = m.WasRegistered
 	r.Subject = m.Subject
 	r.Site = m.Site
+	r.DatesStart = m.DatesStart
 	r.Instance = protobuf_go_lite.CloneVTValue(m.Instance)
+	r.AgeMs = protobuf_go_lite.ClonePtr(m.AgeMs)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -844,6 +864,12 @@ func (this *RegisterInstance) EqualVT(that *RegisterInstance) bool {
 		return false
 	}
 	if this.Site != that.Site {
+		return false
+	}
+	if this.DatesStart != that.DatesStart {
+		return false
+	}
+	if !protobuf_go_lite.EqualPtr(this.AgeMs, that.AgeMs) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1274,6 +1300,16 @@ func (m *RegisterInstance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.AgeMs != nil {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(*m.AgeMs))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.DatesStart {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.DatesStart)
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.Site) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Site)
 		i--
@@ -1605,6 +1641,8 @@ func (m *RegisterInstance) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.WasRegistered)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Subject)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Site)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.DatesStart)
+	n += protobuf_go_lite.SizeVarintPtr(1, m.AgeMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2225,6 +2263,26 @@ func (m *RegisterInstance) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Site = v
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DatesStart", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.DatesStart = bool(v)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeMs", wireType)
+			}
+			var v int64
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.AgeMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

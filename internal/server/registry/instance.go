@@ -11,6 +11,9 @@ func (m *mutation) registerInstance(command *RegisterInstance) Result {
 	previous := m.session.getParticipant(role)
 	switch {
 	case m.session.IsCurrentInstance(role, instance.Id):
+		if previous.IsStartPending && command.AgeMs != nil {
+			m.recordStartTime(previous, command)
+		}
 		return applied
 	case previous != nil && previous.hasReplaced(command):
 		return instanceReplaced
@@ -19,10 +22,14 @@ func (m *mutation) registerInstance(command *RegisterInstance) Result {
 	case command.WasRegistered:
 		return instanceNotFound
 	}
+	if result := previous.checkStartOrder(command, m.format, m.timeMs); result.Code != wire.Result_APPLIED {
+		return result
+	}
 	participant := &Participant{Subject: command.Subject, Peer: &wire.Peer{
 		Role: role, Instance: instance,
 		Generation: previous.GetPeer().GetGeneration() + 1, Intent: previous.GetPeer().GetIntent(),
 	}}
+	m.recordStartTime(participant, command)
 	if m.format > format1 {
 		participant.RegisteredVersion = m.version
 	}

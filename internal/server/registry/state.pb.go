@@ -13,8 +13,8 @@ import (
 	strconv "strconv"
 )
 
-// The stored state of one shard. Fields named *_at_ms are Unix times. Only freeze records
-// depend on them, and a new leader continues a deadline from Attempt.started_at_ms.
+// The stored state of one shard. Fields named *_at_ms are Unix times. Only freeze records and the order
+// of instances depend on them, and a new leader continues a deadline from Attempt.started_at_ms.
 // Fields named *_clock_ms are readings of the shard clock.
 
 type EventKind int32
@@ -492,6 +492,9 @@ type Participant struct {
 	Site string `protobuf:"bytes,12,opt,name=site,proto3" json:"site,omitempty"`
 	// The Unix time at which the current instance closed its last socket itself, or 0. From format 4.
 	ClosedAtMs int64 `protobuf:"varint,20,opt,name=closed_at_ms,json=closedAtMs,proto3" json:"closedAtMs,omitempty"`
+	// When the current instance started or, with is_start_pending, registered; 0 if it does not date its start.
+	StartedAtMs    int64 `protobuf:"varint,13,opt,name=started_at_ms,json=startedAtMs,proto3" json:"startedAtMs,omitempty"`
+	IsStartPending bool  `protobuf:"varint,14,opt,name=is_start_pending,json=isStartPending,proto3" json:"isStartPending,omitempty"`
 }
 
 func (x *Participant) Reset() {
@@ -568,6 +571,20 @@ func (x *Participant) GetClosedAtMs() int64 {
 		return x.ClosedAtMs
 	}
 	return 0
+}
+
+func (x *Participant) GetStartedAtMs() int64 {
+	if x != nil {
+		return x.StartedAtMs
+	}
+	return 0
+}
+
+func (x *Participant) GetIsStartPending() bool {
+	if x != nil {
+		return x.IsStartPending
+	}
+	return false
 }
 
 // The servers and credentials of one path.
@@ -1009,6 +1026,8 @@ func (m *Participant) CloneVT() *Participant {
 	r.LastFreezeSequence = m.LastFreezeSequence
 	r.Site = m.Site
 	r.ClosedAtMs = m.ClosedAtMs
+	r.StartedAtMs = m.StartedAtMs
+	r.IsStartPending = m.IsStartPending
 	r.Peer = protobuf_go_lite.CloneVTValue(m.Peer)
 	r.Replaced = protobuf_go_lite.CloneVTSlice(m.Replaced)
 	if len(m.unknownFields) > 0 {
@@ -1361,6 +1380,12 @@ func (this *Participant) EqualVT(that *Participant) bool {
 		return false
 	}
 	if this.Site != that.Site {
+		return false
+	}
+	if this.StartedAtMs != that.StartedAtMs {
+		return false
+	}
+	if this.IsStartPending != that.IsStartPending {
 		return false
 	}
 	if this.ClosedAtMs != that.ClosedAtMs {
@@ -2058,6 +2083,16 @@ func (m *Participant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.IsStartPending {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsStartPending)
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.StartedAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StartedAtMs))
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.Site) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Site)
 		i--
@@ -2622,6 +2657,8 @@ func (m *Participant) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Subject)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.LastFreezeSequence)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Site)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.StartedAtMs)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsStartPending)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ClosedAtMs)
 	n += len(m.unknownFields)
 	return n
@@ -3501,6 +3538,25 @@ func (m *Participant) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Site = v
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedAtMs", wireType)
+			}
+			m.StartedAtMs = 0
+			m.StartedAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStartPending", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsStartPending = bool(v)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClosedAtMs", wireType)

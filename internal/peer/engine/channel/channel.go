@@ -39,6 +39,8 @@ type Channel struct {
 	FetchNodeURLs func()
 	// FillReport, if set, completes each report when it is sent.
 	FillReport func(now time.Duration, report *wire.Report)
+	// Start is required with Hello.DatesStart.
+	Start StartTime
 
 	output Output
 	random *rand.Rand
@@ -55,6 +57,7 @@ type Channel struct {
 	refusals refusalState
 	failures failureLog
 	tunnel   tunnelState
+	start    instanceStart
 	// list is nil unless a list of transfers is incomplete.
 	list *partialList
 
@@ -110,6 +113,7 @@ func (c *Channel) adoptDial(now time.Duration, id SocketID, uplink string, authe
 	}
 	c.socket.clockOffset = c.socket.roundTrip - now
 	c.nextReportAt = 0
+	c.start = instanceStart{isUrgent: c.KnownVersion == 0}
 	c.unprovenCount++
 	c.locateSocket(now)
 	c.scheduleResubmission(now)
@@ -153,6 +157,7 @@ func (c *Channel) HandleMessage(now time.Duration, id SocketID, message *wire.Se
 	if c.socket.pongPending && message.Pong == uint64(c.socket.pingSentAt) {
 		c.handlePong(now)
 		c.correctSocketClock(now, message)
+		c.dateInstanceStart(now, message)
 	}
 	if message.TunnelKey != nil {
 		c.tunnel.key = message.TunnelKey

@@ -145,11 +145,12 @@ func (c *Channel) sendDue(now time.Duration, hello *wire.Hello, signal *wire.Sig
 	}
 	urgent := hello != nil || signal != nil || due != nil || now >= c.getUplinkCheckTime() ||
 		c.regions.hasUnsentLocation
-	if !urgent && now < c.nextReportAt && !s.owesAcknowledgement {
+	if !urgent && now < c.nextReportAt && !s.owesAcknowledgement && (c.start.unsentMs == nil || !c.start.isUrgent) {
 		return
 	}
 	message := &wire.ClientMessage{Hello: hello, KnownVersion: c.KnownVersion, Requests: due, Signal: signal}
 	message.Location = c.regions.takeLocation()
+	message.InstanceStartedAtMs, c.start.unsentMs = c.start.unsentMs, nil
 	message.ReceivedRecordCount, s.owesAcknowledgement = s.receivedRecordCount, false
 	if due != nil {
 		message.SentAtMs = now.Milliseconds()

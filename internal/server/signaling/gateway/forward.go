@@ -157,6 +157,7 @@ func (s *Socket) buildForward(now time.Time, requests []*pendingRequest) *nodewi
 	forward := &nodewire.Forward{
 		Socket: s.identity, KnownVersion: s.knownVersion, SilenceMs: nodewire.ToMilliseconds(now.Sub(s.heardAt)),
 		UnfinishedTransfers: s.unfinishedTransfers, ReportNumber: s.reportNumber, PictureTimeMs: s.pictureTimeMs,
+		InstanceAgeMs: s.getInstanceAgeMs(now),
 	}
 	if s.report != nil {
 		forward.Report, forward.ReportAgeMs = s.report, nodewire.ToMilliseconds(now.Sub(s.reportedAt))

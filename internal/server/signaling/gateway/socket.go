@@ -51,6 +51,7 @@ type Socket struct {
 	// forwarded is the other peer's open tunnel, or nil.
 	forwarded *tunnelConn
 	location  socketLocation
+	start     instanceStart
 }
 
 // HandleMessage handles one message from the peer. A caller that limits its reads
@@ -90,6 +91,7 @@ func (s *Socket) HandleMessage(payload []byte) {
 	}
 	s.acknowledgeRecords(message.ReceivedRecordCount, now)
 	s.recordLocation(message, now)
+	s.recordInstanceStart(message, now)
 	s.copyDescriptions(message.Signal, now)
 	if isRepetition && len(message.Requests) == 0 && message.Signal == nil {
 		// Another forward could overtake the first update, and fetch it again.
@@ -185,7 +187,7 @@ func (s *Socket) acceptHello(message *wire.ClientMessage, now time.Time) bool {
 		Id: s.id, SessionId: claims.SessionID, Role: role, Instance: hello.Instance,
 		Sequence: hello.SocketSequence, SessionKnown: hello.SessionKnown, TokenIssuedAt: claims.IssuedAt.Unix(),
 		Subject: wire.TruncateText(claims.Subject, token.MaxSubjectBytes), StoredVersion: hello.StoredVersion,
-		Site: wire.TruncateText(claims.Site, token.MaxSubjectBytes),
+		Site: wire.TruncateText(claims.Site, token.MaxSubjectBytes), DatesStart: hello.DatesStart,
 	}
 	if !hello.SessionKnown {
 		s.identity.Shedding = g.overload.getShedding(now)
@@ -202,6 +204,10 @@ func (s *Socket) handleDelivery(from mesh.NodeID, delivery *nodewire.Delivery) {
 	}
 	if delivery.NeedsAttachment {
 		s.repeatAttachment()
+	}
+	if delivery.NeedsInstanceAge {
+		s.start.isRequested = true
+		s.forwardInstanceStart(s.gateway.config.Clock.Now())
 	}
 	s.recordShortcut(delivery)
 	message := delivery.Message

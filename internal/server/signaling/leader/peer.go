@@ -42,6 +42,8 @@ type peer struct {
 	closedAt time.Time
 	// closureSentTo is the socket that was told that the other peer has closed, until it is told of its return.
 	closureSentTo socketAddress
+	// isStoringStart is true while the instance's start time is being committed.
+	isStoringStart bool
 }
 
 func (s *shard) deliver(socket socketAddress, delivery *nodewire.Delivery) {
@@ -73,11 +75,12 @@ func (s *shard) handleForward(gateway core.NodeID, forward *nodewire.Forward, re
 		return
 	}
 	tokenAge := s.config.Clock.GetWallTime().Sub(time.Unix(identity.TokenIssuedAt, 0))
-	command := &registry.Command{SessionId: identity.SessionId, Register: &registry.RegisterInstance{
-		Role: identity.Role, Instance: identity.Instance, SessionKnown: identity.SessionKnown,
-		TokenRecent: tokenAge < s.config.Retention, WasRegistered: forward.KnownVersion > 0, Subject: identity.Subject,
-		Site: identity.Site,
-	}}
+	command := s.buildRegistration(forward, receivedAt)
+	command.Register.TokenRecent = tokenAge < s.config.Retention
+	if s.registry.GetSession(identity.SessionId).AwaitsStartTime(command) {
+		s.requestStartTime(socket, forward)
+		return
+	}
 	s.proposeCommand(command, func(result registry.Result, _ error) {
 		switch {
 		case result.Error == wire.ErrorCode_SESSION_NOT_FOUND && !identity.SessionKnown:
@@ -169,6 +172,9 @@ func (s *session) handleForward(socket socketAddress, forward *nodewire.Forward,
 	previousSocket := sender.socket
 	s.recordForward(sender, socket, forward, receivedAt)
 	s.recordLocation(socket, forward)
+	if s.state.NeedsStartTime(role) {
+		s.storeStartTime(socket, forward, receivedAt)
+	}
 	// A request's reply carries the update, and a signal is no occasion for one.
 	needsUpdate := forward.Attach || sender.socket != previousSocket ||
 		len(forward.Requests) == 0 && forward.Signal == nil

@@ -385,6 +385,8 @@ type Socket struct {
 	StoredVersion uint64 `protobuf:"varint,10,opt,name=stored_version,json=storedVersion,proto3" json:"storedVersion,omitempty"`
 	// The token's "site" claim.
 	Site string `protobuf:"bytes,15,opt,name=site,proto3" json:"site,omitempty"`
+	// As in the hello.
+	DatesStart bool `protobuf:"varint,11,opt,name=dates_start,json=datesStart,proto3" json:"datesStart,omitempty"`
 }
 
 func (x *Socket) Reset() {
@@ -470,6 +472,13 @@ func (x *Socket) GetSite() string {
 	return ""
 }
 
+func (x *Socket) GetDatesStart() bool {
+	if x != nil {
+		return x.DatesStart
+	}
+	return false
+}
+
 // What a peer sent, or what its gateway repeats for it. Ages are relative, so clocks need not agree.
 type Forward struct {
 	unknownFields []byte
@@ -494,6 +503,8 @@ type Forward struct {
 	Location *PeerLocation `protobuf:"bytes,15,opt,name=location,proto3" json:"location,omitempty"`
 	// Report.picture_shown_at_ms, which the gateway removes from report because it is no change of the status.
 	PictureTimeMs int64 `protobuf:"varint,16,opt,name=picture_time_ms,json=pictureTimeMs,proto3" json:"pictureTimeMs,omitempty"`
+	// The time since the instance started, once the peer has dated that.
+	InstanceAgeMs *int64 `protobuf:"varint,30,opt,name=instance_age_ms,json=instanceAgeMs,proto3,oneof" json:"instanceAgeMs,omitempty"`
 }
 
 func (x *Forward) Reset() {
@@ -600,6 +611,13 @@ func (x *Forward) GetPictureTimeMs() int64 {
 	return 0
 }
 
+func (x *Forward) GetInstanceAgeMs() int64 {
+	if x != nil && x.InstanceAgeMs != nil {
+		return *x.InstanceAgeMs
+	}
+	return 0
+}
+
 // What a gateway knows of where a peer is.
 type PeerLocation struct {
 	unknownFields []byte
@@ -688,6 +706,8 @@ type Delivery struct {
 	ClockCorrection *ClockReadings `protobuf:"bytes,16,opt,name=clock_correction,json=clockCorrection,proto3" json:"clockCorrection,omitempty"`
 	// For the gateway itself: one of its lost_sockets whose session still waits for that peer.
 	AwaitedSocket *Socket `protobuf:"bytes,17,opt,name=awaited_socket,json=awaitedSocket,proto3" json:"awaitedSocket,omitempty"`
+	// Asks for a forward as soon as it can have instance_age_ms.
+	NeedsInstanceAge bool `protobuf:"varint,30,opt,name=needs_instance_age,json=needsInstanceAge,proto3" json:"needsInstanceAge,omitempty"`
 }
 
 func (x *Delivery) Reset() {
@@ -750,6 +770,13 @@ func (x *Delivery) GetAwaitedSocket() *Socket {
 		return x.AwaitedSocket
 	}
 	return nil
+}
+
+func (x *Delivery) GetNeedsInstanceAge() bool {
+	if x != nil {
+		return x.NeedsInstanceAge
+	}
+	return false
 }
 
 type SocketAddress struct {
@@ -1981,6 +2008,7 @@ func (m *Socket) CloneVT() *Socket {
 	r.Subject = m.Subject
 	r.StoredVersion = m.StoredVersion
 	r.Site = m.Site
+	r.DatesStart = m.DatesStart
 	r.Instance = protobuf_go_lite.CloneVTValue(m.Instance)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -2011,6 +2039,7 @@ func (m *Forward) CloneVT() *Forward {
 	r.Signal = protobuf_go_lite.CloneVTValue(m.Signal)
 	r.UnfinishedTransfers = protobuf_go_lite.CloneSlice(m.UnfinishedTransfers)
 	r.Location = protobuf_go_lite.CloneVTValue(m.Location)
+	r.InstanceAgeMs = protobuf_go_lite.ClonePtr(m.InstanceAgeMs)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2066,6 +2095,7 @@ func (m *Delivery) CloneVT() *Delivery {
 	r.Attached = m.Attached
 	r.AcceptsRenewals = m.AcceptsRenewals
 	r.NeedsAttachment = m.NeedsAttachment
+	r.NeedsInstanceAge = m.NeedsInstanceAge
 	r.Message = protobuf_go_lite.CloneVTValue(m.Message)
 	r.OtherSocket = protobuf_go_lite.CloneVTValue(m.OtherSocket)
 	r.ClockCorrection = protobuf_go_lite.CloneVTValue(m.ClockCorrection)
@@ -2650,6 +2680,9 @@ func (this *Socket) EqualVT(that *Socket) bool {
 	if this.StoredVersion != that.StoredVersion {
 		return false
 	}
+	if this.DatesStart != that.DatesStart {
+		return false
+	}
 	if this.Site != that.Site {
 		return false
 	}
@@ -2709,6 +2742,9 @@ func (this *Forward) EqualVT(that *Forward) bool {
 		return false
 	}
 	if this.PictureTimeMs != that.PictureTimeMs {
+		return false
+	}
+	if !protobuf_go_lite.EqualPtr(this.InstanceAgeMs, that.InstanceAgeMs) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2799,6 +2835,9 @@ func (this *Delivery) EqualVT(that *Delivery) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.AwaitedSocket, that.AwaitedSocket) {
+		return false
+	}
+	if this.NeedsInstanceAge != that.NeedsInstanceAge {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3784,6 +3823,11 @@ func (m *Socket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.DatesStart {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.DatesStart)
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.StoredVersion != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StoredVersion))
 		i--
@@ -3870,6 +3914,13 @@ func (m *Forward) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.InstanceAgeMs != nil {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(*m.InstanceAgeMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.PictureTimeMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PictureTimeMs))
@@ -4110,6 +4161,13 @@ func (m *Delivery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.NeedsInstanceAge {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.NeedsInstanceAge)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.AwaitedSocket != nil {
 		size, err := m.AwaitedSocket.MarshalToSizedBufferVT(dAtA[:i])
@@ -5599,6 +5657,7 @@ func (m *Socket) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Shedding)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Subject)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StoredVersion)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.DatesStart)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Site)
 	n += len(m.unknownFields)
 	return n
@@ -5639,6 +5698,7 @@ func (m *Forward) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.PictureTimeMs)
+	n += protobuf_go_lite.SizeVarintPtr(2, m.InstanceAgeMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5701,6 +5761,7 @@ func (m *Delivery) SizeVT() (n int) {
 		l = m.AwaitedSocket.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.NeedsInstanceAge)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6731,6 +6792,16 @@ func (m *Socket) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DatesStart", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.DatesStart = bool(v)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Site", wireType)
@@ -6965,6 +7036,16 @@ func (m *Forward) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InstanceAgeMs", wireType)
+			}
+			var v int64
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.InstanceAgeMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -7261,6 +7342,16 @@ func (m *Delivery) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsInstanceAge", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.NeedsInstanceAge = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

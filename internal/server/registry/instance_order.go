@@ -1,0 +1,56 @@
+package registry
+
+import "github.com/galewright/galewright/internal/wire"
+
+// Start counts order the instances of one store, and start times those of different stores. A hello can wait in
+// a socket for any time, so an instance dates its start only after a node has answered it.
+
+const (
+	// startOrderToleranceMs is the difference between two starts below which the later arrival wins.
+	startOrderToleranceMs = 1000
+	// startDatingTimeoutMs is how long after its registration an instance may take to date its start. It spans several
+	// satellite round trips, and is shorter than the time for which a gateway waits for a registration.
+	startDatingTimeoutMs = 3000
+)
+
+var startUnknown = Result{Code: wire.Result_QUEUED, Message: "the order of the instances is not known yet"}
+
+// AwaitsStartTime reports whether command, a registration, would be answered with QUEUED. s may be nil.
+func (s *Session) AwaitsStartTime(command *Command) bool {
+	if s == nil || s.HasEnded() || command.Register.WasRegistered {
+		return false
+	}
+	current := s.getParticipant(command.Register.Role)
+	return current.checkStartOrder(command.Register, format(command.FormatVersion), command.TimeMs).Code == wire.Result_QUEUED &&
+		!current.hasReplaced(command.Register)
+}
+
+// NeedsStartTime reports whether the current instance of role has yet to date its start.
+func (s *Session) NeedsStartTime(role wire.Role) bool {
+	return s.getParticipant(role).GetIsStartPending()
+}
+
+// checkStartOrder decides whether the instance of command may replace that of p, which may be nil.
+func (p *Participant) checkStartOrder(command *RegisterInstance, version format, timeMs int64) Result {
+	switch {
+	case p == nil || version < format4 || !command.DatesStart || p.Peer.Instance.StoreId == command.Instance.StoreId:
+		return applied
+	case command.AgeMs == nil:
+		return startUnknown
+	case timeMs-*command.AgeMs >= p.StartedAtMs-startOrderToleranceMs,
+		// The wall clock has been set back.
+		timeMs < p.StartedAtMs-startOrderToleranceMs:
+		return applied
+	case !p.IsStartPending:
+		return instanceReplaced
+	case timeMs < p.StartedAtMs+startDatingTimeoutMs:
+		return startUnknown
+	}
+	return applied
+}
+
+func (m *mutation) recordStartTime(participant *Participant, command *RegisterInstance) {
+	if m.format >= format4 && command.DatesStart {
+		participant.StartedAtMs, participant.IsStartPending = m.timeMs-command.GetAgeMs(), command.AgeMs == nil
+	}
+}
