@@ -7,8 +7,21 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
 	"github.com/galewright/galewright/internal/wire"
 )
+
+func TestLadderClimbsAfterALastingRiseOfTheRoundTrip(t *testing.T) {
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
+		defer s.field.impairLinks(bothDirections, impairment{Traffic: allTraffic, Delay: 260 * time.Millisecond})()
+		sim.RunFor(40 * time.Second)
+		s.checkStatuses(t, wire.Status_HEALTHY)
+		defer s.field.dropRecords(packet.KindFragment, packet.KindParity, packet.KindPiece)()
+		hasClimbed := func() bool { return s.expert.getNewestInstance().grant.Step == wire.Step_PATH_RESTART }
+		assert.True(t, sim.RunUntil(degradedDeadline, hasClimbed))
+	})
+}
 
 func TestRelayedCallGetsItsStandbyAfterRepeatedRestarts(t *testing.T) {
 	chosen := newSessionConfig(40*time.Millisecond, 5*time.Millisecond)

@@ -66,6 +66,27 @@ func TestSpeechThatExpiresBeforeARejoinIsReported(t *testing.T) {
 	})
 }
 
+func TestSpeechThatIsDroppedBeforeAMuteIsReportedAtOnce(t *testing.T) {
+	runWithAudioBound(t, 300*time.Millisecond, func(sim *simulator, s *session) {
+		speaker, mute := s.expert.getNewestInstance(), choiceKey{setting: wire.Setting_MUTE}
+		s.expert.speakFor(time.Second, 20*time.Millisecond)
+		speaker.applyAction(mute, true)
+		assert.False(t, s.field.waitForAudioReason(2*time.Second, wire.Reason_AUDIO_DROPPED), "a mute alone drops nothing")
+		speaker.applyAction(mute, false)
+
+		restore := s.expert.impairLinks(bothDirections, blackout)
+		s.expert.speakFor(700*time.Millisecond, 20*time.Millisecond)
+		speaker.applyAction(mute, true)
+		restore()
+		assert.True(t, s.field.waitForAudioReason(2*time.Second, wire.Reason_AUDIO_DROPPED))
+
+		sim.RunFor(10 * time.Second)
+		speaker.applyAction(mute, false)
+		s.expert.speakFor(time.Second, 20*time.Millisecond)
+		assert.Zero(t, s.field.getNewestInstance().status.AudioReason, "after the unmute")
+	})
+}
+
 func TestDroppedPacketsCountWithTheirDuration(t *testing.T) {
 	runWithAudioBound(t, 500*time.Millisecond, func(_ *simulator, s *session) {
 		const packetDuration = 100 * time.Millisecond

@@ -59,6 +59,7 @@ func (e *Engine) handleControl(path wire.PathID, epoch wire.Epoch, encoded []byt
 		// Probes of idle routes carry heartbeats too, so the best route names the path.
 		e.monitor.RecordHeartbeatAnswer(e.now, cmp.Or(e.delivery.Route.Path, path))
 	}
+	e.plane.HandleSpeechFloor(message.Heartbeat.SpeechFloor)
 	e.speakers.isRemoteStalled = message.Heartbeat.SpeakerStalled
 	if message.Heartbeat.HasAudio {
 		e.remoteAudio.RecordSource(e.now)
@@ -74,6 +75,7 @@ func (e *Engine) handleControl(path wire.PathID, epoch wire.Epoch, encoded []byt
 func (e *Engine) handleAnnouncement(heartbeat *wire.Heartbeat) {
 	hasChanged, needsAnswer := e.intents.HandleHeartbeat(heartbeat)
 	if hasChanged {
+		e.state.markChanged()
 		e.applyIntents()
 	}
 	if needsAnswer {
@@ -85,6 +87,7 @@ func (e *Engine) handleAnnouncement(heartbeat *wire.Heartbeat) {
 func (e *Engine) buildControl(now time.Duration) []byte {
 	heartbeat := wire.Heartbeat{
 		VideoFault: e.findLocalVideoFault(), HasAudio: e.localAudio.HasSource(), SpeakerStalled: e.isLocalSpeakerStalled(),
+		SpeechFloor: e.plane.GetSpeechFloor(now),
 	}
 	if e.config.Role == wire.Role_FIELD {
 		heartbeat.FrameIntervalMs = uint32(e.source.GetFrameInterval().Milliseconds())

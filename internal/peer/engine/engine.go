@@ -88,6 +88,7 @@ type Engine struct {
 	expertPicture pictureWitness
 	// policyInput keeps its memory between calls of the policy.
 	policyInput ladder.Input
+	queueFilter ladder.QueueFilter
 
 	lifecycle lifecycle
 	// endReason and endDetail explain why lifecycle left running.

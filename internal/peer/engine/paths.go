@@ -92,7 +92,7 @@ func (e *Engine) getRoundTrip() time.Duration {
 // getQueueDelay returns what is now added to the round trip. The age of a control message
 // shows a rise half a round trip before any acknowledgement does.
 func (e *Engine) getQueueDelay() time.Duration {
-	return max(e.delivery.QueueDelay, e.control.GetNewestAge()-e.getRoundTrip())
+	return e.queueFilter.FilterDelay(e.now, max(e.delivery.QueueDelay, e.control.GetNewestAge()-e.getRoundTrip()))
 }
 
 // isReceiving reports whether packets arrive at least as often as the other peer's heartbeats should.

@@ -93,7 +93,7 @@ func (e *Engine) handleRefusal(refusal *wire.SocketError) {
 		e.handleSessionDeletion(refusal.Message)
 	case wire.ErrorCode_TOKEN_INVALID, wire.ErrorCode_VERSION_UNSUPPORTED:
 		// An instance that was accepted once keeps trying, through a key rotation or an upgrade.
-		if e.authority.GetGeneration() == 0 && e.channel.IsRefusalFinal() {
+		if e.authority.GetGeneration() == 0 && e.channel.IsRefusalFinal() && !e.channel.AwaitsToken(e.now) {
 			e.end(stopped, wire.Reason_UNAUTHORIZED, refusal.Message)
 		}
 	}

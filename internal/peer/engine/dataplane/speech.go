@@ -73,6 +73,22 @@ func (p *Plane) SendAudio(now time.Duration, audio wire.AudioPacket) {
 // DiscardAudio forgets the audio that has not arrived yet.
 func (p *Plane) DiscardAudio() { p.speech.sender.DiscardAll() }
 
+// GetSpeechFloor returns wire.Heartbeat.SpeechFloor. It is 0 while the newest record may still arrive.
+func (p *Plane) GetSpeechFloor(now time.Duration) uint64 {
+	if best := p.routes.GetBest(); best == nil || now-p.speech.sentAt < best.Estimator.GetRoundTrip()+maxSpeechQueue {
+		return 0
+	}
+	return p.speech.sender.GetUnannouncedFloor()
+}
+
+// HandleSpeechFloor takes the other peer's wire.Heartbeat.SpeechFloor.
+func (p *Plane) HandleSpeechFloor(floor uint64) {
+	if floor != 0 {
+		// A malformed floor is dropped, like a malformed record.
+		_ = p.handleSpeechRecord(packet.KindSpeech, speech.BuildFloorRecord(floor))
+	}
+}
+
 // setFeatures discards the waiting packets if the listener's release cannot play a backlog.
 func (s *speechStreams) setFeatures(features wire.Features) {
 	if !s.hasFeatures && !features.Has(wire.FeatureSpeechRepair) {

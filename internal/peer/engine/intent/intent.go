@@ -24,6 +24,7 @@ type Tracker struct {
 	// remoteCommitted is the registry's record, which remote equals or is an announcement ahead of.
 	remoteCommitted   *wire.Intent
 	remoteGeneration  uint64
+	remoteStoreID     string
 	needsAnnouncement bool
 	receipts          receiptState
 	// taken holds local and remote as of the last TakeChange.
@@ -33,6 +34,7 @@ type Tracker struct {
 // NewTracker restores a tracker from a persisted state.
 func NewTracker(state *wire.PeerState, videoDisabled bool) *Tracker {
 	tracker := &Tracker{committed: state.CommittedIntent, pending: state.PendingActions, videoDisabled: videoDisabled}
+	tracker.remote, tracker.remoteStoreID = state.AnnouncedPeer.GetIntent(), state.AnnouncedPeer.GetInstance().GetStoreId()
 	tracker.rebuild()
 	return tracker
 }
@@ -40,6 +42,9 @@ func NewTracker(state *wire.PeerState, videoDisabled bool) *Tracker {
 // CopyTo puts what must be persisted into state.
 func (t *Tracker) CopyTo(state *wire.PeerState) {
 	state.CommittedIntent, state.PendingActions = t.committed, t.pending
+	if state.AnnouncedPeer = nil; t.remote.IsNewerThan(t.remoteCommitted) {
+		state.AnnouncedPeer = &wire.Peer{Instance: &wire.Instance{StoreId: t.remoteStoreID}, Intent: t.remote}
+	}
 }
 
 // GetLocal returns the local user's choices. Each change yields a new pointer.
@@ -112,11 +117,15 @@ func (t *Tracker) HandleLocalPeer(peer *wire.Peer) {
 	}
 }
 
-// HandleRemotePeer merges the registry's record of the other peer. A new
-// instance voids whatever its predecessor announced but did not commit.
+// HandleRemotePeer merges the registry's record of the other peer. A new instance on another store voids whatever
+// its predecessor announced but did not commit. One on the same store repeats that, so it holds until the first heartbeat.
 func (t *Tracker) HandleRemotePeer(peer *wire.Peer) {
 	if peer.Generation > t.remoteGeneration {
-		t.remoteGeneration, t.remote, t.remoteCommitted = peer.Generation, nil, nil
+		storeID := peer.Instance.GetStoreId()
+		if storeID == "" || storeID != t.remoteStoreID || t.remote.GetGeneration() > peer.Generation {
+			t.remote = nil
+		}
+		t.remoteGeneration, t.remoteStoreID, t.remoteCommitted = peer.Generation, storeID, nil
 	}
 	if peer.Intent.IsNewerThan(t.remoteCommitted) {
 		// Without its time, the record equals the announcement that preceded it.

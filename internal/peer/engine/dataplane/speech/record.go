@@ -45,6 +45,11 @@ func (h recordHeader) appendTo(buffer []byte) []byte {
 	return packet.AppendNumbers(buffer, h.floor, h.first-h.floor, h.end-h.first, h.windowCount)
 }
 
+// BuildFloorRecord returns a record without packets, which makes a Receiver skip the missing ones before floor.
+func BuildFloorRecord(floor uint64) []byte {
+	return recordHeader{floor: floor, first: floor, end: floor}.appendTo(nil)
+}
+
 func readRecordHeader(reader *packet.Reader) (h recordHeader) {
 	h.floor = reader.ReadNumber()
 	h.first = h.floor + reader.ReadBounded(maxBacklogCount)

@@ -119,6 +119,15 @@ func (s *Sender) AppendRecord(buffer []byte, maxSize int, parityRatio float64) (
 	return buffer, header.first<<8 | (header.end - header.first)
 }
 
+// GetUnannouncedFloor returns the end of the discarded packets if the listener may wait for one of them, and
+// no held packet will tell it so. Otherwise it returns 0.
+func (s *Sender) GetUnannouncedFloor() uint64 {
+	if s.packets.GetLength() > 0 || s.receiverNext >= s.packets.GetEnd() {
+		return 0
+	}
+	return s.packets.GetEnd()
+}
+
 func (s *Sender) getSymbol(number uint64) []byte { return s.packets.FindEntry(number).symbol }
 
 // ResolveRecord handles the delivery or the loss of the record with an ID from AppendRecord.
