@@ -97,11 +97,13 @@ type PeerState struct {
 	UnreleasedTransfers []*Transfer `protobuf:"bytes,20,rep,name=unreleased_transfers,json=unreleasedTransfers,proto3" json:"unreleasedTransfers,omitempty"`
 	// The newest incoming transfers whose files this store has published, oldest first.
 	ReceivedTransfers []uint64 `protobuf:"fixed64,21,rep,packed,name=received_transfers,json=receivedTransfers,proto3" json:"receivedTransfers,omitempty"`
-	// The newest outgoing transfers that this store has reported as completed, and as cancelled; oldest first.
+	// The outgoing transfers that this store has reported as completed, and the newest cancelled ones; oldest first.
 	SentTransfers              []uint64 `protobuf:"fixed64,30,rep,packed,name=sent_transfers,json=sentTransfers,proto3" json:"sentTransfers,omitempty"`
 	CancelledOutgoingTransfers []uint64 `protobuf:"fixed64,31,rep,packed,name=cancelled_outgoing_transfers,json=cancelledOutgoingTransfers,proto3" json:"cancelledOutgoingTransfers,omitempty"`
 	// Update.created_at_ms of the session that the other fields reflect; 0 if unknown.
 	SessionCreatedAtMs int64 `protobuf:"varint,32,opt,name=session_created_at_ms,json=sessionCreatedAtMs,proto3" json:"sessionCreatedAtMs,omitempty"`
+	// By source, the newest transfer that one instance left unfinished and a later one could not complete.
+	InterruptedFiles []*OutgoingFile `protobuf:"bytes,33,rep,name=interrupted_files,json=interruptedFiles,proto3" json:"interruptedFiles,omitempty"`
 }
 
 func (x *PeerState) Reset() {
@@ -257,6 +259,13 @@ func (x *PeerState) GetSessionCreatedAtMs() int64 {
 	return 0
 }
 
+func (x *PeerState) GetInterruptedFiles() []*OutgoingFile {
+	if x != nil {
+		return x.InterruptedFiles
+	}
+	return nil
+}
+
 // One user action: it sets or clears one setting.
 type Action struct {
 	unknownFields []byte
@@ -399,6 +408,7 @@ func (m *PeerState) CloneVT() *PeerState {
 	r.ReceivedTransfers = protobuf_go_lite.CloneSlice(m.ReceivedTransfers)
 	r.SentTransfers = protobuf_go_lite.CloneSlice(m.SentTransfers)
 	r.CancelledOutgoingTransfers = protobuf_go_lite.CloneSlice(m.CancelledOutgoingTransfers)
+	r.InterruptedFiles = protobuf_go_lite.CloneVTSlice(m.InterruptedFiles)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -519,6 +529,9 @@ func (this *PeerState) EqualVT(that *PeerState) bool {
 	if this.SessionCreatedAtMs != that.SessionCreatedAtMs {
 		return false
 	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.InterruptedFiles, that.InterruptedFiles, func() *OutgoingFile { return &OutgoingFile{} }) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -622,6 +635,20 @@ func (m *PeerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.InterruptedFiles) > 0 {
+		for iNdEx := len(m.InterruptedFiles) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.InterruptedFiles[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0x8a
+		}
 	}
 	if m.SessionCreatedAtMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SessionCreatedAtMs))
@@ -982,6 +1009,10 @@ func (m *PeerState) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeFixed64Packed(2, m.SentTransfers)
 	n += protobuf_go_lite.SizeFixed64Packed(2, m.CancelledOutgoingTransfers)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.SessionCreatedAtMs)
+	for _, e := range m.InterruptedFiles {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1370,6 +1401,19 @@ func (m *PeerState) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 33:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InterruptedFiles", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.InterruptedFiles = append(m.InterruptedFiles, &OutgoingFile{})
+			if err := m.InterruptedFiles[len(m.InterruptedFiles)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
