@@ -11,6 +11,8 @@ that it had reported as `completed` became `failed`.
 no uncommitted state, and gets the stored outcome if the session ends first. It is not answered from the store at once, because the store
 may belong to an earlier session with the same ID.
 
+[A later fix](bug-048-pruned-transfers.md) removed the bound on completions.
+
 **Cost.** 8 bytes of state for each listed transfer. Transfers that an earlier release finished are not listed.
 
 **Test.** `TestRepeatedOfferKeepsItsOutcomeWhenTheSessionEndsFirst`.

@@ -9,4 +9,7 @@
 **Fix.** A failed read closes the source. That alone would fail the transfer at once, because the path is absent while the disk is
 unmounted. So until the next successful read, a missing source is retried like an unreadable one.
 
+One of the two reproductions still failed, because it mounted the second disk outside the sender's mount namespace. It passes once the disk
+is also mounted there.
+
 **Test.** `TestSourceIsReopenedAfterItsDiskIsReconnected`.

@@ -23,7 +23,7 @@ type persistentState struct {
 
 func newPersistentState(state *wire.PeerState) persistentState {
 	interrupted := map[string]*wire.OutgoingFile{}
-	for _, outgoing := range state.OutgoingFiles {
+	for _, outgoing := range slices.Concat(state.InterruptedFiles, state.OutgoingFiles) {
 		interrupted[outgoing.Source] = outgoing
 	}
 	return persistentState{PeerState: state, interrupted: interrupted}
@@ -36,6 +36,17 @@ func (s *persistentState) findReplaced(outgoing *wire.OutgoingFile) uint64 {
 		return earlier.Id
 	}
 	return 0
+}
+
+// updateInterruptedFiles keeps an interrupted transfer that did not complete, in case this instance is interrupted too.
+func (s *persistentState) updateInterruptedFiles(ended *wire.OutgoingFile, outcome wire.TransferState) {
+	s.InterruptedFiles = slices.DeleteFunc(s.InterruptedFiles, func(other *wire.OutgoingFile) bool {
+		return other.Source == ended.Source
+	})
+	if outcome != wire.TransferState_TRANSFER_COMPLETED && s.interrupted[ended.Source] == ended {
+		excessCount := max(0, len(s.InterruptedFiles)+1-wire.MaxUnfinishedTransferCount)
+		s.InterruptedFiles = append(slices.Delete(s.InterruptedFiles, 0, excessCount), ended)
+	}
 }
 
 func parseState(encoded []byte) (*wire.PeerState, error) {
@@ -92,6 +103,9 @@ func (s *persistentState) findOutgoingFile(id wire.TransferID) *wire.OutgoingFil
 }
 
 func (s *persistentState) handleTransferProgress(role wire.Role, progress transfer.Progress) {
+	if outgoing := s.findOutgoingFile(progress.ID); outgoing.GetWholeSource() && progress.State.IsTerminal() {
+		s.updateInterruptedFiles(outgoing, progress.State)
+	}
 	if transfer.UpdatePeerState(s.PeerState, role, progress) {
 		s.markChanged()
 	}

@@ -24,6 +24,8 @@ type outcomeState struct {
 	confirmer *transfer.Confirmer
 	// unreleased holds the outcomes of earlier instances until they have been reported again.
 	unreleased []*wire.Transfer
+	// hasRecords is true once the registry has sent its transfers, and so has identified the session.
+	hasRecords bool
 	// deadline ends the lifecycle confirming, or the wait for the final list. It is 0 before the session's end.
 	deadline time.Duration
 }

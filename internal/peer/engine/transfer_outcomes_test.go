@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"errors"
 	"path/filepath"
 	"testing"
 
@@ -60,4 +61,58 @@ func TestFinalizingFileThatAnOlderStoreLacksFailsAsUnconfirmed(t *testing.T) {
 	changes := receiver.listProposedChanges()
 	require.Len(t, changes, 1)
 	require.Contains(t, changes[0].Failure, wire.UnconfirmedFailureSuffix)
+}
+
+func TestCompletedOfferIsNotRepeatedAfterTheRegistryHasPrunedIt(t *testing.T) {
+	sender := startStoredInstance(t, t.TempDir())
+	records := make([]*wire.Transfer, 3*wire.MaxUnfinishedTransferCount)
+	for index := range records {
+		records[index] = sender.buildRecord(wire.Role_EXPERT, wire.TransferState_TRANSFER_COMPLETED)
+		records[index].Id += uint64(index)
+	}
+	sender.receiveRecords(records...)
+	for _, isRegistered := range []bool{false, true} {
+		// The earlier instance has released its outcomes.
+		var state wire.PeerState
+		encoded, err := sender.stored.LoadState()
+		require.NoError(t, errors.Join(err, state.UnmarshalVT(encoded)))
+		state.UnreleasedTransfers = nil
+		encoded, err = state.MarshalVT()
+		require.NoError(t, err)
+		sender.SaveState(encoded)
+
+		if sender = sender.startSuccessor(); isRegistered {
+			sender.receiveRecords()
+		}
+		sender.offerFile()
+		sender.receiveRecords()
+		sender.runUntilIdle()
+		require.Empty(t, sender.listProposedChanges())
+		require.Equal(t, []wire.TransferState{wire.TransferState_TRANSFER_COMPLETED}, sender.listReportedStates())
+	}
+}
+
+func TestReceiverAcceptsANewOfferUnderAPrunedID(t *testing.T) {
+	receiver := startStoredInstance(t, t.TempDir())
+	receiver.receiveRecords(receiver.buildRecord(wire.Role_FIELD, wire.TransferState_TRANSFER_FAILED))
+	receiver.runUntilIdle()
+	stale := receiver.buildRecord(wire.Role_FIELD, wire.TransferState_TRANSFER_ACTIVE)
+	receiver.receiveRecords(stale)
+	require.NotContains(t, receiver.listReportedStates(), wire.TransferState_TRANSFER_ACTIVE)
+	offered := stale.CloneVT()
+	offered.Version = 9
+	receiver.receiveRecords(offered)
+	require.Contains(t, receiver.listReportedStates(), wire.TransferState_TRANSFER_ACTIVE)
+}
+
+func TestRestartedReceiverRepeatsAnUnconfirmedFailure(t *testing.T) {
+	directory := t.TempDir()
+	for range 2 {
+		receiver := startStoredInstance(t, directory)
+		record := receiver.buildRecord(wire.Role_FIELD, wire.TransferState_TRANSFER_FAILED)
+		record.UnconfirmedSince, record.StoreId = 1, "another store"
+		receiver.receiveRecords(record)
+		receiver.runUntilIdle()
+		require.Equal(t, []wire.TransferState{wire.TransferState_TRANSFER_FAILED}, receiver.listReportedStates())
+	}
 }

@@ -24,7 +24,9 @@ func (e *Engine) SendFile(now time.Duration, outgoing *wire.OutgoingFile) error 
 	if err := e.startOutgoing(outgoing); err != nil {
 		return err
 	}
-	e.state.addOutgoingFile(outgoing)
+	if e.state.addOutgoingFile(outgoing); e.outcomes.hasRecords {
+		e.completeRepeatedOffers(outgoing)
+	}
 	return nil
 }
 
@@ -52,11 +54,23 @@ func (e *Engine) FindOutgoingFile(id wire.TransferID) *wire.OutgoingFile {
 func (e *Engine) handleTransferChanges(records []*wire.Transfer) {
 	for _, record := range records {
 		e.outcomes.confirmer.HandleRecord(record, e.state.PeerState)
-		if reconciled := transfer.ReconcileRecord(record, e.state.PeerState); reconciled != nil {
+		if reconciled := transfer.ReconcileRecord(record, e.state.PeerState, e.config.Role); reconciled != nil {
 			e.plane.HandleTransferChange(reconciled)
 		}
 	}
-	e.repeatUnreleasedOutcomes()
+	if e.repeatUnreleasedOutcomes(); !e.outcomes.hasRecords && !e.inherited.isUnchecked {
+		e.outcomes.hasRecords = true
+		e.completeRepeatedOffers(e.state.OutgoingFiles...)
+	}
+}
+
+// completeRepeatedOffers answers from the state, because a registry that has pruned a transfer would start it again.
+func (e *Engine) completeRepeatedOffers(files ...*wire.OutgoingFile) {
+	for _, record := range e.plane.GetTransfers().ListSentRecords(e.state.PeerState, files) {
+		if record.State == wire.TransferState_TRANSFER_COMPLETED {
+			e.plane.HandleTransferChange(record)
+		}
+	}
 }
 
 // HandleOperationResult answers Output.StartOperation.

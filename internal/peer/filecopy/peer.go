@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/galewright/galewright/client"
@@ -21,6 +22,12 @@ type peer struct {
 	*client.Session
 	config    Config
 	startedAt time.Time
+	store     *observedStore
+	// firstGrant is closed when registered becomes true, and isLoaded is true once the registry's transfers have followed.
+	firstGrant chan struct{}
+	isLoaded   atomic.Bool
+	// outgoingOutcomeCount rises with each outcome of an outgoing transfer.
+	outgoingOutcomeCount atomic.Int64
 
 	// mutex protects the fields below.
 	mutex     sync.Mutex
@@ -40,8 +47,9 @@ type peer struct {
 
 func newPeer(config Config) *peer {
 	return &peer{
-		config: config, startedAt: time.Now(),
-		wasActive: map[client.TransferID]bool{}, wasUnfinished: map[client.TransferID]bool{},
+		config: config, startedAt: time.Now(), store: &observedStore{Store: client.NewDirectoryStore(config.Directory)},
+		firstGrant: make(chan struct{}),
+		wasActive:  map[client.TransferID]bool{}, wasUnfinished: map[client.TransferID]bool{},
 		display: newDisplay(config.Results, config.Progress), transfers: map[client.TransferID]client.Progress{},
 	}
 }
@@ -50,18 +58,21 @@ func connectPeer(ctx context.Context, config Config) (*peer, error) {
 	p := newPeer(config)
 	var err error
 	p.Session, err = client.Connect(ctx, client.Config{
-		URLs: config.URLs, Token: p.readToken, Store: client.NewDirectoryStore(config.Directory),
+		URLs: config.URLs, Token: p.readToken, Store: p.store,
 		Video: client.VideoConfig{Disabled: true}, TLS: config.TLS,
 		UplinkCosts: config.UplinkCosts, AllowMeteredFiles: config.AllowMeteredFiles,
 		Events: client.Events{
-			StatusChanged:      callLocked(p, func(status client.Status) { p.status = status }),
-			GrantAdopted:       callLocked(p, func(*client.Grant) { p.registered = true }),
-			TransferProgressed: callLocked(p, p.transferProgressedLocked),
+			StatusChanged: callLocked(p, func(status client.Status) { p.status = status }),
+			GrantAdopted:  callLocked(p, p.grantAdoptedLocked),
+			TransferProgressed: func(progress client.Progress) {
+				callLocked(p, p.transferProgressedLocked)(p.checkArrival(progress))
+			},
 		},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidInput, err)
 	}
+	go p.trackLoading()
 	return p, nil
 }
 
@@ -81,6 +92,8 @@ func (p *peer) transferProgressedLocked(progress client.Progress) {
 	p.transfers[progress.ID] = progress
 	if isUnfinished(progress) {
 		p.wasUnfinished[progress.ID] = true
+	} else if progress.Outgoing {
+		p.outgoingOutcomeCount.Add(1)
 	}
 	if progress.State == client.TransferActive {
 		p.wasActive[progress.ID] = true
@@ -102,6 +115,28 @@ func (p *peer) readToken(context.Context) (string, error) {
 	}
 	p.previousToken = current
 	return current, err
+}
+
+// waitForEarlierTransfers returns once the registry's transfers have been reported, which follow the first grant.
+func (p *peer) waitForEarlierTransfers(ctx context.Context) error {
+	return p.waitUntil(ctx, func() bool { return p.isLoaded.Load() && p.GetStatus().Status != client.Ended })
+}
+
+func (p *peer) grantAdoptedLocked(*client.Grant) {
+	if !p.registered {
+		p.registered = true
+		close(p.firstGrant)
+	}
+}
+
+// trackLoading sets isLoaded. It returns at the latest when the session is closed.
+func (p *peer) trackLoading() {
+	select {
+	case <-p.firstGrant:
+		p.WaitForTransferEvents()
+		p.isLoaded.Store(true)
+	case <-p.Done():
+	}
 }
 
 // waitUntil prints progress until isDoneLocked returns true or the run cannot continue.

@@ -1,8 +1,10 @@
 package filecopy
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"path/filepath"
 	"slices"
 
 	"github.com/galewright/galewright/client"
@@ -13,13 +15,28 @@ import (
 func Receive(ctx context.Context, config Config) error {
 	return runPeer(ctx, config, func(p *peer) error {
 		err := p.waitUntil(ctx, p.hasEndedNormallyLocked)
-		transfers := p.listTransfers()
-		stoppedWhileIdle := errors.Is(err, errInterrupted) && !slices.ContainsFunc(transfers, isUnfinished)
+		// Until the registry has answered, it is unknown whether a file is missing.
+		isLoaded, transfers := p.isLoaded.Load(), p.listTransfers()
+		stoppedWhileIdle := errors.Is(err, errInterrupted) && isLoaded && !slices.ContainsFunc(transfers, isUnfinished)
 		if err != nil && !stoppedWhileIdle {
 			return err
 		}
 		return checkCompleted(listMissingFiles(transfers))
 	})
+}
+
+// checkArrival turns the completion of an incoming file into a failure if the output directory has never had the file.
+func (p *peer) checkArrival(progress client.Progress) client.Progress {
+	if progress.Outgoing || !isCompleted(progress) || progress.Location != "" ||
+		slices.Contains(p.store.getState().ReceivedTransfers, uint64(progress.ID)) {
+		return progress
+	}
+	// filepath.Join would resolve ".." in the directory without regard to symbolic links.
+	path := p.config.Directory + string(filepath.Separator) + progress.File.GetPath()
+	if digest, err := computeDigest(path); err != nil || !bytes.Equal(digest, progress.File.Digest) {
+		progress.State, progress.Failure = client.TransferFailed, "the file was received into another directory"
+	}
+	return progress
 }
 
 // listMissingFiles returns the incoming transfers whose content has not arrived under their path.

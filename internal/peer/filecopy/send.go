@@ -1,20 +1,14 @@
 package filecopy
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/wire"
 )
-
-// maxKeyedAttemptCount is the number of failed transfers of one file after which its transfer gets a random ID.
-const maxKeyedAttemptCount = 8
 
 // SendOptions are the settings that only [Send] has.
 type SendOptions struct {
@@ -37,7 +31,7 @@ func Send(ctx context.Context, config Config, paths []string, options SendOption
 		return fmt.Errorf("%w: %w", ErrInvalidInput, err)
 	}
 	return runPeer(ctx, config, func(p *peer) error {
-		b := batch{peer: p, metadata: options.Metadata, isInherited: map[client.TransferID]bool{}}
+		b := batch{peer: p, metadata: options.Metadata}
 		if err := b.offerFiles(ctx, sources); err != nil {
 			return err
 		}
@@ -57,91 +51,12 @@ type batch struct {
 	results    []client.Progress
 	// isInherited holds the transfers that an earlier run has offered.
 	isInherited map[client.TransferID]bool
-}
-
-// upload is one file with its newest transfer.
-type upload struct {
-	sourceFile
-	id client.TransferID
-	// occurrence tells apart the files of one batch that have one name. With attempt,
-	// which counts failed transfers of earlier runs, it forms the idempotency key.
-	occurrence, attempt int
-}
-
-func (b *batch) offerFiles(ctx context.Context, sources []sourceFile) error {
-	// The unfinished and the recent transfers follow the first grant. The offers
-	// do not wait for the receiver, because their webhook may be what starts it.
-	if err := b.waitUntil(ctx, func() bool { return b.registered && b.GetStatus().Status != client.Ended }); err != nil {
-		return err
-	}
-	var isLoaded atomic.Bool
-	go func() {
-		b.WaitForTransferEvents() // It returns at the latest when the session is closed.
-		isLoaded.Store(true)
-	}()
-	if err := b.waitUntil(ctx, isLoaded.Load); err != nil {
-		return err
-	}
-	earlierByPath := map[string][]client.Progress{}
-	for _, transfer := range b.listTransfers() {
-		b.isInherited[transfer.ID] = true
-		if transfer.Outgoing && (isCompleted(transfer) || isUnfinished(transfer) || b.isNewlyCancelled(transfer)) {
-			path := cmp.Or(transfer.File.OriginalName, transfer.File.GetPath())
-			earlierByPath[path] = append(earlierByPath[path], transfer)
-		}
-	}
-	occurrences := map[string]int{}
-	for _, source := range sources {
-		if ctx.Err() != nil {
-			return errInterrupted
-		}
-		path := source.getSentPath()
-		occurrences[path]++
-		started := &upload{sourceFile: source, occurrence: occurrences[path]}
-		switch err := b.resumeOrOffer(started, earlierByPath[path]); {
-		case errors.Is(err, client.ErrEnded):
-			return err
-		case started.id == 0:
-			// The file was readable when the command started.
-			b.addResult(client.Progress{
-				Outgoing: true, File: source.describeSafely(), State: client.TransferFailed, Failure: err.Error(),
-			})
-		default:
-			// A transfer that could not be stored continues too. If it is interrupted, the next run repeats it.
-			b.unfinished = append(b.unfinished, started)
-		}
-	}
-	return nil
-}
-
-// resumeOrOffer adopts the transfer in earlier that has the file's content, or starts one.
-func (b *batch) resumeOrOffer(file *upload, earlier []client.Progress) error {
-	if len(earlier) > 0 {
-		digest, err := computeDigest(file.path)
-		if err != nil {
-			return err
-		}
-		for _, transfer := range earlier {
-			if bytes.Equal(transfer.File.Digest, digest) {
-				file.id = transfer.ID
-				return nil
-			}
-		}
-	}
-	return b.offerFile(file)
-}
-
-func (b *batch) offerFile(file *upload) error {
-	source, err := client.NewFileSource(file.path)
-	if err != nil {
-		return err
-	}
-	source.Directory, source.Metadata = file.directory, b.metadata
-	if file.attempt < maxKeyedAttemptCount {
-		source.IdempotencyKey = fmt.Sprint(file.occurrence, "/", file.attempt)
-	}
-	file.id, err = b.SendSource(source)
-	return err
+	// adoptable holds, by sent path, those of them that a file of this run can take over.
+	adoptable map[string][]client.Progress
+	// isSent holds the transfers that earlier runs have seen completed. The registry reports only the newest.
+	isSent map[client.TransferID]bool
+	// occurrences counts the files of this run by sent path and digest.
+	occurrences map[[2]string]int
 }
 
 // collectResults waits for the outcome of every file.
@@ -152,7 +67,7 @@ func (b *batch) collectResults(ctx context.Context) error {
 			return err
 		}
 		if b.needsNewAttempt(result) && file.attempt < maxKeyedAttemptCount {
-			if file.attempt++; b.offerFile(file) == nil {
+			if file.attempt++; b.offerFile(ctx, file) == nil {
 				continue
 			}
 		}

@@ -63,6 +63,7 @@ func (s *Session) WaitForTransferEvents() {
 	loaded := make(chan struct{})
 	s.handleEvent(func(time.Duration) { s.transferWaiters = append(s.transferWaiters, loaded) })
 	<-loaded
+	s.storage.flushState()
 	s.application.transfers.waitForTasks()
 }
 
@@ -70,8 +71,13 @@ func (s *Session) selectTransferID(idempotencyKey string, info *wire.FileInfo) u
 	if idempotencyKey == "" {
 		return wire.GenerateID()
 	}
+	return DeriveTransferID(s.role, idempotencyKey, info)
+}
+
+// DeriveTransferID returns the ID of the transfer that role sends with an idempotency key.
+func DeriveTransferID(role wire.Role, idempotencyKey string, info *wire.FileInfo) uint64 {
 	digest := sha256.Sum256(fmt.Appendf(nil, "%d %q %q %q %q %x %x",
-		s.role, idempotencyKey, info.GetPath(), info.OriginalName, info.MimeType, info.Metadata, info.Digest))
+		role, idempotencyKey, info.GetPath(), info.OriginalName, info.MimeType, info.Metadata, info.Digest))
 	return binary.BigEndian.Uint64(digest[:]) | 1
 }
 

@@ -18,7 +18,7 @@ func (m *Manager) EndEarlierSession(state *wire.PeerState, offerIDs []uint64) {
 	}
 	m.Receiver.obsolete, m.changed = newObsoleteFiles(state.ReceivedTransfers), true
 	state.UnreleasedTransfers, state.OutdatedTransfers, state.ReceivedTransfers = nil, nil, nil
-	state.SentTransfers, state.CancelledOutgoingTransfers = nil, nil
+	state.SentTransfers, state.CancelledOutgoingTransfers, state.InterruptedFiles = nil, nil, nil
 }
 
 // obsoleteFiles holds the transfers of an earlier session whose publication the store may still record.

@@ -19,8 +19,8 @@ type Manager struct {
 
 	role    wire.Role
 	storeID string
-	// finished holds the IDs of the transfers that have ended and been released.
-	finished map[wire.TransferID]bool
+	// finished holds the transfers that have ended and been released, with the versions of their last records.
+	finished map[wire.TransferID]uint64
 	// paused and cancelled are sorted.
 	paused, cancelled []uint64
 	// replaced is true once the store has a newer instance. No more work starts.
@@ -43,7 +43,7 @@ func NewManager(role wire.Role, storeID string) *Manager {
 		Receiver: Receiver{byID: map[wire.TransferID]*incoming{}},
 		role:     role,
 		storeID:  storeID,
-		finished: map[wire.TransferID]bool{},
+		finished: map[wire.TransferID]uint64{},
 		schedule: schedule{deadline: clock.Never},
 	}
 }
@@ -57,7 +57,8 @@ func (m *Manager) SetEpoch(epoch wire.Epoch) {
 
 // SendFile starts an outgoing transfer. A known id is ignored, with ErrAlreadyEnded if its transfer has ended.
 func (m *Manager) SendFile(id wire.TransferID, file *wire.FileInfo) error {
-	if known := m.findState(id); m.finished[id] || known != nil && known.isTerminal() {
+	_, isFinished := m.finished[id]
+	if known := m.findState(id); isFinished || known != nil && known.isTerminal() {
 		return ErrAlreadyEnded
 	} else if known != nil {
 		return nil
@@ -111,9 +112,10 @@ func (m *Manager) MarkUrgent(id wire.TransferID) {
 // HandleRecord takes a registry record. An unknown transfer starts, in either direction.
 func (m *Manager) HandleRecord(record *wire.Transfer) {
 	id := wire.TransferID(record.GetId())
-	if m.finished[id] || record.GetFile().Validate() != nil {
+	if m.isRecordObsolete(record) || record.GetFile().Validate() != nil {
 		return
 	}
+	delete(m.finished, id)
 	transfer := m.findState(id)
 	switch {
 	case transfer == nil && record.Sender == m.role:
@@ -140,6 +142,13 @@ func (m *Manager) HandleRecord(record *wire.Transfer) {
 	}
 	transfer.record, m.batcher.recordChanged = record, true
 	m.reportProgress(id)
+}
+
+// isRecordObsolete reports whether record belongs to a released transfer. An unfinished record
+// that follows the outcome is a new transfer: the registry has pruned the ID, and accepted it again.
+func (m *Manager) isRecordObsolete(record *wire.Transfer) bool {
+	version, isFinished := m.finished[wire.TransferID(record.GetId())]
+	return isFinished && (version == 0 || record.Version <= version || record.State.IsTerminal())
 }
 
 // mayHoldFile reports whether the receiver's store storeID can have chunks of the file of record.
@@ -301,24 +310,28 @@ func (m *Manager) reportProgress(id wire.TransferID) {
 		}
 	} else if transfer := m.Receiver.byID[id]; !transfer.isResolving || !transfer.mayPublish(m.isFinal) {
 		transfer.isResolving = false
-		m.progress = append(m.progress, transfer.buildProgress())
+		progress := transfer.buildProgress()
+		if transfer.stage != stagePublished && !mayHoldFile(m.storeID, transfer.record) {
+			progress.otherStoreID = transfer.record.StoreId
+		}
+		m.progress = append(m.progress, progress)
 	}
 	m.markChanged()
 }
 
 func (m *Manager) releaseFinished() {
-	release := func(id wire.TransferID, isFinished bool) bool {
-		if isFinished {
-			m.finished[id] = true
-			delete(m.Sender.byID, id)
-			delete(m.Receiver.byID, id)
+	release := func(transfer *state) bool {
+		if transfer.isReleased {
+			m.finished[transfer.id] = transfer.record.GetVersion()
+			delete(m.Sender.byID, transfer.id)
+			delete(m.Receiver.byID, transfer.id)
 		}
-		return isFinished
+		return transfer.isReleased
 	}
 	m.Sender.transfers = slices.DeleteFunc(m.Sender.transfers, func(transfer *outgoing) bool {
-		return release(transfer.id, transfer.isReleased)
+		return release(&transfer.state)
 	})
 	m.Receiver.transfers = slices.DeleteFunc(m.Receiver.transfers, func(transfer *incoming) bool {
-		return release(transfer.id, transfer.isReleased)
+		return release(&transfer.state)
 	})
 }

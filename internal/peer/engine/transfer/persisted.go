@@ -37,7 +37,12 @@ func (m *Manager) ListFinalRecords(state *wire.PeerState) (records []*wire.Trans
 		}
 		records = append(records, record)
 	}
-	for _, outgoing := range state.OutgoingFiles {
+	return append(records, m.ListSentRecords(state, state.OutgoingFiles)...)
+}
+
+// ListSentRecords returns the outcomes that state holds for the repeated offers among files.
+func (m *Manager) ListSentRecords(state *wire.PeerState, files []*wire.OutgoingFile) (records []*wire.Transfer) {
+	for _, outgoing := range files {
 		record := &wire.Transfer{Id: outgoing.Id, Sender: m.role, File: outgoing.File}
 		if record.State = FindSentOutcome(state, outgoing.Id); record.State == wire.TransferState_TRANSFER_COMPLETED {
 			record.Saved = outgoing.File.ListChunks()
@@ -68,11 +73,15 @@ func isSuperseded(record *wire.Transfer, state *wire.PeerState) bool {
 }
 
 // ReconcileRecord returns the record that agrees with what this store has reported, or nil if that is unknown.
-func ReconcileRecord(record *wire.Transfer, state *wire.PeerState) *wire.Transfer {
+func ReconcileRecord(record *wire.Transfer, state *wire.PeerState, role wire.Role) *wire.Transfer {
 	if !isSuperseded(record, state) {
 		return record
 	}
 	if !slices.Contains(state.ReceivedTransfers, record.Id) {
+		if record.Sender != role && record.State.IsTerminal() {
+			// This store has not published the file, so it has reported no other outcome.
+			return record
+		}
 		return nil
 	}
 	return &wire.Transfer{
@@ -81,7 +90,7 @@ func ReconcileRecord(record *wire.Transfer, state *wire.PeerState) *wire.Transfe
 	}
 }
 
-// maxListedOutcomeCount bounds each list of finished transfers. The registry keeps no more than this.
+// maxListedOutcomeCount bounds the lists of recently finished transfers. The registry keeps no more than this.
 const maxListedOutcomeCount = 2 * wire.MaxUnfinishedTransferCount
 
 func appendOutcome(ids []uint64, id uint64) []uint64 {
@@ -121,15 +130,18 @@ func UpdatePeerState(state *wire.PeerState, role wire.Role, progress Progress) (
 	}
 	state.OtherTransfers = slices.DeleteFunc(state.OtherTransfers, isOther)
 	state.OutgoingFiles = slices.DeleteFunc(state.OutgoingFiles, isOutgoing)
-	record.Failure, record.Saved = progress.Failure, progress.Saved
+	record.Failure, record.Saved, record.StoreId = progress.Failure, progress.Saved, progress.otherStoreID
 	state.UnreleasedTransfers = append(slices.DeleteFunc(state.UnreleasedTransfers, isOther), record)
 	if progress.SourceChanged {
 		state.OutdatedTransfers = appendOutcome(state.OutdatedTransfers, record.Id)
 	}
 	switch isCompleted := progress.State == wire.TransferState_TRANSFER_COMPLETED; {
 	case isCompleted && progress.Outgoing:
-		state.SentTransfers = appendOutcome(state.SentTransfers, record.Id)
-	case isCompleted:
+		// This list has no bound, because only it recognizes an offer that the registry has pruned.
+		if !slices.Contains(state.SentTransfers, record.Id) {
+			state.SentTransfers = append(state.SentTransfers, record.Id)
+		}
+	case isCompleted && progress.otherStoreID == "":
 		state.ReceivedTransfers = appendOutcome(state.ReceivedTransfers, record.Id)
 	case progress.Outgoing && progress.State == wire.TransferState_TRANSFER_CANCELLED:
 		state.CancelledOutgoingTransfers = appendOutcome(state.CancelledOutgoingTransfers, record.Id)

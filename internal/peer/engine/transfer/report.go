@@ -22,6 +22,8 @@ type Progress struct {
 	Failure  string
 	// SourceChanged is true at the sender if the transfer has completed, but the source is no longer the offered file.
 	SourceChanged bool
+	// otherStoreID is set at the receiver if the transfer is bound to another store than its own.
+	otherStoreID string
 }
 
 // Health is the evidence about the files that move in one direction.

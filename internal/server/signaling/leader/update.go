@@ -60,7 +60,30 @@ func (s *session) omitEarlierOutcomes(transfers []*wire.Transfer, role wire.Role
 	for _, id := range listedIDs {
 		delete(isOmitted, id)
 	}
+	includeSuccessors(transfers, isOmitted)
 	return slices.DeleteFunc(transfers, func(transfer *wire.Transfer) bool { return isOmitted[transfer.Id] })
+}
+
+// includeSuccessors keeps the replacement or the completed repetition of each reported failure,
+// without which its file would seem to be missing. transfers is in the order of the offers.
+func includeSuccessors(transfers []*wire.Transfer, isOmitted map[uint64]bool) {
+	isUnresolved, failedByContent := map[uint64]bool{}, map[[2]string]uint64{}
+	for _, transfer := range transfers {
+		content := [2]string{transfer.File.GetPath(), string(transfer.File.GetDigest())}
+		isCompleted := transfer.State == wire.TransferState_TRANSFER_COMPLETED
+		predecessors := []uint64{transfer.File.GetReplaces()}
+		if isCompleted {
+			predecessors = append(predecessors, failedByContent[content])
+		}
+		for _, id := range predecessors {
+			if isUnresolved[id] {
+				isUnresolved[id], isOmitted[transfer.Id] = false, false
+			}
+		}
+		if transfer.State.IsTerminal() && !isCompleted && !isOmitted[transfer.Id] {
+			isUnresolved[transfer.Id], failedByContent[content] = true, transfer.Id
+		}
+	}
 }
 
 // buildReplyUpdate returns the grant and the changes that have not been sent to the socket of r. After a

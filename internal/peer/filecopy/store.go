@@ -1,0 +1,52 @@
+package filecopy
+
+import (
+	"sync"
+
+	"github.com/galewright/galewright/client"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// observedStore opens one session and keeps its newest state, which lists the files of earlier runs.
+type observedStore struct {
+	client.Store
+	client.StoreSession
+
+	mutex   sync.Mutex
+	encoded []byte
+	// parsed is nil until getState needs it.
+	parsed *wire.PeerState
+}
+
+func (s *observedStore) OpenSession(sessionID string, role client.Role) (_ client.StoreSession, err error) {
+	s.StoreSession, err = s.Store.OpenSession(sessionID, role)
+	return s, err
+}
+
+func (s *observedStore) LoadState() ([]byte, error) {
+	encoded, err := s.StoreSession.LoadState()
+	s.setState(encoded)
+	return encoded, err
+}
+
+func (s *observedStore) SaveState(encoded []byte) error {
+	s.setState(encoded)
+	return s.StoreSession.SaveState(encoded)
+}
+
+func (s *observedStore) setState(encoded []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.encoded, s.parsed = encoded, nil
+}
+
+// getState reflects every transfer event so far.
+func (s *observedStore) getState() *wire.PeerState {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.parsed == nil {
+		s.parsed = &wire.PeerState{}
+		_ = s.parsed.UnmarshalVT(s.encoded) // The engine has read or written the same bytes.
+	}
+	return s.parsed
+}

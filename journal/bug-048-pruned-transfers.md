@@ -1,0 +1,18 @@
+# After 4,096 files, a repeated send hung or duplicated its batch
+
+**Found by** an independent model tester.
+
+**Symptom.** A file that was delivered over 4,096 files earlier stayed `active` for ever, or was stored again by a restarted
+receiver.
+
+**Cause.** The registry had pruned the record, and accepted its ID as new. A running receiver ignored every ID that it had
+finished.
+
+**Fix.** The sender's state lists all its completed transfers, and answers a repeated offer once the registry has identified
+the session. `send` looks there for each of a file's keys, since its first attempt may have failed. A receiver takes an
+unfinished record that is newer than the outcome as a new transfer.
+
+**Cost.** Each write of the state grows by 8 bytes for each file of the session. After a first delivery, `send` reads each
+file once more. A sender with another store, or one that an earlier release wrote, still delivers a pruned file again.
+
+**Test.** `TestCompletedOfferIsNotRepeatedAfterTheRegistryHasPrunedIt`, `TestReceiverAcceptsANewOfferUnderAPrunedID`.

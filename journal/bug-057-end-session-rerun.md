@@ -1,0 +1,11 @@
+# The advised rerun of send --end-session failed
+
+**Found by** an independent model tester.
+
+**Symptom.** `send` was interrupted after its last file. The rerun exited 1 with "the session has ended".
+
+**Cause.** It gave up before it compared its files with the completed transfers.
+
+**Fix.** It compares them with its state's completions also in an ended session, and fails only if one is missing.
+
+**Test.** `TestSendInAnEndedSessionSucceedsOnlyForDeliveredFiles`.

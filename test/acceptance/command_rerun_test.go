@@ -1,0 +1,164 @@
+package acceptance
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/client"
+	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wire/token"
+)
+
+func (p *process) waitForOutput(text string) {
+	p.t.Helper()
+	waitUntil(p.t, "the output has "+text, func() bool { return strings.Contains(p.readOutput(), text) })
+}
+
+// writeReport writes content to a file in its own directory. All such files have one long name.
+func (s *commandSession) writeReport(index int, content string) string {
+	path := filepath.Join(s.sourceDirectory, fmt.Sprint(index), strings.Repeat("report", 30))
+	require.NoError(s.t, os.MkdirAll(filepath.Dir(path), 0o700))
+	require.NoError(s.t, os.WriteFile(path, []byte(content), 0o600))
+	return path
+}
+
+func TestEachFileArrivesOnceThroughInterruptionsAndReruns(t *testing.T) {
+	t.Parallel()
+	// The records of these files exceed the 8 KiB that a new instance gets.
+	const fileCount, interruptionCount = 60, 8
+	s, random := newCommandSession(t, sharedCluster), rand.New(rand.NewPCG(1, 1))
+	paths, contents := make([]string, fileCount), make([]string, fileCount)
+	for index := range paths {
+		contents[index] = fmt.Sprint("file ", index)
+		paths[index] = s.writeReport(index, contents[index])
+	}
+	startSender := func(flags ...string) *process {
+		random.Shuffle(len(paths), func(i, j int) { paths[i], paths[j] = paths[j], paths[i] })
+		return s.startSender(slices.Concat(paths, flags)...)
+	}
+	receiver := s.startReceiver()
+	for round := range interruptionCount {
+		sender := startSender()
+		time.Sleep(time.Duration(random.Int64N(int64(200 * time.Millisecond))))
+		if sender.kill(); random.IntN(2) == 0 {
+			receiver.kill()
+			receiver = s.startReceiver()
+		}
+		index := random.IntN(fileCount)
+		contents[index] = fmt.Sprint("file ", index, " after interruption ", round)
+		s.writeReport(index, contents[index])
+	}
+	startSender().requireExit(0, "sent ")
+	startSender("--end-session").requireExit(0, "sent ")
+	receiver.requireExit(0, "received ")
+
+	copyCounts := map[string]int{}
+	for _, name := range listVisibleFiles(t, s.outputDirectory) {
+		content, err := os.ReadFile(filepath.Join(s.outputDirectory, name))
+		require.NoError(t, err)
+		copyCounts[string(content)]++
+	}
+	for _, content := range contents {
+		require.Equal(t, 1, copyCounts[content], content)
+	}
+}
+
+func TestSendInAnEndedSessionSucceedsOnlyForDeliveredFiles(t *testing.T) {
+	t.Parallel()
+	s := newCommandSession(t, sharedCluster)
+	path := s.writeSource("scan.bin", 1000)
+	s.startReceiver()
+	for range 2 {
+		s.startSender(path, "--end-session").requireExit(0, "sent scan.bin")
+	}
+	late := s.startSender(s.writeSource("late.bin", 1000), path)
+	late.requireExit(1, "the session has ended")
+	require.Contains(t, late.readOutput(), "sent scan.bin")
+}
+
+func TestSendRepeatsAFileWithNewMetadata(t *testing.T) {
+	t.Parallel()
+	s := newCommandSession(t, sharedCluster)
+	path := s.writeSource("scan.bin", 1000)
+	s.startReceiver()
+	for _, metadata := range []string{"turbine 17", "turbine 71", "turbine 71"} {
+		s.startSender(path, "--metadata", metadata).requireExit(0, "sent scan.bin")
+	}
+	require.Len(t, inspectSession(t, s.cluster, s.id).State.Transfers, 2)
+}
+
+func TestReceiveThatIsInterruptedBeforeTheClusterAnswersFails(t *testing.T) {
+	t.Parallel()
+	s := newCommandSession(t, sharedCluster)
+	unresponsive := httptest.NewServer(http.NotFoundHandler())
+	defer unresponsive.Close()
+	receiver := s.startPeer(token.RoleExpert, "receive", s.outputDirectory, "--url", unresponsive.URL)
+	receiver.waitForOutput("connecting")
+	require.NoError(t, receiver.command.Process.Signal(os.Interrupt))
+	receiver.requireExit(1, "interrupted")
+}
+
+func TestReceiveClaimsNoFileOfAnotherDirectory(t *testing.T) {
+	t.Parallel()
+	s := newCommandSession(t, sharedCluster)
+	first := s.startReceiver()
+	s.startSender(s.writeSource("scan.bin", 1000), "--end-session").requireExit(0, "sent scan.bin")
+	first.requireExit(0, "received ")
+	require.NoError(t, os.RemoveAll(filepath.Join(s.outputDirectory, ".galewright")))
+	s.startReceiver().requireExit(0, "received scan.bin")
+	s.outputDirectory = t.TempDir()
+	for range 2 {
+		s.startReceiver().requireExit(1, "another directory")
+	}
+}
+
+func TestNewVersionReplacesATransferThatFailedInAnInterruptedRun(t *testing.T) {
+	t.Parallel()
+	s := newCommandSession(t, sharedCluster)
+	s.interruptOffer(s.writeSource("scan.bin", 2000))
+	path, receiver := s.writeSource("scan.bin", 1000), s.startReceiver()
+	var progresses eventLog[client.Progress]
+	second := s.connectPeer(token.RoleField, client.Config{
+		Store: client.NewDirectoryStore(s.stateDirectory), Events: client.Events{TransferProgressed: progresses.record},
+	})
+	waitUntil(t, "the old version fails", func() bool { return progresses.getLast().State == client.TransferFailed })
+	require.NoError(t, second.Close())
+	s.startSender(path, "--end-session").requireExit(0, "sent scan.bin")
+	receiver.requireExit(0, "received ")
+}
+
+func TestSendWaitsWhileEarlierTransfersFillTheLimit(t *testing.T) {
+	t.Parallel()
+	s := newCommandSession(t, sharedCluster)
+	state := &wire.PeerState{FormatVersion: 1}
+	for index := range uint64(wire.MaxUnfinishedTransferCount) {
+		state.OutgoingFiles = append(state.OutgoingFiles, &wire.OutgoingFile{Id: index + 1, File: &wire.FileInfo{
+			Name: "missing.bin", Size: 1, ChunkSize: wire.ChunkSize, Digest: make([]byte, sha256.Size),
+		}})
+		state.PendingActions = append(state.PendingActions,
+			&wire.Action{Setting: wire.Setting_PAUSE_TRANSFER, Value: true, Transfer: index + 1})
+	}
+	// Only the first transfer can end, and only once the receiver has started.
+	state.PendingActions = state.PendingActions[1:]
+	encoded, err := state.MarshalVT()
+	require.NoError(t, err)
+	stored, err := client.NewDirectoryStore(s.stateDirectory).OpenSession(s.id, client.Field)
+	require.NoError(t, err)
+	require.NoError(t, stored.SaveState(encoded))
+
+	sender := s.startSender(s.writeSource("scan.bin", 1000))
+	sender.waitForOutput("saved 0 B")
+	s.startReceiver()
+	sender.requireExit(0, "sent scan.bin")
+}
