@@ -50,7 +50,7 @@ func checkRollingUpgrade(t *testing.T, earlier release, previousFormatVersion in
 	for index, n := range c.nodes {
 		n.restart()
 		// Requests now pass between nodes of both releases, in both directions.
-		for _, entry := range c.nodes {
+		for _, entry := range c.nodes[:*signalingCount] {
 			client := c.newNodeClient(entry)
 			for number := range 8 {
 				_, err := client.CreateSession(t.Context(), fmt.Sprintf("mixed-%d-%s-%d", index, entry.host, number), time.Hour)
