@@ -8,8 +8,11 @@ import (
 	"path/filepath"
 )
 
-// ReplaceFile atomically gives path the content and the mode.
+// ReplaceFile atomically gives path, or the file that it links to, the content and the mode.
 func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
 	// Unlike filepath.Dir, this leaves ".." to the operating system.
 	directory, name := filepath.Split(path)
 	directory += "."

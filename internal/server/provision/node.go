@@ -30,6 +30,8 @@ type node struct {
 	values settings.Values
 	// files maps file names to their content.
 	files map[string]string
+	// replacedKinds holds the secrets for which the cluster file names the operator's own.
+	replacedKinds []Kind
 }
 
 func newNode(kind daemon.Kind, groupName string, group *nodeGroup, entry nodeEntry, ring *keyring) *node {
@@ -159,7 +161,22 @@ func (n *node) addSecrets(settingName string, kind Kind) {
 		}
 		references = append(references, reference)
 	}
+	if _, isSet := n.values[settingName]; isSet {
+		n.replacedKinds = append(n.replacedKinds, kind)
+	}
 	n.setDefault(settingName, references...)
+}
+
+// checkRotation refuses a rotation that would not change the secret that the node uses.
+func (n *node) checkRotation(kinds []Kind) error {
+	_, hasOwnAuthority := n.values["node-ca"]
+	for _, kind := range kinds {
+		if slices.Contains(n.replacedKinds, kind) || kind == kindAuthority && hasOwnAuthority {
+			return fmt.Errorf("%w: the cluster file gives %s its own %s; change that yourself, and rotate only the other kinds",
+				ErrInvalidInput, n.name, kind)
+		}
+	}
+	return nil
 }
 
 // renderFiles validates the settings, and adds the configuration file and the certificates.

@@ -3,11 +3,14 @@
 package provision
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/gofrs/flock"
 
 	"github.com/galewright/galewright/internal/platform/durablefile"
 )
@@ -33,7 +36,7 @@ const (
 // Generate writes the directories of the nodes and the operator beside the cluster file,
 // and returns their paths. It keeps existing secrets, and issues new certificates.
 func Generate(clusterPath string) ([]string, error) {
-	return writeCluster(clusterPath, func(keyringPath string) (*keyring, error) {
+	return writeCluster(clusterPath, nil, func(keyringPath string) (*keyring, error) {
 		ring, err := readKeyring(keyringPath)
 		if !errors.Is(err, fs.ErrNotExist) {
 			return ring, err
@@ -50,7 +53,7 @@ func Generate(clusterPath string) ([]string, error) {
 
 // Rotate applies phase, which must be the next one, to each of kinds, and then continues like [Generate].
 func Rotate(clusterPath string, phase Phase, kinds []Kind) ([]string, error) {
-	return writeCluster(clusterPath, func(keyringPath string) (*keyring, error) {
+	return writeCluster(clusterPath, kinds, func(keyringPath string) (*keyring, error) {
 		ring, err := readKeyring(keyringPath)
 		if err != nil {
 			return nil, err
@@ -66,11 +69,19 @@ func Rotate(clusterPath string, phase Phase, kinds []Kind) ([]string, error) {
 
 // writeCluster writes nothing if an input is invalid. It writes the keyring first, so
 // that Generate completes an interrupted call.
-func writeCluster(clusterPath string, prepareKeyring func(keyringPath string) (*keyring, error)) ([]string, error) {
+func writeCluster(
+	clusterPath string, rotatedKinds []Kind, prepareKeyring func(keyringPath string) (*keyring, error),
+) ([]string, error) {
 	cluster, err := readTopology(clusterPath)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidInput, err)
 	}
+	// A concurrent call would write back the keyring that it has read.
+	lock := flock.New(clusterPath)
+	if err := lock.Lock(); err != nil {
+		return nil, fmt.Errorf("lock %s: %w", clusterPath, err)
+	}
+	defer lock.Close()
 	root := filepath.Dir(clusterPath)
 	keyringPath := filepath.Join(root, keyringFile)
 	ring, err := prepareKeyring(keyringPath)
@@ -80,7 +91,7 @@ func writeCluster(clusterPath string, prepareKeyring func(keyringPath string) (*
 	cluster.chooseShardCount(ring)
 	nodes := cluster.buildNodes(ring)
 	for _, n := range nodes {
-		if err := n.renderFiles(clusterPath); err != nil {
+		if err := cmp.Or(n.checkRotation(rotatedKinds), n.renderFiles(clusterPath)); err != nil {
 			return nil, err
 		}
 	}
