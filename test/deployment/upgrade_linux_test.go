@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -62,6 +63,8 @@ func checkRollingUpgrade(t *testing.T, earlier release, previousFormatVersion in
 			status := c.inspectCluster()
 			require.EqualValues(t, previousFormatVersion, status.FormatVersion)
 			require.True(t, status.Nodes[index+1].Outdated)
+			_, err := api.Call[api.SessionPage](t.Context(), c.newNodeClient(n), http.MethodGet, "/v1/sessions?min_freeze_ms=1", nil)
+			require.Equal(t, previousFormatVersion < 3, err != nil, "a search that an old node would misread: %v", err)
 		}
 	}
 	waitUntil(t, "the format rises", func() bool { return c.inspectCluster().FormatVersion == registry.FormatVersion })

@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"net/url"
 
 	"github.com/galewright/galewright/internal/server/admin/api"
 	"github.com/galewright/galewright/internal/server/relay/pool"
@@ -100,6 +101,11 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (h *Handler) serveOperation(writer http.ResponseWriter, request *http.Request, operation operation) {
+	// URL.Query would discard a malformed parameter, and so a filter.
+	if _, err := url.ParseQuery(request.URL.RawQuery); err != nil {
+		api.NewError(api.CodeInvalidArgument, "parse the query: %v", err).WriteResponse(writer)
+		return
+	}
 	ctx, cancel := context.WithTimeout(request.Context(), api.RequestTimeout)
 	defer cancel()
 	bodyLimit := int64(maxBodyBytes)

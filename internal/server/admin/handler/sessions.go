@@ -83,10 +83,17 @@ func (h *Handler) issueToken(ctx context.Context, claims token.Claims, requested
 	return api.Token{Token: issued, ExpiresAt: now.Add(lifetime)}, err
 }
 
+// longestFreezeFormat is the first registry format whose nodes all select and order sessions by more than their latest freeze.
+const longestFreezeFormat = 3
+
 func (h *Handler) listSessions(request *http.Request) (any, error) {
 	options, err := parseListOptions(request.URL.Query())
 	if err != nil {
 		return nil, err
+	}
+	usesLongestFreeze := options.MinFreeze > 0 || options.Order == sessionindex.ByLongestFreeze || options.Order == sessionindex.ByTotalFreeze
+	if usesLongestFreeze && h.config.Node.GetReplication().GetStatus().FormatVersion < longestFreezeFormat {
+		return nil, api.NewError(api.CodeUnavailable, "this filter or order needs registry format %d; upgrade every node", longestFreezeFormat)
 	}
 	page, err := h.config.Node.ListSessions(request.Context(), options)
 	return api.SessionPage{Sessions: mapSlice(page.Sessions, convertSummary), Next: page.Next}, err
