@@ -138,3 +138,13 @@ func TestOfferDuringASignalingOutageIsReceivedAfterIt(t *testing.T) {
 	f.sendFile(t, "second.txt")
 	testsupport.WaitUntil(t, "the second file has arrived", func() bool { return f.hasFile("second.txt") })
 }
+
+func TestLateOfferDoesNotCreateADeletedSession(t *testing.T) {
+	f := startFixture(t, time.Minute, nil)
+	require.NoError(t, f.pool.startReceiver(t.Context(), sessionID))
+	testsupport.WaitUntil(t, "the offer is discarded", func() bool {
+		_, err := os.Stat(f.pool.getPendingPath(sessionID))
+		return os.IsNotExist(err)
+	})
+	require.NoDirExists(t, filepath.Join(f.pool.outputDirectory, sessionID))
+}

@@ -2,29 +2,32 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log"
-	"net/http"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/galewright/galewright/client"
 )
 
-var errSessionNotFound = errors.New("the session has ended or no longer exists")
-
 // receiveFiles is the session's expert until the session ends, or it has had no unfinished transfer for idleTimeout.
 func (p *receiverPool) receiveFiles(ctx context.Context, sessionID string, offers <-chan struct{}) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	// Only the callback uses unfinished.
 	unfinished := map[client.TransferID]bool{}
 	var hasUnfinished, hasProgressed, hasGrant atomic.Bool
 	session, err := client.Connect(ctx, client.Config{
 		URLs: p.urls, Dialer: p.dialer,
-		Token: func(ctx context.Context) (string, error) { return p.fetchToken(ctx, sessionID) },
+		Token: func(ctx context.Context) (string, error) {
+			issued, err := p.fetchToken(ctx, sessionID)
+			if errors.Is(err, errSessionNotFound) {
+				cancel(err)
+			}
+			return issued, err
+		},
 		Store: client.NewDirectoryStore(filepath.Join(p.outputDirectory, sessionID)),
 		Video: client.VideoConfig{Disabled: true},
 		Events: client.Events{TransferProgressed: func(progress client.Progress) {
@@ -55,30 +58,8 @@ func (p *receiverPool) receiveFiles(ctx context.Context, sessionID string, offer
 			discardOffer(offers)
 			isActive = false
 		case <-ctx.Done():
-			return errors.Join(ctx.Err(), session.Close())
+			return errors.Join(context.Cause(ctx), session.Close())
 		}
 	}
 	return session.Close()
-}
-
-func (p *receiverPool) fetchToken(ctx context.Context, sessionID string) (string, error) {
-	url, body := fmt.Sprintf("%s/v1/sessions/%s/tokens", p.adminURL, sessionID), strings.NewReader(`{"role": "expert"}`)
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, body)
-	if err != nil {
-		return "", err
-	}
-	request.Header.Set("Authorization", "Bearer "+p.apiKey)
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return "", err
-	}
-	defer response.Body.Close()
-	var issued struct{ Token, Message string }
-	switch err := json.NewDecoder(response.Body).Decode(&issued); {
-	case response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusConflict:
-		return "", errSessionNotFound
-	case err != nil || response.StatusCode >= http.StatusMultipleChoices:
-		return "", errors.Join(fmt.Errorf("issue a token: %s %s", response.Status, issued.Message), err)
-	}
-	return issued.Token, nil
 }

@@ -65,7 +65,10 @@ func (e *Engine) adoptDueGrant() {
 	previous := e.authority.AdoptNewest()
 	grant := e.authority.GetGrant()
 	// The registry's confirmation of a copy is no news.
-	if grant.Version != previous.GetVersion() || grant.Epoch != previous.GetEpoch() {
+	isNew := grant.Version != previous.GetVersion() || grant.Epoch != previous.GetEpoch()
+	// A restored registry gives an attempt a second outcome if it has lost the first.
+	hadOutcome := previous.GetOutcome() > wire.Outcome_OPEN
+	if isNew && (grant.Epoch > previous.GetEpoch() || !hadOutcome || grant.Outcome == previous.Outcome) {
 		e.output.GrantAdopted(e.authority.GetNewestAsReceived())
 	}
 	if remote := e.config.Role.Other(); grant.GetGeneration(remote) != previous.GetGeneration(remote) {

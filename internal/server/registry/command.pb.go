@@ -314,6 +314,8 @@ type RegisterInstance struct {
 	DatesStart bool `protobuf:"varint,8,opt,name=dates_start,json=datesStart,proto3" json:"datesStart,omitempty"`
 	// The time since the instance started, if it is known yet.
 	AgeMs *int64 `protobuf:"varint,9,opt,name=age_ms,json=ageMs,proto3,oneof" json:"ageMs,omitempty"`
+	// The token's "iat" claim, in Unix seconds. Ignored before format 4.
+	TokenIssuedAt int64 `protobuf:"varint,10,opt,name=token_issued_at,json=tokenIssuedAt,proto3" json:"tokenIssuedAt,omitempty"`
 }
 
 func (x *RegisterInstance) Reset() {
@@ -381,6 +383,13 @@ func (x *RegisterInstance) GetDatesStart() bool {
 func (x *RegisterInstance) GetAgeMs() int64 {
 	if x != nil && x.AgeMs != nil {
 		return *x.AgeMs
+	}
+	return 0
+}
+
+func (x *RegisterInstance) GetTokenIssuedAt() int64 {
+	if x != nil {
+		return x.TokenIssuedAt
 	}
 	return 0
 }
@@ -632,6 +641,7 @@ func (m *RegisterInstance) CloneVT() *RegisterInstance {
 	r.Subject = m.Subject
 	r.Site = m.Site
 	r.DatesStart = m.DatesStart
+	r.TokenIssuedAt = m.TokenIssuedAt
 	r.Instance = protobuf_go_lite.CloneVTValue(m.Instance)
 	r.AgeMs = protobuf_go_lite.ClonePtr(m.AgeMs)
 	if len(m.unknownFields) > 0 {
@@ -870,6 +880,9 @@ func (this *RegisterInstance) EqualVT(that *RegisterInstance) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualPtr(this.AgeMs, that.AgeMs) {
+		return false
+	}
+	if this.TokenIssuedAt != that.TokenIssuedAt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1300,6 +1313,11 @@ func (m *RegisterInstance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.TokenIssuedAt != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TokenIssuedAt))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.AgeMs != nil {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(*m.AgeMs))
 		i--
@@ -1643,6 +1661,7 @@ func (m *RegisterInstance) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Site)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.DatesStart)
 	n += protobuf_go_lite.SizeVarintPtr(1, m.AgeMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.TokenIssuedAt)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2283,6 +2302,15 @@ func (m *RegisterInstance) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.AgeMs = &v
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenIssuedAt", wireType)
+			}
+			m.TokenIssuedAt = 0
+			m.TokenIssuedAt, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -21,6 +21,8 @@ func (m *mutation) registerInstance(command *RegisterInstance) Result {
 		return sessionEnded
 	case command.WasRegistered:
 		return instanceNotFound
+	case m.session.isTokenRevoked(command):
+		return tokenRevoked
 	}
 	if result := previous.checkStartOrder(command, m.format, m.timeMs); result.Code != wire.Result_APPLIED {
 		return result
@@ -35,6 +37,9 @@ func (m *mutation) registerInstance(command *RegisterInstance) Result {
 	}
 	if m.format >= format3 {
 		participant.Site = command.Site
+	}
+	if m.format >= format4 {
+		m.session.MaxTokenIssuedAt = max(m.session.MaxTokenIssuedAt, command.TokenIssuedAt)
 	}
 	if previous != nil {
 		replaced := slices.DeleteFunc(

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/galewright/galewright/internal/wire"
@@ -11,8 +12,8 @@ const (
 	// MaxOutboxLength and maxOutboxSize, in encoded bytes, limit the unacknowledged events of a shard.
 	MaxOutboxLength = 1 << 15
 	maxOutboxSize   = 32 << 20
-	// sessionShareSize is what one session's transfer and freeze events may occupy while the outbox is over half
-	// full. Its status events have twice that, and its end is always recorded.
+	// A full outbox evicts the events of a session that has over twice sessionShareSize before any others. Formats 2 and 3
+	// refuse its transfer and freeze events above that size, and its status events above twice that, in a half full outbox.
 	sessionShareSize = 4 << 10
 )
 
@@ -21,10 +22,12 @@ type outbox struct {
 	*Outbox
 	size         int
 	sessionSizes map[string]int
+	// oversizedIDs holds the sessions that have over twice sessionShareSize.
+	oversizedIDs map[string]bool
 }
 
 func newOutbox(stored *Outbox) *outbox {
-	o := &outbox{Outbox: cmp.Or(stored, new(Outbox)), sessionSizes: map[string]int{}}
+	o := &outbox{Outbox: cmp.Or(stored, new(Outbox)), sessionSizes: map[string]int{}, oversizedIDs: map[string]bool{}}
 	for _, event := range o.Events {
 		o.addSize(event.SessionId, event.SizeVT())
 	}
@@ -35,6 +38,30 @@ func (o *outbox) addSize(sessionID string, size int) {
 	o.size += size
 	if o.sessionSizes[sessionID] += size; o.sessionSizes[sessionID] == 0 {
 		delete(o.sessionSizes, sessionID)
+	}
+	if o.sessionSizes[sessionID] > 2*sessionShareSize {
+		o.oversizedIDs[sessionID] = true
+	} else {
+		delete(o.oversizedIDs, sessionID)
+	}
+}
+
+// trimLargestSession evicts the oldest sixteenth of the largest oversized session's events, its status events last.
+func (o *outbox) trimLargestSession() {
+	id := slices.MaxFunc(slices.Collect(maps.Keys(o.oversizedIDs)), func(a, b string) int {
+		return cmp.Or(cmp.Compare(o.sessionSizes[a], o.sessionSizes[b]), cmp.Compare(a, b))
+	})
+	targetSize := o.sessionSizes[id] * 15 / 16
+	for _, evictsStatus := range []bool{false, true} {
+		o.Events = slices.DeleteFunc(o.Events, func(event *Event) bool {
+			isStatus := event.Transfer == nil && event.Freeze == nil
+			isEvicted := event.SessionId == id && isStatus == evictsStatus && o.sessionSizes[id] > targetSize
+			if isEvicted {
+				o.addSize(id, -event.SizeVT())
+				o.EvictedCount++
+			}
+			return isEvicted
+		})
 	}
 }
 
@@ -63,11 +90,15 @@ func (m *mutation) recordEvent(event *Event) {
 	if outbox == nil {
 		return
 	}
-	if m.format > format1 && outbox.exceedsShare(m.session.Id, event.Kind) {
+	if m.format > format1 && m.format < format4 && outbox.exceedsShare(m.session.Id, event.Kind) {
 		outbox.EvictedCount++
 		return
 	}
 	for len(outbox.Events) == MaxOutboxLength || outbox.size >= maxOutboxSize {
+		if m.format >= format4 && len(outbox.oversizedIDs) > 0 {
+			outbox.trimLargestSession()
+			continue
+		}
 		outbox.addSize(outbox.Events[0].SessionId, -outbox.Events[0].SizeVT())
 		outbox.Events = outbox.Events[1:]
 		outbox.EvictedCount++

@@ -1,6 +1,7 @@
 package registry_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,7 +39,10 @@ func TestOffersOfOneSessionEvictNoOtherEventAndStayWithinOneMessage(t *testing.T
 		outbox := f.CopyOutbox()
 		events := outbox.Events
 		require.Equal(t, registry.EventKind_SESSION_DEGRADED, events[0].Kind)
-		require.Equal(t, registry.EventKind_SESSION_RECOVERED, events[len(events)-2].Kind)
+		require.True(t, slices.ContainsFunc(events, func(event *registry.Event) bool {
+			return event.SessionId == "other" && event.Kind == registry.EventKind_SESSION_RECOVERED
+		}))
+		require.LessOrEqual(t, len(events), registry.MaxOutboxLength)
 		require.Equal(t, registry.EventKind_SESSION_ENDED, events[len(events)-1].Kind)
 		require.Positive(t, outbox.EvictedCount)
 	}
@@ -50,4 +54,13 @@ func TestOfferBeyondTheSendersMetadataLimitFails(t *testing.T) {
 	transfers := f.getSession().Transfers
 	require.Empty(t, transfers[1900].Failure)
 	require.Contains(t, transfers[1999].Failure, "bytes of names and metadata")
+}
+
+func TestNoEventIsDroppedBeforeTheOutboxIsFull(t *testing.T) {
+	f := newFixture(t)
+	// Each offer beyond the sender's limit gives two events.
+	f.offerFiles(15_000, 0)
+	outbox := f.CopyOutbox()
+	require.Zero(t, outbox.EvictedCount)
+	require.Greater(t, len(outbox.Events), registry.MaxOutboxLength*3/4)
 }

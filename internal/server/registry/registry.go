@@ -87,6 +87,8 @@ type Registry struct {
 	// restoration is nil unless the shard has received part of a backup.
 	restoration *Restoration
 	preparation snapshotPreparation
+	// tombstones is that of Snapshot.
+	tombstones []byte
 }
 
 // New returns an empty registry.
@@ -171,7 +173,10 @@ func (r *Registry) executeCommand(command *Command) Result {
 		}
 		session = &Session{
 			Id: command.SessionId, Version: 1, Grant: &wire.Grant{Version: 1},
-			CreatedAtMs: command.TimeMs, ActiveClockMs: r.clockMs,
+			CreatedAtMs: command.TimeMs, ActiveClockMs: r.clockMs, MinTokenIssuedAt: r.findMinTokenIssuedAt(command.SessionId),
+		}
+		if session.isTokenRevoked(command.Register) {
+			return tokenRevoked
 		}
 		r.addSession(session)
 	} else if command.Create {
@@ -231,9 +236,7 @@ func (r *Registry) sweep(command *Command) Result {
 	slices.Sort(result.SweptSessionIDs)
 	for _, id := range result.SweptSessionIDs {
 		if session := r.decodeUnlessPacked(id); session == nil || session.HasEnded() {
-			delete(r.sessions, id)
-			delete(r.transferIndexes, session)
-			r.packed.removeSession(id)
+			r.deleteEndedSession(id, command)
 		} else {
 			r.beginMutation(session, command).endSession(wire.Reason_EXPIRED)
 			r.packUnlessManual(id)

@@ -15,6 +15,10 @@ func (r *Registry) markRollback(timeMs uint64) Result {
 			session.EpochGaps = appendGap(session.EpochGaps, session.Grant.Epoch+1, timeMs/1000)
 			session.VersionGaps = appendGap(session.VersionGaps, session.Version+1, timeMs)
 			session.Version = session.VersionGaps[len(session.VersionGaps)-1].Last + 1
+			// A lost commit may have recorded the end of the freeze. If it lasts, the expert reports it again.
+			if log := session.Freezes; log != nil && r.format >= format4 {
+				log.Open, log.LastPicture = nil, nil
+			}
 		}
 	}
 	return applied

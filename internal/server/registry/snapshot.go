@@ -17,6 +17,7 @@ func (r *Registry) Snapshot() ([]byte, error) {
 	prefix, _ := (&Snapshot{FormatVersion: uint32(r.format), ClockMs: r.clockMs}).MarshalVT()
 	suffix, _ := (&Snapshot{
 		Outbox: r.outbox.Outbox, Restoration: r.restoration, IdleTimeoutMs: r.idleTimeoutMs, IdleLoweredClockMs: r.idleLoweredClockMs,
+		Tombstones: r.tombstones,
 	}).MarshalVT()
 	ids := r.ListSessionIDs()
 	sessions, totalSize := make([][]byte, len(ids)), len(suffix)
@@ -62,7 +63,7 @@ func (r *Registry) restoreSnapshot(encoded []byte, maxFormat format) error {
 	r.format = max(r.format, format(snapshot.FormatVersion))
 	r.clockMs, r.outbox, r.restoration = snapshot.ClockMs, newOutbox(snapshot.Outbox), snapshot.Restoration
 	r.idleTimeoutMs, r.idleLoweredClockMs = snapshot.IdleTimeoutMs, snapshot.IdleLoweredClockMs
-	r.sessions, r.packed = map[string]*Session{}, newPackedSessions()
+	r.sessions, r.packed, r.tombstones = map[string]*Session{}, newPackedSessions(), snapshot.Tombstones
 	r.idle, r.idleChecks, r.preparation = map[string]idleSession{}, nil, snapshotPreparation{}
 	clear(r.transferIndexes)
 	for _, session := range snapshot.Sessions {

@@ -76,6 +76,9 @@ type Snapshot struct {
 	// From format 4: that of the newest sweep, and the shard clock at which it was last lowered.
 	IdleTimeoutMs      uint64 `protobuf:"varint,14,opt,name=idle_timeout_ms,json=idleTimeoutMs,proto3" json:"idleTimeoutMs,omitempty"`
 	IdleLoweredClockMs uint64 `protobuf:"varint,15,opt,name=idle_lowered_clock_ms,json=idleLoweredClockMs,proto3" json:"idleLoweredClockMs,omitempty"`
+	// From format 4, for the newest deleted sessions, oldest first: 8 bytes of the SHA-256 of
+	// the ID, and the Session.min_token_issued_at of its successors in 8 big-endian bytes.
+	Tombstones []byte `protobuf:"bytes,16,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
 }
 
 func (x *Snapshot) Reset() {
@@ -131,6 +134,13 @@ func (x *Snapshot) GetIdleLoweredClockMs() uint64 {
 		return x.IdleLoweredClockMs
 	}
 	return 0
+}
+
+func (x *Snapshot) GetTombstones() []byte {
+	if x != nil {
+		return x.Tombstones
+	}
+	return nil
 }
 
 // The backup that the shard is receiving, or that it was last restored from.
@@ -198,6 +208,10 @@ type Session struct {
 	// As degraded, which stays true, for the status ABSENT.
 	Absent  bool       `protobuf:"varint,20,opt,name=absent,proto3" json:"absent,omitempty"`
 	Freezes *FreezeLog `protobuf:"bytes,21,opt,name=freezes,proto3" json:"freezes,omitempty"`
+	// From format 4, in Unix seconds. A token that was issued before the first belongs to a deleted session of this ID.
+	// The second is the latest issue time of a token with which an instance has registered.
+	MinTokenIssuedAt int64 `protobuf:"varint,22,opt,name=min_token_issued_at,json=minTokenIssuedAt,proto3" json:"minTokenIssuedAt,omitempty"`
+	MaxTokenIssuedAt int64 `protobuf:"varint,23,opt,name=max_token_issued_at,json=maxTokenIssuedAt,proto3" json:"maxTokenIssuedAt,omitempty"`
 }
 
 func (x *Session) Reset() {
@@ -351,6 +365,20 @@ func (x *Session) GetFreezes() *FreezeLog {
 		return x.Freezes
 	}
 	return nil
+}
+
+func (x *Session) GetMinTokenIssuedAt() int64 {
+	if x != nil {
+		return x.MinTokenIssuedAt
+	}
+	return 0
+}
+
+func (x *Session) GetMaxTokenIssuedAt() int64 {
+	if x != nil {
+		return x.MaxTokenIssuedAt
+	}
+	return 0
 }
 
 type FreezeLog struct {
@@ -909,6 +937,7 @@ func (m *Snapshot) CloneVT() *Snapshot {
 	r.Sessions = protobuf_go_lite.CloneVTSlice(m.Sessions)
 	r.Outbox = protobuf_go_lite.CloneVTValue(m.Outbox)
 	r.Restoration = protobuf_go_lite.CloneVTValue(m.Restoration)
+	r.Tombstones = protobuf_go_lite.CloneBytes(m.Tombstones)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -952,6 +981,8 @@ func (m *Session) CloneVT() *Session {
 	r.ActiveClockMs = m.ActiveClockMs
 	r.LastPathId = m.LastPathId
 	r.Absent = m.Absent
+	r.MinTokenIssuedAt = m.MinTokenIssuedAt
+	r.MaxTokenIssuedAt = m.MaxTokenIssuedAt
 	r.Grant = protobuf_go_lite.CloneVTValue(m.Grant)
 	r.Placements = protobuf_go_lite.CloneVTSlice(m.Placements)
 	r.Field = protobuf_go_lite.CloneVTValue(m.Field)
@@ -1173,6 +1204,9 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 	if this.IdleLoweredClockMs != that.IdleLoweredClockMs {
 		return false
 	}
+	if !protobuf_go_lite.EqualBytes(this.Tombstones, that.Tombstones) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1272,6 +1306,12 @@ func (this *Session) EqualVT(that *Session) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.Freezes, that.Freezes) {
+		return false
+	}
+	if this.MinTokenIssuedAt != that.MinTokenIssuedAt {
+		return false
+	}
+	if this.MaxTokenIssuedAt != that.MaxTokenIssuedAt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1603,6 +1643,13 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.Tombstones) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Tombstones)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.IdleLoweredClockMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.IdleLoweredClockMs))
 		i--
@@ -1728,6 +1775,20 @@ func (m *Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.MaxTokenIssuedAt != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MaxTokenIssuedAt))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.MinTokenIssuedAt != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MinTokenIssuedAt))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Freezes != nil {
 		size, err := m.Freezes.MarshalToSizedBufferVT(dAtA[:i])
@@ -2519,6 +2580,7 @@ func (m *Snapshot) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.IdleTimeoutMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.IdleLoweredClockMs)
+	n += protobuf_go_lite.SizeBytesNonEmpty(2, m.Tombstones)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2589,6 +2651,8 @@ func (m *Session) SizeVT() (n int) {
 		l = m.Freezes.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.MinTokenIssuedAt)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.MaxTokenIssuedAt)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2856,6 +2920,14 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IdleLoweredClockMs = 0
 			m.IdleLoweredClockMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tombstones", wireType)
+			}
+			m.Tombstones, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.Tombstones, dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
@@ -3196,6 +3268,24 @@ func (m *Session) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinTokenIssuedAt", wireType)
+			}
+			m.MinTokenIssuedAt = 0
+			m.MinTokenIssuedAt, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxTokenIssuedAt", wireType)
+			}
+			m.MaxTokenIssuedAt = 0
+			m.MaxTokenIssuedAt, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

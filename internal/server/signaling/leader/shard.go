@@ -11,13 +11,14 @@ import (
 	"github.com/galewright/galewright/internal/server/replication/core"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 	"github.com/galewright/galewright/internal/server/signaling/timerheap"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 const (
 	// maxSweepInterval is the resolution of session expiry. A sweep visits every
 	// session of the shard, so it is rare.
 	maxSweepInterval = 30 * time.Second
-	// maxSweepSessionCount keeps a sweep below core.MaxCommandBytes. Later sweeps mark the rest.
+	// maxSweepSessionCount keeps a sweep below core.MaxCommandBytes. More sessions take several commands.
 	maxSweepSessionCount = 4096
 )
 
@@ -174,14 +175,26 @@ func (s *shard) proposeSweep(now time.Time) {
 		IdleTimeoutMs: uint64((s.config.IdleTimeout + markInterval).Milliseconds()),
 		RetentionMs:   uint64(s.config.Retention.Milliseconds()),
 	}
+	// No report need fall between two frequent sweeps.
+	presenceStart := selectEarlier(previousSweepAt, now.Add(-wire.HealthLease))
 	for id, session := range s.sessions {
 		markAgeMs := s.registry.GetClockMs() - session.state.ActiveClockMs
-		if markAgeMs >= uint64(markInterval.Milliseconds()) && session.wasHeardAfter(previousSweepAt) {
+		if markAgeMs >= uint64(markInterval.Milliseconds()) && session.wasHeardAfter(presenceStart) {
 			sweep.ActiveSessionIds = append(sweep.ActiveSessionIds, id)
 		}
 	}
 	slices.Sort(sweep.ActiveSessionIds)
-	sweep.ActiveSessionIds = sweep.ActiveSessionIds[:min(len(sweep.ActiveSessionIds), maxSweepSessionCount)]
+	for len(sweep.ActiveSessionIds) > maxSweepSessionCount {
+		s.commitSweep(&registry.Sweep{
+			IdleTimeoutMs: sweep.IdleTimeoutMs, RetentionMs: sweep.RetentionMs,
+			ActiveSessionIds: sweep.ActiveSessionIds[:maxSweepSessionCount],
+		})
+		sweep.ActiveSessionIds = sweep.ActiveSessionIds[maxSweepSessionCount:]
+	}
+	s.commitSweep(sweep)
+}
+
+func (s *shard) commitSweep(sweep *registry.Sweep) {
 	s.proposeCommand(&registry.Command{Sweep: sweep}, func(result registry.Result, _ error) {
 		for _, id := range result.SweptSessionIDs {
 			if session := s.loadSession(id); session != nil {

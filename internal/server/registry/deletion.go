@@ -1,0 +1,63 @@
+package registry
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// An ID can be used again once its ended session has been deleted. A tombstone keeps that session's tokens out of the next.
+
+const (
+	tombstoneKeySize, tombstoneSize = 8, 16
+	// maxTombstoneCount gives a shard 1 MiB of them.
+	maxTombstoneCount = 1 << 16
+	// maxTokenLeadSeconds is how far in the future package token accepts an issue time.
+	maxTokenLeadSeconds = 300
+)
+
+var tokenRevoked = Result{
+	Code: wire.Result_INVALID, Error: wire.ErrorCode_TOKEN_EXPIRED,
+	Message: "the token belongs to an earlier session with this ID, which has ended",
+}
+
+func computeTombstoneKey(sessionID string) []byte {
+	digest := sha256.Sum256([]byte(sessionID))
+	return digest[:tombstoneKeySize]
+}
+
+// deleteEndedSession follows the retention of the session id.
+func (r *Registry) deleteEndedSession(id string, sweep *Command) {
+	if format(sweep.FormatVersion) >= format4 {
+		session := r.GetSession(id)
+		if session.ListAwaitedTransfers(wire.Role_FIELD) != nil || session.ListAwaitedTransfers(wire.Role_EXPERT) != nil {
+			return
+		}
+		// A token that is issued from now on is valid, unless a fast clock has issued a later one before.
+		minIssuedAt := max(min(session.EndedAtMs/1000+maxTokenLeadSeconds+1, sweep.TimeMs/1000),
+			session.MaxTokenIssuedAt+1, session.MinTokenIssuedAt)
+		kept := r.tombstones[max(0, len(r.tombstones)-(maxTombstoneCount-1)*tombstoneSize):]
+		r.tombstones = binary.BigEndian.AppendUint64(append(kept, computeTombstoneKey(id)...), uint64(minIssuedAt))
+	}
+	delete(r.transferIndexes, r.sessions[id])
+	delete(r.sessions, id)
+	r.packed.removeSession(id)
+}
+
+// findMinTokenIssuedAt returns Session.MinTokenIssuedAt for a new session.
+func (r *Registry) findMinTokenIssuedAt(sessionID string) int64 {
+	key := computeTombstoneKey(sessionID)
+	for offset := len(r.tombstones) - tombstoneSize; offset >= 0; offset -= tombstoneSize {
+		if tombstone := r.tombstones[offset:]; tombstone[0] == key[0] && bytes.HasPrefix(tombstone, key) {
+			return int64(binary.BigEndian.Uint64(tombstone[tombstoneKeySize:]))
+		}
+	}
+	return 0
+}
+
+// isTokenRevoked is false if command is nil.
+func (s *Session) isTokenRevoked(command *RegisterInstance) bool {
+	return command != nil && s.MinTokenIssuedAt != 0 && command.TokenIssuedAt < s.MinTokenIssuedAt
+}

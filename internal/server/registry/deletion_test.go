@@ -1,0 +1,56 @@
+package registry_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/harness/registrytest"
+	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+func (f fixture) registerWithToken(instanceID uint64, issuedAt int64) wire.ErrorCode {
+	return f.applyCommand(&registry.Command{Register: &registry.RegisterInstance{
+		Role: field, Instance: registrytest.NewInstance(instanceID), TokenRecent: true, TokenIssuedAt: issuedAt,
+	}}).Error
+}
+
+func (f fixture) endAndDelete(endedAt, deletedAt int64) {
+	f.applyCommand(&registry.Command{TimeMs: 1000 * endedAt, End: wire.Reason_OPERATOR_ENDED})
+	f.applyCommand(&registry.Command{TimeMs: 1000 * deletedAt, Sweep: &registry.Sweep{}})
+}
+
+func TestTokenOfADeletedSessionNeverWorksAgain(t *testing.T) {
+	const endedAt = 10_000
+	for name, test := range map[string]struct{ usedIssuedAt, oldIssuedAt, deletedAt, newIssuedAt int64 }{
+		"right clock":                 {endedAt - 5, endedAt - 1, endedAt + 10, endedAt + 10},
+		"fast clock, short retention": {endedAt + 240, endedAt + 240, endedAt + 10, endedAt + 250},
+		"fast clock, unused token":    {endedAt - 5, endedAt + 240, endedAt + 3600, endedAt + 3600},
+	} {
+		f := fixture{registry.New(), t}
+		require.Zero(t, f.registerWithToken(1, test.usedIssuedAt))
+		f.endAndDelete(endedAt, test.deletedAt)
+		require.NoError(t, f.Restore(f.takeSnapshot()))
+		require.Equal(t, wire.ErrorCode_TOKEN_EXPIRED, f.registerWithToken(2, test.oldIssuedAt), name)
+		require.Nil(t, f.getSession(), name)
+
+		require.Zero(t, f.registerWithToken(3, test.newIssuedAt), name)
+		require.Equal(t, wire.ErrorCode_TOKEN_EXPIRED, f.registerWithToken(4, test.oldIssuedAt), name)
+	}
+}
+
+func TestEndedSessionIsKeptUntilEachTransferHasAnOutcome(t *testing.T) {
+	f := newFixture(t)
+	verified := registrytest.NewSave(1, 0, registrytest.ChunkCount)
+	verified.State = finalizing
+	f.requireApplied(field, registrytest.NewChanges(registrytest.NewOffer(1)))
+	f.requireApplied(expert, registrytest.NewChanges(verified))
+	f.endAndDelete(1, 9)
+	require.NotNil(t, f.getSession())
+
+	confirmation := &wire.ConfirmTransfers{Incomplete: []uint64{1}}
+	f.requireApplied(expert, &wire.Request{Operation: &wire.Request_ConfirmTransfers{ConfirmTransfers: confirmation}})
+	f.endAndDelete(1, 20)
+	require.Nil(t, f.getSession())
+}

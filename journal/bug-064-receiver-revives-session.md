@@ -1,0 +1,15 @@
+# Bug 64: a late webhook revives an ended session
+
+**Found by** an independent model tester, at bfc521f.
+
+**How it showed.** The example receiver got `transfer.offered` after the session had ended and been deleted. Its new token created the
+session again, and a token from before the end then uploaded a file.
+
+**Cause.** The example expected the token request to fail, but that never reads the registry. The registry kept nothing of a deleted
+session, so any token could join its successor.
+
+**Fix.** The example reads the session before each token. The registry keeps a tombstone; see [bug 65](bug-065-old-tokens.md).
+
+**Cost.** One more API request for each connection.
+
+**Tests.** `TestLateOfferDoesNotCreateADeletedSession`.
