@@ -1,6 +1,6 @@
 import type { Session } from "../src/index.js";
 import { Batch, type BatchEntry } from "./batch.js";
-import { loadRecord, saveRecord } from "./call-records.js";
+import { cacheRecord, loadRecord } from "./call-records.js";
 import { createElement, findElement } from "./dom.js";
 import { createFileRow, renderFileRow, type Actions } from "./file-row.js";
 import { openPanel } from "./panel-view.js";
@@ -75,7 +75,7 @@ export class BatchView {
     const entries = this.batch.listEntries().filter(hasTransfer);
     // Only a batch of one file shows a name.
     const omitName = (entry: BatchEntry): BatchEntry => ({ ...entry, name: entries.length > 1 ? "" : entry.name });
-    saveRecord(this.session, this.recordName, entries.map(omitName));
+    cacheRecord(this.session, this.recordName, entries.map(omitName));
   }
 
   private listUnfinishedIds(): string[] {

@@ -1,7 +1,9 @@
-// What the page remembers of each call, across reloads and closed tabs.
+// What the page remembers of each call, across reloads and closed tabs. Each record is in localStorage, which a closing
+// page can still write, and in IndexedDB, which outlasts a killed browser.
 
 import type { StoredSessionId } from "../src/index.js";
-import { getKeyValueStore, listKeys } from "../src/storage/key-value.js";
+import { listDurableItems, removeDurableItem, updateDurableItem } from "../src/storage/durable-items.js";
+import { getKeyValueStore, listKeys, trySetItem } from "../src/storage/key-value.js";
 
 const KEY_PREFIX = "galewright-call/";
 /** It equals the time for which the SDK keeps the unfinished files of a call. */
@@ -16,27 +18,47 @@ function formatKey({ role, sessionId }: StoredSessionId, name: string): string {
   return `${KEY_PREFIX}${role}.${sessionId}/${name}`;
 }
 
-function readRecord(key: string): StoredRecord | null {
-  return JSON.parse(getKeyValueStore().getItem(key) ?? "null") as StoredRecord | null;
+function formatRecord(value: unknown): string {
+  return JSON.stringify({ savedAt: Date.now(), value });
 }
 
+function parseRecord(text: string | null | undefined): StoredRecord | null {
+  return JSON.parse(text ?? "null") as StoredRecord | null;
+}
+
+/** Returns the copy in localStorage, which is outdated if the browser was killed. */
 export function loadRecord(call: StoredSessionId, name: string): unknown {
-  return readRecord(formatKey(call, name))?.value;
+  return parseRecord(getKeyValueStore().getItem(formatKey(call, name)))?.value;
 }
 
-/** Returns whether the browser had space for `value`. */
-export function saveRecord(call: StoredSessionId, name: string, value: unknown): boolean {
-  try {
-    getKeyValueStore().setItem(formatKey(call, name), JSON.stringify({ savedAt: Date.now(), value }));
-    return true;
-  } catch (error: unknown) {
-    console.warn(`cannot store the call's ${name}:`, error);
-    return false;
-  }
+/** Returns the copy in IndexedDB, which is outdated if storage was full or the page closed during a write. */
+export async function loadDurableRecord(call: StoredSessionId, name: string): Promise<unknown> {
+  const key = formatKey(call, name);
+  return parseRecord((await listDurableItems(key)).get(key))?.value;
 }
 
-export function deleteExpiredRecords(): void {
-  for (const key of listKeys(getKeyValueStore(), KEY_PREFIX)) {
-    if (Date.now() - (readRecord(key)?.savedAt ?? 0) > RETENTION_MS) getKeyValueStore().removeItem(key);
-  }
+/**
+ * Replaces each copy with the result of `update` for it. Resolves once that is durable, or as durable as a browser that
+ * denies storage allows.
+ */
+export function updateRecord(call: StoredSessionId, name: string, update: (stored: unknown) => unknown): Promise<void> {
+  cacheRecord(call, name, update(loadRecord(call, name)));
+  return updateDurableItem(formatKey(call, name), (text: string | undefined): string =>
+    formatRecord(update(parseRecord(text)?.value)),
+  );
+}
+
+/** Writes only the copy in localStorage. */
+export function cacheRecord(call: StoredSessionId, name: string, value: unknown): void {
+  trySetItem(formatKey(call, name), formatRecord(value));
+}
+
+function isExpired(text: string | null): boolean {
+  return Date.now() - (parseRecord(text)?.savedAt ?? 0) > RETENTION_MS;
+}
+
+export async function deleteExpiredRecords(): Promise<void> {
+  const store = getKeyValueStore();
+  for (const key of listKeys(store, KEY_PREFIX)) if (isExpired(store.getItem(key))) store.removeItem(key);
+  for (const [key, text] of await listDurableItems(KEY_PREFIX)) if (isExpired(text)) await removeDurableItem(key);
 }

@@ -59,7 +59,7 @@ async function startCall(link: Link, storedView: StoredView): Promise<void> {
   storedView.setCurrentCall(session);
   showDevices(session, new TransferView(session, storedView));
   showPointers(session);
-  showChat(session);
+  void showChat(session);
   playRemoteStream(session);
 }
 
@@ -77,7 +77,7 @@ async function reloadWhenOnline(wasOffline: boolean = false): Promise<void> {
 async function openLink(link: Link): Promise<void> {
   const storedView = new StoredView();
   storedView.scheduleRefresh();
-  deleteExpiredRecords();
+  deleteExpiredRecords().catch(console.warn);
   showPanel();
   showNetworkCheck(link.urls);
   try {

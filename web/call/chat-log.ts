@@ -1,6 +1,6 @@
 import type { StoredSessionId } from "../src/index.js";
 import { getKeyValueStore } from "../src/storage/key-value.js";
-import { loadRecord, saveRecord } from "./call-records.js";
+import { loadDurableRecord, loadRecord, updateRecord } from "./call-records.js";
 
 /** The newest messages are stored up to this many characters, and undelivered ones beyond it. */
 const MAX_STORED_LENGTH = 200_000;
@@ -28,12 +28,33 @@ export class ChatLog {
     return [...this.entries.values()].filter(({ state }: ChatEntry): boolean => state === "pending");
   }
 
-  /** Adds or replaces `entry`, and returns whether it was stored. */
-  setEntry(entry: ChatEntry): boolean {
-    this.entries.set(entry.id, entry);
-    let length = 0;
-    const isStored = ({ text, state }: ChatEntry): boolean =>
-      (length += text.length + ENTRY_OVERHEAD) <= MAX_STORED_LENGTH || state === "pending";
-    return saveRecord(this.call, "chat", [...this.entries.values()].reverse().filter(isStored).reverse());
+  /** Adds the messages that localStorage has lost. */
+  async restoreEntries(): Promise<void> {
+    const merged = this.mergeEntries(await loadDurableRecord(this.call, "chat"));
+    this.entries.clear();
+    for (const entry of merged) this.entries.set(entry.id, entry);
+  }
+
+  /** Resolves once the current entries are durable. It keeps those that another tab has stored. */
+  saveEntries(): Promise<void> {
+    return updateRecord(this.call, "chat", (stored: unknown): ChatEntry[] => {
+      let length = 0;
+      const isStored = ({ text, state }: ChatEntry): boolean =>
+        (length += text.length + ENTRY_OVERHEAD) <= MAX_STORED_LENGTH || state === "pending";
+      return this.mergeEntries(stored).reverse().filter(isStored).reverse();
+    });
+  }
+
+  private mergeEntries(record: unknown): ChatEntry[] {
+    const [stored, own] = [(record ?? []) as ChatEntry[], [...this.entries.values()]];
+    // The record may have dropped old messages, so this log gives the order up to the last one that both have.
+    const storedIds = new Set(stored.map(({ id }: ChatEntry): string => id));
+    const hasSameStart = this.entries.has(stored[0]?.id ?? "");
+    const olderCount = hasSameStart ? own.findLastIndex(({ id }: ChatEntry): boolean => storedIds.has(id)) : 0;
+    const merged = new Map<string, ChatEntry>();
+    for (const entry of [...own.slice(0, olderCount), ...stored, ...own]) {
+      if (merged.get(entry.id)?.state !== "delivered") merged.set(entry.id, entry);
+    }
+    return [...merged.values()];
   }
 }

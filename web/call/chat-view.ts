@@ -12,17 +12,22 @@ const MAX_TEXT_SIZE = 16_000;
 /** How long a phone shows a new message over the picture. */
 const RECENT_DURATION_MS = 20_000;
 const RETRY_INTERVAL_MS = 1000;
+const STORAGE_NOTICE = "This browser's storage is full, so closing the browser can lose new messages.";
 
 class Chat {
-  private readonly log: ChatLog;
   private readonly list: HTMLElement = findElement("#messages");
   private readonly rows = new Map<string, HTMLElement>();
   /** The messages that the SDK has yet to accept. A later one never overtakes an earlier one. */
   private readonly unqueued: ChatEntry[] = [];
   private isQueueing: boolean = false;
+  /** The IDs of the received messages whose receipts wait until the log is durable. */
+  private readonly unconfirmedIds = new Set<string>();
+  private saveTimer: ReturnType<typeof setTimeout> | undefined;
 
-  constructor(private readonly session: Session) {
-    this.log = new ChatLog(session);
+  constructor(
+    private readonly session: Session,
+    private readonly log: ChatLog,
+  ) {
     for (const entry of this.log.entries.values()) this.renderEntry(entry);
     this.resendPending();
   }
@@ -44,8 +49,26 @@ class Chat {
     const known = this.log.entries.get(id);
     if (topic === RECEIPT_TOPIC && known?.state === "pending") this.setEntry({ ...known, state: "delivered" });
     if (topic !== MESSAGE_TOPIC) return;
-    if (!known) this.setEntry({ id, text: text.slice(id.length + 1), state: "received" });
-    this.session.sendMessage(RECEIPT_TOPIC, id).catch(console.warn);
+    this.unconfirmedIds.add(id);
+    if (known) void this.saveLog();
+    else this.setEntry({ id, text: text.slice(id.length + 1), state: "received" });
+  }
+
+  private async saveLog(): Promise<void> {
+    const ids = [...this.unconfirmedIds];
+    try {
+      await this.log.saveEntries();
+    } catch (error: unknown) {
+      console.warn(`cannot store the chat: ${String(error)}`);
+      setText("#chat-notice", STORAGE_NOTICE);
+      clearTimeout(this.saveTimer);
+      this.saveTimer = setTimeout((): void => void this.saveLog(), RETRY_INTERVAL_MS);
+      return;
+    }
+    if (findElement("#chat-notice").textContent === STORAGE_NOTICE) setText("#chat-notice", "");
+    for (const id of ids) {
+      if (this.unconfirmedIds.delete(id)) this.session.sendMessage(RECEIPT_TOPIC, id).catch(console.warn);
+    }
   }
 
   private async queueEntries(): Promise<void> {
@@ -63,8 +86,8 @@ class Chat {
   }
 
   private setEntry(entry: ChatEntry): void {
-    const isStored = this.log.setEntry(entry);
-    if (!isStored) setText("#chat-notice", "This browser's storage is full, so closing the page loses new messages.");
+    this.log.entries.set(entry.id, entry);
+    void this.saveLog();
     const row = this.renderEntry(entry);
     row.toggleAttribute("data-recent", true);
     setTimeout((): void => row.removeAttribute("data-recent"), RECENT_DURATION_MS);
@@ -92,8 +115,10 @@ function submitText(chat: Chat, input: HTMLTextAreaElement): void {
   if (text) chat.sendText(text);
 }
 
-export function showChat(session: Session): void {
-  const chat = new Chat(session);
+export async function showChat(session: Session): Promise<void> {
+  const log = new ChatLog(session);
+  await log.restoreEntries().catch(console.warn);
+  const chat = new Chat(session, log);
   const input = findElement("#chat-text") as HTMLTextAreaElement;
   const list = findElement("#messages");
   const scrollToEnd = (): void => void (list.scrollTop = list.scrollHeight);

@@ -55,8 +55,9 @@ async function downloadCopy(request: DownloadRequest): Promise<DownloadOutcome> 
 }
 
 async function findWorker(): Promise<ServiceWorker | null | undefined> {
-  // A private window may have no service workers.
-  return "serviceWorker" in navigator ? (await navigator.serviceWorker.getRegistration())?.active : undefined;
+  // A private window may have no service workers, and Chromium disables them for a while after a power loss.
+  if (!("serviceWorker" in navigator)) return undefined;
+  return (await navigator.serviceWorker.getRegistration().catch((): undefined => undefined))?.active;
 }
 
 async function buildRequest(files: StoredFile[]): Promise<DownloadRequest> {
@@ -77,7 +78,7 @@ async function buildRequest(files: StoredFile[]): Promise<DownloadRequest> {
 export function downloadFiles(files: StoredFile[]): Promise<DownloadOutcome> {
   const transferIds = files.map(({ transferId }: StoredFile): string => transferId);
   return runAsDownload(transferIds, async (): Promise<DownloadOutcome> => {
-    for (const file of files) setStoredFileEvictable(file, false);
+    for (const file of files) setStoredFileEvictable(file, false).catch(console.warn);
     const [request, worker] = await Promise.all([buildRequest(files), findWorker()]);
     return (worker && (await streamThroughWorker(worker, request))) ?? downloadCopy(request);
   });

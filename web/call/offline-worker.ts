@@ -6,7 +6,7 @@ import { prepareDownload, takeDownloadResponse } from "./download-service.js";
 
 const CACHE_NAME = "galewright-call-page";
 /** The engine is left out, because its 5 MB would count against the quota of files. */
-const ASSET_PATHS: string[] = ["./", "call.css", "call.js", "index.js"];
+const ASSET_PATHS: string[] = ["./", "call.css", "call.js", "index.js", "storage-worker.js"];
 /** How long the server may take to start answering before the copy is used. */
 const RESPONSE_TIMEOUT_MS = 4000;
 /** After a failure, the rest of that page load uses the copy at once, which also keeps its files of one version. */
@@ -24,8 +24,10 @@ async function fetchAndStore(event: FetchEvent, cache: Cache, url: string): Prom
 }
 
 async function loadAsset(event: FetchEvent, url: string): Promise<Response> {
-  const cache = await caches.open(CACHE_NAME);
-  const copy = await cache.match(url);
+  // A full disk can break the cache.
+  const cache = await caches.open(CACHE_NAME).catch((): undefined => undefined);
+  if (!cache) return fetch(event.request);
+  const copy = await cache.match(url).catch((): undefined => undefined);
   if (!copy) return fetchAndStore(event, cache, url);
   const update = fetchAndStore(event, cache, url).catch((): undefined => undefined);
   event.waitUntil(update);

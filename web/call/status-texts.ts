@@ -16,6 +16,8 @@ export const STATUS_NAMES: Record<Status["status"], string> = {
 const NEW_LINK = "Ask for a new link.";
 const RECONNECTING = "Reconnecting automatically. Keep this page open.";
 const BETTER_SIGNAL = "If this lasts, move to a better signal or press Check network.";
+export const STORAGE_FULL =
+  "This browser's storage is full, so files are waiting. Delete files kept here, or free space on this device.";
 
 export type LinkProblem = Exclude<TokenStatus, "valid" | "unknown"> | "missing" | "damaged";
 
@@ -80,7 +82,7 @@ export function describeReason({ status, reason, detail }: Status, context: Call
     signaling_unreachable: "The service cannot be reached. Check Wi-Fi or mobile data, or press Check network.",
     registry_unavailable: "The service has a fault. Keep this page open; the call and files continue when it is back.",
     storage_backpressure: context.isStorageFull
-      ? "This browser's storage is full, so files are waiting. Delete files kept here, or free space on this device."
+      ? STORAGE_FULL
       : `Files are waiting to be stored. If this lasts, the ${other}'s storage is full: ask them to free space.`,
     user_paused: context.isPausedLocally
       ? "You paused the video. Press Resume video."

@@ -7,7 +7,14 @@ import {
   type Transfer,
 } from "../src/index.js";
 import { findElement, setText } from "./dom.js";
-import { describeReason, describeSound, getOtherName, LINK_PROBLEMS, STATUS_NAMES } from "./status-texts.js";
+import {
+  describeReason,
+  describeSound,
+  getOtherName,
+  LINK_PROBLEMS,
+  STATUS_NAMES,
+  STORAGE_FULL,
+} from "./status-texts.js";
 
 /** A picture of this age is marked frozen, whatever the status. It equals the engine's video timeout. */
 const FROZEN_AGE_MS = 1000;
@@ -61,6 +68,7 @@ export function showStatus(session: Session): void {
   let changedAt = 0;
   let isClosed = false;
   const finalizingIds = new Set<string>();
+  const receivingIds = new Set<string>();
   const renderOverlay = (): void => {
     const { role, status, settings } = session;
     // The page closes a session only to show a problem of its link.
@@ -68,6 +76,9 @@ export function showStatus(session: Session): void {
     const isEndPending = (status.reason === "user_left" || status.reason === "operator_ended") && !isClosed;
     const isStorageFull = performance.now() - storageFullAt < STORAGE_FULL_HOLD_MS;
     setText("#status", isEndPending ? "Ending" : STATUS_NAMES[status.status]);
+    // A problem of the picture or the sound takes precedence in the status.
+    const isStorageHidden = isStorageFull && receivingIds.size > 0 && status.reason !== "storage_backpressure";
+    setText("#storage-notice", isStorageHidden ? STORAGE_FULL : "");
     if (isEndPending) {
       const cause =
         finalizingIds.size > 0
@@ -94,7 +105,9 @@ export function showStatus(session: Session): void {
     setText("#detail", [`Call ${session.sessionId}`, status, reason, detail].filter(Boolean).join(" · "));
     renderOverlay();
   });
-  session.on("transfer", ({ id, state }: Transfer): void => {
+  session.on("transfer", ({ id, state, outgoing }: Transfer): void => {
+    if (state === "active" && !outgoing) receivingIds.add(id);
+    else receivingIds.delete(id);
     if (state === "finalizing") finalizingIds.add(id);
     else finalizingIds.delete(id);
   });

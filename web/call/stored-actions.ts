@@ -8,8 +8,8 @@ import { isPhoto, openPhoto } from "./photo-view.js";
 
 const DOWNLOAD_NOTES: Record<DownloadOutcome | "running" | "evictable", string> = {
   running: "Downloading.",
-  finished:
-    "Downloaded, unless you cancelled the browser's dialog. Press Mark as saved once you see it in your downloads.",
+  // The browser has read every byte, but a page cannot see whether it could write them.
+  finished: "Its download has started. Press Mark as saved once it is complete in your downloads.",
   evictable: "Marked as saved, so this copy is deleted when space runs out.",
   interrupted: "The download did not finish.",
   started: "Its download has started. Check your downloads before you delete this copy.",
@@ -60,12 +60,12 @@ export class StoredActions {
     if (first && !suffix && isPhoto(first)) actions.View = (): Promise<void> => openPhoto(first);
     actions[`Download${suffix}`] = (): Promise<void> => this.startDownload(files);
     if (!this.isDownloading(files)) actions[`Delete${suffix}`] = (): Promise<void> => deleteFiles(files);
-    const setEvictable = (isAllowed: boolean): void =>
-      files.forEach((file: StoredFile): void => setStoredFileEvictable(file, isAllowed));
+    const setEvictable = (isAllowed: boolean): Promise<unknown> =>
+      Promise.all(files.map((file: StoredFile): Promise<void> => setStoredFileEvictable(file, isAllowed)));
     // Only the user knows whether a download was saved: a browser reads a small file before its dialog is answered.
     if (this.isDownloaded(files) && !files.every(isEvictable))
-      actions["Mark as saved"] = (): void => setEvictable(true);
-    if (files.some(isEvictable)) actions[`Keep${suffix}`] = (): void => setEvictable(false);
+      actions["Mark as saved"] = (): Promise<unknown> => setEvictable(true);
+    if (files.some(isEvictable)) actions[`Keep${suffix}`] = (): Promise<unknown> => setEvictable(false);
     return actions;
   }
 

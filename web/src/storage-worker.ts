@@ -4,3 +4,5 @@ import { expose } from "comlink";
 import { SessionStore } from "./storage/session-store.js";
 
 self.onmessage = (event: MessageEvent<MessagePort>): void => expose(new SessionStore(), event.data);
+// See waitForWorker.
+self.postMessage(null);

@@ -98,7 +98,7 @@ export class WorkerSession implements Session {
     this.video.handleEngineStarted((listener: Listener<"settings">): void => void this.on("settings", listener));
     this.on("settings", this.audio.applySettings.bind(this.audio));
     this.audio.startChecks(this.video.players, this.driver.audio.setDeviceState);
-    this.files.reportInterruptedImports();
+    await this.files.reportInterruptedImports();
   }
 
   get sessionId(): string {

@@ -1,6 +1,6 @@
 // A private window or a privacy setting can deny each kind of storage. A call needs none of them; files need all.
 
-import { ignoreQuotaError } from "./errors.js";
+import { hasName, ignoreQuotaError } from "./errors.js";
 
 /** internal/peer/browser/wasm recognizes this error by its name, and fails the transfer at once. */
 export class StorageDeniedError extends Error {
@@ -25,7 +25,7 @@ async function findDenial(
   }
 }
 
-export function describeDenial(interfaceName: string, cause: unknown): StorageDeniedError {
+function describeDenial(interfaceName: string, cause: unknown): StorageDeniedError {
   return new StorageDeniedError(
     `the browser denies ${interfaceName}, as in a private window or with site data blocked (${String(cause)})`,
   );
@@ -39,6 +39,17 @@ export function findLockDenial(): Promise<StorageDeniedError | undefined> {
 export async function findFileDenial(): Promise<StorageDeniedError | undefined> {
   const accessFileSystem = (): Promise<unknown> => navigator.storage.getDirectory().catch(ignoreQuotaError);
   return (await findDenial("the origin private file system", accessFileSystem)) ?? findLockDenial();
+}
+
+/** Returns a StorageDeniedError if a setting kept IndexedDB from opening, and otherwise `cause`, as on a full disk. */
+export async function classifyOpenError(cause: unknown): Promise<unknown> {
+  // Chromium reports both blocked site data and an I/O error as UnknownError, but the setting also denies Web Locks.
+  const isDenied = !(cause instanceof DOMException) || hasName(cause, "SecurityError") || (await findLockDenial());
+  return isDenied ? describeDenial("IndexedDB", cause) : cause;
+}
+
+export function ignoreDenial(error: unknown): undefined {
+  if (!(error instanceof StorageDeniedError)) throw error;
 }
 
 /** Runs `use` under the Web Lock `name`. Without Web Locks, tabs share no storage that it would protect. */

@@ -1,4 +1,4 @@
-function hasName(error: unknown, name: string): boolean {
+export function hasName(error: unknown, name: string): boolean {
   return error instanceof Error && error.name === name;
 }
 
@@ -10,6 +10,11 @@ export function ignoreQuotaError(error: unknown): void {
   if (!isQuotaError(error)) throw error;
 }
 
+/** Browsers report a full disk under many names, so this rethrows only the error that fences a replaced instance. */
+export function ignoreStorageFailure(error: unknown): void {
+  if (hasName(error, "ReplacedError")) throw error;
+}
+
 /** Resolves with undefined if the file or directory is missing. Another tab can delete one at any time. */
 export async function ignoreMissing<Result>(operation: Promise<Result>): Promise<Result | undefined> {
   try {
@@ -18,4 +23,21 @@ export async function ignoreMissing<Result>(operation: Promise<Result>): Promise
     if (hasName(error, "NotFoundError")) return undefined;
     throw error;
   }
+}
+
+/** Returns a rejection handler that only logs that `action` failed. */
+export function logFailure(action: string): (error: unknown) => undefined {
+  return (error: unknown): undefined => {
+    console.warn(`galewright: cannot ${action}: ${String(error)}`);
+  };
+}
+
+/** Returns a function whose calls share one run of `operation`, unless that run has failed. */
+export function cacheUntilFailure(operation: () => Promise<void>): () => Promise<void> {
+  let result: Promise<void> | undefined;
+  return (): Promise<void> =>
+    (result ??= operation().catch((error: unknown): never => {
+      result = undefined;
+      throw error;
+    }));
 }

@@ -1,29 +1,37 @@
 // Deletes the received files that the application has marked evictable. It runs on the page's thread.
 
+import { getMarkTime } from "./eviction-marks.js";
 import { STORAGE_NAME } from "./layout.js";
-import { deleteStoredFile, getMarkTime, listStoredSessions } from "./stored-files.js";
+import { deleteStoredFile, listStoredSessions } from "./stored-files.js";
 import type { StoredFile, StoredSession } from "./types.js";
 
 /** A page cannot observe the end of a download, so eviction waits for the time that a slow disk needs for a copy. */
 const DOWNLOAD_START_MS = 10_000;
 const DOWNLOAD_BYTES_PER_MS = 5000;
 
-function getEvictableTime(file: StoredFile): number {
-  return (getMarkTime(file) ?? Infinity) + DOWNLOAD_START_MS + file.size / DOWNLOAD_BYTES_PER_MS;
+interface Candidate {
+  file: StoredFile;
+  evictableTime: number;
 }
 
-/** Deletes evictable files, oldest mark first, until `neededSize` bytes are free. Returns whether it deleted any. */
-export async function evictFiles(neededSize: number): Promise<boolean> {
-  return navigator.locks.request(`${STORAGE_NAME}/eviction`, async (): Promise<boolean> => {
-    const candidates = (await listStoredSessions())
-      .flatMap(({ files }: StoredSession): StoredFile[] => files)
-      .filter((file: StoredFile): boolean => getEvictableTime(file) <= Date.now())
-      .sort((first: StoredFile, second: StoredFile): number => getEvictableTime(first) - getEvictableTime(second));
+async function getEvictableTime(file: StoredFile): Promise<number> {
+  return ((await getMarkTime(file)) ?? Infinity) + DOWNLOAD_START_MS + file.size / DOWNLOAD_BYTES_PER_MS;
+}
+
+/** Deletes evictable files, oldest mark first, until `neededSize` bytes are free. */
+export async function evictFiles(neededSize: number): Promise<void> {
+  await navigator.locks.request(`${STORAGE_NAME}/eviction`, async (): Promise<void> => {
+    const candidates: Candidate[] = [];
+    for (const file of (await listStoredSessions()).flatMap(({ files }: StoredSession): StoredFile[] => files)) {
+      if (file.evictable) candidates.push({ file, evictableTime: await getEvictableTime(file) });
+    }
+    candidates.sort((first: Candidate, second: Candidate): number => first.evictableTime - second.evictableTime);
     let freedSize = 0;
-    for (const file of candidates) {
+    for (const { file } of candidates) {
+      // The mark is read again, because the user may have removed it meanwhile.
+      if ((await getEvictableTime(file)) > Date.now()) continue;
       await deleteStoredFile(file);
       if ((freedSize += file.size) >= neededSize) break;
     }
-    return candidates.length > 0;
   });
 }

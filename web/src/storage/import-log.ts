@@ -1,4 +1,6 @@
-import { getKeyValueStore, listKeys } from "./key-value.js";
+import { listDurableItems, removeDurableItem, removeItemsByPrefix, saveDurableItem } from "./durable-items.js";
+import { logFailure } from "./errors.js";
+import { getKeyValueStore, listKeys, trySetItem } from "./key-value.js";
 import { STORAGE_NAME } from "./layout.js";
 
 /** A file that was passed to sendFile, but whose transfer is not yet stored. */
@@ -9,8 +11,9 @@ export interface PendingImport {
 }
 
 /**
- * The pending imports of one session and role. They are in localStorage, whose writes are synchronous, so that even
- * a reload in the same task finds them, and whose quota is separate from that of files.
+ * The pending imports of one session and role. Until IndexedDB has one, it is in localStorage, whose writes are
+ * synchronous, so that even a reload in the same task finds it, and whose quota is separate from that of files.
+ * No method rejects, because a failure of this log must not prevent a call or a transfer.
  */
 export class ImportLog {
   private readonly store = getKeyValueStore();
@@ -20,25 +23,27 @@ export class ImportLog {
     this.prefix = `${STORAGE_NAME}/${key}/import/`;
   }
 
-  listImports(): PendingImport[] {
-    return listKeys(this.store, this.prefix).map(
-      (itemKey: string): PendingImport => JSON.parse(this.store.getItem(itemKey) ?? "") as PendingImport,
+  async listImports(): Promise<PendingImport[]> {
+    const items = new Map(await listDurableItems(this.prefix).catch(logFailure("list the pending imports")));
+    for (const itemKey of listKeys(this.store, this.prefix)) items.set(itemKey, this.store.getItem(itemKey) ?? "");
+    return [...items.values()].map((text: string): PendingImport => JSON.parse(text) as PendingImport);
+  }
+
+  addImport(pending: PendingImport): Promise<void> {
+    const [itemKey, text] = [this.prefix + pending.id, JSON.stringify(pending)];
+    trySetItem(itemKey, text);
+    return saveDurableItem(itemKey, text).then(
+      (): void => this.store.removeItem(itemKey),
+      logFailure(`record the import of "${pending.name}"`),
     );
   }
 
-  addImport(pending: PendingImport): void {
-    try {
-      this.store.setItem(this.prefix + pending.id, JSON.stringify(pending));
-    } catch (error: unknown) {
-      console.warn(`galewright: cannot record the import of "${pending.name}":`, error);
-    }
-  }
-
-  removeImport(id: string): void {
+  removeImport(id: string): Promise<void> {
     this.store.removeItem(this.prefix + id);
+    return removeDurableItem(this.prefix + id).catch(logFailure(`remove the import of transfer ${id}`));
   }
 
-  removeAllImports(): void {
-    for (const { id } of this.listImports()) this.removeImport(id);
+  removeAllImports(): Promise<void> {
+    return removeItemsByPrefix(this.prefix).catch(logFailure("remove the pending imports"));
   }
 }

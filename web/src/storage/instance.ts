@@ -1,78 +1,104 @@
-import { openDB, type IDBPDatabase } from "idb";
-import { describeDenial, StorageDeniedError } from "./availability.js";
-import { ignoreQuotaError } from "./errors.js";
-import { STORAGE_NAME } from "./layout.js";
+import type { DBSchema, IDBPDatabase } from "idb";
+import { ignoreDenial, StorageDeniedError } from "./availability.js";
+import { Database, type WriteTransaction } from "./database.js";
+import { ignoreQuotaError, ignoreStorageFailure, logFailure } from "./errors.js";
+import { classifyEntries, openSessionDirectory, STORAGE_NAME } from "./layout.js";
+import {
+  loadRecordCopy,
+  removeRecordCopy,
+  saveRecordCopy,
+  type InstanceRecord,
+  type VersionedState,
+} from "./record-copy.js";
+
+export type { InstanceRecord, VersionedState };
 
 const TABLE = "instances";
 
-export interface VersionedState {
-  state: Uint8Array;
-  /** Rises with each state of a session and role. Version 0.1 did not store it. */
-  stateVersion?: number;
+interface Schema extends DBSchema {
+  [TABLE]: { key: string; value: InstanceRecord };
 }
+type Connection = IDBPDatabase<Schema>;
+type Transaction = WriteTransaction<Schema>;
 
-/** What IndexedDB holds for one session and role. */
-export interface InstanceRecord extends VersionedState {
-  storeId: string;
-  /** Identifies the newest instance, which alone may write. */
-  startCount: number;
-  /** When the newest instance started, in milliseconds since 1970. Version 0.1 did not store it. */
-  openedAt?: number;
-}
-
-type Database = IDBPDatabase<{ [TABLE]: { key: string; value: InstanceRecord } }>;
+const database = new Database<Schema>(STORAGE_NAME, (connection: Connection): unknown =>
+  connection.createObjectStore(TABLE),
+);
 
 /** internal/peer/browser/wasm recognizes this error by its name. */
 class ReplacedError extends Error {
   override readonly name: string = "ReplacedError";
 }
 
-async function openDatabase(): Promise<Database | StorageDeniedError> {
-  try {
-    const upgrade = (database: Database): void => void database.createObjectStore(TABLE);
-    return await openDB(STORAGE_NAME, 1, { upgrade });
-  } catch (cause: unknown) {
-    return describeDenial("IndexedDB", cause);
-  }
-}
-
 /** Begins the slow first opening of the database. */
 export async function prepareDatabase(): Promise<void> {
-  const database = await openDatabase();
-  if (!(database instanceof StorageDeniedError)) database.close();
+  await Promise.allSettled([database.useConnection((): void => undefined)]);
 }
 
 export async function deleteInstanceRecord(key: string): Promise<void> {
-  const database = await openDatabase();
-  if (database instanceof StorageDeniedError) return;
-  await database.delete(TABLE, key);
-  database.close();
+  await removeRecordCopy(key);
+  await database
+    .commitDurably((transaction: Transaction): Promise<void> => transaction.objectStore(TABLE).delete(key))
+    .catch(ignoreDenial);
 }
 
 /** Returns `openedAt` for each key. A record without it gets the current time, from which its retention counts. */
 export async function listOpenTimes(): Promise<Map<string, number>> {
-  const database = await openDatabase();
   const times = new Map<string, number>();
-  if (database instanceof StorageDeniedError) return times;
-  const transaction = database.transaction(TABLE, "readwrite");
-  const readRecords = async (): Promise<void> => {
-    for await (const cursor of transaction.store) {
+  const readRecords = async (transaction: Transaction): Promise<void> => {
+    for await (const cursor of transaction.objectStore(TABLE)) {
       const openedAt = cursor.value.openedAt ?? Date.now();
       times.set(cursor.key, openedAt);
       if (cursor.value.openedAt === undefined) await cursor.update({ ...cursor.value, openedAt });
     }
   };
-  await Promise.all([readRecords(), transaction.done]).catch(ignoreQuotaError);
-  database.close();
+  await database.commitDurably(readRecords).catch(ignoreDenial).catch(ignoreQuotaError);
   return times;
+}
+
+function readRecord(key: string): Promise<InstanceRecord | undefined> {
+  return database.useConnection((connection: Connection): Promise<InstanceRecord | undefined> =>
+    connection.get(TABLE, key),
+  );
+}
+
+async function hasUnfinishedTransfers(key: string): Promise<boolean> {
+  const directory = await openSessionDirectory(key).catch((): undefined => undefined);
+  return directory !== undefined && (await classifyEntries(directory)).unfinishedNames.length > 0;
+}
+
+function applyNewerState(record: InstanceRecord, other: VersionedState | undefined): InstanceRecord {
+  const isNewer = other && (other.stateVersion ?? 0) > (record.stateVersion ?? 0);
+  return isNewer ? { ...record, state: other.state, stateVersion: other.stateVersion } : record;
+}
+
+/** Rejects if transfers depend on a record that cannot be read, because a new store ID would fail them. */
+async function loadNewestRecord(key: string): Promise<InstanceRecord | undefined> {
+  const copyRead = loadRecordCopy(key).catch(logFailure(`read the copy of the record of ${key}`));
+  try {
+    const [stored, copy] = await Promise.all([readRecord(key), copyRead]);
+    return stored && copy?.storeId === stored.storeId ? applyNewerState(stored, copy) : (stored ?? copy);
+  } catch (cause: unknown) {
+    if (cause instanceof StorageDeniedError) throw cause;
+    const copy = await copyRead;
+    if (copy || !(await hasUnfinishedTransfers(key))) return copy;
+    throw new Error(`galewright: browser storage is unreadable, as on a full disk (${String(cause)})`, { cause });
+  }
 }
 
 /** One instance's claim on the stored data of a session and role. Without IndexedDB, its record is only in memory. */
 export class Instance {
+  /** Is called when the stored claim has vanished, as it does when the site's data is cleared. */
+  onStorageCleared: () => void = (): void => undefined;
   private isClaimStored: boolean = false;
+  private isReplaced: boolean = false;
+  private newestSave: Promise<void> = Promise.resolve();
+  /** The `stateVersion` that this instance last wrote to the copy in OPFS. */
+  private copiedVersion: number = -1;
+  private isSaveQueued: boolean = false;
 
   private constructor(
-    private readonly database: Database | StorageDeniedError,
+    private readonly denial: StorageDeniedError | undefined,
     private readonly key: string,
     readonly record: InstanceRecord,
   ) {}
@@ -84,8 +110,11 @@ export class Instance {
    * least the time in milliseconds, so that it also exceeds an earlier claim that was never stored.
    */
   static async takeOver(key: string, fallback: VersionedState | undefined): Promise<Instance> {
-    const database = await openDatabase();
-    const stored = database instanceof StorageDeniedError ? undefined : await database.get(TABLE, key);
+    let denial: StorageDeniedError | undefined;
+    const stored = await loadNewestRecord(key).catch((error: unknown): undefined => {
+      ignoreDenial(error);
+      denial = error as StorageDeniedError;
+    });
     const previous: InstanceRecord = stored ?? {
       storeId: crypto.randomUUID(),
       startCount: 0,
@@ -93,35 +122,74 @@ export class Instance {
     };
     const openedAt = Date.now();
     const startCount = Math.max(previous.startCount + 1, openedAt);
-    const newerState = (fallback?.stateVersion ?? 0) > (previous.stateVersion ?? 0) ? fallback : undefined;
-    const instance = new Instance(database, key, { ...previous, ...newerState, startCount, openedAt });
-    await instance.checkOwnership().catch(ignoreQuotaError);
+    const instance = new Instance(denial, key, { ...applyNewerState(previous, fallback), startCount, openedAt });
+    await instance.checkOwnership().catch(ignoreStorageFailure);
     return instance;
   }
 
   /** Returns why the claim cannot be stored, if it cannot. The instance must then not touch any file. */
   getDenial(): StorageDeniedError | undefined {
-    return this.database instanceof StorageDeniedError ? this.database : undefined;
+    return this.denial;
+  }
+
+  /** Fences this instance even if the newer one cannot store its claim. */
+  markReplaced(): void {
+    this.isReplaced = true;
   }
 
   async checkOwnership(): Promise<void> {
-    if (this.database instanceof StorageDeniedError) return;
-    if (this.isClaimStored) this.compareRecord(await this.database.get(TABLE, this.key));
-    else await this.saveRecord();
+    if (this.denial) return;
+    this.throwIfReplaced();
+    if (this.isClaimStored) this.compareRecord(await readRecord(this.key));
+    if (!this.isClaimStored) await this.saveRecord();
   }
 
+  /** The calls that arrive during one write share the next. */
   async saveRecord(): Promise<void> {
-    if (this.database instanceof StorageDeniedError) return;
-    const transaction = this.database.transaction(TABLE, "readwrite", { durability: "strict" });
-    this.compareRecord(await transaction.store.get(this.key));
-    await Promise.all([transaction.store.put(this.record, this.key), transaction.done]);
-    this.isClaimStored = true;
+    if (this.denial) return;
+    const writeRecord = (): Promise<void> => {
+      this.isSaveQueued = false;
+      return this.writeRecord({ ...this.record });
+    };
+    if (!this.isSaveQueued) this.newestSave = this.newestSave.then(writeRecord, writeRecord);
+    this.isSaveQueued = true;
+    await this.newestSave;
+  }
+
+  private async writeRecord(record: InstanceRecord): Promise<void> {
+    try {
+      await database.commitDurably(async (transaction: Transaction): Promise<void> => {
+        this.compareRecord(await transaction.objectStore(TABLE).get(this.key));
+        await transaction.objectStore(TABLE).put(record, this.key);
+      });
+      this.isClaimStored = true;
+    } finally {
+      if (!this.isReplaced) await this.copyRecord(record).catch(logFailure(`copy the record of ${this.key}`));
+    }
+  }
+
+  private async copyRecord(record: InstanceRecord): Promise<void> {
+    if (!this.isCopied(record)) await saveRecordCopy(this.key, record);
+    this.copiedVersion = record.stateVersion ?? 0;
+  }
+
+  isCopied({ stateVersion = 0 }: VersionedState): boolean {
+    return this.copiedVersion >= stateVersion;
+  }
+
+  private throwIfReplaced(): void {
+    if (this.isReplaced) throw new ReplacedError(`a newer instance has opened ${this.key}`);
   }
 
   private compareRecord(stored: InstanceRecord | undefined): void {
+    if (this.isClaimStored && !stored) {
+      [this.isClaimStored, this.copiedVersion] = [false, -1];
+      this.onStorageCleared();
+    }
     const { storeId, startCount } = this.record;
     const isOwn = stored?.storeId === storeId && stored.startCount === startCount;
     const isEarlier = !this.isClaimStored && (stored?.startCount ?? 0) < startCount;
-    if (!isOwn && !isEarlier) throw new ReplacedError(`a newer instance has opened ${this.key}`);
+    if (!isOwn && !isEarlier) this.markReplaced();
+    this.throwIfReplaced();
   }
 }

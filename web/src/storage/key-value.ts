@@ -74,3 +74,12 @@ export function listKeys(store: KeyValueStore, prefix: string): string[] {
     (key: string): boolean => key.startsWith(prefix),
   );
 }
+
+/** Writes to localStorage unless it is full. The caller also stores `value` elsewhere. */
+export function trySetItem(key: string, value: string): void {
+  try {
+    getKeyValueStore().setItem(key, value);
+  } catch (error: unknown) {
+    console.warn(`galewright: cannot write ${key} to localStorage: ${String(error)}`);
+  }
+}

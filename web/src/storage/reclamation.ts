@@ -2,9 +2,9 @@
 
 import { runUnderLock } from "./availability.js";
 import { broadcastChange } from "./changes.js";
+import { removeItemsByPrefix } from "./durable-items.js";
 import { ignoreMissing, ignoreQuotaError, isQuotaError } from "./errors.js";
 import { deleteInstanceRecord, listOpenTimes } from "./instance.js";
-import { getKeyValueStore, listKeys } from "./key-value.js";
 import {
   classifyEntries,
   formatKey,
@@ -16,6 +16,7 @@ import {
   removeSessionDirectory,
   STORAGE_NAME,
 } from "./layout.js";
+import { removeEntry, removeWithLogs } from "./redo-log.js";
 import type { StoredSessionId } from "./types.js";
 
 /** The default session-idle-timeout, after which a transfer cannot resume. It applies when storage is full. */
@@ -34,14 +35,13 @@ export async function deleteUnfinishedTransfers(id: StoredSessionId): Promise<vo
 /** Waits until no instance runs, then deletes the files and the record of `key`. */
 export async function deleteSessionData(key: string): Promise<void> {
   await runUnderLock(getLockName(key), (): Promise<void> => removeSession(key));
-  const store = getKeyValueStore();
-  for (const itemKey of listKeys(store, `${STORAGE_NAME}/${key}/`)) store.removeItem(itemKey);
+  await removeItemsByPrefix(`${STORAGE_NAME}/${key}/`);
   broadcastChange("changed");
 }
 
 async function removeSession(key: string): Promise<void> {
   await deleteInstanceRecord(key);
-  await removeSessionDirectory(key);
+  await removeWithLogs(key, "", (): Promise<void> => removeSessionDirectory(key));
 }
 
 /** Removes the unfinished transfers of `key`, unless it is open or was written after `cutoffTime`. */
@@ -54,7 +54,7 @@ async function removeIfIdle(key: string, cutoffTime: number, onEmpty?: (key: str
     for (const name of unfinishedNames) {
       if (((await readEntry(directory, name))?.lastModified ?? 0) > cutoffTime) return;
     }
-    for (const name of unfinishedNames) await ignoreMissing(directory.removeEntry(name));
+    for (const name of unfinishedNames) await removeEntry(directory, name);
     if (receivedIds.length === 0) await onEmpty?.(key);
   });
 }

@@ -40,7 +40,7 @@ export class SessionFiles {
     state.addListener("status", ({ status, reason }: Status): void => {
       if (status === "ended") stopWatching();
       if (status !== "ended" || !FINAL_REASONS.includes(reason)) return;
-      this.importLog.removeAllImports();
+      void this.importLog.removeAllImports();
       deleteUnfinishedTransfers(parseKey(key)).then(
         (): void => removeFallbackState(key),
         (error: unknown): void => console.warn("galewright: cannot delete unfinished transfers:", error),
@@ -53,10 +53,10 @@ export class SessionFiles {
   }
 
   /** Reports the imports of earlier instances as failed transfers. The engine must have reported its own first. */
-  reportInterruptedImports(): void {
-    for (const { id, name, size } of this.importLog.listImports()) {
+  async reportInterruptedImports(): Promise<void> {
+    for (const { id, name, size } of await this.importLog.listImports()) {
       if (this.state.transfers.has(id)) {
-        this.importLog.removeImport(id);
+        void this.importLog.removeImport(id);
         continue;
       }
       this.state.setTransfer({
@@ -75,8 +75,8 @@ export class SessionFiles {
       throw new TypeError("galewright: file must be a File; wrap a Blob in new File([blob], name)");
     }
     const id = generateTransferId();
-    this.importLog.addImport({ id, name: file.name, size: file.size });
     this.requestPersistence();
+    await this.importLog.addImport({ id, name: file.name, size: file.size });
     try {
       const {
         mimeType = file.type,
@@ -86,11 +86,11 @@ export class SessionFiles {
       await this.offerWithEviction(id, file, { mimeType, directory, metadata, urgent: options.urgent });
     } finally {
       // The tab that took over reports what this one could not finish.
-      if (this.state.status.reason !== "replaced") this.importLog.removeImport(id);
+      if (this.state.status.reason !== "replaced") void this.importLog.removeImport(id);
     }
     for (const { id: earlierId, name, size, failure } of this.state.transfers.values()) {
       if (failure === INTERRUPTED_FAILURE && name === file.name && size === file.size)
-        this.importLog.removeImport(earlierId);
+        void this.importLog.removeImport(earlierId);
     }
     return id;
   }

@@ -1,12 +1,29 @@
 import { transfer } from "comlink";
 import { createSHA256 } from "hash-wasm";
-import { findLockDenial, runUnderLock } from "./availability.js";
+import { findFileDenial, findLockDenial, runUnderLock, type StorageDeniedError } from "./availability.js";
 import { BLOCK_SIZE, readBlocks } from "./blob-reader.js";
 import { broadcastChange } from "./changes.js";
-import { ignoreMissing, ignoreQuotaError } from "./errors.js";
+import { cacheUntilFailure, ignoreMissing, ignoreStorageFailure, logFailure } from "./errors.js";
 import { Instance, type InstanceRecord, type VersionedState } from "./instance.js";
 import { getLockName, getTakeoverLockName, openSessionDirectory } from "./layout.js";
 import { IDLE_RETENTION_MS, removeIdleSessions, writeWithReclamation } from "./reclamation.js";
+import {
+  deleteExpiredLogs,
+  logCreation,
+  logWrites,
+  removeEntry,
+  replayLostEntries,
+  type LoggedWrite,
+} from "./redo-log.js";
+import { SpaceReserve } from "./space-reserve.js";
+import { isOpen, openSyncHandle, writeFully } from "./sync-handle.js";
+
+const LOG_EXPIRY_INTERVAL_MS = 5000;
+
+/** The copy of an outgoing file holds no saved chunk, and its loss fails the transfer with that reason. */
+function needsRedoLog(name: string): boolean {
+  return !name.endsWith(".source");
+}
 
 /**
  * The stored data of one session and role. It has its own worker, because a flush blocks its thread.
@@ -17,15 +34,20 @@ import { IDLE_RETENTION_MS, removeIdleSessions, writeWithReclamation } from "./r
 export class SessionStore {
   private key!: string;
   private instance!: Instance;
-  /** Created by the first write, so that a call without files needs no quota. */
+  private denial: StorageDeniedError | undefined;
+  /** Created by the first write. */
   private directory: FileSystemDirectoryHandle | undefined;
   private readonly handles = new Map<string, Promise<FileSystemSyncAccessHandle>>();
-  /** Chromium never settles createSyncAccessHandle if its file handle is garbage collected meanwhile. */
-  private readonly openingFiles = new Set<FileSystemFileHandle>();
+  /** The writes to each entry that its next flush adds to the redo log. */
+  private readonly unloggedWrites = new Map<string, LoggedWrite[]>();
+  private reserve = new SpaceReserve();
   private readonly replacement: PromiseWithResolvers<void> = Promise.withResolvers();
   private newestImport: Promise<unknown> = Promise.resolve();
 
-  /** Must complete before any other method is called. */
+  /** Undoes the effects of a power loss on all sessions. */
+  readonly recoverEntries: () => Promise<void> = cacheUntilFailure(replayLostEntries);
+
+  /** Must complete before any of the following methods is called. */
   async openSession(key: string, fallback: VersionedState | undefined): Promise<InstanceRecord> {
     this.key = key;
     // The outer lock makes the order of start counts equal to the order of steals.
@@ -33,9 +55,18 @@ export class SessionStore {
       if (!(await findLockDenial())) await this.stealLock(getLockName(key));
       this.instance = await Instance.takeOver(key, fallback);
     });
+    this.instance.onStorageCleared = (): void => this.abandonHandles();
+    this.denial = this.instance.getDenial() ?? (await findFileDenial());
     removeIdleSessions(IDLE_RETENTION_MS).catch((error: unknown): void =>
       console.warn("galewright: cannot remove idle sessions:", error),
     );
+    void this.replacement.promise.then((): void => {
+      this.instance.markReplaced();
+      // The newer instance needs the exclusive handles at once, also if this page's thread is blocked or frozen.
+      this.reserve.close();
+      void Promise.allSettled([...this.handles.keys()].map(this.closeFile.bind(this)));
+    });
+    setInterval((): void => void deleteExpiredLogs().catch(logFailure("trim the redo log")), LOG_EXPIRY_INTERVAL_MS);
     return this.instance.record;
   }
 
@@ -44,12 +75,12 @@ export class SessionStore {
     return this.replacement.promise;
   }
 
-  /** Returns false if the browser denies IndexedDB, so that nothing was stored. */
+  /** Returns false if the state is not in both IndexedDB and OPFS, so that the page must store it too. */
   async saveState(state: VersionedState): Promise<boolean> {
     // A repeated write must not overwrite a newer state.
     Object.assign(this.instance.record, state);
-    await writeWithReclamation((): Promise<void> => this.instance.saveRecord());
-    return this.instance.getDenial() === undefined;
+    await this.runWrite((): Promise<void> => this.instance.saveRecord());
+    return this.instance.isCopied(state);
   }
 
   /** Copies `blob` durably and returns its SHA-256. Imports run in order, one at a time, which bounds memory. */
@@ -79,39 +110,65 @@ export class SessionStore {
   }
 
   async writeFile(name: string, offset: number, data: Uint8Array<ArrayBuffer>): Promise<Uint8Array> {
-    await writeWithReclamation(async (): Promise<void> => {
-      const writtenSize = (await this.openFile(name, true)).write(data, { at: offset });
-      // Firefox reports a lack of quota as a short write.
-      if (writtenSize !== data.length) {
-        throw new DOMException(`wrote ${writtenSize} of ${data.length} bytes to ${name}`, "QuotaExceededError");
-      }
+    await this.runWrite(async (): Promise<void> => {
+      const handle = await this.openFile(name, true);
+      this.reserve.requireReserve();
+      if (needsRedoLog(name) && handle.getSize() === 0) await logCreation([this.key, name]);
+      writeFully(handle, data, offset);
     });
+    if (needsRedoLog(name) && data.length > 0) {
+      if (!this.unloggedWrites.has(name)) this.unloggedWrites.set(name, []);
+      this.unloggedWrites.get(name)?.push({ offset, data: data.slice() });
+    }
     return transfer(data, [data.buffer]);
   }
 
   async flushFile(name: string): Promise<void> {
+    // After a failed flush, the caller repeats its writes.
+    const writes = this.unloggedWrites.get(name);
+    this.unloggedWrites.delete(name);
     (await this.openFile(name, false)).flush();
+    if (writes) {
+      await this.runWrite(async (): Promise<void> => {
+        this.reserve.requireReserve();
+        await logWrites([this.key, name], writes);
+      });
+    }
     await this.instance.checkOwnership();
     if (name.endsWith(".published")) broadcastChange("changed");
   }
 
   async closeFile(name: string): Promise<void> {
-    const handle = this.handles.get(name);
+    const opening = this.handles.get(name);
+    if (!opening) return;
+    // The check detects cleared storage.
+    const [handle] = await Promise.allSettled([opening, this.instance.checkOwnership()]);
+    if (this.handles.get(name) !== opening) return;
     this.handles.delete(name);
-    (await handle?.catch((): undefined => undefined))?.close();
+    if (handle.status === "fulfilled") handle.value.close();
   }
 
   async removeFile(name: string): Promise<void> {
     await this.closeFile(name);
-    // A lack of quota shows that no newer claim exists, and must not prevent freeing space.
-    await this.instance.checkOwnership().catch(ignoreQuotaError);
+    this.unloggedWrites.delete(name);
+    // Full storage must not prevent freeing space.
+    await this.instance.checkOwnership().catch(ignoreStorageFailure);
     const directory = await ignoreMissing(this.openDirectory(false));
-    if (directory) await ignoreMissing(directory.removeEntry(name));
+    if (directory) await removeEntry(directory, name);
   }
 
   async listFiles(): Promise<string[]> {
     const directory = await ignoreMissing(this.openDirectory(false));
     return directory ? Array.fromAsync(directory.keys()) : [];
+  }
+
+  private runWrite(write: () => Promise<void>): Promise<void> {
+    return writeWithReclamation((): Promise<void> =>
+      write().catch((error: unknown): never => {
+        this.reserve.releaseSpace();
+        throw error;
+      }),
+    );
   }
 
   private async copyBlob(name: string, blob: Blob): Promise<Uint8Array> {
@@ -127,6 +184,13 @@ export class SessionStore {
     }
   }
 
+  /** In Chromium, a handle to a file of cleared storage still accepts writes, and closing it blocks the thread for ever. */
+  private abandonHandles(): void {
+    this.directory = undefined;
+    this.reserve = new SpaceReserve();
+    this.handles.clear();
+  }
+
   /** Holds the lock until the worker ends or another instance steals it. */
   private stealLock(name: string): Promise<void> {
     return new Promise((resolve: () => void): void => {
@@ -139,12 +203,22 @@ export class SessionStore {
   }
 
   private async openDirectory(create: boolean): Promise<FileSystemDirectoryHandle> {
-    const denial = this.instance.getDenial();
+    const { denial } = this;
     if (denial) throw create ? denial : denial.toNotFoundError();
     return (this.directory ??= await openSessionDirectory(this.key, create));
   }
 
-  private openFile(name: string, create: boolean): Promise<FileSystemSyncAccessHandle> {
+  /** Firefox closes every handle when the site's data is cleared. */
+  private async openFile(name: string, create: boolean): Promise<FileSystemSyncAccessHandle> {
+    // The check detects cleared storage, whose directory and reserve are gone.
+    if (create && !this.handles.has(name)) await this.instance.checkOwnership();
+    const handle = await this.getHandle(name, create);
+    if (isOpen(handle)) return handle;
+    await this.closeFile(name);
+    return this.getHandle(name, create);
+  }
+
+  private getHandle(name: string, create: boolean): Promise<FileSystemSyncAccessHandle> {
     let handle = this.handles.get(name);
     if (!handle) {
       this.handles.set(name, (handle = this.acquireHandle(name, create)));
@@ -156,9 +230,10 @@ export class SessionStore {
   }
 
   private async acquireHandle(name: string, create: boolean): Promise<FileSystemSyncAccessHandle> {
+    if (!this.denial && create) await this.reserve.requireFreeSpace();
+    if (!this.denial && needsRedoLog(name)) await writeWithReclamation(this.recoverEntries);
     const file = await (await this.openDirectory(create)).getFileHandle(name, { create });
-    this.openingFiles.add(file);
-    const handle = await file.createSyncAccessHandle().finally((): void => void this.openingFiles.delete(file));
+    const handle = await openSyncHandle(file);
     try {
       await this.instance.checkOwnership();
     } catch (error: unknown) {

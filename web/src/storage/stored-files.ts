@@ -1,8 +1,9 @@
 // Access to received files that needs no session, token or network.
 
 import { broadcastChange } from "./changes.js";
+import { recoverStoredFiles } from "./crash-recovery.js";
 import { ignoreMissing } from "./errors.js";
-import { getKeyValueStore } from "./key-value.js";
+import { getMarkTime, setMark } from "./eviction-marks.js";
 import {
   classifyEntries,
   formatKey,
@@ -12,23 +13,13 @@ import {
   openSessionDirectory,
   parseKey,
   readEntry,
-  STORAGE_NAME,
 } from "./layout.js";
+import { removeEntry } from "./redo-log.js";
 import type { FileDescription, StoredFile, StoredFileId, StoredSession } from "./types.js";
 
 /** Describes a file of which only `name` and `size` are known. */
 export function buildDescription(name: string, size: number): FileDescription {
   return { name, size, directory: "", originalName: "", mimeType: "", metadata: "" };
-}
-
-/** The mark is in localStorage, because it must be writable while the quota of files is exceeded. */
-function getMarkKey(id: StoredFileId): string {
-  return `${STORAGE_NAME}/${formatKey(id)}/evictable/${id.transferId}`;
-}
-
-/** Returns when the file was marked evictable, if it is. */
-export function getMarkTime(id: StoredFileId): number | null {
-  return Number(getKeyValueStore().getItem(getMarkKey(id))) || null;
 }
 
 /** Version 0.1 wrote an empty marker, and a crash can leave a partial one. */
@@ -66,7 +57,7 @@ async function readStoredFile(
     ...description,
     ...id,
     receivedAt: data.lastModified,
-    evictable: getMarkTime(id) !== null,
+    evictable: (await getMarkTime(id)) !== null,
   };
   return { file, data };
 }
@@ -86,11 +77,13 @@ async function readStoredSession(directory: FileSystemDirectoryHandle): Promise<
 
 /** Lists what this browser stores for the page's origin. Each session's files are ordered newest first. */
 export async function listStoredSessions(): Promise<StoredSession[]> {
+  await recoverStoredFiles();
   return Promise.all((await listSessionDirectories()).map(readStoredSession));
 }
 
 /** The result is backed by browser storage, not by memory. Rejects with NotFoundError if the file is missing. */
 export async function openStoredFile(id: StoredFileId): Promise<File> {
+  await recoverStoredFiles();
   const directory = await ignoreMissing(openSessionDirectory(formatKey(id)));
   const stored = directory && (await readStoredFile(directory, id.transferId));
   if (!stored) {
@@ -109,20 +102,23 @@ export async function openStoredFile(id: StoredFileId): Promise<File> {
   return new File([data], file.name, { type: "application/octet-stream" });
 }
 
-/** Allows or forbids the SDK to delete the file when storage is full. Allow it once a copy exists elsewhere. */
-export function setStoredFileEvictable(id: StoredFileId, evictable: boolean): void {
-  if (evictable) getKeyValueStore().setItem(getMarkKey(id), String(Date.now()));
-  else getKeyValueStore().removeItem(getMarkKey(id));
+/**
+ * Allows or forbids the SDK to delete the file when storage is full. Allow it once a copy exists elsewhere.
+ * The change takes effect at once. Once the promise has resolved, no crash makes a file evictable again.
+ */
+export function setStoredFileEvictable(id: StoredFileId, evictable: boolean): Promise<void> {
+  const commit = setMark(id, evictable);
   broadcastChange("changed");
+  return commit;
 }
 
 /** Succeeds if the file is already gone. */
 export async function deleteStoredFile(id: StoredFileId): Promise<void> {
+  await recoverStoredFiles();
   const directory = await ignoreMissing(openSessionDirectory(formatKey(id)));
   if (!directory) return;
   for (const kind of ["data", "digests", "published"] as const) {
-    await ignoreMissing(directory.removeEntry(getEntryName(id.transferId, kind)));
+    await removeEntry(directory, getEntryName(id.transferId, kind));
   }
-  getKeyValueStore().removeItem(getMarkKey(id));
-  broadcastChange("changed");
+  await setStoredFileEvictable(id, false);
 }

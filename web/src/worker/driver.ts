@@ -4,7 +4,7 @@ import { formatNodeUrl } from "../doctor/endpoints.js";
 import { WorkerAudio } from "../media/audio-worker.js";
 import { WorkerVideo } from "../media/worker-video.js";
 import type { Engine, EngineConfig, PageApi, RouteFailure, Setting } from "../engine-module.js";
-import { ignoreQuotaError } from "../storage/errors.js";
+import { ignoreStorageFailure } from "../storage/errors.js";
 import type { InstanceRecord, VersionedState } from "../storage/instance.js";
 import type { SessionStore } from "../storage/session-store.js";
 import type { SendFileOptions } from "../storage/types.js";
@@ -130,7 +130,7 @@ export class EngineDriver {
   }
 
   private async writeState(store: Remote<SessionStore>, state: VersionedState): Promise<void> {
-    const isStored = await store.saveState(state).catch(ignoreQuotaError);
+    const isStored = await store.saveState(state).catch(ignoreStorageFailure);
     if (!isStored) await this.page.saveFallbackState(state);
   }
 

@@ -64,7 +64,7 @@ describe("the call page's files", PARALLEL, (): void => {
         const entry = Buffer.concat([Buffer.from(basename(path)), readFileSync(path)]);
         assert.ok(archive.includes(entry), `the archive lacks ${path}`);
       }
-      await expert.waitForText("31 kB. Downloaded");
+      await expert.waitForText("31 kB. Its download has started. Press Mark as saved");
       await expert.clickButton("Delete all");
       await waitUntil(
         "the files are deleted",
@@ -92,7 +92,7 @@ describe("the call page's files", PARALLEL, (): void => {
             for (const button of buttons) button.click();
           });
           await expert.waitForText("Nothing was deleted, because a download is still running");
-          await expert.waitForText(hasWorker ? "Downloaded, unless" : "Its download has started");
+          await expert.waitForText(hasWorker ? "Press Mark as saved" : "Check your downloads");
           await expert.clickButton("Delete");
           await expert.waitForElement("aside:has(#stored[hidden])");
           const path = await expert.waitForDownload();

@@ -2,6 +2,7 @@
 
 import { deleteDB, openDB, type IDBPDatabase } from "idb";
 import * as reclamation from "../../src/storage/reclamation.js";
+import * as redoLog from "../../src/storage/redo-log.js";
 
 /** One session's record and files. Bytes are in Base64. */
 export interface StorageImage {
@@ -12,6 +13,8 @@ export interface StorageImage {
 
 declare global {
   var removeIdleSessions: typeof reclamation.removeIdleSessions;
+  var deleteExpiredLogs: typeof redoLog.deleteExpiredLogs;
+  var countLoggedFlushes: () => Promise<number>;
   var restoreStorage: (image: StorageImage) => Promise<void>;
   /** Returns the names of the files of all sessions. */
   var listStorage: () => Promise<string[]>;
@@ -28,6 +31,9 @@ async function openTopDirectory(): Promise<FileSystemDirectoryHandle> {
 }
 
 globalThis.removeIdleSessions = reclamation.removeIdleSessions;
+globalThis.deleteExpiredLogs = redoLog.deleteExpiredLogs;
+globalThis.countLoggedFlushes = async (): Promise<number> =>
+  (await openDB(`${STORAGE_NAME}-redo-log`)).count("flushes");
 
 globalThis.restoreStorage = async ({ key, record, files }: StorageImage): Promise<void> => {
   await deleteDB(STORAGE_NAME);

@@ -18,6 +18,8 @@ export interface LaunchOptions {
   role: Role;
   profileDirectory: string;
   downloadDirectory: string;
+  /** The words to put before the browser's command, inside its namespaces. */
+  commandPrefix?: string[];
   chromiumFlags: string[];
   firefoxPreferences: Record<string, unknown>;
   /** The address of a PulseAudio server. */
@@ -57,13 +59,14 @@ function launchChromium({
   role,
   profileDirectory,
   downloadDirectory,
+  commandPrefix = [],
   chromiumFlags,
   soundServer,
   usesRealMicrophone,
 }: LaunchOptions): Promise<Browser> {
   const deviceFlags = usesRealMicrophone ? [] : ["--use-fake-device-for-media-stream=device-count=3"];
   const executablePath = `${profileDirectory}.sh`;
-  const prefix = network.getCommandPrefix(role).map((word: string): string => `'${word}'`);
+  const prefix = [...network.getCommandPrefix(role), ...commandPrefix].map((word: string): string => `'${word}'`);
   writeFileSync(executablePath, `#!/bin/sh\nexec ${prefix.join(" ")} "\${CHROMIUM:-chromium}" "$@"\n`, { mode: 0o700 });
   return puppeteer.launch({
     executablePath,
@@ -85,6 +88,7 @@ async function launchFirefox({
   role,
   profileDirectory,
   downloadDirectory,
+  commandPrefix = [],
   firefoxPreferences,
   soundServer,
   usesRealMicrophone,
@@ -111,6 +115,7 @@ async function launchFirefox({
     void Promise.allSettled([pipeline(socket.setNoDelay(), bridge.stdin), pipeline(bridge.stdout, socket)]);
   });
   const firefox = network.startProcess(role, [
+    ...commandPrefix,
     ...(soundServer ? ["env", `PULSE_SERVER=${soundServer}`] : []),
     process.env.FIREFOX ?? "firefox-esr",
     "--headless",

@@ -110,6 +110,17 @@ export class CallPage {
     await (await this.page.waitForSelector("input#files:enabled"))?.uploadFile(...paths);
   }
 
+  /** Selects files of zeros, which need neither disk space nor memory. `sizes` has the megabytes for each name. */
+  async selectGeneratedFiles(sizes: Record<string, number>): Promise<void> {
+    const selectFiles = (input: HTMLInputElement, entries: [string, number][]): void => {
+      const chosen = new DataTransfer();
+      const block = new Blob([new Uint8Array(1e6)]);
+      for (const [name, blockCount] of entries) chosen.items.add(new File(Array<Blob>(blockCount).fill(block), name));
+      Object.assign(input, { files: chosen.files }).dispatchEvent(new Event("change"));
+    };
+    await (await this.page.waitForSelector("input#files:enabled"))?.evaluate(selectFiles, Object.entries(sizes));
+  }
+
   waitForTransfer(name: string, state: Transfer["state"]): Promise<void> {
     return this.waitForElement(selectTransfer(name, state));
   }

@@ -9,6 +9,7 @@ import type { Role } from "../../src/index.js";
 import { launchBrowser, type BrowserName } from "./browsers.js";
 import { Cluster } from "./cluster.js";
 import { Network, type NetworkOptions } from "./network.js";
+import { waitUntil } from "./process.js";
 import { restrictToSafariInterfaces } from "./safari-interfaces.js";
 import { SoundCard } from "./sound-card.js";
 
@@ -73,6 +74,8 @@ export class Environment {
   readonly logLines: string[] = [];
   /** Holds the card of each of `soundCardRoles` once its browser has started. */
   readonly soundCards = new Map<Role, SoundCard>();
+  /** The words to put before the command of each role's browser. */
+  readonly browserPrefixes = new Map<Role, string[]>();
   private readonly browsers = new Map<Role, Promise<Browser>>();
 
   private constructor(private readonly options: EnvironmentOptions) {
@@ -119,6 +122,20 @@ export class Environment {
     return join(this.directory, `downloads-${role}`);
   }
 
+  getProfileDirectory(role: Role): string {
+    return join(this.directory, `profile-${role}`);
+  }
+
+  /** Kills every process of the device of `role`. Its next tab starts the browser again, with the same profile. */
+  async killBrowser(role: Role): Promise<void> {
+    await waitUntil(`the processes of ${role} have exited`, async (): Promise<boolean> => {
+      await this.network.killProcesses(role);
+      return (await this.network.listProcessIds(role)).length === 0;
+    });
+    await (await this.browsers.get(role))?.disconnect();
+    this.browsers.delete(role);
+  }
+
   /** Opens a tab in the browser of `role`, which hides that browser's other tabs. */
   async openTab(role: Role, url: string): Promise<Page> {
     const browser = this.browsers.get(role) ?? this.startBrowser(role);
@@ -157,7 +174,8 @@ export class Environment {
     return launchBrowser(name, {
       network: this.network,
       role,
-      profileDirectory: join(this.directory, `profile-${role}`),
+      profileDirectory: this.getProfileDirectory(role),
+      commandPrefix: this.browserPrefixes.get(role),
       downloadDirectory: this.getDownloadDirectory(role),
       chromiumFlags: [
         `--ignore-certificate-errors-spki-list=${this.cluster.listKeyDigests().join()}`,

@@ -71,16 +71,20 @@ export class Namespaces {
     return [...processIds];
   }
 
+  async killProcesses(host: Host): Promise<void> {
+    for (const processId of await this.listProcessIds(host)) {
+      try {
+        process.kill(processId, "SIGKILL");
+      } catch {
+        // It ended with its parent.
+      }
+    }
+  }
+
   /** Kills every process in the namespaces and deletes them. */
   async close(): Promise<void> {
     const deleteNamespace = async (host: Host): Promise<void> => {
-      for (const processId of await this.listProcessIds(host)) {
-        try {
-          process.kill(processId, "SIGKILL");
-        } catch {
-          // It ended with its parent.
-        }
-      }
+      await this.killProcesses(host);
       await runIp("netns", "delete", this.getNamespace(host));
     };
     await Promise.allSettled(HOSTS.map(deleteNamespace));

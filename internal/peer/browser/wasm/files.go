@@ -5,6 +5,8 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"strconv"
 	"strings"
 	"syscall/js"
@@ -34,6 +36,15 @@ func parseTransferID(text string) (wire.TransferID, error) {
 		return 0, fmt.Errorf("galewright: transfer ID %q is not a decimal number", text)
 	}
 	return wire.TransferID(id), nil
+}
+
+// openSource fails the transfer of a missing copy at once, because cleared browser storage does not return.
+func (p *peer) openSource(id wire.TransferID) (io.ReaderAt, error) {
+	source, err := p.files.OpenSource(id)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, transfer.ErrSourceMissing
+	}
+	return source, err
 }
 
 // removeSource ignores errors, because the next instance tries again.

@@ -34,7 +34,7 @@ func newPeer(config, host, storage js.Value) (*peer, error) {
 	if p.engine, err = engine.New(getTime(), p.importConfig(config), p); err != nil {
 		return nil, err
 	}
-	p.executor = transferio.NewExecutor(p.files, p.files.OpenSource)
+	p.executor = transferio.NewExecutor(p.files, p.openSource)
 	for _, id := range sources {
 		if p.engine.FindOutgoingFile(id) == nil {
 			go p.removeSource(id)

@@ -1,0 +1,28 @@
+# A full disk stopped a browser's files for good
+
+**Found by** an independent model tester. The project's tests had only lowered the quota, which browsers handle far better.
+
+**Symptom.** The receiver's disk was full for 20 s. Afterwards no file moved until a reload. A reload during those seconds
+failed the transfers with "you moved to another device" in Chromium, and stopped them for good in Firefox.
+
+**Causes and fixes.**
+
+| Cause | Fix |
+|---|---|
+| Chromium closes its IndexedDB connections after a failed write, and the SDK never reconnected | `Database` reconnects after any error |
+| Any error of opening IndexedDB counted as denied storage, so the instance took a new store ID | Only a setting counts as a denial. The record has a copy in OPFS, which a full disk can still read and overwrite. Without either, `connect` rejects while transfers are unfinished |
+| Only `QuotaExceededError` sent the engine's state to the fallback | Every storage error does |
+| The browsers' index of OPFS does not survive a failed write | `SpaceReserve` opens no entry for writing without free space, and releases 768 KiB at the first failure |
+| A problem of the sound hid "storage is full" on the page | The page has a separate notice |
+
+**Failed attempts.** The first three fixes repaired only the run without a reload. With one, the retries of 20 waiting files kept creating
+entries on the full disk. Chromium's browser process then crashed after a failed `UpdateModificationTime`, and its source also
+deletes all of OPFS when a repair fails. Firefox answered every later open with `UnknownError`; the reason inside Firefox was not found.
+The first reserve did not help Firefox, because the repeated write of the redo log took the released space. Deleting a record's copy that
+could not be updated was also wrong, since that happens just when it is needed.
+
+**Cost.** 1 MiB of quota for an origin that has handled a file, about 8 KiB for each session, and a second sync for each write of the
+state. Another program that keeps filling the disk can still take the released space.
+
+**Tests.** "keeps its call and its transfers through a full disk and a reload" in `web/test/browser/durability.test.ts`, for both browsers,
+on a real ext4.

@@ -1,0 +1,23 @@
+# A killed browser lost chat, selected files and Keep
+
+**Found by** an independent model tester.
+
+**Symptom.** After Chromium was killed, the receiver had 5 of 20 delivered chat messages, the sender listed 12 of 200 selected files, and a
+file that the user had kept was evictable again.
+
+**Cause.** All three were in `localStorage`, which Chromium writes to the disk up to a minute late.
+
+**Fix.** They are committed to IndexedDB with strict durability. `localStorage` stays in front, because only it can be written by a closing
+page and beyond the quota.
+
+- A chat receipt waits for the commit, which is repeated while storage is full. Before, it was sent even if storing had failed.
+- A file's copy starts only after its import is recorded. One selection is one transaction.
+- **Keep** is a deletion, which IndexedDB accepts beyond the quota. A mark that is only in `localStorage` counts only for pages that were open
+  when it was set, since an older one may be a mark whose removal was lost. A durable veto was rejected, because it needs quota.
+- A mute or pause with full storage had the same fault. It now also overwrites the record's copy in OPFS. That copy does not exist if storage was
+  full before the session's first start, and no web interface can then write durably.
+
+**Cost.** A receipt waits for one sync. Marks of earlier releases are dropped, which only keeps files. `setStoredFileEvictable` returns a promise.
+
+**Tests.** The three tests on chat and on a killed browser in `web/test/browser/durability.test.ts`. The tester's script for **Keep** now has to press
+**Mark as saved** after the download.

@@ -1,0 +1,140 @@
+// flush() covers the content of an OPFS file, but not its name: Chromium appends names to a log that it never syncs.
+// So the flushed writes to a new entry are also kept in IndexedDB, until the operating system has written that log.
+
+import type { DBSchema, IDBPDatabase } from "idb";
+import { ignoreDenial, runUnderLock } from "./availability.js";
+import { Database, type WriteTransaction } from "./database.js";
+import { ignoreMissing } from "./errors.js";
+import { openSessionDirectory, STORAGE_NAME } from "./layout.js";
+import { useSyncHandle, writeFully } from "./sync-handle.js";
+
+/** Linux writes a dirty page within 35 s by default. The rest allows for a busy disk and for power-saving settings. */
+const WRITEBACK_TIMEOUT_MS = 120_000;
+
+/** The key of a session and role, and the name of an entry in its directory. */
+type EntryPath = [key: string, name: string];
+
+export interface LoggedWrite {
+  offset: number;
+  data: Uint8Array;
+}
+
+interface LoggedEntry {
+  path: EntryPath;
+  /** In milliseconds since 1970. It is null from the start of a replay until its end. */
+  createdAt: number | null;
+}
+
+interface Schema extends DBSchema {
+  entries: { key: EntryPath; value: LoggedEntry };
+  flushes: { key: number; value: { path: EntryPath; writes: LoggedWrite[] }; indexes: { path: EntryPath } };
+}
+type Connection = IDBPDatabase<Schema>;
+type Transaction = WriteTransaction<Schema>;
+
+const LOG_NAME = `${STORAGE_NAME}-redo-log`;
+const database = new Database<Schema>(LOG_NAME, (connection: Connection): void => {
+  connection.createObjectStore("entries", { keyPath: "path" });
+  connection.createObjectStore("flushes", { autoIncrement: true }).createIndex("path", "path");
+});
+
+/** Starts the log of an entry that exists and is still empty. */
+export async function logCreation(path: EntryPath): Promise<void> {
+  await database.commitDurably((transaction: Transaction): Promise<unknown> =>
+    transaction.objectStore("entries").put({ path, createdAt: Date.now() }),
+  );
+}
+
+/** Does nothing once the entry's log has expired. */
+export function logWrites(path: EntryPath, writes: LoggedWrite[]): Promise<void> {
+  return database.commitDurably(async (transaction: Transaction): Promise<void> => {
+    if (await transaction.objectStore("entries").getKey(path))
+      await transaction.objectStore("flushes").add({ path, writes });
+  });
+}
+
+function deleteLogs(queries: (EntryPath | IDBKeyRange)[]): Promise<void> {
+  return database
+    .commitDurably(async (transaction: Transaction): Promise<void> => {
+      const flushes = transaction.objectStore("flushes");
+      for (const query of queries) {
+        const ids = await flushes.index("path").getAllKeys(query);
+        await Promise.all(ids.map((id: number): Promise<void> => flushes.delete(id)));
+        await transaction.objectStore("entries").delete(query);
+      }
+    })
+    .catch(ignoreDenial);
+}
+
+/** Runs `remove`, which deletes the entries of `key` whose names start with `namePrefix`, and prevents their replay. */
+export async function removeWithLogs(key: string, namePrefix: string, remove: () => Promise<unknown>): Promise<void> {
+  const range = IDBKeyRange.bound([key, namePrefix], [key, `${namePrefix}\uffff`]);
+  const [deletion] = await Promise.allSettled([deleteLogs([range])]);
+  await ignoreMissing(remove());
+  // On a full disk, IndexedDB can delete only after the removal has freed space.
+  if (deletion.status === "rejected") await deleteLogs([range]);
+}
+
+/** Deletes an entry of a session's directory and its log. Succeeds if it is missing. */
+export function removeEntry(directory: FileSystemDirectoryHandle, name: string): Promise<void> {
+  return removeWithLogs(directory.name, name, (): Promise<void> => directory.removeEntry(name));
+}
+
+async function listEntries(): Promise<LoggedEntry[]> {
+  const readEntries = (connection: Connection): Promise<LoggedEntry[]> => connection.getAll("entries");
+  return (await database.useConnection(readEntries).catch(ignoreDenial)) ?? [];
+}
+
+async function openEntry([key, name]: EntryPath, create: boolean): Promise<FileSystemFileHandle> {
+  return (await openSessionDirectory(key, create)).getFileHandle(name, { create });
+}
+
+async function isLost({ path, createdAt }: LoggedEntry): Promise<boolean> {
+  return createdAt === null || !(await ignoreMissing(openEntry(path, false)));
+}
+
+export async function listLostEntries(): Promise<EntryPath[]> {
+  const paths: EntryPath[] = [];
+  for (const entry of await listEntries()) if (await isLost(entry)) paths.push(entry.path);
+  return paths;
+}
+
+/** Deletes the log of each entry that has existed for `minAgeMs`. */
+export async function deleteExpiredLogs(minAgeMs: number = WRITEBACK_TIMEOUT_MS): Promise<void> {
+  await runUnderLock(LOG_NAME, async (): Promise<void> => {
+    const paths: EntryPath[] = [];
+    for (const entry of await listEntries()) {
+      if (Date.now() - (entry.createdAt ?? Infinity) >= minAgeMs && !(await isLost(entry))) paths.push(entry.path);
+    }
+    if (paths.length > 0) await deleteLogs(paths);
+  });
+}
+
+/** Returns false if the entry has been deleted. */
+function setCreationTime(path: EntryPath, createdAt: number | null): Promise<boolean> {
+  return database.commitDurably(async (transaction: Transaction): Promise<boolean> => {
+    const entries = transaction.objectStore("entries");
+    return Boolean((await entries.getKey(path)) && (await entries.put({ path, createdAt })));
+  });
+}
+
+function replayWrites(path: EntryPath, handle: FileSystemSyncAccessHandle): Promise<void> {
+  return database.useConnection(async (connection: Connection): Promise<void> => {
+    for (const id of await connection.getAllKeysFromIndex("flushes", "path", path)) {
+      const flush = await connection.get("flushes", id);
+      for (const { offset, data } of flush?.writes ?? []) writeFully(handle, data, offset);
+    }
+    handle.flush();
+  });
+}
+
+/** Creates the entries whose names a power loss has erased. It runs only in a worker. */
+export function replayLostEntries(): Promise<void> {
+  return runUnderLock(LOG_NAME, async (): Promise<void> => {
+    for (const path of await listLostEntries()) {
+      if (!(await setCreationTime(path, null))) continue;
+      await useSyncHandle(await openEntry(path, true), replayWrites.bind(undefined, path));
+      await setCreationTime(path, Date.now());
+    }
+  });
+}
