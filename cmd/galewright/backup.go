@@ -27,6 +27,15 @@ func writeBackupFile(ctx context.Context, client *api.Client, args []string) (ap
 	if err != nil {
 		return manifest, err
 	}
+	if earlier, err := zip.OpenReader(args[0]); err == nil {
+		later, err := zip.NewReader(bytes.NewReader(archive.Bytes()), int64(archive.Len()))
+		if err == nil {
+			err = api.CheckBackupReplacement(earlier, later)
+		}
+		if earlier.Close(); err != nil {
+			return manifest, fmt.Errorf("%s was not replaced: %w", args[0], err)
+		}
+	}
 	return manifest, durablefile.ReplaceFile(args[0], archive.Bytes(), 0o600)
 }
 

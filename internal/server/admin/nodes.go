@@ -19,6 +19,7 @@ import (
 func (s *Server) StartSignaling(config signaling.Config) (*signaling.Node, error) {
 	events := newEventLog(s.config.Logger)
 	config.OnEvent, config.RecordEvents = events.enqueueEvent, s.config.WebhookURL != ""
+	s.acceptConnections()
 	node, err := signaling.Start(config)
 	if err != nil {
 		return nil, err
@@ -69,6 +70,7 @@ func (s *Server) addAPIRoutes(config handler.Config) {
 
 // StartRelay calls [relay.Start] and serves the relay, which the caller must close.
 func (s *Server) StartRelay(config relay.Config) (*relay.Server, error) {
+	s.acceptConnections()
 	server, err := relay.Start(config)
 	if err != nil {
 		return nil, err

@@ -39,6 +39,9 @@ type credentials struct {
 	signer       webhook.Signer
 }
 
+// Validate returns the error that a server would give for these secrets.
+func (s Secrets) Validate() error { return new(Server).ReplaceSecrets(s) }
+
 // ReplaceSecrets swaps all secrets atomically. On error the previous ones stay in use.
 func (s *Server) ReplaceSecrets(secrets Secrets) error {
 	signer, err := webhook.NewSigner(secrets.WebhookSecrets)

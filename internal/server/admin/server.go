@@ -57,9 +57,12 @@ type Config struct {
 type Server struct {
 	config      Config
 	credentials atomic.Pointer[credentials]
-	mux         http.ServeMux
-	httpServer  *http.Server
-	collectors  *prometheus.Registry
+	// mux and checkReadiness are complete once started is closed.
+	mux            http.ServeMux
+	checkReadiness func() error
+	started        chan struct{}
+	httpServer     *http.Server
+	collectors     *prometheus.Registry
 
 	// ctx ends when the server closes, which stops the workers and the pending requests.
 	ctx     context.Context
@@ -74,14 +77,14 @@ func NewServer(config Config) (*Server, error) {
 		return nil, fmt.Errorf("%w: the listener is nil", ErrInvalidConfig)
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	s := &Server{config: config, collectors: prometheus.NewRegistry()}
+	s := &Server{config: config, collectors: prometheus.NewRegistry(), started: make(chan struct{})}
 	if err := errors.Join(validateWebhookURL(config.WebhookURL), s.ReplaceSecrets(config.Secrets)); err != nil {
 		config.Listener.Close()
 		return nil, err
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.httpServer = &http.Server{
-		Handler:        &s.mux,
+		Handler:        s.newRootHandler(),
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   writeTimeout,
 		IdleTimeout:    idleTimeout,
@@ -99,7 +102,30 @@ func validateWebhookURL(text string) error {
 	return nil
 }
 
-// startServing adds the routes that all nodes have, and accepts connections.
+// newRootHandler answers the probes while the node starts, which may wait for its disk. Other requests wait too.
+func (s *Server) newRootHandler() http.Handler {
+	root := http.NewServeMux()
+	root.Handle("GET /livez", newProbeHandler(func() error { return nil }))
+	root.Handle("GET /readyz", newProbeHandler(func() error {
+		select {
+		case <-s.started:
+			return s.checkReadiness()
+		default:
+			return errors.New("the node is starting; if that lasts, its disk may be full")
+		}
+	}))
+	root.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		select {
+		case <-s.started:
+			s.mux.ServeHTTP(writer, request)
+		case <-request.Context().Done():
+			api.NewError(api.CodeUnavailable, "the node has not started").WriteResponse(writer)
+		}
+	})
+	return root
+}
+
+// startServing adds the routes that all nodes have, and releases the requests that wait for the start.
 func (s *Server) startServing(checkReadiness func() error) {
 	s.collectors.MustRegister(
 		collectors.NewGoCollector(),
@@ -111,13 +137,16 @@ func (s *Server) startServing(checkReadiness func() error) {
 		s.collectors.MustRegister(s.config.WriteMetrics)
 	}
 	s.mux.Handle("GET /metrics", promhttp.HandlerFor(s.collectors, promhttp.HandlerOpts{}))
-	s.mux.Handle("GET /livez", newProbeHandler(func() error { return nil }))
-	s.mux.Handle("GET /readyz", newProbeHandler(checkReadiness))
 	for name, serveProfile := range map[string]http.HandlerFunc{
 		"": pprof.Index, "profile": pprof.Profile, "symbol": pprof.Symbol, "trace": pprof.Trace,
 	} {
 		s.mux.Handle("/debug/pprof/"+name, s.requireAccess(accessFull, serveProfile))
 	}
+	s.checkReadiness = checkReadiness
+	close(s.started)
+}
+
+func (s *Server) acceptConnections() {
 	s.workers.Go(func() {
 		err := s.httpServer.Serve(netutil.LimitListener(s.config.Listener, maxConnectionCount))
 		if !errors.Is(err, http.ErrServerClosed) {

@@ -44,7 +44,10 @@ func (c *config) readCredentials() error {
 	if _, err := webhook.NewSigner(secrets.WebhookSecrets); err != nil {
 		return fmt.Errorf("webhook-secret: %w", err)
 	}
-	return nil
+	if c.listenAdmin == "" {
+		return nil
+	}
+	return secrets.Validate()
 }
 
 func (c *config) readIdentity() (err error) {

@@ -162,7 +162,26 @@ func (c *config) validateRelaySettings() error {
 	case (s.listenTLS == "") != (c.tlsCertificatePath == ""):
 		return errors.New("listen-tls and tls-cert must be set together")
 	}
-	return nil
+	server := s.server
+	server.Addresses = s.listAddresses()
+	return relay.ValidateConfig(server)
+}
+
+// listAddresses advertises the loopback address in place of a host name, which only a start resolves.
+func (s *relaySettings) listAddresses() (addresses []relay.Address) {
+	for _, address := range s.listen {
+		addresses = append(addresses, relay.Address{Listen: address})
+	}
+	for index, host := range s.advertise {
+		address, err := netip.ParseAddr(host)
+		if err != nil && s.listen[index].Addr().Is4() {
+			address = netip.MustParseAddr("127.0.0.1")
+		} else if err != nil {
+			address = netip.IPv6Loopback()
+		}
+		addresses[index].Advertised = address
+	}
+	return addresses
 }
 
 func (p *process) runRelay(ctx context.Context) error {
@@ -192,9 +211,7 @@ func (p *process) runRelay(ctx context.Context) error {
 func (p *process) startRelay(ctx context.Context) (*relay.Server, error) {
 	s := p.initial.relay
 	s.server.Logger, s.server.ControlTLS = p.logger, p.buildNodeTLS()
-	for _, address := range s.listen {
-		s.server.Addresses = append(s.server.Addresses, relay.Address{Listen: address})
-	}
+	s.server.Addresses = s.listAddresses()
 	for index, host := range s.advertise {
 		address, err := resolveHost(ctx, host, s.listen[index].Addr())
 		if err != nil {

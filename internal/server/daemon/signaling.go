@@ -209,7 +209,7 @@ func (p *process) runSignaling(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	node, err := p.startSignaling(tokenKeys)
+	node, err := p.startSignaling(ctx, tokenKeys)
 	if err != nil {
 		return err
 	}
@@ -232,7 +232,7 @@ func (p *process) runSignaling(ctx context.Context) error {
 	return node.Shutdown(handoverContext)
 }
 
-func (p *process) startSignaling(tokenKeys *token.KeySet) (*signaling.Node, error) {
+func (p *process) startSignaling(ctx context.Context, tokenKeys *token.KeySet) (*signaling.Node, error) {
 	s := p.initial.signaling
 	s.node.Logger, s.node.Keys, s.node.NodeTLS = p.logger, tokenKeys, p.buildNodeTLS()
 	s.node.ClientListener, s.node.ClientTLS = p.openListener("listen", s.listen, nil), p.buildPublicTLS()
@@ -243,7 +243,31 @@ func (p *process) startSignaling(tokenKeys *token.KeySet) (*signaling.Node, erro
 		return nil, err
 	}
 	if p.admin == nil {
-		return signaling.Start(s.node)
+		return startUnlessStopped(ctx, signaling.Start, s.node)
 	}
-	return p.admin.StartSignaling(s.node)
+	return startUnlessStopped(ctx, p.admin.StartSignaling, s.node)
+}
+
+// startUnlessStopped abandons a start that still waits for its disk handoverTimeout after ctx has ended. The process must then exit.
+func startUnlessStopped(
+	ctx context.Context, start func(signaling.Config) (*signaling.Node, error), config signaling.Config,
+) (*signaling.Node, error) {
+	var node *signaling.Node
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		node, err = start(config)
+		result <- err
+	}()
+	var timeout <-chan time.Time
+	for stopped := ctx.Done(); ; {
+		select {
+		case err := <-result:
+			return node, err
+		case <-stopped:
+			stopped, timeout = nil, time.After(handoverTimeout)
+		case <-timeout:
+			return nil, errors.New("the node was stopped before its log had opened; its disk may be full")
+		}
+	}
 }

@@ -137,6 +137,12 @@ func (c *Config) applyDefaults() {
 
 func (c *Config) countPorts() int { return int(c.MaxPort) - int(c.MinPort) + 1 }
 
+// ValidateConfig returns the error that [Start] would give for the values of config.
+func ValidateConfig(config Config) error {
+	config.applyDefaults()
+	return config.validate()
+}
+
 func (c *Config) validate() error {
 	switch {
 	case c.ID == "":

@@ -77,6 +77,7 @@ func (t *callTable) deliverResult(result *nodewire.CallResult) {
 func (n *Node) callShard(
 	ctx context.Context, shard replication.ShardID, call *nodewire.Call,
 ) (result *nodewire.CallResult, err error) {
+	call.AcceptsResultChannels = true
 	sendGuardedCall := func(callID uint64, guard *nodewire.CallGuard) {
 		call.Id, call.Shard, call.Guard = callID, uint32(shard), guard
 		(&nodewire.LeaderMessage{Call: call}).Send(n.mesh, n.replication.GetLeader(shard))

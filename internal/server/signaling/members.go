@@ -3,9 +3,11 @@ package signaling
 import (
 	"context"
 	"crypto/rand"
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/server/mesh"
+	"github.com/galewright/galewright/internal/server/replication"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 )
 
@@ -93,10 +95,22 @@ func (n *Node) applyDraining(isDraining bool) error {
 		return err
 	}
 	n.config.Logger.Info("drain state changed", "draining", isDraining)
-	if isDraining {
-		n.callGateway(n.gateway.Shutdown)
-	} else {
-		n.callGateway(n.gateway.CancelShutdown)
-	}
+	n.callGateway(n.updateGatewayShutdown)
 	return nil
+}
+
+// updateGatewayShutdown sends the peers to other nodes during a drain, and once
+// this node is being removed, after which it learns of no leader. It runs in n.gatewayCalls.
+func (n *Node) updateGatewayShutdown() {
+	isShutDown := n.IsDraining() || !slices.ContainsFunc(n.replication.ListMembers(), func(member replication.Member) bool {
+		return member.ID == n.config.ID && !member.Leaving
+	})
+	if isShutDown == n.isGatewayShutDown {
+		return
+	}
+	if n.isGatewayShutDown = isShutDown; isShutDown {
+		n.gateway.Shutdown()
+	} else {
+		n.gateway.CancelShutdown()
+	}
 }

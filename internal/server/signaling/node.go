@@ -59,6 +59,7 @@ type Node struct {
 	socketSemaphore, clusterSemaphore callSemaphore
 	gateway                           *gateway.Gateway
 	saturation                        saturationMonitor
+	isGatewayShutDown                 bool
 
 	// ctx ends when the node closes.
 	ctx       context.Context
@@ -93,6 +94,8 @@ func Start(config Config) (*Node, error) {
 	n.closeOnce = sync.OnceValue(n.closeComponents)
 	n.mesh.Handle(nodewire.LeaderChannel, n.router.HandleLeaderMessage)
 	n.mesh.Handle(nodewire.GatewayChannel, n.router.HandleGatewayMessage)
+	n.mesh.Handle(nodewire.LargeResultChannel, n.router.HandleGatewayMessage)
+	n.mesh.Handle(nodewire.BackupChannel, n.router.HandleGatewayMessage)
 	n.replication.Start()
 	n.workers.Go(n.servePeers)
 	n.workers.Go(n.maintainRelayList)
@@ -198,6 +201,7 @@ func (n *Node) tickGateway() {
 	n.callGateway(func() {
 		n.gateway.SetNodeURLs(urls)
 		n.gateway.SetRegions(regions)
+		n.updateGatewayShutdown()
 		n.gateway.Tick()
 		n.updateSaturation()
 	})

@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"net/http"
 	"time"
+
+	"github.com/galewright/galewright/internal/server/registry"
 )
 
 const manifestName = "manifest.json"
@@ -26,7 +28,7 @@ func formatShardPath(shard int) string { return fmt.Sprintf("/v1/cluster/shards/
 
 // WriteBackup reads one shard after another. The backup holds every commit that preceded the call.
 func (c *Client) WriteBackup(ctx context.Context, output io.Writer) (BackupManifest, error) {
-	cluster, err := c.InspectCluster(ctx)
+	cluster, err := c.inspectThroughMember(ctx)
 	if err != nil {
 		return BackupManifest{}, err
 	}
@@ -45,6 +47,25 @@ func (c *Client) WriteBackup(ctx context.Context, output io.Writer) (BackupManif
 		}
 	}
 	return manifest, archive.Close()
+}
+
+// CheckBackupReplacement returns an error if later is from a new cluster, into which earlier may have yet to be restored.
+func CheckBackupReplacement(earlier, later fs.FS) error {
+	manifest, err := verifyBackup(later)
+	for shard := range manifest.ShardCount {
+		if !hasHeldSessions(later, shard) && hasHeldSessions(earlier, shard) {
+			return NewError(CodeConflict, "shard %d has never held a session in this cluster, unlike in the existing "+
+				"backup; restore that file first, or move it away", shard)
+		}
+	}
+	return err
+}
+
+// hasHeldSessions is false for an unreadable shard. A registry's clock advances only while it has sessions.
+func hasHeldSessions(archive fs.FS, shard int) bool {
+	state := registry.New()
+	snapshot, err := fs.ReadFile(archive, formatShardName(shard))
+	return err == nil && state.Restore(snapshot) == nil && (state.GetClockMs() > 0 || len(state.ListSessionIDs()) > 0)
 }
 
 func writeEntry(archive *zip.Writer, name string, content []byte) error {
@@ -90,7 +111,7 @@ func verifyBackup(archive fs.FS) (manifest BackupManifest, err error) {
 }
 
 func (c *Client) checkRestoreTarget(ctx context.Context, manifest BackupManifest) error {
-	cluster, err := c.InspectCluster(ctx)
+	cluster, err := c.inspectThroughMember(ctx)
 	if err != nil {
 		return err
 	}

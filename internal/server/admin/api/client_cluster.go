@@ -15,6 +15,9 @@ import (
 // clusterPollInterval is short beside the seconds that a change takes.
 const clusterPollInterval = 200 * time.Millisecond
 
+// electionTimeout is how long a command waits for a cluster in which no shard has a leader.
+const electionTimeout = 5 * time.Second
+
 // ParseNodeID parses a decimal node ID. Its error has [CodeInvalidArgument].
 func ParseNodeID(text string) (uint64, error) {
 	id, err := strconv.ParseUint(text, 10, 63)
@@ -29,6 +32,22 @@ func (c *Client) InspectCluster(ctx context.Context) (Cluster, error) {
 	return Call[Cluster](ctx, c, http.MethodGet, "/v1/cluster", nil)
 }
 
+// inspectThroughMember skips the nodes that know no leader. Such a node may have been
+// removed or never accepted, so its members and shard count say nothing about the cluster.
+func (c *Client) inspectThroughMember(ctx context.Context) (Cluster, error) {
+	deadline := time.Now().Add(electionTimeout)
+	for count := 1; ; count++ {
+		cluster, err := c.InspectCluster(ctx)
+		if err != nil || slices.ContainsFunc(cluster.Shards, func(shard Shard) bool { return shard.Leader != 0 }) {
+			return cluster, err
+		}
+		if count > len(c.URLs) && time.Now().After(deadline) || !waitForNextPoll(ctx) {
+			return cluster, NewError(CodeUnavailable, "no node at the admin URLs knows the leader of any shard")
+		}
+		c.preferredIndex.Store((c.preferredIndex.Load() + 1) % int64(len(c.URLs)))
+	}
+}
+
 // AddNode adds a node and waits until it answers and the cluster has rebalanced.
 func (c *Client) AddNode(ctx context.Context, idText string, member Member) (Cluster, error) {
 	id, err := c.changeMember(ctx, http.MethodPut, idText, member)
@@ -39,7 +58,9 @@ func (c *Client) AddNode(ctx context.Context, idText string, member Member) (Clu
 		ctx,
 		fmt.Sprintf("the new member %d answers at %s and holds its replicas", id, member.Address),
 		func(cluster Cluster) bool {
-			return cluster.findNode(id).Reachable && cluster.isSettled()
+			// A node that the registry ignores, as for its shard count, is reachable too.
+			node := cluster.findNode(id)
+			return node.Reachable && (node.Ready || node.ReplicaCount > 0) && cluster.isSettled()
 		},
 	)
 }
@@ -120,7 +141,7 @@ func (c *Client) requireMember(ctx context.Context, idText string) (uint64, erro
 	if err != nil {
 		return 0, err
 	}
-	cluster, err := c.InspectCluster(ctx)
+	cluster, err := c.inspectThroughMember(ctx)
 	if err == nil && cluster.findNode(id).ID == 0 {
 		err = NewError(CodeNotFound, "node %d is not a member", id)
 	}

@@ -10,8 +10,8 @@ import (
 
 const (
 	restoreRoute = "PUT /v1/cluster/shards/{id}/backup"
-	// maxRestoreBodyBytes holds the largest shard, with a full outbox, in base64.
-	maxRestoreBodyBytes = 256 << 20
+	// maxRestoreBodyBytes holds the largest backup that a mesh message can carry, in base64.
+	maxRestoreBodyBytes = 344 << 20
 )
 
 func parseShardID(request *http.Request) (replication.ShardID, error) {

@@ -156,11 +156,19 @@ func (h *Handler) setNodeDraining(request *http.Request) (any, error) {
 	if len(others) == len(members) {
 		return nil, api.NewError(api.CodeNotFound, "node %d is not a member", id)
 	}
-	if isDraining &&
-		!slices.ContainsFunc(fetchConcurrently(ctx, fanOutTimeout, others, h.fetchStats), (*signaling.Stats).GetIsReady) {
-		return nil, api.NewError(api.CodeConflict, "no other node is ready to take the sockets of node %d", id)
+	lacksSuccessor := func() bool {
+		return isDraining &&
+			!slices.ContainsFunc(fetchConcurrently(ctx, fanOutTimeout, others, h.fetchStats), (*signaling.Stats).GetIsReady)
 	}
-	return emptyResponse(http.StatusAccepted), h.config.Node.SetDraining(ctx, target, isDraining)
+	conflict := api.NewError(api.CodeConflict, "no other node is ready to take the sockets of node %d", id)
+	if lacksSuccessor() {
+		return nil, conflict
+	}
+	// Of concurrent drains that all passed the first check, at least the last fails the second.
+	if err = h.config.Node.SetDraining(ctx, target, isDraining); err == nil && lacksSuccessor() {
+		return nil, cmp.Or[error](h.config.Node.SetDraining(ctx, target, false), conflict)
+	}
+	return emptyResponse(http.StatusAccepted), err
 }
 
 func (h *Handler) setDraining(request *http.Request) (any, error) {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -34,7 +35,7 @@ type MembershipChange struct {
 	leaving uint64
 }
 
-// AddMember returns a change that adds member or, if its ID exists, replaces its
+// AddMember returns a change that adds member or, if its ID exists, updates its
 // entry and cancels its removal. Replicas move after the change completes.
 func (c *Core) AddMember(member Member) *MembershipChange {
 	edit := func(topology *schema.Topology) error {
@@ -47,7 +48,15 @@ func (c *Core) AddMember(member Member) *MembershipChange {
 		if existing != nil && existing.Address != member.Address && c.isReachable(existing.Id) {
 			return fmt.Errorf("%w: node ID %d is in use at %s", ErrInvalidMembership, member.ID, existing.Address)
 		}
-		return putMember(topology, member)
+		if err := putMember(topology, member); err != nil || existing == nil {
+			return err
+		}
+		added := topology.FindMember(existing.Id)
+		added.Zone, added.Region = cmp.Or(added.Zone, existing.Zone), existing.Region
+		if added.Metadata == nil {
+			added.Metadata = existing.Metadata
+		}
+		return nil
 	}
 	return &MembershipChange{core: c, id: c.random.Uint64(), edit: edit}
 }

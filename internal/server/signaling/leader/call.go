@@ -16,7 +16,7 @@ func (s *shard) handleCall(caller core.NodeID, call *nodewire.Call) {
 	}
 	sendResult := func(isConfirmed bool) {
 		if isConfirmed {
-			(&nodewire.GatewayMessage{CallResult: s.buildCallResult(call)}).Send(s.config.Network, caller)
+			s.sendCallResult(caller, call)
 		}
 	}
 	command := &registry.Command{SessionId: call.SessionId}

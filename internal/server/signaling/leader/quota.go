@@ -18,6 +18,8 @@ const (
 	shardSizeLimit = 64 << 20
 	// growthLimit defers what else can enlarge a large session: saved ranges and long intents.
 	growthLimit = 96 << 20
+	// smallSessionGrowthLimit does so for all sessions, and refuses the first peer of one that already exists.
+	smallSessionGrowthLimit = 104 << 20
 	// packedAllowance is the size of ended sessions that counts toward none of these. They do not grow, and a
 	// snapshot only copies them.
 	packedAllowance = 64 << 20
@@ -34,8 +36,12 @@ func (s *session) setSize(size int) {
 	s.size = size
 }
 
-// refusesSession reports whether the session id is new and the shard has no space for it.
+// refusesSession reports whether the session id is new or has had no peer, and the shard has no space for it.
 func (s *shard) refusesSession(id string) bool {
+	if s.getSize() >= smallSessionGrowthLimit {
+		state := s.registry.GetSession(id)
+		return state.GetField() == nil && state.GetExpert() == nil
+	}
 	return s.getSize() >= shardSizeLimit && !s.registry.HasSession(id)
 }
 
@@ -44,7 +50,11 @@ func (s *session) refusesOffers() bool {
 }
 
 func (s *session) refusesGrowth(request *wire.Request) bool {
-	if s.shard.getSize() < growthLimit || s.size+request.SizeVT() < largeSessionSize {
+	limit := growthLimit
+	if s.size+request.SizeVT() < largeSessionSize {
+		limit = smallSessionGrowthLimit
+	}
+	if s.shard.getSize() < limit {
 		return false
 	}
 	intent, hasRanges := request.GetSetIntent(), func(change *wire.TransferChange) bool { return len(change.Saved) > 0 }

@@ -51,6 +51,8 @@ type shard struct {
 	loadedSize int
 	callGuards nodewire.GuardTable
 	restore    restoreProgress
+	// resultDeadlines holds, by call ID, the time by which a large result should have arrived.
+	resultDeadlines map[uint64]time.Time
 }
 
 func newShard(leader *Leader, id core.ShardID, term uint64, replica *registry.Registry) *shard {
@@ -69,6 +71,7 @@ func newShard(leader *Leader, id core.ShardID, term uint64, replica *registry.Re
 		relayUsers: map[relayKey]map[string]*session{},
 	}
 	s.batch.isSaturated = leader.config.IsSaturated
+	s.resultDeadlines = map[uint64]time.Time{}
 	s.resumeSweeps(now)
 	replica.SetManualPacking(true)
 	s.loader, s.reservations = &shardLoader{sessionIDs: replica.ListUnpackedSessionIDs()}, unacquiredReservations{}
@@ -171,7 +174,8 @@ func (s *shard) proposeSweep(now time.Time) {
 	// Presence is written only once per markInterval, so the timeout is that much longer.
 	markInterval := s.config.IdleTimeout / 16
 	sweep := &registry.Sweep{
-		ElapsedMs:     uint64(now.Sub(previousSweepAt).Milliseconds()),
+		// More than one interval, as after a pause, would also be charged to a session that has just changed.
+		ElapsedMs:     uint64(min(now.Sub(previousSweepAt), s.getSweepInterval()).Milliseconds()),
 		IdleTimeoutMs: uint64((s.config.IdleTimeout + markInterval).Milliseconds()),
 		RetentionMs:   uint64(s.config.Retention.Milliseconds()),
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/server/replication/core"
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 	"github.com/galewright/galewright/internal/wire/token"
 )
 
@@ -31,4 +32,19 @@ func TestSessionsExpireAlthoughEveryTermIsShorterThanASweepInterval(t *testing.T
 	changeLeaders(timeout)
 	require.Nil(t, f.inspectSession(idleID))
 	require.False(t, f.inspectSession(usedID).State.HasEnded())
+}
+
+func TestPauseOfTheLeaderDoesNotShortenALaterRetention(t *testing.T) {
+	const retention = 20 * time.Second
+	f := newFixture(t, Policy{Retention: retention})
+	id := f.newSessionID()
+	f.connectPeer(id, token.RoleField)
+	f.now = f.now.Add(2 * retention)
+	f.leaders[1].HandleMessage(gatewayNode, &nodewire.LeaderMessage{Call: &nodewire.Call{
+		Shard: uint32(sessionShard), Operation: nodewire.Operation_END_SESSION, SessionId: id,
+	}})
+	f.advanceTime(retention - time.Second)
+	require.NotNil(t, f.inspectSession(id))
+	f.advanceTime(retention)
+	require.Nil(t, f.inspectSession(id))
 }

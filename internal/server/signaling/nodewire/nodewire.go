@@ -17,6 +17,10 @@ const (
 	LeaderChannel mesh.Channel = 2
 	// GatewayChannel carries [GatewayMessage].
 	GatewayChannel mesh.Channel = 3
+	// LargeResultChannel carries a [GatewayMessage] with a large result, so that it delays no peer.
+	LargeResultChannel mesh.Channel = 4
+	// BackupChannel carries one with a backup, so that it delays no other result either.
+	BackupChannel mesh.Channel = 5
 	// AdmissionShard is the shard whose leader is also the admission leader.
 	AdmissionShard core.ShardID = 0
 )

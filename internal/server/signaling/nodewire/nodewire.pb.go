@@ -895,6 +895,8 @@ type Call struct {
 	Query         *ListQuery             `protobuf:"bytes,5,opt,name=query,proto3" json:"query,omitempty"`
 	Restore       *registry.RestoreChunk `protobuf:"bytes,6,opt,name=restore,proto3" json:"restore,omitempty"`
 	Guard         *CallGuard             `protobuf:"bytes,7,opt,name=guard,proto3" json:"guard,omitempty"`
+	// The caller handles LargeResultChannel and BackupChannel.
+	AcceptsResultChannels bool `protobuf:"varint,8,opt,name=accepts_result_channels,json=acceptsResultChannels,proto3" json:"acceptsResultChannels,omitempty"`
 }
 
 func (x *Call) Reset() {
@@ -950,6 +952,13 @@ func (x *Call) GetGuard() *CallGuard {
 		return x.Guard
 	}
 	return nil
+}
+
+func (x *Call) GetAcceptsResultChannels() bool {
+	if x != nil {
+		return x.AcceptsResultChannels
+	}
+	return false
 }
 
 // Keeps a delayed copy of a call from taking effect after its caller has a result or has given up. The call executes
@@ -2173,6 +2182,7 @@ func (m *Call) CloneVT() *Call {
 	r.Shard = m.Shard
 	r.Operation = m.Operation
 	r.SessionId = m.SessionId
+	r.AcceptsResultChannels = m.AcceptsResultChannels
 	r.Query = protobuf_go_lite.CloneVTValue(m.Query)
 	r.Restore = protobuf_go_lite.CloneVTValue(m.Restore)
 	r.Guard = protobuf_go_lite.CloneVTValue(m.Guard)
@@ -2950,6 +2960,9 @@ func (this *Call) EqualVT(that *Call) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.Guard, that.Guard) {
+		return false
+	}
+	if this.AcceptsResultChannels != that.AcceptsResultChannels {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4406,6 +4419,11 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.AcceptsResultChannels {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.AcceptsResultChannels)
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Guard != nil {
 		size, err := m.Guard.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5827,6 +5845,7 @@ func (m *Call) SizeVT() (n int) {
 		l = m.Guard.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.AcceptsResultChannels)
 	n += len(m.unknownFields)
 	return n
 }
@@ -7692,6 +7711,16 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsResultChannels", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.AcceptsResultChannels = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -1,0 +1,17 @@
+# Small sessions grew a shard beyond what can be copied
+
+**Found by** an independent model tester.
+
+**Symptom.** Thousands of existing sessions each set an intent of 30 KiB. At 280 MiB the shard could be neither backed up nor copied. At 207
+MiB its backup could not be restored.
+
+**Cause.** The limit on growth exempted sessions below 32 KiB, however many there were. The limit on the body of a restore did not allow for
+base64.
+
+**Fix.** From 104 MiB, long intents and saved ranges are deferred for all sessions, and a session without peers gets none. A restore accepts
+every shard that a backup can return.
+
+Attempts, freezes and short intents of joined sessions are still never refused, since calls need them. They are bounded for each session,
+but not for a shard.
+
+**Test.** `TestSmallSessionsCannotGrowAShardBeyondOneCopy`.

@@ -1,0 +1,17 @@
+# A partial or empty backup replaced a complete one
+
+**Found by** an independent model tester.
+
+**Symptom.** `cluster backup` exited 0 with 24 of 48 shards. By reading, a scheduled backup just before a restore would also replace the
+only backup with an empty one.
+
+**Cause.** The shard count came from the first node that answered, which the cluster ignored because of that count. The shards then came
+from a real member. Nothing compared a backup with the file that it replaced.
+
+**Fix.** Backup, restore, remove and replace take their view from a node that knows a leader, which proves that the cluster accepts it. A
+file is not replaced if one of its shards has held sessions and the new backup's never has. Comparing incarnations instead would also refuse
+every backup after a successful restore.
+
+**Cost.** To reuse a file name for another, unused cluster, move the file away.
+
+**Test.** `TestBackupHasAllShardsAlthoughTheFirstNodeHasAnotherCount` and `TestBackupOfAClusterThatAwaitsItsRestoreReplacesNoEarlierOne`.
