@@ -1,6 +1,10 @@
 package wire
 
-import "time"
+import (
+	"crypto/sha256"
+	"fmt"
+	"time"
+)
 
 const (
 	// MinFreezeDuration is the shortest gap that is a freeze.
@@ -11,11 +15,22 @@ const (
 	MaxFreezeCount = 64
 	// MaxFreezeAgeMs limits the time from the start of a freeze to its report. It is 49 days, the longest duration.
 	MaxFreezeAgeMs int64 = 1 << 32
+	// MaxFreezeSize limits the encoded bytes of a reported freeze.
+	MaxFreezeSize = 256
 	// MaxUplinkNameSize limits the bytes of an uplink's name in a [FreezeRoute]. It holds an IPv6 address.
 	MaxUplinkNameSize = 40
 	// MaxFreezeRelayIDSize limits the bytes of the relay's ID in a [FreezeRoute].
 	MaxFreezeRelayIDSize = 40
 )
+
+// AbbreviateRelayID returns id within MaxFreezeRelayIDSize. A longer one ends in a digest, so that it stays distinct.
+func AbbreviateRelayID(id string) string {
+	if len(id) <= MaxFreezeRelayIDSize {
+		return id
+	}
+	suffix := fmt.Sprintf("~%.6x", sha256.Sum256([]byte(id)))
+	return TruncateText(id, MaxFreezeRelayIDSize-len(suffix)) + suffix
+}
 
 // GetEndedAtMs returns the end of the freeze, on the clock of its start, or 0 if f is nil.
 func (f *Freeze) GetEndedAtMs() int64 { return f.GetStartedAtMs() + int64(f.GetDurationMs()) }

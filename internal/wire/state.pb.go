@@ -87,7 +87,7 @@ type PeerState struct {
 	// The Unix time at which that clock read 0.
 	ClockOriginMs int64 `protobuf:"varint,12,opt,name=clock_origin_ms,json=clockOriginMs,proto3" json:"clockOriginMs,omitempty"`
 	// From the expert's last picture until the last time at which it waited, on the same clock. It is
-	// absent while the picture moves and the field peer knows that.
+	// absent while the picture moves and the field peer knows that. A field peer stores only its start, in the cluster's Unix time.
 	PictureGap *Freeze `protobuf:"bytes,13,opt,name=picture_gap,json=pictureGap,proto3" json:"pictureGap,omitempty"`
 	// The generation of the expert's newest registered instance on this store.
 	PictureGeneration uint64 `protobuf:"varint,14,opt,name=picture_generation,json=pictureGeneration,proto3" json:"pictureGeneration,omitempty"`

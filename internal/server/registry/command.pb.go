@@ -56,6 +56,8 @@ type Command struct {
 	FreezeEstimate *wire.Freeze `protobuf:"bytes,50,opt,name=freeze_estimate,json=freezeEstimate,proto3" json:"freezeEstimate,omitempty"`
 	// From format 4.
 	SetClosure *SetClosure `protobuf:"bytes,45,opt,name=set_closure,json=setClosure,proto3" json:"setClosure,omitempty"`
+	// From format 4, with a command that may record a freeze: the session's age by the leader's monotonic clock.
+	SessionAgeMs int64 `protobuf:"varint,46,opt,name=session_age_ms,json=sessionAgeMs,proto3" json:"sessionAgeMs,omitempty"`
 }
 
 func (x *Command) Reset() {
@@ -216,6 +218,13 @@ func (x *Command) GetSetClosure() *SetClosure {
 		return x.SetClosure
 	}
 	return nil
+}
+
+func (x *Command) GetSessionAgeMs() int64 {
+	if x != nil {
+		return x.SessionAgeMs
+	}
+	return 0
 }
 
 // Sets Participant.closed_at_ms, if the instance is current.
@@ -571,6 +580,7 @@ func (m *Command) CloneVT() *Command {
 	r.ReinstatePath = m.ReinstatePath
 	r.End = m.End
 	r.MarkRollback = m.MarkRollback
+	r.SessionAgeMs = m.SessionAgeMs
 	r.ExpertAgeMs = protobuf_go_lite.ClonePtr(m.ExpertAgeMs)
 	r.Register = protobuf_go_lite.CloneVTValue(m.Register)
 	r.Request = protobuf_go_lite.CloneVTValue(m.Request)
@@ -781,6 +791,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.SetClosure, that.SetClosure) {
+		return false
+	}
+	if this.SessionAgeMs != that.SessionAgeMs {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.FreezeEstimate, that.FreezeEstimate) {
@@ -1028,6 +1041,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.SessionAgeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SessionAgeMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.SetClosure != nil {
 		size, err := m.SetClosure.MarshalToSizedBufferVT(dAtA[:i])
@@ -1608,6 +1628,7 @@ func (m *Command) SizeVT() (n int) {
 		l = m.SetClosure.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.SessionAgeMs)
 	if m.FreezeEstimate != nil {
 		l = m.FreezeEstimate.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
@@ -1999,6 +2020,15 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionAgeMs", wireType)
+			}
+			m.SessionAgeMs = 0
+			m.SessionAgeMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FreezeEstimate", wireType)

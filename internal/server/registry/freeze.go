@@ -90,6 +90,11 @@ func (s *Session) ExcludeRecorded(estimate *wire.Freeze) bool {
 	if latest.GetStartedAtMs() <= estimate.GetEndedAtMs() {
 		excludeBefore(estimate, latest.GetEndedAtMs())
 	}
+	return s.isRecordable(estimate)
+}
+
+func (s *Session) isRecordable(estimate *wire.Freeze) bool {
+	latest := s.Freezes.GetLatest()
 	// An expert that reports an unfinished freeze has left the call.
 	hasExpertLeft := latest.GetUnfinished() && !latest.Estimated
 	return !hasExpertLeft && int64(estimate.DurationMs) >= wire.MinFreezeDuration.Milliseconds()
@@ -159,7 +164,23 @@ func (m *mutation) recordReportedFreeze(freeze *wire.Freeze) {
 		markUnknownStart(freeze)
 	}
 	m.recordStart(freeze)
-	m.recordUnrecordedPart(freeze)
+	if m.session.excludeHistory(freeze) {
+		m.recordPossiblePart(freeze)
+	}
+}
+
+// excludeHistory shortens a reported freeze to the part after every record of the same time, if either of the two
+// is estimated. It reports whether the rest must be recorded.
+func (s *Session) excludeHistory(freeze *wire.Freeze) bool {
+	mayBeRecorded := freeze.SpansRestart
+	for _, record := range s.ListFreezes(wire.MaxFreezeCount) {
+		isLater := record.StartedAtMs >= freeze.GetEndedAtMs()-sameStartToleranceMs
+		if !isLater && (freeze.SpansRestart || overlapsEstimate(freeze, record)) {
+			excludeBefore(freeze, record.GetEndedAtMs())
+			mayBeRecorded = true
+		}
+	}
+	return !mayBeRecorded || s.isRecordable(freeze)
 }
 
 func (m *mutation) recordUnrecordedPart(freeze *wire.Freeze) {
@@ -267,8 +288,12 @@ func (m *mutation) recordPossiblePart(freeze *wire.Freeze) {
 		freeze.AbsenceMs, freeze.StartErrorMs = nil, nil
 	}
 	if ageMs := m.timeMs - m.session.CreatedAtMs; ageMs >= 0 {
+		if m.format >= format4 {
+			// A smaller step back shortens that age. The leader's clock covers its own term, and the shard clock earlier ones.
+			ageMs = max(ageMs, m.sessionAgeMs, int64(m.clockMs-m.session.CreatedClockMs))
+		}
 		maxDurationMs := ageMs + freezeDatingToleranceMs - int64(m.loadFreezeLog().TotalMs)
-		excludeBefore(freeze, max(m.session.CreatedAtMs-freezeDatingToleranceMs, freeze.GetEndedAtMs()-maxDurationMs))
+		excludeBefore(freeze, max(m.timeMs-ageMs-freezeDatingToleranceMs, freeze.GetEndedAtMs()-maxDurationMs))
 	}
 	if freeze.DurationMs > 0 {
 		m.recordFreeze(freeze)

@@ -21,6 +21,8 @@ type mutation struct {
 	expertAgeMs *uint32
 	// freezeEstimate is that of the command.
 	freezeEstimate *wire.Freeze
+	// sessionAgeMs is that of the command.
+	sessionAgeMs int64
 	// outbox is nil unless the command records events.
 	outbox *outbox
 }
@@ -29,7 +31,7 @@ func (r *Registry) beginMutation(session *Session, command *Command) *mutation {
 	m := &mutation{
 		registry: r, session: session, grant: session.Grant, format: format(command.FormatVersion),
 		version: session.Version + 1, timeMs: command.TimeMs, clockMs: r.clockMs, expertAgeMs: command.ExpertAgeMs,
-		freezeEstimate: command.FreezeEstimate,
+		freezeEstimate: command.FreezeEstimate, sessionAgeMs: command.SessionAgeMs,
 	}
 	if command.RecordEvents {
 		m.outbox = r.outbox

@@ -178,6 +178,9 @@ func (r *Registry) executeCommand(command *Command) Result {
 		if session.isTokenRevoked(command.Register) {
 			return tokenRevoked
 		}
+		if format(command.FormatVersion) >= format4 {
+			session.CreatedClockMs = r.clockMs
+		}
 		r.addSession(session)
 	} else if command.Create {
 		return rejectAsStale("the session exists")

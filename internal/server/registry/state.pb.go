@@ -212,6 +212,8 @@ type Session struct {
 	// The second is the latest issue time of a token with which an instance has registered.
 	MinTokenIssuedAt int64 `protobuf:"varint,22,opt,name=min_token_issued_at,json=minTokenIssuedAt,proto3" json:"minTokenIssuedAt,omitempty"`
 	MaxTokenIssuedAt int64 `protobuf:"varint,23,opt,name=max_token_issued_at,json=maxTokenIssuedAt,proto3" json:"maxTokenIssuedAt,omitempty"`
+	// The shard clock at the creation; 0 before format 4.
+	CreatedClockMs uint64 `protobuf:"varint,28,opt,name=created_clock_ms,json=createdClockMs,proto3" json:"createdClockMs,omitempty"`
 }
 
 func (x *Session) Reset() {
@@ -377,6 +379,13 @@ func (x *Session) GetMinTokenIssuedAt() int64 {
 func (x *Session) GetMaxTokenIssuedAt() int64 {
 	if x != nil {
 		return x.MaxTokenIssuedAt
+	}
+	return 0
+}
+
+func (x *Session) GetCreatedClockMs() uint64 {
+	if x != nil {
+		return x.CreatedClockMs
 	}
 	return 0
 }
@@ -983,6 +992,7 @@ func (m *Session) CloneVT() *Session {
 	r.Absent = m.Absent
 	r.MinTokenIssuedAt = m.MinTokenIssuedAt
 	r.MaxTokenIssuedAt = m.MaxTokenIssuedAt
+	r.CreatedClockMs = m.CreatedClockMs
 	r.Grant = protobuf_go_lite.CloneVTValue(m.Grant)
 	r.Placements = protobuf_go_lite.CloneVTSlice(m.Placements)
 	r.Field = protobuf_go_lite.CloneVTValue(m.Field)
@@ -1312,6 +1322,9 @@ func (this *Session) EqualVT(that *Session) bool {
 		return false
 	}
 	if this.MaxTokenIssuedAt != that.MaxTokenIssuedAt {
+		return false
+	}
+	if this.CreatedClockMs != that.CreatedClockMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1775,6 +1788,13 @@ func (m *Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.CreatedClockMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.CreatedClockMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.MaxTokenIssuedAt != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MaxTokenIssuedAt))
@@ -2653,6 +2673,7 @@ func (m *Session) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.MinTokenIssuedAt)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.MaxTokenIssuedAt)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.CreatedClockMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3283,6 +3304,15 @@ func (m *Session) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MaxTokenIssuedAt = 0
 			m.MaxTokenIssuedAt, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 28:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedClockMs", wireType)
+			}
+			m.CreatedClockMs = 0
+			m.CreatedClockMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

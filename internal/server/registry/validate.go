@@ -15,7 +15,7 @@ const (
 	maxOfferSize = 3 << 10
 	maxRangeSize = 16
 	// maxFreezeSize does the same for a freeze, whose known fields need at most 200 bytes.
-	maxFreezeSize = 256
+	maxFreezeSize = wire.MaxFreezeSize
 )
 
 // ValidateRequest returns an error if request cannot apply to any session.
