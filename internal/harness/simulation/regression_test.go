@@ -323,7 +323,6 @@ func TestStepDeadlineIsBoundedAfterSuspensionDuringJoin(t *testing.T) {
 		sim.RunFor(20 * time.Second)
 		resume()
 		expert := s.expert.getNewestInstance()
-		// The join's relay path gets 2 s and ten round trips of at most 4 s.
-		assert.True(t, sim.RunUntil(23*time.Second, func() bool { return expert.grant.Step == wire.Step_PATH_RESTART }))
+		assert.True(t, sim.RunUntil(20*time.Second, func() bool { return expert.grant.Step == wire.Step_PATH_RESTART }))
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -19,6 +20,9 @@ func (e *Engine) ApplyAction(now time.Duration, action *wire.Action) error {
 	}
 	if e.now = now; e.authority.GetGeneration() == 0 {
 		action.ChosenAtMs = e.getDeviceTimeMs(now)
+	}
+	if action.Transfer != 0 && e.plane.GetTransfers().HasEnded(wire.TransferID(action.Transfer)) {
+		return nil
 	}
 	e.intents.Apply(action)
 	if action.Setting == wire.Setting_LEAVE && action.Value {
@@ -53,6 +57,10 @@ func (e *Engine) applyIntents() {
 }
 
 func (e *Engine) submitIntent() {
+	if e.intents.ExceedsTransferLimit() {
+		e.intents.RetainTransfers(transfer.ListUnfinished(e.state.PeerState))
+		e.state.markChanged()
+	}
 	if uncommitted := e.intents.GetUncommitted(); uncommitted != nil && e.channel.IsFree(e.now, slotIntent) {
 		submitted := uncommitted.CloneVT()
 		submitted.SubmittedAtMs = e.freezes.ConvertToUnixMs(e.now)

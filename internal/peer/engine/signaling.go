@@ -77,6 +77,8 @@ func (e *Engine) HandleMessage(now time.Duration, id channel.SocketID, message *
 	}
 	if message.Signal != nil && e.signals.HandleSignal(now, message.Signal) {
 		e.control.HandleSignal(now, message.Signal)
+	} else if message.Signal != nil {
+		e.control.HandlePresence(now, message.Signal, assumedRoundTrip)
 	}
 	e.handlePeerClosure(message.IsPeerClosed)
 	if message.Error != nil {

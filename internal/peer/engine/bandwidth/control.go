@@ -3,8 +3,6 @@ package bandwidth
 import (
 	"math"
 	"time"
-
-	"github.com/galewright/galewright/internal/wire"
 )
 
 // controlRate applies the control law: the rate is the capacity, plus what moves
@@ -45,30 +43,14 @@ func (e *Estimator) getLeastRate(now time.Duration) float64 {
 	}
 	if max(e.queueDelay, e.GetStandingQueue()) >= e.getLoopDelay() ||
 		e.state == drain && now-e.drain.startedAt >= e.getTestTime()/2 {
-		return max(e.getDrainFloor(), minRate)
+		return minRate
 	}
 	return max(min(tuned.startRate*tuned.decreaseGain, tuned.competingShare*e.GetLinkRate()), minRate)
 }
 
-// getReservedRate returns the rate that the flow claims in a shared queue, however the other flows behave.
+// getReservedRate returns the rate that the flow claims in a shared queue that overflows.
 func (e *Estimator) getReservedRate() float64 {
 	return min(tuned.startRate, tuned.competingShare/3*e.GetLinkRate())
-}
-
-// getDrainFloor returns the rate below which the flow would add nothing to the drain of a shared queue.
-// The floors of all flows of a large site must fit in its link. It is 0 while the link's rate is unknown,
-// and in a queue so long that the frames which the floor allows would not be fresh.
-func (e *Estimator) getDrainFloor() float64 {
-	if math.IsInf(e.GetLinkRate(), 1) || e.GetStandingQueue() > wire.MinFreezeDuration {
-		return 0
-	}
-	return e.getReservedRate() / 4
-}
-
-// hasYielded reports whether the flow is near its floor in a drain, so that the remaining queue belongs to other flows.
-func (e *Estimator) hasYielded() bool {
-	floor := e.getDrainFloor()
-	return e.state == drain && e.spacing.isShared() && floor > minRate && e.deliveryRate*tuned.decreaseGain < floor
 }
 
 // getThreshold returns the queue that starts a drain.
@@ -110,10 +92,6 @@ func (e *Estimator) raiseLimit(elapsed time.Duration, isUncongested bool) {
 // lowerLimit yields to the other flows of a queue that is draining.
 func (e *Estimator) lowerLimit(elapsed, queue time.Duration) {
 	share := max(e.deliveryRate*tuned.yieldGain, e.drain.rate*tuned.decreaseGain)
-	if queue < tuned.reactionTime {
-		// A longer queue may come from so many flows that their reserved rates exceed the link's.
-		share = max(share, e.getReservedRate())
-	}
 	if queue < e.getLoopDelay() {
 		// Faster flows yield instead.
 		share = max(share, min(e.drain.rate*math.Sqrt(tuned.yieldGain), e.demand.MinRate))

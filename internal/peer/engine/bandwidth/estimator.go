@@ -154,11 +154,11 @@ func (e *Estimator) GetPassedTime(arrivedAt time.Duration) time.Duration {
 }
 
 // GetQueueDelay returns how long a packet that was sent with the newest report is expected
-// to queue. It omits the queue of the flows with which the route competes, or to which it has yielded.
+// to queue. It omits the queue of the flows with which the route competes.
 func (e *Estimator) GetQueueDelay() time.Duration { return max(e.queueDelay-e.getCompetingQueue(), 0) }
 
 func (e *Estimator) getCompetingQueue() time.Duration {
-	if e.state != compete && !e.hasYielded() {
+	if e.state != compete {
 		return 0
 	}
 	return e.GetStandingQueue()

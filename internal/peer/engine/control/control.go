@@ -25,6 +25,7 @@ const (
 type Exchange struct {
 	getPossibleSleep          func() time.Duration
 	routeProbes, signalProbes probe.Tracker
+	presenceProbes            probe.Tracker
 	ages                      health.AgeMeter
 	minRoundTrip              time.Duration
 	newestAge                 time.Duration
@@ -85,10 +86,20 @@ func (x *Exchange) GetNewestAge() time.Duration {
 	return x.newestAge
 }
 
-// FillSignal adds a probe to a signal about paths, so that the first frame's age can be bounded.
+// FillSignal adds a probe to signal, which may be nil. That of a signal about paths bounds the first frame's age.
 func (x *Exchange) FillSignal(now time.Duration, signal *wire.Signal) {
 	if signal.GetDescriptions() != nil || signal.GetAcknowledgements() != nil {
 		signal.Probe = x.signalProbes.BuildProbe(now, x.getPossibleSleep())
+	} else if signal != nil {
+		signal.Probe = x.presenceProbes.BuildProbe(now, 0)
+	}
+}
+
+// HandlePresence takes the probe of a signal that names no path. That may come from another instance, so it relates no
+// clocks. It only replaces a round trip above maxRoundTrip, which has waited in the socket of a suspended peer.
+func (x *Exchange) HandlePresence(now time.Duration, signal *wire.Signal, maxRoundTrip time.Duration) {
+	if sample, _ := x.presenceProbes.HandleProbe(now, signal.Probe); sample.RoundTrip > 0 && x.minRoundTrip > maxRoundTrip {
+		x.minRoundTrip = min(x.minRoundTrip, sample.RoundTrip)
 	}
 }
 

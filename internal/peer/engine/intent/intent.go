@@ -168,6 +168,25 @@ func (t *Tracker) ForgetTransfer(id wire.TransferID) {
 	}
 }
 
+// ExceedsTransferLimit reports whether a list of the local intent has more transfers than can be unfinished.
+func (t *Tracker) ExceedsTransferLimit() bool {
+	return max(len(t.local.PausedTransfers), len(t.local.CancelledTransfers)) > maxTransferCount
+}
+
+// RetainTransfers removes all transfers but unfinished from the local intent.
+func (t *Tracker) RetainTransfers(unfinished []uint64) {
+	hasEnded := func(id uint64) bool { return !slices.Contains(unfinished, id) }
+	t.pending = slices.DeleteFunc(t.pending, func(action *wire.Action) bool {
+		return (action.Setting == wire.Setting_PAUSE_TRANSFER || action.Setting == wire.Setting_CANCEL_TRANSFER) && hasEnded(action.Transfer)
+	})
+	for _, id := range slices.Concat(t.committed.GetPausedTransfers(), t.committed.GetCancelledTransfers()) {
+		if hasEnded(id) {
+			t.ForgetTransfer(wire.TransferID(id))
+		}
+	}
+	t.rebuild()
+}
+
 func (t *Tracker) mentionsTransfer(id uint64) bool {
 	return slices.Contains(t.local.PausedTransfers, id) || slices.Contains(t.local.CancelledTransfers, id)
 }
@@ -180,6 +199,8 @@ func (t *Tracker) rebuild() {
 	}
 	t.sequence++
 	local.Generation, local.Sequence, local.VideoDisabled = t.generation, t.sequence, t.videoDisabled
+	// Each transfer has at most one pending action of a setting, so only the committed lists need to be searched.
+	var paused, cancelled []uint64
 	for _, action := range t.pending {
 		switch action.Setting {
 		case wire.Setting_PAUSE_VIDEO:
@@ -189,11 +210,17 @@ func (t *Tracker) rebuild() {
 		case wire.Setting_LEAVE:
 			local.Left = true
 		case wire.Setting_PAUSE_TRANSFER:
-			local.PausedTransfers = setMembership(local.PausedTransfers, action.Transfer, action.Value)
+			local.PausedTransfers = setMembership(local.PausedTransfers, action.Transfer, false)
+			if action.Value {
+				paused = append(paused, action.Transfer)
+			}
 		case wire.Setting_CANCEL_TRANSFER:
-			local.CancelledTransfers = setMembership(local.CancelledTransfers, action.Transfer, true)
+			local.CancelledTransfers = setMembership(local.CancelledTransfers, action.Transfer, false)
+			cancelled = append(cancelled, action.Transfer)
 		}
 	}
+	local.PausedTransfers = append(local.PausedTransfers, paused...)
+	local.CancelledTransfers = append(local.CancelledTransfers, cancelled...)
 	for _, id := range t.ended {
 		local.PausedTransfers = setMembership(local.PausedTransfers, id, false)
 		local.CancelledTransfers = setMembership(local.CancelledTransfers, id, false)

@@ -28,9 +28,16 @@ func (r *Route) sharesUplinks(other *Route) bool {
 	return r.uplink == other.uplink && r.remoteUplinkIndex == other.remoteUplinkIndex
 }
 
-// getHeldProbeTime returns the earliest time for the next probe of route, which is 0 unless its link holds packets.
+// getHeldProbeTime returns the earliest time for the next probe of route, which is 0 unless its link is slow or holds packets.
 func (t *Table) getHeldProbeTime(route *Route) time.Duration {
-	if route.probedAt == 0 || route.answeredAt == 0 || t.best == nil || !t.HasHeldPackets(route.probedAt, route) {
+	best := t.best
+	if route.probedAt == 0 || route.answeredAt == 0 || best == nil {
+		return 0
+	}
+	if route != best && route.sharesUplinks(best) && best.isSlow(best.answeredAt) && best.lateness < outageTimeout {
+		return route.probedAt + idleTimeout
+	}
+	if !t.HasHeldPackets(route.probedAt, route) {
 		return 0
 	}
 	interval := min(max((route.probedAt-t.heardAt)/probeBackoffDivisor, probeInterval), maxHeldProbeInterval)

@@ -176,7 +176,7 @@ func (t *Table) TakeProbe(now time.Duration, route *Route) (isDue, needsCheck bo
 		return false, now == t.checkedAt && route.path.Kind == wire.PathKind_RELAY
 	}
 	route.probedAt = max(now, 1)
-	return true, t.IsSearching(now) || route.lateness >= 2*overdueTimeout
+	return true, (t.IsSearching(now) || route.lateness >= 2*overdueTimeout) && !t.isSlowLinkAnswering(now, route)
 }
 
 // GetDeadline returns when a probe, a report or a new ranking is next due.

@@ -72,6 +72,8 @@ type Route struct {
 	heldAt time.Duration
 	// narrowAt is the arrival of the newest report that showed the route to be slow and full.
 	narrowAt time.Duration
+	// slowAt is the same for the higher throttledRate, unless other flows take most of a faster link.
+	slowAt time.Duration
 	// reinjectedAt is when a better route last took over the payload in flight.
 	reinjectedAt time.Duration
 	// activeSince is the departure of the first payload after the route was last idle.
@@ -83,6 +85,8 @@ type Route struct {
 	// The route carries audio or video until mediaUntil, and likewise messages, speech and files.
 	mediaUntil, messagesUntil time.Duration
 	speechUntil, filesUntil   time.Duration
+	// bulkUntil is the same for video and files together.
+	bulkUntil time.Duration
 	// isStalled is true if the newest report proves that the packets in flight are late, and not only their reports.
 	isIdle, isStalled        bool
 	minRoundTrip             time.Duration
@@ -184,9 +188,9 @@ func (r *Route) AddSentPacket(now time.Duration, mode packet.Mode, size int, pay
 	case packet.KindAudio, packet.KindSpeech:
 		r.mediaUntil, r.speechUntil = now+idleTimeout, now+idleTimeout
 	case packet.KindFragment:
-		r.mediaUntil = now + idleTimeout
+		r.mediaUntil, r.bulkUntil = now+idleTimeout, now+idleTimeout
 	case packet.KindSegment:
-		r.filesUntil = now + idleTimeout
+		r.filesUntil, r.bulkUntil = now+idleTimeout, now+idleTimeout
 	default:
 	}
 	r.pacer.addPacket(payload.Kind, size)

@@ -80,8 +80,10 @@ func (r *Route) isThrottled() bool {
 	}
 	lossRatio := r.GetLossRatio()
 	isGranted := r.path.MaxRate == 0 || r.path.MaxRate > 2*throttledRate
+	// Speech alone lowers the rate only on a link that the handshakes of streams would fill for seconds.
+	needsRate := r.bulkUntil > r.sentAt
 	return !r.isIdle &&
-		(lossRatio > maxInheritedLoss || isGranted && r.Estimator.GetRate()*(1-lossRatio) < throttledRate)
+		(lossRatio > maxInheritedLoss || isGranted && needsRate && r.Estimator.GetRate()*(1-lossRatio) < throttledRate)
 }
 
 // isPoliced reports whether the uplink of a UDP route has lost packets without a queue from its first

@@ -1,0 +1,41 @@
+package dataplane_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/harness/knownissue"
+)
+
+func requireMeanStall(t *testing.T, site corpusCase, seedCount uint64, maxSeconds float64) {
+	var stalls []float64
+	for seed := range seedCount {
+		stalls = append(stalls, site.measure(newSimulation(t, seed))["stall-s"])
+	}
+	require.Less(t, computeMean(stalls), maxSeconds, "by seed: %.1f", stalls)
+}
+
+// Rates that each call keeps in a drain would add up to a queue that never empties.
+func TestTenCallsOnOneCellularLinkDoNotStall(t *testing.T) {
+	t.Parallel()
+	requireMeanStall(t, buildCalls(10, 2, properties{Rate: 4 * mbps, QueueBytes: 250_000, Delay: 30 * ms, Jitter: 10 * ms}), 16, 0.5)
+}
+
+// Each call has 250 kbit/s, which is six times a thumbnail.
+func TestSixteenCallsOnOneCellularLinkDoNotStall(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "by seed")
+	site := buildCalls(16, 4, properties{Rate: 4 * mbps, QueueBytes: 500_000, Delay: 40 * ms, Jitter: 20 * ms})
+	site.hasSpeech = true
+	requireMeanStall(t, site, 4, 0.5)
+}
+
+func TestFourUploadsOnOneSatelliteLinkStallOnNoSeed(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "seconds of stall")
+	site := buildCalls(4, 4, properties{Rate: 2 * mbps, QueueBytes: 12_500, Delay: 260 * ms, Jitter: 58 * ms, Reorder: 0.02})
+	for seed := range uint64(200) {
+		require.Zero(t, site.measure(newSimulation(t, seed))["stall-s"], "seconds of stall on seed %d", seed)
+	}
+}
