@@ -8,7 +8,10 @@ session again, and a token from before the end then uploaded a file.
 **Cause.** The example expected the token request to fail, but that never reads the registry. The registry kept nothing of a deleted
 session, so any token could join its successor.
 
-**Fix.** The example reads the session before each token. The registry keeps a tombstone; see [bug 65](bug-065-old-tokens.md).
+**Fix.** The example reads the session before it joins. The registry keeps a tombstone; see [bug 65](bug-065-old-tokens.md).
+
+**Failed attempt.** The first fix never connected to a deleted session. A second model tester showed that a receiver that had crashed at 100% then never published
+its verified file. An interrupted receiver now always connects (`TestInterruptedReceiverStillConnectsAfterItsSessionIsDeleted`).
 
 **Cost.** One more API request for each connection.
 

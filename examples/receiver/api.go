@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strings"
 	"time"
 )
@@ -20,22 +18,18 @@ var errSessionNotFound = errors.New("the session has ended or no longer exists")
 // apiResponse has the fields that this program needs of a session, a token or an error.
 type apiResponse struct{ Status, Token, Code, Message string }
 
-// fetchToken first reads the session, because a new token would create one that has ended and been deleted.
-func (p *receiverPool) fetchToken(ctx context.Context, sessionID string) (string, error) {
+// checkSession precedes a first connection, because its token would create a session that has ended and been deleted.
+func (p *receiverPool) checkSession(ctx context.Context, sessionID string) error {
 	session, err := p.callAPI(ctx, http.MethodGet, sessionID, "")
-	if err != nil {
-		return "", err
+	if session.Status == "ended" || session.Code == "not_found" {
+		return errSessionNotFound
 	}
-	// A store that has taken part in an ended session may still have a verified file to publish.
-	_, err = os.Stat(filepath.Join(p.outputDirectory, sessionID))
-	if session.Status == "ended" && errors.Is(err, os.ErrNotExist) {
-		return "", errSessionNotFound
-	}
+	return err
+}
+
+func (p *receiverPool) fetchToken(ctx context.Context, sessionID string) (string, error) {
 	issued, err := p.callAPI(ctx, http.MethodPost, sessionID+"/tokens", `{"role": "expert"}`)
-	if err != nil {
-		return "", errors.New("issue a token: " + err.Error())
-	}
-	return issued.Token, nil
+	return issued.Token, err
 }
 
 func (p *receiverPool) callAPI(ctx context.Context, method, path, body string) (decoded apiResponse, err error) {
@@ -53,10 +47,7 @@ func (p *receiverPool) callAPI(ctx context.Context, method, path, body string) (
 		return decoded, err
 	}
 	defer response.Body.Close()
-	switch err := json.NewDecoder(response.Body).Decode(&decoded); {
-	case decoded.Code == "not_found":
-		return decoded, errSessionNotFound
-	case err != nil || response.StatusCode != http.StatusOK:
+	if err := json.NewDecoder(response.Body).Decode(&decoded); err != nil || response.StatusCode != http.StatusOK {
 		return decoded, errors.Join(fmt.Errorf("%s %s: %s %s", method, request.URL.Path, response.Status, decoded.Message), err)
 	}
 	return decoded, nil

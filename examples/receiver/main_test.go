@@ -148,3 +148,16 @@ func TestLateOfferDoesNotCreateADeletedSession(t *testing.T) {
 	})
 	require.NoDirExists(t, filepath.Join(f.pool.outputDirectory, sessionID))
 }
+
+// The SDK publishes a verified file once a node has told it that the session is gone.
+func TestInterruptedReceiverStillConnectsAfterItsSessionIsDeleted(t *testing.T) {
+	f := startFixture(t, time.Minute, nil)
+	directory := filepath.Join(f.pool.outputDirectory, sessionID)
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	require.NoError(t, createMarker(f.pool.getPendingPath(sessionID)))
+	require.NoError(t, f.pool.resumeReceivers(t.Context()))
+	testsupport.WaitUntil(t, "the store is opened", func() bool {
+		entries, _ := os.ReadDir(directory)
+		return len(entries) > 0
+	})
+}

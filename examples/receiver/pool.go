@@ -62,20 +62,22 @@ func (p *receiverPool) startReceiver(ctx context.Context, sessionID string) erro
 		}
 		return nil
 	}
+	_, markerErr := os.Stat(p.getPendingPath(sessionID))
+	_, storeErr := os.Stat(filepath.Join(p.outputDirectory, sessionID))
 	if err := createMarker(p.getPendingPath(sessionID)); err != nil {
 		return err
 	}
 	offers := make(chan struct{}, 1)
 	p.offers[sessionID] = offers
-	p.receivers.Go(func() { p.runReceiver(ctx, sessionID, offers) })
+	p.receivers.Go(func() { p.runReceiver(ctx, sessionID, offers, markerErr == nil && storeErr == nil) })
 	return nil
 }
 
-func (p *receiverPool) runReceiver(ctx context.Context, sessionID string, offers chan struct{}) {
+func (p *receiverPool) runReceiver(ctx context.Context, sessionID string, offers chan struct{}, wasInterrupted bool) {
 	for ctx.Err() == nil {
 		// A new connection learns of all earlier offers.
 		discardOffer(offers)
-		err := p.receiveFiles(ctx, sessionID, offers)
+		err := p.receiveFiles(ctx, sessionID, offers, wasInterrupted)
 		if (err == nil || errors.Is(err, errSessionNotFound)) && p.removeIfIdle(sessionID) {
 			return
 		}

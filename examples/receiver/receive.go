@@ -13,7 +13,8 @@ import (
 )
 
 // receiveFiles is the session's expert until the session ends, or it has had no unfinished transfer for idleTimeout.
-func (p *receiverPool) receiveFiles(ctx context.Context, sessionID string, offers <-chan struct{}) error {
+// A receiver that wasInterrupted connects even after the end, because it may have a verified file to publish.
+func (p *receiverPool) receiveFiles(ctx context.Context, sessionID string, offers <-chan struct{}, wasInterrupted bool) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// Only the callback uses unfinished.
@@ -22,11 +23,13 @@ func (p *receiverPool) receiveFiles(ctx context.Context, sessionID string, offer
 	session, err := client.Connect(ctx, client.Config{
 		URLs: p.urls, Dialer: p.dialer,
 		Token: func(ctx context.Context) (string, error) {
-			issued, err := p.fetchToken(ctx, sessionID)
-			if errors.Is(err, errSessionNotFound) {
-				cancel(err)
+			if !wasInterrupted && !hasGrant.Load() {
+				if err := p.checkSession(ctx, sessionID); err != nil {
+					cancel(err)
+					return "", err
+				}
 			}
-			return issued, err
+			return p.fetchToken(ctx, sessionID)
 		},
 		Store: client.NewDirectoryStore(filepath.Join(p.outputDirectory, sessionID)),
 		Video: client.VideoConfig{Disabled: true},
