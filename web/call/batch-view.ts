@@ -1,26 +1,34 @@
 import type { Session } from "../src/index.js";
-import { Batch, type BatchEntry } from "./batch.js";
-import { cacheRecord, loadRecord } from "./call-records.js";
+import { Batch, isFinished, type BatchEntry } from "./batch.js";
+import { cacheRecord, loadRecord, restoreRecord, updateRecord } from "./call-records.js";
 import { createElement, findElement } from "./dom.js";
 import { createFileRow, renderFileRow, type Actions } from "./file-row.js";
 import { openPanel } from "./panel-view.js";
+import { askQuestion } from "./question.js";
 import { describeActionError } from "./status-texts.js";
 
 /** Limits the cost of a batch of thousands of files. */
 const RENDER_DELAY_MS = 200;
 /** How long a result stays over the picture. One with a failure stays until it is clicked. */
 const RESULT_DURATION_MS = 20_000;
-/** The prefix of the ID of a file that the SDK has not accepted yet. */
-export const PREPARING_PREFIX = "preparing-";
 
-function hasTransfer({ id }: BatchEntry): boolean {
-  return !id.startsWith(PREPARING_PREFIX);
+function getRecordName(isOutgoing: boolean): string {
+  return isOutgoing ? "outgoing-batch" : "incoming-batch";
+}
+
+/** Must precede the BatchViews of `session`. */
+export function restoreBatches(session: Session): Promise<unknown> {
+  return Promise.allSettled(
+    [true, false].map((isOutgoing: boolean): Promise<void> => restoreRecord(session, getRecordName(isOutgoing))),
+  );
 }
 
 /** Shows the progress of one direction's batch, above the list of files and over the picture. */
 export class BatchView {
-  /** Applies the user's last action on all files to one that the SDK accepts afterwards. */
-  private lateAction: ((id: string) => Promise<void>) | undefined;
+  /** The files that the SDK has not accepted yet, and whether the user has paused each. */
+  private readonly imports = new Map<string, boolean>();
+  /** The IDs in the durable record, or "" once that batch has finished. */
+  private durableIds: string = "";
   private readonly batch: Batch;
   private readonly recordName: string;
   private readonly row: HTMLElement = createFileRow({});
@@ -32,7 +40,7 @@ export class BatchView {
     private readonly session: Session,
     private readonly isOutgoing: boolean,
   ) {
-    this.recordName = isOutgoing ? "outgoing-batch" : "incoming-batch";
+    this.recordName = getRecordName(isOutgoing);
     this.batch = new Batch(loadRecord(session, this.recordName) as BatchEntry[] | undefined);
     this.row.hidden = this.toast.hidden = true;
     findElement("#batches").append(this.row);
@@ -60,33 +68,35 @@ export class BatchView {
     }, RENDER_DELAY_MS);
   }
 
-  /** Removes the entry of a file that was being prepared. `transferId` is set if the SDK has accepted the file. */
-  async replaceEntry(preparingId: string, transferId?: string): Promise<void> {
-    this.batch.deleteEntry(preparingId);
-    if (transferId) await this.lateAction?.(transferId);
+  deleteEntry(id: string): void {
+    this.batch.deleteEntry(id);
   }
 
-  /** The user has chosen more files, to which no earlier action applies. */
-  handleSelection(): void {
-    this.lateAction = undefined;
+  setImporting(id: string, isImporting: boolean): void {
+    if (isImporting) this.imports.set(id, false);
+    else this.imports.delete(id);
   }
 
-  private saveBatch(): void {
-    const entries = this.batch.listEntries().filter(hasTransfer);
+  /** Only a change of the batch's files is made durable, because the SDK reports their states again. */
+  saveBatch(): void {
+    const entries = this.batch.listEntries();
     // Only a batch of one file shows a name.
     const omitName = (entry: BatchEntry): BatchEntry => ({ ...entry, name: entries.length > 1 ? "" : entry.name });
-    cacheRecord(this.session, this.recordName, entries.map(omitName));
+    const stored = entries.map(omitName);
+    const ids = entries.every(isFinished) ? "" : entries.map(({ id }: BatchEntry): string => id).join();
+    if (ids === this.durableIds) cacheRecord(this.session, this.recordName, stored);
+    else updateRecord(this.session, this.recordName, (): BatchEntry[] => stored).catch(console.warn);
+    this.durableIds = ids;
   }
 
   private listUnfinishedIds(): string[] {
     return this.batch
       .listEntries()
-      .filter((entry: BatchEntry): boolean => hasTransfer(entry) && ["offered", "active"].includes(entry.state))
+      .filter((entry: BatchEntry): boolean => ["offered", "active"].includes(entry.state))
       .map(({ id }: BatchEntry): string => id);
   }
 
   private applyToAll(action: (id: string) => Promise<void>): Promise<unknown> {
-    this.lateAction = action;
     return Promise.all(this.listUnfinishedIds().map(action));
   }
 
@@ -94,15 +104,19 @@ export class BatchView {
     const { session } = this;
     const ids = this.listUnfinishedIds();
     const pausedIds = new Set(session.settings.local.pausedTransfers);
-    const setPaused = (isPaused: boolean): Promise<unknown> =>
-      this.applyToAll((id: string): Promise<void> => session.setTransferPaused(id, isPaused));
+    for (const [id, isPaused] of this.imports) if (isPaused) pausedIds.add(id);
+    const setPaused = (isPaused: boolean): Promise<unknown> => {
+      for (const id of this.imports.keys()) this.imports.set(id, isPaused);
+      this.renderRow();
+      return this.applyToAll((id: string): Promise<void> => session.setTransferPaused(id, isPaused));
+    };
     const actions: Actions = {};
     if (ids.some((id: string): boolean => !pausedIds.has(id))) actions["Pause all"] = setPaused.bind(undefined, true);
     if (ids.some((id: string): boolean => pausedIds.has(id))) actions["Resume all"] = setPaused.bind(undefined, false);
     if (ids.length === 0) return actions;
     actions["Cancel all"] = async (): Promise<void> => {
       const { unfinished } = this.batch.computeTotals().counts;
-      if (confirm(`Cancel ${unfinished} unfinished files?`))
+      if (await askQuestion(`Cancel ${unfinished} unfinished files?`))
         await this.applyToAll(session.cancelTransfer.bind(session));
     };
     return actions;

@@ -18,8 +18,8 @@ function formatKey({ role, sessionId }: StoredSessionId, name: string): string {
   return `${KEY_PREFIX}${role}.${sessionId}/${name}`;
 }
 
-function formatRecord(value: unknown): string {
-  return JSON.stringify({ savedAt: Date.now(), value });
+function formatRecord(value: unknown, savedAt: number = Date.now()): string {
+  return JSON.stringify({ savedAt, value });
 }
 
 function parseRecord(text: string | null | undefined): StoredRecord | null {
@@ -42,10 +42,18 @@ export async function loadDurableRecord(call: StoredSessionId, name: string): Pr
  * denies storage allows.
  */
 export function updateRecord(call: StoredSessionId, name: string, update: (stored: unknown) => unknown): Promise<void> {
+  const savedAt = Date.now();
   cacheRecord(call, name, update(loadRecord(call, name)));
   return updateDurableItem(formatKey(call, name), (text: string | undefined): string =>
-    formatRecord(update(parseRecord(text)?.value)),
+    formatRecord(update(parseRecord(text)?.value), savedAt),
   );
+}
+
+/** Replaces the copy in localStorage if the one in IndexedDB is newer. */
+export async function restoreRecord(call: StoredSessionId, name: string): Promise<void> {
+  const key = formatKey(call, name);
+  const text = (await listDurableItems(key)).get(key);
+  if (text && getSaveTime(text) > getSaveTime(getKeyValueStore().getItem(key))) trySetItem(key, text);
 }
 
 /** Writes only the copy in localStorage. */
@@ -53,8 +61,12 @@ export function cacheRecord(call: StoredSessionId, name: string, value: unknown)
   trySetItem(formatKey(call, name), formatRecord(value));
 }
 
+function getSaveTime(text: string | null): number {
+  return parseRecord(text)?.savedAt ?? 0;
+}
+
 function isExpired(text: string | null): boolean {
-  return Date.now() - (parseRecord(text)?.savedAt ?? 0) > RETENTION_MS;
+  return Date.now() - getSaveTime(text) > RETENTION_MS;
 }
 
 export async function deleteExpiredRecords(): Promise<void> {

@@ -1,6 +1,7 @@
 // The call page: the reference application of the browser SDK.
 
 import { connect, type Session } from "../src/index.js";
+import { restoreBatches } from "./batch-view.js";
 import { deleteExpiredRecords } from "./call-records.js";
 import { showChat } from "./chat-view.js";
 import { showConnection } from "./connection-view.js";
@@ -19,6 +20,8 @@ import { announceRefusal, waitUntilOpenedByUser, watchRefusals } from "./tab-tak
 import { TransferView } from "./transfer-view.js";
 
 const ONLINE_POLL_INTERVAL_MS = 2000;
+const ONLINE_POLL_TIMEOUT_MS = 15_000;
+const MIN_RELOAD_INTERVAL_MS = 5000;
 
 /** A call that has started outlives its token, but can no longer reach a node after it loses its socket. */
 async function reportRefusedLink(session: Session, link: Link): Promise<void> {
@@ -50,6 +53,7 @@ async function startCall(link: Link, storedView: StoredView): Promise<void> {
   await waitUntilOpenedByUser();
   const session = await connect({ urls: link.urls, getToken, onLoadProgress: showLoadProgress });
   onRefusal = (): void => void reportRefusedLink(session, link);
+  await restoreBatches(session);
   setText("#role", ROLE_NAMES[session.role]);
   showStatus(session);
   watchRefusals(session);
@@ -63,14 +67,15 @@ async function startCall(link: Link, storedView: StoredView): Promise<void> {
   playRemoteStream(session);
 }
 
-/** A page that was opened offline lacks the engine, so it loads again once its server answers. */
-async function reloadWhenOnline(wasOffline: boolean = false): Promise<void> {
-  const response = await fetch("engine-worker.js", { method: "HEAD", cache: "no-store" }).catch((): null => null);
+/** Loads the page again once its server answers, if it was offline or `isTemporary` says that this may help. */
+async function reloadWhenOnline(isTemporary: boolean): Promise<void> {
+  const request = { method: "HEAD", cache: "no-store", signal: AbortSignal.timeout(ONLINE_POLL_TIMEOUT_MS) } as const;
+  const response = await fetch("engine-worker.js", request).catch((): null => null);
   if (!response?.ok) {
     showNoCall("No connection", "Check Wi-Fi or mobile data. The call starts by itself when the connection is back.");
     setTimeout((): void => void reloadWhenOnline(true), ONLINE_POLL_INTERVAL_MS);
-  } else if (wasOffline) {
-    location.reload();
+  } else if (isTemporary) {
+    setTimeout((): void => location.reload(), MIN_RELOAD_INTERVAL_MS - performance.now());
   }
 }
 
@@ -87,7 +92,7 @@ async function openLink(link: Link): Promise<void> {
     const problem = String(error).includes("JSON Web Token") ? "damaged" : await findLinkProblem(link);
     showNoCall(...(problem ? LINK_PROBLEMS[problem] : describeStartError(error)));
     setText("#detail", String(error));
-    if (!problem) void reloadWhenOnline();
+    if (!problem) void reloadWhenOnline(/cannot load|storage is unreadable/.test(String(error)));
   }
   // Unfinished files of this call are no longer those of a closed one.
   storedView.scheduleRefresh();
@@ -104,6 +109,8 @@ async function switchLink({ oldURL }: HashChangeEvent): Promise<void> {
   showError(`${LINK_PROBLEMS[problem].join(". ")} The call that was open continues.`, `link status ${problem}`);
 }
 
+// See the inline script of index.html.
+dispatchEvent(new Event("started"));
 window.onhashchange = (event: HashChangeEvent): void => void switchLink(event);
 await openLink(parseLink(location.hash));
 // The call's own requests come first. A private window may have no service workers.

@@ -1,5 +1,6 @@
 import type { Session, Settings, Status } from "../src/index.js";
 import { findElement, handleClick, setEnabled, setText } from "./dom.js";
+import { askQuestion } from "./question.js";
 import { describeActionError, getOtherName } from "./status-texts.js";
 
 export function showControls(session: Session): void {
@@ -19,7 +20,8 @@ export function showControls(session: Session): void {
     "#mute": (): Promise<void> => session.setMuted(!session.settings.local.muted),
     "#pause": (): Promise<void> => session.setVideoPaused(!session.settings.local.videoPaused),
     "#leave": async (): Promise<void> => {
-      if (confirm("End the call for both sides? Unfinished files will not be delivered.")) await session.leave();
+      if (await askQuestion("End the call for both sides? Unfinished files will not be delivered."))
+        await session.leave();
     },
   };
   for (const [selector, action] of Object.entries(actions))

@@ -130,5 +130,7 @@ export function describeStartError(error: unknown): [title: string, advice: stri
   if (!isSecureContext) return ["This page is not secure", "Ask for a link that starts with https."];
   if (String(error).includes("browser lacks"))
     return ["This browser is too old", "Use a current Chrome, Edge or Firefox."];
+  if (String(error).includes("storage is unreadable"))
+    return ["This device's storage is full", "Free some space. The call then starts by itself."];
   return ["The call cannot start", "Check the connection, allow this site to store data, and reload the page."];
 }

@@ -5,6 +5,7 @@ import { listDownloadingIds } from "./download-request.js";
 import { downloadFiles, type DownloadOutcome } from "./download.js";
 import type { Actions } from "./file-row.js";
 import { isPhoto, openPhoto } from "./photo-view.js";
+import { askQuestion } from "./question.js";
 
 const DOWNLOAD_NOTES: Record<DownloadOutcome | "running" | "evictable", string> = {
   running: "Downloading.",
@@ -23,7 +24,8 @@ async function deleteFiles(files: StoredFile[]): Promise<void> {
   const subject = files.length === 1 ? (files[0]?.name ?? "") : `${files.length} files`;
   const unsavedCount = files.length - files.filter(isEvictable).length;
   const warning = files.length === 1 ? "It is not known to be" : `${unsavedCount} of them are not known to be`;
-  if (!confirm(`Delete ${subject} from this browser?${unsavedCount > 0 ? ` ${warning} saved elsewhere.` : ""}`)) return;
+  const question = `Delete ${subject} from this browser?${unsavedCount > 0 ? ` ${warning} saved elsewhere.` : ""}`;
+  if (!(await askQuestion(question))) return;
   const downloadingIds = await listDownloadingIds();
   const downloading = files.find(({ transferId }: StoredFile): boolean => downloadingIds.has(transferId));
   if (downloading) throw new Error(`${downloading.name} is being downloaded`);

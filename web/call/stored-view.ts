@@ -11,6 +11,7 @@ import {
 import { findElement, setText, showError } from "./dom.js";
 import { createFileRow, renderFileRow, setRowName } from "./file-row.js";
 import { describeStoredFileError, formatSize } from "./file-texts.js";
+import { askQuestion } from "./question.js";
 import { StoredActions } from "./stored-actions.js";
 
 /** The least pause between two listings, which limits their cost while a batch of files arrives. */
@@ -27,7 +28,7 @@ async function renderSpace(): Promise<void> {
 
 function renderUnfinishedFiles(row: HTMLElement, session: StoredSession): void {
   const deleteFiles = async (): Promise<void> => {
-    if (confirm("Delete them? They can then no longer finish.")) await deleteUnfinishedTransfers(session);
+    if (await askQuestion("Delete them? They can then no longer finish.")) await deleteUnfinishedTransfers(session);
   };
   const summary = `${formatSize(session.unfinishedBytes)}. They continue if you open that call's link again.`;
   renderFileRow(row, summary, { Delete: deleteFiles }, describeStoredFileError);

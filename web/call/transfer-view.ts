@@ -1,5 +1,5 @@
 import type { Session, Transfer } from "../src/index.js";
-import { BatchView, PREPARING_PREFIX } from "./batch-view.js";
+import { BatchView } from "./batch-view.js";
 import { isFinished, type BatchEntry } from "./batch.js";
 import { findElement, setText } from "./dom.js";
 import { createFileRow, renderFileRow, type Actions } from "./file-row.js";
@@ -28,7 +28,6 @@ export class TransferView {
   private readonly groupStarts: Comment[] = GROUP_NAMES.map((name: string): Comment => new Comment(name));
   private readonly outgoingBatch: BatchView;
   private readonly incomingBatch: BatchView;
-  private preparedCount: number = 0;
 
   constructor(
     private readonly session: Session,
@@ -51,25 +50,27 @@ export class TransferView {
 
   /** A single photo is urgent, because the other user is probably waiting for it. */
   sendFiles(files: File[]): void {
-    this.outgoingBatch.handleSelection();
     for (const file of files) {
       void this.sendFile(file, files.length === 1 && isPhoto({ mimeType: file.type, size: file.size }));
     }
+    this.outgoingBatch.saveBatch();
   }
 
   /** A file that cannot be sent keeps a row that says why, and affects no other file. */
   private async sendFile(file: File, urgent: boolean): Promise<void> {
     const { name, size } = file;
-    const id = PREPARING_PREFIX + String(this.preparedCount++);
-    const entry: BatchEntry = { id, name, size, savedBytes: 0, state: "offered" };
+    const entry: BatchEntry = { id: "", name, size, savedBytes: 0, state: "offered" };
     const row = createFileRow({ name });
     this.moveRow(row, "waiting");
     setText(".summary", "Preparing. Keep this page open.", row);
-    this.outgoingBatch.setEntry(entry);
+    const onTransferId = (id: string): void => {
+      entry.id = id;
+      this.outgoingBatch.setImporting(id, true);
+      this.outgoingBatch.setEntry(entry);
+    };
     try {
-      const transferId = await this.session.sendFile(file, { urgent });
+      await this.session.sendFile(file, { urgent, onTransferId });
       row.remove();
-      this.outgoingBatch.replaceEntry(id, transferId).catch(console.warn);
     } catch (error: unknown) {
       console.warn(String(error));
       row.dataset.state = "failed";
@@ -77,11 +78,12 @@ export class TransferView {
       this.outgoingBatch.setEntry({ ...entry, state: "failed" });
       const sendAgain = (): void => {
         row.remove();
-        void this.outgoingBatch.replaceEntry(id);
+        this.outgoingBatch.deleteEntry(entry.id);
         this.sendFiles([file]);
       };
       renderFileRow(row, describeImportError(error), { "Send again": sendAgain }, describeActionError);
     }
+    this.outgoingBatch.setImporting(entry.id, false);
   }
 
   private handleTransfer(transfer: Transfer): void {

@@ -6,3 +6,5 @@ import type { PageApi } from "./engine-module.js";
 import { EngineDriver } from "./worker/driver.js";
 
 expose(new EngineDriver(wrap<PageApi>(self)));
+// See waitForWorker.
+self.postMessage(null);

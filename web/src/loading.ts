@@ -23,7 +23,10 @@ export function sleep(durationMs: number): Promise<void> {
 }
 
 /** Repeats `load` while it rejects with a LoadError. */
-export async function retryLoad<Result>(load: (timeoutMs: number) => Promise<Result>): Promise<Result> {
+export async function retryLoad<Result>(
+  load: (timeoutMs: number) => Promise<Result>,
+  maxFailureCount: number = MAX_FAILURE_COUNT,
+): Promise<Result> {
   for (let timeoutMs = FIRST_TIMEOUT_MS, failureCount = 0; ; timeoutMs = Math.min(2 * timeoutMs, MAX_TIMEOUT_MS)) {
     try {
       return await load(timeoutMs);
@@ -31,7 +34,8 @@ export async function retryLoad<Result>(load: (timeoutMs: number) => Promise<Res
       if (!(error instanceof LoadError)) throw error;
       failureCount = error.hasProgressed ? 0 : failureCount + 1;
       // The plain Error keeps an enclosing retryLoad from repeating these attempts.
-      if (failureCount === MAX_FAILURE_COUNT) throw new Error(error.message, { cause: error });
+      if (failureCount === maxFailureCount) throw new Error(error.message, { cause: error });
+      console.warn(`${error.message}; trying again`);
     }
     await sleep(RETRY_DELAY_MS);
   }
@@ -39,17 +43,14 @@ export async function retryLoad<Result>(load: (timeoutMs: number) => Promise<Res
 
 /**
  * Resolves at the first message of `worker`, which each of the SDK's workers posts when its script runs. Rejects with
- * a LoadError if the script cannot be fetched, or if `timeout` resolves first.
+ * a LoadError if the script fails before that, or if `timeout` resolves first.
  */
 export function waitForWorker(worker: Worker, fileName: string, timeout: Promise<unknown>): Promise<void> {
   const { promise, resolve, reject }: PromiseWithResolvers<void> = Promise.withResolvers();
   worker.addEventListener("message", (): void => resolve(), { once: true });
+  // Firefox runs a truncated script, so a syntax error can also be a failure of the network.
   worker.addEventListener("error", (event: Event): void =>
-    reject(
-      event instanceof ErrorEvent
-        ? new Error(`galewright: ${event.message}`)
-        : new LoadError(fileName, "the request failed"),
-    ),
+    reject(new LoadError(fileName, event instanceof ErrorEvent ? event.message : "the request failed")),
   );
   timeout.then((): void => reject(new LoadError(fileName, "the request timed out")), reject);
   return promise;

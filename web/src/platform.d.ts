@@ -10,6 +10,11 @@ interface VideoFrame {
   readonly flip?: boolean;
 }
 
+/** Only Chromium counts the frames, and only of a camera or a screen. */
+interface MediaStreamTrack {
+  readonly stats?: { readonly deliveredFrames: number } | null;
+}
+
 declare class MediaStreamTrackGenerator<Frame = VideoFrame> extends MediaStreamTrack {
   constructor(init: { kind: "audio" | "video" });
   readonly writable: WritableStream<Frame>;

@@ -5,7 +5,10 @@
 package callpage
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"embed"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,7 +21,8 @@ import (
 
 const (
 	// contentSecurityPolicy allows any signaling node, because the link names them.
-	contentSecurityPolicy = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; " +
+	// Its argument is the digest of the page's inline script.
+	contentSecurityPolicy = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval' 'sha256-%s'; " +
 		"connect-src 'self' ws: wss: http: https:; img-src data:; frame-ancestors 'none'"
 	// headerTimeout bounds how long a client may take to send its request headers.
 	headerTimeout = 10 * time.Second
@@ -31,14 +35,23 @@ var embedded embed.FS
 func NewHandler() http.Handler {
 	// Sub fails only for an invalid name.
 	assets, _ := fs.Sub(embedded, "assets")
+	policy := fmt.Sprintf(contentSecurityPolicy, hashInlineScript(assets))
 	routes := http.NewServeMux()
 	routes.Handle("GET /", newAssetHandler(assets))
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		response.Header().Set("Content-Security-Policy", contentSecurityPolicy)
+		response.Header().Set("Content-Security-Policy", policy)
 		response.Header().Set("X-Content-Type-Options", "nosniff")
 		response.Header().Set("Cache-Control", "no-cache")
 		routes.ServeHTTP(response, request)
 	})
+}
+
+func hashInlineScript(assets fs.FS) string {
+	page, _ := fs.ReadFile(assets, "index.html") // The assets are in memory.
+	_, script, _ := bytes.Cut(page, []byte("<script>"))
+	script, _, _ = bytes.Cut(script, []byte("</script>"))
+	digest := sha256.Sum256(script)
+	return base64.StdEncoding.EncodeToString(digest[:])
 }
 
 // Server serves the page over plain HTTP, on which browsers allow a camera only at a loopback address.

@@ -1,8 +1,9 @@
 import { ignoreClosure } from "../streams.js";
 import type { Settings } from "../types.js";
-import { PROCESSOR_NAME, type AudioDeviceState, type WorkletOptions } from "./audio-blocks.js";
+import { type AudioDeviceState, type WorkletOptions } from "./audio-blocks.js";
 import { MicrophoneInput } from "./audio-microphone.js";
 import { createContext, DirectSpeaker } from "./audio-speaker.js";
+import { loadWorklet } from "./worklet-loader.js";
 
 /** The events at which an autoplay policy lets a suspended AudioContext start. */
 const ACTIVATION_EVENTS: string[] = ["click", "keydown", "touchend"];
@@ -47,9 +48,7 @@ export class AudioGraph {
   /** `workerPort` leads to the worker's WorkerAudio. */
   async startWorklet(workerPort: MessagePort, maxAudioDelay: number): Promise<void> {
     const processorOptions: WorkletOptions = { maxBacklogMs: maxAudioDelay || DEFAULT_MAX_AUDIO_DELAY_MS };
-    // Without the query, Vite inlines a small file as a data: URL, which a content security policy blocks.
-    await this.context.audioWorklet.addModule(new URL("./audio-worklet.js?no-inline", import.meta.url));
-    const worklet = new AudioWorkletNode(this.context, PROCESSOR_NAME, { outputChannelCount: [1], processorOptions });
+    const worklet = await loadWorklet(this.context, processorOptions);
     worklet.port.postMessage(workerPort, [workerPort]);
     this.microphone.output.connect(worklet).connect(this.output);
     worklet.connect(this.speaker.input);

@@ -1,6 +1,11 @@
 import { transfer, type Remote } from "comlink";
+import { sleep } from "../loading.js";
 import { ignoreClosure } from "../streams.js";
 import type { VideoSender } from "./video-sender.js";
+
+const CHECK_INTERVAL_MS = 400;
+/** A track processor is given up if it withholds the track's frames for this many checks. */
+const MAX_STARVED_CHECK_COUNT = 3;
 
 /**
  * WebKit, and Firefox on a phone, keep a camera's rotation out of a VideoFrame, but apply it when they draw a video
@@ -14,7 +19,9 @@ function hidesRotation(): boolean {
 /** Gives the worker the frames of the published video track. It runs on the page's thread. */
 export class Camera {
   private track: MediaStreamTrack | undefined;
-  /** Plays the track in a browser that has no track processor on this thread. */
+  /** Identifies the current track, even if an earlier one is published again. */
+  private trackCount: number = 0;
+  /** Plays the track if no track processor on this thread can read it. */
   private readonly video: HTMLVideoElement = Object.assign(document.createElement("video"), {
     muted: true,
     playsInline: true,
@@ -31,17 +38,42 @@ export class Camera {
       track?.addEventListener(name, this.reportMute);
     }
     this.track = track;
+    this.trackCount++;
     this.reportMute();
     this.video.srcObject = null;
     void this.sender.stopCapture();
     if (!track) return;
     if ("MediaStreamTrackProcessor" in globalThis) {
       const { readable }: { readable: ReadableStream<VideoFrame> } = new MediaStreamTrackProcessor({ track });
-      void this.sender.startReading(transfer(readable, [readable]));
+      void this.sender.startReading(transfer(readable, [readable]), Boolean(track.getSettings().groupId));
+      void this.watchProcessor(track);
     } else {
-      this.video.srcObject = new MediaStream([track]);
-      void this.sender.startSampling();
+      this.startSampling(track);
     }
+  }
+
+  private startSampling(track: MediaStreamTrack): void {
+    this.video.srcObject = new MediaStream([track]);
+    void this.sender.startSampling();
+  }
+
+  /**
+   * A frame that arrives while Chromium moves the processor's stream to the worker stays open until a garbage
+   * collection. Two open frames stop every processor of that device, but not a video element.
+   */
+  private async watchProcessor(track: MediaStreamTrack): Promise<void> {
+    const { trackCount } = this;
+    let [readCount, deliveredCount, starvedCheckCount] = [-1, 0, 0];
+    while (starvedCheckCount < MAX_STARVED_CHECK_COUNT) {
+      await sleep(CHECK_INTERVAL_MS);
+      const [newDeliveredCount, newReadCount] = [track.stats?.deliveredFrames ?? 0, await this.sender.getReadCount()];
+      if (trackCount !== this.trackCount) return;
+      if (newReadCount !== readCount)
+        [readCount, deliveredCount, starvedCheckCount] = [newReadCount, track.stats?.deliveredFrames ?? 0, 0];
+      else if (newDeliveredCount > deliveredCount) starvedCheckCount++;
+    }
+    void this.sender.stopCapture();
+    this.startSampling(track);
   }
 
   /** Returns the current picture, or null if the camera delivers none. */

@@ -34,6 +34,7 @@ export class VideoSender {
   private frameIntervalMs: number;
   private capturedAt: number = 0;
   private fingerprint: number = 0;
+  private readCount: number = 0;
   private stopSource: (() => void) | undefined;
   private isStillContent: boolean;
   private isTrackMuted: boolean = false;
@@ -72,8 +73,16 @@ export class VideoSender {
     this.stopSource?.();
   }
 
-  /** Captures from a track processor, whose frames carry the camera's timestamps. */
-  startReading(frames: ReadableStream<VideoFrame>): void {
+  /** Returns how many frames have been read from track processors. */
+  getReadCount(): number {
+    return this.readCount;
+  }
+
+  /**
+   * Captures from a track processor, whose frames carry the camera's timestamps. Chromium drops a device's frames while
+   * two are open, so with `isCamera` none is kept unless the content is still.
+   */
+  startReading(frames: ReadableStream<VideoFrame>, isCamera: boolean): void {
     const reader = frames.getReader();
     const clock = new CaptureClock(MAX_CAMERA_DRIFT_RATIO);
     // A shared screen or a canvas delivers nothing while it is still, but a late or recovering expert needs a picture.
@@ -95,6 +104,7 @@ export class VideoSender {
     this.stopSource = (): void => void reader.cancel().catch(ignoreClosure);
     void consumeStream(reader, async (frame: VideoFrame): Promise<void> => {
       releaseNewest();
+      this.readCount++;
       const capturedAt = clock.convertTimestamp(frame.timestamp / 1000, performance.now());
       // One old frame also follows a frozen tab.
       oldFrameCount = performance.now() - capturedAt > SUSPECT_FRAME_AGE_MS ? oldFrameCount + 1 : 0;
@@ -104,7 +114,8 @@ export class VideoSender {
         );
       }
       this.sendFrame((newest = frame), capturedAt, await this.hasher.computeFingerprint(frame));
-      scheduleRepeat();
+      if (isCamera && !this.isStillContent) releaseNewest();
+      else scheduleRepeat();
     }).finally(releaseNewest);
   }
 

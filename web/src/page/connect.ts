@@ -1,5 +1,6 @@
 import { findMissingInterface } from "../doctor/check-browser.js";
 import { checkTakeover } from "../doctor/token.js";
+import { retryLoad } from "../loading.js";
 import { prepareDatabase } from "../storage/instance.js";
 import { formatKey } from "../storage/layout.js";
 import type { ConnectOptions, Role } from "../types.js";
@@ -24,15 +25,20 @@ export async function connect(options: ConnectOptions): Promise<Session> {
   const { codec = "vp8", stillContent = false, preferSharpness = false } = options.video ?? {};
   const storageKey = formatKey({ sessionId, role });
   await checkTakeover(storageKey, options.urls, token);
-  const session = new WorkerSession(role, storageKey, { ...options, video: { ...options.video, disabled } });
-  await session.startEngine({
-    role,
-    token,
-    urls: [...options.urls],
-    maxAudioDelay: options.maxAudioDelay ?? 0,
-    video: { disabled, frameRate, minBitrate, maxBitrate, codec, stillContent, preferSharpness },
+  return retryLoad(async (loadTimeoutMs: number): Promise<Session> => {
+    const session = new WorkerSession(role, storageKey, { ...options, video: { ...options.video, disabled } });
+    await session.startEngine(
+      {
+        role,
+        token,
+        urls: [...options.urls],
+        maxAudioDelay: options.maxAudioDelay ?? 0,
+        video: { disabled, frameRate, minBitrate, maxBitrate, codec, stillContent, preferSharpness },
+      },
+      loadTimeoutMs,
+    );
+    return session;
   });
-  return session;
 }
 
 function validateOptions({ urls, video }: ConnectOptions): void {

@@ -1,5 +1,6 @@
 import { expose, proxy, transfer, wrap, type Remote } from "comlink";
 import type { EngineConfig, PageApi } from "../engine-module.js";
+import { sleep, waitForWorker } from "../loading.js";
 import { loadFallbackState, saveFallbackState } from "../storage/fallback-state.js";
 import { SessionFiles } from "../storage/session-files.js";
 import type { SendFileOptions } from "../storage/types.js";
@@ -64,14 +65,10 @@ export class WorkerSession implements Session {
     });
     if (role === "expert" && !options.video?.disabled) this.remoteStream.addTrack(this.video.display.track);
     expose(this.buildPageApi(), this.engineWorker);
-    this.engineWorker.onerror = this.storageWorker.onerror = (event: Event): void => {
-      this.failSession(
-        event instanceof ErrorEvent ? event.message : "cannot load engine-worker.js or storage-worker.js",
-      );
-    };
   }
 
-  async startEngine(config: EngineConfig): Promise<void> {
+  /** Rejects with a LoadError if a worker has not loaded `loadTimeoutMs` after the engine, which is far larger. */
+  async startEngine(config: EngineConfig, loadTimeoutMs: number): Promise<void> {
     const { port1, port2: storagePort } = new MessageChannel();
     this.storageWorker.postMessage(port1, [port1]);
     const { port1: workerPort, port2: workletPort } = new MessageChannel();
@@ -89,8 +86,13 @@ export class WorkerSession implements Session {
       display,
     };
     const transferred = [storagePort, workletPort, ...(display ? [display] : [])];
+    const timeout = compileEngine(this.options.onLoadProgress).then((): Promise<void> => sleep(loadTimeoutMs));
     try {
-      await this.awaitCall(this.driver.startEngine(transfer(options, transferred)));
+      await Promise.all([
+        this.watchWorker(this.engineWorker, "engine-worker.js", timeout),
+        this.watchWorker(this.storageWorker, "storage-worker.js", timeout),
+        this.awaitCall(this.driver.startEngine(transfer(options, transferred))),
+      ]);
     } catch (error: unknown) {
       this.releaseResources("the engine did not start");
       throw error;
@@ -187,11 +189,13 @@ export class WorkerSession implements Session {
     return this.files.sendFile(file, options);
   }
 
-  setTransferPaused(transferId: string, paused: boolean): Promise<void> {
+  async setTransferPaused(transferId: string, paused: boolean): Promise<void> {
+    await this.files.waitForImportStart(transferId);
     return this.awaitCall(this.driver.applyAction("pause_transfer", paused, transferId));
   }
 
-  cancelTransfer(transferId: string): Promise<void> {
+  async cancelTransfer(transferId: string): Promise<void> {
+    await this.files.waitForImportStart(transferId);
     return this.awaitCall(this.driver.applyAction("cancel_transfer", true, transferId));
   }
 
@@ -210,6 +214,11 @@ export class WorkerSession implements Session {
 
   deleteStoredData(): Promise<void> {
     return this.files.deleteStoredData();
+  }
+
+  private async watchWorker(worker: Worker, fileName: string, loadTimeout: Promise<void>): Promise<void> {
+    await waitForWorker(worker, fileName, loadTimeout);
+    worker.onerror = ({ message }: ErrorEvent): void => this.failSession(message);
   }
 
   private awaitCall<Result>(call: Promise<Result>): Promise<Result> {

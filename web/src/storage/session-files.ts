@@ -23,6 +23,8 @@ function generateTransferId(): string {
 /** The file methods of a Session, on the page's thread. */
 export class SessionFiles {
   private readonly importLog: ImportLog;
+  /** Resolves for each import once the engine has it. */
+  private readonly importStarts = new Map<string, Promise<void>>();
   private isEvicting: boolean = false;
   private isPersistenceRequested: boolean = false;
 
@@ -76,8 +78,14 @@ export class SessionFiles {
     }
     const id = generateTransferId();
     this.requestPersistence();
-    await this.importLog.addImport({ id, name: file.name, size: file.size });
+    const recording = this.importLog.addImport({ id, name: file.name, size: file.size });
+    const start: PromiseWithResolvers<void> = Promise.withResolvers();
+    this.importStarts.set(id, start.promise);
     try {
+      options.onTransferId?.(id);
+      await recording;
+      // Its reactions run after this function has passed the file on.
+      start.resolve();
       const {
         mimeType = file.type,
         directory = file.webkitRelativePath.replace(/\/?[^/]*$/, ""),
@@ -85,6 +93,8 @@ export class SessionFiles {
       } = options;
       await this.offerWithEviction(id, file, { mimeType, directory, metadata, urgent: options.urgent });
     } finally {
+      start.resolve();
+      this.importStarts.delete(id);
       // The tab that took over reports what this one could not finish.
       if (this.state.status.reason !== "replaced") void this.importLog.removeImport(id);
     }
@@ -93,6 +103,11 @@ export class SessionFiles {
         void this.importLog.removeImport(earlierId);
     }
     return id;
+  }
+
+  /** Resolves once the engine can apply an action to the transfer. */
+  async waitForImportStart(transferId: string): Promise<void> {
+    await this.importStarts.get(transferId);
   }
 
   openReceivedFile(transferId: string): Promise<File> {

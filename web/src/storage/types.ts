@@ -23,6 +23,11 @@ export interface SendFileOptions {
   metadata?: string;
   /** Sends the file before all that are not urgent. While it moves, video keeps only a small share of the link. */
   urgent?: boolean;
+  /**
+   * Gets the transfer's ID before `sendFile` returns. A pause or a cancellation of that ID applies even while the file
+   * is being copied, so that none of its bytes is sent.
+   */
+  onTransferId?: (transferId: string) => void;
 }
 
 export interface Transfer extends FileDescription {

@@ -54,7 +54,7 @@ describe("the call page's files", PARALLEL, (): void => {
       await field.waitForText("30 of 31 files delivered");
       await waitUntil("every file is listed", async (): Promise<boolean> => (await listRowStates(field)).length === 31);
       assert.equal((await listRowStates(field))[0], "active");
-      await field.clickButton("Cancel all");
+      await field.confirmButton("Cancel all");
       await expert.waitForText(/30 of 31 files received, \d+ kB, 1 cancelled/);
 
       await expert.waitForText("30 files, 31 kB");
@@ -65,7 +65,7 @@ describe("the call page's files", PARALLEL, (): void => {
         assert.ok(archive.includes(entry), `the archive lacks ${path}`);
       }
       await expert.waitForText("31 kB. Its download has started. Press Mark as saved");
-      await expert.clickButton("Delete all");
+      await expert.confirmButton("Delete all");
       await waitUntil(
         "the files are deleted",
         async (): Promise<boolean> => (await listStoredFiles(expert)).length === 0,
@@ -88,12 +88,12 @@ describe("the call page's files", PARALLEL, (): void => {
           if (hasWorker) await expert.page.evaluate("navigator.serviceWorker.ready.then(String)");
           await expert.waitForText("Maß (1).bin");
           await expert.page.$$eval("#stored-files button", (buttons: HTMLElement[]): void => {
-            window.confirm = (): boolean => true;
             for (const button of buttons) button.click();
+            queueMicrotask((): void => document.querySelector<HTMLElement>("#question [value=yes]")?.click());
           });
           await expert.waitForText("Nothing was deleted, because a download is still running");
           await expert.waitForText(hasWorker ? "Press Mark as saved" : "Check your downloads");
-          await expert.clickButton("Delete");
+          await expert.confirmButton("Delete");
           await expert.waitForElement("aside:has(#stored[hidden])");
           const path = await expert.waitForDownload();
           assert.equal(basename(path), "Maß (1).bin");
@@ -108,10 +108,10 @@ describe("the call page's files", PARALLEL, (): void => {
       Environment.run(async (environment: Environment): Promise<void> => {
         const call = await startCall(environment);
         await call[role].page.evaluate((): void => {
-          window.confirm = (): boolean => true;
+          document.getElementById("leave")?.click();
           const hangUpIfFull = (): void => {
             if (document.querySelector("#transfers :is([data-state=finalizing], [data-state=completed])"))
-              document.getElementById("leave")?.click();
+              document.querySelector<HTMLElement>("#question [value=yes]")?.click();
           };
           new MutationObserver(hangUpIfFull).observe(document.body, { subtree: true, attributeFilter: ["data-state"] });
         });

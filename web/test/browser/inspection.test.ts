@@ -39,14 +39,14 @@ const WEBHOOK_SCRIPT = `http.createServer(async (request, response) => {
   response.end();
 }).listen(${WEBHOOK_PORT}, "127.0.0.1")`;
 
-/** Presses the button for leaving in the task in which the file's progress bar becomes full. */
+/** Confirms the end of the call in the task in which the file's progress bar becomes full. */
 const HANG_UP_AT_FULL_PROGRESS = `{
-  self.confirm = () => true;
+  document.querySelector("#leave").click();
   const observer = new MutationObserver(() => {
     const bar = document.querySelector('#transfers li[data-state][data-name="${FILE_NAME}"] progress');
     if (bar?.position !== 1) return;
     observer.disconnect();
-    document.querySelector("#leave").click();
+    document.querySelector("#question [value=yes]").click();
   });
   observer.observe(document.querySelector("#transfers"), { subtree: true, attributes: true });
 }`;

@@ -37,7 +37,7 @@ test("a frozen picture shows its age, and mute and pause outlast a rejoin and a 
     await waitUntilHealthy({ field, expert });
 
     environment.network.setLinkState("down");
-    await field.clickButton("End call");
+    await field.confirmButton("End call");
     await field.waitForText("the expert has not been told yet");
     assert.doesNotMatch(await field.readText(), /Call ended/);
     environment.network.setLinkState("up");

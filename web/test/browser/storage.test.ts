@@ -73,7 +73,7 @@ describe("browser storage", PARALLEL, (): void => {
           );
           await expert.page.goto(PAGE_URL);
           assert.equal(await expert.downloadDigest("scan.bin"), await computeDigest(path));
-          await expert.clickButton("Delete");
+          await expert.confirmButton("Delete");
           await expert.waitForElement("aside:has(#stored[hidden])");
           assert.deepEqual(await listStoredFiles(expert), []);
 
@@ -106,7 +106,7 @@ describe("browser storage", PARALLEL, (): void => {
         const devTools = await first.expert.page.createCDPSession();
         const { origin } = new URL(PAGE_URL);
         const { usage } = await devTools.send("Storage.getUsageAndQuota", { origin });
-        await first.field.clickButton("End call");
+        await first.field.confirmButton("End call");
         await devTools.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: usage / 2 });
 
         environment.sessionId = "second";
@@ -163,7 +163,7 @@ describe("browser storage", PARALLEL, (): void => {
       await field.waitForTransfer("large.bin", "failed");
       await field.waitForText("closed while it was being prepared");
       await field.waitForTransfer("waiting.bin", "active");
-      await field.clickButton("End call");
+      await field.confirmButton("End call");
       await waitUntil(
         "the copies are deleted",
         async (): Promise<boolean> => (await listStoredFiles(field)).length === 0,
@@ -249,7 +249,7 @@ describe("browser storage", PARALLEL, (): void => {
       async (environment: Environment): Promise<void> => {
         await restoreImage(await environment.openTab("expert", BLANK_URL), OLD_STORAGE.expert);
         const page = await CallPage.open(environment, "expert", PAGE_URL);
-        await page.clickButton("Delete", 'li[data-name^="Unfinished"]');
+        await page.confirmButton("Delete", 'li[data-name^="Unfinished"]');
         await page.waitForElement("#stored-files li:only-child");
         assert.deepEqual((await listStoredFiles(page)).sort(), ["40e088d694ba3245.data", "40e088d694ba3245.published"]);
       },

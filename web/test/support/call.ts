@@ -2,7 +2,7 @@ import { createHash, randomBytes } from "node:crypto";
 import { appendFileSync, createReadStream, readdirSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { pipeline } from "node:stream/promises";
-import type { Dialog, ElementHandle, Page } from "puppeteer-core";
+import type { ElementHandle, Page } from "puppeteer-core";
 import type { PathKind, Role, Status, Transfer } from "../../src/index.js";
 import type { Probe } from "../pages/probe.js";
 import { PAGE_URL, type Environment } from "./environment.js";
@@ -26,9 +26,7 @@ export class CallPage {
   constructor(
     readonly page: Page,
     private readonly downloadDirectory: string = "",
-  ) {
-    page.on("dialog", (dialog: Dialog): void => void dialog.accept());
-  }
+  ) {}
 
   static async open(
     environment: Environment,
@@ -82,6 +80,12 @@ export class CallPage {
     );
     // A key press reaches the button even if the layout shifts meanwhile.
     await (button as ElementHandle).press("Enter");
+  }
+
+  /** Clicks a button that asks a question, and agrees. */
+  async confirmButton(name: string, scope?: string): Promise<void> {
+    await this.clickButton(name, scope);
+    await this.clickButton("Yes", "#question");
   }
 
   async sendChat(text: string): Promise<void> {

@@ -52,8 +52,13 @@ func (p *peer) removeSource(id wire.TransferID) { _ = p.files.RemoveSource(id) }
 
 // sendFile implements Engine.sendFile of web/src/engine-module.ts.
 func (p *peer) sendFile(c call) any {
+	transferID := c.arguments[0].String()
+	// The page repeats an import that lacked space, so a failure keeps the entry.
+	if _, isRepeated := p.importActions[transferID]; !isRepeated {
+		p.importActions[transferID] = nil
+	}
 	return startPromise(func() (any, error) {
-		return nil, p.importAndOffer(c.arguments[0].String(), c.arguments[1], c.arguments[2])
+		return nil, p.importAndOffer(transferID, c.arguments[1], c.arguments[2])
 	})
 }
 
@@ -72,6 +77,12 @@ func (p *peer) importAndOffer(transferID string, file, options js.Value) error {
 	}
 	engineMutex.Lock()
 	err = p.engine.SendFile(getTime(), &wire.OutgoingFile{Id: uint64(id), File: info, Urgent: options.Get("urgent").Truthy()})
+	if err == nil {
+		for _, action := range p.importActions[transferID] {
+			err = errors.Join(err, p.engine.ApplyAction(getTime(), action))
+		}
+	}
+	delete(p.importActions, transferID)
 	engineMutex.Unlock()
 	if err != nil {
 		p.removeSource(id)

@@ -22,10 +22,12 @@ type peer struct {
 	executor *transferio.Executor
 	// links is the host's LinkSet.
 	links js.Value
+	// importActions holds the user's actions on each file that is still being copied.
+	importActions map[string][]*wire.Action
 }
 
 func newPeer(config, host, storage js.Value) (*peer, error) {
-	p := &peer{host: host, links: host.Get("links")}
+	p := &peer{host: host, links: host.Get("links"), importActions: map[string][]*wire.Action{}}
 	p.files = newFileStore(host, storage)
 	sources, err := p.files.ListSources()
 	if err != nil {
@@ -106,7 +108,12 @@ func (p *peer) applyAction(setting string, value bool, transferID string) error 
 	}
 	engineMutex.Lock()
 	defer engineMutex.Unlock()
-	return p.engine.ApplyAction(getTime(), &wire.Action{
+	action := &wire.Action{
 		Setting: wire.Setting(wire.Setting_value[strings.ToUpper(setting)]), Value: value, Transfer: uint64(id),
-	})
+	}
+	if actions, isImporting := p.importActions[transferID]; isImporting {
+		p.importActions[transferID] = append(actions, action)
+		return nil
+	}
+	return p.engine.ApplyAction(getTime(), action)
 }

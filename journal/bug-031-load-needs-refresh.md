@@ -1,0 +1,18 @@
+# A change of address during loading needed a reload
+
+**Found by** an independent model tester.
+
+**Symptom.** The page said "The call cannot start", or stayed at "Loading 30%", although the link worked again.
+
+**Cause.** The engine's download had no retry and no timeout, and the page reloaded itself only if its server had been unreachable. The page's
+script, both workers and the audio worklet had the same fault.
+
+**Fix.** The SDK repeats each load, with a timeout that doubles. A download that has begun is aborted only if it stays silent after its server has
+answered another request, so a plain outage discards nothing. The page reloads after any failure to load, and an inline script does that for `call.js` itself.
+
+Two surprises. Firefox can treat a truncated response as complete, so a syntax error counts as a failure of the network. And Chromium did not resume
+the compressed module from its cache, even with a `Content-Length` and a strong entity tag.
+
+**Cost.** A download whose connection is lost starts again, so a link that changes its address more often than the download takes still loads nothing.
+
+**Tests.** `web/test/browser/loading.test.ts`.

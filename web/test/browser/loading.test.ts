@@ -1,0 +1,51 @@
+// The call starts by itself although the connections that load the page break.
+
+import { describe, test } from "node:test";
+import { CallPage, formatLink } from "../support/call.js";
+import { Environment, PARALLEL } from "../support/environment.js";
+
+const PROXY_PORT = 8082;
+
+/** A change of address resets a connection or leaves it silent. Either follows the first 100 bytes of the body. */
+type Fault = "reset" | "stall";
+
+/** Forwards to the page's server, and applies the next of a path's faults to each GET. */
+const PROXY_SCRIPT = `const faults = JSON.parse(process.argv[1]);
+http.createServer(({ url, method, headers }, response) => {
+  http.request({ port: 8080, host: "127.0.0.1", path: url, method, headers }, async (upstream) => {
+    const fault = method === "GET" && faults[url.slice(1).split("?")[0]]?.shift();
+    const body = Buffer.concat(await upstream.toArray());
+    response.writeHead(upstream.statusCode, upstream.headers);
+    if (fault) response.write(body.subarray(0, 100), () => fault === "reset" && response.destroy());
+    else response.end(body);
+  }).end();
+}).listen(${PROXY_PORT}, "127.0.0.1", () => console.log(JSON.stringify({ name: "ready", value: "" })))`;
+
+const SCENARIOS: ["chromium" | "firefox", Record<string, Fault[]>][] = [
+  ["chromium", { "engine.wasm": ["stall", "reset"], "audio-worklet.js": ["stall", "reset"] }],
+  ["chromium", { "call.js": ["reset"], "engine-worker.js": ["stall", "reset"] }],
+  [
+    "firefox",
+    { "engine.wasm": ["stall", "reset"], "storage-worker.js": ["reset"], "audio-worklet.js": ["reset", "reset"] },
+  ],
+];
+
+void describe("loading", PARALLEL, (): void => {
+  for (const [browser, faults] of SCENARIOS) {
+    test(`${browser} starts a call with sound after ${JSON.stringify(faults)}`, (): Promise<void> =>
+      Environment.run(
+        async (environment: Environment): Promise<void> => {
+          const command = [process.execPath, "-e", PROXY_SCRIPT, JSON.stringify(faults)];
+          await environment.network.startProcess("field", command).waitForEvent("ready");
+          const link = formatLink(environment, environment.issueToken("field")).replace("8080", String(PROXY_PORT));
+          const [expert, field] = await Promise.all([
+            CallPage.open(environment, "expert"),
+            CallPage.open(environment, "field", link),
+          ]);
+          await expert.waitForStatus("healthy");
+          await Promise.all([field.waitForStatus("healthy"), expert.waitForSound()]);
+        },
+        { browsers: { field: browser, expert: "chromium" } },
+      ));
+  }
+});
