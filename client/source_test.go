@@ -166,3 +166,24 @@ func TestBlockedSourceHoldsBackNeitherOtherFilesNorDone(t *testing.T) {
 		t.Fatalf("Done is open %v after Leave", progressTimeout)
 	}
 }
+
+func TestBlockedIncomingFilesHoldBackNoOutgoingFile(t *testing.T) {
+	// This many operations of the store run at once.
+	const blockedCount = 8
+	sessionID, path := rand.Text(), createSourceFile(t)
+	blockedConfig, otherConfig := newFileConfig(sessionID, token.RoleExpert), newFileConfig(sessionID, token.RoleField)
+	var publishCount atomic.Int32
+	blockedConfig.Store = &gatedStore{Store: client.NewDirectoryStore(t.TempDir()), beforePublish: func() {
+		publishCount.Add(1)
+		<-t.Context().Done()
+	}}
+	otherConfig.Store = client.NewDirectoryStore(t.TempDir())
+	blocked, events := connectWithProgress(t, blockedConfig)
+	other, _ := connectWithProgress(t, otherConfig)
+	for range blockedCount {
+		mustSucceed(other.SendFile(path))
+	}
+	require.Eventually(t, func() bool { return publishCount.Load() == blockedCount }, progressTimeout, time.Millisecond)
+	mustSucceed(blocked.SendFile(path))
+	require.Equal(t, client.TransferCompleted, waitForOutcome(t, events).State)
+}

@@ -11,7 +11,6 @@ after every operation.
 **Fix.** A read stops counting toward the read-ahead after 2 s, or when its transfer stops, and fails its transfer after 10 minutes. The Go
 driver frees its slot after 1 s, and abandons it once the engine has stopped. A short timeout with a retry would never finish a slow source.
 
-**Still open.** The check of a source at completion, and the operations of the store, have no timeout. They can rightly take minutes, and the
-driver cannot see their progress.
+**Still open.** The check of a source at completion has no timeout, and `Done` waits for it.
 
 **Tests.** `TestBlockedSourceHoldsBackNeitherOtherFilesNorDone`, `TestReadThatNeverReturnsFailsTheTransfer`.

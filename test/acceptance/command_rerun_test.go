@@ -162,3 +162,19 @@ func TestSendWaitsWhileEarlierTransfersFillTheLimit(t *testing.T) {
 	s.startReceiver()
 	sender.requireExit(0, "sent scan.bin")
 }
+
+func TestSendSucceedsAlthoughItsStateCannotBeSaved(t *testing.T) {
+	t.Parallel()
+	for _, endsSession := range []bool{false, true} {
+		s := newCommandSession(t, sharedCluster)
+		sender := s.startSender(s.writeSource("scan.bin", 1000), fmt.Sprint("--end-session=", endsSession))
+		sender.waitForOutput("saved 0 B")
+		paths, err := filepath.Glob(filepath.Join(s.stateDirectory, ".galewright", "*", "*", "state"))
+		require.NoError(t, err)
+		// No file can be renamed onto a directory.
+		waitUntil(t, "the state is replaced", func() bool { return os.Remove(paths[0]) == nil && os.Mkdir(paths[0], 0o700) == nil })
+		s.startReceiver()
+		sender.requireExit(0, "sent scan.bin")
+		require.Equal(t, endsSession, inspectSession(t, s.cluster, s.id).State.HasEnded())
+	}
+}

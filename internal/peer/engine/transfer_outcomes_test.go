@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -114,5 +115,15 @@ func TestRestartedReceiverRepeatsAnUnconfirmedFailure(t *testing.T) {
 		receiver.receiveRecords(record)
 		receiver.runUntilIdle()
 		require.Equal(t, []wire.TransferState{wire.TransferState_TRANSFER_FAILED}, receiver.listReportedStates())
+	}
+}
+
+func TestSavedBytesDoNotDecreaseAcrossARestartOfTheSender(t *testing.T) {
+	knownissue.ExpectFailure(t, "the restarted sender reports fewer saved bytes")
+	sender := startStoredInstance(t, t.TempDir())
+	sender.offerFile()
+	sender.receiveRecords(sender.buildRecord(wire.Role_EXPERT, wire.TransferState_TRANSFER_FINALIZING))
+	for _, report := range sender.startSuccessor().reports {
+		require.EqualValues(t, len(fileContent), report.SavedBytes, "the restarted sender reports fewer saved bytes")
 	}
 }

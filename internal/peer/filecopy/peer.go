@@ -213,7 +213,12 @@ func runPeer(ctx context.Context, config Config, run func(*peer) error) error {
 	if err != nil {
 		return err
 	}
-	err = errors.Join(run(p), p.Close())
+	err = run(p)
+	// The outcomes are in the registry, so a state that could not be saved changes none.
+	if closeErr := p.Close(); closeErr != nil {
+		p.display.eraseStatus()
+		fmt.Fprintln(config.Progress, "warning:", closeErr)
+	}
 	statistics := p.GetStatistics()
 	p.display.printTotal(statistics.AcknowledgedBytes+statistics.ReceivedBytes, time.Since(p.startedAt))
 	return err

@@ -32,8 +32,9 @@ type storageOutput struct {
 	session    *Session
 	stored     store.Session
 	executor   *transferio.Executor
-	semaphore  chan struct{}
 	operations sync.WaitGroup
+	// Each class of operation has its own semaphore, so that a blocked disk stops no other.
+	readSemaphore, checkSemaphore, storeSemaphore chan struct{}
 
 	// failure is the error of the last operation of failedTransfer. The session's mutex protects both.
 	failure        string
@@ -51,7 +52,9 @@ type storageOutput struct {
 func (o *storageOutput) initialize(session *Session, stored store.Session) {
 	o.session, o.stored = session, stored
 	o.executor = transferio.NewExecutor(stored, o.openSource)
-	o.semaphore = make(chan struct{}, maxConcurrentOperations)
+	o.readSemaphore = make(chan struct{}, maxConcurrentOperations)
+	o.checkSemaphore = make(chan struct{}, maxConcurrentOperations)
+	o.storeSemaphore = make(chan struct{}, maxConcurrentOperations)
 }
 
 func (o *storageOutput) openSource(id wire.TransferID) (io.ReaderAt, error) {
@@ -87,8 +90,15 @@ func (o *storageOutput) StartOperation(operation transfer.Operation) {
 
 // executeOperation keeps a blocked source, such as a dead network share, from holding back other files or the session's end.
 func (o *storageOutput) executeOperation(operation transfer.Operation) transfer.Result {
-	o.semaphore <- struct{}{}
-	releaseSlot := sync.OnceFunc(func() { <-o.semaphore })
+	semaphore := o.storeSemaphore
+	switch operation.Kind {
+	case transfer.ReadSource, transfer.CloseSource:
+		semaphore = o.readSemaphore
+	case transfer.CheckSource:
+		semaphore = o.checkSemaphore
+	}
+	semaphore <- struct{}{}
+	releaseSlot := sync.OnceFunc(func() { <-semaphore })
 	defer releaseSlot()
 	if operation.Kind != transfer.ReadSource {
 		return o.executor.Execute(operation)

@@ -32,6 +32,7 @@ type Manager struct {
 	// changed is true if an event since the last pass may have created work.
 	changed  bool
 	schedule schedule
+	watchdog diskWatchdog
 	batcher  changeBatcher
 	progress []Progress
 }
@@ -230,6 +231,7 @@ func (m *Manager) HandleResult(now time.Duration, result Result) error {
 	if transfer := m.Sender.byID[result.Transfer]; transfer != nil {
 		m.Sender.handleResult(transfer, result)
 	} else {
+		m.watchdog.storeAnsweredAt = now
 		m.Receiver.handleResult(m.Receiver.byID[result.Transfer], result)
 	}
 	if wasResolving {
@@ -246,9 +248,10 @@ func (m *Manager) Poll(now time.Duration, sendRate wire.Bitrate) ([]Operation, [
 	clear(m.schedule.operations)
 	m.schedule.operations = m.schedule.operations[:0]
 	m.schedule.sessionEnded = m.sessionEnded
+	m.watchdog.recordPoll(now, m.isDiskTimeoutSuspended)
 	if !m.replaced && (m.changed || m.Sender.changed || m.Receiver.changed || now >= m.schedule.deadline) {
 		m.schedule.now, m.schedule.deadline, m.changed = now, clock.Never, false
-		if !m.isDiskTimeoutSuspended && m.Sender.failBlockedReads(&m.schedule) {
+		if m.failBlockedOperations() {
 			m.markChanged()
 		}
 		m.Sender.planWork(&m.schedule, sendRate)

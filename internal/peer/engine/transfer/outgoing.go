@@ -127,6 +127,15 @@ func (o *outgoing) claimChunks(buffer []*outgoingChunk, chunks []Chunk) []*outgo
 	return buffer
 }
 
+func (o *outgoing) isReadStalled(schedule *schedule) bool {
+	return o.readingSize > 0 && schedule.isDue(o.operationStartedAt+readStallTimeout)
+}
+
+// isUnreadable reports whether the transfer needs chunks from a source whose reads fail or hang.
+func (o *outgoing) isUnreadable(schedule *schedule) bool {
+	return len(o.unread) > 0 && (o.diskFailing || o.isReadStalled(schedule))
+}
+
 // isCompletionOverdue reports whether the receiver may lack acknowledged chunks, because a segment,
 // an acknowledgement or an inventory was wrong. isBufferEmpty is that of the Sender.
 func (o *outgoing) isCompletionOverdue(schedule *schedule, isBufferEmpty bool) bool {

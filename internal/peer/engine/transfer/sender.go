@@ -3,7 +3,6 @@ package transfer
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"math/bits"
 	"slices"
 	"sort"
@@ -174,24 +173,13 @@ func (s *Sender) handleResult(transfer *outgoing, result Result) {
 	}
 }
 
-// failBlockedReads fails each transfer whose read has lasted DiskTimeout, and reports whether there was one.
-func (s *Sender) failBlockedReads(schedule *schedule) (hasFailed bool) {
-	for _, transfer := range s.transfers {
-		if transfer.readingSize > 0 && transfer.isRunning() && schedule.isDue(transfer.operationStartedAt+DiskTimeout) {
-			transfer.setFailure(fmt.Sprintf("a read of the source has not returned for %v", DiskTimeout))
-			hasFailed = true
-		}
-	}
-	return hasFailed
-}
-
 // planWork starts reads, lists the queries and updates the health.
 func (s *Sender) planWork(schedule *schedule, rate wire.Bitrate) {
 	s.queries = s.queries[:0]
 	budget, urgentBudget := s.getReadBudget(schedule, rate, false), s.getReadBudget(schedule, rate, true)
 	var waitReason wire.Reason
-	var awaitsInventory, awaitsCompletion, isDiskBlocked bool
-	activeCount := 0
+	var awaitsInventory, awaitsCompletion bool
+	activeCount, retryCount := 0, s.countPendingRetries(schedule)
 	for _, transfer := range s.transfers {
 		transfer.planRelease(schedule)
 		if transfer.record == nil || transfer.failure != "" && !transfer.isTerminal() {
@@ -204,6 +192,14 @@ func (s *Sender) planWork(schedule *schedule, rate wire.Bitrate) {
 			s.queries = append(s.queries, uint64(transfer.id))
 		}
 		needsInventory := transfer.isRunning() && transfer.record != nil && transfer.inventoryStatus != inventoryCurrent
+		if !needsInventory && transfer.isUnreadable(schedule) {
+			// It takes neither a slot in the pipeline nor read-ahead from the readable sources.
+			waitReason = cmp.Or(waitReason, wire.Reason_STORAGE_BACKPRESSURE)
+			if retryCount < maxPendingRetryCount && s.planRead(schedule, transfer, min(budget, 1)) < min(budget, 1) {
+				retryCount++
+			}
+			continue
+		}
 		if activeCount == maxActiveCount || !needsInventory && len(transfer.unread) == 0 {
 			continue
 		}
@@ -220,16 +216,23 @@ func (s *Sender) planWork(schedule *schedule, rate wire.Bitrate) {
 			} else {
 				budget = s.planRead(schedule, transfer, budget)
 			}
-			isDiskBlocked = isDiskBlocked || schedule.isDiskBlocked(&transfer.state)
 		}
 	}
-	s.updateHealth(schedule, waitReason, awaitsInventory, awaitsCompletion, isDiskBlocked)
+	s.updateHealth(schedule, waitReason, awaitsInventory, awaitsCompletion)
 	s.changed = false
 }
 
-func (s *Sender) updateHealth(
-	schedule *schedule, waitReason wire.Reason, awaitsInventory, awaitsCompletion, isDiskBlocked bool,
-) {
+// countPendingRetries counts the outstanding reads of failing sources, except those that hang.
+func (s *Sender) countPendingRetries(schedule *schedule) (count int) {
+	for _, transfer := range s.transfers {
+		if transfer.diskFailing && transfer.readingSize > 0 && !transfer.isReadStalled(schedule) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *Sender) updateHealth(schedule *schedule, waitReason wire.Reason, awaitsInventory, awaitsCompletion bool) {
 	if len(s.buffer) > 0 {
 		waitReason = wire.Reason_STORAGE_BACKPRESSURE
 	} else if awaitsCompletion {
@@ -241,6 +244,9 @@ func (s *Sender) updateHealth(
 		isExpected, waitReason = false, wire.Reason_METERED_UPLINK
 	}
 	s.health.setDemand(schedule, isExpected, waitReason)
+	isDiskBlocked := slices.ContainsFunc(s.transfers, func(transfer *outgoing) bool {
+		return len(transfer.unread) > 0 && schedule.isDiskBlocked(&transfer.state)
+	})
 	isReceiverBlocked := awaitsCompletion && s.receiverWaitReason == wire.Reason_STORAGE_BACKPRESSURE
 	s.health.setDiskFault(schedule, isDiskBlocked, isReceiverBlocked)
 }
@@ -253,7 +259,7 @@ func (s *Sender) getReadBudget(schedule *schedule, rate wire.Bitrate, isUrgent b
 		if transfer.readingSize == 0 || !transfer.isRunning() {
 			continue
 		}
-		if bufferedSize += transfer.readingSize; !schedule.isDue(transfer.operationStartedAt + readStallTimeout) {
+		if bufferedSize += transfer.readingSize; !transfer.isUnreadable(schedule) {
 			unsentSize += transfer.readingSize
 		}
 	}

@@ -48,6 +48,8 @@ const (
 	// maxActiveCount is the number of files in the pipeline at once. It fills
 	// 20 Mbit/s at a round trip of 600 ms with files of 50 kB.
 	maxActiveCount = 64
+	// maxPendingRetryCount bounds the reads of failing sources, so that they leave the driver free for others.
+	maxPendingRetryCount = 2
 	// A batch for the registry is closed at either limit. The size takes one second at 128 kbit/s.
 	maxBatchChangeCount = 256
 	maxBatchSize        = 16 << 10
