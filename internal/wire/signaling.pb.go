@@ -795,6 +795,8 @@ type SocketError struct {
 	RetryAfterMs  uint32    `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retryAfterMs,omitempty"`
 	// With SESSION_NOT_FOUND: the registry is too new to have deleted a session, so this one was lost with an earlier registry.
 	IsRegistryNew bool `protobuf:"varint,8,opt,name=is_registry_new,json=isRegistryNew,proto3" json:"isRegistryNew,omitempty"`
+	// With SESSION_NOT_FOUND: the registry has deleted the session, and none of its transfers was unconfirmed.
+	AreOutcomesFinal bool `protobuf:"varint,9,opt,name=are_outcomes_final,json=areOutcomesFinal,proto3" json:"areOutcomesFinal,omitempty"`
 }
 
 func (x *SocketError) Reset() {
@@ -827,6 +829,13 @@ func (x *SocketError) GetRetryAfterMs() uint32 {
 func (x *SocketError) GetIsRegistryNew() bool {
 	if x != nil {
 		return x.IsRegistryNew
+	}
+	return false
+}
+
+func (x *SocketError) GetAreOutcomesFinal() bool {
+	if x != nil {
+		return x.AreOutcomesFinal
 	}
 	return false
 }
@@ -1823,6 +1832,7 @@ func (m *SocketError) CloneVT() *SocketError {
 	r.Message = m.Message
 	r.RetryAfterMs = m.RetryAfterMs
 	r.IsRegistryNew = m.IsRegistryNew
+	r.AreOutcomesFinal = m.AreOutcomesFinal
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2632,6 +2642,9 @@ func (this *SocketError) EqualVT(that *SocketError) bool {
 		return false
 	}
 	if this.IsRegistryNew != that.IsRegistryNew {
+		return false
+	}
+	if this.AreOutcomesFinal != that.AreOutcomesFinal {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3986,6 +3999,11 @@ func (m *SocketError) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.AreOutcomesFinal {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.AreOutcomesFinal)
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.IsRegistryNew {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsRegistryNew)
 		i--
@@ -5218,6 +5236,7 @@ func (m *SocketError) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Message)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.RetryAfterMs)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsRegistryNew)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.AreOutcomesFinal)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6783,6 +6802,16 @@ func (m *SocketError) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.IsRegistryNew = bool(v)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AreOutcomesFinal", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.AreOutcomesFinal = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -11,8 +12,8 @@ import (
 // An ID can be used again once its ended session has been deleted. A tombstone keeps that session's tokens out of the next.
 
 const (
-	tombstoneKeySize, tombstoneSize = 8, 16
-	// maxTombstoneCount gives a shard 1 MiB of them.
+	tombstoneKeySize, tombstoneSize = 8, 17
+	// maxTombstoneCount gives a shard about 1 MiB of them.
 	maxTombstoneCount = 1 << 16
 	// maxTokenLeadSeconds is how far in the future package token accepts an issue time.
 	maxTokenLeadSeconds = 300
@@ -40,6 +41,11 @@ func (r *Registry) deleteEndedSession(id string, sweep *Command) {
 			session.MaxTokenIssuedAt+1, session.MinTokenIssuedAt)
 		kept := r.tombstones[max(0, len(r.tombstones)-(maxTombstoneCount-1)*tombstoneSize):]
 		r.tombstones = binary.BigEndian.AppendUint64(append(kept, computeTombstoneKey(id)...), uint64(minIssuedAt))
+		var unconfirmedFlag byte
+		if slices.ContainsFunc(session.Transfers, func(transfer *wire.Transfer) bool { return transfer.UnconfirmedSince != 0 }) {
+			unconfirmedFlag = 1
+		}
+		r.tombstones = append(r.tombstones, unconfirmedFlag)
 	}
 	delete(r.transferIndexes, r.sessions[id])
 	delete(r.sessions, id)
@@ -48,13 +54,27 @@ func (r *Registry) deleteEndedSession(id string, sweep *Command) {
 
 // findMinTokenIssuedAt returns Session.MinTokenIssuedAt for a new session.
 func (r *Registry) findMinTokenIssuedAt(sessionID string) int64 {
+	if tombstone := r.findTombstone(sessionID); tombstone != nil {
+		return int64(binary.BigEndian.Uint64(tombstone[tombstoneKeySize:]))
+	}
+	return 0
+}
+
+// AreOutcomesFinal reports whether sessionID was last deleted without a transfer that its receiver could still complete.
+func (r *Registry) AreOutcomesFinal(sessionID string) bool {
+	tombstone := r.findTombstone(sessionID)
+	return tombstone != nil && tombstone[tombstoneSize-1] == 0
+}
+
+// findTombstone returns the newest tombstone of sessionID, or nil.
+func (r *Registry) findTombstone(sessionID string) []byte {
 	key := computeTombstoneKey(sessionID)
 	for offset := len(r.tombstones) - tombstoneSize; offset >= 0; offset -= tombstoneSize {
 		if tombstone := r.tombstones[offset:]; tombstone[0] == key[0] && bytes.HasPrefix(tombstone, key) {
-			return int64(binary.BigEndian.Uint64(tombstone[tombstoneKeySize:]))
+			return tombstone[:tombstoneSize]
 		}
 	}
-	return 0
+	return nil
 }
 
 // isTokenRevoked is false if command is nil.

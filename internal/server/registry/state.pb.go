@@ -77,7 +77,8 @@ type Snapshot struct {
 	IdleTimeoutMs      uint64 `protobuf:"varint,14,opt,name=idle_timeout_ms,json=idleTimeoutMs,proto3" json:"idleTimeoutMs,omitempty"`
 	IdleLoweredClockMs uint64 `protobuf:"varint,15,opt,name=idle_lowered_clock_ms,json=idleLoweredClockMs,proto3" json:"idleLoweredClockMs,omitempty"`
 	// From format 4, for the newest deleted sessions, oldest first: 8 bytes of the SHA-256 of
-	// the ID, and the Session.min_token_issued_at of its successors in 8 big-endian bytes.
+	// the ID, the Session.min_token_issued_at of its successors in 8 big-endian bytes,
+	// and one byte that is 1 if a transfer was unconfirmed.
 	Tombstones []byte `protobuf:"bytes,16,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
 }
 
