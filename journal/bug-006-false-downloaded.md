@@ -14,3 +14,4 @@ download has started and what to check. The marks that earlier pages set by them
 
 **Test.** "a small file whose download cannot be written is neither called downloaded nor evictable" in
 `web/test/browser/durability.test.ts`. Two older tests waited for the word "Downloaded", and now wait for the new text.
+The tester's script now has to fill the last blocks of the disk itself, because the SDK [leaves them free](bug-005-browser-full-disk.md).

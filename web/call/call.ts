@@ -1,6 +1,7 @@
 // The call page: the reference application of the browser SDK.
 
 import { connect, type Session } from "../src/index.js";
+import { sleep } from "../src/loading.js";
 import { restoreBatches } from "./batch-view.js";
 import { deleteExpiredRecords } from "./call-records.js";
 import { showChat } from "./chat-view.js";
@@ -16,7 +17,7 @@ import { showPointers } from "./pointer-view.js";
 import { describeStartError, LINK_PROBLEMS, ROLE_NAMES } from "./status-texts.js";
 import { showNoCall, showStatus } from "./status-view.js";
 import { StoredView } from "./stored-view.js";
-import { announceRefusal, waitUntilOpenedByUser, watchRefusals } from "./tab-takeover.js";
+import { announceRefusal, waitUntilOpenedByUser, waitUntilVisible, watchRefusals } from "./tab-takeover.js";
 import { TransferView } from "./transfer-view.js";
 
 const ONLINE_POLL_INTERVAL_MS = 2000;
@@ -75,7 +76,9 @@ async function reloadWhenOnline(isTemporary: boolean): Promise<void> {
     showNoCall("No connection", "Check Wi-Fi or mobile data. The call starts by itself when the connection is back.");
     setTimeout((): void => void reloadWhenOnline(true), ONLINE_POLL_INTERVAL_MS);
   } else if (isTemporary) {
-    setTimeout((): void => location.reload(), MIN_RELOAD_INTERVAL_MS - performance.now());
+    await sleep(MIN_RELOAD_INTERVAL_MS - performance.now());
+    await waitUntilVisible();
+    location.reload();
   }
 }
 

@@ -1,10 +1,12 @@
 // What the page and its service worker share about a download.
 
 import { makeZip, predictLength } from "client-zip";
+import type { StoredFileId } from "../src/index.js";
 
 const LOCK_PREFIX = "galewright-download:";
 
 export interface DownloadEntry {
+  /** The result of `formatFileKey`. */
   transferId: string;
   /** The path inside a ZIP archive. */
   name: string;
@@ -21,6 +23,11 @@ export interface DownloadRequest {
 
 /** What the service worker reports. It repeats "running" until the browser has taken the last byte or stopped. */
 export type DownloadState = "ready" | "running" | "finished" | "interrupted";
+
+/** A transfer ID alone is not unique, because `galewright send` gives a file the same one in every call. */
+export function formatFileKey({ role, sessionId, transferId }: StoredFileId): string {
+  return `${role}.${encodeURIComponent(sessionId)}/${transferId}`;
+}
 
 export function openContent({ entries }: DownloadRequest): { stream: ReadableStream<Uint8Array>; size: bigint } {
   const [first] = entries;
@@ -43,9 +50,13 @@ export async function listDownloadingIds(): Promise<Set<string>> {
   );
 }
 
-/** Numbers equal paths as "name (1).ext", ignoring case as some file systems do. */
+function listAncestors(path: string): string[] {
+  return [...path.matchAll(/\//g)].map(({ index }: RegExpExecArray): string => path.slice(0, index));
+}
+
+/** Numbers equal paths as "name (1).ext", ignoring case as some file systems do. A directory keeps its name. */
 export function makePathsUnique(paths: string[]): string[] {
-  const usedPaths = new Set<string>();
+  const usedPaths = new Set(paths.flatMap((path: string): string[] => listAncestors(path.toLowerCase())));
   const nextSuffixes = new Map<string, number>();
   return paths.map((path: string): string => {
     let candidate = path;

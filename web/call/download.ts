@@ -2,6 +2,7 @@
 
 import { openStoredFile, setStoredFileEvictable, type StoredFile } from "../src/index.js";
 import {
+  formatFileKey,
   makePathsUnique,
   openContent,
   runAsDownload,
@@ -17,8 +18,8 @@ const OBJECT_URL_LIFETIME_MS = 60_000;
 /** Removing its frame early can cancel a download whose last bytes the browser has yet to write. */
 const FRAME_LIFETIME_MS = 60_000;
 
-/** "started" is a download of a copy, whose end the page cannot observe. */
-export type DownloadOutcome = "finished" | "interrupted" | "started";
+/** After "started", the download no longer needs the stored files. A page cannot see whether it is then saved. */
+export type DownloadOutcome = "started" | "interrupted";
 
 /** Resolves with undefined if `worker` did not begin to serve the download. */
 function streamThroughWorker(worker: ServiceWorker, request: DownloadRequest): Promise<DownloadOutcome | undefined> {
@@ -30,7 +31,7 @@ function streamThroughWorker(worker: ServiceWorker, request: DownloadRequest): P
   let timer = setTimeout(resolve, WORKER_TIMEOUT_MS, undefined);
   port1.onmessage = ({ data: state }: MessageEvent<DownloadState>): void => {
     if (state === "ready") return document.body.append(frame);
-    if (state !== "running") return resolve(state);
+    if (state !== "running") return resolve(state === "finished" ? "started" : state);
     frame.onload = null;
     clearTimeout(timer);
     timer = setTimeout(resolve, WORKER_TIMEOUT_MS, "interrupted");
@@ -48,13 +49,18 @@ function streamThroughWorker(worker: ServiceWorker, request: DownloadRequest): P
 /** The copy is independent of browser storage, so deleting the stored files cannot damage its download. */
 async function downloadCopy(request: DownloadRequest): Promise<DownloadOutcome> {
   const headers = { "Content-Type": "application/octet-stream" };
-  const href = URL.createObjectURL(await new Response(openContent(request).stream, { headers }).blob());
+  const { stream, size } = openContent(request);
+  const copy = await new Response(stream, { headers }).blob();
+  if (BigInt(copy.size) !== size) throw new Error(`the copy of ${request.fileName} has ${copy.size} of ${size} bytes`);
+  const href = URL.createObjectURL(copy);
   Object.assign(document.createElement("a"), { href, download: request.fileName }).click();
   setTimeout((): void => URL.revokeObjectURL(href), OBJECT_URL_LIFETIME_MS);
   return "started";
 }
 
 async function findWorker(): Promise<ServiceWorker | null | undefined> {
+  // Firefox stops a worker soon after its page has closed, and then saves its truncated response as a complete file.
+  if (navigator.userAgent.includes("Firefox/")) return undefined;
   // A private window may have no service workers, and Chromium disables them for a while after a power loss.
   if (!("serviceWorker" in navigator)) return undefined;
   return (await navigator.serviceWorker.getRegistration().catch((): undefined => undefined))?.active;
@@ -65,7 +71,7 @@ async function buildRequest(files: StoredFile[]): Promise<DownloadRequest> {
     files.map(({ directory, name }: StoredFile): string => [directory, name].filter(Boolean).join("/")),
   );
   const openEntry = async (file: StoredFile, index: number): Promise<DownloadEntry> => ({
-    transferId: file.transferId,
+    transferId: formatFileKey(file),
     name: paths[index] ?? "",
     input: await openStoredFile(file),
   });
@@ -74,10 +80,9 @@ async function buildRequest(files: StoredFile[]): Promise<DownloadRequest> {
   return { url: new URL(`download-${crypto.randomUUID()}`, location.href).href, fileName, entries };
 }
 
-/** Downloads one file, or several as a ZIP archive. Even the outcome "finished" does not prove that they were saved. */
+/** Downloads one file, or several as a ZIP archive. */
 export function downloadFiles(files: StoredFile[]): Promise<DownloadOutcome> {
-  const transferIds = files.map(({ transferId }: StoredFile): string => transferId);
-  return runAsDownload(transferIds, async (): Promise<DownloadOutcome> => {
+  return runAsDownload(files.map(formatFileKey), async (): Promise<DownloadOutcome> => {
     for (const file of files) setStoredFileEvictable(file, false).catch(console.warn);
     const [request, worker] = await Promise.all([buildRequest(files), findWorker()]);
     return (worker && (await streamThroughWorker(worker, request))) ?? downloadCopy(request);

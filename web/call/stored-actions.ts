@@ -1,7 +1,7 @@
 // What a user can do with received files, singly or all at once.
 
 import { deleteStoredFile, setStoredFileEvictable, type StoredFile } from "../src/index.js";
-import { listDownloadingIds } from "./download-request.js";
+import { formatFileKey, listDownloadingIds } from "./download-request.js";
 import { downloadFiles, type DownloadOutcome } from "./download.js";
 import type { Actions } from "./file-row.js";
 import { isPhoto, openPhoto } from "./photo-view.js";
@@ -9,11 +9,9 @@ import { askQuestion } from "./question.js";
 
 const DOWNLOAD_NOTES: Record<DownloadOutcome | "running" | "evictable", string> = {
   running: "Downloading.",
-  // The browser has read every byte, but a page cannot see whether it could write them.
-  finished: "Its download has started. Press Mark as saved once it is complete in your downloads.",
+  started: "Its download has started. Press Mark as saved once it is complete in your downloads.",
   evictable: "Marked as saved, so this copy is deleted when space runs out.",
   interrupted: "The download did not finish.",
-  started: "Its download has started. Check your downloads before you delete this copy.",
 };
 
 function isEvictable({ evictable }: StoredFile): boolean {
@@ -27,14 +25,14 @@ async function deleteFiles(files: StoredFile[]): Promise<void> {
   const question = `Delete ${subject} from this browser?${unsavedCount > 0 ? ` ${warning} saved elsewhere.` : ""}`;
   if (!(await askQuestion(question))) return;
   const downloadingIds = await listDownloadingIds();
-  const downloading = files.find(({ transferId }: StoredFile): boolean => downloadingIds.has(transferId));
+  const downloading = files.find((file: StoredFile): boolean => downloadingIds.has(formatFileKey(file)));
   if (downloading) throw new Error(`${downloading.name} is being downloaded`);
   for (const file of files) await deleteStoredFile(file);
 }
 
 export class StoredActions {
   private downloadingIds = new Set<string>();
-  /** The outcomes of this page's downloads, by transfer ID. */
+  /** The outcomes of this page's downloads, by file key. */
   private readonly outcomes = new Map<string, DownloadOutcome>();
 
   constructor(private readonly handleChange: () => void) {}
@@ -50,7 +48,7 @@ export class StoredActions {
     if (this.isDownloading(files)) return DOWNLOAD_NOTES.running;
     if (files.every(isEvictable)) return DOWNLOAD_NOTES.evictable;
     const [outcome, ...others] = new Set(
-      files.map(({ transferId }: StoredFile): DownloadOutcome | undefined => this.outcomes.get(transferId)),
+      files.map((file: StoredFile): DownloadOutcome | undefined => this.outcomes.get(formatFileKey(file))),
     );
     return outcome && others.length === 0 ? DOWNLOAD_NOTES[outcome] : "";
   }
@@ -72,16 +70,16 @@ export class StoredActions {
   }
 
   private isDownloaded(files: StoredFile[]): boolean {
-    const isFinished = ({ transferId }: StoredFile): boolean => this.outcomes.get(transferId) === "finished";
-    return files.every(isFinished) && !this.isDownloading(files);
+    const hasStarted = (file: StoredFile): boolean => this.outcomes.get(formatFileKey(file)) === "started";
+    return files.every(hasStarted) && !this.isDownloading(files);
   }
 
   private isDownloading(files: StoredFile[]): boolean {
-    return files.some(({ transferId }: StoredFile): boolean => this.downloadingIds.has(transferId));
+    return files.some((file: StoredFile): boolean => this.downloadingIds.has(formatFileKey(file)));
   }
 
   private async startDownload(files: StoredFile[]): Promise<void> {
     const outcome = await downloadFiles(files).finally(this.handleChange);
-    for (const { transferId } of files) this.outcomes.set(transferId, outcome);
+    for (const file of files) this.outcomes.set(formatFileKey(file), outcome);
   }
 }

@@ -5,10 +5,12 @@ import {
   type FileDescription,
   type StorageChange,
   type StoredFile,
+  type StoredFileId,
   type StoredSession,
   type StoredSessionId,
 } from "../src/index.js";
 import { findElement, setText, showError } from "./dom.js";
+import { formatFileKey } from "./download-request.js";
 import { createFileRow, renderFileRow, setRowName } from "./file-row.js";
 import { describeStoredFileError, formatSize } from "./file-texts.js";
 import { askQuestion } from "./question.js";
@@ -36,7 +38,7 @@ function renderUnfinishedFiles(row: HTMLElement, session: StoredSession): void {
 
 /** Shows the received files in browser storage. It needs no session and no network. */
 export class StoredView {
-  /** The rows in the call's own list, by transfer ID. */
+  /** The rows in the call's own list, by file key. */
   private readonly adoptedRows = new Map<string, HTMLElement>();
   /** The other rows. They are reused, so that a refresh does not interrupt a click. */
   private ownRows = new Map<string, HTMLElement>();
@@ -61,8 +63,8 @@ export class StoredView {
   }
 
   /** Renders a completed incoming transfer in `row`, and not a second time among the stored files. */
-  adoptRow(transferId: string, row: HTMLElement): void {
-    this.adoptedRows.set(transferId, row);
+  adoptRow(id: StoredFileId, row: HTMLElement): void {
+    this.adoptedRows.set(formatFileKey(id), row);
     this.scheduleRefresh();
   }
 
@@ -114,9 +116,10 @@ export class StoredView {
         this.renderReceivedFiles(row, `${files.length} files, ${formatSize(size)}.`, files);
       }
       for (const file of files) {
-        unmatchedRows.delete(file.transferId);
+        const key = formatFileKey(file);
+        unmatchedRows.delete(key);
         const time = new Date(file.receivedAt).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
-        const row = this.adoptedRows.get(file.transferId) ?? getRow(file.transferId, file);
+        const row = this.adoptedRows.get(key) ?? getRow(key, file);
         this.renderReceivedFiles(row, `Received ${time} and verified, ${formatSize(file.size)}.`, [file]);
       }
     }

@@ -17,7 +17,12 @@ interface Refusal extends Pick<Session, "role" | "sessionId"> {
  */
 export async function waitUntilOpenedByUser(): Promise<void> {
   const [navigation] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
-  while (document.hidden && navigation?.type !== "reload") {
+  if (navigation?.type !== "reload") await waitUntilVisible();
+}
+
+/** Must precede an automatic reload, which the next page cannot tell from the user's. */
+export async function waitUntilVisible(): Promise<void> {
+  while (document.hidden) {
     await new Promise((resolve: (event: Event) => void): void =>
       document.addEventListener("visibilitychange", resolve, { once: true }),
     );

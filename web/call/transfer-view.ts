@@ -95,8 +95,8 @@ export class TransferView {
     this.renderRow(row, transfer);
     (outgoing ? this.outgoingBatch : this.incomingBatch).setEntry(transfer);
     if (state !== "completed" || outgoing) return;
-    this.storedView.adoptRow(id, row);
     const { role, sessionId } = this.session;
+    this.storedView.adoptRow({ role, sessionId, transferId: id }, row);
     if (known && isPhoto(transfer)) showThumbnail({ role, sessionId, transferId: id, name });
   }
 

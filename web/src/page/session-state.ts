@@ -14,6 +14,8 @@ export class SessionState {
   private readonly events = new EventTarget();
   /** Resolves, and is removed, when the first listener for messages is added. */
   private firstMessageListener: PromiseWithResolvers<void> | undefined = Promise.withResolvers();
+  /** The newest value of each topic that arrived before that. */
+  private readonly waitingValues = new Map<string, Uint8Array>();
 
   /** Calls `listener` with the current values, then with each change. The result removes the listener. */
   addListener<Name extends keyof SessionEvents>(name: Name, listener: Listener<Name>): () => void {
@@ -54,9 +56,17 @@ export class SessionState {
     this.emitEvent("transfer", transfer);
   }
 
-  /** A reliable message waits for the first listener. */
+  /** A message waits for the first listener, unless a newer value of its topic replaces it. */
   async deliverMessage(topic: string, data: Uint8Array, latestValue: boolean): Promise<void> {
-    if (!latestValue) await this.firstMessageListener?.promise;
+    if (latestValue && this.firstMessageListener) {
+      const isWaiting = this.waitingValues.has(topic);
+      this.waitingValues.set(topic, data);
+      if (isWaiting) return;
+      await this.firstMessageListener.promise;
+      data = this.waitingValues.get(topic) ?? data;
+    } else if (!latestValue) {
+      await this.firstMessageListener?.promise;
+    }
     this.emitEvent("message", { topic, data, text: new TextDecoder().decode(data), latestValue });
   }
 

@@ -1,3 +1,4 @@
+import { isQuotaError } from "./errors.js";
 import { STORAGE_NAME } from "./layout.js";
 import type { StorageChange } from "./types.js";
 
@@ -12,4 +13,10 @@ export function broadcastChange(change: StorageChange): void {
   const channel = new BroadcastChannel(STORAGE_NAME);
   channel.postMessage(change);
   channel.close();
+}
+
+/** Rethrows the error of a write, after telling every tab if storage is full. */
+export function reportFullStorage(error: unknown): never {
+  if (isQuotaError(error)) broadcastChange("full");
+  throw error;
 }

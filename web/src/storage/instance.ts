@@ -149,7 +149,7 @@ export class Instance {
     if (this.denial) return;
     const writeRecord = (): Promise<void> => {
       this.isSaveQueued = false;
-      return this.writeRecord({ ...this.record });
+      return this.writeRecord({ ...this.record, openedAt: Date.now() });
     };
     if (!this.isSaveQueued) this.newestSave = this.newestSave.then(writeRecord, writeRecord);
     this.isSaveQueued = true;

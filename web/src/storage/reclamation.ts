@@ -3,7 +3,7 @@
 import { runUnderLock } from "./availability.js";
 import { broadcastChange } from "./changes.js";
 import { removeItemsByPrefix } from "./durable-items.js";
-import { ignoreMissing, ignoreQuotaError, isQuotaError } from "./errors.js";
+import { ignoreMissing } from "./errors.js";
 import { deleteInstanceRecord, listOpenTimes } from "./instance.js";
 import {
   classifyEntries,
@@ -19,10 +19,8 @@ import {
 import { removeEntry, removeWithLogs } from "./redo-log.js";
 import type { StoredSessionId } from "./types.js";
 
-/** The default session-idle-timeout, after which a transfer cannot resume. It applies when storage is full. */
-const MIN_IDLE_RETENTION_MS = 24 * 3_600_000;
-/** How long unfinished transfers are kept otherwise, which allows for a longer session-idle-timeout. */
-export const IDLE_RETENTION_MS = 7 * MIN_IDLE_RETENTION_MS;
+/** How long the unfinished transfers of an unused session are kept. The other peer may keep that session alive. */
+export const IDLE_RETENTION_MS = 7 * 24 * 3_600_000;
 
 /** Waits until no tab runs the session, then deletes its partly received files and its copies of outgoing files. */
 export async function deleteUnfinishedTransfers(id: StoredSessionId): Promise<void> {
@@ -64,19 +62,5 @@ export async function removeIdleSessions(retentionMs: number): Promise<void> {
   const cutoffTime = Date.now() - retentionMs;
   for (const [key, openedAt] of await listOpenTimes()) {
     if (openedAt <= cutoffTime) await removeIfIdle(key, cutoffTime, removeSession);
-  }
-}
-
-/** Repeats a write that fails for lack of quota after removing idle sessions, and reports if it fails again. */
-export async function writeWithReclamation(write: () => Promise<void>): Promise<void> {
-  try {
-    await write().catch(async (error: unknown): Promise<void> => {
-      ignoreQuotaError(error);
-      await removeIdleSessions(MIN_IDLE_RETENTION_MS);
-      await write();
-    });
-  } catch (error: unknown) {
-    if (isQuotaError(error)) broadcastChange("full");
-    throw error;
   }
 }

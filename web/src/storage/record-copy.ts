@@ -17,7 +17,7 @@ export interface InstanceRecord extends VersionedState {
   storeId: string;
   /** Identifies the newest instance, which alone may write. */
   startCount: number;
-  /** When the newest instance started, in milliseconds since 1970. Version 0.1 did not store it. */
+  /** When an instance last ran, in milliseconds since 1970. Version 0.1 did not store it. */
   openedAt?: number;
 }
 

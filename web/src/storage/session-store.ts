@@ -2,11 +2,11 @@ import { transfer } from "comlink";
 import { createSHA256 } from "hash-wasm";
 import { findFileDenial, findLockDenial, runUnderLock, type StorageDeniedError } from "./availability.js";
 import { BLOCK_SIZE, readBlocks } from "./blob-reader.js";
-import { broadcastChange } from "./changes.js";
+import { broadcastChange, reportFullStorage } from "./changes.js";
 import { cacheUntilFailure, ignoreMissing, ignoreStorageFailure, logFailure } from "./errors.js";
 import { Instance, type InstanceRecord, type VersionedState } from "./instance.js";
 import { getLockName, getTakeoverLockName, openSessionDirectory } from "./layout.js";
-import { IDLE_RETENTION_MS, removeIdleSessions, writeWithReclamation } from "./reclamation.js";
+import { IDLE_RETENTION_MS, removeIdleSessions } from "./reclamation.js";
 import {
   deleteExpiredLogs,
   logCreation,
@@ -19,6 +19,7 @@ import { SpaceReserve } from "./space-reserve.js";
 import { isOpen, openSyncHandle, writeFully } from "./sync-handle.js";
 
 const LOG_EXPIRY_INTERVAL_MS = 5000;
+const USE_TIME_INTERVAL_MS = 3_600_000;
 
 /** The copy of an outgoing file holds no saved chunk, and its loss fails the transfer with that reason. */
 function needsRedoLog(name: string): boolean {
@@ -67,6 +68,10 @@ export class SessionStore {
       void Promise.allSettled([...this.handles.keys()].map(this.closeFile.bind(this)));
     });
     setInterval((): void => void deleteExpiredLogs().catch(logFailure("trim the redo log")), LOG_EXPIRY_INTERVAL_MS);
+    setInterval(
+      (): void => void this.instance.saveRecord().catch(logFailure("record the time of use")),
+      USE_TIME_INTERVAL_MS,
+    );
     return this.instance.record;
   }
 
@@ -163,12 +168,10 @@ export class SessionStore {
   }
 
   private runWrite(write: () => Promise<void>): Promise<void> {
-    return writeWithReclamation((): Promise<void> =>
-      write().catch((error: unknown): never => {
-        this.reserve.releaseSpace();
-        throw error;
-      }),
-    );
+    return write().catch((error: unknown): never => {
+      this.reserve.releaseSpace();
+      return reportFullStorage(error);
+    });
   }
 
   private async copyBlob(name: string, blob: Blob): Promise<Uint8Array> {
@@ -231,7 +234,7 @@ export class SessionStore {
 
   private async acquireHandle(name: string, create: boolean): Promise<FileSystemSyncAccessHandle> {
     if (!this.denial && create) await this.reserve.requireFreeSpace();
-    if (!this.denial && needsRedoLog(name)) await writeWithReclamation(this.recoverEntries);
+    if (!this.denial && needsRedoLog(name)) await this.recoverEntries().catch(reportFullStorage);
     const file = await (await this.openDirectory(create)).getFileHandle(name, { create });
     const handle = await openSyncHandle(file);
     try {

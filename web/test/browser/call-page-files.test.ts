@@ -1,12 +1,12 @@
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
-import { readFileSync } from "node:fs";
+import { readdirSync, readFileSync, statSync } from "node:fs";
 import { basename } from "node:path";
 import { describe, test } from "node:test";
 import { CallPage, computeDigest, createRandomFile, listStoredFiles, startCall } from "../support/call.js";
 import { BLANK_URL, Environment, PAGE_URL, PARALLEL } from "../support/environment.js";
 import { waitUntil } from "../support/process.js";
-import { connectSdkPage } from "../support/sdk-page.js";
+import { connectSdkPage, findStorageWorker } from "../support/sdk-page.js";
 
 const STORED_SIZE = 100_000_000;
 
@@ -92,7 +92,7 @@ describe("the call page's files", PARALLEL, (): void => {
             queueMicrotask((): void => document.querySelector<HTMLElement>("#question [value=yes]")?.click());
           });
           await expert.waitForText("Nothing was deleted, because a download is still running");
-          await expert.waitForText(hasWorker ? "Press Mark as saved" : "Check your downloads");
+          await expert.waitForText("Press Mark as saved");
           await expert.confirmButton("Delete");
           await expert.waitForElement("aside:has(#stored[hidden])");
           const path = await expert.waitForDownload();
@@ -124,6 +124,63 @@ describe("the call page's files", PARALLEL, (): void => {
         assert.equal(await call.expert.downloadDigest("scan.bin"), await computeDigest(path));
       }));
   }
+
+  test("a download in Firefox is whole although its page closes and its service worker stops", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const expert = await CallPage.open(environment, "expert", BLANK_URL);
+        await writeEntries(expert, "expert.earlier", { data: 4 * STORED_SIZE, published: "" });
+        await expert.page.goto(PAGE_URL);
+        await expert.page.evaluate("navigator.serviceWorker.ready.then(String)");
+        await expert.clickButton("Download");
+        await waitUntil(
+          "the download has started",
+          (): number => readdirSync(environment.getDownloadDirectory("expert")).length,
+        );
+        await expert.page.close();
+        assert.equal(statSync(await expert.waitForDownload()).size, 4 * STORED_SIZE);
+      },
+      {
+        browsers: { expert: "firefox" },
+        withoutNodes: true,
+        // The defaults of 30 s would need a download of minutes.
+        firefoxPreferences: { "dom.serviceWorkers.idle_timeout": 300 },
+      },
+    ));
+
+  test("each call's copy of a file with the same transfer ID has its own row", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const expert = await CallPage.open(environment, "expert", BLANK_URL);
+        for (const name of ["first", "second"]) {
+          await writeEntries(expert, `expert.${name}`, { data: 1, published: JSON.stringify({ name, size: 1 }) });
+        }
+        await expert.page.goto(PAGE_URL);
+        await expert.waitForElement("#stored-files li");
+        assert.equal(await expert.countElements("#stored-files li"), 2);
+        await expert.confirmButton("Delete", 'li[data-name="first"]');
+        await expert.waitForElement('#stored-files li[data-name="second"]:only-child');
+      },
+      { withoutNodes: true },
+    ));
+
+  test("full storage keeps the saved chunks of a call that was last open two days ago", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const earlier = await connectSdkPage(environment, "expert");
+        await earlier.evaluate("session.close()");
+        await earlier.waitForFunction("navigator.locks.query().then(({ held }) => held.length === 0)");
+        await writeEntries({ page: earlier }, `expert.${environment.sessionId}`, { data: 10, digests: 32 });
+        environment.sessionId = "later";
+        const page = await connectSdkPage(environment, "expert");
+        await findStorageWorker(page).evaluate(`Date.now = () => ${Date.now() + 48 * 3_600_000}`);
+        const devTools = await page.createCDPSession();
+        await devTools.send("Storage.overrideQuotaForOrigin", { origin: new URL(PAGE_URL).origin, quotaSize: 1 });
+        await assert.rejects(page.evaluate('session.sendFile(new File(["text"], "note.txt"))'), /Quota/);
+        assert.equal((await listStoredFiles(new CallPage(page))).length, 2);
+      },
+      { browsers: { expert: "chromium" }, withoutNodes: true },
+    ));
 
   test("a refused download is not called downloaded", (): Promise<void> =>
     Environment.run(

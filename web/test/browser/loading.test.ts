@@ -1,6 +1,8 @@
 // The call starts by itself although the connections that load the page break.
 
+import assert from "node:assert/strict";
 import { describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { CallPage, formatLink } from "../support/call.js";
 import { Environment, PARALLEL } from "../support/environment.js";
 
@@ -30,14 +32,34 @@ const SCENARIOS: ["chromium" | "firefox", Record<string, Fault[]>][] = [
   ],
 ];
 
+/** Returns the technician's link through the proxy. */
+async function startProxy(environment: Environment, faults: Record<string, Fault[]>): Promise<string> {
+  const command = [process.execPath, "-e", PROXY_SCRIPT, JSON.stringify(faults)];
+  await environment.network.startProcess("field", command).waitForEvent("ready");
+  return formatLink(environment, environment.issueToken("field")).replace("8080", String(PROXY_PORT));
+}
+
 void describe("loading", PARALLEL, (): void => {
+  test("a page that could not load joins only once it is shown", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const link = await startProxy(environment, { "engine-worker.js": ["reset", "reset", "reset", "reset"] });
+        const field = await CallPage.open(environment, "field", link);
+        await environment.openTab("field", "about:blank");
+        await field.waitForStatus("ended");
+        await sleep(4000);
+        assert.equal(await field.page.evaluate('performance.getEntriesByType("navigation")[0].type'), "navigate");
+        await Promise.all([field.page.waitForNavigation(), field.page.bringToFront()]);
+        await field.waitForText("Waiting for the expert");
+      },
+      { browsers: { field: "chromium" } },
+    ));
+
   for (const [browser, faults] of SCENARIOS) {
     test(`${browser} starts a call with sound after ${JSON.stringify(faults)}`, (): Promise<void> =>
       Environment.run(
         async (environment: Environment): Promise<void> => {
-          const command = [process.execPath, "-e", PROXY_SCRIPT, JSON.stringify(faults)];
-          await environment.network.startProcess("field", command).waitForEvent("ready");
-          const link = formatLink(environment, environment.issueToken("field")).replace("8080", String(PROXY_PORT));
+          const link = await startProxy(environment, faults);
           const [expert, field] = await Promise.all([
             CallPage.open(environment, "expert"),
             CallPage.open(environment, "field", link),

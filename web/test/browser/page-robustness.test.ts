@@ -3,19 +3,17 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import type { Dialog } from "puppeteer-core";
-import { CallPage, computeDigest, createRandomFile, startCall } from "../support/call.js";
+import { CallPage, computeDigest, createRandomFile, listStoredFiles, startCall } from "../support/call.js";
 import { BLANK_URL, Environment, PARALLEL } from "../support/environment.js";
+import { expectFailure } from "../support/known-issue.js";
 import { waitUntil } from "../support/process.js";
-import { connectSdkPage, waitForExpression } from "../support/sdk-page.js";
+import { connectSdkPage, findStorageWorker, waitForExpression } from "../support/sdk-page.js";
 
 const CHROMIUM = { browsers: { field: "chromium", expert: "chromium" } } as const;
 
 /** Makes the storage worker's reads of selected files wait, as a sleeping disk does. The result lets them continue. */
 async function holdImports({ page }: CallPage): Promise<() => Promise<unknown>> {
-  const worker = page
-    .workers()
-    .find((candidate: { url(): string }): boolean => candidate.url().endsWith("storage-worker.js"));
-  assert.ok(worker);
+  const worker = findStorageWorker(page);
   await worker.evaluate(`{
     const { arrayBuffer } = Blob.prototype;
     globalThis.release = Promise.withResolvers();
@@ -55,6 +53,33 @@ void describe("the call page at awkward moments", PARALLEL, (): void => {
       await secondTab.page.goto(expert.page.url());
       assert.equal(await secondTab.downloadDigest("scan.bin"), await computeDigest(path));
     }, CHROMIUM));
+
+  test("a second tab saves a file that a suspended tab still holds open", (): Promise<void> =>
+    expectFailure("waiting until the second tab has saved more", (): Promise<void> =>
+      Environment.run(async (environment: Environment): Promise<void> => {
+        const { field, expert } = await startCall(environment);
+        await field.selectGeneratedFiles({ "scan.bin": 50 });
+        await waitUntil("a part is saved", (): Promise<number> => expert.getSavedBytes("scan.bin"));
+        await expert.page.goto(BLANK_URL);
+        const name = (await listStoredFiles(expert)).find((stored: string): boolean => stored.endsWith(".data")) ?? "";
+        // This stream stands for the access handle of a worker whose process is stopped.
+        await waitForExpression(
+          expert.page,
+          `navigator.storage.getDirectory().then(async (root) => {
+          const top = await root.getDirectoryHandle("galewright-v1");
+          const directory = await top.getDirectoryHandle("expert.${environment.sessionId}");
+          globalThis.stream = await (await directory.getFileHandle("${name}")).createWritable();
+          return true;
+        }).catch(() => false)`,
+        );
+        const secondTab = await CallPage.open(environment, "expert");
+        await secondTab.waitForStatus("healthy");
+        const savedBytes = await secondTab.getSavedBytes("scan.bin");
+        const hasSavedMore = async (): Promise<boolean> =>
+          (await secondTab.getSavedBytes("scan.bin")) > savedBytes + 1e6;
+        await waitUntil("the second tab has saved more", hasSavedMore, 6000);
+      }, CHROMIUM),
+    ));
 
   test("Cancel all and Pause all hold for the files in preparation when others are added", (): Promise<void> =>
     Environment.run(async (environment: Environment): Promise<void> => {

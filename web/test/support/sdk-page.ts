@@ -1,4 +1,5 @@
-import type { Page } from "puppeteer-core";
+import assert from "node:assert/strict";
+import type { Page, WebWorker } from "puppeteer-core";
 import type { ConnectOptions, Role, Status } from "../../src/index.js";
 import { BLANK_URL, bundlePageScript, type Environment } from "./environment.js";
 import { waitUntil } from "./process.js";
@@ -37,4 +38,10 @@ export async function sendDiskFile(page: Page, path: string): Promise<void> {
   );
   await input.uploadFile(path);
   await input.evaluate(({ files }: HTMLInputElement): Promise<string> => session.sendFile(files?.[0] as File));
+}
+
+export function findStorageWorker(page: Page): WebWorker {
+  const worker = page.workers().find((candidate: WebWorker): boolean => candidate.url().endsWith("storage-worker.js"));
+  assert.ok(worker, "the page has no storage worker");
+  return worker;
 }

@@ -39,3 +39,11 @@ test("equal paths in an archive are numbered", (): void => {
     "v1.0/log (1)",
   ]);
 });
+
+test("a file in an archive does not take the name of a directory", (): void => {
+  assert.deepEqual(makePathsUnique(["Report", "report/a", "report/a/page.bin"]), [
+    "Report (1)",
+    "report/a (1)",
+    "report/a/page.bin",
+  ]);
+});
