@@ -187,3 +187,22 @@ func TestBlockedIncomingFilesHoldBackNoOutgoingFile(t *testing.T) {
 	mustSucceed(blocked.SendFile(path))
 	require.Equal(t, client.TransferCompleted, waitForOutcome(t, events).State)
 }
+
+func TestSourceOnAnUnmountedDiskIsAwaited(t *testing.T) {
+	sessionID := rand.Text()
+	receiverConfig, senderConfig := newFileConfig(sessionID, token.RoleExpert), newFileConfig(sessionID, token.RoleField)
+	var openCount atomic.Int32
+	// A symbolic link to another device stands for the mount.
+	mountPoint := filepath.Join(t.TempDir(), "card")
+	senderConfig.OpenSource = func(locator string) (io.ReaderAt, error) {
+		if assert.NoError(t, os.RemoveAll(mountPoint)); openCount.Add(1) != 2 {
+			assert.NoError(t, os.Symlink("/dev", mountPoint))
+		}
+		return os.Open(locator)
+	}
+	receiverConfig.Store = client.NewDirectoryStore(t.TempDir())
+	connectWithProgress(t, receiverConfig)
+	sender, events := connectWithProgress(t, senderConfig)
+	mustSucceed(sender.SendSource(client.Source{Name: "scan.bin", Size: 10, Locator: filepath.Join(mountPoint, "zero")}))
+	require.Equal(t, client.TransferCompleted, waitForOutcome(t, events).State)
+}

@@ -20,7 +20,15 @@ A stored leave cannot be judged before the registry answers. The first attempt i
 rightly objected: the instance was `recovering` although its user had left. It is now `connecting`, requests no join, and ends after 15 s
 without an answer.
 
-**Cost.** A peer that restarts after its own leave reports `ended` a round trip later, or after 15 s if it is offline. Each opening of an
-ended session starts the 24 hours again.
+**Cost.** A peer that restarts after its own leave reports `ended` a round trip later, or after 15 s if it is offline.
+
+An independent model tester then found these faults of the fix, each of which now has a test:
+
+| Fault | Correction |
+|---|---|
+| A failed offer bound its idempotency key in the new session | The engine reports the failure, and forgets the ID |
+| An unfinished incoming file failed at the end of the new session | It is forgotten, unless it was verified |
+| Each refused run renewed the marker, so a scheduled job could never use the ID again | A run without transfers keeps the marker's time |
+| `send` reported the earlier session's files as sent, if no session existed yet or the nodes gave no creation time | Stored outcomes count only in an identified session |
 
 **Tests.** `chunkstore/session_reuse_test.go`, `engine/session_identity_test.go`.

@@ -8,14 +8,15 @@ registry had deleted the session, and published the file.
 **Cause.** Without a record, every stored transfer counted as unconfirmed, and any whole file was published. A receiver that had kept
 running through the outage did the same.
 
-**Fix.** The state stores each transfer's newest known state. Without a record, only a transfer that was seen as `finalizing` is published,
-because no cancellation can follow that.
+**Fix.** The state stores each transfer's newest known state, and whether its file was verified. A file that was never verified cannot have been
+`finalizing`, and is not published. For a verified one the deleted session's tombstone decides: if no transfer was unconfirmed, it has failed or
+been cancelled.
 
-The first attempt applied this to every missing session, and broke `TestVerifiedFileIsPublishedWhenRegistryIsLost`: a verified file must
-outlast the loss of the whole registry. A node now says if its shard's clock is below the retention, because it then cannot have deleted the
-session. Only in that case are whole files published as before, so a cancellation that only the lost registry held has no effect.
+**Failed attempts.** The first published only files that had been seen as `finalizing`, which lost a verified file with the whole registry. The
+second made an exception for a registry younger than its retention. An independent model tester showed that it still deleted saved files: when
+the reply with `finalizing` was lost, with nodes of the earlier release, and after a late return to a replaced registry.
 
-**Cost.** A whole file fails as unconfirmed if its receiver never heard of `finalizing` and stayed away beyond the retention. That receiver
-cannot tell it from a cancelled one. A transfer that an earlier release stored has no state, and is published as before.
+**Cost.** One more write of the state for each file. A verified file whose cancellation the receiver missed is still published if another transfer
+of the session was unconfirmed, or if there is no tombstone. So is any whole file in a state of an earlier release.
 
-**Test.** `TestReceiverOfDeletedSessionPublishesOnlyAFinalizingFile`.
+**Tests.** `TestReceiverOfDeletedSessionPublishesOnlyAFinalizingFile`, `TestVerifiedFileOfAMissingSessionIsPublishedUnlessItsOutcomeIsFinal`.

@@ -12,6 +12,9 @@ finished.
 the session. `send` looks there for each of a file's keys, since its first attempt may have failed. A receiver takes an
 unfinished record that is newer than the outcome as a new transfer.
 
+The first version answered only completions, and an independent model tester saw a pruned cancelled file delivered. Cancellations
+are now answered too (`TestCancelledOfferIsNotRepeatedAfterTheRegistryHasPrunedIt`).
+
 **Cost.** Each write of the state grows by 8 bytes for each file of the session. After a first delivery, `send` reads each
 file once more. A sender with another store, or one that an earlier release wrote, still delivers a pruned file again.
 

@@ -9,6 +9,9 @@
 **Fix.** A failed read closes the source. That alone would fail the transfer at once, because the path is absent while the disk is
 unmounted. So until the next successful read, a missing source is retried like an unreadable one.
 
+The other files of a batch have no failed read, and an independent model tester saw them fail at once. So the Go driver also remembers the
+device of each source's directory, and waits if the nearest existing parent is on another (`TestSourceOnAnUnmountedDiskIsAwaited`).
+
 One of the two reproductions still failed, because it mounted the second disk outside the sender's mount namespace. It passes once the disk
 is also mounted there.
 

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/client"
+	"github.com/galewright/galewright/internal/harness/localcluster"
 	"github.com/galewright/galewright/internal/wire"
 	"github.com/galewright/galewright/internal/wire/token"
 )
@@ -177,4 +178,28 @@ func TestSendSucceedsAlthoughItsStateCannotBeSaved(t *testing.T) {
 		sender.requireExit(0, "sent scan.bin")
 		require.Equal(t, endsSession, inspectSession(t, s.cluster, s.id).State.HasEnded())
 	}
+}
+
+func TestSendOfAnotherFileReportsACancellation(t *testing.T) {
+	t.Parallel()
+	s := newCommandSession(t, sharedCluster)
+	s.interruptOffer(s.writeSource("photo.jpg", 1000))
+	var progresses eventLog[client.Progress]
+	receiver := s.connectPeer(token.RoleExpert, client.Config{
+		Store: client.NewDirectoryStore(s.outputDirectory), Events: client.Events{TransferProgressed: progresses.record},
+	})
+	waitUntil(t, "the offer arrives", func() bool { return progresses.getLast().State == client.TransferActive })
+	require.NoError(t, receiver.CancelTransfer(progresses.getLast().ID))
+	waitUntil(t, "it is cancelled", func() bool { return progresses.getLast().State == client.TransferCancelled })
+	s.startSender(s.writeSource("note.txt", 10)).requireExit(0, "cancelled photo.jpg")
+}
+
+func TestSendClaimsNoFileOfASessionThatNoLongerExists(t *testing.T) {
+	t.Parallel()
+	s := newCommandSession(t, sharedCluster)
+	path := s.writeSource("scan.bin", 1000)
+	s.startReceiver()
+	s.startSender(path, "--end-session").requireExit(0, "sent scan.bin")
+	s.cluster = startCluster(t, localcluster.Settings{})
+	s.startSender(path).requireExit(1, "the session has ended")
 }

@@ -55,6 +55,10 @@ func (e *Engine) checkSessionIdentity(update *wire.Update) bool {
 		e.handleSessionDeletion("the session has ended, and another session has its ID")
 		return false
 	}
+	if inherited.isUnchecked && (update.CreatedAtMs == 0 || e.state.SessionCreatedAtMs == 0) {
+		// These may be the outcomes of an earlier session, so only the registry may answer a repeated offer.
+		e.state.SentTransfers, e.state.CancelledOutgoingTransfers = nil, nil
+	}
 	if isRecreated || update.CreatedAtMs != 0 && e.state.SessionCreatedAtMs == 0 {
 		e.state.SessionCreatedAtMs = update.CreatedAtMs
 		e.state.markChanged()
@@ -80,7 +84,9 @@ func (e *Engine) isRecreatedSession(update *wire.Update) bool {
 }
 
 func (e *Engine) discardEarlierSession(inherited inheritedState) {
-	e.plane.GetTransfers().EndEarlierSession(e.state.PeerState, inherited.offerIDs)
+	for _, failure := range e.plane.GetTransfers().EndEarlierSession(e.state.PeerState, inherited.offerIDs) {
+		e.output.TransferProgressed(failure)
+	}
 	e.outcomes.unreleased = nil
 	e.state.Established, e.state.SessionVersion = false, 0
 	e.state.UnreportedFreezes, e.state.PictureGap, e.state.PictureGeneration = nil, nil, 0
@@ -95,7 +101,7 @@ func (e *Engine) discardEarlierSession(inherited inheritedState) {
 // handleSessionDeletion follows the news that the registry no longer has this instance's session.
 func (e *Engine) handleSessionDeletion(detail string) {
 	if e.intents.GetLocal().Left {
-		e.end(sessionEnded, wire.Reason_USER_LEFT, "")
+		e.end(sessionEnded, wire.Reason_USER_LEFT, detail)
 	} else {
 		e.end(sessionEnded, wire.Reason_EXPIRED, detail)
 	}

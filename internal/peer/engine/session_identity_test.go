@@ -93,3 +93,35 @@ func TestOfferThatIsRepeatedBeforeRegistrationJoinsARecreatedSession(t *testing.
 	require.Len(t, second.listProposedChanges(), 1)
 	require.NotContains(t, second.listReportedStates(), wire.TransferState_TRANSFER_FAILED)
 }
+
+func TestOfferThatFailedWithAnEarlierSessionCanBeRepeated(t *testing.T) {
+	first := startStoredInstance(t, t.TempDir())
+	first.receiveRecords()
+	first.offerFile()
+
+	second := first.startSuccessor()
+	second.joinRecreatedSession()
+	second.offerFile()
+	require.Len(t, second.listProposedChanges(), 1)
+}
+
+func TestRecreatedSessionInheritsNoUnverifiedIncomingFile(t *testing.T) {
+	first := startStoredInstance(t, t.TempDir())
+	first.receiveRecords(first.buildRecord(wire.Role_FIELD, wire.TransferState_TRANSFER_ACTIVE))
+
+	second := first.startSuccessor()
+	second.joinRecreatedSession()
+	second.receiveSessionNotFound()
+	require.Empty(t, second.reports)
+}
+
+func TestStoredCompletionIsNotTrustedInAnUnidentifiedSession(t *testing.T) {
+	first := startStoredInstance(t, t.TempDir())
+	first.receiveRecords(first.buildRecord(wire.Role_EXPERT, wire.TransferState_TRANSFER_COMPLETED))
+	first.runUntilIdle()
+
+	second := first.startSuccessor()
+	second.receiveRegistration(&wire.Update{}, 2, nil)
+	second.offerFile()
+	require.Len(t, second.listProposedChanges(), 1)
+}

@@ -91,7 +91,7 @@ func (e *Engine) handleRefusal(refusal *wire.SocketError) {
 	case wire.ErrorCode_INSTANCE_REPLACED:
 		e.end(stopped, wire.Reason_REPLACED, refusal.Message)
 	case wire.ErrorCode_SESSION_NOT_FOUND:
-		e.plane.GetTransfers().SetRegistryLost(refusal.IsRegistryNew)
+		e.plane.GetTransfers().SetOutcomesFinal(refusal.AreOutcomesFinal)
 		e.handleSessionDeletion(refusal.Message)
 	case wire.ErrorCode_TOKEN_INVALID, wire.ErrorCode_VERSION_UNSUPPORTED:
 		// An instance that was accepted once keeps trying, through a key rotation or an upgrade.

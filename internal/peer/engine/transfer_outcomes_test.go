@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -126,4 +127,36 @@ func TestSavedBytesDoNotDecreaseAcrossARestartOfTheSender(t *testing.T) {
 	for _, report := range sender.startSuccessor().reports {
 		require.EqualValues(t, len(fileContent), report.SavedBytes, "the restarted sender reports fewer saved bytes")
 	}
+}
+
+func TestVerifiedFileOfAMissingSessionIsPublishedUnlessItsOutcomeIsFinal(t *testing.T) {
+	for _, areOutcomesFinal := range []bool{false, true} {
+		for _, restarts := range []bool{false, true} {
+			receiver := startStoredInstance(t, t.TempDir())
+			receiver.storeAllChunks()
+			record := receiver.buildRecord(wire.Role_FIELD, wire.TransferState_TRANSFER_ACTIVE)
+			receiver.receiveRecords(record)
+			if receiver.runUntilIdle(); restarts {
+				receiver.startSuccessor().receiveRecords(record)
+				receiver = receiver.startSuccessor()
+			}
+			receiver.HandleMessage(receiver.now, 1, &wire.ServerMessage{Error: &wire.SocketError{
+				Code: wire.ErrorCode_SESSION_NOT_FOUND, AreOutcomesFinal: areOutcomesFinal,
+			}})
+			receiver.runUntilIdle()
+			_, err := os.Stat(filepath.Join(receiver.directory, fileName))
+			require.Equal(t, !areOutcomesFinal, err == nil, "restarts %t", restarts)
+		}
+	}
+}
+
+func TestCancelledOfferIsNotRepeatedAfterTheRegistryHasPrunedIt(t *testing.T) {
+	sender := startStoredInstance(t, t.TempDir())
+	sender.receiveRecords(sender.buildRecord(wire.Role_EXPERT, wire.TransferState_TRANSFER_CANCELLED))
+	sender.runUntilIdle()
+	sender = sender.startSuccessor()
+	sender.receiveRecords()
+	sender.offerFile()
+	require.Empty(t, sender.listProposedChanges())
+	require.Equal(t, []wire.TransferState{wire.TransferState_TRANSFER_CANCELLED}, sender.listReportedStates())
 }

@@ -67,9 +67,7 @@ func (e *Engine) handleTransferChanges(records []*wire.Transfer) {
 // completeRepeatedOffers answers from the state, because a registry that has pruned a transfer would start it again.
 func (e *Engine) completeRepeatedOffers(files ...*wire.OutgoingFile) {
 	for _, record := range e.plane.GetTransfers().ListSentRecords(e.state.PeerState, files) {
-		if record.State == wire.TransferState_TRANSFER_COMPLETED {
-			e.plane.HandleTransferChange(record)
-		}
+		e.plane.HandleTransferChange(record)
 	}
 }
 
@@ -77,6 +75,10 @@ func (e *Engine) completeRepeatedOffers(files ...*wire.OutgoingFile) {
 func (e *Engine) HandleOperationResult(now time.Duration, result transfer.Result) {
 	e.now = now
 	e.operationCount--
+	if result.Kind == transfer.VerifyFile && result.Err == nil {
+		transfer.MarkVerified(e.state.PeerState, result.Transfer, e.config.Instance.StoreId)
+		e.state.markChanged()
+	}
 	if result.IsLast && result.Err == nil && transfer.ReleaseOutcome(e.state.PeerState, result.Transfer) {
 		e.state.markChanged()
 	}

@@ -64,9 +64,12 @@ func (b *batch) offerFiles(ctx context.Context, sources []sourceFile) (endErr er
 	return endErr
 }
 
+// hasSessionEnded is false for a session that no longer exists, whose end has the node's refusal as its detail.
+// The user may then mean a new session with that ID.
 func (b *batch) hasSessionEnded() bool {
-	return b.hasStopped() && slices.Contains(
-		[]client.Reason{client.ReasonUserLeft, client.ReasonOperatorEnded, client.ReasonExpired}, b.GetStatus().Reason)
+	status := b.GetStatus()
+	return b.hasStopped() && status.Detail == "" &&
+		slices.Contains([]client.Reason{client.ReasonUserLeft, client.ReasonOperatorEnded, client.ReasonExpired}, status.Reason)
 }
 
 func (b *batch) indexEarlierTransfers() {
@@ -154,6 +157,10 @@ func (b *batch) offerFile(ctx context.Context, file *upload) error {
 	for {
 		outcomeCount := b.outgoingOutcomeCount.Load()
 		if file.id, err = b.SendSource(source); !errors.Is(err, client.ErrTooManyTransfers) {
+			if b.isInherited[file.id] {
+				// The new offer must replace the failure that an earlier session has left under its ID.
+				b.WaitForTransferEvents()
+			}
 			return err
 		}
 		if err := b.waitUntil(ctx, func() bool { return b.outgoingOutcomeCount.Load() > outcomeCount }); err != nil {

@@ -85,8 +85,13 @@ func callLocked[Event any](p *peer, handle func(Event)) func(Event) {
 }
 
 // transferProgressedLocked leaves outgoing results to Send, which repeats a transfer that failed in an earlier run.
+// A new cancellation is printed at once, because the next run takes it as known to the user.
 func (p *peer) transferProgressedLocked(progress client.Progress) {
-	if !progress.Outgoing && progress.State.IsTerminal() && !p.transfers[progress.ID].State.IsTerminal() {
+	if progress.State == client.TransferCancelled && p.store.wasUnreleased(progress.ID) {
+		p.wasUnfinished[progress.ID] = true
+	}
+	isDue := !progress.Outgoing || progress.State == client.TransferCancelled && p.wasUnfinished[progress.ID]
+	if isDue && progress.State.IsTerminal() && !p.transfers[progress.ID].State.IsTerminal() {
 		p.display.printResult(progress)
 	}
 	p.transfers[progress.ID] = progress

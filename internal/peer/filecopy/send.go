@@ -78,7 +78,9 @@ func (b *batch) collectResults(ctx context.Context) error {
 }
 
 func (b *batch) addResult(result client.Progress) {
-	callLocked(b.peer, b.display.printResult)(result)
+	if !b.isNewlyCancelled(result) {
+		callLocked(b.peer, b.display.printResult)(result)
+	}
 	b.results = append(b.results, result)
 }
 

@@ -1,6 +1,7 @@
 package filecopy
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/galewright/galewright/client"
@@ -11,6 +12,8 @@ import (
 type observedStore struct {
 	client.Store
 	client.StoreSession
+	// unreleased holds the outcomes that the previous run may not have printed.
+	unreleased []*wire.Transfer
 
 	mutex   sync.Mutex
 	encoded []byte
@@ -26,7 +29,12 @@ func (s *observedStore) OpenSession(sessionID string, role client.Role) (_ clien
 func (s *observedStore) LoadState() ([]byte, error) {
 	encoded, err := s.StoreSession.LoadState()
 	s.setState(encoded)
+	s.unreleased = s.getState().UnreleasedTransfers
 	return encoded, err
+}
+
+func (s *observedStore) wasUnreleased(id client.TransferID) bool {
+	return slices.ContainsFunc(s.unreleased, func(outcome *wire.Transfer) bool { return outcome.Id == uint64(id) })
 }
 
 func (s *observedStore) SaveState(encoded []byte) error {

@@ -88,6 +88,7 @@ func (s *Session) inspectSource(outgoing *wire.OutgoingFile) error {
 		return err
 	}
 	defer func() { _ = closeSource(source) }()
+	s.storage.devices.recordSource(outgoing.Source)
 	outgoing.ModifiedAtNs = getModificationTime(source)
 	outgoing.File.Digest, err = computeDigest(source, int64(outgoing.File.Size))
 	return err

@@ -33,6 +33,7 @@ type storageOutput struct {
 	stored     store.Session
 	executor   *transferio.Executor
 	operations sync.WaitGroup
+	devices    sourceDevices
 	// Each class of operation has its own semaphore, so that a blocked disk stops no other.
 	readSemaphore, checkSemaphore, storeSemaphore chan struct{}
 
@@ -66,8 +67,11 @@ func (o *storageOutput) openSource(id wire.TransferID) (io.ReaderAt, error) {
 		return nil, fmt.Errorf("client: source of transfer %d: %w", id, fs.ErrNotExist)
 	}
 	source, err := s.config.OpenSource(outgoing.Source)
+	if err == nil {
+		o.devices.recordSource(outgoing.Source)
+	}
 	if err != nil || !outgoing.WholeSource {
-		return source, err
+		return source, o.devices.checkMissing(outgoing.Source, err)
 	}
 	return newWholeSource(source, outgoing)
 }

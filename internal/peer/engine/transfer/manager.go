@@ -21,6 +21,8 @@ type Manager struct {
 	storeID string
 	// finished holds the transfers that have ended and been released, with the versions of their last records.
 	finished map[wire.TransferID]uint64
+	// verified holds the incoming transfers that ListFinalRecords has found marked by MarkVerified.
+	verified map[wire.TransferID]bool
 	// paused and cancelled are sorted.
 	paused, cancelled []uint64
 	// replaced is true once the store has a newer instance. No more work starts.
@@ -28,7 +30,7 @@ type Manager struct {
 	// isFinal is true once the session has ended and no confirmation is possible any more.
 	sessionEnded, isFinal  bool
 	isDiskTimeoutSuspended bool
-	isRegistryLost         bool
+	areOutcomesFinal       bool
 	// changed is true if an event since the last pass may have created work.
 	changed  bool
 	schedule schedule
@@ -45,6 +47,7 @@ func NewManager(role wire.Role, storeID string) *Manager {
 		role:     role,
 		storeID:  storeID,
 		finished: map[wire.TransferID]uint64{},
+		verified: map[wire.TransferID]bool{},
 		schedule: schedule{deadline: clock.Never},
 	}
 }
@@ -157,9 +160,8 @@ func mayHoldFile(storeID string, record *wire.Transfer) bool {
 	return record.StoreId == "" || record.StoreId == storeID
 }
 
-// SetRegistryLost precedes EndSession if the session was lost with its registry, so that no end of the session
-// has given its transfers an outcome. Each whole file is then published, unless this peer knows of a pause or cancellation.
-func (m *Manager) SetRegistryLost(isLost bool) { m.isRegistryLost = isLost }
+// SetOutcomesFinal precedes EndSession. If areFinal, the registry has failed or cancelled each transfer that was last seen active.
+func (m *Manager) SetOutcomesFinal(areFinal bool) { m.areOutcomesFinal = areFinal }
 
 // EndSession ends the transfers that the registry has not ended, such as those
 // that it never knew. Stored files are then published or removed.
@@ -175,8 +177,9 @@ func (m *Manager) EndSession(awaitsReceiver bool) {
 		if transfer.isResolving {
 			m.reportProgress(transfer.id)
 		} else if !awaitsReceiver || transfer.record.GetUnconfirmedSince() == 0 {
-			// A transfer that was last seen active may have been cancelled since.
-			transfer.isResolving = transfer.isFinalizing() || m.isRegistryLost && !transfer.isTerminal()
+			// A verified transfer that was last seen active may have become finalizing since.
+			transfer.isResolving = transfer.isFinalizing() ||
+				!transfer.isTerminal() && !m.areOutcomesFinal && m.verified[transfer.id]
 			m.failLocally(&transfer.state, sessionEndedFailure)
 		}
 	}

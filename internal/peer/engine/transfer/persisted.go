@@ -28,9 +28,9 @@ func (m *Manager) ListFinalRecords(state *wire.PeerState) (records []*wire.Trans
 			Id: other.Id, Sender: other.Sender, File: other.File,
 			State: wire.TransferState_TRANSFER_FAILED, Failure: sessionEndedFailure, UnconfirmedSince: 1,
 		}
-		switch {
-		case other.State == wire.TransferState_TRANSFER_ACTIVE && !m.isRegistryLost:
-			// A user may have cancelled the transfer since, so its file must not be published.
+		switch m.verified[wire.TransferID(other.Id)] = isMarkedVerified(other); {
+		case other.State == wire.TransferState_TRANSFER_ACTIVE && (m.areOutcomesFinal || !isMarkedVerified(other)):
+			// The transfer never was finalizing, so it has failed or been cancelled.
 			record.UnconfirmedSince = 0
 		case other.State == wire.TransferState_TRANSFER_FINALIZING:
 			record.StoreId, record.Saved = m.storeID, other.File.ListChunks()
@@ -93,12 +93,31 @@ func ReconcileRecord(record *wire.Transfer, state *wire.PeerState, role wire.Rol
 // maxListedOutcomeCount bounds the lists of recently finished transfers. The registry keeps no more than this.
 const maxListedOutcomeCount = 2 * wire.MaxUnfinishedTransferCount
 
+// appendSentOutcome has no bound, because only its lists recognize an offer that the registry has pruned.
+func appendSentOutcome(ids []uint64, id uint64) []uint64 {
+	if slices.Contains(ids, id) {
+		return ids
+	}
+	return append(ids, id)
+}
+
 func appendOutcome(ids []uint64, id uint64) []uint64 {
 	if slices.Contains(ids, id) {
 		return ids
 	}
 	return append(ids[max(0, len(ids)+1-maxListedOutcomeCount):], id)
 }
+
+// MarkVerified records in state that the store storeID has verified the file of transfer id.
+func MarkVerified(state *wire.PeerState, id wire.TransferID, storeID string) {
+	for _, other := range state.OtherTransfers {
+		if other.Id == uint64(id) {
+			other.StoreId = storeID
+		}
+	}
+}
+
+func isMarkedVerified(stored *wire.Transfer) bool { return stored.StoreId != "" }
 
 // ReleaseOutcome follows the success of the last operation of transfer id. It reports whether state changed.
 func ReleaseOutcome(state *wire.PeerState, id wire.TransferID) (changed bool) {
@@ -119,6 +138,7 @@ func UpdatePeerState(state *wire.PeerState, role wire.Role, progress Progress) (
 	isOther := func(other *wire.Transfer) bool { return other.Id == record.Id }
 	if !progress.State.IsTerminal() {
 		if index := slices.IndexFunc(state.OtherTransfers, isOther); index >= 0 {
+			record.StoreId = state.OtherTransfers[index].StoreId
 			changed, state.OtherTransfers[index] = state.OtherTransfers[index].State != record.State, record
 			return changed
 		}
@@ -137,14 +157,11 @@ func UpdatePeerState(state *wire.PeerState, role wire.Role, progress Progress) (
 	}
 	switch isCompleted := progress.State == wire.TransferState_TRANSFER_COMPLETED; {
 	case isCompleted && progress.Outgoing:
-		// This list has no bound, because only it recognizes an offer that the registry has pruned.
-		if !slices.Contains(state.SentTransfers, record.Id) {
-			state.SentTransfers = append(state.SentTransfers, record.Id)
-		}
+		state.SentTransfers = appendSentOutcome(state.SentTransfers, record.Id)
 	case isCompleted && progress.otherStoreID == "":
 		state.ReceivedTransfers = appendOutcome(state.ReceivedTransfers, record.Id)
 	case progress.Outgoing && progress.State == wire.TransferState_TRANSFER_CANCELLED:
-		state.CancelledOutgoingTransfers = appendOutcome(state.CancelledOutgoingTransfers, record.Id)
+		state.CancelledOutgoingTransfers = appendSentOutcome(state.CancelledOutgoingTransfers, record.Id)
 	}
 	return true
 }

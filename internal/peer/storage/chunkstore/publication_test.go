@@ -159,3 +159,12 @@ func TestSavedChunksOutlastAnAbsenceOfEightDays(t *testing.T) {
 	saved := writeAndSync(t, file, 1, 0, 1)
 	require.Equal(t, saved, reopenAfterEightDays(t, directory, file), "saved chunks of a session that has not ended were deleted")
 }
+
+func TestFileThatIsMovedAfterAnInterruptedPublishStaysPublished(t *testing.T) {
+	knownissue.ExpectFailure(t, "the store has forgotten the publication")
+	directory := t.TempDir()
+	interruptPublish(t, directory, os.Rename)
+	require.NoError(t, os.Rename(filepath.Join(directory, "scan.bin"), filepath.Join(directory, "moved.bin")))
+	_, durable := openFile(t, openSession(t, chunkstore.New(directory)), 2)
+	require.Equal(t, allChunks, durable, "the store has forgotten the publication")
+}

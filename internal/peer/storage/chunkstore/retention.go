@@ -41,12 +41,40 @@ func (s *session) MarkEnded() error {
 	if err := s.files.MkdirAll(filepath.Dir(markerPath), 0o700); err != nil {
 		return err
 	}
-	marker, err := s.files.OpenFile(markerPath, os.O_RDWR|os.O_CREATE)
+	if err := s.createMarker(markerPath, sessionName+"."+s.identity.storeID); err != nil {
+		return err
+	}
+	return errors.Join(removeAbandonedData(s.files, metadataDirectory), removeExpiredSessions(s.files, metadataDirectory))
+}
+
+// createMarker keeps the time of an earlier marker, whose name starts with storePrefix, unless
+// this instance has had a transfer. Repeated attempts to join would otherwise keep the state for ever.
+func (s *session) createMarker(path, storePrefix string) error {
+	markers, err := s.files.ReadDir(filepath.Dir(path))
 	if err != nil {
 		return err
 	}
-	return errors.Join(
-		marker.Close(), removeAbandonedData(s.files, metadataDirectory), removeExpiredSessions(s.files, metadataDirectory))
+	s.fenceMutex.Lock()
+	hasTransfer := len(s.fences) > 0
+	s.fenceMutex.Unlock()
+	// The markers of earlier instances are void, so the newest has the time of the last end.
+	var newest fs.FileInfo
+	for _, marker := range markers {
+		if hasTransfer || !strings.HasPrefix(marker.Name(), storePrefix) {
+			continue
+		}
+		if status, err := marker.Info(); err == nil && (newest == nil || status.ModTime().After(newest.ModTime())) {
+			newest = status
+		}
+	}
+	if newest != nil {
+		return s.files.Rename(filepath.Join(filepath.Dir(path), newest.Name()), path)
+	}
+	marker, err := s.files.OpenFile(path, os.O_RDWR|os.O_CREATE)
+	if err != nil {
+		return err
+	}
+	return marker.Close()
 }
 
 // removeAbandonedData runs whenever a session opens or ends.

@@ -63,3 +63,16 @@ func TestMarkerWithoutStartCountRemovesOnlyASessionThatWasNotReopened(t *testing
 		require.NoFileExists(t, marker)
 	}
 }
+
+func TestRefusedRunsDoNotExtendTheRetention(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, openSession(t, chunkstore.New(directory)).MarkEnded())
+	setMetadataAge(t, directory, 13*time.Hour, "ended/*")
+	require.NoError(t, openSession(t, chunkstore.New(directory)).MarkEnded())
+
+	markers := listMetadata(t, directory, "ended/*.2")
+	require.Len(t, markers, 1)
+	status, err := os.Stat(markers[0])
+	require.NoError(t, err)
+	require.Greater(t, time.Since(status.ModTime()), 12*time.Hour)
+}

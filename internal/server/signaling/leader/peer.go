@@ -52,11 +52,7 @@ func (s *shard) deliver(socket socketAddress, delivery *nodewire.Delivery) {
 }
 
 func (s *shard) sendError(socket socketAddress, code wire.ErrorCode, message string) {
-	refusal := &wire.SocketError{Code: code, Message: message}
-	if code == wire.ErrorCode_SESSION_NOT_FOUND {
-		refusal.IsRegistryNew = s.registry.GetClockMs() < uint64(s.config.Retention.Milliseconds())
-	}
-	s.deliver(socket, &nodewire.Delivery{Message: &wire.ServerMessage{Error: refusal}})
+	s.deliver(socket, &nodewire.Delivery{Message: &wire.ServerMessage{Error: &wire.SocketError{Code: code, Message: message}}})
 }
 
 // handleForward serves a current instance from memory, and registers any other first.
@@ -89,6 +85,10 @@ func (s *shard) handleForward(gateway core.NodeID, forward *nodewire.Forward, re
 				"the session does not exist, and a token that is %v old cannot create it, limit %v",
 				tokenAge.Round(time.Second), s.config.Retention,
 			))
+		case result.Error == wire.ErrorCode_SESSION_NOT_FOUND:
+			s.deliver(socket, &nodewire.Delivery{Message: &wire.ServerMessage{Error: &wire.SocketError{
+				Code: result.Error, Message: result.Message, AreOutcomesFinal: s.registry.AreOutcomesFinal(identity.SessionId),
+			}}})
 		case result.Error != wire.ErrorCode_NO_ERROR:
 			s.sendError(socket, result.Error, result.Message)
 		default:

@@ -1,0 +1,7 @@
+//go:build !unix
+
+package native
+
+import "io/fs"
+
+func getDeviceNumber(fs.FileInfo) any { return nil }
