@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 )
 
 // createMarker creates an empty file that survives a power loss.
@@ -18,11 +20,13 @@ func createMarker(path string) error {
 
 // createDirectory is an os.MkdirAll whose directories survive a power loss.
 func createDirectory(path string) error {
-	parent := filepath.Dir(path)
+	// Unlike filepath.Dir, this leaves ".." to the operating system.
+	parent, _ := filepath.Split(strings.TrimRight(path, "/"+string(filepath.Separator)))
+	parent = cmp.Or(parent, ".")
 	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) || parent == path {
 		return err
 	}
-	if err := errors.Join(createDirectory(parent), os.Mkdir(path, 0o700)); err != nil {
+	if err := errors.Join(createDirectory(parent), os.MkdirAll(path, 0o700)); err != nil {
 		return err
 	}
 	return syncDirectory(parent)

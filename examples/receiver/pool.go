@@ -37,6 +37,14 @@ type receiverPool struct {
 // resumeReceivers starts the receivers that were running when this program last stopped.
 func (p *receiverPool) resumeReceivers(ctx context.Context) error {
 	p.offers = map[string]chan struct{}{}
+	err := createDirectory(p.outputDirectory)
+	if err == nil {
+		// filepath.Join would remove a ".." that follows a symbolic link.
+		p.outputDirectory, err = filepath.EvalSymlinks(p.outputDirectory)
+	}
+	if err != nil {
+		return err
+	}
 	directory := filepath.Join(p.outputDirectory, pendingDirectoryName)
 	if err := createDirectory(directory); err != nil {
 		return err
