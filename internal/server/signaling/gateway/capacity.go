@@ -36,6 +36,8 @@ type capacity struct {
 	maxSocketCount int
 	// sockets holds the authenticated sockets, the longest silent first.
 	sockets list.List
+	// unpairedCount of them wait for the second peer of their session.
+	unpairedCount int
 	// reservations holds, in order, the expiry time for each lost socket that no resume has replaced.
 	reservations []time.Time
 	// lostSockets holds the reservations of silent peers instead, and was last checked at checkedAt.
@@ -53,13 +55,21 @@ func newCapacity(maxSocketCount int) *capacity {
 	}
 }
 
+func (c *capacity) getNewSessionLimit() int {
+	return c.maxSocketCount - c.maxSocketCount/resumeReserveDivisor
+}
+
+func (c *capacity) countUsedSockets() int {
+	return c.sockets.Len() + len(c.reservations) + len(c.lostSockets)
+}
+
 // admitSocket counts s, or closes it and returns false. isResume is the peer's
 // own claim, but a socket with that claim cannot create a session.
 func (c *capacity) admitSocket(s *Socket, key clientKey, isResume bool, now time.Time) bool {
 	c.expireReservations(now)
 	isReserved := c.lostSockets[key] != nil
-	switch limit := c.maxSocketCount - c.maxSocketCount/resumeReserveDivisor; {
-	case !isResume && !isReserved && c.sockets.Len()+len(c.reservations)+len(c.lostSockets) >= limit:
+	switch limit := c.getNewSessionLimit(); {
+	case !isResume && !isReserved && c.countUsedSockets() >= limit:
 		c.refuseNewSession(s, now, fmt.Sprintf("the node is at its limit of %d sockets for new sessions", limit))
 		return false
 	case c.sockets.Len() >= c.maxSocketCount && !c.evictSilentSocket(now):
@@ -99,6 +109,7 @@ func (c *capacity) recordMessage(s *Socket) { c.sockets.MoveToBack(s.capacityEnt
 
 func (c *capacity) releaseSocket(s *Socket, now time.Time) {
 	c.sockets.Remove(s.capacityEntry)
+	s.clearUnpaired()
 	// A client has one reservation at a time, or its reconnections could reserve the whole node.
 	switch {
 	case !s.isAttached || s.hasEnded || c.lostSockets[s.client.key] != nil:

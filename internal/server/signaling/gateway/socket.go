@@ -28,6 +28,8 @@ type Socket struct {
 	capacityEntry *list.Element
 	// isAttached is true once a leader has accepted the socket, and hasEnded once the session is over.
 	isAttached, hasEnded bool
+	// isUnpaired is true until the session is known to have its other peer.
+	isUnpaired bool
 	// expectsRepeatedHello is true from an early hello until the first message.
 	expectsRepeatedHello bool
 
@@ -192,6 +194,7 @@ func (s *Socket) acceptHello(message *wire.ClientMessage, now time.Time) bool {
 	if !hello.SessionKnown {
 		s.identity.Shedding = g.overload.getShedding(now)
 	}
+	s.trackPairing(message)
 	s.route = &g.routes[nodewire.GetShard(claims.SessionID, g.config.ShardCount)]
 	s.route.sockets[s.id] = s
 	s.beginAttachment(now)
@@ -225,6 +228,7 @@ func (s *Socket) handleDelivery(from mesh.NodeID, delivery *nodewire.Delivery) {
 	hasGap := message.Update.GetBaseVersion() > s.knownVersion
 	if message.Update != nil {
 		s.recordUpdate(message.Update)
+		s.recordPairing(message.Update)
 		s.identity.SessionKnown = true
 		s.hasEnded = s.hasEnded || message.Update.EndReason != wire.Reason_NO_REASON
 	}

@@ -11,15 +11,13 @@ import (
 	"github.com/galewright/galewright/internal/wire/token"
 )
 
-// joinOnFullNode returns a session that has both sockets of the gateway.
-func joinOnFullNode(t *testing.T) (f *fixture, field, expert *fakePeer) {
-	f = newFixture(t, Policy{})
+func newLimitedFixture(t *testing.T, maxSocketCount int) *fixture {
+	f := newFixture(t, Policy{})
 	f.gateway = gateway.New(gateway.Config{
-		ShardCount: shardCount, Keys: f.keys, Network: fakeNode{f, gatewayNode}, Clock: f, MaxSocketCount: 2,
+		ShardCount: shardCount, Keys: f.keys, Network: fakeNode{f, gatewayNode}, Clock: f, MaxSocketCount: maxSocketCount,
 	})
 	f.gateway.HandleLeaderChange(sessionShard, 1)
-	field, expert = f.joinSession()
-	return f, field, expert
+	return f
 }
 
 func (f *fixture) acceptsNewSession() bool {
@@ -27,7 +25,8 @@ func (f *fixture) acceptsNewSession() bool {
 }
 
 func TestPeerKeepsItsSocketCapacityThroughALongOutage(t *testing.T) {
-	f, field, _ := joinOnFullNode(t)
+	f := newLimitedFixture(t, 2)
+	field, _ := f.joinSession()
 	field.isSilent = true
 	for range 5 {
 		f.advanceTime(time.Minute)
@@ -40,9 +39,10 @@ func TestPeerKeepsItsSocketCapacityThroughALongOutage(t *testing.T) {
 }
 
 func TestAbandonedSessionLosesItsSocketCapacity(t *testing.T) {
-	f, field, expert := joinOnFullNode(t)
+	f := newLimitedFixture(t, 2)
+	field, expert := f.joinSession()
 	field.isSilent, expert.isSilent = true, true
 	f.advanceTime(abandonedTimeout + 2*time.Minute)
-	require.True(t, f.acceptsNewSession())
-	require.True(t, f.acceptsNewSession())
+	later, _ := f.joinSession()
+	require.Equal(t, wire.Status_HEALTHY, later.getServerStatus())
 }
