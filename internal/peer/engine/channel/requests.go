@@ -26,10 +26,20 @@ type request struct {
 	message *wire.Request
 	// dueAt is when message is sent next, or when the cooldown ends.
 	dueAt time.Duration
+	// queuedSince is when the request was first sent since its last refusal, or 0.
+	queuedSince time.Duration
 	// result is that of the newest reply.
 	result wire.Result
 	// refusalReason is that of the newest reply other than QUEUED, which precedes every retry's refusal.
 	refusalReason wire.Reason
+}
+
+// measureWait returns the element of wire.ClientMessage.QueuedMs for a request that is sent now.
+func (r *request) measureWait(now time.Duration) uint32 {
+	if r.queuedSince == 0 || !r.message.NeedsAdmission() {
+		r.queuedSince = now
+	}
+	return uint32((now - r.queuedSince).Milliseconds())
 }
 
 func (c *Channel) findRequest(slot Slot) *request {
@@ -109,6 +119,9 @@ func (c *Channel) HandleReply(now time.Duration, reply *wire.Reply) *wire.Reques
 		pending.dueAt = now + replyTimeout + c.socket.roundTrip
 		return nil
 	default:
+		if reply.Result == wire.Result_RETRY_LATER {
+			pending.queuedSince = 0
+		}
 		pending.dueAt = now + max(time.Duration(reply.DelayMs)*time.Millisecond, staleCooldown)
 		return nil
 	}
@@ -131,6 +144,7 @@ func (c *Channel) scheduleResubmission(now time.Duration) {
 
 func (c *Channel) sendDue(now time.Duration, hello *wire.Hello, signal *wire.Signal) {
 	var due []*wire.Request
+	var queuedMs []uint32
 	s := &c.socket
 	s.sentSize += hello.SizeVT()
 	c.requests = slices.DeleteFunc(c.requests, func(pending *request) bool {
@@ -140,7 +154,7 @@ func (c *Channel) sendDue(now time.Duration, hello *wire.Hello, signal *wire.Sig
 		if pending.message != nil && now >= pending.dueAt {
 			s.sentSize += pending.message.SizeVT()
 			pending.dueAt = now + replyTimeout + s.roundTrip + getTransmissionTime(s.sentSize)
-			due = append(due, pending.message)
+			due, queuedMs = append(due, pending.message), append(queuedMs, pending.measureWait(now))
 		}
 	}
 	urgent := hello != nil || signal != nil || due != nil || now >= c.getUplinkCheckTime() ||
@@ -153,7 +167,9 @@ func (c *Channel) sendDue(now time.Duration, hello *wire.Hello, signal *wire.Sig
 	message.InstanceStartedAtMs, c.start.unsentMs = c.start.unsentMs, nil
 	message.ReceivedRecordCount, s.owesAcknowledgement = s.receivedRecordCount, false
 	if due != nil {
-		message.SentAtMs = now.Milliseconds()
+		if message.SentAtMs = now.Milliseconds(); slices.Max(queuedMs) > 0 {
+			message.QueuedMs = queuedMs
+		}
 	}
 	if now >= c.nextReportAt {
 		message.Report, c.nextReportAt = c.report, now+wire.ReportInterval

@@ -15,6 +15,9 @@ import (
 // transferIDSize is that of a fixed64.
 const transferIDSize = 8
 
+// maxEarlierWait limits the wait that a peer may claim. It stays below the age that gives a request priority.
+const maxEarlierWait = time.Hour
+
 // retry is the schedule of a message that awaits the leader's answer. The deadline
 // is checked when a resend is due.
 type retry struct{ resendAt, deadline time.Time }
@@ -28,6 +31,8 @@ type pendingRequest struct {
 	receivedAt time.Time
 	// plannedDelay is the part of the latency that the batches of gateway and leader, and overloadSaveDelay, may cause.
 	plannedDelay time.Duration
+	// earlierWait is the time for which the request was queued before it reached this socket.
+	earlierWait  time.Duration
 	wasForwarded bool
 }
 
@@ -66,11 +71,14 @@ func (s *Socket) repeatAttachment() {
 func (s *Socket) forwardMessage(message *wire.ClientMessage, now time.Time) {
 	s.knownVersion = max(s.knownVersion, message.KnownVersion)
 	var requests []*pendingRequest
-	for _, request := range message.Requests {
+	for index, request := range message.Requests {
 		if report := request.GetRecordFreezes(); report != nil {
 			report.PeerClockMs = message.SentAtMs
 		}
 		if pending := s.trackRequest(request, now); pending != nil {
+			if index < len(message.QueuedMs) && request.NeedsAdmission() {
+				pending.earlierWait = min(nodewire.ToDuration(message.QueuedMs[index]), maxEarlierWait)
+			}
 			requests = append(requests, pending)
 		}
 	}
@@ -172,7 +180,7 @@ func (s *Socket) buildForward(now time.Time, requests []*pendingRequest) *nodewi
 			repeatedSize += pending.request.SizeVT()
 		}
 		pending.wasForwarded = true
-		ageMs := nodewire.ToMilliseconds(now.Sub(pending.receivedAt))
+		ageMs := nodewire.ToMilliseconds(now.Sub(pending.receivedAt) + pending.earlierWait)
 		forward.Requests = append(forward.Requests, &nodewire.PendingRequest{Request: pending.request, AgeMs: ageMs})
 		s.scheduleResend(&pending.retry, now.Add(resendInterval))
 	}
