@@ -87,11 +87,35 @@ func (e *Engine) handlePictureAge(heartbeat *wire.Heartbeat) {
 
 // fillReport implements channel.Channel.FillReport.
 func (e *Engine) fillReport(now time.Duration, report *wire.Report) {
-	if e.config.Role == wire.Role_EXPERT {
+	switch {
+	case e.config.Role == wire.Role_EXPERT:
 		report.Picture, report.PictureShownAtMs = e.freezes.BuildReport(now), e.freezes.GetPictureTimeMs()
-	} else if e.expertPicture.isDatable(e.config.GetPossibleSleep()) {
+	case e.expertPicture.isDatable(e.config.GetPossibleSleep()):
 		report.PictureShownAtMs = e.freezes.ConvertToUnixMs(e.expertPicture.shownAt)
+	case e.expertPicture.generation == 0:
+		report.PictureShownAtMs = e.state.PictureGap.GetStartedAtMs()
 	}
+}
+
+// storeWitness keeps the date of the picture before a stall for the field peer's next instance, which reports it
+// until it has one of its own. The leader may never have received this instance's report.
+func (e *Engine) storeWitness() {
+	witness := &e.expertPicture
+	if witness.generation == 0 {
+		return
+	}
+	shownAtMs := e.freezes.ConvertToUnixMs(witness.shownAt)
+	isStalled := e.now-witness.shownAt >= wire.MinFreezeDuration && e.recovery.GetStallTime() != 0 &&
+		e.recovery.GetCause() != wire.Reason_VIDEO_LATE
+	switch stored := e.state.PictureGap; {
+	case stored != nil && shownAtMs-stored.StartedAtMs >= wire.MinFreezeDuration.Milliseconds():
+		e.state.PictureGap = nil
+	case stored == nil && isStalled && shownAtMs != 0 && !witness.isLate && witness.isDatable(e.config.GetPossibleSleep()):
+		e.state.PictureGap = &wire.Freeze{StartedAtMs: shownAtMs}
+	default:
+		return
+	}
+	e.state.markChanged()
 }
 
 func (e *Engine) getReachability() freezes.Reachability {
@@ -129,9 +153,17 @@ func (e *Engine) submitFreezes() {
 	}
 }
 
+// owesFreezes reports whether an ended session would still take freezes of this instance. Its epoch no
+// longer changes, so a request that was refused as stale would stay so.
+func (e *Engine) owesFreezes() bool {
+	isRefused := e.lifecycle == confirming && e.channel.GetResult(slotFreezes) == wire.Result_STALE
+	return e.freezes.HasUnreported() && e.authority.GetGeneration() != 0 && !isRefused
+}
+
 // storeFreezes keeps for the next instance what neither the registry nor the field peer may know.
 func (e *Engine) storeFreezes() {
 	if e.config.Role != wire.Role_EXPERT {
+		e.storeWitness()
 		return
 	}
 	if e.lifecycle != running {

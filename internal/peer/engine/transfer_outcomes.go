@@ -57,7 +57,7 @@ func (e *Engine) endTransfers() {
 
 // handleSessionEnd follows each update of a session that has ended.
 func (e *Engine) handleSessionEnd(reason wire.Reason) {
-	if !e.outcomes.confirmer.IsPending() && !e.isAnnouncingLeave() {
+	if e.freezes.Flush(); !e.needsConfirmation() {
 		e.end(sessionEnded, reason, "")
 	} else if e.lifecycle < confirming {
 		e.outcomes.deadline = e.now + maxConfirmationTime
@@ -65,6 +65,11 @@ func (e *Engine) handleSessionEnd(reason wire.Reason) {
 		e.channel.Cancel(slotAdmittedBegin)
 		e.end(confirming, reason, "")
 	}
+}
+
+// needsConfirmation reports whether the instance still has something to tell or to learn in an ended session.
+func (e *Engine) needsConfirmation() bool {
+	return e.outcomes.confirmer.IsPending() || e.isAnnouncingLeave() || e.owesFreezes()
 }
 
 func (e *Engine) submitConfirmation() {
@@ -80,10 +85,11 @@ func (e *Engine) submitConfirmation() {
 func (e *Engine) advanceConfirmation() time.Duration {
 	e.advanceDataPlane()
 	deadline := min(e.outcomes.deadline, e.channel.GetHeardAt()+confirmationSilenceTimeout)
-	if e.now >= deadline || !e.outcomes.confirmer.IsPending() && !e.isAnnouncingLeave() {
+	if e.now >= deadline || !e.needsConfirmation() {
 		e.end(sessionEnded, e.endReason, "")
 		return clock.Never
 	}
+	e.submitFreezes()
 	e.publishChanges()
 	return min(deadline, e.now+maxAdvanceInterval, e.advanceLeave(), e.advanceChannel())
 }

@@ -28,7 +28,7 @@ func (r Route) encode() *wire.FreezeRoute {
 		PathKind:     r.PathKind,
 		FieldUplink:  wire.TruncateText(r.FieldUplink, wire.MaxUplinkNameSize),
 		ExpertUplink: wire.TruncateText(r.ExpertUplink, wire.MaxUplinkNameSize),
-		RelayId:      wire.TruncateText(r.RelayID, wire.MaxFreezeRelayIDSize),
+		RelayId:      wire.AbbreviateRelayID(r.RelayID),
 	}
 }
 

@@ -63,6 +63,9 @@ func mergeNearest(freezes []*wire.Freeze) []*wire.Freeze {
 	return slices.Delete(freezes, nearest, nearest+1)
 }
 
+// HasUnreported reports whether the registry may lack a queued freeze.
+func (q *queue) HasUnreported() bool { return len(q.inherited)+len(q.measured) > 0 }
+
 // BuildRequest returns the oldest freezes that the registry may lack, or nil if outstanding, which may be nil, holds them.
 func (q *queue) BuildRequest(now time.Duration, outstanding *wire.RecordFreezes) *wire.RecordFreezes {
 	count := min(len(q.inherited)+len(q.measured), wire.MaxFreezeCount)

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/signaling/freezetrend"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 	"github.com/galewright/galewright/internal/wire"
@@ -35,6 +36,32 @@ func (s *session) advancePeerClock(report *wire.RecordFreezes, arrivedAt time.Ti
 	sentAt := s.findDeparture(report.ClockOriginMs+report.PeerClockMs, arrivedAt)
 	report.PeerClockMs += s.shard.config.Clock.Now().Sub(sentAt).Milliseconds()
 	report.ClockOriginMs = 0
+}
+
+// completeFreezes adds what only the leader knows to a command that may record a freeze.
+func (s *session) completeFreezes(command *registry.Command) {
+	reported := command.Request.GetRequest().GetRecordFreezes().GetFreezes()
+	if command.FreezeEstimate != nil || reported != nil {
+		command.SessionAgeMs = s.shard.config.Clock.Now().Sub(s.createdAt).Milliseconds()
+	}
+	for _, freeze := range reported {
+		if route := freeze.RouteBefore; route != nil {
+			abbreviation := route.RelayId
+			if route.RelayId = s.expandRelayID(abbreviation); freeze.SizeVT() > wire.MaxFreezeSize {
+				route.RelayId = abbreviation
+			}
+		}
+	}
+}
+
+// expandRelayID reverses wire.AbbreviateRelayID, if this node knows the relay.
+func (s *session) expandRelayID(abbreviation string) string {
+	for id := range s.shard.leader.relays.relays {
+		if len(id) > wire.MaxFreezeRelayIDSize && wire.AbbreviateRelayID(id) == abbreviation {
+			return id
+		}
+	}
+	return abbreviation
 }
 
 // publishFreezes counts the freezes that have been recorded since the last call. They do not change the version.
@@ -72,7 +99,8 @@ func (s *session) getLongestFreezeMs() uint32 {
 func (s *session) addToTrend(freeze *wire.Freeze) {
 	names := map[nodewire.FreezeDimension]string{
 		nodewire.FreezeDimension_BY_REGION: s.getFieldRegion(), nodewire.FreezeDimension_BY_SITE: s.getSite(),
-		nodewire.FreezeDimension_BY_RELAY: freeze.RouteBefore.GetRelayId(), nodewire.FreezeDimension_BY_SOURCE: "",
+		nodewire.FreezeDimension_BY_RELAY:  s.expandRelayID(freeze.RouteBefore.GetRelayId()),
+		nodewire.FreezeDimension_BY_SOURCE: "",
 	}
 	if freeze.Source != wire.FreezeSource_NO_FREEZE_SOURCE {
 		names[nodewire.FreezeDimension_BY_SOURCE] = strings.ToLower(freeze.Source.String())

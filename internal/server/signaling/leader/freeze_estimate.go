@@ -17,6 +17,8 @@ const (
 	estimateStorageDelay = 10 * time.Second
 	// estimateRefreshInterval bounds the error of a longer freeze, whose record is then marked as approximate.
 	estimateRefreshInterval = 30 * time.Second
+	// minEstimateInterval and estimateBurst limit the commits that an expert's reports can cause.
+	minEstimateInterval, estimateBurst = time.Second, 10 * time.Second
 	// maxStallDetectionDelay is the time after the last picture for which the field peer can still report health.
 	maxStallDetectionDelay = 2 * time.Second
 	// freezeEstimateFormat is the first registry format with Command.FreezeEstimate.
@@ -108,10 +110,15 @@ func (s *session) trackPicture(now time.Time) {
 		p.movedAt = field.pictureShownAt
 	}
 	p.trackMovement(wire.Role_FIELD, field)
+	p.dateRestart(field)
 	for _, closed := range [...]*peer{expert, field} {
 		if closed.hasClosedSocket && !p.movedAt.IsZero() {
 			p.last.stoppedAt = selectEarlier(cmp.Or(p.last.stoppedAt, now), closed.closedAt)
 		}
+	}
+	// A new instance of the field peer sends no picture until it has rejoined.
+	if !p.movedAt.IsZero() && !s.state.IsAdmitted(wire.Role_FIELD) {
+		p.last.stoppedAt = cmp.Or(p.last.stoppedAt, now)
 	}
 	if p.spansRestart && p.source == wire.FreezeSource_NO_FREEZE_SOURCE &&
 		s.hasPassed(selectLater(field.heardAt, s.loadedAt).Add(reachabilityTimeout), now) {
@@ -160,7 +167,7 @@ func (s *session) markFrozen(instant time.Time) {
 func (s *session) describeActiveRoute() *wire.FreezeRoute {
 	config := s.state.FindPlacement(s.state.Grant.ActivePath).GetConfig()
 	return &wire.FreezeRoute{
-		PathKind: config.GetKind(), RelayId: wire.TruncateText(config.GetRelayId(), wire.MaxFreezeRelayIDSize),
+		PathKind: config.GetKind(), RelayId: config.GetRelayId(),
 	}
 }
 
@@ -269,7 +276,8 @@ func (s *session) estimateOpenFreeze() *wire.Freeze {
 // selectFreezeCommand returns the command that brings the registry's estimate up to date, or nil.
 func (s *session) selectFreezeCommand() *registry.Command {
 	p := &s.picture
-	switch duration := p.frozenAt.Sub(p.movedAt); {
+	// The duration has the range of the committed one.
+	switch duration := nodewire.ToDuration(nodewire.ToMilliseconds(p.frozenAt.Sub(p.movedAt))); {
 	case s.shard.leader.formatVersion < freezeEstimateFormat:
 		return nil
 	case p.ended != nil:
@@ -279,6 +287,11 @@ func (s *session) selectFreezeCommand() *registry.Command {
 	case p.needsCommit, duration >= p.committedDuration+estimateRefreshInterval,
 		duration >= firstEstimateDelay && p.committedDuration == 0,
 		duration >= estimateStorageDelay && p.committedDuration < estimateStorageDelay:
+		now := s.shard.config.Clock.Now()
+		if s.isMaintaining || !s.hasPassed(now.Add(s.estimateBudget.getDelay(now, estimateBurst)), now) {
+			return nil
+		}
+		s.estimateBudget.chargeTime(now, minEstimateInterval)
 		return &registry.Command{FreezeEstimate: s.buildEstimate(p.frozenAt, wire.FreezeEnd_NO_FREEZE_END)}
 	}
 	return nil
@@ -297,8 +310,11 @@ func (p *pictureState) confirmEstimate(estimate *wire.Freeze) {
 // attachFreezeEstimate adds the freeze in progress to a command that may end the session, and to its first attempt. If
 // only the field peer has reported the stall, that estimate has no duration. s may be nil.
 func (s *session) attachFreezeEstimate(command *registry.Command) {
+	if s == nil || command.FormatVersion < freezeEstimateFormat {
+		return
+	}
+	defer s.completeFreezes(command)
 	switch request := command.Request.GetRequest(); {
-	case s == nil || command.FormatVersion < freezeEstimateFormat:
 	case command.End != wire.Reason_NO_REASON || request.GetSetIntent().GetLeft():
 		if command.FreezeEstimate = s.estimateOpenFreeze(); command.FreezeEstimate != nil {
 			command.FreezeEstimate.Unfinished, command.FreezeEstimate.EndedBy = true, wire.FreezeEnd_CALL_ENDED
@@ -306,7 +322,9 @@ func (s *session) attachFreezeEstimate(command *registry.Command) {
 	case request.GetBeginAttempt() != nil && command.FormatVersion >= attemptEstimateFormat:
 		// The report of the freeze arrives together with the request.
 		s.trackPicture(s.shard.config.Clock.Now())
-		if p := &s.picture; p.last.isConfirmed(p.movedAt) && !p.spansRestart && p.committedDuration == 0 {
+		p := &s.picture
+		isBounded := p.last.isConfirmed(p.movedAt) || p.last.isDated && !p.movedAt.IsZero() && !p.last.stoppedAt.IsZero()
+		if isBounded && !p.spansRestart && p.committedDuration == 0 {
 			command.FreezeEstimate = s.buildEstimate(selectLater(p.movedAt, p.frozenAt), wire.FreezeEnd_NO_FREEZE_END)
 		}
 	}

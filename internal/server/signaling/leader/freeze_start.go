@@ -14,7 +14,7 @@ type lastPicture struct {
 	isDated bool
 	// confirmedAt is the newest picture after which a peer has reported a stall; zero if none has.
 	confirmedAt time.Time
-	// stoppedAt is when either peer closed or the expert was replaced; zero if both may still run.
+	// stoppedAt is when either peer closed or was replaced; zero if both may still run.
 	stoppedAt time.Time
 }
 
@@ -62,5 +62,15 @@ func (p *pictureState) trackMovement(role wire.Role, sender *peer) {
 	}
 	if p.movedAt.After(p.last.stoppedAt) {
 		p.last.stoppedAt = time.Time{}
+	}
+}
+
+// dateRestart moves a freeze that begins only with the expert's new instance back to the field peer's last picture.
+func (p *pictureState) dateRestart(field *peer) {
+	shownAt := field.pictureShownAt
+	isUndated := p.spansRestart && !p.last.isDated && !p.followsAbsence
+	if gap := p.movedAt.Sub(shownAt); isUndated && gap >= wire.MinFreezeDuration && gap < wire.MaxReloadDuration &&
+		!isHealthyOrPaused(field.report.GetStatus()) {
+		p.movedAt, p.last, p.needsCommit = shownAt, lastPicture{isDated: true, confirmedAt: shownAt}, true
 	}
 }
