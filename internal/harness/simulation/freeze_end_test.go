@@ -50,6 +50,15 @@ func TestFreezeIsRecordedOnceWhateverFollowsIt(t *testing.T) {
 			s.field.leaveCall()
 			sim.RunFor(time.Second)
 		},
+		"the picture moves while the expert cannot report": func(sim *simulator, s *session) {
+			endOutage := s.field.impairLinks(bothDirections, blackout)
+			sim.RunFor(2500 * time.Millisecond)
+			defer s.expert.impairLinks(bothDirections, signalingBlackout)()
+			sim.runFault(500*time.Millisecond, endOutage)
+			sim.RunFor(40 * time.Second)
+			s.field.leaveCall()
+			sim.RunFor(time.Second)
+		},
 		"the expert crashes": func(sim *simulator, s *session) {
 			s.runFreeze(6 * time.Second)
 			sim.RunFor(250 * time.Millisecond)

@@ -45,8 +45,11 @@ type Channel struct {
 	output Output
 	random *rand.Rand
 
-	socket  socket
-	heardAt time.Duration
+	socket socket
+	// replacedID is an earlier WebSocket, or 0. It stays open until a node accepts a later one, because
+	// the leader takes the closing of a peer's newest socket for the end of its program.
+	replacedID SocketID
+	heardAt    time.Duration
 	// unprovenCount counts the sockets opened since one worked beyond nodeTrialPeriod.
 	unprovenCount int
 
@@ -101,7 +104,10 @@ func (c *Channel) adoptDial(now time.Duration, id SocketID, uplink string, authe
 	if !found {
 		return
 	}
-	c.Close()
+	if c.socket.id != 0 && !c.isIndirect() && c.replacedID == 0 {
+		c.replacedID, c.socket.id = c.socket.id, 0
+	}
+	c.closeCurrent()
 	c.socket = socket{
 		id:            id,
 		nodeURL:       opened.nodeURL,
@@ -134,6 +140,9 @@ func (c *Channel) adoptDial(now time.Duration, id SocketID, uplink string, authe
 func (c *Channel) HandleSocketClose(now time.Duration, id SocketID, cause string) {
 	if c.handleProbeClosed(id) {
 		return
+	}
+	if id == c.replacedID {
+		c.replacedID = 0
 	}
 	if id != c.socket.id {
 		c.handleDialFailure(now, id, cause)
@@ -170,12 +179,25 @@ func (c *Channel) HandleMessage(now time.Duration, id SocketID, message *wire.Se
 	} else {
 		c.refusals.count = 0
 		c.failures = failureLog{}
+		c.closeReplaced()
 	}
 	return true
 }
 
-// Close closes the socket and cancels all dials.
+// Close closes the sockets and cancels all dials.
 func (c *Channel) Close() {
+	c.closeReplaced()
+	c.closeCurrent()
+}
+
+func (c *Channel) closeReplaced() {
+	if c.replacedID != 0 {
+		c.output.CloseSocket(c.replacedID)
+		c.replacedID = 0
+	}
+}
+
+func (c *Channel) closeCurrent() {
 	if c.socket.id != 0 {
 		c.closeSocket(c.socket.id, c.socket.nodeURL)
 		c.socket.id = 0

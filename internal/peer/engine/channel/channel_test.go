@@ -86,6 +86,8 @@ func TestSilentSocketIsReplacedAndRequestResent(t *testing.T) {
 	require.Empty(t, f.closed, "the old socket stays until another opens")
 
 	f.HandleSocketOpen(f.now, 2, "wifi")
+	require.Empty(t, f.closed, "and until a node accepts that")
+	f.HandleMessage(f.now, 2, &wire.ServerMessage{Welcome: &wire.Welcome{}})
 	require.Equal(t, []channel.SocketID{1}, f.closed)
 	require.EqualValues(t, 2, f.getLastSent().Hello.SocketSequence)
 	require.Equal(t, []*wire.Request{request}, f.getLastSent().Requests)

@@ -55,7 +55,7 @@ func (c *Channel) IsJoinRefused() bool {
 }
 
 func (c *Channel) handleRefusal(now time.Duration, refusal *wire.SocketError) {
-	c.Close()
+	c.closeCurrent()
 	c.failures.addCause(now, c.socket.nodeURL, refusal.Message)
 	r := &c.refusals
 	r.code = refusal.Code

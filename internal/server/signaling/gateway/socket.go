@@ -162,7 +162,7 @@ func (s *Socket) acceptHello(message *wire.ClientMessage, now time.Time) bool {
 		return false
 	}
 	// Only valid tokens count, so that others cannot use up the limit.
-	if !g.resumeLimiter.AllowN(now, 1) {
+	if !g.allowHello(hello.SessionKnown, now) {
 		s.refuseService(
 			overloadRetryAfter, fmt.Sprintf("the node is at its limit of %d hellos per second", g.config.ResumeRate),
 		)
@@ -199,6 +199,14 @@ func (s *Socket) acceptHello(message *wire.ClientMessage, now time.Time) bool {
 	s.route.sockets[s.id] = s
 	s.beginAttachment(now)
 	return true
+}
+
+// allowHello charges a hello to the node's limit. Only a resume may borrow tokens, so new sessions cannot starve it.
+func (g *Gateway) allowHello(isResume bool, now time.Time) bool {
+	if isResume && g.resumeLimiter.TokensAt(now)+float64(g.config.ResumeRate/2) >= 1 {
+		return g.resumeLimiter.ReserveN(now, 1).OK()
+	}
+	return g.resumeLimiter.AllowN(now, 1)
 }
 
 func (s *Socket) handleDelivery(from mesh.NodeID, delivery *nodewire.Delivery) {

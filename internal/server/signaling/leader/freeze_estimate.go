@@ -98,6 +98,10 @@ func (s *session) trackPicture(now time.Time) {
 	if expert.report != nil && !s.hasExpertLeft(now) {
 		s.handlePictureReport(expert)
 	}
+	// The field peer has heard of a later picture. The expert reports that freeze when it has signaling again.
+	if p.isFrozen() && !p.spansRestart && s.isExpertSilent(now) && field.pictureShownAt.Sub(p.frozenAt) > wire.MinFreezeDuration {
+		p.setMovedAt(field.pictureShownAt)
+	}
 	// The next leader could not learn from a silent expert for how long it has waited.
 	if p.frozenAt.After(p.movedAt.Add(p.committedDuration+wire.MinFreezeDuration)) && s.isExpertSilent(now) {
 		p.needsCommit = true
@@ -111,15 +115,7 @@ func (s *session) trackPicture(now time.Time) {
 	}
 	p.trackMovement(wire.Role_FIELD, field)
 	p.dateRestart(field)
-	for _, closed := range [...]*peer{expert, field} {
-		if closed.hasClosedSocket && !p.movedAt.IsZero() {
-			p.last.stoppedAt = selectEarlier(cmp.Or(p.last.stoppedAt, now), closed.closedAt)
-		}
-	}
-	// A new instance of the field peer sends no picture until it has rejoined.
-	if !p.movedAt.IsZero() && !s.state.IsAdmitted(wire.Role_FIELD) {
-		p.last.stoppedAt = cmp.Or(p.last.stoppedAt, now)
-	}
+	s.trackStop(now)
 	if p.spansRestart && p.source == wire.FreezeSource_NO_FREEZE_SOURCE &&
 		s.hasPassed(selectLater(field.heardAt, s.loadedAt).Add(reachabilityTimeout), now) {
 		p.cause, p.source, p.needsCommit = wire.Reason_VIDEO_STALLED, wire.FreezeSource_FIELD_OFFLINE, true
@@ -178,6 +174,8 @@ func (s *session) handlePictureReport(expert *peer) {
 	case picture.GetAwaitsFirstPicture() && !p.movedAt.IsZero():
 		s.markFrozen(reportedAt)
 		p.spansRestart = true
+	case picture.GetFrozenMs() > 0 && !p.isFrozen() && p.movedAt.Sub(reportedAt) > wire.MinFreezeDuration:
+		// The picture has moved since this report.
 	case picture.GetFrozenMs() > 0:
 		movedAt := reportedAt.Add(-nodewire.ToDuration(picture.FrozenMs))
 		if movedAt.Sub(p.movedAt) > maxStallDetectionDelay {

@@ -74,3 +74,17 @@ func (p *pictureState) dateRestart(field *peer) {
 		p.movedAt, p.last, p.needsCommit = shownAt, lastPicture{isDated: true, confirmedAt: shownAt}, true
 	}
 }
+
+// trackStop keeps lastPicture.stoppedAt current.
+func (s *session) trackStop(now time.Time) {
+	p := &s.picture
+	for _, closed := range [...]*peer{&s.peers[0], &s.peers[1]} {
+		if closed.hasClosedSocket && !p.movedAt.IsZero() {
+			p.last.stoppedAt = selectEarlier(cmp.Or(p.last.stoppedAt, now), closed.closedAt)
+		}
+	}
+	// A new instance of the field peer sends no picture until it has rejoined.
+	if !p.movedAt.IsZero() && !s.state.IsAdmitted(wire.Role_FIELD) {
+		p.last.stoppedAt = cmp.Or(p.last.stoppedAt, now)
+	}
+}
