@@ -1,6 +1,7 @@
 package filecopy
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -20,9 +21,9 @@ func TestOnlyACancellationThatPrecedesTheRunIsRepeated(t *testing.T) {
 		"cancelled before the offer's reply": {[]client.TransferState{0, client.TransferCancelled}, false},
 		"cancelled while active":             {[]client.TransferState{0, client.TransferActive, client.TransferCancelled}, false},
 	} {
-		b := batch{peer: newPeer(Config{})}
+		b := batch{peer: newPeer(Config{Results: io.Discard})}
 		for _, state := range test.states {
-			b.transferProgressedLocked(client.Progress{ID: 1, Outgoing: true, State: state})
+			b.transferProgressedLocked(client.Progress{ID: 1, Outgoing: true, State: state, File: &client.FileInfo{}})
 		}
 		require.Equal(t, test.expected, b.needsNewAttempt(b.transfers[1]), name)
 	}
