@@ -862,6 +862,8 @@ type Intent struct {
 	VideoDisabled bool `protobuf:"varint,8,opt,name=video_disabled,json=videoDisabled,proto3" json:"videoDisabled,omitempty"`
 	// The cluster's Unix time at which the instance sent this intent to the registry, or 0 if it is unknown.
 	SubmittedAtMs int64 `protobuf:"varint,9,opt,name=submitted_at_ms,json=submittedAtMs,proto3" json:"submittedAtMs,omitempty"`
+	// A hash of the ID of the store whose instance sent it, or 0.
+	StoreHash uint64 `protobuf:"fixed64,10,opt,name=store_hash,json=storeHash,proto3" json:"storeHash,omitempty"`
 }
 
 func (x *Intent) Reset() {
@@ -929,6 +931,13 @@ func (x *Intent) GetVideoDisabled() bool {
 func (x *Intent) GetSubmittedAtMs() int64 {
 	if x != nil {
 		return x.SubmittedAtMs
+	}
+	return 0
+}
+
+func (x *Intent) GetStoreHash() uint64 {
+	if x != nil {
+		return x.StoreHash
 	}
 	return 0
 }
@@ -1573,6 +1582,7 @@ func (m *Intent) CloneVT() *Intent {
 	r.Left = m.Left
 	r.VideoDisabled = m.VideoDisabled
 	r.SubmittedAtMs = m.SubmittedAtMs
+	r.StoreHash = m.StoreHash
 	r.PausedTransfers = protobuf_go_lite.CloneSlice(m.PausedTransfers)
 	r.CancelledTransfers = protobuf_go_lite.CloneSlice(m.CancelledTransfers)
 	if len(m.unknownFields) > 0 {
@@ -1914,6 +1924,9 @@ func (this *Intent) EqualVT(that *Intent) bool {
 		return false
 	}
 	if this.SubmittedAtMs != that.SubmittedAtMs {
+		return false
+	}
+	if this.StoreHash != that.StoreHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2477,6 +2490,11 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.StoreHash != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.StoreHash))
+		i--
+		dAtA[i] = 0x51
 	}
 	if m.SubmittedAtMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SubmittedAtMs))
@@ -3194,6 +3212,7 @@ func (m *Intent) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.CancelledTransfers)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.VideoDisabled)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.SubmittedAtMs)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.StoreHash)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3892,6 +3911,17 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreHash", wireType)
+			}
+			m.StoreHash = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.StoreHash = uint64(_v64)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
