@@ -55,7 +55,7 @@ void describe("the call page at awkward moments", PARALLEL, (): void => {
     }, CHROMIUM));
 
   test("a second tab saves a file that a suspended tab still holds open", (): Promise<void> =>
-    expectFailure("waiting until the second tab has saved more", (): Promise<void> =>
+    expectFailure("the second tab saves nothing", (): Promise<void> =>
       Environment.run(async (environment: Environment): Promise<void> => {
         const { field, expert } = await startCall(environment);
         await field.selectGeneratedFiles({ "scan.bin": 50 });
@@ -77,7 +77,8 @@ void describe("the call page at awkward moments", PARALLEL, (): void => {
         const savedBytes = await secondTab.getSavedBytes("scan.bin");
         const hasSavedMore = async (): Promise<boolean> =>
           (await secondTab.getSavedBytes("scan.bin")) > savedBytes + 1e6;
-        await waitUntil("the second tab has saved more", hasSavedMore, 6000);
+        await Promise.allSettled([waitUntil("the second tab has saved more", hasSavedMore, 6000)]);
+        assert.ok(await hasSavedMore(), "the second tab saves nothing");
       }, CHROMIUM),
     ));
 
