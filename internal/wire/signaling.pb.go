@@ -793,8 +793,6 @@ type SocketError struct {
 	Code          ErrorCode `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
 	Message       string    `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	RetryAfterMs  uint32    `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retryAfterMs,omitempty"`
-	// With SESSION_NOT_FOUND: the registry is too new to have deleted a session, so this one was lost with an earlier registry.
-	IsRegistryNew bool `protobuf:"varint,8,opt,name=is_registry_new,json=isRegistryNew,proto3" json:"isRegistryNew,omitempty"`
 	// With SESSION_NOT_FOUND: the registry has deleted the session, and none of its transfers was unconfirmed.
 	AreOutcomesFinal bool `protobuf:"varint,9,opt,name=are_outcomes_final,json=areOutcomesFinal,proto3" json:"areOutcomesFinal,omitempty"`
 }
@@ -824,13 +822,6 @@ func (x *SocketError) GetRetryAfterMs() uint32 {
 		return x.RetryAfterMs
 	}
 	return 0
-}
-
-func (x *SocketError) GetIsRegistryNew() bool {
-	if x != nil {
-		return x.IsRegistryNew
-	}
-	return false
 }
 
 func (x *SocketError) GetAreOutcomesFinal() bool {
@@ -1831,7 +1822,6 @@ func (m *SocketError) CloneVT() *SocketError {
 	r.Code = m.Code
 	r.Message = m.Message
 	r.RetryAfterMs = m.RetryAfterMs
-	r.IsRegistryNew = m.IsRegistryNew
 	r.AreOutcomesFinal = m.AreOutcomesFinal
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -2639,9 +2629,6 @@ func (this *SocketError) EqualVT(that *SocketError) bool {
 		return false
 	}
 	if this.RetryAfterMs != that.RetryAfterMs {
-		return false
-	}
-	if this.IsRegistryNew != that.IsRegistryNew {
 		return false
 	}
 	if this.AreOutcomesFinal != that.AreOutcomesFinal {
@@ -4004,11 +3991,6 @@ func (m *SocketError) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if m.IsRegistryNew {
-		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsRegistryNew)
-		i--
-		dAtA[i] = 0x40
-	}
 	if m.RetryAfterMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.RetryAfterMs))
 		i--
@@ -5235,7 +5217,6 @@ func (m *SocketError) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Code)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Message)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.RetryAfterMs)
-	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsRegistryNew)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.AreOutcomesFinal)
 	n += len(m.unknownFields)
 	return n
@@ -6792,16 +6773,6 @@ func (m *SocketError) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRegistryNew", wireType)
-			}
-			var v bool
-			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			m.IsRegistryNew = bool(v)
 		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AreOutcomesFinal", wireType)
