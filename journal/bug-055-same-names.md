@@ -9,8 +9,11 @@
 **Fix.** The index counts only files with the same name and content. Designing the test showed a related fault: a restarted
 receiver could get a failed transfer without the one that replaced it. The leader now always sends both.
 
-**Cost.** Files of one name are read once more. Their keys differ from those of earlier releases, so repeating such a batch
-across the upgrade can duplicate files.
+The new keys duplicated a batch that was repeated across an upgrade, as an independent model tester showed. `send` now keeps the earlier
+numbering for a name whose recent transfers have it (`TestSendKeepsTheKeysThatAnEarlierReleaseGaveFilesOfOneName`).
+
+**Cost.** Files of one name are read once more. A batch of an earlier release is still duplicated if none of its files is among the newest
+8 KiB of records.
 
 **Test.** `TestEachFileArrivesOnceThroughInterruptionsAndReruns` kills both commands, and reorders and changes the files
 between runs. `TestReportedFailureIsAccompaniedByItsSuccessors`.

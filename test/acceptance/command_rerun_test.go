@@ -203,3 +203,24 @@ func TestSendClaimsNoFileOfASessionThatNoLongerExists(t *testing.T) {
 	s.cluster = startCluster(t, localcluster.Settings{})
 	s.startSender(path).requireExit(1, "the session has ended")
 }
+
+func TestSendKeepsTheKeysThatAnEarlierReleaseGaveFilesOfOneName(t *testing.T) {
+	t.Parallel()
+	s := newCommandSession(t, sharedCluster)
+	s.startReceiver()
+	earlier, paths := s.connectPeer(token.RoleField, client.Config{}), make([]string, 60)
+	for index := range paths {
+		paths[index] = s.writeReport(index, fmt.Sprint("file ", index))
+		source, err := client.NewFileSource(paths[index])
+		require.NoError(t, err)
+		source.IdempotencyKey = fmt.Sprint(index+1, "/0")
+		_, err = earlier.SendSource(source)
+		require.NoError(t, err)
+	}
+	waitUntil(t, "the files arrive", func() bool { return len(listVisibleFiles(t, s.outputDirectory)) == len(paths) })
+	require.NoError(t, earlier.Close())
+	for range 2 {
+		s.startSender(paths...).requireExit(0, "sent ")
+		require.Len(t, listVisibleFiles(t, s.outputDirectory), len(paths))
+	}
+}

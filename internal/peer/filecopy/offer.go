@@ -86,6 +86,19 @@ func (b *batch) indexEarlierTransfers() {
 	for _, id := range b.store.getState().SentTransfers {
 		b.isSent[client.TransferID(id)] = true
 	}
+	b.hasPositionalKeys = map[string]bool{}
+	for path, transfers := range b.adoptable {
+		b.hasPositionalKeys[path] = slices.ContainsFunc(transfers, b.lacksFirstOccurrence)
+	}
+}
+
+// lacksFirstOccurrence reports whether no known transfer has the key of the first file with the content of transfer.
+func (b *batch) lacksFirstOccurrence(transfer client.Progress) bool {
+	file := transfer.File
+	return !slices.ContainsFunc(b.listKeyedIDs(&upload{occurrence: 1}, &wire.FileInfo{
+		Name: file.Name, Directory: file.Directory, OriginalName: file.OriginalName,
+		MimeType: file.MIMEType, Metadata: []byte(file.Metadata), Digest: file.Digest,
+	}), func(id client.TransferID) bool { return b.isSent[id] || b.isInherited[id] })
 }
 
 // startUpload reports a file that an earlier run has delivered. Otherwise it adopts a transfer with its content, or starts one.
@@ -97,6 +110,9 @@ func (b *batch) startUpload(ctx context.Context, file *upload, sharesPath bool) 
 		}
 	}
 	content := [2]string{path, string(file.digest)}
+	if b.hasPositionalKeys[path] {
+		content[1] = ""
+	}
 	b.occurrences[content]++
 	file.occurrence = b.occurrences[content]
 	// No other file may take over the same transfer.
@@ -138,10 +154,14 @@ func (b *batch) deriveTransferIDs(file *upload) (size uint64, ids []client.Trans
 		return 0, nil, err
 	}
 	info.Digest = file.digest
+	return info.Size, b.listKeyedIDs(file, info), nil
+}
+
+func (b *batch) listKeyedIDs(file *upload, info *wire.FileInfo) (ids []client.TransferID) {
 	for attempt := range maxKeyedAttemptCount {
 		ids = append(ids, client.TransferID(native.DeriveTransferID(wire.Role(b.GetRole()), file.formatKey(attempt), info)))
 	}
-	return info.Size, ids, nil
+	return ids
 }
 
 // offerFile waits while unfinished transfers, such as those of earlier runs, fill the sender's limit.

@@ -55,6 +55,8 @@ type batch struct {
 	adoptable map[string][]client.Progress
 	// isSent holds the transfers that earlier runs have seen completed. The registry reports only the newest.
 	isSent map[client.TransferID]bool
+	// hasPositionalKeys holds the sent paths whose files an earlier release has numbered regardless of their content.
+	hasPositionalKeys map[string]bool
 	// occurrences counts the files of this run by sent path and digest.
 	occurrences map[[2]string]int
 }
