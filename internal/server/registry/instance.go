@@ -11,7 +11,7 @@ func (m *mutation) registerInstance(command *RegisterInstance) Result {
 	previous := m.session.getParticipant(role)
 	switch {
 	case m.session.IsCurrentInstance(role, instance.Id):
-		if previous.IsStartPending && command.AgeMs != nil {
+		if m.session.NeedsStartTime(role) && command.AgeMs != nil {
 			m.recordStartTime(previous, command)
 		}
 		return applied

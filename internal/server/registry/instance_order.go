@@ -27,7 +27,8 @@ func (s *Session) AwaitsStartTime(command *Command) bool {
 
 // NeedsStartTime reports whether the current instance of role has yet to date its start.
 func (s *Session) NeedsStartTime(role wire.Role) bool {
-	return s.getParticipant(role).GetIsStartPending()
+	current := s.getParticipant(role)
+	return current != nil && (current.IsStartPending || current.StartedAtMs == 0)
 }
 
 // checkStartOrder decides whether the instance of command may replace that of p, which may be nil.

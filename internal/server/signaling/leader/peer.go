@@ -74,6 +74,10 @@ func (s *shard) handleForward(gateway core.NodeID, forward *nodewire.Forward, re
 	command := s.buildRegistration(forward, receivedAt)
 	command.Register.TokenRecent = tokenAge < s.config.Retention
 	if s.registry.GetSession(identity.SessionId).AwaitsStartTime(command) {
+		// An instance that registered before startTimeFormat has not been asked yet.
+		if current := s.loadSession(identity.SessionId); current.needsStartTime(identity.Role) {
+			s.deliver(current.getPeer(identity.Role).socket, &nodewire.Delivery{NeedsInstanceAge: true})
+		}
 		s.requestStartTime(socket, forward)
 		return
 	}
@@ -172,7 +176,7 @@ func (s *session) handleForward(socket socketAddress, forward *nodewire.Forward,
 	previousSocket := sender.socket
 	s.recordForward(sender, socket, forward, receivedAt)
 	s.recordLocation(socket, forward)
-	if s.state.NeedsStartTime(role) {
+	if forward.Socket.DatesStart && s.needsStartTime(role) {
 		s.storeStartTime(socket, forward, receivedAt)
 	}
 	// A request's reply carries the update, and a signal is no occasion for one.

@@ -5,7 +5,11 @@ import (
 
 	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wire"
 )
+
+// startTimeFormat is the first registry format that stores the start of an instance.
+const startTimeFormat = 4
 
 // buildRegistration returns the command that registers the instance of forward, or stores its start if it is current.
 func (s *shard) buildRegistration(forward *nodewire.Forward, receivedAt time.Time) *registry.Command {
@@ -29,6 +33,10 @@ func (s *shard) requestStartTime(socket socketAddress, forward *nodewire.Forward
 	if forward.InstanceAgeMs == nil {
 		s.deliver(socket, &nodewire.Delivery{NeedsInstanceAge: true})
 	}
+}
+
+func (s *session) needsStartTime(role wire.Role) bool {
+	return s.shard.leader.formatVersion >= startTimeFormat && s.state.NeedsStartTime(role)
 }
 
 // storeStartTime follows a forward of a current instance whose start the registry lacks.

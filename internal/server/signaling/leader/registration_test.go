@@ -71,3 +71,14 @@ func TestDelayedHelloOfADeadInstanceNeverWins(t *testing.T) {
 	f.advanceTime(time.Minute)
 	require.True(t, live.isCurrent(), "the dead instance's hello came last")
 }
+
+func TestInstanceThatRegisteredBeforeTheUpgradeIsAskedForItsStart(t *testing.T) {
+	f := newFixture(t, Policy{})
+	f.leaders[1].HandleFormat(startTimeFormat - 1)
+	newer := f.connectDevice(f.newSessionID())
+	newer.dateStart(0)
+	f.leaders[1].HandleFormat(startTimeFormat)
+	older := f.connectDevice(newer.sessionID)
+	older.dateStart(time.Hour)
+	require.Equal(t, wire.ErrorCode_INSTANCE_REPLACED, older.socketError.GetCode())
+}
