@@ -12,8 +12,14 @@ the first merge drops the pending unmutes and resumes, those of transfers too.
 
 Generations alone would also drop a choice that really is the newest: the user opens the old device while it is offline, and unmutes there.
 Such an action of an unregistered instance records the device's time, and each intent records the cluster's time of its submission. The merge
-compares the two ages, so the clocks need not agree. If the intent has no time, because a peer or node is of an earlier release,
-only the running instance's actions count as later.
+compares the two ages, so the clocks need not agree.
+
+That first version had two faults:
+
+- Simulation seed 3470 lost a resume. An earlier instance on the same store had registered and committed late, which looked like another device.
+  An intent now names its store.
+- Nodes of the earlier release state no time, and every action of the running instance then counted as later, as a second tester showed. The
+  devices' own clocks now order those. Against an undated intent of that release's peers, only an action of the last 4 s counts.
 
 A pending mute, pause, cancel or leave is always kept. A replaced device that is cut off still accepts actions, so its mute may be the
 newest choice, and a needless mute is visible and harms nobody's privacy.
@@ -22,4 +28,5 @@ newest choice, and a needless mute is visible and harms nobody's privacy.
 be repeated if the other device has made any choice.
 
 **Tests.** `TestOfflineUnmuteDoesNotUndoALaterMuteOnAnotherDevice` in `internal/harness/simulation`.
-`TestOfflineUnmuteUndoesAnEarlierMuteOnAnotherDevice` guards the opposite order.
+`TestOfflineUnmuteUndoesAnEarlierMuteOnAnotherDevice` guards the opposite order. The two later faults have
+`TestUnmuteOutlastsTheLateCommitOfAnEarlierInstanceOnTheSameDevice`, and `TestOfflineUnmuteIsOrderedWithoutTheClustersTime` in `internal/peer/engine`.

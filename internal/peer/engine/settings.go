@@ -1,12 +1,17 @@
 package engine
 
 import (
+	"cmp"
+	"hash/fnv"
 	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/wire"
 )
+
+// minDeviceChangeTime is the least time in which a user makes choices on two devices.
+const minDeviceChangeTime = 4 * time.Second
 
 // Settings are both users' choices. Remote is nil until the other user has made one.
 type Settings struct {
@@ -63,20 +68,36 @@ func (e *Engine) submitIntent() {
 	}
 	if uncommitted := e.intents.GetUncommitted(); uncommitted != nil && e.channel.IsFree(e.now, slotIntent) {
 		submitted := uncommitted.CloneVT()
-		submitted.SubmittedAtMs = e.freezes.ConvertToUnixMs(e.now)
+		submitted.SubmittedAtMs = cmp.Or(e.freezes.ConvertToUnixMs(e.now), e.getDeviceTimeMs(e.now))
+		submitted.StoreHash = e.getStoreHash()
 		e.submit(slotIntent, &wire.Request{Operation: &wire.Request_SetIntent{SetIntent: submitted}})
 	}
 }
 
-// discardOverriddenActions takes the intent that the registry holds at this instance's registration. Only the intent's
-// age is used, so the device's clock need not be right. If that is unknown, only this instance's actions count as later.
+// discardOverriddenActions takes the intent that the registry holds at this instance's registration. With the
+// cluster's time only the intent's age is used, so the device's clock need not be right. Without it, only this
+// instance's actions can count as later.
 func (e *Engine) discardOverriddenActions(committed *wire.Intent) {
-	submittedAtMs, nowMs := e.getDeviceTimeMs(e.startedAt), e.getDeviceTimeMs(e.now)
-	ageMs := e.freezes.ConvertToUnixMs(e.now) - committed.GetSubmittedAtMs()
-	if committed.GetSubmittedAtMs() != 0 && ageMs >= 0 {
-		submittedAtMs = nowMs - ageMs
+	submittedAtMs, nowMs := committed.GetSubmittedAtMs(), e.getDeviceTimeMs(e.now)
+	switch clusterTimeMs := e.freezes.ConvertToUnixMs(e.now); {
+	case committed.GetStoreHash() == e.getStoreHash() && e.config.Instance.StoreId != "":
+		return
+	case submittedAtMs == 0:
+		submittedAtMs = e.getDeviceTimeMs(max(e.startedAt, e.now-minDeviceChangeTime))
+	case clusterTimeMs >= submittedAtMs:
+		submittedAtMs += nowMs - clusterTimeMs
+	case clusterTimeMs == 0:
+		submittedAtMs = max(submittedAtMs, e.getDeviceTimeMs(e.startedAt))
+	default:
+		submittedAtMs = e.getDeviceTimeMs(e.startedAt)
 	}
 	e.intents.DiscardOverridden(committed, submittedAtMs, nowMs)
+}
+
+func (e *Engine) getStoreHash() uint64 {
+	hash := fnv.New64a()
+	hash.Write([]byte(e.config.Instance.StoreId))
+	return hash.Sum64()
 }
 
 // getDeviceTimeMs returns the Unix time of instant on this device's wall clock.

@@ -128,9 +128,9 @@ func (t *Tracker) HandleRemotePeer(peer *wire.Peer) {
 		t.remoteGeneration, t.remoteStoreID, t.remoteCommitted = peer.Generation, storeID, nil
 	}
 	if peer.Intent.IsNewerThan(t.remoteCommitted) {
-		// Without its time, the record equals the announcement that preceded it.
+		// Without its time and store, the record equals the announcement that preceded it.
 		t.remoteCommitted = peer.Intent.CloneVT()
-		t.remoteCommitted.SubmittedAtMs = 0
+		t.remoteCommitted.SubmittedAtMs, t.remoteCommitted.StoreHash = 0, 0
 	}
 	if !t.remote.IsNewerThan(t.remoteCommitted) {
 		t.setRemote(t.remoteCommitted)
@@ -195,7 +195,7 @@ func (t *Tracker) rebuild() {
 	local := &wire.Intent{}
 	if t.committed != nil {
 		local = t.committed.CloneVT()
-		local.SubmittedAtMs = 0
+		local.SubmittedAtMs, local.StoreHash = 0, 0
 	}
 	t.sequence++
 	local.Generation, local.Sequence, local.VideoDisabled = t.generation, t.sequence, t.videoDisabled
