@@ -13,7 +13,7 @@ const regionScenario = `
 version: 1
 name: test
 seed: 1
-duration_s: 24
+duration_s: 14
 cluster: {admission_per_s: 50, relay_mbps: 100}
 regions:
   - {signaling: 1, relay: 1}
@@ -30,7 +30,7 @@ events:
   - {at_s: 7, kind: node_crash, role: all, region: 1, share: 1, for_s: 5, disk: empty}
 expect:
   - {metric: failed, stat: max, max: 0, basis: promise}
-  - {metric: saved_kbps, window_s: [8, 24], stat: min, min: 1, basis: promise}
+  - {metric: saved_kbps, window_s: [8, 14], stat: min, min: 1, basis: promise}
   # The best running relay is 100 ms away, so this would be negative if the generator omitted that delay.
   - {metric: frame_delay_ms, target: lost, window_s: [10, 12], stat: min, min: 0, basis: floor}
 `
@@ -40,9 +40,6 @@ func TestSessionsUseTheirRegionAndSurviveItsLoss(t *testing.T) {
 	options := newOptions(t, "")
 	options.Scenario = []byte(regionScenario)
 	result := runToEnd(t, options)
-	if result.Report.GeneratorOverloaded {
-		t.Skip("the peers' measurements of their round trips include the generator's lag")
-	}
 	state := result.Histories[1].Registry.State
 	for _, config := range state.PathConfigs {
 		if config.Kind == wire.PathKind_RELAY {

@@ -167,6 +167,7 @@ func (e *Engine) handlePeer(peer *wire.Peer) {
 func (e *Engine) advanceChannel() time.Duration {
 	media := e.getMediaState()
 	e.channel.SetMedia(e.now, media, e.delivery.Uplink)
+	e.channel.SetMediaRelay(e.now, e.paths.GetRelayID(e.delivery.Route.Path))
 	var signal *wire.Signal
 	if e.usesPaths() && e.lifecycle < confirming && e.channel.IsResponsive(e.now) {
 		isStalled := e.authority.IsSettled() && (media == channel.MediaAbsent || media == channel.MediaSilent)

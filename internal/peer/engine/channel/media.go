@@ -38,6 +38,8 @@ type mediaState struct {
 	// uplink is that of the best route, since changedAt.
 	uplink    string
 	changedAt time.Duration
+	// relayID is that of the best route, or empty if it is direct.
+	relayID string
 	// migrationID is the newest dial that only serves to change the uplink.
 	migrationID    SocketID
 	migratedAt     time.Duration
@@ -64,6 +66,15 @@ func (c *Channel) isOffMediaUplink() bool {
 
 // HandleAddressChange reports a sign that a NAT has given this peer another address, which silently ends the socket.
 func (c *Channel) HandleAddressChange(now time.Duration) { c.socket.addressChangedAt = now }
+
+// SetMediaRelay precedes each Advance. When the media moves to its standby, the region of
+// its relay may have failed, and the socket's node with it. The socket is then tested as after a change of address.
+func (c *Channel) SetMediaRelay(now time.Duration, relayID string) {
+	if previousID := c.media.relayID; c.nodes.regions != nil && previousID != "" && relayID != "" && relayID != previousID {
+		c.HandleAddressChange(now)
+	}
+	c.media.relayID = relayID
+}
 
 // getSuspectSince returns when the media last gave a reason to doubt the socket rather than its node, or 0.
 func (c *Channel) getSuspectSince() time.Duration {
