@@ -7,11 +7,13 @@ its partial files. A browser does the same, and after 24 hours if its storage is
 
 **Cause.** A store has no token for another session, so it cannot ask whether that still exists, and judges by age.
 
-**Partial fix.** The directory store never deletes a verified file by age. That was the case without a remedy, because no sender repeats a
-`finalizing` file. Such a file now stays until its receiver returns.
+**Partial fix.** The directory store deletes nothing by age alone. It removes such files only when a write finds the disk full, and never a
+verified file, which no sender repeats.
 
-**Still open.** Unverified chunks, and all partial files of a browser, are deleted as before, and the sender sends them again. Keeping them
-would keep up to 2 GiB for each transfer whose receiver never returns, against the documented cleanup. Keeping both promises needs a way
-for a store to learn that a session has ended, which was not attempted.
+**Cost.** The partial files of a receiver that never returns stay until the disk is full, and its verified files for good.
 
-**Tests.** `TestVerifiedFileIsNeverRemovedAsAbandoned`. `TestSavedChunksOutlastAnAbsenceOfEightDays` is expected to fail.
+**Still open.** On a full disk, and in a browser, the chunks are deleted as before, and the sender sends them again. Keeping them on a full
+disk would fail a running transfer for one that has probably ended.
+
+**Tests.** `TestSavedChunksOutlastAnAbsenceOfEightDays`, `TestVerifiedFileIsNeverRemovedAsAbandoned`. The variant on a full disk is expected to
+fail. `TestOnlyAbandonedPartialFilesAreRemoved` required the deletion by age; it keeps its assertions, with a full disk as the trigger.

@@ -141,7 +141,7 @@ func (f *file) storeChunk(index uint32, data []byte, digest [sha256.Size]byte) e
 
 func (f *file) Sync() (wire.Ranges, error) {
 	defer f.releasePartial()
-	err := f.syncChunks()
+	err := f.session.reclaimSpace(f.syncChunks())
 	if err = cmp.Or(f.checkWriter(f.epoch), err); err != nil {
 		return nil, err
 	}

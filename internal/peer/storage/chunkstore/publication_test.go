@@ -133,13 +133,32 @@ func TestWaitingFilesHoldNoDescriptors(t *testing.T) {
 	}
 }
 
-// reopenAfterEightDays returns the durable chunks after another session has applied the retention.
-func reopenAfterEightDays(t *testing.T, directory string, file store.File) wire.Ranges {
+// fullFileSystem can create no file.
+type fullFileSystem struct{ filesystem.Host }
+
+func (s fullFileSystem) OpenFile(path string, flags int) (filesystem.File, error) {
+	if _, err := os.Lstat(path); err != nil && flags&os.O_CREATE != 0 {
+		return nil, syscall.ENOSPC
+	}
+	return s.Host.OpenFile(path, flags)
+}
+
+// failWriteOfOtherSession lets another session find the disk full.
+func failWriteOfOtherSession(t *testing.T, directory string) {
+	t.Helper()
+	other, err := chunkstore.NewOnFileSystem(fullFileSystem{}, directory).OpenSession("other", wire.Role_EXPERT)
+	require.NoError(t, err)
+	require.ErrorIs(t, other.SaveState(nil), syscall.ENOSPC)
+}
+
+// reopenAfterEightDays returns the durable chunks after other sessions have applied the retention.
+func reopenAfterEightDays(t *testing.T, directory string, file store.File, isDiskFull bool) wire.Ranges {
 	t.Helper()
 	require.NoError(t, file.Close())
 	setMetadataAge(t, directory, 8*24*time.Hour, "v1-*", "v1-*/*/*")
-	_, err := chunkstore.New(directory).OpenSession("other", wire.Role_EXPERT)
-	require.NoError(t, err)
+	if endOtherSession(t, directory, 0); isDiskFull {
+		failWriteOfOtherSession(t, directory)
+	}
 	_, durable := openFile(t, openSession(t, chunkstore.New(directory)), 2)
 	return durable
 }
@@ -149,15 +168,21 @@ func TestVerifiedFileIsNeverRemovedAsAbandoned(t *testing.T) {
 	file, _ := openFile(t, openSession(t, chunkstore.New(directory)), 1)
 	writeAndSync(t, file, 1, 0, 1, 2, 3)
 	require.NoError(t, file.Verify())
-	require.Equal(t, allChunks, reopenAfterEightDays(t, directory, file))
+	require.Equal(t, allChunks, reopenAfterEightDays(t, directory, file, true))
 }
 
-func TestSavedChunksOutlastAnAbsenceOfEightDays(t *testing.T) {
-	knownissue.ExpectFailure(t, "saved chunks of a session that has not ended were deleted")
+func requireChunksAfterEightDays(t *testing.T, isDiskFull bool) {
 	directory := t.TempDir()
 	file, _ := openFile(t, openSession(t, chunkstore.New(directory)), 1)
 	saved := writeAndSync(t, file, 1, 0, 1)
-	require.Equal(t, saved, reopenAfterEightDays(t, directory, file), "saved chunks of a session that has not ended were deleted")
+	require.Equal(t, saved, reopenAfterEightDays(t, directory, file, isDiskFull), "saved chunks of a live session were deleted")
+}
+
+func TestSavedChunksOutlastAnAbsenceOfEightDays(t *testing.T) { requireChunksAfterEightDays(t, false) }
+
+func TestSavedChunksOutlastAnAbsenceOfEightDaysOnAFullDisk(t *testing.T) {
+	knownissue.ExpectFailure(t, "saved chunks of a live session were deleted")
+	requireChunksAfterEightDays(t, true)
 }
 
 func TestFileThatIsMovedAfterAnInterruptedPublishStaysPublished(t *testing.T) {

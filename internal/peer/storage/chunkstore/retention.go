@@ -20,8 +20,8 @@ const (
 	// endedRetention is how long the state of an ended session is kept. Until then, an
 	// application that restarts with a new token cannot create the session again.
 	endedRetention = 24 * time.Hour
-	// abandonedRetention is how long unverified files outlast the last use of their session. It is seven
-	// times the registry's default idle timeout. If the session still exists, the files are sent again.
+	// abandonedRetention is how long unverified files outlast the last use of their session on a full disk. It is
+	// seven times the registry's default idle timeout. If the session still exists, the files are sent again.
 	abandonedRetention = 7 * 24 * time.Hour
 )
 
@@ -44,7 +44,7 @@ func (s *session) MarkEnded() error {
 	if err := s.createMarker(markerPath, sessionName+"."+s.identity.storeID); err != nil {
 		return err
 	}
-	return errors.Join(removeAbandonedData(s.files, metadataDirectory), removeExpiredSessions(s.files, metadataDirectory))
+	return removeExpiredSessions(s.files, metadataDirectory)
 }
 
 // createMarker keeps the time of an earlier marker, whose name starts with storePrefix, unless
@@ -77,7 +77,22 @@ func (s *session) createMarker(path, storePrefix string) error {
 	return marker.Close()
 }
 
-// removeAbandonedData runs whenever a session opens or ends.
+// reclaimSpace removes abandoned files if operationErr is that of a full disk, and reports whether it is.
+// Age alone deletes nothing, because a sender can keep a session alive for any time.
+func reclaimSpace(files filesystem.FileSystem, metadataDirectory string, operationErr error) bool {
+	if !filesystem.IsDiskFull(operationErr) {
+		return false
+	}
+	_ = removeAbandonedData(files, metadataDirectory) // The repeated operation shows whether there is space.
+	return true
+}
+
+// reclaimSpace returns operationErr, whose operation the engine repeats.
+func (s *session) reclaimSpace(operationErr error) error {
+	reclaimSpace(s.files, filepath.Join(s.outputDirectory, metadataDirectoryName), operationErr)
+	return operationErr
+}
+
 func removeAbandonedData(files filesystem.FileSystem, metadataDirectory string) error {
 	entries, err := files.ReadDir(metadataDirectory)
 	for _, entry := range entries {

@@ -79,8 +79,7 @@ func TestOnlyAbandonedPartialFilesAreRemoved(t *testing.T) {
 		for _, path := range append(listMetadata(t, directory, "v1-*"), listMetadata(t, directory, "v1-*/*/*")...) {
 			require.NoError(t, os.Chtimes(path, time.Now(), time.Now().Add(-age)))
 		}
-		_, err := chunkstore.New(directory).OpenSession("other", wire.Role_EXPERT)
-		require.NoError(t, err)
+		failWriteOfOtherSession(t, directory)
 		return len(listMetadata(t, directory, "v1-*/*/*.part"))
 	}
 	session := openSession(t, chunkstore.New(directory))

@@ -71,13 +71,15 @@ func (s *Store) OpenSession(sessionID string, role wire.Role) (store.Session, er
 	// This precedes the takeover, which would keep the expired state of this session. A failure only leaves old data.
 	_ = removeExpiredSessions(s.files, filepath.Dir(directory))
 	for attemptCount := 1; ; attemptCount++ {
-		if err := s.createSessionDirectory(directory); err != nil {
+		err := s.createSessionDirectory(directory)
+		if reclaimSpace(s.files, filepath.Dir(directory), err) {
+			err = s.createSessionDirectory(directory)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("chunkstore: create session %q: %w", sessionID, err)
 		}
 		instance, err := s.takeOverSession(directory)
 		if err == nil {
-			// A failure only leaves old data on the disk.
-			_ = removeAbandonedData(s.files, filepath.Dir(directory))
 			return newSession(s, filepath.Join(directory, instance.String()), instance), nil
 		}
 		if !errors.Is(err, fs.ErrNotExist) || attemptCount == maxTakeoverAttemptCount {
