@@ -1,21 +1,41 @@
 /** The words of one step are multiplied in parallel, which a chain through each word would prevent. */
 const STEP_WORD_COUNT = 4;
+/** The pixels that are sampled from a frame that cannot be copied. */
+const DRAWN_SIZE = { width: 320, height: 180 };
 
 /** Hashes the pixels of frames, one at a time, so that the engine recognizes a camera that repeats one picture. */
 export class FrameHasher {
   private words = new Int32Array(0);
+  private context: OffscreenCanvasRenderingContext2D | null = null;
 
-  /** Returns 0 if the browser does not expose the pixels. */
+  /** Returns 0 if the browser can neither copy nor draw the pixels. */
   async computeFingerprint(frame: VideoFrame): Promise<number> {
     try {
-      const wordCount = STEP_WORD_COUNT * Math.ceil(frame.allocationSize() / (4 * STEP_WORD_COUNT));
-      if (this.words.length !== wordCount) this.words = new Int32Array(wordCount);
-      await frame.copyTo(this.words);
+      const words = await this.copyPixels(frame).catch((): Int32Array | undefined => this.drawPixels(frame));
+      return words ? hashWords(words) : 0;
     } catch (error: unknown) {
       if (error instanceof DOMException) return 0;
       throw error;
     }
-    return hashWords(this.words);
+  }
+
+  private async copyPixels(frame: VideoFrame): Promise<Int32Array> {
+    const wordCount = STEP_WORD_COUNT * Math.ceil(frame.allocationSize() / (4 * STEP_WORD_COUNT));
+    if (this.words.length !== wordCount) this.words = new Int32Array(wordCount);
+    await frame.copyTo(this.words);
+    return this.words;
+  }
+
+  /** A frame whose `format` is null, such as a texture of the GPU, cannot be copied, but a canvas can draw it. */
+  private drawPixels(frame: VideoFrame): Int32Array | undefined {
+    const { width, height } = DRAWN_SIZE;
+    this.context ??= new OffscreenCanvas(width, height).getContext("2d", { willReadFrequently: true });
+    if (!this.context) return undefined;
+    // Smoothing would average away the sensor noise that tells a motionless scene from a hung camera.
+    this.context.imageSmoothingEnabled = false;
+    this.context.globalCompositeOperation = "copy";
+    this.context.drawImage(frame, 0, 0, width, height);
+    return new Int32Array(this.context.getImageData(0, 0, width, height).data.buffer);
   }
 }
 

@@ -9,6 +9,9 @@ const RESTART_INTERVAL_MS = 1000;
 /** The same for an element that is paused again and again. */
 const PLAY_INTERVAL_MS = 200;
 
+/** The elements that the user has paused. The choice outlasts a Player, which ends when its element leaves the document. */
+const userPausedElements = new WeakSet<HTMLMediaElement>();
+
 /** Unlike `instanceof`, it also holds for an element of another window. */
 function isVideoElement(element: HTMLMediaElement): element is HTMLVideoElement {
   return "requestVideoFrameCallback" in element;
@@ -28,7 +31,8 @@ export class Player {
   private isInViewport: boolean = true;
   /** Follows the events, which come a task after `paused` changes and alone tell who has paused. */
   private isPlaying: boolean;
-  private isPausedByUser: boolean = false;
+  /** The SDK's calls of `play` that have not settled. The autoplay policy may pause the element meanwhile. */
+  private pendingPlayCount: number = 0;
   /** The SDK has muted the element, because the autoplay policy allows nothing else. */
   private isMutedForAutoplay: boolean = false;
   private isPlayRefused: boolean = false;
@@ -53,6 +57,8 @@ export class Player {
     element.addEventListener("play", (): void => this.handlePlay(), { signal });
     element.addEventListener("emptied", (): void => void (this.isPlaying = !element.paused), { signal });
     this.isPlaying = !element.paused && !isAttached;
+    // The application's element can have played and been paused before the SDK finds it.
+    if (!isAttached && element.currentTime > 0) this.recordUserPause();
     this.viewportObserver.observe(element);
     this.observePresentation();
     if (isAttached) Object.assign(element, { srcObject: stream, playsInline: true });
@@ -91,7 +97,7 @@ export class Player {
   /** Plays a paused element, and restarts one that has failed or lost its stream. */
   keepPlaying(now: number): void {
     const { element } = this;
-    if (this.isPausedByUser) return;
+    if (this.isPausedByUser()) return;
     if (element.error || element.ended || element.srcObject !== this.stream) this.restartElement(now);
     else if (element.paused && !this.isPlaying && now - this.playRequestedAt >= PLAY_INTERVAL_MS) this.playElement();
   }
@@ -102,7 +108,7 @@ export class Player {
 
   /** Loading the stream again also gives the element a new audio output. */
   restartElement(now: number): void {
-    if (this.isPausedByUser || now - this.restartedAt < RESTART_INTERVAL_MS) return;
+    if (this.isPausedByUser() || now - this.restartedAt < RESTART_INTERVAL_MS) return;
     this.restartedAt = now;
     this.element.srcObject = null;
     this.element.srcObject = this.stream;
@@ -112,7 +118,7 @@ export class Player {
 
   /** Undoes the SDK's own mute. If the autoplay policy still forbids sound, the element is muted again. */
   retrySound(): void {
-    if (!this.isSoundBlocked() || this.isPausedByUser) return;
+    if (!this.isSoundBlocked() || this.isPausedByUser()) return;
     if (this.isMutedForAutoplay) this.element.muted = this.isMutedForAutoplay = false;
     this.playElement();
   }
@@ -137,28 +143,47 @@ export class Player {
 
   private handlePlay(): void {
     this.isPlaying = !this.element.paused;
-    this.isPausedByUser = this.isPlayRefused = false;
+    this.isPlayRefused = false;
   }
 
-  /** A pause that follows a click is the user's choice if the element has controls, or the application controls it. */
   private handlePause(): void {
-    const { element } = this;
-    this.isPlaying = !element.paused;
-    const canUserPause = (element.controls || !this.isAttached) && element.paused && !element.error;
-    this.isPausedByUser = canUserPause && navigator.userActivation.isActive;
+    this.isPlaying = !this.element.paused;
+    this.recordUserPause();
     this.listener.handleInterruption();
+  }
+
+  private isPausedByUser(): boolean {
+    return userPausedElements.has(this.element);
+  }
+
+  /**
+   * No event says who has paused. Where the browser offers controls, a media key or a menu pauses without a click, so
+   * each pause that has no other known cause is the user's. The application's own controls need a click.
+   */
+  private recordUserPause(): void {
+    const { element } = this;
+    if (!element.paused || element.error) return;
+    const { pictureInPictureElement } = element.getRootNode() as Partial<DocumentOrShadowRoot>;
+    const hasControls = element.controls || pictureInPictureElement === element;
+    const hasOtherCause = element.ended || !element.isConnected || this.isPlayRefused || this.pendingPlayCount > 0;
+    const followsClick = (hasControls || !this.isAttached) && navigator.userActivation.isActive;
+    if (!followsClick && (!hasControls || hasOtherCause)) return;
+    userPausedElements.add(element);
+    element.addEventListener("play", (): void => void userPausedElements.delete(element), { once: true });
   }
 
   private playElement(): void {
     const { element } = this;
     this.playRequestedAt = performance.now();
-    element.play().catch((error: unknown): void => {
+    this.pendingPlayCount++;
+    const request = element.play().catch(async (error: unknown): Promise<void> => {
       // Every other failure leaves the element paused or in error, where keepPlaying finds it.
       if ((error as Error).name !== "NotAllowedError" || this.closure.signal.aborted) return;
       this.isPlayRefused = true;
       if (element.muted || !isVideoElement(element)) return;
       element.muted = this.isMutedForAutoplay = true;
-      element.play().catch(ignoreClosure);
+      await element.play().catch(ignoreClosure);
     });
+    void request.finally((): number => this.pendingPlayCount--);
   }
 }
