@@ -23,6 +23,7 @@ class AudioProcessor extends AudioWorkletProcessor {
   private readonly resampler = new Resampler(sampleRate);
   private readonly captured = new Float32Array(Math.round((sampleRate * BLOCK_DURATION_MS) / 1000));
   private capturedCount: number = 0;
+  private receivedBlockCount: number = 0;
   private workerPort: MessagePort | undefined;
 
   constructor({ processorOptions }: { processorOptions: WorkletOptions }) {
@@ -30,8 +31,10 @@ class AudioProcessor extends AudioWorkletProcessor {
     this.playout = new PlayoutQueue(sampleRate, processorOptions.maxBacklogMs);
     this.port.onmessage = ({ data: port }: MessageEvent<MessagePort>): void => {
       this.workerPort = port;
-      port.onmessage = ({ data }: MessageEvent<PlayoutBlock>): void =>
+      port.onmessage = ({ data }: MessageEvent<PlayoutBlock>): void => {
+        this.receivedBlockCount++;
         this.playout.addBlock({ ...data, samples: this.resampler.convertBlock(data.samples, data.sampleRate) });
+      };
     };
   }
 
@@ -51,6 +54,7 @@ class AudioProcessor extends AudioWorkletProcessor {
         timestamp,
         wallTime: Date.now(),
         playout: this.playout.getState(),
+        receivedBlockCount: this.receivedBlockCount,
       } satisfies CapturedBlock);
       this.capturedCount = 0;
     }

@@ -23,6 +23,8 @@ export interface CapturedBlock {
   /** The value of Date.now() when the block was complete. A worklet has no other clock in common with the worker. */
   wallTime: number;
   playout: PlayoutState;
+  /** The number of PlayoutBlocks that the worklet has received, and that `playout` therefore describes. */
+  receivedBlockCount: number;
 }
 
 /** Bounds how much later than its earliest possible arrival sound is due. */

@@ -1,8 +1,13 @@
 import type { Engine } from "../engine-module.js";
-import type { BufferLimits, PlayoutBlock, PlayoutState } from "./audio-blocks.js";
+import { BLOCK_DURATION_MS, type BufferLimits, type PlayoutBlock, type PlayoutState } from "./audio-blocks.js";
 
 /** A worklet that has rendered nothing for this long is suspended, and blocks would pile up in its port. */
 const RENDER_TIMEOUT_MS = 1000;
+/**
+ * Packets wait this long for a suspended worklet. After a suspension of the whole browser, the backlog arrives before
+ * the device asks for samples again.
+ */
+const HOLD_TIMEOUT_MS = 2000;
 const REPORT_INTERVAL_MS = 250;
 /** The delay of the route and the buffer together stays below this if it can. Conversation suffers beyond it. */
 const DELAY_BUDGET_MS = 330;
@@ -15,13 +20,29 @@ const PICTURE_LATENCY_MS = 30;
 /** The number of frames whose median lag the sound waits for. */
 const LAG_SAMPLE_COUNT = 45;
 
+interface Packet {
+  /** In microseconds on the other peer's clock. */
+  capturedAt: number;
+  arrivedAt: number;
+  payload: Uint8Array;
+}
+
 /** Decodes the other peer's Opus packets for the audio worklet, and times the pictures by them. It runs in the worker. */
 export class AudioReceiver {
   /** From the worklet's output to the ear. */
   outputLatencyMs: number = 0;
   private decoder: AudioDecoder | undefined;
-  /** The capture times of the packets in the decoder, whose own timestamps only count samples. */
-  private captureTimes: number[] = [];
+  /** The packets that wait for the worklet to render again. */
+  private readonly heldPackets: Packet[] = [];
+  /** The packets in the decoder, whose own timestamps only count samples. */
+  private readonly decodingPackets: Packet[] = [];
+  /** The arrival times of the blocks in the worklet's port. */
+  private readonly postedArrivalTimes: number[] = [];
+  private acknowledgedBlockCount: number = 0;
+  /** That of the newest decoded packet, which stands for those that are dropped undecoded. */
+  private packetDurationMs: number = BLOCK_DURATION_MS;
+  /** A running total of the sound that never reached the worklet. */
+  private droppedMs: number = 0;
   private playout: PlayoutState | undefined;
   private renderedAt: number = -Infinity;
   private packetArrivedAt: number = -Infinity;
@@ -41,22 +62,32 @@ export class AudioReceiver {
     this.limits.maxMs = Math.max(DELAY_BUDGET_MS - roundTripMs / 2, MIN_BUFFER_BUDGET_MS);
   }
 
+  /** `count` is the number of blocks that the worklet has received so far. */
+  acknowledgeBlocks(count: number): void {
+    this.postedArrivalTimes.splice(0, count - this.acknowledgedBlockCount);
+    this.acknowledgedBlockCount = count;
+  }
+
   handlePlayoutState(playout: PlayoutState, renderedAt: number): void {
     [this.playout, this.renderedAt] = [playout, renderedAt];
+    const now = performance.now();
+    this.decodeHeldPackets(now);
     if (renderedAt - this.reportedAt < REPORT_INTERVAL_MS) return;
-    this.enterEngine().reportPlayout(playout.backlogMs, playout.droppedMs - this.reportedDropMs);
-    [this.reportedAt, this.reportedDropMs] = [renderedAt, playout.droppedMs];
+    // A starved decoder or worklet has a queue before it, which the worklet's own backlog omits.
+    const waitMs = Math.max(0, renderedAt - (this.postedArrivalTimes[0] ?? this.decodingPackets[0]?.arrivedAt ?? now));
+    const droppedMs = playout.droppedMs + this.droppedMs;
+    this.enterEngine().reportPlayout(playout.backlogMs + waitMs, droppedMs - this.reportedDropMs);
+    [this.reportedAt, this.reportedDropMs] = [renderedAt, droppedMs];
     this.limits.minMs = this.computeLipSyncDelay(renderedAt);
   }
 
   /** `capturedAt` is in microseconds on the other peer's clock. */
   playAudio(capturedAt: number, payload: Uint8Array): void {
-    const now = performance.now();
-    if (now - this.renderedAt > RENDER_TIMEOUT_MS || typeof AudioDecoder === "undefined") return;
-    this.packetArrivedAt = now;
-    if (this.decoder?.state !== "configured") this.decoder = this.createDecoder();
-    this.captureTimes.push(capturedAt / 1000);
-    this.decoder.decode(new EncodedAudioChunk({ type: "key", timestamp: capturedAt, data: payload }));
+    // A speaker that has never started is reported as stalled, and then begins with the current sound.
+    if (!this.playout || typeof AudioDecoder === "undefined") return;
+    const now = (this.packetArrivedAt = performance.now());
+    this.heldPackets.push({ capturedAt, arrivedAt: now, payload: payload.slice() });
+    this.decodeHeldPackets(now);
   }
 
   /**
@@ -84,8 +115,22 @@ export class AudioReceiver {
     return delayMs < DELAY_BUDGET_MS ? delayMs : 0;
   }
 
+  private decodeHeldPackets(now: number): void {
+    while (now - (this.heldPackets[0]?.arrivedAt ?? now) > HOLD_TIMEOUT_MS) {
+      this.heldPackets.shift();
+      this.droppedMs += this.packetDurationMs;
+    }
+    if (now - this.renderedAt > RENDER_TIMEOUT_MS) return;
+    for (const packet of this.heldPackets.splice(0)) {
+      if (this.decoder?.state !== "configured") this.decoder = this.createDecoder();
+      this.decodingPackets.push(packet);
+      this.decoder.decode(new EncodedAudioChunk({ type: "key", timestamp: packet.capturedAt, data: packet.payload }));
+    }
+  }
+
   private createDecoder(): AudioDecoder {
-    this.captureTimes = [];
+    // A decoder that has failed has discarded its packets.
+    this.droppedMs += this.packetDurationMs * this.decodingPackets.splice(0).length;
     const decoder = new AudioDecoder({
       output: (audio: AudioData): void => this.sendBlock(audio),
       error: (error: DOMException): void => console.warn("galewright: the Opus decoder failed:", error),
@@ -97,7 +142,10 @@ export class AudioReceiver {
   private sendBlock(audio: AudioData): void {
     const samples = new Float32Array(audio.numberOfFrames);
     audio.copyTo(samples, { planeIndex: 0, format: "f32-planar" });
-    const capturedAt = this.captureTimes.shift() ?? 0;
+    const packet = this.decodingPackets.shift();
+    const capturedAt = (packet?.capturedAt ?? 0) / 1000;
+    this.postedArrivalTimes.push(packet?.arrivedAt ?? performance.now());
+    this.packetDurationMs = (1000 * samples.length) / audio.sampleRate;
     const block: PlayoutBlock = { samples, sampleRate: audio.sampleRate, capturedAt, limits: this.limits };
     this.workletPort.postMessage(block, [samples.buffer]);
     audio.close();

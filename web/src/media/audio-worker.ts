@@ -38,6 +38,7 @@ export class WorkerAudio {
       this.receiver.setRoundTrip(this.enterEngine().getMinRoundTrip());
     }
     const renderedAt = now - Math.max(0, Date.now() - block.wallTime);
+    this.receiver.acknowledgeBlocks(block.receivedBlockCount);
     this.receiver.handlePlayoutState(block.playout, renderedAt);
     this.sender.sendBlock(block, renderedAt);
   }
