@@ -1,5 +1,7 @@
 import { publishDevices, type DeviceChoice, type Devices, type DeviceStates, type Session } from "../src/index.js";
 import { findElement, handleClick, setEnabled, setText, showError } from "./dom.js";
+import { requestPausedPictures, servePausedPictures } from "./paused-picture.js";
+import { Preview } from "./preview.js";
 import { describeDevice } from "./status-texts.js";
 import type { TransferView } from "./transfer-view.js";
 
@@ -45,15 +47,14 @@ async function takePhoto(devices: Devices): Promise<File> {
 }
 
 export function showDevices(session: Session, transferView: TransferView): void {
-  const preview = findElement("#preview") as HTMLVideoElement;
-  let previewTrack: MediaStreamTrack | undefined;
+  const preview = session.role === "field" ? new Preview(findElement("#preview") as HTMLVideoElement) : undefined;
+  if (preview) requestPausedPictures(session, preview);
+  else servePausedPictures(session, findElement("#remote") as HTMLVideoElement);
   const devices = publishDevices(session, {
     onChange: (states: DeviceStates): void => {
       renderStates(states);
       renderDeviceLists(devices, session.role === "field").catch(console.warn);
-      const [track] = devices.stream.getVideoTracks();
-      if (track !== previewTrack || !preview.srcObject) preview.srcObject = new MediaStream(track ? [track] : []);
-      previewTrack = track;
+      preview?.setCamera(devices.stream.getVideoTracks()[0]);
     },
   });
   for (const selector of ["#preview", "#switch-camera", "#take-photo"])

@@ -1,7 +1,7 @@
 // Either user points at the picture. A position is "X,Y", each from 0 to 1 across the picture itself.
 // ",held" follows a position that stays, and an empty message removes the pointer.
 
-import type { Message, Session, Settings } from "../src/index.js";
+import type { Message, Session } from "../src/index.js";
 import { findElement } from "./dom.js";
 
 const TOPIC = "pointer";
@@ -68,22 +68,10 @@ class Marker {
   }
 }
 
-/** The technician's preview stops with the expert's picture, so that both point at the same one. */
-function pausePreviewWithVideo(session: Session, preview: HTMLVideoElement): void {
-  session.on("settings", ({ local, remote }: Settings): void => {
-    if (!local.videoPaused && !remote.videoPaused) {
-      if (preview.paused && preview.readyState > preview.HAVE_NOTHING) preview.play().catch(console.warn);
-    } else if (preview.readyState >= preview.HAVE_CURRENT_DATA) {
-      preview.pause();
-    }
-  });
-}
-
 export function showPointers(session: Session): void {
   const video = findElement(session.role === "field" ? "#preview" : "#remote") as HTMLVideoElement;
   const localMarker = new Marker(findElement("#local-pointer"), video);
   const remoteMarker = new Marker(findElement("#remote-pointer"), video);
-  if (session.role === "field") pausePreviewWithVideo(session, video);
   /** True from a press that sets the held pointer until its release. */
   let isDragging = false;
   video.onpointerdown = video.onpointermove = ({ type, buttons, offsetX, offsetY }: PointerEvent): void => {

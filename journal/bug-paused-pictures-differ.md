@@ -1,0 +1,17 @@
+# The two users pointed at different paused pictures
+
+**Found by** an independent model tester.
+
+**How it showed.** After a pause during an outage, the ring was on pictures 4.5 s apart. After the technician's reload it was on a new
+picture, and after the camera had reopened it was on a moving one.
+
+**Cause.** The technician's preview simply stopped when that page learned of the pause, and a new track restarted it.
+
+**Fix.** The expert's page sends back the picture that it shows, and the preview shows that until the resume. Each request has an ID, so the
+answer for an earlier pause is ignored. Keeping recent frames at the technician was rejected: that page does not know which one was
+presented last, and loses them at a reload.
+
+**Cost.** One message of at most 16 KiB for each pause, which is 2 s at 64 kbit/s, and chat waits behind it. The technician's copy is less sharp than the camera's
+picture, and the ring is on the local picture until the copy arrives.
+
+**Test.** `web/test/browser/paused-picture.test.ts` requires equal time stamps in both pictures.

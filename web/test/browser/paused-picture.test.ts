@@ -1,0 +1,60 @@
+import { describe, test } from "node:test";
+import { startCall, type CallPage } from "../support/call.js";
+import { bundlePageScript, Environment, PARALLEL } from "../support/environment.js";
+import { waitUntil } from "../support/process.js";
+
+const PICTURE_TIME_SCRIPT: string = bundlePageScript("picture-time");
+
+async function readCaptureTime({ page }: CallPage, selector: string): Promise<number> {
+  return Number(await page.evaluate(`${PICTURE_TIME_SCRIPT} readPictureTime("${selector}")`));
+}
+
+async function checkPausedPictures(environment: Environment, reopensCamera: boolean): Promise<void> {
+  const { field, expert } = await startCall(environment);
+  const waitForSamePicture = (situation: string): Promise<boolean> =>
+    waitUntil(`both pages show the same picture after ${situation}`, async (): Promise<boolean> => {
+      const captureTime = await readCaptureTime(expert, "#remote");
+      return captureTime > 0 && captureTime === (await readCaptureTime(field, "#preview"));
+    });
+
+  environment.network.setLinkState("down");
+  await expert.waitForStatus("recovering");
+  await expert.clickButton("Pause video");
+  environment.network.setLinkState("up");
+  await waitForSamePicture("a pause during an outage");
+
+  await field.page.reload();
+  await field.waitForElement("#take-photo:enabled");
+  await waitForSamePicture("a reload");
+
+  if (reopensCamera) {
+    await field.page.evaluate(`setDeviceFault("video", "NotReadableError")`);
+    await field.waitForElement("#take-photo:disabled");
+    await field.page.evaluate(`setDeviceFault("video", "")`);
+    await field.waitForElement("#take-photo:enabled");
+    await waitForSamePicture("the camera has reopened");
+  }
+
+  const resumeTime = Date.now();
+  await expert.clickButton("Resume video");
+  await waitUntil("both pictures move again", async (): Promise<boolean> => {
+    const captureTimes = await Promise.all([readCaptureTime(field, "#preview"), readCaptureTime(expert, "#remote")]);
+    return Math.min(...captureTimes) > resumeTime + 1000;
+  });
+  await field.clickButton("Pause video");
+  await waitForSamePicture("the technician's pause");
+}
+
+void describe("a paused call", PARALLEL, (): void => {
+  for (const [field, expert] of [
+    ["chromium", "firefox"],
+    ["firefox", "chromium"],
+  ] as const) {
+    test(`shows one picture to a technician in ${field} and an expert in ${expert}`, (): Promise<void> =>
+      // In Firefox, the synthetic "ended" event of setDeviceFault does not make the page reopen the camera.
+      Environment.run(
+        (environment: Environment): Promise<void> => checkPausedPictures(environment, field === "chromium"),
+        { browsers: { field, expert } },
+      ));
+  }
+});
