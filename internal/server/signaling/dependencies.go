@@ -23,14 +23,14 @@ func (n *Node) GetClusterTime() time.Time {
 }
 
 // WaitForClusterTime is [Node.GetClusterTime] for a time that leaves the node, as in a token.
-// It returns [ErrUnavailable] if the node cannot compare its clock with another node's.
+// It returns [ErrUnavailable] if the comparison with the other nodes' clocks does not end in time.
 func (n *Node) WaitForClusterTime(ctx context.Context) (time.Time, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for !n.replication.GetStatus().IsClockCompared {
 		select {
 		case <-ctx.Done():
-			return time.Time{}, fmt.Errorf("%w: no other node has confirmed this node's wall clock", ErrUnavailable)
+			return time.Time{}, fmt.Errorf("%w: the node is still comparing its wall clock with the other nodes", ErrUnavailable)
 		case <-time.After(core.TickInterval):
 		}
 	}

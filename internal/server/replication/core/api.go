@@ -157,7 +157,7 @@ type Status struct {
 	// ClockError is how far the local wall clock is ahead of a majority's. It is 0 while they agree.
 	ClockError time.Duration
 	// IsClockCompared is false while ClockError is unknown: from the start until other
-	// nodes have confirmed or corrected the wall clock, and while a correction is pending.
+	// nodes have confirmed or corrected the wall clock or count as down, and while a correction is pending.
 	IsClockCompared bool
 	// Balanced means that all replicas and leaders are on their assigned nodes, except that
 	// any replica may stand in for a running node that cannot lead, such as a drained one.

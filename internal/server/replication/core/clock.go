@@ -23,7 +23,7 @@ type clockMonitor struct {
 	agreedAt time.Duration
 	// isCorrectionPending is set while a difference has not yet lasted for clockErrorDelay.
 	isCorrectionPending bool
-	// wasCompared is set once other nodes have confirmed or corrected the local clock.
+	// wasCompared is set once other nodes have confirmed or corrected the local clock, or count as down.
 	wasCompared bool
 	// originMs is the cluster's Unix time at zero on the driver's clock, as of the latest comparison, or 0.
 	originMs int64
@@ -105,7 +105,7 @@ func (c *Core) updateClockError() {
 	monitor.isCorrectionPending = lead.Abs() > maxClockDifference && monitor.clockError == 0
 	isSilent := func(member *schema.Member) bool { return !c.isHeard(member.Id) }
 	monitor.wasCompared = monitor.wasCompared || monitor.clockError != 0 || countAgreeingClocks(leads, 0) > 1 ||
-		!slices.ContainsFunc(c.topology.Members, isSilent)
+		!slices.ContainsFunc(c.topology.Members, isSilent) || c.now >= nodeDownTimeout
 }
 
 func describeClockError(clockError time.Duration) string {

@@ -18,3 +18,13 @@ func TestIsolatedNodeKeepsTheClustersTime(t *testing.T) {
 		require.InDelta(t, offset, f.Node(1).Core.GetStatus().ClockError, float64(time.Second))
 	}
 }
+
+func TestNodeThatStartsAloneUsesItsOwnClockAfterWaitingForOthers(t *testing.T) {
+	f, _ := newClockFixture(t)
+	crashNodes(f.Nodes)
+	f.RunFor(time.Second)
+	f.Node(1).Start()
+	isCompared := func() bool { return f.Node(1).Core.GetStatus().IsClockCompared }
+	require.False(t, f.RunUntil(2*time.Second, isCompared))
+	require.True(t, f.RunUntil(2*time.Second, isCompared))
+}
