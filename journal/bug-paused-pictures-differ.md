@@ -11,6 +11,9 @@ picture, and after the camera had reopened it was on a moving one.
 answer for an earlier pause is ignored. Keeping recent frames at the technician was rejected: that page does not know which one was
 presented last, and loses them at a reload.
 
+The first version detected a new picture by `getPictureAge`, and failed once in about ten runs on overloaded cores. That age can already belong to a picture
+that the element has yet to show, so the page now compares the element's pixels. With pictures delayed by 600 ms, 3 of 3 pauses differed before that change, and none after it.
+
 **Cost.** One message of at most 16 KiB for each pause, which is 2 s at 64 kbit/s, and chat waits behind it. The technician's copy is less sharp than the camera's
 picture, and the ring is on the local picture until the copy arrives.
 

@@ -11,9 +11,10 @@ const MAX_IMAGE_BYTES = 16_384;
 const JPEG_QUALITY = 0.6;
 /** The width and height of an image that exceeds MAX_IMAGE_BYTES are multiplied by this. */
 const SCALE_FACTOR = 0.8;
-/** Frames are in flight when a pause begins, so a picture is sent only once it has stayed this long. */
-const MIN_PICTURE_AGE_MS = 200;
-const CHECK_INTERVAL_MS = 100;
+/** Frames are in flight when a pause begins, so a picture is sent only once two checks have found it. */
+const CHECK_INTERVAL_MS = 200;
+/** The width and height at which the checks compare pictures. */
+const SAMPLE_SIZE = 64;
 
 function isVideoPaused({ local, remote }: Settings): boolean {
   return local.videoPaused || remote.videoPaused;
@@ -21,6 +22,12 @@ function isVideoPaused({ local, remote }: Settings): boolean {
 
 function formatAnswerTopic(pauseId: string): string {
   return `${REQUEST_TOPIC}/${pauseId}`;
+}
+
+function samplePixels(video: HTMLVideoElement): string {
+  const context = new OffscreenCanvas(SAMPLE_SIZE, SAMPLE_SIZE).getContext("2d", { willReadFrequently: true });
+  context?.drawImage(video, 0, 0, SAMPLE_SIZE, SAMPLE_SIZE);
+  return String(context?.getImageData(0, 0, SAMPLE_SIZE, SAMPLE_SIZE).data);
 }
 
 async function encodePicture(video: HTMLVideoElement): Promise<Uint8Array> {
@@ -57,16 +64,17 @@ export function requestPausedPictures(session: Session, preview: Preview): void 
 
 /** The expert's side. `video` plays the call. */
 export function servePausedPictures(session: Session, video: HTMLVideoElement): void {
-  let [pauseId, isPaused, isSending, sentAt] = ["", false, false, -Infinity];
+  let [pauseId, isPaused, isSending, checkedPixels, sentPixels] = ["", false, false, "", ""];
   session.on("settings", (settings: Settings): void => void (isPaused = isVideoPaused(settings)));
   session.on("message", ({ topic, text }: Message): void => {
-    if (topic === REQUEST_TOPIC && text !== pauseId) [pauseId, sentAt] = [text, -Infinity];
+    if (topic === REQUEST_TOPIC && text !== pauseId) [pauseId, sentPixels] = [text, ""];
   });
   setInterval((): void => {
     if (!isPaused || pauseId === "" || isSending || video.readyState < video.HAVE_CURRENT_DATA) return;
-    const ageMs = session.getPictureAge() ?? 0;
-    if (ageMs < MIN_PICTURE_AGE_MS || performance.now() - ageMs < sentAt) return;
-    [isSending, sentAt] = [true, performance.now()];
+    const previousPixels = checkedPixels;
+    checkedPixels = samplePixels(video);
+    if (checkedPixels !== previousPixels || checkedPixels === sentPixels) return;
+    [isSending, sentPixels] = [true, checkedPixels];
     const topic = formatAnswerTopic(pauseId);
     encodePicture(video)
       .then((image: Uint8Array): Promise<void> => session.sendMessage(topic, image))

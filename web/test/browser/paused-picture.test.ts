@@ -1,9 +1,20 @@
 import { describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { startCall, type CallPage } from "../support/call.js";
 import { bundlePageScript, Environment, PARALLEL } from "../support/environment.js";
 import { waitUntil } from "../support/process.js";
 
 const PICTURE_TIME_SCRIPT: string = bundlePageScript("picture-time");
+const PICTURE_DELAY_MS = 600;
+/** In Firefox, each picture then reaches the element long after the SDK has written it, as on a busy processor. */
+const DELAY_PICTURES_SCRIPT = `{
+  const { drawImage } = CanvasRenderingContext2D.prototype;
+  CanvasRenderingContext2D.prototype.drawImage = function (source, ...values) {
+    if (!(source instanceof VideoFrame)) return drawImage.call(this, source, ...values);
+    const frame = source.clone();
+    setTimeout(() => { drawImage.call(this, frame, ...values); frame.close(); }, ${PICTURE_DELAY_MS});
+  };
+}`;
 
 async function readCaptureTime({ page }: CallPage, selector: string): Promise<number> {
   return Number(await page.evaluate(`${PICTURE_TIME_SCRIPT} readPictureTime("${selector}")`));
@@ -11,11 +22,12 @@ async function readCaptureTime({ page }: CallPage, selector: string): Promise<nu
 
 async function checkPausedPictures(environment: Environment, reopensCamera: boolean): Promise<void> {
   const { field, expert } = await startCall(environment);
+  let [expertTime, fieldTime] = [0, 0];
   const waitForSamePicture = (situation: string): Promise<boolean> =>
     waitUntil(`both pages show the same picture after ${situation}`, async (): Promise<boolean> => {
-      const captureTime = await readCaptureTime(expert, "#remote");
-      return captureTime > 0 && captureTime === (await readCaptureTime(field, "#preview"));
-    });
+      [expertTime, fieldTime] = [await readCaptureTime(expert, "#remote"), await readCaptureTime(field, "#preview")];
+      return expertTime > 0 && expertTime === fieldTime;
+    }).finally((): void => environment.appendLog("test", `capture times: expert ${expertTime}, field ${fieldTime}`));
 
   environment.network.setLinkState("down");
   await expert.waitForStatus("recovering");
@@ -41,7 +53,9 @@ async function checkPausedPictures(environment: Environment, reopensCamera: bool
     const captureTimes = await Promise.all([readCaptureTime(field, "#preview"), readCaptureTime(expert, "#remote")]);
     return Math.min(...captureTimes) > resumeTime + 1000;
   });
+  await expert.page.evaluate(DELAY_PICTURES_SCRIPT);
   await field.clickButton("Pause video");
+  await sleep(2 * PICTURE_DELAY_MS);
   await waitForSamePicture("the technician's pause");
 }
 
