@@ -17,7 +17,8 @@ export class AudioSender {
     isMicrophoneLive: false,
     inputLatencyMs: 0,
   };
-  private readonly formatSelector = new AudioFormatSelector();
+  /** In packets of 40 ms, Firefox's encoder mutes steady tones. */
+  private readonly formatSelector = new AudioFormatSelector(!navigator.userAgent.includes("Firefox/"));
   private format: AudioFormat = this.formatSelector.selectFormat(performance.now(), 0);
   private encoder: BlockEncoder | undefined;
   private readonly suppressor = new SilenceSuppressor();
