@@ -7,12 +7,15 @@ import (
 	"github.com/pion/srtp/v3"
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/peer/transport/ice"
 	"github.com/galewright/galewright/internal/wire"
 )
 
-func newSRTPSessions(t testing.TB) (field, expert *srtpSession) {
+func newSRTPSessions(t testing.TB) (field, expert *srtpSession) { return createSRTPSessions(t, true) }
+
+func createSRTPSessions(t testing.TB, isNative bool) (field, expert *srtpSession) {
 	privateKey, err := keyEncapsulation.GenerateKey()
 	require.NoError(t, err)
 	answerKey, fieldExporter, err := acceptOffer(privateKey.PublicKey().Bytes())
@@ -21,7 +24,7 @@ func newSRTPSessions(t testing.TB) (field, expert *srtpSession) {
 	require.NoError(t, err)
 	createSession := func(exporter keyExporter, isClient bool) *srtpSession {
 		created, err := newSRTPSession(srtpConfig{
-			exporter: exporter, profile: srtp.ProtectionProfileAeadAes128Gcm, isClient: isClient, isNative: true,
+			exporter: exporter, profile: srtp.ProtectionProfileAeadAes128Gcm, isClient: isClient, isNative: isNative,
 		})
 		require.NoError(t, err)
 		return created
@@ -56,6 +59,19 @@ func TestSlowRouteAndLongGapLoseNothing(t *testing.T) {
 	}
 	require.Equal(t, "resumed", string(expert.decryptPacket(encryptText(t, field, 1, "resumed"))))
 	require.Equal(t, "delayed", string(expert.decryptPacket(delayed)))
+}
+
+func TestBrowserPacketFormatSurvivesLongGap(t *testing.T) {
+	knownissue.ExpectFailure(t, "the packet after the gap is unreadable")
+	field, expert := createSRTPSessions(t, false)
+	for range 40_000 {
+		require.NotEmpty(t, expert.decryptPacket(encryptText(t, field, 1, "received")))
+	}
+	for range 40_000 {
+		encryptText(t, field, 1, "lost")
+	}
+	resumed := expert.decryptPacket(encryptText(t, field, 1, "resumed"))
+	require.Equal(t, "resumed", string(resumed), "the packet after the gap is unreadable")
 }
 
 func FuzzUnauthenticatedPacketsAreDropped(f *testing.F) {
