@@ -8,7 +8,8 @@ see [bug 9](bug-009-old-node-after-restore.md) and [bug 10](bug-010-damaged-log.
 
 **Cause.** The second history used the terms of the first again, and Raft takes entries with equal term and index to be equal.
 
-**Fix.** Every restart raises the term to at least the Unix time in milliseconds, and a forced start also adds 2^20, which needs no clock.
+**Fix.** Every restart raises the term to at least the Unix time in milliseconds, and a forced start also adds 10,000. The first step of 2^20 put terms
+17 minutes ahead of the clock, in which a further rollback would not have been ordered.
 Losing commits takes a restart, so the second history has higher terms than the first. A replica of the first wins no election, and sees the
 conflict in a log copy, an append or a snapshot. It logs an error, stops, and replaces its whole log in one write.
 

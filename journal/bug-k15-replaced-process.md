@@ -13,3 +13,6 @@ Preferring the process that a node heard first needs no clock, but nodes would d
 **Cost.** A node that restarts with an earlier clock, or on the previous release, is ignored for 500 ms.
 
 **Test.** `TestReplacedProcessIsIgnoredWhileItsSuccessorRuns`.
+
+**Follow-up.** An independent model tester noted that a replaced machine which reboots has the later start, and displaces its replacement. The creation time of the
+data directory now decides first. `TestReplacedMachineThatBootsLaterIsIgnored` shows it.

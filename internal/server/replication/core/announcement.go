@@ -32,8 +32,8 @@ type peer struct {
 	isUnassigned bool
 	// foreignExpiry is peerTimeout after its latest envelope of another incarnation, or 0.
 	foreignExpiry time.Duration
-	// startedAtMs is that of its latest accepted envelope.
-	startedAtMs int64
+	// startedAtMs and diskCreatedAtMs are those of its latest accepted envelope.
+	startedAtMs, diskCreatedAtMs int64
 	// ableToLeadAt is the last running time at which it was not known to be unable to lead. The local node has one too.
 	ableToLeadAt     time.Duration
 	slowSyncDuration time.Duration

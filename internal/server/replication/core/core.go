@@ -53,8 +53,8 @@ type Core struct {
 	random     *rand.Rand
 	// nonce identifies this process in the restart protocol; roundCount numbers its rounds.
 	nonce, roundCount uint64
-	// startedAtMs is the wall clock at the start, or 0.
-	startedAtMs int64
+	// startedAtMs and diskCreatedAtMs are the wall clock at this start and at the first on this disk, or 0.
+	startedAtMs, diskCreatedAtMs int64
 
 	// now is the running time. lastTick is the driver's clock at the latest tick.
 	now, lastTick time.Duration

@@ -11,8 +11,9 @@ import (
 // Raft takes entries with equal term and index to be equal, so the second history must use other terms. They are
 // higher, so that a replica of the first wins no election, finds the conflict, and replaces its log.
 
-// forcedTermStep exceeds the terms that a lost history can have used since its last restart.
-const forcedTermStep = 1 << 20
+// forcedTermStep covers the elections of a lost history if the clock is not ahead of its terms. It is
+// small, because the clock orders later restarts only once it has passed the term again, 10 s for each step.
+const forcedTermStep = 10_000
 
 // skipLostTerms returns a term of at least polledTerm that no lost history has exceeded. A loss may be undeclared,
 // so every restart advances to the Unix time in milliseconds, rounded so that concurrent ones share an election.

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/galewright/galewright/internal/server/replication/schema"
@@ -36,7 +37,8 @@ func (d *duplicateDetector) nonceReceived(nonce uint64, now time.Duration) bool 
 }
 
 // acceptProcess reports whether envelope may be processed. Of two running processes with one ID, all nodes use the one
-// that started later. The other is ignored only while that one is heard, so a clock that stepped back costs peerTimeout.
+// with the newer disk, and then the later start. The other is ignored only while that one is heard,
+// so a clock that stepped back costs peerTimeout.
 func (c *Core) acceptProcess(sender uint64, envelope *schema.Envelope) bool {
 	p := c.getPeer(sender)
 	if announcement := envelope.Announcement; announcement != nil {
@@ -46,10 +48,11 @@ func (c *Core) acceptProcess(sender uint64, envelope *schema.Envelope) bool {
 		}
 		p.duplicates.address = announcement.Address
 	}
-	if envelope.StartedAtMs < p.startedAtMs && c.now < p.lastReceived+peerTimeout {
+	order := cmp.Or(cmp.Compare(envelope.DiskCreatedAtMs, p.diskCreatedAtMs), cmp.Compare(envelope.StartedAtMs, p.startedAtMs))
+	if order < 0 && c.now < p.lastReceived+peerTimeout {
 		return false
 	}
-	p.startedAtMs = envelope.StartedAtMs
+	p.startedAtMs, p.diskCreatedAtMs = envelope.StartedAtMs, envelope.DiskCreatedAtMs
 	return true
 }
 

@@ -19,6 +19,10 @@ const (
 
 // claimDisk checks the disk's identity or writes it, and continues at the disk's format version.
 func (c *Core) claimDisk() error {
+	c.diskCreatedAtMs = c.startedAtMs
+	if stored := c.config.Disk.GetIdentity(); stored != nil {
+		c.diskCreatedAtMs = stored.CreatedAtMs
+	}
 	switch stored, expected := c.config.Disk.GetIdentity(), c.buildIdentity(); {
 	case stored == nil:
 		c.config.Disk.SetIdentity(expected)
@@ -39,7 +43,7 @@ func (c *Core) claimDisk() error {
 }
 
 func (c *Core) buildIdentity() *schema.Identity {
-	return &schema.Identity{Format: c.format, Node: c.id, Cluster: c.config.ClusterID}
+	return &schema.Identity{Format: c.format, Node: c.id, Cluster: c.config.ClusterID, CreatedAtMs: c.diskCreatedAtMs}
 }
 
 func describeIdentity(identity *schema.Identity) string {

@@ -12,19 +12,19 @@ type Packet struct {
 
 // envelopeHeader holds the fields that describe the sender of an envelope.
 type envelopeHeader struct {
-	format           *schema.Format
-	maxFormatVersion uint32
-	affiliation      *schema.Affiliation
-	startedAtMs      int64
+	format                       *schema.Format
+	maxFormatVersion             uint32
+	affiliation                  *schema.Affiliation
+	startedAtMs, diskCreatedAtMs int64
 }
 
 func (c *Core) getHeader() envelopeHeader {
-	return envelopeHeader{c.format, c.config.MaxFormatVersion, c.affiliation, c.startedAtMs}
+	return envelopeHeader{c.format, c.config.MaxFormatVersion, c.affiliation, c.startedAtMs, c.diskCreatedAtMs}
 }
 
 func (h envelopeHeader) encodeEnvelope(envelope *schema.Envelope) []byte {
 	envelope.Format, envelope.MaxFormatVersion, envelope.Affiliation = h.format, h.maxFormatVersion, h.affiliation
-	envelope.StartedAtMs = h.startedAtMs
+	envelope.StartedAtMs, envelope.DiskCreatedAtMs = h.startedAtMs, h.diskCreatedAtMs
 	return schema.Encode(envelope)
 }
 

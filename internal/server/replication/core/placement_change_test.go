@@ -91,3 +91,15 @@ func TestReplacedProcessIsIgnoredWhileItsSuccessorRuns(t *testing.T) {
 		return !slices.Equal(other.Core.GetStatus().Duplicates, []core.NodeID{5})
 	}), "the duplicate is not reported")
 }
+
+func TestReplacedMachineThatBootsLaterIsIgnored(t *testing.T) {
+	f, _ := newClockFixture(t)
+	node, oldDisk := f.Node(5), slices.Clone(f.Node(5).Records)
+	oldMachine := *node
+	node.Address = "replacement"
+	restartFromBackup(node, nil)
+	f.waitUntil("balance", f.IsBalanced)
+	oldMachine.Records = nil
+	restartFromBackup(&oldMachine, oldDisk)
+	require.False(t, f.RunUntil(3*time.Second, func() bool { return !f.IsBalanced() }))
+}

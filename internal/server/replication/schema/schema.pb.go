@@ -25,6 +25,8 @@ type Envelope struct {
 	Affiliation      *Affiliation `protobuf:"bytes,7,opt,name=affiliation,proto3" json:"affiliation,omitempty"`
 	// The Unix time at which the sender's process started, or 0.
 	StartedAtMs int64 `protobuf:"varint,8,opt,name=started_at_ms,json=startedAtMs,proto3" json:"startedAtMs,omitempty"`
+	// Identity.created_at_ms of the sender.
+	DiskCreatedAtMs int64 `protobuf:"varint,9,opt,name=disk_created_at_ms,json=diskCreatedAtMs,proto3" json:"diskCreatedAtMs,omitempty"`
 }
 
 func (x *Envelope) Reset() {
@@ -85,6 +87,13 @@ func (x *Envelope) GetAffiliation() *Affiliation {
 func (x *Envelope) GetStartedAtMs() int64 {
 	if x != nil {
 		return x.StartedAtMs
+	}
+	return 0
+}
+
+func (x *Envelope) GetDiskCreatedAtMs() int64 {
+	if x != nil {
+		return x.DiskCreatedAtMs
 	}
 	return 0
 }
@@ -159,6 +168,8 @@ type Identity struct {
 	Format        *Format `protobuf:"bytes,1,opt,name=format,proto3" json:"format,omitempty"`
 	Node          uint64  `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
 	Cluster       string  `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// The Unix time of the first start on this disk, or 0.
+	CreatedAtMs int64 `protobuf:"varint,4,opt,name=created_at_ms,json=createdAtMs,proto3" json:"createdAtMs,omitempty"`
 }
 
 func (x *Identity) Reset() {
@@ -186,6 +197,13 @@ func (x *Identity) GetCluster() string {
 		return x.Cluster
 	}
 	return ""
+}
+
+func (x *Identity) GetCreatedAtMs() int64 {
+	if x != nil {
+		return x.CreatedAtMs
+	}
+	return 0
 }
 
 // GroupMessage is addressed to one Raft group and has one other field set.
@@ -1020,6 +1038,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r := new(Envelope)
 	r.MaxFormatVersion = m.MaxFormatVersion
 	r.StartedAtMs = m.StartedAtMs
+	r.DiskCreatedAtMs = m.DiskCreatedAtMs
 	r.Format = protobuf_go_lite.CloneVTValue(m.Format)
 	r.Messages = protobuf_go_lite.CloneVTSlice(m.Messages)
 	r.Announcement = protobuf_go_lite.CloneVTValue(m.Announcement)
@@ -1078,6 +1097,7 @@ func (m *Identity) CloneVT() *Identity {
 	r := new(Identity)
 	r.Node = m.Node
 	r.Cluster = m.Cluster
+	r.CreatedAtMs = m.CreatedAtMs
 	r.Format = protobuf_go_lite.CloneVTValue(m.Format)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -1465,6 +1485,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 	if this.StartedAtMs != that.StartedAtMs {
 		return false
 	}
+	if this.DiskCreatedAtMs != that.DiskCreatedAtMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1535,6 +1558,9 @@ func (this *Identity) EqualVT(that *Identity) bool {
 		return false
 	}
 	if this.Cluster != that.Cluster {
+		return false
+	}
+	if this.CreatedAtMs != that.CreatedAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2092,6 +2118,11 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.DiskCreatedAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.DiskCreatedAtMs))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.StartedAtMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StartedAtMs))
 		i--
@@ -2284,6 +2315,11 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.CreatedAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.CreatedAtMs))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Cluster) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Cluster)
@@ -3419,6 +3455,7 @@ func (m *Envelope) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StartedAtMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.DiskCreatedAtMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3460,6 +3497,7 @@ func (m *Identity) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Node)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Cluster)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.CreatedAtMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3912,6 +3950,15 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskCreatedAtMs", wireType)
+			}
+			m.DiskCreatedAtMs = 0
+			m.DiskCreatedAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -4121,6 +4168,15 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Cluster = v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedAtMs", wireType)
+			}
+			m.CreatedAtMs = 0
+			m.CreatedAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
