@@ -17,6 +17,9 @@ page and beyond the quota.
 - A mute or pause with full storage had the same fault. It now also overwrites the record's copy in OPFS. That copy does not exist if storage was
   full before the session's first start, and no web interface can then write durably.
 
+The first version read the chat after the pointer had added its message listener, which then consumed the waiting chat messages. An independent
+model tester found that on a slow disk. The page now reads its records before it adds any listener.
+
 **Cost.** A receipt waits for one sync. Marks of earlier releases are dropped, which only keeps files. `setStoredFileEvictable` returns a promise.
 
 **Tests.** The three tests on chat and on a killed browser in `web/test/browser/durability.test.ts`. The tester's script for **Keep** now has to press

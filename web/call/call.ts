@@ -4,6 +4,7 @@ import { connect, type Session } from "../src/index.js";
 import { sleep } from "../src/loading.js";
 import { restoreBatches } from "./batch-view.js";
 import { deleteExpiredRecords } from "./call-records.js";
+import { ChatLog } from "./chat-log.js";
 import { showChat } from "./chat-view.js";
 import { showConnection } from "./connection-view.js";
 import { playRemoteStream, showControls } from "./controls-view.js";
@@ -54,7 +55,9 @@ async function startCall(link: Link, storedView: StoredView): Promise<void> {
   await waitUntilOpenedByUser();
   const session = await connect({ urls: link.urls, getToken, onLoadProgress: showLoadProgress });
   onRefusal = (): void => void reportRefusedLink(session, link);
-  await restoreBatches(session);
+  const chatLog = new ChatLog(session);
+  // No wait may follow, because the first message listener gets all the messages that have arrived.
+  await Promise.all([restoreBatches(session), chatLog.restoreEntries().catch(console.warn)]);
   setText("#role", ROLE_NAMES[session.role]);
   showStatus(session);
   watchRefusals(session);
@@ -64,7 +67,7 @@ async function startCall(link: Link, storedView: StoredView): Promise<void> {
   storedView.setCurrentCall(session);
   showDevices(session, new TransferView(session, storedView));
   showPointers(session);
-  void showChat(session);
+  showChat(session, chatLog);
   playRemoteStream(session);
 }
 

@@ -2,7 +2,7 @@
 // messages without a receipt are sent again, in order, at the start and in each new epoch. The receiver drops duplicates.
 
 import type { Attempt, Message, Session, Status } from "../src/index.js";
-import { ChatLog, type ChatEntry } from "./chat-log.js";
+import type { ChatEntry, ChatLog } from "./chat-log.js";
 import { createElement, findElement, setEnabled, setText } from "./dom.js";
 
 const MESSAGE_TOPIC = "chat";
@@ -115,9 +115,7 @@ function submitText(chat: Chat, input: HTMLTextAreaElement): void {
   if (text) chat.sendText(text);
 }
 
-export async function showChat(session: Session): Promise<void> {
-  const log = new ChatLog(session);
-  await log.restoreEntries().catch(console.warn);
+export function showChat(session: Session, log: ChatLog): void {
   const chat = new Chat(session, log);
   const input = findElement("#chat-text") as HTMLTextAreaElement;
   const list = findElement("#messages");

@@ -82,6 +82,24 @@ void describe("the call page at awkward moments", PARALLEL, (): void => {
       }, CHROMIUM),
     ));
 
+  test("a chat message that waited for the page is shown although its storage is slow", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      const { field, expert } = await startCall(environment);
+      await expert.page.goto(BLANK_URL);
+      await field.sendChat("waiting message");
+      // A running transaction delays every read of the chat, as a slow disk does.
+      await expert.page.evaluate(`indexedDB.open("galewright-v1-items").onsuccess = ({ target }) => {
+        const items = target.result.transaction("items", "readwrite").objectStore("items");
+        const keepRunning = () => globalThis.isReleased || (items.count().onsuccess = keepRunning);
+        keepRunning();
+      }`);
+      const reopened = await CallPage.open(environment, "expert");
+      await field.sendFile(...createFiles(environment, "barrier.bin"));
+      await field.waitForTransfer("barrier.bin", "completed");
+      await expert.page.evaluate("globalThis.isReleased = true");
+      await reopened.waitForText("waiting message");
+    }, CHROMIUM));
+
   test("Cancel all and Pause all hold for the files in preparation when others are added", (): Promise<void> =>
     Environment.run(async (environment: Environment): Promise<void> => {
       const { field, expert } = await startCall(environment);
