@@ -14,11 +14,12 @@ import (
 )
 
 const (
-	// egressQueueDelay is the length of the queue, at the egress limit. Senders above their share
-	// see it fill as rising delay, and slow down before packets are lost.
-	egressQueueDelay = 50 * time.Millisecond
+	// EgressQueueDelay is the length of the queue, at the egress limit. Senders above their share
+	// see it fill as rising delay, and slow down before packets are lost. At the least rate that a relay
+	// guarantees, they react only to about 75 ms; see journal/bug-k12-full-relay.md.
+	EgressQueueDelay = 200 * time.Millisecond
 	// maxQueueTime drops a packet whose flow gets little of the egress, or that waits for the CPU.
-	maxQueueTime = 2 * egressQueueDelay
+	maxQueueTime = 2 * EgressQueueDelay
 	// egressBurst is how early a packet may leave. It is above the timer resolution,
 	// and lets a relay below its limit send without queueing.
 	egressBurst = 2 * time.Millisecond
@@ -72,7 +73,7 @@ func (e *egress) send(writer packetio.Writer, packet egressPacket) {
 
 func (e *egress) reserveTime(packet egressPacket) (delay time.Duration, ok bool) {
 	duration := ratelimit.GetTransmissionTime(packet.cost.byteCount, e.rate)
-	return e.schedule.Reserve(packet.queuedAt, duration, egressQueueDelay)
+	return e.schedule.Reserve(packet.queuedAt, duration, EgressQueueDelay)
 }
 
 // makeRoom reserves the time of packet in a full queue, at the expense of a flow that has more packets there.

@@ -48,9 +48,9 @@ func TestEgressHoldsItsRateUnderOverload(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		require.InDelta(t, 1000, f.sentCount.Load(), 4)
-		require.InDelta(t, 2000-50, f.egress.droppedCount.Load(), 4)
-		time.Sleep(egressQueueDelay)
-		require.InDelta(t, 1000+50, f.sentCount.Load(), 4)
+		require.InDelta(t, 2000-200, f.egress.droppedCount.Load(), 4)
+		time.Sleep(EgressQueueDelay)
+		require.InDelta(t, 1000+200, f.sentCount.Load(), 4)
 	})
 }
 

@@ -156,13 +156,13 @@ func TestEgressQueueDelaysInOrderThenDrops(t *testing.T) {
 	c := newClient(t, r, r.Reserve())
 	peer, _ := c.connectPeer()
 	start := time.Now()
-	for index := range 20 {
+	for index := range 50 {
 		c.sendChannelData(fmt.Sprint(index))
 	}
-	for index := range 11 { // Each takes 5 ms, so the last one waits 50 ms.
+	for index := range 41 { // Each takes 5 ms, so the last one waits 200 ms.
 		requirePacket(t, peer, fmt.Sprint(index))
 	}
-	require.Greater(t, time.Since(start), 45*time.Millisecond)
+	require.Greater(t, time.Since(start), 195*time.Millisecond)
 	c.synchronize()
 	require.EqualValues(t, 9, r.Server.GetStats().DroppedByEgressLimit)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/harness/linkmodel"
+	relayserver "github.com/galewright/galewright/internal/server/relay"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -78,12 +79,13 @@ func BenchmarkSiteFiles(b *testing.B) {
 }
 
 // measureRelayedSites moves sites onto a relay that five eighths of sessionCount nearly fill, and measures the latter.
-func measureRelayedSites(sessionCount int, duration time.Duration) measurement {
-	rate := wire.Bitrate(sessionCount) * 1160 * kbps
+func measureRelayedSites(sessionCount int, sessionRate wire.Bitrate, duration time.Duration) measurement {
+	rate := wire.Bitrate(sessionCount) * sessionRate
+	queueSize := int(float64(rate) / 8 * relayserver.EgressQueueDelay.Seconds())
 	links := []properties{cellularLink, leoLink, cellularLink, geoLink, cellularLink, leoLink, cellularLink}
 	siteSizes := []int{1, 1, 2, 1, 1, 3, 1, 1, 2, 1, 1, 4, 1}
 	return func(s *simulation) metrics {
-		relay := linkmodel.NewLink(s.Scheduler, properties{Rate: rate, QueueBytes: int(rate) / 8 / 20})
+		relay := linkmodel.NewLink(s.Scheduler, properties{Rate: rate, QueueBytes: queueSize})
 		queues := linkmodel.NewFlowQueues(relay)
 		var residents []*session
 		for siteIndex, index := int(s.seed), 0; index < sessionCount; siteIndex++ {
@@ -150,7 +152,7 @@ func BenchmarkRelay(b *testing.B) {
 	jitteryLink.Jitter = 80 * ms
 	runCases(b, map[string]measurement{
 		"full":                   measureFullRelay,
-		"full-sites":             measureRelayedSites(104, 30*time.Second),
+		"full-sites":             measureRelayedSites(104, 1160*kbps, 30*time.Second),
 		"idle/cellular":          measureBulk(cellularLink, injectBlock(directTraffic)),
 		"idle/geo":               measureBulk(geoLink, injectBlock(directTraffic)),
 		"idle/video":             measureFault(1, injectBlock(directTraffic), jitteryLink),
