@@ -18,3 +18,7 @@ not survive a change of leader, and does not stop a call whose caller has given 
 **Cost.** One more round trip between two nodes for each of these calls. A node of the previous release executes its calls without a nonce.
 
 **Tests.** `TestLateCopyOfAnAnsweredEndLeavesANewSessionAlone`, `TestLateCopyOfACancelledDrainChangesNothing` and `TestNonceAdmitsOneCallBeforeTheCallersTimeout`.
+
+**Relays.** A second model tester noted the same fault in a relay's drain, which a cancellation through another node can overtake. A node now dates each request by the
+uptime in the relay's reports, and the relay ignores one that precedes the latest from another node. Requests that are closer together than the delay of
+a report can be misordered; the command then waits in vain and can be repeated. `TestDelayedDrainDoesNotUndoALaterCancellation` shows the fault.

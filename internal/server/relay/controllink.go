@@ -31,6 +31,17 @@ type controlLink struct {
 	rejectedShards []uint32
 }
 
+// drainRequest dates the start or the cancellation of a drain.
+type drainRequest struct {
+	link          *controlLink
+	requestedAtUs int64
+}
+
+// precedes reports whether other has overtaken r through another signaling node.
+func (r drainRequest) precedes(other drainRequest) bool {
+	return r.link != other.link && r.requestedAtUs != 0 && r.requestedAtUs < other.requestedAtUs
+}
+
 // SetSignalingAddresses replaces [Config.SignalingAddresses]. Connections to the
 // addresses that remain are undisturbed. After Close it does nothing.
 func (s *Server) SetSignalingAddresses(addresses []string) {
@@ -128,6 +139,7 @@ func (s *Server) buildReport(link *controlLink) *control.Report {
 	defer s.mutex.Unlock()
 	report := &control.Report{
 		Load: s.load, Draining: s.draining, Stopping: s.isStopping, FailureCount: link.failureCount, RejectedShards: link.rejectedShards,
+		UptimeUs: time.Since(s.startedAt).Microseconds(),
 	}
 	link.failureCount, link.rejectedShards = 0, nil
 	return report
@@ -161,7 +173,8 @@ func (s *Server) applyCommand(command *control.Command, link *controlLink) {
 			other.failureCount += command.FailureCount
 		}
 	}
-	if command.Draining != nil {
+	if request := (drainRequest{link, command.RequestedAtUs}); command.Draining != nil && !request.precedes(s.latestDrain) {
+		s.latestDrain = request
 		s.setDrainingLocked(*command.Draining)
 	}
 }

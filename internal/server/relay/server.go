@@ -34,6 +34,7 @@ type Server struct {
 	config      Config
 	clock       clock.Clock
 	incarnation uint64
+	startedAt   time.Time
 	engine      packetio.Engine
 	listeners   []udpListener
 	nonces      *nonceIssuer
@@ -62,6 +63,7 @@ type Server struct {
 	load            *control.Load                 // replaced, never modified
 	measuredAt      time.Duration
 	draining        bool
+	latestDrain     drainRequest
 	// isStopping is true once Drain has been called.
 	isStopping bool
 	// dormantPaths had allocations at the last sweep.
@@ -93,6 +95,7 @@ func Start(config Config) (*Server, error) {
 		config:      config,
 		clock:       config.Simulation.Clock,
 		incarnation: rand.Uint64(),
+		startedAt:   time.Now(),
 		engine:      engine,
 		nonces:      newNonceIssuer(),
 		replyLimit:  ratelimit.NewSourceLimiter(config.UnauthenticatedRate),

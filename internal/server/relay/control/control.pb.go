@@ -24,6 +24,8 @@ type Report struct {
 	RejectedShards []uint32 `protobuf:"varint,5,rep,packed,name=rejected_shards,json=rejectedShards,proto3" json:"rejectedShards,omitempty"`
 	// The relay exits after this drain, so that cannot be cancelled.
 	Stopping bool `protobuf:"varint,6,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	// The time since the relay started, in microseconds.
+	UptimeUs int64 `protobuf:"varint,7,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptimeUs,omitempty"`
 	// A browser's ClientMessage. A connection that starts with one carries only that browser's messages.
 	BridgedMessage []byte `protobuf:"bytes,20,opt,name=bridged_message,json=bridgedMessage,proto3" json:"bridgedMessage,omitempty"`
 }
@@ -74,6 +76,13 @@ func (x *Report) GetStopping() bool {
 		return x.Stopping
 	}
 	return false
+}
+
+func (x *Report) GetUptimeUs() int64 {
+	if x != nil {
+		return x.UptimeUs
+	}
+	return 0
 }
 
 func (x *Report) GetBridgedMessage() []byte {
@@ -256,6 +265,8 @@ type Command struct {
 	Draining      *bool          `protobuf:"varint,3,opt,name=draining,proto3,oneof" json:"draining,omitempty"`
 	// Why the node refuses the hello. It then closes the connection.
 	Refusal string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// With draining: the Report.uptime_us at which the operator asked for it, or 0 if that is unknown.
+	RequestedAtUs int64 `protobuf:"varint,5,opt,name=requested_at_us,json=requestedAtUs,proto3" json:"requestedAtUs,omitempty"`
 	// A ServerMessage for the browser of a bridged connection.
 	BridgedMessage []byte `protobuf:"bytes,20,opt,name=bridged_message,json=bridgedMessage,proto3" json:"bridgedMessage,omitempty"`
 }
@@ -292,6 +303,13 @@ func (x *Command) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *Command) GetRequestedAtUs() int64 {
+	if x != nil {
+		return x.RequestedAtUs
+	}
+	return 0
 }
 
 func (x *Command) GetBridgedMessage() []byte {
@@ -473,6 +491,7 @@ func (m *Report) CloneVT() *Report {
 	r.Draining = m.Draining
 	r.FailureCount = m.FailureCount
 	r.Stopping = m.Stopping
+	r.UptimeUs = m.UptimeUs
 	r.Hello = protobuf_go_lite.CloneVTValue(m.Hello)
 	r.Load = protobuf_go_lite.CloneVTValue(m.Load)
 	r.RejectedShards = protobuf_go_lite.CloneSlice(m.RejectedShards)
@@ -541,6 +560,7 @@ func (m *Command) CloneVT() *Command {
 	r := new(Command)
 	r.FailureCount = m.FailureCount
 	r.Refusal = m.Refusal
+	r.RequestedAtUs = m.RequestedAtUs
 	r.Updates = protobuf_go_lite.CloneVTSlice(m.Updates)
 	r.Draining = protobuf_go_lite.ClonePtr(m.Draining)
 	r.BridgedMessage = protobuf_go_lite.CloneBytes(m.BridgedMessage)
@@ -637,6 +657,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.Stopping != that.Stopping {
+		return false
+	}
+	if this.UptimeUs != that.UptimeUs {
 		return false
 	}
 	if !protobuf_go_lite.EqualBytes(this.BridgedMessage, that.BridgedMessage) {
@@ -751,6 +774,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.Refusal != that.Refusal {
+		return false
+	}
+	if this.RequestedAtUs != that.RequestedAtUs {
 		return false
 	}
 	if !protobuf_go_lite.EqualBytes(this.BridgedMessage, that.BridgedMessage) {
@@ -897,6 +923,11 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.UptimeUs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UptimeUs))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Stopping {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Stopping)
@@ -1133,6 +1164,11 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.RequestedAtUs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.RequestedAtUs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Refusal) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Refusal)
@@ -1372,6 +1408,7 @@ func (m *Report) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FailureCount)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.RejectedShards)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Stopping)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.UptimeUs)
 	n += protobuf_go_lite.SizeBytesNonEmpty(2, m.BridgedMessage)
 	n += len(m.unknownFields)
 	return n
@@ -1427,6 +1464,7 @@ func (m *Command) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FailureCount)
 	n += protobuf_go_lite.SizeBoolPtr(1, m.Draining)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Refusal)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.RequestedAtUs)
 	n += protobuf_go_lite.SizeBytesNonEmpty(2, m.BridgedMessage)
 	n += len(m.unknownFields)
 	return n
@@ -1593,6 +1631,15 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Stopping = bool(v)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UptimeUs", wireType)
+			}
+			m.UptimeUs = 0
+			m.UptimeUs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BridgedMessage", wireType)
@@ -1931,6 +1978,15 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Refusal = v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedAtUs", wireType)
+			}
+			m.RequestedAtUs = 0
+			m.RequestedAtUs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BridgedMessage", wireType)

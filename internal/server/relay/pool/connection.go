@@ -54,6 +54,8 @@ type connection struct {
 	syncs        map[*Shard]*shardSync
 	failureCount uint32
 	draining     *bool
+	// uptime is that of the latest report. drainRequestedAt is the uptime at which draining was set.
+	uptime, drainRequestedAt time.Duration
 }
 
 func (p *Pool) serveConnection(ctx context.Context, socket net.Conn) {
@@ -160,6 +162,7 @@ func (c *connection) applyReportLocked(r *relay, report *control.Report) {
 	}
 	now := time.Now()
 	r.load, r.draining, r.isStopping, r.reportedAt = report.Load, report.Draining, report.Stopping, now
+	c.uptime = time.Duration(report.UptimeUs) * time.Microsecond
 	r.failures.add(now, report.FailureCount)
 	for shard := range c.syncs {
 		if slices.Contains(report.RejectedShards, shard.leadership.Shard) {
@@ -201,8 +204,8 @@ func (c *connection) buildCommand(ctx context.Context, renew bool) *control.Comm
 	p := c.pool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	command := &control.Command{FailureCount: c.failureCount, Draining: c.draining}
-	c.failureCount, c.draining = 0, nil
+	command := &control.Command{FailureCount: c.failureCount, Draining: c.draining, RequestedAtUs: c.drainRequestedAt.Microseconds()}
+	c.failureCount, c.draining, c.drainRequestedAt = 0, nil, 0
 	maps.DeleteFunc(c.syncs, func(shard *Shard, _ *shardSync) bool { return p.shards[shard.leadership.Shard] != shard })
 	for _, shard := range p.shards {
 		state := c.syncs[shard]

@@ -127,6 +127,9 @@ func (p *Pool) SetDraining(relayID string, draining bool) error {
 		return fmt.Errorf("%w: %q is shutting down, so its drain cannot be cancelled", ErrRelayUnavailable, relayID)
 	}
 	r.connection.draining = &draining
+	if r.connection.uptime != 0 {
+		r.connection.drainRequestedAt = r.connection.uptime + time.Since(r.reportedAt)
+	}
 	r.connection.wakeup.Notify()
 	return nil
 }
