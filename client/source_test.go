@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/client"
+	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/wire/token"
 )
 
@@ -205,4 +206,28 @@ func TestSourceOnAnUnmountedDiskIsAwaited(t *testing.T) {
 	sender, events := connectWithProgress(t, senderConfig)
 	mustSucceed(sender.SendSource(client.Source{Name: "scan.bin", Size: 10, Locator: filepath.Join(mountPoint, "zero")}))
 	require.Equal(t, client.TransferCompleted, waitForOutcome(t, events).State)
+}
+
+func TestCloseDoesNotWaitForASourceThatBlocksAtCompletion(t *testing.T) {
+	knownissue.ExpectFailure(t, "Close waits for the blocked source")
+	sessionID, started := rand.Text(), make(chan struct{})
+	receiverConfig, senderConfig := newFileConfig(sessionID, token.RoleExpert), newFileConfig(sessionID, token.RoleField)
+	var isPublished atomic.Bool
+	receiverConfig.Store = &gatedStore{Store: client.NewDirectoryStore(t.TempDir()), beforePublish: func() { isPublished.Store(true) }}
+	senderConfig.OpenSource = func(locator string) (io.ReaderAt, error) {
+		if isPublished.Load() {
+			return blockingSource{started, t.Context().Done()}, nil
+		}
+		return os.Open(locator)
+	}
+	connectWithProgress(t, receiverConfig)
+	sender, _ := connectWithProgress(t, senderConfig)
+	mustSucceed(sender.SendFile(createSourceFile(t)))
+	<-started
+	go func() { _ = sender.Close() }() // The cleanup checks the result.
+	select {
+	case <-sender.Done():
+	case <-time.After(3 * time.Second):
+		t.Fatal("Close waits for the blocked source")
+	}
 }
