@@ -12,7 +12,6 @@ import (
 )
 
 func TestFileStallOverTwoSatelliteHopsIsNoticedWithinTheDeadline(t *testing.T) {
-	knownissue.ExpectFailure(t, "2 s after the last acknowledgement")
 	const delay = 330 * time.Millisecond
 	chosen := newSessionConfig(delay, delay)
 	chosen.isVideoDisabled = true

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -118,6 +119,13 @@ func (d device) hasAddress(address netip.Addr) bool {
 
 func (d device) hasDefaultRoute() bool { return slices.ContainsFunc(d.routes, systemRoute.isDefault) }
 
+// isVPN recognizes a VPN by the halves of a default route, or by the names that common ones give their devices.
+func (d device) isVPN() bool {
+	hasPrefix := func(prefix string) bool { return strings.HasPrefix(strings.ToLower(d.Name), prefix) }
+	return slices.ContainsFunc(d.routes, func(route systemRoute) bool { return route.destination.Bits() == 1 }) ||
+		slices.ContainsFunc([]string{"tun", "utun", "wg", "ipsec", "tailscale", "cscotun", "gpd"}, hasPrefix)
+}
+
 // getSortKey orders devices by: a default route, the system's own choice, the metric, IPv4 before IPv6.
 func (d device) getSortKey(defaultSources []netip.Addr) []uint32 {
 	key := []uint32{1, 1, math.MaxUint32, 0}
@@ -144,11 +152,17 @@ func rankUplinks(devices []device, defaultSources []netip.Addr) []Uplink {
 		Addresses: []netip.Addr{loopbackAddress},
 		Prefixes:  []netip.Prefix{netip.PrefixFrom(loopbackAddress, 8)},
 	}
+	isSystemChoice := func(d device) bool { return slices.ContainsFunc(defaultSources, d.hasAddress) }
+	hasFullVPN := slices.ContainsFunc(devices, func(d device) bool { return d.isVPN() && isSystemChoice(d) })
 	for _, ranked := range slices.SortedStableFunc(slices.Values(devices), func(first, second device) int {
 		return slices.Compare(first.getSortKey(defaultSources), second.getSortKey(defaultSources))
 	}) {
 		if ranked.hasAddress(loopbackAddress) {
 			loopback.Prefixes = ranked.addresses
+		}
+		if hasFullVPN && !ranked.isVPN() && !isSystemChoice(ranked) {
+			// The device keeps only the destinations that the system itself routes outside the VPN.
+			ranked.routes = slices.DeleteFunc(slices.Clone(ranked.routes), systemRoute.isDefault)
 		}
 		uplink := ranked.buildUplink(defaultSources)
 		if uplink.HasDefaultRoute() && len(uplinks) > 0 {

@@ -10,7 +10,6 @@ import (
 )
 
 func TestNoUplinkBypassesAFullVPN(t *testing.T) {
-	knownissue.ExpectFailure(t, "reaches the Internet outside the VPN")
 	devices := []device{buildDevice("wlan0", "10.5.0.2/24", "0.0.0.0/0", 100), buildDevice("tun0", "10.8.0.2/32", "0.0.0.0/1 128.0.0.0/1", 0)}
 	for _, uplink := range rankUplinks(devices, parseAddresses("10.8.0.2")) {
 		require.False(t, uplink.Name != "tun0" && uplink.HasDefaultRoute(), "%s reaches the Internet outside the VPN", uplink.Name)

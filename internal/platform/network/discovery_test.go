@@ -49,7 +49,7 @@ func TestUplinksAreRankedByRoutes(t *testing.T) {
 			"wwan0 [10.1.0.2] unmetered []", "wlan0 [10.5.0.2 2001:db8::1] backup []",
 		}},
 		"full VPN": {[]device{modem, tunnel}, "10.8.0.2", []string{
-			"tun0 [10.8.0.2] unmetered []", "wwan0 [10.1.0.2] backup []",
+			"tun0 [10.8.0.2] unmetered []", "wwan0 [10.1.0.2] unmetered [10.1.0.0/24]",
 		}},
 		"split VPN": {[]device{buildDevice("tun0", "10.8.0.2/32", "10.9.0.0/16", 0)}, "", []string{
 			"tun0 [10.8.0.2] unmetered [10.8.0.2/32 10.9.0.0/16]",

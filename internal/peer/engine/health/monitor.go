@@ -49,6 +49,8 @@ type Monitor struct {
 	video, file, heartbeat stream
 	videoSustained         bool
 	roundTrip              time.Duration
+	// fileExpectedAt is when a file last became expected.
+	fileExpectedAt time.Duration
 	// videoStartsBy is when resumed video must be sustained; 0 once it has been.
 	videoStartsBy time.Duration
 }
@@ -72,7 +74,7 @@ type Verdict struct {
 // SetRoundTrip states the round trip between the peers, without queueing.
 func (m *Monitor) SetRoundTrip(roundTrip time.Duration) { m.roundTrip = roundTrip }
 
-// getAcknowledgementTimeout is that of files. It grows beyond one satellite hop, because a new transfer or epoch
+// getAcknowledgementTimeout applies until a file moves. It grows beyond one satellite hop, because a new transfer or epoch
 // needs two round trips for its first acknowledgement. Frames or heartbeats still show a dead link in time.
 func (m *Monitor) getAcknowledgementTimeout() time.Duration {
 	return max(acknowledgementTimeout, m.roundTrip*5/2)
@@ -83,6 +85,9 @@ func (m *Monitor) getAcknowledgementTimeout() time.Duration {
 func (m *Monitor) SetExpected(now time.Duration, video, file bool) {
 	if video && !m.video.expected {
 		m.videoSustained, m.videoStartsBy = false, now+cadenceTimeout
+	}
+	if file && !m.file.expected {
+		m.fileExpectedAt = now
 	}
 	m.video.setExpected(now, video, videoStartTimeout)
 	m.file.setExpected(now, file, m.getAcknowledgementTimeout())
@@ -111,6 +116,10 @@ func (m *Monitor) RecordFileProgress(progressAt time.Duration, path wire.PathID)
 	m.file.evidenceAt = max(m.file.evidenceAt, progressAt)
 	// The deadline falls with the round trip, whose first sample may have been held by the link.
 	m.file.stallsAt, m.file.path = m.file.evidenceAt+m.getAcknowledgementTimeout(), path
+	// A sender whose window is full gets acknowledgements only once in each round trip.
+	if path != 0 && m.file.evidenceAt > m.fileExpectedAt && m.roundTrip < acknowledgementTimeout {
+		m.file.stallsAt = m.file.evidenceAt + acknowledgementTimeout
+	}
 }
 
 // RecordHeartbeatAnswer records a heartbeat that answers one of this peer's. Heartbeats
