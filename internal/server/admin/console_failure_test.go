@@ -61,6 +61,8 @@ func TestConsoleLeadsWithFailuresAndShowsUnknownAsUnknown(t *testing.T) {
 	require.NoError(t, f.GetNode(3).Close())
 	p.runUntilText("critical 6 of 6 registry shards do not answer")
 	p.runUntilText("connecting unknown")
+	// That was the chart's legend. The tile shows a lower bound until node 1 has given up its own shards.
+	p.runUntilText("connecting\nunknown")
 	require.True(t, p.evaluateCondition(
 		"[...document.querySelectorAll('.tile strong')].every((count) => count.textContent === 'unknown')"))
 	require.True(t, p.evaluateCondition(`((area, gap) => area.width > 0 && area.x + area.width <= gap.x + 0.1)(
