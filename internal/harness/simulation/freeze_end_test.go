@@ -127,3 +127,19 @@ func TestFreezeIsExactIfBothDevicesLosePower(t *testing.T) {
 		s.field.startInstance()
 	})
 }
+
+func TestStoredFreezesOfAnExpertThatReturnsAfterTheEndAreRecorded(t *testing.T) {
+	knownissue.ExpectFailure(t, "the records differ from the gaps")
+	checkExactRecords(t, func(sim *simulator, s *session) {
+		restoreSignaling := s.expert.impairLinks(uplinkOnly, signalingBlackout)
+		for range 2 {
+			s.runFreeze(4 * time.Second)
+			sim.RunFor(5 * time.Second)
+		}
+		s.expert.crashDevice(true)
+		changeAddress(sim, s.expert)
+		restoreSignaling()
+		s.field.leaveCall()
+		sim.runFault(2*time.Second, s.expert.startInstance)
+	})
+}

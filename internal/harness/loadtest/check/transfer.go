@@ -178,14 +178,17 @@ func (c *checker) findUnconfirmedLeaveTimes(instance int) analysis.Times {
 }
 
 // findFinalListTimes returns the time from the announcement of the session's end to instance until the last page of outcomes.
+// It ends at the latest maxConfirmationWait after the newest page.
 func (c *checker) findFinalListTimes(instance int) (times analysis.Times) {
+	announcedAt := clock.Never
 	for _, message := range c.Signaling {
 		switch {
 		case message.Instance != instance:
 		case message.Received.GetUpdate().GetEndReason() != wire.Reason_NO_REASON:
 			return times.Clip(-clock.Never, message.At)
-		case message.Received.GetPage().GetEndReason() != wire.Reason_NO_REASON && times == nil:
-			times = c.Instances[instance].Running.Clip(message.At, clock.Never)
+		case message.Received.GetPage().GetEndReason() != wire.Reason_NO_REASON:
+			announcedAt = min(announcedAt, message.At)
+			times = c.Instances[instance].Running.Clip(announcedAt, message.At+maxConfirmationWait)
 		}
 	}
 	return times
