@@ -19,4 +19,9 @@ the reply with `finalizing` was lost, with nodes of the earlier release, and aft
 **Cost.** One more write of the state for each file. A verified file whose cancellation the receiver missed is still published if another transfer
 of the session was unconfirmed, or if there is no tombstone. So is any whole file in a state of an earlier release.
 
-**Tests.** `TestReceiverOfDeletedSessionPublishesOnlyAFinalizingFile`, `TestVerifiedFileOfAMissingSessionIsPublishedUnlessItsOutcomeIsFinal`.
+**Tests.** `TestReceiverOfDeletedSessionPublishesOnlyAFinalizingFile`, `TestVerifiedFileOfAMissingSessionIsPublishedUnlessItsOutcomeIsFinal`, and in the simulation
+`TestMissedCancellationHoldsAfterSessionDeletion`.
+
+**Still open.** `TestMissedCancellationHoldsAfterSessionDeletionWithAnUnconfirmedTransfer` is expected to fail. A fix needs the IDs of the unconfirmed
+transfers in the tombstone, which has one flag; that was not attempted. Without a tombstone, the receiver cannot tell a missed cancellation from a
+lost reply with `finalizing`.

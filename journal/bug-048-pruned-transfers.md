@@ -19,3 +19,6 @@ are now answered too (`TestCancelledOfferIsNotRepeatedAfterTheRegistryHasPrunedI
 file once more. A sender with another store, or one that an earlier release wrote, still delivers a pruned file again.
 
 **Test.** `TestCompletedOfferIsNotRepeatedAfterTheRegistryHasPrunedIt`, `TestReceiverAcceptsANewOfferUnderAPrunedID`.
+
+**Still open.** The simulation's `TestOfferFromAnotherStoreDoesNotDuplicateAPrunedFile` is expected to fail. Its control,
+`TestOfferFromAnotherStoreDoesNotDuplicateARecordedFile`, passes. A fix needs the receiver or the registry to remember every completed ID; that was not attempted.
