@@ -17,9 +17,15 @@ failed the transfers with "you moved to another device" in Chromium, and stopped
 
 **Failed attempts.** The first three fixes repaired only the run without a reload. With one, the retries of 20 waiting files kept creating
 entries on the full disk. Chromium's browser process then crashed after a failed `UpdateModificationTime`, and its source also
-deletes all of OPFS when a repair fails. Firefox answered every later open with `UnknownError`; the reason inside Firefox was not found.
+deletes all of OPFS when a repair fails. Firefox answered every later open with `UnknownError`.
 The first reserve did not help Firefox, because the repeated write of the redo log took the released space. Deleting a record's copy that
 could not be updated was also wrong, since that happens just when it is needed.
+
+The reserve alone made Firefox pass only some runs, and an independent model tester showed that its open handle and the record's copy
+made a reload worse on a disk that another program had filled. A page without the SDK then isolated the trigger: one access handle is *closed* while
+the disk is full, as a reload does. From the next connection on, no file of the origin opens, until that one file is removed. So the worker now closes all
+handles right after it releases the reserve, and after half a second without use, and Firefox gets no copy of the record. A file whose content a
+failed removal has erased is no longer listed.
 
 **Cost.** 1 MiB of quota for an origin that has handled a file, about 8 KiB for each session, and a second sync for each write of the
 state. Another program that keeps filling the disk can still take the released space.

@@ -9,7 +9,7 @@ A second window that took the call meanwhile saved nothing more.
 exclusive handles until that thread terminated it.
 
 **Fix.** The questions are a `<dialog>` element. The storage worker closes its handles by itself when its Web Lock is stolen, which also
-covers an application that blocks its thread in another way.
+covers an application that blocks its thread in another way. Files can now arrive behind the question, so **Cancel all** applies only to those that it counted.
 
 **Cost.** A script that drives the page must press **Yes** instead of accepting a native dialog.
 

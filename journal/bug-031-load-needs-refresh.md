@@ -13,6 +13,9 @@ answered another request, so a plain outage discards nothing. The page reloads a
 Two surprises. Firefox can treat a truncated response as complete, so a syntax error counts as a failure of the network. And Chromium did not resume
 the compressed module from its cache, even with a `Content-Length` and a strong entity tag.
 
+A second tester found that a failed style sheet was not loaded again, and that the previous release's service worker can mix its cached files with
+new ones on a slow link. The page now repeats that request, and reloads if its SDK has an older `API_LEVEL` or its markup is older.
+
 **Cost.** A download whose connection is lost starts again, so a link that changes its address more often than the download takes still loads nothing.
 
 **Tests.** `web/test/browser/loading.test.ts`.

@@ -8,6 +8,7 @@ vanished from storage.
 **Cause.** It handled one late message, and wrote its own, older log over the whole record.
 
 **Fix.** Each write merges the tab's entries with the stored ones, in one IndexedDB transaction. "Delivered" wins over "pending".
+Each entry has its time, because the first merge took an outdated copy without a common message for the newer one.
 
 **Cost.** One more read for each message.
 

@@ -7,10 +7,10 @@
 **Cause.** Only the page's messages kept the service worker alive. Firefox stops an idle worker, and takes the end of its stream as
 success despite the `Content-Length`.
 
-**Fix.** Firefox downloads a temporary copy, whose size is checked and which needs no script. `waitUntil` was rejected, because its limit only
-moves the failure. Such a download now also offers **Mark as saved**.
+**Fix.** Firefox downloads an object URL, which needs no script: of the stored file, or of a temporary copy of an archive. `waitUntil` was rejected, because its
+limit only moves the failure. Copying single files too was tried, and kept the user from moving a file off a full disk.
 
-**Cost.** In Firefox, a download needs its size on the disk twice, and starts after the copy.
+**Cost.** In Firefox, an archive needs its size on the disk twice, and its download starts after the copy.
 
 **Test.** "a download in Firefox is whole although its page closes and its service worker stops" in
 `web/test/browser/call-page-files.test.ts`.

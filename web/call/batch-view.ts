@@ -96,10 +96,6 @@ export class BatchView {
       .map(({ id }: BatchEntry): string => id);
   }
 
-  private applyToAll(action: (id: string) => Promise<void>): Promise<unknown> {
-    return Promise.all(this.listUnfinishedIds().map(action));
-  }
-
   private buildActions(): Actions {
     const { session } = this;
     const ids = this.listUnfinishedIds();
@@ -108,16 +104,21 @@ export class BatchView {
     const setPaused = (isPaused: boolean): Promise<unknown> => {
       for (const id of this.imports.keys()) this.imports.set(id, isPaused);
       this.renderRow();
-      return this.applyToAll((id: string): Promise<void> => session.setTransferPaused(id, isPaused));
+      return Promise.all(
+        this.listUnfinishedIds().map((id: string): Promise<void> => session.setTransferPaused(id, isPaused)),
+      );
     };
     const actions: Actions = {};
     if (ids.some((id: string): boolean => !pausedIds.has(id))) actions["Pause all"] = setPaused.bind(undefined, true);
     if (ids.some((id: string): boolean => pausedIds.has(id))) actions["Resume all"] = setPaused.bind(undefined, false);
     if (ids.length === 0) return actions;
     actions["Cancel all"] = async (): Promise<void> => {
-      const { unfinished } = this.batch.computeTotals().counts;
-      if (await askQuestion(`Cancel ${unfinished} unfinished files?`))
-        await this.applyToAll(session.cancelTransfer.bind(session));
+      const askedIds = this.listUnfinishedIds();
+      if (!(await askQuestion(`Cancel ${askedIds.length} unfinished files?`))) return;
+      const unfinishedIds = new Set(this.listUnfinishedIds());
+      await Promise.all(
+        askedIds.filter((id: string): boolean => unfinishedIds.has(id)).map(session.cancelTransfer.bind(session)),
+      );
     };
     return actions;
   }

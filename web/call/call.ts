@@ -1,6 +1,7 @@
 // The call page: the reference application of the browser SDK.
 
 import { connect, type Session } from "../src/index.js";
+import * as sdk from "../src/index.js";
 import { sleep } from "../src/loading.js";
 import { restoreBatches } from "./batch-view.js";
 import { deleteExpiredRecords } from "./call-records.js";
@@ -22,6 +23,7 @@ import { announceRefusal, waitUntilOpenedByUser, waitUntilVisible, watchRefusals
 import { TransferView } from "./transfer-view.js";
 
 const ONLINE_POLL_INTERVAL_MS = 2000;
+const MIN_API_LEVEL = 1;
 const ONLINE_POLL_TIMEOUT_MS = 15_000;
 const MIN_RELOAD_INTERVAL_MS = 5000;
 
@@ -45,6 +47,13 @@ function showLoadProgress(ratio: number): void {
   setText("#status", ratio < 1 ? `Loading ${Math.floor(100 * ratio)}%` : "Connecting");
 }
 
+/** On a slow link, the service worker can answer with the previous release's copy of some files. */
+function checkAssetVersions(): void {
+  const apiLevel = (sdk as Partial<typeof sdk>).API_LEVEL ?? 0;
+  if (apiLevel < MIN_API_LEVEL || !document.querySelector("#question"))
+    throw new Error("cannot load the files of one release");
+}
+
 async function startCall(link: Link, storedView: StoredView): Promise<void> {
   let onRefusal = (): void => undefined;
   // The SDK asks again only after a node has refused the token.
@@ -52,6 +61,7 @@ async function startCall(link: Link, storedView: StoredView): Promise<void> {
     onRefusal();
     return link.token;
   };
+  checkAssetVersions();
   await waitUntilOpenedByUser();
   const session = await connect({ urls: link.urls, getToken, onLoadProgress: showLoadProgress });
   onRefusal = (): void => void reportRefusedLink(session, link);
@@ -115,8 +125,7 @@ async function switchLink({ oldURL }: HashChangeEvent): Promise<void> {
   showError(`${LINK_PROBLEMS[problem].join(". ")} The call that was open continues.`, `link status ${problem}`);
 }
 
-// See the inline script of index.html.
-dispatchEvent(new Event("started"));
+// This also tells the inline script of index.html that the page has started.
 window.onhashchange = (event: HashChangeEvent): void => void switchLink(event);
 await openLink(parseLink(location.hash));
 // The call's own requests come first. A private window may have no service workers.

@@ -11,6 +11,8 @@ export interface ChatEntry {
   id: string;
   text: string;
   state: "received" | "pending" | "delivered";
+  /** Orders the entries, and is close to milliseconds since 1970. Earlier releases did not store it. */
+  addedAt?: number;
 }
 
 /** The conversation of one call, in the order in which this user wrote or received it. */
@@ -26,6 +28,12 @@ export class ChatLog {
 
   listPending(): ChatEntry[] {
     return [...this.entries.values()].filter(({ state }: ChatEntry): boolean => state === "pending");
+  }
+
+  /** Adds or replaces `entry`. */
+  setEntry(entry: ChatEntry): void {
+    const addedAt = Math.max(Date.now(), ([...this.entries.values()].at(-1)?.addedAt ?? 0) + 1);
+    this.entries.set(entry.id, this.entries.has(entry.id) ? entry : { ...entry, addedAt });
   }
 
   /** Adds the messages that localStorage has lost. */
@@ -55,6 +63,8 @@ export class ChatLog {
     for (const entry of [...own.slice(0, olderCount), ...stored, ...own]) {
       if (merged.get(entry.id)?.state !== "delivered") merged.set(entry.id, entry);
     }
-    return [...merged.values()];
+    return [...merged.values()].sort(
+      (first: ChatEntry, second: ChatEntry): number => (first.addedAt ?? 0) - (second.addedAt ?? 0),
+    );
   }
 }

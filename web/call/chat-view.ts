@@ -86,7 +86,7 @@ class Chat {
   }
 
   private setEntry(entry: ChatEntry): void {
-    this.log.entries.set(entry.id, entry);
+    this.log.setEntry(entry);
     void this.saveLog();
     const row = this.renderEntry(entry);
     row.toggleAttribute("data-recent", true);

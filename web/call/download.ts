@@ -1,6 +1,7 @@
 // The page's half of a download.
 
 import { openStoredFile, setStoredFileEvictable, type StoredFile } from "../src/index.js";
+import { sleep } from "../src/loading.js";
 import {
   formatFileKey,
   makePathsUnique,
@@ -17,6 +18,9 @@ const WORKER_TIMEOUT_MS = 15_000;
 const OBJECT_URL_LIFETIME_MS = 60_000;
 /** Removing its frame early can cancel a download whose last bytes the browser has yet to write. */
 const FRAME_LIFETIME_MS = 60_000;
+
+/** How long Firefox gets to open a stored file, after which a deletion no longer affects its download. */
+const FILE_OPEN_DELAY_MS = 2000;
 
 /** After "started", the download no longer needs the stored files. A page cannot see whether it is then saved. */
 export type DownloadOutcome = "started" | "interrupted";
@@ -52,15 +56,27 @@ async function downloadCopy(request: DownloadRequest): Promise<DownloadOutcome> 
   const { stream, size } = openContent(request);
   const copy = await new Response(stream, { headers }).blob();
   if (BigInt(copy.size) !== size) throw new Error(`the copy of ${request.fileName} has ${copy.size} of ${size} bytes`);
-  const href = URL.createObjectURL(copy);
-  Object.assign(document.createElement("a"), { href, download: request.fileName }).click();
+  return downloadBlob(copy, request.fileName);
+}
+
+function downloadBlob(content: Blob, fileName: string): DownloadOutcome {
+  const href = URL.createObjectURL(content);
+  Object.assign(document.createElement("a"), { href, download: fileName }).click();
   setTimeout((): void => URL.revokeObjectURL(href), OBJECT_URL_LIFETIME_MS);
   return "started";
 }
 
+/** Firefox stops a service worker soon after its page has closed, and saves the truncated response as a whole file. */
+async function downloadInFirefox(request: DownloadRequest): Promise<DownloadOutcome> {
+  const [entry, ...others] = request.entries;
+  if (!entry || others.length > 0) return downloadCopy(request);
+  // A copy would keep the user from moving a file off a full disk.
+  downloadBlob(entry.input, request.fileName);
+  await sleep(FILE_OPEN_DELAY_MS);
+  return "started";
+}
+
 async function findWorker(): Promise<ServiceWorker | null | undefined> {
-  // Firefox stops a worker soon after its page has closed, and then saves its truncated response as a complete file.
-  if (navigator.userAgent.includes("Firefox/")) return undefined;
   // A private window may have no service workers, and Chromium disables them for a while after a power loss.
   if (!("serviceWorker" in navigator)) return undefined;
   return (await navigator.serviceWorker.getRegistration().catch((): undefined => undefined))?.active;
@@ -85,6 +101,7 @@ export function downloadFiles(files: StoredFile[]): Promise<DownloadOutcome> {
   return runAsDownload(files.map(formatFileKey), async (): Promise<DownloadOutcome> => {
     for (const file of files) setStoredFileEvictable(file, false).catch(console.warn);
     const [request, worker] = await Promise.all([buildRequest(files), findWorker()]);
+    if (navigator.userAgent.includes("Firefox/")) return downloadInFirefox(request);
     return (worker && (await streamThroughWorker(worker, request))) ?? downloadCopy(request);
   });
 }

@@ -4,3 +4,6 @@ export * from "./devices/index.js";
 export * from "./doctor/index.js";
 export * from "./storage/index.js";
 export type * from "./types.js";
+
+/** Rises with each addition to this interface, so that a page can detect an older SDK from a cache. */
+export const API_LEVEL: number = 1;

@@ -1,5 +1,5 @@
-// A copy of each instance record in OPFS. On a full disk IndexedDB does not open, not even for reading, but a file can
-// still be read and overwritten.
+// A copy of each instance record in OPFS. On a full disk Chromium's IndexedDB does not open, not even for reading,
+// but a file can still be read and overwritten.
 
 import { findFileDenial } from "./availability.js";
 import { ignoreMissing } from "./errors.js";
@@ -64,6 +64,8 @@ export async function loadRecordCopy(key: string): Promise<InstanceRecord | unde
 
 /** It runs only in a worker, and its calls must not overlap. A lack of space leaves the previous copy intact. */
 export async function saveRecordCopy(key: string, record: InstanceRecord): Promise<void> {
+  // Firefox reads IndexedDB on a full disk, and does not tolerate an access to OPFS there.
+  if (navigator.userAgent.includes("Firefox/")) return;
   const [data, directory] = await Promise.all([encodeRecord(record), openDirectory(true)]);
   if (!directory) return;
   await useSyncHandle(

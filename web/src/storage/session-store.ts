@@ -3,7 +3,7 @@ import { createSHA256 } from "hash-wasm";
 import { findFileDenial, findLockDenial, runUnderLock, type StorageDeniedError } from "./availability.js";
 import { BLOCK_SIZE, readBlocks } from "./blob-reader.js";
 import { broadcastChange, reportFullStorage } from "./changes.js";
-import { cacheUntilFailure, ignoreMissing, ignoreStorageFailure, logFailure } from "./errors.js";
+import { cacheUntilFailure, ignoreMissing, ignoreStorageFailure, isQuotaError, logFailure } from "./errors.js";
 import { Instance, type InstanceRecord, type VersionedState } from "./instance.js";
 import { getLockName, getTakeoverLockName, openSessionDirectory } from "./layout.js";
 import { IDLE_RETENTION_MS, removeIdleSessions } from "./reclamation.js";
@@ -19,6 +19,7 @@ import { SpaceReserve } from "./space-reserve.js";
 import { isOpen, openSyncHandle, writeFully } from "./sync-handle.js";
 
 const LOG_EXPIRY_INTERVAL_MS = 5000;
+const HANDLE_IDLE_TIMEOUT_MS = 500;
 const USE_TIME_INTERVAL_MS = 3_600_000;
 
 /** The copy of an outgoing file holds no saved chunk, and its loss fails the transfer with that reason. */
@@ -42,6 +43,8 @@ export class SessionStore {
   /** The writes to each entry that its next flush adds to the redo log. */
   private readonly unloggedWrites = new Map<string, LoggedWrite[]>();
   private reserve = new SpaceReserve();
+  private openingCount: number = 0;
+  private idleTimer: ReturnType<typeof setTimeout> | undefined;
   private readonly replacement: PromiseWithResolvers<void> = Promise.withResolvers();
   private newestImport: Promise<unknown> = Promise.resolve();
 
@@ -64,8 +67,7 @@ export class SessionStore {
     void this.replacement.promise.then((): void => {
       this.instance.markReplaced();
       // The newer instance needs the exclusive handles at once, also if this page's thread is blocked or frozen.
-      this.reserve.close();
-      void Promise.allSettled([...this.handles.keys()].map(this.closeFile.bind(this)));
+      this.closeHandles();
     });
     setInterval((): void => void deleteExpiredLogs().catch(logFailure("trim the redo log")), LOG_EXPIRY_INTERVAL_MS);
     setInterval(
@@ -116,10 +118,10 @@ export class SessionStore {
 
   async writeFile(name: string, offset: number, data: Uint8Array<ArrayBuffer>): Promise<Uint8Array> {
     await this.runWrite(async (): Promise<void> => {
-      const handle = await this.openFile(name, true);
-      this.reserve.requireReserve();
-      if (needsRedoLog(name) && handle.getSize() === 0) await logCreation([this.key, name]);
-      writeFully(handle, data, offset);
+      const isEmpty = (await this.openFile(name, true)).getSize() === 0;
+      await this.reserve.requireReserve();
+      if (needsRedoLog(name) && isEmpty) await logCreation([this.key, name]);
+      writeFully(await this.openFile(name, true), data, offset);
     });
     if (needsRedoLog(name) && data.length > 0) {
       if (!this.unloggedWrites.has(name)) this.unloggedWrites.set(name, []);
@@ -135,7 +137,7 @@ export class SessionStore {
     (await this.openFile(name, false)).flush();
     if (writes) {
       await this.runWrite(async (): Promise<void> => {
-        this.reserve.requireReserve();
+        await this.reserve.requireReserve();
         await logWrites([this.key, name], writes);
       });
     }
@@ -169,7 +171,10 @@ export class SessionStore {
 
   private runWrite(write: () => Promise<void>): Promise<void> {
     return write().catch((error: unknown): never => {
-      this.reserve.releaseSpace();
+      if (isQuotaError(error)) {
+        this.reserve.releaseSpace();
+        this.closeHandles();
+      }
       return reportFullStorage(error);
     });
   }
@@ -185,6 +190,21 @@ export class SessionStore {
       await this.removeFile(name);
       throw error;
     }
+  }
+
+  /** Firefox needs disk space to close a handle. If a later reload has none, it opens no file of the origin again. */
+  private closeHandles(): void {
+    this.reserve.close();
+    const closeHandle = async (opening: Promise<FileSystemSyncAccessHandle>): Promise<void> => (await opening).close();
+    void Promise.allSettled([...this.handles.values()].map(closeHandle));
+    this.handles.clear();
+  }
+
+  private async closeIdleHandles(): Promise<void> {
+    const { idleTimer } = this;
+    // The check detects cleared storage.
+    await Promise.allSettled([this.instance.checkOwnership()]);
+    if (idleTimer === this.idleTimer && this.openingCount === 0 && this.unloggedWrites.size === 0) this.closeHandles();
   }
 
   /** In Chromium, a handle to a file of cleared storage still accepts writes, and closing it blocks the thread for ever. */
@@ -211,14 +231,22 @@ export class SessionStore {
     return (this.directory ??= await openSessionDirectory(this.key, create));
   }
 
-  /** Firefox closes every handle when the site's data is cleared. */
+  /** The result is valid only until the caller's next await. */
   private async openFile(name: string, create: boolean): Promise<FileSystemSyncAccessHandle> {
-    // The check detects cleared storage, whose directory and reserve are gone.
-    if (create && !this.handles.has(name)) await this.instance.checkOwnership();
-    const handle = await this.getHandle(name, create);
-    if (isOpen(handle)) return handle;
-    await this.closeFile(name);
-    return this.getHandle(name, create);
+    this.openingCount++;
+    try {
+      // The check detects cleared storage, whose directory and reserve are gone.
+      if (create && !this.handles.has(name)) await this.instance.checkOwnership();
+      const handle = await this.getHandle(name, create);
+      if (isOpen(handle)) return handle;
+      // Firefox closes every handle when the site's data is cleared.
+      await this.closeFile(name);
+      return await this.getHandle(name, create);
+    } finally {
+      this.openingCount--;
+      clearTimeout(this.idleTimer);
+      this.idleTimer = setTimeout((): void => void this.closeIdleHandles(), HANDLE_IDLE_TIMEOUT_MS);
+    }
   }
 
   private getHandle(name: string, create: boolean): Promise<FileSystemSyncAccessHandle> {

@@ -23,34 +23,40 @@ export class SpaceReserve {
 
   /** Rejects unless the reserve is filled and more space is free. */
   async requireFreeSpace(): Promise<void> {
+    this.throwRecentFailure();
     if (!isOpen(this.handle))
       await (this.opening ??= this.openFile().finally((): void => void (this.opening = undefined)));
-    if (performance.now() - this.probedAt > PROBE_VALIDITY_MS) this.probeSpace();
+    this.throwRecentFailure();
+    if (performance.now() - this.probedAt <= PROBE_VALIDITY_MS) return;
+    if (isOpen(this.handle)) this.probeSpace(this.handle);
+    this.probedAt = performance.now();
   }
 
-  /** Throws unless the reserve is filled, so that file data cannot take the released space. */
-  requireReserve(): void {
-    if (this.probedAt === -Infinity) this.probeSpace();
+  /** Rejects unless the reserve is filled, so that file data cannot take the released space. */
+  async requireReserve(): Promise<void> {
+    if (this.probedAt === -Infinity) await this.requireFreeSpace();
   }
 
   releaseSpace(): void {
-    this.probedAt = -Infinity;
     if (isOpen(this.handle)) this.handle.truncate(0);
+    this.close();
   }
 
   close(): void {
+    this.probedAt = -Infinity;
     this.handle?.close();
     this.handle = undefined;
   }
 
-  private probeSpace(): void {
-    if (!isOpen(this.handle)) return;
+  private throwRecentFailure(): void {
     if (this.failure && performance.now() - this.failure.time < FAILURE_VALIDITY_MS) throw this.failure.error;
+  }
+
+  private probeSpace(handle: FileSystemSyncAccessHandle): void {
     try {
-      const size = Math.min(this.handle.getSize(), RESERVE_SIZE);
-      writeFully(this.handle, new Uint8Array(PROBE_SIZE - size), size);
-      this.handle.truncate(RESERVE_SIZE);
-      this.probedAt = performance.now();
+      const size = Math.min(handle.getSize(), RESERVE_SIZE);
+      writeFully(handle, new Uint8Array(PROBE_SIZE - size), size);
+      handle.truncate(RESERVE_SIZE);
     } catch (error: unknown) {
       this.releaseSpace();
       this.failure = { error, time: performance.now() };
@@ -64,7 +70,10 @@ export class SpaceReserve {
       this.handle = await openSyncHandle(await root.getFileHandle(`${STORAGE_NAME}-reserve`, { create: true }));
     } catch (error: unknown) {
       // WebKit uses the second name for a file that another tab has open.
-      if (!hasName(error, "NoModificationAllowedError") && !hasName(error, "InvalidStateError")) throw error;
+      if (!hasName(error, "NoModificationAllowedError") && !hasName(error, "InvalidStateError")) {
+        // On a full disk, Firefox reports NotFoundError or UnknownError.
+        throw new DOMException(`cannot open the reserve: ${String(error)}`, "QuotaExceededError");
+      }
     }
   }
 }

@@ -67,7 +67,8 @@ async function readStoredSession(directory: FileSystemDirectoryHandle): Promise<
   const files: StoredFile[] = [];
   for (const transferId of receivedIds) {
     const stored = await readStoredFile(directory, transferId);
-    if (stored) files.push(stored.file);
+    // A removal that fails in Firefox can still erase the content.
+    if (stored && stored.data.size === stored.file.size) files.push(stored.file);
   }
   files.sort((first: StoredFile, second: StoredFile): number => second.receivedAt - first.receivedAt);
   let unfinishedBytes = 0;

@@ -208,6 +208,8 @@ describe("the call page's files", PARALLEL, (): void => {
         assert.deepEqual(await listNames(), []);
         await writeEntries({ page }, key, { published: JSON.stringify({ name: "scan.bin", size: 10 }) });
         assert.deepEqual(await listNames(), ["scan.bin"]);
+        await writeEntries({ page }, key, { data: 0 });
+        assert.deepEqual(await listNames(), [], "a file whose content is erased is listed");
       },
       { withoutNodes: true },
     ));

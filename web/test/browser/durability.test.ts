@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
 import { describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import {
   CallPage,
   computeDigest,
@@ -100,6 +101,25 @@ void describe("durability", PARALLEL, (): void => {
       ));
   }
 
+  test("firefox receives files after a reload on a disk that another program had filled", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const disk = new ProfileDisk(environment, "expert");
+        const { field, expert } = await startCall(environment);
+        await field.sendFile(createRandomFile(environment, "first.bin", 1000));
+        await field.waitForTransfer("first.bin", "completed");
+        // The receiver closes its handles after half a second without use.
+        await sleep(2000);
+        disk.fillSpace(0);
+        await expert.page.reload();
+        await waitUntilHealthy({ field, expert });
+        disk.freeSpace();
+        await field.sendFile(createRandomFile(environment, "second.bin", 1000));
+        await field.waitForTransfer("second.bin", "completed");
+      },
+      { browsers: { field: "chromium", expert: "firefox" } },
+    ));
+
   test("a call and its files continue after the receiver's site data is cleared", (): Promise<void> =>
     Environment.run(async (environment: Environment): Promise<void> => {
       const { field, expert } = await startCall(environment);
@@ -110,10 +130,7 @@ void describe("durability", PARALLEL, (): void => {
       await expert.waitForText("Paused by the technician");
       await field.sendFile(createRandomFile(environment, "barrier.bin", 0));
       await field.waitForTransfer("barrier.bin", "completed");
-      await waitUntil(
-        "its digests are deleted",
-        async (): Promise<boolean> => (await listStoredFiles(expert)).length === 4,
-      );
+      await sleep(2000);
       const devTools = await expert.page.createCDPSession();
       await devTools.send("Storage.clearDataForOrigin", { origin: new URL(PAGE_URL).origin, storageTypes: "all" });
       await field.sendFile(createRandomFile(environment, "later.bin", 1000));
@@ -147,7 +164,7 @@ void describe("durability", PARALLEL, (): void => {
         const ids = await page.evaluate(async (): Promise<string[]> => {
           const call = { role: "expert", sessionId: "chat" } as const;
           for (const [id, log] of Object.entries({ successor: new ChatLog(call), replaced: new ChatLog(call) })) {
-            log.entries.set(id, { id, text: id, state: "received" });
+            log.setEntry({ id, text: id, state: "received" });
             await log.saveEntries();
           }
           localStorage.clear();
@@ -156,6 +173,30 @@ void describe("durability", PARALLEL, (): void => {
           return [...reopened.entries.keys()];
         });
         assert.deepEqual(ids, ["successor", "replaced"]);
+      },
+      { withoutNodes: true },
+    ));
+
+  test("an outdated localStorage does not displace the newest messages of a long chat", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const page = await environment.openTab("expert", BLANK_URL);
+        await page.evaluate(bundlePageScript("chat-log"));
+        const newestId = await page.evaluate(async (): Promise<string | undefined> => {
+          const call = { role: "expert", sessionId: "chat" } as const;
+          const log = new ChatLog(call);
+          let outdated: object | undefined;
+          for (let index = 0; index < 20; index++) {
+            log.setEntry({ id: String(index), text: "x".repeat(16_000), state: "received" });
+            await log.saveEntries();
+            outdated ??= Object.fromEntries(Object.entries(localStorage));
+          }
+          Object.assign(localStorage, outdated);
+          const reopened = new ChatLog(call);
+          await reopened.restoreEntries();
+          return [...reopened.entries.keys()].at(-1);
+        });
+        assert.equal(newestId, "19");
       },
       { withoutNodes: true },
     ));

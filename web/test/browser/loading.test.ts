@@ -9,7 +9,7 @@ import { Environment, PARALLEL } from "../support/environment.js";
 const PROXY_PORT = 8082;
 
 /** A change of address resets a connection or leaves it silent. Either follows the first 100 bytes of the body. */
-type Fault = "reset" | "stall";
+type Fault = "reset" | "stall" | "outdated";
 
 /** Forwards to the page's server, and applies the next of a path's faults to each GET. */
 const PROXY_SCRIPT = `const faults = JSON.parse(process.argv[1]);
@@ -17,6 +17,10 @@ http.createServer(({ url, method, headers }, response) => {
   http.request({ port: 8080, host: "127.0.0.1", path: url, method, headers }, async (upstream) => {
     const fault = method === "GET" && faults[url.slice(1).split("?")[0]]?.shift();
     const body = Buffer.concat(await upstream.toArray());
+    if (fault === "outdated") {
+      const script = zlib.gunzipSync(body).toString().replace("API_LEVEL", "OTHER_NAME");
+      return response.writeHead(200, { "Content-Type": "text/javascript" }).end(script);
+    }
     response.writeHead(upstream.statusCode, upstream.headers);
     if (fault) response.write(body.subarray(0, 100), () => fault === "reset" && response.destroy());
     else response.end(body);
@@ -24,8 +28,8 @@ http.createServer(({ url, method, headers }, response) => {
 }).listen(${PROXY_PORT}, "127.0.0.1", () => console.log(JSON.stringify({ name: "ready", value: "" })))`;
 
 const SCENARIOS: ["chromium" | "firefox", Record<string, Fault[]>][] = [
-  ["chromium", { "engine.wasm": ["stall", "reset"], "audio-worklet.js": ["stall", "reset"] }],
-  ["chromium", { "call.js": ["reset"], "engine-worker.js": ["stall", "reset"] }],
+  ["chromium", { "engine.wasm": ["stall", "reset"], "audio-worklet.js": ["stall", "reset"], "call.css": ["reset"] }],
+  ["chromium", { "call.js": ["reset"], "index.js": ["outdated", "outdated"], "engine-worker.js": ["stall", "reset"] }],
   [
     "firefox",
     { "engine.wasm": ["stall", "reset"], "storage-worker.js": ["reset"], "audio-worklet.js": ["reset", "reset"] },
@@ -66,6 +70,8 @@ void describe("loading", PARALLEL, (): void => {
           ]);
           await expert.waitForStatus("healthy");
           await Promise.all([field.waitForStatus("healthy"), expert.waitForSound()]);
+          assert.equal(await field.page.evaluate("getComputedStyle(document.body).display"), "flex");
+          assert.ok(await field.page.evaluate('import("./index.js").then((sdk) => sdk.API_LEVEL)'));
         },
         { browsers: { field: browser, expert: "chromium" } },
       ));

@@ -107,8 +107,9 @@ void describe("the call page at awkward moments", PARALLEL, (): void => {
       await field.waitForTransfer("large.bin", "active");
       const releaseImports = await holdImports(field);
       await field.sendFile(...createFiles(environment, "cancelled.bin"));
-      await field.confirmButton("Cancel all");
+      await field.clickButton("Cancel all");
       await field.sendFile(...createFiles(environment, "paused.bin"));
+      await field.clickButton("Yes");
       await field.clickButton("Pause all");
       await field.sendFile(...createFiles(environment, "added.bin"));
       await releaseImports();
