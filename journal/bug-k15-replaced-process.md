@@ -16,3 +16,8 @@ Preferring the process that a node heard first needs no clock, but nodes would d
 
 **Follow-up.** An independent model tester noted that a replaced machine which reboots has the later start, and displaces its replacement. The creation time of the
 data directory now decides first. `TestReplacedMachineThatBootsLaterIsIgnored` shows it.
+
+**Regression.** An independent model tester found that nodes then heard one process and answered the other. `cluster backup` through the replacement
+failed after the paused process resumed, and before the follow-up neither process counted towards a quorum. A changed address applied only to future
+connections, and an idle connection to the old process stayed open. The mesh now replaces such a connection before its next write, and keeps the queued
+messages. That costs one reconnection for each channel. `TestFirstMessageAfterAnAddressChangeReachesTheNewAddress` shows it.

@@ -136,7 +136,8 @@ func (m *Mesh) HandleDisconnect(channel Channel, handler func(from NodeID)) {
 	m.disconnectHandlers[channel].Store(&handler)
 }
 
-// SetAddress sets the address used for future connections to node id.
+// SetAddress sets the address of node id. A connection to another address is replaced before its next
+// write, since a replaced process may still answer there.
 func (m *Mesh) SetAddress(id NodeID, address string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"net"
 	"slices"
 	"sync"
@@ -17,6 +18,8 @@ import (
 
 // queueEntryBytes is charged per queued message, so that empty ones are bounded too.
 const queueEntryBytes = 32
+
+var errAddressChanged = errors.New("mesh: the address of the destination has changed")
 
 type queuedMessage struct {
 	// channel matters only on a shared connection.
@@ -78,6 +81,9 @@ func (s *sender) run() {
 			continue
 		}
 		err := s.connectAndSend()
+		for errors.Is(err, errAddressChanged) {
+			err = s.connectAndSend()
+		}
 		s.link.isBroken.Store(true)
 		if !s.failureLogged && m.ctx.Err() == nil {
 			s.failureLogged = true
@@ -110,7 +116,7 @@ func (s *sender) connectAndSend() error {
 	}
 	m.openedConnections.Add(1)
 	s.failureLogged = false
-	return s.sendMessages(conn)
+	return s.sendMessages(conn, address)
 }
 
 func sendHello(conn net.Conn, local hello) error {
@@ -130,7 +136,7 @@ func sendHello(conn net.Conn, local hello) error {
 	return conn.SetDeadline(time.Time{})
 }
 
-func (s *sender) sendMessages(conn net.Conn) error {
+func (s *sender) sendMessages(conn net.Conn, address string) error {
 	monitor := &pingMonitor{conn: conn, link: s.link}
 	readFailure := make(chan error, 1)
 	s.mesh.workers.Go(func() { readFailure <- monitor.readPongs() })
@@ -158,6 +164,9 @@ func (s *sender) sendMessages(conn net.Conn) error {
 		case <-s.wakeup:
 		}
 		s.waitForSchedule()
+		if s.mesh.getAddress(s.route.to) != address {
+			return errAddressChanged
+		}
 	}
 }
 

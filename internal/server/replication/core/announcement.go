@@ -34,6 +34,10 @@ type peer struct {
 	foreignExpiry time.Duration
 	// startedAtMs and diskCreatedAtMs are those of its latest accepted envelope.
 	startedAtMs, diskCreatedAtMs int64
+	// configuredProcess is the latest process that was found at the node's address in Options.Members, or nil.
+	configuredProcess *processIdentity
+	// otherAddressLogged is set once a process at another address has been logged.
+	otherAddressLogged bool
 	// ableToLeadAt is the last running time at which it was not known to be unable to lead. The local node has one too.
 	ableToLeadAt     time.Duration
 	slowSyncDuration time.Duration

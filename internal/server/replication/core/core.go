@@ -176,7 +176,7 @@ func (c *Core) Receive(from NodeID, payload []byte) {
 		}
 		return
 	}
-	if !c.acceptAffiliation(sender, envelope.Affiliation) || !c.acceptProcess(sender, &envelope) {
+	if !c.acceptAffiliation(sender, &envelope) || !c.acceptProcess(sender, &envelope) {
 		return
 	}
 	c.raiseFormat(envelope.Format.Version)

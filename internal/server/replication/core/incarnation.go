@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/galewright/galewright/internal/server/replication/schema"
@@ -51,12 +52,18 @@ func (g *group) hasRunningQuorum() bool {
 }
 
 // acceptAffiliation reports whether the envelope of node sender may be processed.
-func (c *Core) acceptAffiliation(sender uint64, affiliation *schema.Affiliation) bool {
-	p := c.getPeer(sender)
+func (c *Core) acceptAffiliation(sender uint64, envelope *schema.Envelope) bool {
+	p, affiliation := c.getPeer(sender), envelope.Affiliation
+	hasOtherAddress := c.topology.Version == 0 && !c.verifyAddress(sender, envelope)
 	switch {
 	case affiliation.GetIsUnassigned():
 	case c.topology.Version == 0:
-		if !c.mayJoinThrough(sender, affiliation) {
+		if hasOtherAddress && envelope.Announcement != nil && !p.otherAddressLogged {
+			p.otherAddressLogged = true
+			c.config.Logger.Warn("not joining through a node until it answers at its configured address",
+				"peer", sender, "announced_address", envelope.Announcement.Address)
+		}
+		if hasOtherAddress || !c.mayJoinThrough(sender, affiliation) {
 			return false
 		}
 	case affiliation.GetIncarnation() != c.topology.Incarnation:
@@ -69,6 +76,26 @@ func (c *Core) acceptAffiliation(sender uint64, affiliation *schema.Affiliation)
 	}
 	p.isUnassigned = affiliation.GetIsUnassigned()
 	return true
+}
+
+// processIdentity distinguishes the processes that use one node ID.
+type processIdentity struct{ diskCreatedAtMs, startedAtMs int64 }
+
+// verifyAddress returns false if sender is in Options.Members, but the process that sent envelope is not known to run at
+// that address: a restore may have moved its ID to another host. The configured address may be an alias of the announced
+// one, so a pushed topology counts too. It answers an announcement, which went to the configured address.
+func (c *Core) verifyAddress(sender uint64, envelope *schema.Envelope) bool {
+	index := slices.IndexFunc(c.config.Members, func(member Member) bool { return uint64(member.ID) == sender })
+	if index < 0 {
+		return true
+	}
+	p, process := c.getPeer(sender), processIdentity{envelope.DiskCreatedAtMs, envelope.StartedAtMs}
+	configured, announcement := c.config.Members[index].Address, envelope.Announcement
+	// As in publishAddress, an announcement without an address leaves the configured one in effect.
+	if envelope.Topology != nil || announcement != nil && cmp.Or(announcement.Address, configured) == configured {
+		p.configuredProcess = &process
+	}
+	return p.configuredProcess != nil && *p.configuredProcess == process
 }
 
 // mayJoinThrough keeps an unassigned node from joining the remains of an earlier cluster. It follows
