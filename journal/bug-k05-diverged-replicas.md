@@ -17,6 +17,7 @@ We considered keeping such a replica stopped until an operator wipes it. Its com
 meanwhile. A hash chain over entries would need no clock, but would change every record, and would not say which history should win.
 
 A lost history that also changed the members is not covered, since its topology is still taken to be newer. Lost nodes must therefore stay off.
+`TestMemberListOfALostHistoryIsIgnored` shows that, and is expected to fail.
 
 **Cost.** Terms have 13 digits. Replicas that restart together, but in different seconds, no longer share an election.
 

@@ -12,6 +12,6 @@ base64.
 every shard that a backup can return.
 
 Attempts, freezes and short intents of joined sessions are still never refused, since calls need them. They are bounded for each session,
-but not for a shard.
+but not for a shard. `TestShortIntentCannotGrowAShardBeyondOneCopy` shows that, and is expected to fail.
 
 **Test.** `TestSmallSessionsCannotGrowAShardBeyondOneCopy`.

@@ -14,6 +14,9 @@ that was sent there. The second condition keeps aliases working, such as a host 
 since a longer partition would outlast it.
 
 **Cost.** An empty node whose configured addresses are all outdated no longer joins through those IDs. It logs a warning, and needs a current configuration.
-It still follows an ID that is not configured at all, once no configured member has answered for 3 s.
+
+**Still open.** An empty node follows an ID that is not configured at all, once no configured member has answered for 3 s. That lets a node with an outdated
+member list rejoin, but the ID may belong to the earlier cluster. Removing the fallback is a fix left to try; such a node would then need a current list.
+`TestEmptyNodeIgnoresAnEarlierClusterWithOtherIDs` is expected to fail.
 
 **Test.** `TestEmptyNodeIgnoresConfiguredIDsOnOtherHosts`. Two tests beside it cover aliases.
