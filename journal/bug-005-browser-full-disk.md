@@ -27,6 +27,9 @@ the disk is full, as a reload does. From the next connection on, no file of the 
 handles right after it releases the reserve, and after half a second without use, and Firefox gets no copy of the record. A file whose content a
 failed removal has erased is no longer listed.
 
+The same tester's script then showed a loss. On a full disk, Firefox fails the opening of an existing file with `NotFoundError`. The store took a received
+file's marker for missing, and removed its data as a leftover. Only a failed lookup of the name now means that a file is missing.
+
 **Cost.** 1 MiB of quota for an origin that has handled a file, about 8 KiB for each session, and a second sync for each write of the
 state. Another program that keeps filling the disk can still take the released space.
 

@@ -1,11 +1,20 @@
 // Synchronous access to OPFS files, which only a worker has.
 
+import { hasName } from "./errors.js";
+
 /** Chromium never settles createSyncAccessHandle if its file handle is garbage collected meanwhile. */
 const openingFiles = new Set<FileSystemFileHandle>();
 
-export function openSyncHandle(file: FileSystemFileHandle): Promise<FileSystemSyncAccessHandle> {
+/** Never rejects with NotFoundError, which Firefox reports for an existing file on a full disk. */
+export async function openSyncHandle(file: FileSystemFileHandle): Promise<FileSystemSyncAccessHandle> {
   openingFiles.add(file);
-  return file.createSyncAccessHandle().finally((): void => void openingFiles.delete(file));
+  try {
+    return await file.createSyncAccessHandle();
+  } catch (error: unknown) {
+    throw hasName(error, "NotFoundError") ? new DOMException(`cannot open ${file.name}`, "NotReadableError") : error;
+  } finally {
+    openingFiles.delete(file);
+  }
 }
 
 export async function useSyncHandle(

@@ -101,7 +101,7 @@ void describe("durability", PARALLEL, (): void => {
       ));
   }
 
-  test("firefox receives files after a reload on a disk that another program had filled", (): Promise<void> =>
+  test("firefox keeps and receives files after a reload on a disk that another program had filled", (): Promise<void> =>
     Environment.run(
       async (environment: Environment): Promise<void> => {
         const disk = new ProfileDisk(environment, "expert");
@@ -116,6 +116,7 @@ void describe("durability", PARALLEL, (): void => {
         disk.freeSpace();
         await field.sendFile(createRandomFile(environment, "second.bin", 1000));
         await field.waitForTransfer("second.bin", "completed");
+        assert.equal(await evaluateWithFile(expert, "(await sdk.listStoredSessions())[0].files.length"), 2);
       },
       { browsers: { field: "chromium", expert: "firefox" } },
     ));

@@ -30,6 +30,8 @@ export class ProfileDisk {
     const { bavail, bsize } = statfsSync(this.getPath("."));
     // The browser writes meanwhile, so the last blocks may be gone.
     spawnSync("fallocate", ["-l", String(bavail * bsize - freeSize), this.getPath("filler")]);
+    if (freeSize === 0)
+      spawnSync("sh", ["-c", 'for _ in 1 2 3; do cat /dev/zero >> "$0"; sync -f "$0"; done', this.getPath("filler")]);
   }
 
   freeSpace(): void {
