@@ -144,3 +144,184 @@ their time, and a later entry may replace an earlier design. [Performance](../do
 - [One link model, and scenarios on virtual time](shared-link-model.md)
 - [Whole-system simulation](simulation.md)
 - [Measuring e8733bb at full scale, and 5d81efa at a tenth](full-scale-runs.md)
+
+## Bugs
+
+Each file says who found a bug, how it showed, its cause, its fix and its test.
+
+- [A failed fsync and a restart completed a file of zeros](bug-001-failed-fsync.md)
+- [A failed flush and a reload completed a damaged file in the browser](bug-002-failed-browser-flush.md)
+- [A power loss during publication deleted a verified file](bug-003-torn-truncation.md)
+- [A power loss erased a verified file in Chromium](bug-004-browser-power-loss.md)
+- [A full disk stopped a browser's files for good](bug-005-browser-full-disk.md)
+- [A failed download said "Downloaded"](bug-006-false-downloaded.md)
+- [A killed browser lost chat, selected files and Keep](bug-007-local-storage.md)
+- [A forced start lost commits that a surviving disk held](bug-008-forced-start.md)
+- [A node of the lost cluster overwrote the restored one](bug-009-old-node-after-restore.md)
+- [A single node started without the end of its log](bug-010-damaged-log.md)
+- [A full disk was not reported, and the saved chunks were then deleted](bug-011-unreported-full-disk.md)
+- [A session inherited the store of an earlier one with its ID](bug-012-reused-session-id.md)
+- [Bug 13: an older or dead instance replaces the newer one](bug-013-older-instance.md)
+- [Bug 14: a backup, a keyring and an acknowledged offer are confirmed before they are synced](bug-014-unsynced-files.md)
+- [Bug 15: the example receiver drops an acknowledged offer during a signaling outage](bug-015-receiver-drops-offer.md)
+- [Bug 16: a dead link was healthy after a handover](bug-016-dead-link-healthy.md)
+- [Delayed reports made a dead call healthy](bug-017-stale-health.md)
+- [A delayed copy of an operator's call took effect](bug-018-delayed-call.md)
+- [A frozen picture said "Live" behind the page's own question](bug-019-blocking-dialog.md)
+- [Bug 20: an old unmute overrode a newer mute](bug-020-stale-unmute.md)
+- [Taking a photo undid Cancel all](bug-021-cancel-all-overridden.md)
+- [Bug 22: `send` offers a cancelled file again](bug-022-send-repeats-cancelled-file.md)
+- [A returning receiver published a cancelled file](bug-023-cancelled-file-published.md)
+- [Bug 24: a peer without signaling missed a pause, resume or leave](bug-024-choice-never-learned.md)
+- [A restarted sender reported completed files as failed](bug-025-completed-then-failed.md)
+- [Bug 26: `send ../x` below a symbolic link sends another file](bug-026-parent-of-symlink.md)
+- [A large batch on a narrow link kept a peer from signaling](bug-027-large-batch.md)
+- [Closed tabs kept their relay capacity](bug-028-abandoned-paths.md)
+- [A round trip of 280 ms at one node stopped all admission](bug-029-slow-admission.md)
+- [A busy CPU left Chromium without video until a reload](bug-030-camera-deadlock.md)
+- [A change of address during loading needed a reload](bug-031-load-needs-refresh.md)
+- [A restarted peer did no disk work while the other was offline](bug-032-disk-work-without-epoch.md)
+- [One client within every limit saturated a shard leader](bug-033-forward-amplification.md)
+- [Bug 34: one freeze report empties every session listing](bug-034-freeze-date.md)
+- [Bug 35: a claim named `Sid` or `Role` overrides the session or role](bug-035-token-claim-case.md)
+- [Bug 36: a camera that cycled through old buffers was healthy](bug-036-stale-camera-buffers.md)
+- [Bug 37: `examples/h264field` sends pictures that were taken during a pause](bug-037-h264field-pause-leak.md)
+- [Bug 38: speech was discarded after a join or restart](bug-038-speech-lost-at-restart.md)
+- [Bug 39: speech was discarded after a long mute](bug-039-speech-lost-after-unmute.md)
+- [Bug 40: speech that waited for the callback was not reported](bug-040-speech-late-in-callback-queue.md)
+- [Bug 41: speech that was dropped before a mute was reported at the unmute](bug-041-drop-before-mute.md)
+- [Bug 42: dropped packets counted as 20 ms each](bug-042-long-packets-undercounted.md)
+- [Bug 43: old speech was not reported after a suspension](bug-043-suspended-listener.md)
+- [Bug 44: a dead microphone was not reported during a stall](bug-044-dead-microphone-in-stall.md)
+- [Bug 45: a resume during an outage moved the deadlines](bug-045-resume-delays-deadlines.md)
+- [Bug 46: Close blocked and duplicated messages](bug-046-close-duplicates-messages.md)
+- [Bug 47: a callback ran after Done](bug-047-callback-after-done.md)
+- [After 4,096 files, a repeated send hung or duplicated its batch](bug-048-pruned-transfers.md)
+- [An interrupted receive exited 0 with a partial file](bug-049-interrupted-receive.md)
+- [A restarted receive forgot a failure](bug-050-forgotten-failure.md)
+- [receive reported a file that its directory never had](bug-051-other-directory.md)
+- [A published file failed after its directory was renamed](bug-052-moved-directory.md)
+- [A crash inside SendSource bound the key to a false failure](bug-053-crash-during-send.md)
+- [A crash between link and unlink published a file twice](bug-054-interrupted-link.md)
+- [A repeated send duplicated files of one name](bug-055-same-names.md)
+- [A source that changed through mmap was reported as sent](bug-056-mapped-source-change.md)
+- [The advised rerun of send --end-session failed](bug-057-end-session-rerun.md)
+- [receive failed for a file whose replacement had arrived](bug-058-replaced-version.md)
+- [A reload made a failed batch look complete](bug-059-batch-count.md)
+- [AcknowledgedBytes exceeded the file's size](bug-060-acknowledged-bytes.md)
+- [A blocked log output stopped a node that stayed ready](bug-061-blocked-log.md)
+- [Bug 62: through a redirect, `sessions end` and `create` exit 0 and do nothing](bug-062-admin-redirect.md)
+- [Bug 63: a restore contradicts what was reported](bug-063-restore-history.md)
+- [Bug 64: a late webhook revives an ended session](bug-064-receiver-revives-session.md)
+- [Bug 65: a token of an ended session works again](bug-065-old-tokens.md)
+- [Bug 66: a backup keeps an earlier file's mode](bug-066-backup-mode.md)
+- [Freezes were lost at the end of a session](bug-067-freeze-before-hang-up.md)
+- [A crash of the expert erased the freeze before it](bug-068-freeze-before-crash.md)
+- [Paused nodes dated a freeze 4 s late](bug-069-freeze-with-paused-nodes.md)
+- [A region cannot restart while a node of another is down (open)](bug-070-region-restart.md)
+- [A refused standby blocked the relay fallback](bug-071-refused-standby.md)
+- [Bug 72: the ladder never climbed after a lasting rise of the round trip](bug-072-no-step-after-latency-rise.md)
+- [Bug 73: with a refused token, the picture stopped at the seventh outage](bug-073-expired-token-fence.md)
+- [Bug 74: a peer ended as unauthorized although it could have joined](bug-074-unauthorized-too-early.md)
+- [Bug 75: webhook retries reuse a dead HTTP/2 connection](bug-075-webhook-dead-connection.md)
+- [A large shard could not be restored across regions](bug-076-large-restore.md)
+- [A log copy that took over 16 s never completed](bug-077-slow-copy.md)
+- [Replacing a drained node never completed](bug-078-replace-drained.md)
+- [A removal stuck at seven voters while a region was down](bug-079-blocked-removal.md)
+- [Slow disks left shards without a leader for half a minute](bug-080-slow-disks.md)
+- [New leaders stepped down between distant regions](bug-081-distant-regions.md)
+- [One node's crash loop stopped all expiry](bug-082-expiry-under-restarts.md)
+- [A receiver deadlocked at its descriptor limit](bug-083-descriptor-limit.md)
+- [A sender never reopened a source whose disk was reconnected](bug-084-reconnected-source.md)
+- [Bug 85: repeated restarts left a call without a standby](bug-085-backoff-after-restarts.md)
+- [A late call could not leave a draining relay](bug-086-late-call-drain.md)
+- [Joined calls lost their sockets to new ones during a long outage](bug-087-outage-on-full-nodes.md)
+- [Bug 88: a steady satellite link of 128 kbit/s froze the picture](bug-088-steady-narrow-link.md)
+- [Bug 89: speech on a narrow downlink froze the picture](bug-089-narrow-downlink.md)
+- [Bug 90: calls that share an uplink freeze (partly fixed)](bug-090-shared-uplink.md)
+- [Bug 91: `examples/rtspfield` never reconnects while RTCP flows](bug-091-rtspfield-no-reconnect.md)
+- [Bug 92: `examples/rtspfield` shows no picture of a camera with over 50 slices](bug-092-rtspfield-many-slices.md)
+- [Bug 93: a clock that counted from 1970 broke the call](bug-093-clock-origin.md)
+- [Bug 94: a webhook answer of 101 hangs the delivery and the shutdown](bug-094-webhook-status-101.md)
+- [One client took all of a relay's bridge connections](bug-095-bridge-connections.md)
+- [A lowered idle timeout ended working calls](bug-096-lowered-idle-timeout.md)
+- [Changed zones never applied](bug-097-zone-change.md)
+- [Bug 98: after a clock correction, the console shows old counts as current](bug-098-console-clock-step.md)
+- [A node whose clock stepped back could not reconnect](bug-099-slow-clock.md)
+- [A node that started with a fast clock issued invalid tokens](bug-100-wrong-clock-tokens.md)
+- [Bug 101: `doctor` fails a working site if the first node has no relay](bug-101-doctor-first-node.md)
+- [Freeze trends merged relays whose IDs share 40 bytes](bug-102-long-relay-id.md)
+- [After a clock step, a freeze of 20 s was stored as 5 s](bug-103-freeze-clock-step.md)
+- [Bug 104: `check` passes a published file with the wrong digest](bug-104-check-corrupt-file.md)
+- [An archive of all files could not be extracted](bug-archive-path-conflict.md)
+- [An operator's large read delayed other calls](bug-backup-stall.md)
+- [One blocked read stopped every outgoing file](bug-blocked-source-read.md)
+- [The drain of a stopping relay could be cancelled](bug-cancel-stopping-relay.md)
+- [`--check` accepted settings that a start refused](bug-check-differs.md)
+- [Bug: a restart voided an announced cancellation or pause](bug-choice-voided-by-restart.md)
+- [Clearing the site's data stopped all files of a call](bug-cleared-site-data.md)
+- [A change of leader forgot that a peer had closed](bug-closure-lost-at-failover.md)
+- [A concurrent `generate` restores a retired key](bug-concurrent-rotate.md)
+- [The test of the console without a majority failed once](bug-console-failure-test.md)
+- [A peer that waited alone held a relay's drain](bug-drain-lone-peer.md)
+- [A malformed filter lists every session](bug-dropped-filter.md)
+- [A freeze was recorded twice](bug-duplicate-freeze.md)
+- [The test of two relays with one ID failed now and then](bug-duplicate-relay-test.md)
+- [Format 3 commands applied differently from the released build](bug-format-3-rules.md)
+- [One report made a leader commit 50 times a second](bug-freeze-commit-loop.md)
+- [A changed file of a full batch failed at the limit](bug-full-batch-changed-file.md)
+- [send failed although every file had arrived](bug-full-state-directory.md)
+- [Half-joined sessions took every socket](bug-half-joined-deadlock.md)
+- [A forgotten offline tab took the call](bug-hidden-offline-tab.md)
+- [A frozen disk never failed its transfer](bug-hung-disk.md)
+- [Bug: choices about ended transfers filled the intent](bug-intent-overflow.md)
+- [K1: one short outage opened two attempts](bug-k01-second-wait-after-short-outage.md)
+- [K2: webhook events are dropped while the outbox is half empty](bug-k02-outbox-share.md)
+- [Saved chunks are deleted after 7 days although the session lives](bug-k03-abandoned-chunks.md)
+- [Full browser storage deleted the saved chunks of a live session](bug-k03-browser-retention.md)
+- [A store was certain of a publication that it could not know](bug-k04-uncertain-publication.md)
+- [Replicas could diverge in silence](bug-k05-diverged-replicas.md)
+- [K6: invalid load runs reported invariants 3, 5 and 7](bug-k06-invariants-under-lag.md)
+- [K7 in browsers: a hung camera without a fingerprint, and a player in a closed shadow tree](bug-k07-browser-hidden-freezes.md)
+- [K7: a hung camera without a fingerprint is healthy in Go (open)](bug-k07-hung-camera-without-pixels.md)
+- [K8 in browsers: the player undid a pause, and a slow camera leaks one](bug-k08-browser-pauses.md)
+- [Freeze records around restarts](bug-k09-approximate-freezes.md)
+- [K10: a browser lost speech, or understated its delay, without a report](bug-k10-browser-speech.md)
+- [K11: stalls on long routes were noticed late (partly fixed)](bug-k11-deadlines-on-long-routes.md)
+- [Sessions that moved onto a full relay stalled its residents](bug-k12-full-relay.md)
+- [Overloaded nodes let joined sessions lose their leases](bug-k13-overloaded-leases.md)
+- [K14: four faults of a browser's paths, all still open](bug-k14-browser-paths.md)
+- [A replaced process disturbed its successor](bug-k15-replaced-process.md)
+- [One shard without a leader made every node not ready](bug-k16-leaderless-readiness.md)
+- [An empty registry ends sessions, and a restore revives them (open)](bug-k17-restore-and-ended-sessions.md)
+- [K18: media could bypass a VPN, and a lone modem is unmetered (partly fixed)](bug-k18-vpn-and-modem.md)
+- [Small sessions grew a shard beyond what can be copied](bug-large-shard.md)
+- [A late listener missed the newest value of a topic](bug-late-message-listener.md)
+- [Four faults in adding, replacing, removing and draining nodes](bug-member-commands.md)
+- [Freeze searches miss sessions beside a node of a457f88](bug-mixed-listing.md)
+- [A file could not be published below a mount point](bug-mounted-subdirectory.md)
+- [A moving picture was recorded as a freeze](bug-moving-picture-recorded-as-freeze.md)
+- [send ignored new metadata for a delivered file](bug-new-metadata.md)
+- [An empty node joined the cluster that a restore had replaced](bug-old-majority-boots.md)
+- [An outage was shown as a closed program](bug-outage-shown-as-absent.md)
+- [A partial or empty backup replaced a complete one](bug-partial-backup.md)
+- [The two users pointed at different paused pictures](bug-paused-pictures-differ.md)
+- [A pause shortened the retention of a later end](bug-paused-retention.md)
+- [A node's restart sent waiting sessions to the end of the queue](bug-queue-position-lost.md)
+- [A relayed call saved nothing for over 7 s after its region failed](bug-region-loss-save.md)
+- [A replaced tab overwrote the chat](bug-replaced-tab-chat.md)
+- [New sessions used up the hellos of resuming peers](bug-resume-rate.md)
+- [`rotate` reports success for a key that it does not control](bug-rotate-overridden-key.md)
+- [Delete removed the file of another call](bug-same-file-in-two-calls.md)
+- [A rolling upgrade from bfc521f cut new nodes off from old ones](bug-shared-connections-in-format-3.md)
+- [A short retention deletes a transfer that has no outcome](bug-short-retention.md)
+- [A node that started on a full disk answered nothing](bug-start-on-full-disk.md)
+- [Bug: a suspension during the join delayed the first step to 42 s](bug-step-deadline-after-suspension.md)
+- [A suspended tab blocks its file in the second tab (open)](bug-suspended-tab-file.md)
+- [A working call of a large shard expires](bug-sweep-starvation.md)
+- [Firefox saved a truncated download as complete](bug-truncated-download.md)
+- [The peers disagree while the receiver is cut off at the end](bug-u01-unconfirmed-outcome.md)
+- [A third node cannot restart while two are down (open)](bug-u02-restart-without-witnesses.md)
+- [Unreadable sources stopped the readable ones](bug-unreadable-batch-blocks-files.md)
+- [One unreadable block stopped a partial file for good](bug-unreadable-block.md)
+- [A cancellation was lost between two runs of send](bug-unreported-cancellation.md)
