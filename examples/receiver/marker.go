@@ -21,7 +21,7 @@ func createMarker(path string) error {
 // createDirectory is an os.MkdirAll whose directories survive a power loss.
 func createDirectory(path string) error {
 	// Unlike filepath.Dir, this leaves ".." to the operating system.
-	parent, _ := filepath.Split(strings.TrimRight(path, "/"+string(filepath.Separator)))
+	parent, _ := filepath.Split(strings.TrimRight(filepath.ToSlash(path), "/"))
 	parent = cmp.Or(parent, ".")
 	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) || parent == path {
 		return err
