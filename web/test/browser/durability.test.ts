@@ -124,7 +124,8 @@ void describe("durability", PARALLEL, (): void => {
   test("a call and its files continue after the receiver's site data is cleared", (): Promise<void> =>
     Environment.run(async (environment: Environment): Promise<void> => {
       const { field, expert } = await startCall(environment);
-      await field.sendFile(createRandomFile(environment, "scan.bin", SCAN_SIZE / 2));
+      // The file must still be unfinished at the click on Pause. This size takes the link 13 s.
+      await field.sendFile(createRandomFile(environment, "scan.bin", SCAN_SIZE * 4));
       await waitUntil("a part is saved", (): Promise<number> => expert.getSavedBytes("scan.bin"));
       // No script can survive the clearing of a file that Chromium is closing, so the receiver must be idle.
       await field.clickButton("Pause");
