@@ -32,6 +32,8 @@ async function deleteFiles(files: StoredFile[]): Promise<void> {
 
 export class StoredActions {
   private downloadingIds = new Set<string>();
+  /** The files of this page's running downloads, which `downloadingIds` has only after the next listing. */
+  private readonly startedIds = new Set<string>();
   /** The outcomes of this page's downloads, by file key. */
   private readonly outcomes = new Map<string, DownloadOutcome>();
 
@@ -53,12 +55,12 @@ export class StoredActions {
     return outcome && others.length === 0 ? DOWNLOAD_NOTES[outcome] : "";
   }
 
-  buildActions(files: StoredFile[]): Actions {
+  buildActions(files: StoredFile[], renderRow: () => void): Actions {
     const suffix = files.length > 1 ? " all" : "";
     const [first] = files;
     const actions: Actions = {};
     if (first && !suffix && isPhoto(first)) actions.View = (): Promise<void> => openPhoto(first);
-    actions[`Download${suffix}`] = (): Promise<void> => this.startDownload(files);
+    actions[`Download${suffix}`] = (): Promise<void> => this.startDownload(files, renderRow);
     if (!this.isDownloading(files)) actions[`Delete${suffix}`] = (): Promise<void> => deleteFiles(files);
     const setEvictable = (isAllowed: boolean): Promise<unknown> =>
       Promise.all(files.map((file: StoredFile): Promise<void> => setStoredFileEvictable(file, isAllowed)));
@@ -75,11 +77,19 @@ export class StoredActions {
   }
 
   private isDownloading(files: StoredFile[]): boolean {
-    return files.some((file: StoredFile): boolean => this.downloadingIds.has(formatFileKey(file)));
+    return files
+      .map(formatFileKey)
+      .some((key: string): boolean => this.downloadingIds.has(key) || this.startedIds.has(key));
   }
 
-  private async startDownload(files: StoredFile[]): Promise<void> {
-    const outcome = await downloadFiles(files).finally(this.handleChange);
+  private async startDownload(files: StoredFile[], renderRow: () => void): Promise<void> {
+    for (const file of files) this.startedIds.add(formatFileKey(file));
+    // The row must not keep a Delete button that would be refused.
+    queueMicrotask(renderRow);
+    const outcome = await downloadFiles(files).finally((): void => {
+      for (const file of files) this.startedIds.delete(formatFileKey(file));
+      this.handleChange();
+    });
     for (const file of files) this.outcomes.set(formatFileKey(file), outcome);
   }
 }

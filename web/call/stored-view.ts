@@ -84,7 +84,8 @@ export class StoredView {
 
   private renderReceivedFiles(row: HTMLElement, summary: string, files: StoredFile[]): void {
     const text = `${summary} ${this.actions.describeDownload(files)}`.trim();
-    renderFileRow(row, text, this.actions.buildActions(files), describeStoredFileError);
+    const renderRow = (): void => this.renderReceivedFiles(row, summary, files);
+    renderFileRow(row, text, this.actions.buildActions(files, renderRow), describeStoredFileError);
   }
 
   private async renderFiles(): Promise<void> {
