@@ -21,3 +21,7 @@ data directory now decides first. `TestReplacedMachineThatBootsLaterIsIgnored` s
 failed after the paused process resumed, and before the follow-up neither process counted towards a quorum. A changed address applied only to future
 connections, and an idle connection to the old process stayed open. The mesh now replaces such a connection before its next write, and keeps the queued
 messages. That costs one reconnection for each channel. `TestFirstMessageAfterAnAddressChangeReachesTheNewAddress` shows it.
+
+**A regression of these fixes.** Once connections followed a node's address, the earlier process came back into use when the later one stopped. The leader's
+heartbeat then committed entries that only the later one had acknowledged, and Raft panicked. The replica now runs the restart protocol, as a rolled-back
+one does. `TestSecondNodeWithOneIDIsNamed` panicked without that. Until the first heartbeat, the earlier process can still vote with its shorter log.

@@ -127,6 +127,13 @@ func (r *replica) messageReceived(from uint64, encoded []byte) {
 			r.group.stopDivergedReplica(from)
 			return
 		}
+		// A heartbeat commits only acknowledged entries, so a second process with this ID has acknowledged them.
+		if kind == raftpb.MsgHeartbeat && message.GetCommit() > r.group.log.GetLastPosition().GetIndex() {
+			r.group.logger.Error("another process has acknowledged entries under this node's ID; the replica starts again")
+			r.group.endLeadership(ErrNotLeader, ErrLeadershipLost)
+			r.group.replica = nil
+			return
+		}
 		r.leaderHeard(from, message.GetTerm())
 	}
 	r.step(message)
