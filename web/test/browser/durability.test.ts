@@ -132,6 +132,10 @@ void describe("durability", PARALLEL, (): void => {
       await expert.waitForText("Paused by the technician");
       await field.sendFile(createRandomFile(environment, "barrier.bin", 0));
       await field.waitForTransfer("barrier.bin", "completed");
+      await waitUntil(
+        "its digests are deleted",
+        async (): Promise<boolean> => (await listStoredFiles(expert)).length === 4,
+      );
       await sleep(2000);
       const devTools = await expert.page.createCDPSession();
       await devTools.send("Storage.clearDataForOrigin", { origin: new URL(PAGE_URL).origin, storageTypes: "all" });

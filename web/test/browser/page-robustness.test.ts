@@ -110,6 +110,7 @@ void describe("the call page at awkward moments", PARALLEL, (): void => {
       await field.clickButton("Cancel all");
       await field.sendFile(...createFiles(environment, "paused.bin"));
       await field.clickButton("Yes");
+      await field.sendFile(...createFiles(environment, "later.bin"));
       await field.clickButton("Pause all");
       await field.sendFile(...createFiles(environment, "added.bin"));
       await releaseImports();
@@ -117,7 +118,7 @@ void describe("the call page at awkward moments", PARALLEL, (): void => {
       await expert.waitForTransfer("cancelled.bin", "cancelled");
       assert.equal(await expert.getSavedBytes("paused.bin"), 0);
       await field.clickButton("Resume all");
-      await field.waitForText("2 of 4 files delivered, 2 kB, 2 cancelled");
+      await field.waitForText("3 of 5 files delivered, 3 kB, 2 cancelled");
     }, CHROMIUM));
 
   test("a batch counts the files whose preparation a reload has interrupted", (): Promise<void> =>

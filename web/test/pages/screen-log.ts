@@ -34,6 +34,9 @@ function observeScreen(): void {
     video.requestVideoFrameCallback(recordPicture);
   };
   video.requestVideoFrameCallback(recordPicture);
+  // A failed test prints the console.
+  const detail = document.querySelector("#detail") as HTMLElement;
+  new MutationObserver((): void => console.log(detail.textContent)).observe(detail, { childList: true });
   let falselyLiveMs = 0;
   setInterval((): void => {
     const isStale = Date.now() - (screenLog.pictureTimes.at(-1) ?? Infinity) > STALE_AGE_MS;

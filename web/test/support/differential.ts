@@ -1,5 +1,5 @@
 import { setTimeout as sleep } from "node:timers/promises";
-import type { Page } from "puppeteer-core";
+import type { ConsoleMessage, Page } from "puppeteer-core";
 import type { Role, VideoOptions } from "../../src/index.js";
 import type { ElementName } from "../pages/differential.js";
 import type { CardOptions, CardPicture, Color } from "../pages/test-card.js";
@@ -100,12 +100,27 @@ export class DifferentialCall {
   }
 }
 
+/** Chromium sometimes resumes a tab a few milliseconds after it has frozen it. */
+const FREEZE_CHECK_DELAY_MS = 500;
+const RESUME_TEXT = "the tab has resumed";
+
 /** Freezes a tab of Chromium for `durationMs`, as a phone does with one in the background, and shows it again. */
 export async function freezeTab(page: Page, durationMs: number): Promise<void> {
   const cover = await page.browser().newPage();
   const client = await page.createCDPSession();
-  await client.send("Page.setWebLifecycleState", { state: "frozen" });
-  await sleep(durationMs);
+  let resumeCount = 0;
+  const countResume = (message: ConsoleMessage): void => void (resumeCount += Number(message.text() === RESUME_TEXT));
+  page.on("console", countResume);
+  await page.evaluate(`void (document.onresume = () => console.log("${RESUME_TEXT}"))`);
+  for (;;) {
+    const previousCount = resumeCount;
+    await client.send("Page.setWebLifecycleState", { state: "frozen" });
+    await sleep(FREEZE_CHECK_DELAY_MS);
+    if (resumeCount === previousCount) break;
+    await client.send("Page.setWebLifecycleState", { state: "active" });
+  }
+  page.off("console", countResume);
+  await sleep(durationMs - FREEZE_CHECK_DELAY_MS);
   await client.send("Page.setWebLifecycleState", { state: "active" });
   await page.bringToFront();
   await cover.close();
