@@ -35,3 +35,6 @@ state. Another program that keeps filling the disk can still take the released s
 
 **Tests.** "keeps its call and its transfers through a full disk and a reload" in `web/test/browser/durability.test.ts`, for both browsers,
 on a real ext4.
+
+**Still open in Firefox.** In one of four full runs of the suite, the receiver stayed in `storage_backpressure` for 60 s after the reload. The likely cause
+is a handle that the reload closed on the full disk; that is not verified. The test's Firefox variant is marked `todo` until this is fixed.
