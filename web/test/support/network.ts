@@ -4,7 +4,7 @@
 //   10.1.N.2                 NAT        203.0.113.N  NAT     10.2.0.2
 
 import { Namespaces, type Host } from "./namespaces.js";
-import type { NamespaceProcess } from "./process.js";
+import { waitUntil, type NamespaceProcess } from "./process.js";
 
 /** Reserved ranges that stand for public addresses here. */
 const NAT_NETWORK = "198.18.0.0/15";
@@ -95,6 +95,13 @@ export class Network extends Namespaces {
     );
     await this.translateAddresses("office", ["198.18.2.1"]);
     await this.translateFieldAddresses();
+    // Linux marks a new interface as running up to a second after it is set up, and programs ignore it until then.
+    for (const host of ["field", "expert"] as const) {
+      await waitUntil(
+        `the interfaces of ${host} are running`,
+        async (): Promise<boolean> => !(await this.runScript(host, "ip link show up")).includes("NO-CARRIER"),
+      );
+    }
   }
 
   /** A link that is down loses every packet, while its interface stays up. */
