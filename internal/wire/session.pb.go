@@ -1248,6 +1248,8 @@ type Update struct {
 	EndReason Reason `protobuf:"varint,7,opt,name=end_reason,json=endReason,proto3" json:"endReason,omitempty"`
 	// Distinguishes the sessions that have had one ID. It accompanies peers, except from earlier releases.
 	CreatedAtMs int64 `protobuf:"varint,15,opt,name=created_at_ms,json=createdAtMs,proto3" json:"createdAtMs,omitempty"`
+	// With REGISTRY_ROLLED_BACK: the transfers without a record that their senders have reported as cancelled.
+	LostCancellations []uint64 `protobuf:"fixed64,40,rep,packed,name=lost_cancellations,json=lostCancellations,proto3" json:"lostCancellations,omitempty"`
 }
 
 func (x *Update) Reset() {
@@ -1310,6 +1312,13 @@ func (x *Update) GetCreatedAtMs() int64 {
 		return x.CreatedAtMs
 	}
 	return 0
+}
+
+func (x *Update) GetLostCancellations() []uint64 {
+	if x != nil {
+		return x.LostCancellations
+	}
+	return nil
 }
 
 // A gap between the new pictures that the expert is shown or, without video, a stall of its other evidence.
@@ -1711,6 +1720,7 @@ func (m *Update) CloneVT() *Update {
 	r.PathConfigs = protobuf_go_lite.CloneVTSlice(m.PathConfigs)
 	r.Peers = protobuf_go_lite.CloneVTSlice(m.Peers)
 	r.Transfers = protobuf_go_lite.CloneVTSlice(m.Transfers)
+	r.LostCancellations = protobuf_go_lite.CloneSlice(m.LostCancellations)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2131,6 +2141,9 @@ func (this *Update) EqualVT(that *Update) bool {
 		return false
 	}
 	if this.CreatedAtMs != that.CreatedAtMs {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.LostCancellations, that.LostCancellations) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2901,6 +2914,16 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.LostCancellations) > 0 {
+		for iNdEx := len(m.LostCancellations) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.LostCancellations[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.LostCancellations)*8))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.CreatedAtMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.CreatedAtMs))
 		i--
@@ -3333,6 +3356,7 @@ func (m *Update) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EndReason)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.CreatedAtMs)
+	n += protobuf_go_lite.SizeFixed64Packed(2, m.LostCancellations)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4557,6 +4581,40 @@ func (m *Update) UnmarshalVT(dAtA []byte) error {
 			m.CreatedAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
 			if err != nil {
 				return err
+			}
+		case 40:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.LostCancellations = append(m.LostCancellations, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.LostCancellations) == 0 {
+					m.LostCancellations = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.LostCancellations = append(m.LostCancellations, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostCancellations", wireType)
 			}
 		default:
 			iNdEx = preIndex

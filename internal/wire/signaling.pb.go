@@ -795,6 +795,8 @@ type SocketError struct {
 	RetryAfterMs  uint32    `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retryAfterMs,omitempty"`
 	// With SESSION_NOT_FOUND: the registry has deleted the session, and none of its transfers was unconfirmed.
 	AreOutcomesFinal bool `protobuf:"varint,9,opt,name=are_outcomes_final,json=areOutcomesFinal,proto3" json:"areOutcomesFinal,omitempty"`
+	// If not empty, are_outcomes_final holds for every transfer but these.
+	UnconfirmedTransfers []uint64 `protobuf:"fixed64,40,rep,packed,name=unconfirmed_transfers,json=unconfirmedTransfers,proto3" json:"unconfirmedTransfers,omitempty"`
 }
 
 func (x *SocketError) Reset() {
@@ -829,6 +831,13 @@ func (x *SocketError) GetAreOutcomesFinal() bool {
 		return x.AreOutcomesFinal
 	}
 	return false
+}
+
+func (x *SocketError) GetUnconfirmedTransfers() []uint64 {
+	if x != nil {
+		return x.UnconfirmedTransfers
+	}
+	return nil
 }
 
 // An idempotent registry write. The peer resends it until a final reply arrives.
@@ -1211,6 +1220,8 @@ type ConfirmTransfers struct {
 	Completed []uint64 `protobuf:"fixed64,2,rep,packed,name=completed,proto3" json:"completed,omitempty"`
 	// These fail, and stay unconfirmed.
 	Incomplete []uint64 `protobuf:"fixed64,3,rep,packed,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// From a sender, after REGISTRY_ROLLED_BACK: the registry had cancelled these. At most MaxUnfinishedTransferCount.
+	Cancelled []uint64 `protobuf:"fixed64,40,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`
 }
 
 func (x *ConfirmTransfers) Reset() {
@@ -1236,6 +1247,13 @@ func (x *ConfirmTransfers) GetCompleted() []uint64 {
 func (x *ConfirmTransfers) GetIncomplete() []uint64 {
 	if x != nil {
 		return x.Incomplete
+	}
+	return nil
+}
+
+func (x *ConfirmTransfers) GetCancelled() []uint64 {
+	if x != nil {
+		return x.Cancelled
 	}
 	return nil
 }
@@ -1823,6 +1841,7 @@ func (m *SocketError) CloneVT() *SocketError {
 	r.Message = m.Message
 	r.RetryAfterMs = m.RetryAfterMs
 	r.AreOutcomesFinal = m.AreOutcomesFinal
+	r.UnconfirmedTransfers = protobuf_go_lite.CloneSlice(m.UnconfirmedTransfers)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2071,6 +2090,7 @@ func (m *ConfirmTransfers) CloneVT() *ConfirmTransfers {
 	r.StoreId = m.StoreId
 	r.Completed = protobuf_go_lite.CloneSlice(m.Completed)
 	r.Incomplete = protobuf_go_lite.CloneSlice(m.Incomplete)
+	r.Cancelled = protobuf_go_lite.CloneSlice(m.Cancelled)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2634,6 +2654,9 @@ func (this *SocketError) EqualVT(that *SocketError) bool {
 	if this.AreOutcomesFinal != that.AreOutcomesFinal {
 		return false
 	}
+	if !protobuf_go_lite.EqualSlice(this.UnconfirmedTransfers, that.UnconfirmedTransfers) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2971,6 +2994,9 @@ func (this *ConfirmTransfers) EqualVT(that *ConfirmTransfers) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualSlice(this.Incomplete, that.Incomplete) {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.Cancelled, that.Cancelled) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3986,6 +4012,16 @@ func (m *SocketError) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.UnconfirmedTransfers) > 0 {
+		for iNdEx := len(m.UnconfirmedTransfers) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.UnconfirmedTransfers[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.UnconfirmedTransfers)*8))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.AreOutcomesFinal {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.AreOutcomesFinal)
 		i--
@@ -4563,6 +4599,16 @@ func (m *ConfirmTransfers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Cancelled) > 0 {
+		for iNdEx := len(m.Cancelled) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Cancelled[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.Cancelled)*8))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if len(m.Incomplete) > 0 {
 		for iNdEx := len(m.Incomplete) - 1; iNdEx >= 0; iNdEx-- {
@@ -5218,6 +5264,7 @@ func (m *SocketError) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Message)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.RetryAfterMs)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.AreOutcomesFinal)
+	n += protobuf_go_lite.SizeFixed64Packed(2, m.UnconfirmedTransfers)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5443,6 +5490,7 @@ func (m *ConfirmTransfers) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.StoreId)
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.Completed)
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.Incomplete)
+	n += protobuf_go_lite.SizeFixed64Packed(2, m.Cancelled)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6783,6 +6831,40 @@ func (m *SocketError) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.AreOutcomesFinal = bool(v)
+		case 40:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.UnconfirmedTransfers = append(m.UnconfirmedTransfers, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.UnconfirmedTransfers) == 0 {
+					m.UnconfirmedTransfers = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.UnconfirmedTransfers = append(m.UnconfirmedTransfers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedTransfers", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -7547,6 +7629,40 @@ func (m *ConfirmTransfers) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Incomplete", wireType)
+			}
+		case 40:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.Cancelled = append(m.Cancelled, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.Cancelled) == 0 {
+					m.Cancelled = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.Cancelled = append(m.Cancelled, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cancelled", wireType)
 			}
 		default:
 			iNdEx = preIndex

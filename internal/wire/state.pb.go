@@ -332,6 +332,8 @@ type OutgoingFile struct {
 	ModifiedAtNs int64 `protobuf:"varint,5,opt,name=modified_at_ns,json=modifiedAtNs,proto3" json:"modifiedAtNs,omitempty"`
 	// The file goes before the others, and video leaves it most of the link.
 	Urgent bool `protobuf:"varint,6,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// From the newest record that this store has reported.
+	Saved []*ChunkRange `protobuf:"bytes,7,rep,name=saved,proto3" json:"saved,omitempty"`
 }
 
 func (x *OutgoingFile) Reset() {
@@ -380,6 +382,13 @@ func (x *OutgoingFile) GetUrgent() bool {
 		return x.Urgent
 	}
 	return false
+}
+
+func (x *OutgoingFile) GetSaved() []*ChunkRange {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
 }
 
 func (m *PeerState) CloneVT() *PeerState {
@@ -450,6 +459,7 @@ func (m *OutgoingFile) CloneVT() *OutgoingFile {
 	r.ModifiedAtNs = m.ModifiedAtNs
 	r.Urgent = m.Urgent
 	r.File = protobuf_go_lite.CloneVTValue(m.File)
+	r.Saved = protobuf_go_lite.CloneVTSlice(m.Saved)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -595,6 +605,9 @@ func (this *OutgoingFile) EqualVT(that *OutgoingFile) bool {
 		return false
 	}
 	if this.Urgent != that.Urgent {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.Saved, that.Saved, func() *ChunkRange { return &ChunkRange{} }) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -920,6 +933,18 @@ func (m *OutgoingFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.Saved) > 0 {
+		for iNdEx := len(m.Saved) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Saved[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
 	if m.Urgent {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Urgent)
 		i--
@@ -1047,6 +1072,10 @@ func (m *OutgoingFile) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.WholeSource)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ModifiedAtNs)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Urgent)
+	for _, e := range m.Saved {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1613,6 +1642,19 @@ func (m *OutgoingFile) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Urgent = bool(v)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Saved", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Saved = append(m.Saved, &ChunkRange{})
+			if err := m.Saved[len(m.Saved)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

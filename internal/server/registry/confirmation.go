@@ -2,6 +2,7 @@ package registry
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -45,8 +46,29 @@ func (m *mutation) confirmTransfers(receiver wire.Role, confirmation *wire.Confi
 			m.failTransfer(transfer, "the session ended before the receiver confirmed the file"+wire.UnconfirmedFailureSuffix)
 		}
 	}
+	if m.format >= format4 && m.session.EndReason == wire.Reason_REGISTRY_ROLLED_BACK {
+		m.restoreCancellations(receiver, confirmation.Cancelled)
+	}
 	m.pruneTransfers()
 	return applied
+}
+
+// restoreCancellations repeats the cancellations that sender has seen in commits that may be lost.
+func (m *mutation) restoreCancellations(sender wire.Role, ids []uint64) {
+	// Updates in flight share the list.
+	lost := slices.Clone(m.session.LostCancellations)
+	for _, id := range ids {
+		switch transfer := m.registry.FindTransfer(m.session, id); {
+		case transfer == nil && len(lost) < MaxFinishedTransferCount:
+			lost = insertSorted(lost, id)
+		case transfer.GetUnconfirmedSince() != 0 && transfer.Sender == sender && transfer.State != wire.TransferState_TRANSFER_CANCELLED:
+			transfer.Failure = ""
+			m.setTransferState(transfer, wire.TransferState_TRANSFER_CANCELLED)
+		}
+	}
+	if len(lost) > len(m.session.LostCancellations) {
+		m.session.LostCancellations, m.session.Version = lost, m.version
+	}
 }
 
 // ListAwaitedTransfers returns the transfers of an ended session that wait for a confirmation from receiver.

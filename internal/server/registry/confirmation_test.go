@@ -88,3 +88,17 @@ func TestEarlierFormatFailsVerifiedTransferAndRefusesConfirmation(t *testing.T) 
 		require.Equal(t, failed, f.getSession().Transfers[0].State)
 	}
 }
+
+func TestSenderRestoresItsCancellationsOnlyAfterARollback(t *testing.T) {
+	for _, reason := range []wire.Reason{wire.Reason_REGISTRY_ROLLED_BACK, wire.Reason_OPERATOR_ENDED} {
+		f, isRolledBack := newFixture(t), reason == wire.Reason_REGISTRY_ROLLED_BACK
+		newChangeAction(field, registrytest.NewOffer(1))(f)
+		newChangeAction(expert, registrytest.NewOffer(2))(f)
+		f.applyCommand(&registry.Command{End: reason})
+		newConfirmationAction(field, &wire.ConfirmTransfers{Cancelled: []uint64{1, 2, 3}})(f)
+		session := f.getSession()
+		require.Equal(t, isRolledBack, session.Transfers[0].State == wire.TransferState_TRANSFER_CANCELLED)
+		require.NotEqual(t, wire.TransferState_TRANSFER_CANCELLED, session.Transfers[1].State)
+		require.Equal(t, isRolledBack, len(f.BuildUpdate(session, 0).LostCancellations) == 1)
+	}
+}

@@ -15,6 +15,8 @@ const (
 	tombstoneKeySize, tombstoneSize = 8, 17
 	// maxTombstoneCount gives a shard about 1 MiB of them.
 	maxTombstoneCount = 1 << 16
+	// maxUnconfirmedIDCount bounds the transfer IDs that accompany the tombstones, to between 0.5 and 1.5 MiB.
+	maxUnconfirmedIDCount = 1 << 16
 	// maxTokenLeadSeconds is how far in the future package token accepts an issue time.
 	maxTokenLeadSeconds = 300
 )
@@ -42,7 +44,8 @@ func (r *Registry) deleteEndedSession(id string, sweep *Command) {
 		kept := r.tombstones[max(0, len(r.tombstones)-(maxTombstoneCount-1)*tombstoneSize):]
 		r.tombstones = binary.BigEndian.AppendUint64(append(kept, computeTombstoneKey(id)...), uint64(minIssuedAt))
 		var unconfirmedFlag byte
-		if slices.ContainsFunc(session.Transfers, func(transfer *wire.Transfer) bool { return transfer.UnconfirmedSince != 0 }) {
+		if ids := session.listPublishableTransfers(); ids != nil {
+			r.addUnconfirmedTransfers(&UnconfirmedTransfers{TombstoneKey: computeTombstoneKey(id), Ids: ids})
 			unconfirmedFlag = 1
 		}
 		r.tombstones = append(r.tombstones, unconfirmedFlag)
@@ -50,6 +53,39 @@ func (r *Registry) deleteEndedSession(id string, sweep *Command) {
 	delete(r.transferIndexes, r.sessions[id])
 	delete(r.sessions, id)
 	r.packed.removeSession(id)
+}
+
+// listPublishableTransfers returns the unconfirmed transfers that no user has cancelled.
+func (s *Session) listPublishableTransfers() (ids []uint64) {
+	for _, transfer := range s.Transfers {
+		if transfer.UnconfirmedSince != 0 && transfer.State != wire.TransferState_TRANSFER_CANCELLED {
+			ids = append(ids, transfer.Id)
+		}
+	}
+	return ids
+}
+
+// addUnconfirmedTransfers evicts only whole lists, because a receiver deletes each file that its list omits.
+func (r *Registry) addUnconfirmedTransfers(added *UnconfirmedTransfers) {
+	r.unconfirmedTransfers = append(r.unconfirmedTransfers, added)
+	for r.unconfirmedIDCount += len(added.Ids); r.unconfirmedIDCount > maxUnconfirmedIDCount; {
+		r.unconfirmedIDCount -= len(r.unconfirmedTransfers[0].Ids)
+		r.unconfirmedTransfers[0], r.unconfirmedTransfers = nil, r.unconfirmedTransfers[1:]
+	}
+}
+
+// ListUnconfirmedTransfers returns the exceptions for which AreOutcomesFinal is false, or nil if they are unknown.
+func (r *Registry) ListUnconfirmedTransfers(sessionID string) []uint64 {
+	tombstone := r.findTombstone(sessionID)
+	if tombstone == nil || tombstone[tombstoneSize-1] == 0 {
+		return nil
+	}
+	for _, list := range slices.Backward(r.unconfirmedTransfers) {
+		if bytes.Equal(list.TombstoneKey, tombstone[:tombstoneKeySize]) {
+			return list.Ids
+		}
+	}
+	return nil
 }
 
 // findMinTokenIssuedAt returns Session.MinTokenIssuedAt for a new session.

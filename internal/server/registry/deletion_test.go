@@ -54,3 +54,25 @@ func TestEndedSessionIsKeptUntilEachTransferHasAnOutcome(t *testing.T) {
 	f.endAndDelete(1, 20)
 	require.Nil(t, f.getSession())
 }
+
+func TestTombstoneListsAllUnconfirmedTransfersOrNone(t *testing.T) {
+	f := newFixture(t)
+	f.finalizeTransfer(1)
+	f.requireApplied(field, registrytest.NewChanges(registrytest.NewOffer(2)))
+	f.finalizeTransfer(3)
+	f.applyCommand(&registry.Command{End: wire.Reason_EXPIRED})
+	f.endAndDelete(1, 9)
+	require.NoError(t, f.Restore(f.takeSnapshot()))
+	require.Equal(t, []uint64{1, 3}, f.ListUnconfirmedTransfers(sessionID))
+	require.Nil(t, f.ListUnconfirmedTransfers("unknown"))
+
+	// A later list leaves space for only one of the two IDs.
+	var snapshot registry.Snapshot
+	require.NoError(t, snapshot.UnmarshalVT(f.takeSnapshot()))
+	snapshot.UnconfirmedTransfers = append(snapshot.UnconfirmedTransfers, &registry.UnconfirmedTransfers{Ids: make([]uint64, 1<<16-1)})
+	encoded, err := snapshot.MarshalVT()
+	require.NoError(t, err)
+	require.NoError(t, f.Restore(encoded))
+	require.Nil(t, f.ListUnconfirmedTransfers(sessionID))
+	require.False(t, f.AreOutcomesFinal(sessionID))
+}

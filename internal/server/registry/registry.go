@@ -89,6 +89,9 @@ type Registry struct {
 	preparation snapshotPreparation
 	// tombstones is that of Snapshot.
 	tombstones []byte
+	// unconfirmedTransfers is that of Snapshot, and has unconfirmedIDCount IDs in all.
+	unconfirmedTransfers []*UnconfirmedTransfers
+	unconfirmedIDCount   int
 }
 
 // New returns an empty registry.

@@ -44,6 +44,7 @@ func (s *Session) BuildUpdate(baseVersion uint64) *wire.Update {
 
 func (s *Session) buildUpdateWithoutTransfers(baseVersion uint64) *wire.Update {
 	update := &wire.Update{BaseVersion: min(baseVersion, s.Version), Version: s.Version, EndReason: s.EndReason}
+	update.LostCancellations = s.LostCancellations
 	if s.Grant.Version > baseVersion {
 		update.Grant = s.Grant
 	}

@@ -17,7 +17,7 @@ func (r *Registry) Snapshot() ([]byte, error) {
 	prefix, _ := (&Snapshot{FormatVersion: uint32(r.format), ClockMs: r.clockMs}).MarshalVT()
 	suffix, _ := (&Snapshot{
 		Outbox: r.outbox.Outbox, Restoration: r.restoration, IdleTimeoutMs: r.idleTimeoutMs, IdleLoweredClockMs: r.idleLoweredClockMs,
-		Tombstones: r.tombstones,
+		Tombstones: r.tombstones, UnconfirmedTransfers: r.unconfirmedTransfers,
 	}).MarshalVT()
 	ids := r.ListSessionIDs()
 	sessions, totalSize := make([][]byte, len(ids)), len(suffix)
@@ -66,6 +66,10 @@ func (r *Registry) restoreSnapshot(encoded []byte, maxFormat format) error {
 	r.sessions, r.packed, r.tombstones = map[string]*Session{}, newPackedSessions(), snapshot.Tombstones
 	r.idle, r.idleChecks, r.preparation = map[string]idleSession{}, nil, snapshotPreparation{}
 	clear(r.transferIndexes)
+	r.unconfirmedTransfers, r.unconfirmedIDCount = nil, 0
+	for _, list := range snapshot.UnconfirmedTransfers {
+		r.addUnconfirmedTransfers(list)
+	}
 	for _, session := range snapshot.Sessions {
 		r.packed.removeSession(session.Id) // Of two sessions with one ID, the later counts.
 		r.addSession(session)

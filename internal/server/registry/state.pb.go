@@ -80,6 +80,8 @@ type Snapshot struct {
 	// the ID, the Session.min_token_issued_at of its successors in 8 big-endian bytes,
 	// and one byte that is 1 if a transfer was unconfirmed.
 	Tombstones []byte `protobuf:"bytes,16,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
+	// For the newest of the tombstones whose last byte is 1, oldest first.
+	UnconfirmedTransfers []*UnconfirmedTransfers `protobuf:"bytes,40,rep,name=unconfirmed_transfers,json=unconfirmedTransfers,proto3" json:"unconfirmedTransfers,omitempty"`
 }
 
 func (x *Snapshot) Reset() {
@@ -140,6 +142,40 @@ func (x *Snapshot) GetIdleLoweredClockMs() uint64 {
 func (x *Snapshot) GetTombstones() []byte {
 	if x != nil {
 		return x.Tombstones
+	}
+	return nil
+}
+
+func (x *Snapshot) GetUnconfirmedTransfers() []*UnconfirmedTransfers {
+	if x != nil {
+		return x.UnconfirmedTransfers
+	}
+	return nil
+}
+
+// The transfers of a deleted session that their receivers may still publish.
+type UnconfirmedTransfers struct {
+	unknownFields []byte
+	TombstoneKey  []byte   `protobuf:"bytes,1,opt,name=tombstone_key,json=tombstoneKey,proto3" json:"tombstoneKey,omitempty"`
+	Ids           []uint64 `protobuf:"fixed64,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+}
+
+func (x *UnconfirmedTransfers) Reset() {
+	*x = UnconfirmedTransfers{}
+}
+
+func (*UnconfirmedTransfers) ProtoMessage() {}
+
+func (x *UnconfirmedTransfers) GetTombstoneKey() []byte {
+	if x != nil {
+		return x.TombstoneKey
+	}
+	return nil
+}
+
+func (x *UnconfirmedTransfers) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
 	}
 	return nil
 }
@@ -215,6 +251,11 @@ type Session struct {
 	MaxTokenIssuedAt int64 `protobuf:"varint,23,opt,name=max_token_issued_at,json=maxTokenIssuedAt,proto3" json:"maxTokenIssuedAt,omitempty"`
 	// The shard clock at the creation; 0 before format 4.
 	CreatedClockMs uint64 `protobuf:"varint,28,opt,name=created_clock_ms,json=createdClockMs,proto3" json:"createdClockMs,omitempty"`
+	// From format 4: the sorted IDs of the completed and of the cancelled transfers whose records have been pruned.
+	PrunedCompletions   []uint64 `protobuf:"fixed64,40,rep,packed,name=pruned_completions,json=prunedCompletions,proto3" json:"prunedCompletions,omitempty"`
+	PrunedCancellations []uint64 `protobuf:"fixed64,41,rep,packed,name=pruned_cancellations,json=prunedCancellations,proto3" json:"prunedCancellations,omitempty"`
+	// That of Update, sorted.
+	LostCancellations []uint64 `protobuf:"fixed64,42,rep,packed,name=lost_cancellations,json=lostCancellations,proto3" json:"lostCancellations,omitempty"`
 }
 
 func (x *Session) Reset() {
@@ -389,6 +430,27 @@ func (x *Session) GetCreatedClockMs() uint64 {
 		return x.CreatedClockMs
 	}
 	return 0
+}
+
+func (x *Session) GetPrunedCompletions() []uint64 {
+	if x != nil {
+		return x.PrunedCompletions
+	}
+	return nil
+}
+
+func (x *Session) GetPrunedCancellations() []uint64 {
+	if x != nil {
+		return x.PrunedCancellations
+	}
+	return nil
+}
+
+func (x *Session) GetLostCancellations() []uint64 {
+	if x != nil {
+		return x.LostCancellations
+	}
+	return nil
 }
 
 type FreezeLog struct {
@@ -948,6 +1010,7 @@ func (m *Snapshot) CloneVT() *Snapshot {
 	r.Outbox = protobuf_go_lite.CloneVTValue(m.Outbox)
 	r.Restoration = protobuf_go_lite.CloneVTValue(m.Restoration)
 	r.Tombstones = protobuf_go_lite.CloneBytes(m.Tombstones)
+	r.UnconfirmedTransfers = protobuf_go_lite.CloneVTSlice(m.UnconfirmedTransfers)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -955,6 +1018,23 @@ func (m *Snapshot) CloneVT() *Snapshot {
 }
 
 func (m *Snapshot) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *UnconfirmedTransfers) CloneVT() *UnconfirmedTransfers {
+	if m == nil {
+		return (*UnconfirmedTransfers)(nil)
+	}
+	r := new(UnconfirmedTransfers)
+	r.TombstoneKey = protobuf_go_lite.CloneBytes(m.TombstoneKey)
+	r.Ids = protobuf_go_lite.CloneSlice(m.Ids)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *UnconfirmedTransfers) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -1004,6 +1084,9 @@ func (m *Session) CloneVT() *Session {
 	r.VersionGaps = protobuf_go_lite.CloneVTSlice(m.VersionGaps)
 	r.EpochGaps = protobuf_go_lite.CloneVTSlice(m.EpochGaps)
 	r.Freezes = protobuf_go_lite.CloneVTValue(m.Freezes)
+	r.PrunedCompletions = protobuf_go_lite.CloneSlice(m.PrunedCompletions)
+	r.PrunedCancellations = protobuf_go_lite.CloneSlice(m.PrunedCancellations)
+	r.LostCancellations = protobuf_go_lite.CloneSlice(m.LostCancellations)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1218,11 +1301,36 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 	if !protobuf_go_lite.EqualBytes(this.Tombstones, that.Tombstones) {
 		return false
 	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.UnconfirmedTransfers, that.UnconfirmedTransfers, func() *UnconfirmedTransfers { return &UnconfirmedTransfers{} }) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Snapshot) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Snapshot)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *UnconfirmedTransfers) EqualVT(that *UnconfirmedTransfers) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !protobuf_go_lite.EqualBytes(this.TombstoneKey, that.TombstoneKey) {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.Ids, that.Ids) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *UnconfirmedTransfers) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*UnconfirmedTransfers)
 	if !ok {
 		return false
 	}
@@ -1326,6 +1434,15 @@ func (this *Session) EqualVT(that *Session) bool {
 		return false
 	}
 	if this.CreatedClockMs != that.CreatedClockMs {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.PrunedCompletions, that.PrunedCompletions) {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.PrunedCancellations, that.PrunedCancellations) {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.LostCancellations, that.LostCancellations) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1657,6 +1774,20 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.UnconfirmedTransfers) > 0 {
+		for iNdEx := len(m.UnconfirmedTransfers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UnconfirmedTransfers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if len(m.Tombstones) > 0 {
 		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Tombstones)
 		i--
@@ -1715,6 +1846,51 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *UnconfirmedTransfers) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *UnconfirmedTransfers) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *UnconfirmedTransfers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Ids) > 0 {
+		for iNdEx := len(m.Ids) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Ids[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.Ids)*8))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.TombstoneKey) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.TombstoneKey)
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -1789,6 +1965,36 @@ func (m *Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.LostCancellations) > 0 {
+		for iNdEx := len(m.LostCancellations) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.LostCancellations[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.LostCancellations)*8))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd2
+	}
+	if len(m.PrunedCancellations) > 0 {
+		for iNdEx := len(m.PrunedCancellations) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.PrunedCancellations[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.PrunedCancellations)*8))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
+	}
+	if len(m.PrunedCompletions) > 0 {
+		for iNdEx := len(m.PrunedCompletions) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.PrunedCompletions[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.PrunedCompletions)*8))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.CreatedClockMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.CreatedClockMs))
@@ -2602,6 +2808,22 @@ func (m *Snapshot) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.IdleTimeoutMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.IdleLoweredClockMs)
 	n += protobuf_go_lite.SizeBytesNonEmpty(2, m.Tombstones)
+	for _, e := range m.UnconfirmedTransfers {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *UnconfirmedTransfers) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.TombstoneKey)
+	n += protobuf_go_lite.SizeFixed64Packed(1, m.Ids)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2675,6 +2897,9 @@ func (m *Session) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.MinTokenIssuedAt)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.MaxTokenIssuedAt)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.CreatedClockMs)
+	n += protobuf_go_lite.SizeFixed64Packed(2, m.PrunedCompletions)
+	n += protobuf_go_lite.SizeFixed64Packed(2, m.PrunedCancellations)
+	n += protobuf_go_lite.SizeFixed64Packed(2, m.LostCancellations)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2952,6 +3177,103 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 			m.Tombstones, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.Tombstones, dAtA, iNdEx)
 			if err != nil {
 				return err
+			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedTransfers", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.UnconfirmedTransfers = append(m.UnconfirmedTransfers, &UnconfirmedTransfers{})
+			if err := m.UnconfirmedTransfers[len(m.UnconfirmedTransfers)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *UnconfirmedTransfers) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: UnconfirmedTransfers: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: UnconfirmedTransfers: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TombstoneKey", wireType)
+			}
+			m.TombstoneKey, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.TombstoneKey, dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.Ids = append(m.Ids, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.Ids) == 0 {
+					m.Ids = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.Ids = append(m.Ids, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ids", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -3316,6 +3638,108 @@ func (m *Session) UnmarshalVT(dAtA []byte) error {
 			m.CreatedClockMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
+			}
+		case 40:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.PrunedCompletions = append(m.PrunedCompletions, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.PrunedCompletions) == 0 {
+					m.PrunedCompletions = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.PrunedCompletions = append(m.PrunedCompletions, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrunedCompletions", wireType)
+			}
+		case 41:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.PrunedCancellations = append(m.PrunedCancellations, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.PrunedCancellations) == 0 {
+					m.PrunedCancellations = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.PrunedCancellations = append(m.PrunedCancellations, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrunedCancellations", wireType)
+			}
+		case 42:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.LostCancellations = append(m.LostCancellations, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.LostCancellations) == 0 {
+					m.LostCancellations = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.LostCancellations = append(m.LostCancellations, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostCancellations", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -24,7 +24,7 @@ func (m *mutation) changeTransfers(command *PeerRequest, changes []*wire.Transfe
 	acceptsOffers, hasOffer := !command.RefusesOffers && command.Request.Id >= sender.MinOfferRequestId, false
 	for _, change := range changes {
 		transfer := index.findTransfer(change.Id)
-		if transfer == nil && change.Offer != nil && acceptsOffers {
+		if transfer == nil && change.Offer != nil && acceptsOffers && !m.restorePrunedTransfer(role, change) {
 			transfer, hasOffer = m.createTransfer(role, change), true
 			unfinishedCount, unfinishedSize = unfinishedCount+1, unfinishedSize+change.Offer.SizeVT()
 			m.enforceSenderLimits(transfer, unfinishedCount, unfinishedSize)
@@ -81,11 +81,17 @@ func (x *transferIndex) checkSavedRanges(changes []*wire.TransferChange) error {
 	return nil
 }
 
-func (m *mutation) createTransfer(sender wire.Role, change *wire.TransferChange) *wire.Transfer {
+// addRecord appends a record that has no state yet.
+func (m *mutation) addRecord(sender wire.Role, change *wire.TransferChange) *wire.Transfer {
 	transfer := &wire.Transfer{Id: change.Id, Sender: sender, File: change.Offer}
 	index := m.loadTransferIndex()
 	index.registerID(transfer)
 	m.session.Transfers, index.unfinished = append(m.session.Transfers, transfer), append(index.unfinished, transfer)
+	return transfer
+}
+
+func (m *mutation) createTransfer(sender wire.Role, change *wire.TransferChange) *wire.Transfer {
+	transfer := m.addRecord(sender, change)
 	m.setTransferState(transfer, wire.TransferState_TRANSFER_ACTIVE)
 	if m.format >= format3 {
 		m.recordTransferEvent(EventKind_TRANSFER_OFFERED, transfer)
@@ -183,18 +189,6 @@ func (m *mutation) setTransferState(transfer *wire.Transfer, state wire.Transfer
 	}
 	if state.IsTerminal() {
 		m.recordTransferEvent(EventKind_TRANSFER_FINISHED, transfer)
-	}
-}
-
-// pruneTransfers deletes the transfers that finished first, down to
-// MaxFinishedTransferCount and maxFinishedOfferSize.
-func (m *mutation) pruneTransfers() {
-	if len(m.session.Transfers) <= min(MaxFinishedTransferCount, maxFinishedOfferSize/maxOfferSize) {
-		return
-	}
-	index := m.loadTransferIndex()
-	for len(index.finished) > MaxFinishedTransferCount || index.finishedOfferSize > maxFinishedOfferSize {
-		m.session.Transfers = deleteNearStart(m.session.Transfers, index.takeOldestFinished())
 	}
 }
 

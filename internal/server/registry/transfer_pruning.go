@@ -1,0 +1,51 @@
+package registry
+
+import (
+	"slices"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// pruneTransfers deletes the transfers that finished first, down to MaxFinishedTransferCount and maxFinishedOfferSize.
+// The IDs that it keeps count toward the session's size, which the shard leader limits by refusing offers.
+func (m *mutation) pruneTransfers() {
+	if len(m.session.Transfers) <= min(MaxFinishedTransferCount, maxFinishedOfferSize/maxOfferSize) {
+		return
+	}
+	index := m.loadTransferIndex()
+	for len(index.finished) > MaxFinishedTransferCount || index.finishedOfferSize > maxFinishedOfferSize {
+		pruned := index.takeOldestFinished()
+		m.session.Transfers = deleteNearStart(m.session.Transfers, pruned)
+		switch {
+		case m.format < format4:
+		case pruned.State == wire.TransferState_TRANSFER_COMPLETED:
+			m.session.PrunedCompletions = insertSorted(m.session.PrunedCompletions, pruned.Id)
+		case pruned.State == wire.TransferState_TRANSFER_CANCELLED:
+			m.session.PrunedCancellations = insertSorted(m.session.PrunedCancellations, pruned.Id)
+		}
+	}
+}
+
+// restorePrunedTransfer reports whether offer repeats a pruned completion or cancellation,
+// and then records that outcome again. It records no event, because the outcome has had its own.
+func (m *mutation) restorePrunedTransfer(sender wire.Role, offer *wire.TransferChange) bool {
+	_, isCompleted := slices.BinarySearch(m.session.PrunedCompletions, offer.Id)
+	_, isCancelled := slices.BinarySearch(m.session.PrunedCancellations, offer.Id)
+	if m.format < format4 || !isCompleted && !isCancelled {
+		return false
+	}
+	transfer := m.addRecord(sender, offer)
+	if transfer.State = wire.TransferState_TRANSFER_CANCELLED; isCompleted {
+		transfer.State, transfer.Saved = wire.TransferState_TRANSFER_COMPLETED, transfer.File.ListChunks()
+	}
+	m.markChanged(&transfer.Version)
+	m.loadTransferIndex().markFinished(transfer)
+	return true
+}
+
+func insertSorted(ids []uint64, id uint64) []uint64 {
+	if index, isPresent := slices.BinarySearch(ids, id); !isPresent {
+		return slices.Insert(ids, index, id)
+	}
+	return ids
+}
