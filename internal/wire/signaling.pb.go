@@ -153,6 +153,8 @@ type ClientMessage struct {
 	QueuedMs []uint32 `protobuf:"varint,15,rep,packed,name=queued_ms,json=queuedMs,proto3" json:"queuedMs,omitempty"`
 	// With Hello.dates_start, once after the first pong: the socket's clock at which the instance started.
 	InstanceStartedAtMs *int64 `protobuf:"zigzag64,20,opt,name=instance_started_at_ms,json=instanceStartedAtMs,proto3,oneof" json:"instanceStartedAtMs,omitempty"`
+	// With a report of HEALTHY or PAUSED: the age of its evidence. The lease ends that much earlier.
+	EvidenceAgeMs uint32 `protobuf:"varint,12,opt,name=evidence_age_ms,json=evidenceAgeMs,proto3" json:"evidenceAgeMs,omitempty"`
 }
 
 func (x *ClientMessage) Reset() {
@@ -248,6 +250,13 @@ func (x *ClientMessage) GetQueuedMs() []uint32 {
 func (x *ClientMessage) GetInstanceStartedAtMs() int64 {
 	if x != nil && x.InstanceStartedAtMs != nil {
 		return *x.InstanceStartedAtMs
+	}
+	return 0
+}
+
+func (x *ClientMessage) GetEvidenceAgeMs() uint32 {
+	if x != nil {
+		return x.EvidenceAgeMs
 	}
 	return 0
 }
@@ -1568,6 +1577,7 @@ func (m *ClientMessage) CloneVT() *ClientMessage {
 	r.SentAtMs = m.SentAtMs
 	r.SocketClockMs = m.SocketClockMs
 	r.ReceivedRecordCount = m.ReceivedRecordCount
+	r.EvidenceAgeMs = m.EvidenceAgeMs
 	r.Hello = protobuf_go_lite.CloneVTValue(m.Hello)
 	r.Requests = protobuf_go_lite.CloneVTSlice(m.Requests)
 	r.Report = protobuf_go_lite.CloneVTValue(m.Report)
@@ -2255,6 +2265,9 @@ func (this *ClientMessage) EqualVT(that *ClientMessage) bool {
 		return false
 	}
 	if this.ReceivedRecordCount != that.ReceivedRecordCount {
+		return false
+	}
+	if this.EvidenceAgeMs != that.EvidenceAgeMs {
 		return false
 	}
 	if !protobuf_go_lite.EqualSlice(this.QueuedMs, that.QueuedMs) {
@@ -3226,6 +3239,11 @@ func (m *ClientMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.QueuedMs)
 		i--
 		dAtA[i] = 0x7a
+	}
+	if m.EvidenceAgeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EvidenceAgeMs))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.ReceivedRecordCount != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReceivedRecordCount))
@@ -5027,6 +5045,7 @@ func (m *ClientMessage) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.SocketClockMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReceivedRecordCount)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.EvidenceAgeMs)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.QueuedMs)
 	n += protobuf_go_lite.SizeZigzagPtr(2, m.InstanceStartedAtMs)
 	n += len(m.unknownFields)
@@ -5747,6 +5766,15 @@ func (m *ClientMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReceivedRecordCount = 0
 			m.ReceivedRecordCount, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvidenceAgeMs", wireType)
+			}
+			m.EvidenceAgeMs = 0
+			m.EvidenceAgeMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
