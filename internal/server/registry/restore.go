@@ -35,3 +35,8 @@ func (r *Registry) restoreChunk(chunk *RestoreChunk, timeMs uint64) Result {
 	r.restoration = &Restoration{Digest: chunk.Digest}
 	return r.markRollback(timeMs)
 }
+
+// GetRestoreProgress reports whether the shard has received any part of a backup, and whether it has received all of it.
+func (r *Registry) GetRestoreProgress() (hasBegun, isComplete bool) {
+	return r.restoration != nil, r.restoration != nil && len(r.restoration.Received) == 0
+}
