@@ -1,4 +1,4 @@
-# K11: stalls on long routes were noticed late (partly fixed)
+# K11: stalls on long routes were noticed late
 
 **Found by** a model that compared the documented limits with the promises.
 
@@ -13,9 +13,15 @@ s, losses of 0 and 5%, and large and small files then had one needless wait in a
 
 A full window brings acknowledgements only once in each round trip, so files keep the longer timeout from a round trip of 1.8 s.
 
-**Left.** The lease is unchanged, and no change was tried. Counting it from the evidence needs that time in each report. It
-would leave a field peer on a satellite link as little as 1 s for a late renewal, so reports would have to be more frequent
-too.
+**The lease.** A report of `healthy` or `paused` states the age of its oldest stream's evidence, and the leader counts the lease, and the 15 s until `degraded`,
+from that evidence. The field peer leaves video out of that age: it hears of a frame a round trip after the capture, which would cost a satellite call 1 s of each
+lease, and the expert's lease already bounds the picture. Evidence older than 400 ms advances the next report, so a lease still survives a lost one.
 
-**Test.** `TestFileStallOverTwoSatelliteHopsIsNoticedWithinTheDeadline` in `internal/harness/simulation`.
-`TestServerHealthEndsWithinALeaseOfTheLastPicture` is expected to fail.
+Two designs without a new field were rejected on reading. The report's `picture_shown_at_ms` is on the gateway's wall clock, so an offset between nodes would expire working
+calls, and it says nothing of files. An earlier `socket_clock_ms` would fall under the 0.5 s that a hop ignores, and would move the dates of freezes.
+
+**Cost.** Two or three bytes in each report and renewal. A peer or gateway of an earlier release states no age, and keeps the longer lease. A report's own transit is still
+not counted up to 0.5 s a hop.
+
+**Tests.** `TestFileStallOverTwoSatelliteHopsIsNoticedWithinTheDeadline`, `TestServerHealthEndsWithinALeaseOfTheLastEvidence` and
+`TestLeaseOfASatelliteCallSurvivesALostReport` in `internal/harness/simulation`.

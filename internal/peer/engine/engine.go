@@ -149,7 +149,7 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 		inherited:   inherited,
 	}
 	engine.freezes = freezes.NewMeter(now, config.ClockOriginMs, config.Instance.StartCount, state)
-	engine.channel.FillReport = engine.fillReport
+	engine.channel.FillReport, engine.channel.GetEvidenceAge = engine.fillReport, engine.getEvidenceAge
 	engine.signals = paths.NewExchange(engine.paths)
 	engine.channel.Start = channel.NewStartTime(now, config.ClockOriginMs, config.GetPossibleSleep)
 	engine.plane = dataplane.New(dataplane.Config{

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/status"
 	"github.com/galewright/galewright/internal/wire"
@@ -27,6 +28,12 @@ func (e *Engine) publishChanges() {
 	if report := e.publisher.TakeReport(e.authority.GetConfirmedEpoch(), e.freezes.HasOpenFreeze()); report != nil {
 		e.channel.SetReport(report)
 	}
+}
+
+// getEvidenceAge implements channel.Channel.GetEvidenceAge. The field peer learns of a frame a round trip
+// after its capture, so only the expert's lease counts from the video. The server's health needs both leases.
+func (e *Engine) getEvidenceAge(now time.Duration) time.Duration {
+	return e.monitor.GetEvidenceAge(now, e.config.Role == wire.Role_EXPERT)
 }
 
 func (e *Engine) deriveStatus() (wire.Status, wire.Reason) {

@@ -39,6 +39,8 @@ type Channel struct {
 	FetchNodeURLs func()
 	// FillReport, if set, completes each report when it is sent.
 	FillReport func(now time.Duration, report *wire.Report)
+	// GetEvidenceAge, if set, returns the age of the evidence for a report of HEALTHY or PAUSED.
+	GetEvidenceAge func(now time.Duration) time.Duration
 	// Start is required with Hello.DatesStart.
 	Start StartTime
 

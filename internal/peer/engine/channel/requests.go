@@ -172,12 +172,7 @@ func (c *Channel) sendDue(now time.Duration, hello *wire.Hello, signal *wire.Sig
 		}
 	}
 	if now >= c.nextReportAt {
-		message.Report, c.nextReportAt = c.report, now+wire.ReportInterval
-		message.SocketClockMs = c.getSocketClockMs(now)
-		if c.report != nil && c.FillReport != nil {
-			message.Report = c.report.CloneVT()
-			c.FillReport(now, message.Report)
-		}
+		c.attachReport(now, message)
 	}
 	if !c.socket.pongPending && (urgent || c.isPingDue(now)) {
 		c.socket.pingSentAt, c.socket.pongPending = now, true

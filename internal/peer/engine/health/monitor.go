@@ -161,6 +161,13 @@ func (m *Monitor) GetVerdict(now time.Duration) Verdict {
 	return verdict
 }
 
+// GetEvidenceAge returns for how long an expected stream has been silent. Video counts only if includesVideo.
+func (m *Monitor) GetEvidenceAge(now time.Duration, includesVideo bool) time.Duration {
+	selected := *m
+	selected.video.expected = m.video.expected && includesVideo
+	return now - selected.GetVerdict(now).EvidenceAt
+}
+
 func (v *Verdict) include(now time.Duration, s stream, reason wire.Reason) {
 	if !s.expected {
 		return

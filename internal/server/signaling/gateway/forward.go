@@ -106,6 +106,7 @@ func (s *Socket) forwardMessage(message *wire.ClientMessage, now time.Time) {
 // recordReport reports whether the report of message differs from the previous one.
 func (s *Socket) recordReport(message *wire.ClientMessage, now time.Time) (hasChanged bool) {
 	report := message.Report
+	s.evidenceAgeMs = message.EvidenceAgeMs
 	if s.pictureTimeMs = report.GetPictureShownAtMs(); report != nil {
 		report.PictureShownAtMs = 0
 	}
@@ -165,7 +166,7 @@ func (s *Socket) buildForward(now time.Time, requests []*pendingRequest) *nodewi
 	forward := &nodewire.Forward{
 		Socket: s.identity, KnownVersion: s.knownVersion, SilenceMs: nodewire.ToMilliseconds(now.Sub(s.heardAt)),
 		UnfinishedTransfers: s.unfinishedTransfers, ReportNumber: s.reportNumber, PictureTimeMs: s.pictureTimeMs,
-		InstanceAgeMs: s.getInstanceAgeMs(now),
+		InstanceAgeMs: s.getInstanceAgeMs(now), EvidenceAgeMs: s.evidenceAgeMs,
 	}
 	if s.report != nil {
 		forward.Report, forward.ReportAgeMs = s.report, nodewire.ToMilliseconds(now.Sub(s.reportedAt))

@@ -6,7 +6,7 @@ import (
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 )
 
-// Most messages repeat the peer's last report. The leader then gets only a renewal: five numbers instead of a forward.
+// Most messages repeat the peer's last report. The leader then gets only a renewal: six numbers instead of a forward.
 
 // canRenew reports whether the current leader knows the socket and accepts renewals.
 func (s *Socket) canRenew() bool { return s.attachment == nil && s.route.acceptsRenewals }
@@ -22,6 +22,7 @@ func (r *route) takeRenewals(shard int, now time.Time) *nodewire.Renewals {
 		Shard: uint32(shard), SocketIds: make([]uint64, 0, count),
 		KnownVersions: make([]uint64, 0, count), ReportNumbers: make([]uint32, 0, count),
 		PictureTimesMs: make([]int64, 0, count), ReportAgesMs: make([]uint32, 0, count),
+		EvidenceAgesMs: make([]uint32, 0, count),
 	}
 	for _, s := range r.renewing {
 		if s.conn != nil && s.canRenew() {
@@ -29,6 +30,7 @@ func (r *route) takeRenewals(shard int, now time.Time) *nodewire.Renewals {
 			renewals.KnownVersions = append(renewals.KnownVersions, s.knownVersion)
 			renewals.ReportNumbers = append(renewals.ReportNumbers, s.reportNumber)
 			renewals.PictureTimesMs = append(renewals.PictureTimesMs, s.pictureTimeMs)
+			renewals.EvidenceAgesMs = append(renewals.EvidenceAgesMs, s.evidenceAgeMs)
 			age := nodewire.IgnoreShortDelay(now.Sub(s.reportedAt))
 			renewals.ReportAgesMs = append(renewals.ReportAgesMs, nodewire.ToMilliseconds(age))
 		}

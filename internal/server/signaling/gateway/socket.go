@@ -46,6 +46,8 @@ type Socket struct {
 	pending    []*pendingRequest
 	report     *wire.Report
 	reportedAt time.Time
+	// evidenceAgeMs is the age of the evidence for report at reportedAt.
+	evidenceAgeMs uint32
 	// reportNumber counts the changes of report.
 	reportNumber uint32
 	// pictureTimeMs is the PictureShownAtMs that report arrived with.

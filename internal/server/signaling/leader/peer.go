@@ -32,6 +32,8 @@ type peer struct {
 	heardAt     time.Time
 	report      *wire.Report
 	reportedAt  time.Time
+	// evidenceAgeMs is the age of the evidence for report at reportedAt.
+	evidenceAgeMs uint32
 	// pictureShownAt is the newest picture that report knows of; zero if it has no date.
 	pictureShownAt time.Time
 	// reportNumber is that of report on socket.
@@ -217,6 +219,7 @@ func (s *session) recordForward(p *peer, socket socketAddress, forward *nodewire
 	if forward.Report != nil && forward.ReportNumber >= p.reportNumber {
 		p.report, p.reportedAt = forward.Report, receivedAt.Add(-nodewire.ToDuration(forward.ReportAgeMs))
 		p.reportNumber, p.pictureShownAt = forward.ReportNumber, s.convertPeerTime(forward.PictureTimeMs, p.reportedAt)
+		p.evidenceAgeMs = forward.EvidenceAgeMs
 	}
 }
 

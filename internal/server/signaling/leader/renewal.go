@@ -46,12 +46,15 @@ func (s *session) renewLease(socket socketAddress, renewals *nodewire.Renewals, 
 	if sender.heardAt = selectLater(sender.heardAt, sentAt); reportedAt.Before(sender.reportedAt) {
 		return true // A later renewal has overtaken this one.
 	}
-	sender.reportedAt, sender.pictureShownAt = reportedAt, time.Time{}
+	sender.reportedAt, sender.pictureShownAt, sender.evidenceAgeMs = reportedAt, time.Time{}, 0
+	if index < len(renewals.EvidenceAgesMs) {
+		sender.evidenceAgeMs = renewals.EvidenceAgesMs[index]
+	}
 	if index < len(renewals.PictureTimesMs) {
 		sender.pictureShownAt = s.convertPeerTime(renewals.PictureTimesMs[index], reportedAt)
 	}
 	if isCurrent && s.isWorking() {
-		s.healthyAt = selectEarlier(s.peers[0].reportedAt, s.peers[1].reportedAt)
+		s.healthyAt = s.getOlderLeaseStart()
 		s.picture.trackMovement(role, sender)
 		return true
 	}

@@ -3,13 +3,23 @@ package leader
 import (
 	"time"
 
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 	"github.com/galewright/galewright/internal/wire"
 )
+
+// getLeaseStart returns the time of the evidence for the peer's report.
+func (p *peer) getLeaseStart() time.Time {
+	return p.reportedAt.Add(-min(nodewire.ToDuration(p.evidenceAgeMs), wire.HealthLease))
+}
+
+func (s *session) getOlderLeaseStart() time.Time {
+	return selectEarlier(s.peers[0].getLeaseStart(), s.peers[1].getLeaseStart())
+}
 
 // getReport returns the report of role while its lease lasts, or nil.
 func (s *session) getReport(role wire.Role, now time.Time) *wire.Report {
 	peer := s.getPeer(role)
-	expiry := peer.reportedAt.Add(wire.HealthLease)
+	expiry := peer.getLeaseStart().Add(wire.HealthLease)
 	if peer.report == nil || !now.Before(expiry) {
 		return nil
 	}
@@ -73,7 +83,7 @@ func (s *session) computeStatus(now time.Time) (wire.Status, wire.Reason) {
 	}
 	status, reason := s.evaluateReports(now)
 	if isHealthyOrPaused(status) {
-		s.healthyAt = selectEarlier(s.peers[0].reportedAt, s.peers[1].reportedAt)
+		s.healthyAt = s.getOlderLeaseStart()
 		return status, reason
 	}
 	switch {

@@ -252,6 +252,7 @@ type Renewals struct {
 	ReportNumbers  []uint32 `protobuf:"varint,4,rep,packed,name=report_numbers,json=reportNumbers,proto3" json:"reportNumbers,omitempty"`
 	PictureTimesMs []int64  `protobuf:"varint,5,rep,packed,name=picture_times_ms,json=pictureTimesMs,proto3" json:"pictureTimesMs,omitempty"`
 	ReportAgesMs   []uint32 `protobuf:"varint,6,rep,packed,name=report_ages_ms,json=reportAgesMs,proto3" json:"reportAgesMs,omitempty"`
+	EvidenceAgesMs []uint32 `protobuf:"varint,7,rep,packed,name=evidence_ages_ms,json=evidenceAgesMs,proto3" json:"evidenceAgesMs,omitempty"`
 }
 
 func (x *Renewals) Reset() {
@@ -298,6 +299,13 @@ func (x *Renewals) GetPictureTimesMs() []int64 {
 func (x *Renewals) GetReportAgesMs() []uint32 {
 	if x != nil {
 		return x.ReportAgesMs
+	}
+	return nil
+}
+
+func (x *Renewals) GetEvidenceAgesMs() []uint32 {
+	if x != nil {
+		return x.EvidenceAgesMs
 	}
 	return nil
 }
@@ -503,6 +511,8 @@ type Forward struct {
 	Location *PeerLocation `protobuf:"bytes,15,opt,name=location,proto3" json:"location,omitempty"`
 	// Report.picture_shown_at_ms, which the gateway removes from report because it is no change of the status.
 	PictureTimeMs int64 `protobuf:"varint,16,opt,name=picture_time_ms,json=pictureTimeMs,proto3" json:"pictureTimeMs,omitempty"`
+	// ClientMessage.evidence_age_ms of report.
+	EvidenceAgeMs uint32 `protobuf:"varint,13,opt,name=evidence_age_ms,json=evidenceAgeMs,proto3" json:"evidenceAgeMs,omitempty"`
 	// The time since the instance started, once the peer has dated that.
 	InstanceAgeMs *int64 `protobuf:"varint,30,opt,name=instance_age_ms,json=instanceAgeMs,proto3,oneof" json:"instanceAgeMs,omitempty"`
 }
@@ -607,6 +617,13 @@ func (x *Forward) GetLocation() *PeerLocation {
 func (x *Forward) GetPictureTimeMs() int64 {
 	if x != nil {
 		return x.PictureTimeMs
+	}
+	return 0
+}
+
+func (x *Forward) GetEvidenceAgeMs() uint32 {
+	if x != nil {
+		return x.EvidenceAgeMs
 	}
 	return 0
 }
@@ -1971,6 +1988,7 @@ func (m *Renewals) CloneVT() *Renewals {
 	r.ReportNumbers = protobuf_go_lite.CloneSlice(m.ReportNumbers)
 	r.PictureTimesMs = protobuf_go_lite.CloneSlice(m.PictureTimesMs)
 	r.ReportAgesMs = protobuf_go_lite.CloneSlice(m.ReportAgesMs)
+	r.EvidenceAgesMs = protobuf_go_lite.CloneSlice(m.EvidenceAgesMs)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2042,6 +2060,7 @@ func (m *Forward) CloneVT() *Forward {
 	r.ClosedByPeer = m.ClosedByPeer
 	r.ReportNumber = m.ReportNumber
 	r.PictureTimeMs = m.PictureTimeMs
+	r.EvidenceAgeMs = m.EvidenceAgeMs
 	r.Socket = protobuf_go_lite.CloneVTValue(m.Socket)
 	r.Requests = protobuf_go_lite.CloneVTSlice(m.Requests)
 	r.Report = protobuf_go_lite.CloneVTValue(m.Report)
@@ -2610,6 +2629,9 @@ func (this *Renewals) EqualVT(that *Renewals) bool {
 	if !protobuf_go_lite.EqualSlice(this.ReportAgesMs, that.ReportAgesMs) {
 		return false
 	}
+	if !protobuf_go_lite.EqualSlice(this.EvidenceAgesMs, that.EvidenceAgesMs) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2746,6 +2768,9 @@ func (this *Forward) EqualVT(that *Forward) bool {
 		return false
 	}
 	if this.ReportNumber != that.ReportNumber {
+		return false
+	}
+	if this.EvidenceAgeMs != that.EvidenceAgeMs {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.Location, that.Location) {
@@ -3689,6 +3714,11 @@ func (m *Renewals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.EvidenceAgesMs) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.EvidenceAgesMs)
+		i--
+		dAtA[i] = 0x3a
+	}
 	if len(m.ReportAgesMs) > 0 {
 		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.ReportAgesMs)
 		i--
@@ -3951,6 +3981,11 @@ func (m *Forward) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x7a
+	}
+	if m.EvidenceAgeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EvidenceAgeMs))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.ReportNumber != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReportNumber))
@@ -5627,6 +5662,7 @@ func (m *Renewals) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintPacked(1, m.ReportNumbers)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.PictureTimesMs)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.ReportAgesMs)
+	n += protobuf_go_lite.SizeVarintPacked(1, m.EvidenceAgesMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5711,6 +5747,7 @@ func (m *Forward) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.UnfinishedTransfers)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.ClosedByPeer)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReportNumber)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.EvidenceAgeMs)
 	if m.Location != nil {
 		l = m.Location.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
@@ -6548,6 +6585,36 @@ func (m *Renewals) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReportAgesMs", wireType)
 			}
+		case 7:
+			if wireType == 0 {
+				var v uint32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.EvidenceAgesMs = append(m.EvidenceAgesMs, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.EvidenceAgesMs) == 0 {
+					m.EvidenceAgesMs = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.EvidenceAgesMs = append(m.EvidenceAgesMs, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvidenceAgesMs", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -7028,6 +7095,15 @@ func (m *Forward) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReportNumber = 0
 			m.ReportNumber, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvidenceAgeMs", wireType)
+			}
+			m.EvidenceAgeMs = 0
+			m.EvidenceAgeMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
