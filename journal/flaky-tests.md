@@ -75,3 +75,9 @@ A second model reviewed this change, because the release tests rely on the exit 
 failed check into exit 0. But the checks were too weak, with or without lag. A build in which no transfer ever completes
 passed, and so did one in which one session never rejoins, because health was judged at p10. The scenario now requires
 every first file to complete and every session to be healthy again; `TestCheckerCatchesMutationsInDemo` keeps both mutants.
+
+## Firefox's decoder without CPU
+
+"vp8 from chromium to firefox" failed in 9 of 12 runs when six browser tests shared nine cores, and in none of six runs of the suite on 32 cores. All 14
+logged errors were the receiver's own backlog rule: a frame had waited in the decoder for over a second, so it skipped to a keyframe. That is the right
+answer to a starved browser. The test still forbids the message, because a decoder that hangs at a change of size would give the same one.
