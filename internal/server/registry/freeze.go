@@ -142,6 +142,12 @@ func (m *mutation) recordReportedFreezes(report *wire.RecordFreezes) {
 func (m *mutation) recordReportedFreeze(freeze *wire.Freeze) {
 	log := m.session.Freezes
 	freeze.StartErrorMs = nil
+	if m.session.HasEnded() && freeze.Unfinished && freeze.GetEndedAtMs() > m.session.EndedAtMs {
+		// The expert has waited until it learned of the end.
+		if freeze.DurationMs = clampDuration(m.session.EndedAtMs - freeze.StartedAtMs); !m.session.isRecordable(freeze) {
+			return
+		}
+	}
 	isFirstPicture := freeze.DurationMs == 0 && !log.HasEarlierPicture
 	switch open := log.Open; {
 	case open == nil || freeze.GetEndedAtMs() <= open.StartedAtMs:
@@ -197,11 +203,15 @@ func markUnknownStart(freeze *wire.Freeze) {
 	freeze.IsApproximate = true
 }
 
+// isAnnounced reports whether the expert itself has dated the start of open.
+func isAnnounced(open *wire.Freeze) bool {
+	return open.StartErrorMs != nil && *open.StartErrorMs == 0 && open.Cause != wire.Reason_NO_REASON
+}
+
 // recordLostFreeze records open if an expert has announced it, but has had a picture at shownAtMs without reporting its end.
 func (m *mutation) recordLostFreeze(open *wire.Freeze, shownAtMs int64) {
 	isRecorded := m.session.Freezes.Latest.GetEndedAtMs()-open.StartedAtMs >= wire.MinFreezeDuration.Milliseconds()
-	isAnnounced := open.StartErrorMs != nil && *open.StartErrorMs == 0 && open.Cause != wire.Reason_NO_REASON
-	if isAnnounced && !isRecorded && shownAtMs-open.StartedAtMs > freezeDatingToleranceMs {
+	if isAnnounced(open) && !isRecorded && shownAtMs-open.StartedAtMs > freezeDatingToleranceMs {
 		lost := open.CloneVT()
 		lost.DurationMs, lost.EndedBy = clampDuration(shownAtMs-open.StartedAtMs), open.Source.GetUsualEnd()
 		lost.SpansRestart, lost.IsApproximate = false, true
@@ -226,6 +236,10 @@ func continueFreeze(freeze, open *wire.Freeze) {
 	hasMissedPictures := open.StartErrorMs != nil && missedMs >= wire.MinFreezeDuration.Milliseconds() &&
 		// Otherwise the leader's picture is the one that ended freeze.
 		freeze.GetEndedAtMs()-open.StartedAtMs > sameStartToleranceMs
+	// A late heartbeat leaves open whether pictures followed. The expert may have told the leader that none did.
+	if isAnnounced(open) && max(missedMs, -missedMs) < wire.MinFreezeDuration.Milliseconds() {
+		freeze.IsApproximate = freeze.IsApproximate && freeze.Unfinished
+	}
 	switch leadMs := freeze.StartedAtMs - open.StartedAtMs; {
 	case freeze.IsStartUnknown, hasMissedPictures:
 		freeze.StartedAtMs, freeze.DurationMs = open.StartedAtMs, clampDuration(freeze.GetEndedAtMs()-open.StartedAtMs)
