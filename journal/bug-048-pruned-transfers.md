@@ -16,9 +16,11 @@ The first version answered only completions, and an independent model tester saw
 are now answered too (`TestCancelledOfferIsNotRepeatedAfterTheRegistryHasPrunedIt`).
 
 **Cost.** Each write of the state grows by 8 bytes for each file of the session. After a first delivery, `send` reads each
-file once more. A sender with another store, or one that an earlier release wrote, still delivers a pruned file again.
+file once more.
 
 **Test.** `TestCompletedOfferIsNotRepeatedAfterTheRegistryHasPrunedIt`, `TestReceiverAcceptsANewOfferUnderAPrunedID`.
 
-**Still open.** The simulation's `TestOfferFromAnotherStoreDoesNotDuplicateAPrunedFile` is expected to fail. Its control,
-`TestOfferFromAnotherStoreDoesNotDuplicateARecordedFile`, passes. A fix needs the receiver or the registry to remember every completed ID; that was not attempted.
+**Another store.** A sender with another store, or of an earlier release, still delivered a pruned file again. Format 4 keeps the ID of each pruned
+completion and cancellation, and answers a repeated offer with that outcome, without a second webhook. A list at the receiver was rejected: it fails when
+the receiver changes its store too, and the registry would record a second transfer. The IDs cost 8 bytes each until the session is deleted, and count toward
+the shard's quota for offers. `TestOfferFromAnotherStoreDoesNotDuplicateAPrunedFile` and `TestRepeatedOfferKeepsAPrunedCompletionOrCancellation` show it.

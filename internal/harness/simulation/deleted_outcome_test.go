@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/signaling/leader"
 	"github.com/galewright/galewright/internal/wire"
@@ -75,7 +74,6 @@ func TestMissedCancellationHoldsAfterSessionDeletion(t *testing.T) {
 }
 
 func TestMissedCancellationHoldsAfterSessionDeletionWithAnUnconfirmedTransfer(t *testing.T) {
-	knownissue.ExpectFailure(t, cancelledFileMessage)
 	checkMissedCancellation(t, true)
 }
 
@@ -120,6 +118,5 @@ func TestOfferFromAnotherStoreDoesNotDuplicateARecordedFile(t *testing.T) {
 }
 
 func TestOfferFromAnotherStoreDoesNotDuplicateAPrunedFile(t *testing.T) {
-	knownissue.ExpectFailure(t, duplicateFileMessage)
 	checkRepeatedOffer(t, registry.MaxFinishedTransferCount)
 }

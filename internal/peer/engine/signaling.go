@@ -91,7 +91,7 @@ func (e *Engine) handleRefusal(refusal *wire.SocketError) {
 	case wire.ErrorCode_INSTANCE_REPLACED:
 		e.end(stopped, wire.Reason_REPLACED, refusal.Message)
 	case wire.ErrorCode_SESSION_NOT_FOUND:
-		e.plane.GetTransfers().SetOutcomesFinal(refusal.AreOutcomesFinal)
+		e.plane.GetTransfers().HandleDeletion(refusal)
 		e.handleSessionDeletion(refusal.Message)
 	case wire.ErrorCode_TOKEN_INVALID, wire.ErrorCode_VERSION_UNSUPPORTED:
 		// An instance that was accepted once keeps trying, through a key rotation or an upgrade.
@@ -108,6 +108,7 @@ func (e *Engine) handleUpdate(update *wire.Update) {
 	for _, peer := range update.Peers {
 		e.handlePeer(peer)
 	}
+	e.plane.GetTransfers().AddLostCancellations(update.LostCancellations)
 	hasGap := update.BaseVersion > e.channel.KnownVersion
 	if hasGap && (e.authority.GetGeneration() == 0 || update.EndReason != wire.Reason_NO_REASON) {
 		// The lost update may hold this instance's generation, without which it cannot

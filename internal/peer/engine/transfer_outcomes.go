@@ -57,6 +57,9 @@ func (e *Engine) endTransfers() {
 
 // handleSessionEnd follows each update of a session that has ended.
 func (e *Engine) handleSessionEnd(reason wire.Reason) {
+	if reason == wire.Reason_REGISTRY_ROLLED_BACK && e.lifecycle < confirming {
+		e.outcomes.confirmer.HandleRollback(e.state.PeerState)
+	}
 	if e.freezes.Flush(); !e.needsConfirmation() {
 		e.end(sessionEnded, reason, "")
 	} else if e.lifecycle < confirming {

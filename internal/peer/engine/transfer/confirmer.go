@@ -18,6 +18,8 @@ type Confirmer struct {
 	owed map[uint64]bool
 	// versions holds the version of the newest record of each transfer that has been awaited or owed.
 	versions map[uint64]uint64
+	// cancelled holds the outgoing transfers whose cancellation the registry may have lost.
+	cancelled []uint64
 }
 
 // NewConfirmer returns the Confirmer of the peer that has role and the store storeID.
@@ -45,6 +47,12 @@ func (c *Confirmer) HandleRecord(record *wire.Transfer, state *wire.PeerState) {
 	}
 }
 
+// HandleRollback makes the newest cancellations of state due, because the receiver may have missed them too.
+func (c *Confirmer) HandleRollback(state *wire.PeerState) {
+	ids := state.CancelledOutgoingTransfers
+	c.cancelled = ids[max(0, len(ids)-wire.MaxUnfinishedTransferCount):]
+}
+
 // BuildConfirmation returns the owed outcomes that manager has decided, or nil.
 func (c *Confirmer) BuildConfirmation(state *wire.PeerState, manager *Manager) *wire.ConfirmTransfers {
 	var completed, incomplete []uint64
@@ -60,18 +68,21 @@ func (c *Confirmer) BuildConfirmation(state *wire.PeerState, manager *Manager) *
 			incomplete = append(incomplete, id)
 		}
 	}
-	if completed == nil && incomplete == nil {
+	if completed == nil && incomplete == nil && len(c.cancelled) == 0 {
 		return nil
 	}
-	return &wire.ConfirmTransfers{StoreId: c.storeID, Completed: completed, Incomplete: incomplete}
+	return &wire.ConfirmTransfers{StoreId: c.storeID, Completed: completed, Incomplete: incomplete, Cancelled: c.cancelled}
 }
 
 // HandleReply takes a confirmation that has a final reply, or nil. A node that lacks the operation refuses it for good.
 func (c *Confirmer) HandleReply(answered *wire.ConfirmTransfers) {
+	if len(answered.GetCancelled()) > 0 {
+		c.cancelled = nil
+	}
 	for _, id := range slices.Concat(answered.GetCompleted(), answered.GetIncomplete()) {
 		delete(c.owed, id)
 	}
 }
 
 // IsPending reports whether a confirmation is owed or awaited.
-func (c *Confirmer) IsPending() bool { return len(c.owed)+len(c.awaited) > 0 }
+func (c *Confirmer) IsPending() bool { return len(c.owed)+len(c.awaited)+len(c.cancelled) > 0 }

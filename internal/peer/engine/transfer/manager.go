@@ -30,7 +30,9 @@ type Manager struct {
 	// isFinal is true once the session has ended and no confirmation is possible any more.
 	sessionEnded, isFinal  bool
 	isDiskTimeoutSuspended bool
-	areOutcomesFinal       bool
+	// deletion is set by HandleDeletion, and lostCancellations by AddLostCancellations.
+	deletion          *wire.SocketError
+	lostCancellations []uint64
 	// changed is true if an event since the last pass may have created work.
 	changed  bool
 	schedule schedule
@@ -160,9 +162,6 @@ func mayHoldFile(storeID string, record *wire.Transfer) bool {
 	return record.StoreId == "" || record.StoreId == storeID
 }
 
-// SetOutcomesFinal precedes EndSession. If areFinal, the registry has failed or cancelled each transfer that was last seen active.
-func (m *Manager) SetOutcomesFinal(areFinal bool) { m.areOutcomesFinal = areFinal }
-
 // EndSession ends the transfers that the registry has not ended, such as those
 // that it never knew. Stored files are then published or removed.
 // With awaitsReceiver, the transfers that another store can still confirm are left for a second call.
@@ -177,9 +176,8 @@ func (m *Manager) EndSession(awaitsReceiver bool) {
 		if transfer.isResolving {
 			m.reportProgress(transfer.id)
 		} else if !awaitsReceiver || transfer.record.GetUnconfirmedSince() == 0 {
-			// A verified transfer that was last seen active may have become finalizing since.
 			transfer.isResolving = transfer.isFinalizing() ||
-				!transfer.isTerminal() && !m.areOutcomesFinal && m.verified[transfer.id]
+				!transfer.isTerminal() && m.mayHaveFinalized(transfer.id)
 			m.failLocally(&transfer.state, sessionEndedFailure)
 		}
 	}

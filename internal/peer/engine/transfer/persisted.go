@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"math"
 	"slices"
 
 	"github.com/galewright/galewright/internal/wire"
@@ -20,8 +21,25 @@ func ListUnfinished(state *wire.PeerState) []uint64 {
 	return ids[max(0, len(ids)-2*wire.MaxUnfinishedTransferCount):]
 }
 
+// HandleDeletion takes the refusal SESSION_NOT_FOUND, and precedes ListFinalRecords.
+func (m *Manager) HandleDeletion(refusal *wire.SocketError) { m.deletion = refusal }
+
+// AddLostCancellations takes Update.LostCancellations, which only grows, and precedes ListFinalRecords.
+func (m *Manager) AddLostCancellations(ids []uint64) {
+	if len(ids) > len(m.lostCancellations) {
+		m.lostCancellations = ids
+	}
+}
+
+// mayHaveFinalized reports whether a transfer that was last seen active can have become finalizing since.
+func (m *Manager) mayHaveFinalized(id wire.TransferID) bool {
+	unconfirmed := m.deletion.GetUnconfirmedTransfers()
+	return m.verified[id] && !m.deletion.GetAreOutcomesFinal() &&
+		(len(unconfirmed) == 0 || slices.Contains(unconfirmed, uint64(id)))
+}
+
 // ListFinalRecords returns an outcome for each transfer of state that only a record can make known to a Manager.
-// It is for the end of a session, whose registry may have forgotten them. Any real record outranks these.
+// It is for the end of a session, whose registry may have forgotten them. Any real outcome outranks these.
 func (m *Manager) ListFinalRecords(state *wire.PeerState) (records []*wire.Transfer) {
 	for _, other := range state.OtherTransfers {
 		record := &wire.Transfer{
@@ -29,7 +47,11 @@ func (m *Manager) ListFinalRecords(state *wire.PeerState) (records []*wire.Trans
 			State: wire.TransferState_TRANSFER_FAILED, Failure: sessionEndedFailure, UnconfirmedSince: 1,
 		}
 		switch m.verified[wire.TransferID(other.Id)] = isMarkedVerified(other); {
-		case other.State == wire.TransferState_TRANSFER_ACTIVE && (m.areOutcomesFinal || !isMarkedVerified(other)):
+		case other.State == wire.TransferState_TRANSFER_ACTIVE && slices.Contains(m.lostCancellations, other.Id):
+			record.State, record.Failure, record.UnconfirmedSince = wire.TransferState_TRANSFER_CANCELLED, "", 0
+			// This outranks the active record that a running instance has from before the rollback.
+			record.Version = math.MaxUint64
+		case other.State == wire.TransferState_TRANSFER_ACTIVE && !m.mayHaveFinalized(wire.TransferID(other.Id)):
 			// The transfer never was finalizing, so it has failed or been cancelled.
 			record.UnconfirmedSince = 0
 		case other.State == wire.TransferState_TRANSFER_FINALIZING:
@@ -72,8 +94,19 @@ func isSuperseded(record *wire.Transfer, state *wire.PeerState) bool {
 	return mayDiffer && !slices.Contains(ListUnfinished(state), record.Id)
 }
 
+func wasLastSeenActive(state *wire.PeerState, id uint64) bool {
+	return slices.ContainsFunc(state.OtherTransfers, func(other *wire.Transfer) bool {
+		return other.Id == id && other.State == wire.TransferState_TRANSFER_ACTIVE
+	})
+}
+
 // ReconcileRecord returns the record that agrees with what this store has reported, or nil if that is unknown.
 func ReconcileRecord(record *wire.Transfer, state *wire.PeerState, role wire.Role) *wire.Transfer {
+	if record.State == wire.TransferState_TRANSFER_CANCELLED && record.UnconfirmedSince != 0 && wasLastSeenActive(state, record.Id) {
+		// A store publishes no file that it has not seen as finalizing, so the cancellation was in time.
+		record = record.CloneVT()
+		record.UnconfirmedSince = 0
+	}
 	if !isSuperseded(record, state) {
 		return record
 	}

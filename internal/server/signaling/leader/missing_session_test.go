@@ -34,5 +34,6 @@ func TestOutcomesAreFinalOnlyForADeletedSessionWithoutUnconfirmedTransfers(t *te
 		refusal = f.openSocket(field.sessionID, field.hello).socketError
 		require.Equal(t, wire.ErrorCode_SESSION_NOT_FOUND, refusal.GetCode())
 		require.Equal(t, !isFinalizing, refusal.AreOutcomesFinal)
+		require.Equal(t, isFinalizing, len(refusal.UnconfirmedTransfers) == 1)
 	}
 }
