@@ -7,13 +7,13 @@ its partial files. A browser does the same, and after 24 hours if its storage is
 
 **Cause.** A store has no token for another session, so it cannot ask whether that still exists, and judges by age.
 
-**Partial fix.** The directory store deletes nothing by age alone. It removes such files only when a write finds the disk full, and never a
-verified file, which no sender repeats.
+**Fix.** The directory store deletes a partial file only when its own receiver learns that the transfer or the session has ended. The lock that protected
+open files from other sessions is gone with the deletion. [The browser's store](bug-k03-browser-retention.md) has its own entry.
 
-**Cost.** The partial files of a receiver that never returns stay until the disk is full, and its verified files for good.
+**Failed attempt.** The first fix still deleted old unverified files when a write found the disk full, so as not to fail a running transfer for one that has
+probably ended. But a full disk is reported and can be cleared, whereas the source of the deleted chunks may be on a satellite link, or gone.
 
-**Still open.** On a full disk, and in a browser, the chunks are deleted as before, and the sender sends them again. Keeping them on a full
-disk would fail a running transfer for one that has probably ended.
+**Cost.** The partial files of a receiver that never returns stay until a user deletes them.
 
-**Tests.** `TestSavedChunksOutlastAnAbsenceOfEightDays`, `TestVerifiedFileIsNeverRemovedAsAbandoned`. The variant on a full disk is expected to
-fail. `TestOnlyAbandonedPartialFilesAreRemoved` required the deletion by age; it keeps its assertions, with a full disk as the trigger.
+**Tests.** `TestSavedChunksOutlastAnAbsenceOfEightDays`, its variant `OnAFullDisk`, and `TestVerifiedFileIsNeverRemovedAsAbandoned`.
+`TestOnlyAbandonedPartialFilesAreRemoved` required the deletion, and is replaced by `TestFullDiskRemovesNoPartialFileOfAnyAge`.

@@ -70,7 +70,7 @@ func (s *session) runAsOwner(operation func() error) error {
 	if err := s.checkOwner(); err != nil {
 		return err
 	}
-	err := s.reclaimSpace(operation())
+	err := operation()
 	return cmp.Or(s.checkOwner(), err)
 }
 
@@ -114,7 +114,7 @@ func (f *file) modifyFenced(epoch wire.Epoch, modify func() error) error {
 	}
 	err := f.checkWriter(epoch)
 	if err == nil {
-		err = f.session.reclaimSpace(modify())
+		err = modify()
 	}
 	return cmp.Or(err, f.partial.Unlock())
 }

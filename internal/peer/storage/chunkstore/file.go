@@ -20,8 +20,6 @@ type file struct {
 	id      wire.TransferID
 	info    *wire.FileInfo
 
-	releaseUsageLock func()
-
 	fence *fence
 	// writer and epoch equal those of fence until the handle is revoked.
 	writer uint64
@@ -141,7 +139,7 @@ func (f *file) storeChunk(index uint32, data []byte, digest [sha256.Size]byte) e
 
 func (f *file) Sync() (wire.Ranges, error) {
 	defer f.releasePartial()
-	err := f.session.reclaimSpace(f.syncChunks())
+	err := f.syncChunks()
 	if err = cmp.Or(f.checkWriter(f.epoch), err); err != nil {
 		return nil, err
 	}
@@ -214,7 +212,6 @@ func (f *file) verifyDigest(content io.ReaderAt) error {
 }
 
 func (f *file) Close() error {
-	defer f.releaseUsageLock()
 	if f.partial == nil {
 		return nil
 	}

@@ -16,7 +16,7 @@ import (
 // proves the publication, whatever the user has done with the file since. A pending record proves
 // nothing, but says where to look.
 
-// markVerified protects the file from removeAbandonedFiles. A full disk must not fail the verification.
+// markVerified records that no chunk will be sent again. A full disk must not fail the verification.
 func (f *file) markVerified() {
 	if record, err := f.session.files.OpenFile(f.session.getPendingRecordPath(f.id), os.O_RDWR|os.O_CREATE); err == nil {
 		_ = record.Close()

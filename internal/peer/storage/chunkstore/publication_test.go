@@ -181,7 +181,6 @@ func requireChunksAfterEightDays(t *testing.T, isDiskFull bool) {
 func TestSavedChunksOutlastAnAbsenceOfEightDays(t *testing.T) { requireChunksAfterEightDays(t, false) }
 
 func TestSavedChunksOutlastAnAbsenceOfEightDaysOnAFullDisk(t *testing.T) {
-	knownissue.ExpectFailure(t, "saved chunks of a live session were deleted")
 	requireChunksAfterEightDays(t, true)
 }
 

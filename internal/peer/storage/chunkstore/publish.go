@@ -36,7 +36,7 @@ func (f *file) Publish(epoch wire.Epoch) (string, error) {
 		err = f.commitLocation()
 	}
 	if err != nil {
-		return "", cmp.Or(f.session.checkOwner(), f.session.reclaimSpace(err))
+		return "", cmp.Or(f.session.checkOwner(), err)
 	}
 	return f.location, nil
 }

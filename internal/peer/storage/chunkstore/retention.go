@@ -1,13 +1,10 @@
 package chunkstore
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -20,20 +17,16 @@ const (
 	// endedRetention is how long the state of an ended session is kept. Until then, an
 	// application that restarts with a new token cannot create the session again.
 	endedRetention = 24 * time.Hour
-	// abandonedRetention is how long unverified files outlast the last use of their session on a full disk. It is
-	// seven times the registry's default idle timeout. If the session still exists, the files are sent again.
-	abandonedRetention = 7 * 24 * time.Hour
 )
 
-var errInUse = errors.New("chunkstore: another process is using the partial files")
-
 // MarkEnded also deletes the partial files of the session, and the expired data of others.
+// Age never deletes a partial file, because the other peer can keep a session alive for any time.
 func (s *session) MarkEnded() error {
 	if err := s.checkOwner(); err != nil {
 		return err
 	}
 	// This comes first, because a full disk has no room for the marker.
-	if err := removePartialFiles(s.files, s.instanceDirectory, false); err != nil {
+	if err := removePartialFiles(s.files, s.instanceDirectory); err != nil {
 		return err
 	}
 	metadataDirectory, sessionName := filepath.Split(filepath.Dir(s.instanceDirectory))
@@ -77,109 +70,14 @@ func (s *session) createMarker(path, storePrefix string) error {
 	return marker.Close()
 }
 
-// reclaimSpace removes abandoned files if operationErr is that of a full disk, and reports whether it is.
-// Age alone deletes nothing, because a sender can keep a session alive for any time.
-func reclaimSpace(files filesystem.FileSystem, metadataDirectory string, operationErr error) bool {
-	if !filesystem.IsDiskFull(operationErr) {
-		return false
-	}
-	_ = removeAbandonedData(files, metadataDirectory) // The repeated operation shows whether there is space.
-	return true
-}
-
-// reclaimSpace returns operationErr, whose operation the engine repeats.
-func (s *session) reclaimSpace(operationErr error) error {
-	reclaimSpace(s.files, filepath.Join(s.outputDirectory, metadataDirectoryName), operationErr)
-	return operationErr
-}
-
-func removeAbandonedData(files filesystem.FileSystem, metadataDirectory string) error {
-	entries, err := files.ReadDir(metadataDirectory)
+func removePartialFiles(files filesystem.FileSystem, instanceDirectory string) error {
+	entries, err := files.ReadDir(instanceDirectory)
 	for _, entry := range entries {
-		// Each takeover modifies the session's directory.
-		if entry.Name() != endedDirectoryName && !isRecentlyUsed(entry) {
-			err = errors.Join(err, removeAbandonedFiles(files, filepath.Join(metadataDirectory, entry.Name())))
+		if filepath.Ext(entry.Name()) == partialSuffix {
+			err = errors.Join(err, removeTransferFiles(files, filepath.Join(instanceDirectory, entry.Name())))
 		}
 	}
 	return err
-}
-
-func isRecentlyUsed(entry fs.DirEntry) bool {
-	status, err := entry.Info()
-	return err != nil || time.Since(status.ModTime()) <= abandonedRetention
-}
-
-// removeAbandonedFiles cannot affect a running instance: one that has a file
-// open holds the usage lock, and a new one renames the instance directory.
-func removeAbandonedFiles(files filesystem.FileSystem, sessionDirectory string) error {
-	instance, err := findInstance(files, sessionDirectory)
-	if err != nil {
-		return err
-	}
-	instanceDirectory := filepath.Join(sessionDirectory, instance.String())
-	entries, err := files.ReadDir(instanceDirectory)
-	if !slices.ContainsFunc(entries, isPartialFile) || slices.ContainsFunc(entries, isRecentlyUsed) {
-		return err
-	}
-	lock, err := acquireUsageLock(files, instanceDirectory, instance)
-	if errors.Is(err, errInUse) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer lock.Close()
-	return removePartialFiles(files, instanceDirectory, true)
-}
-
-func isPartialFile(entry fs.DirEntry) bool { return filepath.Ext(entry.Name()) == partialSuffix }
-
-// removePartialFiles can keep the verified files, which no sender sends again.
-func removePartialFiles(files filesystem.FileSystem, instanceDirectory string, keepsVerified bool) error {
-	entries, err := files.ReadDir(instanceDirectory)
-	for _, entry := range entries {
-		path := filepath.Join(instanceDirectory, entry.Name())
-		if isPartialFile(entry) && (!keepsVerified || !isVerified(files, path)) {
-			err = errors.Join(err, removeTransferFiles(files, path))
-		}
-	}
-	return err
-}
-
-// holdUsageLock protects the partial files from removeAbandonedFiles until releaseUsageLock.
-func (s *session) holdUsageLock() error {
-	s.usageMutex.Lock()
-	defer s.usageMutex.Unlock()
-	if s.usageLock == nil {
-		// Other errors are ignored: a full disk has no room for the lock, but its files must still open.
-		var err error
-		if s.usageLock, err = acquireUsageLock(s.files, s.instanceDirectory, s.identity); errors.Is(err, errInUse) {
-			return err
-		}
-	}
-	s.openFileCount++
-	return nil
-}
-
-func (s *session) releaseUsageLock() {
-	s.usageMutex.Lock()
-	defer s.usageMutex.Unlock()
-	if s.openFileCount--; s.openFileCount == 0 && s.usageLock != nil {
-		_ = s.usageLock.Close() // The file is empty, so nothing can be lost.
-		s.usageLock = nil
-	}
-}
-
-// acquireUsageLock uses one file for each instance, because a suspended predecessor keeps its lock.
-func acquireUsageLock(files filesystem.FileSystem, directory string, instance identity) (filesystem.File, error) {
-	path := filepath.Join(directory, fmt.Sprintf("%d.lock", instance.startCount))
-	lock, err := files.OpenFile(path, os.O_RDWR|os.O_CREATE)
-	if err != nil {
-		return nil, err
-	}
-	if locked, err := lock.TryLock(); !locked {
-		return nil, errors.Join(cmp.Or(err, errInUse), lock.Close())
-	}
-	return lock, nil
 }
 
 func removeExpiredSessions(files filesystem.FileSystem, metadataDirectory string) error {

@@ -72,7 +72,7 @@ func TestEndOfSessionRemovesPartialFiles(t *testing.T) {
 	require.Empty(t, listMetadata(t, directory, "v1-*/*/*.part"))
 }
 
-func TestOnlyAbandonedPartialFilesAreRemoved(t *testing.T) {
+func TestFullDiskRemovesNoPartialFileOfAnyAge(t *testing.T) {
 	const day = 24 * time.Hour
 	directory := t.TempDir()
 	countPartialsAfter := func(age time.Duration) int {
@@ -85,20 +85,20 @@ func TestOnlyAbandonedPartialFilesAreRemoved(t *testing.T) {
 	session := openSession(t, chunkstore.New(directory))
 	require.NoError(t, session.SaveState([]byte("muted")))
 	file, _ := openFile(t, session, 1)
-	writeAndSync(t, file, 1, 0)
+	saved := writeAndSync(t, file, 1, 0)
 
 	require.Equal(t, 1, countPartialsAfter(8*day), "the instance is running")
 	require.NoError(t, file.Close())
 	require.Equal(t, 1, countPartialsAfter(6*day))
-	require.Zero(t, countPartialsAfter(8*day))
+	require.Equal(t, 1, countPartialsAfter(1000*day))
 
 	returned := openSession(t, chunkstore.New(directory))
 	state, err := returned.LoadState()
 	require.NoError(t, err)
 	require.Equal(t, "muted", string(state))
 	file, durable := openFile(t, returned, 2)
-	require.Empty(t, durable)
-	writeAndSync(t, file, 2, 0, 1, 2, 3)
+	require.Equal(t, saved, durable)
+	writeAndSync(t, file, 2, 1, 2, 3)
 	publishAndCompare(t, file, 2)
 }
 

@@ -39,10 +39,6 @@ type session struct {
 
 	// stateMutex serializes SaveState.
 	stateMutex sync.Mutex
-	// usageMutex protects openFileCount and usageLock, which is held while a file is open. See retention.go.
-	usageMutex    sync.Mutex
-	usageLock     filesystem.File
-	openFileCount int
 	// fenceMutex protects fences and their epoch and writer. It is never held during I/O.
 	fenceMutex sync.Mutex
 	fences     map[wire.TransferID]*fence
@@ -105,10 +101,6 @@ func (s *session) OpenFile(epoch wire.Epoch, id wire.TransferID, info *wire.File
 	if err := f.becomeWriter(epoch); err != nil {
 		return nil, nil, err
 	}
-	if err := s.holdUsageLock(); err != nil {
-		return nil, nil, err
-	}
-	f.releaseUsageLock = sync.OnceFunc(s.releaseUsageLock)
 	if err := s.runAsOwner(f.loadFromDisk); err != nil {
 		_ = f.Close()
 		return nil, nil, err

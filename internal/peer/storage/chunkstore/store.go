@@ -8,7 +8,6 @@
 //	        TRANSFER_ID.pending         the relative path that a verified file is about to get; see location.go
 //	        TRANSFER_ID.name            the same record, once the file is published
 //	        TRANSFER_ID.copy            exists if the file is published by copying it to another device
-//	        START_COUNT.lock            locked while the instance has a file open
 //	DIRECTORY/.galewright/ended/        markers of ended sessions; see retention.go
 //
 // A new instance takes over by renaming the instance directory, which invalidates
@@ -71,11 +70,7 @@ func (s *Store) OpenSession(sessionID string, role wire.Role) (store.Session, er
 	// This precedes the takeover, which would keep the expired state of this session. A failure only leaves old data.
 	_ = removeExpiredSessions(s.files, filepath.Dir(directory))
 	for attemptCount := 1; ; attemptCount++ {
-		err := s.createSessionDirectory(directory)
-		if reclaimSpace(s.files, filepath.Dir(directory), err) {
-			err = s.createSessionDirectory(directory)
-		}
-		if err != nil {
+		if err := s.createSessionDirectory(directory); err != nil {
 			return nil, fmt.Errorf("chunkstore: create session %q: %w", sessionID, err)
 		}
 		instance, err := s.takeOverSession(directory)

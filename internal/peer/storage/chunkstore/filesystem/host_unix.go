@@ -11,9 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// IsDiskFull reports whether err says that the disk or a quota has no space.
-func IsDiskFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
-
 func (f hostFile) TryLock() (bool, error) {
 	err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB)
 	if errors.Is(err, unix.EWOULDBLOCK) {

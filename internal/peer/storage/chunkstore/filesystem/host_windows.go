@@ -11,11 +11,6 @@ import (
 // newLockRegion returns an offset beyond all data, because Windows locks are mandatory.
 func newLockRegion() *windows.Overlapped { return &windows.Overlapped{OffsetHigh: math.MaxInt32} }
 
-// IsDiskFull reports whether err says that the disk or a quota has no space.
-func IsDiskFull(err error) bool {
-	return errors.Is(err, windows.ERROR_DISK_FULL) || errors.Is(err, windows.ERROR_HANDLE_DISK_FULL)
-}
-
 func (f hostFile) TryLock() (bool, error) {
 	const flags = windows.LOCKFILE_EXCLUSIVE_LOCK | windows.LOCKFILE_FAIL_IMMEDIATELY
 	err := windows.LockFileEx(windows.Handle(f.Fd()), flags, 0, 1, 0, newLockRegion())
