@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"strings"
 	"time"
+
+	"github.com/galewright/galewright/client"
 )
 
 // requestTimeout exceeds the time in which a node answers or refuses a request.
@@ -21,8 +24,33 @@ type apiResponse struct{ Status, Token, Code, Message string }
 // checkSession precedes a first connection, because its token would create a session that has ended and been deleted.
 func (p *receiverPool) checkSession(ctx context.Context, sessionID string) error {
 	session, err := p.callAPI(ctx, http.MethodGet, sessionID, "")
+	if session.Code == "not_found" {
+		// A cluster that awaits a restore has no sessions, and accepts peers only once it has them.
+		if err := p.checkPeerListener(ctx); err != nil {
+			return fmt.Errorf("the session is missing, but the cluster accepts no peers and may await a restore: %w", err)
+		}
+		session, err = p.callAPI(ctx, http.MethodGet, sessionID, "")
+	}
 	if session.Status == "ended" || session.Code == "not_found" {
 		return errSessionNotFound
+	}
+	return err
+}
+
+// checkPeerListener succeeds if any node accepts a peer's socket.
+func (p *receiverPool) checkPeerListener(ctx context.Context) (err error) {
+	dialer := p.dialer
+	if dialer == nil {
+		dialer = client.NewWebSocketDialer(nil, nil)
+	}
+	for _, nodeURL := range p.urls {
+		dialContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		socket, dialErr := dialer.DialSocket(dialContext, nodeURL, netip.Addr{})
+		if cancel(); dialErr == nil {
+			_ = socket.Close() // Nothing was written.
+			return nil
+		}
+		err = errors.Join(err, dialErr)
 	}
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -160,4 +161,18 @@ func TestInterruptedReceiverStillConnectsAfterItsSessionIsDeleted(t *testing.T) 
 		entries, _ := os.ReadDir(directory)
 		return len(entries) > 0
 	})
+}
+
+// refusingDialer stands for the closed listeners of a cluster that awaits a restore.
+type refusingDialer struct{}
+
+func (refusingDialer) DialSocket(context.Context, string, netip.Addr) (client.Socket, error) {
+	return nil, syscall.ECONNREFUSED
+}
+
+func TestOfferIsRetriedWhileAnEmptyClusterAwaitsItsRestore(t *testing.T) {
+	f := startFixture(t, time.Minute, refusingDialer{})
+	err := f.pool.receiveFiles(t.Context(), sessionID, nil, false)
+	require.ErrorIs(t, err, syscall.ECONNREFUSED)
+	require.NotErrorIs(t, err, errSessionNotFound, "this error discards the offer")
 }
