@@ -23,3 +23,7 @@ take the call, even if the newer one has closed. Peers of bfc521f are still orde
 
 **Tests.** `TestLaterStartWinsInAnyOrderOfMessages`, `TestStartTimeOutlastsTheLeader`, `TestDelayedHelloOfADeadInstanceNeverWins`,
 `TestDeviceThatFindsTheNetworkLateDoesNotReplaceALaterOne`.
+
+**A lead that did not hold.** A model tester suspected that a replaced receiver without signaling keeps receiving and publishing files. The sender closes its paths, and
+it cannot get `finalizing` from the registry. `TestReplacedReceiverWithoutSignalingPublishesNoFile` passed without a change. It can still publish a file that was
+`finalizing` before the replacement, whose failure is unconfirmed for that reason.
