@@ -52,5 +52,6 @@ func (s *Session) Done() <-chan struct{} { return s.driver.Done() }
 func (s *Session) Leave() error { return s.driver.Leave() }
 
 // Close stops this instance without ending the session, so a later Connect resumes
-// it. It returns an error if a user's choice or an outgoing transfer is not stored.
+// it. It returns an error if a user's choice or an outgoing transfer is not stored,
+// or if the store has stopped responding.
 func (s *Session) Close() error { return s.driver.Close() }

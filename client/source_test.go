@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/client"
-	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/wire/token"
 )
 
@@ -209,7 +208,6 @@ func TestSourceOnAnUnmountedDiskIsAwaited(t *testing.T) {
 }
 
 func TestCloseDoesNotWaitForASourceThatBlocksAtCompletion(t *testing.T) {
-	knownissue.ExpectFailure(t, "Close waits for the blocked source")
 	sessionID, started := rand.Text(), make(chan struct{})
 	receiverConfig, senderConfig := newFileConfig(sessionID, token.RoleExpert), newFileConfig(sessionID, token.RoleField)
 	var isPublished atomic.Bool

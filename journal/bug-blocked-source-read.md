@@ -11,6 +11,8 @@ after every operation.
 **Fix.** A read stops counting toward the read-ahead after 2 s, or when its transfer stops, and fails its transfer after 10 minutes. The Go
 driver frees its slot after 1 s, and abandons it once the engine has stopped. A short timeout with a retry would never finish a slow source.
 
-**Still open.** The check of a source at completion has no timeout, and `Done` waits for it.
+The check of a source at completion blocked the outcome and `Close` in the same way. It hashes up to 2 GiB, so its timeout of 30 s counts from its last read.
+A change behind so long a block goes unreported. `Close` abandons the check after 1 s and reports nothing, so that the next instance can still find a change.
 
-**Tests.** `TestBlockedSourceHoldsBackNeitherOtherFilesNorDone`, `TestReadThatNeverReturnsFailsTheTransfer`.
+**Tests.** `TestBlockedSourceHoldsBackNeitherOtherFilesNorDone`, `TestReadThatNeverReturnsFailsTheTransfer`, `TestCloseDoesNotWaitForASourceThatBlocksAtCompletion`,
+`TestBlockedSourceDelaysTheOutcomeOnlyUntilTheTimeout`, `TestSlowSourceIsCheckedToItsEnd`, `TestCloseLeavesABlockedCheckToTheNextInstance`.

@@ -30,15 +30,19 @@ func (d *recordingDecoder) Decode(frame wire.Frame) error {
 	return nil
 }
 
-func connectExpert(t *testing.T) (*Session, *recordingDecoder) {
+func newExpertConfig(t *testing.T, decoder Decoder) Config {
 	keys, err := token.NewKeySet(token.Key{ID: "1", Secret: []byte(strings.Repeat("x", token.MinSecretBytes))})
 	require.NoError(t, err)
-	decoder := &recordingDecoder{}
-	session, err := Connect(t.Context(), Config{
+	return Config{
 		URLs: []string{"ws://127.0.0.1"}, Dialer: unreachableDialer{}, Store: chunkstore.New(t.TempDir()),
 		Token:   func(context.Context) (string, error) { return keys.Issue("a", "expert", time.Now(), time.Hour) },
 		Decoder: decoder,
-	})
+	}
+}
+
+func connectExpert(t *testing.T) (*Session, *recordingDecoder) {
+	decoder := &recordingDecoder{}
+	session, err := Connect(t.Context(), newExpertConfig(t, decoder))
 	require.NoError(t, err)
 	return session, decoder
 }

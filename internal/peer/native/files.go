@@ -54,7 +54,7 @@ func (s *Session) SendSource(source Source) (wire.TransferID, error) {
 		return 0, err
 	}
 	defer s.handleEvent(func(time.Duration) { s.engine.SetOfferHeld(id, false) })
-	return id, s.storage.writeState()
+	return id, s.storage.waitForState()
 }
 
 // WaitForTransferEvents returns when Events.TransferProgressed has received every report so far.
@@ -115,11 +115,13 @@ type wholeSource struct {
 	source io.ReaderAt
 	size   int64
 	digest []byte
+	// recordProgress follows each read of CheckDigest.
+	recordProgress func()
 }
 
 // newWholeSource takes ownership of source. It fails if source is no longer the offered file.
-func newWholeSource(source io.ReaderAt, offered *wire.OutgoingFile) (io.ReaderAt, error) {
-	whole := wholeSource{source, int64(offered.File.Size), offered.File.Digest}
+func newWholeSource(source io.ReaderAt, offered *wire.OutgoingFile, recordProgress func()) (io.ReaderAt, error) {
+	whole := wholeSource{source, int64(offered.File.Size), offered.File.Digest, recordProgress}
 	err := whole.checkGrowth()
 	if err == nil && getModificationTime(source) != offered.ModifiedAtNs {
 		err = whole.CheckDigest()
@@ -140,7 +142,7 @@ func (w wholeSource) checkGrowth() error {
 
 // CheckDigest implements transferio.DigestChecker. A write through a shared mapping can leave the modification time.
 func (w wholeSource) CheckDigest() error {
-	digest, err := computeDigest(w.source, w.size)
+	digest, err := computeDigest(observedReader{w.source, w.recordProgress}, w.size)
 	if errors.Is(err, io.EOF) || err == nil && !bytes.Equal(digest, w.digest) {
 		return transfer.ErrSourceChanged
 	}
@@ -155,6 +157,17 @@ func (w wholeSource) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func (w wholeSource) Close() error { return closeSource(w.source) }
+
+// observedReader calls afterRead when a read has returned.
+type observedReader struct {
+	source    io.ReaderAt
+	afterRead func()
+}
+
+func (r observedReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	defer r.afterRead()
+	return r.source.ReadAt(buffer, offset)
+}
 
 func closeSource(source io.ReaderAt) error {
 	if closer, isCloser := source.(io.Closer); isCloser {

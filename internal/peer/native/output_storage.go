@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,8 +20,6 @@ import (
 const (
 	// maxConcurrentOperations lets the fsyncs of small files overlap.
 	maxConcurrentOperations = 8
-	// blockedReadInterval separates the checks of whether a read that has not returned is still needed.
-	blockedReadInterval = time.Second
 	// stateRetryInterval is the pause before a failed write of the state is repeated.
 	stateRetryInterval = time.Second
 )
@@ -37,22 +34,30 @@ type storageOutput struct {
 	// Each class of operation has its own semaphore, so that a blocked disk stops no other.
 	readSemaphore, checkSemaphore, storeSemaphore chan struct{}
 
+	// sourceMonitors holds the *diskMonitor of each transfer that has an operation on its source.
+	sourceMonitors sync.Map
+	storeMonitor   diskMonitor
+	// pendingFileSize is the size of the files that the store is opening, verifying or publishing.
+	pendingFileSize  atomic.Int64
+	isStoreAbandoned atomic.Bool
+
 	// failure is the error of the last operation of failedTransfer. The session's mutex protects both.
 	failure        string
 	failedTransfer wire.TransferID
 
 	// unwritten is the newest state until it is stored.
 	unwritten atomic.Pointer[[]byte]
-	// writeMutex orders writes of the state and protects the fields below.
-	writeMutex sync.Mutex
-	retryTimer clock.Timer
-	closed     bool
-	closeErr   error
+	// writeSemaphore orders writes of the state and protects the fields below.
+	writeSemaphore chan struct{}
+	retryTimer     clock.Timer
+	closed         bool
+	closeErr       error
 }
 
 func (o *storageOutput) initialize(session *Session, stored store.Session) {
 	o.session, o.stored = session, stored
 	o.executor = transferio.NewExecutor(stored, o.openSource)
+	o.writeSemaphore = make(chan struct{}, 1)
 	o.readSemaphore = make(chan struct{}, maxConcurrentOperations)
 	o.checkSemaphore = make(chan struct{}, maxConcurrentOperations)
 	o.storeSemaphore = make(chan struct{}, maxConcurrentOperations)
@@ -73,7 +78,11 @@ func (o *storageOutput) openSource(id wire.TransferID) (io.ReaderAt, error) {
 	if err != nil || !outgoing.WholeSource {
 		return source, o.devices.checkMissing(outgoing.Source, err)
 	}
-	return newWholeSource(source, outgoing)
+	return newWholeSource(source, outgoing, func() {
+		if monitor, isMonitored := o.sourceMonitors.Load(id); isMonitored {
+			monitor.(*diskMonitor).recordProgress()
+		}
+	})
 }
 
 func (o *storageOutput) StartOperation(operation transfer.Operation) {
@@ -92,42 +101,6 @@ func (o *storageOutput) StartOperation(operation transfer.Operation) {
 	})
 }
 
-// executeOperation keeps a blocked source, such as a dead network share, from holding back other files or the session's end.
-func (o *storageOutput) executeOperation(operation transfer.Operation) transfer.Result {
-	semaphore := o.storeSemaphore
-	switch operation.Kind {
-	case transfer.ReadSource, transfer.CloseSource:
-		semaphore = o.readSemaphore
-	case transfer.CheckSource:
-		semaphore = o.checkSemaphore
-	}
-	semaphore <- struct{}{}
-	releaseSlot := sync.OnceFunc(func() { <-semaphore })
-	defer releaseSlot()
-	if operation.Kind != transfer.ReadSource {
-		return o.executor.Execute(operation)
-	}
-	// An abandoned read still writes to its chunks.
-	read, results := operation, make(chan transfer.Result, 1)
-	read.Chunks = slices.Clone(operation.Chunks)
-	go func() { results <- o.executor.Execute(read) }()
-	for isNeeded := true; isNeeded; {
-		select {
-		case result := <-results:
-			return result
-		case <-time.After(blockedReadInterval):
-			releaseSlot()
-			o.session.handleEvent(func(time.Duration) { isNeeded = o.session.engine.NeedsSourceReads() })
-		}
-	}
-	releaseSource := o.executor.AbandonSource(operation.Transfer)
-	go func() {
-		<-results
-		releaseSource()
-	}()
-	return transfer.Result{Operation: operation, Err: fmt.Errorf("a read of the source has not returned: %w", engine.ErrEnded)}
-}
-
 func (o *storageOutput) recordOutcomeLocked(result transfer.Result) {
 	if result.Err != nil {
 		o.failedTransfer, o.failure = result.Transfer, result.Err.Error()
@@ -139,7 +112,8 @@ func (o *storageOutput) recordOutcomeLocked(result transfer.Result) {
 
 func (o *storageOutput) SaveState(state []byte) {
 	o.unwritten.Store(&state)
-	o.operations.Go(o.writeStateInBackground)
+	// Close reports an abandoned write.
+	o.operations.Go(func() { _ = o.callStore(o.writeStateInBackground, o.shouldAbandonStore) })
 }
 
 func (o *storageOutput) writeStateInBackground() {
@@ -152,17 +126,17 @@ func (o *storageOutput) writeStateInBackground() {
 
 // flushState precedes each report of a transfer, so that no later instance omits or
 // contradicts it after a restore. A full disk must not hold back the report.
-func (o *storageOutput) flushState() { _ = o.writeState() }
+func (o *storageOutput) flushState() { _ = o.waitForState() }
 
 // writeState returns nil once the newest state is stored.
 func (o *storageOutput) writeState() error {
-	o.writeMutex.Lock()
-	defer o.writeMutex.Unlock()
+	o.writeSemaphore <- struct{}{}
+	defer func() { <-o.writeSemaphore }()
 	state := o.unwritten.Load()
 	if state == nil {
 		return nil
 	}
-	if o.closed {
+	if o.closed || o.isStoreAbandoned.Load() {
 		return engine.ErrEnded
 	}
 	o.stopRetryLocked()
@@ -182,19 +156,34 @@ func (o *storageOutput) stopRetryLocked() {
 
 func (o *storageOutput) close(sessionEnded bool) {
 	o.operations.Wait()
+	var releaseErr error
+	var release sync.WaitGroup
+	// An abandoned store is still released when it responds again.
+	release.Go(func() { releaseErr = o.releaseStore(sessionEnded) })
+	if o.closeErr = o.callStore(release.Wait, o.shouldAbandonStore); o.closeErr == nil {
+		o.closeErr = releaseErr
+	}
+}
+
+func (o *storageOutput) releaseStore(sessionEnded bool) error {
+	// This waits for abandoned operations.
+	for range maxConcurrentOperations {
+		o.storeSemaphore <- struct{}{}
+		defer func() { <-o.storeSemaphore }()
+	}
 	o.executor.Close()
 	writeErr := o.writeState()
 	if sessionEnded || errors.Is(writeErr, store.ErrReplaced) {
 		// No later instance continues from this state.
 		writeErr = nil
 	}
-	o.writeMutex.Lock()
-	defer o.writeMutex.Unlock()
+	o.writeSemaphore <- struct{}{}
+	defer func() { <-o.writeSemaphore }()
 	o.stopRetryLocked()
-	if sessionEnded {
+	if sessionEnded && !o.isStoreAbandoned.Load() {
 		// A failure only leaves the state on the disk.
 		_ = o.stored.MarkEnded()
 	}
 	o.closed = true
-	o.closeErr = errors.Join(writeErr, o.stored.Close())
+	return errors.Join(writeErr, o.stored.Close())
 }

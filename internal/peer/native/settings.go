@@ -58,5 +58,5 @@ func (s *Session) changeDurably(change func(now time.Duration) error) error {
 	if err != nil {
 		return err
 	}
-	return s.storage.writeState()
+	return s.storage.waitForState()
 }

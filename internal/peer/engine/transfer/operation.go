@@ -14,6 +14,9 @@ var (
 	ErrSourceChanged = errors.New("transfer: the source changed during the transfer")
 )
 
+// ErrInterrupted answers an operation on a source that a stopped instance leaves to the next one.
+var ErrInterrupted = errors.New("transfer: the instance stopped before the source responded")
+
 // OperationKind selects what an Operation does.
 type OperationKind uint8
 

@@ -167,7 +167,7 @@ func (s *Sender) handleNewEpoch() {
 func (s *Sender) handleResult(transfer *outgoing, result Result) {
 	transfer.readingSize = 0
 	if result.Kind == CheckSource {
-		transfer.isResolving, transfer.isOutdated = false, errors.Is(result.Err, ErrSourceChanged)
+		transfer.isResolving, transfer.isOutdated = errors.Is(result.Err, ErrInterrupted), errors.Is(result.Err, ErrSourceChanged)
 	} else if result.Err == nil {
 		s.buffer, s.nextPosition = transfer.claimChunks(s.buffer, result.Chunks), 0
 	}

@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// slowDiskTimePerByte extends DiskTimeout for the operations that process a whole file. It is 1 MB/s.
-	slowDiskTimePerByte = time.Microsecond
+	// SlowDiskTimePerByte extends DiskTimeout for the operations that process a whole file. It is 1 MB/s.
+	SlowDiskTimePerByte = time.Microsecond
 	// suspensionGap between two polls shows that the process, and so its operations, did not run.
 	suspensionGap = time.Minute
 )
@@ -44,7 +44,7 @@ func (m *Manager) failBlockedOperations() (hasFailed bool) {
 	storeTimeout := DiskTimeout
 	for _, transfer := range m.Receiver.transfers {
 		if transfer.operationPending && (transfer.stage == stageClosed || transfer.coversFile(transfer.durable)) {
-			storeTimeout += time.Duration(transfer.file.Size) * slowDiskTimePerByte
+			storeTimeout += time.Duration(transfer.file.Size) * SlowDiskTimePerByte
 		}
 	}
 	for _, transfer := range m.Receiver.transfers {
