@@ -21,6 +21,7 @@ file once more.
 **Test.** `TestCompletedOfferIsNotRepeatedAfterTheRegistryHasPrunedIt`, `TestReceiverAcceptsANewOfferUnderAPrunedID`.
 
 **Another store.** A sender with another store, or of an earlier release, still delivered a pruned file again. Format 4 keeps the ID of each pruned
-completion and cancellation, and answers a repeated offer with that outcome, without a second webhook. A list at the receiver was rejected: it fails when
+completion and cancellation, and answers a repeated offer with that outcome, without a second webhook. The ID suffices, because it is either random or a
+hash that includes the file's digest. A list at the receiver was rejected: it fails when
 the receiver changes its store too, and the registry would record a second transfer. The IDs cost 8 bytes each until the session is deleted, and count toward
 the shard's quota for offers. `TestOfferFromAnotherStoreDoesNotDuplicateAPrunedFile` and `TestRepeatedOfferKeepsAPrunedCompletionOrCancellation` show it.
