@@ -1,4 +1,4 @@
-# K7: a hung camera without a fingerprint is healthy in Go (open)
+# K7: a hung camera without a fingerprint is healthy in Go (partly fixed)
 
 **Found by** a model that compared the documented limits with the promises.
 
@@ -11,4 +11,22 @@
 21 bytes a frame, and the same scene with slight sensor noise in 19 to 27. A rule on sizes would call a working camera on a
 tripod frozen.
 
-**Test.** `TestHungCameraWithoutAFingerprintIsFrozen` in `internal/peer/engine/video` is expected to fail.
+Decoding does not help either. These are x264's decoded pictures of a still scene of 320 by 240 pixels, with ffmpeg's `noise=alls=2:allf=t` as the working sensor:
+
+| Rate control | Hung | Working |
+|---|---|---|
+| Fixed quantizer 28 | All equal | Equal for 2 s at a time, but each keyframe is new |
+| CRF 28 | They change within a keyframe interval, and each interval repeats | Each keyframe is new |
+| 300 kbit/s with a buffer limit | Nearly all new, for 20 s | Nearly all new |
+
+**No complete fix exists.** With a fixed quantizer and one keyframe, the hung and the working camera give the same bytes for 10 s. The session sees only those bytes and their
+times, so any rule gives both the same status. `TestHungAndWorkingCamerasCanEncodeToEqualBytes` keeps that evidence.
+
+**Partial fix.** A keyframe is quantized afresh, so noise changes some of its coefficients. Two consecutive H.264 keyframes with equal slice data now begin a repetition,
+which lasts until a different keyframe or a frame larger than any between the two. A flat scene, under a quarter of a bit for each pixel, is exempt. So is a looped recording,
+in which most frames exceed 1/128 of the keyframe. VP8 is left out, because libvpx spent 1/18 of a keyframe on each frame of a hung camera.
+
+**Cost.** One copy of the newest keyframe. A noiseless still source, such as a forwarded screen, now needs `StillContent`, as it does with a fingerprint.
+
+**Tests.** `TestEqualKeyframesRevealAHungCamera`, `TestWorkingCameraOnAStillSceneIsNotFrozen` and `TestLoopedRecordingWithOneKeyframeIsNotFrozen` in
+`internal/peer/engine/video`. `TestHungCameraWithoutAFingerprintIsFrozen`, whose stream has no keyframes, is still expected to fail.

@@ -90,9 +90,13 @@ func hasBidirectionalSlice(accessUnit []byte) bool {
 // is not used, because it refuses a picture with more than 50 slices.
 func findUnit(accessUnit []byte, unitType h264.NALUType) []byte {
 	for unit := range bytes.SplitSeq(accessUnit, []byte(annexBStartCode)) {
-		if len(unit) > 0 && h264.NALUType(unit[0]&unitTypeMask) == unitType {
+		if hasType(unit, unitType) {
 			return unit
 		}
 	}
 	return nil
+}
+
+func hasType(unit []byte, unitType h264.NALUType) bool {
+	return len(unit) > 0 && h264.NALUType(unit[0]&unitTypeMask) == unitType
 }

@@ -22,7 +22,7 @@ func (s *Session) ForwardFrame(age time.Duration, frame wire.Frame) (isUsed bool
 			s.engine.DiscardForwardedFrames()
 			return
 		}
-		frame.CapturedAt = computeCaptureTime(now, age)
+		frame.CapturedAt, frame.Repeated = computeCaptureTime(now, age), s.media.repetitions.AddFrame(frame)
 		if isUsed = s.engine.ForwardFrame(now, frame); isUsed {
 			s.setFrameRefusalLocked("")
 			s.media.updateResolution(frame)

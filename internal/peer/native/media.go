@@ -10,7 +10,8 @@ import (
 
 // mediaState is protected by the session's mutex.
 type mediaState struct {
-	resolution bitstream.Resolution
+	resolution  bitstream.Resolution
+	repetitions bitstream.RepetitionDetector
 	// refusal explains why a frame was refused. Later frames refer to that one, so only a keyframe clears it.
 	refusal string
 	audio   audioQueue
@@ -55,6 +56,7 @@ func (s *Session) SendFrame(frame wire.Frame) (sent bool) {
 			s.setFrameRefusalLocked(err.Error())
 			return
 		}
+		frame.Repeated = s.media.repetitions.AddFrame(frame)
 		if sent = (frame.Keyframe || s.media.refusal == "") && s.engine.HandleEncodedFrame(now, frame); sent {
 			s.setFrameRefusalLocked("")
 			s.media.updateResolution(frame)

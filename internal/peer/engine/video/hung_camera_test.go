@@ -1,12 +1,18 @@
 package video_test
 
 import (
+	"bytes"
+	"fmt"
+	"os/exec"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/harness/knownissue"
+	"github.com/galewright/galewright/internal/peer/bitstream"
 	"github.com/galewright/galewright/internal/peer/engine/video"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -30,6 +36,75 @@ func TestCameraThatCyclesThroughOldBuffersIsFrozen(t *testing.T) {
 		require.Equal(t, wire.Reason_CAPTURE_FROZEN, fault, "%d buffers", bufferCount)
 		require.True(t, isRepeated, "%d buffers", bufferCount)
 	}
+}
+
+const encodedFrameCount, keyframeInterval = 200, 20
+
+// encodeCamera returns 10 s of x264's frames of one detailed picture after filter, an ffmpeg filter graph.
+func encodeCamera(t *testing.T, filter, options string) (frames []wire.Frame) {
+	if _, err := exec.LookPath("ffmpeg"); err != nil {
+		t.Skip("ffmpeg is not installed")
+	}
+	arguments := fmt.Sprintf("-v error -f lavfi -i mandelbrot=s=320x240:r=20,trim=end_frame=1,loop=-1:1,setpts=N/20/TB "+
+		"-vf format=yuv420p,%s -frames:v %d -threads 1 -c:v libx264 -tune zerolatency -aud 1 -g %d %s -f h264 -",
+		filter, encodedFrameCount, keyframeInterval, options)
+	stream, err := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(arguments)...).Output()
+	require.NoError(t, err)
+	for _, unit := range bytes.Split(stream, []byte{0, 0, 0, 1, 9})[1:] {
+		header := wire.FrameHeader{Codec: wire.CodecH264, Keyframe: bytes.Contains(unit, []byte{0, 0, 1, 0x65})}
+		frames = append(frames, wire.Frame{FrameHeader: header, Payload: unit[1:]})
+	}
+	require.Len(t, frames, encodedFrameCount)
+	return frames
+}
+
+// listFaults returns the source's fault after each of frames, which have no fingerprint.
+func listFaults(frames []wire.Frame, isStillContent bool) (faults []wire.Reason) {
+	var detector bitstream.RepetitionDetector
+	source := video.NewSource(20)
+	source.SetStillContent(isStillContent)
+	for index, frame := range frames {
+		now := time.Hour + time.Duration(index)*50*time.Millisecond
+		frame.CapturedAt, frame.Repeated = now, detector.AddFrame(frame)
+		source.RecordCapture(now, now, 0)
+		source.RecordEncodedFrame(now, frame)
+		faults = append(faults, source.FindFault(now))
+	}
+	return faults
+}
+
+const sensorNoise = "noise=alls=2:allf=t"
+
+func TestEqualKeyframesRevealAHungCamera(t *testing.T) {
+	for _, options := range []string{
+		"-qp 28 -preset ultrafast", "-qp 24 -preset veryfast", "-qp 28 -preset ultrafast -slices 4",
+	} {
+		frames := encodeCamera(t, sensorNoise+":enable='not(between(n,30,149))'", options)
+		faults := listFaults(frames, false)
+		require.NotContains(t, faults[:30], wire.Reason_CAPTURE_FROZEN, options)
+		require.NotContains(t, faults[4*keyframeInterval:150], wire.Reason_NO_REASON, options)
+		require.NotContains(t, faults[8*keyframeInterval:], wire.Reason_CAPTURE_FROZEN, options)
+		require.NotContains(t, listFaults(frames, true), wire.Reason_CAPTURE_FROZEN, options)
+	}
+}
+
+func TestWorkingCameraOnAStillSceneIsNotFrozen(t *testing.T) {
+	for _, filter := range []string{sensorNoise, "drawbox=c=gray:t=fill," + sensorNoise} {
+		for _, options := range []string{"-qp 28 -preset ultrafast", "-qp 40 -preset ultrafast", "-crf 28 -preset veryfast"} {
+			require.NotContains(t, listFaults(encodeCamera(t, filter, options), false), wire.Reason_CAPTURE_FROZEN, "%s %s", filter, options)
+		}
+	}
+}
+
+func TestLoopedRecordingWithOneKeyframeIsNotFrozen(t *testing.T) {
+	frames := encodeCamera(t, "scroll=h=0.01", "-qp 28 -preset ultrafast")
+	require.NotContains(t, listFaults(slices.Repeat(frames[:keyframeInterval], 5), false), wire.Reason_CAPTURE_FROZEN)
+}
+
+// This is why no rule on predicted frames can pass both TestHungCameraWithoutAFingerprintIsFrozen and a working camera.
+func TestHungAndWorkingCamerasCanEncodeToEqualBytes(t *testing.T) {
+	const options = "-qp 36 -preset ultrafast -g 250"
+	require.Equal(t, encodeCamera(t, "null", options), encodeCamera(t, sensorNoise+":enable='gt(n,0)'", options))
 }
 
 func TestHungCameraWithoutAFingerprintIsFrozen(t *testing.T) {

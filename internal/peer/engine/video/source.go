@@ -112,12 +112,14 @@ func (s *Source) RecordSkippedFrame(now time.Duration) {
 }
 
 // RecordEncodedFrame records an encoder's output, and reports whether it repeats an earlier picture.
+// frame.Repeated is true if the driver has found that in the bitstream. A fingerprint overrides it.
 func (s *Source) RecordEncodedFrame(now time.Duration, frame wire.Frame) (isRepeated bool) {
 	if s.fingerprint == 0 {
-		if hash := maphash.Bytes(payloadSeed, frame.Payload); hash != s.payloadHash || isFiller(frame.Payload) {
-			s.payloadHash = hash
+		hash := maphash.Bytes(payloadSeed, frame.Payload)
+		if !frame.Repeated && (hash != s.payloadHash || isFiller(frame.Payload)) {
 			s.addPicture(now, frame.CapturedAt)
 		}
+		s.payloadHash = hash
 	}
 	s.outputAt = now
 	s.countNewPicture(now)
