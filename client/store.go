@@ -26,6 +26,9 @@ type Store interface {
 }
 
 // StoreSession is one instance's access to a store. It is safe for concurrent use.
+//
+// It may also have a method IsReplaced() bool, which reports whether a newer instance has opened the session.
+// That is called 20 times a second, and stops this instance's media even while no signaling node can.
 type StoreSession interface {
 	// GetIdentity returns a random ID that lasts as long as the stored data, and this instance's start count.
 	GetIdentity() (storeID string, startCount uint64)

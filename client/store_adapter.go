@@ -16,6 +16,8 @@ func (s importedStore) OpenSession(sessionID string, role wire.Role) (store.Sess
 
 type importedSession struct{ StoreSession }
 
+func (s importedSession) IsReplaced() bool { return store.IsReplaced(s.StoreSession) }
+
 func (s importedSession) OpenFile(
 	epoch wire.Epoch, id wire.TransferID, info *wire.FileInfo,
 ) (store.File, wire.Ranges, error) {
@@ -53,6 +55,8 @@ func (s exportedStore) OpenSession(sessionID string, role Role) (StoreSession, e
 }
 
 type exportedSession struct{ store.Session }
+
+func (s exportedSession) IsReplaced() bool { return store.IsReplaced(s.Session) }
 
 func (s exportedSession) OpenFile(epoch Epoch, id TransferID, info *FileInfo) (StoreFile, ChunkRanges, error) {
 	file, durable, err := s.Session.OpenFile(wire.Epoch(epoch), wire.TransferID(id), importFileInfo(info))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -42,4 +43,43 @@ func TestPictureTakenDuringPauseIsNeverSent(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPictureTakenDuringTheExpertsPauseIsNotShownAfterIt(t *testing.T) {
+	for _, delay := range []time.Duration{40 * time.Millisecond, 300 * time.Millisecond} {
+		for _, pauseDuration := range []time.Duration{200 * time.Millisecond, 700 * time.Millisecond, 1500 * time.Millisecond} {
+			for _, loss := range []float64{0, 1} {
+				runConfiguredSession(t, newSessionConfig(delay, 5*time.Millisecond), func(sim *simulator, s *session) {
+					s.field.encodeDelay = 100 * time.Millisecond
+					sim.RunFor(3 * joinDuration)
+					expert, pause := s.expert.getNewestInstance(), choiceKey{setting: wire.Setting_PAUSE_VIDEO}
+					undo := s.field.impairLinks(downlinkOnly, impairment{Traffic: allTraffic, Loss: loss})
+					expert.applyAction(pause, true)
+					pausedAt := sim.Now()
+					sim.runFault(pauseDuration, undo)
+					resumedAt := sim.Now()
+					expert.applyAction(pause, false)
+					sim.RunFor(3 * time.Second)
+					for _, picture := range s.pictures {
+						assert.False(t, picture.takenAt > pausedAt && picture.takenAt < resumedAt,
+							"taken at %v, in a pause of %v with delay %v and loss %v", picture.takenAt, pauseDuration, delay, loss)
+					}
+					assert.Greater(t, s.pictures[len(s.pictures)-1].takenAt, resumedAt)
+				})
+			}
+		}
+	}
+}
+
+func TestPauseOnAnotherDeviceStopsTheFirstWithoutARegistry(t *testing.T) {
+	knownissue.ExpectFailure(t, "the first device still sends")
+	runOnTwoDevices(func(sim *simulator, s *session, _ func(int)) {
+		s.field.setMutedAndPaused(false)
+		crashCluster(sim, nil)
+		s.field.changeDevice()
+		s.field.setMutedAndPaused(true)
+		pausedAt := sim.Now()
+		sim.RunFor(3 * time.Second)
+		assert.Less(t, s.pictures[len(s.pictures)-1].takenAt, pausedAt, "the first device still sends")
+	})
 }

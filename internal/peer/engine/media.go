@@ -170,14 +170,15 @@ func (e *Engine) LeavesMessagesToNextInstance() bool {
 
 // deliverMedia passes on what the users' choices allow.
 func (e *Engine) deliverMedia(work dataplane.Output) {
-	if e.config.Role == wire.Role_EXPERT && e.intents.IsVideoEnabled() {
-		for _, frame := range work.Frames {
+	for _, frame := range work.Frames {
+		if e.config.Role == wire.Role_EXPERT && e.intents.IsVideoEnabled() &&
+			e.sink.AdmitFrame(e.now, e.control.PeekAge(e.now, frame.Frame.CapturedAt), frame.Frame.Keyframe) {
 			e.sink.RecordReceivedFrame(e.now)
 			e.output.DecodeFrame(frame.Path, frame.Frame)
+		} else {
+			// The decoder lacks the reference of later frames, as when a keyframe overtakes the resume that precedes it.
+			e.plane.RestartVideo(e.now)
 		}
-	} else if len(work.Frames) > 0 {
-		// A keyframe can overtake the resume that precedes it. The decoder then lacks the reference of later frames.
-		e.plane.RestartVideo(e.now)
 	}
 	e.deliverAudio(work)
 	for _, message := range work.Messages {

@@ -52,6 +52,7 @@ func (e *Engine) applyIntents() {
 		e.sink.DiscardEvidence()
 		e.plane.RestartVideo(e.now)
 	}
+	e.sink.SetPaused(e.now, local.VideoPaused)
 	if e.localAudio.SetMuted(e.now, local.Muted); local.Muted || remote.GetLeft() {
 		e.plane.DiscardAudio()
 	}

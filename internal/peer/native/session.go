@@ -118,6 +118,9 @@ func (s *Session) start(startedAt time.Duration, peerToken string, stored store.
 	s.timer = s.config.Clock.AfterFunc(0, func() {
 		s.handleEvent(func(time.Duration) { s.timerDeadline = clock.Never })
 	})
+	if checker, canCheck := stored.(store.ReplacementChecker); canCheck {
+		go s.watchReplacement(checker)
+	}
 	return nil
 }
 

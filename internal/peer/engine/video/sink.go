@@ -14,6 +14,9 @@ const keyframeRetryTimeout = 3 * time.Second
 // slowLinkTimeout is the longest gap between frames that a slow link explains: one small keyframe at 24 kbit/s.
 const slowLinkTimeout = 6 * time.Second
 
+// ageTolerance covers the drift allowance of an age's bound, and the resolution of a browser's clock.
+const ageTolerance = 5 * time.Millisecond
+
 // Sink watches the expert's decoder and the age of its frames.
 type Sink struct {
 	cadence health.Cadence
@@ -28,6 +31,9 @@ type Sink struct {
 	// undecodedSince is the arrival of the oldest frame since the last decoded one, or 0.
 	undecodedSince, receivedAt time.Duration
 	isPlayerStalled            bool
+	// isPaused is the expert's own choice. resumedAt is when that ended, until a keyframe from after it arrives.
+	isPaused  bool
+	resumedAt time.Duration
 }
 
 // DecodedFrame is a frame whose picture the decoder has produced.
@@ -36,6 +42,25 @@ type DecodedFrame struct {
 	wire.FrameHeader
 	// Age is an upper bound, or clock.Never.
 	Age time.Duration
+}
+
+// SetPaused states whether the expert's own choice forbids video at now.
+func (s *Sink) SetPaused(now time.Duration, isPaused bool) {
+	if s.isPaused && !isPaused {
+		s.resumedAt = now
+	}
+	s.isPaused = isPaused
+}
+
+// AdmitFrame returns false for a frame that may have been captured before the expert's resume, by a field peer that
+// had not learned of the pause. age exceeds the true age by no more than the resume takes to reach that peer,
+// so the frames that answer the resume are admitted.
+func (s *Sink) AdmitFrame(now, age time.Duration, isKeyframe bool) bool {
+	if s.resumedAt != 0 && (!isKeyframe || age > now-s.resumedAt+ageTolerance) {
+		return false
+	}
+	s.resumedAt = 0
+	return true
 }
 
 // RecordReceivedFrame records a frame that goes to the decoder.
