@@ -16,3 +16,7 @@ that expired before the first record.
 
 **Test.** `TestSpeechOfARestartedSpeakerWaitsForItsRejoin` and `TestSpeechThatExpiresBeforeARejoinIsReported` in
 `internal/harness/simulation`.
+
+**Regression.** An independent model tester found that a returning listener was played the 15 s that a restarted speaker had said alone. Only a grant discarded
+speech, and the speaker had none yet. The registration of the listener's new instance now does that too.
+`TestReturningListenerDoesNotHearWhatARestartedSpeakerSaidAlone` shows it. A speaker that reaches no node until after the listener's return cannot tell when that was, and still sends all.

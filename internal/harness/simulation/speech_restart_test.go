@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 func TestSpeechWaitsForTheFeaturesOfARestartedListener(t *testing.T) {
@@ -26,4 +27,24 @@ func TestSpeechWaitsForTheFeaturesOfARestartedListener(t *testing.T) {
 	spoken = slices.DeleteFunc(spoken, isEarlier)
 	assert.NotEmpty(t, spoken)
 	assert.Len(t, slices.DeleteFunc(heard, isEarlier), len(spoken))
+}
+
+func TestReturningListenerDoesNotHearWhatARestartedSpeakerSaidAlone(t *testing.T) {
+	for _, isPowerLoss := range []bool{false, true} {
+		var leftAt, returnedAt time.Duration
+		_, heard := runConversation(t, 0, func(sim *simulator, s *session) {
+			s.expert.crashDevice(isPowerLoss)
+			leftAt = sim.Now()
+			s.field.restartProgram(time.Second, false)
+			sim.runFault(15*time.Second, s.expert.startInstance)
+			returnedAt = sim.Now()
+			sim.RunFor(3 * time.Second)
+			assert.NotEqual(t, wire.Reason_AUDIO_DROPPED, s.expert.getNewestInstance().status.AudioReason)
+			sim.RunFor(30 * time.Second)
+		})
+		assert.NotEmpty(t, heard)
+		assert.False(t, slices.ContainsFunc(heard, func(word history.Word) bool {
+			return word.GetCaptureTime() > leftAt && word.GetCaptureTime() < returnedAt
+		}), "power loss %t", isPowerLoss)
+	}
 }

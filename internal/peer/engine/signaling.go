@@ -150,6 +150,10 @@ func (e *Engine) handlePeer(peer *wire.Peer) {
 	case peer.Role != e.config.Role:
 		e.authority.HandleRegistration(peer)
 		e.intents.HandleRemotePeer(peer)
+		// From the first epoch on, forgetRemoteInstance discards the speech for an earlier listener.
+		if e.remoteInstance != nil && e.remoteInstance.Id != peer.Instance.GetId() && !e.authority.IsAdmitted() {
+			e.plane.DiscardAudio()
+		}
 		e.remoteInstance = peer.Instance
 	case peer.Instance.GetId() == e.config.Instance.Id:
 		if generation == 0 {
