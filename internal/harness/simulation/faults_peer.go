@@ -90,14 +90,23 @@ func (i *instance) suspendInstance(stopClock bool) (undo func()) {
 	i.suspendProcess(stopClock)
 	return func() {
 		i.record.RecordEvent(history.Resumed)
-		i.resumeProcess()
+		if i.resumeProcess(); stopClock {
+			i.recordClockStep()
+		}
 	}
 }
+
+func (i *instance) recordClockStep() { i.clockStepTimes = append(i.clockStepTimes, i.simulator.Now()) }
 
 func stepPeerClock(sim *simulator, target *peer) (undo func()) {
 	if running := target.getRunningInstance(); running != nil {
 		step := sim.drawLogUniform(30*time.Millisecond, time.Hour)
-		return setTemporarily(sim, running.name, &running.wallClockOffset, drawElement(sim, step, -step), 0)
+		restoreClock := setTemporarily(sim, running.name, &running.wallClockOffset, drawElement(sim, step, -step), 0)
+		running.recordClockStep()
+		return func() {
+			restoreClock()
+			running.recordClockStep()
+		}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -21,17 +22,34 @@ func (p *peer) leaveCall() {
 	p.getNewestInstance().applyAction(choiceKey{setting: wire.Setting_LEAVE}, true)
 }
 
+// leaveWithoutSignaling blocks all signaling from before endFreeze until the expert has left the working call.
+func (s *session) leaveWithoutSignaling(endFreeze func()) {
+	sim := s.simulator
+	sim.RunFor(3 * time.Second)
+	sim.Schedule(28*time.Second, s.expert.impairLinks(bothDirections, signalingBlackout))
+	defer s.field.impairLinks(bothDirections, signalingBlackout)()
+	sim.runFault(2*time.Second, endFreeze)
+	sim.runFault(22*time.Second, s.expert.leaveCall)
+	sim.RunFor(15 * time.Second)
+}
+
 // checkExactRecords requires each gap that script causes to have one record, and none of them to be approximate.
 func checkExactRecords(t *testing.T, script func(sim *simulator, s *session)) {
 	runSession(t, func(sim *simulator, s *session) {
 		sim.RunFor(joinDuration)
 		script(sim, s)
-		sim.RunFor(15 * time.Second)
-		differences, approximateCount := s.compareFreezeRecords()
-		assert.Empty(t, differences, "the records differ from the gaps")
-		assert.Zero(t, approximateCount, "a record is approximate")
-		assert.Len(t, sim.cluster.readSession(s.id).ListFreezes(wire.MaxFreezeCount), len(s.listPictureGaps(0)))
+		s.checkRecordsAfterSettling(t)
 	})
+}
+
+func (s *session) checkRecordsAfterSettling(t *testing.T) {
+	sim := s.simulator
+	sim.RunFor(15 * time.Second)
+	differences, approximateCount := s.compareFreezeRecords()
+	assert.Empty(t, differences, "the records differ from the gaps")
+	assert.Zero(t, approximateCount, "a record is approximate")
+	gaps := s.listPictureGaps(0)
+	assert.Len(t, sim.convertFreezes(sim.cluster.readSession(s.id).ListFreezes(wire.MaxFreezeCount)), len(gaps), "the expert saw %v", gaps)
 }
 
 func TestFreezeIsRecordedOnceWhateverFollowsIt(t *testing.T) {
@@ -58,6 +76,14 @@ func TestFreezeIsRecordedOnceWhateverFollowsIt(t *testing.T) {
 			sim.RunFor(40 * time.Second)
 			s.field.leaveCall()
 			sim.RunFor(time.Second)
+		},
+		"the picture moves without signaling until the expert hangs up": func(sim *simulator, s *session) {
+			s.leaveWithoutSignaling(failMedia(sim, s.field))
+		},
+		"the same follows a restart of the expert": func(sim *simulator, s *session) {
+			restoreCamera := failMedia(sim, s.field)
+			s.expert.restartProgram(time.Second, false)
+			s.leaveWithoutSignaling(restoreCamera)
 		},
 		"the expert crashes": func(sim *simulator, s *session) {
 			s.runFreeze(6 * time.Second)
@@ -104,18 +130,52 @@ func TestLastPictureIsDatedThroughARestartOfBothPeers(t *testing.T) {
 	})
 }
 
+// replaceUnreportingExpert runs freezeCount freezes that the expert cannot report, and moves it to another device.
+func (s *session) replaceUnreportingExpert(freezeCount int) {
+	defer s.expert.impairLinks(uplinkOnly, signalingBlackout)()
+	for range freezeCount {
+		s.runFreeze(4 * time.Second)
+		s.simulator.RunFor(5 * time.Second)
+	}
+	replaced := s.expert.getNewestInstance()
+	s.expert.changeDevice()
+	replaced.killProcess(false)
+	changeAddress(s.simulator, s.expert)
+}
+
 func TestFreezesThatOnlyAReplacedDeviceKnowsAreRecorded(t *testing.T) {
+	for _, freezeCount := range []int{2, 7} {
+		runSession(t, func(sim *simulator, s *session) {
+			sim.RunFor(joinDuration)
+			s.replaceUnreportingExpert(freezeCount)
+			// The change of devices then takes clearly longer than the shortest freeze.
+			sim.runFault(2*time.Second, s.expert.impairLinks(bothDirections, blackout))
+			s.checkRecordsAfterSettling(t)
+		})
+	}
+}
+
+func TestUnreportedFreezesOutliveBothPrograms(t *testing.T) {
+	knownissue.ExpectFailure(t, "the records differ from the gaps")
+	checkExactRecords(t, func(_ *simulator, s *session) {
+		s.replaceUnreportingExpert(2)
+		s.field.restartProgram(2*time.Second, false)
+	})
+}
+
+func TestFreezesAroundOnePictureThatNobodySurvivesAreTwoRecords(t *testing.T) {
 	knownissue.ExpectFailure(t, "the records differ from the gaps")
 	checkExactRecords(t, func(sim *simulator, s *session) {
-		defer s.expert.impairLinks(uplinkOnly, signalingBlackout)()
-		for range 2 {
-			s.runFreeze(4 * time.Second)
-			sim.RunFor(5 * time.Second)
+		s.expert.restartProgram(4*time.Second, true)
+		for pictureCount := len(s.pictures); len(s.pictures) == pictureCount; {
+			sim.RunFor(100 * time.Microsecond)
+			// The heartbeat that follows the picture is lost.
+			if s.expert.getNewestInstance().decodedAt != 0 {
+				s.expert.corruptDatagram = func([]byte) []byte { return nil }
+			}
 		}
-		replaced := s.expert.getNewestInstance()
-		s.expert.changeDevice()
-		replaced.killProcess(false)
-		changeAddress(sim, s.expert)
+		s.expert.restartProgram(4*time.Second, true)
+		s.expert.corruptDatagram = nil
 	})
 }
 
@@ -129,7 +189,6 @@ func TestFreezeIsExactIfBothDevicesLosePower(t *testing.T) {
 }
 
 func TestStoredFreezesOfAnExpertThatReturnsAfterTheEndAreRecorded(t *testing.T) {
-	knownissue.ExpectFailure(t, "the records differ from the gaps")
 	checkExactRecords(t, func(sim *simulator, s *session) {
 		restoreSignaling := s.expert.impairLinks(uplinkOnly, signalingBlackout)
 		for range 2 {
@@ -142,4 +201,35 @@ func TestStoredFreezesOfAnExpertThatReturnsAfterTheEndAreRecorded(t *testing.T) 
 		s.field.leaveCall()
 		sim.runFault(2*time.Second, s.expert.startInstance)
 	})
+}
+
+func TestFreezeThatIsOpenAtTheEndIsRecordedOnce(t *testing.T) {
+	// Each script runs while the expert is offline, and ends with the step that lets the session end.
+	for name, script := range map[string]func(sim *simulator, s *session, restoreExpert func()){
+		"the technician hangs up": func(_ *simulator, s *session, _ func()) { s.field.leaveCall() },
+		"the expert restarts and the technician hangs up": func(sim *simulator, s *session, _ func()) {
+			s.expert.restartProgram(time.Second, false)
+			sim.runFault(4*time.Second, s.field.leaveCall)
+		},
+		"the expert restarts and hangs up": func(sim *simulator, s *session, restoreExpert func()) {
+			s.expert.restartProgram(time.Second, false)
+			sim.runFault(8*time.Second, s.expert.leaveCall)
+			restoreExpert()
+		},
+	} {
+		for _, outage := range []time.Duration{3200 * time.Millisecond, 8 * time.Second, 20 * time.Second} {
+			t.Run(name+" after "+outage.String(), func(t *testing.T) {
+				runSession(t, func(sim *simulator, s *session) {
+					sim.RunFor(2 * joinDuration)
+					restoreExpert := sync.OnceFunc(s.expert.impairLinks(bothDirections, blackout))
+					sim.RunFor(outage)
+					script(sim, s, restoreExpert)
+					gaps := s.listPictureGaps(sim.Now())
+					sim.runFault(5*time.Second, restoreExpert)
+					sim.RunFor(15 * time.Second)
+					checkFreezes(t, s, gaps, explanation{wire.FreezeSource_EXPERT_OFFLINE, wire.FreezeEnd_CALL_ENDED})
+				})
+			})
+		}
+	}
 }

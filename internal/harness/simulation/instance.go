@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -49,6 +50,10 @@ type instance struct {
 	// decodedAt is when the decoder becomes idle.
 	decodedAt time.Duration
 	arrival   arrival
+	// endedAt is when the engine stopped or the process was killed, or 0.
+	startedAt, endedAt time.Duration
+	// clockStepTimes lists the steps of the wall clock against the monotonic one.
+	clockStepTimes []time.Duration
 
 	speech speechState
 	// expectedAudioCount is the number of a script's audio packets that may still be played in a session without speech.
@@ -67,7 +72,7 @@ func newInstance(p *peer) *instance {
 	i := &instance{
 		process: process{simulator: sim, clockOffset: time.Hour + sim.DrawDuration(1000*time.Hour)},
 		peer:    p, name: fmt.Sprintf("%s#%d", p.name, len(p.instances)+1), record: p.session.recorder.StartInstance(p.role),
-		number: len(p.instances) + 1, diskNumber: len(p.disks), loops: newLoopDetector(),
+		number: len(p.instances) + 1, diskNumber: len(p.disks), loops: newLoopDetector(), startedAt: sim.Now(),
 		sockets: map[channel.SocketID]*socket{}, paths: map[wire.PathID]transport.Path{},
 		messages:  messageState{deliveredNumbers: map[string]uint32{}},
 		transfers: map[wire.TransferID]transfer.Progress{},
@@ -130,7 +135,7 @@ func (i *instance) killProcess(resetSockets bool) {
 	if i.isKilled {
 		return
 	}
-	i.isKilled = true
+	i.isKilled, i.endedAt = true, cmp.Or(i.endedAt, i.simulator.Now())
 	i.record.RecordEvent(history.Stopped)
 	if resetSockets {
 		for _, id := range slices.Sorted(maps.Keys(i.sockets)) {
@@ -212,4 +217,4 @@ func (i *instance) recordProgress(file *sourceFile) {
 	})
 }
 
-func (i *instance) EngineStopped() { i.isStopped = true }
+func (i *instance) EngineStopped() { i.isStopped, i.endedAt = true, i.simulator.Now() }

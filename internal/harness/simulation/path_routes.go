@@ -148,7 +148,7 @@ func (p *path) SendDatagrams(id transport.RouteID, datagrams []wire.Datagram) {
 			remote := p.remote
 			if reverse := remote.findRoute(local, source); reverse != nil && reverse.isOpen {
 				remote.postCallback(func() {
-					remote.instance.arrival.recordDatagram(sentAt, 2*(r.local.getDelay()+local.getDelay()), datagram)
+					remote.instance.arrival.recordDatagram(sentAt, p.instance.simulator.Now(), 2*(r.local.getDelay()+local.getDelay()), datagram)
 					remote.handler.DatagramsReceived(reverse.id, []wire.Datagram{datagram})
 				})
 			}

@@ -162,12 +162,14 @@ type arrival struct {
 	roundTrip time.Duration
 	// controlSentAt is when the newest one with a control message was sent.
 	controlSentAt time.Duration
+	// controls lists the datagrams with a control message that no later one had overtaken.
+	controls []scenario.Interval
 }
 
-func (a *arrival) recordDatagram(sentAt, roundTrip time.Duration, datagram wire.Datagram) {
+func (a *arrival) recordDatagram(sentAt, now, roundTrip time.Duration, datagram wire.Datagram) {
 	a.roundTrip = roundTrip
-	if _, control, _, _ := wire.ParseDatagram(datagram.Bytes); len(control) > 0 {
-		a.controlSentAt = max(a.controlSentAt, sentAt)
+	if _, control, _, _ := wire.ParseDatagram(datagram.Bytes); len(control) > 0 && sentAt > a.controlSentAt {
+		a.controlSentAt, a.controls = sentAt, append(a.controls, scenario.Interval{Start: sentAt, End: now})
 	}
 }
 

@@ -43,6 +43,7 @@ func (e *Engine) handleControl(path wire.PathID, epoch wire.Epoch, encoded []byt
 	if isNewest && e.paths.IsOpen(path) {
 		e.plane.SetRemoteFeatures(wire.Features(message.Features))
 		// The time of a picture is no evidence, and holds under any epoch.
+		e.handleRelayedFreeze(message.Heartbeat)
 		e.handlePictureAge(message.Heartbeat)
 	}
 	if !isNewest || message.Heartbeat == nil {
@@ -95,7 +96,10 @@ func (e *Engine) buildControl(now time.Duration) []byte {
 	} else {
 		e.sink.FillHeartbeat(now, &heartbeat)
 	}
-	e.fillPictureAge(now, &heartbeat)
+	if e.fillPictureAge(now, &heartbeat); heartbeat.UnreportedFreeze == nil {
+		// A control has room for one freeze.
+		heartbeat.RelayedFreeze = cmp.Or(e.freezeRelay.GetOldest(), e.freezes.GetRelayReceipt())
+	}
 	message := wire.Control{Heartbeat: &heartbeat, Features: uint32(wire.SupportedFeatures | e.driverFeatures)}
 	e.authority.FillControl(&message)
 	message.Probe = e.control.BuildProbe(now)

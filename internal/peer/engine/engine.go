@@ -84,8 +84,9 @@ type Engine struct {
 	recovery                *recovery.Machine
 	// freezes is used by the expert only.
 	freezes freezes.Meter
-	// expertPicture is used by the field peer only.
+	// expertPicture and freezeRelay are used by the field peer only.
 	expertPicture pictureWitness
+	freezeRelay   freezes.Relay
 	// policyInput keeps its memory between calls of the policy.
 	policyInput ladder.Input
 	queueFilter ladder.QueueFilter

@@ -5,6 +5,7 @@ import (
 
 	"github.com/galewright/galewright/internal/peer/engine/freezes"
 	"github.com/galewright/galewright/internal/peer/engine/probe"
+	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -82,6 +83,25 @@ func (e *Engine) handlePictureAge(heartbeat *wire.Heartbeat) {
 			shownAt, e.authority.GetGrant().GetExpertGeneration(), unreported, e.config.GetPossibleSleep(),
 			e.control.GetNewestAge() > maxWitnessDelay,
 		}
+		if unreported == nil || !e.expertPicture.isLate {
+			e.freezeRelay.HandleDescription(shownAt, unreported)
+		}
+	}
+}
+
+// handleRelayedFreeze takes Heartbeat.RelayedFreeze of the newest heartbeat, which may be nil.
+func (e *Engine) handleRelayedFreeze(heartbeat *wire.Heartbeat) {
+	switch relayed := heartbeat.GetRelayedFreeze(); {
+	case heartbeat == nil:
+	case e.config.Role == wire.Role_FIELD:
+		e.freezeRelay.SetGeneration(e.authority.GetGrant().GetExpertGeneration())
+		e.freezeRelay.HandleReceipt(relayed)
+	case relayed == nil:
+		e.freezes.DiscardRelayReceipt()
+	case e.control.GetNewestAge() > 0 && e.control.GetNewestAge() <= maxWitnessDelay+e.getRoundTrip()/2:
+		if age := e.control.PeekAge(e.now, time.Duration(relayed.StartedAtMs)*time.Millisecond); age != clock.Never {
+			e.freezes.HandleRelayedFreeze(e.now, age-e.getRoundTrip()/2, relayed)
+		}
 	}
 }
 
@@ -140,7 +160,7 @@ func (e *Engine) describeRoute(path wire.PathID) freezes.Route {
 
 // submitFreezes precedes submitIntent, so that a user's last freeze is recorded before the session ends.
 func (e *Engine) submitFreezes() {
-	if e.lifecycle == leaving {
+	if e.lifecycle == leaving && e.config.Role == wire.Role_EXPERT {
 		e.freezes.Finish(e.now)
 	}
 	outstanding := e.channel.GetRequest(slotFreezes)
@@ -153,11 +173,22 @@ func (e *Engine) submitFreezes() {
 	}
 }
 
+// finishFreezes follows the registry's end of the session.
+func (e *Engine) finishFreezes() {
+	switch {
+	case e.config.Role != wire.Role_EXPERT:
+	case e.authority.GetGeneration() == 0:
+		e.freezes.FinishUnregistered(e.now)
+	default:
+		e.freezes.Finish(e.now)
+	}
+}
+
 // owesFreezes reports whether an ended session would still take freezes of this instance. Its epoch no
 // longer changes, so a request that was refused as stale would stay so.
 func (e *Engine) owesFreezes() bool {
 	isRefused := e.lifecycle == confirming && e.channel.GetResult(slotFreezes) == wire.Result_STALE
-	return e.freezes.HasUnreported() && e.authority.GetGeneration() != 0 && !isRefused
+	return e.freezes.HasUnreported() && !isRefused
 }
 
 // storeFreezes keeps for the next instance what neither the registry nor the field peer may know.

@@ -60,7 +60,7 @@ func (e *Engine) handleSessionEnd(reason wire.Reason) {
 	if reason == wire.Reason_REGISTRY_ROLLED_BACK && e.lifecycle < confirming {
 		e.outcomes.confirmer.HandleRollback(e.state.PeerState)
 	}
-	if e.freezes.Flush(); !e.needsConfirmation() {
+	if e.finishFreezes(); !e.needsConfirmation() {
 		e.end(sessionEnded, reason, "")
 	} else if e.lifecycle < confirming {
 		e.outcomes.deadline = e.now + maxConfirmationTime

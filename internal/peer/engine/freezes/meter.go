@@ -50,6 +50,8 @@ type Meter struct {
 	earlier predecessor
 	stored  storedState
 	phase   meterPhase
+	// leavesFreezeToLeader is true if the call ended in a freeze whose start only the shard leader may know.
+	leavesFreezeToLeader bool
 	// evidenceAt is the time of the newest picture or other evidence, which route carried under grant.
 	evidenceAt time.Duration
 	route      Route
@@ -66,6 +68,8 @@ type Meter struct {
 
 	// ended is the newest freeze, during its routeDelay.
 	ended *wire.Freeze
+	// relayReceipt names the newest freeze that the field peer has relayed, or is nil.
+	relayReceipt *wire.Freeze
 }
 
 type meterPhase uint8
@@ -201,14 +205,28 @@ func (m *Meter) trackGrant(grant *wire.Grant) {
 	}
 }
 
-// Finish ends the measurement when the user leaves. A freeze in progress is reported as unfinished.
-// The shard leader records one that began before this instance.
+// Finish ends the measurement when the call ends. A freeze in progress is reported as unfinished.
 func (m *Meter) Finish(now time.Duration) {
-	if m.isFrozen() {
+	_, isStartKnown := m.earlier.findLastPicture(m.clock.originMs)
+	if m.isFrozen() || m.phase == awaitingFirst && isStartKnown {
 		m.endFreeze(now)
 		m.ended.Unfinished, m.ended.EndedBy = true, wire.FreezeEnd_CALL_ENDED
 	}
 	m.Flush()
+	m.leavesFreezeToLeader = m.leavesFreezeToLeader || m.phase == awaitingFirst && !isStartKnown
+	m.phase = finished
+}
+
+// FinishUnregistered replaces Finish for an instance that the session's end has kept from registering. The
+// restart itself is no freeze, but one that its predecessor was in still counts.
+func (m *Meter) FinishUnregistered(now time.Duration) {
+	if _, isAbsence := m.earlier.findAbsence(m.clock.originMs); m.phase == awaitingFirst && isAbsence {
+		for _, record := range m.earlier.listUnrecorded(m.clock.originMs) {
+			m.addFreeze(record)
+		}
+	} else if m.earlier.gap.GetCause() != wire.Reason_NO_REASON {
+		m.Finish(now)
+	}
 	m.phase = finished
 }
 
@@ -260,16 +278,25 @@ func (m *Meter) buildEndedRecords() []*wire.Freeze {
 		return []*wire.Freeze{freeze}
 	}
 	restart := m.earlier.buildRestartFreeze(toDuration(freeze.GetEndedAtMs()), m.clock.originMs)
-	restart.RouteAfter = freeze.RouteAfter
+	if restart.RouteAfter = freeze.RouteAfter; freeze.Unfinished {
+		restart.Unfinished, restart.EndedBy = true, freeze.EndedBy
+		restart.Cause = cmp.Or(m.earlier.gap.GetCause(), restart.Cause)
+		restart.Source = cmp.Or(m.earlier.gap.GetSource(), restart.Source)
+	}
 	return append(m.earlier.listUnrecorded(m.clock.originMs), restart)
 }
 
 // BuildReport describes the picture at now for the shard leader. A freeze stays open in it until
 // its record is sent, so that the leader has one or the other if this instance dies.
 func (m *Meter) BuildReport(now time.Duration) *wire.PictureReport {
+	if m.leavesFreezeToLeader {
+		return &wire.PictureReport{AwaitsFirstPicture: true}
+	}
 	report := &wire.PictureReport{AwaitsFirstPicture: m.phase == awaitingFirst || m.ended.GetSpansRestart()}
 	startedAt := m.evidenceAt
 	switch {
+	case m.phase == finished:
+		return &wire.PictureReport{SentAtMs: m.ConvertToUnixMs(now)}
 	case report.AwaitsFirstPicture && !m.earlier.hadPicture, !m.HasOpenFreeze():
 		return report
 	case report.AwaitsFirstPicture:

@@ -130,8 +130,7 @@ func (p *predecessor) buildRestartFreeze(end time.Duration, originMs int64) *wir
 
 // listUnrecorded returns the freezes of the previous instance that it could neither report nor queue.
 func (p *predecessor) listUnrecorded(originMs int64) (freezes []*wire.Freeze) {
-	if witnessed := p.witnessedFreeze; witnessed != nil && witnessed.StartedAtMs > -wire.MaxFreezeAgeMs/2 &&
-		witnessed.StartedAtMs <= -int64(witnessed.DurationMs) {
+	if witnessed := p.witnessedFreeze; isPlausible(witnessed) {
 		start := p.witnessedAt + toDuration(witnessed.StartedAtMs)
 		end := start + toDuration(int64(witnessed.DurationMs))
 		freezes = append(freezes, newEstimate(start, end, witnessed.Cause, witnessed.Source))

@@ -21,11 +21,16 @@ func (s *session) recordUnregisteredPresence(identity *nodewire.Socket, now time
 }
 
 // handleUnregisteredRequest serves an instance that started after the end of the session. Its store may hold a
-// file that its predecessor could not confirm.
-func (s *session) handleUnregisteredRequest(received *request) {
-	if received.command.Request.GetConfirmTransfers() != nil {
+// file that its predecessor could not confirm, or freezes that it could not report.
+func (s *session) handleUnregisteredRequest(identity *nodewire.Socket, received *request) {
+	last, request := s.state.GetPeer(identity.Role).GetInstance(), received.command.Request
+	switch {
+	case request.GetConfirmTransfers() != nil:
 		s.handleRequest(received)
-	} else {
+	case request.GetRecordFreezes() != nil && last != nil && identity.Instance.GetStoreId() == last.StoreId:
+		received.command.InstanceId = last.Id
+		s.handleRequest(received)
+	default:
 		s.finishRequest(received, wire.Result_STALE, 0, "the session has ended")
 	}
 }

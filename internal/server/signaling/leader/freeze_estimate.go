@@ -314,6 +314,11 @@ func (s *session) attachFreezeEstimate(command *registry.Command) {
 	defer s.completeFreezes(command)
 	switch request := command.Request.GetRequest(); {
 	case command.End != wire.Reason_NO_REASON || request.GetSetIntent().GetLeft():
+		// The newest report may arrive together with the request. An expert of an earlier
+		// release, which dates no report, omits from it the freeze that its own restart is in.
+		if !s.picture.spansRestart || s.getPeer(wire.Role_EXPERT).report.GetPicture().GetSentAtMs() != 0 {
+			s.trackPicture(s.shard.config.Clock.Now())
+		}
 		if command.FreezeEstimate = s.estimateOpenFreeze(); command.FreezeEstimate != nil {
 			command.FreezeEstimate.Unfinished, command.FreezeEstimate.EndedBy = true, wire.FreezeEnd_CALL_ENDED
 		}

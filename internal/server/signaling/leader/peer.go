@@ -140,7 +140,7 @@ func (s *shard) serveForward(socket socketAddress, forward *nodewire.Forward, re
 		}
 		session.recordUnregisteredPresence(identity, receivedAt)
 		for _, pending := range forward.Requests {
-			session.handleUnregisteredRequest(newRequest(socket, forward, pending, receivedAt))
+			session.handleUnregisteredRequest(identity, newRequest(socket, forward, pending, receivedAt))
 		}
 	default:
 		return false
