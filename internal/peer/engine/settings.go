@@ -13,6 +13,9 @@ import (
 // minDeviceChangeTime is the least time in which a user makes choices on two devices.
 const minDeviceChangeTime = 4 * time.Second
 
+// generationMask selects the bits of wire.Intent.StoreHash that hold the generation of the instance which set it.
+const generationMask = 1<<16 - 1
+
 // Settings are both users' choices. Remote is nil until the other user has made one.
 type Settings struct {
 	Local, Remote *wire.Intent
@@ -70,7 +73,7 @@ func (e *Engine) submitIntent() {
 	if uncommitted := e.intents.GetUncommitted(); uncommitted != nil && e.channel.IsFree(e.now, slotIntent) {
 		submitted := uncommitted.CloneVT()
 		submitted.SubmittedAtMs = cmp.Or(e.freezes.ConvertToUnixMs(e.now), e.getDeviceTimeMs(e.now))
-		submitted.StoreHash = e.getStoreHash()
+		submitted.StoreHash = e.getStoreHash(submitted.Generation)
 		e.submit(slotIntent, &wire.Request{Operation: &wire.Request_SetIntent{SetIntent: submitted}})
 	}
 }
@@ -80,8 +83,12 @@ func (e *Engine) submitIntent() {
 // instance's actions can count as later.
 func (e *Engine) discardOverriddenActions(committed *wire.Intent) {
 	submittedAtMs, nowMs := committed.GetSubmittedAtMs(), e.getDeviceTimeMs(e.now)
+	// A peer of an earlier release copies the time and the hash, which it does not know, from its predecessor's intent.
+	if hash := committed.GetStoreHash(); hash != 0 && hash&generationMask != committed.Generation&generationMask {
+		submittedAtMs = 0
+	}
 	switch clusterTimeMs := e.freezes.ConvertToUnixMs(e.now); {
-	case committed.GetStoreHash() == e.getStoreHash() && e.config.Instance.StoreId != "":
+	case committed.GetStoreHash() == e.getStoreHash(committed.GetGeneration()) && e.config.Instance.StoreId != "":
 		return
 	case submittedAtMs == 0:
 		submittedAtMs = e.getDeviceTimeMs(max(e.startedAt, e.now-minDeviceChangeTime))
@@ -95,10 +102,10 @@ func (e *Engine) discardOverriddenActions(committed *wire.Intent) {
 	e.intents.DiscardOverridden(committed, submittedAtMs, nowMs)
 }
 
-func (e *Engine) getStoreHash() uint64 {
+func (e *Engine) getStoreHash(generation uint64) uint64 {
 	hash := fnv.New64a()
 	hash.Write([]byte(e.config.Instance.StoreId))
-	return hash.Sum64()
+	return hash.Sum64()&^generationMask | generation&generationMask
 }
 
 // getDeviceTimeMs returns the Unix time of instant on this device's wall clock.

@@ -58,3 +58,9 @@ func TestUnmuteOutlastsTheLateCommitOfAnEarlierInstanceOnTheSameDevice(t *testin
 	require.NotNil(t, unmuted)
 	require.False(t, unmuted.Muted)
 }
+
+func TestUnmuteYieldsToAnIntentThatAnEarlierReleaseCopiedFromThisDevice(t *testing.T) {
+	copied := submitOfflineChoice(t, true, time.Second, nil)
+	copied.Generation++
+	require.Nil(t, submitOfflineChoice(t, false, 20*time.Second, copied))
+}
