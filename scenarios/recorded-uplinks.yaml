@@ -30,7 +30,7 @@ groups:
     files: {share: 0.25, size_bytes: {pareto: [500000, 2000000000, 0.6]}}}
 events: []
 expect:
-  - {metric: excess_freeze_s, target: att, window_s: [10, 240], stat: mean, max: 4, basis: goal}
+  - {metric: excess_freeze_s, target: att, window_s: [10, 240], stat: mean, max: 2.5, basis: goal}
   - {metric: frame_delay_ms, target: att, window_s: [10, 240], stat: p50, max: 350, basis: goal}
   - {metric: video_kbps, target: att, window_s: [10, 240], stat: mean, min: 750, basis: goal}
   - {metric: excess_freeze_s, target: umts, window_s: [10, 240], stat: mean, max: 1.5, basis: goal}

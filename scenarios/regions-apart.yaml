@@ -34,4 +34,4 @@ expect:
   - {metric: frame_delay_ms, target: ships, window_s: [55, 75], stat: p90, max: 300, basis: goal}
   - {metric: excess_freeze_s, target: ships, stat: p99, max: 1, basis: goal}
   - {metric: restarts, target: turbines, stat: mean, max: 0.01, basis: goal}
-  - {metric: save_gap_s, target: ships, stat: p99, max: 8, basis: goal}
+  - {metric: save_gap_s, target: ships, stat: p99, max: 5, basis: goal}

@@ -63,6 +63,13 @@ func TestDeadlinesHold(t *testing.T) {
 		"video is dropped": {func(_ *simulator, s *session) func() {
 			return s.field.dropRecords(packet.KindFragment, packet.KindParity, packet.KindPiece)
 		}, wire.Reason_VIDEO_STALLED},
+		"only small datagrams pass": {func(_ *simulator, s *session) func() {
+			return s.field.impairLinks(uplinkOnly, impairment{Traffic: directTraffic | relayTraffic, MaxPacketSize: 200})
+		}, wire.Reason_NO_REASON},
+		"decoder blocks beside a file": {func(sim *simulator, s *session) func() {
+			s.field.getNewestInstance().sendFile(100 * chunkSize)
+			return setTemporarily(sim, s.expert.name, &s.expert.isDecoderBlocked, true, false)
+		}, wire.Reason_DECODER_STALLED},
 		"decoder fails beside a file": {func(sim *simulator, s *session) func() {
 			s.field.getNewestInstance().sendFile(100 * chunkSize)
 			return failMedia(sim, s.expert)

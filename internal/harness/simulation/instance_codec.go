@@ -77,6 +77,9 @@ func (i *instance) encodeFrame(now time.Duration, plan engine.FramePlan, content
 }
 
 func (i *instance) DecodeFrame(id wire.PathID, frame wire.Frame) {
+	if i.peer.isDecoderBlocked {
+		return
+	}
 	arrival := i.arrival
 	isAccepted := i.simulator.Now() >= i.decodedAt && uint64(frame.Epoch) == i.grant.GetEpoch()
 	i.decodedAt = i.simulator.Now() + decodeDelay

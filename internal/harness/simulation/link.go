@@ -49,6 +49,8 @@ type impairment struct {
 	// Rate limits the whole link unless it is 0.
 	Rate              wire.Bitrate
 	DropsLargePackets bool
+	// MaxPacketSize, if not 0, is the size above which packets are dropped.
+	MaxPacketSize int
 }
 
 // link is one direction of an uplink: the link model, and faults that affect each kind of traffic separately.
@@ -93,7 +95,8 @@ func (l *link) transmitPacket(traffic trafficSet, size int, arrive func()) bool 
 		if fault.Traffic&traffic == 0 {
 			continue
 		}
-		if sim.drawBool(fault.Loss) || fault.DropsLargePackets && size > largePacketSize {
+		if sim.drawBool(fault.Loss) || fault.DropsLargePackets && size > largePacketSize ||
+			fault.MaxPacketSize != 0 && size > fault.MaxPacketSize {
 			return false
 		}
 		if sim.drawBool(fault.Duplication) {

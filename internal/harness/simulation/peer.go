@@ -27,6 +27,8 @@ type peer struct {
 	// captureDelay is the time that a picture waits before the application plans it.
 	captureDelay, encodeDelay    time.Duration
 	hasMediaFailed, isCameraHung bool
+	// isDecoderBlocked makes the decoder return neither pictures nor errors.
+	isDecoderBlocked bool
 	// tokenAge is the age of the tokens that the application's backend returns.
 	tokenAge time.Duration
 	// failsPaths makes the transport fail a path at its first large datagram.

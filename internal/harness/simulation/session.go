@@ -47,11 +47,6 @@ func (sim *simulator) drawSessionConfig() sessionConfig {
 		// A new address could otherwise leave only a metered route for good, on which files rightly wait.
 		drawn.hasFixedCandidates = false
 	}
-	isSatellite := func(uplink uplinkConfig) bool { return uplink.delay >= 300*time.Millisecond }
-	if slices.ContainsFunc(drawn.fieldUplinks, isSatellite) && slices.ContainsFunc(drawn.expertUplinks[1:], isSatellite) {
-		// Or only a route of two satellite hops, whose late picture rightly creates no path. Real transports gather again.
-		drawn.hasFixedCandidates = false
-	}
 	return drawn
 }
 
