@@ -172,7 +172,7 @@ func (e *Engine) LeavesMessagesToNextInstance() bool {
 func (e *Engine) deliverMedia(work dataplane.Output) {
 	for _, frame := range work.Frames {
 		if e.config.Role == wire.Role_EXPERT && e.intents.IsVideoEnabled() &&
-			e.sink.AdmitFrame(e.now, e.control.PeekAge(e.now, frame.Frame.CapturedAt), frame.Frame.Keyframe) {
+			e.sink.AdmitFrame(e.now, e.control.PeekAge(e.now, frame.CapturedAt), frame.Keyframe) {
 			e.sink.RecordReceivedFrame(e.now)
 			e.output.DecodeFrame(frame.Path, frame.Frame)
 		} else {
