@@ -124,6 +124,7 @@ func (c *Core) sendAnnouncements() (keepalives []Keepalive) {
 				Zone:              c.configured.Zone,
 				SlowSyncMs:        uint32(c.writer.getSlowSyncDuration().Milliseconds()),
 				TopologyVersion:   c.topology.Version,
+				TopologyTerm:      c.topology.Term,
 				HearsRecipient:    c.isHeard(member.Id),
 				AcceptsLeadership: accepts,
 				IsImpaired:        c.impairment.isImpaired,
@@ -160,14 +161,15 @@ func (c *Core) announcementReceived(from uint64, announcement *schema.Announceme
 	p.address, p.metadata, p.zone = announcement.Address, announcement.Metadata, announcement.Zone
 	p.hearsLocalNode, p.acceptsLeadership = announcement.HearsRecipient, announcement.AcceptsLeadership
 	c.publishAddress(from, announcement.Address)
-	if announcement.TopologyVersion < c.topology.Version && c.now >= p.nextTopologyPush {
+	order := announcement.GetTopologyPosition().Compare(c.topology.GetPosition())
+	if order < 0 && c.now >= p.nextTopologyPush {
 		p.nextTopologyPush = c.now + retryInterval
 		c.outbox.getEnvelope(from).Topology = c.topology
 	}
-	if announcement.TopologyVersion > c.topology.Version && c.topology.FindMember(from) == nil {
+	if order > 0 && c.topology.FindMember(from) == nil {
 		// The sender gets no periodic announcement from here. This one makes it push its topology.
 		c.outbox.getEnvelope(from).Announcement = &schema.Announcement{
-			Address: c.configured.Address, TopologyVersion: c.topology.Version, Nonce: c.nonce,
+			Address: c.configured.Address, TopologyVersion: c.topology.Version, TopologyTerm: c.topology.Term, Nonce: c.nonce,
 		}
 	}
 	claims := announcement.Leaderships
@@ -183,6 +185,7 @@ func (c *Core) announcementReceived(from uint64, announcement *schema.Announceme
 
 func (g *group) leadershipClaimed(claimant uint64, claim *schema.Leadership) {
 	g.learnCommittedReplicas(claim.Replicas)
+	g.reportLostReplicas(claimant, claim)
 	if g.leadership == nil && claim.Term >= g.leaderTerm {
 		g.setLeader(claimant, claim.Term)
 	}

@@ -77,6 +77,8 @@ type Core struct {
 	topologyAdoptedAt time.Duration
 	// affiliation follows each change of the topology, and each heartbeat. It is never modified.
 	affiliation *schema.Affiliation
+	// unconfiguredExpiry is peerTimeout after the latest envelope that was ignored because its sender is not configured.
+	unconfiguredExpiry time.Duration
 	// members caches the result of Members for this topology.
 	members []Member
 	// bootstrapDigest identifies the initial topology. It is nil once a committed one is known.

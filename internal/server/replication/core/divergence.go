@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/galewright/galewright/internal/server/replication/schema"
 )
 
 // A group that restarts without some of its commits begins a second history, and a disk of the first may return.
@@ -43,4 +45,42 @@ func (g *group) stopDivergedReplica(peer uint64) {
 		"peer", peer, "commit_index", g.log.GetCommitIndex())
 	g.endLeadership(ErrNotLeader, ErrLeadershipLost)
 	g.replica, g.restart, g.isDiverged = nil, nil, true
+}
+
+// topologyTermFormatVersion is the first format whose announcements carry the term of the topology.
+const topologyTermFormatVersion = 4
+
+// confirmTopology gives the topology in the leader's state machine the leader's term, so that it replaces any of a lost history.
+func (c *Core) confirmTopology() {
+	g := c.getTopologyGroup()
+	if g.leadership == nil || c.format.Version < topologyTermFormatVersion {
+		return
+	}
+	machine := g.replica.machine.(*topologyMachine)
+	if machine.version > 0 && (c.topology.Term != g.leadership.term || c.topology.Version != machine.version) {
+		confirmed := &schema.Topology{}
+		c.recordFailure(confirmed.UnmarshalVT(machine.encoded))
+		confirmed.Term = g.leadership.term
+		c.adoptTopology(confirmed)
+	}
+}
+
+// isLostBefore reports whether a log whose last configuration is current has reached term without committed. Within one
+// history, the leader of that term would have had the entry.
+func isLostBefore(committed, current *schema.ReplicaSet, term uint64) bool {
+	return current.Precedes(committed) && committed.Position.Term < term
+}
+
+// isOfLostHistory reports whether the local log contradicts replicas, which a peer takes for committed.
+func (g *group) isOfLostHistory(replicas *schema.ReplicaSet) bool {
+	return g.committedReplicas.Precedes(replicas) &&
+		isLostBefore(replicas, g.findLogReplicas(), g.log.GetLastPosition().GetTerm())
+}
+
+// reportLostReplicas sends a configuration that claim contradicts to its leader, which then replaces it.
+func (g *group) reportLostReplicas(leader uint64, claim *schema.Leadership) {
+	if isLostBefore(g.committedReplicas, claim.Replicas, claim.Term) {
+		fence := &schema.Fence{CommittedReplicas: g.committedReplicas}
+		g.core.outbox.addMessage(leader, &schema.GroupMessage{Group: g.index, Fence: fence})
+	}
 }

@@ -25,6 +25,8 @@ type group struct {
 	leadership *leadership
 	// isDiverged is set while the log has commits that are not in the group's history.
 	isDiverged bool
+	// lostReplicas is the latest configuration of a lost history that a peer has sent, or nil.
+	lostReplicas *schema.ReplicaSet
 
 	// leader is the node that last claimed to lead, in leaderTerm, or zero.
 	leader, leaderTerm uint64
@@ -96,6 +98,10 @@ func (g *group) advanceCommittedReplicas(replicas *schema.ReplicaSet) {
 // learnCommittedReplicas records a peer's committed configuration. If that excludes
 // this node and the disk holds no newer one, it becomes the group's tombstone.
 func (g *group) learnCommittedReplicas(replicas *schema.ReplicaSet) {
+	if g.isOfLostHistory(replicas) {
+		g.lostReplicas = replicas
+		return
+	}
 	g.advanceCommittedReplicas(replicas)
 	if replicas.Includes(g.core.id) || !g.log.GetTombstone().Precedes(replicas) ||
 		replicas.Precedes(g.committedReplicas) {

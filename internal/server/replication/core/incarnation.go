@@ -18,6 +18,9 @@ const incarnationFormatVersion = 4
 const foreignDiskCause = "the data directory belongs to another cluster with the same ID, such as the one before a " +
 	"restore; stop the node, move the directory away and start it again"
 
+const unconfiguredClusterCause = "the node is not a member of a cluster, and hears nodes that are not among its " +
+	"configured members; if they are the current cluster, add one of them to the members and restart the node"
+
 // drawIncarnation returns the incarnation of a new cluster.
 func (c *Core) drawIncarnation() uint64 {
 	if c.format.Version < incarnationFormatVersion {
@@ -98,16 +101,15 @@ func (c *Core) verifyAddress(sender uint64, envelope *schema.Envelope) bool {
 	return p.configuredProcess != nil && *p.configuredProcess == process
 }
 
-// mayJoinThrough keeps an unassigned node from joining the remains of an earlier cluster. It follows
-// a node that is not configured only while no configured one answers, as with outdated Options.Members.
+// mayJoinThrough keeps an unassigned node from joining the remains of an earlier cluster. Only Options.Members
+// identifies the current one: a node that is not configured may belong to either, however long it is the only one heard.
 func (c *Core) mayJoinThrough(sender uint64, affiliation *schema.Affiliation) bool {
-	if slices.ContainsFunc(c.config.Members, func(member Member) bool { return uint64(member.ID) == sender }) {
-		hasLog := func(g *group) bool { return !g.log.IsEmpty() }
-		return !affiliation.GetLacksQuorum() || c.config.AssumeDiskIntact || slices.ContainsFunc(c.groups, hasLog)
+	if !slices.ContainsFunc(c.config.Members, func(member Member) bool { return uint64(member.ID) == sender }) {
+		c.unconfiguredExpiry = c.now + peerTimeout
+		return false
 	}
-	return !affiliation.GetLacksQuorum() && !slices.ContainsFunc(c.config.Members, func(member Member) bool {
-		return member.ID != c.config.ID && c.now < c.getPeer(uint64(member.ID)).lastReceived+nodeDownTimeout
-	})
+	hasLog := func(g *group) bool { return !g.log.IsEmpty() }
+	return !affiliation.GetLacksQuorum() || c.config.AssumeDiskIntact || slices.ContainsFunc(c.groups, hasLog)
 }
 
 // hasForeignDisk reports whether most configured members run in another incarnation.

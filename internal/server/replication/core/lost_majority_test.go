@@ -193,10 +193,13 @@ func TestMemberWithADiskOfAnEarlierClusterIsNotReady(t *testing.T) {
 	f.requireEqualReplicas()
 }
 
-func TestEmptyNodeRejoinsAlthoughItsConfiguredMembersAreDown(t *testing.T) {
+func TestEmptyNodeRejoinsOnceAConfiguredMemberRuns(t *testing.T) {
 	f := newLoadedFixture(t, 1, 5, 2)
 	f.Node(2).Crash()
 	f.adjustOptions = func(options *core.Options) { options.Members = listMembers(f.Nodes[:2]) }
 	restartFromBackup(f.Node(1), nil)
+	require.False(t, f.RunUntil(blockedTime, f.Node(1).Core.IsReady))
+	require.Contains(t, f.Node(1).Core.GetStatus().NotReadyCause, "not among its configured members")
+	f.Node(2).Start()
 	f.requireEqualReplicas()
 }

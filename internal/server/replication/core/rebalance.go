@@ -68,6 +68,10 @@ func (l *leadership) planChange(upToDate []uint64) *raftpb.ConfChange {
 	isNonVoter := func(id uint64) bool { return !slices.Contains(current.Voters, id) }
 	isLagging := func(id uint64) bool { return !slices.Contains(upToDate, id) }
 
+	// Configurations are ordered by position, so a repetition in this term replaces those of a lost history.
+	if isLostBefore(l.group.lostReplicas, current, l.term) || isLostBefore(l.group.committedReplicas, current, l.term) {
+		return newChange(current, raftpb.ConfChangeUpdateNode, raft.None)
+	}
 	if id := findNode(current.Learners, isUnassigned); id != 0 {
 		return newChange(current, raftpb.ConfChangeRemoveNode, id)
 	}

@@ -23,6 +23,8 @@ func (c *Core) findNotReadyCause() string {
 		return describeClockError(c.clock.clockError)
 	case c.hasForeignDisk():
 		return foreignDiskCause
+	case c.topology.Version == 0 && c.now < c.unconfiguredExpiry:
+		return unconfiguredClusterCause
 	case c.topology.Version == 0 || c.topology.FindMember(c.id) == nil:
 		return "the node is not a member of a cluster"
 	case slices.ContainsFunc(c.groups, func(g *group) bool { return !g.isRecovered() }):

@@ -53,8 +53,14 @@ func updatePlacements(topology *schema.Topology) {
 // adoptTopology switches to a committed topology if it is newer.
 func (c *Core) adoptTopology(topology *schema.Topology) {
 	isEmpty := func(assigned *schema.Placement) bool { return len(assigned.Nodes) == 0 }
-	if topology.Version <= c.topology.Version || len(topology.Placements) != len(c.groups) ||
+	if topology.GetPosition().Compare(c.topology.GetPosition()) <= 0 || len(topology.Placements) != len(c.groups) ||
 		slices.ContainsFunc(topology.Placements, isEmpty) {
+		return
+	}
+	previous := c.topology.CloneVT()
+	c.topology = topology
+	c.config.Disk.SetTopology(topology)
+	if previous.Term = topology.Term; previous.EqualVT(topology) {
 		return
 	}
 	for _, member := range topology.Members {
@@ -62,9 +68,8 @@ func (c *Core) adoptTopology(topology *schema.Topology) {
 			c.publishAddress(member.Id, member.Address)
 		}
 	}
-	c.topology, c.bootstrapDigest, c.members = topology, nil, nil
+	c.bootstrapDigest, c.members = nil, nil
 	c.topologyAdoptedAt, c.affiliation = c.now, c.buildAffiliation()
-	c.config.Disk.SetTopology(topology)
 	c.announcementDue = true
 	c.config.Logger.Info("topology changed", "version", topology.Version, "member_count", len(topology.Members))
 }
@@ -84,7 +89,9 @@ func (c *Core) submitTopology(edited *schema.Topology) {
 }
 
 func (c *Core) proposeTopology(topology *schema.Topology) {
-	if l := c.getTopologyGroup().leadership; l != nil && topology.Version == c.topology.Version+1 {
+	c.confirmTopology()
+	l := c.getTopologyGroup().leadership
+	if l != nil && topology.Version == c.topology.Version+1 && topology.Term == c.topology.Term {
 		if err := l.enqueueProposal(proposal{command: schema.Encode(topology)}); err != nil {
 			c.config.Logger.Warn("topology change dropped", "error", err)
 		}
@@ -95,6 +102,7 @@ func (c *Core) proposeTopology(topology *schema.Topology) {
 // records the address, metadata and location that each node announces, and deletes leaving
 // members that hold no replica.
 func (c *Core) maintainTopology() {
+	c.confirmTopology()
 	// A committed topology forbids bootstrapping, so it waits until all groups exist.
 	if c.getTopologyGroup().leadership == nil ||
 		slices.ContainsFunc(c.groups, func(g *group) bool { return g.committedReplicas == nil }) {

@@ -22,6 +22,14 @@ func (r *ReplicaSet) Precedes(other *ReplicaSet) bool {
 	return r.GetPosition().Compare(other.GetPosition()) < 0
 }
 
+// GetPosition orders topologies by term and then by version, since a lost history may have reached a later version.
+func (t *Topology) GetPosition() *Position { return &Position{Term: t.Term, Index: t.Version} }
+
+// GetTopologyPosition returns [Topology.GetPosition] of the sender's topology.
+func (a *Announcement) GetTopologyPosition() *Position {
+	return &Position{Term: a.TopologyTerm, Index: a.TopologyVersion}
+}
+
 // FindMember returns the member with the given ID, or nil.
 func (t *Topology) FindMember(id uint64) *Member {
 	index := slices.IndexFunc(t.Members, func(member *Member) bool { return member.Id == id })

@@ -722,8 +722,9 @@ type Announcement struct {
 	// That of the sender's own entry in its configuration.
 	Zone string `protobuf:"bytes,10,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The time of one sync, or 0 while the disk is healthy.
-	SlowSyncMs uint32 `protobuf:"varint,11,opt,name=slow_sync_ms,json=slowSyncMs,proto3" json:"slowSyncMs,omitempty"`
-	Region     string `protobuf:"bytes,14,opt,name=region,proto3" json:"region,omitempty"`
+	SlowSyncMs   uint32 `protobuf:"varint,11,opt,name=slow_sync_ms,json=slowSyncMs,proto3" json:"slowSyncMs,omitempty"`
+	TopologyTerm uint64 `protobuf:"varint,12,opt,name=topology_term,json=topologyTerm,proto3" json:"topologyTerm,omitempty"`
+	Region       string `protobuf:"bytes,14,opt,name=region,proto3" json:"region,omitempty"`
 	// Only between regions.
 	Timing *Timing `protobuf:"bytes,15,opt,name=timing,proto3" json:"timing,omitempty"`
 }
@@ -807,6 +808,13 @@ func (x *Announcement) GetZone() string {
 func (x *Announcement) GetSlowSyncMs() uint32 {
 	if x != nil {
 		return x.SlowSyncMs
+	}
+	return 0
+}
+
+func (x *Announcement) GetTopologyTerm() uint64 {
+	if x != nil {
+		return x.TopologyTerm
 	}
 	return 0
 }
@@ -910,6 +918,8 @@ type Topology struct {
 	ChangeIds []uint64 `protobuf:"fixed64,4,rep,packed,name=change_ids,json=changeIds,proto3" json:"changeIds,omitempty"`
 	// Random, and constant from version 1 onward. It is 0 in a cluster that was created before format 4.
 	Incarnation uint64 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The latest term of the topology group in which this version is known to have been current. 0 before format 4.
+	Term uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
 }
 
 func (x *Topology) Reset() {
@@ -949,6 +959,13 @@ func (x *Topology) GetChangeIds() []uint64 {
 func (x *Topology) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Topology) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -1348,6 +1365,7 @@ func (m *Announcement) CloneVT() *Announcement {
 	r.WallClockMs = m.WallClockMs
 	r.Zone = m.Zone
 	r.SlowSyncMs = m.SlowSyncMs
+	r.TopologyTerm = m.TopologyTerm
 	r.Region = m.Region
 	r.Leaderships = protobuf_go_lite.CloneVTSlice(m.Leaderships)
 	r.Metadata = protobuf_go_lite.CloneBytes(m.Metadata)
@@ -1405,6 +1423,7 @@ func (m *Topology) CloneVT() *Topology {
 	r := new(Topology)
 	r.Version = m.Version
 	r.Incarnation = m.Incarnation
+	r.Term = m.Term
 	r.Members = protobuf_go_lite.CloneVTSlice(m.Members)
 	r.Placements = protobuf_go_lite.CloneVTSlice(m.Placements)
 	r.ChangeIds = protobuf_go_lite.CloneSlice(m.ChangeIds)
@@ -1939,6 +1958,9 @@ func (this *Announcement) EqualVT(that *Announcement) bool {
 	if this.SlowSyncMs != that.SlowSyncMs {
 		return false
 	}
+	if this.TopologyTerm != that.TopologyTerm {
+		return false
+	}
 	if this.Region != that.Region {
 		return false
 	}
@@ -2024,6 +2046,9 @@ func (this *Topology) EqualVT(that *Topology) bool {
 		return false
 	}
 	if this.Incarnation != that.Incarnation {
+		return false
+	}
+	if this.Term != that.Term {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3086,6 +3111,11 @@ func (m *Announcement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x72
 	}
+	if m.TopologyTerm != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TopologyTerm))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.SlowSyncMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SlowSyncMs))
 		i--
@@ -3278,6 +3308,11 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Term != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Incarnation != 0 {
 		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Incarnation))
@@ -3738,6 +3773,7 @@ func (m *Announcement) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.WallClockMs)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Zone)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.SlowSyncMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.TopologyTerm)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Region)
 	if m.Timing != nil {
 		l = m.Timing.SizeVT()
@@ -3793,6 +3829,7 @@ func (m *Topology) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.ChangeIds)
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Incarnation)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Term)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5403,6 +5440,15 @@ func (m *Announcement) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TopologyTerm", wireType)
+			}
+			m.TopologyTerm = 0
+			m.TopologyTerm, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		case 14:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Region", wireType)
@@ -5695,6 +5741,15 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Incarnation = uint64(_v64)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			m.Term, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
