@@ -29,6 +29,8 @@ type Node struct {
 	// backlog holds the input that arrived before resumeTime.
 	resumeTime time.Duration
 	backlog    []func()
+	// detachmentCount invalidates the timers from before a Detach.
+	detachmentCount int
 }
 
 // Start starts a process from the node's disk, unless one is running.
@@ -92,11 +94,27 @@ func (n *Node) Pause(duration time.Duration) {
 	n.Schedule(duration, func() {})
 }
 
+// Detach suspends the process and takes its disk away, so that another machine can use the node's ID. The
+// result resumes the process, while no other one runs. Its input and its timers of that time are lost.
+func (n *Node) Detach() (resume func()) {
+	detached := *n
+	n.Core, n.Image, n.Records, n.pendingWrite, n.backlog = nil, nil, nil, nil, nil
+	n.detachmentCount++
+	return func() {
+		detached.detachmentCount = n.detachmentCount
+		*n = detached
+		n.Schedule(core.TickInterval, n.tick)
+		if n.pendingWrite != nil {
+			n.Schedule(n.SyncDelay, n.completeWrite)
+		}
+	}
+}
+
 // Schedule executes task after delay, unless the current process has ended by then.
 func (n *Node) Schedule(delay time.Duration, task func()) {
-	process := n.Core
+	process, detachmentCount := n.Core, n.detachmentCount
 	n.cluster.Schedule(delay, func() {
-		if n.Core == process {
+		if n.Core == process && n.detachmentCount == detachmentCount {
 			n.Execute(task)
 		}
 	})
@@ -135,11 +153,13 @@ func (n *Node) flushOutput() {
 	}
 	if len(output.Write) > 0 {
 		n.pendingWrite = output.Write
-		n.Schedule(n.SyncDelay/2+c.DrawDuration(n.SyncDelay), func() {
-			n.applyPendingWrite()
-			n.Core.WriteSynced()
-		})
+		n.Schedule(n.SyncDelay/2+c.DrawDuration(n.SyncDelay), n.completeWrite)
 	}
+}
+
+func (n *Node) completeWrite() {
+	n.applyPendingWrite()
+	n.Core.WriteSynced()
 }
 
 func (n *Node) applyPendingWrite() {

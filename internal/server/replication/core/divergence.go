@@ -80,7 +80,6 @@ func (g *group) isOfLostHistory(replicas *schema.ReplicaSet) bool {
 // reportLostReplicas sends a configuration that claim contradicts to its leader, which then replaces it.
 func (g *group) reportLostReplicas(leader uint64, claim *schema.Leadership) {
 	if isLostBefore(g.committedReplicas, claim.Replicas, claim.Term) {
-		fence := &schema.Fence{CommittedReplicas: g.committedReplicas}
-		g.core.outbox.addMessage(leader, &schema.GroupMessage{Group: g.index, Fence: fence})
+		g.sendMessage(leader, &schema.GroupMessage{Fence: &schema.Fence{CommittedReplicas: g.committedReplicas}})
 	}
 }

@@ -19,9 +19,7 @@ func (g *group) fenceReceived(from uint64, fence *schema.Fence) {
 	g.updateLog()
 	reply := g.describeLog()
 	reply.Round = fence.Round
-	c.writer.runWhenDurable(g.log, func() {
-		c.outbox.addMessage(from, &schema.GroupMessage{Group: g.index, FenceReply: reply})
-	})
+	c.writer.runWhenDurable(g.log, func() { g.sendMessage(from, &schema.GroupMessage{FenceReply: reply}) })
 }
 
 func (g *group) describeLog() *schema.FenceReply {

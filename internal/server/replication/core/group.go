@@ -23,6 +23,8 @@ type group struct {
 	restart    *restart
 	replica    *replica
 	leadership *leadership
+	// generation is that of restart or replica, or 0 during the poll of the restart protocol.
+	generation uint64
 	// isDiverged is set while the log has commits that are not in the group's history.
 	isDiverged bool
 	// lostReplicas is the latest configuration of a lost history that a peer has sent, or nil.
@@ -75,6 +77,7 @@ func (g *group) needsReplica() bool {
 }
 
 func (g *group) receive(from uint64, message *schema.GroupMessage) {
+	g.learnGenerations(message.Generations)
 	switch {
 	case message.Fence != nil:
 		g.fenceReceived(from, message.Fence)
@@ -84,7 +87,7 @@ func (g *group) receive(from uint64, message *schema.GroupMessage) {
 		g.restart.fenceReplyReceived(from, message.FenceReply)
 	case message.LogCopy != nil && g.restart != nil:
 		g.restart.logCopyReceived(message.LogCopy)
-	case message.Raft != nil && g.replica != nil:
+	case message.Raft != nil && g.replica != nil && g.acceptGeneration(from, message.Generations):
 		g.replica.messageReceived(from, message.Raft)
 	}
 }

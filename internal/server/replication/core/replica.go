@@ -24,6 +24,8 @@ type replica struct {
 	// hasInput makes the next Flush call processInput.
 	hasInput bool
 	election electionTimer
+	// responseTerms holds the highest term in which each node has sent a vote or an acknowledgement.
+	responseTerms map[uint64]uint64
 
 	// replicas is the configuration at the last applied entry.
 	appliedIndex, appliedTerm uint64
@@ -40,6 +42,7 @@ var silentLogger = &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)}
 func newReplica(g *group) (*replica, error) {
 	c := g.core
 	r := &replica{group: g, machine: &topologyMachine{core: c}, startOffset: g.log.GetOffset(), hasInput: true}
+	r.responseTerms = map[uint64]uint64{}
 	if g.isShard() {
 		r.machine = c.config.NewStateMachine(ShardID(g.index))
 	}
@@ -49,6 +52,8 @@ func newReplica(g *group) (*replica, error) {
 	}
 	r.raft, err = raft.NewRawNode(&raft.Config{
 		ID: c.id,
+		// After an earlier replica of this process, the log still has entries that its snapshot covers.
+		Applied: r.appliedIndex,
 		// Only leaders are ticked, once per heartbeat. electionTimer replaces the
 		// library's election timeout, whose randomness cannot be seeded.
 		HeartbeatTick:             1,
@@ -104,6 +109,9 @@ func (r *replica) messageReceived(from uint64, encoded []byte) {
 	if r.group.core.writer.isBacklogged() && kind != raftpb.MsgHeartbeat && !raft.IsResponseMsg(kind) {
 		return
 	}
+	if raft.IsResponseMsg(kind) && kind != raftpb.MsgPreVoteResp {
+		r.responseTerms[from] = max(r.responseTerms[from], message.GetTerm())
+	}
 	switch kind {
 	case raftpb.MsgPreVote:
 		if r.isVotePending() {
@@ -128,10 +136,9 @@ func (r *replica) messageReceived(from uint64, encoded []byte) {
 			return
 		}
 		// A heartbeat commits only acknowledged entries, so a second process with this ID has acknowledged them.
+		// Its generation is unknown if it or the leader runs a release before format 4.
 		if kind == raftpb.MsgHeartbeat && message.GetCommit() > r.group.log.GetLastPosition().GetIndex() {
-			r.group.logger.Error("another process has acknowledged entries under this node's ID; the replica starts again")
-			r.group.endLeadership(ErrNotLeader, ErrLeadershipLost)
-			r.group.replica = nil
+			r.group.stopSupersededReplica()
 			return
 		}
 		r.leaderHeard(from, message.GetTerm())
@@ -243,12 +250,13 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 		r.step(message)
 		return
 	}
-	if g.leadership.suppressesMessage(message) || g.leadership.isCommitNotice(message) {
+	// A response that was waiting for its sync must not carry the generation of a later replica.
+	if g.replica != r || g.leadership.suppressesMessage(message) || g.leadership.isCommitNotice(message) {
 		return
 	}
 	encoded, err := proto.Marshal(message)
 	c.recordFailure(err)
-	wrapped := &schema.GroupMessage{Group: g.index, Raft: encoded}
+	wrapped := &schema.GroupMessage{Group: g.index, Raft: encoded, Generations: g.log.GetGenerations()}
 	if message.GetType() != raftpb.MsgSnap {
 		c.outbox.addMessage(to, wrapped)
 		return

@@ -51,6 +51,7 @@ func (g *group) beginRestart() {
 	g.restart = &restart{
 		group: g, nonces: map[uint64]uint64{}, floors: map[uint64]*schema.Position{}, startTime: g.core.now,
 	}
+	g.generation = 0
 	g.restart.beginRound(phasePoll)
 }
 
@@ -89,7 +90,7 @@ func (r *restart) sendFences() {
 	terms := [...]uint64{phasePoll: 0, phaseAlign: r.maxTerm, phaseFence: r.maxTerm + 1}
 	fence := &schema.Fence{Round: r.round, Term: terms[r.phase], CommittedReplicas: g.committedReplicas}
 	for _, id := range r.listRecipients() {
-		c.outbox.addMessage(id, &schema.GroupMessage{Group: g.index, Fence: fence})
+		g.sendMessage(id, &schema.GroupMessage{Fence: fence})
 	}
 	r.retryTime = c.now + retryInterval
 }
@@ -143,9 +144,11 @@ func (r *restart) evaluateReplies() {
 	switch {
 	case !g.needsReplica(), !r.hasQuorum(best.LogReplicas) && !r.mayBootstrap(best.Last):
 	case r.phase == phasePoll:
-		r.maxTerm = g.core.skipLostTerms(maxTerm)
+		r.maxTerm = g.core.skipLostTerms(max(maxTerm, getFenceTerm(g.log.GetGenerations().FindGeneration(g.core.id))))
+		g.generation = g.core.computeGeneration(r.maxTerm + 1)
 		r.beginRound(phaseAlign)
 	case r.phase == phaseAlign:
+		g.storeGeneration(g.core.id, g.generation)
 		r.beginRound(phaseFence)
 	case best.Last == nil:
 		g.core.raiseToCommonFormat()

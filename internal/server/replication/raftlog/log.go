@@ -27,6 +27,7 @@ type Log struct {
 	// offset is the disk's offset after this log's latest change.
 	offset             uint64
 	term, vote, commit uint64
+	generations        *schema.Generations
 	// snapshot is nil while the log is empty.
 	snapshot *schema.Snapshot
 	// entries follow base without gaps. base is at or before the snapshot.
@@ -61,6 +62,7 @@ func (l *Log) loadRecord(kind byte, value []byte) error {
 			return errors.New("the commit index exceeds the last index")
 		}
 		l.term, l.vote, l.commit = state.Term, state.Vote, max(l.commit, state.Commit)
+		l.generations = state.Generations
 	default:
 		return errors.New("unknown record kind")
 	}
@@ -117,6 +119,15 @@ func (l *Log) SetTerm(term, vote uint64) {
 		l.term, l.vote = term, vote
 		l.writeHardState()
 	}
+}
+
+// GetGenerations returns the stored generations, which must not be modified, or nil.
+func (l *Log) GetGenerations() *schema.Generations { return l.generations }
+
+// SetGenerations stores generations.
+func (l *Log) SetGenerations(generations *schema.Generations) {
+	l.generations = generations
+	l.writeHardState()
 }
 
 // Append raises the commit index and replaces the log from the index of
@@ -196,7 +207,8 @@ func (l *Log) Delete(tombstone *schema.ReplicaSet) {
 func (l *Log) GetTombstone() *schema.ReplicaSet { return l.tombstone }
 
 func (l *Log) writeHardState() {
-	l.write(hardStateKind, 0, schema.Encode(&schema.HardState{Term: l.term, Vote: l.vote, Commit: l.commit}))
+	state := &schema.HardState{Term: l.term, Vote: l.vote, Commit: l.commit, Generations: l.generations}
+	l.write(hardStateKind, 0, schema.Encode(state))
 }
 
 func (l *Log) write(kind byte, index uint64, value []byte) {

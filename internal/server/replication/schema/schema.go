@@ -39,6 +39,25 @@ func (t *Topology) FindMember(id uint64) *Member {
 	return t.Members[index]
 }
 
+// Iterate yields each node and its generation. g may be nil.
+func (g *Generations) Iterate(yield func(node, generation uint64) bool) {
+	for index := range min(len(g.GetNodes()), len(g.GetValues())) {
+		if !yield(g.Nodes[index], g.Values[index]) {
+			return
+		}
+	}
+}
+
+// FindGeneration returns that of node, or 0.
+func (g *Generations) FindGeneration(node uint64) uint64 {
+	for id, generation := range g.Iterate {
+		if id == node {
+			return generation
+		}
+	}
+	return 0
+}
+
 // Encode serializes a message of this package, which cannot fail.
 func Encode(message interface{ MarshalVT() ([]byte, error) }) []byte {
 	data, err := message.MarshalVT()

@@ -206,7 +206,7 @@ func (x *Identity) GetCreatedAtMs() int64 {
 	return 0
 }
 
-// GroupMessage is addressed to one Raft group and has one other field set.
+// GroupMessage is addressed to one Raft group and has at most one other field set, besides generations.
 type GroupMessage struct {
 	unknownFields []byte
 	Group         uint32 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -216,6 +216,8 @@ type GroupMessage struct {
 	FenceReply  *FenceReply  `protobuf:"bytes,4,opt,name=fence_reply,json=fenceReply,proto3" json:"fenceReply,omitempty"`
 	CopyRequest *CopyRequest `protobuf:"bytes,5,opt,name=copy_request,json=copyRequest,proto3" json:"copyRequest,omitempty"`
 	LogCopy     *LogCopy     `protobuf:"bytes,6,opt,name=log_copy,json=logCopy,proto3" json:"logCopy,omitempty"`
+	// Those that the sender knows. With raft, its own entry is that of the sending replica. Releases before format 4 omit it.
+	Generations *Generations `protobuf:"bytes,7,opt,name=generations,proto3" json:"generations,omitempty"`
 }
 
 func (x *GroupMessage) Reset() {
@@ -262,6 +264,40 @@ func (x *GroupMessage) GetCopyRequest() *CopyRequest {
 func (x *GroupMessage) GetLogCopy() *LogCopy {
 	if x != nil {
 		return x.LogCopy
+	}
+	return nil
+}
+
+func (x *GroupMessage) GetGenerations() *Generations {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
+// Generations holds the latest known start of each node's replica of one group. The lists have equal lengths.
+type Generations struct {
+	unknownFields []byte
+	Nodes         []uint64 `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	Values        []uint64 `protobuf:"fixed64,2,rep,packed,name=values,proto3" json:"values,omitempty"`
+}
+
+func (x *Generations) Reset() {
+	*x = Generations{}
+}
+
+func (*Generations) ProtoMessage() {}
+
+func (x *Generations) GetNodes() []uint64 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Generations) GetValues() []uint64 {
+	if x != nil {
+		return x.Values
 	}
 	return nil
 }
@@ -617,9 +653,10 @@ func (x *Entry) GetData() []byte {
 // HardState is Raft's durable state of one group.
 type HardState struct {
 	unknownFields []byte
-	Term          uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Vote          uint64 `protobuf:"varint,2,opt,name=vote,proto3" json:"vote,omitempty"`
-	Commit        uint64 `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	Term          uint64       `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Vote          uint64       `protobuf:"varint,2,opt,name=vote,proto3" json:"vote,omitempty"`
+	Commit        uint64       `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	Generations   *Generations `protobuf:"bytes,4,opt,name=generations,proto3" json:"generations,omitempty"`
 }
 
 func (x *HardState) Reset() {
@@ -647,6 +684,13 @@ func (x *HardState) GetCommit() uint64 {
 		return x.Commit
 	}
 	return 0
+}
+
+func (x *HardState) GetGenerations() *Generations {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
 }
 
 // Snapshot replaces a log up to and including position.
@@ -1137,6 +1181,7 @@ func (m *GroupMessage) CloneVT() *GroupMessage {
 	r.FenceReply = protobuf_go_lite.CloneVTValue(m.FenceReply)
 	r.CopyRequest = protobuf_go_lite.CloneVTValue(m.CopyRequest)
 	r.LogCopy = protobuf_go_lite.CloneVTValue(m.LogCopy)
+	r.Generations = protobuf_go_lite.CloneVTValue(m.Generations)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1144,6 +1189,23 @@ func (m *GroupMessage) CloneVT() *GroupMessage {
 }
 
 func (m *GroupMessage) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Generations) CloneVT() *Generations {
+	if m == nil {
+		return (*Generations)(nil)
+	}
+	r := new(Generations)
+	r.Nodes = protobuf_go_lite.CloneSlice(m.Nodes)
+	r.Values = protobuf_go_lite.CloneSlice(m.Values)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Generations) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -1307,6 +1369,7 @@ func (m *HardState) CloneVT() *HardState {
 	r.Term = m.Term
 	r.Vote = m.Vote
 	r.Commit = m.Commit
+	r.Generations = protobuf_go_lite.CloneVTValue(m.Generations)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1616,11 +1679,36 @@ func (this *GroupMessage) EqualVT(that *GroupMessage) bool {
 	if !protobuf_go_lite.IsEqualVT(this.LogCopy, that.LogCopy) {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.Generations, that.Generations) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *GroupMessage) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*GroupMessage)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Generations) EqualVT(that *Generations) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.Nodes, that.Nodes) {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.Values, that.Values) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Generations) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*Generations)
 	if !ok {
 		return false
 	}
@@ -1863,6 +1951,9 @@ func (this *HardState) EqualVT(that *HardState) bool {
 		return false
 	}
 	if this.Commit != that.Commit {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Generations, that.Generations) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2398,6 +2489,16 @@ func (m *GroupMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Generations != nil {
+		size, err := m.Generations.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.LogCopy != nil {
 		size, err := m.LogCopy.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2447,6 +2548,51 @@ func (m *GroupMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Group))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Generations) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Generations) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Generations) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Values) > 0 {
+		for iNdEx := len(m.Values) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Values[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.Values)*8))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Nodes) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Nodes)
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -2952,6 +3098,16 @@ func (m *HardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Generations != nil {
+		size, err := m.Generations.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.Commit != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Commit))
@@ -3561,6 +3717,22 @@ func (m *GroupMessage) SizeVT() (n int) {
 		l = m.LogCopy.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	if m.Generations != nil {
+		l = m.Generations.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Generations) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintPacked(1, m.Nodes)
+	n += protobuf_go_lite.SizeFixed64Packed(1, m.Values)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3719,6 +3891,10 @@ func (m *HardState) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Term)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Vote)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Commit)
+	if m.Generations != nil {
+		l = m.Generations.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4333,6 +4509,127 @@ func (m *GroupMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generations", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Generations == nil {
+				m.Generations = &Generations{}
+			}
+			if err := m.Generations.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Generations) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Generations: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Generations: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType == 0 {
+				var v uint64
+				v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.Nodes = append(m.Nodes, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.Nodes) == 0 {
+					m.Nodes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.Nodes = append(m.Nodes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Nodes", wireType)
+			}
+		case 2:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.Values = append(m.Values, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.Values) == 0 {
+					m.Values = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.Values = append(m.Values, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Values", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -5157,6 +5454,21 @@ func (m *HardState) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generations", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Generations == nil {
+				m.Generations = &Generations{}
+			}
+			if err := m.Generations.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
