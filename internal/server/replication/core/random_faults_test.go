@@ -54,6 +54,7 @@ func runRandomFaults(t *testing.T, seed uint64) uint32 {
 		damaged: slices.Clone(f.Nodes),
 		backups: map[core.NodeID][][]raftlog.Record{},
 	}
+	f.adjustOptions = injector.addCurrentMember
 	f.startWorkload(15 * time.Millisecond)
 	maxGap := 100*time.Millisecond + f.DrawDuration(time.Second)
 	changesMembersConstantly := f.Random.IntN(3) == 0
@@ -80,6 +81,17 @@ type faultInjector struct {
 	// rolled back. The protocol tolerates no loss of state on another node meanwhile.
 	damaged              []*replicationsim.Node
 	isChangingMembership bool
+	// leaving is the node of the latest removal, or nil.
+	leaving *replicationsim.Node
+}
+
+// addCurrentMember updates the configuration of node 1 once all others in it may have been removed, as an empty disk requires.
+func (i *faultInjector) addCurrentMember(options *core.Options) {
+	staying := slices.DeleteFunc(slices.Clone(i.active), func(node *replicationsim.Node) bool { return node == i.leaving })
+	// The nodes are in the order of their creation, so the second is an initial one unless none is left.
+	if !slices.ContainsFunc(options.Members, func(member core.Member) bool { return member.ID == staying[1].ID }) {
+		options.Members = append(options.Members, staying[1].Member)
+	}
 }
 
 func (i *faultInjector) drawNode() *replicationsim.Node {
@@ -185,6 +197,7 @@ func (i *faultInjector) beginMembershipChange(node *replicationsim.Node) {
 	i.isChangingMembership = true
 	// Node 1 stays, because a wiped node needs one configured member to find the cluster.
 	if len(i.active) > 3 && node.ID != 1 && i.Random.IntN(4) > 0 {
+		i.leaving = node
 		i.removeMember(i.Node(1), node, func() {
 			i.active = slices.DeleteFunc(i.active, func(other *replicationsim.Node) bool { return other == node })
 			i.isChangingMembership = false
