@@ -227,13 +227,13 @@ paths:
       operationId: startDrain
       summary: Move all sessions off a relay. A restart of the relay ends the drain
       responses:
-        "202": {description: The request was sent to the relay}
+        "202": {description: The relay has confirmed the request}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: cancelDrain
       summary: Let a draining relay take sessions again
       responses:
-        "202": {description: The request was sent to the relay}
+        "202": {description: The relay has confirmed the request}
         default: {$ref: "#/components/responses/Error"}
 
 components:

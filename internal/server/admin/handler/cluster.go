@@ -25,6 +25,9 @@ const fanOutTimeout = 750 * time.Millisecond
 // distant node opens a connection each way, at three round trips each.
 const regionFanOutTimeout = 2 * time.Second
 
+// A relay reports a change of its drain at once. drainReportTimeout allows several retransmissions between regions.
+const drainReportTimeout, drainPollInterval = 5 * time.Second, 10 * time.Millisecond
+
 // fetchConcurrently returns the result of fetch for each value, within timeout.
 func fetchConcurrently[From, To any](
 	ctx context.Context, timeout time.Duration, values []From, fetch func(context.Context, From) To,
@@ -178,7 +181,28 @@ func (h *Handler) setDraining(request *http.Request) (any, error) {
 			api.CodeNotFound, "no relay with the ID %q has connected to node %d", id, h.config.NodeID,
 		)
 	}
-	return emptyResponse(http.StatusAccepted), relays.SetDraining(id, request.Method == http.MethodPut)
+	isDraining := request.Method == http.MethodPut
+	if err := relays.SetDraining(id, isDraining); err != nil {
+		return nil, err
+	}
+	return emptyResponse(http.StatusAccepted), h.waitForDrainReport(request.Context(), id, isDraining)
+}
+
+// waitForDrainReport waits until the relay id reports isDraining, since a command is lost with its connection.
+func (h *Handler) waitForDrainReport(ctx context.Context, id string, isDraining bool) error {
+	ctx, cancel := context.WithTimeout(ctx, drainReportTimeout)
+	defer cancel()
+	for ticks := time.Tick(drainPollInterval); ; {
+		if status, _ := h.config.Node.GetRelayPool().GetStatus(id); status.Draining == isDraining {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return api.NewError(api.CodeUnavailable, "relay %q has not confirmed the request to node %d within %v",
+				id, h.config.NodeID, drainReportTimeout)
+		case <-ticks:
+		}
+	}
 }
 
 // markDownRelays sets RelayDown on the paths of session.
