@@ -24,7 +24,7 @@ import (
 
 const (
 	// maxMessageBytes is the largest frame. It bounds the snapshot of one shard.
-	maxMessageBytes = 256 << 20
+	maxMessageBytes = 512 << 20
 	// maxQueueBytes is the backlog of one queue at which Send refuses messages.
 	maxQueueBytes = 16 << 20
 	// maxConnections limits inbound connections: four times what 256 nodes open on four channels.

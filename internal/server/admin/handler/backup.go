@@ -11,7 +11,7 @@ import (
 const (
 	restoreRoute = "PUT /v1/cluster/shards/{id}/backup"
 	// maxRestoreBodyBytes holds the largest backup that a mesh message can carry, in base64.
-	maxRestoreBodyBytes = 344 << 20
+	maxRestoreBodyBytes = 684 << 20
 )
 
 func parseShardID(request *http.Request) (replication.ShardID, error) {

@@ -4,10 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// A shard's sessions, outbox and log must fit one mesh message of 256 MiB, or no new disk could copy
+// A shard's sessions, outbox and log must fit one mesh message of 512 MiB, or no new disk could copy
 // them. These limits are on the encoded size of its sessions. Large sessions reach theirs first.
 const (
 	// largeSessionSize is that of a session with about 200 files.
@@ -23,7 +24,10 @@ const (
 	// packedAllowance is the size of ended sessions that counts toward none of these. They do not grow, and a
 	// snapshot only copies them.
 	packedAllowance = 64 << 20
-	// longIntentSize is above any intent without lists of transfers, so that a user can always mute or leave.
+	// maxTotalSize defers every command of a session but its end, since attempts, freezes and short intents are bounded
+	// only for each session. It counts all ended sessions, and leaves 48 MiB beside the outbox and the log.
+	maxTotalSize = 384 << 20
+	// longIntentSize is above any intent without lists of transfers, so that a user can still mute or leave.
 	longIntentSize = 1 << 10
 
 	shardFullRetryAfter = 10 * time.Second
@@ -60,4 +64,14 @@ func (s *session) refusesGrowth(request *wire.Request) bool {
 	intent, hasRanges := request.GetSetIntent(), func(change *wire.TransferChange) bool { return len(change.Saved) > 0 }
 	return intent.SizeVT() >= longIntentSize ||
 		slices.ContainsFunc(request.GetChangeTransfers().GetChanges(), hasRanges)
+}
+
+// refusesCommand spares the commands that lead to a session's deletion.
+func (s *shard) refusesCommand(command *registry.Command) bool {
+	if _, packedSize := s.registry.MeasurePackedSessions(); s.loadedSize+packedSize < maxTotalSize || command.SessionId == "" {
+		return false
+	}
+	request := command.Request.GetRequest()
+	return command.End == wire.Reason_NO_REASON && !request.GetSetIntent().GetLeft() &&
+		s.registry.GetSession(command.SessionId).GetEndReason() == wire.Reason_NO_REASON
 }

@@ -93,6 +93,10 @@ func (s *shard) isLeading() bool { return s.leader.replicas[s.id].led == s }
 // proposeCommand appends command to the log. Unless the term ends first, it calls
 // done exactly once, perhaps at once, and then publishes a committed command's effects.
 func (s *shard) proposeCommand(command *registry.Command, done func(registry.Result, error)) {
+	if s.refusesCommand(command) {
+		done(registry.Result{}, core.ErrOverloaded)
+		return
+	}
 	command.TimeMs = s.config.Clock.GetWallTime().UnixMilli()
 	command.RecordEvents, command.FormatVersion = s.config.RecordEvents, s.leader.formatVersion
 	s.sessions[command.SessionId].attachFreezeEstimate(command)

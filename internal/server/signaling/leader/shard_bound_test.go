@@ -2,23 +2,34 @@ package leader
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/wire"
 )
 
-func TestShortIntentCannotGrowAShardBeyondOneCopy(t *testing.T) {
-	knownissue.ExpectFailure(t, "the shard exceeds the largest mesh message")
-	const maxMeshMessageSize = 256 << 20
+func TestJoinedSessionCannotGrowAShardBeyondOneCopy(t *testing.T) {
 	f := newFixture(t, Policy{})
-	field, _ := f.joinSession()
+	field, expert := f.joinSession()
+	leaving, _ := f.joinSession()
 	led := f.leaders[1].replicas[sessionShard].led
-	led.loadedSize += maxMeshMessageSize - 1 - led.getSize()
-	require.Equal(t, maxMeshMessageSize-1, led.getSize())
-	intent := &wire.Intent{Generation: 1, Sequence: 1, Muted: true, CancelledTransfers: []uint64{1, 2, 3}}
-	field.submitRequest(&wire.Request{Operation: &wire.Request_SetIntent{SetIntent: intent}})
-	f.advanceTime(TickInterval)
-	require.Less(t, led.getSize(), maxMeshMessageSize, "the shard exceeds the largest mesh message")
+	otherSize := maxTotalSize - led.getSize()
+	led.loadedSize += otherSize
+	setIntent := func(p *fakePeer, intent *wire.Intent) wire.Result {
+		intent.Generation, intent.Sequence = 1, 1
+		return p.getReply(p.submitRequest(&wire.Request{Operation: &wire.Request_SetIntent{SetIntent: intent}})).GetResult()
+	}
+	require.Equal(t, wire.Result_RETRY_LATER, setIntent(field, &wire.Intent{Muted: true, CancelledTransfers: []uint64{1, 2, 3}}))
+	require.Equal(t, wire.Result_RETRY_LATER, expert.getReply(expert.beginStep(wire.Step_WAIT, 0)).GetResult())
+	expert.restart()
+	field.isSilent, expert.isSilent = true, true
+	f.advanceTime(20 * time.Second)
+	require.Equal(t, wire.Status_DEGRADED, field.getServerStatus())
+	require.Equal(t, maxTotalSize, led.getSize())
+
+	require.Equal(t, wire.Result_APPLIED, setIntent(leaving, &wire.Intent{Left: true}))
+	require.Equal(t, wire.Reason_USER_LEFT, leaving.endReason)
+	led.loadedSize -= otherSize
+	require.Equal(t, wire.Result_APPLIED, setIntent(field, &wire.Intent{Muted: true}))
 }
