@@ -63,13 +63,19 @@ func (c *capacity) countUsedSockets() int {
 	return c.sockets.Len() + len(c.reservations) + len(c.lostSockets)
 }
 
+// mayAskLeader reports whether a hello beyond the limit for new sessions may hold a socket until the leader has said
+// whether it is the new device of a joined session. Half of the reserve stays free, in case leaders do not answer.
+func (c *capacity) mayAskLeader() bool {
+	return c.countUsedSockets() < (c.getNewSessionLimit()+c.maxSocketCount)/2
+}
+
 // admitSocket counts s, or closes it and returns false. isResume is the peer's
 // own claim, but a socket with that claim cannot create a session.
 func (c *capacity) admitSocket(s *Socket, key clientKey, isResume bool, now time.Time) bool {
 	c.expireReservations(now)
 	isReserved := c.lostSockets[key] != nil
 	switch limit := c.getNewSessionLimit(); {
-	case !isResume && !isReserved && c.countUsedSockets() >= limit:
+	case !isResume && !isReserved && !c.mayAskLeader():
 		c.refuseNewSession(s, now, fmt.Sprintf("the node is at its limit of %d sockets for new sessions", limit))
 		return false
 	case c.sockets.Len() >= c.maxSocketCount && !c.evictSilentSocket(now):

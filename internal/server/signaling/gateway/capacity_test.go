@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,15 +21,29 @@ func TestFlapOnFullNodeKeepsCapacityForExistingSessions(t *testing.T) {
 	for range 22 {
 		peers = append(peers, f.connectPeer())
 	}
-	for _, p := range peers {
+	for index, p := range peers {
 		require.False(t, p.isClosed)
 		p.socket.Close()
+		unknown := f.sendHello(fmt.Sprint("new-", index), false)
+		require.Equal(t, nodewire.Shedding_SHED_UNJOINED, unknown.socket.identity.Shedding)
 		f.connectPeer().requireRefused("22 sockets for new sessions")
+		refusal := &wire.SocketError{Code: wire.ErrorCode_NODE_OVERLOADED, Message: "no new sessions"}
+		f.HandleDelivery(firstLeader, &nodewire.Delivery{SocketId: unknown.socket.id, Message: &wire.ServerMessage{Error: refusal}})
+		unknown.requireRefused(refusal.Message)
 	}
 	for range 24 {
 		require.False(t, f.resumePeer().isClosed)
 	}
 	f.resumePeer().requireRefused("limit of 24 sockets")
+}
+
+func TestNewDeviceOfAJoinedSessionUsesTheReserveOfAFullNode(t *testing.T) {
+	f := newFixture(t, Config{MaxSocketCount: 24})
+	for range 22 {
+		f.resumePeer()
+	}
+	require.False(t, f.connectPeer().isClosed)
+	require.False(t, f.resumePeer().isClosed)
 }
 
 func TestNewSessionGetsCapacityOfEndedOrLongAbsentSession(t *testing.T) {

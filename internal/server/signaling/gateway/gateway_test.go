@@ -73,6 +73,13 @@ func (f *fixture) attachPeer(isSessionKnown bool) *fakePeer {
 }
 
 func (f *fixture) attachToSession(sessionID string, isSessionKnown bool) *fakePeer {
+	p := f.sendHello(sessionID, isSessionKnown)
+	f.HandleDelivery(firstLeader, &nodewire.Delivery{SocketId: p.socket.id, Attached: true})
+	clear(f.forwards)
+	return p
+}
+
+func (f *fixture) sendHello(sessionID string, isSessionKnown bool) *fakePeer {
 	issued, err := f.config.Keys.Issue(sessionID, token.RoleField, f.now, time.Hour)
 	require.NoError(f.t, err)
 	p := f.openSocket()
@@ -82,8 +89,6 @@ func (f *fixture) attachToSession(sessionID string, isSessionKnown bool) *fakePe
 		Instance:        registrytest.NewInstance(1),
 		SessionKnown:    isSessionKnown,
 	}})
-	f.HandleDelivery(firstLeader, &nodewire.Delivery{SocketId: p.socket.id, Attached: true})
-	clear(f.forwards)
 	return p
 }
 

@@ -171,6 +171,7 @@ func (s *Socket) acceptHello(message *wire.ClientMessage, now time.Time) bool {
 		return false
 	}
 	owner.evictExcessSocket()
+	isReserved := g.capacity.lostSockets[owner.key] != nil
 	if !g.capacity.admitSocket(s, owner.key, hello.SessionKnown, now) {
 		return false
 	}
@@ -195,6 +196,9 @@ func (s *Socket) acceptHello(message *wire.ClientMessage, now time.Time) bool {
 	}
 	if !hello.SessionKnown {
 		s.identity.Shedding = g.overload.getShedding(now)
+		if !isReserved && g.capacity.countUsedSockets() > g.capacity.getNewSessionLimit() {
+			s.identity.Shedding = nodewire.Shedding_SHED_UNJOINED
+		}
 	}
 	s.trackPairing(message)
 	s.route = &g.routes[nodewire.GetShard(claims.SessionID, g.config.ShardCount)]
