@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/galewright/galewright/internal/server/replication/core"
 	"github.com/galewright/galewright/internal/server/signaling/gateway"
@@ -80,7 +81,10 @@ type socketHandler struct {
 
 func (n *Node) openSocket(conn *wsloop.Conn) wsloop.Handler {
 	h := &socketHandler{node: n}
-	h.postCall(func() { h.socket = n.gateway.OpenSocket(conn) })
+	h.postCall(func() {
+		h.socket = n.gateway.OpenSocket(conn)
+		h.socket.AddOpeningDelay(time.Since(conn.GetUpgradeTime()))
+	})
 	return h
 }
 

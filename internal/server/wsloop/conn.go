@@ -23,6 +23,9 @@ const (
 // Conn is one WebSocket. Its exported methods are safe for concurrent use, and
 // neither block nor call the handler.
 type Conn struct {
+	// upgradedAt is zero for a client.
+	upgradedAt time.Time
+
 	loop *loop
 	// outbox is protected by loop.mutex. The other fields belong to the loop's goroutine.
 	outbox outbox

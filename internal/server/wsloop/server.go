@@ -94,7 +94,7 @@ func (s *server) upgradeConnection(ctx context.Context, conn net.Conn) (*Conn, e
 		defer throttled.releaseThread()
 		base.Conn, secured = throttled, tls.Server(base, s.TLS)
 	}
-	subprotocols, err := s.answerRequest(secured)
+	subprotocols, upgradedAt, err := s.answerRequest(secured)
 	if err != nil {
 		return nil, err
 	}
@@ -103,6 +103,7 @@ func (s *server) upgradeConnection(ctx context.Context, conn net.Conn) (*Conn, e
 	}
 	base.Conn = conn
 	return s.group.adoptSocket(base, secured, ws.StateServerSide, func(c *Conn) Handler {
+		c.upgradedAt = upgradedAt
 		handler := s.Open(c)
 		if receiver, isReceiver := handler.(SubprotocolHandler); isReceiver && subprotocols != "" {
 			receiver.HandleSubprotocols(subprotocols)
@@ -111,26 +112,30 @@ func (s *server) upgradeConnection(ctx context.Context, conn net.Conn) (*Conn, e
 	})
 }
 
+// GetUpgradeTime returns when the server began to answer the upgrade request of c.
+func (c *Conn) GetUpgradeTime() time.Time { return c.upgradedAt }
+
 var errDocumentServed = errors.New("wsloop: the request was for a document")
 
-// answerRequest returns the offered subprotocols if it has upgraded conn to a WebSocket.
-func (s *server) answerRequest(conn net.Conn) (string, error) {
+// answerRequest returns the offered subprotocols and the time before its answer, if it has upgraded conn to a WebSocket.
+func (s *server) answerRequest(conn net.Conn) (string, time.Time, error) {
 	// The upgrader parses the request again, because it cannot take a parsed one.
 	var raw bytes.Buffer
 	reader := bufio.NewReaderSize(io.TeeReader(io.LimitReader(conn, maxRequestSize), &raw), requestBufferSize)
 	request, err := http.ReadRequest(reader)
 	if err != nil {
-		return "", err
+		return "", time.Time{}, err
 	}
 	if build := s.Documents[request.URL.Path]; build != nil {
-		return "", cmp.Or(writeDocument(conn, build(request)), errDocumentServed)
+		return "", time.Time{}, cmp.Or(writeDocument(conn, build(request)), errDocumentServed)
 	}
 	isSupported := func(offered []byte) bool { return string(offered) == s.Subprotocol }
+	upgradedAt := time.Now()
 	_, err = ws.Upgrader{OnRequest: s.checkPath, Protocol: isSupported}.Upgrade(struct {
 		io.Reader
 		io.Writer
 	}{&raw, conn})
-	return request.Header.Get("Sec-WebSocket-Protocol"), err
+	return request.Header.Get("Sec-WebSocket-Protocol"), upgradedAt, err
 }
 
 // writeDocument also answers a CORS preflight request.

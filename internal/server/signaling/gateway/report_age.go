@@ -55,6 +55,10 @@ func (c *clockState) correctOffset(leader mesh.NodeID, readings *nodewire.ClockR
 	c.leaderOffsetsMs[leader] = min(max(c.leaderOffsetsMs[leader], minOffsetMs), maxOffsetMs)
 }
 
+// AddOpeningDelay takes the time from the answer to the upgrade request until [Gateway.OpenSocket]. The
+// socket's clock starts at that answer, because the peer dates the report in its hello from there.
+func (s *Socket) AddOpeningDelay(delay time.Duration) { s.openedAt = s.openedAt.Add(-delay) }
+
 // getClockMs returns wire.ServerMessage.SocketClockMs.
 func (s *Socket) getClockMs(now time.Time) int64 { return now.Sub(s.openedAt).Milliseconds() + 1 }
 

@@ -77,6 +77,18 @@ func (s *session) evaluateReports(now time.Time) (wire.Status, wire.Reason) {
 	return status, reason
 }
 
+// wasWorkingAtLastReports ignores the leases. A report that an overloaded node reads after its lease
+// proves nothing about the present, but degradedTimeout counts only from when it was sent.
+func (s *session) wasWorkingAtLastReports() bool {
+	for _, role := range roles {
+		report := s.getPeer(role).report
+		if !isHealthyOrPaused(report.GetStatus()) || report.Epoch != s.state.Grant.Epoch || !s.state.IsAdmitted(role) {
+			return false
+		}
+	}
+	return !s.hasOpenRecovery()
+}
+
 func (s *session) computeStatus(now time.Time) (wire.Status, wire.Reason) {
 	if s.state.HasEnded() {
 		return wire.Status_ENDED, s.state.EndReason
@@ -85,6 +97,9 @@ func (s *session) computeStatus(now time.Time) (wire.Status, wire.Reason) {
 	if isHealthyOrPaused(status) {
 		s.healthyAt = s.getOlderLeaseStart()
 		return status, reason
+	}
+	if reason == wire.Reason_LEASE_EXPIRED && s.wasWorkingAtLastReports() {
+		s.healthyAt = selectLater(s.healthyAt, selectEarlier(s.peers[0].reportedAt, s.peers[1].reportedAt))
 	}
 	switch {
 	case s.awaitsRelay(reason):
