@@ -61,7 +61,7 @@ func (c *restorableCall) takeBackup() []byte {
 	return backup
 }
 
-// replaceCluster leaves the new registry empty if backup is nil.
+// replaceCluster creates another session if backup is nil, so that no restore can follow.
 func (c *restorableCall) replaceCluster(backup []byte) {
 	previous := c.cluster.Load()
 	next := signalingtest.Start(c.t, 1, func(config *signaling.Config) {
@@ -71,6 +71,9 @@ func (c *restorableCall) replaceCluster(backup []byte) {
 	})
 	if backup != nil {
 		require.NoError(c.t, next.GetNode(1).RestoreShard(c.t.Context(), 0, backup))
+	} else if previous != nil {
+		_, err := next.GetNode(1).CreateSession(c.t.Context(), "other")
+		require.NoError(c.t, err)
 	}
 	next.StartRelay("relay")
 	if previous != nil {

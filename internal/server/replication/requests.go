@@ -130,3 +130,6 @@ func (n *Node) pollUntilDone(ctx context.Context, step func() (isDone bool, err 
 		}
 	}
 }
+
+// GetIncarnation returns that of [Node.GetStatus].
+func (n *Node) GetIncarnation() uint64 { return n.status.Load().Incarnation }

@@ -72,10 +72,12 @@ func TestSessionThatEndedAfterTheBackupStaysEnded(t *testing.T) {
 
 func TestPeerThatArrivesBeforeTheRestoreKeepsItsSession(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "the empty registry ended the session")
+	_, snapshot := backUpSession(t)
 	cluster := signalingtest.Start(t, 1, useOneShard)
 	hello := cluster.NewHello("call", token.RoleField)
 	hello.SessionKnown = true
 	refusal := cluster.Connect(1, hello).ReceiveError()
-	require.NotEqual(t, wire.ErrorCode_SESSION_NOT_FOUND, refusal.Code, "the empty registry ended the session")
+	require.Equal(t, wire.ErrorCode_NODE_OVERLOADED, refusal.Code, "the empty registry ended the session")
+	require.NoError(t, cluster.GetNode(1).RestoreShard(t.Context(), 0, snapshot))
+	cluster.Connect(1, hello).WaitForGrant(func(grant *wire.Grant) bool { return grant != nil })
 }

@@ -80,7 +80,7 @@ func (n *Node) callShard(
 	call.AcceptsResultChannels = true
 	sendGuardedCall := func(callID uint64, guard *nodewire.CallGuard) {
 		call.Id, call.Shard, call.Guard = callID, uint32(shard), guard
-		(&nodewire.LeaderMessage{Call: call}).Send(n.mesh, n.replication.GetLeader(shard))
+		(&nodewire.LeaderMessage{Call: call}).Send(incarnationNetwork{n}, n.replication.GetLeader(shard))
 	}
 	sendCall := func(callID uint64) { sendGuardedCall(callID, nil) }
 	switch call.Operation {

@@ -30,7 +30,7 @@ func (n *Node) GetStats() *Stats {
 // then lists that member's dead relays too, so that a restart does not forget them.
 func (n *Node) FetchStats(ctx context.Context, member mesh.NodeID) (*Stats, error) {
 	result, err := n.calls.awaitResult(ctx, callRetryInterval, func(callID uint64) {
-		(&nodewire.GatewayMessage{StatsCallId: callID}).Send(n.mesh, member)
+		(&nodewire.GatewayMessage{StatsCallId: callID}).Send(incarnationNetwork{n}, member)
 	})
 	stats := result.GetStats()
 	for _, dead := range stats.GetDeadRelays() {
@@ -42,7 +42,7 @@ func (n *Node) FetchStats(ctx context.Context, member mesh.NodeID) (*Stats, erro
 // FetchFreezeSummary returns the freezes that member has recorded for the last minuteCount minutes, or nil if it does not say.
 func (n *Node) FetchFreezeSummary(ctx context.Context, member mesh.NodeID, minuteCount int) *nodewire.FreezeSummary {
 	result, _ := n.calls.awaitResult(ctx, callRetryInterval, func(callID uint64) {
-		(&nodewire.GatewayMessage{StatsCallId: callID, FreezeMinuteCount: uint32(minuteCount)}).Send(n.mesh, member)
+		(&nodewire.GatewayMessage{StatsCallId: callID, FreezeMinuteCount: uint32(minuteCount)}).Send(incarnationNetwork{n}, member)
 	})
 	return result.GetFreezes()
 }
@@ -51,7 +51,7 @@ func (n *Node) FetchFreezeSummary(ctx context.Context, member mesh.NodeID, minut
 // It keeps its replicas. A restart ends the drain.
 func (n *Node) SetDraining(ctx context.Context, member mesh.NodeID, isDraining bool) error {
 	_, err := n.calls.awaitGuardedResult(ctx, func(callID uint64, guard *nodewire.CallGuard) {
-		(&nodewire.GatewayMessage{StatsCallId: callID, SetDraining: &isDraining, Guard: guard}).Send(n.mesh, member)
+		(&nodewire.GatewayMessage{StatsCallId: callID, SetDraining: &isDraining, Guard: guard}).Send(incarnationNetwork{n}, member)
 	})
 	return err
 }
@@ -68,10 +68,10 @@ func (n *Node) handleOperatorMessage(from mesh.NodeID, message *nodewire.Gateway
 		n.handleDrainCall(from, message)
 	case message.FreezeMinuteCount != 0:
 		summary := n.leader.GetFreezeTrend().Summarize(n.GetClusterTime(), int(message.FreezeMinuteCount))
-		(&nodewire.GatewayMessage{CallResult: &nodewire.CallResult{Id: message.StatsCallId, Freezes: summary}}).Send(n.mesh, from)
+		(&nodewire.GatewayMessage{CallResult: &nodewire.CallResult{Id: message.StatsCallId, Freezes: summary}}).Send(incarnationNetwork{n}, from)
 	case message.StatsCallId != 0:
 		result := &nodewire.CallResult{Id: message.StatsCallId, Stats: n.GetStats()}
-		(&nodewire.GatewayMessage{CallResult: result}).Send(n.mesh, from)
+		(&nodewire.GatewayMessage{CallResult: result}).Send(incarnationNetwork{n}, from)
 	}
 }
 
@@ -87,7 +87,7 @@ func (n *Node) handleDrainCall(from mesh.NodeID, message *nodewire.GatewayMessag
 	} else {
 		result.Nonce = nonce
 	}
-	(&nodewire.GatewayMessage{CallResult: result}).Send(n.mesh, from)
+	(&nodewire.GatewayMessage{CallResult: result}).Send(incarnationNetwork{n}, from)
 }
 
 func (n *Node) applyDraining(isDraining bool) error {

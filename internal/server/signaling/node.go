@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -133,7 +134,7 @@ func (n *Node) openComponents() (err error) {
 		ShardCount:         config.ShardCount,
 		Log:                dependencies,
 		Relays:             dependencies,
-		Network:            n.mesh,
+		Network:            incarnationNetwork{n},
 		Clock:              cmp.Or[nodewire.Clock](config.LeaderClock, clusterClock{n}),
 		Random:             cryptorand.Reader,
 		OnEvent:            config.OnEvent,
@@ -167,11 +168,11 @@ func (n *Node) openComponents() (err error) {
 	dependencies.Log, dependencies.Pool, dependencies.confirmTerm = n.replication, n.relays, n.confirmTerm
 	n.leaderStats.Store(n.leader.GetStats())
 	n.gateway = gateway.New(gateway.Config{
-		ShardCount: config.ShardCount, Keys: config.Keys, Network: n.mesh, Clock: clusterClock{n},
+		ShardCount: config.ShardCount, Keys: config.Keys, Network: incarnationNetwork{n}, Clock: clusterClock{n},
 		FirstSocketID: rand.Uint64(), MaxSocketCount: config.MaxSocketCount, ResumeRate: config.ResumeRate,
 		ListBridgeURLs: n.listBridgeURLs,
 	})
-	n.router.Gateway = n.gateway
+	n.router.Gateway, n.router.GetIncarnation = n.gateway, n.replication.GetIncarnation
 	return nil
 }
 
@@ -230,14 +231,18 @@ func GetClientURL(member replication.Member) string {
 func (n *Node) IsReady() bool { return n.GetNotReadyCause() == "" }
 
 // GetNotReadyCause returns "" if the node has caught up, knows a leader for every shard,
-// has a working disk and clock, reaches a relay if other nodes do, and is not draining. A shard
+// has a working disk and clock, reaches a relay if other nodes do, and is not draining or leaving. A shard
 // that loses its leader later does not count, or a load balancer would drop every node.
 func (n *Node) GetNotReadyCause() string {
 	if n.IsDraining() {
 		return "the node is draining"
 	}
-	if status := n.replication.GetStatus(); !status.ServesOtherShards {
+	status := n.replication.GetStatus()
+	if !status.Ready && !status.ServesOtherShards {
 		return status.NotReadyCause
+	}
+	if slices.ContainsFunc(status.Members, func(member replication.Member) bool { return member.ID == n.config.ID && member.Leaving }) {
+		return "the node is being removed"
 	}
 	return ""
 }

@@ -171,6 +171,8 @@ type Status struct {
 	RegionRoundTrips map[string]time.Duration
 	// Duplicates lists the members whose ID two running processes use.
 	Duplicates []NodeID
+	// Incarnation distinguishes a restored cluster from its predecessor. It is 0 until the node has joined one.
+	Incarnation uint64
 	// FormatVersion is the one in use. Outdated lists the members that keep it from rising, or that lack it.
 	FormatVersion uint32
 	Outdated      []NodeID

@@ -69,6 +69,7 @@ func TestForcedStartWaitsForAMemberThatTheOlderDiskDoesNotKnow(t *testing.T) {
 	}
 	startNodes(f.Nodes[:4])
 	require.False(t, f.commitWithin(0, 15*time.Second))
+	require.Contains(t, f.Node(1).Core.GetStatus().NotReadyCause, "configured members [5]")
 	added.Start()
 	f.requireEqualReplicas()
 }

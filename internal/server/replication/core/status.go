@@ -1,6 +1,9 @@
 package core
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 const noLeaderCause = "the node knows no leader for a shard"
 
@@ -28,7 +31,7 @@ func (c *Core) findNotReadyCause() string {
 	case c.topology.Version == 0 || c.topology.FindMember(c.id) == nil:
 		return "the node is not a member of a cluster"
 	case slices.ContainsFunc(c.groups, func(g *group) bool { return !g.isRecovered() }):
-		return "the node has not caught up"
+		return "the node has not caught up" + c.describeAwaitedNodes()
 	case slices.ContainsFunc(c.groups, func(g *group) bool { return g.leader == 0 }):
 		return noLeaderCause
 	case c.hasBetterLeader():
@@ -36,6 +39,18 @@ func (c *Core) findNotReadyCause() string {
 	default:
 		return ""
 	}
+}
+
+// describeAwaitedNodes names the silent nodes of a forced start, which may be in no member list but the local configuration.
+func (c *Core) describeAwaitedNodes() string {
+	for _, g := range c.groups {
+		if c.config.AssumeDiskIntact && g.restart != nil {
+			if silent := slices.DeleteFunc(g.restart.listUnanswered(), c.isHeard); len(silent) > 0 {
+				return fmt.Sprintf("; it waits for the stored or configured members %v", silent)
+			}
+		}
+	}
+	return ""
 }
 
 // isRecovered reports that the disk holds what the group needs from this node.
@@ -60,6 +75,7 @@ func (c *Core) GetStatus() Status {
 		Unreachable:      c.listUnreachable(),
 		Duplicates:       c.listDuplicates(),
 		RegionRoundTrips: c.getRegionRoundTrips(),
+		Incarnation:      c.topology.Incarnation,
 		FormatVersion:    c.format.Version,
 		Outdated:         c.listOutdated(),
 		Counters:         c.counters,

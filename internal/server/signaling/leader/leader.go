@@ -40,6 +40,9 @@ type Leader struct {
 	steadyClock   nodewire.SteadyClock
 	// clockCorrectedAt holds when each gateway was last sent a reading of steadyClock.
 	clockCorrectedAt map[core.NodeID]time.Time
+	// isRestoreImpossible is set once another leader has said so. It was last asked at restoreQueriedAt.
+	isRestoreImpossible bool
+	restoreQueriedAt    time.Time
 
 	attemptCounts                       [stepCount]uint64
 	admissionCount, refusalCount        uint64
@@ -150,6 +153,7 @@ func (l *Leader) HandleMessage(from core.NodeID, message *nodewire.LeaderMessage
 	for _, identity := range message.LostSockets {
 		l.dispatchMessage(l.getShardID(identity.SessionId), now, func(s *shard) { s.confirmLostSocket(from, identity) })
 	}
+	l.handleRestoreQuery(from, message)
 	if request := message.AdmissionRequest; request != nil {
 		l.dispatchMessage(nodewire.AdmissionShard, now, func(*shard) { l.admitter.handleRequest(from, request) })
 	}

@@ -91,6 +91,8 @@ func (s *shard) handleForward(gateway core.NodeID, forward *nodewire.Forward, re
 				"the session does not exist, and a token that is %v old cannot create it, limit %v",
 				tokenAge.Round(time.Second), s.config.Retention,
 			))
+		case result.Error == wire.ErrorCode_SESSION_NOT_FOUND && s.mayAwaitRestore():
+			s.refuseUntilRestore(socket)
 		case result.Error == wire.ErrorCode_SESSION_NOT_FOUND:
 			s.deliver(socket, &nodewire.Delivery{Message: &wire.ServerMessage{Error: &wire.SocketError{
 				Code: result.Error, Message: result.Message, AreOutcomesFinal: s.registry.AreOutcomesFinal(identity.SessionId),
@@ -247,6 +249,8 @@ func (s *session) forwardSignal(sender wire.Role, signal *wire.Signal) {
 		for _, description := range signal.Descriptions {
 			s.storeCredentials(description)
 		}
+	} else {
+		signal.Acknowledgements = slices.DeleteFunc(signal.Acknowledgements, s.deferAcknowledgement)
 	}
 	s.sendMessage(s.getPeer(sender.Other()).socket, &wire.ServerMessage{Signal: signal})
 }

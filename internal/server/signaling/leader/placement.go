@@ -110,27 +110,6 @@ func convertRates(placement pool.Placement) *registry.RelayRates {
 	return &registry.RelayRates{StartRate: uint64(placement.StartRate), MaxRate: uint64(placement.RateCap)}
 }
 
-// storeCredentials commits the expert's ICE credentials of a relay path, so that
-// every later leader's reservation has them too.
-func (s *session) storeCredentials(description *wire.Description) {
-	placement := s.state.FindPlacement(description.Path)
-	isStored := placement.IceUfrag == description.IceUfrag && placement.IcePassword == description.IcePassword
-	if placement.Config.Kind != wire.PathKind_RELAY || description.IceUfrag == "" || isStored {
-		return
-	}
-	credentials := &wire.Description{
-		Path:        description.Path,
-		IceUfrag:    description.IceUfrag,
-		IcePassword: description.IcePassword,
-	}
-	s.shard.proposeCommand(
-		&registry.Command{SessionId: s.state.Id, SetCredentials: credentials},
-		func(registry.Result, error) {
-			s.updateReservation()
-		},
-	)
-}
-
 func (s *session) updateReservation() {
 	if s.state.HasEnded() {
 		s.shard.reservations.Release(s.state.Id)

@@ -45,6 +45,7 @@ type session struct {
 	maintainAt    time.Time
 	relayKeys     []relayKey
 	placement     placementState
+	descriptions  []descriptionState
 
 	// row is the entry in the shard's index.
 	row sessionindex.Row

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/galewright/galewright/internal/server/mesh"
 	"github.com/galewright/galewright/internal/server/replication/core"
@@ -60,6 +61,17 @@ func sendMessage(network Network, node mesh.NodeID, channel mesh.Channel, marsha
 		payload, _ := marshal() // Generated encoders have no failure case.
 		network.Send(node, channel, payload)
 	}
+}
+
+// incarnationField is the field number of the incarnation in both [LeaderMessage] and [GatewayMessage].
+const incarnationField = 15
+
+// AppendIncarnation sets the incarnation of an encoded [LeaderMessage] or [GatewayMessage].
+func AppendIncarnation(payload []byte, incarnation uint64) []byte {
+	if incarnation == 0 {
+		return payload
+	}
+	return protowire.AppendFixed64(protowire.AppendTag(payload, incarnationField, protowire.Fixed64Type), incarnation)
 }
 
 // ToMilliseconds converts duration for a *_ms field, clamped to the field's range.

@@ -158,6 +158,12 @@ type LeaderMessage struct {
 	SentAt *ClockReadings `protobuf:"bytes,21,opt,name=sent_at,json=sentAt,proto3" json:"sentAt,omitempty"`
 	// Sockets that were closed after silence, and whose capacity the gateway still reserves.
 	LostSockets []*Socket `protobuf:"bytes,22,rep,name=lost_sockets,json=lostSockets,proto3" json:"lostSockets,omitempty"`
+	// Asks for is_restore_impossible. There is no answer unless that is true.
+	AsksAboutRestore bool `protobuf:"varint,23,opt,name=asks_about_restore,json=asksAboutRestore,proto3" json:"asksAboutRestore,omitempty"`
+	// The sender has a shard with sessions that no restore has created.
+	IsRestoreImpossible bool `protobuf:"varint,24,opt,name=is_restore_impossible,json=isRestoreImpossible,proto3" json:"isRestoreImpossible,omitempty"`
+	// That of the sender's cluster, or 0. It has the same number in GatewayMessage.
+	Incarnation uint64 `protobuf:"fixed64,15,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 }
 
 func (x *LeaderMessage) Reset() {
@@ -213,6 +219,27 @@ func (x *LeaderMessage) GetLostSockets() []*Socket {
 		return x.LostSockets
 	}
 	return nil
+}
+
+func (x *LeaderMessage) GetAsksAboutRestore() bool {
+	if x != nil {
+		return x.AsksAboutRestore
+	}
+	return false
+}
+
+func (x *LeaderMessage) GetIsRestoreImpossible() bool {
+	if x != nil {
+		return x.IsRestoreImpossible
+	}
+	return false
+}
+
+func (x *LeaderMessage) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
 // Values of two nodes' SteadyClock.
@@ -323,6 +350,8 @@ type GatewayMessage struct {
 	Guard *CallGuard `protobuf:"bytes,5,opt,name=guard,proto3" json:"guard,omitempty"`
 	// With stats_call_id: asks for the freezes of this many minutes instead of the counters.
 	FreezeMinuteCount uint32 `protobuf:"varint,10,opt,name=freeze_minute_count,json=freezeMinuteCount,proto3" json:"freezeMinuteCount,omitempty"`
+	// As in LeaderMessage.
+	Incarnation uint64 `protobuf:"fixed64,15,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 }
 
 func (x *GatewayMessage) Reset() {
@@ -369,6 +398,13 @@ func (x *GatewayMessage) GetGuard() *CallGuard {
 func (x *GatewayMessage) GetFreezeMinuteCount() uint32 {
 	if x != nil {
 		return x.FreezeMinuteCount
+	}
+	return 0
+}
+
+func (x *GatewayMessage) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
 	}
 	return 0
 }
@@ -1943,6 +1979,9 @@ func (m *LeaderMessage) CloneVT() *LeaderMessage {
 		return (*LeaderMessage)(nil)
 	}
 	r := new(LeaderMessage)
+	r.AsksAboutRestore = m.AsksAboutRestore
+	r.IsRestoreImpossible = m.IsRestoreImpossible
+	r.Incarnation = m.Incarnation
 	r.Forwards = protobuf_go_lite.CloneVTSlice(m.Forwards)
 	r.AdmissionRequest = protobuf_go_lite.CloneVTValue(m.AdmissionRequest)
 	r.AdmissionDecision = protobuf_go_lite.CloneVTValue(m.AdmissionDecision)
@@ -2006,6 +2045,7 @@ func (m *GatewayMessage) CloneVT() *GatewayMessage {
 	r := new(GatewayMessage)
 	r.StatsCallId = m.StatsCallId
 	r.FreezeMinuteCount = m.FreezeMinuteCount
+	r.Incarnation = m.Incarnation
 	r.Delivery = protobuf_go_lite.CloneVTValue(m.Delivery)
 	r.CallResult = protobuf_go_lite.CloneVTValue(m.CallResult)
 	r.SetDraining = protobuf_go_lite.ClonePtr(m.SetDraining)
@@ -2564,6 +2604,9 @@ func (this *LeaderMessage) EqualVT(that *LeaderMessage) bool {
 	if !protobuf_go_lite.IsEqualVT(this.Call, that.Call) {
 		return false
 	}
+	if this.Incarnation != that.Incarnation {
+		return false
+	}
 	if !protobuf_go_lite.EqualVTSliceImplicit(this.Renewals, that.Renewals, func() *Renewals { return &Renewals{} }) {
 		return false
 	}
@@ -2571,6 +2614,12 @@ func (this *LeaderMessage) EqualVT(that *LeaderMessage) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualVTSliceImplicit(this.LostSockets, that.LostSockets, func() *Socket { return &Socket{} }) {
+		return false
+	}
+	if this.AsksAboutRestore != that.AsksAboutRestore {
+		return false
+	}
+	if this.IsRestoreImpossible != that.IsRestoreImpossible {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2664,6 +2713,9 @@ func (this *GatewayMessage) EqualVT(that *GatewayMessage) bool {
 		return false
 	}
 	if this.FreezeMinuteCount != that.FreezeMinuteCount {
+		return false
+	}
+	if this.Incarnation != that.Incarnation {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3558,6 +3610,20 @@ func (m *LeaderMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.IsRestoreImpossible {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsRestoreImpossible)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.AsksAboutRestore {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.AsksAboutRestore)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.LostSockets) > 0 {
 		for iNdEx := len(m.LostSockets) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.LostSockets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3597,6 +3663,11 @@ func (m *LeaderMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa2
 		}
+	}
+	if m.Incarnation != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Incarnation))
+		i--
+		dAtA[i] = 0x79
 	}
 	if m.Call != nil {
 		size, err := m.Call.MarshalToSizedBufferVT(dAtA[:i])
@@ -3783,6 +3854,11 @@ func (m *GatewayMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Incarnation != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Incarnation))
+		i--
+		dAtA[i] = 0x79
 	}
 	if m.FreezeMinuteCount != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FreezeMinuteCount))
@@ -5622,6 +5698,7 @@ func (m *LeaderMessage) SizeVT() (n int) {
 		l = m.Call.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Incarnation)
 	for _, e := range m.Renewals {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
@@ -5634,6 +5711,8 @@ func (m *LeaderMessage) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.AsksAboutRestore)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.IsRestoreImpossible)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5688,6 +5767,7 @@ func (m *GatewayMessage) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FreezeMinuteCount)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Incarnation)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6279,6 +6359,17 @@ func (m *LeaderMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Incarnation = uint64(_v64)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Renewals", wireType)
@@ -6320,6 +6411,26 @@ func (m *LeaderMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsksAboutRestore", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.AsksAboutRestore = bool(v)
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestoreImpossible", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsRestoreImpossible = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -6731,6 +6842,17 @@ func (m *GatewayMessage) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Incarnation = uint64(_v64)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

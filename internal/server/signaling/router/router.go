@@ -13,7 +13,7 @@ import (
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 )
 
-// Router passes a node's input to its components. All fields must be set before the first input.
+// Router passes a node's input to its components. All fields but GetIncarnation must be set before the first input.
 type Router struct {
 	Leader  *leader.Leader
 	Gateway *gateway.Gateway
@@ -22,7 +22,13 @@ type Router struct {
 	CallLeader, CallGateway func(call func())
 	// HandleOperatorMessage receives the messages of nodewire.GatewayChannel that are not for a socket.
 	HandleOperatorMessage func(from mesh.NodeID, message *nodewire.GatewayMessage)
-	Logger                *slog.Logger
+	// GetIncarnation returns [core.Status.Incarnation]. If it is set, the messages of other incarnations are dropped.
+	GetIncarnation func() uint64
+	Logger         *slog.Logger
+}
+
+func (r *Router) isForeign(incarnation uint64) bool {
+	return r.GetIncarnation != nil && incarnation != r.GetIncarnation()
 }
 
 // AddCallbacks returns options with the state machine and the leadership callbacks set. It needs only r.Leader.
@@ -43,7 +49,9 @@ func (r *Router) HandleLeaderMessage(from mesh.NodeID, payload []byte) {
 		r.Logger.Warn("malformed leader message", "from", from, "error", err)
 		return
 	}
-	r.CallLeader(func() { r.Leader.HandleMessage(from, message) })
+	if !r.isForeign(message.Incarnation) {
+		r.CallLeader(func() { r.Leader.HandleMessage(from, message) })
+	}
 }
 
 // HandleGatewayMessage handles a payload of [nodewire.GatewayChannel].
@@ -52,9 +60,17 @@ func (r *Router) HandleGatewayMessage(from mesh.NodeID, payload []byte) {
 	switch err := message.UnmarshalVT(payload); {
 	case err != nil:
 		r.Logger.Warn("malformed gateway message", "from", from, "error", err)
+	case r.isForeign(message.Incarnation) && !isStatsMessage(message):
 	case message.Delivery != nil:
 		r.CallGateway(func() { r.Gateway.HandleDelivery(from, message.Delivery) })
 	default:
 		r.HandleOperatorMessage(from, message)
 	}
+}
+
+// isStatsMessage reports whether message only requests or returns a node's counters. Those pass between
+// incarnations, so that the status of a cluster can say why a member with another's data directory is not ready.
+func isStatsMessage(message *nodewire.GatewayMessage) bool {
+	return message.CallResult.GetStats() != nil ||
+		message.StatsCallId != 0 && message.SetDraining == nil && message.FreezeMinuteCount == 0
 }
